@@ -18,7 +18,19 @@ A request that hung while the timers were stopped also kept its claim open for o
 
 **Cost.** A model that suddenly becomes slower than the answer window gets up to three calls a ballot, until it has given eight such replies.
 A tester of this fix showed that those calls turned a stall of a batching endpoint into aborts. While replies are late, a backup call therefore requires a reply to a later request.
+One late reply then delayed a needed call and had a claim paid. It now counts only for a median latency, and the condition applies only to over four ballots.
+
+Backup calls still add aborts on an endpoint that shares its throughput among its calls. On four real nodes and a busy machine:
+
+| Load | Aborts in four runs | Before the exception for one late reply |
+|---|---|---|
+| A burst of 200 at a capacity of 6 calls a second | 12, 12, 18, 39 | 0, 0, 0, 8 |
+| A stall of 8 s at 11 claims a second | 0, 0, 0, 52 | 0, 0, 6, 9 |
+
+Before this whole fix, that burst aborted none in four runs. Limiting the backup calls of a silent endpoint to an eighth of the ballots also left none.
+It was not kept, because a model of 7 s then lost ballots of a lost burst, which lets disputed claims be paid.
 
 **Limit.** If hung requests hold every slot of `max_concurrency`, a backup call would have to replace one. Nothing distinguishes that request from one that will answer in time.
+For the same reason, a request is repeated only after 1.25 median latencies, which is too late if fewer than 2.25 remain.
 
-**Test.** `TestEveryLostRequestIsRepeatedBeforeTheExpiry`, `TestBackupCallAvoidsSilentConnections`, `TestConsecutiveBackupCallsReuseTheNewConnection`, `TestLateRepliesInOrderCauseNoBackupCalls`, `TestHeldBallotsEndWithin30SecondsOfAHang`.
+**Test.** `TestEveryLostRequestIsRepeatedBeforeTheExpiry`, `TestBackupCallAvoidsSilentConnections`, `TestConsecutiveBackupCallsReuseTheNewConnection`, `TestLateRepliesInOrderCauseNoBackupCalls`, `TestFewLateRepliesDelayNoBackupCall`, `TestLostRetryAfterAnOutageIsRepeated`, `TestLostBurstOfASlowModelIsRepeated`, `TestHeldBallotsEndWithin30SecondsOfAHang`.

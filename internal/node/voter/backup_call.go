@@ -14,6 +14,9 @@ import (
 // maxBackupCount allows one backup call after the answer window, and one for a fault that lasts until near the expiry.
 const maxBackupCount = 2
 
+// The backup calls of up to maxHarmlessBallotCount ballots add little load, even to a slow endpoint.
+const maxHarmlessBallotCount = 4
+
 // backupMargin is the time before the expiry, beyond the delay of a vote, at which a backup call's answer is used.
 // It covers a pause that is too short to be detected.
 const backupMargin = timing.PauseThreshold + updateInterval
@@ -38,10 +41,22 @@ func (r *race) getTimeUntilBackupCall() time.Duration {
 	}
 	previousStartTime, lastStartTime := max(r.callStartTime, r.backupStartTime), r.getExpiryTime()-backupMargin-maxLatency
 	dueTime := max(r.startTime+window, previousStartTime+maxLatency, min(previousStartTime+window, lastStartTime))
-	if r.backupCount > 0 {
-		dueTime = min(dueTime, max(r.getLastCallTime(), previousStartTime+r.getUsualLatency()))
+	if r.backupCount > 0 || r.hasFailedCall.Load() {
+		dueTime = min(dueTime, max(r.startTime+window, r.getLastCallTime(), previousStartTime+r.getUsualLatency()))
 	}
 	return dueTime - e.now
+}
+
+// areRepliesLate reports whether the latest reply came after the answer window. A single one may be an outlier,
+// so it counts only for a median latency. It requires the evaluator's mutex.
+func (r *race) areRepliesLate() bool {
+	e, window := r.evaluator, r.attempt.Policy.GetAnswerWindow()
+	latencies, age := e.hedging.latency.servedLatencies, e.now-e.limiter.lastProgressTime
+	count := len(latencies)
+	if e.limiter.ballotCount <= maxHarmlessBallotCount || count == 0 || latencies[count-1] <= window || age >= window {
+		return false
+	}
+	return age < e.hedging.latency.servedMedian || count > 1 && latencies[count-2] > window
 }
 
 // isBackupCallDue requires the evaluator's mutex.
@@ -52,9 +67,8 @@ func (r *race) isBackupCallDue() bool {
 	}
 	// Without a free slot, or while replies arrive after the answer window, the call delays others.
 	// A reply to a later request then has to show that not all calls are slow.
-	l, latencies, window := &r.evaluator.limiter, r.evaluator.hedging.latency.servedLatencies, r.attempt.Policy.GetAnswerWindow()
-	areRepliesLate := len(latencies) > 0 && latencies[len(latencies)-1] > window && r.evaluator.now-l.lastProgressTime < window
-	return r.getTimeUntilBackupCall() <= 0 && (l.estimateCallCount() < l.getLimit() && !areRepliesLate || l.servedStartTime > r.callStartTime)
+	l := &r.evaluator.limiter
+	return r.getTimeUntilBackupCall() <= 0 && (l.estimateCallCount() < l.getLimit() && !r.areRepliesLate() || l.servedStartTime > r.callStartTime)
 }
 
 func (r *race) startDueBackupCall() {

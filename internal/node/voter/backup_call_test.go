@@ -3,6 +3,7 @@ package voter
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -119,13 +120,65 @@ func TestLateRepliesInOrderCauseNoBackupCalls(t *testing.T) {
 			delay.Sleep(ctx, 7*time.Second)
 			return ctx.Err()
 		}
-		for range 7 {
+		for range 20 {
 			f.forceBurst(t, 1)
 			time.Sleep(time.Second)
 		}
 		f.requireAnsweredShare(t, 1)
 		require.EqualValues(t, 1, f.extraCount.Load(), "only the first ballot is due before a late reply")
 	})
+}
+
+// countAnswersAfterLoss starts ballotCount ballots on an endpoint that fails until errorDuration, and then loses requests until lossEndTime.
+func countAnswersAfterLoss(t *testing.T, ballotCount int, latency, errorDuration, lossEndTime time.Duration) int64 {
+	var answerCount atomic.Int64
+	runWithLoadFixture(t, "models: {defaults: {"+formatConstantLatency(latency)+"}}", func(_ *testing.T, f *loadFixture) {
+		f.evaluateBallot(firstOrdinal)
+		startTime := time.Now()
+		f.intercept = func(ctx context.Context, _ model.Call) error {
+			if time.Since(startTime) < errorDuration {
+				return &model.EndpointError{Cause: errors.New("HTTP 503"), IsTransient: true}
+			}
+			if time.Since(startTime) < lossEndTime {
+				<-ctx.Done()
+			}
+			return ctx.Err()
+		}
+		for range ballotCount {
+			f.ballots.Go(func() {
+				if f.evaluateBallot(firstOrdinal).AbstentionReason == "" && time.Since(startTime) < testTimeout {
+					answerCount.Add(1)
+				}
+			})
+		}
+	})
+	return answerCount.Load()
+}
+
+func TestLostRetryAfterAnOutageIsRepeated(t *testing.T) {
+	require.EqualValues(t, 1, countAnswersAfterLoss(t, 1, 4*time.Second, 8*time.Second, 11*time.Second))
+}
+
+func TestLostBurstOfASlowModelIsRepeated(t *testing.T) {
+	require.EqualValues(t, 30, countAnswersAfterLoss(t, 30, 7*time.Second, 0, time.Second))
+}
+
+func TestFewLateRepliesDelayNoBackupCall(t *testing.T) {
+	for lateCount, lostCount := range map[int]int{1: 10, 2: 1} {
+		runWithLoadFixture(t, "models: {defaults: {"+formatConstantLatency(4*time.Second)+"}}", func(t *testing.T, f *loadFixture) {
+			f.offerLoad(time.Second, 10*time.Second)
+			f.ballots.Wait()
+			startTime := time.Now()
+			f.intercept = func(ctx context.Context, _ model.Call) error {
+				delay.Sleep(ctx, map[time.Duration]time.Duration{0: 5 * time.Second, time.Second: time.Hour}[time.Since(startTime)])
+				return ctx.Err()
+			}
+			f.forceBurst(t, lateCount)
+			time.Sleep(time.Second)
+			f.forceBurst(t, lostCount)
+			f.requireAnsweredShare(t, 1)
+		})
+	}
 }
 
 func TestBackupAnswerPrecedesAShortenedExpiry(t *testing.T) {
