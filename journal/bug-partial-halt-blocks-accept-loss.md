@@ -6,7 +6,7 @@
 
 **Cause.** The cold start needed a quorum of unrestored disks, so a dead node counted like a restored one. The node that kept running did not halt, so no quorum could endorse an acceptance. An `accept-loss` that was interrupted after more than f endorsements was blocked in the same way if the absent nodes then appeared.
 
-**Fix.** The cold start also ends if at most f of the reporting nodes were restored. Any certificate shares f+1 signers with the reporting quorum. While Byzantine and restored replicas together are at most f, one of those signers is honest and has its disk. That is the assumption under which a running committee admits restored nodes. A starting peer of an earlier release cannot report a restore, and so counts as restored for this rule (`TestStartingPeerOfAnEarlierReleaseMayBeRestored`).
+**Fix.** The cold start also ends if at most f of the reporting nodes were restored. Any certificate shares f+1 signers with the reporting quorum. While Byzantine and restored replicas together are at most f, one of those signers is honest and has its disk. That is the assumption under which a running committee admits restored nodes. A [peer of an earlier release](bug-restored-peer-of-an-earlier-release.md) cannot report a restore, and so counts as restored for this rule.
 
 With more restored disks the nodes still halt, and say so in their reports, as endorsers do. A running node halts for as long as every quorum includes such a peer, and can then endorse.
 

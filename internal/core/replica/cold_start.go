@@ -27,9 +27,10 @@ const (
 
 // coldStart keeps a replica from signing until it has seen the newest data of its committee. One of these proves that:
 //
-//   - A quorum whose disks were not restored has reported. It includes an honest signer of every certificate.
-//   - A quorum has reported, and at most f of its disks were restored. They count as faulty, as in a running committee.
-//   - More than f peers are running. They include an honest one, which has completed its own cold start.
+//   - A quorum reports no restored disk. It includes an honest signer of every certificate. Only this proof counts
+//     outdatedPeers, whose restored disks are faults like those that no node can detect.
+//   - A quorum has reported, and at most f of its disks may be restored. They count as faulty, as in a running committee.
+//   - More than f peers are running. They include an honest one, which has had one of these proofs.
 //   - All replicas have reported, and every client key has shown its checkpoint.
 //   - The admin has accepted the loss of any newer data.
 //
@@ -44,7 +45,7 @@ type coldStart struct {
 	reportedPeers, runningPeers replicaset.Set
 	// restoredReplicas holds the starting replicas, this one included, whose disks were restored.
 	restoredReplicas replicaset.Set
-	// outdatedPeers holds the starting peers of an earlier release, which cannot report a restored disk.
+	// outdatedPeers holds the peers of an earlier release, which cannot report a restored disk and end their cold start on a timeout.
 	outdatedPeers replicaset.Set
 	// unprovenNote is Config.WitnessedNote until the epoch chain verifies it or an accepted loss voids it.
 	unprovenNote []byte
@@ -80,7 +81,7 @@ func (c *coldStart) addReport(peer int, report *wire.HistoryReport) {
 	c.reportedPeers.Add(peer)
 	c.runningPeers.SetMember(peer, !report.GetIsStarting())
 	c.restoredReplicas.SetMember(peer, report.GetIsDiskRestored())
-	c.outdatedPeers.SetMember(peer, report.GetIsStarting() && len(report.GetLogRoot()) == 0)
+	c.outdatedPeers.SetMember(peer, len(report.GetLogRoot()) == 0)
 }
 
 func (c *coldStart) isDiskRestored() bool {
@@ -106,7 +107,8 @@ func (c *coldStart) advanceState(
 		// known can have fallen below a quorum again, because each new DAG or epoch resets recoveryReporters.
 		hasCurrentDisks := (known&^c.restoredReplicas).Count() >= membership.GetQuorum() ||
 			known.Count() >= membership.GetQuorum() && (known&(c.restoredReplicas|c.outdatedPeers)).Count() <= membership.GetFaultLimit()
-		if len(absent) == 0 || isCommitteeRunning || c.isLossAccepted || hasCurrentDisks {
+		hasPeerWithProof := (c.runningPeers &^ c.outdatedPeers).Count() > membership.GetFaultLimit()
+		if len(absent) == 0 || hasPeerWithProof || c.isLossAccepted || hasCurrentDisks {
 			c.state = coldStartComplete
 		} else if c.deadline <= now {
 			c.problem = absenceError(fmt.Sprintf("%.800s", strings.Join(absent, ", ")))

@@ -5,7 +5,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
 
 func TestStartingPeerOfAnEarlierReleaseMayBeRestored(t *testing.T) {
@@ -17,4 +19,41 @@ func TestStartingPeerOfAnEarlierReleaseMayBeRestored(t *testing.T) {
 		start.advanceState(0, r.GetMembership(), nil, start.reportedPeers, true)
 		require.Equal(t, logRoot != nil, start.state == coldStartComplete)
 	}
+}
+
+func TestRunningPeerOfAnEarlierReleaseMayBeRestored(t *testing.T) {
+	r, _ := openReplica(t)
+	outdated, running := &wire.HistoryReport{}, &wire.HistoryReport{LogRoot: make([]byte, 32)}
+	starting := &wire.HistoryReport{IsStarting: true, LogRoot: make([]byte, 32)}
+	for name, test := range map[string]struct {
+		reports                    []*wire.HistoryReport
+		isDiskRestored, isComplete bool
+	}{
+		"one outdated peer":         {reports: []*wire.HistoryReport{outdated, starting}, isDiskRestored: true},
+		"f+1 outdated peers":        {reports: []*wire.HistoryReport{outdated, outdated}, isDiskRestored: true},
+		"f+1 upgraded peers":        {reports: []*wire.HistoryReport{running, running}, isDiskRestored: true, isComplete: true},
+		"quorum of outdated peers":  {reports: []*wire.HistoryReport{outdated, outdated, outdated}, isDiskRestored: true, isComplete: true},
+		"upgrade with f dead nodes": {reports: []*wire.HistoryReport{outdated, outdated}, isComplete: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			start := newColdStart(Config{IsDiskRestored: test.isDiskRestored})
+			for index, report := range test.reports {
+				start.addReport(1+index, report)
+			}
+			start.advanceState(0, r.GetMembership(), ledger.ClientSet{{Name: "absent"}}, start.reportedPeers, true)
+			require.Equal(t, test.isComplete, start.state == coldStartComplete)
+		})
+	}
+}
+
+// Restored peers of an earlier release send the same reports as intact ones.
+func TestMoreThanFRestoredPeersOfAnEarlierReleaseHaltTheColdStart(t *testing.T) {
+	r, _ := openReplica(t)
+	start := newColdStart(Config{})
+	start.addReport(1, &wire.HistoryReport{})
+	start.addReport(2, &wire.HistoryReport{})
+	start.advanceState(0, r.GetMembership(), nil, start.reportedPeers, true)
+	knownissue.ExpectFailure(t, "bug-restored-peer-of-an-earlier-release.md", func(t testing.TB) {
+		require.NotEqual(t, coldStartComplete, start.state)
+	})
 }
