@@ -8,8 +8,10 @@
 
 **Fix.** An unverified checkpoint of the file counts as an absent party in the cold start, until the epochs verify it or a loss is accepted. The acceptance then repeats the revocations and replaces the file.
 
-The same tester found that the repair looped if the discarded side had accepted a loss, because that acceptance in `witness.json` holds its epochs. The runbook now moves the file away in that case, and has the operator repeat the revocations.
+A second model tester showed that the halt remained if at most f nodes were discarded, because the others then complete the cold start without an acceptance. A ready node now logs and replaces a saved checkpoint that is larger than its log: it would not be ready if its epochs verified that checkpoint.
 
-**Cost.** After more than f restored disks, a lost `epochs-N.jsonl` that no peer can replace needs `accept-loss`. The check does not apply if at most f nodes are emptied, or if more than f others start first.
+The first tester also found that the repair looped if the discarded side had accepted a loss, because that acceptance in `witness.json` holds its epochs. The runbook now moves the file away in that case, and has the operator repeat the revocations.
 
-**Test.** `TestUnprovenWitnessCheckpointHaltsRestoredNodes` in `internal/cli/admin`.
+**Cost.** After more than f restored disks, a lost `epochs-N.jsonl` that no peer can replace needs `accept-loss`. A node that misses the repair needs its file moved away, as the runbook says.
+
+**Tests.** `TestOnlyAReadyNodeReplacesALargerWitnessCheckpoint` in `internal/node`, and `TestUnprovenWitnessCheckpointHaltsRestoredNodes` in `internal/cli/admin`.

@@ -20,6 +20,7 @@ A node now finds out whether its disk was restored, and says so in its history r
   [its file times show a copy](bug-copied-store-of-an-earlier-release.md).
 - A volume snapshot preserves the marker. The node therefore saves its newest certified checkpoint beside its key,
   once a second, and shows it to itself at the start. That also covers a gateway whose key is newer than the backups.
+  A [sequence number](bug-volume-snapshot-counts-as-intact.md) in that file and in the store shows the rollback.
 
 The cold start needs a quorum with [at most f restored disks](bug-partial-halt-blocks-accept-loss.md), more than f running peers, or all nodes and all client keys. Otherwise the
 nodes halt and name the absent parties. They still [certify an epoch record](bug-uncertified-epoch-blocks-accept-loss.md)

@@ -190,7 +190,7 @@ func (n *node) openReplica(open ReplicaOpener, directory *storage.Directory) (er
 	if open == nil {
 		open = n.openDefaultReplica
 	}
-	if n.witness, err = openWitness(n.config, n.logger); err != nil {
+	if n.witness, err = openWitness(n.config, directory, n.logger); err != nil {
 		return err
 	}
 	saved := n.witness.latest.Load()
@@ -198,7 +198,7 @@ func (n *node) openReplica(open ReplicaOpener, directory *storage.Directory) (er
 	if err != nil {
 		return err
 	}
-	isRestored, err := n.witness.detectRestore(directory)
+	isRestored, err := n.witness.detectRestore()
 	if err != nil {
 		return err
 	}

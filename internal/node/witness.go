@@ -38,8 +38,9 @@ type witnessState struct {
 
 // witness keeps the certified state beside the node's key, where a restore of the data directory does not roll it back.
 type witness struct {
-	config *deployment.NodeConfig
-	logger *slog.Logger
+	config    *deployment.NodeConfig
+	directory *storage.Directory
+	logger    *slog.Logger
 	// hadFile is set if an earlier incarnation has saved a witness.
 	hadFile bool
 	latest  atomic.Pointer[witnessState]
@@ -50,12 +51,12 @@ type witness struct {
 	errorLog  rate.Sometimes
 }
 
-func openWitness(config *deployment.NodeConfig, logger *slog.Logger) (*witness, error) {
+func openWitness(config *deployment.NodeConfig, directory *storage.Directory, logger *slog.Logger) (*witness, error) {
 	stored, err := deployment.ReadNodeState[deployment.NodeWitness](config.Directory, deployment.NodeWitnessFileName)
 	if err != nil {
 		return nil, err
 	}
-	w := &witness{config: config, logger: logger, hadFile: stored != nil, errorLog: rate.Sometimes{Interval: time.Minute}}
+	w := &witness{config: config, directory: directory, logger: logger, hadFile: stored != nil, errorLog: rate.Sometimes{Interval: time.Minute}}
 	if stored != nil {
 		asserted, _ := checkpoint.ParseUnverified([]byte(stored.Checkpoint)) // The replica verifies it.
 		if origin := config.Cluster.GetOrigin(config.Committee); asserted.Origin != "" && asserted.Origin != origin {
@@ -63,6 +64,9 @@ func openWitness(config *deployment.NodeConfig, logger *slog.Logger) (*witness, 
 				"%s and epochs-*.jsonl away", deployment.NodeWitnessFileName, config.Directory, asserted.Origin, origin, deployment.EndorsedLossFileName)
 		}
 		w.saved.NodeWitness, w.saved.logSize = *stored, asserted.Size
+	}
+	if w.saved.Sequence, err = directory.ReconcileWitnessSequence(w.saved.Sequence); err != nil {
+		return nil, fmt.Errorf("compare the data directory with %s: %w", deployment.NodeWitnessFileName, err)
 	}
 	w.saved.epochCertificates, err = deployment.ReadEpochs(config.Directory, config.Committee)
 	w.latest.Store(new(w.saved))
@@ -81,14 +85,20 @@ func (w *witness) observeView(previous, current *view) {
 	if isNewGeneration {
 		next.Witness, next.logSize = deployment.Witness{LossAcceptance: current.lossAcceptance}, 0
 	}
-	if current.certifiedSize > next.logSize {
+	// A ready log includes every checkpoint that its epochs verify, so a larger one is of a discarded fork.
+	// A later epoch could make it verifiable again.
+	isCheckpointVoid := current.ready && current.logSize < next.logSize
+	if isCheckpointVoid {
+		w.logger.Warn("replacing the checkpoint of "+deployment.NodeWitnessFileName+", which the committee's epochs do not verify", "checkpoint", next.Checkpoint)
+	}
+	if isCheckpointVoid || current.certifiedSize > next.logSize {
 		next.Checkpoint, next.logSize = string(current.certifiedNote), current.certifiedSize
 	}
 	if !slices.Equal(current.clients, previous.clients) || current.ready != previous.ready {
 		next.RevokedClientKeys = updateRevokedKeys(last.RevokedClientKeys, previous, current)
 	}
 	w.latest.Store(&next)
-	if isNewGeneration || current.membership != previous.membership || len(next.RevokedClientKeys) != len(last.RevokedClientKeys) {
+	if isNewGeneration || isCheckpointVoid || current.membership != previous.membership || len(next.RevokedClientKeys) != len(last.RevokedClientKeys) {
 		w.saveState()
 	}
 }
@@ -134,7 +144,7 @@ func (w *witness) runSaver(ctx context.Context) {
 func (w *witness) saveState() {
 	w.saveMutex.Lock()
 	defer w.saveMutex.Unlock()
-	if err := w.writeChangedFiles(w.latest.Load()); err != nil {
+	if err := w.writeChangedFiles(*w.latest.Load()); err != nil {
 		w.errorLog.Do(func() {
 			w.logger.Error("cannot save the certified state beside the node's key, and will retry; make the directory writable",
 				"directory", w.config.Directory, "error", err)
@@ -143,31 +153,37 @@ func (w *witness) saveState() {
 }
 
 // writeChangedFiles writes the epochs first, because they prove the keys of the checkpoint.
-func (w *witness) writeChangedFiles(latest *witnessState) error {
+func (w *witness) writeChangedFiles(latest witnessState) error {
 	if !slices.EqualFunc(latest.epochCertificates, w.saved.epochCertificates, bytes.Equal) {
 		if err := deployment.WriteEpochs(w.config.Directory, w.config.Committee, latest.epochCertificates); err != nil {
 			return err
 		}
 	}
+	latest.Sequence = w.saved.Sequence
+	var sequenceErr error
 	if !reflect.DeepEqual(latest.NodeWitness, w.saved.NodeWitness) {
+		// The checkpoint is saved even if the data volume has failed.
+		if sequenceErr = w.directory.WriteWitnessSequence(latest.Sequence + 1); sequenceErr == nil {
+			latest.Sequence++
+		}
 		if err := deployment.WriteNodeState(w.config.Directory, deployment.NodeWitnessFileName, latest.NodeWitness); err != nil {
 			return err
 		}
 	}
-	w.saved = *latest
-	return nil
+	w.saved = latest
+	return sequenceErr
 }
 
-// detectRestore reports whether the store of directory may lack what the node has signed. It otherwise marks the store as current.
-func (w *witness) detectRestore(directory *storage.Directory) (isRestored bool, err error) {
-	provenance, err := directory.ReadProvenance()
+// detectRestore reports whether the store may lack what the node has signed. It otherwise marks the store as current.
+func (w *witness) detectRestore() (isRestored bool, err error) {
+	provenance, err := w.directory.ReadProvenance()
 	if err != nil {
 		return false, fmt.Errorf("check whether the data directory was restored: %w", err)
 	}
 	isFirstStart := deployment.ConsumeFirstStart(w.config.Directory)
 	// Without a witness, an unmarked store is that of a node that is being upgraded.
 	if provenance == storage.StoreCurrent || !w.hadFile && (provenance == storage.StoreUnmarked || provenance == storage.StoreCreated && isFirstStart) {
-		return false, directory.MarkCurrent()
+		return false, w.directory.MarkCurrent()
 	}
 	w.logger.Info("the data directory is empty or a copy, so it counts as restored until the node is ready")
 	return true, nil

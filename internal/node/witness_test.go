@@ -2,22 +2,82 @@ package node
 
 import (
 	"log/slog"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/config/deployment"
+	"github.com/lorvane/quorate/internal/node/storage"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+	"github.com/lorvane/quorate/record"
 )
 
-func TestWitnessOfAnotherClusterIsRefused(t *testing.T) {
-	config := &deployment.NodeConfig{Directory: t.TempDir(), Cluster: &cluster.Config{ID: "old"}}
-	note := string(checkpoint.Checkpoint{Origin: config.Cluster.GetOrigin(0), Size: 9}.FormatText()) + "\n"
-	require.NoError(t, deployment.WriteNodeState(config.Directory, deployment.NodeWitnessFileName, deployment.Witness{Checkpoint: note}))
-	_, err := openWitness(config, slog.Default())
+func newWitnessConfig(t *testing.T) *deployment.NodeConfig {
+	return &deployment.NodeConfig{Directory: t.TempDir(), Cluster: &cluster.Config{ID: "old"}}
+}
+
+func openTestWitness(t *testing.T, config *deployment.NodeConfig) *witness {
+	directory, err := storage.OpenDirectory(t.TempDir(), storage.Identity{})
 	require.NoError(t, err)
-	config.Cluster.ID = "new"
-	_, err = openWitness(config, slog.Default())
+	t.Cleanup(func() { require.NoError(t, directory.Close()) })
+	w, err := openWitness(config, directory, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	return w
+}
+
+func saveCheckpoint(w *witness, logSize uint64, isReady bool) {
+	note := append(checkpoint.Checkpoint{Origin: w.config.Cluster.GetOrigin(0), Size: logSize}.FormatText(), '\n')
+	w.observeView(&view{}, &view{ready: isReady, logSize: logSize, certifiedSize: logSize, certifiedNote: note, status: &record.Status{}})
+	w.saveState()
+}
+
+func TestWitnessOfAnotherClusterIsRefused(t *testing.T) {
+	w := openTestWitness(t, newWitnessConfig(t))
+	saveCheckpoint(w, 9, true)
+	_, err := openWitness(w.config, w.directory, w.logger)
+	require.NoError(t, err)
+	w.config.Cluster.ID = "new"
+	_, err = openWitness(w.config, w.directory, w.logger)
 	require.ErrorContains(t, err, "is of committee quorate/old/0")
+}
+
+func TestOnlyAReadyNodeReplacesALargerWitnessCheckpoint(t *testing.T) {
+	config := newWitnessConfig(t)
+	w := openTestWitness(t, config)
+	saveCheckpoint(w, 32, true)
+	saveCheckpoint(w, 3, false)
+	require.EqualValues(t, 32, openTestWitness(t, config).saved.logSize)
+	saveCheckpoint(w, 3, true)
+	require.EqualValues(t, 3, openTestWitness(t, config).saved.logSize)
+}
+
+func TestVolumeSnapshotCountsAsRestoredAndPowerLossDoesNot(t *testing.T) {
+	w := openTestWitness(t, newWitnessConfig(t))
+	reopenWitness := func() (isRestored bool) {
+		var err error
+		w, err = openWitness(w.config, w.directory, w.logger)
+		require.NoError(t, err)
+		isRestored, err = w.detectRestore()
+		require.NoError(t, err)
+		return isRestored
+	}
+	require.NoError(t, w.directory.MarkCurrent())
+	saveCheckpoint(w, 1, true)
+	require.False(t, reopenWitness(), "a restart")
+	require.NoError(t, w.directory.WriteWitnessSequence(w.saved.Sequence+1))
+	require.False(t, reopenWitness(), "a power loss between the two writes")
+
+	// A snapshot preserves the inode of the marker, so only the sequence differs after a rollback.
+	sequencePath := filepath.Join(filepath.Dir(w.directory.RationalePath), "store", "WITNESS_SEQUENCE")
+	snapshot, err := os.ReadFile(sequencePath)
+	require.NoError(t, err)
+	saveCheckpoint(w, 2, true)
+	require.NoError(t, os.WriteFile(sequencePath, snapshot, 0o600))
+	require.True(t, reopenWitness(), "a rollback")
+	require.True(t, reopenWitness(), "a restart before MarkCurrent")
+	require.NoError(t, w.directory.MarkCurrent())
+	require.False(t, reopenWitness(), "a restart after MarkCurrent")
 }

@@ -26,6 +26,8 @@ type NodeWitness struct {
 	Witness
 	// RevokedClientKeys holds the public keys whose revocation the node has executed.
 	RevokedClientKeys [][]byte `json:"revoked_client_keys,omitempty"`
+	// Sequence increases with each write. The store receives it first, so a store with a lower one was rolled back.
+	Sequence uint64 `json:"sequence,omitzero"`
 }
 
 // ConsumeFirstStart reports whether it has durably deleted FirstStartFileName. A file that cannot be

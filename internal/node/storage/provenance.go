@@ -25,7 +25,8 @@ type Provenance int
 const (
 	// StoreUnmarked consists of the files that a release without markers has written.
 	StoreUnmarked Provenance = iota
-	// StoreCreated was empty when OpenDirectory or CloseAndQuarantine created it, or is a copy of a StoreUnmarked.
+	// StoreCreated was empty when OpenDirectory or CloseAndQuarantine created it, is a copy of a StoreUnmarked,
+	// or is a snapshot that ReconcileWitnessSequence has detected.
 	StoreCreated
 	// StoreCopied consists of other files than those that MarkCurrent has marked.
 	StoreCopied
