@@ -1,0 +1,41 @@
+package voting_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
+)
+
+var holdingAges = &wire.TimerAges{IsHoldingBallots: true}
+
+// The first peer lies, and the other two hold their ballots in turn.
+func TestFalseHoldPostponesAnExpiryOnlyByTheLongestHonestHold(t *testing.T) {
+	const holdDuration = expiry / 4
+	f := newFixture(t)
+	f.admitClaim()
+	f.AdoptTimerAges([]*wire.TimerAges{holdingAges, holdingAges, nil})
+	f.advanceTime(holdDuration)
+	f.AdoptTimerAges([]*wire.TimerAges{holdingAges, nil, holdingAges})
+	f.advanceTime(holdDuration)
+	f.AdoptTimerAges([]*wire.TimerAges{holdingAges, nil, nil})
+	watermark := f.readExpiryWatermarkAfter(expiry - holdDuration + time.Second)
+	require.EqualValues(t, 1, max(watermark, f.readExpiryWatermarkAfter(holdDuration)))
+	knownissue.ExpectFailure(t, "bug-false-holds-stop-timers.md", func(t testing.TB) { require.EqualValues(t, 1, watermark) })
+}
+
+// One of two holders is down for half an expiry. After its start it adopts the age that this replica reports.
+func TestExpiryStaysStoppedWhileAHolderIsDown(t *testing.T) {
+	f := newFixture(t)
+	f.admitClaim()
+	f.AdoptTimerAges([]*wire.TimerAges{holdingAges, holdingAges})
+	f.advanceTime(expiry / 4)
+	require.Empty(t, f.BuildTimerAges().ExpiryWatermarks)
+	f.AdoptTimerAges([]*wire.TimerAges{holdingAges})
+	f.advanceTime(expiry / 2)
+	watermarks := f.BuildTimerAges().ExpiryWatermarks
+	knownissue.ExpectFailure(t, "bug-stopped-dissenter-misses-expiry.md", func(t testing.TB) { require.Empty(t, watermarks) })
+}
