@@ -30,3 +30,11 @@ The other four denied 8 s after the outage. Without the stop, the claim aborted.
 Counting unreachable peers as holders was rejected on paper: one liar beside four dead nodes would stop every timer, and it would extend [the delay from false holds](bug-false-holds-stop-timers.md).
 The argument above does not cover this case. A budget of held time for each attempt might fix it, and was not built.
 `TestExpiryStaysStoppedWhileAHolderIsDown` is expected to fail.
+
+## Unacknowledged shards
+
+Another model tester had a claim paid while its three dissenters kept running. Four liars acknowledged none of their shards, and one honest approver paused for 20.5 s after its vote.
+
+A vote is released only once nine nodes store its rationale, and the dissenters reached eight. To the others they look like liars that withhold their ballots, so waiting for them would break the 30 s.
+Releasing the vote sooner would break the promise that an honest rationale survives the loss of four disks. That trade was not made.
+The case `unacknowledged shards` of `TestDissentOfStoppedReplicasPreventsTheCommit` stalls the dissenters' dispersal, and is expected to fail.

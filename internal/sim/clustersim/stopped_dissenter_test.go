@@ -40,6 +40,12 @@ func TestDissentOfStoppedReplicasPreventsTheCommit(t *testing.T) {
 				r.restartMachine(r.machines[index], duration)
 			}
 		}},
+		"unacknowledged shards": {5 * time.Second, 20 * time.Second, func(r *timedRun, duration time.Duration) {
+			for index := range firstFour.All() {
+				outage := &r.machines[index].dispersalOutage
+				outage.startTime, outage.endTime = r.now, r.now+duration
+			}
+		}},
 		"pause": {5 * time.Second, 20 * time.Second, func(r *timedRun, duration time.Duration) { r.pauseReplicas(firstFour, duration) }},
 	} {
 		t.Run(name, func(t *testing.T) {
