@@ -104,3 +104,28 @@ func TestRetriesAfterAnOutageCauseCaution(t *testing.T) {
 	require.Equal(t, 2*disputedClaimCount-paidBeforeCaution, f.countAborts())
 	require.Zero(t, f.calibration.GetReport().Replicas[7].DivergentCount, "a retry affects no standing")
 }
+
+// Liars of several families report canceled calls before any other ballot, which keeps the committee cautious.
+func TestFalseCancellationsBlockNoFurtherPayments(t *testing.T) {
+	const claimCount = 40
+	for _, test := range []struct {
+		cancelingLiars     []int
+		pattern            string
+		expectedAbortCount int
+	}{
+		{fourReplicas, nineApprove, 0},
+		{[]int{7, 10}, "DAAADAA.AA.AA", countContestedClaims(t, 0, claimCount)},
+	} {
+		f := newFixtureWithFrequentBlockers(t)
+		for index := range claimCount {
+			subject := f.admitClaim(fmt.Sprint("C", index), 1)
+			vote := newVote(subject, abstention)
+			vote.AbstentionReason = decision.ReasonStoppedAtDecision
+			f.executeRound(test.cancelingLiars, encodeVoteItem(vote))
+			f.castBallots(subject, test.pattern)
+		}
+		require.NotZero(t, f.calibration.GetSupportMargin())
+		require.Equal(t, test.expectedAbortCount, f.countAborts(), test.pattern)
+		f.requireHistory(fmt.Sprint("C", claimCount-1), approval.PayoutCents, "")
+	}
+}
