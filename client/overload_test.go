@@ -159,7 +159,11 @@ func TestOverloadByOneKeyKeepsTheGoodputAndSparesAnotherKey(t *testing.T) {
 		// Dispersal may be idle only until the first claims are ordered and answered, and while the last calls run.
 		firstVoteTime := startTime + 2*time.Second
 		require.Less(t, time.Duration(unusedNanoseconds.Load()), firstVoteTime)
-		busyDuration := time.Duration(len(flood.waits)+len(light.waits)) * time.Second / voteRate
+		decidedCount := int64(len(flood.waits) + len(light.waits))
+		for _, replica := range s.replicas {
+			require.LessOrEqual(t, replica.dispersalCount.Load(), decidedCount)
+		}
+		busyDuration := time.Duration(decidedCount) * time.Second / voteRate
 		lastVoteTime := max(firstVoteTime+busyDuration, time.Duration(lastReplyNanoseconds.Load()))
 		require.Less(t, max(flood.lastDecisionTime, light.lastDecisionTime), lastVoteTime+time.Second)
 	})

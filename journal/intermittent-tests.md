@@ -26,7 +26,7 @@ refusals, 31 or more aborts, and 18 s. Two assertions stay near their limits:
 | An endpoint of 25 calls a second | 149 | 35.4 to 44.2 s against 47.6 s |
 
 The first then failed in 3 of 33 runs. A trace showed that dispersal was never idle during the overload. What varied was the model latency of the last admitted claims,
-which the test counted as lost goodput. It now excludes the time of those calls, and requires full use of dispersal before them instead of 95%.
+which the test counted as lost goodput. It now excludes the time of those calls, and requires full use of dispersal before them instead of 95%, and at most one dispersal for each decision.
 It passed 200 of 200 runs, and fails if dispersal is 1.25% slower.
 
 ## The cost of the default run
