@@ -1,4 +1,4 @@
-# A lost request got no backup call, and its denial was lost
+# A lost request got no backup call, and its denial was lost (partly open)
 
 **Found by** two model testers as a lead, in reruns of [an earlier bug](bug-backup-answer-misses-expiry.md). An independent model tester of the connectors reproduced it.
 
@@ -30,7 +30,8 @@ Backup calls still add aborts on an endpoint that shares its throughput among it
 Before this whole fix, that burst aborted none in four runs. Limiting the backup calls of a silent endpoint to an eighth of the ballots also left none.
 It was not kept, because a model of 7 s then lost ballots of a lost burst, which lets disputed claims be paid.
 
-**Limit.** If hung requests hold every slot of `max_concurrency`, a backup call would have to replace one. Nothing distinguishes that request from one that will answer in time.
+**Still open.** If hung requests hold every slot of `max_concurrency`, a backup call would have to replace one. Nothing distinguishes that request from one that will answer in time.
 For the same reason, a request is repeated only after 1.25 median latencies, which is too late if fewer than 2.25 remain.
+Expected to fail: `TestRequestThatIsLostLateIsRepeatedInTime`.
 
 **Test.** `TestEveryLostRequestIsRepeatedBeforeTheExpiry`, `TestBackupCallAvoidsSilentConnections`, `TestConsecutiveBackupCallsReuseTheNewConnection`, `TestLateRepliesInOrderCauseNoBackupCalls`, `TestFewLateRepliesDelayNoBackupCall`, `TestLostRetryAfterAnOutageIsRepeated`, `TestLostBurstOfASlowModelIsRepeated`, `TestHeldBallotsEndWithin30SecondsOfAHang`.

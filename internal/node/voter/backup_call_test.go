@@ -19,6 +19,7 @@ import (
 	"github.com/lorvane/quorate/internal/node/model"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/simmodel"
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
 
 // slowDissentModel suspects fraud in the primary call of each ballot, after primaryLatency. Any other call
@@ -159,6 +160,15 @@ func TestLostRetryAfterAnOutageIsRepeated(t *testing.T) {
 	require.EqualValues(t, 1, countAnswersAfterLoss(t, 1, 4*time.Second, 8*time.Second, 11*time.Second))
 }
 
+func TestRequestThatIsLostLateIsRepeatedInTime(t *testing.T) {
+	for name, errorDuration := range map[string]time.Duration{"backup call": 0, "retry": 9 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			answerCount := countAnswersAfterLoss(t, 1, 6*time.Second, errorDuration, 12*time.Second)
+			knownissue.ExpectFailure(t, "bug-lost-request-gets-no-backup.md", func(t testing.TB) { require.EqualValues(t, 1, answerCount) })
+		})
+	}
+}
+
 func TestLostBurstOfASlowModelIsRepeated(t *testing.T) {
 	require.EqualValues(t, 30, countAnswersAfterLoss(t, 30, 7*time.Second, 0, time.Second))
 }
@@ -201,19 +211,48 @@ func TestBackupAnswerPrecedesAShortenedExpiry(t *testing.T) {
 	})
 }
 
+// A dissenting answer is released at its arrival, so no later pause of the process can lose it.
 func TestBackupAnswerIsHeldOnlyIfItAgreesWithTheLeadingForm(t *testing.T) {
 	const primaryLatency = 12 * time.Second
-	for leadingCode, expectedCode := range map[string]string{"EXCLUDED_PERIL": "SUSPECTED_FRAUD", "SUSPECTED_FRAUD": "EXCLUDED_PERIL"} {
+	for leadingCode, expected := range map[string]struct {
+		code string
+		wait time.Duration
+	}{
+		"":                {"SUSPECTED_FRAUD", primaryLatency},
+		"EXCLUDED_PERIL":  {"SUSPECTED_FRAUD", primaryLatency},
+		"SUSPECTED_FRAUD": {"EXCLUDED_PERIL", checker.GetDefaultPolicy().GetAnswerWindow() + 100*time.Millisecond},
+	} {
 		runWithLoadFixture(t, "models: {settings: {hedging: balanced}}", func(t *testing.T, f *loadFixture) {
-			f.offerLoad(peakInterval, 10*time.Second)
-			f.ballots.Wait()
-			time.Sleep(time.Minute)
+			f.source = slowDissentModel{time.Second}
+			f.evaluateBallot(firstOrdinal)
 			f.source = slowDissentModel{primaryLatency}
 			f.config.GetProgress = func(*Attempt) (progress Progress) {
-				progress.LeadingForm = claim.Form{Verdict: claim.Deny, ReasonCodes: []string{leadingCode}}
+				if leadingCode != "" {
+					progress.LeadingForm = claim.Form{Verdict: claim.Deny, ReasonCodes: []string{leadingCode}}
+				}
 				return progress
 			}
-			require.Equal(t, []string{expectedCode}, f.evaluateBallot(firstOrdinal).Form.ReasonCodes)
+			startTime := time.Now()
+			require.Equal(t, []string{expected.code}, f.evaluateBallot(firstOrdinal).Form.ReasonCodes)
+			require.Equal(t, expected.wait, time.Since(startTime), "leadingCode %q", leadingCode)
 		})
 	}
+}
+
+func TestDissentingBackupAnswerPrecedesTheExpiryAfterAPause(t *testing.T) {
+	const pauseDuration = 3 * time.Second
+	runWithLoadFixture(t, "", func(t *testing.T, f *loadFixture) {
+		f.source = slowDissentModel{time.Hour}
+		f.config.GetProgress = func(*Attempt) (progress Progress) {
+			progress.LeadingForm.Verdict = claim.Approve
+			return progress
+		}
+		time.AfterFunc(time.Second, func() {
+			f.mutex.Lock()
+			defer f.mutex.Unlock()
+			f.ModelEvaluator.startTime = f.ModelEvaluator.startTime.Add(-pauseDuration)
+		})
+		require.Equal(t, []string{"EXCLUDED_PERIL"}, f.evaluateBallot(firstOrdinal).Form.ReasonCodes)
+		require.Less(t, time.Since(f.startTime), testTimeout-pauseDuration)
+	})
 }
