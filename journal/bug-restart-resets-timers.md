@@ -14,7 +14,7 @@ Nothing is stored, so the timers start again exactly when at most f nodes keep r
 Absence is no longer carried over a restart. The expiry alone bounds the wait, and an absence from before a full restart could name a node that is starting too.
 
 A first version sent ages as fractions of the expiry. A tester showed that nodes with a longer `expiry` then adopted the shorter one of their peers, so a status now names its sender's.
-The same tester restarted one of five nodes that held their ballots through a model outage. It adopted the age of the other eight, and a disputed claim was paid, as it had been before this fix. All timers now stop while f+1 peers hold their ballots.
+The same tester restarted one of five nodes that held their ballots through a model outage. It adopted the age of the other eight, and a disputed claim was paid, as it had been before this fix. Reported ages now [exclude](bug-false-holds-stop-timers.md) the time in which f+1 peers held their ballots.
 
 A clock in the ledger was rejected on paper. Liars could hold it at the slowest honest timer during an admission, and then let it jump. It would also survive a full restart.
 

@@ -26,8 +26,8 @@ A model call cannot be resumed after its connection has closed.
 An independent model tester had a claim paid although no dissenter's node stopped. Five models were down for 16 s, and one of those nodes, which approved, was dead for 10 s of them.
 The other four denied 8 s after the outage. Without the stop, the claim aborted.
 
-[All timers stop](bug-restart-resets-timers.md) only while five connected nodes hold their ballots. The eight others therefore ran on, and the restarted node adopted their age and gave the ninth report.
-Counting unreachable peers as holders was rejected on paper: one liar beside four dead nodes would stop every timer, and it would extend [the delay from false holds](bug-false-holds-stop-timers.md).
+[Reported ages stop](bug-restart-resets-timers.md) only while five connected nodes hold their ballots. The eight others therefore ran on, and the restarted node adopted their age and gave the ninth report.
+Counting unreachable peers as holders was rejected on paper: four liars would then stop the reported ages throughout a rolling restart, which would postpone every expiry again.
 The argument above does not cover this case. A budget of held time for each attempt might fix it, and was not built.
 `TestExpiryStaysStoppedWhileAHolderIsDown` is expected to fail.
 

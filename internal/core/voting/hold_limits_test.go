@@ -2,7 +2,6 @@ package voting_test
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -13,7 +12,7 @@ import (
 var holdingAges = &wire.TimerAges{IsHoldingBallots: true}
 
 // The first peer lies, and the other two hold their ballots in turn.
-func TestFalseHoldPostponesAnExpiryOnlyByTheLongestHonestHold(t *testing.T) {
+func TestHoldsOfPeersDoNotPostponeTheOwnExpiry(t *testing.T) {
 	const holdDuration = expiry / 4
 	f := newFixture(t)
 	f.admitClaim()
@@ -22,9 +21,7 @@ func TestFalseHoldPostponesAnExpiryOnlyByTheLongestHonestHold(t *testing.T) {
 	f.AdoptTimerAges([]*wire.TimerAges{holdingAges, nil, holdingAges})
 	f.advanceTime(holdDuration)
 	f.AdoptTimerAges([]*wire.TimerAges{holdingAges, nil, nil})
-	watermark := f.readExpiryWatermarkAfter(expiry - holdDuration + time.Second)
-	require.EqualValues(t, 1, max(watermark, f.readExpiryWatermarkAfter(holdDuration)))
-	knownissue.ExpectFailure(t, "bug-false-holds-stop-timers.md", func(t testing.TB) { require.EqualValues(t, 1, watermark) })
+	f.requireExpiryAfter(expiry-2*holdDuration, 1)
 }
 
 // One of two holders is down for half an expiry. After its start it adopts the age that this replica reports.

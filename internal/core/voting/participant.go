@@ -74,9 +74,10 @@ type Participant struct {
 	windowTimer              windowTimer
 	// heldDuration is the total time for which a model outage or a stall of dispersal has held the replica's ballots.
 	heldDuration time.Duration
-	// arePeersHolding stops the clock while more than f peers hold their ballots. They postpone every expiry
-	// anyway, but one of them would adopt that time from the other replicas after a restart or a pause.
-	arePeersHolding bool
+	// peerHoldDuration is the total time on the voting clock for which more than f peers have held their ballots. The reported
+	// ages exclude it, so that a holder does not adopt it after a restart or a pause. The timers include it, because f holders may lie.
+	peerHoldDuration time.Duration
+	arePeersHolding  bool
 	// ownRound is that of the last AdvanceTimers.
 	ownRound uint64
 	// silences holds the time on the voting clock since the last message of each peer.

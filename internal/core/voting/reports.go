@@ -30,7 +30,7 @@ type health struct {
 func (p *Participant) AdvanceTimers(now time.Duration, state State) {
 	p.state = state
 	ownRound := p.config.GetRounds().Own
-	step, wasPaused, hasResumed := p.clock.advanceTo(now, state.CanOrder && !state.IsDispersalStalled && !state.IsHoldingBallots && !p.arePeersHolding)
+	step, wasPaused, hasResumed := p.clock.advanceTo(now, state.CanOrder && !state.IsDispersalStalled && !state.IsHoldingBallots)
 	// The replica detects an interruption late, and its peers may recover from it later still. A new DAG,
 	// which starts at a lower round, is an interruption too.
 	if hasResumed || ownRound < p.ownRound {
@@ -39,6 +39,9 @@ func (p *Participant) AdvanceTimers(now time.Duration, state State) {
 	// Dispersal also stalls at a replica that is cut off, for which the committee does not wait.
 	if state.IsHoldingBallots || state.IsDispersalStalled && state.CanOrder {
 		p.heldDuration += step
+	}
+	if p.arePeersHolding && p.clock.isRunning && !hasResumed {
+		p.peerHoldDuration += step
 	}
 	p.ownRound, p.nextDeadline = ownRound, noDeadline
 	p.advanceWatermarks()
@@ -56,7 +59,9 @@ func (p *Participant) addAdmissions(admissionCount uint64, window, lineWait time
 	}
 	expiryReduction = max(0, lineWait-p.config.Expiry/4)
 	mark := admissionMark{admissionCount: admissionCount, startTime: p.clock.elapsed, window: window}
-	p.expiryTimer.addMark(admissionMark{admissionCount: admissionCount, startTime: p.clock.elapsed - expiryReduction, heldDuration: p.heldDuration})
+	p.expiryTimer.addMark(admissionMark{
+		admissionCount: admissionCount, startTime: p.clock.elapsed - expiryReduction, heldDuration: p.heldDuration, peerHoldDuration: p.peerHoldDuration,
+	})
 	p.revoteTimer.addMark(mark)
 	p.enterPhase(phaseAnnouncing, p.config.GetRounds().AtCommit, mark)
 	p.advanceWatermarks()

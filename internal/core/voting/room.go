@@ -42,7 +42,7 @@ func (p *Participant) measureLineWait(lineIndex *uint64) time.Duration {
 	case lineIndex == nil:
 		return 0
 	case *lineIndex < p.room.waitTimer.watermark:
-		return min(p.clock.GetLastReading()-p.room.waitTimer.passedStartTime, p.getMaxWaitTimeout())
+		return min(p.clock.GetLastReading()-p.room.waitTimer.passedMark.startTime, p.getMaxWaitTimeout())
 	}
 	for _, mark := range p.room.waitTimer.marks {
 		if *lineIndex < mark.admissionCount {

@@ -23,10 +23,14 @@ func (p *Participant) BuildTimerAges() *wire.TimerAges {
 	}
 	ages := &wire.TimerAges{ExpiryNanoseconds: uint64(p.config.Expiry), IsHoldingBallots: p.state.IsHoldingBallots}
 	if hasOpenTally {
-		ages.ExpiryWatermarks = p.expiryTimer.listAgeWatermarks(p.clock.elapsed, p.config.Expiry, expiryStepCount, openIndex)
+		ages.ExpiryWatermarks = p.expiryTimer.listAgeWatermarks(p.config.Expiry, expiryStepCount, openIndex, func(mark admissionMark) time.Duration {
+			return p.clock.elapsed - mark.startTime - (p.peerHoldDuration - mark.peerHoldDuration)
+		})
 	}
 	if p.ledger.GetWaitingCount() > 0 {
-		ages.WaitWatermarks = p.room.waitTimer.listAgeWatermarks(p.clock.GetLastReading(), p.getMaxWaitTimeout(), waitStepCount, 0)
+		ages.WaitWatermarks = p.room.waitTimer.listAgeWatermarks(p.getMaxWaitTimeout(), waitStepCount, 0, func(mark admissionMark) time.Duration {
+			return p.clock.GetLastReading() - mark.startTime
+		})
 	}
 	return ages
 }
@@ -80,17 +84,17 @@ func (p *Participant) listHonestWatermarks(peerAges []*wire.TimerAges, getWaterm
 }
 
 // listAgeWatermarks returns, for each of stepCount steps of duration, the count up to which all timers have that
-// age at the time now. It omits the steps that cover no index from firstIndex on.
-func (t *watermarkTimer) listAgeWatermarks(now, duration time.Duration, stepCount int, firstIndex uint64) []uint64 {
+// age. It omits the steps that cover no index from firstIndex on.
+func (t *watermarkTimer) listAgeWatermarks(duration time.Duration, stepCount int, firstIndex uint64, computeAge func(admissionMark) time.Duration) []uint64 {
 	watermarks := make([]uint64, stepCount)
 	watermark, marks := t.watermark, t.marks
 	for step := stepCount - 1; step >= 0; step-- {
-		maxStartTime := now - computeStepAge(duration, step, stepCount)
-		for len(marks) > 0 && marks[0].startTime <= maxStartTime {
+		minAge := computeStepAge(duration, step, stepCount)
+		for len(marks) > 0 && computeAge(marks[0]) >= minAge {
 			watermark, marks = marks[0].admissionCount, marks[1:]
 		}
 		// A shortened wait timeout runs out before duration.
-		if watermark <= firstIndex || watermark == t.watermark && t.passedStartTime > maxStartTime {
+		if watermark <= firstIndex || watermark == t.watermark && computeAge(t.passedMark) < minAge {
 			watermarks = watermarks[:step]
 		} else {
 			watermarks[step] = watermark

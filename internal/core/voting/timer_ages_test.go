@@ -161,7 +161,7 @@ func TestAdoptedExpiryIsNotReportedDuringAHold(t *testing.T) {
 	require.EqualValues(t, 1, f.readExpiryWatermarkAfter(tick))
 }
 
-func TestExpiryStopsWhileMoreThanFPeersHoldTheirBallots(t *testing.T) {
+func TestRestartedHolderAdoptsNoTimeInWhichMoreThanFReplicasHeld(t *testing.T) {
 	f, holder := newFixture(t), newFixture(t)
 	f.admitClaim()
 	holder.admitClaim()
@@ -172,7 +172,8 @@ func TestExpiryStopsWhileMoreThanFPeersHoldTheirBallots(t *testing.T) {
 	f.advanceTime(5 * time.Second)
 	f.AdoptTimerAges([]*wire.TimerAges{ages, ages})
 	f.advanceTime(expiry)
-	f.AdoptTimerAges(nil)
-	f.advanceTime(tick)
-	f.requireExpiryAfter(expiry-5*time.Second, 1)
+	holder.state.IsHoldingBallots = false
+	holder.restartAndResume()
+	holder.adoptBesideLiar(f.BuildTimerAges())
+	holder.requireExpiryAfter(expiry-5*time.Second, 1)
 }

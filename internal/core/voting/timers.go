@@ -34,8 +34,8 @@ type admissionMark struct {
 	window time.Duration
 	// startRound is set only in the phases of a window.
 	startRound uint64
-	// heldDuration is Participant.heldDuration at the admission, and is set only for the expiry.
-	heldDuration time.Duration
+	// heldDuration and peerHoldDuration are those of the Participant at the admission, and are set only for the expiry.
+	heldDuration, peerHoldDuration time.Duration
 }
 
 // watermarkTimer turns the voting clock into the number of admissions whose timer has run out.
@@ -43,8 +43,8 @@ type watermarkTimer struct {
 	// marks holds the marks that have not run out, in ascending order up to markedCount.
 	marks                  []admissionMark
 	markedCount, watermark uint64
-	// passedStartTime is the start of the newest mark that has run out.
-	passedStartTime time.Duration
+	// passedMark is the newest mark that has run out.
+	passedMark admissionMark
 }
 
 // addMark has no effect unless mark raises the admission count.
@@ -58,7 +58,7 @@ func (t *watermarkTimer) addMark(mark admissionMark) {
 func (p *Participant) passMarks(timer *watermarkTimer, getDeadline func(admissionMark) time.Duration) []admissionMark {
 	marks := timer.marks
 	for len(timer.marks) > 0 && p.isDue(getDeadline(timer.marks[0])) {
-		timer.watermark, timer.passedStartTime, timer.marks = timer.marks[0].admissionCount, timer.marks[0].startTime, timer.marks[1:]
+		timer.watermark, timer.passedMark, timer.marks = timer.marks[0].admissionCount, timer.marks[0], timer.marks[1:]
 	}
 	return marks[:len(marks)-len(timer.marks)]
 }
