@@ -114,6 +114,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [history-checker](history-checker.md): Checking linearizability on hot histories.
 - [promise-check](promise-check.md): Checking the promises with an independent client on separate machines.
 - [promise-check-3](promise-check-3.md): The same check for rules version 3, under combined faults, and the failures that remain.
+- [promise-check-4](promise-check-4.md): Those schedules for rules version 4, on one machine at lower rates.
 - [deployment](deployment.md): Following the deployment page on real systemd.
 - [documented-limits](documented-limits.md): Documented limits that were faults, and a rehearsal of the runbooks.
 - [design-review](design-review.md): A review of layout, duplication and names.
@@ -129,50 +130,57 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 
 ### Open, wholly or in part
 
-- [An accepted loss can revive records that an earlier one had voided](bug-accepted-loss-revives-void-records.md)
+- [A backup of the discarded side of a fork can pass for the kept log](bug-backup-of-a-discarded-fork.md)
+- [A burst on a batching endpoint aborts admitted claims](bug-burst-on-a-batching-endpoint-aborts.md)
 - [Faulty replicas can report room and then support nothing](bug-false-report-of-room.md)
-- [The repair of a fork can void the whole log](bug-fork-repair-voids-the-log.md)
 - [On a slow gateway link, certified decisions reach their callers late](bug-hedged-log-reads-congest-slow-link.md)
 - [An idle node reported ready during a model outage](bug-idle-node-misses-outage.md)
 - [Honest replicas that block many claims for long are muted](bug-lasting-dissent-is-muted.md)
-- [A gateway signs nothing while its round trip exceeds 3 s](bug-long-round-trip-blocks-signing.md)
+- [A gateway signed nothing while its round trip exceeded 3 s](bug-long-round-trip-blocks-signing.md)
+- [One lost archive entry kept all older ones from new disks](bug-lost-entry-stops-backfill.md)
+- [A lost request got no backup call, and its denial was lost](bug-lost-request-gets-no-backup.md)
 - [After one fast reply on idle nodes, a slow model's refusals can outlast a slowdown](bug-low-base-latency-outlasts-a-slowdown.md)
 - [A faulty replica can fail the migration from format 1](bug-migration-needs-one-cut.md)
 - [A model that omits a marker of long probes abstains on long claims](bug-omitted-marker-taken-for-truncation.md)
-- [A partial halt blocks `accept-loss`](bug-partial-halt-blocks-accept-loss.md)
-- [A gateway pause let the later of two different requests for one claim ID win](bug-pause-reorders-one-claim-id.md)
-- [On a slow gateway link, a burst gets 503 instead of 429](bug-refusal-queries-congest-slow-link.md)
-- [Shards of a relayed author were neither rebuilt nor counted as at risk](bug-relayed-segments-never-rebuilt.md)
-- [A rolling restart postponed every expiry and absence](bug-restart-resets-timers.md)
-- [Retention can drop a claim that was sent after a horizon within a stall](bug-retention-horizon-within-a-stall.md)
-- [A claim within 12 bytes of the size limit cannot be retried](bug-retry-at-size-limit.md)
-- [A revoked client key can be added again after an accepted loss](bug-revoked-key-added-after-a-loss.md)
+- [A restored peer of an earlier release counted as intact](bug-restored-peer-of-an-earlier-release.md)
+- [Retention dropped a claim that was sent after a horizon within a stall](bug-retention-horizon-within-a-stall.md)
+- [An overload pays claims that the slowest nodes deny](bug-saturated-minority-loses-dissent.md)
+- [Admitted claims miss 30 s on saturated processors](bug-saturated-processors-delay-claims.md)
 - [A gateway pause of under 0.3 s can reorder overlapping amendments](bug-short-gateway-pause-reorders.md)
 - [Five seconds of HTTP 503 turned four denials into abstentions](bug-short-outage-drops-dissent.md)
+- [A partition stops ordering if its only bridge is slow](bug-slow-bridge-stops-ordering.md)
 - [A load that starts from idle gets 429 if the model takes over 8 s](bug-slow-cold-model-is-refused.md)
 - [A sudden slowdown of a saturated endpoint aborted admitted claims](bug-slowdown-aborts-admitted-claims.md)
 - [Claims in flight miss 30 s during a lasting slowdown](bug-slowdown-delays-admitted-claims.md)
+- [A disputed claim is paid if its dissenters are stopped for too long](bug-stopped-dissenter-misses-expiry.md)
 - [A truncated prompt could vote](bug-truncated-prompt-votes.md)
-- [An upgrade with a full stop can be taken for a restore](bug-upgrade-taken-for-a-restore.md)
 
 ### Fixed, unless the entry says otherwise
 
 - [Callers that disconnected freed the send window](bug-abandoned-bytes-free-send-window.md)
 - [Abandoned submissions kept their sockets during an outage](bug-abandoned-requests-keep-sockets.md)
 - [A generation that Ollama aborted could vote](bug-aborted-ollama-generation-votes.md)
+- [A node abstained without a call although its endpoint worked again](bug-abstention-after-recovery.md)
+- [`accept-loss` timed out without naming a rejected checkpoint](bug-accept-loss-hides-a-rejection.md)
+- [`accept-loss` reported only a timeout after it had taken effect](bug-accept-loss-hides-its-effect.md)
 - [`accept-loss` voided a log that a running node of format 1 held](bug-accepted-loss-ignores-format-1-holder.md)
 - [An accepted loss revived retired keys](bug-accepted-loss-revives-keys.md)
+- [An accepted loss revived records that an earlier one had voided](bug-accepted-loss-revives-void-records.md)
 - [Liars could let an activation stop four honest nodes](bug-activation-counts-false-supporters.md)
 - [A failed admin command changed some committees](bug-admin-command-applies-partly.md)
 - [An admin command could succeed on a stale status](bug-admin-reads-stale-status.md)
 - [The all-clear did not depend on the shards that votes require](bug-all-clear-without-voted-shards.md)
+- [One amendment admitted a whole waiting history beyond the admission limit](bug-amendment-admits-whole-history.md)
 - [An amendment after a failed line was committed](bug-amendment-after-failed-line.md)
+- [One amendment cost its client key all turns in the waiting line](bug-amendment-blocks-its-key.md)
 - [A gateway reordered amendments after an outage](bug-amendment-order-after-outage.md)
 - [A second attempt failed after a repeated row](bug-attempt-after-repeated-row.md)
 - [Requests for slow rationales filled a gateway's link](bug-audit-broadcast-fills-link.md)
 - [The back-fill of the archive never completed on a slow link](bug-backfill-livelock.md)
+- [Claims missed 30 s after a migration under load](bug-backlog-after-a-migration.md)
 - [A backup call's denial was held past the expiry](bug-backup-answer-misses-expiry.md)
 - [A backup that an earlier loss had voided stopped its node, or kept void archive entries](bug-backup-voided-by-an-earlier-loss.md)
+- [The benchmark reported lost decisions that the feed held](bug-bench-reports-false-losses.md)
 - [`set-policy` refused the tier that blocks all large payouts](bug-blocking-tier-refused.md)
 - [The test of a burst on a slow machine failed now and then](bug-burst-test-failed-intermittently.md)
 - [A response cache turned one sample into four votes](bug-cache-shared-by-replicas.md)
@@ -185,6 +193,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A client that missed every replacement never connected](bug-client-misses-key-rotation.md)
 - [`verify` and `submit --dry-run` ignored the first signal](bug-commands-ignore-signal.md)
 - [The conformance checker missed reordered and refused submissions](bug-conformance-misses-order-and-refusals.md)
+- [An action of the console outlived its sign-out](bug-console-action-outlives-sign-out.md)
 - ["Newest decisions" omitted a committee after a gateway restart](bug-console-activity-order.md)
 - [The console showed $1004 as $4001](bug-console-direction-overrides.md)
 - [A double click filled in the next claim's form](bug-console-double-click.md)
@@ -193,29 +202,35 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [The console announced a held payout as approved](bug-console-held-payout.md)
 - [During an outage, the console blocked readable claims and called hidden data absent](bug-console-outage-pages.md)
 - [The page of a settled claim kept showing an overturned payout](bug-console-outdated-payout.md)
+- [An outdated page of the console read its whole history every 2 s](bug-console-rereads-history.md)
 - [The console did not say whether a resolution was saved](bug-console-unreported-outcome.md)
 - [A context's cause changed the meaning of the Go client's errors](bug-context-cause-changes-errors.md)
 - [Context probes delayed a timely denial until the claim was paid](bug-context-probes-delay-dissent.md)
 - [Context probes ignored `max_concurrency` and the call budget](bug-context-probes-exceed-limits.md)
 - [Restored copies from before an upgrade continued on a timer](bug-copied-store-of-an-earlier-release.md)
+- [The last log line of a corrupt store lacked the repair](bug-corruption-error-on-two-lines.md)
 - [One damaged token file prevented another token's revocation](bug-damaged-token-blocks-revocation.md)
 - [A test of dispersal hung now and then](bug-delivery-stops-virtual-clock.md)
 - [Four denials with different reasons contested nothing](bug-differing-denials-contest-nothing.md)
+- [Four kinds of disputed claims caused no caution](bug-disputes-evade-caution.md)
 - [A repeated submission could miss its decision](bug-duplicate-never-gets-decision.md)
 - [An early abort dropped timely denials, and a retry was paid](bug-early-abort-drops-dissent.md)
 - [Calls on waiting claims overtook those on admitted claims](bug-early-calls-overtake-admitted-claims.md)
+- [The audit of an early commit could never be verified](bug-early-commit-fails-its-audit.md)
 - [An early commit skipped a payout tier](bug-early-commit-skips-tier.md)
 - [A run of disputed claims was paid if its denials came last](bug-early-commits-outrun-caution.md)
 - [Approvals for other reasons made an early payout look final](bug-early-payout-counts-other-reasons.md)
 - [The order of a claim's ballots decided whether its amendment was held](bug-early-payout-depends-on-order.md)
 - [Signatures of the void log delayed the first certificates of a generation](bug-early-signatures-of-a-void-log.md)
 - [An empty node refused the corrected cluster.json](bug-empty-node-refuses-corrected-cluster-file.md)
-- [The repair of a fork can install the discarded side's admins](bug-epoch-chain-mixes-sides-of-a-fork.md)
-- [Equal key changes on both sides of a fork pass the guard](bug-equal-key-changes-pass-the-fork-guard.md)
+- [The repair of a fork installed the discarded side's admins](bug-epoch-chain-mixes-sides-of-a-fork.md)
+- [Equal key changes on both sides of a fork passed the guard](bug-equal-key-changes-pass-the-fork-guard.md)
 - [The three hours of retention were never measured](bug-erasure-time-unmeasured.md)
 - [The JavaScript example changed a claim that was not UTF-8](bug-example-replaces-invalid-utf8.md)
 - [An exhausted quota was not an outage under load](bug-exhausted-quota-not-detected.md)
 - [One token's expiry failed and reordered the submissions of other tokens](bug-expired-token-fails-other-tokens.md)
+- [The pages of an export came from both sides of an accepted loss](bug-export-mixes-two-logs.md)
+- [An export never finished on a link of 256 kbit/s to the gateway](bug-export-page-exceeds-slow-link.md)
 - [`export --claims` never finished on a slow link](bug-export-slow-link.md)
 - [An export with the time offset +24:00 got 500](bug-export-time-offset.md)
 - [A gateway accepted a TLS key that other users could read](bug-exposed-tls-key.md)
@@ -223,6 +238,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A draft in a failed stream was paid](bug-failed-stream-counted-as-complete.md)
 - [A paused node reported a stalled disk](bug-false-disk-stall.md)
 - [One faulty replica could stop an empty cluster of version 1](bug-false-format-1-report.md)
+- [False holds added up the delays of single model outages](bug-false-holds-stop-timers.md)
 - [Nodes counted segments as lost that no vote required](bug-false-lost-segments.md)
 - [A few fast replies of a slow model made refusals outlast their cause](bug-fast-outliers-prolong-overload.md)
 - [The feed lacked a record whose certificate few nodes held](bug-feed-lags-in-partition.md)
@@ -230,19 +246,25 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A lost context probe made a working model unavailable](bug-filler-probe-blocks-outage-probe.md)
 - [A finished long read was discarded with 503](bug-final-token-check-reuses-expired-deadline.md)
 - [A flipped bit in the last frame of the block log was read as a torn write](bug-flipped-bit-read-as-torn-write.md)
+- [The repair of a fork ignored the discarded side's `witness.json`](bug-fork-repair-ignores-witness.md)
 - [A fork's repair mixed the epochs of both sides](bug-fork-repair-mixes-epochs.md)
+- [The repair of a fork voided the whole log](bug-fork-repair-voids-the-log.md)
 - [The kept side of a fork executed, and owed, the claims of the discarded side](bug-fork-sides-mix.md)
 - [Backups of format 1 could not be restored after a later key change](bug-format-1-backup-after-a-key-change.md)
 - [A node with data of format 1 could not join migrated peers](bug-format-1-node-never-joins.md)
 - [Default hedging added wrong commits](bug-hedging-hides-dissent.md)
 - [The 8-of-13 code lost rationales with six lost disks](bug-high-rate-code-loses-rationales.md)
+- [Amendments on one HTTP/2 connection committed out of order](bug-http2-streams-reorder.md)
 - [Idle probes used up a rate limit](bug-idle-probes-spend-rate-limit.md)
 - [A crash during a state transfer deadlocked a quorum with intact disks](bug-interrupted-transfer-deadlock.md)
 - [A typing error in a prompt aborted every claim](bug-invalid-prompt-is-loaded.md)
 - [An invalid row did not stop all of its histories](bug-invalid-row-reorders-history.md)
+- [A lagging node briefly reported a fork](bug-lag-reported-as-a-fork.md)
 - [A lagging clock and a stopped node froze the record time](bug-lagging-clock-freezes-record-time.md)
 - [Some reads got their 503 after more than 8 s](bug-late-read-timeouts.md)
 - [A node that an activation had stopped refused its upgrade](bug-late-upgrade-refuses-replay.md)
+- [A long round trip slowed the recovery of a node](bug-latency-limits-catch-up.md)
+- [The refusal of a format 1 cursor named a false cause](bug-legacy-cursor-reported-as-void.md)
 - [Liars made a replica abstaining that supported every commit](bug-liars-mute-a-supporter.md)
 - [A token limited to $100 could take back $4,325](bug-limited-token-lowers-total.md)
 - [An unquoted line break in the last column cut a narrative](bug-line-break-cuts-narrative.md)
@@ -251,6 +273,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A lost `add-client-key` could not be repeated](bug-lost-client-key-cannot-be-added.md)
 - [A lost policy was replaced by the current one, and a replay could differ](bug-lost-policy-replaced-by-current.md)
 - [`model eval` scored against a resolution that was itself overturned](bug-model-eval-overturned-resolution.md)
+- [A new disk omitted claims that its peers retained](bug-new-disk-prunes-open-claims.md)
 - [A cluster under rules version 2 let a retry undo a denial](bug-no-holds-before-activation.md)
 - [`QuorateNoQuorum` stayed silent while the nodes could not reach each other](bug-no-quorum-alert-silent.md)
 - [One faulty peer made a recovering node install every old snapshot](bug-old-snapshots-prolong-recovery.md)
@@ -264,9 +287,15 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [An outage outlasted the policy or the settings that caused it](bug-outage-outlasts-policy-rollback.md)
 - [A gateway that was cut off served outdated payments](bug-outdated-lists-in-partition.md)
 - [One padded rationale made audits fail for good](bug-oversized-rationale-blocks-audits.md)
+- [A partial halt blocked `accept-loss`](bug-partial-halt-blocks-accept-loss.md)
+- [An unfinished state transfer made the runbook a dead end](bug-partial-import-blocks-accept-loss.md)
 - [A network outage that also cut off the models aborted every claim in flight](bug-partition-aborts-claims-in-flight.md)
 - [A paused gateway reordered originals, overturns and batches](bug-pause-guard-misses-submissions.md)
+- [After a gateway pause, an amendment overtook its original](bug-pause-guard-uses-parsing-order.md)
+- [A gateway pause let the later of two different requests for one claim ID win](bug-pause-reorders-one-claim-id.md)
 - [A paused gateway reordered amendments](bug-paused-gateway-reorders.md)
+- [`quorate payments` repeated a page that the gateway had truncated](bug-payments-repeats-a-truncated-page.md)
+- [`/v1/payments` answered `503` later than documented](bug-payments-time-out-late.md)
 - [A ping event failed a stream](bug-ping-event-fails-a-stream.md)
 - [A policy could use a timestamp, and exclude an honest replica](bug-policy-hides-timestamp.md)
 - [`policy test` reported a change for the unchanged policy](bug-policy-test-false-change.md)
@@ -278,10 +307,15 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A denial that quoted an object was counted as that object](bug-quoted-object-counted-as-answer.md)
 - [Rationales could outlive the retention horizon](bug-rationales-outlive-retention.md)
 - [A gateway was ready while no claim could commit](bug-readiness-with-mixed-faults.md)
+- [`/readyz` stayed 200 while the model hung or gave only unusable replies](bug-ready-without-usable-replies.md)
 - [A resolution was dated before its request](bug-record-dated-before-request.md)
+- [On a slow gateway link, a burst got 503 instead of 429](bug-refusal-queries-congest-slow-link.md)
+- [One pass refused more claims under faults than the pass before](bug-refusals-under-faults.md)
+- [Claims that the endpoint refused held their room](bug-refused-claims-hold-room.md)
 - [An amendment that was refused for its terms could be replayed](bug-refused-terms-replayed.md)
 - [Ten claims that always got 429 lowered the concurrency limit to 1](bug-rejected-claims-lower-concurrency.md)
 - [Relay frames of faulty replicas throttled the links between honest nodes](bug-relay-frames-throttle-forwarder.md)
+- [Shards of a relayed author were neither rebuilt nor counted as at risk](bug-relayed-segments-never-rebuilt.md)
 - [A node repaired a damaged shard file into that file](bug-repair-into-damaged-shard-file.md)
 - [The repeat of a committed claim got 429](bug-repeat-gets-overloaded.md)
 - [A repeated replacement failed although it was in force](bug-repeated-replacement-fails.md)
@@ -292,17 +326,23 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A disk that had met the other side of a fork failed its own replay](bug-replay-of-a-forked-slot.md)
 - [The end of a reply reached the log](bug-reply-text-in-log.md)
 - [Tokens without the scope `read` saw resolutions](bug-resolution-without-read-scope.md)
+- [Two kinds of resolution upheld a dissent without refunding it](bug-resolutions-miss-refunds.md)
 - [The OpenRouter example let a plugin turn a quotation into a vote](bug-response-healing-hides-prose.md)
+- [Faults of nodes in turn postponed expiries, and a full restart shortened them](bug-restart-resets-timers.md)
 - [Repeated restarts hid a replica that never voted](bug-restarts-hide-missed-ballots.md)
 - [A node that restarted often never pruned](bug-restarts-prevent-pruning.md)
 - [A restored node signed a second block in an open round](bug-restored-node-splits-round.md)
 - [Restored nodes continued on a timer, and certified a second outcome](bug-restored-nodes-continue-on-a-timer.md)
+- [Retention dropped the claim of an overturn that was sent after the horizon](bug-retention-drops-later-overturn.md)
 - [Retention dropped a queued claim without `--drop-queued`](bug-retention-drops-queued-claim.md)
 - [Applying a retention proposal dropped queued claims](bug-retention-proposal-drops-queued-claim.md)
 - [Over HTTPS, commands sent every retry on a dead connection](bug-retries-on-dead-connection.md)
+- [A `Retry-After` below the expiry dropped denials](bug-retry-after-drops-dissent.md)
+- [A claim within 12 bytes of the size limit could not be retried](bug-retry-at-size-limit.md)
 - [A retry paid a row that a later row corrected](bug-retry-ignores-conflicting-row.md)
 - [A retry used up the attempt of a corrected row](bug-retry-preempts-corrected-row.md)
 - [A revoked client key was authorized again](bug-revoked-client-key-added-again.md)
+- [A revoked client key was added again after an accepted loss](bug-revoked-key-added-after-a-loss.md)
 - [Submissions that got 403 for a revoked client key were committed](bug-revoked-key-refusal-takes-effect.md)
 - [The revote added wrong commits](bug-revote-adds-wrong-commits.md)
 - [Rotating a token removed its expiry](bug-rotation-drops-expiry.md)
@@ -310,9 +350,11 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A second restore from the same backups advised discarding the only copy of the log](bug-second-restore-discards-records.md)
 - [A Go client deleted the gateway's checkpoint](bug-shared-directory-loses-checkpoint.md)
 - [A row that was cut short was submitted without its facts](bug-short-row-drops-facts.md)
+- [Denials were lost after a network outage of their site](bug-site-outage-drops-dissent.md)
 - [An amendment that was reported as skipped was committed](bug-skipped-amendment-committed.md)
 - [Slow claims of one client key made another key's claims get 429](bug-slow-claims-hold-all-room.md)
 - [The test of an overloaded minority failed once in 400 runs](bug-slow-minority-test-failed-intermittently.md)
+- [An upload of over 0.1 s committed after a later amendment](bug-slow-upload-loses-its-position.md)
 - [A sudden slowdown stopped ordering, and admissions continued](bug-slowdown-stops-ordering.md)
 - [A run of similar claims muted the replicas that denied them](bug-sorted-batch-mutes-dissenters.md)
 - [`accept-loss` reported success with the proposal of an earlier loss](bug-stale-loss-proposal.md)
@@ -329,7 +371,9 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A birth date of 1955 became 2055](bug-two-digit-year-in-fact.md)
 - [An uncertified epoch record blocked `accept-loss` forever](bug-uncertified-epoch-blocks-accept-loss.md)
 - [A narrative could spell a control token](bug-unescaped-control-token.md)
+- [A stream with an unknown error event voted](bug-unknown-stream-event-ignored.md)
 - [`quorate up` never became ready after a replacement](bug-up-after-replacement.md)
+- [An upgrade with a full stop was taken for a restore](bug-upgrade-taken-for-a-restore.md)
 - [A slow upload was reported as an invalid claim](bug-upload-timeout-is-invalid-claim.md)
 - [Valid streams and reasoning blocks were misparsed](bug-valid-replies-misparsed.md)
 - [`verify --complete` accepted a later `since`, and an emptied export](bug-verify-accepts-edited-export.md)
@@ -337,11 +381,15 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [`verify` ignored an edited decision beside a `standing`](bug-verify-ignores-members-of-error.md)
 - [`verify` missed a fork that two proofs showed](bug-verify-misses-fork.md)
 - [`verify` refused three genuine documents](bug-verify-refuses-genuine-documents.md)
+- [`verify` missed a fork if one side was a page of an export](bug-verify-skips-forks-of-export-pages.md)
 - [An abort of rules version 2 with eight denials held no retry](bug-version-2-abort-opens-no-dissent.md)
+- [A void record made one node refuse a resolution that the others accepted](bug-void-adoption-hides-policy.md)
 - [A node whose backup held a void epoch exited without naming the repair](bug-void-epoch-backup-exits.md)
 - [Under rules version 2, a vote from before an accepted loss could exclude an honest replica](bug-void-vote-under-rules-2.md)
+- [A snapshot of the data volume counted as intact](bug-volume-snapshot-counts-as-intact.md)
 - [A waiting claim was paid under a replaced policy](bug-waiting-claim-keeps-old-policy.md)
 - [Tests had been weakened, or depended on the machine](bug-weakened-and-timing-dependent-tests.md)
 - [A withheld or old loss acceptance halted a serving cluster](bug-withheld-loss-acceptance.md)
 - [A withheld rationale could make an audit time out](bug-withheld-rationale.md)
+- [A node kept the `witness.json` of an earlier cluster](bug-witness-of-another-cluster.md)
 - [Nodes that started with wrong clocks moved the record time into the future](bug-wrong-clocks-at-start.md)
