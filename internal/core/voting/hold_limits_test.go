@@ -36,3 +36,13 @@ func TestExpiryStaysStoppedWhileAHolderIsDown(t *testing.T) {
 	watermarks := f.BuildTimerAges().ExpiryWatermarks
 	knownissue.ExpectFailure(t, "bug-stopped-dissenter-misses-expiry.md", func(t testing.TB) { require.Empty(t, watermarks) })
 }
+
+func TestHoldsBeforeAnAdmissionDoNotLowerItsReportedAge(t *testing.T) {
+	f := newFixture(t)
+	f.AdoptTimerAges([]*wire.TimerAges{holdingAges, holdingAges})
+	f.advanceTime(expiry)
+	f.AdoptTimerAges(nil)
+	f.admitClaim()
+	f.advanceTime(expiry / 2)
+	require.Len(t, f.BuildTimerAges().ExpiryWatermarks, len(maximalAges.ExpiryWatermarks)/2)
+}
