@@ -6,10 +6,10 @@
 
 **Cause.** The cold start needed a quorum of unrestored disks, so a dead node counted like a restored one. The node that kept running did not halt, so no quorum could endorse an acceptance. An `accept-loss` that was interrupted after more than f endorsements was blocked in the same way if the absent nodes then appeared.
 
-**Fix.** The cold start also ends if at most f of the reporting nodes were restored. Any certificate shares f+1 signers with the reporting quorum. While Byzantine and restored replicas together are at most f, one of those signers is honest and has its disk. That is the assumption under which a running committee admits restored nodes. A [peer of an earlier release](bug-restored-peer-of-an-earlier-release.md) cannot report a restore, and so counts as restored for this rule.
+**Fix.** Halted nodes say so in their reports, as endorsers do. A running node halts for as long as every quorum includes such a peer, and can then endorse.
 
-With more restored disks the nodes still halt, and say so in their reports, as endorsers do. A running node halts for as long as every quorum includes such a peer, and can then endorse.
+**Undone.** A first version also ended the cold start if at most f of a quorum's disks were restored. One further restore that no node detected then gave a conflicting certificate, which a model tester showed with an [earlier release](bug-restored-peer-of-an-earlier-release.md) and a [volume snapshot](bug-volume-snapshot-counts-as-intact.md). A snapshot of a whole machine is never detectable, so the rule was removed.
 
-**Cost.** With exactly f restored disks in a bare quorum, one further liar exceeds the fault budget, and can hide a record that only it and absent nodes hold. The stricter rule halted in that case after a full stop, but not in a running committee.
+**Cost.** If dead and restored nodes together exceed f, and at most f kept running, the cluster halts until more nodes start or the admin accepts a loss.
 
-**Tests.** `TestQuorumWithFRestoredDisksContinues`, `TestRunningReplicaHaltsAndResumesWithItsRestoredPeers` and `TestInterruptedAcceptanceHaltsAQuorumForItsRepetition` in `internal/sim/clustersim`.
+**Tests.** `TestBareQuorumWithARestoredDiskHaltsUntilAnotherReplicaStarts`, `TestRunningReplicaHaltsAndResumesWithItsRestoredPeers` and `TestInterruptedAcceptanceHaltsAQuorumForItsRepetition` in `internal/sim/clustersim`.

@@ -22,7 +22,7 @@ A node now finds out whether its disk was restored, and says so in its history r
   once a second, and shows it to itself at the start. That also covers a gateway whose key is newer than the backups.
   A [sequence number](bug-volume-snapshot-counts-as-intact.md) in that file and in the store shows the rollback.
 
-The cold start needs a quorum with [at most f restored disks](bug-partial-halt-blocks-accept-loss.md), more than f running peers, or all nodes and all client keys. Otherwise the
+The cold start needs 9 unrestored disks, more than f running peers, or all nodes and all client keys. Otherwise the
 nodes halt and name the absent parties. They still [certify an epoch record](bug-uncertified-epoch-blocks-accept-loss.md)
 that ends their log.
 
@@ -40,7 +40,7 @@ directory as `init` wrote it. One of two gateways that share a key cannot speak 
 
 ## Cost and tests
 
-A full stop after which more than 4 nodes are restored needs every node and client key, or the admin. Moving
+A full stop after which more than 4 nodes are restored or dead needs every node and client key, or the admin. Moving
 a whole cluster with `cp` counts as a restore. A busy node makes two more fsyncs a second, beside its key.
 
 `TestRestoredQuorumWaitsForEveryReplicaAndClientKey`, `TestCopiedDisksDoNotContinueAfterTheColdStartWait`,

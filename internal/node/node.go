@@ -83,7 +83,7 @@ type node struct {
 	view atomic.Pointer[view]
 
 	witness *witness
-	// restoredDirectory is set from the start on a restored or inherited disk until the node is ready.
+	// restoredDirectory is set from the start on a restored disk until the node is ready.
 	restoredDirectory *storage.Directory
 	hasVoted          atomic.Bool
 	lastMigrationPoll atomic.Pointer[migrationPoll]
@@ -198,11 +198,11 @@ func (n *node) openReplica(open ReplicaOpener, directory *storage.Directory) (er
 	if err != nil {
 		return err
 	}
-	isRestored, isInherited, err := n.witness.detectRestore()
+	isRestored, err := n.witness.detectRestore()
 	if err != nil {
 		return err
 	}
-	if isRestored || isInherited {
+	if isRestored {
 		n.restoredDirectory = directory
 	}
 	var incarnation [8]byte
@@ -212,7 +212,7 @@ func (n *node) openReplica(open ReplicaOpener, directory *storage.Directory) (er
 		Cluster: n.config.Cluster, Committee: n.config.Committee, Key: n.config.Key,
 		Incarnation: binary.BigEndian.Uint64(incarnation[:]), Expiry: n.config.Expiry, ColdStartWait: n.config.ColdStartWait,
 		Consensus: consensus.NewConfig(replicaCount, n.config.Replica), EpochCertificates: saved.epochCertificates,
-		IsDiskRestored: isRestored, IsDiskInherited: isInherited, EndorsedLoss: endorsedLoss, WitnessedNote: []byte(saved.Checkpoint),
+		IsDiskRestored: isRestored, EndorsedLoss: endorsedLoss, WitnessedNote: []byte(saved.Checkpoint),
 		// The epoch file is saved before the witness, so only the operator leaves a witness without the known epochs.
 		DropsUnexecutedEpochs: n.witness.hadFile && len(saved.epochCertificates) == 0,
 		Wake:                  func(id replica.StageID) { n.listStageLoops()[id].requestAdvance() },

@@ -174,20 +174,17 @@ func (w *witness) writeChangedFiles(latest witnessState) error {
 	return sequenceErr
 }
 
-// detectRestore returns the values of replica.Config.IsDiskRestored and IsDiskInherited. It renews the marker of a store that was not restored.
-func (w *witness) detectRestore() (isRestored, isInherited bool, err error) {
+// detectRestore reports whether the store may lack what the node has signed. It otherwise marks the store as current.
+func (w *witness) detectRestore() (isRestored bool, err error) {
 	provenance, err := w.directory.ReadProvenance()
 	if err != nil {
-		return false, false, fmt.Errorf("check whether the data directory was restored: %w", err)
+		return false, fmt.Errorf("check whether the data directory was restored: %w", err)
 	}
 	isFirstStart := deployment.ConsumeFirstStart(w.config.Directory)
-	if provenance == storage.StoreCurrent || !w.hadFile && provenance == storage.StoreCreated && isFirstStart {
-		return false, false, w.directory.MarkCurrent()
-	}
 	// Without a witness, an unmarked store is that of a node that is being upgraded.
-	if provenance == storage.StoreInherited || !w.hadFile && provenance == storage.StoreUnmarked {
-		return false, true, w.directory.MarkInherited()
+	if provenance == storage.StoreCurrent || !w.hadFile && (provenance == storage.StoreUnmarked || provenance == storage.StoreCreated && isFirstStart) {
+		return false, w.directory.MarkCurrent()
 	}
 	w.logger.Info("the data directory is empty or a copy, so it counts as restored until the node is ready")
-	return true, false, nil
+	return true, nil
 }

@@ -60,7 +60,7 @@ func TestVolumeSnapshotCountsAsRestoredAndPowerLossDoesNot(t *testing.T) {
 		var err error
 		w, err = openWitness(w.config, w.directory, w.logger)
 		require.NoError(t, err)
-		isRestored, _, err = w.detectRestore()
+		isRestored, err = w.detectRestore()
 		require.NoError(t, err)
 		return isRestored
 	}
@@ -80,20 +80,4 @@ func TestVolumeSnapshotCountsAsRestoredAndPowerLossDoesNot(t *testing.T) {
 	require.True(t, reopenWitness(), "a restart before MarkCurrent")
 	require.NoError(t, w.directory.MarkCurrent())
 	require.False(t, reopenWitness(), "a restart after MarkCurrent")
-}
-
-func TestUnmarkedStoreStaysInheritedAcrossRestarts(t *testing.T) {
-	w := openTestWitness(t, newWitnessConfig(t))
-	require.NoError(t, os.Remove(filepath.Join(filepath.Dir(w.directory.RationalePath), "store", "PROVENANCE")))
-	requireInherited := func(expected bool) {
-		isRestored, isInherited, err := w.detectRestore()
-		require.NoError(t, err)
-		require.False(t, isRestored)
-		require.Equal(t, expected, isInherited)
-	}
-	requireInherited(true)
-	w.hadFile = true
-	requireInherited(true)
-	require.NoError(t, w.directory.MarkCurrent())
-	requireInherited(false)
 }

@@ -28,8 +28,7 @@ const (
 // coldStart keeps a replica from signing until it has seen the newest data of its committee. One of these proves that:
 //
 //   - A quorum reports no restored disk. It includes an honest signer of every certificate. Only this proof counts
-//     outdatedPeers and inheritedReplicas, whose restored disks are faults like those that no node can detect.
-//   - A quorum has reported, and at most f of its disks may be restored. They count as faulty, as in a running committee.
+//     outdatedPeers, whose restored disks are faults like those that no node can detect.
 //   - More than f peers are running. They include an honest one, which has had one of these proofs.
 //   - All replicas have reported, and every client key has shown its checkpoint.
 //   - The admin has accepted the loss of any newer data.
@@ -47,8 +46,6 @@ type coldStart struct {
 	restoredReplicas replicaset.Set
 	// outdatedPeers holds the peers of an earlier release, which cannot report a restored disk and end their cold start on a timeout.
 	outdatedPeers replicaset.Set
-	// inheritedReplicas holds the starting replicas, this one included, that have Config.IsDiskInherited.
-	inheritedReplicas replicaset.Set
 	// unprovenNote is Config.WitnessedNote until the epoch chain verifies it or an accepted loss voids it.
 	unprovenNote []byte
 	// haltedPeers holds the connected peers that await a loss acceptance.
@@ -76,7 +73,6 @@ var errPeersHalted = errors.New("too many peers have halted for a quorum to rema
 func newColdStart(config Config) coldStart {
 	c := coldStart{self: config.Consensus.Self, wait: config.ColdStartWait, confirmedClientKeys: map[string]bool{}, unprovenNote: config.WitnessedNote}
 	c.restoredReplicas.SetMember(c.self, config.IsDiskRestored)
-	c.inheritedReplicas.SetMember(c.self, config.IsDiskInherited)
 	return c
 }
 
@@ -84,16 +80,11 @@ func (c *coldStart) addReport(peer int, report *wire.HistoryReport) {
 	c.reportedPeers.Add(peer)
 	c.runningPeers.SetMember(peer, !report.GetIsStarting())
 	c.restoredReplicas.SetMember(peer, report.GetIsDiskRestored())
-	c.inheritedReplicas.SetMember(peer, report.GetIsDiskInherited())
 	c.outdatedPeers.SetMember(peer, len(report.GetLogRoot()) == 0)
 }
 
 func (c *coldStart) isDiskRestored() bool {
 	return c.state != coldStartComplete && c.restoredReplicas.Contains(c.self)
-}
-
-func (c *coldStart) isDiskInherited() bool {
-	return c.state != coldStartComplete && c.inheritedReplicas.Contains(c.self)
 }
 
 // advanceState counts the peers whose checkpoints and rounds are both known. recoveryReporters holds
@@ -112,9 +103,7 @@ func (c *coldStart) advanceState(
 	}
 	if c.problem = nil; c.state == coldStartCatchingUp && hasCaughtUp {
 		absent := c.listAbsentParties(membership, clients, known)
-		// known can have fallen below a quorum again, because each new DAG or epoch resets recoveryReporters.
-		hasCurrentDisks := (known&^c.restoredReplicas).Count() >= membership.GetQuorum() ||
-			known.Count() >= membership.GetQuorum() && (known&(c.restoredReplicas|c.outdatedPeers|c.inheritedReplicas)).Count() <= membership.GetFaultLimit()
+		hasCurrentDisks := (known &^ c.restoredReplicas).Count() >= membership.GetQuorum()
 		hasPeerWithProof := (c.runningPeers &^ c.outdatedPeers).Count() > membership.GetFaultLimit()
 		if len(absent) == 0 || hasPeerWithProof || c.isLossAccepted || hasCurrentDisks {
 			c.state = coldStartComplete

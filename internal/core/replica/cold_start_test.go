@@ -10,28 +10,15 @@ import (
 	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
 
-func TestStartingPeerOfAnEarlierReleaseMayBeRestored(t *testing.T) {
-	r, _ := openReplica(t)
-	for _, logRoot := range [][]byte{nil, make([]byte, 32)} {
-		start := newColdStart(Config{IsDiskRestored: true})
-		start.addReport(1, &wire.HistoryReport{IsStarting: true, LogRoot: make([]byte, 32)})
-		start.addReport(2, &wire.HistoryReport{IsStarting: true, LogRoot: logRoot})
-		start.advanceState(0, r.GetMembership(), nil, start.reportedPeers, true)
-		require.Equal(t, logRoot != nil, start.state == coldStartComplete)
-	}
-}
-
 func TestRunningPeerOfAnEarlierReleaseMayBeRestored(t *testing.T) {
 	r, _ := openReplica(t)
 	outdated, running := &wire.HistoryReport{}, &wire.HistoryReport{LogRoot: make([]byte, 32)}
 	starting := &wire.HistoryReport{IsStarting: true, LogRoot: make([]byte, 32)}
-	inherited := &wire.HistoryReport{IsStarting: true, IsDiskInherited: true, LogRoot: make([]byte, 32)}
 	for name, test := range map[string]struct {
 		reports                    []*wire.HistoryReport
 		isDiskRestored, isComplete bool
 	}{
-		"one inherited disk":        {reports: []*wire.HistoryReport{inherited, starting}, isDiskRestored: true},
-		"upgrade after a full stop": {reports: []*wire.HistoryReport{inherited, inherited}, isComplete: true},
+		"f+1 starting peers":        {reports: []*wire.HistoryReport{starting, starting}, isDiskRestored: true},
 		"one outdated peer":         {reports: []*wire.HistoryReport{outdated, starting}, isDiskRestored: true},
 		"f+1 outdated peers":        {reports: []*wire.HistoryReport{outdated, outdated}, isDiskRestored: true},
 		"f+1 upgraded peers":        {reports: []*wire.HistoryReport{running, running}, isDiskRestored: true, isComplete: true},

@@ -38,8 +38,6 @@ type Config struct {
 	ColdStartWait time.Duration
 	// IsDiskRestored means that the store may lack what an earlier incarnation has signed: it is empty, a copy or quarantined.
 	IsDiskRestored bool
-	// IsDiskInherited means that an earlier release, which records no restore, wrote the store, and the replica has not been ready since.
-	IsDiskInherited bool
 	// WitnessedNote, unless it is empty, is a certified note that the host has kept outside the store.
 	WitnessedNote []byte
 	// EndorsedLoss is the last argument for which EndorseLoss has returned a signature, in any incarnation.

@@ -13,11 +13,8 @@ import (
 )
 
 // markerName is a file in the store that holds its own inode number and birth time, which no copy preserves.
-// It is empty until the first MarkCurrent or MarkInherited.
+// It is empty until the first MarkCurrent.
 const markerName = "PROVENANCE"
-
-// inheritedSuffix ends the marker of a StoreInherited.
-const inheritedSuffix = "inherited\n"
 
 // A file that was written for longer than maxCopyLatency and maxCopyDurationPerByte allow is not the result of a copy.
 const maxCopyLatency, maxCopyDurationPerByte = time.Second, time.Microsecond
@@ -35,8 +32,6 @@ const (
 	StoreCopied
 	// StoreCurrent consists of the files that MarkCurrent has marked. A snapshot of their volume does too.
 	StoreCurrent
-	// StoreInherited consists of the files that MarkInherited has marked.
-	StoreInherited
 )
 
 // ReadProvenance compares the marker of the store with the file that holds it.
@@ -55,28 +50,17 @@ func (d *Directory) ReadProvenance() (Provenance, error) {
 		return StoreCreated, err
 	case actual:
 		return StoreCurrent, err
-	case actual + inheritedSuffix:
-		return StoreInherited, err
 	}
 	return StoreCopied, err
 }
 
 // MarkCurrent durably records that the store lacks nothing that the node has signed. Each call writes a new
 // file, so a tool that restores only the changed files of an earlier backup also replaces the marker.
-func (d *Directory) MarkCurrent() error { return d.writeMarker("") }
-
-// MarkInherited is MarkCurrent for a store of an earlier release, which may have been restored under that release.
-func (d *Directory) MarkInherited() error { return d.writeMarker(inheritedSuffix) }
-
-func (d *Directory) writeMarker(suffix string) error {
-	formatMarker := func(file vfs.File) (string, error) {
-		fileID, err := formatFileID(file)
-		return fileID + suffix, err
-	}
+func (d *Directory) MarkCurrent() error {
 	if err := errors.Join(d.log.Sync(), d.database.Sync()); err != nil {
 		return err
 	}
-	if err := replaceFile(d.database.options.FileSystem, filepath.Join(d.database.path, markerName), formatMarker); err != nil {
+	if err := replaceFile(d.database.options.FileSystem, filepath.Join(d.database.path, markerName), formatFileID); err != nil {
 		return fmt.Errorf("mark %s as current: %w", d.database.path, err)
 	}
 	return nil

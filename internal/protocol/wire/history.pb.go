@@ -48,10 +48,8 @@ type HistoryReport struct {
 	PrefixPeers uint64 `protobuf:"varint,11,opt,name=prefix_peers,json=prefixPeers,proto3" json:"prefix_peers,omitempty"`
 	// The sender has halted because absent parties may hold newer records, or because it has endorsed an acceptance.
 	IsAwaitingLossAcceptance bool `protobuf:"varint,12,opt,name=is_awaiting_loss_acceptance,json=isAwaitingLossAcceptance,proto3" json:"is_awaiting_loss_acceptance,omitempty"`
-	// The sender is starting on a store of an earlier release, which may have been restored under that release.
-	IsDiskInherited bool `protobuf:"varint,13,opt,name=is_disk_inherited,json=isDiskInherited,proto3" json:"is_disk_inherited,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *HistoryReport) Reset() {
@@ -164,13 +162,6 @@ func (x *HistoryReport) GetPrefixPeers() uint64 {
 func (x *HistoryReport) GetIsAwaitingLossAcceptance() bool {
 	if x != nil {
 		return x.IsAwaitingLossAcceptance
-	}
-	return false
-}
-
-func (x *HistoryReport) GetIsDiskInherited() bool {
-	if x != nil {
-		return x.IsDiskInherited
 	}
 	return false
 }
@@ -340,7 +331,7 @@ var File_quorate_v1_history_proto protoreflect.FileDescriptor
 const file_quorate_v1_history_proto_rawDesc = "" +
 	"\n" +
 	"\x18quorate/v1/history.proto\x12\n" +
-	"quorate.v1\x1a\x17quorate/v1/bounds.proto\"\xd1\x04\n" +
+	"quorate.v1\x1a\x17quorate/v1/bounds.proto\"\xa5\x04\n" +
 	"\rHistoryReport\x12,\n" +
 	"\vcheckpoints\x18\x01 \x03(\fB\n" +
 	"\x88\xb5\x18\x80\x80\x02\x90\xb5\x18\x02R\vcheckpoints\x125\n" +
@@ -357,8 +348,7 @@ const file_quorate_v1_history_proto_rawDesc = "" +
 	"\blog_root\x18\n" +
 	" \x01(\fB\x04\x88\xb5\x18 R\alogRoot\x12!\n" +
 	"\fprefix_peers\x18\v \x01(\x04R\vprefixPeers\x12=\n" +
-	"\x1bis_awaiting_loss_acceptance\x18\f \x01(\bR\x18isAwaitingLossAcceptance\x12*\n" +
-	"\x11is_disk_inherited\x18\r \x01(\bR\x0fisDiskInherited:\x06\xb0\xb5\x18\x80\x80@\"\x85\x05\n" +
+	"\x1bis_awaiting_loss_acceptance\x18\f \x01(\bR\x18isAwaitingLossAcceptance:\x06\xb0\xb5\x18\x80\x80@\"\x85\x05\n" +
 	"\fHistoryState\x125\n" +
 	"\x0floss_acceptance\x18\x01 \x01(\fB\f\x88\xb5\x18\x80\x80 \x98\xb5\x18\x80\x80\x01R\x0elossAcceptance\x121\n" +
 	"\x14includes_checkpoints\x18\x02 \x01(\bR\x13includesCheckpoints\x12!\n" +

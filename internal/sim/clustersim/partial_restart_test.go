@@ -25,13 +25,15 @@ func (r *restore) restartPartially(restoredCount int) {
 	r.runFor(2 * restoreColdStartWait)
 }
 
-func TestQuorumWithFRestoredDisksContinues(t *testing.T) {
+// One further restore, which no replica can detect, could hide a record from such a quorum.
+func TestBareQuorumWithARestoredDiskHaltsUntilAnotherReplicaStarts(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	t.Parallel()
 	for seed := range uint64(10) {
 		runRestore(t, seed, 4, 600, func(r *restore) {
 			r.restartPartially(1)
-			require.Equal(t, r.getQuorum(), r.countMachines(isReady), "seed %d\n%s", seed, r.describeMachines())
+			require.Equal(t, r.getQuorum(), r.countMachines(isHalted), "seed %d\n%s", seed, r.describeMachines())
+			r.startMachine(r.machines[3])
 			r.runUnderLoad(10 * time.Second)
 			require.Greater(t, len(r.records), 2)
 			require.False(t, r.isForked)
