@@ -37,12 +37,13 @@ func newArchive(replicated *replicatedState, storage *storageState) *archive {
 	return &archive{replicatedState: replicated, storageState: storage, archiveReader: archiveReader{storage.store, &storage.firstRetainedIndex}}
 }
 
-// chainArchiveEntry appends entry to the hash chain. The next call overwrites the encoding.
-func (a *archive) chainArchiveEntry(entry *wire.ArchiveEntry) (index uint64, encoded []byte) {
+// chainArchiveEntry appends entry to the hash chain. Retention compares timeMs, which must never decrease, with the
+// horizon. The next call overwrites the encoding.
+func (a *archive) chainArchiveEntry(entry *wire.ArchiveEntry, timeMs int64) (index uint64, encoded []byte) {
 	entry.PreviousDigest = a.state.ArchiveDigest
-	entry.PreviousTimeMs, a.state.ArchiveTimeMs = a.state.ArchiveTimeMs, a.state.TimeMs
+	entry.PreviousTimeMs, a.state.ArchiveTimeMs = a.state.ArchiveTimeMs, timeMs
 	if getNearestRules(a.state.RulesVersion).Ledger.RetainsOpenClaims {
-		entry.NeededPredecessorCount = a.state.ArchiveSize - a.firstNeededIndex
+		entry.NeededPredecessorCount = a.state.ArchiveSize - a.findFirstOverturnIndex(a.firstNeededIndex)
 	}
 	a.entryBuffer = wire.Append(a.entryBuffer[:0], entry)
 	digest := sha256.Sum256(a.entryBuffer)
@@ -62,12 +63,12 @@ func (a *archive) writeArchiveEntry(index uint64, encoded []byte, entry *wire.Ar
 func (a *archive) appendClosedTally(closed *tally) {
 	closed.Votes = a.voteBuffer.convertLocations(closed.votes)
 	closed.Facts, closed.PolicyDigest, closed.ClaimBytes = nil, nil, 0
-	a.appendTallyEntry(closed.Tally)
+	a.appendTallyEntry(closed.Tally, a.state.TimeMs)
 }
 
-func (a *archive) appendTallyEntry(closed *wire.Tally) {
+func (a *archive) appendTallyEntry(closed *wire.Tally, timeMs int64) {
 	entry := &wire.ArchiveEntry{Kind: &wire.ArchiveEntry_Tally{Tally: closed}}
-	index, encoded := a.chainArchiveEntry(entry)
+	index, encoded := a.chainArchiveEntry(entry, timeMs)
 	a.writeArchiveEntry(index, encoded, entry)
 }
 

@@ -42,11 +42,11 @@ func (a *archive) archiveBlock(delivered *block.Block, retainedIndexes []uint32)
 		}
 	}
 	entry := &wire.ArchiveEntry{Kind: &wire.ArchiveEntry_Block{Block: archived}}
-	archiveIndex, encoded := a.chainArchiveEntry(entry)
+	archiveIndex, encoded := a.chainArchiveEntry(entry, a.state.TimeMs)
 	a.writeArchiveEntry(archiveIndex, encoded, entry)
 	// An overturn has no votes, but an entry of the same form lets ReadOverturnClaim find its claim.
 	for _, overturn := range a.overturns {
-		a.appendTallyEntry(overturn)
+		a.appendTallyEntry(overturn, a.state.TimeMs)
 	}
 	a.overturns = nil
 }

@@ -97,7 +97,7 @@ func (l *Ledger) Execute(blocks []*block.Block) (Effects, error) {
 	e := &execution{Ledger: l, preparation: l.prepareCommit(blocks), admissionLimit: l.computeAdmissionLimit()}
 	e.effects.VoteCosts = make([]int, len(l.state.Replicas))
 	l.state.CommitIndex++
-	l.firstNeededIndex = l.findFirstOpenIndex(l.state.ArchiveSize)
+	l.firstNeededIndex = l.openClaims.findFirstIndex(l.state.ArchiveSize)
 	for _, replica := range l.state.Replicas {
 		for _, wasted := range [...]*uint64{&replica.WastedMicroseconds, &replica.WastedDocumentMicroseconds} {
 			*wasted -= min(*wasted, l.GetRules().Voting.WastedMicrosecondsPerCommit)

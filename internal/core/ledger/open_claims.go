@@ -12,11 +12,16 @@ func (c openClaimCounts) addCount(open *tally, count int) {
 	}
 }
 
-// findFirstOpenIndex returns the lowest archive index with an open claim or overturn, or end if that is lower.
-func (a *archive) findFirstOpenIndex(end uint64) uint64 {
-	for index := range a.openClaims {
+// findFirstIndex returns the lowest archive index with an open claim, or end if that is lower.
+func (c openClaimCounts) findFirstIndex(end uint64) uint64 {
+	for index := range c {
 		end = min(end, index)
 	}
+	return end
+}
+
+// findFirstOverturnIndex returns the lowest archive index with an open overturn, or end if that is lower.
+func (a *archive) findFirstOverturnIndex(end uint64) uint64 {
 	if overturns := a.state.OpenOverturns; len(overturns) > 0 {
 		end = min(end, overturns[0].GetTally().GetClaimLocation().GetArchiveIndex())
 	}
@@ -33,10 +38,12 @@ func (l *Ledger) openOverturn(overturn *wire.Tally) {
 }
 
 // closeOverturns repeats the entry of each overturn whose submission the certified time has passed. Like that of a
-// closed tally, the new entry retains the claim under every earlier horizon.
+// closed tally, the new entry retains the claim under every earlier horizon. It is dated at MaxSubmissionTimeMs, as in
+// CheckRetention, however far the certified time has jumped. All earlier entries were appended at or before that time.
 func (a *archive) closeOverturns() {
 	for len(a.state.OpenOverturns) > 0 && a.state.OpenOverturns[0].MaxSubmissionTimeMs <= a.state.TimeMs {
-		a.appendTallyEntry(a.state.OpenOverturns[0].Tally)
+		overturn := a.state.OpenOverturns[0]
+		a.appendTallyEntry(overturn.Tally, overturn.MaxSubmissionTimeMs)
 		a.state.OpenOverturns = a.state.OpenOverturns[1:]
 	}
 }

@@ -101,7 +101,7 @@ func (a *archive) findFirstNeededIndex(end uint64) (uint64, error) {
 		}
 		end -= entry.NeededPredecessorCount
 	}
-	if a.findFirstOpenIndex(end) < end {
+	if a.findFirstOverturnIndex(a.openClaims.findFirstIndex(end)) < end {
 		return 0, nil
 	}
 	return end, nil

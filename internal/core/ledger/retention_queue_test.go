@@ -1,11 +1,13 @@
 package ledger
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
 
@@ -61,6 +63,8 @@ func (f *fixture) listWithJoinedNodes() []*fixture {
 	for _, maxEntryCount := range []int{1, 100} {
 		joined := newFixture(t, f.options)
 		joined.transferState(f, f.GetCommitIndex())
+		// A replica prunes after a state transfer, which closes the gap if the whole archive has expired.
+		require.NoError(t, joined.PruneSnapshots(joined.GetCommitIndex()))
 		for request := joined.NextArchiveRequest(); request != nil; request = joined.NextArchiveRequest() {
 			response, err := f.ServeArchive(request)
 			require.NoError(t, err)
@@ -134,4 +138,44 @@ func TestRetentionKeepsAnOverturnThatWasSentAfterTheHorizon(t *testing.T) {
 	f.pruneBefore(startTime.Add(6 * time.Second))
 	require.ErrorIs(t, f.GetView().CheckRetention(1), ErrDropped)
 	require.Equal(t, f.state.ArchiveSize, f.manifest.FirstRetainedIndex)
+}
+
+// The certified time jumps by 20 s after the overturn. Claim B, if any, is decided by the commit with that jump.
+func TestRetentionDeletesAnOverturnBeforeAStallExactlyIfItIsReportedAsDropped(t *testing.T) {
+	for horizon, isDropExpected := range map[time.Duration]bool{4000 * time.Millisecond: false, 4001 * time.Millisecond: true, 15 * time.Second: true} {
+		for _, hasOpenClaim := range []bool{false, true} {
+			f, all := newFixture(t, Options{}), listRange(0, replicaCount)
+			f.reportClocks(all, startTime)
+			f.decideNarratedClaim("A", false)
+			overturnIndex := f.state.ArchiveSize
+			require.Equal(t, "ADMITTED", getStatusName(t, f.executeSubmissions(f.newResolution("A~1", 1, lowerApproval, newClaim("A~1", 1)))))
+			items := [][]byte{encodeClockReport(startTime.Add(20*time.Second), rules.LatestVersion)}
+			if hasOpenClaim {
+				items = append(items, f.encodePinnedVote(f.admitClaim("B", 1), approval))
+			}
+			f.executeRound(all, items...)
+			f.pruneBefore(startTime.Add(horizon))
+			for _, node := range f.listWithJoinedNodes() {
+				require.Equal(t, isDropExpected, errors.Is(node.GetView().CheckRetention(1), ErrDropped), horizon)
+				require.Equal(t, isDropExpected, node.manifest.FirstRetainedIndex > overturnIndex, "horizon %s, hasOpenClaim %t", horizon, hasOpenClaim)
+				if hasOpenClaim {
+					require.Len(t, node.verifyAudit(2).Votes, replicaCount)
+				}
+			}
+		}
+	}
+}
+
+// Claim A is open at the horizon. Claim B is ordered after A, and decided before the horizon.
+func TestRetentionDeletesEveryClaimThatIsReportedAsDropped(t *testing.T) {
+	f, all := newFixture(t, Options{}), listRange(0, replicaCount)
+	f.reportClocks(all, startTime)
+	subject := f.admitClaim("A", 1)
+	f.decideNarratedClaim("B", false)
+	f.reportClocks(all, startTime.Add(2*time.Second))
+	f.executeRound(all, f.encodePinnedVote(subject, approval))
+	f.pruneBefore(startTime.Add(time.Second))
+	require.ErrorIs(t, f.GetView().CheckRetention(0), ErrDropped)
+	isStored := f.holdsNarrative("B")
+	knownissue.ExpectFailure(t, "bug-dropped-claim-stays-on-disk.md", func(t testing.TB) { require.False(t, isStored) })
 }
