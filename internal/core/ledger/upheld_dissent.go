@@ -1,13 +1,16 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/decision"
 	"github.com/lorvane/quorate/record"
 )
 
 // refundUpheldDissent removes from calibration the dissent on the resolved claim that agrees with form, the person's answer.
-// An answer that also agrees with the majority upholds nothing.
+// An answer that also agrees with the majority upholds nothing. Calibration has scored only the first decision of
+// the dispute, so each of its dissenters gets one refund if form upholds its dissent on that decision or on a later one.
 func (l *Ledger) refundUpheldDissent(candidate *resolutionCandidate, form claim.Form) error {
 	// Keeping a total restates an earlier approval, so it gives this claim an amount, but no verdict or reasons.
 	isAmountOnly := candidate.Action == record.KeepTotal && form.Verdict == claim.Approve
@@ -18,29 +21,47 @@ func (l *Ledger) refundUpheldDissent(candidate *resolutionCandidate, form claim.
 		}
 		return decision.Agree(answer, &expected, candidate.policy)
 	}
-	scored, err := l.readLastScoredDecision(claim.GetOriginalID(candidate.ClaimID), candidate.state.DecidedCount)
-	if scored == nil || scored.Explanation == nil || agreesWithForm(&scored.Explanation.LeadingAnswer) {
+	decisions, err := l.readUnresolvedDecisions(claim.GetOriginalID(candidate.ClaimID), candidate.state.DecidedCount)
+	if len(decisions) == 0 || decisions[0].Explanation == nil {
 		return err
 	}
+	upheldReplicas := map[int]bool{}
+	for _, decided := range decisions {
+		if decided.Explanation == nil || agreesWithForm(&decided.Explanation.LeadingAnswer) {
+			continue
+		}
+		for _, dissent := range decided.Explanation.Dissents {
+			isOtherVerdict := dissent.Answer.Verdict != decided.Verdict
+			if !isAmountOnly && isOtherVerdict && dissent.Answer.Verdict == form.Verdict || agreesWithForm(&dissent.Answer) {
+				upheldReplicas[dissent.Replica] = true
+			}
+		}
+	}
+	scored := decisions[0]
 	for _, dissent := range scored.Explanation.Dissents {
-		isOtherVerdict := dissent.Answer.Verdict != scored.Verdict
-		if !isAmountOnly && isOtherVerdict && dissent.Answer.Verdict == form.Verdict || agreesWithForm(&dissent.Answer) {
-			l.calibration.RefundDissent(dissent.Replica, isOtherVerdict)
+		if upheldReplicas[dissent.Replica] {
+			l.calibration.RefundDissent(dissent.Replica, dissent.Answer.Verdict != scored.Verdict)
 		}
 	}
 	return nil
 }
 
-// readLastScoredDecision returns the newest decision of a history whose votes calibration has scored, or nil if a
-// resolution follows it. A decision is thus refunded at most once.
-func (l *Ledger) readLastScoredDecision(originalID string, lastSequence uint64) (*claim.Decision, error) {
+// readUnresolvedDecisions returns the newest decision of a history whose votes calibration has scored, and then the
+// later ones. It returns nil if a resolution follows the scored decision, which is thus refunded at most once.
+func (l *Ledger) readUnresolvedDecisions(originalID string, lastSequence uint64) ([]*claim.Decision, error) {
+	var decisions []*claim.Decision
 	for sequence := lastSequence; sequence > 0; sequence-- {
 		entry, err := l.readHistoryEntry(originalID, sequence)
 		if err != nil || entry.Resolution != nil {
 			return nil, err
 		}
-		if entry.Decision != nil && !entry.Decision.FollowsDissent {
-			return entry.Decision, nil
+		if entry.Decision == nil {
+			continue
+		}
+		decisions = append(decisions, entry.Decision)
+		if !entry.Decision.FollowsDissent {
+			slices.Reverse(decisions)
+			return decisions, nil
 		}
 	}
 	return nil, nil

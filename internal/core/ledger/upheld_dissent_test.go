@@ -116,3 +116,36 @@ func TestKeptTotalRefundsOnlyDissentWithThatAmount(t *testing.T) {
 		require.Equal(t, isRefundExpected, unresolved != string(f.calibration.Encode()), pattern)
 	}
 }
+
+// The person's answer agrees with no answer on the original.
+func TestUpheldDissentOnAnAmendmentRefundsTheScoredDissentOnce(t *testing.T) {
+	const lowerAmount = "LAAALAA-AA-AA"
+	for name, test := range map[string]struct {
+		patterns       []string
+		expectedRefund int64
+	}{
+		"one amendment":                     {[]string{twoDeny, lowerAmount}, 1},
+		"three amendments":                  {[]string{twoDeny, lowerAmount, lowerAmount, lowerAmount}, 1},
+		"other dissenters on the original":  {[]string{"ADAAADA-AA-AA", lowerAmount}, 0},
+		"other dissenters on the amendment": {[]string{twoDeny, "ALAAALA-AA-AA"}, 0},
+	} {
+		f := newFixture(t, Options{})
+		for index := range 4 {
+			f.decidePattern(fmt.Sprint("C", index), twoDeny)
+		}
+		claimID := "A"
+		for index, pattern := range test.patterns {
+			if index > 0 {
+				claimID = fmt.Sprint("A~", index)
+			}
+			f.decidePattern(claimID, pattern)
+		}
+		var before, after wire.CalibrationState
+		require.NoError(t, before.UnmarshalVT(f.calibration.Encode()))
+		f.resolveClaim(claimID, lowerApproval)
+		require.NoError(t, after.UnmarshalVT(f.calibration.Encode()))
+		for index, sum := range before.Replicas[0].DetectorSums[:4] {
+			require.Equal(t, test.expectedRefund*rules.OneVote, sum-after.Replicas[0].DetectorSums[index], "%s, detector %d", name, index)
+		}
+	}
+}
