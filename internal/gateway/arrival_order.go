@@ -15,7 +15,10 @@ import (
 const uploadHoldTimeout = 100 * time.Millisecond
 
 var errUploadOvertaken = api.NewProblem(http.StatusServiceUnavailable, api.CodeUnavailable,
-	"a later submission of this history was forwarded during the upload of this one; if you send this one again, it is ordered after that submission")
+	"another submission of this history passed this one during the upload of its body; if you send this one again, it is ordered after that submission")
+
+var errOriginalMayFollow = api.NewProblem(http.StatusServiceUnavailable, api.CodeUnavailable,
+	"claim_id amends a claim that is unknown, but an upload that was still in progress may hold that claim; send this submission again")
 
 // arrivalQueue passes the writing requests of each history to the client in their order of arrival. The history
 // of a request is unknown until its token has been read from disk and its body parsed, and those steps take
@@ -28,9 +31,11 @@ type arrivalQueue struct {
 	histories    map[string][]*arrivalTicket
 	ticketCount  uint64
 	lastDispatch *dispatchRecord
+	// slowUploadCount is the number of tickets with isSlowUpload.
+	slowUploadCount int
 }
 
-// dispatchRecord is an element of the list of tickets that have reached the front. The queue refers only to the
+// dispatchRecord is an element of the list of tickets that can have overtaken an upload. The queue refers only to the
 // tail, so an element is garbage once the uploads that were suspended before it have ended.
 type dispatchRecord struct {
 	originalID string
@@ -47,7 +52,12 @@ type arrivalTicket struct {
 	// suspensionPoint is the queue's lastDispatch when the upload exceeded uploadHoldTimeout.
 	suspensionPoint *dispatchRecord
 	isUploaded      bool
-	// isOvertaken is set, before reachedFront is closed, if a later ticket of the history has reached the front.
+	// isSlowUpload is set from the suspension until the ticket reaches the front or leaves the queue.
+	isSlowUpload bool
+	// isOriginal is set, before originalID, if the request holds only an original claim. The ledger admits nothing
+	// before an original, so it neither overtakes nor is overtaken.
+	isOriginal bool
+	// isOvertaken is set, before reachedFront is closed, if a dispatchRecord of the history has a higher position.
 	isOvertaken bool
 	// originalID is empty while the history is unknown.
 	originalID string
@@ -78,9 +88,30 @@ func insertTicket(tickets []*arrivalTicket, start int, t *arrivalTicket) []*arri
 }
 
 func (q *arrivalQueue) dispatchTicketLocked(t *arrivalTicket) {
-	q.lastDispatch.next = &dispatchRecord{originalID: t.originalID, position: t.position}
-	q.lastDispatch = q.lastDispatch.next
+	q.recordDispatchLocked(t, t.position)
+	q.clearSlowUploadLocked(t)
 	close(t.reachedFront)
+}
+
+// recordDispatchLocked makes t overtake the suspended tickets of its history that precede position.
+func (q *arrivalQueue) recordDispatchLocked(t *arrivalTicket, position uint64) {
+	if !t.isOriginal {
+		q.lastDispatch.next = &dispatchRecord{originalID: t.originalID, position: position}
+		q.lastDispatch = q.lastDispatch.next
+	}
+}
+
+func (q *arrivalQueue) clearSlowUploadLocked(t *arrivalTicket) {
+	if t.isSlowUpload {
+		t.isSlowUpload = false
+		q.slowUploadCount--
+	}
+}
+
+func (q *arrivalQueue) hasSlowUploads() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.slowUploadCount > 0
 }
 
 func (q *arrivalQueue) assignTicketsLocked() {
@@ -120,12 +151,20 @@ func (q *arrivalQueue) waitForHistories() {
 	<-barrier.reachedFront
 }
 
+// overtakeSuspendedUploads makes t overtake every suspended ticket of its history, whatever its position.
+func (t *arrivalTicket) overtakeSuspendedUploads() {
+	t.queue.mutex.Lock()
+	defer t.queue.mutex.Unlock()
+	t.queue.recordDispatchLocked(t, t.queue.ticketCount+1)
+}
+
 // leaveQueue is idempotent.
 func (t *arrivalTicket) leaveQueue() {
 	q := t.queue
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	t.hasLeft = true
+	q.clearSlowUploadLocked(t)
 	if tickets := q.histories[t.originalID]; len(tickets) > 0 && tickets[0] == t {
 		if next := slices.IndexFunc(tickets, func(other *arrivalTicket) bool { return !other.hasLeft }); next < 0 {
 			delete(q.histories, t.originalID)
@@ -149,7 +188,8 @@ func (t *arrivalTicket) suspendHold() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if !t.isUploaded {
-		t.hasLeft, t.suspensionPoint = true, q.lastDispatch
+		t.hasLeft, t.isSlowUpload, t.suspensionPoint = true, true, q.lastDispatch
+		q.slowUploadCount++
 		q.assignTicketsLocked()
 	}
 }

@@ -102,6 +102,8 @@ func (g *pauseGuard) checkOrder(content requestContent, ticket *arrivalTicket) e
 	ticket.setHistory(originalID)
 	time.Sleep(time.Until(backlogEndTime))
 	ticket.queue.waitForHistories()
+	// Positions within a backlog are arbitrary. An upload that ends later is overtaken or is in group before the check.
+	ticket.overtakeSuspendedUploads()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if group.requestCount--; group.requestCount == 0 {

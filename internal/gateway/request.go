@@ -35,8 +35,8 @@ type request struct {
 	token           deployment.Token
 	// ticket is nil unless the route has isSubmission.
 	ticket *arrivalTicket
-	// isOriginal is set if the request holds only an original claim, before which the ledger admits nothing.
-	isOriginal bool
+	// mayPrecedeOriginal is set if a slow upload, which can hold the original, was outstanding in beginAdmission.
+	mayPrecedeOriginal bool
 	// receiveTime is when the request, with its body if it has one, was received. Its timeouts start then.
 	receiveTime time.Time
 	// elapsedTime is the part of the read timeout that the earlier steps of the request have used.
@@ -197,7 +197,7 @@ func (r *request) readBody(maxBytes int64, errTooLarge error) (body []byte, err 
 
 // assignHistory returns errOrderUnknown if a pause has erased the position of r in the history of content.
 func (h *handler) assignHistory(r *request, content requestContent) error {
-	content.bodyDigest, r.isOriginal = r.bodyDigest, content.isOriginal && len(content.claimIDs) == 1
+	content.bodyDigest, r.ticket.isOriginal = r.bodyDigest, content.isOriginal && len(content.claimIDs) == 1
 	return h.pauses.checkOrder(content, r.ticket)
 }
 
@@ -206,9 +206,18 @@ func (h *handler) assignHistory(r *request, content requestContent) error {
 // It returns errUploadOvertaken if a later one has preceded it.
 func (r *request) beginAdmission() (context.Context, context.CancelFunc, error) {
 	<-r.ticket.reachedFront
-	if r.ticket.isOvertaken && !r.isOriginal {
+	if r.ticket.isOvertaken && !r.ticket.isOriginal {
 		return nil, nil, errUploadOvertaken
 	}
+	r.mayPrecedeOriginal = r.ticket.queue.hasSlowUploads()
 	ctx, cancel := context.WithDeadline(r.Context(), r.receiveTime.Add(max(r.wait, minAdmissionTimeout)))
 	return ctx, cancel, nil
+}
+
+// convertAdmissionError returns the error for the caller of a submission whose admission returned err.
+func (r *request) convertAdmissionError(err error) error {
+	if conflict, isConflict := errors.AsType[*client.ConflictError](err); isConflict && conflict.Code == client.CodeUnknownOriginal && r.mayPrecedeOriginal {
+		return errOriginalMayFollow
+	}
+	return r.redactConflict(err)
 }

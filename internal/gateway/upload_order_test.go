@@ -7,6 +7,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
 
 func (h *handler) receiveRequest() *request {
@@ -48,11 +51,13 @@ func TestOvertakenUploadIsNotForwarded(t *testing.T) {
 		slow, later requestContent
 		expected    error
 	}{
-		"amendment":     {describeClaimIDs("A~1"), describeClaimIDs("A~2"), errUploadOvertaken},
-		"resolution":    {describeResolution("A"), describeClaimIDs("A~2"), errUploadOvertaken},
-		"batch":         {describeClaimIDs("A", "A~1"), describeClaimIDs("A~2"), errUploadOvertaken},
-		"original":      {describeClaimIDs("A"), describeClaimIDs("A~1"), nil},
-		"other history": {describeClaimIDs("A~1"), describeClaimIDs("B~2"), nil},
+		"amendment":              {describeClaimIDs("A~1"), describeClaimIDs("A~2"), errUploadOvertaken},
+		"resolution":             {describeResolution("A"), describeClaimIDs("A~2"), errUploadOvertaken},
+		"batch":                  {describeClaimIDs("A", "A~1"), describeClaimIDs("A~2"), errUploadOvertaken},
+		"original":               {describeClaimIDs("A"), describeClaimIDs("A~1"), nil},
+		"repeated original":      {describeClaimIDs("A~1"), describeClaimIDs("A"), nil},
+		"batch with an original": {describeClaimIDs("A~1"), describeClaimIDs("A", "A~2"), errUploadOvertaken},
+		"other history":          {describeClaimIDs("A~1"), describeClaimIDs("B~2"), nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -86,4 +91,66 @@ func TestReceivedBodyHoldsLaterRequestsUntilItsHandlerRuns(t *testing.T) {
 			require.False(t, first.isOvertaken)
 		})
 	}
+}
+
+func TestUploadThatOutlastsABacklogIsOvertakenAtAnyPosition(t *testing.T) {
+	for claimID, expected := range map[string]error{"A~2": errUploadOvertaken, "A": nil, "B~2": nil} {
+		synctest.Test(t, func(t *testing.T) {
+			var h handler
+			h.pauses.detectPause()
+			time.Sleep(minPauseDuration)
+			complete, slow := h.receiveRequest(), h.receiveRequest()
+			slow.ticket.holdDuringUpload(func() {
+				require.NoError(t, h.assignHistory(complete, describeClaimIDs(claimID)))
+				require.NoError(t, forwardRequest(complete))
+			})
+			require.NoError(t, h.assignHistory(slow, describeClaimIDs("A~1")))
+			require.Equal(t, expected, forwardRequest(slow), claimID)
+		})
+	}
+}
+
+func TestUnknownOriginalIsFinalOnlyWithoutSlowUploads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var h handler
+		unknownOriginal := &client.ConflictError{Code: client.CodeUnknownOriginal}
+		refuseAmendment := func(r *request, refusal error) error {
+			require.NoError(t, h.assignHistory(r, describeClaimIDs("A~1")))
+			require.NoError(t, forwardRequest(r))
+			return r.convertAdmissionError(refusal)
+		}
+		slow := h.receiveRequest()
+		slow.ticket.holdDuringUpload(func() {
+			require.Equal(t, error(errOriginalMayFollow), refuseAmendment(h.receiveRequest(), unknownOriginal))
+			superseded := &client.ConflictError{Code: client.CodeSuperseded}
+			require.Equal(t, error(superseded), refuseAmendment(h.receiveRequest(), superseded))
+		})
+		slow.ticket.leaveQueue()
+		require.Equal(t, error(unknownOriginal), refuseAmendment(h.receiveRequest(), unknownOriginal))
+
+		slow = h.receiveRequest()
+		slow.ticket.holdDuringUpload(func() { time.Sleep(2 * uploadHoldTimeout) })
+		require.Equal(t, error(unknownOriginal), refuseAmendment(slow, unknownOriginal))
+		require.Zero(t, h.arrivals.slowUploadCount)
+	})
+}
+
+func TestRepeatedAmendmentOvertakesNoUpload(t *testing.T) {
+	var result error
+	synctest.Test(t, func(t *testing.T) {
+		var h handler
+		submitAmendment := func() {
+			r := h.receiveRequest()
+			require.NoError(t, h.assignHistory(r, describeClaimIDs("A~1")))
+			require.NoError(t, forwardRequest(r))
+		}
+		submitAmendment()
+		slow := h.receiveRequest()
+		slow.ticket.holdDuringUpload(submitAmendment)
+		require.NoError(t, h.assignHistory(slow, describeClaimIDs("A~2")))
+		result = forwardRequest(slow)
+	})
+	knownissue.ExpectFailure(t, "bug-repeat-overtakes-slow-upload.md", func(t testing.TB) {
+		require.NoError(t, result)
+	})
 }
