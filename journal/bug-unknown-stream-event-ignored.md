@@ -7,6 +7,7 @@
 **Cause.** The node knew a list of error events, and skipped every other event, object or line that was no chunk.
 
 **Fix.** It skips only known keep-alives. Anything else fails the call, which is retried.
+A tester of this fix showed that it also failed a last chunk with only a zero `usage`. That is accepted again after a `finish_reason`.
 
 **Cost.** A server that adds other events to every stream needs `"stream": false`.
 

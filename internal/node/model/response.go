@@ -54,7 +54,7 @@ type completion struct {
 	Error             any      `json:"error"`
 	SystemFingerprint string   `json:"system_fingerprint"`
 	Choices           []choice `json:"choices"`
-	Usage             usage    `json:"usage"`
+	Usage             *usage   `json:"usage"`
 	// Object and Type identify an event of a stream that has neither Choices nor Usage.
 	Object any `json:"object"`
 	Type   any `json:"type"`
@@ -102,8 +102,11 @@ type usage struct {
 	PromptDetails *struct{} `json:"prompt_tokens_details"`
 }
 
-// countTokens includes the cached part of the prompt, which some proxies report separately.
-func (u usage) countTokens() (promptCount, completionCount int) {
+// countTokens includes the cached part of the prompt, which some proxies report separately. It accepts a nil receiver.
+func (u *usage) countTokens() (promptCount, completionCount int) {
+	if u == nil {
+		return 0, 0
+	}
 	promptCount = int(max(0, u.PromptTokens))
 	if cachedCount := int(max(0, u.CacheReadTokens)) + int(max(0, u.CacheCreationTokens)); u.PromptDetails == nil || cachedCount > promptCount {
 		promptCount += cachedCount

@@ -128,20 +128,26 @@ func (s *streamedCompletion) addEvent(eventType string, data []byte) error {
 		s.completion.Error, s.isDone = chunk.Error, true
 		return nil
 	}
-	if chunk.Object == "error" || chunk.Type == "error" || !isControlEvent && !chunk.isChunkOrControlEvent() {
+	// An error object may have a zero usage too, so that identifies a chunk only after a finish_reason.
+	isFinalUsage := chunk.Usage != nil && s.finishReason != ""
+	if chunk.Object == "error" || chunk.Type == "error" || !isControlEvent && !isFinalUsage && !chunk.isChunkOrControlEvent() {
 		return &EndpointError{Cause: ErrUnknownEvent, IsTransient: true}
 	}
 	return s.addChunk(&chunk)
 }
 
+func (c *completion) hasTokenCounts() bool { return c.Usage != nil && *c.Usage != (usage{}) }
+
 func (c *completion) isChunkOrControlEvent() bool {
 	eventType, _ := c.Type.(string)
-	return c.Choices != nil || c.Usage != (usage{}) || c.Object == "chat.completion.chunk" || slices.Contains(controlEventTypes, eventType)
+	return c.Choices != nil || c.hasTokenCounts() || c.Object == "chat.completion.chunk" || slices.Contains(controlEventTypes, eventType)
 }
 
 func (s *streamedCompletion) addChunk(chunk *completion) error {
 	s.completion.SystemFingerprint = cmp.Or(s.completion.SystemFingerprint, chunk.SystemFingerprint)
-	s.completion.Usage = cmp.Or(chunk.Usage, s.completion.Usage)
+	if chunk.hasTokenCounts() {
+		s.completion.Usage = chunk.Usage
+	}
 	for _, next := range chunk.Choices {
 		if next.Index > 0 {
 			return ErrMultipleChoices
