@@ -2,6 +2,7 @@ package voter
 
 import (
 	"cmp"
+	"context"
 	"time"
 
 	"github.com/lorvane/quorate/internal/core/timing"
@@ -71,6 +72,17 @@ func (r *race) isBackupCallDue() bool {
 	return r.getTimeUntilBackupCall() <= 0 && (l.estimateCallCount() < l.getLimit() && !r.areRepliesLate() || l.servedStartTime > r.callStartTime)
 }
 
+// isBackupCallCongested reports whether the first backup call only delays the primary calls of an overloaded endpoint: it is
+// overdue too, the last two replies were late, and no request after the primary call has had one. It requires the evaluator's mutex.
+func (r *race) isBackupCallCongested() bool {
+	e, latencies := r.evaluator, r.evaluator.hedging.latency.servedLatencies
+	if r.backupCount != 1 || e.now-r.backupStartTime < r.getUsualLatency() || e.limiter.servedStartTime > r.callStartTime {
+		return false
+	}
+	return r.areRepliesLate() && len(latencies) > 1 && latencies[len(latencies)-2] > r.attempt.Policy.GetAnswerWindow() &&
+		!r.hasFailedCall.Load() && e.config.GetAdmission != nil && e.config.GetAdmission().IsOverloaded
+}
+
 func (r *race) startDueBackupCall() {
 	if r.settings.Hedging == model.HedgingOff || r.backupCount == maxBackupCount || len(r.answers) > 0 ||
 		!r.isCallInFlight.Load() || r.attempt.isWaiting.Load() || r.attempt.isDecided.Load() {
@@ -79,6 +91,9 @@ func (r *race) startDueBackupCall() {
 	e := r.evaluator
 	e.lockState()
 	defer e.mutex.Unlock()
+	if r.isBackupCallCongested() {
+		r.cancelBackupCall()
+	}
 	if !r.isBackupCallDue() {
 		return
 	}
@@ -87,11 +102,14 @@ func (r *race) startDueBackupCall() {
 	r.backupCount, r.backupStartTime = r.backupCount+1, e.now
 	call := r.newCall(r.extraCallCount)
 	call.IsBackup = true
+	ctx, cancel := context.WithCancel(r.extraContext)
+	r.cancelBackupCall = cancel
 	r.startCall(false, func() Evaluation {
-		if reason := r.waitForSlot(r.extraContext); reason != "" {
+		defer cancel()
+		if reason := r.waitForSlot(ctx); reason != "" {
 			return Evaluation{AbstentionReason: reason}
 		}
-		reply, err := e.callInSlot(r.extraContext, hedgeCall, call)
+		reply, err := e.callInSlot(ctx, hedgeCall, call)
 		return EvaluateReply(call, reply, err)
 	})
 }

@@ -130,6 +130,60 @@ func TestLateRepliesInOrderCauseNoBackupCalls(t *testing.T) {
 	})
 }
 
+// shareThroughput delays a call as an endpoint does that serves 12 calls in 2 s, and divides that throughput equally among more.
+func (f *loadFixture) shareThroughput(ctx context.Context) error {
+	const slotCount, step = 12, 100 * time.Millisecond
+	for remainingWork := 2 * time.Second; remainingWork > 0 && delay.Sleep(ctx, step); {
+		remainingWork -= step * slotCount / time.Duration(max(slotCount, f.inFlightCount.Load()))
+	}
+	return ctx.Err()
+}
+
+func TestBackupCallsDoNotMakeABatchingEndpointMissTheExpiry(t *testing.T) {
+	runWithLoadFixture(t, "models: {defaults: {"+formatConstantLatency(time.Millisecond)+"}}", func(t *testing.T, f *loadFixture) {
+		f.intercept = func(ctx context.Context, _ model.Call) error { return f.shareThroughput(ctx) }
+		f.offerLoad(250*time.Millisecond, 6*time.Second)
+		f.forceBurst(t, 50)
+		// The early calls for 180 waiting claims end when those are returned.
+		f.inFlightCount.Add(180)
+		time.Sleep(8 * time.Second)
+		f.inFlightCount.Add(-180)
+		f.controllerMutex.Lock()
+		f.controller.RecordReturn(time.Since(f.startTime))
+		f.controllerMutex.Unlock()
+		f.requireAnsweredShare(t, 1)
+	})
+}
+
+func TestLateRepliesCancelNoBackupCallOfALostBurst(t *testing.T) {
+	for isOverloaded, backupDelay := range map[bool]time.Duration{true: 0, false: 7 * time.Second} {
+		runWithLoadFixture(t, "models: {defaults: {"+formatConstantLatency(2*time.Second)+"}}", func(t *testing.T, f *loadFixture) {
+			f.offerLoad(time.Second, 10*time.Second)
+			f.ballots.Wait()
+			if isOverloaded {
+				f.controller.RecordReturn(time.Since(f.startTime) + testTimeout)
+			}
+			var callCount atomic.Int64
+			f.intercept = func(ctx context.Context, call model.Call) error {
+				callDelay := time.Hour
+				if call.Claim != model.ProbeClaim {
+					// Two of 12 first calls are late and ten are lost. All but three backup calls take 9 s.
+					switch callNumber := callCount.Add(1); {
+					case callNumber <= 2 || callNumber > 15:
+						callDelay = 7 * time.Second
+					case callNumber > 12:
+						callDelay = backupDelay
+					}
+				}
+				delay.Sleep(ctx, callDelay)
+				return ctx.Err()
+			}
+			f.forceBurst(t, 12)
+			f.requireAnsweredShare(t, 1)
+		})
+	}
+}
+
 // countAnswersAfterLoss starts ballotCount ballots on an endpoint that fails until errorDuration, and then loses requests until lossEndTime.
 func countAnswersAfterLoss(t *testing.T, ballotCount int, latency, errorDuration, lossEndTime time.Duration) int64 {
 	var answerCount atomic.Int64

@@ -37,6 +37,8 @@ type race struct {
 	// backupCount of the extra calls are backup calls, the latest of them from backupStartTime.
 	backupCount     int
 	backupStartTime time.Duration
+	// cancelBackupCall ends the latest backup call. It is nil before the first.
+	cancelBackupCall context.CancelFunc
 	// checkAge is the age at which the race last considered hedges.
 	checkAge time.Duration
 	// minServedCount is the limiter's servedCount from which the race may hedge.
