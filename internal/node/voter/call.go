@@ -40,6 +40,11 @@ func (r *race) callWithRetries() Evaluation {
 	if r.attempt.isSecondBallot() {
 		kind = revoteCall
 	}
+	defer func() {
+		e.lockState()
+		defer e.mutex.Unlock()
+		r.finishBallotProbe(nil)
+	}()
 	for wasRateLimited := false; ; kind = retryCall {
 		// The first request ignores an outage, which may have ended before a probe can show it.
 		if call.RetryCount > 0 && !r.waitForEndpoint() {
@@ -62,6 +67,7 @@ func (r *race) callWithRetries() Evaluation {
 		call.RetryCount++
 		r.hasFailedCall.Store(true)
 		e.lockState()
+		r.finishBallotProbe(err)
 		e.raiseSuspicion()
 		suspicion, remainingTime := e.outage.suspicion, r.deadline-e.timeoutTime
 		isOutage := e.outage.isConfirmed()

@@ -3,6 +3,7 @@ package voter
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lorvane/quorate/internal/concurrency/delay"
@@ -49,6 +50,8 @@ type suspicion struct {
 	newCallCount, recentCallCount, rejectedProbeCount int
 	// busyCallCount is the highest number of calls in flight at which a probe was rate-limited.
 	busyCallCount int
+	// waitingRaces holds the ballots in waitForRecovery, in the order of their arrival.
+	waitingRaces []*race
 }
 
 // recordCallStart accepts a nil receiver. It and its result require the evaluator's mutex.
@@ -83,7 +86,7 @@ func (s *suspicion) recordRejectedProbe(inFlightCount int) (isBusy bool) {
 // the endpoint serves a probe or another call that started later.
 type outageDetector struct {
 	probeTarget
-	// cancelProbe ends the latest probe. It is nil before the first.
+	// cancelProbe ends the latest probe, and requires the evaluator's mutex. It is nil before the first.
 	cancelProbe context.CancelFunc
 	// isIdleProbe is true if the latest probe started without a suspicion.
 	isIdleProbe bool
@@ -189,12 +192,18 @@ func (r *race) waitForRecovery(ctx context.Context, s *suspicion, isFirstFailure
 	e := r.evaluator
 	e.lockState()
 	isPromptError := e.now-r.callStartTime < minAcceptedDuration/2
+	s.waitingRaces = append(s.waitingRaces, r)
 	e.mutex.Unlock()
+	defer func() {
+		e.mutex.Lock()
+		defer e.mutex.Unlock()
+		s.waitingRaces = slices.DeleteFunc(s.waitingRaces, func(other *race) bool { return other == r })
+	}()
 	for {
 		e.lockState()
 		hasEnded, isHeld := e.outage.suspicion != s, e.outage.defersAbstentions(s, e.now)
 		wasOutage := s.isConfirmed || s.failedProbeCount > 0 || isFirstFailure && isHeld
-		isCallDue := !hasEnded && isHeld && wasOutage && (e.outage.isProbeAccepted(r.callStartTime, e.now) || r.isLastCallDue())
+		isCallDue := !hasEnded && isHeld && wasOutage && (e.outage.isProbeAccepted(r.callStartTime, e.now) || r.isLastCallDue() || r.startBallotProbe())
 		if !hasEnded && isHeld && e.now >= r.getLastRetryTime() {
 			e.outage.retryAfterTime = 0
 		}

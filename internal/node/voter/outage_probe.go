@@ -41,13 +41,17 @@ func (o *outageDetector) setTarget(target probeTarget) {
 	o.probeTarget = target
 }
 
+func (o *outageDetector) mayStartProbe(now time.Duration) bool {
+	return !o.isProbing && now >= max(o.nextProbeTime, o.retryAfterTime)
+}
+
 // startDueProbe requires e.mutex. A probe's timeout is that of a ballot, because a model that replies within it is only slow.
 func (e *ModelEvaluator) startDueProbe(ctx context.Context) {
 	o := &e.outage
 	isIdle := o.isRemote && e.limiter.ballotCount == 0 && e.now-max(e.limiter.lastProgressTime, o.nextProbeTime) >= idleProbeInterval
 	isIdleProbeDue := isIdle && o.idleProbeCount < initialIdleProbeCount+o.totalBallotCount/ballotsPerIdleProbe
 	isReplyNeeded := o.isRemote && o.unusable.isProbeDue(e.now)
-	if o.suspicion == nil && !isIdleProbeDue && !isReplyNeeded || o.isProbing || e.now < max(o.nextProbeTime, o.retryAfterTime) {
+	if o.suspicion == nil && !isIdleProbeDue && !isReplyNeeded || !o.mayStartProbe(e.now) || e.findProbingRace() != nil {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, e.config.Timeout)

@@ -25,6 +25,7 @@ type outageCase struct {
 	isTransient                   bool
 	// slotCount is 0 for an unlimited endpoint.
 	slotCount int
+	settings  string
 }
 
 func formatConstantLatency(latency time.Duration) string {
@@ -34,7 +35,7 @@ func formatConstantLatency(latency time.Duration) string {
 // isAnsweredBeforeExpiry evaluates one ballot that starts with the outage. The expiry at the other replicas
 // is testTimeout, also if a hold extends the local deadline.
 func (c outageCase) isAnsweredBeforeExpiry(t *testing.T) (isAnswered bool) {
-	runWithLoadFixture(t, fmt.Sprintf("models: {defaults: {%s, slots: %d}}", formatConstantLatency(c.latency), c.slotCount), func(_ *testing.T, f *loadFixture) {
+	runWithLoadFixture(t, fmt.Sprintf("models: {defaults: {%s, slots: %d}, settings: {%s}}", formatConstantLatency(c.latency), c.slotCount, c.settings), func(_ *testing.T, f *loadFixture) {
 		f.intercept = func(context.Context, model.Call) error {
 			if time.Since(f.startTime) < c.duration {
 				return &model.EndpointError{Cause: errors.New("failure"), IsTransient: c.isTransient, RetryAfter: c.retryAfter}
@@ -83,6 +84,37 @@ func TestSlowModelWithOneSlotAnswersAfterRecovery(t *testing.T) {
 	outage.duration = 6 * time.Second
 	isAnswered := outage.isAnsweredBeforeExpiry(t)
 	knownissue.ExpectFailure(t, "bug-short-outage-drops-dissent.md", func(t testing.TB) { require.True(t, isAnswered) })
+}
+
+func TestProbeLeavesTheLastSlotToAWaitingBallot(t *testing.T) {
+	for _, latency := range []time.Duration{time.Second, 7500 * time.Millisecond} {
+		for duration := 100 * time.Millisecond; duration+latency < testTimeout-1500*time.Millisecond; duration += 1300 * time.Millisecond {
+			for retryAfter, isTransient := range map[time.Duration]bool{0: false, time.Millisecond: true, 15 * time.Second: true, time.Minute: true} {
+				outage := outageCase{duration: duration, latency: latency, retryAfter: retryAfter, isTransient: isTransient, slotCount: 1, settings: "max_concurrency: 1"}
+				assert.True(t, outage.isAnsweredBeforeExpiry(t), "duration %s, latency %s, retryAfter %s", duration, latency, retryAfter)
+			}
+		}
+	}
+}
+
+func TestRefusedClaimDoesNotTakeEveryProbe(t *testing.T) {
+	const outageDuration = 8 * time.Second
+	runWithLoadFixture(t, "models: {defaults: {"+formatConstantLatency(7500*time.Millisecond)+", slots: 1}, settings: {max_concurrency: 1}}", func(t *testing.T, f *loadFixture) {
+		var failureCount atomic.Int64
+		f.intercept = func(_ context.Context, call model.Call) error {
+			if time.Since(f.startTime) < outageDuration {
+				failureCount.Add(1)
+			} else if call.Claim.ID != simmodel.GenerateClaim(1, 1, 0).ID {
+				return nil
+			}
+			return &model.EndpointError{Cause: errors.New("failure")}
+		}
+		f.forceBurst(t, 2)
+		f.requireAnsweredShare(t, 0.5)
+		require.LessOrEqual(t, failureCount.Load(), int64(2+outageDuration/probeInterval))
+		time.Sleep(9 * time.Second)
+		require.True(t, f.GetState().IsAvailable)
+	})
 }
 
 func TestBallotsOfASlowModelOutlastAnExhaustedQuota(t *testing.T) {
