@@ -69,7 +69,7 @@ func (r *race) isBackupCallDue() bool {
 	// Without a free slot, or while replies arrive after the answer window, the call delays others.
 	// A reply to a later request then has to show that not all calls are slow.
 	l := &r.evaluator.limiter
-	return r.getTimeUntilBackupCall() <= 0 && (l.estimateCallCount() < l.getLimit() && !r.areRepliesLate() || l.servedStartTime > r.callStartTime)
+	return r.getTimeUntilBackupCall() <= 0 && (l.estimateCallCount() < l.getLimit() && !r.areRepliesLate() || l.servedStartTime > r.callStartTime || l.hasProbeSlot)
 }
 
 // isBackupCallCongested reports whether the first backup call only delays the primary calls of an overloaded endpoint: it is

@@ -3,6 +3,7 @@ package voter
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -221,6 +222,64 @@ func TestRequestThatIsLostLateIsRepeatedInTime(t *testing.T) {
 			knownissue.ExpectFailure(t, "bug-lost-request-gets-no-backup.md", func(t testing.TB) { require.EqualValues(t, 1, answerCount) })
 		})
 	}
+}
+
+// countAnswersWithHungSlots starts a ballot every 500 ms on a model of 1 s that loses requests for lossDuration.
+func countAnswersWithHungSlots(t *testing.T, slotCount, ballotCount int, lossDuration time.Duration) int {
+	var answerCount atomic.Int64
+	document := fmt.Sprintf("models: {defaults: {%s}, settings: {max_concurrency: %d}}", formatConstantLatency(time.Second), slotCount)
+	runWithLoadFixture(t, document, func(t *testing.T, f *loadFixture) {
+		f.evaluateBallot(firstOrdinal)
+		startTime := time.Now()
+		f.intercept = func(ctx context.Context, _ model.Call) error {
+			assert.LessOrEqual(t, f.inFlightCount.Load(), int64(slotCount+1), "calls and probes together")
+			if time.Since(startTime) < lossDuration {
+				<-ctx.Done()
+			}
+			return ctx.Err()
+		}
+		for range ballotCount {
+			f.ballots.Go(func() {
+				if ballotTime := time.Now(); f.evaluateBallot(firstOrdinal).AbstentionReason == "" && time.Since(ballotTime) < testTimeout {
+					answerCount.Add(1)
+				}
+			})
+			time.Sleep(500 * time.Millisecond)
+		}
+	})
+	return int(answerCount.Load())
+}
+
+func TestBallotsAreAnsweredWhileHungRequestsHoldEverySlot(t *testing.T) {
+	for slotCount, ballotCount := range map[int]int{1: 3, 2: 2, 4: 7} {
+		assert.Equal(t, ballotCount, countAnswersWithHungSlots(t, slotCount, ballotCount, 3*time.Second), "slotCount %d", slotCount)
+	}
+}
+
+func TestHungSlotsLoseNoBallot(t *testing.T) {
+	for name, test := range map[string]struct {
+		slotCount, ballotCount int
+		lossDuration           time.Duration
+	}{"lost probe": {1, 1, 12 * time.Second}, "more ballots than one slot serves": {16, 16, 8 * time.Second}} {
+		t.Run(name, func(t *testing.T) {
+			answerCount := countAnswersWithHungSlots(t, test.slotCount, test.ballotCount, test.lossDuration)
+			knownissue.ExpectFailure(t, "bug-lost-request-gets-no-backup.md", func(t testing.TB) { require.Equal(t, test.ballotCount, answerCount) })
+		})
+	}
+}
+
+func TestSlowPrimaryCallKeepsTheOnlySlot(t *testing.T) {
+	runWithLoadFixture(t, "models: {settings: {max_concurrency: 1}}", func(t *testing.T, f *loadFixture) {
+		f.source = slowDissentModel{time.Second}
+		f.evaluateBallot(firstOrdinal)
+		f.intercept = func(ctx context.Context, call model.Call) error {
+			if call.Claim != model.ProbeClaim && call.Index == 0 {
+				delay.Sleep(ctx, 16500*time.Millisecond)
+			}
+			return ctx.Err()
+		}
+		require.Equal(t, []string{"SUSPECTED_FRAUD"}, f.evaluateBallot(firstOrdinal).Form.ReasonCodes)
+	})
 }
 
 func TestLostBurstOfASlowModelIsRepeated(t *testing.T) {

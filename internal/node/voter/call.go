@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/lorvane/quorate/internal/concurrency/delay"
@@ -171,6 +172,7 @@ func (e *ModelEvaluator) callInSlot(ctx context.Context, kind callKind, call mod
 	e.lockState()
 	sample := &latencySample{startTime: e.now}
 	e.limiter.startedCount++
+	e.limiter.callStartTimes = append(e.limiter.callStartTimes, e.now)
 	startTime, callNumber, recordCallEnd := e.now, e.limiter.startedCount, e.outage.suspicion.recordCallStart()
 	if kind == firstCall {
 		e.hedging.latency.addSample(sample)
@@ -184,6 +186,9 @@ func (e *ModelEvaluator) callInSlot(ctx context.Context, kind callKind, call mod
 	e.lockState()
 	defer e.mutex.Unlock()
 	defer e.limiter.releaseSlot(e.now)
+	index, _ := slices.BinarySearch(e.limiter.callStartTimes, startTime)
+	e.limiter.callStartTimes = slices.Delete(e.limiter.callStartTimes, index, index+1)
+	e.updateProbeSlot()
 	e.hedging.latency.finishSample(sample, e.now, isServed)
 	recordCallEnd()
 	switch {

@@ -52,6 +52,10 @@ type concurrencyLimiter struct {
 	confirmationEndTime time.Duration
 
 	inFlightCount int
+	// callStartTimes holds the start of each call in flight, in ascending order.
+	callStartTimes []time.Duration
+	// hasProbeSlot allows one call beyond the limit. See updateProbeSlot.
+	hasProbeSlot bool
 	// canceledCount estimates the canceled calls on which a server that ignores cancellation still works.
 	canceledCount  float64
 	lastUpdateTime time.Duration
@@ -99,7 +103,7 @@ func (l *concurrencyLimiter) releaseSlot(now time.Duration) {
 
 // requestSlot returns nil if it could take a slot at once.
 func (l *concurrencyLimiter) requestSlot(now, priorityTime time.Duration) *slotRequest {
-	if len(l.requests) == 0 && l.inFlightCount < l.getLimit() {
+	if len(l.requests) == 0 && l.inFlightCount < l.getSlotCount() {
 		l.takeSlot(now)
 		return nil
 	}
@@ -120,7 +124,7 @@ func (l *concurrencyLimiter) withdrawRequest(now time.Duration, request *slotReq
 }
 
 func (l *concurrencyLimiter) grantRequests(now time.Duration) {
-	for len(l.requests) > 0 && l.inFlightCount < l.getLimit() {
+	for len(l.requests) > 0 && l.inFlightCount < l.getSlotCount() {
 		l.takeSlot(now)
 		close(l.requests[0].granted)
 		l.requests = l.requests[1:]

@@ -131,6 +131,7 @@ func (e *ModelEvaluator) updateState(ctx context.Context) {
 	defer e.mutex.Unlock()
 	e.settings = &settings
 	e.isOrderingStalled = e.config.IsOrderingStalled != nil && e.config.IsOrderingStalled()
+	e.updateProbeSlot()
 	e.limiter.updateLimit(e.now, settings.MaxConcurrency)
 	e.hedging.latency.consumeSamples(e.now)
 	e.updateOutage()

@@ -101,6 +101,8 @@ type outageDetector struct {
 	retryAfterTime time.Duration
 	// acceptedStartTime is the latest start of a request that has lasted for minAcceptedDuration.
 	acceptedStartTime time.Duration
+	// servedProbeStartTime is the start of the latest probe that has had a reply.
+	servedProbeStartTime time.Duration
 	// silentCallTime is the total time that calls have spent in flight since the last reply.
 	silentCallTime time.Duration
 }

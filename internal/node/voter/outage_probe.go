@@ -51,9 +51,10 @@ func (e *ModelEvaluator) startDueProbe(ctx context.Context) {
 	isIdle := o.isRemote && e.limiter.ballotCount == 0 && e.now-max(e.limiter.lastProgressTime, o.nextProbeTime) >= idleProbeInterval
 	isIdleProbeDue := isIdle && o.idleProbeCount < initialIdleProbeCount+o.totalBallotCount/ballotsPerIdleProbe
 	isReplyNeeded := o.isRemote && o.unusable.isProbeDue(e.now)
-	if o.suspicion == nil && !isIdleProbeDue && !isReplyNeeded || !o.mayStartProbe(e.now) || e.findProbingRace() != nil {
+	if o.suspicion == nil && !isIdleProbeDue && !isReplyNeeded || !o.mayStartProbe(e.now) || e.findProbingRace() != nil || e.limiter.isProbeSlotTaken() {
 		return
 	}
+	e.limiter.hasProbeSlot = false
 	ctx, cancel := context.WithTimeout(ctx, e.config.Timeout)
 	o.isProbing, o.probeStartTime, o.cancelProbe, o.isIdleProbe = true, e.now, cancel, o.suspicion == nil && !isReplyNeeded
 	if o.isIdleProbe {
@@ -88,6 +89,7 @@ func (e *ModelEvaluator) probeEndpoint(ctx context.Context, call model.Call) {
 	}
 	switch {
 	case !isFailure && !isTimeout:
+		o.servedProbeStartTime = startTime
 		e.recordEndpointSuccess(startTime)
 	case errors.Is(ctx.Err(), context.Canceled):
 		o.nextProbeTime = e.now
