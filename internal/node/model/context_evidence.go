@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -116,6 +117,8 @@ type evidenceHistory struct {
 	// the probes that start beside a call.
 	tokensPerByte [scriptClassCount]float64
 	omitsUsage    bool
+	// hasFalseCounts is set by the first filler probe with that result. Split probes trust the counts, so they then replace no failed one.
+	hasFalseCounts atomic.Bool
 }
 
 func newEvidenceHistory() *evidenceHistory {

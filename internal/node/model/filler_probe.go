@@ -63,6 +63,9 @@ func (e *endpoint) runFillerProbe(request chatRequest, lengthIndex int) (probeRe
 			} else if int64(tokenCount) > e.contextHint.Load() {
 				e.contextHint.Store(0)
 			}
+			if first.result.hasFalseCounts {
+				e.history.hasFalseCounts.Store(true)
+			}
 			return first.result, first.err
 		case <-time.After(fillerHedgeDelay):
 		}
@@ -73,10 +76,12 @@ func (e *endpoint) runFillerProbe(request chatRequest, lengthIndex int) (probeRe
 // A refusal is no evidence, because it may come from a proxy whose server truncates shorter prompts.
 func (e *endpoint) searchContext(ctx context.Context, request chatRequest, lengthIndex int) (result probeResult, err error) {
 	minLengthIndex := lengthIndex - 2*fillerLengthsPerDoubling
+	isCutInterior := false
 	for index := lengthIndex; index >= minLengthIndex; index-- {
 		wordCount := getFillerWordCount(index)
-		var tokenCount, repeatedCount int
-		switch tokenCount, repeatedCount, err = e.sendFiller(ctx, request, wordCount); {
+		var tokenCount int
+		var lostIndexes []int
+		switch tokenCount, lostIndexes, err = e.sendFiller(ctx, request, wordCount); {
 		case err != nil && (isTransientError(err) || ctx.Err() != nil):
 			return result, err
 		case err != nil:
@@ -88,15 +93,19 @@ func (e *endpoint) searchContext(ctx context.Context, request chatRequest, lengt
 			const extraWordCount = 7 * (markerCount - 1)
 			secondCount, _, err := e.sendFiller(ctx, request, wordCount+extraWordCount)
 			return probeResult{tokenCount: max(tokenCount, secondCount), minTruncatedCount: min(tokenCount, secondCount)}, err
-		case repeatedCount == markerCount && result.hasFalseCounts:
+		case len(lostIndexes) == 0 && result.hasFalseCounts:
+			if isCutInterior {
+				wordCount -= wordCount / (markerCount - 1) // The words between two markers may still be missing.
+			}
 			// The count may include truncated words beyond the outermost codes.
 			return probeResult{tokenCount: wordCount, hasFalseCounts: true}, nil
-		case repeatedCount == markerCount:
+		case len(lostIndexes) == 0:
 			return probeResult{tokenCount: max(tokenCount, wordCount)}, nil
 		case tokenCount == 0:
 			return result, nil
-		case result.hasFalseCounts || repeatedCount > 0 && e.confirmMarkerLoss(ctx, request, wordCount):
+		case result.hasFalseCounts || len(lostIndexes) < markerCount && e.confirmMarkerLoss(ctx, request, wordCount):
 			result.hasFalseCounts = true
+			isCutInterior = lostIndexes[0] > 0 && lostIndexes[len(lostIndexes)-1] < markerCount-1
 		default:
 			return probeResult{tokenCount: tokenCount}, nil
 		}
@@ -106,16 +115,16 @@ func (e *endpoint) searchContext(ctx context.Context, request chatRequest, lengt
 
 // confirmMarkerLoss reports whether the model omits markers at wordCount a second time, and none of a brief filler.
 func (e *endpoint) confirmMarkerLoss(ctx context.Context, request chatRequest, wordCount int) bool {
-	if _, repeatedCount, _ := e.sendFiller(ctx, request, wordCount); repeatedCount == markerCount {
+	if _, lostIndexes, err := e.sendFiller(ctx, request, wordCount); err == nil && len(lostIndexes) == 0 {
 		return false
 	}
-	_, repeatedCount, err := e.sendFiller(ctx, request, controlWordCount)
-	return err != nil || repeatedCount == markerCount
+	_, lostIndexes, err := e.sendFiller(ctx, request, controlWordCount)
+	return err != nil || len(lostIndexes) == 0
 }
 
 // sendFiller sends wordCount words, which are at least as many tokens. It returns the reported count of
-// tokens, and the number of markers that the model repeats.
-func (e *endpoint) sendFiller(ctx context.Context, request chatRequest, wordCount int) (tokenCount, repeatedCount int, err error) {
+// tokens, and the ascending indexes of the markers that the model does not repeat.
+func (e *endpoint) sendFiller(ctx context.Context, request chatRequest, wordCount int) (tokenCount int, lostIndexes []int, err error) {
 	markers, codes := make([]string, markerCount), make([][]string, markerCount)
 	for index := range markers {
 		for range codesPerMarker {
@@ -127,10 +136,10 @@ func (e *endpoint) sendFiller(ctx context.Context, request chatRequest, wordCoun
 	request.instructions, request.replySchema = fillerInstruction, nil
 	request.userText = "CODE " + strings.Join(markers, strings.Repeat(fillerWord, wordCount/(markerCount-1))+"\nCODE ") + "\n" + fillerInstruction
 	reply, err := e.sendProbe(ctx, request)
-	for _, markerCodes := range codes {
-		if slices.ContainsFunc(markerCodes, func(code string) bool { return bytes.Contains(reply.Text, []byte(code)) }) {
-			repeatedCount++
+	for index, markerCodes := range codes {
+		if !slices.ContainsFunc(markerCodes, func(code string) bool { return bytes.Contains(reply.Text, []byte(code)) }) {
+			lostIndexes = append(lostIndexes, index)
 		}
 	}
-	return reply.PromptTokenCount, repeatedCount, err
+	return reply.PromptTokenCount, lostIndexes, err
 }

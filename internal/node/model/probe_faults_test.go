@@ -137,7 +137,12 @@ func TestSlightlyReducedContextIsDetectedAtOnce(t *testing.T) {
 func TestTruncationBehindACountingProxyIsDetected(t *testing.T) {
 	for name, truncate := range truncations {
 		runWithSender(t, defaultSettings, contextServer{contextTokens: 4096, truncate: truncate, hasCountingProxy: true}, func(t *testing.T, sender *promptSender) {
-			for _, tokenCount := range []int{1500, 12_000, 4097, 3000, 5000, 1200} {
+			// A cut between the outermost markers reduces the accepted length by a quarter.
+			acceptedCount := 3000
+			if name == "middle" {
+				acceptedCount = 2500
+			}
+			for _, tokenCount := range []int{1500, 12_000, 4097, acceptedCount, 5000, 1200} {
 				var expected error
 				if tokenCount > 4096 {
 					expected = model.ErrPromptTruncated
@@ -146,6 +151,44 @@ func TestTruncationBehindACountingProxyIsDetected(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestFailedFillerProbeHidesNoTruncationBehindACountingProxy(t *testing.T) {
+	server := contextServer{contextTokens: 4096, truncate: truncations["end"], hasCountingProxy: true}
+	for _, isProxyKnown := range []bool{true, false} {
+		runWithSender(t, defaultSettings, server, func(t *testing.T, sender *promptSender) {
+			if isProxyKnown {
+				require.ErrorIs(t, sender.sendPrompt(8000, false), model.ErrPromptTruncated)
+			}
+			startTime := time.Now()
+			model.SetTransport(sender.source, endpointFunc(func(request *http.Request, body string) response {
+				if isFillerProbe(body) && time.Since(startTime) < time.Second {
+					return response{status: http.StatusServiceUnavailable}
+				}
+				return server.serveRequest(request, body)
+			}))
+			err := sender.sendPrompt(8000, false)
+			if !isProxyKnown {
+				knownissue.ExpectFailure(t, "bug-outage-hides-truncation.md", func(t testing.TB) { require.Error(t, err) })
+				return
+			}
+			require.Error(t, err)
+			require.ErrorIs(t, sender.sendPrompt(8000, false), model.ErrPromptTruncated)
+			require.NoError(t, sender.sendPrompt(3000, false))
+		})
+	}
+}
+
+func TestTruncationBetweenTwoMarkersIsDetected(t *testing.T) {
+	keepPrefix := func(words []string, limit int) []string {
+		return slices.Concat(words[:100], words[len(words)-limit+100:])
+	}
+	runWithSender(t, defaultSettings, contextServer{contextTokens: 4096, truncate: keepPrefix, hasCountingProxy: true}, func(t *testing.T, sender *promptSender) {
+		for _, tokenCount := range []int{4097, 4429, 4738, 5400} {
+			require.ErrorIs(t, sender.sendPrompt(tokenCount, false), model.ErrPromptTruncated, "%d tokens", tokenCount)
+		}
+		require.NoError(t, sender.sendPrompt(3000, false))
+	})
 }
 
 func TestModelThatAlwaysOmitsAMarkerKeepsItsVote(t *testing.T) {

@@ -61,7 +61,7 @@ func (c *truncationCheck) getMinProbeEndTime(tokenCount int) time.Time {
 // startFillerProbe joins or starts a probe of over twice tokenCount, which is 0 if the server reports no usage.
 func (c *truncationCheck) startFillerProbe(tokenCount int) *contextProbe {
 	e, request, retryDelay := c.endpoint, c.request, fillerRetryDelay
-	if tokenCount == 0 {
+	if tokenCount == 0 || e.history.hasFalseCounts.Load() {
 		// No split probe can replace a failed filler probe.
 		retryDelay = 0
 	}
@@ -133,7 +133,8 @@ func (c *truncationCheck) collectEvidence(ctx context.Context, current *contextE
 		return ctx.Err()
 	case requiredCount < filler.tokenCount/2:
 		current.recordWholePrompt(c.request, tokenCount, filler, false)
-	case (tokenCount == 0 || filler.hasFalseCounts) && isTransientError(fillerError):
+	case (tokenCount == 0 || filler.hasFalseCounts) && isTransientError(fillerError),
+		fillerError != nil && !filler.hasFalseCounts && c.endpoint.history.hasFalseCounts.Load():
 		return convertProbeError(ctx, fillerError)
 	case tokenCount == 0:
 		err = fmt.Errorf("%w: it reports no usage, and its model did not repeat the markers of a context probe; set context_tokens in model.json", ErrPromptTruncated)
