@@ -7,8 +7,11 @@
 
 **Cause.** On such an endpoint every further call slows the admitted ones. Backup calls do, and probably the calls for waiting claims.
 
-**Fix.** None. Backup calls are withheld while replies are late. A stricter limit was tried, and dropped denials; the entry above has the measurements.
+**Partial fix.** Backup calls are withheld while replies are late. A stricter limit was tried, and dropped denials; the entry above has the measurements.
+A burst shows its late replies only after the backup calls have started. An overloaded node now cancels those once they are overdue too, unless any later request has been answered.
+In seven runs on four real nodes, the slowest call took 15 to 17 s with that cancellation, 16 to 19 s without it, and 15 s before the fix for lost requests. None of those runs aborted a claim.
+On a busier machine, each of the three builds aborted some.
 
-**Cost.** None.
+**Cost.** If the first request was lost as well, its ballot depends on the second backup call.
 
-**Test.** Expected to fail: `TestOverloadOfABatchingEndpointReachesNoAdjuster`.
+**Test.** `TestBackupCallsDoNotMakeABatchingEndpointMissTheExpiry`, `TestLateRepliesCancelNoBackupCallOfALostBurst`. Expected to fail: `TestOverloadOfABatchingEndpointReachesNoAdjuster`.

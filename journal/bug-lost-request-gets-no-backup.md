@@ -30,8 +30,19 @@ Backup calls still add aborts on an endpoint that shares its throughput among it
 Before this whole fix, that burst aborted none in four runs. Limiting the backup calls of a silent endpoint to an eighth of the ballots also left none.
 It was not kept, because a model of 7 s then lost ballots of a lost burst, which lets disputed claims be paid.
 
-**Still open.** If hung requests hold every slot of `max_concurrency`, a backup call would have to replace one. Nothing distinguishes that request from one that will answer in time.
-For the same reason, a request is repeated only after 1.25 median latencies, which is too late if fewer than 2.25 remain.
+That exception raised the backup calls of seven late ballots from one to five, and `TestLateRepliesInOrderCauseNoBackupCalls` was changed to 20 ballots. It now has both loads.
+
+**Late replies and failed backup calls.** Another independent model tester had claims paid when late replies withheld the backup calls of five ballots, and when a backup call got one 503.
+Late replies now withhold none beyond the last time for a call of the usual latency, and a failed one is retried. Both add calls to a slow endpoint.
+Tests: `TestLateRepliesDelayNoBackupCallBeyondTheLastCallTime`, `TestFailedBackupCallIsRetried`.
+
+**Hung requests in every slot.** Nothing distinguishes a hung request from one that will answer in time, so replacing it would discard slow denials.
+One probe could already exceed `max_concurrency`. Once it is answered and all calls in the slots are overdue, other calls now use that slot in turn.
+The cost is that the one request beyond the limit can be a claim's. On 13 real nodes with four slots, 3 s of lost requests had 4 of 10 disputed claims paid, and now none.
+Tests: `TestBallotsAreAnsweredWhileHungRequestsHoldEverySlot`, `TestSlowPrimaryCallKeepsTheOnlySlot`.
+
+**Still open.** That probe may be lost too, and one slot serves only a few ballots. Expected to fail: `TestHungSlotsLoseNoBallot`.
+A request is repeated only after 1.25 median latencies, which is too late if fewer than 2.25 remain.
 Expected to fail: `TestRequestThatIsLostLateIsRepeatedInTime`.
 
 **Test.** `TestEveryLostRequestIsRepeatedBeforeTheExpiry`, `TestBackupCallAvoidsSilentConnections`, `TestConsecutiveBackupCallsReuseTheNewConnection`, `TestLateRepliesInOrderCauseNoBackupCalls`, `TestFewLateRepliesDelayNoBackupCall`, `TestLostRetryAfterAnOutageIsRepeated`, `TestLostBurstOfASlowModelIsRepeated`, `TestHeldBallotsEndWithin30SecondsOfAHang`.

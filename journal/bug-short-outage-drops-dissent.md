@@ -41,5 +41,30 @@ On 13 real nodes, 6 s of 503 before models of 7.5 s, and 17 s before models of 1
 
 **Test.** `TestSlowModelAnswersAfterRecovery`, `TestBallotsOfASlowModelOutlastAnExhaustedQuota`, `TestOneDelayedProbeDoesNotLoseABallot`, and `TestWaitingBallotsMakeNoCallsWhileProbesFail` for the cost.
 
-**Still open.** The probe occupies one slot, so a ballot that finds no other still needs two latencies.
+## The probe held the only free slot
+
+**Fix.** If ballots need every slot in a confirmed outage, the call of a waiting ballot without time for two latencies replaces the probe. Such ballots take turns, so a refused claim blocks no other.
+On 13 real nodes with `max_concurrency` 1, 6 s of 503 before models of 7.5 s had the claim paid. It is now contested.
+
+**Cost.** If only refused claims wait, the node notices the recovery when their ballots end.
+
+**Test.** `TestProbeLeavesTheLastSlotToAWaitingBallot`, `TestRefusedClaimDoesNotTakeEveryProbe`.
+
+## A lost probe
+
+Another independent model tester had the claim paid if the first probe was lost, because the last call required a failed probe. That call was also too late for a denial of three median latencies.
+
+**Fix.** It requires no failed probe, and waiting ballots call periodically once the probe is overdue.
+
+**Cost.** While a probe hangs, each waiting ballot makes up to one call in 2 s.
+
+**Test.** `TestLostProbeDoesNotLoseASlowAnswer`.
+
+## Still open
+
+**A server with fewer slots than `max_concurrency`.** The node does not know that its probe delays the call. Replacing probes on every endpoint would let one slow error use up a ballot's remaining time.
 Expected to fail: `TestSlowModelWithOneSlotAnswersAfterRecovery`.
+
+**An outage that outlasts `expiry`.** That tester had a claim paid that arrived 17 s into 22 s of 503. The wait belongs to the outage, after which the model counts as crashed.
+A node cannot know whether an outage is about to end, so the only remedy is a wait for each ballot. Every claim that needs it would then take 20 s for as long as a model is down. That was not tried.
+Expected to fail: `TestBallotThatStartsLateInAnOutageAwaitsItsEnd`.

@@ -3,8 +3,10 @@ package voter
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
+	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/internal/core/timing"
 	"github.com/lorvane/quorate/internal/node/model"
 )
@@ -49,12 +51,15 @@ func (r *race) getTimeUntilBackupCall() time.Duration {
 }
 
 // areRepliesLate reports whether the latest reply came after the answer window. A single one may be an outlier,
-// so it counts only for a median latency. It requires the evaluator's mutex.
+// so it counts only for a median latency. None counts once the ballot of a timely model needs its last call. It requires the evaluator's mutex.
 func (r *race) areRepliesLate() bool {
 	e, window := r.evaluator, r.attempt.Policy.GetAnswerWindow()
 	latencies, age := e.hedging.latency.servedLatencies, e.now-e.limiter.lastProgressTime
 	count := len(latencies)
 	if e.limiter.ballotCount <= maxHarmlessBallotCount || count == 0 || latencies[count-1] <= window || age >= window {
+		return false
+	}
+	if e.hedging.latency.servedMedian < window && e.now >= r.getLastCallTime() {
 		return false
 	}
 	return age < e.hedging.latency.servedMedian || count > 1 && latencies[count-2] > window
@@ -106,10 +111,22 @@ func (r *race) startDueBackupCall() {
 	r.cancelBackupCall = cancel
 	r.startCall(false, func() Evaluation {
 		defer cancel()
+		return r.makeBackupCall(ctx, call)
+	})
+}
+
+// makeBackupCall repeats call after a transient failure while the primary call is in flight, unless Retry-After exceeds backupMargin.
+func (r *race) makeBackupCall(ctx context.Context, call model.Call) Evaluation {
+	for ; ; call.RetryCount++ {
 		if reason := r.waitForSlot(ctx); reason != "" {
 			return Evaluation{AbstentionReason: reason}
 		}
-		reply, err := e.callInSlot(ctx, hedgeCall, call)
-		return EvaluateReply(call, reply, err)
-	})
+		reply, err := r.evaluator.callInSlot(ctx, hedgeCall, call)
+		failure, isFailure := errors.AsType[*model.EndpointError](err)
+		backOff := minBackOff << min(call.RetryCount, maxBackOffExponent)
+		mayRetry := isFailure && failure.IsTransient && failure.RetryAfter <= backupMargin && call.RetryCount < *r.settings.MaxRetries
+		if !mayRetry || !r.isCallInFlight.Load() || !delay.Sleep(ctx, max(backOff, failure.RetryAfter)) {
+			return EvaluateReply(call, reply, err)
+		}
+	}
 }

@@ -115,20 +115,23 @@ func TestEveryLostRequestIsRepeatedBeforeTheExpiry(t *testing.T) {
 }
 
 func TestLateRepliesInOrderCauseNoBackupCalls(t *testing.T) {
-	runWithLoadFixture(t, "models: {defaults: {"+formatConstantLatency(2*time.Second)+"}}", func(t *testing.T, f *loadFixture) {
-		f.offerLoad(peakInterval, 10*time.Second)
-		f.ballots.Wait()
-		f.intercept = func(ctx context.Context, _ model.Call) error {
-			delay.Sleep(ctx, 7*time.Second)
-			return ctx.Err()
-		}
-		for range 20 {
-			f.forceBurst(t, 1)
-			time.Sleep(time.Second)
-		}
-		f.requireAnsweredShare(t, 1)
-		require.EqualValues(t, 1, f.extraCount.Load(), "only the first ballot is due before a late reply")
-	})
+	// The first ballot is due before a late reply. Seven replies do not raise the median, so the last ballots are due too.
+	for ballotCount, expectedExtraCount := range map[int]int{20: 1, 7: 1 + maxHarmlessBallotCount} {
+		runWithLoadFixture(t, "models: {defaults: {"+formatConstantLatency(2*time.Second)+"}}", func(t *testing.T, f *loadFixture) {
+			f.offerLoad(peakInterval, 10*time.Second)
+			f.ballots.Wait()
+			f.intercept = func(ctx context.Context, _ model.Call) error {
+				delay.Sleep(ctx, 7*time.Second)
+				return ctx.Err()
+			}
+			for range ballotCount {
+				f.forceBurst(t, 1)
+				time.Sleep(time.Second)
+			}
+			f.requireAnsweredShare(t, 1)
+			require.EqualValues(t, expectedExtraCount, f.extraCount.Load(), "ballotCount %d", ballotCount)
+		})
+	}
 }
 
 // shareThroughput delays a call as an endpoint does that serves 12 calls in 2 s, and divides that throughput equally among more.
@@ -302,6 +305,41 @@ func TestFewLateRepliesDelayNoBackupCall(t *testing.T) {
 			f.requireAnsweredShare(t, 1)
 		})
 	}
+}
+
+func TestLateRepliesDelayNoBackupCallBeyondTheLastCallTime(t *testing.T) {
+	for latency, lateCount := range map[time.Duration]int{4 * time.Second: 2, 7 * time.Second: 1} {
+		runWithLoadFixture(t, "models: {defaults: {"+formatConstantLatency(latency)+"}}", func(t *testing.T, f *loadFixture) {
+			f.offerLoad(time.Second, 10*time.Second)
+			f.ballots.Wait()
+			startTime := time.Now()
+			f.intercept = func(ctx context.Context, _ model.Call) error {
+				delay.Sleep(ctx, map[time.Duration]time.Duration{0: 9*time.Second - latency, time.Second: time.Hour}[time.Since(startTime)])
+				return ctx.Err()
+			}
+			f.forceBurst(t, lateCount)
+			time.Sleep(time.Second)
+			f.forceBurst(t, 5)
+			f.requireAnsweredShare(t, 1)
+		})
+	}
+}
+
+func TestFailedBackupCallIsRetried(t *testing.T) {
+	runWithLoadFixture(t, "models: {defaults: {"+formatConstantLatency(5*time.Second)+"}}", func(t *testing.T, f *loadFixture) {
+		f.evaluateBallot(firstOrdinal)
+		startTime := time.Now()
+		f.intercept = func(ctx context.Context, _ model.Call) error {
+			if time.Since(startTime) == 0 {
+				<-ctx.Done()
+			} else if time.Since(startTime) < 11*time.Second {
+				return &model.EndpointError{Cause: errors.New("HTTP 503"), IsTransient: true}
+			}
+			return ctx.Err()
+		}
+		f.forceBurst(t, 1)
+		f.requireAnsweredShare(t, 1)
+	})
 }
 
 func TestBackupAnswerPrecedesAShortenedExpiry(t *testing.T) {

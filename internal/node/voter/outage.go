@@ -187,6 +187,13 @@ func (r *race) isLastCallDue() bool {
 	return isProbePending && !e.isOrderingStalled && r.callStartTime < lastCallTime && lastCallTime <= e.now
 }
 
+// isCallDueAfterLostProbe lets a waiting ballot call once for each usual latency, and at most once in minOutageDuration,
+// while the probe has outlasted two such intervals. It requires the evaluator's mutex.
+func (r *race) isCallDueAfterLostProbe() bool {
+	e, interval := r.evaluator, max(r.getUsualLatency(), minOutageDuration)
+	return e.outage.isProbing && e.now-e.outage.probeStartTime >= 2*interval && e.now-r.callStartTime >= interval
+}
+
 // waitForRecovery holds a ballot during s. It reports whether s was an outage that has probably ended, so that another
 // call may succeed. That call starts beside the probe, because two consecutive latencies may exceed the expiry.
 // An outage can end before the first probe, so one is assumed if isFirstFailure.
@@ -205,14 +212,15 @@ func (r *race) waitForRecovery(ctx context.Context, s *suspicion, isFirstFailure
 		e.lockState()
 		hasEnded, isHeld := e.outage.suspicion != s, e.outage.defersAbstentions(s, e.now)
 		wasOutage := s.isConfirmed || s.failedProbeCount > 0 || isFirstFailure && isHeld
-		isCallDue := !hasEnded && isHeld && wasOutage && (e.outage.isProbeAccepted(r.callStartTime, e.now) || r.isLastCallDue() || r.startBallotProbe())
+		isCallDue := !hasEnded && isHeld && (r.isLastCallDue() || r.isCallDueAfterLostProbe() ||
+			wasOutage && (e.outage.isProbeAccepted(r.callStartTime, e.now) || r.startBallotProbe()))
 		if !hasEnded && isHeld && e.now >= r.getLastRetryTime() {
 			e.outage.retryAfterTime = 0
 		}
 		isClaimRefused := !s.isConfirmed && s.failedProbeCount == 0 && isPromptError && e.outage.acceptedStartTime > r.callStartTime
 		e.mutex.Unlock()
 		if hasEnded || isCallDue || isClaimRefused {
-			return wasOutage
+			return wasOutage || isCallDue
 		}
 		if !isHeld || !delay.Sleep(ctx, updateInterval) {
 			return false

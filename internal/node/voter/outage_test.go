@@ -117,6 +117,42 @@ func TestRefusedClaimDoesNotTakeEveryProbe(t *testing.T) {
 	})
 }
 
+func TestLostProbeDoesNotLoseASlowAnswer(t *testing.T) {
+	for _, lostProbeNumber := range []int64{1, 2, 4} {
+		runWithLoadFixture(t, "models: {defaults: {"+formatConstantLatency(2*time.Second)+"}}", func(t *testing.T, f *loadFixture) {
+			f.evaluateBallot(firstOrdinal)
+			var probeCount atomic.Int64
+			startTime := time.Now()
+			f.intercept = func(ctx context.Context, call model.Call) error {
+				if call.Claim == model.ProbeClaim && probeCount.Add(1) == lostProbeNumber {
+					<-ctx.Done()
+				} else if time.Since(startTime) < 8*time.Second {
+					return &model.EndpointError{Cause: errors.New("HTTP 503"), IsTransient: true}
+				}
+				delay.Sleep(ctx, 4*time.Second)
+				return ctx.Err()
+			}
+			assert.Empty(t, f.evaluateBallot(firstOrdinal).AbstentionReason, "lostProbeNumber %d", lostProbeNumber)
+			assert.Less(t, time.Since(startTime), 17*time.Second, "lostProbeNumber %d", lostProbeNumber)
+		})
+	}
+}
+
+func TestBallotThatStartsLateInAnOutageAwaitsItsEnd(t *testing.T) {
+	runWithLoadFixture(t, "models: {defaults: {"+formatConstantLatency(time.Second)+"}}", func(t *testing.T, f *loadFixture) {
+		f.intercept = func(context.Context, model.Call) error {
+			if time.Since(f.startTime) < 22*time.Second {
+				return &model.EndpointError{Cause: errors.New("HTTP 503"), IsTransient: true}
+			}
+			return nil
+		}
+		f.ballots.Go(func() { f.evaluateBallot(firstOrdinal) })
+		time.Sleep(17 * time.Second)
+		reason := f.evaluateBallot(firstOrdinal).AbstentionReason
+		knownissue.ExpectFailure(t, "bug-short-outage-drops-dissent.md", func(t testing.TB) { require.Empty(t, reason) })
+	})
+}
+
 func TestBallotsOfASlowModelOutlastAnExhaustedQuota(t *testing.T) {
 	runWithLoadFixture(t, "models: {defaults: {"+formatConstantLatency(7500*time.Millisecond)+"}}", func(t *testing.T, f *loadFixture) {
 		f.intercept = func(context.Context, model.Call) error {
