@@ -227,8 +227,8 @@ func TestRequestThatIsLostLateIsRepeatedInTime(t *testing.T) {
 	}
 }
 
-// countAnswersWithHungSlots starts a ballot every 500 ms on a model of 1 s that loses requests for lossDuration.
-func countAnswersWithHungSlots(t *testing.T, slotCount, ballotCount int, lossDuration time.Duration) int {
+// countAnswersWithHungSlots starts a ballot every interval on a model of 1 s that loses requests for lossDuration.
+func countAnswersWithHungSlots(t *testing.T, slotCount, ballotCount int, interval, lossDuration time.Duration) int {
 	var answerCount atomic.Int64
 	document := fmt.Sprintf("models: {defaults: {%s}, settings: {max_concurrency: %d}}", formatConstantLatency(time.Second), slotCount)
 	runWithLoadFixture(t, document, func(t *testing.T, f *loadFixture) {
@@ -247,7 +247,7 @@ func countAnswersWithHungSlots(t *testing.T, slotCount, ballotCount int, lossDur
 					answerCount.Add(1)
 				}
 			})
-			time.Sleep(500 * time.Millisecond)
+			time.Sleep(interval)
 		}
 	})
 	return int(answerCount.Load())
@@ -255,7 +255,7 @@ func countAnswersWithHungSlots(t *testing.T, slotCount, ballotCount int, lossDur
 
 func TestBallotsAreAnsweredWhileHungRequestsHoldEverySlot(t *testing.T) {
 	for slotCount, ballotCount := range map[int]int{1: 3, 2: 2, 4: 7} {
-		assert.Equal(t, ballotCount, countAnswersWithHungSlots(t, slotCount, ballotCount, 3*time.Second), "slotCount %d", slotCount)
+		assert.Equal(t, ballotCount, countAnswersWithHungSlots(t, slotCount, ballotCount, 500*time.Millisecond, 3*time.Second), "slotCount %d", slotCount)
 	}
 }
 
@@ -263,9 +263,9 @@ func TestHungSlotsLoseNoBallot(t *testing.T) {
 	for name, test := range map[string]struct {
 		slotCount, ballotCount int
 		lossDuration           time.Duration
-	}{"lost probe": {1, 1, 12 * time.Second}, "more ballots than one slot serves": {16, 16, 8 * time.Second}} {
+	}{"lost probe": {1, 1, 12 * time.Second}, "more ballots than one slot serves": {64, 64, 100 * time.Millisecond}} {
 		t.Run(name, func(t *testing.T) {
-			answerCount := countAnswersWithHungSlots(t, test.slotCount, test.ballotCount, test.lossDuration)
+			answerCount := countAnswersWithHungSlots(t, test.slotCount, test.ballotCount, 0, test.lossDuration)
 			knownissue.ExpectFailure(t, "bug-lost-request-gets-no-backup.md", func(t testing.TB) { require.Equal(t, test.ballotCount, answerCount) })
 		})
 	}
