@@ -132,6 +132,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 
 - [A backup of the discarded side of a fork can pass for the kept log](bug-backup-of-a-discarded-fork.md)
 - [A burst on a batching endpoint aborts admitted claims](bug-burst-on-a-batching-endpoint-aborts.md)
+- [A claim that is reported as dropped can stay on disk](bug-dropped-claim-stays-on-disk.md)
 - [Faulty replicas can report room and then support nothing](bug-false-report-of-room.md)
 - [On a slow gateway link, certified decisions reach their callers late](bug-hedged-log-reads-congest-slow-link.md)
 - [An idle node reported ready during a model outage](bug-idle-node-misses-outage.md)
@@ -142,6 +143,8 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [After one fast reply on idle nodes, a slow model's refusals can outlast a slowdown](bug-low-base-latency-outlasts-a-slowdown.md)
 - [A faulty replica can fail the migration from format 1](bug-migration-needs-one-cut.md)
 - [A model that omits a marker of long probes abstains on long claims](bug-omitted-marker-taken-for-truncation.md)
+- [A short outage hid a truncation behind a counting proxy](bug-outage-hides-truncation.md)
+- [A repeated submission gives a slow upload a needless 503](bug-repeat-overtakes-slow-upload.md)
 - [A restored peer of an earlier release counted as intact](bug-restored-peer-of-an-earlier-release.md)
 - [Retention dropped a claim that was sent after a horizon within a stall](bug-retention-horizon-within-a-stall.md)
 - [An overload pays claims that the slowest nodes deny](bug-saturated-minority-loses-dissent.md)
@@ -174,6 +177,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [An amendment after a failed line was committed](bug-amendment-after-failed-line.md)
 - [One amendment cost its client key all turns in the waiting line](bug-amendment-blocks-its-key.md)
 - [A gateway reordered amendments after an outage](bug-amendment-order-after-outage.md)
+- [An amendment got a final 409 while its original was being uploaded](bug-amendment-passes-uploading-original.md)
 - [A second attempt failed after a repeated row](bug-attempt-after-repeated-row.md)
 - [Requests for slow rationales filled a gateway's link](bug-audit-broadcast-fills-link.md)
 - [The back-fill of the archive never completed on a slow link](bug-backfill-livelock.md)
@@ -187,6 +191,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [An interrupted batch paged with `QuorateRequestsFailing`](bug-canceled-requests-page.md)
 - [A restarted node of a small committee stopped catching up](bug-catch-up-livelock.md)
 - [Requests for old records filled the links of honest nodes](bug-catch-up-requests-fill-links.md)
+- [An amendment that changed the amount earned no refund](bug-changed-amount-earns-no-refund.md)
 - [A replica could make the status unreadable](bug-changing-versions-block-status.md)
 - [Nothing pinned the Unicode tables and the cost estimates of the checker](bug-checker-depends-on-toolchain.md)
 - [A claim was paid while ballots that contested it were still accepted](bug-claim-paid-before-dissent.md)
@@ -287,6 +292,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [An outage outlasted the policy or the settings that caused it](bug-outage-outlasts-policy-rollback.md)
 - [A gateway that was cut off served outdated payments](bug-outdated-lists-in-partition.md)
 - [One padded rationale made audits fail for good](bug-oversized-rationale-blocks-audits.md)
+- [Retention did not erase an overturn that preceded a stall](bug-overturn-before-a-stall-is-not-erased.md)
 - [A partial halt blocked `accept-loss`](bug-partial-halt-blocks-accept-loss.md)
 - [An unfinished state transfer made the runbook a dead end](bug-partial-import-blocks-accept-loss.md)
 - [A network outage that also cut off the models aborted every claim in flight](bug-partition-aborts-claims-in-flight.md)
@@ -354,6 +360,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [An amendment that was reported as skipped was committed](bug-skipped-amendment-committed.md)
 - [Slow claims of one client key made another key's claims get 429](bug-slow-claims-hold-all-room.md)
 - [The test of an overloaded minority failed once in 400 runs](bug-slow-minority-test-failed-intermittently.md)
+- [A slow upload that began in a gateway pause committed after a later amendment](bug-slow-upload-escapes-pause-guard.md)
 - [An upload of over 0.1 s committed after a later amendment](bug-slow-upload-loses-its-position.md)
 - [A sudden slowdown stopped ordering, and admissions continued](bug-slowdown-stops-ordering.md)
 - [A run of similar claims muted the replicas that denied them](bug-sorted-batch-mutes-dissenters.md)
@@ -368,6 +375,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [Adding a token as root took the gateway down](bug-token-add-as-root.md)
 - [Revoked and expired tokens still read and submitted through open requests](bug-token-outlives-request.md)
 - [A transient HTTP 402 was not retried](bug-transient-402-is-not-retried.md)
+- [A truncation between two markers went unnoticed](bug-truncation-between-markers.md)
 - [A birth date of 1955 became 2055](bug-two-digit-year-in-fact.md)
 - [An uncertified epoch record blocked `accept-loss` forever](bug-uncertified-epoch-blocks-accept-loss.md)
 - [A narrative could spell a control token](bug-unescaped-control-token.md)

@@ -49,6 +49,16 @@ Every run after the harness worked is listed. In those marked *overlap*, the fin
 The highest peak of an honest node's memory was 913 MiB. In damage, the harness overlooked the repair that one node had named, so that node stayed down for 12 s. An earlier damage run ended with an error of the harness.
 Nine rehearsals ran beside other clusters or with a starved forwarder. One ended early, and the others failed checks of timing and availability. A few more were stopped unchecked.
 
+Five runs followed at 8e595bb, one at a time on ten cores that other work partly shared.
+
+| Schedule | Rate | p99 of 5c (s) | Longest (s) | Admitted attempts within 30 s | Busy share of the cores | Failed checks |
+|---|---|---|---|---|---|---|
+| exhaust | 11 | 33.6 | 37.2 | 616 of 665 | 91% | **5c, 7b, 8a, 9c** |
+| disrupt | 11 | 27.4 | 34.4 | 695 of 698 | 80% | |
+| restore | 11 | 11.6 | 13.3 | 655 of 655 | 39% | **7b** |
+| liars | 40 | 12.3 | 13.7 | 2,252 of 2,252 | 75% | |
+| providers | 40 | 24.2 | 48.9 | 6,604 of 6,614 | 64% | |
+
 ## The four failures of the third check
 
 | Run | Now |

@@ -23,6 +23,19 @@ Between those builds, an early commit came to need [a final payout](bug-early-pa
 
 In about 3,230 claims each, the wrong commits of the first three rows fell from 41 to 34, from 39 to 17, and from 45 to 43.
 
+Seven rows were repeated at `a2d399c` on seeds 9501 to 9503, after the [exchange of timer ages](bug-restart-resets-timers.md) and the [wider caution](bug-disputes-evade-caution.md).
+The first five shared 20 vCPUs. No claim got `429`.
+
+| Scenario | p99 (s) | Payable (%) |
+|---|---|---|
+| recorded, healthy | 7.3, 6.1, 6.3 → 8.2, 8.2, 8.1 | 95.6, 95.3, 95.4 → 95.0, 94.8, 94.8 |
+| recorded, four die at the start | 7.5, 6.8, 6.6 → 18.9, 19.1, 19.1 | 93.0, 92.7, 93.1 → 84.9, 85.7, 86.1 |
+| recorded, `fast` | 5.0, 4.8, 4.7 → 5.2, 5.2, 4.7 | 96.6, 96.2, 95.8 → 95.7, 95.8, 95.4 |
+| `hard-claims/burst` | 7.3, 6.4, 6.6 → 9.3, 8.9, 8.8 | 94.1, 94.4, 93.9 → 93.9, 94.3, 93.9 |
+| `hard-claims/poison` | 9.6, 9.5, 9.6 → 8.2, 8.2, 8.2 | 76.2, 79.1, 77.8 → 68.7, 71.5, 70.7 |
+| burst beside four `mute` replicas, 8 vCPUs | 9.6, 9.6, 10.1 → 22.6, 22.2, 22.3 | 94.1, 93.9, 93.4 → 85.7, 85.1, 83.8 |
+| the same on 4 vCPUs | 11.3, 10.0, 10.5 → 26.9, 24.9, 24.1 | 94.1, 93.9, 93.4 → 85.7, 85.1, 83.8 |
+
 ## Bursts on few processors
 
 A burst of 2,000 arrived 15 s into a run of 20 s, at `8a4c5ab`. Testers had seen aborts and long waits on an overloaded machine, with both builds.
