@@ -114,6 +114,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [history-checker](history-checker.md): Checking linearizability on hot histories.
 - [promise-check](promise-check.md): Checking the promises with an independent client on separate machines.
 - [promise-check-3](promise-check-3.md): The same check for rules version 3, under combined faults, and the failures that remain.
+- [catch-up-limit](catch-up-limit.md): Why late votes alone limit the responses to a recovering node.
 - [promise-check-4](promise-check-4.md): Those schedules for rules version 4, on one machine at lower rates.
 - [deployment](deployment.md): Following the deployment page on real systemd.
 - [documented-limits](documented-limits.md): Documented limits that were faults, and a rehearsal of the runbooks.
@@ -268,7 +269,6 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A lagging clock and a stopped node froze the record time](bug-lagging-clock-freezes-record-time.md)
 - [Some reads got their 503 after more than 8 s](bug-late-read-timeouts.md)
 - [A node that an activation had stopped refused its upgrade](bug-late-upgrade-refuses-replay.md)
-- [A long round trip slowed the recovery of a node](bug-latency-limits-catch-up.md)
 - [The refusal of a format 1 cursor named a false cause](bug-legacy-cursor-reported-as-void.md)
 - [Liars made a replica abstaining that supported every commit](bug-liars-mute-a-supporter.md)
 - [A token limited to $100 could take back $4,325](bug-limited-token-lowers-total.md)

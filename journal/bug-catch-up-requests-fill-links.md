@@ -20,7 +20,7 @@ In a temporary build, four nodes had unlimited links and asked each other node f
 
 The simulation showed no harm to ordering under the same attack, because it has no shards. Slow rounds would therefore have been the wrong signal.
 
-**Cost.** A node catches up slowly from peers whose votes are that late. A [later fix](bug-latency-limits-catch-up.md) also requires a backlog of shards.
+**Cost.** A node catches up slowly from peers whose votes are that late. An [attempt to narrow that](catch-up-limit.md) was undone.
 
 **Limit.** The attackers still take the capacity that leaves votes under 3 s, so more claims get `429`. No node can stop a peer from flooding its inbound link.
 

@@ -19,9 +19,8 @@ func (n *node) getHostState() replica.HostState {
 // congestedVoteDelay exceeds the queue that admission keeps in a lasting overload.
 const congestedVoteDelay = 3 * time.Second
 
-// isCongested reports whether votes are late while their shards queue for the links. Without rounds, they may be
+// isCongested reports whether votes are late although rounds complete. Without rounds, they may be
 // waiting for a peer that catches up.
 func (n *node) isCongested() bool {
-	return n.voter.GetAdmission().VoteDelay > congestedVoteDelay && n.rationales.HasDeliveryBacklog() &&
-		time.Since(n.view.Load().roundTime) < orderingStallTimeout
+	return n.voter.GetAdmission().VoteDelay > congestedVoteDelay && time.Since(n.view.Load().roundTime) < orderingStallTimeout
 }

@@ -30,21 +30,6 @@ func (s *Service) CanDisperse() bool {
 	return holderCount >= s.membership.Load().GetQuorum()
 }
 
-// backlogTimeout covers the gaps between the replies of an overload, in which admissions come in groups.
-const backlogTimeout = 10 * time.Second
-
-// HasDeliveryBacklog reports whether every quorum has a holder whose shards wait for its congestion window, or have done so
-// within backlogTimeout. A long round trip or a slow disk only delays the shards in flight. It does not block.
-func (s *Service) HasDeliveryBacklog() bool {
-	holderCount := 0
-	for _, holder := range s.peers {
-		if last := holder.outbox.backlogTime.Load(); last != nil && time.Since(*last) < backlogTimeout || !holder.outbox.isEmpty() {
-			holderCount++
-		}
-	}
-	return holderCount > s.membership.Load().GetFaultLimit()
-}
-
 func (s *Service) isAcknowledging(holder int) bool {
 	start := s.peers[holder].outbox.waitStart.Load()
 	return !s.isExcluded(holder) && (start == nil || time.Since(*start) < stallTimeout)
@@ -76,9 +61,6 @@ func (s *Service) newPipeline(holder int) *pipeline {
 // startTransfer returns the next batch to send, or nil if the window is full or no shard is due.
 func (p *pipeline) startTransfer() *wire.ShardBatch {
 	if p.byteCount >= p.window.byteLimit || len(p.transfers) == maxBatchesInFlight {
-		if !p.outbox.isEmpty() {
-			p.outbox.backlogTime.Store(new(time.Now()))
-		}
 		return nil
 	}
 	batch, backlogStart := p.outbox.takeBatch(p.window.byteLimit-p.byteCount, p.isRelayed(p.holder))

@@ -56,8 +56,6 @@ type outbox struct {
 	// waitStart is the time since which the holder has had shards to acknowledge and has acknowledged
 	// none. It is nil if no shard is in flight, and none but deferred ones are queued.
 	waitStart atomic.Pointer[time.Time]
-	// backlogTime is when a shard last found the congestion window full, or nil.
-	backlogTime atomic.Pointer[time.Time]
 
 	mutex         sync.Mutex
 	deliveries    []delivery

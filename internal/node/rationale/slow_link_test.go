@@ -10,12 +10,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
 	"github.com/lorvane/quorate/internal/bench/faultproxy"
 	"github.com/lorvane/quorate/internal/protocol/wire"
-	"github.com/lorvane/quorate/internal/testutil/selection"
 )
 
 const slowLinkBytesPerSecond = 125_000
@@ -120,33 +118,4 @@ func TestSurveyAndRepairDownloadNoShardInTransit(t *testing.T) {
 		require.Zero(t, servedBytes.Load())
 		committee.waitForShards([]savedText{{author: 3, locator: Locator{Segment: number}}}, 0)
 	})
-}
-
-func TestOnlyASaturatedLinkCausesADeliveryBacklog(t *testing.T) {
-	selection.SkipUnlessSelected(t)
-	t.Parallel()
-	for conditions, expectsBacklog := range map[faultproxy.Conditions]bool{{Delay: 500 * time.Millisecond}: false, {Delay: linkDelay, NodeMbitPerSecond: 0.2}: true} {
-		synctest.Test(t, func(t *testing.T) {
-			// More replies would make a vocabulary, whose shards briefly fill the window.
-			const replyCount, firstCheckedIndex = 250, 200
-			committee, _ := startSlowCommittee(t)
-			committee.network.Faults.SetConditions(conditions)
-			author, ctx := committee.replicas[0], committee.newContext()
-			var dispersals errgroup.Group
-			for index := range replyCount {
-				dispersals.Go(func() error {
-					_, err := author.Disperse(ctx, generateText(index, 4000))
-					return err
-				})
-				if time.Sleep(100 * time.Millisecond); index >= firstCheckedIndex {
-					require.Equal(t, expectsBacklog, author.HasDeliveryBacklog(), "%+v, reply %d", conditions, index)
-				}
-			}
-			require.NoError(t, dispersals.Wait())
-			time.Sleep(backlogTimeout / 4)
-			require.Equal(t, expectsBacklog, author.HasDeliveryBacklog(), "a gap between replies must not end a backlog")
-			time.Sleep(backlogTimeout)
-			require.False(t, author.HasDeliveryBacklog())
-		})
-	}
 }
