@@ -162,9 +162,11 @@ func (w *witness) writeChangedFiles(latest witnessState) error {
 	latest.Sequence = w.saved.Sequence
 	var sequenceErr error
 	if !reflect.DeepEqual(latest.NodeWitness, w.saved.NodeWitness) {
+		// The clock keeps the sequence above that of older snapshots after a loss of both files.
+		nextSequence := max(latest.Sequence+1, uint64(max(0, time.Now().UnixMicro())))
 		// The checkpoint is saved even if the data volume has failed.
-		if sequenceErr = w.directory.WriteWitnessSequence(latest.Sequence + 1); sequenceErr == nil {
-			latest.Sequence++
+		if sequenceErr = w.directory.WriteWitnessSequence(nextSequence); sequenceErr == nil {
+			latest.Sequence = nextSequence
 		}
 		if err := deployment.WriteNodeState(w.config.Directory, deployment.NodeWitnessFileName, latest.NodeWitness); err != nil {
 			return err

@@ -81,3 +81,19 @@ func TestVolumeSnapshotCountsAsRestoredAndPowerLossDoesNot(t *testing.T) {
 	require.NoError(t, w.directory.MarkCurrent())
 	require.False(t, reopenWitness(), "a restart after MarkCurrent")
 }
+
+func TestSnapshotOfAReplacedMachineCountsAsRestored(t *testing.T) {
+	replaced := openTestWitness(t, newWitnessConfig(t))
+	saveCheckpoint(replaced, 1, true)
+	saveCheckpoint(replaced, 2, true)
+
+	w := openTestWitness(t, newWitnessConfig(t))
+	require.NoError(t, w.directory.MarkCurrent())
+	saveCheckpoint(w, 3, true)
+	require.NoError(t, w.directory.WriteWitnessSequence(replaced.saved.Sequence))
+	w, err := openWitness(w.config, w.directory, w.logger)
+	require.NoError(t, err)
+	isRestored, err := w.detectRestore()
+	require.NoError(t, err)
+	require.True(t, isRestored)
+}
