@@ -131,6 +131,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 
 ### Open, wholly or in part
 
+- [An amendment got a final 409 while its original was being uploaded](bug-amendment-passes-uploading-original.md)
 - [A backup of the discarded side of a fork can pass for the kept log](bug-backup-of-a-discarded-fork.md)
 - [A burst on a batching endpoint aborts admitted claims](bug-burst-on-a-batching-endpoint-aborts.md)
 - [A claim that is reported as dropped can stay on disk](bug-dropped-claim-stays-on-disk.md)
@@ -178,7 +179,6 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [An amendment after a failed line was committed](bug-amendment-after-failed-line.md)
 - [One amendment cost its client key all turns in the waiting line](bug-amendment-blocks-its-key.md)
 - [A gateway reordered amendments after an outage](bug-amendment-order-after-outage.md)
-- [An amendment got a final 409 while its original was being uploaded](bug-amendment-passes-uploading-original.md)
 - [A second attempt failed after a repeated row](bug-attempt-after-repeated-row.md)
 - [Requests for slow rationales filled a gateway's link](bug-audit-broadcast-fills-link.md)
 - [The back-fill of the archive never completed on a slow link](bug-backfill-livelock.md)
@@ -328,6 +328,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A second run with `--retry-aborted` made no new attempt](bug-repeated-retry-makes-no-attempt.md)
 - [A repeated token revocation reported success without effect](bug-repeated-token-revocation.md)
 - [A cluster could not move after replacements](bug-replaced-address-ignores-edit.md)
+- [A volume snapshot from before a machine's replacement counted as intact](bug-replaced-machine-resets-sequence.md)
 - [A replacement with a corrected address succeeded without effect](bug-replacement-ignores-corrected-address.md)
 - [A disk that had met the other side of a fork failed its own replay](bug-replay-of-a-forked-slot.md)
 - [The end of a reply reached the log](bug-reply-text-in-log.md)

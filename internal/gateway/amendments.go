@@ -23,7 +23,7 @@ func (h *handler) submitAmendments(r *request) (any, error) {
 	}
 	defer cancel()
 	admittedCount, err := h.client.SubmitAmendments(ctx, subjects)
-	err = r.convertAdmissionError(err)
+	err = r.redactConflict(err)
 	response := &api.AmendmentsResponse{AdmittedCount: admittedCount}
 	if err == nil || admittedCount == 0 {
 		return response, err

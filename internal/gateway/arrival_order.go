@@ -17,9 +17,6 @@ const uploadHoldTimeout = 100 * time.Millisecond
 var errUploadOvertaken = api.NewProblem(http.StatusServiceUnavailable, api.CodeUnavailable,
 	"another submission of this history passed this one during the upload of its body; if you send this one again, it is ordered after that submission")
 
-var errOriginalMayFollow = api.NewProblem(http.StatusServiceUnavailable, api.CodeUnavailable,
-	"claim_id amends a claim that is unknown, but an upload that was still in progress may hold that claim; send this submission again")
-
 // arrivalQueue passes the writing requests of each history to the client in their order of arrival. The history
 // of a request is unknown until its token has been read from disk and its body parsed, and those steps take
 // varying times. The zero value is an empty queue.
@@ -31,8 +28,6 @@ type arrivalQueue struct {
 	histories    map[string][]*arrivalTicket
 	ticketCount  uint64
 	lastDispatch *dispatchRecord
-	// slowUploadCount is the number of tickets with isSlowUpload.
-	slowUploadCount int
 }
 
 // dispatchRecord is an element of the list of tickets that can have overtaken an upload. The queue refers only to the
@@ -52,8 +47,6 @@ type arrivalTicket struct {
 	// suspensionPoint is the queue's lastDispatch when the upload exceeded uploadHoldTimeout.
 	suspensionPoint *dispatchRecord
 	isUploaded      bool
-	// isSlowUpload is set from the suspension until the ticket reaches the front or leaves the queue.
-	isSlowUpload bool
 	// isOriginal is set, before originalID, if the request holds only an original claim. The ledger admits nothing
 	// before an original, so it neither overtakes nor is overtaken.
 	isOriginal bool
@@ -89,7 +82,6 @@ func insertTicket(tickets []*arrivalTicket, start int, t *arrivalTicket) []*arri
 
 func (q *arrivalQueue) dispatchTicketLocked(t *arrivalTicket) {
 	q.recordDispatchLocked(t, t.position)
-	q.clearSlowUploadLocked(t)
 	close(t.reachedFront)
 }
 
@@ -99,19 +91,6 @@ func (q *arrivalQueue) recordDispatchLocked(t *arrivalTicket, position uint64) {
 		q.lastDispatch.next = &dispatchRecord{originalID: t.originalID, position: position}
 		q.lastDispatch = q.lastDispatch.next
 	}
-}
-
-func (q *arrivalQueue) clearSlowUploadLocked(t *arrivalTicket) {
-	if t.isSlowUpload {
-		t.isSlowUpload = false
-		q.slowUploadCount--
-	}
-}
-
-func (q *arrivalQueue) hasSlowUploads() bool {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	return q.slowUploadCount > 0
 }
 
 func (q *arrivalQueue) assignTicketsLocked() {
@@ -164,7 +143,6 @@ func (t *arrivalTicket) leaveQueue() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	t.hasLeft = true
-	q.clearSlowUploadLocked(t)
 	if tickets := q.histories[t.originalID]; len(tickets) > 0 && tickets[0] == t {
 		if next := slices.IndexFunc(tickets, func(other *arrivalTicket) bool { return !other.hasLeft }); next < 0 {
 			delete(q.histories, t.originalID)
@@ -188,8 +166,7 @@ func (t *arrivalTicket) suspendHold() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if !t.isUploaded {
-		t.hasLeft, t.isSlowUpload, t.suspensionPoint = true, true, q.lastDispatch
-		q.slowUploadCount++
+		t.hasLeft, t.suspensionPoint = true, q.lastDispatch
 		q.assignTicketsLocked()
 	}
 }

@@ -40,7 +40,7 @@ func (h *handler) submitClaim(r *request) (any, error) {
 	defer cancelAdmission()
 	pending, err := h.client.Submit(admissionContext, subject)
 	if err != nil {
-		return nil, r.convertAdmissionError(err)
+		return nil, r.redactConflict(err)
 	}
 	h.metrics.admissionDuration.Observe(time.Since(start).Seconds())
 

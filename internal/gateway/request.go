@@ -35,8 +35,6 @@ type request struct {
 	token           deployment.Token
 	// ticket is nil unless the route has isSubmission.
 	ticket *arrivalTicket
-	// mayPrecedeOriginal is set if a slow upload, which can hold the original, was outstanding in beginAdmission.
-	mayPrecedeOriginal bool
 	// receiveTime is when the request, with its body if it has one, was received. Its timeouts start then.
 	receiveTime time.Time
 	// elapsedTime is the part of the read timeout that the earlier steps of the request have used.
@@ -209,15 +207,6 @@ func (r *request) beginAdmission() (context.Context, context.CancelFunc, error) 
 	if r.ticket.isOvertaken && !r.ticket.isOriginal {
 		return nil, nil, errUploadOvertaken
 	}
-	r.mayPrecedeOriginal = r.ticket.queue.hasSlowUploads()
 	ctx, cancel := context.WithDeadline(r.Context(), r.receiveTime.Add(max(r.wait, minAdmissionTimeout)))
 	return ctx, cancel, nil
-}
-
-// convertAdmissionError returns the error for the caller of a submission whose admission returned err.
-func (r *request) convertAdmissionError(err error) error {
-	if conflict, isConflict := errors.AsType[*client.ConflictError](err); isConflict && conflict.Code == client.CodeUnknownOriginal && r.mayPrecedeOriginal {
-		return errOriginalMayFollow
-	}
-	return r.redactConflict(err)
 }

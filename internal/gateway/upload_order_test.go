@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
 
@@ -110,31 +109,6 @@ func TestUploadThatOutlastsABacklogIsOvertakenAtAnyPosition(t *testing.T) {
 	}
 }
 
-func TestUnknownOriginalIsFinalOnlyWithoutSlowUploads(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var h handler
-		unknownOriginal := &client.ConflictError{Code: client.CodeUnknownOriginal}
-		refuseAmendment := func(r *request, refusal error) error {
-			require.NoError(t, h.assignHistory(r, describeClaimIDs("A~1")))
-			require.NoError(t, forwardRequest(r))
-			return r.convertAdmissionError(refusal)
-		}
-		slow := h.receiveRequest()
-		slow.ticket.holdDuringUpload(func() {
-			require.Equal(t, error(errOriginalMayFollow), refuseAmendment(h.receiveRequest(), unknownOriginal))
-			superseded := &client.ConflictError{Code: client.CodeSuperseded}
-			require.Equal(t, error(superseded), refuseAmendment(h.receiveRequest(), superseded))
-		})
-		slow.ticket.leaveQueue()
-		require.Equal(t, error(unknownOriginal), refuseAmendment(h.receiveRequest(), unknownOriginal))
-
-		slow = h.receiveRequest()
-		slow.ticket.holdDuringUpload(func() { time.Sleep(2 * uploadHoldTimeout) })
-		require.Equal(t, error(unknownOriginal), refuseAmendment(slow, unknownOriginal))
-		require.Zero(t, h.arrivals.slowUploadCount)
-	})
-}
-
 func TestRepeatedAmendmentOvertakesNoUpload(t *testing.T) {
 	var result error
 	synctest.Test(t, func(t *testing.T) {
@@ -153,4 +127,20 @@ func TestRepeatedAmendmentOvertakesNoUpload(t *testing.T) {
 	knownissue.ExpectFailure(t, "bug-repeat-overtakes-slow-upload.md", func(t testing.TB) {
 		require.NoError(t, result)
 	})
+}
+
+func TestAmendmentIsNotForwardedDuringTheUploadOfItsOriginal(t *testing.T) {
+	var result error
+	synctest.Test(t, func(t *testing.T) {
+		var h handler
+		original := h.receiveRequest()
+		original.ticket.holdDuringUpload(func() {
+			amendment := h.receiveRequest()
+			require.NoError(t, h.assignHistory(amendment, describeClaimIDs("A~1")))
+			result = forwardRequest(amendment)
+		})
+		require.NoError(t, h.assignHistory(original, describeClaimIDs("A")))
+		require.NoError(t, forwardRequest(original))
+	})
+	knownissue.ExpectFailure(t, "bug-amendment-passes-uploading-original.md", func(t testing.TB) { require.Error(t, result) })
 }
