@@ -97,3 +97,14 @@ func TestSnapshotOfAReplacedMachineCountsAsRestored(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, isRestored)
 }
+
+func TestUnmarkedStoreOfAnUpgradeIsNotRestoredAfterARestart(t *testing.T) {
+	w := openTestWitness(t, newWitnessConfig(t))
+	require.NoError(t, os.Remove(filepath.Join(filepath.Dir(w.directory.RationalePath), "store", "PROVENANCE")))
+	for _, hadFile := range []bool{false, true} {
+		w.hadFile = hadFile
+		isRestored, err := w.detectRestore()
+		require.NoError(t, err)
+		require.False(t, isRestored)
+	}
+}
