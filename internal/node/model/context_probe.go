@@ -50,11 +50,11 @@ func (p *contextProbe) waitForResult(ctx context.Context) (probeResult, error) {
 	}
 }
 
-// isReusable reports whether p runs, has ended after startTime, or has failed less than retryDelay ago.
+// isReusable reports whether p runs, has succeeded after startTime, or has failed less than retryDelay ago.
 func (p *contextProbe) isReusable(startTime time.Time, retryDelay time.Duration) bool {
 	select {
 	case <-p.done:
-		return p.endTime.After(startTime) || p.err != nil && time.Since(p.endTime) < retryDelay
+		return p.err == nil && p.endTime.After(startTime) || p.err != nil && time.Since(p.endTime) < retryDelay
 	default:
 		return true
 	}
