@@ -135,6 +135,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A backup of the discarded side of a fork can pass for the kept log](bug-backup-of-a-discarded-fork.md)
 - [A burst on a batching endpoint aborts admitted claims](bug-burst-on-a-batching-endpoint-aborts.md)
 - [A claim that is reported as dropped can stay on disk](bug-dropped-claim-stays-on-disk.md)
+- [An empty node of a halted quorum stops at an earlier generation](bug-empty-node-stops-at-an-earlier-generation.md)
 - [Faulty replicas can report room and then support nothing](bug-false-report-of-room.md)
 - [On a slow gateway link, certified decisions reach their callers late](bug-hedged-log-reads-congest-slow-link.md)
 - [An idle node reported ready during a model outage](bug-idle-node-misses-outage.md)
@@ -241,6 +242,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [An export with the time offset +24:00 got 500](bug-export-time-offset.md)
 - [A gateway accepted a TLS key that other users could read](bug-exposed-tls-key.md)
 - [A fact's column was dropped because of its punctuation](bug-fact-heading-dropped.md)
+- [A failed context probe cost denials for minutes](bug-failed-filler-probe-is-reused.md)
 - [A draft in a failed stream was paid](bug-failed-stream-counted-as-complete.md)
 - [A paused node reported a stalled disk](bug-false-disk-stall.md)
 - [One faulty replica could stop an empty cluster of version 1](bug-false-format-1-report.md)

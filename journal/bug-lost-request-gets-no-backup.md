@@ -46,3 +46,5 @@ A request is repeated only after 1.25 median latencies, which is too late if few
 Expected to fail: `TestRequestThatIsLostLateIsRepeatedInTime`.
 
 **Test.** `TestEveryLostRequestIsRepeatedBeforeTheExpiry`, `TestBackupCallAvoidsSilentConnections`, `TestConsecutiveBackupCallsReuseTheNewConnection`, `TestLateRepliesInOrderCauseNoBackupCalls`, `TestFewLateRepliesDelayNoBackupCall`, `TestLostRetryAfterAnOutageIsRepeated`, `TestLostBurstOfASlowModelIsRepeated`, `TestHeldBallotsEndWithin30SecondsOfAHang`.
+
+**Also open, without a test of its own.** With `max_concurrency` 1, an independent model tester lost the ballot's call that replaced a probe. It held the slot and the role of the probe, so no backup call started, and the claim was paid.

@@ -160,6 +160,8 @@ func TestFailedFillerProbeHidesNoTruncationBehindACountingProxy(t *testing.T) {
 			if isProxyKnown {
 				require.ErrorIs(t, sender.sendPrompt(8000, false), model.ErrPromptTruncated)
 			}
+			// The canceled probes of that call may still read the transport.
+			synctest.Wait()
 			startTime := time.Now()
 			model.SetTransport(sender.source, endpointFunc(func(request *http.Request, body string) response {
 				if isFillerProbe(body) && time.Since(startTime) < time.Second {
