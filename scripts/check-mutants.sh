@@ -148,7 +148,7 @@ expect_failure revote-awaits-withheld-votes "$simulation_package" TestWithheldVo
 replace_text internal/core/replica/cold_start.go 'now >= c.deadline' 'true'
 expect_failure cold-start-with-a-quorum "$simulation_package" TestNineOldDisksContinueFromFourCurrentOnes
 
-replace_text internal/core/replica/cold_start.go '(known&^c.restoredReplicas).Count()' 'known.Count()'
+replace_text internal/core/replica/cold_start.go '(known &^ c.restoredReplicas).Count()' 'known.Count()'
 expect_failure restored-quorum-continues "$simulation_package" TestRestoredQuorumWaitsForEveryReplicaAndClientKey
 
 replace_text internal/core/replica/conflict.go 'd.endorsement.getGeneration() > d.epochs.getChain().GetGeneration()' 'false'
