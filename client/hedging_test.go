@@ -82,6 +82,7 @@ func TestDefaultHedgingAddsNoCallsWithinTheAnswerWindow(t *testing.T) {
 }
 
 func TestRacingCutsTheTailWithinItsCost(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	t.Parallel()
 	options := simulationOptions{scenario: "models: {" + racingSettings + "}", roundInterval: testRoundInterval}
 	for _, test := range []struct {
@@ -126,6 +127,7 @@ func loadRacingHardClaims() simulationOptions {
 }
 
 func TestHedgingCutsTheTailOfHardClaimsWithinItsBudget(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	t.Parallel()
 	options := loadRacingHardClaims()
 	for _, options.deadCount = range []int{0, 4} {
@@ -150,6 +152,7 @@ func TestSlowOrderingAddsNoHedges(t *testing.T) {
 }
 
 func TestHedgingStopsWhenLatencyRepeats(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	t.Parallel()
 	options := simulationOptions{scenario: "models: {defaults: {latency_persistence: 1}, " + racingSettings + "}", roundInterval: testRoundInterval}
 	require.Less(t, hedgingLoad{options, 135 * time.Second, 0}.measureHedging(t).callCount, 15.5)

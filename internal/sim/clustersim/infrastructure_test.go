@@ -73,6 +73,7 @@ func TestPartitionAbortsNothing(t *testing.T) {
 
 // A site returns after it has been reported absent, and another one leaves at that moment.
 func TestReturningSiteAbortsNothing(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	t.Parallel()
 	requireOnlyCommits(t, 40*time.Millisecond, func(r *timedRun) {
 		r.cutLinks(thirdSite, firstSite|secondSite)

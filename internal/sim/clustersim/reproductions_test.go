@@ -170,6 +170,7 @@ func TestLargeThirdVersionsDoNotHaltOrdering(t *testing.T) {
 // Replica 12 is helped to commit first, by blocks of an excluded replica that only it knows to be
 // certified. It then accepts blocks whose nonexistent parents only it has collected.
 func TestCollectedParentDoesNotHaltOrdering(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	t.Parallel()
 	garbageDepth := buildProductionParameters(0).garbageDepth
 	rules := []attackRule{
@@ -218,6 +219,7 @@ func TestOneCommitHasBoundedCost(t *testing.T) {
 // Replica 4 equivocates in every round, replica 10 serves no block, and two honest replicas pause
 // for 9 and 6 s.
 func TestEquivocatorAndPausesDoNotStallOrdering(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	t.Parallel()
 	result, err := runTimed(buildTestOptions(t), 3*time.Millisecond, 1<<4|1<<10, func(r *timedRun) {
 		startAttack(newCoalition(r), completeRules(

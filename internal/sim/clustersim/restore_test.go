@@ -17,6 +17,7 @@ import (
 	"github.com/lorvane/quorate/internal/core/replica"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/memstore"
+	"github.com/lorvane/quorate/internal/testutil/selection"
 	"github.com/lorvane/quorate/record"
 )
 
@@ -228,6 +229,7 @@ func (r *restore) acceptLoss() {
 
 // TestRandomRestores gives each replica an empty, old or current disk and a random start time.
 func TestRandomRestores(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	t.Parallel()
 	outcomes := map[string]int{}
 	for seed := range *restoreSeedCount {

@@ -12,6 +12,7 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/memstore"
+	"github.com/lorvane/quorate/internal/testutil/selection"
 )
 
 // All times in this file are virtual. Every script runs under all the checks of a random run.
@@ -146,6 +147,7 @@ func TestFetchOfPrunedRoundsBecomesStateTransfer(t *testing.T) {
 
 // TestCrashDuringStateTransfer fails each write of an empty replica in turn.
 func TestCrashDuringStateTransfer(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	t.Parallel()
 	counts := map[CoveragePoint]int{}
 	for writeIndex := 0; writeIndex < 30 || writeIndex < 80 && counts[CoverageCrashInTransfer] == 0; writeIndex++ {

@@ -58,6 +58,7 @@ func TestPlan(t *testing.T) {
 }
 
 func TestSearchResumesFromCorpus(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	t.Parallel()
 	stored := &corpus{directory: t.TempDir(), best: map[string]map[string]planResult{}}
 	plan := stored.drawCandidate(rand.New(rand.NewPCG(1, 0)))

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/testutil/selection"
 )
 
 // slownessOnset is the time after which a replica that misses every window is slow.
@@ -14,6 +15,7 @@ const slownessOnset = 17 * time.Second
 
 // The slow replicas are heard at all times, but none of their blocks arrives in time to be ordered.
 func TestReplicasOnSlowLinksAreAwaitedOnlyUntilTheExpiry(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	t.Parallel()
 	result := requireOnlyCommits(t, 2*time.Millisecond, func(r *timedRun) {
 		r.impaired = firstFour
