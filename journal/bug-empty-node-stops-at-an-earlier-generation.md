@@ -1,20 +1,18 @@
-# An empty node of a halted quorum stops at an earlier generation (open)
+# An empty node of a halted quorum stopped at an earlier generation
 
 **Found by** an independent model tester of the restore fixes, on real processes.
 
-**Symptom.** Under load all nodes are killed, f stay down, one returns without its current data, and the admin accepts the loss. This happens three times: with an empty disk, an old backup and an empty disk.
-The third time, about 3 s after the second acceptance, the empty node stays at the log size of the first acceptance (50 records, its peers 134) for over 3 minutes.
-`quorate admin accept-loss` reports `no quorum answered in time`. The tester saw it in 4 of 4 runs, one with 13 nodes, and also on 223ca2b.
-The runbook promises that the nodes copy the records from whichever has the most. One run with 25 s of load after the second acceptance passed, and so did an idle variant.
+**Symptom.** Under load all nodes were killed, f stayed down, one returned without its current data, and the admin accepted the loss.
+The third time, about 3 s after the second acceptance, the empty node stayed at the log size of the first acceptance, and `accept-loss` timed out.
 
-**Cause.** Not established. A node keeps only the last acceptance, so blocks lead an empty node no further than the first accepted commit. It then needs a certified snapshot.
-The tester suspects that the peers offer no usable one so soon after an acceptance.
+**Cause.** A node keeps only the last acceptance, so blocks lead an empty node no further than the first accepted commit. It then needs a certified snapshot.
+A trace of the simulation showed that the peers had the generation's snapshot but not its certificate, which only the next snapshot would have synced. Halted peers cannot certify it again.
 
-**Workaround.** Start the absent nodes. If they are gone, stop the running nodes, copy `data/store` from the one with the most records to the others as the [runbook](../docs/runbooks.md) describes,
-start them, and run `accept-loss` again if they stay halted. The copy repaired the tester's cluster. The tester's control, which starts the absent nodes instead of accepting any loss, passed.
+**Fix.** The executor syncs the first snapshot certificate of each generation before it publishes any further state.
 
-**Fix left to try.** None was attempted. Log the snapshot that each halted peer offers, and whether `screenOffer` or `verifyOfferedNote` rejects it.
-If the snapshot that `enterGeneration` saves has no stored certificate, let halted replicas certify it. Alternatively keep every acceptance, so that blocks lead through each generation.
+**Cost.** One sync of the store for each accepted loss.
 
-**Test.** None yet. One seed in `internal/sim/clustersim` did not show it: after two accepted losses with all four replicas running, the empty replica of a bare quorum caught up by state transfer.
-The real case has load, and f replicas are absent during each acceptance.
+**Fix left to try.** None for the reported case. Untested: two acceptances in a row, each followed by a crash of all nodes before any of them has certified the generation's snapshot.
+If that stalls too, keeping every acceptance would let blocks lead through each generation.
+
+**Test.** `TestEmptyReplicaOfAHaltedQuorumCopiesEveryGeneration` in `internal/sim/clustersim`.

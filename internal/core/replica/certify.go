@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -45,11 +46,21 @@ func wrapSignature(signature *wire.CheckpointSignature) *wire.PeerMessage {
 func (e *executor) storeCertified() {
 	for _, certified := range e.certifier.takeAdopted() {
 		if certified.StateLength > 0 {
-			e.store.putValue([]byte{keySnapshotNote}, certified.Note)
+			e.storeSnapshotNote(certified)
 			if encoded := e.epochs.buildNextCertificate(certified); encoded != nil {
 				e.store.checkError(e.forkDetector.extendChain(append(slices.Clip(e.GetEpochCertificates()), encoded)))
 			}
 		}
 		e.forkDetector.raiseLargestCertified(certified)
+	}
+}
+
+// storeSnapshotNote syncs the first note of each generation. Without it, an empty peer could not enter that generation
+// after a later one has started, and a halted committee cannot certify the snapshot again.
+func (e *executor) storeSnapshotNote(certified Certified) {
+	stored, _ := checkpoint.ParseUnverified(e.store.getValue(keySnapshotNote)) // An absent note counts as generation 0.
+	e.store.putValue([]byte{keySnapshotNote}, certified.Note)
+	if stored.Generation != certified.Generation {
+		e.requestSync()
 	}
 }
