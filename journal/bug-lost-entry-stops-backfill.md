@@ -10,6 +10,11 @@
 
 **Cost.** A node with a permanent gap repeats this search, with one entry in each response.
 
-**What remains.** Entries just below the lost one that at most f nodes hold are not copied, because nothing tells them from a liar's. The archive stays incomplete, so the all-clear does not come, and the survey of rationale shards compares no votes after the gap.
+**What remains.** Entries just below the lost one that at most f nodes hold are not copied, because nothing tells them from a liar's. The archive stays incomplete, so the all-clear does not come. The [survey of rationale shards](bug-survey-stops-at-archive-gap.md) continues after the gap.
+
+**Fix left to try.** None for those entries in an existing archive: its certified state commits to them only through the lost entry, so a new disk cannot tell f honest holders from f liars with another chain.
+A Merkle tree over the archive would protect later entries. It changes the replicated state and was not built.
+
+**Untried leads.** `extendGapOverVoidEntries` runs only when a gap is filled, so entries that an accepted loss has voided may stay below a permanent gap. A corrupt shard index stops the start until the operator deletes it.
 
 **Tests.** `TestNewDisksFetchTheArchiveBelowALostEntry` in `internal/sim/clustersim`, and `TestGapIsSplitOnlyAtAnEntryOfMoreThanFPeers` in `internal/core/replica`. `TestSoleHolderSuppliesTheArchiveBelowALostEntry` is expected to fail.

@@ -8,6 +8,9 @@
 
 **Why it is open.** Keeping those records trusts a liar, and dropping them can void a certificate. An option with which the operator names the cut was considered and not built: the operator has no more evidence than the nodes. Running the previous release without submissions brings all honest nodes to one cut, at which no f replicas can fail the migration.
 
+**Fix left to try.** None with the evidence that this release can read. Let f nodes report record R, f+1 report a log without it, and f stay silent. If the silent nodes and one of the f+1 have signed R, which takes one liar, a client may hold its certificate, and R must stay.
+If the f reporters lie, R must go. The other nodes receive the same messages in both cases, so only a refusal is right in both. A replay of the signed blocks of format 1 could separate them. That needs the consensus and ledger of that release, which the runbook has the operator run.
+
 **The wait for absent nodes** decides no safety while at most f disks were restored, because a quorum of signatures then includes an honest holder of each certified record. Format 1 has no marker of a copied store. More restored disks are therefore detected only by `witness.json` from an earlier upgrade, by a peer that holds newer blocks, or by a client's checkpoint. Without those, they equal an upgrade with dead nodes.
 
 **Test.** `TestNodesAtDifferentCutsMigrateBesideASilentPeer` in `internal/migration` is expected to fail.

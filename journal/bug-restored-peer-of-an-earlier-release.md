@@ -12,4 +12,7 @@
 
 **Still open.** More than f nodes that were all restored under an earlier release can still continue with an old log. No fix exists at the upgraded nodes: they receive the same reports after a power loss with f dead nodes, from which they must recover unattended. The runbook now finishes the upgrade before a restore.
 
+**Fix left to try.** None. Take a quorum of running nodes, of which f+1 run the earlier release, and f absent nodes. In one history, a power loss stopped all nodes at log L. In the other, those f+1 and the absent nodes certified a further record, and the f+1 were restored to L.
+The earlier release records no restore, so each running node has the same state and gets the same messages in both, as long as no holder of that certificate connects. The nodes must continue unattended in the first history, and so also continue in the second.
+
 **Tests.** `TestRunningPeerOfAnEarlierReleaseMayBeRestored` in `internal/core/replica`. `TestMoreThanFRestoredPeersOfAnEarlierReleaseHaltTheColdStart` is expected to fail.

@@ -97,6 +97,7 @@ func (n *node) listVotedSegments(cursor uint64) (rationale.VotedSegments, error)
 	page, err := ledger.ReadArchivePage(n.store, cursor)
 	return rationale.VotedSegments{
 		Segments: page.Segments, Cursor: page.EndIndex, IsLast: page.IsLast || page.Gap != nil || page.Corrupt != nil, IsComplete: page.IsLast,
+		GapEndCursor: page.Gap.GetEndIndex(),
 	}, err
 }
 

@@ -2,6 +2,7 @@ package rationale
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -24,6 +25,8 @@ type VotedSegments struct {
 	Cursor uint64
 	// IsLast is set if no further page is available now. IsComplete then means that the node lacks no vote.
 	IsLast, IsComplete bool
+	// GapEndCursor, if it exceeds Cursor, requests the page after the votes that the node lacks.
+	GapEndCursor uint64
 }
 
 // Redundancy counts segments whose shards this node lacks.
@@ -41,10 +44,14 @@ const (
 	maxBacklogPolls = 10
 )
 
+type cursorRange struct{ first, end uint64 }
+
 // surveyor holds the state of runSurveys.
 type surveyor struct {
 	*Service
-	voteCursor   uint64
+	voteCursor uint64
+	// skippedVotes holds the ranges before voteCursor that were gaps of the archive, which may be permanent.
+	skippedVotes []cursorRange
 	batchTimeout time.Duration
 	relayBudget  relayBudget
 
@@ -96,16 +103,36 @@ func (s *surveyor) findMissingShards() bool {
 	if s.config.ListVotedSegments == nil {
 		return true
 	}
-	for {
-		start := time.Now()
-		page, err := s.config.ListVotedSegments(s.voteCursor)
-		if err != nil || s.store.index.addMissing(page) != nil {
-			return false
-		}
-		if s.voteCursor = page.Cursor; page.IsLast || !delay.Sleep(s.ctx, idlePageBackoffFactor*time.Since(start)) {
-			return page.IsComplete
+	ranges := slices.Concat(s.skippedVotes, []cursorRange{{s.voteCursor, math.MaxUint64}})
+	s.skippedVotes = nil
+	isComplete := false
+	for _, unread := range ranges {
+		if unread.first, isComplete = s.scanVotes(unread); unread.end == math.MaxUint64 {
+			s.voteCursor = unread.first
+		} else if unread.first < unread.end && !isComplete {
+			s.skippedVotes = append(s.skippedVotes, unread)
 		}
 	}
+	return isComplete && len(s.skippedVotes) == 0
+}
+
+// scanVotes looks up the segments of the votes in unread, and adds each gap to s.skippedVotes. It returns the cursor
+// at which it has stopped, and whether that is the end of all votes.
+func (s *surveyor) scanVotes(unread cursorRange) (cursor uint64, isComplete bool) {
+	for cursor = unread.first; cursor < unread.end; {
+		start := time.Now()
+		page, err := s.config.ListVotedSegments(cursor)
+		if err != nil || s.store.index.addMissing(page) != nil {
+			break
+		}
+		if cursor = page.Cursor; cursor < min(page.GapEndCursor, unread.end) {
+			cursor = min(page.GapEndCursor, unread.end)
+			s.skippedVotes = append(s.skippedVotes, cursorRange{page.Cursor, cursor})
+		} else if page.IsLast || !delay.Sleep(s.ctx, idlePageBackoffFactor*time.Since(start)) {
+			return cursor, page.IsComplete
+		}
+	}
+	return cursor, false
 }
 
 // surveyMissingShards updates s.redundancy. It returns false if it stopped because no quorum answered.
