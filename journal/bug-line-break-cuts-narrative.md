@@ -6,7 +6,7 @@
 
 **Cause.** The first line is a valid row by itself.
 
-**Fix.** A row that ends in text fails if the next record has too few cells and no date.
+**Fix.** A row that ends in text fails if the next record has too few cells and [dates](bug-date-hides-a-line-break.md) for a row.
 
 **Cost.** Such a row is submitted only once the next line has been read, and a footer fails the row above it.
 

@@ -32,7 +32,7 @@ type csvReader struct {
 	// rowOffset converts a line number of records to a spreadsheet's row number.
 	// Each quoted line break decrements it.
 	rowOffset int
-	// isFragment means that the last record has too few cells and no date. cutError is its error in case a fragment
+	// isFragment means that the last record has too few cells and dates for a row. cutError is its error in case a fragment
 	// follows, or nil unless its last cell is text that may have been unquoted.
 	isFragment bool
 	cutError   error
@@ -73,11 +73,21 @@ func (r *csvReader) readWholeRow() (Row, error) {
 func (r *csvReader) describeRecord(cells []string, readErr error) {
 	_, isMalformed := errors.AsType[*csv.ParseError](readErr)
 	lastIndex := len(r.columns) - 1
-	r.isFragment, r.cutError = (readErr == nil || isMalformed) && len(cells) <= lastIndex && !slices.ContainsFunc(cells, isDateCell), nil
+	r.isFragment, r.cutError = (readErr == nil || isMalformed) && len(cells) <= lastIndex && r.countAlignedDates(cells) < 2, nil
 	if len(cells) == len(r.columns) && r.columns[lastIndex] != nil && !valueCellPattern.MatchString(cells[lastIndex]) &&
 		!strings.ContainsAny(cells[lastIndex], "\"\n"+string(r.delimiter)) {
 		r.cutError = fmt.Errorf("%s: may continue in the next line, which is not a claim; quote the cell or remove that line", r.describeColumn(lastIndex))
 	}
+}
+
+// countAlignedDates returns the number of a claim's date columns in which cells has a date.
+func (r *csvReader) countAlignedDates(cells []string) (count int) {
+	for _, name := range []string{"loss_date", "coverage.effective_from", "coverage.effective_to"} {
+		if index := r.findColumn(name); index < len(cells) && isDateCell(cells[index]) {
+			count++
+		}
+	}
+	return count
 }
 
 func (r *csvReader) readRow() (Row, error) {

@@ -24,7 +24,8 @@ func hasClaimShape(line string, delimiter rune) bool {
 			dateCount++
 		}
 	}
-	return dateCount >= 2 && countValueCells(cells) >= minValueCells
+	// Unlike a list of dates, a claim also has a coverage type and a narrative.
+	return dateCount >= 2 && dateCount <= len(cells)-2 && countValueCells(cells) >= minValueCells
 }
 
 // isDateCell distinguishes a claim from a narrative, whose commas seldom enclose a whole date and nothing else.
