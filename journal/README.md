@@ -135,11 +135,12 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A backup of the discarded side of a fork can pass for the kept log](bug-backup-of-a-discarded-fork.md)
 - [A burst on a batching endpoint aborts admitted claims](bug-burst-on-a-batching-endpoint-aborts.md)
 - [A claim that is reported as dropped can stay on disk](bug-dropped-claim-stays-on-disk.md)
-- [An empty node of a halted quorum stops at an earlier generation](bug-empty-node-stops-at-an-earlier-generation.md)
 - [Faulty replicas can report room and then support nothing](bug-false-report-of-room.md)
 - [On a slow gateway link, certified decisions reach their callers late](bug-hedged-log-reads-congest-slow-link.md)
+- [Filler probes that hang delay a denial beyond the expiry](bug-hung-filler-probe-drops-dissent.md)
 - [An idle node reported ready during a model outage](bug-idle-node-misses-outage.md)
 - [Honest replicas that block many claims for long are muted](bug-lasting-dissent-is-muted.md)
+- [A long round trip slows the recovery of a node](bug-latency-limits-catch-up.md)
 - [A gateway signed nothing while its round trip exceeded 3 s](bug-long-round-trip-blocks-signing.md)
 - [One lost archive entry kept all older ones from new disks](bug-lost-entry-stops-backfill.md)
 - [A lost request got no backup call, and its denial was lost](bug-lost-request-gets-no-backup.md)
@@ -158,6 +159,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A load that starts from idle gets 429 if the model takes over 8 s](bug-slow-cold-model-is-refused.md)
 - [A sudden slowdown of a saturated endpoint aborted admitted claims](bug-slowdown-aborts-admitted-claims.md)
 - [Claims in flight miss 30 s during a lasting slowdown](bug-slowdown-delays-admitted-claims.md)
+- [A volume snapshot beside an older node directory counts as intact](bug-snapshot-beside-older-witness.md)
 - [A disputed claim is paid if its dissenters are stopped for too long](bug-stopped-dissenter-misses-expiry.md)
 - [A truncated prompt could vote](bug-truncated-prompt-votes.md)
 
@@ -217,6 +219,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [Restored copies from before an upgrade continued on a timer](bug-copied-store-of-an-earlier-release.md)
 - [The last log line of a corrupt store lacked the repair](bug-corruption-error-on-two-lines.md)
 - [One damaged token file prevented another token's revocation](bug-damaged-token-blocks-revocation.md)
+- [A date after an unquoted line break hid the cut of a narrative](bug-date-hides-a-line-break.md)
 - [A test of dispersal hung now and then](bug-delivery-stops-virtual-clock.md)
 - [Four denials with different reasons contested nothing](bug-differing-denials-contest-nothing.md)
 - [Four kinds of disputed claims caused no caution](bug-disputes-evade-caution.md)
@@ -230,6 +233,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [The order of a claim's ballots decided whether its amendment was held](bug-early-payout-depends-on-order.md)
 - [Signatures of the void log delayed the first certificates of a generation](bug-early-signatures-of-a-void-log.md)
 - [An empty node refused the corrected cluster.json](bug-empty-node-refuses-corrected-cluster-file.md)
+- [An empty node of a halted quorum stopped at an earlier generation](bug-empty-node-stops-at-an-earlier-generation.md)
 - [The repair of a fork installed the discarded side's admins](bug-epoch-chain-mixes-sides-of-a-fork.md)
 - [Equal key changes on both sides of a fork passed the guard](bug-equal-key-changes-pass-the-fork-guard.md)
 - [The three hours of retention were never measured](bug-erasure-time-unmeasured.md)
@@ -275,6 +279,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [Liars made a replica abstaining that supported every commit](bug-liars-mute-a-supporter.md)
 - [A token limited to $100 could take back $4,325](bug-limited-token-lowers-total.md)
 - [An unquoted line break in the last column cut a narrative](bug-line-break-cuts-narrative.md)
+- [A list of dates in a narrative stopped a batch](bug-list-of-dates-stops-submit.md)
 - [Reads of a long history timed out on a slow link](bug-long-history-read-times-out.md)
 - [A long answer window prevented the revotes of later claims](bug-long-window-delays-revotes.md)
 - [A lost `add-client-key` could not be repeated](bug-lost-client-key-cannot-be-added.md)
@@ -373,6 +378,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [Stray quotes gave one claim the next row's amounts](bug-stray-quotes-join-rows.md)
 - [`submit` ignored `--retry-timeout` at the start of a run](bug-submit-stops-at-early-outage.md)
 - [An unquoted comma shifted a row's cells](bug-surplus-cell-shifts-row.md)
+- [The survey of rationale shards stopped at an archive gap](bug-survey-stops-at-archive-gap.md)
 - [Nodes and clients swallowed write errors](bug-swallowed-write-errors.md)
 - ["/think" in a narrative made valid replies ambiguous](bug-tag-name-in-narrative.md)
 - [Adding a token as root took the gateway down](bug-token-add-as-root.md)

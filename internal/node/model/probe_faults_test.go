@@ -292,3 +292,23 @@ func TestFillerThatLosesOnlyItsInstructionDoesNotOverstateTheContext(t *testing.
 		require.ErrorIs(t, sender.sendPrompt(contextTokens+5, false), model.ErrPromptTruncated)
 	})
 }
+
+func TestAnswerIsTimelyIfEveryFillerProbeHangs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute) // Probes outlive their calls.
+		source := openModel(t, defaultSettings, func(request *http.Request, body string) response {
+			if isFillerProbe(body) {
+				<-request.Context().Done()
+				return response{}
+			}
+			return contextServer{}.serveRequest(request, body)
+		})
+		startTime := time.Now()
+		err := askWithNarrative(source, strings.Repeat("van ", 2500), 0)
+		duration := time.Since(startTime)
+		knownissue.ExpectFailure(t, "bug-hung-filler-probe-drops-dissent.md", func(t testing.TB) {
+			require.NoError(t, err)
+			require.Less(t, duration, checker.GetDefaultPolicy().GetAnswerWindow())
+		})
+	})
+}
