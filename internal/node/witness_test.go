@@ -12,6 +12,7 @@ import (
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/node/storage"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
 	"github.com/lorvane/quorate/record"
 )
 
@@ -107,4 +108,21 @@ func TestUnmarkedStoreOfAnUpgradeIsNotRestoredAfterARestart(t *testing.T) {
 		require.NoError(t, err)
 		require.False(t, isRestored)
 	}
+}
+
+func TestVolumeSnapshotBesideAnOlderWitnessCountsAsRestored(t *testing.T) {
+	w := openTestWitness(t, newWitnessConfig(t))
+	require.NoError(t, w.directory.MarkCurrent())
+	saveCheckpoint(w, 1, true)
+	backup := w.saved.NodeWitness
+	// No power loss leaves the store two completed saves ahead of the witness.
+	saveCheckpoint(w, 2, true)
+	saveCheckpoint(w, 3, true)
+	require.NoError(t, deployment.WriteNodeState(w.config.Directory, deployment.NodeWitnessFileName, backup))
+
+	w, err := openWitness(w.config, w.directory, w.logger)
+	require.NoError(t, err)
+	isRestored, err := w.detectRestore()
+	require.NoError(t, err)
+	knownissue.ExpectFailure(t, "bug-snapshot-beside-older-witness.md", func(t testing.TB) { require.True(t, isRestored) })
 }
