@@ -25,6 +25,9 @@ const defaultEventType = "message"
 // controlEventTypes are the only events besides chunks that are known to report no failure.
 var controlEventTypes = []string{"ping", "heartbeat", "keepalive", "keep-alive", "keep_alive", "done", "end"}
 
+// chunkMemberNames may occur in an event that only its usage identifies as a chunk. Any other member may describe a failure.
+var chunkMemberNames = []string{"id", "object", "created", "model", "provider", "system_fingerprint", "service_tier", "obfuscation", "choices", "usage", "error"}
+
 // ignoredFieldNames are the other fields of a server-sent event. A comment has no name.
 var ignoredFieldNames = []string{"", "id", "retry"}
 
@@ -129,18 +132,28 @@ func (s *streamedCompletion) addEvent(eventType string, data []byte) error {
 		return nil
 	}
 	// An error object may have a zero usage too, so that identifies a chunk only after a finish_reason.
-	isFinalUsage := chunk.Usage != nil && s.finishReason != ""
-	if chunk.Object == "error" || chunk.Type == "error" || !isControlEvent && !isFinalUsage && !chunk.isChunkOrControlEvent() {
+	hasUsage := chunk.hasTokenCounts() || chunk.Usage != nil && s.finishReason != ""
+	isKnownEvent := isControlEvent || chunk.isChunkOrControlEvent() || hasUsage && hasOnlyChunkMembers(data)
+	if chunk.Object == "error" || chunk.Type == "error" || !isKnownEvent {
 		return &EndpointError{Cause: ErrUnknownEvent, IsTransient: true}
 	}
 	return s.addChunk(&chunk)
+}
+
+func hasOnlyChunkMembers(data []byte) bool {
+	var members map[string]jsontext.Value
+	err := jsonbound.Unmarshal(data, &members, jsontext.AllowInvalidUTF8(true))
+	for _, name := range chunkMemberNames {
+		delete(members, name)
+	}
+	return err == nil && len(members) == 0
 }
 
 func (c *completion) hasTokenCounts() bool { return c.Usage != nil && *c.Usage != (usage{}) }
 
 func (c *completion) isChunkOrControlEvent() bool {
 	eventType, _ := c.Type.(string)
-	return c.Choices != nil || c.hasTokenCounts() || c.Object == "chat.completion.chunk" || slices.Contains(controlEventTypes, eventType)
+	return c.Choices != nil || c.Object == "chat.completion.chunk" || slices.Contains(controlEventTypes, eventType)
 }
 
 func (s *streamedCompletion) addChunk(chunk *completion) error {
