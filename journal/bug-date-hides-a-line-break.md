@@ -6,7 +6,7 @@
 
 **Cause.** The [earlier fix](bug-line-break-cuts-narrative.md) took any short record with a date for a row of its own, even a record of one cell.
 
-**Fix.** A short record is a row of its own only if two of a claim's three date columns hold a date.
+**Fix.** A short record is a row of its own only if two of a claim's three date columns hold a date. A [wider rule](bug-line-break-check-has-gaps.md) has replaced this one.
 
 **Cost.** A row that is truncated before its second date also fails the row above it, if that one ends in unquoted text.
 

@@ -6,8 +6,8 @@
 
 **Cause.** The test for a row inside a quoted cell counted only dates and amounts.
 
-**Fix.** Such a row must also have two cells that are no dates, as its coverage type and narrative are.
+**Fix.** Such a row must also have two amounts. The first fix required two cells that are no dates, which a second tester found in an ordinary sentence around the list.
 
-**Cost.** None. A list with two other cells remains ambiguous, and gets the message.
+**Cost.** None. A list with two amounts remains ambiguous, and gets the message.
 
 **Test.** `TestQuotedListOfDatesIsNoEnclosedClaim` in `internal/cli/batch`.

@@ -2,6 +2,7 @@ package batch
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -32,10 +33,11 @@ type csvReader struct {
 	// rowOffset converts a line number of records to a spreadsheet's row number.
 	// Each quoted line break decrements it.
 	rowOffset int
-	// isFragment means that the last record has too few cells and dates for a row. cutError is its error in case a fragment
-	// follows, or nil unless its last cell is text that may have been unquoted.
-	isFragment bool
-	cutError   error
+	// unparsed holds the input that records has buffered beyond its InputOffset.
+	unparsed bytes.Buffer
+	// lastCells and isFragment describe the last record that is not blank, and followsFragment the one before it.
+	lastCells                   []string
+	isFragment, followsFragment bool
 	// lookahead returns the result that readWholeRow has read early. It is nil if there is none.
 	lookahead rowReader
 }
@@ -48,52 +50,14 @@ func newCSVReader(input *bufio.Reader, options ReadOptions) (rowReader, error) {
 	if err != nil {
 		return nil, err
 	}
-	reader := &csvReader{header: parsed, records: newRecordReader(input, parsed.delimiter), options: options, rowOffset: parsed.rowNumber}
+	reader := &csvReader{header: parsed, options: options, rowOffset: parsed.rowNumber}
+	reader.records = newRecordReader(io.TeeReader(input, &reader.unparsed), parsed.delimiter)
 	return reader.readWholeRow, nil
-}
-
-// readWholeRow fails a row that is followed by a fragment, which an unquoted line break in its last cell would cause.
-func (r *csvReader) readWholeRow() (Row, error) {
-	readRow := r.readRow
-	if r.lookahead != nil {
-		readRow, r.lookahead = r.lookahead, nil
-	}
-	row, err := readRow()
-	if cutError := r.cutError; err == nil && row.Err == nil && cutError != nil {
-		next, nextErr := r.readRow()
-		r.lookahead = func() (Row, error) { return next, nextErr }
-		if r.isFragment {
-			row.Claim, row.Err = nil, cutError
-		}
-	}
-	return row, err
-}
-
-// describeRecord sets isFragment and cutError from the result of a read.
-func (r *csvReader) describeRecord(cells []string, readErr error) {
-	_, isMalformed := errors.AsType[*csv.ParseError](readErr)
-	lastIndex := len(r.columns) - 1
-	r.isFragment, r.cutError = (readErr == nil || isMalformed) && len(cells) <= lastIndex && r.countAlignedDates(cells) < 2, nil
-	if len(cells) == len(r.columns) && r.columns[lastIndex] != nil && !valueCellPattern.MatchString(cells[lastIndex]) &&
-		!strings.ContainsAny(cells[lastIndex], "\"\n"+string(r.delimiter)) {
-		r.cutError = fmt.Errorf("%s: may continue in the next line, which is not a claim; quote the cell or remove that line", r.describeColumn(lastIndex))
-	}
-}
-
-// countAlignedDates returns the number of a claim's date columns in which cells has a date.
-func (r *csvReader) countAlignedDates(cells []string) (count int) {
-	for _, name := range []string{"loss_date", "coverage.effective_from", "coverage.effective_to"} {
-		if index := r.findColumn(name); index < len(cells) && isDateCell(cells[index]) {
-			count++
-		}
-	}
-	return count
 }
 
 func (r *csvReader) readRow() (Row, error) {
 	for {
-		cells, err := r.records.Read()
-		r.describeRecord(cells, err)
+		cells, err := r.readRecord()
 		if syntax, ok := errors.AsType[*csv.ParseError](err); ok {
 			row := r.newRow(syntax.StartLine, cells)
 			row.Err = fmt.Errorf("%s: %w", r.describeColumn(len(cells)), syntax.Err)
@@ -125,6 +89,7 @@ func (r *csvReader) readRow() (Row, error) {
 			continue
 		}
 		if row.Claim, row.Err = r.parseClaim(cells); row.Err == nil {
+			r.isFragment = false
 			return row, nil
 		}
 		if len(cells) != len(r.columns) {
@@ -165,7 +130,7 @@ func (r *csvReader) adoptHeader(cells []string) (bool, error) {
 		return true, next.resolveColumns(&r.options)
 	}
 	filled := slices.DeleteFunc(slices.Clone(cells), func(cell string) bool { return !isNonBlank(cell) })
-	if len(filled) >= requiredFieldCount && countValueCells(filled) == 0 {
+	if len(filled) >= requiredFieldCount && countCells(filled, valueCellPattern.MatchString) == 0 {
 		return false, fmt.Errorf("row %d has no date or amount; %w", r.rowNumber, errUnknownColumns)
 	}
 	return false, nil

@@ -25,6 +25,7 @@ const (
 type field struct {
 	name       string
 	isOptional bool
+	isText     bool
 	parse      func(target *parsedRow, cell string, options *ReadOptions) error
 }
 
@@ -33,12 +34,12 @@ var fields = []*field{
 	{name: "attempt", isOptional: true, parse: bindCell(parseAttempt, func(c *claim.Claim) *int { return &c.Attempt })},
 	{name: "loss_date", parse: bindCell(parseDate, func(c *claim.Claim) *string { return &c.LossDate })},
 	{name: "claimed_cents", parse: bindCell(parseCents, func(c *claim.Claim) *int64 { return &c.ClaimedCents })},
-	{name: "coverage.type", parse: bindCell(parseText, func(c *claim.Claim) *string { return &c.Coverage.Type })},
+	{name: "coverage.type", isText: true, parse: bindCell(parseText, func(c *claim.Claim) *string { return &c.Coverage.Type })},
 	{name: "coverage.limit_cents", parse: bindCell(parseCents, func(c *claim.Claim) *int64 { return &c.Coverage.LimitCents })},
 	{name: "coverage.deductible_cents", parse: bindCell(parseCents, func(c *claim.Claim) *int64 { return &c.Coverage.DeductibleCents })},
 	{name: "coverage.effective_from", parse: bindCell(parseDate, func(c *claim.Claim) *string { return &c.Coverage.EffectiveFrom })},
 	{name: "coverage.effective_to", parse: bindCell(parseDate, func(c *claim.Claim) *string { return &c.Coverage.EffectiveTo })},
-	{name: "narrative", parse: bindCell(parseText, func(c *claim.Claim) *string { return &c.Narrative })},
+	{name: "narrative", isText: true, parse: bindCell(parseText, func(c *claim.Claim) *string { return &c.Narrative })},
 }
 
 func bindCell[T any](parse func(string, *ReadOptions) (T, error), getTarget func(*claim.Claim) *T) func(*parsedRow, string, *ReadOptions) error {

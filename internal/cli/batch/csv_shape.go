@@ -18,15 +18,16 @@ func hasClaimShape(line string, delimiter rune) bool {
 	if strings.Count(line, string(delimiter)) < requiredFieldCount-1 {
 		return false
 	}
-	cells, dateCount := strings.Split(line, string(delimiter)), 0
-	for _, cell := range cells {
-		if isDateCell(cell) {
-			dateCount++
-		}
-	}
-	// Unlike a list of dates, a claim also has a coverage type and a narrative.
-	return dateCount >= 2 && dateCount <= len(cells)-2 && countValueCells(cells) >= minValueCells
+	cells := strings.Split(line, string(delimiter))
+	return countCells(cells, isDateCell) >= 2 && countCells(cells, isAmountCell) >= 2 && countCells(cells, valueCellPattern.MatchString) >= minValueCells
 }
+
+// isAmountCell also accepts the amounts that isDateCell accepts, such as 20000000 and 2.500.000.
+func isAmountCell(cell string) bool {
+	return valueCellPattern.MatchString(cell) && (!datePattern.MatchString(cell) || largeAmountPattern.MatchString(cell))
+}
+
+var largeAmountPattern = regexp.MustCompile(`[0-9]{8}|[0-9][. ][0-9]{3}[. ][0-9]`)
 
 // isDateCell distinguishes a claim from a narrative, whose commas seldom enclose a whole date and nothing else.
 func isDateCell(cell string) bool {
@@ -35,9 +36,9 @@ func isDateCell(cell string) bool {
 
 var datePattern = regexp.MustCompile(`\b(?:19|20)[0-9]{6}\b|[0-9][-/. ]\w+[-/. ][0-9]|\pL{3} [0-9]+,? [0-9]{2}|"\pL{3,9} [0-9]+$`)
 
-func countValueCells(cells []string) (count int) {
+func countCells(cells []string, isMatch func(string) bool) (count int) {
 	for _, cell := range cells {
-		if valueCellPattern.MatchString(cell) {
+		if isMatch(cell) {
 			count++
 		}
 	}

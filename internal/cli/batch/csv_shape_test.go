@@ -2,6 +2,8 @@ package batch
 
 import (
 	"bufio"
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -30,10 +32,45 @@ func TestUnquotedLineWithDatesFailsTheRowAboveIt(t *testing.T) {
 }
 
 func TestQuotedListOfDatesIsNoEnclosedClaim(t *testing.T) {
-	for _, suffix := range []string{"", "\nand discharged."} {
+	for _, suffix := range []string{"", "\nand discharged.", ", at home, and discharged."} {
 		narrative := "Treated on\n" + strings.Repeat("1/4/2027, ", 8) + "1/5/2027" + suffix
 		row := readRowWithNarrative(t, `"`+narrative+`"`)
 		require.NoError(t, row.Err)
 		require.Equal(t, narrative, row.Claim.Narrative)
+	}
+}
+
+func TestUnquotedLineBreakNeverYieldsAPartialNarrative(t *testing.T) {
+	lines := []string{
+		"Rear-ended.", "Rear-ended,", "Rear-ended, at a red light", "1/5/2027 10:32 AM:", `"I was hit"`, `A 55" TV`,
+		"The shop billed bumper, trunk, lamps, sensors, paint, and labor, $4,825 in all, but the invoice is forged.",
+		"Treated on " + strings.Repeat("1/4/2027, ", 8) + "and 1/5/2027.", "Invoices " + strings.Repeat("46390, ", 8) + "and more",
+	}
+	for narrativeIndex := range requiredFieldCount {
+		for _, layout := range []string{"%s\n", "%s,\n", ",%s\n", "%s,branch\n", "branch,%s\n"} {
+			formatLine := func(template, narrative string) string {
+				return fmt.Sprintf(layout, strings.Join(slices.Insert(strings.Split(template, ",")[:8], narrativeIndex, narrative), ","))
+			}
+			for _, firstLine := range lines {
+				for _, secondLine := range lines {
+					input := formatLine(csvHeader, "narrative") + formatLine(formatCSVLine("A", ""), firstLine+"\n"+secondLine)
+					for _, description := range describeRows(input, ReadOptions{IgnoreUnknownColumns: true}) {
+						require.NotContains(t, description, "<nil>", input)
+					}
+				}
+			}
+			input := formatLine(csvHeader, "narrative") + formatLine(formatCSVLine("A", ""), lines[0])
+			requirePrefixes(t, describeRows(input, ReadOptions{IgnoreUnknownColumns: true}), "row 2 A: <nil>")
+		}
+	}
+}
+
+func TestInvalidRowDoesNotFailItsNeighbors(t *testing.T) {
+	const header = "coverage.type,claim_id,loss_date,claimed_cents,coverage.limit_cents,coverage.deductible_cents,coverage.effective_from,coverage.effective_to,narrative\n"
+	const values = ",2027-01-03,482500,2500000,50000,2026-06-01,2027-05-31,"
+	for _, invalidRow := range []string{`55" TV,B` + values + "Hail", "home, auto,B" + values + "Hail", "home,B" + values, ",B,,,,,,,", "home,B,today,$48.25,1,1,unknown,2027-05-31,Hail"} {
+		lines := describeRows("branch,"+header+",home,A"+values+"Hail\n,"+invalidRow+"\n,home,C"+values+"Hail\n", ReadOptions{IgnoreUnknownColumns: true})
+		requirePrefixes(t, lines, "row 2 A: <nil>", "row 3", "row 4 C: <nil>")
+		require.NotContains(t, lines[1], "<nil>")
 	}
 }
