@@ -15,3 +15,6 @@ On a busier machine, each of the three builds aborted some.
 **Cost.** If the first request was lost as well, its ballot depends on the second backup call.
 
 **Test.** `TestBackupCallsDoNotMakeABatchingEndpointMissTheExpiry`, `TestLateRepliesCancelNoBackupCallOfALostBurst`. Expected to fail: `TestOverloadOfABatchingEndpointReachesNoAdjuster`.
+
+**Attempt.** In one run each, that test sent 153 claims to adjusters with backup calls, and none without any. Deleting them was not kept, because a lost request would then lose its denial.
+A fix is left to try: admitting fewer claims of a burst, so that their backup calls fit.

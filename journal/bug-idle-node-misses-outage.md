@@ -15,3 +15,5 @@ on a smaller one. The list of models needs no quota, but a proxy serves it while
 **Cost.** At most a tenth more calls, each with a reply of 16 tokens. A server that refuses or ignores that limit generates whole replies.
 
 **Test.** `TestIdleNodeNoticesAnOutage`. The last check of `TestIdleProbesAddAtMostATenthToTheCalls` is expected to fail.
+
+**Attempt.** A further probe after every 25 idle seconds broke that test's bound on calls, and was not kept. No fix is left to try within that bound.

@@ -47,4 +47,8 @@ Expected to fail: `TestRequestThatIsLostLateIsRepeatedInTime`.
 
 **Test.** `TestEveryLostRequestIsRepeatedBeforeTheExpiry`, `TestBackupCallAvoidsSilentConnections`, `TestConsecutiveBackupCallsReuseTheNewConnection`, `TestLateRepliesInOrderCauseNoBackupCalls`, `TestFewLateRepliesDelayNoBackupCall`, `TestLostRetryAfterAnOutageIsRepeated`, `TestLostBurstOfASlowModelIsRepeated`, `TestHeldBallotsEndWithin30SecondsOfAHang`.
 
-**Also open, without a test of its own.** With `max_concurrency` 1, an independent model tester lost the ballot's call that replaced a probe. It held the slot and the role of the probe, so no backup call started, and the claim was paid.
+**A lost call that replaced the probe.** With `max_concurrency` 1, an independent model tester lost that call. It held the slot and the role of the probe, so no backup call started, and the claim was paid.
+No probe uses the additional slot meanwhile, so it now opens once the call is overdue. On 13 real nodes that claim is now contested. Test: `TestLostBallotProbeGetsABackupCall`.
+
+**Attempt for late losses.** Starting the last backup call without the wait of 1.25 latencies answered neither case of `TestRequestThatIsLostLateIsRepeatedInTime`, and was not kept.
+A later last call is left to try. It would miss denials that are slower than the median.

@@ -63,6 +63,7 @@ Another independent model tester had the claim paid if the first probe was lost,
 ## Still open
 
 **A server with fewer slots than `max_concurrency`.** The node does not know that its probe delays the call. Replacing probes on every endpoint would let one slow error use up a ballot's remaining time.
+That was tried: the test below passed, and `TestWaitingBallotsMakeNoCallsWhileProbesFail` failed, because claims are then sent to every failing endpoint. It was not kept, and is left to try against slow errors on real nodes.
 Expected to fail: `TestSlowModelWithOneSlotAnswersAfterRecovery`.
 
 **An outage that outlasts `expiry`.** That tester had a claim paid that arrived 17 s into 22 s of 503. The wait belongs to the outage, after which the model counts as crashed.

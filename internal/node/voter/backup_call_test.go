@@ -271,6 +271,27 @@ func TestHungSlotsLoseNoBallot(t *testing.T) {
 	}
 }
 
+func TestLostBallotProbeGetsABackupCall(t *testing.T) {
+	runWithLoadFixture(t, "models: {defaults: {"+formatConstantLatency(4*time.Second)+"}, settings: {max_concurrency: 1}}", func(t *testing.T, f *loadFixture) {
+		f.evaluateBallot(firstOrdinal)
+		var hasLostRequest atomic.Bool
+		startTime := time.Now()
+		f.intercept = func(ctx context.Context, call model.Call) error {
+			assert.LessOrEqual(t, f.inFlightCount.Load(), int64(2), "calls and probes together")
+			if time.Since(startTime) < 9*time.Second {
+				return &model.EndpointError{Cause: errors.New("HTTP 503"), IsTransient: true}
+			}
+			if !hasLostRequest.Swap(true) {
+				assert.NotSame(t, model.ProbeClaim, call.Claim)
+				<-ctx.Done()
+			}
+			return ctx.Err()
+		}
+		require.Empty(t, f.evaluateBallot(firstOrdinal).AbstentionReason)
+		require.Less(t, time.Since(startTime), testTimeout)
+	})
+}
+
 func TestSlowPrimaryCallKeepsTheOnlySlot(t *testing.T) {
 	runWithLoadFixture(t, "models: {settings: {max_concurrency: 1}}", func(t *testing.T, f *loadFixture) {
 		f.source = slowDissentModel{time.Second}

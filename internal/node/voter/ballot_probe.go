@@ -27,20 +27,20 @@ func (e *ModelEvaluator) findProbingRace() *race {
 func (r *race) startBallotProbe() bool {
 	e, o := r.evaluator, &r.evaluator.outage
 	if o.mayStartProbe(e.now) && e.findProbingRace() == r {
-		r.isProbe = true
+		o.probingRace = r
 		o.isProbing, o.probeStartTime, o.isIdleProbe = true, e.now, false
 		o.cancelProbe = func() { r.finishBallotProbe(nil) }
 	}
-	return r.isProbe
+	return o.probingRace == r
 }
 
-// finishBallotProbe has no effect unless r.isProbe. It requires the evaluator's mutex.
+// finishBallotProbe has no effect unless r is the probingRace. It requires the evaluator's mutex.
 func (r *race) finishBallotProbe(err error) {
-	if !r.isProbe {
+	e, o := r.evaluator, &r.evaluator.outage
+	if o.probingRace != r {
 		return
 	}
-	e, o := r.evaluator, &r.evaluator.outage
-	r.isProbe, o.isProbing, o.nextProbeTime = false, false, e.now+probeInterval
+	o.probingRace, o.isProbing, o.nextProbeTime = nil, false, e.now+probeInterval
 	if failure, isFailure := errors.AsType[*model.EndpointError](err); isFailure && o.isConfirmed() {
 		o.suspicion.maxErrorLatency = max(o.suspicion.maxErrorLatency, e.now-o.probeStartTime)
 		o.retryAfterTime = e.now + min(failure.RetryAfter, maxProbeInterval)

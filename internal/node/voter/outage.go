@@ -88,6 +88,8 @@ type outageDetector struct {
 	probeTarget
 	// cancelProbe ends the latest probe, and requires the evaluator's mutex. It is nil before the first.
 	cancelProbe context.CancelFunc
+	// probingRace is the ballot whose primary call replaces the probe, or nil.
+	probingRace *race
 	// isIdleProbe is true if the latest probe started without a suspicion.
 	isIdleProbe bool
 	// These count from the start of the process.

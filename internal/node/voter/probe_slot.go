@@ -4,9 +4,13 @@ package voter
 // additional slot, one at a time. Canceling such a request instead would discard a slow answer that is still in time.
 
 // updateProbeSlot opens the additional slot if the endpoint has served a probe since the start of overdue
-// requests that fill the limit. It requires e.mutex.
+// requests that fill the limit, or if one of them replaces the probe. It requires e.mutex.
 func (e *ModelEvaluator) updateProbeSlot() {
 	l, o := &e.limiter, &e.outage
+	if o.probingRace != nil && len(l.callStartTimes) >= l.getLimit() {
+		l.hasProbeSlot = e.now-l.callStartTimes[l.getLimit()-1] >= o.probingRace.getUsualLatency()
+		return
+	}
 	if l.hasProbeSlot = false; o.isProbing || o.servedProbeStartTime == 0 || len(l.callStartTimes) < l.getLimit() {
 		return
 	}

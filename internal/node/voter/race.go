@@ -32,8 +32,6 @@ type race struct {
 	// expiryTime is the deadline without holds, as at the replicas whose endpoints work, in now less stallDuration.
 	// callStartTime is now at the latest request of the primary call. The evaluator's mutex guards both.
 	expiryTime, callStartTime time.Duration
-	// isProbe is true while the primary call replaces a probe. The evaluator's mutex guards it.
-	isProbe bool
 	// isCallInFlight is set by the primary call during each of its requests.
 	isCallInFlight atomic.Bool
 	// backupCount of the extra calls are backup calls, the latest of them from backupStartTime.
