@@ -237,6 +237,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [The repair of a fork installed the discarded side's admins](bug-epoch-chain-mixes-sides-of-a-fork.md)
 - [Equal key changes on both sides of a fork passed the guard](bug-equal-key-changes-pass-the-fork-guard.md)
 - [The three hours of retention were never measured](bug-erasure-time-unmeasured.md)
+- [An error with a usage member passed as a chunk](bug-error-with-usage-passes-as-chunk.md)
 - [The JavaScript example changed a claim that was not UTF-8](bug-example-replaces-invalid-utf8.md)
 - [An exhausted quota was not an outage under load](bug-exhausted-quota-not-detected.md)
 - [One token's expiry failed and reordered the submissions of other tokens](bug-expired-token-fails-other-tokens.md)
@@ -278,6 +279,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [The refusal of a format 1 cursor named a false cause](bug-legacy-cursor-reported-as-void.md)
 - [Liars made a replica abstaining that supported every commit](bug-liars-mute-a-supporter.md)
 - [A token limited to $100 could take back $4,325](bug-limited-token-lowers-total.md)
+- [Five kinds of unquoted line break still cut a narrative](bug-line-break-check-has-gaps.md)
 - [An unquoted line break in the last column cut a narrative](bug-line-break-cuts-narrative.md)
 - [A list of dates in a narrative stopped a batch](bug-list-of-dates-stops-submit.md)
 - [Reads of a long history timed out on a slow link](bug-long-history-read-times-out.md)

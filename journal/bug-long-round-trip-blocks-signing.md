@@ -10,6 +10,8 @@
 
 **Cost.** `token revoke` took 8.3 and 8.5 s instead of 3.3 s. New requests are refused as early as before. At such a round trip, lookups exceed their call timeout of 3 s in every release, so reads and amendments still fail.
 
-**What remains.** An independent model tester showed that this helps only on connections that were opened while the link was faster. After a reset at 3.1 s, no node is reachable, as before the fix. A client closes a connection after 3 s of silence, which precedes the first reply of the handshake. A real link would fail earlier, at the 2 s limit of a TCP connect. No change was tried: until its first reply, such a link looks like one that drops packets, and longer limits would delay the reconnection after each partition.
+**What remains.** An independent model tester showed that this helps only on connections that were opened while the link was faster. After a reset at 3.1 s, no node is reachable, as before the fix. A client closes a connection after 3 s of silence, which precedes the first reply of the handshake. A real link would fail earlier, at the 2 s limit of a TCP connect. Until its first reply, such a link looks like one that drops packets, and longer limits would delay the reconnection after each partition.
+
+**Attempt.** A repeated connection attempt waited for up to 8 s a round trip, while further attempts overlapped it every 2 s. Its unit tests passed. On four node processes, 20 s after a reset at 3.1 s, 6 of 6 claims still got `503` and the one that was read back was not admitted, as without the change (one run each). The limit that remained was not identified, and the change was discarded.
 
 **Test.** `TestSlowReadOfRevocationsAuthorizesSigning` in `internal/gateway`. `TestFirstReplyArrivesOnALongRoundTrip` in `internal/transport` is expected to fail.
