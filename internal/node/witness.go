@@ -171,6 +171,9 @@ func (w *witness) writeChangedFiles(latest witnessState) error {
 		if err := deployment.WriteNodeState(w.config.Directory, deployment.NodeWitnessFileName, latest.NodeWitness); err != nil {
 			return err
 		}
+		if sequenceErr == nil {
+			sequenceErr = w.directory.ConfirmWitnessSequence(nextSequence)
+		}
 	}
 	w.saved = latest
 	return sequenceErr

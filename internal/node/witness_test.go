@@ -12,7 +12,6 @@ import (
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/node/storage"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
-	"github.com/lorvane/quorate/internal/testutil/knownissue"
 	"github.com/lorvane/quorate/record"
 )
 
@@ -110,19 +109,67 @@ func TestUnmarkedStoreOfAnUpgradeIsNotRestoredAfterARestart(t *testing.T) {
 	}
 }
 
-func TestVolumeSnapshotBesideAnOlderWitnessCountsAsRestored(t *testing.T) {
-	w := openTestWitness(t, newWitnessConfig(t))
-	require.NoError(t, w.directory.MarkCurrent())
-	saveCheckpoint(w, 1, true)
-	backup := w.saved.NodeWitness
-	// No power loss leaves the store two completed saves ahead of the witness.
-	saveCheckpoint(w, 2, true)
-	saveCheckpoint(w, 3, true)
-	require.NoError(t, deployment.WriteNodeState(w.config.Directory, deployment.NodeWitnessFileName, backup))
+func restartWitness(t *testing.T, previous *witness) (w *witness, isRestored bool) {
+	w, err := openWitness(previous.config, previous.directory, previous.logger)
+	require.NoError(t, err)
+	isRestored, err = w.detectRestore()
+	require.NoError(t, err)
+	return w, isRestored
+}
 
-	w, err := openWitness(w.config, w.directory, w.logger)
-	require.NoError(t, err)
-	isRestored, err := w.detectRestore()
-	require.NoError(t, err)
-	knownissue.ExpectFailure(t, "bug-snapshot-beside-older-witness.md", func(t testing.TB) { require.True(t, isRestored) })
+func TestVolumeSnapshotBesideAnOlderWitnessCountsAsRestored(t *testing.T) {
+	for backupSaveCount := range uint64(3) {
+		w := openTestWitness(t, newWitnessConfig(t))
+		require.NoError(t, w.directory.MarkCurrent())
+		backupDirectory := t.TempDir()
+		for saveCount := range uint64(3) {
+			if saveCount == backupSaveCount {
+				require.NoError(t, os.CopyFS(backupDirectory, os.DirFS(w.config.Directory)))
+			}
+			saveCheckpoint(w, saveCount+1, true)
+		}
+		w.config.Directory = backupDirectory
+
+		w, isRestored := restartWitness(t, w)
+		require.True(t, isRestored, "a backup after %d of 3 saves", backupSaveCount)
+		w, isRestored = restartWitness(t, w)
+		require.True(t, isRestored, "a restart before MarkCurrent")
+		require.NoError(t, w.directory.MarkCurrent())
+		_, isRestored = restartWitness(t, w)
+		require.False(t, isRestored, "a restart after MarkCurrent")
+	}
+}
+
+func TestRepeatedPowerLossDuringASaveIsNoRestore(t *testing.T) {
+	const fileCount = 3
+	for combination := range fileCount * fileCount {
+		w := openTestWitness(t, newWitnessConfig(t))
+		require.NoError(t, w.directory.MarkCurrent())
+		nodeDirectory, storePath := w.config.Directory, filepath.Join(filepath.Dir(w.directory.RationalePath), "store")
+		for index, failedWrite := range []int{combination / fileCount, combination % fileCount, fileCount, combination % fileCount} {
+			// A directory at the path of the temporary file fails that write. No later write may reach the disk.
+			var blockedPaths []string
+			if failedWrite == 0 {
+				blockedPaths = append(blockedPaths, filepath.Join(storePath, "WITNESS_SEQUENCE.tmp"))
+			}
+			if failedWrite <= 1 {
+				w.config.Directory = filepath.Join(nodeDirectory, "missing")
+			}
+			if failedWrite == 2 {
+				blockedPaths = append(blockedPaths, filepath.Join(storePath, "WITNESS_CONFIRMED.tmp"))
+			}
+			for _, path := range blockedPaths {
+				require.NoError(t, os.MkdirAll(filepath.Join(path, "entry"), 0o700))
+			}
+			saveCheckpoint(w, uint64(index+1), true)
+			for _, path := range blockedPaths {
+				require.NoError(t, os.RemoveAll(path))
+			}
+			w.config.Directory = nodeDirectory
+			var isRestored bool
+			w, isRestored = restartWitness(t, w)
+			require.False(t, isRestored, "combination %d, save %d", combination, index)
+			require.Equal(t, failedWrite > 1, w.saved.logSize == uint64(index+1))
+		}
+	}
 }

@@ -11,30 +11,38 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// witnessSequenceName is a file in the store that holds the last argument of WriteWitnessSequence, in decimal.
-const witnessSequenceName = "WITNESS_SEQUENCE"
+// These files in the store hold the last argument of WriteWitnessSequence and of ConfirmWitnessSequence, in decimal.
+const witnessSequenceName, confirmedSequenceName = "WITNESS_SEQUENCE", "WITNESS_CONFIRMED"
 
 // WriteWitnessSequence durably stores sequence. The caller may then save it outside the data volume.
 func (d *Directory) WriteWitnessSequence(sequence uint64) error {
 	return d.replaceStoreFile(witnessSequenceName, strconv.FormatUint(sequence, 10))
 }
 
+// ConfirmWitnessSequence durably records that sequence is durable outside the data volume.
+func (d *Directory) ConfirmWitnessSequence(sequence uint64) error {
+	return d.replaceStoreFile(confirmedSequenceName, strconv.FormatUint(sequence, 10))
+}
+
 // ReconcileWitnessSequence returns the maximum of the stored sequence and savedSequence, which is from outside the
-// data volume. No crash leaves the stored one lower, so such a store is a StoreCreated until the next MarkCurrent.
+// data volume. Every crash leaves savedSequence between the confirmed and the stored sequence. Otherwise one of the
+// two volumes was restored, and the other may be a backup too, so the store is a StoreCreated until the next MarkCurrent.
 func (d *Directory) ReconcileWitnessSequence(savedSequence uint64) (uint64, error) {
-	storedSequence, err := d.readWitnessSequence()
-	if err != nil || storedSequence >= savedSequence {
+	storedSequence, storedErr := d.readSequence(witnessSequenceName)
+	confirmedSequence, confirmedErr := d.readSequence(confirmedSequenceName)
+	if err := errors.Join(storedErr, confirmedErr); err != nil || confirmedSequence <= savedSequence && savedSequence <= storedSequence {
 		return storedSequence, err
 	}
 	if err := d.replaceStoreFile(markerName, ""); err != nil {
 		return 0, err
 	}
-	return savedSequence, d.WriteWitnessSequence(savedSequence)
+	sequence := max(storedSequence, savedSequence)
+	return sequence, errors.Join(d.WriteWitnessSequence(sequence), d.ConfirmWitnessSequence(savedSequence))
 }
 
-// readWitnessSequence returns 0 for a missing or corrupt file.
-func (d *Directory) readWitnessSequence() (uint64, error) {
-	file, err := d.database.options.FileSystem.Open(filepath.Join(d.database.path, witnessSequenceName))
+// readSequence returns 0 if the file name is missing or corrupt.
+func (d *Directory) readSequence(name string) (uint64, error) {
+	file, err := d.database.options.FileSystem.Open(filepath.Join(d.database.path, name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return 0, nil
 	} else if err != nil {
