@@ -12,6 +12,6 @@ A node cannot take its store back to the last common commit, because the snapsho
 
 **Cost.** Each loss adds about 40 bytes to all later acceptances. An acceptance of an earlier release lists no predecessors, so all records of a backup that is two generations older count as void.
 
-**What remains.** [A backup of the discarded side of a fork](bug-backup-of-a-discarded-fork.md) can pass.
+**Later change.** [A backup of the discarded side of a fork](bug-backup-of-a-discarded-fork.md) passed this check, so a comparison of roots has replaced the list of sizes.
 
 **Tests.** `TestVoidRecordsAreKeptOnlyOnRequest` in `internal/cli/admin`, `TestDraftCountsTheVoidRecordsOfARestoredBackup` in `internal/sim/clustersim`, and `TestDraftCountsTheRecordsThatAnyEarlierLossHasVoided` in `internal/protocol/epochchain`.

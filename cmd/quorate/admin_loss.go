@@ -25,7 +25,7 @@ If several admins must sign, each runs this command with the same --proposal fil
 		Args: cobra.ExactArgs(1),
 	}
 	command.Flags().StringVar(&proposalPath, "proposal", "", "`file` that collects the signatures, if several admins must sign")
-	command.Flags().BoolVar(&keepsVoidRecords, "keep-void-records", false, "keep the restored records that an earlier accepted loss has voided")
+	command.Flags().BoolVar(&keepsVoidRecords, "keep-void-records", false, "keep the restored records that an earlier accepted loss may have voided")
 	setSessionHandler(command, func(ctx context.Context, session *admin.Session, _ []string) error {
 		if keepsVoidRecords {
 			session.AllowVoidRecords()
@@ -41,7 +41,7 @@ If several admins must sign, each runs this command with the same --proposal fil
 			}
 			kept := fmt.Sprintf("the first %d records", loss.Acceptance.GetInheritedSize())
 			if voidCount := loss.Acceptance.VoidRecordCount; voidCount > 0 {
-				kept += fmt.Sprintf(", followed by %d that were void,", voidCount)
+				kept += fmt.Sprintf(", followed by %d that may have been void,", voidCount)
 			}
 			_, printErr := fmt.Fprintf(command.OutOrStdout(), "committee %d: log generation %d keeps %s and %s\n",
 				loss.Committee, loss.Acceptance.Generation, kept, progress)

@@ -22,7 +22,7 @@ type AcceptedLoss struct {
 	Acceptance checkpoint.LossAcceptance `json:"acceptance"`
 }
 
-// AllowVoidRecords lets AcceptLoss keep records that an earlier accepted loss has voided.
+// AllowVoidRecords lets AcceptLoss keep records that an earlier accepted loss may have voided.
 func (s *Session) AllowVoidRecords() { s.allowsVoidRecords = true }
 
 // AcceptLoss signs a loss acceptance for each halted committee, and delivers them once they have
@@ -62,8 +62,9 @@ func (s *Session) AcceptLoss(ctx context.Context, proposalPath string) (losses [
 }
 
 func newVoidRecordsError(loss AcceptedLoss) error {
-	return fmt.Errorf("committee %d: the nodes' data predates an accepted loss, and its %d records from index %d on count as void, so nothing was signed; "+
-		"keep this data, and restore backups that lack those records; if there are none, --keep-void-records makes them valid again",
+	return fmt.Errorf("committee %d: the nodes' data predates an accepted loss, and its %d records from index %d on cannot be proved to be among those "+
+		"that it has kept, so nothing was signed; keep this data, and restore the backups with which that loss was accepted, or later ones; "+
+		"if there are none, --keep-void-records keeps all these records, and makes any void ones valid again",
 		loss.Committee, loss.Acceptance.VoidRecordCount, loss.Acceptance.GetInheritedSize())
 }
 

@@ -40,6 +40,10 @@ func (d *forkDetector) describeHaltedLog(state *wire.HistoryState) {
 	}
 	state.StateDigest, state.EpochCertificates = d.ledger.ComputeStateDigest(), d.epochs.getChain().EncodedCertificates
 	state.LogGeneration = d.ledger.GetGeneration()
+	if accepted := d.epochs.getChain().Acceptance; accepted != nil && accepted.Size <= d.ledger.GetLogSize() {
+		root, err := d.ledger.ComputeLogRoot(accepted.Size)
+		state.IncludesAcceptedLog = d.store.checkError(err) && root == accepted.Root
+	}
 	if endorsed := d.endorsement.acceptance; endorsed != nil {
 		state.EndorsedGeneration, state.EndorsedDigest = endorsed.Generation, endorsed.ComputeDigest()
 	}

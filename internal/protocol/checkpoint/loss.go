@@ -52,9 +52,9 @@ type LossAcceptance struct {
 	StateDigest []byte `json:"state_digest,omitempty"`
 	// RevokedClientKeys holds the public keys that stay revoked even if their revocation is among the lost records.
 	RevokedClientKeys [][]byte `json:"revoked_client_keys,omitempty"`
-	// EarlierLosses lists the acceptances before this one, oldest first.
+	// EarlierLosses lists the acceptances before this one, oldest first. No draft sets it, but the signatures of a stored acceptance may cover it.
 	EarlierLosses []EarlierLoss `json:"earlier_losses,omitempty"`
-	// VoidRecordCount is the number of records at the end of the log that those losses may have voided.
+	// VoidRecordCount is the number of records at the end of the log that an earlier accepted loss may have voided.
 	VoidRecordCount uint64 `json:"void_record_count,omitzero"`
 	// EpochDigests holds the SHA-256 digest of each epoch record that the generation keeps, from epoch 1. It
 	// appends those that its log lacks. Any other key change of an earlier generation is void.
@@ -73,7 +73,7 @@ type EarlierLoss struct {
 	InheritedSize uint64 `json:"inherited_size"`
 }
 
-// GetInheritedSize returns the number of kept records that no earlier loss has voided.
+// GetInheritedSize returns the number of kept records that provably no earlier loss has voided.
 func (a *LossAcceptance) GetInheritedSize() uint64 { return a.Size - a.VoidRecordCount }
 
 // ParseLossAcceptance decodes the result of Encode. It checks no signature.

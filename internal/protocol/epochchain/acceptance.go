@@ -104,8 +104,7 @@ func (c *Chain) DraftAcceptance(state *wire.HistoryState) *checkpoint.LossAccept
 		draft.EpochCertificates[index] = canonical
 	}
 	draft.EpochDigests = proven.ListEpochDigests(proven.GetMembership().Epoch)
-	draft.EarlierLosses = c.listLosses()
-	draft.VoidRecordCount = c.countVoidRecords(draft, state.LogGeneration)
+	draft.VoidRecordCount = c.countVoidRecords(state)
 	return draft
 }
 

@@ -8,12 +8,13 @@ import (
 
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/wire"
-	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
 
-func draftLog(chain *Chain, generation uint32, size uint64, rootByte byte) *checkpoint.LossAcceptance {
+func draftLog(chain *Chain, generation uint32, size uint64, rootByte byte, includesAcceptedLog bool) *checkpoint.LossAcceptance {
 	root := [32]byte{rootByte}
-	return chain.DraftAcceptance(&wire.HistoryState{Problem: "halted", LogGeneration: generation, LogSize: size, LogRoot: root[:], StateDigest: root[:]})
+	return chain.DraftAcceptance(&wire.HistoryState{
+		Problem: "halted", LogGeneration: generation, LogSize: size, LogRoot: root[:], StateDigest: root[:], IncludesAcceptedLog: includesAcceptedLog,
+	})
 }
 
 func TestDraftCountsTheRecordsThatAnyEarlierLossHasVoided(t *testing.T) {
@@ -22,16 +23,20 @@ func TestDraftCountsTheRecordsThatAnyEarlierLossHasVoided(t *testing.T) {
 		logGeneration           uint32
 		size, expectedVoidCount uint64
 		rootByte                byte
+		includesAcceptedLog     bool
 	}{
 		{logGeneration: 0, size: 10, rootByte: 1},
-		{logGeneration: 1, size: 30, rootByte: 2},
-		{logGeneration: 0, size: 12, rootByte: 3, expectedVoidCount: 2},
-		{logGeneration: 0, size: 12, rootByte: 3},
-		{logGeneration: 2, size: 31, rootByte: 4, expectedVoidCount: 21},
-		{logGeneration: 0, size: 9, rootByte: 5},
+		{logGeneration: 1, size: 30, rootByte: 2, includesAcceptedLog: true},
+		{logGeneration: 0, size: 12, rootByte: 3, expectedVoidCount: 12},
+		{logGeneration: 0, size: 12, rootByte: 3, includesAcceptedLog: true},
+		{logGeneration: 0, size: 14, rootByte: 7, includesAcceptedLog: true, expectedVoidCount: 2},
+		{logGeneration: 2, size: 31, rootByte: 4, expectedVoidCount: 31},
+		{logGeneration: 0, size: 9, rootByte: 5, expectedVoidCount: 9},
 		{logGeneration: 0, size: 9, rootByte: 6, expectedVoidCount: 9},
+		// Only a faulty node reports that a shorter log includes the accepted one.
+		{logGeneration: 0, size: 8, rootByte: 8, includesAcceptedLog: true, expectedVoidCount: 8},
 	} {
-		draft := draftLog(chain, step.logGeneration, step.size, step.rootByte)
+		draft := draftLog(chain, step.logGeneration, step.size, step.rootByte, step.includesAcceptedLog)
 		require.Equal(t, step.expectedVoidCount, draft.VoidRecordCount, "step %d", index)
 		draft.Generation = uint32(index + 1)
 		signAcceptance(draft)
@@ -47,8 +52,9 @@ func TestLossesThatAnEarlierReleaseOmitsMayHaveVoidedAnyRecord(t *testing.T) {
 	signAcceptance(&acceptance)
 	chain, err := newChain(t).AcceptLoss(acceptance.Encode(), 0)
 	require.NoError(t, err)
-	require.EqualValues(t, 5, draftLog(chain, 0, 5, 1).VoidRecordCount)
-	require.Zero(t, draftLog(chain, 1, 5, 1).VoidRecordCount)
+	require.EqualValues(t, 5, draftLog(chain, 0, 5, 1, false).VoidRecordCount)
+	require.EqualValues(t, 5, draftLog(chain, 1, 5, 1, false).VoidRecordCount)
+	require.Zero(t, draftLog(chain, 0, 10, 0, true).VoidRecordCount)
 }
 
 func TestShorterBackupOfADiscardedForkCountsAsVoid(t *testing.T) {
@@ -59,5 +65,5 @@ func TestShorterBackupOfADiscardedForkCountsAsVoid(t *testing.T) {
 	chain, err := newChain(t).AcceptLoss(acceptance.Encode(), 0)
 	require.NoError(t, err)
 	draft := chain.DraftAcceptance(&wire.HistoryState{Problem: "halted", LogSize: 1, LogRoot: discardedRoot, StateDigest: discardedRoot})
-	knownissue.ExpectFailure(t, "bug-backup-of-a-discarded-fork.md", func(t testing.TB) { require.EqualValues(t, 1, draft.VoidRecordCount) })
+	require.EqualValues(t, 1, draft.VoidRecordCount)
 }

@@ -155,7 +155,13 @@ func TestDraftCountsTheVoidRecordsOfARestoredBackup(t *testing.T) {
 		acceptBackups(common, 0)
 		later := r.backUpDisks()
 		r.decideClaims(1)
+		longer := r.backUpDisks()
 		acceptBackups(later, 0)
-		acceptBackups(withVoidRecord, 1)
+		acceptBackups(longer, 1)
+		// The next two logs differ from the last accepted one at index 1. One is shorter than it, and one longer.
+		otherSide, otherSideSize := r.backUpDisks(), r.machines[0].process.GetLedger().GetLogSize()
+		acceptBackups(withVoidRecord, 2)
+		require.Greater(t, otherSideSize, uint64(2))
+		acceptBackups(otherSide, otherSideSize)
 	})
 }
