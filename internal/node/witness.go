@@ -45,10 +45,11 @@ type witness struct {
 	hadFile bool
 	latest  atomic.Pointer[witnessState]
 
-	// saveMutex guards saved.
-	saveMutex sync.Mutex
-	saved     witnessState
-	errorLog  rate.Sometimes
+	// saveMutex guards saved and hasSaveFailed.
+	saveMutex     sync.Mutex
+	hasSaveFailed bool
+	saved         witnessState
+	errorLog      rate.Sometimes
 }
 
 func openWitness(config *deployment.NodeConfig, directory *storage.Directory, logger *slog.Logger) (*witness, error) {
@@ -64,6 +65,13 @@ func openWitness(config *deployment.NodeConfig, directory *storage.Directory, lo
 				"%s and epochs-*.jsonl away", deployment.NodeWitnessFileName, config.Directory, asserted.Origin, origin, deployment.EndorsedLossFileName)
 		}
 		w.saved.NodeWitness, w.saved.logSize = *stored, asserted.Size
+		// The store may be a snapshot from before the first failed save.
+		if err := deployment.WriteNodeState(config.Directory, deployment.NodeWitnessFileName, stored); err != nil {
+			w.hasSaveFailed = true
+			if err := directory.MarkWitnessStale(); err != nil {
+				return nil, err
+			}
+		}
 	}
 	if w.saved.Sequence, err = directory.ReconcileWitnessSequence(w.saved.Sequence); err != nil {
 		return nil, fmt.Errorf("compare the data directory with %s: %w", deployment.NodeWitnessFileName, err)
@@ -144,9 +152,12 @@ func (w *witness) runSaver(ctx context.Context) {
 func (w *witness) saveState() {
 	w.saveMutex.Lock()
 	defer w.saveMutex.Unlock()
-	if err := w.writeChangedFiles(*w.latest.Load()); err != nil {
+	err := w.writeChangedFiles(*w.latest.Load())
+	if w.hasSaveFailed = err != nil; w.hasSaveFailed {
+		// A witness that does not advance cannot show a later rollback of the data volume.
+		err = errors.Join(err, w.directory.MarkWitnessStale())
 		w.errorLog.Do(func() {
-			w.logger.Error("cannot save the certified state beside the node's key, and will retry; make the directory writable",
+			w.logger.Error("cannot save the certified state beside the node's key, and will retry; make the directory writable, or the next start counts as a restore",
 				"directory", w.config.Directory, "error", err)
 		})
 	}
@@ -161,7 +172,7 @@ func (w *witness) writeChangedFiles(latest witnessState) error {
 	}
 	latest.Sequence = w.saved.Sequence
 	var sequenceErr error
-	if !reflect.DeepEqual(latest.NodeWitness, w.saved.NodeWitness) {
+	if w.hasSaveFailed || !reflect.DeepEqual(latest.NodeWitness, w.saved.NodeWitness) {
 		// The clock keeps the sequence above that of older snapshots after a loss of both files.
 		nextSequence := max(latest.Sequence+1, uint64(max(0, time.Now().UnixMicro())))
 		// The checkpoint is saved even if the data volume has failed.

@@ -28,9 +28,13 @@ func openTestWitness(t *testing.T, config *deployment.NodeConfig) *witness {
 	return w
 }
 
-func saveCheckpoint(w *witness, logSize uint64, isReady bool) {
+func observeCheckpoint(w *witness, logSize uint64, isReady bool) {
 	note := append(checkpoint.Checkpoint{Origin: w.config.Cluster.GetOrigin(0), Size: logSize}.FormatText(), '\n')
 	w.observeView(&view{}, &view{ready: isReady, logSize: logSize, certifiedSize: logSize, certifiedNote: note, status: &record.Status{}})
+}
+
+func saveCheckpoint(w *witness, logSize uint64, isReady bool) {
+	observeCheckpoint(w, logSize, isReady)
 	w.saveState()
 }
 
@@ -161,7 +165,8 @@ func TestRepeatedPowerLossDuringASaveIsNoRestore(t *testing.T) {
 			for _, path := range blockedPaths {
 				require.NoError(t, os.MkdirAll(filepath.Join(path, "entry"), 0o700))
 			}
-			saveCheckpoint(w, uint64(index+1), true)
+			observeCheckpoint(w, uint64(index+1), true)
+			require.Equal(t, failedWrite < fileCount, w.writeChangedFiles(*w.latest.Load()) != nil)
 			for _, path := range blockedPaths {
 				require.NoError(t, os.RemoveAll(path))
 			}
@@ -171,5 +176,48 @@ func TestRepeatedPowerLossDuringASaveIsNoRestore(t *testing.T) {
 			require.False(t, isRestored, "combination %d, save %d", combination, index)
 			require.Equal(t, failedWrite > 1, w.saved.logSize == uint64(index+1))
 		}
+	}
+}
+
+func TestStoreCountsAsRestoredWhileTheWitnessIsNotSaved(t *testing.T) {
+	for _, isRetried := range []bool{false, true} {
+		w := openTestWitness(t, newWitnessConfig(t))
+		require.NoError(t, w.directory.MarkCurrent())
+		saveCheckpoint(w, 1, true)
+		nodeDirectory := w.config.Directory
+		w.config.Directory = filepath.Join(nodeDirectory, "missing")
+		saveCheckpoint(w, 2, true)
+		w.config.Directory = nodeDirectory
+		if isRetried {
+			w.saveState()
+		}
+		_, isRestored := restartWitness(t, w)
+		require.Equal(t, !isRetried, isRestored)
+	}
+}
+
+func TestHardLinkedBackupCountsAsRestored(t *testing.T) {
+	for _, isRunning := range []bool{false, true} {
+		w := openTestWitness(t, newWitnessConfig(t))
+		require.NoError(t, w.directory.MarkCurrent())
+		saveCheckpoint(w, 1, true)
+		backupPath, paths := t.TempDir(), []string{filepath.Join(w.config.Directory, deployment.NodeWitnessFileName)}
+		for _, name := range []string{"PROVENANCE", "WITNESS_SEQUENCE", "WITNESS_CONFIRMED"} {
+			paths = append(paths, filepath.Join(filepath.Dir(w.directory.RationalePath), "store", name))
+		}
+		for _, path := range paths {
+			require.NoError(t, os.Link(path, filepath.Join(backupPath, filepath.Base(path))))
+		}
+		if isRunning {
+			saveCheckpoint(w, 2, true)
+		} else {
+			_, isRestored := restartWitness(t, w)
+			require.False(t, isRestored, "the original")
+		}
+		for _, path := range paths {
+			require.NoError(t, os.Rename(filepath.Join(backupPath, filepath.Base(path)), path))
+		}
+		_, isRestored := restartWitness(t, w)
+		require.True(t, isRestored, "isRunning is %t", isRunning)
 	}
 }

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/core/kv"
 	"github.com/lorvane/quorate/internal/node/storage"
@@ -20,6 +22,8 @@ import (
 const (
 	// indexName carries the format version. A new format uses a new name, and is rebuilt.
 	indexName = "index-v1"
+	// corruptionMarkerName is an empty file in an index in which a read or a compaction has found corruption.
+	corruptionMarkerName = "CORRUPT"
 	// maxPageEntries is the size of a full page of ListShards.
 	maxPageEntries = 16384
 	maxCursorBytes = 64
@@ -31,6 +35,8 @@ const (
 type index struct {
 	// fail receives every database error.
 	fail func(error)
+	// noteCorruption has the next openIndex discard the index if its argument is storage.ErrCorrupt.
+	noteCorruption func(error)
 
 	mutex    sync.RWMutex
 	database *storage.Database
@@ -44,11 +50,28 @@ type index struct {
 // openIndex opens the index in directory, or starts an empty one if it is absent or corrupt.
 func openIndex(directory string, environment storage.Environment) (*index, error) {
 	path := filepath.Join(directory, indexName)
+	markerPath := filepath.Join(path, corruptionMarkerName)
+	noteCorruption := func(cause error) {
+		if errors.Is(cause, storage.ErrCorrupt) {
+			// If the marker is lost, the next process finds the corruption again.
+			if marker, err := environment.FileSystem.Create(markerPath, vfs.WriteCategoryUnspecified); err == nil {
+				_ = marker.Close()
+			}
+		}
+	}
 	options := storage.DatabaseOptions{
 		Environment: environment, CacheBytes: 16 << 20, MemtableBytes: 4 << 20, DisableLog: true,
-		RepairInstruction: "delete this directory and restart the node, which then rebuilds it from the shard files",
+		RepairInstruction: "restart the node, which then rebuilds this directory from the shard files",
 	}
-	database, err := storage.OpenDatabase(path, options)
+	options.Abort = func(err error) {
+		noteCorruption(err)
+		environment.Abort(err)
+	}
+	var database *storage.Database
+	err := storage.ErrCorrupt
+	if _, statErr := environment.FileSystem.Stat(markerPath); statErr != nil {
+		database, err = storage.OpenDatabase(path, options)
+	}
 	if errors.Is(err, storage.ErrCorrupt) {
 		environment.Logger.Warn("rebuilding the corrupt rationale index", "path", path)
 		// The rename is atomic, so a crash cannot leave part of the index in use.
@@ -59,7 +82,7 @@ func openIndex(directory string, environment storage.Environment) (*index, error
 		}
 		database, err = storage.OpenDatabase(path, options)
 	}
-	return &index{database: database, fail: func(error) {}}, err
+	return &index{database: database, fail: func(error) {}, noteCorruption: noteCorruption}, err
 }
 
 func (x *index) closeDatabase() error {
@@ -79,6 +102,7 @@ func (x *index) useStore(operation func(*storage.Database) error) error {
 	}
 	err := operation(x.database)
 	if err != nil {
+		x.noteCorruption(err)
 		x.fail(err)
 	}
 	return err

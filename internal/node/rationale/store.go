@@ -61,6 +61,15 @@ type shardStore struct {
 
 // openShardStore calls fail at most once, with the first storage failure after it has returned.
 func openShardStore(directory string, self int, settings settings, fail func(error)) (*shardStore, error) {
+	store, err := openShardStoreOnce(directory, self, settings, fail)
+	if errors.Is(err, storage.ErrCorrupt) {
+		// The replay has marked the index as corrupt, so this attempt rebuilds it.
+		return openShardStoreOnce(directory, self, settings, fail)
+	}
+	return store, err
+}
+
+func openShardStoreOnce(directory string, self int, settings settings, fail func(error)) (*shardStore, error) {
 	store := &shardStore{
 		self: self, files: shardFiles{settings.environment, directory}, fileBytes: settings.fileBytes,
 		requests: make(chan appendRequest), tasks: make(chan func() error), stopped: make(chan struct{}),

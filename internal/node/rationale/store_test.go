@@ -231,3 +231,25 @@ func TestReadEntriesIsolatesDamagedRecords(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []*wire.ShardSummary{{Segment: 2}, {Segment: 39}}, queued)
 }
+
+func TestCorruptIndexTableIsRebuiltWithoutTheOperator(t *testing.T) {
+	t.Parallel()
+	indexPath := filepath.Join(testDirectory, indexName)
+	for tableIndex, tableCount := 0, 1; tableIndex < tableCount; tableIndex++ {
+		disk, settings := createStoreDisk(t, 5), newDefaultSettings()
+		tables := faultfs.ListFiles(t, disk, indexPath, ".sst")
+		tableCount = len(tables)
+		faultfs.EditFile(t, disk, tables[tableIndex%tableCount], faultfs.FlipBit(0))
+		settings.environment.FileSystem = disk
+		settings.environment = settings.environment.WithDefaults()
+		store, err := openShardStore(testDirectory, 0, settings, func(error) {})
+		require.NoError(t, err, "table %d", tableIndex)
+		// This read fails if the start has not read the table. The node then restarts.
+		_, _ = store.index.listEntries(nil)
+		require.NoError(t, store.Close())
+
+		store = openTestStore(t, disk)
+		require.Equal(t, listRange(0, 5), listStoredNumbers(t, store, 5))
+		require.NoError(t, store.Close())
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -60,10 +61,35 @@ func (d *Directory) MarkCurrent() error {
 	if err := errors.Join(d.log.Sync(), d.database.Sync()); err != nil {
 		return err
 	}
-	if err := replaceFile(d.database.options.FileSystem, filepath.Join(d.database.path, markerName), formatFileID); err != nil {
+	if err := replaceLinkedFile(d.database.options.FileSystem, filepath.Join(d.database.path, markerName), formatFileID); err != nil {
 		return fmt.Errorf("mark %s as current: %w", d.database.path, err)
 	}
 	return nil
+}
+
+// replaceLinkedFile is replaceFile, and then invalidates the previous file if it has another hard link.
+// A backup made of hard links would otherwise keep the inode and the content of an intact store.
+func replaceLinkedFile(fileSystem vfs.FS, path string, buildContent func(vfs.File) (string, error)) error {
+	if !hasOtherHardLink(fileSystem, path) {
+		return replaceFile(fileSystem, path, buildContent)
+	}
+	previous, err := fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err = replaceFile(fileSystem, path, buildContent); err == nil {
+		_, err = previous.WriteAt([]byte("stale"), 0)
+	}
+	return errors.Join(err, previous.Sync(), previous.Close())
+}
+
+func hasOtherHardLink(fileSystem vfs.FS, path string) bool {
+	info, err := fileSystem.Stat(path)
+	if err != nil {
+		return false
+	}
+	status, hasStatus := info.Sys().(*syscall.Stat_t)
+	return hasStatus && status.Nlink > 1
 }
 
 // formatFileID returns the inode number and the birth time of file.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"path/filepath"
 	"strconv"
 
@@ -23,6 +24,9 @@ func (d *Directory) WriteWitnessSequence(sequence uint64) error {
 func (d *Directory) ConfirmWitnessSequence(sequence uint64) error {
 	return d.replaceStoreFile(confirmedSequenceName, strconv.FormatUint(sequence, 10))
 }
+
+// MarkWitnessStale makes the store and its snapshots count as restored, until the next ConfirmWitnessSequence.
+func (d *Directory) MarkWitnessStale() error { return d.ConfirmWitnessSequence(math.MaxUint64) }
 
 // ReconcileWitnessSequence returns the maximum of the stored sequence and savedSequence, which is from outside the
 // data volume. Every crash leaves savedSequence between the confirmed and the stored sequence. Otherwise one of the
@@ -59,7 +63,7 @@ func (d *Directory) readSequence(name string) (uint64, error) {
 
 func (d *Directory) replaceStoreFile(name, content string) error {
 	path := filepath.Join(d.database.path, name)
-	if err := replaceFile(d.database.options.FileSystem, path, func(vfs.File) (string, error) { return content, nil }); err != nil {
+	if err := replaceLinkedFile(d.database.options.FileSystem, path, func(vfs.File) (string, error) { return content, nil }); err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	return nil
