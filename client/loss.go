@@ -74,7 +74,7 @@ func (c *Client) DraftLossAcceptance(ctx context.Context, committee int) ([]byte
 func describeDraftRefusal(states []*wire.HistoryState, callErrors []error) string {
 	for replica, state := range states {
 		if state.GetProblem() != "" && len(state.StateDigest) == 0 {
-			return fmt.Sprintf("; replica %d refused with %#q", replica, state.Problem)
+			return fmt.Sprintf("; replica %d runs an earlier release, whose binary you must replace, or has refused with %#q", replica, state.Problem)
 		}
 		if rejection := status.Convert(callErrors[replica]); rejection.Code() == codes.InvalidArgument {
 			return fmt.Sprintf("; replica %d rejected the checkpoints-N or epochs-N.jsonl of this admin with %#q; "+

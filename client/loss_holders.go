@@ -10,6 +10,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -72,9 +74,16 @@ func (c *committee) checkLogAtAddress(ctx context.Context, address string, isRep
 	// The report has no checkpoint and no epochs, which a node on another side of a fork would reject.
 	state, err := rpc.NewClientServiceClient(channel).ExchangeHistory(ctx, &wire.HistoryReport{IsDrafting: true})
 	if err != nil && isRunning.Load() {
-		return errors.New("runs and does not answer this key, so it may hold more")
+		return describeSilentHolder(err)
 	}
 	return checkLogNotLonger(state, draft)
+}
+
+func describeSilentHolder(callErr error) error {
+	if code := status.Code(callErr); code == codes.DeadlineExceeded || code == codes.Canceled {
+		return errors.New("had not answered when the command ended, so repeat it with a longer --timeout; if that fails too, the node may hold more")
+	}
+	return errors.New("runs and does not answer this key, so it may hold more")
 }
 
 func checkLogNotLonger(state *wire.HistoryState, draft *checkpoint.LossAcceptance) error {
