@@ -44,6 +44,8 @@ type forkDetector struct {
 	logProgress, certificationProgress stallDetector
 	// confirmationProgress watches the executed size while more than f peers have further records, and too few of them confirm the log.
 	confirmationProgress stallDetector
+	// lastRunTime is the last argument of skipPause.
+	lastRunTime time.Duration
 	// noteCheckChain is the last chain against which coldStart.unprovenNote was checked.
 	noteCheckChain *epochchain.Chain
 	// needsSync is set once a conflict, an epoch or a loss acceptance has been stored, until takeSyncRequest.
@@ -122,6 +124,14 @@ func (d *forkDetector) hasCompletedColdStart() bool { return d.coldStart.state =
 // isLogCurrent reports whether the log includes everything that is known to be signed.
 func (d *forkDetector) isLogCurrent() bool {
 	return d.guard.getState() == logConsistent && !d.epochs.isBeforeGeneration()
+}
+
+// skipPause keeps the time for which the executor has not run, beyond two ticks, from counting as a stall of the log.
+func (d *forkDetector) skipPause(now time.Duration) {
+	pause := max(0, now-d.lastRunTime-2*tickInterval)
+	d.lastRunTime = now
+	d.logProgress.startTime += pause
+	d.confirmationProgress.startTime += pause
 }
 
 // checkLog checks the commits that have been executed since its last call. recoveryReporters holds

@@ -14,6 +14,7 @@ func (e *executor) advanceHistory() {
 		return
 	}
 	holders := e.peers.listPeers(e.now, func(status *wire.PeerStatus) bool { return status.CertifiedLogSize > e.ledger.GetLogSize() })
+	e.forkDetector.skipPause(e.now)
 	e.forkDetector.checkLog(e.now, e.certifier.latest.Size, e.getProgress().reportedPeers, holders)
 	// Blocks may not lead to the generation's first commit: this replica's DAG may be from the other
 	// side of a fork, or end at an earlier generation, whose acceptance nobody keeps.

@@ -37,3 +37,16 @@ func TestHoldersHaveTimeToConfirmAStalledLog(t *testing.T) {
 	detector.checkLog(3*stallTimeout, 0, 0, holders)
 	require.Equal(t, errLogDiverged, detector.getProblem())
 }
+
+func TestOwnPauseIsNoStallOfTheLog(t *testing.T) {
+	r, _ := openReplica(t)
+	r.forkDetector.raiseLargestCertified(Certified{Checkpoint: checkpoint.Checkpoint{Size: 5, CommitIndex: 9}})
+	advanceStage(t, r.executor, 0)
+	advanceStage(t, r.executor, time.Minute)
+	require.NoError(t, r.GetLogProblem())
+	// A replica that is paused before every step must still report the loss.
+	for step := range stallTimeout / tickInterval {
+		advanceStage(t, r.executor, (step+2)*time.Minute)
+	}
+	require.Equal(t, errLogIncomplete, r.GetLogProblem())
+}
