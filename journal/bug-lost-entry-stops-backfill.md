@@ -15,6 +15,4 @@
 **Fix left to try.** None for those entries in an existing archive: its certified state commits to them only through the lost entry, so a new disk cannot tell f honest holders from f liars with another chain.
 A Merkle tree over the archive would protect later entries. It changes the replicated state and was not built.
 
-**Untried leads.** `extendGapOverVoidEntries` runs only when a gap is filled, so entries that an accepted loss has voided may stay below a permanent gap. A corrupt shard index stops the start until the operator deletes it.
-
 **Tests.** `TestNewDisksFetchTheArchiveBelowALostEntry` in `internal/sim/clustersim`, and `TestGapIsSplitOnlyAtAnEntryOfMoreThanFPeers` in `internal/core/replica`. `TestSoleHolderSuppliesTheArchiveBelowALostEntry` is expected to fail.

@@ -31,6 +31,8 @@ type archive struct {
 	sweptIndex  uint64
 	voteBuffer  voteBuffer
 	entryBuffer []byte
+	// auditedBlocks is the cache of the views, which may hold void entries that ImportArchive replaces.
+	auditedBlocks *openedBlockCache
 }
 
 func newArchive(replicated *replicatedState, storage *storageState) *archive {
@@ -122,6 +124,7 @@ func (a *archive) ImportArchive(response *wire.ArchiveResponse) (accepted bool, 
 	if !accepted {
 		return false, nil
 	}
+	defer a.auditedBlocks.Purge()
 	return true, a.commitWithManifest()
 }
 

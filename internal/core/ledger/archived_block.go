@@ -125,7 +125,7 @@ func (r archiveReader) openArchivedBlock(archiveIndex uint64, cache *openedBlock
 func (b *openedBlock) findItem(itemIndex uint32) ([]byte, error) {
 	position, found := slices.BinarySearch(b.archived.GetItemIndexes(), itemIndex)
 	if !found {
-		return nil, fmt.Errorf("archive entry %d has no item %d", b.archiveIndex, itemIndex)
+		return nil, fmt.Errorf("archive entry %d has no item %d, so it is void and %w", b.archiveIndex, itemIndex, ErrNotArchived)
 	}
 	return b.archived.Items[position], nil
 }
@@ -181,7 +181,9 @@ type claimReader struct {
 	batch    *wire.SubmissionBatch
 }
 
-func (r *claimReader) readClaim(stored *wire.Tally) (*claim.Claim, error) {
+// readClaim returns ErrNotArchived unless the claim has expectedDigest. Until the back-fill reaches it,
+// an entry may be from a commit that an accepted loss has voided.
+func (r *claimReader) readClaim(stored *wire.Tally, expectedDigest claim.Digest) (*claim.Claim, error) {
 	if !stored.ClaimLocation.EqualVT(r.location) {
 		opened, err := r.archive.openArchivedBlock(stored.ClaimLocation.ArchiveIndex, r.cache)
 		if err != nil {
@@ -197,5 +199,12 @@ func (r *claimReader) readClaim(stored *wire.Tally) (*claim.Claim, error) {
 		}
 		r.location, r.batch = stored.ClaimLocation, item.GetSubmissions()
 	}
-	return claim.Parse(r.batch.GetSubmissions()[stored.SubmissionIndex].Claim)
+	if submissions := r.batch.GetSubmissions(); int(stored.SubmissionIndex) < len(submissions) {
+		if archived, err := claim.Parse(submissions[stored.SubmissionIndex].Claim); err == nil {
+			if facts := archived.GetFacts(); facts.ComputeDigest() == expectedDigest {
+				return archived, nil
+			}
+		}
+	}
+	return nil, fmt.Errorf("archive entry %d lacks claim %s, so it is void and %w", stored.ClaimLocation.GetArchiveIndex(), expectedDigest, ErrNotArchived)
 }

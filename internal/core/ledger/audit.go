@@ -27,7 +27,7 @@ func (v *View) ReadAudit(recordIndex uint64) (*record.Audit, error) {
 		return nil, err
 	}
 	audit := &record.Audit{Decision: *decided, Inputs: evidence.NewAuditInputs(fillRuleInput(stored.Input, nil, make(ballotBuffer, v.replicaCount)))}
-	if audit.Claim, err = (&claimReader{archive: v.archive, cache: v.auditedBlocks}).readClaim(stored); err != nil {
+	if audit.Claim, err = (&claimReader{archive: v.archive, cache: v.auditedBlocks}).readClaim(stored, decided.ClaimDigest); err != nil {
 		return nil, err
 	}
 	if audit.Claim.History, err = decodeHistoryContext(stored); err != nil {
@@ -73,14 +73,15 @@ func (v *View) ReadOverturnClaim(recordIndex uint64) (*claim.Claim, error) {
 	if recordIndex >= v.GetLogSize() {
 		return nil, nil
 	}
-	if entry, err := v.readEntry(recordIndex); err != nil || entry.Resolution == nil || !entry.Resolution.Overturns {
+	entry, err := v.readEntry(recordIndex)
+	if err != nil || entry.Resolution == nil || !entry.Resolution.Overturns {
 		return nil, err
 	}
 	stored, err := v.archive.readArchivedTally(recordIndex)
 	if err != nil {
 		return nil, err
 	}
-	return (&claimReader{archive: v.archive}).readClaim(stored)
+	return (&claimReader{archive: v.archive}).readClaim(stored, entry.Resolution.ClaimDigest)
 }
 
 // CheckRetention returns ErrDropped if the log has a record at recordIndex whose time proves that its claim

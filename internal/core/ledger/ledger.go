@@ -131,6 +131,7 @@ func (o Options) Open(config *cluster.Config, committee int, store kv.Store) (*L
 		},
 	}
 	l.archive, l.publisher.auditedBlocks = newArchive(&l.replicatedState, &l.storageState), newOpenedBlockCache()
+	l.auditedBlocks = l.publisher.auditedBlocks
 	if err := l.loadManifest(); err != nil {
 		return nil, err
 	}

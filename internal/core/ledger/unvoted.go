@@ -47,7 +47,7 @@ func (l *Ledger) FindRevote(subject claim.Digest, replica int) (*Attempt, error)
 func readAttempt(reader *claimReader, open *tally, replica int) (*Attempt, error) {
 	attempt := open.buildAttempt(open.claim)
 	if attempt.Claim == nil {
-		archived, err := reader.readClaim(open.Tally)
+		archived, err := reader.readClaim(open.Tally, open.claimDigest)
 		if err == nil {
 			archived.History, attempt.Claim = open.facts.History, archived
 		} else if !errors.Is(err, ErrNotArchived) {
