@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
@@ -10,17 +11,24 @@ import (
 
 // GetAdminStatus is like GetCommitteeStatus, but reflects every admin command and exclusion that was certified before
 // the call. It needs a quorum of truthful nodes for that, and omits what this client has observed of the nodes.
+// If ctx has a deadline, it waits that long for a quorum, because a cold start can outlast Options.ReadTimeout.
 func (c *Client) GetAdminStatus(ctx context.Context, committee int) (status record.Status, err error) {
 	if err := c.checkCommittee(committee); err != nil {
 		return status, err
 	}
-	ctx, cancel := c.limitRead(ctx)
-	defer cancel()
-	err = pollNodes(ctx, c.committees[committee], readStatusReport, func(reports []any) (isMerged bool) {
-		status, isMerged = c.committees[committee].mergeCurrentStatus(reports)
-		return isMerged
-	})
-	return status, err
+	target := c.committees[committee]
+	_, hasDeadline := ctx.Deadline()
+	for {
+		readContext, cancel := c.limitRead(ctx)
+		err = pollNodes(readContext, target, readStatusReport, func(reports []any) (isMerged bool) {
+			status, isMerged = target.mergeCurrentStatus(reports)
+			return isMerged
+		})
+		cancel()
+		if !hasDeadline || !errors.Is(err, ErrUnavailable) || target.checkAccess() != nil || c.sleepUnlessClosed(ctx, pollInterval) != nil {
+			return status, err
+		}
+	}
 }
 
 // mergeCurrentStatus merges reports that follow equally many admin commands and exclusions, if a quorum reports

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -104,4 +105,24 @@ func TestStatusIsReadableWhileAReplicaKeepsChangingItsVersions(t *testing.T) {
 	status, err := mergeStatus(reports, faultLimit+1)
 	require.NoError(t, err)
 	require.Equal(t, []record.ReplicaStatus{{}, {Version: "stable"}}, status.Replicas)
+}
+
+func TestAdminCommandOutlastsAColdStartWithinItsDeadline(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		admin, readyTime := f.newClient(adminKey, Options{}), time.Now().Add(3*DefaultReadTimeout)
+		f.setScript(0, replicaCount, interceptMethod("GetStatus", func(call scriptedCall) (any, error) {
+			if time.Now().Before(readyTime) {
+				return call.stallCall()
+			}
+			return call.serve()
+		}))
+		command := record.AdminCommand{Action: record.ActionReplaceReplica, VerifierKey: simkeys.FormatVerifierKey(0, deriveReplacementKey(0))}
+		_, err := admin.Administer(context.WithoutCancel(f.ctx), 0, command)
+		require.ErrorIs(t, err, ErrUnavailable, "a context without a deadline")
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		_, err = admin.Administer(ctx, 0, command)
+		require.NoError(t, err)
+	})
 }
