@@ -14,10 +14,10 @@ func (e *executor) buildTimerAges() *wire.TimerAges {
 
 // adoptTimerAges ignores the ages of other log generations, whose indexes can name other claims.
 func (e *executor) adoptTimerAges() {
-	var peerAges []*wire.TimerAges
+	peerAges := make([]*wire.TimerAges, len(e.peers))
 	for peer := range e.peers {
 		if ages := e.peers.getStatus(e.now, peer).GetTimerAges(); ages != nil && ages.Generation == e.epochs.getChain().GetGeneration() {
-			peerAges = append(peerAges, ages)
+			peerAges[peer] = ages
 		}
 	}
 	e.voting.AdoptTimerAges(peerAges)

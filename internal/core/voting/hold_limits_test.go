@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/internal/protocol/wire"
-	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
 
 var holdingAges = &wire.TimerAges{IsHoldingBallots: true}
@@ -33,8 +32,18 @@ func TestExpiryStaysStoppedWhileAHolderIsDown(t *testing.T) {
 	require.Empty(t, f.BuildTimerAges().ExpiryWatermarks)
 	f.AdoptTimerAges([]*wire.TimerAges{holdingAges})
 	f.advanceTime(expiry / 2)
-	watermarks := f.BuildTimerAges().ExpiryWatermarks
-	knownissue.ExpectFailure(t, "bug-stopped-dissenter-misses-expiry.md", func(t testing.TB) { require.Empty(t, watermarks) })
+	require.Empty(t, f.BuildTimerAges().ExpiryWatermarks)
+}
+
+// Replica 2 lies. Replica 3 stops for good during its hold, and is absent after one expiry.
+func TestHoldOfAnAbsentPeerLowersNoReportedAge(t *testing.T) {
+	f := newFixture(t)
+	f.admitClaim()
+	f.AdoptTimerAges([]*wire.TimerAges{2: holdingAges, 3: holdingAges})
+	f.advanceTime(expiry)
+	f.AdoptTimerAges([]*wire.TimerAges{2: holdingAges})
+	f.advanceTime(expiry / 2)
+	require.Len(t, f.BuildTimerAges().ExpiryWatermarks, len(maximalAges.ExpiryWatermarks)/2)
 }
 
 func TestHoldsBeforeAnAdmissionDoNotLowerItsReportedAge(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
 )
 
 // Config is fixed for the lifetime of a Participant.
@@ -77,7 +78,7 @@ type Participant struct {
 	// peerHoldDuration is the total time on the voting clock for which more than f peers have held their ballots. The reported
 	// ages exclude it, so that a holder does not adopt it after a restart or a pause. The timers include it, because f holders may lie.
 	peerHoldDuration time.Duration
-	arePeersHolding  bool
+	holdingPeers     replicaset.Set
 	// ownRound is that of the last AdvanceTimers.
 	ownRound uint64
 	// silences holds the time on the voting clock since the last message of each peer.

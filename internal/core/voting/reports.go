@@ -40,7 +40,7 @@ func (p *Participant) AdvanceTimers(now time.Duration, state State) {
 	if state.IsHoldingBallots || state.IsDispersalStalled && state.CanOrder {
 		p.heldDuration += step
 	}
-	if p.arePeersHolding && p.clock.isRunning && !hasResumed {
+	if p.holdingPeers.Count() > p.ledger.GetMembership().GetFaultLimit() && p.clock.isRunning && !hasResumed {
 		p.peerHoldDuration += step
 	}
 	p.ownRound, p.nextDeadline = ownRound, noDeadline

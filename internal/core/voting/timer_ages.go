@@ -37,14 +37,9 @@ func (p *Participant) BuildTimerAges() *wire.TimerAges {
 
 // AdoptTimerAges advances the timers to the ages that f+1 elements of peerAges reach. It deducts the time for which
 // the replica has held its ballots since an admission, because that must postpone the expiry whatever the peers do.
+// peerAges is indexed by replica, and has nil for a peer without current ages.
 func (p *Participant) AdoptTimerAges(peerAges []*wire.TimerAges) {
-	holderCount := 0
-	for _, ages := range peerAges {
-		if ages.GetIsHoldingBallots() {
-			holderCount++
-		}
-	}
-	p.arePeersHolding = holderCount > p.ledger.GetMembership().GetFaultLimit()
+	p.updateHoldingPeers(peerAges)
 	for step, watermark := range p.listHonestWatermarks(peerAges, (*wire.TimerAges).GetExpiryWatermarks, expiryStepCount) {
 		p.expiryTimer.lowerStartTimes(watermark, func(mark admissionMark) time.Duration {
 			return p.clock.elapsed - computeStepAge(p.config.Expiry, step, expiryStepCount) + p.heldDuration - mark.heldDuration
@@ -56,6 +51,20 @@ func (p *Participant) AdoptTimerAges(peerAges []*wire.TimerAges) {
 		})
 	}
 	p.advanceWatermarks()
+}
+
+// updateHoldingPeers keeps the last statement of a peer without ages until it is absent or no tally is open,
+// because the stop of a node does not end the outage of its model.
+func (p *Participant) updateHoldingPeers(peerAges []*wire.TimerAges) {
+	p.holdingPeers &^= p.observed.health.absent
+	if p.ledger.GetOpenCount() == 0 {
+		p.holdingPeers = 0
+	}
+	for peer, ages := range peerAges {
+		if ages != nil {
+			p.holdingPeers.SetMember(peer, ages.IsHoldingBallots)
+		}
+	}
 }
 
 func computeStepAge(duration time.Duration, step, stepCount int) time.Duration {
