@@ -78,8 +78,8 @@ func (n *node) dispatchOutputs(outputs <-chan replica.Output) {
 
 func (n *node) advanceExecutor() (replica.Output, *view, error) {
 	n.votesMutex.Lock()
-	votes := n.finishedVotes
-	n.finishedVotes = nil
+	votes, fallbackVotes := n.finishedVotes, n.fallbackVotes
+	n.finishedVotes, n.fallbackVotes = nil, nil
 	n.votesMutex.Unlock()
 
 	n.executor.mutex.Lock()
@@ -87,6 +87,9 @@ func (n *node) advanceExecutor() (replica.Output, *view, error) {
 	n.executor.drainInbox()
 	for _, vote := range votes {
 		n.replica.AddVote(vote)
+	}
+	for _, vote := range fallbackVotes {
+		n.replica.AddFallbackVote(vote)
 	}
 	hostState := n.getHostState()
 	hostState.WallClock = n.clock.filterReading(hostState.WallClock, n.getTime(), n.replica.GetLedger().GetTime())
@@ -152,4 +155,11 @@ func (n *node) deliverVote(vote *wire.Vote) {
 	if isFirst {
 		n.executor.requestAdvance()
 	}
+}
+
+// deliverFallbackVote requests no advance, because only a tick of the executor can release vote.
+func (n *node) deliverFallbackVote(vote *wire.Vote) {
+	n.votesMutex.Lock()
+	defer n.votesMutex.Unlock()
+	n.fallbackVotes = append(n.fallbackVotes, vote)
 }

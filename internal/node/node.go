@@ -95,6 +95,7 @@ type node struct {
 
 	votesMutex    sync.Mutex
 	finishedVotes []*wire.Vote
+	fallbackVotes []*wire.Vote
 
 	mesh       *transport.Mesh
 	relay      *transport.Relay

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"errors"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -33,6 +34,17 @@ func (l *Ledger) FindLongestOpenWindow() (window time.Duration) {
 		window = max(window, open.policy.GetAnswerWindow())
 	}
 	return window
+}
+
+// IsMinorityAnswer reports whether the attempt of subject is undecided, and so many of its answers differ
+// from form that form cannot reach the support threshold.
+func (l *Ledger) IsMinorityAnswer(subject claim.Digest, form claim.Form) bool {
+	open := l.talliesBySubject[subject]
+	if open == nil || open.Input != nil || form.Verdict == claim.NoVerdict {
+		return false
+	}
+	differingCount := bits.OnesCount64(open.approvingMask|open.denyingMask) - open.countAgreeingBallots(form)
+	return differingCount > l.membership.GetSize()-l.rule.GetThreshold()
 }
 
 // FindRevote returns the attempt of subject if it needs a second ballot of replica, and otherwise

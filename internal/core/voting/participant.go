@@ -6,6 +6,7 @@ import (
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 // Config is fixed for the lifetime of a Participant.
@@ -69,6 +70,7 @@ type Participant struct {
 	ballots          map[claim.Digest]*ownBallots
 	answers          answerTracker
 	isAwaitingClaims bool
+	fallbackVotes    []*wire.Vote
 
 	clock                    votingClock
 	revoteTimer, expiryTimer watermarkTimer

@@ -40,7 +40,9 @@ func (p *Participant) BuildTimerAges() *wire.TimerAges {
 // peerAges is indexed by replica, and has nil for a peer without current ages.
 func (p *Participant) AdoptTimerAges(peerAges []*wire.TimerAges) {
 	p.updateHoldingPeers(peerAges)
-	for step, watermark := range p.listHonestWatermarks(peerAges, (*wire.TimerAges).GetExpiryWatermarks, expiryStepCount) {
+	ageWatermarks := p.listHonestWatermarks(peerAges, (*wire.TimerAges).GetExpiryWatermarks, expiryStepCount)
+	p.releaseFallbackVotes(ageWatermarks)
+	for step, watermark := range ageWatermarks {
 		p.expiryTimer.lowerStartTimes(watermark, func(mark admissionMark) time.Duration {
 			return p.clock.elapsed - computeStepAge(p.config.Expiry, step, expiryStepCount) + p.heldDuration - mark.heldDuration
 		})

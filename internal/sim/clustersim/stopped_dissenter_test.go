@@ -40,12 +40,6 @@ func TestDissentOfStoppedReplicasPreventsTheCommit(t *testing.T) {
 				r.restartMachine(r.machines[index], duration)
 			}
 		}},
-		"unacknowledged shards": {5 * time.Second, 20 * time.Second, func(r *timedRun, duration time.Duration) {
-			for index := range firstFour.All() {
-				outage := &r.machines[index].dispersalOutage
-				outage.startTime, outage.endTime = r.now, r.now+duration
-			}
-		}},
 		"pause": {5 * time.Second, 20 * time.Second, func(r *timedRun, duration time.Duration) { r.pauseReplicas(firstFour, duration) }},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -55,5 +49,17 @@ func TestDissentOfStoppedReplicasPreventsTheCommit(t *testing.T) {
 			outcomes := decideDisputedClaim(t, func(r *timedRun) { test.stopDissenters(r, test.excessiveDuration) })
 			knownissue.ExpectFailure(t, "bug-stopped-dissenter-misses-expiry.md", func(t testing.TB) { require.Equal(t, expected, outcomes) })
 		})
+	}
+}
+
+func TestDissentWithUnacknowledgedShardsPreventsTheCommit(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	t.Parallel()
+	for _, duration := range []time.Duration{5 * time.Second, 20 * time.Second} {
+		require.Equal(t, map[claim.Outcome]int{claim.Abort: 1}, decideDisputedClaim(t, func(r *timedRun) {
+			for index := range firstFour.All() {
+				r.machines[index].dispersalOutage = dispersalOutage{r.now, r.now + duration}
+			}
+		}), duration)
 	}
 }

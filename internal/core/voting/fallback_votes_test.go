@@ -1,0 +1,47 @@
+package voting_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/rules"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+func TestFallbackVoteIsReleasedOnlyAsADissentNearTheExpiry(t *testing.T) {
+	const ownCode, otherCode, releaseAge = "EXCLUDED_PERIL", "SUSPECTED_FRAUD", expiry * 7 / 8
+	for name, test := range map[string]struct {
+		peerCodes                       []string
+		age                             time.Duration
+		isAbstention, isReleaseExpected bool
+	}{
+		"dissent":            {peerCodes: []string{otherCode, otherCode}, age: releaseAge, isReleaseExpected: true},
+		"before the release": {peerCodes: []string{otherCode, otherCode}, age: releaseAge - tick},
+		"possible supporter": {peerCodes: []string{ownCode, otherCode}, age: expiry},
+		"abstention":         {peerCodes: []string{otherCode, otherCode}, age: expiry, isAbstention: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixtureWithRules(t, rules.LatestVersion)
+			attempt := f.admitClaim()
+			for index, code := range test.peerCodes {
+				f.executeItem(index+1, wire.Encode(&wire.Item{Kind: &wire.Item_Vote{Vote: newDenial(attempt, code)}}))
+			}
+			vote := newDenial(attempt, ownCode)
+			if test.isAbstention {
+				vote.Verdict, vote.ReasonCodes = uint32(claim.NoVerdict), nil
+			}
+			f.AddFallbackVote(proto.CloneOf(vote))
+			f.advanceTime(test.age)
+			f.adoptBesideLiar(f.BuildTimerAges())
+			vote.RationaleSegment = 7
+			f.AddVote(vote)
+			f.adoptBesideLiar(maximalAges)
+			require.Len(t, f.items, 1, "a second vote would be evidence")
+			require.Equal(t, test.isReleaseExpected, f.decodeItem(f.items[0]).GetVote().RationaleSegment == 0)
+		})
+	}
+}
