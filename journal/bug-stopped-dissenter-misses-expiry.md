@@ -1,6 +1,6 @@
 # A disputed claim is paid if its dissenters are stopped for too long
 
-**Found by** independent model testers (the pause) and a model developer (the restart). **Open.**
+**Found by** independent model testers (the pause) and a model developer (the restart). **Open, and no fix is left to try.** The cases under the two headings below are fixed.
 
 **Symptom.** Nine replicas approve, and four would deny after 8 s. The claim is paid if the four pause for 20 s, or if they stop 7 s into their calls and restart 6 s later.
 It aborts after a pause of 5 s or a restart of 2 s.
@@ -17,6 +17,8 @@ Accepting the denials afterwards would mean that money is owed while a ballot ca
 That is a longer expiry for all claims beside liars, and a burst of 2,000 beside four withholders already takes up to 26.8 s. It would gain about 3 s, and was not built.
 A model call cannot be resumed after its connection has closed.
 
+A node that returns after the expiry adopts an expired age, and may give the ninth report before its own ballot. It counts as crashed, and a new call for it could end after the 30 s.
+
 **Remedy.** An adjuster can overturn the commit. Its audit shows which ballots are missing.
 
 **Test.** `TestDissentOfStoppedReplicasPreventsTheCommit` requires the abort after the short stops, and is expected to fail for the long ones.
@@ -26,15 +28,24 @@ A model call cannot be resumed after its connection has closed.
 An independent model tester had a claim paid although no dissenter's node stopped. Five models were down for 16 s, and one of those nodes, which approved, was dead for 10 s of them.
 The other four denied 8 s after the outage. Without the stop, the claim aborted.
 
-[Reported ages stop](bug-restart-resets-timers.md) only while five connected nodes hold their ballots. The eight others therefore ran on, and the restarted node adopted their age and gave the ninth report.
-Counting unreachable peers as holders was rejected on paper: four liars would then stop the reported ages throughout a rolling restart, which would postpone every expiry again.
-The argument above does not cover this case. A budget of held time for each attempt might fix it, and was not built.
-`TestExpiryStaysStoppedWhileAHolderIsDown` is expected to fail.
+[Reported ages stopped](bug-restart-resets-timers.md) only while five connected nodes held their ballots. The eight others therefore ran on, and the restarted node adopted their age and gave the ninth report.
+
+**Fix.** A peer's last statement about its hold counts until it makes another, it is absent, or no tally is open. On 13 real nodes the claim was paid after 22.3 s.
+It now aborts after 25.1 s with a stop, and after 24.8 s with a pause.
+
+**Cost.** Beside four liars, a node that stops during its own hold can return with a whole expiry ahead of it. That was not measured.
+
+**Tests.** `TestExpiryStaysStoppedWhileAHolderIsDown` and `TestHoldOfAnAbsentPeerLowersNoReportedAge`.
 
 ## Unacknowledged shards
 
 Another model tester had a claim paid while its three dissenters kept running. Four liars acknowledged none of their shards, and one honest approver paused for 20.5 s after its vote.
 
-A vote is released only once nine nodes store its rationale, and the dissenters reached eight. To the others they look like liars that withhold their ballots, so waiting for them would break the 30 s.
-Releasing the vote sooner would break the promise that an honest rationale survives the loss of four disks. That trade was not made.
-The case `unacknowledged shards` of `TestDissentOfStoppedReplicasPreventsTheCommit` stalls the dissenters' dispersal, and is expected to fail.
+A vote was released only once nine nodes stored its rationale, and the dissenters reached eight. To the others they look like liars that withhold their ballots, so waiting for them would break the 30 s.
+
+**Fix.** Once five peers report seven eighths of the expiry, a node casts such a vote without a rationale, if five answers differ from it. It can then support no semantic commit.
+Liars gain nothing, because they could always omit a rationale. On 13 real nodes the claim now aborts, with a paused and with a stopped approver.
+
+**Cost.** That dissent has no rationale, even if its dispersal would have ended in the last 2.5 s. It can still support a verdict commit.
+
+**Tests.** `TestDissentWithUnacknowledgedShardsPreventsTheCommit` and `TestFallbackVoteIsReleasedOnlyAsADissentNearTheExpiry`.

@@ -85,7 +85,7 @@ const renderReply = (vote) => {
       createElement("p", { class: "muted" }, "The reply is not valid UTF-8. The audit bundle has its exact bytes."),
       createElement("pre", { class: "quoted", tabindex: 0 }, renderParagraphs(new TextDecoder().decode(bytes))));
   }
-  return createElement("p", { class: "empty" }, vote.answer.rationale_digest ? "The reply could not be retrieved." : "The model did not reply.");
+  return createElement("p", { class: "empty" }, vote.answer.rationale_digest ? "The reply could not be retrieved." : "The model did not reply, or its reply was not stored in time.");
 };
 
 /** @type {(ballots: AuditVote[]) => HTMLElement} */
