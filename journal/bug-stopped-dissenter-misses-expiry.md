@@ -43,9 +43,15 @@ Another model tester had a claim paid while its three dissenters kept running. F
 
 A vote was released only once nine nodes stored its rationale, and the dissenters reached eight. To the others they look like liars that withhold their ballots, so waiting for them would break the 30 s.
 
-**Fix.** Once five peers report seven eighths of the expiry, a node casts such a vote without a rationale, if five answers differ from it. It can then support no semantic commit.
-Liars gain nothing, because they could always omit a rationale. On 13 real nodes the claim now aborts, with a paused and with a stopped approver.
+**Fix.** Once five peers report seven eighths of the expiry, a node casts such a vote if five answers differ from it. It can then support no semantic commit.
+The vote names its rationale if five holders have acknowledged it, and the delivery of the other shards continues. Liars gain nothing, because they could always omit a rationale.
+A first version never named the rationale, so the audit lacked it although eight nodes held its shards.
 
-**Cost.** That dissent has no rationale, even if its dispersal would have ended in the last 2.5 s. It can still support a verdict commit.
+On 13 real nodes the claim now aborts, with a paused and with a killed approver. Its audit verifies and has the three rationales.
 
-**Tests.** `TestDissentWithUnacknowledgedShardsPreventsTheCommit` and `TestFallbackVoteIsReleasedOnlyAsADissentNearTheExpiry`.
+**Cost.** It narrows the promise that four lost disks lose no rationale of a released vote. That holds for such a dissent only once nine nodes have its shards.
+With fewer than five acknowledgements the vote has no rationale for good, and can still support a verdict commit.
+
+**Limit,** from reading the code. The reported ages omit the time for which five peers hold their ballots. If an honest model is down too and the four liars claim holds, the release can come after the expiry.
+
+**Tests.** `TestDissentWithUnacknowledgedShardsPreventsTheCommit`, `TestFallbackVoteIsReleasedOnlyAsADissentNearTheExpiry`, `TestSupersededDispersalEndsOnceItsRationaleIsRebuildable` and `TestEarlyLocatorNamesARetrievableReplyWhoseShardsAreStillDelivered`.

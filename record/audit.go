@@ -54,7 +54,7 @@ type Answer struct {
 	ReasonCodes      []string `json:"reason_codes"`
 	AbstentionReason string   `json:"abstention_reason,omitzero"`
 	PromptVersion    string   `json:"prompt_version"`
-	// RationaleDigest is in hexadecimal, and empty if the model did not reply.
+	// RationaleDigest is in hexadecimal, and empty if the model did not reply or its reply was not stored in time.
 	RationaleDigest string `json:"rationale_digest,omitzero"`
 
 	// The votes of rules version 1 lack all of the following members.

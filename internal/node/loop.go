@@ -61,7 +61,7 @@ func (n *node) advanceAndPublish(outputs chan<- replica.Output) (replica.Output,
 		return output, err
 	}
 	// Every change of the waiting line has a receipt.
-	if len(output.Attempts)+len(output.Decided)+len(output.Closed)+len(output.Receipts) > 0 {
+	if len(output.Attempts)+len(output.Decided)+len(output.Closed)+len(output.Superseded)+len(output.Receipts) > 0 {
 		outputs <- output
 	}
 	return output, nil

@@ -19,7 +19,12 @@ import (
 const abstentionStateLost = "state_lost"
 
 // ownBallots holds this incarnation's first and second ballot on one subject.
-type ownBallots struct{ first, second ownBallot }
+type ownBallots struct {
+	first, second ownBallot
+	// fallbackVote is the last argument of AddFallbackVote. With isFallbackCast, it has become the first ballot.
+	fallbackVote   *wire.Vote
+	isFallbackCast bool
+}
 
 type ownBallot struct {
 	// request is the attempt, without its claim, while the host owes the ballot.
@@ -159,6 +164,8 @@ func (p *Participant) closeSubject(subject claim.Digest, requests *Requests) {
 	if ballots := p.ballots[subject]; ballots.isRequested() {
 		ballots.first.request = nil
 		requests.Closed = append(requests.Closed, subject)
+	} else if ballots != nil && ballots.isFallbackCast {
+		requests.Superseded = append(requests.Superseded, subject)
 	}
 	delete(p.ballots, subject)
 }

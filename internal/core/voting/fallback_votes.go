@@ -12,27 +12,33 @@ import (
 // the interval of the status messages and the ordering of a vote.
 const fallbackStep = expiryStepCount*7/8 - 1
 
-// AddFallbackVote takes a first ballot that names no rationale, because its dispersal has not ended. It replaces
-// the ballot of AddVote only if it is a dissent that would otherwise miss the expiry.
+// AddFallbackVote takes a first ballot whose rationale no quorum has stored yet, and replaces an earlier one of its subject.
+// It is cast instead of the ballot of AddVote only if it is a dissent that would otherwise miss the expiry.
 func (p *Participant) AddFallbackVote(vote *wire.Vote) {
-	if vote.Ordinal == decision.FirstOrdinal {
-		p.fallbackVotes = append(p.fallbackVotes, vote)
+	subject := claim.Digest(vote.Subject)
+	ballots := p.ballots[subject]
+	if ballots == nil || ballots.first.request == nil || vote.Ordinal != decision.FirstOrdinal {
+		return
 	}
+	if ballots.fallbackVote == nil {
+		p.fallbackSubjects = append(p.fallbackSubjects, subject)
+	}
+	ballots.fallbackVote = vote
 }
 
 // releaseFallbackVotes takes the result of listHonestWatermarks for the expiry, because a stall of dispersal stops the
 // replica's own timer. It releases no vote that could support a semantic commit.
 func (p *Participant) releaseFallbackVotes(ageWatermarks []uint64) {
-	p.fallbackVotes = slices.DeleteFunc(p.fallbackVotes, func(vote *wire.Vote) bool {
-		subject := claim.Digest(vote.Subject)
+	p.fallbackSubjects = slices.DeleteFunc(p.fallbackSubjects, func(subject claim.Digest) bool {
 		ballots := p.ballots[subject]
-		if ballots == nil {
+		if ballots == nil || ballots.first.request == nil || ballots.fallbackVote == nil {
 			return true
 		}
 		isDue := len(ageWatermarks) > fallbackStep && ballots.first.admissionIndex < ageWatermarks[fallbackStep]
-		if isDue && p.ledger.IsMinorityAnswer(subject, decision.ParseForm(vote)) {
-			p.AddVote(vote)
+		if isDue && p.ledger.IsMinorityAnswer(subject, decision.ParseForm(ballots.fallbackVote)) {
+			p.AddVote(ballots.fallbackVote)
+			ballots.isFallbackCast = true
 		}
-		return ballots.first.request == nil
+		return ballots.isFallbackCast
 	})
 }

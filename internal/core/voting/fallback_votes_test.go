@@ -45,3 +45,24 @@ func TestFallbackVoteIsReleasedOnlyAsADissentNearTheExpiry(t *testing.T) {
 		})
 	}
 }
+
+func TestNewestFallbackVoteIsCastAndSupersedesTheBallot(t *testing.T) {
+	f := newFixtureWithRules(t, rules.LatestVersion)
+	attempt := f.admitClaim()
+	peerVote := wire.Encode(&wire.Item{Kind: &wire.Item_Vote{Vote: newDenial(attempt, "SUSPECTED_FRAUD")}})
+	for peer := 1; peer <= 2; peer++ {
+		f.executeItem(peer, peerVote)
+	}
+	for _, segment := range []uint64{0, 7} {
+		vote := newDenial(attempt, "EXCLUDED_PERIL")
+		vote.RationaleSegment = segment
+		f.AddFallbackVote(vote)
+	}
+	f.adoptBesideLiar(maximalAges)
+	require.Len(t, f.items, 1)
+	require.EqualValues(t, 7, f.decodeItem(f.items[0]).GetVote().RationaleSegment)
+	requests := f.executeItem(0, f.items[0])
+	requests.AddRequests(f.executeItem(3, peerVote))
+	require.Equal(t, []claim.Digest{attempt.Subject}, requests.Superseded)
+	require.Empty(t, requests.Closed)
+}

@@ -6,7 +6,6 @@ import (
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
-	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 // Config is fixed for the lifetime of a Participant.
@@ -54,6 +53,8 @@ type Requests struct {
 	ExpiryReduction time.Duration
 	// Decided lists the subjects that need no second ballot any more, and Closed those that need no ballot.
 	Decided, Closed []claim.Digest
+	// Superseded lists the closed subjects whose first ballot was a fallback vote. The host still disperses their rationales.
+	Superseded []claim.Digest
 	// Waiting lists the claims that have joined the waiting line. The host may call its model for them, but
 	// they take no vote before they appear in Attempts. Returned lists those that have left without that.
 	Waiting  []*ledger.Attempt
@@ -70,7 +71,8 @@ type Participant struct {
 	ballots          map[claim.Digest]*ownBallots
 	answers          answerTracker
 	isAwaitingClaims bool
-	fallbackVotes    []*wire.Vote
+	// fallbackSubjects lists the ballots with a fallbackVote, in the order of AddFallbackVote.
+	fallbackSubjects []claim.Digest
 
 	clock                    votingClock
 	revoteTimer, expiryTimer watermarkTimer

@@ -2,6 +2,7 @@ package rationale
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -19,12 +20,20 @@ type dispersal struct {
 	number    uint64
 	// hasVocabulary is set if a text is a vocabulary, which must not depend on another.
 	hasVocabulary bool
+	// subscribers is complete once the segment is sealed.
+	subscribers []subscriber
 
 	waiterCount, storedCount, conflictCount atomic.Int32
 	// done is closed once err is final.
 	done       chan struct{}
 	completion sync.Once
 	err        error
+}
+
+// subscriber is the channel of WithEarlyLocator for the reply with digest.
+type subscriber struct {
+	locators chan<- Locator
+	digest   [sha256.Size]byte
 }
 
 func (d *dispersal) isFull() bool {
@@ -62,7 +71,16 @@ func (s *Service) recordAnswer(segment *dispersal, isStored bool) {
 		}
 		return
 	}
-	if int(segment.storedCount.Add(1)) == quorum {
+	storedCount := int(segment.storedCount.Add(1))
+	if storedCount == faultLimit+1 {
+		for _, subscribed := range segment.subscribers {
+			select {
+			case subscribed.locators <- Locator{segment.number, subscribed.digest}:
+			default:
+			}
+		}
+	}
+	if storedCount == quorum {
 		segment.setResult(nil)
 	}
 }
