@@ -6,10 +6,15 @@
 
 **Cause.** Split probes replaced the failed filler probe for 20 s. They trust the counts, although an earlier filler probe had shown those to be false.
 
-**Fix.** The node remembers false counts. A failed filler probe then fails the call, whose retry starts a new one.
+**Fix.** The node remembers false counts [for 25 s](bug-false-counts-never-expire.md). A failed filler probe then fails the call, whose retry starts a new one.
+Otherwise a failed filler probe is repeated after the call's reply. If that fails with a transient error too, so is one just below the length that the endpoint has served.
+Only then do split probes replace it, and only a failure beside served split probes is reused.
 
-**Cost.** Behind such a proxy, long claims abstain for as long as filler probes fail.
+**Cost.** Behind a known proxy, long claims abstain while filler probes fail. An endpoint that always fails on filler delays a reply every 20 s by two more failures, or by one failure and the shorter filler.
 
-**Still open.** A node that has not yet seen false counts still uses split probes. Without them, a model whose endpoint always fails on filler would lose its denials of every long claim.
+**Still open.** An endpoint may serve calls while every filler fails or is [overdue](bug-hung-filler-probe-drops-dissent.md). The node then has only the counts, which are the same from a counting proxy
+as from a server that has read everything. Any rule treats both alike: a vote may rest on a truncated prompt, and an abstention drops a valid denial, which had claims paid.
+The node votes, because that is wrong only with three faults at once.
 
-**Test.** `TestFailedFillerProbeHidesNoTruncationBehindACountingProxy`, whose second case is expected to fail.
+**Test.** `TestFailedFillerProbeHidesNoTruncationBehindACountingProxy`, `TestOutageOfAnyDurationHidesNoTruncation`, `TestTruncationIsDetectedIfLongFillerProbesFail`.
+Expected to fail: `TestTruncationIsDetectedIfEveryFillerProbeFails`.

@@ -8,6 +8,6 @@
 
 **Fix.** If the next longer filler lost only inner markers, the node accepts three quarters of that length.
 
-**Cost.** Behind such a proxy, a server that cuts the middle abstains from about 63% of its context. `TestTruncationBehindACountingProxyIsDetected` had required a vote on 3,000 of 4,096 tokens there, and now requires one on 2,500.
+**Cost.** Behind such a proxy, a server that cuts the middle abstained from about 63% of its context, until the node [located the cut](bug-context-estimate-drops-dissent.md).
 
 **Test.** `TestTruncationBetweenTwoMarkersIsDetected`.

@@ -11,6 +11,8 @@ import (
 const (
 	// Evidence is collected for one evidencePeriod and stays valid for another, in which it is renewed.
 	evidencePeriod = 5 * time.Minute
+	// falseCountLifetime lets a node vote again within 30 s of the removal of a counting proxy, even if filler probes fail.
+	falseCountLifetime = 25 * time.Second
 	// Every server must hold the built-in instructions with a brief claim, so a prompt within these
 	// bounds needs no evidence. maxUncountedBytes applies if the server reports no usage.
 	maxBriefTokens    = 1024
@@ -117,8 +119,19 @@ type evidenceHistory struct {
 	// the probes that start beside a call.
 	tokensPerByte [scriptClassCount]float64
 	omitsUsage    bool
-	// hasFalseCounts is set by the first filler probe with that result. Split probes trust the counts, so they then replace no failed one.
-	hasFalseCounts atomic.Bool
+	// falseCountTime is the end of the latest filler probe that found false counts, or nil.
+	falseCountTime atomic.Pointer[time.Time]
+	// markerLossCount is the number of running searches whose first filler has lost markers.
+	markerLossCount atomic.Int64
+}
+
+// hasFalseCounts reports whether split probes, which trust the counts, must not replace a filler probe.
+func (h *evidenceHistory) hasFalseCounts() bool {
+	if h.markerLossCount.Load() > 0 {
+		return true
+	}
+	endTime := h.falseCountTime.Load()
+	return endTime != nil && time.Since(*endTime) < falseCountLifetime
 }
 
 func newEvidenceHistory() *evidenceHistory {

@@ -1,8 +1,10 @@
 package model
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/lorvane/quorate/internal/concurrency/delay"
@@ -13,22 +15,27 @@ const (
 	minProbeBackOff    = 250 * time.Millisecond
 )
 
+var errProbeOverdue error = &EndpointError{Cause: errors.New("context probe is overdue"), IsTransient: true}
+
 // probeResult is what a server has read of a probe's text.
 type probeResult struct {
 	tokenCount int
 	// minTruncatedCount is the fewest tokens that the server kept of a filler probe, or 0 if it kept all.
 	minTruncatedCount int
 	// hasFalseCounts is true if the model lost markers of a filler probe that the reported count includes.
-	// tokenCount is then the length at which it repeated all of them.
+	// tokenCount is then the lower bound on the context that the repeated markers give.
 	hasFalseCounts bool
 }
 
-// contextProbe is a running or finished probe. The fields are final once done is closed.
+// contextProbe is a running or finished probe. result, err and endTime are final once done is closed.
 type contextProbe struct {
 	done    chan struct{}
 	result  probeResult
 	err     error
 	endTime time.Time
+	// isFailureConfirmed is set if this filler probe has had no result although the endpoint has served a call and its
+	// split probes. Any other failure may come from an outage.
+	isFailureConfirmed atomic.Bool
 }
 
 func startProbe(runProbe func() (probeResult, error)) *contextProbe {
@@ -50,6 +57,19 @@ func (p *contextProbe) waitForResult(ctx context.Context) (probeResult, error) {
 	}
 }
 
+// waitUntilDeadline returns errProbeOverdue if p still runs at deadline.
+func (p *contextProbe) waitUntilDeadline(ctx context.Context, deadline time.Time) (probeResult, error) {
+	ctx, cancel := context.WithDeadlineCause(ctx, deadline, errProbeOverdue)
+	defer cancel()
+	_, _ = p.waitForResult(ctx) // A result takes precedence over a deadline in the past.
+	select {
+	case <-p.done:
+		return p.result, p.err
+	default:
+		return probeResult{}, context.Cause(ctx)
+	}
+}
+
 // isReusable reports whether p runs, has succeeded after startTime, or has failed less than retryDelay ago.
 func (p *contextProbe) isReusable(startTime time.Time, retryDelay time.Duration) bool {
 	select {
@@ -61,9 +81,12 @@ func (p *contextProbe) isReusable(startTime time.Time, retryDelay time.Duration)
 }
 
 // sendProbe repeats request after a transient failure, because a failed probe would discard the model's answer.
-func (e *endpoint) sendProbe(ctx context.Context, request chatRequest) (Reply, error) {
+func (e *endpoint) sendProbe(ctx context.Context, kind requestKind, request chatRequest) (Reply, error) {
 	for retryCount := 0; ; retryCount++ {
-		reply, err := e.postProbe(ctx, request)
+		reply, err := e.postProbe(ctx, kind, request)
+		for errors.Is(err, errPreempted) {
+			reply, err = e.postProbe(ctx, kind, request)
+		}
 		failure, isFailure := errors.AsType[*EndpointError](err)
 		if !isFailure || !failure.IsTransient || retryCount == maxProbeRetryCount || failure.RetryAfter > time.Second ||
 			!delay.Sleep(ctx, max(failure.RetryAfter, minProbeBackOff<<retryCount)) {
@@ -73,8 +96,10 @@ func (e *endpoint) sendProbe(ctx context.Context, request chatRequest) (Reply, e
 }
 
 // postProbe makes one request and reports its cost. The reply has a text only if that is complete.
-func (e *endpoint) postProbe(ctx context.Context, request chatRequest) (reply Reply, err error) {
-	releaseSlot, err := e.limiter.acquireProbeSlot(ctx)
+func (e *endpoint) postProbe(ctx context.Context, kind requestKind, request chatRequest) (reply Reply, err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	releaseSlot, err := e.limiter.acquireProbeSlot(ctx, kind, cancel)
 	if err != nil {
 		return reply, err
 	}
@@ -84,7 +109,7 @@ func (e *endpoint) postProbe(ctx context.Context, request chatRequest) (reply Re
 	}
 	response, err := e.postRequest(ctx, request)
 	if err != nil {
-		return reply, err
+		return reply, cmp.Or(context.Cause(ctx), err)
 	}
 	reply.PromptTokenCount, reply.CompletionTokenCount = response.Usage.countTokens()
 	if text, err := response.extractText(e.allowSimulator, false); err == nil || len(text) > 0 && response.Choices[0].FinishReason == "" {

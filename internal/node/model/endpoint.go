@@ -92,6 +92,9 @@ func (e *endpoint) requestCompletion(ctx context.Context, call Call) (Reply, err
 	if err != nil {
 		return reply, err
 	}
+	if call.SlotTimeout > 0 {
+		defer time.AfterFunc(call.SlotTimeout, releaseSlot).Stop()
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if call.IsBackup {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"errors"
 	"math"
 	"slices"
 	"strings"
@@ -14,6 +15,10 @@ const (
 	fillerProbeTimeout = 20 * time.Second
 	// Many calls may await one filler probe, so it is repeated after each fillerHedgeDelay without a result.
 	fillerHedgeDelay = 5 * time.Second
+	// A call awaits a filler probe for minFillerWait from its start, which leaves time for split probes within the default
+	// answer window. After its reply, it waits for at least its own latency and fillerLatencyMargin.
+	minFillerWait       = 7 * time.Second
+	fillerLatencyMargin = time.Second
 	// fillerRetryDelay limits the cost of a filler probe that always fails. Split probes replace it meanwhile.
 	fillerRetryDelay = 20 * time.Second
 	// The lengths of filler probes form a geometric series, so that similar prompts share one.
@@ -48,12 +53,12 @@ func getFillerWordCount(lengthIndex int) int {
 func (e *endpoint) runFillerProbe(request chatRequest, lengthIndex int) (probeResult, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), fillerProbeTimeout)
 	defer cancel()
-	finished := make(chan contextProbe, 1+fillerProbeTimeout/fillerHedgeDelay)
+	finished := make(chan *contextProbe, 1+fillerProbeTimeout/fillerHedgeDelay)
 	for isDue := true; ; isDue = ctx.Err() == nil && e.limiter.hasFreeSlot() {
 		if isDue {
 			go func() {
 				result, err := e.searchContext(ctx, request, lengthIndex)
-				finished <- contextProbe{result: result, err: err}
+				finished <- &contextProbe{result: result, err: err}
 			}()
 		}
 		select {
@@ -63,8 +68,8 @@ func (e *endpoint) runFillerProbe(request chatRequest, lengthIndex int) (probeRe
 			} else if int64(tokenCount) > e.contextHint.Load() {
 				e.contextHint.Store(0)
 			}
-			if first.result.hasFalseCounts {
-				e.history.hasFalseCounts.Store(true)
+			if errors.Is(first.err, context.DeadlineExceeded) {
+				first.err = &EndpointError{Cause: first.err, IsTransient: true}
 			}
 			return first.result, first.err
 		case <-time.After(fillerHedgeDelay):
@@ -72,74 +77,81 @@ func (e *endpoint) runFillerProbe(request chatRequest, lengthIndex int) (probeRe
 	}
 }
 
-// searchContext shortens the filler, down to a quarter, while the server refuses it or the model loses markers.
+// searchContext shortens the filler, down to a quarter, while the server refuses it.
 // A refusal is no evidence, because it may come from a proxy whose server truncates shorter prompts.
-func (e *endpoint) searchContext(ctx context.Context, request chatRequest, lengthIndex int) (result probeResult, err error) {
+func (e *endpoint) searchContext(ctx context.Context, request chatRequest, lengthIndex int) (probeResult, error) {
 	minLengthIndex := lengthIndex - 2*fillerLengthsPerDoubling
-	isCutInterior := false
+	var reply fillerReply
 	for index := lengthIndex; index >= minLengthIndex; index-- {
 		wordCount := getFillerWordCount(index)
-		var tokenCount int
-		var lostIndexes []int
-		switch tokenCount, lostIndexes, err = e.sendFiller(ctx, request, wordCount); {
-		case err != nil && (isTransientError(err) || ctx.Err() != nil):
-			return result, err
-		case err != nil:
+		switch reply = e.sendFiller(ctx, request, getMarkerOffsets(wordCount)); {
+		case reply.err != nil && (isTransientError(reply.err) || ctx.Err() != nil):
+			return probeResult{}, reply.err
+		case reply.err != nil:
 			if hint := float64(e.contextHint.Load()); hint > float64(getFillerWordCount(minLengthIndex)) {
 				index = min(index, 1+max(minLengthIndex, int(fillerLengthsPerDoubling*math.Log2(hint))))
 			}
-		case tokenCount > 0 && tokenCount < wordCount+minFramingWordCount:
+		case reply.tokenCount > 0 && reply.tokenCount < wordCount+minFramingWordCount:
 			// A second length shows whether the server truncates every prompt to the same count.
 			const extraWordCount = 7 * (markerCount - 1)
-			secondCount, _, err := e.sendFiller(ctx, request, wordCount+extraWordCount)
-			return probeResult{tokenCount: max(tokenCount, secondCount), minTruncatedCount: min(tokenCount, secondCount)}, err
-		case len(lostIndexes) == 0 && result.hasFalseCounts:
-			if isCutInterior {
-				wordCount -= wordCount / (markerCount - 1) // The words between two markers may still be missing.
-			}
-			// The count may include truncated words beyond the outermost codes.
-			return probeResult{tokenCount: wordCount, hasFalseCounts: true}, nil
-		case len(lostIndexes) == 0:
-			return probeResult{tokenCount: max(tokenCount, wordCount)}, nil
-		case tokenCount == 0:
-			return result, nil
-		case result.hasFalseCounts || len(lostIndexes) < markerCount && e.confirmMarkerLoss(ctx, request, wordCount):
-			result.hasFalseCounts = true
-			isCutInterior = lostIndexes[0] > 0 && lostIndexes[len(lostIndexes)-1] < markerCount-1
+			second := e.sendFiller(ctx, request, getMarkerOffsets(wordCount+extraWordCount))
+			return probeResult{tokenCount: max(reply.tokenCount, second.tokenCount), minTruncatedCount: min(reply.tokenCount, second.tokenCount)}, second.err
+		case reply.hasAllMarkers():
+			return probeResult{tokenCount: max(reply.tokenCount, wordCount)}, nil
+		case reply.tokenCount > 0 && reply.hasPartialLoss():
+			return e.measureContextByMarkers(ctx, request, reply, minLengthIndex, index)
 		default:
-			return probeResult{tokenCount: tokenCount}, nil
+			return probeResult{tokenCount: reply.tokenCount}, nil
 		}
 	}
-	return result, err
+	return probeResult{}, reply.err
 }
 
-// confirmMarkerLoss reports whether the model omits markers at wordCount a second time, and none of a brief filler.
-func (e *endpoint) confirmMarkerLoss(ctx context.Context, request chatRequest, wordCount int) bool {
-	if _, lostIndexes, err := e.sendFiller(ctx, request, wordCount); err == nil && len(lostIndexes) == 0 {
-		return false
+// fillerReply is the outcome of one request with filler.
+type fillerReply struct {
+	// offsets holds the number of filler words before each marker, in ascending order. No filler follows the last.
+	offsets []int
+	// lostIndexes holds the ascending indexes of the markers that the model has not repeated. After an error, those are all.
+	lostIndexes []int
+	tokenCount  int
+	err         error
+}
+
+func (r fillerReply) hasAllMarkers() bool { return len(r.lostIndexes) == 0 }
+
+func (r fillerReply) hasPartialLoss() bool {
+	return len(r.lostIndexes) > 0 && len(r.lostIndexes) < len(r.offsets)
+}
+
+// getMarkerOffsets spaces markerCount markers evenly over wordCount words.
+func getMarkerOffsets(wordCount int) (offsets []int) {
+	for index := range markerCount {
+		offsets = append(offsets, index*(wordCount/(markerCount-1)))
 	}
-	_, lostIndexes, err := e.sendFiller(ctx, request, controlWordCount)
-	return err != nil || len(lostIndexes) == 0
+	return offsets
 }
 
-// sendFiller sends wordCount words, which are at least as many tokens. It returns the reported count of
-// tokens, and the ascending indexes of the markers that the model does not repeat.
-func (e *endpoint) sendFiller(ctx context.Context, request chatRequest, wordCount int) (tokenCount int, lostIndexes []int, err error) {
-	markers, codes := make([]string, markerCount), make([][]string, markerCount)
-	for index := range markers {
+// sendFiller sends a marker at each of offsets. Each word between them is at least one token.
+func (e *endpoint) sendFiller(ctx context.Context, request chatRequest, offsets []int) fillerReply {
+	var text strings.Builder
+	codes := make([][]string, len(offsets))
+	for index, offset := range offsets {
+		text.WriteString(strings.Repeat(fillerWord, offset-offsets[max(0, index-1)]))
 		for range codesPerMarker {
-			codes[index] = append(codes[index], rand.Text()[:markerLength])
+			code := rand.Text()[:markerLength]
+			codes[index] = append(codes[index], code)
+			text.WriteString("\nCODE " + code)
 		}
-		markers[index] = strings.Join(codes[index], "\nCODE ")
 	}
 	// The instruction is at both ends, so that one copy survives any truncation.
 	request.instructions, request.replySchema = fillerInstruction, nil
-	request.userText = "CODE " + strings.Join(markers, strings.Repeat(fillerWord, wordCount/(markerCount-1))+"\nCODE ") + "\n" + fillerInstruction
-	reply, err := e.sendProbe(ctx, request)
+	request.userText = strings.TrimPrefix(text.String(), "\n") + "\n" + fillerInstruction
+	reply, err := e.sendProbe(ctx, fillerRequest, request)
+	result := fillerReply{offsets: offsets, tokenCount: reply.PromptTokenCount, err: err}
 	for index, markerCodes := range codes {
 		if !slices.ContainsFunc(markerCodes, func(code string) bool { return bytes.Contains(reply.Text, []byte(code)) }) {
-			lostIndexes = append(lostIndexes, index)
+			result.lostIndexes = append(result.lostIndexes, index)
 		}
 	}
-	return reply.PromptTokenCount, lostIndexes, err
+	return result
 }

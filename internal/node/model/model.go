@@ -30,6 +30,8 @@ type Call struct {
 	IsReplyUnused bool
 	// ConcurrencyLimit bounds the calls and context probes in flight together. If it is 0, max_concurrency does.
 	ConcurrencyLimit int
+	// SlotTimeout, unless it is 0, is the time after which the request no longer counts toward ConcurrencyLimit.
+	SlotTimeout time.Duration
 	// RecordContextProbe, unless nil, receives the cost of each further request that the call causes to
 	// detect a truncated prompt. It may run on any goroutine, also after Ask has returned.
 	RecordContextProbe func(usage Reply, duration time.Duration)

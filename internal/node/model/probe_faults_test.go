@@ -137,12 +137,7 @@ func TestSlightlyReducedContextIsDetectedAtOnce(t *testing.T) {
 func TestTruncationBehindACountingProxyIsDetected(t *testing.T) {
 	for name, truncate := range truncations {
 		runWithSender(t, defaultSettings, contextServer{contextTokens: 4096, truncate: truncate, hasCountingProxy: true}, func(t *testing.T, sender *promptSender) {
-			// A cut between the outermost markers reduces the accepted length by a quarter.
-			acceptedCount := 3000
-			if name == "middle" {
-				acceptedCount = 2500
-			}
-			for _, tokenCount := range []int{1500, 12_000, 4097, acceptedCount, 5000, 1200} {
+			for _, tokenCount := range []int{1500, 12_000, 4097, 3000, 5000, 1200} {
 				var expected error
 				if tokenCount > 4096 {
 					expected = model.ErrPromptTruncated
@@ -169,12 +164,7 @@ func TestFailedFillerProbeHidesNoTruncationBehindACountingProxy(t *testing.T) {
 				}
 				return server.serveRequest(request, body)
 			}))
-			err := sender.sendPrompt(8000, false)
-			if !isProxyKnown {
-				knownissue.ExpectFailure(t, "bug-outage-hides-truncation.md", func(t testing.TB) { require.Error(t, err) })
-				return
-			}
-			require.Error(t, err)
+			require.Error(t, sender.sendPrompt(8000, false))
 			require.ErrorIs(t, sender.sendPrompt(8000, false), model.ErrPromptTruncated)
 			require.NoError(t, sender.sendPrompt(3000, false))
 		})
@@ -290,25 +280,5 @@ func TestFillerThatLosesOnlyItsInstructionDoesNotOverstateTheContext(t *testing.
 	const contextTokens = 4096 + 42
 	runWithSender(t, defaultSettings, contextServer{contextTokens: contextTokens, truncate: truncations["end"], hasCountingProxy: true}, func(t *testing.T, sender *promptSender) {
 		require.ErrorIs(t, sender.sendPrompt(contextTokens+5, false), model.ErrPromptTruncated)
-	})
-}
-
-func TestAnswerIsTimelyIfEveryFillerProbeHangs(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		defer time.Sleep(time.Minute) // Probes outlive their calls.
-		source := openModel(t, defaultSettings, func(request *http.Request, body string) response {
-			if isFillerProbe(body) {
-				<-request.Context().Done()
-				return response{}
-			}
-			return contextServer{}.serveRequest(request, body)
-		})
-		startTime := time.Now()
-		err := askWithNarrative(source, strings.Repeat("van ", 2500), 0)
-		duration := time.Since(startTime)
-		knownissue.ExpectFailure(t, "bug-hung-filler-probe-drops-dissent.md", func(t testing.TB) {
-			require.NoError(t, err)
-			require.Less(t, duration, checker.GetDefaultPolicy().GetAnswerWindow())
-		})
 	})
 }

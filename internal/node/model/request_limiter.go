@@ -2,16 +2,43 @@ package model
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"sync"
 )
 
-// requestLimiter keeps context probes from raising the requests in flight above the limit on calls.
-// The voter applies that limit to the calls, so a call waits here only for a probe. Its zero value is ready.
+// errPreempted is the cause of a context probe's cancellation if another request needs its slot.
+var errPreempted = errors.New("context probe was preempted")
+
+type requestKind int
+
+const (
+	callRequest requestKind = iota
+	outageProbeRequest
+	fillerRequest
+	splitRequest
+	requestKindCount
+)
+
+// probeSlot is the slot of a context probe in flight.
+type probeSlot struct {
+	kind   requestKind
+	cancel context.CancelCauseFunc
+}
+
+// requestLimiter keeps probes from raising the requests in flight above the limit on calls. The voter applies that limit to
+// the calls, including those that await context probes, so each of these leaves a slot that no call preempts. Its zero value is ready.
 type requestLimiter struct {
 	mutex sync.Mutex
 	// limit is that of the latest call.
-	limit                                   int
-	callCount, probeCount, waitingCallCount int
+	limit                 int
+	callCount, probeCount int
+	waitingCounts         [requestKindCount]int
+	// preemptibleSlots is in the order of acquisition. preemptedCount further probes have yet to release their slots.
+	preemptibleSlots []*probeSlot
+	preemptedCount   int
+	// splitPriorityCount is the number of calls whose split probes replace a failed or overdue filler probe.
+	splitPriorityCount int
 	// changed is closed at the next change of a count. It is nil while no request waits.
 	changed chan struct{}
 }
@@ -33,57 +60,105 @@ func (l *requestLimiter) waitUntil(ctx context.Context, condition func() bool) e
 	return ctx.Err()
 }
 
-// decrementCount requires l.mutex.
-func (l *requestLimiter) decrementCount(count *int) {
-	if *count--; l.changed != nil {
+// addToCount requires l.mutex.
+func (l *requestLimiter) addToCount(count *int, delta int) {
+	if *count += delta; l.changed != nil {
 		close(l.changed)
 		l.changed = nil
 	}
 }
 
-// acquireSlot requires l.mutex.
-func (l *requestLimiter) acquireSlot(ctx context.Context, count *int, condition func() bool) (releaseSlot func(), err error) {
-	if err := l.waitUntil(ctx, condition); err != nil {
-		return nil, err
+// getFreeSlotCount requires l.mutex.
+func (l *requestLimiter) getFreeSlotCount() int { return l.limit - l.callCount - l.probeCount }
+
+// preemptProbes cancels the newest probes of the given kinds until slotCount slots are free or about to be. It requires l.mutex.
+func (l *requestLimiter) preemptProbes(slotCount int, kinds ...requestKind) {
+	for index := len(l.preemptibleSlots) - 1; index >= 0 && l.getFreeSlotCount()+l.preemptedCount < slotCount; index-- {
+		if slot := l.preemptibleSlots[index]; slices.Contains(kinds, slot.kind) {
+			slot.cancel(errPreempted)
+			l.preemptibleSlots = slices.Delete(l.preemptibleSlots, index, index+1)
+			l.preemptedCount++
+		}
 	}
-	*count++
-	return func() {
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		l.decrementCount(count)
-	}, nil
 }
 
 // acquireCallSlot counts an outage probe as a probe, because the voter gives it no slot. Only an idle node's
-// probe waits, since requests that hang may hold every slot.
+// probe waits, since requests that hang may hold every slot. releaseSlot is idempotent.
 func (l *requestLimiter) acquireCallSlot(ctx context.Context, limit int, isOutageProbe, isIdle bool) (releaseSlot func(), err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.limit = limit
-	l.waitingCallCount++
-	defer l.decrementCount(&l.waitingCallCount)
-	count := &l.callCount
+	kind, count := callRequest, &l.callCount
 	if isOutageProbe {
-		count = &l.probeCount
+		kind, count = outageProbeRequest, &l.probeCount
 	}
-	return l.acquireSlot(ctx, count, func() bool {
-		return isOutageProbe && !isIdle || l.probeCount == 0 || l.callCount+l.probeCount < l.limit
-	})
+	l.waitingCounts[kind]++
+	defer l.addToCount(&l.waitingCounts[kind], -1)
+	if err := l.waitUntil(ctx, func() bool {
+		if !isOutageProbe {
+			l.preemptProbes(l.waitingCounts[callRequest], fillerRequest, splitRequest)
+		}
+		return isOutageProbe && !isIdle || l.probeCount == 0 || l.getFreeSlotCount() > 0
+	}); err != nil {
+		return nil, err
+	}
+	*count++
+	return sync.OnceFunc(func() {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.addToCount(count, -1)
+	}), nil
 }
 
-// acquireProbeSlot yields to the waiting calls.
-func (l *requestLimiter) acquireProbeSlot(ctx context.Context) (releaseSlot func(), err error) {
+// acquireProbeSlot yields to the waiting calls. A split probe also yields to the waiting filler probes, unless
+// prioritizeSplitProbes has reversed that order. cancel must end the request.
+func (l *requestLimiter) acquireProbeSlot(ctx context.Context, kind requestKind, cancel context.CancelCauseFunc) (releaseSlot func(), err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.acquireSlot(ctx, &l.probeCount, l.hasFreeSlotLocked)
+	l.waitingCounts[kind]++
+	defer l.addToCount(&l.waitingCounts[kind], -1)
+	if err := l.waitUntil(ctx, func() bool {
+		reservedCount, preferredKind := l.waitingCounts[callRequest], fillerRequest
+		if l.splitPriorityCount > 0 {
+			preferredKind = splitRequest
+		}
+		if kind != preferredKind {
+			reservedCount += l.waitingCounts[preferredKind]
+		} else if kind == splitRequest {
+			l.preemptProbes(reservedCount+l.waitingCounts[splitRequest], fillerRequest)
+		}
+		return l.getFreeSlotCount() > reservedCount
+	}); err != nil {
+		return nil, err
+	}
+	slot := &probeSlot{kind, cancel}
+	l.preemptibleSlots = append(l.preemptibleSlots, slot)
+	l.probeCount++
+	return func() {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		if index := slices.Index(l.preemptibleSlots, slot); index >= 0 {
+			l.preemptibleSlots = slices.Delete(l.preemptibleSlots, index, index+1)
+		} else {
+			l.preemptedCount--
+		}
+		l.addToCount(&l.probeCount, -1)
+	}, nil
 }
 
-func (l *requestLimiter) hasFreeSlotLocked() bool {
-	return l.waitingCallCount+l.callCount+l.probeCount < l.limit
+// prioritizeSplitProbes lets split probes preempt filler probes until restorePriority is called.
+func (l *requestLimiter) prioritizeSplitProbes() (restorePriority func()) {
+	addPriority := func(delta int) {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.addToCount(&l.splitPriorityCount, delta)
+	}
+	addPriority(1)
+	return func() { addPriority(-1) }
 }
 
 func (l *requestLimiter) hasFreeSlot() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.hasFreeSlotLocked()
+	return l.getFreeSlotCount() > l.waitingCounts[callRequest]
 }

@@ -64,10 +64,10 @@ func (v *splitVerifier) startSplitProbes(ctx context.Context, whole byteRange, t
 // countPromptTokens omits the limit on the reply if the server refuses it, because no name of that parameter suits every server.
 func (e *endpoint) countPromptTokens(ctx context.Context, request chatRequest) (probeResult, error) {
 	request.maxReplyTokens = unusedReplyTokens
-	reply, err := e.sendProbe(ctx, request)
+	reply, err := e.sendProbe(ctx, splitRequest, request)
 	if err != nil && !isTransientError(err) {
 		request.maxReplyTokens = 0
-		reply, err = e.sendProbe(ctx, request)
+		reply, err = e.sendProbe(ctx, splitRequest, request)
 	}
 	return probeResult{tokenCount: reply.PromptTokenCount}, err
 }

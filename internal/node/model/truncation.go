@@ -60,21 +60,66 @@ func (c *truncationCheck) getMinProbeEndTime(tokenCount int) time.Time {
 
 // startFillerProbe joins or starts a probe of over twice tokenCount, which is 0 if the server reports no usage.
 func (c *truncationCheck) startFillerProbe(tokenCount int) *contextProbe {
-	e, request, retryDelay := c.endpoint, c.request, fillerRetryDelay
-	if tokenCount == 0 || e.history.hasFalseCounts.Load() {
-		// No split probe can replace a failed filler probe.
-		retryDelay = 0
-	}
 	// The estimate is high, so a low prediction of tokenCount rarely causes a second probe after the reply.
-	lengthIndex := getFillerLengthIndex(request, max(tokenCount, estimateTokenCount(request.instructions+request.userText)))
-	minEndTime := c.getMinProbeEndTime(tokenCount)
+	c.fillerLengthIndex = getFillerLengthIndex(c.request, max(tokenCount, estimateTokenCount(c.request.instructions+c.request.userText)))
+	c.fillerProbe = c.getSharedFillerProbe(c.fillerLengthIndex, tokenCount)
+	return c.fillerProbe
+}
+
+// getSharedFillerProbe starts a probe of lengthIndex unless the latest one applies to a prompt of tokenCount.
+func (c *truncationCheck) getSharedFillerProbe(lengthIndex, tokenCount int) *contextProbe {
+	e, request, minEndTime := c.endpoint, c.request, c.getMinProbeEndTime(tokenCount)
 	e.history.mutex.Lock()
 	defer e.history.mutex.Unlock()
-	if shared := e.history.fillerProbes[lengthIndex]; shared == nil || !shared.isReusable(minEndTime, retryDelay) {
+	shared, retryDelay := e.history.fillerProbes[lengthIndex], time.Duration(0)
+	if shared != nil && shared.isFailureConfirmed.Load() && c.canUseSplitProbes(tokenCount) {
+		retryDelay = fillerRetryDelay
+	}
+	if shared == nil || !shared.isReusable(minEndTime, retryDelay) {
 		e.history.fillerProbes[lengthIndex] = startProbe(func() (probeResult, error) { return e.runFillerProbe(request, lengthIndex) })
 	}
-	c.fillerProbe, c.fillerLengthIndex = e.history.fillerProbes[lengthIndex], lengthIndex
-	return c.fillerProbe
+	return e.history.fillerProbes[lengthIndex]
+}
+
+func (c *truncationCheck) canUseSplitProbes(tokenCount int) bool {
+	return tokenCount > 0 && !c.endpoint.history.hasFalseCounts()
+}
+
+// getFillerDeadline returns the time from which a filler probe is overdue. A server that has truncated the prompt reads
+// about as much of a filler, and replies more briefly, so a probe that reveals a truncation takes about the call's latency at most.
+func (c *truncationCheck) getFillerDeadline(latency time.Duration) time.Time {
+	return time.Now().Add(max(minFillerWait-time.Since(c.startTime), latency+fillerLatencyMargin))
+}
+
+// waitForFillerProbe returns errProbeOverdue at deadline if split probes can replace the probe. It starts them beforehand.
+func (c *truncationCheck) waitForFillerProbe(ctx context.Context, tokenCount int, deadline time.Time) (probeResult, error) {
+	splitTime := time.Now().Add(max(fillerHedgeDelay-time.Since(c.startTime), fillerLatencyMargin))
+	result, err := c.fillerProbe.waitUntilDeadline(ctx, splitTime)
+	for errors.Is(err, errProbeOverdue) {
+		if !c.canUseSplitProbes(tokenCount) {
+			// The record of false counts may expire before the probe ends.
+			result, err = c.fillerProbe.waitUntilDeadline(ctx, time.Now().Add(fillerLatencyMargin))
+			continue
+		}
+		if !time.Now().Before(deadline) {
+			break
+		}
+		c.startSplitProbes(ctx, byteRange{0, c.request.getByteCount()}, tokenCount, tokenCount)
+		result, err = c.fillerProbe.waitUntilDeadline(ctx, deadline)
+	}
+	return result, err
+}
+
+// repeatFillerProbe excludes an outage as the cause of a failed probe. If the probe fails again, a filler
+// below tokenCount, a length that the endpoint has just served, can still reveal false counts.
+func (c *truncationCheck) repeatFillerProbe(ctx context.Context, tokenCount int, deadline time.Time) (probeResult, error) {
+	c.startFillerProbe(tokenCount)
+	result, err := c.waitForFillerProbe(ctx, tokenCount, deadline)
+	if isTransientError(err) && time.Now().Before(deadline) && c.canUseSplitProbes(tokenCount) {
+		shorter := c.getSharedFillerProbe(getFillerLengthIndex(c.request, tokenCount/2)-1, tokenCount)
+		_, _ = shorter.waitUntilDeadline(ctx, deadline) // The probe records false counts in the history.
+	}
+	return result, err
 }
 
 // checkTruncation returns nil if there is evidence that reply answers the whole prompt.
@@ -123,9 +168,19 @@ func (c *truncationCheck) collectEvidence(ctx context.Context, current *contextE
 	if c.fillerProbe == nil || !c.fillerProbe.isReusable(c.getMinProbeEndTime(tokenCount), fillerRetryDelay) {
 		c.startFillerProbe(tokenCount)
 	}
-	filler, fillerError := c.fillerProbe.waitForResult(ctx)
-	if requiredCount >= filler.tokenCount/2 && (filler.tokenCount >= getFillerWordCount(c.fillerLengthIndex) || tokenCount == 0) {
-		filler, fillerError = c.startFillerProbe(tokenCount).waitForResult(ctx)
+	latency := time.Since(c.startTime)
+	deadline := c.getFillerDeadline(latency)
+	filler, fillerError := c.waitForFillerProbe(ctx, tokenCount, deadline)
+	isTooShort := filler.tokenCount >= getFillerWordCount(c.fillerLengthIndex) || tokenCount == 0
+	mayBeOutage := fillerError != nil && tokenCount > filler.tokenCount && !errors.Is(fillerError, errProbeOverdue) && !c.fillerProbe.isFailureConfirmed.Load()
+	if ctx.Err() == nil && requiredCount >= filler.tokenCount/2 && (isTooShort || mayBeOutage) {
+		if isTooShort {
+			deadline = c.getFillerDeadline(latency)
+		}
+		filler, fillerError = c.repeatFillerProbe(ctx, tokenCount, deadline)
+	}
+	if fillerError != nil {
+		defer c.endpoint.limiter.prioritizeSplitProbes()()
 	}
 	var err error
 	switch {
@@ -133,18 +188,24 @@ func (c *truncationCheck) collectEvidence(ctx context.Context, current *contextE
 		return ctx.Err()
 	case requiredCount < filler.tokenCount/2:
 		current.recordWholePrompt(c.request, tokenCount, filler, false)
+	case filler.hasFalseCounts && tokenCount > 0 && tokenCount <= filler.tokenCount:
 	case (tokenCount == 0 || filler.hasFalseCounts) && isTransientError(fillerError),
-		fillerError != nil && !filler.hasFalseCounts && c.endpoint.history.hasFalseCounts.Load():
+		fillerError != nil && !filler.hasFalseCounts && c.endpoint.history.hasFalseCounts():
 		return convertProbeError(ctx, fillerError)
 	case tokenCount == 0:
 		err = fmt.Errorf("%w: it reports no usage, and its model did not repeat the markers of a context probe; set context_tokens in model.json", ErrPromptTruncated)
 	case !filler.hasFalseCounts:
-		if err = c.verifyTokenCount(ctx, byteRange{0, c.request.getByteCount()}, tokenCount, max(tokenCount, filler.tokenCount), maxSplitDepth); err == nil {
-			// The result covers shorter prompts only once a filler probe has shown how the server treats an overflow.
-			current.recordWholePrompt(c.request, tokenCount, filler, fillerError == nil)
+		if err = c.verifyTokenCount(ctx, byteRange{0, c.request.getByteCount()}, tokenCount, max(tokenCount, filler.tokenCount), maxSplitDepth); err != nil {
+			break
 		}
-	case tokenCount > filler.tokenCount:
-		err = fmt.Errorf("%w: it reports %d tokens, but its model repeats all markers of a context probe only up to %d; raise the server's context size", ErrPromptTruncated, tokenCount, filler.tokenCount)
+		if fillerError != nil && c.endpoint.history.hasFalseCounts() {
+			return convertProbeError(ctx, fillerError) // A filler has lost markers during the split probes.
+		}
+		c.fillerProbe.isFailureConfirmed.Store(fillerError != nil)
+		// The result covers shorter prompts only once a filler probe has shown how the server treats an overflow.
+		current.recordWholePrompt(c.request, tokenCount, filler, fillerError == nil)
+	default:
+		err = fmt.Errorf("%w: it reports %d tokens, but the markers of a context probe show a context of only %d; raise the server's context size", ErrPromptTruncated, tokenCount, filler.tokenCount)
 	}
 	if errors.Is(err, ErrPromptTruncated) {
 		c.endpoint.history.discardEvidence()

@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -61,6 +62,8 @@ func (e *ModelEvaluator) startDueProbe(ctx context.Context) {
 		o.idleProbeCount++
 	}
 	call := model.Call{Claim: model.ProbeClaim, Policy: o.policy, IsReplyUnused: o.isIdleProbe}
+	// A probe that outlasts the usual latency may be lost, and becomes the one request beyond the limit.
+	call.SlotTimeout = cmp.Or(e.hedging.latency.servedMedian*5/4, o.policy.GetAnswerWindow())
 	e.workers.Go(func() {
 		defer cancel()
 		e.probeEndpoint(ctx, call)
