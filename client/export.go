@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/go-json-experiment/json"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -27,8 +28,8 @@ const (
 	// all pages of an export are from one log.
 	exportCursorFormat     = "export.%d.%d.%d"
 	exportCursorFieldCount = 4
-	// maxExportedNarrativeBytes ends a page of large claims early, so that it can cross a slow link to the caller.
-	maxExportedNarrativeBytes = 1 << 20
+	// maxExportedClaimBytes of JSON end a page of claims and votes, so that it crosses the same link as a page of records.
+	maxExportedClaimBytes = 512 << 10
 )
 
 // ExportRequest selects the content of an export.
@@ -178,7 +179,7 @@ func (c *committee) readExportLines(ctx context.Context, first, end uint64, incl
 func (c *committee) addExportClaims(ctx context.Context, lines []verify.ExportLine, records []*provenRecord) (completeCount int, _ error) {
 	deadline, _ := ctx.Deadline()
 	lastStartTime := time.Now().Add(time.Until(deadline) / 2)
-	for batchSize, narrativeBytes := 1, 0; ; {
+	for batchSize, pageBytes := 1, 0; ; {
 		start, end := time.Now(), min(completeCount+batchSize, len(lines))
 		if err := c.fetchExportClaims(ctx, lines[completeCount:end], records[completeCount:end]); err != nil {
 			if completeCount > 0 && errors.Is(ctx.Err(), context.DeadlineExceeded) {
@@ -186,14 +187,14 @@ func (c *committee) addExportClaims(ctx context.Context, lines []verify.ExportLi
 			}
 			return 0, err
 		}
-		for _, line := range lines[completeCount:end] {
-			if line.Audit != nil {
-				narrativeBytes += len(line.Audit.Claim.Narrative)
-			} else if line.Claim != nil {
-				narrativeBytes += len(line.Claim.Narrative)
+		for ; completeCount < end && pageBytes < maxExportedClaimBytes; completeCount++ {
+			encoded, err := json.Marshal(&lines[completeCount])
+			if err != nil {
+				return 0, err
 			}
+			pageBytes += len(encoded)
 		}
-		if completeCount = end; end == len(lines) || narrativeBytes >= maxExportedNarrativeBytes || time.Now().After(lastStartTime) {
+		if end == len(lines) || pageBytes >= maxExportedClaimBytes || time.Now().After(lastStartTime) {
 			return completeCount, nil
 		}
 		// Concurrent reads share the link, so on a slow one none of many would finish.

@@ -74,7 +74,9 @@ func TestExportPageCrossesASlowLinkToTheCaller(t *testing.T) {
 		for _, pending := range f.enqueueBurst(c, "A", 1500, 10) {
 			mustGet(pending.Wait(f.ctx))
 		}
-		page := mustGet(c.ReadExport(f.ctx, ExportRequest{}, ""))
-		require.Less(t, len(mustGet(json.Marshal(page))), bytesPerSecond*transferSeconds)
+		for _, includesClaims := range []bool{false, true} {
+			page := mustGet(c.ReadExport(f.ctx, ExportRequest{Claims: includesClaims}, ""))
+			require.Less(t, len(mustGet(json.Marshal(page))), bytesPerSecond*transferSeconds)
+		}
 	})
 }

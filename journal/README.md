@@ -64,6 +64,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [certificates](certificates.md): Checkpoints and inclusion proofs as offline certificates.
 - [records](records.md): Resolutions, the queue, exports and retention.
 - [holds](holds.md): Which commits wait for a person before money moves.
+- [repeat-cancels-nothing](repeat-cancels-nothing.md): Why an amendment that got `503` can follow the repeat of its predecessor.
 - [clock-jumps](clock-jumps.md): Keeping wrong clocks out of the certified time.
 - [client-protocol](client-protocol.md): Proven answers and ordered submissions from untrusted nodes.
 - [client-lists](client-lists.md): Payments, the queue and cursors that survive a restore.

@@ -6,8 +6,10 @@
 
 **Cause.** A page had up to 2,048 records and must arrive within 30 s.
 
-**Fix.** A page has at most 512 records. The same export then took 51 s. A link of about half that speed would still fail, and an export with claims was not measured.
+**Fix.** A page has at most 512 records. The same export then took 51 s. A link of about half that speed would still fail.
 
-**Cost.** Up to four times as many requests.
+An independent model tester of the gateway then showed the same with `--claims`. Such a page was limited by its narratives alone, but the votes of a decision add 21 KB, so it had 2.7 MB. It now ends once it has 512 KiB of JSON.
+
+**Cost.** Up to four times as many requests, or five with claims, whose lines are encoded twice.
 
 **Test.** `TestExportPageCrossesASlowLinkToTheCaller` in `client`.

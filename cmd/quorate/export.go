@@ -46,10 +46,10 @@ A time is in RFC 3339, such as 2027-01-31T09:00:00Z, or is a date, which means m
 			return err
 		}
 		output := bufio.NewWriter(command.OutOrStdout())
-		encoder := jsontext.NewEncoder(output)
+		encoder, sendWithRetries := jsontext.NewEncoder(output), batch.NewRetrier(*retryTimeout)
 		for cursor := ""; ; {
 			var page client.ExportPage
-			err := batch.SendWithRetries(command.Context(), *retryTimeout, func(ctx context.Context) (err error) {
+			err := sendWithRetries(command.Context(), func(ctx context.Context) (err error) {
 				page, err = gateway.ReadExport(ctx, request, cursor)
 				return err
 			})

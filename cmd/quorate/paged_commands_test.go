@@ -72,3 +72,20 @@ func TestPaymentsShrinksAPageAfterAnIncompleteResponse(t *testing.T) {
 	require.NoError(t, err)
 	require.Regexp(t, `^CLAIM.*\nFIRST.*\n$`, output)
 }
+
+func TestPagedCommandsAwaitAGatewayThatStopsBetweenPages(t *testing.T) {
+	for _, name := range []string{"export", "payments"} {
+		server := httptest.NewUnstartedServer(nil)
+		server.Config.Handler = http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			server.Listener.Close()
+			writer.Header().Set("Connection", "close")
+			fmt.Fprint(writer, `{"cursor": "next"}`)
+		})
+		server.Start()
+		t.Cleanup(server.Close)
+		t.Setenv("QUORATE_GATEWAY", server.URL)
+		t.Setenv("QUORATE_TOKEN", "token")
+		_, err := executeCommandLine(t, "", name, "--retry-timeout", "1ms")
+		require.ErrorContains(t, err, "no request succeeded within the retry timeout", name)
+	}
+}

@@ -37,9 +37,9 @@ The decisions of simulated models owe nothing, so a simulated cluster has no pay
 		if err != nil {
 			return err
 		}
-		maxLimit := api.MaxFeedLimit
+		maxLimit, sendWithRetries := api.MaxFeedLimit, batch.NewRetrier(*retryTimeout)
 		readPage := func(cursor string, limit int, wait time.Duration) (page client.PaymentPage, err error) {
-			err = batch.SendWithRetries(command.Context(), *retryTimeout, func(ctx context.Context) (err error) {
+			err = sendWithRetries(command.Context(), func(ctx context.Context) (err error) {
 				if page, err = gateway.ReadPayments(ctx, cursor, min(limit, maxLimit), wait); errors.Is(err, context.DeadlineExceeded) || errors.Is(err, api.ErrIncompleteResponse) {
 					maxLimit = max(maxLimit/8, 1) // The page may be too large for the link to the gateway.
 				}

@@ -128,7 +128,7 @@ func (f *submitFlags) loadPolicy(ctx context.Context) (*checker.Policy, error) {
 	}
 	defer gateway.Close()
 	var policy *checker.Policy
-	err = batch.SendWithRetries(ctx, f.submit.RetryTimeout, func(ctx context.Context) (err error) {
+	err = batch.NewRetrier(f.submit.RetryTimeout)(ctx, func(ctx context.Context) (err error) {
 		policy, err = gateway.GetPolicy(ctx, 0)
 		return err
 	})

@@ -57,7 +57,7 @@ func newCSVReader(input *bufio.Reader, options ReadOptions) (rowReader, error) {
 
 func (r *csvReader) readRow() (Row, error) {
 	for {
-		cells, err := r.readRecord()
+		cells, text, err := r.readRecord()
 		if syntax, ok := errors.AsType[*csv.ParseError](err); ok {
 			row := r.newRow(syntax.StartLine, cells)
 			row.Err = fmt.Errorf("%s: %w", r.describeColumn(len(cells)), syntax.Err)
@@ -68,7 +68,7 @@ func (r *csvReader) readRow() (Row, error) {
 			if len(cells) == 0 || slices.ContainsFunc(cells, func(cell string) bool { return findField(cell) != nil }) {
 				return Row{}, fmt.Errorf("%s: %w; %w", row.Location, row.Err, errUnknownColumns)
 			}
-			return row, nil
+			return row, r.checkLineEnd(text)
 		}
 		if errors.Is(err, io.EOF) {
 			return Row{}, err
@@ -95,6 +95,9 @@ func (r *csvReader) readRow() (Row, error) {
 		if len(cells) != len(r.columns) {
 			if countClaimLines(strings.Join(cells, string(r.delimiter)), r.delimiter) > 1 {
 				return Row{}, fmt.Errorf("%s has several lines with the cells of a claim; remove the stray quote that joins the rows", row.Location)
+			}
+			if err := r.checkLineEnd(text); err != nil {
+				return Row{}, err
 			}
 			if r.findColumn("claim_id") > 0 {
 				row.possibleIDs = cells

@@ -44,7 +44,11 @@ func findFactField(heading string, options *ReadOptions) (*field, error) {
 		}
 		return err
 	}
-	return &field{name: factPrefix + fact.Name, isOptional: !fact.Required, isText: fact.Type == checker.FactString, parse: parse}, nil
+	column := &field{name: factPrefix + fact.Name, isOptional: !fact.Required, parse: parse}
+	if fact.Type == checker.FactString {
+		column.kind = kindText
+	}
+	return column, nil
 }
 
 // matchFact prefers an exact name, because two names may differ only in their underscores.

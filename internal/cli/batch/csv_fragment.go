@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"sort"
 	"strings"
 )
 
@@ -34,47 +35,60 @@ func (r *csvReader) readWholeRow() (Row, error) {
 	return row, nil
 }
 
-// findOuterTextColumn describes the first text column of cells, unless a date, an amount or a cell that needs
-// quotes precedes it. It skips the ID and empty or ignored cells, because delimiters in the text may have caused them.
+// findOuterTextColumn describes the first text column of cells, unless a cell that needs quotes, or both a date and
+// an amount, precede it. Any other preceding cells may result from delimiters in the text.
 func (r *csvReader) findOuterTextColumn(cells iter.Seq2[int, string]) string {
+	var precedingKinds cellKind
 	for index, cell := range cells {
-		switch {
-		case strings.ContainsAny(cell, "\"\n"+string(r.delimiter)):
-			return ""
-		case index >= len(r.columns) || r.columns[index] == nil:
-		case r.columns[index].isText:
-			return r.describeColumn(index)
-		case isNonBlank(cell) && r.columns[index].name != "claim_id":
-			return ""
+		if precedingKinds == kindDate|kindAmount || strings.ContainsAny(cell, "\"\n"+string(r.delimiter)) {
+			break
 		}
+		if r.getKind(index) == kindText {
+			return r.describeColumn(index)
+		}
+		precedingKinds |= r.getKind(index)
 	}
 	return ""
 }
 
+func (h *header) getKind(index int) cellKind {
+	if index >= len(h.columns) || h.columns[index] == nil {
+		return 0
+	}
+	return h.columns[index].kind
+}
+
 // readRecord returns the next record, and updates lastCells, isFragment and followsFragment.
-func (r *csvReader) readRecord() ([]string, error) {
+// After a syntax error, only text has the cells that the parser did not reach.
+func (r *csvReader) readRecord() (cells []string, text string, err error) {
 	startOffset := r.records.InputOffset()
-	cells, err := r.records.Read()
-	// After a syntax error, text also has the cells that the parser did not reach.
-	text := string(r.unparsed.Next(int(r.records.InputOffset() - startOffset)))
+	cells, err = r.records.Read()
+	text = string(r.unparsed.Next(int(r.records.InputOffset() - startOffset)))
 	if err != nil || slices.ContainsFunc(cells, isNonBlank) {
 		r.lastCells, r.followsFragment = cells, r.isFragment
 		r.isFragment = isNonBlank(text) && r.countAlignedCells(cells) < minAlignedCells &&
 			!hasClaimShape(text, r.delimiter) && newHeader(cells, r.delimiter) == nil
 	}
-	return cells, err
+	return cells, text, err
 }
 
-// countAlignedCells returns the number of a claim's six dates and amounts whose cell is empty or has that type.
+// countAlignedCells returns the number of a claim's six dates and amounts whose cell has that type.
 func (r *csvReader) countAlignedCells(cells []string) (count int) {
-	addMatches := func(hasType func(string) bool, names ...string) {
-		for _, name := range names {
-			if index := r.findColumn(name); index < len(cells) && (!isNonBlank(cells[index]) || hasType(cells[index])) {
-				count++
-			}
+	for index, cell := range cells {
+		if kind := r.getKind(index); kind == kindDate && isDateCell(cell) || kind == kindAmount && isAmountCell(cell) {
+			count++
 		}
 	}
-	addMatches(isDateCell, "loss_date", "coverage.effective_from", "coverage.effective_to")
-	addMatches(isAmountCell, "claimed_cents", "coverage.limit_cents", "coverage.deductible_cents")
 	return count
+}
+
+// checkLineEnd returns an error if text, which is no valid row, begins with the cells of a claim and continues with a
+// row or a header. The missing line break hides a claim ID, so the later rows of that history could not be skipped.
+func (r *csvReader) checkLineEnd(text string) error {
+	cells := strings.Split(text, string(r.delimiter))
+	lastIndex := sort.Search(len(cells), func(index int) bool { return index >= len(r.columns)-1 && hasClaimCells(cells[:index+1]) })
+	if rest := cells[lastIndex:]; len(rest) >= len(r.columns) && hasClaimCells(rest) || newHeader(rest, r.delimiter) != nil {
+		return fmt.Errorf("row %d continues with another row or a header; insert the missing line break", r.rowNumber)
+	}
+	return nil
 }

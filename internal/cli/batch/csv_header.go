@@ -21,25 +21,34 @@ const (
 	delimiters         = ",;\t|"
 )
 
+// cellKind is zero for the ID, the attempt and each fact that is no text.
+type cellKind int
+
+const (
+	kindText cellKind = 1 << iota
+	kindDate
+	kindAmount
+)
+
 // field is a claim field that a CSV column can hold.
 type field struct {
 	name       string
 	isOptional bool
-	isText     bool
+	kind       cellKind
 	parse      func(target *parsedRow, cell string, options *ReadOptions) error
 }
 
 var fields = []*field{
 	{name: "claim_id", parse: bindCell(parseClaimID, func(c *claim.Claim) *string { return &c.ID })},
 	{name: "attempt", isOptional: true, parse: bindCell(parseAttempt, func(c *claim.Claim) *int { return &c.Attempt })},
-	{name: "loss_date", parse: bindCell(parseDate, func(c *claim.Claim) *string { return &c.LossDate })},
-	{name: "claimed_cents", parse: bindCell(parseCents, func(c *claim.Claim) *int64 { return &c.ClaimedCents })},
-	{name: "coverage.type", isText: true, parse: bindCell(parseText, func(c *claim.Claim) *string { return &c.Coverage.Type })},
-	{name: "coverage.limit_cents", parse: bindCell(parseCents, func(c *claim.Claim) *int64 { return &c.Coverage.LimitCents })},
-	{name: "coverage.deductible_cents", parse: bindCell(parseCents, func(c *claim.Claim) *int64 { return &c.Coverage.DeductibleCents })},
-	{name: "coverage.effective_from", parse: bindCell(parseDate, func(c *claim.Claim) *string { return &c.Coverage.EffectiveFrom })},
-	{name: "coverage.effective_to", parse: bindCell(parseDate, func(c *claim.Claim) *string { return &c.Coverage.EffectiveTo })},
-	{name: "narrative", isText: true, parse: bindCell(parseText, func(c *claim.Claim) *string { return &c.Narrative })},
+	{name: "loss_date", kind: kindDate, parse: bindCell(parseDate, func(c *claim.Claim) *string { return &c.LossDate })},
+	{name: "claimed_cents", kind: kindAmount, parse: bindCell(parseCents, func(c *claim.Claim) *int64 { return &c.ClaimedCents })},
+	{name: "coverage.type", kind: kindText, parse: bindCell(parseText, func(c *claim.Claim) *string { return &c.Coverage.Type })},
+	{name: "coverage.limit_cents", kind: kindAmount, parse: bindCell(parseCents, func(c *claim.Claim) *int64 { return &c.Coverage.LimitCents })},
+	{name: "coverage.deductible_cents", kind: kindAmount, parse: bindCell(parseCents, func(c *claim.Claim) *int64 { return &c.Coverage.DeductibleCents })},
+	{name: "coverage.effective_from", kind: kindDate, parse: bindCell(parseDate, func(c *claim.Claim) *string { return &c.Coverage.EffectiveFrom })},
+	{name: "coverage.effective_to", kind: kindDate, parse: bindCell(parseDate, func(c *claim.Claim) *string { return &c.Coverage.EffectiveTo })},
+	{name: "narrative", kind: kindText, parse: bindCell(parseText, func(c *claim.Claim) *string { return &c.Narrative })},
 }
 
 func bindCell[T any](parse func(string, *ReadOptions) (T, error), getTarget func(*claim.Claim) *T) func(*parsedRow, string, *ReadOptions) error {

@@ -2,6 +2,7 @@ package batch
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -15,23 +16,22 @@ var valueCellPattern = regexp.MustCompile(`(?i)^\PL*(?:(?:jan|feb|mar|apr|may|ju
 // hasClaimShape reports whether line has the cells of a claim, in any order of columns. It ignores
 // quoting, because it serves to find the claims that a title or a quoted cell would hide.
 func hasClaimShape(line string, delimiter rune) bool {
-	if strings.Count(line, string(delimiter)) < requiredFieldCount-1 {
-		return false
-	}
-	cells := strings.Split(line, string(delimiter))
-	return countCells(cells, isDateCell) >= 2 && countCells(cells, isAmountCell) >= 2 && countCells(cells, valueCellPattern.MatchString) >= minValueCells
+	return hasClaimCells(strings.Split(line, string(delimiter)))
 }
 
-// isAmountCell also accepts the amounts that isDateCell accepts, such as 20000000 and 2.500.000.
+// hasClaimCells requires only one amount, because another one such as 20000000 looks like a date.
+func hasClaimCells(cells []string) bool {
+	return len(cells) >= requiredFieldCount && countCells(cells, isDateCell) >= 2 && slices.ContainsFunc(cells, isAmountCell) &&
+		countCells(cells, valueCellPattern.MatchString) >= minValueCells
+}
+
 func isAmountCell(cell string) bool {
-	return valueCellPattern.MatchString(cell) && (!datePattern.MatchString(cell) || largeAmountPattern.MatchString(cell))
+	return valueCellPattern.MatchString(cell) && (!datePattern.MatchString(cell) || groupedPattern.MatchString(strings.TrimSpace(cell)))
 }
-
-var largeAmountPattern = regexp.MustCompile(`[0-9]{8}|[0-9][. ][0-9]{3}[. ][0-9]`)
 
 // isDateCell distinguishes a claim from a narrative, whose commas seldom enclose a whole date and nothing else.
 func isDateCell(cell string) bool {
-	return valueCellPattern.MatchString(cell) && datePattern.MatchString(cell)
+	return valueCellPattern.MatchString(cell) && !isAmountCell(cell)
 }
 
 var datePattern = regexp.MustCompile(`\b(?:19|20)[0-9]{6}\b|[0-9][-/. ]\w+[-/. ][0-9]|\pL{3} [0-9]+,? [0-9]{2}|"\pL{3,9} [0-9]+$`)

@@ -43,6 +43,7 @@ func TestQuotedListOfDatesIsNoEnclosedClaim(t *testing.T) {
 func TestUnquotedLineBreakNeverYieldsAPartialNarrative(t *testing.T) {
 	lines := []string{
 		"Rear-ended.", "Rear-ended,", "Rear-ended, at a red light", "1/5/2027 10:32 AM:", `"I was hit"`, `A 55" TV`,
+		"The estimate is $4,825", "Seen on Tuesday, 1/15/2027", "It is forged.,,,,,,,,", ",,,,,,It is forged.",
 		"The shop billed bumper, trunk, lamps, sensors, paint, and labor, $4,825 in all, but the invoice is forged.",
 		"Treated on " + strings.Repeat("1/4/2027, ", 8) + "and 1/5/2027.", "Invoices " + strings.Repeat("46390, ", 8) + "and more",
 	}
@@ -51,9 +52,9 @@ func TestUnquotedLineBreakNeverYieldsAPartialNarrative(t *testing.T) {
 			formatLine := func(template, narrative string) string {
 				return fmt.Sprintf(layout, strings.Join(slices.Insert(strings.Split(template, ",")[:8], narrativeIndex, narrative), ","))
 			}
-			for _, firstLine := range lines {
-				for _, secondLine := range lines {
-					input := formatLine(csvHeader, "narrative") + formatLine(formatCSVLine("A", ""), firstLine+"\n"+secondLine)
+			for _, line := range lines {
+				for _, narrative := range []string{line + "\nIt is forged.", "It is forged.\n" + line, line + "\n" + line} {
+					input := formatLine(csvHeader, "narrative") + formatLine(formatCSVLine("A", ""), narrative)
 					for _, description := range describeRows(input, ReadOptions{IgnoreUnknownColumns: true}) {
 						require.NotContains(t, description, "<nil>", input)
 					}
@@ -68,9 +69,22 @@ func TestUnquotedLineBreakNeverYieldsAPartialNarrative(t *testing.T) {
 func TestInvalidRowDoesNotFailItsNeighbors(t *testing.T) {
 	const header = "coverage.type,claim_id,loss_date,claimed_cents,coverage.limit_cents,coverage.deductible_cents,coverage.effective_from,coverage.effective_to,narrative\n"
 	const values = ",2027-01-03,482500,2500000,50000,2026-06-01,2027-05-31,"
-	for _, invalidRow := range []string{`55" TV,B` + values + "Hail", "home, auto,B" + values + "Hail", "home,B" + values, ",B,,,,,,,", "home,B,today,$48.25,1,1,unknown,2027-05-31,Hail"} {
+	for _, invalidRow := range []string{`55" TV,B` + values + "Hail", "home, auto,B" + values + "Hail", "home,B" + values, "home,B,today,$48.25,1,1,unknown,2027-05-31,Hail"} {
 		lines := describeRows("branch,"+header+",home,A"+values+"Hail\n,"+invalidRow+"\n,home,C"+values+"Hail\n", ReadOptions{IgnoreUnknownColumns: true})
 		requirePrefixes(t, lines, "row 2 A: <nil>", "row 3", "row 4 C: <nil>")
 		require.NotContains(t, lines[1], "<nil>")
+	}
+}
+
+func TestQuotedListOfInvoiceNumbersIsNoEnclosedClaim(t *testing.T) {
+	require.NoError(t, readRowWithNarrative(t, "\"Flood.\nInvoices "+strings.Repeat("20264170, ", 8)+`and 20264171"`).Err)
+}
+
+func TestLineThatJoinsARowToAnotherRowOrAHeaderStopsTheRun(t *testing.T) {
+	for _, narrativeCell := range []string{"Hail.", `"Hail, at night."`} {
+		for _, joinedLine := range []string{"row," + csvHeader, "2," + formatCSVLine("B", narrativeCell)} {
+			input := "row," + csvHeader + "1," + strings.TrimSpace(formatCSVLine("A", narrativeCell)) + joinedLine + "3," + formatCSVRow("B~1")
+			requirePrefixes(t, describeRows(input, ReadOptions{IgnoreUnknownColumns: true}), "fatal: row 2 continues with another row or a header")
+		}
 	}
 }

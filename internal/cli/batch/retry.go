@@ -46,9 +46,10 @@ func (p *poster) postWithRetries(ctx context.Context, subject *claim.Claim, retu
 	return result, err
 }
 
-// SendWithRetries repeats a request that precedes the submissions of a run, as Submit repeats those.
-func SendWithRetries(ctx context.Context, retryTimeout time.Duration, send func(context.Context) error) error {
-	return (&poster{retryTimeout: retryTimeout}).sendWithRetries(ctx, send)
+// NewRetrier returns a function that repeats a request as Submit repeats its submissions.
+// A command uses one for all its requests, because only a gateway that has responded before is awaited.
+func NewRetrier(retryTimeout time.Duration) func(ctx context.Context, send func(context.Context) error) error {
+	return (&poster{retryTimeout: retryTimeout}).sendWithRetries
 }
 
 func (p *poster) sendWithRetries(ctx context.Context, send func(context.Context) error) error {

@@ -23,7 +23,7 @@ func TestGatewayThatStopsBeforeItsFirstResponseIsRetried(t *testing.T) {
 		}
 	}))
 	defer server.Close()
-	require.NoError(t, SendWithRetries(t.Context(), time.Minute, func(ctx context.Context) error {
+	require.NoError(t, NewRetrier(time.Minute)(t.Context(), func(ctx context.Context) error {
 		request, err := http.NewRequestWithContext(ctx, http.MethodPost, server.URL, nil)
 		require.NoError(t, err)
 		response, err := server.Client().Do(request)
