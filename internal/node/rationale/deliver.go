@@ -1,6 +1,7 @@
 package rationale
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -87,7 +88,7 @@ func (p *pipeline) finishTransfer(acknowledgement *wire.ShardAcknowledgement) er
 	p.window.recordTransfer(oldest.flightBytes, time.Since(oldest.startTime)-time.Duration(acknowledgement.StoreMilliseconds)*time.Millisecond)
 	p.outbox.recordAcknowledgement()
 	for index, delivered := range oldest.batch {
-		p.recordAnswer(delivered.segment, acknowledgement.Stored[index])
+		p.recordAnswer(delivered.segment, acknowledgement.Stored[index], acknowledgement.LacksVocabulary)
 		shardBuffers.Put(new(delivered.shard.GetData()))
 	}
 	return nil
@@ -104,7 +105,33 @@ func (p *pipeline) cancelTransfers() {
 func (s *Service) storeBatch(batch *wire.ShardBatch) (*wire.ShardAcknowledgement, error) {
 	start := time.Now()
 	stored, err := s.store.appendShards(batch.GetShards())
-	return &wire.ShardAcknowledgement{Stored: stored, StoreMilliseconds: uint32(time.Since(start).Milliseconds())}, err
+	if err != nil {
+		return nil, err
+	}
+	lacksVocabulary, err := s.store.lacksVocabulary(batch.GetShards())
+	return &wire.ShardAcknowledgement{Stored: stored, StoreMilliseconds: uint32(time.Since(start).Milliseconds()), LacksVocabulary: lacksVocabulary}, err
+}
+
+// lacksVocabulary reports whether the shard of a vocabulary of shards is absent or known to be unreadable.
+func (s *shardStore) lacksVocabulary(shards []*wire.Shard) (bool, error) {
+	var checkedID segmentID
+	for _, shard := range shards {
+		id := segmentID{shard.GetVocabularySegment(), shard.GetAuthor()}
+		if id.number == 0 || id == checkedID {
+			continue
+		}
+		value, err := s.index.getValue(newShardKey(id))
+		if value == nil {
+			return true, err
+		}
+		stored := parseEntry(id, value)
+		unreadable, err := s.index.getValue(newMissingKey(id))
+		if err != nil || bytes.Equal(unreadable, stored.appendTo(nil)) || !s.files.hasLength(stored.file, stored.getEnd()) {
+			return true, err
+		}
+		checkedID = id
+	}
+	return false, nil
 }
 
 func (s *Service) runLocalDelivery() {

@@ -11,6 +11,9 @@ import (
 // errSegmentConflict makes Disperse put its reply into a new segment.
 var errSegmentConflict = errors.New("the segment number is already in use")
 
+// errVocabularyLost has the same effect. The new segment does not use that vocabulary.
+var errVocabularyLost = errors.New("more than f holders lack the vocabulary of the segment")
+
 // dispersal is one segment, from its first reply until enough holders have stored it.
 type dispersal struct {
 	// These fields belong to the batcher, and then to the sealer.
@@ -18,12 +21,16 @@ type dispersal struct {
 	byteCount int
 	byteLimit int
 	number    uint64
-	// hasVocabulary is set if a text is a vocabulary, which must not depend on another.
+	// hasVocabulary is set if the only text is a vocabulary, which must not depend on another.
 	hasVocabulary bool
+	// usedVocabulary is the one with which the segment was packed, or nil.
+	usedVocabulary *vocabulary
 	// subscribers is complete once the segment is sealed.
 	subscribers []subscriber
 
 	waiterCount, storedCount, conflictCount atomic.Int32
+	// lackingCount counts the holders that have stored the shard and lack usedVocabulary, and usableCount the others.
+	lackingCount, usableCount atomic.Int32
 	// done is closed once err is final.
 	done       chan struct{}
 	completion sync.Once
@@ -37,7 +44,7 @@ type subscriber struct {
 }
 
 func (d *dispersal) isFull() bool {
-	return d.byteCount >= d.byteLimit || len(d.texts) >= maxSegmentTexts
+	return d.hasVocabulary || d.byteCount >= d.byteLimit || len(d.texts) >= maxSegmentTexts
 }
 
 // waitForResult returns the result of the segment, or the error of ctx.
@@ -62,7 +69,7 @@ func (d *dispersal) setResult(err error) {
 }
 
 // recordAnswer counts the answer of one holder, which answers at most once.
-func (s *Service) recordAnswer(segment *dispersal, isStored bool) {
+func (s *Service) recordAnswer(segment *dispersal, isStored, lacksVocabulary bool) {
 	membership := s.membership.Load()
 	quorum, faultLimit := membership.GetQuorum(), membership.GetFaultLimit()
 	if !isStored {
@@ -71,8 +78,14 @@ func (s *Service) recordAnswer(segment *dispersal, isStored bool) {
 		}
 		return
 	}
-	storedCount := int(segment.storedCount.Add(1))
-	if storedCount == faultLimit+1 {
+	// A quorum of which at most f lack the vocabulary can rebuild it.
+	lacksVocabulary = lacksVocabulary && segment.usedVocabulary != nil
+	if lacksVocabulary && int(segment.lackingCount.Add(1)) > faultLimit {
+		s.vocabulary.CompareAndSwap(segment.usedVocabulary, nil)
+		segment.setResult(errVocabularyLost)
+		return
+	}
+	if !lacksVocabulary && int(segment.usableCount.Add(1)) == faultLimit+1 {
 		for _, subscribed := range segment.subscribers {
 			select {
 			case subscribed.locators <- Locator{segment.number, subscribed.digest}:
@@ -80,7 +93,7 @@ func (s *Service) recordAnswer(segment *dispersal, isStored bool) {
 			}
 		}
 	}
-	if storedCount == quorum {
+	if int(segment.storedCount.Add(1)) == quorum {
 		segment.setResult(nil)
 	}
 }

@@ -4,7 +4,7 @@
 // shards. Replica i is the holder of shard i. The package maintains these invariants:
 //
 //   - Durability. Disperse returns only when n-f holders have fsynced their shards. The base code has
-//     f+1 data shards, so the segment then survives any f of them.
+//     f+1 data shards, so the segment then survives any f of them. At least f+1 of them hold its vocabulary too.
 //   - Authenticity. A holder accepts a shard only from its author, and never replaces it with one of
 //     another root. A reader needs at least f+1 shards under one root, so one of them comes from an
 //     honest holder. That rule needs no key of the author, so it outlives key replacements.
@@ -26,7 +26,7 @@
 //
 // A segment's number is the time of its sealing in Unix nanoseconds, limited to the 10 s from the ledger's time, so
 // a wrong clock cannot have it dropped early or kept. An author builds each vocabulary from its recent replies, and
-// stores it like a reply, in a segment that uses none. That segment's number is 6 hours
+// stores it like a reply, in a segment of its own that uses none. That segment's number is 6 hours
 // later, so it outlives the segments that use it. Earlier releases of formats 2 and 3 also wrote a high-rate
 // code with n-f-1 data shards, which holders still accept, read and rebuild.
 //

@@ -95,7 +95,8 @@ func (s shardServer) storeGroup(ctx context.Context, author int, group []*queued
 	s.service.peers[author].backlogStart.Store(merged.BacklogStart)
 	for _, batch := range group {
 		stored, duration := result.Stored[:len(batch.Shards)], time.Since(batch.arrivalTime)
-		if err := acknowledge(&wire.ShardAcknowledgement{Stored: stored, StoreMilliseconds: uint32(duration.Milliseconds())}); err != nil {
+		acknowledgement := &wire.ShardAcknowledgement{Stored: stored, StoreMilliseconds: uint32(duration.Milliseconds()), LacksVocabulary: result.LacksVocabulary}
+		if err := acknowledge(acknowledgement); err != nil {
 			return err
 		}
 		result.Stored = result.Stored[len(batch.Shards):]

@@ -180,8 +180,10 @@ type ShardAcknowledgement struct {
 	Stored []bool `protobuf:"varint,1,rep,packed,name=stored,proto3" json:"stored,omitempty"`
 	// The time that the holder took, which the author subtracts to measure the network alone.
 	StoreMilliseconds uint32 `protobuf:"varint,2,opt,name=store_milliseconds,json=storeMilliseconds,proto3" json:"store_milliseconds,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The holder has no shard of a vocabulary_segment of this batch, or of one that it has stored with it.
+	LacksVocabulary bool `protobuf:"varint,3,opt,name=lacks_vocabulary,json=lacksVocabulary,proto3" json:"lacks_vocabulary,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ShardAcknowledgement) Reset() {
@@ -226,6 +228,13 @@ func (x *ShardAcknowledgement) GetStoreMilliseconds() uint32 {
 		return x.StoreMilliseconds
 	}
 	return 0
+}
+
+func (x *ShardAcknowledgement) GetLacksVocabulary() bool {
+	if x != nil {
+		return x.LacksVocabulary
+	}
+	return false
 }
 
 type ShardSummary struct {
@@ -456,10 +465,11 @@ const file_quorate_v1_rationale_proto_rawDesc = "" +
 	"\n" +
 	"ShardBatch\x120\n" +
 	"\x06shards\x18\x01 \x03(\v2\x11.quorate.v1.ShardB\x05\x90\xb5\x18\x80\x02R\x06shards\x12#\n" +
-	"\rbacklog_start\x18\x02 \x01(\x06R\fbacklogStart\"d\n" +
+	"\rbacklog_start\x18\x02 \x01(\x06R\fbacklogStart\"\x8f\x01\n" +
 	"\x14ShardAcknowledgement\x12\x1d\n" +
 	"\x06stored\x18\x01 \x03(\bB\x05\x90\xb5\x18\x80\x02R\x06stored\x12-\n" +
-	"\x12store_milliseconds\x18\x02 \x01(\rR\x11storeMilliseconds\"_\n" +
+	"\x12store_milliseconds\x18\x02 \x01(\rR\x11storeMilliseconds\x12)\n" +
+	"\x10lacks_vocabulary\x18\x03 \x01(\bR\x0flacksVocabulary\"_\n" +
 	"\fShardSummary\x12\x16\n" +
 	"\x06author\x18\x01 \x01(\rR\x06author\x12\x18\n" +
 	"\asegment\x18\x02 \x01(\x06R\asegment\x12\x1d\n" +

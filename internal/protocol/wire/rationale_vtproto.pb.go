@@ -117,6 +117,9 @@ func (this *ShardAcknowledgement) EqualVT(that *ShardAcknowledgement) bool {
 	if this.StoreMilliseconds != that.StoreMilliseconds {
 		return false
 	}
+	if this.LacksVocabulary != that.LacksVocabulary {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -402,6 +405,16 @@ func (m *ShardAcknowledgement) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LacksVocabulary {
+		i--
+		if m.LacksVocabulary {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.StoreMilliseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoreMilliseconds))
 		i--
@@ -680,6 +693,9 @@ func (m *ShardAcknowledgement) SizeVT() (n int) {
 	}
 	if m.StoreMilliseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StoreMilliseconds))
+	}
+	if m.LacksVocabulary {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1179,6 +1195,26 @@ func (m *ShardAcknowledgement) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksVocabulary", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksVocabulary = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2023,6 +2059,26 @@ func (m *ShardAcknowledgement) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksVocabulary", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksVocabulary = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
