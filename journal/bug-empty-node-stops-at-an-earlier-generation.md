@@ -12,7 +12,6 @@ A trace of the simulation showed that the peers had the generation's snapshot bu
 
 **Cost.** One sync of the store for each accepted loss.
 
-**Fix left to try.** None for the reported case. Untested: two acceptances in a row, each followed by a crash of all nodes before any of them has certified the generation's snapshot.
-If that stalls too, keeping every acceptance would let blocks lead through each generation.
+**Later change.** [A crash before that certificate](bug-crash-at-two-acceptances.md) had the same effect, so halted peers now certify the snapshot.
 
 **Test.** `TestEmptyReplicaOfAHaltedQuorumCopiesEveryGeneration` in `internal/sim/clustersim`.

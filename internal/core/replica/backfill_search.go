@@ -15,6 +15,8 @@ type gapSearch struct {
 	// newestEndIndex is the end of the newest gap. limitIndex, unless it is 0, bounds the end of the request.
 	newestEndIndex, limitIndex uint64
 	faultLimit                 int
+	// isDisabled is set during a restore, in which more than f honest peers may hold void entries.
+	isDisabled bool
 
 	// The remaining fields describe the turns for the entry before endIndex.
 	endIndex  uint64
@@ -69,7 +71,7 @@ func (s *gapSearch) selectLimit(archive incompleteArchive) uint64 {
 
 // addResponse splits the gap at response once more than f peers have sent the same first entry.
 func (s *gapSearch) addResponse(archive incompleteArchive, peer int, response *wire.ArchiveResponse) error {
-	if response.EndIndex != s.endIndex {
+	if s.isDisabled || response.EndIndex != s.endIndex {
 		return nil
 	}
 	if len(response.Entries) == 0 {

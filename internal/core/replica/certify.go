@@ -28,8 +28,10 @@ func (e *executor) signCheckpoints() {
 // replica. No generation can start before that record is certified. The signature cannot contradict an absent party,
 // because a replica in its cold start signs no block, so every commit of its log was ordered without it. A running
 // replica has already ruled out newer records.
+//
+// The same applies if the generation has no certified snapshot, which an empty peer needs once the next one has started.
 func (e *executor) mayCertifyEpochEnd() bool {
-	if e.epochs.isLedgerEpochCertified() {
+	if e.epochs.isLedgerEpochCertified() && e.certifier.snapshot.Generation == e.epochs.getChain().GetGeneration() {
 		return false
 	}
 	problem := e.forkDetector.getProblem()
@@ -56,7 +58,7 @@ func (e *executor) storeCertified() {
 }
 
 // storeSnapshotNote syncs the first note of each generation. Without it, an empty peer could not enter that generation
-// after a later one has started, and a halted committee cannot certify the snapshot again.
+// after a later one has started, and a committee that lacks records cannot certify the snapshot again.
 func (e *executor) storeSnapshotNote(certified Certified) {
 	stored, _ := checkpoint.ParseUnverified(e.store.getValue(keySnapshotNote)) // An absent note counts as generation 0.
 	e.store.putValue([]byte{keySnapshotNote}, certified.Note)

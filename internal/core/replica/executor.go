@@ -126,8 +126,13 @@ func (e *executor) Receive(now time.Duration, peer int, message Inbound) {
 	}
 }
 
+// mayBackfill includes a halted replica, whose store the operator may copy over those that hold the archive.
+func (e *executor) mayBackfill() bool {
+	return e.isVoting || e.forkDetector.getProblem() != nil && !e.ledger.IsImporting()
+}
+
 func (e *executor) handleArchiveResponse(peer int, response *wire.ArchiveResponse) {
-	if !e.isVoting {
+	if !e.mayBackfill() {
 		return
 	}
 	gap := e.ledger.NextArchiveRequest()
@@ -138,7 +143,7 @@ func (e *executor) handleArchiveResponse(peer int, response *wire.ArchiveRespons
 		// The operator may replace the next disk once this archive is reported as complete.
 		e.requestSync()
 	}
-	if e.voting.IsAwaitingClaims() && !remainingGap.EqualVT(gap) {
+	if e.isVoting && e.voting.IsAwaitingClaims() && !remainingGap.EqualVT(gap) {
 		e.resumeVoting()
 	}
 }
@@ -170,7 +175,8 @@ func (e *executor) Advance(now time.Duration) (Output, error) {
 	e.startEpoch()
 	e.advanceHistory()
 	e.signCheckpoints()
-	if e.isVoting {
+	if e.mayBackfill() {
+		e.backfill.search.isDisabled = !e.isVoting
 		e.sendMessages(e.backfill.advanceFetch(now, e.GetMembership().GetFaultLimit()))
 	}
 	if e.tryStartTick() {

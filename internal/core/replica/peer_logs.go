@@ -60,7 +60,12 @@ func (d *forkDetector) listUnconfirmedPeers() (unconfirmed replicaset.Set) {
 	case d.hasCompletedColdStart() && !d.isLogCurrent():
 		unconfirmed = d.coldStart.reportedPeers &^ d.coldStart.runningPeers
 	}
-	return unconfirmed &^ (d.peerLogs.prefixPeers | d.peerLogs.confirmingPeers)
+	unconfirmed &^= d.peerLogs.prefixPeers | d.peerLogs.confirmingPeers
+	// Only the last acceptance is known, so nothing would end the blocks of a halted peer where an earlier one has voided them.
+	if d.epochs.isBeforeGeneration() && !d.coldStart.isQuorumStarting(d.epochs.getChain().GetMembership()) {
+		unconfirmed |= ^d.coldStart.runningPeers
+	}
+	return unconfirmed
 }
 
 // isHaltedBehindPeer reports whether the cold start has halted while a peer has executed more records, which may be
