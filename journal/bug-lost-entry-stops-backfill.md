@@ -12,6 +12,9 @@
 
 **What remains.** Entries just below the lost one that at most f nodes hold are not copied, because nothing tells them from a liar's. The archive stays incomplete, so the all-clear does not come. The [survey of rationale shards](bug-survey-stops-at-archive-gap.md) continues after the gap.
 
+**Failed attempt.** A build that splits the gap at the entry of any one peer copied the sole holder's entries. In the simulation, one forged response then left the new disk with the forged entry and none of the 11 below it, although three peers held them.
+The unchanged build fetched all 12 genuine entries in that run.
+
 **Fix left to try.** None for those entries in an existing archive: its certified state commits to them only through the lost entry, so a new disk cannot tell f honest holders from f liars with another chain.
 A Merkle tree over the archive would protect later entries. It changes the replicated state and was not built.
 

@@ -8,6 +8,9 @@
 
 **Why it is open.** Keeping those records trusts a liar, and dropping them can void a certificate. An option with which the operator names the cut was considered and not built: the operator has no more evidence than the nodes. Running the previous release without submissions brings all honest nodes to one cut, at which no f replicas can fail the migration.
 
+**Failed attempts.** Two builds each migrated beside the silent peer. One let a node sign a shorter log than its own, and the other took the cut of a single node as genuine. Both failed
+`TestRecordsOfOneNodeAreDroppedOnlyIfAQuorumLacksThem` and `TestRestoredQuorumDoesNotMigrateAShorterLog`, so they certify a log where only a refusal is safe.
+
 **Fix left to try.** None with the evidence that this release can read. Let f nodes report record R, f+1 report a log without it, and f stay silent. If the silent nodes and one of the f+1 have signed R, which takes one liar, a client may hold its certificate, and R must stay.
 If the f reporters lie, R must go. The other nodes receive the same messages in both cases, so only a refusal is right in both. A replay of the signed blocks of format 1 could separate them. That needs the consensus and ledger of that release, which the runbook has the operator run.
 
