@@ -6,7 +6,7 @@
 
 **Cause.** The node rebuilt the index only if opening it failed, which reads few tables.
 
-**Fix.** A read or a compaction that finds corruption leaves a `CORRUPT` file in the index, and the next open rebuilds it. A start that finds it opens the index again at once. A running node still exits, and needs only a restart.
+**Fix.** A read or a compaction that finds corruption leaves a `CORRUPT` file in the index, and the next open rebuilds it. If the replay at the start finds it, the node opens the index again at once. Otherwise it still exits, and needs only a restart.
 
 **Cost.** None.
 

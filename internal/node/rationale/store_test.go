@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"log/slog"
+	"math/rand/v2"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -232,24 +233,52 @@ func TestReadEntriesIsolatesDamagedRecords(t *testing.T) {
 	require.Equal(t, []*wire.ShardSummary{{Segment: 2}, {Segment: 39}}, queued)
 }
 
+// runStoreProcess opens the store, lists its index and closes it. It returns the disk for the next
+// process, and no entries if the listing or a background compaction has found corruption.
+func runStoreProcess(t *testing.T, disk *vfs.MemFS) (*vfs.MemFS, []entry) {
+	aborted, finished, settings := make(chan struct{}), make(chan error, 1), newDefaultSettings()
+	settings.environment.FileSystem = disk
+	settings.environment.Abort = func(error) {
+		aborted <- struct{}{}
+		select {}
+	}
+	settings.environment = settings.environment.WithDefaults()
+	var entries []entry
+	go func() {
+		store, err := openShardStore(testDirectory, 0, settings, func(error) {})
+		if err == nil {
+			if listed, err := store.index.listEntries(nil); err == nil {
+				entries = listed
+			}
+			err = store.Close()
+		}
+		finished <- err
+	}()
+	select {
+	case <-aborted:
+		return disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))}), nil
+	case err := <-finished:
+		require.NoError(t, err)
+		return disk, entries
+	}
+}
+
 func TestCorruptIndexTableIsRebuiltWithoutTheOperator(t *testing.T) {
 	t.Parallel()
 	indexPath := filepath.Join(testDirectory, indexName)
 	for tableIndex, tableCount := 0, 1; tableIndex < tableCount; tableIndex++ {
-		disk, settings := createStoreDisk(t, 5), newDefaultSettings()
+		disk, failureCount := createStoreDisk(t, 5), 0
 		tables := faultfs.ListFiles(t, disk, indexPath, ".sst")
 		tableCount = len(tables)
 		faultfs.EditFile(t, disk, tables[tableIndex%tableCount], faultfs.FlipBit(0))
-		settings.environment.FileSystem = disk
-		settings.environment = settings.environment.WithDefaults()
-		store, err := openShardStore(testDirectory, 0, settings, func(error) {})
-		require.NoError(t, err, "table %d", tableIndex)
-		// This read fails if the start has not read the table. The node then restarts.
-		_, _ = store.index.listEntries(nil)
-		require.NoError(t, store.Close())
-
-		store = openTestStore(t, disk)
-		require.Equal(t, listRange(0, 5), listStoredNumbers(t, store, 5))
-		require.NoError(t, store.Close())
+		for range 2 {
+			var entries []entry
+			if disk, entries = runStoreProcess(t, disk); entries == nil {
+				failureCount++
+			} else {
+				require.Len(t, entries, 5)
+			}
+		}
+		require.LessOrEqual(t, failureCount, 1, "table %d", tableIndex)
 	}
 }

@@ -145,6 +145,7 @@ func TestDraftCountsTheVoidRecordsOfARestoredBackup(t *testing.T) {
 			r.isGatewayRunning = true
 			r.restoreDisks(disks, nil)
 			r.requireHalt()
+			r.runFor(2 * time.Second) // A replica can halt before its replay ends.
 			require.Equal(t, expectedVoidCount, r.draftAcceptance(r.describeHaltedLog()).VoidRecordCount)
 			r.acceptLoss()
 		}
