@@ -16,8 +16,8 @@ import (
 
 const (
 	reloadInterval = time.Second
-	// An HTTP/2 connection gets a ping after a silence of pingTimeout, and is closed after another. Its
-	// calls then still have half of the default expiry for a retry.
+	// An HTTP/2 connection gets a ping after a silence of pingTimeout, and is closed after another.
+	// A call that started with the silence then has half of the default expiry for a retry. Older ones need their backup calls.
 	pingTimeout = 5 * time.Second
 )
 
@@ -48,7 +48,7 @@ func OpenReloadable(path string, allowSimulator bool) (Model, error) {
 	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout, WriteByteTimeout: 2 * pingTimeout}
 	model := &reloadable{
 		path: path, allowSimulator: allowSimulator,
-		client: &http.Client{Transport: transport, CheckRedirect: refuseForeignRedirect},
+		client: &http.Client{Transport: newConnectionPool(transport), CheckRedirect: refuseForeignRedirect},
 	}
 	if _, err := model.loadEndpointLocked(); err != nil {
 		return nil, fmt.Errorf("model settings %s: %w", path, err)
