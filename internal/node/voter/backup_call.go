@@ -20,6 +20,9 @@ const maxBackupCount = 2
 // The backup calls of up to maxHarmlessBallotCount ballots add little load, even to a slow endpoint.
 const maxHarmlessBallotCount = 4
 
+// A call is probably slow and not lost if minSlowerReplyCount recent replies took longer. Its backup call may displace others at the endpoint.
+const minSlowerReplyCount = 3
+
 // backupMargin is the time before the expiry, beyond the delay of a vote, at which a backup call's answer is used.
 // It covers a pause that is too short to be detected.
 const backupMargin = timing.PauseThreshold + updateInterval
@@ -88,6 +91,19 @@ func (r *race) isBackupCallCongested() bool {
 		!r.hasFailedCall.Load() && e.config.GetAdmission != nil && e.config.GetAdmission().IsOverloaded
 }
 
+// shouldYieldSlot reports whether the ballot defers its backup call, at most until getLastCallTime, because recent replies have taken longer than
+// the primary call so far. One suffices while other calls wait for a slot. It requires the evaluator's mutex.
+func (r *race) shouldYieldSlot() bool {
+	e, slowerCount := r.evaluator, 0
+	for _, latency := range e.hedging.latency.servedLatencies {
+		if latency > e.now-r.callStartTime {
+			slowerCount++
+		}
+	}
+	mayQueueAtEndpoint := slowerCount >= minSlowerReplyCount && e.limiter.ballotCount > maxHarmlessBallotCount
+	return e.now < r.getLastCallTime() && (mayQueueAtEndpoint || slowerCount > 0 && len(e.limiter.requests) > 0)
+}
+
 func (r *race) startDueBackupCall() {
 	if r.settings.Hedging == model.HedgingOff || r.backupCount == maxBackupCount || len(r.answers) > 0 ||
 		!r.isCallInFlight.Load() || r.attempt.isWaiting.Load() || r.attempt.isDecided.Load() {
@@ -96,10 +112,11 @@ func (r *race) startDueBackupCall() {
 	e := r.evaluator
 	e.lockState()
 	defer e.mutex.Unlock()
-	if r.isBackupCallCongested() {
+	shouldYield := r.shouldYieldSlot()
+	if r.isBackupCallCongested() || shouldYield && r.backupCount == 1 {
 		r.cancelBackupCall()
 	}
-	if !r.isBackupCallDue() {
+	if shouldYield || !r.isBackupCallDue() {
 		return
 	}
 	e.hedging.budget.spendCall()

@@ -428,3 +428,53 @@ func TestDissentingBackupAnswerPrecedesTheExpiryAfterAPause(t *testing.T) {
 		require.Less(t, time.Since(f.startTime), testTimeout-pauseDuration)
 	})
 }
+
+// countLostSlowAnswers offers 89% of the capacity of 12 slots. Every third claim takes 16 s, and the others 2 s.
+func countLostSlowAnswers(t *testing.T, settings string) (lostCount int64) {
+	runWithLoadFixture(t, "models: {defaults: {"+formatConstantLatency(time.Millisecond)+"}, settings: {"+settings+"}}", func(_ *testing.T, f *loadFixture) {
+		const ballotCount = 150
+		slots, latencies := make(chan struct{}, 12), map[string]time.Duration{}
+		for index := uint64(3); index <= ballotCount; index += 3 {
+			latencies[simmodel.GenerateClaim(1, index, 0).ID] = 16 * time.Second
+		}
+		f.intercept = func(ctx context.Context, call model.Call) error {
+			select {
+			case slots <- struct{}{}:
+				delay.Sleep(ctx, max(latencies[call.Claim.ID], 2*time.Second))
+				<-slots
+			case <-ctx.Done():
+			}
+			return ctx.Err()
+		}
+		for range ballotCount {
+			f.ballots.Go(func() { f.evaluateBallot(firstOrdinal) })
+			time.Sleep(625 * time.Millisecond)
+		}
+		f.ballots.Wait()
+		lostCount = ballotCount - f.answeredCount.Load()
+	})
+	return lostCount
+}
+
+func TestBackupCallsDisplaceNoSlowAnswer(t *testing.T) {
+	for _, settings := range []string{"hedging: off", "max_concurrency: 12", ""} {
+		assert.Zero(t, countLostSlowAnswers(t, settings), "settings %q", settings)
+	}
+}
+
+func TestLostRequestAmongSlowRepliesGetsABackupCall(t *testing.T) {
+	runWithLoadFixture(t, "models: {defaults: {"+formatConstantLatency(2*time.Second)+"}}", func(t *testing.T, f *loadFixture) {
+		var primaryCount atomic.Int64
+		f.intercept = func(ctx context.Context, call model.Call) error {
+			if call.Index == 0 {
+				delay.Sleep(ctx, []time.Duration{0, 0, 14 * time.Second, 0, time.Hour}[primaryCount.Add(1)%5])
+			}
+			return ctx.Err()
+		}
+		for range 100 {
+			f.forceBurst(t, 1)
+			time.Sleep(625 * time.Millisecond)
+		}
+		f.requireAnsweredShare(t, 1)
+	})
+}

@@ -57,9 +57,11 @@ func (r *race) callWithRetries() Evaluation {
 		reply, err := r.makePrimaryCall(kind, call)
 		failure, isFailure := errors.AsType[*model.EndpointError](err)
 		if !isFailure {
-			if wasRateLimited && r.ctx.Err() == nil {
+			if r.lastFailure != nil && r.ctx.Err() == nil {
 				e.lockState()
-				e.limiter.confirmationEndTime = e.now + limitLifetime
+				if e.recordRecovery(r.lastFailure); wasRateLimited {
+					e.limiter.confirmationEndTime = e.now + limitLifetime
+				}
 				e.mutex.Unlock()
 			}
 			return e.evaluateAndRecordReply(r.ctx, call, reply, err)
@@ -68,6 +70,7 @@ func (r *race) callWithRetries() Evaluation {
 		call.RetryCount++
 		r.hasFailedCall.Store(true)
 		e.lockState()
+		r.lastFailure, r.lastFailureTime = failure, e.now
 		r.finishBallotProbe(err)
 		e.raiseSuspicion()
 		suspicion, remainingTime := e.outage.suspicion, r.deadline-e.timeoutTime

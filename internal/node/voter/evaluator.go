@@ -70,6 +70,8 @@ type ModelEvaluator struct {
 	hedging           hedgingState
 	outage            outageDetector
 	isOrderingStalled bool
+	// intermittentEndTimes holds the value of now until which each class of failures counts as intermittent.
+	intermittentEndTimes map[failureClass]time.Duration
 	// stallDuration is the part of now in which ordering stalled.
 	stallDuration time.Duration
 }
@@ -79,7 +81,7 @@ func NewModelEvaluator(config EvaluatorConfig) *ModelEvaluator {
 	ctx, cancel := context.WithCancel(context.Background())
 	e := &ModelEvaluator{
 		config: config, logSamplers: map[string]*rate.Sometimes{}, ctx: ctx, stopWorkers: cancel,
-		startTime: time.Now(), limiter: concurrencyLimiter{timeout: config.Timeout},
+		startTime: time.Now(), limiter: concurrencyLimiter{timeout: config.Timeout}, intermittentEndTimes: map[failureClass]time.Duration{},
 	}
 	for _, reason := range ListAbstentionReasons() {
 		e.logSamplers[reason] = &rate.Sometimes{Interval: logInterval}

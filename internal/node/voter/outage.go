@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/internal/concurrency/delay"
+	"github.com/lorvane/quorate/internal/node/model"
 )
 
 const (
@@ -90,6 +91,8 @@ type outageDetector struct {
 	cancelProbe context.CancelFunc
 	// probingRace is the ballot whose primary call replaces the probe, or nil.
 	probingRace *race
+	// probeFailure is the latest failure of a probe since one was served, or nil.
+	probeFailure *model.EndpointError
 	// isIdleProbe is true if the latest probe started without a suspicion.
 	isIdleProbe bool
 	// These count from the start of the process.
@@ -210,6 +213,7 @@ func (r *race) waitForRecovery(ctx context.Context, s *suspicion, isFirstFailure
 		defer e.mutex.Unlock()
 		s.waitingRaces = slices.DeleteFunc(s.waitingRaces, func(other *race) bool { return other == r })
 	}()
+	retryTime := r.lastFailureTime + max(r.lastFailure.RetryAfter, minBackOff)
 	for {
 		e.lockState()
 		hasEnded, isHeld := e.outage.suspicion != s, e.outage.defersAbstentions(s, e.now)
@@ -220,11 +224,14 @@ func (r *race) waitForRecovery(ctx context.Context, s *suspicion, isFirstFailure
 			e.outage.retryAfterTime = 0
 		}
 		isClaimRefused := !s.isConfirmed && s.failedProbeCount == 0 && isPromptError && e.outage.acceptedStartTime > r.callStartTime
+		isIntermittent := r.isFailureIntermittent()
+		isCallDue = isCallDue || isIntermittent && e.now >= retryTime
 		e.mutex.Unlock()
-		if hasEnded || isCallDue || isClaimRefused {
-			return wasOutage || isCallDue
+		isResolved := hasEnded || isClaimRefused
+		if isCallDue || isResolved && wasOutage {
+			return true
 		}
-		if !isHeld || !delay.Sleep(ctx, updateInterval) {
+		if (isResolved || !isHeld) && !isIntermittent || !delay.Sleep(ctx, updateInterval) {
 			return false
 		}
 	}

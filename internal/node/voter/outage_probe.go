@@ -88,11 +88,12 @@ func (e *ModelEvaluator) probeEndpoint(ctx context.Context, call model.Call) {
 	failure, isFailure := errors.AsType[*model.EndpointError](err)
 	isTimeout := err != nil && ctx.Err() != nil
 	if s := o.suspicion; s != nil && isFailure {
-		s.maxErrorLatency = max(s.maxErrorLatency, e.now-startTime)
+		s.maxErrorLatency, o.probeFailure = max(s.maxErrorLatency, e.now-startTime), failure
 	}
 	switch {
 	case !isFailure && !isTimeout:
-		o.servedProbeStartTime = startTime
+		e.recordRecovery(o.probeFailure)
+		o.servedProbeStartTime, o.probeFailure = startTime, nil
 		e.recordEndpointSuccess(startTime)
 	case errors.Is(ctx.Err(), context.Canceled):
 		o.nextProbeTime = e.now

@@ -54,6 +54,9 @@ type race struct {
 	extraCallCount, runningCount int
 	// hasFailedCall is set by the primary call when it fails. A hedge would then ignore its back-off.
 	hasFailedCall atomic.Bool
+	// lastFailure ended a request of the primary call at lastFailureTime. Only that call uses them.
+	lastFailure     *model.EndpointError
+	lastFailureTime time.Duration
 	// answers holds the valid answers in their order of arrival.
 	answers []*callResult
 	// abstention is that of the primary call, or the last one if the policy has rejected several replies.
