@@ -133,7 +133,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 ### Open, wholly or in part
 
 - [An amendment got a final 409 while its original was being uploaded](bug-amendment-passes-uploading-original.md)
-- [A backup of the discarded side of a fork can pass for the kept log](bug-backup-of-a-discarded-fork.md)
+- [A backup of the discarded side of a fork passed for the kept log](bug-backup-of-a-discarded-fork.md)
 - [A burst on a batching endpoint aborts admitted claims](bug-burst-on-a-batching-endpoint-aborts.md)
 - [A claim that is reported as dropped can stay on disk](bug-dropped-claim-stays-on-disk.md)
 - [Faulty replicas can report room and then support nothing](bug-false-report-of-room.md)
@@ -160,7 +160,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A load that starts from idle gets 429 if the model takes over 8 s](bug-slow-cold-model-is-refused.md)
 - [A sudden slowdown of a saturated endpoint aborted admitted claims](bug-slowdown-aborts-admitted-claims.md)
 - [Claims in flight miss 30 s during a lasting slowdown](bug-slowdown-delays-admitted-claims.md)
-- [A volume snapshot beside an older node directory counts as intact](bug-snapshot-beside-older-witness.md)
+- [A volume snapshot beside an older node directory counted as intact](bug-snapshot-beside-older-witness.md)
 - [A disputed claim is paid if its dissenters are stopped for too long](bug-stopped-dissenter-misses-expiry.md)
 - [A truncated prompt could vote](bug-truncated-prompt-votes.md)
 
@@ -170,6 +170,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [Abandoned submissions kept their sockets during an outage](bug-abandoned-requests-keep-sockets.md)
 - [A generation that Ollama aborted could vote](bug-aborted-ollama-generation-votes.md)
 - [A node abstained without a call although its endpoint worked again](bug-abstention-after-recovery.md)
+- [`accept-loss` blamed a healthy node](bug-accept-loss-blames-a-healthy-node.md)
 - [`accept-loss` timed out without naming a rejected checkpoint](bug-accept-loss-hides-a-rejection.md)
 - [`accept-loss` reported only a timeout after it had taken effect](bug-accept-loss-hides-its-effect.md)
 - [`accept-loss` voided a log that a running node of format 1 held](bug-accepted-loss-ignores-format-1-holder.md)
@@ -177,6 +178,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [An accepted loss revived records that an earlier one had voided](bug-accepted-loss-revives-void-records.md)
 - [Liars could let an activation stop four honest nodes](bug-activation-counts-false-supporters.md)
 - [A failed admin command changed some committees](bug-admin-command-applies-partly.md)
+- [An admin command failed long before its timeout](bug-admin-command-ignores-timeout.md)
 - [An admin command could succeed on a stale status](bug-admin-reads-stale-status.md)
 - [The all-clear did not depend on the shards that votes require](bug-all-clear-without-voted-shards.md)
 - [One amendment admitted a whole waiting history beyond the admission limit](bug-amendment-admits-whole-history.md)
@@ -215,9 +217,11 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [An outdated page of the console read its whole history every 2 s](bug-console-rereads-history.md)
 - [The console did not say whether a resolution was saved](bug-console-unreported-outcome.md)
 - [A context's cause changed the meaning of the Go client's errors](bug-context-cause-changes-errors.md)
+- [A low estimate of the context turned a denial into an abstention](bug-context-estimate-drops-dissent.md)
 - [Context probes delayed a timely denial until the claim was paid](bug-context-probes-delay-dissent.md)
 - [Context probes ignored `max_concurrency` and the call budget](bug-context-probes-exceed-limits.md)
 - [Restored copies from before an upgrade continued on a timer](bug-copied-store-of-an-earlier-release.md)
+- [A corrupt shard index stopped every start](bug-corrupt-shard-index-stops-start.md)
 - [The last log line of a corrupt store lacked the repair](bug-corruption-error-on-two-lines.md)
 - [One damaged token file prevented another token's revocation](bug-damaged-token-blocks-revocation.md)
 - [A date after an unquoted line break hid the cut of a narrative](bug-date-hides-a-line-break.md)
@@ -242,6 +246,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [The JavaScript example changed a claim that was not UTF-8](bug-example-replaces-invalid-utf8.md)
 - [An exhausted quota was not an outage under load](bug-exhausted-quota-not-detected.md)
 - [One token's expiry failed and reordered the submissions of other tokens](bug-expired-token-fails-other-tokens.md)
+- [`verify` accepted edits to an export](bug-export-accepts-edits.md)
 - [The pages of an export came from both sides of an accepted loss](bug-export-mixes-two-logs.md)
 - [An export never finished on a link of 256 kbit/s to the gateway](bug-export-page-exceeds-slow-link.md)
 - [`export --claims` never finished on a slow link](bug-export-slow-link.md)
@@ -250,6 +255,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A fact's column was dropped because of its punctuation](bug-fact-heading-dropped.md)
 - [A failed context probe cost denials for minutes](bug-failed-filler-probe-is-reused.md)
 - [A draft in a failed stream was paid](bug-failed-stream-counted-as-complete.md)
+- [The record of false token counts never expired](bug-false-counts-never-expire.md)
 - [A paused node reported a stalled disk](bug-false-disk-stall.md)
 - [One faulty replica could stop an empty cluster of version 1](bug-false-format-1-report.md)
 - [False holds added up the delays of single model outages](bug-false-holds-stop-timers.md)
@@ -266,6 +272,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [The kept side of a fork executed, and owed, the claims of the discarded side](bug-fork-sides-mix.md)
 - [Backups of format 1 could not be restored after a later key change](bug-format-1-backup-after-a-key-change.md)
 - [A node with data of format 1 could not join migrated peers](bug-format-1-node-never-joins.md)
+- [A backup made of hard links counted as intact](bug-hard-linked-backup-counts-as-intact.md)
 - [Default hedging added wrong commits](bug-hedging-hides-dissent.md)
 - [The 8-of-13 code lost rationales with six lost disks](bug-high-rate-code-loses-rationales.md)
 - [Amendments on one HTTP/2 connection committed out of order](bug-http2-streams-reorder.md)
@@ -287,6 +294,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A long answer window prevented the revotes of later claims](bug-long-window-delays-revotes.md)
 - [A lost `add-client-key` could not be repeated](bug-lost-client-key-cannot-be-added.md)
 - [A lost policy was replaced by the current one, and a replay could differ](bug-lost-policy-replaced-by-current.md)
+- [A missing line break hid a row, and its history was reordered](bug-missing-line-break-hides-row.md)
 - [`model eval` scored against a resolution that was itself overturned](bug-model-eval-overturned-resolution.md)
 - [A new disk omitted claims that its peers retained](bug-new-disk-prunes-open-claims.md)
 - [A cluster under rules version 2 let a retry undo a denial](bug-no-holds-before-activation.md)
@@ -309,6 +317,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A paused gateway reordered originals, overturns and batches](bug-pause-guard-misses-submissions.md)
 - [After a gateway pause, an amendment overtook its original](bug-pause-guard-uses-parsing-order.md)
 - [A gateway pause let the later of two different requests for one claim ID win](bug-pause-reorders-one-claim-id.md)
+- [A paused node reported a loss](bug-pause-reported-as-a-halt.md)
 - [A paused gateway reordered amendments](bug-paused-gateway-reorders.md)
 - [`quorate payments` repeated a page that the gateway had truncated](bug-payments-repeats-a-truncated-page.md)
 - [`/v1/payments` answered `503` later than documented](bug-payments-time-out-late.md)
@@ -330,6 +339,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [Claims that the endpoint refused held their room](bug-refused-claims-hold-room.md)
 - [An amendment that was refused for its terms could be replayed](bug-refused-terms-replayed.md)
 - [Ten claims that always got 429 lowered the concurrency limit to 1](bug-rejected-claims-lower-concurrency.md)
+- [The stated delay of a relay omitted the detection of a failed link](bug-relay-bound-omits-detection.md)
 - [Relay frames of faulty replicas throttled the links between honest nodes](bug-relay-frames-throttle-forwarder.md)
 - [Shards of a relayed author were neither rebuilt nor counted as at risk](bug-relayed-segments-never-rebuilt.md)
 - [A node repaired a damaged shard file into that file](bug-repair-into-damaged-shard-file.md)
@@ -345,6 +355,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [Tokens without the scope `read` saw resolutions](bug-resolution-without-read-scope.md)
 - [Two kinds of resolution upheld a dissent without refunding it](bug-resolutions-miss-refunds.md)
 - [The OpenRouter example let a plugin turn a quotation into a vote](bug-response-healing-hides-prose.md)
+- [A gateway's restart between two pages ended `export` and `payments`](bug-restart-between-pages.md)
 - [Faults of nodes in turn postponed expiries, and a full restart shortened them](bug-restart-resets-timers.md)
 - [Repeated restarts hid a replica that never voted](bug-restarts-hide-missed-ballots.md)
 - [A node that restarted often never pruned](bug-restarts-prevent-pruning.md)
@@ -392,6 +403,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [An uncertified epoch record blocked `accept-loss` forever](bug-uncertified-epoch-blocks-accept-loss.md)
 - [A narrative could spell a control token](bug-unescaped-control-token.md)
 - [A stream with an unknown error event voted](bug-unknown-stream-event-ignored.md)
+- [A witness that could not be saved hid every later rollback](bug-unwritable-witness-hides-rollback.md)
 - [`quorate up` never became ready after a replacement](bug-up-after-replacement.md)
 - [An upgrade with a full stop was taken for a restore](bug-upgrade-taken-for-a-restore.md)
 - [A slow upload was reported as an invalid claim](bug-upload-timeout-is-invalid-claim.md)
@@ -404,6 +416,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [`verify` missed a fork if one side was a page of an export](bug-verify-skips-forks-of-export-pages.md)
 - [An abort of rules version 2 with eight denials held no retry](bug-version-2-abort-opens-no-dissent.md)
 - [A void record made one node refuse a resolution that the others accepted](bug-void-adoption-hides-policy.md)
+- [A void archive entry supplied another claim](bug-void-entry-supplies-another-claim.md)
 - [A node whose backup held a void epoch exited without naming the repair](bug-void-epoch-backup-exits.md)
 - [Under rules version 2, a vote from before an accepted loss could exclude an honest replica](bug-void-vote-under-rules-2.md)
 - [A snapshot of the data volume counted as intact](bug-volume-snapshot-counts-as-intact.md)

@@ -18,14 +18,19 @@ func decodeExactly[T any](data []byte) (*T, error) {
 	if err := json.Unmarshal(data, value, json.RejectUnknownMembers(true)); err != nil {
 		return nil, err
 	}
-	expected, err := json.Marshal(value)
-	if err != nil {
+	if err := checkEncoding(data, value); err != nil {
 		return nil, err
 	}
-	if !isEqualJSON(data, expected) {
-		return nil, fmt.Errorf("member %s is missing, superfluous or not in its standard encoding", findDifference(data, expected))
-	}
 	return value, nil
+}
+
+// checkEncoding returns an error unless data is equal as JSON to the encoding of value.
+func checkEncoding(data []byte, value any) error {
+	expected, err := json.Marshal(value)
+	if err == nil && !isEqualJSON(data, expected) {
+		return fmt.Errorf("member %s is missing, superfluous or not in its standard encoding", findDifference(data, expected))
+	}
+	return err
 }
 
 func isEqualJSON(first, second jsontext.Value) bool {

@@ -88,7 +88,7 @@ func ReadExport(input io.Reader) iter.Seq2[ExportRecord, error] {
 	return func(yield func(ExportRecord, error) bool) {
 		errStopped := errors.New("the caller has stopped")
 		var families []string
-		err := visitExportLines(newDecoder(input), nil, func(line *ExportLine) error {
+		err := visitExportLines(newDecoder(input), nil, func(line *ExportLine, _ jsontext.Value) error {
 			if line.Start != nil {
 				families = line.Start.Families
 			}
@@ -108,7 +108,7 @@ func ReadExport(input io.Reader) iter.Seq2[ExportRecord, error] {
 }
 
 // visitExportLines decodes each line. firstLine is nil unless the caller has already read it.
-func visitExportLines(decoder *jsontext.Decoder, firstLine jsontext.Value, visit func(*ExportLine) error) error {
+func visitExportLines(decoder *jsontext.Decoder, firstLine jsontext.Value, visit func(*ExportLine, jsontext.Value) error) error {
 	isAfterEnd := false
 	for number, encoded := 1, firstLine; ; number, encoded = number+1, nil {
 		var line ExportLine
@@ -129,7 +129,7 @@ func visitExportLines(decoder *jsontext.Decoder, firstLine jsontext.Value, visit
 		case number == 1 && line.Export.Version != ExportVersion:
 			return fmt.Errorf("export version is %d; this release reads version %d", line.Export.Version, ExportVersion)
 		case err == nil:
-			err = visit(&line)
+			err = visit(&line, encoded)
 		}
 		if err != nil {
 			return fmt.Errorf("line %d: %w", number, err)

@@ -29,7 +29,7 @@ func (v documentVerifier) verifyExportPage(data []byte) (string, error) {
 	}
 	// This is a second pass, because a record is evidence of a fork only once the end of its section has proved it.
 	var section []*ExportLine
-	err = visitExportLines(newDecoder(bytes.NewReader(encoded)), nil, func(line *ExportLine) error {
+	err = visitExportLines(newDecoder(bytes.NewReader(encoded)), nil, func(line *ExportLine, _ jsontext.Value) error {
 		if line.Start != nil {
 			section = nil
 		}

@@ -2,6 +2,7 @@ package verify
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -38,7 +39,10 @@ func (v *Verifier) verifyExport(decoder *jsontext.Decoder, firstLine jsontext.Va
 		}
 		proof.earlier[earlier.Origin] = earlier
 	}
-	if err := visitExportLines(decoder, firstLine, proof.addLine); err != nil {
+	addExactLine := func(line *ExportLine, encoded jsontext.Value) error {
+		return cmp.Or(checkEncoding(encoded, line), proof.addLine(line))
+	}
+	if err := visitExportLines(decoder, firstLine, addExactLine); err != nil {
 		return "", err
 	}
 	if committee := len(proof.summaries); committee < len(v.config.Committees) {
@@ -162,6 +166,9 @@ func (p *exportProof) addRecord(line *ExportLine) error {
 	switch {
 	case line.Audit != nil:
 		section.auditCount++
+		if line.Audit.Result.SupersededBy != "" {
+			return errors.New("audit has superseded_by, which is not certified and is no part of an export")
+		}
 		if !bytes.Equal(line.Audit.Result.Certificate.Record, line.Record) {
 			return errors.New("audit belongs to another record")
 		}

@@ -122,3 +122,13 @@ func TestReadExportReportsTruncation(t *testing.T) {
 	}
 	require.Equal(t, []string{"CLM-1", "CLM-2", "the export is truncated after line 4"}, results)
 }
+
+func TestExportWithAnUncertifiedEditIsInvalid(t *testing.T) {
+	log := newFixture(t, 1).newExampleLog(4)
+	lines := log.buildExport(1, 4)
+	_, err := log.verifier.VerifyExport(strings.NewReader(strings.Replace(log.encodeExport(lines).String(), `{"index":2,`, `{"audit":null,"index":2,`, 1)))
+	require.ErrorContains(t, err, "member .audit is missing, superfluous")
+	lines[2].Audit = log.newAudit()
+	lines[2].Audit.Result.SupersededBy = "CLM-1~1"
+	require.ErrorContains(t, log.verifyExportLines(lines), "superseded_by")
+}

@@ -18,8 +18,8 @@ func newPaymentsCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "payments",
 		Short: "List each change in what a claim is owed",
-		Long: `List the changes from --after to the current end of the log. For each, pay owed_cents less what you
-have already paid on that claim ID. Standard error gets the cursor for the next run.
+		Long: `List the changes from --after to the current end of the log. For the last change of each claim ID,
+pay owed_cents less what you have already paid on it. Standard error gets the cursor for the next run.
 The decisions of simulated models owe nothing, so a simulated cluster has no payments.`,
 		Args: cobra.NoArgs,
 	}
