@@ -15,7 +15,7 @@ Behind a proxy that counts tokens, the search for the context made up to eleven 
 | Wait | Bound |
 |---|---|
 | A reply, for a filler probe | 7 s from the start of the call, or twice its latency and 1 s. Split probes start before then, and take the filler's slot if they need it. |
-| A call, for the slot of a context probe | None remains. The call preempts the newest probe, which starts again later. |
+| A call, for the slot of a context probe | 8.5 s from the probe's start. The call then [preempts the probe](bug-preempted-probes-drop-dissent.md), which starts again later. |
 | A call, for the slot of an outage probe | 1.25 median latencies from the probe's start. It then is the one request beyond the limit. |
 | A reply, for the search behind a counting proxy | Three rounds of concurrent requests. |
 
@@ -26,5 +26,5 @@ A server that has truncated a prompt reads about as much of a filler, so a fille
 **Limit.** A long prompt must not vote without evidence, and each probe needs a slot for its latency. With one slot, five split probes therefore follow the wait in sequence.
 If the server reports no usage or false counts, only a filler gives evidence, so the node abstains while every filler hangs.
 
-**Test.** `TestAnswerIsTimelyIfEveryFillerProbeHangs`, `TestCallPreemptsAContextProbe`, `TestLostOutageProbeReleasesTheOnlySlot`, `TestSearchBehindACountingProxyTakesThreeRounds`.
+**Test.** `TestAnswerIsTimelyIfEveryFillerProbeHangs`, `TestCallPreemptsOnlyOverdueContextProbes`, `TestLostOutageProbeReleasesTheOnlySlot`, `TestSearchBehindACountingProxyTakesThreeRounds`.
 `TestSlowFillerProbeRevealsACountingProxy` and `TestOverdueFillerProbeVoidsEvidenceFromFalseCounts` bound the cost.

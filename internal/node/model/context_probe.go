@@ -83,9 +83,9 @@ func (p *contextProbe) isReusable(startTime time.Time, retryDelay time.Duration)
 // sendProbe repeats request after a transient failure, because a failed probe would discard the model's answer.
 func (e *endpoint) sendProbe(ctx context.Context, kind requestKind, request chatRequest) (Reply, error) {
 	for retryCount := 0; ; retryCount++ {
-		reply, err := e.postProbe(ctx, kind, request)
+		reply, err := e.postProbe(ctx, &probeSlot{kind: kind}, request)
 		for errors.Is(err, errPreempted) {
-			reply, err = e.postProbe(ctx, kind, request)
+			reply, err = e.postProbe(ctx, &probeSlot{kind: kind, isOverdue: true}, request)
 		}
 		failure, isFailure := errors.AsType[*EndpointError](err)
 		if !isFailure || !failure.IsTransient || retryCount == maxProbeRetryCount || failure.RetryAfter > time.Second ||
@@ -96,10 +96,10 @@ func (e *endpoint) sendProbe(ctx context.Context, kind requestKind, request chat
 }
 
 // postProbe makes one request and reports its cost. The reply has a text only if that is complete.
-func (e *endpoint) postProbe(ctx context.Context, kind requestKind, request chatRequest) (reply Reply, err error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	releaseSlot, err := e.limiter.acquireProbeSlot(ctx, kind, cancel)
+func (e *endpoint) postProbe(ctx context.Context, slot *probeSlot, request chatRequest) (reply Reply, err error) {
+	ctx, slot.cancel = context.WithCancelCause(ctx)
+	defer slot.cancel(nil)
+	releaseSlot, err := e.limiter.acquireProbeSlot(ctx, slot)
 	if err != nil {
 		return reply, err
 	}

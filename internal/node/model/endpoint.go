@@ -102,6 +102,7 @@ func (e *endpoint) requestCompletion(ctx context.Context, call Call) (Reply, err
 	}
 	var check *truncationCheck
 	if !call.IsReplyUnused {
+		defer e.limiter.registerCheck()()
 		check = e.prepareTruncationCheck(ctx, request)
 	}
 	response, err := e.postRequest(ctx, request)

@@ -1,7 +1,6 @@
 package model_test
 
 import (
-	"context"
 	"net/http"
 	"slices"
 	"strings"
@@ -55,25 +54,6 @@ func TestAnswerIsTimelyIfEveryFillerProbeHangs(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestCallPreemptsAContextProbe(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var inFlightCount atomic.Int32
-		source := openModel(t, defaultSettings, func(request *http.Request, body string) response {
-			defer inFlightCount.Add(-1)
-			assert.EqualValues(t, 1, inFlightCount.Add(1))
-			return delayFillers(contextServer{}, time.Hour)(request, body)
-		})
-		defer time.Sleep(time.Minute) // Probes outlive their calls.
-		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-		defer cancel()
-		_, err := source.Ask(ctx, model.Call{Claim: buildClaim(strings.Repeat("van ", 2500)), Policy: checker.GetDefaultPolicy(), ConcurrencyLimit: 1})
-		require.ErrorIs(t, err, context.DeadlineExceeded)
-		startTime := time.Now()
-		require.NoError(t, askWithNarrative(source, "Dent.", 1))
-		require.Equal(t, time.Second, time.Since(startTime))
-	})
 }
 
 func TestSlowFillerProbeRevealsACountingProxy(t *testing.T) {
@@ -192,4 +172,28 @@ func TestOverdueFillerProbeVoidsEvidenceFromFalseCounts(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		require.ErrorIs(t, sender.sendPrompt(4000, true), model.ErrPromptTruncated)
 	})
+}
+
+func TestCallPreemptsOnlyOverdueContextProbes(t *testing.T) {
+	for fillerDelay, expectedCanceledCount := range map[time.Duration]int32{7 * time.Second: 0, time.Hour: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			var inFlightCount, canceledCount atomic.Int32
+			source := openModel(t, defaultSettings, func(request *http.Request, body string) response {
+				defer inFlightCount.Add(-1)
+				assert.EqualValues(t, 1, inFlightCount.Add(1))
+				if isFillerProbe(body) && !delay.Sleep(request.Context(), fillerDelay) {
+					canceledCount.Add(1)
+					return response{}
+				}
+				return contextServer{omitsUsage: true}.serveRequest(request, body)
+			})
+			defer time.Sleep(time.Minute) // Probes outlive their calls.
+			go func() { _ = askWithNarrative(source, strings.Repeat("van ", 2500), 1) }()
+			time.Sleep(2 * time.Second)
+			startTime := time.Now()
+			require.NoError(t, askWithNarrative(source, "Dent.", 1))
+			require.LessOrEqual(t, time.Since(startTime), checker.GetDefaultPolicy().GetAnswerWindow())
+			require.Equal(t, expectedCanceledCount, canceledCount.Load(), "fillerDelay %s", fillerDelay)
+		})
+	}
 }

@@ -5,7 +5,12 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 )
+
+// preemptionDelay is the default answer window. While another answer may depend on a context probe, a call
+// preempts it only after that time. A timely reply after that wait still precedes the default expiry.
+const preemptionDelay = 8500 * time.Millisecond
 
 // errPreempted is the cause of a context probe's cancellation if another request needs its slot.
 var errPreempted = errors.New("context probe was preempted")
@@ -24,6 +29,8 @@ const (
 type probeSlot struct {
 	kind   requestKind
 	cancel context.CancelCauseFunc
+	// isOverdue is true after preemptionDelay, or from the start if the probe has been preempted before.
+	isOverdue bool
 }
 
 // requestLimiter keeps probes from raising the requests in flight above the limit on calls. The voter applies that limit to
@@ -39,6 +46,8 @@ type requestLimiter struct {
 	preemptedCount   int
 	// splitPriorityCount is the number of calls whose split probes replace a failed or overdue filler probe.
 	splitPriorityCount int
+	// checkCount is the number of calls whose answers may depend on a context probe.
+	checkCount int
 	// changed is closed at the next change of a count. It is nil while no request waits.
 	changed chan struct{}
 }
@@ -62,7 +71,13 @@ func (l *requestLimiter) waitUntil(ctx context.Context, condition func() bool) e
 
 // addToCount requires l.mutex.
 func (l *requestLimiter) addToCount(count *int, delta int) {
-	if *count += delta; l.changed != nil {
+	*count += delta
+	l.notifyWaiters()
+}
+
+// notifyWaiters requires l.mutex.
+func (l *requestLimiter) notifyWaiters() {
+	if l.changed != nil {
 		close(l.changed)
 		l.changed = nil
 	}
@@ -71,10 +86,10 @@ func (l *requestLimiter) addToCount(count *int, delta int) {
 // getFreeSlotCount requires l.mutex.
 func (l *requestLimiter) getFreeSlotCount() int { return l.limit - l.callCount - l.probeCount }
 
-// preemptProbes cancels the newest probes of the given kinds until slotCount slots are free or about to be. It requires l.mutex.
-func (l *requestLimiter) preemptProbes(slotCount int, kinds ...requestKind) {
+// preemptProbes cancels the newest probes that satisfy isEligible until slotCount slots are free or about to be. It requires l.mutex.
+func (l *requestLimiter) preemptProbes(slotCount int, isEligible func(*probeSlot) bool) {
 	for index := len(l.preemptibleSlots) - 1; index >= 0 && l.getFreeSlotCount()+l.preemptedCount < slotCount; index-- {
-		if slot := l.preemptibleSlots[index]; slices.Contains(kinds, slot.kind) {
+		if slot := l.preemptibleSlots[index]; isEligible(slot) {
 			slot.cancel(errPreempted)
 			l.preemptibleSlots = slices.Delete(l.preemptibleSlots, index, index+1)
 			l.preemptedCount++
@@ -96,7 +111,7 @@ func (l *requestLimiter) acquireCallSlot(ctx context.Context, limit int, isOutag
 	defer l.addToCount(&l.waitingCounts[kind], -1)
 	if err := l.waitUntil(ctx, func() bool {
 		if !isOutageProbe {
-			l.preemptProbes(l.waitingCounts[callRequest], fillerRequest, splitRequest)
+			l.preemptProbes(l.waitingCounts[callRequest], func(slot *probeSlot) bool { return slot.isOverdue || l.checkCount == 0 })
 		}
 		return isOutageProbe && !isIdle || l.probeCount == 0 || l.getFreeSlotCount() > 0
 	}); err != nil {
@@ -111,8 +126,9 @@ func (l *requestLimiter) acquireCallSlot(ctx context.Context, limit int, isOutag
 }
 
 // acquireProbeSlot yields to the waiting calls. A split probe also yields to the waiting filler probes, unless
-// prioritizeSplitProbes has reversed that order. cancel must end the request.
-func (l *requestLimiter) acquireProbeSlot(ctx context.Context, kind requestKind, cancel context.CancelCauseFunc) (releaseSlot func(), err error) {
+// prioritizeSplitProbes has reversed that order. slot.cancel must end the request.
+func (l *requestLimiter) acquireProbeSlot(ctx context.Context, slot *probeSlot) (releaseSlot func(), err error) {
+	kind := slot.kind
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.waitingCounts[kind]++
@@ -125,16 +141,22 @@ func (l *requestLimiter) acquireProbeSlot(ctx context.Context, kind requestKind,
 		if kind != preferredKind {
 			reservedCount += l.waitingCounts[preferredKind]
 		} else if kind == splitRequest {
-			l.preemptProbes(reservedCount+l.waitingCounts[splitRequest], fillerRequest)
+			l.preemptProbes(reservedCount+l.waitingCounts[splitRequest], func(slot *probeSlot) bool { return slot.kind == fillerRequest })
 		}
 		return l.getFreeSlotCount() > reservedCount
 	}); err != nil {
 		return nil, err
 	}
-	slot := &probeSlot{kind, cancel}
+	timer := time.AfterFunc(preemptionDelay, func() {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		slot.isOverdue = true
+		l.notifyWaiters()
+	})
 	l.preemptibleSlots = append(l.preemptibleSlots, slot)
 	l.probeCount++
 	return func() {
+		timer.Stop()
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		if index := slices.Index(l.preemptibleSlots, slot); index >= 0 {
@@ -148,13 +170,22 @@ func (l *requestLimiter) acquireProbeSlot(ctx context.Context, kind requestKind,
 
 // prioritizeSplitProbes lets split probes preempt filler probes until restorePriority is called.
 func (l *requestLimiter) prioritizeSplitProbes() (restorePriority func()) {
-	addPriority := func(delta int) {
+	return l.incrementCount(&l.splitPriorityCount)
+}
+
+// registerCheck protects context probes for preemptionDelay, until unregisterCheck is called.
+func (l *requestLimiter) registerCheck() (unregisterCheck func()) {
+	return l.incrementCount(&l.checkCount)
+}
+
+func (l *requestLimiter) incrementCount(count *int) (decrementCount func()) {
+	addDelta := func(delta int) {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
-		l.addToCount(&l.splitPriorityCount, delta)
+		l.addToCount(count, delta)
 	}
-	addPriority(1)
-	return func() { addPriority(-1) }
+	addDelta(1)
+	return func() { addDelta(-1) }
 }
 
 func (l *requestLimiter) hasFreeSlot() bool {
