@@ -25,7 +25,7 @@ func (c *committee) checkNoLongerLog(ctx context.Context, draft *checkpoint.Loss
 	chain := c.epochs.Load()
 	var checks errgroup.Group
 	for replica, state := range states {
-		if err := checkLogNotLonger(state, draft); err != nil {
+		if err := c.checkNodeLog(state, draft); err != nil {
 			return describeHolder(draft, replica, chain.GetMembership().Replicas[replica].Address, err)
 		}
 	}
@@ -75,6 +75,14 @@ func (c *committee) checkLogAtAddress(ctx context.Context, address string, isRep
 	state, err := rpc.NewClientServiceClient(channel).ExchangeHistory(ctx, &wire.HistoryReport{IsDrafting: true})
 	if err != nil && isRunning.Load() {
 		return describeSilentHolder(err)
+	}
+	return c.checkNodeLog(state, draft)
+}
+
+// checkNodeLog also fails on a shorter log if the void records of draft would replace valid ones of it.
+func (c *committee) checkNodeLog(state *wire.HistoryState, draft *checkpoint.LossAcceptance) error {
+	if validCount := c.epochs.Load().CountValidRecords(state); draft.VoidRecordCount > 0 && validCount > draft.GetInheritedSize() {
+		return fmt.Errorf("holds %d valid records, and only %d of the quorum's are proved to be valid", validCount, draft.GetInheritedSize())
 	}
 	return checkLogNotLonger(state, draft)
 }

@@ -6,7 +6,7 @@
 
 **Cause.** A halted node completed its state transfer, but fetched the archive only once it was ready.
 
-**Fix.** A halted node fetches the archive too. It follows only the hash chain, because more than f of its peers may hold void entries. A large archive takes time, so the runbook also prefers a store that had no state transfer, and keeps the others until the all-clear.
+**Fix.** A halted node fetches the archive too. It follows only the hash chain, because more than f of its peers may hold void entries. A large archive takes time, so the node logs the end of the fetch. The runbook awaits that line, and keeps the other stores until the all-clear.
 
 **Cost.** None.
 

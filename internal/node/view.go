@@ -133,6 +133,9 @@ func (n *node) publishView(current *view) error {
 	if current.counters.StateTransfers != previous.counters.StateTransfers {
 		n.logger.Info("installed a certified snapshot", "log_size", current.logSize)
 	}
+	if previous.hasArchiveGap && !current.hasArchiveGap {
+		n.logger.Info("fetched the archive")
+	}
 	if current.membership != previous.membership {
 		n.logger.Info("epoch changed", "epoch", current.membership.Epoch)
 		n.connectPeers(current.membership)

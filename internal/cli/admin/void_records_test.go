@@ -58,3 +58,36 @@ func TestVoidRecordsAreKeptOnlyOnRequest(t *testing.T) {
 		require.EqualValues(t, 1, losses[0].Acceptance.VoidRecordCount)
 	})
 }
+
+func TestLongerVoidLogIsNotAcceptedWhileANodeHoldsValidRecords(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{})
+	c.StopGateway()
+	adminDirectory := deployment.GetAdminDirectory(c.Directory)
+	addClientKeys := func(names ...string) {
+		runInSession(t, adminDirectory, func(ctx context.Context, session *admin.Session) {
+			for _, name := range names {
+				_, err := session.AddClientKey(ctx, name, t.TempDir()+"/key", nil)
+				require.NoError(t, err)
+			}
+		})
+	}
+	addClientKeys("void-1", "void-2", "void-3", "void-4", "void-5", "void-6", "void-7", "void-8")
+	restoreNode := backUpNodes(t, c)
+	restartCommitteeWithEmptyDisks(c, 0)
+	require.Zero(t, acceptLoss(t, adminDirectory)[0].Acceptance.Size)
+	// Without node 0, the next certificate needs node 3.
+	c.StopNode(0)
+	addClientKeys("valid")
+	for _, step := range []func(int){c.StopNode, restoreNode, c.StartNode} {
+		for index := range 3 {
+			step(index)
+		}
+	}
+	runInSession(t, adminDirectory, func(ctx context.Context, session *admin.Session) {
+		session.AllowVoidRecords()
+		_, _, err := session.AcceptLoss(ctx, "")
+		require.ErrorContains(t, err, "replica 3 holds 1 valid records")
+	})
+}

@@ -39,7 +39,6 @@ func (d *forkDetector) describeHaltedLog(state *wire.HistoryState) {
 		return
 	}
 	state.StateDigest, state.EpochCertificates = d.ledger.ComputeStateDigest(), d.epochs.getChain().EncodedCertificates
-	state.LogGeneration = d.ledger.GetGeneration()
 	if accepted := d.epochs.getChain().Acceptance; accepted != nil && accepted.Size <= d.ledger.GetLogSize() {
 		root, err := d.ledger.ComputeLogRoot(accepted.Size)
 		state.IncludesAcceptedLog = d.store.checkError(err) && root == accepted.Root

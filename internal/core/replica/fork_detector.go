@@ -224,7 +224,7 @@ func (d *forkDetector) describeLog(includesCheckpoints bool) *wire.HistoryState 
 	chain := d.epochs.getChain()
 	state := &wire.HistoryState{LossAcceptance: chain.EncodedAcceptance, IncludesCheckpoints: includesCheckpoints, LogSize: d.ledger.GetLogSize()}
 	if root := d.ledger.GetLogRoot(); !d.ledger.IsImporting() {
-		state.CommitIndex, state.LogRoot = d.ledger.GetCommitIndex(), root[:]
+		state.CommitIndex, state.LogRoot, state.LogGeneration = d.ledger.GetCommitIndex(), root[:], d.ledger.GetGeneration()
 	}
 	if problem := d.getProblem(); problem != nil {
 		state.Problem = problem.Error()

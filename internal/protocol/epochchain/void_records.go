@@ -17,3 +17,11 @@ func (c *Chain) countVoidRecords(state *wire.HistoryState) uint64 {
 	}
 	return state.LogSize
 }
+
+// CountValidRecords returns how many records at the start of the log of state no accepted loss can have voided.
+func (c *Chain) CountValidRecords(state *wire.HistoryState) uint64 {
+	if state == nil {
+		return 0
+	}
+	return state.LogSize - c.countVoidRecords(state)
+}

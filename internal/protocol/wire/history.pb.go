@@ -177,6 +177,8 @@ type HistoryState struct {
 	CommitIndex uint64 `protobuf:"varint,7,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	LogSize     uint64 `protobuf:"varint,3,opt,name=log_size,json=logSize,proto3" json:"log_size,omitempty"`
 	LogRoot     []byte `protobuf:"bytes,4,opt,name=log_root,json=logRoot,proto3" json:"log_root,omitempty"`
+	// The generation in which commit_index was ordered. That of a backup can precede that of loss_acceptance.
+	LogGeneration uint32 `protobuf:"varint,14,opt,name=log_generation,json=logGeneration,proto3" json:"log_generation,omitempty"`
 	// Only earlier releases set it.
 	EpochDigests [][]byte `protobuf:"bytes,5,rep,name=epoch_digests,json=epochDigests,proto3" json:"epoch_digests,omitempty"`
 	// Why the node's log keeps it from signing, and the operator action; empty if it does not.
@@ -192,8 +194,6 @@ type HistoryState struct {
 	EndorsedDigest     []byte `protobuf:"bytes,12,opt,name=endorsed_digest,json=endorsedDigest,proto3" json:"endorsed_digest,omitempty"`
 	// The client keys that the node knows to be revoked, in this log or in lost records.
 	RevokedClientKeys [][]byte `protobuf:"bytes,13,rep,name=revoked_client_keys,json=revokedClientKeys,proto3" json:"revoked_client_keys,omitempty"`
-	// The generation in which commit_index was ordered. That of a backup can precede that of loss_acceptance.
-	LogGeneration uint32 `protobuf:"varint,14,opt,name=log_generation,json=logGeneration,proto3" json:"log_generation,omitempty"`
 	// The log begins with all the records that loss_acceptance has kept.
 	IncludesAcceptedLog bool `protobuf:"varint,15,opt,name=includes_accepted_log,json=includesAcceptedLog,proto3" json:"includes_accepted_log,omitempty"`
 	unknownFields       protoimpl.UnknownFields
@@ -265,6 +265,13 @@ func (x *HistoryState) GetLogRoot() []byte {
 	return nil
 }
 
+func (x *HistoryState) GetLogGeneration() uint32 {
+	if x != nil {
+		return x.LogGeneration
+	}
+	return 0
+}
+
 func (x *HistoryState) GetEpochDigests() [][]byte {
 	if x != nil {
 		return x.EpochDigests
@@ -321,13 +328,6 @@ func (x *HistoryState) GetRevokedClientKeys() [][]byte {
 	return nil
 }
 
-func (x *HistoryState) GetLogGeneration() uint32 {
-	if x != nil {
-		return x.LogGeneration
-	}
-	return 0
-}
-
 func (x *HistoryState) GetIncludesAcceptedLog() bool {
 	if x != nil {
 		return x.IncludesAcceptedLog
@@ -363,7 +363,8 @@ const file_quorate_v1_history_proto_rawDesc = "" +
 	"\x14includes_checkpoints\x18\x02 \x01(\bR\x13includesCheckpoints\x12!\n" +
 	"\fcommit_index\x18\a \x01(\x04R\vcommitIndex\x12\x19\n" +
 	"\blog_size\x18\x03 \x01(\x04R\alogSize\x12\x1f\n" +
-	"\blog_root\x18\x04 \x01(\fB\x04\x88\xb5\x18 R\alogRoot\x12.\n" +
+	"\blog_root\x18\x04 \x01(\fB\x04\x88\xb5\x18 R\alogRoot\x12%\n" +
+	"\x0elog_generation\x18\x0e \x01(\rR\rlogGeneration\x12.\n" +
 	"\repoch_digests\x18\x05 \x03(\fB\t\x88\xb5\x18 \x90\xb5\x18\x80\bR\fepochDigests\x12\x1f\n" +
 	"\aproblem\x18\x06 \x01(\tB\x05\x88\xb5\x18\x80 R\aproblem\x12?\n" +
 	"\x12epoch_certificates\x18\b \x03(\fB\x10\x88\xb5\x18\x80\x80\x04\x90\xb5\x18\x80\b\x98\xb5\x18\x80\x01R\x11epochCertificates\x12&\n" +
@@ -372,8 +373,7 @@ const file_quorate_v1_history_proto_rawDesc = "" +
 	" \x01(\fB\x04\x88\xb5\x18 R\vstateDigest\x12/\n" +
 	"\x13endorsed_generation\x18\v \x01(\rR\x12endorsedGeneration\x12-\n" +
 	"\x0fendorsed_digest\x18\f \x01(\fB\x04\x88\xb5\x18 R\x0eendorsedDigest\x129\n" +
-	"\x13revoked_client_keys\x18\r \x03(\fB\t\x88\xb5\x18 \x90\xb5\x18\x80\bR\x11revokedClientKeys\x12%\n" +
-	"\x0elog_generation\x18\x0e \x01(\rR\rlogGeneration\x122\n" +
+	"\x13revoked_client_keys\x18\r \x03(\fB\t\x88\xb5\x18 \x90\xb5\x18\x80\bR\x11revokedClientKeys\x122\n" +
 	"\x15includes_accepted_log\x18\x0f \x01(\bR\x13includesAcceptedLog:\a\xb0\xb5\x18\x80\x80\x80\x01B3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
 
 var (
