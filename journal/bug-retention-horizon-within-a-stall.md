@@ -15,11 +15,17 @@ Dating an entry after its commit would not suffice, because the first commits af
 
 **Cost.** Up to about 30 s of claims from before the horizon stay on disk until a later horizon. An entry grows by 2 or 3 bytes.
 
-**Still open** for a horizon that lies before the activation of rules version 4. The entries of that time lack the number, and their hash chain and replay are fixed.
-A node could derive it from the later tallies. But a new disk would then wait for ever for entries that peers of the earlier release have already deleted,
-and it cannot tell that from peers that withhold them. A fix needs replicated state that says under which rules each horizon was set, and was not built.
-`TestRetentionKeepsAClaimOfRulesVersion3ThatWasSentWithinAStall` is expected to fail.
+**Fix for earlier rules.** Their entries lack the number, and their hash chain is fixed. A node there deletes only up to the newest claim that was decided before the horizon,
+because that decision follows the submission of every earlier claim. No replicated state changes, so the fix needs no activation.
+An earlier release may already have deleted more. A new disk therefore stops at an entry from before the horizon that more than f peers have deleted.
+
+On four real nodes under rules version 3, seven of eight claims that were sent after the horizon were dropped. Now none is, also after all four disks have been replaced.
+
+**Its cost.** The votes and overturns after that claim stay until a later horizon. If an earlier release has applied the horizon, a new disk can lack its all-clear until more than f peers are upgraded.
+
+**Its limit,** from reading the code. Rules version 3 can abort on five ballots. If four of them are from liars that also report old clocks, the time of that record can still precede its claim's submission.
 
 [Overturns](bug-retention-drops-later-overturn.md) and [new disks](bug-new-disk-prunes-open-claims.md) needed fixes of their own.
 
-**Test.** `TestRetentionKeepsAClaimThatWasSentAfterAHorizonWithinAStall`.
+**Tests.** `TestRetentionKeepsAClaimThatWasSentAfterAHorizonWithinAStall`, `TestRetentionKeepsAClaimOfRulesVersion3ThatWasSentWithinAStall`, `TestRetentionKeepsAnOverturnOfRulesVersion3ThatWasSentWithinAStall`,
+`TestJoinedNodeSkipsOnlyExpiredEntriesThatAnEarlierReleaseHasDeleted` and `TestBackfillSkipsOnlyEntriesThatMoreThanFPeersHaveDeleted`.

@@ -27,6 +27,11 @@ type archive struct {
 	overturns []*wire.Tally
 	// firstNeededIndex is the first entry of the running commit, or that of the oldest claim that was open before it.
 	firstNeededIndex uint64
+	// cachedRetention is a final result of findFirstNeededIndex, which would otherwise read the same records at every snapshot.
+	cachedRetention struct {
+		horizonMs int64
+		index     uint64
+	}
 	// sweptIndex is the first retained index for which PruneSharedBlocks has nothing left to do.
 	sweptIndex  uint64
 	voteBuffer  voteBuffer
@@ -91,7 +96,7 @@ func (a *archive) ImportArchive(response *wire.ArchiveResponse) (accepted bool, 
 	if gapIndex < 0 {
 		return false, nil
 	}
-	gap, isHorizonApplied := a.manifest.Gaps[gapIndex], false
+	gap, expiredCount := a.manifest.Gaps[gapIndex], uint64(0)
 	for _, encoded := range response.Entries {
 		digest := sha256.Sum256(encoded)
 		var entry wire.ArchiveEntry
@@ -102,14 +107,8 @@ func (a *archive) ImportArchive(response *wire.ArchiveResponse) (accepted bool, 
 		gap.EndIndex--
 		gap.Digest = bytes.Clone(entry.PreviousDigest)
 		a.writeArchiveEntry(gap.EndIndex, encoded, &entry)
-		if end := gap.EndIndex - entry.NeededPredecessorCount; !isHorizonApplied && end > a.manifest.FirstRetainedIndex && entry.PreviousTimeMs < a.state.RetentionHorizonMs {
-			if err := a.skipExpiredEntries(end); err != nil {
-				return false, err
-			}
-			isHorizonApplied = true
-		}
-		if gapIndex = slices.Index(a.manifest.Gaps, gap); gapIndex < 0 {
-			break
+		if entry.PreviousTimeMs < a.state.RetentionHorizonMs {
+			expiredCount = max(expiredCount, gap.EndIndex)
 		}
 		if gap.EndIndex == gap.FirstIndex {
 			if err := a.extendGapOverVoidEntries(gap); err != nil {
@@ -125,6 +124,11 @@ func (a *archive) ImportArchive(response *wire.ArchiveResponse) (accepted bool, 
 		return false, nil
 	}
 	defer a.auditedBlocks.Purge()
+	if expiredCount > a.manifest.FirstRetainedIndex {
+		if err := a.skipExpiredEntries(expiredCount); err != nil {
+			return false, err
+		}
+	}
 	return true, a.commitWithManifest()
 }
 

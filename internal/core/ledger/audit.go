@@ -94,11 +94,42 @@ func (v *View) CheckRetention(recordIndex uint64) error {
 	if err != nil {
 		return err
 	}
-	maxSubmissionTimeMs := entry.GetTime().UnixMilli()
-	if resolution := entry.Resolution; resolution != nil && resolution.Overturns {
-		maxSubmissionTimeMs += getNearestRules(resolution.RulesVersion).Ledger.OverturnLagMilliseconds
+	var lagMilliseconds int64
+	isOverturn := entry.Resolution != nil && entry.Resolution.Overturns
+	if isOverturn {
+		lagMilliseconds = getNearestRules(entry.Resolution.RulesVersion).Ledger.OverturnLagMilliseconds
 	}
-	if maxSubmissionTimeMs < v.retentionHorizon.UnixMilli() {
+	if entry.GetTime().UnixMilli()+lagMilliseconds >= v.retentionHorizon.UnixMilli() {
+		return nil
+	}
+	if isOverturn {
+		return v.checkOverturnRetention(recordIndex, getNearestRules(entry.Resolution.RulesVersion).Ledger.RetainsOpenClaims)
+	}
+	return ErrDropped
+}
+
+// checkOverturnRetention returns ErrDropped if the archive entries up to the horizon prove that retention deletes the
+// overturn at recordIndex. Unlike the time of a decision, its own proves nothing about the claims before it, which may keep it.
+func (v *View) checkOverturnRetention(recordIndex uint64, hasPredecessorCounts bool) error {
+	stored, err := v.archive.readArchivedTally(recordIndex)
+	if errors.Is(err, ErrNotArchived) {
+		// A node that has joined after the deletion has no row for the tally.
+		return ErrDropped
+	} else if err != nil {
+		return err
+	}
+	claimIndex, horizonMs, isLaterClaimClosed := stored.ClaimLocation.GetArchiveIndex(), v.retentionHorizon.UnixMilli(), false
+	for index := claimIndex + 1; index < v.archiveSize; index++ {
+		entry, err := v.archive.readStoredEntry(index)
+		if err != nil || entry.PreviousTimeMs >= horizonMs {
+			return err
+		}
+		if isLaterClaimClosed || hasPredecessorCounts && index-entry.NeededPredecessorCount > claimIndex {
+			return ErrDropped
+		}
+		isLaterClaimClosed = entry.GetTally().GetInput() != nil && entry.GetTally().ClaimLocation.GetArchiveIndex() >= claimIndex
+	}
+	if v.archiveTimeMs < horizonMs && (isLaterClaimClosed || hasPredecessorCounts) {
 		return ErrDropped
 	}
 	return nil

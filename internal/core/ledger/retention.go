@@ -58,24 +58,6 @@ func (a *archive) applyRetention(oldestSnapshotCommitIndex uint64) error {
 	return a.commitWithManifest()
 }
 
-// findRetentionIndex returns the first entry that the horizon retains, or 0 if the stored entries allow no deletion.
-func (a *archive) findRetentionIndex() (uint64, error) {
-	first := a.manifest.FirstRetainedIndex
-	if isExpired, err := a.isEntryExpired(first); !isExpired {
-		return 0, err
-	}
-	var searchErr error
-	end := first + uint64(sort.Search(int(a.state.ArchiveSize-first), func(offset int) bool {
-		isExpired, err := a.isEntryExpired(first + uint64(offset))
-		searchErr = cmp.Or(searchErr, err)
-		return !isExpired
-	}))
-	if searchErr != nil {
-		return 0, searchErr
-	}
-	return a.findFirstNeededIndex(end)
-}
-
 // skipExpiredEntries ends a back-fill where the peers have deleted the entries, or will, but not above maxIndex.
 // An imported entry alone does not prove that index: one from before rules version 4 names no open claims.
 func (a *archive) skipExpiredEntries(maxIndex uint64) error {
@@ -89,41 +71,111 @@ func (a *archive) skipExpiredEntries(maxIndex uint64) error {
 	return err
 }
 
-// findFirstNeededIndex lowers end, the first entry that has not expired, to keep the claims that were open at its
-// time. The certified time lags, so they may have been sent after the horizon. It returns 0 if it cannot tell yet.
-func (a *archive) findFirstNeededIndex(end uint64) (uint64, error) {
-	if end < a.state.ArchiveSize {
-		entry, err := a.readStoredEntry(end)
-		if a.findGap(end) != nil || errors.Is(err, kv.ErrUnreadableValue) {
-			return 0, nil
-		} else if err != nil {
-			return 0, err
-		}
-		end -= entry.NeededPredecessorCount
+// SkipDeletedEntries ends a back-fill at endIndex, below which an honest peer must have deleted the entries. Earlier
+// releases kept fewer than findRetentionIndex does. It does nothing unless the times of those entries precede the horizon.
+func (a *archive) SkipDeletedEntries(endIndex uint64) error {
+	if gap := a.findGap(endIndex - 1); gap == nil || gap.EndIndex != endIndex {
+		return nil
 	}
-	if a.findFirstOverturnIndex(a.openClaims.findFirstIndex(end)) < end {
-		return 0, nil
+	end, neededCount, err := a.findFirstEntryFrom(a.state.RetentionHorizonMs)
+	if err != nil || endIndex > a.findFirstOpenIndex(end-neededCount) {
+		return ignoreUnreadableEntry(err)
 	}
-	return end, nil
+	a.dropArchivePrefix(endIndex)
+	return a.commitWithManifest()
 }
 
-// isEntryExpired reports whether a later entry that the node holds proves that the archive entry at
-// index is older than the horizon.
-func (a *archive) isEntryExpired(index uint64) (bool, error) {
-	next := index + 1
-	for _, gap := range a.manifest.Gaps {
-		if gap.FirstIndex <= next && next < gap.EndIndex {
-			next = gap.EndIndex
+func ignoreUnreadableEntry(err error) error {
+	if errors.Is(err, kv.ErrUnreadableValue) || errors.Is(err, ErrNotArchived) {
+		return nil
+	}
+	return err
+}
+
+// findRetentionIndex returns the first entry that the horizon retains, or 0 if the stored entries allow no deletion.
+func (a *archive) findRetentionIndex() (uint64, error) {
+	index, err := a.findFirstNeededIndex()
+	if err != nil {
+		return 0, ignoreUnreadableEntry(err)
+	}
+	return index, nil
+}
+
+// findFirstNeededIndex keeps each claim that was open at the horizon and follows all claims that were decided before it.
+// The certified time lags, so it may have been sent after the horizon. It returns 0 if it cannot tell yet.
+func (a *archive) findFirstNeededIndex() (uint64, error) {
+	end, neededCount, err := a.findFirstEntryFrom(a.state.RetentionHorizonMs)
+	minIndex, openIndex := max(end-neededCount, a.manifest.FirstRetainedIndex), a.findFirstOpenIndex(end)
+	if err != nil || end == a.manifest.FirstRetainedIndex || openIndex < minIndex {
+		return 0, err
+	}
+	if cached := a.cachedRetention; cached.horizonMs == a.state.RetentionHorizonMs && cached.index == a.manifest.FirstRetainedIndex {
+		return cached.index, nil
+	}
+	if openIndex < end {
+		return minIndex, nil
+	}
+	recordCount, err := a.countExpiredRecords()
+	if err != nil {
+		return 0, err
+	}
+	if neededCount == 0 {
+		if hasCounts, err := a.hasPredecessorCounts(recordCount); hasCounts || err != nil {
+			return end, err
+		}
+		// Any claim may have been open. Those of format 1 have no time, and every horizon drops them.
+		if minIndex, err = a.searchEntryTime(1); err != nil {
+			return 0, err
 		}
 	}
-	if next == a.state.ArchiveSize {
-		return a.state.ArchiveTimeMs < a.state.RetentionHorizonMs, nil
+	index, err := a.findDecidedArchiveSize(minIndex, recordCount)
+	// Only a tally that an accepted loss has voided can name an index above end.
+	if index = min(index, end); err == nil && len(a.manifest.Gaps) == 0 {
+		a.cachedRetention.horizonMs, a.cachedRetention.index = a.state.RetentionHorizonMs, index
 	}
-	entry, err := a.readStoredEntry(next)
-	if errors.Is(err, kv.ErrUnreadableValue) {
-		return false, nil
+	return index, err
+}
+
+// findFirstOpenIndex returns the lowest archive index with an open claim or overturn, or end if that is lower.
+func (a *archive) findFirstOpenIndex(end uint64) uint64 {
+	return a.findFirstOverturnIndex(a.openClaims.findFirstIndex(end))
+}
+
+// findFirstEntryFrom returns the result of searchEntryTime, and the NeededPredecessorCount of that entry.
+func (a *archive) findFirstEntryFrom(timeMs int64) (index, neededCount uint64, err error) {
+	if index, err = a.searchEntryTime(timeMs); err != nil || index == a.state.ArchiveSize {
+		return index, 0, err
 	}
-	return err == nil && entry.PreviousTimeMs < a.state.RetentionHorizonMs, err
+	if a.findGap(index) != nil {
+		return index, 0, ErrNotArchived
+	}
+	entry, err := a.readStoredEntry(index)
+	return index, entry.GetNeededPredecessorCount(), err
+}
+
+// searchEntryTime returns the first retained index whose entry the node cannot prove to be older than timeMs.
+func (a *archive) searchEntryTime(timeMs int64) (index uint64, err error) {
+	first := a.manifest.FirstRetainedIndex
+	index = first + uint64(sort.Search(int(a.state.ArchiveSize-first), func(offset int) bool {
+		entryTimeMs, readErr := a.readMaxPreviousTime(first + uint64(offset) + 1)
+		err = cmp.Or(err, readErr)
+		return readErr != nil || entryTimeMs >= timeMs
+	}))
+	return index, err
+}
+
+// readMaxPreviousTime returns the time of the entry before index. If index is in a gap, it returns that of the gap's last entry.
+func (a *archive) readMaxPreviousTime(index uint64) (timeMs int64, err error) {
+	for _, gap := range a.manifest.Gaps {
+		if gap.FirstIndex <= index && index < gap.EndIndex {
+			index = gap.EndIndex
+		}
+	}
+	if index == a.state.ArchiveSize {
+		return a.state.ArchiveTimeMs, nil
+	}
+	entry, err := a.readStoredEntry(index)
+	return entry.GetPreviousTimeMs(), err
 }
 
 // dropArchivePrefix adds the deletion of the entries below end to the batch and to the manifest.

@@ -2,38 +2,42 @@ package ledger
 
 import (
 	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/internal/core/rules"
-	"github.com/lorvane/quorate/internal/testutil/knownissue"
+	"github.com/lorvane/quorate/internal/testutil/selection"
 )
 
-// The archive entries of rules version 3 do not say which claims were open.
+// Claim B is ordered after A and decided before the horizon, which proves that A was sent before it.
 func TestClaimThatIsDecidedAfterTheHorizonExpiresWithItsSubmission(t *testing.T) {
 	f, all := newFixtureWithRules(t, 3), listRange(0, replicaCount)
 	f.options.SnapshotInterval = 1
 	f.reportClocks(all, startTime)
 	subject := f.admitClaim("A", 1)
+	f.executeRound(all, f.encodePinnedVote(f.admitClaim("B", 1), approval))
 	f.reportClocks(all, startTime.Add(2*time.Second))
 	f.executeRound(all, f.encodePinnedVote(subject, abstention))
 	horizon := startTime.Add(time.Millisecond)
 	findExpired := func(horizon time.Time) *uint64 {
-		found, err := f.GetView().FindSubmittedBefore([]uint64{0}, horizon.UnixMilli())
+		found, err := f.GetView().FindSubmittedBefore([]uint64{1}, horizon.UnixMilli())
 		require.NoError(t, err)
 		return found
 	}
 	require.Nil(t, findExpired(startTime))
-	require.Equal(t, new(uint64(0)), findExpired(horizon))
+	require.Equal(t, new(uint64(1)), findExpired(horizon))
 
 	require.Empty(t, f.setHorizon(horizon))
 	require.NoError(t, f.PruneSnapshots(f.GetCommitIndex()))
-	require.Equal(t, new(uint64(0)), findExpired(horizon))
+	require.Equal(t, new(uint64(1)), findExpired(horizon))
 	// An export marks the claim as dropped after this error, and retries after any other.
-	require.NoError(t, f.GetView().CheckRetention(0))
-	_, err := f.ReadAudit(0)
+	require.NoError(t, f.GetView().CheckRetention(1))
+	_, err := f.ReadAudit(1)
 	require.ErrorIs(t, err, ErrDropped)
 }
 
@@ -102,18 +106,121 @@ func TestJoinedNodeKeepsAClaimThatWasOpenAcrossTheActivation(t *testing.T) {
 	}
 }
 
-// The claim is sent 3 s into a stall of 4 s. Rules version 4 is active before the horizon is set.
-func TestRetentionKeepsAClaimOfRulesVersion3ThatWasSentWithinAStall(t *testing.T) {
+// newStalledFixture decides claim "old", and then claim A, which is sent 3 s into a stall of 4 s under rules version 3.
+func newStalledFixture(t *testing.T) (f *fixture, claimIndex uint64) {
 	f, all := newFixtureWithRules(t, 3), listRange(0, replicaCount)
 	f.reportClocks(all, startTime)
+	f.executeRound(all, f.encodePinnedVote(f.admitClaim("old", 1), approval))
+	claimIndex = f.state.ArchiveSize
 	subject := f.admitClaim("A", 1)
 	f.reportClocks(all, startTime.Add(4*time.Second))
 	f.executeRound(all, f.encodePinnedVote(subject, approval))
-	f.activateLatestRules()
-	f.verifyAudit(0)
+	return f, claimIndex
+}
+
+func TestRetentionKeepsAClaimOfRulesVersion3ThatWasSentWithinAStall(t *testing.T) {
+	for _, isActivated := range []bool{false, true} {
+		f, _ := newStalledFixture(t)
+		if isActivated {
+			f.activateLatestRules()
+		}
+		f.pruneBefore(startTime.Add(time.Second))
+		for _, node := range f.listWithJoinedNodes() {
+			require.Equal(t, "A", node.verifyAudit(1).Claim.ID)
+			_, err := node.ReadAudit(0)
+			require.ErrorIs(t, err, ErrDropped)
+		}
+	}
+}
+
+func TestJoinedNodeSkipsOnlyExpiredEntriesThatAnEarlierReleaseHasDeleted(t *testing.T) {
+	f, claimIndex := newStalledFixture(t)
 	f.pruneBefore(startTime.Add(time.Second))
-	_, err := f.ReadAudit(0)
-	knownissue.ExpectFailure(t, "bug-retention-horizon-within-a-stall.md", func(t testing.TB) { require.NoError(t, err) })
+	joined := newFixture(t, f.options)
+	joined.transferState(f, f.GetCommitIndex())
+	for endIndex := f.state.ArchiveSize; endIndex > claimIndex+1; endIndex-- {
+		require.NoError(t, joined.SkipDeletedEntries(endIndex))
+		require.Zero(t, joined.manifest.FirstRetainedIndex)
+		response, err := f.ServeArchive(joined.NextArchiveRequest())
+		require.NoError(t, err)
+		response.Entries = response.Entries[:1]
+		_, err = joined.ImportArchive(response)
+		require.NoError(t, err)
+	}
+	require.NotNil(t, joined.NextArchiveRequest())
+	require.NoError(t, joined.SkipDeletedEntries(claimIndex+1))
+	require.Nil(t, joined.NextArchiveRequest())
+}
+
+// The overturn is sent 3 s into a stall of 4 s. Claim B is decided after the stall.
+func TestRetentionKeepsAnOverturnOfRulesVersion3ThatWasSentWithinAStall(t *testing.T) {
+	f, all := newFixtureWithRules(t, 3), listRange(0, replicaCount)
+	f.reportClocks(all, startTime)
+	f.executeRound(all, f.encodePinnedVote(f.admitClaim("A", 1), approval))
+	overturnIndex := f.state.ArchiveSize
+	require.Equal(t, "ADMITTED", getStatusName(t, f.executeSubmissions(f.newResolution("A~1", 1, lowerApproval, newClaim("A~1", 1)))))
+	f.reportClocks(all, startTime.Add(4*time.Second))
+	f.executeRound(all, f.encodePinnedVote(f.admitClaim("B", 1), approval))
+	f.reportClocks(all, startTime.Add(5*time.Second))
+	for _, horizon := range []time.Duration{time.Second, 5 * time.Second} {
+		require.Empty(t, f.setHorizon(startTime.Add(horizon)))
+		isDropExpected := horizon > 4*time.Second
+		require.Equal(t, isDropExpected, errors.Is(f.GetView().CheckRetention(1), ErrDropped), horizon)
+		f.pruneBefore(startTime.Add(horizon))
+		for _, node := range f.listWithJoinedNodes() {
+			require.Equal(t, isDropExpected, errors.Is(node.GetView().CheckRetention(1), ErrDropped), horizon)
+			require.Equal(t, isDropExpected, node.manifest.FirstRetainedIndex > overturnIndex, horizon)
+		}
+	}
+}
+
+// Claims are sent and decided in a random order. The certified time stands still until a decision or a report of the clocks.
+func TestRetentionOfRandomHistoriesKeepsLaterClaimsAndDeletesDroppedOnes(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	type sentClaim struct {
+		id           string
+		vote         []byte
+		sendTime     time.Time
+		archiveIndex uint64
+	}
+	for seed := range uint64(30) {
+		f, all, random, now := newFixtureWithRules(t, 3), listRange(0, replicaCount), rand.New(rand.NewPCG(seed, 0)), startTime
+		f.reportClocks(all, now)
+		var sent, open []sentClaim
+		for step, activationStep := 0, random.IntN(40); step < 30 || len(open) > 0; step++ {
+			now = now.Add(time.Second)
+			switch action := random.IntN(5); {
+			case step == activationStep:
+				f.activateLatestRules()
+			case action < 2 && step < 30:
+				next := sentClaim{id: fmt.Sprint("C", step), sendTime: now, archiveIndex: f.state.ArchiveSize}
+				next.vote = f.encodePinnedVote(f.admitClaim(next.id, 1), approval)
+				sent, open = append(sent, next), append(open, next)
+			case action < 4 && len(open) > 0:
+				index := random.IntN(len(open))
+				f.executeRound(all, encodeClockReport(now, rules.LatestVersion), open[index].vote)
+				open = slices.Delete(open, index, index+1)
+			default:
+				f.reportClocks(all, now)
+			}
+		}
+		f.reportClocks(all, now)
+		for horizon := startTime; !horizon.After(now); horizon = horizon.Add(time.Duration(1+random.IntN(6)) * time.Second) {
+			f.pruneBefore(horizon)
+			for _, node := range f.listWithJoinedNodes() {
+				for _, checked := range sent {
+					recordIndex := f.getState(checked.id).GetLatestRecordIndex()
+					if _, err := node.ReadAudit(recordIndex); !checked.sendTime.Before(horizon) {
+						require.NoError(t, err, "seed %d, claim %s", seed, checked.id)
+					} else if node.GetView().CheckRetention(recordIndex) != nil {
+						require.Less(t, checked.archiveIndex, node.manifest.FirstRetainedIndex, "seed %d, claim %s", seed, checked.id)
+					} else if err != nil {
+						require.ErrorIs(t, err, ErrDropped, "seed %d, claim %s", seed, checked.id)
+					}
+				}
+			}
+		}
+	}
 }
 
 // The overturn is sent 3 s after the time of its record.
@@ -176,6 +283,47 @@ func TestRetentionDeletesEveryClaimThatIsReportedAsDropped(t *testing.T) {
 	f.executeRound(all, f.encodePinnedVote(subject, approval))
 	f.pruneBefore(startTime.Add(time.Second))
 	require.ErrorIs(t, f.GetView().CheckRetention(0), ErrDropped)
-	isStored := f.holdsNarrative("B")
-	knownissue.ExpectFailure(t, "bug-dropped-claim-stays-on-disk.md", func(t testing.TB) { require.False(t, isStored) })
+	for _, node := range f.listWithJoinedNodes() {
+		require.False(t, node.holdsNarrative("B"))
+	}
+}
+
+// The commit that decides the claim advances the certified time by 4 s. The last ballot closes the tally 2 s later.
+func TestRetentionDeletesAnEarlyCommitExactlyIfItIsReportedAsDropped(t *testing.T) {
+	for horizon, isDropExpected := range map[time.Duration]bool{time.Second: false, 4000 * time.Millisecond: false, 4001 * time.Millisecond: true} {
+		f, all := newFixture(t, Options{}), listRange(0, replicaCount)
+		f.reportClocks(all, startTime)
+		claimIndex := f.state.ArchiveSize
+		vote := f.encodePinnedVote(f.admitClaim("A", 1), approval)
+		f.executeRound(all[1:], encodeClockReport(startTime.Add(4*time.Second), rules.LatestVersion), vote)
+		require.EqualValues(t, 1, f.GetView().GetLogSize())
+		f.reportClocks(all, startTime.Add(6*time.Second))
+		f.executeRound(all[:1], vote)
+		f.pruneBefore(startTime.Add(horizon))
+		for _, node := range f.listWithJoinedNodes() {
+			require.Equal(t, isDropExpected, errors.Is(node.GetView().CheckRetention(0), ErrDropped), horizon)
+			require.Equal(t, isDropExpected, node.manifest.FirstRetainedIndex > claimIndex, horizon)
+		}
+	}
+}
+
+// Claim B is ordered before the overturn, and decided 8 s after it.
+func TestRetentionReportsNoOverturnAsDroppedThatAnUndecidedClaimKeeps(t *testing.T) {
+	f, all := newFixture(t, Options{}), listRange(0, replicaCount)
+	f.reportClocks(all, startTime)
+	f.decideNarratedClaim("A", false)
+	subject := f.admitClaim("B", 1)
+	overturnIndex := f.state.ArchiveSize
+	require.Equal(t, "ADMITTED", getStatusName(t, f.executeSubmissions(f.newResolution("A~1", 1, lowerApproval, newClaim("A~1", 1)))))
+	f.reportClocks(all, startTime.Add(8*time.Second))
+	f.executeRound(all, f.encodePinnedVote(subject, approval))
+	f.reportClocks(all, startTime.Add(9*time.Second))
+	for _, horizon := range []time.Duration{5 * time.Second, 8 * time.Second, 9 * time.Second} {
+		f.pruneBefore(startTime.Add(horizon))
+		for _, node := range f.listWithJoinedNodes() {
+			isDropExpected := horizon > 8*time.Second
+			require.Equal(t, isDropExpected, errors.Is(node.GetView().CheckRetention(1), ErrDropped), horizon)
+			require.Equal(t, isDropExpected, node.manifest.FirstRetainedIndex > overturnIndex, horizon)
+		}
+	}
 }

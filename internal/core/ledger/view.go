@@ -29,6 +29,8 @@ type View struct {
 	policy, genesisPolicy *checker.Policy
 	revokedTokens         RevokedTokens
 	retentionHorizon      time.Time
+	archiveSize           uint64
+	archiveTimeMs         int64
 
 	// The stored claim and queue rows belong to this view while currentRowVersion equals rowVersion.
 	rowVersion        uint64

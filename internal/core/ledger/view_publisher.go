@@ -112,6 +112,7 @@ func (l *Ledger) GetView() *View {
 			queue: queueReader{l.store, l.queueJournal, slices.Clone(l.manifest.QueueLengths)},
 			rule:  l.rule, replicaCount: l.membership.GetSize(), conditions: l.conditions, policy: l.policy, genesisPolicy: l.genesisPolicy,
 			revokedTokens: l.state.RevokedTokens, retentionHorizon: l.GetRetentionHorizon(),
+			archiveSize: l.state.ArchiveSize, archiveTimeMs: l.state.ArchiveTimeMs,
 			rowVersion: p.rowVersion.Load(), currentRowVersion: &p.rowVersion, auditedBlocks: p.auditedBlocks,
 		}
 	}

@@ -16,6 +16,7 @@ type incompleteArchive interface {
 	ImportArchive(response *wire.ArchiveResponse) (isAccepted bool, err error)
 	FindArchiveGapBelow(endIndex uint64) *wire.ArchiveGap
 	SplitArchiveGap(endIndex uint64, digest []byte) error
+	SkipDeletedEntries(endIndex uint64) error
 }
 
 // archiveBackfill fetches the claims and votes of the commits that a snapshot skipped. It runs

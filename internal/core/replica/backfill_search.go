@@ -76,7 +76,7 @@ func (s *gapSearch) addResponse(archive incompleteArchive, peer int, response *w
 	}
 	if len(response.Entries) == 0 {
 		s.firstMissingIndexes[peer] = min(response.FirstMissingIndex, s.endIndex-1)
-		return nil
+		return s.skipDeletedEntries(archive)
 	}
 	digest, holderCount := sha256.Sum256(response.Entries[0]), 0
 	s.digests[peer] = digest
@@ -89,4 +89,18 @@ func (s *gapSearch) addResponse(archive incompleteArchive, peer int, response *w
 		return nil
 	}
 	return archive.SplitArchiveGap(s.endIndex, digest[:])
+}
+
+// skipDeletedEntries waits for more than f peers that lack the entry before s.endIndex and name no gap below it.
+func (s *gapSearch) skipDeletedEntries(archive incompleteArchive) error {
+	peerCount := 0
+	for _, index := range s.firstMissingIndexes {
+		if index == s.endIndex-1 {
+			peerCount++
+		}
+	}
+	if peerCount <= s.faultLimit {
+		return nil
+	}
+	return archive.SkipDeletedEntries(s.endIndex)
 }

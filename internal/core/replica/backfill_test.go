@@ -13,6 +13,12 @@ import (
 type countingArchive struct {
 	missingCount uint64
 	splitIndexes []uint64
+	skippedCount uint64
+}
+
+func (a *countingArchive) SkipDeletedEntries(endIndex uint64) error {
+	a.skippedCount = endIndex
+	return nil
 }
 
 func (a *countingArchive) FindArchiveGapBelow(uint64) *wire.ArchiveGap {
@@ -86,4 +92,18 @@ func TestGapIsSplitOnlyAtAnEntryOfMoreThanFPeers(t *testing.T) {
 
 	archive.missingCount = 20
 	require.EqualValues(t, 20, search.startTurn(archive, peerCount, faultLimit).EndIndex, "a newer gap comes first")
+}
+
+func TestBackfillSkipsOnlyEntriesThatMoreThanFPeersHaveDeleted(t *testing.T) {
+	archive, search := &countingArchive{missingCount: 10}, gapSearch{}
+	search.startTurn(archive, 3, 1)
+	reportMissing := func(peer int, firstMissingIndex uint64) {
+		require.Zero(t, archive.skippedCount)
+		require.NoError(t, search.addResponse(archive, peer, &wire.ArchiveResponse{EndIndex: 10, FirstMissingIndex: firstMissingIndex}))
+	}
+	reportMissing(0, 9)
+	reportMissing(0, 9)
+	reportMissing(1, 0) // This peer has a gap.
+	reportMissing(2, 9)
+	require.EqualValues(t, 10, archive.skippedCount)
 }
