@@ -52,6 +52,7 @@ On 13 real nodes the claim now aborts, with a paused and with a killed approver.
 **Cost.** It narrows the promise that four lost disks lose no rationale of a released vote. That holds for such a dissent only once nine nodes have its shards.
 With fewer than five acknowledgements the vote has no rationale for good, and can still support a verdict commit.
 
-**Limit,** from reading the code. The reported ages omit the time for which five peers hold their ballots. If an honest model is down too and the four liars claim holds, the release can come after the expiry.
+**A second case.** A model developer found that the reported ages omit the time for which five peers hold their ballots, while the timers include it. With one dissenter's model down for 7 s and four liars that claimed holds,
+the release came too late, and 13 real nodes paid the claim. The release now adds that time, and the claim aborts. `TestHoldsOfPeersDoNotDelayAFallbackVote` shows it.
 
 **Tests.** `TestDissentWithUnacknowledgedShardsPreventsTheCommit`, `TestFallbackVoteIsReleasedOnlyAsADissentNearTheExpiry`, `TestSupersededDispersalEndsOnceItsRationaleIsRebuildable` and `TestEarlyLocatorNamesARetrievableReplyWhoseShardsAreStillDelivered`.

@@ -24,6 +24,8 @@ type ownBallots struct {
 	// fallbackVote is the last argument of AddFallbackVote. With isFallbackCast, it has become the first ballot.
 	fallbackVote   *wire.Vote
 	isFallbackCast bool
+	// omittedDuration is that of the Participant at the first request.
+	omittedDuration time.Duration
 }
 
 type ownBallot struct {
@@ -51,7 +53,7 @@ func (b *ownBallots) getBallot(ordinal uint32) *ownBallot {
 func (p *Participant) getOrAddBallots(subject claim.Digest) *ownBallots {
 	ballots := p.ballots[subject]
 	if ballots == nil {
-		ballots = &ownBallots{}
+		ballots = &ownBallots{omittedDuration: p.omittedDuration}
 		p.ballots[subject] = ballots
 	}
 	return ballots

@@ -34,7 +34,9 @@ func (p *Participant) releaseFallbackVotes(ageWatermarks []uint64) {
 		if ballots == nil || ballots.first.request == nil || ballots.fallbackVote == nil {
 			return true
 		}
-		isDue := len(ageWatermarks) > fallbackStep && ballots.first.admissionIndex < ageWatermarks[fallbackStep]
+		// The timers of the peers include the holds that their reported ages omit.
+		step := fallbackStep - int((p.omittedDuration-ballots.omittedDuration)*expiryStepCount/p.config.Expiry)
+		isDue := step < 0 || len(ageWatermarks) > step && ballots.first.admissionIndex < ageWatermarks[step]
 		if isDue && p.ledger.IsMinorityAnswer(subject, decision.ParseForm(ballots.fallbackVote)) {
 			p.AddVote(ballots.fallbackVote)
 			ballots.isFallbackCast = true

@@ -66,3 +66,22 @@ func TestNewestFallbackVoteIsCastAndSupersedesTheBallot(t *testing.T) {
 	require.Equal(t, []claim.Digest{attempt.Subject}, requests.Superseded)
 	require.Empty(t, requests.Closed)
 }
+
+// Replica 2 claims a hold, and replica 3 has one for a quarter of the expiry. The reported ages omit that time.
+func TestHoldsOfPeersDoNotDelayAFallbackVote(t *testing.T) {
+	f := newFixtureWithRules(t, rules.LatestVersion)
+	attempt := f.admitClaim()
+	for peer := 1; peer <= 2; peer++ {
+		f.executeItem(peer, wire.Encode(&wire.Item{Kind: &wire.Item_Vote{Vote: newDenial(attempt, "SUSPECTED_FRAUD")}}))
+	}
+	f.AddFallbackVote(newDenial(attempt, "EXCLUDED_PERIL"))
+	f.AdoptTimerAges([]*wire.TimerAges{2: holdingAges, 3: holdingAges})
+	f.advanceTime(expiry / 4)
+	f.AdoptTimerAges([]*wire.TimerAges{2: {}, 3: {}})
+	f.advanceTime(expiry / 2)
+	f.adoptBesideLiar(f.BuildTimerAges())
+	require.Empty(t, f.items)
+	f.advanceTime(expiry / 8)
+	f.adoptBesideLiar(f.BuildTimerAges())
+	require.Len(t, f.items, 1)
+}

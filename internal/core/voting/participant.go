@@ -83,6 +83,8 @@ type Participant struct {
 	// ages exclude it, so that a holder does not adopt it after a restart or a pause. The timers include it, because f holders may lie.
 	peerHoldDuration time.Duration
 	holdingPeers     replicaset.Set
+	// omittedDuration estimates the peerHoldDuration of the peers. It counts this replica's hold too, and runs while its clock does not.
+	omittedDuration time.Duration
 	// ownRound is that of the last AdvanceTimers.
 	ownRound uint64
 	// silences holds the time on the voting clock since the last message of each peer.

@@ -43,6 +43,10 @@ func (p *Participant) AdvanceTimers(now time.Duration, state State) {
 	if p.holdingPeers.Count() > p.ledger.GetMembership().GetFaultLimit() && p.clock.isRunning && !hasResumed {
 		p.peerHoldDuration += step
 	}
+	holders := p.holdingPeers
+	if holders.SetMember(p.config.Self, state.IsHoldingBallots); holders.Count() > p.ledger.GetMembership().GetFaultLimit() {
+		p.omittedDuration += step
+	}
 	p.ownRound, p.nextDeadline = ownRound, noDeadline
 	p.advanceWatermarks()
 	p.advanceSilences(step, wasPaused)
