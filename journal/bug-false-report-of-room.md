@@ -13,6 +13,13 @@ with six agreements instead of three, 20 did.
 **Still open.** Until those agreements, the reports equal those of a committee in which the replica without room is the liar, which must not stop admissions.
 Claims that are admitted meanwhile can abort. A liar that supports one agreement in three keeps its room.
 
+**Attempt** against that liar. Support lowered a replica's count by one instead of clearing it. A tally without an agreement raised the count of each replica that had room and was outside a group of more than f.
+On four real nodes, 147 of 300 claims aborted with and without the change, in one run each. The likely cause is that the overloaded honest replica becomes slow. More than f rooms are then on trial, which turns the rule off.
+The change was not kept.
+
+No count can remove the bug. A liar can support every claim until a burst has been admitted on its room, and until then it equals an honest replica.
+Only admission on the room of every replica prevents those aborts, and one liar could then refuse all claims.
+
 **Cost.** Beside such replicas, the smallest of the other endpoints sets the rate, as beside dead ones.
 
 **Test.** `TestRoomOfAReplicaThatSupportsNoCommitCoversOnlyTrialAttempts`. Expected to fail: `TestRoomOfReplicasThatDoNotVoteDoesNotCount`.

@@ -21,7 +21,7 @@ A larger refund would let a sample of resolutions suffice, but liars that are ri
 
 **Still open.** Dissenters are muted once 10,000 of their claims are unresolved. Until a person answers, the ledger's input is the same for honest dissenters and for liars,
 so it can only mute both or let liars block every claim for ever. Overturning a paid claim refunds nothing, because a commit lists no dissents.
-Nor does approving a unanimous amendment of another amount: nobody has then answered the disputed question, and liars can cast the same ballots. **No fix is left to try.**
+Nor does approving a unanimous amendment of another amount: nobody has then answered the disputed question, and liars can cast the same ballots. **For unresolved claims, no fix exists that still stops such liars.** A refund for overturns and a larger refund are untried, and both need a person's answer.
 
 **The pairs do not explain the added wrong commits of rules version 3,** which were suspected of that. These are `quorate sim frontier --seed 7 --claims 1000000` at 27d6b8c.
 Each cell is semantic commits; wrong commits. `hard-healthy` and the cases with colluding pairs were the same in both builds, whereas

@@ -17,8 +17,19 @@ The expiry comes late because a node's timers stop while a round takes over 2 s,
 
 In the second, rounds took about 1 s and later 0.25 s, and claims still did not expire. The likely cause is that segments sealed at the old rate each take over a second.
 
-**Rejected.** Timers that ran through such a delay would meet the 30 s. But an attempt commits at its expiry on the ballots that have arrived, so a disputed claim would be paid while
-its dissent waits for the link. A safe fix needs a second deadline in the ledger's rules, which only aborts, and which an outage does not trigger. It was not built.
+**Rejected.** Timers that ran through such a delay would shorten it. But an attempt commits at its expiry on the ballots that have arrived, so a disputed claim would be paid while
+its dissent waits for the link. A safe version needs a second deadline in the ledger's rules, which only aborts, and which an outage does not trigger.
+
+**Attempts at that deadline,** with one run each on real nodes that shared their processors with the other runs. Timers that ignore every stall show the most that a deadline of 20 s could gain.
+
+| Change | Admitted | Over 30 s | Longest wait (s) |
+|---|---|---|---|
+| None | 3,719 | 1,129 | 60 |
+| A node abstains if its rationale is not stored 20 s after the admission | 4,044 | 1,323 | 61 |
+| Timers run through every stall of ordering and dispersal | 3,984 | 389 | 53 |
+
+Neither reaches 99%, so neither was kept. An abort must be ordered and certified over the slow link too. With those timers the simulated test still takes 38 s, and one of its rounds 29.6 s.
+A deadline would thus shorten the waits without meeting the 30 s. A link that is slow enough defeats any protocol, because every certificate needs a signature from behind it.
 
 **Repeated under rules version 4,** with one run each. No probe of `/readyz` reported a stall of ordering.
 

@@ -1,6 +1,6 @@
 # A disputed claim is paid if its dissenters are stopped for too long
 
-**Found by** independent model testers (the pause) and a model developer (the restart). **Open, and no fix is left to try.** The cases under the two headings below are fixed.
+**Found by** independent model testers (the pause) and a model developer (the restart). **Open.** No rule removes it while claims are paid beside four faulty replicas. One that would tolerate a restart of about 3 s more is untried. The cases under the two headings below are fixed.
 
 **Symptom.** Nine replicas approve, and four would deny after 8 s. The claim is paid if the four pause for 20 s, or if they stop 7 s into their calls and restart 6 s later.
 It aborts after a pause of 5 s or a restart of 2 s.
@@ -10,7 +10,7 @@ It aborts after a pause of 5 s or a restart of 2 s.
 **Why no rule removes it.** Take three runs in which nine replicas approve and four send nothing until the decision.
 In the first the four have crashed, in the second they are liars, and in the third they are honest dissenters that are paused or restarting.
 The nine receive the same messages in all three, so they decide alike, and they must do so within 30 s.
-If they abort or hold the claim, four crashed replicas or liars block every payment for good. If they commit, they also commit in the third run.
+If they abort or hold the claim, four crashed replicas or liars block every payment for good. The promises allow those aborts, but the service would tolerate no such fault. If they commit, they also commit in the third run.
 Accepting the denials afterwards would mean that money is owed while a ballot can still contest it, which was [the worse bug](bug-claim-paid-before-dissent.md).
 
 **What a rule could change** is the length of the stop that it takes. A replica that returns before the expiry could ask for more time, but liars can announce a restart for every claim.
