@@ -22,6 +22,7 @@ func (c *Core) openRound(epoch uint32, round uint64) *roundState {
 // A block without a certificate is held only if it comes from its author.
 // An own block is held from any sender, because a peer returns one that this replica's disk has lost.
 func (c *Core) AddBlock(now time.Duration, sender int, b *block.Block) {
+	c.recordAuthorProgress(now, b)
 	state := c.openRound(b.Epoch, b.Round)
 	if state == nil || len(b.Parents) == 0 && b.Round != c.genesisRound+1 {
 		return
@@ -102,6 +103,7 @@ func (c *Core) acceptBlocks(now time.Duration, firstRound uint64) {
 		if round > c.quorumRound && state.accepted.Count() >= c.quorum {
 			c.quorumRound, c.quorumTime = round, now
 			c.pacemaker.recordQuorum(now, round)
+			c.appendQuorumRecord()
 		}
 	}
 }

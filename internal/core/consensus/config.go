@@ -14,6 +14,10 @@ type Config struct {
 	Self         int
 	// MinRoundInterval is the least mean time between own proposals while work is pending.
 	MinRoundInterval time.Duration
+	// ThrottledRoundInterval replaces MinRoundInterval while the blocks of a peer lag by over GarbageDepth/2
+	// rounds. The other half must last for the longest round trip that lets a ballot precede the expiry,
+	// and a pair of rounds must take less than HeartbeatInterval.
+	ThrottledRoundInterval time.Duration
 	// HeartbeatInterval separates rounds while no work is pending.
 	HeartbeatInterval time.Duration
 	// MinLeaderTimeout and MaxLeaderTimeout bound the wait for the leader's block after the quorum
@@ -24,13 +28,14 @@ type Config struct {
 // NewConfig returns the production configuration of replica self. Core.SetOrdering selects the budgets of the active rules.
 func NewConfig(replicaCount, self int) Config {
 	return Config{
-		Ordering:          rules.GetDefinition(rules.LatestVersion).Ordering,
-		ReplicaCount:      replicaCount,
-		Self:              self,
-		MinRoundInterval:  40 * time.Millisecond,
-		HeartbeatInterval: time.Second,
-		MinLeaderTimeout:  30 * time.Millisecond,
-		MaxLeaderTimeout:  4 * time.Second,
+		Ordering:               rules.GetDefinition(rules.LatestVersion).Ordering,
+		ReplicaCount:           replicaCount,
+		Self:                   self,
+		MinRoundInterval:       40 * time.Millisecond,
+		ThrottledRoundInterval: 350 * time.Millisecond,
+		HeartbeatInterval:      time.Second,
+		MinLeaderTimeout:       30 * time.Millisecond,
+		MaxLeaderTimeout:       4 * time.Second,
 	}
 }
 

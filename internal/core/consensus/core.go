@@ -47,6 +47,10 @@ type Core struct {
 	effects   Effects
 	// buckets and ceilings are indexed by author.
 	buckets, ceilings []*rate.Limiter
+	// authorProgress is indexed by author.
+	authorProgress []authorProgress
+	// recentQuorums is in round order and never empty.
+	recentQuorums []quorumRecord
 
 	genesisRound uint64
 	// committedRound is the round of the last commit that NextCommit returned.
@@ -80,9 +84,11 @@ func New(now time.Duration, config Config, membership *cluster.Membership, posit
 		dag:          dag{replicaCount: config.ReplicaCount, garbageRound: ComputeGarbageRound(config, position)},
 		genesisRound: position.GetGenesisRound(), committedRound: committedRound, quorumRound: committedRound, quorumTime: now,
 		exclusionRounds:  make([]uint64, config.ReplicaCount),
+		authorProgress:   make([]authorProgress, config.ReplicaCount),
 		proposalDeadline: NoDeadline, acknowledgementDeadline: NoDeadline,
 	}
 	c.createBuckets()
+	c.appendQuorumRecord()
 	// No later commit reads a delivered block, so a replica that installs a snapshot need not fetch it.
 	for index, authors := range position.GetDeliveredAuthors() {
 		if round := committedRound - uint64(index); round > c.dag.garbageRound {

@@ -116,7 +116,9 @@ func (c *Core) computePacingEnd(hasWork bool) time.Duration {
 		// A peer that has proposed cannot propose new work until the round completes, and an undecided
 		// slot holds back the reports of all later blocks.
 		// An item needs two rounds, so they run in pairs, and the second follows the first at once.
-		return c.pacemaker.previousProposalTime + 2*(c.config.MinRoundInterval+c.pacemaker.extraInterval)
+		pairStartTime := c.pacemaker.previousProposalTime
+		throttledTime := min(pairStartTime+2*c.config.ThrottledRoundInterval, c.computeThrottleEnd())
+		return max(pairStartTime+2*(c.config.MinRoundInterval+c.pacemaker.extraInterval), throttledTime)
 	default:
 		return c.quorumTime + c.config.HeartbeatInterval
 	}

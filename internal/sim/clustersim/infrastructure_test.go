@@ -27,8 +27,13 @@ const (
 
 func requireOnlyCommits(t *testing.T, maxNetworkDelay time.Duration, script func(*timedRun)) measurement {
 	t.Helper()
+	return requireOnlyCommitsWithOptions(t, buildTestOptions(t), maxNetworkDelay, script)
+}
+
+func requireOnlyCommitsWithOptions(t *testing.T, options Options, maxNetworkDelay time.Duration, script func(*timedRun)) measurement {
+	t.Helper()
 	claimCount := 0
-	result, err := runTimed(buildTestOptions(t), maxNetworkDelay, 0, func(r *timedRun) {
+	result, err := runTimed(options, maxNetworkDelay, 0, func(r *timedRun) {
 		script(r)
 		claimCount = len(r.claims)
 	})
@@ -137,7 +142,16 @@ func TestKilledReplicasAreAwaitedOnlyUntilTheyAreAbsent(t *testing.T) {
 func TestCappedReplicasCatchUpAfterBurst(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	t.Parallel()
-	requireOnlyCommits(t, 2*time.Millisecond, func(r *timedRun) {
+	options, garbageDepth := buildTestOptions(t), int(buildProductionParameters(0).garbageDepth)
+	requireCatchUpAfterBurst(t, options, garbageDepth/2)
+	// The lag exceeds garbageDepth only if the peers do not throttle their rounds.
+	options.DisablesThrottling = true
+	requireCatchUpAfterBurst(t, options, garbageDepth)
+}
+
+// requireCatchUpAfterBurst requires that replicas on links of 10 Mbit/s lag by over minLag commits, and then catch up.
+func requireCatchUpAfterBurst(t *testing.T, options Options, minLag int) {
+	requireOnlyCommitsWithOptions(t, options, 2*time.Millisecond, func(r *timedRun) {
 		r.impaired = firstFour
 		for index := range firstFour.All() {
 			r.machines[index].limitBandwidth(10e6)
@@ -154,7 +168,7 @@ func TestCappedReplicasCatchUpAfterBurst(t *testing.T) {
 		}
 		r.client.narrative = ""
 		r.runLoad(peakClaimInterval, 4*time.Second, approveQuickly)
-		require.Greater(t, getLag(), int(r.parameters.garbageDepth))
+		require.Greater(t, getLag(), minLag)
 		for deadline := r.now + 30*time.Second; getLag() > 4; r.runLoad(peakClaimInterval, time.Second, approveQuickly) {
 			require.Less(t, r.now, deadline, "the lag is %d commits", getLag())
 		}

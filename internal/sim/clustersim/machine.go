@@ -114,6 +114,9 @@ func (s *simulation) startMachine(m *machine) {
 	consensusConfig := consensus.NewConfig(s.parameters.replicaCount, m.index)
 	consensusConfig.GarbageDepth, consensusConfig.MinRoundInterval = s.parameters.garbageDepth, s.parameters.minRoundInterval
 	consensusConfig.MinLeaderTimeout = s.parameters.leaderTimeout
+	if s.options.DisablesThrottling {
+		consensusConfig.ThrottledRoundInterval = 0
+	}
 	var err error
 	p.Replica, err = replica.Open(replica.Config{
 		Cluster: s.config, Key: m.key, Incarnation: p.incarnation, Expiry: s.parameters.expiry, Consensus: consensusConfig,

@@ -29,6 +29,8 @@ type Options struct {
 	HasScarceRoom bool
 	// RulesVersion is that of the committee; 0 selects the latest.
 	RulesVersion uint32
+	// DisablesThrottling sets consensus.Config.ThrottledRoundInterval to 0, which gives the pace of earlier releases.
+	DisablesThrottling bool
 	// Trace, if not nil, receives a line for each fault and each change of a replica's stage.
 	Trace io.Writer
 }

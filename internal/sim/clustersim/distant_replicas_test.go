@@ -1,0 +1,139 @@
+package clustersim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
+	"github.com/lorvane/quorate/internal/testutil/selection"
+)
+
+// decideWithDistantDissenters adds the one-way linkDelay to the links of dissenters, and submits a claim that
+// they deny after loadDuration of the peak load. It returns the number of aborts.
+func decideWithDistantDissenters(t *testing.T, linkDelay, idleDuration, loadDuration time.Duration) int {
+	result, err := runTimed(buildTestOptions(t), 2*time.Millisecond, 0, func(r *timedRun) {
+		r.impaired = dissenters
+		for index := range dissenters.All() {
+			r.machines[index].siteDelay = linkDelay
+		}
+		r.runFor(idleDuration)
+		r.runLoad(peakClaimInterval, loadDuration, approveQuickly)
+		r.submitClaim(func(index int) ballotReplies {
+			if dissenters.Contains(index) {
+				return ballotReplies{{claim.Deny, 500 * time.Millisecond}}
+			}
+			return approveQuickly(index)
+		})
+		r.runLoad(peakClaimInterval, r.parameters.expiry, approveQuickly)
+	})
+	require.NoError(t, err)
+	t.Logf("outcomes %v, longest wait %v", result.Outcomes, max(result.MaxWait, result.MaxUnansweredWait))
+	require.Less(t, max(result.MaxWait, result.MaxUnansweredWait), unansweredWaitLimit)
+	return result.Outcomes[claim.Abort]
+}
+
+// A real ballot needs four link delays: the admission, the round trip of its shards, and its block.
+// The expiry of 20 s therefore allows a linkDelay of under 5 s.
+func TestDissentOfDistantReplicasPreventsTheCommit(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	t.Parallel()
+	for _, test := range []struct{ linkDelay, idleDuration, loadDuration time.Duration }{
+		{1600 * time.Millisecond, 0, 3 * time.Second},
+		{3 * time.Second, 0, 15 * time.Second},
+		{4500 * time.Millisecond, 0, 0},
+		{4500 * time.Millisecond, 15 * time.Second, 0},
+	} {
+		t.Run(fmt.Sprintf("delay %v, idle %v, load %v", test.linkDelay, test.idleDuration, test.loadDuration), func(t *testing.T) {
+			t.Parallel()
+			require.Equal(t, 1, decideWithDistantDissenters(t, test.linkDelay, test.idleDuration, test.loadDuration))
+		})
+	}
+}
+
+const splittingLeaders, lastFiveReplicas = replicaset.Set(0b1_0101), replicaset.Set(0b1_1111_0000_0000)
+
+// buildSplitSlotRules makes splittingLeaders withhold their votes and leave their slots undecided.
+// byzantine and receivers must together be a quorum.
+func buildSplitSlotRules(byzantine, receivers replicaset.Set) []attackRule {
+	return []attackRule{
+		{Action: actionDrop, Senders: splittingLeaders, Receivers: allReplicas &^ byzantine, Kinds: ^getKind("status")},
+		{Action: actionForge, Senders: splittingLeaders, Receivers: receivers, Endorsees: lastFiveReplicas},
+	}
+}
+
+// One Byzantine leader delays its blocks to throttle the rounds, and the other three split their slots.
+func TestByzantineLagKeepsTheWaitBounded(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	t.Parallel()
+	const laggingAuthor, maxWaitingLineDelay = 1 << 6, 5 * time.Second
+	for _, maxNetworkDelay := range []time.Duration{2 * time.Millisecond, 60 * time.Millisecond} {
+		t.Run(maxNetworkDelay.String(), func(t *testing.T) {
+			t.Parallel()
+			var roundTime time.Duration
+			result, err := runTimed(buildTestOptions(t), maxNetworkDelay, chainedLeaders, func(r *timedRun) {
+				delayRule := attackRule{Action: actionDelay, Senders: laggingAuthor, Receivers: allReplicas, Kinds: kindOwnBlock, Delay: 10 * time.Second}
+				startAttack(newCoalition(r), completeRules(append(buildSplitSlotRules(chainedLeaders, lastFiveReplicas), delayRule)...))
+				r.runLoad(lightClaimInterval, 11*time.Second, approveQuickly)
+				roundTime = r.measureRoundTime(20 * time.Second)
+			})
+			require.NoError(t, err)
+			t.Logf("round time %v, pause %v, wait %v", roundTime, result.MaxPause, result.MaxWait)
+			require.Greater(t, roundTime, 3*buildProductionParameters(0).minRoundInterval)
+			require.Empty(t, result.Mismatches)
+			require.Zero(t, result.FalselySlow)
+			require.Less(t, result.MaxPause, pauseLimit)
+			require.Less(t, result.MaxWait, unansweredWaitLimit-maxWaitingLineDelay)
+		})
+	}
+}
+
+// isDistantBallotOrdered reports whether the ballot of a replica with the one-way linkDelay is ordered within
+// the expiry, while three Byzantine leaders split their slots and withhold their blocks from it.
+func isDistantBallotOrdered(t *testing.T, linkDelay time.Duration) (isOrdered bool) {
+	const distantIndex = 7
+	_, err := runTimed(buildTestOptions(t), 2*time.Millisecond, splittingLeaders, func(r *timedRun) {
+		startAttack(newCoalition(r), completeRules(buildSplitSlotRules(splittingLeaders, lastFiveReplicas|1<<6)...))
+		r.impaired, r.machines[distantIndex].siteDelay = 1<<distantIndex, linkDelay
+		r.runLoad(peakClaimInterval, 3*linkDelay, approveQuickly)
+		lastClaim := r.claims[len(r.claims)-1]
+		t.Logf("link delay %v, round time %v", linkDelay, r.measureRoundTime(r.parameters.expiry))
+		key := signedVote{r.machines[distantIndex].process, string(lastClaim.subject[:]), 1}
+		carrier := r.signed.blocks[r.signed.voteBlocks[key]]
+		isOrdered = carrier != nil && carrier.commitRound != 0
+	})
+	require.NoError(t, err)
+	return isOrdered
+}
+
+func TestBallotOfDistantReplicaIsOrderedDespiteWithheldBlocks(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	t.Parallel()
+	require.True(t, isDistantBallotOrdered(t, 100*time.Millisecond))
+	isOrdered := isDistantBallotOrdered(t, 1600*time.Millisecond)
+	knownissue.ExpectFailure(t, "bug-distant-replicas-lose-votes.md", func(t testing.TB) { require.True(t, isOrdered) })
+}
+
+// isReadyAfterRestart reports whether a replica with the one-way linkDelay is ready 30 s after an outage of 12 s under the peak load.
+func isReadyAfterRestart(t *testing.T, linkDelay time.Duration) (hasRecovered bool) {
+	const distantIndex, outageDuration = 7, 12 * time.Second
+	requireOnlyCommits(t, 2*time.Millisecond, func(r *timedRun) {
+		r.impaired, r.machines[distantIndex].siteDelay = 1<<distantIndex, linkDelay
+		r.restartMachine(r.machines[distantIndex], outageDuration)
+		r.runLoad(peakClaimInterval, outageDuration+30*time.Second, approveQuickly)
+		hasRecovered = isReady(r.machines[distantIndex])
+	})
+	return hasRecovered
+}
+
+func TestRestartOfDistantReplicaCompletesUnderLoad(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	t.Parallel()
+	require.True(t, isReadyAfterRestart(t, 100*time.Millisecond))
+	hasRecovered := isReadyAfterRestart(t, 1600*time.Millisecond)
+	knownissue.ExpectFailure(t, "bug-distant-replicas-lose-votes.md", func(t testing.TB) { require.True(t, hasRecovered) })
+}

@@ -1,0 +1,41 @@
+# Distant replicas lose every vote (fixed, except during a catch-up)
+
+**Found by** an independent model tester of the core.
+
+**Symptom.** With 1.6 s of one-way delay on the links of four dissenters, and 11 claims a second, all 10 disputed claims were paid at their expiry.
+
+**Cause.** The other nine replicas completed 25 rounds a second, so the garbage depth of 64 rounds lasted 2.56 s. On a longer
+round trip every block arrived below the garbage round, and so did the block that proposed its votes again.
+
+**Fix.** A replica [throttles its rounds](../docs/ordering.md#lagging-replicas) to 350 ms while the highest block of an active peer is over 32 rounds old.
+A block then arrives at most 32 rounds late, plus one for each 350 ms of its round trip, which covers 10 s. Only the time of a proposal changes. The commit rule, the messages and the
+stored blocks stay the same, so there is no new rules version. A replica follows five peers that have proposed, so the fix takes effect once nine nodes run it. With four nodes of `3f16028` and a delay of 1.6 s, all 10 claims were contested.
+
+| One-way delay, on real processes | Disputed claims paid before | After |
+|---|---|---|
+| 1.6 s | 10 of 10 at 25 rounds a second, and 0 on busy cores at 17 | 0, contested within 8.4 s |
+| 3 s | 10 of 10 | 0, contested within 17.1 s |
+| 4 s | not run | 3, and 10 with an earlier version of the fix |
+
+The time until a contest grows by about six times the delay, so at 4 s it reaches the expiry. The path of a ballot explains four of those delays; the rest was not traced.
+
+**Cost.** One slow or Byzantine replica can hold the committee at about 3 rounds a second. With three Byzantine leaders that also split their slots and withhold their votes, the longest
+simulated wait is 22.5 s within a site and 23.6 s across sites. The longest known waits were 20.5 s and 21.8 s. The peak throughput of throttled rounds was not measured.
+
+**Rejected.**
+
+- Throttling for every late block, however old, slowed the committee for peers whose ballots cannot count. `TestReplicasOnSlowLinksAreAwaitedOnlyUntilTheExpiry` failed.
+- A larger garbage depth changes the commit sequence, which runs ahead of a rules activation.
+- Throttling the rounds after a failed anchor would, by calculation, let Byzantine leaders add 7.7 s to a wait of 25 s.
+
+**Tests.** `TestDissentOfDistantReplicasPreventsTheCommit` and `TestOnlyAnActiveLaggingAuthorThrottlesRounds` fail without throttling. `TestByzantineLagKeepsTheWaitBounded` bounds the cost.
+`TestCappedReplicasCatchUpAfterBurst` needs a lag of over 64 commits, which throttling prevents, so it now runs both with and without throttling.
+
+## Open: a distant replica that must fetch
+
+A replica that is far behind proposes nothing, so it throttles no round. It keeps only 64 rounds above its own, and on a round trip of over 2.56 s its peers complete more during one fetch.
+In the simulation, a replica with 1.6 s of one-way delay does not become ready after a restart under steady load. Its ballots are also lost while Byzantine replicas withhold their blocks from it.
+
+No fix was tried. Peers could throttle on the round in its status, but every ordinary restart would then slow the committee.
+
+`TestRestartOfDistantReplicaCompletesUnderLoad` and `TestBallotOfDistantReplicaIsOrderedDespiteWithheldBlocks` are expected to fail.
