@@ -6,9 +6,11 @@
 
 **Cause.** A failed save leaves the same files as a power loss during that save, for as long as it fails.
 
-**Fix.** After a failed save the node confirms the highest possible sequence in its store, so the store and its snapshots count as restored until a save succeeds. It also rewrites the file at each start, and counts as restored if that fails.
+**Fix.** When the save of a new checkpoint has failed twice, the node confirms the highest possible sequence in its store. The store and its snapshots then count as restored until a save succeeds, and `/readyz` names the fault.
+The node also rewrites the file at each start. If that fails, only that process counts as restored. The first version marked the store too, and another model tester showed that a repair and a restart then did not help.
 Stopping the node was rejected, because one wrong permission or full system volume on all machines would stop a cluster whose data is intact.
 
-**Cost.** After a full stop, more than f such nodes need all nodes and client keys. A snapshot from between the last save and the first failure stays undetected if the directory is repaired only while the node is stopped, as any snapshot from after the last save does.
+**Cost.** After a full stop, a marked node counts toward f together with the dead ones, even once its directory is repaired: its files equal those of a rollback. Beyond f, the cluster needs another node or `accept-loss`, which keeps every record of the running nodes.
+A snapshot from between the last save and the mark stays undetected if the directory is repaired only while the node is stopped, as any snapshot from after the last save does.
 
-**Test.** `TestStoreCountsAsRestoredWhileTheWitnessIsNotSaved` in `internal/node`.
+**Tests.** `TestStoreCountsAsRestoredWhileTheWitnessIsNotSaved` and `TestWitnessThatWasUnwritableOnlyAtTheStartLeavesTheStoreIntact` in `internal/node`.

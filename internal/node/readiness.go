@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"fmt"
+	"strings"
 	"time"
 )
 
@@ -15,6 +16,9 @@ const orderingStallTimeout = 6 * time.Second
 // describeUnreadiness returns the body of /readyz, which is empty if the node is ready.
 func (n *node) describeUnreadiness() string {
 	problem := n.describeReplicaProblem(n.view.Load())
+	if n.witness.isUnwritable.Load() {
+		return strings.TrimPrefix(problem+"; cannot save witness.json: make the node's directory writable, and restart the node if it has halted", "; ")
+	}
 	if problem == "" && !n.voter.getModelState().IsAvailable {
 		return "model endpoint is unavailable"
 	}

@@ -44,6 +44,8 @@ type witness struct {
 	// hadFile is set if an earlier incarnation has saved a witness.
 	hadFile bool
 	latest  atomic.Pointer[witnessState]
+	// isUnwritable is set from a failed write at the start, or a failed retry, until a save succeeds.
+	isUnwritable atomic.Bool
 
 	// saveMutex guards saved and hasSaveFailed.
 	saveMutex     sync.Mutex
@@ -65,13 +67,7 @@ func openWitness(config *deployment.NodeConfig, directory *storage.Directory, lo
 				"%s and epochs-*.jsonl away", deployment.NodeWitnessFileName, config.Directory, asserted.Origin, origin, deployment.EndorsedLossFileName)
 		}
 		w.saved.NodeWitness, w.saved.logSize = *stored, asserted.Size
-		// The store may be a snapshot from before the first failed save.
-		if err := deployment.WriteNodeState(config.Directory, deployment.NodeWitnessFileName, stored); err != nil {
-			w.hasSaveFailed = true
-			if err := directory.MarkWitnessStale(); err != nil {
-				return nil, err
-			}
-		}
+		w.isUnwritable.Store(deployment.WriteNodeState(config.Directory, deployment.NodeWitnessFileName, stored) != nil)
 	}
 	if w.saved.Sequence, err = directory.ReconcileWitnessSequence(w.saved.Sequence); err != nil {
 		return nil, fmt.Errorf("compare the data directory with %s: %w", deployment.NodeWitnessFileName, err)
@@ -145,21 +141,39 @@ func (w *witness) listRevokedKeys(authorized ledger.ClientSet) (keys [][]byte) {
 // runSaver saves the state periodically until ctx ends.
 func (w *witness) runSaver(ctx context.Context) {
 	for delay.Sleep(ctx, witnessSaveInterval) {
-		w.saveState()
+		w.saveOrMarkStale()
+	}
+}
+
+// saveOrMarkStale marks the store if a save fails again, because a witness that does not advance cannot show a
+// later rollback of the data volume. One failure is like a power loss, and a node whose data volume is full too stops first.
+func (w *witness) saveOrMarkStale() {
+	w.saveMutex.Lock()
+	defer w.saveMutex.Unlock()
+	isRetry := w.hasSaveFailed
+	if w.saveLocked(); isRetry && w.hasSaveFailed {
+		w.isUnwritable.Store(true)
+		if w.latest.Load().Checkpoint != w.saved.Checkpoint {
+			_ = w.directory.MarkWitnessStale() // The next call repeats it, and a failed data volume stops the node.
+		}
 	}
 }
 
 func (w *witness) saveState() {
 	w.saveMutex.Lock()
 	defer w.saveMutex.Unlock()
+	w.saveLocked()
+}
+
+func (w *witness) saveLocked() {
 	err := w.writeChangedFiles(*w.latest.Load())
 	if w.hasSaveFailed = err != nil; w.hasSaveFailed {
-		// A witness that does not advance cannot show a later rollback of the data volume.
-		err = errors.Join(err, w.directory.MarkWitnessStale())
 		w.errorLog.Do(func() {
 			w.logger.Error("cannot save the certified state beside the node's key, and will retry; make the directory writable, or the next start counts as a restore",
 				"directory", w.config.Directory, "error", err)
 		})
+	} else {
+		w.isUnwritable.Store(false)
 	}
 }
 
@@ -172,7 +186,7 @@ func (w *witness) writeChangedFiles(latest witnessState) error {
 	}
 	latest.Sequence = w.saved.Sequence
 	var sequenceErr error
-	if w.hasSaveFailed || !reflect.DeepEqual(latest.NodeWitness, w.saved.NodeWitness) {
+	if w.hasSaveFailed || w.isUnwritable.Load() || !reflect.DeepEqual(latest.NodeWitness, w.saved.NodeWitness) {
 		// The clock keeps the sequence above that of older snapshots after a loss of both files.
 		nextSequence := max(latest.Sequence+1, uint64(max(0, time.Now().UnixMicro())))
 		// The checkpoint is saved even if the data volume has failed.
@@ -197,6 +211,12 @@ func (w *witness) detectRestore() (isRestored bool, err error) {
 		return false, fmt.Errorf("check whether the data directory was restored: %w", err)
 	}
 	isFirstStart := deployment.ConsumeFirstStart(w.config.Directory)
+	// The store may be a snapshot from before the first failed save. It keeps its marker, so a repair and a restart suffice.
+	if w.isUnwritable.Load() {
+		w.logger.Error("cannot write "+deployment.NodeWitnessFileName+", so the node counts as restored; make the directory writable and restart the node",
+			"directory", w.config.Directory)
+		return true, nil
+	}
 	// Without a witness, an unmarked store is that of a node that is being upgraded.
 	if provenance == storage.StoreCurrent || !w.hadFile && (provenance == storage.StoreUnmarked || provenance == storage.StoreCreated && isFirstStart) {
 		return false, w.directory.MarkCurrent()

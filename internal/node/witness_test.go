@@ -180,20 +180,51 @@ func TestRepeatedPowerLossDuringASaveIsNoRestore(t *testing.T) {
 }
 
 func TestStoreCountsAsRestoredWhileTheWitnessIsNotSaved(t *testing.T) {
-	for _, isRetried := range []bool{false, true} {
+	for _, test := range []struct{ failsAgain, isRepaired, isRestored bool }{{}, {failsAgain: true, isRestored: true}, {failsAgain: true, isRepaired: true}} {
 		w := openTestWitness(t, newWitnessConfig(t))
 		require.NoError(t, w.directory.MarkCurrent())
 		saveCheckpoint(w, 1, true)
 		nodeDirectory := w.config.Directory
 		w.config.Directory = filepath.Join(nodeDirectory, "missing")
 		saveCheckpoint(w, 2, true)
-		w.config.Directory = nodeDirectory
-		if isRetried {
-			w.saveState()
+		if test.failsAgain {
+			w.saveOrMarkStale()
 		}
+		w.config.Directory = nodeDirectory
+		if test.isRepaired {
+			w.saveOrMarkStale()
+		}
+		require.Equal(t, test.isRestored, w.isUnwritable.Load(), "%+v", test)
 		_, isRestored := restartWitness(t, w)
-		require.Equal(t, !isRetried, isRestored)
+		require.Equal(t, test.isRestored, isRestored, "%+v", test)
 	}
+}
+
+func TestWitnessThatWasUnwritableOnlyAtTheStartLeavesTheStoreIntact(t *testing.T) {
+	w := openTestWitness(t, newWitnessConfig(t))
+	require.NoError(t, w.directory.MarkCurrent())
+	saveCheckpoint(w, 1, true)
+	// Unlike a permission, a path with no space for the name of a temporary file also stops the superuser.
+	nodeDirectory := w.config.Directory
+	for path := t.TempDir(); ; {
+		path = filepath.Join(path, "nested")
+		link := path + "-link"
+		if os.Mkdir(path, 0o700) != nil || os.Symlink(nodeDirectory, link) != nil {
+			break
+		}
+		if _, err := os.Stat(filepath.Join(link, "epochs-0.jsonl")); !os.IsNotExist(err) {
+			break
+		}
+		w.config.Directory = link
+	}
+	w, isRestored := restartWitness(t, w)
+	require.True(t, isRestored)
+	for range 3 {
+		w.saveOrMarkStale()
+	}
+	w.config.Directory = nodeDirectory
+	_, isRestored = restartWitness(t, w)
+	require.False(t, isRestored)
 }
 
 func TestHardLinkedBackupCountsAsRestored(t *testing.T) {
