@@ -65,7 +65,10 @@ func (s *State) scoreVotes(votes []Observation, policy *checker.Policy) claimSco
 		return (window &^ leading.Supporters).Count() > s.faultLimit
 	})
 	scores.isCodivergent = s.hasTrustedContest(&leading)
-	scores.formBlockers = s.findBlockers(&leading)
+	if s.parameters.ExemptsAgreeing {
+		s.exemptAgreeingReplicas(&scores, &grouping, policy)
+	}
+	scores.formBlockers = s.findBlockers(&scores.leading)
 	// Before rules version 4, a verdict is judged only when no form commits.
 	if s.parameters.JudgesEveryVerdict || leading.Supporters.Count() < s.threshold || scores.formBlockers != 0 {
 		for _, verdict := range []claim.Verdict{claim.Approve, claim.Deny} {
@@ -77,6 +80,36 @@ func (s *State) scoreVotes(votes []Observation, policy *checker.Policy) claimSco
 		}
 	}
 	return scores
+}
+
+// exemptAgreeingReplicas removes from scores the dissent that results only from the position of the leading window, which liars can choose.
+func (s *State) exemptAgreeingReplicas(scores *claimScores, grouping *decision.Grouping, policy *checker.Policy) {
+	leading := &scores.leading
+	if leading.Supporters.Count() < s.threshold {
+		// The median of fewer than t supporters may be a liar's amount.
+		leading.RemoveDissenters(s.findCorroborated(grouping))
+		return
+	}
+	if leading.FirstSupporters == scores.answered && scores.divergent == 0 {
+		return
+	}
+	leading.RemoveAgreeingDissent(s.ballots[grouping.FindMedian(leading.Supporters)].GetLastForm())
+
+	// The decision rule may commit another window than the leading one.
+	input := decision.Input{Ballots: slices.Clone(s.ballots), SupportMargin: s.GetSupportMargin()}
+	for replica := range scores.answered.All() {
+		input.Ballots[replica].Cast = true
+		if s.IsAbstaining(replica) {
+			input.Ballots[replica].Standing = decision.Abstaining
+		}
+	}
+	for replica, mask := range s.correlatedPairs.GetMasks() {
+		input.Ballots[replica].CorrelatedWith = replicaset.Set(mask)
+	}
+	agreeing := decision.FindAgreeingReplicas(s.families, input, grouping, policy)
+	leading.RemoveDissenters(agreeing)
+	scores.divergent &^= agreeing
+	scores.firstDivergent &^= agreeing
 }
 
 // scoreDivergence compares each ballot with the plurality of the other families' first ballots, which

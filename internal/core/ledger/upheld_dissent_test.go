@@ -80,13 +80,13 @@ func TestResolutionRefundsOnlyTheDissentThatItUpholds(t *testing.T) {
 	}
 }
 
-// The rival amount is outside the window of the nine supporters, but within the tolerance of their median.
+// The rival amount is outside the tolerance of the nine supporters' median, but the resolution agrees with both.
 func TestResolutionThatAgreesWithTheMajorityRefundsNoNearbyAmount(t *testing.T) {
 	f := newFixture(t, Options{})
 	subject, nearby := f.admitClaim("A", 1), approval
 	nearby.PayoutCents = 411_000
 	f.executeRound([]int{0, 4}, encodeVote(subject, nearby))
-	f.castBallots(subject, ".AAA.AH-HH-HH")
+	f.castBallots(subject, ".AAA.AA-HH-HH")
 	require.Len(t, f.verifyAudit(0).Result.Decision.Explanation.Dissents, 2)
 	before := f.calibration.Encode()
 	f.resolveClaim("A", higherApproval)

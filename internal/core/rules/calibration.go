@@ -65,6 +65,9 @@ type Calibration struct {
 	// With ExemptsCorroborated, a ballot that agrees with more than f others does not diverge. Liars can move the
 	// reference by up to one tolerance, but a ballot that agrees with a committed form agrees with half of its supporters.
 	ExemptsCorroborated bool
+	// With ExemptsAgreeing, no detector of a replica or a pair counts a replica that agrees with a form that can commit.
+	// If no form has t supporters, a replica that agrees with more than f others blocks no form.
+	ExemptsAgreeing bool
 	// A replica whose last SuspectStreak votes diverge is likely to become abstaining.
 	SuspectStreak int
 
@@ -162,7 +165,7 @@ func newCalibrationVersion3() Calibration {
 func newCalibrationVersion4() Calibration {
 	version4 := newCalibrationVersion3()
 	version4.JudgesEveryVerdict, version4.CountsCanceledRivals, version4.CountsRepeatedDisputes = true, true, true
-	version4.NewestVoteCount, version4.ExemptsCorroborated = 0, true
+	version4.NewestVoteCount, version4.ExemptsCorroborated, version4.ExemptsAgreeing = 0, true, true
 	// No run of toleratedRunLength events raises an alarm. The distance from Limit to Release stays the same.
 	const toleratedRunLength = 10_000
 	for detector, minRate := range map[*Detector]int64{

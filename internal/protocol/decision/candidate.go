@@ -66,6 +66,30 @@ func (b *Ballot) getForms() [2]*claim.Form { return [2]*claim.Form{&b.Form, &b.S
 
 func (c *Candidate) getDissenters() replicaset.Set { return c.dissenters[0] | c.dissenters[1] }
 
+// RemoveDissenters makes both ballots of replicas contest nothing. They do not become supporters.
+func (c *Candidate) RemoveDissenters(replicas replicaset.Set) {
+	c.dissenters[0] &^= replicas
+	c.dissenters[1] &^= replicas
+}
+
+// RemoveAgreeingDissent makes the ballots that agree with median, the form that c would commit, contest nothing.
+// Liars can choose the edges of a window, but honest amounts bracket the median of t supporters.
+func (c *Candidate) RemoveAgreeingDissent(median *claim.Form) {
+	c.removeDissentInRange(*median, median.PayoutCents, median.PayoutCents)
+}
+
+// removeDissentInRange is RemoveAgreeingDissent for every payout of median from minCents to maxCents.
+func (c *Candidate) removeDissentInRange(median claim.Form, minCents, maxCents int64) {
+	for replica := range c.getDissenters().All() {
+		for ballotIndex, form := range c.ballots[replica].getForms() {
+			median.PayoutCents = min(max(form.PayoutCents, minCents), maxCents)
+			if Agree(form, &median, c.policy) {
+				c.dissenters[ballotIndex].Remove(replica)
+			}
+		}
+	}
+}
+
 // FindRivals returns the replicas whose dissent, in either ballot, agrees with a dissent of an
 // active, uncorrelated replica of another family. They contest the candidate, or would if they were active.
 func (c *Candidate) FindRivals(families Families, active replicaset.Set) replicaset.Set {

@@ -1,8 +1,11 @@
 package decision
 
 import (
+	"slices"
+
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 )
 
@@ -12,12 +15,13 @@ type partialTally struct {
 	*Rule
 	ballots []Ballot
 	votes   tally
+	variant Variant
 	// cast includes the first ballots of the replicas whose second ballot is awaited.
 	cast replicaset.Set
 }
 
 func (r *Rule) newPartialTally(input Input, votes tally) partialTally {
-	created := partialTally{Rule: r, ballots: input.Ballots, votes: votes}
+	created := partialTally{Rule: r, ballots: input.Ballots, votes: votes, variant: input.Variant}
 	for replica := range input.Ballots {
 		created.cast.SetMember(replica, input.Ballots[replica].Cast && input.Ballots[replica].Standing != Excluded)
 	}
@@ -59,7 +63,11 @@ func (o *partialTally) hasViableForm(policy *checker.Policy) bool {
 	for replica := range o.cast.All() {
 		for _, lowest := range o.ballots[replica].getForms() {
 			minMedianCents := lowest.PayoutCents - policy.GetWindowWidth(lowest.PayoutCents)
-			if lowest.Verdict != claim.NoVerdict && o.isViable(newWindowCandidate(o.ballots, o.cast, lowest, policy), o.getRequiredSupport(policy, minMedianCents)) {
+			if lowest.Verdict == claim.NoVerdict {
+				continue
+			}
+			candidate, requiredCount := newWindowCandidate(o.ballots, o.cast, lowest, policy), o.getRequiredSupport(policy, minMedianCents)
+			if o.isViable(candidate, requiredCount) || o.canCommitWithoutAgreeingDissent(candidate, lowest, requiredCount) {
 				return true
 			}
 		}
@@ -76,6 +84,27 @@ func (o *partialTally) isViable(candidate Candidate, requiredCount int) bool {
 		}
 	}
 	return (candidate.Supporters|o.votes.awaited).Count() > o.faultLimit && potential.Count() >= requiredCount && !o.staysContested(candidate)
+}
+
+// canCommitWithoutAgreeingDissent reports whether candidate, the window from lowest, can reach requiredCount supporters
+// and a median that agrees with enough of its rivals to end their contest.
+func (o *partialTally) canCommitWithoutAgreeingDissent(candidate Candidate, lowest *claim.Form, requiredCount int) bool {
+	if o.variant != CurrentVariant || (candidate.Supporters|o.votes.awaited).Count() < requiredCount {
+		return false
+	}
+	amounts := make([]int64, 0, cluster.MaxReplicaCount)
+	for replica := range (candidate.Supporters &^ o.votes.awaited).All() {
+		amounts = append(amounts, o.ballots[replica].GetLastForm().PayoutCents)
+	}
+	slices.Sort(amounts)
+	widthCents := candidate.policy.GetWindowWidth(lowest.PayoutCents)
+	minCents, maxCents := lowest.PayoutCents-widthCents, lowest.PayoutCents+widthCents
+	// At least castCount of the supporters on each side of the median are cast already.
+	if castCount := (requiredCount-1)/2 - o.votes.awaited.Count(); castCount >= 0 {
+		minCents, maxCents = amounts[castCount], amounts[len(amounts)-1-castCount]
+	}
+	candidate.removeDissentInRange(*lowest, minCents, maxCents)
+	return !o.staysContested(candidate)
 }
 
 // staysContested reports whether a contest prevents the commit of candidate even if every awaited ballot supports it.

@@ -9,6 +9,7 @@
 //     candidate is contested if active, uncorrelated replicas of two families agree with each other on a rival
 //     answer. When a wrong answer has t supporters, the remaining replicas are right and so agree.
 //     When a right answer has them, the remaining replicas are mostly wrong in different ways.
+//     From rules version 4, a ballot that agrees with the committed form is no rival answer.
 //   - A second ballot never erases dissent: both ballots of a replica contest.
 //
 // Rules version 1 had no second ballots, and its rule is this one on an input without them.

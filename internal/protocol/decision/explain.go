@@ -33,7 +33,11 @@ func (r *Rule) Explain(input Input, result Result, policy *checker.Policy) *clai
 	var tier claim.TierRequirement
 	if result.Outcome == claim.VerdictCommit {
 		candidate = NewFormCandidate(input.Ballots, votes.getAnswered(), leading, policy)
-		tier = findTier(policy, input.Ballots[grouping.FindMedian(leading)].GetLastForm().PayoutCents)
+		median := input.Ballots[grouping.FindMedian(leading)].GetLastForm()
+		tier = findTier(policy, median.PayoutCents)
+		if input.Variant == CurrentVariant && leading.Count() >= r.threshold {
+			candidate.RemoveAgreeingDissent(median)
+		}
 	}
 	switch supporterCount := candidate.Supporters.Count(); {
 	case (candidate.Supporters | awaited).Count() < r.threshold:

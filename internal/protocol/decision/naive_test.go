@@ -58,7 +58,8 @@ func fitOneWindow(lower, higher claim.Form) bool {
 		higher.PayoutCents >= lower.PayoutCents && higher.PayoutCents <= lower.PayoutCents+max(100, lower.PayoutCents/50)
 }
 
-func (r naiveRule) isSupported(candidate claim.Form, agree func(lower, higher claim.Form) bool) bool {
+// isSupported ignores the dissent that agrees with a form in exempting.
+func (r naiveRule) isSupported(candidate claim.Form, agree func(lower, higher claim.Form) bool, exempting ...claim.Form) bool {
 	supporters := r.listAnswers(func(form claim.Form) bool { return agree(candidate, form) })
 	type dissent struct {
 		replica, family int
@@ -75,7 +76,8 @@ func (r naiveRule) isSupported(candidate claim.Form, agree func(lower, higher cl
 			firstSupporterCount++
 		}
 		for _, form := range []claim.Form{ballot.Form, ballot.SecondForm} {
-			if form.Verdict != claim.NoVerdict && !agree(candidate, form) {
+			isExempt := slices.ContainsFunc(exempting, func(other claim.Form) bool { return agree(form, other) || agree(other, form) })
+			if form.Verdict != claim.NoVerdict && !agree(candidate, form) && !isExempt {
 				dissents = append(dissents, dissent{replica, r.families[replica], form})
 			}
 		}
@@ -90,7 +92,7 @@ func (r naiveRule) isSupported(candidate claim.Form, agree func(lower, higher cl
 	return len(supporters) >= r.computeThreshold()
 }
 
-func (r naiveRule) findSemanticCommit() (best decision.Result, found bool) {
+func (r naiveRule) findSemanticCommit(exemptsAgreeing bool) (best decision.Result, found bool) {
 	var bestLowestCents int64
 	for _, anchor := range r.listAnswers(matchAny) {
 		lowest := r.getLastForm(anchor)
@@ -105,7 +107,8 @@ func (r naiveRule) findSemanticCommit() (best decision.Result, found bool) {
 		isBelowTier := slices.ContainsFunc(r.policy.GetTiers(), func(tier checker.Tier) bool {
 			return median.PayoutCents > tier.AboveCents && len(supporters) < tier.Supporters
 		})
-		if isBelowTier || !r.isSupported(lowest, fitOneWindow) || !r.isSupported(lowest, haveSameVerdict) || r.policy.Check(&testFacts, median) != nil {
+		isSupported := r.isSupported(lowest, fitOneWindow) || exemptsAgreeing && r.isSupported(lowest, fitOneWindow, median)
+		if isBelowTier || !isSupported || !r.isSupported(lowest, haveSameVerdict) || r.policy.Check(&testFacts, median) != nil {
 			continue
 		}
 		if len(supporters) > len(best.Supporters) || len(supporters) == len(best.Supporters) && lowest.PayoutCents < bestLowestCents {
@@ -116,8 +119,10 @@ func (r naiveRule) findSemanticCommit() (best decision.Result, found bool) {
 }
 
 func (r naiveRule) decideOutcome() decision.Result {
-	if result, found := r.findSemanticCommit(); found {
-		return result
+	for _, exemptsAgreeing := range []bool{false, true} {
+		if result, found := r.findSemanticCommit(exemptsAgreeing); found {
+			return result
+		}
 	}
 	leadingCount := 0
 	for _, verdict := range []claim.Verdict{claim.Approve, claim.Deny} {

@@ -110,7 +110,12 @@ func (r *Rule) Evaluate(input Input, policy *checker.Policy, facts *claim.Facts)
 	if verdictSupporters.Count() >= r.threshold {
 		var grouping Grouping
 		grouping.Build(input.Ballots, votes.getAnswered(), policy)
-		if form, supporters := r.findCommittedForm(input.Ballots, votes, &grouping, policy, facts); supporters != 0 && !r.isVerdictContested(input, votes, verdict) {
+		form, supporters := r.findCommittedForm(input.Ballots, votes, &grouping, policy, facts, false)
+		// An awaited ballot could still move a median.
+		if supporters == 0 && votes.awaited == 0 && input.Variant == CurrentVariant {
+			form, supporters = r.findCommittedForm(input.Ballots, votes, &grouping, policy, facts, true)
+		}
+		if supporters != 0 && !r.isVerdictContested(input, votes, verdict) {
 			return Result{Outcome: claim.SemanticCommit, Form: form, Supporters: listReplicas(supporters)}, true
 		}
 		maxSupporters = grouping.FindLargestWindow()
@@ -139,20 +144,41 @@ func (r *Rule) Evaluate(input Input, policy *checker.Policy, facts *claim.Facts)
 }
 
 // findCommittedForm returns the form of the semantic commit with its supporters, which are empty if there is none.
-func (r *Rule) findCommittedForm(ballots []Ballot, votes tally, grouping *Grouping, policy *checker.Policy, facts *claim.Facts) (form claim.Form, supporters replicaset.Set) {
+// With exemptsAgreeing, a ballot that agrees with a window's median does not contest that window.
+func (r *Rule) findCommittedForm(ballots []Ballot, votes tally, grouping *Grouping, policy *checker.Policy, facts *claim.Facts, exemptsAgreeing bool) (form claim.Form, supporters replicaset.Set) {
 	for _, window := range grouping.GetWindows() {
 		if window.Count() <= supporters.Count() || window.Count() < r.threshold {
 			continue
 		}
-		if candidate := NewFormCandidate(ballots, votes.getAnswered(), window, policy); r.isContested(&candidate, votes) {
+		candidate, median := NewFormCandidate(ballots, votes.getAnswered(), window, policy), *ballots[grouping.FindMedian(window)].GetLastForm()
+		if exemptsAgreeing {
+			candidate.RemoveAgreeingDissent(&median)
+		}
+		if r.isContested(&candidate, votes) {
 			continue
 		}
-		median := *ballots[grouping.FindMedian(window)].GetLastForm()
 		if window.Count() >= r.getRequiredSupport(policy, median.PayoutCents) && policy.Check(facts, median) == nil {
 			supporters, form = window, median
 		}
 	}
 	return form, supporters
+}
+
+// FindAgreeingReplicas returns the replicas whose answers all agree with one form that has t supporters and that no contest
+// prevents. Those forms include the semantic commit of input, if it has one. grouping holds the answers of input, which awaits no ballot.
+func FindAgreeingReplicas(families Families, input Input, grouping *Grouping, policy *checker.Policy) (agreeing replicaset.Set) {
+	rule, votes := Rule{families: families, threshold: ComputeThreshold(families)}, newTally(input)
+	for _, window := range grouping.GetWindows() {
+		if window.Count() < rule.threshold {
+			continue
+		}
+		candidate := NewFormCandidate(input.Ballots, votes.getAnswered(), window, policy)
+		candidate.RemoveAgreeingDissent(input.Ballots[grouping.FindMedian(window)].GetLastForm())
+		if !rule.isContested(&candidate, votes) {
+			agreeing |= votes.getAnswered() &^ candidate.getDissenters()
+		}
+	}
+	return agreeing
 }
 
 func (r *Rule) getRequiredSupport(policy *checker.Policy, payoutCents int64) int {
