@@ -10,6 +10,9 @@ import (
 // claim has six, and one of them may be empty or invalid.
 const minValueCells = 5
 
+// minNonDateCells counts the coverage type, the narrative, and two of the ID and the amounts.
+const minNonDateCells = 4
+
 // valueCellPattern matches a date or an amount in any accepted or refused notation.
 var valueCellPattern = regexp.MustCompile(`(?i)^\PL*(?:(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)\pL*\PL*)?[0-9](?:\PL|[TZE]|[AP]M)*$`)
 
@@ -21,7 +24,8 @@ func hasClaimShape(line string, delimiter rune) bool {
 
 // hasClaimCells requires only one amount, because another one such as 20000000 looks like a date.
 func hasClaimCells(cells []string) bool {
-	return len(cells) >= requiredFieldCount && countCells(cells, isDateCell) >= 2 && slices.ContainsFunc(cells, isAmountCell) &&
+	dateCount := countCells(cells, isDateCell)
+	return len(cells) >= requiredFieldCount && dateCount >= 2 && dateCount <= len(cells)-minNonDateCells && slices.ContainsFunc(cells, isAmountCell) &&
 		countCells(cells, valueCellPattern.MatchString) >= minValueCells
 }
 

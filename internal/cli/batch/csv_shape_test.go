@@ -32,7 +32,7 @@ func TestUnquotedLineWithDatesFailsTheRowAboveIt(t *testing.T) {
 }
 
 func TestQuotedListOfDatesIsNoEnclosedClaim(t *testing.T) {
-	for _, suffix := range []string{"", "\nand discharged.", ", at home, and discharged."} {
+	for _, suffix := range []string{"", "\nand discharged.", ", at home, and discharged.", ", $960", ", in all, $1,960"} {
 		narrative := "Treated on\n" + strings.Repeat("1/4/2027, ", 8) + "1/5/2027" + suffix
 		row := readRowWithNarrative(t, `"`+narrative+`"`)
 		require.NoError(t, row.Err)
