@@ -25,6 +25,13 @@ type probeResult struct {
 	// hasFalseCounts is true if the model lost markers of a filler probe that the reported count includes.
 	// tokenCount is then the lower bound on the context that the repeated markers give.
 	hasFalseCounts bool
+	// isPartial is true if the search has ended early, because tokenCount sufficed for the call that started it.
+	isPartial bool
+}
+
+// isInsufficient reports whether a prompt of tokenCount needs a further search.
+func (r probeResult) isInsufficient(tokenCount int) bool {
+	return r.isPartial && tokenCount > r.tokenCount
 }
 
 // contextProbe is a running or finished probe. result, err and endTime are final once done is closed.
@@ -67,6 +74,15 @@ func (p *contextProbe) waitUntilDeadline(ctx context.Context, deadline time.Time
 		return p.result, p.err
 	default:
 		return probeResult{}, context.Cause(ctx)
+	}
+}
+
+func (p *contextProbe) hasInsufficientResult(tokenCount int) bool {
+	select {
+	case <-p.done:
+		return p.result.isInsufficient(tokenCount)
+	default:
+		return false
 	}
 }
 

@@ -50,19 +50,25 @@ func getFillerWordCount(lengthIndex int) int {
 }
 
 // runFillerProbe returns the first result of searchContext. It sends no claimant's text, and outlives the call that starts it.
-func (e *endpoint) runFillerProbe(request chatRequest, lengthIndex int) (probeResult, error) {
+func (e *endpoint) runFillerProbe(request chatRequest, lengthIndex, sufficientCount int) (probeResult, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), fillerProbeTimeout)
 	defer cancel()
 	finished := make(chan *contextProbe, 1+fillerProbeTimeout/fillerHedgeDelay)
-	for isDue := true; ; isDue = ctx.Err() == nil && e.limiter.hasFreeSlot() {
+	runningCount := 0
+	for isDue := true; ; {
 		if isDue {
+			runningCount, isDue = runningCount+1, false
 			go func() {
-				result, err := e.searchContext(ctx, request, lengthIndex)
+				result, err := e.searchContext(ctx, request, lengthIndex, sufficientCount)
 				finished <- &contextProbe{result: result, err: err}
 			}()
 		}
 		select {
 		case first := <-finished:
+			runningCount--
+			if isRateLimitError(first.err) && runningCount > 0 {
+				continue // The other search may hold the endpoint's last slot.
+			}
 			if tokenCount := first.result.tokenCount; tokenCount < getFillerWordCount(lengthIndex) {
 				e.contextHint.Store(int64(tokenCount))
 			} else if int64(tokenCount) > e.contextHint.Load() {
@@ -73,13 +79,14 @@ func (e *endpoint) runFillerProbe(request chatRequest, lengthIndex int) (probeRe
 			}
 			return first.result, first.err
 		case <-time.After(fillerHedgeDelay):
+			isDue = ctx.Err() == nil && e.limiter.hasFreeSlot()
 		}
 	}
 }
 
 // searchContext shortens the filler, down to a quarter, while the server refuses it.
 // A refusal is no evidence, because it may come from a proxy whose server truncates shorter prompts.
-func (e *endpoint) searchContext(ctx context.Context, request chatRequest, lengthIndex int) (probeResult, error) {
+func (e *endpoint) searchContext(ctx context.Context, request chatRequest, lengthIndex, sufficientCount int) (probeResult, error) {
 	minLengthIndex := lengthIndex - 2*fillerLengthsPerDoubling
 	var reply fillerReply
 	for index := lengthIndex; index >= minLengthIndex; index-- {
@@ -99,7 +106,7 @@ func (e *endpoint) searchContext(ctx context.Context, request chatRequest, lengt
 		case reply.hasAllMarkers():
 			return probeResult{tokenCount: max(reply.tokenCount, wordCount)}, nil
 		case reply.tokenCount > 0 && reply.hasPartialLoss():
-			return e.measureContextByMarkers(ctx, request, reply, minLengthIndex, index)
+			return e.measureContextByMarkers(ctx, request, reply, minLengthIndex, index, sufficientCount)
 		default:
 			return probeResult{tokenCount: reply.tokenCount}, nil
 		}

@@ -45,7 +45,11 @@ func (e *endpoint) sendFillers(ctx context.Context, request chatRequest, offsetL
 		requests.Go(func() { replies[index] = e.sendFiller(ctx, request, offsets) })
 	}
 	requests.Wait()
-	for _, reply := range replies {
+	for index, reply := range replies {
+		if isRateLimitError(reply.err) { // The other fillers may have held every slot of the endpoint.
+			reply = e.sendFiller(ctx, request, reply.offsets)
+			replies[index] = reply
+		}
 		if reply.err != nil && (isTransientError(reply.err) || ctx.Err() != nil) {
 			return replies, reply.err
 		}
@@ -54,8 +58,13 @@ func (e *endpoint) sendFillers(ctx context.Context, request chatRequest, offsetL
 }
 
 // measureContextByMarkers takes the filler first, of lengthIndex, whose count includes lost markers. That count is false if the model
-// loses markers a second time, and none of a brief filler. Calls await the result, so it takes at most two rounds of requests.
-func (e *endpoint) measureContextByMarkers(ctx context.Context, request chatRequest, first fillerReply, minLengthIndex, lengthIndex int) (probeResult, error) {
+// loses markers a second time, and none of a brief filler. Calls await the result, so it takes at most two rounds of requests,
+// and ends once the context is known to hold sufficientCount tokens.
+func (e *endpoint) measureContextByMarkers(ctx context.Context, request chatRequest, first fillerReply, minLengthIndex, lengthIndex, sufficientCount int) (probeResult, error) {
+	if keptCount := first.countWordsOutsideLoss(1); keptCount >= sufficientCount {
+		e.history.falseCountTime.Store(new(time.Now()))
+		return probeResult{tokenCount: keptCount, hasFalseCounts: true, isPartial: true}, nil
+	}
 	e.history.markerLossCount.Add(1)
 	defer e.history.markerLossCount.Add(-1)
 	replies, err := e.sendFillers(ctx, request, first.offsets, getMarkerOffsets(controlWordCount), first.refineOffsets())
@@ -68,7 +77,7 @@ func (e *endpoint) measureContextByMarkers(ctx context.Context, request chatRequ
 		refined = first
 	}
 	result := probeResult{tokenCount: refined.countWordsOutsideLoss(1), hasFalseCounts: true}
-	if err != nil {
+	if result.isPartial = err == nil && result.tokenCount >= sufficientCount; err != nil || result.isPartial {
 		return result, err
 	}
 	// A server may keep only half of its context after an overflow, so a shorter filler can show a larger context.

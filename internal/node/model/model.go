@@ -84,6 +84,11 @@ func isTransientError(err error) bool {
 	return isFailure && failure.IsTransient
 }
 
+func isRateLimitError(err error) bool {
+	failure, isFailure := errors.AsType[*EndpointError](err)
+	return isFailure && failure.IsRateLimited
+}
+
 // Hedging selects the schedule on which a node repeats a slow call.
 type Hedging string
 

@@ -197,3 +197,30 @@ func TestCallPreemptsOnlyOverdueContextProbes(t *testing.T) {
 		})
 	}
 }
+
+func TestSearchEndsOnceThePromptIsKnownToFit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute) // Probes outlive their calls.
+		source := openModel(t, defaultSettings, newProxiedServer(4096, truncations["start"]).serveRequest)
+		startTime := time.Now()
+		require.NoError(t, askWithNarrative(source, strings.Repeat("van ", 1000), 1))
+		require.Equal(t, 2*time.Second, time.Since(startTime), "one call and one filler")
+	})
+}
+
+func TestRateLimitedFillersAreSentInSequence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute) // Probes outlive their calls.
+		var isBusy atomic.Bool
+		source := openModel(t, defaultSettings, func(request *http.Request, body string) response {
+			if isFillerProbe(body) {
+				if isBusy.Swap(true) {
+					return response{status: http.StatusTooManyRequests}
+				}
+				defer isBusy.Store(false)
+			}
+			return newProxiedServer(4096, truncations["start"]).serveRequest(request, body)
+		})
+		require.NoError(t, askWithNarrative(source, strings.Repeat("van ", 3400), 0))
+	})
+}

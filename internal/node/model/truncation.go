@@ -34,7 +34,7 @@ func (e *endpoint) prepareTruncationCheck(ctx context.Context, request chatReque
 	}
 	fillerProbe := c.startFillerProbe(predictedCount)
 	startRequiredProbes := func(contextTokens int) {
-		if ctx.Err() == nil && predictedCount > 0 && predictedCount >= contextTokens/2 {
+		if ctx.Err() == nil && c.canUseSplitProbes(predictedCount) && predictedCount >= contextTokens/2 {
 			c.startSplitProbes(ctx, byteRange{0, request.getByteCount()}, predictedCount, contextTokens)
 		}
 	}
@@ -75,8 +75,10 @@ func (c *truncationCheck) getSharedFillerProbe(lengthIndex, tokenCount int) *con
 	if shared != nil && shared.isFailureConfirmed.Load() && c.canUseSplitProbes(tokenCount) {
 		retryDelay = fillerRetryDelay
 	}
-	if shared == nil || !shared.isReusable(minEndTime, retryDelay) {
-		e.history.fillerProbes[lengthIndex] = startProbe(func() (probeResult, error) { return e.runFillerProbe(request, lengthIndex) })
+	if shared == nil || !shared.isReusable(minEndTime, retryDelay) || shared.hasInsufficientResult(tokenCount) {
+		// The margin covers a low prediction of tokenCount.
+		sufficientCount := tokenCount + tokenCount/16
+		e.history.fillerProbes[lengthIndex] = startProbe(func() (probeResult, error) { return e.runFillerProbe(request, lengthIndex, sufficientCount) })
 	}
 	return e.history.fillerProbes[lengthIndex]
 }
@@ -178,6 +180,9 @@ func (c *truncationCheck) collectEvidence(ctx context.Context, current *contextE
 			deadline = c.getFillerDeadline(latency)
 		}
 		filler, fillerError = c.repeatFillerProbe(ctx, tokenCount, deadline)
+	}
+	for ctx.Err() == nil && filler.isInsufficient(tokenCount) {
+		filler, fillerError = c.repeatFillerProbe(ctx, tokenCount, c.getFillerDeadline(latency))
 	}
 	if fillerError != nil {
 		defer c.endpoint.limiter.prioritizeSplitProbes()()
