@@ -19,6 +19,7 @@ calls every 0.5 s instead of waiting or abstaining, while a reply of the median 
 **Cost.** Up to two failed requests a second for each such ballot. A claim that itself causes the same error abstains only shortly before the expiry.
 
 **Still open.** Periods of service under 0.5 s can fall between all requests of a ballot. Any interval between requests has such periods, so a shorter one only moves the bound.
+Rate limits are [exempt](bug-retries-sustain-rate-limit.md), so an endpoint that flaps with 429 can still lose denials.
 Before the first recovery, a claim whose calls all fail while probes are served looks like one that the endpoint refuses, and gets only `max_retries`.
 
 **Test.** `TestBallotOutlastsIntermittentFailures`, `TestOnlyARecentRecoveryFromTheSameFailureAddsCalls`, and `TestBallotsReachAnEndpointThatIsOnlyBrieflyAvailable`, whose last check is expected to fail.

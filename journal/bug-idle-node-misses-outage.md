@@ -16,4 +16,4 @@ on a smaller one. The list of models needs no quota, but a proxy serves it while
 
 **Test.** `TestIdleNodeNoticesAnOutage`. The last check of `TestIdleProbesAddAtMostATenthToTheCalls` is expected to fail.
 
-**Attempt.** A further probe after every 25 idle seconds broke that test's bound on calls, and was not kept. No fix is left to try within that bound.
+**Attempt.** A further probe after every 25 idle seconds made that check pass. It was not kept: it costs about 3,400 requests for each idle day, however few the claims, which exceeds the tenth and can exhaust a small quota.

@@ -41,14 +41,16 @@ One probe could already exceed `max_concurrency`. Once it is answered and all ca
 The cost is that the one request beyond the limit can be a claim's. On 13 real nodes with four slots, 3 s of lost requests had 4 of 10 disputed claims paid, and now none.
 Tests: `TestBallotsAreAnsweredWhileHungRequestsHoldEverySlot`, `TestSlowPrimaryCallKeepsTheOnlySlot`.
 
-**Still open.** That probe may be lost too, and one slot serves only a few ballots. Expected to fail: `TestHungSlotsLoseNoBallot`.
-A request is repeated only after 1.25 median latencies, which is too late if fewer than 2.25 remain.
-Expected to fail: `TestRequestThatIsLostLateIsRepeatedInTime`.
+If that probe is lost too, it is now replaced once, after 2.5 median latencies and at least 4 s. On 13 real nodes with one slot, 12 s of lost requests had the claim paid, and it is now contested.
+
+**Still open.** One slot serves only a few ballots. More calls would break `max_concurrency` unless they replaced hung ones, and until the expiry those look like requests that will answer just before it.
+Any rule therefore loses one of the two kinds of denial. Expected to fail: the case of 64 ballots in `TestHungSlotsLoseNoBallot`.
 
 **Test.** `TestEveryLostRequestIsRepeatedBeforeTheExpiry`, `TestBackupCallAvoidsSilentConnections`, `TestConsecutiveBackupCallsReuseTheNewConnection`, `TestLateRepliesInOrderCauseNoBackupCalls`, `TestFewLateRepliesDelayNoBackupCall`, `TestLostRetryAfterAnOutageIsRepeated`, `TestLostBurstOfASlowModelIsRepeated`, `TestHeldBallotsEndWithin30SecondsOfAHang`.
 
 **A lost call that replaced the probe.** With `max_concurrency` 1, an independent model tester lost that call. It held the slot and the role of the probe, so no backup call started, and the claim was paid.
 No probe uses the additional slot meanwhile, so it now opens once the call is overdue. On 13 real nodes that claim is now contested. Test: `TestLostBallotProbeGetsABackupCall`.
 
-**Attempt for late losses.** Starting the last backup call without the wait of 1.25 latencies answered neither case of `TestRequestThatIsLostLateIsRepeatedInTime`, and was not kept.
-A later last call is left to try. It would miss denials that are slower than the median.
+**Late losses.** A request was repeated only after 1.25 median latencies, which is too late if fewer than 2.25 remain. Dropping that wait answered neither case of `TestRequestThatIsLostLateIsRepeatedInTime`.
+A ballot now gets a further call one median latency and 1.25 s before the expiry, if a slot is free and no recent reply was late. It costs a third backup call.
+On 13 real nodes, 12 s of lost requests before models of 6 s had the claim paid, and it is now contested. After that time, hardly any is left for an answer of the median latency.

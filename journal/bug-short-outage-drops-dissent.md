@@ -60,12 +60,21 @@ Another independent model tester had the claim paid if the first probe was lost,
 
 **Test.** `TestLostProbeDoesNotLoseASlowAnswer`.
 
+## A server with fewer slots than `max_concurrency`
+
+The node does not know that its probe delays the call. Replacing probes by ballots' calls on every endpoint was tried. It failed `TestWaitingBallotsMakeNoCallsWhileProbesFail`, because claims are then sent to every failing endpoint.
+
+**Fix.** A node's only ballot cancels an accepted probe when it calls without time for two latencies. On 13 real nodes with one slot and default settings, 6 s of 503 before models of 7.5 s had the claim paid. It is now contested.
+
+**Cost.** The ballot's reply or the next probe shows the recovery. With several ballots, the probe keeps its slot, because their calls depend on it.
+
+**Test.** `TestSlowModelWithOneSlotAnswersAfterRecovery`.
+
 ## Still open
 
-**A server with fewer slots than `max_concurrency`.** The node does not know that its probe delays the call. Replacing probes on every endpoint would let one slow error use up a ballot's remaining time.
-That was tried: the test below passed, and `TestWaitingBallotsMakeNoCallsWhileProbesFail` failed, because claims are then sent to every failing endpoint. It was not kept, and is left to try against slow errors on real nodes.
-Expected to fail: `TestSlowModelWithOneSlotAnswersAfterRecovery`.
-
-**An outage that outlasts `expiry`.** That tester had a claim paid that arrived 17 s into 22 s of 503. The wait belongs to the outage, after which the model counts as crashed.
-A node cannot know whether an outage is about to end, so the only remedy is a wait for each ballot. Every claim that needs it would then take 20 s for as long as a model is down. That was not tried.
+**An outage that outlasts `expiry`.** A tester had a claim paid that arrived 17 s into 22 s of 503. The wait belongs to the outage, after which the model counts as crashed.
+A node cannot know whether an outage is about to end, so the only remedy is a wait for each ballot. That was tried, and the test below passed.
+Four fault tests that require a prompt `model_unavailable` in a lasting outage failed: `TestOutageIsDetectedAndEndedByProbes`, `TestBallotsOutlastAShortOutage`,
+`TestWaitingBallotsMakeNoCallsWhileProbesFail` and `TestBallotAfterALongOutageDoesNotDependOnAProbe`.
+It was not kept. Every claim that needs those ballots would take 20 s for as long as a model is down, and would still be paid unless the outage ended within that time.
 Expected to fail: `TestBallotThatStartsLateInAnOutageAwaitsItsEnd`.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/lorvane/quorate/internal/concurrency/delay"
@@ -15,6 +16,7 @@ import (
 // a lost request. The other replicas could pay a claim that this one would deny, so no budget and no overload refuses it.
 
 // maxBackupCount allows one backup call after the answer window, and one for a fault that lasts until near the expiry.
+// isFinalCallDue can add a third.
 const maxBackupCount = 2
 
 // The backup calls of up to maxHarmlessBallotCount ballots add little load, even to a slow endpoint.
@@ -26,6 +28,9 @@ const minSlowerReplyCount = 3
 // backupMargin is the time before the expiry, beyond the delay of a vote, at which a backup call's answer is used.
 // It covers a pause that is too short to be detected.
 const backupMargin = timing.PauseThreshold + updateInterval
+
+// finalCallMargin covers updateInterval and the ordering of a vote.
+const finalCallMargin = 1250 * time.Millisecond
 
 // getLastCallTime returns the latest value of now at which a call of the usual latency precedes the expiry. It requires the evaluator's mutex.
 func (r *race) getLastCallTime() time.Duration {
@@ -91,6 +96,19 @@ func (r *race) isBackupCallCongested() bool {
 		!r.hasFailedCall.Load() && e.config.GetAdmission != nil && e.config.GetAdmission().IsOverloaded
 }
 
+// isFinalCallDue allows one call beyond maxBackupCount, at the last time from which a reply of the median latency precedes the expiry.
+// It applies only after a failure or a backup call, with a free slot, and if no recent reply was late. It requires the evaluator's mutex.
+func (r *race) isFinalCallDue() bool {
+	e, latency, window := r.evaluator, &r.evaluator.hedging.latency, r.attempt.Policy.GetAnswerWindow()
+	if r.backupCount == 0 && !r.hasFailedCall.Load() || len(latency.servedLatencies) == 0 || slices.Max(latency.servedLatencies) > window {
+		return false
+	}
+	endTime := r.getExpiryTime() - latency.servedMedian
+	dueTime := endTime - finalCallMargin
+	return max(r.callStartTime, r.backupStartTime) < dueTime && dueTime <= e.now && e.now < endTime &&
+		!e.isOrderingStalled && e.limiter.estimateCallCount() < e.limiter.getLimit()
+}
+
 // shouldYieldSlot reports whether the ballot defers its backup call, at most until getLastCallTime, because recent replies have taken longer than
 // the primary call so far. One suffices while other calls wait for a slot. It requires the evaluator's mutex.
 func (r *race) shouldYieldSlot() bool {
@@ -105,7 +123,7 @@ func (r *race) shouldYieldSlot() bool {
 }
 
 func (r *race) startDueBackupCall() {
-	if r.settings.Hedging == model.HedgingOff || r.backupCount == maxBackupCount || len(r.answers) > 0 ||
+	if r.settings.Hedging == model.HedgingOff || r.backupCount > maxBackupCount || len(r.answers) > 0 ||
 		!r.isCallInFlight.Load() || r.attempt.isWaiting.Load() || r.attempt.isDecided.Load() {
 		return
 	}
@@ -116,7 +134,8 @@ func (r *race) startDueBackupCall() {
 	if r.isBackupCallCongested() || shouldYield && r.backupCount == 1 {
 		r.cancelBackupCall()
 	}
-	if shouldYield || !r.isBackupCallDue() {
+	isDue := r.backupCount < maxBackupCount && r.isBackupCallDue() || r.isFinalCallDue()
+	if shouldYield || !isDue {
 		return
 	}
 	e.hedging.budget.spendCall()

@@ -222,7 +222,7 @@ func TestRequestThatIsLostLateIsRepeatedInTime(t *testing.T) {
 	for name, errorDuration := range map[string]time.Duration{"backup call": 0, "retry": 9 * time.Second} {
 		t.Run(name, func(t *testing.T) {
 			answerCount := countAnswersAfterLoss(t, 1, 6*time.Second, errorDuration, 12*time.Second)
-			knownissue.ExpectFailure(t, "bug-lost-request-gets-no-backup.md", func(t testing.TB) { require.EqualValues(t, 1, answerCount) })
+			require.EqualValues(t, 1, answerCount)
 		})
 	}
 }
@@ -266,6 +266,10 @@ func TestHungSlotsLoseNoBallot(t *testing.T) {
 	}{"lost probe": {1, 1, 12 * time.Second}, "more ballots than one slot serves": {64, 64, 100 * time.Millisecond}} {
 		t.Run(name, func(t *testing.T) {
 			answerCount := countAnswersWithHungSlots(t, test.slotCount, test.ballotCount, 0, test.lossDuration)
+			if test.ballotCount == 1 {
+				require.Equal(t, 1, answerCount)
+				return
+			}
 			knownissue.ExpectFailure(t, "bug-lost-request-gets-no-backup.md", func(t testing.TB) { require.Equal(t, test.ballotCount, answerCount) })
 		})
 	}

@@ -46,3 +46,11 @@ func (r *race) finishBallotProbe(err error) {
 		o.retryAfterTime = e.now + min(failure.RetryAfter, maxProbeInterval)
 	}
 }
+
+// shouldCancelProbe reports whether the only ballot is about to call beside a probe, without time for two latencies. The server may have
+// fewer slots than the limit. The next probe must start in time to defer abstentions. It requires the evaluator's mutex.
+func (r *race) shouldCancelProbe() bool {
+	e, o := r.evaluator, &r.evaluator.outage
+	return o.isConfirmed() && o.probingRace == nil && e.limiter.ballotCount == 1 && o.isProbeAccepted(r.callStartTime, e.now) &&
+		e.now >= r.getLastCallTime()-r.getUsualLatency() && e.now+probeInterval < o.suspicion.minAbstentionTime
+}

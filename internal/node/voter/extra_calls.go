@@ -19,7 +19,7 @@ func (r *race) getFirstDelay() time.Duration {
 
 // getNextDelay returns the time until the next reading of the tally or the deadline.
 func (r *race) getNextDelay() time.Duration {
-	if r.attempt.isSecondBallot() || r.backupCount > 0 {
+	if r.attempt.isSecondBallot() || r.backupCount > 0 || r.hasFailedCall.Load() {
 		return updateInterval
 	}
 	e := r.evaluator

@@ -24,9 +24,10 @@ func classifyFailure(failure *model.EndpointError) failureClass {
 	return failureClass{message: failure.Error()}
 }
 
-// recordRecovery takes the latest failure, or nil, of a claim or probe that the endpoint has now served. It requires e.mutex.
+// recordRecovery takes the latest failure, or nil, of a claim or probe that the endpoint has now served.
+// It ignores a rate limit, toward which further calls may count. It requires e.mutex.
 func (e *ModelEvaluator) recordRecovery(failure *model.EndpointError) {
-	if failure == nil || e.config.HasModelQuorum == nil {
+	if failure == nil || failure.IsRateLimited || e.config.HasModelQuorum == nil {
 		return
 	}
 	maps.DeleteFunc(e.intermittentEndTimes, func(_ failureClass, endTime time.Duration) bool { return endTime <= e.now })

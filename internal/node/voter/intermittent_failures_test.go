@@ -85,3 +85,16 @@ func TestBallotsReachAnEndpointThatIsOnlyBrieflyAvailable(t *testing.T) {
 	lostCount := countBallotsLostToFlapping(t, 200*time.Millisecond)
 	knownissue.ExpectFailure(t, "bug-flapping-endpoint-drops-dissent.md", func(t testing.TB) { require.Zero(t, lostCount) })
 }
+
+func TestRateLimitKeepsItsBackOffAfterARecovery(t *testing.T) {
+	runWithLoadFixture(t, "models: {defaults: {"+formatConstantLatency(time.Second)+"}}", func(t *testing.T, f *loadFixture) {
+		var failure atomic.Pointer[model.EndpointError]
+		failure.Store(errRateLimited)
+		remainingCount := f.failNextCalls(&failure)
+		remainingCount.Store(1)
+		require.Empty(t, f.evaluateBallot(firstOrdinal).AbstentionReason)
+		remainingCount.Store(100)
+		f.evaluateBallot(firstOrdinal)
+		require.EqualValues(t, 1+*f.GetCallSettings().MaxRetries, 100-remainingCount.Load())
+	})
+}

@@ -226,6 +226,9 @@ func (r *race) waitForRecovery(ctx context.Context, s *suspicion, isFirstFailure
 		isClaimRefused := !s.isConfirmed && s.failedProbeCount == 0 && isPromptError && e.outage.acceptedStartTime > r.callStartTime
 		isIntermittent := r.isFailureIntermittent()
 		isCallDue = isCallDue || isIntermittent && e.now >= retryTime
+		if isCallDue && !hasEnded && r.shouldCancelProbe() {
+			e.outage.cancelProbe()
+		}
 		e.mutex.Unlock()
 		isResolved := hasEnded || isClaimRefused
 		if isCallDue || isResolved && wasOutage {

@@ -70,14 +70,27 @@ func (e *ModelEvaluator) startDueProbe(ctx context.Context) {
 	})
 }
 
+// sendProbe replaces an overdue request once if areSlotsFull, because only its reply opens the additional slot.
+func (e *ModelEvaluator) sendProbe(ctx context.Context, call model.Call, areSlotsFull bool) (model.Reply, error) {
+	if areSlotsFull {
+		firstContext, cancel := context.WithTimeout(ctx, 2*max(call.SlotTimeout, minOutageDuration))
+		defer cancel()
+		if reply, err := e.askModel(firstContext, probeCall, call); err == nil || firstContext.Err() == nil || ctx.Err() != nil {
+			return reply, err
+		}
+	}
+	return e.askModel(ctx, probeCall, call)
+}
+
 // probeEndpoint makes one probe. It takes no slot, because calls that hang may hold all of them.
 func (e *ModelEvaluator) probeEndpoint(ctx context.Context, call model.Call) {
 	o := &e.outage
 	e.lockState()
 	startTime, servedCount := e.now, e.limiter.servedCount
 	isOverLimit := e.limiter.inFlightCount > e.limiter.getLimit()
+	areSlotsFull := e.limiter.inFlightCount >= e.limiter.getLimit()
 	e.mutex.Unlock()
-	reply, err := e.askModel(ctx, probeCall, call)
+	reply, err := e.sendProbe(ctx, call, areSlotsFull)
 	if !call.IsReplyUnused {
 		e.evaluateAndRecordReply(ctx, call, reply, err)
 	}

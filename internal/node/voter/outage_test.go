@@ -81,9 +81,9 @@ func TestRetryAfterDoesNotOutlastTheExpiry(t *testing.T) {
 func TestSlowModelWithOneSlotAnswersAfterRecovery(t *testing.T) {
 	outage := outageCase{duration: 3 * time.Second, latency: 7500 * time.Millisecond, isTransient: true, slotCount: 1}
 	require.True(t, outage.isAnsweredBeforeExpiry(t), "with time for the probe and the call")
-	outage.duration = 6 * time.Second
-	isAnswered := outage.isAnsweredBeforeExpiry(t)
-	knownissue.ExpectFailure(t, "bug-short-outage-drops-dissent.md", func(t testing.TB) { require.True(t, isAnswered) })
+	for outage.duration = 4 * time.Second; outage.duration <= 11*time.Second; outage.duration += time.Second {
+		require.True(t, outage.isAnsweredBeforeExpiry(t), "duration %s", outage.duration)
+	}
 }
 
 func TestProbeLeavesTheLastSlotToAWaitingBallot(t *testing.T) {

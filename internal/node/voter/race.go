@@ -110,7 +110,7 @@ func (e *ModelEvaluator) startRace(ctx context.Context, attempt *Attempt) *race 
 	r.minServedCount = e.limiter.servedCount + e.limiter.ballotCount/minServedShareDivisor
 	e.mutex.Unlock()
 
-	r.results = make(chan *callResult, 1+maxBackupCount+r.getSchedule().getMaxCount())
+	r.results = make(chan *callResult, 2+maxBackupCount+r.getSchedule().getMaxCount())
 	attempt.setRace(r)
 	return r
 }
