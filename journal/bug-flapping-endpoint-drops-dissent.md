@@ -10,6 +10,8 @@
 | 404 in every other second | 2 | 0 |
 | 503 for 3 s in every 3.7 s | 17 | 0 |
 
+At 11 claims a second, the last fault had 24 of 330 paid before, and none after. With three clusters on the same four cores, 57 were still paid; that run had no control.
+
 **Cause.** After its retries, a ballot took a served probe as proof that its claim caused the errors, and abstained with time left.
 In a confirmed outage it called only once a probe seemed accepted, when the endpoint had often failed again.
 

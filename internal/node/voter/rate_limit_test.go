@@ -12,6 +12,7 @@ import (
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/internal/node/model"
 	"github.com/lorvane/quorate/internal/sim/simmodel"
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
 
 var errRateLimited = &model.EndpointError{Cause: errors.New("HTTP 429"), IsTransient: true, IsRateLimited: true}
@@ -70,5 +71,27 @@ func TestOneFastReplyIsNoEvidenceOfALastingQueue(t *testing.T) {
 		f.source = usualSource
 		f.offerLoad(peakInterval, 40*time.Second)
 		require.False(t, f.GetState().IsQueuing)
+	})
+}
+
+func TestBurstIsAnsweredIfRejectionsCountTowardTheRateLimit(t *testing.T) {
+	runWithLoadFixture(t, "models: {defaults: {"+formatConstantLatency(time.Second)+"}}", func(t *testing.T, f *loadFixture) {
+		const maxRequestCount, period = 30, 5 * time.Second
+		var recentCount atomic.Int64
+		f.intercept = func(context.Context, model.Call) error {
+			time.AfterFunc(period, func() { recentCount.Add(-1) })
+			if recentCount.Add(1) > maxRequestCount {
+				return errRateLimited
+			}
+			return nil
+		}
+		for index := range 130 {
+			f.ballots.Go(func() { f.evaluateBallot(firstOrdinal) })
+			if time.Sleep(time.Millisecond); index < 20 || index >= 60 {
+				time.Sleep(500 * time.Millisecond)
+			}
+		}
+		f.ballots.Wait()
+		knownissue.ExpectFailure(t, "bug-retries-sustain-rate-limit.md", func(t testing.TB) { require.Zero(t, f.startedCount.Load()-f.answeredCount.Load()) })
 	})
 }
