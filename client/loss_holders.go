@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -23,10 +24,11 @@ import (
 // client's epochs have retired or do not know, because those epochs may be from the other side of a fork.
 func (c *committee) checkNoLongerLog(ctx context.Context, draft *checkpoint.LossAcceptance, states []*wire.HistoryState) error {
 	chain := c.epochs.Load()
+	logGeneration := c.findLogGeneration(draft, states)
 	var checks errgroup.Group
 	for replica, state := range states {
 		if err := c.checkNodeLog(state, draft); err != nil {
-			return describeHolder(draft, replica, chain.GetMembership().Replicas[replica].Address, err)
+			return describeHolder(draft, logGeneration, replica, chain.GetMembership().Replicas[replica].Address, err)
 		}
 	}
 	for replica := range states {
@@ -44,7 +46,7 @@ func (c *committee) checkNoLongerLog(ctx context.Context, draft *checkpoint.Loss
 			}
 			checks.Go(func() error {
 				if err := c.checkLogAtAddress(ctx, address, isReplicaKey, draft); err != nil {
-					return describeHolder(draft, replica, address, err)
+					return describeHolder(draft, logGeneration, replica, address, err)
 				}
 				return nil
 			})
@@ -54,6 +56,19 @@ func (c *committee) checkNoLongerLog(ctx context.Context, draft *checkpoint.Loss
 		return err
 	}
 	return ctx.Err()
+}
+
+// findLogGeneration returns the generation that more than f of states report for the commit of draft.
+func (c *committee) findLogGeneration(draft *checkpoint.LossAcceptance, states []*wire.HistoryState) uint32 {
+	reportCounts := map[uint32]int{}
+	for _, state := range states {
+		if bytes.Equal(state.GetLogRoot(), draft.Root[:]) && bytes.Equal(state.StateDigest, draft.StateDigest) {
+			if reportCounts[state.LogGeneration]++; reportCounts[state.LogGeneration] >= c.weakQuorumSize {
+				return state.LogGeneration
+			}
+		}
+	}
+	return 0
 }
 
 // checkLogAtAddress returns nil if no server with a replica key runs at address, or if it holds no more than draft.
@@ -79,10 +94,16 @@ func (c *committee) checkLogAtAddress(ctx context.Context, address string, isRep
 	return c.checkNodeLog(state, draft)
 }
 
-// checkNodeLog also fails on a shorter log if the void records of draft would replace valid ones of it.
+// checkNodeLog also fails on a shorter log if the void records of draft may replace valid ones of it.
+// Neither size nor generation orders two logs that lack the last accepted log, because a loss can keep any earlier log.
 func (c *committee) checkNodeLog(state *wire.HistoryState, draft *checkpoint.LossAcceptance) error {
 	if validCount := c.epochs.Load().CountValidRecords(state); draft.VoidRecordCount > 0 && validCount > draft.GetInheritedSize() {
 		return fmt.Errorf("holds %d valid records, and only %d of the quorum's are proved to be valid", validCount, draft.GetInheritedSize())
+	}
+	hasUnprovedRecords := draft.VoidRecordCount > 0 && !state.GetIncludesAcceptedLog() && state.GetLogSize() > draft.GetInheritedSize()
+	hasDifferentRoot := len(state.GetLogRoot()) > 0 && !bytes.Equal(state.LogRoot, draft.Root[:])
+	if hasDifferentRoot && (hasUnprovedRecords || state.LogGeneration > c.getGeneration()) {
+		return fmt.Errorf("holds a different log, of generation %d, with %d records that may be valid", state.LogGeneration, state.LogSize)
 	}
 	return checkLogNotLonger(state, draft)
 }
@@ -95,7 +116,7 @@ func describeSilentHolder(callErr error) error {
 }
 
 func checkLogNotLonger(state *wire.HistoryState, draft *checkpoint.LossAcceptance) error {
-	if state.GetLogSize() > draft.Size && len(state.LogRoot) == 0 {
+	if state.GetLogSize() > draft.GetInheritedSize() && len(state.LogRoot) == 0 {
 		return fmt.Errorf("holds %d records of an unfinished state transfer, from which no generation can start; "+
 			"start a node that has the rest, or, if none is left, stop this one and repeat the command", state.LogSize)
 	}
@@ -105,7 +126,7 @@ func checkLogNotLonger(state *wire.HistoryState, draft *checkpoint.LossAcceptanc
 	return nil
 }
 
-func describeHolder(draft *checkpoint.LossAcceptance, replica int, address string, cause error) error {
-	return fmt.Errorf("a quorum has halted at commit %d with %d records, but replica %d %w; "+
-		`keep the data of that node at %s, and follow "Accept a loss" in docs/runbooks.md`, draft.CommitIndex, draft.Size, replica, cause, address)
+func describeHolder(draft *checkpoint.LossAcceptance, logGeneration uint32, replica int, address string, cause error) error {
+	return fmt.Errorf("a quorum has halted at commit %d with %d records, but replica %d %w; the quorum's log is of generation %d; "+
+		`keep the data of that node at %s, and follow "Accept a loss" in docs/runbooks.md`, draft.CommitIndex, draft.Size, replica, cause, logGeneration, address)
 }
