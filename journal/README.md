@@ -135,7 +135,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [An amendment got a final 409 while its original was being uploaded](bug-amendment-passes-uploading-original.md)
 - [A backup of the discarded side of a fork passed for the kept log](bug-backup-of-a-discarded-fork.md)
 - [A burst on a batching endpoint aborts admitted claims](bug-burst-on-a-batching-endpoint-aborts.md)
-- [A claim that is reported as dropped can stay on disk](bug-dropped-claim-stays-on-disk.md)
+- [A claim that is reported as dropped stayed on disk](bug-dropped-claim-stays-on-disk.md)
 - [Faulty replicas can report room and then support nothing](bug-false-report-of-room.md)
 - [On a slow gateway link, certified decisions reach their callers late](bug-hedged-log-reads-congest-slow-link.md)
 - [Filler probes that hang delay a denial beyond the expiry](bug-hung-filler-probe-drops-dissent.md)
@@ -190,6 +190,8 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [The back-fill of the archive never completed on a slow link](bug-backfill-livelock.md)
 - [Claims missed 30 s after a migration under load](bug-backlog-after-a-migration.md)
 - [A backup call's denial was held past the expiry](bug-backup-answer-misses-expiry.md)
+- [Over HTTP/2, a backup call used the connection of its lost request](bug-backup-call-shares-dead-connection.md)
+- [Backup calls took the slots that slow denials needed](bug-backup-calls-displace-slow-denials.md)
 - [A backup that an earlier loss had voided stopped its node, or kept void archive entries](bug-backup-voided-by-an-earlier-loss.md)
 - [The benchmark reported lost decisions that the feed held](bug-bench-reports-false-losses.md)
 - [`set-policy` refused the tier that blocks all large payouts](bug-blocking-tier-refused.md)
@@ -204,6 +206,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A claim was paid while ballots that contested it were still accepted](bug-claim-paid-before-dissent.md)
 - [A client that missed every replacement never connected](bug-client-misses-key-rotation.md)
 - [`verify` and `submit --dry-run` ignored the first signal](bug-commands-ignore-signal.md)
+- [Concurrent fillers delayed a denial on a server with one slot](bug-concurrent-fillers-drop-dissent.md)
 - [The conformance checker missed reordered and refused submissions](bug-conformance-misses-order-and-refusals.md)
 - [An action of the console outlived its sign-out](bug-console-action-outlives-sign-out.md)
 - ["Newest decisions" omitted a committee after a gateway restart](bug-console-activity-order.md)
@@ -220,14 +223,17 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A low estimate of the context turned a denial into an abstention](bug-context-estimate-drops-dissent.md)
 - [Context probes delayed a timely denial until the claim was paid](bug-context-probes-delay-dissent.md)
 - [Context probes ignored `max_concurrency` and the call budget](bug-context-probes-exceed-limits.md)
+- [The runbook's store copy discarded claims and votes](bug-copied-store-lacks-archive.md)
 - [Restored copies from before an upgrade continued on a timer](bug-copied-store-of-an-earlier-release.md)
 - [A corrupt shard index stopped every start](bug-corrupt-shard-index-stops-start.md)
 - [The last log line of a corrupt store lacked the repair](bug-corruption-error-on-two-lines.md)
+- [Crashes after two accepted losses left an empty node behind](bug-crash-at-two-acceptances.md)
 - [One damaged token file prevented another token's revocation](bug-damaged-token-blocks-revocation.md)
 - [A date after an unquoted line break hid the cut of a narrative](bug-date-hides-a-line-break.md)
 - [A test of dispersal hung now and then](bug-delivery-stops-virtual-clock.md)
 - [Four denials with different reasons contested nothing](bug-differing-denials-contest-nothing.md)
 - [Four kinds of disputed claims caused no caution](bug-disputes-evade-caution.md)
+- [Distant replicas lose every vote (fixed, except during a catch-up)](bug-distant-replicas-lose-votes.md)
 - [A repeated submission could miss its decision](bug-duplicate-never-gets-decision.md)
 - [An early abort dropped timely denials, and a retry was paid](bug-early-abort-drops-dissent.md)
 - [Calls on waiting claims overtook those on admitted claims](bug-early-calls-overtake-admitted-claims.md)
@@ -237,6 +243,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [Approvals for other reasons made an early payout look final](bug-early-payout-counts-other-reasons.md)
 - [The order of a claim's ballots decided whether its amendment was held](bug-early-payout-depends-on-order.md)
 - [Signatures of the void log delayed the first certificates of a generation](bug-early-signatures-of-a-void-log.md)
+- [An emptied node fetched void blocks from a halted peer](bug-emptied-node-fetches-void-blocks.md)
 - [An empty node refused the corrected cluster.json](bug-empty-node-refuses-corrected-cluster-file.md)
 - [An empty node of a halted quorum stopped at an earlier generation](bug-empty-node-stops-at-an-earlier-generation.md)
 - [The repair of a fork installed the discarded side's admins](bug-epoch-chain-mixes-sides-of-a-fork.md)
@@ -265,6 +272,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A long poll with `until` used a whole core](bug-feed-until-busy-loop.md)
 - [A lost context probe made a working model unavailable](bug-filler-probe-blocks-outage-probe.md)
 - [A finished long read was discarded with 503](bug-final-token-check-reuses-expired-deadline.md)
+- [An endpoint that alternated between errors and replies lost denials](bug-flapping-endpoint-drops-dissent.md)
 - [A flipped bit in the last frame of the block log was read as a torn write](bug-flipped-bit-read-as-torn-write.md)
 - [The repair of a fork ignored the discarded side's `witness.json`](bug-fork-repair-ignores-witness.md)
 - [A fork's repair mixed the epochs of both sides](bug-fork-repair-mixes-epochs.md)
@@ -285,6 +293,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [Some reads got their 503 after more than 8 s](bug-late-read-timeouts.md)
 - [A node that an activation had stopped refused its upgrade](bug-late-upgrade-refuses-replay.md)
 - [The refusal of a format 1 cursor named a false cause](bug-legacy-cursor-reported-as-void.md)
+- [Liars made honest supporters a correlated pair](bug-liars-correlate-honest-pair.md)
 - [Liars made a replica abstaining that supported every commit](bug-liars-mute-a-supporter.md)
 - [A token limited to $100 could take back $4,325](bug-limited-token-lowers-total.md)
 - [Five kinds of unquoted line break still cut a narrative](bug-line-break-check-has-gaps.md)
@@ -294,6 +303,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A long answer window prevented the revotes of later claims](bug-long-window-delays-revotes.md)
 - [A lost `add-client-key` could not be repeated](bug-lost-client-key-cannot-be-added.md)
 - [A lost policy was replaced by the current one, and a replay could differ](bug-lost-policy-replaced-by-current.md)
+- [A node kept compressing with a lost vocabulary](bug-lost-vocabulary-stays-in-use.md)
 - [A missing line break hid a row, and its history was reordered](bug-missing-line-break-hides-row.md)
 - [`model eval` scored against a resolution that was itself overturned](bug-model-eval-overturned-resolution.md)
 - [A new disk omitted claims that its peers retained](bug-new-disk-prunes-open-claims.md)
@@ -324,12 +334,14 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A ping event failed a stream](bug-ping-event-fails-a-stream.md)
 - [A policy could use a timestamp, and exclude an honest replica](bug-policy-hides-timestamp.md)
 - [`policy test` reported a change for the unchanged policy](bug-policy-test-false-change.md)
+- [Brief claims preempted the context probes of a long one](bug-preempted-probes-drop-dissent.md)
 - [The limit on a probe's reply was ignored or refused](bug-probe-reply-limit-is-ineffective.md)
 - [A narrative with dates and amounts stopped a valid file](bug-prose-taken-for-a-row.md)
 - [The quarantine of a corrupt store forgot the node's checkpoints and its halt](bug-quarantine-forgets-a-halt.md)
 - [The self-repair of a store worked only once](bug-quarantine-never-removed.md)
 - [A queue item of format 1 disabled the alert on overdue items](bug-queue-age-of-migrated-item.md)
 - [A denial that quoted an object was counted as that object](bug-quoted-object-counted-as-answer.md)
+- [A flood of claims that get 429 from the model refuses other keys](bug-rate-limited-flood-refuses-other-keys.md)
 - [Rationales could outlive the retention horizon](bug-rationales-outlive-retention.md)
 - [A gateway was ready while no claim could commit](bug-readiness-with-mixed-faults.md)
 - [`/readyz` stayed 200 while the model hung or gave only unusable replies](bug-ready-without-usable-replies.md)
@@ -365,6 +377,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [Retention dropped a queued claim without `--drop-queued`](bug-retention-drops-queued-claim.md)
 - [Applying a retention proposal dropped queued claims](bug-retention-proposal-drops-queued-claim.md)
 - [Over HTTPS, commands sent every retry on a dead connection](bug-retries-on-dead-connection.md)
+- [Retries kept a rate limit exceeded](bug-retries-sustain-rate-limit.md)
 - [A `Retry-After` below the expiry dropped denials](bug-retry-after-drops-dissent.md)
 - [A claim within 12 bytes of the size limit could not be retried](bug-retry-at-size-limit.md)
 - [A retry paid a row that a later row corrected](bug-retry-ignores-conflicting-row.md)
@@ -415,9 +428,11 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [`verify` refused three genuine documents](bug-verify-refuses-genuine-documents.md)
 - [`verify` missed a fork if one side was a page of an export](bug-verify-skips-forks-of-export-pages.md)
 - [An abort of rules version 2 with eight denials held no retry](bug-version-2-abort-opens-no-dissent.md)
+- [A vocabulary's segment kept rationales past the horizon](bug-vocabulary-segment-keeps-rationales.md)
 - [A void record made one node refuse a resolution that the others accepted](bug-void-adoption-hides-policy.md)
 - [A void archive entry supplied another claim](bug-void-entry-supplies-another-claim.md)
 - [A node whose backup held a void epoch exited without naming the repair](bug-void-epoch-backup-exits.md)
+- [A longer void log replaced the valid records of a running node](bug-void-log-replaces-valid-records.md)
 - [Under rules version 2, a vote from before an accepted loss could exclude an honest replica](bug-void-vote-under-rules-2.md)
 - [A snapshot of the data volume counted as intact](bug-volume-snapshot-counts-as-intact.md)
 - [A waiting claim was paid under a replaced policy](bug-waiting-claim-keeps-old-policy.md)

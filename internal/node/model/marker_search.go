@@ -60,7 +60,13 @@ func (e *endpoint) sendFillers(ctx context.Context, request chatRequest, offsetL
 // measureContextByMarkers takes the filler first, of lengthIndex, whose count includes lost markers. That count is false if the model
 // loses markers a second time, and none of a brief filler. Calls await the result, so it takes at most two rounds of requests,
 // and ends once the context is known to hold sufficientCount tokens.
-func (e *endpoint) measureContextByMarkers(ctx context.Context, request chatRequest, first fillerReply, minLengthIndex, lengthIndex, sufficientCount int) (probeResult, error) {
+func (e *endpoint) measureContextByMarkers(ctx context.Context, request chatRequest, first fillerReply, minLengthIndex, lengthIndex, sufficientCount int) (result probeResult, _ error) {
+	defer func() {
+		current, previous := e.history.getEvidence()
+		if result.hasFalseCounts && (current.isBelowHalfContext(result.tokenCount) || previous.isBelowHalfContext(result.tokenCount)) {
+			e.history.discardEvidence() // It rests on the false counts.
+		}
+	}()
 	if keptCount := first.countWordsOutsideLoss(1); keptCount >= sufficientCount {
 		e.history.falseCountTime.Store(new(time.Now()))
 		return probeResult{tokenCount: keptCount, hasFalseCounts: true, isPartial: true}, nil
@@ -76,7 +82,7 @@ func (e *endpoint) measureContextByMarkers(ctx context.Context, request chatRequ
 	if !refined.hasPartialLoss() {
 		refined = first
 	}
-	result := probeResult{tokenCount: refined.countWordsOutsideLoss(1), hasFalseCounts: true}
+	result = probeResult{tokenCount: refined.countWordsOutsideLoss(1), hasFalseCounts: true}
 	if result.isPartial = err == nil && result.tokenCount >= sufficientCount; err != nil || result.isPartial {
 		return result, err
 	}
@@ -101,9 +107,6 @@ func (e *endpoint) measureContextByMarkers(ctx context.Context, request chatRequ
 		if reply.hasAllMarkers() {
 			result.tokenCount = max(result.tokenCount, wordCount)
 		}
-	}
-	if current, previous := e.history.getEvidence(); current.isBelowHalfContext(result.tokenCount) || previous.isBelowHalfContext(result.tokenCount) {
-		e.history.discardEvidence() // It rests on the false counts.
 	}
 	return result, err
 }

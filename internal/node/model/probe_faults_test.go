@@ -282,3 +282,13 @@ func TestFillerThatLosesOnlyItsInstructionDoesNotOverstateTheContext(t *testing.
 		require.ErrorIs(t, sender.sendPrompt(contextTokens+5, false), model.ErrPromptTruncated)
 	})
 }
+
+func TestSearchThatEndsEarlyDiscardsTheEvidenceOfALargerContext(t *testing.T) {
+	runWithSender(t, defaultSettings, contextServer{hasCountingProxy: true}, func(t *testing.T, sender *promptSender) {
+		require.NoError(t, sender.sendPrompt(8000, false))
+		require.NoError(t, sender.sendPrompt(6000, false))
+		model.SetTransport(sender.source, endpointFunc(contextServer{contextTokens: 4096, truncate: truncations["start"], hasCountingProxy: true}.serveRequest))
+		require.NoError(t, askWithNarrative(sender.source, strings.Repeat("я ", 2400-sender.baseCount), 0))
+		require.ErrorIs(t, sender.sendPrompt(6000, false), model.ErrPromptTruncated)
+	})
+}
