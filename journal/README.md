@@ -133,12 +133,12 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 ### Open, wholly or in part
 
 - [An amendment got a final 409 while its original was being uploaded](bug-amendment-passes-uploading-original.md)
-- [A backup of the discarded side of a fork passed for the kept log](bug-backup-of-a-discarded-fork.md)
 - [A burst on a batching endpoint aborts admitted claims](bug-burst-on-a-batching-endpoint-aborts.md)
-- [A claim that is reported as dropped stayed on disk](bug-dropped-claim-stays-on-disk.md)
+- [A low estimate of the context turned a denial into an abstention](bug-context-estimate-drops-dissent.md)
+- [Distant replicas lose every vote (fixed, except during a catch-up)](bug-distant-replicas-lose-votes.md)
 - [Faulty replicas can report room and then support nothing](bug-false-report-of-room.md)
+- [An endpoint that alternated between errors and replies lost denials](bug-flapping-endpoint-drops-dissent.md)
 - [On a slow gateway link, certified decisions reach their callers late](bug-hedged-log-reads-congest-slow-link.md)
-- [Filler probes that hang delay a denial beyond the expiry](bug-hung-filler-probe-drops-dissent.md)
 - [An idle node reported ready during a model outage](bug-idle-node-misses-outage.md)
 - [Honest replicas that block many claims for long are muted](bug-lasting-dissent-is-muted.md)
 - [A long round trip slows the recovery of a node](bug-latency-limits-catch-up.md)
@@ -149,9 +149,10 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A faulty replica can fail the migration from format 1](bug-migration-needs-one-cut.md)
 - [A model that omits a marker of long probes abstains on long claims](bug-omitted-marker-taken-for-truncation.md)
 - [A short outage hid a truncation behind a counting proxy](bug-outage-hides-truncation.md)
+- [A flood of claims that get 429 from the model refuses other keys](bug-rate-limited-flood-refuses-other-keys.md)
 - [A repeated submission gives a slow upload a needless 503](bug-repeat-overtakes-slow-upload.md)
 - [A restored peer of an earlier release counted as intact](bug-restored-peer-of-an-earlier-release.md)
-- [Retention dropped a claim that was sent after a horizon within a stall](bug-retention-horizon-within-a-stall.md)
+- [Retries kept a rate limit exceeded](bug-retries-sustain-rate-limit.md)
 - [An overload pays claims that the slowest nodes deny](bug-saturated-minority-loses-dissent.md)
 - [Admitted claims miss 30 s on saturated processors](bug-saturated-processors-delay-claims.md)
 - [A gateway pause of under 0.3 s can reorder overlapping amendments](bug-short-gateway-pause-reorders.md)
@@ -160,7 +161,6 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A load that starts from idle gets 429 if the model takes over 8 s](bug-slow-cold-model-is-refused.md)
 - [A sudden slowdown of a saturated endpoint aborted admitted claims](bug-slowdown-aborts-admitted-claims.md)
 - [Claims in flight miss 30 s during a lasting slowdown](bug-slowdown-delays-admitted-claims.md)
-- [A volume snapshot beside an older node directory counted as intact](bug-snapshot-beside-older-witness.md)
 - [A disputed claim is paid if its dissenters are stopped for too long](bug-stopped-dissenter-misses-expiry.md)
 - [A truncated prompt could vote](bug-truncated-prompt-votes.md)
 
@@ -192,6 +192,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A backup call's denial was held past the expiry](bug-backup-answer-misses-expiry.md)
 - [Over HTTP/2, a backup call used the connection of its lost request](bug-backup-call-shares-dead-connection.md)
 - [Backup calls took the slots that slow denials needed](bug-backup-calls-displace-slow-denials.md)
+- [A backup of the discarded side of a fork passed for the kept log](bug-backup-of-a-discarded-fork.md)
 - [A backup that an earlier loss had voided stopped its node, or kept void archive entries](bug-backup-voided-by-an-earlier-loss.md)
 - [The benchmark reported lost decisions that the feed held](bug-bench-reports-false-losses.md)
 - [`set-policy` refused the tier that blocks all large payouts](bug-blocking-tier-refused.md)
@@ -220,7 +221,6 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [An outdated page of the console read its whole history every 2 s](bug-console-rereads-history.md)
 - [The console did not say whether a resolution was saved](bug-console-unreported-outcome.md)
 - [A context's cause changed the meaning of the Go client's errors](bug-context-cause-changes-errors.md)
-- [A low estimate of the context turned a denial into an abstention](bug-context-estimate-drops-dissent.md)
 - [Context probes delayed a timely denial until the claim was paid](bug-context-probes-delay-dissent.md)
 - [Context probes ignored `max_concurrency` and the call budget](bug-context-probes-exceed-limits.md)
 - [The runbook's store copy discarded claims and votes](bug-copied-store-lacks-archive.md)
@@ -233,7 +233,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A test of dispersal hung now and then](bug-delivery-stops-virtual-clock.md)
 - [Four denials with different reasons contested nothing](bug-differing-denials-contest-nothing.md)
 - [Four kinds of disputed claims caused no caution](bug-disputes-evade-caution.md)
-- [Distant replicas lose every vote (fixed, except during a catch-up)](bug-distant-replicas-lose-votes.md)
+- [A claim that is reported as dropped stayed on disk](bug-dropped-claim-stays-on-disk.md)
 - [A repeated submission could miss its decision](bug-duplicate-never-gets-decision.md)
 - [An early abort dropped timely denials, and a retry was paid](bug-early-abort-drops-dissent.md)
 - [Calls on waiting claims overtook those on admitted claims](bug-early-calls-overtake-admitted-claims.md)
@@ -242,6 +242,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A run of disputed claims was paid if its denials came last](bug-early-commits-outrun-caution.md)
 - [Approvals for other reasons made an early payout look final](bug-early-payout-counts-other-reasons.md)
 - [The order of a claim's ballots decided whether its amendment was held](bug-early-payout-depends-on-order.md)
+- [A search that ended early kept the evidence of a larger context](bug-early-search-keeps-evidence.md)
 - [Signatures of the void log delayed the first certificates of a generation](bug-early-signatures-of-a-void-log.md)
 - [An emptied node fetched void blocks from a halted peer](bug-emptied-node-fetches-void-blocks.md)
 - [An empty node refused the corrected cluster.json](bug-empty-node-refuses-corrected-cluster-file.md)
@@ -272,7 +273,6 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A long poll with `until` used a whole core](bug-feed-until-busy-loop.md)
 - [A lost context probe made a working model unavailable](bug-filler-probe-blocks-outage-probe.md)
 - [A finished long read was discarded with 503](bug-final-token-check-reuses-expired-deadline.md)
-- [An endpoint that alternated between errors and replies lost denials](bug-flapping-endpoint-drops-dissent.md)
 - [A flipped bit in the last frame of the block log was read as a torn write](bug-flipped-bit-read-as-torn-write.md)
 - [The repair of a fork ignored the discarded side's `witness.json`](bug-fork-repair-ignores-witness.md)
 - [A fork's repair mixed the epochs of both sides](bug-fork-repair-mixes-epochs.md)
@@ -284,6 +284,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [Default hedging added wrong commits](bug-hedging-hides-dissent.md)
 - [The 8-of-13 code lost rationales with six lost disks](bug-high-rate-code-loses-rationales.md)
 - [Amendments on one HTTP/2 connection committed out of order](bug-http2-streams-reorder.md)
+- [Filler probes that hang delay a denial beyond the expiry](bug-hung-filler-probe-drops-dissent.md)
 - [Idle probes used up a rate limit](bug-idle-probes-spend-rate-limit.md)
 - [A crash during a state transfer deadlocked a quorum with intact disks](bug-interrupted-transfer-deadlock.md)
 - [A typing error in a prompt aborted every claim](bug-invalid-prompt-is-loaded.md)
@@ -341,7 +342,6 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [The self-repair of a store worked only once](bug-quarantine-never-removed.md)
 - [A queue item of format 1 disabled the alert on overdue items](bug-queue-age-of-migrated-item.md)
 - [A denial that quoted an object was counted as that object](bug-quoted-object-counted-as-answer.md)
-- [A flood of claims that get 429 from the model refuses other keys](bug-rate-limited-flood-refuses-other-keys.md)
 - [Rationales could outlive the retention horizon](bug-rationales-outlive-retention.md)
 - [A gateway was ready while no claim could commit](bug-readiness-with-mixed-faults.md)
 - [`/readyz` stayed 200 while the model hung or gave only unusable replies](bug-ready-without-usable-replies.md)
@@ -375,9 +375,9 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [Restored nodes continued on a timer, and certified a second outcome](bug-restored-nodes-continue-on-a-timer.md)
 - [Retention dropped the claim of an overturn that was sent after the horizon](bug-retention-drops-later-overturn.md)
 - [Retention dropped a queued claim without `--drop-queued`](bug-retention-drops-queued-claim.md)
+- [Retention dropped a claim that was sent after a horizon within a stall](bug-retention-horizon-within-a-stall.md)
 - [Applying a retention proposal dropped queued claims](bug-retention-proposal-drops-queued-claim.md)
 - [Over HTTPS, commands sent every retry on a dead connection](bug-retries-on-dead-connection.md)
-- [Retries kept a rate limit exceeded](bug-retries-sustain-rate-limit.md)
 - [A `Retry-After` below the expiry dropped denials](bug-retry-after-drops-dissent.md)
 - [A claim within 12 bytes of the size limit could not be retried](bug-retry-at-size-limit.md)
 - [A retry paid a row that a later row corrected](bug-retry-ignores-conflicting-row.md)
@@ -398,6 +398,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A slow upload that began in a gateway pause committed after a later amendment](bug-slow-upload-escapes-pause-guard.md)
 - [An upload of over 0.1 s committed after a later amendment](bug-slow-upload-loses-its-position.md)
 - [A sudden slowdown stopped ordering, and admissions continued](bug-slowdown-stops-ordering.md)
+- [A volume snapshot beside an older node directory counted as intact](bug-snapshot-beside-older-witness.md)
 - [A run of similar claims muted the replicas that denied them](bug-sorted-batch-mutes-dissenters.md)
 - [`accept-loss` reported success with the proposal of an earlier loss](bug-stale-loss-proposal.md)
 - [A stopped node's last report of room kept admitting claims](bug-stopped-node-keeps-room.md)

@@ -15,3 +15,6 @@
 **Attempt.** A repeated connection attempt waited for up to 8 s a round trip, while further attempts overlapped it every 2 s. Its unit tests passed. On four node processes, 20 s after a reset at 3.1 s, 6 of 6 claims still got `503` and the one that was read back was not admitted, as without the change (one run each). The limit that remained was not identified, and the change was discarded.
 
 **Test.** `TestSlowReadOfRevocationsAuthorizesSigning` in `internal/gateway`. `TestFirstReplyArrivesOnALongRoundTrip` in `internal/transport` is expected to fail.
+
+**Between nodes.** An independent model tester of the fix for [distant replicas](bug-distant-replicas-lose-votes.md) found a worse effect. Idle connections for shards close, and cannot reopen at a round trip of 3.2 s.
+After 15 s without claims, four such dissenters cast no vote, and 12 of 12 disputed claims were paid. The cause is inferred from the code.
