@@ -52,6 +52,11 @@ On 13 real nodes the claim now aborts, with a paused and with a killed approver.
 **Cost.** It narrows the promise that four lost disks lose no rationale of a released vote. That holds for such a dissent only once nine nodes have its shards.
 With fewer than five acknowledgements the vote has no rationale for good, and can still support a verdict commit.
 
+**A regression.** An independent model tester showed that a partition of 6 s near the expiry released dissents without their rationales, although the timers had stopped.
+Such a vote now also needs 3 s of uninterrupted rounds after it became overdue. A dissent with fewer than five shards can therefore still miss the expiry, if its reply or the end of an interruption comes in the last 4 s.
+`TestPartitionReleasesNoFallbackVoteWithoutARationale` shows it. On 13 real nodes, 7 of 7 runs lost rationales before, and 0 of 16 now.
+Denials that come after 18.5 s, and wait for the end of that partition, race with the expiry. Such a claim was paid in 2 of those 16 runs, in 3 of 27 without any release, and in none of the 7.
+
 **A second case.** A model developer found that the reported ages omit the time for which five peers hold their ballots, while the timers include it. With one dissenter's model down for 7 s and four liars that claimed holds,
 the release came too late, and 13 real nodes paid the claim. The release now adds that time, and the claim aborts. `TestHoldsOfPeersDoNotDelayAFallbackVote` shows it.
 

@@ -24,6 +24,8 @@ type ownBallots struct {
 	// fallbackVote is the last argument of AddFallbackVote. With isFallbackCast, it has become the first ballot.
 	fallbackVote   *wire.Vote
 	isFallbackCast bool
+	// fallbackTime is the host's time of the first AddFallbackVote.
+	fallbackTime time.Duration
 	// omittedDuration is that of the Participant at the first request.
 	omittedDuration time.Duration
 }

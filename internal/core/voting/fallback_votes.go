@@ -2,6 +2,7 @@ package voting
 
 import (
 	"slices"
+	"time"
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/decision"
@@ -12,6 +13,10 @@ import (
 // the interval of the status messages and the ordering of a vote.
 const fallbackStep = expiryStepCount*7/8 - 1
 
+// A vote that names no rationale loses it for good. It is released only after rounds have continued for minOrderingDuration
+// without its dispersal, so that a partition or a pause, which stops both, releases none.
+const minOrderingDuration = 3 * time.Second
+
 // AddFallbackVote takes a first ballot whose rationale no quorum has stored yet, and replaces an earlier one of its subject.
 // It is cast instead of the ballot of AddVote only if it is a dissent that would otherwise miss the expiry.
 func (p *Participant) AddFallbackVote(vote *wire.Vote) {
@@ -21,7 +26,7 @@ func (p *Participant) AddFallbackVote(vote *wire.Vote) {
 		return
 	}
 	if ballots.fallbackVote == nil {
-		p.fallbackSubjects = append(p.fallbackSubjects, subject)
+		p.fallbackSubjects, ballots.fallbackTime = append(p.fallbackSubjects, subject), p.clock.GetLastReading()
 	}
 	ballots.fallbackVote = vote
 }
@@ -33,6 +38,9 @@ func (p *Participant) releaseFallbackVotes(ageWatermarks []uint64) {
 		ballots := p.ballots[subject]
 		if ballots == nil || ballots.first.request == nil || ballots.fallbackVote == nil {
 			return true
+		}
+		if len(ballots.fallbackVote.RationaleDigest) == 0 && p.roundTime < max(ballots.fallbackTime, p.interruptionTime)+minOrderingDuration {
+			return false
 		}
 		// The timers of the peers include the holds that their reported ages omit.
 		step := fallbackStep - int((p.omittedDuration-ballots.omittedDuration)*expiryStepCount/p.config.Expiry)

@@ -55,7 +55,9 @@ func TestNewestFallbackVoteIsCastAndSupersedesTheBallot(t *testing.T) {
 	}
 	for _, segment := range []uint64{0, 7} {
 		vote := newDenial(attempt, "EXCLUDED_PERIL")
-		vote.RationaleSegment = segment
+		if segment > 0 {
+			vote.RationaleSegment, vote.RationaleDigest = segment, make([]byte, len(claim.Digest{}))
+		}
 		f.AddFallbackVote(vote)
 	}
 	f.adoptBesideLiar(maximalAges)
@@ -84,4 +86,24 @@ func TestHoldsOfPeersDoNotDelayAFallbackVote(t *testing.T) {
 	f.advanceTime(expiry / 8)
 	f.adoptBesideLiar(f.BuildTimerAges())
 	require.Len(t, f.items, 1)
+}
+
+// The reply arrives during a partition, which the replica detects after 2 s. The peers' last ages are beyond the release.
+func TestPartitionReleasesNoFallbackVoteWithoutARationale(t *testing.T) {
+	f := newFixtureWithRules(t, rules.LatestVersion)
+	attempt := f.admitClaim()
+	for peer := 1; peer <= 2; peer++ {
+		f.executeItem(peer, wire.Encode(&wire.Item{Kind: &wire.Item_Vote{Vote: newDenial(attempt, "SUSPECTED_FRAUD")}}))
+	}
+	f.advanceTime(expiry * 7 / 8)
+	f.AddFallbackVote(newDenial(attempt, "EXCLUDED_PERIL"))
+	for index, phase := range []struct {
+		isRoundStalled, canOrder bool
+		expectedVoteCount        int
+	}{{true, true, 0}, {true, false, 0}, {true, false, 0}, {false, true, 0}, {false, true, 1}} {
+		f.isRoundStalled, f.state.CanOrder = phase.isRoundStalled, phase.canOrder
+		f.advanceTime(2 * time.Second)
+		f.adoptBesideLiar(maximalAges)
+		require.Len(t, f.items, phase.expectedVoteCount, "phase %d", index)
+	}
 }

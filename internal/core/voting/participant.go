@@ -85,6 +85,8 @@ type Participant struct {
 	holdingPeers     replicaset.Set
 	// omittedDuration estimates the peerHoldDuration of the peers. It counts this replica's hold too, and runs while its clock does not.
 	omittedDuration time.Duration
+	// roundTime is the host's time of the last increase of ownRound, and interruptionTime the last at which the replica could not order.
+	roundTime, interruptionTime time.Duration
 	// ownRound is that of the last AdvanceTimers.
 	ownRound uint64
 	// silences holds the time on the voting clock since the last message of each peer.

@@ -47,6 +47,11 @@ func (p *Participant) AdvanceTimers(now time.Duration, state State) {
 	if holders.SetMember(p.config.Self, state.IsHoldingBallots); holders.Count() > p.ledger.GetMembership().GetFaultLimit() {
 		p.omittedDuration += step
 	}
+	if !state.CanOrder || wasPaused {
+		p.interruptionTime = now
+	} else if ownRound > p.ownRound {
+		p.roundTime = now
+	}
 	p.ownRound, p.nextDeadline = ownRound, noDeadline
 	p.advanceWatermarks()
 	p.advanceSilences(step, wasPaused)
