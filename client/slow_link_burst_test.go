@@ -96,3 +96,21 @@ func TestDecisionsArriveInTimeOnSlowLink(t *testing.T) {
 		})
 	})
 }
+
+func TestReadSucceedsOnALongRoundTrip(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Minute) }) // The canceled replies end.
+		f := newFixture(t)
+		readUnknownClaim := func(roundTrip time.Duration) error {
+			f.setScript(0, replicaCount, interceptMethod("Lookup", func(call scriptedCall) (any, error) {
+				time.Sleep(roundTrip)
+				return call.serve()
+			}))
+			_, err := f.newClient(clientKey, Options{ReadTimeout: 8 * time.Second}).Get(f.ctx, "A")
+			return err
+		}
+		require.ErrorIs(t, readUnknownClaim(2900*time.Millisecond), ErrNotFound)
+		err := readUnknownClaim(3100 * time.Millisecond)
+		knownissue.ExpectFailure(t, "bug-long-round-trip-blocks-signing.md", func(t testing.TB) { require.ErrorIs(t, err, ErrNotFound) })
+	})
+}

@@ -10,11 +10,23 @@
 
 **Cost.** `token revoke` took 8.3 and 8.5 s instead of 3.3 s. New requests are refused as early as before. At such a round trip, lookups exceed their call timeout of 3 s in every release, so reads and amendments still fail.
 
-**What remains.** An independent model tester showed that this helps only on connections that were opened while the link was faster. After a reset at 3.1 s, no node is reachable, as before the fix. A client closes a connection after 3 s of silence, which precedes the first reply of the handshake. A real link would fail earlier, at the 2 s limit of a TCP connect. Until its first reply, such a link looks like one that drops packets, and longer limits would delay the reconnection after each partition.
+**Test.** `TestSlowReadOfRevocationsAuthorizesSigning` in `internal/gateway`.
 
-**Attempt.** A repeated connection attempt waited for up to 8 s a round trip, while further attempts overlapped it every 2 s. Its unit tests passed. On four node processes, 20 s after a reset at 3.1 s, 6 of 6 claims still got `503` and the one that was read back was not admitted, as without the change (one run each). The limit that remained was not identified, and the change was discarded.
+## New connections
 
-**Test.** `TestSlowReadOfRevocationsAuthorizesSigning` in `internal/gateway`. `TestFirstReplyArrivesOnALongRoundTrip` in `internal/transport` is expected to fail.
+An independent model tester showed that this helped only on connections that were already open. A client closed a connection after 3 s of silence, and so before the first reply of the handshake.
+A tester of the fix for [distant replicas](bug-distant-replicas-lose-votes.md) found a worse effect between nodes. Idle connections for shards close, and could not reopen at a round trip of 3.2 s.
+After 15 s without claims, four such dissenters cast no vote, and 12 of 12 disputed claims were paid.
 
-**Between nodes.** An independent model tester of the fix for [distant replicas](bug-distant-replicas-lose-votes.md) found a worse effect. Idle connections for shards close, and cannot reopen at a round trip of 3.2 s.
-After 15 s without claims, four such dissenters cast no vote, and 12 of 12 disputed claims were paid. The cause is inferred from the code.
+**Fix.** After a handshake has timed out, the next one waits for up to 8 s a round trip. Further TCP attempts overlap a slow one every 2 s. The tester's claims are then contested.
+
+**Cost.** If a path accepts TCP connections and drops their bytes, as a proxy can, the reconnection after it heals takes up to 8 s instead of 3 s.
+
+**Tests.** `TestSecondHandshakeSucceedsOnALongRoundTrip` and `TestSecondConnectSucceedsOnALongRoundTrip` in `internal/transport`.
+
+## Open: a gateway's calls
+
+The change did not help a gateway: 20 s after a reset at 3.1 s, 6 of 6 claims still got `503` (one run). The client's calls have a timeout of 3 s, which bounds what a stalled node holds.
+That explains failed reads. Whether it is the only cause for submissions was not established, and no longer timeout was tried.
+
+`TestReadSucceedsOnALongRoundTrip` in `client` is expected to fail.
