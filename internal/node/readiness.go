@@ -17,7 +17,7 @@ const orderingStallTimeout = 6 * time.Second
 func (n *node) describeUnreadiness() string {
 	problem := n.describeReplicaProblem(n.view.Load())
 	if n.witness.isUnwritable.Load() {
-		return strings.TrimPrefix(problem+"; cannot save witness.json: make the node's directory writable, and restart the node if it has halted", "; ")
+		return strings.TrimPrefix(problem+"; cannot save witness.json: make the node's directory writable", "; ")
 	}
 	if problem == "" && !n.voter.getModelState().IsAvailable {
 		return "model endpoint is unavailable"

@@ -67,7 +67,16 @@ func openWitness(config *deployment.NodeConfig, directory *storage.Directory, lo
 				"%s and epochs-*.jsonl away", deployment.NodeWitnessFileName, config.Directory, asserted.Origin, origin, deployment.EndorsedLossFileName)
 		}
 		w.saved.NodeWitness, w.saved.logSize = *stored, asserted.Size
-		w.isUnwritable.Store(deployment.WriteNodeState(config.Directory, deployment.NodeWitnessFileName, stored) != nil)
+		// The store may be a snapshot from before the first failed save. The mark is durable, because a start
+		// with a writable config.Directory cannot detect that rollback.
+		if writeErr := deployment.WriteNodeState(config.Directory, deployment.NodeWitnessFileName, stored); writeErr != nil {
+			if err := directory.MarkWitnessStale(); err != nil {
+				return nil, err
+			}
+			w.isUnwritable.Store(true)
+			logger.Error("cannot write "+deployment.NodeWitnessFileName+", so the store counts as restored until the node has recovered, also after a restart; make the directory writable",
+				"directory", config.Directory, "error", writeErr)
+		}
 	}
 	if w.saved.Sequence, err = directory.ReconcileWitnessSequence(w.saved.Sequence); err != nil {
 		return nil, fmt.Errorf("compare the data directory with %s: %w", deployment.NodeWitnessFileName, err)
@@ -211,12 +220,6 @@ func (w *witness) detectRestore() (isRestored bool, err error) {
 		return false, fmt.Errorf("check whether the data directory was restored: %w", err)
 	}
 	isFirstStart := deployment.ConsumeFirstStart(w.config.Directory)
-	// The store may be a snapshot from before the first failed save. It keeps its marker, so a repair and a restart suffice.
-	if w.isUnwritable.Load() {
-		w.logger.Error("cannot write "+deployment.NodeWitnessFileName+", so the node counts as restored; make the directory writable and restart the node",
-			"directory", w.config.Directory)
-		return true, nil
-	}
 	// Without a witness, an unmarked store is that of a node that is being upgraded.
 	if provenance == storage.StoreCurrent || !w.hadFile && (provenance == storage.StoreUnmarked || provenance == storage.StoreCreated && isFirstStart) {
 		return false, w.directory.MarkCurrent()

@@ -200,7 +200,8 @@ func TestStoreCountsAsRestoredWhileTheWitnessIsNotSaved(t *testing.T) {
 	}
 }
 
-func TestWitnessThatWasUnwritableOnlyAtTheStartLeavesTheStoreIntact(t *testing.T) {
+// The files equal those after a rollback of the store to a snapshot from before the first failed save.
+func TestRestoreDetectedByUnwritableWitnessPersistsAcrossRestarts(t *testing.T) {
 	w := openTestWitness(t, newWitnessConfig(t))
 	require.NoError(t, w.directory.MarkCurrent())
 	saveCheckpoint(w, 1, true)
@@ -222,9 +223,15 @@ func TestWitnessThatWasUnwritableOnlyAtTheStartLeavesTheStoreIntact(t *testing.T
 	for range 3 {
 		w.saveOrMarkStale()
 	}
+	require.True(t, w.isUnwritable.Load())
 	w.config.Directory = nodeDirectory
+	w.saveOrMarkStale()
+	require.False(t, w.isUnwritable.Load())
+	w, isRestored = restartWitness(t, w)
+	require.True(t, isRestored, "restart after a successful save, before MarkCurrent")
+	require.NoError(t, w.directory.MarkCurrent())
 	_, isRestored = restartWitness(t, w)
-	require.False(t, isRestored)
+	require.False(t, isRestored, "restart after MarkCurrent")
 }
 
 func TestHardLinkedBackupCountsAsRestored(t *testing.T) {
