@@ -11,3 +11,19 @@
 **Cost.** Such a node waits for the reports of a quorum before it copies blocks from a starting peer. A peer with void records that was cut off and never restarted still counts as running, and must be stopped first.
 
 **Test.** `TestEmptyReplicaIgnoresTheVoidBlocksOfAHaltedPeer` in `internal/sim/clustersim`.
+
+## While a quorum starts
+
+**Open.** Found by another model tester, who read the fix.
+
+**Symptom.** The empty node starts together with the intact quorum, beside a halted peer with void records. In 7 of 8 starts it executed the void commits and halted. No record is lost. Stop the peer, and empty the node again.
+
+**Cause.** No peer has completed its cold start, so the node takes certificates from all of them.
+
+**Attempt.** Without the exception for a starting quorum, the simulated node joins. But empty nodes of a halted quorum can then no longer copy its log:
+`TestBackupOfAnEarlierGenerationRestoresEmptyDisks` and `TestHaltedQuorumCertifiesTheFirstSnapshotOfItsGeneration` fail.
+
+**Fixes left to try.** Keeping every acceptance would end each generation's blocks at its accepted commit, but changes the store and the protocol.
+A node with a conflict could withhold its blocks, but it may be the only holder of the records from which the generation starts.
+
+**Test.** `TestEmptyReplicaIgnoresVoidBlocksWhileAQuorumStarts` in `internal/sim/clustersim`, expected to fail.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/memstore"
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
 	"github.com/lorvane/quorate/internal/testutil/selection"
 )
 
@@ -62,28 +63,59 @@ func TestEmptyReplicaIgnoresTheVoidBlocksOfAHaltedPeer(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	t.Parallel()
 	runRestore(t, 1, 7, 600, func(r *restore) {
-		r.decideClaims(1)
-		disks := r.backUpDisks()
-		r.decideClaims(2)
-		withVoidRecords := r.backUpDisks()
-		r.isGatewayRunning = true
-		for range 2 {
-			r.restoreDisks(disks, map[int]time.Duration{5: time.Hour, 6: time.Hour})
-			r.runFor(25 * time.Second)
-			r.deliverAcceptance()
-			r.runUnderLoad(20 * time.Second)
-			disks = r.backUpDisks()
-			r.runUnderLoad(6 * time.Second)
-		}
-		emptied, void := r.machines[5], r.machines[6]
-		r.restartMachine(void, 0)
-		void.store = withVoidRecords[6]
-		r.runFor(10 * time.Second)
-		require.True(t, isHalted(void), r.describeMachines())
+		r.haltReplicaWithVoidRecords()
+		emptied := r.machines[5]
 		for range 4 {
 			r.wipeMachine(emptied, 0)
 			r.runFor(10 * time.Second)
 			require.True(t, isReady(emptied), r.describeMachines())
 		}
 	})
+}
+
+func TestEmptyReplicaIgnoresVoidBlocksWhileAQuorumStarts(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	t.Parallel()
+	runRestore(t, 1, 7, 600, func(r *restore) {
+		r.haltReplicaWithVoidRecords()
+		emptied := r.machines[5]
+		for range 4 {
+			for _, m := range r.machines[:5] {
+				r.restartMachine(m, time.Second)
+			}
+			r.wipeMachine(emptied, time.Second)
+			r.runFor(20 * time.Second)
+			for _, m := range r.machines[:5] {
+				require.True(t, isReady(m), r.describeMachines())
+			}
+			if !isReady(emptied) {
+				break
+			}
+		}
+		knownissue.ExpectFailure(t, "bug-emptied-node-fetches-void-blocks.md", func(t testing.TB) {
+			require.True(t, isReady(emptied), r.describeMachines())
+		})
+	})
+}
+
+// haltReplicaWithVoidRecords accepts two losses without replicas 5 and 6, and starts replica 6 on records that the first has voided.
+func (r *restore) haltReplicaWithVoidRecords() {
+	r.decideClaims(1)
+	disks := r.backUpDisks()
+	r.decideClaims(2)
+	withVoidRecords := r.backUpDisks()
+	r.isGatewayRunning = true
+	for range 2 {
+		r.restoreDisks(disks, map[int]time.Duration{5: time.Hour, 6: time.Hour})
+		r.runFor(25 * time.Second)
+		r.deliverAcceptance()
+		r.runUnderLoad(20 * time.Second)
+		disks = r.backUpDisks()
+		r.runUnderLoad(6 * time.Second)
+	}
+	void := r.machines[6]
+	r.restartMachine(void, 0)
+	void.store = withVoidRecords[6]
+	r.runFor(10 * time.Second)
+	require.True(r.t, isHalted(void), r.describeMachines())
 }
