@@ -100,7 +100,7 @@ func (l *Links) SetMembership(membership *cluster.Membership) {
 func (l *Links) listDialOptions(peer int, addresses []string) []grpc.DialOption {
 	dial := l.config.Dialer
 	if dial == nil {
-		dial = newTCPDialer()
+		dial = dialTCP
 	}
 	if l.config.Relay != nil {
 		dial = l.config.Relay.newDialer(peer, addresses[0], dial)
