@@ -28,6 +28,8 @@ Changing only calibration would let liars block every payment without limit: two
 
 On 100,000 claims of seed 7, 46 of the 47 frontier cases gave identical output, and `hard-poison-half` had one more semantic commit.
 
+An independent model tester showed that the first version ignored tiers. Two liars agreed with a window of nine that could not commit, and blocked nearly all of 20,000 payouts without a charge. Such a window now exempts nobody, as `TestOnlyLiarsAreChargedForBlockingAPayoutOfATier` shows.
+
 **Limit.** Scores use the ballots and standings at the close of a tally. If the honest amounts exceed one window, late ballots can move the median away from a replica that agrees with the payout.
 
 **Tests.** `TestNoScoreCountsAReplicaThatAgreesWithTheCommit`, `TestNoScoreCountsHonestReplicasThatAgreeWithEachOther` and `TestLiarsThatBlockNineAgreeingReplicasAreCharged`, on 10,000 seeds each.

@@ -1,6 +1,7 @@
 package calibration_test
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -51,7 +52,7 @@ func drawBallots(random *rand.Rand, agreeingCount int) (ballots []decision.Ballo
 
 // scoreBallots decides and observes ballots in a state with random caution and frequent blockers, whose sums are 0.
 // charged holds the replicas that any score then counts, as a member of a pair too.
-func (c *committee) scoreBallots(t *testing.T, random *rand.Rand, ballots []decision.Ballot) (result decision.Result, charged replicaset.Set) {
+func (c *committee) scoreBallots(t *testing.T, random *rand.Rand, ballots []decision.Ballot, policy *checker.Policy) (result decision.Result, charged replicaset.Set) {
 	before, after := &wire.CalibrationState{}, &wire.CalibrationState{}
 	require.NoError(t, before.UnmarshalVT(c.Encode()))
 	before.Codivergent = random.IntN(2) == 0
@@ -61,7 +62,7 @@ func (c *committee) scoreBallots(t *testing.T, random *rand.Rand, ballots []deci
 		before.Replicas[replica].FrequentBlocker = random.Float64() < blockerShare
 		votes = append(votes, calibration.Observation{Cast: true, Form: ballot.Form, SecondForm: ballot.SecondForm})
 	}
-	state, policy := c.restoreState(t, wire.Encode(before)), checker.GetDefaultPolicy()
+	state := c.restoreState(t, wire.Encode(before))
 	rule, err := decision.NewRule(c.membership.GetFamilyIndexes())
 	require.NoError(t, err)
 	result, _ = rule.Evaluate(decision.Input{Ballots: ballots, SupportMargin: state.GetSupportMargin()}, policy, &claim.Facts{Terms: claim.Terms{
@@ -93,7 +94,7 @@ func TestNoScoreCountsAReplicaThatAgreesWithTheCommit(t *testing.T) {
 		for range random.IntN(2) * 8 {
 			ballots[random.IntN(len(ballots))].Form = newApproval(394_000 + random.Int64N(18_000))
 		}
-		result, charged := c.scoreBallots(t, random, ballots)
+		result, charged := c.scoreBallots(t, random, ballots, policy)
 		for replica, ballot := range ballots {
 			if result.Outcome == claim.SemanticCommit && decision.Agree(&ballot.Form, &result.Form, policy) && decision.Agree(ballot.GetLastForm(), &result.Form, policy) {
 				require.False(t, charged.Contains(replica), "seed %d, replica %d", seed, replica)
@@ -111,7 +112,7 @@ func TestNoScoreCountsHonestReplicasThatAgreeWithEachOther(t *testing.T) {
 	for seed := range uint64(agreementSeedCount) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		ballots, agreeing := drawBallots(random, 6+random.IntN(6))
-		result, charged := c.scoreBallots(t, random, ballots)
+		result, charged := c.scoreBallots(t, random, ballots, checker.GetDefaultPolicy())
 		require.Zero(t, charged&agreeing, "seed %d, outcome %s", seed, result.Outcome)
 		outcomes[result.Outcome] = true
 	}
@@ -124,8 +125,36 @@ func TestLiarsThatBlockNineAgreeingReplicasAreCharged(t *testing.T) {
 	for seed := range uint64(agreementSeedCount) {
 		random := rand.New(rand.NewPCG(seed, 2))
 		ballots, agreeing := drawBallots(random, 9+random.IntN(3))
-		if result, charged := c.scoreBallots(t, random, ballots); result.Outcome != claim.SemanticCommit {
+		if result, charged := c.scoreBallots(t, random, ballots, checker.GetDefaultPolicy()); result.Outcome != claim.SemanticCommit {
 			require.NotZero(t, charged&^agreeing, "seed %d, outcome %s", seed, result.Outcome)
+			blockedCount++
+		}
+	}
+	require.Positive(t, blockedCount)
+}
+
+func TestOnlyLiarsAreChargedForBlockingAPayoutOfATier(t *testing.T) {
+	policy, err := checker.ParsePolicy(bytes.Replace(checker.GetDefaultPolicy().GetDocument(), []byte(`"tiers":[`), []byte(`"tiers":[{"above_cents": 200000, "supporters": 10}`), 1))
+	require.NoError(t, err)
+	c, blockedCount := newCommittee(t, "{seed: 1}"), 0
+	for seed := range uint64(agreementSeedCount) {
+		random := rand.New(rand.NewPCG(seed, 3))
+		ballots, agreeing := drawBallots(random, 9+random.IntN(3))
+		if seed%2 == 0 {
+			// The two liars agree with only the highest honest amounts, which can include the median of a window of nine.
+			agreeing = 0
+			lie := newApproval((399_000 + random.Int64N(2000)) * 51 / 50)
+			for position, replica := range random.Perm(len(ballots)) {
+				if ballots[replica] = (decision.Ballot{Cast: true, Form: lie}); position >= 2 {
+					ballots[replica].Form = newApproval(399_000 + random.Int64N(2000))
+					agreeing.Add(replica)
+				}
+			}
+		}
+		result, charged := c.scoreBallots(t, random, ballots, policy)
+		require.Zero(t, charged&agreeing, "seed %d, outcome %s", seed, result.Outcome)
+		if result.Outcome != claim.SemanticCommit && agreeing.Count() >= 10 {
+			require.NotZero(t, charged, "seed %d, outcome %s", seed, result.Outcome)
 			blockedCount++
 		}
 	}

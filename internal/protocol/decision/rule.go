@@ -164,7 +164,7 @@ func (r *Rule) findCommittedForm(ballots []Ballot, votes tally, grouping *Groupi
 	return form, supporters
 }
 
-// FindAgreeingReplicas returns the replicas whose answers all agree with one form that has t supporters and that no contest
+// FindAgreeingReplicas returns the replicas whose answers all agree with one form that has the supporters of its tier and that no contest
 // prevents. Those forms include the semantic commit of input, if it has one. grouping holds the answers of input, which awaits no ballot.
 func FindAgreeingReplicas(families Families, input Input, grouping *Grouping, policy *checker.Policy) (agreeing replicaset.Set) {
 	rule, votes := Rule{families: families, threshold: ComputeThreshold(families)}, newTally(input)
@@ -172,9 +172,9 @@ func FindAgreeingReplicas(families Families, input Input, grouping *Grouping, po
 		if window.Count() < rule.threshold {
 			continue
 		}
-		candidate := NewFormCandidate(input.Ballots, votes.getAnswered(), window, policy)
-		candidate.RemoveAgreeingDissent(input.Ballots[grouping.FindMedian(window)].GetLastForm())
-		if !rule.isContested(&candidate, votes) {
+		candidate, median := NewFormCandidate(input.Ballots, votes.getAnswered(), window, policy), input.Ballots[grouping.FindMedian(window)].GetLastForm()
+		candidate.RemoveAgreeingDissent(median)
+		if window.Count() >= rule.getRequiredSupport(policy, median.PayoutCents) && !rule.isContested(&candidate, votes) {
 			agreeing |= votes.getAnswered() &^ candidate.getDissenters()
 		}
 	}
