@@ -136,6 +136,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A burst on a batching endpoint aborts admitted claims](bug-burst-on-a-batching-endpoint-aborts.md)
 - [A low estimate of the context turned a denial into an abstention](bug-context-estimate-drops-dissent.md)
 - [Distant replicas lose every vote (fixed, except during a catch-up)](bug-distant-replicas-lose-votes.md)
+- [An emptied node fetched void blocks from a halted peer](bug-emptied-node-fetches-void-blocks.md)
 - [Faulty replicas can report room and then support nothing](bug-false-report-of-room.md)
 - [An endpoint that alternated between errors and replies lost denials](bug-flapping-endpoint-drops-dissent.md)
 - [On a slow gateway link, certified decisions reach their callers late](bug-hedged-log-reads-congest-slow-link.md)
@@ -244,7 +245,6 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [The order of a claim's ballots decided whether its amendment was held](bug-early-payout-depends-on-order.md)
 - [A search that ended early kept the evidence of a larger context](bug-early-search-keeps-evidence.md)
 - [Signatures of the void log delayed the first certificates of a generation](bug-early-signatures-of-a-void-log.md)
-- [An emptied node fetched void blocks from a halted peer](bug-emptied-node-fetches-void-blocks.md)
 - [An empty node refused the corrected cluster.json](bug-empty-node-refuses-corrected-cluster-file.md)
 - [An empty node of a halted quorum stopped at an earlier generation](bug-empty-node-stops-at-an-earlier-generation.md)
 - [The repair of a fork installed the discarded side's admins](bug-epoch-chain-mixes-sides-of-a-fork.md)
@@ -368,6 +368,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [Two kinds of resolution upheld a dissent without refunding it](bug-resolutions-miss-refunds.md)
 - [The OpenRouter example let a plugin turn a quotation into a vote](bug-response-healing-hides-prose.md)
 - [A gateway's restart between two pages ended `export` and `payments`](bug-restart-between-pages.md)
+- [A restart discarded a detected rollback](bug-restart-discards-detected-rollback.md)
 - [Faults of nodes in turn postponed expiries, and a full restart shortened them](bug-restart-resets-timers.md)
 - [Repeated restarts hid a replica that never voted](bug-restarts-hide-missed-ballots.md)
 - [A node that restarted often never pruned](bug-restarts-prevent-pruning.md)

@@ -27,3 +27,10 @@
 A node with a conflict could withhold its blocks, but it may be the only holder of the records from which the generation starts.
 
 **Test.** `TestEmptyReplicaIgnoresVoidBlocksWhileAQuorumStarts` in `internal/sim/clustersim`, expected to fail.
+
+## Ready peers with void blocks
+
+**Open.** The same tester met this in 4 of 38 runs of random operator steps.
+
+An empty node catches up beside a node with void records, and its store is copied to all others before a second loss is accepted. A new empty node then halts in 7 or 8 of 8 starts, until the peers have pruned those blocks. No record is lost.
+The inferred cause is that fetched rounds beyond the accepted commit stay in the store. A node that is more than one generation behind could use only a snapshot. That was not tried, and this case has no test of its own.

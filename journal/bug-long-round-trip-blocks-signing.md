@@ -12,21 +12,22 @@
 
 **Test.** `TestSlowReadOfRevocationsAuthorizesSigning` in `internal/gateway`.
 
-## New connections
+## Open: new connections
 
 An independent model tester showed that this helped only on connections that were already open. A client closed a connection after 3 s of silence, and so before the first reply of the handshake.
 A tester of the fix for [distant replicas](bug-distant-replicas-lose-votes.md) found a worse effect between nodes. Idle connections for shards close, and could not reopen at a round trip of 3.2 s.
 After 15 s without claims, four such dissenters cast no vote, and 12 of 12 disputed claims were paid.
 
-**Fix.** After a handshake has timed out, the next one waits for up to 8 s a round trip. Further TCP attempts overlap a slow one every 2 s. The tester's claims are then contested.
+**Attempt.** In 71857a2, a repeated handshake waited for up to 8 s a round trip. The tester's claims were then contested. But another tester showed that a slow direct link then replaced a fast relay:
+claims took up to 39 s instead of 3 s, and 2 of 12 disputed ones were paid. The change was undone.
 
-**Cost.** If a path accepts TCP connections and drops their bytes, as a proxy can, the reconnection after it heals takes up to 8 s instead of 3 s.
+**Fix left to try.** The same change, with a choice between the direct link and the relay by their latency.
 
-**Tests.** `TestSecondHandshakeSucceedsOnALongRoundTrip` and `TestSecondConnectSucceedsOnALongRoundTrip` in `internal/transport`.
+`TestFirstReplyArrivesOnALongRoundTrip` in `internal/transport` is expected to fail.
 
 ## Open: a gateway's calls
 
-The change did not help a gateway: 20 s after a reset at 3.1 s, 6 of 6 claims still got `503` (one run). The client's calls have a timeout of 3 s, which bounds what a stalled node holds.
+That attempt did not help a gateway: 20 s after a reset at 3.1 s, 6 of 6 claims still got `503` (one run). The client's calls have a timeout of 3 s, which bounds what a stalled node holds.
 That explains failed reads. Whether it is the only cause for submissions was not established, and no longer timeout was tried.
 
 `TestReadSucceedsOnALongRoundTrip` in `client` is expected to fail.

@@ -26,6 +26,9 @@ It was not kept. The probe needs a slot, so in plain use it takes up to half of 
 lets a claim be paid too, and that takes no change of the server. It would not cover servers with different contexts behind one address either, because another one may serve the probe.
 Those, and a server that drops blocks behind a proxy with a nearly equal limit, are caught only by the density.
 
+**Still open: a reduction by under half behind a counting proxy.** An independent model tester lowered a context from 16,384 to 10,000 tokens. A filler revealed it, but the next prompt lost 16% and voted.
+A search discards the evidence only if it finds less than half of the known context. Discarding it whenever a complete search finds less was not tried.
+
 **Cost.** A background filler probe for each new extreme of density.
 
-**Test.** `TestTruncationBehindACountingProxyIsDetected`, `TestSlightlyReducedContextIsDetectedAtOnce`. Expected to fail: `TestTruncationBehindACountingProxyIsDetectedWithoutMarkers`, `TestContextThatShrinksByOnePercentIsDetectedAtOnce`.
+**Test.** `TestTruncationBehindACountingProxyIsDetected`, `TestSlightlyReducedContextIsDetectedAtOnce`. Expected to fail: `TestTruncationBehindACountingProxyIsDetectedWithoutMarkers`, `TestContextThatShrinksByOnePercentIsDetectedAtOnce`, `TestSearchDiscardsTheEvidenceOfASomewhatLargerContext`.

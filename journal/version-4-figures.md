@@ -52,3 +52,16 @@ A burst of 2,000 arrived 15 s into a run of 20 s, at `8a4c5ab`. Testers had seen
 
 At `bad9c83` and 2,500 offered claims a second, the decisions a second went from 2,360, 2,207 and 2,471 to 2,207, 2,397 and 2,441.
 The p99 went from 7.0, 8.2 and 6.0 s to 9.7, 8.4 and 8.3 s. The host delayed the virtual processors in the slowest run of each build.
+
+## After the fixes for overdue dissents and distant replicas
+
+`e62ff0e` was measured on seeds 9601 to 9603, with six clusters at once. The recorded rows had 4 vCPUs each. The host delayed the virtual processors 2.4 times as long for the later build, by the medians, so the manual keeps the earlier figures.
+
+| Scenario | p99 (s) | Payable (%) |
+|---|---|---|
+| recorded, healthy | 6.7, 7.0, 6.0 → 8.6, 8.3, 8.3 | 95.7, 95.3, 96.0 → 95.1, 94.4, 95.3 |
+| recorded, four die at the start | 6.8, 7.6, 6.8 → 18.7, 19.4, 18.9 | 93.7, 93.1, 93.0 → 86.3, 85.2, 85.7 |
+| recorded, `fast` | 5.2, 5.4, 4.3 → 5.9, 5.3, 4.8 | 96.5, 96.2, 96.8 → 96.1, 95.8, 96.4 |
+| `hard-claims/burst`, 8 vCPUs, no `429` | 7.6, 11.3, 7.4 → 9.4, 10.9, 10.5 | 94.6, 94.5, 95.1 → 94.6, 94.3, 95.0 |
+
+The burst beside four `mute` replicas had a p99 of 39 to 40 s in these runs. About 165 earlier claims were still pending, so as many of the burst waited in the load generator, whose `max_in_flight` was 2,000, before they were sent.

@@ -292,3 +292,14 @@ func TestSearchThatEndsEarlyDiscardsTheEvidenceOfALargerContext(t *testing.T) {
 		require.ErrorIs(t, sender.sendPrompt(6000, false), model.ErrPromptTruncated)
 	})
 }
+
+func TestSearchDiscardsTheEvidenceOfASomewhatLargerContext(t *testing.T) {
+	server := contextServer{refusalTokens: 16_384, refusalStatus: http.StatusBadRequest, hasCountingProxy: true}
+	runWithSender(t, defaultSettings, server, func(t *testing.T, sender *promptSender) {
+		require.NoError(t, sender.sendPrompt(12_000, false))
+		model.SetTransport(sender.source, endpointFunc(contextServer{contextTokens: 10_000, truncate: truncations["start"], hasCountingProxy: true}.serveRequest))
+		require.NoError(t, askWithNarrative(sender.source, strings.Repeat("я ", 6000), 0))
+		err := sender.sendPrompt(11_900, false)
+		knownissue.ExpectFailure(t, "bug-truncated-prompt-votes.md", func(t testing.TB) { require.ErrorIs(t, err, model.ErrPromptTruncated) })
+	})
+}
