@@ -65,3 +65,10 @@ The p99 went from 7.0, 8.2 and 6.0 s to 9.7, 8.4 and 8.3 s. The host delayed the
 | `hard-claims/burst`, 8 vCPUs, no `429` | 7.6, 11.3, 7.4 → 9.4, 10.9, 10.5 | 94.6, 94.5, 95.1 → 94.6, 94.3, 95.0 |
 
 The burst beside four `mute` replicas had a p99 of 39 to 40 s in these runs. About 165 earlier claims were still pending, so as many of the burst waited in the load generator, whose `max_in_flight` was 2,000, before they were sent.
+With `max_in_flight` at 4,000, at `b570273` and without delays by the host, no claim got `429`:
+
+| Burst of 2,000 | Longest wait (s) | Payable (%) |
+|---|---|---|
+| 8 vCPUs, healthy | 8.8, 8.8, 7.5 → 9.0, 9.0, 8.8 | 94.8, 94.4, 95.3 → 94.6, 94.3, 95.0 |
+| 8 vCPUs, four `mute` | 10.7, 10.4, 10.7 → 22.2, 22.3, 22.3 | 91.8, 91.4, 92.1 → 84.3, 84.2, 84.5 |
+| 4 vCPUs, four `mute` | 11.3, 12.1, 10.8 → 25.7, 23.8, 24.9 | 92.1, 91.1, 91.6 → 84.3, 84.2, 84.5 |
