@@ -148,6 +148,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A lost request got no backup call, and its denial was lost](bug-lost-request-gets-no-backup.md)
 - [After one fast reply on idle nodes, a slow model's refusals can outlast a slowdown](bug-low-base-latency-outlasts-a-slowdown.md)
 - [A faulty replica can fail the migration from format 1](bug-migration-needs-one-cut.md)
+- [A witness that was never created hides a rollback](bug-missing-witness-hides-rollback.md)
 - [A model that omits a marker of long probes abstains on long claims](bug-omitted-marker-taken-for-truncation.md)
 - [A short outage hid a truncation behind a counting proxy](bug-outage-hides-truncation.md)
 - [A flood of claims that get 429 from the model refuses other keys](bug-rate-limited-flood-refuses-other-keys.md)
