@@ -60,6 +60,7 @@ func openWitness(config *deployment.NodeConfig, directory *storage.Directory, lo
 		return nil, err
 	}
 	w := &witness{config: config, directory: directory, logger: logger, hadFile: stored != nil, errorLog: rate.Sometimes{Interval: time.Minute}}
+	var writeErr error
 	if stored != nil {
 		asserted, _ := checkpoint.ParseUnverified([]byte(stored.Checkpoint)) // The replica verifies it.
 		if origin := config.Cluster.GetOrigin(config.Committee); asserted.Origin != "" && asserted.Origin != origin {
@@ -67,16 +68,19 @@ func openWitness(config *deployment.NodeConfig, directory *storage.Directory, lo
 				"%s and epochs-*.jsonl away", deployment.NodeWitnessFileName, config.Directory, asserted.Origin, origin, deployment.EndorsedLossFileName)
 		}
 		w.saved.NodeWitness, w.saved.logSize = *stored, asserted.Size
-		// The store may be a snapshot from before the first failed save. The mark is durable, because a start
-		// with a writable config.Directory cannot detect that rollback.
-		if writeErr := deployment.WriteNodeState(config.Directory, deployment.NodeWitnessFileName, stored); writeErr != nil {
-			if err := directory.MarkWitnessStale(); err != nil {
-				return nil, err
-			}
-			w.isUnwritable.Store(true)
-			logger.Error("cannot write "+deployment.NodeWitnessFileName+", so the store counts as restored until the node has recovered, also after a restart; make the directory writable",
-				"directory", config.Directory, "error", writeErr)
+		writeErr = deployment.WriteNodeState(config.Directory, deployment.NodeWitnessFileName, stored)
+	} else {
+		writeErr = deployment.CheckWritable(config.Directory)
+	}
+	// The store may be a snapshot from before the first failed save. The mark is durable, because a start
+	// with a writable config.Directory cannot detect that rollback.
+	if writeErr != nil {
+		if err := directory.MarkWitnessStale(); err != nil {
+			return nil, err
 		}
+		w.isUnwritable.Store(true)
+		logger.Error("cannot write "+deployment.NodeWitnessFileName+", so the store counts as restored until the node has recovered, also after a restart; make the directory writable",
+			"directory", config.Directory, "error", writeErr)
 	}
 	if w.saved.Sequence, err = directory.ReconcileWitnessSequence(w.saved.Sequence); err != nil {
 		return nil, fmt.Errorf("compare the data directory with %s: %w", deployment.NodeWitnessFileName, err)
@@ -219,7 +223,8 @@ func (w *witness) detectRestore() (isRestored bool, err error) {
 	if err != nil {
 		return false, fmt.Errorf("check whether the data directory was restored: %w", err)
 	}
-	isFirstStart := deployment.ConsumeFirstStart(w.config.Directory)
+	// A start with a read-only directory leaves the file, and a sequence in the store.
+	isFirstStart := deployment.ConsumeFirstStart(w.config.Directory) && w.saved.Sequence == 0
 	// Without a witness, an unmarked store is that of a node that is being upgraded.
 	if provenance == storage.StoreCurrent || !w.hadFile && (provenance == storage.StoreUnmarked || provenance == storage.StoreCreated && isFirstStart) {
 		return false, w.directory.MarkCurrent()

@@ -7,15 +7,44 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lorvane/quorate/internal/testutil/knownissue"
+	"github.com/lorvane/quorate/internal/config/deployment"
 )
 
 func TestUpgradedStoreCountsAsRestoredIfNoWitnessCanBeCreated(t *testing.T) {
-	w := openTestWitness(t, newWitnessConfig(t))
-	// A store of an earlier release has no marker.
-	require.NoError(t, os.Remove(filepath.Join(filepath.Dir(w.directory.RationalePath), "store", "PROVENANCE")))
-	// Unlike a permission, a missing directory also stops the superuser.
-	w.config.Directory = filepath.Join(w.config.Directory, "missing")
-	_, isRestored := restartWitness(t, w)
-	knownissue.ExpectFailure(t, "bug-missing-witness-hides-rollback.md", func(t testing.TB) { require.True(t, isRestored) })
+	for _, isWritable := range []bool{true, false} {
+		w := openTestWitness(t, newWitnessConfig(t))
+		// A store of an earlier release has no marker.
+		require.NoError(t, os.Remove(filepath.Join(filepath.Dir(w.directory.RationalePath), "store", "PROVENANCE")))
+		nodeDirectory := w.config.Directory
+		if !isWritable {
+			// Unlike a permission, a missing directory also stops the superuser.
+			w.config.Directory = filepath.Join(nodeDirectory, "missing")
+		}
+		w, isRestored := restartWitness(t, w)
+		require.Equal(t, !isWritable, isRestored)
+		w.config.Directory = nodeDirectory
+		_, isRestored = restartWitness(t, w)
+		require.Equal(t, !isWritable, isRestored, "restart with a writable directory")
+		entries, err := os.ReadDir(nodeDirectory)
+		require.NoError(t, err)
+		require.Empty(t, entries)
+	}
+}
+
+func TestFirstStartFileDoesNotApplyToAStoreThatHasRun(t *testing.T) {
+	for _, hasRun := range []bool{false, true} {
+		w := openTestWitness(t, newWitnessConfig(t))
+		nodeDirectory := w.config.Directory
+		require.NoError(t, os.WriteFile(filepath.Join(nodeDirectory, deployment.FirstStartFileName), nil, 0o600))
+		if hasRun {
+			w.config.Directory = filepath.Join(nodeDirectory, "missing")
+			w, _ = restartWitness(t, w)
+			require.NoError(t, w.directory.MarkCurrent())
+			saveCheckpoint(w, 1, true)
+			w.saveOrMarkStale()
+			w.config.Directory = nodeDirectory
+		}
+		_, isRestored := restartWitness(t, w)
+		require.Equal(t, hasRun, isRestored)
+	}
 }

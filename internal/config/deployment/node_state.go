@@ -60,6 +60,15 @@ func WriteNodeState(directory, fileName string, state any) error {
 	return replaceFileDurably(filepath.Join(directory, fileName), append(content, '\n'))
 }
 
+// CheckWritable writes a temporary file in directory as WriteNodeState would, and deletes it.
+func CheckWritable(directory string) error {
+	const fileName = ".write-check"
+	if err := WriteNodeState(directory, fileName, NodeWitness{}); err != nil {
+		return err
+	}
+	return os.Remove(filepath.Join(directory, fileName))
+}
+
 func replaceFileDurably(path string, content []byte) error {
 	if err := renameio.WriteFile(path, content, publicFileMode, renameio.WithTempDir(filepath.Dir(path))); err != nil {
 		return err
