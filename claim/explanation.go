@@ -42,6 +42,7 @@ type Explanation struct {
 	FailedRules []RuleFailure `json:"failed_rules,omitempty"`
 	// From rules version 4, these are set if Obstacle is RivalAnswer. LeadingAnswer is the median of the largest
 	// agreement. Dissents lists, in replica order, the answers that do not support the contested verdict or form.
+	// For a contested form, it omits those that agree with LeadingAnswer.
 	LeadingAnswer Form      `json:"leading_answer,omitzero"`
 	Dissents      []Dissent `json:"dissents,omitempty"`
 }

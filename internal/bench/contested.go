@@ -35,27 +35,43 @@ func (r *run) countContestedCommits(report *Report, decided []*history.Attempt, 
 	}
 }
 
-// findRivalForm returns a form on which replicas of two families agree, while exactly threshold other replicas agree
-// on another. It returns nil if there is none. It does not use the decision rule, whose results it serves to check.
-func findRivalForm(forms []claim.Form, familyIndexes []int, threshold int, policy *checker.Policy) *claim.Form {
-	// Any threshold replicas include one of these candidates.
-	for candidate := range len(forms) - threshold + 1 {
+// findRivalForm returns a rival of a largest agreement, if each such agreement has exactly threshold replicas and a rival.
+// Otherwise it returns nil. It does not use the decision rule, whose results it serves to check.
+func findRivalForm(forms []claim.Form, familyIndexes []int, threshold int, policy *checker.Policy) (rival *claim.Form) {
+	for _, lowest := range forms {
 		var dissenters []int
-		for replica := range forms {
-			if forms[replica].Verdict == claim.NoVerdict || !decision.Agree(&forms[candidate], &forms[replica], policy) {
+		var payouts []int64
+		for replica, form := range forms {
+			switch {
+			case form.Verdict == claim.NoVerdict:
+			case form.PayoutCents >= lowest.PayoutCents && decision.Agree(&lowest, &form, policy):
+				payouts = append(payouts, form.PayoutCents)
+			default:
 				dissenters = append(dissenters, replica)
 			}
 		}
-		if supporterCount := len(forms) - len(dissenters); supporterCount > threshold {
+		if len(payouts) > threshold {
 			return nil
-		} else if supporterCount < threshold {
+		} else if len(payouts) < threshold {
 			continue
 		}
-		for _, first := range dissenters {
-			for _, second := range dissenters {
-				if familyIndexes[first] != familyIndexes[second] && forms[first].Verdict != claim.NoVerdict && decision.Agree(&forms[first], &forms[second], policy) {
-					return &forms[first]
-				}
+		slices.Sort(payouts)
+		median := lowest
+		median.PayoutCents = payouts[(len(payouts)-1)/2]
+		dissenters = slices.DeleteFunc(dissenters, func(replica int) bool { return decision.Agree(&median, &forms[replica], policy) })
+		if rival = findSharedForm(dissenters, forms, familyIndexes, policy); rival == nil {
+			return nil
+		}
+	}
+	return rival
+}
+
+// findSharedForm returns a form on which two of replicas from different families agree, or nil.
+func findSharedForm(replicas []int, forms []claim.Form, familyIndexes []int, policy *checker.Policy) *claim.Form {
+	for _, first := range replicas {
+		for _, second := range replicas {
+			if familyIndexes[first] != familyIndexes[second] && decision.Agree(&forms[first], &forms[second], policy) {
+				return &forms[first]
 			}
 		}
 	}

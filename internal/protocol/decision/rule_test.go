@@ -124,3 +124,22 @@ func BenchmarkTally(b *testing.B) {
 		}
 	}
 }
+
+// Each window of nine has two rivals, which are within the tolerance of its median.
+func TestOnlyRulesVersion4ExemptsRivalsThatAgreeWithThePayout(t *testing.T) {
+	rule := newRule(t, defaultFamilies)
+	ballots := parseBallots(t, "98500 101500 100000 100000 98500 101500 100000 100000 100000 100000 100000 abstain abstain")
+	for rulesVersion, expected := range map[uint32]claim.Outcome{0: claim.VerdictCommit, 2: claim.VerdictCommit, 3: claim.VerdictCommit, 4: claim.SemanticCommit} {
+		result, _ := rule.Evaluate(decision.Input{Ballots: ballots, Variant: decision.SelectVariant(rulesVersion)}, checker.GetDefaultPolicy(), &testFacts)
+		require.Equal(t, expected, result.Outcome, "rules version %d", rulesVersion)
+	}
+}
+
+func TestExplanationListsNoDissentThatAgreesWithTheLeadingAnswer(t *testing.T) {
+	rule, policy := newRule(t, defaultFamilies), checker.GetDefaultPolicy()
+	input := decision.Input{Ballots: parseBallots(t, "98500 101500 50000 100000 98500 101500 50000 100000 100000 100000 100000 100000 100000")}
+	result, _ := rule.Evaluate(input, policy, &testFacts)
+	require.Equal(t, claim.VerdictCommit, result.Outcome)
+	expected := []claim.Dissent{{Replica: 2, Answer: newApproval(50_000)}, {Replica: 6, Answer: newApproval(50_000)}}
+	require.Equal(t, expected, rule.Explain(input, result, policy).Dissents)
+}
