@@ -26,9 +26,12 @@ It was not kept. The probe needs a slot, so in plain use it takes up to half of 
 lets a claim be paid too, and that takes no change of the server. It would not cover servers with different contexts behind one address either, because another one may serve the probe.
 Those, and a server that drops blocks behind a proxy with a nearly equal limit, are caught only by the density.
 
-**Still open: a reduction by under half behind a counting proxy.** An independent model tester lowered a context from 16,384 to 10,000 tokens. A filler revealed it, but the next prompt lost 16% and voted.
-A search discards the evidence only if it finds less than half of the known context. Discarding it whenever a complete search finds less was not tried.
+**A reduction by under half behind a counting proxy.** An independent model tester lowered a context from 16,384 to 10,000 tokens. A filler revealed it, but the next prompt lost 16% and voted.
+A search discarded the evidence only if it found less than half of the known context. It now does so whenever the evidence may cover a prompt above its result.
+The developer found the same mistake in the reuse of finished searches. They now apply only to prompts within the latest result, and a longer prompt costs one more search beside its call.
+Until some filler reveals the reduction, such a proxy's responses do not change, so the previous section applies to a reduction of any size.
 
 **Cost.** A background filler probe for each new extreme of density.
 
-**Test.** `TestTruncationBehindACountingProxyIsDetected`, `TestSlightlyReducedContextIsDetectedAtOnce`. Expected to fail: `TestTruncationBehindACountingProxyIsDetectedWithoutMarkers`, `TestContextThatShrinksByOnePercentIsDetectedAtOnce`, `TestSearchDiscardsTheEvidenceOfASomewhatLargerContext`.
+**Test.** `TestTruncationBehindACountingProxyIsDetected`, `TestSlightlyReducedContextIsDetectedAtOnce`, `TestSearchDiscardsTheEvidenceOfASomewhatLargerContext`, `TestEarlierSearchCoversNoPromptAboveTheLatestResult`, and `TestSearchesOfAnUnchangedContextAreReused` for the cost.
+Expected to fail: `TestTruncationBehindACountingProxyIsDetectedWithoutMarkers`, `TestContextThatShrinksByOnePercentIsDetectedAtOnce`.

@@ -80,6 +80,16 @@ func (c *contextEvidence) isBelowHalfContext(tokenCount int) bool {
 	return tokenCount < min(c.maxTokenCount/2, c.minTruncatedCount)
 }
 
+// mayCoverTokenCount reports whether coversPrompt may accept a prompt of tokenCount on this evidence.
+func (c *contextEvidence) mayCoverTokenCount(tokenCount int) bool {
+	if c.isBelowHalfContext(tokenCount) {
+		return true
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.maxWholeBytes > 0 && tokenCount < c.maxTokenCount
+}
+
 func (c *contextEvidence) hasVerifiedDensity(request chatRequest, tokenCount int, tolerance float64) bool {
 	scriptClass, byteCount := request.getScriptClass(), request.getByteCount()
 	c.mutex.Lock()
@@ -115,6 +125,9 @@ type evidenceHistory struct {
 	current, previous *contextEvidence
 	// fillerProbes holds the latest probe for each length index.
 	fillerProbes map[int]*contextProbe
+	// maxReusableTokenCount is the longest prompt to which a finished one of fillerProbes applies. It is the result of the latest
+	// probe that found false counts, or of a later one that found more. Such counts do not show a context that has shrunk.
+	maxReusableTokenCount int
 	// tokensPerByte is that of the latest prompt in each script class, or 0. It and omitsUsage only select
 	// the probes that start beside a call.
 	tokensPerByte [scriptClassCount]float64
@@ -135,7 +148,21 @@ func (h *evidenceHistory) hasFalseCounts() bool {
 }
 
 func newEvidenceHistory() *evidenceHistory {
-	return &evidenceHistory{current: newContextEvidence(), previous: newContextEvidence(), fillerProbes: map[int]*contextProbe{}}
+	return &evidenceHistory{current: newContextEvidence(), previous: newContextEvidence(), fillerProbes: map[int]*contextProbe{}, maxReusableTokenCount: math.MaxInt}
+}
+
+func (h *evidenceHistory) recordFillerResult(result probeResult) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if result.hasFalseCounts || result.tokenCount > h.maxReusableTokenCount {
+		h.maxReusableTokenCount = result.tokenCount
+	}
+}
+
+func (h *evidenceHistory) getMaxReusableTokenCount() int {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.maxReusableTokenCount
 }
 
 func (h *evidenceHistory) discardEvidence() {

@@ -69,6 +69,7 @@ func (e *endpoint) runFillerProbe(request chatRequest, lengthIndex, sufficientCo
 			if isRateLimitError(first.err) && runningCount > 0 {
 				continue // The other search may hold the endpoint's last slot.
 			}
+			e.history.recordFillerResult(first.result)
 			if tokenCount := first.result.tokenCount; tokenCount < getFillerWordCount(lengthIndex) {
 				e.contextHint.Store(int64(tokenCount))
 			} else if int64(tokenCount) > e.contextHint.Load() {

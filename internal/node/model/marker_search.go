@@ -63,7 +63,7 @@ func (e *endpoint) sendFillers(ctx context.Context, request chatRequest, offsetL
 func (e *endpoint) measureContextByMarkers(ctx context.Context, request chatRequest, first fillerReply, minLengthIndex, lengthIndex, sufficientCount int) (result probeResult, _ error) {
 	defer func() {
 		current, previous := e.history.getEvidence()
-		if result.hasFalseCounts && (current.isBelowHalfContext(result.tokenCount) || previous.isBelowHalfContext(result.tokenCount)) {
+		if result.hasFalseCounts && (current.mayCoverTokenCount(result.tokenCount) || previous.mayCoverTokenCount(result.tokenCount)) {
 			e.history.discardEvidence() // It rests on the false counts.
 		}
 	}()

@@ -299,7 +299,39 @@ func TestSearchDiscardsTheEvidenceOfASomewhatLargerContext(t *testing.T) {
 		require.NoError(t, sender.sendPrompt(12_000, false))
 		model.SetTransport(sender.source, endpointFunc(contextServer{contextTokens: 10_000, truncate: truncations["start"], hasCountingProxy: true}.serveRequest))
 		require.NoError(t, askWithNarrative(sender.source, strings.Repeat("я ", 6000), 0))
-		err := sender.sendPrompt(11_900, false)
-		knownissue.ExpectFailure(t, "bug-truncated-prompt-votes.md", func(t testing.TB) { require.ErrorIs(t, err, model.ErrPromptTruncated) })
+		require.ErrorIs(t, sender.sendPrompt(11_900, false), model.ErrPromptTruncated)
+	})
+}
+
+func TestEarlierSearchCoversNoPromptAboveTheLatestResult(t *testing.T) {
+	server := contextServer{contextTokens: 16_384, truncate: truncations["start"], hasCountingProxy: true}
+	runWithSender(t, defaultSettings, server, func(t *testing.T, sender *promptSender) {
+		require.NoError(t, sender.sendPrompt(4000, false))
+		require.NoError(t, sender.sendPrompt(12_000, false))
+		synctest.Wait()
+		server.contextTokens = 10_000
+		model.SetTransport(sender.source, endpointFunc(server.serveRequest))
+		require.NoError(t, askWithNarrative(sender.source, strings.Repeat("я ", 6000), 0))
+		require.ErrorIs(t, sender.sendPrompt(12_000, false), model.ErrPromptTruncated)
+	})
+}
+
+func TestSearchesOfAnUnchangedContextAreReused(t *testing.T) {
+	server := contextServer{contextTokens: 16_384, truncate: truncations["start"], hasCountingProxy: true}
+	runWithSender(t, defaultSettings, server, func(t *testing.T, sender *promptSender) {
+		var fillerCount atomic.Int32
+		model.SetTransport(sender.source, endpointFunc(func(request *http.Request, body string) response {
+			if isFillerProbe(body) {
+				fillerCount.Add(1)
+			}
+			return server.serveRequest(request, body)
+		}))
+		for range 3 {
+			fillerCount.Store(0)
+			for _, tokenCount := range []int{4000, 15_000, 9000, 12_000, 7000, 5500} {
+				require.NoError(t, sender.sendPrompt(tokenCount, false))
+			}
+		}
+		require.Zero(t, fillerCount.Load())
 	})
 }

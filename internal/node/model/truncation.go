@@ -17,6 +17,8 @@ var ErrPromptTruncated = errors.New("model endpoint may have truncated the promp
 type truncationCheck struct {
 	splitVerifier
 	startTime time.Time
+	// maxReusableTokenCount is that of the history at startTime, so that another call's search causes no search after the reply.
+	maxReusableTokenCount int
 	// fillerProbe is nil until the check needs one. Its length has fillerLengthIndex.
 	fillerProbe       *contextProbe
 	fillerLengthIndex int
@@ -26,6 +28,7 @@ type truncationCheck struct {
 // beside the call. It does not block. The call's split probes end with ctx.
 func (e *endpoint) prepareTruncationCheck(ctx context.Context, request chatRequest) *truncationCheck {
 	c := &truncationCheck{splitVerifier: splitVerifier{endpoint: e, request: request, probes: map[byteRange][]splitProbe{}}, startTime: time.Now()}
+	c.maxReusableTokenCount = e.history.getMaxReusableTokenCount()
 	current, previous := e.history.getEvidence()
 	predictedCount := e.history.predictTokenCount(request)
 	if current.coversPrompt(request, predictedCount, densityTolerance) || previous.coversPrompt(request, predictedCount, densityTolerance) ||
@@ -49,8 +52,11 @@ func (e *endpoint) prepareTruncationCheck(ctx context.Context, request chatReque
 }
 
 // getMinProbeEndTime returns the time after which a filler probe must have ended to apply to this prompt.
-// A density that is not verified requires a probe that ends after the start of the call.
+// A density that is not verified, or a tokenCount above maxReusableTokenCount, requires a probe that ends after the start of the call.
 func (c *truncationCheck) getMinProbeEndTime(tokenCount int) time.Time {
+	if tokenCount > c.maxReusableTokenCount {
+		return c.startTime
+	}
 	current, previous := c.endpoint.history.getEvidence()
 	if current.hasVerifiedDensity(c.request, tokenCount, renewalTolerance) || previous.hasVerifiedDensity(c.request, tokenCount, renewalTolerance) {
 		return current.startTime
