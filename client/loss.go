@@ -220,8 +220,9 @@ func (c *committee) listRevokedClientKeys(states []*wire.HistoryState) (revokedK
 // endorsements of another acceptance. f faulty nodes can make it skip at most one.
 func (c *committee) selectGeneration(draft *checkpoint.LossAcceptance, endorsers []*wire.HistoryState) {
 	slices.SortFunc(endorsers, func(a, b *wire.HistoryState) int { return cmp.Compare(b.EndorsedGeneration, a.EndorsedGeneration) })
-	draft.Generation = max(c.getGeneration()+1, endorsers[c.weakQuorumSize-1].EndorsedGeneration)
+	logGeneration := c.findLogGeneration(draft, endorsers)
+	draft.SetGeneration(max(c.getGeneration()+1, endorsers[c.weakQuorumSize-1].EndorsedGeneration), logGeneration)
 	if slices.ContainsFunc(endorsers, func(state *wire.HistoryState) bool { return !epochchain.MayEndorse(state, draft) }) {
-		draft.Generation++
+		draft.SetGeneration(draft.Generation+1, logGeneration)
 	}
 }

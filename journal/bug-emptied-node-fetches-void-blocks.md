@@ -1,36 +1,33 @@
-# An emptied node fetched void blocks from a halted peer
+# An emptied node fetched void blocks
 
-**Found by** an independent model tester of the operator's tools.
+**Found by** an independent model tester of the operator's tools (row 1), a model tester who read the first fix (rows 2 and 3), and the developer's simulations (rows 4 and 5).
 
-**Symptom.** Two nodes with void records had missed two accepted losses. Each was emptied while the other ran, executed the void commits again, and halted, in 16 of 16 starts.
+**Symptom.** An empty node executed commits that an accepted loss had voided, and halted instead of joining. No record was lost.
 
-**Cause.** A node knows only the last acceptance, so nothing ended the blocks of the first generation at its accepted commit.
+| Row | Source of the void commits | Failed starts |
+|---|---|---|
+| 1 | A halted peer that had missed two losses | 16 of 16 |
+| 2 | The same, while the intact quorum was starting | 7 of 8 |
+| 3 | Ready peers that had fetched rounds beyond the first accepted commit, and stored them unexecuted | 8 of 8, and 4 of 38 runs of random operator steps |
+| 4 | The snapshot of a halted peer, while the quorum was starting | Simulated |
+| 5 | A peer that had missed one loss, before any node with the acceptance had started | Simulated |
 
-**Fix.** Until it has entered the current generation, a node takes certificates only from peers that have completed their cold start, unless a quorum is starting. All 16 starts then joined.
+**Cause.** Void rounds keep their valid signatures, and a node knows only the last acceptance, so nothing ended an earlier generation at its accepted commit.
+The first fix ignored starting peers, which covered only row 1.
 
-**Cost.** Such a node waits for the reports of a quorum before it copies blocks from a starting peer. A peer with void records that was cut off and never restarted still counts as running, and must be stopped first.
+**Fix.** The generation decides, whichever peer serves it. A node takes no certificate or snapshot before a quorum has reported, and so shown the last acceptance.
+It then takes only the current generation and the one that this acceptance ends, and skips all others by a snapshot.
+An acceptance that inherits another generation than its predecessor has a signed `skipped_generation_count`.
 
-**Test.** `TestEmptyReplicaIgnoresTheVoidBlocksOfAHaltedPeer` in `internal/sim/clustersim`.
+One exception remains, because a further acceptance needs a quorum on one log. If the cold-start wait has ended and no peer has reported a later generation, a node copies the generation that its peers have.
+No running node can serve then, and `accept-loss` keeps void records only on request. A node also still replays its own stored rounds.
 
-## While a quorum starts
+**Cost.**
 
-**Open.** Found by another model tester, who read the fix.
+- History reports and some acceptances have one more field. A binary without it rejects such an acceptance.
+- With nodes absent, empty nodes wait `cold_start_wait` before they copy a backup that is two or more losses old.
+- If a faulty peer reports a later generation, or no certified snapshot leads to it, the empty nodes of a halted quorum copy nothing, and the operator copies a store as the runbook says.
+- If the only holder of the current generation starts after that wait, nodes may already have copied a void log.
 
-**Symptom.** The empty node starts together with the intact quorum, beside a halted peer with void records. In 7 of 8 starts it executed the void commits and halted. No record is lost. Stop the peer, and empty the node again.
-
-**Cause.** No peer has completed its cold start, so the node takes certificates from all of them.
-
-**Attempt.** Without the exception for a starting quorum, the simulated node joins. But empty nodes of a halted quorum can then no longer copy its log:
-`TestBackupOfAnEarlierGenerationRestoresEmptyDisks` and `TestHaltedQuorumCertifiesTheFirstSnapshotOfItsGeneration` fail.
-
-**Fixes left to try.** Keeping every acceptance would end each generation's blocks at its accepted commit, but changes the store and the protocol.
-A node with a conflict could withhold its blocks, but it may be the only holder of the records from which the generation starts.
-
-**Test.** `TestEmptyReplicaIgnoresVoidBlocksWhileAQuorumStarts` in `internal/sim/clustersim`, expected to fail.
-
-## Ready peers with void blocks
-
-**Open.** The same tester met this in 4 of 38 runs of random operator steps.
-
-An empty node catches up beside a node with void records, and its store is copied to all others before a second loss is accepted. A new empty node then halts in 7 or 8 of 8 starts, until the peers have pruned those blocks. No record is lost.
-The inferred cause is that fetched rounds beyond the accepted commit stay in the store. A node that is more than one generation behind could use only a snapshot. That was not tried, and this case has no test of its own.
+**Tests.** In `internal/sim/clustersim`, by row: `TestEmptyReplicaIgnoresTheVoidBlocksOfAHaltedPeer`, `TestEmptyReplicaIgnoresVoidBlocksWhileAQuorumStarts`, `TestEmptyReplicaIgnoresTheVoidRoundsOfReadyPeers`,
+`TestEmptyReplicaIgnoresAVoidSnapshotWhileAQuorumStarts` and `TestEmptyReplicaAwaitsTheAcceptanceOfAQuorum`. `TestEmptyReplicaFetchesTheGenerationThatARepeatedRestoreInherits` fails without `skipped_generation_count`.

@@ -46,6 +46,8 @@ type coldStart struct {
 	restoredReplicas replicaset.Set
 	// outdatedPeers holds the peers of an earlier release, which cannot report a restored disk and end their cold start on a timeout.
 	outdatedPeers replicaset.Set
+	// logGenerations holds the log_generation of the last report of each peer.
+	logGenerations map[int]uint32
 	// unprovenNote is Config.WitnessedNote until the epoch chain verifies it or an accepted loss voids it.
 	unprovenNote []byte
 	// haltedPeers holds the connected peers that await a loss acceptance.
@@ -71,13 +73,17 @@ var errPeersHalted = errors.New("too many peers have halted for a quorum to rema
 	"which may be to run `quorate admin accept-loss`")
 
 func newColdStart(config Config) coldStart {
-	c := coldStart{self: config.Consensus.Self, wait: config.ColdStartWait, confirmedClientKeys: map[string]bool{}, unprovenNote: config.WitnessedNote}
+	c := coldStart{
+		self: config.Consensus.Self, wait: config.ColdStartWait, unprovenNote: config.WitnessedNote,
+		confirmedClientKeys: map[string]bool{}, logGenerations: map[int]uint32{},
+	}
 	c.restoredReplicas.SetMember(c.self, config.IsDiskRestored)
 	return c
 }
 
 func (c *coldStart) addReport(peer int, report *wire.HistoryReport) {
 	c.reportedPeers.Add(peer)
+	c.logGenerations[peer] = report.GetLogGeneration()
 	c.runningPeers.SetMember(peer, !report.GetIsStarting())
 	c.restoredReplicas.SetMember(peer, report.GetIsDiskRestored())
 	c.outdatedPeers.SetMember(peer, len(report.GetLogRoot()) == 0)
@@ -130,9 +136,23 @@ func (c *coldStart) listAbsentParties(membership *cluster.Membership, clients le
 	return absent
 }
 
+func (c *coldStart) hasQuorumReported(membership *cluster.Membership) bool {
+	return 1+c.reportedPeers.Count() >= membership.GetQuorum()
+}
+
+// isNewestReportedGeneration reports whether the wait for the peers has ended, and none has a log of a later generation.
+func (c *coldStart) isNewestReportedGeneration(generation uint32) bool {
+	for _, reported := range c.logGenerations {
+		if reported > generation {
+			return false
+		}
+	}
+	return c.state >= coldStartCatchingUp
+}
+
 // isQuorumStarting reports whether a quorum has reported, of which at most f replicas are running.
 func (c *coldStart) isQuorumStarting(membership *cluster.Membership) bool {
-	return 1+c.reportedPeers.Count() >= membership.GetQuorum() && c.runningPeers.Count() <= membership.GetFaultLimit()
+	return c.hasQuorumReported(membership) && c.runningPeers.Count() <= membership.GetFaultLimit()
 }
 
 // isQuorumBlockedByPeers reports whether the replica is running, and every quorum includes one of haltedPeers.

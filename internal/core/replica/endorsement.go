@@ -80,7 +80,8 @@ func (e *executor) EndorseLoss(acceptance *checkpoint.LossAcceptance) []byte {
 	if expected == nil {
 		return nil
 	}
-	expected.Generation, expected.RevokedClientKeys = acceptance.Generation, acceptance.RevokedClientKeys
+	expected.SetGeneration(acceptance.Generation, state.LogGeneration)
+	expected.RevokedClientKeys = acceptance.RevokedClientKeys
 	if !bytes.Equal(expected.ComputeDigest(), acceptance.ComputeDigest()) || !epochchain.MayEndorse(state, acceptance) {
 		return nil
 	}

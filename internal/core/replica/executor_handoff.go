@@ -86,6 +86,7 @@ func (e *executor) buildState() executionState {
 		},
 		time: e.now, commitIndex: e.ledger.GetCommitIndex(), logSize: e.ledger.GetLogSize(),
 		certifiedSize: e.certifier.latest.Size, snapshot: e.certifier.snapshot, timerAges: e.buildTimerAges(),
+		mayFetchRounds: e.forkDetector.mayFetchGeneration(e.ledger.GetGeneration()),
 	}
 	for replica := range e.peers {
 		state.excluded.SetMember(replica, e.ledger.IsExcluded(replica))

@@ -203,7 +203,7 @@ func (d *forkDetector) buildReport(latestNote []byte, isReady bool) *wire.Histor
 	report := &wire.HistoryReport{
 		LossAcceptance: d.epochs.getChain().EncodedAcceptance, Epoch: d.epochs.getChain().GetMembership().Epoch, IsStarting: !d.hasCompletedColdStart(),
 		IsDiskRestored: d.coldStart.isDiskRestored(), LogSize: own.Size, LogRoot: own.Root[:], PrefixPeers: uint64(d.peerLogs.prefixPeers),
-		IsAwaitingLossAcceptance: d.coldStart.problem != nil || errors.Is(d.getProblem(), errLossEndorsed),
+		IsAwaitingLossAcceptance: d.coldStart.problem != nil || errors.Is(d.getProblem(), errLossEndorsed), LogGeneration: d.ledger.GetGeneration(),
 	}
 	switch conflict := d.guard.conflict; {
 	case conflict != nil && conflict.CertifiedCheckpoint == string(d.guard.largest.Note):

@@ -62,6 +62,24 @@ func (d *forkDetector) checkGenerationStart() *wire.ConsensusPosition {
 	return &wire.ConsensusPosition{GenesisRound: uint64(acceptance.Generation+1) * checkpoint.RoundsPerGeneration}
 }
 
+// mayFetchGeneration reports whether the replica may take blocks or a snapshot of generation from its peers. Any peer
+// may store rounds beyond the commit at which a loss has ended their generation, and their signatures remain valid.
+// The reports of a quorum show the last acceptance, which states the end of only one generation.
+//
+// Another generation is fetched only if no peer has a later one. The committee then cannot serve, and a further
+// acceptance needs a quorum on one log.
+func (d *forkDetector) mayFetchGeneration(generation uint32) bool {
+	chain := d.epochs.getChain()
+	return d.coldStart.hasQuorumReported(chain.GetMembership()) &&
+		(generation >= chain.GetGeneration() || generation == chain.Acceptance.GetInheritedGeneration() || d.coldStart.isNewestReportedGeneration(generation))
+}
+
+// mayFetchSnapshot applies mayFetchGeneration to an unverified note.
+func (d *forkDetector) mayFetchSnapshot(note []byte) bool {
+	asserted, err := checkpoint.ParseUnverified(note)
+	return err == nil && d.mayFetchGeneration(asserted.Generation)
+}
+
 // verifyOfferedNote accepts a snapshot of an earlier generation only while a quorum is starting. A running
 // committee has a snapshot of its own generation, and a Byzantine peer could offer one of a discarded fork.
 func (d *forkDetector) verifyOfferedNote(note []byte) (Certified, bool) {

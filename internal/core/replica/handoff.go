@@ -116,6 +116,8 @@ type executionState struct {
 	commitIndex, logSize uint64
 	certifiedSize        uint64
 	snapshot             Certified
+	// mayFetchRounds is forkDetector.mayFetchGeneration for the generation of the DAG.
+	mayFetchRounds bool
 	// report follows all votes that have been handed over.
 	report blockReport
 	// timerAges is immutable.

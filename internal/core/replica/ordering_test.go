@@ -31,6 +31,7 @@ type orderingFixture struct {
 func newOrderingFixture(t *testing.T) orderingFixture {
 	disk := memstore.New()
 	r, committee := openReplicaOnDisk(t, disk)
+	r.forkDetector.coldStart.reportedPeers = peerSet
 	runExecutor(t, r)
 	for peer := range peerSet.All() {
 		r.orderer.SetConnected(peer, true)

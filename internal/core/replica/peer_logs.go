@@ -61,7 +61,7 @@ func (d *forkDetector) listUnconfirmedPeers() (unconfirmed replicaset.Set) {
 		unconfirmed = d.coldStart.reportedPeers &^ d.coldStart.runningPeers
 	}
 	unconfirmed &^= d.peerLogs.prefixPeers | d.peerLogs.confirmingPeers
-	// Only the last acceptance is known, so nothing would end the blocks of a halted peer where an earlier one has voided them.
+	// A peer that cannot complete its cold start may hold the side of a fork that the acceptance has discarded.
 	if d.epochs.isBeforeGeneration() && !d.coldStart.isQuorumStarting(d.epochs.getChain().GetMembership()) {
 		unconfirmed |= ^d.coldStart.runningPeers
 	}

@@ -21,6 +21,7 @@ func (e *executor) handleTransferResponse(peer int, response Inbound) {
 		case !e.transfer.screenOffer(e.now, peer, offer.GetCheckpoint()):
 		case e.forkDetector.extendChain(offer.EpochCertificates) != nil || response.ProofError != nil:
 			e.counters.RejectedResponses++
+		case !e.forkDetector.mayFetchSnapshot(offer.Checkpoint):
 		default:
 			e.applyTransferEffects(e.transfer.addOffer(e.forkDetector.verifyOfferedNote(offer.Checkpoint)))
 		}

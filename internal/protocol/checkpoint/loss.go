@@ -43,6 +43,8 @@ const (
 type LossAcceptance struct {
 	Origin     string `json:"origin"`
 	Generation uint32 `json:"generation"`
+	// SkippedGenerationCount is the number of generations between that of the commit at CommitIndex and Generation.
+	SkippedGenerationCount uint32 `json:"skipped_generation_count,omitzero"`
 	// CommitIndex is the last commit that the generation inherits. Size and Root describe its log.
 	CommitIndex uint64   `json:"commit_index"`
 	Size        uint64   `json:"log_size"`
@@ -75,6 +77,16 @@ type EarlierLoss struct {
 
 // GetInheritedSize returns the number of kept records that provably no earlier loss has voided.
 func (a *LossAcceptance) GetInheritedSize() uint64 { return a.Size - a.VoidRecordCount }
+
+// SetGeneration makes the acceptance start generation from a commit of inheritedGeneration.
+func (a *LossAcceptance) SetGeneration(generation, inheritedGeneration uint32) {
+	a.Generation, a.SkippedGenerationCount = generation, generation-min(generation, inheritedGeneration+1)
+}
+
+// GetInheritedGeneration returns the generation that ends at CommitIndex.
+func (a *LossAcceptance) GetInheritedGeneration() uint32 {
+	return a.Generation - 1 - a.SkippedGenerationCount
+}
 
 // ParseLossAcceptance decodes the result of Encode. It checks no signature.
 func ParseLossAcceptance(encoded []byte) (*LossAcceptance, error) {
@@ -166,6 +178,9 @@ func (a *LossAcceptance) buildMessage(role string) []byte {
 	}
 	if a.VoidRecordCount > 0 {
 		text = fmt.Appendf(text, "void %d\n", a.VoidRecordCount)
+	}
+	if a.SkippedGenerationCount > 0 {
+		text = fmt.Appendf(text, "skipped %d\n", a.SkippedGenerationCount)
 	}
 	return signing.BuildMessage(signing.DomainLoss, a.Origin, sha256.Sum256(text))
 }

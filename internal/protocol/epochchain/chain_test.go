@@ -76,6 +76,7 @@ func TestAdminSignatureCoversEveryField(t *testing.T) {
 		func(a *checkpoint.LossAcceptance) { a.CommitIndex++ },
 		func(a *checkpoint.LossAcceptance) { a.Size++ },
 		func(a *checkpoint.LossAcceptance) { a.VoidRecordCount++ },
+		func(a *checkpoint.LossAcceptance) { a.SkippedGenerationCount++ },
 		func(a *checkpoint.LossAcceptance) { a.EarlierLosses = []checkpoint.EarlierLoss{{}} },
 		func(a *checkpoint.LossAcceptance) { a.Root[0]++ },
 		func(a *checkpoint.LossAcceptance) { a.EpochDigests = [][]byte{nil} },

@@ -74,6 +74,9 @@ func (this *HistoryReport) EqualVT(that *HistoryReport) bool {
 	if this.IsAwaitingLossAcceptance != that.IsAwaitingLossAcceptance {
 		return false
 	}
+	if this.LogGeneration != that.LogGeneration {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -192,6 +195,11 @@ func (m *HistoryReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LogGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogGeneration))
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.IsAwaitingLossAcceptance {
 		i--
@@ -482,6 +490,9 @@ func (m *HistoryReport) SizeVT() (n int) {
 	}
 	if m.IsAwaitingLossAcceptance {
 		n += 2
+	}
+	if m.LogGeneration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogGeneration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -889,6 +900,25 @@ func (m *HistoryReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsAwaitingLossAcceptance = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogGeneration", wireType)
+			}
+			m.LogGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogGeneration |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1697,6 +1727,25 @@ func (m *HistoryReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsAwaitingLossAcceptance = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogGeneration", wireType)
+			}
+			m.LogGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogGeneration |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

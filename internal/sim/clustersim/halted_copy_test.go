@@ -9,7 +9,6 @@ import (
 
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/memstore"
-	"github.com/lorvane/quorate/internal/testutil/knownissue"
 	"github.com/lorvane/quorate/internal/testutil/selection"
 )
 
@@ -88,13 +87,8 @@ func TestEmptyReplicaIgnoresVoidBlocksWhileAQuorumStarts(t *testing.T) {
 			for _, m := range r.machines[:5] {
 				require.True(t, isReady(m), r.describeMachines())
 			}
-			if !isReady(emptied) {
-				break
-			}
-		}
-		knownissue.ExpectFailure(t, "bug-emptied-node-fetches-void-blocks.md", func(t testing.TB) {
 			require.True(t, isReady(emptied), r.describeMachines())
-		})
+		}
 	})
 }
 

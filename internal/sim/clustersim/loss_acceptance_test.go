@@ -21,7 +21,8 @@ func (r *restore) draftAcceptance(state *wire.HistoryState) *checkpoint.LossAcce
 // collectEndorsements returns the signed acceptance of state, with the endorsements that the running replicas give.
 func (r *restore) collectEndorsements(state *wire.HistoryState, generation uint32) *checkpoint.LossAcceptance {
 	acceptance := r.draftAcceptance(state)
-	acceptance.Generation, acceptance.Endorsements = generation, make([][]byte, len(r.machines))
+	acceptance.SetGeneration(generation, state.LogGeneration)
+	acceptance.Endorsements = make([][]byte, len(r.machines))
 	acceptance.AddSignature(r.adminKey)
 	for _, m := range r.listMachines(isRunning) {
 		acceptance.Endorsements[m.index] = m.process.EndorseLoss(acceptance)

@@ -1,0 +1,116 @@
+package clustersim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/sim/memstore"
+	"github.com/lorvane/quorate/internal/testutil/selection"
+)
+
+// acceptDisks restores disks without the replicas of absent, and accepts the log at which they halt.
+func (r *restore) acceptDisks(disks []*memstore.Store, absent map[int]time.Duration) {
+	r.isGatewayRunning = true
+	r.restoreDisks(disks, absent)
+	r.runFor(25 * time.Second)
+	r.deliverAcceptance()
+}
+
+func TestEmptyReplicaIgnoresTheVoidRoundsOfReadyPeers(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	t.Parallel()
+	runRestore(t, 1, 4, 600, func(r *restore) {
+		absent := map[int]time.Duration{3: time.Hour}
+		r.decideClaims(1)
+		old := r.backUpDisks()
+		r.decideClaims(3)
+		void := r.backUpDisks()
+		r.acceptDisks(old, absent)
+		r.runUnderLoad(20 * time.Second)
+
+		// Replica 0 fetches all rounds of generation 0, and executes them only up to the accepted commit.
+		r.restoreDisks(slices.Replace(void, 0, 1, nil), map[int]time.Duration{0: time.Second, 3: time.Hour})
+		r.runFor(25 * time.Second)
+		require.EqualValues(t, 1, r.machines[0].process.GetLedger().GetGeneration(), r.describeMachines())
+		r.acceptDisks(slices.Repeat(r.backUpDisks()[:1], 4), absent)
+		r.runUnderLoad(20 * time.Second)
+		require.Equal(t, 3, r.countMachines(isReady), r.describeMachines())
+
+		r.network.intercept = func(_ *machine, content *wire.PeerMessage, _ func()) bool { return content.GetSnapshotOffer() != nil }
+		r.wipeMachine(r.machines[3], 0)
+		r.runFor(10 * time.Second)
+		require.NoError(t, r.machines[3].process.GetLogProblem())
+		r.network.intercept = nil
+		r.decideClaims(1)
+	})
+}
+
+func TestEmptyReplicaAwaitsTheAcceptanceOfAQuorum(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	t.Parallel()
+	for _, snapshotInterval := range []uint64{4, 600} {
+		runRestore(t, 1, 7, snapshotInterval, func(r *restore) {
+			r.decideClaims(1)
+			old := r.backUpDisks()
+			r.decideClaims(2)
+			r.runFor(40 * time.Second)
+			void := r.backUpDisks()[6]
+			r.acceptDisks(old, map[int]time.Duration{5: time.Hour, 6: time.Hour})
+			r.runUnderLoad(10 * time.Second)
+
+			const delay = 10 * time.Second
+			r.isGatewayRunning = false
+			r.restoreDisks(append(r.backUpDisks()[:5], nil, void), map[int]time.Duration{0: delay, 1: delay, 2: delay, 3: delay, 4: delay})
+			r.runFor(3 * delay)
+			require.True(t, isReady(r.machines[5]), "snapshotInterval %d\n%s", snapshotInterval, r.describeMachines())
+		})
+	}
+}
+
+func TestEmptyReplicaIgnoresAVoidSnapshotWhileAQuorumStarts(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	t.Parallel()
+	runRestore(t, 1, 7, 4, func(r *restore) {
+		r.haltReplicaWithVoidRecords()
+		// Only replica 6 offers a snapshot, and no status names a newer one.
+		r.network.intercept = func(receiver *machine, content *wire.PeerMessage, _ func()) bool {
+			offered, _ := checkpoint.ParseUnverified(content.GetSnapshotOffer().GetCheckpoint())
+			return offered.Generation > 0 || receiver.index == 5 && content.GetStatus() != nil
+		}
+		r.restoreDisks(slices.Replace(r.backUpDisks(), 5, 6, nil), map[int]time.Duration{0: 10 * time.Second})
+		r.runFor(10 * time.Second)
+		r.network.intercept = nil
+		r.runFor(20 * time.Second)
+		require.True(t, isReady(r.machines[5]), r.describeMachines())
+	})
+}
+
+// Generation 2 has no certified snapshot, so only the blocks of generation 0 lead to it.
+func TestEmptyReplicaFetchesTheGenerationThatARepeatedRestoreInherits(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	t.Parallel()
+	runRestore(t, 1, 4, 600, func(r *restore) {
+		absent := map[int]time.Duration{3: time.Hour}
+		r.decideClaims(1)
+		old := r.backUpDisks()
+		r.decideClaims(1)
+		void := r.backUpDisks()
+		r.acceptDisks(old, absent)
+		r.runUnderLoad(10 * time.Second)
+		r.network.intercept = func(_ *machine, content *wire.PeerMessage, _ func()) bool {
+			return content.GetCheckpointSignature() != nil
+		}
+		r.acceptDisks(void, absent)
+		r.runFor(time.Second)
+		r.restoreDisks(slices.Replace(r.backUpDisks(), 0, 1, nil), absent)
+		r.network.intercept = nil
+		r.runFor(30 * time.Second)
+		require.Equal(t, 3, r.countMachines(isReady), r.describeMachines())
+		require.EqualValues(t, 2, r.machines[0].process.GetCertified().Generation)
+	})
+}
