@@ -20,7 +20,7 @@ stored blocks stay the same, so there is no new rules version. A replica follows
 The time until a contest grows by about six times the delay, so at 4 s it reaches the expiry. The path of a ballot explains four of those delays; the rest was not traced.
 
 **Cost.** One slow or Byzantine replica can hold the committee at about 3 rounds a second. With three Byzantine leaders that also split their slots and withhold their votes, the longest
-simulated wait is 22.5 s within a site and 23.6 s across sites. The longest known waits were 20.5 s and 21.8 s. The peak throughput of throttled rounds was not measured.
+simulated wait is 22.5 s within a site and 23.6 s across sites. The longest known waits were 20.5 s and 21.8 s. A burst [exceeded the 30 s](bug-delayed-commits-exceed-30-s.md) until the waiting line allowed for that. The peak throughput of throttled rounds was not measured.
 
 **Rejected.**
 
@@ -30,6 +30,12 @@ simulated wait is 22.5 s within a site and 23.6 s across sites. The longest know
 
 **Tests.** `TestDissentOfDistantReplicasPreventsTheCommit` and `TestOnlyAnActiveLaggingAuthorThrottlesRounds` fail without throttling. `TestByzantineLagKeepsTheWaitBounded` bounds the cost.
 `TestCappedReplicasCatchUpAfterBurst` needs a lag of over 64 commits, which throttling prevents, so it now runs both with and without throttling.
+
+## No bug: a quorum that needs a distant replica
+
+Beside four Byzantine replicas that send only statuses, one honest replica with 1.6 s of one-way delay made simulated claims wait for 58 s. Every round needs its block and its acknowledgement, and so takes 3.2 s.
+Three rounds order a claim, three the reports of its expiry, and its certificate takes one more round trip. With the expiry that is 42 s, and the timers run for only 2 s of each round. All claims committed. [Guarantees](../docs/guarantees.md#5-claims-get-an-answer) now states
+the assumption, and `TestQuorumWithADistantReplicaAddsOnlyItsRoundTrips` checks the seven round trips.
 
 ## Open: a distant replica that must fetch
 

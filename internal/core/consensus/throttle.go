@@ -18,6 +18,8 @@ type authorProgress struct {
 type quorumRecord struct {
 	round uint64
 	time  time.Duration
+	// commitDelay is set by recordCommitDelay at the proposal of the next round.
+	commitDelay time.Duration
 }
 
 // computeMaxThrottledRoundTrip returns the time that throttled rounds take from the lag limit to GarbageDepth.
@@ -27,11 +29,36 @@ func (c *Config) computeMaxThrottledRoundTrip() time.Duration {
 
 // appendQuorumRecord adds the quorum round to recentQuorums, and removes all expired records but the newest.
 func (c *Core) appendQuorumRecord() {
-	c.recentQuorums = append(c.recentQuorums, quorumRecord{c.quorumRound, c.quorumTime})
+	c.recentQuorums = append(c.recentQuorums, quorumRecord{round: c.quorumRound, time: c.quorumTime})
 	for len(c.recentQuorums) > 1 && c.quorumTime-c.recentQuorums[1].time > c.config.computeMaxThrottledRoundTrip() {
 		c.recentQuorums = c.recentQuorums[1:]
 	}
 }
+
+// findQuorumTime returns the time of the first record in recentQuorums that reaches round, or of the last one.
+func (c *Core) findQuorumTime(round uint64) time.Duration {
+	return c.recentQuorums[sort.Search(len(c.recentQuorums)-1, func(index int) bool { return c.recentQuorums[index].round >= round })].time
+}
+
+// recordCommitDelay measures the time that throttled rounds and undecided slots add to a commit at now.
+func (c *Core) recordCommitDelay(now time.Duration) {
+	var delay time.Duration
+	if now < c.computeThrottleEnd() {
+		delay = 2 * c.config.ThrottledRoundInterval
+	}
+	// The round after a slot usually decides it. A slot that awaits its anchor needs at least one round more from now.
+	if roundCount := c.countUndecidedRounds(); roundCount > anchorDistance {
+		delay += now + c.pacemaker.medianRoundDelay - c.findQuorumTime(c.quorumRound+2-roundCount)
+	}
+	c.recentQuorums[len(c.recentQuorums)-1].commitDelay, c.maxCommitDelay = delay, 0
+	for _, record := range c.recentQuorums {
+		c.maxCommitDelay = max(c.maxCommitDelay, record.commitDelay)
+	}
+}
+
+// GetMaxCommitDelay returns the most that throttled rounds and undecided slots have added to a commit in the
+// last GarbageDepth/2 times ThrottledRoundInterval. Byzantine replicas can cause both.
+func (c *Core) GetMaxCommitDelay() time.Duration { return c.maxCommitDelay }
 
 // exceedsLagLimit reports whether round is more than GarbageDepth/2 rounds below the quorum round.
 func (c *Core) exceedsLagLimit(round uint64) bool {
@@ -48,8 +75,7 @@ func (c *Core) recordAuthorProgress(now time.Duration, b *block.Block) {
 	activeUntil := now + c.config.HeartbeatInterval*6/5
 	if c.exceedsLagLimit(b.Round) {
 		// This covers gaps between late blocks, and has passed if the author's round trip exceeds the maximum.
-		index := sort.Search(len(c.recentQuorums)-1, func(index int) bool { return c.recentQuorums[index].round >= b.Round })
-		activeUntil = c.recentQuorums[index].time + c.config.computeMaxThrottledRoundTrip()
+		activeUntil = c.findQuorumTime(b.Round) + c.config.computeMaxThrottledRoundTrip()
 	}
 	c.authorProgress[b.Author] = authorProgress{round: b.Round, activeUntil: activeUntil}
 }

@@ -20,6 +20,7 @@ func (e *executor) AddFallbackVote(vote *wire.Vote) { e.voting.AddFallbackVote(v
 func (e *executor) advanceTimers() {
 	e.voting.AdvanceTimers(e.now, voting.State{
 		HostState: e.hostState, CanOrder: e.isVoting && e.isOrderingLive(), IsCertificationStalled: e.forkDetector.certificationProgress.isStalled,
+		MaxCommitDelay: e.ordering.maxCommitDelay,
 	})
 }
 

@@ -43,6 +43,8 @@ type State struct {
 	// CanOrder is true if an item that the replica queues now would be ordered without delay.
 	CanOrder               bool
 	IsCertificationStalled bool
+	// MaxCommitDelay is the most that throttled rounds and undecided slots have recently added to a commit.
+	MaxCommitDelay time.Duration
 }
 
 // Requests is the work that a Participant hands to the host's voter.

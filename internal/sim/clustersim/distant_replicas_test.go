@@ -137,3 +137,21 @@ func TestRestartOfDistantReplicaCompletesUnderLoad(t *testing.T) {
 	hasRecovered := isReadyAfterRestart(t, 1600*time.Millisecond)
 	knownissue.ExpectFailure(t, "bug-distant-replicas-lose-votes.md", func(t testing.TB) { require.True(t, hasRecovered) })
 }
+
+// Four Byzantine replicas send only statuses, so each round takes the round trip of the distant replica.
+func TestQuorumWithADistantReplicaAddsOnlyItsRoundTrips(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	t.Parallel()
+	// The claim and the reports of its expiry each wait for up to three rounds, and the certificate for one more round trip.
+	const distantIndex, roundCount = 7, 7
+	for _, linkDelay := range []time.Duration{250 * time.Millisecond, 750 * time.Millisecond} {
+		result, err := runTimed(buildTestOptions(t), 2*time.Millisecond, firstFour, func(r *timedRun) {
+			startAttack(newCoalition(r), completeRules(sendOnlyStatuses))
+			r.impaired, r.machines[distantIndex].siteDelay = 1<<distantIndex, linkDelay
+			r.runLoad(lightClaimInterval, 40*lightClaimInterval, approveQuickly)
+		})
+		require.NoError(t, err)
+		require.Equal(t, map[claim.Outcome]int{claim.SemanticCommit: 40}, result.Outcomes)
+		require.Less(t, result.MaxWait, buildProductionParameters(0).expiry+roundCount*2*(linkDelay+maxLocalDelay))
+	}
+}
