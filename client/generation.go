@@ -52,7 +52,7 @@ func (c *committee) startGenerationLocked(next *epochchain.Chain) error {
 		return err
 	}
 	c.client.options.Logger.Warn("the admin has accepted a loss; certificates beyond the kept records are void",
-		"committee", c.index, "generation", next.GetGeneration(), "kept_record_count", next.Acceptance.Size)
+		"committee", c.index, "generation", next.GetGeneration(), "kept_record_count", next.Acceptance.Size, "proved_record_count", next.Acceptance.GetInheritedSize())
 	// A new client learns the generation before any node serves it, so its first calls need not fail.
 	if c.wasServed.Load() {
 		// The second increment fails the calls that start while the caches still hold void records.

@@ -39,15 +39,19 @@ If several admins must sign, each runs this command with the same --proposal fil
 			if !isDelivered {
 				progress = "awaits further signatures in " + proposalPath
 			}
-			kept := fmt.Sprintf("the first %d records", loss.Acceptance.GetInheritedSize())
-			if voidCount := loss.Acceptance.VoidRecordCount; voidCount > 0 {
-				kept += fmt.Sprintf(", followed by %d that may have been void,", voidCount)
-			}
 			_, printErr := fmt.Fprintf(command.OutOrStdout(), "committee %d: log generation %d keeps %s and %s\n",
-				loss.Committee, loss.Acceptance.Generation, kept, progress)
+				loss.Committee, loss.Acceptance.Generation, describeKeptRecords(loss), progress)
 			err = errors.Join(err, printErr)
 		}
 		return err
 	})
 	return command
+}
+
+func describeKeptRecords(loss admin.AcceptedLoss) string {
+	kept := fmt.Sprintf("the first %d records", loss.Acceptance.Size)
+	if loss.Acceptance.VoidRecordCount > 0 {
+		kept += fmt.Sprintf(", of which those from index %d on may have been void,", loss.Acceptance.GetInheritedSize())
+	}
+	return kept
 }
