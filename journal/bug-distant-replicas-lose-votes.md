@@ -45,8 +45,3 @@ In the simulation, a replica with 1.6 s of one-way delay does not become ready a
 No fix was tried. Peers could throttle on the round in its status, but every ordinary restart would then slow the committee.
 
 `TestRestartOfDistantReplicaCompletesUnderLoad` and `TestBallotOfDistantReplicaIsOrderedDespiteWithheldBlocks` are expected to fail.
-
-## Open: long rationales
-
-An independent model tester of the fix used rationales of 20 KB at 11 claims a second. At a round trip of 4 s, 9 of 12 disputed claims were paid in two runs, against all 12 before the fix.
-The inferred cause is that the window for shards stays at 32 KiB above a round trip of 0.5 s, so they queue. No fix was tried, and this case has no test of its own.

@@ -12,18 +12,7 @@
 
 **Test.** `TestSlowReadOfRevocationsAuthorizesSigning` in `internal/gateway`.
 
-## Open: new connections
-
-An independent model tester showed that this helped only on connections that were already open. A client closed a connection after 3 s of silence, and so before the first reply of the handshake.
-A tester of the fix for [distant replicas](bug-distant-replicas-lose-votes.md) found a worse effect between nodes. Idle connections for shards close, and could not reopen at a round trip of 3.2 s.
-After 15 s without claims, four such dissenters cast no vote, and 12 of 12 disputed claims were paid.
-
-**Attempt.** In 71857a2, a repeated handshake waited for up to 8 s a round trip. The tester's claims were then contested. But another tester showed that a slow direct link then replaced a fast relay:
-claims took up to 39 s instead of 3 s, and 2 of 12 disputed ones were paid. The change was undone.
-
-**Fix left to try.** The same change, with a choice between the direct link and the relay by their latency.
-
-`TestFirstReplyArrivesOnALongRoundTrip` in `internal/transport` is expected to fail.
+This helped only on connections that were already open. New ones have [their own entry](bug-long-round-trip-blocks-connections.md).
 
 ## Open: a gateway's calls
 

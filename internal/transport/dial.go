@@ -6,8 +6,9 @@ import (
 	"fmt"
 	"net"
 	"net/url"
-	"os"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -29,7 +30,9 @@ const (
 	// silenceTimeout is how long a client waits for a byte before it closes the connection.
 	silenceTimeout = 3 * time.Second
 	silenceStep    = 250 * time.Millisecond
-	// abandonTimeout bounds a handshake, and a server's wait for the answer to a ping. It only frees
+	// maxRoundTrip is the longest round trip that a repeated connection attempt awaits. It equals a client's default read timeout.
+	maxRoundTrip = 8 * time.Second
+	// abandonTimeout bounds a server's handshake, and its wait for the answer to a ping. It only frees
 	// resources, because the client detects failures. It counts wall-clock time, so it must exceed
 	// the stalls of an overloaded machine and the retransmissions on a saturated link.
 	abandonTimeout = 10 * time.Second
@@ -43,7 +46,7 @@ const (
 )
 
 // Dial returns a client of the server at address, which must hold serverKey. The client connects
-// on first use, and reconnects after an error or 3 s of silence.
+// on first use, and reconnects after an error or 3 s of silence beyond the round trip.
 func Dial(address string, key ed25519.PrivateKey, serverKey ed25519.PublicKey, options ...grpc.DialOption) (*grpc.ClientConn, error) {
 	return dialServer(address, key, func(remoteKey ed25519.PublicKey) error {
 		if !remoteKey.Equal(serverKey) {
@@ -87,11 +90,11 @@ func dialServer(address string, key ed25519.PrivateKey, checkKey func(ed25519.Pu
 		grpc.WithChainUnaryInterceptor(limitReplySize),
 		grpc.WithChainStreamInterceptor(limitStreamMessageSize),
 		grpc.WithMaxHeaderListSize(maxHeaderBytes),
-		WithDialer(dialTCP),
+		WithDialer(newTCPDialer()),
 		// The cap is low because ClientConn.ResetConnectBackoff races with idling and Close.
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 500 * time.Millisecond},
-			MinConnectTimeout: abandonTimeout,
+			MinConnectTimeout: (1 + handshakeRoundTripCount) * maxRoundTrip,
 		}),
 		grpc.WithStaticStreamWindowSize(responseWindowBytes),
 		grpc.WithStaticConnWindowSize(connectionWindowBytes),
@@ -132,37 +135,13 @@ type Dialer func(ctx context.Context, address string) (net.Conn, error)
 
 // WithDialer is an option of Dial that replaces TCP.
 func WithDialer(dial Dialer) grpc.DialOption {
+	var allowancesByAddress sync.Map
 	return grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
 		connection, err := dial(ctx, address)
 		if err != nil {
 			return nil, err
 		}
-		return silenceDetector{connection}, nil
+		allowance, _ := allowancesByAddress.LoadOrStore(address, new(atomic.Int64))
+		return &silenceDetector{Conn: connection, allowance: allowance.(*atomic.Int64)}, nil
 	})
-}
-
-func dialTCP(ctx context.Context, address string) (net.Conn, error) {
-	// The kernel retransmits a SYN after 1 s and next after 3 s. A new attempt is sooner.
-	dialer := net.Dialer{Timeout: 2 * time.Second}
-	return dialer.DialContext(ctx, "tcp", address)
-}
-
-// silenceDetector fails a read after silenceTimeout. It replaces gRPC's client keepalive, whose
-// shortest interval is 10 s.
-type silenceDetector struct{ net.Conn }
-
-// Read waits in steps, and counts each step at its nominal length. A single deadline would also
-// count the time in which this process is not scheduled, and would expire although data has arrived.
-func (c silenceDetector) Read(buffer []byte) (byteCount int, err error) {
-	// The first step exceeds pingInterval, so a healthy connection causes no extra wakeup.
-	for remaining, step := silenceTimeout, silenceTimeout/2; remaining > 0; remaining, step = remaining-step, silenceStep {
-		if err := c.SetReadDeadline(time.Now().Add(step)); err != nil {
-			return 0, err
-		}
-		if byteCount, err = c.Conn.Read(buffer); byteCount > 0 || !os.IsTimeout(err) {
-			break
-		}
-		waitForRunQueue()
-	}
-	return byteCount, err
 }

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/status"
 
 	"github.com/lorvane/quorate/cluster"
@@ -23,6 +24,17 @@ type Link struct {
 	key     ed25519.PublicKey
 	address string
 	cancel  context.CancelFunc
+}
+
+// KeepConnected reopens the connection whenever it closes, until the link ends. A handshake takes three round
+// trips, for which a call to a distant peer has no time.
+func (l *Link) KeepConnected() {
+	for state := l.Connection.GetState(); l.Context.Err() == nil; state = l.Connection.GetState() {
+		if state == connectivity.Idle {
+			l.Connection.Connect()
+		}
+		l.Connection.WaitForStateChange(l.Context, state)
+	}
 }
 
 // LinksConfig configures NewLinks.
@@ -100,7 +112,7 @@ func (l *Links) SetMembership(membership *cluster.Membership) {
 func (l *Links) listDialOptions(peer int, addresses []string) []grpc.DialOption {
 	dial := l.config.Dialer
 	if dial == nil {
-		dial = dialTCP
+		dial = newTCPDialer()
 	}
 	if l.config.Relay != nil {
 		dial = l.config.Relay.newDialer(peer, addresses[0], dial)

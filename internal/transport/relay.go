@@ -35,8 +35,9 @@ const (
 // Relay connects two nodes that cannot reach each other through the nodes that reach both. It sends
 // signed packets over the streams of a Mesh. It is safe for concurrent use, and maintains these invariants:
 //
-//   - A peer is relayed only if it has answered through another node while its direct path was silent,
-//     and only until its next direct heartbeat. On a working network no traffic depends on a third node.
+//   - A peer is relayed only if it has answered through another node while its direct path was silent or slow,
+//     and only until its next heartbeat on a fast path. On a working network no traffic depends on a third node.
+//   - A session beside a slow direct path ends once an acknowledgement takes longer than that path's one-way delay.
 //   - A session delivers the chunks of its peer once and in order. Other nodes can neither forge nor
 //     replay them.
 //   - A packet that is not acknowledged within resendTicks is sent through f+1 intermediate nodes, or
@@ -73,6 +74,7 @@ type relayPeer struct {
 	// These fields describe the heartbeats of the direct stream to the peer.
 	silentTicks, heartbeatCount int
 	neighbors                   replicaset.Set
+	direct                      directLink
 	// nonce belongs to the current session. While session is nil, it is replaced every nonceTicks, and a packet
 	// that names it or previousNonce opens the next session.
 	nonce, previousNonce uint64
@@ -82,6 +84,8 @@ type relayPeer struct {
 	// route is replaced under the mutex, and may be read without it.
 	route atomic.Pointer[Route]
 }
+
+func (p *relayPeer) isSilent() bool { return p.silentTicks >= failureSilenceTicks }
 
 // Route is the path of the node's own traffic to one peer.
 type Route struct {
@@ -139,7 +143,7 @@ func (r *Relay) ListIndirectPeers() (relayed, unreachable replicaset.Set) {
 	defer r.mutex.Unlock()
 	for peer := 0; r.membership != nil && peer < r.membership.GetSize(); peer++ {
 		relayed.SetMember(peer, r.GetRoute(peer).IsRelayed())
-		unreachable.SetMember(peer, peer != r.self && r.peers[peer].silentTicks >= failureSilenceTicks)
+		unreachable.SetMember(peer, peer != r.self && r.peers[peer].isSilent())
 	}
 	return relayed, unreachable &^ relayed
 }
@@ -169,7 +173,9 @@ func (r *Relay) recordHeartbeat(peer, heartbeatCount int, heartbeat *wire.Heartb
 	defer r.mutex.Unlock()
 	state := &r.peers[peer]
 	state.silentTicks, state.heartbeatCount, state.neighbors = 0, heartbeatCount, replicaset.Set(heartbeat.GetNeighbors())
-	r.setRoute(peer, nil)
+	if !r.needsRelay(peer) {
+		r.setRoute(peer, nil)
+	}
 }
 
 func (r *Relay) buildHeartbeat() *wire.Heartbeat {
@@ -200,7 +206,7 @@ func (r *Relay) replaceFailedRoutes() {
 	}
 	for peer := range r.membership.GetSize() {
 		state := &r.peers[peer]
-		if state.silentTicks < failureSilenceTicks || !r.isUsablePeer(uint32(peer)) {
+		if !r.needsRelay(peer) || !r.isUsablePeer(uint32(peer)) {
 			continue
 		}
 		switch intermediates := r.listIntermediates(peer); {
@@ -235,16 +241,16 @@ func (r *Relay) isUsablePeer(index uint32) bool {
 func (r *Relay) listNeighbors() (neighbors replicaset.Set) {
 	for peer := range r.peers {
 		state := &r.peers[peer]
-		neighbors.SetMember(peer, state.heartbeatCount >= minNeighborHeartbeats && state.silentTicks < neighborSilenceTicks)
+		neighbors.SetMember(peer, state.heartbeatCount >= minNeighborHeartbeats && state.silentTicks < neighborSilenceTicks && !state.direct.isSlow())
 	}
 	return neighbors &^ r.excluded
 }
 
-// listIntermediates returns the peers that this node reaches directly, and that claim to reach target.
+// listIntermediates returns the peers that this node reaches on a fast direct path, and that claim to reach target.
 func (r *Relay) listIntermediates(target int) (intermediates replicaset.Set) {
 	for peer := range r.peers {
 		state := &r.peers[peer]
-		intermediates.SetMember(peer, peer != target && state.silentTicks < failureSilenceTicks && state.neighbors.Contains(target))
+		intermediates.SetMember(peer, peer != target && !state.isSilent() && !state.direct.isSlow() && state.neighbors.Contains(target))
 	}
 	return intermediates &^ r.excluded
 }

@@ -67,8 +67,8 @@ type session struct {
 }
 
 type outboundPacket struct {
-	frame      *wire.RelayFrame
-	resendTick int
+	frame                    *wire.RelayFrame
+	transmitTick, resendTick int
 	// usedIntermediates already have the frame with the peer as its target.
 	usedIntermediates replicaset.Set
 }
@@ -209,7 +209,7 @@ func (r *Relay) closeSession(peer int) {
 // recordProgress notes that the peer of s is running, which makes s its route if the direct path is silent.
 func (r *Relay) recordProgress(s *session) {
 	s.progressTick = r.tickCount
-	if r.peers[s.peer].silentTicks >= failureSilenceTicks {
+	if r.peers[s.peer].isSilent() {
 		r.setRoute(s.peer, s)
 	}
 }
@@ -264,7 +264,7 @@ func (r *Relay) transmitPacket(frame *wire.RelayFrame, targets replicaset.Set) {
 	intermediates := r.sendOnce(frame, targets)
 	for target := range targets.All() {
 		s := r.peers[target].session
-		s.unacknowledged[s.transmittedCount] = outboundPacket{frame, r.tickCount + resendTicks, intermediates[target]}
+		s.unacknowledged[s.transmittedCount] = outboundPacket{frame, r.tickCount, r.tickCount + resendTicks, intermediates[target]}
 		s.transmittedCount++
 		s.transmittedBytes += countWindowBytes(frame)
 	}
@@ -285,6 +285,10 @@ func (r *Relay) applyAcknowledgement(s *session, sequence uint64) {
 	}
 	s.wakeSenders()
 	r.recordProgress(s)
+	// Only an acknowledgement shows that s is faster than a slow direct path.
+	if r.needsRelay(s.peer) {
+		r.setRoute(s.peer, s)
+	}
 }
 
 // probeSession makes the peer of s answer.
@@ -303,7 +307,8 @@ func (r *Relay) maintainSessions() {
 			if state := &r.peers[peer]; r.tickCount%nonceTicks == 0 {
 				state.nonce, state.previousNonce = drawNonce(), state.nonce
 			}
-		case r.tickCount >= s.progressTick+sessionTicks:
+		case r.tickCount >= s.progressTick+sessionTicks || r.isSlowerThanDirectLink(s):
+			r.startBackoff(peer)
 			r.closeSession(peer)
 		default:
 			hasResent = r.resendOverduePackets(s) || hasResent

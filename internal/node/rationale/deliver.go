@@ -11,6 +11,7 @@ import (
 
 	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/internal/concurrency/wakeup"
+	"github.com/lorvane/quorate/internal/core/timing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/rpc"
 	"github.com/lorvane/quorate/internal/transport"
@@ -46,6 +47,8 @@ type pipeline struct {
 	// transfers is in the order of sending, and byteCount is the sum of their sizes.
 	transfers []transfer
 	byteCount int
+	// lastDuration is the time that the last acknowledged transfer spent in the network.
+	lastDuration time.Duration
 }
 
 type transfer struct {
@@ -59,12 +62,40 @@ func (s *Service) newPipeline(holder int) *pipeline {
 	return &pipeline{Service: s, holder: holder, outbox: s.peers[holder].outbox, window: newCongestionWindow(deliveryBatchBytes)}
 }
 
+// computeLimits returns the bytes and the batches that may be in flight. The window takes a long round trip for
+// congestion, so the limits also cover the replies of one round trip at peakReplyBytesPerSecond. That round trip
+// is at most a quorum's, so a holder that no vote waits for gets only the window.
+func (p *pipeline) computeLimits() (byteLimit, batchLimit int) {
+	if p.lastDuration <= transferTimeTarget {
+		return p.window.byteLimit, maxBatchesInFlight
+	}
+	roundTrip := min(p.lastDuration, p.estimateQuorumRoundTrip(), maxCoveredRoundTrip)
+	peakBytes := int(roundTrip.Seconds()*peakReplyBytesPerSecond) / p.coder.base.dataShardCount
+	return max(p.window.byteLimit, peakBytes), max(maxBatchesInFlight, int(roundTrip/timing.SealInterval))
+}
+
+// estimateQuorumRoundTrip returns the time within which a quorum of holders acknowledges a batch.
+func (s *Service) estimateQuorumRoundTrip() time.Duration {
+	durations := make([]time.Duration, len(s.peers))
+	for index, holder := range s.peers {
+		durations[index] = time.Duration(holder.transferDuration.Load())
+		if s.isExcluded(index) {
+			durations[index] = maxCoveredRoundTrip
+		} else if start := holder.outbox.waitStart.Load(); start != nil {
+			durations[index] = max(durations[index], time.Since(*start))
+		}
+	}
+	slices.Sort(durations)
+	return durations[s.membership.Load().GetQuorum()-1]
+}
+
 // startTransfer returns the next batch to send, or nil if the window is full or no shard is due.
 func (p *pipeline) startTransfer() *wire.ShardBatch {
-	if p.byteCount >= p.window.byteLimit || len(p.transfers) == maxBatchesInFlight {
+	byteLimit, batchLimit := p.computeLimits()
+	if p.byteCount >= byteLimit || len(p.transfers) >= batchLimit {
 		return nil
 	}
-	batch, backlogStart := p.outbox.takeBatch(p.window.byteLimit-p.byteCount, p.isRelayed(p.holder))
+	batch, backlogStart := p.outbox.takeBatch(byteLimit-p.byteCount, p.isRelayed(p.holder))
 	if len(batch) == 0 {
 		return nil
 	}
@@ -85,7 +116,9 @@ func (p *pipeline) finishTransfer(acknowledgement *wire.ShardAcknowledgement) er
 	}
 	oldest := p.transfers[0]
 	p.transfers, p.byteCount = slices.Delete(p.transfers, 0, 1), p.byteCount-oldest.byteCount
-	p.window.recordTransfer(oldest.flightBytes, time.Since(oldest.startTime)-time.Duration(acknowledgement.StoreMilliseconds)*time.Millisecond)
+	p.lastDuration = time.Since(oldest.startTime) - time.Duration(acknowledgement.StoreMilliseconds)*time.Millisecond
+	p.window.recordTransfer(oldest.flightBytes, p.lastDuration)
+	p.peers[p.holder].transferDuration.Store(int64(p.lastDuration))
 	p.outbox.recordAcknowledgement()
 	for index, delivered := range oldest.batch {
 		p.recordAnswer(delivered.segment, acknowledgement.Stored[index], acknowledgement.LacksVocabulary)

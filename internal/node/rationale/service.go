@@ -26,7 +26,7 @@ import (
 	"github.com/lorvane/quorate/internal/transport"
 )
 
-// idleTimeout closes unused streams, and then unused connections, which would otherwise be pinged.
+// idleTimeout closes unused streams. Their connections stay open.
 const idleTimeout = 4 * time.Second
 
 var (
@@ -178,6 +178,8 @@ type peer struct {
 	wastedDownloads []*rate.Limiter
 	// backlogStart is the value in the last batch of that stream, and 0 while there is no stream.
 	backlogStart atomic.Uint64
+	// transferDuration is the time.Duration that the last batch to the peer spent in the network.
+	transferDuration atomic.Int64
 	// storedBytes is the value in the peer's last page of segments.
 	storedBytes atomic.Uint64
 	// hasMissingShards is set while the node lacks shards that the peer has listed.
@@ -237,7 +239,7 @@ func openWithSettings(config Config, membership *cluster.Membership, settings se
 	}
 	s.links = transport.NewLinks(transport.LinksConfig{
 		Self: config.Self, Key: config.Key, Addresses: config.Addresses, Dialer: config.Dialer, Relay: config.Relay, Run: s.runLink,
-		DialOptions: append([]grpc.DialOption{grpc.WithIdleTimeout(idleTimeout)}, config.DialOptions...),
+		DialOptions: append([]grpc.DialOption{grpc.WithIdleTimeout(0)}, config.DialOptions...),
 	})
 	s.SetMembership(membership)
 	s.workers.Go(s.runBatcher)
@@ -283,10 +285,11 @@ func (s *Service) Close() {
 }
 
 func (s *Service) runLink(link *transport.Link) {
-	var repair sync.WaitGroup
-	repair.Go(func() { s.runRepair(link.Context, link.Peer, rpc.NewShardServiceClient(link.Connection)) })
+	var workers sync.WaitGroup
+	workers.Go(link.KeepConnected)
+	workers.Go(func() { s.runRepair(link.Context, link.Peer, rpc.NewShardServiceClient(link.Connection)) })
 	s.runRemoteDelivery(link)
-	repair.Wait()
+	workers.Wait()
 }
 
 // countSentBytes omits a relayed batch, which the relay counts.

@@ -3,11 +3,15 @@ package rationale
 import "time"
 
 const (
-	// minWindowBytes holds the shards of 2 s at 11 claims/s, for links whose round trip exceeds the target.
+	// minWindowBytes holds the shards of 2 s at 11 claims/s.
 	minWindowBytes = 32 << 10
 	// transferTimeTarget exceeds a round trip between distant sites, and is far below the
 	// silence after which the transport closes a connection.
 	transferTimeTarget = 500 * time.Millisecond
+	// peakReplyBytesPerSecond is 11 incompressible replies of 20 KB. Their shards take 4.2 Mbit/s with 13 replicas.
+	peakReplyBytesPerSecond = 11 * 20_000
+	// maxCoveredRoundTrip is the round trip beyond which a vote misses the expiry in any case.
+	maxCoveredRoundTrip = 8 * time.Second
 )
 
 // congestionWindow limits the size of a transfer to what recently took transferTimeTarget. On a slow
