@@ -151,7 +151,7 @@ func (c *committee) broadcastItem(item *wire.Item) {
 	for range c.weakQuorumSize {
 		n := c.entryRanking.chooseNode(chosen, len(c.nodes))
 		chosen.Add(n.index)
-		n.startCall(func(ctx context.Context) { _, _ = n.getService().Submit(ctx, item) })
+		n.startCall(callTimeout, func(ctx context.Context) { _, _ = n.getService().Submit(ctx, item) })
 	}
 }
 

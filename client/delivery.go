@@ -231,7 +231,7 @@ func (b *submitter) sendAndWait(d *delivery, batches []*batch, entry *node) bool
 	d.sendCount++
 	start := time.Now()
 	refused := make(chan struct{})
-	isStarted := entry.startCall(func(ctx context.Context) {
+	isStarted := entry.startCall(callTimeout, func(ctx context.Context) {
 		for _, sent := range batches {
 			if _, err := entry.getService().Submit(ctx, sent.item); err != nil {
 				close(refused)

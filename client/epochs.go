@@ -131,7 +131,7 @@ func (n *node) fetchEpochs() {
 	c := n.committee
 	c.client.workers.Go(func() {
 		defer n.isFetchingEpochs.Store(false)
-		ctx, cancel := context.WithTimeout(c.client.lifetime, callTimeout)
+		ctx, cancel := context.WithTimeout(c.client.lifetime, c.getReadCallTimeout())
 		defer cancel()
 		knownEpoch := c.getEpoch()
 		response, err := n.getService().ReadLog(ctx, &wire.ReadLogRequest{MaxCount: 1, KnownEpoch: knownEpoch})

@@ -75,7 +75,7 @@ func (c *committee) buildHistoryReport(shown *witnessedCheckpoint) *wire.History
 // exchangeHistory returns the node's state after it has seen report, and adopts any later log
 // generation and epochs that the node proves.
 func (n *node) exchangeHistory(ctx context.Context, report *wire.HistoryReport) (*wire.HistoryState, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, n.committee.getReadCallTimeout())
 	defer cancel()
 	state, err := n.getService().ExchangeHistory(ctx, report)
 	n.isHalted.Store(state.GetProblem() != "")

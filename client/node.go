@@ -48,7 +48,7 @@ type node struct {
 	unconfirmed     atomic.Pointer[witnessedCheckpoint]
 	isHalted        atomic.Bool
 
-	isFetchingEpochs, isProvingSize atomic.Bool
+	isFetchingEpochs, isProvingSize, wasLastCallSlow atomic.Bool
 	// entryBytes is the size of the unresolved deliveries that were last sent to this node.
 	entryBytes       atomic.Int64
 	outstandingCalls atomic.Int32
@@ -73,7 +73,7 @@ func (n *node) dialReplica(membership *cluster.Membership) error {
 	addresses := membership.ListAddresses(n.index)
 	address := addresses[0]
 	dialOptions := append([]grpc.DialOption{
-		transport.WithGenesis(membership.GenesisDigest), grpc.WithChainUnaryInterceptor(n.confirmLogBeforeCall),
+		transport.WithGenesis(membership.GenesisDigest), grpc.WithChainUnaryInterceptor(n.confirmLogBeforeCall, n.measureCall),
 	}, client.dialOptions...)
 	channel, err := transport.Dial(address, client.key, membership.Keys[n.index], append(dialOptions, transport.WithAddresses(addresses))...)
 	bulk, bulkErr := transport.Dial(address, client.key, membership.Keys[n.index], append(dialOptions, transport.WithAddresses(addresses))...)
@@ -144,16 +144,16 @@ func (n *node) isOverloaded(unadmittedCount int) bool {
 	return report != nil && report.Headroom != nil && int64(*report.Headroom) <= max(0, int64(unadmittedCount)-n.unprovenCount.Load())
 }
 
-// startCall runs call in the background with callTimeout. It returns false, without running call,
+// startCall runs call in the background with timeout. It returns false, without running call,
 // if the node has maxOutstandingCalls unanswered.
-func (n *node) startCall(call func(ctx context.Context)) bool {
+func (n *node) startCall(timeout time.Duration, call func(ctx context.Context)) bool {
 	if n.outstandingCalls.Add(1) > maxOutstandingCalls {
 		n.outstandingCalls.Add(-1)
 		return false
 	}
 	go func() {
 		defer n.outstandingCalls.Add(-1)
-		ctx, cancel := context.WithTimeout(n.committee.client.lifetime, callTimeout)
+		ctx, cancel := context.WithTimeout(n.committee.client.lifetime, timeout)
 		defer cancel()
 		call(ctx)
 	}()

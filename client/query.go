@@ -139,7 +139,7 @@ func (c *committee) sendLookups(queries []*query) {
 	claimIDs, stateIndexes := collectKeys(queries, func(q *query) string { return q.claimID })
 	request := &wire.LookupRequest{ClaimIds: claimIDs}
 	sizeLimit := grpc.MaxCallRecvMsgSize(len(claimIDs) * maxStateBytes)
-	start := time.Now()
+	start, timeout := time.Now(), c.getReadCallTimeout()
 	var replyCount, endedCount atomic.Int32
 	endCall := func() {
 		if int(endedCount.Add(1)) == c.quorum {
@@ -149,7 +149,7 @@ func (c *committee) sendLookups(queries []*query) {
 		}
 	}
 	for _, n := range c.nodes {
-		isStarted := n.startCall(func(ctx context.Context) {
+		isStarted := n.startCall(timeout, func(ctx context.Context) {
 			defer endCall()
 			response, err := n.getService().Lookup(ctx, request, sizeLimit)
 			if err != nil || len(response.States) != len(claimIDs) {
@@ -180,7 +180,7 @@ func (n *node) sendRecordRequests(requests []recordRequest) {
 			request.query.addFetchOutcome(fetchOutcome{index: request.index})
 		}
 	}
-	isStarted := n.startCall(func(ctx context.Context) {
+	isStarted := n.startCall(n.committee.getReadCallTimeout(), func(ctx context.Context) {
 		start := time.Now()
 		overdueTimer := time.AfterFunc(minQueryRetryInterval, func() { ranking.demoteNode(n) })
 		records, err := n.getRecords(ctx, indexes)

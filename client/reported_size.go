@@ -19,7 +19,7 @@ func (n *node) proveReportedSize(size uint64) {
 	}
 	c.client.workers.Go(func() {
 		defer n.isProvingSize.Store(false)
-		ctx, cancel := context.WithTimeout(c.client.lifetime, callTimeout)
+		ctx, cancel := context.WithTimeout(c.client.lifetime, c.getReadCallTimeout())
 		defer cancel()
 		if c.client.sleepUnlessClosed(ctx, sizeConfirmationTimeout) == nil && size > c.getCertifiedSize() {
 			_, _ = n.getRecords(ctx, []uint64{size - 1}) // A valid reply becomes the witnessed checkpoint.

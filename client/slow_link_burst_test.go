@@ -110,7 +110,6 @@ func TestReadSucceedsOnALongRoundTrip(t *testing.T) {
 			return err
 		}
 		require.ErrorIs(t, readUnknownClaim(2900*time.Millisecond), ErrNotFound)
-		err := readUnknownClaim(3100 * time.Millisecond)
-		knownissue.ExpectFailure(t, "bug-long-round-trip-blocks-signing.md", func(t testing.TB) { require.ErrorIs(t, err, ErrNotFound) })
+		require.ErrorIs(t, readUnknownClaim(3100*time.Millisecond), ErrNotFound)
 	})
 }

@@ -1,4 +1,4 @@
-# A gateway signed nothing while its round trip exceeded 3 s (partly open)
+# A gateway signed nothing while its round trip exceeded 3 s
 
 **Found by** an independent model tester of the gateway's fixes.
 
@@ -8,15 +8,24 @@
 
 **Fix.** A read authorizes signatures for 3 s from its end, and for at most 8 s from its start. That is the read timeout, so every read that succeeds is usable. `token revoke` waits those 8 s, so still no signature follows its report. The 6 claims then got `202` after their wait of 20 s, as on 3f16028.
 
-**Cost.** `token revoke` took 8.3 and 8.5 s instead of 3.3 s. New requests are refused as early as before. At such a round trip, lookups exceed their call timeout of 3 s in every release, so reads and amendments still fail.
+**Cost.** `token revoke` took 8.3 and 8.5 s instead of 3.3 s. New requests are refused as early as before.
 
 **Test.** `TestSlowReadOfRevocationsAuthorizesSigning` in `internal/gateway`.
 
 This helped only on connections that were already open. New ones have [their own entry](bug-long-round-trip-blocks-connections.md).
 
-## Open: a gateway's calls
+## A gateway's calls
 
-That attempt did not help a gateway: 20 s after a reset at 3.1 s, 6 of 6 claims still got `503` (one run). The client's calls have a timeout of 3 s, which bounds what a stalled node holds.
-That explains failed reads. Whether it is the only cause for submissions was not established, and no longer timeout was tried.
+**Found by** an independent model tester of that fix.
 
-`TestReadSucceedsOnALongRoundTrip` in `client` is expected to fail.
+**Symptom.** After a reset at a round trip of 3.1 s, 6 of 6 claims still got `503`. Reads failed even without a reset.
+
+**Cause.** The client's calls had a timeout of 3 s, which bounds what a stalled node holds. It also ended the confirmation of the log that follows each reconnection.
+
+**Fix.** Calls that read have 8 s while the last calls to more than f nodes took about 3 s or longer. The 6 claims then committed, in one run.
+
+**Cost.** While more than f nodes stall, each holds its 128 calls for longer. Fewer cannot extend the timeout.
+
+**Limit.** A read of a decision needs two round trips within its timeout of 8 s. A client that has missed the replacement of every key still has 3 s to connect and fetch the new ones.
+
+**Tests.** `TestReadSucceedsOnALongRoundTrip`, `TestClientConfirmsTheLogOnALongRoundTrip` and `TestStalledMinorityCannotExtendTheCallTimeout` in `client`.
