@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"sync"
 	"time"
 
@@ -111,6 +112,25 @@ func (c *committee) saveEpochs(directory string) error {
 // ExportEpochs waits until the client has verified minEpoch of committee, and then writes the
 // committee's epoch certificates to directory, as Options.EpochDirectory would hold them.
 func (c *Client) ExportEpochs(ctx context.Context, committee int, minEpoch uint32, directory string) error {
+	if err := c.waitForEpoch(ctx, committee, minEpoch); err != nil {
+		return err
+	}
+	return c.committees[committee].saveEpochs(directory)
+}
+
+// ListReplicaKeys returns the replica keys of each epoch of committee up to lastEpoch, once the client has verified that epoch.
+func (c *Client) ListReplicaKeys(ctx context.Context, committee int, lastEpoch uint32) (keys []ed25519.PublicKey, err error) {
+	if err := c.waitForEpoch(ctx, committee, lastEpoch); err != nil {
+		return nil, err
+	}
+	chain := c.committees[committee].epochs.Load()
+	for epoch := range min(lastEpoch, chain.GetMembership().Epoch) + 1 {
+		keys = append(keys, chain.FindMembership(epoch).Keys...)
+	}
+	return keys, nil
+}
+
+func (c *Client) waitForEpoch(ctx context.Context, committee int, minEpoch uint32) error {
 	if err := c.checkCommittee(committee); err != nil {
 		return err
 	}
@@ -119,7 +139,7 @@ func (c *Client) ExportEpochs(ctx context.Context, committee int, minEpoch uint3
 			return err
 		}
 	}
-	return c.committees[committee].saveEpochs(directory)
+	return nil
 }
 
 // fetchEpochs asks a node that has announced a later epoch for the certificates. Each node gets

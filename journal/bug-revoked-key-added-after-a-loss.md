@@ -10,6 +10,8 @@ The same happened without a loss if the key had been added through a proposal.
 
 **Fix.** Both files are gone. If the directory exists, its key is absent and the cluster began under earlier rules, the command searches the certified log for the key's addition, up to the activation of version 4. It also refuses a key that the loss acceptance keeps revoked, and an absent key of `cluster.json`, which a model tester found missing from the first version of this fix.
 
-**Cost.** That search reads every such record. If it exceeds `--timeout`, the command fails and advises a new key. A new directory needs no search, so `--public-key` with a new directory can still name a key that was revoked before version 4.
+**Cost.** That search reads every such record. If it exceeds `--timeout`, the command fails and advises a new key.
+
+**Later fix.** A model tester of the operator's tools added such a key with `--public-key` and a new directory, which skipped the search. Now only a key that the command has just generated skips it. `TestRevokedClientKeyIsNeverAddedAgain` shows that.
 
 **Test.** `TestKeyRevokedUnderRulesVersion3IsNotAddedAgain` in `internal/cli/admin`.

@@ -37,6 +37,8 @@ type Session struct {
 	proposed    []client.ApprovedCommand
 	// dropsQueued is the argument of the last SetRetention.
 	dropsQueued bool
+	// stopsOldNodes is the argument of the last ActivateRules.
+	stopsOldNodes bool
 	// allowsVoidRecords is set by AllowVoidRecords.
 	allowsVoidRecords bool
 }
@@ -76,16 +78,23 @@ func (s *Session) SetRetention(ctx context.Context, horizon time.Time, dropsQueu
 // ActivateRules activates a rules version. The replicas that do not support it stop, so it refuses while one of
 // them is running, unless stopsOldNodes is set. The committee's own check counts f supporters that may lie.
 func (s *Session) ActivateRules(ctx context.Context, version uint32, stopsOldNodes bool) ([]Outcome, error) {
-	for committee := 0; committee < len(s.config.Cluster.Committees) && !stopsOldNodes; committee++ {
-		status, err := s.readReplica(ctx, committee, 0)
-		if err != nil {
-			return nil, err
-		}
-		if err := checkRulesSupport(status, version); err != nil {
+	s.stopsOldNodes = stopsOldNodes
+	if !stopsOldNodes {
+		if err := s.checkNoNodeStops(ctx, version); err != nil {
 			return nil, err
 		}
 	}
 	return s.applyToAll(ctx, record.AdminCommand{Action: record.ActionActivateRules, RulesVersion: version})
+}
+
+func (s *Session) checkNoNodeStops(ctx context.Context, version uint32) error {
+	statuses, err := s.readStatuses(ctx)
+	for _, status := range statuses {
+		if err := checkRulesSupport(status, version); err != nil {
+			return err
+		}
+	}
+	return err
 }
 
 func checkRulesSupport(status record.Status, version uint32) error {
@@ -96,7 +105,7 @@ func checkRulesSupport(status record.Status, version uint32) error {
 		}
 	}
 	if len(indexes) > 0 {
-		return fmt.Errorf("replicas %v of committee %d do not report support for rules version %d and would stop; upgrade them, or pass --stop-old-nodes",
+		return fmt.Errorf("replicas %v of committee %d do not report support for rules version %d and would stop; upgrade them, or pass --stop-old-nodes to activate-rules",
 			indexes, status.Committee, version)
 	}
 	return nil

@@ -32,7 +32,7 @@ func (s *Session) AddClientKey(ctx context.Context, name, outputDirectory string
 	if err != nil {
 		return nil, err
 	}
-	if err := s.checkKeyNotRevoked(ctx, publicKey, outputDirectory, isDirectoryReused, statuses); err != nil {
+	if err := s.checkKeyNotRevoked(ctx, publicKey, outputDirectory, !isDirectoryReused && suppliedKey == nil, statuses); err != nil {
 		return nil, err
 	}
 	for committee, status := range statuses {
@@ -63,8 +63,10 @@ func (s *Session) RevokeClientKey(ctx context.Context, name string) ([]Outcome, 
 
 func (s *Session) prepareGatewayDirectory(directory, name string, isReused bool, suppliedKey ed25519.PublicKey, statuses []record.Status) (ed25519.PublicKey, error) {
 	if !isReused {
-		if hasClientKey(statuses, name) {
-			return nil, fmt.Errorf("a client key is already named %q", name)
+		for _, status := range statuses {
+			if namedKey := findClientKey(status, name); namedKey != nil && !namedKey.Equal(suppliedKey) {
+				return nil, fmt.Errorf("a client key is already named %q", name)
+			}
 		}
 		if suppliedKey != nil {
 			return suppliedKey, deployment.CreateGatewayWithoutSecrets(directory, s.config.Cluster)

@@ -30,6 +30,8 @@ func TestRevokedClientKeyIsNeverAddedAgain(t *testing.T) {
 			require.True(t, f.requireChanged(f.session.RevokeClientKey(f.ctx, "east")))
 			_, err = f.session.AddClientKey(f.ctx, "east", directory, nil)
 			require.ErrorContains(t, err, "was revoked")
+			_, err = f.session.AddClientKey(f.ctx, "west", filepath.Join(t.TempDir(), "west"), publicKey)
+			require.ErrorContains(t, err, "was revoked")
 			if rulesVersion == 3 {
 				require.True(t, f.requireChanged(f.session.RevokeClientKey(f.ctx, "gateway")))
 				_, err = f.session.AddClientKey(f.ctx, "gateway", f.Gateway.Directory, nil)
@@ -38,8 +40,6 @@ func TestRevokedClientKeyIsNeverAddedAgain(t *testing.T) {
 			}
 
 			require.False(t, f.requireChanged(f.session.RevokeClientKey(f.ctx, "east")))
-			_, err = f.session.AddClientKey(f.ctx, "west", filepath.Join(t.TempDir(), "west"), publicKey)
-			require.ErrorContains(t, err, "was revoked")
 			require.True(t, f.requireChanged(f.session.AddClientKey(f.ctx, "east", filepath.Join(t.TempDir(), "east"), nil)), "the name can have a new key")
 
 			initial := f.Config.ClientKeys[0]

@@ -29,6 +29,8 @@ type proposal struct {
 	Commands  []client.ApprovedCommand `json:"commands"`
 	// DropsQueued is the option of a set_retention command.
 	DropsQueued bool `json:"drop_queued,omitzero"`
+	// StopsOldNodes is the option of an activate_rules command.
+	StopsOldNodes bool `json:"stop_old_nodes,omitzero"`
 }
 
 // CheckSingleAdmin returns nil if one admin's signature is enough on every committee.
@@ -52,7 +54,7 @@ func (s *Session) StartProposal() { s.isProposing = true }
 
 // WriteProposal saves the commands that the session's operations have signed.
 func (s *Session) WriteProposal(path string) error {
-	return (&proposal{Version: proposalVersion, ClusterID: s.config.Cluster.ID, Commands: s.proposed, DropsQueued: s.dropsQueued}).writeFile(path)
+	return (&proposal{Version: proposalVersion, ClusterID: s.config.Cluster.ID, Commands: s.proposed, DropsQueued: s.dropsQueued, StopsOldNodes: s.stopsOldNodes}).writeFile(path)
 }
 
 // ApproveProposal adds the signature of the admin in directory to each command in the file at path,
@@ -98,6 +100,11 @@ func (s *Session) ApplyProposal(ctx context.Context, path string) ([]Outcome, er
 
 // checkProposal divides the commands into those that can execute and those that have already taken effect.
 func (s *Session) checkProposal(ctx context.Context, proposed *proposal) (needed []client.ApprovedCommand, applied []Outcome, err error) {
+	if commands := proposed.Commands; len(commands) > 0 && commands[0].Command.Action == record.ActionActivateRules && !proposed.StopsOldNodes {
+		if err := s.checkNoNodeStops(ctx, commands[0].Command.RulesVersion); err != nil {
+			return nil, nil, err
+		}
+	}
 	for _, approved := range proposed.Commands {
 		status, isNeeded, err := s.checkCommand(ctx, approved.Committee, approved.Command)
 		if isNeeded && approved.Command.Sequence != status.AdminSequence+1 {

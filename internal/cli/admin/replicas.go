@@ -81,6 +81,9 @@ func (s *Session) ReplaceReplica(ctx context.Context, replacement Replacement) (
 		if err := predictRejection(command, status); err != nil {
 			return nil, err
 		}
+		if err := s.checkKeyUnused(ctx, command, status); err != nil {
+			return nil, err
+		}
 		if outcome, err = s.issueCommand(ctx, replacement.Committee, command); err != nil {
 			return nil, fmt.Errorf("%w; keep %s and repeat the command", err, replacement.OutputDirectory)
 		}
@@ -89,6 +92,17 @@ func (s *Session) ReplaceReplica(ctx context.Context, replacement Replacement) (
 		}
 	}
 	return []Outcome{outcome}, s.client.ExportEpochs(ctx, replacement.Committee, epoch, replacement.OutputDirectory)
+}
+
+// checkKeyUnused refuses the key of a replacement if any replica has had it up to the epoch of status.
+func (s *Session) checkKeyUnused(ctx context.Context, command record.AdminCommand, status record.Status) error {
+	usedKeys, err := s.client.ListReplicaKeys(ctx, status.Committee, status.Epoch)
+	for _, key := range usedKeys {
+		if verifierKey, err := cluster.FormatVerifierKey(command.Replica, key); err == nil && verifierKey == command.VerifierKey {
+			return fmt.Errorf("key %s is in use or was retired; use a new key and a new output directory", verifierKey)
+		}
+	}
+	return err
 }
 
 // readReplica returns the status of committee, after checking that it has replica.

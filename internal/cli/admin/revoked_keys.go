@@ -18,8 +18,8 @@ import (
 // firstRulesVersionWithRevokedKeys is the version from which the ledger lists the revoked client keys.
 const firstRulesVersionWithRevokedKeys = 4
 
-// checkKeyNotRevoked searches the log too if isDirectoryReused and the cluster has run under rules that forget a revoked key.
-func (s *Session) checkKeyNotRevoked(ctx context.Context, publicKey ed25519.PublicKey, directory string, isDirectoryReused bool, statuses []record.Status) (err error) {
+// checkKeyNotRevoked searches the log too unless isKeyGenerated, if the cluster has run under rules that forget a revoked key.
+func (s *Session) checkKeyNotRevoked(ctx context.Context, publicKey ed25519.PublicKey, directory string, isKeyGenerated bool, statuses []record.Status) (err error) {
 	const instruction = "add a new key with an output directory that does not exist"
 	hasKey := func(key cluster.ClientKey) bool { return bytes.Equal(key.PublicKey, publicKey) }
 	isRevoked, logSizesByOrigin := false, map[string]uint64{}
@@ -30,9 +30,9 @@ func (s *Session) checkKeyNotRevoked(ctx context.Context, publicKey ed25519.Publ
 				slices.ContainsFunc(s.config.Cluster.ClientKeys, hasKey) || s.client.IsKeyRevokedByLoss(publicKey)
 		}
 	}
-	if !isRevoked && isDirectoryReused && s.config.Cluster.RulesVersion < firstRulesVersionWithRevokedKeys {
+	if !isRevoked && !isKeyGenerated && s.config.Cluster.RulesVersion < firstRulesVersionWithRevokedKeys {
 		if isRevoked, err = s.findKeyAddition(ctx, publicKey, logSizesByOrigin); err != nil {
-			return fmt.Errorf("search the log for a revocation of the client key of %s: %w; raise --timeout, or %s", directory, err, instruction)
+			return fmt.Errorf("search the log for a revocation of the client key of %s: %w; raise --timeout, or, without --public-key, %s", directory, err, instruction)
 		}
 	}
 	if isRevoked {

@@ -1,0 +1,13 @@
+# A replacement restored a retired replica key
+
+**Found by** an independent model tester of the operator's tools.
+
+**Symptom.** `replace-replica` with the output directory of an earlier replacement put that retired key back in force.
+
+**Cause.** The command took every node directory without data for that of an interrupted run.
+
+**Fix.** It refuses a key of any earlier epoch of the committee, also with `--public-key`. A proposal is void after any other command, so `apply` needs no check.
+
+**Cost.** A retired node cannot return with its old key.
+
+**Test.** `TestRetiredReplicaKeyIsNotUsedAgain` in `internal/cli/admin`.
