@@ -151,6 +151,10 @@ func (h *history) startRun() {
 			s.link.successor = head
 		}
 		h.run = append(h.run, s.link)
+		// The next submission would sign the same head, and overtake a resolution that must be signed again.
+		if s.resolution != nil {
+			break
+		}
 	}
 	h.unresolvedCount = len(h.run)
 }

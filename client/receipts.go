@@ -178,8 +178,10 @@ func (b *submitter) applyRefusalLocked(l *link, receipt *wire.Receipt) {
 		b.failLocked(s, &claim.FieldError{Field: receipt.Field, Problem: receipt.Detail})
 	case receipt.Status == wire.AdmissionStatus_ADMISSION_STATUS_FAILED_CHECK:
 		b.failLocked(s, fmt.Errorf("%w: %s", ErrFailedCheck, receipt.Detail))
-	case receipt.Status == wire.AdmissionStatus_ADMISSION_STATUS_CLAIM_REQUIRED:
-		b.failLocked(s, claimRequiredError{receipt.GetRecordIndex()})
+	case receipt.Status == wire.AdmissionStatus_ADMISSION_STATUS_CLAIM_REQUIRED && s.encoded == nil:
+		s.isPrepared = false
+		go b.attachClaim(s, receipt.GetRecordIndex())
+		b.signAgainLocked(l)
 	case receipt.Status == wire.AdmissionStatus_ADMISSION_STATUS_UNAUTHORIZED:
 		// An execution before the revocation may have accepted the submission.
 		b.interruptLocked(s, ErrKeyRevoked)

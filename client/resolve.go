@@ -10,14 +10,6 @@ import (
 	"github.com/lorvane/quorate/verify"
 )
 
-// claimRequiredError means that the decision at recordIndex predates format 2 and so lacks the terms
-// that the checker needs. Its resolution must carry the claim.
-type claimRequiredError struct{ recordIndex uint64 }
-
-func (e claimRequiredError) Error() string {
-	return fmt.Sprintf("the resolution of record %d must carry its claim", e.recordIndex)
-}
-
 // Resolve records a person's answer to a claim, and returns the certified resolution. To settle the
 // history's newest record, subject is nil. To overturn a final commit or a resolution,
 // request.ClaimID is an unused amendment ID, and subject is the claim with that ID.
@@ -45,12 +37,6 @@ func (c *Client) Resolve(ctx context.Context, request record.ResolutionRequest, 
 	}
 	committee := s.pending.committee
 	_, err = submitInOrder(s)
-	if required, isRequired := errors.AsType[claimRequiredError](err); isRequired && subject == nil {
-		if subject, err = committee.fetchClaim(ctx, required.recordIndex); err == nil {
-			// The claim is that of a decision, so it sets no terms.
-			return c.Resolve(WithAuthority(ctx, claim.Authority{MaxPayoutCents: getAuthority(ctx).MaxPayoutCents}), request, subject)
-		}
-	}
 	if conflict, isConflict := errors.AsType[*ConflictError](err); isConflict && conflict.Code == CodeRulesInactive && request.AllowDecrease {
 		// Rules version 2 allows every decrease, and rejects the member.
 		request.AllowDecrease = false
@@ -64,6 +50,22 @@ func (c *Client) Resolve(ctx context.Context, request record.ResolutionRequest, 
 		return nil, newUnknownOutcomeError(err)
 	}
 	return new(proven.buildEvent()), nil
+}
+
+// attachClaim gives the resolution s the claim of the decision at recordIndex, while s keeps its position in its history.
+// The checker needs that claim if the policy declares facts or the decision predates format 2. It sets no terms,
+// so the token of s stays as it is.
+func (b *submitter) attachClaim(s *submission, recordIndex uint64) {
+	subject, err := b.committee.fetchClaim(s.ctx, recordIndex)
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if err != nil {
+		b.failLocked(s, err)
+	} else if !s.isFinished {
+		s.encoded, s.isPrepared = subject.Encode(), true
+		b.unadmittedBytes += len(s.encoded)
+		b.scheduleLocked(s.history)
+	}
 }
 
 // fetchClaim returns the claim of the decision at recordIndex.
