@@ -1,8 +1,9 @@
 # The benchmark counted a correct commit as contested
 
-**Found by** an independent model tester of the decision rule.
+**Found by** an independent model tester of the decision rule, who read the code.
 
-**Symptom.** With `amount_jitter: 0.012`, `quorate bench` reported one `contested_commits` on a healthy cluster.
+**Symptom.** On seeded ballots whose amounts vary by 1.2%, the check behind `contested_commits` counted commits that the rule allows.
+No real run showed this. The counts that the tester saw came from nodes that had been started without the benchmark's `--scenario`.
 
 **Cause.** Its check measured agreement in both directions from one ballot. The rule uses a window above the lowest amount, and counts no rival that agrees with the median.
 

@@ -60,6 +60,17 @@ func (r *csvReader) readRow() (Row, error) {
 		cells, text, err := r.readRecord()
 		if syntax, ok := errors.AsType[*csv.ParseError](err); ok {
 			row := r.newRow(syntax.StartLine, cells)
+			// The byte-order mark of a concatenated export precedes the quote of its first heading.
+			if headings, err := newRecordReader(strings.NewReader(strings.TrimLeft(text, "\n"+byteOrderMark)), r.delimiter).Read(); err == nil && newHeader(headings, r.delimiter) != nil {
+				if _, err := r.adoptHeader(headings); err != nil {
+					return Row{}, err
+				}
+				r.isFragment = false
+				continue
+			}
+			if r.findColumn("claim_id") >= len(cells) {
+				row.possibleIDs = strings.FieldsFunc(text, func(character rune) bool { return character == r.delimiter || character == '"' })
+			}
 			row.Err = fmt.Errorf("%s: %w", r.describeColumn(len(cells)), syntax.Err)
 			if syntax.Line > syntax.StartLine {
 				// The following lines may be the rest of a narrative, and must not become claims.

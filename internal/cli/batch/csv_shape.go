@@ -3,6 +3,7 @@ package batch
 import (
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -10,7 +11,7 @@ import (
 // claim has six, and one of them may be empty or invalid.
 const minValueCells = 5
 
-// minNonDateCells counts the coverage type, the narrative, and two of the ID and the amounts.
+// minNonDateCells counts the coverage type and the three amounts.
 const minNonDateCells = 4
 
 // valueCellPattern matches a date or an amount in any accepted or refused notation.
@@ -24,9 +25,14 @@ func hasClaimShape(line string, delimiter rune) bool {
 
 // hasClaimCells requires only one amount, because another one such as 20000000 looks like a date.
 func hasClaimCells(cells []string) bool {
-	dateCount := countCells(cells, isDateCell)
-	return len(cells) >= requiredFieldCount && dateCount >= 2 && dateCount <= len(cells)-minNonDateCells && slices.ContainsFunc(cells, isAmountCell) &&
-		countCells(cells, valueCellPattern.MatchString) >= minValueCells
+	return len(cells) >= requiredFieldCount && countCells(cells, isDateCell) >= 2 && slices.ContainsFunc(cells, isAmountCell) &&
+		countCells(cells, isUnambiguousDateCell) <= len(cells)-minNonDateCells && countCells(cells, valueCellPattern.MatchString) >= minValueCells
+}
+
+// isUnambiguousDateCell excludes a number such as 20270124, which may be an ID or an amount.
+func isUnambiguousDateCell(cell string) bool {
+	_, err := strconv.ParseFloat(strings.Trim(cell, "\" \n"), 64)
+	return err != nil && isDateCell(cell)
 }
 
 func isAmountCell(cell string) bool {

@@ -88,3 +88,9 @@ func TestLineThatJoinsARowToAnotherRowOrAHeaderStopsTheRun(t *testing.T) {
 		}
 	}
 }
+
+func TestRowWhoseNumbersLookLikeDatesIsNotHidden(t *testing.T) {
+	const hiddenRow = "20270124,2027-01-03,19500000,home,20000000,100000,2026-06-01,2027-05-31,Flood"
+	requirePrefixes(t, describeRows(hiddenRow+"\n"+csvHeader+formatCSVRow("B"), ReadOptions{}), "fatal: row 1 has the cells of a claim")
+	requirePrefixes(t, describeRows(csvHeader+formatCSVLine("A", `"Hail.`)+hiddenRow+"\"\n", ReadOptions{}), "fatal: row 2: column I (narrative): line 2 of the cell")
+}

@@ -35,7 +35,8 @@ func TestClaimIDThatWasConvertedToANumberIsRefused(t *testing.T) {
 
 func TestEachHeaderOfJoinedExportsAppliesToItsRows(t *testing.T) {
 	swap := strings.NewReplacer("limit", "deductible", "deductible", "limit", "2500000,50000", "50000,2500000").Replace
-	for _, header := range []string{swap(csvHeader), "\ufeff" + swap(csvHeader), strings.ToUpper(swap(csvHeader))} {
+	quotedHeader := strings.Replace(swap(csvHeader), "claim_id", `"claim_id"`, 1)
+	for _, header := range []string{swap(csvHeader), "\ufeff" + swap(csvHeader), "\ufeff" + quotedHeader, "\n\ufeff" + quotedHeader, strings.ToUpper(swap(csvHeader))} {
 		var claims []*claim.Claim
 		for row, err := range ReadRows(strings.NewReader(csvHeader+formatCSVRow("A")+header+swap(formatCSVRow("B"))), ReadOptions{}) {
 			require.NoError(t, errors.Join(err, row.Err))
@@ -46,7 +47,6 @@ func TestEachHeaderOfJoinedExportsAppliesToItsRows(t *testing.T) {
 	for _, header := range []string{
 		strings.Replace(csvHeader, "claimed_cents", "claimed_dollars", 1),
 		"id,date,amount,type,deductible,limit,from,to,text\n",
-		"\ufeff" + strings.Replace(swap(csvHeader), "claim_id", `"claim_id"`, 1),
 	} {
 		requirePrefixes(t, describeRows(csvHeader+formatCSVRow("A")+header+formatCSVRow("B"), ReadOptions{}), "row 2 A: <nil>", "fatal: row 3")
 	}

@@ -50,7 +50,7 @@ func newLinesReader(input *bufio.Reader) rowReader {
 			if err != nil && !errors.Is(err, io.EOF) {
 				return Row{}, fmt.Errorf("line %d: %w", lineNumber, err)
 			}
-			if line = bytes.TrimSpace(line); len(line) > 0 {
+			if line = bytes.TrimSpace(bytes.TrimPrefix(line, []byte(byteOrderMark))); len(line) > 0 {
 				return parseJSONRow(fmt.Sprintf("line %d", lineNumber), line), nil
 			}
 			if err != nil {

@@ -22,6 +22,8 @@ import (
 // claim.MaxBytes and this size is a row error; a longer one ends the input.
 const maxRecordBytes = 4 << 20
 
+const byteOrderMark = "\ufeff"
+
 var errRecordTooLarge = fmt.Errorf("record exceeds %d bytes", maxRecordBytes)
 
 // ReadOptions resolves what a file leaves ambiguous. The zero value guesses nothing.

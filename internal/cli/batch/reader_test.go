@@ -228,3 +228,7 @@ func BenchmarkReadRows(b *testing.B) {
 		})
 	}
 }
+
+func TestConcatenatedJSONLinesMayHaveByteOrderMarks(t *testing.T) {
+	requirePrefixes(t, describeRows("\ufeff"+formatJSON("A")+"\n\ufeff"+formatJSON("B")+"\n", ReadOptions{}), "line 1 A: <nil>", "line 2 B: <nil>")
+}

@@ -55,13 +55,16 @@ func NewRetrier(retryTimeout time.Duration) func(ctx context.Context, send func(
 func (p *poster) sendWithRetries(ctx context.Context, send func(context.Context) error) error {
 	// The first response can take as long as the models do, so a connection already counts as one.
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { p.hasResponded.Store(true) }})
-	backoff, lastSuccessCount, lastProgressTime := initialBackoff, p.successCount.Load(), time.Now()
+	backoff, lastSuccessCount := initialBackoff, p.successCount.Load()
+	// firstFailureTime follows the last success. A request can wait for a decision until shortly before it fails.
+	var firstFailureTime time.Time
 	for ctx.Err() == nil {
 		err := send(ctx)
 		if !errors.Is(err, api.ErrUnreachable) {
 			p.hasResponded.Store(true)
 		}
-		switch isPending := errors.Is(err, client.ErrPending); {
+		isPending := errors.Is(err, client.ErrPending)
+		switch {
 		case err == nil || isPending:
 			p.successCount.Add(1)
 			if !isPending {
@@ -73,10 +76,13 @@ func (p *poster) sendWithRetries(ctx context.Context, send func(context.Context)
 			// A gateway that has never responded is more likely a wrong URL than an outage.
 			return err
 		}
-		if count := p.successCount.Load(); count != lastSuccessCount {
-			lastSuccessCount, lastProgressTime = count, time.Now()
-		} else if time.Since(lastProgressTime) >= p.retryTimeout {
-			return fmt.Errorf("no request succeeded within the retry timeout of %v: %w", p.retryTimeout, err)
+		if !isPending {
+			if count := p.successCount.Load(); count != lastSuccessCount || firstFailureTime.IsZero() {
+				lastSuccessCount, firstFailureTime = count, time.Now()
+			}
+			if time.Since(firstFailureTime) >= p.retryTimeout {
+				return fmt.Errorf("no request succeeded within the retry timeout of %v: %w", p.retryTimeout, err)
+			}
 		}
 		retryDelay := rand.N(backoff)
 		if problem, ok := errors.AsType[*api.Problem](err); ok {

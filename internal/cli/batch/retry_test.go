@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -33,4 +34,27 @@ func TestGatewayThatStopsBeforeItsFirstResponseIsRetried(t *testing.T) {
 		return response.Body.Close()
 	}))
 	require.EqualValues(t, 2, requestCount.Load())
+}
+
+func TestRetryTimeoutExcludesTheWaitBeforeTheFirstFailure(t *testing.T) {
+	for outage, expected := range map[time.Duration]error{2 * time.Second: nil, time.Minute: client.ErrUnavailable} {
+		for pendingCount := range 2 {
+			synctest.Test(t, func(t *testing.T) {
+				var outageEnd time.Time
+				require.ErrorIs(t, NewRetrier(7*time.Second)(t.Context(), func(context.Context) error {
+					if pendingCount--; pendingCount >= 0 {
+						return client.ErrPending
+					}
+					if outageEnd.IsZero() {
+						time.Sleep(8 * time.Second)
+						outageEnd = time.Now().Add(outage)
+					}
+					if time.Now().Before(outageEnd) {
+						return client.ErrUnavailable
+					}
+					return nil
+				}), expected)
+			})
+		}
+	}
 }

@@ -160,7 +160,9 @@ func (s *submitter) runTask(ctx context.Context, current, predecessor, previousA
 		<-predecessor.admitted
 		current.skipAfterFailure(predecessor.failedLocation)
 	}
-	if current.Err == nil && !current.isAdmitted {
+	// A later amendment would supersede an abort before its retry.
+	isPipelined := current.isAmendment() && !s.retriesAborted
+	if current.Err == nil && !current.isAdmitted && isPipelined {
 		s.postAmendments(ctx, current)
 	}
 	if current.Err == nil && !current.isAdmitted {
@@ -169,7 +171,7 @@ func (s *submitter) runTask(ctx context.Context, current, predecessor, previousA
 		}
 		// An amendment returns at admission, so that a long history is decided
 		// concurrently. Other rows, the common case, need only one request.
-		s.postTask(ctx, current, current.isAmendment())
+		s.postTask(ctx, current, isPipelined)
 	}
 	if current.Err != nil && current.failedLocation == "" {
 		current.failedLocation = current.Location

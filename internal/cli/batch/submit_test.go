@@ -261,3 +261,30 @@ func TestCSVOutputShowsNoPayoutForAHeldDecision(t *testing.T) {
 	}
 	require.Equal(t, ",,,0,semantic_commit,approve,,,,,false,payout_decrease,5,false,keep,7", strings.Join(formatCells(Outcome{Result: result}), ","))
 }
+
+func TestAbortedAmendmentIsRetriedBeforeTheNextOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gateway := newFakeGateway(injectNothing)
+		gateway.editDecision = func(decision *claim.Decision) {
+			if decision.ClaimID != "A~1" || decision.Attempt > 1 {
+				decision.Outcome = claim.SemanticCommit
+			}
+		}
+		rows, options := readLines(formatJSON("A"), formatJSON("A~1"), formatJSON("A~2")), SubmitOptions{Concurrency: 50, RetriesAborted: true}
+		require.NoError(t, Submit(t.Context(), gateway, rows, options, func(outcome Outcome) error { return outcome.Err }))
+		require.Equal(t, []string{"A#1", "A~1#1", "A~1#2", "A~2#1"}, gateway.admissions)
+	})
+}
+
+func TestBareQuoteBeforeTheClaimIDSkipsTheRestOfItsHistory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		formatLine := func(narrative, line string) string {
+			return narrative + "," + line[:strings.LastIndexByte(line, ',')]
+		}
+		gateway := newFakeGateway(injectNothing)
+		_, err := collectOutcomes(t.Context(), gateway, readLines(formatLine("attempt,narrative", csvHeader), formatLine(`1,"Theft, at night"`, formatCSVLine("A", "")),
+			formatLine(`1,A 55" TV`, formatCSVLine("A~1", "")), formatLine(`1,"Found, later"`, formatCSVLine("A~2", ""))))
+		require.NoError(t, err)
+		require.Equal(t, []string{"A#1"}, gateway.admissions)
+	})
+}

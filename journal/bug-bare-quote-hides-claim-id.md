@@ -1,0 +1,13 @@
+# A bare quote before the claim ID let later amendments proceed
+
+**Found by** an independent model tester of the clients.
+
+**Symptom.** The row of `A~1` had `55" TV` in a column before `claim_id`. `A~2` was admitted, so the corrected `A~1` followed it and replaced its total.
+
+**Cause.** The CSV parser returns no cell after a syntax error, so the history of the failed row was unknown.
+
+**Fix.** Each piece of such a line, between delimiters and quotes, counts as a possible claim ID.
+
+**Cost.** A history whose ID equals another cell of that line is skipped too, until the row is corrected.
+
+**Test.** `TestBareQuoteBeforeTheClaimIDSkipsTheRestOfItsHistory` in `internal/cli/batch`.
