@@ -43,7 +43,7 @@ type endpoint struct {
 }
 
 func newEndpoint(config *configuration, client *http.Client, limiter *requestLimiter, allowSimulator bool) (*endpoint, error) {
-	parsed, err := parsePromptTemplate(config.promptTemplate)
+	parsed, err := template.New("prompt_file").Parse(config.promptTemplate)
 	if err != nil {
 		return nil, err
 	}
@@ -156,6 +156,7 @@ func (e *endpoint) exchangeMessages(ctx context.Context, chat chatRequest) (*com
 		return nil, newTransportError(err)
 	}
 	request.Header = e.header.Clone()
+	request.Host = cmp.Or(e.header.Get("Host"), request.Host) // net/http ignores that entry of Header.
 	if chat.isStreamed {
 		request.Header.Add("Accept", "text/event-stream")
 	}

@@ -335,3 +335,20 @@ func TestSearchesOfAnUnchangedContextAreReused(t *testing.T) {
 		require.Zero(t, fillerCount.Load())
 	})
 }
+
+func TestTruncationOfByteTokensIsDetectedWithoutUsage(t *testing.T) {
+	const contextTokens = 8192
+	result := evaluateClaim(t, addSetting(`"context_tokens": 8192`), strings.Repeat("አደጋ", 1000)+" staged", func(_ *http.Request, body string) response {
+		// Each byte of this script is one token.
+		if strings.Count(body, "አደጋ")*len("አደጋ") > contextTokens {
+			return buildCompletion(approval, "stop", 0)
+		}
+		return buildCompletion(denial, "stop", 0)
+	})
+	knownissue.ExpectFailure(t, "bug-byte-tokens-exceed-estimate.md", func(t testing.TB) { require.ErrorIs(t, result.Cause, model.ErrPromptTruncated) })
+}
+
+func TestChinesePromptWithinTheContextVotesWithoutUsage(t *testing.T) {
+	result := evaluateClaim(t, addSetting(`"context_tokens": 8192`), strings.Repeat("撞了车", 1000), serveInOrder(buildCompletion(denial, "stop", 0)))
+	require.Empty(t, result.AbstentionReason)
+}

@@ -39,17 +39,6 @@ type prompt struct {
 	replySchema jsontext.Value
 }
 
-// parsePromptTemplate also renders the template once, so that a reference to an
-// unknown field fails when the settings load and not on every claim.
-func parsePromptTemplate(text string) (*template.Template, error) {
-	parsed, err := template.New("prompt_file").Parse(text)
-	if err != nil {
-		return nil, err
-	}
-	_, err = renderPrompt(parsed, checker.GetDefaultPolicy())
-	return parsed, err
-}
-
 func renderPrompt(source *template.Template, policy *checker.Policy) (*prompt, error) {
 	var text bytes.Buffer
 	if err := source.Execute(&text, promptData{Rules: policy.GetRules(), Codes: policy.GetCodes(), Facts: policy.GetFacts()}); err != nil {

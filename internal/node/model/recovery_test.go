@@ -227,6 +227,19 @@ func TestPromptThatFailsUnderThePolicyIsIgnoredOrReported(t *testing.T) {
 	})
 }
 
+func TestPromptThatRendersOnlyUnderThePolicyInForceIsValid(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := startIdleNode(t, serveInOrder(buildReply(approval)))
+		n.hasFact.Store(true)
+		n.requireAvailability(time.Second, true)
+		n.writeFile("prompt", "Consider {{(index .Facts 0).Name}}.")
+		n.requireAvailability(15*time.Second, true)
+		require.Contains(t, n.readLogged(), "model settings reloaded")
+		_, err := model.OpenReloadable(filepath.Join(n.directory, "model.json"), false)
+		require.NoError(t, err, "a restart accepts the same files")
+	})
+}
+
 func TestSurplusResponseBytesAreRedacted(t *testing.T) {
 	for _, prefix := range []string{"", "HTTP/1.1 200 OK\r\n", "HTTP/1.1 200 OK\r\nContent-Length: 1\r\n\r\n{"} {
 		synctest.Test(t, func(t *testing.T) {

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -97,8 +98,9 @@ func (r *reloadable) loadEndpointLocked() (hasChanged bool, err error) {
 		return false, err
 	}
 	loaded, err := newEndpoint(config, r.client, &r.limiter, r.allowSimulator)
-	if policy := r.policy.Load(); err == nil && policy != nil {
-		_, err = loaded.getPrompt(policy)
+	// At the first load the policy is unknown, and another one may refuse a valid template.
+	if err == nil && r.current != nil {
+		_, err = loaded.getPrompt(cmp.Or(r.policy.Load(), checker.GetDefaultPolicy()))
 	}
 	if err != nil {
 		return false, err

@@ -128,6 +128,15 @@ func TestRequestFormat(t *testing.T) {
 	require.Equal(t, "Bearer "+secretKey, (<-requests).Header.Get("Authorization"))
 }
 
+func TestConfiguredHostHeaderIsSent(t *testing.T) {
+	f := newFixture(t, func(writer http.ResponseWriter, request *http.Request) {
+		fmt.Fprint(writer, strings.Replace(goodCompletion, "answer", request.Host, 1))
+	})
+	reply, err := askModel(t.Context(), f.openModel(`"headers":{"host":"model-b.invalid"}`))
+	require.NoError(t, err)
+	require.Equal(t, "model-b.invalid", string(reply.Text))
+}
+
 func TestUnusableResponsesAreErrors(t *testing.T) {
 	editCompletion := func(old, replacement string) string { return strings.Replace(goodCompletion, old, replacement, 1) }
 	for _, test := range []struct {
@@ -248,6 +257,7 @@ func TestInvalidSettingsNameTheKeyAndNoSecret(t *testing.T) {
 		`"extra_body":{"stream":true}`:                       "extra_body",
 		`"headers":{"X":"\n` + secretKey + `"}`:              "headers",
 		`"headers":{"authorization":"` + secretKey + `"}`:    "api_key_file",
+		`"headers":{"Host":"a/b"}`:                           "headers",
 		`"max_retries":null`:                                 "max_retries",
 		`"prompt_file":"absent"`:                             "prompt_file",
 		`"api_key":"` + secretKey + `"`:                      "api_key",

@@ -171,7 +171,7 @@ func (s *Settings) validateFields() error {
 // validateAdditions never repeats a header's value in an error, because it may be a credential.
 func (s *Settings) validateAdditions() error {
 	for name, value := range s.Headers {
-		if !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value) {
+		if !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value) || strings.EqualFold(name, "Host") && !httpguts.ValidHostHeader(value) {
 			return fmt.Errorf("headers: the name or the value of %q is not valid in HTTP", name)
 		}
 		if strings.EqualFold(name, cmp.Or(s.APIKeyHeader, "Authorization")) {
