@@ -157,7 +157,7 @@ func (r *race) makeBackupCall(ctx context.Context, call model.Call) Evaluation {
 		if reason := r.waitForSlot(ctx); reason != "" {
 			return Evaluation{AbstentionReason: reason}
 		}
-		reply, err := r.evaluator.callInSlot(ctx, hedgeCall, call)
+		reply, err := r.evaluator.callInSlot(ctx, hedgeCall, call, true)
 		failure, isFailure := errors.AsType[*model.EndpointError](err)
 		backOff := minBackOff << min(call.RetryCount, maxBackOffExponent)
 		mayRetry := isFailure && failure.IsTransient && failure.RetryAfter <= backupMargin && call.RetryCount < *r.settings.MaxRetries

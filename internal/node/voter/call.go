@@ -46,15 +46,24 @@ func (r *race) callWithRetries() Evaluation {
 		defer e.mutex.Unlock()
 		r.finishBallotProbe(nil)
 	}()
+	// lastSuspicion is that of the latest failure. isRejectionCounted is true once the limiter has seen a rejection of this ballot.
+	lastSuspicion, isRejectionCounted := &suspicion{}, false
 	for wasRateLimited := false; ; kind = retryCall {
 		// The first request ignores an outage, which may have ended before a probe can show it.
 		if call.RetryCount > 0 && !r.waitForEndpoint() {
 			return Evaluation{AbstentionReason: ReasonModelUnavailable}
 		}
+		e.lockState()
+		if lastSuspicion.isConfirmed {
+			// The outage has caused the failures so far, and has reset the limit. The ballots that it held are a new burst.
+			isRejectionCounted = false
+		}
+		e.mutex.Unlock()
+		r.waitForPacer()
 		if reason := r.waitForSlot(r.ctx); reason != "" {
 			return Evaluation{AbstentionReason: reason}
 		}
-		reply, err := r.makePrimaryCall(kind, call)
+		reply, err := r.makePrimaryCall(kind, call, isRejectionCounted || r.attempt.isSecondBallot())
 		failure, isFailure := errors.AsType[*model.EndpointError](err)
 		if !isFailure {
 			if r.lastFailure != nil && r.ctx.Err() == nil {
@@ -67,13 +76,20 @@ func (r *race) callWithRetries() Evaluation {
 			return e.evaluateAndRecordReply(r.ctx, call, reply, err)
 		}
 		wasRateLimited = wasRateLimited || failure.IsRateLimited
+		if failure.IsRateLimited && !isRejectionCounted {
+			retryCount, isRejectionCounted = 0, true // The earlier failures had another cause.
+		}
 		call.RetryCount++
 		r.hasFailedCall.Store(true)
 		e.lockState()
 		r.lastFailure, r.lastFailureTime = failure, e.now
 		r.finishBallotProbe(err)
+		if failure.IsRateLimited && e.now < r.getLastCallTime() {
+			e.pacer.recordRejection(e.now, r.callStartTime)
+		}
 		e.raiseSuspicion()
-		suspicion, remainingTime := e.outage.suspicion, r.deadline-e.timeoutTime
+		lastSuspicion = e.outage.suspicion
+		remainingTime := r.deadline - e.timeoutTime
 		isOutage := e.outage.isConfirmed()
 		e.mutex.Unlock()
 		if isOutage {
@@ -88,7 +104,7 @@ func (r *race) callWithRetries() Evaluation {
 		// A delay beyond the deadline is not awaited, so that no replica waits for the abstention.
 		mayRetry := failure.IsTransient && retryCount <= *r.settings.MaxRetries && max(backOff, failure.RetryAfter) < remainingTime
 		isFirstFailure := call.RetryCount == 1
-		if mayRetry && !r.waitForRetry(backOff, failure.RetryAfter, suspicion, isFirstFailure) || !mayRetry && !r.waitForRecovery(r.ctx, suspicion, isFirstFailure) {
+		if mayRetry && !r.waitForRetry(backOff, failure.RetryAfter, lastSuspicion, isFirstFailure) || !mayRetry && !r.waitForRecovery(r.ctx, lastSuspicion, isFirstFailure) {
 			return EvaluateReply(call, reply, err)
 		}
 	}
@@ -123,14 +139,14 @@ func (r *race) waitForEndpoint() bool {
 }
 
 // makePrimaryCall requires a slot.
-func (r *race) makePrimaryCall(kind callKind, call model.Call) (model.Reply, error) {
+func (r *race) makePrimaryCall(kind callKind, call model.Call, isFurtherCall bool) (model.Reply, error) {
 	e := r.evaluator
 	e.lockState()
 	r.callStartTime = e.now
 	e.mutex.Unlock()
 	r.isCallInFlight.Store(true)
 	defer r.isCallInFlight.Store(false)
-	return e.callInSlot(r.ctx, kind, call)
+	return e.callInSlot(r.ctx, kind, call, isFurtherCall)
 }
 
 // waitForSlot takes a slot for a primary or backup call, or returns the reason to abstain. Second ballots
@@ -150,10 +166,7 @@ func (r *race) waitForSlot(ctx context.Context) (abstentionReason string) {
 	if request == nil {
 		return ""
 	}
-	select {
-	case <-request.granted:
-	case <-ctx.Done():
-	}
+	r.waitForGrant(ctx, request)
 	e.lockState()
 	defer e.mutex.Unlock()
 	switch {
@@ -169,9 +182,32 @@ func (r *race) waitForSlot(ctx context.Context) (abstentionReason string) {
 	return abstentionReason
 }
 
+// waitForGrant returns once request is granted or ctx has ended. An undecided ballot exceeds a learned limit from its last call time,
+// but not within the answer window. Rejections that do not depend on the calls in flight can make that limit far too low.
+func (r *race) waitForGrant(ctx context.Context, request *slotRequest) {
+	e := r.evaluator
+	for {
+		var exemption <-chan time.Time
+		e.lockState()
+		if duration := max(r.getLastCallTime(), r.startTime+r.attempt.Policy.GetAnswerWindow()) - e.now; duration > 0 {
+			exemption = time.After(max(duration, updateInterval)) // duration does not shrink while ordering stalls.
+		} else if !r.attempt.isDecided.Load() && !r.attempt.isWaiting.Load() {
+			e.limiter.grantBeyondLearnedLimit(e.now, request)
+		}
+		e.mutex.Unlock()
+		select {
+		case <-request.granted:
+			return
+		case <-ctx.Done():
+			return
+		case <-exemption:
+		}
+	}
+}
+
 // callInSlot makes one call in a slot that the caller has taken. It releases the slot, and updates
-// the measurements of the endpoint.
-func (e *ModelEvaluator) callInSlot(ctx context.Context, kind callKind, call model.Call) (model.Reply, error) {
+// the measurements of the endpoint. isFurtherCall is true if another call may already have shown that the endpoint rejects this claim.
+func (e *ModelEvaluator) callInSlot(ctx context.Context, kind callKind, call model.Call, isFurtherCall bool) (model.Reply, error) {
 	e.lockState()
 	sample := &latencySample{startTime: e.now}
 	e.limiter.startedCount++
@@ -202,7 +238,7 @@ func (e *ModelEvaluator) callInSlot(ctx context.Context, kind callKind, call mod
 	case !isFailure:
 		e.limiter.canceledCount++
 	case failure.IsRateLimited && !e.outage.isConfirmed():
-		if e.limiter.recordRejection(e.now, kind != firstCall); e.limiter.learnedLimit != 0 && e.now < e.limiter.confirmationEndTime {
+		if e.limiter.recordRejection(e.now, isFurtherCall); e.limiter.learnedLimit != 0 && e.now < e.limiter.confirmationEndTime {
 			err = fmt.Errorf("%w: %w", errConcurrencyExceeded, err)
 		}
 	}

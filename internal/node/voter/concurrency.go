@@ -131,6 +131,15 @@ func (l *concurrencyLimiter) grantRequests(now time.Duration) {
 	}
 }
 
+// grantBeyondLearnedLimit grants request if it still waits and the ceiling allows another call.
+func (l *concurrencyLimiter) grantBeyondLearnedLimit(now time.Duration, request *slotRequest) {
+	if index := slices.Index(l.requests, request); index >= 0 && l.inFlightCount < l.ceiling {
+		l.requests = slices.Delete(l.requests, index, index+1)
+		l.takeSlot(now)
+		close(request.granted)
+	}
+}
+
 // recordRejection takes a rate-limit response to a call that still holds its slot. If
 // the node's other calls are the likely cause, the limit becomes the number of those calls. A further
 // call for the same claim never establishes a limit, and lowers only a confirmed one, if it took the last slot.

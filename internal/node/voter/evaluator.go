@@ -67,6 +67,7 @@ type ModelEvaluator struct {
 	startTime         time.Time
 	pauses            timing.PauseDetector
 	limiter           concurrencyLimiter
+	pacer             callPacer
 	hedging           hedgingState
 	outage            outageDetector
 	isOrderingStalled bool
@@ -86,6 +87,7 @@ func NewModelEvaluator(config EvaluatorConfig) *ModelEvaluator {
 	for _, reason := range ListAbstentionReasons() {
 		e.logSamplers[reason] = &rate.Sometimes{Interval: logInterval}
 	}
+	e.pacer.queue.ceiling = 1
 	e.metrics = newMetrics(e)
 	e.updateState(ctx)
 	e.workers.Go(func() {

@@ -46,7 +46,7 @@ func (r *race) startDueCalls() {
 		r.extraCallCount++
 		call := r.newCall(r.extraCallCount)
 		r.startCall(false, func() Evaluation {
-			reply, err := e.callInSlot(r.extraContext, kind, call)
+			reply, err := e.callInSlot(r.extraContext, kind, call, true)
 			return EvaluateReply(call, reply, err)
 		})
 	}

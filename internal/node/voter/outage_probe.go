@@ -126,7 +126,9 @@ func (e *ModelEvaluator) probeEndpoint(ctx context.Context, call model.Call) {
 		e.raiseSuspicion()
 	case o.suspicion == nil:
 	case !failure.IsRateLimited || !o.suspicion.recordRejectedProbe(e.limiter.inFlightCount):
-		e.recordFailedProbe(err)
+		if e.recordFailedProbe(err); failure.IsRateLimited {
+			e.recordRateLimitedProbe(startTime)
+		}
 		if o.isConfirmed() {
 			o.retryAfterTime = e.now + min(failure.RetryAfter, maxProbeInterval)
 		}

@@ -3,11 +3,14 @@ package voter
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/internal/node/model"
@@ -74,8 +77,9 @@ func TestOneFastReplyIsNoEvidenceOfALastingQueue(t *testing.T) {
 	})
 }
 
-func TestBurstIsAnsweredIfRejectionsCountTowardTheRateLimit(t *testing.T) {
-	runWithLoadFixture(t, "models: {defaults: {"+formatConstantLatency(time.Second)+"}}", func(t *testing.T, f *loadFixture) {
+// countLossesIfRejectionsCount returns the unanswered ballots of 130, on an endpoint whose rate limit includes rejected requests.
+func countLossesIfRejectionsCount(t *testing.T, latency time.Duration) (lostCount int64) {
+	runWithLoadFixture(t, "models: {defaults: {"+formatConstantLatency(latency)+"}}", func(t *testing.T, f *loadFixture) {
 		const maxRequestCount, period = 30, 5 * time.Second
 		var recentCount atomic.Int64
 		f.intercept = func(context.Context, model.Call) error {
@@ -92,6 +96,93 @@ func TestBurstIsAnsweredIfRejectionsCountTowardTheRateLimit(t *testing.T) {
 			}
 		}
 		f.ballots.Wait()
-		knownissue.ExpectFailure(t, "bug-retries-sustain-rate-limit.md", func(t testing.TB) { require.Zero(t, f.startedCount.Load()-f.answeredCount.Load()) })
+		lostCount = f.startedCount.Load() - f.answeredCount.Load()
+	})
+	return lostCount
+}
+
+func TestBurstIsAnsweredIfRejectionsCountTowardTheRateLimit(t *testing.T) {
+	require.Zero(t, countLossesIfRejectionsCount(t, time.Second))
+}
+
+func TestBurstOfASlowModelIsAnsweredIfRejectionsCountTowardTheRateLimit(t *testing.T) {
+	lostCount := countLossesIfRejectionsCount(t, 8*time.Second)
+	knownissue.ExpectFailure(t, "bug-retries-sustain-rate-limit.md", func(t testing.TB) { require.Zero(t, lostCount) })
+}
+
+func TestBallotsOfAnOutageAreAnsweredByARateLimitedEndpoint(t *testing.T) {
+	errUnavailable := &model.EndpointError{Cause: errors.New("HTTP 503"), IsTransient: true}
+	for _, outageDuration := range []time.Duration{time.Second, 8 * time.Second} {
+		t.Run(outageDuration.String(), func(t *testing.T) {
+			runWithLoadFixture(t, "models: {defaults: {"+formatConstantLatency(time.Second)+"}}", func(t *testing.T, f *loadFixture) {
+				const slotCount, ballotCount = 8, 48
+				slots := make(chan struct{}, slotCount)
+				var isDown atomic.Bool
+				f.intercept = func(context.Context, model.Call) error {
+					if isDown.Load() {
+						return errUnavailable
+					}
+					select {
+					case slots <- struct{}{}:
+						time.AfterFunc(time.Second-time.Millisecond, func() { <-slots })
+						return nil
+					default:
+						return errRateLimited
+					}
+				}
+				f.evaluateBallot(firstOrdinal)
+				isDown.Store(true)
+				for range ballotCount {
+					f.ballots.Go(func() { f.evaluateBallot(firstOrdinal) })
+				}
+				time.Sleep(outageDuration)
+				isDown.Store(false)
+				f.ballots.Wait()
+				require.Equal(t, f.startedCount.Load(), f.answeredCount.Load())
+			})
+		})
+	}
+}
+
+func TestBallotExceedsOnlyALearnedLimitBeforeItsExpiry(t *testing.T) {
+	const ballotCount, rejectionEndTime = 48, 14 * time.Second
+	for _, maxConcurrency := range []int{64, 8} {
+		document := fmt.Sprintf("models: {defaults: {%s}, settings: {max_concurrency: %d}}", formatConstantLatency(time.Second), maxConcurrency)
+		runWithLoadFixture(t, document, func(t *testing.T, f *loadFixture) {
+			f.intercept = func(context.Context, model.Call) error {
+				inFlightCount := int(f.inFlightCount.Load())
+				assert.LessOrEqual(t, inFlightCount, maxConcurrency+1, "only a probe may exceed max_concurrency")
+				if inFlightCount > 1 && time.Since(f.startTime) < rejectionEndTime {
+					return errRateLimited
+				}
+				return nil
+			}
+			if lostCount := f.countLossesOfBurst(ballotCount); maxConcurrency >= ballotCount {
+				require.Zero(t, lostCount)
+			}
+		})
+	}
+}
+
+func (f *loadFixture) countLossesOfBurst(ballotCount int) int64 {
+	for range ballotCount {
+		f.ballots.Go(func() { f.evaluateBallot(firstOrdinal) })
+		time.Sleep(time.Millisecond)
+	}
+	f.ballots.Wait()
+	return f.startedCount.Load() - f.answeredCount.Load()
+}
+
+func TestBurstIsAnsweredByAnEndpointThatRequiresEvenSpacing(t *testing.T) {
+	runWithLoadFixture(t, "models: {defaults: {"+formatConstantLatency(time.Second)+"}}", func(t *testing.T, f *loadFixture) {
+		limiter := rate.NewLimiter(6, 1)
+		f.intercept = func(context.Context, model.Call) error {
+			if !limiter.Allow() {
+				return errRateLimited
+			}
+			return nil
+		}
+		lostCount := f.countLossesOfBurst(80)
+		knownissue.ExpectFailure(t, "bug-learned-limit-drops-dissent.md", func(t testing.TB) { require.Zero(t, lostCount) })
 	})
 }
