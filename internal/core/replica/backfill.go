@@ -20,7 +20,7 @@ type incompleteArchive interface {
 }
 
 // archiveBackfill fetches the claims and votes of the commits that a snapshot skipped. It runs
-// while the replica is ready or halted, and starts with the newest, because ballots await the claims of open attempts.
+// while the replica is ready, halted or stalled, and starts with the newest, because ballots await the claims of open attempts.
 type archiveBackfill struct {
 	archive incompleteArchive
 	peers   peerTable

@@ -37,6 +37,8 @@ type executor struct {
 	// isVoting holds while the ledger is recent enough to vote.
 	isVoting  bool
 	hostState HostState
+	// recoveryProgress watches the commit index while the replica neither votes nor downloads a snapshot.
+	recoveryProgress stallDetector
 	// lag is the time for which the last executed commit had waited.
 	lag time.Duration
 	// roundAtCommit is that of the last executed commit.
@@ -126,9 +128,9 @@ func (e *executor) Receive(now time.Duration, peer int, message Inbound) {
 	}
 }
 
-// mayBackfill includes a halted replica, whose store the operator may copy over those that hold the archive.
+// mayBackfill includes a halted or stalled replica, whose store the operator may copy over those that hold the archive.
 func (e *executor) mayBackfill() bool {
-	return e.isVoting || e.forkDetector.getProblem() != nil && !e.ledger.IsImporting()
+	return e.isVoting || (e.forkDetector.getProblem() != nil || e.recoveryProgress.isStalled) && !e.ledger.IsImporting()
 }
 
 func (e *executor) handleArchiveResponse(peer int, response *wire.ArchiveResponse) {
@@ -175,6 +177,7 @@ func (e *executor) Advance(now time.Duration) (Output, error) {
 	e.startEpoch()
 	e.advanceHistory()
 	e.signCheckpoints()
+	e.recoveryProgress.observeSize(now, e.ledger.GetCommitIndex(), !e.isVoting && e.transfer.state <= transferAwaitingOffer)
 	if e.mayBackfill() {
 		e.backfill.search.isDisabled = !e.isVoting
 		e.sendMessages(e.backfill.advanceFetch(now, e.GetMembership().GetFaultLimit()))

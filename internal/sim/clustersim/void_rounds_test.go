@@ -114,3 +114,27 @@ func TestEmptyReplicaFetchesTheGenerationThatARepeatedRestoreInherits(t *testing
 		require.EqualValues(t, 2, r.machines[0].process.GetCertified().Generation)
 	})
 }
+
+// Replicas 0 and 1 enter the generation, but cannot become ready. The operator then copies one of their stores.
+func TestRecoveringReplicaWithoutAQuorumFetchesTheArchive(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	t.Parallel()
+	runRestore(t, 1, 4, 40, func(r *restore) {
+		r.decideClaims(2)
+		r.runFor(4 * time.Minute)
+		waitUntil(t, r.simulation, time.Minute, func() bool { return r.machines[0].process.GetLedger().GetCommitIndex()%40 < 5 })
+		old := r.backUpDisks()
+		r.decideClaims(1)
+		void := r.backUpDisks()
+		r.acceptDisks(old, nil)
+		r.runFor(2 * time.Second)
+		r.restoreDisks(slices.Replace(void, 0, 2, nil, nil), map[int]time.Duration{0: time.Second, 1: time.Second})
+		r.runFor(20 * time.Second)
+		for _, m := range r.machines[:2] {
+			require.False(t, isHalted(m) || isReady(m), r.describeMachines())
+			require.Positive(t, m.process.GetCounters().StateTransfers)
+			require.Nil(t, m.process.GetLedger().NextArchiveRequest())
+			require.Equal(t, readArchiveEntries(r.machines[3], 1), readArchiveEntries(m, 1))
+		}
+	})
+}
