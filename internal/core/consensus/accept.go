@@ -10,9 +10,12 @@ import (
 // maxRoundsAhead bounds how far above the quorum round a block or acknowledgement is kept.
 const maxRoundsAhead = 64
 
+// SetExtraRoundsAhead adds roundCount to maxRoundsAhead. A lower roundCount discards no round.
+func (c *Core) SetExtraRoundsAhead(roundCount uint64) { c.extraRoundsAhead = roundCount }
+
 // openRound returns the state of round, or nil if the core keeps nothing of that round.
 func (c *Core) openRound(epoch uint32, round uint64) *roundState {
-	if epoch != c.membership.Epoch || round <= c.dag.garbageRound || round > max(c.quorumRound+maxRoundsAhead, c.dag.getHighestRound()) {
+	if epoch != c.membership.Epoch || round <= c.dag.garbageRound || round > max(c.quorumRound+maxRoundsAhead+c.extraRoundsAhead, c.dag.getHighestRound()) {
 		return nil
 	}
 	return c.dag.extendTo(round)

@@ -60,6 +60,8 @@ type Core struct {
 	// quorumRound is the highest round with a quorum of accepted blocks, and quorumTime is when it rose.
 	quorumRound uint64
 	quorumTime  time.Duration
+	// extraRoundsAhead is set by SetExtraRoundsAhead.
+	extraRoundsAhead uint64
 	// ownRound is the highest round in which this replica must not propose any more.
 	ownRound               uint64
 	firstAcknowledgedRound uint64

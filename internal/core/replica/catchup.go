@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/lorvane/quorate/internal/core/consensus"
@@ -15,6 +16,9 @@ import (
 const (
 	// maxLagRounds is the distance to the peers beyond which a replica fetches from one at a time.
 	maxLagRounds = 16
+	// distantRoundsAhead covers 40 s of rounds. On a long round trip, fetches are hardly faster than the peers' rounds,
+	// so a lagging replica must keep those that arrive meanwhile.
+	distantRoundsAhead = 1024
 	// syncTimeout is how long a replica waits for a round, or for a peer while it lags or is congested.
 	syncTimeout = 500 * time.Millisecond
 	// The size limit of the responses to open-ended requests adapts, so that one takes about syncTimeout.
@@ -63,6 +67,8 @@ type catchUp struct {
 	// lastPeer is the peer that was asked last.
 	lastPeer int
 	deadline time.Duration
+	// longRoundTrip is the baseRoundTrip that more than f channels reach, or 0 if that is within timing.MaxRoundTrip.
+	longRoundTrip time.Duration
 }
 
 // syncChannel holds the requests to one peer. Only one for withheld blocks may follow an unanswered one.
@@ -84,6 +90,10 @@ type syncChannel struct {
 	// usedTime is by how much the peer's turns have taken longer than those of the last selected peer.
 	usedTime                time.Duration
 	minRoundTrip, lateUntil time.Duration
+	// baseRoundTrip is the least response time of the current connection, or 0 until its probe is answered.
+	// It never rises, so a queue that the responses cause cannot enlarge them.
+	baseRoundTrip, probeTime       time.Duration
+	needsProbe, isProbeOutstanding bool
 }
 
 func newCatchUp(config Config, execution *executionState, dag *dag, peers peerTable) *catchUp {
@@ -106,8 +116,8 @@ func (c *catchUp) isDue(now, dueTime time.Duration) bool {
 }
 
 // recordResponse returns the bytes that would arrive in half of syncTimeout at the speed of response, if
-// that was limited by its size, and otherwise 0.
-func (c *syncChannel) recordResponse(now time.Duration, response *wire.SyncResponse, quorumRound uint64) (provenBytes uint64) {
+// that was limited by its size, and otherwise 0. longRoundTrip is that of the catchUp.
+func (c *syncChannel) recordResponse(now time.Duration, response *wire.SyncResponse, quorumRound uint64, longRoundTrip time.Duration) (provenBytes uint64) {
 	if c.isOverdue(now) {
 		c.lateUntil = now + time.Second
 	}
@@ -118,11 +128,14 @@ func (c *syncChannel) recordResponse(now time.Duration, response *wire.SyncRespo
 	}
 	c.isOutstanding, c.hasMore = false, response.GetIsTruncated() && quorumRound > c.requestRound
 	elapsed := now - c.requestTime
-	c.minRoundTrip = min(c.minRoundTrip, elapsed)
+	c.minRoundTrip, c.baseRoundTrip = min(c.minRoundTrip, elapsed), min(c.baseRoundTrip, elapsed)
+	transferTime := elapsed - min(c.baseRoundTrip, longRoundTrip)
 	if isFull {
 		provenBytes = c.maxBytes * uint64(syncTimeout/2) / uint64(max(elapsed-c.minRoundTrip, time.Millisecond))
+		// baseRoundTrip may include a queue, so transferTime at most quadruples the size.
+		provenBytes = max(provenBytes, c.maxBytes*uint64(syncTimeout/2)/uint64(max(transferTime, syncTimeout/8)))
 	}
-	if elapsed > syncTimeout {
+	if transferTime > syncTimeout {
 		c.maxBytes = max(c.maxBytes/2, minSyncBytes)
 	}
 	return provenBytes
@@ -171,6 +184,9 @@ func (c *catchUp) hasPruned(now time.Duration, status *wire.PeerStatus) bool {
 // advanceState selects the state, and returns the requests that are due in it.
 func (c *catchUp) advanceState(now time.Duration, hasRecovered, isLogCurrent bool) []Message {
 	c.deadline = consensus.NoDeadline
+	if c.dag.isRunning() {
+		c.dag.core.SetExtraRoundsAhead(0)
+	}
 	switch {
 	case !c.dag.isRunning():
 		c.state = catchUpPaused
@@ -180,6 +196,9 @@ func (c *catchUp) advanceState(now time.Duration, hasRecovered, isLogCurrent boo
 		return nil
 	case !hasRecovered || c.isFarBehind(now):
 		c.state = catchUpLagging
+		if c.longRoundTrip > 0 {
+			c.dag.core.SetExtraRoundsAhead(distantRoundsAhead)
+		}
 		return c.requestFromNextPeer(now, isLogCurrent)
 	case c.isDue(now, c.dag.core.GetRoundStartTime()+syncTimeout):
 		c.state = catchUpStalled
@@ -347,11 +366,43 @@ func (c *catchUp) countReceivedBytes(peer, byteCount int) {
 // addResponse raises the size limit of every channel after a fast response, because that shows the
 // speed of this replica's own link.
 func (c *catchUp) addResponse(now time.Duration, peer int, response *wire.SyncResponse) {
-	provenBytes := min(c.channels[peer].recordResponse(now, response, c.dag.core.GetQuorumRound()), maxSyncBytes)
+	defer c.updateLongRoundTrip()
+	channel := &c.channels[peer]
+	if channel.isProbeOutstanding && response.GetRequestNumber() == 0 {
+		channel.isProbeOutstanding, channel.baseRoundTrip = false, now-channel.probeTime
+		return
+	}
+	provenBytes := min(channel.recordResponse(now, response, c.dag.core.GetQuorumRound(), c.longRoundTrip), maxSyncBytes)
 	for other := range c.channels {
 		c.channels[other].maxBytes = max(c.channels[other].maxBytes, provenBytes)
 	}
 }
 
 // cancelRequest follows a change of the connection to peer, which loses any outstanding response.
-func (c *catchUp) cancelRequest(peer int) { c.channels[peer].isOutstanding = false }
+func (c *catchUp) cancelRequest(peer int) {
+	channel := &c.channels[peer]
+	channel.isOutstanding, channel.isProbeOutstanding, channel.needsProbe, channel.baseRoundTrip = false, false, c.peers[peer].connected.Load(), 0
+}
+
+// probeNewConnections returns an empty request with number 0 for each new connection. It must precede
+// advanceState, so that no other response delays the measurement of baseRoundTrip.
+func (c *catchUp) probeNewConnections(now time.Duration) (probes []Message) {
+	for peer := range c.channels {
+		if channel := &c.channels[peer]; channel.needsProbe && c.dag.isRunning() {
+			channel.needsProbe, channel.isProbeOutstanding, channel.probeTime = false, true, now
+			probes = append(probes, Message{Peer: peer, Content: &wire.PeerMessage{Kind: &wire.PeerMessage_SyncRequest{SyncRequest: &wire.SyncRequest{}}}})
+		}
+	}
+	return probes
+}
+
+func (c *catchUp) updateLongRoundTrip() {
+	roundTrips := make([]time.Duration, len(c.channels))
+	for peer, channel := range c.channels {
+		if channel.baseRoundTrip > timing.MaxRoundTrip {
+			roundTrips[peer] = channel.baseRoundTrip
+		}
+	}
+	slices.Sort(roundTrips)
+	c.longRoundTrip = roundTrips[len(roundTrips)-1-c.execution.membership.GetFaultLimit()]
+}

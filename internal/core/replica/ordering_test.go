@@ -134,8 +134,35 @@ func TestUnansweredRequestDelaysNoOtherAndIsNotRepeated(t *testing.T) {
 	require.Positive(t, requests[2].GetMaxBytes())
 
 	require.Zero(t, f.takeSyncRequests(syncTimeout)[faultyPeer].MaxBytes, "an overdue response causes only a probe")
-	f.catchUp.channels[faultyPeer].recordResponse(f.orderer.now, &wire.SyncResponse{RequestNumber: first.RequestNumber}, 0)
+	f.catchUp.channels[faultyPeer].recordResponse(f.orderer.now, &wire.SyncResponse{RequestNumber: first.RequestNumber}, 0, 0)
 	require.Positive(t, f.takeSyncRequests(0)[faultyPeer].GetMaxBytes(), "the answer to the probe shows a loss")
+}
+
+func TestResponseSizeAllowsOnlyForTheInitialRoundTripOfAnHonestPeer(t *testing.T) {
+	const roundTrip = 3 * time.Second
+	for name, test := range map[string]struct {
+		distantPeers  replicaset.Set
+		responseTime  time.Duration
+		expectedBytes uint64
+	}{
+		"long round trip":         {peerSet, roundTrip, 4 * initialSyncBytes},
+		"long and slow link":      {peerSet, roundTrip + time.Second, initialSyncBytes / 2},
+		"queue after the probe":   {0, roundTrip, initialSyncBytes / 2},
+		"one peer delays a probe": {1 << faultyPeer, roundTrip, initialSyncBytes / 2},
+	} {
+		f := newOrderingFixture(t)
+		require.Len(t, f.catchUp.probeNewConnections(0), peerSet.Count(), name)
+		for peer := range (peerSet &^ test.distantPeers).All() {
+			f.catchUp.addResponse(time.Millisecond, peer, &wire.SyncResponse{})
+		}
+		for peer := range peerSet.All() {
+			f.catchUp.addResponse(roundTrip, peer, &wire.SyncResponse{})
+		}
+		request := f.catchUp.requestSync(roundTrip, faultyPeer, math.MaxUint64).Content.GetSyncRequest()
+		f.catchUp.countReceivedBytes(faultyPeer, initialSyncBytes)
+		f.catchUp.addResponse(roundTrip+test.responseTime, faultyPeer, &wire.SyncResponse{RequestNumber: request.RequestNumber})
+		require.Equal(t, test.expectedBytes, f.catchUp.channels[faultyPeer].maxBytes, name)
+	}
 }
 
 // The source has collected the first rounds, and serves them from its store.

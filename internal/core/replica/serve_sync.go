@@ -17,8 +17,9 @@ const (
 	// A request that finds any budget is served up to overdraftBytes. It first pays for reading the 64 or more rounds that
 	// it describes, so frequent requests would otherwise use each refill without reaching a new round.
 	overdraftBytes = 2 << 20
-	// maxSyncRounds bounds the rounds of a response beyond those that the request describes.
-	maxSyncRounds = 128
+	// maxSyncRounds bounds the rounds of a response beyond those that the request describes. It is twice the
+	// rounds that complete in a round trip of 10 s.
+	maxSyncRounds = 512
 )
 
 // syncServer answers the requests for the DAG and the block log. It only reads the orderer's state, and

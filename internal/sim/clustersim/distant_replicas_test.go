@@ -93,12 +93,18 @@ func TestByzantineLagKeepsTheWaitBounded(t *testing.T) {
 }
 
 // isDistantBallotOrdered reports whether the ballot of a replica with the one-way linkDelay is ordered within
-// the expiry, while three Byzantine leaders split their slots and withhold their blocks from it.
-func isDistantBallotOrdered(t *testing.T, linkDelay time.Duration) (isOrdered bool) {
+// the expiry, while three Byzantine leaders split their slots and withhold their blocks from it. With reconnects,
+// its connections are newer than the delay.
+func isDistantBallotOrdered(t *testing.T, linkDelay time.Duration, reconnects bool) (isOrdered bool) {
 	const distantIndex = 7
 	_, err := runTimed(buildTestOptions(t), 2*time.Millisecond, splittingLeaders, func(r *timedRun) {
 		startAttack(newCoalition(r), completeRules(buildSplitSlotRules(splittingLeaders, lastFiveReplicas|1<<6)...))
 		r.impaired, r.machines[distantIndex].siteDelay = 1<<distantIndex, linkDelay
+		if reconnects {
+			r.cutLinks(r.impaired, allReplicas&^r.impaired)
+			r.runFor(maxDetectionDelay)
+			r.healPartition()
+		}
 		r.runLoad(peakClaimInterval, 3*linkDelay, approveQuickly)
 		lastClaim := r.claims[len(r.claims)-1]
 		t.Logf("link delay %v, round time %v", linkDelay, r.measureRoundTime(r.parameters.expiry))
@@ -113,18 +119,19 @@ func isDistantBallotOrdered(t *testing.T, linkDelay time.Duration) (isOrdered bo
 func TestBallotOfDistantReplicaIsOrderedDespiteWithheldBlocks(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	t.Parallel()
-	require.True(t, isDistantBallotOrdered(t, 100*time.Millisecond))
-	isOrdered := isDistantBallotOrdered(t, 1600*time.Millisecond)
+	require.True(t, isDistantBallotOrdered(t, 100*time.Millisecond, false))
+	require.True(t, isDistantBallotOrdered(t, 1600*time.Millisecond, true))
+	isOrdered := isDistantBallotOrdered(t, 1600*time.Millisecond, false)
 	knownissue.ExpectFailure(t, "bug-distant-replicas-lose-votes.md", func(t testing.TB) { require.True(t, isOrdered) })
 }
 
-// isReadyAfterRestart reports whether a replica with the one-way linkDelay is ready 30 s after an outage of 12 s under the peak load.
-func isReadyAfterRestart(t *testing.T, linkDelay time.Duration) (hasRecovered bool) {
-	const distantIndex, outageDuration = 7, 12 * time.Second
+// isReadyAfterRestart reports whether a replica with the one-way linkDelay is ready recoveryTimeout after an outage under the peak load.
+func isReadyAfterRestart(t *testing.T, linkDelay, outageDuration, recoveryTimeout time.Duration) (hasRecovered bool) {
+	const distantIndex = 7
 	requireOnlyCommits(t, 2*time.Millisecond, func(r *timedRun) {
 		r.impaired, r.machines[distantIndex].siteDelay = 1<<distantIndex, linkDelay
 		r.restartMachine(r.machines[distantIndex], outageDuration)
-		r.runLoad(peakClaimInterval, outageDuration+30*time.Second, approveQuickly)
+		r.runLoad(peakClaimInterval, outageDuration+recoveryTimeout, approveQuickly)
 		hasRecovered = isReady(r.machines[distantIndex])
 	})
 	return hasRecovered
@@ -133,8 +140,17 @@ func isReadyAfterRestart(t *testing.T, linkDelay time.Duration) (hasRecovered bo
 func TestRestartOfDistantReplicaCompletesUnderLoad(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	t.Parallel()
-	require.True(t, isReadyAfterRestart(t, 100*time.Millisecond))
-	hasRecovered := isReadyAfterRestart(t, 1600*time.Millisecond)
+	for _, linkDelay := range []time.Duration{100 * time.Millisecond, 300 * time.Millisecond, time.Second, 1600 * time.Millisecond} {
+		require.True(t, isReadyAfterRestart(t, linkDelay, 12*time.Second, 30*time.Second), linkDelay)
+	}
+}
+
+// The replica needs a snapshot, and its peers prune the rounds after that snapshot before it has fetched them.
+func TestDistantReplicaRecoversFromALongOutageUnderLoad(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	t.Parallel()
+	require.True(t, isReadyAfterRestart(t, 300*time.Millisecond, 70*time.Second, time.Minute))
+	hasRecovered := isReadyAfterRestart(t, 1600*time.Millisecond, 70*time.Second, time.Minute)
 	knownissue.ExpectFailure(t, "bug-distant-replicas-lose-votes.md", func(t testing.TB) { require.True(t, hasRecovered) })
 }
 

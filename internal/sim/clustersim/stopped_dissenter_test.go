@@ -52,6 +52,38 @@ func TestDissentOfStoppedReplicasPreventsTheCommit(t *testing.T) {
 	}
 }
 
+// The timers run for 2 s into a partition that stops ordering. After it, the denials still need the acknowledgements
+// of their shards, and the reports of the expiry do not.
+func TestPartitionJustBeforeTheExpiryKeepsTheDissent(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	t.Parallel()
+	const partitionDuration, dispersalDelay = 6 * time.Second, time.Second
+	decideClaim := func(hasPartition bool) map[claim.Outcome]int {
+		result, err := runTimed(buildTestOptions(t), 2*time.Millisecond, 0, func(r *timedRun) {
+			r.submitClaim(func(index int) ballotReplies {
+				if firstFour.Contains(index) {
+					return ballotReplies{{claim.Deny, 19 * time.Second}}
+				}
+				return approveQuickly(index)
+			})
+			r.runFor(18900 * time.Millisecond)
+			if hasPartition {
+				r.cutLinks(firstSite, secondSite|thirdSite)
+				r.scheduleAfter(partitionDuration, r.healPartition)
+				for index := range firstFour.All() {
+					r.machines[index].dispersalOutage = dispersalOutage{r.now, r.now + partitionDuration + dispersalDelay}
+				}
+			}
+		})
+		require.NoError(t, err)
+		return result.Outcomes
+	}
+	expected := map[claim.Outcome]int{claim.Abort: 1}
+	require.Equal(t, expected, decideClaim(false))
+	outcomes := decideClaim(true)
+	knownissue.ExpectFailure(t, "bug-stopped-dissenter-misses-expiry.md", func(t testing.TB) { require.Equal(t, expected, outcomes) })
+}
+
 func TestDissentWithUnacknowledgedShardsPreventsTheCommit(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	t.Parallel()
