@@ -133,38 +133,37 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 ### Open, wholly or in part
 
 - [An amendment got a final 409 while its original was being uploaded](bug-amendment-passes-uploading-original.md)
-- [A burst on a batching endpoint aborts admitted claims](bug-burst-on-a-batching-endpoint-aborts.md)
-- [A low estimate of the context turned a denial into an abstention](bug-context-estimate-drops-dissent.md)
+- [A burst on a batching endpoint aborts admitted claims (open)](bug-burst-on-a-batching-endpoint-aborts.md)
+- [A truncated prompt votes if each byte is a token and the server reports no usage (open)](bug-byte-tokens-exceed-estimate.md)
+- [A low estimate of the context turned a denial into an abstention (partly open)](bug-context-estimate-drops-dissent.md)
 - [Distant replicas lose every vote (fixed, except during a catch-up)](bug-distant-replicas-lose-votes.md)
-- [An emptied node fetched void blocks from a halted peer](bug-emptied-node-fetches-void-blocks.md)
-- [Faulty replicas can report room and then support nothing](bug-false-report-of-room.md)
-- [An endpoint that alternated between errors and replies lost denials](bug-flapping-endpoint-drops-dissent.md)
-- [On a slow gateway link, certified decisions reach their callers late](bug-hedged-log-reads-congest-slow-link.md)
-- [An idle node reported ready during a model outage](bug-idle-node-misses-outage.md)
+- [Faulty replicas can report room and then support nothing (partly open)](bug-false-report-of-room.md)
+- [An endpoint that alternated between errors and replies lost denials (partly open)](bug-flapping-endpoint-drops-dissent.md)
+- [On a slow gateway link, certified decisions reach their callers late (partly open)](bug-hedged-log-reads-congest-slow-link.md)
+- [An idle node reported ready during a model outage (partly open)](bug-idle-node-misses-outage.md)
 - [Honest replicas that block many claims for long are muted](bug-lasting-dissent-is-muted.md)
-- [A long round trip slows the recovery of a node](bug-latency-limits-catch-up.md)
-- [A gateway signed nothing while its round trip exceeded 3 s](bug-long-round-trip-blocks-signing.md)
+- [A long round trip slows the recovery of a node (open)](bug-latency-limits-catch-up.md)
+- [Ballots expired behind a concurrency limit that was far too low (partly open)](bug-learned-limit-drops-dissent.md)
 - [One lost archive entry kept all older ones from new disks](bug-lost-entry-stops-backfill.md)
-- [A lost request got no backup call, and its denial was lost](bug-lost-request-gets-no-backup.md)
-- [After one fast reply on idle nodes, a slow model's refusals can outlast a slowdown](bug-low-base-latency-outlasts-a-slowdown.md)
-- [A faulty replica can fail the migration from format 1](bug-migration-needs-one-cut.md)
-- [A witness that was never created hides a rollback](bug-missing-witness-hides-rollback.md)
-- [A model that omits a marker of long probes abstains on long claims](bug-omitted-marker-taken-for-truncation.md)
-- [A short outage hid a truncation behind a counting proxy](bug-outage-hides-truncation.md)
-- [A flood of claims that get 429 from the model refuses other keys](bug-rate-limited-flood-refuses-other-keys.md)
+- [A lost request got no backup call, and its denial was lost (partly open)](bug-lost-request-gets-no-backup.md)
+- [After one fast reply on idle nodes, a slow model's refusals can outlast a slowdown (open)](bug-low-base-latency-outlasts-a-slowdown.md)
+- [A faulty replica can fail the migration from format 1 (open)](bug-migration-needs-one-cut.md)
+- [A model that omits a marker of long probes abstains on long claims (partly open)](bug-omitted-marker-taken-for-truncation.md)
+- [A short outage hid a truncation behind a counting proxy (partly open)](bug-outage-hides-truncation.md)
+- [A flood of claims that get 429 from the model refuses other keys (open)](bug-rate-limited-flood-refuses-other-keys.md)
 - [A repeated submission gives a slow upload a needless 503](bug-repeat-overtakes-slow-upload.md)
 - [A restored peer of an earlier release counted as intact](bug-restored-peer-of-an-earlier-release.md)
-- [Retries kept a rate limit exceeded](bug-retries-sustain-rate-limit.md)
+- [Retries kept a rate limit exceeded (partly open)](bug-retries-sustain-rate-limit.md)
 - [An overload pays claims that the slowest nodes deny](bug-saturated-minority-loses-dissent.md)
 - [Admitted claims miss 30 s on saturated processors](bug-saturated-processors-delay-claims.md)
 - [A gateway pause of under 0.3 s can reorder overlapping amendments](bug-short-gateway-pause-reorders.md)
-- [Five seconds of HTTP 503 turned four denials into abstentions](bug-short-outage-drops-dissent.md)
+- [Five seconds of HTTP 503 turned four denials into abstentions (partly open)](bug-short-outage-drops-dissent.md)
 - [A partition stops ordering if its only bridge is slow](bug-slow-bridge-stops-ordering.md)
-- [A load that starts from idle gets 429 if the model takes over 8 s](bug-slow-cold-model-is-refused.md)
-- [A sudden slowdown of a saturated endpoint aborted admitted claims](bug-slowdown-aborts-admitted-claims.md)
+- [A load that starts from idle gets 429 if the model takes over 8 s (open)](bug-slow-cold-model-is-refused.md)
+- [A sudden slowdown of a saturated endpoint aborted admitted claims (partly open)](bug-slowdown-aborts-admitted-claims.md)
 - [Claims in flight miss 30 s during a lasting slowdown](bug-slowdown-delays-admitted-claims.md)
 - [A disputed claim is paid if its dissenters are stopped for too long](bug-stopped-dissenter-misses-expiry.md)
-- [A truncated prompt could vote](bug-truncated-prompt-votes.md)
+- [A truncated prompt could vote (partly open)](bug-truncated-prompt-votes.md)
 
 ### Fixed, unless the entry says otherwise
 
@@ -175,6 +174,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [`accept-loss` blamed a healthy node](bug-accept-loss-blames-a-healthy-node.md)
 - [`accept-loss` timed out without naming a rejected checkpoint](bug-accept-loss-hides-a-rejection.md)
 - [`accept-loss` reported only a timeout after it had taken effect](bug-accept-loss-hides-its-effect.md)
+- [accept-loss printed two counts of the kept records](bug-accept-loss-miscounts-kept-records.md)
 - [`accept-loss` voided a log that a running node of format 1 held](bug-accepted-loss-ignores-format-1-holder.md)
 - [An accepted loss revived retired keys](bug-accepted-loss-revives-keys.md)
 - [An accepted loss revived records that an earlier one had voided](bug-accepted-loss-revives-void-records.md)
@@ -187,18 +187,25 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [An amendment after a failed line was committed](bug-amendment-after-failed-line.md)
 - [One amendment cost its client key all turns in the waiting line](bug-amendment-blocks-its-key.md)
 - [A gateway reordered amendments after an outage](bug-amendment-order-after-outage.md)
+- [An amendment overtook a resolution under a policy with facts](bug-amendment-overtakes-resolution-with-facts.md)
+- [A later amendment prevented the retry of an abort](bug-amendment-supersedes-batch-retry.md)
+- [An applied proposal stopped a running node](bug-applied-activation-stops-old-node.md)
 - [A second attempt failed after a repeated row](bug-attempt-after-repeated-row.md)
 - [Requests for slow rationales filled a gateway's link](bug-audit-broadcast-fills-link.md)
 - [The back-fill of the archive never completed on a slow link](bug-backfill-livelock.md)
 - [Claims missed 30 s after a migration under load](bug-backlog-after-a-migration.md)
+- [After an outage, the waiting ballots used up their retries on 429](bug-backlog-of-outage-exhausts-retries.md)
 - [A backup call's denial was held past the expiry](bug-backup-answer-misses-expiry.md)
 - [Over HTTP/2, a backup call used the connection of its lost request](bug-backup-call-shares-dead-connection.md)
 - [Backup calls took the slots that slow denials needed](bug-backup-calls-displace-slow-denials.md)
 - [A backup of the discarded side of a fork passed for the kept log](bug-backup-of-a-discarded-fork.md)
 - [A backup that an earlier loss had voided stopped its node, or kept void archive entries](bug-backup-voided-by-an-earlier-loss.md)
+- [A bare quote before the claim ID let later amendments proceed](bug-bare-quote-hides-claim-id.md)
+- [The benchmark counted a correct commit as contested](bug-bench-miscounts-contested-commits.md)
 - [The benchmark reported lost decisions that the feed held](bug-bench-reports-false-losses.md)
 - [`set-policy` refused the tier that blocks all large payouts](bug-blocking-tier-refused.md)
 - [The test of a burst on a slow machine failed now and then](bug-burst-test-failed-intermittently.md)
+- [A byte-order mark between concatenated exports stopped the run](bug-byte-order-mark-between-exports.md)
 - [A response cache turned one sample into four votes](bug-cache-shared-by-replicas.md)
 - [An interrupted batch paged with `QuorateRequestsFailing`](bug-canceled-requests-page.md)
 - [A restarted node of a small committee stopped catching up](bug-catch-up-livelock.md)
@@ -232,6 +239,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [Crashes after two accepted losses left an empty node behind](bug-crash-at-two-acceptances.md)
 - [One damaged token file prevented another token's revocation](bug-damaged-token-blocks-revocation.md)
 - [A date after an unquoted line break hid the cut of a narrative](bug-date-hides-a-line-break.md)
+- [A burst beside lagging withholders took over 30 s](bug-delayed-commits-exceed-30-s.md)
 - [A test of dispersal hung now and then](bug-delivery-stops-virtual-clock.md)
 - [Four denials with different reasons contested nothing](bug-differing-denials-contest-nothing.md)
 - [Four kinds of disputed claims caused no caution](bug-disputes-evade-caution.md)
@@ -246,6 +254,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [The order of a claim's ballots decided whether its amendment was held](bug-early-payout-depends-on-order.md)
 - [A search that ended early kept the evidence of a larger context](bug-early-search-keeps-evidence.md)
 - [Signatures of the void log delayed the first certificates of a generation](bug-early-signatures-of-a-void-log.md)
+- [An emptied node fetched void blocks](bug-emptied-node-fetches-void-blocks.md)
 - [An empty node refused the corrected cluster.json](bug-empty-node-refuses-corrected-cluster-file.md)
 - [An empty node of a halted quorum stopped at an earlier generation](bug-empty-node-stops-at-an-earlier-generation.md)
 - [The repair of a fork installed the discarded side's admins](bug-epoch-chain-mixes-sides-of-a-fork.md)
@@ -275,6 +284,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A lost context probe made a working model unavailable](bug-filler-probe-blocks-outage-probe.md)
 - [A finished long read was discarded with 503](bug-final-token-check-reuses-expired-deadline.md)
 - [A flipped bit in the last frame of the block log was read as a torn write](bug-flipped-bit-read-as-torn-write.md)
+- [The repair of a fork discarded every earlier rationale](bug-fork-repair-discards-rationales.md)
 - [The repair of a fork ignored the discarded side's `witness.json`](bug-fork-repair-ignores-witness.md)
 - [A fork's repair mixed the epochs of both sides](bug-fork-repair-mixes-epochs.md)
 - [The repair of a fork voided the whole log](bug-fork-repair-voids-the-log.md)
@@ -284,6 +294,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A backup made of hard links counted as intact](bug-hard-linked-backup-counts-as-intact.md)
 - [Default hedging added wrong commits](bug-hedging-hides-dissent.md)
 - [The 8-of-13 code lost rationales with six lost disks](bug-high-rate-code-loses-rationales.md)
+- [A configured `Host` header was not sent](bug-host-header-not-sent.md)
 - [Amendments on one HTTP/2 connection committed out of order](bug-http2-streams-reorder.md)
 - [Filler probes that hang delay a denial beyond the expiry](bug-hung-filler-probe-drops-dissent.md)
 - [Idle probes used up a rate limit](bug-idle-probes-spend-rate-limit.md)
@@ -302,15 +313,20 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [An unquoted line break in the last column cut a narrative](bug-line-break-cuts-narrative.md)
 - [A list of dates in a narrative stopped a batch](bug-list-of-dates-stops-submit.md)
 - [Reads of a long history timed out on a slow link](bug-long-history-read-times-out.md)
+- [No connection opened on a round trip of over 3 s](bug-long-round-trip-blocks-connections.md)
+- [A gateway signed nothing while its round trip exceeded 3 s](bug-long-round-trip-blocks-signing.md)
+- [Distant dissenters with long rationales missed the expiry](bug-long-round-trip-queues-shards.md)
 - [A long answer window prevented the revotes of later claims](bug-long-window-delays-revotes.md)
 - [A lost `add-client-key` could not be repeated](bug-lost-client-key-cannot-be-added.md)
 - [A lost policy was replaced by the current one, and a replay could differ](bug-lost-policy-replaced-by-current.md)
 - [A node kept compressing with a lost vocabulary](bug-lost-vocabulary-stays-in-use.md)
 - [A missing line break hid a row, and its history was reordered](bug-missing-line-break-hides-row.md)
+- [A witness that was never created hid a rollback](bug-missing-witness-hides-rollback.md)
 - [`model eval` scored against a resolution that was itself overturned](bug-model-eval-overturned-resolution.md)
 - [A new disk omitted claims that its peers retained](bug-new-disk-prunes-open-claims.md)
 - [A cluster under rules version 2 let a retry undo a denial](bug-no-holds-before-activation.md)
 - [`QuorateNoQuorum` stayed silent while the nodes could not reach each other](bug-no-quorum-alert-silent.md)
+- [A row whose numbers look like dates was dropped](bug-numeric-dates-hide-a-row.md)
 - [One faulty peer made a recovering node install every old snapshot](bug-old-snapshots-prolong-recovery.md)
 - [An old tombstone made a token revocation report success](bug-old-tombstone-reports-revocation.md)
 - [One hung or blank filler probe failed every long claim for minutes](bug-one-context-probe-fails-many-claims.md)
@@ -379,17 +395,20 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [Retention dropped a queued claim without `--drop-queued`](bug-retention-drops-queued-claim.md)
 - [Retention dropped a claim that was sent after a horizon within a stall](bug-retention-horizon-within-a-stall.md)
 - [Applying a retention proposal dropped queued claims](bug-retention-proposal-drops-queued-claim.md)
+- [A replacement restored a retired replica key](bug-retired-replica-key-returns.md)
 - [Over HTTPS, commands sent every retry on a dead connection](bug-retries-on-dead-connection.md)
 - [A `Retry-After` below the expiry dropped denials](bug-retry-after-drops-dissent.md)
 - [A claim within 12 bytes of the size limit could not be retried](bug-retry-at-size-limit.md)
 - [A retry paid a row that a later row corrected](bug-retry-ignores-conflicting-row.md)
 - [A retry used up the attempt of a corrected row](bug-retry-preempts-corrected-row.md)
+- [The retry timeout included the wait for a decision](bug-retry-timeout-counts-the-wait.md)
 - [A revoked client key was authorized again](bug-revoked-client-key-added-again.md)
 - [A revoked client key was added again after an accepted loss](bug-revoked-key-added-after-a-loss.md)
 - [Submissions that got 403 for a revoked client key were committed](bug-revoked-key-refusal-takes-effect.md)
 - [The revote added wrong commits](bug-revote-adds-wrong-commits.md)
 - [Rotating a token removed its expiry](bug-rotation-drops-expiry.md)
 - [The OpenRouter example used an outdated switch against shortened prompts](bug-router-example-allows-compression.md)
+- [Three restores failed as the runbook described them](bug-runbook-steps-after-key-changes.md)
 - [A second restore from the same backups advised discarding the only copy of the log](bug-second-restore-discards-records.md)
 - [A Go client deleted the gateway's checkpoint](bug-shared-directory-loses-checkpoint.md)
 - [A row that was cut short was submitted without its facts](bug-short-row-drops-facts.md)
@@ -403,10 +422,12 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A volume snapshot beside an older node directory counted as intact](bug-snapshot-beside-older-witness.md)
 - [A run of similar claims muted the replicas that denied them](bug-sorted-batch-mutes-dissenters.md)
 - [`accept-loss` reported success with the proposal of an earlier loss](bug-stale-loss-proposal.md)
+- [A node that recovered without a quorum fetched no archive](bug-stalled-recovery-fetches-no-archive.md)
 - [A stopped node's last report of room kept admitting claims](bug-stopped-node-keeps-room.md)
 - [Disk faults ended in a panic instead of an error](bug-storage-engine-panics.md)
 - [Stray quotes gave one claim the next row's amounts](bug-stray-quotes-join-rows.md)
 - [`submit` ignored `--retry-timeout` at the start of a run](bug-submit-stops-at-early-outage.md)
+- [add-client-key with a public key could not be repeated](bug-supplied-client-key-cannot-be-repeated.md)
 - [An unquoted comma shifted a row's cells](bug-surplus-cell-shifts-row.md)
 - [The survey of rationale shards stopped at an archive gap](bug-survey-stops-at-archive-gap.md)
 - [Nodes and clients swallowed write errors](bug-swallowed-write-errors.md)
@@ -423,6 +444,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [`quorate up` never became ready after a replacement](bug-up-after-replacement.md)
 - [An upgrade with a full stop was taken for a restore](bug-upgrade-taken-for-a-restore.md)
 - [A slow upload was reported as an invalid claim](bug-upload-timeout-is-invalid-claim.md)
+- [A valid prompt was refused, and stopped the next start](bug-valid-prompt-is-refused.md)
 - [Valid streams and reasoning blocks were misparsed](bug-valid-replies-misparsed.md)
 - [`verify --complete` accepted a later `since`, and an emptied export](bug-verify-accepts-edited-export.md)
 - [`verify` accepted certified records that did not belong to their document](bug-verify-accepts-foreign-members.md)

@@ -37,11 +37,27 @@ Beside four Byzantine replicas that send only statuses, one honest replica with 
 Three rounds order a claim, three the reports of its expiry, and its certificate takes one more round trip. With the expiry that is 42 s, and the timers run for only 2 s of each round. All claims committed. [Guarantees](../docs/guarantees.md#5-claims-get-an-answer) now states
 the assumption, and `TestQuorumWithADistantReplicaAddsOnlyItsRoundTrips` checks the seven round trips.
 
+## A restart under load
+
+**Found by** a model developer, in the simulation.
+
+**Symptom.** A replica with 1.6 s of one-way delay did not become ready after a restart under steady load. Its ballots were also lost while Byzantine replicas withheld their blocks from it.
+
+**Cause.** A replica that is far behind proposes nothing, so it throttles no round. Its fetches were slower than its peers' rounds: any round trip above 0.5 s shrank a response to 16 KiB,
+a response held at most 128 rounds, and rounds more than 64 above its own were dropped.
+
+**Fix.** An empty request measures the round trip of each new connection. If more than f are long, that time does not count against the size of a response, and a lagging replica keeps 1,024 more rounds.
+A response holds up to 512 rounds. Peers could instead throttle on the round in its status, but every ordinary restart would then slow the committee.
+
+**Cost.** One more request for each connection, and the memory of those rounds while a distant replica catches up.
+
+**Tests.** `TestRestartOfDistantReplicaCompletesUnderLoad` and `TestResponseSizeAllowsOnlyForTheInitialRoundTripOfAnHonestPeer`.
+
 ## Open: a distant replica that must fetch
 
-A replica that is far behind proposes nothing, so it throttles no round. It keeps only 64 rounds above its own, and on a round trip of over 2.56 s its peers complete more during one fetch.
-In the simulation, a replica with 1.6 s of one-way delay does not become ready after a restart under steady load. Its ballots are also lost while Byzantine replicas withhold their blocks from it.
+Two simulated cases survive that fix, both with 1.6 s of one-way delay.
 
-No fix was tried. Peers could throttle on the round in its status, but every ordinary restart would then slow the committee.
+- After an outage of 70 s the replica needs a snapshot, and its peers prune the rounds after it before they are fetched.
+- If the delay rises on open connections, the measured round trip stays short, and withheld blocks again cost the replica its ballots. A later measurement would include the queue of the responses, and so enlarge them on a slow link.
 
-`TestRestartOfDistantReplicaCompletesUnderLoad` and `TestBallotOfDistantReplicaIsOrderedDespiteWithheldBlocks` are expected to fail.
+`TestDistantReplicaRecoversFromALongOutageUnderLoad` and `TestBallotOfDistantReplicaIsOrderedDespiteWithheldBlocks` are expected to fail.

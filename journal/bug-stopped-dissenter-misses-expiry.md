@@ -1,6 +1,6 @@
 # A disputed claim is paid if its dissenters are stopped for too long
 
-**Found by** independent model testers (the pause) and a model developer (the restart). **Open.** No rule removes it while claims are paid beside four faulty replicas. One that would tolerate a restart of about 3 s more is untried. The cases under the two headings below are fixed.
+**Found by** independent model testers (the pause) and a model developer (the restart). **Open.** No rule removes it while claims are paid beside four faulty replicas. One that would tolerate a restart of about 3 s more is untried. The cases under the next two headings are fixed.
 
 **Symptom.** Nine replicas approve, and four would deny after 8 s. The claim is paid if the four pause for 20 s, or if they stop 7 s into their calls and restart 6 s later.
 It aborts after a pause of 5 s or a restart of 2 s.
@@ -61,3 +61,10 @@ Denials that come after 18.5 s, and wait for the end of that partition, race wit
 the release came too late, and 13 real nodes paid the claim. The release now adds that time, and the claim aborts. `TestHoldsOfPeersDoNotDelayAFallbackVote` shows it.
 
 **Tests.** `TestDissentWithUnacknowledgedShardsPreventsTheCommit`, `TestFallbackVoteIsReleasedOnlyAsADissentNearTheExpiry`, `TestSupersededDispersalEndsOnceItsRationaleIsRebuildable` and `TestEarlyLocatorNamesARetrievableReplyWhoseShardsAreStillDelivered`.
+
+## Open: a partition just before the expiry
+
+Four denials arrive after 19 s, during a partition that stops ordering. The timers run for 2 s into it, so the reports of the expiry are due when it heals, while the denials still need the acknowledgements of their shards.
+Releasing the denials at once prevented the payment and [lost their rationales](#unacknowledged-shards). Such answers miss the answer window by over 10 s.
+
+`TestPartitionJustBeforeTheExpiryKeepsTheDissent` is expected to fail.

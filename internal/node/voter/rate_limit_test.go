@@ -79,7 +79,7 @@ func TestOneFastReplyIsNoEvidenceOfALastingQueue(t *testing.T) {
 
 // countLossesIfRejectionsCount returns the unanswered ballots of 130, on an endpoint whose rate limit includes rejected requests.
 func countLossesIfRejectionsCount(t *testing.T, latency time.Duration) (lostCount int64) {
-	runWithLoadFixture(t, "models: {defaults: {"+formatConstantLatency(latency)+"}}", func(t *testing.T, f *loadFixture) {
+	runWithLoadFixture(t, "models: {defaults: {"+formatConstantLatency(latency)+"}}", func(_ *testing.T, f *loadFixture) {
 		const maxRequestCount, period = 30, 5 * time.Second
 		var recentCount atomic.Int64
 		f.intercept = func(context.Context, model.Call) error {
