@@ -234,11 +234,13 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [Context probes ignored `max_concurrency` and the call budget](bug-context-probes-exceed-limits.md)
 - [The runbook's store copy discarded claims and votes](bug-copied-store-lacks-archive.md)
 - [Restored copies from before an upgrade continued on a timer](bug-copied-store-of-an-earlier-release.md)
+- [A corrected attempt failed the row of its abort](bug-corrected-attempt-fails-a-retry.md)
 - [A corrupt shard index stopped every start](bug-corrupt-shard-index-stops-start.md)
 - [The last log line of a corrupt store lacked the repair](bug-corruption-error-on-two-lines.md)
 - [Crashes after two accepted losses left an empty node behind](bug-crash-at-two-acceptances.md)
 - [One damaged token file prevented another token's revocation](bug-damaged-token-blocks-revocation.md)
 - [A date after an unquoted line break hid the cut of a narrative](bug-date-hides-a-line-break.md)
+- [Some accepted notations hid a CSV row](bug-date-notation-hides-a-row.md)
 - [A burst beside lagging withholders took over 30 s](bug-delayed-commits-exceed-30-s.md)
 - [A test of dispersal hung now and then](bug-delivery-stops-virtual-clock.md)
 - [Four denials with different reasons contested nothing](bug-differing-denials-contest-nothing.md)

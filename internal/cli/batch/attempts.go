@@ -18,8 +18,8 @@ import (
 // the models always abstain. A longer outage uses no entry, because it refuses the next attempt.
 var missingVoteDelays = []time.Duration{time.Second, 2 * time.Second, 4 * time.Second, 8 * time.Second, 16 * time.Second}
 
-// finalAbortCodes are the refusals which mean that a claim ID takes no attempt after its abort.
-var finalAbortCodes = []string{client.CodeAttemptLimit, client.CodeSuperseded, client.CodeResolved}
+// finalAbortCodes are the refusals which mean that a claim ID takes no attempt with the same content after its abort.
+var finalAbortCodes = []string{client.CodeAttemptLimit, client.CodeSuperseded, client.CodeResolved, client.CodeContentConflict, client.CodeAlreadyCommitted}
 
 // FindLastAttempts returns the highest attempt in rows of each claim ID that has one above 1. A retry of an earlier
 // row would use up that attempt with the earlier content. A row that is invalid, or conflicts with another, may be any attempt.

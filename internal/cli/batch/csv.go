@@ -68,8 +68,8 @@ func (r *csvReader) readRow() (Row, error) {
 				r.isFragment = false
 				continue
 			}
-			if r.findColumn("claim_id") >= len(cells) {
-				row.possibleIDs = strings.FieldsFunc(text, func(character rune) bool { return character == r.delimiter || character == '"' })
+			if r.findColumn("claim_id") > 0 {
+				row.possibleIDs = append(row.possibleIDs, strings.FieldsFunc(text, func(character rune) bool { return character == r.delimiter || character == '"' })...)
 			}
 			row.Err = fmt.Errorf("%s: %w", r.describeColumn(len(cells)), syntax.Err)
 			if syntax.Line > syntax.StartLine {

@@ -85,7 +85,7 @@ func (r *csvReader) countAlignedCells(cells []string) (count int) {
 // checkLineEnd returns an error if text, which is no valid row, begins with the cells of a claim and continues with a
 // row or a header. The missing line break hides a claim ID, so the later rows of that history could not be skipped.
 func (r *csvReader) checkLineEnd(text string) error {
-	cells := strings.Split(text, string(r.delimiter))
+	cells := splitCells(text, r.delimiter)
 	lastIndex := sort.Search(len(cells), func(index int) bool { return index >= len(r.columns)-1 && hasClaimCells(cells[:index+1]) })
 	if rest := cells[lastIndex:]; len(rest) >= len(r.columns) && hasClaimCells(rest) || newHeader(rest, r.delimiter) != nil {
 		return fmt.Errorf("row %d continues with another row or a header; insert the missing line break", r.rowNumber)

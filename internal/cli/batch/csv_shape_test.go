@@ -94,3 +94,15 @@ func TestRowWhoseNumbersLookLikeDatesIsNotHidden(t *testing.T) {
 	requirePrefixes(t, describeRows(hiddenRow+"\n"+csvHeader+formatCSVRow("B"), ReadOptions{}), "fatal: row 1 has the cells of a claim")
 	requirePrefixes(t, describeRows(csvHeader+formatCSVLine("A", `"Hail.`)+hiddenRow+"\"\n", ReadOptions{}), "fatal: row 2: column I (narrative): line 2 of the cell")
 }
+
+func TestRowInAnyAcceptedNotationIsNotHidden(t *testing.T) {
+	dates := []string{"13. 01. 2027", "13. Jan 2027", "2027. 1. 13.", "Jan-13-2027", `"Jan. 13, 2027"`, `"13 January, 2027"`, `"Jan 13, 2027, 1:05 PM"`, `"2027-01-13"`}
+	for _, date := range dates {
+		for _, amount := range []string{"2500000", `"2.500.000"`, `"2 500 000"`, `"2,500,000"`} {
+			row := strings.Join([]string{"2027-01-0001", date, amount, "home", amount, "0", date, date, "Flood"}, ",") + "\n"
+			requirePrefixes(t, describeRows(csvHeader+row, ReadOptions{}), "row 2 2027-01-0001: <nil>")
+			requirePrefixes(t, describeRows(row+csvHeader+formatCSVRow("B"), ReadOptions{}), "fatal: row 1 has the cells of a claim")
+			requirePrefixes(t, describeRows(csvHeader+strings.TrimSpace(row)+row, ReadOptions{}), "fatal: row 2 continues with another row")
+		}
+	}
+}

@@ -277,14 +277,32 @@ func TestAbortedAmendmentIsRetriedBeforeTheNextOne(t *testing.T) {
 }
 
 func TestBareQuoteBeforeTheClaimIDSkipsTheRestOfItsHistory(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		formatLine := func(narrative, line string) string {
-			return narrative + "," + line[:strings.LastIndexByte(line, ',')]
-		}
-		gateway := newFakeGateway(injectNothing)
-		_, err := collectOutcomes(t.Context(), gateway, readLines(formatLine("attempt,narrative", csvHeader), formatLine(`1,"Theft, at night"`, formatCSVLine("A", "")),
-			formatLine(`1,A 55" TV`, formatCSVLine("A~1", "")), formatLine(`1,"Found, later"`, formatCSVLine("A~2", ""))))
-		require.NoError(t, err)
-		require.Equal(t, []string{"A#1"}, gateway.admissions)
-	})
+	formatLine := func(narrative, line string) string {
+		return narrative + "," + line[:strings.LastIndexByte(line, ',')]
+	}
+	for _, narrative := range []string{`A 55" TV`, `Stolen: laptop, camera, 55" TV`} {
+		synctest.Test(t, func(t *testing.T) {
+			gateway := newFakeGateway(injectNothing)
+			_, err := collectOutcomes(t.Context(), gateway, readLines(formatLine("attempt,narrative", csvHeader), formatLine(`1,"Theft, at night"`, formatCSVLine("A", "")),
+				formatLine("1,"+narrative, formatCSVLine("A~1", "")), formatLine(`1,"Found, later"`, formatCSVLine("A~2", ""))))
+			require.NoError(t, err)
+			require.Equal(t, []string{"A#1"}, gateway.admissions, narrative)
+		})
+	}
+}
+
+func TestRetryWhoseAttemptIsTakenReportsTheAbort(t *testing.T) {
+	for _, code := range []string{client.CodeContentConflict, client.CodeAlreadyCommitted} {
+		synctest.Test(t, func(t *testing.T) {
+			gateway := newFakeGateway(func(subject *claim.Claim) error {
+				if subject.Attempt > 1 {
+					return &client.ConflictError{Code: code}
+				}
+				return nil
+			})
+			rows, options := readLines(formatJSON("A"), formatJSON("A~1")), SubmitOptions{Concurrency: 50, RetriesAborted: true}
+			require.NoError(t, Submit(t.Context(), gateway, rows, options, func(outcome Outcome) error { return outcome.Err }))
+			require.Equal(t, []string{"A#1", "A~1#1"}, gateway.admissions)
+		})
+	}
 }
