@@ -6,8 +6,8 @@
 
 **Cause.** The timeout counted from the start of the request, which had waited 7 s for its decision.
 
-**Fix.** It counts from the first failure after a success.
+**Fix.** It counts from the first failure after a success. Another tester showed that a wait between two outages still counted. The request after a failure therefore does not wait, and its response ends the timeout.
 
-**Cost.** A run against a gateway that hangs ends up to one request timeout later.
+**Cost.** A run against a gateway that hangs ends up to one request timeout later. Each outage adds one request for a waiting claim.
 
-**Test.** `TestRetryTimeoutExcludesTheWaitBeforeTheFirstFailure` in `internal/cli/batch`.
+**Test.** `TestRetryTimeoutExcludesTheWaitBeforeTheFirstFailure` and `TestRetryTimeoutExcludesTheWaitBetweenTwoOutages` in `internal/cli/batch`, and `TestPaymentsConfirmsARecoveryAndThenWaitsAgain` in `cmd/quorate`.

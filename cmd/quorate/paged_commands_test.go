@@ -89,3 +89,12 @@ func TestPagedCommandsAwaitAGatewayThatStopsBetweenPages(t *testing.T) {
 		require.ErrorContains(t, err, "no request succeeded within the retry timeout", name)
 	}
 }
+
+func TestPaymentsConfirmsARecoveryAndThenWaitsAgain(t *testing.T) {
+	const emptyPage = `{"cursor": "v2.ab.9-aa"}`
+	serveScriptedPages(t, scriptedPage{"now", emptyPage}, scriptedPage{"v2.ab.9-aa", ""}, scriptedPage{"v2.ab.9-aa", emptyPage},
+		scriptedPage{"v2.ab.9-aa", `{"payments": [{"claim_id": "FIRST"}], "cursor": "v2.ab.10-bb"}`})
+	output, err := executeCommandLine(t, "", "payments", "--after", "now", "--wait", "10m")
+	require.NoError(t, err)
+	require.Contains(t, output, "FIRST")
+}

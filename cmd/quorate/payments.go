@@ -39,12 +39,16 @@ The decisions of simulated models owe nothing, so a simulated cluster has no pay
 		}
 		maxLimit, sendWithRetries := api.MaxFeedLimit, batch.NewRetrier(*retryTimeout)
 		readPage := func(cursor string, limit int, wait time.Duration) (page client.PaymentPage, err error) {
-			err = sendWithRetries(command.Context(), func(ctx context.Context) (err error) {
-				if page, err = gateway.ReadPayments(ctx, cursor, min(limit, maxLimit), wait); errors.Is(err, context.DeadlineExceeded) || errors.Is(err, api.ErrIncompleteResponse) {
+			deadline := time.Now().Add(wait)
+			err = sendWithRetries(command.Context(), batch.NewLongPoll(wait, func(ctx context.Context, requestWait time.Duration) (err error) {
+				if page, err = gateway.ReadPayments(ctx, cursor, min(limit, maxLimit), requestWait); errors.Is(err, context.DeadlineExceeded) || errors.Is(err, api.ErrIncompleteResponse) {
 					maxLimit = max(maxLimit/8, 1) // The page may be too large for the link to the gateway.
 				}
+				if err == nil && requestWait == 0 && len(page.Payments) == 0 && time.Now().Before(deadline) {
+					return client.ErrPending
+				}
 				return err
-			})
+			}))
 			return page, err
 		}
 		// A busy log grows during every request, so the end is fixed first.

@@ -37,13 +37,26 @@ func (p *poster) postWithRetries(ctx context.Context, subject *claim.Claim, retu
 	if returnAtAdmission {
 		wait = 0
 	}
-	err = p.sendWithRetries(ctx, func(ctx context.Context) (err error) {
+	err = p.sendWithRetries(ctx, NewLongPoll(wait, func(ctx context.Context, wait time.Duration) (err error) {
 		if result, err = p.gateway.PostClaim(ctx, subject, wait); returnAtAdmission && errors.Is(err, client.ErrPending) {
 			return nil
 		}
 		return err
-	})
+	}))
 	return result, err
+}
+
+// NewLongPoll returns a request that calls send with wait, or with 0 after a failure. That response ends the
+// retry timeout at once, which would otherwise continue for the whole wait.
+func NewLongPoll(wait time.Duration, send func(ctx context.Context, wait time.Duration) error) func(context.Context) error {
+	nextWait := wait
+	return func(ctx context.Context) error {
+		err := send(ctx, nextWait)
+		if nextWait = wait; errors.Is(err, client.ErrUnavailable) {
+			nextWait = 0
+		}
+		return err
+	}
 }
 
 // NewRetrier returns a function that repeats a request as Submit repeats its submissions.

@@ -12,8 +12,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/internal/gateway/api"
+	"github.com/lorvane/quorate/verify"
 )
 
 func TestGatewayThatStopsBeforeItsFirstResponseIsRetried(t *testing.T) {
@@ -57,4 +59,29 @@ func TestRetryTimeoutExcludesTheWaitBeforeTheFirstFailure(t *testing.T) {
 			})
 		}
 	}
+}
+
+// interruptedGateway fails the first requests that wait for a decision, each after failureDelay.
+type interruptedGateway struct {
+	*fakeGateway
+	failureCount int
+	failureDelay time.Duration
+}
+
+func (g *interruptedGateway) PostClaim(ctx context.Context, subject *claim.Claim, wait time.Duration) (*verify.Result, error) {
+	if wait > 0 && g.failureCount > 0 {
+		g.failureCount--
+		time.Sleep(g.failureDelay)
+		return nil, client.ErrUnavailable
+	}
+	return g.fakeGateway.PostClaim(ctx, subject, wait)
+}
+
+func TestRetryTimeoutExcludesTheWaitBetweenTwoOutages(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gateway := &interruptedGateway{newFakeGateway(injectNothing), 2, 2 * time.Second}
+		options := SubmitOptions{Concurrency: 1, RetryTimeout: time.Second}
+		require.NoError(t, Submit(t.Context(), gateway, readLines(formatJSON("A")), options, func(outcome Outcome) error { return outcome.Err }))
+		require.Zero(t, gateway.failureCount)
+	})
 }
