@@ -1,7 +1,9 @@
 package client
 
 import (
+	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
@@ -22,6 +24,18 @@ func TestRefusalNamesAnUnfinishedStateTransfer(t *testing.T) {
 func TestTimeoutIsNotReportedAsARefusalOfTheKey(t *testing.T) {
 	require.ErrorContains(t, describeSilentHolder(status.Error(codes.DeadlineExceeded, "")), "longer --timeout")
 	require.ErrorContains(t, describeSilentHolder(status.Error(codes.Unavailable, "")), "does not answer this key")
+}
+
+func TestSlowHolderIsReportedAsATimeout(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		target := f.newClient(clientKey, Options{}).committees[0]
+		f.setScript(0, 1, interceptMethod("ExchangeHistory", scriptedCall.stallCall))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		err := target.checkNoLongerLog(ctx, &checkpoint.LossAcceptance{}, make([]*wire.HistoryState, replicaCount))
+		require.ErrorContains(t, err, "longer --timeout")
+	})
 }
 
 func TestDraftRefusalNamesAnEarlierRelease(t *testing.T) {

@@ -29,6 +29,7 @@ func TestClaimThatIsDecidedAfterTheHorizonExpiresWithItsSubmission(t *testing.T)
 		require.NoError(t, err)
 		return found
 	}
+	require.Equal(t, uint64(1), f.getState("A").GetLatestRecordIndex())
 	require.Nil(t, findExpired(startTime))
 	require.Equal(t, new(uint64(1)), findExpired(horizon))
 
@@ -39,6 +40,24 @@ func TestClaimThatIsDecidedAfterTheHorizonExpiresWithItsSubmission(t *testing.T)
 	require.NoError(t, f.GetView().CheckRetention(1))
 	_, err := f.ReadAudit(1)
 	require.ErrorIs(t, err, ErrDropped)
+}
+
+// No later claim is decided before the horizon, so claim A stays readable although set-retention warns of it.
+func TestRetentionMayKeepAQueuedClaimThatItReportsAsExpired(t *testing.T) {
+	for _, rulesVersion := range []uint32{3, 4} {
+		f, all := newFixtureWithRules(t, rulesVersion), listRange(0, replicaCount)
+		f.options.SnapshotInterval = 1
+		f.reportClocks(all, startTime)
+		subject := f.admitClaim("A", 1)
+		f.reportClocks(all, startTime.Add(2*time.Second))
+		f.executeRound(all, f.encodePinnedVote(subject, abstention))
+		horizon := startTime.Add(time.Millisecond)
+		f.pruneBefore(horizon)
+		found, err := f.GetView().FindSubmittedBefore([]uint64{0}, horizon.UnixMilli())
+		require.NoError(t, err)
+		require.Equal(t, new(uint64(0)), found)
+		require.Equal(t, "A", f.verifyAudit(0).Claim.ID)
+	}
 }
 
 // Ordering stalls for 4 s, and the claim is sent after 3 s of them. Its commit precedes the next reports of the clocks.
