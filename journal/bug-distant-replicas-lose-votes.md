@@ -51,13 +51,13 @@ A response holds up to 512 rounds. Peers could instead throttle on the round in 
 
 **Cost.** One more request for each connection, and the memory of those rounds while a distant replica catches up.
 
-**Tests.** `TestRestartOfDistantReplicaCompletesUnderLoad` and `TestResponseSizeAllowsOnlyForTheInitialRoundTripOfAnHonestPeer`.
+**Tests.** `TestRestartOfDistantReplicaCompletesUnderLoad`, `TestDistantReplicaRecoversFromALongOutageUnderLoad` and `TestResponseSizeAllowsOnlyForTheInitialRoundTripOfAnHonestPeer`.
 
 ## Open: a distant replica that must fetch
 
 Two simulated cases survive that fix, both with 1.6 s of one-way delay.
 
-- After an outage of 70 s the replica needs a snapshot, and its peers prune the rounds after it before they are fetched.
+- After an outage of 100 s the replica needs a snapshot. Its transfer ends 60 to 75 s after the restart, and it is ready after 90 to 105 s. With 3.5 s of delay and an outage of 70 s, it had no snapshot after 90 s.
 - If the delay rises on open connections, the measured round trip stays short, and withheld blocks again cost the replica its ballots. A later measurement would include the queue of the responses, and so enlarge them on a slow link.
 
-`TestDistantReplicaRecoversFromALongOutageUnderLoad` and `TestBallotOfDistantReplicaIsOrderedDespiteWithheldBlocks` are expected to fail.
+`TestDistantReplicaRecoversFromASnapshotUnderLoad` and `TestBallotOfDistantReplicaIsOrderedDespiteWithheldBlocks` are expected to fail.

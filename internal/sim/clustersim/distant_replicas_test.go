@@ -125,14 +125,20 @@ func TestBallotOfDistantReplicaIsOrderedDespiteWithheldBlocks(t *testing.T) {
 	knownissue.ExpectFailure(t, "bug-distant-replicas-lose-votes.md", func(t testing.TB) { require.True(t, isOrdered) })
 }
 
+// After an outage of prunedOutageDuration under the peak load, the peers have pruned the rounds that the replica lacks.
+const prunedOutageDuration = 100 * time.Second
+
 // isReadyAfterRestart reports whether a replica with the one-way linkDelay is ready recoveryTimeout after an outage under the peak load.
+// It requires that a ready replica has made a state transfer if outageDuration is at least prunedOutageDuration.
 func isReadyAfterRestart(t *testing.T, linkDelay, outageDuration, recoveryTimeout time.Duration) (hasRecovered bool) {
 	const distantIndex = 7
 	requireOnlyCommits(t, 2*time.Millisecond, func(r *timedRun) {
 		r.impaired, r.machines[distantIndex].siteDelay = 1<<distantIndex, linkDelay
 		r.restartMachine(r.machines[distantIndex], outageDuration)
 		r.runLoad(peakClaimInterval, outageDuration+recoveryTimeout, approveQuickly)
-		hasRecovered = isReady(r.machines[distantIndex])
+		if hasRecovered = isReady(r.machines[distantIndex]); hasRecovered && outageDuration >= prunedOutageDuration {
+			require.Positive(t, r.machines[distantIndex].process.GetCounters().StateTransfers)
+		}
 	})
 	return hasRecovered
 }
@@ -145,12 +151,18 @@ func TestRestartOfDistantReplicaCompletesUnderLoad(t *testing.T) {
 	}
 }
 
-// The replica needs a snapshot, and its peers prune the rounds after that snapshot before it has fetched them.
 func TestDistantReplicaRecoversFromALongOutageUnderLoad(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	t.Parallel()
 	require.True(t, isReadyAfterRestart(t, 300*time.Millisecond, 70*time.Second, time.Minute))
-	hasRecovered := isReadyAfterRestart(t, 1600*time.Millisecond, 70*time.Second, time.Minute)
+	require.True(t, isReadyAfterRestart(t, 1600*time.Millisecond, 70*time.Second, time.Minute))
+}
+
+func TestDistantReplicaRecoversFromASnapshotUnderLoad(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	t.Parallel()
+	require.True(t, isReadyAfterRestart(t, 300*time.Millisecond, prunedOutageDuration, time.Minute))
+	hasRecovered := isReadyAfterRestart(t, 1600*time.Millisecond, prunedOutageDuration, time.Minute)
 	knownissue.ExpectFailure(t, "bug-distant-replicas-lose-votes.md", func(t testing.TB) { require.True(t, hasRecovered) })
 }
 
