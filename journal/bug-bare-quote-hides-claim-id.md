@@ -7,8 +7,8 @@
 **Cause.** The CSV parser returns no cell after a syntax error, so the history of the failed row was unknown.
 
 **Fix.** Each piece of such a line, between delimiters and quotes, counts as a possible claim ID.
-A first version did so only if the parser had not reached that column. Another tester showed that unquoted commas before the quote supplied a false ID.
+A first version did so only if the parser had not reached that column. Another tester showed that unquoted commas before the quote supplied a false ID, and that a leading delimiter or byte-order mark hid the true one.
 
 **Cost.** A history whose ID equals another cell of that line is skipped too, until the row is corrected.
 
-**Test.** `TestBareQuoteBeforeTheClaimIDSkipsTheRestOfItsHistory` in `internal/cli/batch`.
+**Test.** `TestBareQuoteBeforeTheClaimIDSkipsTheRestOfItsHistory` and `TestPrefixOfAnInvalidRowHidesNoClaimID` in `internal/cli/batch`.

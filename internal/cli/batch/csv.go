@@ -68,9 +68,7 @@ func (r *csvReader) readRow() (Row, error) {
 				r.isFragment = false
 				continue
 			}
-			if r.findColumn("claim_id") > 0 {
-				row.possibleIDs = append(row.possibleIDs, strings.FieldsFunc(text, func(character rune) bool { return character == r.delimiter || character == '"' })...)
-			}
+			row.possibleIDs = append(row.possibleIDs, strings.FieldsFunc(text, func(character rune) bool { return character == r.delimiter || character == '"' })...)
 			row.Err = fmt.Errorf("%s: %w", r.describeColumn(len(cells)), syntax.Err)
 			if syntax.Line > syntax.StartLine {
 				// The following lines may be the rest of a narrative, and must not become claims.
@@ -110,9 +108,7 @@ func (r *csvReader) readRow() (Row, error) {
 			if err := r.checkLineEnd(text); err != nil {
 				return Row{}, err
 			}
-			if r.findColumn("claim_id") > 0 {
-				row.possibleIDs = cells
-			}
+			row.possibleIDs = append(row.possibleIDs, cells...)
 		}
 		if isHeader, err := r.adoptHeader(cells); err != nil || !isHeader {
 			return row, err
@@ -157,7 +153,7 @@ func (r *csvReader) newRow(line int, cells []string) Row {
 	row := Row{Location: fmt.Sprintf("row %d", r.rowNumber)}
 	if index := r.findColumn("claim_id"); index < len(cells) {
 		id := strings.Clone(strings.TrimSpace(cells[index])) // A substring would retain the whole record.
-		if row.possibleIDs = []string{id}; claim.ValidateID(id) == nil {
+		if row.possibleIDs = []string{strings.TrimPrefix(id, byteOrderMark)}; claim.ValidateID(id) == nil {
 			row.ClaimID = id
 		}
 		if number, err := strconv.ParseFloat(claim.GetOriginalID(id), 64); err == nil && convertedIDPattern.MatchString(id) {

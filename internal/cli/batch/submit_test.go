@@ -306,3 +306,15 @@ func TestRetryWhoseAttemptIsTakenReportsTheAbort(t *testing.T) {
 		})
 	}
 }
+
+func TestPrefixOfAnInvalidRowHidesNoClaimID(t *testing.T) {
+	for _, prefix := range []string{",", byteOrderMark} {
+		synctest.Test(t, func(t *testing.T) {
+			gateway := newFakeGateway(injectNothing)
+			input := csvHeader + formatCSVRow("A") + prefix + formatCSVRow("A~1") + formatCSVRow("A~2")
+			_, err := collectOutcomes(t.Context(), gateway, readLines(input))
+			require.NoError(t, err)
+			require.Equal(t, []string{"A#1"}, gateway.admissions, "prefix %q", prefix)
+		})
+	}
+}
