@@ -42,6 +42,9 @@ func (e *executor) handleHistoryReport(peer int, message Inbound) {
 	// A report that cannot be verified does not count, because it may describe the newest data.
 	if _, err := e.applyHistoryReport(report); err == nil && message.ProofError == nil {
 		e.forkDetector.coldStart.addReport(peer, report)
+		if e.forkDetector.isInheritedGenerationUnknown(report) {
+			delete(e.forkDetector.coldStart.logGenerations, peer)
+		}
 	}
 	e.forkDetector.outdatedPeers.SetMember(peer, errors.Is(message.ProofError, epochchain.ErrRetiredSigners))
 	switch reply := e.forkDetector.buildReport(e.certifier.latest.Note, e.IsReady()); {

@@ -74,6 +74,13 @@ func (d *forkDetector) mayFetchGeneration(generation uint32) bool {
 		(generation >= chain.GetGeneration() || generation == chain.Acceptance.GetInheritedGeneration() || d.coldStart.isNewestReportedGeneration(generation))
 }
 
+// isInheritedGenerationUnknown reports whether report is of a starting peer that has only the records of an earlier
+// release's acceptance. That acceptance does not state the generation of the peer's blocks, which may be the only copy.
+func (d *forkDetector) isInheritedGenerationUnknown(report *wire.HistoryReport) bool {
+	acceptance := d.epochs.getChain().Acceptance
+	return acceptance != nil && len(acceptance.StateDigest) == 0 && report.GetIsStarting() && bytes.Equal(report.GetLogRoot(), acceptance.Root[:])
+}
+
 // mayFetchSnapshot applies mayFetchGeneration to an unverified note.
 func (d *forkDetector) mayFetchSnapshot(note []byte) bool {
 	asserted, err := checkpoint.ParseUnverified(note)

@@ -138,3 +138,38 @@ func TestRecoveringReplicaWithoutAQuorumFetchesTheArchive(t *testing.T) {
 		}
 	})
 }
+
+func TestEmptyReplicasCopyABackupUnderTheAcceptanceOfAnEarlierRelease(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	t.Parallel()
+	runRestore(t, 1, 4, 600, func(r *restore) {
+		r.config.RulesVersion = 3
+		r.restoreDisks(make([]*memstore.Store, 4), nil)
+		r.decideClaims(1)
+		old := r.backUpDisks()
+		r.isGatewayRunning = true
+		for range 2 {
+			r.decideClaims(1)
+			r.restoreDisks(old, nil)
+			r.runFor(25 * time.Second)
+			r.generation, r.records = r.generation+1, nil
+			acceptance := r.draftAcceptance(r.describeHaltedLog())
+			acceptance.Generation, acceptance.SkippedGenerationCount, acceptance.StateDigest = r.generation, 0, nil
+			acceptance.AddSignature(r.adminKey)
+			for _, m := range r.machines {
+				acceptance.Endorsements = append(acceptance.Endorsements, acceptance.SignEndorsement(m.key))
+			}
+			r.exchangeHistory(&wire.HistoryReport{LossAcceptance: acceptance.Encode()})
+			r.runFor(5 * time.Second)
+		}
+		r.decideClaims(1)
+
+		r.restoreDisks([]*memstore.Store{nil, nil, old[2], old[3]}, map[int]time.Duration{0: 5 * time.Second, 1: 5 * time.Second})
+		r.runFor(40 * time.Second)
+		expected := r.machines[3].process.GetLedger()
+		require.EqualValues(t, 2, expected.GetGeneration(), r.describeMachines())
+		require.Equal(t, expected.GetLogRoot(), r.machines[0].process.GetLedger().GetLogRoot(), r.describeMachines())
+		r.deliverAcceptance()
+		r.decideClaims(1)
+	})
+}

@@ -1,0 +1,16 @@
+# An acceptance of an earlier release kept empty nodes from copying a backup
+
+**Found by** an independent model tester of the operator's tools. It was a regression of [the fix for void blocks](bug-emptied-node-fetches-void-blocks.md).
+
+**Symptom.** An earlier release had accepted several losses from one set of backups. After the upgrade, two of four nodes were restored from them, and two were empty.
+The empty nodes stayed at 0 records, and `accept-loss` timed out until the operator copied a store. No record was lost.
+
+**Cause.** That acceptance has no `skipped_generation_count`, so it seemed to inherit its predecessor instead of generation 0. The backups entered the last generation and
+reported it, which forbade the fetch of an older one. Without a quorum they could certify no snapshot.
+
+**Fix.** If the acceptance has no `state_digest`, as in every earlier release, a starting peer with exactly its records does not count as a holder of a later generation.
+
+**Cost.** Until the first record after such an acceptance, an empty node in a cold start can fetch void blocks and halt, as under the earlier release.
+A development build's acceptance with a `state_digest` and without the count cannot be recognized, and still needs the copied store.
+
+**Test.** `TestEmptyReplicasCopyABackupUnderTheAcceptanceOfAnEarlierRelease` in `internal/sim/clustersim`.
