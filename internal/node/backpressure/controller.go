@@ -11,6 +11,9 @@
 //
 // In an overload the clients keep the line short. Only a stage that queues has shown its capacity. The line
 // keeps probing any other stage, because waiting claims can still be returned.
+//
+// Every replica must vote on what a quorum admits. A node whose endpoint is saturated therefore limits its room
+// to that of slower replicas, but not below ComputeMinRoom.
 package backpressure
 
 import (
@@ -99,6 +102,7 @@ type Controller struct {
 	baseVoteLatency time.Duration
 	// burstVoteLimit is the number of votes that may queue for most of the timeout.
 	burstVoteLimit float64
+	throttle       throttle
 }
 
 // NewController takes the time after which an attempt expires.
