@@ -16,7 +16,7 @@
 
 24 of the 115 claims were still paid, because all waiting ballots called at once after each accepted probe. A fourfold delay after 429 lost 22 to 50 of the test's 130 ballots instead of 16 to 32.
 
-**Fix.** In and after an outage of rate-limited probes, `callPacer` starts the primary calls by age, at a rate that grows with each call and halves at a rejection.
+**Fix.** In and after an outage of rate-limited probes, `callPacer` starts the primary calls by age, at a rate that grows with each call and halves at a rejection, [now at two consecutive ones](bug-random-rejections-starve-pacer.md).
 On 13 real nodes, 11 of the 115 claims were paid before this fix, and none with it.
 
 The table has the lost or late ballots of one node in virtual time, as means of three runs. The load lasts 45 s, with one burst of 40. Each pair is for rejections that take 2 ms and 100 ms.

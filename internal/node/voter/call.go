@@ -84,8 +84,10 @@ func (r *race) callWithRetries() Evaluation {
 		e.lockState()
 		r.lastFailure, r.lastFailureTime = failure, e.now
 		r.finishBallotProbe(err)
-		if failure.IsRateLimited && e.now < r.getLastCallTime() {
-			e.pacer.recordRejection(e.now, r.callStartTime)
+		if failure.IsRateLimited {
+			if e.pacer.recordRejectedCall(r.callNumber); e.pacer.isLimitExceeded && e.now < r.getLastCallTime() {
+				e.pacer.recordRejection(e.now, r.callStartTime)
+			}
 		}
 		e.raiseSuspicion()
 		lastSuspicion = e.outage.suspicion
@@ -97,7 +99,7 @@ func (r *race) callWithRetries() Evaluation {
 		}
 		backOff := minBackOff << min(retryCount, maxBackOffExponent)
 		backOff -= rand.N(backOff / 4)
-		// The limiter has reacted to errConcurrencyExceeded, so that retry does not count.
+		// The limiter or the pacer has reacted to errConcurrencyExceeded, so that retry does not count.
 		if !errors.Is(err, errConcurrencyExceeded) {
 			retryCount++
 		}
@@ -142,7 +144,7 @@ func (r *race) waitForEndpoint() bool {
 func (r *race) makePrimaryCall(kind callKind, call model.Call, isFurtherCall bool) (model.Reply, error) {
 	e := r.evaluator
 	e.lockState()
-	r.callStartTime = e.now
+	r.callStartTime, r.callNumber = e.now, e.pacer.recordCallStart()
 	e.mutex.Unlock()
 	r.isCallInFlight.Store(true)
 	defer r.isCallInFlight.Store(false)
@@ -237,7 +239,11 @@ func (e *ModelEvaluator) callInSlot(ctx context.Context, kind callKind, call mod
 		e.recordEndpointSuccess(startTime)
 	case !isFailure:
 		e.limiter.canceledCount++
-	case failure.IsRateLimited && !e.outage.isConfirmed():
+	case !failure.IsRateLimited || e.outage.isConfirmed():
+	case e.isPacingCalls():
+		// The pacer keeps few calls in flight, so a limit learned from their number would be far too low.
+		err = fmt.Errorf("%w: %w", errConcurrencyExceeded, err)
+	default:
 		if e.limiter.recordRejection(e.now, isFurtherCall); e.limiter.learnedLimit != 0 && e.now < e.limiter.confirmationEndTime {
 			err = fmt.Errorf("%w: %w", errConcurrencyExceeded, err)
 		}

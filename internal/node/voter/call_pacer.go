@@ -29,6 +29,24 @@ type callPacer struct {
 	endTime, nextCallTime, reductionTime time.Duration
 	// callRate is in calls a second. Each call adds rateIncrease to it.
 	callRate, rateIncrease float64
+	// callCount numbers the requests of primary calls. Bit i of rejectedMask is set if request callCount-i was rate-limited.
+	callCount, rejectedMask uint64
+	// isLimitExceeded is true if the latest rate-limited request is adjacent to another one. An exceeded limit rejects
+	// consecutive requests, whereas a reduction at each random rejection would keep the rate below the load.
+	isLimitExceeded bool
+}
+
+// recordCallStart returns the number of a request of a primary call.
+func (p *callPacer) recordCallStart() uint64 {
+	p.callCount, p.rejectedMask = p.callCount+1, p.rejectedMask<<1
+	return p.callCount
+}
+
+// recordRejectedCall takes the number of a rate-limited request, and updates isLimitExceeded. A request beyond rejectedMask counts as adjacent.
+func (p *callPacer) recordRejectedCall(callNumber uint64) {
+	bit := uint64(1) << (p.callCount - callNumber)
+	p.rejectedMask |= bit
+	p.isLimitExceeded = bit == 0 || p.rejectedMask&(bit<<1|bit>>1) != 0
 }
 
 func (p *callPacer) setCallRate(now time.Duration, callRate float64) {
@@ -49,7 +67,7 @@ func (p *callPacer) recordRejection(now, startTime time.Duration) {
 
 // recordRateLimitedProbe takes a probe from startTime whose rejection the calls in flight do not explain. It requires e.mutex.
 func (e *ModelEvaluator) recordRateLimitedProbe(startTime time.Duration) {
-	if p := &e.pacer; e.outage.isConfirmed() || e.now < p.endTime {
+	if p := &e.pacer; e.outage.isConfirmed() || e.now < p.endTime && p.isLimitExceeded {
 		p.endTime = e.now + e.config.Timeout
 		p.recordRejection(e.now, startTime)
 		p.setCallRate(e.now, minCallRate)

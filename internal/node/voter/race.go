@@ -32,6 +32,8 @@ type race struct {
 	// expiryTime is the deadline without holds, as at the replicas whose endpoints work, in now less stallDuration.
 	// callStartTime is now at the latest request of the primary call. The evaluator's mutex guards both.
 	expiryTime, callStartTime time.Duration
+	// callNumber is the callPacer's number of that request. Only the primary call uses it.
+	callNumber uint64
 	// isCallInFlight is set by the primary call during each of its requests.
 	isCallInFlight atomic.Bool
 	// backupCount of the extra calls are backup calls, the latest of them from backupStartTime.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"github.com/lorvane/quorate/internal/node/model"
 	"github.com/lorvane/quorate/internal/sim/simmodel"
 	"github.com/lorvane/quorate/internal/testutil/knownissue"
+	"github.com/lorvane/quorate/internal/testutil/selection"
 )
 
 var errRateLimited = &model.EndpointError{Cause: errors.New("HTTP 429"), IsTransient: true, IsRateLimited: true}
@@ -185,4 +187,31 @@ func TestBurstIsAnsweredByAnEndpointThatRequiresEvenSpacing(t *testing.T) {
 		lostCount := f.countLossesOfBurst(80)
 		knownissue.ExpectFailure(t, "bug-learned-limit-drops-dissent.md", func(t testing.TB) { require.Zero(t, lostCount) })
 	})
+}
+
+func TestRandomRateLimitsAfterAnOutageLoseFewBallots(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	const runCount, ballotCount, outageStartTime, outageEndTime = 8, 264, 10 * time.Second, 14 * time.Second
+	var lostCount int64
+	for seed := range uint64(runCount) {
+		runWithLoadFixture(t, "", func(t *testing.T, f *loadFixture) {
+			var requestCount atomic.Uint64
+			f.intercept = func(context.Context, model.Call) error {
+				now, isDrawn := time.Since(f.startTime), rand.New(rand.NewPCG(seed, requestCount.Add(1))).Float64() < 0.4
+				if now < outageStartTime || now >= outageEndTime && !isDrawn {
+					return nil
+				}
+				time.Sleep(100 * time.Millisecond)
+				return errRateLimited
+			}
+			for range ballotCount {
+				f.ballots.Go(func() { f.evaluateBallot(firstOrdinal) })
+				time.Sleep(peakInterval)
+			}
+			f.ballots.Wait()
+			lostCount += f.startedCount.Load() - f.answeredCount.Load()
+		})
+	}
+	t.Logf("%d ballots lost", lostCount)
+	require.Less(t, lostCount, int64(runCount*ballotCount/50))
 }
