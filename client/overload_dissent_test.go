@@ -104,7 +104,7 @@ func (l disputedLoad) runLoad(t *testing.T) (undisputed, disputed *claimGroup) {
 	return undisputed, disputed
 }
 
-// At 20 claims a second, endpoints of 16 slots are overloaded. The dissenters' serve about half to two thirds as many calls as the others.
+// At 20 claims a second, endpoints of 16 slots are overloaded. Those of the dissenters serve half to three quarters as many calls as the others.
 func TestOverloadOfSmallEndpointsPaysNoDisputedClaim(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	for name, load := range map[string]disputedLoad{

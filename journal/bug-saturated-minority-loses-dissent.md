@@ -11,7 +11,8 @@ expired with nine approvals.
 **Attempt.** Without the allowance for a burst, 4 of 60 still committed.
 
 **Why it stays open.** At the expiry, the log equals that of a run in which the same four replicas are Byzantine, report no room and withhold their votes. A rule therefore treats both runs alike.
-If admission waits for their room, four liars refuse every claim. If the attempt aborts or is held, they send every claim to an adjuster. Either lets four liars block every payment for good, and waiting for the ballots breaks the 30 s. **No fix exists that still pays claims beside four liars.**
+If admission waits for their room, four liars refuse every claim. If the attempt aborts or is held, they send every claim to an adjuster. Either lets four liars block every payment for good, and waiting for the ballots breaks the 30 s. **No complete fix exists that still pays claims beside four liars.**
+That argument does not exclude a bounded slowdown, which nodes apply [if their model endpoints are the limit](bug-small-endpoints-lose-dissent.md). It has not been tried for processors.
 The rules instead count a replica that misses the expiry as faulty, and `quorate status` shows it as slow.
 
 **Test.** `TestDissentOfASaturatedMinorityPreventsACommit` is expected to fail.
