@@ -24,7 +24,7 @@ The table has the paid and the decided disputed claims in virtual time, with one
 | Have 8 slots | answers 429 | 27 of 117 | 0 of 64 |
 | Have 4 slots | queues | 130 of 140 | 24 of 58 |
 
-**Cost.** An overloaded committee runs at the rate of its eleventh endpoint. With equal endpoints and varying latencies, it decided up to 15% fewer claims.
+**Cost.** An overloaded committee runs at the rate of its eleventh endpoint. With equal endpoints and varying latencies, it decided up to about a tenth fewer claims.
 Beside four replicas with one slot, which stand for Byzantine ones, it decided 29% to 49% as many on 16 slots, and 44% to 58% on 64.
 It then also refused up to 61 of 310 claims at 5 a second on 16 slots, which it had all accepted. It refused none at 11 a second on 26 to 40 slots, nor of a burst of 2,000 on 800.
 

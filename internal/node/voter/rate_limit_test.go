@@ -194,7 +194,7 @@ func TestRandomRateLimitsAfterAnOutageLoseFewBallots(t *testing.T) {
 	const runCount, ballotCount, outageStartTime, outageEndTime = 8, 264, 10 * time.Second, 14 * time.Second
 	var lostCount int64
 	for seed := range uint64(runCount) {
-		runWithLoadFixture(t, "", func(t *testing.T, f *loadFixture) {
+		runWithLoadFixture(t, "", func(_ *testing.T, f *loadFixture) {
 			var requestCount atomic.Uint64
 			f.intercept = func(context.Context, model.Call) error {
 				now, isDrawn := time.Since(f.startTime), rand.New(rand.NewPCG(seed, requestCount.Add(1))).Float64() < 0.4
