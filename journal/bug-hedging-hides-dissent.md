@@ -10,6 +10,6 @@
 
 Racing had also hidden a second bug. In a burst on a slow machine, a reply of 8 s queued for 12 s behind the votes on later claims, and one claim in 2,380 expired in 8 of 12 runs. Dispersals beyond 5 s of throughput now start in the order of their due times.
 
-**Cost.** A claim waits for the latency of the slowest model that it needs, which is up to 8 s for the brief's models. In one run of 5 virtual minutes of `hard-claims/healthy` under rules version 4, the p99 was 8.2 s instead of 6.1 s, the payable share 94.4% instead of 94.7%, and a claim cost 13.1 calls instead of 22.0.
+**Cost.** A claim waits for the latency of the slowest model that it needs, which is up to 8 s for the default simulated models. In one run of 5 virtual minutes of `hard-claims/healthy` under rules version 4, the p99 was 8.2 s instead of 6.1 s, the payable share 94.4% instead of 94.7%, and a claim cost 13.1 calls instead of 22.0.
 
 **Test.** `TestDefaultBallotTakesThePrimaryCallUnlessItIsLost`, `TestDefaultHedgingAddsNoCallsWithinTheAnswerWindow`, `TestOverloadByABurstDisplacesOnlyLaterClaimsOnASlowMachine`.
