@@ -8,6 +8,9 @@
 
 **Fix.** A reload renders it only under the policy in force. A start does not know that policy yet, and only parses it.
 
+**A regression.** Another independent model tester showed that a node with `{{.Rulez}}` then passed `/readyz` for 7 s, so a rolling restart stopped the whole cluster.
+A node now checks the prompt under the current policy four times a second, from its start. `model eval` checks it before each claim.
+
 **Cost.** A node now starts with a template that cannot render. It logs the error and reports its model as unavailable until the file is corrected.
 
-**Test.** `TestPromptThatRendersOnlyUnderThePolicyInForceIsValid`.
+**Test.** `TestPromptThatRendersOnlyUnderThePolicyInForceIsValid`, `TestNodeThatStartsWithAPromptThatCannotRenderIsNeverAvailable` and `TestEvaluationStopsAtAPromptThatCannotRender`.

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -196,4 +198,16 @@ func TestLastResolutionIsTheGroundTruth(t *testing.T) {
 	form, isResolution := groundTruth{{"A", 1}: newOverturn(claim.Deny), {"A", 2}: newOverturn(claim.Approve)}.findAnswer(audit)
 	require.True(t, isResolution)
 	require.Equal(t, claim.Approve, form.Verdict)
+}
+
+func TestEvaluationStopsAtAPromptThatCannotRender(t *testing.T) {
+	directory := t.TempDir()
+	settingsPath := filepath.Join(directory, "model.json")
+	require.NoError(t, os.WriteFile(settingsPath, []byte(`{"version": 1, "base_url": "https://models.invalid/v1", "model": "m", "prompt_version": "v1", "prompt_file": "prompt", "max_retries": 0}`), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "prompt"), []byte("{{.Rulez}}"), 0o600))
+	candidate, err := model.OpenReloadable(settingsPath, false)
+	require.NoError(t, err)
+	options := ModelOptions{Candidate: candidate, MaxClaimCount: 1, Concurrency: 1, Timeout: time.Second}
+	_, err = EvaluateModels(t.Context(), encodeExport(t, newDecisionLine("right", 'a', "aaaaaaaaaaaaa")), options)
+	require.ErrorContains(t, err, "can't evaluate field Rulez")
 }

@@ -91,6 +91,11 @@ func EvaluateModels(ctx context.Context, export io.ReadSeeker, options ModelOpti
 		report.scoreFamilies(scored, audit, families)
 		// The sample is spread over the whole export, because a burst's undisputed claims are decided first.
 		if trial != nil && askedCount*exportedCount < report.ClaimCount*min(options.MaxClaimCount, exportedCount) {
+			if remote, isRemote := options.Candidate.(model.Remote); isRemote {
+				if _, err := remote.RefreshSettings(scored.policy); err != nil {
+					return err
+				}
+			}
 			askedCount++
 			trial.askCandidate(ctx, scored, audit.Claim)
 		}

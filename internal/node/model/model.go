@@ -187,6 +187,7 @@ type Configured interface {
 
 // Remote is implemented by a Model that calls a server, which can fail while the node is idle.
 type Remote interface {
-	// RefreshSettings applies changed settings if their prompt renders under policy. It returns the number of changes so far.
-	RefreshSettings(policy *checker.Policy) (changeCount int)
+	// RefreshSettings applies changed settings if their prompt renders under policy. It returns the number of changes so far,
+	// and an error if the prompt of the current settings does not render.
+	RefreshSettings(policy *checker.Policy) (changeCount int, err error)
 }

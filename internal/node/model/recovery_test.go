@@ -57,9 +57,13 @@ func captureStandardLog(t *testing.T) (readLogged func() string) {
 }
 
 func startIdleNode(t *testing.T, endpoint endpointFunc) *idleNode {
+	return startIdleNodeWithPrompt(t, "Decide.{{range .Facts}}{{.Description}}{{end}}", endpoint)
+}
+
+func startIdleNodeWithPrompt(t *testing.T, prompt string, endpoint endpointFunc) *idleNode {
 	n := &idleNode{t: t, directory: t.TempDir(), readLogged: captureStandardLog(t)}
 	n.writeFile("model.json", addSetting(`"prompt_file": "prompt"`))
-	n.writeFile("prompt", "Decide.{{range .Facts}}{{.Description}}{{end}}")
+	n.writeFile("prompt", prompt)
 	source, err := model.OpenReloadable(filepath.Join(n.directory, "model.json"), false)
 	require.NoError(t, err)
 	model.SetTransport(source, endpoint)
@@ -266,4 +270,15 @@ func TestSurplusResponseBytesAreRedacted(t *testing.T) {
 			require.NotContains(t, output, "epilepsy")
 		})
 	}
+}
+
+func TestNodeThatStartsWithAPromptThatCannotRenderIsNeverAvailable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := startIdleNodeWithPrompt(t, "Decide. {{.Rulez}}", serveInOrder(buildReply(approval)))
+		n.requireAvailability(0, false)
+		n.requireAvailability(2*time.Second, false)
+		require.Equal(t, 1, strings.Count(n.readLogged(), "can't evaluate field Rulez"))
+		n.writeFile("prompt", "Decide.")
+		n.requireAvailability(2*time.Second, true)
+	})
 }

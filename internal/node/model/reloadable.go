@@ -63,12 +63,14 @@ func (r *reloadable) Ask(ctx context.Context, call Call) (Reply, error) {
 
 func (r *reloadable) GetCallSettings() CallSettings { return r.getEndpoint().config.CallSettings }
 
-func (r *reloadable) RefreshSettings(policy *checker.Policy) (changeCount int) {
+func (r *reloadable) RefreshSettings(policy *checker.Policy) (changeCount int, err error) {
 	r.policy.Store(policy)
-	r.getEndpoint()
+	if current := r.getEndpoint(); policy != nil {
+		_, err = current.getPrompt(policy)
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.changeCount
+	return r.changeCount, err
 }
 
 func (r *reloadable) getEndpoint() *endpoint {

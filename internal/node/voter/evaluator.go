@@ -71,6 +71,7 @@ type ModelEvaluator struct {
 	hedging           hedgingState
 	outage            outageDetector
 	isOrderingStalled bool
+	hasPromptError    bool
 	// intermittentEndTimes holds the value of now until which each class of failures counts as intermittent.
 	intermittentEndTimes map[failureClass]time.Duration
 	// stallDuration is the part of now in which ordering stalled.
@@ -121,10 +122,12 @@ func (e *ModelEvaluator) lockState() {
 // updateState does the work that depends on the passage of time.
 func (e *ModelEvaluator) updateState(ctx context.Context) {
 	var target probeTarget
+	var promptErr error
 	if e.config.GetPolicy != nil {
 		target.policy = e.config.GetPolicy()
 		if remote, isRemote := e.config.Model.(model.Remote); isRemote {
-			target.isRemote, target.changeCount = true, remote.RefreshSettings(target.policy)
+			target.isRemote = true
+			target.changeCount, promptErr = remote.RefreshSettings(target.policy)
 		}
 	}
 	settings := model.NewCallSettings(model.HighestMaxConcurrency)
@@ -133,7 +136,10 @@ func (e *ModelEvaluator) updateState(ctx context.Context) {
 	}
 	e.lockState()
 	defer e.mutex.Unlock()
-	e.settings = &settings
+	if promptErr != nil && !e.hasPromptError {
+		e.config.Logger.Error("the prompt does not render under the current policy, so the model is unavailable", "error", promptErr)
+	}
+	e.settings, e.hasPromptError = &settings, promptErr != nil
 	e.isOrderingStalled = e.config.IsOrderingStalled != nil && e.config.IsOrderingStalled()
 	e.updateProbeSlot()
 	e.limiter.updateLimit(e.now, settings.MaxConcurrency)
@@ -158,7 +164,7 @@ func (e *ModelEvaluator) EvaluateAttempt(ctx context.Context, attempt *Attempt) 
 
 // ModelState is what a node tells its peers and clients about its model.
 type ModelState struct {
-	// IsAvailable is false during an outage of the endpoint, and while all its replies are unusable.
+	// IsAvailable is false during an outage of the endpoint, while all its replies are unusable, and while the prompt does not render.
 	IsAvailable bool
 	// IsHoldingBallots is true while the ballots wait for the end of an outage, because their abstentions
 	// would abort the attempts. The timers of the attempts do not run meanwhile.
@@ -176,7 +182,8 @@ func (e *ModelEvaluator) GetState() ModelState {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	return ModelState{
-		IsAvailable: !e.outage.isConfirmed() && !e.outage.unusable.isConfirmed(), IsHoldingBallots: e.outage.isHoldingBallots(e.now), IsQueuing: e.limiter.isQueuing(e.now),
+		IsAvailable:      !e.hasPromptError && !e.outage.isConfirmed() && !e.outage.unusable.isConfirmed(),
+		IsHoldingBallots: e.outage.isHoldingBallots(e.now), IsQueuing: e.limiter.isQueuing(e.now),
 		InitialAdmissionLimit: e.settings.InitialAdmissionLimit, ConcurrencyLimit: e.limiter.getLimit(), MedianLatency: e.hedging.latency.median,
 	}
 }
