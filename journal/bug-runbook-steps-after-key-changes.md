@@ -11,3 +11,12 @@
 **Cost.** A fork repair cannot undo the key changes of an acceptance that has reached the chosen side. The admin changes those keys again afterwards.
 
 **Test.** No code changed, so there is none. Each case passed on four real nodes with the corrected step.
+
+## Two further gaps
+
+The same kind of tester found both. Neither lost a record, and only the runbook changed.
+
+| Symptom | Cause | Corrected step |
+|---|---|---|
+| `add-client-key` failed, and all nodes said `contradicts`. | The admin's own checkpoint of the lost addition halts the nodes first. | Accept the loss, and add the key once more. |
+| At the third restore, `accept-loss` asked for the backups that it had been given. | The first loss had appended a kept key change, so the second accepted a longer log than any backup. | Pass `--keep-void-records`. |
