@@ -160,8 +160,10 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [Five seconds of HTTP 503 turned four denials into abstentions (partly open)](bug-short-outage-drops-dissent.md)
 - [A partition stops ordering if its only bridge is slow](bug-slow-bridge-stops-ordering.md)
 - [A load that starts from idle gets 429 if the model takes over 8 s (open)](bug-slow-cold-model-is-refused.md)
+- [Dissenters with very slow disks miss the expiry (open)](bug-slow-disk-drops-dissent.md)
 - [A sudden slowdown of a saturated endpoint aborted admitted claims (partly open)](bug-slowdown-aborts-admitted-claims.md)
 - [Claims in flight miss 30 s during a lasting slowdown](bug-slowdown-delays-admitted-claims.md)
+- [An overload of the model endpoints paid disputed claims (partly open)](bug-small-endpoints-lose-dissent.md)
 - [A disputed claim is paid if its dissenters are stopped for too long](bug-stopped-dissenter-misses-expiry.md)
 - [A truncated prompt could vote (partly open)](bug-truncated-prompt-votes.md)
 
@@ -247,6 +249,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [Four kinds of disputed claims caused no caution](bug-disputes-evade-caution.md)
 - [A claim that is reported as dropped stayed on disk](bug-dropped-claim-stays-on-disk.md)
 - [A repeated submission could miss its decision](bug-duplicate-never-gets-decision.md)
+- [An acceptance of an earlier release kept empty nodes from copying a backup](bug-earlier-acceptance-blocks-empty-nodes.md)
 - [An early abort dropped timely denials, and a retry was paid](bug-early-abort-drops-dissent.md)
 - [Calls on waiting claims overtook those on admitted claims](bug-early-calls-overtake-admitted-claims.md)
 - [The audit of an early commit could never be verified](bug-early-commit-fails-its-audit.md)
@@ -286,6 +289,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A lost context probe made a working model unavailable](bug-filler-probe-blocks-outage-probe.md)
 - [A finished long read was discarded with 503](bug-final-token-check-reuses-expired-deadline.md)
 - [A flipped bit in the last frame of the block log was read as a torn write](bug-flipped-bit-read-as-torn-write.md)
+- [The repair of a fork discarded the chosen side too](bug-fork-repair-discards-chosen-side.md)
 - [The repair of a fork discarded every earlier rationale](bug-fork-repair-discards-rationales.md)
 - [The repair of a fork ignored the discarded side's `witness.json`](bug-fork-repair-ignores-witness.md)
 - [A fork's repair mixed the epochs of both sides](bug-fork-repair-mixes-epochs.md)
@@ -361,6 +365,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [The self-repair of a store worked only once](bug-quarantine-never-removed.md)
 - [A queue item of format 1 disabled the alert on overdue items](bug-queue-age-of-migrated-item.md)
 - [A denial that quoted an object was counted as that object](bug-quoted-object-counted-as-answer.md)
+- [Random 429s after an outage starved the paced calls](bug-random-rejections-starve-pacer.md)
 - [Rationales could outlive the retention horizon](bug-rationales-outlive-retention.md)
 - [A gateway was ready while no claim could commit](bug-readiness-with-mixed-faults.md)
 - [`/readyz` stayed 200 while the model hung or gave only unusable replies](bug-ready-without-usable-replies.md)

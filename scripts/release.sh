@@ -16,7 +16,7 @@ for platform in ${PLATFORMS:-linux/amd64 linux/arm64 darwin/amd64 darwin/arm64};
   CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} \
     go build -trimpath -ldflags "-s -w -X github.com/lorvane/quorate/internal/config/buildinfo.ReleaseVersion=$version" -o "$staging_directory/$name/quorate" ./cmd/quorate
   # The docs tell users to start from the default policy and prompt, at these paths.
-  tar -cf - LICENSE README.md CHANGELOG.md deploy docs examples scenarios \
+  tar -cf - LICENSE README.md CHANGELOG.md deploy docs examples journal scenarios \
     checker/default_policy.json internal/node/model/default_prompt.tmpl | tar -xf - -C "$staging_directory/$name"
   tar -czf "$output_directory/$name.tar.gz" -C "$staging_directory" "$name"
 done

@@ -19,7 +19,7 @@ func describeCommitteeGauge(name, help string, labels ...string) *prometheus.Des
 var (
 	reachableNodesGauge    = describeCommitteeGauge("quorate_gateway_reachable_nodes", "Nodes that currently serve this gateway.")
 	committeeUpGauge       = describeCommitteeGauge("quorate_committee_up", "1 if a quorum reports its status and completes rounds. The other committee metrics need only the status.")
-	epochGauge             = describeCommitteeGauge("quorate_committee_epoch", "Number of replica replacements.")
+	epochGauge             = describeCommitteeGauge("quorate_committee_epoch", "Number of replica replacements and changes of admin keys.")
 	logSizeGauge           = describeCommitteeGauge("quorate_committee_log_size", "Records in the log.")
 	undecidedGauge         = describeCommitteeGauge("quorate_committee_undecided_claims", "Admitted attempts without a decision.")
 	simulatedGauge         = describeCommitteeGauge("quorate_committee_simulated", "1 if the decisions come from simulated models.")
@@ -32,7 +32,7 @@ var (
 	standingGauge          = describeCommitteeGauge("quorate_replica_standing", "1 for the replica's standing and 0 for the others.", "replica", "family", "standing")
 	standingReasonGauge    = describeCommitteeGauge("quorate_replica_standing_reason_info", "1 for the cause of a standing other than active.", "replica", "family", "reason")
 	divergenceGauge        = describeCommitteeGauge("quorate_replica_divergence", "Recent fraction of divergent votes.", "replica", "family")
-	replicaResponsiveGauge = describeCommitteeGauge("quorate_replica_responsive", "1 if decisions wait for the replica's vote.", "replica", "family")
+	replicaResponsiveGauge = describeCommitteeGauge("quorate_replica_responsive", "0 if the replica is excluded, or its recent blocks or votes are missing.", "replica", "family")
 )
 
 // statusCollector exports the merged status of each committee when it is scraped.

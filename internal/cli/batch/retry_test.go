@@ -85,3 +85,15 @@ func TestRetryTimeoutExcludesTheWaitBetweenTwoOutages(t *testing.T) {
 		require.Zero(t, gateway.failureCount)
 	})
 }
+
+func TestLongPollRepeatsItsFullWaitAfterAFailedShortRequest(t *testing.T) {
+	var waits []time.Duration
+	request := NewLongPoll(time.Minute, func(_ context.Context, wait time.Duration) error {
+		waits = append(waits, wait)
+		return client.ErrUnavailable
+	})
+	for range 4 {
+		require.Error(t, request(t.Context()))
+	}
+	require.Equal(t, []time.Duration{time.Minute, 0, time.Minute, 0}, waits)
+}

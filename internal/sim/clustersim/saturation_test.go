@@ -47,3 +47,30 @@ func TestAdmittedClaimIsDecidedInTimeOnSaturatedNodes(t *testing.T) {
 		require.LessOrEqual(t, max(result.MaxWait, result.MaxUnansweredWait), unansweredWaitLimit)
 	})
 }
+
+// The simulation stores no shards, so it needs a slower disk than real nodes do.
+func TestDissentOfReplicasWithSlowDisksPreventsACommit(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	t.Parallel()
+	decideClaim := func(syncDelay time.Duration) map[claim.Outcome]int {
+		result, err := runTimed(buildTestOptions(t), 2*time.Millisecond, 0, func(r *timedRun) {
+			r.impaired = firstFour
+			for index := range firstFour.All() {
+				r.machines[index].syncDelay = syncDelay
+			}
+			r.runFor(10 * time.Second)
+			r.submitClaim(func(index int) ballotReplies {
+				if firstFour.Contains(index) {
+					return ballotReplies{{claim.Deny, maxModelLatency}}
+				}
+				return approveQuickly(index)
+			})
+		})
+		require.NoError(t, err)
+		return result.Outcomes
+	}
+	expected := map[claim.Outcome]int{claim.Abort: 1}
+	require.Equal(t, expected, decideClaim(2*time.Second))
+	outcomes := decideClaim(8 * time.Second)
+	knownissue.ExpectFailure(t, "bug-slow-disk-drops-dissent.md", func(t testing.TB) { require.Equal(t, expected, outcomes) })
+}
