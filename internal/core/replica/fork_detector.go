@@ -150,6 +150,7 @@ func (d *forkDetector) checkLog(now time.Duration, certifiedSize uint64, recover
 	hasHonestHolder := (holders &^ d.listUnconfirmedPeers()).Count() > faultLimit
 	logSize := d.ledger.GetLogSize()
 	d.confirmationProgress.observeSize(now, logSize, !hasHonestHolder && holders.Count() > faultLimit)
+	d.confirmationProgress.isStalled = d.confirmationProgress.hasWaited(now, confirmationTimeout)
 	hasCaughtUp := d.isLogCurrent()
 	d.logProgress.observeSize(now, logSize, !hasCaughtUp && !hasHonestHolder)
 	d.certificationProgress.observeSize(now, certifiedSize, certifiedSize < logSize)

@@ -34,7 +34,10 @@ func TestHoldersHaveTimeToConfirmAStalledLog(t *testing.T) {
 	detector.checkLog(0, 0, 0, 0)
 	detector.checkLog(2*stallTimeout, 0, 0, holders)
 	require.Equal(t, errLogIncomplete, detector.getProblem())
-	detector.checkLog(3*stallTimeout, 0, 0, holders)
+	// On a round trip of 3.2 s, the confirmations have taken up to 11 s.
+	detector.checkLog(2*stallTimeout+16*time.Second, 0, 0, holders)
+	require.Equal(t, errLogIncomplete, detector.getProblem())
+	detector.checkLog(2*stallTimeout+20*time.Second, 0, 0, holders)
 	require.Equal(t, errLogDiverged, detector.getProblem())
 }
 

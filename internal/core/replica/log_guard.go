@@ -10,6 +10,9 @@ import (
 // stallTimeout is how long a log size may stand still while it is known to be too small.
 const stallTimeout = 5 * time.Second
 
+// confirmationTimeout exceeds two of the longest round trips on which a connection opens, which are 8 s.
+const confirmationTimeout = 20 * time.Second
+
 // logState is the relation of the executed log to one or more checkpoints.
 type logState int
 
@@ -101,9 +104,14 @@ type stallDetector struct {
 	startTime            time.Duration
 }
 
+func (d *stallDetector) hasWaited(now, timeout time.Duration) bool {
+	return d.isWaiting && now-d.startTime >= timeout
+}
+
 func (d *stallDetector) observeSize(now time.Duration, size uint64, shouldGrow bool) {
 	if !d.isWaiting || size != d.size {
 		d.size, d.startTime = size, now
 	}
-	d.isWaiting, d.isStalled = shouldGrow, shouldGrow && now-d.startTime >= stallTimeout
+	d.isWaiting = shouldGrow
+	d.isStalled = d.hasWaited(now, stallTimeout)
 }
