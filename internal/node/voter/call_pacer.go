@@ -12,6 +12,9 @@ const (
 	minCallRate = float64(time.Second) / float64(probeInterval+updateInterval)
 	// A rejection leaves at most maxReducedCallRate, because the rate also grows while few calls use it.
 	maxReducedCallRate = 50
+	// From a ballot's getLastRetryTime, a gradual increase could make a slow reply miss the expiry. The rate
+	// then rises to urgentCallRate at once, unless the previous request has been rejected.
+	urgentCallRate = 100
 	// While calls wait, the rate grows by rateGrowthShare in the latency of a rejection, which bounds the calls that
 	// follow the first rejected one. That latency is clamped to minRejectionLatency and maxRejectionLatency.
 	rateGrowthShare     = 0.2
@@ -106,6 +109,10 @@ func (r *race) waitForPacer() {
 		e.lockState()
 	}
 	if ctx.Err() == nil {
-		p.setCallRate(e.now, p.callRate+p.rateIncrease)
+		callRate := p.callRate + p.rateIncrease
+		if isPreviousCallRejected := p.rejectedMask&1 != 0; !isPreviousCallRejected && e.now >= r.getLastRetryTime() {
+			callRate = max(callRate, urgentCallRate)
+		}
+		p.setCallRate(e.now, callRate)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/internal/node/model"
 	"github.com/lorvane/quorate/internal/sim/simmodel"
 	"github.com/lorvane/quorate/internal/testutil/knownissue"
@@ -214,4 +215,24 @@ func TestRandomRateLimitsAfterAnOutageLoseFewBallots(t *testing.T) {
 	}
 	t.Logf("%d ballots lost", lostCount)
 	require.Less(t, lostCount, int64(runCount*ballotCount/50))
+}
+
+func TestSlowRepliesAfterAnOutageOfRateLimitsPrecedeTheExpiry(t *testing.T) {
+	runWithLoadFixture(t, "models: {defaults: {"+formatConstantLatency(2*time.Second)+"}}", func(t *testing.T, f *loadFixture) {
+		f.offerLoad(500*time.Millisecond, 6*time.Second)
+		f.ballots.Wait()
+		outageEndTime := time.Now().Add(11 * time.Second)
+		f.intercept = func(ctx context.Context, call model.Call) error {
+			if time.Now().Before(outageEndTime) {
+				time.Sleep(100 * time.Millisecond)
+				return errRateLimited
+			}
+			if call.Claim != model.ProbeClaim {
+				delay.Sleep(ctx, 5*time.Second)
+			}
+			return ctx.Err()
+		}
+		require.Zero(t, f.countLossesOfBurst(40))
+		require.Less(t, time.Since(outageEndTime), 8500*time.Millisecond, "a reply of 7 s may start at most 1.5 s after the outage")
+	})
 }
