@@ -240,6 +240,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A corrupt shard index stopped every start](bug-corrupt-shard-index-stops-start.md)
 - [The last log line of a corrupt store lacked the repair](bug-corruption-error-on-two-lines.md)
 - [Crashes after two accepted losses left an empty node behind](bug-crash-at-two-acceptances.md)
+- [A node that was cut off advised a restore](bug-cut-off-node-advises-a-restore.md)
 - [One damaged token file prevented another token's revocation](bug-damaged-token-blocks-revocation.md)
 - [A date after an unquoted line break hid the cut of a narrative](bug-date-hides-a-line-break.md)
 - [Some accepted notations hid a CSV row](bug-date-notation-hides-a-row.md)

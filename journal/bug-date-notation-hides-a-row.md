@@ -8,6 +8,6 @@
 
 **Fix.** Every date that the parser accepts counts, also if it has quoted commas. Quotes around an amount are ignored.
 
-**Cost.** None.
+**Cost.** A line of a narrative that lists about five such dates with amounts stops the run, as in the other notations. That claim must be sent as JSON.
 
 **Test.** `TestRowInAnyAcceptedNotationIsNotHidden` in `internal/cli/batch`.

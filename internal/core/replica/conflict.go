@@ -110,4 +110,5 @@ func (d *forkDetector) getProblem() error {
 var errEpochOmitted = errors.New("the other nodes have accepted a loss that omits a key change which this node holds; " +
 	"if they are ready, repeat that change, move this node's data directory, witness.json and epochs-*.jsonl away, and restart the node")
 
-var errLogIncomplete = errors.New("this node's log lacks certified records, and no running peer has supplied them; if that lasts, " + restoreInstruction)
+var errLogIncomplete = errors.New("this node's log lacks certified records, and no running peer has supplied them; " +
+	"check its connections to the other nodes; if they work and that lasts, " + restoreInstruction)

@@ -52,4 +52,5 @@ func TestOwnPauseIsNoStallOfTheLog(t *testing.T) {
 		advanceStage(t, r.executor, (step+2)*time.Minute)
 	}
 	require.Equal(t, errLogIncomplete, r.GetLogProblem())
+	require.Regexp(t, "check its connections to the other nodes.*accept-loss", r.GetLogProblem())
 }
