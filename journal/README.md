@@ -346,6 +346,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A gateway that was cut off served outdated payments](bug-outdated-lists-in-partition.md)
 - [One padded rationale made audits fail for good](bug-oversized-rationale-blocks-audits.md)
 - [Retention did not erase an overturn that preceded a stall](bug-overturn-before-a-stall-is-not-erased.md)
+- [After an outage of 429s, the pacer made timely denials late](bug-pacer-delays-slow-denials.md)
 - [A partial halt blocked `accept-loss`](bug-partial-halt-blocks-accept-loss.md)
 - [An unfinished state transfer made the runbook a dead end](bug-partial-import-blocks-accept-loss.md)
 - [A network outage that also cut off the models aborted every claim in flight](bug-partition-aborts-claims-in-flight.md)

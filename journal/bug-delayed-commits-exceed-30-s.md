@@ -35,6 +35,7 @@ On real processes, the tester's two settings now take at most 25.6 and 24.2 s, a
 **Cost.** While commits are delayed, the line returns a claim after 3 to 8 s instead of 8 s: after 5.5 s under throttling alone, also for an honest distant replica.
 More claims of a burst therefore get `429`. With `max_concurrency` 300 that was 565 of 2,000, against 241 and 293 before, and 491 in the tester's run without throttling.
 On saturated processors it was 1,689 and 1,794, against 875 and 1,574.
+An independent model tester sent a burst to idle models of 6 to 7 s beside one distant replica. In one run each, 609 of 712 claims were refused, against 186 before.
 
 **Rejected.** Deducting all time in the line, and keeping its timeout, would leave an expiry of 12 s. A dissenter with 1.6 s of delay and a model latency of 8 s needs at least 14.4 s,
 and small endpoints [lose ballots at 16 s](bug-claim-paid-before-dissent.md). After a sudden attack they can now do so, for the claims that stayed in the line beyond 8 s.
