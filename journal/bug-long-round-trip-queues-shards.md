@@ -18,6 +18,8 @@ four slow or Byzantine holders cannot raise the limit. With 13 replicas the rate
 | Longest wait (s) | 34.8, 37.4, 35.6 | 27.3, 34.0, 31.8 |
 | Leader timeouts | 5, 7, 32 | 38, 40, 27 |
 
+That limit also grew with the queue of a slow link, which has [its own entry](bug-queue-raises-shard-limit.md).
+
 **Limit.** A distant author disperses a burst at the same rate. A window that follows the shortest recent transfer could grow further, but it was not tried:
 twelve such windows share one link, and each would take the others' queue for distance.
 

@@ -64,12 +64,14 @@ func (s *Service) newPipeline(holder int) *pipeline {
 
 // computeLimits returns the bytes and the batches that may be in flight. The window takes a long round trip for
 // congestion, so the limits also cover the replies of one round trip at peakReplyBytesPerSecond. That round trip
-// is at most a quorum's, so a holder that no vote waits for gets only the window.
+// is at most the holder's baseRoundTrip, because on a slow link larger limits would only lengthen the queue. It is
+// also at most a quorum's, so a holder that no vote waits for gets only the window.
 func (p *pipeline) computeLimits() (byteLimit, batchLimit int) {
-	if p.lastDuration <= transferTimeTarget {
+	roundTrip := min(p.lastDuration, p.peers[p.holder].baseRoundTrip.getMinimum())
+	if roundTrip <= transferTimeTarget {
 		return p.window.byteLimit, maxBatchesInFlight
 	}
-	roundTrip := min(p.lastDuration, p.estimateQuorumRoundTrip(), maxCoveredRoundTrip)
+	roundTrip = min(roundTrip, p.estimateQuorumRoundTrip(), maxCoveredRoundTrip)
 	peakBytes := int(roundTrip.Seconds()*peakReplyBytesPerSecond) / p.coder.base.dataShardCount
 	return max(p.window.byteLimit, peakBytes), max(maxBatchesInFlight, int(roundTrip/timing.SealInterval))
 }
@@ -119,6 +121,7 @@ func (p *pipeline) finishTransfer(acknowledgement *wire.ShardAcknowledgement) er
 	p.lastDuration = time.Since(oldest.startTime) - time.Duration(acknowledgement.StoreMilliseconds)*time.Millisecond
 	p.window.recordTransfer(oldest.flightBytes, p.lastDuration)
 	p.peers[p.holder].transferDuration.Store(int64(p.lastDuration))
+	p.peers[p.holder].baseRoundTrip.recordSample(p.lastDuration)
 	p.outbox.recordAcknowledgement()
 	for index, delivered := range oldest.batch {
 		p.recordAnswer(delivered.segment, acknowledgement.Stored[index], acknowledgement.LacksVocabulary)

@@ -101,11 +101,13 @@ func (r *repairer) listPage(ctx context.Context) *wire.ListShardsResponse {
 	}
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
+	start := time.Now()
 	page, err := r.client.ListShards(ctx, &wire.ListShardsRequest{Cursor: cursor}, grpc.WaitForReady(true))
 	if err != nil || len(page.GetSegments()) > maxPageEntries || len(page.GetCursor()) > maxCursorBytes ||
 		slices.ContainsFunc(page.GetSegments(), func(segment *wire.ShardSummary) bool { return segment.GetAuthor() >= uint32(len(r.peers)) }) {
 		return nil
 	}
+	r.peers[r.source].baseRoundTrip.recordSample(time.Since(start))
 	r.peers[r.source].storedBytes.Store(page.GetStoredBytes())
 	return page
 }

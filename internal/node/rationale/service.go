@@ -180,6 +180,8 @@ type peer struct {
 	backlogStart atomic.Uint64
 	// transferDuration is the time.Duration that the last batch to the peer spent in the network.
 	transferDuration atomic.Int64
+	// baseRoundTrip samples the batches to the peer, and the polls of its list, which continue on an idle node.
+	baseRoundTrip baseRoundTrip
 	// storedBytes is the value in the peer's last page of segments.
 	storedBytes atomic.Uint64
 	// hasMissingShards is set while the node lacks shards that the peer has listed.

@@ -1,0 +1,45 @@
+package rationale
+
+import (
+	"sync"
+	"time"
+)
+
+// baseRoundTripPeriod exceeds the time for which a burst keeps the queue of a slow link full.
+const baseRoundTripPeriod = 2 * time.Minute
+
+// baseRoundTrip is the minimum of the round trips to one peer in the baseRoundTripPeriod before the newest sample.
+// A queue that is younger than that period therefore cannot raise it. It is safe for concurrent use.
+type baseRoundTrip struct {
+	mutex sync.Mutex
+	// samples ascends in both time and duration.
+	samples []roundTripSample
+}
+
+type roundTripSample struct {
+	time     time.Time
+	duration time.Duration
+}
+
+func (b *baseRoundTrip) recordSample(duration time.Duration) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	now := time.Now()
+	for len(b.samples) > 0 && b.samples[len(b.samples)-1].duration >= duration {
+		b.samples = b.samples[:len(b.samples)-1]
+	}
+	b.samples = append(b.samples, roundTripSample{now, duration})
+	for now.Sub(b.samples[0].time) > baseRoundTripPeriod {
+		b.samples = b.samples[1:]
+	}
+}
+
+// getMinimum returns 0 before the first sample.
+func (b *baseRoundTrip) getMinimum() time.Duration {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if len(b.samples) == 0 {
+		return 0
+	}
+	return b.samples[0].duration
+}
