@@ -21,6 +21,8 @@ const (
 	distantRoundsAhead = 1024
 	// syncTimeout is how long a replica waits for a round, or for a peer while it lags or is congested.
 	syncTimeout = 500 * time.Millisecond
+	// A round trip is stable once stableProbeCount further probes have matched it within 1/roundTripToleranceDivisor.
+	stableProbeCount, roundTripToleranceDivisor = 2, 32
 	// The size limit of the responses to open-ended requests adapts, so that one takes about syncTimeout.
 	minSyncBytes, initialSyncBytes, maxSyncBytes = 16 << 10, 128 << 10, 4 << 20
 	// minTimelyBytesPerSecond is the share of one of 12 peers in a link of 400 Mbit/s.
@@ -68,7 +70,8 @@ type catchUp struct {
 	lastPeer int
 	deadline time.Duration
 	// longRoundTrip is the baseRoundTrip that more than f channels reach, or 0 if that is within timing.MaxRoundTrip.
-	longRoundTrip time.Duration
+	// It may include a queue. stableRoundTrip counts only the channels whose baseRoundTrip is stable, which a queue rarely is.
+	longRoundTrip, stableRoundTrip time.Duration
 }
 
 // syncChannel holds the requests to one peer. Only one for withheld blocks may follow an unanswered one.
@@ -94,6 +97,8 @@ type syncChannel struct {
 	// It never rises, so a queue that the responses cause cannot enlarge them.
 	baseRoundTrip, probeTime       time.Duration
 	needsProbe, isProbeOutstanding bool
+	// matchingProbeCount counts the probes that have matched baseRoundTrip since it last fell by more than the tolerance.
+	matchingProbeCount int
 }
 
 func newCatchUp(config Config, execution *executionState, dag *dag, peers peerTable) *catchUp {
@@ -128,7 +133,8 @@ func (c *syncChannel) recordResponse(now time.Duration, response *wire.SyncRespo
 	}
 	c.isOutstanding, c.hasMore = false, response.GetIsTruncated() && quorumRound > c.requestRound
 	elapsed := now - c.requestTime
-	c.minRoundTrip, c.baseRoundTrip = min(c.minRoundTrip, elapsed), min(c.baseRoundTrip, elapsed)
+	c.minRoundTrip = min(c.minRoundTrip, elapsed)
+	c.lowerBaseRoundTrip(elapsed)
 	transferTime := elapsed - min(c.baseRoundTrip, longRoundTrip)
 	if isFull {
 		provenBytes = c.maxBytes * uint64(syncTimeout/2) / uint64(max(elapsed-c.minRoundTrip, time.Millisecond))
@@ -139,6 +145,25 @@ func (c *syncChannel) recordResponse(now time.Duration, response *wire.SyncRespo
 		c.maxBytes = max(c.maxBytes/2, minSyncBytes)
 	}
 	return provenBytes
+}
+
+func (c *syncChannel) lowerBaseRoundTrip(elapsed time.Duration) {
+	if elapsed < c.baseRoundTrip-c.baseRoundTrip/roundTripToleranceDivisor {
+		c.matchingProbeCount = 0
+	}
+	c.baseRoundTrip = min(c.baseRoundTrip, elapsed)
+}
+
+func (c *syncChannel) recordProbeResponse(now time.Duration) {
+	elapsed := now - c.probeTime
+	if c.isProbeOutstanding = false; c.baseRoundTrip == 0 {
+		c.baseRoundTrip, c.matchingProbeCount = elapsed, 0
+		return
+	}
+	if elapsed <= c.baseRoundTrip+c.baseRoundTrip/roundTripToleranceDivisor {
+		c.matchingProbeCount++
+	}
+	c.lowerBaseRoundTrip(elapsed)
 }
 
 // isLate reports whether the outstanding response, or one of the last second, has taken longer than its size explains.
@@ -273,9 +298,16 @@ func (c *catchUp) lacksWithheldBlocks(now time.Duration, peer int) bool {
 	return !c.channels[peer].isLate(now) && !c.isCongested(now) && c.dag.core.MayLackOnlyWithheldParents(peer)
 }
 
+// getResponseTimeout returns how long a lagging replica waits before it asks another peer for the same rounds. Without a
+// stableRoundTrip, a response that takes longer halves its size limit, so duplicates cannot sustain a queue. With one, the
+// requests overlap, because a single TCP window grows too slowly on a long round trip.
+func (c *catchUp) getResponseTimeout() time.Duration {
+	return syncTimeout + c.longRoundTrip - c.stableRoundTrip
+}
+
 func (c *catchUp) requestFromNextPeer(now time.Duration, isLogCurrent bool) []Message {
 	last := &c.channels[c.lastPeer]
-	if last.isOutstanding && !c.isDue(now, last.requestTime+syncTimeout) || !last.hasMore && !c.isDue(now, last.requestTime+timing.FetchDelay) {
+	if last.isOutstanding && !c.isDue(now, last.requestTime+c.getResponseTimeout()) || !last.hasMore && !c.isDue(now, last.requestTime+timing.FetchDelay) {
 		return nil
 	}
 	for peer := range c.channels {
@@ -287,7 +319,7 @@ func (c *catchUp) requestFromNextPeer(now time.Duration, isLogCurrent bool) []Me
 	if !found {
 		return nil
 	}
-	c.deadline = now + syncTimeout
+	c.deadline = now + c.getResponseTimeout()
 	return []Message{c.requestSync(now, peer, math.MaxUint64)}
 }
 
@@ -296,7 +328,7 @@ func (c *catchUp) requestFromNextPeer(now time.Duration, isLogCurrent bool) []Me
 // that answer late cannot hold the download below the rate at which they add blocks.
 func (c *catchUp) selectPeer(now time.Duration, candidates replicaset.Set) (selected int, found bool) {
 	last := &c.channels[c.lastPeer]
-	last.usedTime = min(max(now-last.requestTime, timing.FetchDelay), syncTimeout)
+	last.usedTime = min(max(now-last.requestTime, timing.FetchDelay), c.getResponseTimeout())
 	for peer, channel := range c.channels {
 		if channel.isOutstanding {
 			candidates.Remove(peer)
@@ -369,7 +401,7 @@ func (c *catchUp) addResponse(now time.Duration, peer int, response *wire.SyncRe
 	defer c.updateLongRoundTrip()
 	channel := &c.channels[peer]
 	if channel.isProbeOutstanding && response.GetRequestNumber() == 0 {
-		channel.isProbeOutstanding, channel.baseRoundTrip = false, now-channel.probeTime
+		channel.recordProbeResponse(now)
 		return
 	}
 	provenBytes := min(channel.recordResponse(now, response, c.dag.core.GetQuorumRound(), c.longRoundTrip), maxSyncBytes)
@@ -384,11 +416,13 @@ func (c *catchUp) cancelRequest(peer int) {
 	channel.isOutstanding, channel.isProbeOutstanding, channel.needsProbe, channel.baseRoundTrip = false, false, c.peers[peer].connected.Load(), 0
 }
 
-// probeNewConnections returns an empty request with number 0 for each new connection. It must precede
-// advanceState, so that no other response delays the measurement of baseRoundTrip.
-func (c *catchUp) probeNewConnections(now time.Duration) (probes []Message) {
+// probeRoundTrips returns an empty request with number 0 for each new connection, and repeats it while longRoundTrip is set,
+// which may be due to a queue. It must precede advanceState, so that no other response delays the measurement of baseRoundTrip.
+func (c *catchUp) probeRoundTrips(now time.Duration) (probes []Message) {
 	for peer := range c.channels {
-		if channel := &c.channels[peer]; channel.needsProbe && c.dag.isRunning() {
+		channel := &c.channels[peer]
+		needsRepetition := c.longRoundTrip > 0 && channel.baseRoundTrip > timing.MaxRoundTrip && !channel.isProbeOutstanding
+		if (channel.needsProbe || needsRepetition) && c.dag.isRunning() {
 			channel.needsProbe, channel.isProbeOutstanding, channel.probeTime = false, true, now
 			probes = append(probes, Message{Peer: peer, Content: &wire.PeerMessage{Kind: &wire.PeerMessage_SyncRequest{SyncRequest: &wire.SyncRequest{}}}})
 		}
@@ -397,12 +431,16 @@ func (c *catchUp) probeNewConnections(now time.Duration) (probes []Message) {
 }
 
 func (c *catchUp) updateLongRoundTrip() {
+	c.longRoundTrip, c.stableRoundTrip = c.computeLongRoundTrip(0), c.computeLongRoundTrip(stableProbeCount)
+}
+
+func (c *catchUp) computeLongRoundTrip(minMatchingProbeCount int) time.Duration {
 	roundTrips := make([]time.Duration, len(c.channels))
 	for peer, channel := range c.channels {
-		if channel.baseRoundTrip > timing.MaxRoundTrip {
+		if channel.baseRoundTrip > timing.MaxRoundTrip && channel.matchingProbeCount >= minMatchingProbeCount {
 			roundTrips[peer] = channel.baseRoundTrip
 		}
 	}
 	slices.Sort(roundTrips)
-	c.longRoundTrip = roundTrips[len(roundTrips)-1-c.execution.membership.GetFaultLimit()]
+	return roundTrips[len(roundTrips)-1-c.execution.membership.GetFaultLimit()]
 }

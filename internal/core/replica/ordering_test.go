@@ -151,7 +151,7 @@ func TestResponseSizeAllowsOnlyForTheInitialRoundTripOfAnHonestPeer(t *testing.T
 		"one peer delays a probe": {1 << faultyPeer, roundTrip, initialSyncBytes / 2},
 	} {
 		f := newOrderingFixture(t)
-		require.Len(t, f.catchUp.probeNewConnections(0), peerSet.Count(), name)
+		require.Len(t, f.catchUp.probeRoundTrips(0), peerSet.Count(), name)
 		for peer := range (peerSet &^ test.distantPeers).All() {
 			f.catchUp.addResponse(time.Millisecond, peer, &wire.SyncResponse{})
 		}
@@ -163,6 +163,57 @@ func TestResponseSizeAllowsOnlyForTheInitialRoundTripOfAnHonestPeer(t *testing.T
 		f.catchUp.addResponse(roundTrip+test.responseTime, faultyPeer, &wire.SyncResponse{RequestNumber: request.RequestNumber})
 		require.Equal(t, test.expectedBytes, f.catchUp.channels[faultyPeer].maxBytes, name)
 	}
+}
+
+// answerProbes sends the probes that are due, answers them after roundTrip, and returns their count.
+func (f orderingFixture) answerProbes(roundTrip time.Duration) int {
+	probes := f.catchUp.probeRoundTrips(f.orderer.now)
+	f.orderer.now += roundTrip
+	for _, probe := range probes {
+		f.catchUp.addResponse(f.orderer.now, probe.Peer, &wire.SyncResponse{})
+	}
+	return len(probes)
+}
+
+// A queue has delayed the probes. Duplicates of the larger responses would keep the link congested.
+func TestResponseThatKeepsItsSizeCausesNoDuplicateRequest(t *testing.T) {
+	const queueDelay = time.Second
+	for responseTime := syncTimeout / 4; responseTime < 4*queueDelay; responseTime += syncTimeout / 2 {
+		f := newOrderingFixture(t)
+		f.answerProbes(queueDelay)
+		requestRounds := func() []Message {
+			for peer := range peerSet.All() {
+				f.orderer.peers.replaceStatus(f.orderer.now, peer, &wire.PeerStatus{HighestRound: 100})
+			}
+			return f.catchUp.requestFromNextPeer(f.orderer.now, true)
+		}
+		first := requestRounds()[0]
+		f.orderer.now += responseTime
+		hasDuplicate := len(requestRounds()) > 0
+		f.catchUp.addResponse(f.orderer.now, first.Peer, &wire.SyncResponse{RequestNumber: first.Content.GetSyncRequest().RequestNumber})
+		require.Equal(t, f.catchUp.channels[first.Peer].maxBytes < initialSyncBytes, hasDuplicate, responseTime)
+		require.Equal(t, responseTime > queueDelay+syncTimeout, hasDuplicate, responseTime)
+	}
+}
+
+func TestProbesDistinguishAQueueFromALongRoundTrip(t *testing.T) {
+	const second = time.Second
+	f := newOrderingFixture(t)
+	for index, step := range []struct{ roundTrip, expectedLong, expectedStable time.Duration }{
+		{2 * second, 2 * second, 0},
+		{3 * second, 2 * second, 0},
+		{2 * second, 2 * second, 0},
+		{2*second + time.Millisecond, 2 * second, 2 * second},
+		{3 * second, 2 * second, 2 * second},
+		{second, second, 0},
+		{second, second, 0},
+		{time.Millisecond, 0, 0},
+	} {
+		require.Equal(t, peerSet.Count(), f.answerProbes(step.roundTrip), index)
+		require.Equal(t, step.expectedLong, f.catchUp.longRoundTrip, index)
+		require.Equal(t, syncTimeout+step.expectedLong-step.expectedStable, f.catchUp.getResponseTimeout(), index)
+	}
+	require.Zero(t, f.answerProbes(0))
 }
 
 // The source has collected the first rounds, and serves them from its store.
