@@ -53,11 +53,25 @@ A response holds up to 512 rounds. Peers could instead throttle on the round in 
 
 **Tests.** `TestRestartOfDistantReplicaCompletesUnderLoad`, `TestDistantReplicaRecoversFromALongOutageUnderLoad` and `TestResponseSizeAllowsOnlyForTheInitialRoundTripOfAnHonestPeer`.
 
+An independent model tester killed four dissenters for 5 s at 11 claims a second, on real processes with real TCP (BBR) behind a packet-level emulator.
+
+| Round trip | Before | After |
+|---|---|---|
+| 0.6 s | not ready after 60 s, and every disputed claim paid | ready after 15 to 18 s, and then all contested |
+| 2 s | not ready after 50 s, all paid | ready after 50 to 53 s, and then all contested |
+| 3.2 s | not ready after 50 s, all paid | not ready after 100 s and after 130 s, all paid |
+
+That fix [slowed the catch-up on slow links](bug-queue-taken-for-a-long-round-trip.md), until the measurement was repeated.
+
 ## Open: a distant replica that must fetch
 
-Two simulated cases survive that fix, both with 1.6 s of one-way delay.
+On real processes, a restart under load does not complete on a round trip of 3.2 s. The first handshake times out, and connecting and confirming the log take 30 s. The lag is then 865 rounds.
+It passes the 1,024 kept rounds before the responses have grown, so arriving rounds are dropped again. Fetches bring about 17 of the 25 rounds of each second, and the lag grew to 1,450.
+The simulation has no handshakes and no TCP window, so `TestRestartOfDistantReplicaCompletesUnderLoad` passes at that round trip.
 
-- After an outage of 100 s the replica needs a snapshot. Its transfer ends 60 to 75 s after the restart, and it is ready after 90 to 105 s. With 3.5 s of delay and an outage of 70 s, it had no snapshot after 90 s.
-- If the delay rises on open connections, the measured round trip stays short, and withheld blocks again cost the replica its ballots. A later measurement would include the queue of the responses, and so enlarge them on a slow link.
+Two simulated cases also survive the fix.
+
+- With 1.6 s of one-way delay and an outage of 100 s, the replica needs a snapshot. Its transfer ends 60 to 75 s after the restart, and it is ready after 90 to 105 s. With 3.5 s of delay and an outage of 70 s, it had no snapshot after 90 s.
+- If the delay rises on open connections, the measured round trip stays short, and withheld blocks again cost the replica its ballots: in 1 of 5 seeds at 1.6 s since [stalls are deferred](bug-stall-requests-repeat-queued-blocks.md), and in every seed tried at 2.5 s, which the test now uses. A measurement that could rise would include the queue of the responses, and so enlarge them on a slow link.
 
 `TestDistantReplicaRecoversFromASnapshotUnderLoad` and `TestBallotOfDistantReplicaIsOrderedDespiteWithheldBlocks` are expected to fail.

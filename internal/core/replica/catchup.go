@@ -23,6 +23,8 @@ const (
 	syncTimeout = 500 * time.Millisecond
 	// A round trip is stable once stableProbeCount further probes have matched it within 1/roundTripToleranceDivisor.
 	stableProbeCount, roundTripToleranceDivisor = 2, 32
+	// maxStallTimeout is how long a replica on a congested link waits for a round while messages still arrive.
+	maxStallTimeout = 4 * syncTimeout
 	// The size limit of the responses to open-ended requests adapts, so that one takes about syncTimeout.
 	minSyncBytes, initialSyncBytes, maxSyncBytes = 16 << 10, 128 << 10, 4 << 20
 	// minTimelyBytesPerSecond is the share of one of 12 peers in a link of 400 Mbit/s.
@@ -72,6 +74,9 @@ type catchUp struct {
 	// longRoundTrip is the baseRoundTrip that more than f channels reach, or 0 if that is within timing.MaxRoundTrip.
 	// It may include a queue. stableRoundTrip counts only the channels whose baseRoundTrip is stable, which a queue rarely is.
 	longRoundTrip, stableRoundTrip time.Duration
+	// lastReceiveTime is when the last message of the DAG arrived. hasReceivedBytes is set until advanceState updates it.
+	lastReceiveTime, congestedUntil time.Duration
+	hasReceivedBytes                bool
 }
 
 // syncChannel holds the requests to one peer. Only one for withheld blocks may follow an unanswered one.
@@ -209,6 +214,9 @@ func (c *catchUp) hasPruned(now time.Duration, status *wire.PeerStatus) bool {
 // advanceState selects the state, and returns the requests that are due in it.
 func (c *catchUp) advanceState(now time.Duration, hasRecovered, isLogCurrent bool) []Message {
 	c.deadline = consensus.NoDeadline
+	if c.hasReceivedBytes {
+		c.lastReceiveTime, c.hasReceivedBytes = now, false
+	}
 	if c.dag.isRunning() {
 		c.dag.core.SetExtraRoundsAhead(0)
 	}
@@ -225,12 +233,24 @@ func (c *catchUp) advanceState(now time.Duration, hasRecovered, isLogCurrent boo
 			c.dag.core.SetExtraRoundsAhead(distantRoundsAhead)
 		}
 		return c.requestFromNextPeer(now, isLogCurrent)
-	case c.isDue(now, c.dag.core.GetRoundStartTime()+syncTimeout):
+	case c.isDue(now, c.dag.core.GetRoundStartTime()+syncTimeout) && !c.deferStall(now):
 		c.state = catchUpStalled
 	default:
 		c.state = catchUpFollowing
 	}
 	return c.requestFromEachPeer(now)
+}
+
+// deferStall reports whether the missing blocks of an overdue round are probably queued on a congested link. A request
+// would be outdated on arrival, and its response would repeat them. A deferral sends no request that could
+// show the congestion, so it extends congestedUntil itself.
+func (c *catchUp) deferStall(now time.Duration) bool {
+	if c.longRoundTrip > 0 || now >= c.congestedUntil && !c.isCongested(now) ||
+		c.isDue(now, min(c.lastReceiveTime+syncTimeout, c.dag.core.GetRoundStartTime()+maxStallTimeout)) {
+		return false
+	}
+	c.congestedUntil = now + maxStallTimeout
+	return true
 }
 
 // needsTransfer reports whether peers have pruned the missing rounds or, with allowsOptionalTransfer,
@@ -393,6 +413,7 @@ func (c *catchUp) isTrueOfHonestPeer(now time.Duration, predicate func(*wire.Pee
 
 func (c *catchUp) countReceivedBytes(peer, byteCount int) {
 	c.channels[peer].receivedBytes += uint64(byteCount)
+	c.hasReceivedBytes = true
 }
 
 // addResponse raises the size limit of every channel after a fast response, because that shows the

@@ -367,6 +367,33 @@ func TestFetchLimitsCoverTheProvedPropagation(t *testing.T) {
 	require.Less(t, 4*ceilingBytes*9/5, float64(maxSyncResponseBytes))
 }
 
+func TestOnlyArrivalsOnACongestedLinkDeferAStall(t *testing.T) {
+	for name, test := range map[string]struct {
+		isCongested                      bool
+		arrivalDuration, expectedTimeout time.Duration
+	}{
+		"timely link":       {false, time.Minute, syncTimeout},
+		"no arrivals":       {true, 0, syncTimeout},
+		"arrivals end":      {true, time.Second, time.Second + syncTimeout},
+		"arrivals continue": {true, time.Minute, maxStallTimeout},
+	} {
+		c := newOrderingFixture(t).catchUp
+		startTime := c.dag.core.GetRoundStartTime()
+		for peer := range peerSet.All() {
+			if test.isCongested {
+				c.channels[peer].lateUntil = startTime + time.Second
+			}
+		}
+		for elapsed := time.Duration(0); elapsed <= test.expectedTimeout; elapsed += timing.FetchDelay {
+			if elapsed <= test.arrivalDuration {
+				c.countReceivedBytes(faultyPeer, 1)
+			}
+			c.advanceState(startTime+elapsed, true, true)
+			require.Equal(t, elapsed == test.expectedTimeout, c.state == catchUpStalled, "%s after %v", name, elapsed)
+		}
+	}
+}
+
 // Byzantine authors can make every peer send megabytes, which must not slow the next fetches.
 func TestOnlySlowResponsesOfFewBytesShowCongestion(t *testing.T) {
 	const elapsed = 300 * time.Millisecond

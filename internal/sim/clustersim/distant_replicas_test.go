@@ -121,7 +121,7 @@ func TestBallotOfDistantReplicaIsOrderedDespiteWithheldBlocks(t *testing.T) {
 	t.Parallel()
 	require.True(t, isDistantBallotOrdered(t, 100*time.Millisecond, false))
 	require.True(t, isDistantBallotOrdered(t, 1600*time.Millisecond, true))
-	isOrdered := isDistantBallotOrdered(t, 1600*time.Millisecond, false)
+	isOrdered := isDistantBallotOrdered(t, 2500*time.Millisecond, false)
 	knownissue.ExpectFailure(t, "bug-distant-replicas-lose-votes.md", func(t testing.TB) { require.True(t, isOrdered) })
 }
 
