@@ -27,6 +27,8 @@ The table has the paid and the decided disputed claims in virtual time, with one
 **Cost.** An overloaded committee runs at the rate of its eleventh endpoint. With equal endpoints and varying latencies, it decided up to about a tenth fewer claims.
 Beside four replicas with one slot, which stand for Byzantine ones, it decided 29% to 49% as many on 16 slots, and 44% to 58% on 64.
 It then also refused up to 61 of 310 claims at 5 a second on 16 slots, which it had all accepted. It refused none at 11 a second on 26 to 40 slots, nor of a burst of 2,000 on 800.
+An independent model tester raised the latency of unlimited endpoints from 1.5 to 4 s, which looks like a queue. Beside four endpoints of four slots, 74 of 240 claims at 8 a second then got `429`, and 73 beside one such endpoint and two dead nodes.
+None did before, or without a small endpoint. The fix stays, because those endpoints could not have answered the refused claims in time.
 
 **Still open.**
 
