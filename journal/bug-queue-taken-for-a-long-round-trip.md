@@ -20,7 +20,9 @@ The table has the seconds from a restart until the nodes are ready, on real proc
 | Round trip of 2 s | not in 50 | 50 to 53 | 51 to 53 |
 
 **Cost.** A distant replica sends each distant peer one empty request in each round trip. A queue that stays constant for three probes still passes for a round trip, until a probe is faster.
+On the link of 10 Mbit/s, three of five catch-ups still took about 3 s longer than with `3d9bd7d`.
 
 **Rejected.** Always waiting for the measured round trip. At 2 s, a response then took up to 6 s on its one TCP window, and the nodes were not ready after 60 s.
+Letting responses grow only on a stable round trip gave 19.4 and 19.8 s on the link of 10 Mbit/s, but at 2 s the nodes again fell further behind.
 
 **Tests.** `TestResponseThatKeepsItsSizeCausesNoDuplicateRequest` and `TestProbesDistinguishAQueueFromALongRoundTrip`.
