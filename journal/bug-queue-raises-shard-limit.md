@@ -17,14 +17,24 @@ If that round trip is at most 0.5 s, only the congestion window applies, as it d
 
 The runs vary widely. In two of the five other runs, 28 disputed claims expired. With the earlier fix switched off entirely, one of three runs paid 11 claims of the burst itself.
 
-Four dissenters at a round trip of 2.8 s still keep up with 11 claims a second and rationales of 20 KB: all 50 disputed claims were contested in one run, against 47 with the bug.
+Four dissenters at a round trip of 2.8 s still keep up with 11 claims a second and rationales of 20 KB: all 50 disputed claims were contested in one run, against 47 with the bug and 5 without the earlier fix.
+At 4 s with real TCP, 41 of 60 were paid, against 32 with the bug; the last 10 were contested in both runs. In these runs the round trip was long from the start.
 
 **Test.** `TestBurstDoesNotLengthenTheQueueOfASlowLink` in `internal/node/rationale`. Its longest transfer takes 2.1 s, and 14.2 s without the fix.
 `TestDispersalAdaptsToARisenRoundTrip` shows that old samples expire.
 
-## Open: the first 2 minutes of a longer round trip
+## Open: a round trip that has risen
 
 A sudden rise of the round trip looks like a queue, so the limit follows it only after 2 minutes. Until then a distant author disperses as slowly as at 3d9bd7d.
 A shorter period would end within a burst, which kept the queue full for about 40 s. Conversely, a queue that never drains for 2 minutes still raises the limit.
 
 `TestDispersalAdaptsAtOnceToARisenRoundTrip` is expected to fail: its slowest reply takes 58 s, against 7.4 s once the limit has followed.
+
+On real processes, the round trip of four dissenters rose from 0 to 2.8 s, and load started after a pause:
+
+| Disputed claims paid | 3d9bd7d | With the bug | Fixed |
+|---|---|---|---|
+| Pause of 15 s | 40 of 40 | 5 of 40 | 39 of 40 |
+| Pause of 125 s | not run | 2 and 2 of 22 | 27 and 26 of 30 |
+
+The old samples should have expired in the second case, as they do in the test. Its cause is unknown.
