@@ -137,6 +137,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A truncated prompt votes if each byte is a token and the server reports no usage (open)](bug-byte-tokens-exceed-estimate.md)
 - [A low estimate of the context turned a denial into an abstention (partly open)](bug-context-estimate-drops-dissent.md)
 - [Distant replicas lose every vote (fixed, except during a catch-up)](bug-distant-replicas-lose-votes.md)
+- [An acceptance of an earlier release kept empty nodes from copying a backup (partly open)](bug-earlier-acceptance-blocks-empty-nodes.md)
 - [Faulty replicas can report room and then support nothing (partly open)](bug-false-report-of-room.md)
 - [An endpoint that alternated between errors and replies lost denials (partly open)](bug-flapping-endpoint-drops-dissent.md)
 - [On a slow gateway link, certified decisions reach their callers late (partly open)](bug-hedged-log-reads-congest-slow-link.md)
@@ -150,6 +151,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A faulty replica can fail the migration from format 1 (open)](bug-migration-needs-one-cut.md)
 - [A model that omits a marker of long probes abstains on long claims (partly open)](bug-omitted-marker-taken-for-truncation.md)
 - [A short outage hid a truncation behind a counting proxy (partly open)](bug-outage-hides-truncation.md)
+- [A burst on a slow link raised the limit on shards](bug-queue-raises-shard-limit.md)
 - [A flood of claims that get 429 from the model refuses other keys (open)](bug-rate-limited-flood-refuses-other-keys.md)
 - [A repeated submission gives a slow upload a needless 503](bug-repeat-overtakes-slow-upload.md)
 - [A restored peer of an earlier release counted as intact](bug-restored-peer-of-an-earlier-release.md)
@@ -250,7 +252,6 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [Four kinds of disputed claims caused no caution](bug-disputes-evade-caution.md)
 - [A claim that is reported as dropped stayed on disk](bug-dropped-claim-stays-on-disk.md)
 - [A repeated submission could miss its decision](bug-duplicate-never-gets-decision.md)
-- [An acceptance of an earlier release kept empty nodes from copying a backup](bug-earlier-acceptance-blocks-empty-nodes.md)
 - [An early abort dropped timely denials, and a retry was paid](bug-early-abort-drops-dissent.md)
 - [Calls on waiting claims overtook those on admitted claims](bug-early-calls-overtake-admitted-claims.md)
 - [The audit of an early commit could never be verified](bug-early-commit-fails-its-audit.md)
@@ -366,6 +367,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [The quarantine of a corrupt store forgot the node's checkpoints and its halt](bug-quarantine-forgets-a-halt.md)
 - [The self-repair of a store worked only once](bug-quarantine-never-removed.md)
 - [A queue item of format 1 disabled the alert on overdue items](bug-queue-age-of-migrated-item.md)
+- [A queue on a slow link was taken for a long round trip](bug-queue-taken-for-a-long-round-trip.md)
 - [A denial that quoted an object was counted as that object](bug-quoted-object-counted-as-answer.md)
 - [Random 429s after an outage starved the paced calls](bug-random-rejections-starve-pacer.md)
 - [Rationales could outlive the retention horizon](bug-rationales-outlive-retention.md)
@@ -431,6 +433,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A volume snapshot beside an older node directory counted as intact](bug-snapshot-beside-older-witness.md)
 - [A run of similar claims muted the replicas that denied them](bug-sorted-batch-mutes-dissenters.md)
 - [`accept-loss` reported success with the proposal of an earlier loss](bug-stale-loss-proposal.md)
+- [Requests for an overdue round repeated queued blocks](bug-stall-requests-repeat-queued-blocks.md)
 - [A node that recovered without a quorum fetched no archive](bug-stalled-recovery-fetches-no-archive.md)
 - [A stopped node's last report of room kept admitting claims](bug-stopped-node-keeps-room.md)
 - [Disk faults ended in a panic instead of an error](bug-storage-engine-panics.md)

@@ -1,4 +1,4 @@
-# An acceptance of an earlier release kept empty nodes from copying a backup
+# An acceptance of an earlier release kept empty nodes from copying a backup (partly open)
 
 **Found by** an independent model tester of the operator's tools. It was a regression of [the fix for void blocks](bug-emptied-node-fetches-void-blocks.md).
 
@@ -10,7 +10,9 @@ reported it, which forbade the fetch of an older one. Without a quorum they coul
 
 **Fix.** If the acceptance has no `state_digest`, as in every earlier release, a starting peer with exactly its records does not count as a holder of a later generation.
 
-**Cost.** Until the first record after such an acceptance, an empty node in a cold start can fetch void blocks and halt, as under the earlier release.
-A development build's acceptance with a `state_digest` and without the count cannot be recognized, and still needs the copied store.
+**Still open.** If the backups of such an acceptance are restored beside a void one, empty nodes can copy the void log, as under the earlier release. Another independent model tester showed that in 3 of 3 runs.
+`accept-loss` refuses that log, and the operator copies the right store. Without the fix this case passed and the first failed. An empty node cannot tell the two apart, because the acceptance lacks the count.
 
-**Test.** `TestEmptyReplicasCopyABackupUnderTheAcceptanceOfAnEarlierRelease` in `internal/sim/clustersim`.
+**Cost.** A development build's acceptance with a `state_digest` and without the count cannot be recognized, and still needs the copied store.
+
+**Test.** `TestEmptyReplicasCopyABackupUnderTheAcceptanceOfAnEarlierRelease` in `internal/sim/clustersim`. Expected to fail: `TestEmptyReplicasIgnoreAVoidLogUnderTheAcceptanceOfAnEarlierRelease`.

@@ -8,7 +8,9 @@
 
 **Fix.** Once a ballot has only the answer window and 2 s left, the rate rises to 100 calls a second at once, unless the previous request was rejected. Four runs then paid none.
 
-**Cost.** Those calls can exceed a limit that counts rejected requests again. With 30 requests in 5 s, three real runs paid 5, 0 and 0 of 88 claims. One run paid none before this fix, and one paid 24 without a pacer.
-With 50 requests in 10 s and rejections of 2 ms, one node lost 33 instead of 13 ballots in virtual time, about as many as without a pacer. A rate of 30 was too low for the test below, and still paid 3 of the 88 claims in one of two runs.
+**A regression.** The first version did so at every call, which undid each reduction while a 429 was on its way. With 30 requests in 5 s, rejected ones included, and rejections of 0.3 s, another independent model tester had 8 to 25 of 88 claims paid.
+The rate now rises in that way only once while calls are paced. Four runs of that case paid 0, 1, 0 and 0, and four of the first case none.
 
-**Test.** `TestSlowRepliesAfterAnOutageOfRateLimitsPrecedeTheExpiry`.
+**Cost.** That one rise can exceed a limit that counts rejected requests. A rate of 30 was too low for the test below.
+
+**Tests.** `TestSlowRepliesAfterAnOutageOfRateLimitsPrecedeTheExpiry` and `TestSlowRejectionsRaiseTheCallRateOnlyOnce`.

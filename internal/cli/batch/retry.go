@@ -46,13 +46,13 @@ func (p *poster) postWithRetries(ctx context.Context, subject *claim.Claim, retu
 	return result, err
 }
 
-// NewLongPoll returns a request that calls send with wait, and once with 0 after each such call fails. That response ends the
-// retry timeout at once, which would otherwise continue for the whole wait. A slow admission needs the whole wait.
+// NewLongPoll returns a request that calls send with wait, or with 0 after a failure. That response ends the retry timeout at once,
+// which would otherwise continue for the whole wait. If it is a 503, the next call has wait again, which a slow admission needs.
 func NewLongPoll(wait time.Duration, send func(ctx context.Context, wait time.Duration) error) func(context.Context) error {
 	nextWait := wait
 	return func(ctx context.Context) error {
 		err := send(ctx, nextWait)
-		if nextWait > 0 && errors.Is(err, client.ErrUnavailable) {
+		if errors.Is(err, api.ErrUnreachable) || nextWait > 0 && errors.Is(err, client.ErrUnavailable) {
 			nextWait = 0
 		} else {
 			nextWait = wait

@@ -87,13 +87,18 @@ func TestRetryTimeoutExcludesTheWaitBetweenTwoOutages(t *testing.T) {
 }
 
 func TestLongPollRepeatsItsFullWaitAfterAFailedShortRequest(t *testing.T) {
-	var waits []time.Duration
-	request := NewLongPoll(time.Minute, func(_ context.Context, wait time.Duration) error {
-		waits = append(waits, wait)
-		return client.ErrUnavailable
-	})
-	for range 4 {
-		require.Error(t, request(t.Context()))
+	for failure, expected := range map[error][]time.Duration{
+		client.ErrUnavailable: {time.Minute, 0, time.Minute, 0},
+		errors.Join(api.ErrUnreachable, client.ErrUnavailable): {time.Minute, 0, 0, 0},
+	} {
+		var waits []time.Duration
+		request := NewLongPoll(time.Minute, func(_ context.Context, wait time.Duration) error {
+			waits = append(waits, wait)
+			return failure
+		})
+		for range expected {
+			require.Error(t, request(t.Context()))
+		}
+		require.Equal(t, expected, waits)
 	}
-	require.Equal(t, []time.Duration{time.Minute, 0, time.Minute, 0}, waits)
 }

@@ -13,7 +13,7 @@ const (
 	// A rejection leaves at most maxReducedCallRate, because the rate also grows while few calls use it.
 	maxReducedCallRate = 50
 	// From a ballot's getLastRetryTime, a gradual increase could make a slow reply miss the expiry. The rate
-	// then rises to urgentCallRate at once, unless the previous request has been rejected.
+	// then rises to urgentCallRate in one step, but only once while calls are paced, so that later reductions last.
 	urgentCallRate = 100
 	// While calls wait, the rate grows by rateGrowthShare in the latency of a rejection, which bounds the calls that
 	// follow the first rejected one. That latency is clamped to minRejectionLatency and maxRejectionLatency.
@@ -37,6 +37,8 @@ type callPacer struct {
 	// isLimitExceeded is true if the latest rate-limited request is adjacent to another one. An exceeded limit rejects
 	// consecutive requests, whereas a reduction at each random rejection would keep the rate below the load.
 	isLimitExceeded bool
+	// mayRaiseRate holds from the start of the pacing until the rate has risen to urgentCallRate.
+	mayRaiseRate bool
 }
 
 // recordCallStart returns the number of a request of a primary call.
@@ -71,6 +73,7 @@ func (p *callPacer) recordRejection(now, startTime time.Duration) {
 // recordRateLimitedProbe takes a probe from startTime whose rejection the calls in flight do not explain. It requires e.mutex.
 func (e *ModelEvaluator) recordRateLimitedProbe(startTime time.Duration) {
 	if p := &e.pacer; e.outage.isConfirmed() || e.now < p.endTime && p.isLimitExceeded {
+		p.mayRaiseRate = p.mayRaiseRate || e.now >= p.endTime
 		p.endTime = e.now + e.config.Timeout
 		p.recordRejection(e.now, startTime)
 		p.setCallRate(e.now, minCallRate)
@@ -110,8 +113,8 @@ func (r *race) waitForPacer() {
 	}
 	if ctx.Err() == nil {
 		callRate := p.callRate + p.rateIncrease
-		if isPreviousCallRejected := p.rejectedMask&1 != 0; !isPreviousCallRejected && e.now >= r.getLastRetryTime() {
-			callRate = max(callRate, urgentCallRate)
+		if isPreviousCallRejected := p.rejectedMask&1 != 0; p.mayRaiseRate && !isPreviousCallRejected && e.now >= r.getLastRetryTime() {
+			callRate, p.mayRaiseRate = max(callRate, urgentCallRate), false
 		}
 		p.setCallRate(e.now, callRate)
 	}

@@ -81,13 +81,14 @@ func TestOneFastReplyIsNoEvidenceOfALastingQueue(t *testing.T) {
 }
 
 // countLossesIfRejectionsCount returns the unanswered ballots of 130, on an endpoint whose rate limit includes rejected requests.
-func countLossesIfRejectionsCount(t *testing.T, latency time.Duration) (lostCount int64) {
+func countLossesIfRejectionsCount(t *testing.T, latency, rejectionLatency time.Duration) (lostCount int64) {
 	runWithLoadFixture(t, "models: {defaults: {"+formatConstantLatency(latency)+"}}", func(_ *testing.T, f *loadFixture) {
 		const maxRequestCount, period = 30, 5 * time.Second
 		var recentCount atomic.Int64
 		f.intercept = func(context.Context, model.Call) error {
 			time.AfterFunc(period, func() { recentCount.Add(-1) })
 			if recentCount.Add(1) > maxRequestCount {
+				time.Sleep(rejectionLatency)
 				return errRateLimited
 			}
 			return nil
@@ -105,11 +106,20 @@ func countLossesIfRejectionsCount(t *testing.T, latency time.Duration) (lostCoun
 }
 
 func TestBurstIsAnsweredIfRejectionsCountTowardTheRateLimit(t *testing.T) {
-	require.Zero(t, countLossesIfRejectionsCount(t, time.Second))
+	require.Zero(t, countLossesIfRejectionsCount(t, time.Second, 0))
+}
+
+func TestSlowRejectionsRaiseTheCallRateOnlyOnce(t *testing.T) {
+	const runCount = 8
+	var lostCount int64
+	for range runCount {
+		lostCount += countLossesIfRejectionsCount(t, 2*time.Second, 300*time.Millisecond)
+	}
+	require.Less(t, lostCount, int64(4*runCount))
 }
 
 func TestBurstOfASlowModelIsAnsweredIfRejectionsCountTowardTheRateLimit(t *testing.T) {
-	lostCount := countLossesIfRejectionsCount(t, 8*time.Second)
+	lostCount := countLossesIfRejectionsCount(t, 8*time.Second, 0)
 	knownissue.ExpectFailure(t, "bug-retries-sustain-rate-limit.md", func(t testing.TB) { require.Zero(t, lostCount) })
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/memstore"
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
 	"github.com/lorvane/quorate/internal/testutil/selection"
 )
 
@@ -126,17 +127,41 @@ func TestRecoveringReplicaWithoutAQuorumFetchesTheArchive(t *testing.T) {
 		old := r.backUpDisks()
 		r.decideClaims(1)
 		void := r.backUpDisks()
+		// The replicas detect the restore and add no commit, so that the void backups include the accepted state.
+		for _, m := range r.machines {
+			m.isDiskRestored = true
+		}
 		r.acceptDisks(old, nil)
 		r.runFor(2 * time.Second)
+		// A detected restore would halt the replicas, because the simulated gateway proves no client key.
+		for _, m := range r.machines {
+			m.isDiskRestored = false
+		}
 		r.restoreDisks(slices.Replace(void, 0, 2, nil, nil), map[int]time.Duration{0: time.Second, 1: time.Second})
 		r.runFor(20 * time.Second)
 		for _, m := range r.machines[:2] {
-			require.False(t, isHalted(m) || isReady(m), r.describeMachines())
+			require.NoError(t, m.process.GetLogProblem())
+			require.False(t, isReady(m), r.describeMachines())
 			require.Positive(t, m.process.GetCounters().StateTransfers)
 			require.Nil(t, m.process.GetLedger().NextArchiveRequest())
 			require.Equal(t, readArchiveEntries(r.machines[3], 1), readArchiveEntries(m, 1))
 		}
 	})
+}
+
+// acceptDisksAsEarlierRelease is acceptDisks with an acceptance that states neither a state nor skipped generations.
+func (r *restore) acceptDisksAsEarlierRelease(disks []*memstore.Store) {
+	r.restoreDisks(disks, nil)
+	r.runFor(25 * time.Second)
+	r.generation, r.records = r.generation+1, nil
+	acceptance := r.draftAcceptance(r.describeHaltedLog())
+	acceptance.Generation, acceptance.SkippedGenerationCount, acceptance.StateDigest = r.generation, 0, nil
+	acceptance.AddSignature(r.adminKey)
+	for _, m := range r.machines {
+		acceptance.Endorsements = append(acceptance.Endorsements, acceptance.SignEndorsement(m.key))
+	}
+	r.exchangeHistory(&wire.HistoryReport{LossAcceptance: acceptance.Encode()})
+	r.runFor(5 * time.Second)
 }
 
 func TestEmptyReplicasCopyABackupUnderTheAcceptanceOfAnEarlierRelease(t *testing.T) {
@@ -150,17 +175,7 @@ func TestEmptyReplicasCopyABackupUnderTheAcceptanceOfAnEarlierRelease(t *testing
 		r.isGatewayRunning = true
 		for range 2 {
 			r.decideClaims(1)
-			r.restoreDisks(old, nil)
-			r.runFor(25 * time.Second)
-			r.generation, r.records = r.generation+1, nil
-			acceptance := r.draftAcceptance(r.describeHaltedLog())
-			acceptance.Generation, acceptance.SkippedGenerationCount, acceptance.StateDigest = r.generation, 0, nil
-			acceptance.AddSignature(r.adminKey)
-			for _, m := range r.machines {
-				acceptance.Endorsements = append(acceptance.Endorsements, acceptance.SignEndorsement(m.key))
-			}
-			r.exchangeHistory(&wire.HistoryReport{LossAcceptance: acceptance.Encode()})
-			r.runFor(5 * time.Second)
+			r.acceptDisksAsEarlierRelease(old)
 		}
 		r.decideClaims(1)
 
@@ -171,5 +186,31 @@ func TestEmptyReplicasCopyABackupUnderTheAcceptanceOfAnEarlierRelease(t *testing
 		require.Equal(t, expected.GetLogRoot(), r.machines[0].process.GetLedger().GetLogRoot(), r.describeMachines())
 		r.deliverAcceptance()
 		r.decideClaims(1)
+	})
+}
+
+func TestEmptyReplicasIgnoreAVoidLogUnderTheAcceptanceOfAnEarlierRelease(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	t.Parallel()
+	runRestore(t, 1, 4, 600, func(r *restore) {
+		r.config.RulesVersion = 3
+		r.restoreDisks(make([]*memstore.Store, 4), nil)
+		r.decideClaims(1)
+		old := r.backUpDisks()
+		r.isGatewayRunning = true
+		r.decideClaims(1)
+		void := r.backUpDisks()
+		r.acceptDisksAsEarlierRelease(old)
+		r.decideClaims(2)
+		valid := r.backUpDisks()
+		r.decideClaims(1)
+		r.acceptDisksAsEarlierRelease(valid)
+		r.decideClaims(1)
+
+		r.restoreDisks([]*memstore.Store{nil, nil, valid[2], void[3]}, map[int]time.Duration{0: 5 * time.Second, 1: 5 * time.Second})
+		r.runFor(40 * time.Second)
+		require.EqualValues(t, 3, r.machines[2].process.GetLedger().GetLogSize(), r.describeMachines())
+		logSize := r.machines[0].process.GetLedger().GetLogSize()
+		knownissue.ExpectFailure(t, "bug-earlier-acceptance-blocks-empty-nodes.md", func(t testing.TB) { require.EqualValues(t, 3, logSize) })
 	})
 }
