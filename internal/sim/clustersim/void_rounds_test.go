@@ -204,13 +204,18 @@ func TestEmptyReplicasIgnoreAVoidLogUnderTheAcceptanceOfAnEarlierRelease(t *test
 		r.decideClaims(2)
 		valid := r.backUpDisks()
 		r.decideClaims(1)
+		r.restoreDisks(valid, nil)
+		r.runFor(25 * time.Second)
+		valid = r.backUpDisks() // These are halted at the commit that the next loss accepts.
 		r.acceptDisksAsEarlierRelease(valid)
 		r.decideClaims(1)
 
 		r.restoreDisks([]*memstore.Store{nil, nil, valid[2], void[3]}, map[int]time.Duration{0: 5 * time.Second, 1: 5 * time.Second})
+		// Without a snapshot, the empty replicas can reach only the commits of the void generation.
+		r.network.intercept = func(_ *machine, content *wire.PeerMessage, _ func()) bool { return content.GetSnapshotOffer() != nil }
 		r.runFor(40 * time.Second)
-		require.EqualValues(t, 3, r.machines[2].process.GetLedger().GetLogSize(), r.describeMachines())
-		logSize := r.machines[0].process.GetLedger().GetLogSize()
-		knownissue.ExpectFailure(t, "bug-earlier-acceptance-blocks-empty-nodes.md", func(t testing.TB) { require.EqualValues(t, 3, logSize) })
+		require.EqualValues(t, 2, r.machines[2].process.GetLedger().GetGeneration(), r.describeMachines())
+		commitIndex := r.machines[0].process.GetLedger().GetCommitIndex()
+		knownissue.ExpectFailure(t, "bug-earlier-acceptance-blocks-empty-nodes.md", func(t testing.TB) { require.Zero(t, commitIndex) })
 	})
 }
