@@ -72,3 +72,18 @@ With `max_in_flight` at 4,000, at `b570273` and without delays by the host, no c
 | 8 vCPUs, healthy | 8.8, 8.8, 7.5 → 9.0, 9.0, 8.8 | 94.8, 94.4, 95.3 → 94.6, 94.3, 95.0 |
 | 8 vCPUs, four `mute` | 10.7, 10.4, 10.7 → 22.2, 22.3, 22.3 | 91.8, 91.4, 92.1 → 84.3, 84.2, 84.5 |
 | 4 vCPUs, four `mute` | 11.3, 12.1, 10.8 → 25.7, 23.8, 24.9 | 92.1, 91.1, 91.6 → 84.3, 84.2, 84.5 |
+
+## After the limit on admissions beside slower endpoints
+
+`20cbe3e` was measured on seeds 9701 to 9703, with six clusters at once and `max_in_flight` at 4,000 for the bursts. No claim got `429`. The manual's rows for recorded answers are these.
+
+| Scenario | p99 (s) | Longest wait (s) | Payable (%) |
+|---|---|---|---|
+| recorded, healthy, 4 vCPUs | 6.3, 6.7, 6.1 → 8.2, 8.2, 8.2 | 9.5, 8.1, 8.2 → 8.3, 8.2, 8.2 | 96.4, 96.3, 95.5 → 95.9, 95.3, 95.0 |
+| recorded, four die at the start, 4 vCPUs | 6.8, 7.3, 7.0 → 18.9, 19.0, 19.2 | 10.2, 10.2, 9.9 → 20.0, 19.9, 20.0 | 94.1, 92.8, 93.0 → 86.4, 84.9, 83.9 |
+| recorded, `fast`, 4 vCPUs | 4.5, 4.8, 4.9 → 5.4, 5.3, 4.9 | 5.8, 7.3, 7.1 → 7.1, 8.1, 8.7 | 97.0, 97.0, 96.5 → 96.4, 96.5, 96.0 |
+| burst, healthy, 8 vCPUs | 7.2, 6.6, 6.6 → 8.8, 8.9, 8.7 | 8.1, 9.0, 9.0 → 8.9, 8.9, 8.8 | 96.2, 94.3, 93.6 → 95.9, 94.0, 93.4 |
+| burst, four `mute`, 8 vCPUs | 9.9, 9.8, 9.9 → 22.5, 22.3, 22.3 | 10.9, 10.6, 11.3 → 22.5, 22.3, 22.3 | 93.1, 91.8, 91.2 → 85.7, 84.5, 83.2 |
+| burst, four `mute`, 4 vCPUs | 10.7, 10.1, 10.0 → 25.8, 25.2, 25.2 | 17.0, 14.1, 12.1 → 25.8, 25.2, 25.2 | 92.8, 91.6, 90.7 → 85.7, 84.5, 83.2 |
+
+In about 3,240 claims each, the wrong commits of the first three rows fell from 52 to 40, from 44 to 26, and from 57 to 52.
