@@ -9,8 +9,9 @@
 **Fix.** Once a ballot has only the answer window and 2 s left, the rate rises to 100 calls a second at once, unless the previous request was rejected. Four runs then paid none.
 
 **A regression.** The first version did so at every call, which undid each reduction while a 429 was on its way. With 30 requests in 5 s, rejected ones included, and rejections of 0.3 s, another independent model tester had 8 to 25 of 88 claims paid.
-The rate now rises in that way only once while calls are paced. Four runs of that case paid 0, 1, 0 and 0, and four of the first case none.
+With only one such rise while calls are paced, a third tester had 5 or 6 of 56 claims paid after a second outage.
+The rate now rises once after each outage, and no more if a rejection has followed a rise within 2 s. Three runs of the counting limit paid 0, 2 and 0 claims, and three with a second outage none.
 
-**Cost.** That one rise can exceed a limit that counts rejected requests. A rate of 30 was too low for the test below.
+**Cost.** That rise can exceed a limit that counts rejected requests. A rate of 30 was too low for the test below.
 
-**Tests.** `TestSlowRepliesAfterAnOutageOfRateLimitsPrecedeTheExpiry` and `TestSlowRejectionsRaiseTheCallRateOnlyOnce`.
+**Tests.** `TestSlowRepliesAfterAnOutageOfRateLimitsPrecedeTheExpiry`, `TestSlowRepliesAfterASecondOutageOfRateLimitsPrecedeTheExpiry` and `TestSlowRejectionsRaiseTheCallRateOnlyOnce`.

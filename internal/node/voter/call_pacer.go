@@ -13,8 +13,10 @@ const (
 	// A rejection leaves at most maxReducedCallRate, because the rate also grows while few calls use it.
 	maxReducedCallRate = 50
 	// From a ballot's getLastRetryTime, a gradual increase could make a slow reply miss the expiry. The rate
-	// then rises to urgentCallRate in one step, but only once while calls are paced, so that later reductions last.
+	// then rises to urgentCallRate in one step, but only once after an outage, so that later reductions last.
 	urgentCallRate = 100
+	// A rejection within raiseCheckPeriod of that step forbids another one until the pacing ends.
+	raiseCheckPeriod = 2 * time.Second
 	// While calls wait, the rate grows by rateGrowthShare in the latency of a rejection, which bounds the calls that
 	// follow the first rejected one. That latency is clamped to minRejectionLatency and maxRejectionLatency.
 	rateGrowthShare     = 0.2
@@ -29,7 +31,7 @@ type callPacer struct {
 	// queue has one slot, whose holder waits for nextCallTime.
 	queue concurrencyLimiter
 	// These are values of the evaluator's now.
-	endTime, nextCallTime, reductionTime time.Duration
+	endTime, nextCallTime, reductionTime, raiseCheckEndTime time.Duration
 	// callRate is in calls a second. Each call adds rateIncrease to it.
 	callRate, rateIncrease float64
 	// callCount numbers the requests of primary calls. Bit i of rejectedMask is set if request callCount-i was rate-limited.
@@ -37,8 +39,8 @@ type callPacer struct {
 	// isLimitExceeded is true if the latest rate-limited request is adjacent to another one. An exceeded limit rejects
 	// consecutive requests, whereas a reduction at each random rejection would keep the rate below the load.
 	isLimitExceeded bool
-	// mayRaiseRate holds from the start of the pacing until the rate has risen to urgentCallRate.
-	mayRaiseRate bool
+	// mayRaiseRate holds from a rate-limited probe until the rate has risen to urgentCallRate, unless isRaiseRejected.
+	mayRaiseRate, isRaiseRejected bool
 }
 
 // recordCallStart returns the number of a request of a primary call.
@@ -63,6 +65,7 @@ func (p *callPacer) setCallRate(now time.Duration, callRate float64) {
 // halves the rate unless the call started before the last reduction.
 func (p *callPacer) recordRejection(now, startTime time.Duration) {
 	p.rateIncrease = rateGrowthShare / min(max(now-startTime, minRejectionLatency), maxRejectionLatency).Seconds()
+	p.isRaiseRejected = p.isRaiseRejected || now < p.raiseCheckEndTime
 	callRate := p.callRate - p.rateIncrease
 	if startTime >= p.reductionTime {
 		callRate, p.reductionTime = min(callRate/2, maxReducedCallRate), now
@@ -73,10 +76,11 @@ func (p *callPacer) recordRejection(now, startTime time.Duration) {
 // recordRateLimitedProbe takes a probe from startTime whose rejection the calls in flight do not explain. It requires e.mutex.
 func (e *ModelEvaluator) recordRateLimitedProbe(startTime time.Duration) {
 	if p := &e.pacer; e.outage.isConfirmed() || e.now < p.endTime && p.isLimitExceeded {
-		p.mayRaiseRate = p.mayRaiseRate || e.now >= p.endTime
+		p.isRaiseRejected = p.isRaiseRejected && e.now < p.endTime
 		p.endTime = e.now + e.config.Timeout
 		p.recordRejection(e.now, startTime)
 		p.setCallRate(e.now, minCallRate)
+		p.mayRaiseRate = !p.isRaiseRejected
 	}
 }
 
@@ -114,7 +118,7 @@ func (r *race) waitForPacer() {
 	if ctx.Err() == nil {
 		callRate := p.callRate + p.rateIncrease
 		if isPreviousCallRejected := p.rejectedMask&1 != 0; p.mayRaiseRate && !isPreviousCallRejected && e.now >= r.getLastRetryTime() {
-			callRate, p.mayRaiseRate = max(callRate, urgentCallRate), false
+			callRate, p.mayRaiseRate, p.raiseCheckEndTime = max(callRate, urgentCallRate), false, e.now+raiseCheckPeriod
 		}
 		p.setCallRate(e.now, callRate)
 	}

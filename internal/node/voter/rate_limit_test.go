@@ -246,3 +246,31 @@ func TestSlowRepliesAfterAnOutageOfRateLimitsPrecedeTheExpiry(t *testing.T) {
 		require.Less(t, time.Since(outageEndTime), 8500*time.Millisecond, "a reply of 7 s may start at most 1.5 s after the outage")
 	})
 }
+
+func TestSlowRepliesAfterASecondOutageOfRateLimitsPrecedeTheExpiry(t *testing.T) {
+	runWithLoadFixture(t, "models: {defaults: {"+formatConstantLatency(2*time.Second)+"}}", func(t *testing.T, f *loadFixture) {
+		var isDown, isSlow atomic.Bool
+		f.intercept = func(ctx context.Context, call model.Call) error {
+			if isDown.Load() {
+				time.Sleep(100 * time.Millisecond)
+				return errRateLimited
+			}
+			if isSlow.Load() && call.Claim != model.ProbeClaim {
+				delay.Sleep(ctx, 5*time.Second)
+			}
+			return ctx.Err()
+		}
+		f.offerLoad(500*time.Millisecond, 6*time.Second)
+		f.ballots.Wait()
+		// The second outage begins while calls are still paced.
+		for _, hasSlowReplies := range []bool{false, true} {
+			const outageDuration = 11 * time.Second
+			isSlow.Store(hasSlowReplies)
+			isDown.Store(true)
+			time.AfterFunc(outageDuration, func() { isDown.Store(false) })
+			startTime := time.Now()
+			require.Zero(t, f.countLossesOfBurst(40))
+			require.Less(t, time.Since(startTime), outageDuration+8500*time.Millisecond)
+		}
+	})
+}
