@@ -80,6 +80,15 @@ Five runs followed at 8e595bb, one at a time on ten cores that other work partly
 
 An additional schedule found that [a slow bridge stops ordering](bug-slow-bridge-stops-ordering.md).
 
+## Further checks at b64821e
+
+| Check | Result |
+|---|---|
+| A separate checker of 40,451 requests, in 15 minutes on 13 nodes and three gateways, with 236 faults and admin commands | All 85 checks passed. |
+| 300 random operator steps on two committees of four nodes, with 146 accepted losses | The cluster always served again, and lost only what was accepted. Power losses were `SIGKILL` with the data in memory. |
+| The upgrades from all three releases, on 13 nodes | No record or total changed, and the bundles of every rules version verified. |
+| Simulation seeds 2,300,000 to 2,319,999, at 20cbe3e, which has the same simulated code | All passed. |
+
 ## Not covered
 
 - Any rate above 60, and any one commit with all schedules.
