@@ -151,6 +151,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A faulty replica can fail the migration from format 1 (open)](bug-migration-needs-one-cut.md)
 - [A model that omits a marker of long probes abstains on long claims (partly open)](bug-omitted-marker-taken-for-truncation.md)
 - [A short outage hid a truncation behind a counting proxy (partly open)](bug-outage-hides-truncation.md)
+- [After an outage of 429s, the pacer made timely denials late (partly open)](bug-pacer-delays-slow-denials.md)
 - [A burst on a slow link raised the limit on shards](bug-queue-raises-shard-limit.md)
 - [A flood of claims that get 429 from the model refuses other keys (open)](bug-rate-limited-flood-refuses-other-keys.md)
 - [A repeated submission gives a slow upload a needless 503](bug-repeat-overtakes-slow-upload.md)
@@ -347,7 +348,6 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A gateway that was cut off served outdated payments](bug-outdated-lists-in-partition.md)
 - [One padded rationale made audits fail for good](bug-oversized-rationale-blocks-audits.md)
 - [Retention did not erase an overturn that preceded a stall](bug-overturn-before-a-stall-is-not-erased.md)
-- [After an outage of 429s, the pacer made timely denials late](bug-pacer-delays-slow-denials.md)
 - [A partial halt blocked `accept-loss`](bug-partial-halt-blocks-accept-loss.md)
 - [An unfinished state transfer made the runbook a dead end](bug-partial-import-blocks-accept-loss.md)
 - [A network outage that also cut off the models aborted every claim in flight](bug-partition-aborts-claims-in-flight.md)

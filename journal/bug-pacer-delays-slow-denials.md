@@ -1,4 +1,4 @@
-# After an outage of 429s, the pacer made timely denials late
+# After an outage of 429s, the pacer made timely denials late (partly open)
 
 **Found by** an independent model tester of [the fix](bug-retries-sustain-rate-limit.md#a-rate-for-the-whole-node) that caused it.
 
@@ -14,4 +14,16 @@ The rate now rises once after each outage, and no more if a rejection has follow
 
 **Cost.** That rise can exceed a limit that counts rejected requests. A rate of 30 was too low for the test below.
 
+**Still open.** A fourth tester compared three builds on 13 real nodes. Each cell has the disputed claims that its runs paid.
+
+| Denying endpoints | Without a pacer | One rise while paced | Now |
+|---|---|---|---|
+| Two outages, 6 s apart, of 56 claims | 0, 0 | 6, 6, 5 | 0 |
+| Two outages, 1.8 s apart, of 56 | 0 | 5 | 9, 8 |
+| A limit that counts rejections, of 88 | 17 | 0 | 0, 0 |
+| An outage and then such a limit, of 100 | not run | 0, 4 | 16, 19, 11 |
+
+A second outage within 2 s looks like a limit that the rise has exceeded. The last rule stays, because only that case was measured as worse than without a pacer.
+
 **Tests.** `TestSlowRepliesAfterAnOutageOfRateLimitsPrecedeTheExpiry`, `TestSlowRepliesAfterASecondOutageOfRateLimitsPrecedeTheExpiry` and `TestSlowRejectionsRaiseTheCallRateOnlyOnce`.
+Expected to fail: the second case of `TestSlowRepliesAfterTwoCloseOutagesOfRateLimitsPrecedeTheExpiry`.

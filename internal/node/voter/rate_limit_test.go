@@ -274,3 +274,43 @@ func TestSlowRepliesAfterASecondOutageOfRateLimitsPrecedeTheExpiry(t *testing.T)
 		}
 	})
 }
+
+func TestSlowRepliesAfterTwoCloseOutagesOfRateLimitsPrecedeTheExpiry(t *testing.T) {
+	const outageDuration = 11 * time.Second
+	// measureReplyTime returns the time from the end of the second outage to the last of its ballots.
+	measureReplyTime := func(gap time.Duration) (replyTime time.Duration) {
+		runWithLoadFixture(t, "models: {defaults: {"+formatConstantLatency(2*time.Second)+"}}", func(_ *testing.T, f *loadFixture) {
+			var isDown, isSlow atomic.Bool
+			f.intercept = func(ctx context.Context, call model.Call) error {
+				if isDown.Load() {
+					time.Sleep(100 * time.Millisecond)
+					return errRateLimited
+				}
+				if isSlow.Load() && call.Claim != model.ProbeClaim {
+					delay.Sleep(ctx, 5*time.Second)
+				}
+				return ctx.Err()
+			}
+			f.offerLoad(500*time.Millisecond, 6*time.Second)
+			f.ballots.Wait()
+			isDown.Store(true)
+			for range 20 {
+				f.ballots.Go(func() { f.evaluateBallot(firstOrdinal) })
+			}
+			time.Sleep(outageDuration)
+			isDown.Store(false)
+			time.Sleep(gap)
+			isDown.Store(true)
+			isSlow.Store(true)
+			time.AfterFunc(outageDuration, func() { isDown.Store(false) })
+			startTime := time.Now()
+			f.countLossesOfBurst(40)
+			replyTime = time.Since(startTime) - outageDuration
+		})
+		return replyTime
+	}
+	const maxReplyTime = 8500 * time.Millisecond
+	require.Less(t, measureReplyTime(6*time.Second), maxReplyTime)
+	replyTime := measureReplyTime(1800 * time.Millisecond)
+	knownissue.ExpectFailure(t, "bug-pacer-delays-slow-denials.md", func(t testing.TB) { require.Less(t, replyTime, maxReplyTime) })
+}
