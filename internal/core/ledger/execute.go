@@ -56,6 +56,8 @@ type Attempt struct {
 	// These describe the first ballot that the ledger has counted, if Ordinal is 2.
 	FirstBallotDigest      []byte
 	FirstBallotIncarnation uint64
+	// IsDecided is true if the attempt already has its decision, so that the ballot is a late one.
+	IsDecided bool
 }
 
 // ClientReceipt is the receipt of one batch, for the client that signed it.

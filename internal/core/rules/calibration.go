@@ -179,3 +179,8 @@ func newCalibrationVersion4() Calibration {
 	}
 	return version4
 }
+
+func newCalibrationVersion5() Calibration {
+	version5 := newCalibrationVersion4()
+	return version5
+}

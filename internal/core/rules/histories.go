@@ -32,3 +32,8 @@ func newHistoriesVersion4() Histories {
 	version4.DefersTermsRefusal, version4.ExemptsAttemptFromSize = true, true
 	return version4
 }
+
+func newHistoriesVersion5() Histories {
+	version5 := newHistoriesVersion4()
+	return version5
+}

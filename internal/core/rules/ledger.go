@@ -122,6 +122,11 @@ func newLedgerVersion4() Ledger {
 	return version4
 }
 
+func newLedgerVersion5() Ledger {
+	version5 := newLedgerVersion4()
+	return version5
+}
+
 // MaxRecordTimeLagMilliseconds is the lag of the certified time beyond which a node delays a resolution. It is part of
 // rules version 4, and exceeds the lag of an idle committee, which commits once a second.
 const MaxRecordTimeLagMilliseconds = 4000

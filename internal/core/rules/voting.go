@@ -69,3 +69,8 @@ func newVotingVersion4() Voting {
 	version4.ClearsMissesOnce = true
 	return version4
 }
+
+func newVotingVersion5() Voting {
+	version5 := newVotingVersion4()
+	return version5
+}
