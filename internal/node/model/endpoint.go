@@ -36,6 +36,7 @@ type endpoint struct {
 	// contextHint is the token count of the latest filler probe that reached the server's limit, or 0. It is no evidence, and only selects probes.
 	contextHint atomic.Int64
 	history     *evidenceHistory
+	usage       usageAverage
 	limiter     *requestLimiter
 	// connectionResets closes the idle connections once for many lost requests. Its interval is shorter than
 	// the time that reveals a loss, so the connections that it spares are newer than the fault.
@@ -114,6 +115,9 @@ func (e *endpoint) requestCompletion(ctx context.Context, call Call) (Reply, err
 		return reply, err
 	}
 	reply.PromptTokenCount, reply.CompletionTokenCount = response.Usage.countTokens()
+	if !call.IsReplyUnused {
+		e.usage.recordReply(request.getByteCount(), reply)
+	}
 	e.history.recordTokenDensity(request, reply.PromptTokenCount)
 	if reply.Text, err = response.extractText(e.allowSimulator, e.config.ResponseFormat != formatNone); err != nil || check == nil || response.SystemFingerprint == SimulatorFingerprint {
 		return reply, err // The simulator has no context limit.

@@ -64,11 +64,12 @@ type Model interface {
 	Ask(ctx context.Context, call Call) (Reply, error)
 }
 
-// EndpointError is the error of a call that the endpoint did not serve. Any other error of
-// Model.Ask concerns one reply, and shows that the endpoint works.
+// EndpointError is a fault of the endpoint or its settings, and never a reason to abstain: an outage, a rate limit,
+// exhausted credit, a wrong key, an unknown deployment, a cut stream or an unexpected model. Any other error of Model.Ask,
+// except that of ctx, has its cause in the claim: a refusal, a content filter, a prompt that does not fit, or an unusable reply.
 type EndpointError struct {
 	Cause error
-	// IsTransient is true if the same request may succeed later.
+	// IsTransient is false if the fault probably lasts until an operator acts.
 	IsTransient bool
 	// IsRateLimited is true if the endpoint asks for fewer requests.
 	IsRateLimited bool
@@ -115,15 +116,23 @@ const HighestMaxConcurrency = 1 << 16
 
 const (
 	// defaultMaxConcurrency admits the 2,000 claims in flight at peak load, with their hedges.
-	defaultMaxConcurrency = 8192
-	defaultMaxRetries     = 4
-	highestMaxRetries     = 100
+	defaultMaxConcurrency   = 8192
+	defaultMaxRetries       = 4
+	highestMaxRetries       = 100
+	highestRequestTimeoutMs = 3_600_000
 )
 
 // CallSettings is the part of a model's settings that governs when a node calls it.
 type CallSettings struct {
 	// MaxConcurrency is the ceiling of the adaptive limit on the calls in flight.
 	MaxConcurrency int `json:"max_concurrency,omitzero" yaml:"max_concurrency"`
+	// RequestsPerMinute and TokensPerMinute are this node's share of the endpoint's quota, or 0 if it is undeclared.
+	RequestsPerMinute int `json:"requests_per_minute,omitzero" yaml:"requests_per_minute"`
+	TokensPerMinute   int `json:"tokens_per_minute,omitzero" yaml:"tokens_per_minute"`
+	// RequestTimeoutMs bounds one request. 0 selects the default of package voter.
+	RequestTimeoutMs int `json:"request_timeout_ms,omitzero" yaml:"request_timeout_ms"`
+	// ContextTokens is the size of the server's context, or 0 if it is undeclared. Model.Ask enforces it.
+	ContextTokens int `json:"context_tokens,omitzero" yaml:"context_tokens"`
 	// InitialAdmissionLimit is the number of claims that may await the model before it has shown a
 	// higher throughput.
 	InitialAdmissionLimit int     `json:"initial_admission_limit,omitzero" yaml:"initial_admission_limit"`
@@ -155,6 +164,14 @@ func (s *CallSettings) Validate() error {
 	switch {
 	case s.MaxConcurrency < 1 || s.MaxConcurrency > HighestMaxConcurrency:
 		return fmt.Errorf("max_concurrency must be between 1 and %d, got %d", HighestMaxConcurrency, s.MaxConcurrency)
+	case s.RequestsPerMinute < 0:
+		return fmt.Errorf("requests_per_minute must not be negative, got %d", s.RequestsPerMinute)
+	case s.TokensPerMinute < 0:
+		return fmt.Errorf("tokens_per_minute must not be negative, got %d", s.TokensPerMinute)
+	case s.RequestTimeoutMs < 0 || s.RequestTimeoutMs > highestRequestTimeoutMs:
+		return fmt.Errorf("request_timeout_ms must be between 1 and %d, got %d", highestRequestTimeoutMs, s.RequestTimeoutMs)
+	case s.ContextTokens != 0 && s.ContextTokens < minContextTokens:
+		return fmt.Errorf("context_tokens must be at least %d, got %d", minContextTokens, s.ContextTokens)
 	case s.InitialAdmissionLimit < 1 || s.InitialAdmissionLimit > HighestMaxConcurrency:
 		return fmt.Errorf("initial_admission_limit must be between 1 and %d, got %d", HighestMaxConcurrency, s.InitialAdmissionLimit)
 	case s.MaxRetries == nil || *s.MaxRetries < 0 || *s.MaxRetries > highestMaxRetries:
@@ -165,6 +182,11 @@ func (s *CallSettings) Validate() error {
 		return fmt.Errorf("calls_per_ballot must be between 1 and %d, got %v", highestCallsPerBallot, s.CallsPerBallot)
 	}
 	return nil
+}
+
+// GetRequestTimeout returns 0 if the settings declare none.
+func (s *CallSettings) GetRequestTimeout() time.Duration {
+	return time.Duration(s.RequestTimeoutMs) * time.Millisecond
 }
 
 // IsRacing reports whether a ballot may take the fastest answer of several calls.
@@ -183,6 +205,13 @@ func (s *CallSettings) GetCallsPerBallot() float64 {
 // Configured is implemented by a Model that has its own CallSettings, which may change at any time.
 type Configured interface {
 	GetCallSettings() CallSettings
+}
+
+// Metered is implemented by a Model whose calls count toward a quota of tokens.
+type Metered interface {
+	// EstimateTokenCount returns what the endpoint will charge to tokens_per_minute for call. It includes the reply limit
+	// where a provider charges that on arrival, and follows the reported usage, so a caller needs no correction after the reply.
+	EstimateTokenCount(call Call) int
 }
 
 // Remote is implemented by a Model that calls a server, which can fail while the node is idle.

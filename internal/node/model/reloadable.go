@@ -63,6 +63,8 @@ func (r *reloadable) Ask(ctx context.Context, call Call) (Reply, error) {
 
 func (r *reloadable) GetCallSettings() CallSettings { return r.getEndpoint().config.CallSettings }
 
+func (r *reloadable) EstimateTokenCount(call Call) int { return r.getEndpoint().estimateCharge(call) }
+
 func (r *reloadable) RefreshSettings(policy *checker.Policy) (changeCount int, err error) {
 	r.policy.Store(policy)
 	if current := r.getEndpoint(); policy != nil {

@@ -86,8 +86,8 @@ type Settings struct {
 	Stream bool `json:"stream,omitzero"`
 	// SystemRole is the role of the message with the instructions.
 	SystemRole string `json:"system_role,omitzero"`
-	// ContextTokens is the size of the server's context, or 0 if it is unknown.
-	ContextTokens int `json:"context_tokens,omitzero"`
+	// TokenAccounting is what the provider charges to tokens_per_minute.
+	TokenAccounting string `json:"token_accounting,omitzero"`
 	CallSettings
 	// AllowPlainHTTP permits an http:// URL that is not on loopback. It is off by
 	// default because claims and the key then cross the network unencrypted.
@@ -155,8 +155,8 @@ func (s *Settings) validateFields() error {
 		return fmt.Errorf("response_format must be one of %q, got %q", responseFormats, s.ResponseFormat)
 	case !slices.Contains(systemRoles, s.SystemRole):
 		return fmt.Errorf("system_role must be one of %q, got %q", systemRoles, s.SystemRole)
-	case s.ContextTokens != 0 && s.ContextTokens < minContextTokens:
-		return fmt.Errorf("context_tokens must be at least %d, got %d", minContextTokens, s.ContextTokens)
+	case s.TokenAccounting != "" && !slices.Contains(tokenAccountings, s.TokenAccounting):
+		return fmt.Errorf("token_accounting must be one of %q, got %q", tokenAccountings, s.TokenAccounting)
 	case s.APIKeyHeader != "" && (!httpguts.ValidHeaderFieldName(s.APIKeyHeader) || s.APIKeyFile+s.APIKeyVariable == ""):
 		return errors.New("api_key_header must be the name of a header, and requires api_key_file or api_key_env")
 	case s.APIKeyFile != "" && s.APIKeyVariable != "":

@@ -59,6 +59,9 @@ type Profile struct {
 	// SlotCount is the number of calls that a replica's endpoint serves at once, while the others
 	// queue in order of arrival. 0 is unlimited.
 	SlotCount int `yaml:"slots"`
+	// RequestsPerMinute and TokensPerMinute are the quotas that a replica's endpoint enforces. 0 is unlimited.
+	RequestsPerMinute int `yaml:"requests_per_minute"`
+	TokensPerMinute   int `yaml:"tokens_per_minute"`
 }
 
 // Latency is a log-normal distribution, clamped to [Min, Max].
@@ -82,6 +85,8 @@ type Overrides struct {
 	LatencyPersistence *float64 `yaml:"latency_persistence"`
 	FastErrorBias      *float64 `yaml:"fast_error_bias"`
 	SlotCount          *int     `yaml:"slots"`
+	RequestsPerMinute  *int     `yaml:"requests_per_minute"`
+	TokensPerMinute    *int     `yaml:"tokens_per_minute"`
 }
 
 // LatencyOverrides replaces fields of a Latency. A nil field keeps the existing value.
@@ -107,6 +112,8 @@ func (o *Overrides) ApplyTo(profile Profile) Profile {
 	overrideField(&profile.LatencyPersistence, o.LatencyPersistence)
 	overrideField(&profile.FastErrorBias, o.FastErrorBias)
 	overrideField(&profile.SlotCount, o.SlotCount)
+	overrideField(&profile.RequestsPerMinute, o.RequestsPerMinute)
+	overrideField(&profile.TokensPerMinute, o.TokensPerMinute)
 	return profile
 }
 

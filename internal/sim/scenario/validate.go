@@ -111,6 +111,8 @@ func (v *validator) validateProfile(key string, profile Profile) {
 	requireRange(v, key+".latency_persistence", profile.LatencyPersistence, 0, 1)
 	requireRange(v, key+".fast_error_bias", profile.FastErrorBias, 0, maxFastErrorBias)
 	requireRange(v, key+".slots", profile.SlotCount, 0, maxClaimCount)
+	requireRange(v, key+".requests_per_minute", profile.RequestsPerMinute, 0, math.MaxInt32)
+	requireRange(v, key+".tokens_per_minute", profile.TokensPerMinute, 0, math.MaxInt32)
 	v.requireCondition(namePattern.MatchString(profile.PromptVersion), key+".prompt_version", "must match %s, got %q", namePattern, profile.PromptVersion)
 	latency := profile.Latency
 	v.requireCondition(latency.Min <= latency.Median && latency.Median <= latency.P99 && latency.Median <= latency.Max, key+".latency",

@@ -20,6 +20,7 @@ type simulatedModel struct {
 	clock   Clock
 	// slots is nil if the endpoint serves any number of calls at once.
 	slots *semaphore.Weighted
+	quota minuteQuota
 }
 
 // NewModel returns the model of replica. Each call waits for DrawCallLatency and
@@ -37,8 +38,15 @@ func (m *simulatedModel) Ask(ctx context.Context, call model.Call) (model.Reply,
 	facts, elapsed, variant := call.Claim.GetFacts(), m.clock(), rand.Uint64()
 	answer := m.sampler.DrawCallAnswer(&facts, m.replica, elapsed, call.Index)
 	reply := model.Reply{PromptVersion: answer.PromptVersion, ModelName: "simulated"}
-	if m.sampler.replicas[m.replica].timeline.getParameters(elapsed).isInOutage {
+	current, tokenCount := m.sampler.replicas[m.replica].timeline.getParameters(elapsed), m.EstimateTokenCount(call)
+	if contextTokens := m.sampler.callSettings.ContextTokens; contextTokens > 0 && tokenCount > contextTokens {
+		return reply, model.ErrPromptTruncated
+	}
+	if current.isInOutage {
 		return reply, &model.EndpointError{Cause: ErrOutage, IsTransient: true}
+	}
+	if err := m.quota.chargeCall(&current.Profile, elapsed, tokenCount); err != nil {
+		return reply, err
 	}
 	if m.slots != nil {
 		if err := m.slots.Acquire(ctx, 1); err != nil {
@@ -51,7 +59,13 @@ func (m *simulatedModel) Ask(ctx context.Context, call model.Call) (model.Reply,
 	}
 	// Rendering follows the wait, so a call in flight holds no rationale in memory.
 	reply.Text = m.sampler.RenderReply(&facts, answer, variant)
+	reply.PromptTokenCount, reply.CompletionTokenCount = countPromptTokens(call), len(reply.Text)/BytesPerToken
 	return reply, nil
+}
+
+// EstimateTokenCount implements model.Metered. It is exactly what the quota charges.
+func (m *simulatedModel) EstimateTokenCount(call model.Call) int {
+	return countPromptTokens(call) + m.sampler.rationaleBytes/BytesPerToken
 }
 
 func (m *simulatedModel) GetCallSettings() model.CallSettings { return m.sampler.callSettings }
