@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -52,7 +53,7 @@ func newSimClaimsCommand() *cobra.Command {
 }
 
 func newSimServeCommand() *cobra.Command {
-	var listenAddress, scenarioPath string
+	var listenAddress, scenarioPath, certificatePath, keyPath string
 	command := &cobra.Command{
 		Use:   "serve",
 		Short: "Serve simulated models over the OpenAI chat-completions protocol",
@@ -65,15 +66,26 @@ func newSimServeCommand() *cobra.Command {
 					return err
 				}
 			}
+			scheme, tlsConfig := "http", (*tls.Config)(nil)
+			if certificatePath != "" {
+				certificate, err := tls.LoadX509KeyPair(certificatePath, keyPath)
+				if err != nil {
+					return fmt.Errorf("--tls-certificate and --tls-key: %w", err)
+				}
+				scheme, tlsConfig = "https", &tls.Config{Certificates: []tls.Certificate{certificate}}
+			}
 			listener, err := net.Listen("tcp", listenAddress)
 			if err != nil {
 				return fmt.Errorf("--listen: %w", err)
 			}
-			slog.Info("serving simulated models", "base_url", "http://"+listener.Addr().String()+"/v1", "model_count", len(models.ListReplicas()))
-			return simserver.Serve(command.Context(), listener, models)
+			slog.Info("serving simulated models", "base_url", scheme+"://"+listener.Addr().String()+"/v1", "model_count", len(models.ListReplicas()))
+			return simserver.Serve(command.Context(), listener, models, tlsConfig)
 		},
 	}
 	command.Flags().StringVar(&listenAddress, "listen", "127.0.0.1:8490", "listen address")
 	command.Flags().StringVar(&scenarioPath, "scenario", "", "scenario file that describes the models")
+	command.Flags().StringVar(&certificatePath, "tls-certificate", "", "PEM file with the certificate chain")
+	command.Flags().StringVar(&keyPath, "tls-key", "", "PEM file with the private key")
+	command.MarkFlagsRequiredTogether("tls-certificate", "tls-key")
 	return command
 }

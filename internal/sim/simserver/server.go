@@ -3,11 +3,12 @@ package simserver
 
 import (
 	"context"
-	"crypto/rand"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 
@@ -74,15 +75,21 @@ func NewHandler(s *scenario.Scenario, clock simmodel.Clock) http.Handler {
 	return mux
 }
 
-// Serve serves the models of s on listener until ctx is done. The events of s count from this call.
-func Serve(ctx context.Context, listener net.Listener, s *scenario.Scenario) error {
+// Serve serves the models of s on listener until ctx is done, with TLS and HTTP/2 unless tlsConfig is nil.
+// The events of s count from this call.
+func Serve(ctx context.Context, listener net.Listener, s *scenario.Scenario, tlsConfig *tls.Config) (err error) {
 	start := time.Now()
-	httpServer := &http.Server{Handler: NewHandler(s, func() time.Duration { return time.Since(start) }), ReadHeaderTimeout: 10 * time.Second}
+	httpServer := &http.Server{Handler: NewHandler(s, func() time.Duration { return time.Since(start) }), ReadHeaderTimeout: 10 * time.Second, TLSConfig: tlsConfig}
 	defer context.AfterFunc(ctx, func() { _ = httpServer.Close() })()
-	if err := httpserver.Serve(httpServer, listener); !errors.Is(err, http.ErrServerClosed) {
-		return err
+	if tlsConfig != nil {
+		err = httpServer.ServeTLS(listener, "", "")
+	} else {
+		err = httpserver.Serve(httpServer, listener)
 	}
-	return nil
+	if errors.Is(err, http.ErrServerClosed) {
+		return nil
+	}
+	return err
 }
 
 func (s *server) serveCompletion(writer http.ResponseWriter, httpRequest *http.Request) {
@@ -104,7 +111,12 @@ func (s *server) serveCompletion(writer http.ResponseWriter, httpRequest *http.R
 		writeError(writer, http.StatusNotFound, "model_not_found", fmt.Sprintf("model must be replica-0 to replica-%d", len(s.models)-1))
 		return
 	}
-	subject, err := parseQuotedClaim(request.Messages[len(request.Messages)-1].Content)
+	userText := request.Messages[len(request.Messages)-1].Content
+	if !strings.HasPrefix(userText, "{") { // A node measures the context with such a text.
+		writeCompletion(writer, &request, model.Reply{Text: []byte("OK"), PromptTokenCount: len(userText) / simmodel.BytesPerToken, CompletionTokenCount: 1})
+		return
+	}
+	subject, err := parseQuotedClaim(userText)
 	if err != nil {
 		writeError(writer, http.StatusBadRequest, "invalid_claim", "the content of the last message must be a claim as JSON: "+err.Error())
 		return
@@ -112,28 +124,10 @@ func (s *server) serveCompletion(writer http.ResponseWriter, httpRequest *http.R
 	callIndex := s.countCall(callKey{request.Model, subject.ID, subject.Attempt})
 	reply, err := replicaModel.Ask(httpRequest.Context(), model.Call{Claim: subject, Policy: checker.GetDefaultPolicy(), Index: callIndex})
 	if err != nil {
-		writeError(writer, http.StatusServiceUnavailable, "outage", err.Error())
+		writeModelError(writer, err)
 		return
 	}
-	writeCompletion(writer, &request, string(reply.Text))
-}
-
-// writeCompletion sends a streamed completion as one chunk.
-func writeCompletion(writer http.ResponseWriter, request *completionRequest, text string) {
-	choice, content := object{"index": 0, "finish_reason": "stop", "logprobs": nil}, object{"role": "assistant", "content": text, "refusal": nil}
-	body := object{
-		"id": "chatcmpl-" + rand.Text(), "object": "chat.completion", "created": time.Now().Unix(),
-		"model": request.Model, "system_fingerprint": model.SimulatorFingerprint, "choices": []object{choice},
-	}
-	if !request.Stream {
-		choice["message"] = content
-		writeJSON(writer, http.StatusOK, body)
-		return
-	}
-	choice["delta"], body["object"] = content, "chat.completion.chunk"
-	chunk, _ := json.Marshal(body, jsontext.AllowInvalidUTF8(true)) // Strings and integers always encode.
-	writer.Header().Set("Content-Type", "text/event-stream")
-	_, _ = fmt.Fprintf(writer, "data: %s\n\ndata: [DONE]\n\n", chunk) // A write fails only if the client has disconnected.
+	writeCompletion(writer, &request, reply)
 }
 
 // parseQuotedClaim removes the history context and the escapes, both of which claim.Parse could refuse.
@@ -157,18 +151,4 @@ func (s *server) countCall(key callKey) int {
 	count, _ := s.callCounts.Get(key)
 	s.callCounts.Add(key, count+1)
 	return count
-}
-
-func writeError(writer http.ResponseWriter, status int, code, text string) {
-	errorType := "invalid_request_error"
-	if status >= http.StatusInternalServerError {
-		errorType = "server_error"
-	}
-	writeJSON(writer, status, object{"error": object{"type": errorType, "code": code, "message": text, "param": nil}})
-}
-
-func writeJSON(writer http.ResponseWriter, status int, body object) {
-	writer.Header().Set("Content-Type", "application/json")
-	writer.WriteHeader(status)
-	_ = json.MarshalWrite(writer, body) // A write fails only if the client has disconnected.
 }
