@@ -54,13 +54,16 @@ func removeReasoning(text []byte) ([]byte, error) {
 	if closingTag == "" {
 		return text, nil
 	}
+	openingTag := bytes.Replace([]byte(closingTag), []byte("/"), nil, 1)
 	for {
 		before, after, isClosed := bytes.Cut(text, []byte(closingTag))
 		if !isClosed {
 			return nil, ErrUnclosedReasoning
 		}
 		isQuoted := bytes.IndexAny(after, "\"'`") == 0 && bytes.HasSuffix(before, after[:1])
-		if !isQuoted || startsWithAnswer(after) {
+		// Some servers close and reopen the block around every chunk of a stream.
+		isReopened := bytes.HasPrefix(bytes.TrimLeft(after, " \t\r\n"), openingTag)
+		if !isReopened && (!isQuoted || startsWithAnswer(after)) {
 			return bytes.TrimSpace(after), nil
 		}
 		text = after
