@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"sync"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -65,20 +66,36 @@ func Check(document []byte, maxValueCount int) (valueCount int, err error) {
 // Unmarshal is json.Unmarshal that fails once target is much larger than document. A count of values
 // cannot ensure that, because the 3 bytes of an empty array element decode to a struct of any size.
 func Unmarshal(document []byte, target any, options ...json.Options) error {
-	maxBytes, byteCount := decodedBytesPerByte*len(document)+decodedBaseBytes, 0
-	chargeValue := func(decoder *jsontext.Decoder, value any) error {
-		if kind, _ := decoder.StackIndex(decoder.StackDepth()); kind == '[' {
-			byteCount += sliceGrowthFactor * int(reflect.TypeOf(value).Elem().Size())
-		}
-		if _, isText := value.(encoding.TextUnmarshaler); isText && !startsWithShortText(decoder.UnreadBuffer()) {
-			return fmt.Errorf("the value must have at most %d bytes and no escape sequence", maxTextBytes)
-		}
-		if byteCount > maxBytes {
-			return fmt.Errorf("the document of %d bytes decodes to more than %d bytes", len(document), maxBytes)
-		}
-		return errors.ErrUnsupported // This selects the default decoder of the value.
+	budget := budgets.Get().(*sizeBudget)
+	defer budgets.Put(budget)
+	budget.documentBytes, budget.decodedBytes = len(document), 0
+	return json.Unmarshal(document, target, json.JoinOptions(options...), budget.option)
+}
+
+// sizeBudget counts the bytes that one document has decoded to. option applies its chargeValue to every value.
+type sizeBudget struct {
+	documentBytes, decodedBytes int
+	option                      json.Options
+}
+
+// budgets recycles each option, whose cache of types costs more to fill than a small document does to decode.
+var budgets = sync.Pool{New: func() any {
+	budget := &sizeBudget{}
+	budget.option = json.WithUnmarshalers(json.UnmarshalFromFunc(budget.chargeValue))
+	return budget
+}}
+
+func (b *sizeBudget) chargeValue(decoder *jsontext.Decoder, value any) error {
+	if kind, _ := decoder.StackIndex(decoder.StackDepth()); kind == '[' {
+		b.decodedBytes += sliceGrowthFactor * int(reflect.TypeOf(value).Elem().Size())
 	}
-	return json.Unmarshal(document, target, json.JoinOptions(options...), json.WithUnmarshalers(json.UnmarshalFromFunc(chargeValue)))
+	if _, isText := value.(encoding.TextUnmarshaler); isText && !startsWithShortText(decoder.UnreadBuffer()) {
+		return fmt.Errorf("the value must have at most %d bytes and no escape sequence", maxTextBytes)
+	}
+	if maxBytes := decodedBytesPerByte*b.documentBytes + decodedBaseBytes; b.decodedBytes > maxBytes {
+		return fmt.Errorf("the document of %d bytes decodes to more than %d bytes", b.documentBytes, maxBytes)
+	}
+	return errors.ErrUnsupported // This selects the default decoder of the value.
 }
 
 // startsWithShortText is also true if the next value is no string.
