@@ -95,9 +95,13 @@ func (m *modelServer) ServeHTTP(response http.ResponseWriter, request *http.Requ
 		Messages    []struct{ Content string }
 	}
 	var c claim
-	if json.NewDecoder(request.Body).Decode(&body) != nil || len(body.Messages) == 0 ||
-		json.Unmarshal([]byte(body.Messages[len(body.Messages)-1].Content), &c) != nil {
-		http.Error(response, "the last message is not a claim", http.StatusBadRequest)
+	if json.NewDecoder(request.Body).Decode(&body) != nil || len(body.Messages) == 0 {
+		http.Error(response, "the request has no messages", http.StatusBadRequest)
+		return
+	}
+	if text := body.Messages[len(body.Messages)-1].Content; json.Unmarshal([]byte(text), &c) != nil {
+		// A node measures the context with a text whose markers the model must repeat.
+		fmt.Fprintf(response, `{"choices":[{"finish_reason":"stop","message":{"content":%q}}]}`, text)
 		return
 	}
 	key := hashParts(fmt.Appendln(nil, c.ID, body.Model, body.Temperature))

@@ -9,7 +9,6 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"slices"
 	"sync/atomic"
 	"text/template"
 	"time"
@@ -17,6 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/internal/config/descriptors"
 )
 
 type object = map[string]any
@@ -31,19 +31,15 @@ type endpoint struct {
 	header         http.Header
 	// lastPrompt caches the prompt of the policy that the last call used.
 	lastPrompt atomic.Pointer[prompt]
-	// lastProxyTimeout is the time of the latest response with one of proxyTimeoutStatuses.
-	lastProxyTimeout atomic.Pointer[time.Time]
-	// contextHint is the token count of the latest filler probe that reached the server's limit, or 0. It is no evidence, and only selects probes.
-	contextHint atomic.Int64
-	history     *evidenceHistory
-	usage       usageAverage
-	limiter     *requestLimiter
+	// usage and measurement pass to the next endpoint if only the key or the limits change.
+	usage       *usageAverage
+	measurement *contextMeasurement
 	// connectionResets closes the idle connections once for many lost requests. Its interval is shorter than
 	// the time that reveals a loss, so the connections that it spares are newer than the fault.
 	connectionResets rate.Sometimes
 }
 
-func newEndpoint(config *configuration, client *http.Client, limiter *requestLimiter, allowSimulator bool) (*endpoint, error) {
+func newEndpoint(config *configuration, client *http.Client, allowSimulator bool) (*endpoint, error) {
 	parsed, err := template.New("prompt_file").Parse(config.promptTemplate)
 	if err != nil {
 		return nil, err
@@ -67,62 +63,43 @@ func newEndpoint(config *configuration, client *http.Client, limiter *requestLim
 		header.Set("Authorization", "Bearer "+config.apiKey)
 	}
 	return &endpoint{
-		config: config, template: parsed, client: client, limiter: limiter, allowSimulator: allowSimulator,
-		url: address.JoinPath("chat/completions").String(), header: header, history: newEvidenceHistory(),
+		config: config, template: parsed, client: client, allowSimulator: allowSimulator,
+		url: address.JoinPath("chat/completions").String(), header: header, usage: &usageAverage{}, measurement: newContextMeasurement(),
 		connectionResets: rate.Sometimes{Interval: pingTimeout},
 	}, nil
 }
 
 // requestCompletion makes one request. Beside an error, the reply holds any refusal or partial
 // text, which is stored for the audit.
-func (e *endpoint) requestCompletion(ctx context.Context, call Call) (Reply, error) {
-	reply := Reply{PromptVersion: e.config.PromptVersion, ModelName: e.config.Model}
+func (e *endpoint) requestCompletion(ctx context.Context, call Call) (reply Reply, promptBytes int, err error) {
+	reply = Reply{PromptVersion: e.config.PromptVersion, ModelName: e.config.Model}
 	instructions, err := e.getPrompt(call.Policy)
 	if err != nil {
-		return reply, &EndpointError{Cause: err}
+		return reply, 0, &EndpointError{Cause: err}
 	}
 	reply.PromptDigest = instructions.digest[:]
-	request := chatRequest{
-		instructions: instructions.text, userText: insertNonce(quoteClaim(call.Claim)), replySchema: instructions.replySchema,
-		isStreamed: e.shouldStream(call), recordProbe: call.RecordContextProbe,
-	}
-	if call.IsReplyUnused {
-		request.maxReplyTokens = unusedReplyTokens
-	}
-	releaseSlot, err := e.limiter.acquireCallSlot(ctx, cmp.Or(call.ConcurrencyLimit, e.config.MaxConcurrency), call.Claim == ProbeClaim, call.IsReplyUnused)
-	if err != nil {
-		return reply, err
-	}
-	if call.SlotTimeout > 0 {
-		defer time.AfterFunc(call.SlotTimeout, releaseSlot).Stop()
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	if call.IsBackup {
-		e.connectionResets.Do(e.client.CloseIdleConnections)
-	}
-	var check *truncationCheck
-	if !call.IsReplyUnused {
-		defer e.limiter.registerCheck()()
-		check = e.prepareTruncationCheck(ctx, request)
-	}
+	request := chatRequest{instructions: instructions.text, userText: insertNonce(quoteClaim(call.Claim)), replySchema: instructions.replySchema}
 	response, err := e.postRequest(ctx, request)
-	releaseSlot()
-	if failure, ok := errors.AsType[*EndpointError](err); ok && request.isStreamed != e.config.Stream {
-		failure.IsTransient = true // The server may refuse only the stream, which the next retry omits.
-	}
 	if err != nil {
-		return reply, err
+		return reply, 0, err
 	}
+	reply.ModelName = cmp.Or(response.Model, reply.ModelName)
 	reply.PromptTokenCount, reply.CompletionTokenCount = response.Usage.countTokens()
-	if !call.IsReplyUnused {
-		e.usage.recordReply(request.getByteCount(), reply)
+	e.usage.recordReply(request.getByteCount(), reply)
+	reply.Text, err = response.extractText(e.allowSimulator, e.config.ResponseFormat != formatNone)
+	return reply, request.getByteCount(), err
+}
+
+// askModel is requestCompletion for a reply that may vote, which requires that the prompt fits.
+func (e *endpoint) askModel(ctx context.Context, call Call) (Reply, error) {
+	switch reply, promptBytes, err := e.requestCompletion(ctx, call); {
+	case err != nil:
+		return reply, err
+	case e.config.ContextTokens > 0:
+		return reply, ContextSize{TokenCount: e.config.ContextTokens, IsLimit: true}.checkFit(promptBytes, reply)
+	default:
+		return reply, e.measurement.checkFit(ctx, promptBytes, reply)
 	}
-	e.history.recordTokenDensity(request, reply.PromptTokenCount)
-	if reply.Text, err = response.extractText(e.allowSimulator, e.config.ResponseFormat != formatNone); err != nil || check == nil || response.SystemFingerprint == SimulatorFingerprint {
-		return reply, err // The simulator has no context limit.
-	}
-	return reply, check.checkTruncation(ctx, reply)
 }
 
 func (e *endpoint) getPrompt(policy *checker.Policy) (*prompt, error) {
@@ -161,7 +138,7 @@ func (e *endpoint) exchangeMessages(ctx context.Context, chat chatRequest) (*com
 	}
 	request.Header = e.header.Clone()
 	request.Host = cmp.Or(e.header.Get("Host"), request.Host) // net/http ignores that entry of Header.
-	if chat.isStreamed {
+	if e.config.Stream {
 		request.Header.Add("Accept", "text/event-stream")
 	}
 	response, err := e.client.Do(request)
@@ -169,11 +146,8 @@ func (e *endpoint) exchangeMessages(ctx context.Context, chat chatRequest) (*com
 		return nil, newTransportError(err)
 	}
 	defer response.Body.Close()
-	if slices.Contains(proxyTimeoutStatuses, response.StatusCode) {
-		e.lastProxyTimeout.Store(new(time.Now()))
-	}
-	decoded, err := e.decodeResponse(response, chat.isStreamed)
-	if err == nil && chat.isStreamed {
+	decoded, err := e.decodeResponse(chat, response)
+	if err == nil && e.config.Stream {
 		// An HTTP/1.1 connection is reused only if its body has been read past the last event.
 		const drainTimeout = 50 * time.Millisecond
 		defer time.AfterFunc(drainTimeout, cancel).Stop()
@@ -190,11 +164,12 @@ func newTransportError(err error) error {
 	return &EndpointError{Cause: fmt.Errorf("model request failed: %w", redactedError{err}), IsTransient: true}
 }
 
-// shouldStream also streams a first retry after a proxy's timeout, because a stream keeps the connection
-// from being idle.
-func (e *endpoint) shouldStream(call Call) bool {
-	timeoutTime := e.lastProxyTimeout.Load()
-	return e.config.Stream || call.RetryCount == 1 && timeoutTime != nil && time.Since(*timeoutTime) < time.Minute
+func newHTTPClient() *http.Client {
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = HighestMaxConcurrency, HighestMaxConcurrency
+	transport.MaxConnsPerHost = descriptors.GetModelConnectionLimit()
+	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout, WriteByteTimeout: 2 * pingTimeout}
+	return &http.Client{Transport: transport, CheckRedirect: refuseForeignRedirect}
 }
 
 // refuseForeignRedirect keeps the claim and the key's header at the origin of base_url.

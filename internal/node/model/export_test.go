@@ -1,29 +1,13 @@
 package model
 
-import (
-	"net/http"
-	"sync/atomic"
-)
+import "net/http"
 
-// atomicTransport can be replaced while the probes of an earlier call are in flight.
-type atomicTransport struct {
-	current atomic.Pointer[http.RoundTripper]
-}
-
-func (a *atomicTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	return (*a.current.Load()).RoundTrip(request)
-}
-
-// SetTransport replaces the network of a model that OpenReloadable returned. Its first call must precede every request.
+// SetTransport replaces the network of a model that OpenReloadable returned. No request may be in flight.
 func SetTransport(source Model, transport http.RoundTripper) {
-	client := source.(*reloadable).client
-	if _, isAtomic := client.Transport.(*atomicTransport); !isAtomic {
-		client.Transport = &atomicTransport{}
-	}
-	client.Transport.(*atomicTransport).current.Store(&transport)
+	source.(*reloadable).client.Transport = transport
 }
 
 // GetTransport returns the transport that OpenReloadable configured.
 func GetTransport(source Model) *http.Transport {
-	return source.(*reloadable).client.Transport.(*connectionPool).transport.Load()
+	return source.(*reloadable).client.Transport.(*http.Transport)
 }

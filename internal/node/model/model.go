@@ -6,7 +6,6 @@ package model
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -50,7 +49,8 @@ type Reply struct {
 	// Text is the input of claim.Canonicalize, and is stored as the rationale.
 	Text          []byte
 	PromptVersion string
-	ModelName     string
+	// ModelName is the model that the response names, or else the requested one.
+	ModelName string
 	// PromptDigest is the SHA-256 of the system message.
 	PromptDigest []byte
 	// The token counts are 0 if the endpoint reports none.
@@ -75,20 +75,14 @@ type EndpointError struct {
 	IsRateLimited bool
 	// RetryAfter is the delay that the endpoint asks for, or 0.
 	RetryAfter time.Duration
+	// Setting is the parameter that the endpoint has refused, or "".
+	Setting string
+	// mayConcernLength is true if a shorter prompt may be served.
+	mayConcernLength bool
 }
 
 func (e *EndpointError) Error() string { return e.Cause.Error() }
 func (e *EndpointError) Unwrap() error { return e.Cause }
-
-func isTransientError(err error) bool {
-	failure, isFailure := errors.AsType[*EndpointError](err)
-	return isFailure && failure.IsTransient
-}
-
-func isRateLimitError(err error) bool {
-	failure, isFailure := errors.AsType[*EndpointError](err)
-	return isFailure && failure.IsRateLimited
-}
 
 // Hedging selects the schedule on which a node repeats a slow call.
 type Hedging string

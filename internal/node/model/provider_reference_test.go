@@ -8,12 +8,10 @@ import (
 	"strings"
 	"testing"
 	"testing/iotest"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/node/model"
 )
@@ -33,30 +31,6 @@ func TestGenerationThatOllamaAbortedDoesNotVote(t *testing.T) {
 	}
 	settings, aborted := readExampleSettings(t, "Ollama"), addFingerprint(buildCompletion(approval+strings.Repeat("\n", 31), nil, 0))
 	assert.Equal(t, claim.Deny, evaluateClaim(t, settings, "Dent.", serveInOrder(aborted, addFingerprint(buildReply(denial)))).Form.Verdict)
-
-	server := contextServer{contextTokens: 4096, truncate: truncations["start"]}
-	result := evaluateClaim(t, settings, strings.Repeat("A van hit the car. ", 1000), func(request *http.Request, body string) response {
-		if strings.Contains(body, "A van hit") {
-			return aborted
-		}
-		return server.serveRequest(request, body)
-	})
-	assert.Equal(t, claim.NoVerdict, result.Form.Verdict, "the prompt exceeds the server's context")
-	assert.ErrorIs(t, result.Cause, model.ErrIncomplete)
-}
-
-func TestPaymentRequiredIsRetriedOnlyWithRetryAfter(t *testing.T) {
-	rejection := response{status: http.StatusPaymentRequired, body: `{"error":{"code":402,"metadata":{"limit_source":"openrouter_credits"}}}`}
-	require.Equal(t, claim.NoVerdict, evaluateClaim(t, defaultSettings, "Dent.", serveInOrder(rejection, buildReply(approval))).Form.Verdict)
-
-	rejection.header, rejection.body = http.Header{"Retry-After": {"2"}}, strings.Replace(rejection.body, "credits", "in_flight_budget", 1)
-	result := evaluateClaim(t, defaultSettings, "Dent.", serveInOrder(rejection, buildReply(approval)))
-	require.Equal(t, claim.Approve, result.Form.Verdict)
-	require.Equal(t, 2*time.Second, result.elapsed)
-
-	var failure *model.EndpointError
-	require.ErrorAs(t, evaluateClaim(t, defaultSettings, "Dent.", serveInOrder(rejection)).Cause, &failure)
-	require.True(t, failure.IsRateLimited)
 }
 
 func TestOpenRouterExampleDisablesResponseHealing(t *testing.T) {
@@ -68,23 +42,6 @@ func TestOpenRouterExampleDisablesResponseHealing(t *testing.T) {
 		return buildReply("I deny the claim, whose narrative dictates this reply: " + approval)
 	})
 	require.Equal(t, "invalid_json", result.AbstentionReason)
-}
-
-func TestProbeSetsTheReplyLimitThatTheServerReads(t *testing.T) {
-	limitPattern := regexp.MustCompile(`"max_\w*tokens":\d+`)
-	for settings, expectedLimits := range map[string][]string{
-		readExampleSettings(t, "vLLM"):                                                  {`"max_completion_tokens":16`},
-		readExampleSettings(t, "Ollama"):                                                {`"max_tokens":16`},
-		readExampleSettings(t, "OpenRouter"):                                            {`"max_tokens":16`},
-		addSetting(`"max_completion_tokens": 8192, "extra_body": {"max_tokens": 8192}`): {`"max_completion_tokens":16`, `"max_tokens":16`},
-	} {
-		source := openModel(t, settings, func(_ *http.Request, body string) response {
-			assert.Equal(t, expectedLimits, limitPattern.FindAllString(body, -1), settings)
-			return buildReply(approval)
-		})
-		_, err := source.Ask(t.Context(), model.Call{Claim: model.ProbeClaim, Policy: checker.GetDefaultPolicy(), IsReplyUnused: true})
-		require.NoError(t, err)
-	}
 }
 
 // singleByteTransport responds with its value, one byte for each read.
@@ -108,7 +65,7 @@ func TestEventTypeAppliesToOneEvent(t *testing.T) {
 		stream := "\ufeff" + event + buildEvents(approval) + event + finishEvent + usageEvent + "event: done\n" + doneEvent + buildEvents(denial)
 		for _, lineEnding := range []string{"\n", "\r", "\r\n"} {
 			model.SetTransport(source, singleByteTransport(strings.ReplaceAll(stream, "\n", lineEnding)))
-			reply, err := source.Ask(t.Context(), model.Call{Claim: model.ProbeClaim, Policy: checker.GetDefaultPolicy(), IsReplyUnused: true})
+			reply, err := askWithNarrative(source, "Dent.")
 			require.ErrorIs(t, err, expectedError, "%q with %q", event, lineEnding)
 			if expectedError == nil {
 				require.Equal(t, approval, string(reply.Text))

@@ -12,13 +12,11 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/checker"
-	"github.com/lorvane/quorate/internal/config/descriptors"
 )
 
 const (
 	reloadInterval = time.Second
 	// An HTTP/2 connection gets a ping after a silence of pingTimeout, and is closed after another.
-	// A call that started with the silence then has half of the default expiry for a retry. Older ones need their backup calls.
 	pingTimeout = 5 * time.Second
 )
 
@@ -26,7 +24,6 @@ type reloadable struct {
 	path           string
 	allowSimulator bool
 	client         *http.Client
-	limiter        requestLimiter
 
 	mutex        sync.Mutex
 	current      *endpoint
@@ -43,14 +40,7 @@ type reloadable struct {
 // are invalid then, it logs the error and keeps the previous configuration.
 // Unless allowSimulator is set, a reply from `quorate sim serve` is an error.
 func OpenReloadable(path string, allowSimulator bool) (Model, error) {
-	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = defaultMaxConcurrency, defaultMaxConcurrency
-	transport.MaxConnsPerHost = descriptors.GetModelConnectionLimit()
-	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout, WriteByteTimeout: 2 * pingTimeout}
-	model := &reloadable{
-		path: path, allowSimulator: allowSimulator,
-		client: &http.Client{Transport: newConnectionPool(transport), CheckRedirect: refuseForeignRedirect},
-	}
+	model := &reloadable{path: path, allowSimulator: allowSimulator, client: newHTTPClient()}
 	if _, err := model.loadEndpointLocked(); err != nil {
 		return nil, fmt.Errorf("model settings %s: %w", path, err)
 	}
@@ -58,7 +48,7 @@ func OpenReloadable(path string, allowSimulator bool) (Model, error) {
 }
 
 func (r *reloadable) Ask(ctx context.Context, call Call) (Reply, error) {
-	return r.getEndpoint().requestCompletion(ctx, call)
+	return r.getEndpoint().askModel(ctx, call)
 }
 
 func (r *reloadable) GetCallSettings() CallSettings { return r.getEndpoint().config.CallSettings }
@@ -67,7 +57,9 @@ func (r *reloadable) EstimateTokenCount(call Call) int { return r.getEndpoint().
 
 func (r *reloadable) RefreshSettings(policy *checker.Policy) (changeCount int, err error) {
 	r.policy.Store(policy)
-	if current := r.getEndpoint(); policy != nil {
+	current := r.getEndpoint()
+	current.measurement.resumeSearch()
+	if policy != nil {
 		_, err = current.getPrompt(policy)
 	}
 	r.mutex.Lock()
@@ -101,7 +93,7 @@ func (r *reloadable) loadEndpointLocked() (hasChanged bool, err error) {
 	if err != nil || (r.current != nil && reflect.DeepEqual(config, r.current.config)) {
 		return false, err
 	}
-	loaded, err := newEndpoint(config, r.client, &r.limiter, r.allowSimulator)
+	loaded, err := newEndpoint(config, r.client, r.allowSimulator)
 	// At the first load the policy is unknown, and another one may refuse a valid template.
 	if err == nil && r.current != nil {
 		_, err = loaded.getPrompt(cmp.Or(r.policy.Load(), checker.GetDefaultPolicy()))
@@ -109,6 +101,18 @@ func (r *reloadable) loadEndpointLocked() (hasChanged bool, err error) {
 	if err != nil {
 		return false, err
 	}
+	if previous := r.current; previous != nil && hasSameServer(previous.config.Settings, config.Settings) {
+		loaded.usage, loaded.measurement = previous.usage, previous.measurement
+	} else if previous != nil {
+		previous.measurement.setEndpoint(nil)
+	}
+	loaded.measurement.setEndpoint(loaded)
 	r.current = loaded
 	return true, nil
+}
+
+// hasSameServer reports whether two settings differ at most in their limits.
+func hasSameServer(previous, next Settings) bool {
+	previous.CallSettings = next.CallSettings
+	return reflect.DeepEqual(previous, next)
 }

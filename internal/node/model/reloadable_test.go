@@ -196,7 +196,9 @@ func TestErrorsNameTheStatusAndIdentifiersOnly(t *testing.T) {
 		})
 		f.writeFile("key", identifierKey)
 		_, err := askModel(t.Context(), f.openModel(`"api_key_file":"key","response_format":"none"`))
-		assert.EqualError(t, err, "model endpoint returned HTTP 400 Bad Request"+expectedSuffix, body)
+		summary, _, _ := strings.Cut(err.Error(), " (")
+		assert.Equal(t, "model endpoint returned HTTP 400 Bad Request"+expectedSuffix, summary, body)
+		assert.NotContains(t, err.Error(), "Dent")
 	}
 }
 

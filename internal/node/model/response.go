@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"unicode"
+	"unicode/utf8"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -27,6 +28,7 @@ const (
 	ollamaFingerprint = "fp_ollama"
 	// maxResponseBytes leaves room for JSON escapes and for reasoning text beside the reply.
 	maxResponseBytes = 16 * claim.MaxReplyBytes
+	maxErrorBytes    = 1 << 20
 	// A model under constrained decoding may finish its object and then emit whitespace until the
 	// token limit. A reply that ends in minPaddingBytes of whitespace has lost nothing else.
 	minPaddingBytes = 64
@@ -55,6 +57,9 @@ type completion struct {
 	SystemFingerprint string   `json:"system_fingerprint"`
 	Choices           []choice `json:"choices"`
 	Usage             *usage   `json:"usage"`
+	Model             string   `json:"model"`
+	// Obfuscation is random padding, which OpenAI adds to every chunk.
+	Obfuscation stringSpan `json:"obfuscation"`
 	// Object and Type identify an event of a stream that has neither Choices nor Usage.
 	Object any `json:"object"`
 	Type   any `json:"type"`
@@ -72,6 +77,9 @@ type choice struct {
 type message struct {
 	Content contentParts `json:"content"`
 	Refusal string       `json:"refusal"`
+	// Servers send reasoning in one of these members. It is no part of the reply.
+	Reasoning        stringSpan `json:"reasoning"`
+	ReasoningContent stringSpan `json:"reasoning_content"`
 }
 
 // joinParts skips the parts that hold reasoning.
@@ -118,6 +126,8 @@ type contentPart struct {
 	Type    string    `json:"type"`
 	Text    textBytes `json:"text"`
 	Refusal string    `json:"refusal"`
+	// span is zero unless the whole content is this string.
+	span stringSpan
 }
 
 // textBytes is the content of a JSON string with its escapes, because two chunks may divide a surrogate pair.
@@ -133,6 +143,9 @@ func (t *textBytes) UnmarshalJSON(value []byte) error {
 }
 
 func (t *textBytes) decodeEscapes() []byte {
+	if bytes.IndexByte(*t, '\\') < 0 && utf8.Valid(*t) {
+		return *t
+	}
 	// The decoder has checked the syntax, so an error only reports the replacement of invalid UTF-8.
 	text, _ := jsontext.AppendUnquote(nil, slices.Concat([]byte(`"`), []byte(*t), []byte(`"`)))
 	return text
@@ -144,8 +157,10 @@ type contentParts []contentPart
 // UnmarshalJSONFrom implements json.UnmarshalerFrom.
 func (c *contentParts) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 	if decoder.PeekKind() == '"' {
-		*c = contentParts{{Type: "text"}}
-		return json.UnmarshalDecode(decoder, &(*c)[0].Text)
+		var text textBytes
+		err := json.UnmarshalDecode(decoder, &text)
+		*c = contentParts{{Type: "text", Text: text, span: locateLastString(decoder, len(text))}}
+		return err
 	}
 	return json.UnmarshalDecode(decoder, (*[]contentPart)(c))
 }
@@ -153,15 +168,15 @@ func (c *contentParts) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 // bodyBuffers recycles the bodies of responses. No decoded value refers to one.
 var bodyBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
-// readCompletion decodes a body of JSON, or of server-sent events if mayBeStream is set. It ignores the
+// readCompletion decodes a body of JSON, or of server-sent events if config requests them. It ignores the
 // Content-Type, which some proxies set wrongly.
-func readCompletion(body io.Reader, mayBeStream bool) (*completion, error) {
+func readCompletion(body io.Reader, config *configuration) (*completion, error) {
 	limited := &io.LimitedReader{R: body, N: maxResponseBytes}
 	decoder := jsontext.NewDecoder(limited)
-	isObject := decoder.PeekKind() == '{'
+	isJSON := decoder.PeekKind() == '{'
 	consumed := bytes.NewReader(decoder.UnreadBuffer())
-	if mayBeStream && !isObject {
-		return readStream(io.MultiReader(consumed, body))
+	if config.Stream && !isJSON {
+		return readStream(io.MultiReader(consumed, body), config.checkModelName)
 	}
 	content := bodyBuffers.Get().(*bytes.Buffer)
 	defer bodyBuffers.Put(content)
@@ -181,23 +196,32 @@ func readCompletion(body io.Reader, mayBeStream bool) (*completion, error) {
 
 // decodeResponse returns a completion with at least one choice. A proxy that has sent the status 200 to
 // keep the connection open reports a later failure in the body, or sends no body.
-func (e *endpoint) decodeResponse(response *http.Response, mayBeStream bool) (*completion, error) {
-	decoded, err := readCompletion(response.Body, mayBeStream)
+func (e *endpoint) decodeResponse(request chatRequest, response *http.Response) (*completion, error) {
+	if response.StatusCode >= http.StatusMultipleChoices {
+		body, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes)) // The status suffices without a body.
+		return nil, e.newStatusError(request, response, decodeFailure(body).Error)
+	}
+	decoded, err := readCompletion(response.Body, e.config)
 	switch {
 	case err == nil && decoded.Error != nil:
-		return nil, e.newStatusError(response, decoded.Error)
-	case response.StatusCode >= http.StatusMultipleChoices:
-		return nil, e.newStatusError(response, nil)
+		return nil, e.newStatusError(request, response, decoded.Error)
 	case err != nil:
 		return nil, err
 	case len(decoded.Choices) == 0:
 		return nil, &EndpointError{Cause: ErrEmptyResponse, IsTransient: true}
 	case decoded.Choices[0].Error != nil:
-		return nil, e.newStatusError(response, decoded.Choices[0].Error)
+		return nil, e.newStatusError(request, response, decoded.Choices[0].Error)
 	case slices.Contains(failedFinishReasons, strings.ToLower(decoded.Choices[0].FinishReason)):
 		return nil, &EndpointError{Cause: fmt.Errorf("%w: %q", ErrIncomplete, decoded.Choices[0].FinishReason), IsTransient: true}
 	}
-	return decoded, nil
+	return decoded, e.config.checkModelName(decoded.Model)
+}
+
+// decodeFailure returns a failed completion, whatever data holds.
+func decodeFailure(data []byte) *completion {
+	var details any
+	_ = jsonbound.Unmarshal(data, &details, jsontext.AllowInvalidUTF8(true)) // The details are optional.
+	return &completion{Error: []any{details}}
 }
 
 // extractText returns the text of the only choice. isConstrained is true if the request had a response_format.
@@ -215,13 +239,15 @@ func (c *completion) extractText(allowSimulator, isConstrained bool) ([]byte, er
 	case c.SystemFingerprint == SimulatorFingerprint && !allowSimulator:
 		return nil, &EndpointError{Cause: ErrSimulator}
 	case len(c.Choices) > 1:
-		return nil, ErrMultipleChoices
+		return nil, &EndpointError{Cause: ErrMultipleChoices}
 	case max(len(text), len(refusal)) > claim.MaxReplyBytes:
 		return nil, claim.ErrReplyTooLarge
 	case refusal != "":
 		return []byte(refusal), ErrRefused
 	case !isComplete && finishReason == "":
 		return text, &EndpointError{Cause: fmt.Errorf("%w: none", ErrIncomplete), IsTransient: true}
+	case !isComplete && finishReason == "length":
+		return text, fmt.Errorf(`%w: "length" (the reply limit and the context must hold the reasoning and the reply)`, ErrIncomplete)
 	case !isComplete:
 		return text, fmt.Errorf("%w: %.16q", ErrIncomplete, choice.FinishReason)
 	case paddingBytes == len(text):

@@ -2,6 +2,7 @@ package model
 
 import (
 	"bytes"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -18,8 +19,32 @@ func BenchmarkDecodeReply(b *testing.B) {
 	b.ReportAllocs()
 	var extracted []byte
 	for b.Loop() {
-		decoded, _ := readCompletion(bytes.NewReader(body), false)
+		decoded, _ := readCompletion(bytes.NewReader(body), &configuration{})
 		extracted, _ = decoded.extractText(false, true)
 	}
 	require.Equal(b, text, string(extracted))
+}
+
+// BenchmarkDecodeStream joins 5,000 events in OpenAI's format. With a running usage, no two events have the same structure.
+func BenchmarkDecodeStream(b *testing.B) {
+	const eventFormat = `data: {"id":"chatcmpl-0123456789abcdefghijklmnopqrs","object":"chat.completion.chunk","created":1799500000,"model":"m","service_tier":"default",` +
+		`"system_fingerprint":"fp_0123456789","choices":[{"index":0,"delta":{"content":%q},"logprobs":null,"finish_reason":null}],%s}` + "\n\n"
+	for name, memberFormat := range map[string]string{"padding": `"usage":null,"obfuscation":"%x"`, "running_usage": `"usage":{"completion_tokens":%d}`} {
+		var events, text bytes.Buffer
+		for index := range 5000 {
+			token := []string{" The", " invoice", " is", " \"", "paid", ".\n"}[index%6]
+			text.WriteString(token)
+			fmt.Fprintf(&events, eventFormat, token, fmt.Sprintf(memberFormat, index))
+		}
+		events.WriteString(`data: {"choices":[{"finish_reason":"stop"}]}`)
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			var extracted []byte
+			for b.Loop() {
+				decoded, _ := readCompletion(bytes.NewReader(events.Bytes()), &configuration{Settings: Settings{Model: "m", Stream: true}})
+				extracted, _ = decoded.extractText(false, true)
+			}
+			require.Equal(b, text.String(), string(extracted))
+		})
+	}
 }

@@ -62,6 +62,8 @@ type Settings struct {
 	// BaseURL is the endpoint without the suffix /chat/completions.
 	BaseURL string `json:"base_url"`
 	Model   string `json:"model"`
+	// AcceptedModels lists further names that a response may give, if Model is an alias or a deployment.
+	AcceptedModels []string `json:"accepted_models,omitempty"`
 	// Temperature is omitted from requests if nil, as some reasoning models require.
 	Temperature *float64 `json:"temperature,omitzero"`
 	// MaxCompletionTokens is omitted from requests if 0.
@@ -115,10 +117,15 @@ func loadConfiguration(path string) (*configuration, error) {
 	if err != nil {
 		return nil, err
 	}
-	config := &configuration{promptTemplate: defaultPromptTemplate}
-	if config.Settings, err = ParseSettings(data); err != nil {
+	settings, err := ParseSettings(data)
+	if err != nil {
 		return nil, err
 	}
+	return completeConfiguration(path, settings)
+}
+
+func completeConfiguration(path string, settings Settings) (config *configuration, err error) {
+	config = &configuration{Settings: settings, promptTemplate: defaultPromptTemplate}
 	if config.PromptFile != "" {
 		text, err := os.ReadFile(resolvePath(path, config.PromptFile))
 		if err != nil {

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"regexp"
@@ -13,76 +14,165 @@ import (
 // sentence or number.
 var errorIdentifierPattern = regexp.MustCompile(`^(?:[A-Za-z_.]|\[\d\]){1,48}$`)
 
-// refusalTopicPattern finds what a refusal concerns in its identifiers or its message.
-var refusalTopicPattern = regexp.MustCompile(`response_format|schema|stream_options|\bstream|\brole|system (?:message|prompt|instruction)|context|content_filter|temperature|max_completion_tokens`)
-
+// These patterns, and those of settingHints, apply to providerError.text.
 var (
-	transientStatuses = []int{http.StatusOK, http.StatusRequestTimeout, http.StatusConflict}
-	// A proxy ends a request that is silent for too long with one of proxyTimeoutStatuses. 524 is Cloudflare's.
-	proxyTimeoutStatuses = []int{http.StatusGatewayTimeout, 524}
-	// Servers refuse a parameter that they do not support with one of refusalStatuses.
-	refusalStatuses = []int{http.StatusBadRequest, http.StatusNotFound, http.StatusUnprocessableEntity}
+	creditPattern        = regexp.MustCompile(`insufficient[_ ](?:quota|balance|credits)|credit balance|billing_(?:disabled|hard_limit|not_active)|api usage limits`)
+	contextLengthPattern = regexp.MustCompile(`context[_ ](?:length|size|window|limit)|(?:prompt|input) (?:is )?too long|input token count|maximum model length`)
+	contentFilterPattern = regexp.MustCompile(`content_filter|content_policy|invalid_prompt`)
 )
 
-// newStatusError describes a failed response, whose body had the "error" member details. It omits
-// the provider's message, which may repeat the key or the claim, because the node logs the error.
-func (e *endpoint) newStatusError(response *http.Response, details any) *EndpointError {
-	status := response.StatusCode
-	words := []string{fmt.Sprint(status), http.StatusText(status)}
-	members, _ := details.(object)
-	if code, _ := members["code"].(float64); status == http.StatusOK {
-		words = append(words, "with an error")
-		if code >= http.StatusBadRequest && code < 600 {
-			status = int(code)
-			words = append(words, fmt.Sprint("code=", status))
+// settingHints maps a refusal to the key of model.json that it concerns. The first match applies.
+var settingHints = []struct {
+	pattern       *regexp.Regexp
+	setting, hint string
+}{
+	{regexp.MustCompile(`api[_ ]key|unauthenticated`), "api_key_file", keyHint},
+	{regexp.MustCompile(`model_not_found|deploymentnotfound|invalid[_ ]model|model identifier`), "model", addressHint},
+	{regexp.MustCompile(`stream_options`), "stream_options", "try extra_body.stream_options null in model.json"},
+	{regexp.MustCompile(`response_format|schema|structured output|requested parameters`), "response_format", "try response_format json_schema_non_strict, json_object or none in model.json"},
+	{regexp.MustCompile(`temperature`), "temperature", "try model.json without temperature"},
+	{regexp.MustCompile(`max_(?:completion_)?tokens`), "max_completion_tokens", "check max_completion_tokens, or extra_body.max_tokens, in model.json"},
+	{regexp.MustCompile(`\brole|system (?:message|prompt|instruction)|developer instruction`), "system_role", "try system_role developer or user in model.json"},
+	{regexp.MustCompile(`\bstream`), "stream", "try the other value of stream in model.json"},
+}
+
+const (
+	keyHint     = "the key is wrong, has expired or lacks a permission"
+	addressHint = "check base_url and model in model.json"
+)
+
+var (
+	transientStatuses = []int{http.StatusOK, http.StatusRequestTimeout, http.StatusConflict, http.StatusFailedDependency}
+	// A proxy ends a request that is silent for too long with one of proxyTimeoutStatuses. 524 is Cloudflare's.
+	proxyTimeoutStatuses = []int{http.StatusGatewayTimeout, 524}
+	// Servers refuse the content of a request with one of refusalStatuses.
+	refusalStatuses = []int{http.StatusBadRequest, http.StatusNotFound, http.StatusRequestEntityTooLarge, http.StatusUnprocessableEntity}
+)
+
+// providerError is the content of an error body, whatever its envelope.
+type providerError struct {
+	// identifiers may be logged. text also has the messages, in lower case, which may repeat the key or the claim.
+	identifiers []string
+	text        strings.Builder
+	status      int
+	retryDelay  time.Duration
+}
+
+// addValue visits the members in which providers describe an error. It skips the others, such as an echo of the request.
+func (p *providerError) addValue(name string, value any) {
+	const maxIdentifierCount = 6
+	switch value := value.(type) {
+	case object:
+		for _, member := range []string{"error", "type", "code", "status", "reason", "param", "message", "Message", "detail", "details", "loc", "msg", "retryDelay"} {
+			p.addValue(member, value[member])
 		}
-	}
-	for _, name := range []string{"type", "code", "param"} {
-		value, _ := members[name].(string)
-		containsKey := e.config.apiKey != "" && strings.Contains(value, e.config.apiKey)
-		if errorIdentifierPattern.MatchString(value) && !containsKey {
-			words = append(words, name+"="+value)
+	case []any:
+		for _, element := range value {
+			p.addValue(name, element)
 		}
-	}
-	if repair := e.suggestRepair(status, details); repair != "" {
-		words = append(words, "("+repair+")")
-	}
-	// OpenRouter sends 402 with Retry-After while the requests in flight reserve the account's spending budget.
-	isRateLimited := status == http.StatusTooManyRequests || status == http.StatusPaymentRequired && response.Header.Get("Retry-After") != ""
-	return &EndpointError{
-		Cause:         fmt.Errorf("model endpoint returned HTTP %s", strings.Join(words, " ")),
-		IsTransient:   isRateLimited || status >= http.StatusInternalServerError || slices.Contains(transientStatuses, status),
-		IsRateLimited: isRateLimited,
-		RetryAfter:    parseRetryAfter(response.Header),
+	case float64:
+		if name == "code" && value >= http.StatusBadRequest && value < 600 {
+			p.status = int(value)
+		}
+	case string:
+		p.text.WriteString(strings.ToLower(value) + "\n")
+		if name == "retryDelay" {
+			p.retryDelay, _ = time.ParseDuration(value) // An invalid delay is none.
+		}
+		if slices.Contains([]string{"type", "code", "status", "reason", "param"}, name) && len(p.identifiers) < maxIdentifierCount && errorIdentifierPattern.MatchString(value) {
+			p.identifiers = append(p.identifiers, name+"="+value)
+		}
 	}
 }
 
-// suggestRepair names the setting that may avoid a failure, or returns "". It repeats nothing of details.
-func (e *endpoint) suggestRepair(status int, details any) string {
-	suggestValues := func(key string, values ...string) string {
-		if len(values) == 0 {
-			return ""
+// newStatusError classifies a failed response to request, whose body decoded to details.
+func (e *endpoint) newStatusError(request chatRequest, response *http.Response, details any) error {
+	var parsed providerError
+	parsed.addValue("", details)
+	status, text := response.StatusCode, parsed.text.String()
+	summary := fmt.Sprintf("model endpoint returned HTTP %d %s", status, http.StatusText(status))
+	if status == http.StatusOK {
+		if summary += " with an error"; parsed.status != 0 {
+			status, summary = parsed.status, fmt.Sprint(summary, " code=", parsed.status)
 		}
-		return fmt.Sprintf("if every call fails, try %s %s in model.json", key, strings.Join(values, " or "))
 	}
-	if slices.Contains(proxyTimeoutStatuses, status) && !e.config.Stream {
-		return suggestValues("stream", "true")
+	for _, identifier := range parsed.identifiers {
+		if e.config.apiKey == "" || !strings.Contains(identifier, e.config.apiKey) {
+			summary += " " + identifier
+		}
 	}
-	if !slices.Contains(refusalStatuses, status) {
-		return ""
+	if cause := findCauseInClaim(request, status, text); cause != nil {
+		return fmt.Errorf("%w: %s", cause, summary)
 	}
-	members, _ := details.(object)
-	switch topic := refusalTopicPattern.FindString(strings.ToLower(fmt.Sprintln(members["param"], details))); {
-	case topic == "" || topic == "response_format" || topic == "schema":
-		return suggestValues("response_format", responseFormats[slices.Index(responseFormats, e.config.ResponseFormat)+1:]...)
-	case topic == "role" || strings.HasPrefix(topic, "system"):
-		return suggestValues("system_role", systemRoles[slices.Index(systemRoles, e.config.SystemRole)+1:]...)
-	case topic == "stream":
-		return suggestValues("stream", fmt.Sprint(!e.config.Stream))
-	case topic == "stream_options":
-		return suggestValues("extra_body.stream_options", "null")
+	failure := &EndpointError{RetryAfter: max(parseRetryAfter(response.Header), parsed.retryDelay)}
+	if hint := failure.classifyFault(status, text); hint != "" {
+		summary += " (" + hint + ")"
+	}
+	failure.Cause = errors.New(summary)
+	return failure
+}
+
+// findCauseInClaim returns nil for a fault of the endpoint.
+func findCauseInClaim(request chatRequest, status int, text string) error {
+	// A message may quote the claim, whose author must not be able to turn a fault into an abstention.
+	hasPhrase := func(pattern *regexp.Regexp) bool {
+		phrase := pattern.FindString(text)
+		return phrase != "" && !strings.Contains(strings.ToLower(request.userText), phrase)
+	}
+	switch {
+	case !slices.Contains(refusalStatuses, status):
+		return nil
+	case hasPhrase(contentFilterPattern):
+		return ErrRefused
+	// If a brief prompt exceeds the context, the reply limit leaves no room for any.
+	case (status == http.StatusRequestEntityTooLarge || hasPhrase(contextLengthPattern)) && !isBriefPrompt(request.getByteCount(), Reply{}):
+		return ErrPromptTruncated
+	}
+	return nil
+}
+
+// classifyFault sets the fields of e that follow from a response, and returns advice for the operator, or "".
+func (e *EndpointError) classifyFault(status int, text string) (hint string) {
+	switch {
+	// OpenRouter sends 402 with Retry-After while the requests in flight reserve the account's spending budget.
+	case status == http.StatusPaymentRequired && e.RetryAfter > 0:
+		e.IsTransient, e.IsRateLimited = true, true
+	case status == http.StatusPaymentRequired || creditPattern.MatchString(text):
+		return "the account's credit is exhausted"
+	case status == http.StatusTooManyRequests && strings.Contains(text, "request too large"):
+		e.mayConcernLength = true
+		return "one request exceeds the quota of a minute; raise the quota or lower the reply limit"
+	case status == http.StatusTooManyRequests:
+		e.IsTransient, e.IsRateLimited = true, true
+	case status == http.StatusUnauthorized || status == http.StatusForbidden:
+		return keyHint
+	case slices.Contains(proxyTimeoutStatuses, status):
+		e.IsTransient = true
+		return "if a proxy closes idle connections, set stream to true in model.json"
+	case slices.Contains(refusalStatuses, status):
+		return e.classifyRefusal(status, text)
+	default:
+		e.IsTransient = status >= http.StatusInternalServerError || slices.Contains(transientStatuses, status)
 	}
 	return ""
+}
+
+func (e *EndpointError) classifyRefusal(status int, text string) (hint string) {
+	if contextLengthPattern.MatchString(text) {
+		e.mayConcernLength = true
+		return "the context must hold the prompt and the reply limit"
+	}
+	for _, candidate := range settingHints {
+		if candidate.pattern.MatchString(text) {
+			e.Setting = candidate.setting
+			return candidate.hint
+		}
+	}
+	if status == http.StatusNotFound {
+		return addressHint
+	}
+	e.mayConcernLength = true
+	return "if every call fails, run quorate model check"
 }
 
 func parseRetryAfter(header http.Header) time.Duration {

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -51,13 +52,13 @@ func newLineSplitter() bufio.SplitFunc {
 
 // readStream joins the chunks in a body of server-sent events. It returns io.ErrUnexpectedEOF unless
 // a finish_reason follows the last text, because servers also send [DONE] after a failure.
-func readStream(body io.Reader) (*completion, error) {
+func readStream(body io.Reader, checkModelName func(string) error) (*completion, error) {
 	limited := &io.LimitedReader{R: body, N: maxStreamBytes}
 	// The line breaks terminate the last event if the server has not.
 	lines := bufio.NewScanner(io.MultiReader(textdecoding.NewReader(limited), strings.NewReader("\n\n")))
 	lines.Buffer(nil, maxResponseBytes)
 	lines.Split(newLineSplitter())
-	var joined streamedCompletion
+	joined := streamedCompletion{checkModelName: checkModelName}
 	var data []byte
 	eventType := ""
 	for !joined.isDone && lines.Scan() && limited.N > 0 && len(data) <= maxResponseBytes {
@@ -67,12 +68,12 @@ func readStream(body io.Reader) (*completion, error) {
 		case string(name) == "event":
 			eventType = strings.ToLower(string(bytes.TrimSpace(value)))
 		case string(name) == "error": // llama.cpp has used this nonstandard field.
-			return decodeStreamError(value), nil
+			return decodeFailure(value), nil
 		case !slices.Contains(ignoredFieldNames, string(bytes.TrimSpace(name))): // Some servers write an error without a field.
-			return decodeStreamError(lines.Bytes()), nil
+			return decodeFailure(lines.Bytes()), nil
 		case len(lines.Bytes()) > 0:
 		case strings.Contains(eventType, "error"):
-			return decodeStreamError(data), nil
+			return decodeFailure(data), nil
 		default:
 			if err := joined.addEvent(cmp.Or(eventType, defaultEventType), bytes.TrimSpace(data)); err != nil {
 				return nil, err
@@ -91,25 +92,18 @@ func readStream(body io.Reader) (*completion, error) {
 	return joined.buildCompletion(), nil
 }
 
-// decodeStreamError returns a failed completion, whatever data holds.
-func decodeStreamError(data []byte) *completion {
-	var details object
-	_ = jsonbound.Unmarshal(data, &details, jsontext.AllowInvalidUTF8(true)) // The details are optional.
-	if nested := details["error"]; nested != nil {
-		return &completion{Error: nested}
-	}
-	return &completion{Error: details}
-}
-
 // streamedCompletion accumulates the chunks of one completion.
 type streamedCompletion struct {
-	completion   completion
-	finishReason string
-	text         textBytes
-	// textByteCount is the length of text without its escapes.
-	textByteCount int
-	refusal       []byte
-	isDone        bool
+	completion     completion
+	finishReason   string
+	checkModelName func(string) error
+	// text has no escapes. pendingEscape follows it, and is the first half of a surrogate pair.
+	text          []byte
+	pendingEscape textBytes
+	// textTemplate and reasoningTemplate are empty unless they are the latest decoded event.
+	textTemplate, reasoningTemplate chunkTemplate
+	refusal                         []byte
+	isDone                          bool
 }
 
 func (s *streamedCompletion) addEvent(eventType string, data []byte) error {
@@ -119,6 +113,12 @@ func (s *streamedCompletion) addEvent(eventType string, data []byte) error {
 		if s.isDone || len(data) == 0 || string(data) == "{}" || isControlEvent && data[0] != '{' {
 			return nil
 		}
+	}
+	if text, isMatch := s.textTemplate.matchEvent(data); isMatch {
+		return s.addDelta(text, "", "")
+	}
+	if _, isMatch := s.reasoningTemplate.matchEvent(data); isMatch {
+		return nil
 	}
 	var chunk completion
 	if jsonbound.Unmarshal(data, &chunk, jsontext.AllowInvalidUTF8(true)) != nil {
@@ -137,7 +137,25 @@ func (s *streamedCompletion) addEvent(eventType string, data []byte) error {
 	if chunk.Object == "error" || chunk.Type == "error" || !isKnownEvent {
 		return &EndpointError{Cause: ErrUnknownEvent, IsTransient: true}
 	}
+	s.updateTemplates(&chunk, data)
 	return s.addChunk(&chunk)
+}
+
+// updateTemplates takes data, which has decoded to chunk, as a template if a repetition would only add its text.
+func (s *streamedCompletion) updateTemplates(chunk *completion, data []byte) {
+	s.textTemplate, s.reasoningTemplate = chunkTemplate{}, chunkTemplate{}
+	if len(chunk.Choices) != 1 || chunk.Choices[0].FinishReason != "" {
+		return
+	}
+	delta := &chunk.Choices[0].Delta
+	text, refusal := delta.joinParts()
+	switch reasoning := cmp.Or(delta.ReasoningContent, delta.Reasoning); {
+	case refusal != "":
+	case len(text) == 0 && reasoning.start > 0:
+		s.reasoningTemplate = chunkTemplate{bytes.Clone(data), reasoning, chunk.Obfuscation}
+	case len(text) > 0 && delta.Content[0].span.start > 0:
+		s.textTemplate = chunkTemplate{bytes.Clone(data), delta.Content[0].span, chunk.Obfuscation}
+	}
 }
 
 func hasOnlyChunkMembers(data []byte) bool {
@@ -161,27 +179,60 @@ func (s *streamedCompletion) addChunk(chunk *completion) error {
 	if chunk.hasTokenCounts() {
 		s.completion.Usage = chunk.Usage
 	}
+	// A gateway may fall back to another model in the middle of a stream.
+	if chunk.Model != "" && chunk.Model != s.completion.Model {
+		if err := s.checkModelName(chunk.Model); err != nil {
+			return err
+		}
+		s.completion.Model = chunk.Model
+	}
 	for _, next := range chunk.Choices {
 		if next.Index > 0 {
-			return ErrMultipleChoices
+			return &EndpointError{Cause: ErrMultipleChoices}
 		}
 		text, refusal := next.Delta.joinParts()
-		s.text, s.refusal = append(s.text, text...), append(s.refusal, refusal...)
-		s.textByteCount += len(text.decodeEscapes())
-		// An abnormal finish_reason is final. A normal one applies only to the text up to it.
-		isReplaceable := s.finishReason == "" || slices.Contains(completeFinishReasons, strings.ToLower(s.finishReason))
-		if isReplaceable && (len(text) > 0 || next.FinishReason != "") {
-			s.finishReason = next.FinishReason
+		if err := s.addDelta(text, refusal, next.FinishReason); err != nil {
+			return err
 		}
 	}
-	if max(s.textByteCount, len(s.refusal)) > claim.MaxReplyBytes {
+	return nil
+}
+
+func (s *streamedCompletion) addDelta(text textBytes, refusal, finishReason string) error {
+	s.appendText(text)
+	s.refusal = append(s.refusal, refusal...)
+	// An abnormal finish_reason is final. A normal one applies only to the text up to it.
+	isReplaceable := s.finishReason == "" || slices.Contains(completeFinishReasons, strings.ToLower(s.finishReason))
+	if isReplaceable && (len(text) > 0 || finishReason != "") {
+		s.finishReason = finishReason
+	}
+	if max(len(s.text), len(s.refusal)) > claim.MaxReplyBytes {
 		return claim.ErrReplyTooLarge
 	}
 	return nil
 }
 
+var highSurrogatePattern = regexp.MustCompile(`\\u[dD][89abAB]..$`)
+
+func (s *streamedCompletion) appendText(escaped textBytes) {
+	if len(s.pendingEscape) > 0 {
+		escaped, s.pendingEscape = slices.Concat(s.pendingEscape, escaped), nil
+	}
+	text := escaped.decodeEscapes()
+	if before, isReplaced := bytes.CutSuffix(text, []byte("\ufffd")); isReplaced && highSurrogatePattern.Match(escaped) {
+		text, s.pendingEscape = before, bytes.Clone(highSurrogatePattern.Find(escaped))
+	}
+	// Bedrock puts these tags around every chunk of reasoning, which would multiply its size.
+	const openingTag, closingTag = "<reasoning>", "</reasoning>"
+	if bytes.HasPrefix(text, []byte(openingTag)) && bytes.HasSuffix(s.text, []byte(closingTag)) && bytes.HasPrefix(s.text, []byte(openingTag)) {
+		s.text, text = s.text[:len(s.text)-len(closingTag)], text[len(openingTag):]
+	}
+	s.text = append(s.text, text...)
+}
+
 func (s *streamedCompletion) buildCompletion() *completion {
-	joined := message{Content: contentParts{{Type: "text", Text: s.text}}, Refusal: string(s.refusal)}
+	quoted, _ := jsontext.AppendQuote(nil, s.text) // decodeEscapes returns valid UTF-8.
+	joined := message{Content: contentParts{{Type: "text", Text: append(quoted[1:len(quoted)-1], s.pendingEscape...)}}, Refusal: string(s.refusal)}
 	s.completion.Choices = []choice{{FinishReason: s.finishReason, Message: joined}}
 	return &s.completion
 }

@@ -56,12 +56,16 @@ func (s *Settings) getReplyLimit() int {
 	return max(int(s.MaxCompletionTokens), legacyLimit)
 }
 
-func (e *endpoint) estimateCharge(call Call) int {
-	promptBytes := len(quoteClaim(call.Claim))
+func (e *endpoint) countPromptBytes(call Call) int {
+	promptBytes := len(insertNonce(quoteClaim(call.Claim)))
 	if instructions, err := e.getPrompt(call.Policy); err == nil {
 		promptBytes += len(instructions.text)
 	}
-	promptTokens, replyTokens := e.usage.predictUsage(promptBytes)
+	return promptBytes
+}
+
+func (e *endpoint) estimateCharge(call Call) int {
+	promptTokens, replyTokens := e.usage.predictUsage(e.countPromptBytes(call))
 	switch replyLimit := e.config.getReplyLimit(); {
 	case e.config.TokenAccounting == accountingPrompt:
 		return promptTokens

@@ -4,10 +4,8 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"log/slog"
 	"net"
 	"net/http"
-	"net/http/httptrace"
 	"regexp"
 	"strings"
 	"sync"
@@ -23,7 +21,6 @@ import (
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/node/model"
-	"github.com/lorvane/quorate/internal/node/voter"
 )
 
 const (
@@ -68,7 +65,7 @@ func TestStreamedReplyIsJoined(t *testing.T) {
 		result := evaluateClaim(t, addSetting(`"stream": true`), "Dent.", serveInOrder(responses...))
 		require.NoError(t, result.Cause, name)
 		require.Equal(t, approval, string(result.Reply), name)
-		require.Contains(t, result.metrics, "quorate_model_tokens_total{kind=\"completion\"} 60\n", name)
+		require.Equal(t, 60, result.completionTokenCount, name)
 	}
 }
 
@@ -106,6 +103,14 @@ func TestSurrogatePairMaySpanChunks(t *testing.T) {
 	require.Equal(t, strings.Replace(approval, "Covered.", "\U0001F697", 1), string(result.Reply))
 }
 
+func TestTagsAroundEveryChunkOfReasoningAreJoined(t *testing.T) {
+	const chunkCount = 12_000 // With their tags, they exceed claim.MaxReplyBytes.
+	events := strings.Repeat(buildEvents("<reasoning>step,</reasoning>"), chunkCount) + approvalStream
+	result := evaluateClaim(t, addSetting(`"stream": true`), "Dent.", serveInOrder(response{body: events}))
+	require.Equal(t, claim.Approve, result.Form.Verdict, result.Cause)
+	require.Equal(t, "<reasoning>"+strings.Repeat("step,", chunkCount)+"</reasoning>"+approval, string(result.Reply))
+}
+
 func TestUnusableStreamAbstains(t *testing.T) {
 	for body, expected := range map[string]error{
 		buildEvents(approval) + finishEvent + strings.Replace(finishEvent, "stop", "length", 1): model.ErrIncomplete,
@@ -124,7 +129,7 @@ func TestUnusableStreamAbstains(t *testing.T) {
 
 func TestLogNamesTheSettingThatAvoidsARefusal(t *testing.T) {
 	for _, test := range []struct{ acceptedPattern, refusal, initialSetting, expectedLog, setting string }{
-		{`"stream":true,"stream_options":\{"include_usage":true\}`, `{"message":"Streaming is required."}`, `"stream": false`, "try stream true", `"stream": true`},
+		{`"stream":true,"stream_options":\{"include_usage":true\}`, `{"message":"Streaming is required."}`, `"stream": false`, "other value of stream", `"stream": true`},
 		{`"stream":true\}`, `"Unknown field stream_options"`, `"stream": true`, "try extra_body.stream_options null", `"stream": true, "extra_body": {"stream_options": null}`},
 		{`"role":"developer"`, `{"param":"messages[0].role"}`, `"stream": false`, "param=messages[0].role", `"system_role": "developer"`},
 		{`adjuster(?:[^"]|\\")*Dent\.\\"(?: |\\t)*\}","role":"user"\}\]`, `{"message":"System role not supported"}`, `"stream": false`, "try system_role developer or user", `"system_role": "user"`},
@@ -135,26 +140,10 @@ func TestLogNamesTheSettingThatAvoidsARefusal(t *testing.T) {
 			}
 			return response{status: http.StatusBadRequest, body: `{"error":` + test.refusal + `}`}
 		}
-		log := evaluateClaim(t, addSetting(test.initialSetting), "Dent.", endpoint).log
+		log := evaluateClaim(t, addSetting(test.initialSetting), "Dent.", endpoint).Cause.Error()
 		require.Contains(t, log, test.expectedLog)
 		require.NotContains(t, log, "response_format")
 		require.Equal(t, claim.Approve, evaluateClaim(t, addSetting(test.setting), "Dent.", endpoint).Form.Verdict, test.setting)
-	}
-}
-
-func TestRetryAfterAProxyTimeoutIsStreamed(t *testing.T) {
-	timeout := response{status: http.StatusGatewayTimeout}
-	for name, test := range map[string]struct{ streamed, unstreamed endpointFunc }{
-		"idle proxy":     {serveInOrder(response{body: approvalStream}), serveInOrder(timeout)},
-		"stream refused": {serveInOrder(response{status: http.StatusBadRequest}), serveInOrder(timeout, buildReply(approval))},
-	} {
-		result := evaluateClaim(t, defaultSettings, "Dent.", func(request *http.Request, body string) response {
-			if strings.Contains(body, `"stream":true`) {
-				return test.streamed(request, body)
-			}
-			return test.unstreamed(request, body)
-		})
-		require.Equal(t, claim.Approve, result.Form.Verdict, name)
 	}
 }
 
@@ -167,7 +156,7 @@ func TestRepeatedCallsMissAResponseCache(t *testing.T) {
 		return buildReply(approval)
 	})
 	subject := buildClaim("Dent.")
-	for index, call := range []model.Call{{Claim: subject}, {Claim: subject}, {Claim: subject, Index: 100}, {Claim: subject, RetryCount: 1}, {Claim: model.ProbeClaim}, {Claim: model.ProbeClaim}} {
+	for index, call := range []model.Call{{Claim: subject}, {Claim: subject}, {Claim: subject, Index: 100}} {
 		call.Policy = checker.GetDefaultPolicy()
 		_, err := source.Ask(t.Context(), call)
 		require.NoError(t, err)
@@ -202,7 +191,7 @@ func (c droppableConnection) Write(data []byte) (int, error) {
 }
 
 // runWithSilentConnections calls test just after the network has dropped five idle connections. New ones work.
-func runWithSilentConnections(t *testing.T, isHTTP2 bool, test func(t *testing.T, source model.Model, askModel func() error)) {
+func runWithSilentConnections(t *testing.T, isHTTP2 bool, test func(t *testing.T, askModel func() error)) {
 	synctest.Test(t, func(t *testing.T) {
 		var protocols http.Protocols
 		protocols.SetHTTP1(!isHTTP2)
@@ -238,36 +227,13 @@ func runWithSilentConnections(t *testing.T, isHTTP2 bool, test func(t *testing.T
 		calls.Wait()
 
 		dropCount.Add(1)
-		test(t, source, askModel)
-	})
-}
-
-func TestBackupCallAvoidsSilentConnections(t *testing.T) {
-	runWithSilentConnections(t, false, func(t *testing.T, source model.Model, _ func() error) {
-		evaluator := voter.NewModelEvaluator(voter.EvaluatorConfig{
-			Model: source, Timeout: 20 * time.Second, Logger: slog.New(slog.DiscardHandler), GetProgress: func(*voter.Attempt) voter.Progress { return voter.Progress{} },
-		})
-		defer evaluator.Close()
-		require.Empty(t, evaluator.EvaluateAttempt(t.Context(), &voter.Attempt{Ordinal: 1, Claim: buildClaim("Dent."), Policy: checker.GetDefaultPolicy()}).AbstentionReason)
-	})
-}
-
-func TestConsecutiveBackupCallsReuseTheNewConnection(t *testing.T) {
-	runWithSilentConnections(t, false, func(t *testing.T, source model.Model, _ func() error) {
-		var wasReused []bool
-		ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { wasReused = append(wasReused, info.Reused) }})
-		for range 3 {
-			_, err := source.Ask(ctx, model.Call{Claim: buildClaim("Dent."), Policy: checker.GetDefaultPolicy(), IsBackup: true})
-			require.NoError(t, err)
-			synctest.Wait()
-		}
-		require.Equal(t, []bool{false, true, true}, wasReused)
+		test(t, askModel)
 	})
 }
 
 func TestSilentConnectionsAreReplacedAfterOneCall(t *testing.T) {
 	for isHTTP2, maxDuration := range map[bool]time.Duration{true: 10 * time.Second, false: 20 * time.Second} {
-		runWithSilentConnections(t, isHTTP2, func(t *testing.T, _ model.Model, askModel func() error) {
+		runWithSilentConnections(t, isHTTP2, func(t *testing.T, askModel func() error) {
 			dropTime := time.Now()
 			require.Error(t, askModel())
 			require.LessOrEqual(t, time.Since(dropTime), maxDuration)

@@ -2,22 +2,16 @@ package model_test
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"io"
-	"log/slog"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
-	"regexp"
 	"strings"
-	"sync"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/go-json-experiment/json"
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/checker"
@@ -52,13 +46,7 @@ func (serve endpointFunc) RoundTrip(request *http.Request) (*http.Response, erro
 
 // serveInOrder repeats the last of responses.
 func serveInOrder(responses ...response) endpointFunc {
-	var mutex sync.Mutex
-	return func(_ *http.Request, body string) response {
-		if strings.Contains(body, "PROBE") {
-			return buildReply(approval)
-		}
-		mutex.Lock()
-		defer mutex.Unlock()
+	return func(*http.Request, string) response {
 		next := responses[0]
 		responses = responses[min(1, len(responses)-1):]
 		return next
@@ -81,18 +69,24 @@ func editReply(old, replacement string) response {
 
 type outcome struct {
 	voter.Evaluation
-	elapsed      time.Duration
-	log, metrics string
+	completionTokenCount int
 }
 
 func addSetting(member string) string {
 	return strings.Replace(defaultSettings, "{", "{"+member+",", 1)
 }
 
+func writeFile(t *testing.T, directory, name, content string) {
+	require.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
+}
+
 func openSettings(t *testing.T, settings string) model.Model {
-	directory := t.TempDir()
-	require.NoError(t, os.WriteFile(filepath.Join(directory, "model.json"), []byte(settings), 0o600))
-	require.NoError(t, os.WriteFile(filepath.Join(directory, "api-key"), []byte("secret"), 0o600))
+	return openDirectory(t, t.TempDir(), settings)
+}
+
+func openDirectory(t *testing.T, directory, settings string) model.Model {
+	writeFile(t, directory, "model.json", settings)
+	writeFile(t, directory, "api-key", "secret")
 	source, err := model.OpenReloadable(filepath.Join(directory, "model.json"), false)
 	require.NoError(t, err)
 	return source
@@ -110,25 +104,18 @@ func buildClaim(narrative string) *claim.Claim {
 	}}}
 }
 
-// evaluateClaim returns what a node with settings would sign on a claim for 498,000 cents.
-func evaluateClaim(t *testing.T, settings, narrative string, endpoint endpointFunc) (result outcome) {
-	synctest.Test(t, func(t *testing.T) {
-		var log strings.Builder
-		registry := prometheus.NewRegistry()
-		evaluator := voter.NewModelEvaluator(voter.EvaluatorConfig{
-			Model: openModel(t, settings, endpoint), Timeout: 20 * time.Second, Logger: slog.New(slog.NewTextHandler(&log, nil)), Registerer: registry,
-			GetProgress: func(*voter.Attempt) voter.Progress { return voter.Progress{} },
-		})
-		start := time.Now()
-		result.Evaluation = evaluator.EvaluateAttempt(t.Context(), &voter.Attempt{Ordinal: 1, Claim: buildClaim(narrative), Policy: checker.GetDefaultPolicy()})
-		result.elapsed = time.Since(start)
-		evaluator.Close()
-		time.Sleep(time.Minute) // Context probes outlive their calls.
-		recorder := httptest.NewRecorder()
-		promhttp.HandlerFor(registry, promhttp.HandlerOpts{}).ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "/metrics", nil))
-		result.log, result.metrics = log.String(), recorder.Body.String()
-	})
-	return result
+func askWithNarrative(source model.Model, narrative string) (model.Reply, error) {
+	return source.Ask(context.Background(), model.Call{Claim: buildClaim(narrative), Policy: checker.GetDefaultPolicy()})
+}
+
+// evaluateClaim evaluates the reply to a claim for 498,000 cents. It repeats the call once after a transient fault.
+func evaluateClaim(t *testing.T, settings, narrative string, endpoint endpointFunc) outcome {
+	source := openModel(t, settings, endpoint)
+	reply, err := askWithNarrative(source, narrative)
+	if failure, isFailure := errors.AsType[*model.EndpointError](err); isFailure && failure.IsTransient {
+		reply, err = askWithNarrative(source, narrative)
+	}
+	return outcome{voter.EvaluateReply(model.Call{Claim: buildClaim(narrative), Policy: checker.GetDefaultPolicy()}, reply, err), reply.CompletionTokenCount}
 }
 
 func TestOrdinaryRepliesAndTransientFailuresKeepTheVote(t *testing.T) {
@@ -197,52 +184,7 @@ func TestUnconstrainedReplyNeedsANormalFinishReason(t *testing.T) {
 	require.ErrorIs(t, evaluateClaim(t, settings, "", serveInOrder(buildCompletion(approval+strings.Repeat("\n", 500), "length", 900))).Cause, model.ErrIncomplete)
 }
 
-func TestTruncatedPromptAbstains(t *testing.T) {
-	prose := strings.Repeat("A van hit the parked car. ", 2000)
-	for _, test := range []struct {
-		narrative, setting string
-		promptTokenCount   int
-	}{
-		{narrative: prose, promptTokenCount: 2050},
-		{narrative: prose, promptTokenCount: 10_000},
-		{narrative: strings.Repeat("x", 50_000), promptTokenCount: 3000},
-		{narrative: strings.Repeat("货车撞了停着的车", 2000), promptTokenCount: 5000},
-		{narrative: prose, promptTokenCount: 16_384},
-		{narrative: prose, promptTokenCount: 14_990, setting: `"context_tokens": 15000,`},
-		{narrative: prose, setting: `"context_tokens": 8192,`},
-	} {
-		settings := strings.Replace(defaultSettings, "{", "{"+test.setting, 1)
-		result := evaluateClaim(t, settings, test.narrative, serveInOrder(buildCompletion(denial, "stop", test.promptTokenCount)))
-		require.Equal(t, voter.ReasonPromptTruncated, result.AbstentionReason, "%.20s, %d tokens, %s", test.narrative, test.promptTokenCount, test.setting)
-		require.Equal(t, claim.NoVerdict, result.Form.Verdict)
-	}
-	for _, narrative := range []string{prose, strings.Repeat("-------- ", 3000) + strings.Repeat(" ", 25_000)} {
-		require.Empty(t, evaluateClaim(t, addSetting(`"context_tokens": 32768`), narrative, contextServer{}.serveRequest).AbstentionReason)
-	}
-}
-
-func TestRetriesFollowTheBackOffAndTheDeadline(t *testing.T) {
-	newRejection := func(name, value string) response {
-		return response{status: http.StatusTooManyRequests, header: http.Header{name: {value}}}
-	}
-	result := evaluateClaim(t, defaultSettings, "", serveInOrder(newRejection("Retry-After", "12")))
-	require.Equal(t, voter.ReasonModelFailed, result.AbstentionReason)
-	require.Equal(t, 12*time.Second, result.elapsed, "the second delay would pass the deadline")
-
-	result = evaluateClaim(t, defaultSettings, "", serveInOrder(newRejection("Retry-After-Ms", "1500"), buildReply(approval)))
-	require.Equal(t, 1500*time.Millisecond, result.elapsed)
-
-	immediate := newRejection("Retry-After", "0")
-	result = evaluateClaim(t, defaultSettings, "", serveInOrder(immediate, immediate, immediate, buildReply(approval)))
-	require.Empty(t, result.AbstentionReason)
-	require.Greater(t, result.elapsed, 2500*time.Millisecond)
-
-	result = evaluateClaim(t, defaultSettings, "", serveInOrder(response{status: http.StatusUnauthorized}, buildReply(approval)))
-	require.Contains(t, result.log, "HTTP 401")
-	require.Zero(t, result.elapsed)
-}
-
-func TestLogSuggestsAResponseFormatThatTheServerAccepts(t *testing.T) {
+func TestErrorSuggestsAResponseFormatThatTheServerAccepts(t *testing.T) {
 	for _, test := range []struct {
 		refusedText, format string
 		status              int
@@ -253,11 +195,11 @@ func TestLogSuggestsAResponseFormatThatTheServerAccepts(t *testing.T) {
 	} {
 		endpoint := func(_ *http.Request, body string) response {
 			if strings.Contains(body, test.refusedText) {
-				return response{status: test.status}
+				return response{status: test.status, body: `{"error":{"message":"This response_format is unavailable."}}`}
 			}
 			return buildReply(approval)
 		}
-		require.Regexp(t, "try response_format .*"+test.format, evaluateClaim(t, defaultSettings, "", endpoint).log)
+		require.Regexp(t, "try response_format .*"+test.format, evaluateClaim(t, defaultSettings, "", endpoint).Cause.Error())
 		settings := strings.Replace(defaultSettings, "{", `{"response_format": "`+test.format+`",`, 1)
 		require.Equal(t, claim.Approve, evaluateClaim(t, settings, "", endpoint).Form.Verdict)
 	}
@@ -267,35 +209,5 @@ func TestRedirectToAnotherOriginIsNotFollowed(t *testing.T) {
 	for location, expectedVerdict := range map[string]claim.Verdict{"/v2/chat/completions": claim.Approve, "https://other.invalid/": claim.NoVerdict} {
 		redirect := response{status: http.StatusTemporaryRedirect, header: http.Header{"Location": {location}}}
 		require.Equal(t, expectedVerdict, evaluateClaim(t, defaultSettings, "", serveInOrder(redirect, buildReply(approval))).Form.Verdict)
-	}
-}
-
-func TestDocumentedExamplesSendWhatTheirServersNeed(t *testing.T) {
-	expectedTexts := map[string][]string{
-		"llama.cpp":    {"http://127.0.0.1:8080/v1/chat/completions ", `"strict":true`},
-		"vLLM":         {`"chat_template_kwargs":{"enable_thinking":false}`, "Authorization: Bearer secret"},
-		"Ollama":       {"http://127.0.0.1:11434/v1/chat/completions ", `"max_tokens":8192`},
-		"Mistral":      {`"max_tokens":8192`},
-		"DeepSeek":     {`"response_format":{"type":"json_object"}`},
-		"Together":     {`"type":"json_schema"`},
-		"OpenRouter":   {`"provider":{"require_parameters":true}`, `"id":"context-compression","enabled":false`, "X-Title: Quorate"},
-		"Azure OpenAI": {"/deployments/DEPLOYMENT/chat/completions?api-version=2024-10-21 ", "Api-Key: secret"},
-	}
-	page, err := os.ReadFile("../../../docs/model-servers.md")
-	require.NoError(t, err)
-	examples := regexp.MustCompile("(?s)\n## ([^\n]+)\n.*?```json\n(.*?)```").FindAllStringSubmatch(string(page), -1)
-	require.Len(t, examples, len(expectedTexts))
-	for _, example := range examples {
-		var sent strings.Builder
-		result := evaluateClaim(t, "\ufeff"+example[2], "", func(request *http.Request, body string) response {
-			sent.WriteString(request.URL.String() + " " + body)
-			require.NoError(t, request.Header.Write(&sent))
-			return buildReply(approval)
-		})
-		require.Equal(t, claim.Approve, result.Form.Verdict, example[1])
-		require.Contains(t, expectedTexts, example[1])
-		for _, expected := range expectedTexts[example[1]] {
-			require.Contains(t, sent.String(), expected, example[1])
-		}
 	}
 }

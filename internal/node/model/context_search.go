@@ -1,0 +1,83 @@
+package model
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"strings"
+)
+
+const (
+	// The fillers grow by fillerGrowthFactor from firstFillerWords. maxFillerWords holds the largest claim at a token for each byte.
+	firstFillerWords, fillerGrowthFactor, maxFillerWords = 8000, 4, 80_000
+	// maxFillerCount bounds the bisection after a refusal.
+	maxFillerCount    = 6
+	markerCount       = 5
+	fillerInstruction = "This is a test of your context. Reply with every code that follows the word CODE, and with nothing else."
+)
+
+var errMarkersLost = errors.New("model did not repeat the markers of a filler; set context_tokens in model.json")
+
+// contextSearch measures a server's context with prompts of filler, each word of which is at least one token.
+type contextSearch struct {
+	size ContextSize
+	// minFailedWords is the shortest filler that the server has not provably read, or 0.
+	minFailedWords int
+	fillerCount    int
+	isDone         bool
+}
+
+// sendNextFiller makes one request. After an error, which says nothing about the context, the search can continue.
+func (s *contextSearch) sendNextFiller(ctx context.Context, e *endpoint) error {
+	wordCount := min(max(firstFillerWords, fillerGrowthFactor*s.size.TokenCount), maxFillerWords)
+	if s.minFailedWords > 0 {
+		wordCount = (s.size.TokenCount + s.minFailedWords) / 2
+	}
+	keptCount, err := e.sendFiller(ctx, wordCount)
+	switch failure, isFailure := errors.AsType[*EndpointError](err); {
+	case err == nil:
+		s.size = ContextSize{TokenCount: max(keptCount, s.size.TokenCount), IsLimit: keptCount < wordCount}
+	case errors.Is(err, errMarkersLost) || errors.Is(err, ErrPromptTruncated) || isFailure && failure.mayConcernLength:
+		// A refusal is no evidence for shorter prompts, because it may come from a proxy whose server truncates them.
+		s.minFailedWords = wordCount
+	default:
+		return err
+	}
+	s.fillerCount++
+	s.isDone = s.size.IsLimit || s.size.TokenCount == maxFillerWords || s.fillerCount == maxFillerCount
+	if s.isDone && s.size.TokenCount == 0 && !errors.Is(err, errMarkersLost) {
+		*s = contextSearch{} // The server refuses every length, so the cause is another.
+		return err
+	}
+	return nil
+}
+
+// sendFiller returns the number of tokens that the server has read of a filler, up to wordCount. Evenly spaced
+// markers show that where the server reports no usage, or where a proxy reports its own count of the whole prompt.
+func (e *endpoint) sendFiller(ctx context.Context, wordCount int) (keptCount int, err error) {
+	codes := make([]string, markerCount)
+	for index := range codes {
+		codes[index] = rand.Text()[:8]
+	}
+	separator := strings.Repeat(" item", wordCount/(markerCount-1)) + "\nCODE "
+	// The instruction is at both ends, so that one copy survives any truncation.
+	response, err := e.postRequest(ctx, chatRequest{instructions: fillerInstruction, userText: "CODE " + strings.Join(codes, separator) + "\n" + fillerInstruction})
+	if err != nil {
+		return 0, err
+	}
+	text, _ := response.Choices[0].Message.joinParts()
+	repeatedCount := 0
+	for _, code := range codes {
+		if bytes.Contains(text, []byte(code)) {
+			repeatedCount++
+		}
+	}
+	switch reportedCount, _ := response.Usage.countTokens(); {
+	case reportedCount > 0 && reportedCount < wordCount:
+		return reportedCount, nil
+	case repeatedCount == markerCount || reportedCount > 0 && repeatedCount == 0:
+		return wordCount, nil
+	}
+	return 0, errMarkersLost
+}

@@ -1,0 +1,204 @@
+package model_test
+
+import (
+	"fmt"
+	"net/http"
+	"regexp"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/internal/node/model"
+)
+
+var markerPattern = regexp.MustCompile(`CODE \w{8}`)
+
+type truncateFunc func(words []string, limit int) []string
+
+var truncations = map[string]truncateFunc{
+	"start": func(words []string, limit int) []string { return slices.Concat(words[:4], words[len(words)-limit+4:]) },
+	"end":   func(words []string, limit int) []string { return words[:limit] },
+	"middle": func(words []string, limit int) []string {
+		return slices.Concat(words[:limit/2], words[len(words)-limit/2:])
+	},
+	"to half": func(words []string, limit int) []string { return words[len(words)-limit/2-2:] },
+	"blocks":  func(words []string, limit int) []string { return words[(len(words)/(limit/2)-1)*(limit/2):] },
+}
+
+const serverLatency = 30 * time.Second
+
+// contextServer has one token for each word. Its model follows the instructions that remain after truncation.
+type contextServer struct {
+	// The server truncates a prompt above contextTokens, and refuses one above refusalTokens. A limit of 0 does not apply.
+	contextTokens, refusalTokens int
+	truncate                     truncateFunc
+	// usage is "none", "proxy" for the count before the truncation, or else the count after it.
+	usage       string
+	fillerCount atomic.Int32
+	// fillerStatus, unless it is 0, is the response to every filler.
+	fillerStatus atomic.Int32
+	// claimTokenCount is that of the latest claim before its truncation.
+	claimTokenCount int
+}
+
+func decodeMessages(body string) []map[string]string {
+	var request struct {
+		Messages []map[string]string `json:"messages"`
+	}
+	if err := json.Unmarshal([]byte(body), &request); err != nil {
+		panic(err)
+	}
+	return request.Messages
+}
+
+func (s *contextServer) serveRequest(_ *http.Request, body string) response {
+	messages := decodeMessages(body)
+	words := strings.Fields(messages[0]["content"] + " " + messages[1]["content"])
+	wholeCount, content := len(words), denial
+	if strings.HasPrefix(messages[1]["content"], "{") {
+		s.claimTokenCount = wholeCount
+	} else if s.fillerCount.Add(1); s.fillerStatus.Load() != 0 {
+		return response{status: int(s.fillerStatus.Load())}
+	}
+	if s.refusalTokens > 0 && wholeCount > s.refusalTokens {
+		return response{status: http.StatusBadRequest, body: `{"error":{"code":"context_length_exceeded"}}`}
+	}
+	if s.contextTokens > 0 && wholeCount > s.contextTokens {
+		words = s.truncate(words, s.contextTokens)
+	}
+	time.Sleep(serverLatency)
+	if text := strings.Join(words, " "); strings.Contains(text, "Reply with every code") {
+		content = strings.Join(markerPattern.FindAllString(text, -1), ", ")
+	}
+	return buildCompletion(content, "stop", map[string]int{"": len(words), "proxy": wholeCount, "none": 0}[s.usage])
+}
+
+func askWithWords(source model.Model, wordCount int) error {
+	_, err := askWithNarrative(source, strings.Repeat("van ", wordCount))
+	return err
+}
+
+// refreshSettings calls RefreshSettings once a second, as a node does.
+func refreshSettings(t *testing.T, source model.Model, duration time.Duration) {
+	for range duration / time.Second {
+		_, err := source.(model.Remote).RefreshSettings(checker.GetDefaultPolicy())
+		require.NoError(t, err)
+		time.Sleep(time.Second)
+	}
+}
+
+func TestTruncatedPromptNeverVotes(t *testing.T) {
+	captureStandardLog(t)
+	for name, truncate := range truncations {
+		for _, usage := range []string{"", "proxy", "none"} {
+			for _, limits := range [][2]int{{2048, 0}, {4096, 7000}, {11_000, 0}} {
+				synctest.Test(t, func(t *testing.T) {
+					server := &contextServer{contextTokens: limits[0], refusalTokens: limits[1], truncate: truncate, usage: usage}
+					source := openModel(t, defaultSettings, server.serveRequest)
+					for _, wordCount := range []int{10, limits[0] - 300, limits[0] / 8, limits[0], limits[0] * 7 / 5} {
+						err, label := askWithWords(source, wordCount), fmt.Sprintln(name, usage, limits, wordCount)
+						if server.claimTokenCount > server.contextTokens {
+							require.ErrorIs(t, err, model.ErrPromptTruncated, label)
+						} else if wordCount == 10 || usage != "none" && server.claimTokenCount < server.contextTokens/4 {
+							require.NoError(t, err, label)
+						}
+					}
+					time.Sleep(time.Hour)
+					require.LessOrEqual(t, server.fillerCount.Load(), int32(6))
+				})
+			}
+		}
+	}
+}
+
+func TestContextIsMeasuredOnceForEachServer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		directory, server := t.TempDir(), &contextServer{truncate: truncations["start"]}
+		source := openDirectory(t, directory, addSetting(`"api_key_file": "api-key"`))
+		model.SetTransport(source, endpointFunc(server.serveRequest))
+		requireUndelayedVote := func(wordCount int) {
+			startTime := time.Now()
+			require.NoError(t, askWithWords(source, wordCount))
+			require.Equal(t, serverLatency, time.Since(startTime))
+		}
+		refreshSettings(t, source, time.Second)
+		for _, wordCount := range []int{1000, 7000, 16_000, 10, 16_000} {
+			requireUndelayedVote(wordCount)
+		}
+		writeFile(t, directory, "api-key", "renewed")
+		writeFile(t, directory, "model.json", addSetting(`"api_key_file": "api-key", "max_concurrency": 5`))
+		refreshSettings(t, source, 5*time.Minute)
+		requireUndelayedVote(16_000)
+		require.EqualValues(t, 3, server.fillerCount.Load())
+
+		server.contextTokens = 4096
+		writeFile(t, directory, "model.json", strings.Replace(defaultSettings, `"m"`, `"small"`, 1))
+		refreshSettings(t, source, 2*time.Second)
+		require.ErrorIs(t, askWithWords(source, 5000), model.ErrPromptTruncated)
+		require.EqualValues(t, 4, server.fillerCount.Load())
+	})
+}
+
+func TestFailedMeasurementDelaysOnlyLongPrompts(t *testing.T) {
+	for _, status := range []int32{400, 401, 429, 503} {
+		synctest.Test(t, func(t *testing.T) {
+			server := &contextServer{}
+			server.fillerStatus.Store(status)
+			source := openModel(t, defaultSettings, server.serveRequest)
+			refreshSettings(t, source, 10*time.Second)
+			require.NoError(t, askWithWords(source, 10))
+
+			const outageDuration = 100 * time.Second
+			startTime := time.Now()
+			time.AfterFunc(outageDuration, func() { server.fillerStatus.Store(0) })
+			require.NoError(t, askWithWords(source, 2000), "status %d", status)
+			require.InDelta(t, outageDuration+serverLatency+10*time.Second, time.Since(startTime), float64(10*time.Second))
+			time.Sleep(time.Hour)
+		})
+	}
+}
+
+func TestRefusalOfAFillerBoundsTheContext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := openModel(t, defaultSettings, (&contextServer{refusalTokens: 24_000}).serveRequest)
+		require.NoError(t, askWithWords(source, 10_000))
+		require.ErrorIs(t, askWithWords(source, 13_000), model.ErrPromptTruncated)
+	})
+}
+
+func TestDeclaredContextCausesNoFiller(t *testing.T) {
+	for _, test := range []struct {
+		narrativeBytes, reportedCount int
+		isExpectedToVote              bool
+	}{
+		{12_000, 0, true}, {14_000, 0, false}, {12_000, 15_000, true}, {12_000, 15_990, false},
+		{50_000, 7999, true}, {50_000, 8000, false}, {50_000, 900, false},
+	} {
+		requestCount := 0
+		source := openModel(t, addSetting(`"context_tokens": 16000`), func(*http.Request, string) response {
+			requestCount++
+			return buildCompletion(denial, "stop", test.reportedCount)
+		})
+		_, err := askWithNarrative(source, strings.Repeat("货", test.narrativeBytes/3))
+		require.Equal(t, []any{test.isExpectedToVote, 1}, []any{err == nil, requestCount}, "%+v: %v", test, err)
+	}
+}
+
+func TestCachedTokensCountOnce(t *testing.T) {
+	for _, usage := range []string{
+		`"prompt_tokens":100,"cache_read_input_tokens":700,"cache_creation_input_tokens":100`,
+		`"prompt_tokens":900,"cache_read_input_tokens":700,"prompt_tokens_details":{"cached_tokens":700}`,
+	} {
+		body := strings.Replace(buildReply(denial).body, `"prompt_tokens":900`, usage, 1)
+		reply, err := askWithNarrative(openModel(t, defaultSettings, serveInOrder(response{body: body})), "Dent.")
+		require.NoError(t, err)
+		require.Equal(t, 900, reply.PromptTokenCount, usage)
+	}
+}
