@@ -50,7 +50,7 @@ func (c *checker) checkResolutions() {
 			c.assertTrue(promiseResolutions, recorded == nil && isJustified, "%v took effect, or was refused without that cause", o)
 		case http.StatusUnprocessableEntity:
 			c.assertTrue(promiseResolutions, recorded == nil && slices.ContainsFunc(c.policies, func(p *policy) bool {
-				_, err := c.checkResolutionAnswer(o, p)
+				_, err := c.checkResolutionAnswer(o, p, 0)
 				return err != nil
 			}), "%v took effect, or passes the policy", o)
 		}
@@ -72,8 +72,8 @@ func findNewestClaim(prefix []*entry) *entry {
 }
 
 // checkResolutionAnswer returns the claim that request o resolves, or an error if p or a committed
-// verdict forbids its answer.
-func (c *checker) checkResolutionAnswer(o *operation, p *policy) (*claim, error) {
+// verdict forbids its answer. rulesVersion is that of the resolution's record, or 0 if it has none.
+func (c *checker) checkResolutionAnswer(o *operation, p *policy, rulesVersion int) (*claim, error) {
 	prefix := c.getPrefix(o.ClaimID, o.Resolution.ExpectedSequence)
 	if len(prefix) == 0 {
 		return nil, errors.New("the history is empty")
@@ -81,9 +81,10 @@ func (c *checker) checkResolutionAnswer(o *operation, p *policy) (*claim, error)
 	previous, resolved := findNewestClaim(prefix), o.Resolution.Claim
 	isOpen := previous.Outcome == abort || previous.Hold != "" || prefix[len(prefix)-1].Kind == recordLateDissent
 	if resolved == nil {
+		isVerdictAllowed := previous.Verdict == o.Resolution.Verdict || o.Resolution.Verdict == "deny" && max(rulesVersion, previous.RulesVersion) >= 5
 		sent := c.contents[previous.ClaimDigest]
 		if sent == nil || previous.ClaimID != o.ClaimID || previous.PolicyDigest != p.digest ||
-			!isOpen && (previous.Outcome != verdictCommit || o.Resolution.Action == "" && previous.Verdict != o.Resolution.Verdict) {
+			!isOpen && (previous.Outcome != verdictCommit || o.Resolution.Action == "" && !isVerdictAllowed) {
 			return nil, fmt.Errorf("index %d is no abort, disputed commit or matching verdict commit of this claim and policy", previous.index)
 		}
 		resolved = sent.claim
@@ -101,7 +102,7 @@ func (c *checker) verifyResolution(e *entry, o *operation) error {
 	if o == nil || policyIndex < 0 {
 		return errors.New("it has no request or an unknown policy")
 	}
-	resolved, err := c.checkResolutionAnswer(o, c.policies[policyIndex])
+	resolved, err := c.checkResolutionAnswer(o, c.policies[policyIndex], e.RulesVersion)
 	if err != nil {
 		return err
 	}

@@ -21,7 +21,8 @@ func newResolveCommand() *cobra.Command {
 		Short: "Record a person's answer to a claim",
 		Long: `Record a resolution of CLAIM_ID. "quorate queue" prints the ID and the sequence.
 --action accept applies a held decision, and --action keep leaves the total that is owed.
-An own answer must pass the policy's checker. It sets the total of the whole history, and lowers it only with --allow-decrease.
+An own answer may approve or deny any claim in the queue, and must pass the policy's checker.
+It sets the total of the whole history, and lowers it only with --allow-decrease.
 To overturn a commit that is not in the queue, give an unused amendment ID and the claim with that ID in --claim.
 Repeating the command returns the same record.`,
 		Args: cobra.ExactArgs(1),

@@ -259,7 +259,7 @@ func (l *Ledger) checkResolvedForm(c *resolutionCandidate, facts *claim.Facts, f
 			Detail: fmt.Sprintf("no node has the policy %s that the attempt pinned; keep the total, and then overturn it under the current policy", c.decided.PolicyDigest),
 		}
 	}
-	refusal := c.checkForm(facts)
+	refusal := c.checkForm(facts, c.Verdict == claim.Deny && l.GetRules().Histories.AllowsDenialOfVerdictCommit)
 	if refusal == nil && totalCents < previousCents && !c.AllowDecrease && l.GetRules().Histories.HasHolds {
 		return &wire.Receipt{
 			Status: wire.AdmissionStatus_ADMISSION_STATUS_PAYOUT_DECREASE,
@@ -280,13 +280,13 @@ func (c *resolutionCandidate) getClaim() (claim.Facts, claim.Digest) {
 	}}, c.decided.ClaimDigest
 }
 
-// checkForm returns nil if the answer keeps an undisputed committed verdict and passes the policy.
-func (c *resolutionCandidate) checkForm(facts *claim.Facts) *wire.Receipt {
+// checkForm returns nil if the answer passes the policy and, unless mayChangeVerdict, keeps an undisputed committed verdict.
+func (c *resolutionCandidate) checkForm(facts *claim.Facts, mayChangeVerdict bool) *wire.Receipt {
 	if decided := c.decided; decided == nil {
 		if err := c.policy.ValidateFacts(facts.DeclaredFacts); err != nil {
 			return newFieldRefusal(wire.AdmissionStatus_ADMISSION_STATUS_INVALID_CLAIM, err)
 		}
-	} else if decided.IsCommit() && decided.Verdict != c.Verdict && !c.isCommitDisputed() {
+	} else if decided.IsCommit() && decided.Verdict != c.Verdict && !mayChangeVerdict && !c.isCommitDisputed() {
 		return &wire.Receipt{
 			Status: wire.AdmissionStatus_ADMISSION_STATUS_FAILED_CHECK,
 			Detail: fmt.Sprintf("verdict must be the committed verdict %q; to overturn it, resolve a new amendment ID and include its claim", decided.Verdict),

@@ -75,6 +75,7 @@ func TestResolutionIsRecordedOnceAndEndsTheClaimID(t *testing.T) {
 func TestResolutionRefusals(t *testing.T) {
 	f := newFixture(t, Options{})
 	f.commitVerdict("verdict")
+	f.decideByHalves("denied", 1, denial, claim.Form{Verdict: claim.Deny, ReasonCodes: []string{"EXCLUDED_PERIL"}})
 	f.decideClaim("committed", 1, approval)
 	for _, claimID := range []string{"aborted", "amended", "amended~1", "pending"} {
 		f.decideClaim(claimID, 1, abstention)
@@ -90,7 +91,7 @@ func TestResolutionRefusals(t *testing.T) {
 		"STALE_SEQUENCE: has sequence 1":          f.newResolution("aborted", 2, approval, nil),
 		"STALE_SEQUENCE: superseded":              f.newResolution("amended", 2, approval, nil),
 		"STALE_SEQUENCE: has a semantic commit":   f.newResolution("committed", 1, denial, nil),
-		"FAILED_CHECK: the committed verdict":     f.newResolution("verdict", 1, denial, nil),
+		"FAILED_CHECK: the committed verdict":     f.newResolution("denied", 1, approval, nil),
 		"FAILED_CHECK: rule":                      f.newResolution("aborted", 1, overpayment, nil),
 		"CONTENT_CONFLICT: differs":               f.newResolution("aborted", 1, approval, newClaim("aborted", 2)),
 		"INVALID_CLAIM: claim_id committed~1":     f.newResolution("committed~1", 1, denial, newClaim("committed", 1)),
@@ -110,6 +111,13 @@ func TestResolutionRefusals(t *testing.T) {
 	require.Equal(t, logSize, f.GetLogSize())
 	require.Equal(t, "ADMITTED", getStatusName(t, f.executeSubmissions(f.newResolution("verdict", 1, approval, nil))))
 	require.Equal(t, "ADMITTED", getStatusName(t, f.executeSubmissions(f.newResolution("amended~1", 2, approval, nil))))
+}
+
+func TestOwnAnswerMayDenyApprovingVerdictCommit(t *testing.T) {
+	f := newFixture(t, Options{})
+	f.commitVerdict("A")
+	require.Equal(t, "ADMITTED", getStatusName(t, f.executeSubmissions(f.newResolution("A", 1, denial, nil))))
+	require.Equal(t, denial, f.getLastEntry().Resolution.GetForm())
 }
 
 func TestRefusedResolutionCannotBeReplayedAfterTheAttemptEnds(t *testing.T) {

@@ -9,6 +9,8 @@ type Histories struct {
 	LimitsReplacedTotal bool
 	// With RequiresPinnedPolicy, an own answer is refused if no node has the policy that its claim pinned.
 	RequiresPinnedPolicy bool
+	// With AllowsDenialOfVerdictCommit, an own answer may deny a claim that has an approving verdict commit.
+	AllowsDenialOfVerdictCommit bool
 	// MaxClaimIDLength is the length of the longest claim ID that is admitted.
 	MaxClaimIDLength int
 	// RepeatableRecordCount is the number of a history's newest records whose claims a token with
@@ -35,5 +37,6 @@ func newHistoriesVersion4() Histories {
 
 func newHistoriesVersion5() Histories {
 	version5 := newHistoriesVersion4()
+	version5.AllowsDenialOfVerdictCommit = true
 	return version5
 }
