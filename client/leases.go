@@ -40,14 +40,14 @@ type leaseHolders map[uint64]string
 // LeaseNext ends the lease of holder, which is a token name, and leases to it the oldest item after cursor
 // that has neither a lease nor a pending attempt. causes filters as in ReadQueue. All clients of the
 // cluster share the leases. They are advice and may be lost, so Resolve does not consult them.
-func (c *Client) LeaseNext(ctx context.Context, holder, cursor string, causes ...string) (_ *LeasedItem, err error) {
-	defer c.guardGeneration()(&err)
+func (v QueueView) LeaseNext(ctx context.Context, holder, cursor string, causes ...string) (_ *LeasedItem, err error) {
+	defer v.client.guardGeneration()(&err)
 	if err := claim.ValidateTokenName(holder); err != nil {
 		return nil, err
 	}
-	ctx, cancel := c.limitRead(ctx)
+	ctx, cancel := v.client.limitRead(ctx)
 	defer cancel()
-	search := leaseSearch{client: c, holder: holder, causes: causes}
+	search := leaseSearch{view: v, holder: holder, causes: causes}
 	leased, err := search.scanQueue(ctx, cursor)
 	if errors.Is(err, ErrQueueEmpty) && search.hasLostRequest {
 		// Two callers that split the nodes between them both lose, and leave the item available.
@@ -58,7 +58,7 @@ func (c *Client) LeaseNext(ctx context.Context, holder, cursor string, causes ..
 
 // leaseSearch is one call of LeaseNext.
 type leaseSearch struct {
-	client         *Client
+	view           QueueView
 	holder         string
 	causes         []string
 	leases         []leaseHolders
@@ -66,12 +66,12 @@ type leaseSearch struct {
 }
 
 func (s *leaseSearch) scanQueue(ctx context.Context, cursor string) (_ *LeasedItem, err error) {
-	c, expiry := s.client, time.Now().Add(wire.LeaseDuration).UTC().Truncate(time.Second)
-	if s.leases, err = c.readLeases(ctx, s.holder); err != nil {
+	c, expiry := s.view.client, time.Now().Add(wire.LeaseDuration).UTC().Truncate(time.Second)
+	if s.leases, err = s.view.readLeases(ctx, s.holder); err != nil {
 		return nil, err
 	}
 	for pageSize := leasePageSize; ; pageSize = min(2*pageSize, maxLogReadCount) {
-		page, err := c.ReadQueue(ctx, cursor, pageSize, s.causes...)
+		page, err := s.view.ReadQueue(ctx, cursor, pageSize, s.causes...)
 		if err != nil || len(page.Items) == 0 {
 			return nil, cmp.Or(err, ErrQueueEmpty)
 		}
@@ -95,7 +95,7 @@ func (s *leaseSearch) scanQueue(ctx context.Context, cursor string) (_ *LeasedIt
 
 // tryLease leaves the holder without any lease if it returns false.
 func (s *leaseSearch) tryLease(ctx context.Context, item *QueueItem, key itemKey) (isLeased bool, err error) {
-	c, committee, start := s.client, s.client.committees[key.committee], time.Now()
+	c, committee, start := s.view.client, s.view.client.committees[key.committee], time.Now()
 	if item.Pending || s.leases[key.committee][key.recordIndex] != "" {
 		return false, nil
 	}
@@ -121,8 +121,8 @@ func (s *leaseSearch) tryLease(ctx context.Context, item *QueueItem, key itemKey
 
 // readLeases returns, for each committee, the leases that f+1 nodes of a quorum report. It first ends
 // the lease of releasedHolder, unless that is empty.
-func (c *Client) readLeases(ctx context.Context, releasedHolder string) ([]leaseHolders, error) {
-	return mapCommittees(c, func(committee *committee) (leaseHolders, error) { return committee.readLeases(ctx, releasedHolder) })
+func (v QueueView) readLeases(ctx context.Context, releasedHolder string) ([]leaseHolders, error) {
+	return mapViewCommittees(v, func(committee *committee) (leaseHolders, error) { return committee.readLeases(ctx, releasedHolder) })
 }
 
 func (c *committee) readLeases(ctx context.Context, releasedHolder string) (leaseHolders, error) {

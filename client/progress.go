@@ -43,14 +43,14 @@ func (c *Client) GetProgress(ctx context.Context, claimID string) (_ *HistoryPro
 }
 
 // AddProgress sets the Progress of the items of a QueuePage. That costs the nodes one lookup for each item.
-func (c *Client) AddProgress(ctx context.Context, items []QueueItem) error {
-	ctx, cancel := c.limitRead(ctx)
+func (v QueueView) AddProgress(ctx context.Context, items []QueueItem) error {
+	ctx, cancel := v.client.limitRead(ctx)
 	defer cancel()
-	leases, err := c.readLeases(ctx, "")
+	leases, err := v.readLeases(ctx, "")
 	if err != nil {
 		return err
 	}
-	return c.setProgress(ctx, items, leases)
+	return v.client.setProgress(ctx, items, leases)
 }
 
 func (c *Client) setProgress(ctx context.Context, items []QueueItem, leases []leaseHolders) error {

@@ -36,6 +36,8 @@ type QueuePage struct {
 	// Total is the number of items with the requested causes, before and after the cursor.
 	Total  uint64 `json:"total"`
 	Cursor string `json:"cursor"`
+	// MissingCommittees lists the committees that Items and Total omit. Only SelectAvailableQueue omits any.
+	MissingCommittees []int `json:"missing_committees,omitempty"`
 }
 
 // queuePart is one committee's contribution to a QueuePage.
@@ -46,7 +48,8 @@ type queuePart struct {
 
 // ReadQueue returns at most limit of the histories after cursor that need a person, oldest first.
 // If causes are given, it returns only the items that have one of them.
-func (c *Client) ReadQueue(ctx context.Context, cursor string, limit int, causes ...string) (_ QueuePage, err error) {
+func (v QueueView) ReadQueue(ctx context.Context, cursor string, limit int, causes ...string) (_ QueuePage, err error) {
+	c := v.client
 	defer c.guardGeneration()(&err)
 	if err := checkLimit(limit); err != nil {
 		return QueuePage{}, err
@@ -59,11 +62,17 @@ func (c *Client) ReadQueue(ctx context.Context, cursor string, limit int, causes
 	limit, causes = min(limit, maxLogReadCount), slices.Compact(slices.Sorted(slices.Values(causes)))
 	ctx, cancel := c.limitRead(ctx)
 	defer cancel()
-	positions, err := c.verifyCursor(ctx, queueCursorFormat, cursor)
+	positions, err := c.parseCursor(queueCursorFormat, cursor)
 	if err != nil {
 		return QueuePage{}, err
 	}
-	parts, err := mapCommittees(c, func(committee *committee) (queuePart, error) {
+	parts, err := mapViewCommittees(v, func(committee *committee) (queuePart, error) {
+		if err := committee.waitForQuorum(ctx); err != nil {
+			return queuePart{}, err
+		}
+		if _, err := committee.verifyPosition(ctx, positions[committee.index]); err != nil {
+			return queuePart{}, err
+		}
 		return committee.readQueue(ctx, &wire.QueueRequest{
 			LogSize: committee.getCertifiedSize(), FirstIndex: positions[committee.index].size, MaxCount: uint32(limit), Causes: causes,
 		})
@@ -89,7 +98,7 @@ func (c *Client) ReadQueue(ctx context.Context, cursor string, limit int, causes
 			PredatesMigration: entry.Decision != nil && entry.Decision.RulesVersion == 0, Event: proven.buildEvent(),
 		})
 	}
-	page.Cursor = c.formatCursor(queueCursorFormat, positions)
+	page.Cursor, page.MissingCommittees = c.formatCursor(queueCursorFormat, positions), slices.Clone(v.missingCommittees)
 	return page, nil
 }
 

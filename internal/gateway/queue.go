@@ -10,8 +10,21 @@ import (
 	"github.com/lorvane/quorate/record"
 )
 
+// selectQueue omits unavailable committees only for a caller that asks for a partial queue.
+func (h *handler) selectQueue(r *request) (client.QueueView, error) {
+	isPartial, err := r.getBoolean("partial")
+	if isPartial {
+		return h.client.SelectAvailableQueue(), err
+	}
+	return h.client.SelectWholeQueue(), err
+}
+
 func (h *handler) readQueue(r *request) (any, error) {
 	limit, err := r.getLimit()
+	if err != nil {
+		return nil, err
+	}
+	queue, err := h.selectQueue(r)
 	if err != nil {
 		return nil, err
 	}
@@ -27,10 +40,10 @@ func (h *handler) readQueue(r *request) (any, error) {
 		return nil, err
 	}
 	start := time.Now()
-	page, err := h.client.ReadQueue(r.Context(), r.query.Get("after"), limit, causes...)
+	page, err := queue.ReadQueue(r.Context(), r.query.Get("after"), limit, causes...)
 	if err == nil && includesProgress {
 		r.addElapsedTime(start)
-		err = h.client.AddProgress(r.Context(), page.Items)
+		err = queue.AddProgress(r.Context(), page.Items)
 	}
 	return page, err
 }
@@ -40,11 +53,15 @@ func (h *handler) leaseNextItem(r *request) (any, error) {
 	if err := r.requireScope(deployment.ScopeRead); err != nil {
 		return nil, err
 	}
+	queue, err := h.selectQueue(r)
+	if err != nil {
+		return nil, err
+	}
 	causes, err := getEnumList(r, "cause", record.ListQueueCauses())
 	if err != nil {
 		return nil, err
 	}
-	item, err := h.client.LeaseNext(r.Context(), r.token.Name, r.query.Get("after"), causes...)
+	item, err := queue.LeaseNext(r.Context(), r.token.Name, r.query.Get("after"), causes...)
 	if errors.Is(err, client.ErrQueueEmpty) {
 		return noContent{}, nil
 	}
