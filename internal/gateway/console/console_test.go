@@ -66,6 +66,9 @@ func (e scriptedEvaluator) EvaluateAttempt(ctx context.Context, attempt *voter.A
 		Form:          claim.Form{Verdict: claim.Approve, PayoutCents: 400_000, ReasonCodes: []string{"COVERED_LOSS"}},
 		PromptVersion: markup, Reply: fmt.Appendf(nil, "reply %d %s", replica, hostileText),
 	}
+	if subject.ID == "SPLIT-DIRECTION" {
+		evaluation.Reply = []byte(subject.Narrative)
+	}
 	switch {
 	case subject.ID == "OFFENSE" && replica == 6:
 		evaluation.Form.PayoutCents = subject.ClaimedCents + 1
@@ -79,6 +82,15 @@ func (e scriptedEvaluator) EvaluateAttempt(ctx context.Context, attempt *voter.A
 		evaluation = voter.Evaluation{AbstentionReason: voter.ReasonModelTimeout, PromptVersion: markup}
 	case subject.ID == "REVOTE" && attempt.Ordinal == 1 && replica >= 8:
 		evaluation.Form.PayoutCents -= 30_000 * int64(replica)
+	case subject.ID == "MILLION":
+		evaluation.Form.PayoutCents = 123_456_789
+	// Replicas 4 to 6 are one family. The amounts of the others differ within the tolerance.
+	case strings.HasPrefix(subject.ID, "TIER") && (replica < 4 || replica > 6):
+		evaluation.Form.PayoutCents = 1_500_000 + 100*int64(replica%2)
+	case subject.ID == "TIER-AMOUNTS":
+		evaluation.Form.PayoutCents = 1_200_000
+	case subject.ID == "TIER-DENIALS":
+		evaluation.Form = claim.Form{Verdict: claim.Deny, ReasonCodes: []string{"SUSPECTED_FRAUD"}}
 	case subject.ID == "SPREAD":
 		evaluation.Form.PayoutCents -= 20_000 * int64(replica)
 	case subject.ID == "HOSTILE" && replica == 2:
@@ -114,7 +126,8 @@ func startSession(t *testing.T, committeeCount int) *session {
 
 func startSessionWithRules(t *testing.T, nodeCount, committeeCount int, rulesVersion uint32) *session {
 	s := &session{browser: startBrowser(t), retryReleased: make(chan struct{})}
-	policy, err := checker.ParsePolicy([]byte(strings.Replace(string(checker.GetDefaultPolicy().GetDocument()), "{", `{"facts": [
+	document := strings.Replace(string(checker.GetDefaultPolicy().GetDocument()), `"tiers":[]`, `"tiers": [{"above_cents": 1000000, "supporters": 11}]`, 1)
+	policy, err := checker.ParsePolicy([]byte(strings.Replace(document, "{", `{"facts": [
 		{"name": "policy_number", "type": "string"},
 		{"name": "line_items", "type": "object", "list": true, "fields": [{"name": "part", "type": "string"}, {"name": "price_cents", "type": "int"}]}],`, 1)))
 	require.NoError(t, err)
@@ -268,7 +281,7 @@ func (s *session) checkClaimPage(t *testing.T) {
 	s.submitForm("#search", "HOSTILE")
 	s.waitForTexts("#decision", "Superseded: Approve $4,000.00")
 	require.Equal(t, []string{escapeOverride(narrative)}, s.readTexts("#narrative"))
-	require.Equal(t, []string{"BMW صدمت Toyota من الخلف\n"}, s.readTexts("#narrative :dir(rtl)"))
+	require.Equal(t, []string{"BMW صدمت Toyota من الخلف\n"}, s.readTexts("#narrative > :dir(rtl)"))
 	require.Equal(t, true, s.evaluateScript(`[...document.querySelectorAll("#narrative, #answers .scroll")]
 		.every((box) => box.scrollHeight <= box.clientHeight && box.scrollWidth <= box.clientWidth)`), "the narrative and the answers must not be clipped")
 	require.Equal(t, []string{"Bumper", "$1,200.50", markup}, s.readTexts("#claim td, #claim dd:last-child"))
@@ -356,7 +369,8 @@ func (s *session) checkAdjusterWork(t *testing.T) {
 	s.waitForTexts("#confirmation, h1", "SPLIT-2 is resolved: Approve $1,234.50.", "SPLIT-3 Abort")
 	s.clickElement("#retry-next")
 	s.waitForTexts("#confirmation, h1, #decision", "Attempt 2 of SPLIT-3 is admitted.", "SPREAD Verdict commit", "Approve, no amount")
-	require.Empty(t, s.readTexts(`#retry, [value="deny"]`))
+	require.Empty(t, s.readTexts("#retry"))
+	s.clickElement(`[value="approve"]`)
 	s.checkPage("verdict-commit")
 	s.waitForScript(`document.querySelector("#payout:enabled") !== null`)
 	s.runActions(chromedp.SendKeys(chromedp.CSS("#payout"), "12"+kb.Tab))

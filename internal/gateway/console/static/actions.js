@@ -2,11 +2,12 @@
 
 import { describeError, fetchJSON, hasStatus, hasToken } from "./api.js";
 import { getClaimLocation, isDisagreement, summarizeDecision } from "./decisions.js";
-import { createElement, createPanel, createText } from "./dom.js";
+import { createElement, createPanel } from "./dom.js";
 import { attachDraft, deleteDraft } from "./drafts.js";
 import { fetchProgress, renderProgress } from "./progress.js";
 import { openNextItem } from "./queue.js";
 import { describeLimits, InputError, readResolution, renderResolutionFields } from "./resolution.js";
+import { createTextNodes } from "./text.js";
 
 /** @typedef {(context: ActionContext, form: HTMLFormElement) => Promise<{confirmation: string, attempt?: string}>} Action */
 
@@ -48,11 +49,11 @@ const describeFailure = async (error, context, form, hasUnconfirmedRequest) => {
 };
 
 /** @type {(context: ActionContext) => {canRetry: boolean, caption: string}} */
-const assessRetry = ({ decision, history, claim, token, maxAttempts, hasHolds }) => {
+const assessRetry = ({ decision, history, claim, token, maxAttempts, rulesVersion }) => {
   if (decision.outcome !== "abort" || !claim || !token.scopes.includes("submit")) return { canRetry: false, caption: "" };
   const disagreementCount = history.results.filter((other) => other.decision.claim_id === decision.claim_id && isDisagreement(other.decision)).length;
   if (disagreementCount >= maxAttempts) return { canRetry: false, caption: "The policy allows no further attempt." };
-  return { canRetry: true, caption: hasHolds && disagreementCount > 0 ? "The models disagreed, so the result of a retry normally returns to the queue." : "A retry asks the models again." };
+  return { canRetry: true, caption: rulesVersion >= 3 && disagreementCount > 0 ? "The models disagreed, so the result of a retry normally returns to the queue." : "A retry asks the models again." };
 };
 
 /** @type {(context: ActionContext) => HTMLElement} */
@@ -77,7 +78,7 @@ export const renderActions = (context) => {
       hasUnconfirmedRequest ||= !(error instanceof InputError || isRefusal(error));
       const message = await describeFailure(error, context, form, hasUnconfirmedRequest);
       if (page.signal.aborted) return page.reportOutcome(`${claimID}: ${message}`);
-      errorBanner.replaceChildren(createText(message));
+      errorBanner.replaceChildren(...createTextNodes(message));
       errorBanner.scrollIntoView({ block: "nearest" });
       buttons.toggleAttribute("disabled", false);
     }

@@ -1,28 +1,27 @@
 // The replicas' answers to one claim, side by side, and their rationales.
 
 import { describeAbstention } from "./codes.js";
+import { summarizeAnswer } from "./decisions.js";
 import { renderParagraphs } from "./direction.js";
 import { createBadge, createElement, createPanel } from "./dom.js";
 import { formatCents, formatIdentifier } from "./format.js";
-
-/** @type {(bundle: AuditBundle, replicas: ReplicaStatus[]) => Participant[]} */
-export const listParticipants = ({ votes, second_votes: secondVotes = [], inputs, result: { decision } }, replicas) => replicas.map((replica) => {
-  const ballots = [...votes, ...secondVotes].filter((ballot) => ballot.replica === replica.index);
-  // A second ballot that abstains or is late replaces nothing.
-  const vote = ballots.findLast((ballot) => !ballot.late && ballot.answer.verdict !== "abstain") ?? ballots.at(0);
-  /** @type {() => Participant["role"]} */
-  const findRole = () => {
-    if (inputs.standings[replica.index] === "excluded") return "excluded";
-    if (!vote) return "silent";
-    if (vote.answer.verdict === "abstain") return "abstained";
-    if (vote.late) return "late";
-    if (decision.outcome === "abort") return "voter";
-    return decision.supporters?.includes(replica.index) ? "supporter" : "dissenter";
-  };
-  return { replica, ballots, vote, role: findRole() };
-});
+import { isDiffering } from "./participants.js";
 
 const ballotLabels = ["First ballot", "Second ballot"];
+
+/** From this payout on, 13 columns fit a window of 1280 pixels only in a smaller font. */
+const minCompactCents = 10_000_000;
+
+/**
+ * Lists the answers that differ from the leading one, because a phone shows only the first columns of the table.
+ * @type {(participants: Participant[]) => HTMLElement}
+ */
+const renderDifferences = (participants) => {
+  const groups = Map.groupBy(participants.filter(isDiffering), ({ vote }) => vote && `${summarizeAnswer(vote.answer)} (${vote.answer.reason_codes.join(", ")})`);
+  return createElement("ul", { id: "differences", class: "reasons" }, [...groups].map(([answer, members]) => createElement("li", {},
+    createBadge(members[0].role, formatIdentifier(members[0].role)),
+    ` ${members.length > 1 ? "Replicas" : "Replica"} ${members.map(({ replica }) => replica.index).join(", ")}: ${answer}`)));
+};
 
 /** @type {(participants: Participant[], bundle: AuditBundle) => HTMLElement} */
 export const renderAnswers = (participants, bundle) => {
@@ -40,7 +39,7 @@ export const renderAnswers = (participants, bundle) => {
       cast.some(renderCell) && renderRow(heading, ({ ballots }) => ballots[ballotIndex] && renderCell(ballots[ballotIndex]));
     return cast.length > 0 && createElement("tbody", { class: "ballot" },
       renderUsedRow(label, ({ answer, late }) => [formatIdentifier(answer.verdict), late && createElement("div", { class: "muted" }, "late")]),
-      renderUsedRow("Payout", ({ answer }) => answer.verdict === "approve" && renderClipped(formatCents(answer.payout_cents))),
+      renderUsedRow("Payout", ({ answer }) => answer.verdict === "approve" && createElement("span", { class: answer.payout_cents >= minCompactCents ? "compact" : undefined }, formatCents(answer.payout_cents))),
       [...new Set(cast.flatMap(({ answer }) => answer.reason_codes))].sort().map((code) =>
         renderUsedRow(createElement("code", {}, createElement("bdi", {}, code)), ({ answer }) => answer.reason_codes.includes(code) && "●")),
       renderUsedRow("Abstention reason", ({ answer }) => answer.abstention_reason && createElement("bdi", { class: "wrapped" }, describeAbstention(answer.abstention_reason))),
@@ -49,6 +48,7 @@ export const renderAnswers = (participants, bundle) => {
   const hasLateVote = participants.some(({ ballots }) => ballots.some(({ late }) => late));
 
   return createPanel("answers", "Answers", hasLateVote && "A late ballot was ordered after the decision and did not count.",
+    renderDifferences(participants),
     createElement("div", { class: "scroll" }, createElement("table", { class: "answers" },
       createElement("thead", {}, createElement("tr", {}, createElement("th", {}, "Replica"), participants.map(({ replica }) =>
         createElement("th", { scope: "col" }, createElement("strong", {}, replica.index), renderClipped(`${replica.family} · T ${replica.temperature}`))))),
@@ -57,7 +57,8 @@ export const renderAnswers = (participants, bundle) => {
       createElement("tbody", {},
         participants.some(({ vote }) => vote?.answer.model_name) && renderRow("Model", ({ vote }) => renderClipped(vote?.answer.model_name)),
         renderRow("Prompt version", ({ vote }) => renderClipped(vote?.answer.prompt_version)),
-        renderRow("Standing", ({ replica }) => bundle.inputs.standings[replica.index])))));
+        renderRow("Standing", ({ replica }) => bundle.inputs.standings[replica.index])))),
+    createElement("p", { id: "scroll-hint", class: "muted" }, `Scroll sideways for all ${participants.length} replicas.`));
 };
 
 /**
@@ -115,7 +116,7 @@ const renderRationalePane = (participants, initial) => {
 export const renderRationales = (participants) => {
   const voters = participants.filter(({ vote }) => vote);
   const first = voters.find(({ role }) => role === "supporter") ?? voters[0] ?? participants[0];
-  const second = voters.find(({ role }) => role === "dissenter")
+  const second = voters.find(isDiffering)
     ?? voters.find(({ vote }) => vote?.answer.verdict !== first.vote?.answer.verdict) ?? voters.at(-1) ?? participants[1];
   return createPanel("rationales", "Rationales", "Select two replicas to compare. The audit bundle has the raw replies.",
     createElement("div", { class: "columns two" }, renderRationalePane(participants, first), renderRationalePane(participants, second)));

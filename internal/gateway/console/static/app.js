@@ -3,12 +3,13 @@
 import { clearToken, describeError, fetchJSON, hasStatus, hasToken, storeToken } from "./api.js";
 import { loadClaimPage } from "./claim.js";
 import { getClaimLocation } from "./decisions.js";
-import { createElement, createText } from "./dom.js";
+import { createElement } from "./dom.js";
 import { renderEventsPage } from "./events.js";
 import { assessHealth } from "./health.js";
 import { renderOverviewPage } from "./overview.js";
 import { patchChildren, waitForClick } from "./patch.js";
 import { loadQueuePage } from "./queue.js";
+import { createTextNodes } from "./text.js";
 
 const refreshIntervalMilliseconds = 2000;
 /** A click that arrives sooner after a page appears was aimed at the previous page. */
@@ -32,7 +33,7 @@ const scrollPositions = new Map();
  * An empty text hides the banner.
  * @type {(selector: string, text: string) => void}
  */
-const setBanner = (selector, text) => patchChildren(findElement(selector), text ? [createText(text)] : []);
+const setBanner = (selector, text) => patchChildren(findElement(selector), createTextNodes(text));
 
 /** @type {PageContext["reportOutcome"]} */
 const reportOutcome = (text) => {
@@ -107,7 +108,7 @@ function startRefreshLoops(signal) {
     const activity = await fetchJSON("activity", signal, activityOptions);
     showHealth(assessHealth(activity), false);
     if (readsCluster) return false;
-    return showPage({ content: name === "events" ? renderEventsPage(activity, query) : renderOverviewPage(activity, Number(argument)), isFinal: false }, signal);
+    return showPage({ content: name === "events" ? renderEventsPage(activity, query) : renderOverviewPage(activity, argument ? Number(argument) : undefined), isFinal: false }, signal);
   }, (message) => showHealth({ tone: "danger", text: `${message} The cluster's health is unknown, and this page is out of date.` }, true));
   if (!readsCluster) return;
   runRefreshLoop(signal, async () => {

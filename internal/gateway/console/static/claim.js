@@ -2,18 +2,20 @@
 
 import { renderActions } from "./actions.js";
 import { renderAmounts } from "./amounts.js";
-import { listParticipants, renderAnswers, renderRationales } from "./answers.js";
+import { renderAnswers, renderRationales } from "./answers.js";
 import { fetchJSON, fetchText, getCommittee, hasStatus } from "./api.js";
 import { describeCause } from "./codes.js";
 import { getClaimLocation, isFinalDenial, renderClaimLink, renderOutcome, summarizeDecision } from "./decisions.js";
 import { renderParagraphs } from "./direction.js";
-import { createBadge, createDefinitions, createDownloadButton, createElement, createPanel, createTable, createTabs, createText } from "./dom.js";
+import { createBadge, createDefinitions, createDownloadButton, createElement, createPanel, createTable, createTabs } from "./dom.js";
 import { explainDecision, renderExplanation, renderHold, renderLateDissent } from "./explanation.js";
 import { formatDateTime, formatNumber, formatSentence } from "./format.js";
 import { findSuccessor, renderHistory } from "./history.js";
+import { listParticipants } from "./participants.js";
 import { renderProgress } from "./progress.js";
 import { getQueueLocation, openNextItem } from "./queue.js";
 import { renderClaim } from "./terms.js";
+import { createTextNodes } from "./text.js";
 
 /** An audit is several reads in a row, and each may take 8 s. */
 const auditTimeoutMilliseconds = 30_000;
@@ -69,7 +71,7 @@ const renderEvidence = (committee, page) => {
     const { evidence } = await fetchJSON("evidence", page.signal);
     content.replaceChildren(renderExclusions(evidence.filter((exclusion) => getCommittee(exclusion.certificate) === committee)));
     return true;
-  }, (message) => content.replaceChildren(createText(`${message} The console keeps trying.`)));
+  }, (message) => content.replaceChildren(...createTextNodes(`${message} The console keeps trying.`)));
   return createPanel("evidence", "Evidence", "behind this committee's exclusions", content);
 };
 
@@ -137,7 +139,7 @@ const loadAttempt = async (result, history, resolution, token, page) => {
   const review = [
     resolution && renderResolution(resolution), renderHold(decision, history, isOpen), lateDissent && renderLateDissent(lateDissent), renderExplanation(decision),
     isOpen && renderActions({
-      decision, history, claim: bundle?.claim, policy: bundle?.policy ?? policy, maxAttempts: policy.max_attempts, hasHolds: status.rules_version >= 3, token, page,
+      decision, history, claim: bundle?.claim, policy: bundle?.policy ?? policy, maxAttempts: policy.max_attempts, rulesVersion: status.rules_version, token, page,
       isPolicyPinned: Boolean(bundle) || decision.policy_digest === status.policy_digest, isDropped: isDropped || isBeforeHorizon,
     }),
   ].filter(Boolean);

@@ -40,14 +40,14 @@ const listFindings = (status, nodes) => status.replicas.flatMap(({ index, standi
   ].filter(Boolean).map((finding) => `Replica ${index} ${finding}.`);
 });
 
-/** @type {(status: CommitteeStatus, nodes: NodeHealth[]) => HTMLElement} */
-export const renderReplicas = (status, nodes) => createPanel("replicas", "Replicas", renderFaultBudget(status.fault_budget),
+/** @type {(status: CommitteeStatus, nodes: NodeHealth[][]) => HTMLElement} */
+export const renderReplicas = (status, nodes) => createPanel("replicas", nodes.length > 1 ? `Replicas of committee ${status.committee}` : "Replicas", renderFaultBudget(status.fault_budget),
   createElement("ol", { class: "replicas" }, status.replicas.map((replica) =>
     createElement("li", { class: getCondition(replica), title: replica.version ? `Version ${replica.version}` : undefined },
       createElement("div", {}, createElement("strong", {}, replica.index), createElement("bdi", { class: "muted" }, `${replica.family} · T ${replica.temperature}`)),
       createElement("div", { class: "condition" }, conditionLabels[getCondition(replica)]),
       createElement("div", { class: "muted" }, replica.standing === "excluded" ? "not scored" : `diverges ${Math.round(100 * replica.divergence)}%`)))),
-  createElement("ul", { class: "reasons muted" }, listFindings(status, nodes).map((finding) => createElement("li", {}, finding))));
+  createElement("ul", { class: "reasons muted" }, listFindings(status, nodes[status.committee]).map((finding) => createElement("li", {}, finding))));
 
 /** @type {(status: CommitteeStatus, samples: Sample[]) => HTMLElement} */
 export const renderFamilies = (status, samples) => createPanel("families", "Divergence by family",

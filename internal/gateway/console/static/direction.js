@@ -1,18 +1,23 @@
 // The writing direction of narratives, notes and replies.
 
 import { createElement } from "./dom.js";
-
-const rightToLeftLetter = /[\p{sc=Arabic}\p{sc=Hebrew}\p{sc=Syriac}\p{sc=Thaana}\p{sc=Nko}\p{sc=Adlam}]/u;
+import { rightToLeftCharacter } from "./text.js";
 
 /**
  * dir="auto" looks at the first letter only, and so reverses an Arabic sentence that starts with "BMW".
  * Latin names in right-to-left text are more common than the reverse, hence the threshold of a third.
- * @type {(line: string) => "ltr" | "rtl" | undefined}
+ * A left-to-right label with a wholly right-to-left value is a left-to-right line, as is a line without words.
+ * @type {(line: string) => "ltr" | "rtl"}
  */
 const estimateDirection = (line) => {
-  const words = line.match(/\p{L}[\p{L}\p{M}]*/gu);
-  if (!words) return undefined;
-  return 3 * words.filter((word) => rightToLeftLetter.test(word)).length >= words.length ? "rtl" : "ltr";
+  /** @type {(text: string) => number} */
+  const computeRightToLeftShare = (text) => {
+    const words = text.match(/\p{L}[\p{L}\p{M}]*/gu);
+    return words ? words.filter((word) => rightToLeftCharacter.test(word)).length / words.length : 0;
+  };
+  const label = /^[^:]*\p{L}:/u.exec(line)?.[0];
+  if (label && computeRightToLeftShare(label) === 0 && computeRightToLeftShare(line.slice(label.length)) === 1) return "ltr";
+  return computeRightToLeftShare(line) >= 1 / 3 ? "rtl" : "ltr";
 };
 
 /**
@@ -24,7 +29,7 @@ export const renderParagraphs = (text) => {
   const runs = [];
   for (const line of text.split(/(?<=\n)/)) {
     const last = runs.at(-1);
-    const direction = estimateDirection(line) ?? last?.direction ?? "ltr";
+    const direction = estimateDirection(line);
     if (last?.direction === direction) last.text += line;
     else runs.push({ direction, text: line });
   }

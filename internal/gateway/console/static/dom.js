@@ -1,21 +1,8 @@
 // Element construction. Strings only ever become text nodes or attribute values.
 
+import { createTextNodes, escapeControls } from "./text.js";
+
 /** @typedef {Record<string, string | number | boolean | undefined | (() => void)>} Attributes */
-
-/**
- * Matches the characters that are invisible or reorder their neighbors. It omits line breaks, tabs, the soft
- * hyphen and the two joiners, which ordinary spelling needs and which have no direction.
- */
-const controlCharacter = /(?![\t\n\r\u00AD\u200C\u200D])[\p{Cc}\p{Cf}\p{Zl}\p{Zp}]/gu;
-
-/** @type {(text: string) => string} */
-const escapeControls = (text) => text.replace(controlCharacter, (character) => `[U+${character.codePointAt(0)?.toString(16).toUpperCase().padStart(4, "0")}]`);
-
-/**
- * Every text node comes from here, so that no control character of a user's text takes effect.
- * @type {(text: string) => Text}
- */
-export const createText = (text) => new Text(escapeControls(text));
 
 /**
  * @template {Element} T
@@ -32,7 +19,7 @@ function populateElement(element, attributes, children) {
   for (const child of children) {
     if (Array.isArray(child)) populateElement(element, {}, child);
     else if (child instanceof Node) element.append(child);
-    else if (child || child === 0) element.append(createText(String(child)));
+    else if (child || child === 0) populateElement(element, {}, element instanceof SVGElement ? [new Text(escapeControls(String(child)))] : createTextNodes(String(child)));
   }
   return element;
 }

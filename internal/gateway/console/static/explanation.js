@@ -28,7 +28,7 @@ export const disputeExplanations = {
 export const explainDecision = (decision) => ({
   semantic_commit: `${decision.supporters?.length} replicas agree on the verdict, the amount and the reason codes.`,
   verdict_commit: decision.verdict === "deny"
-    ? "The replicas agree on the denial, for different reasons." : "The replicas agree on the approval, and a person sets the amount.",
+    ? "The replicas agree on the denial, for different reasons." : "The replicas agree on the approval, and a person decides what to pay.",
   abort: abortExplanations[decision.abort_reason ?? ""],
 })[decision.outcome];
 

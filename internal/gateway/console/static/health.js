@@ -3,17 +3,33 @@
 import { conditionLabels, getCondition } from "./committee.js";
 import { formatSentence } from "./format.js";
 
-/** @type {(activity: Activity) => {tone: string, text: string}} */
-export const assessHealth = ({ committees, nodes, not_ready_reason: notReadyReason, error }) => {
-  if (notReadyReason) return { tone: "danger", text: `Not deciding claims. ${formatSentence(notReadyReason)}` };
-  if (error || committees.length === 0) return { tone: "warning", text: "The nodes respond, but the gateway has no current status. The figures may be out of date." };
-  const conditions = committees.flatMap((status) => status.replicas.map(getCondition));
-  const findings = [...Map.groupBy(conditions.filter((condition) => condition !== "active"), (condition) => conditionLabels[condition])]
+/**
+ * Returns undefined if the committee is healthy.
+ * @type {(status: CommitteeStatus, nodes: NodeHealth[][]) => string | undefined}
+ */
+const describeDegradation = ({ committee, replicas, fault_budget: { remaining } }, nodes) => {
+  const findings = [...Map.groupBy(replicas.map(getCondition).filter((condition) => condition !== "active"), (condition) => conditionLabels[condition])]
     .map(([label, members]) => `${members.length} ${label.toLowerCase()}`);
-  const rebuildingCount = nodes.flat().filter((node) => node.shard_rebuild_progress !== undefined).length;
+  const rebuildingCount = nodes[committee].filter((node) => node.shard_rebuild_progress !== undefined).length;
   if (rebuildingCount > 0) findings.push(`${rebuildingCount} rebuilding rationale shards`);
-  if (findings.length === 0) return { tone: "active", text: `Healthy. All ${conditions.length} replicas are active.` };
-  const remaining = Math.min(...committees.map((status) => status.fault_budget.remaining));
+  if (findings.length === 0) return undefined;
   const margin = remaining < 0 ? "The fault budget is exceeded, so claims may abort." : `${remaining || "No"} more can fail.`;
-  return { tone: remaining > 0 ? "warning" : "danger", text: `Degraded. Of ${conditions.length} replicas: ${findings.join(", ")}. ${margin}` };
+  return `Of ${replicas.length} replicas${nodes.length > 1 ? ` in committee ${committee}` : ""}: ${findings.join(", ")}. ${margin}`;
+};
+
+/**
+ * Returns the degraded committees, in ascending order of their remaining fault budget.
+ * @type {(activity: Activity) => CommitteeStatus[]}
+ */
+export const listDegradedCommittees = ({ committees, nodes }) =>
+  committees.filter((status) => describeDegradation(status, nodes)).sort((first, second) => first.fault_budget.remaining - second.fault_budget.remaining);
+
+/** @type {(activity: Activity) => {tone: string, text: string}} */
+export const assessHealth = (activity) => {
+  const { committees, nodes, not_ready_reason: notReadyReason, error } = activity;
+  if (notReadyReason) return { tone: "danger", text: `Not deciding claims${nodes.length > 1 ? " in at least one committee" : ""}. ${formatSentence(notReadyReason)}` };
+  if (error || committees.length === 0) return { tone: "warning", text: "The nodes respond, but the gateway has no current status. The figures may be out of date." };
+  const degraded = listDegradedCommittees(activity);
+  if (degraded.length === 0) return { tone: "active", text: `Healthy. All ${nodes.flat().length} replicas are active.` };
+  return { tone: degraded[0].fault_budget.remaining > 0 ? "warning" : "danger", text: `Degraded. ${degraded.map((status) => describeDegradation(status, nodes)).join(" ")}` };
 };

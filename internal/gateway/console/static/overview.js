@@ -6,6 +6,7 @@ import { renderDecisionTable } from "./decisions.js";
 import { createElement, createLegend, createPanel, createTabs } from "./dom.js";
 import { renderEventTable } from "./events.js";
 import { formatDuration, formatIdentifier, formatNumber, formatPercent } from "./format.js";
+import { listDegradedCommittees } from "./health.js";
 
 /** @type {Outcome[]} */
 const outcomes = ["semantic_commit", "verdict_commit", "abort"];
@@ -53,16 +54,23 @@ const renderTraffic = (samples) => createElement("div", { class: "columns two" }
       { style: "accent", getValue: (sample) => sample.latency?.p99_ms },
     ], { width: 620, height: 140, minimumTop: 10, formatValue: formatDuration })));
 
-/** @type {(activity: Activity, committee: number) => HTMLElement} */
-export const renderOverviewPage = (activity, committee) => {
+/**
+ * Without selectedCommittee, the page shows the committee in the worst condition.
+ * @type {(activity: Activity, selectedCommittee?: number) => HTMLElement}
+ */
+export const renderOverviewPage = (activity, selectedCommittee) => {
+  const degraded = listDegradedCommittees(activity);
+  const committee = selectedCommittee ?? degraded.at(0)?.committee ?? 0;
   const status = activity.committees[committee];
   const events = activity.events.filter((event) => event.committee === committee).slice(0, visibleRowCount);
   return createElement("div", { class: "page" },
     status?.simulated && createElement("p", { class: "banner warning" }, "This cluster runs simulated models. Its decisions authorize no payment."),
+    activity.error && createElement("p", { id: "outdated-figures", class: "banner warning" }, "The figures and lists below are updated only while the gateway can read every committee."),
     renderFigures(activity),
     renderTraffic(activity.samples),
-    activity.committees.length > 1 && createTabs(activity.committees.map((_, index) => [`Committee ${index}`, `#/committees/${index}`, index === committee])),
-    status && [renderReplicas(status, activity.nodes[committee]), renderFamilies(status, activity.samples)],
+    activity.committees.length > 1 && createTabs(activity.committees.map((other, index) =>
+      [`Committee ${index}${degraded.includes(other) ? " (degraded)" : ""}`, `#/committees/${index}`, index === committee])),
+    status && [renderReplicas(status, activity.nodes), renderFamilies(status, activity.samples)],
     createElement("div", { class: "columns two" },
       createPanel("decisions", "Newest decisions", "", renderDecisionTable(activity.decisions.slice(0, visibleRowCount), activity)),
       createPanel("events", "Certified events",

@@ -2,10 +2,11 @@
 
 import { fetchJSON } from "./api.js";
 import { summarizeDecision } from "./decisions.js";
-import { createElement, createText } from "./dom.js";
+import { createElement } from "./dom.js";
 import { formatCents, formatDateTime } from "./format.js";
 import { listRecords, renderHistory } from "./history.js";
 import { patchChildren, waitForClick } from "./patch.js";
+import { createTextNodes } from "./text.js";
 
 /** @type {(record: HistoryRecord) => string} */
 const describeRecord = (record) => {
@@ -41,7 +42,7 @@ export const fetchProgress = async (claimID, seenSequence, signal, cachedHistory
 const markPageOutdated = (newHistory, query) => {
   for (const element of document.querySelectorAll("[data-current]")) {
     element.removeAttribute("data-current");
-    element.prepend(createText("Outdated: "));
+    element.prepend(...createTextNodes("Outdated: "));
   }
   const panel = document.querySelector("#history");
   if (panel) patchChildren(panel, [...renderHistory(newHistory, query).childNodes]);
@@ -62,9 +63,9 @@ export const renderProgress = (claimID, history, token, page) => {
     await waitForClick();
     page.signal.throwIfAborted();
     if (newHistory) markPageOutdated(newHistory, page.query);
-    if (conflict) patchChildren(banner, [createText(`${conflict} `), reloadButton]);
-    else patchChildren(banner, leasedBy && leasedBy !== token.name ? [createText(`${leasedBy} is working on this claim.`)] : []);
+    if (conflict) patchChildren(banner, [...createTextNodes(`${conflict} `), reloadButton]);
+    else patchChildren(banner, leasedBy && leasedBy !== token.name ? createTextNodes(`${leasedBy} is working on this claim.`) : []);
     return false;
-  }, (message) => patchChildren(banner, [createText(`${message} This page may be out of date.`)]));
+  }, (message) => patchChildren(banner, createTextNodes(`${message} This page may be out of date.`)));
   return banner;
 };

@@ -38,7 +38,7 @@ const leaseNextItem = async ({ query: { cause, skipped }, signal }, currentID, h
   try {
     for (;;) {
       /** @type {QueueItem & {cursor: string}} */
-      const item = await fetchJSON(addQuery("queue/next", { cause, after: skipped }), signal, { body: {} });
+      const item = await fetchJSON(addQuery("queue/next", { cause, after: skipped, partial: "true" }), signal, { body: {} });
       if (item.claim_id !== currentID) return { target: getClaimLocation(item.claim_id, { cause, skipped }) };
       skipped = item.cursor;
     }
@@ -84,13 +84,16 @@ const renderItemCells = ({ claim_id: claimID, cause, record, suggested_cents: su
 export const loadQueuePage = async (page) => {
   const { cause = "", after } = page.query;
   /** @type {[QueuePage, Token]} */
-  const [{ items, total, cursor }, token] = await Promise.all([
-    fetchJSON(addQuery("queue", { cause, after, limit: pageSize, progress: "true" }), page.signal), fetchJSON("token", page.signal),
+  const [{ items, total, cursor, missing_committees: missingCommittees }, token] = await Promise.all([
+    fetchJSON(addQuery("queue", { cause, after, limit: pageSize, progress: "true", partial: "true" }), page.signal), fetchJSON("token", page.signal),
   ]);
   const [ownLocation, nextLocation] = [getQueueLocation({ cause, after }), getQueueLocation({ cause, after: cursor })];
   const hasNextPage = items.length === pageSize && total > pageSize;
   if (hasNextPage) previousLocations.set(nextLocation, ownLocation);
-  return createElement("div", { class: "page" }, createPanel("queue", "Review queue", `${formatNumber(total)} waiting, oldest first`,
+  const scope = missingCommittees ? " in the available committees" : "";
+  return createElement("div", { class: "page" }, createPanel("queue", "Review queue", `${formatNumber(total)} waiting${scope}, oldest first`,
+    missingCommittees && createElement("p", { id: "partial-queue", class: "banner warning" }, "This list is incomplete.",
+      missingCommittees.map((committee) => ` Committee ${committee} has no quorum, so its claims are missing.`)),
     token.scopes.includes("resolve") && total > 0 && createElement("div", { id: "queue-actions", class: "toolbar" },
       createElement("button", { id: "take-next", class: "primary", type: "button", click: () => openNextItem(page) }, "Take next"),
       createElement("span", { class: "muted" }, "Opens the oldest claim that nobody else is working on.")),
@@ -98,7 +101,7 @@ export const loadQueuePage = async (page) => {
     items.some((item) => item.predates_migration) && createElement("p", { class: "banner warning" },
       "A claim from before the upgrade may already have been settled outside Quorate. Check that before you resolve or retry it."),
     createTable(["Since", "Claim", "Claimed", "Cause", "Detail"], items.map((item) => renderItemCells(item, { cause, after })),
-      after ? "This is the end of the queue." : "No claim is waiting for a person.", items.map((item) => `${item.claim_id} ${item.sequence}`)),
+      after ? `This is the end of the queue${scope}.` : `No claim is waiting for a person${scope}.`, items.map((item) => `${item.claim_id} ${item.sequence}`)),
     createElement("div", { id: "pager", class: "toolbar" },
       after && createElement("a", { id: "first-page", href: getQueueLocation({ cause }) }, "First page"),
       previousLocations.has(ownLocation) && createElement("a", { id: "previous-page", href: previousLocations.get(ownLocation) }, "Previous page"),

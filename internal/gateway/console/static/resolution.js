@@ -44,16 +44,17 @@ const renderPayout = (context) => {
 
 /** @type {(context: ActionContext) => Child} */
 export const renderResolutionFields = (context) => {
-  const { decision, history, policy, isPolicyPinned, isDropped, hasHolds } = context;
+  const { decision, history, policy, isPolicyPinned, isDropped, rulesVersion } = context;
   const totalCents = computeTotalCents(history);
   const [totalText, proposedCents] = [formatCents(totalCents), getProposedCents(decision)];
   const isDisputed = decision.hold || history.queue_cause === "late_dissent";
   // The checker needs the dropped claim unless the record has all of its inputs.
   const needsClaim = isDropped && (!decision.terms || (isPolicyPinned && Boolean(policy.facts?.length)));
   const mayNeedClaim = needsClaim || (isDropped && !isPolicyPinned);
-  const canKeep = hasHolds && (mayNeedClaim || isDisputed || totalCents > 0 || history.resolutions.length > 0);
-  // An undisputed verdict commit keeps its verdict.
-  const verdicts = needsClaim ? [] : decision.verdict && !isDisputed ? [decision.verdict] : ["approve", "deny"];
+  // Before rules version 5, an own answer cannot deny an undisputed verdict commit. Keeping the total then pays nothing more.
+  const canDeny = rulesVersion >= 5 || !decision.verdict || isDisputed;
+  const canKeep = rulesVersion >= 3 && (!canDeny || mayNeedClaim || isDisputed || totalCents > 0 || history.resolutions.length > 0);
+  const verdicts = needsClaim ? [] : canDeny ? ["approve", "deny"] : ["approve"];
   /** @type {Record<string, string>} */
   const verdictLabels = canKeep ? { approve: "Approve another total", deny: "Deny the whole claim" } : { approve: "Approve", deny: "Deny" };
   return [

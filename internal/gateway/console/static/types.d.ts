@@ -35,8 +35,11 @@ interface QueueItem extends Progress {
   claim_id: string; sequence: number; cause: string; suggested_cents?: number; predates_migration?: boolean; record: Decision | LateDissent;
 }
 interface Token { name: string; scopes: string[]; max_payout_cents?: number }
-interface QueuePage { items: QueueItem[]; total: number; cursor: string }
-interface Policy { max_attempts: number; facts?: object[]; codes: { code: string; verdict?: string; informational?: boolean; description?: string }[] }
+interface QueuePage { items: QueueItem[]; total: number; cursor: string; missing_committees?: number[] }
+interface Policy {
+  max_attempts: number; tolerance: { minimum_cents?: number; basis_points?: number }; facts?: object[];
+  codes: { code: string; verdict?: string; informational?: boolean; description?: string }[];
+}
 interface ExclusionEvent { record: { replica: number; evidence: { kind: string } }; certificate: Certificate }
 
 interface ReplicaStatus {
@@ -82,7 +85,7 @@ interface AuditBundle { claim: Claim; policy: Policy; votes: AuditVote[]; second
 /** One replica's part in one decision. Its vote is the one of its ballots that holds its last answer. */
 interface Participant {
   replica: ReplicaStatus; ballots: AuditVote[]; vote?: AuditVote;
-  role: "supporter" | "dissenter" | "voter" | "late" | "abstained" | "silent" | "excluded";
+  role: "supporter" | "dissenter" | "minority" | "voter" | "late" | "abstained" | "silent" | "excluded";
 }
 
 /** The parameters after "?" in a location. */
@@ -98,7 +101,7 @@ interface PageContext {
 }
 /** The newest decision of a history that needs a person. claim is absent without an audit bundle. */
 interface ActionContext {
-  decision: Decision; history: ClaimHistory; claim?: Claim; policy: Policy; maxAttempts: number; hasHolds: boolean; token: Token; page: PageContext;
+  decision: Decision; history: ClaimHistory; claim?: Claim; policy: Policy; maxAttempts: number; rulesVersion: number; token: Token; page: PageContext;
   /** If false, policy is the current one, and the decision pinned another that is unavailable. */
   isPolicyPinned: boolean;
   /** True if retention dropped the claim. */

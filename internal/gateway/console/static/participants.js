@@ -1,0 +1,55 @@
+// Each replica's role in one decision.
+
+import { getProposedCents } from "./history.js";
+
+/**
+ * Returns the first of the largest groups of votes that agree under tolerance, as the decision rule forms them.
+ * @type {(votes: AuditVote[], tolerance: Policy["tolerance"]) => AuditVote[]}
+ */
+const findLargestAgreement = (votes, { minimum_cents: minimumCents = 0, basis_points: basisPoints = 0 }) => votes
+  .map(({ answer }) => answer).sort((first, second) => first.payout_cents - second.payout_cents)
+  .map((lowest) => votes.filter(({ answer }) => answer.verdict === lowest.verdict && String(answer.reason_codes) === String(lowest.reason_codes)
+    && answer.payout_cents >= lowest.payout_cents
+    && answer.payout_cents - lowest.payout_cents <= Math.max(minimumCents, lowest.payout_cents * basisPoints / 10_000)))
+  .reduce((largest, group) => group.length > largest.length ? group : largest, []);
+
+/**
+ * An abort has no supporters, and those of an approving verdict commit agree on no amount. Their roles
+ * therefore depend on the answer that most of them share, if there is one.
+ * @type {(participants: Participant[], policy: Policy) => Participant[]}
+ */
+const markMinority = (participants, { tolerance }) => {
+  const votes = participants.flatMap(({ vote, role }) => vote && (role === "supporter" || role === "voter") ? [vote] : []);
+  const agreeing = findLargestAgreement(votes, tolerance);
+  return participants.map((participant) => {
+    if (!participant.vote || !votes.includes(participant.vote)) return participant;
+    if (2 * agreeing.length <= votes.length) return { ...participant, role: "voter" };
+    return agreeing.includes(participant.vote) ? participant : { ...participant, role: "minority" };
+  });
+};
+
+/** @type {(participant: Participant) => boolean} */
+export const isDiffering = ({ role }) => role === "dissenter" || role === "minority";
+
+/** @type {(bundle: AuditBundle, replica: ReplicaStatus) => Participant} */
+const buildParticipant = ({ votes, second_votes: secondVotes = [], inputs, result: { decision } }, replica) => {
+  const ballots = [...votes, ...secondVotes].filter((ballot) => ballot.replica === replica.index);
+  // A second ballot that abstains or is late replaces nothing.
+  const vote = ballots.findLast((ballot) => !ballot.late && ballot.answer.verdict !== "abstain") ?? ballots.at(0);
+  /** @type {() => Participant["role"]} */
+  const findRole = () => {
+    if (inputs.standings[replica.index] === "excluded") return "excluded";
+    if (!vote) return "silent";
+    if (vote.answer.verdict === "abstain") return "abstained";
+    if (vote.late) return "late";
+    if (decision.outcome === "abort") return "voter";
+    return decision.supporters?.includes(replica.index) ? "supporter" : "dissenter";
+  };
+  return { replica, ballots, vote, role: findRole() };
+};
+
+/** @type {(bundle: AuditBundle, replicas: ReplicaStatus[]) => Participant[]} */
+export const listParticipants = (bundle, replicas) => {
+  const participants = replicas.map((replica) => buildParticipant(bundle, replica));
+  return getProposedCents(bundle.result.decision) === undefined ? markMinority(participants, bundle.policy) : participants;
+};
