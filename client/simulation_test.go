@@ -219,7 +219,7 @@ func (s *simulation) runRounds(ctx context.Context, interval time.Duration) {
 			r.participant.AdvanceTimers(s.getTime(), voting.State{CanOrder: true, HostState: voting.HostState{
 				Room:               &r.UpdateAdmission(s.ledger, index).Report,
 				IsDispersalStalled: s.isDispersalStalled.Load(),
-				IsModelUnavailable: !state.IsAvailable, IsHoldingBallots: state.IsHoldingBallots, IsModelQueuing: state.IsQueuing,
+				IsModelUnavailable: !state.IsAvailable, IsBehind: state.IsHoldingBallots, IsModelQueuing: state.IsQueuing,
 			}})
 			report, watermark := r.participant.BuildReport(true)
 			drafts, r.items = append(drafts, block.Draft{Author: index, Items: append(r.items, report), Watermark: watermark}), nil

@@ -123,8 +123,6 @@ func (e *executor) Submit(item *wire.Item) error {
 
 func (e *executor) AddVote(vote *wire.Vote) { e.proposer.participant.AddVote(vote) }
 
-func (e *executor) AddFallbackVote(vote *wire.Vote) { e.proposer.participant.AddFallbackVote(vote) }
-
 func (e *executor) SetHostState(state replica.HostState) { e.host = state }
 
 func (e *executor) Decode(content *wire.PeerMessage) (replica.Inbound, bool) {

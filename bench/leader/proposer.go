@@ -49,7 +49,7 @@ type undeliveredBlock struct {
 func newProposer(config replica.Config, o *orderer, state *ledger.Ledger) *proposer {
 	p := &proposer{config: config, orderer: o, deliveredAt: make([]time.Duration, o.membership.GetSize())}
 	p.participant = voting.NewParticipant(voting.Config{
-		Self: o.self, Incarnation: config.Incarnation, Expiry: config.Expiry,
+		Self: o.self, Expiry: config.Expiry,
 		QueueItem: p.addVote, GetSilenceDuration: p.getSilenceDuration,
 		GetRounds: func() voting.Rounds { return voting.Rounds{Own: p.ownRound, Acknowledged: p.ownRound} },
 	}, state)

@@ -61,7 +61,7 @@ func (n *node) advanceAndPublish(outputs chan<- replica.Output) (replica.Output,
 		return output, err
 	}
 	// Every change of the waiting line has a receipt.
-	if len(output.Attempts)+len(output.Decided)+len(output.Closed)+len(output.Superseded)+len(output.Receipts) > 0 {
+	if len(output.Attempts)+len(output.Decided)+len(output.Closed)+len(output.Receipts) > 0 {
 		outputs <- output
 	}
 	return output, nil
@@ -78,8 +78,8 @@ func (n *node) dispatchOutputs(outputs <-chan replica.Output) {
 
 func (n *node) advanceExecutor() (replica.Output, *view, error) {
 	n.votesMutex.Lock()
-	votes, fallbackVotes := n.finishedVotes, n.fallbackVotes
-	n.finishedVotes, n.fallbackVotes = nil, nil
+	votes := n.finishedVotes
+	n.finishedVotes = nil
 	n.votesMutex.Unlock()
 
 	n.executor.mutex.Lock()
@@ -87,9 +87,6 @@ func (n *node) advanceExecutor() (replica.Output, *view, error) {
 	n.executor.drainInbox()
 	for _, vote := range votes {
 		n.replica.AddVote(vote)
-	}
-	for _, vote := range fallbackVotes {
-		n.replica.AddFallbackVote(vote)
 	}
 	hostState := n.getHostState()
 	hostState.WallClock = n.clock.filterReading(hostState.WallClock, n.getTime(), n.replica.GetLedger().GetTime())
@@ -155,11 +152,4 @@ func (n *node) deliverVote(vote *wire.Vote) {
 	if isFirst {
 		n.executor.requestAdvance()
 	}
-}
-
-// deliverFallbackVote requests no advance, because only a tick of the executor can release vote.
-func (n *node) deliverFallbackVote(vote *wire.Vote) {
-	n.votesMutex.Lock()
-	defer n.votesMutex.Unlock()
-	n.fallbackVotes = append(n.fallbackVotes, vote)
 }

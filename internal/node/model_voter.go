@@ -29,9 +29,9 @@ func newModelVoter(n *node, options Options) *modelVoter {
 		n.metrics.votes.WithLabelValues(reason)
 	}
 	v.Voter = voter.New(voter.Config{
-		Evaluator: applyHook(options.Hooks.WrapEvaluator, voter.Evaluator(v.evaluator)),
-		Disperser: applyHook(options.Hooks.WrapDisperser, voter.Disperser(n.rationales)),
-		Deliver:   n.deliverVote, DeliverFallback: n.deliverFallbackVote,
+		Evaluator:     applyHook(options.Hooks.WrapEvaluator, voter.Evaluator(v.evaluator)),
+		Disperser:     applyHook(options.Hooks.WrapDisperser, voter.Disperser(n.rationales)),
+		Deliver:       n.deliverVote,
 		RequestUpdate: n.executor.requestAdvance, Timeout: n.config.Expiry, GetModelState: v.getModelState,
 	})
 	return v

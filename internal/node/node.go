@@ -95,7 +95,6 @@ type node struct {
 
 	votesMutex    sync.Mutex
 	finishedVotes []*wire.Vote
-	fallbackVotes []*wire.Vote
 
 	mesh       *transport.Mesh
 	relay      *transport.Relay

@@ -19,7 +19,6 @@ type Replica interface {
 	GetStages() [replica.StageCount]replica.Stage
 	Submit(item *wire.Item) error
 	AddVote(vote *wire.Vote)
-	AddFallbackVote(vote *wire.Vote)
 	ExchangeHistory(report *wire.HistoryReport) (*wire.HistoryState, error)
 	ConfirmClient(clientKey []byte)
 	EndorseLoss(acceptance *checkpoint.LossAcceptance) []byte

@@ -130,7 +130,7 @@ func TestEverySignalOfTheHostReachesTheReplica(t *testing.T) {
 	c.StopNode(3)
 	isFailing.Store(true)
 	go submitClaim(16)
-	observed.waitForSignal(t, "IsHoldingBallots")
+	observed.waitForSignal(t, "IsBehind")
 	c.StopNode(2)
 	isFailing.Store(false)
 	for field := range reflect.TypeFor[replica.HostState]().Fields() {

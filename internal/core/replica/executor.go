@@ -62,7 +62,7 @@ func openExecutor(base stage, log kv.Store) (e *executor, err error) {
 	e.snapshots = &snapshotRetention{config: config.Consensus, store: e.store, ledger: e.ledger, epochs: e.epochs}
 	e.refunds = newRefundPolicy(config.Consensus.RefundFactor, e.ledger.GetLogSize())
 	e.voting = voting.NewParticipant(voting.Config{
-		Self: e.self, Incarnation: config.Incarnation, Expiry: config.Expiry,
+		Self: e.self, Expiry: config.Expiry,
 		QueueItem: func(item []byte) { e.work = append(e.work, ordererWork{vote: item}) },
 		GetRounds: func() voting.Rounds {
 			return voting.Rounds{Own: e.ordering.ownRound, Acknowledged: e.ordering.acknowledgedRound, AtCommit: e.roundAtCommit}

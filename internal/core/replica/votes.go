@@ -14,9 +14,6 @@ func (e *executor) SetHostState(state HostState) { e.hostState = state }
 // AddVote queues the ballot for an attempt from Output.Attempts; see voting.Participant.AddVote.
 func (e *executor) AddVote(vote *wire.Vote) { e.voting.AddVote(vote) }
 
-// AddFallbackVote takes a ballot whose rationale is not stored yet; see voting.Participant.AddFallbackVote.
-func (e *executor) AddFallbackVote(vote *wire.Vote) { e.voting.AddFallbackVote(vote) }
-
 func (e *executor) advanceTimers() {
 	e.voting.AdvanceTimers(e.now, voting.State{
 		HostState: e.hostState, CanOrder: e.isVoting && e.isOrderingLive(), IsCertificationStalled: e.forkDetector.certificationProgress.isStalled,

@@ -12,24 +12,13 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-// Every vote enters a block through AddVote or RequeueVote, and both consult Participant.ballots. An
+// Every vote enters a block through queueVote, which consults Participant.ballots. An
 // incarnation therefore never signs two different votes of one subject and ordinal, which would be evidence.
 
-// abstentionStateLost is the reason given for a second ballot whose first is of an earlier incarnation.
-const abstentionStateLost = "state_lost"
+// abstentionDeclined is the reason of every second ballot, which only rules before version 4 ask for.
+const abstentionDeclined = "revote_declined"
 
-// ownBallots holds this incarnation's first and second ballot on one subject.
-type ownBallots struct {
-	first, second ownBallot
-	// fallbackVote is the last argument of AddFallbackVote. With isFallbackCast, it has become the first ballot.
-	fallbackVote   *wire.Vote
-	isFallbackCast bool
-	// fallbackTime is the host's time of the first AddFallbackVote.
-	fallbackTime time.Duration
-	// omittedDuration is that of the Participant at the first request.
-	omittedDuration time.Duration
-}
-
+// ownBallot is this incarnation's first ballot on one subject.
 type ownBallot struct {
 	// request is the attempt, without its claim, while the host owes the ballot.
 	request        *ledger.Attempt
@@ -37,44 +26,38 @@ type ownBallot struct {
 	admissionIndex uint64
 	// isAwaitingClaim holds while the host lacks the request, because a snapshot has skipped the claim.
 	isAwaitingClaim bool
-	// item is the encoded vote, once there is one.
-	item []byte
+	// item is the encoded vote, once there is one, and secondItem that of a second ballot.
+	item, secondItem []byte
 }
 
-func (b *ownBallots) isRequested() bool {
-	return b != nil && (b.first.request != nil || b.second.request != nil)
-}
+func (b *ownBallot) isRequested() bool { return b != nil && b.request != nil }
 
-func (b *ownBallots) getBallot(ordinal uint32) *ownBallot {
-	if ordinal == decision.SecondOrdinal {
-		return &b.second
+func (p *Participant) getOrAddBallot(subject claim.Digest) *ownBallot {
+	ballot := p.ballots[subject]
+	if ballot == nil {
+		ballot = &ownBallot{}
+		p.ballots[subject] = ballot
 	}
-	return &b.first
-}
-
-func (p *Participant) getOrAddBallots(subject claim.Digest) *ownBallots {
-	ballots := p.ballots[subject]
-	if ballots == nil {
-		ballots = &ownBallots{omittedDuration: p.omittedDuration}
-		p.ballots[subject] = ballots
-	}
-	return ballots
+	return ballot
 }
 
 // AddVote queues the ballot for an attempt from Requests.Attempts, and sets the fields of vote that the
 // attempt determines. It ignores a ballot that is not requested, or no longer is.
 func (p *Participant) AddVote(vote *wire.Vote) {
-	ballots := p.ballots[claim.Digest(vote.Subject)]
-	if ballots == nil || ballots.getBallot(vote.Ordinal).request == nil {
+	ballot := p.ballots[claim.Digest(vote.Subject)]
+	if !ballot.isRequested() {
 		return
 	}
-	ballot := ballots.getBallot(vote.Ordinal)
-	vote.Ordinal, vote.RulesVersion, vote.FirstBallotDigest = ballot.request.Ordinal, ballot.request.RulesVersion, ballot.request.FirstBallotDigest
+	vote.Ordinal, vote.RulesVersion = decision.FirstOrdinal, ballot.request.RulesVersion
 	// An abstention after a timeout says nothing about the time that an answer takes.
 	if vote.Verdict != uint32(claim.NoVerdict) {
 		p.answers.addAnswer(ballot.admissionIndex, p.clock.elapsed-ballot.requestedAt, ballot.request.Policy.GetAnswerWindow())
 	}
-	p.queueVote(ballot, wire.Encode(&wire.Item{Kind: &wire.Item_Vote{Vote: vote}}))
+	p.queueVote(vote, encodeVote(vote))
+}
+
+func encodeVote(vote *wire.Vote) []byte {
+	return wire.Encode(&wire.Item{Kind: &wire.Item_Vote{Vote: vote}})
 }
 
 // RequeueVote queues a vote from an undelivered block of this or an earlier incarnation.
@@ -82,48 +65,55 @@ func (p *Participant) RequeueVote(vote *wire.Vote, item []byte) {
 	if len(vote.GetSubject()) != len(claim.Digest{}) || vote.Ordinal == 0 {
 		return
 	}
-	subject := claim.Digest(vote.Subject)
-	if p.ledger.GetNeededOrdinal(subject, p.config.Self) != vote.Ordinal {
-		return
-	}
-	if ballot := p.getOrAddBallots(subject).getBallot(vote.Ordinal); ballot.item == nil || bytes.Equal(ballot.item, item) {
-		p.queueVote(ballot, item)
+	if p.ledger.GetNeededOrdinal(claim.Digest(vote.Subject), p.config.Self) == vote.Ordinal {
+		p.queueVote(vote, item)
 	}
 }
 
-func (p *Participant) queueVote(ballot *ownBallot, item []byte) {
-	ballot.request, ballot.item = nil, item
-	p.config.QueueItem(item)
+// queueVote queues item, which encodes vote, unless this incarnation has another vote of that subject and ordinal.
+func (p *Participant) queueVote(vote *wire.Vote, item []byte) {
+	ballot := p.getOrAddBallot(claim.Digest(vote.Subject))
+	ownItem := &ballot.item
+	if vote.Ordinal == decision.SecondOrdinal {
+		ownItem = &ballot.secondItem
+	}
+	if *ownItem == nil || bytes.Equal(*ownItem, item) {
+		ballot.request, *ownItem = nil, item
+		p.config.QueueItem(item)
+	}
 }
 
 // requestBallot asks the host for the ballot that attempt needs, at most once. A replica that has lost
 // its data asks again, because the ledger counts one ballot of an ordinal, and a conflict between two
-// incarnations is no evidence. It declines a second ballot if the first is of an earlier incarnation.
+// incarnations is no evidence. It declines a second ballot, so that the first stands and the tally does not wait.
 func (p *Participant) requestBallot(attempt *ledger.Attempt, requests *Requests) {
 	if p.ledger.GetNeededOrdinal(attempt.Subject, p.config.Self) != attempt.Ordinal {
 		return
 	}
-	ballots := p.getOrAddBallots(attempt.Subject)
-	ballot := ballots.getBallot(attempt.Ordinal)
+	if attempt.Ordinal == decision.SecondOrdinal {
+		vote := &wire.Vote{
+			Subject: attempt.Subject[:], Ordinal: attempt.Ordinal, RulesVersion: attempt.RulesVersion,
+			FirstBallotDigest: attempt.FirstBallotDigest, AbstentionReason: abstentionDeclined,
+		}
+		p.queueVote(vote, encodeVote(vote))
+		return
+	}
+	ballot := p.getOrAddBallot(attempt.Subject)
 	if ballot.request != nil && !ballot.isAwaitingClaim || ballot.item != nil {
 		return
 	}
-	isSecond := attempt.Ordinal == decision.SecondOrdinal
-	if !isSecond && ballot.request == nil {
+	if ballot.request == nil {
 		p.answers.requests = append(p.answers.requests, ballot)
 	}
 	request := *attempt
 	request.Claim, ballot.admissionIndex = nil, attempt.AdmissionIndex
 	ballot.request, ballot.requestedAt, ballot.isAwaitingClaim = &request, p.clock.elapsed, attempt.Claim == nil
-	switch {
-	case isSecond && attempt.FirstBallotIncarnation != p.config.Incarnation:
-		p.AddVote(&wire.Vote{Subject: attempt.Subject[:], Ordinal: attempt.Ordinal, AbstentionReason: abstentionStateLost})
-	case ballot.isAwaitingClaim:
+	if ballot.isAwaitingClaim {
 		p.isAwaitingClaims = true
-	default:
-		requests.Attempts = append(requests.Attempts, attempt)
-		p.room.requestCount++
+		return
 	}
+	requests.Attempts = append(requests.Attempts, attempt)
+	p.room.requestCount++
 }
 
 // IsAwaitingClaims reports whether a ballot cannot be requested until the archive has its claim.
@@ -134,8 +124,7 @@ func (p *Participant) IsAwaitingClaims() bool { return p.isAwaitingClaims }
 func (p *Participant) ApplyEffects(effects ledger.Effects, isReady bool) (Requests, error) {
 	requests := Requests{Returned: effects.Returned, Closed: slices.Clone(effects.Replaced)}
 	for _, subject := range effects.Decided {
-		if ballots := p.ballots[subject]; ballots.isRequested() {
-			ballots.second.request = nil
+		if p.ballots[subject].isRequested() {
 			requests.Decided = append(requests.Decided, subject)
 		}
 	}
@@ -165,11 +154,9 @@ func (p *Participant) ApplyEffects(effects ledger.Effects, isReady bool) (Reques
 }
 
 func (p *Participant) closeSubject(subject claim.Digest, requests *Requests) {
-	if ballots := p.ballots[subject]; ballots.isRequested() {
-		ballots.first.request = nil
+	if ballot := p.ballots[subject]; ballot.isRequested() {
+		ballot.request = nil
 		requests.Closed = append(requests.Closed, subject)
-	} else if ballots != nil && ballots.isFallbackCast {
-		requests.Superseded = append(requests.Superseded, subject)
 	}
 	delete(p.ballots, subject)
 }

@@ -4,7 +4,7 @@
 //
 // It maintains these invariants:
 //
-//   - An incarnation signs at most one vote for each subject and ordinal.
+//   - An incarnation signs at most one vote for each subject and ordinal. A second ballot is always an abstention.
 //   - A timer counts only the time during which this replica's own vote could have been ordered.
 //   - A report ends an attempt's answer window only after a whole window without an interruption, and
 //     only after every finished vote of the replica is in a block.

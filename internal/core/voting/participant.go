@@ -5,13 +5,11 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/ledger"
-	"github.com/lorvane/quorate/internal/protocol/replicaset"
 )
 
 // Config is fixed for the lifetime of a Participant.
 type Config struct {
-	Self        int
-	Incarnation uint64
+	Self int
 	// Expiry is the time on the voting clock for which an attempt may wait for a quorum of answers.
 	Expiry time.Duration
 	// QueueItem adds an encoded vote to the items of the replica's next blocks.
@@ -27,11 +25,15 @@ type HostState struct {
 	// WallClock may be zero. The replica then does not contribute to the time of records.
 	WallClock       time.Time
 	SoftwareVersion string
-	// IsDispersalStalled and IsHoldingBallots stop the timers, because votes cannot be made in time.
-	IsDispersalStalled, IsHoldingBallots bool
+	// IsDispersalStalled stops the timers, because votes cannot be made in time.
+	IsDispersalStalled bool
+	// IsBehind is true while the host does not expect to vote promptly on a newly admitted claim, because
+	// undecided ballots queue behind its limits for longer than the answer window.
+	IsBehind bool
 	// IsModelQueuing keeps the windows of the queued claims open until the expiry. The window allows for
 	// the latency of the calls, and not for their wait for a slot.
-	IsModelQueuing     bool
+	IsModelQueuing bool
+	// IsModelUnavailable is true while the circuit breaker of the host's model endpoint is open.
 	IsModelUnavailable bool
 	// Room is nil if the host does not limit admissions. All hosts of a committee must then omit it.
 	Room *Room
@@ -53,10 +55,8 @@ type Requests struct {
 	Attempts []*ledger.Attempt
 	// ExpiryReduction is the most by which the wait in the line has shortened the expiry of any of Attempts.
 	ExpiryReduction time.Duration
-	// Decided lists the subjects that need no second ballot any more, and Closed those that need no ballot.
+	// Decided lists the subjects whose ballots are still owed at a lower priority, and Closed those that need no ballot.
 	Decided, Closed []claim.Digest
-	// Superseded lists the closed subjects whose first ballot was a fallback vote. The host still disperses their rationales.
-	Superseded []claim.Digest
 	// Waiting lists the claims that have joined the waiting line. The host may call its model for them, but
 	// they take no vote before they appear in Attempts. Returned lists those that have left without that.
 	Waiting  []*ledger.Attempt
@@ -70,25 +70,15 @@ type Participant struct {
 	state  State
 
 	// ballots has an entry for each open subject on which this incarnation has requested or signed a ballot.
-	ballots          map[claim.Digest]*ownBallots
+	ballots          map[claim.Digest]*ownBallot
 	answers          answerTracker
 	isAwaitingClaims bool
-	// fallbackSubjects lists the ballots with a fallbackVote, in the order of AddFallbackVote.
-	fallbackSubjects []claim.Digest
 
 	clock                    votingClock
 	revoteTimer, expiryTimer watermarkTimer
 	windowTimer              windowTimer
-	// heldDuration is the total time for which a model outage or a stall of dispersal has held the replica's ballots.
+	// heldDuration is the total time for which a stall of dispersal has held the replica's ballots.
 	heldDuration time.Duration
-	// peerHoldDuration is the total time on the voting clock for which more than f peers have held their ballots. The reported
-	// ages exclude it, so that a holder does not adopt it after a restart or a pause. The timers include it, because f holders may lie.
-	peerHoldDuration time.Duration
-	holdingPeers     replicaset.Set
-	// omittedDuration estimates the peerHoldDuration of the peers. It counts this replica's hold too, and runs while its clock does not.
-	omittedDuration time.Duration
-	// roundTime is the host's time of the last increase of ownRound, and interruptionTime the last at which the replica could not order.
-	roundTime, interruptionTime time.Duration
 	// ownRound is that of the last AdvanceTimers.
 	ownRound uint64
 	// silences holds the time on the voting clock since the last message of each peer.
@@ -103,7 +93,7 @@ type Participant struct {
 // NewParticipant returns a Participant that reads state and never changes it.
 func NewParticipant(config Config, state *ledger.Ledger) *Participant {
 	return &Participant{
-		config: config, ledger: state, ballots: map[claim.Digest]*ownBallots{},
+		config: config, ledger: state, ballots: map[claim.Digest]*ownBallot{},
 		silences: make([]time.Duration, state.GetMembership().GetSize()),
 	}
 }

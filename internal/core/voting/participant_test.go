@@ -71,7 +71,7 @@ func newFixtureWithRules(t *testing.T, rulesVersion uint32) *fixture {
 func (f *fixture) startIncarnation() {
 	f.incarnation++
 	f.Participant = voting.NewParticipant(voting.Config{
-		Incarnation: f.incarnation, Expiry: f.expiry,
+		Expiry:    f.expiry,
 		QueueItem: func(item []byte) { f.items = append(f.items, item) },
 		GetRounds: func() voting.Rounds { return voting.Rounds{Own: f.round, Acknowledged: f.round, AtCommit: f.round} },
 		GetSilenceDuration: func(peer int) time.Duration {
@@ -133,14 +133,15 @@ func newDenial(attempt *ledger.Attempt, code string) *wire.Vote {
 	}
 }
 
-// startRevote leaves replica 0 outside the leading form, and returns the request for its second ballot.
+// startRevote leaves replica 0 outside the leading form, so that the ledger asks for its second ballot.
 func (f *fixture) startRevote() *ledger.Attempt {
 	attempt := f.admitClaim()
 	f.AddVote(newDenial(attempt, "EXCLUDED_PERIL"))
 	f.executeItem(0, f.items[0])
 	item := wire.Encode(&wire.Item{Kind: &wire.Item_Vote{Vote: newDenial(attempt, "SUSPECTED_FRAUD")}})
 	f.executeItem(1, item)
-	return f.executeItem(2, item).Attempts[0]
+	require.Empty(f.t, f.executeItem(2, item).Attempts)
+	return attempt
 }
 
 func (f *fixture) answerAfter(attempt *ledger.Attempt, delay time.Duration) {
@@ -224,7 +225,6 @@ func TestInterruptionStopsTheTimersAndRestartsTheWindow(t *testing.T) {
 	for name, interrupt := range map[string]func(*fixture){
 		"ordering":  func(f *fixture) { f.state.CanOrder = false; f.advanceTime(time.Minute) },
 		"dispersal": func(f *fixture) { f.state.IsDispersalStalled = true; f.advanceTime(time.Minute) },
-		"outage":    func(f *fixture) { f.state.IsHoldingBallots = true; f.advanceTime(time.Minute) },
 		"pause":     func(f *fixture) { f.now += time.Minute; f.advanceTime(tick) },
 	} {
 		f := newFixture(t)
@@ -330,22 +330,22 @@ func (f *fixture) reportUnreachablePeer() {
 	}
 }
 
-func TestIncarnationSignsOneVoteOfEachOrdinal(t *testing.T) {
+func TestIncarnationSignsOneVoteAndDeclinesASecondBallot(t *testing.T) {
 	f := newFixture(t)
 	f.reportUnreachablePeer()
-	revote := f.startRevote()
-	for _, code := range []string{"SUSPECTED_FRAUD", "EXCLUDED_PERIL"} {
-		f.AddVote(newDenial(revote, code))
-		f.AddVote(&wire.Vote{Subject: revote.Subject[:], Ordinal: 1})
+	attempt := f.startRevote()
+	for _, attempt.Ordinal = range []uint32{1, 2} {
+		f.AddVote(newDenial(attempt, "SUSPECTED_FRAUD"))
+		f.RequeueVote(newDenial(attempt, "EXCLUDED_PERIL"), []byte("another item"))
 	}
-	f.RequeueVote(newDenial(revote, "EXCLUDED_PERIL"), []byte("another item"))
 	require.Len(t, f.items, 2)
 	second, firstDigest := f.decodeItem(f.items[1]).GetVote(), sha256.Sum256(f.items[0])
 	require.Equal(t, firstDigest[:], second.FirstBallotDigest)
+	require.Equal(t, "revote_declined", second.AbstentionReason)
 
 	f.RequeueVote(second, f.items[1])
 	f.executeItem(0, f.items[2])
-	require.EqualValues(t, 1, f.ledger.GetLogSize())
+	require.Zero(t, f.ledger.GetNeededOrdinal(attempt.Subject, 0))
 }
 
 func TestRestartedReplicaDeclinesASecondBallot(t *testing.T) {

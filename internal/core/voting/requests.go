@@ -5,6 +5,5 @@ package voting
 func (r *Requests) AddRequests(later Requests) {
 	r.Waiting, r.Attempts, r.Returned = append(r.Waiting, later.Waiting...), append(r.Attempts, later.Attempts...), append(r.Returned, later.Returned...)
 	r.Decided, r.Closed = append(r.Decided, later.Decided...), append(r.Closed, later.Closed...)
-	r.Superseded = append(r.Superseded, later.Superseded...)
 	r.ExpiryReduction = max(r.ExpiryReduction, later.ExpiryReduction)
 }

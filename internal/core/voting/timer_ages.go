@@ -21,10 +21,10 @@ func (p *Participant) BuildTimerAges() *wire.TimerAges {
 	if !hasOpenTally && p.ledger.GetWaitingCount() == 0 {
 		return nil
 	}
-	ages := &wire.TimerAges{ExpiryNanoseconds: uint64(p.config.Expiry), IsHoldingBallots: p.state.IsHoldingBallots}
+	ages := &wire.TimerAges{ExpiryNanoseconds: uint64(p.config.Expiry)}
 	if hasOpenTally {
 		ages.ExpiryWatermarks = p.expiryTimer.listAgeWatermarks(p.config.Expiry, expiryStepCount, openIndex, func(mark admissionMark) time.Duration {
-			return p.clock.elapsed - mark.startTime - (p.peerHoldDuration - mark.peerHoldDuration)
+			return p.clock.elapsed - mark.startTime
 		})
 	}
 	if p.ledger.GetWaitingCount() > 0 {
@@ -39,10 +39,7 @@ func (p *Participant) BuildTimerAges() *wire.TimerAges {
 // the replica has held its ballots since an admission, because that must postpone the expiry whatever the peers do.
 // peerAges is indexed by replica, and has nil for a peer without current ages.
 func (p *Participant) AdoptTimerAges(peerAges []*wire.TimerAges) {
-	p.updateHoldingPeers(peerAges)
-	ageWatermarks := p.listHonestWatermarks(peerAges, (*wire.TimerAges).GetExpiryWatermarks, expiryStepCount)
-	p.releaseFallbackVotes(ageWatermarks)
-	for step, watermark := range ageWatermarks {
+	for step, watermark := range p.listHonestWatermarks(peerAges, (*wire.TimerAges).GetExpiryWatermarks, expiryStepCount) {
 		p.expiryTimer.lowerStartTimes(watermark, func(mark admissionMark) time.Duration {
 			return p.clock.elapsed - computeStepAge(p.config.Expiry, step, expiryStepCount) + p.heldDuration - mark.heldDuration
 		})
@@ -53,20 +50,6 @@ func (p *Participant) AdoptTimerAges(peerAges []*wire.TimerAges) {
 		})
 	}
 	p.advanceWatermarks()
-}
-
-// updateHoldingPeers keeps the last statement of a peer without ages until it is absent or no tally is open,
-// because the stop of a node does not end the outage of its model.
-func (p *Participant) updateHoldingPeers(peerAges []*wire.TimerAges) {
-	p.holdingPeers &^= p.observed.health.absent
-	if p.ledger.GetOpenCount() == 0 {
-		p.holdingPeers = 0
-	}
-	for peer, ages := range peerAges {
-		if ages != nil {
-			p.holdingPeers.SetMember(peer, ages.IsHoldingBallots)
-		}
-	}
 }
 
 func computeStepAge(duration time.Duration, step, stepCount int) time.Duration {

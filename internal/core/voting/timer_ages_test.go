@@ -96,12 +96,11 @@ func TestInterruptedReplicaAdoptsAgesExceptForTheTimeThatItHeldBallots(t *testin
 		"pause":     {nil, expiry - interruption},
 		"partition": {&voting.State{HostState: voting.HostState{IsDispersalStalled: true}}, expiry - interruption},
 		"dispersal": {&voting.State{CanOrder: true, HostState: voting.HostState{IsDispersalStalled: true}}, expiry},
-		"outage":    {&voting.State{CanOrder: true, HostState: voting.HostState{IsHoldingBallots: true}}, expiry},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
-			// An outage before the admission does not count.
-			f.state.IsHoldingBallots = true
+			// A stall before the admission does not count.
+			f.state.IsDispersalStalled = true
 			f.advanceTime(time.Second)
 			f.admitClaim()
 			if test.state == nil {
@@ -153,27 +152,10 @@ func TestAgesKeepTheirDurationBetweenDifferentExpiries(t *testing.T) {
 func TestAdoptedExpiryIsNotReportedDuringAHold(t *testing.T) {
 	f := newFixture(t)
 	f.admitClaim()
-	f.state.IsHoldingBallots = true
+	f.state.IsDispersalStalled = true
 	f.AdvanceTimers(f.now, f.state)
 	f.adoptBesideLiar(maximalAges)
 	require.Zero(t, f.readExpiryWatermarkAfter(tick))
-	f.state.IsHoldingBallots = false
+	f.state.IsDispersalStalled = false
 	require.EqualValues(t, 1, f.readExpiryWatermarkAfter(tick))
-}
-
-func TestRestartedHolderAdoptsNoTimeInWhichMoreThanFReplicasHeld(t *testing.T) {
-	f, holder := newFixture(t), newFixture(t)
-	f.admitClaim()
-	holder.admitClaim()
-	holder.state.IsHoldingBallots = true
-	holder.advanceTime(tick)
-	ages := holder.BuildTimerAges()
-	f.AdoptTimerAges([]*wire.TimerAges{ages})
-	f.advanceTime(5 * time.Second)
-	f.AdoptTimerAges([]*wire.TimerAges{ages, ages})
-	f.advanceTime(expiry)
-	holder.state.IsHoldingBallots = false
-	holder.restartAndResume()
-	holder.adoptBesideLiar(f.BuildTimerAges())
-	holder.requireExpiryAfter(expiry-5*time.Second, 1)
 }

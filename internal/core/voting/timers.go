@@ -34,8 +34,8 @@ type admissionMark struct {
 	window time.Duration
 	// startRound is set only in the phases of a window.
 	startRound uint64
-	// heldDuration and peerHoldDuration are those of the Participant at the admission, and are set only for the expiry.
-	heldDuration, peerHoldDuration time.Duration
+	// heldDuration is that of the Participant at the admission, and is set only for the expiry.
+	heldDuration time.Duration
 }
 
 // watermarkTimer turns the voting clock into the number of admissions whose timer has run out.

@@ -80,7 +80,7 @@ func (e scriptedEvaluator) EvaluateAttempt(ctx context.Context, attempt *voter.A
 		evaluation.Form.PayoutCents = 250_000
 	case strings.Contains(subject.ID, "BULK"):
 		evaluation = voter.Evaluation{AbstentionReason: voter.ReasonModelTimeout, PromptVersion: markup}
-	case subject.ID == "REVOTE" && attempt.Ordinal == 1 && replica >= 8:
+	case subject.ID == "REVOTE" && replica >= 8:
 		evaluation.Form.PayoutCents -= 30_000 * int64(replica)
 	case subject.ID == "MILLION":
 		evaluation.Form.PayoutCents = 123_456_789
@@ -217,14 +217,10 @@ func TestSecondBallotsInBrowser(t *testing.T) {
 	s.submitForm("#sign-in", s.cluster.Token)
 	s.decideClaim("OFFENSE", claim.SemanticCommit)
 	s.waitForTexts("#replicas li.excluded strong", "6")
-	s.decideClaim("REVOTE", claim.SemanticCommit)
-	// Only 7 first ballots agree, so at least 2 supporters have a second one.
+	// Only 7 first ballots agree on the amount, and the other replicas decline their second ones.
+	s.decideClaim("REVOTE", claim.VerdictCommit)
 	s.submitForm("#search", "REVOTE")
-	s.waitForTexts("h1, #answers .ballot tr:first-child th", "REVOTE Semantic commit", "First ballot", "Second ballot")
-	require.Contains(t, s.readTexts("#answers .ballot + .ballot td.supporter"), "$4,000.00")
-	s.clickElement(".rationale:first-child button:nth-last-child(1 of .supporter)")
-	require.Equal(t, []string{"First ballot", "Second ballot"}, s.readTexts(".rationale:first-child h3"))
-	require.Len(t, s.readTexts(".rationale:first-child pre"), 2)
+	s.waitForTexts("#answers .ballot tr:first-child th", "First ballot", "Second ballot")
 	s.checkPage("second-ballots")
 	require.Empty(t, s.listErrors())
 }

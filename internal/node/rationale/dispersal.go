@@ -2,7 +2,6 @@ package rationale
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -25,22 +24,14 @@ type dispersal struct {
 	hasVocabulary bool
 	// usedVocabulary is the one with which the segment was packed, or nil.
 	usedVocabulary *vocabulary
-	// subscribers is complete once the segment is sealed.
-	subscribers []subscriber
 
 	waiterCount, storedCount, conflictCount atomic.Int32
-	// lackingCount counts the holders that have stored the shard and lack usedVocabulary, and usableCount the others.
-	lackingCount, usableCount atomic.Int32
+	// lackingCount counts the holders that have stored the shard and lack usedVocabulary.
+	lackingCount atomic.Int32
 	// done is closed once err is final.
 	done       chan struct{}
 	completion sync.Once
 	err        error
-}
-
-// subscriber is the channel of WithEarlyLocator for the reply with digest.
-type subscriber struct {
-	locators chan<- Locator
-	digest   [sha256.Size]byte
 }
 
 func (d *dispersal) isFull() bool {
@@ -84,14 +75,6 @@ func (s *Service) recordAnswer(segment *dispersal, isStored, lacksVocabulary boo
 		s.vocabulary.CompareAndSwap(segment.usedVocabulary, nil)
 		segment.setResult(errVocabularyLost)
 		return
-	}
-	if !lacksVocabulary && int(segment.usableCount.Add(1)) == faultLimit+1 {
-		for _, subscribed := range segment.subscribers {
-			select {
-			case subscribed.locators <- Locator{segment.number, subscribed.digest}:
-			default:
-			}
-		}
 	}
 	if int(segment.storedCount.Add(1)) == quorum {
 		segment.setResult(nil)

@@ -662,10 +662,8 @@ type TimerAges struct {
 	WaitWatermarks []uint64 `protobuf:"varint,3,rep,packed,name=wait_watermarks,json=waitWatermarks,proto3" json:"wait_watermarks,omitempty"`
 	// The sender's expiry, to which both durations are proportional.
 	ExpiryNanoseconds uint64 `protobuf:"varint,4,opt,name=expiry_nanoseconds,json=expiryNanoseconds,proto3" json:"expiry_nanoseconds,omitempty"`
-	// The sender holds its ballots through a model outage.
-	IsHoldingBallots bool `protobuf:"varint,5,opt,name=is_holding_ballots,json=isHoldingBallots,proto3" json:"is_holding_ballots,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *TimerAges) Reset() {
@@ -724,13 +722,6 @@ func (x *TimerAges) GetExpiryNanoseconds() uint64 {
 		return x.ExpiryNanoseconds
 	}
 	return 0
-}
-
-func (x *TimerAges) GetIsHoldingBallots() bool {
-	if x != nil {
-		return x.IsHoldingBallots
-	}
-	return false
 }
 
 type RecoveryRequest struct {
@@ -1210,15 +1201,14 @@ const file_quorate_v1_peer_proto_rawDesc = "" +
 	"\x0eretained_round\x18\x06 \x01(\x04R\rretainedRound\x12$\n" +
 	"\x0eis_catching_up\x18\a \x01(\bR\fisCatchingUp\x124\n" +
 	"\n" +
-	"timer_ages\x18\f \x01(\v2\x15.quorate.v1.TimerAgesR\ttimerAges\"\xea\x01\n" +
+	"timer_ages\x18\f \x01(\v2\x15.quorate.v1.TimerAgesR\ttimerAges\"\xc2\x01\n" +
 	"\tTimerAges\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +
 	"generation\x121\n" +
 	"\x11expiry_watermarks\x18\x02 \x03(\x04B\x04\x90\xb5\x18 R\x10expiryWatermarks\x12-\n" +
 	"\x0fwait_watermarks\x18\x03 \x03(\x04B\x04\x90\xb5\x18\x10R\x0ewaitWatermarks\x12-\n" +
-	"\x12expiry_nanoseconds\x18\x04 \x01(\x04R\x11expiryNanoseconds\x12,\n" +
-	"\x12is_holding_ballots\x18\x05 \x01(\bR\x10isHoldingBallots\"3\n" +
+	"\x12expiry_nanoseconds\x18\x04 \x01(\x04R\x11expiryNanosecondsJ\x04\b\x05\x10\x06\"3\n" +
 	"\x0fRecoveryRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\"\xf1\x01\n" +
 	"\x0eRecoveryReport\x12 \n" +

@@ -691,9 +691,6 @@ func (this *TimerAges) EqualVT(that *TimerAges) bool {
 	if this.ExpiryNanoseconds != that.ExpiryNanoseconds {
 		return false
 	}
-	if this.IsHoldingBallots != that.IsHoldingBallots {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1656,16 +1653,6 @@ func (m *TimerAges) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsHoldingBallots {
-		i--
-		if m.IsHoldingBallots {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x28
-	}
 	if m.ExpiryNanoseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiryNanoseconds))
 		i--
@@ -2490,9 +2477,6 @@ func (m *TimerAges) SizeVT() (n int) {
 	}
 	if m.ExpiryNanoseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiryNanoseconds))
-	}
-	if m.IsHoldingBallots {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4225,26 +4209,6 @@ func (m *TimerAges) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsHoldingBallots", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsHoldingBallots = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6657,26 +6621,6 @@ func (m *TimerAges) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsHoldingBallots", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsHoldingBallots = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

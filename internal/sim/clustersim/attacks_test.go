@@ -149,20 +149,3 @@ func TestDistantReplicasStillCount(t *testing.T) {
 	plan.Distant, plan.DistantDelay, plan.Slow, plan.SlowLatency = dissenters, 100*time.Millisecond, dissenters, maxModelLatency
 	require.Greater(t, requireOutcome(t, plan, claim.Abort).UsedPropagation, plan.DistantDelay/2)
 }
-
-// The Byzantine replicas join a wrong answer early, so that the first dissenter is asked again and
-// agrees before a dissenter of another family has answered.
-func TestRevoteDoesNotEraseDissent(t *testing.T) {
-	t.Parallel()
-	profile := buildProfile(1<<4|1<<11, claim.Approve, 0)
-	profile.Byzantine = [...]ballotReplies{profile.Byzantine[0], {}, {}, {}}
-	plan := buildPlan(peakClaimInterval, profile)
-	plan.Slow, plan.SlowLatency = 1<<11, 7*time.Second
-	requireOutcomeWithRules(t, 3, plan, claim.Abort)
-}
-
-// Eight honest replicas approve, and the ninth does so only when it is asked again.
-func TestWithheldVotesDoNotPreventRevote(t *testing.T) {
-	t.Parallel()
-	requireOutcomeWithRules(t, 3, buildPlan(peakClaimInterval, buildProfile(1<<4, claim.Approve, infiniteLatency)), claim.SemanticCommit)
-}

@@ -63,11 +63,6 @@ func (s *simulation) checkCommitValidity(decided *submission, decision *claim.De
 			}
 		}
 	}
-	if slices.ContainsFunc(decision.Supporters, func(index int) bool {
-		return s.machines[index].adversary == nil && decided.replies[index][0].Verdict != decision.Verdict
-	}) {
-		s.countCoverage(CoverageCommitByRevote, 1)
-	}
 	if 2*agreeingCount <= honestCount {
 		s.failCheck(CheckValidity, "%s commits %v, the verdict of %d of %d honest replicas", decision.ClaimID, decision.Verdict, agreeingCount, honestCount)
 	}

@@ -11,11 +11,7 @@ import (
 	"github.com/lorvane/quorate/verify"
 )
 
-const (
-	answerWindow = 8500 * time.Millisecond
-	// revoteRequestLimit is how long after its cause the request for a second ballot may take.
-	revoteRequestLimit = time.Second
-)
+const answerWindow = 8500 * time.Millisecond
 
 var verdictsByName = map[string]claim.Verdict{"approve": claim.Approve, "deny": claim.Deny}
 
@@ -62,37 +58,9 @@ func (r *timedRun) compareWithOracle() (mismatches []string) {
 
 func (r *timedRun) addTimelyBallots(ballots []ballotPair, decided *submission) []ballotPair {
 	timely := allReplicas &^ r.byzantine &^ r.impaired
-	// The revote is due once half the window has passed and more than f honest replicas approve,
-	// whether or not the ledger has asked for it by then, unless two families have denied.
-	approvalTimes := slices.Repeat([]time.Duration{infiniteLatency}, len(ballots))
 	for replica := range timely.All() {
-		if first := decided.replies[replica][0]; first.Verdict == claim.Approve {
-			approvalTimes[replica] = first.Latency
-		}
-	}
-	slices.Sort(approvalTimes)
-	revoteTime := max(answerWindow/2, approvalTimes[r.getFaultLimit()])
-	denyingFamilies := map[int]bool{}
-	for replica, pair := range ballots {
-		if slices.Contains(pair[:], claim.Deny) {
-			denyingFamilies[replica%familyCount] = true
-		}
-	}
-
-	for replica := range timely.All() {
-		first, second := decided.replies[replica][0], decided.replies[replica][1]
-		if first.Latency <= answerWindow {
+		if first := decided.replies[replica][0]; first.Latency <= answerWindow {
 			ballots[replica][0] = first.Verdict
-		}
-		requestTime := infiniteLatency
-		if times := decided.requestTimes[replica]; times[1] != 0 {
-			requestTime = times[1] - times[0]
-		}
-		if r.options.RulesVersion == 3 && first.Verdict != claim.Approve && len(denyingFamilies) < 2 {
-			requestTime = min(requestTime, max(revoteTime, first.Latency)+revoteRequestLimit)
-		}
-		if requestTime+second.Latency <= answerWindow {
-			ballots[replica][1] = second.Verdict
 		}
 	}
 	return ballots

@@ -49,7 +49,6 @@ const (
 	CoverageAbort                 CoveragePoint = "abort"
 	CoverageExpiry                CoveragePoint = "expiry"
 	CoverageSecondBallot          CoveragePoint = "second-ballot"
-	CoverageCommitByRevote        CoveragePoint = "commit-by-revote"
 	CoverageHold                  CoveragePoint = "hold"
 	CoverageLateDissent           CoveragePoint = "late-dissent"
 	CoverageAmendment             CoveragePoint = "amendment"

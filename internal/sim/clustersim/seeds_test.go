@@ -113,7 +113,7 @@ func TestSeeds(t *testing.T) {
 			CoverageStorageFailure, CoverageCrashInTransfer, CoverageFullRestart, CoverageWipe, CoverageRollback,
 			CoverageDetectedLoss, CoverageHonestConflict, CoverageIncarnationConflict, CoverageStateTransfer,
 			CoverageRejectedResponse, CoverageFalseAccusation, CoverageLeaderTimeout,
-			CoverageAbstainingHonest, CoverageAbstainingByzantine, CoverageSplitSlot, CoverageSecondBallot, CoverageCommitByRevote)
+			CoverageAbstainingHonest, CoverageAbstainingByzantine, CoverageSplitSlot, CoverageSecondBallot)
 	}
 }
 

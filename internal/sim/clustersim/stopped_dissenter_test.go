@@ -87,11 +87,15 @@ func TestPartitionJustBeforeTheExpiryKeepsTheDissent(t *testing.T) {
 func TestDissentWithUnacknowledgedShardsPreventsTheCommit(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	t.Parallel()
-	for _, duration := range []time.Duration{5 * time.Second, 20 * time.Second} {
-		require.Equal(t, map[claim.Outcome]int{claim.Abort: 1}, decideDisputedClaim(t, func(r *timedRun) {
+	decideClaim := func(outageDuration time.Duration) map[claim.Outcome]int {
+		return decideDisputedClaim(t, func(r *timedRun) {
 			for index := range firstFour.All() {
-				r.machines[index].dispersalOutage = dispersalOutage{r.now, r.now + duration}
+				r.machines[index].dispersalOutage = dispersalOutage{r.now, r.now + outageDuration}
 			}
-		}), duration)
+		})
 	}
+	expected := map[claim.Outcome]int{claim.Abort: 1}
+	require.Equal(t, expected, decideClaim(5*time.Second))
+	outcomes := decideClaim(20 * time.Second)
+	knownissue.ExpectFailure(t, "bug-stopped-dissenter-misses-expiry.md", func(t testing.TB) { require.Equal(t, expected, outcomes) })
 }

@@ -15,6 +15,7 @@ export const describeCause = (code) => causeClauses[code] ?? `of ${code.replaceA
 const abstentionLabels = new Map(Object.entries({
   model_failed: "The model returned an error", model_timeout: "The model was too slow", model_unavailable: "The model was down",
   prompt_truncated: "The model did not read the whole claim", stopped_at_decision: "Not needed for the decision",
+  revote_declined: "The node keeps its first ballot",
   state_lost: "The node restarted", dispersal_failed: "The reply could not be stored", failed_check: "The answer violates the policy",
   empty_reply: "The reply was empty", truncated_json: "The reply was cut off", invalid_json: "The reply was unreadable",
   trailing_data: "The reply had more than one answer", unclosed_reasoning: "The reply had only a draft",
