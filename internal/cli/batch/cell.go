@@ -15,8 +15,6 @@ var (
 	groupedPattern = regexp.MustCompile(`^[1-9][0-9]{0,2}(?:(?:,[0-9]{3})+|(?:\.[0-9]{3})+|(?:[\p{Zs}'’][0-9]{3})+)$`)
 	nonDigits      = regexp.MustCompile(`[^0-9]`)
 
-	convertedIDPattern = regexp.MustCompile(`^[0-9]+\.(?:0+|[0-9]+[eE][-+]?[0-9]+)(?:~|$)`)
-
 	// timeSuffixPattern matches a time of day without a zone, or midnight UTC.
 	// Any other zone could change the date.
 	timeSuffixPattern = regexp.MustCompile(`(?i)[T ](?:00:00:00(?:\.0+)?(?:Z|\+00:00)|[0-9]{1,2}:[0-9]{2}(?::[0-9]{2}(?:\.[0-9]+)?)?(?: ?[AP]M)?)$`)
@@ -33,15 +31,6 @@ var (
 )
 
 func parseText(cell string, _ *ReadOptions) (string, error) { return cell, nil }
-
-// parseClaimID refuses an ID that a spreadsheet or data frame has rewritten as a decimal number.
-// It would name a new history, and the claim would be decided and paid a second time.
-func parseClaimID(cell string, _ *ReadOptions) (string, error) {
-	if convertedIDPattern.MatchString(cell) {
-		return "", fmt.Errorf("%.32q looks like an ID that was converted to a number; save the column as text, or submit this ID as JSON", cell)
-	}
-	return cell, nil
-}
 
 func parseAttempt(cell string, _ *ReadOptions) (int, error) {
 	if cell == "" {

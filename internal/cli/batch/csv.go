@@ -40,6 +40,8 @@ type csvReader struct {
 	isFragment, followsFragment bool
 	// lookahead returns the result that readWholeRow has read early. It is nil if there is none.
 	lookahead rowReader
+	// idLengths holds the number of digits with which each integer ID was first written.
+	idLengths map[uint64]int
 }
 
 func newCSVReader(input *bufio.Reader, options ReadOptions) (rowReader, error) {
@@ -50,7 +52,7 @@ func newCSVReader(input *bufio.Reader, options ReadOptions) (rowReader, error) {
 	if err != nil {
 		return nil, err
 	}
-	reader := &csvReader{header: parsed, options: options, rowOffset: parsed.rowNumber}
+	reader := &csvReader{header: parsed, options: options, rowOffset: parsed.rowNumber, idLengths: map[uint64]int{}}
 	reader.records = newRecordReader(io.TeeReader(input, &reader.unparsed), parsed.delimiter)
 	return reader.readWholeRow, nil
 }
@@ -99,6 +101,7 @@ func (r *csvReader) readRow() (Row, error) {
 		}
 		if row.Claim, row.Err = r.parseClaim(cells); row.Err == nil {
 			r.isFragment = false
+			r.assignAliases(&row)
 			return row, nil
 		}
 		if len(cells) != len(r.columns) {

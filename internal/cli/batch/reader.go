@@ -36,6 +36,8 @@ type ReadOptions struct {
 	ThousandsSeparator string
 	// IgnoreUnknownColumns skips CSV columns that are not claim fields.
 	IgnoreUnknownColumns bool
+	// HasTextIDs declares that no spreadsheet has converted the claim IDs of a CSV file.
+	HasTextIDs bool
 	// LoadPolicy returns the policy that declares the facts. Only a CSV column of a fact calls it.
 	LoadPolicy func() (*checker.Policy, error)
 }
@@ -51,6 +53,8 @@ type Row struct {
 	Err   error
 	// possibleIDs holds each text that may be a claim ID of the row if Err is set.
 	possibleIDs []string
+	// aliases holds the IDs under which the claim of a CSV row may already exist.
+	aliases []string
 }
 
 // rowReader returns the next row. Its error is io.EOF, or prevents further reading.

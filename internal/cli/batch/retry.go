@@ -43,7 +43,7 @@ func (p *poster) postWithRetries(ctx context.Context, subject *claim.Claim, retu
 		}
 		return err
 	}))
-	return result, err
+	return result, p.attributeFailure(ctx, err)
 }
 
 // NewLongPoll returns a request that calls send with wait, or with 0 after a failure. That response ends the retry timeout at once,
@@ -85,7 +85,7 @@ func (p *poster) sendWithRetries(ctx context.Context, send func(context.Context)
 			if !isPending {
 				return nil
 			}
-		case !errors.Is(err, client.ErrOverloaded) && !errors.Is(err, client.ErrUnavailable):
+		case !isTransient(err):
 			return err
 		case !p.hasResponded.Load():
 			// A gateway that has never responded is more likely a wrong URL than an outage.
@@ -109,9 +109,14 @@ func (p *poster) sendWithRetries(ctx context.Context, send func(context.Context)
 	return context.Cause(ctx)
 }
 
+func isTransient(err error) bool {
+	return errors.Is(err, client.ErrOverloaded) || errors.Is(err, client.ErrUnavailable)
+}
+
 // isRowError reports whether err concerns one claim, so that other rows can proceed.
 func isRowError(err error) bool {
 	_, isConflict := errors.AsType[*client.ConflictError](err)
 	_, isInvalid := errors.AsType[*claim.FieldError](err)
-	return isConflict || isInvalid || errors.Is(err, claim.ErrTooLarge)
+	_, hasAlias := errors.AsType[aliasError](err)
+	return isConflict || isInvalid || hasAlias || errors.Is(err, claim.ErrTooLarge) || errors.Is(err, errRowBlocked)
 }

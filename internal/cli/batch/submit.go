@@ -23,6 +23,8 @@ const windowFactor = 8
 type Gateway interface {
 	PostClaim(ctx context.Context, subject *claim.Claim, wait time.Duration) (*verify.Result, error)
 	PostAmendments(ctx context.Context, subjects []*claim.Claim) (admittedCount int, err error)
+	Get(ctx context.Context, claimID string) (*verify.Result, error)
+	CheckSubmissionRoute(ctx context.Context) error
 }
 
 // SubmitOptions configures Submit.
@@ -201,7 +203,9 @@ func (s *submitter) postAmendments(ctx context.Context, first *task) {
 }
 
 func (s *submitter) postTask(ctx context.Context, current *task, returnAtAdmission bool) {
-	current.Result, current.Err = s.poster.postWithRetries(ctx, current.Claim, returnAtAdmission)
+	if current.Err = s.poster.checkAliases(ctx, &current.Row); current.Err == nil {
+		current.Result, current.Err = s.poster.postWithRetries(ctx, current.Claim, returnAtAdmission)
+	}
 	if s.retriesAborted {
 		s.retryAborted(ctx, current)
 	}

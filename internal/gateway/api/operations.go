@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,7 +33,20 @@ func (c *Client) PostClaim(ctx context.Context, subject *claim.Claim, wait time.
 	if err := subject.Validate(); err != nil {
 		return nil, err
 	}
-	return sendRequest[verify.Result](ctx, c, "/v1/claims?wait="+url.QueryEscape(wait.String()), subject.Encode(), wait)
+	result, err := sendRequest[verify.Result](ctx, c, "/v1/claims?wait="+url.QueryEscape(wait.String()), subject.Encode(), wait)
+	if err == nil && result.Decision.ClaimID != subject.ID {
+		return nil, fmt.Errorf("%w: %s answered without a decision on claim %s", ErrForeignResponse, c.baseURL, subject.ID)
+	}
+	return result, err
+}
+
+// CheckSubmissionRoute returns nil if a submission reaches the gateway. It sends an empty claim, which has no effect.
+func (c *Client) CheckSubmissionRoute(ctx context.Context) error {
+	_, err := sendRequest[struct{}](ctx, c, "/v1/claims?wait=0s", []byte("{}"), 0)
+	if _, isInvalid := errors.AsType[*claim.FieldError](err); isInvalid {
+		return nil
+	}
+	return cmp.Or(err, ErrForeignResponse)
 }
 
 // Submit returns once subject is admitted.

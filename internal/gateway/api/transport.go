@@ -31,6 +31,9 @@ var ErrUnreachable = errors.New("no response from the gateway")
 // ErrIncompleteResponse is a cause of ErrUnreachable: the header of a response arrived, but not all of its body.
 var ErrIncompleteResponse = errors.New("the response body is incomplete")
 
+// ErrForeignResponse means that a proxy, a firewall or another server has answered instead of a gateway.
+var ErrForeignResponse = errors.New("the response is not that of a Quorate gateway")
+
 type unreachableError struct{ cause error }
 
 func (e unreachableError) Error() string { return fmt.Sprintf("%v: %v", ErrUnreachable, e.cause) }
@@ -100,25 +103,30 @@ func sendRequest[Response any](ctx context.Context, c *Client, target string, bo
 	case http.StatusOK:
 		var decoded Response
 		if err := json.Unmarshal(content, &decoded); err != nil {
-			return nil, fmt.Errorf("the response of %s is not that of a Quorate gateway: %w", c.baseURL, err)
+			return nil, fmt.Errorf("%w: %s: %w", ErrForeignResponse, c.baseURL, err)
 		}
 		return &decoded, nil
 	case http.StatusAccepted:
-		return nil, client.ErrPending
+		// A firewall's challenge has this status too.
+		var pending PendingResponse
+		if json.Unmarshal(content, &pending) == nil && pending.ClaimID != "" {
+			return nil, client.ErrPending
+		}
 	}
 	return nil, decodeProblem(response, content)
 }
 
 func decodeProblem(response *http.Response, content []byte) error {
-	var problem Problem
-	if json.Unmarshal(content, &problem) != nil || problem.Code == "" {
-		err := fmt.Errorf("%s answered %q without a problem object", response.Request.URL.Host, response.Status)
+	problem, status := &Problem{}, response.StatusCode
+	isForeign := json.Unmarshal(content, problem) != nil || problem.Code == "" || problem.Status != status
+	if isForeign {
+		detail := fmt.Sprintf("%s answered %q without a problem object", response.Request.URL.Host, response.Status)
 		// A proxy before the gateway reports transient failures in a format of its own.
-		switch status := response.StatusCode; {
+		switch err := fmt.Errorf("%w: %s", ErrForeignResponse, detail); {
 		case status == http.StatusTooManyRequests:
-			problem = *NewProblem(status, CodeOverloaded, err.Error())
+			problem = NewProblem(status, CodeOverloaded, detail)
 		case status == http.StatusRequestTimeout || status >= http.StatusBadGateway && status <= http.StatusGatewayTimeout:
-			problem = *NewProblem(status, CodeUnavailable, err.Error())
+			problem = NewProblem(status, CodeUnavailable, detail)
 		case status >= http.StatusInternalServerError:
 			return unreachableError{err}
 		default:
@@ -128,5 +136,8 @@ func decodeProblem(response *http.Response, content []byte) error {
 	if seconds, err := strconv.Atoi(response.Header.Get("Retry-After")); err == nil {
 		problem.RetryAfter = time.Duration(seconds) * time.Second
 	}
-	return &problem
+	if isForeign {
+		return fmt.Errorf("%w: %w", ErrForeignResponse, problem)
+	}
+	return problem
 }
