@@ -39,13 +39,9 @@ The decisions of simulated models owe nothing, so a simulated cluster has no pay
 		}
 		maxLimit, sendWithRetries := api.MaxFeedLimit, batch.NewRetrier(*retryTimeout)
 		readPage := func(cursor string, limit int, wait time.Duration) (page client.PaymentPage, err error) {
-			deadline := time.Now().Add(wait)
 			err = sendWithRetries(command.Context(), batch.NewLongPoll(wait, func(ctx context.Context, requestWait time.Duration) (err error) {
 				if page, err = gateway.ReadPayments(ctx, cursor, min(limit, maxLimit), requestWait); errors.Is(err, context.DeadlineExceeded) || errors.Is(err, api.ErrIncompleteResponse) {
 					maxLimit = max(maxLimit/8, 1) // The page may be too large for the link to the gateway.
-				}
-				if err == nil && requestWait == 0 && len(page.Payments) == 0 && time.Now().Before(deadline) {
-					return client.ErrPending
 				}
 				return err
 			}))
@@ -60,10 +56,14 @@ The decisions of simulated models owe nothing, so a simulated cluster has no pay
 			cursor = end.Cursor
 		}
 		writer := display.NewPaymentWriter(command.OutOrStdout(), *isJSON)
-		for {
-			page, err := readPage(cursor, api.MaxFeedLimit, wait)
+		for deadline := time.Now().Add(wait); ; {
+			page, err := readPage(cursor, api.MaxFeedLimit, min(max(0, time.Until(deadline)), api.MaxEffectiveWait))
 			if err != nil {
 				return err
+			}
+			if len(page.Payments) == 0 && time.Now().Before(deadline) {
+				cursor = page.Cursor
+				continue
 			}
 			if err := writer.WritePage(page.Payments); err != nil {
 				return err
@@ -72,7 +72,7 @@ The decisions of simulated models owe nothing, so a simulated cluster has no pay
 				fmt.Fprintf(command.ErrOrStderr(), "cursor: %s\n", page.Cursor)
 				return nil
 			}
-			cursor, wait = page.Cursor, 0
+			cursor, deadline = page.Cursor, time.Time{}
 		}
 	}
 	return command

@@ -82,8 +82,8 @@ func (r *request) getWait(defaultWait time.Duration) (time.Duration, error) {
 	if err != nil || wait < 0 || wait > api.MaxWait {
 		return 0, newParameterProblem("wait", "%q is not a duration from 0s to %s, such as 30s", text, api.MaxWait)
 	}
-	r.wait = wait
-	return wait, nil
+	r.wait = min(wait, api.MaxEffectiveWait)
+	return r.wait, nil
 }
 
 func (r *request) getInteger(name string, defaultValue, minimum, maximum int) (int, error) {

@@ -13,7 +13,10 @@ const (
 	// DefaultAddress is where a gateway listens unless it is given another address.
 	DefaultAddress = "127.0.0.1:8480"
 	// DefaultWait is the default of the wait parameter of a submission.
-	DefaultWait = time.Minute
+	DefaultWait = MaxEffectiveWait
+	// MaxEffectiveWait ends every longer wait. With the 8 s of a read, a response then precedes the timeout of 60 s
+	// that nginx and AWS's load balancer have by default. After that timeout, nginx takes a gateway out of service.
+	MaxEffectiveWait = 45 * time.Second
 	// MaxWait is the maximum of every wait parameter.
 	MaxWait = 10 * time.Minute
 	// DefaultFeedLimit is the default of the limit parameter of the feed.
