@@ -77,7 +77,7 @@ semantic commit. Nothing is certified.`,
 	command.Flags().IntVar(&options.MaxClaimCount, "limit", 1000, "maximum number of claims to send to the model")
 	command.Flags().IntVar(&options.Concurrency, "concurrency", 32, "maximum number of claims in flight")
 	command.Flags().DurationVar(&options.Timeout, "timeout", 20*time.Second, "time after which a claim counts as an abstention")
-	return newEvaluationGroup("model", command, func(arguments []string, export *os.File, isJSON bool) (err error) {
+	group := newEvaluationGroup("model", command, func(arguments []string, export *os.File, isJSON bool) (err error) {
 		if options.MaxClaimCount < 1 || options.Concurrency < 1 || options.Timeout <= 0 {
 			return errors.New("--limit, --concurrency and --timeout must be positive")
 		}
@@ -95,4 +95,7 @@ semantic commit. Nothing is certified.`,
 		}
 		return display.WriteModelReport(command.OutOrStdout(), report)
 	})
+	group.Short = "Check a model's settings, or evaluate it on recorded claims"
+	group.AddCommand(newModelCheckCommand())
+	return group
 }

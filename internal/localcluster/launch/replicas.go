@@ -6,7 +6,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
+	"slices"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -56,6 +58,11 @@ func LoadModels(path string) ([]deployment.ReplicaOptions, error) {
 			return nil, fmt.Errorf("%s: families[%d]: %w", path, index, err)
 		}
 		replicas = append(replicas, members...)
+		for _, other := range file.Families[:index] {
+			if other.Settings.AcceptsModel(family.Settings.Model) || slices.ContainsFunc(family.Settings.AcceptedModels, other.Settings.AcceptsModel) {
+				slog.Warn("two families accept the same model, so their votes are not independent", "families", []string{other.Name, family.Name})
+			}
+		}
 	}
 	return replicas, nil
 }

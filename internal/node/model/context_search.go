@@ -8,9 +8,12 @@ import (
 	"strings"
 )
 
+// MaxMeasuredTokens holds the largest claim at a token for each byte.
+const MaxMeasuredTokens = 80_000
+
 const (
-	// The fillers grow by fillerGrowthFactor from firstFillerWords. maxFillerWords holds the largest claim at a token for each byte.
-	firstFillerWords, fillerGrowthFactor, maxFillerWords = 8000, 4, 80_000
+	// The fillers grow, so that a quota or a slow server delays only the longest prompts.
+	firstFillerWords, fillerGrowthFactor = 8000, 4
 	// maxFillerCount bounds the bisection after a refusal.
 	maxFillerCount    = 6
 	markerCount       = 5
@@ -30,7 +33,7 @@ type contextSearch struct {
 
 // sendNextFiller makes one request. After an error, which says nothing about the context, the search can continue.
 func (s *contextSearch) sendNextFiller(ctx context.Context, e *endpoint) error {
-	wordCount := min(max(firstFillerWords, fillerGrowthFactor*s.size.TokenCount), maxFillerWords)
+	wordCount := min(max(firstFillerWords, fillerGrowthFactor*s.size.TokenCount), MaxMeasuredTokens)
 	if s.minFailedWords > 0 {
 		wordCount = (s.size.TokenCount + s.minFailedWords) / 2
 	}
@@ -45,7 +48,7 @@ func (s *contextSearch) sendNextFiller(ctx context.Context, e *endpoint) error {
 		return err
 	}
 	s.fillerCount++
-	s.isDone = s.size.IsLimit || s.size.TokenCount == maxFillerWords || s.fillerCount == maxFillerCount
+	s.isDone = s.size.IsLimit || s.size.TokenCount == MaxMeasuredTokens || s.fillerCount == maxFillerCount
 	if s.isDone && s.size.TokenCount == 0 && !errors.Is(err, errMarkersLost) {
 		*s = contextSearch{} // The server refuses every length, so the cause is another.
 		return err

@@ -164,8 +164,8 @@ func (s *CallSettings) Validate() error {
 		return fmt.Errorf("tokens_per_minute must not be negative, got %d", s.TokensPerMinute)
 	case s.RequestTimeoutMs < 0 || s.RequestTimeoutMs > highestRequestTimeoutMs:
 		return fmt.Errorf("request_timeout_ms must be between 1 and %d, got %d", highestRequestTimeoutMs, s.RequestTimeoutMs)
-	case s.ContextTokens != 0 && s.ContextTokens < minContextTokens:
-		return fmt.Errorf("context_tokens must be at least %d, got %d", minContextTokens, s.ContextTokens)
+	case s.ContextTokens != 0 && s.ContextTokens < MinContextTokens:
+		return fmt.Errorf("context_tokens must be at least %d, got %d", MinContextTokens, s.ContextTokens)
 	case s.InitialAdmissionLimit < 1 || s.InitialAdmissionLimit > HighestMaxConcurrency:
 		return fmt.Errorf("initial_admission_limit must be between 1 and %d, got %d", HighestMaxConcurrency, s.InitialAdmissionLimit)
 	case s.MaxRetries == nil || *s.MaxRetries < 0 || *s.MaxRetries > highestMaxRetries:

@@ -26,8 +26,8 @@ const SettingsVersion = 1
 const (
 	// maxModelNameBytes bounds the name that every vote carries.
 	maxModelNameBytes = 256
-	// minContextTokens is the minimum of Settings.ContextTokens.
-	minContextTokens = 512
+	// MinContextTokens is the minimum of Settings.ContextTokens.
+	MinContextTokens = 512
 )
 
 // The values of Settings.ResponseFormat.
@@ -38,13 +38,13 @@ const (
 	formatNone         = "none"
 )
 
-// responseFormats is ordered from the strongest constraint on the reply to the weakest.
-var responseFormats = []string{formatStrictSchema, formatSchema, formatObject, formatNone}
+// ResponseFormats is ordered from the strongest constraint on the reply to the weakest.
+var ResponseFormats = []string{formatStrictSchema, formatSchema, formatObject, formatNone}
 
 const roleUser = "user"
 
-// systemRoles lists the values of Settings.SystemRole, starting with the default.
-var systemRoles = []string{"system", "developer", roleUser}
+// SystemRoles lists the values of Settings.SystemRole, starting with the default.
+var SystemRoles = []string{"system", "developer", roleUser}
 
 // configurableBodyMembers lists the members of a request that have a setting of the same name.
 var configurableBodyMembers = []string{"model", "temperature", "max_completion_tokens", "response_format", "stream"}
@@ -105,7 +105,7 @@ type configuration struct {
 
 // ParseSettings decodes and validates the content of model.json. It reads no file.
 func ParseSettings(data []byte) (Settings, error) {
-	settings := Settings{ResponseFormat: formatStrictSchema, SystemRole: systemRoles[0], CallSettings: NewCallSettings(defaultMaxConcurrency)}
+	settings := Settings{ResponseFormat: formatStrictSchema, SystemRole: SystemRoles[0], CallSettings: NewCallSettings(defaultMaxConcurrency)}
 	if err := json.Unmarshal(textdecoding.DecodeBytes(data), &settings, json.RejectUnknownMembers(true)); err != nil {
 		return settings, err
 	}
@@ -158,10 +158,10 @@ func (s *Settings) validateFields() error {
 		return fmt.Errorf("prompt_version must match %s, got %q", promptVersionPattern, s.PromptVersion)
 	case len(s.Model) > maxModelNameBytes:
 		return fmt.Errorf("model must have at most %d bytes, got %d", maxModelNameBytes, len(s.Model))
-	case !slices.Contains(responseFormats, s.ResponseFormat):
-		return fmt.Errorf("response_format must be one of %q, got %q", responseFormats, s.ResponseFormat)
-	case !slices.Contains(systemRoles, s.SystemRole):
-		return fmt.Errorf("system_role must be one of %q, got %q", systemRoles, s.SystemRole)
+	case !slices.Contains(ResponseFormats, s.ResponseFormat):
+		return fmt.Errorf("response_format must be one of %q, got %q", ResponseFormats, s.ResponseFormat)
+	case !slices.Contains(SystemRoles, s.SystemRole):
+		return fmt.Errorf("system_role must be one of %q, got %q", SystemRoles, s.SystemRole)
 	case s.TokenAccounting != "" && !slices.Contains(tokenAccountings, s.TokenAccounting):
 		return fmt.Errorf("token_accounting must be one of %q, got %q", tokenAccountings, s.TokenAccounting)
 	case s.APIKeyHeader != "" && (!httpguts.ValidHeaderFieldName(s.APIKeyHeader) || s.APIKeyFile+s.APIKeyVariable == ""):

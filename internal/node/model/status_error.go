@@ -147,7 +147,7 @@ func (e *EndpointError) classifyFault(status int, text string) (hint string) {
 	case status == http.StatusUnauthorized || status == http.StatusForbidden:
 		return keyHint
 	case slices.Contains(proxyTimeoutStatuses, status):
-		e.IsTransient = true
+		e.IsTransient, e.Setting = true, "stream"
 		return "if a proxy closes idle connections, set stream to true in model.json"
 	case slices.Contains(refusalStatuses, status):
 		return e.classifyRefusal(status, text)
