@@ -42,7 +42,10 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [hedges-and-dissent](hedges-and-dissent.md): Keeping hedges from hiding dissent, and how near the schedule is to its limit.
 - [overloaded-minority](overloaded-minority.md): Replicas whose endpoints cannot keep up become slow.
 - [context-probe](context-probe.md): Detecting a truncated prompt with a probe. **Replaced** by [truncation-evidence](truncation-evidence.md).
-- [truncation-evidence](truncation-evidence.md): Requiring evidence that a prompt was whole.
+- [truncation-evidence](truncation-evidence.md): Requiring evidence that a prompt was whole. **Replaced** by [context-measured-once](context-measured-once.md).
+- [context-measured-once](context-measured-once.md): A declared or once measured context in place of probes for each claim.
+- [provider-errors](provider-errors.md): Two classes of errors, substituted models, and Bedrock's reasoning tags.
+- [stream-decoding](stream-decoding.md): Decoding 5,000 events of a stream in 3 ms.
 - [provider-proxies](provider-proxies.md): Response caches, idle proxies and dropped connections.
 
 ## Admission and network
@@ -134,8 +137,6 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 
 - [An amendment got a final 409 while its original was being uploaded](bug-amendment-passes-uploading-original.md)
 - [A burst on a batching endpoint aborts admitted claims (open)](bug-burst-on-a-batching-endpoint-aborts.md)
-- [A truncated prompt votes if each byte is a token and the server reports no usage (open)](bug-byte-tokens-exceed-estimate.md)
-- [A low estimate of the context turned a denial into an abstention (partly open)](bug-context-estimate-drops-dissent.md)
 - [Distant replicas lose every vote (fixed, except during a catch-up)](bug-distant-replicas-lose-votes.md)
 - [An acceptance of an earlier release kept empty nodes from copying a backup (partly open)](bug-earlier-acceptance-blocks-empty-nodes.md)
 - [Faulty replicas can report room and then support nothing (partly open)](bug-false-report-of-room.md)
@@ -149,8 +150,6 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A lost request got no backup call, and its denial was lost (partly open)](bug-lost-request-gets-no-backup.md)
 - [After one fast reply on idle nodes, a slow model's refusals can outlast a slowdown (open)](bug-low-base-latency-outlasts-a-slowdown.md)
 - [A faulty replica can fail the migration from format 1 (open)](bug-migration-needs-one-cut.md)
-- [A model that omits a marker of long probes abstains on long claims (partly open)](bug-omitted-marker-taken-for-truncation.md)
-- [A short outage hid a truncation behind a counting proxy (partly open)](bug-outage-hides-truncation.md)
 - [After an outage of 429s, the pacer made timely denials late (partly open)](bug-pacer-delays-slow-denials.md)
 - [A burst on a slow link raised the limit on shards](bug-queue-raises-shard-limit.md)
 - [A flood of claims that get 429 from the model refuses other keys (open)](bug-rate-limited-flood-refuses-other-keys.md)
@@ -168,7 +167,6 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [Claims in flight miss 30 s during a lasting slowdown](bug-slowdown-delays-admitted-claims.md)
 - [An overload of the model endpoints paid disputed claims (partly open)](bug-small-endpoints-lose-dissent.md)
 - [A disputed claim is paid if its dissenters are stopped for too long](bug-stopped-dissenter-misses-expiry.md)
-- [A truncated prompt could vote (partly open)](bug-truncated-prompt-votes.md)
 
 ### Fixed, unless the entry says otherwise
 
@@ -447,6 +445,11 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [Adding a token as root took the gateway down](bug-token-add-as-root.md)
 - [Revoked and expired tokens still read and submitted through open requests](bug-token-outlives-request.md)
 - [A transient HTTP 402 was not retried](bug-transient-402-is-not-retried.md)
+- [A truncated prompt could vote (now a documented limit)](bug-truncated-prompt-votes.md)
+- [A short outage hid a truncation behind a counting proxy](bug-outage-hides-truncation.md)
+- [A truncated prompt votes if each byte is a token and the server reports no usage](bug-byte-tokens-exceed-estimate.md)
+- [A model that omits a marker of long probes abstains on long claims (now a documented limit)](bug-omitted-marker-taken-for-truncation.md)
+- [A low estimate of the context turned a denial into an abstention (now a documented limit)](bug-context-estimate-drops-dissent.md)
 - [A truncation between two markers went unnoticed](bug-truncation-between-markers.md)
 - [A birth date of 1955 became 2055](bug-two-digit-year-in-fact.md)
 - [An uncertified epoch record blocked `accept-loss` forever](bug-uncertified-epoch-blocks-accept-loss.md)

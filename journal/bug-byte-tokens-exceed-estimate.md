@@ -1,4 +1,4 @@
-# A truncated prompt votes if each byte is a token and the server reports no usage (open)
+# A truncated prompt votes if each byte is a token and the server reports no usage
 
 **Found by** a model tester, as a lead. The developer reproduced it on four real nodes.
 
@@ -11,3 +11,7 @@ The two servers respond alike, so no estimate suits both. A probe for each such 
 A probe for each call has [made timely answers late](bug-truncated-prompt-votes.md). Half of the context as `context_tokens` supplies the missing fact.
 
 **Test.** Expected to fail: `TestTruncationOfByteTokensIsDetectedWithoutUsage`. `TestChinesePromptWithinTheContextVotesWithoutUsage` fails with the attempt.
+
+## Version 5
+
+The [context is measured once](context-measured-once.md), and the probes and their tests are gone. Without usage, every byte counts as a token (`TestDeclaredContextCausesNoFiller`).

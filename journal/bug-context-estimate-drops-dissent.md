@@ -1,4 +1,4 @@
-# A low estimate of the context turned a denial into an abstention (partly open)
+# A low estimate of the context turned a denial into an abstention (now a documented limit)
 
 **Found by** a model, as an unconfirmed lead. The developer reproduced it on 13 real nodes.
 
@@ -15,3 +15,7 @@ The node takes the higher of this bound and the earlier one. Both assume that th
 A server that drops more than the overflow keeps less than its context, so only the earlier bound applies to it. Bisecting the length would add sequential rounds, which [made answers late](bug-hung-filler-probe-drops-dissent.md), and was not tried.
 
 **Test.** `TestPromptNearTheContextVotesBehindACountingProxy`. Expected to fail: `TestPromptThatFillsTheContextVotesBehindACountingProxy`.
+
+## Version 5
+
+The [context is measured once](context-measured-once.md), and the probes and their tests are gone. The measurement is still a lower bound, and a prompt in the upper half of the context still abstains unless its bytes fit. That is now the documented rule, and `context_tokens` replaces the measurement.

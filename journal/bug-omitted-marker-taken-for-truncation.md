@@ -1,4 +1,4 @@
-# A model that omits a marker of long probes abstains on long claims (partly open)
+# A model that omits a marker of long probes abstains on long claims (now a documented limit)
 
 **Found by** an independent model tester of the fixes to the model adapter.
 
@@ -20,3 +20,7 @@ No probe separates them, and the second must not vote. Each such claim repeats t
 
 **Test.** `TestModelThatOmitsAMarkerOfLongFillersKeepsItsVote`, `TestFillerThatLosesOnlyItsInstructionDoesNotOverstateTheContext`.
 Expected to fail: `TestModelThatOverlooksTheMiddleOfLongFillersKeepsItsVote`.
+
+## Version 5
+
+The [context is measured once](context-measured-once.md), and the probes and their tests are gone. Such a model still gets a low measurement, which the node logs. A declared `context_tokens` now replaces it, and no marker is then sent.

@@ -1,4 +1,4 @@
-# A short outage hid a truncation behind a counting proxy (partly open)
+# A short outage hid a truncation behind a counting proxy
 
 **Found by** an independent model tester.
 
@@ -18,3 +18,7 @@ The node votes, because that is wrong only with three faults at once.
 
 **Test.** `TestFailedFillerProbeHidesNoTruncationBehindACountingProxy`, `TestOutageOfAnyDurationHidesNoTruncation`, `TestTruncationIsDetectedIfLongFillerProbesFail`.
 Expected to fail: `TestTruncationIsDetectedIfEveryFillerProbeFails`.
+
+## Version 5
+
+The [context is measured once](context-measured-once.md), and the probes and their tests are gone. A long prompt waits for a filler that succeeds, so a failed one is never evidence (`TestFailedMeasurementDelaysOnlyLongPrompts`).

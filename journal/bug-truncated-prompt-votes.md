@@ -1,4 +1,4 @@
-# A truncated prompt could vote (partly open)
+# A truncated prompt could vote (now a documented limit)
 
 **Found by** a model's review of the design, and reproduced by an independent model tester.
 
@@ -35,3 +35,7 @@ Until some filler reveals the reduction, such a proxy's responses do not change,
 
 **Test.** `TestTruncationBehindACountingProxyIsDetected`, `TestSlightlyReducedContextIsDetectedAtOnce`, `TestSearchDiscardsTheEvidenceOfASomewhatLargerContext`, `TestEarlierSearchCoversNoPromptAboveTheLatestResult`, and `TestSearchesOfAnUnchangedContextAreReused` for the cost.
 Expected to fail: `TestTruncationBehindACountingProxyIsDetectedWithoutMarkers`, `TestContextThatShrinksByOnePercentIsDetectedAtOnce`.
+
+## Version 5
+
+The [context is measured once](context-measured-once.md), and the probes and their tests are gone. A context that shrinks unannounced, and a counting proxy whose model ignores the markers, still let a truncated prompt vote. Such a server now counts as a faulty replica, within the fault budget.

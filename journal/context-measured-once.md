@@ -1,0 +1,26 @@
+# Measuring the context once
+
+## Problem
+
+Each long claim needed its own [evidence that the prompt was whole](truncation-evidence.md). On a model that takes 30 s, the probes doubled the wait, at 20 to 48 requests
+for each node and claim. They took 1,168 lines, and had five open bugs.
+
+## Options
+
+| Option | Requests | Why it was or was not chosen |
+|---|---|---|
+| Require `context_tokens` | 0 | Released settings would stop working, and an operator who copies the model's nominal context onto Ollama gets truncated votes. |
+| Bound tokens only by bytes | | Sound, but the built-in instructions alone would fill most of a context of 4,096. English has about 4 bytes for a token. |
+| One filler of 80,000 tokens | 1 | A quota below that size refuses it for ever, and no prompt over 4 KB would vote meanwhile. |
+| Fillers of 8,000, 32,000 and 80,000 tokens, with bisection after a refusal | 1 to 6 | Chosen. The first covers ordinary claims, and ends the search on a small server that truncates. |
+| Store the result beside `model.json` | 0 after the first start | Rejected. It would outlive a change of the server, and a restart is the operator's obvious way to measure again. `context_tokens` is the stored form, and `model check` prints it. |
+
+The fillers use the settings' reply limit, because reasoning models refuse a limit of a few tokens. A claim's request does not wait for the measurement; only its reply does.
+In virtual time, with a latency of 30 s, five consecutive claims of up to 64 KB each took exactly 30 s from the node's start, and the node sent three fillers in all
+(`TestContextIsMeasuredOnceForEachServer`).
+
+## Cost
+
+- A prompt in the upper half of the context abstains unless its bytes fit. Probes with parts of the prompt used to admit it.
+- A wrong `context_tokens`, or a context that shrinks, goes unnoticed by the node. `model check` finds the first.
+- A node without `context_tokens` spends 120,000 prompt tokens at each start.
