@@ -19,6 +19,7 @@ type submissionSource struct {
 	location *wire.ItemLocation
 	index    uint32
 	parsed   *parsedClaim
+	options  wire.SubmissionOptions
 }
 
 // executeSubmissions judges each submission of a batch, and reports whether any was accepted.
@@ -43,8 +44,9 @@ func (e *execution) executeSubmissions(position itemPosition, batch *wire.Submis
 	for index, submission := range batch.Submissions {
 		receipts[index], contentBytes = unauthorized, contentBytes+len(submission.Claim)+len(submission.Resolution)
 		if isAuthorized {
+			source := submissionSource{Submission: submission, batch: batch, location: location, index: uint32(index), parsed: &verified.claims[index]}
 			var err error
-			if receipts[index], err = e.executeSubmission(submissionSource{submission, batch, location, uint32(index), &verified.claims[index]}); err != nil {
+			if receipts[index], err = e.executeSubmission(source); err != nil {
 				return false, err
 			}
 			hasAdmission = hasAdmission || IsAccepted(receipts[index])
@@ -64,7 +66,11 @@ func (e *execution) executeSubmissions(position itemPosition, batch *wire.Submis
 
 func (e *execution) executeSubmission(source submissionSource) (*wire.Receipt, error) {
 	e.state.ReplayMicroseconds += e.GetRules().Ledger.SubmissionMicroseconds
-	submitter, err := e.parseSubmitter(source.batch.ClientKey, source.TokenName)
+	token := source.TokenName
+	if e.GetRules().Ledger.HasSubmissionOptions {
+		token, source.options = wire.CutSubmissionOptions(token)
+	}
+	submitter, err := e.parseSubmitter(source.batch.ClientKey, token)
 	if err != nil {
 		return newFieldRefusal(wire.AdmissionStatus_ADMISSION_STATUS_INVALID_CLAIM, err), nil
 	}
@@ -86,6 +92,9 @@ func (e *execution) executeSubmission(source submissionSource) (*wire.Receipt, e
 	if refusal := e.judgeAdmission(&facts, source, state); refusal != nil {
 		return e.line.deferRefusal(refusal, &facts, source), nil
 	}
+	if refusal, err := e.checkNamedPredecessor(submitted.ID, source.options.PredecessorID); refusal != nil || err != nil {
+		return refusal, err
+	}
 	if refusal, err := e.checkTerms(submitter.Authority, &facts, state.history); refusal != nil || err != nil {
 		if e.GetRules().Histories.DefersTermsRefusal && state.AdmittedCount > state.DecidedCount {
 			refusal = &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_LEDGER_FULL}
@@ -100,14 +109,14 @@ func (e *execution) executeSubmission(source submissionSource) (*wire.Receipt, e
 	submitted.History = facts.History
 	opened := newTally(&wire.Tally{
 		ClaimLocation: source.location, SubmissionIndex: source.index, ClaimBytes: uint32(len(source.Claim)),
-		RulesVersion: e.GetRules().Version, ClientKey: source.batch.ClientKey, TokenName: strings.Clone(source.TokenName),
+		RulesVersion: e.GetRules().Version, ClientKey: source.batch.ClientKey, TokenName: strings.Clone(token), IsBulk: source.options.IsBulk,
 	}, facts, e.policy)
 	head := signing.AdvanceHistoryHead(state.HeadDigest, opened.claimDigest)
 	opened.HistoryHead = head[:]
 	opened.claim, opened.isFirstInHistory = submitted, state.AdmittedCount == 0
 	e.state.OpenClaimBytes += uint64(opened.ClaimBytes)
 	e.openClaims.addCount(opened, 1)
-	if e.GetWaitingCount() > 0 || e.state.AdmissionCount >= e.admissionLimit {
+	if e.mustWait(opened) {
 		e.joinLine(opened, source.batch)
 		return &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_WAITING}, nil
 	}
@@ -176,7 +185,7 @@ func (l *Ledger) judgeAdmission(facts *claim.Facts, source submissionSource, sta
 		if err := l.policy.ValidateFacts(facts.DeclaredFacts); err != nil {
 			return newFieldRefusal(wire.AdmissionStatus_ADMISSION_STATUS_INVALID_CLAIM, err)
 		}
-		if refusal := l.checkPredecessor(source, state, 0); refusal != nil || !l.isFull(source.batch.ClientKey) {
+		if refusal := l.checkPredecessor(source, state, 0); refusal != nil || !l.isFull(source.batch.ClientKey, source.options.IsBulk) {
 			return refusal
 		}
 		receipt.Status = wire.AdmissionStatus_ADMISSION_STATUS_LEDGER_FULL
@@ -190,10 +199,14 @@ func (l *Ledger) hasReachedAttemptLimit(state claimState) bool {
 
 // isFull bounds a node's memory even if a client and a Byzantine node bypass the overload refusals. The
 // waiting claims of one key may use a quarter of each bound, so that they cannot keep other keys out.
-func (l *Ledger) isFull(clientKey []byte) bool {
+// Bulk claims have half of the bounds, so that they cannot keep live ones out.
+func (l *Ledger) isFull(clientKey []byte, isBulk bool) bool {
 	maxCount := cmp.Or(l.options.MaxOpenTallies, l.GetRules().Ledger.MaxOpenTallies)
 	maxBytes := cmp.Or(l.options.MaxOpenClaimBytes, l.GetRules().Ledger.MaxOpenClaimBytes)
-	own := l.line.byKey[string(clientKey)]
+	if isBulk {
+		maxCount, maxBytes = maxCount/2, maxBytes/2
+	}
+	own := l.line.getQueues(isBulk)[string(clientKey)]
 	return l.openTallies.Len()+l.GetWaitingCount() >= maxCount || l.state.OpenClaimBytes >= maxBytes ||
 		own != nil && (own.waitingCount >= maxCount/4 || own.claimBytes >= maxBytes/4)
 }
@@ -206,6 +219,22 @@ func (l *Ledger) checkPredecessor(source submissionSource, state claimState, min
 		return nil
 	}
 	return &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_PREDECESSOR_MISMATCH, HeadDigest: state.HeadDigest}
+}
+
+// checkNamedPredecessor returns nil if predecessorID is empty or precedes claimID in its history. A waiting predecessor
+// suffices, because its return also returns its successors. The refusal is final for the signed submission, because
+// checkPredecessor has accepted its head, which the admission of predecessorID changes.
+func (l *Ledger) checkNamedPredecessor(claimID, predecessorID string) (*wire.Receipt, error) {
+	if predecessorID == "" {
+		return nil, nil
+	}
+	if claim.GetOriginalID(predecessorID) == claim.GetOriginalID(claimID) {
+		state, err := l.readClaimState(predecessorID)
+		if err != nil || len(state.Attempts) > 0 || state.ResolutionRecordIndex != nil || l.line.byClaimID[predecessorID] != nil {
+			return nil, err
+		}
+	}
+	return &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_UNKNOWN_PREDECESSOR}, nil
 }
 
 // newFieldRefusal requires an error whose text is the same on every node.

@@ -50,6 +50,8 @@ type Attempt struct {
 	AdmissionIndex uint64
 	Claim          *claim.Claim
 	Policy         *checker.Policy
+	// IsBulk is true if the ballots on live attempts take priority over this one.
+	IsBulk bool
 	// Ordinal is 1 if the attempt needs a first ballot, and 2 if it needs a second one.
 	Ordinal      uint32
 	RulesVersion uint32
@@ -76,8 +78,8 @@ type execution struct {
 	preparation
 	effects Effects
 	decoder itemDecoder
-	// admissionLimit is that of the reports before this commit.
-	admissionLimit uint64
+	// admissionLimits are those of the reports before this commit.
+	admissionLimits admissionLimits
 	// touched lists the tallies that got a vote.
 	touched   []*tally
 	conflicts []voteConflict
@@ -96,7 +98,7 @@ func (l *Ledger) Execute(blocks []*block.Block) (Effects, error) {
 	if l.IsImporting() {
 		return Effects{}, errors.New("the ledger cannot execute a commit during a state transfer")
 	}
-	e := &execution{Ledger: l, preparation: l.prepareCommit(blocks), admissionLimit: l.computeAdmissionLimit()}
+	e := &execution{Ledger: l, preparation: l.prepareCommit(blocks), admissionLimits: l.computeAdmissionLimits()}
 	e.effects.VoteCosts = make([]int, len(l.state.Replicas))
 	l.state.CommitIndex++
 	l.firstNeededIndex = l.openClaims.findFirstIndex(l.state.ArchiveSize)

@@ -4,6 +4,7 @@ import (
 	"github.com/planetscale/vtprotobuf/protohelpers"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -29,12 +30,18 @@ func (l *Ledger) isItemDecodable(encoded []byte) bool {
 	return true
 }
 
+// reportFieldVersions maps the number of each later field of a report to the first rules version that has it.
+var reportFieldVersions = map[int32]uint32{
+	20: 3, // admission_limit
+	21: 3, // wait_watermark
+	22: 5, // bulk_admission_limit
+}
+
 // removeUnsupportedFields removes from a decodable report the fields that the active rules lack. A node of an
 // earlier release skips them, whereas the decoder would refuse the whole report if one has another wire type.
 func (l *Ledger) removeUnsupportedFields(encoded []byte) []byte {
-	const admissionLimitFieldNumber, waitWatermarkFieldNumber = 20, 21
 	number, _, tagLength := protowire.ConsumeTag(encoded)
-	if number != wire.ReportFieldNumber || l.GetRules().Ledger.HasWaitingLine {
+	if number != wire.ReportFieldNumber || l.GetRules().Version == rules.LatestVersion {
 		return encoded
 	}
 	var supported []byte
@@ -48,7 +55,7 @@ func (l *Ledger) removeUnsupportedFields(encoded []byte) []byte {
 		for index, isContinued := 0, true; isContinued; index++ {
 			tag, isContinued = tag|uint64(content[index]&0x7f)<<(7*index), content[index] >= 0x80
 		}
-		if fieldNumber := int32(tag >> 3); fieldNumber != admissionLimitFieldNumber && fieldNumber != waitWatermarkFieldNumber {
+		if reportFieldVersions[int32(tag>>3)] <= l.GetRules().Version {
 			supported = append(supported, content[:fieldLength]...)
 		}
 		content = content[fieldLength:]

@@ -13,39 +13,51 @@ import (
 func (e *execution) executeRoomReport(author *wire.ReplicaState, report *wire.Report) {
 	if e.GetRules().Ledger.HasWaitingLine && report.AdmissionLimit != nil {
 		author.Room = &wire.ReplicaRoom{
-			AdmissionLimit:   *report.AdmissionLimit,
-			WaitWatermark:    max(author.Room.GetWaitWatermark(), min(report.WaitWatermark, e.state.LineCount)),
-			UnsupportedCount: author.Room.GetUnsupportedCount(),
+			AdmissionLimit:     *report.AdmissionLimit,
+			BulkAdmissionLimit: min(report.BulkAdmissionLimit, *report.AdmissionLimit),
+			WaitWatermark:      max(author.Room.GetWaitWatermark(), min(report.WaitWatermark, e.state.LineCount)),
+			UnsupportedCount:   author.Room.GetUnsupportedCount(),
 		}
 	}
 }
 
-// computeAdmissionLimit returns the admission count up to which a quorum has room. More than f members of a
-// quorum are honest, so Byzantine replicas cannot raise it, and the honest replicas reach it without them.
+// admissionLimits holds the admission counts up to which a quorum has room for live and for bulk claims.
+type admissionLimits struct{ live, bulk uint64 }
+
+// computeAdmissionLimits returns the limits that a quorum reports. More than f members of a quorum are honest, so
+// Byzantine replicas cannot raise a limit above theirs, and the honest replicas form a quorum without them.
 //
 // There is no limit until a quorum has reported one, which takes a commit after the genesis or the
 // activation of the rules. A replica cannot withdraw its first report.
-func (l *Ledger) computeAdmissionLimit() uint64 {
-	reportCount := 0
-	for _, replica := range l.state.Replicas {
-		if replica.Room != nil {
+func (l *Ledger) computeAdmissionLimits() admissionLimits {
+	reportCount, ignoredMask := 0, uint64(0)
+	for replica, author := range l.state.Replicas {
+		if author.Room != nil {
 			reportCount++
+		}
+		// The last limit of a stopped replica can be thousands of admissions ahead.
+		isStopped := l.GetRules().Voting.IgnoresUnreachableRoom && l.isReportedByQuorum(replica, (*wire.Report).GetUnreachableMask)
+		// The votes of an excluded replica do not count, and a replacement has no room before its own report.
+		if isStopped || author.Excluded || author.Report == nil {
+			ignoredMask |= 1 << replica
 		}
 	}
 	if reportCount < l.membership.GetQuorum() {
-		return math.MaxUint64
+		return admissionLimits{math.MaxUint64, math.MaxUint64}
 	}
-	ignoredMask, trialMask := l.classifyRooms()
-	trialLimit := l.state.AdmissionCount + uint64(max(0, l.GetRules().Ledger.TrialAttemptCount-l.GetUndecidedCount()))
-	return l.findQuorumWatermark(func(author *wire.ReplicaState) uint64 {
-		switch replica := slices.Index(l.state.Replicas, author); {
-		case hasReplica(ignoredMask, replica):
-			return 0
-		case hasReplica(trialMask, replica):
-			return min(author.Room.GetAdmissionLimit(), trialLimit)
-		}
-		return author.Room.GetAdmissionLimit()
-	})
+	trialMask, trialLimit := l.findTrialReplicas(ignoredMask)
+	findLimit := func(getLimit func(*wire.ReplicaRoom) uint64) uint64 {
+		return l.findQuorumWatermark(func(author *wire.ReplicaState) uint64 {
+			switch replica := slices.Index(l.state.Replicas, author); {
+			case hasReplica(ignoredMask, replica):
+				return 0
+			case hasReplica(trialMask, replica):
+				return min(getLimit(author.Room), trialLimit)
+			}
+			return getLimit(author.Room)
+		})
+	}
+	return admissionLimits{findLimit((*wire.ReplicaRoom).GetAdmissionLimit), findLimit((*wire.ReplicaRoom).GetBulkAdmissionLimit)}
 }
 
 // ComputeContestRoom returns the number of further attempts for which two replicas beyond a quorum have room, because
@@ -53,7 +65,7 @@ func (l *Ledger) computeAdmissionLimit() uint64 {
 // the nodes that limit their own room to the result cannot keep each other's at 0. It is math.MaxInt if nothing limits it.
 func (l *Ledger) ComputeContestRoom(self int) int {
 	voterCount := l.membership.GetQuorum() + 2
-	if !l.GetRules().Voting.AwaitsAllBallots || len(l.state.Replicas) < voterCount {
+	if l.GetRules().Ledger.MaxUnsupportedCount == 0 || len(l.state.Replicas) < voterCount {
 		return math.MaxInt
 	}
 	var missingCounts [cluster.MaxReplicaCount]int

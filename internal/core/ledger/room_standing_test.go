@@ -20,26 +20,27 @@ func TestRoomOfAnExcludedReplicaDoesNotCount(t *testing.T) {
 }
 
 func TestRoomOfAReplicaThatSupportsNoCommitCoversOnlyTrialAttempts(t *testing.T) {
-	f := newFixtureWithoutRoom(t, Options{})
+	f := newFixtureWithRules(t, 4)
+	f.reportRoom(replicaCount, 0, 0)
 	f.reportRoom(9, 1000, 0)
 	decideClaim := func(dissenterCount int) {
 		subject := f.executeSubmissions(buildChain(fmt.Sprint("C", f.GetAdmissionCount()))...).Admitted[0].Subject
 		if dissenterCount > 0 {
-			f.executeRound(listRange(0, dissenterCount), encodeVote(subject, denial))
+			f.executeRound(listRange(0, dissenterCount), f.encodePinnedVote(subject, denial))
 		}
-		f.executeRound(listRange(dissenterCount, replicaCount), encodeVote(subject, approval))
+		f.executeRound(listRange(dissenterCount, replicaCount), f.encodePinnedVote(subject, approval))
 	}
 	for range 3 {
-		require.EqualValues(t, 1000, f.computeAdmissionLimit())
+		require.EqualValues(t, 1000, f.computeAdmissionLimits().live)
 		decideClaim(1)
 	}
 	f.reportRoom(9, 1000, 0)
 	_, err := f.SaveSnapshot(nil)
 	require.NoError(t, err)
 	f.restartLedger()
-	require.EqualValues(t, 3+4, f.computeAdmissionLimit())
+	require.EqualValues(t, 3+4, f.computeAdmissionLimits().live)
 	decideClaim(0)
-	require.EqualValues(t, 1003, f.computeAdmissionLimit())
+	require.EqualValues(t, 1003, f.computeAdmissionLimits().live)
 }
 
 func TestAmendmentGivesAnotherKeysHistoryNoReservedRoom(t *testing.T) {

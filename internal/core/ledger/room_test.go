@@ -1,14 +1,13 @@
 package ledger
 
 import (
+	"fmt"
 	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/wire"
-	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
 
 func TestRoomOfAnUnreachableReplicaDoesNotCount(t *testing.T) {
@@ -20,21 +19,32 @@ func TestRoomOfAnUnreachableReplicaDoesNotCount(t *testing.T) {
 	require.Equal(t, []string{"ADMITTED", "WAITING"}, listReceiptStatuses(f.executeSubmissions(buildChain("A", "B")...)))
 }
 
-// Replica 8 is honest and has no room. Replicas 9 to 12 report room and never vote.
-func TestRoomOfReplicasThatDoNotVoteDoesNotCount(t *testing.T) {
+func TestLiarsKeepTheLimitsWithinThoseOfHonestReplicas(t *testing.T) {
+	for falseLimit, expected := range map[uint64]admissionLimits{0: {100, 10}, math.MaxUint64: {104, 14}} {
+		f := newFixtureWithoutRoom(t, Options{})
+		for replica := range 9 {
+			f.executeRound([]int{replica}, encodeReportItem(&wire.Report{AdmissionLimit: new(uint64(100 + replica)), BulkAdmissionLimit: uint64(10 + replica)}))
+		}
+		f.executeRound(listRange(9, replicaCount), encodeReportItem(&wire.Report{AdmissionLimit: &falseLimit, BulkAdmissionLimit: falseLimit}))
+		require.Equal(t, expected, f.computeAdmissionLimits())
+	}
+}
+
+func TestDissentDoesNotReduceTheRoomOfAReplica(t *testing.T) {
 	f := newFixtureWithoutRoom(t, Options{})
-	f.executeRound(append(listRange(0, 8), listRange(9, replicaCount)...), encodeReportItem(&wire.Report{AdmissionLimit: new(uint64(1000))}))
-	f.executeRound(listRange(0, 8), encodeVote(f.admitClaim("A", 1), approval))
-	f.executeWatermarks(listRange(0, replicaCount), 1)
-	require.Equal(t, claim.Expired, f.getLastEntry().Decision.AbortReason)
-	statuses := listReceiptStatuses(f.executeSubmissions(buildChain("B", "C")...))
-	knownissue.ExpectFailure(t, "bug-false-report-of-room.md", func(t testing.TB) { require.Contains(t, statuses, "WAITING") })
+	f.reportRoom(9, 1000, 0)
+	for index := range 4 {
+		subject := f.admitClaim(fmt.Sprint("C", index), 1)
+		f.executeRound([]int{0}, f.encodePinnedVote(subject, denial))
+		f.executeRound(listRange(1, replicaCount), f.encodePinnedVote(subject, approval))
+	}
+	require.EqualValues(t, 1000, f.computeAdmissionLimits().live)
 }
 
 func TestContestRoomIsThatOfTheEleventhReplica(t *testing.T) {
-	f := newFixtureWithoutRoom(t, Options{})
+	f := newFixtureWithRules(t, 4)
 	f.reportRoom(replicaCount, 1000, 0)
-	f.executeRound(listRange(0, 9), encodeVote(f.admitClaim("A", 1), approval))
+	f.executeRound(listRange(0, 9), f.encodePinnedVote(f.admitClaim("A", 1), approval))
 	for replica := 8; replica < replicaCount; replica++ {
 		// After one admission, replicas 8 to 12 have room for 0 to 4 attempts. Replica 8 lacks no ballot.
 		f.executeRound([]int{replica}, encodeReportItem(&wire.Report{AdmissionLimit: new(uint64(replica - 7))}))

@@ -93,7 +93,7 @@ func (t *tally) getNeededOrdinal(replica int) uint32 {
 func (t *tally) buildAttempt(submitted *claim.Claim) *Attempt {
 	return &Attempt{
 		Subject: t.subject, AdmissionIndex: t.AdmissionIndex, Claim: submitted, Policy: t.policy,
-		RulesVersion: t.RulesVersion, Ordinal: decision.FirstOrdinal,
+		RulesVersion: t.RulesVersion, Ordinal: decision.FirstOrdinal, IsBulk: t.IsBulk,
 	}
 }
 

@@ -13,14 +13,15 @@ import (
 // chain to a waiting claim as if it were admitted.
 type waitingLine struct {
 	// claims is in line order. Like keyQueue.claims, it keeps a claim that has left until that is in front.
-	claims    []*tally
-	byKey     map[string]*keyQueue
-	byClaimID map[string]*tally
+	claims []*tally
+	// live and bulk hold the claims of each priority by client key.
+	live, bulk map[string]*keyQueue
+	byClaimID  map[string]*tally
 	// byHistory holds the claims of each original claim ID, in line order.
 	byHistory map[string][]*tally
 }
 
-// keyQueue holds the waitingCount claims of one client key, in line order.
+// keyQueue holds the waitingCount claims of one client key and priority, in line order.
 type keyQueue struct {
 	claims       []*tally
 	waitingCount int
@@ -28,8 +29,18 @@ type keyQueue struct {
 }
 
 func newWaitingLine() waitingLine {
-	return waitingLine{byKey: map[string]*keyQueue{}, byClaimID: map[string]*tally{}, byHistory: map[string][]*tally{}}
+	return waitingLine{live: map[string]*keyQueue{}, bulk: map[string]*keyQueue{}, byClaimID: map[string]*tally{}, byHistory: map[string][]*tally{}}
 }
+
+func (w *waitingLine) getQueues(isBulk bool) map[string]*keyQueue {
+	if isBulk {
+		return w.bulk
+	}
+	return w.live
+}
+
+// HasWaitingLiveClaim reports whether the waiting line has a claim that is not bulk.
+func (l *Ledger) HasWaitingLiveClaim() bool { return len(l.line.live) > 0 }
 
 // GetWaitingCount returns the number of claims in the waiting line.
 func (l *Ledger) GetWaitingCount() int { return len(l.line.byClaimID) }
@@ -37,20 +48,21 @@ func (l *Ledger) GetWaitingCount() int { return len(l.line.byClaimID) }
 // GetLineCount returns the number of claims that have ever joined the waiting line.
 func (l *Ledger) GetLineCount() uint64 { return l.state.LineCount }
 
-// CountWaitingClaims returns the number of waiting claims of each client key that has any.
+// CountWaitingClaims returns the number of waiting live claims of each client key that has any.
 func (l *Ledger) CountWaitingClaims() map[string]int {
 	counts := map[string]int{}
-	for clientKey, queue := range l.line.byKey {
+	for clientKey, queue := range l.line.live {
 		counts[clientKey] = queue.waitingCount
 	}
 	return counts
 }
 
 func (w *waitingLine) addClaim(waiting *tally) {
-	queue := w.byKey[string(waiting.ClientKey)]
+	queues := w.getQueues(waiting.IsBulk)
+	queue := queues[string(waiting.ClientKey)]
 	if queue == nil {
 		queue = &keyQueue{}
-		w.byKey[string(waiting.ClientKey)] = queue
+		queues[string(waiting.ClientKey)] = queue
 	}
 	queue.claims, queue.waitingCount = append(queue.claims, waiting), queue.waitingCount+1
 	queue.claimBytes += uint64(waiting.ClaimBytes)
@@ -67,10 +79,11 @@ func (w *waitingLine) removeClaim(waiting *tally) {
 	if w.byHistory[originalID] = trimDeparted(w.byHistory[originalID]); len(w.byHistory[originalID]) == 0 {
 		delete(w.byHistory, originalID)
 	}
-	queue := w.byKey[string(waiting.ClientKey)]
+	queues := w.getQueues(waiting.IsBulk)
+	queue := queues[string(waiting.ClientKey)]
 	queue.claimBytes -= uint64(waiting.ClaimBytes)
 	if queue.claims, queue.waitingCount = trimDeparted(queue.claims), queue.waitingCount-1; queue.waitingCount == 0 {
-		delete(w.byKey, string(waiting.ClientKey))
+		delete(queues, string(waiting.ClientKey))
 	}
 	w.claims = trimDeparted(w.claims)
 }
@@ -91,10 +104,10 @@ func (w *waitingLine) iterateClaims(yield func(*tally) bool) {
 	}
 }
 
-// getAdmissibleClaim returns the claim that takes a turn of clientKey, or nil. That is the first waiting claim in the
-// history of the key's oldest one.
-func (l *Ledger) getAdmissibleClaim(clientKey string) *tally {
-	if queue := l.line.byKey[clientKey]; queue != nil {
+// getAdmissibleClaim returns the claim that takes a turn of queue, or nil. That is the first waiting claim in the
+// history of the queue's oldest one, whatever its key and priority.
+func (l *Ledger) getAdmissibleClaim(queue *keyQueue) *tally {
+	if queue != nil {
 		if first := l.line.byHistory[queue.claims[0].getOriginalID()][0]; first == queue.claims[0] || l.GetRules().Ledger.AdmitsPredecessors {
 			return first
 		}
@@ -153,6 +166,14 @@ func (w *waitingLine) deferRefusal(refusal *wire.Receipt, facts *claim.Facts, so
 	return &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_LEDGER_FULL}
 }
 
+// mustWait reports whether the new claim opened lacks room, or would overtake a waiting claim that has priority over it.
+func (e *execution) mustWait(opened *tally) bool {
+	if opened.IsBulk {
+		return e.GetWaitingCount() > 0 || e.state.AdmissionCount >= e.admissionLimits.bulk
+	}
+	return e.HasWaitingLiveClaim() || e.line.hasHistory(opened.facts.ID) || e.state.AdmissionCount >= e.admissionLimits.live
+}
+
 func (e *execution) joinLine(waiting *tally, batch *wire.SubmissionBatch) {
 	waiting.LineEntry = &wire.LineEntry{LineIndex: e.state.LineCount, Session: batch.Session, BatchNumber: batch.BatchNumber}
 	e.state.LineCount++
@@ -167,20 +188,16 @@ func (e *execution) advanceLine() error {
 		return nil
 	}
 	e.effects.OldestLineIndex = new(e.line.claims[0].LineEntry.LineIndex)
-	admissionLimit := e.computeAdmissionLimit()
+	limits := e.computeAdmissionLimits()
 	receipts, reader := map[batchID]*wire.BatchReceipt{}, &claimReader{archive: e.archiveReader}
-	// The client keys take turns.
-	clientKeys := slices.Sorted(maps.Keys(e.line.byKey))
-	for turn := e.state.AdmissionCount; e.GetWaitingCount() > 0 && e.state.AdmissionCount < admissionLimit; turn++ {
-		next := e.getAdmissibleClaim(clientKeys[turn%uint64(len(clientKeys))])
-		if next == nil {
-			continue
-		}
-		if err := e.admitWaitingClaim(next, reader, receipts); err != nil {
-			return err
-		}
+	liveKeys := slices.Sorted(maps.Keys(e.line.live))
+	if err := e.admitInTurns(e.line.live, limits.live, reader, receipts); err != nil {
+		return err
 	}
-	if err := e.admitToReservedRoom(clientKeys, reader, receipts); err != nil {
+	if err := e.admitToReservedRoom(liveKeys, reader, receipts); err != nil {
+		return err
+	}
+	if err := e.admitInTurns(e.line.bulk, limits.bulk, reader, receipts); err != nil {
 		return err
 	}
 	watermark := e.findQuorumWatermark(func(author *wire.ReplicaState) uint64 { return author.Room.GetWaitWatermark() })
@@ -188,6 +205,19 @@ func (e *execution) advanceLine() error {
 		e.returnHistory(e.line.claims[0].getOriginalID(), receipts)
 	}
 	e.evictVoidSessions()
+	return nil
+}
+
+// admitInTurns lets the client keys of queues take turns until the admission count reaches limit.
+func (e *execution) admitInTurns(queues map[string]*keyQueue, limit uint64, reader *claimReader, receipts map[batchID]*wire.BatchReceipt) error {
+	clientKeys := slices.Sorted(maps.Keys(queues))
+	for turn := e.state.AdmissionCount; len(queues) > 0 && e.state.AdmissionCount < limit; turn++ {
+		if next := e.getAdmissibleClaim(queues[clientKeys[turn%uint64(len(clientKeys))]]); next != nil {
+			if err := e.admitWaitingClaim(next, reader, receipts); err != nil {
+				return err
+			}
+		}
+	}
 	return nil
 }
 
@@ -219,6 +249,10 @@ func (e *execution) admitWaitingClaim(waiting *tally, reader *claimReader, recei
 		}
 	}
 	e.leaveLine(waiting, wire.AdmissionStatus_ADMISSION_STATUS_ADMITTED, receipts)
+	// The decisions of a history are emitted in order, so a live successor needs these ballots as soon as its own.
+	if successors := e.line.byHistory[waiting.getOriginalID()]; len(successors) > 0 && !successors[len(successors)-1].IsBulk {
+		waiting.IsBulk = false
+	}
 	return e.startAttempt(waiting, reader)
 }
 

@@ -16,6 +16,8 @@ type Ledger struct {
 	PinsAtAdmission bool
 	// With AdmitsPredecessors, the turn of a client key admits another key's claim that precedes its own in a history.
 	AdmitsPredecessors bool
+	// With HasSubmissionOptions, a claim can be bulk or name its predecessor, and reports have a limit for bulk claims.
+	HasSubmissionOptions bool
 	// The room of a replica counts only up to TrialAttemptCount undecided attempts while it is unreachable or slow,
 	// or has supported none of the last MaxUnsupportedCount agreements. If that is 0, all room counts.
 	MaxUnsupportedCount uint32
@@ -124,6 +126,7 @@ func newLedgerVersion4() Ledger {
 
 func newLedgerVersion5() Ledger {
 	version5 := newLedgerVersion4()
+	version5.MaxUnsupportedCount, version5.TrialAttemptCount, version5.HasSubmissionOptions = 0, 0, true
 	return version5
 }
 

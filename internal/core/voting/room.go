@@ -9,6 +9,8 @@ import (
 // Room is the host's estimate of the further attempts on which it can vote in time.
 type Room struct {
 	AttemptCount int
+	// BulkAttemptCount is the part of AttemptCount that bulk claims can use without delaying live ones.
+	BulkAttemptCount int
 	// RequestCount is the number of elements of Requests.Attempts that the host had received by then.
 	RequestCount uint64
 	// IsLineTooLong shortens the wait timeout.
@@ -80,20 +82,26 @@ func (p *Participant) advanceWaitTimer() {
 }
 
 // countRoom deducts the attempts that were admitted after the host's estimate.
-func (p *Participant) countRoom() uint64 {
-	if p.state.Room == nil {
-		return 0
+func (p *Participant) countRoom() (liveCount, bulkCount uint64) {
+	room := p.state.Room
+	if room == nil {
+		return 0, 0
 	}
-	return uint64(max(0, p.state.Room.AttemptCount-int(p.room.requestCount-p.state.Room.RequestCount)))
+	usedCount := int(p.room.requestCount - room.RequestCount)
+	return uint64(max(0, room.AttemptCount-usedCount)), uint64(max(0, room.BulkAttemptCount-usedCount))
 }
 
 func (p *Participant) isRoomReportUrgent() bool {
-	return p.ledger.GetWaitingCount() > 0 && (p.countRoom() > 0 || p.room.waitTimer.watermark > p.room.reportedWaitWatermark)
+	liveCount, bulkCount := p.countRoom()
+	return p.ledger.HasWaitingLiveClaim() && liveCount > 0 ||
+		p.ledger.GetWaitingCount() > 0 && (bulkCount > 0 || p.room.waitTimer.watermark > p.room.reportedWaitWatermark)
 }
 
 func (p *Participant) addRoomReport(report *wire.Report) {
 	p.room.reportedWaitWatermark = p.room.waitTimer.watermark
 	if p.state.Room != nil && p.ledger.GetRules().Ledger.HasWaitingLine {
-		report.AdmissionLimit, report.WaitWatermark = new(p.ledger.GetAdmissionCount()+p.countRoom()), p.room.waitTimer.watermark
+		liveCount, bulkCount := p.countRoom()
+		report.AdmissionLimit, report.BulkAdmissionLimit = new(p.ledger.GetAdmissionCount()+liveCount), p.ledger.GetAdmissionCount()+bulkCount
+		report.WaitWatermark = p.room.waitTimer.watermark
 	}
 }

@@ -57,6 +57,8 @@ const (
 	AdmissionStatus_ADMISSION_STATUS_RETURNED AdmissionStatus = 20
 	// An earlier execution of this batch has put the claim in the waiting line.
 	AdmissionStatus_ADMISSION_STATUS_STILL_WAITING AdmissionStatus = 21
+	// The history lacks the claim that the submission names as its predecessor.
+	AdmissionStatus_ADMISSION_STATUS_UNKNOWN_PREDECESSOR AdmissionStatus = 22
 	// The terms or the payout exceed the authority of the token.
 	AdmissionStatus_ADMISSION_STATUS_FORBIDDEN AdmissionStatus = 30
 	// A resolution would lower the total, and lacks allow_decrease.
@@ -88,6 +90,7 @@ var (
 		19: "ADMISSION_STATUS_WAITING",
 		20: "ADMISSION_STATUS_RETURNED",
 		21: "ADMISSION_STATUS_STILL_WAITING",
+		22: "ADMISSION_STATUS_UNKNOWN_PREDECESSOR",
 		30: "ADMISSION_STATUS_FORBIDDEN",
 		31: "ADMISSION_STATUS_PAYOUT_DECREASE",
 	}
@@ -114,6 +117,7 @@ var (
 		"ADMISSION_STATUS_WAITING":                      19,
 		"ADMISSION_STATUS_RETURNED":                     20,
 		"ADMISSION_STATUS_STILL_WAITING":                21,
+		"ADMISSION_STATUS_UNKNOWN_PREDECESSOR":          22,
 		"ADMISSION_STATUS_FORBIDDEN":                    30,
 		"ADMISSION_STATUS_PAYOUT_DECREASE":              31,
 	}
@@ -254,8 +258,10 @@ type Notification struct {
 	ExcludedReplicas uint64 `protobuf:"varint,7,opt,name=excluded_replicas,json=excludedReplicas,proto3" json:"excluded_replicas,omitempty"`
 	// The node has completed no round for several seconds.
 	OrderingStalled bool `protobuf:"varint,22,opt,name=ordering_stalled,json=orderingStalled,proto3" json:"ordering_stalled,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The active rules take a token_name with wire.SubmissionOptions.
+	AcceptsSubmissionOptions bool `protobuf:"varint,40,opt,name=accepts_submission_options,json=acceptsSubmissionOptions,proto3" json:"accepts_submission_options,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *Notification) Reset() {
@@ -354,6 +360,13 @@ func (x *Notification) GetExcludedReplicas() uint64 {
 func (x *Notification) GetOrderingStalled() bool {
 	if x != nil {
 		return x.OrderingStalled
+	}
+	return false
+}
+
+func (x *Notification) GetAcceptsSubmissionOptions() bool {
+	if x != nil {
+		return x.AcceptsSubmissionOptions
 	}
 	return false
 }
@@ -1575,7 +1588,7 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"\x0eSubmitResponse\"U\n" +
 	"\fWatchRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12+\n" +
-	"\x11unix_milliseconds\x18\x02 \x01(\x03R\x10unixMilliseconds\"\x8c\x04\n" +
+	"\x11unix_milliseconds\x18\x02 \x01(\x03R\x10unixMilliseconds\"\xca\x04\n" +
 	"\fNotification\x12;\n" +
 	"\breceipts\x18\x01 \x03(\v2\x18.quorate.v1.BatchReceiptB\x05\x90\xb5\x18\x80@R\breceipts\x12,\n" +
 	"\x12certified_log_size\x18\x02 \x01(\x04R\x10certifiedLogSize\x12\x14\n" +
@@ -1586,7 +1599,8 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"\x15at_risk_segment_count\x18\x15 \x01(\x04R\x12atRiskSegmentCount\x12+\n" +
 	"\x11model_unavailable\x18\x06 \x01(\bR\x10modelUnavailable\x12+\n" +
 	"\x11excluded_replicas\x18\a \x01(\x04R\x10excludedReplicas\x12)\n" +
-	"\x10ordering_stalled\x18\x16 \x01(\bR\x0forderingStalledB\v\n" +
+	"\x10ordering_stalled\x18\x16 \x01(\bR\x0forderingStalled\x12<\n" +
+	"\x1aaccepts_submission_options\x18( \x01(\bR\x18acceptsSubmissionOptionsB\v\n" +
 	"\t_headroomB\x19\n" +
 	"\x17_shard_rebuild_progressJ\x04\b\b\x10\t\"\xde\x01\n" +
 	"\fBatchReceipt\x12\x18\n" +
@@ -1684,7 +1698,7 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"\asegment\x18\x02 \x01(\x06R\asegment\x12\x1c\n" +
 	"\x06digest\x18\x03 \x01(\fB\x04\x88\xb5\x18 R\x06digest\"/\n" +
 	"\x11RationaleResponse\x12\x1a\n" +
-	"\x04text\x18\x01 \x01(\fB\x06\x88\xb5\x18\x80\x80\x10R\x04text*\xf6\x06\n" +
+	"\x04text\x18\x01 \x01(\fB\x06\x88\xb5\x18\x80\x80\x10R\x04text*\xa0\a\n" +
 	"\x0fAdmissionStatus\x12 \n" +
 	"\x1cADMISSION_STATUS_UNSPECIFIED\x10\x00\x12\x1d\n" +
 	"\x19ADMISSION_STATUS_ADMITTED\x10\x01\x12\x1e\n" +
@@ -1708,7 +1722,8 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"#ADMISSION_STATUS_INVALID_RESOLUTION\x10\x12\x12\x1c\n" +
 	"\x18ADMISSION_STATUS_WAITING\x10\x13\x12\x1d\n" +
 	"\x19ADMISSION_STATUS_RETURNED\x10\x14\x12\"\n" +
-	"\x1eADMISSION_STATUS_STILL_WAITING\x10\x15\x12\x1e\n" +
+	"\x1eADMISSION_STATUS_STILL_WAITING\x10\x15\x12(\n" +
+	"$ADMISSION_STATUS_UNKNOWN_PREDECESSOR\x10\x16\x12\x1e\n" +
 	"\x1aADMISSION_STATUS_FORBIDDEN\x10\x1e\x12$\n" +
 	" ADMISSION_STATUS_PAYOUT_DECREASE\x10\x1fB3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
 

@@ -282,9 +282,10 @@ type ReplicaRoom struct {
 	AdmissionLimit uint64                 `protobuf:"varint,1,opt,name=admission_limit,json=admissionLimit,proto3" json:"admission_limit,omitempty"`
 	WaitWatermark  uint64                 `protobuf:"varint,2,opt,name=wait_watermark,json=waitWatermark,proto3" json:"wait_watermark,omitempty"`
 	// The consecutive agreements of a quorum without the replica, up to the MaxUnsupportedCount of the rules.
-	UnsupportedCount uint32 `protobuf:"varint,3,opt,name=unsupported_count,json=unsupportedCount,proto3" json:"unsupported_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	UnsupportedCount   uint32 `protobuf:"varint,3,opt,name=unsupported_count,json=unsupportedCount,proto3" json:"unsupported_count,omitempty"`
+	BulkAdmissionLimit uint64 `protobuf:"varint,4,opt,name=bulk_admission_limit,json=bulkAdmissionLimit,proto3" json:"bulk_admission_limit,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ReplicaRoom) Reset() {
@@ -334,6 +335,13 @@ func (x *ReplicaRoom) GetWaitWatermark() uint64 {
 func (x *ReplicaRoom) GetUnsupportedCount() uint32 {
 	if x != nil {
 		return x.UnsupportedCount
+	}
+	return 0
+}
+
+func (x *ReplicaRoom) GetBulkAdmissionLimit() uint64 {
+	if x != nil {
+		return x.BulkAdmissionLimit
 	}
 	return 0
 }
@@ -435,7 +443,9 @@ type Tally struct {
 	// The history had open dissent before the record, so calibration does not score the votes.
 	FollowsDissent bool `protobuf:"varint,30,opt,name=follows_dissent,json=followsDissent,proto3" json:"follows_dissent,omitempty"`
 	// Present while the claim is in the waiting line. It then has no admission index and no votes.
-	LineEntry     *LineEntry `protobuf:"bytes,40,opt,name=line_entry,json=lineEntry,proto3" json:"line_entry,omitempty"`
+	LineEntry *LineEntry `protobuf:"bytes,40,opt,name=line_entry,json=lineEntry,proto3" json:"line_entry,omitempty"`
+	// The claim uses only the capacity that live claims leave.
+	IsBulk        bool `protobuf:"varint,41,opt,name=is_bulk,json=isBulk,proto3" json:"is_bulk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -608,6 +618,13 @@ func (x *Tally) GetLineEntry() *LineEntry {
 		return x.LineEntry
 	}
 	return nil
+}
+
+func (x *Tally) GetIsBulk() bool {
+	if x != nil {
+		return x.IsBulk
+	}
+	return false
 }
 
 // ItemLocation addresses a payload item in the archive.
@@ -1194,16 +1211,17 @@ const file_quorate_v1_tally_proto_rawDesc = "" +
 	"\n" +
 	"miss_count\x18\x05 \x01(\x04R\tmissCount\x12*\n" +
 	"\x11has_timely_ballot\x18\x06 \x01(\bR\x0fhasTimelyBallot\x12,\n" +
-	"\x12cleared_by_restart\x18\a \x01(\bR\x10clearedByRestart\"\x8a\x01\n" +
+	"\x12cleared_by_restart\x18\a \x01(\bR\x10clearedByRestart\"\xbc\x01\n" +
 	"\vReplicaRoom\x12'\n" +
 	"\x0fadmission_limit\x18\x01 \x01(\x04R\x0eadmissionLimit\x12%\n" +
 	"\x0ewait_watermark\x18\x02 \x01(\x04R\rwaitWatermark\x12+\n" +
-	"\x11unsupported_count\x18\x03 \x01(\rR\x10unsupportedCount\"g\n" +
+	"\x11unsupported_count\x18\x03 \x01(\rR\x10unsupportedCount\x120\n" +
+	"\x14bulk_admission_limit\x18\x04 \x01(\x04R\x12bulkAdmissionLimit\"g\n" +
 	"\tLineEntry\x12\x1d\n" +
 	"\n" +
 	"line_index\x18\x01 \x01(\x04R\tlineIndex\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12!\n" +
-	"\fbatch_number\x18\x03 \x01(\x04R\vbatchNumber\"\xe4\x06\n" +
+	"\fbatch_number\x18\x03 \x01(\x04R\vbatchNumber\"\xfd\x06\n" +
 	"\x05Tally\x12'\n" +
 	"\x0fadmission_index\x18\x01 \x01(\x04R\x0eadmissionIndex\x12?\n" +
 	"\x0eclaim_location\x18\x02 \x01(\v2\x18.quorate.v1.ItemLocationR\rclaimLocation\x12)\n" +
@@ -1230,7 +1248,8 @@ const file_quorate_v1_tally_proto_rawDesc = "" +
 	"claimBytes\x12'\n" +
 	"\x0ffollows_dissent\x18\x1e \x01(\bR\x0efollowsDissent\x124\n" +
 	"\n" +
-	"line_entry\x18( \x01(\v2\x15.quorate.v1.LineEntryR\tlineEntryB\x0f\n" +
+	"line_entry\x18( \x01(\v2\x15.quorate.v1.LineEntryR\tlineEntry\x12\x17\n" +
+	"\ais_bulk\x18) \x01(\bR\x06isBulkB\x0f\n" +
 	"\r_record_index\"R\n" +
 	"\fItemLocation\x12#\n" +
 	"\rarchive_index\x18\x01 \x01(\x04R\farchiveIndex\x12\x1d\n" +

@@ -137,6 +137,9 @@ func (this *ReplicaRoom) EqualVT(that *ReplicaRoom) bool {
 	if this.UnsupportedCount != that.UnsupportedCount {
 		return false
 	}
+	if this.BulkAdmissionLimit != that.BulkAdmissionLimit {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -250,6 +253,9 @@ func (this *Tally) EqualVT(that *Tally) bool {
 		return false
 	}
 	if !this.LineEntry.EqualVT(that.LineEntry) {
+		return false
+	}
+	if this.IsBulk != that.IsBulk {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -767,6 +773,11 @@ func (m *ReplicaRoom) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BulkAdmissionLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BulkAdmissionLimit))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.UnsupportedCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnsupportedCount))
 		i--
@@ -863,6 +874,18 @@ func (m *Tally) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsBulk {
+		i--
+		if m.IsBulk {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.LineEntry != nil {
 		size, err := m.LineEntry.MarshalToSizedBufferVT(dAtA[:i])
@@ -1616,6 +1639,9 @@ func (m *ReplicaRoom) SizeVT() (n int) {
 	if m.UnsupportedCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnsupportedCount))
 	}
+	if m.BulkAdmissionLimit != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BulkAdmissionLimit))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1717,6 +1743,9 @@ func (m *Tally) SizeVT() (n int) {
 	if m.LineEntry != nil {
 		l = m.LineEntry.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsBulk {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2650,6 +2679,25 @@ func (m *ReplicaRoom) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BulkAdmissionLimit", wireType)
+			}
+			m.BulkAdmissionLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BulkAdmissionLimit |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3355,6 +3403,26 @@ func (m *Tally) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBulk", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBulk = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5522,6 +5590,25 @@ func (m *ReplicaRoom) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BulkAdmissionLimit", wireType)
+			}
+			m.BulkAdmissionLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BulkAdmissionLimit |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6219,6 +6306,26 @@ func (m *Tally) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBulk", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBulk = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

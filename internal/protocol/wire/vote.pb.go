@@ -213,8 +213,10 @@ type Report struct {
 	AdmissionLimit *uint64 `protobuf:"varint,20,opt,name=admission_limit,json=admissionLimit,proto3,oneof" json:"admission_limit,omitempty"`
 	// The wait timeout has passed for every line index below this value.
 	WaitWatermark uint64 `protobuf:"varint,21,opt,name=wait_watermark,json=waitWatermark,proto3" json:"wait_watermark,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The author has room for a bulk claim at every admission index below this value.
+	BulkAdmissionLimit uint64 `protobuf:"varint,22,opt,name=bulk_admission_limit,json=bulkAdmissionLimit,proto3" json:"bulk_admission_limit,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -324,6 +326,13 @@ func (x *Report) GetWaitWatermark() uint64 {
 	return 0
 }
 
+func (x *Report) GetBulkAdmissionLimit() uint64 {
+	if x != nil {
+		return x.BulkAdmissionLimit
+	}
+	return 0
+}
+
 var File_quorate_v1_vote_proto protoreflect.FileDescriptor
 
 const file_quorate_v1_vote_proto_rawDesc = "" +
@@ -348,7 +357,7 @@ const file_quorate_v1_vote_proto_rawDesc = "" +
 	"\rprompt_digest\x18\r \x01(\fR\fpromptDigest\x12\x1f\n" +
 	"\vfailed_rule\x18\x0e \x01(\tR\n" +
 	"failedRule\x12*\n" +
-	"\x11failed_rule_error\x18\x0f \x01(\tR\x0ffailedRuleError:\x05\xb0\xb5\x18\x80 \"\x80\x04\n" +
+	"\x11failed_rule_error\x18\x0f \x01(\tR\x0ffailedRuleError:\x05\xb0\xb5\x18\x80 \"\xb2\x04\n" +
 	"\x06Report\x12)\n" +
 	"\x10window_watermark\x18\x01 \x01(\x04R\x0fwindowWatermark\x12)\n" +
 	"\x10revote_watermark\x18\x02 \x01(\x04R\x0frevoteWatermark\x12)\n" +
@@ -361,7 +370,8 @@ const file_quorate_v1_vote_proto_rawDesc = "" +
 	"\x11model_unavailable\x18\b \x01(\bR\x10modelUnavailable\x123\n" +
 	"\x15certification_stalled\x18\t \x01(\bR\x14certificationStalled\x12,\n" +
 	"\x0fadmission_limit\x18\x14 \x01(\x04H\x00R\x0eadmissionLimit\x88\x01\x01\x12%\n" +
-	"\x0ewait_watermark\x18\x15 \x01(\x04R\rwaitWatermark:\x05\xb0\xb5\x18\x80 B\x12\n" +
+	"\x0ewait_watermark\x18\x15 \x01(\x04R\rwaitWatermark\x120\n" +
+	"\x14bulk_admission_limit\x18\x16 \x01(\x04R\x12bulkAdmissionLimit:\x05\xb0\xb5\x18\x80 B\x12\n" +
 	"\x10_admission_limitB3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
 
 var (

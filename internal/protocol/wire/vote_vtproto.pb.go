@@ -127,6 +127,9 @@ func (this *Report) EqualVT(that *Report) bool {
 	if this.WaitWatermark != that.WaitWatermark {
 		return false
 	}
+	if this.BulkAdmissionLimit != that.BulkAdmissionLimit {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -297,6 +300,13 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BulkAdmissionLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BulkAdmissionLimit))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.WaitWatermark != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitWatermark))
@@ -478,6 +488,9 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.WaitWatermark != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WaitWatermark))
+	}
+	if m.BulkAdmissionLimit != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BulkAdmissionLimit))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1198,6 +1211,25 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WaitWatermark |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BulkAdmissionLimit", wireType)
+			}
+			m.BulkAdmissionLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BulkAdmissionLimit |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1955,6 +1987,25 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WaitWatermark |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BulkAdmissionLimit", wireType)
+			}
+			m.BulkAdmissionLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BulkAdmissionLimit |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

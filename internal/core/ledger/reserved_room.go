@@ -1,0 +1,35 @@
+package ledger
+
+import "github.com/lorvane/quorate/internal/protocol/wire"
+
+// hasReservedRoom reports whether clientKey may exceed the admission limit. Slow claims of one key can
+// hold all room for longer than a claim may wait, so the other keys together may add a share of that key's attempts.
+func (l *Ledger) hasReservedRoom(clientKey string) bool {
+	divisor, maxCount := l.GetRules().Ledger.ReservedRoomDivisor, 0
+	for _, count := range l.undecidedCountsByKey {
+		maxCount = max(maxCount, count)
+	}
+	return divisor > 0 && l.undecidedCountsByKey[clientKey] < maxCount && l.GetUndecidedCount()-maxCount < maxCount/divisor && l.HasModelQuorum()
+}
+
+// admitToReservedRoom lets clientKeys take turns at the room beyond the admission limit.
+func (e *execution) admitToReservedRoom(clientKeys []string, reader *claimReader, receipts map[batchID]*wire.BatchReceipt) error {
+	for turn, skippedCount := e.state.AdmissionCount, 0; skippedCount < len(clientKeys); turn++ {
+		clientKey := clientKeys[turn%uint64(len(clientKeys))]
+		skippedCount++
+		if next := e.getAdmissibleClaim(e.line.live[clientKey]); next != nil && e.hasReservedRoom(string(next.ClientKey)) {
+			if err := e.admitWaitingClaim(next, reader, receipts); err != nil {
+				return err
+			}
+			skippedCount = 0
+		}
+	}
+	return nil
+}
+
+func (l *Ledger) addUndecidedCount(clientKey []byte, change int) {
+	key := string(clientKey)
+	if l.undecidedCountsByKey[key] += change; l.undecidedCountsByKey[key] == 0 {
+		delete(l.undecidedCountsByKey, key)
+	}
+}
