@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"crypto/ed25519"
 	"sync"
 	"time"
 
@@ -118,16 +117,16 @@ func (c *Client) ExportEpochs(ctx context.Context, committee int, minEpoch uint3
 	return c.committees[committee].saveEpochs(directory)
 }
 
-// ListReplicaKeys returns the replica keys of each epoch of committee up to lastEpoch, once the client has verified that epoch.
-func (c *Client) ListReplicaKeys(ctx context.Context, committee int, lastEpoch uint32) (keys []ed25519.PublicKey, err error) {
+// ListMemberships returns the membership of each epoch of committee up to lastEpoch, once the client has verified that epoch.
+func (c *Client) ListMemberships(ctx context.Context, committee int, lastEpoch uint32) (memberships []*cluster.Membership, err error) {
 	if err := c.waitForEpoch(ctx, committee, lastEpoch); err != nil {
 		return nil, err
 	}
 	chain := c.committees[committee].epochs.Load()
 	for epoch := range min(lastEpoch, chain.GetMembership().Epoch) + 1 {
-		keys = append(keys, chain.FindMembership(epoch).Keys...)
+		memberships = append(memberships, chain.FindMembership(epoch))
 	}
-	return keys, nil
+	return memberships, nil
 }
 
 func (c *Client) waitForEpoch(ctx context.Context, committee int, minEpoch uint32) error {

@@ -32,10 +32,18 @@ func (s *Session) checkCommand(ctx context.Context, committee int, command recor
 			return status, false, fmt.Errorf("horizon is after the certified time, %s", status.Time.Format(time.RFC3339Nano))
 		}
 	}
-	if err = predictRejection(command, status); err == nil && command.Action == record.ActionReplaceReplica {
+	if err = s.checkChange(ctx, command, status); err == nil && command.Action == record.ActionReplaceReplica {
 		err = s.checkQuorumSurvives(status, command.Replica)
 	}
 	return status, err == nil, err
+}
+
+// checkChange returns the reason to refuse command, which must not have taken effect in status.
+func (s *Session) checkChange(ctx context.Context, command record.AdminCommand, status record.Status) error {
+	if err := predictRejection(command, status); err != nil {
+		return err
+	}
+	return s.checkKeyRoles(ctx, command, status)
 }
 
 // predictRejection covers the causes of a rejection that depend on the committee. command must not have taken effect.

@@ -26,6 +26,13 @@ func (s *Session) AddClientKey(ctx context.Context, name, outputDirectory string
 	if err != nil {
 		return nil, err
 	}
+	command := record.AdminCommand{Action: record.ActionAddClientKey, Name: name, PublicKey: suppliedKey}
+	if suppliedKey != nil {
+		// A refusal leaves no directory behind.
+		if err := s.checkKeyRoles(ctx, command, statuses[0]); err != nil {
+			return nil, err
+		}
+	}
 	_, err = os.Stat(outputDirectory)
 	isDirectoryReused := !errors.Is(err, fs.ErrNotExist)
 	publicKey, err := s.prepareGatewayDirectory(outputDirectory, name, isDirectoryReused, suppliedKey, statuses)
@@ -40,7 +47,7 @@ func (s *Session) AddClientKey(ctx context.Context, name, outputDirectory string
 			return nil, err
 		}
 	}
-	command := record.AdminCommand{Action: record.ActionAddClientKey, Name: name, PublicKey: publicKey}
+	command.PublicKey = publicKey
 	return s.applyToAll(ctx, command)
 }
 

@@ -65,7 +65,7 @@ func (s *Session) ReplaceReplica(ctx context.Context, replacement Replacement) (
 	if replacement.PublicKey != nil {
 		// A refusal leaves no directory behind.
 		if command.VerifierKey, err = cluster.FormatVerifierKey(replacement.Replica, replacement.PublicKey); err == nil && !isApplied(command, status) {
-			err = predictRejection(command, status)
+			err = s.checkChange(ctx, command, status)
 		}
 		if err != nil {
 			return nil, err
@@ -78,10 +78,7 @@ func (s *Session) ReplaceReplica(ctx context.Context, replacement Replacement) (
 	}
 	outcome, epoch := Outcome{Committee: replacement.Committee}, status.Epoch
 	if !isApplied(command, status) {
-		if err := predictRejection(command, status); err != nil {
-			return nil, err
-		}
-		if err := s.checkKeyUnused(ctx, command, status); err != nil {
+		if err := s.checkChange(ctx, command, status); err != nil {
 			return nil, err
 		}
 		if outcome, err = s.issueCommand(ctx, replacement.Committee, command); err != nil {
@@ -92,17 +89,6 @@ func (s *Session) ReplaceReplica(ctx context.Context, replacement Replacement) (
 		}
 	}
 	return []Outcome{outcome}, s.client.ExportEpochs(ctx, replacement.Committee, epoch, replacement.OutputDirectory)
-}
-
-// checkKeyUnused refuses the key of a replacement if any replica has had it up to the epoch of status.
-func (s *Session) checkKeyUnused(ctx context.Context, command record.AdminCommand, status record.Status) error {
-	usedKeys, err := s.client.ListReplicaKeys(ctx, status.Committee, status.Epoch)
-	for _, key := range usedKeys {
-		if verifierKey, err := cluster.FormatVerifierKey(command.Replica, key); err == nil && verifierKey == command.VerifierKey {
-			return fmt.Errorf("key %s is in use or was retired; use a new key and a new output directory", verifierKey)
-		}
-	}
-	return err
 }
 
 // readReplica returns the status of committee, after checking that it has replica.

@@ -32,8 +32,15 @@ func (e *execution) executeAdminCommand(signed *wire.SignedAdminCommand) error {
 		return nil //nolint:nilerr // As above.
 	}
 	e.state.AdminSequence++
-	if err := e.applyAdminCommand(&command); err != nil {
-		result.Applied, result.Error = false, err.Error()
+	rejection, err := e.checkKeyRoles(&command)
+	if err != nil {
+		return err
+	}
+	if rejection == nil {
+		rejection = e.applyAdminCommand(&command)
+	}
+	if rejection != nil {
+		result.Applied, result.Error = false, rejection.Error()
 	}
 	e.appendRecord(record.Entry{Kind: record.KindAdmin, Admin: result})
 	if result.Applied && command.Action == record.ActionActivateRules {

@@ -79,10 +79,10 @@ func TestInvalidAdminCommandIsRecordedAndChangesNothing(t *testing.T) {
 		"replica -1 does not exist": {Action: record.ActionReinstateReplica, Replica: -1},
 		"replica 3 is not excluded": {Action: record.ActionReinstateReplica, Replica: 3},
 		"verifier_key is malformed": {Action: record.ActionReplaceReplica, VerifierKey: "x"},
-		"already the key":           f.newReplacement(3, f.keys[4]),
+		"in the role replica":       f.newReplacement(3, f.keys[4]),
 		"not a valid policy":        {Action: record.ActionSetPolicy, Policy: []byte(`{}`)},
 		"public_key has 1 bytes":    {Action: record.ActionAddClientKey, Name: "short", PublicKey: []byte{1}},
-		"already the name":          {Action: record.ActionAddClientKey, Name: "gateway", PublicKey: signing.GetPublicKey(adminKey)},
+		"already the name":          {Action: record.ActionAddClientKey, Name: "gateway", PublicKey: signing.GetPublicKey(simkeys.DeriveKey("east"))},
 		"both empty":                {Action: record.ActionRevokeClientKey},
 		"no client key":             {Action: record.ActionRevokeClientKey, Name: "gateway", PublicKey: signing.GetPublicKey(adminKey)},
 	} {

@@ -37,6 +37,8 @@ type Ledger struct {
 	MaxClientKeys int
 	// With LinksEpochs, an epoch record names its log and its predecessor.
 	LinksEpochs bool
+	// With SeparatesKeyRoles, no command gives a current or retired key of a replica, a client or an admin another role.
+	SeparatesKeyRoles bool
 
 	// With DecidesEarly, no attempt waits for a ballot that cannot change its outcome, or for a second
 	// ballot that its commit does not need.
@@ -127,6 +129,7 @@ func newLedgerVersion4() Ledger {
 func newLedgerVersion5() Ledger {
 	version5 := newLedgerVersion4()
 	version5.MaxUnsupportedCount, version5.TrialAttemptCount, version5.HasSubmissionOptions = 0, 0, true
+	version5.SeparatesKeyRoles = true
 	return version5
 }
 
