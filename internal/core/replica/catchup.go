@@ -425,6 +425,9 @@ func (c *catchUp) addResponse(now time.Duration, peer int, response *wire.SyncRe
 		channel.recordProbeResponse(now)
 		return
 	}
+	if !c.dag.isRunning() {
+		return
+	}
 	provenBytes := min(channel.recordResponse(now, response, c.dag.core.GetQuorumRound(), c.longRoundTrip), maxSyncBytes)
 	for other := range c.channels {
 		c.channels[other].maxBytes = max(c.channels[other].maxBytes, provenBytes)

@@ -216,6 +216,21 @@ func TestProbesDistinguishAQueueFromALongRoundTrip(t *testing.T) {
 	require.Zero(t, f.answerProbes(0))
 }
 
+func TestProbeResponseCountsWhileTheDAGIsStopped(t *testing.T) {
+	const roundTrip = 2 * time.Second
+	f := newOrderingFixture(t)
+	probes := f.catchUp.probeRoundTrips(0)
+	core := f.dag.core
+	f.dag.state, f.dag.core = dagStopped, nil
+	for _, probe := range append(probes, probes...) {
+		f.orderer.Receive(roundTrip, probe.Peer, Inbound{Content: &wire.PeerMessage{Kind: &wire.PeerMessage_SyncResponse{SyncResponse: &wire.SyncResponse{}}}})
+	}
+	f.dag.state, f.dag.core = dagRunning, core
+	require.Equal(t, roundTrip, f.catchUp.longRoundTrip)
+	require.Equal(t, peerSet.Count(), f.answerProbes(time.Millisecond))
+	require.Zero(t, f.catchUp.longRoundTrip)
+}
+
 // The source has collected the first rounds, and serves them from its store.
 func TestSyncSendsEachMissingBlockOnce(t *testing.T) {
 	const initialRound, lastRound = 10, 90
