@@ -3,6 +3,8 @@ package client
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"log/slog"
 	"sync"
 	"time"
 
@@ -63,12 +65,12 @@ func (c *committee) adoptChainLocked(chain *epochchain.Chain) {
 		return
 	}
 	options := c.client.options
+	logEpochs(options.Logger.With("committee", c.index), chain, previous.Epoch)
 	logger := options.Logger.With("committee", c.index, "epoch", next.Epoch)
 	for _, node := range c.nodes {
 		if next.Replicas[node.index] == previous.Replicas[node.index] {
 			continue
 		}
-		logger.Info("replica replaced", "replica", node.index)
 		if err := node.dialReplica(next); err != nil {
 			logger.Error("cannot connect to the new replica", "error", err)
 		}
@@ -78,6 +80,20 @@ func (c *committee) adoptChainLocked(chain *epochchain.Chain) {
 			logger.Error("cannot save the epoch certificates, and will retry", "error", err)
 			c.client.workers.Go(c.retryEpochSave)
 		}
+	}
+}
+
+// logEpochs logs what each epoch after knownEpoch has changed. An epoch may be old, because a client learns of
+// those that it has missed during its next command.
+func logEpochs(logger *slog.Logger, chain *epochchain.Chain, knownEpoch uint32) {
+	for epoch := knownEpoch + 1; epoch <= chain.GetMembership().Epoch; epoch++ {
+		change := "the admin keys"
+		for index, replica := range chain.FindMembership(epoch).Replicas {
+			if replica != chain.FindMembership(epoch - 1).Replicas[index] {
+				change = fmt.Sprint("the key of replica ", index)
+			}
+		}
+		logger.Info("verified an epoch certificate", "epoch", epoch, "change", change)
 	}
 }
 
