@@ -98,3 +98,11 @@ func TestPaymentsConfirmsARecoveryAndThenWaitsAgain(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, output, "FIRST")
 }
+
+func TestPaymentsWaitsLongerThanOneRequest(t *testing.T) {
+	serveScriptedPages(t, scriptedPage{"now", `{"cursor": "v2.ab.9-aa"}`}, scriptedPage{"v2.ab.9-aa", `{"cursor": "v2.ab.10-bb"}`},
+		scriptedPage{"v2.ab.10-bb", `{"payments": [{"claim_id": "FIRST"}], "cursor": "v2.ab.11-cc"}`})
+	output, err := executeCommandLine(t, "", "payments", "--after", "now", "--wait", "1h")
+	require.NoError(t, err)
+	require.Contains(t, output, "FIRST")
+}

@@ -27,10 +27,11 @@ const (
 	erasureRetryInterval = time.Minute
 )
 
-// runArchiveScrubber reads the whole archive at the start, after each storage.ScrubInterval, and after
+// runArchiveScrubber reads the whole archive at the start, once in each storage.ScrubInterval, and after
 // any other read has found a corrupt value. It returns when ctx ends or the store fails.
 func (n *node) runArchiveScrubber(ctx context.Context, directory *storage.Directory) error {
 	for {
+		nextPass := time.After(storage.ScrubInterval)
 		if err := n.scrubArchive(ctx); err != nil {
 			return fmt.Errorf("verify the archive: %w", err)
 		}
@@ -42,7 +43,7 @@ func (n *node) runArchiveScrubber(ctx context.Context, directory *storage.Direct
 		}
 		select {
 		case <-directory.GetCorruptionSignal():
-		case <-time.After(storage.ScrubInterval):
+		case <-nextPass:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -72,7 +73,7 @@ func (n *node) scrubArchive(ctx context.Context) error {
 				firstSkippedIndex = &page.EndIndex
 			}
 		case !page.IsLast:
-			pause = storage.ComputeScrubPause(page.ByteCount, time.Since(start), !n.isArchiveScrubbed.Load())
+			pause = storage.ScrubPauseFactor * time.Since(start)
 		case firstSkippedIndex == nil:
 			return nil
 		case !n.view.Load().hasArchiveGap:
@@ -97,7 +98,7 @@ func (n *node) listVotedSegments(cursor uint64) (rationale.VotedSegments, error)
 	page, err := ledger.ReadArchivePage(n.store, cursor)
 	return rationale.VotedSegments{
 		Segments: page.Segments, Cursor: page.EndIndex, IsLast: page.IsLast || page.Gap != nil || page.Corrupt != nil, IsComplete: page.IsLast,
-		GapEndCursor: page.Gap.GetEndIndex(),
+		GapEndCursor: page.Gap.GetEndIndex(), FirstCursor: page.FirstRetainedIndex, EndCursor: n.view.Load().archiveSize,
 	}, err
 }
 

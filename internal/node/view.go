@@ -29,6 +29,7 @@ type view struct {
 	generation        uint32
 	hasModelQuorum    bool
 	hasArchiveGap     bool
+	archiveSize       uint64
 	membership        *cluster.Membership
 	clients           ledger.ClientSet
 	round             uint64
@@ -66,6 +67,7 @@ func (n *node) captureView(previous *view) *view {
 		generation:        n.replica.GetCertified().Generation,
 		hasModelQuorum:    state.HasModelQuorum(),
 		hasArchiveGap:     state.NextArchiveRequest() != nil,
+		archiveSize:       state.GetArchiveSize(),
 		membership:        n.replica.GetMembership(),
 		clients:           state.GetClients(),
 		round:             n.replica.GetRound(),

@@ -22,7 +22,9 @@ const (
 
 // ArchivePage describes consecutive entries of the archive that were read without an error.
 type ArchivePage struct {
-	// EndIndex follows the last of them.
+	// FirstRetainedIndex is the start of the whole archive.
+	FirstRetainedIndex uint64
+	// EndIndex follows the last entry of the page.
 	EndIndex  uint64
 	ByteCount int
 	// Segments holds the rationale segments that their votes name.
@@ -47,6 +49,9 @@ func ReadFirstRetainedIndex(store kv.Store) (uint64, error) {
 	return a.manifest.GetFirstRetainedIndex(), err
 }
 
+// GetArchiveSize returns the index that follows the last entry, whether or not the node has all entries.
+func (a *archive) GetArchiveSize() uint64 { return a.state.ArchiveSize }
+
 // ReadArchivePage reads the retained entries from firstIndex. It needs no lock, so it may run while a
 // Ledger writes to store. If the archive ends before firstIndex, as after a restore, it starts again.
 func ReadArchivePage(store kv.Store, firstIndex uint64) (page ArchivePage, err error) {
@@ -54,7 +59,8 @@ func ReadArchivePage(store kv.Store, firstIndex uint64) (page ArchivePage, err e
 	if err != nil {
 		return page, err
 	}
-	if page.EndIndex = a.manifest.FirstRetainedIndex; firstIndex > page.EndIndex {
+	page.FirstRetainedIndex = a.manifest.FirstRetainedIndex
+	if page.EndIndex = page.FirstRetainedIndex; firstIndex > page.EndIndex {
 		if previous, err := store.Get(buildIndexKey(prefixArchive, firstIndex-1)); previous != nil || err != nil || a.findGap(firstIndex-1) != nil {
 			page.EndIndex = firstIndex
 		}

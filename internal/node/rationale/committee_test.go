@@ -36,13 +36,15 @@ const (
 // testReplica is one service with its server. Its fields apply at the next start.
 type testReplica struct {
 	*Service
-	key           ed25519.PrivateKey
-	directory     string
-	disk          *vfs.MemFS
-	settings      settings
-	serverOptions []grpc.ServerOption
-	dialOptions   []grpc.DialOption
-	logger        *slog.Logger
+	// listVotedSegments, unless nil, replaces the list of the committee's votes.
+	listVotedSegments func(cursor uint64) (VotedSegments, error)
+	key               ed25519.PrivateKey
+	directory         string
+	disk              *vfs.MemFS
+	settings          settings
+	serverOptions     []grpc.ServerOption
+	dialOptions       []grpc.DialOption
+	logger            *slog.Logger
 	// mesh is nil unless the committee has relays.
 	mesh     *transport.Mesh
 	server   *grpc.Server
@@ -113,10 +115,14 @@ func (c *testCommittee) startReplicas(indexes ...int) {
 	for _, index := range indexes {
 		replica := c.replicas[index]
 		failures := make(chan error, 1)
+		listVotedSegments := replica.listVotedSegments
+		if listVotedSegments == nil {
+			listVotedSegments = newVoteLister(c.voted)
+		}
 		config := Config{
 			Directory: replica.directory, Self: index, Key: replica.key,
 			Dialer: c.network.Dial, Logger: replica.logger, Fail: func(err error) { failures <- err },
-			ListVotedSegments: newVoteLister(c.voted), DialOptions: replica.dialOptions,
+			ListVotedSegments: listVotedSegments, DialOptions: replica.dialOptions,
 		}
 		if c.hasRelays {
 			config.Dialer, config.Relay = c.network.NewFaultyDialer(index), transport.NewRelay(index, replica.key)

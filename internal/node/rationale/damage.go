@@ -97,7 +97,7 @@ func (s *shardStore) verifyFile(ctx context.Context, file uint64) error {
 		var batch []entry
 		batch, records = splitRecords(records)
 		start := time.Now()
-		if _, err = s.readEntries(batch); !delay.Sleep(ctx, storage.ComputeScrubPause(sumLengths(batch), time.Since(start), true)) {
+		if _, err = s.readEntries(batch); !delay.Sleep(ctx, storage.ScrubPauseFactor*time.Since(start)) {
 			return ErrClosed
 		}
 	}

@@ -152,19 +152,26 @@ func (r *repairer) retryQueue(ctx context.Context) (pendingAuthors replicaset.Se
 // GetRebuildProgress reports whether the node lacks shards, which reduces the redundancy of their
 // segments, and if so estimates the share of its shards that it holds. It does not block.
 func (s *Service) GetRebuildProgress() (progress float32, isRebuilding bool) {
-	sourceCount, faultLimit := 0, s.membership.Load().GetFaultLimit()
-	peerBytes := make([]uint64, 0, cluster.MaxReplicaCount)
+	sourceCount := 0
 	for _, peer := range s.peers {
-		peerBytes = append(peerBytes, peer.storedBytes.Load())
 		if peer.hasMissingShards.Load() {
 			sourceCount++
 		}
 	}
-	// Up to f peers may list false segments and report false sizes.
-	if sourceCount <= faultLimit {
+	// Up to f peers may list false segments.
+	if sourceCount <= s.membership.Load().GetFaultLimit() {
 		return 1, false
 	}
+	return s.estimateStoredShare(), true
+}
+
+// estimateStoredShare compares the size of the node's shards with those of its peers, up to f of which may report false sizes.
+func (s *Service) estimateStoredShare() float32 {
+	peerBytes := make([]uint64, 0, cluster.MaxReplicaCount)
+	for _, peer := range s.peers {
+		peerBytes = append(peerBytes, peer.storedBytes.Load())
+	}
 	slices.Sort(peerBytes)
-	expectedBytes := max(1, peerBytes[len(peerBytes)-1-faultLimit])
-	return min(maxUnfinishedProgress, float32(s.store.index.sumStoredBytes())/float32(expectedBytes)), true
+	expectedBytes := max(1, peerBytes[len(peerBytes)-1-s.membership.Load().GetFaultLimit()])
+	return min(maxUnfinishedProgress, float32(s.store.index.sumStoredBytes())/float32(expectedBytes))
 }

@@ -8,12 +8,12 @@ import (
 	"github.com/lorvane/quorate/internal/node/storage"
 )
 
-// runScrubber reads every local shard when the node starts, and after each scrubInterval. The survey
+// runScrubber reads every local shard when the node starts, and once in each scrubInterval. The survey
 // rebuilds the unreadable ones.
 func (s *Service) runScrubber() {
-	for s.scrubShards() == nil {
+	for start := time.Now(); s.scrubShards() == nil; start = time.Now() {
 		s.startupCheck.isScrubbed.Store(true)
-		if !delay.Sleep(s.ctx, s.settings.scrubInterval) {
+		if !delay.Sleep(s.ctx, s.settings.scrubInterval-time.Since(start)) {
 			return
 		}
 	}
@@ -51,7 +51,7 @@ func (s *Service) scrubRange(cursor, last *segmentID) error {
 		if _, err := s.store.readEntries(entries); err != nil {
 			return err
 		}
-		pause := storage.ComputeScrubPause(sumLengths(entries), time.Since(start), isFirstPass)
+		pause := storage.ScrubPauseFactor * time.Since(start)
 		s.startupCheck.scrubbedBytes.Add(uint64(sumLengths(entries)))
 		if err := s.store.index.setScrubCursor(cursor); err != nil {
 			return err

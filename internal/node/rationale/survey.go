@@ -27,6 +27,8 @@ type VotedSegments struct {
 	IsLast, IsComplete bool
 	// GapEndCursor, if it exceeds Cursor, requests the page after the votes that the node lacks.
 	GapEndCursor uint64
+	// FirstCursor and EndCursor bound all retained votes, including those that the node lacks. Both are 0 if unknown.
+	FirstCursor, EndCursor uint64
 }
 
 // Redundancy counts segments whose shards this node lacks.
@@ -50,6 +52,8 @@ type cursorRange struct{ first, end uint64 }
 type surveyor struct {
 	*Service
 	voteCursor uint64
+	// scannedCount is the total length of the cursor ranges that scanVotes has read.
+	scannedCount uint64
 	// skippedVotes holds the ranges before voteCursor that were gaps of the archive, which may be permanent.
 	skippedVotes []cursorRange
 	batchTimeout time.Duration
@@ -74,6 +78,9 @@ func (s *Service) runSurveys() {
 			return
 		}
 		hasAllVotes := v.findMissingShards()
+		if hasAllVotes {
+			s.startupCheck.scannedVotePercent.Store(100)
+		}
 		start, pause := time.Now(), minPause
 		var surveyedCount *uint64
 		switch {
@@ -124,6 +131,10 @@ func (s *surveyor) scanVotes(unread cursorRange) (cursor uint64, isComplete bool
 		page, err := s.config.ListVotedSegments(cursor)
 		if err != nil || s.store.index.addMissing(page) != nil {
 			break
+		}
+		if first, end := max(cursor, page.FirstCursor), min(page.Cursor, unread.end); first < end && page.FirstCursor < page.EndCursor {
+			s.scannedCount += end - first
+			s.startupCheck.scannedVotePercent.Store(100 * s.scannedCount / (page.EndCursor - page.FirstCursor))
 		}
 		if cursor = page.Cursor; cursor < min(page.GapEndCursor, unread.end) {
 			cursor = min(page.GapEndCursor, unread.end)
