@@ -127,7 +127,8 @@ func (p *poster) checkAliases(ctx context.Context, row *Row) error {
 		if own, err := p.findResult(ctx, row.ClaimID); err != nil || own != nil {
 			return err
 		}
-		return aliasError{fmt.Errorf("claim %s exists, and a spreadsheet takes both IDs for the same number; %s", alias, idAdvice)}
+		return aliasError{fmt.Errorf("claim %s exists, and a spreadsheet takes both IDs for the same number; "+
+			"if it is this claim, write its ID in the row, and otherwise submit this row alone with --text-ids", alias)}
 	}
 	return nil
 }
