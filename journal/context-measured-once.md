@@ -16,11 +16,15 @@ for each node and claim. They took 1,168 lines, and had five open bugs.
 | Store the result beside `model.json` | 0 after the first start | Rejected. It would outlive a change of the server, and a restart is the operator's obvious way to measure again. `context_tokens` is the stored form, and `model check` prints it. |
 
 The fillers use the settings' reply limit, because reasoning models refuse a limit of a few tokens. A claim's request does not wait for the measurement; only its reply does.
-In virtual time, with a latency of 30 s, five consecutive claims of up to 64 KB each took exactly 30 s from the node's start, and the node sent three fillers in all
+In virtual time, with a latency of 30 s, five consecutive claims that grow to 64 KB each took exactly 30 s from the node's start, and the node sent four fillers in all
 (`TestContextIsMeasuredOnceForEachServer`).
+
+The first version failed two earlier regression checks on real processes. Its timeout of 60 s for a filler stopped long claims for a minute after a fault of 3 s. The timeout now starts at 20 s and
+quadruples, which costs a slow model one more request. It also took a blank reply for lost markers, which capped the context at 8,000 tokens. Such a reply is now retried.
 
 ## Cost
 
 - A prompt in the upper half of the context abstains unless its bytes fit. Probes with parts of the prompt used to admit it.
 - A wrong `context_tokens`, or a context that shrinks, goes unnoticed by the node. `model check` finds the first.
 - A node without `context_tokens` spends 120,000 prompt tokens at each start.
+- An endpoint that refuses every filler needs `context_tokens`. Its long claims get no ballot until then, and the log says so.

@@ -10,8 +10,8 @@ import (
 
 const (
 	minMeasurementBackOff, maxMeasurementBackOff = time.Second, 16 * time.Second
-	// The timeout of a filler doubles whenever it expires, because a server without a GPU takes minutes.
-	initialFillerTimeout = time.Minute
+	// A lost filler is repeated within 30 s. The timeout quadruples whenever it expires, because a server without a GPU takes minutes.
+	initialFillerTimeout, maxFillerTimeout = 20 * time.Second, 20 * time.Minute
 )
 
 // contextMeasurement runs one contextSearch in the background. It has no goroutine between a failure and the next call of resumeSearch.
@@ -70,7 +70,7 @@ func (m *contextMeasurement) advanceSearch(e *endpoint, search contextSearch, ti
 	if failure, isFailure := errors.AsType[*EndpointError](err); isFailure {
 		m.retryTime = time.Now().Add(max(m.backOff, min(failure.RetryAfter, time.Minute)))
 	} else if ctx.Err() != nil {
-		m.timeout = min(2*m.timeout, 16*initialFillerTimeout)
+		m.timeout = min(4*m.timeout, maxFillerTimeout)
 	}
 }
 

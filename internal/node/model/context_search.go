@@ -3,8 +3,9 @@ package model
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"strings"
 )
 
@@ -59,13 +60,9 @@ func (s *contextSearch) sendNextFiller(ctx context.Context, e *endpoint) error {
 // sendFiller returns the number of tokens that the server has read of a filler, up to wordCount. Evenly spaced
 // markers show that where the server reports no usage, or where a proxy reports its own count of the whole prompt.
 func (e *endpoint) sendFiller(ctx context.Context, wordCount int) (keptCount int, err error) {
-	codes := make([]string, markerCount)
-	for index := range codes {
-		codes[index] = rand.Text()[:8]
-	}
-	separator := strings.Repeat(" item", wordCount/(markerCount-1)) + "\nCODE "
+	filler, codes := generateFiller(wordCount)
 	// The instruction is at both ends, so that one copy survives any truncation.
-	response, err := e.postRequest(ctx, chatRequest{instructions: fillerInstruction, userText: "CODE " + strings.Join(codes, separator) + "\n" + fillerInstruction})
+	response, err := e.postRequest(ctx, chatRequest{instructions: fillerInstruction, userText: filler + fillerInstruction})
 	if err != nil {
 		return 0, err
 	}
@@ -81,6 +78,22 @@ func (e *endpoint) sendFiller(ctx context.Context, wordCount int) (keptCount int
 		return reportedCount, nil
 	case repeatedCount == markerCount || reportedCount > 0 && repeatedCount == 0:
 		return wordCount, nil
+	case len(bytes.TrimSpace(text.decodeEscapes())) == 0:
+		return 0, &EndpointError{Cause: ErrEmptyResponse, IsTransient: true}
 	}
 	return 0, errMarkersLost
+}
+
+// generateFiller draws its words at random, because some providers refuse a repetitive prompt.
+func generateFiller(wordCount int) (filler string, codes []string) {
+	vocabulary := strings.Fields("item road tree book door rain ship wall lamp card farm lake milk page ring town")
+	var text strings.Builder
+	for index := range markerCount {
+		for range min(index, 1) * wordCount / (markerCount - 1) {
+			text.WriteString(vocabulary[rand.IntN(len(vocabulary))] + " ")
+		}
+		codes = append(codes, fmt.Sprintf("%08X", rand.Uint32()))
+		text.WriteString("CODE " + codes[index] + "\n")
+	}
+	return text.String(), codes
 }

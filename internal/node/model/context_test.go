@@ -12,9 +12,11 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/internal/node/model"
 )
 
@@ -58,7 +60,7 @@ func decodeMessages(body string) []map[string]string {
 	return request.Messages
 }
 
-func (s *contextServer) serveRequest(_ *http.Request, body string) response {
+func (s *contextServer) serveRequest(request *http.Request, body string) response {
 	messages := decodeMessages(body)
 	words := strings.Fields(messages[0]["content"] + " " + messages[1]["content"])
 	wholeCount, content := len(words), denial
@@ -73,7 +75,9 @@ func (s *contextServer) serveRequest(_ *http.Request, body string) response {
 	if s.contextTokens > 0 && wholeCount > s.contextTokens {
 		words = s.truncate(words, s.contextTokens)
 	}
-	time.Sleep(serverLatency)
+	if !delay.Sleep(request.Context(), serverLatency) {
+		return response{}
+	}
 	if text := strings.Join(words, " "); strings.Contains(text, "Reply with every code") {
 		content = strings.Join(markerPattern.FindAllString(text, -1), ", ")
 	}
@@ -89,7 +93,7 @@ func askWithWords(source model.Model, wordCount int) error {
 func refreshSettings(t *testing.T, source model.Model, duration time.Duration) {
 	for range duration / time.Second {
 		_, err := source.(model.Remote).RefreshSettings(checker.GetDefaultPolicy())
-		require.NoError(t, err)
+		assert.NoError(t, err)
 		time.Sleep(time.Second)
 	}
 }
@@ -111,7 +115,7 @@ func TestTruncatedPromptNeverVotes(t *testing.T) {
 						}
 					}
 					time.Sleep(time.Hour)
-					require.LessOrEqual(t, server.fillerCount.Load(), int32(6))
+					require.LessOrEqual(t, server.fillerCount.Load(), int32(1+6), "the first filler times out")
 				})
 			}
 		}
@@ -128,21 +132,21 @@ func TestContextIsMeasuredOnceForEachServer(t *testing.T) {
 			require.NoError(t, askWithWords(source, wordCount))
 			require.Equal(t, serverLatency, time.Since(startTime))
 		}
-		refreshSettings(t, source, time.Second)
-		for _, wordCount := range []int{1000, 7000, 16_000, 10, 16_000} {
+		go refreshSettings(t, source, time.Minute)
+		for _, wordCount := range []int{10, 1000, 7000, 16_000, 10} {
 			requireUndelayedVote(wordCount)
 		}
 		writeFile(t, directory, "api-key", "renewed")
 		writeFile(t, directory, "model.json", addSetting(`"api_key_file": "api-key", "max_concurrency": 5`))
 		refreshSettings(t, source, 5*time.Minute)
 		requireUndelayedVote(16_000)
-		require.EqualValues(t, 3, server.fillerCount.Load())
+		require.EqualValues(t, 4, server.fillerCount.Load(), "the first filler times out")
 
 		server.contextTokens = 4096
 		writeFile(t, directory, "model.json", strings.Replace(defaultSettings, `"m"`, `"small"`, 1))
 		refreshSettings(t, source, 2*time.Second)
 		require.ErrorIs(t, askWithWords(source, 5000), model.ErrPromptTruncated)
-		require.EqualValues(t, 4, server.fillerCount.Load())
+		require.EqualValues(t, 6, server.fillerCount.Load())
 	})
 }
 
@@ -159,8 +163,28 @@ func TestFailedMeasurementDelaysOnlyLongPrompts(t *testing.T) {
 			startTime := time.Now()
 			time.AfterFunc(outageDuration, func() { server.fillerStatus.Store(0) })
 			require.NoError(t, askWithWords(source, 2000), "status %d", status)
-			require.InDelta(t, outageDuration+serverLatency+10*time.Second, time.Since(startTime), float64(10*time.Second))
+			// The first filler after the outage times out, and a back-off of up to 16 s precedes each.
+			require.InDelta(t, outageDuration+20*time.Second+serverLatency+17*time.Second, time.Since(startTime), float64(17*time.Second))
 			time.Sleep(time.Hour)
+		})
+	}
+}
+
+func TestLostOrBlankFillerIsRepeatedWithin30Seconds(t *testing.T) {
+	for _, faultDuration := range []time.Duration{0, time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			var fillerCount atomic.Int32
+			source := openModel(t, defaultSettings, func(request *http.Request, body string) response {
+				markers := markerPattern.FindAllString(body, -1)
+				if markers != nil && fillerCount.Add(1) == 1 {
+					delay.Sleep(request.Context(), faultDuration)
+					return buildCompletion("", "stop", 0)
+				}
+				return buildCompletion(fmt.Sprint(markers), "stop", 0)
+			})
+			startTime := time.Now()
+			require.NoError(t, askWithWords(source, 16_000))
+			require.Less(t, time.Since(startTime), 30*time.Second)
 		})
 	}
 }
