@@ -362,6 +362,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [Brief claims preempted the context probes of a long one](bug-preempted-probes-drop-dissent.md)
 - [The limit on a probe's reply was ignored or refused](bug-probe-reply-limit-is-ineffective.md)
 - [A narrative with dates and amounts stopped a valid file](bug-prose-taken-for-a-row.md)
+- [A proxy took idle gateways out of service, and a firewall stopped a file](bug-proxies-before-the-gateway.md)
 - [The quarantine of a corrupt store forgot the node's checkpoints and its halt](bug-quarantine-forgets-a-halt.md)
 - [The self-repair of a store worked only once](bug-quarantine-never-removed.md)
 - [A queue item of format 1 disabled the alert on overdue items](bug-queue-age-of-migrated-item.md)
@@ -430,6 +431,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A sudden slowdown stopped ordering, and admissions continued](bug-slowdown-stops-ordering.md)
 - [A volume snapshot beside an older node directory counted as intact](bug-snapshot-beside-older-witness.md)
 - [A run of similar claims muted the replicas that denied them](bug-sorted-batch-mutes-dissenters.md)
+- [A claim was paid again under the ID that a spreadsheet had made](bug-spreadsheet-id-paid-twice.md)
 - [`accept-loss` reported success with the proposal of an earlier loss](bug-stale-loss-proposal.md)
 - [Requests for an overdue round repeated queued blocks](bug-stall-requests-repeat-queued-blocks.md)
 - [A node that recovered without a quorum fetched no archive](bug-stalled-recovery-fetches-no-archive.md)

@@ -18,3 +18,7 @@ batch at a time instead of 20. Each peer's list is read once more after the upgr
 partly and then answers no read, keeps the progress below 1 until it is replaced; the log names it.
 
 **Tests.** `TestShardsAreRebuiltAfterAPeerAddsAnOlderFile`, `TestPendingShardOfOneAuthorWithholdsTheAllClear` and `TestAllClearCoversTheVocabulariesOfVotedSegments`.
+
+**The estimate.** The progress read 0.99 whenever a check was unfinished and at most f peers had listed a missing shard: with an empty disk before the first lists, and while the votes were still being fetched.
+It is now the smallest of the shares of stored shards, scrubbed shards and compared votes. The periodic scrub also lost its limit of 8 MiB/s, which allowed only 725 GB in 24 hours.
+The tests are in `internal/node/rationale/progress_test.go`.

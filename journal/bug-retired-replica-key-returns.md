@@ -11,3 +11,7 @@
 **Cost.** A retired node cannot return with its old key.
 
 **Test.** `TestRetiredReplicaKeyIsNotUsedAgain` in `internal/cli/admin`.
+
+**Other roles.** `add-client-key` still accepted a current or retired replica key, and no command checked any other pair of roles; only `init` did. Package `keyroles` now holds one check
+for the commands, their proposals and the ledger of rules version 5. `replace-replica` reads no other committee's status, because a repair must not depend on one.
+A client key that was both added and revoked before rules version 4 has left no trace in the state. The tests are `TestNoKeyGetsASecondRole` and `TestNoCommandOrProposalGivesAKeyASecondRole`.
