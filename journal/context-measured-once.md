@@ -22,6 +22,9 @@ In virtual time, with a latency of 30 s, five consecutive claims that grow to 64
 The first version failed two earlier regression checks on real processes. Its timeout of 60 s for a filler stopped long claims for a minute after a fault of 3 s. The timeout now starts at 20 s and
 quadruples, which costs a slow model one more request. It also took a blank reply for lost markers, which capped the context at 8,000 tokens. Such a reply is now retried.
 
+Four nodes without `context_tokens` also ran against Ollama 0.24.0 with its default context, and an untrained model with a token for each byte. The log of node 0 showed a measured context of 4,096.
+A narrative of 30 bytes committed, and those of 2,500, 9,000 and 60,000 bytes, which Ollama truncated, aborted for lack of votes. `model check` refused a declared context of 32,768.
+
 ## Cost
 
 - A prompt in the upper half of the context abstains unless its bytes fit. Probes with parts of the prompt used to admit it.
