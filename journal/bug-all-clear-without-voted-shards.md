@@ -20,5 +20,5 @@ partly and then answers no read, keeps the progress below 1 until it is replaced
 **Tests.** `TestShardsAreRebuiltAfterAPeerAddsAnOlderFile`, `TestPendingShardOfOneAuthorWithholdsTheAllClear` and `TestAllClearCoversTheVocabulariesOfVotedSegments`.
 
 **The estimate.** The progress read 0.99 whenever a check was unfinished and at most f peers had listed a missing shard: with an empty disk before the first lists, and while the votes were still being fetched.
-It is now the smallest of the shares of stored shards, scrubbed shards and compared votes. The periodic scrub also lost its limit of 8 MiB/s, which allowed only 725 GB in 24 hours.
+The smaller of the shares of stored shards and compared votes was tried first, and read 0 for 6 s of a rebuild of 10 s. It is now their mean. The periodic scrub also lost its limit of 8 MiB/s, which allowed only 725 GB in 24 hours.
 The tests are in `internal/node/rationale/progress_test.go`.

@@ -8,7 +8,7 @@ const maxUnfinishedProgress = 0.99
 // Health is what the node knows of its own shards and of the segments whose shards it lacks.
 type Health struct {
 	// Progress is 1, the all-clear, while this process has read its shard of every segment that a vote requires
-	// and that is not lost, and has seen no damage since. Otherwise it is that of the least advanced step, and below 1.
+	// and that is not lost, and has seen no damage since. Otherwise it is an estimate below 1.
 	Progress float32
 	Redundancy
 }
@@ -36,7 +36,8 @@ func (s *Service) GetHealth() Health {
 		uncomparedCount <= s.membership.Load().GetFaultLimit()
 	progress, _ := s.GetRebuildProgress()
 	if !isChecked {
-		progress = min(s.estimateStoredShare(), float32(s.startupCheck.scannedVotePercent.Load())/100)
+		// Either step may take most of the time, and their mean moves with both.
+		progress = (s.estimateStoredShare() + min(maxUnfinishedProgress, float32(s.startupCheck.scannedVotePercent.Load())/100)) / 2
 	}
 	if !s.startupCheck.isScrubbed.Load() {
 		progress = min(progress, float32(s.startupCheck.scrubbedBytes.Load())/float32(max(1, s.store.index.sumStoredBytes())))

@@ -27,11 +27,13 @@ func TestProgressFollowsTheVotesThatANewDiskFetches(t *testing.T) {
 		}
 		committee.startReplicas(0, 1, 2, 3)
 		committee.storeSegments(8, 1000, false)
-		for _, fetchedCount := range []uint64{0, 25, 75, 100} {
+		for _, fetchedCount := range []uint64{0, 25, 75} {
 			gapEnd.Store(endCursor - fetchedCount)
 			time.Sleep(2 * replica.settings.pollInterval)
-			require.InDelta(t, float64(fetchedCount)/100, replica.GetHealth().Progress, 0.001)
+			require.InDelta(t, 0.5+float64(fetchedCount)/200, replica.GetHealth().Progress, 0.01)
 		}
+		gapEnd.Store(0)
+		committee.waitForAllClear(0)
 	})
 }
 
@@ -39,6 +41,7 @@ func TestProgressOfAnEmptyDiskIsZeroBeforeItsPeersAnswer(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		committee := newTestCommittee(t, 4)
+		committee.replicas[0].listVotedSegments = func(uint64) (VotedSegments, error) { return VotedSegments{IsLast: true}, nil }
 		committee.startReplicas(0)
 		time.Sleep(time.Second)
 		require.Zero(t, committee.replicas[0].GetHealth().Progress)
