@@ -26,7 +26,6 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/rpc"
-	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
 
 // openSources opens a copy of each node of the fixture. Node 1 is behind the other three.
@@ -265,12 +264,11 @@ func TestByzantinePeerCannotSubstituteAnOlderSnapshot(t *testing.T) {
 	require.Positive(t, substitutedCount)
 }
 
-// Replica 3 is silent, and only node 0 holds the last records.
-func TestNodesAtDifferentCutsMigrateBesideASilentPeer(t *testing.T) {
+// Replica 3 is silent, and only node 0 holds the last records. They may be certified or forged, so neither log is safe.
+func TestNodesAtDifferentCutsRefuseToMigrateBesideASilentPeer(t *testing.T) {
 	sources := openSources(t)
 	sources[2].cut = sources[1].cut
-	note := runAgreement(t, sources[:3]...)
-	knownissue.ExpectFailure(t, "bug-migration-needs-one-cut.md", func(t testing.TB) { require.NotNil(t, note) })
+	require.Nil(t, runAgreement(t, sources[:3]...))
 }
 
 func TestNodeThatMissedAnEpochAssemblesNoNote(t *testing.T) {

@@ -12,6 +12,8 @@ type authorProgress struct {
 	round uint64
 	// activeUntil is the time from which the author throttles no round, unless a higher block arrives.
 	activeUntil time.Duration
+	// requestedUntil is set by RequestThrottling.
+	requestedUntil time.Duration
 }
 
 // quorumRecord is a past value of Core.quorumRound and Core.quorumTime.
@@ -77,7 +79,13 @@ func (c *Core) recordAuthorProgress(now time.Duration, b *block.Block) {
 		// This covers gaps between late blocks, and has passed if the author's round trip exceeds the maximum.
 		activeUntil = c.findQuorumTime(b.Round) + c.config.computeMaxThrottledRoundTrip()
 	}
-	c.authorProgress[b.Author] = authorProgress{round: b.Round, activeUntil: activeUntil}
+	c.authorProgress[b.Author].round, c.authorProgress[b.Author].activeUntil = b.Round, activeUntil
+}
+
+// RequestThrottling makes author count as active until endTime, although it lags too far to propose.
+// A Byzantine author could cause the same throttling by delaying its blocks.
+func (c *Core) RequestThrottling(author int, endTime time.Duration) {
+	c.authorProgress[author].requestedUntil = endTime
 }
 
 // computeThrottleEnd returns the time until which ThrottledRoundInterval applies without further input, or 0.
@@ -86,7 +94,7 @@ func (c *Core) recordAuthorProgress(now time.Duration, b *block.Block) {
 func (c *Core) computeThrottleEnd() (endTime time.Duration) {
 	for author, progress := range c.authorProgress {
 		if c.exceedsLagLimit(progress.round) && !(c.excluded | c.disconnected).Contains(author) {
-			endTime = max(endTime, progress.activeUntil)
+			endTime = max(endTime, progress.activeUntil, progress.requestedUntil)
 		}
 	}
 	return endTime

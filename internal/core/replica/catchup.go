@@ -23,6 +23,8 @@ const (
 	syncTimeout = 500 * time.Millisecond
 	// A round trip is stable once stableProbeCount further probes have matched it within 1/roundTripToleranceDivisor.
 	stableProbeCount, roundTripToleranceDivisor = 2, 32
+	// A response may take slowStartRoundTripCount further stable round trips, because a TCP window grows only while it is full.
+	slowStartRoundTripCount = 4
 	// maxStallTimeout is how long a replica on a congested link waits for a round while messages still arrive.
 	maxStallTimeout = 4 * syncTimeout
 	// The size limit of the responses to open-ended requests adapts, so that one takes about syncTimeout.
@@ -68,6 +70,7 @@ type catchUp struct {
 
 	state    catchUpState
 	channels []syncChannel
+	lag      lagMonitor
 	// lastPeer is the peer that was asked last.
 	lastPeer int
 	deadline time.Duration
@@ -99,7 +102,7 @@ type syncChannel struct {
 	usedTime                time.Duration
 	minRoundTrip, lateUntil time.Duration
 	// baseRoundTrip is the least response time of the current connection, or 0 until its probe is answered.
-	// It never rises, so a queue that the responses cause cannot enlarge them.
+	// No response raises it, so a queue that the responses cause cannot enlarge them.
 	baseRoundTrip, probeTime       time.Duration
 	needsProbe, isProbeOutstanding bool
 	// matchingProbeCount counts the probes that have matched baseRoundTrip since it last fell by more than the tolerance.
@@ -125,9 +128,11 @@ func (c *catchUp) isDue(now, dueTime time.Duration) bool {
 	return now >= dueTime
 }
 
-// recordResponse returns the bytes that would arrive in half of syncTimeout at the speed of response, if
+// recordResponse returns the bytes that would arrive in half of maxTransferTime at the speed of response, if
 // that was limited by its size, and otherwise 0. longRoundTrip is that of the catchUp.
-func (c *syncChannel) recordResponse(now time.Duration, response *wire.SyncResponse, quorumRound uint64, longRoundTrip time.Duration) (provenBytes uint64) {
+func (c *syncChannel) recordResponse(
+	now time.Duration, response *wire.SyncResponse, quorumRound uint64, longRoundTrip, maxTransferTime time.Duration,
+) (provenBytes uint64) {
 	if c.isOverdue(now) {
 		c.lateUntil = now + time.Second
 	}
@@ -144,9 +149,9 @@ func (c *syncChannel) recordResponse(now time.Duration, response *wire.SyncRespo
 	if isFull {
 		provenBytes = c.maxBytes * uint64(syncTimeout/2) / uint64(max(elapsed-c.minRoundTrip, time.Millisecond))
 		// baseRoundTrip may include a queue, so transferTime at most quadruples the size.
-		provenBytes = max(provenBytes, c.maxBytes*uint64(syncTimeout/2)/uint64(max(transferTime, syncTimeout/8)))
+		provenBytes = max(provenBytes, c.maxBytes*uint64(maxTransferTime/2)/uint64(max(transferTime, maxTransferTime/8)))
 	}
-	if transferTime > syncTimeout {
+	if transferTime > maxTransferTime {
 		c.maxBytes = max(c.maxBytes/2, minSyncBytes)
 	}
 	return provenBytes
@@ -202,6 +207,23 @@ func (c *catchUp) isFarBehind(now time.Duration) bool {
 	return c.isTrueOfHonestPeer(now, func(status *wire.PeerStatus) bool { return limit.isBefore(getStatusRound(status)) })
 }
 
+// countLagRounds returns by how many rounds of the running DAG more than f peers, and hence an honest one, are ahead.
+// It returns 0 up to maxLagRounds.
+func (c *catchUp) countLagRounds() uint64 {
+	var lags []uint64
+	for peer := range c.peers {
+		status, quorumRound := c.peers.getLastStatus(peer), c.dag.getQuorumRound()
+		if c.dag.isRunningEpoch(status.GetEpoch()) && status.GetHighestRound() > quorumRound+maxLagRounds {
+			lags = append(lags, status.HighestRound-quorumRound)
+		}
+	}
+	if index := len(lags) - 1 - c.execution.membership.GetFaultLimit(); index >= 0 {
+		slices.Sort(lags)
+		return lags[index]
+	}
+	return 0
+}
+
 // hasPruned reports whether the peer of status has deleted rounds that the DAG may need.
 func (c *catchUp) hasPruned(now time.Duration, status *wire.PeerStatus) bool {
 	needed := epochRound{c.execution.membership.Epoch, c.dag.core.GetCommittedRound() + 1}
@@ -219,6 +241,9 @@ func (c *catchUp) advanceState(now time.Duration, hasRecovered, isLogCurrent boo
 	}
 	if c.dag.isRunning() {
 		c.dag.core.SetExtraRoundsAhead(0)
+	}
+	if c.lag.observeLag(now, c.countLagRounds()) {
+		c.discardOutdatedRoundTrips()
 	}
 	switch {
 	case !c.dag.isRunning():
@@ -428,7 +453,8 @@ func (c *catchUp) addResponse(now time.Duration, peer int, response *wire.SyncRe
 	if !c.dag.isRunning() {
 		return
 	}
-	provenBytes := min(channel.recordResponse(now, response, c.dag.core.GetQuorumRound(), c.longRoundTrip), maxSyncBytes)
+	maxTransferTime := syncTimeout + slowStartRoundTripCount*c.stableRoundTrip
+	provenBytes := min(channel.recordResponse(now, response, c.dag.core.GetQuorumRound(), c.longRoundTrip, maxTransferTime), maxSyncBytes)
 	for other := range c.channels {
 		c.channels[other].maxBytes = max(c.channels[other].maxBytes, provenBytes)
 	}
@@ -438,6 +464,15 @@ func (c *catchUp) addResponse(now time.Duration, peer int, response *wire.SyncRe
 func (c *catchUp) cancelRequest(peer int) {
 	channel := &c.channels[peer]
 	channel.isOutstanding, channel.isProbeOutstanding, channel.needsProbe, channel.baseRoundTrip = false, false, c.peers[peer].connected.Load(), 0
+}
+
+// discardOutdatedRoundTrips measures baseRoundTrip again where even the smallest responses are late, because it may have risen.
+func (c *catchUp) discardOutdatedRoundTrips() {
+	for peer := range c.channels {
+		if channel := &c.channels[peer]; channel.maxBytes == minSyncBytes && channel.baseRoundTrip > 0 {
+			channel.needsProbe, channel.baseRoundTrip = !channel.isProbeOutstanding, 0
+		}
+	}
 }
 
 // probeRoundTrips returns an empty request with number 0 for each new connection, and repeats it while longRoundTrip is set,

@@ -3,6 +3,8 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -27,8 +29,7 @@ const (
 
 // coldStart keeps a replica from signing until it has seen the newest data of its committee. One of these proves that:
 //
-//   - A quorum reports no restored disk. It includes an honest signer of every certificate. Only this proof counts
-//     outdatedPeers, whose restored disks are faults like those that no node can detect.
+//   - A quorum reports no restored disk. It includes an honest signer of every certificate.
 //   - More than f peers are running. They include an honest one, which has had one of these proofs.
 //   - All replicas have reported, and every client key has shown its checkpoint.
 //   - The admin has accepted the loss of any newer data.
@@ -44,10 +45,10 @@ type coldStart struct {
 	reportedPeers, runningPeers replicaset.Set
 	// restoredReplicas holds the starting replicas, this one included, whose disks were restored.
 	restoredReplicas replicaset.Set
-	// outdatedPeers holds the peers of an earlier release, which cannot report a restored disk and end their cold start on a timeout.
-	outdatedPeers replicaset.Set
 	// logGenerations holds the log_generation of the last report of each peer.
 	logGenerations map[int]uint32
+	// inheritedGenerations holds the signed_generation of each peer for which hasOnlyAcceptedRecords is true.
+	inheritedGenerations map[int]uint32
 	// unprovenNote is Config.WitnessedNote until the epoch chain verifies it or an accepted loss voids it.
 	unprovenNote []byte
 	// haltedPeers holds the connected peers that await a loss acceptance.
@@ -75,18 +76,21 @@ var errPeersHalted = errors.New("too many peers have halted for a quorum to rema
 func newColdStart(config Config) coldStart {
 	c := coldStart{
 		self: config.Consensus.Self, wait: config.ColdStartWait, unprovenNote: config.WitnessedNote,
-		confirmedClientKeys: map[string]bool{}, logGenerations: map[int]uint32{},
+		confirmedClientKeys: map[string]bool{}, logGenerations: map[int]uint32{}, inheritedGenerations: map[int]uint32{},
 	}
 	c.restoredReplicas.SetMember(c.self, config.IsDiskRestored)
 	return c
 }
 
+// addReport ignores a report without a log_root. Its sender predates rules version 4, and cannot report a restored disk.
 func (c *coldStart) addReport(peer int, report *wire.HistoryReport) {
+	if len(report.GetLogRoot()) == 0 {
+		return
+	}
 	c.reportedPeers.Add(peer)
 	c.logGenerations[peer] = report.GetLogGeneration()
 	c.runningPeers.SetMember(peer, !report.GetIsStarting())
 	c.restoredReplicas.SetMember(peer, report.GetIsDiskRestored())
-	c.outdatedPeers.SetMember(peer, len(report.GetLogRoot()) == 0)
 }
 
 func (c *coldStart) isDiskRestored() bool {
@@ -110,8 +114,7 @@ func (c *coldStart) advanceState(
 	if c.problem = nil; c.state == coldStartCatchingUp && hasCaughtUp {
 		absent := c.listAbsentParties(membership, clients, known)
 		hasCurrentDisks := (known &^ c.restoredReplicas).Count() >= membership.GetQuorum()
-		hasPeerWithProof := (c.runningPeers &^ c.outdatedPeers).Count() > membership.GetFaultLimit()
-		if len(absent) == 0 || hasPeerWithProof || c.isLossAccepted || hasCurrentDisks {
+		if len(absent) == 0 || isCommitteeRunning || c.isLossAccepted || hasCurrentDisks {
 			c.state = coldStartComplete
 		} else if c.deadline <= now {
 			c.problem = absenceError(fmt.Sprintf("%.800s", strings.Join(absent, ", ")))
@@ -148,6 +151,17 @@ func (c *coldStart) isNewestReportedGeneration(generation uint32) bool {
 		}
 	}
 	return c.state >= coldStartCatchingUp
+}
+
+// isReportedAsInherited reports whether the wait for the peers has ended, generation is the highest of
+// inheritedGenerations, and no other peer has continued the log in currentGeneration.
+func (c *coldStart) isReportedAsInherited(generation, currentGeneration uint32) bool {
+	for peer, reported := range c.logGenerations {
+		if _, hasOnlyAcceptedRecords := c.inheritedGenerations[peer]; !hasOnlyAcceptedRecords && reported >= currentGeneration {
+			return false
+		}
+	}
+	return c.state >= coldStartCatchingUp && generation == slices.Max(slices.Collect(maps.Values(c.inheritedGenerations)))
 }
 
 // isQuorumStarting reports whether a quorum has reported, of which at most f replicas are running.

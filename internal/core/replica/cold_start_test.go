@@ -7,7 +7,6 @@ import (
 
 	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/protocol/wire"
-	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
 
 func TestRunningPeerOfAnEarlierReleaseMayBeRestored(t *testing.T) {
@@ -18,12 +17,13 @@ func TestRunningPeerOfAnEarlierReleaseMayBeRestored(t *testing.T) {
 		reports                    []*wire.HistoryReport
 		isDiskRestored, isComplete bool
 	}{
-		"f+1 starting peers":        {reports: []*wire.HistoryReport{starting, starting}, isDiskRestored: true},
-		"one outdated peer":         {reports: []*wire.HistoryReport{outdated, starting}, isDiskRestored: true},
-		"f+1 outdated peers":        {reports: []*wire.HistoryReport{outdated, outdated}, isDiskRestored: true},
-		"f+1 upgraded peers":        {reports: []*wire.HistoryReport{running, running}, isDiskRestored: true, isComplete: true},
-		"quorum of outdated peers":  {reports: []*wire.HistoryReport{outdated, outdated, outdated}, isDiskRestored: true, isComplete: true},
-		"upgrade with f dead nodes": {reports: []*wire.HistoryReport{outdated, outdated}, isComplete: true},
+		"f+1 starting peers":           {reports: []*wire.HistoryReport{starting, starting}, isDiskRestored: true},
+		"one outdated peer":            {reports: []*wire.HistoryReport{outdated, starting}, isDiskRestored: true},
+		"f+1 outdated peers":           {reports: []*wire.HistoryReport{outdated, outdated}, isDiskRestored: true},
+		"f+1 upgraded peers":           {reports: []*wire.HistoryReport{running, running}, isDiskRestored: true, isComplete: true},
+		"quorum of outdated peers":     {reports: []*wire.HistoryReport{outdated, outdated, outdated}, isDiskRestored: true},
+		"intact beside outdated peers": {reports: []*wire.HistoryReport{outdated, outdated}},
+		"intact quorum":                {reports: []*wire.HistoryReport{starting, starting}, isComplete: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			start := newColdStart(Config{IsDiskRestored: test.isDiskRestored})
@@ -34,16 +34,4 @@ func TestRunningPeerOfAnEarlierReleaseMayBeRestored(t *testing.T) {
 			require.Equal(t, test.isComplete, start.state == coldStartComplete)
 		})
 	}
-}
-
-// Restored peers of an earlier release send the same reports as intact ones.
-func TestMoreThanFRestoredPeersOfAnEarlierReleaseHaltTheColdStart(t *testing.T) {
-	r, _ := openReplica(t)
-	start := newColdStart(Config{})
-	start.addReport(1, &wire.HistoryReport{})
-	start.addReport(2, &wire.HistoryReport{})
-	start.advanceState(0, r.GetMembership(), nil, start.reportedPeers, true)
-	knownissue.ExpectFailure(t, "bug-restored-peer-of-an-earlier-release.md", func(t testing.TB) {
-		require.NotEqual(t, coldStartComplete, start.state)
-	})
 }

@@ -39,6 +39,8 @@ type forkDetector struct {
 	peerLogs    peerLogs
 	// outdatedPeers holds the peers whose last report failed with epochchain.ErrRetiredSigners.
 	outdatedPeers replicaset.Set
+	// reachablePeers holds the peers with a recent status.
+	reachablePeers replicaset.Set
 	// logProgress watches the executed size while it is below a certified one, and
 	// certificationProgress watches the certified size while it is below the executed one.
 	logProgress, certificationProgress stallDetector
@@ -152,11 +154,17 @@ func (d *forkDetector) checkLog(now time.Duration, certifiedSize uint64, recover
 	d.confirmationProgress.observeSize(now, logSize, !hasHonestHolder && holders.Count() > faultLimit)
 	d.confirmationProgress.isStalled = d.confirmationProgress.hasWaited(now, confirmationTimeout)
 	hasCaughtUp := d.isLogCurrent()
-	d.logProgress.observeSize(now, logSize, !hasCaughtUp && !hasHonestHolder)
+	d.logProgress.observeSize(now, logSize, !hasCaughtUp && !hasHonestHolder && !d.isQuorumUnreachable())
 	d.certificationProgress.observeSize(now, certifiedSize, certifiedSize < logSize)
 	if !d.hasCompletedColdStart() {
 		d.coldStart.advanceState(now, d.epochs.getChain().GetMembership(), d.ledger.GetClients(), recoveryReporters, hasCaughtUp)
 	}
+}
+
+// isQuorumUnreachable reports whether all signers of a checkpoint may be unreachable. Missing records then indicate no loss.
+func (d *forkDetector) isQuorumUnreachable() bool {
+	membership := d.epochs.getChain().GetMembership()
+	return membership.GetSize()-1-d.reachablePeers.Count() >= membership.GetQuorum()
 }
 
 func (d *forkDetector) checkUnprovenNote() {
@@ -205,6 +213,7 @@ func (d *forkDetector) buildReport(latestNote []byte, isReady bool) *wire.Histor
 		LossAcceptance: d.epochs.getChain().EncodedAcceptance, Epoch: d.epochs.getChain().GetMembership().Epoch, IsStarting: !d.hasCompletedColdStart(),
 		IsDiskRestored: d.coldStart.isDiskRestored(), LogSize: own.Size, LogRoot: own.Root[:], PrefixPeers: uint64(d.peerLogs.prefixPeers),
 		IsAwaitingLossAcceptance: d.coldStart.problem != nil || errors.Is(d.getProblem(), errLossEndorsed), LogGeneration: d.ledger.GetGeneration(),
+		SignedGeneration: d.getSignedGeneration(),
 	}
 	switch conflict := d.guard.conflict; {
 	case conflict != nil && conflict.CertifiedCheckpoint == string(d.guard.largest.Note):

@@ -15,6 +15,7 @@ func (e *executor) advanceHistory() {
 	}
 	holders := e.peers.listPeers(e.now, func(status *wire.PeerStatus) bool { return status.CertifiedLogSize > e.ledger.GetLogSize() })
 	e.forkDetector.skipPause(e.now)
+	e.forkDetector.reachablePeers = e.peers.listPeers(e.now, func(*wire.PeerStatus) bool { return true })
 	e.forkDetector.checkLog(e.now, e.certifier.latest.Size, e.getProgress().reportedPeers, holders)
 	// Blocks may not lead to the generation's first commit: this replica's DAG may be from the other
 	// side of a fork, or end at an earlier generation, whose acceptance nobody keeps.
@@ -32,8 +33,7 @@ func (e *executor) sendHistoryReport(peer int) {
 
 func (e *executor) handleHistoryReport(peer int, message Inbound) {
 	report := message.Content.GetHistoryReport()
-	// A peer of an earlier release reports no log, and confirms none.
-	e.forkDetector.peerLogs.confirmingPeers.SetMember(peer, len(report.GetLogRoot()) == 0 || replicaset.Set(report.GetPrefixPeers()).Contains(e.self))
+	e.forkDetector.peerLogs.confirmingPeers.SetMember(peer, replicaset.Set(report.GetPrefixPeers()).Contains(e.self))
 	e.forkDetector.coldStart.haltedPeers.SetMember(peer, report.GetIsAwaitingLossAcceptance())
 	if !e.forkDetector.chargeReport(e.now, peer) {
 		return
@@ -42,8 +42,8 @@ func (e *executor) handleHistoryReport(peer int, message Inbound) {
 	// A report that cannot be verified does not count, because it may describe the newest data.
 	if _, err := e.applyHistoryReport(report); err == nil && message.ProofError == nil {
 		e.forkDetector.coldStart.addReport(peer, report)
-		if e.forkDetector.isInheritedGenerationUnknown(report) {
-			delete(e.forkDetector.coldStart.logGenerations, peer)
+		if delete(e.forkDetector.coldStart.inheritedGenerations, peer); e.forkDetector.hasOnlyAcceptedRecords(report) {
+			e.forkDetector.coldStart.inheritedGenerations[peer] = report.GetSignedGeneration()
 		}
 	}
 	e.forkDetector.outdatedPeers.SetMember(peer, errors.Is(message.ProofError, epochchain.ErrRetiredSigners))
@@ -101,6 +101,9 @@ func (e *executor) acceptLoss(encoded []byte) error {
 	previous := e.epochs.getChain()
 	next, err := previous.AcceptLoss(encoded, e.ledger.GetMembership().Epoch)
 	if next == previous {
+		return err
+	}
+	if err := epochchain.CheckAcceptanceForm(next.Acceptance, e.ledger.GetRules().Version); err != nil {
 		return err
 	}
 	e.transfer.startGeneration()

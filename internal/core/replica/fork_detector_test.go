@@ -10,8 +10,9 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
+// A replica that reaches no peer may only be cut off from the holders.
 func TestLaggingReplicaReportsALossOnlyWithoutAnHonestHolder(t *testing.T) {
-	for holderCount, expected := range []error{errLogIncomplete, errLogIncomplete, nil} {
+	for holderCount, expected := range []error{nil, errLogIncomplete, nil} {
 		r, _ := openReplica(t)
 		r.forkDetector.raiseLargestCertified(Certified{Checkpoint: checkpoint.Checkpoint{Size: 5, CommitIndex: 9}})
 		for now := time.Duration(0); now <= 2*stallTimeout; now += tickInterval {
@@ -31,6 +32,7 @@ func TestHoldersHaveTimeToConfirmAStalledLog(t *testing.T) {
 	detector := r.forkDetector
 	detector.coldStart.state, detector.coldStart.reportedPeers = coldStartComplete, holders
 	detector.raiseLargestCertified(Certified{Checkpoint: checkpoint.Checkpoint{Size: 5, CommitIndex: 9}})
+	detector.reachablePeers = holders
 	detector.checkLog(0, 0, 0, 0)
 	detector.checkLog(2*stallTimeout, 0, 0, holders)
 	require.Equal(t, errLogIncomplete, detector.getProblem())
@@ -44,12 +46,17 @@ func TestHoldersHaveTimeToConfirmAStalledLog(t *testing.T) {
 func TestOwnPauseIsNoStallOfTheLog(t *testing.T) {
 	r, _ := openReplica(t)
 	r.forkDetector.raiseLargestCertified(Certified{Checkpoint: checkpoint.Checkpoint{Size: 5, CommitIndex: 9}})
-	advanceStage(t, r.executor, 0)
-	advanceStage(t, r.executor, time.Minute)
+	r.orderer.SetConnected(1, true)
+	advanceBesidePeer := func(now time.Duration) {
+		deliverMessage(r, now, 1, &wire.PeerMessage{Kind: &wire.PeerMessage_Status{Status: &wire.PeerStatus{}}})
+		advanceStage(t, r.executor, now)
+	}
+	advanceBesidePeer(0)
+	advanceBesidePeer(time.Minute)
 	require.NoError(t, r.GetLogProblem())
 	// A replica that is paused before every step must still report the loss.
 	for step := range stallTimeout / tickInterval {
-		advanceStage(t, r.executor, (step+2)*time.Minute)
+		advanceBesidePeer((step + 2) * time.Minute)
 	}
 	require.Equal(t, errLogIncomplete, r.GetLogProblem())
 	require.Regexp(t, "check its connections to the other nodes.*accept-loss", r.GetLogProblem())

@@ -16,6 +16,7 @@ func (d *forkDetector) startGeneration(next *epochchain.Chain) {
 	d.guard = logGuard{ledger: d.ledger, unreplayed: d.guard.unreplayed}
 	d.logProgress, d.reporter.notes = stallDetector{}, [2][]byte{}
 	d.coldStart.problem = nil
+	clear(d.coldStart.inheritedGenerations)
 	d.coldStart.isLossAccepted = d.endorsement.isOfThisIncarnation && d.endorsement.getGeneration() == next.GetGeneration()
 
 	batch := d.store.NewBatch()
@@ -69,16 +70,30 @@ func (d *forkDetector) checkGenerationStart() *wire.ConsensusPosition {
 // Another generation is fetched only if no peer has a later one. The committee then cannot serve, and a further
 // acceptance needs a quorum on one log.
 func (d *forkDetector) mayFetchGeneration(generation uint32) bool {
-	chain := d.epochs.getChain()
-	return d.coldStart.hasQuorumReported(chain.GetMembership()) &&
-		(generation >= chain.GetGeneration() || generation == chain.Acceptance.GetInheritedGeneration() || d.coldStart.isNewestReportedGeneration(generation))
+	switch chain := d.epochs.getChain(); {
+	case !d.coldStart.hasQuorumReported(chain.GetMembership()):
+		return false
+	case generation >= chain.GetGeneration():
+		return true
+	case len(d.coldStart.inheritedGenerations) > 0:
+		return d.coldStart.isReportedAsInherited(generation, chain.GetGeneration())
+	default:
+		return generation == chain.Acceptance.GetInheritedGeneration() || d.coldStart.isNewestReportedGeneration(generation)
+	}
 }
 
-// isInheritedGenerationUnknown reports whether report is of a starting peer that has only the records of an earlier
-// release's acceptance. That acceptance does not state the generation of the peer's blocks, which may be the only copy.
-func (d *forkDetector) isInheritedGenerationUnknown(report *wire.HistoryReport) bool {
+// hasOnlyAcceptedRecords reports whether report is of a starting peer with exactly the records of an acceptance that does not
+// state its inherited generation, because it predates rules version 4. That peer may hold the only copy of those records.
+func (d *forkDetector) hasOnlyAcceptedRecords(report *wire.HistoryReport) bool {
 	acceptance := d.epochs.getChain().Acceptance
-	return acceptance != nil && len(acceptance.StateDigest) == 0 && report.GetIsStarting() && bytes.Equal(report.GetLogRoot(), acceptance.Root[:])
+	return acceptance != nil && acceptance.Generation > 1 && len(acceptance.StateDigest) == 0 &&
+		report.GetIsStarting() && bytes.Equal(report.GetLogRoot(), acceptance.Root[:])
+}
+
+// getSignedGeneration returns the generation of the last checkpoint that this replica has signed, or 0 if there is none.
+func (d *forkDetector) getSignedGeneration() uint32 {
+	signed, _ := checkpoint.ParseText(d.getLogValue(keySignedCheckpoint)) // loadState has rejected a corrupt text.
+	return signed.Generation
 }
 
 // mayFetchSnapshot applies mayFetchGeneration to an unverified note.

@@ -134,7 +134,7 @@ func TestUnansweredRequestDelaysNoOtherAndIsNotRepeated(t *testing.T) {
 	require.Positive(t, requests[2].GetMaxBytes())
 
 	require.Zero(t, f.takeSyncRequests(syncTimeout)[faultyPeer].MaxBytes, "an overdue response causes only a probe")
-	f.catchUp.channels[faultyPeer].recordResponse(f.orderer.now, &wire.SyncResponse{RequestNumber: first.RequestNumber}, 0, 0)
+	f.catchUp.channels[faultyPeer].recordResponse(f.orderer.now, &wire.SyncResponse{RequestNumber: first.RequestNumber}, 0, 0, syncTimeout)
 	require.Positive(t, f.takeSyncRequests(0)[faultyPeer].GetMaxBytes(), "the answer to the probe shows a loss")
 }
 

@@ -93,6 +93,14 @@ func (t peerTable) getStatus(now time.Duration, peer int) *wire.PeerStatus {
 	return nil
 }
 
+// getLastStatus returns the status of a connected peer, however old. A newer one may be queued behind a large response.
+func (t peerTable) getLastStatus(peer int) *wire.PeerStatus {
+	if !t[peer].connected.Load() {
+		return nil
+	}
+	return t[peer].status.Load().message
+}
+
 // listPeers returns the peers with a recent status that satisfies predicate.
 func (t peerTable) listPeers(now time.Duration, predicate func(*wire.PeerStatus) bool) (peers replicaset.Set) {
 	for peer := range t {

@@ -99,7 +99,8 @@ func (t *transfer) startTurn(now time.Duration, logSize uint64) transferEffects 
 		t.lastRequestTime, t.fetch.deadline = now+halfTurn, now+2*halfTurn
 		return t.requestRecords(logSize)
 	}
-	if len(t.body) == 0 || t.needsSingleSource {
+	// A first chunk can arrive several turns late on a long round trip, so an unchanged target keeps its sources.
+	if t.state != transferFetchingSnapshot || len(t.body) == 0 && t.target.CommitIndex != t.offered.CommitIndex || t.needsSingleSource {
 		t.state, t.target, t.body, t.sources = transferFetchingSnapshot, t.offered, nil, 0
 		t.sources.Add(t.fetch.peer)
 	}

@@ -27,6 +27,15 @@ func (c *Chain) AcceptLoss(encoded []byte, minEpoch uint32) (*Chain, error) {
 	return next, err
 }
 
+// CheckAcceptanceForm fails if acceptance is older than rulesVersion, which was active before its generation. Such an
+// acceptance was withheld while the log continued, because its endorsements bound no replica.
+func CheckAcceptanceForm(acceptance *checkpoint.LossAcceptance, rulesVersion uint32) error {
+	if rulesVersion >= firstRulesVersionWithStateDigest && len(acceptance.StateDigest) == 0 {
+		return errors.New("the loss acceptance has no state_digest")
+	}
+	return nil
+}
+
 // RestoreAcceptance is AcceptLoss for an acceptance that the caller has adopted before.
 func (c *Chain) RestoreAcceptance(encoded []byte, minEpoch uint32) (*Chain, error) {
 	next, _, err := c.deriveGeneration(encoded, minEpoch)
@@ -51,8 +60,8 @@ func (c *Chain) deriveGeneration(encoded []byte, minEpoch uint32) (next, proven 
 	if err != nil || acceptance.Generation <= c.GetGeneration() {
 		return c, nil, err
 	}
-	if c.requiresStateDigest && len(acceptance.StateDigest) == 0 {
-		return c, nil, errors.New("the loss acceptance has no state_digest")
+	if err := CheckAcceptanceForm(acceptance, c.initialRulesVersion); err != nil {
+		return c, nil, err
 	}
 	if proven, err = c.ProveSigners(acceptance); err != nil {
 		return c, nil, err
@@ -63,7 +72,7 @@ func (c *Chain) deriveGeneration(encoded []byte, minEpoch uint32) (next, proven 
 	if err := acceptance.VerifyEndorsements(proven.GetMembership()); err != nil {
 		return c, nil, err
 	}
-	next = &Chain{Acceptance: acceptance, EncodedAcceptance: acceptance.Encode(), requiresStateDigest: c.requiresStateDigest}
+	next = &Chain{Acceptance: acceptance, EncodedAcceptance: acceptance.Encode(), initialRulesVersion: c.initialRulesVersion}
 	epoch := min(int(minEpoch), len(c.Certificates))
 	for epoch < len(c.Certificates) && !next.isVoid(epoch, &c.Certificates[epoch]) {
 		epoch++

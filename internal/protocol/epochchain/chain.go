@@ -33,8 +33,8 @@ type Chain struct {
 
 	// memberships is indexed by epoch.
 	memberships []*cluster.Membership
-	// requiresStateDigest is set if no release whose loss acceptances lack one can have run the cluster.
-	requiresStateDigest bool
+	// initialRulesVersion is the rules_version of cluster.json.
+	initialRulesVersion uint32
 }
 
 // New returns the chain of committee in epoch 0 and generation 0.
@@ -43,7 +43,7 @@ func New(config *cluster.Config, committee int) (*Chain, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Chain{memberships: []*cluster.Membership{genesis}, requiresStateDigest: config.RulesVersion >= firstRulesVersionWithStateDigest}, nil
+	return &Chain{memberships: []*cluster.Membership{genesis}, initialRulesVersion: config.RulesVersion}, nil
 }
 
 // GetMembership returns the membership of the newest epoch.

@@ -50,8 +50,10 @@ type HistoryReport struct {
 	IsAwaitingLossAcceptance bool `protobuf:"varint,12,opt,name=is_awaiting_loss_acceptance,json=isAwaitingLossAcceptance,proto3" json:"is_awaiting_loss_acceptance,omitempty"`
 	// The generation of the last commit that the replica has executed. Earlier releases omit it.
 	LogGeneration uint32 `protobuf:"varint,13,opt,name=log_generation,json=logGeneration,proto3" json:"log_generation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The generation of the last checkpoint that the replica has signed.
+	SignedGeneration uint32 `protobuf:"varint,14,opt,name=signed_generation,json=signedGeneration,proto3" json:"signed_generation,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *HistoryReport) Reset() {
@@ -171,6 +173,13 @@ func (x *HistoryReport) GetIsAwaitingLossAcceptance() bool {
 func (x *HistoryReport) GetLogGeneration() uint32 {
 	if x != nil {
 		return x.LogGeneration
+	}
+	return 0
+}
+
+func (x *HistoryReport) GetSignedGeneration() uint32 {
+	if x != nil {
+		return x.SignedGeneration
 	}
 	return 0
 }
@@ -349,7 +358,7 @@ var File_quorate_v1_history_proto protoreflect.FileDescriptor
 const file_quorate_v1_history_proto_rawDesc = "" +
 	"\n" +
 	"\x18quorate/v1/history.proto\x12\n" +
-	"quorate.v1\x1a\x17quorate/v1/bounds.proto\"\xcc\x04\n" +
+	"quorate.v1\x1a\x17quorate/v1/bounds.proto\"\xf9\x04\n" +
 	"\rHistoryReport\x12,\n" +
 	"\vcheckpoints\x18\x01 \x03(\fB\n" +
 	"\x88\xb5\x18\x80\x80\x02\x90\xb5\x18\x02R\vcheckpoints\x125\n" +
@@ -367,7 +376,8 @@ const file_quorate_v1_history_proto_rawDesc = "" +
 	" \x01(\fB\x04\x88\xb5\x18 R\alogRoot\x12!\n" +
 	"\fprefix_peers\x18\v \x01(\x04R\vprefixPeers\x12=\n" +
 	"\x1bis_awaiting_loss_acceptance\x18\f \x01(\bR\x18isAwaitingLossAcceptance\x12%\n" +
-	"\x0elog_generation\x18\r \x01(\rR\rlogGeneration:\x06\xb0\xb5\x18\x80\x80@\"\xb9\x05\n" +
+	"\x0elog_generation\x18\r \x01(\rR\rlogGeneration\x12+\n" +
+	"\x11signed_generation\x18\x0e \x01(\rR\x10signedGeneration:\x06\xb0\xb5\x18\x80\x80@\"\xb9\x05\n" +
 	"\fHistoryState\x125\n" +
 	"\x0floss_acceptance\x18\x01 \x01(\fB\f\x88\xb5\x18\x80\x80 \x98\xb5\x18\x80\x80\x01R\x0elossAcceptance\x121\n" +
 	"\x14includes_checkpoints\x18\x02 \x01(\bR\x13includesCheckpoints\x12!\n" +

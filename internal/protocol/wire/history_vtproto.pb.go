@@ -77,6 +77,9 @@ func (this *HistoryReport) EqualVT(that *HistoryReport) bool {
 	if this.LogGeneration != that.LogGeneration {
 		return false
 	}
+	if this.SignedGeneration != that.SignedGeneration {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -195,6 +198,11 @@ func (m *HistoryReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SignedGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SignedGeneration))
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.LogGeneration != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogGeneration))
@@ -493,6 +501,9 @@ func (m *HistoryReport) SizeVT() (n int) {
 	}
 	if m.LogGeneration != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogGeneration))
+	}
+	if m.SignedGeneration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SignedGeneration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -915,6 +926,25 @@ func (m *HistoryReport) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LogGeneration |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SignedGeneration", wireType)
+			}
+			m.SignedGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SignedGeneration |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1742,6 +1772,25 @@ func (m *HistoryReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LogGeneration |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SignedGeneration", wireType)
+			}
+			m.SignedGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SignedGeneration |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

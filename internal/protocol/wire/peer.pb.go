@@ -558,10 +558,12 @@ type PeerStatus struct {
 	RetainedEpoch uint32 `protobuf:"varint,5,opt,name=retained_epoch,json=retainedEpoch,proto3" json:"retained_epoch,omitempty"`
 	RetainedRound uint64 `protobuf:"varint,6,opt,name=retained_round,json=retainedRound,proto3" json:"retained_round,omitempty"`
 	// The sender has not been ready since its start or its last state transfer, so it casts no votes.
-	IsCatchingUp  bool       `protobuf:"varint,7,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`
-	TimerAges     *TimerAges `protobuf:"bytes,12,opt,name=timer_ages,json=timerAges,proto3" json:"timer_ages,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsCatchingUp bool       `protobuf:"varint,7,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`
+	TimerAges    *TimerAges `protobuf:"bytes,12,opt,name=timer_ages,json=timerAges,proto3" json:"timer_ages,omitempty"`
+	// The sender fetches rounds too slowly to catch up, unless its peers throttle theirs.
+	NeedsThrottling bool `protobuf:"varint,15,opt,name=needs_throttling,json=needsThrottling,proto3" json:"needs_throttling,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PeerStatus) Reset() {
@@ -648,6 +650,13 @@ func (x *PeerStatus) GetTimerAges() *TimerAges {
 		return x.TimerAges
 	}
 	return nil
+}
+
+func (x *PeerStatus) GetNeedsThrottling() bool {
+	if x != nil {
+		return x.NeedsThrottling
+	}
+	return false
 }
 
 // TimerAges describes the sender's timers. Each list divides the duration of its timer into max_elements steps.
@@ -1190,7 +1199,7 @@ const file_quorate_v1_peer_proto_rawDesc = "" +
 	"\x04kindJ\x04\b\x04\x10\aJ\x04\b\x12\x10\x15\"\\\n" +
 	"\x13CheckpointSignature\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\"\n" +
-	"\tsignature\x18\x02 \x01(\fB\x04\x88\xb5\x18@R\tsignature\"\xd3\x02\n" +
+	"\tsignature\x18\x02 \x01(\fB\x04\x88\xb5\x18@R\tsignature\"\xfe\x02\n" +
 	"\n" +
 	"PeerStatus\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12#\n" +
@@ -1201,7 +1210,8 @@ const file_quorate_v1_peer_proto_rawDesc = "" +
 	"\x0eretained_round\x18\x06 \x01(\x04R\rretainedRound\x12$\n" +
 	"\x0eis_catching_up\x18\a \x01(\bR\fisCatchingUp\x124\n" +
 	"\n" +
-	"timer_ages\x18\f \x01(\v2\x15.quorate.v1.TimerAgesR\ttimerAges\"\xc2\x01\n" +
+	"timer_ages\x18\f \x01(\v2\x15.quorate.v1.TimerAgesR\ttimerAges\x12)\n" +
+	"\x10needs_throttling\x18\x0f \x01(\bR\x0fneedsThrottling\"\xc2\x01\n" +
 	"\tTimerAges\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +

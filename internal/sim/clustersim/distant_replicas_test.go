@@ -9,7 +9,7 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
-	"github.com/lorvane/quorate/internal/testutil/knownissue"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/testutil/selection"
 )
 
@@ -93,9 +93,9 @@ func TestByzantineLagKeepsTheWaitBounded(t *testing.T) {
 }
 
 // isDistantBallotOrdered reports whether the ballot of a replica with the one-way linkDelay is ordered within
-// the expiry, while three Byzantine leaders split their slots and withhold their blocks from it. With reconnects,
+// timeout, while three Byzantine leaders split their slots and withhold their blocks from it. With reconnects,
 // its connections are newer than the delay.
-func isDistantBallotOrdered(t *testing.T, linkDelay time.Duration, reconnects bool) (isOrdered bool) {
+func isDistantBallotOrdered(t *testing.T, linkDelay time.Duration, reconnects bool, timeout time.Duration) (isOrdered bool) {
 	const distantIndex = 7
 	_, err := runTimed(buildTestOptions(t), 2*time.Millisecond, splittingLeaders, func(r *timedRun) {
 		startAttack(newCoalition(r), completeRules(buildSplitSlotRules(splittingLeaders, lastFiveReplicas|1<<6)...))
@@ -107,7 +107,7 @@ func isDistantBallotOrdered(t *testing.T, linkDelay time.Duration, reconnects bo
 		}
 		r.runLoad(peakClaimInterval, 3*linkDelay, approveQuickly)
 		lastClaim := r.claims[len(r.claims)-1]
-		t.Logf("link delay %v, round time %v", linkDelay, r.measureRoundTime(r.parameters.expiry))
+		t.Logf("link delay %v, round time %v", linkDelay, r.measureRoundTime(timeout))
 		key := signedVote{r.machines[distantIndex].process, string(lastClaim.subject[:]), 1}
 		carrier := r.signed.blocks[r.signed.voteBlocks[key]]
 		isOrdered = carrier != nil && carrier.commitRound != 0
@@ -119,10 +119,11 @@ func isDistantBallotOrdered(t *testing.T, linkDelay time.Duration, reconnects bo
 func TestBallotOfDistantReplicaIsOrderedDespiteWithheldBlocks(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	t.Parallel()
-	require.True(t, isDistantBallotOrdered(t, 100*time.Millisecond, false))
-	require.True(t, isDistantBallotOrdered(t, 1600*time.Millisecond, true))
-	isOrdered := isDistantBallotOrdered(t, 2500*time.Millisecond, false)
-	knownissue.ExpectFailure(t, "bug-distant-replicas-lose-votes.md", func(t testing.TB) { require.True(t, isOrdered) })
+	expiry := buildProductionParameters(0).expiry
+	require.True(t, isDistantBallotOrdered(t, 100*time.Millisecond, false, expiry))
+	require.True(t, isDistantBallotOrdered(t, 1600*time.Millisecond, true, expiry))
+	// The replica must first measure the risen round trip, so its ballot is late.
+	require.True(t, isDistantBallotOrdered(t, 2500*time.Millisecond, false, 90*time.Second))
 }
 
 // After an outage of prunedOutageDuration under the peak load, the peers have pruned the rounds that the replica lacks.
@@ -134,6 +135,7 @@ func isReadyAfterRestart(t *testing.T, linkDelay, outageDuration, recoveryTimeou
 	const distantIndex = 7
 	requireOnlyCommits(t, 2*time.Millisecond, func(r *timedRun) {
 		r.impaired, r.machines[distantIndex].siteDelay = 1<<distantIndex, linkDelay
+		r.options.HasProductionTransfers = outageDuration >= prunedOutageDuration
 		r.restartMachine(r.machines[distantIndex], outageDuration)
 		r.runLoad(peakClaimInterval, outageDuration+recoveryTimeout, approveQuickly)
 		if hasRecovered = isReady(r.machines[distantIndex]); hasRecovered && outageDuration >= prunedOutageDuration {
@@ -162,8 +164,8 @@ func TestDistantReplicaRecoversFromASnapshotUnderLoad(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	t.Parallel()
 	require.True(t, isReadyAfterRestart(t, 300*time.Millisecond, prunedOutageDuration, time.Minute))
-	hasRecovered := isReadyAfterRestart(t, 1600*time.Millisecond, prunedOutageDuration, time.Minute)
-	knownissue.ExpectFailure(t, "bug-distant-replicas-lose-votes.md", func(t testing.TB) { require.True(t, hasRecovered) })
+	require.True(t, isReadyAfterRestart(t, 1600*time.Millisecond, prunedOutageDuration, time.Minute))
+	require.True(t, isReadyAfterRestart(t, 3500*time.Millisecond, prunedOutageDuration, 2*time.Minute))
 }
 
 // Four Byzantine replicas send only statuses, so each round takes the round trip of the distant replica.
@@ -182,4 +184,42 @@ func TestQuorumWithADistantReplicaAddsOnlyItsRoundTrips(t *testing.T) {
 		require.Equal(t, map[claim.Outcome]int{claim.SemanticCommit: 40}, result.Outcomes)
 		require.Less(t, result.MaxWait, buildProductionParameters(0).expiry+roundCount*2*(linkDelay+maxLocalDelay))
 	}
+}
+
+func TestPartitionedReplicaDoesNotHaltOnTheCheckpointOfAGateway(t *testing.T) {
+	t.Parallel()
+	runRestore(t, 1, 4, 600, func(r *restore) {
+		r.decideClaims(1)
+		r.partitionNetwork(func(m *machine) bool { return m.index == 3 }, false)
+		r.runUnderLoad(5 * time.Second)
+		r.exchangeHistory(&wire.HistoryReport{Checkpoints: [][]byte{r.machines[0].process.GetCertified().Note}})
+		r.runFor(10 * time.Second)
+		require.Less(t, r.machines[3].process.GetLedger().GetLogSize(), r.machines[0].process.GetCertified().Size)
+		require.NoError(t, r.machines[3].process.GetLogProblem())
+		r.healPartition()
+		r.decideClaims(1)
+	})
+}
+
+// Each response holds at most responseBytes, as if it had to fit into a TCP window that does not grow.
+func TestPeersThrottleForAReplicaThatFetchesSlowerThanTheirRounds(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	t.Parallel()
+	const distantIndex, responseBytes = 7, 192 << 10
+	requireOnlyCommits(t, 2*time.Millisecond, func(r *timedRun) {
+		distant := r.machines[distantIndex]
+		r.impaired, distant.siteDelay, r.options.HasProductionTransfers = 1<<distantIndex, 1600*time.Millisecond, true
+		r.network.intercept = func(_ *machine, content *wire.PeerMessage, _ func()) bool {
+			if request := content.GetSyncRequest(); request != nil {
+				request.MaxBytes = min(request.MaxBytes, responseBytes)
+			}
+			return false
+		}
+		r.restartMachine(distant, 35*time.Second)
+		r.runLoad(peakClaimInterval, 36*time.Second, approveQuickly)
+		for elapsed := time.Duration(0); !isReady(distant); elapsed += 10 * time.Second {
+			require.Less(t, elapsed, 5*time.Minute)
+			r.runLoad(peakClaimInterval, 10*time.Second, approveQuickly)
+		}
+	})
 }

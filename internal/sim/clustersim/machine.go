@@ -114,6 +114,11 @@ func (s *simulation) startMachine(m *machine) {
 	consensusConfig := consensus.NewConfig(s.parameters.replicaCount, m.index)
 	consensusConfig.GarbageDepth, consensusConfig.MinRoundInterval = s.parameters.garbageDepth, s.parameters.minRoundInterval
 	consensusConfig.MinLeaderTimeout = s.parameters.leaderTimeout
+	// A transferLagRecords of 0 selects the default, which no simulated run reaches.
+	transferLagRecords := uint64(m.index % 2)
+	if s.options.HasProductionTransfers {
+		transferLagRecords = 0
+	}
 	if s.options.DisablesThrottling {
 		consensusConfig.ThrottledRoundInterval = 0
 	}
@@ -129,8 +134,7 @@ func (s *simulation) startMachine(m *machine) {
 				p.stages[replica.ExecutorStage].inputCost += time.Duration(len(delivered.Items)) * executedItemCost
 			}
 		},
-		// Replicas with an even index keep the default, which no simulated run reaches.
-		TransferLagRecords: uint64(m.index % 2),
+		TransferLagRecords: transferLagRecords,
 	}, m.store, s.getClock(p))
 	if err != nil {
 		s.failCheck(CheckNoPanic, "%v cannot open its store: %v", m, err)

@@ -90,7 +90,9 @@ func shortenRecords(sender *process, response *wire.LogResponse) {
 }
 
 func (s *simulation) sendMessage(sender *process, message replica.Message) {
-	shortenRecords(sender, message.Content.GetLogResponse())
+	if !s.options.HasProductionTransfers {
+		shortenRecords(sender, message.Content.GetLogResponse())
+	}
 	// A forgery that all peers get can be certified, and one that only some get splits its slot.
 	mayForge := sender.machine.adversary != nil && message.Peer == replica.Broadcast && message.Content.GetBlock() != nil
 	if mayForge && s.isForging(sender.machine.adversary) {

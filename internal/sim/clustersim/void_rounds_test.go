@@ -10,8 +10,8 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/memstore"
-	"github.com/lorvane/quorate/internal/testutil/knownissue"
 	"github.com/lorvane/quorate/internal/testutil/selection"
+	"github.com/lorvane/quorate/record"
 )
 
 // acceptDisks restores disks without the replicas of absent, and accepts the log at which they halt.
@@ -151,6 +151,11 @@ func TestRecoveringReplicaWithoutAQuorumFetchesTheArchive(t *testing.T) {
 
 // acceptDisksAsEarlierRelease is acceptDisks with an acceptance that states neither a state nor skipped generations.
 func (r *restore) acceptDisksAsEarlierRelease(disks []*memstore.Store) {
+	r.exchangeHistory(r.draftEarlierAcceptance(disks))
+	r.runFor(5 * time.Second)
+}
+
+func (r *restore) draftEarlierAcceptance(disks []*memstore.Store) *wire.HistoryReport {
 	r.restoreDisks(disks, nil)
 	r.runFor(25 * time.Second)
 	r.generation, r.records = r.generation+1, nil
@@ -160,8 +165,7 @@ func (r *restore) acceptDisksAsEarlierRelease(disks []*memstore.Store) {
 	for _, m := range r.machines {
 		acceptance.Endorsements = append(acceptance.Endorsements, acceptance.SignEndorsement(m.key))
 	}
-	r.exchangeHistory(&wire.HistoryReport{LossAcceptance: acceptance.Encode()})
-	r.runFor(5 * time.Second)
+	return &wire.HistoryReport{LossAcceptance: acceptance.Encode()}
 }
 
 func TestEmptyReplicasCopyABackupUnderTheAcceptanceOfAnEarlierRelease(t *testing.T) {
@@ -215,7 +219,35 @@ func TestEmptyReplicasIgnoreAVoidLogUnderTheAcceptanceOfAnEarlierRelease(t *test
 		r.network.intercept = func(_ *machine, content *wire.PeerMessage, _ func()) bool { return content.GetSnapshotOffer() != nil }
 		r.runFor(40 * time.Second)
 		require.EqualValues(t, 2, r.machines[2].process.GetLedger().GetGeneration(), r.describeMachines())
-		commitIndex := r.machines[0].process.GetLedger().GetCommitIndex()
-		knownissue.ExpectFailure(t, "bug-earlier-acceptance-blocks-empty-nodes.md", func(t testing.TB) { require.Zero(t, commitIndex) })
+		require.Zero(t, r.machines[0].process.GetLedger().GetCommitIndex())
+		r.network.intercept = nil
+		r.runFor(40 * time.Second)
+		require.Equal(t, r.machines[2].process.GetLedger().GetLogRoot(), r.machines[0].process.GetLedger().GetLogRoot(), r.describeMachines())
+	})
+}
+
+func TestWithheldAcceptanceOfAnEarlierReleaseIsRefusedAfterAnActivation(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	t.Parallel()
+	runRestore(t, 1, 4, 600, func(r *restore) {
+		r.config.RulesVersion = 3
+		r.restoreDisks(make([]*memstore.Store, 4), nil)
+		r.decideClaims(1)
+		old := r.backUpDisks()
+		r.isGatewayRunning = true
+		r.decideClaims(1)
+		newest := r.backUpDisks()
+		withheld := r.draftEarlierAcceptance(old)
+		r.generation = 0
+		r.restoreDisks(newest, nil)
+		r.waitForAll(isReady)
+		r.issueCommand(record.AdminCommand{Action: record.ActionActivateRules, RulesVersion: 4})
+		r.waitForAll(func(m *machine) bool { return m.process.GetLedger().GetRules().Version == 4 })
+		for _, m := range r.machines {
+			_, err := m.process.ExchangeHistory(withheld)
+			require.ErrorContains(t, err, "has no state_digest")
+		}
+		r.runUnderLoad(5 * time.Second)
+		require.Equal(t, 4, r.countMachines(isReady), r.describeMachines())
 	})
 }
