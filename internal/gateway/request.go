@@ -21,7 +21,7 @@ import (
 	"github.com/lorvane/quorate/internal/gateway/api"
 )
 
-// transferTimeout bounds the upload of a claim and the download of a response.
+// transferTimeout bounds the upload of a claim and the download of responseChunkBytes.
 const transferTimeout = 30 * time.Second
 
 // request decodes and validates the inputs of one HTTP request.

@@ -3,6 +3,7 @@ package gateway
 import (
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -46,12 +47,28 @@ func writeResponse(writer http.ResponseWriter, body any, err error) int {
 	header.Set("Content-Length", strconv.Itoa(byteCount+1))
 	header.Set("Cache-Control", "no-store")
 	header.Set("X-Content-Type-Options", "nosniff")
-	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(transferTimeout))
 	writer.WriteHeader(status)
 	// A failed write means that the caller has gone, and every request is safe to repeat.
-	_ = writeBody(writer)
+	_ = writeBody(deadlineWriter{writer})
 	_, _ = io.WriteString(writer, "\n")
 	return status
+}
+
+// responseChunkBytes must be written within transferTimeout, which takes 18 kbit/s.
+const responseChunkBytes = 64 << 10
+
+// deadlineWriter limits the time of each chunk instead of that of the whole body, so a slow link can carry any page.
+type deadlineWriter struct{ writer http.ResponseWriter }
+
+func (w deadlineWriter) Write(data []byte) (byteCount int, err error) {
+	for chunk := range slices.Chunk(data, responseChunkBytes) {
+		_ = http.NewResponseController(w.writer).SetWriteDeadline(time.Now().Add(transferTimeout))
+		writtenCount, err := w.writer.Write(chunk)
+		if byteCount += writtenCount; err != nil {
+			return byteCount, err
+		}
+	}
+	return byteCount, nil
 }
 
 // prepareBody returns the size of the JSON encoding of body, and the function that writes it. An audit bundle is

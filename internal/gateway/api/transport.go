@@ -20,7 +20,7 @@ const (
 	// maxIdleConnections lets each of many waiting submissions keep its HTTP/1.1 connection.
 	maxIdleConnections = 1 << 16
 	// responseTimeout is added to the wait parameter of a request. It exceeds every timeout of
-	// the gateway, so it expires only if the gateway hangs.
+	// the gateway, so it expires only if the gateway hangs. Each part of the body restarts it.
 	responseTimeout = 30 * time.Second
 )
 
@@ -73,11 +73,24 @@ func (c *Client) Close() error {
 	return nil
 }
 
+// timerResettingReader gives each read a whole responseTimeout.
+type timerResettingReader struct {
+	body  io.Reader
+	timer *time.Timer
+}
+
+func (r timerResettingReader) Read(buffer []byte) (int, error) {
+	r.timer.Reset(responseTimeout)
+	return r.body.Read(buffer)
+}
+
 // sendRequest makes a POST if body is not nil, and otherwise a GET. It decodes a 200 response.
 // wait is the time for which the request asks the gateway to wait.
 func sendRequest[Response any](ctx context.Context, c *Client, target string, body []byte, wait time.Duration) (*Response, error) {
-	ctx, cancel := context.WithTimeout(ctx, wait+responseTimeout)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(wait+responseTimeout, func() { cancel(context.DeadlineExceeded) })
+	defer timer.Stop()
 	method := http.MethodGet
 	if body != nil {
 		method = http.MethodPost
@@ -95,7 +108,7 @@ func sendRequest[Response any](ctx context.Context, c *Client, target string, bo
 		return nil, unreachableError{err}
 	}
 	defer response.Body.Close()
-	content, err := io.ReadAll(response.Body)
+	content, err := io.ReadAll(timerResettingReader{response.Body, timer})
 	if err != nil {
 		return nil, unreachableError{fmt.Errorf("%w: %w", ErrIncompleteResponse, err)}
 	}
