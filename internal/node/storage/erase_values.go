@@ -46,10 +46,9 @@ func (d *Directory) EraseDeletedValues(ctx context.Context) error {
 // eraseEngineFiles replaces the write-ahead logs, tables and blob files that hold deleted values.
 func (d *Database) eraseEngineFiles(ctx context.Context) error {
 	// Pebble 2.1 panics if the rewrite of a blob file reads a corrupt block, which this scan reports instead.
-	for _, prefix := range []byte(d.options.ValueLogPrefixes) {
-		if err := d.scanRows([]byte{prefix}, []byte{prefix + 1}, func(_, _ []byte) (bool, error) { return ctx.Err() == nil, ctx.Err() }); err != nil {
-			return err
-		}
+	// The blob files of every key range are rewritten.
+	if err := d.scanRows(nil, nil, func(_, _ []byte) (bool, error) { return ctx.Err() == nil, ctx.Err() }); err != nil {
+		return err
 	}
 	d.isErasing.Store(true)
 	defer d.isErasing.Store(false)

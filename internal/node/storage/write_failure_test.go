@@ -55,11 +55,17 @@ func TestDiskFailureAtEveryOperationNamesItsCause(t *testing.T) {
 
 // Pebble panics in a background goroutine if the rewrite of a blob file reads a corrupt block.
 func TestErasureReportsACorruptBlobFile(t *testing.T) {
+	t.Run("erased range", func(t *testing.T) { requireCorruptBlobReport(t, 'b') })
+	t.Run("other range", func(t *testing.T) { requireCorruptBlobReport(t, 'z') })
+}
+
+func requireCorruptBlobReport(t *testing.T, prefix byte) {
 	disk := vfs.NewCrashableMem()
 	directory := openTestDirectory(t, disk)
 	batch := directory.Store.NewBatch()
 	for number := range 20 {
 		key, value := generateRow(number, 0)
+		key[0] = prefix
 		batch.Put(key, value[:2*minBlobValueBytes])
 	}
 	require.NoError(t, errors.Join(batch.Commit(), directory.database.engine.Flush(), directory.Close()))
@@ -69,7 +75,7 @@ func TestErasureReportsACorruptBlobFile(t *testing.T) {
 	directory, err := environment.OpenDirectory(testPath, testIdentity)
 	require.NoError(t, err)
 	batch = directory.Store.NewBatch()
-	batch.DeleteRange([]byte("b"), []byte("b0005"))
+	batch.DeleteRange([]byte{prefix}, append([]byte{prefix}, "0005"...))
 	require.NoError(t, batch.Commit())
 	go func() { results <- directory.EraseDeletedValues(t.Context()) }()
 	require.ErrorIs(t, <-results, ErrCorrupt)
