@@ -125,6 +125,7 @@ func (l *Ledger) Execute(blocks []*block.Block) (Effects, error) {
 	if err := l.applyReports(); err != nil {
 		return Effects{}, err
 	}
+	l.extendOverturns()
 	l.closeOverturns()
 	if err := e.advanceLine(); err != nil {
 		return Effects{}, err

@@ -33,7 +33,36 @@ func (a *archive) findFirstOverturnIndex(end uint64) uint64 {
 func (l *Ledger) openOverturn(overturn *wire.Tally) {
 	l.overturns = append(l.overturns, overturn)
 	if lag := l.GetRules().Ledger.OverturnLagMilliseconds; lag > 0 {
-		l.state.OpenOverturns = append(l.state.OpenOverturns, &wire.OpenOverturn{Tally: overturn, MaxSubmissionTimeMs: l.state.TimeMs + lag})
+		open := &wire.OpenOverturn{Tally: overturn, MaxSubmissionTimeMs: l.state.TimeMs + lag}
+		if l.GetRules().Ledger.AwaitsOverturnClocks {
+			open.AwaitedRound = l.state.HighestRound + descendantRoundDistance
+		}
+		l.state.OpenOverturns = append(l.state.OpenOverturns, open)
+	}
+}
+
+// Every block that is descendantRoundDistance rounds above a committed block references one of its supporters.
+const descendantRoundDistance = 2
+
+// extendOverturns raises the MaxSubmissionTimeMs of each overturn with the certified time, until f+1 honest clocks
+// are newer than its submission. A faulty entry node can order it while that time lags by any amount.
+func (l *Ledger) extendOverturns() {
+	for _, overturn := range l.state.OpenOverturns {
+		if overturn.AwaitedRound == 0 {
+			continue
+		}
+		overturn.MaxSubmissionTimeMs = max(overturn.MaxSubmissionTimeMs, l.state.TimeMs)
+		// A new epoch restarts the rounds.
+		overturn.AwaitedRound = min(overturn.AwaitedRound, l.state.HighestRound+descendantRoundDistance)
+		reportCount := 0
+		for _, replica := range l.state.Replicas {
+			if replica.ReportRound >= overturn.AwaitedRound {
+				reportCount++
+			}
+		}
+		if reportCount >= l.membership.GetQuorum() {
+			overturn.AwaitedRound = 0
+		}
 	}
 }
 
@@ -41,7 +70,7 @@ func (l *Ledger) openOverturn(overturn *wire.Tally) {
 // closed tally, the new entry retains the claim under every earlier horizon. It is dated at MaxSubmissionTimeMs, as in
 // CheckRetention, however far the certified time has jumped. All earlier entries were appended at or before that time.
 func (a *archive) closeOverturns() {
-	for len(a.state.OpenOverturns) > 0 && a.state.OpenOverturns[0].MaxSubmissionTimeMs <= a.state.TimeMs {
+	for len(a.state.OpenOverturns) > 0 && a.state.OpenOverturns[0].AwaitedRound == 0 && a.state.OpenOverturns[0].MaxSubmissionTimeMs <= a.state.TimeMs {
 		overturn := a.state.OpenOverturns[0]
 		a.appendTallyEntry(overturn.Tally, overturn.MaxSubmissionTimeMs)
 		a.state.OpenOverturns = a.state.OpenOverturns[1:]

@@ -266,6 +266,25 @@ func TestRetentionKeepsAnOverturnThatWasSentAfterTheHorizon(t *testing.T) {
 	require.Equal(t, f.state.ArchiveSize, f.manifest.FirstRetainedIndex)
 }
 
+// A faulty entry node orders the overturn 40 s into a stall. The next round was proposed 5 s into that stall.
+func TestRetentionKeepsABackdatedOverturn(t *testing.T) {
+	f, all := newFixture(t, Options{}), listRange(0, replicaCount)
+	f.reportClocks(all, startTime)
+	f.decideNarratedClaim("A", false)
+	require.Equal(t, "ADMITTED", getStatusName(t, f.executeSubmissions(f.newResolution("A~1", 1, lowerApproval, newClaim("A~1", 1)))))
+	for _, elapsed := range []time.Duration{5 * time.Second, 41 * time.Second, 42 * time.Second} {
+		f.reportClocks(all, startTime.Add(elapsed))
+	}
+	f.pruneBefore(startTime.Add(30 * time.Second))
+	for _, node := range f.listWithJoinedNodes() {
+		require.NoError(t, node.GetView().CheckRetention(1))
+		_, err := node.GetView().ReadOverturnClaim(1)
+		require.NoError(t, err)
+	}
+	f.pruneBefore(startTime.Add(42 * time.Second))
+	require.ErrorIs(t, f.GetView().CheckRetention(1), ErrDropped)
+}
+
 // The certified time jumps by 20 s after the overturn. Claim B, if any, is decided by the commit with that jump.
 func TestRetentionDeletesAnOverturnBeforeAStallExactlyIfItIsReportedAsDropped(t *testing.T) {
 	for horizon, isDropExpected := range map[time.Duration]bool{4000 * time.Millisecond: false, 4001 * time.Millisecond: true, 15 * time.Second: true} {
@@ -275,6 +294,9 @@ func TestRetentionDeletesAnOverturnBeforeAStallExactlyIfItIsReportedAsDropped(t 
 			f.decideNarratedClaim("A", false)
 			overturnIndex := f.state.ArchiveSize
 			require.Equal(t, "ADMITTED", getStatusName(t, f.executeSubmissions(f.newResolution("A~1", 1, lowerApproval, newClaim("A~1", 1)))))
+			for range descendantRoundDistance {
+				f.reportClocks(all, startTime)
+			}
 			items := [][]byte{encodeClockReport(startTime.Add(20*time.Second), rules.LatestVersion)}
 			if hasOpenClaim {
 				items = append(items, f.encodePinnedVote(f.admitClaim("B", 1), approval))
@@ -334,6 +356,7 @@ func TestRetentionReportsNoOverturnAsDroppedThatAnUndecidedClaimKeeps(t *testing
 	subject := f.admitClaim("B", 1)
 	overturnIndex := f.state.ArchiveSize
 	require.Equal(t, "ADMITTED", getStatusName(t, f.executeSubmissions(f.newResolution("A~1", 1, lowerApproval, newClaim("A~1", 1)))))
+	f.reportClocks(all, startTime.Add(time.Second))
 	f.reportClocks(all, startTime.Add(8*time.Second))
 	f.executeRound(all, f.encodePinnedVote(subject, approval))
 	f.reportClocks(all, startTime.Add(9*time.Second))

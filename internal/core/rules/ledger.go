@@ -53,6 +53,8 @@ type Ledger struct {
 	RetainsOpenClaims bool
 	// An overturn counts as open for OverturnLagMilliseconds after the time of its record.
 	OverturnLagMilliseconds int64
+	// With AwaitsOverturnClocks, it also counts as open until a quorum has reported clocks that were read after it was sent.
+	AwaitsOverturnClocks bool
 
 	// SnapshotInterval is the largest number of commits between two snapshots.
 	SnapshotInterval uint64
@@ -128,6 +130,7 @@ func newLedgerVersion4() Ledger {
 
 func newLedgerVersion5() Ledger {
 	version5 := newLedgerVersion4()
+	version5.AwaitsOverturnClocks = true
 	version5.MaxUnsupportedCount, version5.TrialAttemptCount, version5.HasSubmissionOptions = 0, 0, true
 	version5.SeparatesKeyRoles = true
 	return version5

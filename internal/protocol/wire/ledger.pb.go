@@ -416,8 +416,10 @@ type OpenOverturn struct {
 	Tally *Tally `protobuf:"bytes,1,opt,name=tally,proto3" json:"tally,omitempty"`
 	// The latest time at which it may have been sent, in Unix milliseconds.
 	MaxSubmissionTimeMs int64 `protobuf:"varint,2,opt,name=max_submission_time_ms,json=maxSubmissionTimeMs,proto3" json:"max_submission_time_ms,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Every block from this round is newer than the overturn. It is 0 once a quorum has reported in such blocks.
+	AwaitedRound  uint64 `protobuf:"varint,3,opt,name=awaited_round,json=awaitedRound,proto3" json:"awaited_round,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OpenOverturn) Reset() {
@@ -460,6 +462,13 @@ func (x *OpenOverturn) GetTally() *Tally {
 func (x *OpenOverturn) GetMaxSubmissionTimeMs() int64 {
 	if x != nil {
 		return x.MaxSubmissionTimeMs
+	}
+	return 0
+}
+
+func (x *OpenOverturn) GetAwaitedRound() uint64 {
+	if x != nil {
+		return x.AwaitedRound
 	}
 	return 0
 }
@@ -1075,10 +1084,11 @@ const file_quorate_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"line_count\x18( \x01(\x04R\tlineCount\x12:\n" +
 	"\fvoid_batches\x18) \x03(\v2\x17.quorate.v1.VoidBatchesR\vvoidBatches\x12?\n" +
-	"\x0eopen_overturns\x18* \x03(\v2\x18.quorate.v1.OpenOverturnR\ropenOverturns\"l\n" +
+	"\x0eopen_overturns\x18* \x03(\v2\x18.quorate.v1.OpenOverturnR\ropenOverturns\"\x91\x01\n" +
 	"\fOpenOverturn\x12'\n" +
 	"\x05tally\x18\x01 \x01(\v2\x11.quorate.v1.TallyR\x05tally\x123\n" +
-	"\x16max_submission_time_ms\x18\x02 \x01(\x03R\x13maxSubmissionTimeMs\"\x83\x01\n" +
+	"\x16max_submission_time_ms\x18\x02 \x01(\x03R\x13maxSubmissionTimeMs\x12#\n" +
+	"\rawaited_round\x18\x03 \x01(\x04R\fawaitedRound\"\x83\x01\n" +
 	"\vVoidBatches\x12\x1d\n" +
 	"\n" +
 	"client_key\x18\x01 \x01(\fR\tclientKey\x123\n" +

@@ -298,6 +298,9 @@ func (this *OpenOverturn) EqualVT(that *OpenOverturn) bool {
 	if this.MaxSubmissionTimeMs != that.MaxSubmissionTimeMs {
 		return false
 	}
+	if this.AwaitedRound != that.AwaitedRound {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -988,6 +991,11 @@ func (m *OpenOverturn) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AwaitedRound != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AwaitedRound))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.MaxSubmissionTimeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxSubmissionTimeMs))
 		i--
@@ -1660,6 +1668,9 @@ func (m *OpenOverturn) SizeVT() (n int) {
 	}
 	if m.MaxSubmissionTimeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxSubmissionTimeMs))
+	}
+	if m.AwaitedRound != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AwaitedRound))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3074,6 +3085,25 @@ func (m *OpenOverturn) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxSubmissionTimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedRound", wireType)
+			}
+			m.AwaitedRound = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AwaitedRound |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5570,6 +5600,25 @@ func (m *OpenOverturn) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxSubmissionTimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedRound", wireType)
+			}
+			m.AwaitedRound = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AwaitedRound |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
