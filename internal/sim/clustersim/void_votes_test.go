@@ -57,7 +57,7 @@ func TestVoteOfAVoidLogIsNotEvidence(t *testing.T) {
 		}
 		r.runFor(time.Minute)
 		r.isGatewayRunning = true
-		r.requireHalt()
+		r.waitForAll(func(m *machine) bool { return isHalted(m) == (m != survivor) })
 		r.scheduleAfter(5*time.Second, r.healPartition)
 		incarnation := survivor.process.incarnation
 		r.acceptLoss()
