@@ -137,8 +137,8 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 
 - [An amendment got a final 409 while its original was being uploaded](bug-amendment-passes-uploading-original.md)
 - [A burst on a batching endpoint aborts admitted claims (open)](bug-burst-on-a-batching-endpoint-aborts.md)
-- [Distant replicas lose every vote (fixed, except during a catch-up)](bug-distant-replicas-lose-votes.md)
-- [An acceptance of an earlier release kept empty nodes from copying a backup (partly open)](bug-earlier-acceptance-blocks-empty-nodes.md)
+- [Distant replicas lose every vote](bug-distant-replicas-lose-votes.md)
+- [An acceptance of an earlier release kept empty nodes from copying a backup](bug-earlier-acceptance-blocks-empty-nodes.md)
 - [Faulty replicas can report room and then support nothing (partly open)](bug-false-report-of-room.md)
 - [An endpoint that alternated between errors and replies lost denials (partly open)](bug-flapping-endpoint-drops-dissent.md)
 - [On a slow gateway link, certified decisions reach their callers late (partly open)](bug-hedged-log-reads-congest-slow-link.md)
@@ -149,7 +149,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [One lost archive entry kept all older ones from new disks](bug-lost-entry-stops-backfill.md)
 - [A lost request got no backup call, and its denial was lost (partly open)](bug-lost-request-gets-no-backup.md)
 - [After one fast reply on idle nodes, a slow model's refusals can outlast a slowdown (open)](bug-low-base-latency-outlasts-a-slowdown.md)
-- [A faulty replica can fail the migration from format 1 (open)](bug-migration-needs-one-cut.md)
+- [A faulty replica can fail the migration from format 1](bug-migration-needs-one-cut.md)
 - [After an outage of 429s, the pacer made timely denials late (partly open)](bug-pacer-delays-slow-denials.md)
 - [A burst on a slow link raised the limit on shards](bug-queue-raises-shard-limit.md)
 - [A flood of claims that get 429 from the model refuses other keys (open)](bug-rate-limited-flood-refuses-other-keys.md)

@@ -11,3 +11,10 @@
 **Cost.** Such a partition still raises the alert for a halted node.
 
 **Test.** `TestOwnPauseIsNoStallOfTheLog` checks the advice.
+
+## Version 5
+
+The node can tell more than that. If a quorum of peers is unreachable, all signers of the checkpoint may be among them, so the missing records show no loss. It now halts only while it reaches at least f peers, of which one must have signed.
+It still signs no checkpoint meanwhile, and `/readyz` reports that it has had no commit. `accept-loss` needs nine halted nodes, which reach each other.
+
+`TestPartitionedReplicaDoesNotHaltOnTheCheckpointOfAGateway` covers it. `TestVoteOfAVoidLogIsNotEvidence` had required the halt of its cut-off survivor, and now requires its absence.

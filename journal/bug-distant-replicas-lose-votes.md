@@ -1,4 +1,4 @@
-# Distant replicas lose every vote (fixed, except during a catch-up)
+# Distant replicas lose every vote
 
 **Found by** an independent model tester of the core.
 
@@ -63,7 +63,7 @@ An independent model tester killed four dissenters for 5 s at 11 claims a second
 
 That fix [slowed the catch-up on slow links](bug-queue-taken-for-a-long-round-trip.md), until the measurement was repeated.
 
-## Open: a distant replica that must fetch
+## A distant replica that must fetch
 
 On real processes, a restart under load does not complete on a round trip of 3.2 s. The first handshake times out, and connecting and confirming the log take 30 s. The lag is then 865 rounds.
 It passes the 1,024 kept rounds before the responses have grown, so arriving rounds are dropped again. Fetches bring about 17 of the 25 rounds of each second, and the lag grew to 1,450.
@@ -74,4 +74,24 @@ Two simulated cases also survive the fix.
 - With 1.6 s of one-way delay and an outage of 100 s, the replica needs a snapshot. Its transfer ends 60 to 75 s after the restart, and it is ready after 90 to 105 s. With 3.5 s of delay and an outage of 70 s, it had no snapshot after 90 s.
 - If the delay rises on open connections, the measured round trip stays short, and withheld blocks again cost the replica its ballots: in 1 of 5 seeds at 1.6 s since [stalls are deferred](bug-stall-requests-repeat-queued-blocks.md), and in every seed tried at 2.5 s, which the test now uses. A measurement that could rise would include the queue of the responses, and so enlarge them on a slow link.
 
-`TestDistantReplicaRecoversFromASnapshotUnderLoad` and `TestBallotOfDistantReplicaIsOrderedDespiteWithheldBlocks` are expected to fail.
+`TestDistantReplicaRecoversFromASnapshotUnderLoad` and `TestBallotOfDistantReplicaIsOrderedDespiteWithheldBlocks` were expected to fail.
+
+## The fix in version 5
+
+Payments now wait for ballots, so a catch-up may be slow but must end. Four of 13 processes were killed for 5 s at 11 claims a second, on a round trip of 3.2 s, with real TCP (BBR) through a TUN device that delays packets. Each row is one run, and adds to the one above.
+
+| Change | Result |
+|---|---|
+| A replica whose lag has not shrunk by a quarter in 10 s asks its peers to throttle their rounds. | The peers fell from 25 to 3 rounds a second, but it fetched only 3 as well. The lag stayed at 1,430 rounds. |
+| A response may take four more round trips. A TCP window needs several to grow, so the limit of 0.5 s had kept responses small. | It fetched about 20 rounds a second. Statuses now queued behind the responses and expired, which ended the throttling. It was not ready after 140 s. |
+| The lag is computed from each connected peer's last status, however old. | All four were ready after 141 to 152 s, of which connecting took 25 s. |
+
+The simulation showed two more causes.
+
+- If the round trip rose on open connections, responses stayed at 16 KiB, and the replica gained one round in 3 s. It now measures the round trip again when its lag stays, and caught up after 55 s. The test of that case allows 90 s instead of the expiry.
+- A turn of a snapshot transfer is shorter than such a round trip, and each new turn discarded the first chunk of the last. An unchanged target now keeps its sources.
+  Most of the simulated 60 to 75 s came from the simulation itself, which halves every log response and makes this replica prefer snapshots. With both, it is ready after about 90 s. The test now runs without them.
+
+**Cost.** A replica that can never catch up keeps the rounds throttled, as a Byzantine one already could. Requests for disjoint rounds would spare the duplicates that still limit the fetch, and were not built.
+
+**Tests.** `TestPeersThrottleForAReplicaThatFetchesSlowerThanTheirRounds`, `TestOnlyASlowCatchUpNeedsThrottling`, `TestResponseGrowsThroughASlowStart` and `TestQueuedStatusesDoNotEndTheLag`.

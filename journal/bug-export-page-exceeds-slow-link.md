@@ -13,3 +13,6 @@ An independent model tester of the gateway then showed the same with `--claims`.
 **Cost.** Up to four times as many requests, or five with claims, whose lines are encoded twice.
 
 **Test.** `TestExportPageCrossesASlowLinkToTheCaller` in `client`.
+
+**Version 5.** Smaller pages only moved the limit. The gateway now gives each 64 KiB of a response 30 s, and its HTTP client restarts its timeout at each read, so no page size matters.
+A slow reader holds its memory reservation for longer, within its token's share. `TestExportPageNeedsOnlyAMinimumDownloadRate` downloads 600 KB at 32 kbit/s, and requires a failure at 8 kbit/s.

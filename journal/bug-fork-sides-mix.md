@@ -28,3 +28,5 @@ A starting node catches up from a peer only after one exchange of reports. `Test
 
 `TestForkHaltsBothSidesWithEvidence` failed in 2 of about 60 runs on busy cores, because it assumed that three particular nodes
 held a record that any three had signed. It now stops the fourth node first.
+
+The remaining cases need a fork, and so more than f undetected restores. The guarantees list them.

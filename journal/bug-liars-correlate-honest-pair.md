@@ -34,3 +34,5 @@ An independent model tester showed that the first version ignored tiers. Two lia
 
 **Tests.** `TestNoScoreCountsAReplicaThatAgreesWithTheCommit`, `TestNoScoreCountsHonestReplicasThatAgreeWithEachOther` and `TestLiarsThatBlockNineAgreeingReplicasAreCharged`, on 10,000 seeds each.
 The ballots of `TestResolutionThatAgreesWithTheMajorityRefundsNoNearbyAmount` now commit, so one of them changed. It still fails without the guard that it covers.
+
+`TestLateBallotsChargeNoReplicaThatAgreesWithTheCommit` is expected to fail on that limit. With amounts spread over 3.5% and two late ballots, 6 scores in 2,000 claims count such a replica.

@@ -1,6 +1,6 @@
 # One lost archive entry kept all older ones from new disks
 
-**Partly open.** **Found by** an independent model tester of the operator's tools.
+**Found by** an independent model tester of the operator's tools.
 
 **Symptom.** Three of four nodes were restored, and one newer claim was corrupt on the surviving disk. No new disk then fetched any older claim, although its peers held them. After all disks had been replaced, their audits were gone.
 
@@ -18,4 +18,7 @@ The unchanged build fetched all 12 genuine entries in that run.
 **Fix left to try.** None for those entries in an existing archive: its certified state commits to them only through the lost entry, so a new disk cannot tell f honest holders from f liars with another chain.
 A Merkle tree over the archive would protect later entries. It changes the replicated state and was not built.
 
-**Tests.** `TestNewDisksFetchTheArchiveBelowALostEntry` in `internal/sim/clustersim`, and `TestGapIsSplitOnlyAtAnEntryOfMoreThanFPeers` in `internal/core/replica`. `TestSoleHolderSuppliesTheArchiveBelowALostEntry` is expected to fail.
+**Tests.** `TestNewDisksFetchTheArchiveBelowALostEntry` in `internal/sim/clustersim`, and `TestGapIsSplitOnlyAtAnEntryOfMoreThanFPeers` in `internal/core/replica`. `TestSoleHolderCannotSupplyTheArchiveBelowALostEntry` covers the remaining case.
+
+**An assumption since version 5.** The case needs the loss of an entry on every node, which exceeds f. Blocks carry their authors' signatures, so a sole holder's could be verified one by one, but their indexes and the tally entries could not.
+The missing all-clear is right there, because replacing the sole holder's disk would lose more audits.

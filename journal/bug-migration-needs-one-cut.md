@@ -1,4 +1,4 @@
-# A faulty replica can fail the migration from format 1 (open)
+# A faulty replica can fail the migration from format 1
 
 **Found by** a model's review of the design.
 
@@ -6,7 +6,7 @@
 
 **Cause.** Format 1 stored no certificates between snapshots, and this release cannot replay its blocks. Records that at most f nodes hold may therefore be a liar's, or may have a certificate that only a client holds.
 
-**Why it is open.** Keeping those records trusts a liar, and dropping them can void a certificate. An option with which the operator names the cut was considered and not built: the operator has no more evidence than the nodes. Running the previous release without submissions brings all honest nodes to one cut, at which no f replicas can fail the migration.
+**Why it stays.** Keeping those records trusts a liar, and dropping them can void a certificate. An option with which the operator names the cut was considered and not built: the operator has no more evidence than the nodes. Running the previous release without submissions brings all honest nodes to one cut, at which no f replicas can fail the migration.
 
 **Failed attempts.** Two builds each migrated beside the silent peer. One let a node sign a shorter log than its own, and the other took the cut of a single node as genuine. Both failed
 `TestRecordsOfOneNodeAreDroppedOnlyIfAQuorumLacksThem` and `TestRestoredQuorumDoesNotMigrateAShorterLog`, so they certify a log where only a refusal is safe.
@@ -16,4 +16,4 @@ If the f reporters lie, R must go. The other nodes receive the same messages in 
 
 **The wait for absent nodes** decides no safety while at most f disks were restored, because a quorum of signatures then includes an honest holder of each certified record. Format 1 has no marker of a copied store. More restored disks are therefore detected only by `witness.json` from an earlier upgrade, by a peer that holds newer blocks, or by a client's checkpoint. Without those, they equal an upgrade with dead nodes.
 
-**Test.** `TestNodesAtDifferentCutsMigrateBesideASilentPeer` in `internal/migration` is expected to fail.
+**Test.** `TestNodesAtDifferentCutsRefuseToMigrateBesideASilentPeer` in `internal/migration` requires the refusal, which the guarantees now state.

@@ -10,9 +10,14 @@
 
 **Cost.** During an upgrade, a restored node with exactly 8 live peers halts if 4 or more of them run the earlier release. It resumes when a ninth starts.
 
-**Still open.** More than f nodes that were all restored under an earlier release can still continue with an old log. No fix exists at the upgraded nodes: they receive the same reports after a power loss with f dead nodes, from which they must recover unattended. The runbook now finishes the upgrade before a restore.
+**What that left open.** More than f nodes that were all restored under an earlier release can still continue with an old log. No fix exists at the upgraded nodes: they receive the same reports after a power loss with f dead nodes, from which they must recover unattended. The runbook now finishes the upgrade before a restore.
 
 **Fix left to try.** None. Take a quorum of running nodes, of which f+1 run the earlier release, and f absent nodes. In one history, a power loss stopped all nodes at log L. In the other, those f+1 and the absent nodes certified a further record, and the f+1 were restored to L.
 The earlier release records no restore, so each running node has the same state and gets the same messages in both, as long as no holder of that certificate connects. The nodes must continue unattended in the first history, and so also continue in the second.
 
-**Tests.** `TestRunningPeerOfAnEarlierReleaseMayBeRestored` in `internal/core/replica`. `TestMoreThanFRestoredPeersOfAnEarlierReleaseHaltTheColdStart` is expected to fail.
+**Tests.** `TestRunningPeerOfAnEarlierReleaseMayBeRestored` in `internal/core/replica`.
+
+## Closed in version 5
+
+The proof needs a release that must start beside peers that cannot report a restore. A rolling upgrade now starts from rules version 4, whose nodes report one, so the cold start ignores every report without a `log_root`.
+The special count of such peers is gone. Nodes that were restored and then ran under the older release remain undetected restores, of which the guarantees allow f.

@@ -13,3 +13,6 @@ of the ranges that it rewrites, and waits for the repair of a corrupt one. Damag
 **Cost.** An erasure reads the archive's small values once more.
 
 **Tests.** `TestDiskFailureAtEveryOperationNamesItsCause` and `TestErasureReportsACorruptBlobFile`.
+
+**Version 5.** The erasure first reads the values of all key ranges, so lasting damage ends in an error and not in a panic at each start. Damage between that read and the rewrite can still crash the node once.
+That is one faulty disk, and the read after the restart names it. Pebble 2.1.7 is the newest release that was available.

@@ -26,3 +26,9 @@ An interrupted `accept-loss` must be repeated, even if the newer data turns up. 
 
 `TestWithheldAcceptanceVoidsNoLaterCertificate`, `TestEndorsementOutlastsARestoreAndIsSuperseded`,
 `TestKeysOfAnEndedEpochAcceptNoLoss` and `TestReplicaWithAnotherStateDoesNotEnterTheGeneration` cover it.
+
+## Version 5
+
+A node also refuses the earlier form once its ledger runs rules version 4 or later. A genuine acceptance of that form started its generation before the activation, so such a node already has it.
+No withheld acceptance can thus void a record. A gateway or an empty node knows no rules version, and can still adopt one and then refuse the running log. The guarantees state that assumption.
+`TestWithheldAcceptanceOfAnEarlierReleaseIsRefusedAfterAnActivation` covers the nodes.

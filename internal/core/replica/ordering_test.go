@@ -422,3 +422,28 @@ func TestOnlySlowResponsesOfFewBytesShowCongestion(t *testing.T) {
 		require.Equal(t, expectsCongestion, c.isCongested(elapsed))
 	}
 }
+
+func TestResponseGrowsThroughASlowStart(t *testing.T) {
+	const roundTrip = 3 * time.Second
+	for roundTripCount, expectedBytes := range map[time.Duration]uint64{2: 9 * initialSyncBytes / 4, 5: initialSyncBytes, 6: initialSyncBytes / 2} {
+		f := newOrderingFixture(t)
+		for range 1 + stableProbeCount {
+			f.answerProbes(roundTrip)
+		}
+		request := f.catchUp.requestSync(f.orderer.now, faultyPeer, math.MaxUint64).Content.GetSyncRequest()
+		f.catchUp.countReceivedBytes(faultyPeer, initialSyncBytes)
+		f.catchUp.addResponse(f.orderer.now+roundTripCount*roundTrip, faultyPeer, &wire.SyncResponse{RequestNumber: request.RequestNumber})
+		require.InEpsilon(t, expectedBytes, f.catchUp.channels[faultyPeer].maxBytes, 0.1, "%d round trips", roundTripCount)
+	}
+}
+
+func TestQueuedStatusesDoNotEndTheLag(t *testing.T) {
+	f := newOrderingFixture(t)
+	for peer := range peerSet.All() {
+		f.orderer.handleStatus(peer, &wire.PeerStatus{HighestRound: 1000})
+	}
+	for _, now := range []time.Duration{0, 2 * statusLifetime, lagPeriod} {
+		f.catchUp.advanceState(now, false, true)
+	}
+	require.True(t, f.orderer.buildStatus().GetStatus().NeedsThrottling)
+}
