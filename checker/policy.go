@@ -66,16 +66,19 @@ type policyDefinition struct {
 	// These members are omitted when absent, so that a policy without them keeps its digest.
 	AnswerWindowMilliseconds int64  `json:"answer_window_ms,omitzero"`
 	Facts                    []Fact `json:"facts,omitempty"`
+	// ReleaseTimeout is a number of milliseconds, or the string "never".
+	ReleaseTimeout jsontext.Value `json:"release_timeout_ms,omitzero"`
 }
 
 // Policy is a compiled policy document. It is immutable and safe for concurrent
 // use; callers must not modify the slices that its methods return.
 type Policy struct {
-	definition policyDefinition
-	document   []byte
-	digest     claim.Digest
-	rules      []*compiledRule
-	variables  variableSet
+	releaseTimeout time.Duration
+	definition     policyDefinition
+	document       []byte
+	digest         claim.Digest
+	rules          []*compiledRule
+	variables      variableSet
 	// codes maps every code and every alias to its entry.
 	codes map[string]*catalogueEntry
 }
@@ -131,6 +134,10 @@ func (p *Policy) loadDocument(document []byte, checks policyChecks) error {
 		return err
 	}
 	if err := p.definition.validateFields(); err != nil {
+		return err
+	}
+	var err error
+	if p.releaseTimeout, err = parseReleaseTimeout(p.definition.ReleaseTimeout); err != nil {
 		return err
 	}
 	canonical, err := json.Marshal(&p.definition)

@@ -20,11 +20,11 @@ type AbortReason string
 const (
 	// SplitVerdict means that both verdicts have votes and neither reaches the support threshold.
 	SplitVerdict AbortReason = "split_verdict"
-	// Contested means that dissent from two or more families raised the threshold above the support.
+	// Contested means that replicas of two or more families oppose the verdict that has the support.
 	Contested AbortReason = "contested"
 	// InsufficientVotes means that too many replicas abstained or were unresponsive.
 	InsufficientVotes AbortReason = "insufficient_votes"
-	// Expired means that the tally expired before its outcome was certain.
+	// Expired means that the ballots which were missing at the decision could have completed a commit.
 	Expired AbortReason = "expired"
 )
 
@@ -65,8 +65,12 @@ type Decision struct {
 	FollowsDissent bool `json:"follows_dissent,omitzero"`
 	// SuggestedCents is the median payout of the approvals of an approving verdict commit. It authorizes no payment.
 	SuggestedCents *int64 `json:"suggested_cents,omitzero"`
-	// Ballots is set on an abort whose dissent a later attempt can close.
+	// Ballots is set on an abort whose dissent a later attempt can close, and on an open commit.
 	Ballots *Ballots `json:"ballots,omitzero"`
+	// Waived lists, in replica order, the waivers that applied to the decision. It exists from rules version 5.
+	Waived []Waiver `json:"waived,omitempty"`
+	// QueueCause is set on a commit with AwaitingBallots if an earlier record keeps its history in the queue.
+	QueueCause string `json:"queue_cause,omitzero"`
 	// RulesVersion is the version of the replicated rules that the attempt pinned.
 	RulesVersion uint32 `json:"rules_version,omitzero"`
 	// Terms is what later amendments and resolutions of the history are checked against.

@@ -1,10 +1,19 @@
 package claim
 
-// Hold is the reason why a commit leaves the total of its history unchanged until a person resolves it.
+// Hold is the reason why a commit leaves the total of its history unchanged.
 type Hold string
 
 // If several holds apply to a commit, its record has the first of them.
 const (
+	// AwaitingBallots means that missing ballots could still dispute or complete the commit, or that an earlier
+	// commit of its history waits for that reason. It is the only hold that needs no person: a finalization ends it.
+	AwaitingBallots Hold = "awaiting_ballots"
+	// MissingBallots means that the release timeout has passed, and that the cast answers are not unanimous.
+	MissingBallots Hold = "missing_ballots"
+	// LateDissent means that ballots which arrived after the commit contest it.
+	LateDissent Hold = "late_dissent"
+	// DiscountedDissent means that the commit is contested, but only with the help of a marked replica or pair.
+	DiscountedDissent Hold = "discounted_dissent"
 	// EarlierDissent means that the history has open dissent.
 	EarlierDissent Hold = "earlier_dissent"
 	// PayoutDecrease means that the commit would lower the total.
@@ -18,6 +27,21 @@ const (
 // SupportsHolds reports whether the rules version of d has holds and late dissent.
 func (d Decision) SupportsHolds() bool { return d.RulesVersion >= 3 }
 
+// SupportsFinalization reports whether the rules version of d has open commits, waivers and finalizations.
+func (d Decision) SupportsFinalization() bool { return d.RulesVersion >= 5 }
+
+// IsOpen reports whether d is a commit that late ballots or waivers can finalize.
+func (d Decision) IsOpen() bool { return d.IsCommit() && d.Ballots != nil }
+
+// GetForm returns the committed answer. That of a verdict commit has only the verdict.
+func (d Decision) GetForm() Form {
+	form := Form{Verdict: d.Verdict, ReasonCodes: d.ReasonCodes}
+	if d.PayoutCents != nil {
+		form.PayoutCents = *d.PayoutCents
+	}
+	return form
+}
+
 // GetProposedCents returns the total that d sets unless it is held. For an abort and for an approving
 // verdict commit, isSet is false.
 func (d Decision) GetProposedCents() (cents int64, isSet bool) {
@@ -30,13 +54,29 @@ func (d Decision) GetProposedCents() (cents int64, isSet bool) {
 	return 0, false
 }
 
-// Ballots holds the answers that a decision has counted. A later attempt is evaluated together with
+// Ballots holds the answers that a decision has counted. Late ballots and later attempts are evaluated together with
 // them, and every node has them in the record even if it lacks the archived votes.
 type Ballots struct {
 	// Caution is the support margin that applied to the decision.
 	Caution uint64 `json:"caution,omitzero"`
 	// Answers is in replica order, and omits the replicas that abstained or did not vote.
 	Answers []ReplicaAnswer `json:"answers"`
+
+	// The remaining members are set only on an open commit.
+
+	// Missing lists the replicas that had not voted, and were not excluded.
+	Missing []int `json:"missing,omitempty"`
+	// Dissenters lists the replicas whose contest holds the commit, or keeps it from having an amount.
+	Dissenters []int `json:"dissenters,omitempty"`
+	// Marked and MarkedPairs list the replicas and the pairs whose contests are discounted.
+	Marked      []int    `json:"marked,omitempty"`
+	MarkedPairs [][2]int `json:"marked_pairs,omitempty"`
+	// Subject is the digest that every ballot of the attempt signs.
+	Subject Digest `json:"subject,omitzero"`
+	// RepeatedAttempts is the number of directly preceding attempts that have the same claim and policy.
+	RepeatedAttempts int `json:"repeated_attempts,omitzero"`
+	// ReleaseDeadlineMilliseconds is the committee's ordering time at which the release timeout passes, or 0 if it never does.
+	ReleaseDeadlineMilliseconds int64 `json:"release_deadline_ms,omitzero"`
 }
 
 // ReplicaAnswer holds the forms of one replica's two ballots, of which at least one is set.

@@ -173,9 +173,6 @@ func (s *simulation) startReplica(t *testing.T, index int, source model.Model, o
 	}
 	r.participant = voting.NewParticipant(voting.Config{
 		Self: index, Expiry: simulatedExpiry, QueueItem: func(item []byte) { r.items = append(r.items, item) },
-		GetRounds: func() voting.Rounds {
-			return voting.Rounds{Own: s.ledger.GetCommitIndex(), Acknowledged: s.ledger.GetCommitIndex()}
-		},
 		GetSilenceDuration: func(peer int) time.Duration {
 			if peer < len(s.replicas) || options.areDeadReplicasHeard {
 				return 0
@@ -219,7 +216,7 @@ func (s *simulation) runRounds(ctx context.Context, interval time.Duration) {
 			r.participant.AdvanceTimers(s.getTime(), voting.State{CanOrder: true, HostState: voting.HostState{
 				Room:               &r.UpdateAdmission(s.ledger, index).Report,
 				IsDispersalStalled: s.isDispersalStalled.Load(),
-				IsModelUnavailable: !state.IsAvailable, IsBehind: state.IsHoldingBallots, IsModelQueuing: state.IsQueuing,
+				IsModelUnavailable: !state.IsAvailable, IsBehind: state.IsHoldingBallots,
 			}})
 			report, watermark := r.participant.BuildReport(true)
 			drafts, r.items = append(drafts, block.Draft{Author: index, Items: append(r.items, report), Watermark: watermark}), nil

@@ -1,8 +1,12 @@
 package record
 
-import "github.com/lorvane/quorate/claim"
+import (
+	"cmp"
 
-// GetHistoryPosition returns the claim ID and the sequence of a decision, a resolution or late
+	"github.com/lorvane/quorate/claim"
+)
+
+// GetHistoryPosition returns the claim ID and the sequence of a decision, a finalization, a resolution or late
 // dissent. For the other kinds, which belong to no history, ok is false.
 func (e Entry) GetHistoryPosition() (claimID string, sequence uint64, ok bool) {
 	switch {
@@ -12,8 +16,19 @@ func (e Entry) GetHistoryPosition() (claimID string, sequence uint64, ok bool) {
 		return e.Resolution.ClaimID, e.Resolution.Sequence, true
 	case e.LateDissent != nil:
 		return e.LateDissent.ClaimID, e.LateDissent.Sequence, true
+	case e.Finalization != nil:
+		return e.Finalization.ClaimID, e.Finalization.Sequence, true
 	}
 	return "", 0, false
+}
+
+// GetNewestClaimID returns the claim ID that a resolution names if the history ends with this record.
+func (e Entry) GetNewestClaimID() string {
+	claimID, _, _ := e.GetHistoryPosition()
+	if e.Finalization != nil {
+		return cmp.Or(e.Finalization.NewestClaimID, claimID)
+	}
+	return claimID
 }
 
 // GetTerms returns the terms of the claim that GetHistoryPosition names. They are zero under rules version 1.
@@ -25,6 +40,8 @@ func (e Entry) GetTerms() claim.Summary {
 		return e.Resolution.Terms
 	case e.LateDissent != nil:
 		return e.LateDissent.Terms
+	case e.Finalization != nil:
+		return e.Finalization.Terms
 	}
 	return claim.Summary{}
 }
@@ -34,9 +51,9 @@ func (e Entry) GetTerms() claim.Summary {
 //
 // A semantic commit or a resolution sets the total to its payout, and a committed denial of either
 // kind sets it to 0. An abort, an approving verdict commit, a held commit and late dissent leave it.
-// A simulated record owes nothing.
+// A finalization acts as the commit that Finalization.ApplyTo returns. A simulated record owes nothing.
 func (e Entry) GetOwedCents() (cents int64, isSet bool) {
-	if e.Decision != nil && e.Decision.Simulated || e.Resolution != nil && e.Resolution.Simulated {
+	if e.Decision != nil && e.Decision.Simulated || e.Resolution != nil && e.Resolution.Simulated || e.Finalization != nil && e.Finalization.Simulated {
 		return 0, true
 	}
 	return e.GetAwardedCents()
@@ -52,6 +69,8 @@ func (e Entry) GetAwardedCents() (cents int64, isSet bool) {
 		return 0, true
 	case decided != nil && decided.Hold == "":
 		return decided.GetProposedCents()
+	case e.Finalization != nil && e.Finalization.Hold == "":
+		return e.Finalization.ApplyTo(claim.Decision{}).GetProposedCents()
 	}
 	return 0, false
 }
@@ -61,18 +80,23 @@ func ListQueueCauses() []string {
 	return []string{
 		string(claim.VerdictCommit), string(claim.SplitVerdict), string(claim.Contested), string(claim.InsufficientVotes), string(claim.Expired),
 		string(claim.EarlierDissent), string(claim.PayoutDecrease), string(claim.FollowsResolution), string(claim.PayoutLimit), KindLateDissent,
+		string(claim.DiscountedDissent), string(claim.MissingBallots),
 	}
 }
 
 // GetQueueCause returns why a history that ends with this record needs a person: the hold of a commit,
 // the reason of an abort, "verdict_commit" for an approval without an amount, or "late_dissent".
-// It is empty for any other record.
+// A finalization and a commit that awaits ballots state the cause of their history. It is empty for any other record.
 func (e Entry) GetQueueCause() string {
 	switch decided := e.Decision; {
 	case e.LateDissent != nil:
 		return KindLateDissent
+	case e.Finalization != nil:
+		return e.Finalization.QueueCause
 	case decided == nil:
 		return ""
+	case decided.Hold == claim.AwaitingBallots:
+		return decided.QueueCause
 	case decided.Hold != "":
 		return string(decided.Hold)
 	case decided.Outcome == claim.VerdictCommit && decided.Verdict == claim.Approve:
@@ -88,11 +112,15 @@ func (e Entry) NeedsResolution() bool { return e.GetQueueCause() != "" }
 // GetOpenDissent reports whether the history has open dissent after this record. If isKnown is false,
 // the answer is that of the previous record. A history starts without dissent.
 //
-// Every record that needs a person opens dissent, except an abort with fewer than two answers, which leaves it.
+// Every record that needs a person opens dissent, except an abort with fewer than two answers and a
+// finalization that takes effect, which leave it.
 // Every other record closes it.
 func (e Entry) GetOpenDissent() (isOpen, isKnown bool) {
 	if decided := e.Decision; decided != nil && decided.Outcome == claim.Abort && !decided.IsDisagreement() && decided.Ballots == nil {
 		return decided.FollowsDissent, decided.SupportsHolds()
+	}
+	if e.Finalization != nil && e.Finalization.GetOwnQueueCause() == "" && e.NeedsResolution() {
+		return false, false
 	}
 	return e.NeedsResolution(), true
 }

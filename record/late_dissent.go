@@ -2,7 +2,7 @@ package record
 
 import "github.com/lorvane/quorate/claim"
 
-// LateDissent records that ballots which arrived after a commit would have contested it. It opens
+// LateDissent is a record of rules version 3. It states that ballots which arrived after a commit would have contested it. It opens
 // dissent in the history, and changes neither the commit nor the total that is owed.
 type LateDissent struct {
 	// ClaimID is the claim ID of the history's newest decision, which a resolution names. It equals

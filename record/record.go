@@ -27,6 +27,8 @@ const (
 	KindRules         = "rules"
 	KindRevocation    = "revocation"
 	KindLateDissent   = "late_dissent"
+	KindLateBallots   = "late_ballots"
+	KindFinalization  = "finalization"
 )
 
 // Entry is one record of the log. Exactly the field that Kind names is set. Its JSON is that
@@ -43,6 +45,8 @@ type Entry struct {
 	Rules         *RulesActivation
 	Revocation    *Revocation
 	LateDissent   *LateDissent
+	LateBallots   *LateBallots
+	Finalization  *Finalization
 	// Time is the "time" member of every kind but a decision, which has its own. Use GetTime.
 	Time time.Time
 }
@@ -125,6 +129,11 @@ const (
 	ActionSetRetention = "set_retention"
 	// ActionSetAdmins starts an epoch whose admin keys are Admins.
 	ActionSetAdmins = "set_admins"
+	// ActionAddWaiver waives the missing ballots of Replica, and ActionAddDissentWaiver also its contests. Each
+	// replaces an earlier waiver of that replica.
+	ActionAddWaiver        = "add_waiver"
+	ActionAddDissentWaiver = "add_dissent_waiver"
+	ActionRemoveWaiver     = "remove_waiver"
 )
 
 // AdminCommand is what the holders of the admin keys sign. Action selects the other fields.
@@ -193,6 +202,10 @@ func (e Entry) MarshalJSON() ([]byte, error) {
 		value = tagged[Revocation]{KindRevocation, e.Revocation, e.Time}
 	case e.LateDissent != nil:
 		value = tagged[LateDissent]{KindLateDissent, e.LateDissent, e.Time}
+	case e.LateBallots != nil:
+		value = tagged[LateBallots]{KindLateBallots, e.LateBallots, e.Time}
+	case e.Finalization != nil:
+		value = tagged[Finalization]{KindFinalization, e.Finalization, e.Time}
 	default:
 		return nil, fmt.Errorf("record of kind %q has no body", e.Kind)
 	}
@@ -236,6 +249,10 @@ func (e *Entry) UnmarshalJSON(data []byte) (err error) {
 		e.Revocation, e.Time, err = decodeBody[Revocation](data)
 	case KindLateDissent:
 		e.LateDissent, e.Time, err = decodeBody[LateDissent](data)
+	case KindLateBallots:
+		e.LateBallots, e.Time, err = decodeBody[LateBallots](data)
+	case KindFinalization:
+		e.Finalization, e.Time, err = decodeBody[Finalization](data)
 	default:
 		err = fmt.Errorf("kind %.64q is unknown", header.Kind)
 	}

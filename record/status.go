@@ -24,7 +24,7 @@ type Status struct {
 	Replicas       []ReplicaStatus `json:"replicas"`
 	Families       []FamilyStatus  `json:"families"`
 	FaultBudget    FaultBudget     `json:"fault_budget"`
-	// Cautious is true while a rival answer of two families prevents a commit, as is usual with real models.
+	// Cautious is true while a rival answer of two families prevents a commit, as it always does from rules version 5.
 	Cautious bool `json:"cautious"`
 	// ExclusionRecords holds the log index of every exclusion record.
 	ExclusionRecords []uint64            `json:"exclusion_records"`
@@ -39,6 +39,16 @@ type Status struct {
 	Time time.Time `json:"time,omitzero"`
 	// RetentionHorizon is the time before which narratives, votes and rationales are dropped.
 	RetentionHorizon time.Time `json:"retention_horizon,omitzero"`
+	// Waiting describes the commits that have the hold claim.AwaitingBallots and no finalization.
+	Waiting CommitTotal `json:"waiting,omitzero"`
+	// OrderingMilliseconds is the time for which the committee has ordered blocks under rules version 5 or later.
+	OrderingMilliseconds int64 `json:"ordering_ms,omitzero"`
+}
+
+// CommitTotal is a number of open commits, with the sum of their payouts or suggested payouts.
+type CommitTotal struct {
+	Count int64 `json:"count"`
+	Cents int64 `json:"cents"`
 }
 
 // FindPendingRulesVersion returns the highest rules version that every replica that is not excluded supports,
@@ -77,7 +87,7 @@ type ReplicaStatus struct {
 	// Reason is the cause of a standing other than Active.
 	Reason string `json:"reason,omitzero"`
 	// CorrelatedWith lists the replicas with which this one has blocked so many commits that their common
-	// dissent is no contest.
+	// dissent is discounted.
 	CorrelatedWith []int `json:"correlated_with,omitzero"`
 	// Responsive is false if the replica is excluded, or its recent blocks or votes are missing.
 	Responsive bool `json:"responsive"`
@@ -85,8 +95,7 @@ type ReplicaStatus struct {
 	Stalled bool `json:"stalled"`
 	// ModelAvailable is false if the replica reports that its model cannot answer.
 	ModelAvailable bool `json:"model_available"`
-	// Slow is true from the time that the replica has missed most of its answer windows, or has returned
-	// from an absence, until it votes in time again.
+	// Slow is true while the replica is behind, so that decisions do not wait for it.
 	Slow bool `json:"slow"`
 	// Version is the software version that the replica reports, and MaxRulesVersion is the highest
 	// rules version that it supports. Both are zero until its first report.
@@ -97,7 +106,19 @@ type ReplicaStatus struct {
 	ScoredCount    uint64  `json:"scored_count"`
 	DivergentCount uint64  `json:"divergent_count"`
 	PromptVersion  string  `json:"prompt_version"`
+	// Waiver is claim.WaivedByAdmin or claim.WaivedWithDissent while the admin waives the replica.
+	Waiver claim.WaiverCause `json:"waiver,omitzero"`
+	// Awaited describes the waiting commits that lack its ballot, and Held the open commits that it contests.
+	Awaited CommitTotal `json:"awaited,omitzero"`
+	Held    CommitTotal `json:"held,omitzero"`
+	// ResolvedContestCount is the number of its contests that a person has resolved, and UpheldContestCount
+	// the number of those in which that person took its side.
+	ResolvedContestCount uint64 `json:"resolved_contest_count,omitzero"`
+	UpheldContestCount   uint64 `json:"upheld_contest_count,omitzero"`
 }
+
+// IsMarked reports whether calibration discounts the contests of the replica, alone or in a pair.
+func (s *ReplicaStatus) IsMarked() bool { return s.Standing == Abstaining || len(s.CorrelatedWith) > 0 }
 
 // FamilyStatus describes one model family.
 type FamilyStatus struct {

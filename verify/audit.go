@@ -62,7 +62,7 @@ func (v *Verifier) VerifyAudit(bundle *AuditBundle) error {
 	if explanation := rule.Explain(input, recomputed, policy); decided.RulesVersion != 0 && !reflect.DeepEqual(explanation, decided.Explanation) {
 		return fmt.Errorf("the votes yield the explanation %+v, which differs from the certified one", explanation)
 	}
-	if decided.SupportsHolds() && (!reflect.DeepEqual(decision.ExtractBallots(input, decided), decided.Ballots) ||
+	if decided.SupportsHolds() && (!decided.IsOpen() && !reflect.DeepEqual(decision.ExtractBallots(input, decided), decided.Ballots) ||
 		!reflect.DeepEqual(decision.ComputeSuggestedCents(input, decided.Outcome, decided.Verdict), decided.SuggestedCents)) {
 		return errors.New("the certified ballots or suggested_cents do not follow from the votes")
 	}
@@ -144,7 +144,7 @@ func rebuildInput(bundle *AuditBundle, memberships []*cluster.Membership) (decis
 	for index, vote := range secondVotes {
 		second := &bundle.SecondVotes[index]
 		ballot := &input.Ballots[second.Replica]
-		if vote.Ordinal != decision.SecondOrdinal || !bytes.Equal(vote.FirstBallotDigest, digests[second.Replica].First[:]) ||
+		if vote.Ordinal != decision.SecondOrdinal || !bytes.Equal(vote.Context, digests[second.Replica].First[:]) ||
 			second.Proof.Header.Incarnation != incarnations[second.Replica] || !second.Late && !ballot.Cast {
 			return decision.Input{}, fmt.Errorf("second_votes[%d] is not a second ballot that follows the first ballot of replica %d", index, second.Replica)
 		}
@@ -156,7 +156,10 @@ func rebuildInput(bundle *AuditBundle, memberships []*cluster.Membership) (decis
 	if decision.ComputeVotesDigest(input, digests) != decided.VotesDigest {
 		return decision.Input{}, errors.New("the votes that are not late and the inputs do not match the certified votes_digest")
 	}
-	return input, nil
+	if decided.SupportsFinalization() {
+		err = input.SetWaivers(decided.Waived)
+	}
+	return input, err
 }
 
 // verifyAuditVotes returns the signed vote of each element of the bundle's member that has name.

@@ -51,7 +51,6 @@ func newProposer(config replica.Config, o *orderer, state *ledger.Ledger) *propo
 	p.participant = voting.NewParticipant(voting.Config{
 		Self: o.self, Expiry: config.Expiry,
 		QueueItem: p.addVote, GetSilenceDuration: p.getSilenceDuration,
-		GetRounds: func() voting.Rounds { return voting.Rounds{Own: p.ownRound, Acknowledged: p.ownRound} },
 	}, state)
 	return p
 }

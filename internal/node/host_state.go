@@ -12,7 +12,7 @@ func (n *node) getHostState() replica.HostState {
 	modelState := n.voter.getModelState()
 	return replica.HostState{
 		WallClock: time.Now(), SoftwareVersion: buildinfo.GetVersion(), IsDispersalStalled: !n.rationales.CanDisperse(),
-		IsModelUnavailable: !modelState.IsAvailable, IsBehind: modelState.IsHoldingBallots, IsModelQueuing: modelState.IsQueuing,
+		IsModelUnavailable: !modelState.IsAvailable, IsBehind: modelState.IsHoldingBallots,
 	}
 }
 

@@ -68,8 +68,28 @@ func (s *State) updateStanding(index int, vote *Observation, scores *claimScores
 		}
 	}
 	s.frequentBlockers.SetMember(index, replica.FrequentBlocker)
+	return s.setStanding(index, exceededReason)
+}
 
-	switch {
+// ObserveLateBallot scores an answer that was ordered after Observe had seen its tally, so that voting late does not
+// hide a liar. Only hard claims may await a ballot, so the detector of divergence on most claims is the only one that sees it.
+func (s *State) ObserveLateBallot(index int, isDivergent bool) (changes Changes) {
+	replica, exceededReason := s.stored.Replicas[index], ""
+	if s.IsAbstaining(index) && replica.AbstainingReason != ReasonDivergesOnMostClaims {
+		return changes
+	}
+	if s.parameters.MajorityDetector.AddSample(&replica.DetectorSums[0], isDivergent, s.IsAbstaining(index)) {
+		exceededReason = ReasonDivergesOnMostClaims
+	}
+	if change, changed := s.setStanding(index, exceededReason); changed {
+		changes.Standings = append(changes.Standings, change)
+	}
+	return changes
+}
+
+// setStanding makes a replica abstaining, or active if exceededReason is empty, and reports whether that is a change.
+func (s *State) setStanding(index int, exceededReason string) (StandingChange, bool) {
+	switch replica := s.stored.Replicas[index]; {
 	case exceededReason != "" && !s.IsAbstaining(index):
 		replica.AbstainingReason = exceededReason
 		s.abstaining = s.abstaining.With(index)

@@ -169,7 +169,7 @@ func (s *State) Observe(votes []Observation, policy *checker.Policy, open OpenTa
 	return changes
 }
 
-// IsAbstaining reports whether the decision rule must ignore the replica's dissent.
+// IsAbstaining reports whether the decision rule must discount the replica's dissent.
 func (s *State) IsAbstaining(replica int) bool { return s.abstaining.Contains(replica) }
 
 // ResetReplica discards the history of a replica that was replaced or reinstated.

@@ -12,7 +12,7 @@ import (
 // supporters. A contested candidate then needs n-1, which a rival of two replicas always denies.
 // The cost is latency, as decisions wait for more votes; see journal/decision-rule.md.
 func (s *State) GetSupportMargin() decision.SupportMargin {
-	needsMargin := s.stored.Codivergent
+	needsMargin := s.stored.Codivergent || s.parameters.IsAlwaysCautious
 	for _, family := range s.stored.Families {
 		needsMargin = needsMargin || family.Baseline >= s.parameters.DriftedBaseline
 	}

@@ -32,7 +32,12 @@ func checkRulesVersion(version uint32) error {
 // its blocks. A node that lacks the rules version that the commit has activated gets an error, and saves no
 // snapshot of this commit, so a newer release replays it.
 func (l *Ledger) applyReports() error {
+	previousTimeMs := l.state.TimeMs
 	l.advanceTime()
+	if l.GetRules().Histories.HasFinalization && previousTimeMs != 0 {
+		// A longer step is an outage or a jump of the clocks, in which no late ballot could have been ordered.
+		l.state.OrderingMs += min(l.state.TimeMs-previousTimeMs, rules.MaxRecordTimeLagMilliseconds)
+	}
 	if l.state.RulesVersion == 1 {
 		// A migrated log cannot continue under version 1, so it waits for no admin command.
 		l.activateRules(rules.InitialVersion)
@@ -64,6 +69,11 @@ func (l *Ledger) countRulesSupporters(version uint32) (count int) {
 func (l *Ledger) activateRules(version uint32) {
 	l.state.RulesVersion = version
 	l.calibration.SetParameters(&l.GetRules().Calibration)
+	if l.GetRules().Histories.HasFinalization {
+		for _, replica := range l.state.Replicas {
+			replica.Timeliness = nil
+		}
+	}
 	l.appendRecord(record.Entry{Kind: record.KindRules, Rules: &record.RulesActivation{Version: version}})
 	if l.GetRules().Histories.HasHolds {
 		// As after a change of the policy, a submission that the earlier rules refused must not be replayed.

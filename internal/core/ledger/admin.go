@@ -123,8 +123,8 @@ func (e *execution) applyAdminCommand(command *record.AdminCommand) error {
 	case record.ActionSetAdmins:
 		return e.setAdmins(command)
 	case record.ActionReplaceReplica, record.ActionReinstateReplica:
-		if command.Replica < 0 || command.Replica >= e.membership.GetSize() {
-			return fmt.Errorf("replica %d does not exist; the committee has %d", command.Replica, e.membership.GetSize())
+		if err := e.checkReplicaIndex(command.Replica); err != nil {
+			return err
 		}
 		if command.Action == record.ActionReinstateReplica {
 			return e.reinstateReplica(command.Replica)
@@ -145,8 +145,19 @@ func (e *execution) applyAdminCommand(command *record.AdminCommand) error {
 		return e.checkRulesOverride(command.RulesVersion)
 	case record.ActionSetRetention:
 		return e.setRetentionHorizon(command.Horizon)
+	case record.ActionAddWaiver, record.ActionAddDissentWaiver, record.ActionRemoveWaiver:
+		if e.GetRules().Histories.HasFinalization {
+			return e.applyWaiverCommand(command)
+		}
 	}
 	return errors.New("action is unknown")
+}
+
+func (l *Ledger) checkReplicaIndex(replica int) error {
+	if replica < 0 || replica >= l.membership.GetSize() {
+		return fmt.Errorf("replica %d does not exist; the committee has %d", replica, l.membership.GetSize())
+	}
+	return nil
 }
 
 func (l *Ledger) getAdmins() cluster.Admins {

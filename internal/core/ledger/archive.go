@@ -64,6 +64,9 @@ func (a *archive) writeArchiveEntry(index uint64, encoded []byte, entry *wire.Ar
 	if closed := entry.GetTally(); closed != nil {
 		a.getBatch().Put(buildIndexKey(prefixTally, closed.GetRecordIndex()), encodeIndex(index))
 	}
+	for _, late := range entry.GetLateVotes().GetVotes() {
+		a.getBatch().Put(buildLateVoteKey(late.DecisionIndex, int(late.Vote.Replica)), wire.Encode(late.Vote))
+	}
 }
 
 // appendClosedTally reduces a closed tally, in place, to the locations of its claim and votes.

@@ -67,7 +67,7 @@ func (r archiveReader) readArchivedTally(recordIndex uint64) (*wire.Tally, error
 	}
 	entry, err := r.readArchiveEntry(archiveIndex)
 	if err == nil && entry.GetTally() == nil {
-		err = fmt.Errorf("archive entry %d is not a closed tally", archiveIndex)
+		err = fmt.Errorf("archive entry %d is not a closed tally, so it is void and %w", archiveIndex, ErrNotArchived)
 	}
 	return entry.GetTally(), err
 }

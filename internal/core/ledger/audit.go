@@ -36,7 +36,11 @@ func (v *View) ReadAudit(recordIndex uint64) (*record.Audit, error) {
 	if audit.Policy, err = readPolicyDocument(v.store, v.genesisPolicy, decided.PolicyDigest); err != nil {
 		return nil, err
 	}
-	votes := slices.SortedStableFunc(slices.Values(stored.Votes), func(left, right *wire.TallyVote) int { return cmp.Compare(left.Replica, right.Replica) })
+	lateVotes, err := v.archive.readLateVotes(decided, recordIndex)
+	if err != nil {
+		return nil, err
+	}
+	votes := slices.SortedStableFunc(slices.Values(slices.Concat(stored.Votes, lateVotes)), func(left, right *wire.TallyVote) int { return cmp.Compare(left.Replica, right.Replica) })
 	for _, vote := range votes {
 		proof, err := v.archive.proveArchivedVote(vote, v.auditedBlocks)
 		if err != nil {

@@ -25,6 +25,9 @@ type conditions struct {
 	reachableMargin decision.SupportMargin
 	// While isStandingChanging, no disagreement is decided early, because its dissenters may soon be abstaining.
 	isStandingChanging bool
+	// expectedMask is reachableMask without the replicas that report being behind or lacking their model.
+	expectedMask                  uint64
+	waivedMask, dissentWaivedMask uint64
 }
 
 // getPresentMask returns the replicas that are neither excluded nor absent.
@@ -38,7 +41,8 @@ func (w watermarks) countEndedWindows() uint64 { return max(w.window, w.expiry) 
 
 func (l *Ledger) computeConditions() conditions {
 	current := conditions{supportMargin: l.calibration.GetSupportMargin(), correlatedPairs: l.calibration.GetCorrelatedPairs()}
-	if l.GetRules().Voting.AwaitsAllBallots {
+	current.waivedMask, current.dissentWaivedMask = l.state.WaivedMask, l.state.DissentWaivedMask
+	if l.GetRules().Voting.AwaitsAllBallots || l.GetRules().Histories.HasFinalization {
 		current.reachableMargin = l.calibration.ComputeReachableMargin(l.openTallies.Len())
 	}
 	for index, replica := range l.state.Replicas {
@@ -67,7 +71,23 @@ func (l *Ledger) computeConditions() conditions {
 	current.reachableMask &^= current.slowMask
 	current.recentMask &^= current.slowMask
 	current.isStandingChanging = l.GetRules().Ledger.DecidesEarly && l.calibration.IsStandingChanging(replicaset.Set(current.reachableMask))
+	current.expectedMask = l.selectExpectedReplicas(current.reachableMask)
 	return current
+}
+
+// selectExpectedReplicas believes only a replica's own report, so no liar can keep an abort from waiting for an honest
+// ballot. It removes no replica unless a quorum remains, because the decision would otherwise follow the ninth ballot at once.
+func (l *Ledger) selectExpectedReplicas(reachableMask uint64) uint64 {
+	expectedMask := reachableMask
+	for index, replica := range l.state.Replicas {
+		if replica.Report.GetBehind() || replica.Report.GetModelUnavailable() {
+			expectedMask &^= 1 << index
+		}
+	}
+	if !l.GetRules().Histories.HasFinalization || bits.OnesCount64(expectedMask) < l.membership.GetQuorum() {
+		return reachableMask
+	}
+	return expectedMask
 }
 
 func (l *Ledger) getIncludedMask(excludedMask uint64) uint64 {

@@ -65,6 +65,7 @@ func (l *Ledger) appendDecision(open *tally) (uint64, error) {
 		built = l.buildRecord(open, prior, &l.ballots)
 	}
 	open.ClientKey, open.TokenName, open.FollowsDissent = nil, "", built.entry.Decision.FollowsDissent
+	open.IsOpenCommit = built.entry.Decision.IsOpen()
 	recordIndex := l.appendEncodedRecord(built.encoded)
 	l.publisher.recordEmittedTally(open)
 	return recordIndex, l.indexRecord(built.entry, recordIndex)

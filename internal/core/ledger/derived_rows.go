@@ -20,8 +20,10 @@ import (
 // RebuildRows all call it, for each record in order, so the rows follow from the records alone.
 func (l *Ledger) indexRecord(entry record.Entry, recordIndex uint64) error {
 	switch {
-	case entry.Decision != nil || entry.Resolution != nil || entry.LateDissent != nil:
+	case entry.Decision != nil || entry.Resolution != nil || entry.LateDissent != nil || entry.Finalization != nil:
 		return l.indexHistoryRecord(entry, recordIndex)
+	case entry.LateBallots != nil:
+		return l.indexLateBallots(entry.LateBallots.Ballots)
 	case entry.Rules != nil:
 		return checkRulesVersion(entry.Rules.Version)
 	case entry.Admin != nil && entry.Admin.Applied && entry.Admin.Command.Action == record.ActionSetPolicy:
@@ -50,6 +52,9 @@ func (l *Ledger) indexHistoryRecord(entry record.Entry, recordIndex uint64) erro
 			return err
 		}
 	}
+	if err := l.indexOpenCommits(entry, recordIndex, row, history); err != nil {
+		return err
+	}
 	// A record gets its sequence row only once it is not the newest, so that a history of one
 	// decision costs one row.
 	if history.DecidedCount > 0 {
@@ -59,8 +64,17 @@ func (l *Ledger) indexHistoryRecord(entry record.Entry, recordIndex uint64) erro
 	history.DecidedCount++
 	history.QueueCause = entry.GetQueueCause()
 	l.queueJournal.addChange(history.QueueCause, recordIndex, recordIndex)
-	if entry.LateDissent != nil {
-		// The head stays, because pending attempts of the history have already extended it.
+	if cents, isSet := entry.GetAwardedCents(); isSet {
+		history.AwardedCents = cents
+	}
+	// These two kinds leave the head, because pending attempts of the history have already extended it.
+	if finalized := entry.Finalization; finalized != nil {
+		row.FinalizationRecordIndex, history.LatestFinalizationRecordIndex = new(recordIndex), new(recordIndex)
+		if finalized.Hold == "" {
+			history.LatestCommitRecordIndex = new(recordIndex)
+		}
+		return nil
+	} else if entry.LateDissent != nil {
 		row.LateDissentRecordIndex, history.LatestLateDissentRecordIndex = new(recordIndex), new(recordIndex)
 		return nil
 	}
@@ -84,24 +98,21 @@ func (l *Ledger) indexHistoryRecord(entry record.Entry, recordIndex uint64) erro
 	}
 	head := signing.AdvanceHistoryHead(history.Head, claimDigest)
 	history.Head = head[:]
-	if cents, isSet := entry.GetAwardedCents(); isSet {
-		history.AwardedCents = cents
-	}
 	return nil
 }
 
 // getNewestIndex returns the index of the history's newest record.
 func getNewestIndex(history *wire.ClaimRow) uint64 {
-	return max(history.LatestRecordIndex, history.GetLatestResolutionRecordIndex(), history.GetLatestLateDissentRecordIndex())
+	return max(history.LatestRecordIndex, history.GetLatestResolutionRecordIndex(), history.GetLatestLateDissentRecordIndex(), history.GetLatestFinalizationRecordIndex())
 }
 
-// RebuildRows deletes the claim, sequence and queue rows and derives them again from the log. It
+// RebuildRows deletes the rows of the claims, sequences, queue and open commits, and derives them again from the log. It
 // does not sync. After an interruption the store is usable only once RebuildRows has run again.
 func (l *Ledger) RebuildRows() error {
-	for _, prefix := range []byte{prefixClaim, prefixSequence, prefixQueue} {
+	for _, prefix := range []byte{prefixClaim, prefixSequence, prefixQueue, prefixOpenCommit, prefixDeadline} {
 		l.getBatch().DeleteRange([]byte{prefix}, []byte{prefix + 1})
 	}
-	l.localState = newLocalState()
+	l.localState = newLocalState(l.store, l.membership.GetSize())
 	clear(l.manifest.QueueLengths)
 	for recordIndex := uint64(0); ; {
 		if err := l.commitChangedRows(); err != nil || recordIndex == l.GetLogSize() {
@@ -171,6 +182,8 @@ func (l *Ledger) commitChangedRows() error {
 	}
 	clear(l.changedRows)
 	l.writeQueueChanges()
+	l.openCommits.flushChanges(l.getBatch())
+	l.manifest.OpenCommitTotals, l.changedCommits = proto.CloneOf(l.openCommitTotals), nil
 	l.publisher.invalidateRows()
 	return l.commitWithManifest()
 }

@@ -42,7 +42,10 @@ func (e *evaluation) evaluateTallies(candidates []*tally) {
 //     all of them. Until the answer window has passed, that includes those that became unreachable less
 //     than a window ago.
 func (e *evaluation) evaluateTally(open *tally) {
-	if open.awaitsAllBallots() {
+	if open.hasFinalization() {
+		e.evaluatePromptly(open)
+		return
+	} else if open.awaitsAllBallots() {
 		e.evaluateAllBallots(open)
 		return
 	}
@@ -150,6 +153,16 @@ func (l *Ledger) isExpired(open *tally) bool { return open.AdmissionIndex < l.wa
 func (l *Ledger) buildStoredInput(open *tally, awaitedMask uint64) *wire.DecisionInput {
 	input := l.conditions.buildInput(open.getCastMask(), open.revotedMask&^open.DiscardedMask, awaitedMask)
 	input.Expired = l.isExpired(open)
+	if open.hasFinalization() {
+		input.Caution, input.DissentWaivedMask = 0, l.conditions.dissentWaivedMask
+		// A waived replica that votes in time keeps its say.
+		if awaitedMask == 0 {
+			input.WaivedMask = l.conditions.waivedMask
+		}
+	} else if l.GetRules().Histories.HasFinalization {
+		// The marks of the active rules come too easily for an earlier version, which would ignore that dissent.
+		input.AbstainingMask, input.CorrelatedPairs = 0, nil
+	}
 	return input
 }
 
@@ -198,7 +211,10 @@ func fillRuleInput(input *wire.DecisionInput, votes []countedVote, ballots ballo
 			ballot.SecondForm = vote.getForm()
 		}
 	}
-	return decision.Input{Ballots: ballots, Expired: input.Expired, SupportMargin: decision.SupportMargin(input.Caution)}
+	return decision.Input{
+		Ballots: ballots, Expired: input.Expired, SupportMargin: decision.SupportMargin(input.Caution),
+		Waivers: decision.Waivers{ByAdmin: replicaset.Set(input.WaivedMask), WithDissent: replicaset.Set(input.DissentWaivedMask)},
+	}
 }
 
 func getStanding(excludedMask, abstainingMask uint64, replica int) decision.Standing {

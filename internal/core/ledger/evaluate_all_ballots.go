@@ -9,7 +9,7 @@ func (t *tally) awaitsAllBallots() bool {
 	return getNearestRules(t.RulesVersion).Voting.AwaitsAllBallots
 }
 
-// evaluateAllBallots is evaluateTally from rules version 4, which requests no second ballots. The outcome is
+// evaluateAllBallots is evaluateTally under rules version 4, which requests no second ballots. The outcome is
 // a function of the ballots that the present replicas cast before the expiry, and not of their order.
 func (e *evaluation) evaluateAllBallots(open *tally) {
 	// Calibration sees a tally only after its record. Outcomes that awaited their records would not cause caution.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/evidence"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -39,10 +40,11 @@ func (e *execution) executeAccusation(encoded []byte) {
 }
 
 // excludeForFailedCheck needs no accusation, because every node holds the vote, facts and policy.
-func (e *execution) excludeForFailedCheck(open *tally, delivered *block.Block, itemIndex int) {
+func (e *execution) excludeForFailedCheck(facts *claim.Facts, policy *checker.Policy, position itemPosition) {
+	delivered := position.block
 	if offense := (evidence.Offense{Replica: delivered.Author, Round: delivered.Round}); e.isAccountable(offense) {
-		vote := evidence.NewVoteProof(delivered.Header, delivered.Items, itemIndex)
-		e.excludeReplica(offense, record.NewFailedCheck(vote, open.facts, open.policy.GetDocument()))
+		vote := evidence.NewVoteProof(delivered.Header, delivered.Items, position.index)
+		e.excludeReplica(offense, record.NewFailedCheck(vote, *facts, policy.GetDocument()))
 	}
 }
 
@@ -62,6 +64,7 @@ func (e *execution) excludeReplica(offense evidence.Offense, accusation *record.
 	})
 	e.state.ExclusionRecords = append(e.state.ExclusionRecords, recordIndex)
 	e.discardVotes(offense.Replica)
+	e.scheduleReviews(0)
 }
 
 // discardVotes makes the open tallies neither count nor await a vote of replica, even after a

@@ -10,6 +10,7 @@ import (
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/decision"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -29,8 +30,12 @@ type Effects struct {
 	// Decided lists the subjects whose outcome no further ballot can change.
 	Decided []claim.Digest
 	// Closed lists the subjects whose tallies take no more votes.
-	Closed   []claim.Digest
-	Receipts []ClientReceipt
+	Closed []claim.Digest
+	// OpenCommits holds the record index of each subject of Closed whose commit may still take late votes.
+	OpenCommits map[claim.Digest]uint64
+	// ChangedCommits lists the record indexes of the open commits that have got a ballot or have closed.
+	ChangedCommits []uint64
+	Receipts       []ClientReceipt
 	// VoteCosts is indexed by author, and holds the refundable cost of the votes that were counted.
 	VoteCosts []int
 	// Accusations holds the JSON evidence of vote equivocation that this node could assemble. It
@@ -49,9 +54,11 @@ type Attempt struct {
 	Subject        claim.Digest
 	AdmissionIndex uint64
 	Claim          *claim.Claim
-	Policy         *checker.Policy
 	// IsBulk is true if the ballots on live attempts take priority over this one.
 	IsBulk bool
+	// Facts is set even if Claim is not. It must not be modified.
+	Facts  *claim.Facts
+	Policy *checker.Policy
 	// Ordinal is 1 if the attempt needs a first ballot, and 2 if it needs a second one.
 	Ordinal      uint32
 	RulesVersion uint32
@@ -83,6 +90,7 @@ type execution struct {
 	// touched lists the tallies that got a vote.
 	touched   []*tally
 	conflicts []voteConflict
+	late      lateVotes
 	// successors lists the tallies that await an evaluation because they have become the first of their histories.
 	successors []*tally
 	// isReevaluationDue is set by a change to all tallies that the conditions may not show.
@@ -130,6 +138,10 @@ func (l *Ledger) Execute(blocks []*block.Block) (Effects, error) {
 	if err := e.advanceLine(); err != nil {
 		return Effects{}, err
 	}
+	if err := e.finalizeCommits(); err != nil {
+		return Effects{}, err
+	}
+	e.effects.ChangedCommits, l.changedCommits = l.changedCommits, nil
 	if err := e.settleTallies(); err != nil {
 		return Effects{}, err
 	}
@@ -195,6 +207,9 @@ func (e *execution) executeItem(position itemPosition, checked *checkedVote) (re
 	switch kind := item.GetKind().(type) {
 	case nil:
 	case *wire.Item_Vote:
+		if kind.Vote.GetOrdinal() == decision.LateOrdinal {
+			return e.executeLateVote(position, kind.Vote)
+		}
 		retained = e.executeVote(position.block, position.index, kind.Vote)
 	case *wire.Item_Report:
 		e.executeReport(position.block, kind.Report)

@@ -191,7 +191,7 @@ func (f *fixture) encodePinnedVote(subject claim.Digest, form claim.Form) []byte
 func (f *fixture) encodeSecondBallot(subject claim.Digest, replica int, form claim.Form) []byte {
 	vote := newVote(subject, form)
 	vote.RulesVersion = f.talliesBySubject[subject].RulesVersion
-	vote.Ordinal, vote.FirstBallotDigest = decision.SecondOrdinal, f.talliesBySubject[subject].findVote(replica, false).itemDigest[:]
+	vote.Ordinal, vote.Context = decision.SecondOrdinal, f.talliesBySubject[subject].findVote(replica, false).itemDigest[:]
 	return encodeVoteItem(vote)
 }
 

@@ -79,10 +79,12 @@ func buildClaimState(row, history *wire.ClaimRow, pendingDigest []byte, queue pe
 	}
 	if row != nil {
 		state.ResolutionRecordIndex, state.LateDissentRecordIndex = row.ResolutionRecordIndex, row.LateDissentRecordIndex
+		state.FinalizationRecordIndex = row.FinalizationRecordIndex
 	}
 	if history != nil {
 		state.LatestResolutionRecordIndex = history.LatestResolutionRecordIndex
 		state.LatestLateDissentRecordIndex = history.LatestLateDissentRecordIndex
+		state.LatestFinalizationRecordIndex = history.LatestFinalizationRecordIndex
 		state.AdmittedCount, state.DecidedCount = history.DecidedCount, history.DecidedCount
 		state.LatestRecordIndex = new(history.LatestRecordIndex)
 		state.LatestCommitRecordIndex = history.LatestCommitRecordIndex

@@ -43,6 +43,9 @@ func (l *Ledger) readHistoryContext(claimID string, state claimState) (pinned cl
 		previousSequence = first.Sequence - 1
 	}
 	previous, err := l.readHistoryEntry(originalID, previousSequence)
+	for ; previous.Finalization != nil; previousSequence-- {
+		previous, err = l.readHistoryEntry(originalID, previousSequence-1)
+	}
 	pinned.Previous = previous.GetTerms()
 	return pinned, err
 }

@@ -14,6 +14,10 @@ type priorHistory struct {
 	recordCount uint64
 	// closableBallots holds the ballots of the aborts behind the open dissent, unless the decision cannot close it.
 	closableBallots []*claim.Ballots
+	// These are set from rules version 5. repeatedAttempts is claim.Ballots.RepeatedAttempts.
+	hasWaitingCommit bool
+	queueCause       string
+	repeatedAttempts int
 }
 
 func (t *tally) hasHolds() bool { return getNearestRules(t.RulesVersion).Histories.HasHolds }
@@ -30,6 +34,8 @@ func (l *Ledger) readPriorHistory(open *tally) (prior priorHistory, err error) {
 	history, err := l.readRow(open.getOriginalID())
 	if history == nil {
 		return prior, err
+	} else if open.hasFinalization() {
+		return l.readTallyPredecessors(open, history)
 	}
 	prior.recordCount, prior.AwardedCents, prior.HasResolution = history.DecidedCount, history.AwardedCents, history.LatestResolutionRecordIndex != nil
 	isDissentKnown := history.QueueCause == "" || !open.hasHolds()
@@ -90,6 +96,10 @@ func (l *Ledger) applyHoldRules(decided *claim.Decision, open *tally, input deci
 	decided.FollowsDissent = prior.HasOpenDissent
 	decided.SuggestedCents = decision.ComputeSuggestedCents(input, decided.Outcome, decided.Verdict)
 	decided.Ballots = decision.ExtractBallots(input, decided)
+	if open.hasFinalization() {
+		l.applyReview(decided, open, input, prior)
+		return
+	}
 	if prior.closableBallots != nil {
 		prior.HasOpenDissent = slices.ContainsFunc(prior.closableBallots, func(earlier *claim.Ballots) bool {
 			return !l.rule.ConfirmsCommit(earlier, input, open.policy, &open.facts)

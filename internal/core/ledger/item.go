@@ -32,6 +32,7 @@ func (l *Ledger) isItemDecodable(encoded []byte) bool {
 
 // reportFieldVersions maps the number of each later field of a report to the first rules version that has it.
 var reportFieldVersions = map[int32]uint32{
+	10: 5, // behind
 	20: 3, // admission_limit
 	21: 3, // wait_watermark
 	22: 5, // bulk_admission_limit

@@ -11,8 +11,8 @@ import (
 // formatVersion covers every row of the ledger and the snapshot.
 const formatVersion = 2
 
-// The first byte of each key. Integers in keys are big-endian. The claim, queue, snapshot and manifest rows are
-// written with a snapshot. The claim, sequence, queue and policy rows follow from the records alone.
+// The first byte of each key. Integers in keys are big-endian. The claim, queue, open commit, deadline, snapshot and manifest
+// rows are written with a snapshot. The claim, sequence, queue, open commit, deadline and policy rows follow from the records alone.
 const (
 	// prefixArchive + archive index holds an ArchiveEntry: a block or a closed tally.
 	prefixArchive = 'a'
@@ -22,6 +22,10 @@ const (
 	// prefixClaim + claim ID holds a ClaimRow: the decided attempts, the resolution and, for an original ID,
 	// the history's head, counts and total.
 	prefixClaim = 'c'
+	// prefixDeadline + release deadline + record index is empty, and exists while that commit is open.
+	prefixDeadline = 'd'
+	// prefixLateVote + record index + replica (1 byte) holds, as a TallyVote, the location of a late vote on that decision.
+	prefixLateVote = 'l'
 	// prefixManifest holds the LedgerManifest.
 	prefixManifest = 'm'
 	// prefixTreeNode + record index holds the leaf hash, and then the hash of each perfect subtree that ends at the leaf.
@@ -41,8 +45,10 @@ const (
 	// prefixTally + record index holds, as a varint, the archive index of the closed tally of that decision or overturn.
 	prefixTally = 't'
 	// prefixQueue + cause (1 byte) + record index is empty, and exists while the history that ends with that record
-	// is in the queue.
+	// is in the queue. With waitingCause, it exists while that commit is waiting.
 	prefixQueue = 'u'
+	// prefixOpenCommit + record index holds an OpenCommitRow.
+	prefixOpenCommit = 'v'
 )
 
 func buildIndexKey(prefix byte, index uint64) []byte {

@@ -11,9 +11,9 @@ import (
 // appendLateDissent appends a record if the late ballots of a closing tally would have contested its commit
 // and no resolution has followed. It waits for the close, because further ballots can outweigh a contest.
 func (l *Ledger) appendLateDissent(closing *tally) error {
-	// The decision was certain whatever the awaited replicas would answer. From rules version 4, no other replica can vote late.
+	// The decision was certain whatever the awaited replicas would answer. Under rules version 4, no other replica can vote late.
 	lateMask := closing.getCastMask() &^ closing.Input.CastMask
-	if lateMask&^closing.Input.AwaitedMask == 0 || !closing.hasHolds() {
+	if lateMask&^closing.Input.AwaitedMask == 0 || !closing.hasHolds() || closing.hasFinalization() {
 		return nil
 	}
 	lateBallots := map[int]decision.Ballot{}

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/cluster"
@@ -124,7 +126,7 @@ func (o Options) Open(config *cluster.Config, committee int, store kv.Store) (*L
 		options: o, config: config, committee: committee, genesisPolicy: policy, rule: rule,
 		replicatedState: replicatedState{membership: membership},
 		storageState: storageState{
-			store: store, localState: newLocalState(),
+			store: store, localState: newLocalState(store, membership.GetSize()),
 		},
 		scratchState: scratchState{
 			observations: make([]calibration.Observation, membership.GetSize()),
@@ -134,6 +136,9 @@ func (o Options) Open(config *cluster.Config, committee int, store kv.Store) (*L
 	l.auditedBlocks = l.publisher.auditedBlocks
 	if err := l.loadManifest(); err != nil {
 		return nil, err
+	}
+	if totals := l.manifest.OpenCommitTotals; totals != nil {
+		l.openCommitTotals = proto.CloneOf(totals)
 	}
 	snapshot, err := l.loadSnapshot()
 	if err != nil {

@@ -16,7 +16,7 @@ func (l *Ledger) setPolicy(document []byte) error {
 		parsePolicy = checker.ParsePolicyWithMessageLiterals
 	}
 	policy, err := parsePolicy(document)
-	if err != nil {
+	if err != nil || policy.DeclaresReleaseTimeout() && !l.GetRules().Histories.HasFinalization {
 		return errors.New("policy is not a valid policy document")
 	}
 	for index, tier := range policy.GetTiers() {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/kv"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
@@ -18,7 +19,10 @@ const retainedQueueChanges = 16384
 // ErrQueueUnavailable means that the node cannot evaluate the queue at the requested log size.
 var ErrQueueUnavailable = errors.New("the node does not know the queue at this log size")
 
-var queueCauses = record.ListQueueCauses()
+// The waiting commits are not part of the queue, but they share its rows and its journal under waitingCause.
+const waitingCause, waitingCauseIndex = string(claim.AwaitingBallots), 12
+
+var queueCauses = slices.Insert(record.ListQueueCauses(), waitingCauseIndex, waitingCause)
 
 // queueChange is one history's entry into the queue, or its removal.
 type queueChange struct {
@@ -87,7 +91,7 @@ func (v *View) ListQueue(request *wire.QueueRequest) (*wire.QueueResponse, error
 	}
 	response := &wire.QueueResponse{}
 	for cause, name := range queueCauses {
-		if len(request.Causes) > 0 && !slices.Contains(request.Causes, name) {
+		if (len(request.Causes) > 0 || name == waitingCause) && !slices.Contains(request.Causes, name) {
 			continue
 		}
 		indexes, length, err := v.queue.listQueueCause(cause, request)

@@ -36,5 +36,6 @@ func (e *execution) executeReport(delivered *block.Block, report *wire.Report) {
 		SoftwareVersion:      strings.Clone(strings.ToValidUTF8(version, "")),
 		ModelUnavailable:     report.ModelUnavailable,
 		CertificationStalled: report.CertificationStalled,
+		Behind:               report.Behind,
 	}
 }

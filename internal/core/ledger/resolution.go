@@ -18,7 +18,7 @@ type resolutionCandidate struct {
 	state claimState
 	// carried holds the claim that came with the request, or nil.
 	carried *claim.Facts
-	// decided is the last decision of the claim ID, or nil if the request overturns.
+	// decided is the last decision of the claim ID with its finalization applied, or nil if the request overturns.
 	decided *claim.Decision
 	// policy is the one that decided pinned, so that a later change of the declared facts leaves the
 	// claim resolvable. An overturn is a new claim, and has the current policy.
@@ -51,7 +51,9 @@ func (e *execution) executeResolution(source submissionSource, submitter claim.S
 		if err != nil {
 			return nil, err
 		}
-		candidate.decided = entry.Decision
+		if candidate.decided, err = e.applyFinalization(entry.Decision, state.row); err != nil {
+			return nil, err
+		}
 		if candidate.policy, err = e.loadPolicy(entry.Decision.PolicyDigest); err != nil {
 			return nil, err
 		}
@@ -80,7 +82,11 @@ func (e *execution) executeResolution(source submissionSource, submitter claim.S
 	if refusal := e.checkPredecessor(source, state, getNewestIndex(state.history)+1); refusal != nil {
 		return refusal, nil
 	}
-	if err := e.refundUpheldDissent(candidate, form); err != nil {
+	scoreResolution := e.refundUpheldDissent
+	if e.GetRules().Histories.HasFinalization {
+		scoreResolution = e.countResolvedContests
+	}
+	if err := scoreResolution(candidate, form); err != nil {
 		return nil, err
 	}
 	entry := record.Entry{Kind: record.KindResolution, Resolution: &record.Resolution{

@@ -95,6 +95,9 @@ func ignoreUnreadableEntry(err error) error {
 // findRetentionIndex returns the first entry that the horizon retains, or 0 if the stored entries allow no deletion.
 func (a *archive) findRetentionIndex() (uint64, error) {
 	index, err := a.findFirstNeededIndex()
+	if err == nil {
+		index, err = a.findFirstWaitingIndex(index)
+	}
 	if err != nil {
 		return 0, ignoreUnreadableEntry(err)
 	}

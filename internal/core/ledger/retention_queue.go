@@ -2,8 +2,10 @@ package ledger
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 // FindSubmittedBefore returns the first of the queue's recordIndexes whose claim a retention horizon of
@@ -43,4 +45,27 @@ func (v *View) readSubmissionTime(recordIndex uint64) (int64, error) {
 	// The time of an entry is stored in its successor. A vote or the closed tally follows every decided claim.
 	successor, err := v.archive.readStoredEntry(stored.ClaimLocation.GetArchiveIndex() + 1)
 	return successor.GetPreviousTimeMs(), err
+}
+
+// findFirstWaitingIndex returns an archive index up to end that precedes the claim of every waiting commit, which a
+// late voter must read. Each of those claims was open when that of the oldest commit was ordered, or followed it.
+func (a *archive) findFirstWaitingIndex(end uint64) (uint64, error) {
+	waiting := queueReader{a.store, a.queueJournal, a.manifest.QueueLengths}
+	indexes, _, err := waiting.listQueueCause(waitingCauseIndex, &wire.QueueRequest{LogSize: a.log.GetSize(), MaxCount: 1})
+	if len(indexes) == 0 || err != nil {
+		return end, err
+	}
+	oldestIndex := slices.Min(indexes)
+	stored, err := a.readArchivedTally(oldestIndex)
+	for open := range a.iterateTallies {
+		if open.RecordIndex != nil && *open.RecordIndex == oldestIndex {
+			stored, err = open.Tally, nil
+		}
+	}
+	if err != nil {
+		return 0, err
+	}
+	claimIndex := stored.ClaimLocation.GetArchiveIndex()
+	entry, err := a.readStoredEntry(claimIndex)
+	return min(end, claimIndex-entry.GetNeededPredecessorCount()), err
 }

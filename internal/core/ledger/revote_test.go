@@ -83,7 +83,7 @@ func TestSecondBallotCompletesACommitAndIsAudited(t *testing.T) {
 func TestSecondBallotThatDoesNotCountEndsTheWait(t *testing.T) {
 	for name, editBallot := range map[string]func(*wire.Vote, *block.Draft){
 		"abstention":          func(vote *wire.Vote, _ *block.Draft) { vote.Verdict = 0 },
-		"another first":       func(vote *wire.Vote, _ *block.Draft) { vote.FirstBallotDigest = make([]byte, 32) },
+		"another first":       func(vote *wire.Vote, _ *block.Draft) { vote.Context = make([]byte, 32) },
 		"another incarnation": func(_ *wire.Vote, draft *block.Draft) { draft.Incarnation = 1 },
 	} {
 		f, subject := newRevoteFixture(t)

@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 
+	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/calibration"
 	"github.com/lorvane/quorate/internal/protocol/decision"
 )
@@ -31,6 +32,7 @@ func (e *execution) settleTallies() error {
 	previous := e.watermarks
 	e.watermarks = e.computeWatermarks()
 	e.updateTimeliness(previous)
+	e.markOverdueTallies(previous.window, e.watermarks.window)
 	e.touchUndecided(previous.revote, e.watermarks.revote)
 	e.touchUndecided(previous.window, e.watermarks.window)
 	candidates := e.touched
@@ -105,7 +107,11 @@ func (e *execution) settleCandidates(candidates []*tally) error {
 // for an unreachable replica as long as a weaker outcome does. The tallies with dissent would otherwise
 // close together after all others, which calibration would take for a drift.
 func (l *Ledger) isComplete(open *tally) bool {
-	return l.isExpired(open) || open.getAcceptedMask()&l.conditions.getPresentMask() == 0
+	awaitedMask := l.conditions.getPresentMask()
+	if open.hasFinalization() {
+		awaitedMask = l.conditions.expectedMask
+	}
+	return l.isExpired(open) || open.getAcceptedMask()&awaitedMask == 0
 }
 
 // emitDecisions appends the decisions at the front of a history's queue to the log.
@@ -131,7 +137,7 @@ func (e *execution) emitDecisions(originalID string) error {
 	}
 	if queue.first == nil {
 		delete(e.pendingHistories, originalID)
-	} else if queue.first.awaitsAllBallots() {
+	} else if queue.first.awaitsAllBallots() || queue.first.hasFinalization() {
 		e.successors = append(e.successors, queue.first)
 	}
 	return nil
@@ -145,6 +151,12 @@ func (e *execution) closeTally(open *tally) error {
 	delete(e.talliesBySubject, open.subject)
 	delete(e.talliesByRecordIndex, *open.RecordIndex)
 	e.effects.Closed = append(e.effects.Closed, open.subject)
+	if open.IsOpenCommit {
+		if e.effects.OpenCommits == nil {
+			e.effects.OpenCommits = map[claim.Digest]uint64{}
+		}
+		e.effects.OpenCommits[open.subject] = *open.RecordIndex
+	}
 
 	e.observeMissingVotes(open)
 	e.recordSupport(open)

@@ -38,7 +38,7 @@ func (l *Ledger) GetStatus() record.Status {
 		ExclusionRecords: slices.Clone(l.state.ExclusionRecords),
 	}
 	report, current := l.calibration.GetReport(), l.conditions
-	status.Cautious = report.Cautious
+	status.Cautious, status.Waiting, status.OrderingMilliseconds = report.Cautious, convertTotal(l.openCommitTotals.Waiting), l.state.OrderingMs
 	for index, replica := range l.membership.Replicas {
 		scores, newest := report.Replicas[index], l.state.Replicas[index].Report
 		if l.IsExcluded(index) {
@@ -50,11 +50,13 @@ func (l *Ledger) GetStatus() record.Status {
 			Address: replica.Address, VerifierKey: replica.VerifierKey,
 			Standing: getStanding(current.excludedMask, current.abstainingMask, index), Reason: scores.Reason, CorrelatedWith: scores.CorrelatedWith,
 			Responsive: isReachable && l.state.Replicas[index].MissedExpiryCount < maxMissedExpiries,
-			Slow:       isReachable && l.state.Replicas[index].Timeliness.GetSlow(),
+			Slow:       isReachable && (l.state.Replicas[index].Timeliness.GetSlow() || newest.GetBehind()),
 			Stalled:    newest.GetCertificationStalled(),
 			Divergence: scores.Divergence, ScoredCount: scores.ScoredCount, DivergentCount: scores.DivergentCount,
 			PromptVersion: scores.PromptVersion, ModelAvailable: !newest.GetModelUnavailable(),
 			Version: newest.GetSoftwareVersion(), MaxRulesVersion: newest.GetMaxRulesVersion(),
+			Waiver: l.getWaiver(index), Awaited: convertTotal(l.openCommitTotals.Awaited[index]), Held: convertTotal(l.openCommitTotals.Held[index]),
+			ResolvedContestCount: l.state.Replicas[index].ResolvedContestCount, UpheldContestCount: l.state.Replicas[index].UpheldContestCount,
 		})
 	}
 	for _, family := range report.Families {
@@ -72,4 +74,8 @@ func (l *Ledger) GetStatus() record.Status {
 	status.Admins = l.getAdmins()
 	status.FaultBudget = record.NewFaultBudget(status.Replicas)
 	return status
+}
+
+func convertTotal(total *wire.CommitTotal) record.CommitTotal {
+	return record.CommitTotal{Count: total.Count, Cents: total.Cents}
 }

@@ -63,7 +63,7 @@ func (t *tally) getCastMask() uint64 { return t.votedMask &^ t.DiscardedMask }
 // getMissingMask returns the replicas that could still vote. Bits beyond the committee are set.
 func (t *tally) getMissingMask() uint64 { return ^(t.votedMask | t.DiscardedMask) }
 
-// getAcceptedMask returns the replicas whose first ballots the tally still takes. From rules version 4, a
+// getAcceptedMask returns the replicas whose first ballots the tally still takes. Under rules version 4, a
 // replica that the decision did not allow for counts as crashed.
 func (t *tally) getAcceptedMask() uint64 {
 	if t.Input != nil && t.awaitsAllBallots() {
@@ -92,7 +92,7 @@ func (t *tally) getNeededOrdinal(replica int) uint32 {
 // buildAttempt returns the request for a first ballot. submitted may be nil.
 func (t *tally) buildAttempt(submitted *claim.Claim) *Attempt {
 	return &Attempt{
-		Subject: t.subject, AdmissionIndex: t.AdmissionIndex, Claim: submitted, Policy: t.policy,
+		Subject: t.subject, AdmissionIndex: t.AdmissionIndex, Claim: submitted, Facts: &t.facts, Policy: t.policy, IsDecided: t.Input != nil,
 		RulesVersion: t.RulesVersion, Ordinal: decision.FirstOrdinal, IsBulk: t.IsBulk,
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-// A replica is slow while its own votes show that it misses the answer window. No replica's opinion enters.
+// Under rules versions 3 and 4, a replica is slow while its own votes show that it misses the answer window. No replica's opinion enters.
 // Byzantine replicas cannot make a timely replica slow, because they cannot make it miss one window.
 
 // recordTimelyVote notes that the first ballot of replica on open precedes the end of the window, if it does.
@@ -61,6 +61,9 @@ func (l *Ledger) recordEndedWindow(state *wire.Timeliness, admissionIndex uint64
 
 // updateTimeliness counts the windows that have ended since the watermarks were previous.
 func (l *Ledger) updateTimeliness(previous watermarks) {
+	if l.GetRules().Voting.SlowWindowCount == 0 {
+		return
+	}
 	element := l.openTallies.Front()
 	for admissionIndex := previous.countEndedWindows(); admissionIndex < l.watermarks.countEndedWindows(); admissionIndex++ {
 		// A tally that has closed lacks only the ballots of absent replicas.

@@ -21,7 +21,8 @@ type View struct {
 	logReader
 	archive archiveReader
 	publishedState
-	queue queueReader
+	queue       queueReader
+	openCommits rowOverlay
 
 	rule                  *decision.Rule
 	replicaCount          int

@@ -109,8 +109,8 @@ func (l *Ledger) GetView() *View {
 		l.publishChanges()
 		p.view = &View{
 			logReader: l.getLogReader(), archive: l.archiveReader, publishedState: *p.state,
-			queue: queueReader{l.store, l.queueJournal, slices.Clone(l.manifest.QueueLengths)},
-			rule:  l.rule, replicaCount: l.membership.GetSize(), conditions: l.conditions, policy: l.policy, genesisPolicy: l.genesisPolicy,
+			queue: queueReader{l.store, l.queueJournal, slices.Clone(l.manifest.QueueLengths)}, openCommits: l.openCommits.cloneOverlay(),
+			rule: l.rule, replicaCount: l.membership.GetSize(), conditions: l.conditions, policy: l.policy, genesisPolicy: l.genesisPolicy,
 			revokedTokens: l.state.RevokedTokens, retentionHorizon: l.GetRetentionHorizon(),
 			archiveSize: l.state.ArchiveSize, archiveTimeMs: l.state.ArchiveTimeMs,
 			rowVersion: p.rowVersion.Load(), currentRowVersion: &p.rowVersion, auditedBlocks: p.auditedBlocks,

@@ -9,6 +9,7 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/decision"
 	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/record"
 )
 
 // findVotedTally returns the open tally that vote names with a valid ordinal and rules version, or nil.
@@ -53,14 +54,14 @@ func (e *execution) executeVote(delivered *block.Block, itemIndex int, vote *wir
 		open.PendingRevoteMask &^= 1 << delivered.Author
 		// A replica that has restarted since its first ballot can only end the wait for its second.
 		first := open.findVote(delivered.Author, false)
-		if first.incarnation != delivered.Incarnation || !bytes.Equal(first.itemDigest[:], vote.FirstBallotDigest) {
+		if first.incarnation != delivered.Incarnation || !bytes.Equal(first.itemDigest[:], vote.Context) {
 			return false
 		}
 	}
 	if !open.isValidForm(decision.ParseForm(vote)) {
 		// Even an author that is not accountable for this block gets only one failed check on a tally.
 		open.DiscardedMask |= 1 << delivered.Author
-		e.excludeForFailedCheck(open, delivered, itemIndex)
+		e.excludeForFailedCheck(&open.facts, open.policy, itemPosition{delivered, itemIndex})
 		return false
 	}
 	e.countVote(open, e.newCountedVote(itemPosition{delivered, itemIndex}, vote, itemDigest))
@@ -78,12 +79,15 @@ func (l *Ledger) newCountedVote(position itemPosition, vote *wire.Vote, itemDige
 }
 
 // countVote adds a vote of the running block, which becomes the next archive entry.
-func (l *Ledger) countVote(open *tally, vote countedVote) {
+func (e *execution) countVote(open *tally, vote countedVote) {
 	if !vote.isSecond {
-		l.recordTimelyVote(open, int(vote.replica))
+		e.recordTimelyVote(open, int(vote.replica))
 	}
-	vote.archiveIndex = l.state.ArchiveSize
-	open.appendVote(vote, l.membership.GetSize())
+	vote.archiveIndex = e.state.ArchiveSize
+	open.appendVote(vote, e.membership.GetSize())
+	if open.IsOpenCommit {
+		e.late.ballots = append(e.late.ballots, record.LateBallot{DecisionIndex: *open.RecordIndex, Replica: int(vote.replica), Answer: vote.getForm()})
+	}
 }
 
 // isValidForm runs the checker, except for the rules that an earlier vote has passed with the same input.

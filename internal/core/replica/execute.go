@@ -48,9 +48,7 @@ func (e *executor) executeCommit(commit *orderedCommit) {
 }
 
 func (e *executor) applyLedgerEffects(effects ledger.Effects) {
-	requests, err := e.voting.ApplyEffects(effects, e.isVoting)
-	e.store.checkError(err)
-	e.addBallotRequests(requests)
+	e.addBallotRequests(e.voting.ApplyEffects(effects, e.isVoting))
 	e.output.Receipts = append(e.output.Receipts, effects.Receipts...)
 	e.counters.IncarnationConflicts += uint64(effects.ConflictCount)
 	e.refunds.factor = e.ledger.GetRules().Ordering.RefundFactor

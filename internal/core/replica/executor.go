@@ -64,10 +64,6 @@ func openExecutor(base stage, log kv.Store) (e *executor, err error) {
 	e.voting = voting.NewParticipant(voting.Config{
 		Self: e.self, Expiry: config.Expiry,
 		QueueItem: func(item []byte) { e.work = append(e.work, ordererWork{vote: item}) },
-		GetRounds: func() voting.Rounds {
-			return voting.Rounds{Own: e.ordering.ownRound, Acknowledged: e.ordering.acknowledgedRound, AtCommit: e.roundAtCommit}
-		},
-		GetSilenceDuration: func(peer int) time.Duration { return e.peers.getSilenceDuration(e.now, peer) },
 	}, e.ledger)
 
 	if err := errors.Join(e.forkDetector.loadState(), e.forkDetector.adoptConfiguredEpochs(config)); err != nil {
@@ -171,6 +167,7 @@ func (e *executor) Advance(now time.Duration) (Output, error) {
 		e.applyTransferEffects(e.transfer.advanceState(now, e.getProgress().isCaughtUp && !e.epochs.isBeforeGeneration()))
 	}
 	e.advanceHistory()
+	e.requestLateBallots()
 	e.executeCommits()
 	e.storeCertified()
 	e.enterGeneration()

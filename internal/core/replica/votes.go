@@ -21,10 +21,16 @@ func (e *executor) advanceTimers() {
 	})
 }
 
-func (e *executor) resumeVoting() {
-	requests, err := e.voting.Resume()
-	e.store.checkError(err)
-	e.addBallotRequests(requests)
+func (e *executor) resumeVoting() { e.addBallotRequests(e.voting.Resume()) }
+
+// requestLateBallots waits while the output closes a subject, because the host would apply that after a new request for it.
+func (e *executor) requestLateBallots() {
+	if e.isVoting && len(e.output.Closed) == 0 {
+		e.addBallotRequests(e.voting.RequestLateBallots())
+	}
 }
 
-func (e *executor) addBallotRequests(requests voting.Requests) { e.output.AddRequests(requests) }
+func (e *executor) addBallotRequests(requests voting.Requests, err error) {
+	e.store.checkError(err)
+	e.output.AddRequests(requests)
+}

@@ -80,6 +80,8 @@ type Calibration struct {
 	CountsCanceledRivals bool
 	// With CountsRepeatedDisputes, it also sees the attempts that follow open dissent.
 	CountsRepeatedDisputes bool
+	// With IsAlwaysCautious, no number of supporters settles a contest.
+	IsAlwaysCautious bool
 }
 
 // Detector holds the parameters of a one-sided CUSUM. Each event adds OneVote to the sum, and each
@@ -162,25 +164,29 @@ func newCalibrationVersion3() Calibration {
 	return version3
 }
 
-func newCalibrationVersion4() Calibration {
-	version4 := newCalibrationVersion3()
-	version4.JudgesEveryVerdict, version4.CountsCanceledRivals, version4.CountsRepeatedDisputes = true, true, true
-	version4.NewestVoteCount, version4.ExemptsCorroborated, version4.ExemptsAgreeing = 0, true, true
-	// No run of toleratedRunLength events raises an alarm. The distance from Limit to Release stays the same.
-	const toleratedRunLength = 10_000
+func newCalibrationVersion4() Calibration { return newCalibrationWithRunLength(10_000) }
+
+// Version 5 marks a replica early, because a mark no longer lets a contested claim be paid.
+func newCalibrationVersion5() Calibration {
+	version5 := newCalibrationWithRunLength(80)
+	version5.IsAlwaysCautious = true
+	return version5
+}
+
+// newCalibrationWithRunLength returns parameters under which no run of toleratedRunLength events raises an alarm.
+func newCalibrationWithRunLength(toleratedRunLength int64) Calibration {
+	created := newCalibrationVersion3()
+	created.JudgesEveryVerdict, created.CountsCanceledRivals, created.CountsRepeatedDisputes = true, true, true
+	created.NewestVoteCount, created.ExemptsCorroborated, created.ExemptsAgreeing = 0, true, true
+	// The distance from Limit to Release stays the same.
 	for detector, minRate := range map[*Detector]int64{
-		&version4.MajorityDetector:        version4.MajorityDetector.ToleratedRate,
-		&version4.OutlierDetector:         version4.MinOutlierRate,
-		&version4.VerdictBlockingDetector: version4.VerdictBlockingDetector.ToleratedRate,
-		&version4.FormBlockingDetector:    version4.InitialBaseline + version4.FormBlockingMargin,
+		&created.MajorityDetector:        created.MajorityDetector.ToleratedRate,
+		&created.OutlierDetector:         created.MinOutlierRate,
+		&created.VerdictBlockingDetector: created.VerdictBlockingDetector.ToleratedRate,
+		&created.FormBlockingDetector:    created.InitialBaseline + created.FormBlockingMargin,
 	} {
 		detector.Limit += toleratedRunLength * (OneVote - minRate)
 		detector.Release += toleratedRunLength * (OneVote - minRate)
 	}
-	return version4
-}
-
-func newCalibrationVersion5() Calibration {
-	version5 := newCalibrationVersion4()
-	return version5
+	return created
 }

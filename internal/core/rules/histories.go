@@ -21,6 +21,15 @@ type Histories struct {
 	DefersTermsRefusal bool
 	// With ExemptsAttemptFromSize, the member "attempt" of a retry does not count toward the size limit of a claim.
 	ExemptsAttemptFromSize bool
+	// HasFinalization separates a payment from its decision. It enables open commits, late ballots, finalizations
+	// and waivers.
+	HasFinalization bool
+	// MaxReviewsPerCommit bounds the open commits that one commit reviews for each cause other than a late ballot: a
+	// waiver, a release timeout, and the finalization of a predecessor. Each costs an estimated ReviewMicroseconds.
+	MaxReviewsPerCommit int
+	ReviewMicroseconds  uint64
+	// MaxLateBallotsPerRecord keeps a record of late ballots below 512 KiB.
+	MaxLateBallotsPerRecord int
 }
 
 var (
@@ -37,6 +46,8 @@ func newHistoriesVersion4() Histories {
 
 func newHistoriesVersion5() Histories {
 	version5 := newHistoriesVersion4()
+	version5.HasFinalization, version5.MaxLateBallotsPerRecord = true, 256
+	version5.MaxReviewsPerCommit, version5.ReviewMicroseconds = 128, 80
 	version5.AllowsDenialOfVerdictCommit = true
 	return version5
 }

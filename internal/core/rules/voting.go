@@ -72,5 +72,8 @@ func newVotingVersion4() Voting {
 
 func newVotingVersion5() Voting {
 	version5 := newVotingVersion4()
+	// A late vote carries the declared facts of its claim.
+	version5.MaxVoteBytes = 16 << 10
+	version5.AwaitsAllBallots, version5.SlowWindowCount, version5.ClearsMissesOnce = false, 0, false
 	return version5
 }

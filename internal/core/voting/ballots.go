@@ -20,17 +20,18 @@ const abstentionDeclined = "revote_declined"
 
 // ownBallot is this incarnation's first ballot on one subject.
 type ownBallot struct {
-	// request is the attempt, without its claim, while the host owes the ballot.
-	request        *ledger.Attempt
-	requestedAt    time.Duration
-	admissionIndex uint64
+	// attempt lacks its claim, whose narrative has narrativeBytes. It is nil if only an earlier incarnation has been asked.
+	attempt        *ledger.Attempt
+	narrativeBytes int
 	// isAwaitingClaim holds while the host lacks the request, because a snapshot has skipped the claim.
 	isAwaitingClaim bool
 	// item is the encoded vote, once there is one, and secondItem that of a second ballot.
 	item, secondItem []byte
+	// recordIndex is that of the open commit once its tally has left memory. item then has decision.LateOrdinal.
+	recordIndex *uint64
 }
 
-func (b *ownBallot) isRequested() bool { return b != nil && b.request != nil }
+func (b *ownBallot) isRequested() bool { return b != nil && b.attempt != nil && b.item == nil }
 
 func (p *Participant) getOrAddBallot(subject claim.Digest) *ownBallot {
 	ballot := p.ballots[subject]
@@ -48,10 +49,9 @@ func (p *Participant) AddVote(vote *wire.Vote) {
 	if !ballot.isRequested() {
 		return
 	}
-	vote.Ordinal, vote.RulesVersion = decision.FirstOrdinal, ballot.request.RulesVersion
-	// An abstention after a timeout says nothing about the time that an answer takes.
-	if vote.Verdict != uint32(claim.NoVerdict) {
-		p.answers.addAnswer(ballot.admissionIndex, p.clock.elapsed-ballot.requestedAt, ballot.request.Policy.GetAnswerWindow())
+	vote.Ordinal, vote.RulesVersion = decision.FirstOrdinal, ballot.attempt.RulesVersion
+	if ballot.recordIndex != nil {
+		vote.Ordinal, vote.Context = decision.LateOrdinal, ledger.EncodeLateVoteContext(*ballot.recordIndex, ballot.attempt.Facts)
 	}
 	p.queueVote(vote, encodeVote(vote))
 }
@@ -65,7 +65,9 @@ func (p *Participant) RequeueVote(vote *wire.Vote, item []byte) {
 	if len(vote.GetSubject()) != len(claim.Digest{}) || vote.Ordinal == 0 {
 		return
 	}
-	if p.ledger.GetNeededOrdinal(claim.Digest(vote.Subject), p.config.Self) == vote.Ordinal {
+	ballot := p.ballots[claim.Digest(vote.Subject)]
+	isOwnLateVote := ballot != nil && ballot.recordIndex != nil && bytes.Equal(ballot.item, item)
+	if isOwnLateVote || p.ledger.GetNeededOrdinal(claim.Digest(vote.Subject), p.config.Self) == vote.Ordinal {
 		p.queueVote(vote, item)
 	}
 }
@@ -78,7 +80,7 @@ func (p *Participant) queueVote(vote *wire.Vote, item []byte) {
 		ownItem = &ballot.secondItem
 	}
 	if *ownItem == nil || bytes.Equal(*ownItem, item) {
-		ballot.request, *ownItem = nil, item
+		*ownItem = item
 		p.config.QueueItem(item)
 	}
 }
@@ -93,25 +95,25 @@ func (p *Participant) requestBallot(attempt *ledger.Attempt, requests *Requests)
 	if attempt.Ordinal == decision.SecondOrdinal {
 		vote := &wire.Vote{
 			Subject: attempt.Subject[:], Ordinal: attempt.Ordinal, RulesVersion: attempt.RulesVersion,
-			FirstBallotDigest: attempt.FirstBallotDigest, AbstentionReason: abstentionDeclined,
+			Context: attempt.FirstBallotDigest, AbstentionReason: abstentionDeclined,
 		}
 		p.queueVote(vote, encodeVote(vote))
 		return
 	}
 	ballot := p.getOrAddBallot(attempt.Subject)
-	if ballot.request != nil && !ballot.isAwaitingClaim || ballot.item != nil {
+	if ballot.attempt != nil && !ballot.isAwaitingClaim || ballot.item != nil {
 		return
 	}
-	if ballot.request == nil {
-		p.answers.requests = append(p.answers.requests, ballot)
-	}
-	request := *attempt
-	request.Claim, ballot.admissionIndex = nil, attempt.AdmissionIndex
-	ballot.request, ballot.requestedAt, ballot.isAwaitingClaim = &request, p.clock.elapsed, attempt.Claim == nil
-	if ballot.isAwaitingClaim {
-		p.isAwaitingClaims = true
+	if ballot.isAwaitingClaim = attempt.Claim == nil; ballot.isAwaitingClaim {
+		ballot.attempt, p.isAwaitingClaims = attempt, true
 		return
 	}
+	p.askHost(ballot, attempt, requests)
+}
+
+func (p *Participant) askHost(ballot *ownBallot, attempt *ledger.Attempt, requests *Requests) {
+	ballot.attempt, ballot.narrativeBytes = new(*attempt), len(attempt.Claim.Narrative)
+	ballot.attempt.Claim = nil
 	requests.Attempts = append(requests.Attempts, attempt)
 	p.room.requestCount++
 }
@@ -129,10 +131,14 @@ func (p *Participant) ApplyEffects(effects ledger.Effects, isReady bool) (Reques
 		}
 	}
 	for _, subject := range effects.Closed {
-		p.closeSubject(subject, &requests)
+		if recordIndex, isOpen := effects.OpenCommits[subject]; !isOpen {
+			p.closeSubject(subject, &requests)
+		} else if err := p.deferBallot(subject, recordIndex, &requests); err != nil {
+			return Requests{}, err
+		}
 	}
-	if !isReady {
-		return requests, nil
+	if err := p.closeLateBallots(effects.ChangedCommits, &requests); err != nil || !isReady {
+		return requests, err
 	}
 	requests.Waiting = effects.Waiting
 	var window time.Duration
@@ -154,8 +160,7 @@ func (p *Participant) ApplyEffects(effects ledger.Effects, isReady bool) (Reques
 }
 
 func (p *Participant) closeSubject(subject claim.Digest, requests *Requests) {
-	if ballot := p.ballots[subject]; ballot.isRequested() {
-		ballot.request = nil
+	if p.ballots[subject].isRequested() {
 		requests.Closed = append(requests.Closed, subject)
 	}
 	delete(p.ballots, subject)
@@ -163,24 +168,31 @@ func (p *Participant) closeSubject(subject claim.Digest, requests *Requests) {
 
 // AdoptSnapshot closes the subjects whose tallies ended in commits that a snapshot skipped. It also discards
 // the timers, which Resume starts again, because after an accepted loss their indexes can name other claims.
-func (p *Participant) AdoptSnapshot() Requests {
-	p.revoteTimer, p.expiryTimer, p.room.waitTimer, p.windowTimer = watermarkTimer{}, watermarkTimer{}, watermarkTimer{}, windowTimer{}
+func (p *Participant) AdoptSnapshot() (Requests, error) {
+	p.windowTimer, p.expiryTimer, p.room.waitTimer = watermarkTimer{}, watermarkTimer{}, watermarkTimer{}
 	p.observed = observations{health: p.observed.health}
 	var requests Requests
 	compareSubjects := func(left, right claim.Digest) int { return bytes.Compare(left[:], right[:]) }
 	for _, subject := range slices.SortedFunc(maps.Keys(p.ballots), compareSubjects) {
-		if !p.ledger.IsOpen(subject) {
+		if !p.ledger.IsOpen(subject) && p.ballots[subject].recordIndex == nil {
 			p.closeSubject(subject, &requests)
 		}
 	}
-	return requests
+	err := p.closeLateBallots(slices.Sorted(maps.Keys(p.late.subjects)), &requests)
+	// The skipped commits may have discarded a block with a late vote.
+	for _, recordIndex := range slices.Sorted(maps.Keys(p.late.subjects)) {
+		if item := p.ballots[p.late.subjects[recordIndex]].item; item != nil {
+			p.config.QueueItem(item)
+		}
+	}
+	return requests, err
 }
 
 // Resume starts the timers of the attempts that were admitted while the replica was not ready, and
 // requests the ballots that they need. While IsAwaitingClaims holds, the replica calls it again
 // whenever its archive has grown.
 func (p *Participant) Resume() (Requests, error) {
-	p.isAwaitingClaims = false
+	p.isAwaitingClaims, p.late.needsFullSearch = false, true
 	attempts, err := p.ledger.ListUnvoted(p.config.Self)
 	if err != nil {
 		return Requests{}, err

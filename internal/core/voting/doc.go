@@ -6,9 +6,8 @@
 //
 //   - An incarnation signs at most one vote for each subject and ordinal. A second ballot is always an abstention.
 //   - A timer counts only the time during which this replica's own vote could have been ordered.
-//   - A report ends an attempt's answer window only after a whole window without an interruption, and
-//     only after every finished vote of the replica is in a block.
-//   - While the replica's own model is slower than the window, the window lengthens to match.
+//   - A report ends an attempt's answer window only after every finished vote of the replica is in a block.
+//   - Every open commit that lacks the replica's ballot is requested in the end, and a bounded number at a time.
 //
 // docs/voting.md describes the protocol.
 package voting

@@ -16,8 +16,6 @@ type Config struct {
 	QueueItem func(item []byte)
 	// GetSilenceDuration returns the time since the last message of peer, or since the host's time 0. It is 0 for Self.
 	GetSilenceDuration func(peer int) time.Duration
-	// GetRounds must reflect every block and acknowledgement that the replica has sent.
-	GetRounds func() Rounds
 }
 
 // HostState is what a report or a timer depends on, and only the process around the replica knows.
@@ -28,11 +26,8 @@ type HostState struct {
 	// IsDispersalStalled stops the timers, because votes cannot be made in time.
 	IsDispersalStalled bool
 	// IsBehind is true while the host does not expect to vote promptly on a newly admitted claim, because
-	// undecided ballots queue behind its limits for longer than the answer window.
+	// undecided ballots queue behind its limits for longer than the answer window. It stops the timer of the expiry.
 	IsBehind bool
-	// IsModelQueuing keeps the windows of the queued claims open until the expiry. The window allows for
-	// the latency of the calls, and not for their wait for a slot.
-	IsModelQueuing bool
 	// IsModelUnavailable is true while the circuit breaker of the host's model endpoint is open.
 	IsModelUnavailable bool
 	// Room is nil if the host does not limit admissions. All hosts of a committee must then omit it.
@@ -69,18 +64,15 @@ type Participant struct {
 	ledger *ledger.Ledger
 	state  State
 
-	// ballots has an entry for each open subject on which this incarnation has requested or signed a ballot.
+	// ballots has an entry for each open tally or open commit on which this incarnation has requested or signed a ballot.
 	ballots          map[claim.Digest]*ownBallot
-	answers          answerTracker
+	late             lateBallots
 	isAwaitingClaims bool
 
 	clock                    votingClock
-	revoteTimer, expiryTimer watermarkTimer
-	windowTimer              windowTimer
-	// heldDuration is the total time for which a stall of dispersal has held the replica's ballots.
+	windowTimer, expiryTimer watermarkTimer
+	// heldDuration is the total time for which a stall of dispersal or the limits of its model have held the replica's ballots.
 	heldDuration time.Duration
-	// ownRound is that of the last AdvanceTimers.
-	ownRound uint64
 	// silences holds the time on the voting clock since the last message of each peer.
 	silences []time.Duration
 	// nextDeadline is the time on the voting clock at which the next timer runs out.
@@ -93,7 +85,7 @@ type Participant struct {
 // NewParticipant returns a Participant that reads state and never changes it.
 func NewParticipant(config Config, state *ledger.Ledger) *Participant {
 	return &Participant{
-		config: config, ledger: state, ballots: map[claim.Digest]*ownBallot{},
+		config: config, ledger: state, ballots: map[claim.Digest]*ownBallot{}, late: lateBallots{subjects: map[uint64]claim.Digest{}},
 		silences: make([]time.Duration, state.GetMembership().GetSize()),
 	}
 }

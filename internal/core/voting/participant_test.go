@@ -1,10 +1,8 @@
 package voting_test
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -15,7 +13,6 @@ import (
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/core/rules"
-	"github.com/lorvane/quorate/internal/core/timing"
 	"github.com/lorvane/quorate/internal/core/voting"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/signing"
@@ -28,9 +25,7 @@ import (
 const (
 	tick   = 100 * time.Millisecond
 	window = 8500 * time.Millisecond
-	// The fixture proposes once a tick, and each margin ends at the next tick.
-	windowEnd = window + (1+timing.OrderingRounds+(timing.VoteMargin+tick-1)/tick+(timing.OrderingMargin+tick-1)/tick)*tick
-	expiry    = 20 * time.Second
+	expiry = 20 * time.Second
 )
 
 var clientKey = simkeys.DeriveKey("client")
@@ -41,9 +36,8 @@ type fixture struct {
 	t                  *testing.T
 	ledger             *ledger.Ledger
 	state              voting.State
-	incarnation, round uint64
+	incarnation        uint64
 	isCutOff           bool
-	isRoundStalled     bool
 	now, lastHeardTime time.Duration
 	expiry             time.Duration
 	items              [][]byte
@@ -73,7 +67,6 @@ func (f *fixture) startIncarnation() {
 	f.Participant = voting.NewParticipant(voting.Config{
 		Expiry:    f.expiry,
 		QueueItem: func(item []byte) { f.items = append(f.items, item) },
-		GetRounds: func() voting.Rounds { return voting.Rounds{Own: f.round, Acknowledged: f.round, AtCommit: f.round} },
 		GetSilenceDuration: func(peer int) time.Duration {
 			if peer != 3 && !f.isCutOff {
 				return 0
@@ -87,9 +80,7 @@ func (f *fixture) startIncarnation() {
 // advanceTime returns the report after duration.
 func (f *fixture) advanceTime(duration time.Duration) *wire.Report {
 	for range duration / tick {
-		if f.now += tick; !f.isRoundStalled {
-			f.round++
-		}
+		f.now += tick
 		f.AdvanceTimers(f.now, f.state)
 	}
 	item, _ := f.BuildReport(true)
@@ -152,10 +143,8 @@ func (f *fixture) answerAfter(attempt *ledger.Attempt, delay time.Duration) {
 func TestTimersRunOutInOrder(t *testing.T) {
 	f := newFixture(t)
 	f.answerAfter(f.admitClaim(), 0)
-	require.Zero(t, f.advanceTime(4200*time.Millisecond).RevoteWatermark)
-	require.Equal(t, window/2, f.GetReportDeadline())
-	require.EqualValues(t, 1, f.advanceTime(tick).RevoteWatermark)
-	require.Zero(t, f.advanceTime(windowEnd-tick-f.now).WindowWatermark)
+	require.Zero(t, f.advanceTime(window-tick).WindowWatermark)
+	require.Equal(t, window, f.GetReportDeadline())
 	require.False(t, f.IsReportUrgent())
 
 	f.now += tick
@@ -208,32 +197,19 @@ func TestLongWaitInTheLineShortensTheExpiry(t *testing.T) {
 	}
 }
 
-func TestRevoteStartsByHalfOfTheExpiry(t *testing.T) {
-	f := newFixture(t)
-	longWindow, err := checker.ParsePolicy(bytes.Replace(checker.GetDefaultPolicy().GetDocument(), []byte(`"tiers":`), []byte(`"answer_window_ms":120000,"tiers":`), 1))
-	require.NoError(t, err)
-	attempt := f.admitClaim()
-	f.startIncarnation()
-	attempt.Policy = longWindow
-	_, err = f.ApplyEffects(ledger.Effects{Admitted: []*ledger.Attempt{attempt}}, true)
-	require.NoError(t, err)
-	f.admitClaim()
-	require.EqualValues(t, 2, f.advanceTime(expiry/2).RevoteWatermark)
-}
-
-func TestInterruptionStopsTheTimersAndRestartsTheWindow(t *testing.T) {
+func TestInterruptionStopsTheTimers(t *testing.T) {
 	for name, interrupt := range map[string]func(*fixture){
 		"ordering":  func(f *fixture) { f.state.CanOrder = false; f.advanceTime(time.Minute) },
 		"dispersal": func(f *fixture) { f.state.IsDispersalStalled = true; f.advanceTime(time.Minute) },
 		"pause":     func(f *fixture) { f.now += time.Minute; f.advanceTime(tick) },
 	} {
 		f := newFixture(t)
-		f.answerAfter(f.admitClaim(), 8*time.Second)
+		f.answerAfter(f.admitClaim(), window-voting.UnreachableTimeout)
 		f.isCutOff = name != "pause"
 		interrupt(f)
 		f.state, f.isCutOff = voting.State{CanOrder: true}, false
 		require.Zero(t, f.advanceTime(voting.UnreachableTimeout-tick).UnreachableMask, name)
-		require.Zero(t, f.advanceTime(windowEnd-voting.UnreachableTimeout+tick).WindowWatermark, name)
+		require.Zero(t, f.advanceTime(tick).WindowWatermark, name)
 		require.EqualValues(t, 1, f.advanceTime(tick).WindowWatermark, name)
 		_, watermark := f.BuildReport(true)
 		require.Zero(t, watermark, name)
@@ -250,76 +226,6 @@ func TestSilentPeerBecomesUnreachableAndThenAbsent(t *testing.T) {
 	f.AdvanceTimers(f.now, f.state)
 	require.True(t, f.IsReportUrgent(), "an idle committee reports the return at once")
 	require.Zero(t, f.advanceTime(0).UnreachableMask)
-}
-
-func TestWindowAwaitsRoundsAtItsStartAndEnd(t *testing.T) {
-	f := newFixture(t)
-	f.answerAfter(f.admitClaim(), 0)
-	const beforeLastRound = window + (timing.OrderingRounds+(timing.VoteMargin+tick-1)/tick)*tick
-	for _, duration := range []time.Duration{beforeLastRound, windowEnd - beforeLastRound - tick} {
-		f.isRoundStalled = true
-		f.advanceTime(4 * time.Second)
-		require.True(t, f.IsReportUrgent(), "an idle committee would propose only once a second")
-		f.isRoundStalled = false
-		require.Zero(t, f.advanceTime(duration).WindowWatermark)
-	}
-	require.EqualValues(t, 1, f.advanceTime(tick).WindowWatermark)
-}
-
-func TestNewDAGRestartsTheWindow(t *testing.T) {
-	f := newFixture(t)
-	f.round = 1000
-	f.answerAfter(f.admitClaim(), 0)
-	f.advanceTime(windowEnd - tick)
-	f.round = 0
-	require.Zero(t, f.advanceTime(windowEnd).WindowWatermark)
-	require.EqualValues(t, 1, f.advanceTime(tick).WindowWatermark)
-}
-
-func TestSlowModelLengthensTheWindow(t *testing.T) {
-	f := newFixture(t)
-	f.answerAfter(f.admitClaim(), window+3*time.Second)
-	require.Zero(t, f.advanceTime(windowEnd+6*time.Second-tick-f.now).WindowWatermark)
-	require.EqualValues(t, 1, f.advanceTime(tick).WindowWatermark)
-}
-
-func TestQueueAtTheModelDefersTheWindowButNotTheExpiry(t *testing.T) {
-	f := newFixture(t)
-	f.answerAfter(f.admitClaim(), 0)
-	queued := f.admitClaim()
-	f.answerAfter(f.admitClaim(), tick)
-	f.state.IsModelQueuing = true
-	f.answerAfter(queued, tick)
-	require.EqualValues(t, 1, f.advanceTime(expiry).WindowWatermark, "the first claim preceded the queue")
-	_, expiryWatermark := f.BuildReport(true)
-	require.EqualValues(t, 3, expiryWatermark)
-	f.state.IsModelQueuing = false
-	require.EqualValues(t, 3, f.advanceTime(windowEnd-window).WindowWatermark)
-}
-
-// The later claims arrive at 150 a second, with 60 KiB each.
-func TestLargeLaterClaimsDoNotDeferAWindow(t *testing.T) {
-	f := newFixture(t)
-	f.answerAfter(f.admitClaim(), window)
-	for f.now < windowEnd {
-		for range 15 {
-			f.admitNarrative(strings.Repeat("x", 60<<10))
-		}
-		f.advanceTime(tick)
-	}
-	require.EqualValues(t, 1, f.advanceTime(0).WindowWatermark)
-}
-
-func TestOutlierOfAFastModelDoesNotLengthenTheWindow(t *testing.T) {
-	f := newFixture(t)
-	outlier := f.admitClaim()
-	for range 20 {
-		f.answerAfter(f.admitClaim(), 0)
-	}
-	require.EqualValues(t, 21, f.advanceTime(windowEnd).WindowWatermark)
-	f.answerAfter(outlier, 6*time.Second)
-	f.answerAfter(f.admitClaim(), 0)
-	require.EqualValues(t, 22, f.advanceTime(windowEnd).WindowWatermark)
 }
 
 // reportUnreachablePeer makes the ledger stop counting on the first ballot of replica 3.
@@ -340,7 +246,7 @@ func TestIncarnationSignsOneVoteAndDeclinesASecondBallot(t *testing.T) {
 	}
 	require.Len(t, f.items, 2)
 	second, firstDigest := f.decodeItem(f.items[1]).GetVote(), sha256.Sum256(f.items[0])
-	require.Equal(t, firstDigest[:], second.FirstBallotDigest)
+	require.Equal(t, firstDigest[:], second.Context)
 	require.Equal(t, "revote_declined", second.AbstentionReason)
 
 	f.RequeueVote(second, f.items[1])
@@ -381,7 +287,7 @@ func TestTimersOfVoidAdmissionsDoNotEndLaterWindows(t *testing.T) {
 	require.Zero(t, f.advanceTime(window).WindowWatermark)
 	_, expiryWatermark := f.BuildReport(true)
 	require.Zero(t, expiryWatermark)
-	require.EqualValues(t, 2, f.advanceTime(windowEnd-window).WindowWatermark)
+	require.EqualValues(t, 2, f.advanceTime(window-window).WindowWatermark)
 }
 
 // A slow disk at a needed holder stalls the dispersal again and again.
@@ -392,4 +298,19 @@ func TestInterruptionsDoNotHideADeadPeerWhileAQuorumIsHeard(t *testing.T) {
 		f.advanceTime(time.Second)
 	}
 	require.EqualValues(t, 1<<3, f.advanceTime(0).AbsentMask)
+}
+
+func TestQueueBehindModelLimitsStopsTheExpiryButNotTheWindow(t *testing.T) {
+	f := newFixtureWithRules(t, rules.LatestVersion)
+	f.admitClaim()
+	f.state.IsBehind = true
+	report := f.advanceTime(time.Minute)
+	require.True(t, report.Behind)
+	require.EqualValues(t, 1, report.WindowWatermark)
+	f.state.IsModelUnavailable = true
+	for expected, duration := range []time.Duration{expiry - tick, tick} {
+		f.advanceTime(duration)
+		_, watermark := f.BuildReport(true)
+		require.EqualValues(t, expected, watermark)
+	}
 }

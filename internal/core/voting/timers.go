@@ -15,15 +15,14 @@ type votingClock struct {
 }
 
 // advanceTo moves the clock to the host's time now. It returns the duration for which the process has run
-// meanwhile, which is 0 after a pause, and whether an interruption has just ended.
-func (c *votingClock) advanceTo(now time.Duration, canVote bool) (step time.Duration, wasPaused, hasResumed bool) {
+// meanwhile, which is 0 after a pause.
+func (c *votingClock) advanceTo(now time.Duration, canVote bool) (step time.Duration, wasPaused bool) {
 	step, wasPaused = c.MeasureStep(now)
 	wasRunning := c.isRunning
-	if c.isRunning = canVote && !wasPaused; !wasRunning || !c.isRunning {
-		return step, wasPaused, c.isRunning
+	if c.isRunning = canVote && !wasPaused; wasRunning && c.isRunning {
+		c.elapsed += step
 	}
-	c.elapsed += step
-	return step, false, false
+	return step, wasPaused
 }
 
 // admissionMark says when, on the voting clock, a timer started for the admissions up to a count.
@@ -32,8 +31,6 @@ type admissionMark struct {
 	startTime      time.Duration
 	// window is the longest answer window that the attempts since the previous mark pin.
 	window time.Duration
-	// startRound is set only in the phases of a window.
-	startRound uint64
 	// heldDuration is that of the Participant at the admission, and is set only for the expiry.
 	heldDuration time.Duration
 }
@@ -51,6 +48,13 @@ type watermarkTimer struct {
 func (t *watermarkTimer) addMark(mark admissionMark) {
 	if mark.admissionCount > t.markedCount {
 		t.marks, t.markedCount = append(t.marks, mark), mark.admissionCount
+	}
+}
+
+// postponeMarks stops the running timers for step.
+func (t *watermarkTimer) postponeMarks(step time.Duration) {
+	for index := range t.marks {
+		t.marks[index].startTime += step
 	}
 }
 

@@ -15,6 +15,9 @@ import (
 const (
 	FirstOrdinal  = 1
 	SecondOrdinal = 2
+	// LateOrdinal marks a first ballot that carries the input of the checker. It may repeat a vote with FirstOrdinal
+	// that was ordered too late, and its own ordinal keeps the two from being evidence of equivocation.
+	LateOrdinal = 3
 )
 
 // Ballot is the state of one replica in one tally.

@@ -89,7 +89,7 @@ func (o *partialTally) isViable(candidate Candidate, requiredCount int) bool {
 // canCommitWithoutAgreeingDissent reports whether candidate, the window from lowest, can reach requiredCount supporters
 // and a median that agrees with enough of its rivals to end their contest.
 func (o *partialTally) canCommitWithoutAgreeingDissent(candidate Candidate, lowest *claim.Form, requiredCount int) bool {
-	if o.variant != CurrentVariant || (candidate.Supporters|o.votes.awaited).Count() < requiredCount {
+	if o.variant != WithSupportMargin || (candidate.Supporters|o.votes.awaited).Count() < requiredCount {
 		return false
 	}
 	amounts := make([]int64, 0, cluster.MaxReplicaCount)

@@ -21,24 +21,26 @@ func ComputeSuggestedCents(input Input, outcome claim.Outcome, verdict claim.Ver
 	return &payouts[(len(payouts)-1)/2]
 }
 
-// ExtractBallots returns the member Ballots of decided, whose input is given. It is nil unless decided
-// is an abort that lacks the answer of some replica, and has the two answers that a contest needs.
+// ExtractBallots returns the member Ballots of an abort, whose input is given. It is nil unless the abort has the two
+// answers that a contest needs. Before rules version 5, which can waive dissent, it must also lack some answer.
 func ExtractBallots(input Input, decided *claim.Decision) *claim.Ballots {
 	if decided.Outcome != claim.Abort {
 		return nil
 	}
-	extracted := &claim.Ballots{Caution: uint64(input.SupportMargin)}
-	for replica := range input.Ballots {
-		if ballot := &input.Ballots[replica]; ballot.Standing != Excluded && ballot.GetLastForm().Verdict != claim.NoVerdict {
-			extracted.Answers = append(extracted.Answers, claim.ReplicaAnswer{
-				Replica: replica, First: ballot.Form, Second: ballot.SecondForm, Abstaining: ballot.Standing == Abstaining,
-			})
-		}
-	}
-	if len(extracted.Answers) < 2 || len(extracted.Answers) == len(input.Ballots) {
+	answers := listAnswers(input)
+	if len(answers) < 2 || len(answers) == len(input.Ballots) && input.Variant != WithFinalization {
 		return nil
 	}
-	return extracted
+	return &claim.Ballots{Caution: uint64(input.SupportMargin), Answers: answers}
+}
+
+func listAnswers(input Input) (answers []claim.ReplicaAnswer) {
+	for replica := range input.Ballots {
+		if ballot := &input.Ballots[replica]; ballot.Standing != Excluded && ballot.GetLastForm().Verdict != claim.NoVerdict {
+			answers = append(answers, claim.ReplicaAnswer{Replica: replica, First: ballot.Form, Second: ballot.SecondForm, Abstaining: ballot.Standing == Abstaining})
+		}
+	}
+	return answers
 }
 
 // ConfirmsCommit reports whether the earlier ballots commit the same form as input, once the ballots of

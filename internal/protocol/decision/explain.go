@@ -16,6 +16,9 @@ func (r *Rule) Explain(input Input, result Result, policy *checker.Policy) *clai
 	if result.Outcome == claim.SemanticCommit {
 		return nil
 	}
+	if input.Variant == WithFinalization {
+		return r.newAssessor(input, policy).explainOutcome(result)
+	}
 	var awaited replicaset.Set
 	if input.Variant != WithoutRevotes {
 		awaited, input = newTally(input).awaited, copyWithoutAwaited(input)
@@ -35,7 +38,7 @@ func (r *Rule) Explain(input Input, result Result, policy *checker.Policy) *clai
 		candidate = NewFormCandidate(input.Ballots, votes.getAnswered(), leading, policy)
 		median := input.Ballots[grouping.FindMedian(leading)].GetLastForm()
 		tier = findTier(policy, median.PayoutCents)
-		if input.Variant == CurrentVariant && leading.Count() >= r.threshold {
+		if input.Variant == WithSupportMargin && leading.Count() >= r.threshold {
 			candidate.RemoveAgreeingDissent(median)
 		}
 	}
@@ -44,7 +47,7 @@ func (r *Rule) Explain(input Input, result Result, policy *checker.Policy) *clai
 		explanation.Obstacle = claim.BelowThreshold
 	case r.isContested(&candidate, votes):
 		explanation.Obstacle = claim.RivalAnswer
-		if input.Variant == CurrentVariant {
+		if input.Variant == WithSupportMargin {
 			explanation.LeadingAnswer = input.Ballots[grouping.FindMedian(leading)].Form
 			for replica := range candidate.getDissenters().All() {
 				explanation.Dissents = append(explanation.Dissents, claim.Dissent{Replica: replica, Answer: input.Ballots[replica].Form})

@@ -13,12 +13,12 @@ import (
 // SupportMargin is the number of active supporters that a contested candidate needs beyond t+1.
 type SupportMargin uint64
 
-// Variant selects the behavior of an earlier rules version.
+// Variant selects the behavior of a rules version.
 type Variant uint8
 
 const (
-	// CurrentVariant is the rule since rules version 4.
-	CurrentVariant Variant = iota
+	// WithSupportMargin is rules version 4, in which enough supporters settle a contest.
+	WithSupportMargin Variant = iota
 	// WithoutRevotes is rules version 1. It decided a weaker outcome once its type was certain on first ballots.
 	WithoutRevotes
 	// WithContestedRevotes is rules version 2. It also starts a revote for a contested form that lacks one supporter.
@@ -26,6 +26,8 @@ const (
 	// WithOverdueAnswers is rules version 3. Like the earlier ones, it counts the ballots that were missing
 	// at the expiry as answers when it chooses the abort reason.
 	WithOverdueAnswers
+	// WithFinalization is the rule since rules version 5, in which every contest counts.
+	WithFinalization
 )
 
 // SelectVariant returns the variant of rulesVersion, which is 0 in a record of version 1.
@@ -37,8 +39,10 @@ func SelectVariant(rulesVersion uint32) Variant {
 		return WithContestedRevotes
 	case 3:
 		return WithOverdueAnswers
+	case 4:
+		return WithSupportMargin
 	}
-	return CurrentVariant
+	return WithFinalization
 }
 
 // Input is the state of one tally.
@@ -49,6 +53,7 @@ type Input struct {
 	Expired       bool
 	SupportMargin SupportMargin
 	Variant       Variant
+	Waivers       Waivers
 }
 
 // Result is the outcome of one attempt.
@@ -103,6 +108,9 @@ func (r *Rule) GetThreshold() int { return r.threshold }
 // still be requested. It is always certain once the tally has expired or no ballot is awaited, and it does
 // not allocate unless it is certain.
 func (r *Rule) Evaluate(input Input, policy *checker.Policy, facts *claim.Facts) (result Result, certain bool) {
+	if input.Variant == WithFinalization {
+		return r.newAssessor(input, policy).selectOutcome(facts)
+	}
 	votes := newTally(input)
 	verdict, verdictSupporters := votes.findLeadingVerdict()
 	// maxSupporters is an upper bound on the cast supporters of a commit that awaited ballots could complete.
@@ -112,7 +120,7 @@ func (r *Rule) Evaluate(input Input, policy *checker.Policy, facts *claim.Facts)
 		grouping.Build(input.Ballots, votes.getAnswered(), policy)
 		form, supporters := r.findCommittedForm(input.Ballots, votes, &grouping, policy, facts, false)
 		// An awaited ballot could still move a median.
-		if supporters == 0 && votes.awaited == 0 && input.Variant == CurrentVariant {
+		if supporters == 0 && votes.awaited == 0 && input.Variant == WithSupportMargin {
 			form, supporters = r.findCommittedForm(input.Ballots, votes, &grouping, policy, facts, true)
 		}
 		if supporters != 0 && !r.isVerdictContested(input, votes, verdict) {
@@ -189,7 +197,7 @@ func (r *Rule) getRequiredSupport(policy *checker.Policy, payoutCents int64) int
 // codes or amounts contest no form, so before rules version 4 it never does.
 func (r *Rule) isVerdictContested(input Input, votes tally, verdict claim.Verdict) bool {
 	candidate := NewVerdictCandidate(input.Ballots, votes.getAnswered(), verdict)
-	return input.Variant == CurrentVariant && r.isContested(&candidate, votes)
+	return input.Variant == WithSupportMargin && r.isContested(&candidate, votes)
 }
 
 // isContested reports whether a contest prevents the commit of candidate, or would if every awaited
@@ -206,7 +214,7 @@ func (r *Rule) isContested(candidate *Candidate, votes tally) bool {
 
 func (r *Rule) buildAbort(votes tally, verdictSupporters replicaset.Set, variant Variant) Result {
 	answering := votes.getAnswered() | votes.awaited
-	if variant != CurrentVariant {
+	if variant != WithSupportMargin {
 		answering |= votes.overdue
 	}
 	reason := claim.SplitVerdict

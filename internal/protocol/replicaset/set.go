@@ -4,6 +4,7 @@ package replicaset
 import (
 	"iter"
 	"math/bits"
+	"slices"
 )
 
 // Set is a bit mask of replica indexes. The bitwise operators compute unions and intersections.
@@ -42,3 +43,14 @@ func (s Set) All() iter.Seq[int] {
 		}
 	}
 }
+
+// New returns the set of replicas.
+func New(replicas ...int) (s Set) {
+	for _, replica := range replicas {
+		s.Add(replica)
+	}
+	return s
+}
+
+// ListReplicas returns the replica indexes in ascending order, or nil.
+func (s Set) ListReplicas() []int { return slices.Collect(s.All()) }

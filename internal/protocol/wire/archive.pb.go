@@ -30,6 +30,7 @@ type ArchiveEntry struct {
 	//
 	//	*ArchiveEntry_Block
 	//	*ArchiveEntry_Tally
+	//	*ArchiveEntry_LateVotes
 	Kind isArchiveEntry_Kind `protobuf_oneof:"kind"`
 	// The certified time of the previous entry in Unix milliseconds. A retained entry thus
 	// proves that all entries before it are older than the retention horizon.
@@ -103,6 +104,15 @@ func (x *ArchiveEntry) GetTally() *Tally {
 	return nil
 }
 
+func (x *ArchiveEntry) GetLateVotes() *LateVoteLocations {
+	if x != nil {
+		if x, ok := x.Kind.(*ArchiveEntry_LateVotes); ok {
+			return x.LateVotes
+		}
+	}
+	return nil
+}
+
 func (x *ArchiveEntry) GetPreviousTimeMs() int64 {
 	if x != nil {
 		return x.PreviousTimeMs
@@ -130,9 +140,15 @@ type ArchiveEntry_Tally struct {
 	Tally *Tally `protobuf:"bytes,3,opt,name=tally,proto3,oneof"`
 }
 
+type ArchiveEntry_LateVotes struct {
+	LateVotes *LateVoteLocations `protobuf:"bytes,10,opt,name=late_votes,json=lateVotes,proto3,oneof"`
+}
+
 func (*ArchiveEntry_Block) isArchiveEntry_Kind() {}
 
 func (*ArchiveEntry_Tally) isArchiveEntry_Kind() {}
+
+func (*ArchiveEntry_LateVotes) isArchiveEntry_Kind() {}
 
 // ArchivedBlock is a block without its parents and without the items that had no effect.
 type ArchivedBlock struct {
@@ -335,11 +351,14 @@ var File_quorate_v1_archive_proto protoreflect.FileDescriptor
 const file_quorate_v1_archive_proto_rawDesc = "" +
 	"\n" +
 	"\x18quorate/v1/archive.proto\x12\n" +
-	"quorate.v1\x1a\x16quorate/v1/block.proto\x1a\x17quorate/v1/bounds.proto\x1a\x16quorate/v1/tally.proto\"\x81\x02\n" +
+	"quorate.v1\x1a\x16quorate/v1/block.proto\x1a\x17quorate/v1/bounds.proto\x1a\x1cquorate/v1/open_commit.proto\x1a\x16quorate/v1/tally.proto\"\xc1\x02\n" +
 	"\fArchiveEntry\x12'\n" +
 	"\x0fprevious_digest\x18\x01 \x01(\fR\x0epreviousDigest\x121\n" +
 	"\x05block\x18\x02 \x01(\v2\x19.quorate.v1.ArchivedBlockH\x00R\x05block\x12)\n" +
-	"\x05tally\x18\x03 \x01(\v2\x11.quorate.v1.TallyH\x00R\x05tally\x12(\n" +
+	"\x05tally\x18\x03 \x01(\v2\x11.quorate.v1.TallyH\x00R\x05tally\x12>\n" +
+	"\n" +
+	"late_votes\x18\n" +
+	" \x01(\v2\x1d.quorate.v1.LateVoteLocationsH\x00R\tlateVotes\x12(\n" +
 	"\x10previous_time_ms\x18\x04 \x01(\x03R\x0epreviousTimeMs\x128\n" +
 	"\x18needed_predecessor_count\x18\x05 \x01(\x04R\x16neededPredecessorCountB\x06\n" +
 	"\x04kind\"\xc8\x01\n" +
@@ -372,22 +391,24 @@ func file_quorate_v1_archive_proto_rawDescGZIP() []byte {
 
 var file_quorate_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_quorate_v1_archive_proto_goTypes = []any{
-	(*ArchiveEntry)(nil),    // 0: quorate.v1.ArchiveEntry
-	(*ArchivedBlock)(nil),   // 1: quorate.v1.ArchivedBlock
-	(*ArchiveRequest)(nil),  // 2: quorate.v1.ArchiveRequest
-	(*ArchiveResponse)(nil), // 3: quorate.v1.ArchiveResponse
-	(*Tally)(nil),           // 4: quorate.v1.Tally
-	(*BlockHeader)(nil),     // 5: quorate.v1.BlockHeader
+	(*ArchiveEntry)(nil),      // 0: quorate.v1.ArchiveEntry
+	(*ArchivedBlock)(nil),     // 1: quorate.v1.ArchivedBlock
+	(*ArchiveRequest)(nil),    // 2: quorate.v1.ArchiveRequest
+	(*ArchiveResponse)(nil),   // 3: quorate.v1.ArchiveResponse
+	(*Tally)(nil),             // 4: quorate.v1.Tally
+	(*LateVoteLocations)(nil), // 5: quorate.v1.LateVoteLocations
+	(*BlockHeader)(nil),       // 6: quorate.v1.BlockHeader
 }
 var file_quorate_v1_archive_proto_depIdxs = []int32{
 	1, // 0: quorate.v1.ArchiveEntry.block:type_name -> quorate.v1.ArchivedBlock
 	4, // 1: quorate.v1.ArchiveEntry.tally:type_name -> quorate.v1.Tally
-	5, // 2: quorate.v1.ArchivedBlock.header:type_name -> quorate.v1.BlockHeader
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	5, // 2: quorate.v1.ArchiveEntry.late_votes:type_name -> quorate.v1.LateVoteLocations
+	6, // 3: quorate.v1.ArchivedBlock.header:type_name -> quorate.v1.BlockHeader
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_quorate_v1_archive_proto_init() }
@@ -397,10 +418,12 @@ func file_quorate_v1_archive_proto_init() {
 	}
 	file_quorate_v1_block_proto_init()
 	file_quorate_v1_bounds_proto_init()
+	file_quorate_v1_open_commit_proto_init()
 	file_quorate_v1_tally_proto_init()
 	file_quorate_v1_archive_proto_msgTypes[0].OneofWrappers = []any{
 		(*ArchiveEntry_Block)(nil),
 		(*ArchiveEntry_Tally)(nil),
+		(*ArchiveEntry_LateVotes)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

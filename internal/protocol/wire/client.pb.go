@@ -626,10 +626,10 @@ type ClaimState struct {
 	// Fields 2 to 7 describe the whole history.
 	// Hash chain over the claim digests of the admitted submissions; empty if the history is unknown.
 	HeadDigest []byte `protobuf:"bytes,2,opt,name=head_digest,json=headDigest,proto3" json:"head_digest,omitempty"`
-	// Both counts include the resolutions and the records of late dissent.
+	// Both counts include every record of the history.
 	AdmittedCount uint64 `protobuf:"varint,3,opt,name=admitted_count,json=admittedCount,proto3" json:"admitted_count,omitempty"`
 	DecidedCount  uint64 `protobuf:"varint,4,opt,name=decided_count,json=decidedCount,proto3" json:"decided_count,omitempty"`
-	// The newest decision, the newest commit without a hold and the newest resolution.
+	// The newest decision, the newest commit or finalization without a hold and the newest resolution.
 	LatestRecordIndex           *uint64 `protobuf:"varint,5,opt,name=latest_record_index,json=latestRecordIndex,proto3,oneof" json:"latest_record_index,omitempty"`
 	LatestCommitRecordIndex     *uint64 `protobuf:"varint,6,opt,name=latest_commit_record_index,json=latestCommitRecordIndex,proto3,oneof" json:"latest_commit_record_index,omitempty"`
 	LatestResolutionRecordIndex *uint64 `protobuf:"varint,7,opt,name=latest_resolution_record_index,json=latestResolutionRecordIndex,proto3,oneof" json:"latest_resolution_record_index,omitempty"`
@@ -638,8 +638,11 @@ type ClaimState struct {
 	// The late dissent against the commit of the claim ID, and the newest one of the whole history.
 	LateDissentRecordIndex       *uint64 `protobuf:"varint,9,opt,name=late_dissent_record_index,json=lateDissentRecordIndex,proto3,oneof" json:"late_dissent_record_index,omitempty"`
 	LatestLateDissentRecordIndex *uint64 `protobuf:"varint,10,opt,name=latest_late_dissent_record_index,json=latestLateDissentRecordIndex,proto3,oneof" json:"latest_late_dissent_record_index,omitempty"`
-	unknownFields                protoimpl.UnknownFields
-	sizeCache                    protoimpl.SizeCache
+	// The newest finalization of the commit of the claim ID, and the newest one of the whole history.
+	FinalizationRecordIndex       *uint64 `protobuf:"varint,11,opt,name=finalization_record_index,json=finalizationRecordIndex,proto3,oneof" json:"finalization_record_index,omitempty"`
+	LatestFinalizationRecordIndex *uint64 `protobuf:"varint,12,opt,name=latest_finalization_record_index,json=latestFinalizationRecordIndex,proto3,oneof" json:"latest_finalization_record_index,omitempty"`
+	unknownFields                 protoimpl.UnknownFields
+	sizeCache                     protoimpl.SizeCache
 }
 
 func (x *ClaimState) Reset() {
@@ -738,6 +741,20 @@ func (x *ClaimState) GetLateDissentRecordIndex() uint64 {
 func (x *ClaimState) GetLatestLateDissentRecordIndex() uint64 {
 	if x != nil && x.LatestLateDissentRecordIndex != nil {
 		return *x.LatestLateDissentRecordIndex
+	}
+	return 0
+}
+
+func (x *ClaimState) GetFinalizationRecordIndex() uint64 {
+	if x != nil && x.FinalizationRecordIndex != nil {
+		return *x.FinalizationRecordIndex
+	}
+	return 0
+}
+
+func (x *ClaimState) GetLatestFinalizationRecordIndex() uint64 {
+	if x != nil && x.LatestFinalizationRecordIndex != nil {
+		return *x.LatestFinalizationRecordIndex
 	}
 	return 0
 }
@@ -913,7 +930,8 @@ type QueueRequest struct {
 	LogSize    uint64 `protobuf:"varint,1,opt,name=log_size,json=logSize,proto3" json:"log_size,omitempty"`
 	FirstIndex uint64 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
 	MaxCount   uint32 `protobuf:"varint,3,opt,name=max_count,json=maxCount,proto3" json:"max_count,omitempty"`
-	// Elements of record.ListQueueCauses. An empty list selects all.
+	// Elements of record.ListQueueCauses. An empty list selects all. "awaiting_ballots" selects the
+	// decisions of the waiting commits, which are not part of the queue.
 	Causes []string `protobuf:"bytes,4,rep,name=causes,proto3" json:"causes,omitempty"`
 	// A retention horizon in Unix milliseconds, which requests expired_index.
 	HorizonMs     int64 `protobuf:"varint,5,opt,name=horizon_ms,json=horizonMs,proto3" json:"horizon_ms,omitempty"`
@@ -1621,7 +1639,7 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"\tclaim_ids\x18\x01 \x03(\tB\n" +
 	"\x88\xb5\x18\x80\x04\x90\xb5\x18\x80 R\bclaimIds\"G\n" +
 	"\x0eLookupResponse\x125\n" +
-	"\x06states\x18\x01 \x03(\v2\x16.quorate.v1.ClaimStateB\x05\x90\xb5\x18\x80 R\x06states\"\xff\x05\n" +
+	"\x06states\x18\x01 \x03(\v2\x16.quorate.v1.ClaimStateB\x05\x90\xb5\x18\x80 R\x06states\"\xd1\a\n" +
 	"\n" +
 	"ClaimState\x12:\n" +
 	"\battempts\x18\x01 \x03(\v2\x18.quorate.v1.AttemptStateB\x04\x90\xb5\x18dR\battempts\x12%\n" +
@@ -1635,13 +1653,17 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"\x17resolution_record_index\x18\b \x01(\x04H\x03R\x15resolutionRecordIndex\x88\x01\x01\x12>\n" +
 	"\x19late_dissent_record_index\x18\t \x01(\x04H\x04R\x16lateDissentRecordIndex\x88\x01\x01\x12K\n" +
 	" latest_late_dissent_record_index\x18\n" +
-	" \x01(\x04H\x05R\x1clatestLateDissentRecordIndex\x88\x01\x01B\x16\n" +
+	" \x01(\x04H\x05R\x1clatestLateDissentRecordIndex\x88\x01\x01\x12?\n" +
+	"\x19finalization_record_index\x18\v \x01(\x04H\x06R\x17finalizationRecordIndex\x88\x01\x01\x12L\n" +
+	" latest_finalization_record_index\x18\f \x01(\x04H\aR\x1dlatestFinalizationRecordIndex\x88\x01\x01B\x16\n" +
 	"\x14_latest_record_indexB\x1d\n" +
 	"\x1b_latest_commit_record_indexB!\n" +
 	"\x1f_latest_resolution_record_indexB\x1a\n" +
 	"\x18_resolution_record_indexB\x1c\n" +
 	"\x1a_late_dissent_record_indexB#\n" +
-	"!_latest_late_dissent_record_index\"\x8e\x01\n" +
+	"!_latest_late_dissent_record_indexB\x1c\n" +
+	"\x1a_finalization_record_indexB#\n" +
+	"!_latest_finalization_record_index\"\x8e\x01\n" +
 	"\fAttemptState\x12'\n" +
 	"\fclaim_digest\x18\x01 \x01(\fB\x04\x88\xb5\x18 R\vclaimDigest\x12&\n" +
 	"\frecord_index\x18\x02 \x01(\x04H\x00R\vrecordIndex\x88\x01\x01\x12\x1c\n" +

@@ -313,6 +313,12 @@ func (this *ClaimState) EqualVT(that *ClaimState) bool {
 	if p, q := this.LatestLateDissentRecordIndex, that.LatestLateDissentRecordIndex; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
+	if p, q := this.FinalizationRecordIndex, that.FinalizationRecordIndex; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if p, q := this.LatestFinalizationRecordIndex, that.LatestFinalizationRecordIndex; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1173,6 +1179,16 @@ func (m *ClaimState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LatestFinalizationRecordIndex != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.LatestFinalizationRecordIndex))
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.FinalizationRecordIndex != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.FinalizationRecordIndex))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.LatestLateDissentRecordIndex != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.LatestLateDissentRecordIndex))
@@ -2204,6 +2220,12 @@ func (m *ClaimState) SizeVT() (n int) {
 	}
 	if m.LatestLateDissentRecordIndex != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.LatestLateDissentRecordIndex))
+	}
+	if m.FinalizationRecordIndex != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.FinalizationRecordIndex))
+	}
+	if m.LatestFinalizationRecordIndex != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.LatestFinalizationRecordIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3714,6 +3736,46 @@ func (m *ClaimState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LatestLateDissentRecordIndex = &v
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FinalizationRecordIndex", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FinalizationRecordIndex = &v
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestFinalizationRecordIndex", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LatestFinalizationRecordIndex = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6694,6 +6756,46 @@ func (m *ClaimState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LatestLateDissentRecordIndex = &v
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FinalizationRecordIndex", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FinalizationRecordIndex = &v
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestFinalizationRecordIndex", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LatestFinalizationRecordIndex = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -172,8 +172,17 @@ type LedgerState struct {
 	VoidBatches []*VoidBatches `protobuf:"bytes,41,rep,name=void_batches,json=voidBatches,proto3" json:"void_batches,omitempty"`
 	// In the order of their records.
 	OpenOverturns []*OpenOverturn `protobuf:"bytes,42,rep,name=open_overturns,json=openOverturns,proto3" json:"open_overturns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The replicas whose missing ballots the admin has waived, and those whose contests are waived too.
+	WaivedMask        uint64 `protobuf:"varint,70,opt,name=waived_mask,json=waivedMask,proto3" json:"waived_mask,omitempty"`
+	DissentWaivedMask uint64 `protobuf:"varint,71,opt,name=dissent_waived_mask,json=dissentWaivedMask,proto3" json:"dissent_waived_mask,omitempty"`
+	// The time for which the committee has ordered blocks under rules with finalizations.
+	OrderingMs int64 `protobuf:"varint,72,opt,name=ordering_ms,json=orderingMs,proto3" json:"ordering_ms,omitempty"`
+	// Present while the open commits from this record index on await a review.
+	ReviewCursor *uint64 `protobuf:"varint,73,opt,name=review_cursor,json=reviewCursor,proto3,oneof" json:"review_cursor,omitempty"`
+	// The release deadlines below this key have had their review.
+	DeadlineCursor []byte `protobuf:"bytes,74,opt,name=deadline_cursor,json=deadlineCursor,proto3" json:"deadline_cursor,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LedgerState) Reset() {
@@ -405,6 +414,41 @@ func (x *LedgerState) GetVoidBatches() []*VoidBatches {
 func (x *LedgerState) GetOpenOverturns() []*OpenOverturn {
 	if x != nil {
 		return x.OpenOverturns
+	}
+	return nil
+}
+
+func (x *LedgerState) GetWaivedMask() uint64 {
+	if x != nil {
+		return x.WaivedMask
+	}
+	return 0
+}
+
+func (x *LedgerState) GetDissentWaivedMask() uint64 {
+	if x != nil {
+		return x.DissentWaivedMask
+	}
+	return 0
+}
+
+func (x *LedgerState) GetOrderingMs() int64 {
+	if x != nil {
+		return x.OrderingMs
+	}
+	return 0
+}
+
+func (x *LedgerState) GetReviewCursor() uint64 {
+	if x != nil && x.ReviewCursor != nil {
+		return *x.ReviewCursor
+	}
+	return 0
+}
+
+func (x *LedgerState) GetDeadlineCursor() []byte {
+	if x != nil {
+		return x.DeadlineCursor
 	}
 	return nil
 }
@@ -661,6 +705,8 @@ type ClaimRow struct {
 	DisagreementCount uint32 `protobuf:"varint,9,opt,name=disagreement_count,json=disagreementCount,proto3" json:"disagreement_count,omitempty"`
 	// The late dissent against the commit.
 	LateDissentRecordIndex *uint64 `protobuf:"varint,14,opt,name=late_dissent_record_index,json=lateDissentRecordIndex,proto3,oneof" json:"late_dissent_record_index,omitempty"`
+	// The newest finalization of the commit.
+	FinalizationRecordIndex *uint64 `protobuf:"varint,16,opt,name=finalization_record_index,json=finalizationRecordIndex,proto3,oneof" json:"finalization_record_index,omitempty"`
 	// The remaining fields describe the history, in the row of its original claim ID only.
 	// The number of records, and the newest decision.
 	DecidedCount            uint64  `protobuf:"varint,3,opt,name=decided_count,json=decidedCount,proto3" json:"decided_count,omitempty"`
@@ -676,10 +722,18 @@ type ClaimRow struct {
 	// The record whose claim the policy's rules see as the previous claim of an amendment.
 	PreviousClaimRecordIndex uint64 `protobuf:"varint,12,opt,name=previous_claim_record_index,json=previousClaimRecordIndex,proto3" json:"previous_claim_record_index,omitempty"`
 	// Why the history needs a person; empty if it does not.
-	QueueCause                   string  `protobuf:"bytes,13,opt,name=queue_cause,json=queueCause,proto3" json:"queue_cause,omitempty"`
-	LatestLateDissentRecordIndex *uint64 `protobuf:"varint,15,opt,name=latest_late_dissent_record_index,json=latestLateDissentRecordIndex,proto3,oneof" json:"latest_late_dissent_record_index,omitempty"`
-	unknownFields                protoimpl.UnknownFields
-	sizeCache                    protoimpl.SizeCache
+	QueueCause                    string  `protobuf:"bytes,13,opt,name=queue_cause,json=queueCause,proto3" json:"queue_cause,omitempty"`
+	LatestLateDissentRecordIndex  *uint64 `protobuf:"varint,15,opt,name=latest_late_dissent_record_index,json=latestLateDissentRecordIndex,proto3,oneof" json:"latest_late_dissent_record_index,omitempty"`
+	LatestFinalizationRecordIndex *uint64 `protobuf:"varint,17,opt,name=latest_finalization_record_index,json=latestFinalizationRecordIndex,proto3,oneof" json:"latest_finalization_record_index,omitempty"`
+	// The number of waiting commits, which are the newest commits of the history, and the first of them.
+	WaitingCount            uint64 `protobuf:"varint,18,opt,name=waiting_count,json=waitingCount,proto3" json:"waiting_count,omitempty"`
+	FirstWaitingRecordIndex uint64 `protobuf:"varint,21,opt,name=first_waiting_record_index,json=firstWaitingRecordIndex,proto3" json:"first_waiting_record_index,omitempty"`
+	// The sequence of the first commit since the last resolution that has been open, or 0.
+	FirstOpenSequence uint64 `protobuf:"varint,19,opt,name=first_open_sequence,json=firstOpenSequence,proto3" json:"first_open_sequence,omitempty"`
+	// While that is set, the sequence of the decision to which queue_cause is due, or 0 for an earlier one.
+	QueueSequence uint64 `protobuf:"varint,20,opt,name=queue_sequence,json=queueSequence,proto3" json:"queue_sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClaimRow) Reset() {
@@ -743,6 +797,13 @@ func (x *ClaimRow) GetDisagreementCount() uint32 {
 func (x *ClaimRow) GetLateDissentRecordIndex() uint64 {
 	if x != nil && x.LateDissentRecordIndex != nil {
 		return *x.LateDissentRecordIndex
+	}
+	return 0
+}
+
+func (x *ClaimRow) GetFinalizationRecordIndex() uint64 {
+	if x != nil && x.FinalizationRecordIndex != nil {
+		return *x.FinalizationRecordIndex
 	}
 	return 0
 }
@@ -817,6 +878,41 @@ func (x *ClaimRow) GetLatestLateDissentRecordIndex() uint64 {
 	return 0
 }
 
+func (x *ClaimRow) GetLatestFinalizationRecordIndex() uint64 {
+	if x != nil && x.LatestFinalizationRecordIndex != nil {
+		return *x.LatestFinalizationRecordIndex
+	}
+	return 0
+}
+
+func (x *ClaimRow) GetWaitingCount() uint64 {
+	if x != nil {
+		return x.WaitingCount
+	}
+	return 0
+}
+
+func (x *ClaimRow) GetFirstWaitingRecordIndex() uint64 {
+	if x != nil {
+		return x.FirstWaitingRecordIndex
+	}
+	return 0
+}
+
+func (x *ClaimRow) GetFirstOpenSequence() uint64 {
+	if x != nil {
+		return x.FirstOpenSequence
+	}
+	return 0
+}
+
+func (x *ClaimRow) GetQueueSequence() uint64 {
+	if x != nil {
+		return x.QueueSequence
+	}
+	return 0
+}
+
 type DecidedAttempt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ClaimDigest   []byte                 `protobuf:"bytes,1,opt,name=claim_digest,json=claimDigest,proto3" json:"claim_digest,omitempty"`
@@ -885,8 +981,10 @@ type LedgerManifest struct {
 	QueueLengths []uint64 `protobuf:"varint,7,rep,packed,name=queue_lengths,json=queueLengths,proto3" json:"queue_lengths,omitempty"`
 	// The archive entries below this index are older than the retention horizon, and are deleted.
 	FirstRetainedIndex uint64 `protobuf:"varint,8,opt,name=first_retained_index,json=firstRetainedIndex,proto3" json:"first_retained_index,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Absent before the first snapshot of a release that has open commits.
+	OpenCommitTotals *OpenCommitTotals `protobuf:"bytes,20,opt,name=open_commit_totals,json=openCommitTotals,proto3" json:"open_commit_totals,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LedgerManifest) Reset() {
@@ -975,6 +1073,13 @@ func (x *LedgerManifest) GetFirstRetainedIndex() uint64 {
 	return 0
 }
 
+func (x *LedgerManifest) GetOpenCommitTotals() *OpenCommitTotals {
+	if x != nil {
+		return x.OpenCommitTotals
+	}
+	return nil
+}
+
 type ArchiveGap struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	FirstIndex uint64                 `protobuf:"varint,1,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
@@ -1041,7 +1146,7 @@ var File_quorate_v1_ledger_proto protoreflect.FileDescriptor
 const file_quorate_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"\x17quorate/v1/ledger.proto\x12\n" +
-	"quorate.v1\x1a\x16quorate/v1/block.proto\x1a\x1bquorate/v1/revocation.proto\x1a\x16quorate/v1/tally.proto\"\xb5\x02\n" +
+	"quorate.v1\x1a\x16quorate/v1/block.proto\x1a\x1cquorate/v1/open_commit.proto\x1a\x1bquorate/v1/revocation.proto\x1a\x16quorate/v1/tally.proto\"\xb5\x02\n" +
 	"\x0eLedgerSnapshot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x129\n" +
 	"\bposition\x18\x02 \x01(\v2\x1d.quorate.v1.ConsensusPositionR\bposition\x12-\n" +
@@ -1050,7 +1155,7 @@ const file_quorate_v1_ledger_proto_rawDesc = "" +
 	"\blog_root\x18\x05 \x01(\fR\alogRoot\x12\x1a\n" +
 	"\bpolicies\x18\x06 \x03(\fR\bpolicies\x12 \n" +
 	"\vcalibration\x18\a \x01(\fR\vcalibration\x12+\n" +
-	"\atallies\x18\b \x03(\v2\x11.quorate.v1.TallyR\atallies\"\xf7\t\n" +
+	"\atallies\x18\b \x03(\v2\x11.quorate.v1.TallyR\atallies\"\xce\v\n" +
 	"\vLedgerState\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12'\n" +
 	"\x0fadmission_count\x18\x02 \x01(\x04R\x0eadmissionCount\x12\x14\n" +
@@ -1084,7 +1189,15 @@ const file_quorate_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"line_count\x18( \x01(\x04R\tlineCount\x12:\n" +
 	"\fvoid_batches\x18) \x03(\v2\x17.quorate.v1.VoidBatchesR\vvoidBatches\x12?\n" +
-	"\x0eopen_overturns\x18* \x03(\v2\x18.quorate.v1.OpenOverturnR\ropenOverturns\"\x91\x01\n" +
+	"\x0eopen_overturns\x18* \x03(\v2\x18.quorate.v1.OpenOverturnR\ropenOverturns\x12\x1f\n" +
+	"\vwaived_mask\x18F \x01(\x04R\n" +
+	"waivedMask\x12.\n" +
+	"\x13dissent_waived_mask\x18G \x01(\x04R\x11dissentWaivedMask\x12\x1f\n" +
+	"\vordering_ms\x18H \x01(\x03R\n" +
+	"orderingMs\x12(\n" +
+	"\rreview_cursor\x18I \x01(\x04H\x00R\freviewCursor\x88\x01\x01\x12'\n" +
+	"\x0fdeadline_cursor\x18J \x01(\fR\x0edeadlineCursorB\x10\n" +
+	"\x0e_review_cursor\"\x91\x01\n" +
 	"\fOpenOverturn\x12'\n" +
 	"\x05tally\x18\x01 \x01(\v2\x11.quorate.v1.TallyR\x05tally\x123\n" +
 	"\x16max_submission_time_ms\x18\x02 \x01(\x03R\x13maxSubmissionTimeMs\x12#\n" +
@@ -1102,33 +1215,42 @@ const file_quorate_v1_ledger_proto_rawDesc = "" +
 	"\x10AuthorizedClient\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x02 \x01(\fR\tpublicKey\"\x9f\a\n" +
+	"public_key\x18\x02 \x01(\fR\tpublicKey\"\xaa\n" +
+	"\n" +
 	"\bClaimRow\x126\n" +
 	"\battempts\x18\x01 \x03(\v2\x1a.quorate.v1.DecidedAttemptR\battempts\x12\x1c\n" +
 	"\tcommitted\x18\x02 \x01(\bR\tcommitted\x12;\n" +
 	"\x17resolution_record_index\x18\b \x01(\x04H\x00R\x15resolutionRecordIndex\x88\x01\x01\x12-\n" +
 	"\x12disagreement_count\x18\t \x01(\rR\x11disagreementCount\x12>\n" +
-	"\x19late_dissent_record_index\x18\x0e \x01(\x04H\x01R\x16lateDissentRecordIndex\x88\x01\x01\x12#\n" +
+	"\x19late_dissent_record_index\x18\x0e \x01(\x04H\x01R\x16lateDissentRecordIndex\x88\x01\x01\x12?\n" +
+	"\x19finalization_record_index\x18\x10 \x01(\x04H\x02R\x17finalizationRecordIndex\x88\x01\x01\x12#\n" +
 	"\rdecided_count\x18\x03 \x01(\x04R\fdecidedCount\x12.\n" +
 	"\x13latest_record_index\x18\x04 \x01(\x04R\x11latestRecordIndex\x12@\n" +
-	"\x1alatest_commit_record_index\x18\x05 \x01(\x04H\x02R\x17latestCommitRecordIndex\x88\x01\x01\x12)\n" +
+	"\x1alatest_commit_record_index\x18\x05 \x01(\x04H\x03R\x17latestCommitRecordIndex\x88\x01\x01\x12)\n" +
 	"\x10amendment_digest\x18\x06 \x01(\fR\x0famendmentDigest\x12\x12\n" +
 	"\x04head\x18\a \x01(\fR\x04head\x12H\n" +
 	"\x1elatest_resolution_record_index\x18\n" +
-	" \x01(\x04H\x03R\x1blatestResolutionRecordIndex\x88\x01\x01\x12#\n" +
+	" \x01(\x04H\x04R\x1blatestResolutionRecordIndex\x88\x01\x01\x12#\n" +
 	"\rawarded_cents\x18\v \x01(\x03R\fawardedCents\x12=\n" +
 	"\x1bprevious_claim_record_index\x18\f \x01(\x04R\x18previousClaimRecordIndex\x12\x1f\n" +
 	"\vqueue_cause\x18\r \x01(\tR\n" +
 	"queueCause\x12K\n" +
-	" latest_late_dissent_record_index\x18\x0f \x01(\x04H\x04R\x1clatestLateDissentRecordIndex\x88\x01\x01B\x1a\n" +
+	" latest_late_dissent_record_index\x18\x0f \x01(\x04H\x05R\x1clatestLateDissentRecordIndex\x88\x01\x01\x12L\n" +
+	" latest_finalization_record_index\x18\x11 \x01(\x04H\x06R\x1dlatestFinalizationRecordIndex\x88\x01\x01\x12#\n" +
+	"\rwaiting_count\x18\x12 \x01(\x04R\fwaitingCount\x12;\n" +
+	"\x1afirst_waiting_record_index\x18\x15 \x01(\x04R\x17firstWaitingRecordIndex\x12.\n" +
+	"\x13first_open_sequence\x18\x13 \x01(\x04R\x11firstOpenSequence\x12%\n" +
+	"\x0equeue_sequence\x18\x14 \x01(\x04R\rqueueSequenceB\x1a\n" +
 	"\x18_resolution_record_indexB\x1c\n" +
-	"\x1a_late_dissent_record_indexB\x1d\n" +
+	"\x1a_late_dissent_record_indexB\x1c\n" +
+	"\x1a_finalization_record_indexB\x1d\n" +
 	"\x1b_latest_commit_record_indexB!\n" +
 	"\x1f_latest_resolution_record_indexB#\n" +
-	"!_latest_late_dissent_record_index\"V\n" +
+	"!_latest_late_dissent_record_indexB#\n" +
+	"!_latest_finalization_record_index\"V\n" +
 	"\x0eDecidedAttempt\x12!\n" +
 	"\fclaim_digest\x18\x01 \x01(\fR\vclaimDigest\x12!\n" +
-	"\frecord_index\x18\x02 \x01(\x04R\vrecordIndex\"\xfa\x02\n" +
+	"\frecord_index\x18\x02 \x01(\x04R\vrecordIndex\"\xc6\x03\n" +
 	"\x0eLedgerManifest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12'\n" +
 	"\x0fsnapshot_length\x18\x02 \x01(\x04R\x0esnapshotLength\x122\n" +
@@ -1137,7 +1259,8 @@ const file_quorate_v1_ledger_proto_rawDesc = "" +
 	"\x11imported_log_size\x18\x05 \x01(\x04H\x00R\x0fimportedLogSize\x88\x01\x01\x12*\n" +
 	"\x04gaps\x18\x06 \x03(\v2\x16.quorate.v1.ArchiveGapR\x04gaps\x12#\n" +
 	"\rqueue_lengths\x18\a \x03(\x04R\fqueueLengths\x120\n" +
-	"\x14first_retained_index\x18\b \x01(\x04R\x12firstRetainedIndexB\x14\n" +
+	"\x14first_retained_index\x18\b \x01(\x04R\x12firstRetainedIndex\x12J\n" +
+	"\x12open_commit_totals\x18\x14 \x01(\v2\x1c.quorate.v1.OpenCommitTotalsR\x10openCommitTotalsB\x14\n" +
 	"\x12_imported_log_size\"b\n" +
 	"\n" +
 	"ArchiveGap\x12\x1f\n" +
@@ -1174,6 +1297,7 @@ var file_quorate_v1_ledger_proto_goTypes = []any{
 	(*Tally)(nil),             // 11: quorate.v1.Tally
 	(*ReplicaState)(nil),      // 12: quorate.v1.ReplicaState
 	(*RevokedToken)(nil),      // 13: quorate.v1.RevokedToken
+	(*OpenCommitTotals)(nil),  // 14: quorate.v1.OpenCommitTotals
 }
 var file_quorate_v1_ledger_proto_depIdxs = []int32{
 	10, // 0: quorate.v1.LedgerSnapshot.position:type_name -> quorate.v1.ConsensusPosition
@@ -1189,11 +1313,12 @@ var file_quorate_v1_ledger_proto_depIdxs = []int32{
 	4,  // 10: quorate.v1.VoidBatches.sessions:type_name -> quorate.v1.VoidSession
 	7,  // 11: quorate.v1.ClaimRow.attempts:type_name -> quorate.v1.DecidedAttempt
 	9,  // 12: quorate.v1.LedgerManifest.gaps:type_name -> quorate.v1.ArchiveGap
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	14, // 13: quorate.v1.LedgerManifest.open_commit_totals:type_name -> quorate.v1.OpenCommitTotals
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_quorate_v1_ledger_proto_init() }
@@ -1202,8 +1327,10 @@ func file_quorate_v1_ledger_proto_init() {
 		return
 	}
 	file_quorate_v1_block_proto_init()
+	file_quorate_v1_open_commit_proto_init()
 	file_quorate_v1_revocation_proto_init()
 	file_quorate_v1_tally_proto_init()
+	file_quorate_v1_ledger_proto_msgTypes[1].OneofWrappers = []any{}
 	file_quorate_v1_ledger_proto_msgTypes[6].OneofWrappers = []any{}
 	file_quorate_v1_ledger_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}

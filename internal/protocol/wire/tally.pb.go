@@ -44,9 +44,12 @@ type ReplicaState struct {
 	// Absent under rules version 2.
 	Timeliness *Timeliness `protobuf:"bytes,17,opt,name=timeliness,proto3" json:"timeliness,omitempty"`
 	// Absent until the replica's first report with an admission_limit.
-	Room          *ReplicaRoom `protobuf:"bytes,20,opt,name=room,proto3" json:"room,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Room *ReplicaRoom `protobuf:"bytes,20,opt,name=room,proto3" json:"room,omitempty"`
+	// The replica's contests that a person has resolved, and those of them that the person has upheld.
+	ResolvedContestCount uint64 `protobuf:"varint,30,opt,name=resolved_contest_count,json=resolvedContestCount,proto3" json:"resolved_contest_count,omitempty"`
+	UpheldContestCount   uint64 `protobuf:"varint,31,opt,name=upheld_contest_count,json=upheldContestCount,proto3" json:"upheld_contest_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ReplicaState) Reset() {
@@ -175,6 +178,20 @@ func (x *ReplicaState) GetRoom() *ReplicaRoom {
 		return x.Room
 	}
 	return nil
+}
+
+func (x *ReplicaState) GetResolvedContestCount() uint64 {
+	if x != nil {
+		return x.ResolvedContestCount
+	}
+	return 0
+}
+
+func (x *ReplicaState) GetUpheldContestCount() uint64 {
+	if x != nil {
+		return x.UpheldContestCount
+	}
+	return 0
 }
 
 // Timeliness describes the answer windows that a replica has missed in a row.
@@ -442,6 +459,10 @@ type Tally struct {
 	ClaimBytes uint32 `protobuf:"varint,22,opt,name=claim_bytes,json=claimBytes,proto3" json:"claim_bytes,omitempty"`
 	// The history had open dissent before the record, so calibration does not score the votes.
 	FollowsDissent bool `protobuf:"varint,30,opt,name=follows_dissent,json=followsDissent,proto3" json:"follows_dissent,omitempty"`
+	// The tally had fewer ballots than the threshold at the end of its answer window.
+	IsOverdue bool `protobuf:"varint,31,opt,name=is_overdue,json=isOverdue,proto3" json:"is_overdue,omitempty"`
+	// Its record is an open commit, so further votes are late ballots.
+	IsOpenCommit bool `protobuf:"varint,32,opt,name=is_open_commit,json=isOpenCommit,proto3" json:"is_open_commit,omitempty"`
 	// Present while the claim is in the waiting line. It then has no admission index and no votes.
 	LineEntry *LineEntry `protobuf:"bytes,40,opt,name=line_entry,json=lineEntry,proto3" json:"line_entry,omitempty"`
 	// The claim uses only the capacity that live claims leave.
@@ -609,6 +630,20 @@ func (x *Tally) GetClaimBytes() uint32 {
 func (x *Tally) GetFollowsDissent() bool {
 	if x != nil {
 		return x.FollowsDissent
+	}
+	return false
+}
+
+func (x *Tally) GetIsOverdue() bool {
+	if x != nil {
+		return x.IsOverdue
+	}
+	return false
+}
+
+func (x *Tally) GetIsOpenCommit() bool {
+	if x != nil {
+		return x.IsOpenCommit
 	}
 	return false
 }
@@ -957,8 +992,11 @@ type DecisionInput struct {
 	SecondCastMask uint64                 `protobuf:"varint,7,opt,name=second_cast_mask,json=secondCastMask,proto3" json:"second_cast_mask,omitempty"`
 	// Absent if no pair is correlated.
 	CorrelatedPairs *CorrelatedPairs `protobuf:"bytes,8,opt,name=correlated_pairs,json=correlatedPairs,proto3" json:"correlated_pairs,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The waivers of the admin that applied.
+	WaivedMask        uint64 `protobuf:"varint,9,opt,name=waived_mask,json=waivedMask,proto3" json:"waived_mask,omitempty"`
+	DissentWaivedMask uint64 `protobuf:"varint,10,opt,name=dissent_waived_mask,json=dissentWaivedMask,proto3" json:"dissent_waived_mask,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *DecisionInput) Reset() {
@@ -1045,6 +1083,20 @@ func (x *DecisionInput) GetCorrelatedPairs() *CorrelatedPairs {
 		return x.CorrelatedPairs
 	}
 	return nil
+}
+
+func (x *DecisionInput) GetWaivedMask() uint64 {
+	if x != nil {
+		return x.WaivedMask
+	}
+	return 0
+}
+
+func (x *DecisionInput) GetDissentWaivedMask() uint64 {
+	if x != nil {
+		return x.DissentWaivedMask
+	}
+	return 0
 }
 
 // CorrelatedPairs holds the pairs of replicas whose common dissent is no contest.
@@ -1182,7 +1234,7 @@ var File_quorate_v1_tally_proto protoreflect.FileDescriptor
 const file_quorate_v1_tally_proto_rawDesc = "" +
 	"\n" +
 	"\x16quorate/v1/tally.proto\x12\n" +
-	"quorate.v1\x1a\x15quorate/v1/vote.proto\"\x81\x05\n" +
+	"quorate.v1\x1a\x15quorate/v1/vote.proto\"\xe9\x05\n" +
 	"\fReplicaState\x12!\n" +
 	"\fverifier_key\x18\x01 \x01(\tR\vverifierKey\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1c\n" +
@@ -1200,7 +1252,9 @@ const file_quorate_v1_tally_proto_rawDesc = "" +
 	"\n" +
 	"timeliness\x18\x11 \x01(\v2\x16.quorate.v1.TimelinessR\n" +
 	"timeliness\x12+\n" +
-	"\x04room\x18\x14 \x01(\v2\x17.quorate.v1.ReplicaRoomR\x04roomJ\x04\b\x04\x10\aJ\x04\b\v\x10\f\"\x97\x02\n" +
+	"\x04room\x18\x14 \x01(\v2\x17.quorate.v1.ReplicaRoomR\x04room\x124\n" +
+	"\x16resolved_contest_count\x18\x1e \x01(\x04R\x14resolvedContestCount\x120\n" +
+	"\x14upheld_contest_count\x18\x1f \x01(\x04R\x12upheldContestCountJ\x04\b\x04\x10\aJ\x04\b\v\x10\f\"\x97\x02\n" +
 	"\n" +
 	"Timeliness\x120\n" +
 	"\x14first_missable_index\x18\x01 \x01(\x04R\x12firstMissableIndex\x12\x1f\n" +
@@ -1221,7 +1275,7 @@ const file_quorate_v1_tally_proto_rawDesc = "" +
 	"\n" +
 	"line_index\x18\x01 \x01(\x04R\tlineIndex\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12!\n" +
-	"\fbatch_number\x18\x03 \x01(\x04R\vbatchNumber\"\xfd\x06\n" +
+	"\fbatch_number\x18\x03 \x01(\x04R\vbatchNumber\"\xc2\a\n" +
 	"\x05Tally\x12'\n" +
 	"\x0fadmission_index\x18\x01 \x01(\x04R\x0eadmissionIndex\x12?\n" +
 	"\x0eclaim_location\x18\x02 \x01(\v2\x18.quorate.v1.ItemLocationR\rclaimLocation\x12)\n" +
@@ -1246,7 +1300,10 @@ const file_quorate_v1_tally_proto_rawDesc = "" +
 	"token_name\x18\x15 \x01(\tR\ttokenName\x12\x1f\n" +
 	"\vclaim_bytes\x18\x16 \x01(\rR\n" +
 	"claimBytes\x12'\n" +
-	"\x0ffollows_dissent\x18\x1e \x01(\bR\x0efollowsDissent\x124\n" +
+	"\x0ffollows_dissent\x18\x1e \x01(\bR\x0efollowsDissent\x12\x1d\n" +
+	"\n" +
+	"is_overdue\x18\x1f \x01(\bR\tisOverdue\x12$\n" +
+	"\x0eis_open_commit\x18  \x01(\bR\fisOpenCommit\x124\n" +
 	"\n" +
 	"line_entry\x18( \x01(\v2\x15.quorate.v1.LineEntryR\tlineEntry\x12\x17\n" +
 	"\ais_bulk\x18) \x01(\bR\x06isBulkB\x0f\n" +
@@ -1287,7 +1344,7 @@ const file_quorate_v1_tally_proto_rawDesc = "" +
 	"\x11abstention_reason\x18\v \x01(\tR\x10abstentionReason\x12\x1f\n" +
 	"\vfailed_rule\x18\f \x01(\tR\n" +
 	"failedRule\x12*\n" +
-	"\x11failed_rule_error\x18\r \x01(\tR\x0ffailedRuleError\"\xc3\x02\n" +
+	"\x11failed_rule_error\x18\r \x01(\tR\x0ffailedRuleError\"\x94\x03\n" +
 	"\rDecisionInput\x12\x1b\n" +
 	"\tcast_mask\x18\x01 \x01(\x04R\bcastMask\x12!\n" +
 	"\fawaited_mask\x18\x02 \x01(\x04R\vawaitedMask\x12'\n" +
@@ -1296,7 +1353,11 @@ const file_quorate_v1_tally_proto_rawDesc = "" +
 	"\aexpired\x18\x05 \x01(\bR\aexpired\x12\x18\n" +
 	"\acaution\x18\x06 \x01(\x04R\acaution\x12(\n" +
 	"\x10second_cast_mask\x18\a \x01(\x04R\x0esecondCastMask\x12F\n" +
-	"\x10correlated_pairs\x18\b \x01(\v2\x1b.quorate.v1.CorrelatedPairsR\x0fcorrelatedPairs\"'\n" +
+	"\x10correlated_pairs\x18\b \x01(\v2\x1b.quorate.v1.CorrelatedPairsR\x0fcorrelatedPairs\x12\x1f\n" +
+	"\vwaived_mask\x18\t \x01(\x04R\n" +
+	"waivedMask\x12.\n" +
+	"\x13dissent_waived_mask\x18\n" +
+	" \x01(\x04R\x11dissentWaivedMask\"'\n" +
 	"\x0fCorrelatedPairs\x12\x14\n" +
 	"\x05masks\x18\x01 \x03(\x04R\x05masks\"\xce\x01\n" +
 	"\x0fPendingDecision\x12\x18\n" +

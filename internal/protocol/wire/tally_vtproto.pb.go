@@ -75,6 +75,12 @@ func (this *ReplicaState) EqualVT(that *ReplicaState) bool {
 	if !this.Room.EqualVT(that.Room) {
 		return false
 	}
+	if this.ResolvedContestCount != that.ResolvedContestCount {
+		return false
+	}
+	if this.UpheldContestCount != that.UpheldContestCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -250,6 +256,12 @@ func (this *Tally) EqualVT(that *Tally) bool {
 		return false
 	}
 	if this.FollowsDissent != that.FollowsDissent {
+		return false
+	}
+	if this.IsOverdue != that.IsOverdue {
+		return false
+	}
+	if this.IsOpenCommit != that.IsOpenCommit {
 		return false
 	}
 	if !this.LineEntry.EqualVT(that.LineEntry) {
@@ -430,6 +442,12 @@ func (this *DecisionInput) EqualVT(that *DecisionInput) bool {
 	if !this.CorrelatedPairs.EqualVT(that.CorrelatedPairs) {
 		return false
 	}
+	if this.WaivedMask != that.WaivedMask {
+		return false
+	}
+	if this.DissentWaivedMask != that.DissentWaivedMask {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -540,6 +558,20 @@ func (m *ReplicaState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UpheldContestCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UpheldContestCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.ResolvedContestCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResolvedContestCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.Room != nil {
 		size, err := m.Room.MarshalToSizedBufferVT(dAtA[:i])
@@ -898,6 +930,30 @@ func (m *Tally) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc2
+	}
+	if m.IsOpenCommit {
+		i--
+		if m.IsOpenCommit {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.IsOverdue {
+		i--
+		if m.IsOverdue {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.FollowsDissent {
 		i--
@@ -1340,6 +1396,16 @@ func (m *DecisionInput) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DissentWaivedMask != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DissentWaivedMask))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.WaivedMask != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaivedMask))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.CorrelatedPairs != nil {
 		size, err := m.CorrelatedPairs.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1589,6 +1655,12 @@ func (m *ReplicaState) SizeVT() (n int) {
 		l = m.Room.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ResolvedContestCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ResolvedContestCount))
+	}
+	if m.UpheldContestCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UpheldContestCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1738,6 +1810,12 @@ func (m *Tally) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClaimBytes))
 	}
 	if m.FollowsDissent {
+		n += 3
+	}
+	if m.IsOverdue {
+		n += 3
+	}
+	if m.IsOpenCommit {
 		n += 3
 	}
 	if m.LineEntry != nil {
@@ -1904,6 +1982,12 @@ func (m *DecisionInput) SizeVT() (n int) {
 	if m.CorrelatedPairs != nil {
 		l = m.CorrelatedPairs.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.WaivedMask != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WaivedMask))
+	}
+	if m.DissentWaivedMask != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DissentWaivedMask))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2384,6 +2468,44 @@ func (m *ReplicaState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResolvedContestCount", wireType)
+			}
+			m.ResolvedContestCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResolvedContestCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UpheldContestCount", wireType)
+			}
+			m.UpheldContestCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UpheldContestCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3367,6 +3489,46 @@ func (m *Tally) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.FollowsDissent = bool(v != 0)
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOverdue", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOverdue = bool(v != 0)
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOpenCommit", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOpenCommit = bool(v != 0)
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LineEntry", wireType)
@@ -4456,6 +4618,44 @@ func (m *DecisionInput) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaivedMask", wireType)
+			}
+			m.WaivedMask = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WaivedMask |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DissentWaivedMask", wireType)
+			}
+			m.DissentWaivedMask = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DissentWaivedMask |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5295,6 +5495,44 @@ func (m *ReplicaState) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResolvedContestCount", wireType)
+			}
+			m.ResolvedContestCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResolvedContestCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UpheldContestCount", wireType)
+			}
+			m.UpheldContestCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UpheldContestCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6270,6 +6508,46 @@ func (m *Tally) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.FollowsDissent = bool(v != 0)
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOverdue", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOverdue = bool(v != 0)
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOpenCommit", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOpenCommit = bool(v != 0)
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LineEntry", wireType)
@@ -7397,6 +7675,44 @@ func (m *DecisionInput) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaivedMask", wireType)
+			}
+			m.WaivedMask = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WaivedMask |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DissentWaivedMask", wireType)
+			}
+			m.DissentWaivedMask = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DissentWaivedMask |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -37,10 +37,11 @@ type Vote struct {
 	RationaleDigest []byte `protobuf:"bytes,7,opt,name=rationale_digest,json=rationaleDigest,proto3" json:"rationale_digest,omitempty"`
 	// The author's segment that holds the reply.
 	RationaleSegment uint64 `protobuf:"fixed64,8,opt,name=rationale_segment,json=rationaleSegment,proto3" json:"rationale_segment,omitempty"`
-	// 1 for a first ballot and 2 for a second ballot. Rules version 1 has only first ballots, with 0.
+	// 1 for a first ballot, 2 for a second ballot, and 3 for a first ballot on a tally that has left the
+	// ledger's memory. Rules version 1 has only first ballots, with 0.
 	Ordinal uint32 `protobuf:"varint,9,opt,name=ordinal,proto3" json:"ordinal,omitempty"`
-	// Set on a second ballot only: the SHA-256 of the item of the author's first ballot.
-	FirstBallotDigest []byte `protobuf:"bytes,10,opt,name=first_ballot_digest,json=firstBallotDigest,proto3" json:"first_ballot_digest,omitempty"`
+	// With ordinal 2, the SHA-256 of the item of the author's first ballot. With ordinal 3, a LateVoteContext.
+	Context []byte `protobuf:"bytes,10,opt,name=context,proto3" json:"context,omitempty"`
 	// The rules version that the attempt pins. It is 0 in a vote of rules version 1.
 	RulesVersion uint32 `protobuf:"varint,11,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"`
 	ModelName    string `protobuf:"bytes,12,opt,name=model_name,json=modelName,proto3" json:"model_name,omitempty"`
@@ -147,9 +148,9 @@ func (x *Vote) GetOrdinal() uint32 {
 	return 0
 }
 
-func (x *Vote) GetFirstBallotDigest() []byte {
+func (x *Vote) GetContext() []byte {
 	if x != nil {
-		return x.FirstBallotDigest
+		return x.Context
 	}
 	return nil
 }
@@ -209,6 +210,8 @@ type Report struct {
 	ModelUnavailable bool   `protobuf:"varint,8,opt,name=model_unavailable,json=modelUnavailable,proto3" json:"model_unavailable,omitempty"`
 	// The author's certified log has stopped following the log that it has executed.
 	CertificationStalled bool `protobuf:"varint,9,opt,name=certification_stalled,json=certificationStalled,proto3" json:"certification_stalled,omitempty"`
+	// The author does not expect to vote on a new attempt within its answer window.
+	Behind bool `protobuf:"varint,10,opt,name=behind,proto3" json:"behind,omitempty"`
 	// The author has room for every admission index below this value.
 	AdmissionLimit *uint64 `protobuf:"varint,20,opt,name=admission_limit,json=admissionLimit,proto3,oneof" json:"admission_limit,omitempty"`
 	// The wait timeout has passed for every line index below this value.
@@ -312,6 +315,13 @@ func (x *Report) GetCertificationStalled() bool {
 	return false
 }
 
+func (x *Report) GetBehind() bool {
+	if x != nil {
+		return x.Behind
+	}
+	return false
+}
+
 func (x *Report) GetAdmissionLimit() uint64 {
 	if x != nil && x.AdmissionLimit != nil {
 		return *x.AdmissionLimit
@@ -338,7 +348,7 @@ var File_quorate_v1_vote_proto protoreflect.FileDescriptor
 const file_quorate_v1_vote_proto_rawDesc = "" +
 	"\n" +
 	"\x15quorate/v1/vote.proto\x12\n" +
-	"quorate.v1\x1a\x17quorate/v1/bounds.proto\"\xb3\x04\n" +
+	"quorate.v1\x1a\x17quorate/v1/bounds.proto\"\x9e\x04\n" +
 	"\x04Vote\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\fR\asubject\x12\x18\n" +
 	"\averdict\x18\x02 \x01(\rR\averdict\x12!\n" +
@@ -348,16 +358,16 @@ const file_quorate_v1_vote_proto_rawDesc = "" +
 	"\x11abstention_reason\x18\x06 \x01(\tR\x10abstentionReason\x12)\n" +
 	"\x10rationale_digest\x18\a \x01(\fR\x0frationaleDigest\x12+\n" +
 	"\x11rationale_segment\x18\b \x01(\x06R\x10rationaleSegment\x12\x18\n" +
-	"\aordinal\x18\t \x01(\rR\aordinal\x12.\n" +
-	"\x13first_ballot_digest\x18\n" +
-	" \x01(\fR\x11firstBallotDigest\x12#\n" +
+	"\aordinal\x18\t \x01(\rR\aordinal\x12\x18\n" +
+	"\acontext\x18\n" +
+	" \x01(\fR\acontext\x12#\n" +
 	"\rrules_version\x18\v \x01(\rR\frulesVersion\x12\x1d\n" +
 	"\n" +
 	"model_name\x18\f \x01(\tR\tmodelName\x12#\n" +
 	"\rprompt_digest\x18\r \x01(\fR\fpromptDigest\x12\x1f\n" +
 	"\vfailed_rule\x18\x0e \x01(\tR\n" +
 	"failedRule\x12*\n" +
-	"\x11failed_rule_error\x18\x0f \x01(\tR\x0ffailedRuleError:\x05\xb0\xb5\x18\x80 \"\xb2\x04\n" +
+	"\x11failed_rule_error\x18\x0f \x01(\tR\x0ffailedRuleError:\x06\xb0\xb5\x18\x80\x80\x01\"\xca\x04\n" +
 	"\x06Report\x12)\n" +
 	"\x10window_watermark\x18\x01 \x01(\x04R\x0fwindowWatermark\x12)\n" +
 	"\x10revote_watermark\x18\x02 \x01(\x04R\x0frevoteWatermark\x12)\n" +
@@ -368,7 +378,9 @@ const file_quorate_v1_vote_proto_rawDesc = "" +
 	"\x11max_rules_version\x18\x06 \x01(\rR\x0fmaxRulesVersion\x12)\n" +
 	"\x10software_version\x18\a \x01(\tR\x0fsoftwareVersion\x12+\n" +
 	"\x11model_unavailable\x18\b \x01(\bR\x10modelUnavailable\x123\n" +
-	"\x15certification_stalled\x18\t \x01(\bR\x14certificationStalled\x12,\n" +
+	"\x15certification_stalled\x18\t \x01(\bR\x14certificationStalled\x12\x16\n" +
+	"\x06behind\x18\n" +
+	" \x01(\bR\x06behind\x12,\n" +
 	"\x0fadmission_limit\x18\x14 \x01(\x04H\x00R\x0eadmissionLimit\x88\x01\x01\x12%\n" +
 	"\x0ewait_watermark\x18\x15 \x01(\x04R\rwaitWatermark\x120\n" +
 	"\x14bulk_admission_limit\x18\x16 \x01(\x04R\x12bulkAdmissionLimit:\x05\xb0\xb5\x18\x80 B\x12\n" +

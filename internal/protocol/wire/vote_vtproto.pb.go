@@ -60,7 +60,7 @@ func (this *Vote) EqualVT(that *Vote) bool {
 	if this.Ordinal != that.Ordinal {
 		return false
 	}
-	if string(this.FirstBallotDigest) != string(that.FirstBallotDigest) {
+	if string(this.Context) != string(that.Context) {
 		return false
 	}
 	if this.RulesVersion != that.RulesVersion {
@@ -119,6 +119,9 @@ func (this *Report) EqualVT(that *Report) bool {
 		return false
 	}
 	if this.CertificationStalled != that.CertificationStalled {
+		return false
+	}
+	if this.Behind != that.Behind {
 		return false
 	}
 	if p, q := this.AdmissionLimit, that.AdmissionLimit; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
@@ -203,10 +206,10 @@ func (m *Vote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x58
 	}
-	if len(m.FirstBallotDigest) > 0 {
-		i -= len(m.FirstBallotDigest)
-		copy(dAtA[i:], m.FirstBallotDigest)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FirstBallotDigest)))
+	if len(m.Context) > 0 {
+		i -= len(m.Context)
+		copy(dAtA[i:], m.Context)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Context)))
 		i--
 		dAtA[i] = 0x52
 	}
@@ -322,6 +325,16 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.Behind {
+		i--
+		if m.Behind {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.CertificationStalled {
 		i--
 		if m.CertificationStalled {
@@ -422,7 +435,7 @@ func (m *Vote) SizeVT() (n int) {
 	if m.Ordinal != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Ordinal))
 	}
-	l = len(m.FirstBallotDigest)
+	l = len(m.Context)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -481,6 +494,9 @@ func (m *Report) SizeVT() (n int) {
 		n += 2
 	}
 	if m.CertificationStalled {
+		n += 2
+	}
+	if m.Behind {
 		n += 2
 	}
 	if m.AdmissionLimit != nil {
@@ -758,7 +774,7 @@ func (m *Vote) UnmarshalVT(dAtA []byte) error {
 			}
 		case 10:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FirstBallotDigest", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Context", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -785,9 +801,9 @@ func (m *Vote) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.FirstBallotDigest = append(m.FirstBallotDigest[:0], dAtA[iNdEx:postIndex]...)
-			if m.FirstBallotDigest == nil {
-				m.FirstBallotDigest = []byte{}
+			m.Context = append(m.Context[:0], dAtA[iNdEx:postIndex]...)
+			if m.Context == nil {
+				m.Context = []byte{}
 			}
 			iNdEx = postIndex
 		case 11:
@@ -1176,6 +1192,26 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CertificationStalled = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Behind", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Behind = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AdmissionLimit", wireType)
@@ -1524,7 +1560,7 @@ func (m *Vote) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 10:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FirstBallotDigest", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Context", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -1551,7 +1587,7 @@ func (m *Vote) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.FirstBallotDigest = dAtA[iNdEx:postIndex]
+			m.Context = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		case 11:
 			if wireType != 0 {
@@ -1952,6 +1988,26 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.CertificationStalled = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Behind", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Behind = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AdmissionLimit", wireType)

@@ -162,7 +162,7 @@ func (r *run) sendSecondBallots(open *attempt) error {
 			}
 		}
 		vote := open.buildVote(decision.SecondOrdinal, form)
-		vote.FirstBallotDigest = request.FirstBallotDigest
+		vote.Context = request.FirstBallotDigest
 		// The calls started at the commit that asked for them, which was the previous one.
 		r.driver.addVote(replica, vote, max(0, latency-commitInterval))
 	}

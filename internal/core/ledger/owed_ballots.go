@@ -1,0 +1,77 @@
+package ledger
+
+import (
+	"errors"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/protocol/decision"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+// NeedsLateBallot reports whether the decision at recordIndex is an open commit of subject that lacks the ballot of replica.
+func (l *Ledger) NeedsLateBallot(recordIndex uint64, subject claim.Digest, replica int) (bool, error) {
+	row, err := readOpenCommit(l.openCommits, recordIndex)
+	return hasReplica(row.GetMissingMask(), replica) && claim.Digest(row.Subject) == subject, err
+}
+
+// ListOwedBallots examines up to maxCount open commits from firstIndex on. It returns those that lack the ballot of replica
+// and whose tallies have left memory. nextIndex continues the search, and is nil at its end.
+func (l *Ledger) ListOwedBallots(replica int, firstIndex uint64, maxCount int) (recordIndexes []uint64, nextIndex *uint64, err error) {
+	keys, err := l.listOpenCommits(firstIndex, maxCount+1)
+	if len(keys) > maxCount {
+		keys, nextIndex = keys[:maxCount], new(parseRecordIndex(keys[maxCount]))
+	}
+	for position := 0; position < len(keys) && err == nil; position++ {
+		var row *wire.OpenCommitRow
+		recordIndex := parseRecordIndex(keys[position])
+		if row, err = readOpenCommit(l.openCommits, recordIndex); hasReplica(row.GetMissingMask(), replica) && l.talliesByRecordIndex[recordIndex] == nil {
+			recordIndexes = append(recordIndexes, recordIndex)
+		}
+	}
+	return recordIndexes, nextIndex, err
+}
+
+// ReadLateAttempts returns the attempt of each of the open commits at recordIndexes. An element is nil if the archive
+// lacks the claim, and isAwaitingClaims is then true unless retention has dropped it.
+func (l *Ledger) ReadLateAttempts(recordIndexes []uint64) (attempts []*Attempt, isAwaitingClaims bool, err error) {
+	reader := &claimReader{archive: l.archiveReader}
+	for _, recordIndex := range recordIndexes {
+		attempt, err := l.readLateAttempt(reader, recordIndex)
+		if err != nil && !errors.Is(err, ErrNotArchived) {
+			return nil, false, err
+		}
+		attempts, isAwaitingClaims = append(attempts, attempt), isAwaitingClaims || err != nil && !errors.Is(err, ErrDropped)
+	}
+	return attempts, isAwaitingClaims, nil
+}
+
+func (l *Ledger) readLateAttempt(reader *claimReader, recordIndex uint64) (*Attempt, error) {
+	stored, err := l.readArchivedTally(recordIndex)
+	if err != nil {
+		return nil, err
+	}
+	decided, err := l.readDecision(recordIndex)
+	if err != nil {
+		return nil, err
+	}
+	attempt := &Attempt{
+		Subject: decided.Ballots.Subject, AdmissionIndex: stored.AdmissionIndex, Ordinal: decision.FirstOrdinal, RulesVersion: decided.RulesVersion, IsDecided: true,
+	}
+	if attempt.Claim, err = reader.readClaim(stored, decided.ClaimDigest); err != nil {
+		return nil, err
+	}
+	if attempt.Claim.History, err = decodeHistoryContext(stored); err != nil {
+		return nil, err
+	}
+	if attempt.Facts = new(attempt.Claim.GetFacts()); attempt.Facts.ComputeSubject(decided.PolicyDigest) != attempt.Subject {
+		// The tally is from a commit that an accepted loss has voided.
+		return nil, ErrNotArchived
+	}
+	attempt.Policy, err = l.loadPolicy(decided.PolicyDigest)
+	return attempt, err
+}
+
+// EncodeLateVoteContext returns the context of a vote with decision.LateOrdinal on the decision at recordIndex.
+func EncodeLateVoteContext(recordIndex uint64, facts *claim.Facts) []byte {
+	return wire.Encode(&wire.LateVoteContext{DecisionIndex: recordIndex, Facts: encodeFacts(facts), HistoryContext: encodeHistoryContext(facts.History)})
+}

@@ -1,0 +1,139 @@
+package decision
+
+import (
+	"slices"
+
+	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
+)
+
+// Review is what the ballots of a tally, timely and late, mean for its commit.
+type Review struct {
+	// Form is the committed answer, or the one with which the ballots complete an approving verdict commit.
+	// It has only a verdict unless IsComplete is set.
+	Form       claim.Form
+	IsComplete bool
+	// IsConfirmed is true if the ballots let the commit set a total.
+	IsConfirmed bool
+	// Hold is empty if IsConfirmed is set, and for an approval that lacks only an amount.
+	Hold claim.Hold
+	// Missing includes the ballots that are waived.
+	Missing replicaset.Set
+	// Dissents holds the answers whose contest keeps the commit from being confirmed.
+	Dissents []claim.Dissent
+}
+
+// IsOpen reports whether a late ballot or a waiver may still confirm the commit.
+func (r *Review) IsOpen() bool { return !r.IsConfirmed && (r.Missing != 0 || r.Dissents != nil) }
+
+// ReviewCommit judges decided, a commit of rules version 5 or later, by the ballots of input.
+//
+// A certified form is judged as it is, so a late ballot that only moves the median changes nothing. A denial
+// is judged by its verdict, because timely rivals of its reasons would not have held it either.
+func (r *Rule) ReviewCommit(decided *claim.Decision, input Input, policy *checker.Policy) Review {
+	a := r.newAssessor(input, policy)
+	review := Review{Form: decided.GetForm(), IsComplete: decided.Outcome == claim.SemanticCommit, Missing: a.missing}
+	candidate := a.gradeAnswer(review.Form, !review.IsComplete || decided.Verdict == claim.Deny)
+	if !review.IsComplete && decided.Verdict == claim.Approve && candidate.grade != contested {
+		if completed := a.selectForm(true); completed.grade >= discounted {
+			candidate, review.Form, review.IsComplete = completed, completed.form, true
+		} else if potential := a.selectForm(false); potential.grade == inconclusive {
+			candidate.grade = inconclusive
+		} else {
+			candidate.dissenters |= potential.dissenters
+		}
+	}
+	review.Hold, review.Dissents = a.selectHold(candidate.grade), a.listDissents(candidate.dissenters)
+	review.IsConfirmed = candidate.grade == conclusive && (review.IsComplete || decided.Verdict == claim.Deny)
+	return review
+}
+
+func (a *assessor) selectHold(candidateGrade grade) claim.Hold {
+	switch {
+	case candidateGrade == contested:
+		return claim.LateDissent
+	case candidateGrade == discounted:
+		return claim.DiscountedDissent
+	case candidateGrade == inconclusive && a.Waivers.HasTimedOut:
+		return claim.MissingBallots
+	case candidateGrade == inconclusive:
+		return claim.AwaitingBallots
+	}
+	return ""
+}
+
+// ReviewRetry judges a confirmed commit together with the ballots of the aborted attempts that it repeats. Each abort
+// keeps its answers, and takes the ballots of input for the other replicas. The commit closes their dissent if every such
+// tally confirms it. If one can only tell with the missing ballots, the review is no longer confirmed.
+func (r *Rule) ReviewRetry(review *Review, aborts []*claim.Ballots, input Input, policy *checker.Policy) (closesDissent bool) {
+	lowestGrade, ballots := conclusive, input.Ballots
+	for _, aborted := range aborts {
+		input.Ballots = slices.Clone(ballots)
+		for _, answer := range aborted.Answers {
+			ballot := &input.Ballots[answer.Replica]
+			ballot.Cast, ballot.Form = true, answer.First
+			// A second ballot of rules version 3 erases no dissent.
+			if answer.Second.Verdict != claim.NoVerdict && (answer.First.Verdict == claim.NoVerdict || Agree(&answer.First, &review.Form, policy)) {
+				ballot.Form = answer.Second
+			}
+		}
+		lowestGrade = min(lowestGrade, r.newAssessor(input, policy).gradeAnswer(review.Form, review.Form.Verdict == claim.Deny).grade)
+	}
+	if lowestGrade == inconclusive {
+		review.IsConfirmed, review.Hold = false, r.newAssessor(input, policy).selectHold(inconclusive)
+	}
+	return lowestGrade == conclusive
+}
+
+// CanRetryCloseDissent reports whether a commit of the next attempt can close the dissent of aborted, an abort
+// with Ballots, while the contests of waivedDissenters are waived.
+func (r *Rule) CanRetryCloseDissent(aborted *claim.Decision, waivedDissenters replicaset.Set) bool {
+	// A verdict has no tier, and its rivals need no tolerance.
+	a := r.newAssessor(r.RestoreInput(aborted), &checker.Policy{})
+	a.Waivers.WithDissent, a.outstanding = waivedDissenters, r.getReplicas()&^a.answered
+	return a.gradeLeadingVerdict().grade >= inconclusive
+}
+
+func (r *Rule) getReplicas() (replicas replicaset.Set) {
+	for _, members := range r.families {
+		replicas |= members
+	}
+	return replicas
+}
+
+// ExtractOpenBallots returns the members of Decision.Ballots that follow from the input of an open commit and its review.
+func ExtractOpenBallots(input Input, review Review) *claim.Ballots {
+	extracted := &claim.Ballots{Answers: listAnswers(input), Missing: review.Missing.ListReplicas(), MarkedPairs: input.ListCorrelatedPairs()}
+	for replica := range input.Ballots {
+		if input.Ballots[replica].Standing == Abstaining {
+			extracted.Marked = append(extracted.Marked, replica)
+		}
+	}
+	for _, dissent := range review.Dissents {
+		extracted.Dissenters = append(extracted.Dissenters, dissent.Replica)
+	}
+	return extracted
+}
+
+// RestoreInput is the inverse of ExtractOpenBallots, for a certified decision that has Ballots. The result has no waivers.
+func (r *Rule) RestoreInput(decided *claim.Decision) Input {
+	replicas, ballots := r.getReplicas(), decided.Ballots
+	input := Input{Ballots: make([]Ballot, replicas.Count()), Variant: WithFinalization}
+	for replica := range (replicas &^ replicaset.New(ballots.Missing...)).All() {
+		input.Ballots[replica].Cast = true
+	}
+	for _, answer := range ballots.Answers {
+		input.Ballots[answer.Replica].Form = answer.First
+	}
+	for _, replica := range ballots.Marked {
+		input.Ballots[replica].Standing = Abstaining
+	}
+	for _, waiver := range decided.Waived {
+		if waiver.Cause == claim.WaivedByExclusion {
+			input.Ballots[waiver.Replica].Standing = Excluded
+		}
+	}
+	_ = input.SetCorrelatedPairs(ballots.MarkedPairs) // ListCorrelatedPairs has produced them.
+	return input
+}
