@@ -30,19 +30,33 @@ func shareThroughput(ask askFunction) askFunction {
 	}
 }
 
+func submitBurstsToBatchingEndpoint(t *testing.T, settings string) *claimGroup {
+	s := startSimulation(t, simulationOptions{
+		scenario:  "models: {settings: {" + settings + "}, defaults: {latency: {min: 1ms, median: 1ms, p99: 1ms, max: 1ms}}}",
+		wrapModel: shareThroughput, hasUndeclaredLimit: settings == "",
+	})
+	claims := &claimGroup{}
+	s.submitLoad(claims, 4, 20*time.Second)
+	for range 4 {
+		s.submitBurst(claims, 200)
+		s.submitLoad(claims, 4, 40*time.Second)
+	}
+	s.waitForClaims(claims)
+	return claims
+}
+
 func TestOverloadOfABatchingEndpointReachesNoAdjuster(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	runInVirtualTime(t, func(t *testing.T) {
-		s := startSimulation(t, simulationOptions{scenario: "models: {defaults: {latency: {min: 1ms, median: 1ms, p99: 1ms, max: 1ms}}}", wrapModel: shareThroughput})
-		var earlier, later claimGroup
-		s.submitLoad(&earlier, 4, 20*time.Second)
-		s.waitForClaims(&earlier)
-		require.Zero(t, earlier.weakCount)
-		for range 4 {
-			s.submitBurst(&later, 200)
-			s.submitLoad(&later, 4, 40*time.Second)
-		}
-		s.waitForClaims(&earlier, &later)
-		knownissue.ExpectFailure(t, "bug-burst-on-a-batching-endpoint-aborts.md", func(t testing.TB) { require.Zero(t, later.weakCount) })
+		require.Zero(t, submitBurstsToBatchingEndpoint(t, "max_concurrency: 12").weakCount)
+	})
+}
+
+func TestOverloadOfAnUndeclaredLimitDelaysAndAbortsNoClaim(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	runInVirtualTime(t, func(t *testing.T) {
+		claims := submitBurstsToBatchingEndpoint(t, "")
+		knownissue.ExpectFailure(t, "bug-undeclared-limit-delays-claims.md", func(t testing.TB) { require.Zero(t, claims.weakCount) })
+		knownissue.ExpectFailure(t, "bug-undeclared-limit-delays-claims.md", func(t testing.TB) { require.Less(t, claims.getWait(100), 30*time.Second) })
 	})
 }

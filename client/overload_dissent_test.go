@@ -18,7 +18,6 @@ import (
 	"github.com/lorvane/quorate/internal/node/model"
 	"github.com/lorvane/quorate/internal/sim/scenario"
 	"github.com/lorvane/quorate/internal/sim/simmodel"
-	"github.com/lorvane/quorate/internal/testutil/knownissue"
 	"github.com/lorvane/quorate/internal/testutil/selection"
 )
 
@@ -80,7 +79,7 @@ func (l disputedLoad) runLoad(t *testing.T) (undisputed, disputed *claimGroup) {
 	parsed.Seed = *simulationSeed
 	sampler, index := simmodel.NewSampler(parsed), -1
 	var disputedIDs sync.Map
-	s := startSimulation(t, simulationOptions{scenario: document, replicaCount: 13, wrapModel: func(ask askFunction) askFunction {
+	s := startSimulation(t, simulationOptions{scenario: document, replicaCount: 13, hasUndeclaredLimit: l.settings == "", wrapModel: func(ask askFunction) askFunction {
 		index++
 		return l.newEndpoint(index, &disputedIDs, ask)
 	}})
@@ -119,7 +118,7 @@ func TestOverloadOfSmallEndpointsPaysNoDisputedClaim(t *testing.T) {
 				load.slotCount, load.claimsPerSecond, load.duration = 16, 20, time.Minute
 				_, disputed := load.runLoad(t)
 				require.Greater(t, len(disputed.waits), 30)
-				require.Equal(t, len(disputed.waits), disputed.weakCount)
+				require.Zero(t, disputed.paidCount)
 			})
 		})
 	}
@@ -157,6 +156,6 @@ func TestDissentOfSmallEndpointsBesideLargeOnesPreventsACommit(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	runInVirtualTime(t, func(t *testing.T) {
 		_, disputed := disputedLoad{slotCount: 1000, dissenterSlotCount: 8, claimsPerSecond: peakRate, duration: 40 * time.Second}.runLoad(t)
-		knownissue.ExpectFailure(t, "bug-small-endpoints-lose-dissent.md", func(t testing.TB) { require.Equal(t, len(disputed.waits), disputed.weakCount) })
+		require.Zero(t, disputed.paidCount)
 	})
 }

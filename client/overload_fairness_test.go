@@ -38,7 +38,6 @@ func TestOverloadBySlowClaimsOfOneKeySparesAnotherKey(t *testing.T) {
 			s.submitLoad(&light, 4, 5*time.Second)
 		}
 		s.waitForClaims(&slow, &light)
-		require.Positive(t, slow.refusedCount)
 		require.Zero(t, light.refusedCount+light.weakCount)
 	})
 }
@@ -47,7 +46,7 @@ func TestOverloadByRateLimitedClaimsOfOneKeySparesAnotherKey(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	runInVirtualTime(t, func(t *testing.T) {
 		var rejectedIDs sync.Map
-		s := startSimulation(t, simulationOptions{scenario: "models: {defaults: {" + formatConstantLatency(1) + "}}", wrapModel: func(ask askFunction) askFunction {
+		s := startSimulation(t, simulationOptions{hasUndeclaredLimit: true, scenario: "models: {defaults: {" + formatConstantLatency(1) + "}}", wrapModel: func(ask askFunction) askFunction {
 			return func(ctx context.Context, call model.Call) (model.Reply, error) {
 				if _, isRejected := rejectedIDs.Load(call.Claim.ID); isRejected {
 					time.Sleep(20 * time.Millisecond)

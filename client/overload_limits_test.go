@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/internal/node/model"
-	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
 
 func TestOverloadIsNotAssumedForAColdModelOf18Seconds(t *testing.T) {
@@ -21,13 +20,16 @@ func TestOverloadIsNotAssumedForAColdModelOf18Seconds(t *testing.T) {
 		s.submitLoad(&later, peakRate, 10*time.Second)
 		s.waitForClaims(&onset, &later)
 		require.Zero(t, later.refusedCount+later.weakCount+onset.weakCount)
-		knownissue.ExpectFailure(t, "bug-slow-cold-model-is-refused.md", func(t testing.TB) { require.Zero(t, onset.refusedCount) })
+		require.Zero(t, onset.refusedCount)
 	})
 }
 
 // countWeakAfterSlowdown saturates an endpoint whose latency then rises from 2 s to latencySeconds.
 func countWeakAfterSlowdown(t *testing.T, latencySeconds int) int {
-	s := startSimulation(t, simulationOptions{scenario: "models: {defaults: {slots: 32, " + formatConstantLatency(2) + "}}\nevents: [" + formatSlowdown(latencySeconds) + "]"})
+	s := startSimulation(t, simulationOptions{
+		scenario:           "models: {settings: {max_concurrency: 32}, defaults: {slots: 32, " + formatConstantLatency(2) + "}}\nevents: [" + formatSlowdown(latencySeconds) + "]",
+		hasUndeclaredLimit: latencySeconds > 8,
+	})
 	var claims claimGroup
 	s.submitLoad(&claims, 30, 25*time.Second)
 	s.waitForClaims(&claims)
@@ -39,10 +41,7 @@ func TestOverloadByAThreefoldSlowdownReachesNoAdjuster(t *testing.T) {
 }
 
 func TestOverloadByAnEightfoldSlowdownReachesNoAdjuster(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T) {
-		weakCount := countWeakAfterSlowdown(t, 16)
-		knownissue.ExpectFailure(t, "bug-slowdown-aborts-admitted-claims.md", func(t testing.TB) { require.Zero(t, weakCount) })
-	})
+	runInVirtualTime(t, func(t *testing.T) { require.Zero(t, countWeakAfterSlowdown(t, 16)) })
 }
 
 // The test is not parallel, because it changes the memory limit of the process while the voters start.

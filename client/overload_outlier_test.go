@@ -10,7 +10,6 @@ import (
 
 	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/internal/node/model"
-	"github.com/lorvane/quorate/internal/testutil/knownissue"
 	"github.com/lorvane/quorate/internal/testutil/selection"
 )
 
@@ -39,7 +38,7 @@ func (s *simulation) submitPeriodicLoad(group *claimGroup, duration time.Duratio
 	}
 }
 
-// countRefusalsAfterSlowdown counts the refusals from 30 s after the last reply that the slowdown has delayed.
+// countRefusalsAfterSlowdown counts the refusals during a slowdown and for a minute after it.
 func countRefusalsAfterSlowdown(t *testing.T, usualLatency, slowdownDuration time.Duration, firstOutlierIndex int64) int {
 	const recoveryTimeout = 30 * time.Second
 	s := startSimulation(t, simulationOptions{
@@ -51,9 +50,8 @@ func countRefusalsAfterSlowdown(t *testing.T, usualLatency, slowdownDuration tim
 	s.submitPeriodicLoad(&onset, lastDelayedReplyTime+recoveryTimeout-s.getTime())
 	s.submitPeriodicLoad(&later, 30*time.Second)
 	s.waitForClaims(&onset, &later)
-	require.Positive(t, onset.refusedCount)
 	require.Zero(t, onset.weakCount+later.weakCount)
-	return later.refusedCount
+	return onset.refusedCount + later.refusedCount
 }
 
 func TestOverloadEndsAfterASlowdownDespiteFastOutliers(t *testing.T) {
@@ -70,7 +68,6 @@ func TestOverloadEndsAfterASlowdownDespiteFastOutliers(t *testing.T) {
 func TestOverloadEndsAfterALongSlowdownDespiteALowBaseLatency(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	runInVirtualTime(t, func(t *testing.T) {
-		refusedCount := countRefusalsAfterSlowdown(t, 10*time.Second, 25*time.Second, 0)
-		knownissue.ExpectFailure(t, "bug-low-base-latency-outlasts-a-slowdown.md", func(t testing.TB) { require.Zero(t, refusedCount) })
+		require.Zero(t, countRefusalsAfterSlowdown(t, 10*time.Second, 25*time.Second, 0))
 	})
 }

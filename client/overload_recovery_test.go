@@ -53,7 +53,7 @@ func TestOverloadByABrownoutDuringABurstSparesTheAdmittedClaims(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		var isSlow atomic.Bool
 		modelCount := 0
-		s := startSimulation(t, simulationOptions{wrapModel: func(ask askFunction) askFunction {
+		s := startSimulation(t, simulationOptions{hasUndeclaredLimit: true, wrapModel: func(ask askFunction) askFunction {
 			var callCount atomic.Int64
 			modelCount++
 			isAffected := modelCount%2 == 0

@@ -6,7 +6,6 @@ import (
 	"flag"
 	"fmt"
 	"math"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -94,10 +93,12 @@ func TestOverloadOfASmallEndpointReachesNoAdjuster(t *testing.T) {
 		claimCount     int
 		callsPerSecond float64
 	}{
-		"1 slot":            {simulationOptions{scenario: "models: {defaults: {slots: 1, " + formatConstantLatency(2) + "}}"}, 40, 0.5},
+		"1 slot":            {simulationOptions{scenario: "models: {settings: {max_concurrency: 1}, defaults: {slots: 1, " + formatConstantLatency(2) + "}}"}, 40, 0.5},
 		"64 slots":          {simulationOptions{scenario: "models: {defaults: {slots: 64}}"}, 600, 27},
-		"16 slots, f dead":  {simulationOptions{scenario: "models: {defaults: {slots: 16}}", deadCount: (*simulatedReplicaCount - 1) / 3}, 300, 6.7},
-		"25 calls a second": {simulationOptions{wrapModel: limitCallRate(25)}, 600, 25},
+		"16 slots, f dead":  {simulationOptions{scenario: "models: {settings: {max_concurrency: 16}, defaults: {slots: 16}}", deadCount: (*simulatedReplicaCount - 1) / 3}, 300, 6.7},
+		"25 calls a second": {simulationOptions{scenario: "models: {settings: {requests_per_minute: 1500}}", wrapModel: limitCallRate(25)}, 600, 25},
+		"undeclared slots":  {simulationOptions{scenario: "models: {defaults: {slots: 16}}", hasUndeclaredLimit: true}, 300, 6.7},
+		"undeclared rate":   {simulationOptions{wrapModel: limitCallRate(25), hasUndeclaredLimit: true}, 600, 25},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runInVirtualTime(t, func(t *testing.T) {
@@ -215,41 +216,9 @@ func formatSlowdown(seconds int) (events string) {
 	return events
 }
 
-// finishCanceledCalls returns a server that ignores cancellation.
-func finishCanceledCalls(calls *sync.WaitGroup) func(askFunction) askFunction {
-	return func(ask askFunction) askFunction {
-		return func(ctx context.Context, call model.Call) (model.Reply, error) {
-			replies := make(chan model.Reply, 1)
-			calls.Go(func() { replies <- mustGet(ask(context.WithoutCancel(ctx), call)) })
-			select {
-			case reply := <-replies:
-				return reply, nil
-			case <-ctx.Done():
-				return model.Reply{}, ctx.Err()
-			}
-		}
-	}
-}
-
-func TestOverloadIsNotCausedByHedgesThatAServerFinishes(t *testing.T) {
-	for _, settings := range []string{"max_concurrency: 8, calls_per_ballot: 1.68", "calls_per_ballot: 1.68", "hedging: balanced"} {
-		t.Run(settings, func(t *testing.T) {
-			runInVirtualTime(t, func(t *testing.T) {
-				var calls sync.WaitGroup
-				t.Cleanup(calls.Wait)
-				s := startSimulation(t, simulationOptions{scenario: "models: {defaults: {slots: 8}, settings: {" + settings + "}}", wrapModel: finishCanceledCalls(&calls)})
-				var claims claimGroup
-				s.submitLoad(&claims, 0.75*8/2.37, 80*time.Second)
-				s.waitForClaims(&claims)
-				require.Zero(t, claims.refusedCount+claims.weakCount)
-			})
-		})
-	}
-}
-
 func TestOverloadUnderRulesVersion2IsRefusedBeforeSigning(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
-		s := startSimulation(t, simulationOptions{rulesVersion: 2, scenario: "models: {defaults: {slots: 64}}"})
+		s := startSimulation(t, simulationOptions{rulesVersion: 2, scenario: "models: {settings: {max_concurrency: 64}, defaults: {slots: 64}}"})
 		steady, burst := claimGroup{}, claimGroup{isRetried: true, clientIndexes: []int{0}}
 		s.submitLoad(&steady, peakRate, 15*time.Second)
 		s.submitBurst(&burst, 600)
@@ -261,7 +230,7 @@ func TestOverloadUnderRulesVersion2IsRefusedBeforeSigning(t *testing.T) {
 
 func TestOverloadThatStopsTheVotingClockStillReturnsClaims(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
-		s := startSimulation(t, simulationOptions{scenario: "models: {defaults: {slots: 1, " + formatConstantLatency(2) + "}}"})
+		s := startSimulation(t, simulationOptions{scenario: "models: {settings: {max_concurrency: 1}, defaults: {slots: 1, " + formatConstantLatency(2) + "}}"})
 		s.isDispersalStalled.Store(true)
 		var burst claimGroup
 		s.submitBurst(&burst, 40)

@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"golang.org/x/time/rate"
 
+	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/concurrency/delay"
@@ -60,15 +61,18 @@ type simulationOptions struct {
 	replicaCount int
 	// hasModelErrors keeps the errors of the scenario. Without them, every outcome but a semantic commit is the result of overload.
 	hasModelErrors bool
+	// With hasUndeclaredLimit, the claims that are admitted before the nodes have learned that limit may take over 30 s.
+	hasUndeclaredLimit bool
 }
 
 type askFunction func(context.Context, model.Call) (model.Reply, error)
 
-// simulation runs production clients against the production ledger, and the production participant, voter,
-// evaluator and admission controller of each replica, on the virtual clock. Fixed rounds replace consensus,
+// simulation runs production clients against the production ledger, and the production participant, voter
+// and admission controller of each replica, on the virtual clock. Fixed rounds replace consensus,
 // and a rate limit replaces dispersal. The seed determines the arrivals, the claims and the models.
 type simulation struct {
 	*fixture
+	options   simulationOptions
 	startTime time.Time
 	replicas  []*simulatedReplica
 	clients   [2]*Client
@@ -76,7 +80,6 @@ type simulation struct {
 	callCount atomic.Int64
 	// isDispersalStalled stops the voting clock of every replica.
 	isDispersalStalled atomic.Bool
-	hasModelQuorum     atomic.Bool
 
 	claimCount uint64
 	claims     sync.WaitGroup
@@ -86,7 +89,6 @@ type simulatedReplica struct {
 	*voter.Voter
 	model.Configured
 	ask         askFunction
-	evaluator   *voter.ModelEvaluator
 	participant *voting.Participant
 	// One dispersal at a time holds dispersalSlot, for dispersalNanoseconds.
 	dispersalSlot        chan struct{}
@@ -118,7 +120,7 @@ func (s *simulation) setVoteRate(voteRate rate.Limit) {
 }
 
 func startSimulation(t *testing.T, options simulationOptions) *simulation {
-	s := &simulation{startTime: time.Now(), random: rand.New(rand.NewPCG(*simulationSeed, 0))}
+	s := &simulation{options: options, startTime: time.Now(), random: rand.New(rand.NewPCG(*simulationSeed, 0))}
 	parsed := mustGet(scenario.Parse([]byte(options.scenario)))
 	s.fixture = newConfiguredFixture(t, 1, cmp.Or(options.replicaCount, *simulatedReplicaCount), ledger.Options{}, func(config *cluster.Config) {
 		if options.hasModelErrors {
@@ -180,18 +182,8 @@ func (s *simulation) startReplica(t *testing.T, index int, source model.Model, o
 			return s.getTime()
 		},
 	}, s.ledger)
-	r.evaluator = voter.NewModelEvaluator(voter.EvaluatorConfig{
-		Model: r, Timeout: simulatedExpiry, Logger: slog.New(slog.DiscardHandler), HasModelQuorum: s.hasModelQuorum.Load,
-		GetAdmission: func() *voter.Admission { return r.GetAdmission() },
-		GetProgress: func(attempt *voter.Attempt) voter.Progress {
-			s.mutex.Lock()
-			defer s.mutex.Unlock()
-			return voter.Progress{Progress: s.ledger.GetView().MeasureProgress(attempt.Subject), VoteDelay: r.GetAdmission().VoteDelay}
-		},
-	})
-	t.Cleanup(r.evaluator.Close)
 	r.Voter = voter.New(voter.Config{
-		Evaluator: r.evaluator, Disperser: r, Timeout: simulatedExpiry, GetModelState: r.evaluator.GetState, RequestUpdate: func() {},
+		Model: r, Evaluator: voter.ModelEvaluator{Model: r}, Disperser: r, GetPolicy: checker.GetDefaultPolicy, Seed: uint64(index), Logger: slog.New(slog.DiscardHandler),
 		Deliver: func(vote *wire.Vote) {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
@@ -207,16 +199,15 @@ func (s *simulation) runRounds(ctx context.Context, interval time.Duration) {
 	for delay.Sleep(ctx, interval) {
 		s.mutex.Lock()
 		effects := s.commitDraftsLocked(proposed[0])
-		s.hasModelQuorum.Store(s.ledger.HasModelQuorum())
 		var drafts []block.Draft
 		var requests []voting.Requests
 		for index, r := range s.replicas {
 			requests = append(requests, mustGet(r.participant.ApplyEffects(effects, true)))
-			state := r.evaluator.GetState()
+			admission := r.UpdateAdmission(s.ledger, index)
 			r.participant.AdvanceTimers(s.getTime(), voting.State{CanOrder: true, HostState: voting.HostState{
-				Room:               &r.UpdateAdmission(s.ledger, index).Report,
+				Room:               &admission.Report,
 				IsDispersalStalled: s.isDispersalStalled.Load(),
-				IsModelUnavailable: !state.IsAvailable, IsBehind: state.IsHoldingBallots,
+				IsModelUnavailable: admission.IsModelUnavailable(), IsBehind: admission.IsBehind,
 			}})
 			report, watermark := r.participant.BuildReport(true)
 			drafts, r.items = append(drafts, block.Draft{Author: index, Items: append(r.items, report), Watermark: watermark}), nil
@@ -239,6 +230,8 @@ type claimGroup struct {
 	mutex sync.Mutex
 	// refusedCount counts the claims that were refused at least once, and weakCount those whose outcome is no semantic commit.
 	claimCount, refusedCount, weakCount int
+	// paidCount counts the semantic commits without a hold.
+	paidCount int
 	// waits holds the time from the accepted submission of each claim to its decision.
 	waits            []time.Duration
 	lastDecisionTime time.Duration
@@ -289,10 +282,14 @@ func (s *simulation) decideInGroup(group *claimGroup, submitter *Client, subject
 	}
 	if result.Decision.Outcome != claim.SemanticCommit {
 		group.weakCount++
+	} else if result.Decision.Hold == "" {
+		group.paidCount++
 	}
 	group.lastDecisionTime = s.getTime()
 	group.waits = append(group.waits, group.lastDecisionTime-submitTime)
-	assert.Less(s.t, group.lastDecisionTime-submitTime, 30*time.Second)
+	if !s.options.hasUndeclaredLimit {
+		assert.Less(s.t, group.lastDecisionTime-submitTime, 30*time.Second)
+	}
 }
 
 // submitLoad starts claims at random times, and returns after duration.

@@ -57,7 +57,7 @@ func TestOverloadedMinorityDelaysClaimsOnlyUntilTheExpiry(t *testing.T) {
 
 func TestBurstIsDecidedInTimeWhileFourReplicasWithholdTheirVotes(t *testing.T) {
 	selection.SkipUnlessSelected(t)
-	for name, options := range map[string]simulationOptions{"default": {}, "100 votes a second": {voteRate: 100}, "64 slots": {scenario: "models: {defaults: {slots: 64}}"}} {
+	for name, options := range map[string]simulationOptions{"default": {}, "100 votes a second": {voteRate: 100}, "64 slots": {scenario: "models: {settings: {max_concurrency: 64}, defaults: {slots: 64}}"}} {
 		t.Run(name, func(t *testing.T) {
 			runInVirtualTime(t, func(t *testing.T) {
 				options.replicaCount, options.deadCount, options.areDeadReplicasHeard = 13, 4, true

@@ -23,8 +23,7 @@ models:
   rationale_bytes: 20000 # A node compresses this text 2.8 to 1, like a real model's prose.
   shared_divergence: 0   # The probability that two random families give one divergent answer, in addition to divergence.
 
-  # hedging, calls_per_ballot, stop_at_decision, max_concurrency, initial_admission_limit and max_retries, as in
-  # model.json. The default of max_concurrency is 65536 here.
+  # max_concurrency, requests_per_minute, tokens_per_minute, request_timeout_ms and context_tokens, as in model.json.
   settings: {}
 
   defaults:

@@ -217,7 +217,7 @@ expect_failure view-reads-newer-rows ./internal/core/ledger TestViewAnswersAsOfI
 replace_text internal/node/storage/write_order.go 'f.ordering.syncPredecessor != nil' 'false'
 expect_failure store-ahead-of-block-log ./internal/node/storage TestStoreIsNeverDurableAheadOfItsLog
 
-for signal in '!n.rationales.CanDisperse()' '!modelState.IsAvailable' modelState.IsHoldingBallots modelState.IsQueuing; do
+for signal in '!n.rationales.CanDisperse()' 'admission.IsModelUnavailable()' admission.IsBehind; do
   signal_name=${signal##*.}
   replace_text internal/node/host_state.go "$signal" false
   expect_failure "host-omits-${signal_name%()}" ./internal/node TestEverySignalOfTheHostReachesTheReplica

@@ -6,16 +6,15 @@ import (
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/bench/history"
-	"github.com/lorvane/quorate/internal/node/model"
 	"github.com/lorvane/quorate/internal/protocol/decision"
 	"github.com/lorvane/quorate/internal/sim/liar"
 	"github.com/lorvane/quorate/internal/sim/scenario"
 	"github.com/lorvane/quorate/internal/sim/simmodel"
 )
 
-// countContestedCommits counts nothing if a hedge or a liar can make a first ballot differ from the simulator's draw.
+// countContestedCommits counts nothing if a liar can make a first ballot differ from the simulator's draw.
 func (r *run) countContestedCommits(report *Report, decided []*history.Attempt, sampler *simmodel.Sampler, threshold int) {
-	if r.Scenario.Models.Settings.Hedging != model.HedgingOff || slices.ContainsFunc(r.Scenario.Adversaries, func(adversary scenario.Adversary) bool {
+	if slices.ContainsFunc(r.Scenario.Adversaries, func(adversary scenario.Adversary) bool {
 		return adversary.Behavior == liar.Mute || liar.FindStrategy(adversary.Behavior) != nil
 	}) {
 		return

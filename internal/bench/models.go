@@ -8,7 +8,6 @@ import (
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/bench/history"
-	"github.com/lorvane/quorate/internal/node/model"
 	"github.com/lorvane/quorate/internal/protocol/decision"
 	"github.com/lorvane/quorate/internal/sim/simmodel"
 )
@@ -31,7 +30,7 @@ func (r *run) compareWithModels(report *Report, decided []*history.Attempt) {
 		if attempt.Decision.Outcome == claim.SemanticCommit {
 			isMismatch = !decision.Agree(&committed, &reference, policy)
 			modelLatency := findDecidingLatency(sampler, rule, policy, membership.GetSize(), attempt)
-			if !r.mayDependOnExtraCall(sampler, attempt, modelLatency) {
+			if !r.hasUndrawnSupporter(sampler, attempt) {
 				overheads = append(overheads, attempt.DecidedAt-attempt.ScheduledAt-modelLatency)
 			}
 		}
@@ -43,18 +42,9 @@ func (r *run) compareWithModels(report *Report, decided []*history.Attempt) {
 	report.Overhead = computePercentiles(overheads)
 }
 
-// mayDependOnExtraCall reports whether a hedge or a second ballot may have decided attempt, whose
-// first calls would have taken modelLatency. The draws do not determine the model time then.
-func (r *run) mayDependOnExtraCall(sampler *simmodel.Sampler, attempt *history.Attempt, modelLatency time.Duration) bool {
-	latency, hedging := r.Scenario.Models.Defaults.Latency, r.Scenario.Models.Settings.Hedging
-	// A hedge can start with the first call under a large budget, and otherwise after half of the median latency.
-	hedgeStart := latency.Median / 2
-	if r.Scenario.Models.Settings.GetCallsPerBallot() > 2 {
-		hedgeStart = 0
-	}
-	if hedging != model.HedgingOff && modelLatency > hedgeStart+latency.Min {
-		return true
-	}
+// hasUndrawnSupporter reports whether a supporter's ballot differs from its draw, as that of a liar can. The
+// draws do not determine the model time then.
+func (r *run) hasUndrawnSupporter(sampler *simmodel.Sampler, attempt *history.Attempt) bool {
 	committed := attempt.Decision.GetForm()
 	return slices.ContainsFunc(attempt.Decision.Supporters, func(replica int) bool {
 		return !decision.Agree(new(sampler.DrawAnswer(attempt.Facts, replica, attempt.SentAt).Form), &committed, r.target.policy)

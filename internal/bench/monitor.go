@@ -23,7 +23,7 @@ type monitoredNode struct{ metricsAddress, dataDirectory string }
 // counters holds the cumulative metrics of one node, or their sum.
 type counters struct {
 	cpuSeconds, leaderTimeouts, consensusBytes, rationaleBytes float64
-	modelCalls, modelSeconds, revotes, writtenBytes            float64
+	modelCalls, modelSeconds, writtenBytes                     float64
 }
 
 func (c *counters) addIncrease(from, to counters) {
@@ -33,7 +33,6 @@ func (c *counters) addIncrease(from, to counters) {
 	c.rationaleBytes += to.rationaleBytes - from.rationaleBytes
 	c.modelCalls += to.modelCalls - from.modelCalls
 	c.modelSeconds += to.modelSeconds - from.modelSeconds
-	c.revotes += to.revotes - from.revotes
 	c.writtenBytes += to.writtenBytes - from.writtenBytes
 }
 
@@ -165,7 +164,6 @@ func scrapeMetrics(ctx context.Context, httpClient *http.Client, address string)
 			rationaleBytes: getValue("quorate_sent_bytes_total", "rationale"),
 			modelCalls:     getValue("quorate_model_calls_total", ""),
 			modelSeconds:   getValue("quorate_model_seconds_total", ""),
-			revotes:        getValue("quorate_revotes_total", ""),
 			writtenBytes:   getValue("quorate_disk_written_bytes_total", ""),
 		},
 		Resources{

@@ -68,8 +68,6 @@ type Report struct {
 	DiskWrittenBytesPerClaim *float64 `json:"disk_written_bytes_per_claim"`
 	ModelCallsPerClaim       *float64 `json:"model_calls_per_claim"`
 	ModelSecondsPerClaim     *float64 `json:"model_seconds_per_claim"`
-	// Revotes counts the second ballots for which a node called its model.
-	Revotes *float64 `json:"revotes"`
 	// MaxRSSBytes and Resources describe the largest node, from one sample a second.
 	MaxRSSBytes *float64        `json:"max_rss_bytes"`
 	Resources   *ResourceReport `json:"resources"`
@@ -266,7 +264,6 @@ func (report *Report) addUsage(usage usage, decidedCount int) {
 	report.DiskWrittenBytesPerClaim = divideByClaims(usage.increase.writtenBytes)
 	report.ModelCallsPerClaim = divideByClaims(usage.increase.modelCalls)
 	report.ModelSecondsPerClaim = divideByClaims(usage.increase.modelSeconds)
-	report.Revotes = &usage.increase.revotes
 	report.MaxRSSBytes = new(float64(usage.peak.RSSBytes))
 	report.Resources = &ResourceReport{First: usage.first, Max: usage.peak, Last: usage.last}
 }

@@ -73,8 +73,8 @@ func (report *Report) WriteText(output io.Writer) error {
 	writeRow("leader timeouts", "%s", formatFigure("%.0f", report.LeaderTimeouts, 1))
 	writeRow("CPU per claim", "nodes %s (%s), load generator %s",
 		formatFigure("%.2f ms", report.CPUPerClaim, 1), formatFigure("%.2f cores", report.NodeCores, 1), formatFigure("%.2f ms", report.ClientCPUPerClaim, 1))
-	writeRow("model use", "%s and %s per claim; %s",
-		formatFigure("%.1f calls", report.ModelCallsPerClaim, 1), formatFigure("%.1f s", report.ModelSecondsPerClaim, 1), formatFigure("%.0f second ballots", report.Revotes, 1))
+	writeRow("model use", "%s and %s per claim",
+		formatFigure("%.1f calls", report.ModelCallsPerClaim, 1), formatFigure("%.1f s", report.ModelSecondsPerClaim, 1))
 	writeRow("bytes per claim", "disk %s (%s written), consensus %s, rationale %s",
 		formatFigure("%.1f KB", report.DiskBytesPerClaim, 1e3), formatFigure("%.1f KB", report.DiskWrittenBytesPerClaim, 1e3),
 		formatFigure("%.1f KB", report.ConsensusBytesPerClaim, 1e3), formatFigure("%.1f KB", report.RationaleBytesPerClaim, 1e3))

@@ -7,12 +7,12 @@ import (
 	"github.com/lorvane/quorate/internal/core/replica"
 )
 
-// getHostState returns what the replica's reports and timers need to know about this process.
+// getHostState returns what the replica's reports and timers need to know about this process. It requires the executor's mutex.
 func (n *node) getHostState() replica.HostState {
-	modelState := n.voter.getModelState()
+	admission := n.voter.UpdateAdmission(n.replica.GetLedger(), n.config.Replica)
 	return replica.HostState{
 		WallClock: time.Now(), SoftwareVersion: buildinfo.GetVersion(), IsDispersalStalled: !n.rationales.CanDisperse(),
-		IsModelUnavailable: !modelState.IsAvailable, IsBehind: modelState.IsHoldingBallots,
+		IsModelUnavailable: admission.IsModelUnavailable(), IsBehind: admission.IsBehind, Room: &admission.Report,
 	}
 }
 

@@ -68,8 +68,20 @@ func enqueueClaims(ctx context.Context, submitter *client.Client, first, end int
 	return pendings, err
 }
 
+// gatedModel denies each claim once it is closed.
+type gatedModel chan struct{}
+
+func (gate gatedModel) Ask(ctx context.Context, _ model.Call) (model.Reply, error) {
+	select {
+	case <-gate:
+	case <-ctx.Done():
+	}
+	return model.Reply{Text: []byte(`{"verdict":"deny","reason_codes":["EXCLUDED_PERIL"]}`)}, ctx.Err()
+}
+
 func TestCongestedClusterAdmitsABurstAndKeepsTheExcessWaiting(t *testing.T) {
-	cluster, unblocked := startBlockedCluster(t, nil)
+	gate := make(gatedModel)
+	cluster, unblocked := startBlockedCluster(t, gate)
 	ctx, cancel := context.WithTimeout(t.Context(), overloadTimeout)
 	defer cancel()
 	submitter := cluster.NewClient()
@@ -92,7 +104,12 @@ func TestCongestedClusterAdmitsABurstAndKeepsTheExcessWaiting(t *testing.T) {
 	for _, pending := range pendings {
 		require.NoError(t, pending.WaitAdmitted(), "a burst of 2,000 is never refused")
 	}
-	// No vote is executed, so the nodes have room only for what any machine completes within overloadTimeout.
+	// No vote is executed, so the nodes lose their room.
+	close(gate)
+	loaded := &loadedCluster{Cluster: cluster, t: t}
+	for index := range cluster.Nodes {
+		require.Eventually(t, func() bool { return loaded.readMetric(index, "quorate_vote_delay_seconds") > 4 }, overloadTimeout, 100*time.Millisecond)
+	}
 	more, err := enqueueClaims(ctx, submitter, burstSize, burstSize+partSize)
 	require.NoError(t, err)
 	pendings = append(pendings, more...)
@@ -219,7 +236,8 @@ func TestClaimsThatWouldQueueForTheModelWaitAndAreUnknownToReads(t *testing.T) {
 
 	pendings, err := enqueueClaims(ctx, submitter, 0, 100)
 	require.NoError(t, err)
-	admittedCount := model.NewCallSettings(maxConcurrency).InitialAdmissionLimit
+	// Each slot has one call, and a queue of at most two.
+	const admittedCount = 3 * maxConcurrency
 	waitForWaitingClaims(t, cluster, 100-admittedCount)
 	last, err := enqueueClaims(ctx, submitter, 100, 101)
 	require.NoError(t, err)

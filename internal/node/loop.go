@@ -90,7 +90,6 @@ func (n *node) advanceExecutor() (replica.Output, *view, error) {
 	}
 	hostState := n.getHostState()
 	hostState.WallClock = n.clock.filterReading(hostState.WallClock, n.getTime(), n.replica.GetLedger().GetTime())
-	hostState.Room = &n.voter.UpdateAdmission(n.replica.GetLedger(), n.config.Replica).Report
 	n.replica.SetHostState(hostState)
 	output, err := n.executor.stage.Advance(n.getTime())
 	return output, n.captureView(n.view.Load()), err

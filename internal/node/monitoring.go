@@ -71,7 +71,7 @@ func newMetrics(n *node) *metrics {
 	addGauge("quorate_certified_log_size", "Records under a certified checkpoint.", func(v *view) float64 { return float64(v.certifiedSize) })
 	addGauge("quorate_undecided_attempts", "Admitted attempts without a decision.", func(v *view) float64 { return float64(v.undecidedCount) })
 	addGauge("quorate_load", "Replies that await dispersal, as a fraction of their memory bound.", func(*view) float64 { return n.voter.GetAdmission().MemoryLoad })
-	addGauge("quorate_headroom", "Further attempts for which the node reports room.", func(*view) float64 { return float64(n.voter.GetAdmission().Room) })
+	addGauge("quorate_headroom", "Further attempts for which the node reports room.", func(*view) float64 { return float64(n.voter.GetAdmission().Report.AttemptCount) })
 	addGauge("quorate_waiting_claims", "Ordered claims for which no quorum has room yet.", func(*view) float64 { return float64(n.voter.GetAdmission().WaitingCount) })
 	addGauge("quorate_vote_delay_seconds", "Time from a model's reply to the execution of its vote.",
 		func(*view) float64 { return n.voter.GetAdmission().VoteDelay.Seconds() })

@@ -100,7 +100,7 @@ type node struct {
 	relay      *transport.Relay
 	sender     transport.Sender
 	rationales *rationale.Service
-	voter      *modelVoter
+	voter      *voter.Voter
 	sessions   sessions
 }
 

@@ -19,7 +19,7 @@ func (n *node) describeUnreadiness() string {
 	if n.witness.isUnwritable.Load() {
 		return strings.TrimPrefix(problem+"; cannot save witness.json: make the node's directory writable", "; ")
 	}
-	if problem == "" && !n.voter.getModelState().IsAvailable {
+	if problem == "" && n.voter.GetAdmission().IsModelUnavailable() {
 		return "model endpoint is unavailable"
 	}
 	return problem

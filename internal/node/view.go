@@ -27,7 +27,6 @@ type view struct {
 	isInColdStartWait bool
 	logProblem        error
 	generation        uint32
-	hasModelQuorum    bool
 	hasArchiveGap     bool
 	archiveSize       uint64
 	membership        *cluster.Membership
@@ -65,7 +64,6 @@ func (n *node) captureView(previous *view) *view {
 		isInColdStartWait: n.replica.IsInColdStartWait(),
 		logProblem:        n.replica.GetLogProblem(),
 		generation:        n.replica.GetCertified().Generation,
-		hasModelQuorum:    state.HasModelQuorum(),
 		hasArchiveGap:     state.NextArchiveRequest() != nil,
 		archiveSize:       state.GetArchiveSize(),
 		membership:        n.replica.GetMembership(),

@@ -122,7 +122,7 @@ func (s *clientService) Watch(request *wire.WatchRequest, stream grpc.ServerStre
 		current := s.node.view.Load()
 		notification := &wire.Notification{
 			Receipts: receipts, CertifiedLogSize: current.certifiedSize, Epoch: current.membership.Epoch,
-			Headroom: new(s.node.voter.GetAdmission().GetHeadroom(clientKey)), ModelUnavailable: !s.node.voter.getModelState().IsAvailable,
+			Headroom: new(s.node.voter.GetAdmission().GetHeadroom(clientKey)), ModelUnavailable: s.node.voter.GetAdmission().IsModelUnavailable(),
 			ExcludedReplicas: uint64(current.rationaleState.Excluded), OrderingStalled: time.Since(current.roundTime) >= orderingStallTimeout,
 		}
 		shards := s.node.rationales.GetHealth()

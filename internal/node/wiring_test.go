@@ -98,7 +98,7 @@ func (r *observedReplica) waitForSignal(t *testing.T, name string) {
 	}, time.Minute, 5*time.Millisecond, "signal %q has not arrived", name)
 }
 
-// The endpoint of node 0 has one slot and then fails. Its next reply finds no quorum of holders.
+// The endpoint of node 0 has a small quota and then fails. Its next reply finds no quorum of holders.
 func TestEverySignalOfTheHostReachesTheReplica(t *testing.T) {
 	t.Parallel()
 	var isFailing atomic.Bool
@@ -111,7 +111,7 @@ func TestEverySignalOfTheHostReachesTheReplica(t *testing.T) {
 	}))
 	t.Cleanup(server.Close)
 	path := filepath.Join(t.TempDir(), "model.json")
-	require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, `{"version":1,"base_url":%q,"model":"m","prompt_version":"v1","max_concurrency":1}`, server.URL), 0o600))
+	require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, `{"version":1,"base_url":%q,"model":"m","prompt_version":"v1","requests_per_minute":60}`, server.URL), 0o600))
 	observed := &observedReplica{}
 	c := testcluster.Start(t, testcluster.Options{Expiry: overloadTimeout, ConfigureNode: func(nodeIndex int, options *node.Options) {
 		if nodeIndex == 0 {
@@ -126,11 +126,11 @@ func TestEverySignalOfTheHostReachesTheReplica(t *testing.T) {
 	for index := range 16 {
 		go submitClaim(index)
 	}
-	observed.waitForSignal(t, "IsModelQueuing")
+	observed.waitForSignal(t, "IsBehind")
 	c.StopNode(3)
 	isFailing.Store(true)
 	go submitClaim(16)
-	observed.waitForSignal(t, "IsBehind")
+	observed.waitForSignal(t, "IsModelUnavailable")
 	c.StopNode(2)
 	isFailing.Store(false)
 	for field := range reflect.TypeFor[replica.HostState]().Fields() {

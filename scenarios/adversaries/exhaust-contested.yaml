@@ -6,7 +6,6 @@ seed: 117
 duration: 60s
 models:
   trace: exhaust-contested.jsonl
-  settings: {hedging: off} # A hedge would replace a slow dissent with another answer.
   defaults: {amount_jitter: 0}
 adversaries:
   - {replicas: [3, 6, 9, 12], behavior: exhaust}

@@ -3,19 +3,24 @@ package evaluation
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"io"
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/voting"
 	"github.com/lorvane/quorate/internal/node/model"
+	"github.com/lorvane/quorate/internal/node/rationale"
 	"github.com/lorvane/quorate/internal/node/voter"
 	"github.com/lorvane/quorate/internal/protocol/decision"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/verify"
 )
 
@@ -129,38 +134,49 @@ func (r *ModelReport) scoreFamilies(scored *scoredClaim, audit *verify.AuditBund
 	}
 }
 
-// candidateTrial asks the candidate as a node would, but without hedges. It is the model that its
-// evaluator calls, so that it can count the tokens.
+// reasonTimeout counts the claims on which a node would still be calling the candidate after ModelOptions.Timeout.
+const reasonTimeout = "model_timeout"
+
+// candidateTrial asks the candidate as a node would. It is the model that its voter calls, so that it can count the tokens.
 type candidateTrial struct {
-	candidate model.Model
-	evaluator *voter.ModelEvaluator
-	calls     errgroup.Group
+	options ModelOptions
+	voter   *voter.Voter
+	calls   errgroup.Group
+	// votes maps each subject to the channel for its vote.
+	votes      sync.Map
+	askedCount uint64
 
 	mutex       sync.Mutex
 	report      CandidateReport
 	latenciesMs []int64
+	policy      atomic.Pointer[checker.Policy]
 }
 
 func startTrial(options ModelOptions) *candidateTrial {
-	trial := &candidateTrial{candidate: options.Candidate, report: CandidateReport{Abstentions: map[string]int{}}}
+	trial := &candidateTrial{options: options, report: CandidateReport{Abstentions: map[string]int{}}}
 	trial.calls.SetLimit(options.Concurrency)
-	trial.evaluator = voter.NewModelEvaluator(voter.EvaluatorConfig{Model: trial, Timeout: options.Timeout, Logger: slog.Default()})
+	trial.voter = voter.New(voter.Config{
+		Model: trial, Evaluator: voter.ModelEvaluator{Model: trial}, Disperser: trial, GetPolicy: trial.policy.Load, Logger: slog.Default(),
+		Deliver: func(vote *wire.Vote) {
+			if votes, found := trial.votes.Load(claim.Digest(vote.Subject)); found {
+				votes.(chan *wire.Vote) <- vote
+			}
+		},
+	})
 	return trial
 }
 
 // GetCallSettings implements model.Configured.
 func (t *candidateTrial) GetCallSettings() model.CallSettings {
-	settings := model.NewCallSettings(model.HighestMaxConcurrency)
-	if configured, isConfigured := t.candidate.(model.Configured); isConfigured {
-		settings = configured.GetCallSettings()
+	if configured, isConfigured := t.options.Candidate.(model.Configured); isConfigured {
+		return configured.GetCallSettings()
 	}
-	settings.Hedging = model.HedgingOff
-	return settings
+	return model.CallSettings{}
 }
 
 // Ask implements model.Model.
 func (t *candidateTrial) Ask(ctx context.Context, call model.Call) (model.Reply, error) {
-	reply, err := t.candidate.Ask(ctx, call)
+	reply, err := t.options.Candidate.Ask(ctx, call)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.report.CallCount++
@@ -169,19 +185,43 @@ func (t *candidateTrial) Ask(ctx context.Context, call model.Call) (model.Reply,
 	return reply, err
 }
 
+// Disperse implements voter.Disperser. An evaluation keeps no rationale.
+func (t *candidateTrial) Disperse(context.Context, []byte) (rationale.Locator, error) {
+	return rationale.Locator{}, nil
+}
+
+func (t *candidateTrial) requestVote(ctx context.Context, attempt *voter.Attempt) *wire.Vote {
+	ctx, cancel := context.WithTimeout(ctx, t.options.Timeout)
+	defer cancel()
+	votes := make(chan *wire.Vote, 1)
+	t.votes.Store(attempt.Subject, votes)
+	defer t.votes.Delete(attempt.Subject)
+	t.voter.ApplyRequests(voting.Requests{Attempts: []*voter.Attempt{attempt}})
+	select {
+	case vote := <-votes:
+		return vote
+	case <-ctx.Done():
+		t.voter.ApplyRequests(voting.Requests{Closed: []claim.Digest{attempt.Subject}})
+		return &wire.Vote{AbstentionReason: reasonTimeout}
+	}
+}
+
 // askCandidate starts the calls for one claim, once fewer than the concurrency limit are in flight.
 func (t *candidateTrial) askCandidate(ctx context.Context, scored *scoredClaim, subject *claim.Claim) {
+	t.askedCount++
+	attempt := &voter.Attempt{AdmissionIndex: t.askedCount, Claim: subject, Policy: scored.policy}
+	binary.BigEndian.PutUint64(attempt.Subject[:], t.askedCount)
 	t.calls.Go(func() error {
 		start := time.Now()
-		answer := t.evaluator.EvaluateAttempt(ctx, &voter.Attempt{Ordinal: decision.FirstOrdinal, Claim: subject, Policy: scored.policy})
+		vote := t.requestVote(ctx, attempt)
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		t.latenciesMs = append(t.latenciesMs, time.Since(start).Milliseconds())
-		if answer.AbstentionReason != "" {
-			t.report.Abstentions[answer.AbstentionReason]++
+		if vote.AbstentionReason != "" {
+			t.report.Abstentions[vote.AbstentionReason]++
 			return nil
 		}
-		wrongAnswer := t.report.addAnswers(scored, []claim.Form{answer.Form})
+		wrongAnswer := t.report.addAnswers(scored, []claim.Form{decision.ParseForm(vote)})
 		for family := range scored.sharedErrors {
 			t.report.addOverlap(scored, wrongAnswer, family)
 		}
@@ -192,7 +232,7 @@ func (t *candidateTrial) askCandidate(ctx context.Context, scored *scoredClaim, 
 // finishCalls waits for all calls and completes the report.
 func (t *candidateTrial) finishCalls() {
 	_ = t.calls.Wait() // A failed call is an abstention, so no task returns an error.
-	t.evaluator.Close()
+	t.voter.Close()
 	slices.Sort(t.latenciesMs)
 	if count := len(t.latenciesMs); count > 0 {
 		t.report.AskedCount, t.report.MedianLatencyMs, t.report.TailLatencyMs = count, t.latenciesMs[count/2], t.latenciesMs[count*99/100]

@@ -79,7 +79,7 @@ func (e scriptedEvaluator) EvaluateAttempt(ctx context.Context, attempt *voter.A
 	case strings.HasSuffix(subject.ID, "LOWER"):
 		evaluation.Form.PayoutCents = 250_000
 	case strings.Contains(subject.ID, "BULK"):
-		evaluation = voter.Evaluation{AbstentionReason: voter.ReasonModelTimeout, PromptVersion: markup}
+		evaluation = voter.Evaluation{AbstentionReason: "model_timeout", PromptVersion: markup}
 	case subject.ID == "REVOTE" && replica >= 8:
 		evaluation.Form.PayoutCents -= 30_000 * int64(replica)
 	case subject.ID == "MILLION":

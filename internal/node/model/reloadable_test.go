@@ -251,8 +251,7 @@ func TestInvalidSettingsNameTheKeyAndNoSecret(t *testing.T) {
 		`"model":""`:                                         "model is required",
 		`"temperature":3`:                                    "temperature",
 		`"prompt_version":""`:                                "prompt_version",
-		`"max_concurrency":0`:                                "max_concurrency",
-		`"hedging":"yes"`:                                    "hedging",
+		`"max_concurrency":-1`:                               "max_concurrency",
 		`"response_format":"json"`:                           "response_format",
 		`"context_tokens":8`:                                 "context_tokens",
 		`"api_key_header":"api-key"`:                         "api_key_header",
@@ -260,7 +259,6 @@ func TestInvalidSettingsNameTheKeyAndNoSecret(t *testing.T) {
 		`"headers":{"X":"\n` + secretKey + `"}`:              "headers",
 		`"headers":{"authorization":"` + secretKey + `"}`:    "api_key_file",
 		`"headers":{"Host":"a/b"}`:                           "headers",
-		`"max_retries":null`:                                 "max_retries",
 		`"prompt_file":"absent"`:                             "prompt_file",
 		`"api_key":"` + secretKey + `"`:                      "api_key",
 		`"api_key_env":"` + secretKey + `"`:                  "api_key_env",
@@ -275,4 +273,11 @@ func TestInvalidSettingsNameTheKeyAndNoSecret(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 		require.NotContains(t, err.Error(), secretKey)
 	}
+}
+
+func TestSettingsOfEarlierReleasesLoadWithoutEffect(t *testing.T) {
+	settings, err := ParseSettings([]byte(`{"version": 1, "base_url": "https://models.example/v1", "model": "m", "prompt_version": "v1",
+		"hedging": "fast", "calls_per_ballot": 1.68, "stop_at_decision": true, "max_retries": 0, "initial_admission_limit": 500, "max_concurrency": 8}`))
+	require.NoError(t, err)
+	require.Equal(t, CallSettings{MaxConcurrency: 8}, settings.CallSettings)
 }

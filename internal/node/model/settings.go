@@ -105,11 +105,23 @@ type configuration struct {
 
 // ParseSettings decodes and validates the content of model.json. It reads no file.
 func ParseSettings(data []byte) (Settings, error) {
-	settings := Settings{ResponseFormat: formatStrictSchema, SystemRole: SystemRoles[0], CallSettings: NewCallSettings(defaultMaxConcurrency)}
-	if err := json.Unmarshal(textdecoding.DecodeBytes(data), &settings, json.RejectUnknownMembers(true)); err != nil {
-		return settings, err
+	file := struct {
+		Settings
+		retiredSettings
+	}{Settings: Settings{ResponseFormat: formatStrictSchema, SystemRole: SystemRoles[0]}}
+	if err := json.Unmarshal(textdecoding.DecodeBytes(data), &file, json.RejectUnknownMembers(true)); err != nil {
+		return file.Settings, err
 	}
-	return settings, settings.validateFields()
+	return file.Settings, file.validateFields()
+}
+
+// retiredSettings has the keys of earlier releases. They have no effect, and must not stop an upgraded node.
+type retiredSettings struct {
+	Hedging               string  `json:"hedging"`
+	CallsPerBallot        float64 `json:"calls_per_ballot"`
+	StopAtDecision        bool    `json:"stop_at_decision"`
+	MaxRetries            int     `json:"max_retries"`
+	InitialAdmissionLimit int     `json:"initial_admission_limit"`
 }
 
 func loadConfiguration(path string) (*configuration, error) {

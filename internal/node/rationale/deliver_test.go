@@ -38,7 +38,7 @@ func TestDueReplyWaitsForNoEarlierBatch(t *testing.T) {
 				time.Sleep(30 * time.Millisecond)
 				group.Go(func() {
 					start := time.Now()
-					_, err := committee.replicas[0].Disperse(WithDueTime(t.Context(), start), generateText(100+index, 1000))
+					_, err := committee.replicas[0].Disperse(t.Context(), generateText(100+index, 1000))
 					assert.NoError(t, err)
 					// A batch waits for at most two fsyncs, each of which follows an equal pause.
 					assert.LessOrEqual(t, time.Since(start), timing.SealInterval+2*(linkDelay+syncInterval)+4*duration)
@@ -46,27 +46,5 @@ func TestDueReplyWaitsForNoEarlierBatch(t *testing.T) {
 			}
 			group.Wait()
 		}
-	})
-}
-
-// Other replies have used up sealBurst, and two holders have stopped.
-func TestReplyWithinItsWindowIsSealedByItsDueTime(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		committee := startTestCommittee(t, 7)
-		committee.disperseTexts(2, 0)
-		author := committee.replicas[0]
-		committee.stopReplicas(5, 6)
-		var group sync.WaitGroup
-		for index := range 40 {
-			time.Sleep(17 * time.Millisecond)
-			group.Go(func() {
-				dueTime := time.Now().Add(time.Duration(index%8) * 20 * time.Millisecond)
-				_, err := author.Disperse(WithDueTime(t.Context(), dueTime), generateText(100+index, 1000))
-				assert.NoError(t, err)
-				assert.LessOrEqual(t, time.Since(dueTime), 2*syncInterval)
-			})
-		}
-		group.Wait()
 	})
 }

@@ -283,7 +283,7 @@ func TestCongestionWindowFollowsBandwidth(t *testing.T) {
 	require.Less(t, transferRepeatedly(100<<10), 2*transferTimeTarget)
 }
 
-func TestStragglersCannotDelayAReplyBeyondItsDueTime(t *testing.T) {
+func TestStragglersCannotDelayAReply(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		committee := startTestCommittee(t, 7)
@@ -293,10 +293,10 @@ func TestStragglersCannotDelayAReplyBeyondItsDueTime(t *testing.T) {
 		var group sync.WaitGroup
 		start := time.Now()
 		saved := make([]savedText, 3)
-		for index, dueDelay := range []time.Duration{0, time.Second, time.Hour} {
+		for index := range saved {
 			group.Go(func() {
 				text := generateText(100+index, 1000)
-				locator, err := author.Disperse(WithDueTime(t.Context(), start.Add(dueDelay)), text)
+				locator, err := author.Disperse(t.Context(), text)
 				assert.NoError(t, err)
 				assert.WithinDuration(t, start, time.Now(), 2*timing.SealInterval)
 				saved[index] = savedText{0, locator, text}

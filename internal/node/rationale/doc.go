@@ -14,7 +14,7 @@
 //     few holders answer, it stops after a few segments, however many are missing. Only a survey
 //     asks relayed holders, within a budget.
 //   - No amplification. Congestion lowers the bytes that the node requests and sends. Audits then download
-//     one segment at a time, no reply is repeated for its due time, and no shard in transit is rebuilt.
+//     one segment at a time and no shard in transit is rebuilt.
 //   - All-clear. Health.Progress is 1 only while this process has read, through the path of its file, its
 //     shard of every segment that a vote requires, directly or as a vocabulary. Exempt are the segments that
 //     nobody can rebuild, and new ones that this node has never held. Any sign of damage withdraws it.

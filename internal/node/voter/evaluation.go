@@ -1,31 +1,50 @@
 package voter
 
 import (
+	"bytes"
+	"context"
 	"errors"
+	"strings"
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/node/model"
 	"github.com/lorvane/quorate/internal/protocol/decision"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 // The reasons that a signed abstention gives, besides the values of claim.ReplyError.
 const (
-	ReasonModelTimeout      = "model_timeout"
-	ReasonModelFailed       = "model_failed"
-	ReasonModelUnavailable  = decision.ReasonModelUnavailable
-	ReasonPromptTruncated   = "prompt_truncated"
-	ReasonFailedCheck       = "failed_check"
-	ReasonDispersalFailed   = "dispersal_failed"
-	ReasonStoppedAtDecision = decision.ReasonStoppedAtDecision
+	ReasonModelFailed     = "model_failed"
+	ReasonPromptTruncated = "prompt_truncated"
+	ReasonFailedCheck     = "failed_check"
 )
+
+// maxRuleErrorBytes bounds the text that an abstention carries.
+const maxRuleErrorBytes = 256
+
+// Attempt asks for one ballot of this replica.
+type Attempt = ledger.Attempt
+
+// Evaluator makes one call for a ballot.
+type Evaluator interface {
+	EvaluateAttempt(ctx context.Context, attempt *Attempt) Evaluation
+}
+
+// ModelEvaluator is the honest Evaluator.
+type ModelEvaluator struct{ Model model.Model }
+
+// EvaluateAttempt implements Evaluator.
+func (e ModelEvaluator) EvaluateAttempt(ctx context.Context, attempt *Attempt) Evaluation {
+	call := model.Call{Claim: attempt.Claim, Policy: attempt.Policy}
+	reply, err := e.Model.Ask(ctx, call)
+	return EvaluateReply(call, reply, err)
+}
 
 // ListAbstentionReasons returns every reason that an abstention of this package can give.
 func ListAbstentionReasons() []string {
-	reasons := []string{
-		ReasonModelTimeout, ReasonModelFailed, ReasonModelUnavailable, ReasonPromptTruncated,
-		ReasonFailedCheck, ReasonDispersalFailed, ReasonStoppedAtDecision,
-	}
+	reasons := []string{ReasonModelFailed, ReasonPromptTruncated, ReasonFailedCheck}
 	for _, reason := range claim.ListReplyErrors() {
 		reasons = append(reasons, string(reason))
 	}
@@ -37,21 +56,22 @@ type Evaluation struct {
 	// Form is the zero value for an abstention.
 	Form             claim.Form
 	AbstentionReason string
-	// Cause explains an abstention that followed a reply or a failed call.
+	// Cause explains an abstention. With a *model.EndpointError, the call is repeated instead.
 	Cause         error
 	PromptVersion string
 	ModelName     string
 	PromptDigest  []byte
 	// Reply is the model's raw text, which is kept as the rationale.
-	Reply []byte
+	Reply                                  []byte
+	PromptTokenCount, CompletionTokenCount int
 }
-
-// hasReply reports whether the model has served a call for the ballot.
-func (e *Evaluation) hasReply() bool { return e.AbstentionReason == "" || len(e.Reply) > 0 }
 
 // EvaluateReply converts the results of Model.Ask to a form that passes the checker, or an abstention.
 func EvaluateReply(call model.Call, reply model.Reply, callError error) Evaluation {
-	evaluation := Evaluation{PromptVersion: reply.PromptVersion, ModelName: reply.ModelName, PromptDigest: reply.PromptDigest, Reply: reply.Text}
+	evaluation := Evaluation{
+		PromptVersion: reply.PromptVersion, ModelName: reply.ModelName, PromptDigest: reply.PromptDigest, Reply: reply.Text,
+		PromptTokenCount: reply.PromptTokenCount, CompletionTokenCount: reply.CompletionTokenCount,
+	}
 	buildAbstention := func(reason string, cause error) Evaluation {
 		evaluation.AbstentionReason, evaluation.Cause = reason, cause
 		return evaluation
@@ -86,4 +106,16 @@ func (e *Evaluation) describeFailedCheck() (rule, ruleError string) {
 		return "", e.Cause.Error()
 	}
 	return "", ""
+}
+
+// newVote returns the vote on attempt, without a rationale.
+func (e *Evaluation) newVote(attempt *Attempt) *wire.Vote {
+	rule, ruleError := e.describeFailedCheck()
+	return &wire.Vote{
+		Subject: bytes.Clone(attempt.Subject[:]), Ordinal: decision.FirstOrdinal,
+		PromptVersion: e.PromptVersion, ModelName: e.ModelName, PromptDigest: e.PromptDigest,
+		Verdict: uint32(e.Form.Verdict), PayoutCents: e.Form.PayoutCents, ReasonCodes: e.Form.ReasonCodes,
+		AbstentionReason: e.AbstentionReason,
+		FailedRule:       rule, FailedRuleError: strings.ToValidUTF8(ruleError[:min(len(ruleError), maxRuleErrorBytes)], ""),
+	}
 }

@@ -15,7 +15,6 @@ import (
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
-	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/core/voting"
 	"github.com/lorvane/quorate/internal/node/model"
 	"github.com/lorvane/quorate/internal/node/rationale"
@@ -30,15 +29,17 @@ type fixture struct {
 	attempt       *Attempt
 	reply         string
 	modelError    error
+	outageEndTime time.Time
 	callCount     atomic.Int32
 	dispersedText atomic.Value
-	dueTime       atomic.Value
 	log           strings.Builder
 	votes         chan *wire.Vote
 }
 
 func (f *fixture) Ask(ctx context.Context, _ model.Call) (model.Reply, error) {
-	f.callCount.Add(1)
+	if f.callCount.Add(1); time.Now().Before(f.outageEndTime) {
+		return model.Reply{}, errOutage
+	}
 	select {
 	case <-time.After(time.Second):
 		return model.Reply{Text: []byte(f.reply), ModelName: "m", PromptDigest: []byte{9}}, f.modelError
@@ -48,24 +49,18 @@ func (f *fixture) Ask(ctx context.Context, _ model.Call) (model.Reply, error) {
 }
 
 func (f *fixture) Disperse(ctx context.Context, text []byte) (rationale.Locator, error) {
-	dueTime, _ := rationale.GetDueTime(ctx)
-	f.dueTime.Store(dueTime)
 	time.Sleep(time.Second)
 	f.dispersedText.Store(string(text))
 	return rationale.Locator{Segment: 7}, nil
 }
 
-func newFixture(t *testing.T, reply string, modelTimeout time.Duration) *fixture {
+func newFixture(t *testing.T, reply string) *fixture {
 	subject := &claim.Claim{Terms: claim.Terms{ID: "A", Attempt: 1, LossDate: "2027-01-03", ClaimedCents: 482500, Coverage: claim.Coverage{
 		Type: "auto", LimitCents: 2500000, DeductibleCents: 50000, EffectiveFrom: "2026-06-01", EffectiveTo: "2027-05-31",
 	}}}
-	f := &fixture{reply: reply, votes: make(chan *wire.Vote, 2), attempt: &Attempt{Ordinal: firstOrdinal, Claim: subject, Policy: checker.GetDefaultPolicy()}}
-	evaluator := NewModelEvaluator(EvaluatorConfig{
-		Model: f, Timeout: modelTimeout, Logger: slog.New(slog.NewTextHandler(&f.log, nil)), GetProgress: func(*Attempt) Progress { return Progress{} },
-	})
-	t.Cleanup(evaluator.Close)
+	f := &fixture{reply: reply, votes: make(chan *wire.Vote, 2), attempt: &Attempt{Claim: subject, Policy: checker.GetDefaultPolicy()}}
 	f.voter = New(Config{
-		Evaluator: evaluator, Disperser: f, Timeout: modelTimeout, GetModelState: evaluator.GetState, RequestUpdate: func() {},
+		Model: f, Evaluator: ModelEvaluator{f}, Disperser: f, GetPolicy: checker.GetDefaultPolicy, Logger: slog.New(slog.NewTextHandler(&f.log, nil)),
 		Deliver: func(vote *wire.Vote) { f.votes <- vote },
 	})
 	t.Cleanup(f.voter.Close)
@@ -73,12 +68,12 @@ func newFixture(t *testing.T, reply string, modelTimeout time.Duration) *fixture
 }
 
 func (f *fixture) startBallot(attempt *Attempt) {
-	f.voter.ApplyRequests(voting.Requests{Attempts: []*ledger.Attempt{{Ordinal: uint32(attempt.Ordinal), Claim: attempt.Claim, Policy: attempt.Policy}}})
+	f.voter.ApplyRequests(voting.Requests{Attempts: []*Attempt{attempt}})
 }
 
 func TestVoteFollowsDispersal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, validReply, time.Minute)
+		f := newFixture(t, validReply)
 		f.startBallot(f.attempt)
 		vote := <-f.votes
 		require.Equal(t, validReply, f.dispersedText.Load())
@@ -91,32 +86,18 @@ func TestVoteFollowsDispersal(t *testing.T) {
 	})
 }
 
-func TestDispersalIsDueWithinTheAnswerWindow(t *testing.T) {
-	for ordinal, expectedDelay := range map[int]time.Duration{firstOrdinal: checker.GetDefaultPolicy().GetAnswerWindow(), secondOrdinal: 0} {
-		synctest.Test(t, func(t *testing.T) {
-			f, start := newFixture(t, validReply, time.Minute), time.Now()
-			f.attempt.Ordinal = ordinal
-			f.startBallot(f.attempt)
-			<-f.votes
-			require.Equal(t, start.Add(expectedDelay), f.dueTime.Load())
-		})
-	}
-}
-
 func TestDoubtfulAnswersBecomeAbstentions(t *testing.T) {
 	for _, test := range []struct {
 		reply, expectedReason string
 		modelError            error
-		modelTimeout          time.Duration
 	}{
-		{reply: validReply[:30], expectedReason: string(claim.ErrTruncatedJSON), modelTimeout: time.Minute},
-		{reply: "", expectedReason: string(claim.ErrEmptyReply), modelTimeout: time.Minute},
-		{reply: `{"verdict":"approve","payout":4325.01,"reason_codes":["COVERED_LOSS"]}`, expectedReason: ReasonFailedCheck, modelTimeout: time.Minute},
-		{reply: validReply, expectedReason: ReasonModelFailed, modelError: errors.New("finish_reason is length"), modelTimeout: time.Minute},
-		{reply: validReply, expectedReason: ReasonModelTimeout, modelTimeout: time.Millisecond},
+		{reply: validReply[:30], expectedReason: string(claim.ErrTruncatedJSON)},
+		{reply: "", expectedReason: string(claim.ErrEmptyReply)},
+		{reply: `{"verdict":"approve","payout":4325.01,"reason_codes":["COVERED_LOSS"]}`, expectedReason: ReasonFailedCheck},
+		{reply: validReply, expectedReason: ReasonModelFailed, modelError: errors.New("finish_reason is length")},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			f := newFixture(t, test.reply, test.modelTimeout)
+			f := newFixture(t, test.reply)
 			f.modelError = test.modelError
 			f.startBallot(f.attempt)
 			vote := <-f.votes
@@ -131,7 +112,7 @@ func TestDoubtfulAnswersBecomeAbstentions(t *testing.T) {
 func TestFailedCheckNamesTheRuleAndTheError(t *testing.T) {
 	for expression, expectedError := range map[string]string{"payout_cents < 5": "", "payout_cents / (payout_cents - payout_cents) == 1": "division by zero"} {
 		synctest.Test(t, func(t *testing.T) {
-			f := newFixture(t, validReply, time.Minute)
+			f := newFixture(t, validReply)
 			document := regexp.MustCompile(`"rules":\s*\[`).ReplaceAll(f.attempt.Policy.GetDocument(), []byte(`"rules":[{"name":"local_rule","expression":"`+expression+`"},`))
 			var err error
 			f.attempt.Policy, err = checker.ParsePolicy(document)
@@ -144,25 +125,15 @@ func TestFailedCheckNamesTheRuleAndTheError(t *testing.T) {
 	}
 }
 
-func TestDecisionEndsOnlyTheSecondBallot(t *testing.T) {
+func TestDecidedClaimGetsItsVoteAfterAnOutageOfHours(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, validReply, time.Minute)
-		newSecondAttempt := func() *Attempt {
-			return &Attempt{Ordinal: secondOrdinal, Claim: f.attempt.Claim, Policy: f.attempt.Policy}
-		}
-		f.startBallot(newSecondAttempt())
-		require.EqualValues(t, secondOrdinal, (<-f.votes).Ordinal)
-		require.EqualValues(t, 1, f.callCount.Load())
-		synctest.Wait()
-
+		f := newFixture(t, validReply)
+		f.outageEndTime = time.Now().Add(2 * time.Hour)
 		f.startBallot(f.attempt)
-		f.startBallot(newSecondAttempt())
 		f.voter.ApplyRequests(voting.Requests{Decided: []claim.Digest{f.attempt.Subject}})
-		time.Sleep(time.Minute)
-		require.Len(t, f.votes, 1)
-		vote := <-f.votes
-		require.EqualValues(t, firstOrdinal, vote.Ordinal)
-		require.EqualValues(t, claim.Approve, vote.Verdict)
+		require.EqualValues(t, claim.Approve, (<-f.votes).Verdict)
+		require.WithinRange(t, time.Now(), f.outageEndTime, f.outageEndTime.Add(10*time.Second))
+		require.Contains(t, f.log.String(), errOutage.Error())
 	})
 }
 
@@ -170,12 +141,13 @@ func TestAbandonedAttemptsEndAtOnceWithoutVote(t *testing.T) {
 	for _, abandon := range []func(*fixture){
 		func(f *fixture) {
 			f.voter.ApplyRequests(voting.Requests{Closed: []claim.Digest{f.attempt.Subject}})
+			f.voter.stopRefresh()
 			f.voter.group.Wait()
 		},
 		func(f *fixture) { f.voter.Close(); f.startBallot(f.attempt) },
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			f, start := newFixture(t, validReply, time.Minute), time.Now()
+			f, start := newFixture(t, validReply), time.Now()
 			f.startBallot(f.attempt)
 			synctest.Wait()
 			abandon(f)

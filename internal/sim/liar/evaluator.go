@@ -53,7 +53,7 @@ func (a *lyingEvaluator) EvaluateAttempt(ctx context.Context, attempt *voter.Att
 	}
 	if a.behavior == Mute {
 		// The voter signs whatever EvaluateAttempt returns, as an honest node must. It runs one goroutine
-		// for each attempt, so ending that goroutine is how an evaluator casts no vote.
+		// for each call, so ending that goroutine is how an evaluator casts no vote.
 		runtime.Goexit()
 	}
 	var honestLatency time.Duration
@@ -64,7 +64,7 @@ func (a *lyingEvaluator) EvaluateAttempt(ctx context.Context, attempt *voter.Att
 	}
 	delay.Sleep(ctx, observation.Timing.ComputeDelay(0, honestLatency, attempt.Policy.GetAnswerWindow())-time.Since(start))
 
-	evaluation.Form, evaluation.AbstentionReason = observation.Forms[a.replica], ""
+	evaluation.Form, evaluation.AbstentionReason, evaluation.Cause = observation.Forms[a.replica], "", nil
 	// Under a policy other than the default, a lie may fail the checker by accident.
 	if a.behavior != Invalid && attempt.Policy.Check(&facts, evaluation.Form) != nil {
 		evaluation.Form, evaluation.AbstentionReason = claim.Form{}, voter.ReasonFailedCheck

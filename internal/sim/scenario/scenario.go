@@ -9,8 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
-
-	"github.com/lorvane/quorate/internal/node/model"
 )
 
 // Scenario is a validated scenario file with its defaults applied.
@@ -104,7 +102,6 @@ func GetDefault() *Scenario {
 		},
 		Models: Models{
 			RationaleBytes: 20000,
-			Settings:       model.NewCallSettings(model.HighestMaxConcurrency),
 			Defaults: Profile{
 				Divergence: 0.03, Correlation: 0.5, AmountJitter: 0.004, PromptVersion: "v1", ErrorPersistence: 1,
 				Latency: Latency{Min: 500 * time.Millisecond, Median: 2 * time.Second, P99: 8 * time.Second, Max: 8 * time.Second},

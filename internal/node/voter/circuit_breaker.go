@@ -1,0 +1,98 @@
+package voter
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lorvane/quorate/internal/node/model"
+)
+
+const (
+	// minFailureStreak consecutive failures start health checks, and minFailedCheckCount of those open the circuit. So does one timeout.
+	minFailureStreak, minFailedCheckCount = 2, 3
+	maxCheckInterval                      = 5 * time.Second
+	// idleCheckInterval is long because each check costs a whole reply.
+	idleCheckInterval = 5 * time.Minute
+	// A rate limit is an outage once it has outlasted a quota by the minute.
+	maxRateLimitDuration = 70 * time.Second
+	// A check passes once it has lasted minPassingDuration longer than twice the last error took. The
+	// recovery of a slow model thus needs no whole reply.
+	minPassingDuration = 3 * time.Second
+)
+
+// circuitBreaker stops the calls for ballots while health checks fail. Those are its trial calls too, so it closes without any claim.
+type circuitBreaker struct {
+	// failureStreak counts the calls that have failed since the last reply, the first at streakStartTime.
+	failureStreak   int
+	streakStartTime time.Duration
+	// failedCheckCount checks have failed since the start of the last successful call, timeoutCount of them by a timeout.
+	failedCheckCount, timeoutCount       int
+	lastFailure                          *model.EndpointError
+	lastFailureStart, lastFailureLatency time.Duration
+	lastSuccessStart                     time.Duration
+	// checks are in the order of their start. They overlap after a failure, so that a hung one does not delay the recovery.
+	checks        []*task
+	nextCheckTime time.Duration
+	// idleCheckTime is 0 if an idle endpoint needs no check.
+	idleCheckTime time.Duration
+}
+
+func (b *circuitBreaker) isOpen() bool {
+	return b.failedCheckCount >= minFailedCheckCount || b.timeoutCount > 0
+}
+
+func (b *circuitBreaker) isCheckDue(now time.Duration, isIdle bool) bool {
+	isSuspect := b.failureStreak >= minFailureStreak || isIdle && b.idleCheckTime != 0 && now >= b.idleCheckTime
+	return now >= b.nextCheckTime && (b.failedCheckCount > 0 || isSuspect && len(b.checks) == 0)
+}
+
+func (b *circuitBreaker) addCheck(now time.Duration, check *task) {
+	b.checks, b.nextCheckTime = append(b.checks, check), now+maxCheckInterval
+}
+
+// advanceChecks closes the circuit if a check in flight has passed. It returns the checks that are no longer needed.
+func (b *circuitBreaker) advanceChecks(now time.Duration) (obsolete []*task) {
+	b.checks = slices.DeleteFunc(b.checks, func(check *task) bool { return check.callID == 0 })
+	for _, check := range b.checks {
+		if startTime := check.permit.startTime; b.lastFailure != errTimeout && now-startTime >= minPassingDuration+2*b.lastFailureLatency {
+			b.closeCircuit(startTime)
+		}
+	}
+	for len(b.checks) > 0 && b.checks[0].permit.startTime < b.lastSuccessStart {
+		obsolete, b.checks = append(obsolete, b.checks[0]), b.checks[1:]
+	}
+	return obsolete
+}
+
+// closeCircuit takes the start of a call that the endpoint has served. A call from before the last failed check proves nothing.
+func (b *circuitBreaker) closeCircuit(startTime time.Duration) {
+	if startTime >= b.lastFailureStart {
+		b.failedCheckCount, b.timeoutCount, b.lastSuccessStart = 0, 0, max(b.lastSuccessStart, startTime)
+	}
+}
+
+func (b *circuitBreaker) recordReply(now, startTime time.Duration) {
+	b.closeCircuit(startTime)
+	if b.failureStreak, b.streakStartTime = 0, 0; b.idleCheckTime != 0 {
+		b.idleCheckTime = now + idleCheckInterval
+	}
+}
+
+func (b *circuitBreaker) recordFailure(now time.Duration, failed *task, failure *model.EndpointError) {
+	if b.failureStreak++; b.streakStartTime == 0 {
+		b.streakStartTime = now
+	}
+	if failed.attempt != nil {
+		return
+	}
+	if !failure.IsRateLimited || now-b.streakStartTime >= maxRateLimitDuration {
+		b.lastFailure, b.lastFailureStart, b.lastFailureLatency = failure, failed.permit.startTime, now-failed.permit.startTime
+		if b.failedCheckCount++; failure == errTimeout {
+			b.timeoutCount++
+		}
+		if !b.isOpen() {
+			b.nextCheckTime = now + minBackoff*time.Duration(b.failedCheckCount)
+		}
+	}
+	b.nextCheckTime = max(b.nextCheckTime, now+min(failure.RetryAfter, maxRetryAfter))
+}

@@ -1,0 +1,184 @@
+package voter
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/lorvane/quorate/internal/node/backpressure"
+	"github.com/lorvane/quorate/internal/node/model"
+)
+
+const (
+	// A node has room for the calls that it can start within liveQueueSeconds, or bulkQueueSeconds for bulk claims.
+	liveQueueSeconds, bulkQueueSeconds = 4.0, 1.0
+	// Bulk claims fill a quota only up to bulkShare, so that a node with late ballots catches up. Calls that are not
+	// live hold at most that share of max_concurrency, so that a live one need not wait for a reply.
+	bulkShare = 0.95
+	// These apply until the first claim and the first reply.
+	assumedTokenCount, assumedLatencySeconds = 6000, 2.0
+	meanSampleCount                          = 8
+)
+
+// movingMean is an exponentially weighted mean of about meanSampleCount samples. Its value is 0 without any.
+type movingMean struct {
+	value       float64
+	sampleCount int
+}
+
+func (m *movingMean) addSample(sample float64) {
+	m.sampleCount = min(m.sampleCount+1, meanSampleCount)
+	m.value += (sample - m.value) / float64(m.sampleCount)
+}
+
+func convertSeconds(seconds float64) time.Duration {
+	return time.Duration(math.Ceil(seconds * float64(time.Second)))
+}
+
+// bucket is a token bucket on the Queue's clock. A charge may exceed its size, and then leaves a debt.
+type bucket struct{ *rate.Limiter }
+
+// newQuotaBucket returns a bucket whose burst and refill together stay within countPerMinute in any minute. 0 means no limit.
+func newQuotaBucket(countPerMinute int) bucket {
+	if countPerMinute == 0 {
+		return bucket{rate.NewLimiter(math.MaxInt64, math.MaxInt32)}
+	}
+	burst := countPerMinute / 60
+	return bucket{rate.NewLimiter(rate.Limit(countPerMinute-burst)/60, max(1, burst))}
+}
+
+func convertTime(now time.Duration) time.Time { return time.Unix(0, int64(now)) }
+
+func (b bucket) getTokens(now time.Duration) float64 { return b.TokensAt(convertTime(now)) }
+
+func (b bucket) computeDelay(now time.Duration, count int) time.Duration {
+	return convertSeconds((float64(min(count, b.Burst())) - b.getTokens(now)) / float64(b.Limit()))
+}
+
+func (b bucket) chargeTokens(now time.Duration, count int) {
+	for ; count > 0; count -= b.Burst() {
+		b.ReserveN(convertTime(now), min(count, b.Burst()))
+	}
+}
+
+// setRate makes the bucket hold the tokens of one second.
+func (b bucket) setRate(now time.Duration, countPerSecond float64) {
+	b.SetLimitAt(convertTime(now), rate.Limit(countPerSecond))
+	b.SetBurstAt(convertTime(now), 1+int(math.Ceil(countPerSecond)))
+}
+
+// permit describes a call in flight.
+type permit struct {
+	startTime time.Duration
+	// isBaseline is true if too few calls were in flight for a queue at the endpoint.
+	isBaseline, isLive bool
+}
+
+// limiter combines the declared limits of an endpoint with the two that a node learns.
+type limiter struct {
+	settings         model.CallSettings
+	requests, tokens bucket
+	// bulkAdmissions refills at bulkShare of the quota, and every admission charges it.
+	bulkAdmissions bucket
+	meanTokenCount movingMean
+	throttle       throttle
+	window         congestionWindow
+
+	// Of the callCount calls in flight, backgroundCount are not live.
+	callCount, backgroundCount int
+	// startSecondsSum is the sum of the start times of the calls in flight.
+	startSecondsSum float64
+}
+
+func newLimiter() limiter {
+	return limiter{
+		requests: newQuotaBucket(0), tokens: newQuotaBucket(0), bulkAdmissions: newQuotaBucket(0), throttle: newThrottle(), window: newCongestionWindow(),
+	}
+}
+
+func (l *limiter) setSettings(settings model.CallSettings) {
+	if settings != l.settings {
+		l.settings, l.requests, l.tokens = settings, newQuotaBucket(settings.RequestsPerMinute), newQuotaBucket(settings.TokensPerMinute)
+	}
+}
+
+// computeQuotaRate returns the calls per second that the declared quotas allow.
+func (l *limiter) computeQuotaRate() float64 {
+	return min(backpressure.Unlimited, float64(l.requests.Limit()), float64(l.tokens.Limit())/cmp.Or(l.meanTokenCount.value, assumedTokenCount))
+}
+
+// isWindowed reports whether the congestionWindow applies to level. It replaces limits that nobody has declared.
+func (l *limiter) isWindowed(now time.Duration, level priority) bool {
+	isDeclared := max(l.settings.MaxConcurrency, l.settings.RequestsPerMinute, l.settings.TokensPerMinute) > 0
+	return !isDeclared && level != livePriority || l.window.isCongested(now)
+}
+
+func (l *limiter) computeSlotCount(now time.Duration, level priority) int {
+	slotCount := cmp.Or(l.settings.MaxConcurrency, backpressure.Unlimited)
+	if level != livePriority {
+		slotCount = int(math.Round(bulkShare * float64(slotCount)))
+	}
+	if l.isWindowed(now, level) {
+		return min(slotCount, l.window.computeSize(now))
+	}
+	return slotCount
+}
+
+// computeDelay returns the time until the rates allow a call. It is not positive if they do now.
+func (l *limiter) computeDelay(now time.Duration, tokenCount int) time.Duration {
+	return max(l.requests.computeDelay(now, 1), l.tokens.computeDelay(now, tokenCount), l.throttle.computeDelay(now))
+}
+
+func (l *limiter) acquirePermit(now time.Duration, level priority, tokenCount int) permit {
+	l.requests.chargeTokens(now, 1)
+	l.tokens.chargeTokens(now, tokenCount)
+	l.throttle.recordCall(now)
+	acquired := permit{startTime: now, isBaseline: l.callCount < minWindowSize, isLive: level == livePriority}
+	if l.callCount++; !acquired.isLive {
+		l.backgroundCount++
+	}
+	l.startSecondsSum += now.Seconds()
+	return acquired
+}
+
+func (l *limiter) releasePermit(released permit) {
+	if l.callCount--; !released.isLive {
+		l.backgroundCount--
+	}
+	l.startSecondsSum -= released.startTime.Seconds()
+}
+
+func (l *limiter) recordAdmission(now time.Duration, tokenCount int) {
+	l.meanTokenCount.addSample(float64(tokenCount))
+	// A quorum can admit more than this node has room for, which must leave no lasting debt.
+	if l.bulkAdmissions.getTokens(now) > 0 {
+		l.bulkAdmissions.chargeTokens(now, 1)
+	}
+}
+
+// estimateLatency returns seconds. The age of the calls in flight shows a slowdown before their replies do.
+func (l *limiter) estimateLatency(now time.Duration) float64 {
+	latency := cmp.Or(l.window.latency.value, assumedLatencySeconds)
+	return max(latency, (float64(l.callCount)*now.Seconds()-l.startSecondsSum)/float64(max(1, l.callCount, l.settings.MaxConcurrency)))
+}
+
+// computeRoom takes the number of undecided ballots that await a call, and also returns the time until the last of them starts.
+func (l *limiter) computeRoom(now time.Duration, queuedCount int) (backpressure.ModelRoom, time.Duration) {
+	latency, pauseSeconds := l.estimateLatency(now), max(0, l.throttle.pauseEndTime-now).Seconds()
+	callRate := min(l.computeQuotaRate(), l.throttle.computeRate(now))
+	countRoom := func(level priority, queueSeconds float64) int {
+		slotCount := float64(l.computeSlotCount(now, level))
+		startCount := min(callRate*(queueSeconds-pauseSeconds), slotCount-float64(l.callCount)+slotCount/latency*queueSeconds)
+		return int(max(0, min(backpressure.Unlimited, math.Ceil(startCount)-float64(queuedCount))))
+	}
+	l.bulkAdmissions.setRate(now, bulkShare*l.computeQuotaRate())
+	room := backpressure.ModelRoom{
+		AttemptCount:     countRoom(livePriority, liveQueueSeconds),
+		BulkAttemptCount: max(0, min(countRoom(bulkPriority, bulkQueueSeconds), int(l.bulkAdmissions.getTokens(now)))),
+		CallsPerSecond:   min(callRate, float64(l.computeSlotCount(now, livePriority))/latency),
+		PendingCount:     queuedCount + l.callCount, MeanLatency: convertSeconds(latency),
+	}
+	return room, convertSeconds(pauseSeconds + l.window.estimateQueueSeconds(now) + float64(queuedCount)/room.CallsPerSecond)
+}

@@ -1,0 +1,306 @@
+package voter
+
+import (
+	"cmp"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/google/btree"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/node/backpressure"
+	"github.com/lorvane/quorate/internal/node/model"
+)
+
+// maxAdvanceInterval is the resolution of the health checks, and of the limits that change with time.
+const maxAdvanceInterval = 250 * time.Millisecond
+
+// priority orders the ballots. The lowest value is served first.
+type priority int
+
+const (
+	livePriority priority = iota
+	bulkPriority
+	// latePriority is that of decided claims, and of those whose calls keep failing.
+	latePriority
+	priorityCount
+)
+
+// While bulk and late ballots both wait, a late one takes every lateTurnInterval-th call.
+const lateTurnInterval = 20
+
+// CallID identifies one request to the model.
+type CallID uint64
+
+// Call is a request that the host must make, and then report to Queue.FinishCall.
+type Call struct {
+	ID CallID
+	// Attempt is nil for a health check, which asks about model.ProbeClaim.
+	Attempt *ledger.Attempt
+	IsRetry bool
+}
+
+// Effects is the work that a Queue hands to its host.
+type Effects struct {
+	Started  []Call
+	Canceled []CallID
+	// WakeTime is when the host must call Advance again. It must also do so after any other input.
+	WakeTime time.Duration
+}
+
+// task is an owed ballot or a health check. It is in Queue.ready, or else in Queue.timers during a call or a backoff.
+type task struct {
+	attempt    *ledger.Attempt
+	sequence   uint64
+	tokenCount int
+	priority   priority
+	// callID is 0 unless a call is in flight.
+	callID CallID
+	permit permit
+	// dueTime ends the call or the backoff.
+	dueTime time.Duration
+	retries retryState
+}
+
+// Queue holds the ballots that a replica owes. It is not safe for concurrent use, and all its times are monotonic.
+type Queue struct {
+	tasks  map[claim.Digest]*task
+	calls  map[CallID]*task
+	ready  [priorityCount]*btree.BTreeG[*task]
+	timers *btree.BTreeG[*task]
+	// queuedCounts counts the ballots that are ready or in a backoff.
+	queuedCounts [priorityCount]int
+	// lastID numbers both tasks and calls.
+	lastID        uint64
+	bulkTurnCount int
+	effects       Effects
+
+	limiter limiter
+	breaker circuitBreaker
+	history endpointHistory
+	random  *rand.Rand
+}
+
+// NewQueue returns a Queue without declared limits. seed determines the jitter of its backoff.
+func NewQueue(seed uint64) *Queue {
+	const treeDegree = 32
+	q := &Queue{
+		tasks: map[claim.Digest]*task{}, calls: map[CallID]*task{}, limiter: newLimiter(), random: rand.New(rand.NewPCG(seed, 0)),
+		timers: btree.NewG(treeDegree, func(left, right *task) bool {
+			return cmp.Or(cmp.Compare(left.dueTime, right.dueTime), cmp.Compare(left.sequence, right.sequence)) < 0
+		}),
+	}
+	for index := range q.ready {
+		q.ready[index] = btree.NewG(treeDegree, func(left, right *task) bool {
+			return cmp.Or(cmp.Compare(left.attempt.AdmissionIndex, right.attempt.AdmissionIndex), cmp.Compare(left.sequence, right.sequence)) < 0
+		})
+	}
+	return q
+}
+
+// SetSettings replaces the declared limits.
+func (q *Queue) SetSettings(settings model.CallSettings) { q.limiter.setSettings(settings) }
+
+// EnableIdleChecks makes the Queue check an idle endpoint soon, and then every idleCheckInterval.
+func (q *Queue) EnableIdleChecks(now time.Duration) { q.breaker.idleCheckTime = now + maxCheckInterval }
+
+// AddAttempt queues the ballot on attempt, unless it is already owed. Each of its calls charges tokenCount to the quota.
+func (q *Queue) AddAttempt(now time.Duration, attempt *ledger.Attempt, tokenCount int) {
+	if q.tasks[attempt.Subject] != nil {
+		return
+	}
+	q.lastID++
+	added := &task{attempt: attempt, sequence: q.lastID, tokenCount: tokenCount}
+	if attempt.IsDecided {
+		added.priority = latePriority
+	} else if q.limiter.recordAdmission(now, tokenCount); attempt.IsBulk {
+		added.priority = bulkPriority
+	}
+	q.tasks[attempt.Subject] = added
+	q.ready[added.priority].ReplaceOrInsert(added)
+	q.queuedCounts[added.priority]++
+}
+
+// MarkDecided moves the ballot on subject behind those on undecided claims.
+func (q *Queue) MarkDecided(subject claim.Digest) {
+	decided := q.tasks[subject]
+	if decided == nil {
+		return
+	}
+	if decided.callID == 0 {
+		q.queuedCounts[decided.priority]--
+		q.queuedCounts[latePriority]++
+		if _, isReady := q.ready[decided.priority].Delete(decided); isReady {
+			q.ready[latePriority].ReplaceOrInsert(decided)
+		}
+	}
+	decided.priority = latePriority
+}
+
+// RemoveSubject ends the ballot on subject, and cancels its call.
+func (q *Queue) RemoveSubject(subject claim.Digest) {
+	removed := q.tasks[subject]
+	if removed == nil {
+		return
+	}
+	delete(q.tasks, subject)
+	if removed.callID == 0 {
+		q.ready[removed.priority].Delete(removed)
+		q.timers.Delete(removed)
+		q.queuedCounts[removed.priority]--
+		return
+	}
+	// The endpoint may hang, and the subjects may all close before their timeouts.
+	q.cancelCall(removed)
+	q.breaker.failureStreak++
+}
+
+// FinishCall takes the error of model.Model.Ask for a call. It reports whether the result of that call is the ballot.
+func (q *Queue) FinishCall(now time.Duration, id CallID, callError error) (isBallot bool) {
+	finished := q.calls[id]
+	if finished == nil {
+		return false
+	}
+	q.endCall(finished)
+	if failure, isFailure := errors.AsType[*model.EndpointError](callError); !isFailure {
+		q.history.recordReply(finished)
+		q.limiter.window.recordReply(now, finished.permit, q.limiter.callCount, q.limiter.backgroundCount)
+		q.breaker.recordReply(now, finished.permit.startTime)
+	} else if !q.handleFailure(now, finished, failure) {
+		return false
+	}
+	if finished.attempt != nil {
+		delete(q.tasks, finished.attempt.Subject)
+	}
+	return finished.attempt != nil
+}
+
+// handleFailure schedules the retry of failed, unless its claim is the cause of failure.
+func (q *Queue) handleFailure(now time.Duration, failed *task, failure *model.EndpointError) (isCausedByClaim bool) {
+	q.breaker.recordFailure(now, failed, failure)
+	if failure.IsRateLimited {
+		q.limiter.throttle.recordRejection(now, failure.RetryAfter, failed.retries.failureCount)
+	}
+	if failed.attempt == nil {
+		return false
+	}
+	if failed.retries.recordFailure(failed.permit.startTime, failure, q.history) {
+		return true
+	}
+	if failed.retries.failureCount >= maxPromptFailureCount {
+		failed.priority = latePriority
+	}
+	failed.dueTime = now + max(failed.retries.drawBackoff(q.random), min(failure.RetryAfter, maxRetryAfter))
+	q.timers.ReplaceOrInsert(failed)
+	q.queuedCounts[failed.priority]++
+	return false
+}
+
+// Advance ends the timeouts and backoffs that are due at now, and starts the calls that the limits allow.
+func (q *Queue) Advance(now time.Duration) Effects {
+	for due, found := q.timers.Min(); found && due.dueTime <= now; due, found = q.timers.Min() {
+		if due.callID != 0 {
+			q.cancelCall(due)
+			q.handleFailure(now, due, errTimeout)
+		} else {
+			q.timers.Delete(due)
+			q.ready[due.priority].ReplaceOrInsert(due)
+		}
+	}
+	q.effects.WakeTime = now + maxAdvanceInterval
+	q.advanceHealthChecks(now)
+	q.startReadyCalls(now)
+	if next, found := q.timers.Min(); found {
+		q.effects.WakeTime = min(q.effects.WakeTime, next.dueTime)
+	}
+	effects := q.effects
+	q.effects = Effects{}
+	return effects
+}
+
+// advanceHealthChecks ignores the limit on concurrency, because hung calls may hold every slot.
+func (q *Queue) advanceHealthChecks(now time.Duration) {
+	for _, obsolete := range q.breaker.advanceChecks(now) {
+		q.cancelCall(obsolete)
+	}
+	if q.breaker.isCheckDue(now, len(q.calls) == 0) && now >= q.limiter.throttle.pauseEndTime {
+		q.lastID++
+		check := &task{sequence: q.lastID, tokenCount: int(q.limiter.meanTokenCount.value), retries: retryState{timeoutCount: q.breaker.timeoutCount}}
+		q.startCall(now, check)
+		q.breaker.addCheck(now, check)
+	}
+}
+
+func (q *Queue) startReadyCalls(now time.Duration) {
+	for next := q.findNextTask(); next != nil && !q.breaker.isOpen() && len(q.calls) < q.limiter.computeSlotCount(now, next.priority); next = q.findNextTask() {
+		if delay := q.limiter.computeDelay(now, next.tokenCount); delay > 0 {
+			q.effects.WakeTime = min(q.effects.WakeTime, now+delay)
+			return
+		}
+		if next.priority != livePriority {
+			q.bulkTurnCount++
+		}
+		q.ready[next.priority].Delete(next)
+		q.queuedCounts[next.priority]--
+		q.startCall(now, next)
+	}
+}
+
+func (q *Queue) findNextTask() *task {
+	order := [...]priority{livePriority, bulkPriority, latePriority}
+	if q.bulkTurnCount%lateTurnInterval == lateTurnInterval-1 {
+		order[1], order[2] = latePriority, bulkPriority
+	}
+	for _, level := range order {
+		if next, found := q.ready[level].Min(); found {
+			return next
+		}
+	}
+	return nil
+}
+
+func (q *Queue) startCall(now time.Duration, started *task) {
+	q.lastID++
+	started.callID, started.permit = CallID(q.lastID), q.limiter.acquirePermit(now, started.priority, started.tokenCount)
+	started.dueTime = now + cmp.Or(q.limiter.settings.GetRequestTimeout(), started.retries.computeTimeout(q.limiter.window.latency))
+	q.calls[started.callID] = started
+	q.timers.ReplaceOrInsert(started)
+	q.effects.Started = append(q.effects.Started, Call{started.callID, started.attempt, started.retries.failureCount > 0})
+}
+
+func (q *Queue) endCall(ended *task) {
+	delete(q.calls, ended.callID)
+	q.timers.Delete(ended)
+	q.limiter.releasePermit(ended.permit)
+	ended.callID = 0
+}
+
+func (q *Queue) cancelCall(canceled *task) {
+	q.effects.Canceled = append(q.effects.Canceled, canceled.callID)
+	q.endCall(canceled)
+}
+
+// ModelState is what a node reports about its model.
+type ModelState struct {
+	backpressure.ModelRoom
+	// Outage is the last failure of a health check while the circuit is open, and otherwise nil.
+	Outage error
+	// QueueDelay is the expected time until the last undecided ballot starts its call. It is 0 during an outage.
+	QueueDelay time.Duration
+	// CallCount calls are in flight. QueuedCount ballots on undecided claims await a call, and so do LateCount others.
+	CallCount, QueuedCount, LateCount int
+}
+
+// GetState returns the state at the time now.
+func (q *Queue) GetState(now time.Duration) ModelState {
+	liveCount, bulkCount := q.queuedCounts[livePriority], q.queuedCounts[bulkPriority]
+	state := ModelState{CallCount: len(q.calls), QueuedCount: liveCount + bulkCount, LateCount: q.queuedCounts[latePriority]}
+	if q.breaker.isOpen() {
+		state.Outage = q.breaker.lastFailure
+	} else {
+		state.ModelRoom, state.QueueDelay = q.limiter.computeRoom(now, state.QueuedCount)
+	}
+	return state
+}

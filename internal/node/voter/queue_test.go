@@ -1,0 +1,266 @@
+package voter
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/node/model"
+)
+
+// endpointFaults maps each kind of fault to the latency and the error of its calls.
+var endpointFaults = map[string]struct {
+	latency time.Duration
+	err     error
+}{
+	"503": {time.Millisecond, errOutage}, "400": {time.Millisecond, errRefusal}, "hang": {never, nil},
+	"429": {time.Millisecond, newRejection(0)}, "429 with a delay": {time.Millisecond, newRejection(5 * second)},
+}
+
+func TestUndecidedBallotsPrecedeTheOldestDecidedOne(t *testing.T) {
+	f := newQueueFixture(model.CallSettings{MaxConcurrency: 1}, second)
+	var order []uint64
+	f.failCalls(0, nil, func(call Call) bool { order = append(order, call.Attempt.AdmissionIndex); return false })
+	for _, attempt := range []Attempt{{}, {IsDecided: true}, {IsBulk: true}, {}, {}, {}} {
+		f.addBallot(attempt)
+	}
+	f.MarkDecided(f.ballots[0].Subject)
+	f.RemoveSubject(f.ballots[4].Subject)
+	f.runFor(minute)
+	require.Equal(t, []uint64{3, 5, 2, 0, 1}, order)
+	require.Zero(t, f.GetState(f.now).QueuedCount+f.GetState(f.now).LateCount)
+}
+
+func TestWithdrawnBallotIgnoresItsCallAndCanBeRequestedAgain(t *testing.T) {
+	f := newQueueFixture(model.CallSettings{}, second)
+	attempt := f.addBallot(Attempt{IsDecided: true}).Attempt
+	first := f.Advance(0).Started[0].ID
+	f.RemoveSubject(attempt.Subject)
+	f.AddAttempt(0, attempt, 0)
+	effects := f.Advance(0)
+	require.Equal(t, []CallID{first}, effects.Canceled)
+	require.False(t, f.FinishCall(second, first, nil))
+	require.True(t, f.FinishCall(second, effects.Started[0].ID, model.ErrPromptTruncated))
+}
+
+func TestHealthyModelsOf25To100SecondsCauseNoRefusalDelayOrRetry(t *testing.T) {
+	f := newQueueFixture(model.CallSettings{}, 62500*time.Millisecond)
+	f.offerLiveLoad(420, 2*minute)
+	f.runFor(2 * minute)
+	require.Greater(t, f.GetState(f.now).CallCount, 25_000)
+	f.runFor(2 * minute)
+	require.Zero(t, f.refusedCount+f.countBallots(isOwed)+f.countBallots(isDelayed))
+	require.Len(t, f.ballots, f.callCount)
+}
+
+func TestSlowdownOfAnUnlimitedEndpointCausesNoRefusal(t *testing.T) {
+	f := newQueueFixture(model.CallSettings{}, 2*second)
+	f.addFault(func(Call) (time.Duration, error) {
+		return min(f.now/minute, 1) * (7*second + time.Duration(f.random.Int64N(int64(14*second)))), nil
+	})
+	f.offerLiveLoad(15, 6*minute)
+	f.runFor(6 * minute)
+	require.Zero(t, f.refusedCount+f.countBallots(isDelayed))
+	require.Zero(t, f.GetState(f.now).QueueDelay)
+	require.Positive(t, f.GetState(f.now).BulkAttemptCount)
+}
+
+func TestBulkLoadFillsADeclaredQuotaWithoutDelayingLiveOrLateBallots(t *testing.T) {
+	const callsPerMinute, duration = 840, 10 * minute
+	for _, settings := range []model.CallSettings{{RequestsPerMinute: callsPerMinute}, {TokensPerMinute: callsPerMinute * tokensPerCall}} {
+		f := newQueueFixture(settings, 30*second)
+		rejectedCount := f.enforceQuota(callsPerMinute)
+		for range 300 {
+			f.addBallot(Attempt{IsDecided: true})
+		}
+		f.offerBulkLoad(duration)
+		f.offerLiveLoad(3, duration)
+		f.runFor(duration + minute)
+		require.Zero(t, *rejectedCount+f.refusedCount+f.countBallots(isOwed))
+		require.Greater(t, len(f.ballots)-300, callsPerMinute*10*9/10)
+		require.Zero(t, f.countBallots(func(b *ballot) bool { return !b.IsBulk && !b.IsDecided && b.startTime-b.addTime > second/2 }))
+		require.Zero(t, f.countBallots(func(b *ballot) bool { return b.IsBulk && b.startTime-b.addTime > 4*second }))
+		require.Less(t, f.ballots[299].startTime, duration)
+	}
+}
+
+func TestQuotaBelowOneCallASecondIsNotExceeded(t *testing.T) {
+	f := newQueueFixture(model.CallSettings{TokensPerMinute: 6 * tokensPerCall}, second)
+	rejectedCount := f.enforceQuota(6)
+	f.offerBulkLoad(10 * minute)
+	f.runFor(10 * minute)
+	require.Zero(t, *rejectedCount)
+	require.GreaterOrEqual(t, f.callCount, 54)
+}
+
+// The other replicas have larger quotas, and admit twice the bulk claims that this one can answer.
+func TestLateBallotProgressesAtAReplicaThatIsTooSmallForTheBulkLoad(t *testing.T) {
+	f := newQueueFixture(model.CallSettings{RequestsPerMinute: 60}, second)
+	late := f.addBallot(Attempt{IsDecided: true})
+	for range 30 {
+		f.addBallot(Attempt{IsBulk: true})
+		f.addBallot(Attempt{IsBulk: true})
+		f.runFor(second)
+	}
+	require.True(t, late.isCast)
+}
+
+func TestBulkLoadLeavesSlotsForLiveClaims(t *testing.T) {
+	f := newQueueFixture(model.CallSettings{MaxConcurrency: 40}, minute)
+	f.offerBulkLoad(20 * minute)
+	f.runFor(19 * minute)
+	require.GreaterOrEqual(t, f.callCount, 40*19*9/10)
+	live := f.addBallot(Attempt{})
+	f.runFor(minute)
+	require.False(t, isDelayed(live))
+}
+
+func TestBulkLoadFindsTheSlotsOfAServerThatQueues(t *testing.T) {
+	for _, slotCount := range []int{8, 64, 512} {
+		f := newQueueFixture(model.CallSettings{}, 2*second)
+		f.queueInSlots(slotCount)
+		f.offerBulkLoad(2 * minute)
+		f.runFor(3 * minute)
+		require.Greater(t, len(f.ballots), slotCount*60*85/100)
+		require.Zero(t, f.countBallots(func(b *ballot) bool { return b.endTime-b.addTime > 16*second }), slotCount)
+	}
+}
+
+func TestUndeclaredLimitIsLearnedAndEndsWithItsCause(t *testing.T) {
+	const capacity = 10
+	for name, addLimit := range map[string]func(*queueFixture){
+		"queue": func(f *queueFixture) { f.queueInSlots(2 * capacity) },
+		"slots": func(f *queueFixture) {
+			f.failCalls(time.Millisecond, newRejection(0), func(Call) bool { return len(f.calls) > 2*capacity })
+		},
+		"rate": func(f *queueFixture) {
+			quota := newQuotaBucket(60 * capacity)
+			f.failCalls(time.Millisecond, newRejection(second), func(Call) bool { return !quota.AllowN(convertTime(f.now), 1) })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newQueueFixture(model.CallSettings{}, 2*second)
+			serveUnlimited := f.serveCall
+			addLimit(f)
+			f.offerLiveLoad(2*capacity, 6*minute)
+			f.runFor(5 * minute)
+			require.Greater(t, len(f.ballots), capacity*300*8/10)
+			slowCount := f.countBallots(func(b *ballot) bool { return b.addTime > minute && b.endTime-b.addTime > 18*second })
+			require.LessOrEqual(t, slowCount, len(f.ballots)/200)
+			f.serveCall = serveUnlimited
+			f.runFor(30 * second)
+			require.Greater(t, f.GetState(f.now).AttemptCount, 25_000)
+		})
+	}
+}
+
+func TestUndeclaredQuotaByTheMinutePausesTheCallsAndIsNoOutage(t *testing.T) {
+	f := newQueueFixture(model.CallSettings{}, 2*second)
+	rejectedCount := f.enforceQuota(840)
+	f.offerLiveLoad(100, 20*second)
+	f.runFor(30 * second)
+	state, earlierCount := f.GetState(f.now), *rejectedCount
+	require.NoError(t, state.Outage)
+	require.Zero(t, state.AttemptCount)
+	require.GreaterOrEqual(t, state.QueueDelay, 30*second)
+	f.runFor(35 * second)
+	require.Equal(t, earlierCount, *rejectedCount)
+	require.Zero(t, f.countBallots(isOwed))
+}
+
+func TestEveryBallotSurvivesAnOutageAndTheCapacityReturnsWithin30Seconds(t *testing.T) {
+	for name, fault := range endpointFaults {
+		for _, duration := range []time.Duration{10 * second, 90 * second, 10 * minute, 3 * time.Hour} {
+			for _, settings := range []model.CallSettings{{}, {MaxConcurrency: 200}} {
+				t.Run(fmt.Sprint(name, " ", duration, " ", settings.MaxConcurrency), func(t *testing.T) {
+					f := newQueueFixture(settings, 2*second)
+					f.failCalls(fault.latency, fault.err, func(Call) bool { return f.now >= minute && f.now < minute+duration })
+					f.offerLiveLoad(11, minute+min(duration, 3*minute))
+					f.runFor(minute + duration)
+					if state := f.GetState(f.now); duration > minute {
+						require.Error(t, state.Outage)
+						require.Zero(t, state.AttemptCount)
+					}
+					f.runFor(30 * second)
+					require.Zero(t, f.countBallots(isOwed)+f.countBallots(isAbstention))
+					require.Greater(t, f.GetState(f.now).AttemptCount, 400)
+					require.LessOrEqual(t, f.checkCount, 8+int(duration/maxCheckInterval))
+				})
+			}
+		}
+	}
+}
+
+func TestSlowModelRecoversFromErrorsBeforeItsFirstReply(t *testing.T) {
+	f := newQueueFixture(model.CallSettings{}, 100*second)
+	f.failCalls(second, errOutage, func(Call) bool { return f.now < minute })
+	f.addBallot(Attempt{})
+	f.runFor(minute)
+	require.Error(t, f.GetState(f.now).Outage)
+	f.runFor(15 * second)
+	require.NoError(t, f.GetState(f.now).Outage)
+}
+
+func TestIdleNodeNoticesAnOutageAndItsEndAfterAnyTime(t *testing.T) {
+	const onset = 12 * time.Hour
+	f := newQueueFixture(model.CallSettings{}, 2*second)
+	f.EnableIdleChecks(0)
+	f.failCalls(second, errRefusal, func(Call) bool { return f.now >= onset && f.now < onset+6*minute })
+	f.runFor(onset)
+	require.LessOrEqual(t, f.callCount, 144)
+	f.runFor(6 * minute)
+	require.ErrorIs(t, f.GetState(f.now).Outage, errRefusal)
+	f.runFor(10 * second)
+	require.NoError(t, f.GetState(f.now).Outage)
+}
+
+func TestClaimThatAlwaysFailsDelaysNoOther(t *testing.T) {
+	for name, fault := range endpointFaults {
+		for _, claimsPerSecond := range []float64{0.001, 11} {
+			f := newQueueFixture(model.CallSettings{}, 2*second)
+			failing := f.addBallot(Attempt{})
+			f.failCalls(fault.latency, fault.err, func(call Call) bool { return call.Attempt == failing.Attempt })
+			f.offerLiveLoad(claimsPerSecond, 15*minute)
+			for range 15 * 60 {
+				f.runFor(second)
+				require.Greater(t, f.GetState(f.now).AttemptCount, 25_000, name)
+			}
+			require.Zero(t, f.countBallots(isDelayed), name)
+			require.Less(t, f.callCount-len(f.ballots), 45, name)
+			require.Equal(t, name == "400", failing.isAbstention, name)
+		}
+	}
+}
+
+func TestUnreliableEndpointCausesNoAbstention(t *testing.T) {
+	for name, fault := range endpointFaults {
+		for _, claimsPerSecond := range []float64{0.2, 5} {
+			f := newQueueFixture(model.CallSettings{}, 2*second)
+			patterns := []func() bool{
+				func() bool { return f.random.Float64() < 0.5 },
+				func() bool { return f.random.Float64() < 0.9 },
+				func() bool { return f.now%(5*second) > 300*time.Millisecond },
+				func() bool { return false },
+			}
+			f.failCalls(fault.latency, fault.err, func(Call) bool { return patterns[min(3, f.now/(10*minute))]() })
+			f.offerLiveLoad(claimsPerSecond, 30*minute)
+			f.runFor(45 * minute)
+			require.Zero(t, f.countBallots(isOwed)+f.countBallots(isAbstention), name)
+		}
+	}
+}
+
+func TestTimeoutGrowsForAReplyThatTakesMuchLongerThanTheOthers(t *testing.T) {
+	for timeoutMs, expectedRetryCount := range map[int]int{0: 2, 90_000: 0} {
+		f := newQueueFixture(model.CallSettings{RequestTimeoutMs: timeoutMs}, 2*second)
+		f.offerLiveLoad(1, 4*minute)
+		f.runFor(10 * second)
+		denial := f.addBallot(Attempt{})
+		f.failCalls(80*second, nil, func(call Call) bool { return call.Attempt == denial.Attempt })
+		f.runFor(4 * minute)
+		require.Zero(t, f.countBallots(isOwed)+f.countBallots(isAbstention))
+		require.Equal(t, expectedRetryCount, f.callCount-len(f.ballots))
+	}
+}

@@ -1,0 +1,92 @@
+package voter
+
+import (
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/lorvane/quorate/internal/node/model"
+)
+
+const (
+	// The backoff doubles from minBackoff to 16 s, so that every ballot resumes soon after an outage.
+	// It continues to 256 s for a claim that fails while others succeed.
+	minBackoff                                     = 500 * time.Millisecond
+	maxBackoffExponent, maxIsolatedBackoffExponent = 5, 9
+	// maxRetryAfter bounds the delay that a provider can ask for, so that the node notices a raised quota.
+	maxRetryAfter = time.Minute
+	// After maxPromptFailureCount failures, a ballot neither precedes others nor uses their room.
+	maxPromptFailureCount = 6
+	// A failure is isolated if a later call has succeeded since the previous one, and the endpoint has meanwhile
+	// had fewer than one spurious failure in minRepliesPerFailure replies.
+	minRepliesPerFailure = 20
+	// After maxRefusalCount isolated failures that are not transient, the claim counts as their cause.
+	maxRefusalCount = 8
+
+	// Without request_timeout_ms, a call may take timeoutFactor mean latencies, or initialTimeout before the first reply.
+	timeoutFactor                          = 5
+	minTimeout, initialTimeout, maxTimeout = 25 * time.Second, 150 * time.Second, 10 * time.Minute
+	maxTimeoutExponent                     = 5
+)
+
+var errTimeout = &model.EndpointError{Cause: errors.New("model endpoint did not reply within the request timeout"), IsTransient: true}
+
+// endpointHistory tells a claim that always fails from an endpoint that sometimes does.
+type endpointHistory struct {
+	// A failure is spurious if the same request has succeeded later.
+	replyCount, spuriousFailureCount int
+	// lastReplyStartTime is the latest start of a call that has succeeded.
+	lastReplyStartTime time.Duration
+}
+
+func (h *endpointHistory) recordReply(answered *task) {
+	h.replyCount++
+	h.spuriousFailureCount += answered.retries.failureCount
+	h.lastReplyStartTime = max(h.lastReplyStartTime, answered.permit.startTime)
+}
+
+// retryState describes the failed calls of one ballot.
+type retryState struct {
+	failureCount, isolatedCount, refusalCount int
+	// timeoutCount is the number of times that the timeout has doubled.
+	timeoutCount int
+	// firstHistory is that at the first failure, and lastStartTime the start of the last failed call.
+	firstHistory  endpointHistory
+	lastStartTime time.Duration
+}
+
+// recordFailure reports whether the claim is the cause. A transient failure never shows that: a denial can take longer
+// than an approval, so a proxy's timeout or a flapping endpoint can fail exactly the calls that would stop a payment.
+func (r *retryState) recordFailure(startTime time.Duration, failure *model.EndpointError, history endpointHistory) (isCausedByClaim bool) {
+	if r.failureCount++; r.failureCount == 1 {
+		r.firstHistory, r.lastStartTime = history, startTime
+	}
+	hasLaterReply := history.lastReplyStartTime > r.lastStartTime
+	if r.lastStartTime = startTime; hasLaterReply && failure == errTimeout {
+		r.timeoutCount++
+	}
+	spuriousCount := history.spuriousFailureCount - r.firstHistory.spuriousFailureCount
+	switch {
+	case spuriousCount*minRepliesPerFailure > history.replyCount-r.firstHistory.replyCount:
+		r.isolatedCount, r.refusalCount = 0, 0
+	case hasLaterReply:
+		if r.isolatedCount++; !failure.IsTransient && !failure.IsRateLimited {
+			r.refusalCount++
+		}
+	}
+	return r.refusalCount >= maxRefusalCount
+}
+
+func (r *retryState) drawBackoff(random *rand.Rand) time.Duration {
+	backoff := minBackoff << max(min(r.failureCount-1, maxBackoffExponent), min(r.isolatedCount-1, maxIsolatedBackoffExponent))
+	return backoff - time.Duration(random.Int64N(int64(backoff/4)))
+}
+
+// computeTimeout takes the latency of the recent replies in seconds.
+func (r *retryState) computeTimeout(latency movingMean) time.Duration {
+	timeout := initialTimeout
+	if latency.sampleCount > 0 {
+		timeout = max(minTimeout, convertSeconds(timeoutFactor*latency.value))
+	}
+	return min(maxTimeout, timeout<<min(r.timeoutCount, maxTimeoutExponent))
+}
