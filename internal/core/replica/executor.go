@@ -63,7 +63,8 @@ func openExecutor(base stage, log kv.Store) (e *executor, err error) {
 	e.refunds = newRefundPolicy(config.Consensus.RefundFactor, e.ledger.GetLogSize())
 	e.voting = voting.NewParticipant(voting.Config{
 		Self: e.self, Expiry: config.Expiry,
-		QueueItem: func(item []byte) { e.work = append(e.work, ordererWork{vote: item}) },
+		QueueItem:          func(item []byte) { e.work = append(e.work, ordererWork{vote: item}) },
+		GetSilenceDuration: func(peer int) time.Duration { return e.peers.getSilenceDuration(e.now, peer) },
 	}, e.ledger)
 
 	if err := errors.Join(e.forkDetector.loadState(), e.forkDetector.adoptConfiguredEpochs(config)); err != nil {
