@@ -48,6 +48,8 @@ type Result struct {
 	Resolution *Event `json:"resolution,omitzero"`
 	// LateDissent is the record of the late ballots that would have contested the decision.
 	LateDissent *Event `json:"late_dissent,omitzero"`
+	// Finalization is the newest finalization of the commit. Its answer and hold replace those of Decision.
+	Finalization *Event `json:"finalization,omitzero"`
 }
 
 // Event is a record other than a decision, such as an exclusion, with its certificate.
