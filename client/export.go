@@ -213,7 +213,7 @@ func (c *committee) fetchExportClaims(ctx context.Context, lines []verify.Export
 		if line := &lines[offset]; proven.entry.HasOwnClaim() {
 			reads.Go(func() (err error) {
 				if proven.entry.Decision != nil {
-					line.Audit, err = c.fetchAuditBundle(ctx, proven.buildResult())
+					line.Audit, err = c.fetchExportedBundle(ctx, proven)
 				} else {
 					line.Claim, err = c.fetchOverturnClaim(ctx, proven)
 				}
@@ -225,6 +225,20 @@ func (c *committee) fetchExportClaims(ctx context.Context, lines []verify.Export
 		}
 	}
 	return reads.Wait()
+}
+
+// fetchExportedBundle returns the bundle of a decision. That of an open commit has its newest finalization, so that
+// no node can omit the late votes behind it.
+func (c *committee) fetchExportedBundle(ctx context.Context, proven *provenRecord) (*verify.AuditBundle, error) {
+	result := proven.buildResult()
+	if decided := &result.Decision; decided.IsOpen() {
+		newest, err := c.readNewest(ctx, decided.ClaimID, selectAttempt(decided.ClaimID, decided.Attempt), selectFinalization(decided.ClaimID))
+		if err != nil {
+			return nil, err
+		}
+		(&laterRecords{finalization: newest[1]}).annotateResult(result)
+	}
+	return c.fetchAuditBundle(ctx, result)
 }
 
 // fetchOverturnClaim returns the claim that an overturning resolution carried.

@@ -21,7 +21,7 @@ type Payment struct {
 	Sequence          uint64 `json:"sequence"`
 	OwedCents         int64  `json:"owed_cents"`
 	PreviousOwedCents int64  `json:"previous_owed_cents"`
-	// Event is the decision or the resolution that made the change.
+	// Event is the decision, the finalization or the resolution that made the change.
 	verify.Event
 }
 

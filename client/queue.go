@@ -26,7 +26,8 @@ type QueueItem struct {
 	PredatesMigration bool `json:"predates_migration,omitzero"`
 	// Progress is set by AddProgress and LeaseNext.
 	Progress
-	// Event is the history's newest record: an abort, an approving verdict commit, a held commit or late dissent.
+	// Event is the history's newest record: an abort, an approving verdict commit, a held commit, a finalization
+	// or late dissent.
 	verify.Event
 }
 
@@ -91,7 +92,8 @@ func (v QueueView) ReadQueue(ctx context.Context, cursor string, limit int, caus
 	slices.SortStableFunc(records, func(a, b *provenRecord) int { return a.entry.GetTime().Compare(b.entry.GetTime()) })
 	for _, proven := range records[:min(len(records), limit)] {
 		entry := proven.entry
-		claimID, sequence, _ := entry.GetHistoryPosition()
+		claimID := entry.GetNewestClaimID()
+		_, sequence := proven.getHistoryPosition()
 		positions[c.config.FindCommittee(claimID)] = getPositionAfter(proven)
 		page.Items = append(page.Items, QueueItem{
 			ClaimID: claimID, Sequence: sequence, Cause: entry.GetQueueCause(), SuggestedCents: entry.GetSuggestedCents(),

@@ -70,12 +70,22 @@ func selectLateDissent(claimID string) selector {
 	}
 }
 
+func selectFinalization(claimID string) selector {
+	return selector{
+		getIndex:   func(state *wire.ClaimState) *uint64 { return state.FinalizationRecordIndex },
+		isAdmitted: func(state *wire.ClaimState) bool { return state.FinalizationRecordIndex != nil },
+		matches: func(proven *provenRecord) bool {
+			return proven.entry.Finalization != nil && proven.entry.Finalization.ClaimID == claimID
+		},
+	}
+}
+
 // selectHistory selects all records in the history of claimID.
 func selectHistory(claimID string) selector {
 	originalID := claim.GetOriginalID(claimID)
 	return selector{
 		getIndex: func(state *wire.ClaimState) *uint64 {
-			return chooseNewerIndex(chooseNewerIndex(state.LatestRecordIndex, state.LatestResolutionRecordIndex), state.LatestLateDissentRecordIndex)
+			return chooseNewestIndex(state.LatestRecordIndex, state.LatestResolutionRecordIndex, state.LatestLateDissentRecordIndex, state.LatestFinalizationRecordIndex)
 		},
 		isAdmitted: func(state *wire.ClaimState) bool { return state.AdmittedCount > 0 },
 		matches: func(proven *provenRecord) bool {
@@ -85,23 +95,25 @@ func selectHistory(claimID string) selector {
 	}
 }
 
-// selectSuperseding selects the commits and the resolutions in the history of claimID.
+// selectSuperseding selects the records in the history of claimID for which isSuperseding is true.
 func selectSuperseding(claimID string) selector {
 	history := selectHistory(claimID)
 	return selector{
 		getIndex: func(state *wire.ClaimState) *uint64 {
-			return chooseNewerIndex(state.LatestCommitRecordIndex, state.LatestResolutionRecordIndex)
+			return chooseNewestIndex(state.LatestCommitRecordIndex, state.LatestResolutionRecordIndex)
 		},
 		isAdmitted: history.isAdmitted,
 		matches:    func(proven *provenRecord) bool { return proven.isSuperseding() && history.matches(proven) },
 	}
 }
 
-func chooseNewerIndex(first, second *uint64) *uint64 {
-	if first == nil || second != nil && *second > *first {
-		return second
+func chooseNewestIndex(indexes ...*uint64) (newest *uint64) {
+	for _, index := range indexes {
+		if newest == nil || index != nil && *index > *newest {
+			newest = index
+		}
 	}
-	return first
+	return newest
 }
 
 // quorumRead finds the newest certified record of each selector.

@@ -14,16 +14,16 @@ import (
 	"github.com/lorvane/quorate/verify"
 )
 
-// Get returns the commit of claimID, or else its latest abort, with the resolution that settled it
-// and any late dissent against it. SupersededBy names the claim ID of
-// the history's newest resolution or commit without a hold if that is a later one. Like every read, Get is
+// Get returns the commit of claimID, or else its latest abort, with its newest finalization, the resolution that
+// settled it and any late dissent against it. SupersededBy names the claim ID of
+// the history's newest resolution or commit in effect if that is a later one. Like every read, Get is
 // linearizable, and returns ErrNotFound, ErrPending or, within Options.ReadTimeout, ErrUnavailable.
 // For the ID of an overturning resolution it returns an *OverturnError with that record.
 func (c *Client) Get(ctx context.Context, claimID string) (_ *verify.Result, err error) {
 	defer c.guardGeneration()(&err)
 	ctx, cancel := c.limitRead(ctx)
 	defer cancel()
-	for isFirstRead := true; ; isFirstRead = false {
+	for wasClosed := false; ; {
 		newest, err := c.readNewest(ctx, claimID, selectWithLaterRecords(claimID, selectClaim(claimID))...)
 		if errors.Is(err, ErrNotFound) {
 			if resolved := newLaterRecords(newest).resolution; resolved != nil && resolved.entry.Resolution.Overturns {
@@ -35,22 +35,17 @@ func (c *Client) Get(ctx context.Context, claimID string) (_ *verify.Result, err
 		}
 		result, later := newest[0].buildResult(), newLaterRecords(newest)
 		later.annotateResult(result)
-		// An amendment or a resolution may be newer than the replies, which then may omit a later
-		// record of claimID. A second read covers every record before it, and none follows it.
-		mayOmitRecord := result.SupersededBy != "" && result.Decision.Outcome != claim.SemanticCommit
-		if later.resolution != nil {
-			mayOmitRecord = later.resolution.entry.Resolution.Sequence != result.Decision.Sequence+1
-		}
-		mayOmitRecord = mayOmitRecord || later.lateDissent != nil && result.LateDissent == nil
-		if !isFirstRead || !mayOmitRecord {
+		// The next read covers every record before those of this one, and no record of claimID follows a closing one.
+		if wasClosed || !later.mayOmitRecord(result) {
 			return result, nil
 		}
+		wasClosed = result.SupersededBy != "" || result.Resolution != nil
 	}
 }
 
 // LatestState is the current state of a history.
 type LatestState struct {
-	// Result is the history's newest commit, or else its newest abort. Its Resolution is the
+	// Result is the history's newest commit with its finalization, or else its newest abort. Its Resolution is the
 	// history's newest resolution, unless a commit follows that.
 	verify.Result
 	// OwedCents is the total that is owed on the history; see record.Entry.GetOwedCents.
@@ -61,14 +56,26 @@ type LatestState struct {
 
 // History holds every record of a history. They share one sequence.
 type History struct {
-	Results      []verify.Result `json:"results"`
-	Resolutions  []verify.Event  `json:"resolutions"`
-	LateDissents []verify.Event  `json:"late_dissents,omitempty"`
+	// Each of Results has its newest finalization, or else the resolution that has ended its wait.
+	Results       []verify.Result `json:"results"`
+	Resolutions   []verify.Event  `json:"resolutions"`
+	LateDissents  []verify.Event  `json:"late_dissents,omitempty"`
+	Finalizations []verify.Event  `json:"finalizations,omitempty"`
 	// OwedCents and Sequence are as in LatestState.
 	OwedCents int64  `json:"owed_cents"`
 	Sequence  uint64 `json:"sequence"`
 	// QueueCause is the cause of the history's item in the queue, or empty if it has none.
 	QueueCause string `json:"queue_cause,omitzero"`
+}
+
+// newestFinalizations maps the sequence of a commit to its newest finalization.
+type newestFinalizations map[uint64]*verify.Event
+
+// addEarlierRecord takes a finalization that precedes all those that it has taken.
+func (f newestFinalizations) addEarlierRecord(proven *provenRecord) {
+	if sequence := proven.entry.Finalization.DecisionSequence; f[sequence] == nil {
+		f[sequence] = new(proven.buildEvent())
+	}
 }
 
 // GetLatest returns the newest commit in the history of claimID, or else the newest abort.
@@ -95,6 +102,7 @@ func (c *Client) GetLatestState(ctx context.Context, claimID string) (_ *LatestS
 		decision, resolution *provenRecord
 		isOwedKnown          bool
 		lateDissents         = map[uint64]*verify.Event{}
+		finalizations        = newestFinalizations{}
 	)
 	hasCommit := func() bool { return decision != nil && decision.entry.Decision.IsCommit() }
 	visitRecord := func(proven *provenRecord) (isDone bool) {
@@ -105,6 +113,8 @@ func (c *Client) GetLatestState(ctx context.Context, claimID string) (_ *LatestS
 		case hasCommit():
 		case proven.entry.LateDissent != nil:
 			lateDissents[proven.entry.LateDissent.ContestedSequence] = new(proven.buildEvent())
+		case proven.entry.Finalization != nil:
+			finalizations.addEarlierRecord(proven)
 		case proven.entry.Resolution != nil:
 			resolution = cmp.Or(resolution, proven)
 		case decision == nil || proven.entry.Decision.IsCommit():
@@ -119,7 +129,7 @@ func (c *Client) GetLatestState(ctx context.Context, claimID string) (_ *LatestS
 	}
 	// decision is set, because every history starts with one.
 	state.Result = *decision.buildResult()
-	state.LateDissent = lateDissents[state.Decision.Sequence]
+	state.LateDissent, state.Finalization = lateDissents[state.Decision.Sequence], finalizations[state.Decision.Sequence]
 	_, state.Sequence = newest[0].getHistoryPosition()
 	if resolution != nil {
 		state.Resolution = new(resolution.buildEvent())
@@ -151,9 +161,10 @@ func (c *Client) GetFullHistory(ctx context.Context, claimID string) (_ *History
 		return nil, err
 	}
 	var (
-		full        History
-		superseding *provenRecord
-		isOwedKnown bool
+		full          History
+		superseding   *provenRecord
+		isOwedKnown   bool
+		finalizations = newestFinalizations{}
 	)
 	visitRecord := func(proven *provenRecord) (isDone bool) {
 		if !isOwedKnown {
@@ -164,9 +175,16 @@ func (c *Client) GetFullHistory(ctx context.Context, claimID string) (_ *History
 			full.Resolutions = append(full.Resolutions, proven.buildEvent())
 		case proven.entry.LateDissent != nil:
 			full.LateDissents = append(full.LateDissents, proven.buildEvent())
+		case proven.entry.Finalization != nil:
+			full.Finalizations = append(full.Finalizations, proven.buildEvent())
+			finalizations.addEarlierRecord(proven)
 		default:
 			result := proven.buildResult()
+			result.Finalization = finalizations[result.Decision.Sequence]
 			markSuperseded(result, superseding)
+			if result.IsWaiting() && superseding != nil && superseding.entry.Resolution != nil {
+				result.Resolution = new(superseding.buildEvent())
+			}
 			full.Results = append(full.Results, *result)
 		}
 		if superseding == nil && proven.isSuperseding() {
@@ -181,6 +199,7 @@ func (c *Client) GetFullHistory(ctx context.Context, claimID string) (_ *History
 	slices.Reverse(full.Results)
 	slices.Reverse(full.Resolutions)
 	slices.Reverse(full.LateDissents)
+	slices.Reverse(full.Finalizations)
 	full.Sequence = recordCount
 	full.QueueCause = newest[0].entry.GetQueueCause()
 	return &full, nil
@@ -221,10 +240,11 @@ func (r *provenRecord) getHistoryPosition() (originalID string, sequence uint64)
 	return claim.GetOriginalID(claimID), sequence
 }
 
-// isSuperseding reports whether the record is a commit without a hold or a resolution, either of which supersedes
+// isSuperseding reports whether the record is a resolution, or a commit or finalization without a hold, each of which supersedes
 // the earlier claim IDs of its history.
 func (r *provenRecord) isSuperseding() bool {
-	return r.entry.Resolution != nil || r.entry.Decision != nil && r.entry.Decision.IsCommit() && r.entry.Decision.Hold == ""
+	return r.entry.Resolution != nil || r.entry.Finalization != nil && r.entry.Finalization.Hold == "" ||
+		r.entry.Decision != nil && r.entry.Decision.IsCommit() && r.entry.Decision.Hold == ""
 }
 
 func (c *Client) readNewest(ctx context.Context, claimID string, selectors ...selector) ([]*provenRecord, error) {
@@ -237,10 +257,15 @@ func (c *Client) readNewest(ctx context.Context, claimID string, selectors ...se
 }
 
 func markSuperseded(result *verify.Result, superseding *provenRecord) {
-	if superseding == nil || superseding.certificate.Index <= result.Certificate.Index {
+	if superseding == nil {
 		return
 	}
-	if claimID, _, _ := superseding.entry.GetHistoryPosition(); claimID != result.Decision.ClaimID {
+	claimID, sequence, _ := superseding.entry.GetHistoryPosition()
+	// The finalization of an earlier claim ID can follow the decision of a later one.
+	if finalized := superseding.entry.Finalization; finalized != nil {
+		sequence = finalized.DecisionSequence
+	}
+	if sequence > result.Decision.Sequence && claimID != result.Decision.ClaimID {
 		result.SupersededBy = claimID
 	}
 }

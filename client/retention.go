@@ -45,6 +45,5 @@ func (c *committee) findQueuedBefore(ctx context.Context, horizon time.Time, fir
 	if page.ExpiredIndex == nil && !candidate.entry.GetTime().Before(horizon) {
 		return "", page.RecordIndexes[len(page.RecordIndexes)-1] + 1, nil
 	}
-	claimID, _, _ = candidate.entry.GetHistoryPosition()
-	return claimID, 0, nil
+	return candidate.entry.GetNewestClaimID(), 0, nil
 }

@@ -72,6 +72,13 @@ func mergeValues(values []any, weakQuorumSize int) (any, error) {
 			counts[value]++
 		}
 	}
+	// A report omits some numbers and objects if they are zero.
+	if len(numbers) > 0 {
+		numbers = append(numbers, make([]float64, counts[nil])...)
+	}
+	if len(objects) > 0 {
+		objects = append(objects, make([]map[string]any, counts[nil])...)
+	}
 	switch {
 	case len(objects) >= weakQuorumSize:
 		return mergeObjects(objects, weakQuorumSize)

@@ -138,7 +138,7 @@ func (p *Pending) WaitAdmitted() error {
 // the error is ErrPending, and Wait can be called again. If it ends earlier, the submission ends
 // as it would with the context of Enqueue. An accepted loss causes ErrLossAccepted.
 //
-// The result of a repeated submission also has SupersededBy, Resolution and LateDissent, as that of Get does.
+// The result of a repeated submission also has SupersededBy, Finalization, Resolution and LateDissent, as that of Get does.
 func (p *Pending) Wait(ctx context.Context) (*verify.Result, error) {
 	select {
 	case <-p.resolved:

@@ -45,7 +45,9 @@ func (h *handler) observeDecision(ctx context.Context, pending *client.Pending, 
 		return
 	}
 	outcome := string(result.Decision.Outcome)
-	if result.Decision.Hold != "" {
+	if hold := result.Decision.Hold; hold == claim.AwaitingBallots {
+		outcome = string(hold)
+	} else if hold != "" {
 		outcome = heldOutcome
 	}
 	h.metrics.decisions.WithLabelValues(outcome).Inc()

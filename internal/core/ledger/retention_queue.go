@@ -25,18 +25,24 @@ func (v *View) FindSubmittedBefore(recordIndexes []uint64, horizonMs int64) (fou
 }
 
 // readSubmissionTime returns the time, in Unix milliseconds, that retention compares with its horizon for the
-// claim of the decision or late dissent at recordIndex.
+// claim of the decision, finalization or late dissent at recordIndex.
 func (v *View) readSubmissionTime(recordIndex uint64) (int64, error) {
 	entry, err := v.readEntry(recordIndex)
 	if err != nil {
 		return 0, err
 	}
-	if dissent := entry.LateDissent; dissent != nil {
-		contested, err := v.ListHistory(claim.GetOriginalID(dissent.ContestedClaimID), dissent.ContestedSequence, 1)
-		if len(contested) == 0 || err != nil {
+	if entry.Decision == nil {
+		claimID, sequence, _ := entry.GetHistoryPosition()
+		if entry.LateDissent != nil {
+			sequence = entry.LateDissent.ContestedSequence
+		} else if entry.Finalization != nil {
+			sequence = entry.Finalization.DecisionSequence
+		}
+		decisionIndexes, err := v.ListHistory(claim.GetOriginalID(claimID), sequence, 1)
+		if len(decisionIndexes) == 0 || err != nil {
 			return 0, errors.Join(ErrNoDecision, err)
 		}
-		recordIndex = contested[0]
+		recordIndex = decisionIndexes[0]
 	}
 	stored, err := v.findTally(recordIndex)
 	if err != nil {
