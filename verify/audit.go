@@ -18,8 +18,8 @@ import (
 )
 
 // VerifyAudit checks the certificate, claim, policy, votes and rationales of bundle, and that the
-// decision rule yields the certified decision from them. A missing rationale is not an error; see
-// ListMissingRationales.
+// decision rule yields the certified decision and its finalization from them. A missing rationale is not
+// an error; see ListMissingRationales.
 func (v *Verifier) VerifyAudit(bundle *AuditBundle) error {
 	if bundle.Version < 1 || bundle.Version > AuditVersion {
 		return fmt.Errorf("audit bundle version is %d; this release reads versions 1 to %d", bundle.Version, AuditVersion)
@@ -62,7 +62,8 @@ func (v *Verifier) VerifyAudit(bundle *AuditBundle) error {
 	if explanation := rule.Explain(input, recomputed, policy); decided.RulesVersion != 0 && !reflect.DeepEqual(explanation, decided.Explanation) {
 		return fmt.Errorf("the votes yield the explanation %+v, which differs from the certified one", explanation)
 	}
-	if decided.SupportsHolds() && (!decided.IsOpen() && !reflect.DeepEqual(decision.ExtractBallots(input, decided), decided.Ballots) ||
+	isReviewed := decided.SupportsFinalization() && decided.IsCommit()
+	if decided.SupportsHolds() && (!isReviewed && !reflect.DeepEqual(decision.ExtractBallots(input, decided), decided.Ballots) ||
 		!reflect.DeepEqual(decision.ComputeSuggestedCents(input, decided.Outcome, decided.Verdict), decided.SuggestedCents)) {
 		return errors.New("the certified ballots or suggested_cents do not follow from the votes")
 	}
@@ -74,6 +75,9 @@ func (v *Verifier) VerifyAudit(bundle *AuditBundle) error {
 		if explanation := rule.ExplainLateDissent(input, lateBallots, policy, &facts); !reflect.DeepEqual(explanation, &event.Record.LateDissent.Explanation) {
 			return fmt.Errorf("the late votes yield the explanation %+v, which differs from that of the certified late dissent", explanation)
 		}
+	}
+	if isReviewed {
+		return commitAudit{bundle, rule, policy, &facts}.checkCommit(input)
 	}
 	return nil
 }
@@ -88,7 +92,7 @@ func parseLateBallots(bundle *AuditBundle, lateVoters []int) (map[int]decision.B
 		}
 	}
 	if len(ballots) != len(lateVoters) {
-		return nil, fmt.Errorf("votes lacks a late vote of the replicas %v, which the late dissent names", lateVoters)
+		return nil, fmt.Errorf("votes lacks a late vote of the replicas %v, which late_voters names", lateVoters)
 	}
 	return ballots, nil
 }
@@ -133,7 +137,8 @@ func rebuildInput(bundle *AuditBundle, memberships []*cluster.Membership) (decis
 	incarnations := make([]uint64, replicaCount)
 	for index, vote := range firstVotes {
 		first := &bundle.Votes[index]
-		if decided.RulesVersion != 0 && vote.Ordinal > decision.FirstOrdinal {
+		isOnOpenCommit := vote.Ordinal == decision.LateOrdinal && first.Late && decided.IsOpen()
+		if decided.RulesVersion != 0 && vote.Ordinal > decision.FirstOrdinal && !isOnOpenCommit {
 			return decision.Input{}, fmt.Errorf("votes[%d] has ordinal %d, so it is not a first ballot", index, vote.Ordinal)
 		}
 		digests[first.Replica].First, incarnations[first.Replica] = sha256.Sum256(first.Proof.Item), first.Proof.Header.Incarnation

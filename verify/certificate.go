@@ -105,7 +105,7 @@ func (v *Verifier) VerifyCertificate(certificate *Certificate) (record.Entry, er
 }
 
 // VerifyResult checks that the certificate of result proves exactly its decision, and likewise any
-// resolution and late dissent.
+// finalization, resolution and late dissent.
 func (v *Verifier) VerifyResult(result *Result) error {
 	_, err := v.openResult(result)
 	return err
@@ -136,7 +136,7 @@ func (v *Verifier) openResult(result *Result) (certified, error) {
 		(claim.ValidateID(successor) != nil || successor == claimID || claim.GetOriginalID(successor) != claim.GetOriginalID(claimID)) {
 		return certified{}, fmt.Errorf("superseded_by %.140q is not another claim ID in the history of %s", successor, claimID)
 	}
-	return proven, errors.Join(v.verifyResolution(result), v.verifyLateDissent(result))
+	return proven, errors.Join(v.verifyResolution(result), v.verifyLateDissent(result), v.verifyFinalization(result))
 }
 
 func (v *Verifier) verifyLateDissent(result *Result) error {

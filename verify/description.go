@@ -12,7 +12,7 @@ import (
 func DescribeEntry(entry record.Entry) string {
 	switch {
 	case entry.Decision != nil:
-		return describeDecision(entry.Decision)
+		return describeDecision(entry.Decision, nil)
 	case entry.Recalibration != nil:
 		change := entry.Recalibration
 		return fmt.Sprintf("family %s: baseline from %.1f%% to %.1f%% (%s)", change.Family, 100*change.PreviousBaseline, 100*change.Baseline, change.Cause)
@@ -28,6 +28,10 @@ func DescribeEntry(entry record.Entry) string {
 		return describeResolution(entry.Resolution)
 	case entry.LateDissent != nil:
 		return fmt.Sprintf("claim %s: late dissent, the late ballots of replicas %v would have contested the commit", entry.LateDissent.ContestedClaimID, entry.LateDissent.LateVoters)
+	case entry.Finalization != nil:
+		return fmt.Sprintf("claim %s: %s%s", entry.Finalization.ClaimID, describeFinalization(entry.Finalization), describeSimulation(entry.Finalization.Simulated))
+	case entry.LateBallots != nil:
+		return fmt.Sprintf("late ballots on open commits: %d", len(entry.LateBallots.Ballots))
 	case entry.Rules != nil:
 		return fmt.Sprintf("rules version %d took effect", entry.Rules.Version)
 	case entry.Revocation != nil:
@@ -38,23 +42,58 @@ func DescribeEntry(entry record.Entry) string {
 	return fmt.Sprintf("admin command %d, %q, was refused", entry.Admin.Command.Sequence, entry.Admin.Command.Action)
 }
 
-func describeDecision(decided *claim.Decision) string {
+// describeDecision takes the finalization of decided, or nil.
+func describeDecision(decided *claim.Decision, finalization *Event) string {
 	text := fmt.Sprintf("claim %s, attempt %d: %s, ", decided.ClaimID, decided.Attempt, decided.Outcome)
 	switch {
 	case decided.PayoutCents != nil:
 		text += fmt.Sprintf("%s, payout %d cents", decided.Verdict, *decided.PayoutCents)
+	case finalization != nil:
+		text += decided.Verdict.String()
 	case decided.IsCommit():
 		text += fmt.Sprintf("%s, no payment authorized", decided.Verdict)
 	default:
 		text += string(decided.AbortReason)
 	}
-	if decided.Hold != "" {
-		text += fmt.Sprintf("; HELD for %s, so it does not change what is owed", decided.Hold)
+	switch {
+	case finalization != nil:
+		text += "; " + describeFinalization(finalization.Record.Finalization)
+	case decided.Hold == claim.AwaitingBallots:
+		text += describeHold(decided.Hold) + " unless a finalization confirms it" + describeWaivers(decided.Waived)
+	default:
+		text += describeHold(decided.Hold) + describeWaivers(decided.Waived)
 	}
-	if decided.Simulated {
-		text += "; decided by SIMULATED models"
+	return text + describeSimulation(decided.Simulated)
+}
+
+func describeFinalization(finalized *record.Finalization) string {
+	text := fmt.Sprintf("finalized as %s, no payment authorized", finalized.Verdict)
+	if finalized.PayoutCents != nil {
+		text = fmt.Sprintf("finalized as %s, payout %d cents", finalized.Verdict, *finalized.PayoutCents)
+	}
+	return text + describeHold(finalized.Hold) + describeWaivers(finalized.Waived)
+}
+
+func describeHold(hold claim.Hold) string {
+	if hold == "" {
+		return ""
+	}
+	return fmt.Sprintf("; HELD for %s, so it does not change what is owed", hold)
+}
+
+func describeWaivers(waivers []claim.Waiver) (text string) {
+	separator := "; waived: "
+	for _, waiver := range waivers {
+		text, separator = text+fmt.Sprintf("%sreplica %d (%s)", separator, waiver.Replica, waiver.Cause), ", "
 	}
 	return text
+}
+
+func describeSimulation(isSimulated bool) string {
+	if isSimulated {
+		return "; decided by SIMULATED models"
+	}
+	return ""
 }
 
 func describeResolution(resolution *record.Resolution) string {
@@ -75,7 +114,7 @@ func describeResolution(resolution *record.Resolution) string {
 }
 
 func describeResult(result *Result) string {
-	text := describeDecision(&result.Decision)
+	text := describeDecision(&result.Decision, result.Finalization)
 	if result.SupersededBy != "" {
 		text += fmt.Sprintf("; superseded_by %s is not certified", result.SupersededBy)
 	}
@@ -90,6 +129,10 @@ func describeAudit(bundle *AuditBundle) string {
 		}
 	}
 	text := fmt.Sprintf("%s; recomputed from %d votes", describeResult(&bundle.Result), len(bundle.Votes)-lateCount)
+	if event := bundle.Result.Finalization; event != nil {
+		countedCount := len(event.Record.Finalization.LateVoters)
+		text, lateCount = text+fmt.Sprintf(", and the finalization with %d more", countedCount), lateCount-countedCount
+	}
 	if lateCount > 0 {
 		text += fmt.Sprintf("; late votes (signed, but not certified): %d", lateCount)
 	}

@@ -42,6 +42,8 @@ func (v documentVerifier) verifyDocument(data []byte) (string, error) {
 		return verifyAs(data, "payment", v.verifyPayment)
 	case members["certificate"] != nil && members["cause"] != nil:
 		return verifyAs(data, "queue item", v.verifyQueueItem)
+	case members["certificate"] != nil && members["missing_replicas"] != nil:
+		return verifyAs(data, "waiting claim", v.verifyWaitingItem)
 	case members["decision"] != nil:
 		return verifyAs(data, "result", v.verifyResultDocument)
 	case members["certificate"] != nil:
@@ -50,7 +52,7 @@ func (v documentVerifier) verifyDocument(data []byte) (string, error) {
 		return verifyAs(data, "certificate", v.verifyCertificateDocument)
 	case members["kind"] != nil && members["replica"] != nil:
 		return verifyAs(data, "evidence", v.verifyEvidenceDocument)
-	case members["results"] != nil || members["events"] != nil || members["evidence"] != nil || members["payments"] != nil || members["items"] != nil:
+	case members["results"] != nil || members["events"] != nil || members["evidence"] != nil || members["payments"] != nil || members["items"] != nil || members["claims"] != nil:
 		return v.verifyList(data)
 	}
 	return "", errors.New("the document is not a result, certificate, audit bundle, event, evidence or a list of them")
@@ -83,6 +85,9 @@ func (v documentVerifier) verifyResultRecords(result *Result) (string, error) {
 		return "", err
 	}
 	description, err := describeResult(result), v.forks.addCertificate(&result.Certificate, record.Entry{Decision: &result.Decision})
+	if event := result.Finalization; event != nil && err == nil {
+		err = v.forks.addCertificate(&event.Certificate, event.Record)
+	}
 	for _, event := range []*Event{result.LateDissent, result.Resolution} {
 		if event != nil && err == nil {
 			description, err = description+"; "+DescribeEntry(event.Record), v.forks.addCertificate(&event.Certificate, event.Record)

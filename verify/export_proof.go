@@ -75,8 +75,8 @@ type exportSection struct {
 	prefix   merklelog.Prefix
 	lastTime time.Time
 	// earlierRoot is this log's root at the size of the earlier checkpoint, once that is known.
-	earlierRoot              *[32]byte
-	auditCount, droppedCount int
+	earlierRoot                                 *[32]byte
+	auditCount, finalizationCount, droppedCount int
 }
 
 func (p *exportProof) addLine(line *ExportLine) error {
@@ -166,6 +166,7 @@ func (p *exportProof) addRecord(line *ExportLine) error {
 	switch {
 	case line.Audit != nil:
 		section.auditCount++
+		section.finalizationCount += countTrue(line.Audit.Result.Finalization != nil)
 		if line.Audit.Result.SupersededBy != "" {
 			return errors.New("audit has superseded_by, which is not certified and is no part of an export")
 		}
@@ -273,6 +274,9 @@ func (p *exportProof) describeSection(end *ExportEnd) string {
 	summary := fmt.Sprintf("complete export of %s: %d records from %s %s", section.origin, section.prefix.GetSize()-section.firstIndex, since, until)
 	if section.auditCount > 0 {
 		summary += fmt.Sprintf("; %d decisions recomputed from their votes", section.auditCount)
+	}
+	if section.finalizationCount > 0 {
+		summary += fmt.Sprintf(", %d of them with a finalization", section.finalizationCount)
 	}
 	if section.droppedCount > 0 {
 		summary += fmt.Sprintf("; %d claims are absent, and that retention dropped them is not certified", section.droppedCount)

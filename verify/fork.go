@@ -82,6 +82,9 @@ func (d forkDetector) addRecord(signed checkpoint.Checkpoint, index uint64, enco
 			addValue("claim %[1]s has two commits", decided.ClaimID, 0, digest)
 		}
 	}
+	if finalized := entry.Finalization; finalized != nil && !finalized.Open {
+		addValue("claim %[1]s has two finalizations that close its commit", finalized.ClaimID, 0, digest)
+	}
 	if claimID, sequence, ok := entry.GetHistoryPosition(); ok {
 		addValue("the history of claim %s has two different records with sequence %d", claim.GetOriginalID(claimID), sequence, digest)
 		const finalityConflict = "claim %[1]s has a resolution and another final answer"

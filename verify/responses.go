@@ -40,6 +40,14 @@ type queueItem struct {
 	Event
 }
 
+type waitingItem struct {
+	ClaimID         string `json:"claim_id"`
+	Sequence        uint64 `json:"sequence"`
+	Cents           int64  `json:"cents"`
+	MissingReplicas []int  `json:"missing_replicas"`
+	Event
+}
+
 // queueAdvice holds the members of a queue item that no record proves.
 type queueAdvice struct {
 	LeasedBy    string `json:"leased_by,omitzero"`
@@ -79,9 +87,9 @@ func (v documentVerifier) verifyQueueItem(item *queueItem) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	claimID, sequence, _ := item.Record.GetHistoryPosition()
+	_, sequence, _ := item.Record.GetHistoryPosition()
 	if decided := item.Record.Decision; !item.Record.NeedsResolution() || item.Cause != item.Record.GetQueueCause() ||
-		item.ClaimID != claimID || item.Sequence != sequence || !reflect.DeepEqual(item.SuggestedCents, item.Record.GetSuggestedCents()) ||
+		item.ClaimID != item.Record.GetNewestClaimID() || item.Sequence != sequence || !reflect.DeepEqual(item.SuggestedCents, item.Record.GetSuggestedCents()) ||
 		item.PredatesMigration != (decided != nil && decided.RulesVersion == 0) {
 		return "", errors.New("claim_id, sequence, cause, suggested_cents or predates_migration does not follow from the certified record")
 	}
@@ -89,6 +97,19 @@ func (v documentVerifier) verifyQueueItem(item *queueItem) (string, error) {
 		description += "; its lease, pending and cursor are not certified"
 	}
 	return description, nil
+}
+
+func (v documentVerifier) verifyWaitingItem(item *waitingItem) (string, error) {
+	description, err := v.verifyEventDocument(&item.Event)
+	if err != nil {
+		return "", err
+	}
+	decided := item.Record.Decision
+	if decided == nil || decided.Hold != claim.AwaitingBallots || !decided.IsOpen() || item.ClaimID != decided.ClaimID || item.Sequence != decided.Sequence ||
+		slices.ContainsFunc(item.MissingReplicas, func(replica int) bool { return !slices.Contains(decided.Ballots.Missing, replica) }) {
+		return "", errors.New("claim_id, sequence or missing_replicas does not follow from a certified commit that awaits ballots")
+	}
+	return description + "; cents, missing_replicas and that it still waits are not certified", nil
 }
 
 func (v documentVerifier) verifyErrorResponse(members map[string]jsontext.Value) (string, error) {
@@ -101,22 +122,24 @@ func (v documentVerifier) verifyErrorResponse(members map[string]jsontext.Value)
 	return description + "; the error that holds it is not certified", err
 }
 
-// verifyList checks the response of the history, feed, evidence, payments or queue endpoint.
+// verifyList checks the response of the history, feed, evidence, payments, queue or waiting endpoint.
 func (v documentVerifier) verifyList(data []byte) (string, error) {
 	var list struct {
-		Results      []jsontext.Value `json:"results"`
-		Events       []jsontext.Value `json:"events"`
-		Evidence     []jsontext.Value `json:"evidence"`
-		Resolutions  []jsontext.Value `json:"resolutions"`
-		LateDissents []jsontext.Value `json:"late_dissents"`
-		Payments     []jsontext.Value `json:"payments"`
-		Items        []jsontext.Value `json:"items"`
-		Cursor       string           `json:"cursor"`
-		QueueCause   string           `json:"queue_cause"`
-		Complete     bool             `json:"complete"`
-		Total        *uint64          `json:"total"`
-		OwedCents    *int64           `json:"owed_cents"`
-		Sequence     *uint64          `json:"sequence"`
+		Results       []jsontext.Value `json:"results"`
+		Events        []jsontext.Value `json:"events"`
+		Evidence      []jsontext.Value `json:"evidence"`
+		Resolutions   []jsontext.Value `json:"resolutions"`
+		LateDissents  []jsontext.Value `json:"late_dissents"`
+		Finalizations []jsontext.Value `json:"finalizations"`
+		Payments      []jsontext.Value `json:"payments"`
+		Items         []jsontext.Value `json:"items"`
+		Claims        []jsontext.Value `json:"claims"`
+		Cursor        string           `json:"cursor"`
+		QueueCause    string           `json:"queue_cause"`
+		Complete      bool             `json:"complete"`
+		Total         *uint64          `json:"total"`
+		OwedCents     *int64           `json:"owed_cents"`
+		Sequence      *uint64          `json:"sequence"`
 	}
 	if err := json.Unmarshal(data, &list, json.RejectUnknownMembers(true)); err != nil {
 		return "", fmt.Errorf("malformed list: %w", err)
@@ -144,7 +167,9 @@ func (v documentVerifier) verifyList(data []byte) (string, error) {
 		verifyElements(&lines, list.Evidence, "evidence", "evidence", verifyEventOfKind(record.KindExclusion)),
 		verifyElements(&lines, list.Resolutions, "resolutions", "event", verifyEventOfKind(record.KindResolution)),
 		verifyElements(&lines, list.LateDissents, "late_dissents", "event", verifyEventOfKind(record.KindLateDissent)),
+		verifyElements(&lines, list.Finalizations, "finalizations", "event", verifyEventOfKind(record.KindFinalization)),
 		verifyElements(&lines, list.Payments, "payments", "payment", v.verifyPayment),
+		verifyElements(&lines, list.Claims, "claims", "waiting claim", v.verifyWaitingItem),
 		verifyElements(&lines, list.Items, "items", "queue item", v.verifyQueueItem),
 	)
 	if err != nil {

@@ -76,10 +76,12 @@ func TestExampleHashesDeclaredFacts(t *testing.T) {
 }
 
 func TestExampleComputesWhatARecordOwes(t *testing.T) {
-	require.Equal(t, "5,,0,,,,7,,0\n", runScript(t, `console.log([
+	require.Equal(t, "5,,0,,,,7,,0,,6,,\n", runScript(t, `console.log([
 		{verdict: "approve", payout_cents: 5}, {verdict: "approve", payout_cents: 5, hold: "earlier_dissent"},
 		{verdict: "deny"}, {verdict: "deny", payout_cents: 0, hold: "payout_decrease"}, {verdict: "approve", suggested_cents: 5}, {outcome: "abort"},
 		{action: "keep", verdict: "approve", payout_cents: 7}, {kind: "late_dissent"}, {verdict: "approve", payout_cents: 5, simulated: true},
+		{verdict: "approve", payout_cents: 6, hold: "awaiting_ballots"}, {kind: "finalization", verdict: "approve", payout_cents: 6},
+		{kind: "finalization", verdict: "approve", payout_cents: 6, hold: "late_dissent"}, {kind: "finalization", verdict: "approve"},
 	].map(example.getOwedCents).join())`))
 }
 

@@ -33,7 +33,7 @@ export function verifyCertificate(cluster, certificate) {
   }
 
   const record = openRecord(certificate, origin, epochs.length, keys);
-  if (["decision", "resolution", "late_dissent"].includes(record.kind)) {
+  if (["decision", "finalization", "resolution", "late_dissent"].includes(record.kind)) {
     const position = computeHash(Buffer.from(record.claim_id.split("~")[0])).readBigUInt64BE();
     if (Number(position * BigInt(cluster.committees.length) >> 64n) !== committee) throw new Error("another committee owns the claim ID");
   }
@@ -41,7 +41,22 @@ export function verifyCertificate(cluster, certificate) {
 }
 
 /**
+ * Returns the finalization that a certificate proves, or throws if that is not one of the verified decision.
+ * @param {Cluster} cluster
+ * @param {Certificate} certificate
+ * @param {{claim_id: string, sequence: number}} decision
+ */
+export function verifyFinalization(cluster, certificate, decision) {
+  const record = verifyCertificate(cluster, certificate);
+  if (record.kind !== "finalization" || record.claim_id !== decision.claim_id || record.decision_sequence !== decision.sequence) {
+    throw new Error("the record is not a finalization of the decision");
+  }
+  return record;
+}
+
+/**
  * Returns the total that is owed on a history from a verified record on, or undefined if the record leaves it.
+ * A commit that is held for "awaiting_ballots" leaves it, and its finalization sets it unless that has a hold too.
  * @param {{kind: string, verdict?: string, payout_cents?: number, hold?: string, simulated?: boolean}} record
  * @returns {number | undefined}
  */

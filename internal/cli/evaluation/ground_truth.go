@@ -13,7 +13,7 @@ type historyPosition struct {
 	sequence   uint64
 }
 
-// groundTruth holds the resolutions and the late dissent of an export, by the position of the record that each follows.
+// groundTruth holds the resolutions, the finalizations and the late dissent of an export, by the position of the record that each follows.
 type groundTruth map[historyPosition]record.Entry
 
 // readGroundTruth also returns the number of claims in export.
@@ -34,15 +34,15 @@ func readGroundTruth(export io.Reader) (truth groundTruth, claimCount int, err e
 }
 
 // findAnswer returns the right answer to the claim of audit: that of the last person who settled or overturned
-// it, or else its semantic commit unless that needs a person. It is the zero form if there is neither. An
+// it, or else its semantic commit, as finalized, unless that is held. It is the zero form if there is neither. An
 // overturn with other terms answers another claim, and a kept total answers none, so they do not count.
 func (t groundTruth) findAnswer(audit *verify.AuditBundle) (form claim.Form, isResolution bool) {
-	decided := &audit.Result.Decision
+	decided := audit.Result.GetEffectiveDecision()
 	position, hasLateDissent := historyPosition{claim.GetOriginalID(decided.ClaimID), decided.Sequence}, false
-	for ; t[position].LateDissent != nil || t[position].Resolution != nil; position.sequence++ {
+	for ; t[position] != (record.Entry{}); position.sequence++ {
 		switch resolution := t[position].Resolution; {
 		case resolution == nil:
-			hasLateDissent = true
+			hasLateDissent = hasLateDissent || t[position].LateDissent != nil
 		case resolution.Action == record.KeepTotal:
 			hasLateDissent = false
 		case len(resolution.ReasonCodes) > 0 && resolution.Terms == audit.Claim.GetSummary():
@@ -53,7 +53,7 @@ func (t groundTruth) findAnswer(audit *verify.AuditBundle) (form claim.Form, isR
 		return form, true
 	}
 	if decided.Outcome == claim.SemanticCommit && decided.Hold == "" && !hasLateDissent {
-		return getDecisionForm(decided), false
+		return decided.GetForm(), false
 	}
 	return claim.Form{}, false
 }

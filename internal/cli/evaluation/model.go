@@ -70,19 +70,17 @@ func EvaluateModels(ctx context.Context, export io.ReadSeeker, options ModelOpti
 	if err != nil {
 		return nil, err
 	}
-	report, policies := &ModelReport{Families: map[string]*FamilyErrors{}}, map[claim.Digest]*checker.Policy{}
+	report, policies := &ModelReport{Families: map[string]*FamilyErrors{}}, recordedPolicies{}
 	var trial *candidateTrial
 	askedCount := 0
 	if options.Candidate != nil {
 		trial = startTrial(options)
 		report.Candidate = &trial.report
 	}
-	report.SkippedCount, err = visitAudits(export, nil, func(audit *verify.AuditBundle, families []string) (err error) {
-		digest := audit.Result.Decision.PolicyDigest
-		if policies[digest] == nil {
-			if policies[digest], err = checker.ParseAdoptedPolicy(audit.Policy); err != nil {
-				return err
-			}
+	report.SkippedCount, err = visitAudits(export, nil, func(audit *verify.AuditBundle, families []string) error {
+		policy, err := policies.loadPolicy(audit)
+		if err != nil {
+			return err
 		}
 		answer, isResolution := truth.findAnswer(audit)
 		if answer.Verdict == claim.NoVerdict {
@@ -92,7 +90,7 @@ func EvaluateModels(ctx context.Context, export io.ReadSeeker, options ModelOpti
 		if report.ClaimCount++; isResolution {
 			report.ResolvedCount++
 		}
-		scored := &scoredClaim{policy: policies[digest], truth: answer, sharedErrors: map[string]*claim.Form{}}
+		scored := &scoredClaim{policy: policy, truth: answer, sharedErrors: map[string]*claim.Form{}}
 		report.scoreFamilies(scored, audit, families)
 		// The sample is spread over the whole export, because a burst's undisputed claims are decided first.
 		if trial != nil && askedCount*exportedCount < report.ClaimCount*min(options.MaxClaimCount, exportedCount) {

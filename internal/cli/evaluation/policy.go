@@ -1,9 +1,11 @@
 package evaluation
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"maps"
+	"reflect"
 	"slices"
 
 	"github.com/lorvane/quorate/checker"
@@ -43,12 +45,20 @@ type RuleFailures struct {
 // Refused is the outcome of a claim that the candidate's declared facts would not admit.
 const Refused claim.Outcome = "refused"
 
-// Outcome is the part of a decision that a policy can change.
+// Outcome is the part of a decision, after its finalization, that a policy can change.
 type Outcome struct {
 	Outcome claim.Outcome `json:"outcome"`
 	claim.Form
 	AbortReason claim.AbortReason `json:"abort_reason,omitzero"`
 	Hold        claim.Hold        `json:"hold,omitzero"`
+}
+
+func (o Outcome) buildDecision() *claim.Decision {
+	decided := &claim.Decision{Outcome: o.Outcome, Verdict: o.Verdict, ReasonCodes: o.ReasonCodes}
+	if o.Outcome == claim.SemanticCommit {
+		decided.PayoutCents = &o.PayoutCents
+	}
+	return decided
 }
 
 // Change is an attempt that the candidate would decide differently.
@@ -63,17 +73,21 @@ type Change struct {
 // ReplayPolicy applies the checker and the decision rule of candidate to the recorded votes in export.
 func ReplayPolicy(candidate *checker.Policy, export io.Reader) (_ *PolicyReport, err error) {
 	report := &PolicyReport{Failures: map[string]*RuleFailures{}, Refusals: map[string]int{}}
-	histories := historyStates{}
+	histories, policies := historyStates{}, recordedPolicies{}
 	report.SkippedCount, err = visitAudits(export, histories, func(audit *verify.AuditBundle, families []string) error {
-		return report.addDecision(candidate, audit, families, histories.getPriorState(audit))
+		recordedPolicy, err := policies.loadPolicy(audit)
+		if err != nil {
+			return err
+		}
+		return report.addDecision(candidate, recordedPolicy, audit, families, histories.getPriorState(audit))
 	})
 	return report, err
 }
 
-func (r *PolicyReport) addDecision(candidate *checker.Policy, audit *verify.AuditBundle, families []string, prior record.HistoryState) error {
+func (r *PolicyReport) addDecision(candidate, recordedPolicy *checker.Policy, audit *verify.AuditBundle, families []string, prior record.HistoryState) error {
 	r.DecisionCount++
-	decided, facts := &audit.Result.Decision, audit.Claim.GetFacts()
-	change := Change{ClaimID: decided.ClaimID, Attempt: decided.Attempt, Recorded: Outcome{decided.Outcome, getDecisionForm(decided), decided.AbortReason, decided.Hold}}
+	decided, facts := new(audit.Result.GetEffectiveDecision()), audit.Claim.GetFacts()
+	change := Change{ClaimID: decided.ClaimID, Attempt: decided.Attempt, Recorded: Outcome{decided.Outcome, decided.GetForm(), decided.AbortReason, decided.Hold}}
 	if invalid, isRefused := errors.AsType[*claim.FieldError](candidate.ValidateFacts(facts.DeclaredFacts)); isRefused {
 		r.Refusals[invalid.Field]++
 		change.Candidate.Outcome = Refused
@@ -89,18 +103,24 @@ func (r *PolicyReport) addDecision(candidate *checker.Policy, audit *verify.Audi
 		return err
 	}
 	forms, failedRules := r.checkVotes(candidate, audit, &facts)
-	var result decision.Result
-	// Without a certain result, the ledger would have waited for the votes that were late under the recorded policy.
-	for isCertain, includesLateVotes := false, false; !isCertain; includesLateVotes = true {
-		input := buildInput(audit, forms, includesLateVotes)
-		if err := input.SetCorrelatedPairs(audit.Inputs.CorrelatedPairs); err != nil {
+	replay := attemptReplay{audit, rule, candidate, recordedPolicy, forms}
+	outcome, err := replay.replayVotes(&facts)
+	if err != nil {
+		return err
+	}
+	// An earlier record of the history can also make a commit wait, which no replay of its own votes shows.
+	if decided.IsOpen() {
+		replay.policy, replay.forms = recordedPolicy, map[*verify.AuditVote]claim.Form{}
+		for _, vote := range audit.ListBallots() {
+			replay.forms[vote] = getVoteForm(vote)
+		}
+		if baseline, err := replay.replayVotes(&facts); err != nil || reflect.DeepEqual(baseline, outcome) {
 			return err
 		}
-		result, isCertain = rule.Evaluate(input, candidate, &facts)
 	}
-	hold := findCandidateHold(prior, decided, result)
-	if result.Outcome != decided.Outcome || hold != decided.Hold || result.AbortReason != decided.AbortReason || !decision.Agree(&result.Form, &change.Recorded.Form, candidate) {
-		change.Candidate, change.FailedRules = Outcome{result.Outcome, result.Form, result.AbortReason, hold}, failedRules
+	outcome.Hold = cmp.Or(outcome.Hold, findCandidateHold(prior, decided, outcome))
+	if outcome.Outcome != decided.Outcome || outcome.Hold != decided.Hold || outcome.AbortReason != decided.AbortReason || !decision.Agree(&outcome.Form, &change.Recorded.Form, candidate) {
+		change.Candidate, change.FailedRules = outcome, failedRules
 		r.Changes = append(r.Changes, change)
 	}
 	return nil

@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 
+	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/verify"
 )
@@ -30,6 +31,7 @@ func visitAudits(export io.Reader, histories historyStates, visit func(audit *ve
 			if err = visit(audit, exported.Families); err != nil {
 				return 0, err
 			}
+			exported.Entry.Decision = new(audit.Result.GetEffectiveDecision())
 		case exported.Entry.Decision != nil:
 			skippedCount++
 		}
@@ -40,6 +42,7 @@ func visitAudits(export io.Reader, histories historyStates, visit func(audit *ve
 
 func isWellFormed(audit *verify.AuditBundle, replicaCount int) bool {
 	return audit.Claim != nil && len(audit.Inputs.Standings) == replicaCount && len(audit.Inputs.Awaited) == replicaCount &&
+		(audit.Result.Finalization == nil || audit.Result.Finalization.Record.Finalization != nil) &&
 		!slices.ContainsFunc(audit.ListBallots(), func(vote *verify.AuditVote) bool { return vote.Replica < 0 || vote.Replica >= replicaCount })
 }
 
@@ -52,10 +55,13 @@ func getVoteForm(vote *verify.AuditVote) claim.Form {
 	return form
 }
 
-func getDecisionForm(decided *claim.Decision) claim.Form {
-	form := claim.Form{Verdict: decided.Verdict, ReasonCodes: decided.ReasonCodes}
-	if decided.PayoutCents != nil {
-		form.PayoutCents = *decided.PayoutCents
+// recordedPolicies holds the compiled policies of an export.
+type recordedPolicies map[claim.Digest]*checker.Policy
+
+func (p recordedPolicies) loadPolicy(audit *verify.AuditBundle) (_ *checker.Policy, err error) {
+	digest := audit.Result.Decision.PolicyDigest
+	if p[digest] == nil {
+		p[digest], err = checker.ParseAdoptedPolicy(audit.Policy)
 	}
-	return form
+	return p[digest], err
 }

@@ -41,16 +41,21 @@ func (input Input) ListWaivers() (waivers []claim.Waiver) {
 	return waivers
 }
 
+// ParseWaivers returns the waivers that a record lists.
+func ParseWaivers(listed []claim.Waiver) (waivers Waivers) {
+	for _, waiver := range listed {
+		replica := max(waiver.Replica, 0)
+		waivers.ByAdmin.SetMember(replica, waiver.Cause == claim.WaivedByAdmin)
+		waivers.ByExclusion.SetMember(replica, waiver.Cause == claim.WaivedByExclusion)
+		waivers.WithDissent.SetMember(replica, waiver.Cause == claim.WaivedWithDissent)
+		waivers.HasTimedOut = waivers.HasTimedOut || waiver.Cause == claim.WaivedByTimeout
+	}
+	return waivers
+}
+
 // SetWaivers is the inverse of ListWaivers. input must have all of its ballots.
 func (input *Input) SetWaivers(waivers []claim.Waiver) error {
-	input.Waivers = Waivers{}
-	for _, waiver := range waivers {
-		replica := max(waiver.Replica, 0)
-		input.Waivers.ByAdmin.SetMember(replica, waiver.Cause == claim.WaivedByAdmin)
-		input.Waivers.ByExclusion.SetMember(replica, waiver.Cause == claim.WaivedByExclusion)
-		input.Waivers.WithDissent.SetMember(replica, waiver.Cause == claim.WaivedWithDissent)
-		input.Waivers.HasTimedOut = input.Waivers.HasTimedOut || waiver.Cause == claim.WaivedByTimeout
-	}
+	input.Waivers = ParseWaivers(waivers)
 	if !slices.Equal(waivers, input.ListWaivers()) {
 		return fmt.Errorf("waived is %v, which does not fit the ballots; expected %v", waivers, input.ListWaivers())
 	}

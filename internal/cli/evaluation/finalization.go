@@ -1,0 +1,86 @@
+package evaluation
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/protocol/decision"
+	"github.com/lorvane/quorate/verify"
+)
+
+// attemptReplay decides the attempt of audit again under policy.
+type attemptReplay struct {
+	audit                  *verify.AuditBundle
+	rule                   *decision.Rule
+	policy, recordedPolicy *checker.Policy
+	// forms holds the answers that policy accepts.
+	forms map[*verify.AuditVote]claim.Form
+}
+
+// replayVotes returns the outcome that the votes lead to, without the holds that follow from the history.
+func (a attemptReplay) replayVotes(facts *claim.Facts) (Outcome, error) {
+	// Without a certain result, the ledger would have waited for the votes that were late under the recorded policy.
+	for includesLateVotes := false; ; includesLateVotes = true {
+		input := buildInput(a.audit, a.forms, includesLateVotes)
+		if err := input.SetCorrelatedPairs(a.audit.Inputs.CorrelatedPairs); err != nil {
+			return Outcome{}, err
+		}
+		input.Waivers = a.convertWaivers(a.audit.Result.Decision.Waived)
+		result, isCertain := a.rule.Evaluate(input, a.policy, facts)
+		outcome := Outcome{Outcome: result.Outcome, Form: result.Form, AbortReason: result.AbortReason}
+		switch {
+		case !isCertain:
+		case result.Outcome != claim.Abort && a.audit.Result.Decision.SupportsFinalization():
+			return a.finalizeCommit(outcome, input), nil
+		default:
+			return outcome, nil
+		}
+	}
+}
+
+// finalizeCommit reviews a commit after each recorded event until it is confirmed: the decision, a timeout that
+// only the replayed policy has, the recorded finalization, and the remaining late votes.
+func (a attemptReplay) finalizeCommit(committed Outcome, input decision.Input) Outcome {
+	decided := committed.buildDecision()
+	review := a.rule.ReviewCommit(decided, input, a.policy)
+	repeatReview := func() {
+		if next := a.rule.ReviewCommit(decided, input, a.policy); review.IsOpen() && (review.Hold == claim.AwaitingBallots || next.IsConfirmed) {
+			review = next
+		}
+	}
+	if event := a.audit.Result.Finalization; event != nil {
+		timeout, recordedTimeout := a.policy.GetReleaseTimeout(), a.recordedPolicy.GetReleaseTimeout()
+		if waited := event.Record.Time.Sub(a.audit.Result.Decision.Time); timeout != 0 && timeout < min(waited, cmp.Or(recordedTimeout, waited)) {
+			input.Waivers.HasTimedOut = true
+			repeatReview()
+		}
+		finalized := event.Record.Finalization
+		a.castLateVotes(input, func(replica int) bool { return slices.Contains(finalized.LateVoters, replica) })
+		hasTimedOut := input.Waivers.HasTimedOut
+		input.Waivers = a.convertWaivers(finalized.Waived)
+		input.Waivers.HasTimedOut = input.Waivers.HasTimedOut || hasTimedOut
+		repeatReview()
+	}
+	a.castLateVotes(input, func(int) bool { return true })
+	repeatReview()
+	if committed.Hold = review.Hold; review.IsComplete {
+		committed.Outcome, committed.Form = claim.SemanticCommit, review.Form
+	}
+	return committed
+}
+
+func (a attemptReplay) castLateVotes(input decision.Input, isCounted func(replica int) bool) {
+	for _, vote := range a.audit.ListBallots() {
+		if ballot := &input.Ballots[vote.Replica]; !ballot.Cast && isCounted(vote.Replica) {
+			ballot.Cast, ballot.Form = true, a.forms[vote]
+		}
+	}
+}
+
+func (a attemptReplay) convertWaivers(recorded []claim.Waiver) decision.Waivers {
+	waivers := decision.ParseWaivers(recorded)
+	waivers.HasTimedOut = waivers.HasTimedOut && a.policy.GetReleaseTimeout() != 0
+	return waivers
+}

@@ -1,0 +1,136 @@
+package verify
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/protocol/decision"
+	"github.com/lorvane/quorate/record"
+)
+
+func (v *Verifier) verifyFinalization(result *Result) error {
+	if result.Finalization == nil {
+		return nil
+	}
+	if err := v.VerifyEvent(result.Finalization); err != nil {
+		return fmt.Errorf("finalization: %w", err)
+	}
+	decided, finalized := &result.Decision, result.Finalization.Record.Finalization
+	if finalized == nil || !decided.IsOpen() || finalized.ClaimID != decided.ClaimID ||
+		finalized.DecisionSequence != decided.Sequence || finalized.Sequence <= decided.Sequence {
+		return errors.New("finalization is not a finalization of the decision")
+	}
+	if finalized.Verdict != decided.Verdict || finalized.Simulated != decided.Simulated ||
+		decided.PayoutCents != nil && (finalized.PayoutCents == nil || !finalized.ApplyTo(*decided).GetForm().Equal(decided.GetForm())) {
+		return errors.New("finalization changes the certified answer of the decision")
+	}
+	return nil
+}
+
+// commitAudit recomputes what the ballots of a commit of rules version 5 or later mean for its payment.
+type commitAudit struct {
+	// bundle has verified votes and certificates.
+	bundle *AuditBundle
+	rule   *decision.Rule
+	policy *checker.Policy
+	facts  *claim.Facts
+}
+
+// checkCommit checks the hold and the ballots of the decision that input has yielded, and then its finalization.
+func (a commitAudit) checkCommit(input decision.Input) error {
+	decided := &a.bundle.Result.Decision
+	if input.Waivers.HasTimedOut {
+		return errors.New("waived names a timeout, which cannot precede the decision")
+	}
+	review := a.rule.ReviewCommit(decided, input, a.policy)
+	if !a.isPossibleHold(decided.Hold, review) || decided.Hold == claim.MissingBallots {
+		return fmt.Errorf("the votes yield the hold %q, but the decision has %q", review.Hold, decided.Hold)
+	}
+	var expected *claim.Ballots
+	if review.IsOpen() || decided.Hold == claim.AwaitingBallots {
+		expected = decision.ExtractOpenBallots(input, review)
+		expected.Subject = a.facts.ComputeSubject(decided.PolicyDigest)
+	}
+	if stated := decided.Ballots; stated != nil && expected != nil {
+		// Only the log determines the exact values of these two members.
+		expected.RepeatedAttempts = min(stated.RepeatedAttempts, decided.Attempt-1)
+		if a.policy.GetReleaseTimeout() != 0 && review.Missing != 0 {
+			expected.ReleaseDeadlineMilliseconds = max(stated.ReleaseDeadlineMilliseconds, a.policy.GetReleaseTimeout().Milliseconds())
+		}
+	}
+	if !haveEqualJSON(expected, decided.Ballots) {
+		return errors.New("the certified ballots do not follow from the votes and the policy")
+	}
+	if event := a.bundle.Result.Finalization; event != nil {
+		return a.checkFinalization(event.Record.Finalization)
+	}
+	return nil
+}
+
+func (a commitAudit) checkFinalization(finalized *record.Finalization) error {
+	decided := &a.bundle.Result.Decision
+	lateBallots, err := parseLateBallots(a.bundle, finalized.LateVoters)
+	if err != nil {
+		return err
+	}
+	input := a.rule.RestoreInput(decided)
+	for replica, late := range lateBallots {
+		ballot := &input.Ballots[replica]
+		if ballot.Cast {
+			return fmt.Errorf("late_voters is %v, but the decision lacks only the ballots of %v", finalized.LateVoters, decided.Ballots.Missing)
+		}
+		ballot.Cast, ballot.Form = true, late.Form
+	}
+	if err := input.SetWaivers(finalized.Waived); err != nil {
+		return fmt.Errorf("finalization: %w", err)
+	}
+	if input.Waivers.HasTimedOut && a.policy.GetReleaseTimeout() == 0 {
+		return errors.New("the finalization names a timeout, but the policy has none")
+	}
+	review := a.rule.ReviewCommit(decided, input, a.policy)
+	if !a.isPossibleHold(finalized.Hold, review) || finalized.Hold == claim.AwaitingBallots {
+		return fmt.Errorf("the votes and the waivers yield the hold %q, but the finalization has %q", review.Hold, finalized.Hold)
+	}
+	if review.IsComplete != (finalized.PayoutCents != nil) || !review.Form.Equal(finalized.ApplyTo(*decided).GetForm()) ||
+		finalized.Open != (review.IsOpen() || finalized.Hold == claim.MissingBallots) || !haveEqualJSON(review.Dissents, finalized.Dissents) {
+		return fmt.Errorf("the votes and the waivers yield %+v, which differs from the certified finalization", review)
+	}
+	if !review.IsComplete {
+		return nil
+	}
+	if err := a.policy.Check(a.facts, review.Form); err != nil {
+		return fmt.Errorf("the answer of the finalization fails the checker: %w", err)
+	}
+	return nil
+}
+
+// isPossibleHold reports whether hold follows from review in some history. A bundle holds no earlier record, so only
+// the hold of a history's first record is determined.
+func (a commitAudit) isPossibleHold(hold claim.Hold, review decision.Review) bool {
+	effective := a.bundle.Result.Decision
+	switch {
+	case hold == claim.AwaitingBallots && effective.Sequence > 1:
+		return true
+	case review.Hold != "":
+		return hold == review.Hold
+	case effective.Sequence > 1:
+		return hold == claim.MissingBallots && effective.Attempt > 1 ||
+			slices.Contains([]claim.Hold{"", claim.EarlierDissent, claim.PayoutDecrease, claim.FollowsResolution, claim.PayoutLimit}, hold)
+	case review.IsComplete:
+		effective.PayoutCents = &review.Form.PayoutCents
+	}
+	return hold == new(record.HistoryState).FindHold(&effective)
+}
+
+// haveEqualJSON compares two values without distinguishing nil from empty slices.
+func haveEqualJSON[T any](left, right T) bool {
+	leftJSON, leftErr := json.Marshal(left)
+	rightJSON, rightErr := json.Marshal(right)
+	return leftErr == nil && rightErr == nil && bytes.Equal(leftJSON, rightJSON)
+}
