@@ -92,6 +92,8 @@ The simulation showed two more causes.
 - A turn of a snapshot transfer is shorter than such a round trip, and each new turn discarded the first chunk of the last. An unchanged target now keeps its sources.
   Most of the simulated 60 to 75 s came from the simulation itself, which halves every log response and makes this replica prefer snapshots. With both, it is ready after about 90 s. The test now runs without them.
 
+The same restart on links of 2 Mbit/s, which the shards of that load exceed, left a lag of 3,139 rounds after 160 s before the fix, and it was growing. It now stayed at about 45 rounds. Neither build became ready under that load.
+
 **Cost.** A replica that can never catch up keeps the rounds throttled, as a Byzantine one already could. Requests for disjoint rounds would spare the duplicates that still limit the fetch, and were not built.
 
-**Tests.** `TestPeersThrottleForAReplicaThatFetchesSlowerThanTheirRounds`, `TestOnlyASlowCatchUpNeedsThrottling`, `TestResponseGrowsThroughASlowStart` and `TestQueuedStatusesDoNotEndTheLag`.
+**Tests.** `TestPeersThrottleForAReplicaThatFetchesSlowerThanTheirRounds`, `TestOnlyASlowCatchUpNeedsThrottling`, `TestFirstChunkCountsAfterTheTurnOfItsSource`, `TestResponseGrowsThroughASlowStart` and `TestQueuedStatusesDoNotEndTheLag`.

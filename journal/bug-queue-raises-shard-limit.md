@@ -38,3 +38,6 @@ On real processes, the round trip of four dissenters rose from 0 to 2.8 s, and l
 | Pause of 125 s | not run | 2 and 2 of 22 | 27 and 26 of 30 |
 
 The old samples should have expired in the second case, as they do in the test. Its cause is unknown.
+
+One later run raised the round trip to 2.8 s under a lasting load of 11 claims a second, on busy cores. A distant node cast 41 ballots in the first 120 s of load, and 1,337 in the next 130 s. The limit thus follows on real processes too.
+Part of its traffic took the relay throughout, and each change of route reopens the connection for shards, which may explain the earlier result.

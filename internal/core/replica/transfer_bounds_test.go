@@ -127,3 +127,15 @@ func TestSlowByzantinePeersBoundedlyDelayATransfer(t *testing.T) {
 func TestTransferFinishesOnASlowLink(t *testing.T) {
 	require.Less(t, newTransferSource(t).measureTransfer(t, 10e6, 0), 90*time.Second)
 }
+
+func TestFirstChunkCountsAfterTheTurnOfItsSource(t *testing.T) {
+	body := []byte("snapshot")
+	target := checkpoint.Checkpoint{CommitIndex: 1, StateLength: uint64(len(body)), StateDigest: sha256.Sum256(body)}
+	download := &transfer{faultLimit: transferFaultLimit, offered: Certified{Checkpoint: target}}
+	download.startTurn(0, 0)
+	download.expireTurn(fetchTimeout)
+	download.fetch.peer = 1
+	download.startTurn(fetchTimeout, 0)
+	download.addChunk(fetchTimeout+time.Second, 0, &wire.SnapshotChunk{CommitIndex: 1, Data: body})
+	require.Equal(t, transferFetchingRecords, download.state)
+}

@@ -191,10 +191,10 @@ func TestPartitionedReplicaDoesNotHaltOnTheCheckpointOfAGateway(t *testing.T) {
 	runRestore(t, 1, 4, 600, func(r *restore) {
 		r.decideClaims(1)
 		r.partitionNetwork(func(m *machine) bool { return m.index == 3 }, false)
-		r.runUnderLoad(5 * time.Second)
+		r.runUnderLoad(40 * time.Second)
+		require.Less(t, r.machines[3].process.GetLedger().GetLogSize(), r.machines[0].process.GetCertified().Size)
 		r.exchangeHistory(&wire.HistoryReport{Checkpoints: [][]byte{r.machines[0].process.GetCertified().Note}})
 		r.runFor(10 * time.Second)
-		require.Less(t, r.machines[3].process.GetLedger().GetLogSize(), r.machines[0].process.GetCertified().Size)
 		require.NoError(t, r.machines[3].process.GetLogProblem())
 		r.healPartition()
 		r.decideClaims(1)
@@ -221,5 +221,6 @@ func TestPeersThrottleForAReplicaThatFetchesSlowerThanTheirRounds(t *testing.T) 
 			require.Less(t, elapsed, 5*time.Minute)
 			r.runLoad(peakClaimInterval, 10*time.Second, approveQuickly)
 		}
+		require.Zero(t, distant.process.GetCounters().StateTransfers, "the lag has grown until the peers pruned the missing rounds")
 	})
 }
