@@ -110,7 +110,7 @@ func TestCongestedClusterAdmitsABurstAndKeepsTheExcessWaiting(t *testing.T) {
 	for index := range cluster.Nodes {
 		require.Eventually(t, func() bool { return loaded.readMetric(index, "quorate_vote_delay_seconds") > 4 }, overloadTimeout, 100*time.Millisecond)
 	}
-	more, err := enqueueClaims(ctx, submitter, burstSize, burstSize+partSize)
+	more, err := enqueueClaims(ctx, submitter, burstSize, burstSize+100)
 	require.NoError(t, err)
 	pendings = append(pendings, more...)
 	waitForWaitingClaims(t, cluster, 100)

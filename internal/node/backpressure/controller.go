@@ -21,8 +21,8 @@ const (
 	// A vote that takes queuingDelay shows that votes queue. The node then lets them queue for at most maxVoteDelay,
 	// until none has queued for recoveryDuration.
 	queuingDelay, maxVoteDelay, recoveryDuration = 2 * time.Second, 4 * time.Second, 5 * time.Second
-	// minVoteWindow is the number of votes that any node completes in 20 s, even on links of 10 Mbit/s.
-	minVoteWindow = 400
+	// Any node completes minVoteRate votes a second, even on links of 10 Mbit/s, and may hold those of 20 s.
+	minVoteRate, minVoteWindow = 20, 400
 	// Bulk attempts leave liveShare of the capacity for votes to live ones.
 	liveShare = 0.25
 	// A node is overloaded if the live claims of the waiting line need over maxLineWait. Each client
@@ -87,7 +87,7 @@ func (c *Controller) ComputeLimits(now time.Duration, backlog Backlog, model Mod
 	voteRoom, rate := window-c.admissions.GetCount(now), window/rateHorizon.Seconds()
 	if now < c.queuingEndTime {
 		// By Little's law, this many ballots keep the node busy.
-		rate = c.votes.GetRate(now)
+		rate = max(minVoteRate, c.votes.GetRate(now))
 		window = max(minVoteWindow, rate*(model.MeanLatency+maxVoteDelay).Seconds())
 		voteRoom = window - float64(model.PendingCount+backlog.VoteCount)
 	}
