@@ -46,6 +46,16 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} abstains on more than 20% of claims."}
+      - alert: QuorateModelUnavailable
+        expr: quorate_model_available == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "The model endpoint of {{ $labels.instance }} fails its health checks."}
+      - alert: QuorateModelBacklog
+        expr: quorate_model_late_ballots > 100 unless quorate_model_available == 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} lacks the quota or the slots for the ballots that it owes."}
       - alert: QuorateNodeHalted
         expr: quorate_halted == 1
         for: 1m

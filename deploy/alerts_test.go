@@ -32,6 +32,8 @@ var alertCases = []alertCase{
 	{"FamilyDrifted", `quorate_family_baseline`, "0.16x11", "0.15x11", "1m", "9m", "10m", ""},
 	{"PayableShareLow", `quorate_gateway_decisions_total{outcome="held"}`, "0+12x20", "0+11x20", "1m", "15m", "16m", `quorate_gateway_decisions_total{outcome="semantic_commit"}`},
 	{"ModelFailing", `quorate_votes_total{result="error"}`, "0+26x9", "0+24x9", "1m", "5m", "6m", `quorate_votes_total{result="answer"}`},
+	{"ModelUnavailable", `quorate_model_available`, "0x9", "0x3 1x9", "1m", "4m", "5m", ""},
+	{"ModelBacklog", `quorate_model_late_ballots`, "101x31", "100x31", "1m", "29m", "30m", ""},
 	{"NodeHalted", `quorate_halted`, "1x9", "1 0x9", "30s", "30s", "1m", ""},
 	{"NodeNotReady", `quorate_ready`, "0x9", "0x3 1x9", "1m", "4m", "5m", ""},
 	{"NodeNotReady", `up{job="quorate-node"}`, "0x9", "0x3 1x9", "1m", "4m", "5m", ""},

@@ -5,6 +5,7 @@ seed: 1        # Fixes the arrivals, the claims and the meaning of every answer.
 duration: 120s # Arrivals end then, and the run waits for the outstanding decisions.
 committees: 1  # Each has all the families.
 
+expiry: 0s     # That of node.json; 0s selects 20s. The check of promise 5 allows for any excess over that default.
 load:
   rate: 11.1               # The mean of a Poisson process, per second. It does not slow down when the cluster does.
   max_in_flight: 2000      # Further arrivals queue in the client, and the queueing is part of their latency.

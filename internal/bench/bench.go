@@ -13,6 +13,7 @@ import (
 
 	"github.com/lorvane/quorate/internal/bench/history"
 	"github.com/lorvane/quorate/internal/concurrency/delay"
+	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/sim/preload"
 	"github.com/lorvane/quorate/internal/sim/scenario"
 )
@@ -131,6 +132,7 @@ func (r *run) measureScenario(ctx context.Context) (*Report, error) {
 	for _, exit := range r.target.getUnexpectedExits() {
 		r.recorder.RecordUnexpectedError(exit)
 	}
+	timeline.ExpiryIncrease = r.getExpiryIncrease()
 	return r.buildReport(r.recorder.Check(timeline), usage, faults.recoveries, final), nil
 }
 
@@ -170,7 +172,7 @@ func (r *run) watchProgress(ctx context.Context) {
 		if offset%progressInterval == 0 {
 			r.Logger.Info("progress", "at", offset, "ended", r.endedCount.Load(), "in_flight", r.inFlightCount.Load())
 		}
-		if offset > max(lastScheduledAt, time.Duration(r.lastEndedAt.Load()))+drainTimeout {
+		if offset > max(lastScheduledAt, time.Duration(r.lastEndedAt.Load()))+drainTimeout+r.getExpiryIncrease() {
 			return
 		}
 	}
@@ -202,4 +204,8 @@ func (r *run) listByzantine() map[history.Replica]bool {
 		}
 	}
 	return byzantine
+}
+
+func (r *run) getExpiryIncrease() time.Duration {
+	return max(0, r.Scenario.Expiry-deployment.DefaultExpiry)
 }

@@ -106,10 +106,7 @@ func TestCongestedClusterAdmitsABurstAndKeepsTheExcessWaiting(t *testing.T) {
 	}
 	// No vote is executed, so the nodes lose their room.
 	close(gate)
-	loaded := &loadedCluster{Cluster: cluster, t: t}
-	for index := range cluster.Nodes {
-		require.Eventually(t, func() bool { return loaded.readMetric(index, "quorate_vote_delay_seconds") > 4 }, overloadTimeout, 100*time.Millisecond)
-	}
+	waitUntilVotesQueue(t, cluster)
 	more, err := enqueueClaims(ctx, submitter, burstSize, burstSize+100)
 	require.NoError(t, err)
 	pendings = append(pendings, more...)
@@ -126,14 +123,18 @@ func TestCongestedClusterAdmitsABurstAndKeepsTheExcessWaiting(t *testing.T) {
 func TestRefusedClaimIsNotAdmittedOnceTheCongestionEnds(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	unblocked := make(chan struct{})
-	submitter := testcluster.Start(t, testcluster.Options{ConfigureNode: func(_ int, options *node.Options) {
+	cluster := testcluster.Start(t, testcluster.Options{ConfigureNode: func(_ int, options *node.Options) {
 		options.Hooks.WrapDisperser = func(inner voter.Disperser) voter.Disperser { return blockedDisperser{inner, unblocked} }
-	}}).NewClient()
+	}})
+	submitter := cluster.NewClient()
 	ctx, cancel := context.WithTimeout(t.Context(), overloadTimeout)
 	defer cancel()
 
 	// The nodes return the claims beyond their room at the timeout of the waiting line.
 	const claimCount = 1000
+	_, err := submitter.Enqueue(ctx, testcluster.NewClaim(claimCount))
+	require.NoError(t, err)
+	waitUntilVotesQueue(t, cluster)
 	pendings, err := enqueueClaims(ctx, submitter, 0, claimCount)
 	require.NoError(t, err)
 	var (
@@ -165,6 +166,13 @@ func TestRefusedClaimIsNotAdmittedOnceTheCongestionEnds(t *testing.T) {
 	for _, index := range refusedIndexes[1:] {
 		_, err := submitter.Get(ctx, testcluster.NewClaim(index).ID)
 		require.ErrorIs(t, err, client.ErrNotFound)
+	}
+}
+
+func waitUntilVotesQueue(t *testing.T, cluster *testcluster.Cluster) {
+	loaded := &loadedCluster{Cluster: cluster, t: t}
+	for index := range cluster.Nodes {
+		require.Eventually(t, func() bool { return loaded.readMetric(index, "quorate_vote_delay_seconds") > 4 }, overloadTimeout, 100*time.Millisecond)
 	}
 }
 
@@ -234,19 +242,16 @@ func TestClaimsThatWouldQueueForTheModelWaitAndAreUnknownToReads(t *testing.T) {
 	}})
 	submitter := cluster.NewClient()
 
-	pendings, err := enqueueClaims(ctx, submitter, 0, 100)
-	require.NoError(t, err)
 	// Each slot has one call, and a queue of at most two.
-	const admittedCount = 3 * maxConcurrency
-	waitForWaitingClaims(t, cluster, 100-admittedCount)
-	last, err := enqueueClaims(ctx, submitter, 100, 101)
+	const waitingCount, claimCount = 3, 3*maxConcurrency + 3
+	pendings, err := enqueueClaims(ctx, submitter, 0, claimCount)
 	require.NoError(t, err)
-	waitForWaitingClaims(t, cluster, 101-admittedCount)
-	_, err = submitter.Get(ctx, testcluster.NewClaim(100).ID)
+	waitForWaitingClaims(t, cluster, waitingCount)
+	_, err = submitter.Get(ctx, testcluster.NewClaim(claimCount-1).ID)
 	require.ErrorIs(t, err, client.ErrNotFound)
 
 	close(unblocked)
-	for _, pending := range append(pendings, last...) {
+	for _, pending := range pendings {
 		result, err := pending.Wait(ctx)
 		require.NoError(t, err)
 		require.Equal(t, claim.SemanticCommit, result.Decision.Outcome)

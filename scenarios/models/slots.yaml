@@ -4,6 +4,6 @@ name: slots
 seed: 36
 duration: 120s
 load: {max_in_flight: 4000, retry_overloaded: true}
-models: {defaults: {slots: 64}}
+models: {settings: {max_concurrency: 64}, defaults: {slots: 64}}
 events:
   - {at: 20s, burst: 2000}

@@ -21,17 +21,19 @@ type Timeline struct {
 	Outages []Outage
 	// End is when the clients stopped waiting.
 	End time.Duration
+	// ExpiryIncrease is the time by which the expiry of the nodes exceeds its default. It extends DecisionDeadline.
+	ExpiryIncrease time.Duration
 }
 
 // ComputeDeadline returns the end of the first 30 s without an outage after sentAt, or Never.
 func (t Timeline) ComputeDeadline(sentAt time.Duration) time.Duration {
-	deadline := sentAt + DecisionDeadline
+	deadline := sentAt + DecisionDeadline + t.ExpiryIncrease
 	for _, outage := range t.Outages {
 		if outage.Start < deadline && outage.End > sentAt {
 			if outage.End == Never {
 				return Never
 			}
-			deadline = outage.End + DecisionDeadline
+			deadline = outage.End + DecisionDeadline + t.ExpiryIncrease
 		}
 	}
 	return deadline
@@ -53,6 +55,6 @@ func (r *Recorder) checkLiveness(timeline Timeline) {
 		}
 	}
 	if float64(lateCount) > maxLateFraction*float64(coveredCount) {
-		r.addViolation(5, "late_decisions", "%d of %d attempts had no decision after %s without an outage", lateCount, coveredCount, DecisionDeadline)
+		r.addViolation(5, "late_decisions", "%d of %d attempts had no decision after %s without an outage", lateCount, coveredCount, DecisionDeadline+timeline.ExpiryIncrease)
 	}
 }

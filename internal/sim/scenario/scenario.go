@@ -17,6 +17,8 @@ type Scenario struct {
 	Seed uint64 `yaml:"seed"`
 	// Duration is the length of the load; the run then drains.
 	Duration time.Duration `yaml:"duration"`
+	// Expiry is that of the nodes of a new cluster, or 0 for their default.
+	Expiry time.Duration `yaml:"expiry"`
 	// Committees is the committee count. Every committee has all families.
 	Committees  int         `yaml:"committees"`
 	Load        Workload    `yaml:"load"`
