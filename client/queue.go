@@ -49,16 +49,21 @@ type queuePart struct {
 
 // ReadQueue returns at most limit of the histories after cursor that need a person, oldest first.
 // If causes are given, it returns only the items that have one of them.
-func (v QueueView) ReadQueue(ctx context.Context, cursor string, limit int, causes ...string) (_ QueuePage, err error) {
-	c := v.client
-	defer c.guardGeneration()(&err)
-	if err := checkLimit(limit); err != nil {
-		return QueuePage{}, err
-	}
+func (v QueueView) ReadQueue(ctx context.Context, cursor string, limit int, causes ...string) (QueuePage, error) {
 	for _, cause := range causes {
 		if !slices.Contains(record.ListQueueCauses(), cause) {
 			return QueuePage{}, fmt.Errorf("cause %q is not one of %q", cause, record.ListQueueCauses())
 		}
+	}
+	return v.readItems(ctx, cursor, limit, causes)
+}
+
+// readItems also takes claim.AwaitingBallots as a cause, which selects the decisions of the waiting commits.
+func (v QueueView) readItems(ctx context.Context, cursor string, limit int, causes []string) (_ QueuePage, err error) {
+	c := v.client
+	defer c.guardGeneration()(&err)
+	if err := checkLimit(limit); err != nil {
+		return QueuePage{}, err
 	}
 	limit, causes = min(limit, maxLogReadCount), slices.Compact(slices.Sorted(slices.Values(causes)))
 	ctx, cancel := c.limitRead(ctx)

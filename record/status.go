@@ -120,6 +120,16 @@ type ReplicaStatus struct {
 // IsMarked reports whether calibration discounts the contests of the replica, alone or in a pair.
 func (s *ReplicaStatus) IsMarked() bool { return s.Standing == Abstaining || len(s.CorrelatedWith) > 0 }
 
+// IsAwaited reports whether commits wait for ballots of the replica that are not waived.
+func (s *ReplicaStatus) IsAwaited() bool {
+	return s.Awaited.Count > 0 && s.Waiver == "" && s.Standing != Excluded
+}
+
+// IsVoting reports whether the replica casts its ballots in time.
+func (s *ReplicaStatus) IsVoting() bool {
+	return s.Responsive && s.ModelAvailable && !s.Slow && !s.Stalled
+}
+
 // FamilyStatus describes one model family.
 type FamilyStatus struct {
 	Name string `json:"name"`

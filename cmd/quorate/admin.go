@@ -25,7 +25,7 @@ type adminOperation func(ctx context.Context, session *admin.Session, arguments 
 func newAdminCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "admin",
-		Short: "Replace or reinstate a replica, change the policy, or manage keys",
+		Short: "Replace, reinstate or waive a replica, change the policy, or manage keys",
 		Long: `Change a running cluster with the key in DIR/admin. These commands connect to the nodes, not to
 a gateway. Each returns once its change is certified, and can be repeated after an interruption.
 
@@ -35,6 +35,7 @@ approve that file, and then apply it.`,
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	command.AddCommand(newReplaceReplicaCommand(), newReinstateReplicaCommand(), newSetPolicyCommand(), newAddClientKeyCommand(), newRevokeClientKeyCommand())
+	command.AddCommand(newAddWaiverCommand(), newRemoveWaiverCommand())
 	command.AddCommand(newSetRetentionCommand(), newActivateRulesCommand(), newSetAdminsCommand(), newApproveCommand(), newApplyCommand(), newAcceptLossCommand())
 	return command
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/internal/cli/display"
+	"github.com/lorvane/quorate/verify"
 )
 
 func newGetCommand() *cobra.Command {
@@ -25,7 +26,8 @@ unknown or still pending, or if no quorum answers.`,
 	command.Flags().BoolVar(&isLatest, "latest", false, "print the newest commit among the claim and its amendments, or else the newest abort, with any later resolution and the amount owed")
 	command.Flags().BoolVar(&isHistory, "history", false, "print every record on the claim and its amendments")
 	command.Flags().BoolVar(&isJSON, "json", false, "print each result with its certificate as one line of JSON")
-	command.MarkFlagsMutuallyExclusive("latest", "history")
+	wait := command.Flags().Duration("wait", 0, "how long to wait while the claim is pending or awaits ballots")
+	command.MarkFlagsMutuallyExclusive("latest", "history", "wait")
 
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		gateway, err := flags.newClient()
@@ -40,7 +42,10 @@ unknown or still pending, or if no quorum answers.`,
 		case isLatest:
 			return printClaimRead(command, claimID, gateway.GetLatestState, display.WriteLatestState, isJSON)
 		default:
-			err := printClaimRead(command, claimID, gateway.Get, display.WriteResult, isJSON)
+			readResult := func(ctx context.Context, claimID string) (*verify.Result, error) {
+				return gateway.WaitFinalized(ctx, claimID, *wait)
+			}
+			err := printClaimRead(command, claimID, readResult, display.WriteResult, isJSON)
 			if overturn, isOverturn := errors.AsType[*client.OverturnError](err); isOverturn {
 				return printBody(command, overturn.Resolution, display.WriteResolution, isJSON)
 			}

@@ -48,6 +48,7 @@ func newRootCommand() *cobra.Command {
 		newStatusCommand(),
 		newAuditCommand(),
 		newQueueCommand(),
+		newWaitingCommand(),
 		newResolveCommand(),
 		newPaymentsCommand(),
 		newExportCommand(),

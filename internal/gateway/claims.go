@@ -67,9 +67,27 @@ func serveClaimRead[Body any](read func(ctx context.Context, claimID string) (Bo
 	}
 }
 
-// readClaimRecord returns the result of claimID, or the overturning resolution that introduced it.
-func (h *handler) readClaimRecord(ctx context.Context, claimID string) (any, error) {
-	result, err := h.client.Get(ctx, claimID)
+// readClaimRecord returns the result of a claim ID, or the overturning resolution that introduced it.
+func (h *handler) readClaimRecord(r *request) (any, error) {
+	wait, err := r.getWait(0)
+	if err != nil {
+		return nil, err
+	}
+	return serveClaimRead(func(ctx context.Context, claimID string) (any, error) {
+		if wait > 0 {
+			waitContext, cancel := h.limitWait(ctx, r.receiveTime.Add(wait))
+			defer cancel()
+			result, err := h.client.WaitFinalized(waitContext, claimID)
+			// A wait that ends before the first read leaves that read its own timeout.
+			if !errors.Is(err, client.ErrUnavailable) || waitContext.Err() == nil {
+				return unwrapOverturn(result, err)
+			}
+		}
+		return unwrapOverturn(h.client.Get(ctx, claimID))
+	})(r)
+}
+
+func unwrapOverturn(result *verify.Result, err error) (any, error) {
 	if overturn, isOverturn := errors.AsType[*client.OverturnError](err); isOverturn {
 		return overturn.Resolution, nil
 	}

@@ -48,6 +48,21 @@ func (h *handler) readQueue(r *request) (any, error) {
 	return page, err
 }
 
+func (h *handler) readWaiting(r *request) (any, error) {
+	limit, err := r.getLimit()
+	if err != nil {
+		return nil, err
+	}
+	view, err := h.selectQueue(r)
+	if err != nil {
+		return nil, err
+	}
+	if err := reservation.Resize(r.Context(), limit); err != nil {
+		return nil, err
+	}
+	return view.ReadWaiting(r.Context(), r.query.Get("after"), limit)
+}
+
 func (h *handler) leaseNextItem(r *request) (any, error) {
 	// The response holds a certified record.
 	if err := r.requireScope(deployment.ScopeRead); err != nil {

@@ -69,7 +69,7 @@ func (h *handler) listRoutes() []route {
 	return []route{
 		{method: http.MethodPost, path: "/v1/claims", isSubmission: true, scope: deployment.ScopeSubmit, parameters: []string{"wait"}, serve: h.submitClaim},
 		{method: http.MethodPost, path: "/v1/amendments", isSubmission: true, scope: deployment.ScopeSubmit, serve: h.submitAmendments},
-		{method: http.MethodGet, path: "/v1/claims/{id}", scope: deployment.ScopeRead, serve: serveClaimRead(h.readClaimRecord)},
+		{method: http.MethodGet, path: "/v1/claims/{id}", scope: deployment.ScopeRead, parameters: []string{"wait"}, serve: h.readClaimRecord},
 		{method: http.MethodGet, path: "/v1/claims/{id}/latest", scope: deployment.ScopeRead, serve: serveClaimRead(h.client.GetLatestState)},
 		{method: http.MethodGet, path: "/v1/claims/{id}/history", scope: deployment.ScopeRead, serve: serveClaimRead(h.client.GetFullHistory)},
 		{method: http.MethodGet, path: "/v1/claims/{id}/progress", scope: deployment.ScopeRead, serve: serveClaimRead(h.client.GetProgress)},
@@ -79,6 +79,7 @@ func (h *handler) listRoutes() []route {
 		{method: http.MethodGet, path: "/v1/payments", scope: deployment.ScopeRead, parameters: []string{"after", "limit", "wait"}, serve: h.readPayments},
 		{method: http.MethodGet, path: "/v1/queue", scope: deployment.ScopeRead, parameters: []string{"partial", "after", "limit", "cause", "progress"}, serve: h.readQueue},
 		{method: http.MethodPost, path: "/v1/queue/next", scope: deployment.ScopeResolve, parameters: []string{"partial", "after", "cause"}, serve: h.leaseNextItem},
+		{method: http.MethodGet, path: "/v1/waiting", scope: deployment.ScopeRead, parameters: []string{"partial", "after", "limit"}, serve: h.readWaiting},
 		{method: http.MethodGet, path: "/v1/export", scope: deployment.ScopeRead, parameters: []string{"after", "since", "until", "claims", "extends"}, serve: h.readExport},
 		{method: http.MethodGet, path: "/v1/status", scope: deployment.ScopeRead, parameters: []string{"committee"}, serve: h.readStatus},
 		{method: http.MethodGet, path: "/v1/policy", parameters: []string{"committee"}, serve: h.readPolicy},

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
 )
@@ -77,6 +78,24 @@ func (s *clientService) ListQueue(ctx context.Context, request *wire.QueueReques
 		return err
 	})
 	return response, err
+}
+
+func (s *clientService) ListMissingReplicas(ctx context.Context, request *wire.MissingReplicasRequest) (*wire.MissingReplicasResponse, error) {
+	response := &wire.MissingReplicasResponse{Masks: make([]uint64, len(request.RecordIndexes))}
+	return response, s.queryLedger(ctx, func(current *view) error {
+		var awaited replicaset.Set
+		for _, replica := range current.status.Replicas {
+			awaited.SetMember(replica.Index, replica.IsAwaited())
+		}
+		for position, recordIndex := range request.RecordIndexes {
+			missing, err := current.ledger.ReadMissingReplicas(recordIndex)
+			if err != nil {
+				return err
+			}
+			response.Masks[position] = uint64(missing & awaited)
+		}
+		return nil
+	})
 }
 
 // waitUntilCertified returns once the record at index is certified or the node is not ready.

@@ -26,13 +26,14 @@ var File_quorate_v1_client_service_proto protoreflect.FileDescriptor
 const file_quorate_v1_client_service_proto_rawDesc = "" +
 	"\n" +
 	"\x1fquorate/v1/client_service.proto\x12\n" +
-	"quorate.v1\x1a\x17quorate/v1/client.proto\x1a\x18quorate/v1/history.proto\x1a\x15quorate/v1/item.proto\x1a\x16quorate/v1/lease.proto\x1a\x1bquorate/v1/revocation.proto2\xc9\a\n" +
+	"quorate.v1\x1a\x17quorate/v1/client.proto\x1a\x18quorate/v1/history.proto\x1a\x15quorate/v1/item.proto\x1a\x16quorate/v1/lease.proto\x1a\x1bquorate/v1/revocation.proto2\xa9\b\n" +
 	"\rClientService\x126\n" +
 	"\x06Submit\x12\x10.quorate.v1.Item\x1a\x1a.quorate.v1.SubmitResponse\x12=\n" +
 	"\x05Watch\x12\x18.quorate.v1.WatchRequest\x1a\x18.quorate.v1.Notification0\x01\x12?\n" +
 	"\x06Lookup\x12\x19.quorate.v1.LookupRequest\x1a\x1a.quorate.v1.LookupResponse\x12F\n" +
 	"\vListHistory\x12\x1a.quorate.v1.HistoryRequest\x1a\x1b.quorate.v1.HistoryResponse\x12@\n" +
-	"\tListQueue\x12\x18.quorate.v1.QueueRequest\x1a\x19.quorate.v1.QueueResponse\x127\n" +
+	"\tListQueue\x12\x18.quorate.v1.QueueRequest\x1a\x19.quorate.v1.QueueResponse\x12^\n" +
+	"\x13ListMissingReplicas\x12\".quorate.v1.MissingReplicasRequest\x1a#.quorate.v1.MissingReplicasResponse\x127\n" +
 	"\vUpdateLease\x12\x11.quorate.v1.Lease\x1a\x15.quorate.v1.LeaseList\x12R\n" +
 	"\x0fListRevocations\x12\x1e.quorate.v1.RevocationsRequest\x1a\x1f.quorate.v1.RevocationsResponse\x12C\n" +
 	"\aReadLog\x12\x1a.quorate.v1.ReadLogRequest\x1a\x1c.quorate.v1.CertifiedRecords\x12F\n" +
@@ -45,33 +46,35 @@ const file_quorate_v1_client_service_proto_rawDesc = "" +
 	"\fGetRationale\x12\x1c.quorate.v1.RationaleRequest\x1a\x1d.quorate.v1.RationaleResponseB)Z'github.com/lorvane/quorate/internal/rpcb\x06proto3"
 
 var file_quorate_v1_client_service_proto_goTypes = []any{
-	(*wire.Item)(nil),                // 0: quorate.v1.Item
-	(*wire.WatchRequest)(nil),        // 1: quorate.v1.WatchRequest
-	(*wire.LookupRequest)(nil),       // 2: quorate.v1.LookupRequest
-	(*wire.HistoryRequest)(nil),      // 3: quorate.v1.HistoryRequest
-	(*wire.QueueRequest)(nil),        // 4: quorate.v1.QueueRequest
-	(*wire.Lease)(nil),               // 5: quorate.v1.Lease
-	(*wire.RevocationsRequest)(nil),  // 6: quorate.v1.RevocationsRequest
-	(*wire.ReadLogRequest)(nil),      // 7: quorate.v1.ReadLogRequest
-	(*wire.RecordsRequest)(nil),      // 8: quorate.v1.RecordsRequest
-	(*wire.HistoryReport)(nil),       // 9: quorate.v1.HistoryReport
-	(*wire.StatusRequest)(nil),       // 10: quorate.v1.StatusRequest
-	(*wire.PolicyRequest)(nil),       // 11: quorate.v1.PolicyRequest
-	(*wire.AuditRequest)(nil),        // 12: quorate.v1.AuditRequest
-	(*wire.RationaleRequest)(nil),    // 13: quorate.v1.RationaleRequest
-	(*wire.SubmitResponse)(nil),      // 14: quorate.v1.SubmitResponse
-	(*wire.Notification)(nil),        // 15: quorate.v1.Notification
-	(*wire.LookupResponse)(nil),      // 16: quorate.v1.LookupResponse
-	(*wire.HistoryResponse)(nil),     // 17: quorate.v1.HistoryResponse
-	(*wire.QueueResponse)(nil),       // 18: quorate.v1.QueueResponse
-	(*wire.LeaseList)(nil),           // 19: quorate.v1.LeaseList
-	(*wire.RevocationsResponse)(nil), // 20: quorate.v1.RevocationsResponse
-	(*wire.CertifiedRecords)(nil),    // 21: quorate.v1.CertifiedRecords
-	(*wire.HistoryState)(nil),        // 22: quorate.v1.HistoryState
-	(*wire.StatusResponse)(nil),      // 23: quorate.v1.StatusResponse
-	(*wire.PolicyResponse)(nil),      // 24: quorate.v1.PolicyResponse
-	(*wire.AuditResponse)(nil),       // 25: quorate.v1.AuditResponse
-	(*wire.RationaleResponse)(nil),   // 26: quorate.v1.RationaleResponse
+	(*wire.Item)(nil),                    // 0: quorate.v1.Item
+	(*wire.WatchRequest)(nil),            // 1: quorate.v1.WatchRequest
+	(*wire.LookupRequest)(nil),           // 2: quorate.v1.LookupRequest
+	(*wire.HistoryRequest)(nil),          // 3: quorate.v1.HistoryRequest
+	(*wire.QueueRequest)(nil),            // 4: quorate.v1.QueueRequest
+	(*wire.MissingReplicasRequest)(nil),  // 5: quorate.v1.MissingReplicasRequest
+	(*wire.Lease)(nil),                   // 6: quorate.v1.Lease
+	(*wire.RevocationsRequest)(nil),      // 7: quorate.v1.RevocationsRequest
+	(*wire.ReadLogRequest)(nil),          // 8: quorate.v1.ReadLogRequest
+	(*wire.RecordsRequest)(nil),          // 9: quorate.v1.RecordsRequest
+	(*wire.HistoryReport)(nil),           // 10: quorate.v1.HistoryReport
+	(*wire.StatusRequest)(nil),           // 11: quorate.v1.StatusRequest
+	(*wire.PolicyRequest)(nil),           // 12: quorate.v1.PolicyRequest
+	(*wire.AuditRequest)(nil),            // 13: quorate.v1.AuditRequest
+	(*wire.RationaleRequest)(nil),        // 14: quorate.v1.RationaleRequest
+	(*wire.SubmitResponse)(nil),          // 15: quorate.v1.SubmitResponse
+	(*wire.Notification)(nil),            // 16: quorate.v1.Notification
+	(*wire.LookupResponse)(nil),          // 17: quorate.v1.LookupResponse
+	(*wire.HistoryResponse)(nil),         // 18: quorate.v1.HistoryResponse
+	(*wire.QueueResponse)(nil),           // 19: quorate.v1.QueueResponse
+	(*wire.MissingReplicasResponse)(nil), // 20: quorate.v1.MissingReplicasResponse
+	(*wire.LeaseList)(nil),               // 21: quorate.v1.LeaseList
+	(*wire.RevocationsResponse)(nil),     // 22: quorate.v1.RevocationsResponse
+	(*wire.CertifiedRecords)(nil),        // 23: quorate.v1.CertifiedRecords
+	(*wire.HistoryState)(nil),            // 24: quorate.v1.HistoryState
+	(*wire.StatusResponse)(nil),          // 25: quorate.v1.StatusResponse
+	(*wire.PolicyResponse)(nil),          // 26: quorate.v1.PolicyResponse
+	(*wire.AuditResponse)(nil),           // 27: quorate.v1.AuditResponse
+	(*wire.RationaleResponse)(nil),       // 28: quorate.v1.RationaleResponse
 }
 var file_quorate_v1_client_service_proto_depIdxs = []int32{
 	0,  // 0: quorate.v1.ClientService.Submit:input_type -> quorate.v1.Item
@@ -79,31 +82,33 @@ var file_quorate_v1_client_service_proto_depIdxs = []int32{
 	2,  // 2: quorate.v1.ClientService.Lookup:input_type -> quorate.v1.LookupRequest
 	3,  // 3: quorate.v1.ClientService.ListHistory:input_type -> quorate.v1.HistoryRequest
 	4,  // 4: quorate.v1.ClientService.ListQueue:input_type -> quorate.v1.QueueRequest
-	5,  // 5: quorate.v1.ClientService.UpdateLease:input_type -> quorate.v1.Lease
-	6,  // 6: quorate.v1.ClientService.ListRevocations:input_type -> quorate.v1.RevocationsRequest
-	7,  // 7: quorate.v1.ClientService.ReadLog:input_type -> quorate.v1.ReadLogRequest
-	8,  // 8: quorate.v1.ClientService.GetRecords:input_type -> quorate.v1.RecordsRequest
-	9,  // 9: quorate.v1.ClientService.ExchangeHistory:input_type -> quorate.v1.HistoryReport
-	10, // 10: quorate.v1.ClientService.GetStatus:input_type -> quorate.v1.StatusRequest
-	11, // 11: quorate.v1.ClientService.GetPolicy:input_type -> quorate.v1.PolicyRequest
-	12, // 12: quorate.v1.ClientService.GetAudit:input_type -> quorate.v1.AuditRequest
-	13, // 13: quorate.v1.ClientService.GetRationale:input_type -> quorate.v1.RationaleRequest
-	14, // 14: quorate.v1.ClientService.Submit:output_type -> quorate.v1.SubmitResponse
-	15, // 15: quorate.v1.ClientService.Watch:output_type -> quorate.v1.Notification
-	16, // 16: quorate.v1.ClientService.Lookup:output_type -> quorate.v1.LookupResponse
-	17, // 17: quorate.v1.ClientService.ListHistory:output_type -> quorate.v1.HistoryResponse
-	18, // 18: quorate.v1.ClientService.ListQueue:output_type -> quorate.v1.QueueResponse
-	19, // 19: quorate.v1.ClientService.UpdateLease:output_type -> quorate.v1.LeaseList
-	20, // 20: quorate.v1.ClientService.ListRevocations:output_type -> quorate.v1.RevocationsResponse
-	21, // 21: quorate.v1.ClientService.ReadLog:output_type -> quorate.v1.CertifiedRecords
-	21, // 22: quorate.v1.ClientService.GetRecords:output_type -> quorate.v1.CertifiedRecords
-	22, // 23: quorate.v1.ClientService.ExchangeHistory:output_type -> quorate.v1.HistoryState
-	23, // 24: quorate.v1.ClientService.GetStatus:output_type -> quorate.v1.StatusResponse
-	24, // 25: quorate.v1.ClientService.GetPolicy:output_type -> quorate.v1.PolicyResponse
-	25, // 26: quorate.v1.ClientService.GetAudit:output_type -> quorate.v1.AuditResponse
-	26, // 27: quorate.v1.ClientService.GetRationale:output_type -> quorate.v1.RationaleResponse
-	14, // [14:28] is the sub-list for method output_type
-	0,  // [0:14] is the sub-list for method input_type
+	5,  // 5: quorate.v1.ClientService.ListMissingReplicas:input_type -> quorate.v1.MissingReplicasRequest
+	6,  // 6: quorate.v1.ClientService.UpdateLease:input_type -> quorate.v1.Lease
+	7,  // 7: quorate.v1.ClientService.ListRevocations:input_type -> quorate.v1.RevocationsRequest
+	8,  // 8: quorate.v1.ClientService.ReadLog:input_type -> quorate.v1.ReadLogRequest
+	9,  // 9: quorate.v1.ClientService.GetRecords:input_type -> quorate.v1.RecordsRequest
+	10, // 10: quorate.v1.ClientService.ExchangeHistory:input_type -> quorate.v1.HistoryReport
+	11, // 11: quorate.v1.ClientService.GetStatus:input_type -> quorate.v1.StatusRequest
+	12, // 12: quorate.v1.ClientService.GetPolicy:input_type -> quorate.v1.PolicyRequest
+	13, // 13: quorate.v1.ClientService.GetAudit:input_type -> quorate.v1.AuditRequest
+	14, // 14: quorate.v1.ClientService.GetRationale:input_type -> quorate.v1.RationaleRequest
+	15, // 15: quorate.v1.ClientService.Submit:output_type -> quorate.v1.SubmitResponse
+	16, // 16: quorate.v1.ClientService.Watch:output_type -> quorate.v1.Notification
+	17, // 17: quorate.v1.ClientService.Lookup:output_type -> quorate.v1.LookupResponse
+	18, // 18: quorate.v1.ClientService.ListHistory:output_type -> quorate.v1.HistoryResponse
+	19, // 19: quorate.v1.ClientService.ListQueue:output_type -> quorate.v1.QueueResponse
+	20, // 20: quorate.v1.ClientService.ListMissingReplicas:output_type -> quorate.v1.MissingReplicasResponse
+	21, // 21: quorate.v1.ClientService.UpdateLease:output_type -> quorate.v1.LeaseList
+	22, // 22: quorate.v1.ClientService.ListRevocations:output_type -> quorate.v1.RevocationsResponse
+	23, // 23: quorate.v1.ClientService.ReadLog:output_type -> quorate.v1.CertifiedRecords
+	23, // 24: quorate.v1.ClientService.GetRecords:output_type -> quorate.v1.CertifiedRecords
+	24, // 25: quorate.v1.ClientService.ExchangeHistory:output_type -> quorate.v1.HistoryState
+	25, // 26: quorate.v1.ClientService.GetStatus:output_type -> quorate.v1.StatusResponse
+	26, // 27: quorate.v1.ClientService.GetPolicy:output_type -> quorate.v1.PolicyResponse
+	27, // 28: quorate.v1.ClientService.GetAudit:output_type -> quorate.v1.AuditResponse
+	28, // 29: quorate.v1.ClientService.GetRationale:output_type -> quorate.v1.RationaleResponse
+	15, // [15:30] is the sub-list for method output_type
+	0,  // [0:15] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

@@ -20,20 +20,21 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	ClientService_Submit_FullMethodName          = "/quorate.v1.ClientService/Submit"
-	ClientService_Watch_FullMethodName           = "/quorate.v1.ClientService/Watch"
-	ClientService_Lookup_FullMethodName          = "/quorate.v1.ClientService/Lookup"
-	ClientService_ListHistory_FullMethodName     = "/quorate.v1.ClientService/ListHistory"
-	ClientService_ListQueue_FullMethodName       = "/quorate.v1.ClientService/ListQueue"
-	ClientService_UpdateLease_FullMethodName     = "/quorate.v1.ClientService/UpdateLease"
-	ClientService_ListRevocations_FullMethodName = "/quorate.v1.ClientService/ListRevocations"
-	ClientService_ReadLog_FullMethodName         = "/quorate.v1.ClientService/ReadLog"
-	ClientService_GetRecords_FullMethodName      = "/quorate.v1.ClientService/GetRecords"
-	ClientService_ExchangeHistory_FullMethodName = "/quorate.v1.ClientService/ExchangeHistory"
-	ClientService_GetStatus_FullMethodName       = "/quorate.v1.ClientService/GetStatus"
-	ClientService_GetPolicy_FullMethodName       = "/quorate.v1.ClientService/GetPolicy"
-	ClientService_GetAudit_FullMethodName        = "/quorate.v1.ClientService/GetAudit"
-	ClientService_GetRationale_FullMethodName    = "/quorate.v1.ClientService/GetRationale"
+	ClientService_Submit_FullMethodName              = "/quorate.v1.ClientService/Submit"
+	ClientService_Watch_FullMethodName               = "/quorate.v1.ClientService/Watch"
+	ClientService_Lookup_FullMethodName              = "/quorate.v1.ClientService/Lookup"
+	ClientService_ListHistory_FullMethodName         = "/quorate.v1.ClientService/ListHistory"
+	ClientService_ListQueue_FullMethodName           = "/quorate.v1.ClientService/ListQueue"
+	ClientService_ListMissingReplicas_FullMethodName = "/quorate.v1.ClientService/ListMissingReplicas"
+	ClientService_UpdateLease_FullMethodName         = "/quorate.v1.ClientService/UpdateLease"
+	ClientService_ListRevocations_FullMethodName     = "/quorate.v1.ClientService/ListRevocations"
+	ClientService_ReadLog_FullMethodName             = "/quorate.v1.ClientService/ReadLog"
+	ClientService_GetRecords_FullMethodName          = "/quorate.v1.ClientService/GetRecords"
+	ClientService_ExchangeHistory_FullMethodName     = "/quorate.v1.ClientService/ExchangeHistory"
+	ClientService_GetStatus_FullMethodName           = "/quorate.v1.ClientService/GetStatus"
+	ClientService_GetPolicy_FullMethodName           = "/quorate.v1.ClientService/GetPolicy"
+	ClientService_GetAudit_FullMethodName            = "/quorate.v1.ClientService/GetAudit"
+	ClientService_GetRationale_FullMethodName        = "/quorate.v1.ClientService/GetRationale"
 )
 
 // ClientServiceClient is the client API for ClientService service.
@@ -55,6 +56,8 @@ type ClientServiceClient interface {
 	// ListQueue waits until log_size is certified and reports the histories that needed a person at
 	// that size. It answers UNAVAILABLE if log_size is too old.
 	ListQueue(ctx context.Context, in *wire.QueueRequest, opts ...grpc.CallOption) (*wire.QueueResponse, error)
+	// ListMissingReplicas reports the replicas for which commits wait in the executed state, certified or not.
+	ListMissingReplicas(ctx context.Context, in *wire.MissingReplicasRequest, opts ...grpc.CallOption) (*wire.MissingReplicasResponse, error)
 	// UpdateLease ends the holder's lease, grants it the one on record_index unless another holder has
 	// that, and reports all leases. A request without a holder changes nothing.
 	UpdateLease(ctx context.Context, in *wire.Lease, opts ...grpc.CallOption) (*wire.LeaseList, error)
@@ -139,6 +142,16 @@ func (c *clientServiceClient) ListQueue(ctx context.Context, in *wire.QueueReque
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(wire.QueueResponse)
 	err := c.cc.Invoke(ctx, ClientService_ListQueue_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clientServiceClient) ListMissingReplicas(ctx context.Context, in *wire.MissingReplicasRequest, opts ...grpc.CallOption) (*wire.MissingReplicasResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(wire.MissingReplicasResponse)
+	err := c.cc.Invoke(ctx, ClientService_ListMissingReplicas_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -254,6 +267,8 @@ type ClientServiceServer interface {
 	// ListQueue waits until log_size is certified and reports the histories that needed a person at
 	// that size. It answers UNAVAILABLE if log_size is too old.
 	ListQueue(context.Context, *wire.QueueRequest) (*wire.QueueResponse, error)
+	// ListMissingReplicas reports the replicas for which commits wait in the executed state, certified or not.
+	ListMissingReplicas(context.Context, *wire.MissingReplicasRequest) (*wire.MissingReplicasResponse, error)
 	// UpdateLease ends the holder's lease, grants it the one on record_index unless another holder has
 	// that, and reports all leases. A request without a holder changes nothing.
 	UpdateLease(context.Context, *wire.Lease) (*wire.LeaseList, error)
@@ -299,6 +314,9 @@ func (UnimplementedClientServiceServer) ListHistory(context.Context, *wire.Histo
 }
 func (UnimplementedClientServiceServer) ListQueue(context.Context, *wire.QueueRequest) (*wire.QueueResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListQueue not implemented")
+}
+func (UnimplementedClientServiceServer) ListMissingReplicas(context.Context, *wire.MissingReplicasRequest) (*wire.MissingReplicasResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListMissingReplicas not implemented")
 }
 func (UnimplementedClientServiceServer) UpdateLease(context.Context, *wire.Lease) (*wire.LeaseList, error) {
 	return nil, status.Error(codes.Unimplemented, "method UpdateLease not implemented")
@@ -427,6 +445,24 @@ func _ClientService_ListQueue_Handler(srv interface{}, ctx context.Context, dec 
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ClientServiceServer).ListQueue(ctx, req.(*wire.QueueRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _ClientService_ListMissingReplicas_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(wire.MissingReplicasRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClientServiceServer).ListMissingReplicas(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClientService_ListMissingReplicas_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClientServiceServer).ListMissingReplicas(ctx, req.(*wire.MissingReplicasRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -615,6 +651,10 @@ var ClientService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListQueue",
 			Handler:    _ClientService_ListQueue_Handler,
+		},
+		{
+			MethodName: "ListMissingReplicas",
+			Handler:    _ClientService_ListMissingReplicas_Handler,
 		},
 		{
 			MethodName: "UpdateLease",

@@ -158,7 +158,7 @@ func (s *Session) issueCommand(ctx context.Context, committee int, command recor
 	outcome.Committee = committee
 	if s.isProposing {
 		var approved client.ApprovedCommand
-		if approved, err = s.client.ProposeCommand(ctx, committee, command); err == nil {
+		if approved, err = s.proposeCommand(ctx, committee, command); err == nil {
 			s.proposed, outcome.IsProposed = append(s.proposed, approved), true
 		}
 	} else {
@@ -166,6 +166,25 @@ func (s *Session) issueCommand(ctx context.Context, committee int, command recor
 	}
 	err = s.reconcileFailure(ctx, &outcome, command, err)
 	return outcome, err
+}
+
+// proposeCommand signs command with the sequence number after those of the committee and of the proposal.
+func (s *Session) proposeCommand(ctx context.Context, committee int, command record.AdminCommand) (approved client.ApprovedCommand, err error) {
+	for _, previous := range slices.Backward(s.proposed) {
+		if previous.Committee == committee {
+			command.Sequence = previous.Command.Sequence + 1
+			approved = client.ApprovedCommand{Committee: committee, Command: command}
+			err = approved.AddSignature(s.config.Cluster, s.config.Key)
+			return approved, err
+		}
+	}
+	return s.client.ProposeCommand(ctx, committee, command)
+}
+
+// isReplicaCommand reports whether command concerns one replica, and so need not be applied to every committee.
+func isReplicaCommand(command record.AdminCommand) bool {
+	_, isWaiver := waiversByAction[command.Action]
+	return isWaiver || command.Action == record.ActionReplaceReplica || command.Action == record.ActionReinstateReplica
 }
 
 func isApplied(command record.AdminCommand, status record.Status) bool {
@@ -180,6 +199,8 @@ func isApplied(command record.AdminCommand, status record.Status) bool {
 		return findClientKey(status, command.Name) == nil
 	case record.ActionReinstateReplica:
 		return status.Replicas[command.Replica].Standing != record.Excluded
+	case record.ActionAddWaiver, record.ActionAddDissentWaiver, record.ActionRemoveWaiver:
+		return status.Replicas[command.Replica].Waiver == waiversByAction[command.Action]
 	case record.ActionReplaceReplica:
 		replica := status.Replicas[command.Replica]
 		return replica.VerifierKey == command.VerifierKey && (command.Address == "" || replica.Address == command.Address)

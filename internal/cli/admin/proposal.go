@@ -105,9 +105,10 @@ func (s *Session) checkProposal(ctx context.Context, proposed *proposal) (needed
 			return nil, nil, err
 		}
 	}
+	neededCounts := map[int]uint64{}
 	for _, approved := range proposed.Commands {
 		status, isNeeded, err := s.checkCommand(ctx, approved.Committee, approved.Command)
-		if isNeeded && approved.Command.Sequence != status.AdminSequence+1 {
+		if isNeeded && approved.Command.Sequence != status.AdminSequence+neededCounts[approved.Committee]+1 {
 			err = errVoidProposal
 		} else if isNeeded {
 			err = s.client.CheckApproved(ctx, approved)
@@ -117,6 +118,7 @@ func (s *Session) checkProposal(ctx context.Context, proposed *proposal) (needed
 			return nil, applied, describeFailure(approved.Command, approved.Committee, err)
 		case isNeeded:
 			needed = append(needed, approved)
+			neededCounts[approved.Committee]++
 		default:
 			applied = append(applied, Outcome{Committee: approved.Committee})
 		}
@@ -132,7 +134,7 @@ func (s *Session) checkProposal(ctx context.Context, proposed *proposal) (needed
 
 // checkOmittedCommittees requires that the committees which needed no change when commands were signed still need none.
 func (s *Session) checkOmittedCommittees(ctx context.Context, commands []client.ApprovedCommand) error {
-	if len(commands) == 0 || commands[0].Command.Action == record.ActionReplaceReplica || commands[0].Command.Action == record.ActionReinstateReplica {
+	if len(commands) == 0 || isReplicaCommand(commands[0].Command) {
 		return nil
 	}
 	statuses, err := s.readStatuses(ctx)

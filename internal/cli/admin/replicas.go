@@ -94,10 +94,17 @@ func (s *Session) ReplaceReplica(ctx context.Context, replacement Replacement) (
 // readReplica returns the status of committee, after checking that it has replica.
 func (s *Session) readReplica(ctx context.Context, committee, replica int) (record.Status, error) {
 	status, err := s.client.GetAdminStatus(ctx, committee)
-	if err == nil && (replica < 0 || replica >= len(status.Replicas)) {
-		err = fmt.Errorf("replica %d does not exist; committee %d has replicas 0 to %d", replica, committee, len(status.Replicas)-1)
+	if err == nil {
+		err = checkReplicaIndex(status, replica)
 	}
 	return status, err
+}
+
+func checkReplicaIndex(status record.Status, replica int) error {
+	if replica < 0 || replica >= len(status.Replicas) {
+		return fmt.Errorf("replica %d does not exist; committee %d has replicas 0 to %d", replica, status.Committee, len(status.Replicas)-1)
+	}
+	return nil
 }
 
 // checkQuorumSurvives refuses to retire a running replica that the quorum needs. Its successor

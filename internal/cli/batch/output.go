@@ -9,6 +9,8 @@ import (
 	"unicode"
 
 	"github.com/go-json-experiment/json"
+
+	"github.com/lorvane/quorate/claim"
 )
 
 // NewJSONWriter returns a function that writes each result, with its
@@ -54,7 +56,7 @@ func formatCells(outcome Outcome) []string {
 		return cells
 	}
 	var payoutCents, heldCents, resolvedAs, resolvedCents string
-	decision := &outcome.Result.Decision
+	decision := outcome.Result.GetEffectiveDecision()
 	if decision.PayoutCents != nil {
 		payoutCents = strconv.FormatInt(*decision.PayoutCents, 10)
 	}
@@ -69,7 +71,7 @@ func formatCells(outcome Outcome) []string {
 	return []string{
 		outcome.Location, decision.ClaimID, "", strconv.Itoa(decision.Attempt), string(decision.Outcome), decision.Verdict.String(), payoutCents,
 		strings.Join(decision.ReasonCodes, " "), string(decision.AbortReason), outcome.Result.SupersededBy, strconv.FormatBool(decision.Simulated),
-		string(decision.Hold), heldCents, strconv.FormatBool(outcome.Result.LateDissent != nil), resolvedAs, resolvedCents,
+		string(decision.Hold), heldCents, strconv.FormatBool(outcome.Result.LateDissent != nil || decision.Hold == claim.LateDissent), resolvedAs, resolvedCents,
 	}
 }
 

@@ -43,9 +43,9 @@ type Progress struct {
 	diagnostics io.Writer
 	bar         *progressbar.ProgressBar
 	// isOutputTerminal means that results would be printed on the line of the bar.
-	isOutputTerminal                  bool
-	outcomeCounts                     map[claim.Outcome]int
-	rowCount, failureCount, heldCount int
+	isOutputTerminal                                bool
+	outcomeCounts                                   map[claim.Outcome]int
+	rowCount, failureCount, heldCount, waitingCount int
 }
 
 // NewProgress returns a Progress that writes to diagnostics. expectedRowCount is -1 if unknown.
@@ -79,8 +79,11 @@ func (p *Progress) ReportOutcome(outcome Outcome, writeOutcome func(Outcome) err
 		p.failureCount++
 		printRowError(p.diagnostics, outcome.Row)
 	} else {
-		p.outcomeCounts[outcome.Result.Decision.Outcome]++
-		if outcome.Result.Decision.Hold != "" {
+		effective := outcome.Result.GetEffectiveDecision()
+		p.outcomeCounts[effective.Outcome]++
+		if outcome.Result.IsWaiting() {
+			p.waitingCount++
+		} else if effective.Hold != "" && effective.Hold != claim.AwaitingBallots {
 			p.heldCount++
 		}
 	}
@@ -94,6 +97,9 @@ func (p *Progress) Finish() error {
 	_ = p.bar.Clear()
 	fmt.Fprintf(p.diagnostics, "%d rows: %d semantic commits, %d verdict commits, %d aborts, %d failed\n", p.rowCount,
 		p.outcomeCounts[claim.SemanticCommit], p.outcomeCounts[claim.VerdictCommit], p.outcomeCounts[claim.Abort], p.failureCount)
+	if p.waitingCount > 0 {
+		fmt.Fprintf(p.diagnostics, "commits that await ballots, which are not owed yet and need no person (see quorate waiting): %d\n", p.waitingCount)
+	}
 	if p.heldCount > 0 {
 		fmt.Fprintf(p.diagnostics, "held commits, which wait for a person and change no total: %d\n", p.heldCount)
 	}

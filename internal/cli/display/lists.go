@@ -9,6 +9,7 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/record"
 )
 
 // ListWriter writes a list page by page, so that its length is not limited by memory. The columns of
@@ -32,12 +33,17 @@ func describeQueueItem(item *client.QueueItem) string {
 	if dissent := item.Record.LateDissent; dissent != nil {
 		return describeLateDissent(dissent)
 	}
+	if finalized := item.Record.Finalization; finalized != nil {
+		return describeQueuedFinalization(item, finalized)
+	}
 	decided := item.Record.Decision
 	switch cents, isSet := decided.GetProposedCents(); {
+	case decided.Hold == claim.AwaitingBallots:
+		return "an earlier record of the history needs a person; the newest commit awaits ballots"
 	case item.PredatesMigration:
 		return "predates the migration; it may be settled already"
 	case isSet:
-		return "the held decision would set the total to " + formatDollars(cents)
+		return describeHeldTotal(cents)
 	case decided.Explanation == nil:
 		return "-"
 	}
@@ -53,6 +59,34 @@ func describeQueueItem(item *client.QueueItem) string {
 		details = append(details, "failed rule "+escapeText(failure.Rule))
 	}
 	return strings.Join(details, "; ")
+}
+
+func describeQueuedFinalization(item *client.QueueItem, finalized *record.Finalization) string {
+	if finalized.NewestClaimID != "" || finalized.GetOwnQueueCause() != item.Cause {
+		return "several claims of the history are involved; see quorate get --history"
+	}
+	details := []string{"the ballots agree on no amount"}
+	if cents, isSet := finalized.ApplyTo(claim.Decision{}).GetProposedCents(); isSet {
+		details[0] = describeHeldTotal(cents)
+	} else if item.SuggestedCents != nil {
+		details = append(details, "suggested payout "+formatDollars(*item.SuggestedCents))
+	}
+	for _, dissent := range finalized.Dissents {
+		details = append(details, describeDissent(dissent))
+	}
+	return strings.Join(details, "; ")
+}
+
+func describeHeldTotal(cents int64) string {
+	return "the held decision would set the total to " + formatDollars(cents)
+}
+
+// NewWaitingWriter returns a writer of a table, or of JSON Lines if isJSON is set.
+func NewWaitingWriter(output io.Writer, isJSON bool) *ListWriter[client.WaitingClaim] {
+	return &ListWriter[client.WaitingClaim]{output, isJSON, "CLAIM\tWAITING SINCE\tVERDICT\tNOT YET OWED\tMISSING REPLICAS\n", func(waiting *client.WaitingClaim) string {
+		return fmt.Sprintf("%s\t%s\t%s\t%s\t%s\n", waiting.ClaimID, formatTime(waiting.Record.GetTime()), waiting.Record.Decision.Verdict,
+			formatDollars(waiting.Cents), formatReplicas(waiting.MissingReplicas))
+	}}
 }
 
 // NewPaymentWriter returns a writer of a table, or of JSON Lines if isJSON is set.

@@ -15,17 +15,21 @@ import (
 )
 
 var holdDescriptions = map[claim.Hold]string{
+	claim.AwaitingBallots:   "missing ballots could dispute or complete it or an earlier commit of its history",
+	claim.MissingBallots:    "ballots were still missing at the release timeout, and the others are not unanimous",
+	claim.LateDissent:       "ballots that arrived after the decision contest it",
+	claim.DiscountedDissent: "marked replicas contest it",
 	claim.EarlierDissent:    "the history has dissent that no person has resolved",
 	claim.PayoutDecrease:    "the decision would lower the total",
 	claim.FollowsResolution: "the decision would change a total that a person has set",
 	claim.PayoutLimit:       "the payout exceeds the limit of the submitting token",
 }
 
-// WriteResult writes one line for each field of result, of its late dissent and of its resolution.
+// WriteResult writes one line for each field of result and of its later records.
 func WriteResult(output io.Writer, result *verify.Result) error {
 	table := newTable(output)
 	addResultRows(table, result)
-	for _, event := range []*verify.Event{result.LateDissent, result.Resolution} {
+	for _, event := range []*verify.Event{result.Finalization, result.LateDissent, result.Resolution} {
 		if event != nil {
 			fmt.Fprintln(table)
 			addEventRows(table, event)
@@ -49,6 +53,9 @@ func WriteLatestState(output io.Writer, state *client.LatestState) error {
 	}
 	if state.LateDissent != nil {
 		history.LateDissents = []verify.Event{*state.LateDissent}
+	}
+	if state.Finalization != nil {
+		history.Finalizations = []verify.Event{*state.Finalization}
 	}
 	return WriteHistory(output, history)
 }
@@ -76,7 +83,7 @@ func WriteHistoryJSON(output io.Writer, history *client.History) error {
 
 // mergeHistory returns a *verify.Result or a *verify.Event for each record, in log order.
 func mergeHistory(history *client.History) (documents []any) {
-	events := slices.Concat(history.Resolutions, history.LateDissents)
+	events := slices.Concat(history.Resolutions, history.LateDissents, history.Finalizations)
 	slices.SortFunc(events, func(a, b verify.Event) int { return cmp.Compare(a.Certificate.Index, b.Certificate.Index) })
 	for results := history.Results; len(results)+len(events) > 0; {
 		if len(events) == 0 || len(results) > 0 && results[0].Certificate.Index < events[0].Certificate.Index {
@@ -96,16 +103,25 @@ func addResultRows(table io.Writer, result *verify.Result) {
 	case claim.SemanticCommit:
 		addFormRows(table, claim.Form{Verdict: decision.Verdict, PayoutCents: *decision.PayoutCents, ReasonCodes: decision.ReasonCodes})
 	case claim.VerdictCommit:
-		fmt.Fprintf(table, "verdict\t%s\npayout\tnone authorized; the replicas agreed on the verdict only\n", decision.Verdict)
+		addVerdictRows(table, decision.Verdict)
 	case claim.Abort:
 		fmt.Fprintf(table, "abort reason\t%s\n", decision.AbortReason)
 	}
 	if decision.SuggestedCents != nil {
 		fmt.Fprintf(table, "suggested\t%s, the median of the approvals\n", formatDollars(*decision.SuggestedCents))
 	}
-	if decision.Hold != "" {
-		fmt.Fprintf(table, "held\t%s: %s, so what is owed is unchanged\n", decision.Hold, holdDescriptions[decision.Hold])
+	switch {
+	case result.IsWaiting():
+		fmt.Fprintf(table, "waiting\t%s: %s; it is not owed yet, and needs no person\n", decision.Hold, holdDescriptions[decision.Hold])
+		fmt.Fprintf(table, "missing at the decision\t%s\n", formatReplicas(decision.Ballots.Missing))
+	case result.Finalization != nil:
+		fmt.Fprintf(table, "finalized\tby record %d of its history\n", result.Finalization.Record.Finalization.Sequence)
+	case decision.Hold == claim.AwaitingBallots:
+		fmt.Fprintf(table, "held\t%s, until a person resolved the history\n", decision.Hold)
+	case decision.Hold != "":
+		addHoldRow(table, decision.Hold)
 	}
+	addWaivedRow(table, decision.Waived)
 	if decision.Explanation != nil {
 		addExplanationRows(table, decision.Outcome, decision.Explanation)
 	}
@@ -118,12 +134,70 @@ func addResultRows(table io.Writer, result *verify.Result) {
 	addOriginRows(table, decision.Submitter, decision.Time, result.Certificate.Index, decision.Simulated)
 }
 
-func addEventRows(table io.Writer, event *verify.Event) {
-	dissent := event.Record.LateDissent
-	if dissent == nil {
-		addResolutionRows(table, event)
-		return
+func addHoldRow(table io.Writer, hold claim.Hold) {
+	fmt.Fprintf(table, "held\t%s: %s, so what is owed is unchanged\n", hold, holdDescriptions[hold])
+}
+
+func addWaivedRow(table io.Writer, waivers []claim.Waiver) {
+	var cells []string
+	for _, waiver := range waivers {
+		cells = append(cells, fmt.Sprintf("%d (%s)", waiver.Replica, waiver.Cause))
 	}
+	if len(cells) > 0 {
+		fmt.Fprintf(table, "waived replicas\t%s\n", joinText(cells))
+	}
+}
+
+func addEventRows(table io.Writer, event *verify.Event) {
+	switch {
+	case event.Record.Finalization != nil:
+		addFinalizationRows(table, event)
+	case event.Record.LateDissent != nil:
+		addLateDissentRows(table, event)
+	default:
+		addResolutionRows(table, event)
+	}
+}
+
+func addFinalizationRows(table io.Writer, event *verify.Event) {
+	finalized := event.Record.Finalization
+	fmt.Fprintf(table, "claim\t%s (record %d of its history)\n", finalized.ClaimID, finalized.Sequence)
+	effect := "takes effect"
+	if finalized.GetOwnQueueCause() != "" {
+		effect = "needs a person"
+	}
+	fmt.Fprintf(table, "outcome\tfinalization: decision %d %s\n", finalized.DecisionSequence, effect)
+	if finalized.PayoutCents != nil {
+		addFormRows(table, finalized.ApplyTo(claim.Decision{}).GetForm())
+	} else {
+		addVerdictRows(table, finalized.Verdict)
+	}
+	if finalized.Hold != "" {
+		addHoldRow(table, finalized.Hold)
+	}
+	if len(finalized.LateVoters) > 0 {
+		fmt.Fprintf(table, "late voters\t%s\n", formatReplicas(finalized.LateVoters))
+	}
+	for _, dissent := range finalized.Dissents {
+		fmt.Fprintf(table, "dissent\t%s\n", describeDissent(dissent))
+	}
+	addWaivedRow(table, finalized.Waived)
+	addOriginRows(table, claim.Submitter{}, event.Record.GetTime(), event.Certificate.Index, finalized.Simulated)
+}
+
+func describeDissent(dissent claim.Dissent) string {
+	if dissent.Answer.Verdict == claim.Approve {
+		return fmt.Sprintf("replica %d approves %s", dissent.Replica, formatDollars(dissent.Answer.PayoutCents))
+	}
+	return fmt.Sprintf("replica %d denies", dissent.Replica)
+}
+
+func addVerdictRows(table io.Writer, verdict claim.Verdict) {
+	fmt.Fprintf(table, "verdict\t%s\npayout\tnone authorized; the replicas agreed on the verdict only\n", verdict)
+}
+
+func addLateDissentRows(table io.Writer, event *verify.Event) {
+	dissent := event.Record.LateDissent
 	fmt.Fprintf(table, "claim\t%s (record %d of its history)\n", dissent.ClaimID, dissent.Sequence)
 	fmt.Fprintf(table, "outcome\tlate dissent: %s\n", describeLateDissent(dissent))
 	addExplanationRows(table, claim.VerdictCommit, &dissent.Explanation)

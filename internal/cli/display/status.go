@@ -30,14 +30,13 @@ func WriteStatus(output io.Writer, status *api.StatusResponse) error {
 	}
 	for _, replica := range status.Replicas {
 		if replica.Slow {
-			fmt.Fprintf(table, "node %d\tis slow: its votes miss the answer window; check its model, disk and link\n", replica.Index)
+			fmt.Fprintf(table, "node %d\tis behind, so decisions do not wait for its ballots; check its model, disk and link\n", replica.Index)
 		}
 	}
 	fmt.Fprintf(table, "log\t%d records, %d claims undecided\n", status.LogSize, status.UndecidedCount)
+	addWaitingRows(table, &status.Status)
+	addWaiverRows(table, &status.Status)
 	fmt.Fprintf(table, "policy\t%s\n", status.PolicyDigest)
-	if status.Cautious {
-		fmt.Fprint(table, "contests\ta rival answer of two families prevents a commit, as is usual with real models\n")
-	}
 	fmt.Fprintf(table, "rules\tversion %d\n", status.RulesVersion)
 	if pending := status.FindPendingRulesVersion(); pending != 0 {
 		fmt.Fprintf(table, "\trules %d await activation: upgrade every gateway and verifier, then run quorate admin activate-rules DIR/admin %[1]d\n", pending)
@@ -59,7 +58,7 @@ func WriteStatus(output io.Writer, status *api.StatusResponse) error {
 			standing += " (" + escapeText(replica.Reason) + ")"
 		}
 		if len(replica.CorrelatedWith) > 0 {
-			standing += fmt.Sprintf("; forms no contest with %v", replica.CorrelatedWith)
+			standing += fmt.Sprintf("; marked as a pair with %v", replica.CorrelatedWith)
 		}
 		fmt.Fprintf(table, "%d\t%s\t%g\t%t\t%.1f%%\t%d\t%s\t%s\t%d\t%s\n", replica.Index, escapeText(replica.Family), replica.Temperature,
 			replica.Responsive, 100*replica.Divergence, replica.ScoredCount, escapeText(replica.PromptVersion), escapeText(replica.Version), replica.MaxRulesVersion, standing)

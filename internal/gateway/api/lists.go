@@ -82,3 +82,8 @@ func (c *Client) ReadQueue(ctx context.Context, cursor string, limit int, causes
 	}
 	return readPage[client.QueuePage](ctx, c, "/v1/queue", parameters, 0)
 }
+
+// ReadWaiting returns at most limit of the commits after cursor that await ballots.
+func (c *Client) ReadWaiting(ctx context.Context, cursor string, limit int) (client.WaitingPage, error) {
+	return readPage[client.WaitingPage](ctx, c, "/v1/waiting", newPageParameters(cursor, limit, 0), 0)
+}

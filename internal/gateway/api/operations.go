@@ -111,21 +111,36 @@ func (c *Client) decideClaim(ctx context.Context, subject *claim.Claim, isAdmitt
 	}
 }
 
-func readClaim[Response any](ctx context.Context, c *Client, claimID, suffix string) (*Response, error) {
+func readClaim[Response any](ctx context.Context, c *Client, claimID, suffix string, wait time.Duration) (*Response, error) {
 	// A valid claim ID needs no escaping.
 	if err := claim.ValidateID(claimID); err != nil {
 		return nil, err
 	}
-	return sendRequest[Response](ctx, c, "/v1/claims/"+claimID+suffix, nil, 0)
+	return sendRequest[Response](ctx, c, "/v1/claims/"+claimID+suffix, nil, wait)
 }
 
 // Get returns the commit of claimID, or else its latest abort. For the ID of an overturning resolution
 // it returns a *client.OverturnError.
 func (c *Client) Get(ctx context.Context, claimID string) (*verify.Result, error) {
+	return c.readResult(ctx, claimID, "", 0)
+}
+
+// WaitFinalized is Get with a long poll, which ends when claimID is neither pending nor waiting for ballots, or after wait.
+func (c *Client) WaitFinalized(ctx context.Context, claimID string, wait time.Duration) (*verify.Result, error) {
+	deadline := time.Now().Add(wait)
+	result, err := c.Get(ctx, claimID)
+	for (errors.Is(err, client.ErrPending) || err == nil && result.IsWaiting()) && time.Now().Before(deadline) {
+		requestWait := min(max(0, time.Until(deadline)), MaxEffectiveWait)
+		result, err = c.readResult(ctx, claimID, "?wait="+url.QueryEscape(requestWait.String()), requestWait)
+	}
+	return result, err
+}
+
+func (c *Client) readResult(ctx context.Context, claimID, query string, wait time.Duration) (*verify.Result, error) {
 	response, err := readClaim[struct {
 		verify.Result
 		Record *record.Entry `json:"record"`
-	}](ctx, c, claimID, "")
+	}](ctx, c, claimID, query, wait)
 	switch {
 	case err != nil:
 		return nil, err
@@ -137,17 +152,17 @@ func (c *Client) Get(ctx context.Context, claimID string) (*verify.Result, error
 
 // GetLatest returns the newest commit in the history of claimID, or else the newest abort.
 func (c *Client) GetLatest(ctx context.Context, claimID string) (*verify.Result, error) {
-	return readClaim[verify.Result](ctx, c, claimID, "/latest")
+	return readClaim[verify.Result](ctx, c, claimID, "/latest", 0)
 }
 
 // GetLatestState is GetLatest with the history's resolution and the amount that is owed.
 func (c *Client) GetLatestState(ctx context.Context, claimID string) (*client.LatestState, error) {
-	return readClaim[client.LatestState](ctx, c, claimID, "/latest")
+	return readClaim[client.LatestState](ctx, c, claimID, "/latest", 0)
 }
 
 // GetFullHistory is GetHistory with the history's resolutions and the amount that is owed.
 func (c *Client) GetFullHistory(ctx context.Context, claimID string) (*client.History, error) {
-	return readClaim[client.History](ctx, c, claimID, "/history")
+	return readClaim[client.History](ctx, c, claimID, "/history", 0)
 }
 
 // GetHistory returns every result in the history of claimID, in order.
@@ -161,12 +176,12 @@ func (c *Client) GetHistory(ctx context.Context, claimID string) ([]verify.Resul
 
 // GetAudit returns the audit bundle of the result that Get returns.
 func (c *Client) GetAudit(ctx context.Context, claimID string) (*verify.AuditBundle, error) {
-	return readClaim[verify.AuditBundle](ctx, c, claimID, "/audit")
+	return readClaim[verify.AuditBundle](ctx, c, claimID, "/audit", 0)
 }
 
 // GetAttemptAudit returns the audit bundle of one attempt of claimID.
 func (c *Client) GetAttemptAudit(ctx context.Context, claimID string, attempt int) (*verify.AuditBundle, error) {
-	return readClaim[verify.AuditBundle](ctx, c, claimID, "/audit?attempt="+strconv.Itoa(attempt))
+	return readClaim[verify.AuditBundle](ctx, c, claimID, "/audit?attempt="+strconv.Itoa(attempt), 0)
 }
 
 // GetCommitteeStatus returns the status of one committee.

@@ -1067,6 +1067,95 @@ func (x *QueueResponse) GetExpiredIndex() uint64 {
 	return 0
 }
 
+type MissingReplicasRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RecordIndexes []uint64               `protobuf:"varint,1,rep,packed,name=record_indexes,json=recordIndexes,proto3" json:"record_indexes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MissingReplicasRequest) Reset() {
+	*x = MissingReplicasRequest{}
+	mi := &file_quorate_v1_client_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MissingReplicasRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MissingReplicasRequest) ProtoMessage() {}
+
+func (x *MissingReplicasRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quorate_v1_client_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MissingReplicasRequest.ProtoReflect.Descriptor instead.
+func (*MissingReplicasRequest) Descriptor() ([]byte, []int) {
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *MissingReplicasRequest) GetRecordIndexes() []uint64 {
+	if x != nil {
+		return x.RecordIndexes
+	}
+	return nil
+}
+
+type MissingReplicasResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For each of record_indexes, a bit for each replica whose ballot is missing and not waived.
+	Masks         []uint64 `protobuf:"varint,1,rep,packed,name=masks,proto3" json:"masks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MissingReplicasResponse) Reset() {
+	*x = MissingReplicasResponse{}
+	mi := &file_quorate_v1_client_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MissingReplicasResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MissingReplicasResponse) ProtoMessage() {}
+
+func (x *MissingReplicasResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quorate_v1_client_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MissingReplicasResponse.ProtoReflect.Descriptor instead.
+func (*MissingReplicasResponse) Descriptor() ([]byte, []int) {
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *MissingReplicasResponse) GetMasks() []uint64 {
+	if x != nil {
+		return x.Masks
+	}
+	return nil
+}
+
 type ReadLogRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FirstIndex    uint64                 `protobuf:"varint,1,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
@@ -1078,7 +1167,7 @@ type ReadLogRequest struct {
 
 func (x *ReadLogRequest) Reset() {
 	*x = ReadLogRequest{}
-	mi := &file_quorate_v1_client_proto_msgTypes[13]
+	mi := &file_quorate_v1_client_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1179,7 @@ func (x *ReadLogRequest) String() string {
 func (*ReadLogRequest) ProtoMessage() {}
 
 func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_client_proto_msgTypes[13]
+	mi := &file_quorate_v1_client_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1192,7 @@ func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogRequest.ProtoReflect.Descriptor instead.
 func (*ReadLogRequest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_client_proto_rawDescGZIP(), []int{13}
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReadLogRequest) GetFirstIndex() uint64 {
@@ -1137,7 +1226,7 @@ type RecordsRequest struct {
 
 func (x *RecordsRequest) Reset() {
 	*x = RecordsRequest{}
-	mi := &file_quorate_v1_client_proto_msgTypes[14]
+	mi := &file_quorate_v1_client_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1238,7 @@ func (x *RecordsRequest) String() string {
 func (*RecordsRequest) ProtoMessage() {}
 
 func (x *RecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_client_proto_msgTypes[14]
+	mi := &file_quorate_v1_client_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1251,7 @@ func (x *RecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordsRequest.ProtoReflect.Descriptor instead.
 func (*RecordsRequest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_client_proto_rawDescGZIP(), []int{14}
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RecordsRequest) GetIndexes() []uint64 {
@@ -1192,7 +1281,7 @@ type CertifiedRecords struct {
 
 func (x *CertifiedRecords) Reset() {
 	*x = CertifiedRecords{}
-	mi := &file_quorate_v1_client_proto_msgTypes[15]
+	mi := &file_quorate_v1_client_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1204,7 +1293,7 @@ func (x *CertifiedRecords) String() string {
 func (*CertifiedRecords) ProtoMessage() {}
 
 func (x *CertifiedRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_client_proto_msgTypes[15]
+	mi := &file_quorate_v1_client_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1217,7 +1306,7 @@ func (x *CertifiedRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertifiedRecords.ProtoReflect.Descriptor instead.
 func (*CertifiedRecords) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_client_proto_rawDescGZIP(), []int{15}
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CertifiedRecords) GetCheckpoint() []byte {
@@ -1249,7 +1338,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_quorate_v1_client_proto_msgTypes[16]
+	mi := &file_quorate_v1_client_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1261,7 +1350,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_client_proto_msgTypes[16]
+	mi := &file_quorate_v1_client_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1274,7 +1363,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_client_proto_rawDescGZIP(), []int{16}
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{18}
 }
 
 type StatusResponse struct {
@@ -1287,7 +1376,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_quorate_v1_client_proto_msgTypes[17]
+	mi := &file_quorate_v1_client_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1388,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_client_proto_msgTypes[17]
+	mi := &file_quorate_v1_client_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1401,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_client_proto_rawDescGZIP(), []int{17}
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StatusResponse) GetStatus() []byte {
@@ -1330,7 +1419,7 @@ type PolicyRequest struct {
 
 func (x *PolicyRequest) Reset() {
 	*x = PolicyRequest{}
-	mi := &file_quorate_v1_client_proto_msgTypes[18]
+	mi := &file_quorate_v1_client_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +1431,7 @@ func (x *PolicyRequest) String() string {
 func (*PolicyRequest) ProtoMessage() {}
 
 func (x *PolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_client_proto_msgTypes[18]
+	mi := &file_quorate_v1_client_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1444,7 @@ func (x *PolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyRequest.ProtoReflect.Descriptor instead.
 func (*PolicyRequest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_client_proto_rawDescGZIP(), []int{18}
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{20}
 }
 
 type PolicyResponse struct {
@@ -1368,7 +1457,7 @@ type PolicyResponse struct {
 
 func (x *PolicyResponse) Reset() {
 	*x = PolicyResponse{}
-	mi := &file_quorate_v1_client_proto_msgTypes[19]
+	mi := &file_quorate_v1_client_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1380,7 +1469,7 @@ func (x *PolicyResponse) String() string {
 func (*PolicyResponse) ProtoMessage() {}
 
 func (x *PolicyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_client_proto_msgTypes[19]
+	mi := &file_quorate_v1_client_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1393,7 +1482,7 @@ func (x *PolicyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyResponse.ProtoReflect.Descriptor instead.
 func (*PolicyResponse) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_client_proto_rawDescGZIP(), []int{19}
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PolicyResponse) GetDocument() []byte {
@@ -1412,7 +1501,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_quorate_v1_client_proto_msgTypes[20]
+	mi := &file_quorate_v1_client_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1513,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_client_proto_msgTypes[20]
+	mi := &file_quorate_v1_client_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1526,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_client_proto_rawDescGZIP(), []int{20}
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AuditRequest) GetRecordIndex() uint64 {
@@ -1457,7 +1546,7 @@ type AuditResponse struct {
 
 func (x *AuditResponse) Reset() {
 	*x = AuditResponse{}
-	mi := &file_quorate_v1_client_proto_msgTypes[21]
+	mi := &file_quorate_v1_client_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1558,7 @@ func (x *AuditResponse) String() string {
 func (*AuditResponse) ProtoMessage() {}
 
 func (x *AuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_client_proto_msgTypes[21]
+	mi := &file_quorate_v1_client_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1571,7 @@ func (x *AuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditResponse.ProtoReflect.Descriptor instead.
 func (*AuditResponse) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_client_proto_rawDescGZIP(), []int{21}
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AuditResponse) GetBundle() []byte {
@@ -1503,7 +1592,7 @@ type RationaleRequest struct {
 
 func (x *RationaleRequest) Reset() {
 	*x = RationaleRequest{}
-	mi := &file_quorate_v1_client_proto_msgTypes[22]
+	mi := &file_quorate_v1_client_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1515,7 +1604,7 @@ func (x *RationaleRequest) String() string {
 func (*RationaleRequest) ProtoMessage() {}
 
 func (x *RationaleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_client_proto_msgTypes[22]
+	mi := &file_quorate_v1_client_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1528,7 +1617,7 @@ func (x *RationaleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RationaleRequest.ProtoReflect.Descriptor instead.
 func (*RationaleRequest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_client_proto_rawDescGZIP(), []int{22}
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RationaleRequest) GetAuthor() uint32 {
@@ -1562,7 +1651,7 @@ type RationaleResponse struct {
 
 func (x *RationaleResponse) Reset() {
 	*x = RationaleResponse{}
-	mi := &file_quorate_v1_client_proto_msgTypes[23]
+	mi := &file_quorate_v1_client_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1574,7 +1663,7 @@ func (x *RationaleResponse) String() string {
 func (*RationaleResponse) ProtoMessage() {}
 
 func (x *RationaleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_client_proto_msgTypes[23]
+	mi := &file_quorate_v1_client_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1587,7 +1676,7 @@ func (x *RationaleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RationaleResponse.ProtoReflect.Descriptor instead.
 func (*RationaleResponse) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_client_proto_rawDescGZIP(), []int{23}
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RationaleResponse) GetText() []byte {
@@ -1688,7 +1777,11 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"\x0erecord_indexes\x18\x01 \x03(\x04B\x05\x90\xb5\x18\x80 R\rrecordIndexes\x12\x14\n" +
 	"\x05total\x18\x02 \x01(\x04R\x05total\x12(\n" +
 	"\rexpired_index\x18\x03 \x01(\x04H\x00R\fexpiredIndex\x88\x01\x01B\x10\n" +
-	"\x0e_expired_index\"o\n" +
+	"\x0e_expired_index\"F\n" +
+	"\x16MissingReplicasRequest\x12,\n" +
+	"\x0erecord_indexes\x18\x01 \x03(\x04B\x05\x90\xb5\x18\x80 R\rrecordIndexes\"6\n" +
+	"\x17MissingReplicasResponse\x12\x1b\n" +
+	"\x05masks\x18\x01 \x03(\x04B\x05\x90\xb5\x18\x80 R\x05masks\"o\n" +
 	"\x0eReadLogRequest\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
 	"firstIndex\x12\x1b\n" +
@@ -1762,34 +1855,36 @@ func file_quorate_v1_client_proto_rawDescGZIP() []byte {
 }
 
 var file_quorate_v1_client_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_quorate_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_quorate_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_quorate_v1_client_proto_goTypes = []any{
-	(AdmissionStatus)(0),      // 0: quorate.v1.AdmissionStatus
-	(*SubmitResponse)(nil),    // 1: quorate.v1.SubmitResponse
-	(*WatchRequest)(nil),      // 2: quorate.v1.WatchRequest
-	(*Notification)(nil),      // 3: quorate.v1.Notification
-	(*BatchReceipt)(nil),      // 4: quorate.v1.BatchReceipt
-	(*Receipt)(nil),           // 5: quorate.v1.Receipt
-	(*LookupRequest)(nil),     // 6: quorate.v1.LookupRequest
-	(*LookupResponse)(nil),    // 7: quorate.v1.LookupResponse
-	(*ClaimState)(nil),        // 8: quorate.v1.ClaimState
-	(*AttemptState)(nil),      // 9: quorate.v1.AttemptState
-	(*HistoryRequest)(nil),    // 10: quorate.v1.HistoryRequest
-	(*HistoryResponse)(nil),   // 11: quorate.v1.HistoryResponse
-	(*QueueRequest)(nil),      // 12: quorate.v1.QueueRequest
-	(*QueueResponse)(nil),     // 13: quorate.v1.QueueResponse
-	(*ReadLogRequest)(nil),    // 14: quorate.v1.ReadLogRequest
-	(*RecordsRequest)(nil),    // 15: quorate.v1.RecordsRequest
-	(*CertifiedRecords)(nil),  // 16: quorate.v1.CertifiedRecords
-	(*StatusRequest)(nil),     // 17: quorate.v1.StatusRequest
-	(*StatusResponse)(nil),    // 18: quorate.v1.StatusResponse
-	(*PolicyRequest)(nil),     // 19: quorate.v1.PolicyRequest
-	(*PolicyResponse)(nil),    // 20: quorate.v1.PolicyResponse
-	(*AuditRequest)(nil),      // 21: quorate.v1.AuditRequest
-	(*AuditResponse)(nil),     // 22: quorate.v1.AuditResponse
-	(*RationaleRequest)(nil),  // 23: quorate.v1.RationaleRequest
-	(*RationaleResponse)(nil), // 24: quorate.v1.RationaleResponse
-	(*LogRange)(nil),          // 25: quorate.v1.LogRange
+	(AdmissionStatus)(0),            // 0: quorate.v1.AdmissionStatus
+	(*SubmitResponse)(nil),          // 1: quorate.v1.SubmitResponse
+	(*WatchRequest)(nil),            // 2: quorate.v1.WatchRequest
+	(*Notification)(nil),            // 3: quorate.v1.Notification
+	(*BatchReceipt)(nil),            // 4: quorate.v1.BatchReceipt
+	(*Receipt)(nil),                 // 5: quorate.v1.Receipt
+	(*LookupRequest)(nil),           // 6: quorate.v1.LookupRequest
+	(*LookupResponse)(nil),          // 7: quorate.v1.LookupResponse
+	(*ClaimState)(nil),              // 8: quorate.v1.ClaimState
+	(*AttemptState)(nil),            // 9: quorate.v1.AttemptState
+	(*HistoryRequest)(nil),          // 10: quorate.v1.HistoryRequest
+	(*HistoryResponse)(nil),         // 11: quorate.v1.HistoryResponse
+	(*QueueRequest)(nil),            // 12: quorate.v1.QueueRequest
+	(*QueueResponse)(nil),           // 13: quorate.v1.QueueResponse
+	(*MissingReplicasRequest)(nil),  // 14: quorate.v1.MissingReplicasRequest
+	(*MissingReplicasResponse)(nil), // 15: quorate.v1.MissingReplicasResponse
+	(*ReadLogRequest)(nil),          // 16: quorate.v1.ReadLogRequest
+	(*RecordsRequest)(nil),          // 17: quorate.v1.RecordsRequest
+	(*CertifiedRecords)(nil),        // 18: quorate.v1.CertifiedRecords
+	(*StatusRequest)(nil),           // 19: quorate.v1.StatusRequest
+	(*StatusResponse)(nil),          // 20: quorate.v1.StatusResponse
+	(*PolicyRequest)(nil),           // 21: quorate.v1.PolicyRequest
+	(*PolicyResponse)(nil),          // 22: quorate.v1.PolicyResponse
+	(*AuditRequest)(nil),            // 23: quorate.v1.AuditRequest
+	(*AuditResponse)(nil),           // 24: quorate.v1.AuditResponse
+	(*RationaleRequest)(nil),        // 25: quorate.v1.RationaleRequest
+	(*RationaleResponse)(nil),       // 26: quorate.v1.RationaleResponse
+	(*LogRange)(nil),                // 27: quorate.v1.LogRange
 }
 var file_quorate_v1_client_proto_depIdxs = []int32{
 	4,  // 0: quorate.v1.Notification.receipts:type_name -> quorate.v1.BatchReceipt
@@ -1797,7 +1892,7 @@ var file_quorate_v1_client_proto_depIdxs = []int32{
 	0,  // 2: quorate.v1.Receipt.status:type_name -> quorate.v1.AdmissionStatus
 	8,  // 3: quorate.v1.LookupResponse.states:type_name -> quorate.v1.ClaimState
 	9,  // 4: quorate.v1.ClaimState.attempts:type_name -> quorate.v1.AttemptState
-	25, // 5: quorate.v1.CertifiedRecords.ranges:type_name -> quorate.v1.LogRange
+	27, // 5: quorate.v1.CertifiedRecords.ranges:type_name -> quorate.v1.LogRange
 	6,  // [6:6] is the sub-list for method output_type
 	6,  // [6:6] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
@@ -1823,7 +1918,7 @@ func file_quorate_v1_client_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorate_v1_client_proto_rawDesc), len(file_quorate_v1_client_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
