@@ -41,6 +41,22 @@ func compareMembers(t *testing.T, path string, goType reflect.Type, schema *open
 	}
 }
 
+func TestOpenAPISchemasHaveEveryMember(t *testing.T) {
+	document, err := openapi3.NewLoader().LoadFromData(openAPIDocument)
+	require.NoError(t, err)
+	type finalizationRecord struct {
+		record.Finalization
+		Kind string    `json:"kind"`
+		Time time.Time `json:"time"`
+	}
+	for name, value := range map[string]any{
+		"Finalization": finalizationRecord{}, "ReplicaStatus": record.ReplicaStatus{}, "History": client.History{},
+		"LatestState": client.LatestState{}, "WaitingPage": client.WaitingPage{},
+	} {
+		compareMembers(t, name, reflect.TypeOf(value), document.Components.Schemas[name].Value)
+	}
+}
+
 // A page of an export contains an audit bundle, and so a claim, its votes and a decision.
 func TestOpenAPIDocumentHasEveryMemberOfAnExport(t *testing.T) {
 	document, err := openapi3.NewLoader().LoadFromData(openAPIDocument)
