@@ -36,7 +36,7 @@ None did before, or without a small endpoint. The fix stays, because those endpo
   Such a run [equals one with four Byzantine replicas](bug-saturated-minority-loses-dissent.md), so a rule that protected it would let those refuse the peak load or a burst.
 - A queue at the endpoint shows only after 32 delayed replies. The claims that are admitted until then can exceed what the dissenters serve in time. That is the likely cause of the few payments that remain on 16 slots.
 
-[Sizing the endpoints](../docs/models.md#unequal-endpoints) avoids both.
+Sizing the endpoints avoids both.
 
 **Test.** `TestOverloadOfSmallEndpointsPaysNoDisputedClaim`, `TestFourReplicasWithoutRoomRefuseNeitherThePeakLoadNorABurst`, `TestFourReplicasWithoutRoomDoNotStopAdmissionsInAnOverload`.
 Expected to fail: `TestDissentOfSmallEndpointsBesideLargeOnesPreventsACommit`.

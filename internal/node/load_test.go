@@ -247,8 +247,15 @@ func TestClaimsThatWouldQueueForTheModelWaitAndAreUnknownToReads(t *testing.T) {
 	pendings, err := enqueueClaims(ctx, submitter, 0, claimCount)
 	require.NoError(t, err)
 	waitForWaitingClaims(t, cluster, waitingCount)
-	_, err = submitter.Get(ctx, testcluster.NewClaim(claimCount-1).ID)
-	require.ErrorIs(t, err, client.ErrNotFound)
+	require.Eventually(t, func() bool {
+		unknownCount := 0
+		for index := range claimCount {
+			if _, err := submitter.Get(ctx, testcluster.NewClaim(index).ID); errors.Is(err, client.ErrNotFound) {
+				unknownCount++
+			}
+		}
+		return unknownCount == waitingCount
+	}, 30*time.Second, 50*time.Millisecond)
 
 	close(unblocked)
 	for _, pending := range pendings {

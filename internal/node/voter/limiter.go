@@ -164,7 +164,7 @@ func (l *limiter) estimateLatency(now time.Duration) float64 {
 	return max(latency, (float64(l.callCount)*now.Seconds()-l.startSecondsSum)/float64(max(1, l.callCount, l.settings.MaxConcurrency)))
 }
 
-// computeRoom takes the number of undecided ballots that await a call, and also returns the time until the last of them starts.
+// computeRoom takes the number of undecided ballots that await a call, and also returns ModelState.QueueDelay.
 func (l *limiter) computeRoom(now time.Duration, queuedCount int) (backpressure.ModelRoom, time.Duration) {
 	latency, pauseSeconds := l.estimateLatency(now), max(0, l.throttle.pauseEndTime-now).Seconds()
 	callRate := min(l.computeQuotaRate(), l.throttle.computeRate(now))
@@ -179,6 +179,10 @@ func (l *limiter) computeRoom(now time.Duration, queuedCount int) (backpressure.
 		BulkAttemptCount: max(0, min(countRoom(bulkPriority, bulkQueueSeconds), int(l.bulkAdmissions.getTokens(now)))),
 		CallsPerSecond:   min(callRate, float64(l.computeSlotCount(now, livePriority))/latency),
 		PendingCount:     queuedCount + l.callCount, MeanLatency: convertSeconds(latency),
+	}
+	if pauseSeconds > 0 {
+		// A node stays behind until the end of a long pause.
+		pauseSeconds = l.throttle.pauseDuration.Seconds()
 	}
 	return room, convertSeconds(pauseSeconds + l.window.estimateQueueSeconds(now) + float64(queuedCount)/room.CallsPerSecond)
 }

@@ -287,7 +287,7 @@ type ModelState struct {
 	backpressure.ModelRoom
 	// Outage is the last failure of a health check while the circuit is open, and otherwise nil.
 	Outage error
-	// QueueDelay is the expected time until the last undecided ballot starts its call. It is 0 during an outage.
+	// QueueDelay is the expected wait of the last undecided ballot for the endpoint. It is 0 during an outage.
 	QueueDelay time.Duration
 	// CallCount calls are in flight. QueuedCount ballots on undecided claims await a call, and so do LateCount others.
 	CallCount, QueuedCount, LateCount int

@@ -165,7 +165,9 @@ func TestUndeclaredQuotaByTheMinutePausesTheCallsAndIsNoOutage(t *testing.T) {
 	require.NoError(t, state.Outage)
 	require.Zero(t, state.AttemptCount)
 	require.GreaterOrEqual(t, state.QueueDelay, 30*second)
-	f.runFor(35 * second)
+	f.runFor(29 * second)
+	require.GreaterOrEqual(t, f.GetState(f.now).QueueDelay, 30*second, "the end of each pause would use up the expiry")
+	f.runFor(6 * second)
 	require.Equal(t, earlierCount, *rejectedCount)
 	require.Zero(t, f.countBallots(isOwed))
 }

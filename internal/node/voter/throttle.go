@@ -23,8 +23,8 @@ type throttle struct {
 	accepted, rejected backpressure.Meter
 	calls              bucket
 	endTime            time.Duration
-	// pauseEndTime is the end of the delay that the provider has asked for. No call starts before it.
-	pauseEndTime time.Duration
+	// The provider has asked for a pause of pauseDuration. No call starts before pauseEndTime.
+	pauseDuration, pauseEndTime time.Duration
 }
 
 func newThrottle() throttle {
@@ -58,7 +58,10 @@ func (t *throttle) recordRejection(now, retryAfter time.Duration, failureCount i
 	}
 	t.rejected.AddEvents(now, 1)
 	if t.rejected.GetCount(now) > minEvidenceCount+minRejectedShare*t.accepted.GetCount(now) {
-		t.endTime, t.pauseEndTime = now+learnedLimitLifetime, max(t.pauseEndTime, now+min(retryAfter, maxRetryAfter))
+		t.endTime = now + learnedLimitLifetime
+		if duration := min(retryAfter, maxRetryAfter); now+duration > t.pauseEndTime {
+			t.pauseDuration, t.pauseEndTime = duration, now+duration
+		}
 	} else if now < t.endTime && failureCount == 0 {
 		t.endTime = now + learnedLimitLifetime
 	}

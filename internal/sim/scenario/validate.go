@@ -43,6 +43,7 @@ func requireRange[T int | float64](v *validator, key string, value, minimum, max
 
 func (v *validator) validateScenario() error {
 	v.requireCondition(v.scenario.Duration > 0, "duration", "must be positive")
+	v.requireCondition(v.scenario.Expiry >= 0, "expiry", "must not be negative")
 	requireRange(v, "committees", v.scenario.Committees, 1, maxCommitteeCount)
 	v.validateWorkload(&v.scenario.Load)
 	v.validateModels(&v.scenario.Models)
