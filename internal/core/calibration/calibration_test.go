@@ -20,12 +20,12 @@ const driftEvent = "events: [{at: 0s, set_family: {name: a, divergence: 0.25}}]"
 
 var wrongForm = claim.Form{Verdict: claim.Approve, PayoutCents: 1, ReasonCodes: []string{"PARTIAL_COVERAGE"}}
 
-func TestHealthyCommitteeStaysActiveWithoutSupportMargin(t *testing.T) {
+func TestHealthyCommitteeStaysActive(t *testing.T) {
 	c := newCommittee(t, "seed: 1")
 	changes := c.observeClaims(50_000)
 	require.Empty(t, changes.Standings)
 	require.Less(t, len(changes.Recalibrations), 5)
-	require.Zero(t, c.GetSupportMargin())
+	require.Nil(t, c.GetCorrelatedPairs())
 	require.InDelta(t, 0.03, c.getBaseline(0), 0.015)
 }
 
@@ -197,13 +197,13 @@ func TestSilenceAndAbstentionAreNotScored(t *testing.T) {
 }
 
 func TestSupportMarginFollowsDriftAndSharedErrors(t *testing.T) {
-	c := newCommittee(t, "events: [{at: 0s, set_family: {name: a, divergence: 0.25}}, {at: 60s, set_family: {name: a, divergence: 0.03}}]")
+	c := newCommitteeWithRules(t, 4, "events: [{at: 0s, set_family: {name: a, divergence: 0.25}}, {at: 60s, set_family: {name: a, divergence: 0.03}}]")
 	c.observeUntil(15 * time.Second)
 	require.EqualValues(t, 2, c.GetSupportMargin())
 	c.observeClaims(20_000)
 	require.Zero(t, c.GetSupportMargin())
 
-	c = newCommittee(t, "models: {shared_divergence: 0.01}")
+	c = newCommitteeWithRules(t, 4, "models: {shared_divergence: 0.01}")
 	c.observeClaims(5000)
 	require.Less(t, c.getBaseline(0), 0.1)
 	require.EqualValues(t, 2, c.GetSupportMargin())

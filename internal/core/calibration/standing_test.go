@@ -39,11 +39,11 @@ func (c *committee) observeDispute(majority, dissent claim.Form) []calibration.S
 	})
 }
 
-func TestSortedBatchMutesNoDissenter(t *testing.T) {
+func TestSortedBatchMutesNoDissenterUnderRulesVersion4(t *testing.T) {
 	for name, test := range map[string]struct{ majority, dissent claim.Form }{
 		"denials": {newApproval(400_000), fraudDenial}, "approvals": {fraudDenial, newApproval(400_000)}, "amounts": {newApproval(400_000), newApproval(100_000)},
 	} {
-		c := newCommittee(t, "{seed: 1}")
+		c := newCommitteeWithRules(t, 4, "{seed: 1}")
 		for claimIndex := range 10_000 {
 			majority, dissent := test.majority, test.dissent
 			if claimIndex%4 == 0 {

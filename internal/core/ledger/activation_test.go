@@ -110,5 +110,5 @@ func TestAttemptThatIsPendingAtAnActivationKeepsItsRules(t *testing.T) {
 	f.castBallots(earlier, fourDeny)
 	f.castBallots(later, fourDeny)
 	f.requireHistory("A", 400_000, "late_dissent")
-	f.requireHistory("B", 0, "contested")
+	f.requireHistory("B", 0, "late_dissent")
 }

@@ -105,7 +105,7 @@ func checkBallotOrders(t *testing.T, firstSeed, endSeed uint64) {
 		var effects [2][]attemptEffect
 		var payouts [2][]int64
 		for order := range effects {
-			f := newFixture(t, Options{})
+			f := newFixtureWithRules(t, 4)
 			f.setTier(approval.PayoutCents, tierSupporters)
 			effects[order], payouts[order] = f.executeHistoryScript("A", script, random)
 		}
@@ -144,7 +144,7 @@ func TestLastBallotsCount(t *testing.T) {
 		"median above a tier":         {"AAAAAHHHH.H..", ".........D.HD", "verdict_commit"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, Options{})
+			f := newFixtureWithRules(t, 4)
 			f.setTier(approval.PayoutCents, 12)
 			subject := f.admitClaim("A", 1)
 			f.castBallots(subject, test.early)
@@ -163,7 +163,7 @@ func TestLastBallotsCount(t *testing.T) {
 }
 
 func TestRetryAwaitsTheBallotsThatKeepTheDissentOpen(t *testing.T) {
-	f := newFixture(t, Options{})
+	f := newFixtureWithRules(t, 4)
 	f.decidePattern("A", "DAAA-AA-AA-A-")
 	subject := f.admitClaim("A", 2)
 	f.castBallots(subject, "AAAA.AA.AA.AA")
@@ -173,7 +173,7 @@ func TestRetryAwaitsTheBallotsThatKeepTheDissentOpen(t *testing.T) {
 }
 
 func TestAmendmentBehindAnUndecidedClaimCountsTheBallotsOfReplicasThatWereAbsent(t *testing.T) {
-	f := newFixture(t, Options{})
+	f := newFixtureWithRules(t, 4)
 	f.executeReports(nineReplicas, &wire.Report{UnreachableMask: fourReplicasMask, AbsentMask: fourReplicasMask})
 	original, amendment := f.admitClaim("A", 1), f.admitClaim("A~1", 1)
 	f.castBallots(amendment, nineApprove)
@@ -207,7 +207,7 @@ func TestBallotOrderDoesNotDecideHowManyDisputedClaimsArePaid(t *testing.T) {
 	for name, patterns := range map[string][]string{
 		"denials first": {denials, approvals}, "denials last": {approvals, denials}, "one expiry for all": {approvals, "D...D"},
 	} {
-		f := newFixture(t, Options{})
+		f := newFixtureWithRules(t, 4)
 		var subjects []claim.Digest
 		for index := range claimCount {
 			subjects = append(subjects, f.admitClaim(fmt.Sprint("C", index), 1))
@@ -230,7 +230,7 @@ func TestBallotOrderDoesNotDecideHowManyDisputedClaimsArePaid(t *testing.T) {
 
 func TestBallotOrderDoesNotDecideWhetherAnAmendmentIsHeld(t *testing.T) {
 	for early, late := range map[string]string{"...AAAAHHHHHH": "AAA", "AAAAAAAHHH": "..........HHH"} {
-		f := newFixture(t, Options{})
+		f := newFixtureWithRules(t, 4)
 		subject := f.admitClaim("A", 1)
 		f.castBallots(subject, early)
 		require.Equal(t, late == "AAA", f.GetUndecidedCount() == 1, "only seven equal amounts fix the median")
@@ -241,7 +241,7 @@ func TestBallotOrderDoesNotDecideWhetherAnAmendmentIsHeld(t *testing.T) {
 }
 
 func TestApprovalsForOtherReasonsDoNotFixThePayout(t *testing.T) {
-	f := newFixture(t, Options{})
+	f := newFixtureWithRules(t, 4)
 	f.setTier(approval.PayoutCents, 12)
 	subject := f.admitClaim("A", 1)
 	f.executeRound([]int{11, 12}, f.encodePinnedVote(subject, depreciatedApproval))

@@ -24,7 +24,7 @@ func (f *fixture) countAborts() (abortCount int) {
 
 // Two windows of amounts are equally full, and only the caution that the open attempts could cause contests the lower one.
 func TestEarlyCommitHasTheSupportersThatItsAuditYields(t *testing.T) {
-	f := newFixture(t, Options{})
+	f := newFixtureWithRules(t, 4)
 	var subject claim.Digest
 	for index := range disputedClaimCount {
 		subject = f.admitClaim(fmt.Sprint("C", index), 1)
@@ -32,14 +32,14 @@ func TestEarlyCommitHasTheSupportersThatItsAuditYields(t *testing.T) {
 	for index, replica := range []int{0, 4} {
 		form := approval
 		form.PayoutCents += int64(2*index-1) * 6000
-		f.executeRound([]int{replica}, encodeVote(subject, form))
+		f.executeRound([]int{replica}, f.encodePinnedVote(subject, form))
 	}
 	f.castBallots(subject, "..AA.AAAAAAAA")
 	require.Equal(t, approval.PayoutCents, *f.verifyAudit(0).Result.Decision.PayoutCents)
 }
 
 func TestDenialsForDifferentReasonsCauseCaution(t *testing.T) {
-	f := newFixture(t, Options{})
+	f := newFixtureWithRules(t, 4)
 	for index := range disputedClaimCount {
 		f.decidePattern(fmt.Sprint("C", index), "AAAADAAEAAAAA")
 	}
@@ -48,7 +48,7 @@ func TestDenialsForDifferentReasonsCauseCaution(t *testing.T) {
 
 func TestAmendmentsBehindUndecidedClaimsCauseCaution(t *testing.T) {
 	for _, originalPattern := range []string{allApprove, "AAAAAAAAA"} {
-		f := newFixture(t, Options{})
+		f := newFixtureWithRules(t, 4)
 		var originals []claim.Digest
 		for index := range disputedClaimCount / 2 {
 			originals = append(originals, f.admitClaim(fmt.Sprint("C", index), 1))
@@ -78,7 +78,7 @@ func TestCanceledCallsThatCouldHaveContestedCauseCaution(t *testing.T) {
 		"three families": {"AAAA.AA.AA.AA", []int{4, 7, 10}, disputedClaimCount - paidBeforeCaution},
 		"one family":     {"AAAAAAAAAA", []int{10, 11, 12}, 0},
 	} {
-		f := newFixture(t, Options{})
+		f := newFixtureWithRules(t, 4)
 		for index := range disputedClaimCount {
 			subject := f.admitClaim(fmt.Sprint("C", index), 1)
 			f.castBallots(subject, test.approvals)
@@ -95,7 +95,7 @@ func TestCanceledCallsThatCouldHaveContestedCauseCaution(t *testing.T) {
 }
 
 func TestRetriesAfterAnOutageCauseCaution(t *testing.T) {
-	f := newFixture(t, Options{})
+	f := newFixtureWithRules(t, 4)
 	for _, pattern := range []string{"AAAAAAA------", "AAAAAAADDADAA"} {
 		for index := range disputedClaimCount {
 			f.decidePattern(fmt.Sprint("C", index), pattern)

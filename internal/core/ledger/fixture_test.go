@@ -202,7 +202,7 @@ func encodeReportItem(report *wire.Report) []byte {
 // decideClaim admits an attempt and gives it the same vote of every replica.
 func (f *fixture) decideClaim(claimID string, attempt int, form claim.Form) {
 	f.t.Helper()
-	f.executeRound(listRange(0, replicaCount), encodeVote(f.admitClaim(claimID, attempt), form))
+	f.executeRound(listRange(0, replicaCount), f.encodePinnedVote(f.admitClaim(claimID, attempt), form))
 }
 
 func encodeAccusation(evidence *record.Evidence) []byte {

@@ -158,12 +158,7 @@ func (f *fixture) executeHoldsAndWaits() {
 	f.executeRevocationItem(f.signRevocation(clientKey, 1))
 
 	f.executeReports(all, &wire.Report{})
-	for range 2 * f.GetRules().Voting.SlowWindowCount {
-		f.admitApprovedClaim(nineReplicas)
-		f.executeReports(nineReplicas, &wire.Report{WindowWatermark: f.GetAdmissionCount()})
-	}
-	require.EqualValues(f.t, fourReplicasMask, f.conditions.slowMask)
-	f.admitApprovedClaim(all)
+	f.executeEveryFinalization()
 
 	f.reportRoom(replicaCount, 0, 0)
 	// A return voids the lower batch numbers of its session, and those of the fixture restart with each epoch.
@@ -175,6 +170,19 @@ func (f *fixture) executeHoldsAndWaits() {
 	require.NotEmpty(f.t, f.reportRoom(replicaCount, 0, math.MaxUint64).Returned)
 	f.reportRoom(replicaCount, math.MaxUint32, 0)
 	f.executeWatermarks(all, f.GetAdmissionCount())
+}
+
+func (f *fixture) executeEveryFinalization() {
+	f.castLateBallots(f.decideWithoutTally("confirmed", nineApprove), "A...A..A..A..")
+	f.castLateBallots(f.decideWithoutTally("completed", ".AAA.AA.AA.AL"), "A...A..A..A..")
+	f.decideWithoutTally("waived", "AAAA.AA.AAAAA")
+	f.decideWithoutTally("waived~1", allApprove)
+	f.setWaivers(record.ActionAddDissentWaiver, 0, 4, 7)
+	f.setWaivers(record.ActionRemoveWaiver, 0, 4, 7)
+	f.setReleaseTimeout("1000")
+	f.decideWithoutTally("released", nineApprove)
+	f.decideWithoutTally("queued", "DAAA.AAAAAAAA")
+	f.advanceOrderingTime(time.Second)
 }
 
 func recordGoldenInput(t *testing.T) goldenInput {
@@ -216,7 +224,7 @@ func recordGoldenInput(t *testing.T) goldenInput {
 		kinds[entry.Kind] = true
 	}
 	for _, kind := range []string{
-		record.KindRevocation, record.KindResolution, record.KindRecalibration, record.KindExclusion, record.KindEpoch,
+		record.KindRevocation, record.KindResolution, record.KindRecalibration, record.KindExclusion, record.KindEpoch, record.KindLateBallots, record.KindFinalization,
 	} {
 		require.Contains(t, kinds, kind)
 	}

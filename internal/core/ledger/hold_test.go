@@ -172,7 +172,7 @@ func TestHoldsOfAHistory(t *testing.T) {
 func TestRetryWaitsForTheReplicasThatCanCloseTheDissent(t *testing.T) {
 	for version := uint32(3); version <= rules.LatestVersion; version++ {
 		f := newFixtureWithRules(t, version)
-		f.decidePattern("A", "---DDAADAAAAA")
+		f.decidePattern("A", "---ADDAAAAAAA")
 		subject := f.admitClaim("A", 2)
 		f.castBallots(subject, "...AAAAAAAAAA")
 		f.castBallots(subject, "AAA")

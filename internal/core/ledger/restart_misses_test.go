@@ -25,7 +25,7 @@ func (f *fixture) expireClaims(runAfterStep func()) {
 }
 
 func TestRepeatedRestartsDoNotHideMissedBallots(t *testing.T) {
-	f, replica := newFixture(t, Options{}), fourReplicas[0]
+	f, replica := newFixtureWithRules(t, 4), fourReplicas[0]
 	f.expireClaims(func() { f.executeRestart(replica) })
 	f.restartFromSnapshot()
 	f.executeRestart(replica)
@@ -42,7 +42,7 @@ func TestRestartClearsMissesAgainAfterATimelyBallotOrAnAbsence(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f, replica := newFixture(t, Options{}), fourReplicas[0]
+			f, replica := newFixtureWithRules(t, 4), fourReplicas[0]
 			f.executeRestart(replica)
 			f.executeRestart(replica)
 			runEvent(f)

@@ -134,7 +134,7 @@ func TestRestartEndsTheSlownessOfAReplicaInAnIdleCommittee(t *testing.T) {
 }
 
 func TestReturningReplicaIsAwaitedFromItsVoteOnAClaimThatFollowsItsFirstVote(t *testing.T) {
-	f := newFixture(t, Options{})
+	f := newFixtureWithRules(t, 4)
 	f.executeReports(nineReplicas, &wire.Report{UnreachableMask: fourReplicasMask, AbsentMask: fourReplicasMask})
 	first, second := f.admitClaim("A", 1), f.admitClaim("B", 1)
 	f.executeReports(nineReplicas, &wire.Report{})
@@ -148,7 +148,7 @@ func TestReturningReplicaIsAwaitedFromItsVoteOnAClaimThatFollowsItsFirstVote(t *
 
 // Each window ends ten admissions after its own, and is half over after five.
 func TestReplicaThatMissesMostWindowsStaysSlowUntilItVotesInMost(t *testing.T) {
-	f := newFixture(t, Options{})
+	f := newFixtureWithRules(t, 4)
 	for _, phase := range []struct {
 		timelyCountInFive uint64
 		expectedCount     int
@@ -169,7 +169,7 @@ func TestReplicaThatMissesMostWindowsStaysSlowUntilItVotesInMost(t *testing.T) {
 }
 
 func TestIdleCommitteeAwaitsOnlyTheSlowReplicasThatHadATimelyBallot(t *testing.T) {
-	f := newFixture(t, Options{})
+	f := newFixtureWithRules(t, 4)
 	f.endWindows(nineReplicas, 3, false)
 	f.admitApprovedClaim(slices.Concat(nineReplicas, fourReplicas[:1]))
 	f.endWindows(nineReplicas, 12, false)
@@ -183,7 +183,7 @@ func TestIdleCommitteeAwaitsOnlyTheSlowReplicasThatHadATimelyBallot(t *testing.T
 }
 
 func TestUnderLoadOneTimelyBallotEndsNoSlowness(t *testing.T) {
-	f := newFixture(t, Options{})
+	f := newFixtureWithRules(t, 4)
 	f.endWindows(nineReplicas, 20, false)
 	subjects := []claim.Digest{f.admitClaim("A", 1), f.admitClaim("B", 1), f.admitClaim("C", 1)}
 	for index, expectedCount := range []int{4, 0} {

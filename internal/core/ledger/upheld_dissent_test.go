@@ -62,7 +62,7 @@ func TestResolutionRefundsOnlyTheDissentThatItUpholds(t *testing.T) {
 		"denial and two retries": {[]string{twoDeny, twoDeny, "AAAAAAA-AA-AA"}, denial, [4]int64{1, 1, 1, 1}},
 		"denial only in a retry": {[]string{"ADAAADA-AA-AA", twoDeny}, denial, [4]int64{}},
 	} {
-		f := newFixture(t, Options{})
+		f := newFixtureWithRules(t, 4)
 		for index := range 4 {
 			f.decidePattern(fmt.Sprint("C", index), twoDeny)
 		}
@@ -82,10 +82,10 @@ func TestResolutionRefundsOnlyTheDissentThatItUpholds(t *testing.T) {
 
 // The rival amount is outside the tolerance of the nine supporters' median, but the resolution agrees with both.
 func TestResolutionThatAgreesWithTheMajorityRefundsNoNearbyAmount(t *testing.T) {
-	f := newFixture(t, Options{})
+	f := newFixtureWithRules(t, 4)
 	subject, nearby := f.admitClaim("A", 1), approval
 	nearby.PayoutCents = 411_000
-	f.executeRound([]int{0, 4}, encodeVote(subject, nearby))
+	f.executeRound([]int{0, 4}, f.encodePinnedVote(subject, nearby))
 	f.castBallots(subject, ".AAA.AA-HH-HH")
 	require.Len(t, f.verifyAudit(0).Result.Decision.Explanation.Dissents, 2)
 	before := f.calibration.Encode()
@@ -94,7 +94,7 @@ func TestResolutionThatAgreesWithTheMajorityRefundsNoNearbyAmount(t *testing.T) 
 }
 
 func TestResolutionOfAnAmendmentRefundsTheDissentOnItsOriginalOnce(t *testing.T) {
-	f := newFixture(t, Options{})
+	f := newFixtureWithRules(t, 4)
 	f.decidePattern("B", twoDeny)
 	f.decidePattern("A", twoDeny)
 	f.decidePattern("A~1", twoDeny)
@@ -108,7 +108,7 @@ func TestResolutionOfAnAmendmentRefundsTheDissentOnItsOriginalOnce(t *testing.T)
 
 func TestKeptTotalRefundsOnlyDissentWithThatAmount(t *testing.T) {
 	for pattern, isRefundExpected := range map[string]bool{"LAAALAA-AA-AA": true, "ALLLALL-LL-LL": false, "ADDDADD-DD-DD": false, twoDeny: false} {
-		f := newFixture(t, Options{})
+		f := newFixtureWithRules(t, 4)
 		f.decideClaim("A", 1, lowerApproval)
 		require.Len(t, f.decidePattern("A~1", pattern).Explanation.Dissents, 2, pattern)
 		unresolved := string(f.calibration.Encode())
@@ -129,7 +129,7 @@ func TestUpheldDissentOnAnAmendmentRefundsTheScoredDissentOnce(t *testing.T) {
 		"other dissenters on the original":  {[]string{"ADAAADA-AA-AA", lowerAmount}, 0},
 		"other dissenters on the amendment": {[]string{twoDeny, "ALAAALA-AA-AA"}, 0},
 	} {
-		f := newFixture(t, Options{})
+		f := newFixtureWithRules(t, 4)
 		for index := range 4 {
 			f.decidePattern(fmt.Sprint("C", index), twoDeny)
 		}

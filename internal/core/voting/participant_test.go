@@ -46,8 +46,12 @@ type fixture struct {
 func newFixture(t *testing.T) *fixture { return newFixtureWithRules(t, rules.InitialVersion) }
 
 func newFixtureWithRules(t *testing.T, rulesVersion uint32) *fixture {
+	return newFixtureWithFamilies(t, rulesVersion, "abcd")
+}
+
+func newFixtureWithFamilies(t *testing.T, rulesVersion uint32, families string) *fixture {
 	var committee cluster.Committee
-	for index, family := range "abcd" {
+	for index, family := range families {
 		key := simkeys.FormatVerifierKey(index, simkeys.DeriveKey(fmt.Sprint("replica ", index)))
 		committee.Replicas = append(committee.Replicas, cluster.Replica{Index: index, Family: string(family), VerifierKey: key})
 	}
@@ -280,14 +284,15 @@ func TestTimersOfVoidAdmissionsDoNotEndLaterWindows(t *testing.T) {
 	f.advanceTime(expiry)
 
 	require.NoError(t, f.ledger.InstallSnapshot(body))
-	f.AdoptSnapshot()
+	_, err = f.AdoptSnapshot()
+	require.NoError(t, err)
 	_, err = f.Resume()
 	require.NoError(t, err)
 	f.answerAfter(f.admitClaim(), 0)
-	require.Zero(t, f.advanceTime(window).WindowWatermark)
+	require.Zero(t, f.advanceTime(window-tick).WindowWatermark)
 	_, expiryWatermark := f.BuildReport(true)
 	require.Zero(t, expiryWatermark)
-	require.EqualValues(t, 2, f.advanceTime(window-window).WindowWatermark)
+	require.EqualValues(t, 2, f.advanceTime(tick).WindowWatermark)
 }
 
 // A slow disk at a needed holder stalls the dispersal again and again.

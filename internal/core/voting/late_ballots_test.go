@@ -1,0 +1,96 @@
+package voting_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/core/rules"
+	"github.com/lorvane/quorate/internal/core/voting"
+	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/decision"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+// expireWithoutOwnBallot leaves a commit that awaits the replicas 0 and 1.
+func (f *fixture) expireWithoutOwnBallot(attempt *ledger.Attempt) voting.Requests {
+	var blocks []*block.Block
+	for author := 1; author < f.ledger.GetMembership().GetSize(); author++ {
+		vote := newDenial(attempt, "SUSPECTED_FRAUD")
+		var items [][]byte
+		if author > 1 {
+			items = append(items, wire.Encode(&wire.Item{Kind: &wire.Item_Vote{Vote: vote}}))
+		}
+		draft := block.Draft{Round: f.ledger.GetCommitIndex() + 1, Author: author, Watermark: f.ledger.GetAdmissionCount(), Items: items}
+		blocks = append(blocks, block.Sign(draft, f.ledger.GetMembership(), clientKey))
+	}
+	effects, err := f.ledger.Execute(blocks)
+	require.NoError(f.t, err)
+	requests, err := f.ApplyEffects(effects, true)
+	require.NoError(f.t, err)
+	return requests
+}
+
+func (f *fixture) requestAllLateBallots() (attempts []*ledger.Attempt) {
+	for range 20 {
+		requests, err := f.RequestLateBallots()
+		require.NoError(f.t, err)
+		attempts = append(attempts, requests.Attempts...)
+	}
+	return attempts
+}
+
+func TestBallotOutlivesItsTally(t *testing.T) {
+	for _, hasVotedInTime := range []bool{false, true} {
+		f := newFixtureWithFamilies(t, rules.LatestVersion, "abcdefg")
+		attempt := f.admitClaim()
+		if hasVotedInTime {
+			f.AddVote(newDenial(attempt, "SUSPECTED_FRAUD"))
+		}
+		require.Empty(t, f.expireWithoutOwnBallot(attempt).Closed)
+		require.Empty(t, f.requestAllLateBallots(), "the model is asked once")
+		f.AddVote(newDenial(attempt, "EXCLUDED_PERIL"))
+		item := f.items[len(f.items)-1]
+		late := f.decodeItem(item).GetVote()
+		require.EqualValues(t, decision.LateOrdinal, late.Ordinal)
+		require.Equal(t, hasVotedInTime, late.ReasonCodes[0] == "SUSPECTED_FRAUD")
+
+		f.items = nil
+		f.AddVote(newDenial(attempt, "POLICY_LAPSED"))
+		f.RequeueVote(late, item)
+		require.Equal(t, [][]byte{item}, f.items)
+		require.EqualValues(t, 1, f.ledger.GetStatus().Waiting.Count)
+		f.executeItem(0, item)
+		require.Zero(t, f.ledger.GetStatus().Waiting.Count)
+	}
+}
+
+func TestReplicaVotesOnEveryWaitingCommitAndHoldsABoundedNumber(t *testing.T) {
+	const claimCount = 1500
+	for _, isRestarted := range []bool{false, true} {
+		f := newFixtureWithFamilies(t, rules.LatestVersion, "abcdefg")
+		var owed []*ledger.Attempt
+		for range claimCount {
+			if attempt := f.admitNarrative(strings.Repeat("x", 60_000)); len(f.expireWithoutOwnBallot(attempt).Closed) == 0 {
+				owed = append(owed, attempt)
+			}
+		}
+		if isRestarted {
+			f.startIncarnation()
+			_, err := f.Resume()
+			require.NoError(t, err)
+			owed = f.requestAllLateBallots()
+		}
+		require.Less(t, len(owed), claimCount)
+		for index := 0; index < len(owed); index++ {
+			require.EqualValues(t, index, owed[index].AdmissionIndex)
+			f.AddVote(newDenial(owed[index], "SUSPECTED_FRAUD"))
+			f.executeItem(0, f.items[len(f.items)-1])
+			owed = append(owed, f.requestAllLateBallots()...)
+		}
+		require.Len(t, owed, claimCount)
+		require.Zero(t, f.ledger.GetStatus().Waiting.Count)
+	}
+}
