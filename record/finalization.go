@@ -27,6 +27,8 @@ type Finalization struct {
 	// if the ballots have completed it.
 	PayoutCents *int64   `json:"payout_cents,omitzero"`
 	ReasonCodes []string `json:"reason_codes,omitempty"`
+	// SuggestedCents is the median payout of the approvals if the commit still has no amount. It authorizes no payment.
+	SuggestedCents *int64 `json:"suggested_cents,omitzero"`
 	// Hold replaces the hold of the commit. It is never claim.AwaitingBallots.
 	Hold claim.Hold `json:"hold,omitzero"`
 	Open bool       `json:"open,omitzero"`
@@ -53,9 +55,9 @@ func (f *Finalization) ApplyTo(decided claim.Decision) claim.Decision {
 	if f == nil {
 		return decided
 	}
-	decided.Outcome, decided.Verdict, decided.Hold = claim.VerdictCommit, f.Verdict, f.Hold
+	decided.Outcome, decided.Verdict, decided.Hold, decided.SuggestedCents = claim.VerdictCommit, f.Verdict, f.Hold, f.SuggestedCents
 	if f.PayoutCents != nil {
-		decided.Outcome, decided.PayoutCents, decided.ReasonCodes, decided.SuggestedCents = claim.SemanticCommit, f.PayoutCents, f.ReasonCodes, nil
+		decided.Outcome, decided.PayoutCents, decided.ReasonCodes = claim.SemanticCommit, f.PayoutCents, f.ReasonCodes
 	}
 	return decided
 }

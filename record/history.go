@@ -139,10 +139,13 @@ func (e Entry) HasUnrecordedDissent() bool {
 
 // GetSuggestedCents returns the median payout of the approvals of an approving verdict commit, or nil.
 func (e Entry) GetSuggestedCents() *int64 {
-	if e.Decision == nil {
-		return nil
+	switch {
+	case e.Decision != nil:
+		return e.Decision.SuggestedCents
+	case e.Finalization != nil && e.Finalization.NewestClaimID == "":
+		return e.Finalization.SuggestedCents
 	}
-	return e.Decision.SuggestedCents
+	return nil
 }
 
 // HasOwnClaim reports whether a claim was submitted for the record: it is a decision, or a resolution that overturns.

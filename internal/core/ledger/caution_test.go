@@ -87,6 +87,7 @@ func TestCanceledCallsThatCouldHaveContestedCauseCaution(t *testing.T) {
 				vote = newVote(subject, abstention)
 				vote.AbstentionReason = decision.ReasonStoppedAtDecision
 			}
+			vote.RulesVersion = 4
 			f.executeRound(test.slowReplicas, encodeVoteItem(vote))
 		}
 		require.Equal(t, test.expectedAbortCount, f.countAborts(), name)
@@ -121,6 +122,7 @@ func TestFalseCancellationsBlockNoFurtherPayments(t *testing.T) {
 			subject := f.admitClaim(fmt.Sprint("C", index), 1)
 			vote := newVote(subject, abstention)
 			vote.AbstentionReason = decision.ReasonStoppedAtDecision
+			vote.RulesVersion = 4
 			f.executeRound(test.cancelingLiars, encodeVoteItem(vote))
 			f.castBallots(subject, test.pattern)
 		}

@@ -14,7 +14,7 @@ import (
 )
 
 func newFixtureWithFrequentBlockers(t *testing.T) *fixture {
-	f := newFixture(t, Options{})
+	f := newFixtureWithRules(t, 4)
 	// The two replicas have already used the allowance for a run of similar claims.
 	var stored wire.CalibrationState
 	require.NoError(t, stored.UnmarshalVT(f.calibration.Encode()))
@@ -32,14 +32,14 @@ func TestPairThatOftenBlocksFormsNoContest(t *testing.T) {
 	f := newFixtureWithFrequentBlockers(t)
 	decideClaim := func(claimID string, dissenters ...int) {
 		subject := f.admitClaim(claimID, 1)
-		f.executeRound(dissenters, encodeVote(subject, denial))
+		f.executeRound(dissenters, f.encodePinnedVote(subject, denial))
 		var supporters []int
 		for replica := range replicaCount {
 			if f.NeedsVote(subject, replica) {
 				supporters = append(supporters, replica)
 			}
 		}
-		f.executeRound(supporters, encodeVote(subject, approval))
+		f.executeRound(supporters, f.encodePinnedVote(subject, approval))
 	}
 	auditClaim := func(claimID string) *verify.AuditBundle {
 		return f.verifyAudit(f.getState(claimID).Attempts[0].GetRecordIndex())

@@ -151,6 +151,8 @@ func (l *Ledger) buildFinalization(decided *claim.Decision, row *wire.OpenCommit
 	}
 	if review.IsComplete {
 		finalized.PayoutCents, finalized.ReasonCodes = &review.Form.PayoutCents, review.Form.ReasonCodes
+	} else {
+		finalized.SuggestedCents = decision.ComputeSuggestedCents(input, decided.Outcome, decided.Verdict)
 	}
 	if finalized.QueueCause = finalized.GetOwnQueueCause(); hasLaterQueueCause(history, decided.Sequence) {
 		finalized.QueueCause = history.QueueCause
