@@ -160,12 +160,13 @@ func (r *paymentRun) castRandomBallots(silent []int, probability float64) {
 				continue
 			}
 			form := formsByLetter[attempt.answers[replica]]
-			if r.NeedsVote(attempt.Subject, replica) {
+			switch {
+			case r.NeedsVote(attempt.Subject, replica):
 				items = append(items, encodeVote(attempt.Subject, form))
-			} else if !r.IsOpen(attempt.Subject) {
-				items = append(items, encodeVoteItem(newLateVote(attempt.Attempt, *attempt.recordIndex, form)))
-			} else {
+			case r.IsOpen(attempt.Subject):
 				continue
+			default:
+				items = append(items, encodeVoteItem(newLateVote(attempt.Attempt, *attempt.recordIndex, form)))
 			}
 			// An abort takes no late ballot.
 			if attempt.sent[replica] = attempt.answers[replica]; attempt.decided != nil && !attempt.decided.IsCommit() {

@@ -45,7 +45,7 @@ func (e *execution) executeLateVote(position itemPosition, vote *wire.Vote) (boo
 	form := new(e.newCountedVote(position, vote, [32]byte{})).getForm()
 	if form.Verdict != claim.NoVerdict && policy.Check(&facts, form) != nil {
 		e.excludeForFailedCheck(&facts, policy, position)
-		return false, nil
+		return false, nil //nolint:nilerr // As above.
 	}
 	e.observeVote(author)
 	if e.late.votersByDecision == nil {

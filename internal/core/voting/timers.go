@@ -58,13 +58,11 @@ func (t *watermarkTimer) postponeMarks(step time.Duration) {
 	}
 }
 
-// passMarks raises the watermark of timer over the marks whose deadline on the voting clock has come, and returns them.
-func (p *Participant) passMarks(timer *watermarkTimer, getDeadline func(admissionMark) time.Duration) []admissionMark {
-	marks := timer.marks
+// passMarks raises the watermark of timer over the marks whose deadline on the voting clock has come.
+func (p *Participant) passMarks(timer *watermarkTimer, getDeadline func(admissionMark) time.Duration) {
 	for len(timer.marks) > 0 && p.isDue(getDeadline(timer.marks[0])) {
 		timer.watermark, timer.passedMark, timer.marks = timer.marks[0].admissionCount, timer.marks[0], timer.marks[1:]
 	}
-	return marks[:len(marks)-len(timer.marks)]
 }
 
 // isDue reports whether the voting clock has reached deadline, and otherwise includes it in nextDeadline.

@@ -73,6 +73,7 @@ func (a *assessor) gradeCandidate(candidate assessment) assessment {
 	requiredCount := a.getRequiredSupport(a.policy, candidate.form.PayoutCents)
 	candidate.hasSupport = candidate.supporters.Count() >= requiredCount
 	if (candidate.supporters | a.outstanding).Count() < requiredCount {
+		candidate.grade = unsupported
 		return candidate
 	}
 	rivals := a.answered &^ a.findAgreeing(&candidate) &^ a.Waivers.WithDissent

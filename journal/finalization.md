@@ -1,0 +1,51 @@
+# Paying on a conclusive tally
+
+## The problem
+
+Under rules version 4, one deadline ended both the decision and the wait for dissent. Faults that silenced the dissenters for 45 s paid 387 of 387 disputed
+claims, and one dead node raised the p99 from 8.3 to 20 s. [Limits without a fix](limits-without-a-fix.md) shows that no rule avoids this while the two share a deadline.
+Some thirty entries here each made one more cause of delay less likely. Version 5 lets the payment wait instead.
+
+## Choices
+
+**What is conclusive.** Version 4 tested contests against a window of amounts, in two passes, so a late ballot could move the window and with it the set of rivals.
+A contest is now defined against the committed form alone. A missing replica can copy any rival, and two can give the other verdict, so the test is one
+line: the missing and the rival replicas are of one family. A test compares that with all values of the missing ballots on 20,000 random tallies.
+
+**Confirm, and do not decide again.** Running the rule on the full tally was the first idea. One late liar could then move the median across a tier or a cent,
+and send any claim to a person, which no timely liar can. For the same reason a denial is judged by its verdict: timely rivals of its reasons only make it a verdict commit, which is final.
+
+**Checking a late vote.** The checker needs the declared facts. They are personal data that retention erases, so no record may hold them, and a node that joined from a snapshot may lack the archive.
+
+| Option | Why not |
+|---|---|
+| Keep waiting tallies in the snapshot | It grows with the outage. |
+| Do not check late votes | Where the policy allows only one answer, two late liars could contest it and two timely ones could not. A completed verdict commit could also get an unchecked amount. |
+| An item that reloads a tally before its vote | The two can fall into different blocks. |
+| Chosen: the vote carries the facts, which its subject proves | |
+
+A vote that was queued just before its tally left memory must be sent again with the facts. Two different votes of one ordinal are evidence, so the late one has its own ordinal.
+It reuses the bytes field of second ballots, because a new field would make the old and the new decoder disagree on a liar's vote during an upgrade.
+
+**A disputed commit stays open.** In the first sketch a finalization was always the last word. Two liars who vote after the expiry would then have put every claim in the queue for good,
+while timely ones are undone by one waiver. Calibration would not have seen them either. A queued commit therefore keeps its row until a person resolves it, and late answers reach
+the detector of divergence on most claims. They reach no other detector: beside one dead node only claims that already have a dissenter wait, and that sample would mark the honest node on its return.
+
+**Scoring at the finalization** was rejected for a similar bias. Beside two dead nodes only aborts would be scored for hours.
+
+**Who is behind.** Version 4 derived slowness from missed windows, in 118 lines. With a short window that would feed itself: a replica misses one window, decisions stop waiting
+for it, and aborts lose its dissent. A replica is now behind only by its own report. Liars gain nothing by denying it, because the window bounds the wait.
+
+**Models that are slower than the window.** Deciding at the ninth ballot would abort every claim with one early dissenter. Lengthening the window from each node's own latencies, as before, would
+defeat a window that is short on purpose. A tally that has under nine ballots at the window now commits as soon as it can, and aborts only when the expected replicas have voted.
+
+**The window's margin** of 810 ms, its four phases and its proof are gone. A ballot that misses the window costs a moment of waiting, or a retry.
+
+**The queue.** Its rows, its agreement among nodes and its clients all rest on the newest record describing the item. A finalization and a waiting commit therefore state the
+cause of their history, and the list of waiting commits is one more cause in the same rows.
+
+**Bounded work.** Late ballots pay for their own reviews through the block budget. Waivers, timeouts and chains of amendments each get 128 reviews a commit, behind two cursors in the replicated state.
+A list of pending reviews was rejected because it grows with the number of histories.
+
+**Marks.** A mark no longer decides whether money moves, so the detectors of version 4 stay, with a tolerated run of 80 claims instead of 10,000. Attempts of version 4 that are
+pending at the activation ignore all marks, because that version would pay over them.
