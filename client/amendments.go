@@ -30,6 +30,9 @@ func (c *Client) SubmitAmendments(ctx context.Context, subjects []*claim.Claim) 
 			break
 		}
 		submissions = append(submissions, s)
+		if s.predecessorID != "" {
+			ctx = WithSubmitOptions(ctx, SubmitOptions{IsBulk: s.isBulk})
+		}
 	}
 	admittedCount, admissionErr := submitInOrder(submissions...)
 	return admittedCount, cmp.Or(admissionErr, err)

@@ -27,7 +27,8 @@ import (
 const DefaultReadTimeout = 8 * time.Second
 
 // Options adjusts a Client. The zero value of each field selects its default. The limits apply
-// to each committee; a submission that would exceed one gets ErrOverloaded.
+// to each committee; a submission that would exceed one gets ErrOverloaded. Live and bulk claims
+// count separately toward the first two.
 type Options struct {
 	// MaxUnadmittedCount limits the claims whose admission is not yet proven. Default 100,000.
 	MaxUnadmittedCount int

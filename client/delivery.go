@@ -95,9 +95,11 @@ func (b *submitter) signBatch(unsigned *batch) {
 		LogSize:     b.committee.getCertifiedSize(),
 		Submissions: make([]*wire.Submission, len(unsigned.links)),
 	}
+	acceptsOptions := b.committee.acceptsSubmissionOptions()
 	for position, l := range unsigned.links {
-		s := l.submission
-		message.Submissions[position] = &wire.Submission{Claim: s.encoded, Predecessor: l.predecessor, TokenName: l.token, Resolution: s.resolution}
+		s, options := l.submission, l.options
+		options.IsBulk = options.IsBulk && acceptsOptions
+		message.Submissions[position] = &wire.Submission{Claim: s.encoded, Predecessor: l.predecessor, TokenName: options.AppendToToken(l.token), Resolution: s.resolution}
 	}
 	message.Signature = signing.Sign(key, signing.DomainSubmission, b.committee.origin, signing.HashSubmissionBatch(message))
 	unsigned.item = &wire.Item{Kind: &wire.Item_Submissions{Submissions: message}}

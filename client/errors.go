@@ -99,6 +99,7 @@ const (
 	CodeAttemptLimit              = "attempt_limit"
 	CodeSuperseded                = "superseded"
 	CodeUnknownOriginal           = "unknown_original"
+	CodeUnknownPredecessor        = "unknown_predecessor"
 	CodeResolved                  = "resolved"
 	CodeStaleSequence             = "stale_sequence"
 	CodePayoutDecrease            = "payout_decrease"
@@ -112,6 +113,7 @@ var conflictDescriptions = map[string]string{
 	CodeAttemptLimit:              "attempt exceeds the max_attempts of the policy",
 	CodeSuperseded:                "the history of this claim_id holds a later amendment",
 	CodeUnknownOriginal:           "claim_id amends a claim that is unknown",
+	CodeUnknownPredecessor:        "the named predecessor is not admitted; submit it, and then this claim again",
 	CodeResolved:                  "this claim_id has a resolution and takes no further attempt; submit an amendment",
 	CodeStaleSequence:             "expected_sequence is not the newest sequence of the history, or an attempt is pending; read the history again",
 	CodePayoutDecrease:            "the answer lowers the total that is owed; repeat it with allow_decrease, or keep the total",

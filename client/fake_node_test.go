@@ -133,6 +133,7 @@ func (n *fakeNode) Watch(request *wire.WatchRequest, stream grpc.ServerStreaming
 	for notification := (&wire.Notification{}); ; {
 		c.mutex.Lock()
 		notification.CertifiedLogSize, notification.Epoch = c.ledger.GetLogSize(), c.ledger.GetMembership().Epoch
+		notification.AcceptsSubmissionOptions = c.ledger.GetRules().Ledger.HasSubmissionOptions
 		c.mutex.Unlock()
 		behavior := n.getScript()
 		if behavior.getHeadroom != nil {

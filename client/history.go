@@ -2,11 +2,13 @@ package client
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/signing"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 type attemptKey struct {
@@ -26,6 +28,13 @@ type submission struct {
 	encoded   []byte
 	tokenName string
 	pending   *Pending
+	// predecessorID is the named predecessor, unless the client has checked it in place of the ledger.
+	predecessorID string
+	// A submission with isBulk is signed again after a return, until bulkTimer has set isBulkWaitOver.
+	isBulk, isBulkWaitOver bool
+	bulkTimer              *time.Timer
+	// optionByteCount is the encoded size of the caller's SubmitOptions.
+	optionByteCount int
 	// authorization is nil without WithAuthorization.
 	authorization *authorization
 	// resolution is the encoded request of a Resolve call, and nil otherwise. Such a submission has
@@ -65,7 +74,9 @@ func (s *submission) getByteCount() int {
 	return len(s.encoded) + len(s.resolution) + len(s.tokenName) + len(emptyAuthority)
 }
 
-func (s *submission) getBatchByteCount() int { return s.getByteCount() + submissionOverheadBytes }
+func (s *submission) getBatchByteCount() int {
+	return s.getByteCount() + s.optionByteCount + submissionOverheadBytes
+}
 
 // history orders the submissions of one original claim ID.
 //
@@ -85,8 +96,9 @@ type history struct {
 	run             []*link
 	unresolvedCount int
 	// isScheduled is set while the history waits for the dispatcher, which it has done since scheduleTime.
-	isScheduled  bool
-	scheduleTime time.Time
+	isScheduled   bool
+	scheduleTime  time.Time
+	isInBulkQueue bool
 }
 
 // link is one signing of a submission.
@@ -94,6 +106,7 @@ type link struct {
 	submission  *submission
 	predecessor []byte
 	token       string
+	options     wire.SubmissionOptions
 	// successor is the head after an admission. It is nil if no admission is expected.
 	successor []byte
 	batch     *batch
@@ -128,11 +141,19 @@ func (h *history) removeFinished() {
 	})
 }
 
-// startRun chains the prepared submissions at the front of the queue, up to maxRunBytes.
-func (h *history) startRun() {
+// runLimits holds the priority of a run, and the sizes from which it takes no further submission.
+type runLimits struct {
+	byteCount, linkCount int
+	isBulk               bool
+}
+
+var liveRunLimits = runLimits{byteCount: maxRunBytes, linkCount: math.MaxInt}
+
+// startRun chains the prepared submissions at the front of the queue.
+func (h *history) startRun(limits runLimits) {
 	head, byteCount, isChainComplete := h.head, 0, true
 	for _, s := range h.queue {
-		if !s.isPrepared || byteCount >= maxRunBytes {
+		if !s.isPrepared || byteCount >= limits.byteCount || len(h.run) >= limits.linkCount {
 			break
 		}
 		// A head proves only the admission of the submissions that it covers, so a dependent waits
@@ -143,7 +164,7 @@ func (h *history) startRun() {
 		}
 		isChainComplete = isChainComplete && expectsAdmission
 		byteCount += s.getByteCount()
-		s.link = &link{submission: s, predecessor: head, token: s.getSignedToken()}
+		s.link = &link{submission: s, predecessor: head, token: s.getSignedToken(), options: wire.SubmissionOptions{PredecessorID: s.predecessorID, IsBulk: limits.isBulk}}
 		s.wasSigned, s.wasChained = true, s.wasChained || len(head) > 0
 		if expectsAdmission {
 			successor := signing.AdvanceHistoryHead(head, s.digest)

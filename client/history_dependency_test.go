@@ -18,7 +18,7 @@ func TestRepeatedIDInABatchWaitsForTheAnswerToItsPredecessor(t *testing.T) {
 	for _, s := range []*submission{first, original, repeated} {
 		h.appendSubmission(s)
 	}
-	h.startRun()
+	h.startRun(liveRunLimits)
 	require.NotNil(t, original.link)
 	require.Nil(t, repeated.link)
 }

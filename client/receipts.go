@@ -23,6 +23,7 @@ var conflictCodes = map[wire.AdmissionStatus]string{
 	wire.AdmissionStatus_ADMISSION_STATUS_ATTEMPT_LIMIT:                CodeAttemptLimit,
 	wire.AdmissionStatus_ADMISSION_STATUS_SUPERSEDED:                   CodeSuperseded,
 	wire.AdmissionStatus_ADMISSION_STATUS_UNKNOWN_ORIGINAL:             CodeUnknownOriginal,
+	wire.AdmissionStatus_ADMISSION_STATUS_UNKNOWN_PREDECESSOR:          CodeUnknownPredecessor,
 	wire.AdmissionStatus_ADMISSION_STATUS_RESOLVED:                     CodeResolved,
 	wire.AdmissionStatus_ADMISSION_STATUS_STALE_SEQUENCE:               CodeStaleSequence,
 	wire.AdmissionStatus_ADMISSION_STATUS_PAYOUT_DECREASE:              CodePayoutDecrease,
@@ -61,7 +62,7 @@ func (b *submitter) countReceipt(n *node, receipt *wire.BatchReceipt) {
 		switch current := receipt.Receipts[position]; {
 		case l.isResolved:
 		case current.Status == wire.AdmissionStatus_ADMISSION_STATUS_WAITING || current.Status == wire.AdmissionStatus_ADMISSION_STATUS_STILL_WAITING:
-			l.tally.addAcceptance(n)
+			l.addAcceptance(n)
 			if l.tally.waiting.Add(n.index); l.tally.waiting.Count() >= b.committee.weakQuorumSize {
 				b.markOrderedLocked(l)
 			}
@@ -90,21 +91,25 @@ func (sent *batch) selectLinks(indexes []uint32) (links []*link) {
 	return links
 }
 
-func (t *receiptTally) addAcceptance(n *node) {
-	if !t.accepted.Contains(n.index) {
-		t.accepted.Add(n.index)
+// addAcceptance ignores a bulk submission, because the headroom of n covers only live ones.
+func (l *link) addAcceptance(n *node) {
+	if !l.submission.isBulk && !l.tally.accepted.Contains(n.index) {
+		l.tally.accepted.Add(n.index)
 		n.unprovenCount.Add(1)
 	}
 }
 
 func (b *submitter) countAdmissionLocked(n *node, l *link, receipt *wire.Receipt) {
-	l.tally.addAcceptance(n)
+	l.addAcceptance(n)
 	l.tally.admitted.Add(n.index)
 	if receipt.RecordIndex == nil {
 		l.tally.undecided.Add(n.index)
 	}
 	if l.tally.admitted.Count() < b.committee.quorum {
 		return
+	}
+	if l.options.IsBulk {
+		b.bulk.admissions.addOne(time.Now())
 	}
 	s := l.submission
 	isUndecided := l.tally.undecided.Count() >= b.committee.weakQuorumSize
@@ -153,6 +158,9 @@ func (b *submitter) applyRefusalLocked(l *link, receipt *wire.Receipt) {
 	s := l.submission
 	code, isConflict := conflictCodes[receipt.Status]
 	switch {
+	case receipt.Status == wire.AdmissionStatus_ADMISSION_STATUS_RETURNED && l.options.IsBulk && !s.isBulkWaitOver:
+		s.wasSigned = false // The return voids every signed copy.
+		b.signAgainLocked(l)
 	case receipt.Status == wire.AdmissionStatus_ADMISSION_STATUS_RETURNED:
 		b.returnSubmissionLocked(s)
 	case code == CodeUnknownOriginal && s.resolution != nil && !s.wasChained:
@@ -167,6 +175,8 @@ func (b *submitter) applyRefusalLocked(l *link, receipt *wire.Receipt) {
 		b.signAgainLocked(l)
 	case code == CodeUnknownOriginal && s.wasChained:
 		b.failLocked(s, newUnavailableError(errors.New("the original claim is not admitted, and its signed submission may still be")))
+	case code == CodeUnknownOriginal && s.predecessorID != "":
+		b.failLocked(s, &ConflictError{Code: CodeUnknownPredecessor})
 	case receipt.Field == "token_name", receipt.Field == "resolution":
 		// The client has validated both, so only a committee under rules version 2 fails to parse them.
 		b.failLocked(s, &ConflictError{Code: CodeRulesInactive})

@@ -63,7 +63,7 @@ func (b *submitter) attachClaim(s *submission, recordIndex uint64) {
 		b.failLocked(s, err)
 	} else if !s.isFinished {
 		s.encoded, s.isPrepared = subject.Encode(), true
-		b.unadmittedBytes += len(s.encoded)
+		b.getUnadmitted(s).byteCount += len(s.encoded)
 		b.scheduleLocked(s.history)
 	}
 }

@@ -18,7 +18,7 @@ const (
 	burstWindowBytes = 2 << 20
 	// windowDecayTime is the time constant with which the window returns to minWindowBytes.
 	windowDecayTime = 2 * time.Second
-	// sendQueueTimeout limits the wait for the window. It is what the wait timeout and the expiry leave of the promised 30 s.
+	// sendQueueTimeout limits the wait for the window. With the wait timeout and the expiry, it leaves 3 s of the promised 30 s for ordering.
 	sendQueueTimeout = 2 * time.Second
 	// abandonedTimeout is the time after which a batch that is no longer resent counts as lost.
 	abandonedTimeout = 10 * time.Second
@@ -28,9 +28,8 @@ const (
 // every node, and none can be refused before it is ordered. The zero value is an empty window of minWindowBytes.
 type sendWindow struct {
 	unorderedBytes int
-	// extraBytes is the size above minWindowBytes at updateTime.
-	extraBytes float64
-	updateTime time.Time
+	// extraBytes is the size above minWindowBytes.
+	extraBytes decayingSum
 
 	lastRefusalTime time.Time
 }
@@ -43,21 +42,31 @@ func (w *sendWindow) getQueueTimeout(now time.Time) time.Duration {
 	return sendQueueTimeout
 }
 
-func (w *sendWindow) getExtraBytes(now time.Time) float64 {
-	return w.extraBytes * math.Exp(-now.Sub(w.updateTime).Seconds()/windowDecayTime.Seconds())
+// decayingSum is a number that falls exponentially with windowDecayTime.
+type decayingSum struct {
+	value      float64
+	updateTime time.Time
 }
 
-func (w *sendWindow) isFull(now time.Time) bool {
-	return float64(w.unorderedBytes) >= minWindowBytes+w.getExtraBytes(now)
+func (d decayingSum) getValue(now time.Time) float64 {
+	return d.value * math.Exp(-now.Sub(d.updateTime).Seconds()/windowDecayTime.Seconds())
 }
+
+func (d *decayingSum) addOne(now time.Time) { *d = decayingSum{d.getValue(now) + 1, now} }
+
+func (w *sendWindow) getSize(now time.Time) int {
+	return minWindowBytes + int(w.extraBytes.getValue(now))
+}
+
+func (w *sendWindow) isFull(now time.Time) bool { return w.unorderedBytes >= w.getSize(now) }
 
 // recordDelivery grows the window for a delivery of byteCount bytes that was ordered after latency.
 func (w *sendWindow) recordDelivery(now time.Time, byteCount int, latency time.Duration) {
 	speed := targetOrderingLatency.Seconds() / latency.Seconds()
 	computeGrownSize := func(maxGain float64) float64 {
-		return w.getExtraBytes(now) + float64(byteCount)*min(speed*speed, maxGain)
+		return w.extraBytes.getValue(now) + float64(byteCount)*min(speed*speed, maxGain)
 	}
-	w.extraBytes, w.updateTime = max(computeGrownSize(1), min(computeGrownSize(maxWindowGain), burstWindowBytes)), now
+	w.extraBytes = decayingSum{max(computeGrownSize(1), min(computeGrownSize(maxWindowGain), burstWindowBytes)), now}
 }
 
 // abandonLinkLocked keeps the bytes of l in the window after the end of its submission, because a node still queues them.

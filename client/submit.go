@@ -57,6 +57,7 @@ func (c *Client) Submit(ctx context.Context, subject *claim.Claim) (*Pending, er
 // one history are admitted in the order of their Enqueue calls, so one goroutine can pipeline
 // amendments. ctx governs the submission until it is admitted. Attempt 0 stands for attempt 1.
 // Both halves can return ErrOverloaded, because a claim that waits too long for room is returned.
+// Enqueue does not wait for a named predecessor, which must be admitted or enqueued already.
 func (c *Client) Enqueue(ctx context.Context, subject *claim.Claim) (*Pending, error) {
 	s, err := c.newClaimSubmission(ctx, subject)
 	if err != nil {
@@ -76,6 +77,7 @@ func submitInOrder(submissions ...*submission) (admittedCount int, err error) {
 		return 0, nil
 	}
 	committee := submissions[0].pending.committee
+	committee.waitForPredecessor(submissions[0])
 	queuedCount, err := committee.submitter.enqueueSubmissions(submissions...)
 	for _, s := range submissions[queuedCount:] {
 		if errors.Is(err, ErrOverloaded) {
@@ -97,8 +99,16 @@ func (c *Client) newClaimSubmission(ctx context.Context, subject *claim.Claim) (
 	if err := subject.Validate(); err != nil {
 		return nil, err
 	}
+	options := GetSubmitOptions(ctx)
+	if err := options.Validate(subject.ID); err != nil {
+		return nil, err
+	}
 	facts := subject.GetFacts()
-	s := &submission{key: attemptKey{subject.ID, subject.Attempt}, digest: facts.ComputeDigest(), encoded: subject.Encode()}
+	s := &submission{
+		key: attemptKey{subject.ID, subject.Attempt}, digest: facts.ComputeDigest(), encoded: subject.Encode(),
+		predecessorID: options.PredecessorID, isBulk: options.IsBulk,
+		optionByteCount: len(wire.SubmissionOptions{PredecessorID: options.PredecessorID, IsBulk: options.IsBulk}.AppendToToken("")),
+	}
 	return s, c.completeSubmission(ctx, s)
 }
 
@@ -202,6 +212,12 @@ func (c *committee) prepareSubmission(s *submission) {
 	hint, err := c.readHistoryHint(s.ctx, s.key)
 	if err == nil && s.key.attempt > 1 && !hint.isAttemptTaken {
 		hint.isAttemptTaken, err = c.checkPreviousAttempt(s.ctx, s.key)
+	}
+	if err == nil && s.predecessorID != "" && !c.acceptsSubmissionOptions() {
+		if !hint.isAttemptTaken {
+			err = c.confirmPredecessor(s)
+		}
+		s.predecessorID = ""
 	}
 	if err == nil && !hint.isAttemptTaken && s.resolution == nil {
 		err = c.checkModels()

@@ -18,10 +18,12 @@ type submitter struct {
 	mutex     sync.Mutex
 	histories map[string]*history
 	// scheduled holds the histories that can start a run.
-	scheduled                        []*history
-	batches                          map[uint64]*batch
-	lastBatchNumber                  uint64
-	unadmittedCount, unadmittedBytes int
+	scheduled       []*history
+	batches         map[uint64]*batch
+	lastBatchNumber uint64
+	// Each priority has the limits of Options to itself.
+	unadmittedLive, unadmittedBulk queueSize
+	bulk                           bulkQueue
 	// abandoned holds the batches that have abandonedBytes.
 	abandoned map[uint64]*batch
 	// admissionLatency is a moving average of the time in which a delivery is ordered.
@@ -30,6 +32,15 @@ type submitter struct {
 	// lastAdmissionTime is when a delivery was last resolved, and lastProbeTime when one was last
 	// resent in a stall. newestAdmittedSendTime is the latest time at which a resolved one was sent.
 	lastAdmissionTime, lastProbeTime, newestAdmittedSendTime time.Time
+}
+
+type queueSize struct{ submissionCount, byteCount int }
+
+func (b *submitter) getUnadmitted(s *submission) *queueSize {
+	if s.isBulk {
+		return &b.unadmittedBulk
+	}
+	return &b.unadmittedLive
 }
 
 func newSubmitter(committee *committee) *submitter {
@@ -70,8 +81,12 @@ func (b *submitter) enqueueLocked(s *submission) {
 		b.histories[originalID] = h
 	}
 	h.appendSubmission(s)
-	b.unadmittedCount++
-	b.unadmittedBytes += s.getByteCount()
+	unadmitted := b.getUnadmitted(s)
+	unadmitted.submissionCount++
+	unadmitted.byteCount += s.getByteCount()
+	if s.isBulk {
+		b.startBulkTimerLocked(s)
+	}
 	s.stopWatchingContext = context.AfterFunc(s.ctx, func() {
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
@@ -87,7 +102,10 @@ func (b *submitter) enqueueLocked(s *submission) {
 func (b *submitter) checkCapacityLocked(s *submission) error {
 	options := b.committee.client.options
 	waiterCount, isInFlight := b.committee.follower.inspectWaiters(s.digest)
-	isFull := b.unadmittedCount >= options.MaxUnadmittedCount || b.unadmittedBytes+s.getByteCount() > options.MaxUnadmittedBytes
+	// A repeat needs no room, so it does not wait behind the claims that do.
+	s.isBulk = s.isBulk && !isInFlight
+	unadmitted := b.getUnadmitted(s)
+	isFull := unadmitted.submissionCount >= options.MaxUnadmittedCount || unadmitted.byteCount+s.getByteCount() > options.MaxUnadmittedBytes
 	switch {
 	case isInFlight && isFull:
 		// ErrOverloaded would tell the caller that the claim is not admitted.
@@ -97,7 +115,9 @@ func (b *submitter) checkCapacityLocked(s *submission) error {
 	case isInFlight, s.resolution != nil:
 		// A duplicate or a resolution causes no model calls, so the load of the nodes is no reason to refuse it.
 		return nil
-	case isFull || waiterCount+b.unadmittedCount >= options.MaxInFlightCount || b.committee.isOverloaded(b.unadmittedCount):
+	case isFull || waiterCount+unadmitted.submissionCount >= options.MaxInFlightCount,
+		s.isBulk && waiterCount >= (options.MaxInFlightCount+1)/2,
+		!s.isBulk && b.committee.isOverloaded(unadmitted.submissionCount):
 		return ErrOverloaded
 	}
 	return nil
@@ -137,8 +157,12 @@ func (b *submitter) finishLocked(s *submission, isAdmitted bool) {
 		defer b.failDependentsLocked(s)
 	}
 	s.stopWatchingContext()
-	b.unadmittedCount--
-	b.unadmittedBytes -= s.getByteCount()
+	if s.bulkTimer != nil {
+		s.bulkTimer.Stop()
+	}
+	unadmitted := b.getUnadmitted(s)
+	unadmitted.submissionCount--
+	unadmitted.byteCount -= s.getByteCount()
 	if !isAdmitted && s.pending.waiter != nil {
 		b.committee.follower.releaseWaiter(s.pending.waiter)
 	}
@@ -186,6 +210,9 @@ func (b *submitter) resolveLinkLocked(l *link) {
 		return
 	}
 	l.isResolved = true
+	if l.options.IsBulk {
+		b.bulk.sentCount--
+	}
 	for index := range l.tally.accepted.All() {
 		b.committee.nodes[index].unprovenCount.Add(-1)
 	}
@@ -247,6 +274,10 @@ func (b *submitter) buildDeliveries(canSend bool) []*delivery {
 			delete(b.histories, h.originalID)
 			continue
 		}
+		if h.isBulk() {
+			b.bulk.addHistory(h)
+			continue
+		}
 		if !canSend {
 			b.scheduleLocked(h)
 			continue
@@ -255,18 +286,24 @@ func (b *submitter) buildDeliveries(canSend bool) []*delivery {
 			b.deferHistoryLocked(h, now)
 			continue
 		}
-		b.renewAuthorizationsLocked(h)
-		h.startRun()
-		// A run stays in one delivery, so that one node orders all of it.
-		if len(h.run) > 0 && (len(deliveries) == 0 || deliveries[len(deliveries)-1].byteCount >= deliveryBytes) {
-			deliveries = append(deliveries, &delivery{wake: make(chan struct{}, 1)})
+		deliveries = b.startRunLocked(deliveries, h, liveRunLimits)
+	}
+	return append(deliveries, b.buildBulkDeliveriesLocked(canSend, now)...)
+}
+
+// startRunLocked adds the next run of h to the last of deliveries, or to a new one.
+func (b *submitter) startRunLocked(deliveries []*delivery, h *history, limits runLimits) []*delivery {
+	b.renewAuthorizationsLocked(h)
+	h.startRun(limits)
+	// A run stays in one delivery, so that one node orders all of it.
+	if len(h.run) > 0 && (len(deliveries) == 0 || deliveries[len(deliveries)-1].byteCount >= deliveryBytes) {
+		deliveries = append(deliveries, &delivery{wake: make(chan struct{}, 1)})
+	}
+	for _, l := range h.run {
+		if pending := l.submission.pending; pending.waiter == nil && l.submission.resolution == nil {
+			pending.waiter = b.committee.follower.addWaiter(l.submission.digest)
 		}
-		for _, l := range h.run {
-			if pending := l.submission.pending; pending.waiter == nil && l.submission.resolution == nil {
-				pending.waiter = b.committee.follower.addWaiter(l.submission.digest)
-			}
-			b.addToDeliveryLocked(deliveries[len(deliveries)-1], l)
-		}
+		b.addToDeliveryLocked(deliveries[len(deliveries)-1], l)
 	}
 	return deliveries
 }

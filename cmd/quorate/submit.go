@@ -17,7 +17,11 @@ import (
 	"github.com/lorvane/quorate/internal/cli/batch"
 )
 
-const maxSubmitConcurrency = 100_000
+const (
+	maxSubmitConcurrency = 100_000
+	// maxLiveRowCount is the size up to which an input is live by default.
+	maxLiveRowCount = 10
+)
 
 type submitFlags struct {
 	gateway          *gatewayFlags
@@ -53,6 +57,7 @@ func newSubmitCommand() *cobra.Command {
 	set.Bool("json", false, "print results with certificates as JSON Lines (the default)")
 	set.BoolVar(&flags.useCSV, "csv", false, "print decisions and row errors as CSV, without certificates")
 	set.BoolVar(&flags.isDryRun, "dry-run", false, "print the parsed claims as JSON Lines and submit nothing")
+	set.BoolVar(&flags.submit.IsBulk, "bulk", false, fmt.Sprintf("use only the capacity that live claims leave, and wait for it without a timeout (default: true beyond %d claims)", maxLiveRowCount))
 	set.IntVar(&flags.submit.Concurrency, "concurrency", 2000, "maximum number of claims that await a decision")
 	set.DurationVar(&flags.submit.RetryTimeout, "retry-timeout", 2*time.Minute, "stop retrying when no request has succeeded for this long")
 	set.BoolVar(&flags.submit.RetriesAborted, "retry-aborted", false, "follow each abort with the next attempt, and print only the last result")
@@ -91,7 +96,14 @@ func (f *submitFlags) submitInput(command *cobra.Command, input io.Reader) error
 			return fmt.Errorf("--retry-aborted reads the whole input first, so nothing was submitted: %w", err)
 		}
 	}
-	progress := batch.NewProgress(command.OutOrStdout(), command.ErrOrStderr(), batch.CountRows(input, f.read))
+	rowCount := batch.CountRows(input, f.read)
+	if !command.Flags().Changed("bulk") {
+		// The row count of a pipe is unknown, so its first rows are live.
+		if f.submit.IsBulk = true; rowCount <= maxLiveRowCount {
+			f.submit.LiveRowCount = maxLiveRowCount
+		}
+	}
+	progress := batch.NewProgress(command.OutOrStdout(), command.ErrOrStderr(), rowCount)
 	err = batch.Submit(command.Context(), gateway, batch.ReadRows(input, f.read), f.submit, func(outcome batch.Outcome) error {
 		return progress.ReportOutcome(outcome, writeOutcome)
 	})

@@ -17,6 +17,9 @@ import (
 // minAdmissionTimeout is the time that a submission has for its admission, however short its wait.
 const minAdmissionTimeout = 9 * time.Second
 
+// bulkAdmissionTimeout is independent of the wait. Bulk requests form one queue, whose front a request with a shorter timeout would never reach.
+const bulkAdmissionTimeout = 25 * time.Second
+
 func (h *handler) submitClaim(r *request) (any, error) {
 	wait, err := r.getWait(api.DefaultWait)
 	if err != nil {

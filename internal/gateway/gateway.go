@@ -71,7 +71,7 @@ func Run(ctx context.Context, config *deployment.GatewayConfig, options Options)
 	defer stopRevocations()
 	routes := &handler{
 		serving: ctx, config: config.Cluster, client: clusterClient, monitor: monitor, tokens: tokens, revocations: revocations,
-		readTimeout: cmp.Or(options.Client.ReadTimeout, client.DefaultReadTimeout), readPool: newReadPool(), bodyPool: newBodyPool(),
+		readTimeout: cmp.Or(options.Client.ReadTimeout, client.DefaultReadTimeout), readPool: newReadPool(), bodyPool: newBodyPool(), bulkBodyPool: newBodyPool(),
 		logger: logger, metrics: newMetrics(clusterClient), failureLog: rate.Sometimes{Interval: time.Second},
 	}
 

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/claim"
-	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
 
 func describeClaimIDs(claimIDs ...string) requestContent {
@@ -85,16 +84,6 @@ func TestPauseGuardCoversEveryKindOfSubmission(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestShortPauseRefusesSubmissionsOfUnknownOrder(t *testing.T) {
-	var results []error
-	synctest.Test(t, func(*testing.T) {
-		results = new(handler).submitAfterPause(minPauseDuration-time.Millisecond, describeClaimIDs("A~2"), describeClaimIDs("A~1"))
-	})
-	knownissue.ExpectFailure(t, "bug-short-gateway-pause-reorders.md", func(t testing.TB) {
-		require.Equal(t, []error{errOrderUnknown, errOrderUnknown}, results)
-	})
 }
 
 func TestPauseRefusesConflictingOriginals(t *testing.T) {

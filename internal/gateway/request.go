@@ -33,8 +33,9 @@ type request struct {
 	writer          http.ResponseWriter
 	query           url.Values
 	token           deployment.Token
-	// ticket is nil unless the route has isSubmission.
-	ticket *arrivalTicket
+	// ticket and options are zero unless the route has isSubmission.
+	ticket  *arrivalTicket
+	options client.SubmitOptions
 	// receiveTime is when the request, with its body if it has one, was received. Its timeouts start then.
 	receiveTime time.Time
 	// elapsedTime is the part of the read timeout that the earlier steps of the request have used.
@@ -104,6 +105,14 @@ func (r *request) getBoolean(name string) (bool, error) {
 		return false, newParameterProblem(name, "%q is not true or false", r.query.Get(name))
 	}
 	return value, nil
+}
+
+func (r *request) getSubmitOptions() (options client.SubmitOptions, err error) {
+	if options.PredecessorID = r.query.Get("predecessor"); options.PredecessorID == "" && r.query.Has("predecessor") {
+		return options, newParameterProblem("predecessor", "must be a claim ID, and is empty")
+	}
+	options.IsBulk, err = r.getBoolean("bulk")
+	return options, err
 }
 
 func (r *request) getLimit() (int, error) {
@@ -194,7 +203,15 @@ func (r *request) readBody(maxBytes int64, errTooLarge error) (body []byte, err 
 }
 
 // assignHistory returns errOrderUnknown if a pause has erased the position of r in the history of content.
+// A request that names its predecessor needs no position, and would block that predecessor if it kept one.
 func (h *handler) assignHistory(r *request, content requestContent) error {
+	if r.options.PredecessorID != "" {
+		r.ticket.leaveQueue()
+		if invalid, isInvalid := errors.AsType[*claim.FieldError](r.options.Validate(content.claimIDs[0])); isInvalid {
+			return newParameterProblem(invalid.Field, "%s", invalid.Problem)
+		}
+		return nil
+	}
 	content.bodyDigest, r.ticket.isOriginal = r.bodyDigest, content.isOriginal && len(content.claimIDs) == 1
 	return h.pauses.checkOrder(content, r.ticket)
 }
@@ -203,10 +220,16 @@ func (h *handler) assignHistory(r *request, content requestContent) error {
 // the client, which their own timeouts bound, and returns the context for the admission of this one.
 // It returns errUploadOvertaken if a later one has preceded it.
 func (r *request) beginAdmission() (context.Context, context.CancelFunc, error) {
-	<-r.ticket.reachedFront
-	if r.ticket.isOvertaken && !r.ticket.isOriginal {
-		return nil, nil, errUploadOvertaken
+	if r.options.PredecessorID == "" {
+		<-r.ticket.reachedFront
+		if r.ticket.isOvertaken && !r.ticket.isOriginal {
+			return nil, nil, errUploadOvertaken
+		}
 	}
-	ctx, cancel := context.WithDeadline(r.Context(), r.receiveTime.Add(max(r.wait, minAdmissionTimeout)))
+	timeout := max(r.wait, minAdmissionTimeout)
+	if r.options.IsBulk {
+		timeout = bulkAdmissionTimeout
+	}
+	ctx, cancel := context.WithDeadline(r.Context(), r.receiveTime.Add(timeout))
 	return ctx, cancel, nil
 }

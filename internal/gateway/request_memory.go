@@ -30,6 +30,6 @@ func newReadPool() *reservation.Pool { return reservation.NewPool(readCapacity, 
 const bodyCapacity = 256 << 20
 
 var errBodyCapacity = api.NewProblem(http.StatusTooManyRequests, api.CodeOverloaded,
-	fmt.Sprintf("the requests in progress may have %d MiB of bodies, and those of one token half of that", bodyCapacity>>20))
+	fmt.Sprintf("the live or the bulk requests in progress may have %d MiB of bodies, and those of one token half of that", bodyCapacity>>20))
 
 func newBodyPool() *reservation.Pool { return reservation.NewPool(bodyCapacity, 0) }

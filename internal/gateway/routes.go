@@ -39,7 +39,8 @@ type handler struct {
 	arrivals       arrivalQueue
 	pauses         pauseGuard
 	readPool       *reservation.Pool
-	bodyPool       *reservation.Pool
+	// Bulk requests have their own pool, so that they take no room from live ones.
+	bodyPool, bulkBodyPool *reservation.Pool
 	// readTimeout is that of the client.
 	readTimeout time.Duration
 	// failureLog limits the warnings of an outage, in which every request fails.
@@ -67,8 +68,8 @@ type route struct {
 
 func (h *handler) listRoutes() []route {
 	return []route{
-		{method: http.MethodPost, path: "/v1/claims", isSubmission: true, scope: deployment.ScopeSubmit, parameters: []string{"wait"}, serve: h.submitClaim},
-		{method: http.MethodPost, path: "/v1/amendments", isSubmission: true, scope: deployment.ScopeSubmit, serve: h.submitAmendments},
+		{method: http.MethodPost, path: "/v1/claims", isSubmission: true, scope: deployment.ScopeSubmit, parameters: []string{"wait", "predecessor", "bulk"}, serve: h.submitClaim},
+		{method: http.MethodPost, path: "/v1/amendments", isSubmission: true, scope: deployment.ScopeSubmit, parameters: []string{"predecessor", "bulk"}, serve: h.submitAmendments},
 		{method: http.MethodGet, path: "/v1/claims/{id}", scope: deployment.ScopeRead, parameters: []string{"wait"}, serve: h.readClaimRecord},
 		{method: http.MethodGet, path: "/v1/claims/{id}/latest", scope: deployment.ScopeRead, serve: serveClaimRead(h.client.GetLatestState)},
 		{method: http.MethodGet, path: "/v1/claims/{id}/history", scope: deployment.ScopeRead, serve: serveClaimRead(h.client.GetFullHistory)},
@@ -164,8 +165,15 @@ func (h *handler) serveCaller(current route, r *request) (_ any, err error) {
 		return nil, err
 	}
 	ctx := client.WithAuthority(client.WithTokenName(r.Context(), r.token.Name), r.token.GetAuthority())
+	bodyPool := h.bodyPool
 	if current.isSubmission {
-		ctx = client.WithAuthorization(ctx, h.newSigningCheck(r))
+		if r.options, err = r.getSubmitOptions(); err != nil {
+			return nil, err
+		}
+		if r.options.IsBulk {
+			bodyPool = h.bulkBodyPool
+		}
+		ctx = client.WithSubmitOptions(client.WithAuthorization(ctx, h.newSigningCheck(r)), r.options)
 	} else {
 		if err := h.confirmToken(r, current, 0); err != nil {
 			return nil, err
@@ -173,7 +181,7 @@ func (h *handler) serveCaller(current route, r *request) (_ any, err error) {
 		r.needsConfirmation, r.elapsedTime = true, time.Since(r.receiveTime)
 		ctx = client.WithElapsedTime(ctx, r.elapsedTime)
 	}
-	r.bodyReservation = h.bodyPool.NewContext(ctx, r.token.Name)
+	r.bodyReservation = bodyPool.NewContext(ctx, r.token.Name)
 	r.Request = r.WithContext(h.readPool.NewContext(ctx, r.token.Name))
 	return current.serve(r)
 }

@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
 
 func (h *handler) receiveRequest() *request {
@@ -109,38 +107,17 @@ func TestUploadThatOutlastsABacklogIsOvertakenAtAnyPosition(t *testing.T) {
 	}
 }
 
-func TestRepeatedAmendmentOvertakesNoUpload(t *testing.T) {
-	var result error
+func TestUploadThatNamesItsPredecessorIsNeverOvertaken(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var h handler
-		submitAmendment := func() {
-			r := h.receiveRequest()
-			require.NoError(t, h.assignHistory(r, describeClaimIDs("A~1")))
-			require.NoError(t, forwardRequest(r))
-		}
-		submitAmendment()
-		slow := h.receiveRequest()
-		slow.ticket.holdDuringUpload(submitAmendment)
-		require.NoError(t, h.assignHistory(slow, describeClaimIDs("A~2")))
-		result = forwardRequest(slow)
-	})
-	knownissue.ExpectFailure(t, "bug-repeat-overtakes-slow-upload.md", func(t testing.TB) {
-		require.NoError(t, result)
-	})
-}
-
-func TestAmendmentIsNotForwardedDuringTheUploadOfItsOriginal(t *testing.T) {
-	var result error
-	synctest.Test(t, func(t *testing.T) {
-		var h handler
-		original := h.receiveRequest()
-		original.ticket.holdDuringUpload(func() {
-			amendment := h.receiveRequest()
-			require.NoError(t, h.assignHistory(amendment, describeClaimIDs("A~1")))
-			result = forwardRequest(amendment)
+		slow, repeat := h.receiveRequest(), h.receiveRequest()
+		slow.options.PredecessorID = "A~1"
+		slow.ticket.holdDuringUpload(func() {
+			require.NoError(t, h.assignHistory(repeat, describeClaimIDs("A~1")))
+			require.NoError(t, forwardRequest(repeat))
 		})
-		require.NoError(t, h.assignHistory(original, describeClaimIDs("A")))
-		require.NoError(t, forwardRequest(original))
+		require.NoError(t, h.assignHistory(slow, describeClaimIDs("A~2")))
+		require.NoError(t, forwardRequest(slow))
+		require.Empty(t, h.arrivals.unassigned)
 	})
-	knownissue.ExpectFailure(t, "bug-amendment-passes-uploading-original.md", func(t testing.TB) { require.Error(t, result) })
 }

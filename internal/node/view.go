@@ -39,6 +39,8 @@ type view struct {
 	rationaleState    rationale.LedgerState
 	executionLag      time.Duration
 	counters          replica.Counters
+	// acceptsSubmissionOptions is rules.Ledger.HasSubmissionOptions of the active rules.
+	acceptsSubmissionOptions bool
 	// commitTime is when commitIndex or ready last changed.
 	commitIndex uint64
 	commitTime  time.Time
@@ -79,6 +81,8 @@ func (n *node) captureView(previous *view) *view {
 		epochCertificates: n.replica.GetEpochCertificates(),
 		lossAcceptance:    n.replica.GetLossAcceptance(),
 		certifiedChanged:  previous.certifiedChanged,
+
+		acceptsSubmissionOptions: state.GetRules().Ledger.HasSubmissionOptions,
 	}
 	if now := n.getTime(); current.ledger != previous.ledger || now-current.statusTime >= maxStatusAge {
 		current.status, current.statusTime = new(n.replica.GetStatus()), now

@@ -21,6 +21,7 @@ type attemptKey struct {
 }
 
 // appendTask returns the predecessor of next in its history, and the task of its previous attempt. Either may be nil.
+// An amendment also names that predecessor in its requests.
 func (h *historyTable) appendTask(next *task) (predecessor, previousAttempt *task) {
 	if next.ClaimID == "" {
 		return nil, nil
@@ -31,6 +32,11 @@ func (h *historyTable) appendTask(next *task) (predecessor, previousAttempt *tas
 	predecessor = h.tails[originalID]
 	if h.tails[originalID] = next; predecessor != nil {
 		predecessor.successor = next
+		if predecessor.ClaimID == next.ClaimID {
+			next.options.PredecessorID = predecessor.options.PredecessorID
+		} else if next.isAmendment() {
+			next.options.PredecessorID = predecessor.ClaimID
+		}
 	}
 	if next.Claim != nil {
 		next.key = attemptKey{next.ClaimID, next.Claim.Attempt}

@@ -25,7 +25,9 @@ const (
 type poster struct {
 	gateway      Gateway
 	retryTimeout time.Duration
-	// successCount counts the requests that the gateway answered with 200 or 202.
+	// limiter is needed only for bulk submissions.
+	limiter *rowLimiter
+	// successCount counts the requests that the gateway answered with 200 or 202, and the bulk ones that it answered with 429.
 	successCount atomic.Uint64
 	hasResponded atomic.Bool
 }
@@ -85,6 +87,10 @@ func (p *poster) sendWithRetries(ctx context.Context, send func(context.Context)
 			if !isPending {
 				return nil
 			}
+		case errors.Is(err, client.ErrOverloaded) && client.GetSubmitOptions(ctx).IsBulk:
+			p.successCount.Add(1)
+			p.limiter.recordRefusal()
+			isPending = true
 		case !isTransient(err):
 			return err
 		case !p.hasResponded.Load():

@@ -8,9 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/verify"
 )
 
@@ -31,6 +30,10 @@ type Gateway interface {
 type SubmitOptions struct {
 	// Concurrency is the maximum number of claims that await a decision.
 	Concurrency int
+	// With IsBulk, the rows after the first LiveRowCount use only the capacity that live claims leave,
+	// and wait for it without a timeout.
+	IsBulk       bool
+	LiveRowCount int
 	// RetryTimeout ends the run once a request has failed transiently and no
 	// request has succeeded for this long.
 	RetryTimeout time.Duration
@@ -50,6 +53,7 @@ type Outcome struct {
 type task struct {
 	Outcome
 	key            attemptKey
+	options        client.SubmitOptions
 	admitted, done chan struct{}
 	// failedLocation, valid after admitted, locates the first row of the history that was not admitted.
 	failedLocation string
@@ -70,7 +74,9 @@ func (t *task) skipAfterFailure(failedLocation string) {
 
 type submitter struct {
 	poster         *poster
-	limiter        *semaphore.Weighted
+	limiter        *rowLimiter
+	isBulk         bool
+	liveRowCount   int
 	cancel         context.CancelCauseFunc
 	history        historyTable
 	retriesAborted bool
@@ -89,9 +95,12 @@ type submitter struct {
 func Submit(ctx context.Context, gateway Gateway, rows iter.Seq2[Row, error], options SubmitOptions, report func(Outcome) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	limiter := newRowLimiter(options.Concurrency)
 	s := &submitter{
-		poster:         &poster{gateway: gateway, retryTimeout: options.RetryTimeout},
-		limiter:        semaphore.NewWeighted(int64(options.Concurrency)),
+		poster:         &poster{gateway: gateway, retryTimeout: options.RetryTimeout, limiter: limiter},
+		limiter:        limiter,
+		isBulk:         options.IsBulk,
+		liveRowCount:   options.LiveRowCount,
 		cancel:         cancel,
 		retriesAborted: options.RetriesAborted,
 		history:        historyTable{tails: make(map[string]*task), attempts: make(map[attemptKey]*task)},
@@ -127,6 +136,7 @@ func Submit(ctx context.Context, gateway Gateway, rows iter.Seq2[Row, error], op
 func (s *submitter) startTasks(ctx context.Context, rows iter.Seq2[Row, error], window chan<- *task) error {
 	// invalidLocations maps an original ID to the first invalid row that may belong to its history.
 	invalidLocations := make(map[string]string)
+	rowCount := 0
 	for row, err := range rows {
 		if err != nil {
 			return err
@@ -140,13 +150,15 @@ func (s *submitter) startTasks(ctx context.Context, rows iter.Seq2[Row, error], 
 		}
 		row.possibleIDs = nil
 		// Acquiring in input order guarantees that a task's predecessor is running.
-		if s.limiter.Acquire(ctx, 1) != nil {
+		if s.limiter.acquireSlot(ctx) != nil {
 			break
 		}
 		next := &task{Outcome: Outcome{Row: row}, admitted: make(chan struct{}), done: make(chan struct{})}
+		rowCount++
+		next.options.IsBulk = s.isBulk && rowCount > s.liveRowCount
 		next.skipAfterFailure(invalidLocations[claim.GetOriginalID(row.ClaimID)])
 		predecessor, previousAttempt := s.history.appendTask(next)
-		go s.runTask(ctx, next, predecessor, previousAttempt)
+		go s.runTask(client.WithSubmitOptions(ctx, next.options), next, predecessor, previousAttempt)
 		select {
 		case window <- next:
 		case <-ctx.Done():
@@ -156,7 +168,7 @@ func (s *submitter) startTasks(ctx context.Context, rows iter.Seq2[Row, error], 
 }
 
 func (s *submitter) runTask(ctx context.Context, current, predecessor, previousAttempt *task) {
-	defer s.limiter.Release(1)
+	defer s.limiter.releaseSlot()
 	defer close(current.done)
 	if predecessor != nil {
 		<-predecessor.admitted

@@ -33,7 +33,7 @@ func (c *Client) PostClaim(ctx context.Context, subject *claim.Claim, wait time.
 	if err := subject.Validate(); err != nil {
 		return nil, err
 	}
-	result, err := sendRequest[verify.Result](ctx, c, "/v1/claims?wait="+url.QueryEscape(wait.String()), subject.Encode(), wait)
+	result, err := sendRequest[verify.Result](ctx, c, buildSubmissionTarget(ctx, "/v1/claims", url.Values{"wait": {wait.String()}}), subject.Encode(), wait)
 	if err == nil && result.Decision.ClaimID != subject.ID {
 		return nil, fmt.Errorf("%w: %s answered without a decision on claim %s", ErrForeignResponse, c.baseURL, subject.ID)
 	}
@@ -47,6 +47,18 @@ func (c *Client) CheckSubmissionRoute(ctx context.Context) error {
 		return nil
 	}
 	return cmp.Or(err, ErrForeignResponse)
+}
+
+// buildSubmissionTarget adds the client.SubmitOptions of ctx to query.
+func buildSubmissionTarget(ctx context.Context, path string, query url.Values) string {
+	options := client.GetSubmitOptions(ctx)
+	if options.PredecessorID != "" {
+		query.Set("predecessor", options.PredecessorID)
+	}
+	if options.IsBulk {
+		query.Set("bulk", "true")
+	}
+	return (&url.URL{Path: path, RawQuery: query.Encode()}).String()
 }
 
 // Submit returns once subject is admitted.
@@ -73,7 +85,7 @@ func (c *Client) PostAmendments(ctx context.Context, subjects []*claim.Claim) (a
 		}
 		body = append(body, line...)
 	}
-	response, err := sendRequest[AmendmentsResponse](ctx, c, "/v1/amendments", body, 0)
+	response, err := sendRequest[AmendmentsResponse](ctx, c, buildSubmissionTarget(ctx, "/v1/amendments", url.Values{}), body, 0)
 	switch {
 	case err != nil:
 		return 0, err

@@ -1,0 +1,163 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+func withBulk(ctx context.Context) context.Context {
+	return WithSubmitOptions(ctx, SubmitOptions{IsBulk: true})
+}
+
+func withPredecessor(ctx context.Context, claimID string) context.Context {
+	return WithSubmitOptions(ctx, SubmitOptions{PredecessorID: claimID})
+}
+
+func (f *fixture) enqueueBulkClaims(ctx context.Context, c *Client, count int) (pendings []*Pending) {
+	for index := range count {
+		pendings = append(pendings, f.enqueueAll(withBulk(ctx), c, newClaim(fmt.Sprint("B", index)))...)
+	}
+	return pendings
+}
+
+// reportBulkRoom lets all replicas report ample live room, and then waits for 200 ms.
+func (f *fixture) reportBulkRoom(bulkAttemptCount uint64) {
+	f.mutex.Lock()
+	report := &wire.Report{AdmissionLimit: new(uint64(math.MaxUint32)), BulkAdmissionLimit: f.ledger.GetAdmissionCount() + bulkAttemptCount}
+	f.commitLocked(slices.Repeat([][][]byte{{wire.Encode(&wire.Item{Kind: &wire.Item_Report{Report: report}})}}, replicaCount))
+	f.mutex.Unlock()
+	time.Sleep(200 * time.Millisecond)
+}
+
+func TestBulkBacklogWaitsInTheClientAndDelaysNoLiveClaim(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		const bulkCount = 200
+		f := newFixture(t)
+		c := f.newClient(clientKey, Options{MaxUnadmittedCount: bulkCount})
+		f.reportBulkRoom(0)
+		pendings := f.enqueueBulkClaims(t.Context(), c, bulkCount)
+		time.Sleep(3 * time.Second)
+		require.Equal(t, minBulkWindow, f.countStatus(wire.AdmissionStatus_ADMISSION_STATUS_WAITING))
+
+		start := time.Now()
+		f.decideClaim(c, newClaim("L"))
+		require.Less(t, time.Since(start), 500*time.Millisecond)
+
+		f.reportRoom(100, math.MaxUint64)
+		require.Equal(t, minBulkWindow, f.countStatus(wire.AdmissionStatus_ADMISSION_STATUS_RETURNED))
+		for range bulkCount / 10 {
+			f.reportBulkRoom(10)
+		}
+		require.Len(t, f.listAdmittedIDs(), 1+bulkCount, "all bulk room is used")
+		for _, pending := range pendings {
+			require.NoError(t, pending.WaitAdmitted())
+		}
+	})
+}
+
+func TestBulkClaimsLeaveHalfOfTheSendWindow(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		c := f.newClient(clientKey, Options{})
+		var recorder itemRecorder
+		f.setScript(0, replicaCount, recorder.newScript())
+		for index := range minBulkWindow {
+			large := newClaim(fmt.Sprint("B", index))
+			large.Narrative = strings.Repeat("x", 50_000)
+			f.enqueueAll(withBulk(f.ctx), c, large)
+		}
+		time.Sleep(time.Second)
+		submitter := c.committees[0].submitter
+		submitter.mutex.Lock()
+		defer submitter.mutex.Unlock()
+		require.Equal(t, 3, submitter.bulk.sentCount)
+		require.False(t, submitter.window.isFull(time.Now()))
+	})
+}
+
+func TestBulkClaimIsRefusedBeforeItsDeadline(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		c := f.newClient(clientKey, Options{})
+		f.reportBulkRoom(0)
+		ctx, cancel := context.WithTimeout(f.ctx, bulkDeadlineMargin+4*time.Second)
+		defer cancel()
+		pendings := f.enqueueBulkClaims(ctx, c, 2*minBulkWindow)
+		time.Sleep(5 * time.Second)
+		f.reportRoom(100, math.MaxUint64)
+		for _, pending := range pendings {
+			require.ErrorIs(t, pending.WaitAdmitted(), ErrOverloaded)
+		}
+		f.reportBulkRoom(100)
+		require.Empty(t, f.listAdmittedIDs())
+	})
+}
+
+func TestLiveAmendmentPromotesItsQueuedBulkOriginal(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		c := f.newClient(clientKey, Options{})
+		f.reportBulkRoom(0)
+		f.enqueueBulkClaims(f.ctx, c, 50)
+		time.Sleep(time.Second)
+		f.decideClaim(c, newClaim("B49~1"))
+		require.Equal(t, []string{"B49", "B49~1"}, f.listAdmittedIDs())
+	})
+}
+
+func runUnderRules4And5(t *testing.T, test func(*testing.T, *fixture)) {
+	for _, version := range []uint32{4, 5} {
+		t.Run(fmt.Sprint("rules ", version), func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T) {
+				test(t, newConfiguredFixture(t, 1, replicaCount, ledger.Options{}, func(config *cluster.Config) { config.RulesVersion = version }))
+			})
+		})
+	}
+}
+
+func TestAmendmentsFollowTheirNamedPredecessorsInAnyOrderOfCalls(t *testing.T) {
+	runUnderRules4And5(t, func(t *testing.T, f *fixture) {
+		clients := []*Client{f.newClient(clientKey, Options{}), f.newClient(clientKey, Options{})}
+		claimIDs := []string{"", "A", "A~e", "A~d", "A~c", "A~b", "A~a"}
+		var calls errgroup.Group
+		for index := len(claimIDs) - 1; index > 0; index-- {
+			calls.Go(func() error {
+				ctx := WithSubmitOptions(f.ctx, SubmitOptions{PredecessorID: claimIDs[index-1], IsBulk: index%3 == 0})
+				_, err := clients[index/2%2].Submit(ctx, newClaim(claimIDs[index]))
+				return err
+			})
+			time.Sleep(300 * time.Millisecond)
+		}
+		require.NoError(t, calls.Wait())
+		require.Equal(t, claimIDs[1:], f.listAdmittedIDs())
+	})
+}
+
+func TestUnknownPredecessorRefusesOnlyANewClaim(t *testing.T) {
+	runUnderRules4And5(t, func(t *testing.T, f *fixture) {
+		c := f.newClient(clientKey, Options{})
+		for _, missingID := range []string{"A", "A~1"} {
+			_, err := c.Submit(withPredecessor(f.ctx, missingID), newClaim("A~2"))
+			require.Equal(t, &ConflictError{Code: CodeUnknownPredecessor}, err)
+			f.decideClaim(c, newClaim(missingID))
+		}
+		_, err := c.Decide(withPredecessor(f.ctx, "A~9"), newClaim("A~1"))
+		require.NoError(t, err)
+		_, err = c.SubmitAmendments(withPredecessor(f.ctx, "A~1"), []*claim.Claim{newClaim("A~2"), newClaim("A~1"), newClaim("A~3")})
+		require.NoError(t, err)
+		require.Equal(t, []string{"A", "A~1", "A~2", "A~3"}, f.listAdmittedIDs())
+	})
+}
