@@ -116,7 +116,7 @@ func TestSendWindowBeyondABurstHoldsOnlyRecentlyOrderedBytes(t *testing.T) {
 	for range 4 {
 		window.recordDelivery(now, burstWindowBytes, time.Millisecond)
 	}
-	require.InDelta(t, 4*burstWindowBytes, window.getExtraBytes(now), 1)
+	require.InDelta(t, 4*burstWindowBytes, window.extraBytes.getValue(now), 1)
 }
 
 func TestStandingSendQueueRefusesQuickly(t *testing.T) {

@@ -185,7 +185,7 @@ func TestPipelinedAmendmentsKeepTheirOrder(t *testing.T) {
 			submitter.mutex.Lock()
 			defer submitter.mutex.Unlock()
 			waiterCount, _ := c.committees[0].follower.inspectWaiters(claim.Digest{})
-			return len(submitter.histories)+len(submitter.batches)+submitter.unadmittedCount+submitter.unadmittedBytes+waiterCount == 0
+			return len(submitter.histories)+len(submitter.batches)+submitter.unadmittedLive.submissionCount+submitter.unadmittedLive.byteCount+waiterCount == 0
 		})
 	})
 }

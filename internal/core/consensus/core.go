@@ -51,8 +51,6 @@ type Core struct {
 	authorProgress []authorProgress
 	// recentQuorums is in round order and never empty.
 	recentQuorums []quorumRecord
-	// maxCommitDelay is the highest commitDelay in recentQuorums, as of the last proposal.
-	maxCommitDelay time.Duration
 
 	genesisRound uint64
 	// committedRound is the round of the last commit that NextCommit returned.

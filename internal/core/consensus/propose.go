@@ -43,7 +43,6 @@ func (c *Core) NextProposal(now time.Duration, hasWork bool) (Proposal, bool) {
 		if c.isLeaderAwaited() {
 			c.pacemaker.timeoutCount++
 		}
-		c.recordCommitDelay(now)
 	}
 	c.pacemaker.previousProposalTime = c.pacemaker.proposalTime
 	c.ownRound, c.pacemaker.proposedRound, c.pacemaker.proposalTime = round, round, now

@@ -20,8 +20,6 @@ type authorProgress struct {
 type quorumRecord struct {
 	round uint64
 	time  time.Duration
-	// commitDelay is set by recordCommitDelay at the proposal of the next round.
-	commitDelay time.Duration
 }
 
 // computeMaxThrottledRoundTrip returns the time that throttled rounds take from the lag limit to GarbageDepth.
@@ -41,26 +39,6 @@ func (c *Core) appendQuorumRecord() {
 func (c *Core) findQuorumTime(round uint64) time.Duration {
 	return c.recentQuorums[sort.Search(len(c.recentQuorums)-1, func(index int) bool { return c.recentQuorums[index].round >= round })].time
 }
-
-// recordCommitDelay measures the time that throttled rounds and undecided slots add to a commit at now.
-func (c *Core) recordCommitDelay(now time.Duration) {
-	var delay time.Duration
-	if now < c.computeThrottleEnd() {
-		delay = 2 * c.config.ThrottledRoundInterval
-	}
-	// The round after a slot usually decides it. A slot that awaits its anchor needs at least one round more from now.
-	if roundCount := c.countUndecidedRounds(); roundCount > anchorDistance {
-		delay += now + c.pacemaker.medianRoundDelay - c.findQuorumTime(c.quorumRound+2-roundCount)
-	}
-	c.recentQuorums[len(c.recentQuorums)-1].commitDelay, c.maxCommitDelay = delay, 0
-	for _, record := range c.recentQuorums {
-		c.maxCommitDelay = max(c.maxCommitDelay, record.commitDelay)
-	}
-}
-
-// GetMaxCommitDelay returns the most that throttled rounds and undecided slots have added to a commit in the
-// last GarbageDepth/2 times ThrottledRoundInterval. Byzantine replicas can cause both.
-func (c *Core) GetMaxCommitDelay() time.Duration { return c.maxCommitDelay }
 
 // exceedsLagLimit reports whether round is more than GarbageDepth/2 rounds below the quorum round.
 func (c *Core) exceedsLagLimit(round uint64) bool {

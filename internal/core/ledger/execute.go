@@ -17,14 +17,6 @@ import (
 // Effects is what one commit asks of the node.
 type Effects struct {
 	Admitted []*Attempt
-	// Waiting lists the claims that have joined the waiting line, without their admission indexes. Each
-	// appears in Admitted, Returned or Replaced of this commit or of a later one.
-	Waiting  []*Attempt
-	Returned []claim.Digest
-	// Replaced lists the subjects of waiting claims that were admitted with another policy or history context.
-	Replaced []claim.Digest
-	// OldestLineIndex is the line index of the oldest claim that was waiting at the admissions, if there was one.
-	OldestLineIndex *uint64
 	// Revotes lists the subjects that have asked more replicas for a second ballot; see FindRevote.
 	Revotes []claim.Digest
 	// Decided lists the subjects whose outcome no further ballot can change.

@@ -167,7 +167,7 @@ func (f *fixture) executeHoldsAndWaits() {
 	batch.Signature = signing.Sign(clientKey, signing.DomainSubmission, f.GetMembership().Origin, signing.HashSubmissionBatch(batch))
 	f.executeBatch(batch)
 	require.Len(f.t, f.reportRoom(replicaCount, 1, 0).Admitted, 1)
-	require.NotEmpty(f.t, f.reportRoom(replicaCount, 0, math.MaxUint64).Returned)
+	require.Contains(f.t, listReceiptStatuses(f.reportRoom(replicaCount, 0, math.MaxUint64)), "RETURNED")
 	f.reportRoom(replicaCount, math.MaxUint32, 0)
 	f.executeWatermarks(all, f.GetAdmissionCount())
 }

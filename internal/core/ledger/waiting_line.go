@@ -178,7 +178,6 @@ func (e *execution) joinLine(waiting *tally, batch *wire.SubmissionBatch) {
 	waiting.LineEntry = &wire.LineEntry{LineIndex: e.state.LineCount, Session: batch.Session, BatchNumber: batch.BatchNumber}
 	e.state.LineCount++
 	e.line.addClaim(waiting)
-	e.effects.Waiting = append(e.effects.Waiting, waiting.buildAttempt(waiting.claim))
 }
 
 // advanceLine admits the claims for which the reports of this commit have made room, and then returns
@@ -187,7 +186,6 @@ func (e *execution) advanceLine() error {
 	if e.GetWaitingCount() == 0 {
 		return nil
 	}
-	e.effects.OldestLineIndex = new(e.line.claims[0].LineEntry.LineIndex)
 	limits := e.computeAdmissionLimits()
 	receipts, reader := map[batchID]*wire.BatchReceipt{}, &claimReader{archive: e.archiveReader}
 	liveKeys := slices.Sorted(maps.Keys(e.line.live))
@@ -238,14 +236,9 @@ func (e *execution) admitWaitingClaim(waiting *tally, reader *claimReader, recei
 		if err != nil {
 			return err
 		}
-		previousSubject := waiting.subject
 		waiting.RulesVersion = e.GetRules().Version
-		if waiting.pinContext(e.policy, history); waiting.subject != previousSubject {
-			e.effects.Replaced = append(e.effects.Replaced, previousSubject)
-			if waiting.claim != nil {
-				waiting.claim = new(*waiting.claim)
-				waiting.claim.History = history
-			}
+		if waiting.pinContext(e.policy, history); waiting.claim != nil {
+			waiting.claim.History = history
 		}
 	}
 	e.leaveLine(waiting, wire.AdmissionStatus_ADMISSION_STATUS_ADMITTED, receipts)
@@ -263,7 +256,6 @@ func (e *execution) returnHistory(originalID string, receipts map[batchID]*wire.
 		e.leaveLine(returned, wire.AdmissionStatus_ADMISSION_STATUS_RETURNED, receipts)
 		e.state.OpenClaimBytes -= uint64(returned.ClaimBytes)
 		e.openClaims.addCount(returned, -1)
-		e.effects.Returned = append(e.effects.Returned, returned.subject)
 	}
 }
 

@@ -71,7 +71,7 @@ func TestOnlyAQuorumMovesTheWaitingLine(t *testing.T) {
 	effects := f.executeSubmissions(buildChain("A", "B", "C")...)
 	require.Equal(t, []string{"ADMITTED", "WAITING", "WAITING"}, listReceiptStatuses(effects), "a claim with room starts in the commit that orders it")
 	require.True(t, f.getState("B").EqualVT(&wire.ClaimState{}))
-	subject := effects.Waiting[0].Subject
+	subject := f.line.byClaimID["B"].subject
 	f.executeRound(listRange(0, replicaCount), encodeVote(subject, denial))
 
 	require.Empty(t, f.reportRoom(8, 100, math.MaxUint64).Receipts)

@@ -79,7 +79,6 @@ type orderingState struct {
 	// liveUntil is the time until which a queued item counts as ordered without delay. It passes while
 	// the orderer waits for its disk.
 	liveUntil       time.Duration
-	maxCommitDelay  time.Duration
 	round           uint64
 	queuedVoteBytes int
 	counters        Counters

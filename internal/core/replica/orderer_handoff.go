@@ -160,7 +160,6 @@ func (o *orderer) buildState() orderingState {
 	}
 	state.ownRound, state.acknowledgedRound = o.dag.getSignedRounds()
 	if o.dag.isRunning() {
-		state.maxCommitDelay = o.dag.core.GetMaxCommitDelay()
 	}
 	state.isLive = o.now <= state.liveUntil
 	state.counters.LeaderTimeouts, state.counters.SkippedSlots = o.dag.countEvents()

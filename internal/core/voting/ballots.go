@@ -124,7 +124,7 @@ func (p *Participant) IsAwaitingClaims() bool { return p.isAwaitingClaims }
 // ApplyEffects starts the timers of one commit's admissions, and requests or cancels ballots. A replica
 // that is not ready only cancels ballots, and calls Resume once it is.
 func (p *Participant) ApplyEffects(effects ledger.Effects, isReady bool) (Requests, error) {
-	requests := Requests{Returned: effects.Returned, Closed: slices.Clone(effects.Replaced)}
+	var requests Requests
 	for _, subject := range effects.Decided {
 		if p.ballots[subject].isRequested() {
 			requests.Decided = append(requests.Decided, subject)
@@ -140,13 +140,12 @@ func (p *Participant) ApplyEffects(effects ledger.Effects, isReady bool) (Reques
 	if err := p.closeLateBallots(effects.ChangedCommits, &requests); err != nil || !isReady {
 		return requests, err
 	}
-	requests.Waiting = effects.Waiting
 	var window time.Duration
 	for _, attempt := range effects.Admitted {
 		window = max(window, attempt.Policy.GetAnswerWindow())
 		p.requestBallot(attempt, &requests)
 	}
-	requests.ExpiryReduction = p.addAdmissions(p.ledger.GetAdmissionCount(), window, p.measureLineWait(effects.OldestLineIndex))
+	p.addAdmissions(p.ledger.GetAdmissionCount(), window)
 	for _, subject := range effects.Revotes {
 		attempt, err := p.ledger.FindRevote(subject, p.config.Self)
 		if err != nil {
@@ -197,7 +196,7 @@ func (p *Participant) Resume() (Requests, error) {
 	if err != nil {
 		return Requests{}, err
 	}
-	p.addAdmissions(p.ledger.GetAdmissionCount(), p.ledger.FindLongestOpenWindow(), 0)
+	p.addAdmissions(p.ledger.GetAdmissionCount(), p.ledger.FindLongestOpenWindow())
 	var requests Requests
 	for _, attempt := range attempts {
 		p.requestBallot(attempt, &requests)

@@ -40,22 +40,14 @@ type State struct {
 	// CanOrder is true if an item that the replica queues now would be ordered without delay.
 	CanOrder               bool
 	IsCertificationStalled bool
-	// MaxCommitDelay is the most that throttled rounds and undecided slots have recently added to a commit.
-	MaxCommitDelay time.Duration
 }
 
 // Requests is the work that a Participant hands to the host's voter.
 type Requests struct {
 	// Attempts need one AddVote each.
 	Attempts []*ledger.Attempt
-	// ExpiryReduction is the most by which the wait in the line has shortened the expiry of any of Attempts.
-	ExpiryReduction time.Duration
 	// Decided lists the subjects whose ballots are still owed at a lower priority, and Closed those that need no ballot.
 	Decided, Closed []claim.Digest
-	// Waiting lists the claims that have joined the waiting line. The host may call its model for them, but
-	// they take no vote before they appear in Attempts. Returned lists those that have left without that.
-	Waiting  []*ledger.Attempt
-	Returned []claim.Digest
 }
 
 // Participant holds one replica's own ballots and timers. It is not safe for concurrent use.

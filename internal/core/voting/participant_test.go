@@ -165,42 +165,6 @@ func TestTimersRunOutInOrder(t *testing.T) {
 	}
 }
 
-func TestLongWaitInTheLineShortensTheExpiry(t *testing.T) {
-	for _, test := range []struct{ lineWait, commitDelay, expectedExpiry time.Duration }{
-		{5 * time.Second, 0, expiry},
-		{7 * time.Second, 0, 18 * time.Second},
-		{9 * time.Second, 0, 17 * time.Second},
-		{5 * time.Second, 200 * time.Millisecond, expiry},
-		{4 * time.Second, 600 * time.Millisecond, 19 * time.Second},
-		{0, time.Minute, expiry},
-		{2 * time.Second, time.Minute, 18 * time.Second},
-		{8 * time.Second, time.Minute, 17 * time.Second},
-		{12 * time.Second, time.Second, 16 * time.Second},
-		{12 * time.Second, time.Minute, 15 * time.Second},
-	} {
-		f, lineWait, expectedExpiry := newFixtureWithRules(t, rules.LatestVersion), test.lineWait, test.expectedExpiry
-		f.state.MaxCommitDelay = test.commitDelay
-		reportRoom := func(admissionLimit uint64) (requests voting.Requests) {
-			for author := range 3 {
-				requests = f.executeItem(author, wire.Encode(&wire.Item{Kind: &wire.Item_Report{Report: &wire.Report{AdmissionLimit: &admissionLimit}}}))
-			}
-			return requests
-		}
-		reportRoom(0)
-		require.Len(t, f.submitNarrative("Hail.").Waiting, 1)
-		f.AdvanceTimers(f.now, f.state)
-		f.advanceTime(lineWait)
-		requests := reportRoom(1)
-		require.Len(t, requests.Attempts, 1)
-		require.Equal(t, expiry-expectedExpiry, requests.ExpiryReduction)
-		for expected, duration := range []time.Duration{expectedExpiry - tick, tick} {
-			f.advanceTime(duration)
-			_, watermark := f.BuildReport(true)
-			require.EqualValues(t, expected, watermark, lineWait)
-		}
-	}
-}
-
 func TestInterruptionStopsTheTimers(t *testing.T) {
 	for name, interrupt := range map[string]func(*fixture){
 		"ordering":  func(f *fixture) { f.state.CanOrder = false; f.advanceTime(time.Minute) },

@@ -26,50 +26,15 @@ type roomReporter struct {
 	reportedWaitWatermark uint64
 }
 
-// getWaitTimeout returns the time after which a claim in the waiting line is returned. With the default
-// expiry it is at most 8 s.
+// A claim is returned after maxWaitTimeout in the waiting line. With the client's 2 s for its send window and the
+// default expiry of 20 s, that leaves 3 s of the promised 30 s for ordering.
+const maxWaitTimeout, overloadWaitTimeout = 5 * time.Second, 2 * time.Second
+
 func (p *Participant) getWaitTimeout() time.Duration {
 	if p.state.Room != nil && p.state.Room.IsLineTooLong {
-		return p.config.Expiry / 10
+		return overloadWaitTimeout
 	}
-	return p.getMaxWaitTimeout() - p.estimateOrderingWait()
-}
-
-// commitsPerClaim is the number of commits for which a claim of a burst waits outside its timers: two for the
-// client's send window, and one each for its submission, the reports of room and the reports of its expiry.
-const commitsPerClaim = 5
-
-// estimateOrderingWait returns the time that delayed commits add to a claim, beyond a twentieth of the expiry. It counts
-// as time in the waiting line. It ends at a quarter of the expiry, so it never shortens an expiry by more than the real wait.
-func (p *Participant) estimateOrderingWait() time.Duration {
-	return min(max(0, commitsPerClaim*p.state.MaxCommitDelay-p.config.Expiry/20), p.config.Expiry/4)
-}
-
-func (p *Participant) getMaxWaitTimeout() time.Duration { return p.config.Expiry * 2 / 5 }
-
-// computeExpiryReduction returns the part of lineWait and estimateOrderingWait above a quarter of the expiry, so that by default
-// they and the ballots take at most 25 s together. The remaining 17 s cover the queue that admission allows at a model endpoint,
-// and the slowest call. Up to 2 s less remain only if a sudden commit delay has kept the claim in the line beyond getMaxWaitTimeout.
-func (p *Participant) computeExpiryReduction(lineWait time.Duration) time.Duration {
-	excessWait := min(max(0, lineWait-p.getMaxWaitTimeout()), p.state.MaxCommitDelay, p.config.Expiry/10)
-	return max(0, min(lineWait+p.estimateOrderingWait(), p.getMaxWaitTimeout())-p.config.Expiry/4) + excessWait
-}
-
-// measureLineWait returns the time for which the claim with lineIndex has waited, or 0 if lineIndex is nil. Expiries
-// pass in admission order, so a claim that overtakes the oldest one of the line must take the wait of that one.
-func (p *Participant) measureLineWait(lineIndex *uint64) time.Duration {
-	switch {
-	case lineIndex == nil:
-		return 0
-	case *lineIndex < p.room.waitTimer.watermark:
-		return p.clock.GetLastReading() - p.room.waitTimer.passedMark.startTime
-	}
-	for _, mark := range p.room.waitTimer.marks {
-		if *lineIndex < mark.admissionCount {
-			return p.clock.GetLastReading() - mark.startTime
-		}
-	}
-	return 0
+	return maxWaitTimeout
 }
 
 // advanceWaitTimer uses the host's clock, because an overload can stop the voting clock, and only returns relieve it.

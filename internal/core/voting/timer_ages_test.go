@@ -125,13 +125,13 @@ func TestRestartKeepsTheWaitInTheLine(t *testing.T) {
 		for author := range 3 {
 			f.executeItem(author, wire.Encode(&wire.Item{Kind: &wire.Item_Report{Report: f.advanceTime(tick)}}))
 		}
-		require.Len(t, f.submitNarrative("Hail.").Waiting, 1)
-		f.advanceTime(5*time.Second + tick)
+		require.Empty(t, f.submitNarrative("Hail.").Attempts)
+		f.advanceTime(2500*time.Millisecond + tick)
 		peerAges := f.BuildTimerAges()
 		f.state.Room = &voting.Room{}
 		f.restartAndResume()
 		f.adoptBesideLiar(peerAges)
-		require.Zero(t, f.advanceTime(3*time.Second-tick).WaitWatermark, "a peer's shortened timeout does not raise the age")
+		require.Zero(t, f.advanceTime(2500*time.Millisecond-tick).WaitWatermark, "a peer's shortened timeout does not raise the age")
 		require.EqualValues(t, 1, f.advanceTime(tick).WaitWatermark)
 	}
 }
