@@ -19,6 +19,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 
 ## Voting and calibration
 
+- [finalization](finalization.md): Paying on a conclusive tally. It **replaces** caution, the window margin, slow replicas and the revote below.
 - [decision-rule](decision-rule.md): Thresholds, contests and caution against wrong commits.
 - [ledger-responsiveness](ledger-responsiveness.md): Whom a tally awaited, judged by rounds and votes. **Replaced** by [answer-window](answer-window.md).
 - [answer-window](answer-window.md): Waiting by a quorum's timers.
