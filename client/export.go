@@ -215,7 +215,7 @@ func (c *committee) fetchExportClaims(ctx context.Context, lines []verify.Export
 				if proven.entry.Decision != nil {
 					line.Audit, err = c.fetchExportedBundle(ctx, proven)
 				} else {
-					line.Claim, err = c.fetchOverturnClaim(ctx, proven)
+					line.Claim, err = c.fetchClaim(ctx, proven.certificate.Index)
 				}
 				if line.Dropped = errors.Is(err, ErrDropped); line.Dropped {
 					return nil
@@ -241,18 +241,28 @@ func (c *committee) fetchExportedBundle(ctx context.Context, proven *provenRecor
 	return c.fetchAuditBundle(ctx, result)
 }
 
-// fetchOverturnClaim returns the claim that an overturning resolution carried.
-func (c *committee) fetchOverturnClaim(ctx context.Context, proven *provenRecord) (*claim.Claim, error) {
+// fetchClaim returns the claim of the decision or overturning resolution at recordIndex.
+func (c *committee) fetchClaim(ctx context.Context, recordIndex uint64) (*claim.Claim, error) {
+	proven, err := c.fetchRecord(ctx, recordIndex)
+	if err != nil {
+		return nil, err
+	}
+	var claimDigest claim.Digest
+	if decided := proven.entry.Decision; decided != nil {
+		claimDigest = decided.ClaimDigest
+	} else {
+		claimDigest = proven.entry.Resolution.ClaimDigest
+	}
 	carried, err := hedgedCall[*claim.Claim]{
 		ranking: c.readRanking, finalCode: codes.OutOfRange, finalCount: c.weakQuorumSize,
 		call: func(ctx context.Context, n *node) (*claim.Claim, error) {
-			response, err := n.getService().GetAudit(ctx, &wire.AuditRequest{RecordIndex: proven.certificate.Index})
+			response, err := n.getService().GetAudit(ctx, &wire.AuditRequest{RecordIndex: recordIndex})
 			if err != nil {
 				return nil, err
 			}
 			bundle, err := decodeBundle(response.Bundle)
 			if err != nil || bundle.Claim == nil ||
-				new(bundle.Claim.GetFacts()).ComputeDigest() != proven.entry.Resolution.ClaimDigest {
+				new(bundle.Claim.GetFacts()).ComputeDigest() != claimDigest {
 				return nil, n.reportInvalidReply(errors.New("the reply is not a claim with the certified claim_digest"))
 			}
 			return bundle.Claim, nil

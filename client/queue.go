@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
@@ -90,7 +91,10 @@ func (v QueueView) readItems(ctx context.Context, cursor string, limit int, caus
 		page    QueuePage
 		records []*provenRecord
 	)
-	for _, part := range parts {
+	for index, part := range parts {
+		if v.endPositions != nil {
+			part.records = slices.DeleteFunc(part.records, func(proven *provenRecord) bool { return proven.certificate.Index >= v.endPositions[index].size })
+		}
 		records, page.Total = append(records, part.records...), page.Total+part.total
 	}
 	// Times never decrease along a log, so the stable sort keeps each committee's records in log order.
@@ -124,15 +128,26 @@ func (c *Client) ReadQueueBacklogs(ctx context.Context) ([]QueueBacklog, error) 
 	backlogs := make([]QueueBacklog, len(causes))
 	reads, ctx := errgroup.WithContext(ctx)
 	for index, cause := range causes {
-		reads.Go(func() error {
-			page, err := c.ReadQueue(ctx, "", 1, cause)
-			if backlogs[index] = (QueueBacklog{Cause: cause, Count: page.Total}); len(page.Items) > 0 {
-				backlogs[index].OldestTime, err = c.findItemTime(ctx, &page.Items[0])
-			}
+		reads.Go(func() (err error) {
+			backlogs[index], err = c.readBacklog(ctx, cause)
 			return err
 		})
 	}
 	return backlogs, reads.Wait()
+}
+
+// ReadWaitingBacklog describes the commits that await ballots, which are not in the queue.
+func (c *Client) ReadWaitingBacklog(ctx context.Context) (QueueBacklog, error) {
+	return c.readBacklog(ctx, string(claim.AwaitingBallots))
+}
+
+func (c *Client) readBacklog(ctx context.Context, cause string) (QueueBacklog, error) {
+	page, err := c.SelectWholeQueue().readItems(ctx, "", 1, []string{cause})
+	backlog := QueueBacklog{Cause: cause, Count: page.Total}
+	if len(page.Items) > 0 {
+		backlog.OldestTime, err = c.findItemTime(ctx, &page.Items[0])
+	}
+	return backlog, err
 }
 
 // findItemTime returns the earliest certified time at which item was in the queue.

@@ -67,16 +67,3 @@ func (b *submitter) attachClaim(s *submission, recordIndex uint64) {
 		b.scheduleLocked(s.history)
 	}
 }
-
-// fetchClaim returns the claim of the decision at recordIndex.
-func (c *committee) fetchClaim(ctx context.Context, recordIndex uint64) (*claim.Claim, error) {
-	proven, err := c.fetchRecord(ctx, recordIndex)
-	if err != nil {
-		return nil, err
-	}
-	bundle, err := c.fetchAuditBundle(ctx, proven.buildResult())
-	if err != nil {
-		return nil, err
-	}
-	return bundle.Claim, nil
-}

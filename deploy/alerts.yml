@@ -27,6 +27,40 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "Replica {{ $labels.replica }} diverges far more than its family."}
+      - alert: QuoratePaymentsAwaitReplica
+        expr: max by (committee, replica) (quorate_replica_awaited_claims > 0 unless quorate_replica_voting == 1)
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} payments wait for replica {{ $labels.replica }}, which does not vote."
+          action: "Repair it, or run: quorate admin add-waiver DIR/admin --committee {{ $labels.committee }} --replica {{ $labels.replica }}"
+      - alert: QuoratePaymentOverdue
+        expr: max(quorate_waiting_oldest_age_seconds) > 3600
+        labels: {severity: page}
+        annotations: {summary: "A payment has awaited ballots for an hour. quorate waiting names the replicas."}
+      - alert: QuorateMarkedReplicaHoldsClaims
+        expr: >-
+          max by (committee, replica) (quorate_replica_held_claims > 0 and quorate_replica_marked == 1
+          unless ignoring (kind) quorate_replica_waiver{kind="dissent_waiver"} == 1)
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "Marked replica {{ $labels.replica }} holds {{ $value }} claims in the queue."
+          action: "Review a sample. If the replica is wrong, run: quorate admin add-waiver DIR/admin --committee {{ $labels.committee }} --replica {{ $labels.replica }} --dissent"
+      - alert: QuorateWaivedReplicaVotes
+        expr: max by (committee, replica) (quorate_replica_waiver{kind="waiver"} == 1 and ignoring (kind) quorate_replica_voting == 1)
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Replica {{ $labels.replica }} votes, but payments do not wait for its ballots."
+          action: "Run: quorate admin remove-waiver DIR/admin --committee {{ $labels.committee }} --replica {{ $labels.replica }}"
+      - alert: QuorateDissentStillWaived
+        expr: max by (committee, replica) (quorate_replica_waiver{kind="dissent_waiver"} == 1)
+        for: 1d
+        labels: {severity: ticket}
+        annotations:
+          summary: "The contests of replica {{ $labels.replica }} have been ignored for a day."
+          action: "Repair or replace it, and run: quorate admin remove-waiver DIR/admin --committee {{ $labels.committee }} --replica {{ $labels.replica }}"
       - alert: QuorateFamilyDrifted
         expr: quorate_family_baseline > 0.15
         for: 10m
@@ -34,7 +68,7 @@ groups:
         annotations: {summary: "Family {{ $labels.family }} diverges on more than 15% of claims."}
       - alert: QuoratePayableShareLow
         expr: >-
-          sum(rate(quorate_gateway_decisions_total{outcome="semantic_commit"}[15m]))
+          sum(rate(quorate_gateway_decisions_total{outcome=~"semantic_commit|awaiting_ballots"}[15m]))
           / sum(rate(quorate_gateway_decisions_total[15m])) < 0.9
         for: 15m
         labels: {severity: ticket}

@@ -19,36 +19,46 @@ type alertCase struct {
 	alert, series, faulty, healthy string
 	// interval separates the samples. The alert must fire at firingTime, and not yet at silentTime.
 	interval, silentTime, firingTime string
-	// totalSeries grows by 100 in each interval, and completes the denominator of a ratio.
-	totalSeries string
+	// otherSeries holds the values of the further series that the alert reads.
+	otherSeries map[string]string
 }
 
 var alertCases = []alertCase{
-	{"NoQuorum", `quorate_committee_up`, "0x9", "0 1x9", "15s", "15s", "30s", ""},
-	{"GatewayDown", `up{job="quorate-gateway"}`, "0x9", "0 1x9", "30s", "30s", "1m", ""},
-	{"FaultBudgetSpent", `quorate_fault_budget_remaining`, "0x9", "1x9", "1m", "1m", "2m", ""},
-	{"ReplicaExcluded", `quorate_replica_standing{standing="excluded"}`, "0 1", "0 0", "1m", "0m", "1m", ""},
-	{"ReplicaAbstaining", `quorate_replica_standing{standing="abstaining"}`, "1x11", "0x11", "1m", "9m", "10m", ""},
-	{"FamilyDrifted", `quorate_family_baseline`, "0.16x11", "0.15x11", "1m", "9m", "10m", ""},
-	{"PayableShareLow", `quorate_gateway_decisions_total{outcome="held"}`, "0+12x20", "0+11x20", "1m", "15m", "16m", `quorate_gateway_decisions_total{outcome="semantic_commit"}`},
-	{"ModelFailing", `quorate_votes_total{result="error"}`, "0+26x9", "0+24x9", "1m", "5m", "6m", `quorate_votes_total{result="answer"}`},
-	{"ModelUnavailable", `quorate_model_available`, "0x9", "0x3 1x9", "1m", "4m", "5m", ""},
-	{"ModelBacklog", `quorate_model_late_ballots`, "101x31", "100x31", "1m", "29m", "30m", ""},
-	{"NodeHalted", `quorate_halted`, "1x9", "1 0x9", "30s", "30s", "1m", ""},
-	{"NodeNotReady", `quorate_ready`, "0x9", "0x3 1x9", "1m", "4m", "5m", ""},
-	{"NodeNotReady", `up{job="quorate-node"}`, "0x9", "0x3 1x9", "1m", "4m", "5m", ""},
-	{"RationalesLost", `quorate_lost_segments`, "0 1", "0 0", "1m", "0m", "1m", ""},
-	{"RationalesLost", `quorate_lost_segments`, "5x99 6", "5x100", "1m", "99m", "100m", ""},
-	{"RationalesAtRisk", `quorate_at_risk_segments`, "1x9", "1 0x9", "1m", "1m", "2m", ""},
-	{"DiskFilling", `quorate_disk_available_ratio`, "0.14x9", "0.15x9", "1m", "4m", "5m", ""},
-	{"ClockOffset", `quorate_clock_offset_seconds`, "-31x9", "30x9", "15s", "15s", "30s", ""},
-	{"IncarnationConflict", `quorate_incarnation_conflicts_total`, "3 4", "3 0", "1m", "0m", "1m", ""},
-	{"Overloaded", `quorate_vote_delay_seconds`, "2x9", "1x9", "1m", "1m", "2m", ""},
-	{"Overloaded", `quorate_headroom`, "0x9", "0 1x9", "30s", "1m", "2m", ""},
-	{"RequestsFailing", `quorate_gateway_requests_total{route="/v1/claims",code="503"}`, "0+6x9", "0+5x9", "1m", "2m", "3m", `quorate_gateway_requests_total{route="/v1/claims",code="499"}`},
-	{"CertificateExpiring", `quorate_gateway_tls_certificate_expiry_timestamp_seconds`, "604830x9", "700000x9", "1m", "0m", "1m", ""},
-	{"QueueItemOverdue", `quorate_queue_oldest_age_seconds`, "259200+60x9", "259200 0", "1m", "0m", "1m", ""},
-	{"QueueGrowing", `quorate_queue_depth`, "0+5x50", "0+4x50", "1h", "40h", "49h", ""},
+	{"NoQuorum", `quorate_committee_up`, "0x9", "0 1x9", "15s", "15s", "30s", nil},
+	{"GatewayDown", `up{job="quorate-gateway"}`, "0x9", "0 1x9", "30s", "30s", "1m", nil},
+	{"FaultBudgetSpent", `quorate_fault_budget_remaining`, "0x9", "1x9", "1m", "1m", "2m", nil},
+	{"ReplicaExcluded", `quorate_replica_standing{standing="excluded"}`, "0 1", "0 0", "1m", "0m", "1m", nil},
+	{"ReplicaAbstaining", `quorate_replica_standing{standing="abstaining"}`, "1x11", "0x11", "1m", "9m", "10m", nil},
+	{"PaymentsAwaitReplica", `quorate_replica_awaited_claims`, "7x9", "0x9", "1m", "4m", "5m", map[string]string{`quorate_replica_voting`: "0x9"}},
+	{"PaymentsAwaitReplica", `quorate_replica_voting`, "0x9", "0x3 1x9", "1m", "4m", "5m", map[string]string{`quorate_replica_awaited_claims`: "7x9"}},
+	{"PaymentOverdue", `quorate_waiting_oldest_age_seconds`, "3600+60x9", "3600 0", "1m", "0m", "1m", nil},
+	{"MarkedReplicaHoldsClaims", `quorate_replica_held_claims`, "7x9", "0x9", "1m", "4m", "5m", map[string]string{`quorate_replica_marked`: "1x9"}},
+	{"MarkedReplicaHoldsClaims", `quorate_replica_marked`, "1x9", "0x9", "1m", "4m", "5m", map[string]string{`quorate_replica_held_claims`: "7x9"}},
+	{"MarkedReplicaHoldsClaims", `quorate_replica_waiver{kind="dissent_waiver"}`, "0x9", "1x9", "1m", "4m", "5m", map[string]string{`quorate_replica_held_claims`: "7x9", `quorate_replica_marked`: "1x9"}},
+	{"WaivedReplicaVotes", `quorate_replica_voting`, "1x31", "0x31", "1m", "29m", "30m", map[string]string{`quorate_replica_waiver{kind="waiver"}`: "1x31"}},
+	{"WaivedReplicaVotes", `quorate_replica_waiver{kind="waiver"}`, "1x31", "0x31", "1m", "29m", "30m", map[string]string{`quorate_replica_voting`: "1x31"}},
+	{"DissentStillWaived", `quorate_replica_waiver{kind="dissent_waiver"}`, "1x25", "1x22 0x3", "1h", "23h", "24h", nil},
+	{"PayableShareLow", `quorate_gateway_decisions_total{outcome="abort"}`, "0+12x20", "0+11x20", "1m", "15m", "16m", map[string]string{`quorate_gateway_decisions_total{outcome="awaiting_ballots"}`: "0+100x20"}},
+	{"FamilyDrifted", `quorate_family_baseline`, "0.16x11", "0.15x11", "1m", "9m", "10m", nil},
+	{"PayableShareLow", `quorate_gateway_decisions_total{outcome="held"}`, "0+12x20", "0+11x20", "1m", "15m", "16m", map[string]string{`quorate_gateway_decisions_total{outcome="semantic_commit"}`: "0+100x20"}},
+	{"ModelFailing", `quorate_votes_total{result="error"}`, "0+26x9", "0+24x9", "1m", "5m", "6m", map[string]string{`quorate_votes_total{result="answer"}`: "0+100x20"}},
+	{"ModelUnavailable", `quorate_model_available`, "0x9", "0x3 1x9", "1m", "4m", "5m", nil},
+	{"ModelBacklog", `quorate_model_late_ballots`, "101x31", "100x31", "1m", "29m", "30m", nil},
+	{"NodeHalted", `quorate_halted`, "1x9", "1 0x9", "30s", "30s", "1m", nil},
+	{"NodeNotReady", `quorate_ready`, "0x9", "0x3 1x9", "1m", "4m", "5m", nil},
+	{"NodeNotReady", `up{job="quorate-node"}`, "0x9", "0x3 1x9", "1m", "4m", "5m", nil},
+	{"RationalesLost", `quorate_lost_segments`, "0 1", "0 0", "1m", "0m", "1m", nil},
+	{"RationalesLost", `quorate_lost_segments`, "5x99 6", "5x100", "1m", "99m", "100m", nil},
+	{"RationalesAtRisk", `quorate_at_risk_segments`, "1x9", "1 0x9", "1m", "1m", "2m", nil},
+	{"DiskFilling", `quorate_disk_available_ratio`, "0.14x9", "0.15x9", "1m", "4m", "5m", nil},
+	{"ClockOffset", `quorate_clock_offset_seconds`, "-31x9", "30x9", "15s", "15s", "30s", nil},
+	{"IncarnationConflict", `quorate_incarnation_conflicts_total`, "3 4", "3 0", "1m", "0m", "1m", nil},
+	{"Overloaded", `quorate_vote_delay_seconds`, "2x9", "1x9", "1m", "1m", "2m", nil},
+	{"Overloaded", `quorate_headroom`, "0x9", "0 1x9", "30s", "1m", "2m", nil},
+	{"RequestsFailing", `quorate_gateway_requests_total{route="/v1/claims",code="503"}`, "0+6x9", "0+5x9", "1m", "2m", "3m", map[string]string{`quorate_gateway_requests_total{route="/v1/claims",code="499"}`: "0+100x20"}},
+	{"CertificateExpiring", `quorate_gateway_tls_certificate_expiry_timestamp_seconds`, "604830x9", "700000x9", "1m", "0m", "1m", nil},
+	{"QueueItemOverdue", `quorate_queue_oldest_age_seconds`, "259200+60x9", "259200 0", "1m", "0m", "1m", nil},
+	{"QueueGrowing", `quorate_queue_depth`, "0+5x50", "0+4x50", "1h", "40h", "49h", nil},
 }
 
 // buildUnitTest expects the alert to fire at firingTime if isFaulty is set, and no alert to fire otherwise.
@@ -58,8 +68,8 @@ func (c alertCase) buildUnitTest(isFaulty bool) map[string]any {
 		values, expected = c.faulty, []any{map[string]any{"labels": fmt.Sprintf(`{alertname="Quorate%s"}`, c.alert), "value": 1}}
 	}
 	input := []any{map[string]string{"series": c.series, "values": values}}
-	if c.totalSeries != "" {
-		input = append(input, map[string]string{"series": c.totalSeries, "values": "0+100x20"})
+	for series, values := range c.otherSeries {
+		input = append(input, map[string]string{"series": series, "values": values})
 	}
 	const firing = `count by (alertname) (ALERTS{alertstate="firing"})`
 	return map[string]any{"interval": c.interval, "input_series": input, "promql_expr_test": []any{
@@ -86,4 +96,10 @@ func TestEachAlertFiresOnlyOnItsCondition(t *testing.T) {
 	rules, err := os.ReadFile(rulesPath)
 	require.NoError(t, err)
 	require.Len(t, regexp.MustCompile(`alert: Quorate`).FindAll(rules, -1), len(testedAlerts))
+}
+
+func TestAlertOnWaitingPaymentsNamesTheReplicaAndTheCommand(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	output, err := exec.CommandContext(t.Context(), "promtool", "test", "rules", "testdata/annotations.yml").CombinedOutput()
+	require.NoError(t, err, "%s", output)
 }

@@ -49,6 +49,7 @@ func newRootCommand() *cobra.Command {
 		newAuditCommand(),
 		newQueueCommand(),
 		newWaitingCommand(),
+		newRetryCommand(),
 		newResolveCommand(),
 		newPaymentsCommand(),
 		newExportCommand(),

@@ -73,9 +73,17 @@ func (h *handler) confirmToken(r *request, current route, minTimeout time.Durati
 
 // newSigningCheck returns the function that the client calls before it signs or sends the submissions of r.
 func (h *handler) newSigningCheck(r *request) func(context.Context) (time.Time, error) {
-	authorization := r.Header.Get("Authorization")
+	checkToken := h.newTokenCheck(r)
 	return func(ctx context.Context) (time.Time, error) {
 		r.ticket.leaveQueue() // The submissions have their positions in the client.
+		return checkToken(ctx)
+	}
+}
+
+// newTokenCheck returns a function that reports until when the token of r may sign.
+func (h *handler) newTokenCheck(r *request) func(context.Context) (time.Time, error) {
+	authorization := r.Header.Get("Authorization")
+	return func(ctx context.Context) (time.Time, error) {
 		if err := h.revocations.waitForRead(ctx, RevocationDelay); err != nil {
 			return time.Time{}, err
 		}

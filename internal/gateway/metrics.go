@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
 )
 
@@ -32,6 +33,7 @@ type metrics struct {
 	decisionDuration   prometheus.Histogram
 	admissionDuration  prometheus.Histogram
 	waitingSubmissions prometheus.Gauge
+	payments           *paymentTimer
 	observedAttempts   *lru.Cache[attemptKey, struct{}]
 }
 
@@ -46,6 +48,7 @@ func newMetrics(clusterClient *client.Client) *metrics {
 	factory := promauto.With(registry)
 	m := &metrics{
 		registry: registry,
+		payments: newPaymentTimer(factory, time.Now(), trackedCommitCount),
 		requests: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "quorate_gateway_requests_total", Help: "HTTP requests by route and status code. 499 counts those that failed after their caller had disconnected.",
 		}, []string{"route", "code"}),
@@ -53,7 +56,7 @@ func newMetrics(clusterClient *client.Client) *metrics {
 			Name: "quorate_gateway_request_duration_seconds", Help: "Duration of HTTP requests by route.", Buckets: durationBuckets,
 		}, []string{"route"}),
 		decisions: factory.NewCounterVec(prometheus.CounterOpts{
-			Name: "quorate_gateway_decisions_total", Help: "Decided attempts that this gateway has submitted, by outcome. A held commit counts as held.",
+			Name: "quorate_gateway_decisions_total", Help: "Decided attempts that this gateway has submitted, by outcome. A commit with a hold counts as awaiting_ballots or held.",
 		}, []string{"outcome"}),
 		decisionDuration: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "quorate_gateway_decision_duration_seconds", Help: "Time from a submission to its verified result.", Buckets: durationBuckets,
@@ -74,6 +77,7 @@ func newMetrics(clusterClient *client.Client) *metrics {
 // its first increment. The OpenAPI document lists the status codes of each route.
 func (m *metrics) initializeSeries() {
 	m.decisions.WithLabelValues(heldOutcome)
+	m.decisions.WithLabelValues(string(claim.AwaitingBallots))
 	for _, outcome := range allOutcomes {
 		m.decisions.WithLabelValues(string(outcome))
 	}

@@ -80,6 +80,7 @@ func (h *handler) listRoutes() []route {
 		{method: http.MethodGet, path: "/v1/payments", scope: deployment.ScopeRead, parameters: []string{"after", "limit", "wait"}, serve: h.readPayments},
 		{method: http.MethodGet, path: "/v1/queue", scope: deployment.ScopeRead, parameters: []string{"partial", "after", "limit", "cause", "progress"}, serve: h.readQueue},
 		{method: http.MethodPost, path: "/v1/queue/next", scope: deployment.ScopeResolve, parameters: []string{"partial", "after", "cause"}, serve: h.leaseNextItem},
+		{method: http.MethodPost, path: "/v1/queue/retry", scope: deployment.ScopeSubmit, parameters: []string{"after", "limit"}, serve: h.retryAborts},
 		{method: http.MethodGet, path: "/v1/waiting", scope: deployment.ScopeRead, parameters: []string{"partial", "after", "limit"}, serve: h.readWaiting},
 		{method: http.MethodGet, path: "/v1/export", scope: deployment.ScopeRead, parameters: []string{"after", "since", "until", "claims", "extends"}, serve: h.readExport},
 		{method: http.MethodGet, path: "/v1/status", scope: deployment.ScopeRead, parameters: []string{"committee"}, serve: h.readStatus},

@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/record"
 )
@@ -23,7 +24,7 @@ var (
 	logSizeGauge           = describeCommitteeGauge("quorate_committee_log_size", "Records in the log.")
 	undecidedGauge         = describeCommitteeGauge("quorate_committee_undecided_claims", "Admitted attempts without a decision.")
 	simulatedGauge         = describeCommitteeGauge("quorate_committee_simulated", "1 if the decisions come from simulated models.")
-	cautiousGauge          = describeCommitteeGauge("quorate_committee_cautious", "1 while a rival answer of two families prevents a commit, as is usual with real models.")
+	cautiousGauge          = describeCommitteeGauge("quorate_committee_cautious", "1 while a rival answer of two families prevents a commit, as it always does from rules version 5.")
 	faultLimitGauge        = describeCommitteeGauge("quorate_fault_budget_limit", "Faulty replicas that the committee tolerates.")
 	faultsGauge            = describeCommitteeGauge("quorate_fault_budget_used", "Faulty replicas by cause.", "cause")
 	faultsRemainingGauge   = describeCommitteeGauge("quorate_fault_budget_remaining", "Further faulty replicas that the committee tolerates.")
@@ -33,6 +34,15 @@ var (
 	standingReasonGauge    = describeCommitteeGauge("quorate_replica_standing_reason_info", "1 for the cause of a standing other than active.", "replica", "family", "reason")
 	divergenceGauge        = describeCommitteeGauge("quorate_replica_divergence", "Recent fraction of divergent votes.", "replica", "family")
 	replicaResponsiveGauge = describeCommitteeGauge("quorate_replica_responsive", "0 if the replica is excluded, or its recent blocks or votes are missing.", "replica", "family")
+	replicaVotingGauge     = describeCommitteeGauge("quorate_replica_voting", "0 if the replica is unresponsive, stalled or behind, or its model is unavailable.", "replica", "family")
+	waitingClaimsGauge     = describeCommitteeGauge("quorate_waiting_claims", "Commits that await ballots.")
+	waitingCentsGauge      = describeCommitteeGauge("quorate_waiting_cents", "Sum of the payouts or suggested payouts of the commits that await ballots.")
+	awaitedClaimsGauge     = describeCommitteeGauge("quorate_replica_awaited_claims", "Waiting commits that lack the replica's ballot, unless that is waived.", "replica", "family")
+	awaitedCentsGauge      = describeCommitteeGauge("quorate_replica_awaited_cents", "Sum of the amounts of the commits that await the replica.", "replica", "family")
+	heldClaimsGauge        = describeCommitteeGauge("quorate_replica_held_claims", "Open commits that the replica contests.", "replica", "family")
+	heldCentsGauge         = describeCommitteeGauge("quorate_replica_held_cents", "Sum of the amounts of the open commits that the replica contests.", "replica", "family")
+	markedGauge            = describeCommitteeGauge("quorate_replica_marked", "1 if the replica's contests are discounted, alone or in a pair.", "replica", "family")
+	waiverGauge            = describeCommitteeGauge("quorate_replica_waiver", "1 for the kind of the admin's waiver of the replica, and otherwise 0.", "replica", "family", "kind")
 )
 
 // statusCollector exports the merged status of each committee when it is scraped.
@@ -79,6 +89,8 @@ func exportStatus(status *record.Status, setGauge func(description *prometheus.D
 	setGauge(undecidedGauge, float64(status.UndecidedCount))
 	setGauge(simulatedGauge, convertBool(status.Simulated))
 	setGauge(cautiousGauge, convertBool(status.Cautious))
+	setGauge(waitingClaimsGauge, float64(status.Waiting.Count))
+	setGauge(waitingCentsGauge, float64(status.Waiting.Cents))
 	budget := status.FaultBudget
 	setGauge(faultLimitGauge, float64(budget.Limit))
 	setGauge(faultsGauge, float64(budget.Excluded), "excluded")
@@ -104,6 +116,26 @@ func exportStatus(status *record.Status, setGauge func(description *prometheus.D
 		}
 		setGauge(divergenceGauge, replica.Divergence, index, replica.Family)
 		setGauge(replicaResponsiveGauge, convertBool(replica.Responsive && !replica.Slow), index, replica.Family)
+		exportOpenCommits(&replica, func(description *prometheus.Desc, value float64, labels ...string) {
+			setGauge(description, value, slices.Concat([]string{index, replica.Family}, labels)...)
+		})
+	}
+}
+
+// exportOpenCommits exports the effect of replica on payments.
+func exportOpenCommits(replica *record.ReplicaStatus, setGauge func(description *prometheus.Desc, value float64, labels ...string)) {
+	var awaited record.CommitTotal
+	if replica.IsAwaited() {
+		awaited = replica.Awaited
+	}
+	setGauge(awaitedClaimsGauge, float64(awaited.Count))
+	setGauge(awaitedCentsGauge, float64(awaited.Cents))
+	setGauge(heldClaimsGauge, float64(replica.Held.Count))
+	setGauge(heldCentsGauge, float64(replica.Held.Cents))
+	setGauge(replicaVotingGauge, convertBool(replica.IsVoting()))
+	setGauge(markedGauge, convertBool(replica.IsMarked()))
+	for _, kind := range []claim.WaiverCause{claim.WaivedByAdmin, claim.WaivedWithDissent} {
+		setGauge(waiverGauge, convertBool(replica.Waiver == kind), string(kind))
 	}
 }
 

@@ -87,3 +87,13 @@ func (c *Client) ReadQueue(ctx context.Context, cursor string, limit int, causes
 func (c *Client) ReadWaiting(ctx context.Context, cursor string, limit int) (client.WaitingPage, error) {
 	return readPage[client.WaitingPage](ctx, c, "/v1/waiting", newPageParameters(cursor, limit, 0), 0)
 }
+
+// RetryAborts submits the next attempts of at most limit of the queued aborts after cursor, as client.Client.RetryAborts does.
+func (c *Client) RetryAborts(ctx context.Context, cursor string, limit int) (client.RetryPage, error) {
+	target := "/v1/queue/retry?" + newPageParameters(cursor, min(limit, client.MaxRetryCount), 0).Encode()
+	page, err := sendRequest[client.RetryPage](ctx, c, target, []byte{}, MaxEffectiveWait)
+	if err != nil {
+		return client.RetryPage{}, err
+	}
+	return *page, nil
+}
