@@ -67,7 +67,7 @@ func (v *verifier) verifyAudit(bundle *auditBundle, decision *entry, keysByEpoch
 			return nil, fmt.Errorf("subject or answer of replica %d differs from its signed vote", listed.Replica)
 		}
 		listed.Answer = signed.answer
-		if index < len(bundle.Votes) && signed.ordinal < 2 {
+		if index < len(bundle.Votes) && (signed.ordinal < 2 || signed.ordinal == 3 && listed.Late) {
 			firstBallots[listed.Replica] = listed
 		} else if first := firstBallots[listed.Replica]; first == nil || signed.ordinal != 2 ||
 			hex.EncodeToString(signed.firstBallotDigest) != formatDigest(hashParts(first.Proof.Item)) ||

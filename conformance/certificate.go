@@ -19,6 +19,7 @@ type clusterFile struct {
 	Committees []struct {
 		Replicas []struct {
 			VerifierKey string `json:"verifier_key"`
+			Family      string `json:"family"`
 		} `json:"replicas"`
 	} `json:"committees"`
 	Policy json.RawMessage `json:"policy"`

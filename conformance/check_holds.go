@@ -1,17 +1,20 @@
 package main
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
-const earlierDissent = "earlier_dissent"
+const (
+	awaitingBallots   = "awaiting_ballots"
+	discountedDissent = "discounted_dissent"
+	earlierDissent    = "earlier_dissent"
+)
 
-// checkHolds checks that each commit has the hold that its history requires, and that late dissent
+// checkHolds checks that each commit and finalization has the hold that its history requires, and that late dissent
 // contests a commit which no resolution has followed.
 func (c *checker) checkHolds() {
 	for _, history := range c.histories {
-		// dissentLength is the number of records since the history last had no open dissent.
-		dissentLength := 0
-		// hasOldDissent follows an abort whose record may omit answers, which counts from version 4.
-		hasOldDissent := false
 		for position, e := range history {
 			switch prefix := history[:position]; {
 			case e.Kind == recordLateDissent:
@@ -19,26 +22,67 @@ func (c *checker) checkHolds() {
 				index := e.ContestedSequence - 1
 				c.assertTrue(promiseHolds, index >= 0 && index < position && prefix[index].isCommit() && prefix[index].ClaimID == e.ContestedClaimID &&
 					!slices.ContainsFunc(prefix[index:], isResolution), "late dissent at index %d contests no commit, or follows a resolution", e.index)
-			case !e.isCommit() || e.RulesVersion < 3:
+			case !e.isCommit() && e.Kind != recordFinalization || e.RulesVersion < 3:
 				c.assertTrue(promiseHolds, e.Hold == "", "index %d cannot be held", e.index)
+			case e.RulesVersion >= 5 && slices.Contains([]string{awaitingBallots, "missing_ballots", recordLateDissent, discountedDissent}, e.Hold):
+				// These holds follow from the ballots, and precede those of the history.
 			default:
-				expected := findAmountHold(prefix, e)
-				if hasOldDissent && e.RulesVersion >= 4 || dissentLength > 0 && (e.Hold == earlierDissent || !mayCloseDissent(prefix[position-dissentLength:], e)) {
-					expected = earlierDissent
+				effective := applyFinalizations(history[:position+1])
+				if index := slices.IndexFunc(effective, func(commit *entry) bool { return commit.Sequence == cmp.Or(e.DecisionSequence, e.Sequence) }); index >= 0 {
+					expected := findHistoryHold(effective[:index], effective[index])
+					c.assertTrue(promiseHolds, e.Hold == expected, "index %d has the hold %q, expected %q", e.index, e.Hold, expected)
 				}
-				c.assertTrue(promiseHolds, e.Hold == expected, "index %d has the hold %q, expected %q", e.index, e.Hold, expected)
 			}
 			if e.Hold != "" {
-				c.counts["hold "+e.Hold]++
-			}
-			hasOldDissent = hasOldDissent && e.needsPerson() || mayOmitAnswers(e)
-			if !e.needsPerson() {
-				dissentLength = 0
-			} else if dissentLength > 0 || e.Outcome != abort || e.isDisagreement() || e.RulesVersion >= 3 && e.Explanation.Approvals+e.Explanation.Denials > 1 {
-				dissentLength++
+				c.counts["hold of a "+e.Kind+" "+e.Hold]++
 			}
 		}
 	}
+}
+
+// applyFinalizations returns history without its finalizations, and with their answers and holds in the commits.
+func applyFinalizations(history []*entry) []*entry {
+	effective := slices.Clone(history)
+	for position, e := range history {
+		if index := e.DecisionSequence - 1; e.Kind == recordFinalization && index >= 0 && index < position {
+			effective[index] = &entry{record: history[index].applyFinalization(&e.record), index: history[index].index}
+		}
+	}
+	return slices.DeleteFunc(effective, func(e *entry) bool { return e.Kind == recordFinalization })
+}
+
+func (r *record) applyFinalization(finalization *record) record {
+	effective := *r
+	effective.PayoutCents, effective.ReasonCodes, effective.Hold = finalization.PayoutCents, finalization.ReasonCodes, finalization.Hold
+	if effective.PayoutCents != nil {
+		effective.Outcome = semanticCommit
+	}
+	return effective
+}
+
+// findOpenDissent returns the records since history, which has no finalization, last had no open dissent.
+// hasOldDissent follows an abort whose record may omit answers, which counts from version 4.
+func findOpenDissent(history []*entry) (dissent []*entry, hasOldDissent bool) {
+	for _, e := range history {
+		if e.Hold == awaitingBallots {
+			continue
+		}
+		hasOldDissent = hasOldDissent && e.needsPerson() || mayOmitAnswers(e)
+		if !e.needsPerson() {
+			dissent = nil
+		} else if dissent != nil || e.Outcome != abort || e.isDisagreement() || e.RulesVersion >= 3 && e.Explanation.Approvals+e.Explanation.Denials > 1 {
+			dissent = append(dissent, e)
+		}
+	}
+	return dissent, hasOldDissent
+}
+
+func findHistoryHold(prefix []*entry, commit *entry) string {
+	dissent, hasOldDissent := findOpenDissent(prefix)
+	if hasOldDissent && commit.RulesVersion >= 4 || dissent != nil && (commit.Hold == earlierDissent || !mayCloseDissent(dissent, commit)) {
+		return earlierDissent
+	}
+	return findAmountHold(prefix, commit)
 }
 
 func (r *record) isCommit() bool { return r.Outcome == semanticCommit || r.Outcome == verdictCommit }
@@ -54,9 +98,10 @@ func mayOmitAnswers(e *entry) bool {
 func isResolution(e *entry) bool { return e.Kind == recordResolution }
 
 // mayCloseDissent reports whether all records of the dissent are attempts of commit's claim ID that lacked an answer.
+// From version 5 a waiver can also close the dissent of a complete tally, which checkAbortedAnswers judges.
 func mayCloseDissent(dissent []*entry, commit *entry) bool {
 	return !slices.ContainsFunc(dissent, func(e *entry) bool {
-		return e.Outcome != abort || e.ClaimID != commit.ClaimID || e.RulesVersion < 3 || e.Explanation.Abstentions+e.Explanation.Missing == 0
+		return e.Outcome != abort || e.ClaimID != commit.ClaimID || e.RulesVersion < 3 || commit.RulesVersion < 5 && e.Explanation.Abstentions+e.Explanation.Missing == 0
 	})
 }
 

@@ -101,7 +101,7 @@ func (c *checker) checkDecisions() {
 			policyChanges = append(policyChanges, e)
 		}
 		key, originalID := attemptKey{e.ClaimID, e.Attempt}, getOriginalID(e.ClaimID)
-		if e.Kind == recordResolution || e.Kind == recordLateDissent {
+		if e.Kind == recordResolution || e.Kind == recordLateDissent || e.Kind == recordFinalization {
 			c.histories[originalID] = append(c.histories[originalID], e)
 			committedIDs[e.ClaimID] = committedIDs[e.ClaimID] || e.Kind == recordResolution
 		}

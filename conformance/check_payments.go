@@ -114,8 +114,40 @@ func (c *checker) countObserved(history []*entry, deadline time.Duration) int {
 	return length
 }
 
-func (r *record) needsPerson() bool {
-	return r.Kind == recordLateDissent || r.Hold != "" || r.Outcome == abort || r.Outcome == verdictCommit && r.Verdict == "approve"
+// getQueueCause returns why a history that ends with r needs a person, or "".
+func (r *record) getQueueCause() string {
+	switch {
+	case r.Kind == recordFinalization || r.Hold == awaitingBallots:
+		return r.QueueCause
+	case r.Kind == recordLateDissent || r.Hold != "" || r.Outcome == abort || r.Outcome == verdictCommit && r.Verdict == "approve":
+		return cmp.Or(r.Hold, r.AbortReason, r.Outcome, r.Kind)
+	}
+	return ""
+}
+
+func (r *record) needsPerson() bool { return r.getQueueCause() != "" }
+
+// checkQueueCauses checks the queue_cause of each finalization and waiting commit. It is the cause of the newest
+// decision, or if that waits, of a record of the open dissent.
+func (c *checker) checkQueueCauses() {
+	for _, history := range c.histories {
+		for position, e := range history {
+			if e.Kind != recordFinalization && e.Hold != awaitingBallots {
+				continue
+			}
+			effective := applyFinalizations(history[:position+1])
+			sources := effective[max(0, len(effective)-1):]
+			if len(sources) == 1 && sources[0].Hold == awaitingBallots {
+				var hasOldDissent bool
+				if sources, hasOldDissent = findOpenDissent(effective); hasOldDissent {
+					sources = effective
+				}
+			}
+			c.assertTrue(promiseQueue, len(sources) == 0 && e.QueueCause == "" ||
+				slices.ContainsFunc(sources, func(source *entry) bool { return source.getQueueCause() == e.QueueCause }),
+				"index %d has the queue_cause %q, which does not follow from its history", e.index, e.QueueCause)
+		}
+	}
 }
 
 // checkQueue checks that each page is ordered and holds no record whose successor the same gateway
@@ -135,11 +167,12 @@ func (c *checker) checkQueue() {
 		}
 		for index, item := range o.summary.Items {
 			e := o.entries[index]
+			newest := findNewestClaim(append(slices.Clip(c.getPrefix(e.ClaimID, e.Sequence-1)), e))
 			isStale := slices.ContainsFunc(c.histories[getOriginalID(e.ClaimID)], func(later *entry) bool {
 				return later.index > e.index && cmp.Or(returnTimes[observation{o.Gateway, later.index}], never) < o.Start
 			})
-			c.assertTrue(promiseQueue, e.needsPerson() && !isStale && item.ClaimID == e.ClaimID && item.Sequence == e.Sequence &&
-				item.Cause == cmp.Or(e.Hold, e.AbortReason, e.Outcome, e.Kind) && item.SuggestedCents == e.SuggestedCents &&
+			c.assertTrue(promiseQueue, e.needsPerson() && !isStale && item.ClaimID == newest.ClaimID && item.Sequence == e.Sequence &&
+				item.Cause == e.getQueueCause() && item.SuggestedCents == e.SuggestedCents &&
 				(index == 0 || o.entries[index-1].index < e.index),
 				"%v: item %s is stale, out of order or differs from its record", o, item.ClaimID)
 			if o.IsFinal {

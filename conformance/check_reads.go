@@ -29,6 +29,9 @@ func (c *checker) checkReads() {
 		for _, e := range o.entries {
 			raiseBound(getOriginalID(e.ClaimID), lowerBound{o.End, e.Sequence})
 		}
+		if e := o.finalization; e != nil {
+			raiseBound(getOriginalID(e.ClaimID), lowerBound{o.End, e.Sequence})
+		}
 		if !slices.Contains([]string{kindGet, kindLatest, kindHistory}, o.Kind) || o.isRetryable() {
 			continue
 		}
@@ -65,7 +68,7 @@ func (c *checker) checkReads() {
 func isReadExplained(o *operation, prefix []*entry) bool {
 	var expected, newestCommit, newestResolution *entry
 	for _, e := range prefix {
-		if e.Kind == recordLateDissent {
+		if e.Kind == recordLateDissent || e.Kind == recordFinalization {
 			continue
 		}
 		if e.Kind == recordResolution {
@@ -103,8 +106,15 @@ func isReadExplained(o *operation, prefix []*entry) bool {
 		o.lateDissent != nil && !contestsExpected(o.lateDissent) {
 		return false
 	}
+	finalizesExpected := func(e *entry) bool { return e.ClaimID == expected.ClaimID && e.DecisionSequence == expected.Sequence }
+	if o.finalization != nil && !finalizesExpected(o.finalization) ||
+		slices.ContainsFunc(prefix, func(e *entry) bool {
+			return finalizesExpected(e) && (o.finalization == nil || o.finalization.index < e.index)
+		}) {
+		return false
+	}
 	isSuperseded := false
-	for _, e := range prefix {
+	for _, e := range applyFinalizations(prefix) {
 		if e.index > expected.index && e.Outcome != abort && e.Hold == "" && e.Kind != recordLateDissent {
 			if e.ClaimID == o.entries[0].supersededBy {
 				return true
@@ -145,6 +155,9 @@ func (c *checker) checkAudits() {
 		}
 		missingRationales, err := c.verifyAudit(&bundle, o.entries[0], keysByEpoch)
 		c.assertTrue(promiseAudit, err == nil, "%v: %v", o, err)
+		if err == nil {
+			c.checkAuditedBallots(o.entries[0], &bundle)
+		}
 		c.checkPayoutRange(o, &bundle)
 		c.counts["audited second ballot"] += len(bundle.SecondVotes)
 		missingRationales = slices.DeleteFunc(missingRationales, func(replica int) bool { return slices.Contains(c.byzantineReplicas, replica) })

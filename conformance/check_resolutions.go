@@ -63,12 +63,14 @@ func (c *checker) isUnconfirmedDecrease(o *operation) bool {
 	return request.Action == "" && !request.AllowDecrease && request.PayoutCents < computeAwardedCents(c.getPrefix(o.ClaimID, request.ExpectedSequence))
 }
 
-// findNewestClaim returns the last record of prefix that is not late dissent. prefix must not be empty.
+// findNewestClaim returns the last record of prefix that is a decision, as finalized, or a resolution.
 func findNewestClaim(prefix []*entry) *entry {
-	for len(prefix) > 1 && prefix[len(prefix)-1].Kind == recordLateDissent {
-		prefix = prefix[:len(prefix)-1]
+	for _, e := range slices.Backward(applyFinalizations(prefix)) {
+		if e.Kind != recordLateDissent {
+			return e
+		}
 	}
-	return prefix[len(prefix)-1]
+	return &entry{}
 }
 
 // checkResolutionAnswer returns the claim that request o resolves, or an error if p or a committed
@@ -98,11 +100,11 @@ func (c *checker) checkResolutionAnswer(o *operation, p *policy, rulesVersion in
 }
 
 func (c *checker) verifyResolution(e *entry, o *operation) error {
-	policyIndex := slices.IndexFunc(c.policies, func(p *policy) bool { return p.digest == e.PolicyDigest })
-	if o == nil || policyIndex < 0 {
+	p := c.findPolicy(e.PolicyDigest)
+	if o == nil || p == nil {
 		return errors.New("it has no request or an unknown policy")
 	}
-	resolved, err := c.checkResolutionAnswer(o, c.policies[policyIndex], e.RulesVersion)
+	resolved, err := c.checkResolutionAnswer(o, p, e.RulesVersion)
 	if err != nil {
 		return err
 	}

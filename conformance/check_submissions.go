@@ -44,7 +44,7 @@ func (c *checker) isRefusalJustified(o *operation, claimDigest string) bool {
 		return slices.ContainsFunc(c.histories[originalID], func(e *entry) bool { return e.Kind == recordResolution && e.ClaimID == o.ClaimID })
 	case "superseded":
 		history := c.histories[originalID]
-		return o.Claim.Attempt > 1 && len(history) > 0 && history[len(history)-1].ClaimID != o.ClaimID
+		return o.Claim.Attempt > 1 && len(history) > 0 && findNewestClaim(history).ClaimID != o.ClaimID
 	case "rules_inactive":
 		// No decision of a version with holds may have been observed before the request.
 		for _, decision := range c.decisions {
@@ -80,7 +80,9 @@ func (c *checker) checkOrder() {
 		for position, e := range history {
 			c.assertTrue(promiseOrdered, e.Sequence == position+1 && (e.ClaimID == previousID || position > 0 && e.Attempt <= 1),
 				"%s attempt %d has sequence %d at position %d, after %s", e.ClaimID, e.Attempt, e.Sequence, position+1, previousID)
-			previousID = e.ClaimID
+			if e.Kind != recordFinalization {
+				previousID = e.ClaimID
+			}
 			if sent := c.contents[e.ClaimDigest]; sent != nil && e.Kind == recordDecision {
 				c.assertTrue(promiseOrdered, latestStart <= min(sent.admissionTime, sent.lastEnd),
 					"%s attempt %d is decided after an attempt that was submitted later", e.ClaimID, e.Attempt)

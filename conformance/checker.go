@@ -72,6 +72,7 @@ type checker struct {
 	observationTimes map[int]time.Duration
 	histories        map[string][]*entry
 	decisions        map[attemptKey]*entry
+	openCommits      map[int]*openCommit // by log index
 	contents         map[string]*content
 	contentsByID     map[string][]*content
 }
@@ -83,8 +84,8 @@ func newChecker(options checkOptions) (*checker, error) {
 	}
 	c := &checker{checkOptions: options, verifier: v, observationTimes: map[int]time.Duration{},
 		histories: map[string][]*entry{}, decisions: map[attemptKey]*entry{}, contents: map[string]*content{},
-		contentsByID: map[string][]*content{},
-		report:       &report{counts: map[string]int{}, assertionCounts: map[string]int{}, violations: map[string][]string{}}}
+		contentsByID: map[string][]*content{}, openCommits: map[int]*openCommit{},
+		report: &report{counts: map[string]int{}, assertionCounts: map[string]int{}, violations: map[string][]string{}}}
 	for _, text := range append([][]byte{options.cluster.Policy}, options.laterPolicies...) {
 		p, err := parsePolicy(text)
 		if err != nil {
@@ -110,15 +111,15 @@ func (c *checker) verifyResponse(o *operation) {
 		batchResult
 		responseSummary
 		committeeStatus
-		Results, Events, Evidence, Resolutions []document
-		Result, Standing, Resolution           *document
-		LateDissents                           []document `json:"late_dissents"`
-		LateDissent                            *document  `json:"late_dissent"`
-		Code                                   string
+		Results, Events, Evidence, Resolutions, Finalizations []document
+		Result, Standing, Resolution, Finalization            *document
+		LateDissents                                          []document `json:"late_dissents"`
+		LateDissent                                           *document  `json:"late_dissent"`
+		Code                                                  string
 	}
 	o.verificationErr = json.Unmarshal(o.Body, &body)
 	o.code, o.batchResult = cmp.Or(body.Code, body.Problem.Code), body.batchResult
-	documents := slices.DeleteFunc(slices.Concat(body.Results, body.Events, body.Evidence, body.Resolutions, body.LateDissents), c.isOtherCommitteeDocument)
+	documents := slices.DeleteFunc(slices.Concat(body.Results, body.Events, body.Evidence, body.Resolutions, body.LateDissents, body.Finalizations), c.isOtherCommitteeDocument)
 	o.summary, o.queueItemCount = body.responseSummary, len(body.Items)
 	for _, items := range []*[]listItem{&o.summary.Payments, &o.summary.Items} {
 		*items = slices.DeleteFunc(*items, func(item listItem) bool { return c.isOtherCommitteeDocument(item.document) })
@@ -142,12 +143,14 @@ func (c *checker) verifyResponse(o *operation) {
 			o.entries = append(o.entries, e)
 		}
 	}
-	if body.LateDissent != nil {
-		var err error
-		o.lateDissent, err = c.verifyDocument(body.LateDissent)
-		o.verificationErr = errors.Join(o.verificationErr, err)
+	for destination, attached := range map[**entry]*document{&o.lateDissent: body.LateDissent, &o.finalization: body.Finalization} {
+		if attached != nil {
+			var err error
+			*destination, err = c.verifyDocument(attached)
+			o.verificationErr = errors.Join(o.verificationErr, err)
+		}
 	}
-	if len(body.Events)+len(body.Resolutions)+len(body.LateDissents) > 0 {
+	if len(body.Events)+len(body.Resolutions)+len(body.LateDissents)+len(body.Finalizations) > 0 {
 		slices.SortStableFunc(o.entries, func(a, b *entry) int { return cmp.Compare(a.index, b.index) })
 	}
 	o.status = body.committeeStatus
@@ -167,7 +170,9 @@ func (c *checker) checkOperations(operations []*operation) *report {
 	c.checkDecisions()
 	c.checkResolutions()
 	c.checkHolds()
+	c.checkFinalizations()
 	c.checkPayments()
+	c.checkQueueCauses()
 	c.checkQueue()
 	c.checkTimes()
 	c.checkSubmissions()

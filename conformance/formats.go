@@ -16,9 +16,11 @@ const (
 	verdictCommit  = "verdict_commit"
 	abort          = "abort"
 
-	recordDecision    = "decision"
-	recordResolution  = "resolution"
-	recordLateDissent = "late_dissent"
+	recordDecision     = "decision"
+	recordResolution   = "resolution"
+	recordLateDissent  = "late_dissent"
+	recordLateBallots  = "late_ballots"
+	recordFinalization = "finalization"
 
 	actionAccept = "accept"
 	actionKeep   = "keep"
@@ -113,6 +115,14 @@ type record struct {
 	Action            string `json:"action,omitempty"`
 	ContestedClaimID  string `json:"contested_claim_id,omitempty"`
 	ContestedSequence int    `json:"contested_sequence,omitempty"`
+
+	// Ballots is an object in a decision, and an array in a late_ballots record.
+	Ballots          json.RawMessage `json:"ballots,omitempty"`
+	Waived           []waiver        `json:"waived,omitempty"`
+	DecisionSequence int             `json:"decision_sequence,omitempty"`
+	LateVoters       []int           `json:"late_voters,omitempty"`
+	Open             bool            `json:"open,omitempty"`
+	QueueCause       string          `json:"queue_cause,omitempty"`
 }
 
 type submitter struct {

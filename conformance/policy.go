@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"time"
 )
 
 // answer is the canonical form of a vote or a commit.
@@ -21,9 +22,10 @@ type reasonCode struct {
 }
 
 type policy struct {
-	digest      string
-	MaxAttempts int `json:"max_attempts"`
-	Tolerance   struct {
+	digest         string
+	MaxAttempts    int `json:"max_attempts"`
+	ReleaseTimeout any `json:"release_timeout_ms"`
+	Tolerance      struct {
 		MinimumCents int64 `json:"minimum_cents"`
 		BasisPoints  int64 `json:"basis_points"`
 	} `json:"tolerance"`
@@ -128,6 +130,26 @@ func (p *policy) checkAnswer(c *claim, a answer, isVerdictOnly bool) error {
 	return nil
 }
 
+func (p *policy) getThreshold(payoutCents int64, quorum int) int {
+	threshold := quorum
+	for _, tier := range p.Tiers {
+		if payoutCents > tier.AboveCents {
+			threshold = max(threshold, tier.Supporters)
+		}
+	}
+	return threshold
+}
+
+func (p *policy) getReleaseTimeout() time.Duration {
+	switch milliseconds := p.ReleaseTimeout.(type) {
+	case nil:
+		return 4 * time.Hour
+	case float64:
+		return time.Duration(milliseconds) * time.Millisecond
+	}
+	return never
+}
+
 // checkDecision checks the members that each outcome must have, the policy and the supporter count.
 func (p *policy) checkDecision(c *claim, r *record, quorum int) error {
 	committed := answer{Verdict: r.Verdict, ReasonCodes: r.ReasonCodes}
@@ -140,12 +162,7 @@ func (p *policy) checkDecision(c *claim, r *record, quorum int) error {
 	default:
 		return fmt.Errorf("members do not match outcome %q", r.Outcome)
 	}
-	threshold := quorum
-	for _, tier := range p.Tiers {
-		if committed.PayoutCents > tier.AboveCents {
-			threshold = max(threshold, tier.Supporters)
-		}
-	}
+	threshold := p.getThreshold(committed.PayoutCents, quorum)
 	if supporterCount := len(slices.Compact(slices.Sorted(slices.Values(r.Supporters)))); supporterCount < threshold {
 		return fmt.Errorf("commit has %d supporters, expected at least %d", supporterCount, threshold)
 	}

@@ -66,13 +66,13 @@ type operation struct {
 
 	// The checker derives these fields from Body.
 	entries []*entry
-	// lateDissent belongs to the first of entries.
-	lateDissent     *entry
-	code            string
-	batchResult     batchResult
-	summary         responseSummary
-	status          committeeStatus
-	verificationErr error
+	// lateDissent and finalization belong to the first of entries.
+	lateDissent, finalization *entry
+	code                      string
+	batchResult               batchResult
+	summary                   responseSummary
+	status                    committeeStatus
+	verificationErr           error
 	// queueItemCount includes the items of other committees.
 	queueItemCount int
 	// isVoid is true if an accepted loss has voided the response.

@@ -33,6 +33,9 @@ const (
 	promiseQueue       = "9c queue"
 	promiseTime        = "9d time"
 	promiseHolds       = "9e holds"
+	promiseConclusive  = "9f conclusive"
+	promiseWaivers     = "9g waivers"
+	promiseFinalized   = "9h finalized"
 	promiseReadiness   = "10a readiness"
 	promiseStatus      = "10b status"
 	promiseRevocation  = "11 revocation"
@@ -42,7 +45,7 @@ var promises = []string{promiseCertified, promiseUnique, promiseDurable, promise
 	promiseOrdered, promiseFresh, promiseEvidence, promiseLive, promiseDecided, promiseAdmitted, promiseRefused, promiseCapacity,
 	promiseFeed, promiseAudit, promiseRationales,
 	promiseErrors, promiseReadTimeout, promiseResolutions, promisePayments, promiseQueue, promiseTime, promiseHolds,
-	promiseReadiness, promiseStatus, promiseRevocation}
+	promiseConclusive, promiseWaivers, promiseFinalized, promiseReadiness, promiseStatus, promiseRevocation}
 
 const maxPrintedViolations = 4
 

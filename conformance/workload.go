@@ -102,7 +102,12 @@ func (w *workload) decideClaim(ctx context.Context, s submission) {
 		if result.Decision.Outcome == abort || s.purpose != "new" || s.claim.ClaimedCents%4 == 0 {
 			w.client.sendRequest(ctx, createRead(kindGet, s.claim.ID, response.Gateway+1))
 		}
-		w.startResolutionRace(ctx, s.claim, &result.Decision)
+		switch remainder := s.claim.ClaimedCents % 4; {
+		case result.Decision.Hold != awaitingBallots || remainder == 0:
+			w.startResolutionRace(ctx, s.claim, &result.Decision)
+		case remainder == 1:
+			w.resolveAfterFinalization(ctx, s, &result.Decision)
+		}
 		if result.Decision.Outcome != abort || s.claim.Attempt > maxRetryCount {
 			return
 		}

@@ -41,7 +41,7 @@ func (w *workload) startResolutionRace(ctx context.Context, decided claim, decis
 	}
 	for adjuster := range 2 {
 		body := &resolutionRequest{answer: answer{"deny", 0, []string{"EXCLUDED_PERIL"}}, ExpectedSequence: decision.Sequence,
-			Note: fmt.Sprintf("<é> \"%s\" %d", decision.ClaimDigest, adjuster)}
+			Note: fmt.Sprintf("<é> \"%s\" %d %d", decision.ClaimDigest, decision.Sequence, adjuster)}
 		if random.IntN(3) > 0 {
 			body.answer = answer{"approve", 1 + random.Int64N(decided.ClaimedCents), []string{"COVERED_LOSS"}}
 		}
@@ -71,6 +71,29 @@ func (w *workload) startResolutionRace(ctx context.Context, decided claim, decis
 	if random.IntN(3) == 0 {
 		s := submission{claim: createAmendment("race"), purpose: "racing_amendment", gateway: random.IntN(2)}
 		startAfterDelay(func() { w.postClaim(ctx, s, "10m") })
+	}
+}
+
+// resolveAfterFinalization reads a waiting commit until its wait has ended, and starts a resolution race on its finalization.
+func (w *workload) resolveAfterFinalization(ctx context.Context, s submission, decision *record) {
+	for ; ctx.Err() == nil; time.Sleep(2 * time.Second) {
+		var result struct {
+			Finalization, Resolution *struct{ Record record }
+			SupersededBy             string `json:"superseded_by"`
+		}
+		s.gateway++
+		// The deadline of ctx must not cancel a request, because the commit may rightly wait beyond it.
+		response := w.client.sendRequest(context.WithoutCancel(ctx), createRead(kindGet, s.claim.ID, s.gateway))
+		switch err := json.Unmarshal(response.Body, &result); {
+		case err != nil:
+		case result.Resolution != nil || result.SupersededBy != "":
+			return
+		case result.Finalization != nil:
+			effective := decision.applyFinalization(&result.Finalization.Record)
+			effective.Sequence = result.Finalization.Record.Sequence
+			w.startResolutionRace(ctx, s.claim, &effective)
+			return
+		}
 	}
 }
 
