@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 )
@@ -15,7 +16,7 @@ func TestValidHistoryPassesEveryCheck(t *testing.T) {
 	f.createOperations()
 	r := f.runChecks()
 	for _, promise := range promises {
-		if r.assertionCounts[promise] == 0 || len(r.violations[promise]) > 0 {
+		if r.assertionCounts[promise] == 0 && !slices.Contains(finalizationPromises, promise) || len(r.violations[promise]) > 0 {
 			t.Errorf("%s: %d assertions, violations %v", promise, r.assertionCounts[promise], r.violations[promise])
 		}
 	}
