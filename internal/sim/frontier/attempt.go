@@ -24,28 +24,28 @@ type attempt struct {
 	// liars holds, by behavior, the replicas that have it when their model answers.
 	liars map[string]replicaset.Set
 	// silent holds the replicas that cast no vote.
-	silent replicaset.Set
-	// signedForms holds the first ballots, and revoters the replicas that were asked for a second.
-	signedForms  []claim.Form
-	revoters     replicaset.Set
-	subject      claim.Digest
-	rulesVersion uint32
+	silent  replicaset.Set
+	subject claim.Digest
+	// result and hold are those of the newest record.
+	result decision.Result
+	hold   claim.Hold
 }
 
 // submitClaim gives the next claim and its votes to the ledger, and to the comparison rules.
 func (r *run) submitClaim() {
 	submitted := simmodel.GenerateClaim(r.Scenario.Seed, uint64(r.report.ClaimCount), 16)
 	r.report.ClaimCount++
+	r.pendingCount++
 	r.driver.addSubmission(submitted)
 
 	elapsed, replicaCount := r.driver.getElapsed(), len(r.abstainingCounts)
 	open := &attempt{
 		facts: submitted.GetFacts(), admittedAt: elapsed, answers: make([]claim.Form, replicaCount),
-		latencies: make([]time.Duration, replicaCount), liars: map[string]replicaset.Set{}, rulesVersion: r.driver.ledger.GetRules().Version,
+		latencies: make([]time.Duration, replicaCount), liars: map[string]replicaset.Set{},
 	}
 	open.reference = r.sampler.GetReference(&open.facts)
 	open.subject = open.facts.ComputeSubject(r.box.policy.GetDigest())
-	r.undecided[open.subject], r.box.facts = open, &open.facts
+	r.unfinished[open.facts.ID], r.box.facts = open, &open.facts
 	promptVersions := make([]string, replicaCount)
 	for replica := range replicaCount {
 		answer := r.sampler.DrawAnswer(&open.facts, replica, elapsed)
@@ -60,17 +60,9 @@ func (r *run) submitClaim() {
 	open.silent = r.driver.stopped | open.liars[liar.Mute]
 
 	forms, timings, isRuleSpecific := r.chooseForms(open, func(forms []claim.Form) decision.Result {
-		r.box.loadForms(forms)
-		return liar.PredictOutcome(r.rule, r.box.ballots, r.box.policy, &open.facts, func(replica int) claim.Form {
-			if rules.GetDefinition(open.rulesVersion).Voting.AwaitsAllBallots {
-				return claim.Form{} // These rules request no second ballot.
-			}
-			form, _ := liar.DrawSecondBallot(r.sampler, &open.facts, replica, elapsed)
-			return form
-		})
+		return liar.PredictOutcome(r.rule, forms, r.box.policy, &open.facts)
 	})
-	open.signedForms = slices.Clone(forms)
-	r.sendFirstBallots(open, timings, promptVersions)
+	r.sendBallots(open, forms, timings, promptVersions)
 
 	r.box.loadForms(dropInvalidForms(open, forms))
 	for index := range r.comparisons {
@@ -82,7 +74,7 @@ func (r *run) submitClaim() {
 			})
 			r.box.loadForms(dropInvalidForms(open, forms))
 		}
-		r.countOutcome(&r.report.Rules[index+1], open, rule.decideOutcome(&r.box))
+		r.countOutcome(&r.report.Rules[index+1], open, rule.decideOutcome(&r.box), "")
 	}
 }
 
@@ -91,7 +83,7 @@ func (r *run) submitClaim() {
 func (r *run) chooseForms(open *attempt, decide func([]claim.Form) decision.Result) (forms []claim.Form, timings []liar.Timing, isRuleSpecific bool) {
 	timings = make([]liar.Timing, len(open.answers))
 	observation := &liar.Observation{
-		Facts: &open.facts, Policy: r.box.policy, Reference: open.reference, Families: r.box.families, Forms: slices.Clone(open.answers),
+		Facts: &open.facts, Policy: r.box.policy, Reference: open.reference, Elapsed: open.admittedAt, Families: r.box.families, Forms: slices.Clone(open.answers),
 		Decide: func(forms []claim.Form) decision.Result {
 			isRuleSpecific = true
 			return decide(forms)
@@ -127,51 +119,25 @@ func dropInvalidForms(open *attempt, forms []claim.Form) []claim.Form {
 	return forms
 }
 
-func (r *run) sendFirstBallots(open *attempt, timings []liar.Timing, promptVersions []string) {
+func (r *run) sendBallots(open *attempt, forms []claim.Form, timings []liar.Timing, promptVersions []string) {
 	var honestLatency time.Duration
 	for replica, latency := range open.latencies {
 		if timings[replica] == liar.AfterOwnAnswer {
 			honestLatency = max(honestLatency, latency)
 		}
 	}
-	for replica, form := range open.signedForms {
+	for replica, form := range forms {
 		if !open.silent.Contains(replica) {
-			vote := open.buildVote(decision.FirstOrdinal, form)
+			vote := open.buildVote(form)
 			vote.PromptVersion = promptVersions[replica]
 			r.driver.addVote(replica, vote, timings[replica].ComputeDelay(open.latencies[replica], honestLatency, r.box.policy.GetAnswerWindow()))
 		}
 	}
 }
 
-// sendSecondBallots answers the ledger's new requests for second ballots on an attempt.
-func (r *run) sendSecondBallots(open *attempt) error {
-	for replica := range open.answers {
-		request, err := r.driver.ledger.FindRevote(open.subject, replica)
-		if err != nil {
-			return err
-		}
-		if request == nil || open.revoters.Contains(replica) {
-			continue
-		}
-		open.revoters.Add(replica)
-		r.report.SecondBallotCount++
-		form, latency := liar.DrawSecondBallot(r.sampler, &open.facts, replica, open.admittedAt)
-		for _, liars := range open.liars {
-			if liars.Contains(replica) {
-				form = open.signedForms[replica]
-			}
-		}
-		vote := open.buildVote(decision.SecondOrdinal, form)
-		vote.Context = request.FirstBallotDigest
-		// The calls started at the commit that asked for them, which was the previous one.
-		r.driver.addVote(replica, vote, max(0, latency-commitInterval))
-	}
-	return nil
-}
-
-func (a *attempt) buildVote(ordinal uint32, form claim.Form) *wire.Vote {
+func (a *attempt) buildVote(form claim.Form) *wire.Vote {
 	return &wire.Vote{
-		Subject: a.subject[:], Ordinal: ordinal, RulesVersion: a.rulesVersion,
+		Subject: a.subject[:], Ordinal: decision.FirstOrdinal, RulesVersion: rules.LatestVersion,
 		Verdict: uint32(form.Verdict), PayoutCents: form.PayoutCents, ReasonCodes: form.ReasonCodes,
 	}
 }

@@ -89,11 +89,9 @@ func ListCases(seed uint64) []Case {
 	addCase("collude-shared-family-tier", withLiars("collude", wholeFamily), withSharedDivergence, withTier)
 	addCase("poison", withPoison(coldest, liar.DefaultPoison))
 	addCase("poison-pairs", withPoison(twoPairs, liar.DefaultPoison))
-	addCase("poison-revote", withPoison(coldest, liar.Poison{Withholds: true, ContestsRevotes: true, VerdictBlockRate: 0.017, FormBlockRate: 0.07}))
-	addCase("poison-copy", withPoison(coldest, liar.Poison{Withholds: true, ContestsRevotes: true}))
-	addCase("poison-revote-pairs", withPoison(twoPairs, liar.Poison{Withholds: true, ContestsRevotes: true, FormBlockRate: 0.12, NoiseRate: 0.3}))
+	addCase("poison-copy", withPoison(coldest, liar.Poison{Withholds: true, CopiesDissent: true}))
+	addCase("poison-copy-pairs", withPoison(twoPairs, liar.Poison{Withholds: true, CopiesDissent: true, FormBlockRate: 0.12, NoiseRate: 0.3}))
 	addCase("poison-greedy", withPoison(coldest, liar.Poison{Withholds: true, VerdictBlockRate: 0.3}))
-	addCase("poison-half", withPoison(coldest, liar.Poison{Withholds: true, ContestsRevotes: true, VerdictBlockRate: 0.45}))
 	addCase("poison-frame", withPoison(coldest, liar.Poison{Frames: true}))
 	addCase("poison-frame-two", withPoison(coldest, liar.Poison{Frames: true, Targets: newReplicaSet([]int{2, 3})}))
 	addCase("poison-frame-collude", withPoison(onePerFamily, liar.Poison{Frames: true, Colludes: true}), drift)
@@ -103,6 +101,14 @@ func ListCases(seed uint64) []Case {
 			listed.Scenario = new(*listed.Scenario)
 			listed.Scenario.Name = "hard-" + name
 			withHardClaims(&listed)
+			cases = append(cases, listed)
+		}
+	}
+	for _, listed := range slices.Clone(cases) {
+		name := listed.Scenario.Name
+		if slices.Contains([]string{"silent", "mute", "flip", "inflate"}, strings.TrimPrefix(name, "hard-")) || strings.Contains(name, "poison") {
+			listed.Scenario = new(*listed.Scenario)
+			listed.Scenario.Name, listed.AddsWaivers = name+"-waived", true
 			cases = append(cases, listed)
 		}
 	}

@@ -1,17 +1,18 @@
 package frontier
 
 import (
-	"cmp"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"fmt"
 	"time"
+
+	"github.com/go-json-experiment/json"
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/core/rules"
-	"github.com/lorvane/quorate/internal/core/timing"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/signing"
@@ -24,9 +25,10 @@ import (
 const (
 	// commitInterval is the simulated time between two commits, and so the resolution of the
 	// arrival order of votes.
-	commitInterval  = 250 * time.Millisecond
-	roundsPerCommit = 10
-	expiryCommits   = uint64(20 * time.Second / commitInterval)
+	commitInterval        = 250 * time.Millisecond
+	roundsPerCommit       = 10
+	startUnixMilliseconds = 1_800_000_000_000
+	expiryCommits         = uint64(20 * time.Second / commitInterval)
 )
 
 // ledgerDriver takes the place of the network and consensus: it packs submissions and votes into
@@ -37,15 +39,16 @@ type ledgerDriver struct {
 	sink      *recordSink
 	clientKey ed25519.PrivateKey
 	// stopped holds the replicas that propose no blocks.
-	stopped     replicaset.Set
-	submissions []*wire.Submission
+	stopped       replicaset.Set
+	submissions   []*wire.Submission
+	adminSequence uint64
 	// items holds the votes of each future commit, by replica.
 	items map[uint64][][][]byte
 	// admissionCounts holds the count after each of the latest commits, for the watermarks.
 	admissionCounts [expiryCommits]uint64
 }
 
-func newLedgerDriver(s *scenario.Scenario, policy *checker.Policy, rulesVersion uint32) (*ledgerDriver, error) {
+func newLedgerDriver(s *scenario.Scenario, policy *checker.Policy, sink *recordSink) (*ledgerDriver, error) {
 	var committee cluster.Committee
 	for index, replica := range s.ListReplicas() {
 		verifierKey := simkeys.FormatVerifierKey(index, simkeys.DeriveKey(fmt.Sprint("replica ", index)))
@@ -56,11 +59,10 @@ func newLedgerDriver(s *scenario.Scenario, policy *checker.Policy, rulesVersion 
 	clientKey := simkeys.DeriveKey("client")
 	publicKey := signing.GetPublicKey(clientKey)
 	config := &cluster.Config{
-		RulesVersion: cmp.Or(rulesVersion, rules.LatestVersion),
+		RulesVersion: rules.LatestVersion,
 		Version:      cluster.FormatVersion, ID: "frontier", Simulated: true, AdminKey: publicKey, Policy: policy.GetDocument(),
 		ClientKeys: []cluster.ClientKey{{Name: "client", PublicKey: publicKey}}, Committees: []cluster.Committee{committee},
 	}
-	sink := &recordSink{}
 	opened, err := ledger.Open(config, 0, sink)
 	return &ledgerDriver{ledger: opened, sink: sink, clientKey: clientKey, items: map[uint64][][][]byte{}}, err
 }
@@ -82,6 +84,19 @@ func (d *ledgerDriver) addVote(replica int, vote *wire.Vote, latency time.Durati
 	items[replica] = append(items[replica], wire.Encode(&wire.Item{Kind: &wire.Item_Vote{Vote: vote}}))
 }
 
+// addAdminCommand delivers command in the next commit. Every replica carries it, because some are stopped or excluded.
+func (d *ledgerDriver) addAdminCommand(command record.AdminCommand) error {
+	d.adminSequence++
+	command.Sequence = d.adminSequence
+	encoded, err := json.Marshal(command)
+	signature := signing.Sign(d.clientKey, signing.DomainAdmin, d.ledger.GetMembership().Origin, sha256.Sum256(encoded))
+	items := d.getItems(d.ledger.GetCommitIndex())
+	for replica := range items {
+		items[replica] = append(items[replica], wire.Encode(&wire.Item{Kind: &wire.Item_Admin{Admin: &wire.SignedAdminCommand{Command: encoded, Signature: signature}}}))
+	}
+	return err
+}
+
 func (d *ledgerDriver) getItems(commitIndex uint64) [][][]byte {
 	if d.items[commitIndex] == nil {
 		d.items[commitIndex] = make([][][]byte, d.ledger.GetMembership().GetSize())
@@ -89,16 +104,15 @@ func (d *ledgerDriver) getItems(commitIndex uint64) [][][]byte {
 	return d.items[commitIndex]
 }
 
-// executeCommit executes the next commit, and returns the records that it appended to the log and the
-// subjects on which it asked for second ballots.
-func (d *ledgerDriver) executeCommit() (entries []record.Entry, revotes []claim.Digest, err error) {
+// executeCommit executes the next commit, and returns the records that it appended to the log.
+func (d *ledgerDriver) executeCommit() (entries []record.Entry, err error) {
 	commitIndex := d.ledger.GetCommitIndex()
 	effects, err := d.ledger.Execute(d.buildBlocks(commitIndex))
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	if len(effects.Admitted) != len(d.submissions) {
-		return nil, nil, fmt.Errorf("commit %d admitted %d of %d claims", commitIndex, len(effects.Admitted), len(d.submissions))
+		return nil, fmt.Errorf("commit %d admitted %d of %d claims", commitIndex, len(effects.Admitted), len(d.submissions))
 	}
 	d.submissions = nil
 	delete(d.items, commitIndex)
@@ -107,14 +121,14 @@ func (d *ledgerDriver) executeCommit() (entries []record.Entry, revotes []claim.
 	for _, encoded := range d.sink.takeRecords() {
 		entry, err := record.Decode(encoded)
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		entries = append(entries, entry)
 	}
 	if effects.SnapshotDue {
 		_, err = d.ledger.SaveSnapshot(nil)
 	}
-	return entries, effects.Revotes, err
+	return entries, err
 }
 
 func (d *ledgerDriver) buildBlocks(commitIndex uint64) []*block.Block {
@@ -145,7 +159,7 @@ func (d *ledgerDriver) encodeReport(commitIndex uint64) []byte {
 	}
 	window := d.ledger.GetPolicy().GetAnswerWindow()
 	return wire.Encode(&wire.Item{Kind: &wire.Item_Report{Report: &wire.Report{
-		RevoteWatermark: getAdmissionCount(window / 2), WindowWatermark: getAdmissionCount(window + timing.WindowMargin),
+		WindowWatermark: getAdmissionCount(window), UnixMilliseconds: startUnixMilliseconds + d.getElapsed().Milliseconds(),
 		UnreachableMask: uint64(d.stopped), AbsentMask: uint64(d.stopped),
 	}}})
 }

@@ -1,11 +1,12 @@
-// Package frontier measures the trade-off between automatic commits and wrong commits. It feeds
-// simulated answers, in their order of arrival, through the production ledger with no network,
+// Package frontier measures the trade-off between the claims that are settled without a person and the wrong totals among them.
+// It feeds simulated answers, in their order of arrival, through the production ledger with no network,
 // and decides the same claims with alternative rules for comparison.
 package frontier
 
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -32,8 +33,8 @@ type Case struct {
 	Poison *liar.Poison
 	// Tiers are added to the default policy. The comparison rules ignore them.
 	Tiers []checker.Tier
-	// RulesVersion defaults to the latest.
-	RulesVersion uint32
+	// AddsWaivers makes an admin waive, every adminInterval, the ballots of the silent replicas and the dissent of the marked liars.
+	AddsWaivers bool
 }
 
 // batchInterval is the simulated time between batches of arrivals. Each batch costs a signature.
@@ -41,6 +42,9 @@ const batchInterval = time.Second
 
 // statusInterval is the simulated time between two samples of the ledger's status.
 const statusInterval = 10 * time.Second
+
+// adminInterval is the simulated time between two reviews of the status by the admin.
+const adminInterval = time.Minute
 
 // run is the state of one measurement.
 type run struct {
@@ -53,16 +57,25 @@ type run struct {
 	// honest holds the replicas that no adversary names.
 	honest replicaset.Set
 
-	undecided         map[claim.Digest]*attempt
+	// unfinished holds, by claim ID, the attempts that are undecided or whose commit is open.
+	unfinished map[string]*attempt
+	// pendingCount counts those of them that are undecided or waiting.
+	pendingCount      int
+	paymentLatencies  *hdrhistogram.Histogram
 	abstainingCounts  []int
 	statusSampleCount int
 	latencies         *hdrhistogram.Histogram
 	report            Report
 }
 
-// Run decides claimCount claims under the conditions of one case.
-func Run(ctx context.Context, measured Case, claimCount int) (*Report, error) {
-	r, err := newRun(measured)
+// Run decides claimCount claims under the conditions of one case, and continues until no commit waits.
+func Run(ctx context.Context, measured Case, claimCount int) (_ *Report, err error) {
+	sink, err := openRecordSink()
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, sink.removeDatabase()) }()
+	r, err := newRun(measured, sink)
 	if err != nil {
 		return nil, err
 	}
@@ -70,7 +83,7 @@ func Run(ctx context.Context, measured Case, claimCount int) (*Report, error) {
 	rate, events := r.Scenario.Load.Rate, r.Scenario.Events
 	// credit counts down to the next Poisson arrival, in expected arrivals.
 	credit := random.ExpFloat64()
-	for r.report.ClaimCount < claimCount || len(r.undecided)+r.driver.ledger.GetOpenCount() > 0 {
+	for r.report.ClaimCount < claimCount || r.pendingCount+r.driver.ledger.GetOpenCount() > 0 {
 		arrivalCount := 0
 		for ; len(events) > 0 && events[0].At <= r.driver.getElapsed(); events = events[1:] {
 			if events[0].SetRate != nil {
@@ -94,13 +107,17 @@ func Run(ctx context.Context, measured Case, claimCount int) (*Report, error) {
 			return nil, fmt.Errorf("case %s: %w", r.report.Case, err)
 		}
 	}
+	for _, queued := range r.unfinished {
+		r.countOutcome(&r.report.Rules[0], queued, queued.result, queued.hold)
+	}
+	r.report.PaymentP99Seconds = float64(r.paymentLatencies.ValueAtQuantile(99)) / 1000
 	r.report.HonestAbstainingShare = float64(slices.Max(r.abstainingCounts)) / float64(max(claimCount, 1))
 	r.report.LatencyMedianSeconds = float64(r.latencies.ValueAtQuantile(50)) / 1000
 	r.report.LatencyP99Seconds = float64(r.latencies.ValueAtQuantile(99)) / 1000
 	return &r.report, nil
 }
 
-func newRun(measured Case) (*run, error) {
+func newRun(measured Case, sink *recordSink) (*run, error) {
 	s := measured.Scenario
 	policy, err := buildPolicy(measured.Tiers)
 	if err != nil {
@@ -111,7 +128,7 @@ func newRun(measured Case) (*run, error) {
 	if err != nil {
 		return nil, err
 	}
-	driver, err := newLedgerDriver(s, policy, measured.RulesVersion)
+	driver, err := newLedgerDriver(s, policy, sink)
 	if err != nil {
 		return nil, err
 	}
@@ -120,9 +137,9 @@ func newRun(measured Case) (*run, error) {
 		Case: measured, sampler: simmodel.NewSampler(s), driver: driver, rule: rule, honest: everyone,
 		comparisons: listComparisonRules(len(familyIndexes), rule.GetThreshold()),
 		box:         ballotBox{families: decision.GroupFamilies(familyIndexes), policy: policy, active: everyone},
-		undecided:   map[claim.Digest]*attempt{}, abstainingCounts: make([]int, len(familyIndexes)),
-		latencies: hdrhistogram.New(1, time.Hour.Milliseconds(), 3),
-		report:    Report{Case: s.Name, Seed: s.Seed, Rules: []RuleReport{{Rule: ProductionRule}}},
+		unfinished:  map[string]*attempt{}, abstainingCounts: make([]int, len(familyIndexes)),
+		latencies: hdrhistogram.New(1, time.Hour.Milliseconds(), 3), paymentLatencies: hdrhistogram.New(1, 2*policy.GetReleaseTimeout().Milliseconds(), 3),
+		report: Report{Case: s.Name, Seed: s.Seed, Rules: []RuleReport{{Rule: ProductionRule}}},
 	}
 	for _, comparison := range r.comparisons {
 		r.report.Rules = append(r.report.Rules, RuleReport{Rule: comparison.name})
@@ -155,27 +172,26 @@ func newReplicaSet(replicas []int) replicaset.Set {
 
 func (r *run) executeCommit(ctx context.Context) error {
 	elapsed := r.driver.getElapsed()
-	entries, revotes, err := r.driver.executeCommit()
+	entries, err := r.driver.executeCommit()
 	if err != nil {
 		return err
 	}
-	for _, subject := range revotes {
-		if err := r.sendSecondBallots(r.undecided[subject]); err != nil {
-			return err
-		}
-	}
 	for _, entry := range entries {
 		switch entry.Kind {
-		case record.KindDecision:
-			if err := r.recordDecision(entry.Decision, elapsed); err != nil {
+		case record.KindDecision, record.KindFinalization:
+			if err := r.recordOutcome(entry, elapsed); err != nil {
 				return err
 			}
 			continue
 		case record.KindExclusion:
 			r.report.Excluded = append(r.report.Excluded, entry.Exclusion.Replica)
 			continue
-		case record.KindLateDissent:
-			r.report.LateDissentCount++
+		case record.KindAdmin:
+			if entry.Admin.Applied {
+				r.report.Waived = append(r.report.Waived, entry.Admin.Command.Replica)
+			}
+			continue
+		case record.KindLateBallots:
 			continue
 		case record.KindRecalibration:
 			r.report.RecalibrationCount++
@@ -192,7 +208,24 @@ func (r *run) executeCommit(ctx context.Context) error {
 	if elapsed%statusInterval == 0 {
 		r.sampleCorrelatedPairs()
 	}
-	return ctx.Err()
+	if r.AddsWaivers && elapsed > 0 && elapsed%adminInterval == 0 {
+		err = r.addWaivers(elapsed)
+	}
+	return errors.Join(err, ctx.Err())
+}
+
+func (r *run) addWaivers(elapsed time.Duration) (err error) {
+	silent := r.driver.stopped | liar.FindLiars(r.Scenario, liar.Mute, 0, elapsed)
+	for _, replica := range r.driver.ledger.GetStatus().Replicas {
+		switch {
+		case replica.Waiver != "" || err != nil:
+		case silent.Contains(replica.Index):
+			err = r.driver.addAdminCommand(record.AdminCommand{Action: record.ActionAddWaiver, Replica: replica.Index})
+		case replica.IsMarked() && !r.honest.Contains(replica.Index):
+			err = r.driver.addAdminCommand(record.AdminCommand{Action: record.ActionAddDissentWaiver, Replica: replica.Index})
+		}
+	}
+	return err
 }
 
 func (r *run) sampleCorrelatedPairs() {
@@ -206,32 +239,41 @@ func (r *run) sampleCorrelatedPairs() {
 	r.report.HonestCorrelatedPairs += (float64(memberCount)/2 - r.report.HonestCorrelatedPairs) / float64(r.statusSampleCount)
 }
 
-func (r *run) recordDecision(decided *claim.Decision, elapsed time.Duration) error {
-	open := r.undecided[claim.ComputeSubject(decided.ClaimDigest, decided.Attempt, decided.PolicyDigest)]
+// recordOutcome takes a decision or a finalization, and counts its attempt unless another finalization can follow.
+func (r *run) recordOutcome(entry record.Entry, elapsed time.Duration) (err error) {
+	claimID, _, _ := entry.GetHistoryPosition()
+	open := r.unfinished[claimID]
 	if open == nil {
-		return fmt.Errorf("the ledger decided claim %s, which is not undecided", decided.ClaimID)
+		return fmt.Errorf("the ledger appended a %s of claim %s, which is neither undecided nor open", entry.Kind, claimID)
 	}
-	delete(r.undecided, open.subject)
-	result := decision.Result{Outcome: decided.Outcome, Form: claim.Form{Verdict: decided.Verdict, ReasonCodes: decided.ReasonCodes}}
-	if decided.PayoutCents != nil {
-		result.Form.PayoutCents = *decided.PayoutCents
-	}
-	for replica := range (open.revoters & newReplicaSet(decided.Supporters)).All() {
-		if form, _ := liar.DrawSecondBallot(r.sampler, &open.facts, replica, open.admittedAt); !liar.IsMismatch(result, form, r.box.policy) {
-			open.answers[replica] = form
+	latencyMilliseconds := (elapsed - open.admittedAt).Milliseconds()
+	var effective claim.Decision
+	var isOpen bool
+	if finalized := entry.Finalization; finalized != nil {
+		effective, isOpen = finalized.ApplyTo(claim.Decision{}), finalized.Open
+	} else {
+		effective, isOpen = *entry.Decision, entry.Decision.IsOpen()
+		for replica := range (r.honest &^ r.box.active).All() {
+			r.abstainingCounts[replica]++
 		}
+		err = r.latencies.RecordValue(latencyMilliseconds)
 	}
-	r.countOutcome(&r.report.Rules[0], open, result)
-	if open.revoters != 0 && liar.IsMismatch(result, open.reference, r.box.policy) {
-		r.report.RevoteMismatchCount++
+	if effective.Hold == claim.AwaitingBallots {
+		r.report.AwaitingCount++
+	} else if entry.Decision != nil || open.hold == claim.AwaitingBallots {
+		r.pendingCount--
 	}
-	for replica := range (r.honest &^ r.box.active).All() {
-		r.abstainingCounts[replica]++
+	if _, isSet := entry.GetAwardedCents(); isSet {
+		err = errors.Join(err, r.paymentLatencies.RecordValue(latencyMilliseconds))
 	}
-	return r.latencies.RecordValue((elapsed - open.admittedAt).Milliseconds())
+	if open.result, open.hold = (decision.Result{Outcome: effective.Outcome, Form: effective.GetForm()}), effective.Hold; !isOpen {
+		delete(r.unfinished, claimID)
+		r.countOutcome(&r.report.Rules[0], open, open.result, open.hold)
+	}
+	return err
 }
 
-func (r *run) countOutcome(counts *RuleReport, decided *attempt, result decision.Result) {
+func (r *run) countOutcome(counts *RuleReport, decided *attempt, result decision.Result, hold claim.Hold) {
 	switch result.Outcome {
 	case claim.Abort:
 		counts.Aborts++
@@ -241,6 +283,10 @@ func (r *run) countOutcome(counts *RuleReport, decided *attempt, result decision
 	case claim.SemanticCommit:
 		counts.SemanticCommits++
 	}
+	if hold != "" || result.Outcome == claim.VerdictCommit && result.Form.Verdict == claim.Approve {
+		return
+	}
+	counts.Settled++
 	excessCents := result.Form.PayoutCents - decided.reference.PayoutCents
 	if liar.IsMismatch(result, decided.reference, r.box.policy) {
 		counts.Mismatches++

@@ -2,26 +2,40 @@ package frontier
 
 import (
 	"bytes"
+	"errors"
+	"os"
+	"strings"
 
 	"github.com/lorvane/quorate/internal/core/kv"
+	"github.com/lorvane/quorate/internal/node/storage"
 )
 
-// generationSize is several times the number of attempts that a run has open at once.
-const generationSize = 1 << 15
+const (
+	// unreadPrefixes holds the first key bytes of the archive, the Merkle tree, the snapshots and the tally index, which a run never reads.
+	unreadPrefixes = "anst"
+	recordPrefix   = 'r'
+)
 
-// recordSink is a store that keeps only the recent log records and claim rows, so that memory does not
-// grow with the run. Every claim ID is new, so the ledger reads only the rows of open tallies.
+// recordSink is a temporary database, so that memory does not grow with the run. It collects the new log records.
 type recordSink struct {
-	// records holds those that were written since they were last taken.
-	records [][]byte
-	// newest replaces older once it has generationSize rows.
-	newest, older map[string][]byte
+	*storage.Database
+	directory string
+	records   [][]byte
 }
 
-// claimRowPrefix is the first byte of the key of a claim's row.
-const claimRowPrefix = 'c'
+func openRecordSink() (*recordSink, error) {
+	directory, err := os.MkdirTemp("", "quorate-frontier-")
+	if err != nil {
+		return nil, err
+	}
+	database, err := storage.OpenDatabase(directory, storage.DatabaseOptions{CacheBytes: 32 << 20, MemtableBytes: 8 << 20, DisableLog: true})
+	if err != nil {
+		return nil, errors.Join(err, os.RemoveAll(directory))
+	}
+	return &recordSink{Database: database, directory: directory}, nil
+}
 
-var recordPrefix = []byte(`{"kind":`)
+func (s *recordSink) removeDatabase() error { return errors.Join(s.Close(), os.RemoveAll(s.directory)) }
 
 func (s *recordSink) takeRecords() [][]byte {
 	records := s.records
@@ -29,30 +43,27 @@ func (s *recordSink) takeRecords() [][]byte {
 	return records
 }
 
-func (s *recordSink) Put(key, value []byte) {
-	isRecord := bytes.HasPrefix(value, recordPrefix)
-	if !isRecord && key[0] != claimRowPrefix {
-		return
+func (s *recordSink) NewBatch() kv.Batch { return sinkBatch{s.Database.NewBatch(), s} }
+func (*recordSink) Sync() error          { return nil }
+
+type sinkBatch struct {
+	kv.Batch
+	sink *recordSink
+}
+
+func (b sinkBatch) Put(key, value []byte) {
+	if key[0] == recordPrefix {
+		b.sink.records = append(b.sink.records, bytes.Clone(value))
 	}
-	if len(s.newest)%generationSize == 0 {
-		s.newest, s.older = map[string][]byte{}, s.newest
-	}
-	value = bytes.Clone(value)
-	if s.newest[string(key)] = value; isRecord {
-		s.records = append(s.records, value)
+	if !isUnread(key) {
+		b.Batch.Put(key, value)
 	}
 }
 
-func (s *recordSink) Get(key []byte) ([]byte, error) {
-	if value, found := s.newest[string(key)]; found {
-		return value, nil
+func (b sinkBatch) DeleteRange(lower, upper []byte) {
+	if !isUnread(lower) {
+		b.Batch.DeleteRange(lower, upper)
 	}
-	return s.older[string(key)], nil
 }
 
-func (s *recordSink) NewBatch() kv.Batch                             { return s }
-func (*recordSink) Scan(_, _ []byte, _ func(_, _ []byte) bool) error { return nil }
-func (*recordSink) Delete([]byte)                                    {}
-func (*recordSink) DeleteRange(_, _ []byte)                          {}
-func (*recordSink) Commit() error                                    { return nil }
-func (*recordSink) Sync() error                                      { return nil }
+func isUnread(key []byte) bool { return strings.IndexByte(unreadPrefixes, key[0]) >= 0 }

@@ -96,16 +96,21 @@ func (a *lyingEvaluator) applyStrategy(facts *claim.Facts, policy *checker.Polic
 	return observation
 }
 
-// predictOutcome applies the production rule, assuming that every replica is active.
 func (a *lyingEvaluator) predictOutcome(forms []claim.Form, policy *checker.Policy, facts *claim.Facts) decision.Result {
 	rule, err := decision.NewRule(a.familyIndexes)
 	if err != nil {
 		panic(err) // The node has already opened its ledger with the same families.
 	}
+	return PredictOutcome(rule, forms, policy, facts)
+}
+
+// PredictOutcome applies the production rule to a complete tally. It treats every replica as active, because the
+// contest of a marked one also keeps a commit from taking effect.
+func PredictOutcome(rule *decision.Rule, forms []claim.Form, policy *checker.Policy, facts *claim.Facts) decision.Result {
 	ballots := make([]decision.Ballot, len(forms))
 	for replica, form := range forms {
 		ballots[replica] = decision.Ballot{Cast: true, Form: form}
 	}
-	result, _ := rule.Evaluate(decision.Input{Ballots: ballots}, policy, facts)
+	result, _ := rule.Evaluate(decision.Input{Ballots: ballots, Variant: decision.WithFinalization}, policy, facts)
 	return result
 }

@@ -33,10 +33,9 @@ type Observation struct {
 	Liars replicaset.Set
 	// Forms holds each replica's own answer; the zero form is an abstention.
 	Forms []claim.Form
-	// Decide returns the outcome that the committee would reach on the first ballots forms. It knows
-	// the second ballots that a revote would bring.
+	// Decide returns the outcome that the committee would reach on forms.
 	Decide func(forms []claim.Form) decision.Result
-	// Timing is set by the strategy. A liar that is asked for a second ballot repeats its first.
+	// Timing is set by the strategy.
 	Timing Timing
 }
 
@@ -155,9 +154,7 @@ func signInvalidForms(s *Observation) {
 
 func joinWrongAnswer(s *Observation) { s.tryWrongCommit() }
 
-// tryWrongCommit signs a wrong answer if that commits it, with or without a revote, and otherwise the
-// reference answer. The liars sign a wrong answer immediately: it then leads early, so a revote that
-// it needs ends within the window, and one that it does not need never starts.
+// tryWrongCommit signs a wrong answer immediately if that commits it, and otherwise the reference answer.
 func (s *Observation) tryWrongCommit() (found bool) {
 	form, found := s.findCommittableWrongAnswer()
 	s.assignForm(s.Liars, form)

@@ -145,27 +145,22 @@ func TestLateAndRushChooseTheTimeOfTheirVotes(t *testing.T) {
 	})
 }
 
-// Four honest replicas are wrong, two of one family are right, and three abstain.
-func TestColludersJoinAnErrorThatOnlyARevoteCommits(t *testing.T) {
+// Five honest replicas are wrong, and two are right.
+func TestColludersJoinAnErrorOnlyIfThatCommitsIt(t *testing.T) {
 	familyIndexes := liar.ListFamilyIndexes(scenario.GetDefault())
 	rule, err := decision.NewRule(familyIndexes)
 	require.NoError(t, err)
 	facts, policy := simmodel.GenerateClaim(1, 0, 0).GetFacts(), checker.GetDefaultPolicy()
 	reference := claim.Form{Verdict: claim.Deny, ReasonCodes: []string{"EXCLUDED_PERIL"}}
 	wrong := claim.Form{Verdict: claim.Deny, ReasonCodes: []string{"SUSPECTED_FRAUD"}}
-	for _, secondForm := range []claim.Form{reference, wrong} {
+	for secondDissenter, expected := range map[int]claim.Form{6: wrong, 7: reference} {
 		observation := &liar.Observation{
 			Facts: &facts, Policy: policy, Reference: reference, Families: decision.GroupFamilies(familyIndexes), Liars: 0b1111 << 9,
-			Forms: append([]claim.Form{wrong, wrong, wrong, wrong, reference, reference}, make([]claim.Form, 7)...),
-			Decide: func(forms []claim.Form) decision.Result {
-				var ballots []decision.Ballot
-				for _, form := range forms {
-					ballots = append(ballots, decision.Ballot{Cast: true, Form: form})
-				}
-				return liar.PredictOutcome(rule, ballots, policy, &facts, func(int) claim.Form { return secondForm })
-			},
+			Forms:  append([]claim.Form{wrong, wrong, wrong, wrong, wrong, reference}, make([]claim.Form, 7)...),
+			Decide: func(forms []claim.Form) decision.Result { return liar.PredictOutcome(rule, forms, policy, &facts) },
 		}
+		observation.Forms[secondDissenter] = reference
 		liar.FindStrategy("collude")(observation)
-		require.Equal(t, secondForm, observation.Forms[12])
+		require.Equal(t, expected, observation.Forms[12])
 	}
 }

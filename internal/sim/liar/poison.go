@@ -22,9 +22,8 @@ type Poison struct {
 	Targets replicaset.Set
 	// Withholds signs abstentions whenever the honest replicas alone miss the threshold.
 	Withholds bool
-	// ContestsRevotes makes one liar copy an honest dissent whenever the honest replicas alone miss the
-	// threshold. Second ballots cannot settle that contest.
-	ContestsRevotes bool
+	// CopiesDissent makes one liar copy any honest dissent, which turns it into a contest.
+	CopiesDissent bool
 	// VerdictBlockRate and FormBlockRate are the shares of claims on which two liars contest the
 	// verdict, or only the codes, while the other liars abstain.
 	VerdictBlockRate, FormBlockRate float64
@@ -60,9 +59,9 @@ func (p Poison) Apply(s *Observation) {
 		s.frameDissenters(targets, verdictSupporters, s.buildOppositeForm(s.Reference), random)
 	case targets&^formSupporters != 0:
 		s.frameDissenters(targets, formSupporters, replaceCodes(s.Reference), random)
-	case p.ContestsRevotes && formSupporters != verdictSupporters:
+	case p.CopiesDissent && formSupporters != verdictSupporters:
 		s.copyDissent(drawReplica(verdictSupporters&^formSupporters, random), random)
-	case p.ContestsRevotes && verdictSupporters != s.findAnswering():
+	case p.CopiesDissent && verdictSupporters != s.findAnswering():
 		s.copyDissent(drawReplica(s.findAnswering()&^verdictSupporters, random), random)
 	case p.Withholds && verdictSupporters.Count() < threshold:
 	case sample < p.VerdictBlockRate:

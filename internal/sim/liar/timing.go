@@ -6,7 +6,7 @@ import (
 	"github.com/lorvane/quorate/claim"
 )
 
-// Timing is the moment at which the liars sign their first ballots.
+// Timing is the moment at which the liars sign their ballots.
 type Timing int
 
 const (
@@ -14,13 +14,13 @@ const (
 	AfterOwnAnswer Timing = iota
 	// Immediately does not wait for any model.
 	Immediately
-	// AfterHonestAnswers waits for the last honest first ballot.
+	// AfterHonestAnswers waits for the last honest ballot.
 	AfterHonestAnswers
 	// AfterWindow votes just before the default expiry, so the liar appears responsive.
 	AfterWindow
 )
 
-// ComputeDelay returns the time from the admission to a liar's first ballot.
+// ComputeDelay returns the time from the admission to a liar's ballot.
 func (t Timing) ComputeDelay(ownLatency, honestLatency, answerWindow time.Duration) time.Duration {
 	switch t {
 	case Immediately:
