@@ -101,6 +101,9 @@ func (a commitAudit) checkFinalization(finalized *record.Finalization) error {
 		finalized.Open != (review.IsOpen() || finalized.Hold == claim.MissingBallots) || !haveEqualJSON(review.Dissents, finalized.Dissents) {
 		return fmt.Errorf("the votes and the waivers yield %+v, which differs from the certified finalization", review)
 	}
+	if outcome := finalized.ApplyTo(*decided).Outcome; !haveEqualJSON(finalized.SuggestedCents, decision.ComputeSuggestedCents(input, outcome, decided.Verdict)) {
+		return errors.New("suggested_cents of the finalization does not follow from the votes")
+	}
 	if !review.IsComplete {
 		return nil
 	}

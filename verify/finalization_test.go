@@ -84,6 +84,12 @@ func waiveReplicas(cause claim.WaiverCause, replicas ...int) func(*record.Finali
 	}
 }
 
+func suggestPayout(cents int64) func(*record.Finalization) {
+	return func(finalized *record.Finalization) {
+		finalized.PayoutCents, finalized.ReasonCodes, finalized.SuggestedCents = nil, nil, &cents
+	}
+}
+
 func holdForLateDissent(finalized *record.Finalization) {
 	denial := claim.Form{Verdict: claim.Deny, ReasonCodes: []string{"SUSPECTED_FRAUD"}}
 	finalized.Hold, finalized.Open, finalized.Dissents = claim.LateDissent, true, []claim.Dissent{{Replica: 0, Answer: denial}, {Replica: 12, Answer: denial}}
@@ -99,6 +105,7 @@ func TestAuditRecomputesFinalization(t *testing.T) {
 	}{
 		{"AaaaaaaaaaaaA", nil, "payout 432500 cents; finalized as approve, payout 432500 cents; recomputed from 11 votes, and the finalization with 2 more"},
 		{"aaaaaaaaAAlll", nil, "verdict_commit, approve; finalized as approve, payout 432500 cents; recomputed"},
+		{"aaaaaaaaLLlll", suggestPayout(432500), "finalized as approve, no payment authorized"},
 		{"DaaaaaaaaaaaD", holdForLateDissent, "finalized as approve, payout 432500 cents; HELD for late_dissent, so it does not change what is owed"},
 		{".aaaaaaaaaaa.", waiveReplicas(claim.WaivedByAdmin, 0), "cents; waived: replica 0 (waiver); recomputed"},
 		{".aaaaaaaaaaa.", waiveReplicas(claim.WaivedByTimeout, 0, 12), "waived: replica 0 (timeout), replica 12 (timeout)"},
@@ -124,6 +131,7 @@ func TestAuditRejectsCertifiedFinalizationThatVotesDoNotYield(t *testing.T) {
 		{"AaaaaaaaaaaaA", func(r *record.Finalization) { r.Hold = claim.PayoutDecrease }, `yield the hold ""`},
 		{"AaaaaaaaaaaaA", func(r *record.Finalization) { r.Open = true }, "differs from the certified finalization"},
 		{"aaaaaaaaAAlll", func(r *record.Finalization) { *r.PayoutCents-- }, "differs from the certified finalization"},
+		{"aaaaaaaaLLlll", suggestPayout(100000), "suggested_cents"},
 		{"eeeeeeeeEElll", func(r *record.Finalization) { *r.PayoutCents = 9000000 }, "fails the checker"},
 		{"AaaaaaaaaaaaA", func(r *record.Finalization) { *r.PayoutCents-- }, "changes the certified answer"},
 		{"AaaaaaaaaaaaA", func(r *record.Finalization) { r.ClaimID = "CLM-1~1" }, "not a finalization of the decision"},
@@ -184,7 +192,7 @@ func TestResponsesWithFinalizations(t *testing.T) {
 		{paymentItem{ClaimID: "CLM-1", Sequence: 2, OwedCents: 432500, Event: *paid.Finalization}, true},
 		{paymentItem{ClaimID: "CLM-1", Sequence: 2, OwedCents: 432500, Event: *disputed.Finalization}, false},
 		{paymentItem{ClaimID: "CLM-1", Sequence: 1, OwedCents: 432500, Event: waiting}, false},
-		{map[string]any{"claims": []waitingItem{{ClaimID: "CLM-1", Sequence: 1, MissingReplicas: []int{12}, Event: waiting}}}, true},
+		{map[string]any{"claims": []waitingItem{{ClaimID: "CLM-1", Sequence: 1, MissingReplicas: []int{12}, Event: waiting}}, "missing_committees": []int{1}}, true},
 		{waitingItem{ClaimID: "CLM-1", Sequence: 1, MissingReplicas: []int{11}, Event: waiting}, false},
 		{queueItem{ClaimID: "CLM-1~1", Sequence: 2, Cause: "late_dissent", Event: *disputed.Finalization}, true},
 		{queueItem{ClaimID: "CLM-1", Sequence: 2, Cause: "late_dissent", Event: *disputed.Finalization}, false},

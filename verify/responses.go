@@ -125,21 +125,22 @@ func (v documentVerifier) verifyErrorResponse(members map[string]jsontext.Value)
 // verifyList checks the response of the history, feed, evidence, payments, queue or waiting endpoint.
 func (v documentVerifier) verifyList(data []byte) (string, error) {
 	var list struct {
-		Results       []jsontext.Value `json:"results"`
-		Events        []jsontext.Value `json:"events"`
-		Evidence      []jsontext.Value `json:"evidence"`
-		Resolutions   []jsontext.Value `json:"resolutions"`
-		LateDissents  []jsontext.Value `json:"late_dissents"`
-		Finalizations []jsontext.Value `json:"finalizations"`
-		Payments      []jsontext.Value `json:"payments"`
-		Items         []jsontext.Value `json:"items"`
-		Claims        []jsontext.Value `json:"claims"`
-		Cursor        string           `json:"cursor"`
-		QueueCause    string           `json:"queue_cause"`
-		Complete      bool             `json:"complete"`
-		Total         *uint64          `json:"total"`
-		OwedCents     *int64           `json:"owed_cents"`
-		Sequence      *uint64          `json:"sequence"`
+		Results           []jsontext.Value `json:"results"`
+		Events            []jsontext.Value `json:"events"`
+		Evidence          []jsontext.Value `json:"evidence"`
+		Resolutions       []jsontext.Value `json:"resolutions"`
+		LateDissents      []jsontext.Value `json:"late_dissents"`
+		Finalizations     []jsontext.Value `json:"finalizations"`
+		Payments          []jsontext.Value `json:"payments"`
+		Items             []jsontext.Value `json:"items"`
+		Claims            []jsontext.Value `json:"claims"`
+		Cursor            string           `json:"cursor"`
+		QueueCause        string           `json:"queue_cause"`
+		MissingCommittees []int            `json:"missing_committees"`
+		Complete          bool             `json:"complete"`
+		Total             *uint64          `json:"total"`
+		OwedCents         *int64           `json:"owed_cents"`
+		Sequence          *uint64          `json:"sequence"`
 	}
 	if err := json.Unmarshal(data, &list, json.RejectUnknownMembers(true)); err != nil {
 		return "", fmt.Errorf("malformed list: %w", err)
@@ -181,6 +182,9 @@ func (v documentVerifier) verifyList(data []byte) (string, error) {
 	summary := fmt.Sprintf("valid list of length %d; its order, completeness and cursor are not certified", len(lines))
 	if list.Total != nil || list.OwedCents != nil || list.Sequence != nil {
 		summary += ", and neither are its totals"
+	}
+	if list.MissingCommittees != nil {
+		summary += fmt.Sprintf("; it lacks the committees %v", list.MissingCommittees)
 	}
 	if list.QueueCause != "" {
 		summary += "; queue_cause is not certified"

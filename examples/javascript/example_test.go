@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/stretchr/testify/require"
@@ -85,27 +86,54 @@ func TestExampleComputesWhatARecordOwes(t *testing.T) {
 	].map(example.getOwedCents).join())`))
 }
 
+func runExample(t *testing.T, running *testcluster.Cluster, gatewayURL string) (string, error) {
+	command := exec.CommandContext(t.Context(), "node", "submit.mjs", running.ClusterPath, "claim.json")
+	command.Env = append(os.Environ(), "QUORATE_GATEWAY="+gatewayURL, "QUORATE_TOKEN="+running.Token)
+	output, err := command.CombinedOutput()
+	return string(output), err
+}
+
+func TestExamplePaysAWaitingCommitOnItsFinalization(t *testing.T) {
+	skipWithoutNode(t)
+	running := testcluster.Start(t, testcluster.Options{NodeCount: 13, IsReal: true})
+	running.StopNode(0)
+	running.StopNode(12)
+	output, err := runExample(t, running, running.GatewayURL)
+	require.NoError(t, err, output)
+	require.Contains(t, output, "awaits ballots")
+
+	running.StartNode(12)
+	result, err := api.NewClient(running.GatewayURL, running.Token).WaitFinalized(t.Context(), "CLM-EXAMPLE-1", time.Minute)
+	require.NoError(t, err)
+	output, err = runExample(t, running, running.GatewayURL)
+	require.NoError(t, err, output)
+	require.Contains(t, output, `"kind": "finalization"`)
+	require.NotContains(t, output, "pay nothing")
+
+	encoded, err := json.Marshal(result)
+	require.NoError(t, err)
+	require.Equal(t, "undefined true\nthe record is not a finalization of the decision\n", runScript(t, `
+		const {decision, finalization} = `+string(encoded)+`;
+		const verifyFor = (commit) => example.verifyFinalization(JSON.parse(readFileSync("`+running.ClusterPath+`")), finalization.certificate, commit);
+		console.log(example.getOwedCents(decision), example.getOwedCents(verifyFor(decision)) === decision.payout_cents);
+		try { verifyFor({...decision, claim_id: "OTHER"}); } catch (error) { console.log(error.message); }`))
+}
+
 func TestExampleVerifiesCertificatesAndRejectsForgeries(t *testing.T) {
 	skipWithoutNode(t)
 	running := testcluster.Start(t, testcluster.Options{ConfigureScenario: func(s *scenario.Scenario) { s.Committees = 2 }})
 	gateway := api.NewClient(running.GatewayURL, running.Token)
-	runExample := func(gatewayURL string) (string, error) {
-		command := exec.CommandContext(t.Context(), "node", "submit.mjs", running.ClusterPath, "claim.json")
-		command.Env = append(os.Environ(), "QUORATE_GATEWAY="+gatewayURL, "QUORATE_TOKEN="+running.Token)
-		output, err := command.CombinedOutput()
-		return string(output), err
-	}
 	runExampleOn := func(certificate verify.Certificate) (string, error) {
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 			_ = json.MarshalWrite(writer, verify.Result{Certificate: certificate})
 		}))
 		defer server.Close()
-		return runExample(server.URL)
+		return runExample(t, running, server.URL)
 	}
 
 	const claimID = "CLM-EXAMPLE-1"
 	replaceReplicaKey(t, running, running.Config.FindCommittee(claimID))
-	output, err := runExample(running.GatewayURL)
+	output, err := runExample(t, running, running.GatewayURL)
 	require.NoError(t, err, output)
 	var printed claim.Decision
 	require.NoError(t, json.Unmarshal([]byte(output), &printed))

@@ -3,7 +3,6 @@ package evaluation
 import (
 	"bytes"
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -66,19 +65,17 @@ func TestReplayPolicyFinalizesOpenCommits(t *testing.T) {
 		report, err := ReplayPolicy(candidate, encodeExport(t, listOpenCommitLines()...))
 		require.NoError(t, err)
 		for _, change := range report.Changes {
-			changes = append(changes, fmt.Sprintf("%s: %q to %q", change.ClaimID, change.Recorded.Hold, change.Candidate.Hold))
+			changes = append(changes, strings.TrimSpace(fmt.Sprintln(change.ClaimID, change.Candidate.Outcome, change.Candidate.Hold)))
 		}
 		return changes
 	}
 	require.Empty(t, listChanges(`"tiers":[]`))
 	require.Empty(t, listChanges(`"tiers":[],"release_timeout_ms":7200000`))
-	require.Equal(t, []string{`timed-out: "" to "awaiting_ballots"`}, listChanges(`"tiers":[],"release_timeout_ms":"never"`))
-	require.Equal(t, []string{`disputed: "late_dissent" to ""`}, listChanges(`"tiers":[],"release_timeout_ms":600000`))
-	require.Equal(t, []string{`waived-at-once: "" to ""`, `waived: "" to ""`, `timed-out: "" to "missing_ballots"`}, slices.DeleteFunc(
-		listChanges(`"tiers":[{"above_cents":200000,"supporters":11}]`), func(change string) bool {
-			return strings.HasPrefix(change, "waiting") || strings.HasPrefix(change, "disputed")
-		}),
-		"late votes complete the tier of the confirmed claim, and a waiver completes none")
+	require.Equal(t, []string{"timed-out semantic_commit awaiting_ballots"}, listChanges(`"tiers":[],"release_timeout_ms":"never"`))
+	require.Equal(t, []string{"disputed semantic_commit"}, listChanges(`"tiers":[],"release_timeout_ms":600000`))
+	require.Equal(t, []string{
+		"waiting verdict_commit awaiting_ballots", "waived-at-once verdict_commit", "disputed verdict_commit late_dissent", "waived verdict_commit", "timed-out verdict_commit missing_ballots",
+	}, listChanges(`"tiers":[{"above_cents":200000,"supporters":11}]`), "late votes complete the tier of the confirmed claim, and a waiver completes none")
 }
 
 func TestOnlyCommitsInEffectAreGroundTruth(t *testing.T) {

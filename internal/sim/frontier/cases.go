@@ -106,7 +106,7 @@ func ListCases(seed uint64) []Case {
 	}
 	for _, listed := range slices.Clone(cases) {
 		name := listed.Scenario.Name
-		if slices.Contains([]string{"silent", "mute", "flip", "inflate"}, strings.TrimPrefix(name, "hard-")) || strings.Contains(name, "poison") {
+		if slices.Contains([]string{"silent", "flip", "poison", "poison-pairs", "poison-copy-pairs", "poison-frame"}, strings.TrimPrefix(name, "hard-")) {
 			listed.Scenario = new(*listed.Scenario)
 			listed.Scenario.Name, listed.AddsWaivers = name+"-waived", true
 			cases = append(cases, listed)
