@@ -7,6 +7,7 @@ import (
 	"flag"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
 	"runtime/debug"
 	"strings"
@@ -113,6 +114,8 @@ type fakeCommittee struct {
 	// areVotesHeld keeps admitted attempts in unvoted until releaseVotes.
 	areVotesHeld bool
 	unvoted      []*ledger.Attempt
+	// openCommits holds the record indexes of the commits whose tallies have closed, by subject.
+	openCommits map[claim.Digest]uint64
 	// admittedIDs and statusCounts record what the ledger did with the submissions.
 	admittedIDs  []string
 	statusCounts map[wire.AdmissionStatus]int
@@ -150,7 +153,7 @@ func newConfiguredFixture(t testing.TB, committeeCount, replicaCount int, option
 		ClientKeys: []cluster.ClientKey{{Name: "gateway", PublicKey: signing.GetPublicKey(clientKey)}},
 	}}
 	for committee := range committeeCount {
-		c := &fakeCommittee{round: 1, logGrew: make(chan struct{}), statusCounts: map[wire.AdmissionStatus]int{}}
+		c := &fakeCommittee{round: 1, logGrew: make(chan struct{}), statusCounts: map[wire.AdmissionStatus]int{}, openCommits: map[claim.Digest]uint64{}}
 		var replicas []cluster.Replica
 		for index := range replicaCount {
 			key, address := simkeys.DeriveKey(fmt.Sprint("replica", committee, index)), fmt.Sprint("127.0.0.1:", 1+committee*replicaCount+index)
@@ -277,15 +280,19 @@ func getRationale(replica int) []byte {
 	return fmt.Appendf(nil, "the rationale of replica %d", replica)
 }
 
+func newAbstention(attempt *ledger.Attempt, replica int) *wire.Vote {
+	rationaleDigest := sha256.Sum256(getRationale(replica))
+	return &wire.Vote{Subject: attempt.Subject[:], Ordinal: 1, RulesVersion: attempt.RulesVersion, PromptVersion: "v1", RationaleDigest: rationaleDigest[:], RationaleSegment: 1}
+}
+
 func (c *fakeCommittee) castVotesLocked() {
 	if len(c.unvoted) == 0 {
 		return
 	}
 	payloads := make([][][]byte, replicaCount)
 	for replica := range payloads {
-		rationaleDigest := sha256.Sum256(getRationale(replica))
 		for _, attempt := range c.unvoted {
-			vote := &wire.Vote{Subject: attempt.Subject[:], Ordinal: 1, RulesVersion: attempt.RulesVersion, PromptVersion: "v1", RationaleDigest: rationaleDigest[:], RationaleSegment: 1}
+			vote := newAbstention(attempt, replica)
 			if strings.HasPrefix(attempt.Claim.Narrative, abortNarrative) && replica%2 == 0 {
 				// The denials differ in their codes, so that no form is close enough to a commit for a revote.
 				vote.Verdict, vote.ReasonCodes = uint32(claim.Deny), []string{[]string{"EXCLUDED_PERIL", "SUSPECTED_FRAUD"}[replica/2%2]}
@@ -342,6 +349,7 @@ func (c *fakeCommittee) commitDraftsLocked(drafts []block.Draft) ledger.Effects 
 	close(c.logGrew)
 	c.logGrew = make(chan struct{})
 
+	maps.Copy(c.openCommits, effects.OpenCommits)
 	c.unvoted = append(c.unvoted, effects.Admitted...)
 	for _, attempt := range effects.Admitted {
 		c.admittedIDs = append(c.admittedIDs, attempt.Claim.ID)

@@ -65,14 +65,15 @@ func Run(ctx context.Context, config *deployment.GatewayConfig, options Options)
 		return err
 	}
 	defer clusterClient.Close()
-	monitor, stopMonitor := console.StartMonitor(clusterClient)
+	gatewayMetrics := newMetrics(clusterClient)
+	monitor, stopMonitor := console.StartMonitor(clusterClient, gatewayMetrics.payments.observePage)
 	defer stopMonitor()
 	revocations, stopRevocations := startRevocationTracker(clusterClient, len(config.Cluster.Committees), tokens, logger)
 	defer stopRevocations()
 	routes := &handler{
 		serving: ctx, config: config.Cluster, client: clusterClient, monitor: monitor, tokens: tokens, revocations: revocations,
 		readTimeout: cmp.Or(options.Client.ReadTimeout, client.DefaultReadTimeout), readPool: newReadPool(), bodyPool: newBodyPool(), bulkBodyPool: newBodyPool(),
-		logger: logger, metrics: newMetrics(clusterClient), failureLog: rate.Sometimes{Interval: time.Second},
+		logger: logger, metrics: gatewayMetrics, failureLog: rate.Sometimes{Interval: time.Second},
 	}
 
 	requestContext, cancelRequests := context.WithCancelCause(context.Background())

@@ -44,7 +44,8 @@ func addWaitingRows(table io.Writer, status *record.Status) {
 			continue
 		}
 		fmt.Fprintf(table, "\treplica %d is awaited by %s\n", replica.Index, formatTotal(replica.Awaited))
-		if !replica.IsVoting() {
+		// A replica that is only behind catches up without a waiver.
+		if !replica.Responsive || !replica.ModelAvailable {
 			silent = append(silent, replica.Index)
 		}
 	}

@@ -26,16 +26,18 @@ const (
 // Monitor follows a cluster and aggregates its recent activity, so that an open console costs the
 // nodes nothing. Its memory is bounded, and it is safe for concurrent use.
 type Monitor struct {
-	source *client.Client
-	cursor string // used by readFeed only
+	source    *client.Client
+	observers []func(client.Page)
+	cursor    string // used by readFeed only
 
 	mutex    sync.Mutex
 	activity *activity
 }
 
-// StartMonitor follows source, and retries after errors, until stop is called.
-func StartMonitor(source *client.Client) (monitor *Monitor, stop func()) {
-	monitor = &Monitor{source: source, activity: newActivity(time.Now())}
+// StartMonitor follows source, and retries after errors, until stop is called. One goroutine passes each page of
+// the feed to observers.
+func StartMonitor(source *client.Client, observers ...func(client.Page)) (monitor *Monitor, stop func()) {
+	monitor = &Monitor{source: source, observers: observers, activity: newActivity(time.Now())}
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
 	group.Go(func() { delay.Repeat(ctx, sampleInterval, monitor.takeSample) })
@@ -68,6 +70,9 @@ func (m *Monitor) readFeed(ctx context.Context) {
 		if page, err = m.source.ReadFeed(ctx, m.cursor, feedPageSize); err == nil {
 			m.cursor, isBehind = page.Cursor, len(page.Results)+len(page.Events) >= shortPageSize
 			m.updateActivity(func(a *activity) { a.addPage(page) })
+			for _, observePage := range m.observers {
+				observePage(page)
+			}
 		}
 	}
 	if errors.Is(err, client.ErrInvalidCursor) {
