@@ -43,6 +43,7 @@ func TestRetrySelectsTheAbortsThatACommitCanClose(t *testing.T) {
 		require.Equal(t, expected, retryAllAborts(f.ctx, c, func() {}))
 
 		mustGet(f.newClient(adminKey, Options{}).Administer(f.ctx, 0, record.AdminCommand{Action: record.ActionAddDissentWaiver, Replica: 6}))
+		delete(expected, "AMENDED~1") // The waiver finalizes it, and its cause becomes earlier_dissent.
 		expected["CONTESTED"], expected["EXPIRED"], expected["FINALIZED~1"] = RetrySubmitted, RetryPending, RetryPending
 		require.Equal(t, expected, retryAllAborts(f.ctx, c, func() {}))
 		f.releaseVotes()

@@ -34,6 +34,7 @@ groups:
         annotations:
           summary: "{{ $value }} payments wait for replica {{ $labels.replica }}, which does not vote."
           action: "Repair it, or run: quorate admin add-waiver DIR/admin --committee {{ $labels.committee }} --replica {{ $labels.replica }}"
+          runbook: "docs/runbooks.md#payments-are-waiting"
       - alert: QuoratePaymentOverdue
         expr: max(quorate_waiting_oldest_age_seconds) > 3600
         labels: {severity: page}
@@ -47,6 +48,7 @@ groups:
         annotations:
           summary: "Marked replica {{ $labels.replica }} holds {{ $value }} claims in the queue."
           action: "Review a sample. If the replica is wrong, run: quorate admin add-waiver DIR/admin --committee {{ $labels.committee }} --replica {{ $labels.replica }} --dissent"
+          runbook: "docs/runbooks.md#payments-are-waiting"
       - alert: QuorateWaivedReplicaVotes
         expr: max by (committee, replica) (quorate_replica_waiver{kind="waiver"} == 1 and ignoring (kind) quorate_replica_voting == 1)
         for: 30m
@@ -54,6 +56,7 @@ groups:
         annotations:
           summary: "Replica {{ $labels.replica }} votes, but payments do not wait for its ballots."
           action: "Run: quorate admin remove-waiver DIR/admin --committee {{ $labels.committee }} --replica {{ $labels.replica }}"
+          runbook: "docs/runbooks.md#payments-are-waiting"
       - alert: QuorateDissentStillWaived
         expr: max by (committee, replica) (quorate_replica_waiver{kind="dissent_waiver"} == 1)
         for: 1d
@@ -61,6 +64,7 @@ groups:
         annotations:
           summary: "The contests of replica {{ $labels.replica }} have been ignored for a day."
           action: "Repair or replace it, and run: quorate admin remove-waiver DIR/admin --committee {{ $labels.committee }} --replica {{ $labels.replica }}"
+          runbook: "docs/runbooks.md#payments-are-waiting"
       - alert: QuorateFamilyDrifted
         expr: quorate_family_baseline > 0.15
         for: 10m

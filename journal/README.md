@@ -74,6 +74,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [client-lists](client-lists.md): Payments, the queue and cursors that survive a restore.
 - [batch-order](batch-order.md): Failed rows and the order of a history in batch input.
 - [token-authority](token-authority.md): Bounding the payouts that a token can cause.
+- [waiting-claims-and-retry](waiting-claims-and-retry.md): Reading finalized claims, listing those that wait, and retrying aborts.
 - [token-revocation](token-revocation.md): Revoking a token on every gateway.
 - [queue-leases](queue-leases.md): Keeping adjusters from taking the same claim.
 - [console](console.md): Refreshing a page without losing the user's input.
