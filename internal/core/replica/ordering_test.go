@@ -440,7 +440,7 @@ func TestResponseGrowsThroughASlowStart(t *testing.T) {
 func TestQueuedStatusesDoNotEndTheLag(t *testing.T) {
 	f := newOrderingFixture(t)
 	for peer := range peerSet.All() {
-		f.orderer.handleStatus(peer, &wire.PeerStatus{HighestRound: 1000})
+		f.handleStatus(peer, &wire.PeerStatus{HighestRound: 1000})
 	}
 	for _, now := range []time.Duration{0, 2 * statusLifetime, lagPeriod} {
 		f.catchUp.advanceState(now, false, true)
