@@ -1,6 +1,10 @@
 package replica
 
-import "github.com/lorvane/quorate/internal/protocol/wire"
+import (
+	"errors"
+
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
 
 // applyOrdering takes what the orderer has handed over.
 func (e *executor) applyOrdering(state orderingState, queue []executorWork) {
@@ -88,6 +92,8 @@ func (e *executor) buildState() executionState {
 		certifiedSize: e.certifier.latest.Size, snapshot: e.certifier.snapshot, timerAges: e.buildTimerAges(),
 		mayFetchRounds: e.forkDetector.mayFetchGeneration(e.ledger.GetGeneration()),
 	}
+	problem := e.forkDetector.getProblem()
+	state.needsOperator = problem != nil && !errors.Is(problem, errLogIncomplete)
 	for replica := range e.peers {
 		state.excluded.SetMember(replica, e.ledger.IsExcluded(replica))
 	}

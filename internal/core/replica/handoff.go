@@ -116,6 +116,8 @@ type executionState struct {
 	commitIndex, logSize uint64
 	certifiedSize        uint64
 	snapshot             Certified
+	// needsOperator is set while the replica is halted for a reason that further rounds cannot remove.
+	needsOperator bool
 	// mayFetchRounds is forkDetector.mayFetchGeneration for the generation of the DAG.
 	mayFetchRounds bool
 	// report follows all votes that have been handed over.

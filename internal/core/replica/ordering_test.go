@@ -445,5 +445,8 @@ func TestQueuedStatusesDoNotEndTheLag(t *testing.T) {
 	for _, now := range []time.Duration{0, 2 * statusLifetime, lagPeriod} {
 		f.catchUp.advanceState(now, false, true)
 	}
-	require.True(t, f.orderer.buildStatus().GetStatus().NeedsThrottling)
+	require.True(t, f.buildStatus().GetStatus().NeedsThrottling)
+	f.executor.forkDetector.haltOnConflict(&Conflict{})
+	f.execution.needsOperator = f.executor.buildState().needsOperator
+	require.False(t, f.buildStatus().GetStatus().NeedsThrottling, "a halted replica never catches up")
 }
