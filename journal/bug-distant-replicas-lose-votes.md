@@ -86,6 +86,8 @@ Payments now wait for ballots, so a catch-up may be slow but must end. Four of 1
 | A response may take four more round trips. A TCP window needs several to grow, so the limit of 0.5 s had kept responses small. | It fetched about 20 rounds a second. Statuses now queued behind the responses and expired, which ended the throttling. It was not ready after 140 s. |
 | The lag is computed from each connected peer's last status, however old. | All four were ready after 141 to 152 s, of which connecting took 25 s. |
 
+A second run, under the payment rule of version 5, gave 119 to 151 s. The previous release ran beside it, and was not ready after 220 s, with a growing lag of 2,292 rounds.
+
 The simulation showed two more causes.
 
 - If the round trip rose on open connections, responses stayed at 16 KiB, and the replica gained one round in 3 s. It now measures the round trip again when its lag stays, and caught up after 55 s. The test of that case allows 90 s instead of the expiry.
@@ -93,6 +95,7 @@ The simulation showed two more causes.
   Most of the simulated 60 to 75 s came from the simulation itself, which halves every log response and makes this replica prefer snapshots. With both, it is ready after about 90 s. The test now runs without them.
 
 The same restart on links of 2 Mbit/s, which the shards of that load exceed, left a lag of 3,139 rounds after 160 s before the fix, and it was growing. It now stayed at about 45 rounds. Neither build became ready under that load.
+Without a restart, 40 s of that load had all 396 unanimous claims owed after 75 s, and none of the 44 disputed ones.
 
 **Cost.** A replica that can never catch up keeps the rounds throttled, as a Byzantine one already could. Requests for disjoint rounds would spare the duplicates that still limit the fetch, and were not built.
 

@@ -159,8 +159,6 @@ func (o *orderer) buildState() orderingState {
 		liveUntil: o.computeLivenessEnd(), round: o.dag.getRound(), queuedVoteBytes: o.mempool.urgent.byteCount, counters: o.counters,
 	}
 	state.ownRound, state.acknowledgedRound = o.dag.getSignedRounds()
-	if o.dag.isRunning() {
-	}
 	state.isLive = o.now <= state.liveUntil
 	state.counters.LeaderTimeouts, state.counters.SkippedSlots = o.dag.countEvents()
 	return state

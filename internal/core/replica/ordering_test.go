@@ -446,7 +446,7 @@ func TestQueuedStatusesDoNotEndTheLag(t *testing.T) {
 		f.catchUp.advanceState(now, false, true)
 	}
 	require.True(t, f.buildStatus().GetStatus().NeedsThrottling)
-	f.executor.forkDetector.haltOnConflict(&Conflict{})
+	f.forkDetector.haltOnConflict(&Conflict{})
 	f.execution.needsOperator = f.executor.buildState().needsOperator
 	require.False(t, f.buildStatus().GetStatus().NeedsThrottling, "a halted replica never catches up")
 }

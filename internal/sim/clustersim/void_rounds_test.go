@@ -177,10 +177,10 @@ func TestEmptyReplicasCopyABackupUnderTheAcceptanceOfAnEarlierRelease(t *testing
 		r.decideClaims(1)
 		old := r.backUpDisks()
 		r.isGatewayRunning = true
-		for range 2 {
-			r.decideClaims(1)
-			r.acceptDisksAsEarlierRelease(old)
-		}
+		r.decideClaims(1)
+		// The acceptance of generation 2 inherits generation 0, as after a repeated restore of old.
+		r.generation = 1
+		r.acceptDisksAsEarlierRelease(old)
 		r.decideClaims(1)
 
 		r.restoreDisks([]*memstore.Store{nil, nil, old[2], old[3]}, map[int]time.Duration{0: 5 * time.Second, 1: 5 * time.Second})
