@@ -42,6 +42,7 @@ type machine struct {
 	// siteDelay is added to the messages of a machine that is far from all others.
 	siteDelay       time.Duration
 	dispersalOutage dispersalOutage
+	endpoint        endpoint
 	egress, ingress networkInterface
 	// cpuTime is the total of the CPU model, and maxStepTime is that of the longest Advance.
 	cpuTime, maxStepTime time.Duration
@@ -71,6 +72,7 @@ type process struct {
 	// hasFailedWrite is set by an injected failure, which the next Advance reports.
 	hasFailedWrite bool
 	observed       observation
+	modelHost      *modelHost
 }
 
 func (m *machine) String() string { return fmt.Sprintf("replica %d (machine %d)", m.index, m.id) }
@@ -219,6 +221,7 @@ func (s *simulation) performOutput(p *process, output replica.Output) {
 		p.requestCount++
 		s.scheduleVote(p, attempt)
 	}
+	s.applyBallotRequests(p, output.Requests)
 	for _, receipt := range output.Receipts {
 		s.receiveReceipt(p.machine, receipt)
 	}

@@ -58,7 +58,7 @@ func (s *simulation) drawStall() time.Duration {
 func (s *simulation) advanceStage(loop *stageLoop) {
 	p, isExecutor := loop.process, loop.id == replica.ExecutorStage
 	if loop.timerTime = 0; isExecutor {
-		p.SetHostState(s.buildHostState(p))
+		p.SetHostState(s.addModelState(p, s.buildHostState(p)))
 	}
 	var output replica.Output
 	var err error
