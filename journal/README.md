@@ -38,8 +38,9 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [model-adapter](model-adapter.md): The adapter against real servers.
 - [canonicalizer](canonicalizer.md): Parsing and generating a reply cheaply.
 - [checker-cost](checker-cost.md): Bounding the cost of a policy's rules.
+- [work-queue](work-queue.md): One queue, limiter and circuit breaker in place of everything that raced the expiry.
 - [hedging](hedging.md): Hedge schedules for independent latencies. **Replaced** by [hard-claims](hard-claims.md).
-- [hard-claims](hard-claims.md): Hedging on hard claims, on which models err together and are slow.
+- [hard-claims](hard-claims.md): Hedging on hard claims, on which models err together and are slow. **Replaced** by [work-queue](work-queue.md).
 - [hedges-and-dissent](hedges-and-dissent.md): Keeping hedges from hiding dissent, and how near the schedule is to its limit.
 - [overloaded-minority](overloaded-minority.md): Replicas whose endpoints cannot keep up become slow.
 - [context-probe](context-probe.md): Detecting a truncated prompt with a probe. **Replaced** by [truncation-evidence](truncation-evidence.md).
@@ -138,37 +139,26 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 ### Open, wholly or in part
 
 - [An amendment got a final 409 while its original was being uploaded](bug-amendment-passes-uploading-original.md)
-- [A burst on a batching endpoint aborts admitted claims (open)](bug-burst-on-a-batching-endpoint-aborts.md)
 - [Distant replicas lose every vote](bug-distant-replicas-lose-votes.md)
 - [An acceptance of an earlier release kept empty nodes from copying a backup](bug-earlier-acceptance-blocks-empty-nodes.md)
 - [Faulty replicas can report room and then support nothing (partly open)](bug-false-report-of-room.md)
-- [An endpoint that alternated between errors and replies lost denials (partly open)](bug-flapping-endpoint-drops-dissent.md)
 - [On a slow gateway link, certified decisions reach their callers late (partly open)](bug-hedged-log-reads-congest-slow-link.md)
-- [An idle node reported ready during a model outage (partly open)](bug-idle-node-misses-outage.md)
 - [Honest replicas that block many claims for long are muted](bug-lasting-dissent-is-muted.md)
 - [A long round trip slows the recovery of a node (open)](bug-latency-limits-catch-up.md)
-- [Ballots expired behind a concurrency limit that was far too low (partly open)](bug-learned-limit-drops-dissent.md)
 - [One lost archive entry kept all older ones from new disks](bug-lost-entry-stops-backfill.md)
-- [A lost request got no backup call, and its denial was lost (partly open)](bug-lost-request-gets-no-backup.md)
-- [After one fast reply on idle nodes, a slow model's refusals can outlast a slowdown (open)](bug-low-base-latency-outlasts-a-slowdown.md)
 - [A faulty replica can fail the migration from format 1](bug-migration-needs-one-cut.md)
-- [After an outage of 429s, the pacer made timely denials late (partly open)](bug-pacer-delays-slow-denials.md)
 - [A burst on a slow link raised the limit on shards](bug-queue-raises-shard-limit.md)
 - [A flood of claims that get 429 from the model refuses other keys (open)](bug-rate-limited-flood-refuses-other-keys.md)
 - [A repeated submission gives a slow upload a needless 503](bug-repeat-overtakes-slow-upload.md)
 - [A restored peer of an earlier release counted as intact](bug-restored-peer-of-an-earlier-release.md)
-- [Retries kept a rate limit exceeded (partly open)](bug-retries-sustain-rate-limit.md)
 - [An overload pays claims that the slowest nodes deny](bug-saturated-minority-loses-dissent.md)
 - [Admitted claims miss 30 s on saturated processors](bug-saturated-processors-delay-claims.md)
 - [A gateway pause of under 0.3 s can reorder overlapping amendments](bug-short-gateway-pause-reorders.md)
-- [Five seconds of HTTP 503 turned four denials into abstentions (partly open)](bug-short-outage-drops-dissent.md)
 - [A partition stops ordering if its only bridge is slow](bug-slow-bridge-stops-ordering.md)
-- [A load that starts from idle gets 429 if the model takes over 8 s (open)](bug-slow-cold-model-is-refused.md)
 - [Dissenters with very slow disks miss the expiry (open)](bug-slow-disk-drops-dissent.md)
-- [A sudden slowdown of a saturated endpoint aborted admitted claims (partly open)](bug-slowdown-aborts-admitted-claims.md)
 - [Claims in flight miss 30 s during a lasting slowdown](bug-slowdown-delays-admitted-claims.md)
-- [An overload of the model endpoints paid disputed claims (partly open)](bug-small-endpoints-lose-dissent.md)
 - [A disputed claim is paid if its dissenters are stopped for too long](bug-stopped-dissenter-misses-expiry.md)
+- [A burst beyond an undeclared limit is late or aborts (open)](bug-undeclared-limit-delays-claims.md)
 
 ### Fixed, unless the entry says otherwise
 
@@ -209,6 +199,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [The benchmark counted a correct commit as contested](bug-bench-miscounts-contested-commits.md)
 - [The benchmark reported lost decisions that the feed held](bug-bench-reports-false-losses.md)
 - [`set-policy` refused the tier that blocks all large payouts](bug-blocking-tier-refused.md)
+- [A burst on a batching endpoint aborts admitted claims](bug-burst-on-a-batching-endpoint-aborts.md)
 - [The test of a burst on a slow machine failed now and then](bug-burst-test-failed-intermittently.md)
 - [A byte-order mark between concatenated exports stopped the run](bug-byte-order-mark-between-exports.md)
 - [A response cache turned one sample into four votes](bug-cache-shared-by-replicas.md)
@@ -291,6 +282,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A long poll with `until` used a whole core](bug-feed-until-busy-loop.md)
 - [A lost context probe made a working model unavailable](bug-filler-probe-blocks-outage-probe.md)
 - [A finished long read was discarded with 503](bug-final-token-check-reuses-expired-deadline.md)
+- [An endpoint that alternated between errors and replies lost denials](bug-flapping-endpoint-drops-dissent.md)
 - [A flipped bit in the last frame of the block log was read as a torn write](bug-flipped-bit-read-as-torn-write.md)
 - [The repair of a fork discarded the chosen side too](bug-fork-repair-discards-chosen-side.md)
 - [The repair of a fork discarded every earlier rationale](bug-fork-repair-discards-rationales.md)
@@ -306,6 +298,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A configured `Host` header was not sent](bug-host-header-not-sent.md)
 - [Amendments on one HTTP/2 connection committed out of order](bug-http2-streams-reorder.md)
 - [Filler probes that hang delay a denial beyond the expiry](bug-hung-filler-probe-drops-dissent.md)
+- [An idle node reported ready during a model outage](bug-idle-node-misses-outage.md)
 - [Idle probes used up a rate limit](bug-idle-probes-spend-rate-limit.md)
 - [A crash during a state transfer deadlocked a quorum with intact disks](bug-interrupted-transfer-deadlock.md)
 - [A typing error in a prompt aborted every claim](bug-invalid-prompt-is-loaded.md)
@@ -314,6 +307,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A lagging clock and a stopped node froze the record time](bug-lagging-clock-freezes-record-time.md)
 - [Some reads got their 503 after more than 8 s](bug-late-read-timeouts.md)
 - [A node that an activation had stopped refused its upgrade](bug-late-upgrade-refuses-replay.md)
+- [Ballots expired behind a concurrency limit that was far too low](bug-learned-limit-drops-dissent.md)
 - [The refusal of a format 1 cursor named a false cause](bug-legacy-cursor-reported-as-void.md)
 - [Liars made honest supporters a correlated pair](bug-liars-correlate-honest-pair.md)
 - [Liars made a replica abstaining that supported every commit](bug-liars-mute-a-supporter.md)
@@ -328,7 +322,9 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A long answer window prevented the revotes of later claims](bug-long-window-delays-revotes.md)
 - [A lost `add-client-key` could not be repeated](bug-lost-client-key-cannot-be-added.md)
 - [A lost policy was replaced by the current one, and a replay could differ](bug-lost-policy-replaced-by-current.md)
+- [A lost request got no backup call, and its denial was lost](bug-lost-request-gets-no-backup.md)
 - [A node kept compressing with a lost vocabulary](bug-lost-vocabulary-stays-in-use.md)
+- [After one fast reply on idle nodes, a slow model's refusals can outlast a slowdown](bug-low-base-latency-outlasts-a-slowdown.md)
 - [A missing line break hid a row, and its history was reordered](bug-missing-line-break-hides-row.md)
 - [A witness that was never created hid a rollback](bug-missing-witness-hides-rollback.md)
 - [`model eval` scored against a resolution that was itself overturned](bug-model-eval-overturned-resolution.md)
@@ -348,6 +344,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A gateway that was cut off served outdated payments](bug-outdated-lists-in-partition.md)
 - [One padded rationale made audits fail for good](bug-oversized-rationale-blocks-audits.md)
 - [Retention did not erase an overturn that preceded a stall](bug-overturn-before-a-stall-is-not-erased.md)
+- [After an outage of 429s, the pacer made timely denials late](bug-pacer-delays-slow-denials.md)
 - [A partial halt blocked `accept-loss`](bug-partial-halt-blocks-accept-loss.md)
 - [An unfinished state transfer made the runbook a dead end](bug-partial-import-blocks-accept-loss.md)
 - [A network outage that also cut off the models aborted every claim in flight](bug-partition-aborts-claims-in-flight.md)
@@ -409,6 +406,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [Applying a retention proposal dropped queued claims](bug-retention-proposal-drops-queued-claim.md)
 - [A replacement restored a retired replica key](bug-retired-replica-key-returns.md)
 - [Over HTTPS, commands sent every retry on a dead connection](bug-retries-on-dead-connection.md)
+- [Retries kept a rate limit exceeded](bug-retries-sustain-rate-limit.md)
 - [A `Retry-After` below the expiry dropped denials](bug-retry-after-drops-dissent.md)
 - [A claim within 12 bytes of the size limit could not be retried](bug-retry-at-size-limit.md)
 - [A retry paid a row that a later row corrected](bug-retry-ignores-conflicting-row.md)
@@ -423,14 +421,18 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [Three restores failed as the runbook described them](bug-runbook-steps-after-key-changes.md)
 - [A second restore from the same backups advised discarding the only copy of the log](bug-second-restore-discards-records.md)
 - [A Go client deleted the gateway's checkpoint](bug-shared-directory-loses-checkpoint.md)
+- [Five seconds of HTTP 503 turned four denials into abstentions](bug-short-outage-drops-dissent.md)
 - [A row that was cut short was submitted without its facts](bug-short-row-drops-facts.md)
 - [Denials were lost after a network outage of their site](bug-site-outage-drops-dissent.md)
 - [An amendment that was reported as skipped was committed](bug-skipped-amendment-committed.md)
 - [Slow claims of one client key made another key's claims get 429](bug-slow-claims-hold-all-room.md)
+- [A load that starts from idle gets 429 if the model takes over 8 s](bug-slow-cold-model-is-refused.md)
 - [The test of an overloaded minority failed once in 400 runs](bug-slow-minority-test-failed-intermittently.md)
 - [A slow upload that began in a gateway pause committed after a later amendment](bug-slow-upload-escapes-pause-guard.md)
 - [An upload of over 0.1 s committed after a later amendment](bug-slow-upload-loses-its-position.md)
+- [A sudden slowdown of a saturated endpoint aborted admitted claims](bug-slowdown-aborts-admitted-claims.md)
 - [A sudden slowdown stopped ordering, and admissions continued](bug-slowdown-stops-ordering.md)
+- [An overload of the model endpoints paid disputed claims](bug-small-endpoints-lose-dissent.md)
 - [A volume snapshot beside an older node directory counted as intact](bug-snapshot-beside-older-witness.md)
 - [A run of similar claims muted the replicas that denied them](bug-sorted-batch-mutes-dissenters.md)
 - [A claim was paid again under the ID that a spreadsheet had made](bug-spreadsheet-id-paid-twice.md)

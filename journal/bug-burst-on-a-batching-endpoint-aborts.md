@@ -1,4 +1,4 @@
-# A burst on a batching endpoint aborts admitted claims (open)
+# A burst on a batching endpoint aborts admitted claims
 
 **Found by** an independent model tester of the fixes for model outages.
 
@@ -18,3 +18,6 @@ On a busier machine, each of the three builds aborted some.
 
 **Attempt.** In one run each, that test sent 153 claims to adjusters with backup calls, and none without any. Deleting them was not kept, because a lost request would then lose its denial.
 A fix is left to try: admitting fewer claims of a burst, so that their backup calls fit.
+
+**Fixed** by the [work queue](work-queue.md) under rules version 5, which replaces the mechanisms above. That needs `max_concurrency`; an [undeclared limit](bug-undeclared-limit-delays-claims.md) remains open.
+Its test is `TestOverloadOfABatchingEndpointReachesNoAdjuster`.

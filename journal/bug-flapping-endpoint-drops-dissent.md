@@ -1,4 +1,4 @@
-# An endpoint that alternated between errors and replies lost denials (partly open)
+# An endpoint that alternated between errors and replies lost denials
 
 **Found by** a model, on an unreleased build. The developer reproduced it on 13 real nodes.
 
@@ -25,3 +25,6 @@ Rate limits are [exempt](bug-retries-sustain-rate-limit.md), so an endpoint that
 Before the first recovery, a claim whose calls all fail while probes are served looks like one that the endpoint refuses, and gets only `max_retries`.
 
 **Test.** `TestBallotOutlastsIntermittentFailures`, `TestOnlyARecentRecoveryFromTheSameFailureAddsCalls`, and `TestBallotsReachAnEndpointThatIsOnlyBrieflyAvailable`, whose last check is expected to fail.
+
+**Fixed** by the [work queue](work-queue.md) under rules version 5, which replaces the mechanisms above. A ballot stays owed through any fault of the endpoint, and a late one counts.
+Its test is `TestUnreliableEndpointCausesNoAbstention`.

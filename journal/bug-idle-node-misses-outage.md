@@ -1,4 +1,4 @@
-# An idle node reported ready during a model outage (partly open)
+# An idle node reported ready during a model outage
 
 **Found by** a model's review of the design.
 
@@ -17,3 +17,6 @@ on a smaller one. The list of models needs no quota, but a proxy serves it while
 **Test.** `TestIdleNodeNoticesAnOutage`. The last check of `TestIdleProbesAddAtMostATenthToTheCalls` is expected to fail.
 
 **Attempt.** A further probe after every 25 idle seconds made that check pass. It was not kept: it costs about 3,400 requests for each idle day, however few the claims, which exceeds the tenth and can exhaust a small quota.
+
+**Fixed** by the [work queue](work-queue.md) under rules version 5, which replaces the mechanisms above. An idle node checks its endpoint every 5 minutes, without a budget.
+Its test is `TestIdleNodeNoticesAnOutageAndItsEndAfterAnyTime`.

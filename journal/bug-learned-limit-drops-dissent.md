@@ -1,4 +1,4 @@
-# Ballots expired behind a concurrency limit that was far too low (partly open)
+# Ballots expired behind a concurrency limit that was far too low
 
 **Found by** the developer, a model, while comparing fixes for [a rate limit](bug-retries-sustain-rate-limit.md).
 
@@ -22,3 +22,6 @@ measured [in the same way](bug-retries-sustain-rate-limit.md#a-rate-for-the-whol
 An exemption 3 s earlier lost at most 4 ballots in each row. It was not kept: after 8 s of 503 before a token bucket and a model of 4 s, it lost 31 to 35 instead of 2 to 7, because the oldest ballots lost their priority.
 
 **Test.** `TestBallotExceedsOnlyALearnedLimitBeforeItsExpiry`. Expected to fail: `TestBurstIsAnsweredByAnEndpointThatRequiresEvenSpacing`.
+
+**Fixed** by the [work queue](work-queue.md) under rules version 5, which replaces the mechanisms above. A ballot stays owed through any fault of the endpoint, and a late one counts.
+Its test is `TestUnreliableEndpointCausesNoAbstention`.

@@ -1,4 +1,4 @@
-# A lost request got no backup call, and its denial was lost (partly open)
+# A lost request got no backup call, and its denial was lost
 
 **Found by** two model testers as a lead, in reruns of [an earlier bug](bug-backup-answer-misses-expiry.md). An independent model tester of the connectors reproduced it.
 
@@ -54,3 +54,6 @@ No probe uses the additional slot meanwhile, so it now opens once the call is ov
 **Late losses.** A request was repeated only after 1.25 median latencies, which is too late if fewer than 2.25 remain. Dropping that wait answered neither case of `TestRequestThatIsLostLateIsRepeatedInTime`.
 A ballot now gets a further call one median latency and 1.25 s before the expiry, if a slot is free and no recent reply was late. It costs a third backup call.
 On 13 real nodes, 12 s of lost requests before models of 6 s had the claim paid, and it is now contested. After that time, hardly any is left for an answer of the median latency.
+
+**Fixed** by the [work queue](work-queue.md) under rules version 5, which replaces the mechanisms above. A ballot stays owed through any fault of the endpoint, and a late one counts.
+Its test is `TestEveryBallotSurvivesAnOutageAndTheCapacityReturnsWithin30Seconds`.

@@ -1,4 +1,4 @@
-# After one fast reply on idle nodes, a slow model's refusals can outlast a slowdown (open)
+# After one fast reply on idle nodes, a slow model's refusals can outlast a slowdown
 
 **Found by** the project's own simulations, during the fix for [fast outliers](bug-fast-outliers-prolong-overload.md). They show it without that fix too.
 
@@ -19,3 +19,6 @@ Neither was kept. The first does not meet the bound, and can take a real queue f
 **Cost.** None.
 
 **Test.** Expected to fail: `TestOverloadEndsAfterALongSlowdownDespiteALowBaseLatency`.
+
+**Fixed** by the [work queue](work-queue.md) under rules version 5, which replaces the mechanisms above. Latency alone limits no live claim.
+Its test is `TestSlowdownOfAnUnlimitedEndpointCausesNoRefusal`.

@@ -1,4 +1,4 @@
-# After an outage of 429s, the pacer made timely denials late (partly open)
+# After an outage of 429s, the pacer made timely denials late
 
 **Found by** an independent model tester of [the fix](bug-retries-sustain-rate-limit.md#a-rate-for-the-whole-node) that caused it.
 
@@ -27,3 +27,6 @@ A second outage within 2 s looks like a limit that the rise has exceeded. The la
 
 **Tests.** `TestSlowRepliesAfterAnOutageOfRateLimitsPrecedeTheExpiry`, `TestSlowRepliesAfterASecondOutageOfRateLimitsPrecedeTheExpiry` and `TestSlowRejectionsRaiseTheCallRateOnlyOnce`.
 Expected to fail: the second case of `TestSlowRepliesAfterTwoCloseOutagesOfRateLimitsPrecedeTheExpiry`.
+
+**Fixed** by the [work queue](work-queue.md) under rules version 5, which replaces the mechanisms above. A ballot stays owed through any fault of the endpoint, and a late one counts.
+Its test is `TestEveryBallotSurvivesAnOutageAndTheCapacityReturnsWithin30Seconds`.

@@ -1,4 +1,4 @@
-# Retries kept a rate limit exceeded (partly open)
+# Retries kept a rate limit exceeded
 
 **Found by** an independent model tester of [the fix](bug-flapping-endpoint-drops-dissent.md) that made it worse.
 
@@ -40,3 +40,6 @@ Pacing from the first served retry, in place of the concurrency limit, lost none
 A fixed pause after each rejection lost up to 396 instead of 103 after an outage of an endpoint that requires even spacing. Neither was kept.
 
 **Test.** `TestBurstIsAnsweredIfRejectionsCountTowardTheRateLimit`. Expected to fail: `TestBurstOfASlowModelIsAnsweredIfRejectionsCountTowardTheRateLimit`.
+
+**Fixed** by the [work queue](work-queue.md) under rules version 5, which replaces the mechanisms above. A ballot stays owed through any fault of the endpoint, and a late one counts.
+Its test is `TestEveryBallotSurvivesAnOutageAndTheCapacityReturnsWithin30Seconds`.

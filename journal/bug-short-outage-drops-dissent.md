@@ -1,4 +1,4 @@
-# Five seconds of HTTP 503 turned four denials into abstentions (partly open)
+# Five seconds of HTTP 503 turned four denials into abstentions
 
 **Found by** an independent model tester of rules version 4.
 
@@ -78,3 +78,6 @@ Four fault tests that require a prompt `model_unavailable` in a lasting outage f
 `TestWaitingBallotsMakeNoCallsWhileProbesFail` and `TestBallotAfterALongOutageDoesNotDependOnAProbe`.
 It was not kept. Every claim that needs those ballots would take 20 s for as long as a model is down, and would still be paid unless the outage ended within that time.
 Expected to fail: `TestBallotThatStartsLateInAnOutageAwaitsItsEnd`.
+
+**Fixed** by the [work queue](work-queue.md) under rules version 5, which replaces the mechanisms above. A ballot stays owed through any fault of the endpoint, and a late one counts.
+Its test is `TestEveryBallotSurvivesAnOutageAndTheCapacityReturnsWithin30Seconds`.

@@ -1,4 +1,4 @@
-# A load that starts from idle gets 429 if the model takes over 8 s (open)
+# A load that starts from idle gets 429 if the model takes over 8 s
 
 **Found by** the project's own simulations ([admission](admission.md)).
 
@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Test.** Expected to fail: `TestOverloadIsNotAssumedForAColdModelOf18Seconds`.
+
+**Fixed** by the [work queue](work-queue.md) under rules version 5, which replaces the mechanisms above. Latency alone limits no live claim.
+Its test is `TestOverloadIsNotAssumedForAColdModelOf18Seconds`.

@@ -1,4 +1,4 @@
-# A sudden slowdown of a saturated endpoint aborted admitted claims (partly open)
+# A sudden slowdown of a saturated endpoint aborted admitted claims
 
 **Found by** the project's own fault runs, and reproduced by an independent model tester.
 
@@ -13,3 +13,6 @@
 **Cost.** A queuing endpoint has about two fifths of the room, so more of a burst gets 429.
 
 **Test.** `TestOverloadByAThreefoldSlowdownReachesNoAdjuster`. Expected to fail: `TestOverloadByAnEightfoldSlowdownReachesNoAdjuster`.
+
+**Fixed** by the [work queue](work-queue.md) under rules version 5, which replaces the mechanisms above. Claims that queue behind `max_concurrency` no longer expire. An [undeclared limit](bug-undeclared-limit-delays-claims.md) remains open.
+Its test is `TestOverloadByAnEightfoldSlowdownReachesNoAdjuster`.

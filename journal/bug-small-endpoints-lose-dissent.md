@@ -1,4 +1,4 @@
-# An overload of the model endpoints paid disputed claims (partly open)
+# An overload of the model endpoints paid disputed claims
 
 **Found by** an independent model tester of the core.
 
@@ -40,3 +40,6 @@ Sizing the endpoints avoids both.
 
 **Test.** `TestOverloadOfSmallEndpointsPaysNoDisputedClaim`, `TestFourReplicasWithoutRoomRefuseNeitherThePeakLoadNorABurst`, `TestFourReplicasWithoutRoomDoNotStopAdmissionsInAnOverload`.
 Expected to fail: `TestDissentOfSmallEndpointsBesideLargeOnesPreventsACommit`.
+
+**Fixed** by the [work queue](work-queue.md) under rules version 5, which replaces the mechanisms above. The payment waits for the ballots of the small endpoints, so no node throttles the others.
+Its test is `TestDissentOfSmallEndpointsBesideLargeOnesPreventsACommit`.

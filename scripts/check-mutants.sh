@@ -232,6 +232,12 @@ expect_failure reads-wait-for-executor ./internal/node TestBlockedExecutorDelays
 replace_text internal/node/service.go 'case !s.node.isClientKey(transport.GetCallerKey(ctx)):' 'case false:'
 expect_failure replica-key-reads-claims ./internal/node TestClientServiceRefusesInvalidCalls
 
+replace_text internal/node/voter/retry.go '!failure.IsTransient && !failure.IsRateLimited' 'true'
+expect_failure timeout-becomes-abstention ./internal/node/voter TestClaimThatAlwaysFailsDelaysNoOther
+
+replace_text internal/node/voter/retry.go 'h.spuriousFailureCount += answered.retries.failureCount' ''
+expect_failure partial-outage-becomes-abstention ./internal/node/voter TestUnreliableEndpointCausesNoAbstention
+
 replace_text internal/transport/tls.go 'return checkKey(remoteKey)' 'return nil'
 expect_failure unpinned-keys ./internal/transport TestBothKeysArePinned
 

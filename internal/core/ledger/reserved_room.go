@@ -33,3 +33,14 @@ func (l *Ledger) addUndecidedCount(clientKey []byte, change int) {
 		delete(l.undecidedCountsByKey, key)
 	}
 }
+
+// HasModelQuorum reports whether a quorum of the replicas is reachable and reports an available model.
+func (l *Ledger) HasModelQuorum() bool {
+	availableCount := 0
+	for index, replica := range l.state.Replicas {
+		if hasReplica(l.conditions.reachableMask, index) && !replica.Report.GetModelUnavailable() {
+			availableCount++
+		}
+	}
+	return availableCount >= l.membership.GetQuorum()
+}

@@ -2,10 +2,8 @@ package ledger
 
 import (
 	"math"
-	"math/bits"
 	"slices"
 
-	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -58,35 +56,4 @@ func (l *Ledger) computeAdmissionLimits() admissionLimits {
 		})
 	}
 	return admissionLimits{findLimit((*wire.ReplicaRoom).GetAdmissionLimit), findLimit((*wire.ReplicaRoom).GetBulkAdmissionLimit)}
-}
-
-// ComputeContestRoom returns the number of further attempts for which two replicas beyond a quorum have room, because
-// two dissents are needed to contest a quorum's answer. Only replicas that lack more ballots than self limit it, so
-// the nodes that limit their own room to the result cannot keep each other's at 0. It is math.MaxInt if nothing limits it.
-func (l *Ledger) ComputeContestRoom(self int) int {
-	voterCount := l.membership.GetQuorum() + 2
-	if l.GetRules().Ledger.MaxUnsupportedCount == 0 || len(l.state.Replicas) < voterCount {
-		return math.MaxInt
-	}
-	var missingCounts [cluster.MaxReplicaCount]int
-	for _, open := range l.undecidedByIndex {
-		for mask := open.getMissingMask() & l.getIncludedMask(0); mask != 0; mask &= mask - 1 {
-			missingCounts[bits.TrailingZeros64(mask)]++
-		}
-	}
-	rooms := make([]int, 0, cluster.MaxReplicaCount)
-	for replica, author := range l.state.Replicas {
-		switch {
-		case author.Excluded || author.Room == nil || author.Report.GetModelUnavailable() || l.isReportedByQuorum(replica, (*wire.Report).GetUnreachableMask):
-		case missingCounts[replica] <= missingCounts[self]:
-			rooms = append(rooms, math.MaxInt)
-		default:
-			rooms = append(rooms, int(min(max(author.Room.AdmissionLimit, l.state.AdmissionCount)-l.state.AdmissionCount, math.MaxInt32)))
-		}
-	}
-	if len(rooms) < voterCount {
-		return math.MaxInt
-	}
-	slices.Sort(rooms)
-	return rooms[len(rooms)-voterCount]
 }

@@ -40,20 +40,3 @@ func TestDissentDoesNotReduceTheRoomOfAReplica(t *testing.T) {
 	}
 	require.EqualValues(t, 1000, f.computeAdmissionLimits().live)
 }
-
-func TestContestRoomIsThatOfTheEleventhReplica(t *testing.T) {
-	f := newFixtureWithRules(t, 4)
-	f.reportRoom(replicaCount, 1000, 0)
-	f.executeRound(listRange(0, 9), f.encodePinnedVote(f.admitClaim("A", 1), approval))
-	for replica := 8; replica < replicaCount; replica++ {
-		// After one admission, replicas 8 to 12 have room for 0 to 4 attempts. Replica 8 lacks no ballot.
-		f.executeRound([]int{replica}, encodeReportItem(&wire.Report{AdmissionLimit: new(uint64(replica - 7))}))
-	}
-	require.Equal(t, 3, f.ComputeContestRoom(0))
-	require.Equal(t, math.MaxInt, f.ComputeContestRoom(9), "no replica lacks more ballots than replica 9")
-
-	f.executeRound(listRange(0, 9), encodeReportItem(&wire.Report{UnreachableMask: 0b11 << 11}))
-	require.Equal(t, 1, f.ComputeContestRoom(0))
-	f.executeRound(listRange(0, 9), encodeReportItem(&wire.Report{UnreachableMask: 0b111 << 10}))
-	require.Equal(t, math.MaxInt, f.ComputeContestRoom(0), "one replica cannot contest an answer")
-}

@@ -20,7 +20,7 @@ const (
 	maxBurstCount, growthFactor = 2400, 2
 	// A vote that takes queuingDelay shows that votes queue. The node then lets them queue for at most maxVoteDelay,
 	// until none has queued for recoveryDuration.
-	queuingDelay, maxVoteDelay, recoveryDuration = 2 * time.Second, 4 * time.Second, 5 * time.Second
+	queuingDelay, maxVoteDelay, recoveryDuration = 1250 * time.Millisecond, 4 * time.Second, 5 * time.Second
 	// Any node completes minVoteRate votes a second, even on links of 10 Mbit/s, and may hold those of 20 s.
 	minVoteRate, minVoteWindow = 20, 400
 	// Bulk attempts leave liveShare of the capacity for votes to live ones.
