@@ -33,6 +33,7 @@ The figures are from the committee on a virtual clock in `client/overload_test.g
 - **The mean age of all open calls as the latency.** Hung health checks kept the room at about a third for minutes after an outage. A success now cancels the older checks.
 - **Doubling the admissions until votes take 2 s.** At four times the processors' capacity, the p95 was 15.8 s. It fell to 14.8 s with a factor that shrinks
   as the delay grows, and below 12 s once a long waiting line was returned early.
+- **Counting all open calls against the window of votes.** With replies of 80 s, a dip of 5% in the rate of votes removed all room. Only the replies of the next 3 s count now.
 
 ## Cost
 

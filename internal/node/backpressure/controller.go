@@ -21,6 +21,8 @@ const (
 	// A vote that takes queuingDelay shows that votes queue. The node then lets them queue for at most maxVoteDelay,
 	// until none has queued for recoveryDuration.
 	queuingDelay, maxVoteDelay, recoveryDuration = 1250 * time.Millisecond, 4 * time.Second, 5 * time.Second
+	// Only the replies that are due within maxLookahead count, because a longer latency would multiply the error of the rate.
+	maxLookahead = 3 * time.Second
 	// Any node completes minVoteRate votes a second, even on links of 10 Mbit/s, and may hold those of 20 s.
 	minVoteRate, minVoteWindow = 20, 400
 	// Bulk attempts leave liveShare of the capacity for votes to live ones.
@@ -88,8 +90,8 @@ func (c *Controller) ComputeLimits(now time.Duration, backlog Backlog, model Mod
 	if now < c.queuingEndTime {
 		// By Little's law, this many ballots keep the node busy.
 		rate = max(minVoteRate, c.votes.GetRate(now))
-		window = max(minVoteWindow, rate*(model.MeanLatency+maxVoteDelay).Seconds())
-		voteRoom = window - float64(model.PendingCount+backlog.VoteCount)
+		window = max(minVoteWindow, rate*(min(model.MeanLatency, maxLookahead)+maxVoteDelay).Seconds())
+		voteRoom = window - float64(backlog.VoteCount) - float64(model.PendingCount)*maxLookahead.Seconds()/max(model.MeanLatency, maxLookahead).Seconds()
 	}
 	limits := Limits{
 		Room: max(0, min(model.AttemptCount, int(voteRoom))), BulkRoom: max(0, min(model.BulkAttemptCount, int(voteRoom-liveShare*window))),

@@ -40,3 +40,12 @@ func TestQueueOfVotesLimitsTheRoomAndTheLineUntilItEnds(t *testing.T) {
 	require.Equal(t, Unlimited, limits.LineLimit)
 	require.Zero(t, c.ComputeLimits(now+time.Minute, Backlog{VoteCount: 1, VoteDelay: time.Minute}, unlimitedModel).QueueDelay, "no vote is executed")
 }
+
+func TestBriefQueueOfVotesLeavesRoomBesideASlowModel(t *testing.T) {
+	c, now, slowModel := NewController(), time.Duration(0), unlimitedModel
+	slowModel.PendingCount, slowModel.MeanLatency = 25_000, 100*time.Second
+	for ; now < time.Minute; now += time.Second / 250 {
+		c.RecordVote(now)
+	}
+	require.Positive(t, c.ComputeLimits(now+1500*time.Millisecond, Backlog{VoteCount: 375, VoteDelay: 1500 * time.Millisecond}, slowModel).Room)
+}
