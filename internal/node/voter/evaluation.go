@@ -96,21 +96,14 @@ func EvaluateReply(call model.Call, reply model.Reply, callError error) Evaluati
 	return evaluation
 }
 
-// describeFailedCheck returns the rule that the answer failed, and the error of its evaluation, if
-// any. A check that is built into the checker has only an error.
-func (e *Evaluation) describeFailedCheck() (rule, ruleError string) {
-	if failure, ok := errors.AsType[*checker.RuleError](e.Cause); ok {
-		return failure.Rule, failure.Cause
-	}
-	if e.AbstentionReason == ReasonFailedCheck && e.Cause != nil {
-		return "", e.Cause.Error()
-	}
-	return "", ""
-}
-
 // newVote returns the vote on attempt, without a rationale.
 func (e *Evaluation) newVote(attempt *Attempt) *wire.Vote {
-	rule, ruleError := e.describeFailedCheck()
+	var rule, ruleError string
+	if failure, ok := errors.AsType[*checker.RuleError](e.Cause); ok {
+		rule, ruleError = failure.Rule, failure.Cause
+	} else if e.AbstentionReason == ReasonFailedCheck && e.Cause != nil {
+		ruleError = e.Cause.Error() // A check that is built into the checker has no rule.
+	}
 	return &wire.Vote{
 		Subject: bytes.Clone(attempt.Subject[:]), Ordinal: decision.FirstOrdinal,
 		PromptVersion: e.PromptVersion, ModelName: e.ModelName, PromptDigest: e.PromptDigest,

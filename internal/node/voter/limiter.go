@@ -93,9 +93,7 @@ type limiter struct {
 }
 
 func newLimiter() limiter {
-	return limiter{
-		requests: newQuotaBucket(0), tokens: newQuotaBucket(0), bulkAdmissions: newQuotaBucket(0), throttle: newThrottle(), window: newCongestionWindow(),
-	}
+	return limiter{requests: newQuotaBucket(0), tokens: newQuotaBucket(0), bulkAdmissions: newQuotaBucket(0), throttle: newThrottle(), window: newCongestionWindow()}
 }
 
 func (l *limiter) setSettings(settings model.CallSettings) {
@@ -109,18 +107,13 @@ func (l *limiter) computeQuotaRate() float64 {
 	return min(backpressure.Unlimited, float64(l.requests.Limit()), float64(l.tokens.Limit())/cmp.Or(l.meanTokenCount.value, assumedTokenCount))
 }
 
-// isWindowed reports whether the congestionWindow applies to level. It replaces limits that nobody has declared.
-func (l *limiter) isWindowed(now time.Duration, level priority) bool {
-	isDeclared := max(l.settings.MaxConcurrency, l.settings.RequestsPerMinute, l.settings.TokensPerMinute) > 0
-	return !isDeclared && level != livePriority || l.window.isCongested(now)
-}
-
 func (l *limiter) computeSlotCount(now time.Duration, level priority) int {
 	slotCount := cmp.Or(l.settings.MaxConcurrency, backpressure.Unlimited)
 	if level != livePriority {
 		slotCount = int(math.Round(bulkShare * float64(slotCount)))
 	}
-	if l.isWindowed(now, level) {
+	isDeclared := max(l.settings.MaxConcurrency, l.settings.RequestsPerMinute, l.settings.TokensPerMinute) > 0
+	if !isDeclared && level != livePriority || l.window.isCongested(now) {
 		return min(slotCount, l.window.computeSize(now))
 	}
 	return slotCount

@@ -18,10 +18,8 @@ type monitor struct {
 	firstCalls, retries, healthChecks       prometheus.Counter
 	promptTokens, completionTokens, seconds prometheus.Counter
 
-	logger     *slog.Logger
-	failureLog rate.Sometimes
-	// abstentionLogs is indexed by reason.
-	abstentionLogs map[string]*rate.Sometimes
+	logger                    *slog.Logger
+	failureLog, abstentionLog rate.Sometimes
 }
 
 func newMonitor(config Config, getAdmission func() *Admission) *monitor {
@@ -44,16 +42,12 @@ func newMonitor(config Config, getAdmission func() *Admission) *monitor {
 		func(state *ModelState) float64 { return float64(state.LateCount) })
 	calls := factory.NewCounterVec(prometheus.CounterOpts{Name: "quorate_model_calls_total", Help: "Requests to the model, by purpose."}, []string{"kind"})
 	tokens := factory.NewCounterVec(prometheus.CounterOpts{Name: "quorate_model_tokens_total", Help: "Tokens that the endpoint reported."}, []string{"kind"})
-	m := &monitor{
+	return &monitor{
 		firstCalls: calls.WithLabelValues("first"), retries: calls.WithLabelValues("retry"), healthChecks: calls.WithLabelValues("probe"),
 		promptTokens: tokens.WithLabelValues("prompt"), completionTokens: tokens.WithLabelValues("completion"),
 		seconds: factory.NewCounter(prometheus.CounterOpts{Name: "quorate_model_seconds_total", Help: "Total duration of the model calls, including canceled ones."}),
-		logger:  config.Logger, failureLog: rate.Sometimes{Interval: logInterval}, abstentionLogs: map[string]*rate.Sometimes{},
+		logger:  config.Logger, failureLog: rate.Sometimes{Interval: logInterval}, abstentionLog: rate.Sometimes{Interval: logInterval},
 	}
-	for _, reason := range ListAbstentionReasons() {
-		m.abstentionLogs[reason] = &rate.Sometimes{Interval: logInterval}
-	}
-	return m
 }
 
 func (m *monitor) countCall(call Call) {
@@ -75,7 +69,7 @@ func (m *monitor) recordResult(ctx context.Context, attempt *Attempt, evaluation
 	switch {
 	case evaluation.Cause == nil || ctx.Err() != nil:
 	case isBallot:
-		m.abstentionLogs[evaluation.AbstentionReason].Do(func() {
+		m.abstentionLog.Do(func() {
 			m.logger.Warn("the replica abstains", "claim_id", attempt.Claim.ID, "reason", evaluation.AbstentionReason, "error", evaluation.Cause)
 		})
 	default:

@@ -48,7 +48,7 @@ func (f *fixture) Ask(ctx context.Context, _ model.Call) (model.Reply, error) {
 	}
 }
 
-func (f *fixture) Disperse(ctx context.Context, text []byte) (rationale.Locator, error) {
+func (f *fixture) Disperse(_ context.Context, text []byte) (rationale.Locator, error) {
 	time.Sleep(time.Second)
 	f.dispersedText.Store(string(text))
 	return rationale.Locator{Segment: 7}, nil
@@ -133,6 +133,7 @@ func TestDecidedClaimGetsItsVoteAfterAnOutageOfHours(t *testing.T) {
 		f.voter.ApplyRequests(voting.Requests{Decided: []claim.Digest{f.attempt.Subject}})
 		require.EqualValues(t, claim.Approve, (<-f.votes).Verdict)
 		require.WithinRange(t, time.Now(), f.outageEndTime, f.outageEndTime.Add(10*time.Second))
+		synctest.Wait()
 		require.Contains(t, f.log.String(), errOutage.Error())
 	})
 }
