@@ -17,8 +17,7 @@ func (c *Core) RestrictSigning(ownRound, firstAcknowledgedRound uint64) {
 // next Effects unless they are stored already.
 //
 // A round is acknowledged only once a quorum of authors has proposed in it or above. The round cannot
-// complete earlier. Recovery relies on this to bound the rounds that a replica has acknowledged, and
-// timing.OrderingMargin to bound the time until all honest replicas propose.
+// complete earlier. Recovery relies on this to bound the rounds that a replica has acknowledged.
 // The parents of a block are not awaited, so no fetch can delay a certificate.
 func (c *Core) NextAcknowledgement(now time.Duration) *block.Acknowledgement {
 	c.acknowledgementDeadline = NoDeadline
@@ -44,7 +43,7 @@ func (c *Core) NextAcknowledgement(now time.Duration) *block.Acknowledgement {
 			c.acknowledgementDeadline = min(c.acknowledgementDeadline, state.acknowledgementDeadline)
 			continue
 		}
-		state.acknowledgementDeadline, c.acknowledgedRound = NoDeadline, max(c.acknowledgedRound, state.round)
+		state.acknowledgementDeadline = NoDeadline
 		draft := &block.Acknowledgement{Epoch: c.membership.Epoch, Round: state.round, Signer: c.config.Self, Authors: authors}
 		for author := range authors.All() {
 			c.storeBlock(state, author)
@@ -54,9 +53,6 @@ func (c *Core) NextAcknowledgement(now time.Duration) *block.Acknowledgement {
 	}
 	return nil
 }
-
-// GetAcknowledgedRound returns the highest round that NextAcknowledgement has returned.
-func (c *Core) GetAcknowledgedRound() uint64 { return c.acknowledgedRound }
 
 // computeAcknowledgementDelay grows above 30 replicas, whose blocks take longer to verify. Each late block
 // gets an acknowledgement of its own, whose verification makes the blocks of the next round later still.

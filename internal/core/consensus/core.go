@@ -63,8 +63,6 @@ type Core struct {
 	// ownRound is the highest round in which this replica must not propose any more.
 	ownRound               uint64
 	firstAcknowledgedRound uint64
-	// acknowledgedRound is the highest round that NextAcknowledgement has returned.
-	acknowledgedRound uint64
 
 	// needsDecision is set when a block was accepted after the last call of decideSlots.
 	needsDecision    bool

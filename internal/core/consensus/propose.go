@@ -23,7 +23,7 @@ type Proposal struct {
 // A replica that is behind proposes in every uncommitted round, and does not jump to the newest:
 // a leader slot is committed by a quorum of the next round, which may need every honest author.
 // After a short lag its items go into the round after its last block, even if that is committed. Peers
-// may not have reached a later round, and timing.OrderingMargin does not allow for that wait.
+// may not have reached a later round, which would delay those items.
 func (c *Core) NextProposal(now time.Duration, hasWork bool) (Proposal, bool) {
 	c.proposalDeadline = NoDeadline
 	round := max(c.ownRound, c.committedRound) + 1

@@ -63,14 +63,6 @@ func (d *dag) getQuorumRound() uint64 {
 	return d.core.GetQuorumRound()
 }
 
-// getSignedRounds returns Core.GetOwnRound and Core.GetAcknowledgedRound, or zeros in dagStopped.
-func (d *dag) getSignedRounds() (ownRound, acknowledgedRound uint64) {
-	if !d.isRunning() {
-		return 0, 0
-	}
-	return d.core.GetOwnRound(), d.core.GetAcknowledgedRound()
-}
-
 // getRound returns the highest round that the replica has completed in its current epoch. Recovery
 // relies on it being at least the round before the last own block, also while there is no DAG.
 func (d *dag) getRound() (round uint64) {

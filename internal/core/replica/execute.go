@@ -15,7 +15,6 @@ func (e *executor) executeCommits() {
 	for itemCount := 0; len(e.commits) > 0 && e.store.err == nil && itemCount < maxItemsPerAdvance; {
 		commit := e.commits[0]
 		e.commits, e.lag = slices.Delete(e.commits, 0, 1), max(0, e.now-commit.commitTime)
-		e.roundAtCommit = commit.roundAtCommit
 		e.executeCommit(commit)
 		e.enterGeneration()
 		for _, delivered := range commit.Blocks {

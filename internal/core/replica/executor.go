@@ -41,8 +41,6 @@ type executor struct {
 	recoveryProgress stallDetector
 	// lag is the time for which the last executed commit had waited.
 	lag time.Duration
-	// roundAtCommit is that of the last executed commit.
-	roundAtCommit uint64
 }
 
 // openExecutor loads the last snapshot. log holds the checkpoints that must be durable with their blocks.

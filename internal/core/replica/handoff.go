@@ -69,8 +69,6 @@ type orderedCommit struct {
 	commitTime   time.Duration
 	// queueCost counts against maxUnexecutedCost.
 	queueCost int
-	// roundAtCommit is voting.Rounds.AtCommit.
-	roundAtCommit uint64
 }
 
 // orderingState is what the executor and the host know of the orderer.
@@ -88,7 +86,6 @@ type orderingState struct {
 type orderingProgress struct {
 	// revision is that of the executionState from which the other fields follow.
 	revision                                                 uint64
-	ownRound, acknowledgedRound                              uint64
 	reportedPeers                                            replicaset.Set
 	hasRecovered, isReady, isCaughtUp, isLive, hasLostBlocks bool
 }

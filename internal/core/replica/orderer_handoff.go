@@ -33,7 +33,7 @@ func (o *orderer) takeCommits() {
 			return
 		}
 		ordered := &orderedCommit{Commit: commit, dagNumber: o.execution.dagNumber, isFirstOfDAG: isFirstOfDAG, position: core.GetPosition(), commitTime: o.now}
-		ordered.roundAtCommit, ordered.queueCost = max(core.GetOwnRound(), core.GetQuorumRound()), computeQueueCost(commit.Blocks)
+		ordered.queueCost = computeQueueCost(commit.Blocks)
 		o.unexecuted, o.work = append(o.unexecuted, ordered), append(o.work, executorWork{commit: ordered})
 		o.proposer.recordCommit(commit)
 		o.requeueUndelivered(core.GetGarbageRound())
@@ -158,7 +158,6 @@ func (o *orderer) buildState() orderingState {
 		},
 		liveUntil: o.computeLivenessEnd(), round: o.dag.getRound(), queuedVoteBytes: o.mempool.urgent.byteCount, counters: o.counters,
 	}
-	state.ownRound, state.acknowledgedRound = o.dag.getSignedRounds()
 	state.isLive = o.now <= state.liveUntil
 	state.counters.LeaderTimeouts, state.counters.SkippedSlots = o.dag.countEvents()
 	return state

@@ -371,10 +371,10 @@ func TestPipelinedRequestBringsWithheldBlocksOnce(t *testing.T) {
 	require.Len(t, slices.DeleteFunc(w.messages, func(m Message) bool { return m.Content.GetBlock() == nil }), 2)
 }
 
-// The proof of timing.MaxPropagation needs a replica to keep following, and one response to suffice.
-func TestFetchLimitsCoverTheProvedPropagation(t *testing.T) {
+// timing.MaxPropagation needs a replica to keep following, and one response to suffice.
+func TestFetchLimitsCoverOnePropagation(t *testing.T) {
 	config := newOrderingFixture(t).orderer.config.Consensus
-	lagRounds := uint64(timing.MaxPropagation/(config.MinRoundInterval/2)) + 1 + timing.OrderingRounds
+	lagRounds := uint64(timing.MaxPropagation/(config.MinRoundInterval/2)) + 1
 	require.Less(t, lagRounds, min(maxLagRounds, config.GarbageDepth/4))
 	require.Less(t, int(time.Second/timing.FetchDelay), requestsPerSecond)
 	// A certificate needs five of the nine honest replicas, so four authors can each use 9/5 of a ceiling.

@@ -73,6 +73,3 @@ func (e *executor) GetQueuedBytes() int {
 
 // GetExecutionLag returns the time for which the last executed commit had waited for the executor.
 func (e *executor) GetExecutionLag() time.Duration { return e.lag }
-
-// GetRoundAtCommit returns the round above which each own block shows the last executed commit to the peers.
-func (e *executor) GetRoundAtCommit() uint64 { return e.roundAtCommit }

@@ -38,7 +38,7 @@ func (s *Service) isAcknowledging(holder int) bool {
 }
 
 // pipeline holds the batches that one holder has not acknowledged. Within the window a batch waits
-// for no earlier one, which timing.MaxDispersal requires.
+// for no earlier one, so its dispersal takes one round trip.
 type pipeline struct {
 	*Service
 	holder int

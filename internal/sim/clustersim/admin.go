@@ -9,6 +9,7 @@ import (
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/simkeys"
@@ -23,6 +24,7 @@ type admin struct {
 	replacement        *replacement
 	policies           map[claim.Digest]*checker.Policy
 	maxPayoutsByPolicy map[claim.Digest]int64
+	releaseTimeout     time.Duration
 }
 
 type replacement struct {
@@ -30,14 +32,14 @@ type replacement struct {
 	key   ed25519.PrivateKey
 }
 
-func newAdmin() admin {
-	a := admin{policies: map[claim.Digest]*checker.Policy{}, maxPayoutsByPolicy: map[claim.Digest]int64{}}
+func newAdmin(releaseTimeout time.Duration) admin {
+	a := admin{releaseTimeout: releaseTimeout, policies: map[claim.Digest]*checker.Policy{}, maxPayoutsByPolicy: map[claim.Digest]int64{}}
 	a.registerPolicy(initialMaxPayoutCents)
 	return a
 }
 
 func (a *admin) registerPolicy(maxPayoutCents int64) *checker.Policy {
-	policy := requireValue(checker.ParsePolicy(buildPolicy(maxPayoutCents)))
+	policy := requireValue(checker.ParsePolicy(buildPolicy(maxPayoutCents, a.releaseTimeout)))
 	a.policies[policy.GetDigest()], a.maxPayoutsByPolicy[policy.GetDigest()] = policy, maxPayoutCents
 	return policy
 }
@@ -53,6 +55,24 @@ func (s *simulation) requestReinstatement() {
 	if m := s.drawMachine(func(m *machine) bool { return m.adversary != nil }); m != nil && !s.admin.isOutstanding {
 		s.issueCommand(record.AdminCommand{Action: record.ActionReinstateReplica, Replica: m.index})
 	}
+}
+
+// requestWaiverChange prefers to add a waiver for a replica that an open commit lacks, or that contests one.
+func (s *simulation) requestWaiverChange() {
+	if s.admin.isOutstanding || !supportsFinalization(s.options.RulesVersion) {
+		return
+	}
+	action, candidates := record.ActionRemoveWaiver, s.log.waivers.byAdmin|s.log.waivers.withDissent
+	if s.random.IntN(s.getFaultLimit()+1) >= candidates.Count() {
+		action, candidates = record.ActionAddWaiver, replicaset.New(s.random.IntN(s.parameters.replicaCount))
+		for _, tally := range s.log.openCommits {
+			candidates |= tally.missing | tally.rivals
+		}
+		if s.drawChance(0.4) {
+			action = record.ActionAddDissentWaiver
+		}
+	}
+	s.issueCommand(record.AdminCommand{Action: action, Replica: drawElement(s.random, candidates.ListReplicas())})
 }
 
 // requestReplacement leaves two honest keys of epoch 0. A replica that knows the key of no honest
@@ -98,6 +118,8 @@ func (s *simulation) handleCertifiedAdminRecord(result *record.Admin) {
 		s.countCoverage(CoveragePolicyChange, 1)
 	case result.Command.Action == record.ActionReinstateReplica && result.Applied:
 		s.countCoverage(CoverageReinstatement, 1)
+	case result.Command.Action == record.ActionRemoveWaiver && result.Applied:
+		s.countCoverage(CoverageWaiverRemoval, 1)
 	}
 }
 

@@ -47,6 +47,10 @@ func (s *simulation) drawAdversary() *adversary {
 	if s.drawChance(0.15) {
 		return &adversary{voting: voteAgainst}
 	}
+	// Commits wait only for a replica whose blocks do not get it excluded.
+	if s.drawChance(0.3) {
+		return &adversary{voting: voteLate, forgesBlocks: s.drawChance(0.5)}
+	}
 	return &adversary{
 		hasTwin:              s.drawChance(0.4),
 		incarnation:          s.random.Uint64N(2),
@@ -56,7 +60,7 @@ func (s *simulation) drawAdversary() *adversary {
 		falsifiesData:        s.drawChance(0.5),
 		falsifiesStatus:      s.drawChance(0.5),
 		withholdsSubmissions: s.drawChance(0.7),
-		voting:               drawElement(s.random, []votingStrategy{voteWithDivergent, voteWithDivergent, voteAgainst, voteNever, voteInvalid}),
+		voting:               drawElement(s.random, []votingStrategy{voteWithDivergent, voteWithDivergent, voteAgainst, voteNever, voteInvalid, voteLate}),
 	}
 }
 

@@ -108,10 +108,9 @@ func (m *mutator) listWorkloadSetters() []func() {
 			plan.HasByzantineEntry = plan.NarrativeBytes > 0
 		},
 		func() { plan.BurstCount = drawElement(m.random, []int{0, 0, 0, 0, 40, 40, 150}) },
-		// Replicas that withhold their votes become slow during the longest load.
 		func() { plan.LoadDuration = m.drawMilliseconds(1000, 1000, 2000, 2000, 4000, 7000, 16_000) },
 		func() { plan.Slow = m.drawSubset(allReplicas&^plan.Byzantine, m.random.IntN(10)) },
-		func() { plan.SlowLatency = m.drawMilliseconds(1000, 3000, 6000, 8000, 8500) },
+		func() { plan.SlowLatency = m.drawMilliseconds(1000, 3000, 6000, 8000, 8000, 9000, 25_000) },
 		func() { plan.FastLatency = m.drawMilliseconds(500, 500, 1000) },
 	}
 }
@@ -121,7 +120,7 @@ func (m *mutator) listProfileSetters(profile *claimProfile) []func() {
 	drawReplies := func() (replies ballotReplies) {
 		for ballot := range replies {
 			replies[ballot].Verdict = drawElement(m.random, []claim.Verdict{claim.Approve, claim.Approve, claim.Deny, claim.NoVerdict})
-			replies[ballot].Latency = drawElement(m.random, []time.Duration{0, 0, time.Duration(m.random.Int64N(int64(waitLimit))), infiniteLatency})
+			replies[ballot].Latency = drawElement(m.random, []time.Duration{0, 0, time.Duration(m.random.Int64N(int64(unansweredWaitLimit))), infiniteLatency})
 		}
 		return replies
 	}

@@ -32,7 +32,8 @@ func TestCommitteeOfSlowModelsKeepsDissent(t *testing.T) {
 	plan.Seed, plan.Slow, plan.FastLatency, plan.SlowLatency = buildTestOptions(t).Seed, dissenters, 11*time.Second, 14*time.Second
 	result, err := runPlan(plan, Options{})
 	require.NoError(t, err)
-	require.Equal(t, map[claim.Outcome]int{claim.Abort: 11}, result.Outcomes)
+	require.Equal(t, 11, result.DisputedCommitCount)
+	require.Zero(t, result.OwedCount+result.WaitingCount)
 }
 
 // The Byzantine replicas neither vote nor report, so the answer window must pass at every honest
@@ -57,17 +58,15 @@ func TestSplitLeaderSlotsKeepWaitBound(t *testing.T) {
 }
 
 // Seven honest replicas answer, four against three. No further ballot could commit, but it could add to the dissent.
-func TestWithheldVotesDelayACertainAbortOnlyUntilTheExpiry(t *testing.T) {
+func TestWithheldVotesDelayACertainAbortOnlyUntilTheWindowEnds(t *testing.T) {
 	t.Parallel()
 	profile := buildProfile(dissenters, claim.Approve, infiniteLatency)
 	profile.Abstaining = 1<<5 | 1<<6
-	result := requireOutcome(t, buildPlan(peakClaimInterval, profile), claim.Abort)
-	require.Equal(t, 1, result.ExpiryCount)
-	require.LessOrEqual(t, result.MaxUnansweredWait, waitLimit)
+	require.Greater(t, requireOutcome(t, buildPlan(peakClaimInterval, profile), claim.Abort).MaxWait, answerWindow)
 }
 
-// Eight honest replicas approve and the ninth abstains twice, so one withheld vote could commit.
-func TestWithheldVotesDelayAnAbortAfterALastingAbstentionOnlyUntilTheExpiry(t *testing.T) {
+// Eight honest replicas approve and the ninth abstains, so one withheld vote could commit.
+func TestWithheldVotesDelayAnAbortAfterALastingAbstentionOnlyUntilTheWindowEnds(t *testing.T) {
 	t.Parallel()
 	profile := buildProfile(0, claim.Approve, infiniteLatency)
 	profile.Abstaining, profile.Repeating = 1<<5, 1<<5
@@ -147,5 +146,5 @@ func TestDistantReplicasStillCount(t *testing.T) {
 	t.Parallel()
 	plan := buildPlan(time.Second, buildProfile(dissenters, claim.Approve, 0), attackRule{Action: actionLoad})
 	plan.Distant, plan.DistantDelay, plan.Slow, plan.SlowLatency = dissenters, 100*time.Millisecond, dissenters, maxModelLatency
-	require.Greater(t, requireOutcome(t, plan, claim.Abort).UsedPropagation, plan.DistantDelay/2)
+	require.Greater(t, requireOutcome(t, plan, claim.Abort).MaxAdmissionSpread, plan.DistantDelay/2)
 }

@@ -94,7 +94,6 @@ func (s *simulation) recordCertifyingAcknowledgements(m *machine, message *wire.
 // checkAcknowledgement checks the causes of a fork, which appear in far more runs than a fork does.
 func (s *simulation) checkAcknowledgement(p *process, message *wire.Acknowledgement) {
 	m, sent := p.machine, requireValue(block.ParseAcknowledgement(message, s.parameters.replicaCount))
-	m.acknowledgements.addRound(sent.Round, s.now)
 	for author := range sent.Authors.All() {
 		slot := slotKey{epochRound{sent.Epoch, sent.Round}, author}
 		current := s.signed.findAcknowledged(slot, sent.GetReference(author).Digest)

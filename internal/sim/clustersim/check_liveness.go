@@ -31,6 +31,7 @@ func (s *simulation) healAndCheckLiveness() {
 		s.failCheck(CheckLiveness, "%s\n%s", s.findLivenessDefect(), s.describeMachines())
 	}
 	s.report.RecoveryTime = s.now - healTime
+	s.checkTotals()
 	s.checkAudits()
 	for _, m := range s.listMachines(isRunning) {
 		s.countReplicaEvents(m.process)
@@ -63,7 +64,23 @@ func (s *simulation) findLivenessDefect() string {
 			return fmt.Sprintf("%v has not recovered its state and archive", m)
 		}
 	}
-	return ""
+	return s.findWaitingDefect(s.listMachines(isHonestMember))
+}
+
+// checkTotals compares the rows that each honest member has executed, or rebuilt after a state transfer, with the log.
+func (s *simulation) checkTotals() {
+	for _, m := range s.listMachines(isHonestMember) {
+		for _, h := range s.client.histories {
+			var totalCents int64
+			state := requireValue(m.process.GetLedger().GetView().Lookup(h.originalID))
+			if state.LatestCommitRecordIndex != nil {
+				totalCents, _ = s.log.entries[*state.LatestCommitRecordIndex].GetAwardedCents()
+			}
+			if totalCents != h.totalCents || state.DecidedCount != h.decidedCount {
+				s.failCheck(CheckAgreement, "%v has %v for %s; expected %d cents after %d records", m, state, h.originalID, h.totalCents, h.decidedCount)
+			}
+		}
+	}
 }
 
 func (s *simulation) describeMachines() string {

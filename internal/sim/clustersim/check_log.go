@@ -8,6 +8,7 @@ import (
 	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/merklelog"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/record"
 )
 
@@ -26,8 +27,12 @@ type canonicalLog struct {
 	memberships   []*cluster.Membership
 	certifiedSize uint64
 	committedIDs  map[string]bool
-	// holdStates is indexed by original claim ID.
-	holdStates map[string]holdState
+	// histories is indexed by original claim ID.
+	histories map[string]*history
+	// openCommits is in log order.
+	openCommits  []*commitTally
+	waivers      waiverState
+	everExcluded replicaset.Set
 }
 
 type commitState struct {
@@ -56,7 +61,7 @@ func newCanonicalLog(config *cluster.Config) canonicalLog {
 		tree: tree, roots: [][32]byte{tree.GetRoot()},
 		commits: map[uint64]commitState{}, snapshots: map[uint64]ledger.SnapshotInfo{},
 		memberships:  []*cluster.Membership{requireValue(config.NewMembership(0))},
-		committedIDs: map[string]bool{}, holdStates: map[string]holdState{},
+		committedIDs: map[string]bool{}, histories: map[string]*history{},
 	}
 }
 
@@ -120,7 +125,13 @@ func (s *simulation) appendRecord(encoded []byte) {
 	l.records, l.entries, l.roots = append(l.records, encoded), append(l.entries, entry), append(l.roots, l.lastRoot)
 	switch {
 	case entry.Decision != nil:
-		s.checkDecision(entry.Decision)
+		s.checkDecision(entry.Decision, entry.GetTime())
+	case entry.LateBallots != nil:
+		s.checkLateBallots(entry.LateBallots)
+	case entry.Finalization != nil:
+		s.checkFinalization(entry.Finalization, entry.GetTime())
+	case entry.Admin != nil && entry.Admin.Applied:
+		l.waivers.applyCommand(entry.Admin.Command)
 	case entry.LateDissent != nil:
 		s.checkLateDissent(entry.LateDissent)
 	case entry.Standing != nil && entry.Standing.Standing == record.Abstaining:
@@ -171,8 +182,9 @@ func (s *simulation) checkCertified(p *process) {
 			decided := s.client.submissions[entry.Decision.ClaimDigest]
 			decided.isCertified = true
 			decided.history.certifiedCount++
-		case entry.LateDissent != nil:
-			l.holdStates[claim.GetOriginalID(entry.LateDissent.ClaimID)].history.certifiedCount++
+		case entry.LateDissent != nil, entry.Finalization != nil:
+			claimID, _, _ := entry.GetHistoryPosition()
+			l.histories[claim.GetOriginalID(claimID)].certifiedCount++
 		case entry.Admin != nil:
 			s.handleCertifiedAdminRecord(entry.Admin)
 		case entry.Epoch != nil:

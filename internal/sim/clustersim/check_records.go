@@ -2,6 +2,7 @@ package clustersim
 
 import (
 	"slices"
+	"time"
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/signing"
@@ -9,7 +10,7 @@ import (
 	"github.com/lorvane/quorate/verify"
 )
 
-func (s *simulation) checkDecision(decision *claim.Decision) {
+func (s *simulation) checkDecision(decision *claim.Decision, recordTime time.Time) {
 	decided := s.client.submissions[decision.ClaimDigest]
 	switch {
 	case decided == nil || decided.claim.ID != decision.ClaimID || decided.claim.Attempt != decision.Attempt:
@@ -24,24 +25,22 @@ func (s *simulation) checkDecision(decision *claim.Decision) {
 	if h.decidedCount++; decision.Sequence != h.decidedCount {
 		s.failCheck(CheckOrder, "%s has sequence %d; expected %d", decision.ClaimID, decision.Sequence, h.decidedCount)
 	}
-	decided.decision, h.lastDecided = decision, decided
+	decided.decision, decided.effective, h.lastDecided, s.log.histories[h.originalID] = decision, *decision, decided, h
+	if decision.IsCommit() {
+		s.log.committedIDs[decision.ClaimID] = true
+		s.checkCommitValidity(decided, decision)
+		if decision.SupportsFinalization() {
+			s.addCommitTally(decided, recordTime)
+		}
+	}
 	s.checkHold(decided)
-
-	for point, isReached := range map[CoveragePoint]bool{
+	s.countReached(map[CoveragePoint]bool{
 		CoverageCommit:         decision.IsCommit(),
 		CoverageAbort:          !decision.IsCommit(),
 		CoverageExpiry:         decision.AbortReason == claim.Expired,
 		CoverageAmendment:      decision.ClaimID != h.originalID,
 		CoverageRetriedAttempt: decision.Attempt > 1,
-	} {
-		if isReached {
-			s.countCoverage(point, 1)
-		}
-	}
-	if decision.IsCommit() {
-		s.log.committedIDs[decision.ClaimID] = true
-		s.checkCommitValidity(decided, decision)
-	}
+	})
 }
 
 func (s *simulation) checkCommitValidity(decided *submission, decision *claim.Decision) {
@@ -71,6 +70,8 @@ func (s *simulation) checkCommitValidity(decided *submission, decision *claim.De
 func (s *simulation) checkExclusion(exclusion *record.Exclusion) {
 	s.traceEvent("replica %d is excluded for %s", exclusion.Replica, exclusion.Evidence.Kind)
 	s.countCoverage(CoverageExclusion, 1)
+	s.log.waivers.excluded.Add(exclusion.Replica)
+	s.log.everExcluded.Add(exclusion.Replica)
 	membership := s.log.memberships[exclusion.Evidence.GetEpoch()]
 	if _, err := verify.CheckEvidence(&exclusion.Evidence, membership); err != nil {
 		s.failCheck(CheckExclusion, "the evidence against replica %d is invalid: %v", exclusion.Replica, err)

@@ -4,8 +4,13 @@ import (
 	"cmp"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/consensus"
 	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/decision"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -29,10 +34,14 @@ type signatureHistory struct {
 	// answers holds the votes that each machine's model has given.
 	answers map[modelAnswer]bool
 	votes   map[signedVote]string
-	// voteBlocks holds the digest of the last block that has carried each vote.
-	voteBlocks map[signedVote][32]byte
+	// votePositions holds the last item that has carried each vote.
+	votePositions map[signedVote]votePosition
 	// conflicts holds the pairs of honest blocks of one round, which are no evidence.
 	conflicts [][2]*wire.BlockHeader
+	// abstainers holds, by subject, the replicas that have abstained, and the Byzantine ones that have failed the checker.
+	abstainers map[claim.Digest]replicaset.Set
+	// repeatedVote is the last honest late vote whose process has also signed a timely one, with that one. They are no evidence.
+	repeatedVote [2]votePosition
 	// observeBlock is called with each new block.
 	observeBlock func(*block.Block)
 }
@@ -52,10 +61,24 @@ type modelAnswer struct {
 	vote    string
 }
 
+// newModelAnswer omits the fields in which a late vote differs from the timely one that it repeats.
+func newModelAnswer(m *machine, vote *wire.Vote) modelAnswer {
+	timely := proto.CloneOf(vote)
+	if vote.Ordinal == decision.LateOrdinal {
+		timely.Ordinal, timely.Context = decision.FirstOrdinal, nil
+	}
+	return modelAnswer{m, string(wire.Encode(timely))}
+}
+
 type signedVote struct {
 	process *process
 	subject string
 	ordinal uint32
+}
+
+type votePosition struct {
+	block     *block.Block
+	itemIndex int
 }
 
 type signedBlock struct {
@@ -63,8 +86,6 @@ type signedBlock struct {
 	process  *process
 	sendTime time.Duration
 	digest   [32]byte
-	// hasReport is false for a block that only fills an old round.
-	hasReport bool
 	// commitRound is the round of the commit that has delivered the block, or 0.
 	commitRound uint64
 }
@@ -80,7 +101,7 @@ func (h *signatureHistory) recordCommit(commit consensus.Commit) {
 func newSignatureHistory() signatureHistory {
 	return signatureHistory{
 		blocks: map[[32]byte]*signedBlock{}, lastBySlot: map[signedSlot]*signedBlock{}, checkpoints: map[signedCheckpoint]bool{},
-		acknowledged: map[slotKey][]*acknowledgedBlock{}, voteBlocks: map[signedVote][32]byte{},
+		acknowledged: map[slotKey][]*acknowledgedBlock{}, votePositions: map[signedVote]votePosition{}, abstainers: map[claim.Digest]replicaset.Set{},
 		answers: map[modelAnswer]bool{}, votes: map[signedVote]string{}, observeBlock: func(*block.Block) {},
 	}
 }
@@ -108,7 +129,6 @@ func (s *simulation) observeMessage(p *process, content *wire.PeerMessage) {
 		}
 		if sent.Author == p.machine.index && sent.Incarnation == p.incarnation && s.signed.blocks[sent.Digest] == nil {
 			s.checkDurability(p, "block")
-			p.machine.proposals.addRound(sent.Round, s.now)
 			s.checkVotes(p, sent)
 			s.recordSignedBlock(p, sent)
 			s.signed.observeBlock(sent)
@@ -123,21 +143,30 @@ func (s *simulation) checkDurability(p *process, kind string) {
 }
 
 func (s *simulation) checkVotes(p *process, sent *block.Block) {
-	for _, encoded := range sent.Items {
+	for itemIndex, encoded := range sent.Items {
 		var item wire.Item
 		if item.UnmarshalVT(encoded) != nil || item.GetVote() == nil {
 			continue
 		}
 		vote, key := string(wire.Encode(item.GetVote())), signedVote{p, string(item.GetVote().Subject), item.GetVote().Ordinal}
-		if (key.ordinal == 1 || item.GetVote().Verdict != 0) && !s.signed.answers[modelAnswer{p.machine, vote}] {
+		if (key.ordinal != decision.SecondOrdinal || item.GetVote().Verdict != 0) && !s.signed.answers[newModelAnswer(p.machine, item.GetVote())] {
 			s.failCheck(CheckVote, "%v signs a vote that its model did not give: %v", p.machine, item.GetVote())
 		}
 		if first, found := s.signed.votes[key]; found && first != vote {
 			s.failCheck(CheckVote, "%v signs two votes of ordinal %d on subject %x", p.machine, key.ordinal, key.subject)
 		}
-		s.signed.votes[key], s.signed.voteBlocks[key] = vote, sent.Digest
-		if key.ordinal == 2 {
+		s.signed.votes[key], s.signed.votePositions[key] = vote, votePosition{sent, itemIndex}
+		if item.GetVote().Verdict == 0 && key.ordinal != decision.SecondOrdinal {
+			s.signed.abstainers[claim.Digest(item.GetVote().Subject)] |= 1 << p.machine.index
+		}
+		switch key.ordinal {
+		case decision.SecondOrdinal:
 			s.countCoverage(CoverageSecondBallot, 1)
+		case decision.LateOrdinal:
+			s.countCoverage(CoverageLateVote, 1)
+			if timely, found := s.signed.votePositions[signedVote{p, key.subject, decision.FirstOrdinal}]; found {
+				s.signed.repeatedVote = [2]votePosition{timely, {sent, itemIndex}}
+			}
 		}
 	}
 }
@@ -148,7 +177,7 @@ func (s *simulation) recordSignedBlock(p *process, sent *block.Block) {
 		s.checkConflict(p, round, earlier)
 		s.signed.conflicts = append(s.signed.conflicts, [2]*wire.BlockHeader{earlier.header, sent.Header})
 	}
-	signed := &signedBlock{header: sent.Header, process: p, sendTime: s.now, digest: sent.Digest, hasReport: len(sent.Items) > 0}
+	signed := &signedBlock{header: sent.Header, process: p, sendTime: s.now, digest: sent.Digest}
 	s.signed.blocks[sent.Digest], s.signed.lastBySlot[signedSlot{m, round}] = signed, signed
 	if m.highestSigned.isBefore(round) {
 		m.highestSigned, p.hasNewHighestRound = round, true

@@ -36,6 +36,7 @@ type history struct {
 	// decidedCount and lastDecided follow the canonical log, certifiedCount its certified prefix.
 	decidedCount, certifiedCount uint64
 	lastDecided                  *submission
+	totalCents                   int64
 }
 
 type submission struct {
@@ -44,18 +45,19 @@ type submission struct {
 	// order is the index in history.submissions.
 	order   int
 	subject claim.Digest
+	facts   *claim.Facts
 	// replies and requestTimes are indexed by replica and ballot.
 	replies      []ballotReplies
 	requestTimes [productionReplicaCount][2]time.Duration
-	// admissionRounds holds the result of GetRoundAtCommit at each replica's admission.
-	admissionRounds [productionReplicaCount]uint64
 	// isOrdered is set by the first receipt of an honest replica, and isAdmitted by a quorum of receipts.
 	isOrdered   bool
 	isAdmitted  bool
 	decision    *claim.Decision
 	isCertified bool
-	// mayExpire and hasExpired are set by the oracle of a timed run.
-	mayExpire, hasExpired bool
+	// effective is decision as its newest finalization has left it, or zero.
+	effective claim.Decision
+	// precedesLateDissent is set if a record of late dissent follows decision directly.
+	precedesLateDissent bool
 }
 
 type batch struct {

@@ -14,7 +14,7 @@ import (
 )
 
 // decideWithDistantDissenters adds the one-way linkDelay to the links of dissenters, and submits a claim that
-// they deny after loadDuration of the peak load. It returns the number of aborts.
+// they deny after loadDuration of the peak load. It returns the number of claims that are not owed in the end.
 func decideWithDistantDissenters(t *testing.T, linkDelay, idleDuration, loadDuration time.Duration) int {
 	result, err := runTimed(buildTestOptions(t), 2*time.Millisecond, 0, func(r *timedRun) {
 		r.impaired = dissenters
@@ -34,12 +34,11 @@ func decideWithDistantDissenters(t *testing.T, linkDelay, idleDuration, loadDura
 	require.NoError(t, err)
 	t.Logf("outcomes %v, longest wait %v", result.Outcomes, max(result.MaxWait, result.MaxUnansweredWait))
 	require.Less(t, max(result.MaxWait, result.MaxUnansweredWait), unansweredWaitLimit)
-	return result.Outcomes[claim.Abort]
+	require.Empty(t, result.WaitingDefect)
+	return result.Outcomes[claim.Abort] + result.Outcomes[claim.SemanticCommit] - result.OwedCount
 }
 
-// A real ballot needs four link delays: the admission, the round trip of its shards, and its block.
-// The expiry of 20 s therefore allows a linkDelay of under 5 s.
-func TestDissentOfDistantReplicasPreventsTheCommit(t *testing.T) {
+func TestDissentOfDistantReplicasPreventsThePayment(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	t.Parallel()
 	for _, test := range []struct{ linkDelay, idleDuration, loadDuration time.Duration }{
@@ -70,7 +69,7 @@ func buildSplitSlotRules(byzantine, receivers replicaset.Set) []attackRule {
 func TestByzantineLagKeepsTheWaitBounded(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	t.Parallel()
-	const laggingAuthor, maxWaitingLineDelay = 1 << 6, 5 * time.Second
+	const laggingAuthor = 1 << 6
 	for _, maxNetworkDelay := range []time.Duration{2 * time.Millisecond, 60 * time.Millisecond} {
 		t.Run(maxNetworkDelay.String(), func(t *testing.T) {
 			t.Parallel()
@@ -87,7 +86,7 @@ func TestByzantineLagKeepsTheWaitBounded(t *testing.T) {
 			require.Empty(t, result.Mismatches)
 			require.Zero(t, result.FalselySlow)
 			require.Less(t, result.MaxPause, pauseLimit)
-			require.Less(t, result.MaxWait, unansweredWaitLimit-maxWaitingLineDelay)
+			require.Less(t, result.MaxWait, waitLimit)
 		})
 	}
 }
@@ -108,9 +107,11 @@ func isDistantBallotOrdered(t *testing.T, linkDelay time.Duration, reconnects bo
 		r.runLoad(peakClaimInterval, 3*linkDelay, approveQuickly)
 		lastClaim := r.claims[len(r.claims)-1]
 		t.Logf("link delay %v, round time %v", linkDelay, r.measureRoundTime(timeout))
-		key := signedVote{r.machines[distantIndex].process, string(lastClaim.subject[:]), 1}
-		carrier := r.signed.blocks[r.signed.voteBlocks[key]]
-		isOrdered = carrier != nil && carrier.commitRound != 0
+		for key, position := range r.signed.votePositions {
+			if key.process == r.machines[distantIndex].process && key.subject == string(lastClaim.subject[:]) {
+				isOrdered = isOrdered || r.signed.blocks[position.block.Digest].commitRound != 0
+			}
+		}
 	})
 	require.NoError(t, err)
 	return isOrdered
@@ -172,7 +173,7 @@ func TestDistantReplicaRecoversFromASnapshotUnderLoad(t *testing.T) {
 func TestQuorumWithADistantReplicaAddsOnlyItsRoundTrips(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	t.Parallel()
-	// The claim and the reports of its expiry each wait for up to three rounds, and the certificate for one more round trip.
+	// The claim and the reports of its window each wait for up to three rounds, and the certificate for one more round trip.
 	const distantIndex, roundCount = 7, 7
 	for _, linkDelay := range []time.Duration{250 * time.Millisecond, 750 * time.Millisecond} {
 		result, err := runTimed(buildTestOptions(t), 2*time.Millisecond, firstFour, func(r *timedRun) {
@@ -182,7 +183,7 @@ func TestQuorumWithADistantReplicaAddsOnlyItsRoundTrips(t *testing.T) {
 		})
 		require.NoError(t, err)
 		require.Equal(t, map[claim.Outcome]int{claim.SemanticCommit: 40}, result.Outcomes)
-		require.Less(t, result.MaxWait, buildProductionParameters(0).expiry+roundCount*2*(linkDelay+maxLocalDelay))
+		require.Less(t, result.MaxWait, answerWindow+roundCount*2*(linkDelay+maxLocalDelay))
 	}
 }
 

@@ -22,6 +22,10 @@ var faultKinds = []func(*simulation){
 	(*simulation).requestReplacement,
 	(*simulation).requestPolicyChange,
 	(*simulation).requestReinstatement,
+	(*simulation).requestWaiverChange,
+	(*simulation).requestWaiverChange,
+	(*simulation).injectLongOutage,
+	(*simulation).injectModelOutage,
 }
 
 func (s *simulation) scheduleFault() {
@@ -66,6 +70,23 @@ func (s *simulation) drawVictim() *machine {
 func (s *simulation) injectCrash() {
 	if m := s.drawVictim(); m != nil {
 		s.restartMachine(m, s.drawOutage())
+	}
+}
+
+// injectLongOutage stops a machine until the tallies that lack its ballots have left memory.
+func (s *simulation) injectLongOutage() {
+	if m := s.drawVictim(); m != nil && len(s.listMachines(isReady)) > s.getQuorum() {
+		s.restartMachine(m, s.drawDuration(s.parameters.expiry, 4*s.parameters.expiry))
+	}
+}
+
+// injectModelOutage delays the answers of up to f machines, which keep ordering.
+func (s *simulation) injectModelOutage() {
+	for range 1 + s.random.IntN(s.getFaultLimit()) {
+		if m := s.drawMachine(isRunning); m != nil {
+			m.process.firstAnswerTime = s.now + s.drawDuration(0, 2*s.parameters.expiry)
+			s.traceEvent("the model of %v is down until %v", m, m.process.firstAnswerTime)
+		}
 	}
 }
 

@@ -3,10 +3,14 @@ package clustersim
 import (
 	"slices"
 
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/decision"
 	"github.com/lorvane/quorate/internal/protocol/evidence"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/record"
 )
 
 // isForging draws whether a block is replaced. Every adversary tries to use an honest conflict.
@@ -35,7 +39,41 @@ func (s *simulation) forgeBlock(m *machine, encoded []byte) *wire.PeerMessage {
 	if s.drawChance(0.1) || len(s.signed.conflicts) > 0 && s.drawChance(0.3) {
 		draft.Items = append(draft.Items, s.forgeAccusation(original), s.corruptBytes(s.forgeAccusation(original)))
 	}
+	if len(s.log.openCommits) > 0 && s.drawChance(0.3) {
+		target := drawElement(s.random, s.log.openCommits)
+		for range 1 + s.random.IntN(3) {
+			draft.Items = append(draft.Items, s.forgeLateVote(target))
+		}
+	}
+	if timely, late := s.signed.repeatedVote[0], s.signed.repeatedVote[1]; late.block != nil && s.drawChance(0.1) {
+		s.countCoverage(CoverageLateVoteAccusation, 1)
+		accusation := record.NewVoteEquivocation(
+			evidence.NewVoteProof(timely.block.Header, timely.block.Items, timely.itemIndex), evidence.NewVoteProof(late.block.Header, late.block.Items, late.itemIndex))
+		draft.Items = append(draft.Items, wire.Encode(&wire.Item{Kind: &wire.Item_Accusation{Accusation: accusation.Encode()}}))
+	}
 	return wrapBlock(block.Sign(draft, s.log.memberships[original.Epoch], m.key))
+}
+
+// forgeLateVote returns a late vote on target, whether or not its author has voted. Most have one defect.
+func (s *simulation) forgeLateVote(target *commitTally) []byte {
+	s.countCoverage(CoverageForgedLateVote, 1)
+	attempt := &ledger.Attempt{Subject: target.subject, Ordinal: decision.LateOrdinal, RulesVersion: target.decision.RulesVersion}
+	verdict := drawElement(s.random, []claim.Verdict{claim.Approve, claim.Deny, claim.NoVerdict})
+	vote := buildVote(attempt, verdict, s.admin.maxPayoutsByPolicy[target.decision.PolicyDigest])
+	vote.Context = ledger.EncodeLateVoteContext(target.recordIndex, target.facts)
+	switch s.random.IntN(10) {
+	case 0, 1, 2:
+		vote.Context = s.corruptBytes(vote.Context)
+	case 3, 4:
+		vote.Context = ledger.EncodeLateVoteContext(s.falsifyNumber(drawElement(s.random, s.log.openCommits).recordIndex), target.facts)
+	case 5:
+		vote.Subject = s.corruptBytes(vote.Subject)
+	case 6:
+		vote.RulesVersion--
+	case 7:
+		vote.PayoutCents = 2 * initialMaxPayoutCents
+	}
+	return wire.Encode(&wire.Item{Kind: &wire.Item_Vote{Vote: vote}})
 }
 
 // omitParents removes the blocks of authors from the parents, as long as a quorum remains in the

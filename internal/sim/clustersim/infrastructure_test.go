@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/voting"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/testutil/selection"
 )
@@ -40,6 +41,8 @@ func requireOnlyCommitsWithOptions(t *testing.T, options Options, maxNetworkDela
 	require.NoError(t, err)
 	t.Logf("%+v", result)
 	require.Equal(t, map[claim.Outcome]int{claim.SemanticCommit: claimCount}, result.Outcomes)
+	require.Empty(t, result.WaitingDefect)
+	require.Equal(t, claimCount, result.OwedCount+result.WaitingCount)
 	return result
 }
 
@@ -119,7 +122,7 @@ func TestPauseOfFiveReplicasAbortsNothing(t *testing.T) {
 	})
 }
 
-func TestKilledReplicasAreAwaitedOnlyUntilTheyAreAbsent(t *testing.T) {
+func TestKilledReplicasAreAwaitedOnlyUntilTheyAreUnreachable(t *testing.T) {
 	t.Parallel()
 	for name, loadDuration := range map[string]time.Duration{"idle": 0, "peak": 2 * time.Second} {
 		t.Run(name, func(t *testing.T) {
@@ -134,7 +137,8 @@ func TestKilledReplicasAreAwaitedOnlyUntilTheyAreAbsent(t *testing.T) {
 				}
 				r.runLoad(peakClaimInterval, loadDuration+peakClaimInterval, approveQuickly)
 			})
-			require.Less(t, result.MaxWait, approveQuickly(0)[0].Latency+absenceDelay+250*time.Millisecond)
+			require.Less(t, result.MaxWait, approveQuickly(0)[0].Latency+voting.UnreachableTimeout+250*time.Millisecond)
+			require.Positive(t, result.WaitingCount)
 		})
 	}
 }

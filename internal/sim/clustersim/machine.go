@@ -35,8 +35,6 @@ type machine struct {
 	lossTime      time.Duration
 	highestSigned epochRound
 
-	proposals, acknowledgements roundSequence
-
 	// sendDelay is added to each message that the machine sends, and syncDelay to each of its fsyncs.
 	sendDelay, syncDelay time.Duration
 	// siteDelay is added to the messages of a machine that is far from all others.

@@ -26,8 +26,6 @@ type network struct {
 	isReordering bool
 	// lastArrival keeps each link in order while isReordering is false.
 	lastArrival map[link]time.Duration
-	// maxHonestDelay is the longest time that a message between honest machines has taken.
-	maxHonestDelay time.Duration
 	// intercept, if set by a scripted test, takes over the deliveries for which it returns true.
 	intercept func(receiver *machine, content *wire.PeerMessage, deliver func()) bool
 	// rewrite, if set by an attack, replaces a message before it is sent, or drops it by returning nil.
@@ -129,9 +127,6 @@ func (s *simulation) transmitMessage(sender *machine, receiver *process, content
 	if route := (link{sender.id, receiver.machine.id}); !s.network.isReordering {
 		delay = max(delay, s.network.lastArrival[route]-s.now)
 		s.network.lastArrival[route] = s.now + delay
-	}
-	if sender.adversary == nil && receiver.machine.adversary == nil {
-		s.network.maxHonestDelay = max(s.network.maxHonestDelay, delay)
 	}
 	deliver := func() { s.runOnProcess(receiver, func() { s.receiveMessage(receiver, sender, content) }) }
 	if s.network.intercept == nil || !s.network.intercept(receiver.machine, content, deliver) {

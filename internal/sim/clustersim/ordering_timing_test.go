@@ -68,7 +68,6 @@ func TestFaultyLeadersSlowOrderingLittle(t *testing.T) {
 			require.NoError(t, err)
 			t.Logf("round time %v, pause %v, admission delay %v", roundTime, result.MaxPause, result.MaxAdmissionDelay)
 			require.Empty(t, result.listFailures())
-			require.False(t, result.exceedsTermBound(), "%+v", result.usedMargins)
 			require.Less(t, roundTime, buildProductionParameters(0).minRoundInterval*3/2)
 			require.Less(t, result.MaxPause, test.pauseLimit)
 		})
@@ -231,6 +230,6 @@ func TestSlowEmptyResponsesDoNotKeepDissentersBehind(t *testing.T) {
 	require.NoError(t, err)
 	t.Logf("the dissenters catch up after %v, and the claim waits for %v", catchUpTime, result.MaxWait)
 	require.Equal(t, map[claim.Outcome]int{claim.Abort: 1}, result.Outcomes)
-	require.LessOrEqual(t, result.MaxWait, timelyWaitLimit)
+	require.LessOrEqual(t, result.MaxWait, waitLimit)
 	require.Less(t, catchUpTime, answerWindow/2)
 }

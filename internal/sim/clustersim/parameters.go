@@ -21,6 +21,8 @@ type parameters struct {
 	leaderTimeout    time.Duration
 	expiry           time.Duration
 	coldStartWait    time.Duration
+	// releaseTimeout is that of every policy; 0 selects the default, which no run reaches.
+	releaseTimeout time.Duration
 
 	maxNetworkDelay time.Duration
 	maxSyncDelay    time.Duration
@@ -57,6 +59,7 @@ func drawParameters(random *rand.Rand, replicaCount int) parameters {
 		leaderTimeout:     drawMilliseconds(20, 60, 300),
 		expiry:            drawMilliseconds(2000, 5000),
 		coldStartWait:     drawMilliseconds(0, 1000, 3000),
+		releaseTimeout:    drawMilliseconds(0, 0, 0, 1000, 6000),
 		maxNetworkDelay:   drawMilliseconds(2, 20, 60),
 		maxSyncDelay:      drawMilliseconds(1, 10, 40),
 		maxInputDelay:     drawMilliseconds(1, 5, 15),

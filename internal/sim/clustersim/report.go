@@ -1,11 +1,13 @@
 package clustersim
 
+import "github.com/lorvane/quorate/claim"
+
 // Check names a property that every run must have.
 type Check string
 
 // The checks.
 const (
-	// CheckAgreement: all replicas have the same log, state and snapshot after the same commit.
+	// CheckAgreement: all replicas have the same log, totals, state and snapshot after the same commit.
 	CheckAgreement Check = "agreement"
 	// CheckCertificate: every certified checkpoint verifies and covers a prefix of that log.
 	CheckCertificate Check = "certificate"
@@ -28,13 +30,16 @@ const (
 	CheckValidity Check = "validity"
 	// CheckHold: a commit is held exactly if it follows open dissent or would lower the total.
 	CheckHold Check = "hold"
+	// CheckPayment: a commit is released exactly if neither its ballots nor any values of its unwaived missing
+	// ballots contest it, and only after the earlier commits of its history.
+	CheckPayment Check = "payment"
 	// CheckOrder: the decisions of a history are in the order in which the client signed them.
 	CheckOrder Check = "order"
 	// CheckRead: a quorum read misses no decision that was certified before it began.
 	CheckRead Check = "read"
 	// CheckAudit: every honest replica can build audit bundles that verify.
 	CheckAudit Check = "audit"
-	// CheckLiveness: after the heal, everything is decided and all honest replicas converge.
+	// CheckLiveness: after the heal, everything is decided, no commit lacks an honest ballot, and all honest replicas converge.
 	CheckLiveness Check = "liveness"
 	// CheckNoPanic: no replica panics, or fails without an injected storage failure.
 	CheckNoPanic Check = "no-panic"
@@ -45,38 +50,55 @@ type CoveragePoint string
 
 // The coverage points.
 const (
-	CoverageCommit                CoveragePoint = "commit"
-	CoverageAbort                 CoveragePoint = "abort"
-	CoverageExpiry                CoveragePoint = "expiry"
-	CoverageSecondBallot          CoveragePoint = "second-ballot"
-	CoverageHold                  CoveragePoint = "hold"
-	CoverageLateDissent           CoveragePoint = "late-dissent"
-	CoverageAmendment             CoveragePoint = "amendment"
-	CoverageRetriedAttempt        CoveragePoint = "retried-attempt"
-	CoveragePredecessorMismatch   CoveragePoint = "predecessor-mismatch"
-	CoverageReplayedSubmission    CoveragePoint = "replayed-submission"
-	CoverageReturnedClaim         CoveragePoint = "returned-claim"
-	CoverageQuorumRead            CoveragePoint = "quorum-read"
-	CoverageAudit                 CoveragePoint = "audit"
-	CoverageExclusion             CoveragePoint = "exclusion"
-	CoverageAbstainingHonest      CoveragePoint = "abstaining-honest-replica"
-	CoverageAbstainingByzantine   CoveragePoint = "abstaining-byzantine-replica"
-	CoverageReinstatement         CoveragePoint = "reinstatement"
-	CoverageEpoch                 CoveragePoint = "epoch"
-	CoveragePolicyChange          CoveragePoint = "policy-change"
-	CoverageLostWrites            CoveragePoint = "crash-with-lost-writes"
-	CoverageStorageFailure        CoveragePoint = "storage-failure"
-	CoverageCrashInTransfer       CoveragePoint = "crash-in-state-transfer"
-	CoverageFullRestart           CoveragePoint = "full-restart"
-	CoverageWipe                  CoveragePoint = "wipe"
-	CoverageRollback              CoveragePoint = "rollback"
-	CoverageDetectedLoss          CoveragePoint = "detected-loss"
-	CoverageHonestConflict        CoveragePoint = "conflict-after-undetected-loss"
-	CoverageIncarnationConflict   CoveragePoint = "incarnation-conflict"
-	CoverageSplitSlot             CoveragePoint = "slot-with-two-acknowledged-blocks"
-	CoverageRelayedByzantineBlock CoveragePoint = "relayed-byzantine-block"
-	CoverageStateTransfer         CoveragePoint = "state-transfer"
-	CoverageRejectedResponse      CoveragePoint = "rejected-response"
-	CoverageFalseAccusation       CoveragePoint = "false-accusation"
-	CoverageLeaderTimeout         CoveragePoint = "leader-timeout"
+	CoverageCommit                 CoveragePoint = "commit"
+	CoverageAbort                  CoveragePoint = "abort"
+	CoverageExpiry                 CoveragePoint = "expiry"
+	CoverageSecondBallot           CoveragePoint = "second-ballot"
+	CoverageHold                   CoveragePoint = "hold"
+	CoverageLateDissent            CoveragePoint = "late-dissent"
+	CoverageAmendment              CoveragePoint = "amendment"
+	CoverageRetriedAttempt         CoveragePoint = "retried-attempt"
+	CoveragePredecessorMismatch    CoveragePoint = "predecessor-mismatch"
+	CoverageReplayedSubmission     CoveragePoint = "replayed-submission"
+	CoverageReturnedClaim          CoveragePoint = "returned-claim"
+	CoverageQuorumRead             CoveragePoint = "quorum-read"
+	CoverageAudit                  CoveragePoint = "audit"
+	CoverageExclusion              CoveragePoint = "exclusion"
+	CoverageAbstainingHonest       CoveragePoint = "abstaining-honest-replica"
+	CoverageAbstainingByzantine    CoveragePoint = "abstaining-byzantine-replica"
+	CoverageReinstatement          CoveragePoint = "reinstatement"
+	CoverageEpoch                  CoveragePoint = "epoch"
+	CoveragePolicyChange           CoveragePoint = "policy-change"
+	CoverageLostWrites             CoveragePoint = "crash-with-lost-writes"
+	CoverageStorageFailure         CoveragePoint = "storage-failure"
+	CoverageCrashInTransfer        CoveragePoint = "crash-in-state-transfer"
+	CoverageFullRestart            CoveragePoint = "full-restart"
+	CoverageWipe                   CoveragePoint = "wipe"
+	CoverageRollback               CoveragePoint = "rollback"
+	CoverageDetectedLoss           CoveragePoint = "detected-loss"
+	CoverageHonestConflict         CoveragePoint = "conflict-after-undetected-loss"
+	CoverageIncarnationConflict    CoveragePoint = "incarnation-conflict"
+	CoverageSplitSlot              CoveragePoint = "slot-with-two-acknowledged-blocks"
+	CoverageRelayedByzantineBlock  CoveragePoint = "relayed-byzantine-block"
+	CoverageStateTransfer          CoveragePoint = "state-transfer"
+	CoverageRejectedResponse       CoveragePoint = "rejected-response"
+	CoverageFalseAccusation        CoveragePoint = "false-accusation"
+	CoverageLeaderTimeout          CoveragePoint = "leader-timeout"
+	CoverageLateVote               CoveragePoint = "late-vote"
+	CoverageLateBallot             CoveragePoint = "late-ballot"
+	CoverageByzantineLateBallot    CoveragePoint = "byzantine-late-ballot"
+	CoverageForgedLateVote         CoveragePoint = "forged-late-vote"
+	CoverageLateVoteAccusation     CoveragePoint = "accusation-of-late-vote"
+	CoverageFinalization           CoveragePoint = "finalization"
+	CoverageQueuedFinalization     CoveragePoint = "finalization-of-queued-commit"
+	CoverageWaiverRemoval          CoveragePoint = "waiver-removal"
+	CoverageAwaitingBallots                      = CoveragePoint(claim.AwaitingBallots)
+	CoverageMissingBallots                       = CoveragePoint(claim.MissingBallots)
+	CoverageLateContest                          = CoveragePoint(claim.LateDissent)
+	CoverageReleaseByWaiver                      = releasePrefix + CoveragePoint(claim.WaivedByAdmin)
+	CoverageReleaseByDissentWaiver               = releasePrefix + CoveragePoint(claim.WaivedWithDissent)
+	CoverageReleaseByExclusion                   = releasePrefix + CoveragePoint(claim.WaivedByExclusion)
+	CoverageReleaseByTimeout                     = releasePrefix + CoveragePoint(claim.WaivedByTimeout)
+
+	releasePrefix CoveragePoint = "release-by-"
 )

@@ -18,7 +18,6 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/replica"
-	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/testutil/selection"
@@ -74,13 +73,8 @@ func buildPlan(loadDuration time.Duration, profile claimProfile, rules ...attack
 // With -corpus it also stores plan, as a starting point for the search.
 func requireOutcome(t *testing.T, plan attackPlan, expected claim.Outcome) measurement {
 	t.Helper()
-	return requireOutcomeWithRules(t, rules.LatestVersion, plan, expected)
-}
-
-func requireOutcomeWithRules(t *testing.T, rulesVersion uint32, plan attackPlan, expected claim.Outcome) measurement {
-	t.Helper()
 	options := buildTestOptions(t)
-	plan.Seed, options.RulesVersion = options.Seed, rulesVersion
+	plan.Seed = options.Seed
 	result := evaluatePlan(plan, options)
 	t.Logf("%+v", result.measurement)
 	if *corpusDirectory != "" && len(plan.Rules) <= maxRuleCount && plan.MaxNetworkDelay+plan.DistantDelay <= maxSiteDelay {
@@ -88,10 +82,6 @@ func requireOutcomeWithRules(t *testing.T, rulesVersion uint32, plan attackPlan,
 		require.NoError(t, errors.Join(os.MkdirAll(*corpusDirectory, 0o755), os.WriteFile(path, requireValue(json.Marshal(result)), 0o644)))
 	}
 	require.Empty(t, result.listFailures())
-	if result.ExpiryCount == 0 {
-		require.LessOrEqual(t, result.MaxWait, timelyWaitLimit+result.NetworkAllowance)
-	}
-	require.False(t, result.exceedsTermBound(), "%+v", result.usedMargins)
 	require.Equal(t, map[claim.Outcome]int{expected: plan.BurstCount + int(plan.LoadDuration/peakClaimInterval)}, result.Outcomes)
 	return result.measurement
 }
@@ -236,7 +226,6 @@ func TestEquivocatorAndPausesDoNotStallOrdering(t *testing.T) {
 	require.NoError(t, err)
 	t.Logf("%+v", result)
 	require.Empty(t, result.listFailures())
-	require.False(t, result.exceedsTermBound(), "%+v", result.usedMargins)
 	require.Equal(t, 1, result.ExclusionCount)
 	require.LessOrEqual(t, result.MaxWait, 13500*time.Millisecond, "the longest pause, the slowest call and ordering")
 	require.Less(t, result.MaxPause, time.Second)

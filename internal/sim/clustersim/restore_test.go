@@ -437,7 +437,7 @@ func TestReplayUnderOtherRulesChangesNoRecord(t *testing.T) {
 		r.decideClaims(2)
 		for expectedMessage, edit := range map[string]func(*replica.Config){
 			"would overwrite record":     func(config *replica.Config) { config.Cluster.Simulated = !config.Cluster.Simulated },
-			"which this node has signed": func(config *replica.Config) { config.Cluster.Policy = buildPolicy(2 * initialMaxPayoutCents) },
+			"which this node has signed": func(config *replica.Config) { config.Cluster.Policy = buildPolicy(2*initialMaxPayoutCents, 0) },
 		} {
 			store := r.machines[0].store.Clone()
 			_, err := r.replayDisk(store, edit)

@@ -11,13 +11,13 @@ import (
 	"github.com/lorvane/quorate/internal/testutil/selection"
 )
 
-// The last replica withholds its ballots, and the others are split, so every claim waits for its expiry.
+// Five replicas withhold their ballots, so every claim waits for its expiry.
 func TestFaultsOfReplicasInTurnPostponeNoExpiry(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	t.Parallel()
 	getReplies := func(index int) ballotReplies {
 		switch {
-		case index == productionReplicaCount-1:
+		case index >= productionReplicaCount-5:
 			return ballotReplies{{claim.Approve, infiniteLatency}}
 		case index%3 == 0:
 			return ballotReplies{{claim.Deny, time.Second}}
@@ -52,9 +52,10 @@ func TestFaultsOfReplicasInTurnPostponeNoExpiry(t *testing.T) {
 				}
 			})
 			require.NoError(t, err)
-			require.Equal(t, 4, result.ExpiryCount)
+			require.Equal(t, map[claim.Outcome]int{claim.Abort: 4}, result.Outcomes)
 			longestWait := max(result.MaxWait, result.MaxUnansweredWait)
 			t.Logf("the longest wait is %v", longestWait)
+			require.Greater(t, longestWait, buildProductionParameters(0).expiry)
 			require.Less(t, longestWait, 23*time.Second)
 		})
 	}
@@ -63,19 +64,13 @@ func TestFaultsOfReplicasInTurnPostponeNoExpiry(t *testing.T) {
 func TestRestartOfAllReplicasKeepsTheDissentOfSlowModels(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	t.Parallel()
-	result, err := runTimed(buildTestOptions(t), 2*time.Millisecond, 0, func(r *timedRun) {
-		r.submitClaim(func(index int) ballotReplies {
-			if firstFour.Contains(index) {
-				return ballotReplies{{claim.Deny, 13 * time.Second}}
-			}
-			return approveQuickly(index)
-		})
+	requireOnlyUndisputedOwed(t, func(r *timedRun) {
+		r.submitClaimPair(13 * time.Second)
 		r.runFor(12 * time.Second)
 		r.impaired = allReplicas
 		for _, m := range r.machines {
 			r.restartMachine(m, time.Second)
 		}
+		r.runFor(2 * time.Second)
 	})
-	require.NoError(t, err)
-	require.Equal(t, map[claim.Outcome]int{claim.Abort: 1}, result.Outcomes)
 }

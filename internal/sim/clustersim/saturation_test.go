@@ -13,24 +13,14 @@ import (
 
 // The simulation has no admission control. A late ballot and a slow step stand for the queues of a saturated node.
 
-func TestDissentOfASaturatedMinorityPreventsACommit(t *testing.T) {
+func TestDissentOfASaturatedMinorityPreventsThePayment(t *testing.T) {
 	selection.SkipUnlessSelected(t)
-	countCommits := func(dissentLatency time.Duration) int {
-		result, err := runTimed(buildTestOptions(t), 2*time.Millisecond, 0, func(r *timedRun) {
-			r.submitClaim(func(index int) ballotReplies {
-				if index > 0 && index%3 == 0 {
-					return ballotReplies{{claim.Deny, dissentLatency}}
-				}
-				return approveQuickly(index)
-			})
-		})
-		require.NoError(t, err)
-		require.Len(t, result.Outcomes, 1)
-		return result.Outcomes[claim.SemanticCommit]
-	}
-	require.Zero(t, countCommits(maxModelLatency+10*time.Second))
-	commitCount := countCommits(maxModelLatency + 16*time.Second)
-	knownissue.ExpectFailure(t, "bug-saturated-minority-loses-dissent.md", func(t testing.TB) { require.Zero(t, commitCount) })
+	t.Parallel()
+	requireOnlyUndisputedOwed(t, func(r *timedRun) {
+		for _, queueDelay := range []time.Duration{10 * time.Second, 16 * time.Second, 50 * time.Second} {
+			r.submitClaimPair(maxModelLatency + queueDelay)
+		}
+	})
 }
 
 func TestAdmittedClaimIsDecidedInTimeOnSaturatedNodes(t *testing.T) {
@@ -49,28 +39,16 @@ func TestAdmittedClaimIsDecidedInTimeOnSaturatedNodes(t *testing.T) {
 }
 
 // The simulation stores no shards, so it needs a slower disk than real nodes do.
-func TestDissentOfReplicasWithSlowDisksPreventsACommit(t *testing.T) {
+func TestDissentOfReplicasWithSlowDisksPreventsThePayment(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	t.Parallel()
-	decideClaim := func(syncDelay time.Duration) map[claim.Outcome]int {
-		result, err := runTimed(buildTestOptions(t), 2*time.Millisecond, 0, func(r *timedRun) {
-			r.impaired = firstFour
+	for _, syncDelay := range []time.Duration{2 * time.Second, 8 * time.Second} {
+		requireOnlyUndisputedOwed(t, func(r *timedRun) {
 			for index := range firstFour.All() {
 				r.machines[index].syncDelay = syncDelay
 			}
 			r.runFor(10 * time.Second)
-			r.submitClaim(func(index int) ballotReplies {
-				if firstFour.Contains(index) {
-					return ballotReplies{{claim.Deny, maxModelLatency}}
-				}
-				return approveQuickly(index)
-			})
+			r.submitClaimPair(maxModelLatency)
 		})
-		require.NoError(t, err)
-		return result.Outcomes
 	}
-	expected := map[claim.Outcome]int{claim.Abort: 1}
-	require.Equal(t, expected, decideClaim(2*time.Second))
-	outcomes := decideClaim(8 * time.Second)
-	knownissue.ExpectFailure(t, "bug-slow-disk-drops-dissent.md", func(t testing.TB) { require.Equal(t, expected, outcomes) })
 }

@@ -21,16 +21,15 @@ import (
 // maxPlansPerObjective bounds the corpus, and so the time that resuming takes.
 const maxPlansPerObjective = 24
 
-// objectives are the quantities that the search maximizes. The admission delay, the traffic and the
-// CPU time have no bound of their own, but they rise before a bound is exceeded.
+// objectives are the quantities that the search maximizes. The admission delay and spread, the disputed commits,
+// the traffic and the CPU time have no bound of their own, but they rise before a bound is exceeded.
 var objectives = map[string]func(planResult) float64{
-	"wait":      func(r planResult) float64 { return (r.MaxWait - r.NetworkAllowance).Seconds() },
+	"wait":      func(r planResult) float64 { return r.MaxWait.Seconds() },
 	"localwait": planResult.getLocalWait,
 	"pause":     func(r planResult) float64 { return r.MaxPause.Seconds() },
 	"admission": func(r planResult) float64 { return r.MaxAdmissionDelay.Seconds() },
-	"spread":    func(r planResult) float64 { return r.getSecondsIfTimely(r.UsedPropagation) },
-	"margin":    func(r planResult) float64 { return r.getSecondsIfTimely(r.UsedOrderingMargin) },
-	"sum":       func(r planResult) float64 { return r.sumMargins().Seconds() },
+	"spread":    func(r planResult) float64 { return r.MaxAdmissionSpread.Seconds() },
+	"disputed":  func(r planResult) float64 { return float64(r.DisputedCommitCount) },
 	"mismatch":  func(r planResult) float64 { return float64(len(r.Mismatches) + r.FalselySlow.Count()) },
 	"traffic":   func(r planResult) float64 { return float64(r.MaxSentBytes) / r.Duration.Seconds() },
 	"cpu":       func(r planResult) float64 { return r.MaxCPUTime.Seconds() / r.Duration.Seconds() },
@@ -54,7 +53,7 @@ func evaluatePlan(plan attackPlan, options Options) planResult {
 
 // getLocalWait is 0 across sites, so that those plans do not displace the ones on a local network.
 func (r planResult) getLocalWait() float64 {
-	if r.NetworkAllowance != 0 {
+	if r.IsMultiSite {
 		return 0
 	}
 	return r.MaxWait.Seconds()
@@ -173,7 +172,7 @@ func readPlan(path string) (attackPlan, error) {
 func (c *corpus) drawCandidate(random *rand.Rand) attackPlan {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	objective := drawElement(random, []string{"wait", "localwait", "pause", "admission", "spread", "spread", "margin", "margin", "sum", "sum", "mismatch", "traffic", "cpu"})
+	objective := drawElement(random, []string{"wait", "wait", "wait", "localwait", "localwait", "pause", "admission", "spread", "disputed", "disputed", "mismatch", "traffic", "cpu"})
 	ranked := c.rankResults(objective)
 	if len(ranked) == 0 || random.IntN(6) == 0 {
 		return drawPlan(random)

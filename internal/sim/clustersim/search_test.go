@@ -12,7 +12,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lorvane/quorate/internal/core/timing"
 	"github.com/lorvane/quorate/internal/testutil/selection"
 )
 
@@ -39,7 +38,7 @@ func TestSearch(t *testing.T) {
 			t.Logf("%s: %.4g %q", c.buildPath(objective, result.Plan), objectives[objective](result), result.listFailures())
 		}
 	}
-	t.Logf("%d of %d plans exceed a bound, and %d of those fail a check or exceed a margin", c.failureCount, c.runCount, c.countingFailureCount)
+	t.Logf("%d of %d plans exceed a bound, and %d of those fail a check or lose a ballot", c.failureCount, c.runCount, c.countingFailureCount)
 	require.Zero(t, c.failureCount)
 }
 
@@ -86,9 +85,7 @@ func TestSearchedPlansKeepOutcomesAndOrdering(t *testing.T) {
 			require.NoError(t, err)
 			result, err := runPlan(plan, Options{})
 			require.NoError(t, err)
-			require.Empty(t, result.Mismatches)
-			require.LessOrEqual(t, result.UsedPropagation, timing.MaxPropagation)
-			require.LessOrEqual(t, result.UsedOrderingMargin, timing.OrderingMargin)
+			require.Empty(t, result.listFailures())
 			require.Less(t, result.MaxPause, 1250*time.Millisecond)
 		})
 	}

@@ -58,10 +58,10 @@ func TestSeeds(t *testing.T) {
 	var runs []Options
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		runs = append(runs, buildOptions(seed, *replicaCount))
-		// Upgraded clusters run rules version 3 until the activation. Only there does a run have enough claims to change a standing.
-		if seed%3 == 0 {
+		// Upgraded clusters run earlier rules until the activation. Only under version 3 does a run have enough claims to change a standing.
+		if rulesVersion := [...]uint32{3, 4, 0, 3, 0, 0}[seed%6]; rulesVersion != 0 {
 			runs = append(runs, buildOptions(seed, *replicaCount))
-			runs[len(runs)-1].RulesVersion = 3
+			runs[len(runs)-1].RulesVersion = rulesVersion
 		}
 	}
 	// Few runs change a standing, so further seeds follow until both kinds of replica have become abstaining.
@@ -113,7 +113,10 @@ func TestSeeds(t *testing.T) {
 			CoverageStorageFailure, CoverageCrashInTransfer, CoverageFullRestart, CoverageWipe, CoverageRollback,
 			CoverageDetectedLoss, CoverageHonestConflict, CoverageIncarnationConflict, CoverageStateTransfer,
 			CoverageRejectedResponse, CoverageFalseAccusation, CoverageLeaderTimeout,
-			CoverageAbstainingHonest, CoverageAbstainingByzantine, CoverageSplitSlot, CoverageSecondBallot)
+			CoverageAbstainingHonest, CoverageAbstainingByzantine, CoverageSplitSlot, CoverageSecondBallot,
+			CoverageLateVote, CoverageLateBallot, CoverageByzantineLateBallot, CoverageForgedLateVote, CoverageLateVoteAccusation,
+			CoverageFinalization, CoverageQueuedFinalization, CoverageWaiverRemoval, CoverageAwaitingBallots, CoverageMissingBallots, CoverageLateContest,
+			CoverageReleaseByWaiver, CoverageReleaseByDissentWaiver, CoverageReleaseByExclusion, CoverageReleaseByTimeout)
 	}
 }
 

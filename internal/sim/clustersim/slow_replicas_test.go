@@ -6,15 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/testutil/selection"
 )
 
-// slownessOnset is the time after which a replica that misses every window is slow.
-const slownessOnset = 17 * time.Second
-
 // The slow replicas are heard at all times, but none of their blocks arrives in time to be ordered.
-func TestReplicasOnSlowLinksAreAwaitedOnlyUntilTheExpiry(t *testing.T) {
+func TestReplicasOnSlowLinksAreAwaitedOnlyUntilTheWindowEnds(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	t.Parallel()
 	result := requireOnlyCommits(t, 2*time.Millisecond, func(r *timedRun) {
@@ -27,32 +23,19 @@ func TestReplicasOnSlowLinksAreAwaitedOnlyUntilTheExpiry(t *testing.T) {
 			})
 		}
 		r.runFor(4 * time.Second)
-		r.runLoad(lightClaimInterval, slownessOnset, approveQuickly)
-		r.runLoad(lightClaimInterval, 2*time.Second, approveQuickly)
-		require.Equal(t, 4, r.machines[12].process.GetStatus().FaultBudget.Slow)
+		r.runLoad(lightClaimInterval, 19*time.Second, approveQuickly)
 	})
-	require.Less(t, result.MaxWait, buildProductionParameters(0).expiry+500*time.Millisecond)
+	require.Less(t, result.MaxWait, answerWindow+500*time.Millisecond)
 }
 
-func TestDissentOfSlowModelsPreventsTheCommit(t *testing.T) {
+func TestDissentOfSlowModelsPreventsThePayment(t *testing.T) {
 	t.Parallel()
-	const slowLatency = 12 * time.Second
-	slowVerdict := claim.Approve
-	getReplies := func(index int) ballotReplies {
-		if firstFour.Contains(index) {
-			return ballotReplies{{slowVerdict, slowLatency}}
-		}
-		return approveQuickly(index)
-	}
-	result, err := runTimed(buildTestOptions(t), 2*time.Millisecond, 0, func(r *timedRun) {
-		r.runLoad(lightClaimInterval, slownessOnset, getReplies)
-		require.Equal(t, 4, r.machines[12].process.GetStatus().FaultBudget.Slow)
-		slowVerdict = claim.Deny
-		r.runLoad(lightClaimInterval, time.Second, getReplies)
+	result := requireOnlyUndisputedOwed(t, func(r *timedRun) {
+		r.submitClaimPair(12 * time.Second)
+		r.submitClaimPair(r.parameters.expiry + 4*time.Second)
 	})
-	require.NoError(t, err)
-	require.Equal(t, map[claim.Outcome]int{claim.SemanticCommit: int(slownessOnset / lightClaimInterval), claim.Abort: 2}, result.Outcomes)
-	require.Less(t, max(result.MaxWait, result.MaxUnansweredWait), slowLatency+500*time.Millisecond)
+	require.Equal(t, 2, result.DisputedCommitCount)
+	require.Less(t, result.MaxWait, answerWindow+250*time.Millisecond)
 }
 
 // The models of the returning site take three seconds for their first answers.

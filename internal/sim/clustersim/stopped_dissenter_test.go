@@ -1,54 +1,94 @@
 package clustersim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/claim"
-	"github.com/lorvane/quorate/internal/testutil/knownissue"
 	"github.com/lorvane/quorate/internal/testutil/selection"
 )
 
-// decideDisputedClaim calls applyFault 7 s into a claim that firstFour deny after 8 s.
-func decideDisputedClaim(t *testing.T, applyFault func(*timedRun)) map[claim.Outcome]int {
-	result, err := runTimed(buildTestOptions(t), 2*time.Millisecond, 0, func(r *timedRun) {
+// submitClaimPair submits a claim that firstFour deny after latency, and one that they approve after it. The others approve both.
+func (r *timedRun) submitClaimPair(latency time.Duration) {
+	for _, verdict := range []claim.Verdict{claim.Deny, claim.Approve} {
 		r.submitClaim(func(index int) ballotReplies {
 			if firstFour.Contains(index) {
-				return ballotReplies{{claim.Deny, 8 * time.Second}}
+				return ballotReplies{{verdict, latency}}
 			}
 			return approveQuickly(index)
 		})
-		r.runFor(7 * time.Second)
-		r.impaired = firstFour
-		applyFault(r)
-	})
-	require.NoError(t, err)
-	return result.Outcomes
+	}
 }
 
-func TestDissentOfStoppedReplicasPreventsTheCommit(t *testing.T) {
+// requireOnlyUndisputedOwed runs script, which submits claim pairs. In the end no disputed claim may be owed or
+// waiting, and every other one must be owed.
+func requireOnlyUndisputedOwed(t *testing.T, script func(*timedRun)) measurement {
+	t.Helper()
+	var claims []*timedClaim
+	result, err := runTimed(buildTestOptions(t), 2*time.Millisecond, 0, func(r *timedRun) {
+		r.impaired = firstFour
+		script(r)
+		claims = r.claims
+	})
+	require.NoError(t, err)
+	require.NotEmpty(t, claims)
+	require.Empty(t, result.listCountingFailures())
+	require.Zero(t, result.WaitingCount)
+	for index, c := range claims {
+		require.True(t, c.isCertified, c.claim.ID)
+		require.Equal(t, index%2 == 1, c.isOwed(), "%+v", c.effective)
+	}
+	return result
+}
+
+// silencingFaults keep firstFour from voting for a duration.
+var silencingFaults = map[string]func(*timedRun, time.Duration){
+	"restart": func(r *timedRun, duration time.Duration) {
+		for index := range firstFour.All() {
+			r.restartMachine(r.machines[index], duration)
+		}
+	},
+	"wipe": func(r *timedRun, duration time.Duration) {
+		for index := range firstFour.All() {
+			r.wipeMachine(r.machines[index], duration)
+		}
+	},
+	"pause": func(r *timedRun, duration time.Duration) { r.pauseReplicas(firstFour, duration) },
+	"partition": func(r *timedRun, duration time.Duration) {
+		r.cutLinks(firstFour, allHonest)
+		r.scheduleAfter(duration, r.healPartition)
+	},
+	"unacknowledged shards": func(r *timedRun, duration time.Duration) {
+		for index := range firstFour.All() {
+			r.machines[index].dispersalOutage = dispersalOutage{r.now, r.now + duration}
+		}
+	},
+}
+
+// The fault begins 1 s before the first denials, and further claims arrive until it ends.
+func TestDissentOfSilencedReplicasPreventsThePayment(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	t.Parallel()
-	for name, test := range map[string]struct {
-		toleratedDuration, excessiveDuration time.Duration
-		stopDissenters                       func(*timedRun, time.Duration)
-	}{
-		"restart": {2 * time.Second, 6 * time.Second, func(r *timedRun, duration time.Duration) {
-			for index := range firstFour.All() {
-				r.restartMachine(r.machines[index], duration)
-			}
-		}},
-		"pause": {5 * time.Second, 20 * time.Second, func(r *timedRun, duration time.Duration) { r.pauseReplicas(firstFour, duration) }},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			expected := map[claim.Outcome]int{claim.Abort: 1}
-			require.Equal(t, expected, decideDisputedClaim(t, func(r *timedRun) { test.stopDissenters(r, test.toleratedDuration) }))
-			outcomes := decideDisputedClaim(t, func(r *timedRun) { test.stopDissenters(r, test.excessiveDuration) })
-			knownissue.ExpectFailure(t, "bug-stopped-dissenter-misses-expiry.md", func(t testing.TB) { require.Equal(t, expected, outcomes) })
-		})
+	for name, applyFault := range silencingFaults {
+		for _, duration := range []time.Duration{6 * time.Second, 2 * time.Minute} {
+			t.Run(fmt.Sprintf("%s, %v", name, duration), func(t *testing.T) {
+				t.Parallel()
+				result := requireOnlyUndisputedOwed(t, func(r *timedRun) {
+					r.submitClaimPair(maxModelLatency)
+					r.runFor(maxModelLatency - time.Second)
+					applyFault(r, duration)
+					for range 6 {
+						r.submitClaimPair(maxModelLatency)
+						r.runFor(duration / 6)
+					}
+				})
+				require.Positive(t, result.DisputedCommitCount)
+				require.Less(t, result.MaxWait, answerWindow+500*time.Millisecond)
+			})
+		}
 	}
 }
 
@@ -58,44 +98,11 @@ func TestPartitionJustBeforeTheExpiryKeepsTheDissent(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	t.Parallel()
 	const partitionDuration, dispersalDelay = 6 * time.Second, time.Second
-	decideClaim := func(hasPartition bool) map[claim.Outcome]int {
-		result, err := runTimed(buildTestOptions(t), 2*time.Millisecond, 0, func(r *timedRun) {
-			r.submitClaim(func(index int) ballotReplies {
-				if firstFour.Contains(index) {
-					return ballotReplies{{claim.Deny, 19 * time.Second}}
-				}
-				return approveQuickly(index)
-			})
-			r.runFor(18900 * time.Millisecond)
-			if hasPartition {
-				r.cutLinks(firstSite, secondSite|thirdSite)
-				r.scheduleAfter(partitionDuration, r.healPartition)
-				for index := range firstFour.All() {
-					r.machines[index].dispersalOutage = dispersalOutage{r.now, r.now + partitionDuration + dispersalDelay}
-				}
-			}
-		})
-		require.NoError(t, err)
-		return result.Outcomes
-	}
-	expected := map[claim.Outcome]int{claim.Abort: 1}
-	require.Equal(t, expected, decideClaim(false))
-	outcomes := decideClaim(true)
-	knownissue.ExpectFailure(t, "bug-stopped-dissenter-misses-expiry.md", func(t testing.TB) { require.Equal(t, expected, outcomes) })
-}
-
-func TestDissentWithUnacknowledgedShardsPreventsTheCommit(t *testing.T) {
-	selection.SkipUnlessSelected(t)
-	t.Parallel()
-	decideClaim := func(outageDuration time.Duration) map[claim.Outcome]int {
-		return decideDisputedClaim(t, func(r *timedRun) {
-			for index := range firstFour.All() {
-				r.machines[index].dispersalOutage = dispersalOutage{r.now, r.now + outageDuration}
-			}
-		})
-	}
-	expected := map[claim.Outcome]int{claim.Abort: 1}
-	require.Equal(t, expected, decideClaim(5*time.Second))
-	outcomes := decideClaim(20 * time.Second)
-	knownissue.ExpectFailure(t, "bug-stopped-dissenter-misses-expiry.md", func(t testing.TB) { require.Equal(t, expected, outcomes) })
+	requireOnlyUndisputedOwed(t, func(r *timedRun) {
+		r.submitClaimPair(19 * time.Second)
+		r.runFor(18900 * time.Millisecond)
+		r.cutLinks(firstSite, secondSite|thirdSite)
+		r.scheduleAfter(partitionDuration, r.healPartition)
+		silencingFaults["unacknowledged shards"](r, partitionDuration+dispersalDelay)
+	})
 }

@@ -19,17 +19,14 @@ const (
 
 // The bounds that hold on a timely network, whatever f Byzantine replicas do.
 const (
-	// waitLimit is the expiry, until which a claim waits for withheld ballots, and the time of ordering.
-	waitLimit = 21500 * time.Millisecond
-	// timelyWaitLimit applies if all replicas vote within the answer window.
-	timelyWaitLimit     = 11 * time.Second
+	// waitLimit applies if a quorum of honest models replies within maxModelLatency.
+	waitLimit           = 12 * time.Second
 	unansweredWaitLimit = 30 * time.Second
 	pauseLimit          = 2 * time.Second
 	// catchUpLimit is how long a replica may lag after a pause of a few seconds.
 	catchUpLimit = 4 * time.Second
-	// A network that is slower than maxLocalDelay spans sites, and may add multiSiteOverhead to a wait.
-	maxLocalDelay     = 10 * time.Millisecond
-	multiSiteOverhead = 2 * time.Second
+	// A network that is slower than maxLocalDelay spans sites.
+	maxLocalDelay = 10 * time.Millisecond
 )
 
 const pollInterval = 10 * time.Millisecond
@@ -67,15 +64,19 @@ type timedClaim struct {
 // measurement summarizes a timed run.
 type measurement struct {
 	// MaxWait is the longest time from a submission to its certificate, among the claims on which a quorum
-	// of honest replicas answers or finally abstains within the window. MaxUnansweredWait covers the other claims.
+	// of honest replicas replies within maxModelLatency. MaxUnansweredWait covers the other claims.
 	MaxWait, MaxUnansweredWait time.Duration
-	// NetworkAllowance is the part of a wait that does not count against waitLimit.
-	NetworkAllowance time.Duration
+	IsMultiSite                bool
 	// MaxAdmissionDelay is the longest time that an honest replica took to have a claim ordered.
 	MaxAdmissionDelay time.Duration
 	// MaxAdmissionSpread is the longest time between the admissions of one claim at two honest replicas.
 	MaxAdmissionSpread time.Duration
-	usedMargins
+	// OwedCount and WaitingCount are the numbers of commits that have taken effect, and that await ballots, at the end of the run.
+	OwedCount, WaitingCount int
+	// DisputedCommitCount is the number of commits that honest models dispute. Their release would violate CheckPayment.
+	DisputedCommitCount int
+	// WaitingDefect describes a commit that waits although it should not, livenessTimeout after the last decision.
+	WaitingDefect string
 	// FalselySlow holds the replicas that became slow although they are honest and always answer within the window.
 	FalselySlow replicaset.Set
 	// MaxPause is the longest time for which an honest replica executed no commit while a claim
@@ -87,8 +88,6 @@ type measurement struct {
 	// MaxStepTime is the longest Advance of an honest replica.
 	MaxStepTime    time.Duration
 	ExclusionCount int
-	// ExpiryCount is the number of claims that were decided at their expiry.
-	ExpiryCount int
 	// RelayedForgeryCount is the number of times that an honest replica has served a Byzantine block.
 	RelayedForgeryCount int
 	Duration            time.Duration
@@ -115,9 +114,14 @@ func runTimed(options Options, maxNetworkDelay time.Duration, byzantine replicas
 		r.pollSlowReplicas()
 		script(r)
 		s.runUntil(r.isEveryClaimCertified, 10*pollInterval, unansweredWaitLimit+time.Second)
+		s.runUntil(func() bool { return r.findRunningVoterDefect() == "" }, 10*pollInterval, livenessTimeout)
 		result = r.measureRun()
 	})
 	return result, err
+}
+
+func (r *timedRun) findRunningVoterDefect() string {
+	return r.findWaitingDefect(r.listMachines(func(m *machine) bool { return isHonestMember(m) && isRunning(m) }))
 }
 
 func (r *timedRun) isEveryClaimCertified() bool {
@@ -225,11 +229,9 @@ func (r *timedRun) measureRun() measurement {
 	result := measurement{
 		MaxPause: r.maxPause, Duration: r.now, ExclusionCount: r.report.Counts[CoverageExclusion],
 		RelayedForgeryCount: r.report.Counts[CoverageRelayedByzantineBlock],
-		Outcomes:            map[claim.Outcome]int{}, Mismatches: r.compareWithOracle(), usedMargins: r.measureUsedMargins(),
+		Outcomes:            map[claim.Outcome]int{}, Mismatches: r.compareWithOracle(), WaitingDefect: r.findRunningVoterDefect(),
 	}
-	if slices.ContainsFunc(r.machines, func(m *machine) bool { return r.parameters.maxNetworkDelay+m.siteDelay > maxLocalDelay }) {
-		result.NetworkAllowance = multiSiteOverhead
-	}
+	result.IsMultiSite = slices.ContainsFunc(r.machines, func(m *machine) bool { return r.parameters.maxNetworkDelay+m.siteDelay > maxLocalDelay })
 	result.FalselySlow = r.everSlow &^ r.byzantine &^ r.impaired
 	for _, c := range r.claims {
 		result.MaxAdmissionDelay = max(result.MaxAdmissionDelay, c.admissionDelay)
@@ -239,13 +241,18 @@ func (r *timedRun) measureRun() measurement {
 				result.FalselySlow.Remove(index)
 			}
 		}
-		if c.mayExpire {
+		if r.findTimelyVoters(c.submission).Count() < r.getQuorum() {
 			result.MaxUnansweredWait = max(result.MaxUnansweredWait, c.wait)
 		} else {
 			result.MaxWait = max(result.MaxWait, c.wait)
 		}
-		if c.hasExpired {
-			result.ExpiryCount++
+		if c.isOwed() {
+			result.OwedCount++
+		} else if c.isWaiting() {
+			result.WaitingCount++
+		}
+		if c.decision != nil && c.decision.IsCommit() && spansFamilies(r.findHonestRivals(c.submission)) {
+			result.DisputedCommitCount++
 		}
 		if c.isCertified {
 			result.Outcomes[c.decision.Outcome]++
@@ -258,13 +265,13 @@ func (r *timedRun) measureRun() measurement {
 	return result
 }
 
-// listCountingFailures describes each result that contradicts the proof that a timely honest ballot counts.
+// listCountingFailures describes each sign that an honest ballot has not counted.
 func (m measurement) listCountingFailures() (failures []string) {
 	if len(m.Mismatches) > 0 {
 		failures = append(failures, fmt.Sprintf("%d decisions differ from the oracle, such as %s", len(m.Mismatches), m.Mismatches[0]))
 	}
-	if m.exceedsBound() {
-		failures = append(failures, fmt.Sprintf("an honest ballot needs the margins %+v", m.usedMargins))
+	if m.WaitingDefect != "" {
+		failures = append(failures, m.WaitingDefect)
 	}
 	if m.FalselySlow != 0 {
 		failures = append(failures, fmt.Sprintf("the timely replicas %b have become slow", m.FalselySlow))
@@ -275,7 +282,7 @@ func (m measurement) listCountingFailures() (failures []string) {
 // listFailures describes each bound that the run has exceeded.
 func (m measurement) listFailures() []string {
 	failures := m.listCountingFailures()
-	if m.MaxWait > waitLimit+m.NetworkAllowance {
+	if m.MaxWait > waitLimit {
 		failures = append(failures, fmt.Sprintf("a claim waits for %v", m.MaxWait))
 	}
 	if m.MaxUnansweredWait > unansweredWaitLimit {

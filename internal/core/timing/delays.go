@@ -1,0 +1,30 @@
+// Package timing holds the assumptions about time that ordering, dispersal and voting share.
+package timing
+
+import "time"
+
+// MaxDelay defines a timely network. It bounds the time that a message
+// between honest nodes takes, with its fsync and its transfer, and the lag of a node's executor. Sites
+// with a round trip of 80 ms leave 20 ms of it for the fsync or the transfer.
+const MaxDelay = 60 * time.Millisecond
+
+// These are the fixed waits on the path of a vote.
+const (
+	// FetchDelay is how long a block may lack a parent before its author is asked, and the least time
+	// between two requests to one peer. The parent or its acknowledgements are usually in flight.
+	FetchDelay = 10 * time.Millisecond
+	// AcknowledgementDelay is how long an acknowledgement waits for the last blocks of its round, so
+	// that one signature, one fsync and one broadcast usually cover all of them.
+	AcknowledgementDelay = 10 * time.Millisecond
+	// SealInterval is the longest time that a rationale waits for others to share its segment.
+	SealInterval = 50 * time.Millisecond
+)
+
+// These bounds hold on a timely network, whatever f Byzantine replicas do.
+const (
+	// MaxRoundTrip bounds a fetch.
+	MaxRoundTrip = 2 * MaxDelay
+	// MaxPropagation bounds the time from an honest proposal until every honest replica has accepted its
+	// parents: the block arrives, and one fetch from its author brings them.
+	MaxPropagation = MaxDelay + FetchDelay + MaxRoundTrip
+)

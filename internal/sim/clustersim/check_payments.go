@@ -1,0 +1,196 @@
+package clustersim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
+	"github.com/lorvane/quorate/record"
+)
+
+// This file restates when a commit may be owed, for simulated ballots, which agree whenever their verdicts do.
+
+// commitTally follows the ballots of one commit through the canonical log.
+type commitTally struct {
+	*submission
+	recordIndex  uint64
+	decisionTime time.Time
+	// A commit that embeds no ballots has its rivals in missing.
+	missing, rivals replicaset.Set
+	isOpen          bool
+}
+
+// waiverState holds the waivers that the canonical log has put in force.
+type waiverState struct {
+	byAdmin, withDissent, excluded replicaset.Set
+}
+
+func spansFamilies(replicas replicaset.Set) bool {
+	var families replicaset.Set
+	for replica := range replicas.All() {
+		families.Add(replica % familyCount)
+	}
+	return families.Count() > 1
+}
+
+func (s *submission) isWaiting() bool { return s.effective.Hold == claim.AwaitingBallots }
+
+// isOwed reports whether the commit has set the total of its history, which a denial does too.
+func (s *submission) isOwed() bool {
+	_, isSet := s.effective.GetProposedCents()
+	return isSet && s.effective.Hold == ""
+}
+
+func (s *submission) followsWaitingCommit() bool {
+	return slices.ContainsFunc(s.history.submissions[:s.order], (*submission).isWaiting)
+}
+
+// findHonestRivals returns the honest replicas whose models give the other verdict than decided has, whether or not they have voted.
+func (s *simulation) findHonestRivals(decided *submission) (rivals replicaset.Set) {
+	for index, replies := range decided.replies {
+		rivals.SetMember(index, s.machines[index].adversary == nil && replies[0].Verdict != claim.NoVerdict && replies[0].Verdict != decided.decision.Verdict)
+	}
+	return rivals
+}
+
+func (s *simulation) addCommitTally(decided *submission, decisionTime time.Time) {
+	added := &commitTally{submission: decided, recordIndex: uint64(len(s.log.records) - 1), decisionTime: decisionTime, isOpen: decided.decision.IsOpen()}
+	if added.isOpen {
+		added.missing = replicaset.New(decided.decision.Ballots.Missing...)
+		for _, answer := range decided.decision.Ballots.Answers {
+			s.countBallot(added, answer.Replica, answer.First.Verdict)
+		}
+		s.log.openCommits = append(s.log.openCommits, added)
+	} else {
+		committee := replicaset.Set(1<<s.parameters.replicaCount - 1)
+		added.missing = committee &^ replicaset.New(decided.decision.Supporters...) &^ s.signed.abstainers[decided.subject]
+	}
+	s.checkPayment(added, decided.decision.Waived, decisionTime)
+}
+
+func (s *simulation) countBallot(tally *commitTally, replica int, verdict claim.Verdict) {
+	if s.machines[replica].adversary == nil && verdict != tally.replies[replica][0].Verdict &&
+		(verdict != claim.NoVerdict || !s.signed.abstainers[tally.subject].Contains(replica)) {
+		s.failCheck(CheckPayment, "%s has the verdict %v of replica %d, whose model gives %v", tally.claim.ID, verdict, replica, tally.replies[replica][0].Verdict)
+	}
+	tally.missing.Remove(replica)
+	tally.rivals.SetMember(replica, verdict != claim.NoVerdict && verdict != tally.decision.Verdict)
+}
+
+func (s *simulation) findOpenCommit(matches func(*commitTally) bool, source any) *commitTally {
+	index := slices.IndexFunc(s.log.openCommits, matches)
+	if index < 0 {
+		s.failCheck(CheckPayment, "%+v names no open commit", source)
+	}
+	return s.log.openCommits[index]
+}
+
+func (s *simulation) checkLateBallots(late *record.LateBallots) {
+	for _, ballot := range late.Ballots {
+		tally := s.findOpenCommit(func(t *commitTally) bool { return t.recordIndex == ballot.DecisionIndex }, ballot)
+		if !tally.missing.Contains(ballot.Replica) {
+			s.failCheck(CheckPayment, "%s gets a late ballot of replica %d, which is not missing", tally.claim.ID, ballot.Replica)
+		}
+		if ballot.Answer.Verdict != claim.NoVerdict {
+			if err := s.admin.policies[tally.decision.PolicyDigest].Check(new(tally.claim.GetFacts()), ballot.Answer); err != nil {
+				s.failCheck(CheckPayment, "the late ballot of replica %d on %s fails the checker: %v", ballot.Replica, tally.claim.ID, err)
+			}
+		}
+		s.countBallot(tally, ballot.Replica, ballot.Answer.Verdict)
+		s.countReached(map[CoveragePoint]bool{CoverageLateBallot: true, CoverageByzantineLateBallot: s.machines[ballot.Replica].adversary != nil})
+	}
+}
+
+func (s *simulation) checkFinalization(finalized *record.Finalization, recordTime time.Time) {
+	tally := s.findOpenCommit(func(t *commitTally) bool {
+		return t.claim.ID == finalized.ClaimID && t.decision.Sequence == finalized.DecisionSequence
+	}, *finalized)
+	if tally.history.decidedCount++; finalized.Sequence != tally.history.decidedCount {
+		s.failCheck(CheckOrder, "the finalization of %s has sequence %d; expected %d", finalized.ClaimID, finalized.Sequence, tally.history.decidedCount)
+	}
+	s.countReached(map[CoveragePoint]bool{CoverageFinalization: true, CoverageQueuedFinalization: !tally.isWaiting()})
+	tally.effective = finalized.ApplyTo(*tally.decision)
+	certified, final := tally.decision.GetForm(), tally.effective.GetForm()
+	if tally.isWaiting() || final.Verdict != certified.Verdict || tally.decision.PayoutCents != nil && final.PayoutCents != certified.PayoutCents {
+		s.failCheck(CheckPayment, "the finalization of %s has %+v and the hold %q; the commit has %+v", finalized.ClaimID, final, finalized.Hold, certified)
+	}
+	if !finalized.Open {
+		s.log.openCommits = slices.DeleteFunc(s.log.openCommits, func(t *commitTally) bool { return t == tally })
+	}
+	s.checkPayment(tally, finalized.Waived, recordTime)
+	s.checkHold(tally.submission)
+}
+
+// checkPayment judges the hold that a decision or finalization with waivers has given tally at recordTime.
+func (s *simulation) checkPayment(tally *commitTally, waivers []claim.Waiver, recordTime time.Time) {
+	timeout, inForce := s.parameters.releaseTimeout, s.log.waivers
+	hasTimedOut := timeout != 0 && recordTime.Sub(tally.decisionTime) >= timeout
+	var waived, waivedDissenters replicaset.Set
+	for _, waiver := range waivers {
+		if !map[claim.WaiverCause]bool{
+			claim.WaivedByAdmin: inForce.byAdmin.Contains(waiver.Replica), claim.WaivedWithDissent: inForce.withDissent.Contains(waiver.Replica),
+			claim.WaivedByExclusion: s.log.everExcluded.Contains(waiver.Replica), claim.WaivedByTimeout: hasTimedOut,
+		}[waiver.Cause] {
+			s.failCheck(CheckPayment, "%s names the waiver %+v, which is not in force", tally.claim.ID, waiver)
+		}
+		waived.SetMember(waiver.Replica, waiver.Cause != claim.WaivedByTimeout || tally.rivals&^inForce.withDissent == 0)
+		waivedDissenters.SetMember(waiver.Replica, waiver.Cause == claim.WaivedWithDissent)
+	}
+	rivals, outstanding := tally.rivals&^waivedDissenters, tally.missing&^waived
+	// The tally of a retry also has the rivals of its aborts.
+	mayBeDisputed := spansFamilies(rivals|outstanding) || tally.claim.Attempt > 1 && tally.missing != 0
+	isJustified, hasOwnHold := map[claim.Hold]bool{
+		claim.AwaitingBallots:   tally.isOpen && (mayBeDisputed || tally.followsWaitingCommit()),
+		claim.MissingBallots:    mayBeDisputed && hasTimedOut,
+		claim.LateDissent:       spansFamilies(rivals),
+		claim.DiscountedDissent: spansFamilies(rivals),
+	}[tally.effective.Hold]
+	switch {
+	case hasOwnHold && !isJustified:
+		s.failCheck(CheckPayment, "%s has the hold %q with the rivals %b and the outstanding ballots %b", tally.claim.ID, tally.effective.Hold, rivals, outstanding)
+	case !tally.isWaiting() && tally.followsWaitingCommit():
+		s.failCheck(CheckPayment, "%s does not wait for an earlier commit of its history", tally.claim.ID)
+	case hasOwnHold:
+		s.countCoverage(CoveragePoint(tally.effective.Hold), 1)
+	case spansFamilies(rivals | outstanding):
+		s.failCheck(CheckPayment, "%s is released with the rivals %b and the outstanding ballots %b", tally.claim.ID, rivals, outstanding)
+	case spansFamilies(s.findHonestRivals(tally.submission) &^ waived &^ s.signed.abstainers[tally.subject]):
+		s.failCheck(CheckPayment, "%s is released although the honest replicas %b dispute it", tally.claim.ID, s.findHonestRivals(tally.submission))
+	case tally.isOpen && spansFamilies(tally.rivals|tally.missing):
+		for _, waiver := range waivers {
+			s.countCoverage(releasePrefix+CoveragePoint(waiver.Cause), 1)
+		}
+	}
+}
+
+func (w *waiverState) applyCommand(command record.AdminCommand) {
+	switch action := command.Action; action {
+	case record.ActionAddWaiver, record.ActionAddDissentWaiver, record.ActionRemoveWaiver:
+		w.byAdmin.SetMember(command.Replica, action == record.ActionAddWaiver)
+		w.withDissent.SetMember(command.Replica, action == record.ActionAddDissentWaiver)
+	case record.ActionReinstateReplica, record.ActionReplaceReplica:
+		w.excluded.Remove(command.Replica)
+	default:
+	}
+}
+
+// findWaitingDefect describes an open commit that lacks the ballot of one of voters, or that waits without
+// a cause. It returns "" if there is none.
+func (s *simulation) findWaitingDefect(voters []*machine) string {
+	inForce := s.log.waivers
+	for _, tally := range s.log.openCommits {
+		for _, m := range voters {
+			if tally.missing.Contains(m.index) && tally.replies[m.index][0].Latency != infiniteLatency {
+				return fmt.Sprintf("the open commit of %s lacks the ballot of %v", tally.claim.ID, m)
+			}
+		}
+		outstanding := tally.missing &^ (inForce.byAdmin | inForce.withDissent | inForce.excluded)
+		mayBeDisputed := outstanding != 0 && (tally.claim.Attempt > 1 || spansFamilies(tally.rivals&^inForce.withDissent|outstanding))
+		if tally.isWaiting() && !tally.followsWaitingCommit() && (!mayBeDisputed || s.parameters.releaseTimeout != 0) {
+			return fmt.Sprintf("%s still waits with the rivals %b and the outstanding ballots %b", tally.claim.ID, tally.rivals, outstanding)
+		}
+	}
+	return ""
+}
