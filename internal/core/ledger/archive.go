@@ -65,7 +65,7 @@ func (a *archive) writeArchiveEntry(index uint64, encoded []byte, entry *wire.Ar
 		a.getBatch().Put(buildIndexKey(prefixTally, closed.GetRecordIndex()), encodeIndex(index))
 	}
 	for _, late := range entry.GetLateVotes().GetVotes() {
-		a.getBatch().Put(buildLateVoteKey(late.DecisionIndex, int(late.Vote.Replica)), wire.Encode(late.Vote))
+		a.getBatch().Put(buildLateVoteKey(late.DecisionIndex, int(late.Vote.Replica)), encodeIndex(index))
 	}
 }
 

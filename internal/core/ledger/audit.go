@@ -36,11 +36,15 @@ func (v *View) ReadAudit(recordIndex uint64) (*record.Audit, error) {
 	if audit.Policy, err = readPolicyDocument(v.store, v.genesisPolicy, decided.PolicyDigest); err != nil {
 		return nil, err
 	}
-	lateVotes, err := v.archive.readLateVotes(decided, recordIndex)
+	lateVotes, err := v.readLateVotes(decided, recordIndex)
 	if err != nil {
 		return nil, err
 	}
-	votes := slices.SortedStableFunc(slices.Values(slices.Concat(stored.Votes, lateVotes)), func(left, right *wire.TallyVote) int { return cmp.Compare(left.Replica, right.Replica) })
+	votes := slices.SortedStableFunc(slices.Values(slices.Concat(lateVotes, stored.Votes)), func(left, right *wire.TallyVote) int { return cmp.Compare(left.Replica, right.Replica) })
+	// The late vote of a reinstated replica replaces the vote that its exclusion has discarded.
+	votes = slices.CompactFunc(votes, func(left, right *wire.TallyVote) bool {
+		return left.Replica == right.Replica && left.IsSecond == right.IsSecond
+	})
 	for _, vote := range votes {
 		proof, err := v.archive.proveArchivedVote(vote, v.auditedBlocks)
 		if err != nil {

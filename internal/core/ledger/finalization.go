@@ -82,7 +82,7 @@ func (l *Ledger) HasPendingReviews() bool {
 }
 
 // reviewOpenCommit appends the finalization of the decision at recordIndex if it is an open commit, and one is due.
-// It returns the commit that has thereby become the first waiting one of its history.
+// It then returns the next open commit of its history, whose hold may depend on that finalization.
 func (e *execution) reviewOpenCommit(recordIndex uint64) (successor *uint64, err error) {
 	row, err := readOpenCommit(e.openCommits, recordIndex)
 	if row == nil {
@@ -109,11 +109,10 @@ func (e *execution) reviewOpenCommit(recordIndex uint64) (successor *uint64, err
 		return nil, err
 	}
 	entry := record.Entry{Kind: record.KindFinalization, Finalization: finalized}
-	if err := e.indexRecord(entry, e.appendRecord(entry)); err != nil || !row.IsWaiting || history.WaitingCount == 1 {
+	if err := e.indexRecord(entry, e.appendRecord(entry)); err != nil || history.LatestRecordIndex == recordIndex {
 		return nil, err
 	}
-	history, err = e.readRow(originalID)
-	return new(history.GetFirstWaitingRecordIndex()), err
+	return e.findNextOpenCommit(finalized, history)
 }
 
 // restoreInput returns the frozen input of an open commit, with its late ballots and the current waivers.

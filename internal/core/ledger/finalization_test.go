@@ -219,6 +219,32 @@ func TestExclusionTakesBackNoSupport(t *testing.T) {
 	f.requireHistory("A", 400_000, "")
 }
 
+func TestAuditHasTheLateVoteOfAReinstatedReplica(t *testing.T) {
+	f := newFixture(t, Options{})
+	subject := f.admitClaim("A", 1)
+	f.castBallots(subject, "....D")
+	f.executeRound([]int{0}, encodeAccusation(f.newBlockEquivocation(4, f.round, 0)))
+	f.executeCommand(record.AdminCommand{Action: record.ActionReinstateReplica, Replica: 4})
+	f.castBallots(subject, "DAAA.AAAAAAAA")
+	index := f.getState("A").GetLatestRecordIndex()
+	item := encodeVoteItem(newLateVote(f.getLateAttempt(index), index, approval))
+	f.executeRound([]int{4}, item)
+	f.requireHistory("A", 400_000, "")
+	require.EqualValues(t, item, f.verifyAudit(index).Votes[4].Proof.Item)
+}
+
+// The restart discards a commit, as an accepted loss does.
+func TestAuditOmitsAVoidLateVote(t *testing.T) {
+	f := newFixture(t, Options{})
+	index := f.decideWithoutTally("A", nineApprove)
+	f.restartFromSnapshot()
+	f.castLateBallots(index, "A")
+	f.restartLedger()
+	require.Len(t, f.verifyAudit(index).Votes, 9)
+	f.castLateBallots(index, "....A..A..A")
+	require.Len(t, f.verifyAudit(index).Votes, 12)
+}
+
 func TestWaivers(t *testing.T) {
 	f := newFixture(t, Options{})
 	f.decideWithoutTally("A", nineApprove)
@@ -303,6 +329,20 @@ func TestCommitsOfAHistoryTakeEffectInOrder(t *testing.T) {
 				require.Equal(t, claim.EarlierDissent, f.decidePattern("A~2", "HHHHHHHHHHHHH").Hold)
 			}
 		})
+	}
+}
+
+func TestQueuedCommitsAreConfirmedInEitherOrderOfTheirBallots(t *testing.T) {
+	for _, order := range [][]int{{0, 1}, {1, 0}} {
+		f := newFixture(t, Options{})
+		f.advanceOrderingTime(0)
+		f.setReleaseTimeout("1000")
+		indexes := []uint64{f.decideWithoutTally("A", "LAAA.AAAAAAAA"), f.decideWithoutTally("A~1", "LHHH.HHHHHHHH")}
+		f.advanceOrderingTime(2 * time.Second)
+		for _, position := range order {
+			f.castLateBallots(indexes[position], "....A")
+		}
+		f.requireHistory("A", 404_000, "")
 	}
 }
 

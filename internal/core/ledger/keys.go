@@ -24,7 +24,7 @@ const (
 	prefixClaim = 'c'
 	// prefixDeadline + release deadline + record index is empty, and exists while that commit is open.
 	prefixDeadline = 'd'
-	// prefixLateVote + record index + replica (1 byte) holds, as a TallyVote, the location of a late vote on that decision.
+	// prefixLateVote + record index + replica (1 byte) holds, as a varint, the index of the archive entry that locates that late vote.
 	prefixLateVote = 'l'
 	// prefixManifest holds the LedgerManifest.
 	prefixManifest = 'm'

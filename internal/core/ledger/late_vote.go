@@ -104,18 +104,28 @@ func buildLateVoteKey(decisionIndex uint64, replica int) []byte {
 }
 
 // readLateVotes returns the locations of the votes with decision.LateOrdinal on decided, the decision at recordIndex.
-func (r archiveReader) readLateVotes(decided *claim.Decision, recordIndex uint64) (locations []*wire.TallyVote, err error) {
+// A row can be from a commit that an accepted loss has voided, so only the archive entry that it names is trusted.
+func (v *View) readLateVotes(decided *claim.Decision, recordIndex uint64) (locations []*wire.TallyVote, err error) {
 	if !decided.IsOpen() {
 		return nil, nil
 	}
 	for _, replica := range decided.Ballots.Missing {
-		value, err := r.rows.Get(buildLateVoteKey(recordIndex, replica))
+		value, err := v.archive.rows.Get(buildLateVoteKey(recordIndex, replica))
+		archiveIndex := v.archiveSize
 		if value != nil {
-			locations = append(locations, &wire.TallyVote{})
-			err = locations[len(locations)-1].UnmarshalVT(value)
+			archiveIndex, err = decodeIndex(value)
+		}
+		var entry *wire.ArchiveEntry
+		if err == nil && archiveIndex < v.archiveSize {
+			entry, err = v.archive.readStoredEntry(archiveIndex)
 		}
 		if err != nil {
 			return nil, err
+		}
+		for _, late := range entry.GetLateVotes().GetVotes() {
+			if late.DecisionIndex == recordIndex && int(late.Vote.Replica) == replica {
+				locations = append(locations, late.Vote)
+			}
 		}
 	}
 	return locations, nil

@@ -161,10 +161,20 @@ func (l *Ledger) indexFinalization(finalized *record.Finalization, recordIndex u
 	if history.WaitingCount, history.FirstWaitingRecordIndex = history.WaitingCount-1, 0; history.WaitingCount == 0 {
 		return nil
 	}
-	return l.visitOpenCommits(claim.GetOriginalID(finalized.ClaimID), history, finalized.DecisionSequence+1, func(nextIndex uint64) (isDone bool, err error) {
-		history.FirstWaitingRecordIndex = nextIndex
+	nextIndex, err := l.findNextOpenCommit(finalized, history)
+	if nextIndex != nil {
+		history.FirstWaitingRecordIndex = *nextIndex
+	}
+	return err
+}
+
+// findNextOpenCommit returns the record index of the first open commit of history after the finalized one, or nil.
+func (l *Ledger) findNextOpenCommit(finalized *record.Finalization, history *wire.ClaimRow) (nextIndex *uint64, err error) {
+	err = l.visitOpenCommits(claim.GetOriginalID(finalized.ClaimID), history, finalized.DecisionSequence+1, func(recordIndex uint64) (isDone bool, err error) {
+		nextIndex = &recordIndex
 		return true, nil
 	})
+	return nextIndex, err
 }
 
 // closeOpenCommits applies the resolution at recordIndex, which ends every wait of its history.
