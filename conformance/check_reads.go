@@ -114,8 +114,9 @@ func isReadExplained(o *operation, prefix []*entry) bool {
 		return false
 	}
 	isSuperseded := false
-	for _, e := range applyFinalizations(prefix) {
-		if e.index > expected.index && e.Outcome != abort && e.Hold == "" && e.Kind != recordLateDissent {
+	// A verdict commit without a hold supersedes also if its finalization has one.
+	for _, e := range append(applyFinalizations(prefix), prefix...) {
+		if e.index > expected.index && (isResolution(e) || e.isCommit() && e.Hold == "") {
 			if e.ClaimID == o.entries[0].supersededBy {
 				return true
 			}

@@ -42,8 +42,9 @@ func (c *checker) checkResolutions() {
 		case http.StatusOK:
 			c.assertTrue(promiseResolutions, recorded != nil && haveSameIndexes(o.entries, []*entry{recorded}), "%v returned another record", o)
 		case http.StatusConflict:
-			hasMoved := len(c.histories[getOriginalID(o.ClaimID)]) > o.Resolution.ExpectedSequence
-			isJustified := hasMoved
+			history := c.histories[getOriginalID(o.ClaimID)]
+			// The newest record can be the finalization of a claim that an amendment has followed.
+			isJustified := len(history) > o.Resolution.ExpectedSequence || o.Resolution.Claim == nil && findNewestClaim(history).ClaimID != o.ClaimID
 			if o.code == "payout_decrease" {
 				isJustified = c.isUnconfirmedDecrease(o)
 			}

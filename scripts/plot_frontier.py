@@ -36,7 +36,7 @@ def plot_case(axes: Axes, report: dict[str, Any]) -> None:
     rules = {rule["rule"]: rule for rule in report["rules"]}
     for name, (label, marker, color) in RULE_STYLES.items():
         axes.scatter(
-            100 * rules[name]["semantic_commits"] / claim_count,
+            100 * rules[name]["settled"] / claim_count,
             1e6 * rules[name]["mismatches"] / claim_count,
             label=label,
             marker=marker,
@@ -60,10 +60,10 @@ def main(input_path: str, output_path: str) -> None:
     figure, grid = plt.subplots(2, 3, figsize=(11, 6.5), sharey=True, layout="constrained")
     for axes, case in zip(grid.flat, CASE_TITLES):
         plot_case(axes, reports[case])
-    figure.supxlabel("semantic commits, % of claims (right is better)", fontsize=10)
-    figure.supylabel("wrong commits per million claims (lower is better)", fontsize=10)
-    figure.legend(*grid.flat[0].get_legend_handles_labels(), loc="outside upper center", ncols=len(RULE_STYLES), frameon=False)
-    figure.savefig(output_path, metadata={"Date": None})
+    figure.supxlabel("settled without a person, % of claims (right is better)", fontsize=10)
+    figure.supylabel("wrong totals per million claims (lower is better)", fontsize=10)
+    figure.legend(*grid.flat[0].get_legend_handles_labels(), loc="lower center", bbox_to_anchor=(0.5, 1), ncols=len(RULE_STYLES), frameon=False)
+    figure.savefig(output_path, bbox_inches="tight", metadata={"Date": None})
 
 
 if __name__ == "__main__":
