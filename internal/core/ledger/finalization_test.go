@@ -157,6 +157,7 @@ func TestTimeOfADecision(t *testing.T) {
 			outcome = f.listEntries()[0].Decision.Outcome
 		}
 		require.Equal(t, test.expectedOutcome, outcome, name)
+		require.Equal(t, name == "behind", f.GetStatus().Replicas[0].Slow, name)
 	}
 }
 

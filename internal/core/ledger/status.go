@@ -50,7 +50,7 @@ func (l *Ledger) GetStatus() record.Status {
 			Address: replica.Address, VerifierKey: replica.VerifierKey,
 			Standing: getStanding(current.excludedMask, current.abstainingMask, index), Reason: scores.Reason, CorrelatedWith: scores.CorrelatedWith,
 			Responsive: isReachable && l.state.Replicas[index].MissedExpiryCount < maxMissedExpiries,
-			Slow:       isReachable && (l.state.Replicas[index].Timeliness.GetSlow() || newest.GetBehind()),
+			Slow:       isReachable && (l.state.Replicas[index].Timeliness.GetSlow() || newest.GetBehind() && !hasReplica(current.expectedMask, index)),
 			Stalled:    newest.GetCertificationStalled(),
 			Divergence: scores.Divergence, ScoredCount: scores.ScoredCount, DivergentCount: scores.DivergentCount,
 			PromptVersion: scores.PromptVersion, ModelAvailable: !newest.GetModelUnavailable(),
