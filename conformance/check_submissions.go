@@ -53,6 +53,8 @@ func (c *checker) isRefusalJustified(o *operation, claimDigest string) bool {
 			}
 		}
 		return originalID != o.ClaimID || o.Claim.Attempt > 1
+	case "unknown_predecessor":
+		return o.PredecessorID != "" && c.getAdmissionTime(o.PredecessorID) > o.Start
 	case "unknown_original":
 		return originalID != o.ClaimID && c.getAdmissionTime(originalID) > o.Start
 	}
@@ -72,7 +74,7 @@ func (c *checker) getAdmissionTime(claimID string) time.Duration {
 }
 
 // checkOrder checks that no attempt is decided after one that was first submitted later. An attempt
-// precedes another once its admission is confirmed, or all its submissions have been answered.
+// precedes another once its admission is confirmed, or all its submissions have been answered. It also follows the predecessor that it names.
 func (c *checker) checkOrder() {
 	for originalID, history := range c.histories {
 		var latestStart time.Duration
@@ -87,6 +89,10 @@ func (c *checker) checkOrder() {
 				c.assertTrue(promiseOrdered, latestStart <= min(sent.admissionTime, sent.lastEnd),
 					"%s attempt %d is decided after an attempt that was submitted later", e.ClaimID, e.Attempt)
 				latestStart = max(latestStart, sent.firstStart)
+				if sent.predecessorID != "" {
+					c.assertTrue(promiseOrdered, slices.ContainsFunc(history[:position], func(earlier *entry) bool { return earlier.ClaimID == sent.predecessorID }),
+						"%s is decided before its named predecessor %s", e.ClaimID, sent.predecessorID)
+				}
 			}
 		}
 	}
@@ -96,12 +102,12 @@ func (c *checker) checkOrder() {
 const maxArrivalDelay = 400 * time.Millisecond
 
 // checkGatewayOrder checks that the attempts which only one gateway has received are decided in the order of
-// their arrival, also if their submissions overlap in time.
+// their arrival, also if their submissions overlap in time. A named predecessor replaces that order.
 func (c *checker) checkGatewayOrder() {
 	for _, history := range c.histories {
 		latestStarts := map[int]time.Duration{}
 		for _, e := range history {
-			if sent := c.contents[e.ClaimDigest]; sent != nil && e.Kind == recordDecision && !sent.hasSeveralGateways {
+			if sent := c.contents[e.ClaimDigest]; sent != nil && e.Kind == recordDecision && !sent.hasSeveralGateways && sent.predecessorID == "" {
 				c.assertTrue(promiseOrdered, latestStarts[sent.gateway]-maxArrivalDelay <= sent.lastUploadEnd,
 					"%s attempt %d is decided after an attempt that reached gateway %d later", e.ClaimID, e.Attempt, sent.gateway)
 				latestStarts[sent.gateway] = max(latestStarts[sent.gateway], sent.firstStart)

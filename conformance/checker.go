@@ -52,6 +52,8 @@ type content struct {
 	// gateway has received every submission, unless hasSeveralGateways is true.
 	gateway            int
 	hasSeveralGateways bool
+	// predecessorID is set if every submission has named that predecessor.
+	predecessorID string
 	// mayTakeEffect is false if every submission got a status from 400 to 499.
 	mayTakeEffect bool
 	// isRefused is true after a 409, and isAbandoned after a 429 or 503 that was not retried.
@@ -206,12 +208,15 @@ func (c *checker) indexOperations() {
 		claimDigest := o.Claim.computeDigest()
 		sent := c.contents[claimDigest]
 		if sent == nil {
-			sent = &content{claim: o.Claim, gateway: o.Gateway, firstStart: never, acceptedStart: never, admissionTime: never}
+			sent = &content{claim: o.Claim, gateway: o.Gateway, predecessorID: o.PredecessorID, firstStart: never, acceptedStart: never, admissionTime: never}
 			c.contents[claimDigest] = sent
 			c.contentsByID[o.ClaimID] = append(c.contentsByID[o.ClaimID], sent)
 		}
 		sent.firstStart, sent.lastEnd = min(sent.firstStart, o.Start), max(sent.lastEnd, o.End)
 		sent.lastUploadEnd = max(sent.lastUploadEnd, cmp.Or(o.UploadEnd, never))
+		if o.PredecessorID != sent.predecessorID {
+			sent.predecessorID = ""
+		}
 		sent.hasSeveralGateways = sent.hasSeveralGateways || o.Gateway != sent.gateway
 		sent.mayTakeEffect = sent.mayTakeEffect || o.Status < http.StatusBadRequest || o.Status >= http.StatusInternalServerError
 		if o.Status != http.StatusTooManyRequests {

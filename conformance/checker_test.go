@@ -144,6 +144,11 @@ func TestResponseViolationsAreDetected(t *testing.T) {
 			f.appendOperation("duplicate", kindSubmit, f.claims[0], http.StatusConflict, []byte(`{"code":"content_conflict"}`))
 		}},
 		{"reordered history", promiseOrdered, func(f *fixture) { f.operations["amendment"].Start, f.operations["amendment"].End = 1, 2 }},
+		{"decision before the named predecessor", promiseOrdered, func(f *fixture) { f.operations["amendment"].PredecessorID = "A~later" }},
+		{"admitted predecessor that is called unknown", promiseIdempotent, func(f *fixture) {
+			f.appendOperation("successor", kindSubmit, &claim{ID: "A~later", Attempt: 1}, http.StatusConflict, []byte(`{"code":"unknown_predecessor"}`))
+			f.operations["successor"].PredecessorID = "A"
+		}},
 		{"reordered submissions that overlap at one gateway", promiseOrdered, func(f *fixture) {
 			f.operations["amendment"].Start, f.operations["amendment"].UploadEnd = 1, 2
 		}},

@@ -47,6 +47,7 @@ type operation struct {
 	Path           string             `json:"path"`
 	ClaimID        string             `json:"claim_id,omitempty"`
 	Claim          *claim             `json:"claim,omitempty"`
+	PredecessorID  string             `json:"predecessor_id,omitempty"`
 	Batch          []claim            `json:"batch,omitempty"`
 	Resolution     *resolutionRequest `json:"resolution,omitempty"`
 	Transfers      []transfer         `json:"transfers,omitempty"`

@@ -74,15 +74,21 @@ type submission struct {
 	purpose     string
 	gateway     int
 	isAbandoned bool
+	// predecessorID is empty unless the request names its predecessor.
+	predecessorID string
 }
 
 func (w *workload) planSubmission(c claim, purpose string) submission {
-	return submission{c, purpose, w.random.IntN(len(w.client.urls)), purpose != "new" && w.random.IntN(4) == 0}
+	return submission{c, purpose, w.random.IntN(len(w.client.urls)), purpose != "new" && w.random.IntN(4) == 0, ""}
 }
 
 func (w *workload) postClaim(ctx context.Context, s submission, wait string) *operation {
+	path := "/v1/claims?wait=" + wait
+	if s.predecessorID != "" {
+		path += "&predecessor=" + s.predecessorID
+	}
 	return w.client.sendUntilAnswered(ctx, operation{Kind: kindSubmit, Purpose: s.purpose, Gateway: s.gateway,
-		Path: "/v1/claims?wait=" + wait, ClaimID: s.claim.ID, Claim: &s.claim, IsAbandoned: s.isAbandoned})
+		Path: path, PredecessorID: s.predecessorID, ClaimID: s.claim.ID, Claim: &s.claim, IsAbandoned: s.isAbandoned})
 }
 
 // maxRetryCount lets the last attempt exceed the built-in max_attempts.
@@ -190,10 +196,27 @@ func (w *workload) startOverlappingAmendments(ctx context.Context) {
 	}
 }
 
+// startNamedAmendments sends an original and three amendments at once to random gateways. Each names the one before it.
+func (w *workload) startNamedAmendments(ctx context.Context) {
+	original := w.createClaim("")
+	w.startSubmission(ctx, original, "named")
+	// No other request uses these IDs, so none can admit them without the predecessor.
+	amendment := original
+	for index := range 3 {
+		predecessorID := amendment.ID
+		amendment.ID = fmt.Sprintf("%s~named-%d", original.ID, index)
+		s := w.planSubmission(amendment, "named")
+		s.predecessorID = predecessorID
+		w.requests.Go(func() { w.decideClaim(ctx, s) })
+	}
+}
+
 func (w *workload) startArrival(ctx context.Context) {
 	switch percentile := w.random.IntN(100); {
-	case percentile < 83 || len(w.claims) == 0:
+	case percentile < 82 || len(w.claims) == 0:
 		w.startSubmission(ctx, w.createClaim(""), "new")
+	case percentile < 83:
+		w.startNamedAmendments(ctx)
 	case percentile < 84:
 		w.startBatch(ctx)
 	case percentile < 87:

@@ -53,6 +53,8 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 ## Admission and network
 
 - [admission](admission.md): One controller and an ordered waiting line, compared with credits.
+- [bulk-admission](bulk-admission.md): A second reported limit, with the backlog kept in the client.
+- [named-predecessors](named-predecessors.md): The caller states the order of amendments, and the ledger checks it.
 - [overload-control](overload-control.md): Quick recovery and short waits, by trusting a rate only while its stage queues.
 - [backpressure](backpressure.md): Refusing early from reported headroom. **Replaced** by [the waiting line](../docs/deployment.md#overload).
 - [model-capacity](model-capacity.md): Bursts on small endpoints, and model outages. **Partly replaced** by [the waiting line](../docs/deployment.md#overload).
@@ -138,10 +140,8 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 
 ### Open, wholly or in part
 
-- [An amendment got a final 409 while its original was being uploaded](bug-amendment-passes-uploading-original.md)
 - [Distant replicas lose every vote](bug-distant-replicas-lose-votes.md)
 - [An acceptance of an earlier release kept empty nodes from copying a backup](bug-earlier-acceptance-blocks-empty-nodes.md)
-- [Faulty replicas can report room and then support nothing (partly open)](bug-false-report-of-room.md)
 - [On a slow gateway link, certified decisions reach their callers late (partly open)](bug-hedged-log-reads-congest-slow-link.md)
 - [Honest replicas that block many claims for long are muted](bug-lasting-dissent-is-muted.md)
 - [A long round trip slows the recovery of a node (open)](bug-latency-limits-catch-up.md)
@@ -149,11 +149,9 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A faulty replica can fail the migration from format 1](bug-migration-needs-one-cut.md)
 - [A burst on a slow link raised the limit on shards](bug-queue-raises-shard-limit.md)
 - [A flood of claims that get 429 from the model refuses other keys (open)](bug-rate-limited-flood-refuses-other-keys.md)
-- [A repeated submission gives a slow upload a needless 503](bug-repeat-overtakes-slow-upload.md)
 - [A restored peer of an earlier release counted as intact](bug-restored-peer-of-an-earlier-release.md)
 - [An overload pays claims that the slowest nodes deny](bug-saturated-minority-loses-dissent.md)
 - [Admitted claims miss 30 s on saturated processors](bug-saturated-processors-delay-claims.md)
-- [A gateway pause of under 0.3 s can reorder overlapping amendments](bug-short-gateway-pause-reorders.md)
 - [A partition stops ordering if its only bridge is slow](bug-slow-bridge-stops-ordering.md)
 - [Dissenters with very slow disks miss the expiry (open)](bug-slow-disk-drops-dissent.md)
 - [Claims in flight miss 30 s during a lasting slowdown](bug-slowdown-delays-admitted-claims.md)
@@ -183,6 +181,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [One amendment cost its client key all turns in the waiting line](bug-amendment-blocks-its-key.md)
 - [A gateway reordered amendments after an outage](bug-amendment-order-after-outage.md)
 - [An amendment overtook a resolution under a policy with facts](bug-amendment-overtakes-resolution-with-facts.md)
+- [An amendment got a final 409 while its original was being uploaded](bug-amendment-passes-uploading-original.md)
 - [A later amendment prevented the retry of an abort](bug-amendment-supersedes-batch-retry.md)
 - [An applied proposal stopped a running node](bug-applied-activation-stops-old-node.md)
 - [A second attempt failed after a repeated row](bug-attempt-after-repeated-row.md)
@@ -456,6 +455,9 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A truncated prompt votes if each byte is a token and the server reports no usage](bug-byte-tokens-exceed-estimate.md)
 - [A model that omits a marker of long probes abstains on long claims (now a documented limit)](bug-omitted-marker-taken-for-truncation.md)
 - [A low estimate of the context turned a denial into an abstention (now a documented limit)](bug-context-estimate-drops-dissent.md)
+- [Faulty replicas can report room and then support nothing](bug-false-report-of-room.md)
+- [A repeated submission gives a slow upload a needless 503](bug-repeat-overtakes-slow-upload.md)
+- [A gateway pause of under 0.3 s can reorder overlapping amendments](bug-short-gateway-pause-reorders.md)
 - [A truncation between two markers went unnoticed](bug-truncation-between-markers.md)
 - [A birth date of 1955 became 2055](bug-two-digit-year-in-fact.md)
 - [An uncertified epoch record blocked `accept-loss` forever](bug-uncertified-epoch-blocks-accept-loss.md)

@@ -1,4 +1,4 @@
-# Faulty replicas can report room and then support nothing (partly open)
+# Faulty replicas can report room and then support nothing
 
 **Found by** a model's review of the design, and shown on real processes by an independent model tester of the guards against faulty replicas.
 
@@ -10,7 +10,7 @@
 agreements of a quorum. Those attempts let it clear its record. The rule applies only while a quorum of other replicas remains. Of the 300 claims, 11 and 0 then aborted in two runs;
 with six agreements instead of three, 20 did.
 
-**Still open.** Until those agreements, the reports equal those of a committee in which the replica without room is the liar, which must not stop admissions.
+**What that left.** Until those agreements, the reports equal those of a committee in which the replica without room is the liar, which must not stop admissions.
 Claims that are admitted meanwhile can abort. A liar that supports one agreement in three keeps its room.
 
 **Attempt** against that liar. Support lowered a replica's count by one instead of clearing it. A tally without an agreement raised the count of each replica that had room and was outside a group of more than f.
@@ -22,4 +22,7 @@ Only admission on the room of every replica prevents those aborts, and one liar 
 
 **Cost.** Beside such replicas, the smallest of the other endpoints sets the rate, as beside dead ones.
 
-**Test.** `TestRoomOfAReplicaThatSupportsNoCommitCoversOnlyTrialAttempts`. Expected to fail: `TestRoomOfReplicasThatDoNotVoteDoesNotCount`.
+**Rules version 5** drops the counts and the trial attempts. They could not bound the aborts, and they took the room of an honest replica that dissented three times. The aborts pay nothing
+and use up no attempt, so the case is now a stated limit in `docs/guarantees.md`. Against the plain liars above, that gives up the gain of version 4.
+
+**Test.** `TestRoomOfAReplicaThatSupportsNoCommitCoversOnlyTrialAttempts`. For version 5, `TestLiarsKeepTheLimitsWithinThoseOfHonestReplicas` and `TestDissentDoesNotReduceTheRoomOfAReplica`.

@@ -1,6 +1,6 @@
 # A repeated submission gives a slow upload a needless 503
 
-**Status.** Fixed for repeats of an original. Open for repeats of an amendment.
+**Status.** Fixed for repeats of an original. Fixed for an upload that [names its predecessor](named-predecessors.md), or a repeat that does. Between two requests without one, the `503` is documented behavior.
 
 **Found by** an independent model tester of the fix for [slow uploads](bug-slow-upload-loses-its-position.md), which caused it.
 
@@ -10,6 +10,6 @@
 
 **Fix.** An original overtakes nothing, because the ledger admits nothing before it. 0 of 32 amendments then got `503`.
 
-**Still open.** Only the nodes know whether an amendment is a repeat, and a repeat can belong to a submission that did overtake the upload. The upload would have to wait for each such request's outcome and learn when it was first admitted. That was not built, because a mistake in it would give a wrong order. The 700 rows still get 138 such responses, which `quorate submit` retries: it uploads 2.9 times the file, against 2.0 times without the check.
+**Without a predecessor.** Only the nodes know whether an amendment is a repeat, and a repeat can belong to a submission that did overtake the upload. The upload would have to wait for each such request's outcome and learn when it was first admitted. That was not built, because a mistake in it would give a wrong order. The 700 rows got 138 such responses, which `quorate submit` retries: it uploads 2.9 times the file, against 2.0 times without the check.
 
-**Test.** `TestOvertakenUploadIsNotForwarded`, and the expected failure `TestRepeatedAmendmentOvertakesNoUpload`, in `internal/gateway`.
+**Test.** `TestOvertakenUploadIsNotForwarded`, and `TestUploadThatNamesItsPredecessorIsNeverOvertaken`, in `internal/gateway`.

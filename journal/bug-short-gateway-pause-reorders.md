@@ -1,6 +1,6 @@
 # A gateway pause of under 0.3 s can reorder overlapping amendments
 
-**Status.** Open.
+**Status.** Fixed for requests that [name their predecessor](named-predecessors.md). For others it is an assumption of promise 3.
 
 **Found by** an independent model tester of the gateway's fixes.
 
@@ -25,6 +25,6 @@ The gateway receives the same requests at the same times, so it acts alike. Run 
 
 The argument needs a delay before the gateway's socket. If only the process pauses and nothing is dropped, TLS still hides the order: a caller that opens two connections during the pause and then sends Y and X looks like one whose earlier X and later Y finish their handshakes in reverse. The gateway can then only refuse. Without a threshold it must refuse whenever the handshakes of two requests overlap, because it always takes some time to answer one. That needs the kernel's arrival time of each connection, refuses healthy callers and leaves run 1, so it was not built. The [order within one HTTP/2 connection](bug-http2-streams-reorder.md) is known, and is kept without any threshold.
 
-**Workaround.** Wait for each `202`, or send the amendments in one body to `/v1/amendments`.
+**Without a predecessor.** Wait for each `202`, or send the amendments in one body to `/v1/amendments`.
 
-**Test.** `TestShortPauseRefusesSubmissionsOfUnknownOrder` in `internal/gateway` is expected to fail.
+**Test.** `TestAmendmentsFollowTheirNamedPredecessorsInAnyOrderOfCalls` in `client`.
