@@ -8,6 +8,7 @@ committees: 1  # Each has all the families.
 expiry: 0s     # That of node.json; 0s selects 20s. The check of promise 5 allows for any excess over that default.
 load:
   rate: 11.1               # The mean of a Poisson process, per second. It does not slow down when the cluster does.
+  bulk_rate: 0             # The most bulk claims per second. They have their own max_in_flight, and are in no latency figure.
   max_in_flight: 2000      # Further arrivals queue in the client, and the queueing is part of their latency.
   narrative_bytes: 1000
   duplicate_fraction: 0.02 # Arrivals that repeat an earlier claim.

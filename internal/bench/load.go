@@ -53,6 +53,7 @@ type arrival struct {
 func (r *run) generateLoad(ctx, loadContext context.Context) {
 	var operations sync.WaitGroup
 	operations.Go(func() { r.generateReads(loadContext, &operations) })
+	operations.Go(func() { r.generateBulkLoad(loadContext, &operations) })
 	random := rand.New(rand.NewPCG(r.Scenario.Seed, submissionStream))
 	slots := make(chan struct{}, r.Scenario.Load.MaxInFlight)
 	var number uint64
@@ -152,7 +153,8 @@ func (r *run) submitAttempt(ctx context.Context, subject *claim.Claim, scheduled
 // sendSubmission records and returns one submission.
 func (r *run) sendSubmission(ctx context.Context, subject *claim.Claim, scheduledAt time.Duration) *history.Submission {
 	submission := &history.Submission{
-		Facts: subject.GetFacts(), ScheduledAt: scheduledAt, SentAt: history.Never, AdmittedAt: history.Never, EndedAt: history.Never,
+		Facts: subject.GetFacts(), IsBulk: client.GetSubmitOptions(ctx).IsBulk,
+		ScheduledAt: scheduledAt, SentAt: history.Never, AdmittedAt: history.Never, EndedAt: history.Never,
 	}
 	defer r.recorder.RecordSubmission(submission)
 	r.inFlightCount.Add(1)

@@ -30,7 +30,7 @@ func (r *run) compareWithModels(report *Report, decided []*history.Attempt) {
 		if attempt.Decision.Outcome == claim.SemanticCommit {
 			isMismatch = !decision.Agree(&committed, &reference, policy)
 			modelLatency := findDecidingLatency(sampler, rule, policy, membership.GetSize(), attempt)
-			if !r.hasUndrawnSupporter(sampler, attempt) {
+			if !attempt.IsBulk && !r.hasUndrawnSupporter(sampler, attempt) {
 				overheads = append(overheads, attempt.DecidedAt-attempt.ScheduledAt-modelLatency)
 			}
 		}

@@ -42,10 +42,14 @@ func (t Timeline) ComputeDeadline(sentAt time.Duration) time.Duration {
 func (r *Recorder) checkLiveness(timeline Timeline) {
 	var coveredCount, lateCount int
 	for _, attempt := range r.attempts {
-		if attempt.SentAt == Never {
+		startTime := attempt.SentAt
+		if attempt.IsBulk {
+			startTime = attempt.AdmittedAt // Its wait for capacity has no bound.
+		}
+		if startTime == Never {
 			continue
 		}
-		deadline := timeline.ComputeDeadline(attempt.SentAt)
+		deadline := timeline.ComputeDeadline(startTime)
 		if deadline == Never || attempt.DecidedAt == Never && deadline > timeline.End {
 			continue
 		}

@@ -53,7 +53,8 @@ type Refusal struct {
 
 // Submission is one submission of an attempt, including its retries after unknown outcomes.
 type Submission struct {
-	Facts claim.Facts
+	Facts  claim.Facts
+	IsBulk bool
 	// ScheduledAt is the arrival, and SentAt the first transmission.
 	ScheduledAt, SentAt time.Duration
 	// AdmittedAt is when the client held proof of admission, or Never.
@@ -107,6 +108,7 @@ func (r *Read) String() string {
 type Attempt struct {
 	Facts                                      *claim.Facts
 	ScheduledAt, SentAt, AdmittedAt, DecidedAt time.Duration
+	IsBulk                                     bool
 	// Decision is nil unless one of the submissions returned it.
 	Decision *Decision
 }

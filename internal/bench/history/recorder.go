@@ -248,7 +248,7 @@ func (r *Recorder) GetAttempts() map[claim.Digest]*Attempt {
 		digest := submission.Facts.ComputeDigest()
 		attempt := r.attempts[digest]
 		if attempt == nil {
-			attempt = &Attempt{Facts: &submission.Facts, ScheduledAt: Never, SentAt: Never, AdmittedAt: Never, DecidedAt: Never}
+			attempt = &Attempt{Facts: &submission.Facts, IsBulk: submission.IsBulk, ScheduledAt: Never, SentAt: Never, AdmittedAt: Never, DecidedAt: Never}
 			r.attempts[digest] = attempt
 		}
 		attempt.ScheduledAt = min(attempt.ScheduledAt, submission.ScheduledAt)

@@ -32,6 +32,7 @@ type Scenario struct {
 type Workload struct {
 	// Rate is in submissions per second.
 	Rate              float64 `yaml:"rate"`
+	BulkRate          float64 `yaml:"bulk_rate"`
 	MaxInFlight       int     `yaml:"max_in_flight"`
 	NarrativeBytes    int     `yaml:"narrative_bytes"`
 	DuplicateFraction float64 `yaml:"duplicate_fraction"`

@@ -59,6 +59,7 @@ func (v *validator) validateScenario() error {
 
 func (v *validator) validateWorkload(load *Workload) {
 	requireRange(v, "load.rate", load.Rate, 0, maxRate)
+	requireRange(v, "load.bulk_rate", load.BulkRate, 0, maxRate)
 	requireRange(v, "load.max_in_flight", load.MaxInFlight, 1, maxClaimCount)
 	requireRange(v, "load.narrative_bytes", load.NarrativeBytes, 0, MaxNarrativeBytes)
 	requireRange(v, "load.duplicate_fraction", load.DuplicateFraction, 0, 1)
