@@ -37,6 +37,8 @@ type Report struct {
 	Latency          Percentiles `json:"latency_ms"`
 	Overhead         Percentiles `json:"overhead_ms"`
 	AdmissionLatency Percentiles `json:"admission_latency_ms"`
+	// The other counts, rates and latencies of attempts omit the bulk ones.
+	BulkDecidedPerSecond float64 `json:"bulk_decided_per_second,omitzero"`
 	// Within30SecondsFraction is relative to Submitted.
 	Within30SecondsFraction float64 `json:"within_30s_fraction"`
 	// MaxDecisionPause is the longest gap between two decisions within the scenario's duration.
@@ -141,6 +143,11 @@ func (r *run) buildReport(violations []history.Violation, usage usage, recoverie
 	}
 	attempts := slices.SortedFunc(maps.Values(r.recorder.GetAttempts()), func(a, b *history.Attempt) int { return cmp.Compare(a.DecidedAt, b.DecidedAt) })
 	decided := attempts[:countDecidedBefore(attempts, history.Never)]
+	report.addUsage(usage, len(decided))
+	r.compareWithModels(report, decided)
+	r.addStandings(report, decided, final.statuses)
+	report.BulkDecidedPerSecond = computeDecisionRate(selectByPriority(decided, true), r.Scenario.Duration)
+	attempts, decided = selectByPriority(attempts, false), selectByPriority(decided, false)
 	report.Submitted, report.Undecided = len(attempts), len(attempts)-len(decided)
 	payableCount := report.addOutcomes(decided, r.recorder.ListLateDissents())
 	claimIDs := map[string]bool{}
@@ -150,10 +157,17 @@ func (r *run) buildReport(violations []history.Violation, usage usage, recoverie
 	report.PayableFraction = float64(payableCount) / float64(max(1, len(claimIDs)))
 	report.addTimes(decided, r.Scenario.Duration, recoveries)
 	report.addReads(r.recorder.GetReads()[:final.loadReadCount], r.Scenario.Duration)
-	report.addUsage(usage, len(decided))
-	r.compareWithModels(report, decided)
-	r.addStandings(report, decided, final.statuses)
 	return report
+}
+
+func selectByPriority(attempts []*history.Attempt, isBulk bool) []*history.Attempt {
+	return slices.DeleteFunc(slices.Clone(attempts), func(attempt *history.Attempt) bool { return attempt.IsBulk != isBulk })
+}
+
+// computeDecisionRate returns the decisions per second after the first fifth of duration.
+func computeDecisionRate(decided []*history.Attempt, duration time.Duration) float64 {
+	warmUp := duration / 5
+	return roundFigure(float64(countDecidedBefore(decided, duration)-countDecidedBefore(decided, warmUp)) / (duration - warmUp).Seconds())
 }
 
 // countDecidedBefore searches attempts, which are sorted by DecidedAt.
@@ -214,8 +228,7 @@ func (report *Report) addTimes(decided []*history.Attempt, duration time.Duratio
 	report.Latency, report.AdmissionLatency = computePercentiles(latencies), computePercentiles(admissionLatencies)
 	report.MaxDecisionPause = toMilliseconds(maxPause)
 	report.Within30SecondsFraction = 1 - float64(report.Submitted-timelyCount)/float64(max(report.Submitted, 1))
-	warmUp := duration / 5
-	report.DecidedPerSecond = roundFigure(float64(countDecidedBefore(decided, duration)-countDecidedBefore(decided, warmUp)) / (duration - warmUp).Seconds())
+	report.DecidedPerSecond = computeDecisionRate(decided, duration)
 	for _, event := range recoveries {
 		entry := Recovery{Event: event.description, AtSeconds: roundFigure(event.at.Seconds())}
 		if next := countDecidedBefore(decided, event.at); next < len(decided) {

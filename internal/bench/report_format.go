@@ -52,6 +52,9 @@ func (report *Report) WriteText(output io.Writer) error {
 		writeRow("contested", "%d claims, of which %d committed", report.ContestedClaims, report.ContestedCommits)
 	}
 	writeRow("throughput", "%.1f decisions/s; longest pause %.0f ms", report.DecidedPerSecond, report.MaxDecisionPause)
+	if report.BulkDecidedPerSecond > 0 {
+		writeRow("bulk", "%.1f further decisions/s", report.BulkDecidedPerSecond)
+	}
 	writeRow("latency", "%s; %.2f%% within 30 s", report.Latency, 100*report.Within30SecondsFraction)
 	writeRow("overhead", "%s", report.Overhead)
 	writeRow("admission", "%s", report.AdmissionLatency)

@@ -1,0 +1,28 @@
+# Bulk admission
+
+**Problem.** A file and live claims shared one queue at every step. Against a quota, the file's rows filled the waiting line, were returned after 8 s and were sent again, and every node stored each copy.
+
+**Design.** A report has a second limit, and a bulk claim is admitted below the quorum's value of it while no live claim waits. The open question was where a backlog waits.
+
+| Option | Result |
+|---|---|
+| In the waiting line, without a timeout | Not built. The backlog would be in every node's memory and snapshot, and a claim could be admitted hours after its caller had left. |
+| In the line, with returns as before | Not built. By arithmetic, 2,000 open requests at 14 claims a second would order each claim about 28 times. |
+| In the client | Chosen. It signs 16 claims, plus those admitted in about the last 2 s, and signs a returned one again. The line keeps its single timer. |
+
+A gateway holds a bulk request for 17 s, whatever its `wait`. In one queue, requests with a shorter timeout would never reach the front. `quorate submit` starts fewer rows after a `429`, so the rest wait in the file.
+A live submission makes the queued bulk ones of its history live. If one of them is already in the line, the same client first awaits its admission or return, for up to 5 s.
+
+The wait in the line is now a fixed 5 s. With 2 s for the send window and 20 s for the expiry it fits into 30 s, so the shortened expiry and the measurement of commit delays are deleted.
+A claim that waits for all three, beside throttled rounds, can take a little longer than 30 s.
+
+**Measured** once, on 13 real nodes that shared four cores, with replies of 1 KB in 1 to 3 s and a declared and enforced quota of 4,200 calls a minute.
+`quorate submit` sent 20,000 claims beside 11 live claims a second, with one gateway and token.
+
+| Figure | Result |
+|---|---|
+| Time of the file | 367 s |
+| Share of the quota, with the live claims | 92.8%; bulk claims stop at 95% by design |
+| Live p99 before and during the file | 3.40 s of 273 claims, and 3.26 s of 3,842; none refused |
+| Aborts | 27, all for disagreement |
+| `429` responses to rows | 0.15 for each row |
