@@ -143,19 +143,15 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [Distant replicas lose every vote](bug-distant-replicas-lose-votes.md)
 - [An acceptance of an earlier release kept empty nodes from copying a backup](bug-earlier-acceptance-blocks-empty-nodes.md)
 - [On a slow gateway link, certified decisions reach their callers late (partly open)](bug-hedged-log-reads-congest-slow-link.md)
-- [Honest replicas that block many claims for long are muted](bug-lasting-dissent-is-muted.md)
 - [A long round trip slows the recovery of a node (open)](bug-latency-limits-catch-up.md)
 - [One lost archive entry kept all older ones from new disks](bug-lost-entry-stops-backfill.md)
 - [A faulty replica can fail the migration from format 1](bug-migration-needs-one-cut.md)
 - [A burst on a slow link raised the limit on shards](bug-queue-raises-shard-limit.md)
 - [A flood of claims that get 429 from the model refuses other keys (open)](bug-rate-limited-flood-refuses-other-keys.md)
 - [A restored peer of an earlier release counted as intact](bug-restored-peer-of-an-earlier-release.md)
-- [An overload pays claims that the slowest nodes deny](bug-saturated-minority-loses-dissent.md)
 - [Admitted claims miss 30 s on saturated processors](bug-saturated-processors-delay-claims.md)
 - [A partition stops ordering if its only bridge is slow](bug-slow-bridge-stops-ordering.md)
-- [Dissenters with very slow disks miss the expiry (open)](bug-slow-disk-drops-dissent.md)
 - [Claims in flight miss 30 s during a lasting slowdown](bug-slowdown-delays-admitted-claims.md)
-- [A disputed claim is paid if its dissenters are stopped for too long](bug-stopped-dissenter-misses-expiry.md)
 - [A burst beyond an undeclared limit is late or aborts (open)](bug-undeclared-limit-delays-claims.md)
 
 ### Fixed, unless the entry says otherwise
@@ -304,6 +300,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [An invalid row did not stop all of its histories](bug-invalid-row-reorders-history.md)
 - [A lagging node briefly reported a fork](bug-lag-reported-as-a-fork.md)
 - [A lagging clock and a stopped node froze the record time](bug-lagging-clock-freezes-record-time.md)
+- [Honest replicas that block many claims for long are muted](bug-lasting-dissent-is-muted.md)
 - [Some reads got their 503 after more than 8 s](bug-late-read-timeouts.md)
 - [A node that an activation had stopped refused its upgrade](bug-late-upgrade-refuses-replay.md)
 - [Ballots expired behind a concurrency limit that was far too low](bug-learned-limit-drops-dissent.md)
@@ -418,6 +415,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [Rotating a token removed its expiry](bug-rotation-drops-expiry.md)
 - [The OpenRouter example used an outdated switch against shortened prompts](bug-router-example-allows-compression.md)
 - [Three restores failed as the runbook described them](bug-runbook-steps-after-key-changes.md)
+- [An overload pays claims that the slowest nodes deny](bug-saturated-minority-loses-dissent.md)
 - [A second restore from the same backups advised discarding the only copy of the log](bug-second-restore-discards-records.md)
 - [A Go client deleted the gateway's checkpoint](bug-shared-directory-loses-checkpoint.md)
 - [Five seconds of HTTP 503 turned four denials into abstentions](bug-short-outage-drops-dissent.md)
@@ -426,6 +424,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [An amendment that was reported as skipped was committed](bug-skipped-amendment-committed.md)
 - [Slow claims of one client key made another key's claims get 429](bug-slow-claims-hold-all-room.md)
 - [A load that starts from idle gets 429 if the model takes over 8 s](bug-slow-cold-model-is-refused.md)
+- [Dissenters with very slow disks miss the expiry](bug-slow-disk-drops-dissent.md)
 - [The test of an overloaded minority failed once in 400 runs](bug-slow-minority-test-failed-intermittently.md)
 - [A slow upload that began in a gateway pause committed after a later amendment](bug-slow-upload-escapes-pause-guard.md)
 - [An upload of over 0.1 s committed after a later amendment](bug-slow-upload-loses-its-position.md)
@@ -438,6 +437,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [`accept-loss` reported success with the proposal of an earlier loss](bug-stale-loss-proposal.md)
 - [Requests for an overdue round repeated queued blocks](bug-stall-requests-repeat-queued-blocks.md)
 - [A node that recovered without a quorum fetched no archive](bug-stalled-recovery-fetches-no-archive.md)
+- [A disputed claim is paid if its dissenters are stopped for too long](bug-stopped-dissenter-misses-expiry.md)
 - [A stopped node's last report of room kept admitting claims](bug-stopped-node-keeps-room.md)
 - [Disk faults ended in a panic instead of an error](bug-storage-engine-panics.md)
 - [Stray quotes gave one claim the next row's amounts](bug-stray-quotes-join-rows.md)

@@ -1,6 +1,6 @@
 # Honest replicas that block many claims for long are muted
 
-**Found by** the project's own review of its calibration. **Fixed for claims that adjusters resolve, and open for the rest.**
+**Found by** the project's own review of its calibration. **Fixed,** under rules version 4 only for claims that adjusters resolve.
 
 **Symptom.** Two honest replicas that alone are right about more than 1.25% of all claims become a correlated pair once they have used their allowance of 10,000 claims.
 The claims that only they deny are then paid.
@@ -19,7 +19,7 @@ A larger refund would let a sample of resolutions suffice, but liars that are ri
 
 **Cost.** About 100 bytes for each dissenter in the record of a contested decision.
 
-**Still open.** Dissenters are muted once 10,000 of their claims are unresolved. Until a person answers, the ledger's input is the same for honest dissenters and for liars,
+**What remained.** Dissenters are muted once 10,000 of their claims are unresolved. Until a person answers, the ledger's input is the same for honest dissenters and for liars,
 so it can only mute both or let liars block every claim for ever. Overturning a paid claim refunds nothing, because a commit lists no dissents.
 Nor does approving a unanimous amendment of another amount: nobody has then answered the disputed question, and liars can cast the same ballots. **For unresolved claims, no fix exists that still stops such liars.** A refund for overturns and a larger refund are untried, and both need a person's answer.
 
@@ -35,4 +35,9 @@ Each cell is semantic commits; wrong commits. `hard-healthy` and the cases with 
 | `hard-poison-half` | 890,534; 9,168 | 851,697; 9,159 |
 
 **Tests.** `TestUpheldDissentKeepsItsContests`, `TestUpheldDissentGivesLiarsNoFurtherContests`, `TestResolutionThatAgreesWithTheMajorityRefundsNoNearbyAmount` and `TestResolutionRefundsOnlyTheDissentThatItUpholds`.
-`TestLastingHonestDissentKeepsItsContests` has no resolutions, and is expected to fail.
+
+## Fixed by rules version 5
+
+A contest of marked replicas is [no longer ignored](finalization.md). The claim commits with the hold `discounted_dissent`, until an adjuster resolves it or the admin waives that dissent.
+
+In `TestLastingHonestDissentKeepsItsContests`, four replicas deny 20,500 claims and are marked. None of those claims is owed, and the 2,000 undisputed ones are.

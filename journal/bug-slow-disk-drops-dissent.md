@@ -1,4 +1,4 @@
-# Dissenters with very slow disks miss the expiry (open)
+# Dissenters with very slow disks miss the expiry
 
 **Found by** an independent model tester of the core.
 
@@ -7,7 +7,11 @@
 
 **Cause.** A node must store the claim's blocks, its own block and the shards of its rationale before its ballot counts. That took from three to over seven fsyncs, while the timers of the other nine ran.
 
-**Why it stays open.** Without those fsyncs, a crash could make the node sign conflicting blocks, or lose a rationale. The other nine receive the same messages as from four Byzantine replicas that delay their votes,
+**Why it stayed open.** Without those fsyncs, a crash could make the node sign conflicting blocks, or lose a rationale. The other nine receive the same messages as from four Byzantine replicas that delay their votes,
 so [a rule that waited for them](bug-stopped-dissenter-misses-expiry.md) would let those block every payment or break the 30 s. Fewer fsyncs would only move the bound, and were not tried.
 
-**Test.** `TestDissentOfReplicasWithSlowDisksPreventsACommit` passes with an fsync of 2 s, and is expected to fail with 8 s. The simulation stores no shards, and still passes with 4 s.
+## Fixed by rules version 5
+
+A commit that missing ballots could dispute is not owed until they arrive or are waived, so [no ballot has a deadline](finalization.md) of seconds. Slow disks now delay only the payment.
+
+`TestDissentOfReplicasWithSlowDisksPreventsThePayment` passes with fsyncs of 2 s and 8 s.

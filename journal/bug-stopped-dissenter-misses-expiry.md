@@ -1,6 +1,6 @@
 # A disputed claim is paid if its dissenters are stopped for too long
 
-**Found by** independent model testers (the pause) and a model developer (the restart). **Open.** No rule removes it while claims are paid beside four faulty replicas. One that would tolerate a restart of about 3 s more is untried. The cases under the next two headings are fixed.
+**Found by** independent model testers (the pause) and a model developer (the restart). **Fixed by rules version 5.** Under one deadline, no rule removes it while claims are paid beside four faulty replicas. One that would tolerate a restart of about 3 s more is untried. The cases under the next two headings are fixed.
 
 **Symptom.** Nine replicas approve, and four would deny after 8 s. The claim is paid if the four pause for 20 s, or if they stop 7 s into their calls and restart 6 s later.
 It aborts after a pause of 5 s or a restart of 2 s.
@@ -20,8 +20,6 @@ A model call cannot be resumed after its connection has closed.
 A node that returns after the expiry adopts an expired age, and may give the ninth report before its own ballot. It counts as crashed, and a new call for it could end after the 30 s.
 
 **Remedy.** An adjuster can overturn the commit. Its audit shows which ballots are missing.
-
-**Test.** `TestDissentOfStoppedReplicasPreventsTheCommit` requires the abort after the short stops, and is expected to fail for the long ones.
 
 ## A stopped holder
 
@@ -62,9 +60,14 @@ the release came too late, and 13 real nodes paid the claim. The release now add
 
 **Tests.** `TestDissentWithUnacknowledgedShardsPreventsTheCommit`, `TestFallbackVoteIsReleasedOnlyAsADissentNearTheExpiry`, `TestSupersededDispersalEndsOnceItsRationaleIsRebuildable` and `TestEarlyLocatorNamesARetrievableReplyWhoseShardsAreStillDelivered`.
 
-## Open: a partition just before the expiry
+## A partition just before the expiry
 
 Four denials arrive after 19 s, during a partition that stops ordering. The timers run for 2 s into it, so the reports of the expiry are due when it heals, while the denials still need the acknowledgements of their shards.
 Releasing the denials at once prevented the payment and [lost their rationales](#unacknowledged-shards). Such answers miss the answer window by over 10 s.
 
-`TestPartitionJustBeforeTheExpiryKeepsTheDissent` is expected to fail.
+## Fixed by rules version 5
+
+A commit that missing ballots could dispute is not owed until they arrive or are waived, so [no ballot has a deadline](finalization.md) of seconds. The argument above assumed that the payment shares the deadline of the decision. Fallback votes are gone.
+
+`TestDissentOfSilencedReplicasPreventsThePayment` restarts, wipes, pauses or cuts off four dissenters, or withholds the acknowledgements of their shards, for 6 s and for two minutes.
+No disputed claim is owed, and every other one is in the end. `TestPartitionJustBeforeTheExpiryKeepsTheDissent` passes too.

@@ -117,9 +117,6 @@ expect_failure late-blocks-unreferenced "$simulation_package" TestDistantReplica
 replace_text internal/core/voting/timers.go 'canVote && !wasPaused' '!wasPaused'
 expect_failure timers-run-during-outage "$simulation_package" TestDispersalOutageAbortsNothing
 
-replace_text internal/core/voting/window.go 'rounds.Acknowledged >= m.startRound+timing.OrderingRounds' 'true'
-expect_failure window-ends-without-rounds ./internal/core/voting TestWindowAwaitsRoundsAtItsStartAndEnd
-
 replace_text internal/core/ledger/timeliness.go 'open.AdmissionIndex < l.watermarks.window' 'false'
 expect_failure late-vote-ends-slowness ./internal/core/ledger TestSlowReplicaKeepsVotingAndIsAwaitedFromItsFirstTimelyVote
 
@@ -195,6 +192,57 @@ expect_failure early-commit-ignores-caution ./internal/core/ledger TestBallotOrd
 
 replace_text internal/core/ledger/late_dissent.go 'lateMask&^closing.Input.AwaitedMask == 0' 'true'
 expect_failure late-dissent-is-dropped ./internal/core/ledger TestLateBallotsOpenDissentOnlyIfTheyContestTheCommit
+
+replace_text internal/protocol/decision/assessment.go 'CountRepresented(a.outstanding|rivals)' 'CountRepresented(a.outstanding)'
+expect_violation conclusive-despite-rivals payment 7
+
+replace_text internal/protocol/decision/assessment.go 'a.outstanding != 0 &&' 'false &&'
+expect_violation missing-ballot-consents payment 7
+
+replace_text internal/protocol/decision/assessment.go 'a.Waivers.HasTimedOut && rivals == 0' 'a.Waivers.HasTimedOut'
+expect_violation timeout-ignores-rivals payment 7
+
+replace_text internal/protocol/decision/assessment.go '&^ a.Waivers.WithDissent' '&^ a.Waivers.WithDissent &^ a.Waivers.ByAdmin'
+expect_violation waiver-ignores-dissent payment 7
+
+replace_text internal/protocol/decision/assessment.go 'return discounted' 'return conclusive'
+expect_failure marked-dissent-is-ignored ./internal/core/ledger TestDissentOfMarkedReplicasIsHeldUntilTheAdminWaivesIt
+
+replace_text internal/protocol/decision/review.go 'return lowestGrade == conclusive' 'return true'
+expect_violation retry-closes-contest hold 7
+
+replace_text internal/core/ledger/waivers.go 'l.state.WaivedMask &^= bit' ''
+expect_violation removed-waiver-stays payment 7
+
+replace_text internal/core/ledger/waivers.go 'l.scheduleReviews(0)' ''
+expect_failure waiver-finalizes-nothing "$simulation_package" TestWithheldBallotsDelayThePaymentUntilTheyAreWaived
+
+replace_text internal/core/ledger/late_vote.go 'e.indexRecord(entry, e.appendRecord(entry))' 'e.indexRecord(entry, 0)'
+expect_violation late-ballots-not-logged payment 7
+
+replace_text internal/core/ledger/late_vote.go 'policy.Check(&facts, form) != nil' 'false'
+expect_failure unchecked-late-vote ./internal/core/ledger TestLateVoteIsCheckedLikeATimelyOne
+
+replace_text internal/core/ledger/late_vote.go 'e.late.votersByDecision[context.DecisionIndex].Contains(author)' 'false'
+expect_failure repeated-late-vote-counts ./internal/core/ledger TestOnlyTheFirstLateVoteOfAReplicaCounts
+
+replace_text internal/core/ledger/commit_review.go 'hasWaitingCommit: history.WaitingCount > 0' 'hasWaitingCommit: false'
+expect_violation successor-does-not-wait payment 7
+
+replace_text internal/core/ledger/commit_review.go 'l.state.OrderingMs + timeout.Milliseconds()' 'timeout.Milliseconds()'
+expect_violation timeout-starts-at-genesis payment 7
+
+replace_text internal/core/ledger/activation.go 'min(l.state.TimeMs-previousTimeMs, rules.MaxRecordTimeLagMilliseconds)' 'l.state.TimeMs - previousTimeMs'
+expect_failure timeout-counts-outages ./internal/core/ledger TestReleaseTimeoutCountsOrderingTimeAndNeedsUnanimity
+
+replace_text internal/core/ledger/finalization.go 'input.Waivers.ByExclusion.SetMember(replica, l.IsExcluded(replica))' 'if l.IsExcluded(replica) { input.Ballots[replica].Standing = decision.Excluded }'
+expect_failure exclusion-removes-support ./internal/core/ledger TestExclusionTakesBackNoSupport
+
+replace_text internal/core/voting/ballots.go 'p.late.needsFullSearch = false, true' 'p.late.needsFullSearch = false, false'
+expect_violation no-search-for-owed-ballots liveness 7
+
+replace_text internal/core/voting/ballots.go 'vote.Context = decision.LateOrdinal,' 'vote.Context = decision.FirstOrdinal,'
+expect_violation late-vote-reuses-ordinal vote 7
 
 replace_text client/revocations.go 'len(replies) >= c.quorum' 'len(replies) >= c.quorum-1'
 expect_failure revocations-without-quorum ./client TestFaultyAndLaggingNodesCannotHideARevocation

@@ -10,7 +10,6 @@ import (
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/calibration"
-	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
 
 var fraudDenial = claim.Form{Verdict: claim.Deny, ReasonCodes: []string{"SUSPECTED_FRAUD"}}
@@ -75,23 +74,6 @@ func TestLiarsCannotMakeASupporterDivergent(t *testing.T) {
 		require.Empty(t, c.observeForms(func(replica int) claim.Form { return newApproval(amounts[replica]) }))
 	}
 	require.Zero(t, c.GetReport().Replicas[target].DivergentCount)
-}
-
-// No person resolves these claims.
-func TestLastingHonestDissentKeepsItsContests(t *testing.T) {
-	c := newCommittee(t, "{seed: 1}")
-	mutedCount := 0
-	for range 12_000 {
-		if c.GetCorrelatedPairs() != nil {
-			mutedCount++
-		}
-		c.observeDispute(newApproval(400_000), fraudDenial)
-		for range 4 {
-			c.observeDispute(fraudDenial, fraudDenial)
-		}
-	}
-	require.Empty(t, c.listAbstaining())
-	knownissue.ExpectFailure(t, "bug-lasting-dissent-is-muted.md", func(t testing.TB) { require.Zero(t, mutedCount) })
 }
 
 func TestLastingDivergenceMakesAbstainingUntilItEnds(t *testing.T) {

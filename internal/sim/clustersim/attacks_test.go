@@ -13,7 +13,7 @@ import (
 )
 
 // The Byzantine replicas use their whole budget, and set the pace with five honest replicas. The
-// other four must fetch every Byzantine block, and their models answer at the end of the window.
+// other four must fetch every Byzantine block, and their models have the longest latency.
 func TestStarvedReplicasStillCount(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	t.Parallel()
@@ -21,7 +21,7 @@ func TestStarvedReplicasStillCount(t *testing.T) {
 		attackRule{Action: actionLoad, blockEdit: blockEdit{PaddingBytes: 1 << 17}},
 		attackRule{Action: actionDrop, Receivers: fourHonest, Kinds: ^getKind("status")},
 	)
-	plan.MaxNetworkDelay, plan.Slow, plan.SlowLatency = 40*time.Millisecond, fourHonest, answerWindow
+	plan.MaxNetworkDelay, plan.Slow, plan.SlowLatency = 40*time.Millisecond, fourHonest, maxModelLatency
 	require.Positive(t, requireOutcome(t, plan, claim.Abort).RelayedForgeryCount)
 }
 
