@@ -165,3 +165,16 @@ func TestReadMustHoldTheNewestFinalization(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAFinalizationWithoutAHoldSupersedes(t *testing.T) {
+	for hold, expected := range map[string]string{"": "A~1", earlierDissent: ""} {
+		c := checkRecords(t, newFinalizedLog(t))
+		c.log[5].Hold = hold
+		read := &operation{Kind: kindGet, ClaimID: "A", Status: http.StatusOK, entries: c.log[:1], finalization: c.log[3]}
+		for _, successor := range []string{"", "A~1"} {
+			if c.log[0].supersededBy = successor; isReadExplained(read, c.histories["A"]) != (successor == expected) {
+				t.Errorf("hold %q, superseded_by %q: expected only %q to be explained", hold, successor, expected)
+			}
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"net/http"
 	"slices"
@@ -114,9 +115,9 @@ func isReadExplained(o *operation, prefix []*entry) bool {
 		return false
 	}
 	isSuperseded := false
-	// A verdict commit without a hold supersedes also if its finalization has one.
-	for _, e := range append(applyFinalizations(prefix), prefix...) {
-		if e.index > expected.index && (isResolution(e) || e.isCommit() && e.Hold == "") {
+	// A verdict commit that was without a hold still supersedes if a later finalization gives it an amount and a hold.
+	for _, e := range prefix {
+		if cmp.Or(e.DecisionSequence, e.Sequence) > expected.Sequence && e.Outcome != abort && e.Hold == "" && e.Kind != recordLateDissent {
 			if e.ClaimID == o.entries[0].supersededBy {
 				return true
 			}
