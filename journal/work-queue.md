@@ -35,6 +35,18 @@ The figures are from the committee on a virtual clock in `client/overload_test.g
   as the delay grows, and below 12 s once a long waiting line was returned early.
 - **Counting all open calls against the window of votes.** With replies of 80 s, a dip of 5% in the rate of votes removed all room. Only the replies of the next 3 s count now.
 
+## Results
+
+Each row is one run of real processes on four shared cores. No hosted provider was called.
+
+| Run | Result |
+|---|---|
+| 13 nodes, models with a median of 14 s, 15 claims a second | no refusal; 13.0 calls a claim |
+| 4 nodes, models of up to 100 s with a median of 80 s, 310 claims a second | no refusal; 25,000 in flight; 4.0 calls a claim; each semantic commit within 0.51 s of its last needed reply; 1.7 GB a node |
+| 4 nodes, a declared quota of 6,000 calls a minute, a file of 20,000 claims beside 4 live claims a second | 228 s; 92% of the quota, 88% by the file; no `429` and no abort; a live p99 of 5.9 s, against 6.0 s without the file |
+| 4 nodes, an undeclared quota of 840 calls a minute, a file of 2,000 claims | 133 s; no abort |
+| 13 nodes, seven models fail for 60 s | 25 claims expire; 13.2 calls a claim |
+
 ## Cost
 
 Early calls let the old voter measure an endpoint before it admitted claims. Without them, a node cannot tell a small endpoint from a slow one until it has overloaded it.

@@ -140,7 +140,7 @@ replace_text internal/protocol/decision/candidate.go 'candidate.dissenters[ballo
 expect_failure revote-erases-dissent ./internal/core/ledger TestRevoteNeverErasesDissent
 
 replace_text internal/core/ledger/evaluate.go 'open.AdmissionIndex >= e.watermarks.revote' 'true'
-expect_failure revote-awaits-withheld-votes ./internal/core/ledger TestRevoteStartsOnceTheLeadingFormIsKnown
+expect_failure revote-awaits-withheld-votes ./internal/core/ledger TestCommitOnFirstBallotsAwaitsNoSecondBallot
 
 replace_text internal/core/replica/cold_start.go 'now >= c.deadline' 'true'
 expect_failure cold-start-with-a-quorum "$simulation_package" TestNineOldDisksContinueFromFourCurrentOnes

@@ -18,9 +18,10 @@ const (
 	// Within rateHorizon, a node admits maxBurstCount attempts and up to growthFactor times as many as it has voted on.
 	// That factor falls to 0 as the delay of its votes rises to queuingDelay.
 	maxBurstCount, growthFactor = 2400, 2
-	// A vote that takes queuingDelay shows that votes queue. The node then lets them queue for at most maxVoteDelay,
-	// until none has queued for recoveryDuration.
-	queuingDelay, maxVoteDelay, recoveryDuration = 1250 * time.Millisecond, 4 * time.Second, 5 * time.Second
+	// A vote that takes queuingDelay shows that votes queue. Until none has for recoveryDuration, the node
+	// lets them queue for maxVoteDelay, or those of one burst for maxBurstDelay unless it is overloaded.
+	queuingDelay, recoveryDuration = 1250 * time.Millisecond, 5 * time.Second
+	maxVoteDelay, maxBurstDelay    = 4 * time.Second, 20 * time.Second
 	// Only the replies that are due within maxLookahead count, because a longer latency would multiply the error of the rate.
 	maxLookahead = 3 * time.Second
 	// Any node completes minVoteRate votes a second, even on links of 10 Mbit/s, and may hold those of 20 s.
@@ -91,6 +92,9 @@ func (c *Controller) ComputeLimits(now time.Duration, backlog Backlog, model Mod
 		// By Little's law, this many ballots keep the node busy.
 		rate = max(minVoteRate, c.votes.GetRate(now))
 		window = max(minVoteWindow, rate*(min(model.MeanLatency, maxLookahead)+maxVoteDelay).Seconds())
+		if now >= c.overloadEndTime {
+			window = max(window, min(maxBurstCount, rate*maxBurstDelay.Seconds()))
+		}
 		voteRoom = window - float64(backlog.VoteCount) - float64(model.PendingCount)*maxLookahead.Seconds()/max(model.MeanLatency, maxLookahead).Seconds()
 	}
 	limits := Limits{

@@ -28,12 +28,13 @@ func TestQueueOfVotesLimitsTheRoomAndTheLineUntilItEnds(t *testing.T) {
 		c.RecordVote(now)
 	}
 	limits := c.ComputeLimits(now, Backlog{VoteCount: 500, VoteDelay: 3 * time.Second}, unlimitedModel)
-	require.InDelta(t, 100, limits.Room, 2)
+	require.InDelta(t, 1500, limits.Room, 5)
 	require.Equal(t, Unlimited, limits.LineLimit)
-	limits = c.ComputeLimits(now, Backlog{WaitingCount: 1000, VoteCount: 900, VoteDelay: 9 * time.Second}, unlimitedModel)
+	limits = c.ComputeLimits(now, Backlog{WaitingCount: 1000, VoteCount: 2100, VoteDelay: 9 * time.Second}, unlimitedModel)
 	require.Zero(t, limits.Room+limits.BulkRoom)
 	require.InDelta(t, 200, limits.LineLimit, 2)
 	require.Equal(t, 9*time.Second, limits.QueueDelay)
+	require.InDelta(t, 100, c.ComputeLimits(now, Backlog{VoteCount: 500, VoteDelay: 3 * time.Second}, unlimitedModel).Room, 2, "an overload keeps a short queue")
 
 	limits = c.ComputeLimits(now+recoveryDuration, Backlog{}, unlimitedModel)
 	require.Greater(t, limits.Room, 2000)

@@ -34,10 +34,6 @@ type congestionWindow struct {
 	lateStartTime   time.Duration
 }
 
-func newCongestionWindow() congestionWindow {
-	return congestionWindow{replies: backpressure.Meter{Horizon: minReplyHorizon}}
-}
-
 // computeTargetLatency returns the seconds from which a reply is late.
 func (w *congestionWindow) computeTargetLatency() float64 {
 	return w.baseLatency.value + max(w.baseLatency.value, minEndpointQueueSeconds)

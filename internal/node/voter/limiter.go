@@ -93,7 +93,8 @@ type limiter struct {
 }
 
 func newLimiter() limiter {
-	return limiter{requests: newQuotaBucket(0), tokens: newQuotaBucket(0), bulkAdmissions: newQuotaBucket(0), throttle: newThrottle(), window: newCongestionWindow()}
+	window := congestionWindow{replies: backpressure.Meter{Horizon: minReplyHorizon}}
+	return limiter{requests: newQuotaBucket(0), tokens: newQuotaBucket(0), bulkAdmissions: newQuotaBucket(0), throttle: newThrottle(), window: window}
 }
 
 func (l *limiter) setSettings(settings model.CallSettings) {
