@@ -4,8 +4,9 @@ name: example
 seed: 1        # Fixes the arrivals, the claims and the meaning of every answer. Only the wording is not reproducible.
 duration: 120s # Arrivals end then, and the run waits for the outstanding decisions.
 committees: 1  # Each has all the families.
-
 expiry: 0s     # That of node.json; 0s selects 20s. The check of promise 5 allows for any excess over that default.
+answer_window: 0s # The policy's answer_window_ms; 0s selects 8.5s.
+
 load:
   rate: 11.1               # The mean of a Poisson process, per second. It does not slow down when the cluster does.
   bulk_rate: 0             # The most bulk claims per second. They have their own max_in_flight, and are in no latency figure.
@@ -75,7 +76,8 @@ models:
 # adversaries:
 #   - {replicas: [3], behavior: flip, from: 10s, until: 60s}
 
-# An event has one action, and a time from the first arrival. One that is still ahead at the last decision is dropped.
+# An event has one action, and a time from the first arrival. The run lasts until its last waiver or retry event.
+# Any other event that is still ahead at the last decision is dropped.
 # Only a scenario with partition, heal or set_network routes node traffic through a proxy.
 #
 # events:
@@ -96,3 +98,6 @@ models:
 #   # Takes any key of defaults but slots. Numbers change linearly over ramp, and members one after another over rollout.
 #   - {at: 70s, set_family: {name: a, divergence: 0.25, ramp: 10s, rollout: 10s}}
 #   - {at: 90s, set_family: {name: b, outage: true}} # Every call fails at once.
+#   - {at: 95s, add_waiver: {replicas: [4, 5], dissent: false}} # As quorate admin add-waiver.
+#   - {at: 110s, remove_waiver: [4, 5]}
+#   - {at: 130s, retry: true} # As quorate retry. Later events wait until its attempts are decided.

@@ -71,6 +71,14 @@ func (e *executor) Advance(now time.Duration) (replica.Output, error) {
 			itemCount += len(delivered.Items)
 		}
 	}
+	// The host would apply a closed subject after a new request for it.
+	if len(output.Closed) == 0 {
+		requests, err := e.proposer.participant.RequestLateBallots()
+		if err != nil {
+			return output, err
+		}
+		output.AddRequests(requests)
+	}
 	if output.Deadline = e.proposer.submitDueBlocks(now); len(e.orderer.commits) > 0 {
 		output.Deadline = now
 	}

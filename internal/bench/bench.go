@@ -11,11 +11,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/internal/bench/history"
 	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/sim/preload"
 	"github.com/lorvane/quorate/internal/sim/scenario"
+	"github.com/lorvane/quorate/record"
 )
 
 // The values of Options.Via.
@@ -51,6 +53,8 @@ type Options struct {
 	Logger *slog.Logger
 	// ObserveDecision, if set, is called concurrently for each submission that gets a decision.
 	ObserveDecision func(*history.Submission)
+	// ObserveFinalization, if set, is called for each finalization in the feed.
+	ObserveFinalization func(finalized *record.Finalization, offset time.Duration)
 	// ObserveFault, if set, is called after each fault event.
 	ObserveFault func(description string)
 }
@@ -67,8 +71,11 @@ type run struct {
 	originalCount atomic.Uint64
 	endedCount    atomic.Int64
 	inFlightCount atomic.Int64
-	// lastEndedAt is the offset of the last decision or refusal.
-	lastEndedAt atomic.Int64
+	// lastProgressAt is the offset of the last decision, refusal or late ballot.
+	lastProgressAt atomic.Int64
+	// abortedClaims maps the claim ID of each abort to its claim.Claim.
+	abortedClaims sync.Map
+	retryCounts   map[client.RetryStatus]int
 }
 
 // Run plays the scenario. A broken promise is not an error; see Report.Violations.
@@ -76,7 +83,7 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	if options.Logger == nil {
 		options.Logger = slog.Default()
 	}
-	r := &run{Options: options, claimIDPrefix: fmt.Sprintf("CLM-%d-", options.Scenario.Seed)}
+	r := &run{Options: options, claimIDPrefix: fmt.Sprintf("CLM-%d-", options.Scenario.Seed), retryCounts: map[client.RetryStatus]int{}}
 	if options.ClusterDirectory != "" {
 		// The cluster may hold the claims of an earlier run with this seed.
 		r.claimIDPrefix += rand.Text()[:8] + "-"
@@ -115,14 +122,14 @@ func (r *run) measureScenario(ctx context.Context) (*Report, error) {
 	}
 	r.Logger.Info("load started", "scenario", r.Scenario.Name, "rate", r.Scenario.Load.Rate, "duration", r.Scenario.Duration)
 	faults := newFaultPlayer(r)
-	if err := r.playScenario(ctx, faults); err != nil {
+	if err := r.playScenario(ctx, faults, feedCursor); err != nil {
 		return nil, err
 	}
 	timeline := history.Timeline{Outages: faults.outages, End: r.getOffset()}
 	usage := monitor.stop()
 
 	r.Logger.Info("reading back and checking", "drained_after", timeline.End.Round(time.Millisecond))
-	if err := faults.endOutage(); err != nil {
+	if err := faults.endOutage(ctx); err != nil {
 		return nil, err
 	}
 	final := r.readBack(ctx, feedCursor)
@@ -133,11 +140,12 @@ func (r *run) measureScenario(ctx context.Context) (*Report, error) {
 		r.recorder.RecordUnexpectedError(exit)
 	}
 	timeline.ExpiryIncrease = r.getExpiryIncrease()
-	return r.buildReport(r.recorder.Check(timeline), usage, faults.recoveries, final), nil
+	return r.buildReport(r.recorder.Check(timeline), timeline.End, usage, faults.recoveries, final), nil
 }
 
-// playScenario returns once the load has drained. Events after that are not played.
-func (r *run) playScenario(ctx context.Context, faults *faultPlayer) error {
+// playScenario returns once the load has drained, the operator's actions have ended and the late ballots have arrived.
+// Events after that are not played.
+func (r *run) playScenario(ctx context.Context, faults *faultPlayer, feedCursor string) error {
 	loadContext, stopLoad := context.WithCancel(ctx)
 	defer stopLoad()
 	var (
@@ -153,7 +161,13 @@ func (r *run) playScenario(ctx context.Context, faults *faultPlayer) error {
 		r.watchProgress(loadContext)
 		stopLoad()
 	})
+	background.Go(func() { r.followFinalizations(loadContext, feedCursor) })
 	r.generateLoad(ctx, loadContext)
+	select {
+	case <-faults.operatorActionsDone:
+		r.waitForLateBallots(loadContext)
+	case <-loadContext.Done():
+	}
 	stopLoad()
 	background.Wait()
 	if ctx.Err() != nil {
@@ -172,7 +186,7 @@ func (r *run) watchProgress(ctx context.Context) {
 		if offset%progressInterval == 0 {
 			r.Logger.Info("progress", "at", offset, "ended", r.endedCount.Load(), "in_flight", r.inFlightCount.Load())
 		}
-		if offset > max(lastScheduledAt, time.Duration(r.lastEndedAt.Load()))+drainTimeout+r.getExpiryIncrease() {
+		if offset > max(lastScheduledAt, time.Duration(r.lastProgressAt.Load()))+drainTimeout+r.getExpiryIncrease() {
 			return
 		}
 	}

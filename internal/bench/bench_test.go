@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/decision"
 	"github.com/lorvane/quorate/internal/sim/scenario"
 	"github.com/lorvane/quorate/internal/sim/simmodel"
+	"github.com/lorvane/quorate/record"
 )
 
 // newOfflineRun returns a run of the scenario in document that has no cluster.
@@ -126,7 +128,7 @@ func TestDecidingLatencyMatchesTheRule(t *testing.T) {
 	var mismatchCount, byNonSupporterCount int
 	for index := range uint64(3000) {
 		facts := simmodel.GenerateClaim(1, index, 0).GetFacts()
-		input := decision.Input{Ballots: slices.Repeat([]decision.Ballot{{Awaited: true}}, 13)}
+		input := decision.Input{Ballots: slices.Repeat([]decision.Ballot{{Awaited: true}}, 13), Variant: decision.WithFinalization}
 		order := rand.New(rand.NewPCG(index, 0)).Perm(13)
 		slices.SortFunc(order, func(a, b int) int {
 			return cmp.Compare(sampler.DrawLatency(&facts, a, 0), sampler.DrawLatency(&facts, b, 0))
@@ -161,4 +163,44 @@ func BenchmarkBuildArrival(b *testing.B) {
 	for b.Loop() {
 		r.buildClaim(r.drawArrival(random, false)).GetFacts()
 	}
+}
+
+func TestSharesCountRefusedClaims(t *testing.T) {
+	var (
+		submissions []*history.Submission
+		decided     []*history.Attempt
+	)
+	for index := range 10 {
+		facts := claim.Facts{Terms: claim.Terms{ID: strconv.Itoa(index), Attempt: 1}}
+		submissions = append(submissions, &history.Submission{Facts: facts, Refusal: &history.Refusal{Code: overloadCode}})
+	}
+	// The first four claims are admitted when they are repeated.
+	for index, hold := range []claim.Hold{"", claim.AwaitingBallots, claim.AwaitingBallots, claim.DiscountedDissent} {
+		facts := submissions[index].Facts
+		submissions = append(submissions, &history.Submission{Facts: facts})
+		decided = append(decided, &history.Attempt{Facts: &facts, DecidedAt: time.Second, Decision: &history.Decision{
+			Decision: claim.Decision{ClaimID: facts.ID, Outcome: claim.VerdictCommit, Verdict: claim.Deny, Hold: hold},
+		}})
+	}
+	decided[1].Decision.Finalizations = []*history.Finalization{{Finalization: &record.Finalization{Verdict: claim.Deny}, ObservedAt: time.Minute}}
+	report := Report{Submitted: len(decided), Refused: map[string]int{}, Holds: map[claim.Hold]int{}}
+	report.addRefusals(submissions)
+	report.addPayments(decided, nil)
+	report.addTimes(decided, time.Minute, nil)
+	require.Equal(t, []float64{0.6, 0.2, 0.2, 0.4}, []float64{report.RefusedFraction, report.PayableFraction, report.AwaitedFraction, report.Within30SecondsFraction})
+	require.Equal(t, "4 (40.00%)", report.FormatShare(len(decided)))
+	require.Equal(t, []int{1, 1}, []int{report.WaitingClaims, report.HeldCommits})
+	require.Equal(t, Percentiles{P50: 1000, P99: 60_000, P999: 60_000, Max: 60_000}, report.PaymentLatency)
+}
+
+func TestFaultLatencyCoversAttemptsFromTheFirstFault(t *testing.T) {
+	onset := findFaultOnset(newOfflineRun(t, "events: [{at: 1s, burst: 5}, {at: 20s, pause: [1]}, {at: 25s, kill: [2]}]").Scenario)
+	attempts := []*history.Attempt{
+		{DecidedAt: 19 * time.Second}, {ScheduledAt: 18 * time.Second, DecidedAt: 21 * time.Second}, {ScheduledAt: 22 * time.Second, DecidedAt: history.Never},
+	}
+	var report Report
+	report.addFaultLatency(attempts, findFaultOnset(scenario.GetDefault()), 30*time.Second)
+	require.Nil(t, report.FaultLatency)
+	report.addFaultLatency(attempts, onset, 30*time.Second)
+	require.Equal(t, &Percentiles{P50: 3000, P99: 8000, P999: 8000, Max: 8000}, report.FaultLatency)
 }

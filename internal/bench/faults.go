@@ -27,6 +27,20 @@ func isFault(event scenario.Event) bool {
 	return event.Burst == 0 && event.SetRate == nil && event.SetFamily == nil
 }
 
+// findFaultOnset returns the time of the first fault in s, or history.Never.
+func findFaultOnset(s *scenario.Scenario) time.Duration {
+	onset := history.Never
+	for _, adversary := range s.Adversaries {
+		onset = min(onset, adversary.From)
+	}
+	for _, event := range s.Events {
+		if event.Kill != nil || event.Pause != nil || event.Partition != nil || event.SetNetwork != nil || event.SetFamily != nil {
+			return min(onset, event.At)
+		}
+	}
+	return onset
+}
+
 // recovery is a start, resume or heal event.
 type recovery struct {
 	description string
@@ -45,10 +59,12 @@ type faultPlayer struct {
 	outages             []history.Outage
 	recoveries          []*recovery
 	readinessProbes     sync.WaitGroup
+	// operatorActionsDone is closed once no waiver or retry event remains.
+	operatorActionsDone chan struct{}
 }
 
 func newFaultPlayer(r *run) *faultPlayer {
-	player := &faultPlayer{run: r, stopped: map[int]bool{}, paused: map[int]bool{}, unavailableFamilies: map[string]bool{}}
+	player := &faultPlayer{run: r, stopped: map[int]bool{}, paused: map[int]bool{}, unavailableFamilies: map[string]bool{}, operatorActionsDone: make(chan struct{})}
 	player.updateOutages(0)
 	return player
 }
@@ -58,7 +74,25 @@ func (p *faultPlayer) playEvents(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer p.readinessProbes.Wait()
 	defer cancel()
-	for _, event := range p.Scenario.Events {
+	events, awaitedCount := p.Scenario.Events, 0
+	for index, event := range events {
+		if isOperatorAction(event) {
+			awaitedCount = index + 1
+		}
+	}
+	if err := p.playInOrder(ctx, events[:awaitedCount]); err != nil {
+		return err
+	}
+	close(p.operatorActionsDone)
+	if err := p.playInOrder(ctx, events[awaitedCount:]); err != nil {
+		return err
+	}
+	<-ctx.Done()
+	return nil
+}
+
+func (p *faultPlayer) playInOrder(ctx context.Context, events []scenario.Event) error {
+	for _, event := range events {
 		if !p.sleepUntil(ctx, event.At) {
 			break
 		}
@@ -70,7 +104,7 @@ func (p *faultPlayer) playEvents(ctx context.Context) error {
 		if !isFault(event) {
 			continue
 		}
-		description, err := p.applyEvent(event)
+		description, err := p.applyEvent(ctx, event)
 		if err != nil {
 			return fmt.Errorf("%s at %s: %w", description, event.At, err)
 		}
@@ -83,13 +117,14 @@ func (p *faultPlayer) playEvents(ctx context.Context) error {
 			p.ObserveFault(description)
 		}
 	}
-	<-ctx.Done()
 	return nil
 }
 
-func (p *faultPlayer) applyEvent(event scenario.Event) (description string, err error) {
+func (p *faultPlayer) applyEvent(ctx context.Context, event scenario.Event) (description string, err error) {
 	children := p.target.children
 	switch {
+	case isOperatorAction(event):
+		return p.applyOperatorAction(ctx, event)
 	case event.Kill != nil:
 		setMembers(p.stopped, event.Kill, true)
 		setMembers(p.paused, event.Kill, false)
@@ -195,7 +230,7 @@ func (p *faultPlayer) updateOutages(offset time.Duration) {
 
 // endOutage reverts the faults of a run that ended in an outage, so that it can be read back.
 // Faults within the limit stay, because the data must be readable despite them.
-func (p *faultPlayer) endOutage() error {
+func (p *faultPlayer) endOutage(ctx context.Context) error {
 	if !p.isInOutage() {
 		return nil
 	}
@@ -204,7 +239,7 @@ func (p *faultPlayer) endOutage() error {
 		events = append(events, scenario.Event{Heal: true})
 	}
 	for _, event := range events {
-		if _, err := p.applyEvent(event); err != nil {
+		if _, err := p.applyEvent(ctx, event); err != nil {
 			return err
 		}
 	}

@@ -166,7 +166,9 @@ func (r *run) sendSubmission(ctx context.Context, subject *claim.Claim, schedule
 		conflict, isConflict := errors.AsType[*client.ConflictError](err)
 		switch {
 		case err == nil:
-			submission.Decision = r.recorder.RecordResult(result)
+			if submission.Decision = r.recorder.RecordResult(result); !result.Decision.IsCommit() {
+				r.abortedClaims.Store(subject.ID, *subject)
+			}
 		case isConflict:
 			submission.Refusal = &history.Refusal{Code: conflict.Code, IsConflict: true}
 			if conflict.Standing != nil {
@@ -185,7 +187,7 @@ func (r *run) sendSubmission(ctx context.Context, subject *claim.Claim, schedule
 		}
 		submission.EndedAt = r.getOffset()
 		r.endedCount.Add(1)
-		r.lastEndedAt.Store(int64(submission.EndedAt))
+		r.lastProgressAt.Store(int64(submission.EndedAt))
 		if submission.Decision != nil && r.ObserveDecision != nil {
 			r.ObserveDecision(submission)
 		}
@@ -234,6 +236,9 @@ func (r *run) performRead(ctx context.Context, source service, claimID string, i
 	case err == nil:
 		if read.Decision = r.recorder.RecordResult(result); read.Decision != nil {
 			read.Status, read.SupersededBy = history.ReadFound, result.SupersededBy
+			if result.Finalization != nil {
+				read.FinalizationSequence = result.Finalization.Record.Finalization.Sequence
+			}
 		}
 	case errors.Is(err, client.ErrPending):
 		read.Status = history.ReadPending

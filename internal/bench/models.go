@@ -18,17 +18,17 @@ func (r *run) compareWithModels(report *Report, decided []*history.Attempt) {
 	// The recorder has validated the membership, and init the rule.
 	membership, _ := r.target.config.NewMembership(0)
 	rule, _ := decision.NewRule(membership.GetFamilyIndexes())
-	r.countContestedCommits(report, decided, sampler, rule.GetThreshold())
+	r.countContestedCommits(report, decided, sampler)
 	var overheads []time.Duration
 	for _, attempt := range decided {
 		policy := r.recorder.GetPolicy(attempt.Decision.PolicyDigest)
 		if policy == nil || !attempt.Decision.IsCommit() {
 			continue
 		}
-		committed, reference := attempt.Decision.GetForm(), sampler.GetReference(attempt.Facts)
-		isMismatch := committed.Verdict != reference.Verdict
+		effect := attempt.Decision.GetEffect()
+		committed, reference := effect.GetForm(), sampler.GetReference(attempt.Facts)
+		isMismatch := committed.Verdict != reference.Verdict || effect.Outcome == claim.SemanticCommit && !decision.Agree(&committed, &reference, policy)
 		if attempt.Decision.Outcome == claim.SemanticCommit {
-			isMismatch = !decision.Agree(&committed, &reference, policy)
 			modelLatency := findDecidingLatency(sampler, rule, policy, membership.GetSize(), attempt)
 			if !attempt.IsBulk && !r.hasUndrawnSupporter(sampler, attempt) {
 				overheads = append(overheads, attempt.DecidedAt-attempt.ScheduledAt-modelLatency)
@@ -36,7 +36,9 @@ func (r *run) compareWithModels(report *Report, decided []*history.Attempt) {
 		}
 		if isMismatch {
 			report.ReferenceMismatches++
-			report.OverpaidCents += max(committed.PayoutCents-reference.PayoutCents, 0)
+			if attempt.Decision.HasSetTotal() {
+				report.OverpaidCents += max(committed.PayoutCents-reference.PayoutCents, 0)
+			}
 		}
 	}
 	report.Overhead = computePercentiles(overheads)
@@ -64,7 +66,7 @@ func findDecidingLatency(sampler *simmodel.Sampler, rule *decision.Rule, policy 
 		otherVotes       []vote
 		supporterLatency time.Duration
 		askedAt          = attempt.SentAt
-		input            = decision.Input{Ballots: make([]decision.Ballot, replicaCount)}
+		input            = decision.Input{Ballots: make([]decision.Ballot, replicaCount), Variant: decision.WithFinalization}
 	)
 	for replica := range input.Ballots {
 		latency := sampler.DrawLatency(attempt.Facts, replica, askedAt)

@@ -30,6 +30,7 @@ type Checked struct {
 	FeedDecisions  int `json:"feed_decisions"`
 	FinalReads     int `json:"final_reads"`
 	AuditBundles   int `json:"audit_bundles"`
+	Tallies        int `json:"tallies"`
 	Evidence       int `json:"evidence"`
 	PreloadedReads int `json:"preloaded_reads,omitzero"`
 }
@@ -94,17 +95,19 @@ func (r *run) readBack(ctx context.Context, feedCursor string) finalState {
 			bundle, err := r.target.client.GetAudit(ctx, decision.ClaimID)
 			if err == nil {
 				r.recorder.RecordAudit(decision, bundle)
-				if slices.ContainsFunc(bundle.Votes, func(vote verify.AuditVote) bool { return vote.Late && !bundle.Inputs.Awaited[vote.Replica] }) {
+				if !decision.SupportsFinalization() && slices.ContainsFunc(bundle.Votes, func(vote verify.AuditVote) bool { return vote.Late && !bundle.Inputs.Awaited[vote.Replica] }) {
 					hasUnawaitedBallots.Store(true)
 				}
 			}
 			return err
 		})
 	})
+	exportCursor := ""
+	fetch("the votes", func() error { return r.readVotes(ctx, &exportCursor, &final.checked.Tallies) })
 	// The feed is last, because it must hold every decision that the reads above have seen.
 	readFeed := func() error { return r.readFeed(ctx, &feedCursor, &final.checked.FeedDecisions) }
 	fetch("the feed", readFeed)
-	// Late dissent can follow a commit until its attempt expires. It needs a ballot that the commit did not await.
+	// Before rules version 5, late dissent can follow a commit until its attempt expires. It needs a ballot that the commit did not await.
 	if (hasUnawaitedBallots.Load() || len(r.recorder.ListLateDissents()) > 0) && r.sleepUntil(ctx, r.Scenario.Duration+history.DecisionDeadline) {
 		fetch("the feed", readFeed)
 	}
@@ -142,7 +145,7 @@ func (r *run) readFeed(ctx context.Context, cursor *string, decisionCount *int) 
 		}
 		if page.Cursor == *cursor {
 			// The feed ends at the size that nodes have announced, which can trail the newest result.
-			if r.recorder.AreAllDecisionsInFeed() || r.getOffset() > deadline {
+			if r.recorder.AreAllRecordsInFeed() || r.getOffset() > deadline {
 				r.recorder.RecordFeedEnd()
 				return nil
 			}
@@ -151,9 +154,35 @@ func (r *run) readFeed(ctx context.Context, cursor *string, decisionCount *int) 
 		*cursor = page.Cursor
 		*decisionCount += forEach(ctx, page.Results, runtime.GOMAXPROCS(0), func(result verify.Result) { r.recorder.RecordFeedResult(&result) })
 		for index := range page.Events {
-			r.recorder.RecordEvent(&page.Events[index])
+			event := &page.Events[index]
+			if r.recorder.RecordEvent(event); event.Record.Finalization != nil {
+				r.recorder.RecordFinalizationTime(event, r.getOffset())
+			}
 		}
 	}
+}
+
+// readVotes records the votes of the run's first maxReadBackCount decisions, and advances *cursor.
+func (r *run) readVotes(ctx context.Context, cursor *string, tallyCount *int) error {
+	request := client.ExportRequest{Claims: true}
+	for _, attempt := range r.recorder.GetAttempts() {
+		if decided := attempt.Decision; decided != nil && (request.Since.IsZero() || decided.Time.Before(request.Since)) {
+			request.Since = decided.Time
+		}
+	}
+	for hasMore := !request.Since.IsZero(); hasMore && *tallyCount < maxReadBackCount; hasMore = *cursor != "" {
+		page, err := r.target.client.ReadExport(ctx, request, *cursor)
+		if err != nil {
+			return err
+		}
+		*cursor = page.Cursor
+		for _, line := range page.Lines {
+			if line.Audit != nil && r.recorder.RecordVotes(line.Audit) {
+				*tallyCount++
+			}
+		}
+	}
+	return nil
 }
 
 // forEach calls visit for the items until ctx ends, and returns the number of calls.

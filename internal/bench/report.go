@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/internal/bench/history"
 	"github.com/lorvane/quorate/record"
 )
@@ -31,7 +32,21 @@ type Report struct {
 	Undecided       int                       `json:"undecided"`
 	Refused         map[string]int            `json:"refused"`
 	AbortReasons    map[claim.AbortReason]int `json:"abort_reasons"`
-	PayableFraction float64                   `json:"payable_fraction"`
+	// Holds divides HeldCommits by the hold that is in effect at the end. Neither includes WaitingClaims.
+	Holds map[claim.Hold]int `json:"holds"`
+	// Retries counts the aborts that retry events have examined.
+	Retries map[client.RetryStatus]int `json:"retries"`
+
+	// Claims counts the claim IDs, and RefusedClaims those of which every submission was refused.
+	Claims          int         `json:"claims"`
+	RefusedClaims   int         `json:"refused_claims"`
+	RefusedFraction float64     `json:"refused_fraction"`
+	PayableFraction float64     `json:"payable_fraction"`
+	PaymentLatency  Percentiles `json:"payment_latency_ms"`
+	// AwaitedBallots counts the decisions with claim.AwaitingBallots, and WaitingClaims those that were not finalized.
+	AwaitedBallots  int     `json:"awaited_ballots"`
+	AwaitedFraction float64 `json:"awaited_fraction"`
+	WaitingClaims   int     `json:"waiting_claims"`
 
 	DecidedPerSecond float64     `json:"decided_per_second"`
 	Latency          Percentiles `json:"latency_ms"`
@@ -39,7 +54,9 @@ type Report struct {
 	AdmissionLatency Percentiles `json:"admission_latency_ms"`
 	// The other counts, rates and latencies of attempts omit the bulk ones.
 	BulkDecidedPerSecond float64 `json:"bulk_decided_per_second,omitzero"`
-	// Within30SecondsFraction is relative to Submitted.
+	// FaultLatency covers the attempts that were undecided at the onset of the first fault, or arrived later.
+	FaultLatency *Percentiles `json:"fault_latency_ms"`
+	// Within30SecondsFraction is a result of ComputeShare, like AwaitedFraction.
 	Within30SecondsFraction float64 `json:"within_30s_fraction"`
 	// MaxDecisionPause is the longest gap between two decisions within the scenario's duration.
 	MaxDecisionPause float64    `json:"max_decision_pause_ms"`
@@ -131,16 +148,13 @@ type ResourceReport struct {
 	Last  Resources `json:"last"`
 }
 
-func (r *run) buildReport(violations []history.Violation, usage usage, recoveries []*recovery, final finalState) *Report {
+func (r *run) buildReport(violations []history.Violation, end time.Duration, usage usage, recoveries []*recovery, final finalState) *Report {
 	report := &Report{
 		Scenario: r.Scenario.Name, Seed: r.Scenario.Seed, Via: r.Via, Rate: r.Scenario.Load.Rate, DurationSeconds: r.Scenario.Duration.Seconds(),
-		Refused: map[string]int{}, AbortReasons: map[claim.AbortReason]int{}, Checked: final.checked, Violations: violations,
+		Refused: map[string]int{}, AbortReasons: map[claim.AbortReason]int{}, Holds: map[claim.Hold]int{}, Retries: r.retryCounts,
+		Checked: final.checked, Violations: violations,
 	}
-	for _, submission := range r.recorder.GetSubmissions() {
-		if submission.Refusal != nil {
-			report.Refused[submission.Refusal.Code]++
-		}
-	}
+	report.addRefusals(r.recorder.GetSubmissions())
 	attempts := slices.SortedFunc(maps.Values(r.recorder.GetAttempts()), func(a, b *history.Attempt) int { return cmp.Compare(a.DecidedAt, b.DecidedAt) })
 	decided := attempts[:countDecidedBefore(attempts, history.Never)]
 	report.addUsage(usage, len(decided))
@@ -149,12 +163,9 @@ func (r *run) buildReport(violations []history.Violation, usage usage, recoverie
 	report.BulkDecidedPerSecond = computeDecisionRate(selectByPriority(decided, true), r.Scenario.Duration)
 	attempts, decided = selectByPriority(attempts, false), selectByPriority(decided, false)
 	report.Submitted, report.Undecided = len(attempts), len(attempts)-len(decided)
-	payableCount := report.addOutcomes(decided, r.recorder.ListLateDissents())
-	claimIDs := map[string]bool{}
-	for _, attempt := range attempts {
-		claimIDs[attempt.Facts.ID] = true
-	}
-	report.PayableFraction = float64(payableCount) / float64(max(1, len(claimIDs)))
+	report.addOutcomes(decided)
+	report.addPayments(decided, r.recorder.ListLateDissents())
+	report.addFaultLatency(attempts, findFaultOnset(r.Scenario), end)
 	report.addTimes(decided, r.Scenario.Duration, recoveries)
 	report.addReads(r.recorder.GetReads()[:final.loadReadCount], r.Scenario.Duration)
 	return report
@@ -178,18 +189,8 @@ func countDecidedBefore(attempts []*history.Attempt, offset time.Duration) int {
 	return count
 }
 
-// addOutcomes returns the number of semantic commits that need no person.
-func (report *Report) addOutcomes(decided []*history.Attempt, lateDissents map[string][]*record.LateDissent) (payableCount int) {
+func (report *Report) addOutcomes(decided []*history.Attempt) {
 	for _, attempt := range decided {
-		isContested := func(dissent *record.LateDissent) bool { return dissent.ContestedSequence == attempt.Decision.Sequence }
-		switch {
-		case attempt.Decision.Hold != "":
-			report.HeldCommits++
-		case slices.ContainsFunc(lateDissents[claim.GetOriginalID(attempt.Facts.ID)], isContested):
-			report.LateDissents++
-		case attempt.Decision.Outcome == claim.SemanticCommit:
-			payableCount++
-		}
 		switch attempt.Decision.Outcome {
 		case claim.SemanticCommit:
 			report.SemanticCommits++
@@ -200,7 +201,6 @@ func (report *Report) addOutcomes(decided []*history.Attempt, lateDissents map[s
 			report.AbortReasons[attempt.Decision.AbortReason]++
 		}
 	}
-	return payableCount
 }
 
 func (report *Report) addTimes(decided []*history.Attempt, duration time.Duration, recoveries []*recovery) {
@@ -227,8 +227,8 @@ func (report *Report) addTimes(decided []*history.Attempt, duration time.Duratio
 	}
 	report.Latency, report.AdmissionLatency = computePercentiles(latencies), computePercentiles(admissionLatencies)
 	report.MaxDecisionPause = toMilliseconds(maxPause)
-	report.Within30SecondsFraction = 1 - float64(report.Submitted-timelyCount)/float64(max(report.Submitted, 1))
 	report.DecidedPerSecond = computeDecisionRate(decided, duration)
+	report.Within30SecondsFraction = report.ComputeShare(timelyCount)
 	for _, event := range recoveries {
 		entry := Recovery{Event: event.description, AtSeconds: roundFigure(event.at.Seconds())}
 		if next := countDecidedBefore(decided, event.at); next < len(decided) {
@@ -239,6 +239,18 @@ func (report *Report) addTimes(decided []*history.Attempt, duration time.Duratio
 		}
 		report.Recoveries = append(report.Recoveries, entry)
 	}
+}
+
+// addFaultLatency gives an undecided attempt the time until end.
+func (report *Report) addFaultLatency(attempts []*history.Attempt, onset, end time.Duration) {
+	if onset > end {
+		return
+	}
+	var latencies []time.Duration
+	for _, attempt := range attempts[countDecidedBefore(attempts, onset):] {
+		latencies = append(latencies, min(attempt.DecidedAt, end)-attempt.ScheduledAt)
+	}
+	report.FaultLatency = new(computePercentiles(latencies))
 }
 
 func (report *Report) addReads(reads []*history.Read, duration time.Duration) {

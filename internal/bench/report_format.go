@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -42,20 +43,29 @@ func (report *Report) WriteText(output io.Writer) error {
 	writeRow("verdict commits", "%s", report.FormatShare(report.VerdictCommits))
 	writeRow("aborts", "%s %s", report.FormatShare(report.Aborts), formatCounts(report.AbortReasons))
 	writeRow("undecided", "%d", report.Undecided)
-	writeRow("payable", "%.2f%% of the claim IDs, without %d held commits and %d others with late dissent",
-		100*report.PayableFraction, report.HeldCommits, report.LateDissents)
-	if len(report.Refused) > 0 {
-		writeRow("refused", "%s", formatCounts(report.Refused))
+	writeRow("refused", "%d of %d claims (%.2f%%); submissions: %s", report.RefusedClaims, report.Claims, 100*report.RefusedFraction, cmp.Or(formatCounts(report.Refused), "none"))
+	writeRow("payable", "%.2f%% of the claims", 100*report.PayableFraction)
+	writeRow("awaited ballots", "%s, of which %d still wait", report.FormatShare(report.AwaitedBallots), report.WaitingClaims)
+	writeRow("held commits", "%s %s", report.FormatShare(report.HeldCommits), formatCounts(report.Holds))
+	if report.LateDissents > 0 {
+		writeRow("late dissent", "%s", report.FormatShare(report.LateDissents))
+	}
+	if len(report.Retries) > 0 {
+		writeRow("retry", "%s", formatCounts(report.Retries))
 	}
 	writeRow("reference mismatches", "%d, overpaying %d cents", report.ReferenceMismatches, report.OverpaidCents)
 	if report.ContestedClaims > 0 {
-		writeRow("contested", "%d claims, of which %d committed", report.ContestedClaims, report.ContestedCommits)
+		writeRow("contested", "%d claims, of which %d are owed", report.ContestedClaims, report.ContestedCommits)
 	}
 	writeRow("throughput", "%.1f decisions/s; longest pause %.0f ms", report.DecidedPerSecond, report.MaxDecisionPause)
 	if report.BulkDecidedPerSecond > 0 {
 		writeRow("bulk", "%.1f further decisions/s", report.BulkDecidedPerSecond)
 	}
 	writeRow("latency", "%s; %.2f%% within 30 s", report.Latency, 100*report.Within30SecondsFraction)
+	if report.FaultLatency != nil {
+		writeRow("from the first fault", "%s", report.FaultLatency)
+	}
+	writeRow("time until payment", "%s", report.PaymentLatency)
 	writeRow("overhead", "%s", report.Overhead)
 	writeRow("admission", "%s", report.AdmissionLatency)
 	reads := report.Reads
@@ -87,8 +97,8 @@ func (report *Report) WriteText(output io.Writer) error {
 			first.Goroutines, peak.Goroutines, last.Goroutines, first.FileDescriptors, peak.FileDescriptors, last.FileDescriptors)
 	}
 	checked := report.Checked
-	writeRow("read back", "%d from the feed, %d by quorum read, %d audit bundles, %d pieces of evidence",
-		checked.FeedDecisions, checked.FinalReads, checked.AuditBundles, checked.Evidence)
+	writeRow("read back", "%d from the feed, %d by quorum read, %d tallies, %d audit bundles, %d pieces of evidence",
+		checked.FeedDecisions, checked.FinalReads, checked.Tallies, checked.AuditBundles, checked.Evidence)
 	writeRow("violations", "%d", len(report.Violations))
 	for _, violation := range report.Violations {
 		writeRow(fmt.Sprint("  promise ", violation.Promise), "%s: %s", violation.Kind, violation.Detail)
@@ -96,9 +106,9 @@ func (report *Report) WriteText(output io.Writer) error {
 	return table.Flush()
 }
 
-// FormatShare returns count with its percentage of the submitted attempts.
+// FormatShare returns count with its ComputeShare as a percentage.
 func (report *Report) FormatShare(count int) string {
-	return fmt.Sprintf("%d (%.2f%%)", count, 100*float64(count)/float64(max(report.Submitted, 1)))
+	return fmt.Sprintf("%d (%.2f%%)", count, 100*report.ComputeShare(count))
 }
 
 func (p Percentiles) String() string {

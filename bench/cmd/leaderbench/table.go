@@ -20,7 +20,7 @@ func writeHeader(output io.Writer) {
 func writeRow(output io.Writer, systemName string, report *bench.Report) {
 	fmt.Fprintf(output, "|%s|%g|%s|%.0f|%.0f|%.0f|%.0f|%.0f|%.1f|%d|%s|%s|%s|%d|\n",
 		report.Scenario, report.Rate, systemName, report.DecidedPerSecond, report.Latency.P50, report.Latency.P99, report.Overhead.P99,
-		report.MaxDecisionPause, 100*float64(report.SemanticCommits)/float64(max(report.Submitted, 1)), report.Refused["overloaded"],
+		report.MaxDecisionPause, 100*report.ComputeShare(report.SemanticCommits), report.Refused["overloaded"],
 		formatFigure("%.1f", report.CPUPerClaim, 1), formatFigure("%.0f", report.ConsensusBytesPerClaim, 1000),
 		formatFigure("%.0f", report.LeaderTimeouts, 1), len(report.Violations))
 }

@@ -13,7 +13,9 @@ import (
 // claimHistory holds the operations on one original claim ID and its amendments.
 type claimHistory struct {
 	// decisions is sorted by sequence.
-	decisions    []*Decision
+	decisions []*Decision
+	// records adds their finalizations.
+	records      []historyRecord
 	lateDissents []*record.LateDissent
 	submissions  []*Submission
 	reads        []*Read
@@ -22,6 +24,7 @@ type claimHistory struct {
 // Check returns the violations in the recorded operations, at most 20 of each kind.
 func (r *Recorder) Check(timeline Timeline) []Violation {
 	r.GetAttempts()
+	r.linkFinalizations()
 	r.checkPositions()
 	r.checkExclusions()
 	r.checkLiveness(timeline)
@@ -46,6 +49,7 @@ func (r *Recorder) checkHistory(history *claimHistory) {
 	slices.SortFunc(history.decisions, func(a, b *Decision) int {
 		return cmp.Or(cmp.Compare(a.Sequence, b.Sequence), cmp.Compare(a.Position.Index, b.Position.Index))
 	})
+	history.records = listRecords(history.decisions)
 	for index, decision := range history.decisions {
 		r.checkDecision(decision, history.decisions[:index])
 	}

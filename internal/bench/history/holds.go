@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lorvane/quorate/claim"
@@ -19,10 +20,10 @@ func (r *Recorder) ListLateDissents() map[string][]*record.LateDissent {
 	return byOriginalID
 }
 
-// countLateDissents counts the records of late dissent between two decisions.
-func (h *claimHistory) countLateDissents(previous, next *Decision) (count uint64) {
+// countLateDissents counts the records of late dissent between two sequences.
+func (h *claimHistory) countLateDissents(previous, next uint64) (count uint64) {
 	for _, dissent := range h.lateDissents {
-		if previous.Sequence < dissent.Sequence && dissent.Sequence < next.Sequence {
+		if previous < dissent.Sequence && dissent.Sequence < next {
 			count++
 		}
 	}
@@ -38,28 +39,54 @@ func (r *Recorder) checkHolds(history *claimHistory) {
 			r.addViolation(2, "wrong_hold", "the late dissent against %s names no commit", dissent.ContestedClaimID)
 		}
 	}
-	var totalCents int64
-	hasDissent, mayCloseDissent, previous := false, false, &Decision{}
-	for _, decision := range history.decisions {
-		hasLateDissent := history.countLateDissents(previous, decision) > 0
-		hasDissent = hasDissent || hasLateDissent
-		mayCloseDissent = mayCloseDissent && previous.ClaimID == decision.ClaimID && !hasLateDissent
-		cents, isSet := decision.GetProposedCents()
+	var (
+		totalCents int64
+		waiting    []*Decision
+	)
+	for _, current := range history.records {
+		decision, effect := current.decision, current.decision.getEffectAt(current.sequence)
+		cents, isSet := effect.GetProposedCents()
 		var expected claim.Hold
-		if decision.IsCommit() && hasDissent && (!mayCloseDissent || decision.Hold == claim.EarlierDissent) {
+		switch {
+		case !decision.IsCommit():
+		case len(waiting) > 0 && waiting[0].Sequence < decision.Sequence:
+			expected = claim.AwaitingBallots
+		case decision.IsOpen() && slices.Contains(ballotHolds, effect.Hold):
+			expected = effect.Hold
+		case history.hasOpenDissent(current, effect.Hold != claim.EarlierDissent):
 			expected = claim.EarlierDissent
-		} else if isSet && cents < totalCents {
+		case isSet && cents < totalCents:
 			expected = claim.PayoutDecrease
 		}
-		if decision.SupportsHolds() && decision.Hold != expected {
-			r.addViolation(2, "wrong_hold", "%s has the hold %q; expected %q", decision, decision.Hold, expected)
+		if decision.SupportsHolds() && effect.Hold != expected {
+			r.addViolation(2, "wrong_hold", "%s has the hold %q; expected %q", current, effect.Hold, expected)
 		}
-		mayCloseDissent = (mayCloseDissent || !hasDissent) && !decision.IsCommit() && (decision.Ballots != nil || !decision.IsDisagreement())
-		if isSet && decision.Hold == "" {
-			totalCents, hasDissent = cents, false
-		} else {
-			hasDissent = hasDissent || decision.IsCommit() || decision.IsDisagreement() || decision.Ballots != nil
+		if isSet && effect.Hold == "" {
+			totalCents = cents
 		}
-		previous = decision
+		if effect.Hold == claim.AwaitingBallots {
+			waiting = append(waiting, decision)
+		} else if len(waiting) > 0 && waiting[0] == decision {
+			waiting = waiting[1:]
+		}
 	}
+}
+
+// ballotHolds lists the holds that follow from a commit's own ballots. checkBallots reports a commit that lacks one.
+var ballotHolds = []claim.Hold{claim.AwaitingBallots, claim.MissingBallots, claim.LateDissent, claim.DiscountedDissent}
+
+// hasOpenDissent reports whether dissent precedes the commit of current, as of that record. With closesOwnAborts,
+// it ignores the aborts of the same claim ID whose dissent a retry can close.
+func (h *claimHistory) hasOpenDissent(current historyRecord, closesOwnAborts bool) bool {
+	commit := current.decision
+	index, _ := slices.BinarySearchFunc(h.decisions, commit.Sequence, func(d *Decision, sequence uint64) int { return cmp.Compare(d.Sequence, sequence) })
+	for _, earlier := range slices.Backward(h.decisions[:index]) {
+		switch {
+		case earlier.IsCommit():
+			return record.Entry{Decision: earlier.getEffectAt(current.sequence)}.NeedsResolution() || h.countLateDissents(earlier.Sequence, commit.Sequence) > 0
+		case earlier.Ballots == nil && earlier.IsDisagreement(), earlier.Ballots != nil && (!closesOwnAborts || earlier.ClaimID != commit.ClaimID):
+			return true
+		}
+	}
+	return false
 }

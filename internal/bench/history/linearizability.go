@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,13 +12,17 @@ import (
 
 // checkLinearizability checks promise 3. The certified sequence numbers fix the order of a
 // history, so its state is two counters: how many of its decisions have been admitted, and how
-// many have been decided. Each response confines a counter to a range.
+// many decisions and finalizations it has. Each response confines a counter to a range.
 func (r *Recorder) checkLinearizability(history *claimHistory) {
 	var admissions, decisions []increment
-	for _, decision := range history.decisions {
-		attempt := r.attempts[decision.ClaimDigest]
+	for _, current := range history.records {
+		attempt := r.attempts[current.decision.ClaimDigest]
 		if attempt == nil {
 			return // checkDecision has reported it.
+		}
+		if finalized := current.finalization; finalized != nil {
+			decisions = append(decisions, increment{attempt.SentAt, finalized.ObservedAt, finalized})
+			continue
 		}
 		admissions = append(admissions, increment{attempt.SentAt, min(attempt.AdmittedAt, attempt.DecidedAt), attempt})
 		decisions = append(decisions, increment{attempt.SentAt, attempt.DecidedAt, attempt})
@@ -36,7 +41,7 @@ func (r *Recorder) checkLinearizability(history *claimHistory) {
 			r.addViolation(3, "stale_read", "%s, although admission was proven at %s", read, index.getAdmissionTime(read))
 			continue
 		}
-		if lowest, highest := index.findDecidedRange(read); lowest <= highest {
+		if lowest, highest := index.findRange(read); lowest <= highest {
 			observations = append(observations, observation{read.SentAt, read.ReturnedAt, lowest, highest, read})
 		} else {
 			r.addViolation(3, "wrong_read", "%s, which is the answer in no state of the history", read)
@@ -58,37 +63,49 @@ func (a *Attempt) String() string {
 		a.Facts.ID, a.Facts.Attempt, formatTime(a.SentAt), formatTime(a.AdmittedAt), formatTime(a.DecidedAt), a.Decision)
 }
 
-// historyIndex evaluates reads against the decisions of one history. The ordinal of a decision
+// historyIndex evaluates reads against the records of one history. The ordinal of a record
 // is the value of the decided counter that first includes it.
 type historyIndex struct {
-	decisionCount  int
+	recordCount    int
 	ordinals       map[*Decision]int
 	commitOrdinals []int
-	// supersedingOrdinals omits the held commits.
-	supersedingOrdinals []int
-	claims              map[string]*claimSummary
+	// supersededOrdinals holds the first ordinal at which a later commit is in effect.
+	supersededOrdinals map[*Decision]int
+	claims             map[string]*claimSummary
 	// admittedAt is the first proof of any admission in the history.
 	admittedAt time.Duration
 }
 
 type claimSummary struct {
-	ordinals      []int
-	isSuperseding bool
+	ordinals             []int
+	finalizationOrdinals []int
+	// effectOrdinal is the first ordinal at which the commit has no hold, or 0.
+	effectOrdinal int
 	admittedAt    time.Duration
 }
 
 func newHistoryIndex(history *claimHistory) *historyIndex {
-	index := &historyIndex{decisionCount: len(history.decisions), ordinals: map[*Decision]int{}, claims: map[string]*claimSummary{}, admittedAt: Never}
-	for position, decision := range history.decisions {
+	index := &historyIndex{
+		recordCount: len(history.records), ordinals: map[*Decision]int{}, supersededOrdinals: map[*Decision]int{},
+		claims: map[string]*claimSummary{}, admittedAt: Never,
+	}
+	supersededCount := 0
+	for position, current := range history.records {
+		decision, ordinal := current.decision, position+1
 		summary := index.getSummary(decision.ClaimID)
-		index.ordinals[decision] = position + 1
-		summary.ordinals = append(summary.ordinals, position+1)
-		if decision.IsCommit() {
-			index.commitOrdinals = append(index.commitOrdinals, position+1)
+		if current.finalization != nil {
+			summary.finalizationOrdinals = append(summary.finalizationOrdinals, ordinal)
+		} else {
+			index.ordinals[decision], summary.ordinals = ordinal, append(summary.ordinals, ordinal)
+			if decision.IsCommit() {
+				index.commitOrdinals = append(index.commitOrdinals, ordinal)
+			}
 		}
-		if decision.IsCommit() && decision.Hold == "" {
-			summary.isSuperseding = true
-			index.supersedingOrdinals = append(index.supersedingOrdinals, position+1)
+		if decision.IsCommit() && decision.getEffectAt(current.sequence).Hold == "" {
+			summary.effectOrdinal = cmp.Or(summary.effectOrdinal, ordinal)
+			for ; history.decisions[supersededCount].Sequence < decision.Sequence; supersededCount++ {
+				index.supersededOrdinals[history.decisions[supersededCount]] = ordinal
+			}
 		}
 	}
 	for _, submission := range history.submissions {
@@ -114,8 +131,20 @@ func (h *historyIndex) getAdmissionTime(read *Read) time.Duration {
 	return h.getSummary(read.ClaimID).admittedAt
 }
 
-// findDecidedRange returns the values of the decided counter at which the response to read is
+// findRange returns the values of the decided counter at which the response to read is
 // right. The range is empty if there is none.
+func (h *historyIndex) findRange(read *Read) (lowest, highest int) {
+	if lowest, highest = h.findDecidedRange(read); read.Status != ReadFound || lowest > highest {
+		return lowest, highest
+	}
+	ordinals, ordinal := h.getSummary(read.Decision.ClaimID).finalizationOrdinals, 0
+	if index := slices.IndexFunc(read.Decision.Finalizations, func(f *Finalization) bool { return f.Sequence == read.FinalizationSequence }); index >= 0 {
+		ordinal = ordinals[index]
+	}
+	return max(lowest, ordinal), min(highest, h.findLastBefore(ordinals, ordinal))
+}
+
+// findDecidedRange is findRange without regard to the finalization in the response.
 func (h *historyIndex) findDecidedRange(read *Read) (lowest, highest int) {
 	summary := h.getSummary(read.ClaimID)
 	ordinal := h.ordinals[read.Decision]
@@ -133,13 +162,13 @@ func (h *historyIndex) findDecidedRange(read *Read) (lowest, highest int) {
 	}
 	highest = h.findLastBefore(summary.ordinals, ordinal)
 	if read.SupersededBy == "" {
-		return ordinal, min(highest, h.findLastBefore(h.supersedingOrdinals, ordinal))
+		return ordinal, min(highest, cmp.Or(h.supersededOrdinals[read.Decision], h.recordCount+1)-1)
 	}
 	successor := h.getSummary(read.SupersededBy)
-	if !successor.isSuperseding || slices.Max(successor.ordinals) < ordinal {
+	if successor.effectOrdinal == 0 || slices.Max(successor.ordinals) < ordinal {
 		return 1, 0
 	}
-	return slices.Max(successor.ordinals), highest
+	return successor.effectOrdinal, highest
 }
 
 // findLastBefore returns the highest counter value that includes none of ordinals above after.
@@ -147,5 +176,5 @@ func (h *historyIndex) findLastBefore(ordinals []int, after int) int {
 	if next, _ := slices.BinarySearch(ordinals, after+1); next < len(ordinals) {
 		return ordinals[next] - 1
 	}
-	return h.decisionCount
+	return h.recordCount
 }

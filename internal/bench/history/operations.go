@@ -2,7 +2,7 @@
 // five promises:
 //
 //  1. A claim ID never has two different committed outcomes, and a saved decision is never lost.
-//  2. Every committed form passes the checker.
+//  2. Every committed form passes the checker, and sets no total that a ballot without a waiver contests or could contest.
 //  3. Decisions in a history follow submission order, and a read returns the latest or refuses.
 //  4. A replica is excluded only with evidence that verifies offline.
 //  5. Within the fault limit, 99% of claims are decided within 30 seconds.
@@ -27,6 +27,8 @@ const Never time.Duration = math.MaxInt64
 type Decision struct {
 	claim.Decision
 	Position Position
+	// Finalizations is in log order. Recorder.Check sets it.
+	Finalizations []*Finalization
 	// isInFeed is set once the final pass over the feed has returned the decision.
 	isInFeed bool
 }
@@ -85,6 +87,8 @@ type Read struct {
 	ScheduledAt, SentAt, ReturnedAt time.Duration
 	Decision                        *Decision
 	SupersededBy                    string
+	// FinalizationSequence is the sequence of the finalization in the response, or 0.
+	FinalizationSequence uint64
 }
 
 func (r *Read) String() string {
@@ -99,6 +103,9 @@ func (r *Read) String() string {
 		response = "not found"
 	case r.SupersededBy != "":
 		response += " superseded by " + r.SupersededBy
+	}
+	if r.FinalizationSequence != 0 {
+		response += fmt.Sprint(" with the finalization of sequence ", r.FinalizationSequence)
 	}
 	return fmt.Sprintf("%s %s (%s to %s) returned %s", operation, r.ClaimID, r.SentAt, r.ReturnedAt, response)
 }

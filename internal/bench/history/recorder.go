@@ -42,11 +42,15 @@ type Recorder struct {
 	origins     map[string]int
 	// thresholds holds the support threshold of each committee.
 	thresholds []int
+	// familyIndexes holds the family of each replica, by committee.
+	familyIndexes [][]int
 
 	mutex           sync.Mutex
 	submissions     []*Submission
 	reads           []*Read
-	decisions       map[decisionKey]*Decision
+	decisions       map[recordKey]*Decision
+	finalizations   map[recordKey]*Finalization
+	ballots         map[Position]ballotSet
 	events          []Event
 	excluded        []Replica
 	policies        map[claim.Digest]*checker.Policy
@@ -57,9 +61,13 @@ type Recorder struct {
 	attempts map[claim.Digest]*Attempt
 }
 
-type decisionKey struct {
+type recordKey struct {
 	index      uint64
 	recordHash [sha256.Size]byte
+}
+
+func newRecordKey(certificate *verify.Certificate) recordKey {
+	return recordKey{certificate.Index, sha256.Sum256(certificate.Record)}
 }
 
 // NewRecorder returns a recorder that verifies against config.
@@ -77,7 +85,9 @@ func NewRecorder(config *cluster.Config, assumptions Assumptions) (*Recorder, er
 		verifier:        verifier,
 		assumptions:     assumptions,
 		origins:         map[string]int{},
-		decisions:       map[decisionKey]*Decision{},
+		decisions:       map[recordKey]*Decision{},
+		finalizations:   map[recordKey]*Finalization{},
+		ballots:         map[Position]ballotSet{},
 		policies:        map[claim.Digest]*checker.Policy{policy.GetDigest(): policy},
 		violationCounts: map[string]int{},
 	}
@@ -88,6 +98,7 @@ func NewRecorder(config *cluster.Config, assumptions Assumptions) (*Recorder, er
 		}
 		recorder.origins[membership.Origin] = committee
 		recorder.thresholds = append(recorder.thresholds, computeThreshold(membership))
+		recorder.familyIndexes = append(recorder.familyIndexes, membership.GetFamilyIndexes())
 	}
 	return recorder, nil
 }
@@ -99,9 +110,12 @@ func (r *Recorder) RecordResult(result *verify.Result) *Decision {
 		r.addViolation(1, "invalid_certificate", "the result for %s: %v", result.Decision.ClaimID, err)
 		return nil
 	}
-	key := decisionKey{result.Certificate.Index, sha256.Sum256(result.Certificate.Record)}
+	key := newRecordKey(&result.Certificate)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if result.Finalization != nil {
+		r.internFinalization(result.Finalization)
+	}
 	decision := r.decisions[key]
 	if decision == nil {
 		decision = &Decision{Decision: result.Decision, Position: r.getPosition(&result.Certificate)}
@@ -141,8 +155,13 @@ func (r *Recorder) RecordFeedResult(result *verify.Result) {
 	}
 }
 
-// AreAllDecisionsInFeed reports whether RecordFeedResult has seen every recorded decision.
-func (r *Recorder) AreAllDecisionsInFeed() bool {
+// AreAllRecordsInFeed reports whether the final pass has returned every recorded decision and finalization.
+func (r *Recorder) AreAllRecordsInFeed() bool {
+	for _, finalized := range r.finalizations {
+		if !finalized.isInFeed {
+			return false
+		}
+	}
 	for _, decision := range r.decisions {
 		if !decision.isInFeed {
 			return false
@@ -173,6 +192,12 @@ func (r *Recorder) RecordEvent(event *verify.Event) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.events = append(r.events, Event{Entry: event.Record, Position: r.getPosition(&event.Certificate)})
+	if event.Record.Finalization != nil {
+		r.internFinalization(event).isInFeed = true
+	}
+	if late := event.Record.LateBallots; late != nil {
+		r.addLateBallots(r.getPosition(&event.Certificate).Committee, late)
+	}
 	if admin := event.Record.Admin; admin != nil && admin.Applied && admin.Command.Action == record.ActionSetPolicy {
 		if policy, err := checker.ParsePolicy(admin.Command.Policy); err == nil {
 			r.policies[policy.GetDigest()] = policy

@@ -11,12 +11,14 @@ import (
 
 // checkPositions reports a fork: two certified records at one position of a log.
 func (r *Recorder) checkPositions() {
-	byPosition := make(map[Position]*Decision, len(r.decisions))
+	byPosition := make(map[Position]historyRecord, len(r.decisions))
 	for _, decision := range r.decisions {
-		if other := byPosition[decision.Position]; other != nil {
-			r.addViolation(1, "forked_log", "%s and %s have the same log index", other, decision)
+		for _, current := range listRecords([]*Decision{decision}) {
+			if other, isTaken := byPosition[current.position]; isTaken {
+				r.addViolation(1, "forked_log", "%s and %s have the same log index", other, current)
+			}
+			byPosition[current.position] = current
 		}
-		byPosition[decision.Position] = decision
 	}
 }
 
@@ -46,15 +48,17 @@ func (r *Recorder) checkDecision(decision *Decision, earlier []*Decision) {
 	}
 	facts := *attempt.Facts
 	facts.History = r.buildHistoryContext(decision.ClaimID, earlier)
-	if err := checkForm(decision, &facts, r.policies[decision.PolicyDigest]); err != nil {
+	if err := checkForm(decision.GetEffect(), &facts, r.policies[decision.PolicyDigest]); err != nil {
 		r.addViolation(2, "failed_check", "%s: %v", decision, err)
+	} else {
+		r.checkBallots(decision, &facts, r.policies[decision.PolicyDigest])
 	}
 	if threshold := r.thresholds[decision.Position.Committee]; decision.IsCommit() && countDistinct(decision.Supporters) < threshold {
 		r.addViolation(2, "insufficient_support", "%s has supporters %v; the threshold is %d", decision, decision.Supporters, threshold)
 	}
 }
 
-func checkForm(decision *Decision, facts *claim.Facts, policy *checker.Policy) error {
+func checkForm(decision *claim.Decision, facts *claim.Facts, policy *checker.Policy) error {
 	switch {
 	case policy == nil:
 		return errors.New("policy_digest names no policy of this cluster")
@@ -68,15 +72,6 @@ func checkForm(decision *Decision, facts *claim.Facts, policy *checker.Policy) e
 		return errors.New("the decision is neither a commit nor an abort without a verdict")
 	}
 	return nil
-}
-
-// GetForm returns the committed form. Its payout is 0 unless the decision is a semantic commit.
-func (d *Decision) GetForm() claim.Form {
-	form := claim.Form{Verdict: d.Verdict, ReasonCodes: d.ReasonCodes}
-	if d.PayoutCents != nil {
-		form.PayoutCents = *d.PayoutCents
-	}
-	return form
 }
 
 // computeThreshold repeats the definition of the support threshold on purpose: a fault in
@@ -94,7 +89,7 @@ func countDistinct(values []int) int {
 	return len(slices.Compact(slices.Sorted(slices.Values(values))))
 }
 
-// checkSequence reports whether the decisions of history form one valid sequence.
+// checkSequence reports whether the records of history form one valid sequence.
 func (r *Recorder) checkSequence(history *claimHistory) bool {
 	isValid := true
 	reject := func(promise int, kind, format string, arguments ...any) {
@@ -110,14 +105,21 @@ func (r *Recorder) checkSequence(history *claimHistory) bool {
 			reject(1, "conflicting_decisions", "%s follows %s", decision, earlier)
 		case earlier != nil && earlier.Attempt >= decision.Attempt:
 			reject(1, "conflicting_decisions", "%s does not have a higher attempt than %s", decision, earlier)
-		case decision.Sequence == previous.Sequence || decision.Position.Index < previous.Position.Index:
-			reject(3, "broken_sequence", "%s follows %s", decision, previous)
-		case r.isFeedComplete && decision.Sequence != previous.Sequence+1+history.countLateDissents(previous, decision):
-			reject(3, "broken_sequence", "%s has no predecessor in the feed", decision)
 		case earlier != nil && earlier != previous:
 			reject(3, "broken_sequence", "%s was admitted although the history already held %s", decision, previous)
 		}
 		latestByID[decision.ClaimID], previous = decision, decision
+	}
+	var preceding historyRecord
+	for _, current := range history.records {
+		switch {
+		case !isValid:
+		case current.sequence == preceding.sequence || current.position.Index < preceding.position.Index:
+			reject(3, "broken_sequence", "%s follows %s", current, preceding)
+		case r.isFeedComplete && current.sequence != preceding.sequence+1+history.countLateDissents(preceding.sequence, current.sequence):
+			reject(3, "broken_sequence", "%s has no predecessor in the feed", current)
+		}
+		preceding = current
 	}
 	return isValid
 }

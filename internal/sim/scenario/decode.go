@@ -28,8 +28,8 @@ func (e *KeyError) Error() string { return fmt.Sprintf("line %d: %s: %s", e.Line
 // The YAML library truncates 1.5 to an integer, and reports an invalid duration without its
 // position. checkValue therefore examines the keys of these two types first.
 var (
-	durationKeyPattern = regexp.MustCompile(`\b(duration|at|from|until|ramp|rollout|min|median|p99|max|delay|jitter)$`)
-	integerKeyPattern  = regexp.MustCompile(`\b(seed|committees|slots|burst|max_\w+|\w+_bytes|(replicas|kill|wipe|start|backup|restore|pause|resume|partition)\[.*)$`)
+	durationKeyPattern = regexp.MustCompile(`\b(duration|expiry|answer_window|at|from|until|ramp|rollout|min|median|p99|max|delay|jitter)$`)
+	integerKeyPattern  = regexp.MustCompile(`\b(seed|committees|slots|burst|max_\w+|\w+_bytes|(replicas|kill|wipe|start|backup|restore|pause|resume|remove_waiver|partition)\[.*)$`)
 )
 
 // document lists the keys and values of a file in order, so that an error can name its line.

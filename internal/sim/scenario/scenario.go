@@ -19,6 +19,8 @@ type Scenario struct {
 	Duration time.Duration `yaml:"duration"`
 	// Expiry is that of the nodes of a new cluster, or 0 for their default.
 	Expiry time.Duration `yaml:"expiry"`
+	// AnswerWindow is that of the policy of a new cluster, or 0 for its default.
+	AnswerWindow time.Duration `yaml:"answer_window"`
 	// Committees is the committee count. Every committee has all families.
 	Committees  int         `yaml:"committees"`
 	Load        Workload    `yaml:"load"`
@@ -81,9 +83,19 @@ type Event struct {
 	Pause     []int         `yaml:"pause"`
 	Resume    []int         `yaml:"resume"`
 	// Partition lists disjoint groups of nodes that cannot reach each other.
-	Partition  [][]int  `yaml:"partition"`
-	Heal       bool     `yaml:"heal"`
-	SetNetwork *Network `yaml:"set_network"`
+	Partition    [][]int  `yaml:"partition"`
+	Heal         bool     `yaml:"heal"`
+	SetNetwork   *Network `yaml:"set_network"`
+	AddWaiver    *Waiver  `yaml:"add_waiver"`
+	RemoveWaiver []int    `yaml:"remove_waiver"`
+	// Retry does what quorate retry does.
+	Retry bool `yaml:"retry"`
+}
+
+// Waiver holds the arguments of quorate admin add-waiver.
+type Waiver struct {
+	Replicas []int `yaml:"replicas"`
+	Dissent  bool  `yaml:"dissent"`
 }
 
 // Network describes the links between nodes. A zero field imposes no condition.

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -14,7 +15,9 @@ func TestEveryScenarioFileLoads(t *testing.T) {
 	require.NoError(t, err)
 	modelPaths, err := filepath.Glob("../../../scenarios/models/*.yaml")
 	require.NoError(t, err)
-	paths = append(paths, modelPaths...)
+	faultPaths, err := filepath.Glob("../../../scenarios/faults/*.yaml")
+	require.NoError(t, err)
+	paths = slices.Concat(paths, modelPaths, faultPaths)
 	require.NotEmpty(t, paths)
 	for _, path := range paths {
 		loaded, err := Load(path)
@@ -98,6 +101,11 @@ func TestErrorsNameKeyAndLine(t *testing.T) {
 		"models: {defaults: {latency: {p99: 1s}}}":                 "line 2: models.defaults.latency",
 		"adversaries:\n- {replicas: [13], behavior: flip}":         "line 3: adversaries[0].replicas[0]: must be between 0 and 12",
 		"adversaries:\n- {replicas: [1], behavior: lie}":           "line 3: adversaries[0].behavior",
+		"answer_window: 1ms":                                       "line 2: answer_window: ",
+		"events:\n- {at: 1s, retry: false}":                        "line 3: events[0].retry: must be true",
+		"events:\n- {at: 1s, remove_waiver: [1]}":                  "line 3: events[0].remove_waiver: node 1 has no waiver",
+		"events:\n- {at: 1s, add_waiver: {dissent: true}}":         "line 3: events[0].add_waiver.replicas: must list",
+		"events:\n- {at: 1s, add_waiver: {replicas: [0,1,2,3,4]}}": "at most 4 replicas",
 		"events:\n- {at: 1s}":                                      "line 3: events[0]: must have exactly one",
 		"events:\n- {at: 1s, burst: 1, heal: true}":                "line 3: events[0]: must have exactly one",
 		"events:\n- {at: 1s, kill: 3}":                             "line 3: events[0].kill: int was used where sequence is expected",
@@ -109,4 +117,12 @@ func TestErrorsNameKeyAndLine(t *testing.T) {
 		_, err := Parse([]byte("name: test\n" + document))
 		require.ErrorContains(t, err, expected, document)
 	}
+}
+
+func TestAnswerWindowSetsThePolicy(t *testing.T) {
+	parsed, err := Parse([]byte("answer_window: 6s"))
+	require.NoError(t, err)
+	policy, err := parsed.BuildPolicy()
+	require.NoError(t, err)
+	require.Equal(t, 6*time.Second, policy.GetAnswerWindow())
 }

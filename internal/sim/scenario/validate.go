@@ -45,6 +45,8 @@ func (v *validator) validateScenario() error {
 	v.requireCondition(v.scenario.Duration > 0, "duration", "must be positive")
 	v.requireCondition(v.scenario.Expiry >= 0, "expiry", "must not be negative")
 	requireRange(v, "committees", v.scenario.Committees, 1, maxCommitteeCount)
+	_, policyError := v.scenario.BuildPolicy()
+	v.requireCondition(policyError == nil, "answer_window", "%v", policyError)
 	v.validateWorkload(&v.scenario.Load)
 	v.validateModels(&v.scenario.Models)
 	for index, adversary := range v.scenario.Adversaries {

@@ -4,12 +4,17 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+
+	"github.com/lorvane/quorate/cluster"
 )
 
-var actionKeys = []string{"burst", "set_rate", "set_family", "kill", "wipe", "start", "backup", "restore", "pause", "resume", "partition", "heal", "set_network"}
+var actionKeys = []string{
+	"burst", "set_rate", "set_family", "kill", "wipe", "start", "backup", "restore", "pause", "resume", "partition", "heal", "set_network",
+	"add_waiver", "remove_waiver", "retry",
+}
 
 // nodeState is the state of a node after the events validated so far.
-type nodeState struct{ isStopped, isPaused, hasBackup bool }
+type nodeState struct{ isStopped, isPaused, hasBackup, isWaived bool }
 
 // validateEvents replays the events in time order, so that it also rejects an
 // event that is impossible after its predecessors.
@@ -52,16 +57,31 @@ func (v *validator) validateEvents() {
 				v.validateNodes(formatElementKey(key, group), nodes)
 			}
 			v.validateNodes(key, slices.Concat(event.Partition...))
-		case "heal":
-			v.requireCondition(event.Heal, key, "must be true")
+		case "heal", "retry":
+			v.requireCondition(event.Heal || event.Retry, key, "must be true")
 		case "set_network":
 			requireRange(v, key+".node_mbit_s", event.SetNetwork.NodeMbitPerSecond, 0, maxRate)
 		default:
-			nodes := slices.Concat(event.Kill, event.Wipe, event.Start, event.Backup, event.Restore, event.Pause, event.Resume)
+			nodes := slices.Concat(event.Kill, event.Wipe, event.Start, event.Backup, event.Restore, event.Pause, event.Resume, event.RemoveWaiver)
+			if event.AddWaiver != nil {
+				key, nodes = key+".replicas", event.AddWaiver.Replicas
+			}
 			v.validateNodes(key, nodes)
 			for _, node := range nodes {
 				states[node] = v.applyNodeAction(key, action, node, states[node])
 			}
+			v.validateWaiverCount(key, states)
+		}
+	}
+}
+
+func (v *validator) validateWaiverCount(key string, states map[int]nodeState) {
+	replicaCount, countsByCommittee := max(len(v.scenario.ListReplicas()), 1), map[int]int{}
+	faultLimit := cluster.ComputeFaultLimit(replicaCount)
+	for node, state := range states {
+		if state.isWaived {
+			countsByCommittee[node/replicaCount]++
+			v.requireCondition(countsByCommittee[node/replicaCount] <= faultLimit, key, "at most %d replicas of a committee can have a waiver", faultLimit)
 		}
 	}
 }
@@ -74,6 +94,9 @@ func (v *validator) applyNodeAction(key, action string, node int, state nodeStat
 	case "resume":
 		v.requireCondition(state.isPaused, key, "node %d is not paused at that time", node)
 		state.isPaused = false
+	case "add_waiver", "remove_waiver":
+		v.requireCondition(action == "add_waiver" || state.isWaived, key, "node %d has no waiver at that time", node)
+		state.isWaived = action == "add_waiver"
 	case "backup":
 		state.hasBackup = true
 	case "wipe", "restore", "start":

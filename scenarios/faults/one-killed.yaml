@@ -1,0 +1,9 @@
+# One node dies at the peak rate. Only claims with a rival answer from another family wait for it.
+name: one-killed
+seed: 501
+duration: 100s
+models:
+  difficulty: {error_rate: 0.039, claim_share: 0.755, family_share: 0.19, latency_share: 0.18, latency_correlation: 0.55}
+  defaults: {divergence: 0.008, correlation: 0, latency_persistence: 0.06}
+events:
+  - {at: 20s, kill: [8]}
