@@ -26,3 +26,13 @@ A claim that waits for all three, beside throttled rounds, can take a little lon
 | Live p99 before and during the file | 3.40 s of 273 claims, and 3.26 s of 3,842; none refused |
 | Aborts | 27, all for disagreement |
 | `429` responses to rows | 0.15 for each row |
+
+Other single runs on the same four cores, without a quota:
+
+| Run | Result |
+|---|---|
+| 2,000 claims of 60 KB, live | All decided in 37 s, after 6,922 responses of `429`. The previous release took 38 s, after 7,373. |
+| The same as bulk | All decided in 29 s, after at most 142 such responses. Two expired. |
+| 25,000 bulk claims on models of 80 s | Admitted at about 350 a second, with 24,895 in flight. The file took 235 s, 7 claims expired, and 109,577 requests got `503`. Tests shared the cores. |
+
+**Open.** The likely cause of those `503`s is that a caller waits beyond 45 s by repeating its submission, and every repeat is ordered again. A quorum read could answer the repeat of a pending claim. That was not tried.
