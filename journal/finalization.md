@@ -49,3 +49,21 @@ A list of pending reviews was rejected because it grows with the number of histo
 
 **Marks.** A mark no longer decides whether money moves, so the detectors of version 4 stay, with a tolerated run of 80 claims instead of 10,000. Attempts of version 4 that are
 pending at the activation ignore all marks, because that version would pay over them.
+
+## What an independent reading found
+
+- An adjuster who kept the total on an aborted supplement ended the wait of its undisputed original, which was then never paid and in no queue. A waiting payout is now guarded like a total.
+- An amendment behind a waiting commit saw a total of 0, so an outage changed its prompt and its rules. It now sees the waiting payout.
+- A late contest of a commit that was already in the queue left no record in its history. It now gets a finalization, which also makes a stale resolution fail.
+- A queued amendment was not reviewed after the second finalization of its original, and two rare late votes made an audit bundle fail.
+
+## Measurements
+
+`BenchmarkWaitingCommits`, one run on Pebble in a tmpfs, on a busy machine. The heap includes the store's cache.
+
+| A million claims | Heap | Snapshot | Reopening the ledger | State transfer | Finalizing after a waiver |
+|---|---|---|---|---|---|
+| None waits | 86 MiB | 4,249 B | 2.5 ms | 11 s | |
+| All wait | 95 MiB | 4,265 B | 2.2 ms | 28 s | 65 s, with the same log on both copies |
+
+The seeded property of the promise passed 1,500 seeds.

@@ -40,7 +40,7 @@ type ResolutionRequest struct {
 	Note             string        `json:"note,omitzero"`
 	// Action, if set, replaces Verdict, PayoutCents and ReasonCodes.
 	Action ResolutionAction `json:"action,omitzero"`
-	// AllowDecrease is required for an own answer that lowers the total.
+	// AllowDecrease is required for an own answer that lowers the total, and for any request that cancels a payout which awaits ballots.
 	AllowDecrease bool `json:"allow_decrease,omitzero"`
 }
 

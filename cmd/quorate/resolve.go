@@ -31,7 +31,7 @@ Repeating the command returns the same record.`,
 	var request record.ResolutionRequest
 	set.Uint64Var(&request.ExpectedSequence, "expected-sequence", 0, "sequence of the history's newest record; the command fails if the history has moved on")
 	set.StringVar((*string)(&request.Action), "action", "", "accept or keep, instead of an own answer")
-	set.BoolVar(&request.AllowDecrease, "allow-decrease", false, "allow an own answer to lower the total that is owed")
+	set.BoolVar(&request.AllowDecrease, "allow-decrease", false, "allow an own answer to lower the total that is owed, or any answer to cancel a payout that awaits ballots")
 	verdict := set.String("verdict", "", "approve or deny")
 	// An Int64 flag would read an amount with a leading zero as octal.
 	set.Func("payout-cents", "the total in `cents` that is owed on the history; required for an approval", func(text string) (err error) {

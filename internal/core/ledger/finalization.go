@@ -132,14 +132,15 @@ func (l *Ledger) restoreInput(decided *claim.Decision, row *wire.OpenCommitRow) 
 	return input
 }
 
-// buildFinalization returns nil if a waiting commit still waits, or if a queued one stays in the queue because of dissent.
+// buildFinalization returns nil if a waiting commit still waits, or if a queued one stays in the queue and no further replica contests it.
 func (l *Ledger) buildFinalization(decided *claim.Decision, row *wire.OpenCommitRow, history *wire.ClaimRow, input decision.Input, policy *checker.Policy) (*record.Finalization, error) {
 	prior, err := l.readPredecessors(decided, decided.Ballots.RepeatedAttempts, history)
 	if err != nil {
 		return nil, err
 	}
 	review := l.reviewCommit(decided, input, policy, prior)
-	if review.Hold == claim.AwaitingBallots || !row.IsWaiting && (!review.IsConfirmed || review.Hold == claim.EarlierDissent) {
+	hasNewDissenter := slices.ContainsFunc(review.Dissents, func(dissent claim.Dissent) bool { return !hasReplica(row.DissenterMask, dissent.Replica) })
+	if review.Hold == claim.AwaitingBallots || !row.IsWaiting && !hasNewDissenter && (!review.IsConfirmed || review.Hold == claim.EarlierDissent) {
 		return nil, nil
 	}
 	finalized := &record.Finalization{

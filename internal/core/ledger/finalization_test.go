@@ -370,7 +370,7 @@ func TestFinalizationObservesThePayoutLimitOfTheSubmitter(t *testing.T) {
 func TestResolutionEndsEveryWaitOfItsHistory(t *testing.T) {
 	f := newFixture(t, Options{})
 	indexes := []uint64{f.decideWithoutTally("A", nineApprove), f.decideWithoutTally("A~1", nineApprove)}
-	f.requireResolution("ADMITTED", newAnswer("A~1", denial))
+	f.requireResolution("ADMITTED", newAnswer("A~1", approval))
 	f.requireWaitingCount(0)
 	for _, index := range indexes {
 		f.castLateBallots(index, fourApprove)
@@ -379,6 +379,35 @@ func TestResolutionEndsEveryWaitOfItsHistory(t *testing.T) {
 
 	f.castLateBallots(f.decideWithoutTally("B", nineApprove), fourApprove)
 	f.requireResolution("STALE_SEQUENCE", newAnswer("B", denial))
+}
+
+func TestRefusingASupplementDoesNotCancelAWaitingPayout(t *testing.T) {
+	f := newFixture(t, Options{})
+	f.decideWithoutTally("A", nineApprove)
+	require.EqualValues(t, 400_000, f.verifyAudit(f.decideWithoutTally("A~1", evenSplit)).History.OwedCents)
+	keep := record.ResolutionRequest{ClaimID: "A~1", Action: record.KeepTotal}
+	f.requireResolution("PAYOUT_DECREASE", keep)
+	f.requireResolution("PAYOUT_DECREASE", newAnswer("A~1", lowerApproval))
+	keep.AllowDecrease = true
+	f.requireAuthorizedResolution("FORBIDDEN", keep, nil, claim.Authority{MaxPayoutCents: new(int64(100_000))})
+	f.requireResolution("ADMITTED", keep)
+	f.requireWaitingCount(0)
+}
+
+func TestWaitingDenialTakesNoOwnApproval(t *testing.T) {
+	f := newFixture(t, Options{})
+	f.decideWithoutTally("A", ".DDD.DD.DD.DD")
+	f.requireResolution("FAILED_CHECK", newAnswer("A", approval))
+}
+
+func TestQueueShowsALateContestOfAQueuedCommit(t *testing.T) {
+	f := newFixture(t, Options{})
+	f.setReleaseTimeout("1000")
+	index := f.decideWithoutTally("A", "DAAA.AAAAAAAA")
+	f.advanceOrderingTime(time.Second)
+	f.requireHistory("A", 0, "missing_ballots")
+	f.castLateBallots(index, "....D")
+	f.requireHistory("A", 0, "late_dissent")
 }
 
 func TestRetryWaitsForABallotThatCouldJoinTheDissentOfItsAbort(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 // readHistoryContext returns what the policy's rules and the models see of the history of claimID, whose state
@@ -17,7 +18,7 @@ func (l *Ledger) readHistoryContext(claimID string, state claimState) (pinned cl
 		return pinned, nil
 	}
 	history := state.history
-	pinned.OwedCents = history.GetAwardedCents()
+	pinned.OwedCents = getExpectedCents(history)
 	if index := state.LatestResolutionRecordIndex; index != nil && l.GetRules().Histories.HasHolds {
 		entry, err := l.readEntry(*index)
 		if err != nil {
@@ -48,6 +49,12 @@ func (l *Ledger) readHistoryContext(claimID string, state claimState) (pinned cl
 	}
 	pinned.Previous = previous.GetTerms()
 	return pinned, err
+}
+
+// getExpectedCents returns the total of history, which may be nil, once its waiting commits have taken effect. An
+// outage thus changes no input of an amendment, which is held in any case if one of them does not take effect.
+func getExpectedCents(history *wire.ClaimRow) int64 {
+	return max(history.GetAwardedCents(), history.GetWaitingCents())
 }
 
 func (l *Ledger) readTerms(recordIndex uint64) (claim.Summary, error) {

@@ -111,6 +111,7 @@ func (l *Ledger) indexDecision(decided *claim.Decision, recordIndex uint64, hist
 		if history.WaitingCount++; history.WaitingCount == 1 {
 			history.FirstWaitingRecordIndex = recordIndex
 		}
+		history.WaitingCents = max(history.WaitingCents, decided.GetForm().PayoutCents)
 		l.queueJournal.addChange(waitingCause, recordIndex, recordIndex)
 	} else if history.FirstOpenSequence != 0 {
 		history.QueueSequence = decided.Sequence
@@ -159,6 +160,7 @@ func (l *Ledger) indexFinalization(finalized *record.Finalization, recordIndex u
 	}
 	l.queueJournal.addChange(waitingCause, decisionIndex, recordIndex)
 	if history.WaitingCount, history.FirstWaitingRecordIndex = history.WaitingCount-1, 0; history.WaitingCount == 0 {
+		history.WaitingCents = 0
 		return nil
 	}
 	nextIndex, err := l.findNextOpenCommit(finalized, history)
@@ -180,7 +182,7 @@ func (l *Ledger) findNextOpenCommit(finalized *record.Finalization, history *wir
 // closeOpenCommits applies the resolution at recordIndex, which ends every wait of its history.
 func (l *Ledger) closeOpenCommits(originalID string, recordIndex uint64, history *wire.ClaimRow) error {
 	firstSequence := history.FirstOpenSequence
-	history.FirstOpenSequence, history.QueueSequence, history.WaitingCount, history.FirstWaitingRecordIndex = 0, 0, 0, 0
+	history.FirstOpenSequence, history.QueueSequence, history.WaitingCount, history.FirstWaitingRecordIndex, history.WaitingCents = 0, 0, 0, 0, 0
 	return l.visitOpenCommits(originalID, history, firstSequence, func(decisionIndex uint64) (isDone bool, err error) {
 		closed, err := l.removeOpenCommit(decisionIndex)
 		if closed.GetIsWaiting() {

@@ -256,8 +256,8 @@ func (l *Ledger) checkResolvedForm(c *resolutionCandidate, facts *claim.Facts, f
 	if totalCents != previousCents && !authority.AllowsTotal(previousCents) && l.GetRules().Histories.LimitsReplacedTotal {
 		return newAuthorityRefusal("the current total of %d cents exceeds the token's payout limit of %d cents", previousCents, *authority.MaxPayoutCents)
 	}
-	if c.Action != "" {
-		return nil
+	if refusal := c.checkWaitingPayout(totalCents, authority); refusal != nil || c.Action != "" {
+		return refusal
 	}
 	if c.decided != nil && c.decided.PolicyDigest != c.policy.GetDigest() && l.GetRules().Histories.RequiresPinnedPolicy {
 		return &wire.Receipt{
@@ -273,6 +273,26 @@ func (l *Ledger) checkResolvedForm(c *resolutionCandidate, facts *claim.Facts, f
 		}
 	}
 	return refusal
+}
+
+// checkWaitingPayout guards a payout that only awaits ballots like a total, because the resolution ends its wait. A person
+// who refuses a supplement would otherwise cancel the payment of its original.
+func (c *resolutionCandidate) checkWaitingPayout(totalCents int64, authority claim.Authority) *wire.Receipt {
+	history := c.state.history
+	isOwnPayout := c.decided != nil && history.FirstWaitingRecordIndex == history.LatestRecordIndex
+	switch {
+	case totalCents >= history.WaitingCents || isOwnPayout && history.QueueCause != "":
+		return nil
+	case !authority.AllowsTotal(history.WaitingCents):
+		return newAuthorityRefusal("a payout of %d cents awaits ballots, and exceeds the token's payout limit of %d cents", history.WaitingCents, *authority.MaxPayoutCents)
+	case !c.AllowDecrease:
+		return &wire.Receipt{
+			Status: wire.AdmissionStatus_ADMISSION_STATUS_PAYOUT_DECREASE,
+			Detail: fmt.Sprintf("a total of %d cents would cancel a payout of %d cents that awaits ballots; resolve the claim after its finalization, or repeat it with allow_decrease",
+				totalCents, history.WaitingCents),
+		}
+	}
+	return nil
 }
 
 // getClaim returns the checker's input, apart from the history context, and the claim digest.
@@ -292,7 +312,7 @@ func (c *resolutionCandidate) checkForm(facts *claim.Facts, mayChangeVerdict boo
 		if err := c.policy.ValidateFacts(facts.DeclaredFacts); err != nil {
 			return newFieldRefusal(wire.AdmissionStatus_ADMISSION_STATUS_INVALID_CLAIM, err)
 		}
-	} else if decided.IsCommit() && decided.Verdict != c.Verdict && !mayChangeVerdict && !c.isCommitDisputed() {
+	} else if decided.IsCommit() && decided.Verdict != c.Verdict && !mayChangeVerdict && (!c.isCommitDisputed() || c.state.history.QueueCause == "") {
 		return &wire.Receipt{
 			Status: wire.AdmissionStatus_ADMISSION_STATUS_FAILED_CHECK,
 			Detail: fmt.Sprintf("verdict must be the committed verdict %q; to overturn it, resolve a new amendment ID and include its claim", decided.Verdict),

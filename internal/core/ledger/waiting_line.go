@@ -137,7 +137,7 @@ func (w *waitingLine) extendClaimState(claimID string, state *claimState) *tally
 // deriveHistoryContext returns the context of the amendment that follows the waiting claim previous.
 func deriveHistoryContext(previous *tally, state claimState) claim.HistoryContext {
 	pinned := previous.facts.History
-	pinned.OwedCents, pinned.Previous = state.history.GetAwardedCents(), previous.facts.GetSummary()
+	pinned.OwedCents, pinned.Previous = getExpectedCents(state.history), previous.facts.GetSummary()
 	if !previous.facts.IsAmendment() {
 		pinned.Original = pinned.Previous
 	}

@@ -728,6 +728,8 @@ type ClaimRow struct {
 	// The number of waiting commits, which are the newest commits of the history, and the first of them.
 	WaitingCount            uint64 `protobuf:"varint,18,opt,name=waiting_count,json=waitingCount,proto3" json:"waiting_count,omitempty"`
 	FirstWaitingRecordIndex uint64 `protobuf:"varint,21,opt,name=first_waiting_record_index,json=firstWaitingRecordIndex,proto3" json:"first_waiting_record_index,omitempty"`
+	// The highest payout of the commits that have waited since waiting_count was 0.
+	WaitingCents int64 `protobuf:"varint,22,opt,name=waiting_cents,json=waitingCents,proto3" json:"waiting_cents,omitempty"`
 	// The sequence of the first commit since the last resolution that has been open, or 0.
 	FirstOpenSequence uint64 `protobuf:"varint,19,opt,name=first_open_sequence,json=firstOpenSequence,proto3" json:"first_open_sequence,omitempty"`
 	// While that is set, the sequence of the decision to which queue_cause is due, or 0 for an earlier one.
@@ -895,6 +897,13 @@ func (x *ClaimRow) GetWaitingCount() uint64 {
 func (x *ClaimRow) GetFirstWaitingRecordIndex() uint64 {
 	if x != nil {
 		return x.FirstWaitingRecordIndex
+	}
+	return 0
+}
+
+func (x *ClaimRow) GetWaitingCents() int64 {
+	if x != nil {
+		return x.WaitingCents
 	}
 	return 0
 }
@@ -1215,7 +1224,7 @@ const file_quorate_v1_ledger_proto_rawDesc = "" +
 	"\x10AuthorizedClient\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x02 \x01(\fR\tpublicKey\"\xaa\n" +
+	"public_key\x18\x02 \x01(\fR\tpublicKey\"\xcf\n" +
 	"\n" +
 	"\bClaimRow\x126\n" +
 	"\battempts\x18\x01 \x03(\v2\x1a.quorate.v1.DecidedAttemptR\battempts\x12\x1c\n" +
@@ -1238,7 +1247,8 @@ const file_quorate_v1_ledger_proto_rawDesc = "" +
 	" latest_late_dissent_record_index\x18\x0f \x01(\x04H\x05R\x1clatestLateDissentRecordIndex\x88\x01\x01\x12L\n" +
 	" latest_finalization_record_index\x18\x11 \x01(\x04H\x06R\x1dlatestFinalizationRecordIndex\x88\x01\x01\x12#\n" +
 	"\rwaiting_count\x18\x12 \x01(\x04R\fwaitingCount\x12;\n" +
-	"\x1afirst_waiting_record_index\x18\x15 \x01(\x04R\x17firstWaitingRecordIndex\x12.\n" +
+	"\x1afirst_waiting_record_index\x18\x15 \x01(\x04R\x17firstWaitingRecordIndex\x12#\n" +
+	"\rwaiting_cents\x18\x16 \x01(\x03R\fwaitingCents\x12.\n" +
 	"\x13first_open_sequence\x18\x13 \x01(\x04R\x11firstOpenSequence\x12%\n" +
 	"\x0equeue_sequence\x18\x14 \x01(\x04R\rqueueSequenceB\x1a\n" +
 	"\x18_resolution_record_indexB\x1c\n" +

@@ -495,6 +495,9 @@ func (this *ClaimRow) EqualVT(that *ClaimRow) bool {
 	if this.FirstWaitingRecordIndex != that.FirstWaitingRecordIndex {
 		return false
 	}
+	if this.WaitingCents != that.WaitingCents {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1270,6 +1273,13 @@ func (m *ClaimRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WaitingCents != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitingCents))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.FirstWaitingRecordIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstWaitingRecordIndex))
 		i--
@@ -1953,6 +1963,9 @@ func (m *ClaimRow) SizeVT() (n int) {
 	}
 	if m.FirstWaitingRecordIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstWaitingRecordIndex))
+	}
+	if m.WaitingCents != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WaitingCents))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4250,6 +4263,25 @@ func (m *ClaimRow) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FirstWaitingRecordIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitingCents", wireType)
+			}
+			m.WaitingCents = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WaitingCents |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7021,6 +7053,25 @@ func (m *ClaimRow) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FirstWaitingRecordIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitingCents", wireType)
+			}
+			m.WaitingCents = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WaitingCents |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
