@@ -180,6 +180,9 @@ func TestEmptyReplicasCopyABackupUnderTheAcceptanceOfAnEarlierRelease(t *testing
 		r.decideClaims(1)
 		// The acceptance of generation 2 inherits generation 0, as after a repeated restore of old.
 		r.generation = 1
+		// The replicas would order beyond old until the gateway halts them, and old would then lack the accepted commit.
+		r.partitionNetwork(func(m *machine) bool { return m.index < 2 }, false)
+		r.scheduleAfter(5*time.Second, r.healPartition)
 		r.acceptDisksAsEarlierRelease(old)
 		r.decideClaims(1)
 
