@@ -212,12 +212,17 @@ func TestOnlyTheFirstLateVoteOfAReplicaCounts(t *testing.T) {
 }
 
 func TestExclusionTakesBackNoSupport(t *testing.T) {
-	f := newFixture(t, Options{})
-	index := f.decideWithoutTally("A", nineApprove)
-	f.executeRound([]int{0}, encodeAccusation(f.newBlockEquivocation(1, f.round, 0)))
-	require.True(t, f.IsExcluded(1))
-	f.castLateBallots(index, "-...-..-..-..")
-	f.requireHistory("A", 400_000, "")
+	for latePattern, expected := range map[string]struct {
+		cents int64
+		cause string
+	}{"-...-..-..-..": {400_000, ""}, "D...D..-..-..": {0, "late_dissent"}} {
+		f := newFixture(t, Options{})
+		index := f.decideWithoutTally("A", nineApprove)
+		f.executeRound([]int{0}, encodeAccusation(f.newBlockEquivocation(1, f.round, 0)))
+		require.True(t, f.IsExcluded(1))
+		f.castLateBallots(index, latePattern)
+		f.requireHistory("A", expected.cents, expected.cause)
+	}
 }
 
 func TestAuditHasTheLateVoteOfAReinstatedReplica(t *testing.T) {

@@ -157,14 +157,16 @@ func TestHoldsOfAHistory(t *testing.T) {
 		"confirmed decrease":               {[]string{"A " + allApprove, "A~1 ----DLLLLLLLL", "A~1 " + allLower}, 400_000, "payout_decrease"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, Options{})
-			for _, step := range test.steps {
-				claimID, pattern, _ := strings.Cut(step, " ")
-				f.decidePattern(claimID, pattern)
-				f.verifyAudit(f.GetLogSize() - 1)
-				f.restartFromSnapshot()
+			for version := uint32(4); version <= rules.LatestVersion; version++ {
+				f := newFixtureWithRules(t, version)
+				for _, step := range test.steps {
+					claimID, pattern, _ := strings.Cut(step, " ")
+					f.decidePattern(claimID, pattern)
+					f.verifyAudit(f.GetLogSize() - 1)
+					f.restartFromSnapshot()
+				}
+				f.requireHistory("A", test.expectedCents, test.expectedCause)
 			}
-			f.requireHistory("A", test.expectedCents, test.expectedCause)
 		})
 	}
 }
