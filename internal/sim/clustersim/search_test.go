@@ -74,11 +74,11 @@ func TestSearchResumesFromCorpus(t *testing.T) {
 }
 
 // The search found these plans, which paused ordering for 2.0 and 1.5 s, prevented a revote, and lost
-// a dissent. journal/attack-search.md describes them.
+// a dissent. journal/attack-search.md describes them. The last has the longest known wait.
 func TestSearchedPlansKeepOutcomesAndOrdering(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	t.Parallel()
-	for _, name := range []string{"released-backlog", "late-leaders", "retracted-ballot", "starved-dissenter", "spaced-fetches"} {
+	for _, name := range []string{"released-backlog", "late-leaders", "retracted-ballot", "starved-dissenter", "spaced-fetches", "false-statuses"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			plan, err := readPlan(filepath.Join("testdata", name+".json"))
