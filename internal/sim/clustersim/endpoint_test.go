@@ -44,15 +44,10 @@ func TestDenialsThatAnEndpointFaultDelaysForMinutesPreventThePayment(t *testing.
 				return approveQuickly(index)
 			})
 			r.runFor(faultDuration + time.Minute)
-			holdCounts := map[claim.Hold]int{}
-			for _, entry := range r.log.entries {
-				if entry.Decision != nil {
-					holdCounts[entry.Decision.Hold]++
-				} else if entry.Finalization != nil {
-					holdCounts[entry.Finalization.Hold]++
-				}
+			require.Len(t, r.claims, claimCount)
+			for _, c := range r.claims {
+				require.Equal(t, []claim.Hold{claim.AwaitingBallots, claim.LateDissent}, []claim.Hold{c.decision.Hold, c.effective.Hold}, fault)
 			}
-			require.Equal(t, map[claim.Hold]int{"awaiting_ballots": claimCount, "late_dissent": claimCount}, holdCounts, fault)
 		})
 		require.NoError(t, err, fault)
 	}
