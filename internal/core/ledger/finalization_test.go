@@ -251,6 +251,32 @@ func TestAuditOmitsAVoidLateVote(t *testing.T) {
 	require.Len(t, f.verifyAudit(index).Votes, 12)
 }
 
+func TestOpenCommitKeepsItsPolicy(t *testing.T) {
+	for substring, replacement := range map[string]string{`"minimum_cents":100`: `"minimum_cents":1000000`, "payout_cents > 0": "payout_cents < 5"} {
+		f := newFixture(t, Options{})
+		index := f.decideWithoutTally("A", nineApprove)
+		f.executeCommand(record.AdminCommand{Action: record.ActionSetPolicy, Policy: editDefaultPolicy(substring, replacement)})
+		require.True(t, f.getLastEntry().Admin.Applied)
+		f.castLateBallots(index, "L...L..A..A..")
+		f.requireHistory("A", 0, "late_dissent")
+	}
+}
+
+func TestRetryUnderAnotherPolicyDoesNotCloseTheDissent(t *testing.T) {
+	f := newFixture(t, Options{})
+	f.decideWithoutTally("A", ".AAA.AA.AA.AD")
+	f.setReleaseTimeout("10000")
+	require.Equal(t, claim.EarlierDissent, f.decidePattern("A", allApprove).Hold)
+}
+
+func TestLateOrdinalGivesNoSecondVoteOnATallyInMemory(t *testing.T) {
+	f := newFixture(t, Options{})
+	subject := f.decidePattern("A", "DAAA.AAAAAAAA").Ballots.Subject
+	late := newLateVote(f.talliesBySubject[subject].buildAttempt(nil), 0, approval)
+	f.executeRound([]int{4}, encodeVote(subject, denial), encodeVoteItem(late))
+	f.requireHistory("A", 0, "late_dissent")
+}
+
 func TestWaivers(t *testing.T) {
 	f := newFixture(t, Options{})
 	f.decideWithoutTally("A", nineApprove)

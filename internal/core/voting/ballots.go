@@ -179,11 +179,7 @@ func (p *Participant) AdoptSnapshot() (Requests, error) {
 	}
 	err := p.closeLateBallots(slices.Sorted(maps.Keys(p.late.subjects)), &requests)
 	// The skipped commits may have discarded a block with a late vote.
-	for _, recordIndex := range slices.Sorted(maps.Keys(p.late.subjects)) {
-		if item := p.ballots[p.late.subjects[recordIndex]].item; item != nil {
-			p.config.QueueItem(item)
-		}
-	}
+	p.requeueLateVotes()
 	return requests, err
 }
 

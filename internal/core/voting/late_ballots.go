@@ -1,6 +1,7 @@
 package voting
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/lorvane/quorate/claim"
@@ -24,6 +25,8 @@ type lateBallots struct {
 	searchIndex *uint64
 	// needsFullSearch starts a search from index 0 after the running one.
 	needsFullSearch bool
+	// wasExcluded is the standing of the replica at the previous RequestLateBallots.
+	wasExcluded bool
 }
 
 func (l *lateBallots) isFull() bool {
@@ -77,13 +80,27 @@ func (p *Participant) closeLateBallots(recordIndexes []uint64, requests *Request
 	return nil
 }
 
+func (p *Participant) requeueLateVotes() {
+	for _, recordIndex := range slices.Sorted(maps.Keys(p.late.subjects)) {
+		if item := p.ballots[p.late.subjects[recordIndex]].item; item != nil {
+			p.config.QueueItem(item)
+		}
+	}
+}
+
 // RequestLateBallots continues the search for the open commits that await the replica, oldest first. A replica
 // that is ready calls it regularly, but only once its host has taken every subject of Requests.Closed.
 func (p *Participant) RequestLateBallots() (requests Requests, err error) {
+	isExcluded := p.ledger.IsExcluded(p.config.Self)
+	if p.late.wasExcluded && !isExcluded {
+		// The ledger ignores the votes that are delivered during an exclusion.
+		p.requeueLateVotes()
+	}
+	p.late.wasExcluded = isExcluded
 	if p.late.searchIndex == nil && p.late.needsFullSearch {
 		p.late.searchIndex, p.late.needsFullSearch = new(uint64), false
 	}
-	if p.late.searchIndex == nil || p.late.isFull() || p.ledger.IsExcluded(p.config.Self) {
+	if p.late.searchIndex == nil || p.late.isFull() || isExcluded {
 		return requests, nil
 	}
 	recordIndexes, nextIndex, err := p.ledger.ListOwedBallots(p.config.Self, *p.late.searchIndex, searchStepCount)

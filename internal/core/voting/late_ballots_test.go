@@ -1,9 +1,11 @@
 package voting_test
 
 import (
+	"crypto/sha256"
 	"strings"
 	"testing"
 
+	"github.com/go-json-experiment/json"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/internal/core/ledger"
@@ -11,7 +13,9 @@ import (
 	"github.com/lorvane/quorate/internal/core/voting"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/decision"
+	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/record"
 )
 
 // expireWithoutOwnBallot leaves a commit that awaits the replicas 0 and 1.
@@ -93,4 +97,28 @@ func TestReplicaVotesOnEveryWaitingCommitAndHoldsABoundedNumber(t *testing.T) {
 		require.Len(t, owed, claimCount)
 		require.Zero(t, f.ledger.GetStatus().Waiting.Count)
 	}
+}
+
+func TestReinstatedReplicaRepeatsItsIgnoredLateVote(t *testing.T) {
+	f := newFixtureWithFamilies(t, rules.LatestVersion, "abcdefghij")
+	attempt := f.admitClaim()
+	for author := 3; author < 10; author++ {
+		f.executeItem(author, wire.Encode(&wire.Item{Kind: &wire.Item_Vote{Vote: newDenial(attempt, "SUSPECTED_FRAUD")}}))
+	}
+	f.expireWithoutOwnBallot(f.admitClaim())
+	f.executeItem(0, wire.Encode(&wire.Item{Kind: &wire.Item_Vote{Vote: newDenial(f.admitClaim(), "UNKNOWN")}}))
+	require.True(t, f.ledger.IsExcluded(0))
+	f.AddVote(newDenial(attempt, "SUSPECTED_FRAUD"))
+	item := f.items[len(f.items)-1]
+	f.executeItem(0, item)
+	require.Empty(t, f.requestAllLateBallots())
+	f.items = nil
+	encoded, err := json.Marshal(record.AdminCommand{Sequence: 1, Action: record.ActionReinstateReplica})
+	require.NoError(t, err)
+	signature := signing.Sign(clientKey, signing.DomainAdmin, f.ledger.GetMembership().Origin, sha256.Sum256(encoded))
+	f.executeItem(3, wire.Encode(&wire.Item{Kind: &wire.Item_Admin{Admin: &wire.SignedAdminCommand{Command: encoded, Signature: signature}}}))
+	require.False(t, f.ledger.IsExcluded(0))
+	require.EqualValues(t, 1, f.ledger.GetStatus().Replicas[0].Awaited.Count)
+	require.Empty(t, f.requestAllLateBallots())
+	require.Equal(t, [][]byte{item}, f.items)
 }

@@ -71,6 +71,7 @@ func TestConclusiveTallyMatchesBruteForce(t *testing.T) {
 			input.Waivers.ByAdmin.SetMember(replica, random.IntN(8) == 0)
 			input.Waivers.WithDissent.SetMember(replica, random.IntN(12) == 0)
 		}
+		require.NoError(t, input.SetCorrelatedPairs([][2]int{{random.IntN(4), 4 + random.IntN(9)}}))
 		result, _ := rule.Evaluate(input, policy, facts)
 		if result.Outcome != claim.SemanticCommit {
 			continue
