@@ -58,6 +58,10 @@ func TestVoteOfAVoidLogIsNotEvidence(t *testing.T) {
 		r.runFor(time.Minute)
 		r.isGatewayRunning = true
 		r.waitForAll(func(m *machine) bool { return isHalted(m) == (m != survivor) })
+		for _, m := range r.machines[:survivor.index] {
+			require.False(t, m.process.IsReady())
+			require.ErrorContains(t, m.process.GetLogProblem(), "quorate admin accept-loss")
+		}
 		r.scheduleAfter(5*time.Second, r.healPartition)
 		incarnation := survivor.process.incarnation
 		r.acceptLoss()
