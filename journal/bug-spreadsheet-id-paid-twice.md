@@ -19,5 +19,6 @@ The search goes both ways, because the corrected row is admitted under its conve
 `--text-ids` took 3.1, 1.7 and 1.9 s. Other IDs cost nothing.
 
 **Limits.** Two concurrent runs with different spellings do not see each other. A decimal or 16-digit ID is recognized only with unchanged content, because its aliases can be its neighbors in a sequence.
+The first fix knew only English months, so `2027-08` was paid again as `ago-27`. `12E3` is still paid again as `12000`, because refusing it would refuse IDs such as `27E00123`.
 
 **Test.** `TestConvertedIDIsNotPaidAgain` in `internal/cli/batch`.

@@ -16,7 +16,7 @@ import (
 
 // A spreadsheet rewrites an ID that looks like a number or a date. The new ID would name a new history, and the
 // claim would be paid a second time. Where an ID has few possible sources or results, these aliases are looked up
-// before its submission. Every other ID that a conversion can produce is refused.
+// before its submission. The results of the other common conversions are refused.
 
 const (
 	// spreadsheetDigitCount is the number of significant digits that a spreadsheet keeps.
@@ -24,8 +24,10 @@ const (
 	// maxAliasLength bounds the number of aliases of an ID.
 	maxAliasLength = spreadsheetDigitCount + 1
 
-	monthPattern = `(?:jan|feb|mar|apr|may|jun|jul|aug|sept?|oct|nov|dec)`
-	idAdvice     = "restore the IDs and save their column as text, or pass --text-ids if no spreadsheet has converted them"
+	// monthPattern also has the ASCII abbreviations of Dutch, French, German, Italian, Nordic, Portuguese and Spanish locales.
+	monthPattern = `(?:jan|feb|mar|apr|may|jun|jul|aug|sept?|oct|nov|dec|` +
+		`janv|ene|gen|fev|mars|mrt|mrz|abr|avr|mag|mai|maj|mei|giu|juin|juil|lug|ago|set|okt|ott|out|des|dez|dic)\.?`
+	idAdvice = "restore the IDs and save their column as text, or pass --text-ids if no spreadsheet has converted them"
 )
 
 var (

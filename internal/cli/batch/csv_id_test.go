@@ -70,6 +70,9 @@ func TestConvertedIDIsNotPaidAgain(t *testing.T) {
 		"12E3":                {"12000.0", "1.20E+04"},
 		"1-2":                 {"2-Jan", "02.01.2027", "2027-01-02", "01-02-27"},
 		"2027-01":             {"Jan-27"},
+		"2027-08":             {"ago-27"},
+		"2027-10":             {"Okt-27", "ott-27", "out-27", "oct.-27"},
+		"4-3":                 {"04-mrt", "04.Mrz", "04-mars", "03-avr.", "03-avr.-27"},
 		"MAR1":                {"1-Mar", "01-Mar-27"},
 	} {
 		gateway := &committingGateway{}
