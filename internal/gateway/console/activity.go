@@ -51,7 +51,9 @@ type sample struct {
 	TimeMilliseconds     int64                 `json:"time_ms"`
 	DurationMilliseconds int64                 `json:"duration_ms"`
 	Counts               map[claim.Outcome]int `json:"counts"`
-	Latency              *latencyQuantiles     `json:"latency,omitzero"`
+	// HeldCounts is the part of Counts that was decided with a hold, and so has not set a total.
+	HeldCounts map[claim.Outcome]int `json:"held_counts,omitempty"`
+	Latency    *latencyQuantiles     `json:"latency,omitzero"`
 	// Committees is empty if the status could not be read.
 	Committees []calibrationSample `json:"committees"`
 }
@@ -68,12 +70,13 @@ type latencyQuantiles struct {
 
 // TimeMilliseconds is the certified time of a record. It is 0 for a record of format 1.
 type observedDecision struct {
-	TimeMilliseconds int64          `json:"time_ms,omitzero"`
-	Decision         claim.Decision `json:"decision"`
+	TimeMilliseconds int64                `json:"time_ms,omitzero"`
+	Decision         claim.Decision       `json:"decision"`
+	Finalization     *record.Finalization `json:"finalization,omitzero"`
 }
 
 func newObservedDecision(decision claim.Decision) observedDecision {
-	return observedDecision{max(0, decision.Time.UnixMilli()), decision}
+	return observedDecision{TimeMilliseconds: max(0, decision.Time.UnixMilli()), Decision: decision}
 }
 
 type observedEvent struct {
@@ -81,7 +84,7 @@ type observedEvent struct {
 	Committee        int    `json:"committee"`
 	Kind             string `json:"kind"`
 	Summary          string `json:"summary"`
-	// ClaimID is set for a resolution and for late dissent.
+	// ClaimID is set for a record of a history.
 	ClaimID string `json:"claim_id,omitzero"`
 }
 
@@ -100,7 +103,7 @@ type activity struct {
 	// startLogSizes holds, by committee, the number of records that predate the monitor.
 	startLogSizes                []uint64
 	lastSampleTime               time.Time
-	counts                       map[claim.Outcome]int // since lastSampleTime
+	counts, heldCounts           map[claim.Outcome]int // since lastSampleTime
 	latencies                    *hdrhistogram.WindowedHistogram
 	samples                      []sample
 	statuses                     []record.Status
@@ -134,15 +137,36 @@ func getCommittee(certificate *verify.Certificate) int {
 	return committee
 }
 
+func (a *activity) countDecision(decided *claim.Decision) {
+	if a.counts[decided.Outcome]++; decided.Hold == "" {
+		return
+	}
+	if a.heldCounts == nil {
+		a.heldCounts = map[claim.Outcome]int{}
+	}
+	a.heldCounts[decided.Outcome]++
+}
+
+func (a *activity) addFinalization(finalized *record.Finalization) {
+	for index := range a.decisions {
+		if observed := &a.decisions[index]; observed.Decision.ClaimID == finalized.ClaimID && observed.Decision.Sequence == finalized.DecisionSequence {
+			observed.Finalization = finalized
+		}
+	}
+}
+
 func (a *activity) addPage(page client.Page) {
 	for _, result := range page.Results {
 		if result.Certificate.Index >= a.startLogSizes[getCommittee(&result.Certificate)] {
-			a.counts[result.Decision.Outcome]++
+			a.countDecision(&result.Decision)
 		}
 		a.decisions = insertByTime(a.decisions, newObservedDecision(result.Decision))
 		a.decisions = a.decisions[max(len(a.decisions)-maxDecisionCount, 0):]
 	}
 	for _, event := range page.Events {
+		if finalized := event.Record.Finalization; finalized != nil {
+			a.addFinalization(finalized)
+		}
 		observed := observedEvent{
 			TimeMilliseconds: max(0, event.Record.GetTime().UnixMilli()), Committee: getCommittee(&event.Certificate),
 			Kind: event.Record.Kind, Summary: describeEvent(event.Record),
@@ -172,7 +196,7 @@ func (a *activity) addLatency(latency time.Duration) {
 func (a *activity) takeSample(now time.Time, statuses []record.Status, statusErr error) {
 	taken := sample{
 		TimeMilliseconds: now.UnixMilli(), DurationMilliseconds: now.Sub(a.lastSampleTime).Milliseconds(),
-		Counts: a.counts, Latency: computeQuantiles(a.latencies.Current),
+		Counts: a.counts, HeldCounts: a.heldCounts, Latency: computeQuantiles(a.latencies.Current),
 	}
 	roundFraction := func(fraction float64) float64 { return math.Round(fraction*1e4) / 1e4 }
 	for _, status := range statuses {
@@ -186,7 +210,7 @@ func (a *activity) takeSample(now time.Time, statuses []record.Status, statusErr
 		taken.Committees = append(taken.Committees, calibration)
 	}
 	a.samples = appendBounded(a.samples, taken, maxSampleCount)
-	a.lastSampleTime, a.counts = now, map[claim.Outcome]int{}
+	a.lastSampleTime, a.counts, a.heldCounts = now, map[claim.Outcome]int{}, nil
 	a.latencies.Rotate()
 	if a.statusErr = statusErr; statusErr == nil {
 		a.statuses = statuses

@@ -120,3 +120,14 @@ func TestOlderRecordsOfAnotherCommitteeDisplaceNoNewerOnes(t *testing.T) {
 	require.Equal(t, newestTime.UnixMilli(), built.Decisions[0].TimeMilliseconds)
 	require.Equal(t, newestTime.UnixMilli(), built.Events[0].TimeMilliseconds)
 }
+
+func TestWaitingCommitCountsAsHeldAndGetsItsFinalization(t *testing.T) {
+	a, finalized := newStartedActivity(), &record.Finalization{ClaimID: "A", DecisionSequence: 1, Verdict: claim.Deny}
+	a.addPage(client.Page{Results: []verify.Result{{Decision: claim.Decision{ClaimID: "A", Sequence: 1, Outcome: claim.SemanticCommit, Hold: claim.AwaitingBallots}}}})
+	a.addDecision("B", claim.SemanticCommit, 10)
+	a.addPage(client.Page{Events: []verify.Event{{Record: record.Entry{Kind: record.KindFinalization, Finalization: finalized}}}})
+	a.takeSample(startTime.Add(time.Second), nil, nil)
+	built := a.buildReport()
+	require.Equal(t, map[claim.Outcome]int{claim.SemanticCommit: 1}, built.Samples[0].HeldCounts)
+	require.Equal(t, []*record.Finalization{nil, finalized}, []*record.Finalization{built.Decisions[0].Finalization, built.Decisions[1].Finalization})
+}

@@ -50,13 +50,14 @@ func escapeOverride(text string) string { return strings.ReplaceAll(text, "\u202
 // scriptedEvaluator is one replica. Its answer depends on the claim ID.
 type scriptedEvaluator struct {
 	replica int
-	// retryReleased ends the wait of attempt 2 of the claim DISPUTED.
+	// retryReleased ends the wait of attempt 2 of the claim DISPUTED, and of two replicas for each ID that ends in LATE.
 	retryReleased <-chan struct{}
 }
 
 func (e scriptedEvaluator) EvaluateAttempt(ctx context.Context, attempt *voter.Attempt) voter.Evaluation {
 	subject, replica := attempt.Claim, e.replica
-	if subject.ID == "DISPUTED" && subject.Attempt == 2 {
+	isLate := strings.HasSuffix(subject.ID, "LATE") && (replica == 4 || replica == 7)
+	if subject.ID == "DISPUTED" && subject.Attempt == 2 || isLate {
 		select {
 		case <-e.retryReleased:
 		case <-ctx.Done():
@@ -72,7 +73,8 @@ func (e scriptedEvaluator) EvaluateAttempt(ctx context.Context, attempt *voter.A
 	switch {
 	case subject.ID == "OFFENSE" && replica == 6:
 		evaluation.Form.PayoutCents = subject.ClaimedCents + 1
-	case strings.HasPrefix(subject.ID, "SPLIT") && subject.Attempt == 1 && replica%2 == 1, subject.ID == "DISPUTED" && replica%2 == 1:
+	case strings.HasPrefix(subject.ID, "SPLIT") && subject.Attempt == 1 && replica%2 == 1, subject.ID == "DISPUTED" && replica%2 == 1,
+		isLate && strings.Contains(subject.ID, "CONTESTED"):
 		evaluation.Form = claim.Form{Verdict: claim.Deny, ReasonCodes: []string{"SUSPECTED_FRAUD"}}
 	case strings.HasSuffix(subject.ID, "DENIED"):
 		evaluation.Form = claim.Form{Verdict: claim.Deny, ReasonCodes: []string{[]string{"EXCLUDED_PERIL", "SUSPECTED_FRAUD"}[replica%2]}}

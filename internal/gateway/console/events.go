@@ -64,6 +64,12 @@ func describeCommand(command record.AdminCommand) string {
 	switch command.Action {
 	case record.ActionReplaceReplica, record.ActionReinstateReplica:
 		return fmt.Sprintf("%s %d", action, command.Replica)
+	case record.ActionAddWaiver:
+		return fmt.Sprint("waive the missing ballots of replica ", command.Replica)
+	case record.ActionAddDissentWaiver:
+		return fmt.Sprint("waive the missing ballots and the dissent of replica ", command.Replica)
+	case record.ActionRemoveWaiver:
+		return fmt.Sprint("remove the waiver of replica ", command.Replica)
 	case record.ActionAddClientKey, record.ActionRevokeClientKey:
 		return fmt.Sprintf("%s %q", action, command.Name)
 	case record.ActionSetRetention:

@@ -46,8 +46,9 @@ export const renderAnswers = (participants, bundle) => {
       renderUsedRow("Failed rule", ({ answer }) => renderClipped(answer.failed_rule)));
   };
   const hasLateVote = participants.some(({ ballots }) => ballots.some(({ late }) => late));
+  const takesLateBallots = bundle.result.decision.outcome !== "abort" && bundle.result.decision.ballots !== undefined;
 
-  return createPanel("answers", "Answers", hasLateVote && "A late ballot was ordered after the decision and did not count.",
+  return createPanel("answers", "Answers", hasLateVote && `A late ballot was ordered after the decision and ${takesLateBallots ? "counts toward its finalization" : "did not count"}.`,
     renderDifferences(participants),
     createElement("div", { class: "scroll" }, createElement("table", { class: "answers" },
       createElement("thead", {}, createElement("tr", {}, createElement("th", {}, "Replica"), participants.map(({ replica }) =>

@@ -10,6 +10,7 @@ import { renderOverviewPage } from "./overview.js";
 import { patchChildren, waitForClick } from "./patch.js";
 import { loadQueuePage } from "./queue.js";
 import { createTextNodes } from "./text.js";
+import { loadWaitingPage } from "./waiting.js";
 
 const refreshIntervalMilliseconds = 2000;
 /** A click that arrives sooner after a page appears was aimed at the previous page. */
@@ -102,7 +103,7 @@ function startRefreshLoops(signal) {
     navigateTo: (target, confirmation) => signal.aborted || navigateTo(target, confirmation),
     repeatRefresh: (refresh, showFailure) => runRefreshLoop(signal, refresh, showFailure),
   };
-  const readsCluster = name === "claims" || name === "queue";
+  const readsCluster = ["claims", "queue", "waiting"].includes(name);
   runRefreshLoop(signal, async () => {
     /** @type {Activity} */
     const activity = await fetchJSON("activity", signal, activityOptions);
@@ -111,8 +112,9 @@ function startRefreshLoops(signal) {
     return showPage({ content: name === "events" ? renderEventsPage(activity, query) : renderOverviewPage(activity, argument ? Number(argument) : undefined), isFinal: false }, signal);
   }, (message) => showHealth({ tone: "danger", text: `${message} The cluster's health is unknown, and this page is out of date.` }, true));
   if (!readsCluster) return;
+  const loadList = name === "queue" ? loadQueuePage : loadWaitingPage;
   runRefreshLoop(signal, async () => {
-    const page = name === "claims" ? await loadClaimPage(decodeURIComponent(argument), context) : { content: await loadQueuePage(context), isFinal: false };
+    const page = name === "claims" ? await loadClaimPage(decodeURIComponent(argument), context) : { content: await loadList(context), isFinal: false };
     return showPage(page, signal);
   }, (message) => setBanner("#error", `${message} The console keeps trying.`));
 }

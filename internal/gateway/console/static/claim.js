@@ -5,10 +5,11 @@ import { renderAmounts } from "./amounts.js";
 import { renderAnswers, renderRationales } from "./answers.js";
 import { fetchJSON, fetchText, getCommittee, hasStatus } from "./api.js";
 import { describeCause } from "./codes.js";
-import { getClaimLocation, isFinalDenial, renderClaimLink, renderOutcome, summarizeDecision } from "./decisions.js";
+import { applyFinalization, getClaimLocation, isFinalDenial, renderClaimLink, renderOutcome, summarizeDecision } from "./decisions.js";
 import { renderParagraphs } from "./direction.js";
 import { createBadge, createDefinitions, createDownloadButton, createElement, createPanel, createTable, createTabs } from "./dom.js";
 import { explainDecision, renderExplanation, renderHold, renderLateDissent } from "./explanation.js";
+import { renderFinalization } from "./finalization.js";
 import { formatDateTime, formatNumber, formatSentence } from "./format.js";
 import { findSuccessor, renderHistory } from "./history.js";
 import { listParticipants } from "./participants.js";
@@ -21,13 +22,13 @@ import { createTextNodes } from "./text.js";
 const auditTimeoutMilliseconds = 30_000;
 
 /** @type {(result: Result, bundleText: string | undefined) => HTMLElement} */
-const renderCertificate = ({ decision, certificate }, bundleText) => {
+const renderCertificate = ({ decision, certificate, finalization }, bundleText) => {
   const [origin, treeSize, ...lines] = certificate.checkpoint.split("\n");
   const signers = lines.filter((line) => line.startsWith("— ")).map((line) => line.split(" ")[1].replace("replica-", ""));
   const fileName = `${decision.claim_id}.attempt-${decision.attempt}`;
   const downloadButton = bundleText
     ? createDownloadButton("Download the audit bundle", `${fileName}.audit.json`, bundleText)
-    : createDownloadButton("Download the decision", `${fileName}.json`, JSON.stringify({ decision, certificate }));
+    : createDownloadButton("Download the decision", `${fileName}.json`, JSON.stringify({ decision, certificate, finalization }));
   return createPanel("certificate", "Certificate", downloadButton,
     createDefinitions([
       ["Log", origin],
@@ -75,11 +76,11 @@ const renderEvidence = (committee, page) => {
   return createPanel("evidence", "Evidence", "behind this committee's exclusions", content);
 };
 
-/** @type {(decision: Decision, resolution: ResolutionEvent | undefined, isFinal: boolean, isSuperseded: boolean) => HTMLElement} */
-const renderHeading = (decision, resolution, isFinal, isSuperseded) => createElement("div", { class: "claim-heading" },
+/** @type {(decision: Decision, summary: string, resolution: ResolutionEvent | undefined, isFinal: boolean, isSuperseded: boolean) => HTMLElement} */
+const renderHeading = (decision, summary, resolution, isFinal, isSuperseded) => createElement("div", { class: "claim-heading" },
   createElement("div", {},
     createElement("h1", {}, decision.claim_id, " ", renderOutcome(decision), resolution && [" ", createBadge("accent", "Resolved")]),
-    createElement("p", { class: "muted" }, `Attempt ${decision.attempt} · ${formatDateTime(decision.time)} · ${explainDecision(decision)}`,
+    createElement("p", { class: "muted" }, `Attempt ${decision.attempt} · ${formatDateTime(decision.time)} · ${summary}`,
       isFinal && " The denial is final, and needs no further action.")),
   createElement("strong", { id: "decision", "data-current": !isSuperseded || undefined }, isSuperseded && "Superseded: ", summarizeDecision(resolution?.record ?? decision)));
 
@@ -100,7 +101,7 @@ const renderWarnings = (shown, history, query) => {
   return [
     shown.simulated && createElement("p", { class: "banner warning" }, "This cluster runs simulated models. Its decisions authorize no payment."),
     successor && createElement("p", { id: "superseded", class: "banner warning" }, "This decision is superseded by ", renderClaimLink(successor.claim_id), "."),
-    open && open !== shown && createElement("p", { id: "open-item", class: "banner warning" },
+    open && open.sequence !== shown.sequence && createElement("p", { id: "open-item", class: "banner warning" },
       `Attempt ${open.attempt} of `, renderClaimLink(open.claim_id, { ...query, attempt: String(open.attempt) }), " is waiting for a person."),
   ];
 };
@@ -121,7 +122,7 @@ const fetchAudit = async ({ claim_id: claimID, attempt }, signal) => {
 
 /** @type {(result: Result, history: ClaimHistory, resolution: ResolutionEvent | undefined, token: Token, page: PageContext) => Promise<Child>} */
 const loadAttempt = async (result, history, resolution, token, page) => {
-  const [{ decision }, { query, signal }, committee] = [result, page, getCommittee(result.certificate)];
+  const [decision, { query, signal }, committee] = [applyFinalization(result.decision, result.finalization?.record), page, getCommittee(result.certificate)];
   /** @type {[Awaited<ReturnType<typeof fetchAudit>>, CommitteeStatus, Policy]} */
   const [{ bundleText, absenceReason, isDropped }, status, policy] = await Promise.all([
     fetchAudit(decision, signal), fetchJSON(`status?committee=${committee}`, signal), fetchJSON(`policy?committee=${committee}`, signal),
@@ -131,13 +132,16 @@ const loadAttempt = async (result, history, resolution, token, page) => {
   const participants = bundle ? listParticipants(bundle, status.replicas) : [];
   const attempts = history.results.filter((other) => other.decision.claim_id === decision.claim_id).map((other) => other.decision.attempt);
   const terms = bundle?.claim ?? decision.terms;
-  const isOpen = decision === findOpenDecision(history);
+  const isOpen = decision.sequence === findOpenDecision(history)?.sequence;
+  const summary = decision.outcome === result.decision.outcome ? explainDecision(decision) : "Late ballots or waivers have completed the agreement on the amount and the reason codes.";
+  const isNewest = (result.finalization?.record ?? decision).sequence === history.sequence;
   const lateDissent = history.late_dissents?.findLast(({ record }) =>
     record.contested_sequence === decision.sequence || (isOpen && record.sequence > (history.resolutions.at(-1)?.record.sequence ?? 0)))?.record;
   // A token without the audit scope learns of retention only from the status.
   const isBeforeHorizon = !bundle && status.retention_horizon !== undefined && new Date(decision.time ?? 0) < new Date(status.retention_horizon);
   const review = [
-    resolution && renderResolution(resolution), renderHold(decision, history, isOpen), lateDissent && renderLateDissent(lateDissent), renderExplanation(decision),
+    resolution && renderResolution(resolution), renderHold(decision, history, isOpen), renderFinalization(result, history, status, bundle),
+    lateDissent && renderLateDissent(lateDissent), renderExplanation(decision),
     isOpen && renderActions({
       decision, history, claim: bundle?.claim, policy: bundle?.policy ?? policy, maxAttempts: policy.max_attempts, rulesVersion: status.rules_version, token, page,
       isPolicyPinned: Boolean(bundle) || decision.policy_digest === status.policy_digest, isDropped: isDropped || isBeforeHorizon,
@@ -146,7 +150,9 @@ const loadAttempt = async (result, history, resolution, token, page) => {
   return [
     !isOpen && renderProgress(decision.claim_id, history, token, page),
     renderWarnings(decision, history, query),
-    renderHeading(decision, resolution, isFinalDenial(decision) && decision.sequence === history.sequence, findSuccessor(decision, history) !== undefined),
+    // A resolution of the history ends a wait without a finalization.
+    renderHeading(result.resolution && decision.hold ? { ...decision, hold: "resolved" } : decision, summary, resolution,
+      isFinalDenial(decision) && isNewest, findSuccessor(decision, history) !== undefined),
     attempts.length > 1 && createTabs(attempts.map((attempt) =>
       [`Attempt ${attempt}`, getClaimLocation(decision.claim_id, { ...query, attempt: String(attempt) }), attempt === decision.attempt])),
     absenceReason && createElement("p", { id: "no-audit", class: "banner neutral" }, absenceReason),

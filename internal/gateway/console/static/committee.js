@@ -7,7 +7,7 @@ import { formatPercent } from "./format.js";
 
 /** @type {Record<string, string>} */
 export const conditionLabels = {
-  active: "Active", excluded: "Excluded", unresponsive: "Unresponsive", stalled: "Stalled", model_unavailable: "Model down", slow: "Slow", abstaining: "Abstaining",
+  active: "Active", excluded: "Excluded", unresponsive: "Unresponsive", stalled: "Stalled", model_unavailable: "Model down", slow: "Behind", abstaining: "Abstaining",
 };
 
 /**
@@ -35,7 +35,7 @@ const listFindings = (status, nodes) => status.replicas.flatMap(({ index, standi
   const { problem, shard_rebuild_progress: progress } = nodes[index];
   return [
     reason && `is ${standing} because ${describeCause(reason)}`, problem,
-    partners && `forms no contest with ${partners.join(", ")}, because they have often blocked commits together`,
+    partners && `is marked together with ${partners.join(", ")}, because they block most claims`,
     progress !== undefined && `has rebuilt ${formatPercent(progress)} of its rationale shards, so their redundancy is reduced`,
   ].filter(Boolean).map((finding) => `Replica ${index} ${finding}.`);
 });
@@ -52,7 +52,6 @@ export const renderReplicas = (status, nodes) => createPanel("replicas", nodes.l
 /** @type {(status: CommitteeStatus, samples: Sample[]) => HTMLElement} */
 export const renderFamilies = (status, samples) => createPanel("families", "Divergence by family",
   createLegend([["accent", "Replica"], ["abstaining", "Abstaining replica"], ["baseline", "Baseline"]]),
-  status.cautious && createElement("p", { class: "muted" }, "A rival answer of two families prevents a commit, as is usual with real models."),
   createElement("div", { class: "columns four" }, status.families.map((family, familyIndex) => {
     const members = status.replicas.filter((replica) => replica.family === family.name && replica.standing !== "excluded");
     return createElement("figure", {},

@@ -17,7 +17,20 @@ export const summarizeAnswer = ({ verdict, payout_cents: payoutCents, abort_reas
 };
 
 /** @type {(answer: Answer) => string} */
-export const summarizeDecision = (answer) => `${answer.hold ? "Held: " : ""}${summarizeAnswer(answer)}`;
+export const summarizeDecision = (answer) => `${answer.hold ? `${getHoldLabel(answer.hold)}: ` : ""}${summarizeAnswer(answer)}`;
+
+/** @type {(hold: string) => string} */
+const getHoldLabel = (hold) => hold === "awaiting_ballots" ? "Awaiting ballots" : "Held";
+
+/**
+ * Returns the decision with the answer and the hold that are in effect. Once it is finalized, that is no record.
+ * @type {(decision: Decision, finalization: Finalization | undefined) => Decision}
+ */
+export const applyFinalization = (decision, finalization) => finalization ? {
+  ...decision, outcome: finalization.payout_cents === undefined ? "verdict_commit" : "semantic_commit", hold: finalization.hold,
+  payout_cents: finalization.payout_cents, reason_codes: finalization.reason_codes, suggested_cents: finalization.suggested_cents,
+  explanation: finalization.payout_cents === undefined ? decision.explanation : undefined,
+} : decision;
 
 /**
  * A decision of format 1 has no explanation.
@@ -30,7 +43,7 @@ export const isFinalDenial = ({ outcome, verdict, hold }) => outcome === "verdic
 
 /** @type {(decision: Decision) => Child} */
 export const renderOutcome = (decision) => [
-  createBadge(isFinalDenial(decision) ? "semantic_commit" : decision.outcome, formatIdentifier(decision.outcome)), decision.hold && [" ", createBadge("held", "Held")],
+  createBadge(isFinalDenial(decision) ? "semantic_commit" : decision.outcome, formatIdentifier(decision.outcome)), decision.hold && [" ", createBadge("held", getHoldLabel(decision.hold))],
 ];
 
 /** @type {(claimID: string, query?: Query) => string} */
@@ -44,6 +57,7 @@ export const renderTime = (time) => createElement("time", {}, formatDateTime(tim
 
 /** @type {(observed: ObservedDecision[], activity: Activity) => HTMLElement} */
 export const renderDecisionTable = (observed, { error }) => createTable(["Time", "Claim", "Outcome", "Decision"],
-  observed.map(({ decision }) => [renderTime(decision.time), renderClaimLink(decision.claim_id), renderOutcome(decision), summarizeDecision(decision)]),
+  observed.map(({ decision, finalization }) => applyFinalization(decision, finalization))
+    .map((decision) => [renderTime(decision.time), renderClaimLink(decision.claim_id), renderOutcome(decision), summarizeDecision(decision)]),
   error ? "Decisions are hidden while the gateway cannot read the cluster." : "No decisions yet.",
   observed.map(({ decision }) => `${decision.claim_id} ${decision.attempt}`));

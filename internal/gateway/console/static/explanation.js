@@ -5,12 +5,12 @@ import { isFinalDenial, renderClaimLink, summarizeAnswer, summarizeDecision } fr
 import { renderParagraphs } from "./direction.js";
 import { createDefinitions, createElement, createPanel } from "./dom.js";
 import { formatCents, formatDateTime } from "./format.js";
-import { computeTotalCents } from "./history.js";
+import { computeTotalCents, listEffects } from "./history.js";
 
 /** @type {Record<string, string>} */
 const abortExplanations = {
   split_verdict: "The replicas disagree on the verdict.",
-  contested: "Replicas of two or more families agree on another answer, and the support is too small to overrule them.",
+  contested: "Replicas of two or more families agree on another answer.",
   insufficient_votes: "Too many replicas abstained or were unresponsive.",
   expired: "Too few votes arrived before the attempt expired.",
 };
@@ -22,7 +22,12 @@ export const disputeExplanations = {
   follows_resolution: "The decision would change a total after a person has resolved this history.",
   payout_limit: "The decision exceeds the payout limit of the token that submitted it.",
   late_dissent: "Ballots that arrived after the decision would have contested it.",
+  discounted_dissent: "Replicas of two families contest the decision, but only with a replica or a pair that is marked for blocking most claims.",
+  missing_ballots: "Ballots were still missing at the release timeout, and the other answers are not unanimous.",
 };
+
+/** The holds that a commit's own ballots cause, and that need a person. @type {(string | undefined)[]} */
+const ballotHolds = ["late_dissent", "discounted_dissent", "missing_ballots"];
 
 /** @type {(decision: Decision) => string} */
 export const explainDecision = (decision) => ({
@@ -74,15 +79,15 @@ export const renderExplanation = (decision) => {
  * @type {(decision: Decision, history: ClaimHistory, isOpen: boolean) => Child}
  */
 export const renderHold = (decision, history, isOpen) => {
-  if (!decision.hold) return null;
+  if (!decision.hold || decision.hold === "awaiting_ballots") return null;
   const resolution = history.resolutions.findLast(({ record }) => record.sequence < decision.sequence)?.record;
-  const dispute = history.results.findLast(({ decision: { sequence, explanation } }) =>
-    sequence < decision.sequence && sequence > (resolution?.sequence ?? 0) && explanation?.disagreement)?.decision;
+  const dispute = listEffects(history).findLast((earlier) =>
+    earlier.sequence < decision.sequence && earlier.sequence > (resolution?.sequence ?? 0) && (earlier.explanation?.disagreement || ballotHolds.includes(earlier.hold)));
   return createPanel("hold", `Why this decision ${isOpen ? "is" : "was"} held`, isOpen && "It has not changed the total.", createDefinitions([
     ["Cause", disputeExplanations[decision.hold]],
     ["Total now", isOpen && createElement("span", { "data-current": true }, formatCents(computeTotalCents(history)))],
     ["Held decision", [summarizeAnswer(decision), " ", createElement("code", {}, decision.reason_codes?.join(", "))]],
-    ["Earlier dissent", dispute && [renderClaimLink(dispute.claim_id, { attempt: String(dispute.attempt) }), `, attempt ${dispute.attempt}: ${describeObstacle(dispute)}`]],
+    ["Earlier dissent", dispute && [renderClaimLink(dispute.claim_id, { attempt: String(dispute.attempt) }), `, attempt ${dispute.attempt}: ${disputeExplanations[dispute.hold ?? ""] ?? describeObstacle(dispute)}`]],
     ["Last resolution", resolution && [
       `${summarizeDecision(resolution)} `, createElement("code", {}, resolution.reason_codes.join(", ")),
       createElement("div", { class: "muted" }, [resolution.submitter.token_name, formatDateTime(resolution.time)].filter(Boolean).join(", ")),

@@ -42,3 +42,9 @@ export const parseDollars = (text) => {
   const match = /^\$?([1-9]\d{0,2}(?:,\d{3}){1,3}|\d{1,12})(?:\.(\d{1,2}))?$/.exec(text.trim());
   return match ? Number(match[1].replaceAll(",", "") + (match[2] ?? "").padEnd(2, "0")) : undefined;
 };
+
+/** @type {(indexes: number[]) => string} */
+export const formatReplicas = (indexes) => `${indexes.length > 1 ? "replicas" : "replica"} ${indexes.join(", ")}`;
+
+/** @type {(total: CommitTotal) => string} */
+export const formatCommitTotal = ({ count, cents }) => `${formatNumber(count)} ${count === 1 ? "claim" : "claims"} for ${formatCents(cents)}`;

@@ -2,6 +2,7 @@
 
 import { conditionLabels, getCondition } from "./committee.js";
 import { formatSentence } from "./format.js";
+import { isMarked } from "./waivers.js";
 
 /**
  * Returns undefined if the committee is healthy.
@@ -12,6 +13,10 @@ const describeDegradation = ({ committee, replicas, fault_budget: { remaining } 
     .map(([label, members]) => `${members.length} ${label.toLowerCase()}`);
   const rebuildingCount = nodes[committee].filter((node) => node.shard_rebuild_progress !== undefined).length;
   if (rebuildingCount > 0) findings.push(`${rebuildingCount} rebuilding rationale shards`);
+  const markedCount = replicas.filter((replica) => getCondition(replica) === "active" && isMarked(replica)).length;
+  if (markedCount > 0) findings.push(`${markedCount} marked in pairs`);
+  const waivedCount = replicas.filter(({ waiver }) => waiver).length;
+  if (waivedCount > 0) findings.push(`${waivedCount} waived`);
   if (findings.length === 0) return undefined;
   const margin = remaining < 0 ? "The fault budget is exceeded, so claims may abort." : `${remaining || "No"} more can fail.`;
   return `Of ${replicas.length} replicas${nodes.length > 1 ? ` in committee ${committee}` : ""}: ${findings.join(", ")}. ${margin}`;

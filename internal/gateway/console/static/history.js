@@ -1,17 +1,23 @@
 // What the records of one history mean together.
 
-import { renderClaimLink, renderOutcome, renderTime, summarizeDecision } from "./decisions.js";
+import { applyFinalization, renderClaimLink, renderOutcome, renderTime, summarizeDecision } from "./decisions.js";
 import { createBadge, createPanel, createTable } from "./dom.js";
 import { formatCents } from "./format.js";
 
 /** @type {(history: ClaimHistory) => HistoryRecord[]} */
-export const listRecords = ({ results, resolutions, late_dissents: lateDissents = [] }) =>
-  [...results.map(({ decision }) => decision), ...[...resolutions, ...lateDissents].map(({ record }) => record)]
+export const listRecords = ({ results, resolutions, late_dissents: lateDissents = [], finalizations = [] }) =>
+  [...results.map(({ decision }) => decision), ...[...resolutions, ...lateDissents, ...finalizations].map(({ record }) => record)]
     .sort((first, second) => first.sequence - second.sequence);
+
+/** @type {(history: ClaimHistory) => Decision[]} */
+export const listEffects = ({ results }) => results.map(({ decision, finalization }) => applyFinalization(decision, finalization?.record));
+
+/** @type {(result: Result) => boolean} */
+export const isWaiting = ({ decision, finalization, resolution }) => decision.hold === "awaiting_ballots" && !finalization && !resolution;
 
 /**
  * Returns the total that an answer sets unless it is held, or undefined if it has none.
- * @type {(answer: Decision | Resolution) => number | undefined}
+ * @type {(answer: Decision | Resolution | Finalization) => number | undefined}
  */
 export const getProposedCents = ({ verdict, payout_cents: payoutCents }) => verdict === "deny" ? 0 : payoutCents;
 
@@ -21,14 +27,15 @@ export const getProposedCents = ({ verdict, payout_cents: payoutCents }) => verd
  * @type {(history: ClaimHistory) => number}
  */
 export const computeTotalCents = (history) => listRecords(history).reduce((total, record) =>
-  record.kind === "late_dissent" || (record.kind === "decision" && record.hold) ? total : getProposedCents(record) ?? total, 0);
+  record.kind === "late_dissent" || (record.kind !== "resolution" && record.hold) ? total : getProposedCents(record) ?? total, 0);
 
 /**
  * Returns the newest record of another claim ID that has replaced shown.
  * @type {(shown: Decision | Resolution, history: ClaimHistory) => HistoryRecord | undefined}
  */
-export const findSuccessor = (shown, history) => listRecords(history).findLast((later) => later.sequence > shown.sequence && later.claim_id !== shown.claim_id
-  && (later.kind === "resolution" ? later.action !== "keep" : later.kind === "decision" && !later.hold && getProposedCents(later) !== undefined));
+export const findSuccessor = (shown, history) => listRecords(history).findLast((later) =>
+  (later.kind === "finalization" ? later.decision_sequence : later.sequence) > shown.sequence && later.claim_id !== shown.claim_id
+  && (later.kind === "resolution" ? later.action !== "keep" : later.kind !== "late_dissent" && !later.hold && getProposedCents(later) !== undefined));
 
 /** @type {(record: HistoryRecord, query: Query) => Child[]} */
 const renderRecordCells = (record, query) => {
@@ -36,6 +43,7 @@ const renderRecordCells = (record, query) => {
     return [[renderClaimLink(record.claim_id, { ...query, attempt: String(record.attempt) }), `, attempt ${record.attempt}`], renderOutcome(record), summarizeDecision(record)];
   }
   const link = renderClaimLink(record.claim_id, { ...query, attempt: undefined });
+  if (record.kind === "finalization") return [link, createBadge(record.hold ? "held" : "accent", `Finalization of #${record.decision_sequence}`), summarizeDecision(record)];
   return record.kind === "resolution"
     ? [link, createBadge("accent", "Resolution"), summarizeDecision(record)]
     : [link, createBadge("held", "Late dissent"), `Against #${record.contested_sequence}`];

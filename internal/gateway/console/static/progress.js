@@ -11,6 +11,7 @@ import { createTextNodes } from "./text.js";
 /** @type {(record: HistoryRecord) => string} */
 const describeRecord = (record) => {
   if (record.kind === "late_dissent") return `Late ballots would have contested the decision on ${record.contested_claim_id}.`;
+  if (record.kind === "finalization") return `${record.claim_id} has since been finalized: ${summarizeDecision(record)}.`;
   if (record.kind === "decision") return `Attempt ${record.attempt} of ${record.claim_id} has since been decided: ${summarizeDecision(record)}.`;
   return `${record.submitter.token_name ?? "Another program"} resolved ${record.claim_id} on ${formatDateTime(record.time)}: ${summarizeDecision(record)}.`;
 };

@@ -16,6 +16,7 @@ const causeLabels = {
   "": "All", verdict_commit: "Amount not agreed", split_verdict: "Split verdict", contested: "Contested",
   insufficient_votes: "Insufficient votes", expired: "Expired", earlier_dissent: "Earlier dissent", payout_decrease: "Payout decrease",
   follows_resolution: "Follows a resolution", payout_limit: "Above a payout limit", late_dissent: "Late dissent",
+  discounted_dissent: "Discounted dissent", missing_ballots: "Missing ballots",
 };
 
 /**
@@ -67,14 +68,17 @@ export const openNextItem = async (page, currentID, confirmation = "") => {
 /** @type {(item: QueueItem, query: Query) => Child[]} */
 const renderItemCells = ({ claim_id: claimID, cause, record, suggested_cents: suggestedCents, leased_by: leasedBy, pending }, query) => {
   const decision = record.kind === "decision" ? record : undefined;
+  // A finalization of an earlier claim ID has the terms and the answer of that claim.
+  const isOwnRecord = record.claim_id === claimID;
   return [
     renderTime(record.time),
     [renderClaimLink(claimID, query), decision && decision.attempt > 1 && createElement("span", { class: "muted" }, `, attempt ${decision.attempt}`)],
-    record.terms && formatCents(record.terms.claimed_cents),
+    isOwnRecord && record.terms && formatCents(record.terms.claimed_cents),
     createElement("span", { class: "toolbar" }, createBadge(decision && !decision.hold ? decision.outcome : "held", causeLabels[cause]),
       pending ? createBadge("accent", "Models running") : leasedBy && createBadge("accent", `With ${leasedBy}`)),
     [
-      decision?.hold && `${summarizeDecision(decision)}. `, disputeExplanations[cause] ?? (decision && describeObstacle(decision)),
+      !isOwnRecord && `${record.claim_id} was finalized: `, record.kind !== "late_dissent" && (record.hold || !decision) && `${summarizeDecision(record)}. `,
+      decision?.hold === "awaiting_ballots" ? disputeExplanations.earlier_dissent : disputeExplanations[cause] ?? (decision && describeObstacle(decision)),
       suggestedCents !== undefined && ` The median is ${formatCents(suggestedCents)}.`,
     ],
   ];

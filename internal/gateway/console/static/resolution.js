@@ -1,9 +1,9 @@
 // The fields of a resolution, and the request that they make.
 
-import { summarizeAnswer } from "./decisions.js";
+import { renderClaimLink, summarizeAnswer } from "./decisions.js";
 import { createElement } from "./dom.js";
 import { formatCents, formatNumber, parseDollars } from "./format.js";
-import { computeTotalCents, getProposedCents } from "./history.js";
+import { computeTotalCents, getProposedCents, isWaiting } from "./history.js";
 
 /** The value of record.MaxNoteBytes. */
 const maxNoteBytes = 4096;
@@ -57,7 +57,10 @@ export const renderResolutionFields = (context) => {
   const verdicts = needsClaim ? [] : canDeny ? ["approve", "deny"] : ["approve"];
   /** @type {Record<string, string>} */
   const verdictLabels = canKeep ? { approve: "Approve another total", deny: "Deny the whole claim" } : { approve: "Approve", deny: "Deny" };
+  const waiting = history.results.findLast((result) => isWaiting(result) && result.decision.sequence < decision.sequence)?.decision;
   return [
+    waiting && createElement("p", { id: "earlier-wait", class: "banner warning", "data-current": true }, renderClaimLink(waiting.claim_id),
+      ` (${summarizeAnswer(waiting)}) still awaits ballots, and is not in the total. Wait for it, or give a total that covers it, because a resolution ends its wait.`),
     mayNeedClaim && createElement("p", { id: "claim-required", class: "banner warning" },
       `Retention dropped this claim, and an approval or a denial ${needsClaim ? "needs it" : "needs it if its policy declared facts"}. `,
       "For such a decision, send the resolution through the API and include the original claim."),

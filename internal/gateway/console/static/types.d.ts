@@ -8,7 +8,16 @@ interface Decision {
   verdict?: string; payout_cents?: number; reason_codes?: string[]; abort_reason?: string; supporters?: number[];
   claim_digest: string; votes_digest: string; policy_digest: string; simulated?: boolean;
   time?: string; explanation?: Explanation; terms?: Terms; submitter?: Submitter; hold?: string; suggested_cents?: number;
+  ballots?: { missing?: number[]; dissenters?: number[] }; waived?: Waiver[];
 }
+interface Waiver { replica: number; cause: string }
+interface Finalization {
+  kind: "finalization"; claim_id: string; sequence: number; decision_sequence: number; verdict: string; payout_cents?: number; reason_codes?: string[];
+  suggested_cents?: number; hold?: string; late_voters?: number[]; dissents?: { replica: number }[]; waived?: Waiver[]; terms: Terms; time: string;
+}
+interface CommitTotal { count: number; cents: number }
+interface WaitingClaim { cents: number; missing_replicas: number[]; record: Decision; certificate: Certificate }
+interface WaitingPage { claims: WaitingClaim[]; total: number; cursor: string; missing_committees?: number[] }
 interface Explanation {
   obstacle: string; threshold: number; largest_agreement: number; approvals: number; denials: number; abstentions: number; missing: number;
   missed_tier?: { above_cents: number; supporters: number }; failed_rules?: { rule: string; error?: string; count: number }[];
@@ -23,16 +32,17 @@ interface LateDissent {
   kind: "late_dissent"; claim_id: string; sequence: number; contested_claim_id: string; contested_sequence: number; late_voters: number[];
   explanation: Explanation; terms: Terms; time: string;
 }
-type HistoryRecord = Decision | Resolution | LateDissent;
+type HistoryRecord = Decision | Resolution | LateDissent | Finalization;
 interface Certificate { index: number; checkpoint: string }
-interface Result { decision: Decision; certificate: Certificate }
+interface Result { decision: Decision; certificate: Certificate; finalization?: { record: Finalization }; resolution?: ResolutionEvent }
 interface ResolutionEvent { record: Resolution; certificate: Certificate }
 interface ClaimHistory {
-  results: Result[]; resolutions: ResolutionEvent[]; late_dissents?: { record: LateDissent }[]; owed_cents: number; sequence: number; queue_cause?: string;
+  results: Result[]; resolutions: ResolutionEvent[]; late_dissents?: { record: LateDissent }[]; finalizations?: { record: Finalization }[];
+  owed_cents: number; sequence: number; queue_cause?: string;
 }
 interface Progress { leased_by?: string; pending?: boolean }
 interface QueueItem extends Progress {
-  claim_id: string; sequence: number; cause: string; suggested_cents?: number; predates_migration?: boolean; record: Decision | LateDissent;
+  claim_id: string; sequence: number; cause: string; suggested_cents?: number; predates_migration?: boolean; record: Decision | LateDissent | Finalization;
 }
 interface Token { name: string; scopes: string[]; max_payout_cents?: number }
 interface QueuePage { items: QueueItem[]; total: number; cursor: string; missing_committees?: number[] }
@@ -45,10 +55,11 @@ interface ExclusionEvent { record: { replica: number; evidence: { kind: string }
 interface ReplicaStatus {
   index: number; family: string; temperature: number; standing: Standing; reason?: string; divergence: number;
   responsive: boolean; stalled: boolean; slow: boolean; correlated_with?: number[]; model_available: boolean; version: string;
+  waiver?: string; awaited?: CommitTotal; held?: CommitTotal; resolved_contest_count?: number; upheld_contest_count?: number;
 }
 interface FamilyStatus { name: string; baseline: number; prompt_versions: string[] }
 interface CommitteeStatus {
-  committee: number; epoch: number; simulated: boolean; cautious: boolean; log_size: number; undecided_count: number; rules_version: number;
+  committee: number; epoch: number; simulated: boolean; waiting?: CommitTotal; log_size: number; undecided_count: number; rules_version: number;
   policy_digest: string; retention_horizon?: string; replicas: ReplicaStatus[]; families: FamilyStatus[];
   fault_budget: { limit: number; excluded: number; unresponsive: number; stalled: number; model_unavailable: number; slow: number; abstaining: number; remaining: number };
 }
@@ -56,10 +67,10 @@ interface CommitteeStatus {
 interface NodeHealth { problem?: string; shard_rebuild_progress?: number }
 interface Latency { p50_ms: number; p99_ms: number }
 interface Sample {
-  time_ms: number; duration_ms: number; counts: Partial<Record<Outcome, number>>; latency?: Latency;
+  time_ms: number; duration_ms: number; counts: Partial<Record<Outcome, number>>; held_counts?: Partial<Record<Outcome, number>>; latency?: Latency;
   committees: { baselines: number[]; divergences: number[] }[];
 }
-interface ObservedDecision { decision: Decision }
+interface ObservedDecision { decision: Decision; finalization?: Finalization }
 interface ObservedEvent { time_ms?: number; committee: number; kind: string; summary: string; claim_id?: string }
 interface Activity {
   samples: Sample[]; latency?: Latency; committees: CommitteeStatus[]; nodes: NodeHealth[][]; not_ready_reason?: string; error?: string;
