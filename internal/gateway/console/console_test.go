@@ -260,7 +260,7 @@ func (s *session) checkOverview(t *testing.T) {
 	require.Len(t, s.readTexts("#replicas .replicas li"), 13)
 	require.Contains(t, s.readTexts("#replicas .reasons li"), "Replica 6 is excluded because its own signatures prove that it misbehaved.")
 	require.Len(t, s.readTexts("#families path.baseline"), 4)
-	require.Len(t, s.readTexts("#throughput-chart .area, #latency-chart .series"), 5)
+	require.Len(t, s.readTexts("#throughput-chart .area, #latency-chart .series"), 6)
 	s.checkPage("overview")
 
 	s.clickDuringRefresh(`#events a[href="#/events"]`)

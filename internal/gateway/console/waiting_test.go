@@ -28,7 +28,7 @@ func TestWaitingClaimsInBrowser(t *testing.T) {
 	s := startSessionWithRules(t, 13, 1, rules.LatestVersion)
 	s.decideClaim("DISPUTED", claim.Abort)
 	var submissions errgroup.Group
-	for _, claimID := range []string{"PAID-LATE", "CONTESTED-LATE", "WAIVED-CONTESTED-LATE", "DISPUTED~LATE"} {
+	for _, claimID := range []string{"PAID-LATE", "CANCELED-LATE", "CONTESTED-LATE", "WAIVED-CONTESTED-LATE", "DISPUTED~LATE"} {
 		submissions.Go(func() error {
 			_, err := s.submitClaim(claimID, 1)
 			return err
@@ -36,12 +36,13 @@ func TestWaitingClaimsInBrowser(t *testing.T) {
 	}
 	require.NoError(t, submissions.Wait())
 	s.decideClaim("PAID-LATE~BULK", claim.Abort)
+	s.decideClaim("CANCELED-LATE~BULK", claim.Abort)
 	s.submitForm("#sign-in", s.cluster.Token)
-	s.waitForTexts("#waiting-total, #outcomes strong", "Not owed until missing ballots arrive: 4 claims for $16,000.00. Open the list", "0%")
+	s.waitForTexts("#waiting-total, #outcomes strong", "Not owed until missing ballots arrive: 5 claims for $20,000.00. Open the list", "0%")
 	s.checkBothWidths("waiting-overview")
 	s.clickElement("#waiting-total a")
 	s.waitForTexts("#waiting .panel-heading .muted, #waiting [data-key=PAID-LATE] td:nth-child(n+3)",
-		"4 claims for $16,000.00, oldest first", "Approve $4,000.00", "Awaits replicas 4, 7")
+		"5 claims for $20,000.00, oldest first", "Approve $4,000.00", "Awaits replicas 4, 7")
 	s.checkBothWidths("waiting-list")
 	s.clickElement("#waiting [data-key=PAID-LATE] a")
 	s.waitForTexts("#decision, #finalization strong, #actions", "Awaiting ballots: Approve $4,000.00", "Replicas 4, 7.")
@@ -56,6 +57,15 @@ func TestWaitingClaimsInBrowser(t *testing.T) {
 	s.waitForTexts(choices, heldChoices...)
 	s.evaluateScript(`location.hash = "#/claims/PAID-LATE~BULK"`)
 	s.waitForTexts("#earlier-wait a", "PAID-LATE")
+	s.evaluateScript(`location.hash = "#/claims/CANCELED-LATE~BULK"`)
+	s.waitForTexts("#earlier-wait a", "CANCELED-LATE")
+	s.clickElement("input[value=deny]")
+	s.clickElement("input[value=SUSPECTED_FRAUD]")
+	s.clickElement("#resolve")
+	s.waitForScript(`document.querySelector("#action-error").textContent.includes("awaits ballots")`)
+	s.clickElement("input[name=cancellation]")
+	s.clickElement("#resolve")
+	s.waitForTexts("#confirmation", "CANCELED-LATE~BULK is resolved: Deny.")
 
 	close(s.retryReleased)
 	s.evaluateScript(`location.hash = "#/queue"`)

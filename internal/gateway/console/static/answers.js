@@ -7,6 +7,7 @@ import { createBadge, createElement, createPanel } from "./dom.js";
 import { formatCents, formatIdentifier } from "./format.js";
 import { isDiffering } from "./participants.js";
 
+/** Only the decisions of rules version 3 and earlier have second ballots. */
 const ballotLabels = ["First ballot", "Second ballot"];
 
 /** From this payout on, 13 columns fit a window of 1280 pixels only in a smaller font. */
@@ -54,7 +55,7 @@ export const renderAnswers = (participants, bundle) => {
       createElement("thead", {}, createElement("tr", {}, createElement("th", {}, "Replica"), participants.map(({ replica }) =>
         createElement("th", { scope: "col" }, createElement("strong", {}, replica.index), renderClipped(`${replica.family} · T ${replica.temperature}`))))),
       createElement("tbody", {}, renderRow("Role", ({ role }) => createBadge(role, formatIdentifier(role)))),
-      ballotLabels.map(renderBallotRows),
+      (bundle.second_votes?.length ? ballotLabels : ["Ballot"]).map(renderBallotRows),
       createElement("tbody", {},
         participants.some(({ vote }) => vote?.answer.model_name) && renderRow("Model", ({ vote }) => renderClipped(vote?.answer.model_name)),
         renderRow("Prompt version", ({ vote }) => renderClipped(vote?.answer.prompt_version)),

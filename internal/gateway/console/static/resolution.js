@@ -81,6 +81,7 @@ export const renderResolutionFields = (context) => {
         createElement("input", { name: `${verdict}-other-codes`, autocomplete: "off", spellcheck: false })))),
     totalCents > 0 && createElement("fieldset", { class: "own-answer" }, renderChoice("checkbox", "reduction", "confirmed",
       createElement("span", { "data-current": true }, `Reduce the ${totalText} that is already owed`))),
+    waiting && renderChoice("checkbox", "cancellation", "confirmed", "Allow a total below the payout that awaits ballots"),
     createElement("label", {}, "Note, which stays on the certified record", createElement("textarea", { name: "note", rows: 2, dir: "auto" })),
   ];
 };
@@ -92,7 +93,8 @@ export const readResolution = (form, history) => {
   if (!choice) throw new InputError("Select a decision.");
   const noteBytes = new Blob([common.note ?? ""]).size;
   if (noteBytes > maxNoteBytes) throw new InputError(`Shorten the note. It has ${formatNumber(noteBytes)} bytes, and the limit is ${formatNumber(maxNoteBytes)}.`);
-  if (choice === "accept" || choice === "keep") return { ...common, action: choice };
+  const cancelsWaitingPayout = values.has("cancellation");
+  if (choice === "accept" || choice === "keep") return { ...common, action: choice, allow_decrease: cancelsWaitingPayout };
   const payoutCents = choice === "approve" ? parseDollars(String(values.get("payout"))) : 0;
   if (payoutCents === undefined) throw new InputError("Enter the payout in dollars, such as 1,234.50.");
   const reasonCodes = [...new Set([...values.getAll(`${choice}-codes`), ...String(values.get(`${choice}-other-codes`) ?? "").match(/[^\s,]+/g) ?? []])];
@@ -102,5 +104,5 @@ export const readResolution = (form, history) => {
     throw new InputError(
       `This answer takes ${formatCents(totalCents - payoutCents)} from the earlier payout. To confirm that, select "Reduce the ${formatCents(totalCents)} that is already owed".`);
   }
-  return { ...common, verdict: choice, payout_cents: payoutCents, reason_codes: reasonCodes, allow_decrease: payoutCents < totalCents };
+  return { ...common, verdict: choice, payout_cents: payoutCents, reason_codes: reasonCodes, allow_decrease: payoutCents < totalCents || cancelsWaitingPayout };
 };
