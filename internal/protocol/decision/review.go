@@ -55,7 +55,7 @@ func (a *assessor) selectHold(candidateGrade grade) claim.Hold {
 		return claim.LateDissent
 	case candidateGrade == discounted:
 		return claim.DiscountedDissent
-	case candidateGrade == inconclusive && a.Waivers.HasTimedOut:
+	case candidateGrade == unsupported, candidateGrade == inconclusive && a.Waivers.HasTimedOut:
 		return claim.MissingBallots
 	case candidateGrade == inconclusive:
 		return claim.AwaitingBallots
