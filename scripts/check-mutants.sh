@@ -283,7 +283,7 @@ expect_failure reads-wait-for-executor ./internal/node TestBlockedExecutorDelays
 replace_text internal/node/service.go 'case !s.node.isClientKey(transport.GetCallerKey(ctx)):' 'case false:'
 expect_failure replica-key-reads-claims ./internal/node TestClientServiceRefusesInvalidCalls
 
-replace_text internal/node/voter/retry.go '!failure.IsTransient && !failure.IsRateLimited' 'true'
+replace_text internal/node/voter/retry.go 'failure.MayConcernClaim' 'true'
 expect_failure timeout-becomes-abstention ./internal/node/voter TestClaimThatAlwaysFailsDelaysNoOther
 
 replace_text internal/node/voter/retry.go 'h.spuriousFailureCount += answered.retries.failureCount' ''

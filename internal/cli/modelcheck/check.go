@@ -108,7 +108,7 @@ func (c *check) takeSample(ctx context.Context, index int) error {
 	return c.retryRequest(ctx, func(ctx context.Context) error {
 		startTime, call := time.Now(), model.Call{Claim: c.Claims[index], Policy: c.Policy}
 		reply, err := c.trial.Ask(ctx, call)
-		if _, isFault := errors.AsType[*model.EndpointError](err); isFault || ctx.Err() != nil {
+		if failure, isFault := errors.AsType[*model.EndpointError](err); isFault && !failure.BlamesClaim() || ctx.Err() != nil {
 			return cmp.Or(err, ctx.Err())
 		}
 		c.samples[index] = sample{call: call, reply: reply, err: err, latency: time.Since(startTime)}

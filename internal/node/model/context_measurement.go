@@ -78,10 +78,14 @@ func (m *contextMeasurement) advanceSearch(e *endpoint, search contextSearch, ti
 func (m *contextMeasurement) checkFit(ctx context.Context, promptBytes int, reply Reply) error {
 	for {
 		m.mutex.Lock()
-		search, progress, isObsolete := m.search, m.progress, m.endpoint == nil
+		err := m.search.size.checkFit(promptBytes, reply)
+		if err != nil && m.search.isProvisional() {
+			m.search = contextSearch{size: m.search.size}
+		}
+		isDone, progress, isObsolete := m.search.isDone, m.progress, m.endpoint == nil || m.endpoint.config.ContextTokens > 0
 		m.mutex.Unlock()
-		switch err := search.size.checkFit(promptBytes, reply); {
-		case err == nil || search.isDone:
+		switch {
+		case err == nil || isDone && !isObsolete:
 			return err
 		case isObsolete:
 			return &EndpointError{Cause: errors.New("model settings changed before the context was measured"), IsTransient: true}

@@ -30,6 +30,13 @@ type contextSearch struct {
 	minFailedWords int
 	fillerCount    int
 	isDone         bool
+	// hasGrown is true if this search has raised size, and hasVagueRefusal if an error that names no length has bounded it.
+	hasGrown, hasVagueRefusal bool
+}
+
+// isProvisional reports whether the result may come from an outage. It is final once a further search has not raised it.
+func (s *contextSearch) isProvisional() bool {
+	return s.isDone && s.hasVagueRefusal && s.hasGrown && !s.size.IsLimit
 }
 
 // sendNextFiller makes one request. After an error, which says nothing about the context, the search can continue.
@@ -41,10 +48,10 @@ func (s *contextSearch) sendNextFiller(ctx context.Context, e *endpoint) error {
 	keptCount, err := e.sendFiller(ctx, wordCount)
 	switch failure, isFailure := errors.AsType[*EndpointError](err); {
 	case err == nil:
-		s.size = ContextSize{TokenCount: max(keptCount, s.size.TokenCount), IsLimit: keptCount < wordCount}
+		s.size, s.hasGrown = ContextSize{TokenCount: max(keptCount, s.size.TokenCount), IsLimit: keptCount < wordCount}, true
 	case errors.Is(err, errMarkersLost) || errors.Is(err, ErrPromptTruncated) || isFailure && failure.mayConcernLength:
 		// A refusal is no evidence for shorter prompts, because it may come from a proxy whose server truncates them.
-		s.minFailedWords = wordCount
+		s.minFailedWords, s.hasVagueRefusal = wordCount, s.hasVagueRefusal || isFailure && !failure.BlamesClaim()
 	default:
 		return err
 	}

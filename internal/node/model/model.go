@@ -5,6 +5,7 @@ package model
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -49,9 +50,8 @@ type Model interface {
 	Ask(ctx context.Context, call Call) (Reply, error)
 }
 
-// EndpointError is a fault of the endpoint or its settings, and never a reason to abstain: an outage, a rate limit,
-// exhausted credit, a wrong key, an unknown deployment, a cut stream or an unexpected model. Any other error of Model.Ask,
-// except that of ctx, has its cause in the claim: a refusal, a content filter, a prompt that does not fit, or an unusable reply.
+// EndpointError is a call that the model has not answered: an HTTP error, a cut stream or the reply of another model. One is never
+// a reason to abstain. Any other error of Model.Ask, except that of ctx, describes a reply: a refusal, an unusable one, or one whose prompt may not fit.
 type EndpointError struct {
 	Cause error
 	// IsTransient is false if the fault probably lasts until an operator acts.
@@ -62,12 +62,19 @@ type EndpointError struct {
 	RetryAfter time.Duration
 	// Setting is the parameter that the endpoint has refused, or "".
 	Setting string
+	// MayConcernClaim is true if the model's server has refused the content of the request.
+	MayConcernClaim bool
 	// mayConcernLength is true if a shorter prompt may be served.
 	mayConcernLength bool
 }
 
 func (e *EndpointError) Error() string { return e.Cause.Error() }
 func (e *EndpointError) Unwrap() error { return e.Cause }
+
+// BlamesClaim reports whether the server names the length or the content of the prompt. A faulty server does so for every prompt.
+func (e *EndpointError) BlamesClaim() bool {
+	return errors.Is(e, ErrRefused) || errors.Is(e, ErrPromptTruncated)
+}
 
 // HighestMaxConcurrency is the maximum of CallSettings.MaxConcurrency.
 const HighestMaxConcurrency = 1 << 16

@@ -166,7 +166,7 @@ func describeError(err error) string {
 	switch failure, isFailure := errors.AsType[*model.EndpointError](err); {
 	case err == nil:
 		return "no error"
-	case !isFailure:
+	case !isFailure || failure.BlamesClaim():
 		return "claim: " + err.Error()
 	case failure.IsRateLimited:
 		return "rate limit: " + failure.RetryAfter.String()

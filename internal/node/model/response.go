@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -45,10 +46,11 @@ var (
 	ErrSimulator       = errors.New("model endpoint is the simulator, but cluster.json does not mark the cluster as simulated")
 )
 
-// The values of finish_reason, in lower case, for a complete reply and for a failure of the server.
+// These values of finish_reason, in lower case, mark a complete reply, and one that a token limit, a filter or
+// a tool call has ended. Any other is a failure of the server.
 var (
 	completeFinishReasons = []string{"stop", "end", "eos", "eos_token", "end_turn", "stop_sequence", "complete", "completed"}
-	failedFinishReasons   = []string{"error", "abort", "insufficient_system_resource"}
+	unusableFinishPattern = regexp.MustCompile(`length|max_\w*tokens|context|filter|refusal|safety|sensitive|recitation|prohibited|guardrail|tool_|function_call`)
 )
 
 // completion is the body of a response.
@@ -211,8 +213,9 @@ func (e *endpoint) decodeResponse(request chatRequest, response *http.Response) 
 		return nil, &EndpointError{Cause: ErrEmptyResponse, IsTransient: true}
 	case decoded.Choices[0].Error != nil:
 		return nil, e.newStatusError(request, response, decoded.Choices[0].Error)
-	case slices.Contains(failedFinishReasons, strings.ToLower(decoded.Choices[0].FinishReason)):
-		return nil, &EndpointError{Cause: fmt.Errorf("%w: %q", ErrIncomplete, decoded.Choices[0].FinishReason), IsTransient: true}
+	}
+	if reason := strings.ToLower(decoded.Choices[0].FinishReason); reason != "" && !slices.Contains(completeFinishReasons, reason) && !unusableFinishPattern.MatchString(reason) {
+		return nil, &EndpointError{Cause: fmt.Errorf("%w: %.32q", ErrIncomplete, reason), IsTransient: true}
 	}
 	return decoded, e.config.checkModelName(decoded.Model)
 }

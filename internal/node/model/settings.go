@@ -94,6 +94,7 @@ type Settings struct {
 	// AllowPlainHTTP permits an http:// URL that is not on loopback. It is off by
 	// default because claims and the key then cross the network unencrypted.
 	AllowPlainHTTP bool `json:"allow_plain_http,omitzero"`
+	retiredSettings
 }
 
 // configuration is Settings with the contents of the files that it references.
@@ -105,23 +106,19 @@ type configuration struct {
 
 // ParseSettings decodes and validates the content of model.json. It reads no file.
 func ParseSettings(data []byte) (Settings, error) {
-	file := struct {
-		Settings
-		retiredSettings
-	}{Settings: Settings{ResponseFormat: formatStrictSchema, SystemRole: SystemRoles[0]}}
-	if err := json.Unmarshal(textdecoding.DecodeBytes(data), &file, json.RejectUnknownMembers(true)); err != nil {
-		return file.Settings, err
-	}
-	return file.Settings, file.validateFields()
+	settings := Settings{ResponseFormat: formatStrictSchema, SystemRole: SystemRoles[0]}
+	err := json.Unmarshal(textdecoding.DecodeBytes(data), &settings, json.RejectUnknownMembers(true))
+	settings.retiredSettings = retiredSettings{}
+	return settings, cmp.Or(err, settings.validateFields())
 }
 
 // retiredSettings has the keys of earlier releases. They have no effect, and must not stop an upgraded node.
 type retiredSettings struct {
-	Hedging               string  `json:"hedging"`
-	CallsPerBallot        float64 `json:"calls_per_ballot"`
-	StopAtDecision        bool    `json:"stop_at_decision"`
-	MaxRetries            int     `json:"max_retries"`
-	InitialAdmissionLimit int     `json:"initial_admission_limit"`
+	Hedging               string  `json:"hedging,omitzero"`
+	CallsPerBallot        float64 `json:"calls_per_ballot,omitzero"`
+	StopAtDecision        bool    `json:"stop_at_decision,omitzero"`
+	MaxRetries            int     `json:"max_retries,omitzero"`
+	InitialAdmissionLimit int     `json:"initial_admission_limit,omitzero"`
 }
 
 func loadConfiguration(path string) (*configuration, error) {

@@ -102,7 +102,7 @@ func (e *endpoint) newStatusError(request chatRequest, response *http.Response, 
 		}
 	}
 	if cause := findCauseInClaim(request, status, text); cause != nil {
-		return fmt.Errorf("%w: %s", cause, summary)
+		return &EndpointError{Cause: fmt.Errorf("%w: %s", cause, summary), MayConcernClaim: true}
 	}
 	failure := &EndpointError{RetryAfter: max(parseRetryAfter(response.Header), parsed.retryDelay)}
 	if hint := failure.classifyFault(status, text); hint != "" {
@@ -125,7 +125,7 @@ func findCauseInClaim(request chatRequest, status int, text string) error {
 	case hasPhrase(contentFilterPattern):
 		return ErrRefused
 	// If a brief prompt exceeds the context, the reply limit leaves no room for any.
-	case (status == http.StatusRequestEntityTooLarge || hasPhrase(contextLengthPattern)) && !isBriefPrompt(request.getByteCount(), Reply{}):
+	case hasPhrase(contextLengthPattern) && !isBriefPrompt(request.getByteCount(), Reply{}):
 		return ErrPromptTruncated
 	}
 	return nil
@@ -150,6 +150,8 @@ func (e *EndpointError) classifyFault(status int, text string) (hint string) {
 		e.IsTransient, e.Setting = true, "stream"
 		return "if a proxy closes idle connections, set stream to true in model.json"
 	case slices.Contains(refusalStatuses, status):
+		// A page that is not JSON comes from a proxy, and so does 413 for a request of this size.
+		e.MayConcernClaim = text != "" && (status == http.StatusBadRequest || status == http.StatusUnprocessableEntity)
 		return e.classifyRefusal(status, text)
 	default:
 		e.IsTransient = status >= http.StatusInternalServerError || slices.Contains(transientStatuses, status)

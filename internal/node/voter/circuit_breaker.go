@@ -85,7 +85,7 @@ func (b *circuitBreaker) recordFailure(now time.Duration, failed *task, failure 
 	if failed.attempt != nil {
 		return
 	}
-	if !failure.IsRateLimited || now-b.streakStartTime >= maxRateLimitDuration {
+	if !failure.IsRateLimited || failure.RetryAfter > maxRetryAfter || now-b.streakStartTime >= maxRateLimitDuration {
 		b.lastFailure, b.lastFailureStart, b.lastFailureLatency = failure, failed.permit.startTime, now-failed.permit.startTime
 		if b.failedCheckCount++; failure == errTimeout {
 			b.timeoutCount++
@@ -94,5 +94,5 @@ func (b *circuitBreaker) recordFailure(now time.Duration, failed *task, failure 
 			b.nextCheckTime = now + minBackoff*time.Duration(b.failedCheckCount)
 		}
 	}
-	b.nextCheckTime = max(b.nextCheckTime, now+min(failure.RetryAfter, maxRetryAfter))
+	b.nextCheckTime = max(b.nextCheckTime, now+computeRetryDelay(failure))
 }

@@ -23,7 +23,7 @@ const (
 
 var (
 	errOutage  = &model.EndpointError{Cause: errors.New("HTTP 503"), IsTransient: true}
-	errRefusal = &model.EndpointError{Cause: errors.New("HTTP 400")}
+	errRefusal = &model.EndpointError{Cause: errors.New("HTTP 400"), MayConcernClaim: true}
 )
 
 func newRejection(retryAfter time.Duration) error {

@@ -181,7 +181,7 @@ func (q *Queue) FinishCall(now time.Duration, id CallID, callError error) (isBal
 func (q *Queue) handleFailure(now time.Duration, failed *task, failure *model.EndpointError) (isCausedByClaim bool) {
 	q.breaker.recordFailure(now, failed, failure)
 	if failure.IsRateLimited {
-		q.limiter.throttle.recordRejection(now, failure.RetryAfter, failed.retries.failureCount)
+		q.limiter.throttle.recordRejection(now, computeRetryDelay(failure), failed.retries.failureCount)
 	}
 	if failed.attempt == nil {
 		return false
@@ -192,7 +192,7 @@ func (q *Queue) handleFailure(now time.Duration, failed *task, failure *model.En
 	if failed.retries.failureCount >= maxPromptFailureCount {
 		failed.priority = latePriority
 	}
-	failed.dueTime = now + max(failed.retries.drawBackoff(q.random), min(failure.RetryAfter, maxRetryAfter))
+	failed.dueTime = now + max(failed.retries.drawBackoff(q.random), computeRetryDelay(failure))
 	q.timers.ReplaceOrInsert(failed)
 	q.queuedCounts[failed.priority]++
 	return false

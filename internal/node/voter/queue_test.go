@@ -17,6 +17,7 @@ var endpointFaults = map[string]struct {
 }{
 	"503": {time.Millisecond, errOutage}, "400": {time.Millisecond, errRefusal}, "hang": {never, nil},
 	"429": {time.Millisecond, newRejection(0)}, "429 with a delay": {time.Millisecond, newRejection(5 * second)},
+	"429 for an hour": {time.Millisecond, newRejection(time.Hour)},
 }
 
 func TestUndecidedBallotsPrecedeTheOldestDecidedOne(t *testing.T) {

@@ -13,15 +13,15 @@ const (
 	// It continues to 256 s for a claim that fails while others succeed.
 	minBackoff                                     = 500 * time.Millisecond
 	maxBackoffExponent, maxIsolatedBackoffExponent = 5, 9
-	// maxRetryAfter bounds the delay that a provider can ask for, so that the node notices a raised quota.
-	maxRetryAfter = time.Minute
+	// maxRetryAfter is the longest delay of a quota by the minute, with a margin for rounding.
+	maxRetryAfter = 65 * time.Second
 	// After maxPromptFailureCount failures, a ballot neither precedes others nor uses their room.
 	maxPromptFailureCount = 6
 	// A failure is isolated if a later call has succeeded since the previous one, and the endpoint has meanwhile
 	// had fewer than one spurious failure in minRepliesPerFailure replies.
 	minRepliesPerFailure = 20
-	// After maxRefusalCount isolated failures that are not transient, the claim counts as their cause.
-	maxRefusalCount = 8
+	// The claim counts as the cause of maxRefusalCount isolated refusals, or of maxBlameCount if the server names it.
+	maxRefusalCount, maxBlameCount = 8, 2
 
 	// Without request_timeout_ms, a call may take timeoutFactor mean latencies, or initialTimeout before the first reply.
 	timeoutFactor                          = 5
@@ -30,6 +30,14 @@ const (
 )
 
 var errTimeout = &model.EndpointError{Cause: errors.New("model endpoint did not reply within the request timeout"), IsTransient: true}
+
+// computeRetryDelay replaces a delay above maxRetryAfter with the longest backoff, because an operator can raise such a quota at any time.
+func computeRetryDelay(failure *model.EndpointError) time.Duration {
+	if failure.RetryAfter > maxRetryAfter {
+		return minBackoff << maxBackoffExponent
+	}
+	return failure.RetryAfter
+}
 
 // endpointHistory tells a claim that always fails from an endpoint that sometimes does.
 type endpointHistory struct {
@@ -55,7 +63,7 @@ type retryState struct {
 	lastStartTime time.Duration
 }
 
-// recordFailure reports whether the claim is the cause. A transient failure never shows that: a denial can take longer
+// recordFailure reports whether the claim is the cause. Only a refusal shows that: a denial can take longer
 // than an approval, so a proxy's timeout or a flapping endpoint can fail exactly the calls that would stop a payment.
 func (r *retryState) recordFailure(startTime time.Duration, failure *model.EndpointError, history endpointHistory) (isCausedByClaim bool) {
 	if r.failureCount++; r.failureCount == 1 {
@@ -70,11 +78,11 @@ func (r *retryState) recordFailure(startTime time.Duration, failure *model.Endpo
 	case spuriousCount*minRepliesPerFailure > history.replyCount-r.firstHistory.replyCount:
 		r.isolatedCount, r.refusalCount = 0, 0
 	case hasLaterReply:
-		if r.isolatedCount++; !failure.IsTransient && !failure.IsRateLimited {
+		if r.isolatedCount++; failure.MayConcernClaim {
 			r.refusalCount++
 		}
 	}
-	return r.refusalCount >= maxRefusalCount
+	return r.refusalCount >= maxRefusalCount || r.refusalCount >= maxBlameCount && failure.BlamesClaim()
 }
 
 func (r *retryState) drawBackoff(random *rand.Rand) time.Duration {

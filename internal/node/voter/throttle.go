@@ -59,8 +59,8 @@ func (t *throttle) recordRejection(now, retryAfter time.Duration, failureCount i
 	t.rejected.AddEvents(now, 1)
 	if t.rejected.GetCount(now) > minEvidenceCount+minRejectedShare*t.accepted.GetCount(now) {
 		t.endTime = now + learnedLimitLifetime
-		if duration := min(retryAfter, maxRetryAfter); now+duration > t.pauseEndTime {
-			t.pauseDuration, t.pauseEndTime = duration, now+duration
+		if now+retryAfter > t.pauseEndTime {
+			t.pauseDuration, t.pauseEndTime = retryAfter, now+retryAfter
 		}
 	} else if now < t.endTime && failureCount == 0 {
 		t.endTime = now + learnedLimitLifetime

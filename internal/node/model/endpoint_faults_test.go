@@ -1,0 +1,160 @@
+package model_test
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/voting"
+	"github.com/lorvane/quorate/internal/node/model"
+	"github.com/lorvane/quorate/internal/node/rationale"
+	"github.com/lorvane/quorate/internal/node/voter"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+const faultDuration = 610 * time.Second
+
+var (
+	contextError = response{400, nil, `{"error":{"code":"context_length_exceeded"}}`}
+	filterError  = response{400, nil, `{"error":{"code":"content_filter"}}`}
+	requestError = response{400, nil, `{"error":{"type":"invalid_request_error"}}`}
+)
+
+type discardingDisperser struct{}
+
+func (discardingDisperser) Disperse(context.Context, []byte) (rationale.Locator, error) {
+	return rationale.Locator{}, nil
+}
+
+// voteDuringFault runs a Voter on one long claim, which its model denies, beside a short one every 2 s. For faultDuration, the endpoint
+// answers each request that contains trigger with fault.
+func voteDuringFault(t *testing.T, trigger string, fault response) (vote *wire.Vote, elapsed time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		startTime, votes := time.Now(), make(chan *wire.Vote, 4096)
+		source := openModel(t, addSetting(`"context_tokens": 100000`), func(_ *http.Request, body string) response {
+			if time.Since(startTime) < faultDuration && strings.Contains(body, trigger) {
+				return fault
+			}
+			return buildReply(denial)
+		})
+		running := voter.New(voter.Config{
+			Model: source, Evaluator: voter.ModelEvaluator{Model: source}, Disperser: discardingDisperser{}, GetPolicy: checker.GetDefaultPolicy,
+			Deliver: func(vote *wire.Vote) { votes <- vote }, Logger: slog.New(slog.DiscardHandler),
+		})
+		defer running.Close()
+		requestBallot := func(index int, narrative string) {
+			attempt := &voter.Attempt{Subject: claim.Digest{byte(index), byte(index >> 8)}, Claim: buildClaim(narrative), Policy: checker.GetDefaultPolicy()}
+			running.ApplyRequests(voting.Requests{Attempts: []*voter.Attempt{attempt}})
+		}
+		requestBallot(0, strings.Repeat("Dent. ", 1000))
+		for index := 1; vote == nil && time.Since(startTime) < 2*faultDuration; index++ {
+			select {
+			case next := <-votes:
+				if claim.Digest(next.Subject) == (claim.Digest{}) {
+					vote = next
+				}
+			case <-time.After(2 * time.Second):
+				requestBallot(index, "Scratch.")
+			}
+		}
+		elapsed = time.Since(startTime)
+	})
+	return vote, elapsed
+}
+
+func TestFaultOfEveryRequestOnlyDelaysADenial(t *testing.T) {
+	for name, fault := range map[string]response{
+		"reply limit above the context": contextError, "broken filter": filterError, "400": requestError,
+		"413":                   {413, nil, "<html>"},
+		"page":                  {200, nil, "<html>"},
+		"429 for an hour":       {429, http.Header{"Retry-After": {"3600"}}, ""},
+		"unknown finish_reason": buildCompletion("{", "network_error", 900),
+	} {
+		t.Run(name, func(t *testing.T) {
+			vote, elapsed := voteDuringFault(t, "", fault)
+			require.EqualValues(t, claim.Deny, vote.GetVerdict(), vote.GetAbstentionReason())
+			require.Less(t, elapsed, faultDuration+30*time.Second)
+		})
+	}
+}
+
+func TestFaultThatSparesHealthChecksOnlyDelaysADenial(t *testing.T) {
+	for name, fault := range map[string]response{
+		"proxy's 400":    {400, nil, "<html>"},
+		"firewall":       {403, nil, `{"message":"Forbidden"}`},
+		"body limit":     {413, nil, `{"message":"Request size limit exceeded"}`},
+		"low credit":     {402, nil, `{"error":{"code":402}}`},
+		"small quota":    {429, nil, `{"error":{"message":"Request too large for tokens per min."}}`},
+		"fallback model": {body: `{"model":"other","choices":[{"finish_reason":"stop","message":{"content":"{}"}}]}`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			vote, _ := voteDuringFault(t, "Dent. Dent.", fault)
+			require.EqualValues(t, claim.Deny, vote.GetVerdict(), vote.GetAbstentionReason())
+		})
+	}
+}
+
+func TestRefusalOfOneClaimBecomesAnAbstention(t *testing.T) {
+	for _, test := range []struct {
+		fault          response
+		expectedReason string
+		maxElapsed     time.Duration
+	}{
+		{contextError, voter.ReasonPromptTruncated, 10 * time.Second},
+		{filterError, voter.ReasonModelFailed, 10 * time.Second},
+		{requestError, voter.ReasonModelFailed, faultDuration},
+	} {
+		vote, elapsed := voteDuringFault(t, "Dent. Dent.", test.fault)
+		require.Equal(t, test.expectedReason, vote.GetAbstentionReason())
+		require.Less(t, elapsed, test.maxElapsed)
+	}
+}
+
+func TestOutageDuringTheMeasurementLeavesNoLowContext(t *testing.T) {
+	captureStandardLog(t)
+	for _, fault := range []response{requestError, {413, nil, "<html>"}} {
+		// Bit N of failureMask fails filler N.
+		for failureMask := range 1 << 6 {
+			synctest.Test(t, func(t *testing.T) {
+				var fillerCount atomic.Int32
+				source := openModel(t, defaultSettings, func(_ *http.Request, body string) response {
+					markers := markerPattern.FindAllString(body, -1)
+					if markers != nil && failureMask>>(fillerCount.Add(1)-1)&1 == 1 {
+						return fault
+					}
+					return buildCompletion(denial+strings.Join(markers, " "), "stop", 0)
+				})
+				require.NoError(t, askWithWords(source, 16_000), "failureMask %b", failureMask)
+			})
+		}
+	}
+}
+
+func TestDeclaredContextEndsTheWaitForAFailingMeasurement(t *testing.T) {
+	captureStandardLog(t)
+	synctest.Test(t, func(t *testing.T) {
+		directory, server := t.TempDir(), &contextServer{}
+		server.fillerStatus.Store(http.StatusServiceUnavailable)
+		source := openDirectory(t, directory, defaultSettings)
+		model.SetTransport(source, endpointFunc(server.serveRequest))
+		results := make(chan error, 1)
+		go func() {
+			_, err := source.Ask(t.Context(), model.Call{Claim: buildClaim(strings.Repeat("van ", 2000)), Policy: checker.GetDefaultPolicy()})
+			results <- err
+		}()
+		refreshSettings(t, source, 2*serverLatency)
+		writeFile(t, directory, "model.json", addSetting(`"context_tokens": 16000`))
+		refreshSettings(t, source, 3*time.Second)
+		require.Len(t, results, 1)
+		require.ErrorAs(t, <-results, new(*model.EndpointError))
+	})
+}
