@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -48,7 +49,7 @@ func (c *committee) resolveOverload(s *submission) {
 		s.pending.waiter = c.follower.addWaiter(s.digest)
 		c.resolveDuplicate(s)
 	default:
-		s.pending.resolveAdmission(ErrOverloaded)
+		s.pending.resolveAdmission(cmp.Or(c.checkModels(), ErrOverloaded))
 	}
 }
 

@@ -30,12 +30,15 @@ func shareThroughput(ask askFunction) askFunction {
 	}
 }
 
-func submitBurstsToBatchingEndpoint(t *testing.T, settings string) *claimGroup {
-	s := startSimulation(t, simulationOptions{
+func startBatchingEndpoints(t *testing.T, settings string) *simulation {
+	return startSimulation(t, simulationOptions{
 		scenario:  "models: {settings: {" + settings + "}, defaults: {latency: {min: 1ms, median: 1ms, p99: 1ms, max: 1ms}}}",
-		wrapModel: shareThroughput, hasUndeclaredLimit: settings == "",
+		wrapModel: shareThroughput, allowsLongWaits: settings == "",
 	})
-	claims := &claimGroup{}
+}
+
+func submitBurstsToBatchingEndpoint(t *testing.T, settings string) *claimGroup {
+	s, claims := startBatchingEndpoints(t, settings), &claimGroup{}
 	s.submitLoad(claims, 4, 20*time.Second)
 	for range 4 {
 		s.submitBurst(claims, 200)
@@ -56,7 +59,16 @@ func TestOverloadOfAnUndeclaredLimitDelaysAndAbortsNoClaim(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	runInVirtualTime(t, func(t *testing.T) {
 		claims := submitBurstsToBatchingEndpoint(t, "")
-		knownissue.ExpectFailure(t, "bug-undeclared-limit-delays-claims.md", func(t testing.TB) { require.Zero(t, claims.weakCount) })
+		require.Less(t, claims.weakCount, claims.claimCount/50)
 		knownissue.ExpectFailure(t, "bug-undeclared-limit-delays-claims.md", func(t testing.TB) { require.Less(t, claims.getWait(100), 30*time.Second) })
+	})
+}
+
+func TestOverloadOfAnIdleBatchingEndpointAbortsNoClaim(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		s, burst := startBatchingEndpoints(t, ""), &claimGroup{}
+		s.submitBurst(burst, 200)
+		s.waitForClaims(burst)
+		knownissue.ExpectFailure(t, "bug-undeclared-limit-delays-claims.md", func(t testing.TB) { require.Zero(t, burst.weakCount) })
 	})
 }

@@ -79,7 +79,7 @@ func (l disputedLoad) runLoad(t *testing.T) (undisputed, disputed *claimGroup) {
 	parsed.Seed = *simulationSeed
 	sampler, index := simmodel.NewSampler(parsed), -1
 	var disputedIDs sync.Map
-	s := startSimulation(t, simulationOptions{scenario: document, replicaCount: 13, hasUndeclaredLimit: l.settings == "", wrapModel: func(ask askFunction) askFunction {
+	s := startSimulation(t, simulationOptions{scenario: document, replicaCount: 13, allowsLongWaits: l.settings == "", wrapModel: func(ask askFunction) askFunction {
 		index++
 		return l.newEndpoint(index, &disputedIDs, ask)
 	}})

@@ -11,7 +11,6 @@ import (
 
 	"github.com/lorvane/quorate/internal/node/model"
 	"github.com/lorvane/quorate/internal/sim/simmodel"
-	"github.com/lorvane/quorate/internal/testutil/knownissue"
 	"github.com/lorvane/quorate/internal/testutil/selection"
 )
 
@@ -46,11 +45,11 @@ func TestOverloadByRateLimitedClaimsOfOneKeySparesAnotherKey(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	runInVirtualTime(t, func(t *testing.T) {
 		var rejectedIDs sync.Map
-		s := startSimulation(t, simulationOptions{hasUndeclaredLimit: true, scenario: "models: {defaults: {" + formatConstantLatency(1) + "}}", wrapModel: func(ask askFunction) askFunction {
+		s := startSimulation(t, simulationOptions{scenario: "models: {defaults: {" + formatConstantLatency(1) + "}}", wrapModel: func(ask askFunction) askFunction {
 			return func(ctx context.Context, call model.Call) (model.Reply, error) {
 				if _, isRejected := rejectedIDs.Load(call.Claim.ID); isRejected {
 					time.Sleep(20 * time.Millisecond)
-					return model.Reply{}, &model.EndpointError{Cause: errors.New("HTTP 429"), IsTransient: true, IsRateLimited: true}
+					return model.Reply{}, &model.EndpointError{Cause: errors.New("HTTP 429"), IsTransient: true, IsRateLimited: true, RetryAfter: time.Duration(call.Claim.ClaimedCents%3) * 30 * time.Second}
 				}
 				return ask(ctx, call)
 			}
@@ -66,6 +65,6 @@ func TestOverloadByRateLimitedClaimsOfOneKeySparesAnotherKey(t *testing.T) {
 			s.submitLoad(&light, 4, 5*time.Second)
 		}
 		s.waitForClaims(&rejected, &light)
-		knownissue.ExpectFailure(t, "bug-rate-limited-flood-refuses-other-keys.md", func(t testing.TB) { require.Zero(t, light.refusedCount+light.weakCount) })
+		require.Zero(t, light.refusedCount+light.weakCount)
 	})
 }

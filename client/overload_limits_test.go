@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/internal/node/model"
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
 
 func TestOverloadIsNotAssumedForAColdModelOf18Seconds(t *testing.T) {
@@ -24,24 +25,28 @@ func TestOverloadIsNotAssumedForAColdModelOf18Seconds(t *testing.T) {
 	})
 }
 
-// countWeakAfterSlowdown saturates an endpoint whose latency then rises from 2 s to latencySeconds.
-func countWeakAfterSlowdown(t *testing.T, latencySeconds int) int {
+// submitDuringSlowdown saturates an endpoint whose latency then rises from 2 s to latencySeconds.
+func submitDuringSlowdown(t *testing.T, latencySeconds int) *claimGroup {
 	s := startSimulation(t, simulationOptions{
-		scenario:           "models: {settings: {max_concurrency: 32}, defaults: {slots: 32, " + formatConstantLatency(2) + "}}\nevents: [" + formatSlowdown(latencySeconds) + "]",
-		hasUndeclaredLimit: latencySeconds > 8,
+		scenario:        "models: {settings: {max_concurrency: 32}, defaults: {slots: 32, " + formatConstantLatency(2) + "}}\nevents: [" + formatSlowdown(latencySeconds) + "]",
+		allowsLongWaits: latencySeconds > 8,
 	})
 	var claims claimGroup
 	s.submitLoad(&claims, 30, 25*time.Second)
 	s.waitForClaims(&claims)
-	return claims.weakCount
+	return &claims
 }
 
 func TestOverloadByAThreefoldSlowdownReachesNoAdjuster(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T) { require.Zero(t, countWeakAfterSlowdown(t, 6)) })
+	runInVirtualTime(t, func(t *testing.T) { require.Zero(t, submitDuringSlowdown(t, 6).weakCount) })
 }
 
 func TestOverloadByAnEightfoldSlowdownReachesNoAdjuster(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T) { require.Zero(t, countWeakAfterSlowdown(t, 16)) })
+	runInVirtualTime(t, func(t *testing.T) {
+		claims := submitDuringSlowdown(t, 16)
+		require.Zero(t, claims.weakCount)
+		knownissue.ExpectFailure(t, "bug-undeclared-limit-delays-claims.md", func(t testing.TB) { require.Less(t, claims.getWait(100), 30*time.Second) })
+	})
 }
 
 // The test is not parallel, because it changes the memory limit of the process while the voters start.

@@ -10,6 +10,8 @@ import (
 
 	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/internal/node/model"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/sim/simmodel"
 )
 
 func TestOverloadLeavesNoBacklogAfterTheCapacityReturns(t *testing.T) {
@@ -53,7 +55,7 @@ func TestOverloadByABrownoutDuringABurstSparesTheAdmittedClaims(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		var isSlow atomic.Bool
 		modelCount := 0
-		s := startSimulation(t, simulationOptions{hasUndeclaredLimit: true, wrapModel: func(ask askFunction) askFunction {
+		s := startSimulation(t, simulationOptions{allowsLongWaits: true, wrapModel: func(ask askFunction) askFunction {
 			var callCount atomic.Int64
 			modelCount++
 			isAffected := modelCount%2 == 0
@@ -80,5 +82,18 @@ func TestOverloadByABrownoutDuringABurstSparesTheAdmittedClaims(t *testing.T) {
 		s.waitForClaims(&claims)
 		// One slow call in 40 takes longer than the expiry even without a queue.
 		require.LessOrEqual(t, claims.weakCount, claims.claimCount/250)
+	})
+}
+
+func TestOverloadIsNotReportedDuringAnOutageOfTheModels(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		s := startSimulation(t, simulationOptions{})
+		s.setScript(0, len(s.nodes), script{editNotification: func(notification *wire.Notification) {
+			notification.ModelUnavailable, notification.Headroom = true, new(uint32(0))
+		}, notificationInterval: 500 * time.Millisecond})
+		submitter := s.newClient(clientKey, Options{})
+		time.Sleep(2 * time.Second)
+		_, err := submitter.Submit(t.Context(), simmodel.GenerateClaim(*simulationSeed, 0, 1))
+		require.ErrorIs(t, err, ErrModelsUnavailable)
 	})
 }

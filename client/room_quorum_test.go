@@ -40,8 +40,7 @@ func TestRoomOfAReplicaWithoutAnswersAdmitsNoClaim(t *testing.T) {
 				}
 				s := startSimulation(t, options)
 				var onset, later claimGroup
-				// An endpoint that has never replied counts as slow until a health check times out.
-				s.submitLoad(&onset, peakRate, 200*time.Second)
+				s.submitLoad(&onset, peakRate, 40*time.Second)
 				s.submitLoad(&later, peakRate, 40*time.Second)
 				s.waitForClaims(&onset, &later)
 				require.LessOrEqual(t, later.weakCount, later.claimCount/100)

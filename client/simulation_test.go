@@ -61,8 +61,8 @@ type simulationOptions struct {
 	replicaCount int
 	// hasModelErrors keeps the errors of the scenario. Without them, every outcome but a semantic commit is the result of overload.
 	hasModelErrors bool
-	// With hasUndeclaredLimit, the claims that are admitted before the nodes have learned that limit may take over 30 s.
-	hasUndeclaredLimit bool
+	// With allowsLongWaits, claims may take over 30 s (journal/bug-undeclared-limit-delays-claims.md).
+	allowsLongWaits bool
 }
 
 type askFunction func(context.Context, model.Call) (model.Reply, error)
@@ -287,7 +287,7 @@ func (s *simulation) decideInGroup(group *claimGroup, submitter *Client, subject
 	}
 	group.lastDecisionTime = s.getTime()
 	group.waits = append(group.waits, group.lastDecisionTime-submitTime)
-	if !s.options.hasUndeclaredLimit {
+	if !s.options.allowsLongWaits {
 		assert.Less(s.t, group.lastDecisionTime-submitTime, 30*time.Second)
 	}
 }

@@ -147,7 +147,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [One lost archive entry kept all older ones from new disks](bug-lost-entry-stops-backfill.md)
 - [A faulty replica can fail the migration from format 1](bug-migration-needs-one-cut.md)
 - [A burst on a slow link raised the limit on shards](bug-queue-raises-shard-limit.md)
-- [A flood of claims that get 429 from the model refuses other keys (open)](bug-rate-limited-flood-refuses-other-keys.md)
+- [A flood of claims that get 429 from the model refused other keys](bug-rate-limited-flood-refuses-other-keys.md)
 - [A restored peer of an earlier release counted as intact](bug-restored-peer-of-an-earlier-release.md)
 - [Admitted claims miss 30 s on saturated processors](bug-saturated-processors-delay-claims.md)
 - [A partition stops ordering if its only bridge is slow](bug-slow-bridge-stops-ordering.md)
@@ -293,7 +293,8 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A configured `Host` header was not sent](bug-host-header-not-sent.md)
 - [Amendments on one HTTP/2 connection committed out of order](bug-http2-streams-reorder.md)
 - [Filler probes that hang delay a denial beyond the expiry](bug-hung-filler-probe-drops-dissent.md)
-- [An idle node reported ready during a model outage](bug-idle-node-misses-outage.md)
+- [An idle node reports ready during a model outage (open)](bug-idle-node-misses-outage.md)
+- [Faults of an endpoint erased denials](bug-endpoint-fault-becomes-abstention.md)
 - [Idle probes used up a rate limit](bug-idle-probes-spend-rate-limit.md)
 - [A crash during a state transfer deadlocked a quorum with intact disks](bug-interrupted-transfer-deadlock.md)
 - [A typing error in a prompt aborted every claim](bug-invalid-prompt-is-loaded.md)

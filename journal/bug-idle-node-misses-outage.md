@@ -1,4 +1,4 @@
-# An idle node reported ready during a model outage
+# An idle node reports ready during a model outage (open)
 
 **Found by** a model's review of the design.
 
@@ -18,5 +18,6 @@ on a smaller one. The list of models needs no quota, but a proxy serves it while
 
 **Attempt.** A further probe after every 25 idle seconds made that check pass. It was not kept: it costs about 3,400 requests for each idle day, however few the claims, which exceeds the tenth and can exhaust a small quota.
 
-**Fixed** by the [work queue](work-queue.md) under rules version 5, which replaces the mechanisms above. An idle node checks its endpoint every 5 minutes, without a budget.
+**Bounded** by the [work queue](work-queue.md) under rules version 5, which replaces the mechanisms above. An idle node checks its endpoint every 5 minutes, without a budget.
 Its test is `TestIdleNodeNoticesAnOutageAndItsEndAfterAnyTime`.
+The symptom remains within those 5 minutes. Expected to fail: `TestIdleNodeNoticesAnOutageWithin30Seconds`.

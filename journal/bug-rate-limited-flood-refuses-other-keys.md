@@ -1,4 +1,4 @@
-# A flood of claims that get 429 from the model refuses other keys (open)
+# A flood of claims that get 429 from the model refused other keys
 
 **Found by** an independent model tester.
 
@@ -13,6 +13,9 @@
 | Any limit | `TestOverloadByABrownoutDuringABurstSparesTheAdmittedClaims` counted 85 claims against a bound of 9. `TestBurstOnARejectingEndpointIsAnswered` measured 69 for 64 slots. |
 | Lowering an existing limit | The latter measured 79 for 64 slots. |
 
-Until a rejected claim is served, a flood looks like a real limit, to which the node must react at once. A limit for each client key is left to try.
+Until a rejected claim is served, a flood looks like a real limit, to which the node must react at once.
 
-**Test.** Expected to fail: `TestOverloadByRateLimitedClaimsOfOneKeySparesAnotherKey`.
+**Fix.** The [work queue](work-queue.md) need not react at once. Its throttle now starts only after a rejected health check, or a reply to a request that had failed.
+Rejections request that check. The other key's refusals fell from 157 of 219 to 0, and its longest wait from 45 s to 2.2 s.
+
+**Test.** `TestOverloadByRateLimitedClaimsOfOneKeySparesAnotherKey`.

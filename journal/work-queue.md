@@ -52,3 +52,4 @@ Each row is one run of real processes on four shared cores. No hosted provider w
 Early calls let the old voter measure an endpoint before it admitted claims. Without them, a node cannot tell a small endpoint from a slow one until it has overloaded it.
 An [undeclared limit](bug-undeclared-limit-delays-claims.md) therefore makes claims late where it used to refuse them.
 An endpoint that hangs is noticed by a timeout: after about 50 s instead of 10 s, or 3 to 5 minutes if it has never replied.
+Its unlimited room meanwhile let 1,787 of 2,246 claims abort beside one small endpoint. A node now loses its room once 16 calls in a row have outlasted their claims, and about 150 abort.

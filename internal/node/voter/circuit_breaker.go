@@ -10,6 +10,7 @@ import (
 const (
 	// minFailureStreak consecutive failures start health checks, and minFailedCheckCount of those open the circuit. So does one timeout.
 	minFailureStreak, minFailedCheckCount = 2, 3
+	minAbandonedCount                     = 16
 	maxCheckInterval                      = 5 * time.Second
 	// idleCheckInterval is long because each check costs a whole reply.
 	idleCheckInterval = 5 * time.Minute
@@ -25,14 +26,17 @@ type circuitBreaker struct {
 	// failureStreak counts the calls that have failed since the last reply, the first at streakStartTime.
 	failureStreak   int
 	streakStartTime time.Duration
+	// abandonedCount of those calls were still open when their subject closed.
+	abandonedCount int
 	// failedCheckCount checks have failed since the start of the last successful call, timeoutCount of them by a timeout.
 	failedCheckCount, timeoutCount       int
 	lastFailure                          *model.EndpointError
 	lastFailureStart, lastFailureLatency time.Duration
 	lastSuccessStart                     time.Duration
 	// checks are in the order of their start. They overlap after a failure, so that a hung one does not delay the recovery.
-	checks        []*task
-	nextCheckTime time.Duration
+	checks           []*task
+	nextCheckTime    time.Duration
+	isCheckRequested bool
 	// idleCheckTime is 0 if an idle endpoint needs no check.
 	idleCheckTime time.Duration
 }
@@ -41,20 +45,23 @@ func (b *circuitBreaker) isOpen() bool {
 	return b.failedCheckCount >= minFailedCheckCount || b.timeoutCount > 0
 }
 
+// isUnresponsive reports whether the endpoint hangs or is slower than the expiry, which a timeout can take minutes to show.
+func (b *circuitBreaker) isUnresponsive() bool { return b.abandonedCount >= minAbandonedCount }
+
 func (b *circuitBreaker) isCheckDue(now time.Duration, isIdle bool) bool {
 	isSuspect := b.failureStreak >= minFailureStreak || isIdle && b.idleCheckTime != 0 && now >= b.idleCheckTime
-	return now >= b.nextCheckTime && (b.failedCheckCount > 0 || isSuspect && len(b.checks) == 0)
+	return now >= b.nextCheckTime && (b.failedCheckCount > 0 || b.isCheckRequested || b.isUnresponsive() || isSuspect && len(b.checks) == 0)
 }
 
 func (b *circuitBreaker) addCheck(now time.Duration, check *task) {
-	b.checks, b.nextCheckTime = append(b.checks, check), now+maxCheckInterval
+	b.checks, b.nextCheckTime, b.isCheckRequested = append(b.checks, check), now+maxCheckInterval, false
 }
 
 // advanceChecks closes the circuit if a check in flight has passed. It returns the checks that are no longer needed.
 func (b *circuitBreaker) advanceChecks(now time.Duration) (obsolete []*task) {
 	b.checks = slices.DeleteFunc(b.checks, func(check *task) bool { return check.callID == 0 })
 	for _, check := range b.checks {
-		if startTime := check.permit.startTime; b.lastFailure != errTimeout && now-startTime >= minPassingDuration+2*b.lastFailureLatency {
+		if startTime := check.permit.startTime; b.failedCheckCount > 0 && b.lastFailure != errTimeout && now-startTime >= minPassingDuration+2*b.lastFailureLatency {
 			b.closeCircuit(startTime)
 		}
 	}
@@ -73,7 +80,7 @@ func (b *circuitBreaker) closeCircuit(startTime time.Duration) {
 
 func (b *circuitBreaker) recordReply(now, startTime time.Duration) {
 	b.closeCircuit(startTime)
-	if b.failureStreak, b.streakStartTime = 0, 0; b.idleCheckTime != 0 {
+	if b.failureStreak, b.streakStartTime, b.abandonedCount = 0, 0, 0; b.idleCheckTime != 0 {
 		b.idleCheckTime = now + idleCheckInterval
 	}
 }

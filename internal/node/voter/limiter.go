@@ -129,7 +129,7 @@ func (l *limiter) acquirePermit(now time.Duration, level priority, tokenCount in
 	l.requests.chargeTokens(now, 1)
 	l.tokens.chargeTokens(now, tokenCount)
 	l.throttle.recordCall(now)
-	acquired := permit{startTime: now, isBaseline: l.callCount < minWindowSize, isLive: level == livePriority}
+	acquired := permit{startTime: now, isBaseline: l.window.isBaseline(now, l.callCount), isLive: level == livePriority}
 	if l.callCount++; !acquired.isLive {
 		l.backgroundCount++
 	}
@@ -158,6 +158,19 @@ func (l *limiter) estimateLatency(now time.Duration) float64 {
 	return max(latency, (float64(l.callCount)*now.Seconds()-l.startSecondsSum)/float64(max(1, l.callCount, l.settings.MaxConcurrency)))
 }
 
+// estimateQueueSeconds returns the time for which calls wait at the endpoint. Old calls that later ones have passed are slow, and not queued.
+func (l *limiter) estimateQueueSeconds(now time.Duration) float64 {
+	w := &l.window
+	latency := w.latency.value
+	if l.callCount > minBaselineCount {
+		latency = min(l.estimateLatency(now), max(latency, (now-w.lastReplyStartTime).Seconds()))
+	}
+	if latency <= w.computeTargetLatency() || w.latency.sampleCount == 0 || now-w.lastReplyTime >= maxReplyGap {
+		return 0
+	}
+	return latency - w.baseLatency.value
+}
+
 // computeRoom takes the number of undecided ballots that await a call, and also returns ModelState.QueueDelay.
 func (l *limiter) computeRoom(now time.Duration, queuedCount int) (backpressure.ModelRoom, time.Duration) {
 	latency, pauseSeconds := l.estimateLatency(now), max(0, l.throttle.pauseEndTime-now).Seconds()
@@ -178,5 +191,5 @@ func (l *limiter) computeRoom(now time.Duration, queuedCount int) (backpressure.
 		// A node stays behind until the end of a long pause.
 		pauseSeconds = l.throttle.pauseDuration.Seconds()
 	}
-	return room, convertSeconds(pauseSeconds + l.window.estimateQueueSeconds(now) + float64(queuedCount)/room.CallsPerSecond)
+	return room, convertSeconds(pauseSeconds + l.estimateQueueSeconds(now) + float64(queuedCount)/room.CallsPerSecond)
 }

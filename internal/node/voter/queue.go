@@ -155,6 +155,7 @@ func (q *Queue) RemoveSubject(subject claim.Digest) {
 	// The endpoint may hang, and the subjects may all close before their timeouts.
 	q.cancelCall(removed)
 	q.breaker.failureStreak++
+	q.breaker.abandonedCount++
 }
 
 // FinishCall takes the error of model.Model.Ask for a call. It reports whether the result of that call is the ballot.
@@ -165,7 +166,9 @@ func (q *Queue) FinishCall(now time.Duration, id CallID, callError error) (isBal
 	}
 	q.endCall(finished)
 	if failure, isFailure := errors.AsType[*model.EndpointError](callError); !isFailure {
-		q.history.recordReply(finished)
+		if q.history.recordReply(finished); finished.retries.failureCount > 0 {
+			q.limiter.throttle.confirmLimit(now)
+		}
 		q.limiter.window.recordReply(now, finished.permit, q.limiter.callCount, q.limiter.backgroundCount)
 		q.breaker.recordReply(now, finished.permit.startTime)
 	} else if !q.handleFailure(now, finished, failure) {
@@ -181,7 +184,12 @@ func (q *Queue) FinishCall(now time.Duration, id CallID, callError error) (isBal
 func (q *Queue) handleFailure(now time.Duration, failed *task, failure *model.EndpointError) (isCausedByClaim bool) {
 	q.breaker.recordFailure(now, failed, failure)
 	if failure.IsRateLimited {
-		q.limiter.throttle.recordRejection(now, computeRetryDelay(failure), failed.retries.failureCount)
+		if failed.attempt == nil {
+			q.limiter.throttle.confirmLimit(now)
+		}
+		if q.limiter.throttle.recordRejection(now, computeRetryDelay(failure), failed.retries.failureCount) {
+			q.breaker.isCheckRequested = true
+		}
 	}
 	if failed.attempt == nil {
 		return false
@@ -201,12 +209,16 @@ func (q *Queue) handleFailure(now time.Duration, failed *task, failure *model.En
 // Advance ends the timeouts and backoffs that are due at now, and starts the calls that the limits allow.
 func (q *Queue) Advance(now time.Duration) Effects {
 	for due, found := q.timers.Min(); found && due.dueTime <= now; due, found = q.timers.Min() {
-		if due.callID != 0 {
+		switch q.timers.Delete(due); {
+		case due.callID == 0:
+			q.ready[due.priority].ReplaceOrInsert(due)
+		case q.limiter.settings.RequestTimeoutMs == 0 && q.limiter.window.isDraining(now) && now-due.permit.startTime < maxTimeout:
+			// The endpoint's queue drains, and a retry would enter at its end.
+			due.dueTime, q.limiter.window.congestionEndTime = now+maxReplyGap, now+learnedLimitLifetime
+			q.timers.ReplaceOrInsert(due)
+		default:
 			q.cancelCall(due)
 			q.handleFailure(now, due, errTimeout)
-		} else {
-			q.timers.Delete(due)
-			q.ready[due.priority].ReplaceOrInsert(due)
 		}
 	}
 	q.effects.WakeTime = now + maxAdvanceInterval
@@ -299,7 +311,7 @@ func (q *Queue) GetState(now time.Duration) ModelState {
 	state := ModelState{CallCount: len(q.calls), QueuedCount: liveCount + bulkCount, LateCount: q.queuedCounts[latePriority]}
 	if q.breaker.isOpen() {
 		state.Outage = q.breaker.lastFailure
-	} else {
+	} else if !q.breaker.isUnresponsive() {
 		state.ModelRoom, state.QueueDelay = q.limiter.computeRoom(now, state.QueuedCount)
 	}
 	return state

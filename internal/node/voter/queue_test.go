@@ -2,12 +2,15 @@ package voter
 
 import (
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/internal/node/model"
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
 
 // endpointFaults maps each kind of fault to the latency and the error of its calls.
@@ -54,6 +57,40 @@ func TestHealthyModelsOf25To100SecondsCauseNoRefusalDelayOrRetry(t *testing.T) {
 	f.runFor(2 * minute)
 	require.Zero(t, f.refusedCount+f.countBallots(isOwed)+f.countBallots(isDelayed))
 	require.Len(t, f.ballots, f.callCount)
+}
+
+func TestLongTailOfAColdModelCausesNoRefusal(t *testing.T) {
+	for seed := range uint64(10) {
+		f := newQueueFixture(model.CallSettings{}, second)
+		f.random = rand.New(rand.NewPCG(seed, 5))
+		f.serveCall = func(Call) (time.Duration, error) {
+			return convertSeconds(50 * math.Exp(0.4*f.random.NormFloat64())), nil
+		}
+		f.offerLiveLoad(100, 2*minute)
+		f.runFor(2 * minute)
+		require.Zero(t, f.refusedCount, "seed %d", seed)
+	}
+}
+
+func TestCallInADrainingQueueIsNotRepeated(t *testing.T) {
+	f := newQueueFixture(model.CallSettings{}, 2*second)
+	f.queueInSlots(2)
+	f.addBallot(Attempt{})
+	f.runFor(minute)
+	for range 60 {
+		f.addBallot(Attempt{})
+	}
+	f.runFor(2 * minute)
+	require.Zero(t, f.countBallots(isOwed))
+	require.Len(t, f.ballots, f.callCount)
+}
+
+func TestIdleNodeNoticesAnOutageWithin30Seconds(t *testing.T) {
+	f := newQueueFixture(model.CallSettings{}, 2*second)
+	f.EnableIdleChecks(0)
+	f.failCalls(second, errOutage, func(Call) bool { return f.now >= minute })
+	f.runFor(minute + 30*second)
+	knownissue.ExpectFailure(t, "bug-idle-node-misses-outage.md", func(t testing.TB) { require.Error(t, f.GetState(f.now).Outage) })
 }
 
 func TestSlowdownOfAnUnlimitedEndpointCausesNoRefusal(t *testing.T) {
@@ -194,6 +231,21 @@ func TestEveryBallotSurvivesAnOutageAndTheCapacityReturnsWithin30Seconds(t *test
 			}
 		}
 	}
+}
+
+func TestHangThatOutlastsTheClaimsEndsTheRoomAndThenOpensTheCircuit(t *testing.T) {
+	f := newQueueFixture(model.CallSettings{}, 2*second)
+	f.failCalls(never, nil, func(Call) bool { return f.now >= minute && f.now < 2*minute })
+	f.offerLiveLoad(11, minute+20*second)
+	f.runFor(minute + 20*second)
+	for _, expired := range f.ballots {
+		f.RemoveSubject(expired.Subject)
+	}
+	require.Zero(t, f.GetState(f.now).AttemptCount)
+	f.runFor(40 * second)
+	require.Error(t, f.GetState(f.now).Outage)
+	f.runFor(10 * second)
+	require.Positive(t, f.GetState(f.now).AttemptCount)
 }
 
 func TestSlowModelRecoversFromErrorsBeforeItsFirstReply(t *testing.T) {

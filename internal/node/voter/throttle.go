@@ -23,6 +23,8 @@ type throttle struct {
 	accepted, rejected backpressure.Meter
 	calls              bucket
 	endTime            time.Duration
+	// Until evidenceEndTime, the rejections are known not to depend on the claim.
+	evidenceEndTime time.Duration
 	// The provider has asked for a pause of pauseDuration. No call starts before pauseEndTime.
 	pauseDuration, pauseEndTime time.Duration
 }
@@ -51,18 +53,25 @@ func (t *throttle) recordCall(now time.Duration) {
 	t.accepted.AddEvents(now, 1)
 }
 
+// confirmLimit takes evidence that no submitted claim can produce: a rejected health check, or a reply to a request that was rejected before.
+func (t *throttle) confirmLimit(now time.Duration) { t.evidenceEndTime = now + learnedLimitLifetime }
+
 // recordRejection takes the number of earlier failures of the same ballot. A claim that keeps failing says nothing about the others.
-func (t *throttle) recordRejection(now, retryAfter time.Duration, failureCount int) {
+func (t *throttle) recordRejection(now, retryAfter time.Duration, failureCount int) (needsEvidence bool) {
 	if t.accepted.AddEvents(now, -1); failureCount >= maxPromptFailureCount {
-		return
+		return false
 	}
 	t.rejected.AddEvents(now, 1)
 	if t.rejected.GetCount(now) > minEvidenceCount+minRejectedShare*t.accepted.GetCount(now) {
+		if now >= t.evidenceEndTime {
+			return true
+		}
 		t.endTime = now + learnedLimitLifetime
 		if now+retryAfter > t.pauseEndTime {
 			t.pauseDuration, t.pauseEndTime = retryAfter, now+retryAfter
 		}
-	} else if now < t.endTime && failureCount == 0 {
+	} else if now < min(t.endTime, t.evidenceEndTime) && failureCount == 0 {
 		t.endTime = now + learnedLimitLifetime
 	}
+	return false
 }
