@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/go-json-experiment/json"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -244,4 +245,9 @@ func TestTokenEstimateFollowsTheAccounting(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, source.(model.Metered).EstimateTokenCount(model.Call{Claim: buildClaim("Dent."), Policy: checker.GetDefaultPolicy()}), members)
 	}
+}
+
+// quorate init decodes Settings as a member of models.json.
+func TestNestedSettingsAcceptRetiredKeys(t *testing.T) {
+	require.NoError(t, json.Unmarshal([]byte(`[{"hedging": "off", "max_retries": 2}]`), new([]model.Settings), json.RejectUnknownMembers(true)))
 }

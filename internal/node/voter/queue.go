@@ -194,7 +194,7 @@ func (q *Queue) handleFailure(now time.Duration, failed *task, failure *model.En
 	if failed.attempt == nil {
 		return false
 	}
-	if failed.retries.recordFailure(failed.permit.startTime, failure, q.history) {
+	if failed.retries.recordFailure(failed.permit.startTime, q.limiter.window.lastReplyStartTime, failure, q.history) {
 		return true
 	}
 	if failed.retries.failureCount >= maxPromptFailureCount {

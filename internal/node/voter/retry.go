@@ -43,14 +43,11 @@ func computeRetryDelay(failure *model.EndpointError) time.Duration {
 type endpointHistory struct {
 	// A failure is spurious if the same request has succeeded later.
 	replyCount, spuriousFailureCount int
-	// lastReplyStartTime is the latest start of a call that has succeeded.
-	lastReplyStartTime time.Duration
 }
 
 func (h *endpointHistory) recordReply(answered *task) {
 	h.replyCount++
 	h.spuriousFailureCount += answered.retries.failureCount
-	h.lastReplyStartTime = max(h.lastReplyStartTime, answered.permit.startTime)
 }
 
 // retryState describes the failed calls of one ballot.
@@ -65,11 +62,11 @@ type retryState struct {
 
 // recordFailure reports whether the claim is the cause. Only a refusal shows that: a denial can take longer
 // than an approval, so a proxy's timeout or a flapping endpoint can fail exactly the calls that would stop a payment.
-func (r *retryState) recordFailure(startTime time.Duration, failure *model.EndpointError, history endpointHistory) (isCausedByClaim bool) {
+func (r *retryState) recordFailure(startTime, lastReplyStartTime time.Duration, failure *model.EndpointError, history endpointHistory) (isCausedByClaim bool) {
 	if r.failureCount++; r.failureCount == 1 {
 		r.firstHistory, r.lastStartTime = history, startTime
 	}
-	hasLaterReply := history.lastReplyStartTime > r.lastStartTime
+	hasLaterReply := lastReplyStartTime > r.lastStartTime
 	if r.lastStartTime = startTime; hasLaterReply && failure == errTimeout {
 		r.timeoutCount++
 	}
