@@ -55,6 +55,7 @@ pending at the activation ignore all marks, because that version would pay over 
 - An adjuster who kept the total on an aborted supplement ended the wait of its undisputed original, which was then never paid and in no queue. A waiting payout is now guarded like a total.
 - An amendment behind a waiting commit saw a total of 0, so an outage changed its prompt and its rules. It now sees the waiting payout.
 - A late contest of a commit that was already in the queue left no record in its history. It now gets a finalization, which also makes a stale resolution fail.
+- Beside two liars, honest replicas became their partners within 450 claims, and the status suggested waiving them too. It now names only the replicas that block often themselves.
 - A queued amendment was not reviewed after the second finalization of its original, and two rare late votes made an audit bundle fail.
 
 ## Measurements

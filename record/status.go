@@ -89,6 +89,9 @@ type ReplicaStatus struct {
 	// CorrelatedWith lists the replicas with which this one has blocked so many commits that their common
 	// dissent is discounted.
 	CorrelatedWith []int `json:"correlated_with,omitzero"`
+	// FrequentBlocker is true if it has such partners because it blocks many commits itself. A liar also
+	// becomes the partner of each honest replica whose occasional dissent it shares.
+	FrequentBlocker bool `json:"frequent_blocker,omitzero"`
 	// Responsive is false if the replica is excluded, or its recent blocks or votes are missing.
 	Responsive bool `json:"responsive"`
 	// Stalled is set by a client, if the certified log of the replica's node does not advance.
@@ -117,8 +120,8 @@ type ReplicaStatus struct {
 	UpheldContestCount   uint64 `json:"upheld_contest_count,omitzero"`
 }
 
-// IsMarked reports whether calibration discounts the contests of the replica, alone or in a pair.
-func (s *ReplicaStatus) IsMarked() bool { return s.Standing == Abstaining || len(s.CorrelatedWith) > 0 }
+// IsMarked reports whether calibration finds that the replica itself dissents on too many claims.
+func (s *ReplicaStatus) IsMarked() bool { return s.Standing == Abstaining || s.FrequentBlocker }
 
 // IsAwaited reports whether commits wait for ballots of the replica that are not waived.
 func (s *ReplicaStatus) IsAwaited() bool {

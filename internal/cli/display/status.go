@@ -58,7 +58,7 @@ func WriteStatus(output io.Writer, status *api.StatusResponse) error {
 			standing += " (" + escapeText(replica.Reason) + ")"
 		}
 		if len(replica.CorrelatedWith) > 0 {
-			standing += fmt.Sprintf("; marked as a pair with %v", replica.CorrelatedWith)
+			standing += fmt.Sprintf("; dissent shared with %v is discounted", replica.CorrelatedWith)
 		}
 		fmt.Fprintf(table, "%d\t%s\t%g\t%t\t%.1f%%\t%d\t%s\t%s\t%d\t%s\n", replica.Index, escapeText(replica.Family), replica.Temperature,
 			replica.Responsive, 100*replica.Divergence, replica.ScoredCount, escapeText(replica.PromptVersion), escapeText(replica.Version), replica.MaxRulesVersion, standing)

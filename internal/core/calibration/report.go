@@ -25,12 +25,13 @@ type FamilyReport struct {
 // ReplicaReport describes one replica.
 type ReplicaReport struct {
 	// Divergence is the recent share of scored votes that differed from the other families.
-	Divergence     float64 `json:"divergence"`
-	ScoredCount    uint64  `json:"scored_count"`
-	DivergentCount uint64  `json:"divergent_count"`
-	PromptVersion  string  `json:"prompt_version"`
-	Abstaining     bool    `json:"abstaining"`
-	CorrelatedWith []int   `json:"correlated_with,omitzero"`
+	Divergence      float64 `json:"divergence"`
+	ScoredCount     uint64  `json:"scored_count"`
+	DivergentCount  uint64  `json:"divergent_count"`
+	PromptVersion   string  `json:"prompt_version"`
+	Abstaining      bool    `json:"abstaining"`
+	FrequentBlocker bool    `json:"frequent_blocker,omitzero"`
+	CorrelatedWith  []int   `json:"correlated_with,omitzero"`
 	// Reason is the reason that the replica is abstaining.
 	Reason string `json:"reason,omitempty"`
 }
@@ -58,6 +59,7 @@ func (s *State) GetReport() Report {
 	}
 	for index, mask := range s.correlatedPairs.GetMasks() {
 		report.Replicas[index].CorrelatedWith = slices.Collect(replicaset.Set(mask).All())
+		report.Replicas[index].FrequentBlocker = mask != 0 && s.frequentBlockers.Contains(index)
 	}
 	return report
 }

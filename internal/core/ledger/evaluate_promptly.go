@@ -31,13 +31,17 @@ func (e *evaluation) evaluatePromptly(open *tally) {
 	}
 	missingMask := open.getMissingMask() & e.getIncludedMask(e.conditions.excludedMask)
 	hasWindowEnded := open.AdmissionIndex < e.watermarks.window
+	hasExpectedBallots := missingMask&e.conditions.expectedMask == 0
+	mayAbort := hasExpectedBallots || hasWindowEnded && !open.IsOverdue
+	if open.IsBulk {
+		// Nobody waits for a bulk claim, and its file is what leaves the slowest replicas behind.
+		mayAbort = missingMask&e.conditions.reachableMask == 0
+	}
 	switch {
-	case e.isExpired(open) || missingMask == 0,
-		e.hasThresholdOfBallots(open) && (missingMask&e.conditions.expectedMask == 0 || hasWindowEnded && !open.IsOverdue):
+	case e.isExpired(open) || missingMask == 0 || mayAbort && e.hasThresholdOfBallots(open):
 		e.decideOnCastBallots(open)
 	case open.countMaxSupporters() < e.rule.GetThreshold():
-	case hasWindowEnded:
-		// Most models are slower than the window, so the missing ballots are about to arrive.
+	case hasWindowEnded || hasExpectedBallots:
 		e.commitIfPossible(open, 0)
 	case open.facts.Attempt == 1:
 		// The missing ballots of a retry determine whether it closes the dissent of its aborts.

@@ -174,6 +174,18 @@ func TestModelsThatAreSlowerThanTheWindowCauseNoAbort(t *testing.T) {
 	f.requireHistory("A", 400_000, "")
 }
 
+func TestBulkClaimAbortsOnlyOnceEveryReachableReplicaHasVoted(t *testing.T) {
+	f := newFixture(t, Options{})
+	subject := f.admitClaim("A", 1)
+	f.talliesBySubject[subject].IsBulk = true
+	f.executeReports([]int{0, 4, 7, 10}, &wire.Report{Behind: true})
+	f.castBallots(subject, ".AAA.AA.AA.AD")
+	f.executeReports([]int{1, 2, 3, 5, 6, 8, 9, 11, 12}, &wire.Report{WindowWatermark: 1})
+	require.Zero(t, f.GetLogSize())
+	f.castBallots(subject, "A")
+	f.requireWaitingCount(1)
+}
+
 func TestLateVoteIsCheckedLikeATimelyOne(t *testing.T) {
 	f := newFixture(t, Options{})
 	index, otherIndex := f.decideWithoutTally("A", "DAAA.AAAAAAAA"), f.decideWithoutTally("B", nineApprove)
@@ -493,6 +505,22 @@ func TestDissentOfMarkedReplicasIsHeldUntilTheAdminWaivesIt(t *testing.T) {
 			require.EqualValues(t, claimCount*400_000, f.sumAwardedCents(claimCount))
 			require.Zero(t, f.GetStatus().Replicas[4].Held)
 		})
+	}
+}
+
+func TestHonestReplicaWhoseDissentLiarsShareIsNotMarked(t *testing.T) {
+	f := newFixture(t, Options{})
+	for index := range 600 {
+		pattern := []string{"AAAADAADAAAAA", allApprove}[index%2]
+		if index%60 == 0 {
+			pattern = "DAAADAADAAAAA"
+		}
+		f.decideWithoutTally(fmt.Sprint("C", index), pattern)
+	}
+	replicas := f.GetStatus().Replicas
+	require.NotEmpty(t, replicas[0].CorrelatedWith)
+	for index, replica := range replicas {
+		require.Equal(t, index == 4 || index == 7, replica.IsMarked(), index)
 	}
 }
 

@@ -55,7 +55,9 @@ func (l *Ledger) GetStatus() record.Status {
 			Divergence: scores.Divergence, ScoredCount: scores.ScoredCount, DivergentCount: scores.DivergentCount,
 			PromptVersion: scores.PromptVersion, ModelAvailable: !newest.GetModelUnavailable(),
 			Version: newest.GetSoftwareVersion(), MaxRulesVersion: newest.GetMaxRulesVersion(),
-			Waiver: l.getWaiver(index), Awaited: convertTotal(l.openCommitTotals.Awaited[index]), Held: convertTotal(l.openCommitTotals.Held[index]),
+			// Under earlier rules the nodes can run different releases, whose reports must agree.
+			FrequentBlocker: scores.FrequentBlocker && l.GetRules().Histories.HasFinalization,
+			Waiver:          l.getWaiver(index), Awaited: convertTotal(l.openCommitTotals.Awaited[index]), Held: convertTotal(l.openCommitTotals.Held[index]),
 			ResolvedContestCount: l.state.Replicas[index].ResolvedContestCount, UpheldContestCount: l.state.Replicas[index].UpheldContestCount,
 		})
 	}

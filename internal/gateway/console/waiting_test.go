@@ -101,7 +101,7 @@ func TestWaitingClaimsInBrowser(t *testing.T) {
 	status, err := adminClient.GetAdminStatus(t.Context(), 0)
 	require.NoError(t, err)
 	marked := &status.Replicas[7]
-	marked.CorrelatedWith, marked.Held = []int{4}, record.CommitTotal{Count: 2, Cents: 150}
+	marked.CorrelatedWith, marked.FrequentBlocker, marked.Held = []int{4}, true, record.CommitTotal{Count: 2, Cents: 150}
 	s.replacedBodies.Store("/v1/status", status)
 	s.evaluateScript(`location.hash = "#/waiting"`)
 	s.waitForTexts("#waivers-0 dd", "0 of 1 resolved contests", "quorate admin remove-waiver DIR/admin --replica 4",

@@ -348,26 +348,26 @@ var File_quorate_v1_vote_proto protoreflect.FileDescriptor
 const file_quorate_v1_vote_proto_rawDesc = "" +
 	"\n" +
 	"\x15quorate/v1/vote.proto\x12\n" +
-	"quorate.v1\x1a\x17quorate/v1/bounds.proto\"\x9e\x04\n" +
-	"\x04Vote\x12\x18\n" +
-	"\asubject\x18\x01 \x01(\fR\asubject\x12\x18\n" +
+	"quorate.v1\x1a\x17quorate/v1/bounds.proto\"\xf3\x04\n" +
+	"\x04Vote\x12 \n" +
+	"\asubject\x18\x01 \x01(\fB\x06\x88\xb5\x18\x80\x80\x01R\asubject\x12\x18\n" +
 	"\averdict\x18\x02 \x01(\rR\averdict\x12!\n" +
-	"\fpayout_cents\x18\x03 \x01(\x03R\vpayoutCents\x12!\n" +
-	"\freason_codes\x18\x04 \x03(\tR\vreasonCodes\x12%\n" +
-	"\x0eprompt_version\x18\x05 \x01(\tR\rpromptVersion\x12+\n" +
-	"\x11abstention_reason\x18\x06 \x01(\tR\x10abstentionReason\x12)\n" +
-	"\x10rationale_digest\x18\a \x01(\fR\x0frationaleDigest\x12+\n" +
+	"\fpayout_cents\x18\x03 \x01(\x03R\vpayoutCents\x12.\n" +
+	"\freason_codes\x18\x04 \x03(\tB\v\x88\xb5\x18\x80\x80\x01\x90\xb5\x18\x80\x10R\vreasonCodes\x12-\n" +
+	"\x0eprompt_version\x18\x05 \x01(\tB\x06\x88\xb5\x18\x80\x80\x01R\rpromptVersion\x123\n" +
+	"\x11abstention_reason\x18\x06 \x01(\tB\x06\x88\xb5\x18\x80\x80\x01R\x10abstentionReason\x121\n" +
+	"\x10rationale_digest\x18\a \x01(\fB\x06\x88\xb5\x18\x80\x80\x01R\x0frationaleDigest\x12+\n" +
 	"\x11rationale_segment\x18\b \x01(\x06R\x10rationaleSegment\x12\x18\n" +
-	"\aordinal\x18\t \x01(\rR\aordinal\x12\x18\n" +
+	"\aordinal\x18\t \x01(\rR\aordinal\x12 \n" +
 	"\acontext\x18\n" +
-	" \x01(\fR\acontext\x12#\n" +
-	"\rrules_version\x18\v \x01(\rR\frulesVersion\x12\x1d\n" +
+	" \x01(\fB\x06\x88\xb5\x18\x80\x80\x01R\acontext\x12#\n" +
+	"\rrules_version\x18\v \x01(\rR\frulesVersion\x12%\n" +
 	"\n" +
-	"model_name\x18\f \x01(\tR\tmodelName\x12#\n" +
-	"\rprompt_digest\x18\r \x01(\fR\fpromptDigest\x12\x1f\n" +
-	"\vfailed_rule\x18\x0e \x01(\tR\n" +
-	"failedRule\x12*\n" +
-	"\x11failed_rule_error\x18\x0f \x01(\tR\x0ffailedRuleError:\x06\xb0\xb5\x18\x80\x80\x01\"\xca\x04\n" +
+	"model_name\x18\f \x01(\tB\x06\x88\xb5\x18\x80\x80\x01R\tmodelName\x12+\n" +
+	"\rprompt_digest\x18\r \x01(\fB\x06\x88\xb5\x18\x80\x80\x01R\fpromptDigest\x12'\n" +
+	"\vfailed_rule\x18\x0e \x01(\tB\x06\x88\xb5\x18\x80\x80\x01R\n" +
+	"failedRule\x122\n" +
+	"\x11failed_rule_error\x18\x0f \x01(\tB\x06\x88\xb5\x18\x80\x80\x01R\x0ffailedRuleError:\x06\xb0\xb5\x18\x80\x80\x01\"\xca\x04\n" +
 	"\x06Report\x12)\n" +
 	"\x10window_watermark\x18\x01 \x01(\x04R\x0fwindowWatermark\x12)\n" +
 	"\x10revote_watermark\x18\x02 \x01(\x04R\x0frevoteWatermark\x12)\n" +

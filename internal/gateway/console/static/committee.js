@@ -31,11 +31,11 @@ const renderFaultBudget = ({ limit, remaining, ...faultCounts }) => {
 };
 
 /** @type {(status: CommitteeStatus, nodes: NodeHealth[]) => string[]} */
-const listFindings = (status, nodes) => status.replicas.flatMap(({ index, standing, reason, correlated_with: partners }) => {
+const listFindings = (status, nodes) => status.replicas.flatMap(({ index, standing, reason, correlated_with: partners, frequent_blocker: isFrequentBlocker }) => {
   const { problem, shard_rebuild_progress: progress } = nodes[index];
   return [
     reason && `is ${standing} because ${describeCause(reason)}`, problem,
-    partners && `is marked together with ${partners.join(", ")}, because they block most claims`,
+    isFrequentBlocker && partners && `is marked, because it blocks many claims together with ${partners.join(", ")}`,
     progress !== undefined && `has rebuilt ${formatPercent(progress)} of its rationale shards, so their redundancy is reduced`,
   ].filter(Boolean).map((finding) => `Replica ${index} ${finding}.`);
 });

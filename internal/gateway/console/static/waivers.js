@@ -4,7 +4,7 @@ import { createBadge, createDefinitions, createElement, createPanel } from "./do
 import { formatCommitTotal, formatNumber } from "./format.js";
 
 /** @type {(replica: ReplicaStatus) => boolean} */
-export const isMarked = ({ standing, correlated_with: partners = [] }) => standing === "abstaining" || partners.length > 0;
+export const isMarked = ({ standing, frequent_blocker: isFrequentBlocker = false }) => standing === "abstaining" || isFrequentBlocker;
 
 /**
  * Returns undefined for a replica that needs no attention.
