@@ -57,6 +57,14 @@ func TestLateVotesWithoutAShardBacklogDoNotLimitCatchUpResponses(t *testing.T) {
 		_, err := pending.Wait(t.Context())
 		require.NoError(t, err)
 	}
+	// The vote delay is the age of the oldest pending vote, so it needs a continuing load.
+	submitter := cluster.NewClient()
+	go func() {
+		for index := claimCount; delay.Sleep(t.Context(), 200*time.Millisecond); index++ {
+			_, _ = submitter.Enqueue(t.Context(), testcluster.NewClaim(index)) // waitUntilVotesQueue fails without this load.
+		}
+	}()
+	waitUntilVotesQueue(t, cluster)
 	request := &wire.PeerMessage{Kind: &wire.PeerMessage_LogRequest{LogRequest: &wire.LogRequest{TreeSize: claimCount}}}
 	knownissue.ExpectFailure(t, "bug-latency-limits-catch-up.md", func(t testing.TB) {
 		require.Eventually(t, func() bool {
