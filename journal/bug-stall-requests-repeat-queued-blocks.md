@@ -19,3 +19,21 @@ Their responses repeated blocks that had arrived meanwhile, and delayed the next
 **Cost.** On a congested link, the request for a lost message can wait 1.5 s longer. Faulty peers can cause that wait by sending messages.
 
 **Tests.** `TestOnlyArrivalsOnACongestedLinkDeferAStall`, and the test above, which is unchanged.
+
+## The remaining tail
+
+Under rules version 5 the test failed again, with 3.25 s.
+
+**Cause.** The first requests of a congestion are not deferred, because no response has been late yet. In the two traced seeds, they arrived just after their round was certified.
+Up to three peers then each repeated the same three blocks of 29 KB, ahead of their own next block.
+
+**Fix.** The certificate held the requester's own acknowledgement of those blocks, so a response now omits them. That needs no timer.
+It applies only if the request lists the requester's own block of that round and no certificate for the slot, so a replica with an empty disk gets every block at once.
+
+| Build | Seeds with a round of over 3 s | Longest round (s) | The test's seed (s) |
+|---|---|---|---|
+| Before | 4 of 48 | 3.94 | 3.25 |
+| After | 0 of 48 | 2.37 | 1.30 |
+
+**Cost.** A replica whose restored disk has its own block of a round, but lacks a block that it acknowledged there, needs one more request.
+A peer can still repeat its own uncertified block.

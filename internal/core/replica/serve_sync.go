@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lorvane/quorate/internal/core/consensus"
@@ -118,7 +119,7 @@ func (s *syncServer) sendCertifiedBlocks(w *responseWriter, request *wire.SyncRe
 			return true
 		}
 		for _, reference := range references {
-			if consensus.RequesterHasBlock(request, reference) {
+			if consensus.RequesterHasBlock(request, reference) || isAcknowledgedSinceRequest(w.peer, request, certificate, reference) {
 				continue
 			}
 			encoded, err := s.blocks.getBlock(request.Epoch, reference)
@@ -128,6 +129,15 @@ func (s *syncServer) sendCertifiedBlocks(w *responseWriter, request *wire.SyncRe
 		}
 	}
 	return true
+}
+
+// isAcknowledgedSinceRequest reports whether peer sent request during the round of reference, and has acknowledged that
+// block in certificate. The block has then arrived while request was queued. If peer has instead lost the block,
+// its next request lists the certificate and gets the block.
+func isAcknowledgedSinceRequest(peer int, request *wire.SyncRequest, certificate block.RoundCertificate, reference block.Reference) bool {
+	certified, held := consensus.GetRequesterSlots(request, reference.Round)
+	return held.Contains(peer) && !certified.Contains(reference.Author) &&
+		slices.ContainsFunc(certificate, func(a *block.Acknowledgement) bool { return a.Signer == peer && a.CoversBlock(reference) })
 }
 
 // sendUncertifiedMessages repeats the own blocks and acknowledgements of the slots for which the
