@@ -44,4 +44,4 @@ and small endpoints [lose ballots at 16 s](bug-claim-paid-before-dissent.md). Af
 `TestBurstBesideSearchedPlansKeepsTheWaitBounded` does so for the stored plans of the search. `TestLongWaitInTheLineShortensTheExpiry` covers the formula.
 
 **Rules version 5** decides at the answer window, so a withheld ballot no longer makes a commit wait for the expiry. The measured commit delay, the shortened expiry and their test were
-[replaced by a fixed wait of 5 s](bulk-admission.md).
+[replaced by a fixed wait](bulk-admission.md).

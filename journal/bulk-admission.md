@@ -11,12 +11,13 @@
 | In the client | Chosen. It signs 16 claims, plus those admitted in about the last 2 s, and signs a returned one again. The line keeps its single timer. |
 
 A gateway holds a bulk request for 17 s, whatever its `wait`. In one queue, requests with a shorter timeout would never reach the front. `quorate submit` starts fewer rows after a `429`, so the rest wait in the file.
-A live submission makes the queued bulk ones of its history live. If one of them is already in the line, the same client first awaits its admission or return, for up to 5 s.
+A live submission makes the queued bulk ones of its history live. If one of them is already in the line, the same client first awaits its admission or return.
 
-The wait in the line is now a fixed 5 s. With 2 s for the send window and 20 s for the expiry it fits into 30 s, so the shortened expiry and the measurement of commit delays are deleted.
-A claim that waits for all three, beside throttled rounds, can take a little longer than 30 s.
+The wait in the line is two fifths of the expiry, 8 s by default. Claims are decided at the answer window, so the shortened expiry and the measurement of commit delays are deleted.
+A fixed 5 s was tried first, and returned more of a burst. The longest wait of `TestBurstBeside*` was 20.3 s with it, and is 22.9 s with 8 s.
+A claim that waits 2 s for the send window, 8 s in the line and 20 s for its expiry exceeds 30 s by the time of its ordering.
 
-**Measured** once, on 13 real nodes that shared four cores, with replies of 1 KB in 1 to 3 s and a declared and enforced quota of 4,200 calls a minute.
+**Measured** once, with the wait of 5 s, on 13 real nodes that shared four cores, with replies of 1 KB in 1 to 3 s and a declared and enforced quota of 4,200 calls a minute.
 `quorate submit` sent 20,000 claims beside 11 live claims a second, with one gateway and token.
 
 | Figure | Result |

@@ -26,15 +26,16 @@ type roomReporter struct {
 	reportedWaitWatermark uint64
 }
 
-// A claim is returned after maxWaitTimeout in the waiting line. With the client's 2 s for its send window and the
-// default expiry of 20 s, that leaves 3 s of the promised 30 s for ordering.
-const maxWaitTimeout, overloadWaitTimeout = 5 * time.Second, 2 * time.Second
+const overloadWaitTimeout = 2 * time.Second
+
+// getMaxWaitTimeout returns the time after which a claim in the waiting line is returned, which is 8 s with the default expiry.
+func (p *Participant) getMaxWaitTimeout() time.Duration { return p.config.Expiry * 2 / 5 }
 
 func (p *Participant) getWaitTimeout() time.Duration {
 	if p.state.Room != nil && p.state.Room.IsLineTooLong {
-		return overloadWaitTimeout
+		return min(overloadWaitTimeout, p.getMaxWaitTimeout())
 	}
-	return maxWaitTimeout
+	return p.getMaxWaitTimeout()
 }
 
 // advanceWaitTimer uses the host's clock, because an overload can stop the voting clock, and only returns relieve it.

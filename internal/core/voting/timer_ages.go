@@ -28,7 +28,7 @@ func (p *Participant) BuildTimerAges() *wire.TimerAges {
 		})
 	}
 	if p.ledger.GetWaitingCount() > 0 {
-		ages.WaitWatermarks = p.room.waitTimer.listAgeWatermarks(maxWaitTimeout, waitStepCount, 0, func(mark admissionMark) time.Duration {
+		ages.WaitWatermarks = p.room.waitTimer.listAgeWatermarks(p.getMaxWaitTimeout(), waitStepCount, 0, func(mark admissionMark) time.Duration {
 			return p.clock.GetLastReading() - mark.startTime
 		})
 	}
@@ -46,7 +46,7 @@ func (p *Participant) AdoptTimerAges(peerAges []*wire.TimerAges) {
 	}
 	for step, watermark := range p.listHonestWatermarks(peerAges, (*wire.TimerAges).GetWaitWatermarks, waitStepCount) {
 		p.room.waitTimer.lowerStartTimes(watermark, func(admissionMark) time.Duration {
-			return p.clock.GetLastReading() - computeStepAge(maxWaitTimeout, step, waitStepCount)
+			return p.clock.GetLastReading() - computeStepAge(p.getMaxWaitTimeout(), step, waitStepCount)
 		})
 	}
 	p.advanceWatermarks()

@@ -126,12 +126,12 @@ func TestRestartKeepsTheWaitInTheLine(t *testing.T) {
 			f.executeItem(author, wire.Encode(&wire.Item{Kind: &wire.Item_Report{Report: f.advanceTime(tick)}}))
 		}
 		require.Empty(t, f.submitNarrative("Hail.").Attempts)
-		f.advanceTime(2500*time.Millisecond + tick)
+		f.advanceTime(5*time.Second + tick)
 		peerAges := f.BuildTimerAges()
 		f.state.Room = &voting.Room{}
 		f.restartAndResume()
 		f.adoptBesideLiar(peerAges)
-		require.Zero(t, f.advanceTime(2500*time.Millisecond-tick).WaitWatermark, "a peer's shortened timeout does not raise the age")
+		require.Zero(t, f.advanceTime(3*time.Second-tick).WaitWatermark, "a peer's shortened timeout does not raise the age")
 		require.EqualValues(t, 1, f.advanceTime(tick).WaitWatermark)
 	}
 }

@@ -15,8 +15,8 @@ import (
 	"github.com/lorvane/quorate/internal/testutil/selection"
 )
 
-// burstWaitLimit adds 5 s for the ordering of the burst, and 5 s in the waiting line.
-const burstWaitLimit = waitLimit + 10*time.Second
+// burstWaitLimit leaves 2 s of the promised 30 s.
+const burstWaitLimit = unansweredWaitLimit - 2*time.Second
 
 // submitBurstThroughLine submits 2,000 claims that arrive at once, and removes those that the waiting line returns.
 // The hosts have room for admissionsPerSecond, so that every wait in the line up to its timeout occurs.
@@ -68,7 +68,7 @@ func requireBoundedBurstWait(t *testing.T, plan attackPlan) {
 	require.NoError(t, err)
 	maxWait := max(result.MaxWait, result.MaxUnansweredWait)
 	t.Logf("%d claims admitted, ordered within %v, longest wait %v", admittedCount, result.MaxAdmissionDelay, maxWait)
-	require.Greater(t, admittedCount, 750, "the line admits 150 claims a second for 5 s")
+	require.Greater(t, admittedCount, 900)
 	require.Equal(t, map[claim.Outcome]int{claim.SemanticCommit: admittedCount}, result.Outcomes)
 	require.Less(t, maxWait, burstWaitLimit)
 }
