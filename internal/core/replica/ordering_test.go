@@ -357,7 +357,7 @@ func TestPipelinedRequestBringsWithheldBlocksOnce(t *testing.T) {
 	source.peerItems = [][]byte{make([]byte, initialSyncBytes)}
 	f.peerItems = source.peerItems
 	source.completeRounds(2)
-	w := &responseWriter{peers: source.orderer.peers, peer: faultyPeer}
+	w := &responseWriter{peers: source.orderer.peers, peer: f.syncServer.self}
 	for round := uint64(1); round <= 3; round++ {
 		for _, author := range []int{1, 2} {
 			f.dag.core.AddBlock(f.orderer.now, author, f.signBlock(round, author))

@@ -25,3 +25,18 @@ func TestAnyRemainingBudgetServesNewRounds(t *testing.T) {
 	require.Len(t, f.syncServer.serveRequest(0, faultyPeer, request), (150-describedCount)*(1+peerSet.Count())+1)
 	require.Len(t, f.syncServer.serveRequest(0, faultyPeer, request), 1, "a budget in debt serves nothing")
 }
+
+func TestAcknowledgedBlocksAreSentOnlyIfTheRequesterHasLostThem(t *testing.T) {
+	f := newOrderingFixture(t)
+	f.completeRounds(1)
+	countServedBlocks := func(certifiedAuthors, heldAuthors uint64) int {
+		w := &responseWriter{peers: f.orderer.peers, peer: faultyPeer}
+		f.syncServer.serveSync(w, &wire.SyncRequest{
+			FirstRound: 1, LastRound: math.MaxUint64, MaxBytes: initialSyncBytes, CertifiedAuthors: []uint64{certifiedAuthors}, HeldAuthors: []uint64{heldAuthors},
+		})
+		return len(slices.DeleteFunc(w.messages, func(m Message) bool { return m.Content.GetBlock() == nil }))
+	}
+	require.Zero(t, countServedBlocks(0, 1<<faultyPeer), "the request precedes the acknowledgement")
+	require.Equal(t, peerSet.Count()-1, countServedBlocks(uint64(peerSet), 1<<faultyPeer), "the request lists the certificate")
+	require.Equal(t, peerSet.Count(), countServedBlocks(0, 0), "the requester has an empty disk")
+}
