@@ -348,6 +348,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A paused gateway reordered originals, overturns and batches](bug-pause-guard-misses-submissions.md)
 - [After a gateway pause, an amendment overtook its original](bug-pause-guard-uses-parsing-order.md)
 - [A gateway pause let the later of two different requests for one claim ID win](bug-pause-reorders-one-claim-id.md)
+- [A node on congested links reports a halt (open)](bug-congestion-reported-as-a-halt.md)
 - [A paused node reported a loss](bug-pause-reported-as-a-halt.md)
 - [A paused gateway reordered amendments](bug-paused-gateway-reorders.md)
 - [`quorate payments` repeated a page that the gateway had truncated](bug-payments-repeats-a-truncated-page.md)
@@ -434,7 +435,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [An overload of the model endpoints paid disputed claims](bug-small-endpoints-lose-dissent.md)
 - [A volume snapshot beside an older node directory counted as intact](bug-snapshot-beside-older-witness.md)
 - [A run of similar claims muted the replicas that denied them](bug-sorted-batch-mutes-dissenters.md)
-- [A claim was paid again under the ID that a spreadsheet had made](bug-spreadsheet-id-paid-twice.md)
+- [A claim was paid again under the ID that a spreadsheet had made (open)](bug-spreadsheet-id-paid-twice.md)
 - [`accept-loss` reported success with the proposal of an earlier loss](bug-stale-loss-proposal.md)
 - [Requests for an overdue round repeated queued blocks](bug-stall-requests-repeat-queued-blocks.md)
 - [A node that recovered without a quorum fetched no archive](bug-stalled-recovery-fetches-no-archive.md)

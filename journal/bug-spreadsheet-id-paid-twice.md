@@ -1,4 +1,4 @@
-# A claim was paid again under the ID that a spreadsheet had made
+# A claim was paid again under the ID that a spreadsheet had made (open)
 
 **Symptom.** A user corrected one row in a spreadsheet, which saved `0004711` as `4711`. The next `submit` paid every admitted row again.
 
@@ -12,13 +12,17 @@
 | Remember submissions in a local file | Another machine or user does not have it. |
 | Compare IDs by value in the ledger | The two IDs can belong to different committees. |
 
-**Fix.** `submit` looks up each ID that can convert to or from a numeric CSV ID, at most 15. It refuses the forms with more sources, such as dates.
+**Fix.** `submit` looks up each ID that can convert to or from a numeric CSV ID. It refuses the forms with more sources, such as dates.
 The search goes both ways, because the corrected row is admitted under its converted ID, and the user may then restore the zeros.
 
 **Cost.** On 4 nodes that shared 4 cores of a busy machine, with instant models, 2,000 rows with IDs of 7 digits took 2.9, 3.0 and 3.5 s. Alternate runs with
 `--text-ids` took 3.1, 1.7 and 1.9 s. Other IDs cost nothing.
 
 **Limits.** Two concurrent runs with different spellings do not see each other. A decimal or 16-digit ID is recognized only with unchanged content, because its aliases can be its neighbors in a sequence.
-The first fix knew only English months, so `2027-08` was paid again as `ago-27`. `12E3` is still paid again as `12000`, because refusing it would refuse IDs such as `27E00123`.
+The first fix knew only English months, so `2027-08` was paid again as `ago-27`. It also missed `12E3`, `88.`, `true` and `6.001`.
+Their common notations are now looked up, and the others refused. `27E00123` stays valid, because its converted form is refused.
+`--text-ids` skipped the search, as in the runs above, so a corrected file was paid again with it. It now searches too, and fails a row only for equal content.
 
-**Test.** `TestConvertedIDIsNotPaidAgain` in `internal/cli/batch`.
+**Still open.** Month names of other languages, such as `sty-27`, and Booleans that are not English. A pattern for every month name would also refuse IDs such as `CLM-27`.
+
+**Test.** `TestConvertedIDIsNotPaidAgain` in `internal/cli/batch`. `TestIDConvertedInAnotherLanguageIsNotPaidAgain` is expected to fail.

@@ -40,8 +40,8 @@ type csvReader struct {
 	isFragment, followsFragment bool
 	// lookahead returns the result that readWholeRow has read early. It is nil if there is none.
 	lookahead rowReader
-	// idLengths holds the number of digits with which each integer ID was first written.
-	idLengths map[uint64]int
+	// firstIDs maps each result of normalizeID to the first claim ID that had it.
+	firstIDs map[string]string
 }
 
 func newCSVReader(input *bufio.Reader, options ReadOptions) (rowReader, error) {
@@ -52,7 +52,7 @@ func newCSVReader(input *bufio.Reader, options ReadOptions) (rowReader, error) {
 	if err != nil {
 		return nil, err
 	}
-	reader := &csvReader{header: parsed, options: options, rowOffset: parsed.rowNumber, idLengths: map[uint64]int{}}
+	reader := &csvReader{header: parsed, options: options, rowOffset: parsed.rowNumber, firstIDs: map[string]string{}}
 	reader.records = newRecordReader(io.TeeReader(input, &reader.unparsed), parsed.delimiter)
 	return reader.readWholeRow, nil
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
 	"github.com/lorvane/quorate/verify"
 )
 
@@ -67,7 +68,18 @@ func TestConvertedIDIsNotPaidAgain(t *testing.T) {
 		"123456789012":        {"1.23457E+11", "1.23456789012E11"},
 		"1234567890123456":    {"1234567890123450", "1234567890123460"},
 		"1234567890123456789": {"1234567890123450000", "1234567890123460000"},
-		"12E3":                {"12000.0", "1.20E+04"},
+		"12E3":                {"12000.0", "1.20E+04", "12000", "12.000"},
+		"120e2":               {"12000"},
+		"12000":               {"12E3", "012E03"},
+		"88.":                 {"88"},
+		"88":                  {"88.", "088."},
+		"true":                {"TRUE", "True"},
+		"FALSE":               {"false", "fALSE"},
+		"0006001":             {"6.001"},
+		"6.001":               {"0006001", "6001"},
+		"01234567":            {"1.234.567"},
+		"12345678901234567":   {"12.345.678.901.234.500"},
+		"27E00123":            {"2.7E124"},
 		"1-2":                 {"2-Jan", "02.01.2027", "2027-01-02", "01-02-27"},
 		"2027-01":             {"Jan-27"},
 		"2027-08":             {"ago-27"},
@@ -107,7 +119,7 @@ func TestConversionOfEachAcceptedNumberIsRefusedOrLookedUp(t *testing.T) {
 		}
 		_, err := parseClaimID(converted, &ReadOptions{})
 		require.True(t, converted == id || err != nil || slices.Contains(listAliases(converted), id), "%s becomes %s", id, converted)
-		require.LessOrEqual(t, len(listAliases(id)), 15)
+		require.LessOrEqual(t, len(listAliases(id)), 32)
 	}
 }
 
@@ -130,4 +142,33 @@ func TestTokenThatCannotReadFailsOnlyNumericIDs(t *testing.T) {
 	rowErrors := (&committingGateway{readErr: client.ErrForbidden}).submitCSV(t, ReadOptions{}, formatCSVRow("7"), formatCSVRow("A"))
 	require.ErrorContains(t, rowErrors[0], "use a token that can read")
 	require.NoError(t, rowErrors[1])
+	require.NoError(t, (&committingGateway{readErr: client.ErrForbidden}).submitCSV(t, ReadOptions{HasTextIDs: true}, formatCSVRow("7"))[0])
+}
+
+func TestNotationThatIsNotLookedUpIsRefused(t *testing.T) {
+	for _, id := range []string{"012E3", "12E03", "12E0", "12E-3", "12.E3", "0E5", "088.", "1234567890123456.", "tRUE", `"6,001"`} {
+		require.Error(t, (&committingGateway{}).submitCSV(t, ReadOptions{}, formatCSVRow(id))[0], id)
+	}
+}
+
+func TestOneFileCannotHoldTwoNotationsOfAnID(t *testing.T) {
+	requirePrefixes(t, describeRows(csvHeader+formatCSVRow("12E3")+formatCSVRow("12000"), ReadOptions{}),
+		"row 2 12E3: <nil>", "row 3 12000: an earlier row has the ID 12E3")
+}
+
+func TestTextIDsDoNotPayTheSameContentAgain(t *testing.T) {
+	for _, ids := range [][2]string{{"12000", "12E3"}, {"12000", "012E03"}, {"88", "88."}, {"TRUE", "true"}, {"6.001", "0006001"}, {"4711", "0004711"}, {"0004711", "4711.0"}} {
+		gateway := &committingGateway{}
+		require.NoError(t, gateway.submitCSV(t, ReadOptions{}, formatCSVRow(ids[0]))[0])
+		require.ErrorContains(t, gateway.submitCSV(t, ReadOptions{HasTextIDs: true}, formatCSVRow(ids[1]))[0], "claim "+ids[0]+" exists")
+	}
+}
+
+func TestIDConvertedInAnotherLanguageIsNotPaidAgain(t *testing.T) {
+	for original, converted := range map[string]string{"2027-01": "sty-27", "wahr": "WAHR"} {
+		gateway := &committingGateway{}
+		require.NoError(t, gateway.submitCSV(t, ReadOptions{}, formatCSVRow(original))[0])
+		err := gateway.submitCSV(t, ReadOptions{}, formatCSVRow(converted))[0]
+		knownissue.ExpectFailure(t, "bug-spreadsheet-id-paid-twice.md", func(t testing.TB) { require.Error(t, err) })
+	}
 }

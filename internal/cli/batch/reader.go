@@ -55,6 +55,8 @@ type Row struct {
 	possibleIDs []string
 	// aliases holds the IDs under which the claim of a CSV row may already exist.
 	aliases []string
+	// hasTextID is ReadOptions.HasTextIDs.
+	hasTextID bool
 }
 
 // rowReader returns the next row. Its error is io.EOF, or prevents further reading.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
 
 // A replica that reaches no peer may only be cut off from the holders.
@@ -24,6 +25,22 @@ func TestLaggingReplicaReportsALossOnlyWithoutAnHonestHolder(t *testing.T) {
 		}
 		require.Equal(t, expected, r.GetLogProblem(), "%d holders", holderCount)
 	}
+}
+
+// All peers are connected and hold the records, but the statuses of two of them are delayed beyond statusLifetime.
+func TestReplicaOnCongestedLinksReportsNoLoss(t *testing.T) {
+	r, _ := openReplica(t)
+	r.forkDetector.raiseLargestCertified(Certified{Checkpoint: checkpoint.Checkpoint{Size: 5, CommitIndex: 9}})
+	for now := time.Duration(0); now <= statusLifetime+2*stallTimeout; now += tickInterval {
+		for peer := 1; peer <= 3; peer++ {
+			if peer == 1 || now == 0 {
+				r.orderer.SetConnected(peer, true)
+				deliverMessage(r, now, peer, &wire.PeerMessage{Kind: &wire.PeerMessage_Status{Status: &wire.PeerStatus{CertifiedLogSize: 5}}})
+			}
+		}
+		advanceStage(t, r.executor, now)
+	}
+	knownissue.ExpectFailure(t, "bug-congestion-reported-as-a-halt.md", func(t testing.TB) { require.NoError(t, r.GetLogProblem()) })
 }
 
 func TestHoldersHaveTimeToConfirmAStalledLog(t *testing.T) {

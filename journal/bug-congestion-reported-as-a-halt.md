@@ -1,0 +1,17 @@
+# A node on congested links reports a halt (open)
+
+**Symptom.** On links of 300 kbit/s, 3 of 13 healthy nodes logged `the node is halted` with `this node's log lacks certified records`, and then resumed by themselves.
+The message says to check the connections first, and then refers to "Restore the whole cluster".
+
+**Cause.** A node reports this once it has been behind a certified checkpoint for 5 s without progress, while it reaches at least 4 peers and at most 4 of them hold further records.
+It counts only the peers whose last status is at most 3 s old. The logs show connections failing on timeouts during the reports. They do not show the statuses; the test reproduces the report by delaying them.
+
+| Option, not built | Why not |
+|---|---|
+| Count the last status of a silent peer | A holder that has been destroyed would hide the loss. |
+| Report only while a quorum is reachable | The survivors of a loss of 5 or more nodes would not report it. |
+| A longer timeout | It delays every real report, and a slower link exceeds it again. |
+
+**Effect.** A false error and `quorate_halted` of 1. The report is not stored, and ends when the log grows.
+
+**Test.** `TestReplicaOnCongestedLinksReportsNoLoss` in `internal/core/replica` is expected to fail.
