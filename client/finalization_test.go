@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -29,6 +30,7 @@ func (n *fakeNode) ListMissingReplicas(_ context.Context, request *wire.MissingR
 }
 
 // castBallots takes one character for each replica: 'a' approves, 'd' denies, and '-' reports that it is behind instead of voting.
+// The replicas from the first "u" on are also unreachable.
 func (c *fakeCommittee) castBallots(attempt *ledger.Attempt, ballots string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -48,6 +50,10 @@ func (c *fakeCommittee) castBallots(attempt *ledger.Attempt, ballots string) {
 			item.Kind = &wire.Item_Report{Report: &wire.Report{Behind: true, MaxRulesVersion: attempt.RulesVersion}}
 		}
 		payloads[replica] = [][]byte{wire.Encode(item)}
+		if first := strings.IndexByte(ballots, 'u'); replica < first {
+			report := &wire.Report{UnreachableMask: 1<<len(ballots) - 1<<first, MaxRulesVersion: attempt.RulesVersion}
+			payloads[replica] = append(payloads[replica], wire.Encode(&wire.Item{Kind: &wire.Item_Report{Report: report}}))
+		}
 	}
 	c.commitLocked(payloads)
 }

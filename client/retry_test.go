@@ -67,7 +67,7 @@ func TestRetryKeepsTheLowerPayoutLimitAndRetriesNoRetry(t *testing.T) {
 		for index, ctx := range []context.Context{limitPayout(200), f.ctx} {
 			retryAllAborts(ctx, c, func() {
 				for _, attempt := range f.takeUnvoted() {
-					f.castBallots(attempt, "aaaad--")
+					f.castBallots(attempt, "aaaaduu")
 				}
 				f.waitForLog(c)
 			})

@@ -46,7 +46,7 @@ func (c *checker) checkResolutions() {
 			// The newest record can be the finalization of a claim that an amendment has followed.
 			isJustified := len(history) > o.Resolution.ExpectedSequence || o.Resolution.Claim == nil && findNewestClaim(history).ClaimID != o.ClaimID
 			if o.code == "payout_decrease" {
-				isJustified = c.isUnconfirmedDecrease(o)
+				isJustified = c.isUnconfirmedDecrease(o) || c.mayCancelWaitingPayout(o)
 			}
 			c.assertTrue(promiseResolutions, recorded == nil && isJustified, "%v took effect, or was refused without that cause", o)
 		case http.StatusUnprocessableEntity:
@@ -62,6 +62,14 @@ func (c *checker) checkResolutions() {
 func (c *checker) isUnconfirmedDecrease(o *operation) bool {
 	request := o.Resolution
 	return request.Action == "" && !request.AllowDecrease && request.PayoutCents < computeAwardedCents(c.getPrefix(o.ClaimID, request.ExpectedSequence))
+}
+
+// mayCancelWaitingPayout reports whether o lacks allow_decrease, and a higher payout than its own awaits ballots.
+func (c *checker) mayCancelWaitingPayout(o *operation) bool {
+	request := o.Resolution
+	return !request.AllowDecrease && slices.ContainsFunc(applyFinalizations(c.getPrefix(o.ClaimID, request.ExpectedSequence)), func(e *entry) bool {
+		return e.Hold == awaitingBallots && e.PayoutCents != nil && *e.PayoutCents > request.PayoutCents
+	})
 }
 
 // findNewestClaim returns the last record of prefix that is a decision, as finalized, or a resolution.

@@ -68,3 +68,24 @@ pending at the activation ignore all marks, because that version would pay over 
 | All wait | 95 MiB | 4,265 B | 2.2 ms | 28 s | 65 s, with the same log on both copies |
 
 The seeded property of the promise passed 1,500 seeds.
+
+The p99 of the wait in seconds, in three alternating runs of each build, with 13 nodes on four vCPUs and a gateway:
+
+| Scenario | Rules version 4 | Rules version 5 |
+|---|---|---|
+| Healthy | 8.21, 8.20, 8.21 | 8.19, 8.19, 8.19 |
+| A window of 6 s | | 6.26, 6.20, 6.19 |
+| One killed | 20.20, 20.16, 20.17 | 8.20, 8.19, 8.19 |
+| Four killed | 20.21, 20.19, 20.18 | 8.18, 8.18, 8.18 |
+| One paused | 20.18, 20.14, 20.19 | 8.65, 8.30, 8.20 |
+| A family's outage | 19.53, 19.27, 19.23 | 8.21, 8.20, 8.22 |
+| Rolling restart | 14.45, 13.29, 13.75 | 8.68, 8.67, 8.66 |
+| A burst, and one killed | 22.64, 22.08, 21.72 | 10.25, 9.65, 11.43 |
+
+The healthy median fell from 4.65 to 3.93 s, because a commit no longer waits to refine its payout. One burst missed the goal of 11 s. Its 2,000 claims need about 22 s of processor time
+from four vCPUs, which is the likely cause.
+
+**A wrong guess.** Aborting once the replicas that are not behind have voted seemed harmless. But a file on saturated processors leaves four replicas behind, and beside one replica that always denied,
+2,132 of 5,000 claims aborted on eight approvals. Bulk claims now abort only once every reachable replica has voted, and the same run aborted none.
+
+**Liars.** Beside two liars, 108 of 1,500 claims aborted and the rest were held. All were paid after the waiver and one retry.

@@ -20,6 +20,7 @@ import (
 const (
 	feedPageSize        = 4096
 	maxReadBackCount    = 20_000
+	maxTallyCount       = 2_000
 	maxAuditCount       = 32
 	readBackConcurrency = 256
 	auditConcurrency    = 4
@@ -162,7 +163,7 @@ func (r *run) readFeed(ctx context.Context, cursor *string, decisionCount *int) 
 	}
 }
 
-// readVotes records the votes of the run's first maxReadBackCount decisions, and advances *cursor.
+// readVotes records the votes of the run's first maxTallyCount decisions, and advances *cursor.
 func (r *run) readVotes(ctx context.Context, cursor *string, tallyCount *int) error {
 	request := client.ExportRequest{Claims: true}
 	for _, attempt := range r.recorder.GetAttempts() {
@@ -170,7 +171,7 @@ func (r *run) readVotes(ctx context.Context, cursor *string, tallyCount *int) er
 			request.Since = decided.Time
 		}
 	}
-	for hasMore := !request.Since.IsZero(); hasMore && *tallyCount < maxReadBackCount; hasMore = *cursor != "" {
+	for hasMore := !request.Since.IsZero(); hasMore && *tallyCount < maxTallyCount; hasMore = *cursor != "" {
 		page, err := r.target.client.ReadExport(ctx, request, *cursor)
 		if err != nil {
 			return err
