@@ -32,3 +32,6 @@ A limit on the first burst would refuse claims on healthy slow models, and was n
 **Remedy.** With `max_concurrency` or `requests_per_minute`, each endpoint of the first table refuses its excess and aborts nothing.
 
 **Tests.** Expected to fail: `TestOverloadOfAnIdleBatchingEndpointAbortsNoClaim`, and the checks of the wait in `TestOverloadOfAnUndeclaredLimitDelaysAndAbortsNoClaim` and `TestOverloadByAnEightfoldSlowdownReachesNoAdjuster`.
+
+**Also open: four slots.** A burst of 150 claims on endpoints with four undeclared slots aborted 67 to 73 of them in three runs, one of those among 60 repetitions. The cause is unknown.
+The result depends on the scheduling of goroutines, so that case can be neither a passing test nor an expected failure, and `TestOverloadOfASmallEndpointReachesNoAdjuster` omits it.
