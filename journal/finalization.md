@@ -89,3 +89,6 @@ from four vCPUs, which is the likely cause.
 2,132 of 5,000 claims aborted on eight approvals. Bulk claims now abort only once every reachable replica has voted, and the same run aborted none.
 
 **Liars.** Beside two liars, 108 of 1,500 claims aborted and the rest were held. All were paid after the waiver and one retry.
+
+**Capacity.** Offered 2,500 claims a second on 32 vCPUs, version 4 decided 2,246, 2,336 and 2,310, at 13.2, 10.8 and 11.1 ms of processor time each. Version 5 decided 2,400, 2,404 and 2,390,
+at 10.4, 10.3 and 10.2 ms. Aborts rose from 0.12% to 0.22% of the claims, because every contest counts.
