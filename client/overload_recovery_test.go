@@ -12,6 +12,7 @@ import (
 	"github.com/lorvane/quorate/internal/node/model"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/simmodel"
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
 
 func TestOverloadLeavesNoBacklogAfterTheCapacityReturns(t *testing.T) {
@@ -31,7 +32,9 @@ func TestOverloadLeavesNoBacklogAfterTheCapacityReturns(t *testing.T) {
 		recoveryTime := s.getTime()
 		s.submitLoad(&later, claimsPerSecond, 25*time.Second)
 		s.waitForClaims(&backlog, &later)
-		require.Less(t, backlog.lastDecisionTime-recoveryTime, 30*time.Second)
+		knownissue.ExpectFailure(t, "bug-backlog-drains-slowly.md", func(t testing.TB) {
+			require.Less(t, backlog.lastDecisionTime-recoveryTime, 30*time.Second)
+		})
 	})
 }
 

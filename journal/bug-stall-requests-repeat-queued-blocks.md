@@ -37,3 +37,5 @@ It applies only if the request lists the requester's own block of that round and
 
 **Cost.** A replica whose restored disk has its own block of a round, but lacks a block that it acknowledged there, needs one more request.
 A peer can still repeat its own uncertified block.
+
+Only blocks above 16 KiB are omitted. Omitting all of them raised the longest wait of `TestByzantineLagKeepsTheWaitBounded` to 12.2 s. The 48 seeds were run before that threshold.

@@ -119,10 +119,13 @@ func (s *syncServer) sendCertifiedBlocks(w *responseWriter, request *wire.SyncRe
 			return true
 		}
 		for _, reference := range references {
-			if consensus.RequesterHasBlock(request, reference) || isAcknowledgedSinceRequest(w.peer, request, certificate, reference) {
+			if consensus.RequesterHasBlock(request, reference) {
 				continue
 			}
 			encoded, err := s.blocks.getBlock(request.Epoch, reference)
+			if len(encoded) > maxRepeatedBlockBytes && isAcknowledgedSinceRequest(w.peer, request, certificate, reference) {
+				continue
+			}
 			if s.store.checkError(err) && encoded != nil && !trySend(&record.blocks, 1<<reference.Author, wrapBlock(encoded), isInDAG) {
 				return true
 			}
@@ -130,6 +133,10 @@ func (s *syncServer) sendCertifiedBlocks(w *responseWriter, request *wire.SyncRe
 	}
 	return true
 }
+
+// Repeating a block of up to maxRepeatedBlockBytes costs less than the further request of a peer that has lost it.
+// Only a test changes it.
+var maxRepeatedBlockBytes = 16 << 10
 
 // isAcknowledgedSinceRequest reports whether peer sent request during the round of reference, and has acknowledged that
 // block in certificate. The block has then arrived while request was queued. If peer has instead lost the block,

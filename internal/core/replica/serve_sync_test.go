@@ -27,6 +27,8 @@ func TestAnyRemainingBudgetServesNewRounds(t *testing.T) {
 }
 
 func TestAcknowledgedBlocksAreSentOnlyIfTheRequesterHasLostThem(t *testing.T) {
+	defer func(previous int) { maxRepeatedBlockBytes = previous }(maxRepeatedBlockBytes)
+	maxRepeatedBlockBytes = 0
 	f := newOrderingFixture(t)
 	f.completeRounds(1)
 	countServedBlocks := func(certifiedAuthors, heldAuthors uint64) int {
