@@ -140,354 +140,354 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 
 ### Open, wholly or in part
 
-- [Distant replicas lose every vote](bug-distant-replicas-lose-votes.md)
-- [An acceptance of an earlier release kept empty nodes from copying a backup](bug-earlier-acceptance-blocks-empty-nodes.md)
-- [On a slow gateway link, certified decisions reach their callers late (partly open)](bug-hedged-log-reads-congest-slow-link.md)
-- [A long round trip slows the recovery of a node (open)](bug-latency-limits-catch-up.md)
-- [One lost archive entry kept all older ones from new disks](bug-lost-entry-stops-backfill.md)
-- [A faulty replica can fail the migration from format 1](bug-migration-needs-one-cut.md)
-- [A burst on a slow link raised the limit on shards](bug-queue-raises-shard-limit.md)
-- [A flood of claims that get 429 from the model refused other keys](bug-rate-limited-flood-refuses-other-keys.md)
-- [A restored peer of an earlier release counted as intact](bug-restored-peer-of-an-earlier-release.md)
-- [Admitted claims miss 30 s on saturated processors](bug-saturated-processors-delay-claims.md)
-- [A partition stops ordering if its only bridge is slow](bug-slow-bridge-stops-ordering.md)
-- [Claims in flight miss 30 s during a lasting slowdown](bug-slowdown-delays-admitted-claims.md)
-- [A burst beyond an undeclared limit is late or aborts (open)](bug-undeclared-limit-delays-claims.md)
+- [Distant replicas lose every vote](bugs/distant-replicas-lose-votes.md)
+- [An acceptance of an earlier release kept empty nodes from copying a backup](bugs/earlier-acceptance-blocks-empty-nodes.md)
+- [On a slow gateway link, certified decisions reach their callers late (partly open)](bugs/hedged-log-reads-congest-slow-link.md)
+- [A long round trip slows the recovery of a node (open)](bugs/latency-limits-catch-up.md)
+- [One lost archive entry kept all older ones from new disks](bugs/lost-entry-stops-backfill.md)
+- [A faulty replica can fail the migration from format 1](bugs/migration-needs-one-cut.md)
+- [A burst on a slow link raised the limit on shards](bugs/queue-raises-shard-limit.md)
+- [A flood of claims that get 429 from the model refused other keys](bugs/rate-limited-flood-refuses-other-keys.md)
+- [A restored peer of an earlier release counted as intact](bugs/restored-peer-of-an-earlier-release.md)
+- [Admitted claims miss 30 s on saturated processors](bugs/saturated-processors-delay-claims.md)
+- [A partition stops ordering if its only bridge is slow](bugs/slow-bridge-stops-ordering.md)
+- [Claims in flight miss 30 s during a lasting slowdown](bugs/slowdown-delays-admitted-claims.md)
+- [A burst beyond an undeclared limit is late or aborts (open)](bugs/undeclared-limit-delays-claims.md)
 
 ### Fixed, unless the entry says otherwise
 
-- [Callers that disconnected freed the send window](bug-abandoned-bytes-free-send-window.md)
-- [Abandoned submissions kept their sockets during an outage](bug-abandoned-requests-keep-sockets.md)
-- [A generation that Ollama aborted could vote](bug-aborted-ollama-generation-votes.md)
-- [A node abstained without a call although its endpoint worked again](bug-abstention-after-recovery.md)
-- [`accept-loss` blamed a healthy node](bug-accept-loss-blames-a-healthy-node.md)
-- [`accept-loss` timed out without naming a rejected checkpoint](bug-accept-loss-hides-a-rejection.md)
-- [`accept-loss` reported only a timeout after it had taken effect](bug-accept-loss-hides-its-effect.md)
-- [accept-loss printed two counts of the kept records](bug-accept-loss-miscounts-kept-records.md)
-- [`accept-loss` voided a log that a running node of format 1 held](bug-accepted-loss-ignores-format-1-holder.md)
-- [An accepted loss revived retired keys](bug-accepted-loss-revives-keys.md)
-- [An accepted loss revived records that an earlier one had voided](bug-accepted-loss-revives-void-records.md)
-- [Liars could let an activation stop four honest nodes](bug-activation-counts-false-supporters.md)
-- [A failed admin command changed some committees](bug-admin-command-applies-partly.md)
-- [An admin command failed long before its timeout](bug-admin-command-ignores-timeout.md)
-- [An admin command could succeed on a stale status](bug-admin-reads-stale-status.md)
-- [The all-clear did not depend on the shards that votes require](bug-all-clear-without-voted-shards.md)
-- [One amendment admitted a whole waiting history beyond the admission limit](bug-amendment-admits-whole-history.md)
-- [An amendment after a failed line was committed](bug-amendment-after-failed-line.md)
-- [One amendment cost its client key all turns in the waiting line](bug-amendment-blocks-its-key.md)
-- [A gateway reordered amendments after an outage](bug-amendment-order-after-outage.md)
-- [An amendment overtook a resolution under a policy with facts](bug-amendment-overtakes-resolution-with-facts.md)
-- [An amendment got a final 409 while its original was being uploaded](bug-amendment-passes-uploading-original.md)
-- [A later amendment prevented the retry of an abort](bug-amendment-supersedes-batch-retry.md)
-- [An applied proposal stopped a running node](bug-applied-activation-stops-old-node.md)
-- [A second attempt failed after a repeated row](bug-attempt-after-repeated-row.md)
-- [Requests for slow rationales filled a gateway's link](bug-audit-broadcast-fills-link.md)
-- [The back-fill of the archive never completed on a slow link](bug-backfill-livelock.md)
-- [Claims missed 30 s after a migration under load](bug-backlog-after-a-migration.md)
-- [After an outage, the waiting ballots used up their retries on 429](bug-backlog-of-outage-exhausts-retries.md)
-- [A backup call's denial was held past the expiry](bug-backup-answer-misses-expiry.md)
-- [Over HTTP/2, a backup call used the connection of its lost request](bug-backup-call-shares-dead-connection.md)
-- [Backup calls took the slots that slow denials needed](bug-backup-calls-displace-slow-denials.md)
-- [A backup of the discarded side of a fork passed for the kept log](bug-backup-of-a-discarded-fork.md)
-- [A backup that an earlier loss had voided stopped its node, or kept void archive entries](bug-backup-voided-by-an-earlier-loss.md)
-- [A bare quote before the claim ID let later amendments proceed](bug-bare-quote-hides-claim-id.md)
-- [The benchmark counted a correct commit as contested](bug-bench-miscounts-contested-commits.md)
-- [The benchmark reported lost decisions that the feed held](bug-bench-reports-false-losses.md)
-- [`set-policy` refused the tier that blocks all large payouts](bug-blocking-tier-refused.md)
-- [A burst on a batching endpoint aborts admitted claims](bug-burst-on-a-batching-endpoint-aborts.md)
-- [The test of a burst on a slow machine failed now and then](bug-burst-test-failed-intermittently.md)
-- [A byte-order mark between concatenated exports stopped the run](bug-byte-order-mark-between-exports.md)
-- [A response cache turned one sample into four votes](bug-cache-shared-by-replicas.md)
-- [An interrupted batch paged with `QuorateRequestsFailing`](bug-canceled-requests-page.md)
-- [A restarted node of a small committee stopped catching up](bug-catch-up-livelock.md)
-- [Requests for old records filled the links of honest nodes](bug-catch-up-requests-fill-links.md)
-- [An amendment that changed the amount earned no refund](bug-changed-amount-earns-no-refund.md)
-- [A replica could make the status unreadable](bug-changing-versions-block-status.md)
-- [Nothing pinned the Unicode tables and the cost estimates of the checker](bug-checker-depends-on-toolchain.md)
-- [A claim was paid while ballots that contested it were still accepted](bug-claim-paid-before-dissent.md)
-- [A client that missed every replacement never connected](bug-client-misses-key-rotation.md)
-- [`verify` and `submit --dry-run` ignored the first signal](bug-commands-ignore-signal.md)
-- [Concurrent fillers delayed a denial on a server with one slot](bug-concurrent-fillers-drop-dissent.md)
-- [The conformance checker missed reordered and refused submissions](bug-conformance-misses-order-and-refusals.md)
-- [An action of the console outlived its sign-out](bug-console-action-outlives-sign-out.md)
-- ["Newest decisions" omitted a committee after a gateway restart](bug-console-activity-order.md)
-- [The console showed $1004 as $4001](bug-console-direction-overrides.md)
-- [A double click filled in the next claim's form](bug-console-double-click.md)
-- [An unsent note was lost, or shown to the next person](bug-console-drafts.md)
-- [The console offered actions that could only fail](bug-console-failing-choices.md)
-- [The console announced a held payout as approved](bug-console-held-payout.md)
-- [During an outage, the console blocked readable claims and called hidden data absent](bug-console-outage-pages.md)
-- [The page of a settled claim kept showing an overturned payout](bug-console-outdated-payout.md)
-- [An outdated page of the console read its whole history every 2 s](bug-console-rereads-history.md)
-- [The console did not say whether a resolution was saved](bug-console-unreported-outcome.md)
-- [A context's cause changed the meaning of the Go client's errors](bug-context-cause-changes-errors.md)
-- [Context probes delayed a timely denial until the claim was paid](bug-context-probes-delay-dissent.md)
-- [Context probes ignored `max_concurrency` and the call budget](bug-context-probes-exceed-limits.md)
-- [The runbook's store copy discarded claims and votes](bug-copied-store-lacks-archive.md)
-- [Restored copies from before an upgrade continued on a timer](bug-copied-store-of-an-earlier-release.md)
-- [A corrected attempt failed the row of its abort](bug-corrected-attempt-fails-a-retry.md)
-- [A corrupt shard index stopped every start](bug-corrupt-shard-index-stops-start.md)
-- [The last log line of a corrupt store lacked the repair](bug-corruption-error-on-two-lines.md)
-- [Crashes after two accepted losses left an empty node behind](bug-crash-at-two-acceptances.md)
-- [A node that was cut off advised a restore](bug-cut-off-node-advises-a-restore.md)
-- [One damaged token file prevented another token's revocation](bug-damaged-token-blocks-revocation.md)
-- [A date after an unquoted line break hid the cut of a narrative](bug-date-hides-a-line-break.md)
-- [Some accepted notations hid a CSV row](bug-date-notation-hides-a-row.md)
-- [A burst beside lagging withholders took over 30 s](bug-delayed-commits-exceed-30-s.md)
-- [A test of dispersal hung now and then](bug-delivery-stops-virtual-clock.md)
-- [Four denials with different reasons contested nothing](bug-differing-denials-contest-nothing.md)
-- [Four kinds of disputed claims caused no caution](bug-disputes-evade-caution.md)
-- [A claim that is reported as dropped stayed on disk](bug-dropped-claim-stays-on-disk.md)
-- [A repeated submission could miss its decision](bug-duplicate-never-gets-decision.md)
-- [An early abort dropped timely denials, and a retry was paid](bug-early-abort-drops-dissent.md)
-- [Calls on waiting claims overtook those on admitted claims](bug-early-calls-overtake-admitted-claims.md)
-- [The audit of an early commit could never be verified](bug-early-commit-fails-its-audit.md)
-- [An early commit skipped a payout tier](bug-early-commit-skips-tier.md)
-- [A run of disputed claims was paid if its denials came last](bug-early-commits-outrun-caution.md)
-- [Approvals for other reasons made an early payout look final](bug-early-payout-counts-other-reasons.md)
-- [The order of a claim's ballots decided whether its amendment was held](bug-early-payout-depends-on-order.md)
-- [A search that ended early kept the evidence of a larger context](bug-early-search-keeps-evidence.md)
-- [Signatures of the void log delayed the first certificates of a generation](bug-early-signatures-of-a-void-log.md)
-- [An emptied node fetched void blocks](bug-emptied-node-fetches-void-blocks.md)
-- [An empty node refused the corrected cluster.json](bug-empty-node-refuses-corrected-cluster-file.md)
-- [An empty node of a halted quorum stopped at an earlier generation](bug-empty-node-stops-at-an-earlier-generation.md)
-- [The repair of a fork installed the discarded side's admins](bug-epoch-chain-mixes-sides-of-a-fork.md)
-- [Equal key changes on both sides of a fork passed the guard](bug-equal-key-changes-pass-the-fork-guard.md)
-- [The three hours of retention were never measured](bug-erasure-time-unmeasured.md)
-- [An error with a usage member passed as a chunk](bug-error-with-usage-passes-as-chunk.md)
-- [The JavaScript example changed a claim that was not UTF-8](bug-example-replaces-invalid-utf8.md)
-- [An exhausted quota was not an outage under load](bug-exhausted-quota-not-detected.md)
-- [One token's expiry failed and reordered the submissions of other tokens](bug-expired-token-fails-other-tokens.md)
-- [`verify` accepted edits to an export](bug-export-accepts-edits.md)
-- [The pages of an export came from both sides of an accepted loss](bug-export-mixes-two-logs.md)
-- [An export never finished on a link of 256 kbit/s to the gateway](bug-export-page-exceeds-slow-link.md)
-- [`export --claims` never finished on a slow link](bug-export-slow-link.md)
-- [An export with the time offset +24:00 got 500](bug-export-time-offset.md)
-- [A gateway accepted a TLS key that other users could read](bug-exposed-tls-key.md)
-- [A fact's column was dropped because of its punctuation](bug-fact-heading-dropped.md)
-- [A failed context probe cost denials for minutes](bug-failed-filler-probe-is-reused.md)
-- [A draft in a failed stream was paid](bug-failed-stream-counted-as-complete.md)
-- [The record of false token counts never expired](bug-false-counts-never-expire.md)
-- [A paused node reported a stalled disk](bug-false-disk-stall.md)
-- [One faulty replica could stop an empty cluster of version 1](bug-false-format-1-report.md)
-- [False holds added up the delays of single model outages](bug-false-holds-stop-timers.md)
-- [Nodes counted segments as lost that no vote required](bug-false-lost-segments.md)
-- [A few fast replies of a slow model made refusals outlast their cause](bug-fast-outliers-prolong-overload.md)
-- [The feed lacked a record whose certificate few nodes held](bug-feed-lags-in-partition.md)
-- [A long poll with `until` used a whole core](bug-feed-until-busy-loop.md)
-- [A lost context probe made a working model unavailable](bug-filler-probe-blocks-outage-probe.md)
-- [A finished long read was discarded with 503](bug-final-token-check-reuses-expired-deadline.md)
-- [An endpoint that alternated between errors and replies lost denials](bug-flapping-endpoint-drops-dissent.md)
-- [A flipped bit in the last frame of the block log was read as a torn write](bug-flipped-bit-read-as-torn-write.md)
-- [The repair of a fork discarded the chosen side too](bug-fork-repair-discards-chosen-side.md)
-- [The repair of a fork discarded every earlier rationale](bug-fork-repair-discards-rationales.md)
-- [The repair of a fork ignored the discarded side's `witness.json`](bug-fork-repair-ignores-witness.md)
-- [A fork's repair mixed the epochs of both sides](bug-fork-repair-mixes-epochs.md)
-- [The repair of a fork voided the whole log](bug-fork-repair-voids-the-log.md)
-- [The kept side of a fork executed, and owed, the claims of the discarded side](bug-fork-sides-mix.md)
-- [Backups of format 1 could not be restored after a later key change](bug-format-1-backup-after-a-key-change.md)
-- [A node with data of format 1 could not join migrated peers](bug-format-1-node-never-joins.md)
-- [A backup made of hard links counted as intact](bug-hard-linked-backup-counts-as-intact.md)
-- [Default hedging added wrong commits](bug-hedging-hides-dissent.md)
-- [The 8-of-13 code lost rationales with six lost disks](bug-high-rate-code-loses-rationales.md)
-- [A configured `Host` header was not sent](bug-host-header-not-sent.md)
-- [Amendments on one HTTP/2 connection committed out of order](bug-http2-streams-reorder.md)
-- [Filler probes that hang delay a denial beyond the expiry](bug-hung-filler-probe-drops-dissent.md)
-- [An idle node reports ready during a model outage (open)](bug-idle-node-misses-outage.md)
-- [Faults of an endpoint erased denials](bug-endpoint-fault-becomes-abstention.md)
-- [Idle probes used up a rate limit](bug-idle-probes-spend-rate-limit.md)
-- [A crash during a state transfer deadlocked a quorum with intact disks](bug-interrupted-transfer-deadlock.md)
-- [A typing error in a prompt aborted every claim](bug-invalid-prompt-is-loaded.md)
-- [An invalid row did not stop all of its histories](bug-invalid-row-reorders-history.md)
-- [A lagging node briefly reported a fork](bug-lag-reported-as-a-fork.md)
-- [A lagging clock and a stopped node froze the record time](bug-lagging-clock-freezes-record-time.md)
-- [Honest replicas that block many claims for long are muted](bug-lasting-dissent-is-muted.md)
-- [Some reads got their 503 after more than 8 s](bug-late-read-timeouts.md)
-- [A node that an activation had stopped refused its upgrade](bug-late-upgrade-refuses-replay.md)
-- [Ballots expired behind a concurrency limit that was far too low](bug-learned-limit-drops-dissent.md)
-- [The refusal of a format 1 cursor named a false cause](bug-legacy-cursor-reported-as-void.md)
-- [Liars made honest supporters a correlated pair](bug-liars-correlate-honest-pair.md)
-- [Liars made a replica abstaining that supported every commit](bug-liars-mute-a-supporter.md)
-- [A token limited to $100 could take back $4,325](bug-limited-token-lowers-total.md)
-- [Five kinds of unquoted line break still cut a narrative](bug-line-break-check-has-gaps.md)
-- [An unquoted line break in the last column cut a narrative](bug-line-break-cuts-narrative.md)
-- [A list of dates in a narrative stopped a batch](bug-list-of-dates-stops-submit.md)
-- [Reads of a long history timed out on a slow link](bug-long-history-read-times-out.md)
-- [No connection opened on a round trip of over 3 s](bug-long-round-trip-blocks-connections.md)
-- [A gateway signed nothing while its round trip exceeded 3 s](bug-long-round-trip-blocks-signing.md)
-- [Distant dissenters with long rationales missed the expiry](bug-long-round-trip-queues-shards.md)
-- [A long answer window prevented the revotes of later claims](bug-long-window-delays-revotes.md)
-- [A lost `add-client-key` could not be repeated](bug-lost-client-key-cannot-be-added.md)
-- [A lost policy was replaced by the current one, and a replay could differ](bug-lost-policy-replaced-by-current.md)
-- [A lost request got no backup call, and its denial was lost](bug-lost-request-gets-no-backup.md)
-- [A node kept compressing with a lost vocabulary](bug-lost-vocabulary-stays-in-use.md)
-- [After one fast reply on idle nodes, a slow model's refusals can outlast a slowdown](bug-low-base-latency-outlasts-a-slowdown.md)
-- [A missing line break hid a row, and its history was reordered](bug-missing-line-break-hides-row.md)
-- [A witness that was never created hid a rollback](bug-missing-witness-hides-rollback.md)
-- [`model eval` scored against a resolution that was itself overturned](bug-model-eval-overturned-resolution.md)
-- [A new disk omitted claims that its peers retained](bug-new-disk-prunes-open-claims.md)
-- [A cluster under rules version 2 let a retry undo a denial](bug-no-holds-before-activation.md)
-- [`QuorateNoQuorum` stayed silent while the nodes could not reach each other](bug-no-quorum-alert-silent.md)
-- [A row whose numbers look like dates was dropped](bug-numeric-dates-hide-a-row.md)
-- [One faulty peer made a recovering node install every old snapshot](bug-old-snapshots-prolong-recovery.md)
-- [An old tombstone made a token revocation report success](bug-old-tombstone-reports-revocation.md)
-- [One hung or blank filler probe failed every long claim for minutes](bug-one-context-probe-fails-many-claims.md)
-- [One fast reply made an endpoint seem to queue for good](bug-one-fast-reply-stops-hedging.md)
-- [One faulty peer could start a state transfer on a ready node](bug-one-peer-starts-transfer.md)
-- [Decided tallies did not count against the memory limit](bug-open-tallies-unbounded.md)
-- [`/openapi.json` omitted members of audit bundles and exports](bug-openapi-missing-members.md)
-- [An outage counted as a disagreement](bug-outage-counted-as-disagreement.md)
-- [An outage outlasted the policy or the settings that caused it](bug-outage-outlasts-policy-rollback.md)
-- [A gateway that was cut off served outdated payments](bug-outdated-lists-in-partition.md)
-- [One padded rationale made audits fail for good](bug-oversized-rationale-blocks-audits.md)
-- [Retention did not erase an overturn that preceded a stall](bug-overturn-before-a-stall-is-not-erased.md)
-- [After an outage of 429s, the pacer made timely denials late](bug-pacer-delays-slow-denials.md)
-- [A partial halt blocked `accept-loss`](bug-partial-halt-blocks-accept-loss.md)
-- [An unfinished state transfer made the runbook a dead end](bug-partial-import-blocks-accept-loss.md)
-- [A network outage that also cut off the models aborted every claim in flight](bug-partition-aborts-claims-in-flight.md)
-- [A paused gateway reordered originals, overturns and batches](bug-pause-guard-misses-submissions.md)
-- [After a gateway pause, an amendment overtook its original](bug-pause-guard-uses-parsing-order.md)
-- [A gateway pause let the later of two different requests for one claim ID win](bug-pause-reorders-one-claim-id.md)
-- [A node on congested links reports a halt (open)](bug-congestion-reported-as-a-halt.md)
-- [A paused node reported a loss](bug-pause-reported-as-a-halt.md)
-- [A paused gateway reordered amendments](bug-paused-gateway-reorders.md)
-- [`quorate payments` repeated a page that the gateway had truncated](bug-payments-repeats-a-truncated-page.md)
-- [`/v1/payments` answered `503` later than documented](bug-payments-time-out-late.md)
-- [A ping event failed a stream](bug-ping-event-fails-a-stream.md)
-- [A policy could use a timestamp, and exclude an honest replica](bug-policy-hides-timestamp.md)
-- [`policy test` reported a change for the unchanged policy](bug-policy-test-false-change.md)
-- [Brief claims preempted the context probes of a long one](bug-preempted-probes-drop-dissent.md)
-- [The limit on a probe's reply was ignored or refused](bug-probe-reply-limit-is-ineffective.md)
-- [A narrative with dates and amounts stopped a valid file](bug-prose-taken-for-a-row.md)
-- [A proxy took idle gateways out of service, and a firewall stopped a file](bug-proxies-before-the-gateway.md)
-- [The quarantine of a corrupt store forgot the node's checkpoints and its halt](bug-quarantine-forgets-a-halt.md)
-- [The self-repair of a store worked only once](bug-quarantine-never-removed.md)
-- [A queue item of format 1 disabled the alert on overdue items](bug-queue-age-of-migrated-item.md)
-- [A queue on a slow link was taken for a long round trip](bug-queue-taken-for-a-long-round-trip.md)
-- [A denial that quoted an object was counted as that object](bug-quoted-object-counted-as-answer.md)
-- [Random 429s after an outage starved the paced calls](bug-random-rejections-starve-pacer.md)
-- [Rationales could outlive the retention horizon](bug-rationales-outlive-retention.md)
-- [A gateway was ready while no claim could commit](bug-readiness-with-mixed-faults.md)
-- [`/readyz` stayed 200 while the model hung or gave only unusable replies](bug-ready-without-usable-replies.md)
-- [A resolution was dated before its request](bug-record-dated-before-request.md)
-- [On a slow gateway link, a burst got 503 instead of 429](bug-refusal-queries-congest-slow-link.md)
-- [One pass refused more claims under faults than the pass before](bug-refusals-under-faults.md)
-- [Claims that the endpoint refused held their room](bug-refused-claims-hold-room.md)
-- [An amendment that was refused for its terms could be replayed](bug-refused-terms-replayed.md)
-- [Ten claims that always got 429 lowered the concurrency limit to 1](bug-rejected-claims-lower-concurrency.md)
-- [The stated delay of a relay omitted the detection of a failed link](bug-relay-bound-omits-detection.md)
-- [Relay frames of faulty replicas throttled the links between honest nodes](bug-relay-frames-throttle-forwarder.md)
-- [Shards of a relayed author were neither rebuilt nor counted as at risk](bug-relayed-segments-never-rebuilt.md)
-- [A node repaired a damaged shard file into that file](bug-repair-into-damaged-shard-file.md)
-- [The repeat of a committed claim got 429](bug-repeat-gets-overloaded.md)
-- [A repeated replacement failed although it was in force](bug-repeated-replacement-fails.md)
-- [A second run with `--retry-aborted` made no new attempt](bug-repeated-retry-makes-no-attempt.md)
-- [A repeated token revocation reported success without effect](bug-repeated-token-revocation.md)
-- [A cluster could not move after replacements](bug-replaced-address-ignores-edit.md)
-- [A volume snapshot from before a machine's replacement counted as intact](bug-replaced-machine-resets-sequence.md)
-- [A replacement with a corrected address succeeded without effect](bug-replacement-ignores-corrected-address.md)
-- [A disk that had met the other side of a fork failed its own replay](bug-replay-of-a-forked-slot.md)
-- [The end of a reply reached the log](bug-reply-text-in-log.md)
-- [Tokens without the scope `read` saw resolutions](bug-resolution-without-read-scope.md)
-- [Two kinds of resolution upheld a dissent without refunding it](bug-resolutions-miss-refunds.md)
-- [The OpenRouter example let a plugin turn a quotation into a vote](bug-response-healing-hides-prose.md)
-- [A gateway's restart between two pages ended `export` and `payments`](bug-restart-between-pages.md)
-- [A restart discarded a detected rollback](bug-restart-discards-detected-rollback.md)
-- [Faults of nodes in turn postponed expiries, and a full restart shortened them](bug-restart-resets-timers.md)
-- [Repeated restarts hid a replica that never voted](bug-restarts-hide-missed-ballots.md)
-- [A node that restarted often never pruned](bug-restarts-prevent-pruning.md)
-- [A restored node signed a second block in an open round](bug-restored-node-splits-round.md)
-- [Restored nodes continued on a timer, and certified a second outcome](bug-restored-nodes-continue-on-a-timer.md)
-- [Retention dropped the claim of an overturn that was sent after the horizon](bug-retention-drops-later-overturn.md)
-- [Retention dropped a queued claim without `--drop-queued`](bug-retention-drops-queued-claim.md)
-- [Retention dropped a claim that was sent after a horizon within a stall](bug-retention-horizon-within-a-stall.md)
-- [Applying a retention proposal dropped queued claims](bug-retention-proposal-drops-queued-claim.md)
-- [A replacement restored a retired replica key](bug-retired-replica-key-returns.md)
-- [Over HTTPS, commands sent every retry on a dead connection](bug-retries-on-dead-connection.md)
-- [Retries kept a rate limit exceeded](bug-retries-sustain-rate-limit.md)
-- [A `Retry-After` below the expiry dropped denials](bug-retry-after-drops-dissent.md)
-- [A claim within 12 bytes of the size limit could not be retried](bug-retry-at-size-limit.md)
-- [A retry paid a row that a later row corrected](bug-retry-ignores-conflicting-row.md)
-- [A retry used up the attempt of a corrected row](bug-retry-preempts-corrected-row.md)
-- [The retry timeout included the wait for a decision](bug-retry-timeout-counts-the-wait.md)
-- [A revoked client key was authorized again](bug-revoked-client-key-added-again.md)
-- [A revoked client key was added again after an accepted loss](bug-revoked-key-added-after-a-loss.md)
-- [Submissions that got 403 for a revoked client key were committed](bug-revoked-key-refusal-takes-effect.md)
-- [The revote added wrong commits](bug-revote-adds-wrong-commits.md)
-- [Rotating a token removed its expiry](bug-rotation-drops-expiry.md)
-- [The OpenRouter example used an outdated switch against shortened prompts](bug-router-example-allows-compression.md)
-- [Three restores failed as the runbook described them](bug-runbook-steps-after-key-changes.md)
-- [An overload pays claims that the slowest nodes deny](bug-saturated-minority-loses-dissent.md)
-- [A second restore from the same backups advised discarding the only copy of the log](bug-second-restore-discards-records.md)
-- [A Go client deleted the gateway's checkpoint](bug-shared-directory-loses-checkpoint.md)
-- [Five seconds of HTTP 503 turned four denials into abstentions](bug-short-outage-drops-dissent.md)
-- [A row that was cut short was submitted without its facts](bug-short-row-drops-facts.md)
-- [Denials were lost after a network outage of their site](bug-site-outage-drops-dissent.md)
-- [An amendment that was reported as skipped was committed](bug-skipped-amendment-committed.md)
-- [Slow claims of one client key made another key's claims get 429](bug-slow-claims-hold-all-room.md)
-- [A load that starts from idle gets 429 if the model takes over 8 s](bug-slow-cold-model-is-refused.md)
-- [Dissenters with very slow disks miss the expiry](bug-slow-disk-drops-dissent.md)
-- [The test of an overloaded minority failed once in 400 runs](bug-slow-minority-test-failed-intermittently.md)
-- [A slow upload that began in a gateway pause committed after a later amendment](bug-slow-upload-escapes-pause-guard.md)
-- [An upload of over 0.1 s committed after a later amendment](bug-slow-upload-loses-its-position.md)
-- [A sudden slowdown of a saturated endpoint aborted admitted claims](bug-slowdown-aborts-admitted-claims.md)
-- [A sudden slowdown stopped ordering, and admissions continued](bug-slowdown-stops-ordering.md)
-- [An overload of the model endpoints paid disputed claims](bug-small-endpoints-lose-dissent.md)
-- [A volume snapshot beside an older node directory counted as intact](bug-snapshot-beside-older-witness.md)
-- [A run of similar claims muted the replicas that denied them](bug-sorted-batch-mutes-dissenters.md)
-- [A claim was paid again under the ID that a spreadsheet had made (open)](bug-spreadsheet-id-paid-twice.md)
-- [`accept-loss` reported success with the proposal of an earlier loss](bug-stale-loss-proposal.md)
-- [Requests for an overdue round repeated queued blocks](bug-stall-requests-repeat-queued-blocks.md)
-- [A node that recovered without a quorum fetched no archive](bug-stalled-recovery-fetches-no-archive.md)
-- [A disputed claim is paid if its dissenters are stopped for too long](bug-stopped-dissenter-misses-expiry.md)
-- [A stopped node's last report of room kept admitting claims](bug-stopped-node-keeps-room.md)
-- [Disk faults ended in a panic instead of an error](bug-storage-engine-panics.md)
-- [Stray quotes gave one claim the next row's amounts](bug-stray-quotes-join-rows.md)
-- [`submit` ignored `--retry-timeout` at the start of a run](bug-submit-stops-at-early-outage.md)
-- [add-client-key with a public key could not be repeated](bug-supplied-client-key-cannot-be-repeated.md)
-- [An unquoted comma shifted a row's cells](bug-surplus-cell-shifts-row.md)
-- [The survey of rationale shards stopped at an archive gap](bug-survey-stops-at-archive-gap.md)
-- [Nodes and clients swallowed write errors](bug-swallowed-write-errors.md)
-- ["/think" in a narrative made valid replies ambiguous](bug-tag-name-in-narrative.md)
-- [Adding a token as root took the gateway down](bug-token-add-as-root.md)
-- [Revoked and expired tokens still read and submitted through open requests](bug-token-outlives-request.md)
-- [A transient HTTP 402 was not retried](bug-transient-402-is-not-retried.md)
-- [A truncated prompt could vote (now a documented limit)](bug-truncated-prompt-votes.md)
-- [A short outage hid a truncation behind a counting proxy](bug-outage-hides-truncation.md)
-- [A truncated prompt votes if each byte is a token and the server reports no usage](bug-byte-tokens-exceed-estimate.md)
-- [A model that omits a marker of long probes abstains on long claims (now a documented limit)](bug-omitted-marker-taken-for-truncation.md)
-- [A low estimate of the context turned a denial into an abstention (now a documented limit)](bug-context-estimate-drops-dissent.md)
-- [Faulty replicas can report room and then support nothing](bug-false-report-of-room.md)
-- [A repeated submission gives a slow upload a needless 503](bug-repeat-overtakes-slow-upload.md)
-- [A gateway pause of under 0.3 s can reorder overlapping amendments](bug-short-gateway-pause-reorders.md)
-- [A truncation between two markers went unnoticed](bug-truncation-between-markers.md)
-- [A birth date of 1955 became 2055](bug-two-digit-year-in-fact.md)
-- [An uncertified epoch record blocked `accept-loss` forever](bug-uncertified-epoch-blocks-accept-loss.md)
-- [A narrative could spell a control token](bug-unescaped-control-token.md)
-- [A stream with an unknown error event voted](bug-unknown-stream-event-ignored.md)
-- [A witness that could not be saved hid every later rollback](bug-unwritable-witness-hides-rollback.md)
-- [`quorate up` never became ready after a replacement](bug-up-after-replacement.md)
-- [An upgrade with a full stop was taken for a restore](bug-upgrade-taken-for-a-restore.md)
-- [A slow upload was reported as an invalid claim](bug-upload-timeout-is-invalid-claim.md)
-- [A valid prompt was refused, and stopped the next start](bug-valid-prompt-is-refused.md)
-- [Valid streams and reasoning blocks were misparsed](bug-valid-replies-misparsed.md)
-- [`verify --complete` accepted a later `since`, and an emptied export](bug-verify-accepts-edited-export.md)
-- [`verify` accepted certified records that did not belong to their document](bug-verify-accepts-foreign-members.md)
-- [`verify` ignored an edited decision beside a `standing`](bug-verify-ignores-members-of-error.md)
-- [`verify` missed a fork that two proofs showed](bug-verify-misses-fork.md)
-- [`verify` refused three genuine documents](bug-verify-refuses-genuine-documents.md)
-- [`verify` missed a fork if one side was a page of an export](bug-verify-skips-forks-of-export-pages.md)
-- [An abort of rules version 2 with eight denials held no retry](bug-version-2-abort-opens-no-dissent.md)
-- [A vocabulary's segment kept rationales past the horizon](bug-vocabulary-segment-keeps-rationales.md)
-- [A void record made one node refuse a resolution that the others accepted](bug-void-adoption-hides-policy.md)
-- [A void archive entry supplied another claim](bug-void-entry-supplies-another-claim.md)
-- [A node whose backup held a void epoch exited without naming the repair](bug-void-epoch-backup-exits.md)
-- [A longer void log replaced the valid records of a running node](bug-void-log-replaces-valid-records.md)
-- [Under rules version 2, a vote from before an accepted loss could exclude an honest replica](bug-void-vote-under-rules-2.md)
-- [A snapshot of the data volume counted as intact](bug-volume-snapshot-counts-as-intact.md)
-- [A waiting claim was paid under a replaced policy](bug-waiting-claim-keeps-old-policy.md)
-- [Tests had been weakened, or depended on the machine](bug-weakened-and-timing-dependent-tests.md)
-- [A withheld or old loss acceptance halted a serving cluster](bug-withheld-loss-acceptance.md)
-- [A withheld rationale could make an audit time out](bug-withheld-rationale.md)
-- [A node kept the `witness.json` of an earlier cluster](bug-witness-of-another-cluster.md)
-- [Nodes that started with wrong clocks moved the record time into the future](bug-wrong-clocks-at-start.md)
+- [Callers that disconnected freed the send window](bugs/abandoned-bytes-free-send-window.md)
+- [Abandoned submissions kept their sockets during an outage](bugs/abandoned-requests-keep-sockets.md)
+- [A generation that Ollama aborted could vote](bugs/aborted-ollama-generation-votes.md)
+- [A node abstained without a call although its endpoint worked again](bugs/abstention-after-recovery.md)
+- [`accept-loss` blamed a healthy node](bugs/accept-loss-blames-a-healthy-node.md)
+- [`accept-loss` timed out without naming a rejected checkpoint](bugs/accept-loss-hides-a-rejection.md)
+- [`accept-loss` reported only a timeout after it had taken effect](bugs/accept-loss-hides-its-effect.md)
+- [accept-loss printed two counts of the kept records](bugs/accept-loss-miscounts-kept-records.md)
+- [`accept-loss` voided a log that a running node of format 1 held](bugs/accepted-loss-ignores-format-1-holder.md)
+- [An accepted loss revived retired keys](bugs/accepted-loss-revives-keys.md)
+- [An accepted loss revived records that an earlier one had voided](bugs/accepted-loss-revives-void-records.md)
+- [Liars could let an activation stop four honest nodes](bugs/activation-counts-false-supporters.md)
+- [A failed admin command changed some committees](bugs/admin-command-applies-partly.md)
+- [An admin command failed long before its timeout](bugs/admin-command-ignores-timeout.md)
+- [An admin command could succeed on a stale status](bugs/admin-reads-stale-status.md)
+- [The all-clear did not depend on the shards that votes require](bugs/all-clear-without-voted-shards.md)
+- [One amendment admitted a whole waiting history beyond the admission limit](bugs/amendment-admits-whole-history.md)
+- [An amendment after a failed line was committed](bugs/amendment-after-failed-line.md)
+- [One amendment cost its client key all turns in the waiting line](bugs/amendment-blocks-its-key.md)
+- [A gateway reordered amendments after an outage](bugs/amendment-order-after-outage.md)
+- [An amendment overtook a resolution under a policy with facts](bugs/amendment-overtakes-resolution-with-facts.md)
+- [An amendment got a final 409 while its original was being uploaded](bugs/amendment-passes-uploading-original.md)
+- [A later amendment prevented the retry of an abort](bugs/amendment-supersedes-batch-retry.md)
+- [An applied proposal stopped a running node](bugs/applied-activation-stops-old-node.md)
+- [A second attempt failed after a repeated row](bugs/attempt-after-repeated-row.md)
+- [Requests for slow rationales filled a gateway's link](bugs/audit-broadcast-fills-link.md)
+- [The back-fill of the archive never completed on a slow link](bugs/backfill-livelock.md)
+- [Claims missed 30 s after a migration under load](bugs/backlog-after-a-migration.md)
+- [After an outage, the waiting ballots used up their retries on 429](bugs/backlog-of-outage-exhausts-retries.md)
+- [A backup call's denial was held past the expiry](bugs/backup-answer-misses-expiry.md)
+- [Over HTTP/2, a backup call used the connection of its lost request](bugs/backup-call-shares-dead-connection.md)
+- [Backup calls took the slots that slow denials needed](bugs/backup-calls-displace-slow-denials.md)
+- [A backup of the discarded side of a fork passed for the kept log](bugs/backup-of-a-discarded-fork.md)
+- [A backup that an earlier loss had voided stopped its node, or kept void archive entries](bugs/backup-voided-by-an-earlier-loss.md)
+- [A bare quote before the claim ID let later amendments proceed](bugs/bare-quote-hides-claim-id.md)
+- [The benchmark counted a correct commit as contested](bugs/bench-miscounts-contested-commits.md)
+- [The benchmark reported lost decisions that the feed held](bugs/bench-reports-false-losses.md)
+- [`set-policy` refused the tier that blocks all large payouts](bugs/blocking-tier-refused.md)
+- [A burst on a batching endpoint aborts admitted claims](bugs/burst-on-a-batching-endpoint-aborts.md)
+- [The test of a burst on a slow machine failed now and then](bugs/burst-test-failed-intermittently.md)
+- [A byte-order mark between concatenated exports stopped the run](bugs/byte-order-mark-between-exports.md)
+- [A response cache turned one sample into four votes](bugs/cache-shared-by-replicas.md)
+- [An interrupted batch paged with `QuorateRequestsFailing`](bugs/canceled-requests-page.md)
+- [A restarted node of a small committee stopped catching up](bugs/catch-up-livelock.md)
+- [Requests for old records filled the links of honest nodes](bugs/catch-up-requests-fill-links.md)
+- [An amendment that changed the amount earned no refund](bugs/changed-amount-earns-no-refund.md)
+- [A replica could make the status unreadable](bugs/changing-versions-block-status.md)
+- [Nothing pinned the Unicode tables and the cost estimates of the checker](bugs/checker-depends-on-toolchain.md)
+- [A claim was paid while ballots that contested it were still accepted](bugs/claim-paid-before-dissent.md)
+- [A client that missed every replacement never connected](bugs/client-misses-key-rotation.md)
+- [`verify` and `submit --dry-run` ignored the first signal](bugs/commands-ignore-signal.md)
+- [Concurrent fillers delayed a denial on a server with one slot](bugs/concurrent-fillers-drop-dissent.md)
+- [The conformance checker missed reordered and refused submissions](bugs/conformance-misses-order-and-refusals.md)
+- [An action of the console outlived its sign-out](bugs/console-action-outlives-sign-out.md)
+- ["Newest decisions" omitted a committee after a gateway restart](bugs/console-activity-order.md)
+- [The console showed $1004 as $4001](bugs/console-direction-overrides.md)
+- [A double click filled in the next claim's form](bugs/console-double-click.md)
+- [An unsent note was lost, or shown to the next person](bugs/console-drafts.md)
+- [The console offered actions that could only fail](bugs/console-failing-choices.md)
+- [The console announced a held payout as approved](bugs/console-held-payout.md)
+- [During an outage, the console blocked readable claims and called hidden data absent](bugs/console-outage-pages.md)
+- [The page of a settled claim kept showing an overturned payout](bugs/console-outdated-payout.md)
+- [An outdated page of the console read its whole history every 2 s](bugs/console-rereads-history.md)
+- [The console did not say whether a resolution was saved](bugs/console-unreported-outcome.md)
+- [A context's cause changed the meaning of the Go client's errors](bugs/context-cause-changes-errors.md)
+- [Context probes delayed a timely denial until the claim was paid](bugs/context-probes-delay-dissent.md)
+- [Context probes ignored `max_concurrency` and the call budget](bugs/context-probes-exceed-limits.md)
+- [The runbook's store copy discarded claims and votes](bugs/copied-store-lacks-archive.md)
+- [Restored copies from before an upgrade continued on a timer](bugs/copied-store-of-an-earlier-release.md)
+- [A corrected attempt failed the row of its abort](bugs/corrected-attempt-fails-a-retry.md)
+- [A corrupt shard index stopped every start](bugs/corrupt-shard-index-stops-start.md)
+- [The last log line of a corrupt store lacked the repair](bugs/corruption-error-on-two-lines.md)
+- [Crashes after two accepted losses left an empty node behind](bugs/crash-at-two-acceptances.md)
+- [A node that was cut off advised a restore](bugs/cut-off-node-advises-a-restore.md)
+- [One damaged token file prevented another token's revocation](bugs/damaged-token-blocks-revocation.md)
+- [A date after an unquoted line break hid the cut of a narrative](bugs/date-hides-a-line-break.md)
+- [Some accepted notations hid a CSV row](bugs/date-notation-hides-a-row.md)
+- [A burst beside lagging withholders took over 30 s](bugs/delayed-commits-exceed-30-s.md)
+- [A test of dispersal hung now and then](bugs/delivery-stops-virtual-clock.md)
+- [Four denials with different reasons contested nothing](bugs/differing-denials-contest-nothing.md)
+- [Four kinds of disputed claims caused no caution](bugs/disputes-evade-caution.md)
+- [A claim that is reported as dropped stayed on disk](bugs/dropped-claim-stays-on-disk.md)
+- [A repeated submission could miss its decision](bugs/duplicate-never-gets-decision.md)
+- [An early abort dropped timely denials, and a retry was paid](bugs/early-abort-drops-dissent.md)
+- [Calls on waiting claims overtook those on admitted claims](bugs/early-calls-overtake-admitted-claims.md)
+- [The audit of an early commit could never be verified](bugs/early-commit-fails-its-audit.md)
+- [An early commit skipped a payout tier](bugs/early-commit-skips-tier.md)
+- [A run of disputed claims was paid if its denials came last](bugs/early-commits-outrun-caution.md)
+- [Approvals for other reasons made an early payout look final](bugs/early-payout-counts-other-reasons.md)
+- [The order of a claim's ballots decided whether its amendment was held](bugs/early-payout-depends-on-order.md)
+- [A search that ended early kept the evidence of a larger context](bugs/early-search-keeps-evidence.md)
+- [Signatures of the void log delayed the first certificates of a generation](bugs/early-signatures-of-a-void-log.md)
+- [An emptied node fetched void blocks](bugs/emptied-node-fetches-void-blocks.md)
+- [An empty node refused the corrected cluster.json](bugs/empty-node-refuses-corrected-cluster-file.md)
+- [An empty node of a halted quorum stopped at an earlier generation](bugs/empty-node-stops-at-an-earlier-generation.md)
+- [The repair of a fork installed the discarded side's admins](bugs/epoch-chain-mixes-sides-of-a-fork.md)
+- [Equal key changes on both sides of a fork passed the guard](bugs/equal-key-changes-pass-the-fork-guard.md)
+- [The three hours of retention were never measured](bugs/erasure-time-unmeasured.md)
+- [An error with a usage member passed as a chunk](bugs/error-with-usage-passes-as-chunk.md)
+- [The JavaScript example changed a claim that was not UTF-8](bugs/example-replaces-invalid-utf8.md)
+- [An exhausted quota was not an outage under load](bugs/exhausted-quota-not-detected.md)
+- [One token's expiry failed and reordered the submissions of other tokens](bugs/expired-token-fails-other-tokens.md)
+- [`verify` accepted edits to an export](bugs/export-accepts-edits.md)
+- [The pages of an export came from both sides of an accepted loss](bugs/export-mixes-two-logs.md)
+- [An export never finished on a link of 256 kbit/s to the gateway](bugs/export-page-exceeds-slow-link.md)
+- [`export --claims` never finished on a slow link](bugs/export-slow-link.md)
+- [An export with the time offset +24:00 got 500](bugs/export-time-offset.md)
+- [A gateway accepted a TLS key that other users could read](bugs/exposed-tls-key.md)
+- [A fact's column was dropped because of its punctuation](bugs/fact-heading-dropped.md)
+- [A failed context probe cost denials for minutes](bugs/failed-filler-probe-is-reused.md)
+- [A draft in a failed stream was paid](bugs/failed-stream-counted-as-complete.md)
+- [The record of false token counts never expired](bugs/false-counts-never-expire.md)
+- [A paused node reported a stalled disk](bugs/false-disk-stall.md)
+- [One faulty replica could stop an empty cluster of version 1](bugs/false-format-1-report.md)
+- [False holds added up the delays of single model outages](bugs/false-holds-stop-timers.md)
+- [Nodes counted segments as lost that no vote required](bugs/false-lost-segments.md)
+- [A few fast replies of a slow model made refusals outlast their cause](bugs/fast-outliers-prolong-overload.md)
+- [The feed lacked a record whose certificate few nodes held](bugs/feed-lags-in-partition.md)
+- [A long poll with `until` used a whole core](bugs/feed-until-busy-loop.md)
+- [A lost context probe made a working model unavailable](bugs/filler-probe-blocks-outage-probe.md)
+- [A finished long read was discarded with 503](bugs/final-token-check-reuses-expired-deadline.md)
+- [An endpoint that alternated between errors and replies lost denials](bugs/flapping-endpoint-drops-dissent.md)
+- [A flipped bit in the last frame of the block log was read as a torn write](bugs/flipped-bit-read-as-torn-write.md)
+- [The repair of a fork discarded the chosen side too](bugs/fork-repair-discards-chosen-side.md)
+- [The repair of a fork discarded every earlier rationale](bugs/fork-repair-discards-rationales.md)
+- [The repair of a fork ignored the discarded side's `witness.json`](bugs/fork-repair-ignores-witness.md)
+- [A fork's repair mixed the epochs of both sides](bugs/fork-repair-mixes-epochs.md)
+- [The repair of a fork voided the whole log](bugs/fork-repair-voids-the-log.md)
+- [The kept side of a fork executed, and owed, the claims of the discarded side](bugs/fork-sides-mix.md)
+- [Backups of format 1 could not be restored after a later key change](bugs/format-1-backup-after-a-key-change.md)
+- [A node with data of format 1 could not join migrated peers](bugs/format-1-node-never-joins.md)
+- [A backup made of hard links counted as intact](bugs/hard-linked-backup-counts-as-intact.md)
+- [Default hedging added wrong commits](bugs/hedging-hides-dissent.md)
+- [The 8-of-13 code lost rationales with six lost disks](bugs/high-rate-code-loses-rationales.md)
+- [A configured `Host` header was not sent](bugs/host-header-not-sent.md)
+- [Amendments on one HTTP/2 connection committed out of order](bugs/http2-streams-reorder.md)
+- [Filler probes that hang delay a denial beyond the expiry](bugs/hung-filler-probe-drops-dissent.md)
+- [An idle node reports ready during a model outage (open)](bugs/idle-node-misses-outage.md)
+- [Faults of an endpoint erased denials](bugs/endpoint-fault-becomes-abstention.md)
+- [Idle probes used up a rate limit](bugs/idle-probes-spend-rate-limit.md)
+- [A crash during a state transfer deadlocked a quorum with intact disks](bugs/interrupted-transfer-deadlock.md)
+- [A typing error in a prompt aborted every claim](bugs/invalid-prompt-is-loaded.md)
+- [An invalid row did not stop all of its histories](bugs/invalid-row-reorders-history.md)
+- [A lagging node briefly reported a fork](bugs/lag-reported-as-a-fork.md)
+- [A lagging clock and a stopped node froze the record time](bugs/lagging-clock-freezes-record-time.md)
+- [Honest replicas that block many claims for long are muted](bugs/lasting-dissent-is-muted.md)
+- [Some reads got their 503 after more than 8 s](bugs/late-read-timeouts.md)
+- [A node that an activation had stopped refused its upgrade](bugs/late-upgrade-refuses-replay.md)
+- [Ballots expired behind a concurrency limit that was far too low](bugs/learned-limit-drops-dissent.md)
+- [The refusal of a format 1 cursor named a false cause](bugs/legacy-cursor-reported-as-void.md)
+- [Liars made honest supporters a correlated pair](bugs/liars-correlate-honest-pair.md)
+- [Liars made a replica abstaining that supported every commit](bugs/liars-mute-a-supporter.md)
+- [A token limited to $100 could take back $4,325](bugs/limited-token-lowers-total.md)
+- [Five kinds of unquoted line break still cut a narrative](bugs/line-break-check-has-gaps.md)
+- [An unquoted line break in the last column cut a narrative](bugs/line-break-cuts-narrative.md)
+- [A list of dates in a narrative stopped a batch](bugs/list-of-dates-stops-submit.md)
+- [Reads of a long history timed out on a slow link](bugs/long-history-read-times-out.md)
+- [No connection opened on a round trip of over 3 s](bugs/long-round-trip-blocks-connections.md)
+- [A gateway signed nothing while its round trip exceeded 3 s](bugs/long-round-trip-blocks-signing.md)
+- [Distant dissenters with long rationales missed the expiry](bugs/long-round-trip-queues-shards.md)
+- [A long answer window prevented the revotes of later claims](bugs/long-window-delays-revotes.md)
+- [A lost `add-client-key` could not be repeated](bugs/lost-client-key-cannot-be-added.md)
+- [A lost policy was replaced by the current one, and a replay could differ](bugs/lost-policy-replaced-by-current.md)
+- [A lost request got no backup call, and its denial was lost](bugs/lost-request-gets-no-backup.md)
+- [A node kept compressing with a lost vocabulary](bugs/lost-vocabulary-stays-in-use.md)
+- [After one fast reply on idle nodes, a slow model's refusals can outlast a slowdown](bugs/low-base-latency-outlasts-a-slowdown.md)
+- [A missing line break hid a row, and its history was reordered](bugs/missing-line-break-hides-row.md)
+- [A witness that was never created hid a rollback](bugs/missing-witness-hides-rollback.md)
+- [`model eval` scored against a resolution that was itself overturned](bugs/model-eval-overturned-resolution.md)
+- [A new disk omitted claims that its peers retained](bugs/new-disk-prunes-open-claims.md)
+- [A cluster under rules version 2 let a retry undo a denial](bugs/no-holds-before-activation.md)
+- [`QuorateNoQuorum` stayed silent while the nodes could not reach each other](bugs/no-quorum-alert-silent.md)
+- [A row whose numbers look like dates was dropped](bugs/numeric-dates-hide-a-row.md)
+- [One faulty peer made a recovering node install every old snapshot](bugs/old-snapshots-prolong-recovery.md)
+- [An old tombstone made a token revocation report success](bugs/old-tombstone-reports-revocation.md)
+- [One hung or blank filler probe failed every long claim for minutes](bugs/one-context-probe-fails-many-claims.md)
+- [One fast reply made an endpoint seem to queue for good](bugs/one-fast-reply-stops-hedging.md)
+- [One faulty peer could start a state transfer on a ready node](bugs/one-peer-starts-transfer.md)
+- [Decided tallies did not count against the memory limit](bugs/open-tallies-unbounded.md)
+- [`/openapi.json` omitted members of audit bundles and exports](bugs/openapi-missing-members.md)
+- [An outage counted as a disagreement](bugs/outage-counted-as-disagreement.md)
+- [An outage outlasted the policy or the settings that caused it](bugs/outage-outlasts-policy-rollback.md)
+- [A gateway that was cut off served outdated payments](bugs/outdated-lists-in-partition.md)
+- [One padded rationale made audits fail for good](bugs/oversized-rationale-blocks-audits.md)
+- [Retention did not erase an overturn that preceded a stall](bugs/overturn-before-a-stall-is-not-erased.md)
+- [After an outage of 429s, the pacer made timely denials late](bugs/pacer-delays-slow-denials.md)
+- [A partial halt blocked `accept-loss`](bugs/partial-halt-blocks-accept-loss.md)
+- [An unfinished state transfer made the runbook a dead end](bugs/partial-import-blocks-accept-loss.md)
+- [A network outage that also cut off the models aborted every claim in flight](bugs/partition-aborts-claims-in-flight.md)
+- [A paused gateway reordered originals, overturns and batches](bugs/pause-guard-misses-submissions.md)
+- [After a gateway pause, an amendment overtook its original](bugs/pause-guard-uses-parsing-order.md)
+- [A gateway pause let the later of two different requests for one claim ID win](bugs/pause-reorders-one-claim-id.md)
+- [A node on congested links reports a halt (open)](bugs/congestion-reported-as-a-halt.md)
+- [A paused node reported a loss](bugs/pause-reported-as-a-halt.md)
+- [A paused gateway reordered amendments](bugs/paused-gateway-reorders.md)
+- [`quorate payments` repeated a page that the gateway had truncated](bugs/payments-repeats-a-truncated-page.md)
+- [`/v1/payments` answered `503` later than documented](bugs/payments-time-out-late.md)
+- [A ping event failed a stream](bugs/ping-event-fails-a-stream.md)
+- [A policy could use a timestamp, and exclude an honest replica](bugs/policy-hides-timestamp.md)
+- [`policy test` reported a change for the unchanged policy](bugs/policy-test-false-change.md)
+- [Brief claims preempted the context probes of a long one](bugs/preempted-probes-drop-dissent.md)
+- [The limit on a probe's reply was ignored or refused](bugs/probe-reply-limit-is-ineffective.md)
+- [A narrative with dates and amounts stopped a valid file](bugs/prose-taken-for-a-row.md)
+- [A proxy took idle gateways out of service, and a firewall stopped a file](bugs/proxies-before-the-gateway.md)
+- [The quarantine of a corrupt store forgot the node's checkpoints and its halt](bugs/quarantine-forgets-a-halt.md)
+- [The self-repair of a store worked only once](bugs/quarantine-never-removed.md)
+- [A queue item of format 1 disabled the alert on overdue items](bugs/queue-age-of-migrated-item.md)
+- [A queue on a slow link was taken for a long round trip](bugs/queue-taken-for-a-long-round-trip.md)
+- [A denial that quoted an object was counted as that object](bugs/quoted-object-counted-as-answer.md)
+- [Random 429s after an outage starved the paced calls](bugs/random-rejections-starve-pacer.md)
+- [Rationales could outlive the retention horizon](bugs/rationales-outlive-retention.md)
+- [A gateway was ready while no claim could commit](bugs/readiness-with-mixed-faults.md)
+- [`/readyz` stayed 200 while the model hung or gave only unusable replies](bugs/ready-without-usable-replies.md)
+- [A resolution was dated before its request](bugs/record-dated-before-request.md)
+- [On a slow gateway link, a burst got 503 instead of 429](bugs/refusal-queries-congest-slow-link.md)
+- [One pass refused more claims under faults than the pass before](bugs/refusals-under-faults.md)
+- [Claims that the endpoint refused held their room](bugs/refused-claims-hold-room.md)
+- [An amendment that was refused for its terms could be replayed](bugs/refused-terms-replayed.md)
+- [Ten claims that always got 429 lowered the concurrency limit to 1](bugs/rejected-claims-lower-concurrency.md)
+- [The stated delay of a relay omitted the detection of a failed link](bugs/relay-bound-omits-detection.md)
+- [Relay frames of faulty replicas throttled the links between honest nodes](bugs/relay-frames-throttle-forwarder.md)
+- [Shards of a relayed author were neither rebuilt nor counted as at risk](bugs/relayed-segments-never-rebuilt.md)
+- [A node repaired a damaged shard file into that file](bugs/repair-into-damaged-shard-file.md)
+- [The repeat of a committed claim got 429](bugs/repeat-gets-overloaded.md)
+- [A repeated replacement failed although it was in force](bugs/repeated-replacement-fails.md)
+- [A second run with `--retry-aborted` made no new attempt](bugs/repeated-retry-makes-no-attempt.md)
+- [A repeated token revocation reported success without effect](bugs/repeated-token-revocation.md)
+- [A cluster could not move after replacements](bugs/replaced-address-ignores-edit.md)
+- [A volume snapshot from before a machine's replacement counted as intact](bugs/replaced-machine-resets-sequence.md)
+- [A replacement with a corrected address succeeded without effect](bugs/replacement-ignores-corrected-address.md)
+- [A disk that had met the other side of a fork failed its own replay](bugs/replay-of-a-forked-slot.md)
+- [The end of a reply reached the log](bugs/reply-text-in-log.md)
+- [Tokens without the scope `read` saw resolutions](bugs/resolution-without-read-scope.md)
+- [Two kinds of resolution upheld a dissent without refunding it](bugs/resolutions-miss-refunds.md)
+- [The OpenRouter example let a plugin turn a quotation into a vote](bugs/response-healing-hides-prose.md)
+- [A gateway's restart between two pages ended `export` and `payments`](bugs/restart-between-pages.md)
+- [A restart discarded a detected rollback](bugs/restart-discards-detected-rollback.md)
+- [Faults of nodes in turn postponed expiries, and a full restart shortened them](bugs/restart-resets-timers.md)
+- [Repeated restarts hid a replica that never voted](bugs/restarts-hide-missed-ballots.md)
+- [A node that restarted often never pruned](bugs/restarts-prevent-pruning.md)
+- [A restored node signed a second block in an open round](bugs/restored-node-splits-round.md)
+- [Restored nodes continued on a timer, and certified a second outcome](bugs/restored-nodes-continue-on-a-timer.md)
+- [Retention dropped the claim of an overturn that was sent after the horizon](bugs/retention-drops-later-overturn.md)
+- [Retention dropped a queued claim without `--drop-queued`](bugs/retention-drops-queued-claim.md)
+- [Retention dropped a claim that was sent after a horizon within a stall](bugs/retention-horizon-within-a-stall.md)
+- [Applying a retention proposal dropped queued claims](bugs/retention-proposal-drops-queued-claim.md)
+- [A replacement restored a retired replica key](bugs/retired-replica-key-returns.md)
+- [Over HTTPS, commands sent every retry on a dead connection](bugs/retries-on-dead-connection.md)
+- [Retries kept a rate limit exceeded](bugs/retries-sustain-rate-limit.md)
+- [A `Retry-After` below the expiry dropped denials](bugs/retry-after-drops-dissent.md)
+- [A claim within 12 bytes of the size limit could not be retried](bugs/retry-at-size-limit.md)
+- [A retry paid a row that a later row corrected](bugs/retry-ignores-conflicting-row.md)
+- [A retry used up the attempt of a corrected row](bugs/retry-preempts-corrected-row.md)
+- [The retry timeout included the wait for a decision](bugs/retry-timeout-counts-the-wait.md)
+- [A revoked client key was authorized again](bugs/revoked-client-key-added-again.md)
+- [A revoked client key was added again after an accepted loss](bugs/revoked-key-added-after-a-loss.md)
+- [Submissions that got 403 for a revoked client key were committed](bugs/revoked-key-refusal-takes-effect.md)
+- [The revote added wrong commits](bugs/revote-adds-wrong-commits.md)
+- [Rotating a token removed its expiry](bugs/rotation-drops-expiry.md)
+- [The OpenRouter example used an outdated switch against shortened prompts](bugs/router-example-allows-compression.md)
+- [Three restores failed as the runbook described them](bugs/runbook-steps-after-key-changes.md)
+- [An overload pays claims that the slowest nodes deny](bugs/saturated-minority-loses-dissent.md)
+- [A second restore from the same backups advised discarding the only copy of the log](bugs/second-restore-discards-records.md)
+- [A Go client deleted the gateway's checkpoint](bugs/shared-directory-loses-checkpoint.md)
+- [Five seconds of HTTP 503 turned four denials into abstentions](bugs/short-outage-drops-dissent.md)
+- [A row that was cut short was submitted without its facts](bugs/short-row-drops-facts.md)
+- [Denials were lost after a network outage of their site](bugs/site-outage-drops-dissent.md)
+- [An amendment that was reported as skipped was committed](bugs/skipped-amendment-committed.md)
+- [Slow claims of one client key made another key's claims get 429](bugs/slow-claims-hold-all-room.md)
+- [A load that starts from idle gets 429 if the model takes over 8 s](bugs/slow-cold-model-is-refused.md)
+- [Dissenters with very slow disks miss the expiry](bugs/slow-disk-drops-dissent.md)
+- [The test of an overloaded minority failed once in 400 runs](bugs/slow-minority-test-failed-intermittently.md)
+- [A slow upload that began in a gateway pause committed after a later amendment](bugs/slow-upload-escapes-pause-guard.md)
+- [An upload of over 0.1 s committed after a later amendment](bugs/slow-upload-loses-its-position.md)
+- [A sudden slowdown of a saturated endpoint aborted admitted claims](bugs/slowdown-aborts-admitted-claims.md)
+- [A sudden slowdown stopped ordering, and admissions continued](bugs/slowdown-stops-ordering.md)
+- [An overload of the model endpoints paid disputed claims](bugs/small-endpoints-lose-dissent.md)
+- [A volume snapshot beside an older node directory counted as intact](bugs/snapshot-beside-older-witness.md)
+- [A run of similar claims muted the replicas that denied them](bugs/sorted-batch-mutes-dissenters.md)
+- [A claim was paid again under the ID that a spreadsheet had made (open)](bugs/spreadsheet-id-paid-twice.md)
+- [`accept-loss` reported success with the proposal of an earlier loss](bugs/stale-loss-proposal.md)
+- [Requests for an overdue round repeated queued blocks](bugs/stall-requests-repeat-queued-blocks.md)
+- [A node that recovered without a quorum fetched no archive](bugs/stalled-recovery-fetches-no-archive.md)
+- [A disputed claim is paid if its dissenters are stopped for too long](bugs/stopped-dissenter-misses-expiry.md)
+- [A stopped node's last report of room kept admitting claims](bugs/stopped-node-keeps-room.md)
+- [Disk faults ended in a panic instead of an error](bugs/storage-engine-panics.md)
+- [Stray quotes gave one claim the next row's amounts](bugs/stray-quotes-join-rows.md)
+- [`submit` ignored `--retry-timeout` at the start of a run](bugs/submit-stops-at-early-outage.md)
+- [add-client-key with a public key could not be repeated](bugs/supplied-client-key-cannot-be-repeated.md)
+- [An unquoted comma shifted a row's cells](bugs/surplus-cell-shifts-row.md)
+- [The survey of rationale shards stopped at an archive gap](bugs/survey-stops-at-archive-gap.md)
+- [Nodes and clients swallowed write errors](bugs/swallowed-write-errors.md)
+- ["/think" in a narrative made valid replies ambiguous](bugs/tag-name-in-narrative.md)
+- [Adding a token as root took the gateway down](bugs/token-add-as-root.md)
+- [Revoked and expired tokens still read and submitted through open requests](bugs/token-outlives-request.md)
+- [A transient HTTP 402 was not retried](bugs/transient-402-is-not-retried.md)
+- [A truncated prompt could vote (now a documented limit)](bugs/truncated-prompt-votes.md)
+- [A short outage hid a truncation behind a counting proxy](bugs/outage-hides-truncation.md)
+- [A truncated prompt votes if each byte is a token and the server reports no usage](bugs/byte-tokens-exceed-estimate.md)
+- [A model that omits a marker of long probes abstains on long claims (now a documented limit)](bugs/omitted-marker-taken-for-truncation.md)
+- [A low estimate of the context turned a denial into an abstention (now a documented limit)](bugs/context-estimate-drops-dissent.md)
+- [Faulty replicas can report room and then support nothing](bugs/false-report-of-room.md)
+- [A repeated submission gives a slow upload a needless 503](bugs/repeat-overtakes-slow-upload.md)
+- [A gateway pause of under 0.3 s can reorder overlapping amendments](bugs/short-gateway-pause-reorders.md)
+- [A truncation between two markers went unnoticed](bugs/truncation-between-markers.md)
+- [A birth date of 1955 became 2055](bugs/two-digit-year-in-fact.md)
+- [An uncertified epoch record blocked `accept-loss` forever](bugs/uncertified-epoch-blocks-accept-loss.md)
+- [A narrative could spell a control token](bugs/unescaped-control-token.md)
+- [A stream with an unknown error event voted](bugs/unknown-stream-event-ignored.md)
+- [A witness that could not be saved hid every later rollback](bugs/unwritable-witness-hides-rollback.md)
+- [`quorate up` never became ready after a replacement](bugs/up-after-replacement.md)
+- [An upgrade with a full stop was taken for a restore](bugs/upgrade-taken-for-a-restore.md)
+- [A slow upload was reported as an invalid claim](bugs/upload-timeout-is-invalid-claim.md)
+- [A valid prompt was refused, and stopped the next start](bugs/valid-prompt-is-refused.md)
+- [Valid streams and reasoning blocks were misparsed](bugs/valid-replies-misparsed.md)
+- [`verify --complete` accepted a later `since`, and an emptied export](bugs/verify-accepts-edited-export.md)
+- [`verify` accepted certified records that did not belong to their document](bugs/verify-accepts-foreign-members.md)
+- [`verify` ignored an edited decision beside a `standing`](bugs/verify-ignores-members-of-error.md)
+- [`verify` missed a fork that two proofs showed](bugs/verify-misses-fork.md)
+- [`verify` refused three genuine documents](bugs/verify-refuses-genuine-documents.md)
+- [`verify` missed a fork if one side was a page of an export](bugs/verify-skips-forks-of-export-pages.md)
+- [An abort of rules version 2 with eight denials held no retry](bugs/version-2-abort-opens-no-dissent.md)
+- [A vocabulary's segment kept rationales past the horizon](bugs/vocabulary-segment-keeps-rationales.md)
+- [A void record made one node refuse a resolution that the others accepted](bugs/void-adoption-hides-policy.md)
+- [A void archive entry supplied another claim](bugs/void-entry-supplies-another-claim.md)
+- [A node whose backup held a void epoch exited without naming the repair](bugs/void-epoch-backup-exits.md)
+- [A longer void log replaced the valid records of a running node](bugs/void-log-replaces-valid-records.md)
+- [Under rules version 2, a vote from before an accepted loss could exclude an honest replica](bugs/void-vote-under-rules-2.md)
+- [A snapshot of the data volume counted as intact](bugs/volume-snapshot-counts-as-intact.md)
+- [A waiting claim was paid under a replaced policy](bugs/waiting-claim-keeps-old-policy.md)
+- [Tests had been weakened, or depended on the machine](bugs/weakened-and-timing-dependent-tests.md)
+- [A withheld or old loss acceptance halted a serving cluster](bugs/withheld-loss-acceptance.md)
+- [A withheld rationale could make an audit time out](bugs/withheld-rationale.md)
+- [A node kept the `witness.json` of an earlier cluster](bugs/witness-of-another-cluster.md)
+- [Nodes that started with wrong clocks moved the record time into the future](bugs/wrong-clocks-at-start.md)

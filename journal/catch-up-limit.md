@@ -1,6 +1,6 @@
 # Late votes alone limit catch-up responses
 
-The [guard against requests for old records](bug-catch-up-requests-fill-links.md) serves all peers at 1 Mbit/s while a node's votes take over 3 s. A vote needs about four round trips,
+The [guard against requests for old records](bugs/catch-up-requests-fill-links.md) serves all peers at 1 Mbit/s while a node's votes take over 3 s. A vote needs about four round trips,
 so latency alone suffices for that. So do slow disks and processors. An independent model tester of recovery found the slower recoveries.
 
 We tried to require also a backlog of shards. With four nodes, a round trip of 1 s and 5 claims a second, an empty node fetched 30,000 records. The attack is that of the guard's entry, here on three cores.

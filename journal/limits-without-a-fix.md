@@ -57,7 +57,7 @@ Likewise, nine nodes must store shards before a vote counts, so a link bounds th
 
 The promise allows an abort, however, which needs no model. A certified abort in place of `429` would meet it literally wherever the links can still order the claims.
 That would use an attempt and give the caller no more than the refusal does. Counting only admitted claims is therefore a choice. The
-[wait after a slowdown](bug-slowdown-delays-admitted-claims.md) is an open bug for the same reason. Only a link that cannot carry the claims themselves makes the promise impossible.
+[wait after a slowdown](bugs/slowdown-delays-admitted-claims.md) is an open bug for the same reason. Only a link that cannot carry the claims themselves makes the promise impossible.
 
 ## Two nodes have no common neighbor
 
@@ -73,4 +73,4 @@ treatment. Ignoring their dissent would ignore that of an honest family. They ga
 
 An honest node that lost its disk does not know what it has signed, and its model may answer differently. Its two votes under two incarnations are bytes that a liar can sign too,
 so they cannot be evidence. A limit on such conflicts would exclude an honest node that is restored too often. A counter in trusted hardware would separate the two, and the design assumes none.
-Safety does not depend on the exclusion, and changes of the incarnation [do not hide missing ballots](bug-restarts-hide-missed-ballots.md).
+Safety does not depend on the exclusion, and changes of the incarnation [do not hide missing ballots](bugs/restarts-hide-missed-ballots.md).

@@ -1,6 +1,6 @@
 # Named predecessors
 
-**Problem.** Overlapping amendments could commit out of order, and [no gateway can know their order](bug-short-gateway-pause-reorders.md). The caller has to state it.
+**Problem.** Overlapping amendments could commit out of order, and [no gateway can know their order](bugs/short-gateway-pause-reorders.md). The caller has to state it.
 
 | Option | Result |
 |---|---|

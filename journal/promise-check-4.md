@@ -63,22 +63,22 @@ Five runs followed at 8e595bb, one at a time on ten cores that other work partly
 
 | Run | Now |
 |---|---|
-| dead, 10a and 11 | It passes at 60 claims a second. That is much closer to the slowed link's capacity than 500, so it is an easier run. A [steeper drop on four nodes](bug-slowdown-delays-admitted-claims.md) no longer stalls ordering either. |
+| dead, 10a and 11 | It passes at 60 claims a second. That is much closer to the slowed link's capacity than 500, so it is an easier run. A [steeper drop on four nodes](bugs/slowdown-delays-admitted-claims.md) no longer stalls ordering either. |
 | damage, 8a | It passes at 40. The check is unchanged. |
 | restore at both rates, 7b | It fails, as it must. Only the surviving disk and three backups hold shards from after 14 s, and [four shards cannot rebuild a segment](limits-without-a-fix.md#no-machine-holds-the-data) that needs five. At 40, all 77 incomplete audits lack only rationales from before the restore. |
 
 ## Other failures
 
-1. **Saturated processors.** The cores were at least 95% busy in exhaust and in each failed run with an overlap. The failures of 5c there are an [open bug](bug-saturated-processors-delay-claims.md).
+1. **Saturated processors.** The cores were at least 95% busy in exhaust and in each failed run with an overlap. The failures of 5c there are an [open bug](bugs/saturated-processors-delay-claims.md).
    7b, 8a and 9c fail together when the 400 final audits take over 60 s. In the second run of exhaust, 31 remained.
 2. **A backlog needs spare capacity.** In providers at 40 and restore at 60, the refused claims needed over 30 s at about 100 decisions a second. In restore, 5c counts from a `503` during the outage, and 313 of the 324
    slowest attempts got `429` after it.
 3. **The recorder stops waiting 60 s after the load.** Under rules version 4, each attempt in disrupt can wait 20 s for withheld ballots, so four attempts of one claim outlast that. At 11, the recorder canceled one request
    after 0.3 s (8a). At 40, one attempt was decided after the final feed, and a later read showed it (3b). The timeout was not changed.
 4. **Check 3a was wrong** in rolling. An upgraded gateway refused a batch with `rules_inactive`, and the check blamed it for a decision on other content under one of its IDs. It now compares the content.
-   For that code it also accepts a decision on content that another request may have submitted, which a rehearsal showed. It still finds [an amendment after a failed line](bug-amendment-after-failed-line.md) in 3f16028.
+   For that code it also accepts a decision on content that another request may have submitted, which a rehearsal showed. It still finds [an amendment after a failed line](bugs/amendment-after-failed-line.md) in 3f16028.
 
-An additional schedule found that [a slow bridge stops ordering](bug-slow-bridge-stops-ordering.md).
+An additional schedule found that [a slow bridge stops ordering](bugs/slow-bridge-stops-ordering.md).
 
 ## Further checks at b64821e
 

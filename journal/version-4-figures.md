@@ -6,7 +6,7 @@ No run broke a promise. A cell with an arrow has the earlier build on its left.
 ## Waits
 
 Seven clusters ran at once, through HTTP, on seeds 9401 to 9403. The first three rows ran for 100 s at `72f9578`, and the others for 60 s at `f041d29`.
-Between those builds, an early commit came to need [a final payout](bug-early-payout-depends-on-order.md), which did not move the wait for recorded answers.
+Between those builds, an early commit came to need [a final payout](bugs/early-payout-depends-on-order.md), which did not move the wait for recorded answers.
 
 | Scenario | p99 (s) | Payable (%) |
 |---|---|---|
@@ -23,7 +23,7 @@ Between those builds, an early commit came to need [a final payout](bug-early-pa
 
 In about 3,230 claims each, the wrong commits of the first three rows fell from 41 to 34, from 39 to 17, and from 45 to 43.
 
-Seven rows were repeated at `a2d399c` on seeds 9501 to 9503, after the [exchange of timer ages](bug-restart-resets-timers.md) and the [wider caution](bug-disputes-evade-caution.md).
+Seven rows were repeated at `a2d399c` on seeds 9501 to 9503, after the [exchange of timer ages](bugs/restart-resets-timers.md) and the [wider caution](bugs/disputes-evade-caution.md).
 The first five shared 20 vCPUs. No claim got `429`.
 
 | Scenario | p99 (s) | Payable (%) |

@@ -17,7 +17,7 @@ against a quota of 840 calls a minute. From rules version 5 a late ballot counts
 | The trial call of an open circuit | A fixed claim, every 5 s, also beside a hung one. | An owed ballot. There may be none, and one that always fails would keep the circuit open. |
 | Failures that one claim causes | Abstain after eight permanent errors, each after another call's success, while under 5% of the other calls fail spuriously. | Counting timeouts and `5xx`. A denial can be the longer reply, so a proxy's timeout would erase exactly the denials. |
 | Late ballots under a bulk load | Bulk admissions get 95% of the quota, and a late ballot every 20th call. | The 20th call alone. A full replica then turns one new ballot late for each old one, and never catches up. |
-| Racing calls | Removed. | Any race prefers short replies, which [hides dissent](bug-hedging-hides-dissent.md). Commit `11656d35` has the code. |
+| Racing calls | Removed. | Any race prefers short replies, which [hides dissent](bugs/hedging-hides-dissent.md). Commit `11656d35` has the code. |
 | A server that queues in silence | A window of twice its slots for bulk claims. It applies to live ones once replies are late and the backlog has grown by half. | See below. |
 
 ## What failed
@@ -50,6 +50,6 @@ Each row is one run of real processes on four shared cores. No hosted provider w
 ## Cost
 
 Early calls let the old voter measure an endpoint before it admitted claims. Without them, a node cannot tell a small endpoint from a slow one until it has overloaded it.
-An [undeclared limit](bug-undeclared-limit-delays-claims.md) therefore makes claims late where it used to refuse them.
+An [undeclared limit](bugs/undeclared-limit-delays-claims.md) therefore makes claims late where it used to refuse them.
 An endpoint that hangs is noticed by a timeout: after about 50 s instead of 10 s, or 3 to 5 minutes if it has never replied.
 Its unlimited room meanwhile let 1,787 of 2,246 claims abort beside one small endpoint. A node now loses its room once 16 calls in a row have outlasted their claims, and about 150 abort.

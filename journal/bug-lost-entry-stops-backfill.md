@@ -1,24 +1,0 @@
-# One lost archive entry kept all older ones from new disks
-
-**Found by** an independent model tester of the operator's tools.
-
-**Symptom.** Three of four nodes were restored, and one newer claim was corrupt on the surviving disk. No new disk then fetched any older claim, although its peers held them. After all disks had been replaced, their audits were gone.
-
-**Cause.** The back-fill follows the hash chain from the newest entry, and only the lost entry holds the digest of its predecessor.
-
-**Fix.** A peer that lacks an entry says where its gap begins. If a full rotation brings no entry and more than f peers lack it, the node asks below it. Once more than f peers, and so an honest one, have sent the same entry, it splits the gap there and follows the chain again. It keeps asking for the lost entry, and a newer gap always comes first.
-
-**Cost.** A node with a permanent gap repeats this search, with one entry in each response.
-
-**What remains.** Entries just below the lost one that at most f nodes hold are not copied, because nothing tells them from a liar's. The archive stays incomplete, so the all-clear does not come. The [survey of rationale shards](bug-survey-stops-at-archive-gap.md) continues after the gap.
-
-**Failed attempt.** A build that splits the gap at the entry of any one peer copied the sole holder's entries. In the simulation, one forged response then left the new disk with the forged entry and none of the 11 below it, although three peers held them.
-The unchanged build fetched all 12 genuine entries in that run.
-
-**Fix left to try.** None for those entries in an existing archive: its certified state commits to them only through the lost entry, so a new disk cannot tell f honest holders from f liars with another chain.
-A Merkle tree over the archive would protect later entries. It changes the replicated state and was not built.
-
-**Tests.** `TestNewDisksFetchTheArchiveBelowALostEntry` in `internal/sim/clustersim`, and `TestGapIsSplitOnlyAtAnEntryOfMoreThanFPeers` in `internal/core/replica`. `TestSoleHolderCannotSupplyTheArchiveBelowALostEntry` covers the remaining case.
-
-**An assumption since version 5.** The case needs the loss of an entry on every node, which exceeds f. Blocks carry their authors' signatures, so a sole holder's could be verified one by one, but their indexes and the tally entries could not.
-The missing all-clear is right there, because replacing the sole holder's disk would lose more audits.

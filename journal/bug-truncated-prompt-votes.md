@@ -1,41 +1,0 @@
-# A truncated prompt could vote (now a documented limit)
-
-**Found by** a model's review of the design, and reproduced by an independent model tester.
-
-**Symptom.** A server dropped an admission of fraud from the end of a prompt, and the claim was paid. Either a proxy reported its own token count, or the context had shrunk since the last probe.
-
-**Cause.** The check trusted reported counts, and reused them for 10 minutes unless a prompt had over 6 bytes a token.
-
-**Fix.** The markers of a filler probe now count even if the server reports usage. If the model twice loses some of them, and none of a brief filler, only prompts up to the length at which it repeats all may vote. Earlier evidence applies only to a prompt with at most 3% more bytes per token than a verified one, and any truncation voids all evidence.
-
-**Still open: a counting proxy and a model that repeats no marker.** No test can detect this. Let server A cut each prompt to its context, and let server B give the
-whole prompt to a model that disregards the same part. Both report the whole count, so they respond alike to every request. Only a reply that depends on the cut text could show that
-it was read, and this model gives none on request. The one safe rule is to abstain on every long prompt of such a model, which drops its denials on servers that cut nothing.
-`context_tokens` supplies the missing fact.
-
-**Still open: a context that shrinks slightly.** A prompt that loses under 3% gets the response of a whole prompt with slightly longer tokens, so only a further request for each call can tell.
-Such a prompt votes for up to 10 minutes. That request was tried, by never reusing a verified density:
-
-| Measure | Reused evidence | A probe for each call |
-|---|---|---|
-| A reduction by 1% | missed | detected |
-| Probes for 640 consecutive long claims | under 60 | 640, each of over twice the prompt's length |
-| Slowest of four claims, on real nodes with four slots and a model of 6 s | 6.2 s | 12.2 s |
-
-It was not kept. The probe needs a slot, so in plain use it takes up to half of the capacity of a small endpoint and makes timely answers late. A denial that misses the expiry
-lets a claim be paid too, and that takes no change of the server. It would not cover servers with different contexts behind one address either, because another one may serve the probe.
-Those, and a server that drops blocks behind a proxy with a nearly equal limit, are caught only by the density.
-
-**A reduction by under half behind a counting proxy.** An independent model tester lowered a context from 16,384 to 10,000 tokens. A filler revealed it, but the next prompt lost 16% and voted.
-A search discarded the evidence only if it found less than half of the known context. It now does so whenever the evidence may cover a prompt above its result.
-The developer found the same mistake in the reuse of finished searches. They now apply only to prompts within the latest result, and a longer prompt costs one more search beside its call.
-Until some filler reveals the reduction, such a proxy's responses do not change, so the previous section applies to a reduction of any size.
-
-**Cost.** A background filler probe for each new extreme of density.
-
-**Test.** `TestTruncationBehindACountingProxyIsDetected`, `TestSlightlyReducedContextIsDetectedAtOnce`, `TestSearchDiscardsTheEvidenceOfASomewhatLargerContext`, `TestEarlierSearchCoversNoPromptAboveTheLatestResult`, and `TestSearchesOfAnUnchangedContextAreReused` for the cost.
-Expected to fail: `TestTruncationBehindACountingProxyIsDetectedWithoutMarkers`, `TestContextThatShrinksByOnePercentIsDetectedAtOnce`.
-
-## Version 5
-
-The [context is measured once](context-measured-once.md), and the probes and their tests are gone. A context that shrinks unannounced, and a counting proxy whose model ignores the markers, still let a truncated prompt vote. Such a server now counts as a faulty replica, within the fault budget.

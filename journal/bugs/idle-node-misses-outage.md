@@ -1,0 +1,23 @@
+# An idle node reports ready during a model outage (open)
+
+**Found by** a model's review of the design.
+
+**Symptom.** `/readyz` was 200 after 10 s of an outage, and the first 5 of 10 claims aborted instead of getting 503.
+
+**Cause.** Only a failed call or a silence under load started probes.
+
+**Fix.** A node with a remote endpoint probes it after 5 s without a call. Claims that arrive between the start of an outage and its detection are still admitted and held for 15 s.
+
+**Still open.** Unlimited probes [caused outages](idle-probes-spend-rate-limit.md), so each ten claims earn one. A node that has used them all notices an outage only at the next claim.
+Detection within a fixed time takes one request for each such time, without end: 2,880 a day for 30 s. The node does not know its quota, so that would cause the outage
+on a smaller one. The list of models needs no quota, but a proxy serves it while its model is down, and so does a provider whose quota is used up. It could reveal only a dead server or a revoked key, and was not built.
+
+**Cost.** At most a tenth more calls, each with a reply of 16 tokens. A server that refuses or ignores that limit generates whole replies.
+
+**Test.** `TestIdleNodeNoticesAnOutage`. The last check of `TestIdleProbesAddAtMostATenthToTheCalls` is expected to fail.
+
+**Attempt.** A further probe after every 25 idle seconds made that check pass. It was not kept: it costs about 3,400 requests for each idle day, however few the claims, which exceeds the tenth and can exhaust a small quota.
+
+**Bounded** by the [work queue](../work-queue.md) under rules version 5, which replaces the mechanisms above. An idle node checks its endpoint every 5 minutes, without a budget.
+Its test is `TestIdleNodeNoticesAnOutageAndItsEndAfterAnyTime`.
+The symptom remains within those 5 minutes. Expected to fail: `TestIdleNodeNoticesAnOutageWithin30Seconds`.
