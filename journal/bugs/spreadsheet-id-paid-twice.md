@@ -23,6 +23,8 @@ The first fix knew only English months, so `2027-08` was paid again as `ago-27`.
 Their common notations are now looked up, and the others refused. `27E00123` stays valid, because its converted form is refused.
 `--text-ids` skipped the search, as in the runs above, so a corrected file was paid again with it. It now searches too, and fails a row only for equal content.
 
-**Still open.** Month names of other languages, such as `sty-27`, and Booleans that are not English. A pattern for every month name would also refuse IDs such as `CLM-27`.
+**Other languages.** The month abbreviations of 37 languages are refused too, unless they are in upper case, so `PRO-27` stays valid. A name that CLDR lacks is not recognized.
+A search for their numeric sources was built first. It needed up to 252 lookups, and did not find a row that was admitted as `sty-27` and then corrected to `2027-01`.
+A word is looked up in its three common cases, which covers Booleans without a list.
 
-**Test.** `TestConvertedIDIsNotPaidAgain` in `internal/cli/batch`. `TestIDConvertedInAnotherLanguageIsNotPaidAgain` is expected to fail.
+**Test.** `TestConvertedIDIsNotPaidAgain` and `TestIDConvertedInAnotherLanguageIsNotPaidAgain` in `internal/cli/batch`.

@@ -36,7 +36,7 @@ const (
 
 var (
 	convertedIDPattern = regexp.MustCompile(`^(?:[0-9]+\.(?:0+|[0-9]+[eE][-+]?[0-9]+)|[0-9][eE][-+][0-9]+)(?:~|$)`)
-	dateIDPattern      = regexp.MustCompile(`(?i)^(?:[0-9]{1,2}[-.]` + monthPattern + `(?:[-.](?:[0-9]{2}){1,2})?|` + monthPattern + `[-.][0-9]{2})$`)
+	dateIDPattern      = compileDateIDPattern(monthPattern)
 	threePartIDPattern = regexp.MustCompile(`^[0-9]+(?:[-.][0-9]+){2}$`)
 	numericIDPattern   = regexp.MustCompile(`^[0-9]+(?:\.[0-9]+)?$`)
 	groupedIDPattern   = regexp.MustCompile(`^[1-9][0-9]{0,2}(?:\.[0-9]{3})+$`)
@@ -70,7 +70,7 @@ func isRoundedID(id string) bool {
 }
 
 func isDateID(id string) bool {
-	return dateIDPattern.MatchString(id) || threePartIDPattern.MatchString(id) &&
+	return dateIDPattern.MatchString(id) || isLocalDateID(id) || threePartIDPattern.MatchString(id) &&
 		matchLayouts(dateSeparators.ReplaceAllString(id, " "), slices.Concat(unambiguousLayouts, orderedLayouts["dmy"], orderedLayouts["mdy"])) != ""
 }
 
@@ -118,7 +118,7 @@ func listNotations(normalizedID string) []string {
 		return nil
 	}
 	if booleanIDPattern.MatchString(normalizedID) {
-		return []string{normalizedID, strings.ToLower(normalizedID), normalizedID[:1] + strings.ToLower(normalizedID[1:])}
+		return listCaseVariants(normalizedID)
 	}
 	groupedID := normalizedID
 	for index := len(groupedID) - 3; index > 0; index -= 3 {
@@ -138,7 +138,7 @@ func listNotations(normalizedID string) []string {
 // listAliases returns the other IDs that a conversion to a number or a Boolean can make of id, or turn into id.
 func listAliases(id string) []string {
 	normalizedID := normalizeID(id)
-	aliases := slices.Concat(listDigitVariants(id), listDigitVariants(normalizedID), listNotations(normalizedID))
+	aliases := slices.Concat(listDigitVariants(id), listDigitVariants(normalizedID), listNotations(normalizedID), listCaseVariants(id))
 	slices.Sort(aliases)
 	return slices.DeleteFunc(slices.Compact(aliases), func(alias string) bool { return alias == id })
 }
@@ -225,7 +225,7 @@ func (p *poster) findResult(ctx context.Context, claimID string) (result *verify
 		return err
 	})
 	if errors.Is(err, client.ErrForbidden) {
-		err = aliasError{fmt.Errorf("a numeric ID needs a search for its other spellings: %w; use a token that can read, or pass --text-ids if no spreadsheet has converted the IDs", err)}
+		err = aliasError{fmt.Errorf("this ID needs a search for its other spellings: %w; use a token that can read, or pass --text-ids if no spreadsheet has converted the IDs", err)}
 	}
 	return result, p.attributeFailure(ctx, err)
 }

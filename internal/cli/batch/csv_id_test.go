@@ -15,7 +15,6 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
-	"github.com/lorvane/quorate/internal/testutil/knownissue"
 	"github.com/lorvane/quorate/verify"
 )
 
@@ -165,10 +164,15 @@ func TestTextIDsDoNotPayTheSameContentAgain(t *testing.T) {
 }
 
 func TestIDConvertedInAnotherLanguageIsNotPaidAgain(t *testing.T) {
-	for original, converted := range map[string]string{"2027-01": "sty-27", "wahr": "WAHR"} {
+	for _, id := range []string{"sty-27", "XII.27", "maalis.27", "5-Eki", "07.kwi", "2-lut-27"} {
+		require.ErrorContains(t, (&committingGateway{}).submitCSV(t, ReadOptions{}, formatCSVRow(id))[0], "converted to a date", id)
+	}
+	for _, id := range []string{"PRO-27", "X-27", "claim-27", "sty-270"} {
+		require.NoError(t, (&committingGateway{}).submitCSV(t, ReadOptions{}, formatCSVRow(id))[0], id)
+	}
+	for _, ids := range [][2]string{{"wahr", "WAHR"}, {"VERDADEIRO", "Verdadeiro"}} {
 		gateway := &committingGateway{}
-		require.NoError(t, gateway.submitCSV(t, ReadOptions{}, formatCSVRow(original))[0])
-		err := gateway.submitCSV(t, ReadOptions{}, formatCSVRow(converted))[0]
-		knownissue.ExpectFailure(t, "bug-spreadsheet-id-paid-twice.md", func(t testing.TB) { require.Error(t, err) })
+		require.NoError(t, gateway.submitCSV(t, ReadOptions{}, formatCSVRow(ids[0]))[0])
+		require.ErrorContains(t, gateway.submitCSV(t, ReadOptions{}, formatCSVRow(ids[1]))[0], "claim "+ids[0]+" exists")
 	}
 }
