@@ -5,7 +5,7 @@ import (
 	"log/slog"
 
 	"github.com/lorvane/quorate/internal/core/kv"
-	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/core/ledger/recordlog"
 	"github.com/lorvane/quorate/internal/core/replica"
 	"github.com/lorvane/quorate/internal/node/storage"
 )
@@ -28,7 +28,7 @@ func closeDirectory(directory *storage.Directory, logger *slog.Logger, runErr er
 // removeQuarantine deletes a store that was set aside, if the node has recovered all its records.
 func (n *node) removeQuarantine(directory *storage.Directory) {
 	err := directory.RemoveQuarantine(func(quarantined kv.Store) error {
-		return ledger.CheckLogExtends(n.store, n.view.Load().logSize, quarantined)
+		return recordlog.CheckLogExtends(n.store, n.view.Load().logSize, quarantined)
 	})
 	if err != nil {
 		n.logger.Error("keeping the corrupt store; delete it once its data is known to exist elsewhere", "error", err)

@@ -48,9 +48,9 @@ func TestTimeFollowsTheHonestClocksAndNeverDecreases(t *testing.T) {
 func (f *fixture) requireStop(blocks ...*block.Block) {
 	_, err := f.Execute(blocks)
 	require.ErrorIs(f.t, err, ErrUnsupportedRules)
-	require.NoError(f.t, f.commitBatch())
+	require.NoError(f.t, f.rows.CommitBatch())
 	require.Equal(f.t, &record.RulesActivation{Version: nextRulesVersion}, f.getLastEntry().Rules)
-	records, err := f.GetView().readRecords(0, f.GetLogSize())
+	records, err := f.log.GetReader().ReadRecords(0, f.GetLogSize())
 	require.NoError(f.t, err)
 	require.ErrorIs(f.t, newFixture(f.t, Options{}).ImportRecords(records), ErrUnsupportedRules)
 }

@@ -77,7 +77,7 @@ func (e *execution) linkEpoch(epoch *record.Epoch) error {
 
 // ReadKeyChange returns the body of the record that began epoch, which must be from 1 to the ledger's.
 func (l *Ledger) ReadKeyChange(epoch uint32) (*record.Epoch, error) {
-	entry, err := l.getLogReader().readEntry(l.state.EpochRecords[epoch-1])
+	entry, err := l.log.GetReader().ReadEntry(l.state.EpochRecords[epoch-1])
 	return entry.Epoch, err
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/lorvane/quorate/internal/core/ledger/rowstore"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -60,12 +61,12 @@ func (a *archive) chainArchiveEntry(entry *wire.ArchiveEntry, timeMs int64) (ind
 }
 
 func (a *archive) writeArchiveEntry(index uint64, encoded []byte, entry *wire.ArchiveEntry) {
-	a.getBatch().Put(buildIndexKey(prefixArchive, index), encoded)
+	a.rows.GetBatch().Put(rowstore.BuildIndexKey(rowstore.PrefixAuditEntry, index), encoded)
 	if closed := entry.GetTally(); closed != nil {
-		a.getBatch().Put(buildIndexKey(prefixTally, closed.GetRecordIndex()), encodeIndex(index))
+		a.rows.GetBatch().Put(rowstore.BuildIndexKey(rowstore.PrefixTally, closed.GetRecordIndex()), rowstore.EncodeIndex(index))
 	}
 	for _, late := range entry.GetLateVotes().GetVotes() {
-		a.getBatch().Put(buildLateVoteKey(late.DecisionIndex, int(late.Vote.Replica)), encodeIndex(index))
+		a.rows.GetBatch().Put(buildLateVoteKey(late.DecisionIndex, int(late.Vote.Replica)), rowstore.EncodeIndex(index))
 	}
 }
 
@@ -85,21 +86,21 @@ func (a *archive) appendTallyEntry(closed *wire.Tally, timeMs int64) {
 // NextArchiveRequest returns the request for the newest entries that the node lacks, or nil if
 // its archive is complete. Any one peer can serve it.
 func (a *archive) NextArchiveRequest() *wire.ArchiveRequest {
-	if len(a.manifest.Gaps) == 0 {
+	if len(a.rows.Manifest.Gaps) == 0 {
 		return nil
 	}
-	gap := a.manifest.Gaps[len(a.manifest.Gaps)-1]
+	gap := a.rows.Manifest.Gaps[len(a.rows.Manifest.Gaps)-1]
 	return &wire.ArchiveRequest{FirstIndex: gap.FirstIndex, EndIndex: gap.EndIndex}
 }
 
 // ImportArchive stores the entries of an untrusted response as far as they continue the hash
 // chain, and reports whether there was one.
 func (a *archive) ImportArchive(response *wire.ArchiveResponse) (accepted bool, err error) {
-	gapIndex := slices.IndexFunc(a.manifest.Gaps, func(gap *wire.ArchiveGap) bool { return gap.EndIndex == response.GetEndIndex() })
+	gapIndex := slices.IndexFunc(a.rows.Manifest.Gaps, func(gap *wire.ArchiveGap) bool { return gap.EndIndex == response.GetEndIndex() })
 	if gapIndex < 0 {
 		return false, nil
 	}
-	gap, expiredCount := a.manifest.Gaps[gapIndex], uint64(0)
+	gap, expiredCount := a.rows.Manifest.Gaps[gapIndex], uint64(0)
 	for _, encoded := range response.Entries {
 		digest := sha256.Sum256(encoded)
 		var entry wire.ArchiveEntry
@@ -119,7 +120,7 @@ func (a *archive) ImportArchive(response *wire.ArchiveResponse) (accepted bool, 
 			}
 		}
 		if gap.EndIndex == gap.FirstIndex {
-			a.manifest.Gaps = slices.Delete(a.manifest.Gaps, gapIndex, gapIndex+1)
+			a.rows.Manifest.Gaps = slices.Delete(a.rows.Manifest.Gaps, gapIndex, gapIndex+1)
 			break
 		}
 	}
@@ -127,12 +128,12 @@ func (a *archive) ImportArchive(response *wire.ArchiveResponse) (accepted bool, 
 		return false, nil
 	}
 	defer a.auditedBlocks.Purge()
-	if expiredCount > a.manifest.FirstRetainedIndex {
+	if expiredCount > a.rows.Manifest.FirstRetainedIndex {
 		if err := a.skipExpiredEntries(expiredCount); err != nil {
 			return false, err
 		}
 	}
-	return true, a.commitWithManifest()
+	return true, a.rows.CommitWithManifest()
 }
 
 // voidEntryStep is the number of entries by which one extendGapOverVoidEntries extends a gap.
@@ -141,7 +142,9 @@ const voidEntryStep = 256
 // extendGapOverVoidEntries lowers the first index of a filled gap if the stored entry before it does not continue
 // the hash chain. The node has then executed commits that an accepted loss has voided.
 func (a *archive) extendGapOverVoidEntries(gap *wire.ArchiveGap) error {
-	isStoredBefore := func(index uint64) bool { return index > a.manifest.FirstRetainedIndex && a.findGap(index-1) == nil }
+	isStoredBefore := func(index uint64) bool {
+		return index > a.rows.Manifest.FirstRetainedIndex && a.findGap(index-1) == nil
+	}
 	if !isStoredBefore(gap.FirstIndex) {
 		return nil
 	}

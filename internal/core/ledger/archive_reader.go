@@ -6,13 +6,14 @@ import (
 	"sync/atomic"
 
 	"github.com/lorvane/quorate/internal/core/kv"
+	"github.com/lorvane/quorate/internal/core/ledger/rowstore"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 // archiveReader reads the entries of the archive, which never change. It is safe for concurrent use,
 // also while the archive is written.
 type archiveReader struct {
-	rows kv.Store
+	entryStore kv.Store
 	// firstIndex is the number of entries that retention has deleted, or is about to.
 	firstIndex *atomic.Uint64
 }
@@ -22,7 +23,7 @@ func (r archiveReader) readStoredEntry(index uint64) (*wire.ArchiveEntry, error)
 	if index < r.firstIndex.Load() {
 		return nil, ErrDropped
 	}
-	encoded, err := r.rows.Get(buildIndexKey(prefixArchive, index))
+	encoded, err := r.entryStore.Get(rowstore.BuildIndexKey(rowstore.PrefixAuditEntry, index))
 	if err != nil {
 		return nil, err
 	}
@@ -54,14 +55,14 @@ func (r archiveReader) readArchiveEntry(index uint64) (*wire.ArchiveEntry, error
 
 // readArchivedTally returns the closed tally of the record at recordIndex.
 func (r archiveReader) readArchivedTally(recordIndex uint64) (*wire.Tally, error) {
-	value, err := r.rows.Get(buildIndexKey(prefixTally, recordIndex))
+	value, err := r.entryStore.Get(rowstore.BuildIndexKey(rowstore.PrefixTally, recordIndex))
 	if err != nil {
 		return nil, err
 	}
 	if value == nil {
 		return nil, fmt.Errorf("tally of record %d: %w", recordIndex, ErrNotArchived)
 	}
-	archiveIndex, err := decodeIndex(value)
+	archiveIndex, err := rowstore.DecodeIndex(value)
 	if err != nil {
 		return nil, err
 	}

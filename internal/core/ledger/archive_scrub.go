@@ -4,13 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"fmt"
 	"slices"
-	"sort"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/lorvane/quorate/internal/core/kv"
+	"github.com/lorvane/quorate/internal/core/ledger/rowstore"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -39,14 +38,22 @@ type ArchivePage struct {
 
 // openStoredArchive returns an archive that supports only reads.
 func openStoredArchive(store kv.Store) (*archive, error) {
-	a := newArchive(nil, &storageState{store: store})
-	return a, a.loadManifest()
+	rows, err := rowstore.Open(store)
+	if err != nil {
+		return nil, err
+	}
+	a := newArchive(nil, &storageState{store: store, rows: rows})
+	a.firstRetainedIndex.Store(rows.Manifest.FirstRetainedIndex)
+	return a, nil
 }
 
 // ReadFirstRetainedIndex returns the number of archive entries that retention has deleted from store.
 func ReadFirstRetainedIndex(store kv.Store) (uint64, error) {
 	a, err := openStoredArchive(store)
-	return a.manifest.GetFirstRetainedIndex(), err
+	if err != nil {
+		return 0, err
+	}
+	return a.rows.Manifest.FirstRetainedIndex, nil
 }
 
 // GetArchiveSize returns the index that follows the last entry, whether or not the node has all entries.
@@ -59,9 +66,9 @@ func ReadArchivePage(store kv.Store, firstIndex uint64) (page ArchivePage, err e
 	if err != nil {
 		return page, err
 	}
-	page.FirstRetainedIndex = a.manifest.FirstRetainedIndex
+	page.FirstRetainedIndex = a.rows.Manifest.FirstRetainedIndex
 	if page.EndIndex = page.FirstRetainedIndex; firstIndex > page.EndIndex {
-		if previous, err := store.Get(buildIndexKey(prefixArchive, firstIndex-1)); previous != nil || err != nil || a.findGap(firstIndex-1) != nil {
+		if previous, err := store.Get(rowstore.BuildIndexKey(rowstore.PrefixAuditEntry, firstIndex-1)); previous != nil || err != nil || a.findGap(firstIndex-1) != nil {
 			page.EndIndex = firstIndex
 		}
 	}
@@ -77,8 +84,8 @@ func ReadArchivePage(store kv.Store, firstIndex uint64) (page ArchivePage, err e
 		case errors.Is(err, ErrNotArchived):
 			// A gap or a deletion may have followed the manifest, so only the absence of later rows proves the end.
 			page.IsLast = true
-			err = store.Scan(buildIndexKey(prefixArchive, page.EndIndex), []byte{prefixArchive + 1}, func(key, _ []byte) bool {
-				page.IsLast = bytes.Equal(key, buildIndexKey(prefixArchive, page.EndIndex))
+			err = store.Scan(rowstore.BuildIndexKey(rowstore.PrefixAuditEntry, page.EndIndex), []byte{rowstore.PrefixAuditEntry + 1}, func(key, _ []byte) bool {
+				page.IsLast = bytes.Equal(key, rowstore.BuildIndexKey(rowstore.PrefixAuditEntry, page.EndIndex))
 				return false
 			})
 			return page, err
@@ -93,7 +100,7 @@ func ReadArchivePage(store kv.Store, firstIndex uint64) (page ArchivePage, err e
 }
 
 func (a *archive) findGap(index uint64) *wire.ArchiveGap {
-	for _, gap := range a.manifest.Gaps {
+	for _, gap := range a.rows.Manifest.Gaps {
 		if gap.FirstIndex <= index && index < gap.EndIndex {
 			return gap
 		}
@@ -135,8 +142,8 @@ func appendVotedSegments(segments []*wire.ShardSummary, archived *wire.ArchivedB
 // It does nothing if the ledger has since changed around them or has too many gaps. The caller then
 // finds them again on the next page.
 func (a *archive) AddArchiveGap(corrupt *wire.ArchiveGap) error {
-	gaps := a.manifest.Gaps
-	if corrupt.FirstIndex < a.manifest.FirstRetainedIndex || corrupt.EndIndex > a.state.ArchiveSize || len(gaps) >= maxArchiveGaps ||
+	gaps := a.rows.Manifest.Gaps
+	if corrupt.FirstIndex < a.rows.Manifest.FirstRetainedIndex || corrupt.EndIndex > a.state.ArchiveSize || len(gaps) >= maxArchiveGaps ||
 		slices.ContainsFunc(gaps, func(gap *wire.ArchiveGap) bool {
 			return gap.FirstIndex < corrupt.EndIndex && corrupt.FirstIndex < gap.EndIndex
 		}) {
@@ -148,34 +155,8 @@ func (a *archive) AddArchiveGap(corrupt *wire.ArchiveGap) error {
 	if following := a.findGap(corrupt.EndIndex); following != nil {
 		following.FirstIndex = corrupt.FirstIndex
 	} else if corrupt.Digest != nil {
-		a.manifest.Gaps = append(a.manifest.Gaps, corrupt)
-		slices.SortFunc(a.manifest.Gaps, func(a, b *wire.ArchiveGap) int { return cmp.Compare(a.FirstIndex, b.FirstIndex) })
+		a.rows.Manifest.Gaps = append(a.rows.Manifest.Gaps, corrupt)
+		slices.SortFunc(a.rows.Manifest.Gaps, func(a, b *wire.ArchiveGap) int { return cmp.Compare(a.FirstIndex, b.FirstIndex) })
 	}
-	return a.commitWithManifest()
-}
-
-// CheckLogExtends returns nil if the log of logSize records in store is at least as long as the log in
-// other, and has that log's last readable record.
-func CheckLogExtends(store kv.Store, logSize uint64, other kv.Store) (err error) {
-	readRecord := func(source kv.Store, index int) (encoded []byte, isUnreadable bool) {
-		encoded, readErr := source.Get(buildIndexKey(prefixRecord, uint64(index)))
-		if isUnreadable = errors.Is(readErr, kv.ErrUnreadableValue); !isUnreadable {
-			err = cmp.Or(err, readErr)
-		}
-		return encoded, isUnreadable
-	}
-	otherSize := sort.Search(int(logSize)+1, func(index int) bool {
-		encoded, isUnreadable := readRecord(other, index)
-		return encoded == nil && !isUnreadable
-	})
-	for index := otherSize - 1; index >= 0; index-- {
-		expected, isUnreadable := readRecord(other, index)
-		if recovered, _ := readRecord(store, index); recovered == nil || !isUnreadable && !bytes.Equal(recovered, expected) {
-			return cmp.Or(err, fmt.Errorf("the recovered log lacks its record %d", index))
-		}
-		if !isUnreadable {
-			break
-		}
-	}
-	return err
+	return a.rows.CommitWithManifest()
 }

@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/internal/core/kv"
+	"github.com/lorvane/quorate/internal/core/ledger/recordlog"
+	"github.com/lorvane/quorate/internal/core/ledger/rowstore"
 	"github.com/lorvane/quorate/internal/sim/memstore"
 )
 
@@ -37,7 +39,7 @@ func TestCorruptArchiveEntriesAreFetchedAgain(t *testing.T) {
 	corruptEntries := func() {
 		batch := f.store.NewBatch()
 		for range 10 {
-			batch.Put(buildIndexKey(prefixArchive, random.Uint64N(f.state.ArchiveSize)), []byte(corruptValue))
+			batch.Put(rowstore.BuildIndexKey(rowstore.PrefixAuditEntry, random.Uint64N(f.state.ArchiveSize)), []byte(corruptValue))
 		}
 		require.NoError(t, batch.Commit())
 	}
@@ -94,14 +96,14 @@ func TestArchivePageListsTheSegmentsOfVotes(t *testing.T) {
 
 func TestLogExtendsOnlyItsPrefixes(t *testing.T) {
 	long, short, forked := newFixture(t, Options{}), newFixture(t, Options{}), newFixture(t, Options{})
-	require.NoError(t, CheckLogExtends(long.store, 0, short.store))
+	require.NoError(t, recordlog.CheckLogExtends(long.store, 0, short.store))
 	long.decideClaim("A", 1, approval)
 	long.decideClaim("B", 1, approval)
 	short.decideClaim("A", 1, approval)
 	forked.decideClaim("C", 1, approval)
-	require.NoError(t, CheckLogExtends(long.store, 2, short.store))
-	require.ErrorContains(t, CheckLogExtends(short.store, 1, long.store), "record 1")
-	require.ErrorContains(t, CheckLogExtends(long.store, 2, forked.store), "record 0")
+	require.NoError(t, recordlog.CheckLogExtends(long.store, 2, short.store))
+	require.ErrorContains(t, recordlog.CheckLogExtends(short.store, 1, long.store), "record 1")
+	require.ErrorContains(t, recordlog.CheckLogExtends(long.store, 2, forked.store), "record 0")
 }
 
 func TestLogExtendsALogWhoseLastRecordIsUnreadable(t *testing.T) {
@@ -114,9 +116,9 @@ func TestLogExtendsALogWhoseLastRecordIsUnreadable(t *testing.T) {
 	}
 	damaged := newLog("A", "B")
 	batch := damaged.NewBatch()
-	batch.Put(buildIndexKey(prefixRecord, 1), []byte(corruptValue))
+	batch.Put(rowstore.BuildIndexKey(rowstore.PrefixRecord, 1), []byte(corruptValue))
 	require.NoError(t, batch.Commit())
-	require.NoError(t, CheckLogExtends(newLog("A", "B"), 2, damaged))
-	require.ErrorContains(t, CheckLogExtends(newLog("A"), 1, damaged), "record 1")
-	require.ErrorContains(t, CheckLogExtends(newLog("C", "B"), 2, damaged), "record 0")
+	require.NoError(t, recordlog.CheckLogExtends(newLog("A", "B"), 2, damaged))
+	require.ErrorContains(t, recordlog.CheckLogExtends(newLog("A"), 1, damaged), "record 1")
+	require.ErrorContains(t, recordlog.CheckLogExtends(newLog("C", "B"), 2, damaged), "record 0")
 }

@@ -11,14 +11,11 @@ import (
 	"github.com/lorvane/quorate/record"
 )
 
-// ErrNoDecision means that the log has no decision at the requested index.
-var ErrNoDecision = errors.New("the log has no decision at this index")
-
 // ReadAudit returns the claim, the policy and the ballots behind the decision at recordIndex, with
-// the late ballots so far and without the rationales. It fails with ErrNoDecision or ErrNotArchived
+// the late ballots so far and without the rationales. It fails with recordlog.ErrNoDecision or ErrNotArchived
 // if the node cannot build it; any other error is a storage failure.
 func (v *View) ReadAudit(recordIndex uint64) (*record.Audit, error) {
-	decided, err := v.readDecision(recordIndex)
+	decided, err := v.log.ReadDecision(recordIndex)
 	if err != nil {
 		return nil, err
 	}
@@ -81,7 +78,7 @@ func (v *View) ReadOverturnClaim(recordIndex uint64) (*claim.Claim, error) {
 	if recordIndex >= v.GetLogSize() {
 		return nil, nil
 	}
-	entry, err := v.readEntry(recordIndex)
+	entry, err := v.log.ReadEntry(recordIndex)
 	if err != nil || entry.Resolution == nil || !entry.Resolution.Overturns {
 		return nil, err
 	}
@@ -98,7 +95,7 @@ func (v *View) CheckRetention(recordIndex uint64) error {
 	if v.retentionHorizon.IsZero() || recordIndex >= v.GetLogSize() {
 		return nil
 	}
-	entry, err := v.readEntry(recordIndex)
+	entry, err := v.log.ReadEntry(recordIndex)
 	if err != nil {
 		return err
 	}

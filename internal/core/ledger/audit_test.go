@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/ledger/recordlog"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
@@ -16,7 +17,7 @@ func TestAuditHoldsLateVotes(t *testing.T) {
 	f := newFixture(t, Options{})
 	subject := f.admitClaim("A", 1)
 	_, err := f.ReadAudit(0)
-	require.ErrorIs(t, err, ErrNoDecision)
+	require.ErrorIs(t, err, recordlog.ErrNoDecision)
 
 	f.executeRound(listRange(3, 13), encodeVote(subject, approval))
 	require.True(t, f.IsOpen(subject))

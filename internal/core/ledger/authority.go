@@ -36,7 +36,7 @@ func (l *Ledger) checkTerms(authority claim.Authority, facts *claim.Facts, histo
 	}
 	var indexes []uint64
 	if history != nil {
-		if err := l.commitBatch(); err != nil {
+		if err := l.rows.CommitBatch(); err != nil {
 			return nil, err
 		}
 		count := min(history.DecidedCount, l.GetRules().Histories.RepeatableRecordCount)
@@ -48,7 +48,7 @@ func (l *Ledger) checkTerms(authority claim.Authority, facts *claim.Facts, histo
 	}
 	for _, index := range indexes {
 		l.state.ReplayMicroseconds += l.GetRules().Ledger.SubmissionMicroseconds
-		entry, err := l.readEntry(index)
+		entry, err := l.log.ReadEntry(index)
 		if err != nil {
 			return nil, err
 		}

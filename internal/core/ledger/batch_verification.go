@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/ledger/rowstore"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -37,7 +38,7 @@ func (l *Ledger) parseClaim(encoded []byte) parsedClaim {
 		return parsedClaim{}
 	}
 	// Execution repeats a read that fails, and reports the error.
-	row, err := l.store.Get(buildNameKey(prefixClaim, claim.GetOriginalID(submitted.ID)))
+	row, err := l.store.Get(rowstore.BuildNameKey(rowstore.PrefixClaim, claim.GetOriginalID(submitted.ID)))
 	return parsedClaim{submitted, submitted.GetFacts(), row == nil && err == nil}
 }
 

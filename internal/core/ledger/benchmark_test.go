@@ -120,7 +120,7 @@ func BenchmarkImportRecords(b *testing.B) {
 	}
 	b.ResetTimer()
 	for node.GetLogSize() < source.GetLogSize() {
-		records, err := source.GetView().readRecords(node.GetLogSize(), source.GetLogSize()-node.GetLogSize())
+		records, err := source.log.GetReader().ReadRecords(node.GetLogSize(), source.GetLogSize()-node.GetLogSize())
 		require.NoError(b, err)
 		require.NoError(b, node.ImportRecords(records))
 	}

@@ -56,7 +56,7 @@ func (l *Ledger) readTallyPredecessors(open *tally, history *wire.ClaimRow) (pri
 	for facts := open.facts; facts.Attempt > 1 && err == nil; repeatedAttempts++ {
 		facts.Attempt--
 		var earlier *claim.Decision
-		earlier, err = l.readDecision(row.Attempts[facts.Attempt-1].RecordIndex)
+		earlier, err = l.log.ReadDecision(row.Attempts[facts.Attempt-1].RecordIndex)
 		if err != nil || earlier.ClaimDigest != facts.ComputeDigest() || earlier.PolicyDigest != open.policy.GetDigest() {
 			break
 		}
@@ -124,7 +124,7 @@ func (l *Ledger) readFinalization(row *wire.ClaimRow) (*record.Finalization, err
 	if row.FinalizationRecordIndex == nil {
 		return nil, nil
 	}
-	entry, err := l.readEntry(*row.FinalizationRecordIndex)
+	entry, err := l.log.ReadEntry(*row.FinalizationRecordIndex)
 	return entry.Finalization, err
 }
 

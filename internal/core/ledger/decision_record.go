@@ -66,7 +66,7 @@ func (l *Ledger) appendDecision(open *tally) (uint64, error) {
 	}
 	open.ClientKey, open.TokenName, open.FollowsDissent = nil, "", built.entry.Decision.FollowsDissent
 	open.IsOpenCommit = built.entry.Decision.IsOpen()
-	recordIndex := l.appendEncodedRecord(built.encoded)
+	recordIndex := l.log.AppendRecord(built.encoded)
 	l.publisher.recordEmittedTally(open)
 	return recordIndex, l.indexRecord(built.entry, recordIndex)
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/kv"
+	"github.com/lorvane/quorate/internal/core/ledger/rowstore"
 	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
@@ -58,7 +59,7 @@ func (l *Ledger) indexHistoryRecord(entry record.Entry, recordIndex uint64) erro
 	// A record gets its sequence row only once it is not the newest, so that a history of one
 	// decision costs one row.
 	if history.DecidedCount > 0 {
-		l.getBatch().Put(buildSequenceKey(originalID, history.DecidedCount), encodeIndex(getNewestIndex(history)))
+		l.rows.GetBatch().Put(rowstore.BuildSequenceKey(originalID, history.DecidedCount), rowstore.EncodeIndex(getNewestIndex(history)))
 		l.queueJournal.addChange(history.QueueCause, getNewestIndex(history), recordIndex)
 	}
 	history.DecidedCount++
@@ -109,16 +110,16 @@ func getNewestIndex(history *wire.ClaimRow) uint64 {
 // RebuildRows deletes the rows of the claims, sequences, queue and open commits, and derives them again from the log. It
 // does not sync. After an interruption the store is usable only once RebuildRows has run again.
 func (l *Ledger) RebuildRows() error {
-	for _, prefix := range []byte{prefixClaim, prefixSequence, prefixQueue, prefixOpenCommit, prefixDeadline} {
-		l.getBatch().DeleteRange([]byte{prefix}, []byte{prefix + 1})
+	for _, prefix := range []byte{rowstore.PrefixClaim, rowstore.PrefixSequence, rowstore.PrefixReviewQueue, rowstore.PrefixOpenCommit, rowstore.PrefixDeadline} {
+		l.rows.GetBatch().DeleteRange([]byte{prefix}, []byte{prefix + 1})
 	}
 	l.localState = newLocalState(l.store, l.membership.GetSize())
-	clear(l.manifest.QueueLengths)
+	clear(l.rows.Manifest.QueueLengths)
 	for recordIndex := uint64(0); ; {
 		if err := l.commitChangedRows(); err != nil || recordIndex == l.GetLogSize() {
 			return err
 		}
-		records, err := l.getLogReader().readRecords(recordIndex, l.GetLogSize()-recordIndex)
+		records, err := l.log.GetReader().ReadRecords(recordIndex, l.GetLogSize()-recordIndex)
 		if err != nil {
 			return err
 		}
@@ -148,7 +149,7 @@ func (l *Ledger) readRow(claimID string) (*wire.ClaimRow, error) {
 }
 
 func readStoredRow(store kv.Store, claimID string) (*wire.ClaimRow, error) {
-	value, err := store.Get(buildNameKey(prefixClaim, claimID))
+	value, err := store.Get(rowstore.BuildNameKey(rowstore.PrefixClaim, claimID))
 	if err != nil || value == nil {
 		return nil, err
 	}
@@ -178,12 +179,12 @@ func (l *Ledger) editRow(claimID string, isAbsent bool) (row *wire.ClaimRow, err
 // current log size.
 func (l *Ledger) commitChangedRows() error {
 	for _, claimID := range slices.Sorted(maps.Keys(l.changedRows)) {
-		l.getBatch().Put(buildNameKey(prefixClaim, claimID), wire.Encode(l.changedRows[claimID]))
+		l.rows.GetBatch().Put(rowstore.BuildNameKey(rowstore.PrefixClaim, claimID), wire.Encode(l.changedRows[claimID]))
 	}
 	clear(l.changedRows)
 	l.writeQueueChanges()
-	l.openCommits.flushChanges(l.getBatch())
-	l.manifest.OpenCommitTotals, l.changedCommits = proto.CloneOf(l.openCommitTotals), nil
+	l.openCommits.flushChanges(l.rows.GetBatch())
+	l.rows.Manifest.OpenCommitTotals, l.changedCommits = proto.CloneOf(l.openCommitTotals), nil
 	l.publisher.invalidateRows()
-	return l.commitWithManifest()
+	return l.rows.CommitWithManifest()
 }

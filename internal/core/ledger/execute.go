@@ -116,7 +116,7 @@ func (l *Ledger) Execute(blocks []*block.Block) (Effects, error) {
 		}
 	}
 	// Views read the archive entries of the ballots that the next steps publish.
-	if err := l.commitBatch(); err != nil {
+	if err := l.rows.CommitBatch(); err != nil {
 		return Effects{}, err
 	}
 	if e.nextMembership != nil {
@@ -137,7 +137,7 @@ func (l *Ledger) Execute(blocks []*block.Block) (Effects, error) {
 	if err := e.settleTallies(); err != nil {
 		return Effects{}, err
 	}
-	if err := l.commitBatch(); err != nil {
+	if err := l.rows.CommitBatch(); err != nil {
 		return Effects{}, err
 	}
 	l.publisher.finishCommit()

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/ledger/rowstore"
 	"github.com/lorvane/quorate/internal/protocol/decision"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -63,7 +64,7 @@ func (l *Ledger) scheduleReviews(firstIndex uint64) {
 func (l *Ledger) takeTimedOutCommits(maxCount int) (recordIndexes []uint64, err error) {
 	lower, upper := l.state.DeadlineCursor, buildDeadlineKey(l.state.OrderingMs+1, 0)
 	if lower == nil {
-		lower = []byte{prefixDeadline}
+		lower = []byte{rowstore.PrefixDeadline}
 	}
 	keys, err := l.openCommits.listKeys(lower, upper, maxCount+1)
 	if l.state.DeadlineCursor = upper; len(keys) > maxCount {
@@ -89,7 +90,7 @@ func (e *execution) reviewOpenCommit(recordIndex uint64) (successor *uint64, err
 		return nil, err
 	}
 	e.state.ReplayMicroseconds += e.GetRules().Histories.ReviewMicroseconds
-	decided, err := e.readDecision(recordIndex)
+	decided, err := e.log.ReadDecision(recordIndex)
 	if err != nil {
 		return nil, err
 	}
@@ -158,7 +159,7 @@ func (l *Ledger) buildFinalization(decided *claim.Decision, row *wire.OpenCommit
 		finalized.QueueCause = history.QueueCause
 	}
 	if history.DecidedCount > decided.Sequence {
-		newest, err := l.readDecision(history.LatestRecordIndex)
+		newest, err := l.log.ReadDecision(history.LatestRecordIndex)
 		if err != nil {
 			return nil, err
 		}

@@ -180,7 +180,7 @@ func (r *paymentRun) castRandomBallots(silent []int, probability float64) {
 
 func (r *paymentRun) checkNewRecords() {
 	for index := uint64(len(r.entries)); index < r.GetLogSize(); index++ {
-		entry, err := r.readEntry(index)
+		entry, err := r.log.ReadEntry(index)
 		require.NoError(r.t, err)
 		r.entries = append(r.entries, entry)
 		r.applyRecord(entry, index)

@@ -3,6 +3,7 @@ package ledger
 import (
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/kv"
+	"github.com/lorvane/quorate/internal/core/ledger/rowstore"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
 )
@@ -111,10 +112,10 @@ func listHistoryRecords(store kv.Store, originalID string, history *wire.ClaimRo
 	}
 	var indexes []uint64
 	var decodeError error
-	lower, upper := buildSequenceKey(originalID, firstSequence), buildSequenceKey(originalID, history.DecidedCount)
+	lower, upper := rowstore.BuildSequenceKey(originalID, firstSequence), rowstore.BuildSequenceKey(originalID, history.DecidedCount)
 	err := store.Scan(lower, upper, func(_, value []byte) bool {
 		var index uint64
-		index, decodeError = decodeIndex(value)
+		index, decodeError = rowstore.DecodeIndex(value)
 		indexes = append(indexes, index)
 		return decodeError == nil && len(indexes) < maxCount
 	})
@@ -129,7 +130,7 @@ func listHistoryRecords(store kv.Store, originalID string, history *wire.ClaimRo
 
 // readHistoryEntry returns the record that has sequence in a history, which must exist.
 func (l *Ledger) readHistoryEntry(originalID string, sequence uint64) (record.Entry, error) {
-	if err := l.commitBatch(); err != nil {
+	if err := l.rows.CommitBatch(); err != nil {
 		return record.Entry{}, err
 	}
 	history, err := l.readRow(originalID)
@@ -140,5 +141,5 @@ func (l *Ledger) readHistoryEntry(originalID string, sequence uint64) (record.En
 	if err != nil {
 		return record.Entry{}, err
 	}
-	return l.readEntry(indexes[0])
+	return l.log.ReadEntry(indexes[0])
 }

@@ -20,7 +20,7 @@ func (l *Ledger) readHistoryContext(claimID string, state claimState) (pinned cl
 	history := state.history
 	pinned.OwedCents = getExpectedCents(history)
 	if index := state.LatestResolutionRecordIndex; index != nil && l.GetRules().Histories.HasHolds {
-		entry, err := l.readEntry(*index)
+		entry, err := l.log.ReadEntry(*index)
 		if err != nil {
 			return pinned, err
 		}
@@ -37,7 +37,7 @@ func (l *Ledger) readHistoryContext(claimID string, state claimState) (pinned cl
 	}
 	previousSequence := history.DecidedCount
 	if len(state.Attempts) > 0 {
-		first, err := l.readDecision(state.Attempts[0].GetRecordIndex())
+		first, err := l.log.ReadDecision(state.Attempts[0].GetRecordIndex())
 		if err != nil {
 			return pinned, err
 		}
@@ -58,7 +58,7 @@ func getExpectedCents(history *wire.ClaimRow) int64 {
 }
 
 func (l *Ledger) readTerms(recordIndex uint64) (claim.Summary, error) {
-	entry, err := l.readEntry(recordIndex)
+	entry, err := l.log.ReadEntry(recordIndex)
 	return entry.GetTerms(), err
 }
 

@@ -60,7 +60,7 @@ func (f *fixture) decideSubmission(submission *wire.Submission, pattern string) 
 	}
 	state := f.getState(attempt.Claim.ID)
 	require.NotNil(f.t, state.Attempts[attempt.Claim.Attempt-1].RecordIndex, pattern)
-	decided, err := f.readDecision(*state.LatestRecordIndex)
+	decided, err := f.log.ReadDecision(*state.LatestRecordIndex)
 	require.NoError(f.t, err)
 	return decided, attempt.Subject
 }

@@ -30,11 +30,11 @@ func (l *Ledger) appendLateDissent(closing *tally) error {
 	if err != nil || history.GetLatestResolutionRecordIndex() > *closing.RecordIndex {
 		return err
 	}
-	contested, err := l.readDecision(*closing.RecordIndex)
+	contested, err := l.log.ReadDecision(*closing.RecordIndex)
 	if err != nil {
 		return err
 	}
-	newest, err := l.readDecision(history.LatestRecordIndex)
+	newest, err := l.log.ReadDecision(history.LatestRecordIndex)
 	if err != nil {
 		return err
 	}

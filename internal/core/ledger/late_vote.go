@@ -6,6 +6,7 @@ import (
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/ledger/rowstore"
 	"github.com/lorvane/quorate/internal/protocol/decision"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -100,7 +101,7 @@ func (e *execution) scoreLateBallots(recordIndex uint64, decided *claim.Decision
 }
 
 func buildLateVoteKey(decisionIndex uint64, replica int) []byte {
-	return append(buildIndexKey(prefixLateVote, decisionIndex), byte(replica))
+	return append(rowstore.BuildIndexKey(rowstore.PrefixLateVote, decisionIndex), byte(replica))
 }
 
 // readLateVotes returns the locations of the votes with decision.LateOrdinal on decided, the decision at recordIndex.
@@ -110,10 +111,10 @@ func (v *View) readLateVotes(decided *claim.Decision, recordIndex uint64) (locat
 		return nil, nil
 	}
 	for _, replica := range decided.Ballots.Missing {
-		value, err := v.archive.rows.Get(buildLateVoteKey(recordIndex, replica))
+		value, err := v.archive.entryStore.Get(buildLateVoteKey(recordIndex, replica))
 		archiveIndex := v.archiveSize
 		if value != nil {
-			archiveIndex, err = decodeIndex(value)
+			archiveIndex, err = rowstore.DecodeIndex(value)
 		}
 		var entry *wire.ArchiveEntry
 		if err == nil && archiveIndex < v.archiveSize {

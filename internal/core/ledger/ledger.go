@@ -14,8 +14,9 @@ import (
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/core/calibration"
 	"github.com/lorvane/quorate/internal/core/kv"
+	"github.com/lorvane/quorate/internal/core/ledger/recordlog"
+	"github.com/lorvane/quorate/internal/core/ledger/rowstore"
 	"github.com/lorvane/quorate/internal/protocol/decision"
-	"github.com/lorvane/quorate/internal/protocol/merklelog"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -52,7 +53,7 @@ type Ledger struct {
 // replicatedState is the same on every node after the same commits. A snapshot encodes it.
 type replicatedState struct {
 	position    *wire.ConsensusPosition
-	log         *merklelog.Log
+	log         *recordlog.Log
 	state       *wire.LedgerState
 	membership  *cluster.Membership
 	policy      *checker.Policy
@@ -85,9 +86,7 @@ type tallyIndexes struct {
 // storageState is this node's store and its caches. It differs between nodes, and affects no result.
 type storageState struct {
 	store kv.Store
-	// batch collects the writes of the running method; see getBatch.
-	batch    kv.Batch
-	manifest *wire.LedgerManifest
+	rows  *rowstore.Store
 	// firstRetainedIndex is the manifest's, for concurrent readers.
 	firstRetainedIndex atomic.Uint64
 	localState
@@ -122,11 +121,15 @@ func (o Options) Open(config *cluster.Config, committee int, store kv.Store) (*L
 	if err := checkRulesVersion(config.RulesVersion); err != nil {
 		return nil, err
 	}
+	rows, err := rowstore.Open(store)
+	if err != nil {
+		return nil, err
+	}
 	l := &Ledger{
 		options: o, config: config, committee: committee, genesisPolicy: policy, rule: rule,
 		replicatedState: replicatedState{membership: membership},
 		storageState: storageState{
-			store: store, localState: newLocalState(store, membership.GetSize()),
+			store: store, rows: rows, localState: newLocalState(store, membership.GetSize()),
 		},
 		scratchState: scratchState{
 			observations: make([]calibration.Observation, membership.GetSize()),
@@ -134,10 +137,9 @@ func (o Options) Open(config *cluster.Config, committee int, store kv.Store) (*L
 	}
 	l.archive, l.publisher.auditedBlocks = newArchive(&l.replicatedState, &l.storageState), newOpenedBlockCache()
 	l.auditedBlocks = l.publisher.auditedBlocks
-	if err := l.loadManifest(); err != nil {
-		return nil, err
-	}
-	if totals := l.manifest.OpenCommitTotals; totals != nil {
+	l.firstRetainedIndex.Store(rows.Manifest.FirstRetainedIndex)
+	rows.Manifest.QueueLengths = append(rows.Manifest.QueueLengths, make([]uint64, len(queueCauses))...)[:len(queueCauses)]
+	if totals := l.rows.Manifest.OpenCommitTotals; totals != nil {
 		l.openCommitTotals = proto.CloneOf(totals)
 	}
 	snapshot, err := l.loadSnapshot()
@@ -146,9 +148,9 @@ func (o Options) Open(config *cluster.Config, committee int, store kv.Store) (*L
 	}
 	logSize := snapshot.LogSize
 	if l.IsImporting() {
-		logSize = l.manifest.GetImportedLogSize()
+		logSize = l.rows.Manifest.GetImportedLogSize()
 	}
-	if l.log, err = merklelog.Open(logSize, treeStore{l}); err != nil {
+	if l.log, err = recordlog.Open(rows, logSize); err != nil {
 		return nil, fmt.Errorf("open the log: %w", err)
 	}
 	if root := l.log.GetRoot(); logSize > 0 && !l.IsImporting() && !bytes.Equal(root[:], snapshot.LogRoot) {

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/calibration"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
@@ -16,14 +15,7 @@ func (l *Ledger) GetLogRoot() [32]byte { return l.log.GetRoot() }
 // appendRecord gives entry, which is not a decision, the current time and returns its index.
 func (l *Ledger) appendRecord(entry record.Entry) uint64 {
 	entry.Time = l.GetTime()
-	return l.appendEncodedRecord(record.Encode(entry))
-}
-
-func (l *Ledger) appendEncodedRecord(encoded []byte) uint64 {
-	recordIndex := l.log.GetSize()
-	l.getBatch().Put(buildIndexKey(prefixRecord, recordIndex), encoded)
-	l.log.Append(encoded)
-	return recordIndex
+	return l.log.AppendRecord(record.Encode(entry))
 }
 
 func (l *Ledger) appendCalibrationChanges(changes calibration.Changes) {
@@ -37,38 +29,27 @@ func (l *Ledger) appendCalibrationChanges(changes calibration.Changes) {
 
 // IsImporting reports whether the log is ahead of the working state: from the first ImportRecords,
 // across restarts, until InstallSnapshot. Meanwhile only the log and the archive may be read.
-func (l *Ledger) IsImporting() bool { return l.manifest.ImportedLogSize != nil }
+func (l *Ledger) IsImporting() bool { return l.rows.Manifest.ImportedLogSize != nil }
 
 // ImportRecords appends records, which the caller has verified against a certified root, and
 // indexes them as their execution would have.
 func (l *Ledger) ImportRecords(records [][]byte) error {
 	for _, encoded := range records {
-		if err := l.indexEncodedRecord(encoded, l.appendEncodedRecord(encoded)); err != nil {
+		if err := l.indexEncodedRecord(encoded, l.log.AppendRecord(encoded)); err != nil {
 			return err
 		}
 	}
-	l.manifest.ImportedLogSize = new(l.GetLogSize())
+	l.rows.Manifest.ImportedLogSize = new(l.GetLogSize())
 	return l.commitChangedRows()
 }
 
-func (l *Ledger) getLogReader() logReader { return logReader{l.store, l.log, l.GetLogSize()} }
-
 // ReadRange is View.ReadRange. It may run concurrently with any method that began with at least treeSize records.
 func (l *Ledger) ReadRange(first, count, treeSize uint64) (*wire.LogRange, error) {
-	return l.getLogReader().ReadRange(first, count, treeSize)
+	return l.log.GetReader().ReadRange(first, count, treeSize)
 }
 
-// readEntry returns the record at recordIndex, which may have been appended by the running method.
-func (l *Ledger) readEntry(recordIndex uint64) (record.Entry, error) {
-	if err := l.commitBatch(); err != nil {
-		return record.Entry{}, err
-	}
-	return l.getLogReader().readEntry(recordIndex)
-}
+// ComputeLogRoot returns the root of the first size records, which the log must have.
+func (l *Ledger) ComputeLogRoot(size uint64) ([32]byte, error) { return l.log.ComputePrefixRoot(size) }
 
-func (l *Ledger) readDecision(recordIndex uint64) (*claim.Decision, error) {
-	if err := l.commitBatch(); err != nil {
-		return nil, err
-	}
-	return l.getLogReader().readDecision(recordIndex)
-}
+// HasUnreplayedRecords reports whether the store holds a record that a later commit has appended.
+func (l *Ledger) HasUnreplayedRecords() (bool, error) { return l.log.HasUnreplayedRecords() }

@@ -6,6 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/internal/core/kv"
+	"github.com/lorvane/quorate/internal/core/ledger/recordlog"
+	"github.com/lorvane/quorate/internal/core/ledger/rowstore"
 	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/sim/memstore"
 	"github.com/lorvane/quorate/internal/sim/simkeys"
@@ -42,13 +44,13 @@ func TestReplayReplacesOnlyTheRecordsAfterAnUnsignedActivation(t *testing.T) {
 	writeRecords := func(store kv.Store, records ...[]byte) error {
 		batch := store.NewBatch()
 		for index, encoded := range records {
-			batch.Put(buildIndexKey(prefixRecord, uint64(index)), encoded)
+			batch.Put(rowstore.BuildIndexKey(rowstore.PrefixRecord, uint64(index)), encoded)
 		}
 		return batch.Commit()
 	}
 	store := memstore.New()
 	require.NoError(t, writeRecords(store, encodeCommand(1), activation, encodeCommand(2)))
-	require.ErrorContains(t, writeRecords(ProtectRecords(store, 0), encodeCommand(1), encodeCommand(3)), "overwrite record 1")
-	require.ErrorContains(t, writeRecords(ProtectRecords(store, 2), encodeCommand(1), activation, encodeCommand(3)), "overwrite record 2")
-	require.NoError(t, writeRecords(ProtectRecords(store, 0), encodeCommand(1), activation, encodeCommand(3)))
+	require.ErrorContains(t, writeRecords(recordlog.ProtectRecords(store, 0), encodeCommand(1), encodeCommand(3)), "overwrite record 1")
+	require.ErrorContains(t, writeRecords(recordlog.ProtectRecords(store, 2), encodeCommand(1), activation, encodeCommand(3)), "overwrite record 2")
+	require.NoError(t, writeRecords(recordlog.ProtectRecords(store, 0), encodeCommand(1), activation, encodeCommand(3)))
 }

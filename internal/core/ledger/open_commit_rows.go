@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/ledger/rowstore"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
@@ -15,7 +16,7 @@ import (
 // derives the rows of the open commits from the records, so their number affects neither memory nor snapshots.
 
 func buildDeadlineKey(deadlineMs int64, recordIndex uint64) []byte {
-	return binary.BigEndian.AppendUint64(buildIndexKey(prefixDeadline, uint64(deadlineMs)), recordIndex)
+	return binary.BigEndian.AppendUint64(rowstore.BuildIndexKey(rowstore.PrefixDeadline, uint64(deadlineMs)), recordIndex)
 }
 
 // parseRecordIndex takes the key of an open commit or of its deadline.
@@ -23,7 +24,7 @@ func parseRecordIndex(key []byte) uint64 { return binary.BigEndian.Uint64(key[le
 
 // readOpenCommit returns nil unless the decision at recordIndex is an open commit.
 func readOpenCommit(rows rowOverlay, recordIndex uint64) (*wire.OpenCommitRow, error) {
-	value, err := rows.getRow(buildIndexKey(prefixOpenCommit, recordIndex))
+	value, err := rows.getRow(rowstore.BuildIndexKey(rowstore.PrefixOpenCommit, recordIndex))
 	if err != nil || value == nil {
 		return nil, err
 	}
@@ -36,11 +37,11 @@ func readOpenCommit(rows rowOverlay, recordIndex uint64) (*wire.OpenCommitRow, e
 
 // listOpenCommits returns the keys of up to maxCount open commits from firstIndex on.
 func (l *Ledger) listOpenCommits(firstIndex uint64, maxCount int) ([][]byte, error) {
-	return l.openCommits.listKeys(buildIndexKey(prefixOpenCommit, firstIndex), []byte{prefixOpenCommit + 1}, maxCount)
+	return l.openCommits.listKeys(rowstore.BuildIndexKey(rowstore.PrefixOpenCommit, firstIndex), []byte{rowstore.PrefixOpenCommit + 1}, maxCount)
 }
 
 func (l *Ledger) insertOpenCommit(recordIndex uint64, row *wire.OpenCommitRow) {
-	l.openCommits.putRow(buildIndexKey(prefixOpenCommit, recordIndex), wire.Encode(row))
+	l.openCommits.putRow(rowstore.BuildIndexKey(rowstore.PrefixOpenCommit, recordIndex), wire.Encode(row))
 	if row.ReleaseDeadlineMs != 0 {
 		l.openCommits.putRow(buildDeadlineKey(row.ReleaseDeadlineMs, recordIndex), []byte{})
 	}
@@ -53,7 +54,7 @@ func (l *Ledger) removeOpenCommit(recordIndex uint64) (*wire.OpenCommitRow, erro
 	if row == nil {
 		return nil, cmp.Or(err, fmt.Errorf("the store lacks the row of open commit %d", recordIndex))
 	}
-	l.openCommits.putRow(buildIndexKey(prefixOpenCommit, recordIndex), nil)
+	l.openCommits.putRow(rowstore.BuildIndexKey(rowstore.PrefixOpenCommit, recordIndex), nil)
 	if row.ReleaseDeadlineMs != 0 {
 		l.openCommits.putRow(buildDeadlineKey(row.ReleaseDeadlineMs, recordIndex), nil)
 	}
@@ -194,7 +195,7 @@ func (l *Ledger) closeOpenCommits(originalID string, recordIndex uint64, history
 
 // visitOpenCommits visits the record index of each open commit of a history from firstSequence on, until visit is done.
 func (l *Ledger) visitOpenCommits(originalID string, history *wire.ClaimRow, firstSequence uint64, visit func(uint64) (isDone bool, err error)) error {
-	if err := l.commitBatch(); err != nil {
+	if err := l.rows.CommitBatch(); err != nil {
 		return err
 	}
 	const pageSize = 16

@@ -50,7 +50,7 @@ func (l *Ledger) readLateAttempt(reader *claimReader, recordIndex uint64) (*Atte
 	if err != nil {
 		return nil, err
 	}
-	decided, err := l.readDecision(recordIndex)
+	decided, err := l.log.ReadDecision(recordIndex)
 	if err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/kv"
+	"github.com/lorvane/quorate/internal/core/ledger/rowstore"
 )
 
 func (l *Ledger) setPolicy(document []byte) error {
@@ -32,7 +33,7 @@ func (l *Ledger) setPolicy(document []byte) error {
 // storePolicy keeps the document for the audits of the decisions that pin it. The record at recordIndex adopts it.
 func (l *Ledger) storePolicy(policy *checker.Policy, recordIndex uint64) error {
 	digest := policy.GetDigest()
-	key := buildNameKey(prefixPolicy, digest[:])
+	key := rowstore.BuildNameKey(rowstore.PrefixPolicy, digest[:])
 	stored, err := l.store.Get(key)
 	if err != nil {
 		return err
@@ -41,18 +42,18 @@ func (l *Ledger) storePolicy(policy *checker.Policy, recordIndex uint64) error {
 	if isLater, err := l.isAdoptedLater(digest, recordIndex+1); stored != nil && !isLater || err != nil {
 		return err
 	}
-	l.getBatch().Put(key, policy.GetDocument())
-	l.getBatch().Put(buildNameKey(prefixAdoption, digest[:]), encodeIndex(recordIndex))
+	l.rows.GetBatch().Put(key, policy.GetDocument())
+	l.rows.GetBatch().Put(rowstore.BuildNameKey(rowstore.PrefixAdoption, digest[:]), rowstore.EncodeIndex(recordIndex))
 	return nil
 }
 
 // isAdoptedLater reports whether the store has a policy only from a record beyond the first logSize, as it can during a replay.
 func (l *Ledger) isAdoptedLater(digest claim.Digest, logSize uint64) (bool, error) {
-	value, err := l.store.Get(buildNameKey(prefixAdoption, digest[:]))
+	value, err := l.store.Get(rowstore.BuildNameKey(rowstore.PrefixAdoption, digest[:]))
 	if value == nil || err != nil || digest == l.genesisPolicy.GetDigest() {
 		return false, err
 	}
-	recordIndex, err := decodeIndex(value)
+	recordIndex, err := rowstore.DecodeIndex(value)
 	return recordIndex >= logSize, err
 }
 
@@ -88,7 +89,7 @@ func readPolicyDocument(store kv.Store, genesisPolicy *checker.Policy, digest cl
 	if digest == genesisPolicy.GetDigest() {
 		return slices.Clone(genesisPolicy.GetDocument()), nil
 	}
-	document, err := store.Get(buildNameKey(prefixPolicy, digest[:]))
+	document, err := store.Get(rowstore.BuildNameKey(rowstore.PrefixPolicy, digest[:]))
 	if err == nil && document == nil {
 		err = fmt.Errorf("%w %s", errUnknownPolicy, digest)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/kv"
+	"github.com/lorvane/quorate/internal/core/ledger/rowstore"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
 )
@@ -53,7 +54,7 @@ func (j *queueJournal) addChange(cause string, itemIndex, recordIndex uint64) {
 }
 
 func buildQueueKey(cause int, itemIndex uint64) []byte {
-	return binary.BigEndian.AppendUint64([]byte{prefixQueue, byte(cause)}, itemIndex)
+	return binary.BigEndian.AppendUint64([]byte{rowstore.PrefixReviewQueue, byte(cause)}, itemIndex)
 }
 
 // writeQueueChanges adds the new changes to the batch and to the manifest.
@@ -61,11 +62,11 @@ func (s *storageState) writeQueueChanges() {
 	journal := &s.queueJournal
 	for _, change := range journal.changes[journal.storedCount:] {
 		if key := buildQueueKey(change.cause, change.itemIndex); change.isRemoval() {
-			s.getBatch().Delete(key)
-			s.manifest.QueueLengths[change.cause]--
+			s.rows.GetBatch().Delete(key)
+			s.rows.Manifest.QueueLengths[change.cause]--
 		} else {
-			s.getBatch().Put(key, nil)
-			s.manifest.QueueLengths[change.cause]++
+			s.rows.GetBatch().Put(key, nil)
+			s.rows.Manifest.QueueLengths[change.cause]++
 		}
 	}
 	if surplus := len(journal.changes) - retainedQueueChanges; surplus > 0 {

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/ledger/rowstore"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
 )
@@ -45,7 +46,7 @@ func (f *fixture) appendRandomRecord(random *rand.Rand, historyCount int) record
 		entry = record.Entry{Resolution: &record.Resolution{ClaimID: claimID, Sequence: sequence, Verdict: claim.Deny}}
 	}
 	require.NoError(f.t, f.indexRecord(entry, f.appendRecord(entry)))
-	require.NoError(f.t, f.commitBatch())
+	require.NoError(f.t, f.rows.CommitBatch())
 	return entry
 }
 
@@ -91,9 +92,9 @@ func TestRebuildRowsRestoresTheDerivedRows(t *testing.T) {
 	_, err := f.SaveSnapshot(nil)
 	require.NoError(t, err)
 	expected := f.listRows()
-	f.getBatch().DeleteRange([]byte{prefixQueue}, []byte{prefixQueue + 1})
-	f.getBatch().Put(buildNameKey(prefixClaim, "obsolete"), []byte{1})
-	require.NoError(t, f.commitBatch())
+	f.rows.GetBatch().DeleteRange([]byte{rowstore.PrefixReviewQueue}, []byte{rowstore.PrefixReviewQueue + 1})
+	f.rows.GetBatch().Put(rowstore.BuildNameKey(rowstore.PrefixClaim, "obsolete"), []byte{1})
+	require.NoError(t, f.rows.CommitBatch())
 	require.NoError(t, f.RebuildRows())
 	require.Equal(t, expected, f.listRows())
 }

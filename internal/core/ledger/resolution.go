@@ -47,7 +47,7 @@ func (e *execution) executeResolution(source submissionSource, submitter claim.S
 		return refusal, nil
 	}
 	if len(state.Attempts) > 0 {
-		entry, err := e.readEntry(state.Attempts[len(state.Attempts)-1].GetRecordIndex())
+		entry, err := e.log.ReadEntry(state.Attempts[len(state.Attempts)-1].GetRecordIndex())
 		if err != nil {
 			return nil, err
 		}
@@ -140,7 +140,7 @@ func (l *Ledger) findRepeatedResolution(candidate *resolutionCandidate) (*wire.R
 	if recordIndex == nil {
 		return nil, nil
 	}
-	entry, err := l.readEntry(*recordIndex)
+	entry, err := l.log.ReadEntry(*recordIndex)
 	if err != nil {
 		return nil, err
 	}
@@ -229,7 +229,7 @@ func (l *Ledger) readResolvedForm(c *resolutionCandidate) (claim.Form, error) {
 // codes, so that the models of a later amendment still see them.
 func (l *Ledger) readKeptForm(history *wire.ClaimRow) (claim.Form, error) {
 	if index := history.LatestResolutionRecordIndex; index != nil {
-		entry, err := l.readEntry(*index)
+		entry, err := l.log.ReadEntry(*index)
 		if err != nil {
 			return claim.Form{}, err
 		}

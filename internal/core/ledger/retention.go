@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/internal/core/kv"
+	"github.com/lorvane/quorate/internal/core/ledger/rowstore"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -46,7 +47,7 @@ func (l *Ledger) setRetentionHorizon(horizon time.Time) error {
 // applyRetention deletes the archive entries before the horizon, once the oldest retained snapshot
 // has that horizon. No replay and no peer that catches up from blocks can then need them.
 func (a *archive) applyRetention(oldestSnapshotCommitIndex uint64) error {
-	first := a.manifest.FirstRetainedIndex
+	first := a.rows.Manifest.FirstRetainedIndex
 	if a.state.RetentionHorizonMs == 0 || oldestSnapshotCommitIndex < a.state.RetentionCommitIndex || first >= a.state.ArchiveSize {
 		return nil
 	}
@@ -55,17 +56,17 @@ func (a *archive) applyRetention(oldestSnapshotCommitIndex uint64) error {
 		return err
 	}
 	a.dropArchivePrefix(end)
-	return a.commitWithManifest()
+	return a.rows.CommitWithManifest()
 }
 
 // skipExpiredEntries ends a back-fill where the peers have deleted the entries, or will, but not above maxIndex.
 // An imported entry alone does not prove that index: one from before rules version 4 names no open claims.
 func (a *archive) skipExpiredEntries(maxIndex uint64) error {
-	if err := a.commitBatch(); err != nil {
+	if err := a.rows.CommitBatch(); err != nil {
 		return err
 	}
 	end, err := a.findRetentionIndex()
-	if end = min(end, maxIndex); end > a.manifest.FirstRetainedIndex {
+	if end = min(end, maxIndex); end > a.rows.Manifest.FirstRetainedIndex {
 		a.dropArchivePrefix(end)
 	}
 	return err
@@ -82,7 +83,7 @@ func (a *archive) SkipDeletedEntries(endIndex uint64) error {
 		return ignoreUnreadableEntry(err)
 	}
 	a.dropArchivePrefix(endIndex)
-	return a.commitWithManifest()
+	return a.rows.CommitWithManifest()
 }
 
 func ignoreUnreadableEntry(err error) error {
@@ -108,11 +109,11 @@ func (a *archive) findRetentionIndex() (uint64, error) {
 // The certified time lags, so it may have been sent after the horizon. It returns 0 if it cannot tell yet.
 func (a *archive) findFirstNeededIndex() (uint64, error) {
 	end, neededCount, err := a.findFirstEntryFrom(a.state.RetentionHorizonMs)
-	minIndex, openIndex := max(end-neededCount, a.manifest.FirstRetainedIndex), a.findFirstOpenIndex(end)
-	if err != nil || end == a.manifest.FirstRetainedIndex || openIndex < minIndex {
+	minIndex, openIndex := max(end-neededCount, a.rows.Manifest.FirstRetainedIndex), a.findFirstOpenIndex(end)
+	if err != nil || end == a.rows.Manifest.FirstRetainedIndex || openIndex < minIndex {
 		return 0, err
 	}
-	if cached := a.cachedRetention; cached.horizonMs == a.state.RetentionHorizonMs && cached.index == a.manifest.FirstRetainedIndex {
+	if cached := a.cachedRetention; cached.horizonMs == a.state.RetentionHorizonMs && cached.index == a.rows.Manifest.FirstRetainedIndex {
 		return cached.index, nil
 	}
 	if openIndex < end {
@@ -133,7 +134,7 @@ func (a *archive) findFirstNeededIndex() (uint64, error) {
 	}
 	index, err := a.findDecidedArchiveSize(minIndex, recordCount)
 	// Only a tally that an accepted loss has voided can name an index above end.
-	if index = min(index, end); err == nil && len(a.manifest.Gaps) == 0 {
+	if index = min(index, end); err == nil && len(a.rows.Manifest.Gaps) == 0 {
 		a.cachedRetention.horizonMs, a.cachedRetention.index = a.state.RetentionHorizonMs, index
 	}
 	return index, err
@@ -158,7 +159,7 @@ func (a *archive) findFirstEntryFrom(timeMs int64) (index, neededCount uint64, e
 
 // searchEntryTime returns the first retained index whose entry the node cannot prove to be older than timeMs.
 func (a *archive) searchEntryTime(timeMs int64) (index uint64, err error) {
-	first := a.manifest.FirstRetainedIndex
+	first := a.rows.Manifest.FirstRetainedIndex
 	index = first + uint64(sort.Search(int(a.state.ArchiveSize-first), func(offset int) bool {
 		entryTimeMs, readErr := a.readMaxPreviousTime(first + uint64(offset) + 1)
 		err = cmp.Or(err, readErr)
@@ -169,7 +170,7 @@ func (a *archive) searchEntryTime(timeMs int64) (index uint64, err error) {
 
 // readMaxPreviousTime returns the time of the entry before index. If index is in a gap, it returns that of the gap's last entry.
 func (a *archive) readMaxPreviousTime(index uint64) (timeMs int64, err error) {
-	for _, gap := range a.manifest.Gaps {
+	for _, gap := range a.rows.Manifest.Gaps {
 		if gap.FirstIndex <= index && index < gap.EndIndex {
 			index = gap.EndIndex
 		}
@@ -183,11 +184,11 @@ func (a *archive) readMaxPreviousTime(index uint64) (timeMs int64, err error) {
 
 // dropArchivePrefix adds the deletion of the entries below end to the batch and to the manifest.
 func (a *archive) dropArchivePrefix(end uint64) {
-	a.getBatch().DeleteRange(buildIndexKey(prefixArchive, 0), buildIndexKey(prefixArchive, end))
-	a.manifest.FirstRetainedIndex = end
+	a.rows.GetBatch().DeleteRange(rowstore.BuildIndexKey(rowstore.PrefixAuditEntry, 0), rowstore.BuildIndexKey(rowstore.PrefixAuditEntry, end))
+	a.rows.Manifest.FirstRetainedIndex = end
 	a.firstRetainedIndex.Store(end)
-	a.manifest.Gaps = slices.DeleteFunc(a.manifest.Gaps, func(gap *wire.ArchiveGap) bool { return gap.EndIndex <= end })
-	for _, gap := range a.manifest.Gaps {
+	a.rows.Manifest.Gaps = slices.DeleteFunc(a.rows.Manifest.Gaps, func(gap *wire.ArchiveGap) bool { return gap.EndIndex <= end })
+	for _, gap := range a.rows.Manifest.Gaps {
 		gap.FirstIndex = max(gap.FirstIndex, end)
 	}
 }
@@ -195,7 +196,7 @@ func (a *archive) dropArchivePrefix(end uint64) {
 // PruneSharedBlocks deletes the shared blocks that only dropped archive entries have referred to. The
 // host must already have deleted its own rows of all blocks before firstRound of epoch.
 func (a *archive) PruneSharedBlocks(epoch uint32, firstRound uint64) error {
-	if a.sweptIndex == a.manifest.FirstRetainedIndex {
+	if a.sweptIndex == a.rows.Manifest.FirstRetainedIndex {
 		return nil
 	}
 	retainedKeys, end, err := a.listFirstSharedBlocks()
@@ -205,18 +206,18 @@ func (a *archive) PruneSharedBlocks(epoch uint32, firstRound uint64) error {
 	if hostEnd := buildSharedRoundKey(epoch, firstRound); end == "" || hostEnd < end {
 		end = hostEnd
 	} else {
-		a.sweptIndex = a.manifest.FirstRetainedIndex
+		a.sweptIndex = a.rows.Manifest.FirstRetainedIndex
 	}
 	start := slices.Min(append(slices.Collect(maps.Keys(retainedKeys)), end))
-	batch := a.getBatch()
-	batch.DeleteRange([]byte{prefixSharedBlock}, []byte(start))
+	batch := a.rows.GetBatch()
+	batch.DeleteRange([]byte{rowstore.PrefixSharedBlock}, []byte(start))
 	err = a.store.Scan([]byte(start), []byte(end), func(key, _ []byte) bool {
 		if !retainedKeys[string(key)] {
 			batch.Delete(slices.Clone(key))
 		}
 		return true
 	})
-	return cmp.Or(err, a.commitBatch())
+	return cmp.Or(err, a.rows.CommitBatch())
 }
 
 // listFirstSharedBlocks returns a key end that is above the blocks of all dropped entries, or "" if
@@ -225,13 +226,13 @@ func (a *archive) PruneSharedBlocks(epoch uint32, firstRound uint64) error {
 func (a *archive) listFirstSharedBlocks() (retainedKeys map[string]bool, end string, err error) {
 	var decodeError error
 	retainedKeys, depth, scanEnd := map[string]bool{}, getNearestRules(a.state.RulesVersion).Ordering.GarbageDepth, ""
-	err = a.store.Scan(buildIndexKey(prefixArchive, a.manifest.FirstRetainedIndex), []byte{prefixArchive + 1}, func(_, value []byte) bool {
+	err = a.store.Scan(rowstore.BuildIndexKey(rowstore.PrefixAuditEntry, a.rows.Manifest.FirstRetainedIndex), []byte{rowstore.PrefixAuditEntry + 1}, func(_, value []byte) bool {
 		var entry wire.ArchiveEntry
 		if decodeError = entry.UnmarshalVTUnsafe(value); decodeError != nil || entry.GetBlock() == nil {
 			return decodeError == nil
 		}
 		if blockID := entry.GetBlock().SharedBlockId; blockID != nil {
-			retainedKeys[string(buildNameKey(prefixSharedBlock, blockID))] = true
+			retainedKeys[string(rowstore.BuildNameKey(rowstore.PrefixSharedBlock, blockID))] = true
 		}
 		header := entry.GetBlock().Header
 		if end == "" {
@@ -244,5 +245,5 @@ func (a *archive) listFirstSharedBlocks() (retainedKeys map[string]bool, end str
 
 // buildSharedRoundKey returns the lower bound of the keys of a round's shared blocks.
 func buildSharedRoundKey(epoch uint32, round uint64) string {
-	return string(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32([]byte{prefixSharedBlock}, epoch), round))
+	return string(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32([]byte{rowstore.PrefixSharedBlock}, epoch), round))
 }

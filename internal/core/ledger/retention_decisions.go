@@ -14,13 +14,13 @@ import (
 // if that is higher. All tallies of such claims must be closed. One that the node lacks can only lower the result.
 func (a *archive) findDecidedArchiveSize(minSize, expiredRecordCount uint64) (uint64, error) {
 	// The decision of a claim that raises size is not older than entry size-1. An entry after a gap gives a later time.
-	size, log := minSize, a.newLogReader()
+	size, log := minSize, a.log.GetReader()
 	minTimeMs, err := a.readMaxPreviousTime(size)
 	if err != nil {
 		return 0, err
 	}
 	for count := expiredRecordCount; count > 0; count-- {
-		entry, err := log.readEntry(count - 1)
+		entry, err := log.ReadEntry(count - 1)
 		if err != nil || entry.GetTime().UnixMilli() < max(1, minTimeMs) {
 			return size, err
 		}
@@ -41,9 +41,9 @@ func (a *archive) findDecidedArchiveSize(minSize, expiredRecordCount uint64) (ui
 
 // countExpiredRecords returns the number of records whose time precedes the horizon.
 func (a *archive) countExpiredRecords() (count uint64, err error) {
-	log := a.newLogReader()
-	count = uint64(sort.Search(int(log.logSize), func(index int) bool {
-		entry, readErr := log.readEntry(uint64(index))
+	log := a.log.GetReader()
+	count = uint64(sort.Search(int(log.GetLogSize()), func(index int) bool {
+		entry, readErr := log.ReadEntry(uint64(index))
 		err = cmp.Or(err, readErr)
 		return err != nil || entry.GetTime().UnixMilli() >= a.state.RetentionHorizonMs
 	}))
@@ -53,8 +53,8 @@ func (a *archive) countExpiredRecords() (count uint64, err error) {
 // hasPredecessorCounts reports whether the last decision or activation among the first recordCount records
 // proves that later archive entries have a NeededPredecessorCount.
 func (a *archive) hasPredecessorCounts(recordCount uint64) (bool, error) {
-	for log := a.newLogReader(); recordCount > 0; recordCount-- {
-		switch entry, err := log.readEntry(recordCount - 1); {
+	for log := a.log.GetReader(); recordCount > 0; recordCount-- {
+		switch entry, err := log.ReadEntry(recordCount - 1); {
 		case err != nil:
 			return false, err
 		case entry.Rules != nil:
@@ -65,5 +65,3 @@ func (a *archive) hasPredecessorCounts(recordCount uint64) (bool, error) {
 	}
 	return false, nil
 }
-
-func (a *archive) newLogReader() logReader { return logReader{a.store, a.log, a.log.GetSize()} }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/ledger/recordlog"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -27,7 +28,7 @@ func (v *View) FindSubmittedBefore(recordIndexes []uint64, horizonMs int64) (fou
 // readSubmissionTime returns the time, in Unix milliseconds, that retention compares with its horizon for the
 // claim of the decision, finalization or late dissent at recordIndex.
 func (v *View) readSubmissionTime(recordIndex uint64) (int64, error) {
-	entry, err := v.readEntry(recordIndex)
+	entry, err := v.log.ReadEntry(recordIndex)
 	if err != nil {
 		return 0, err
 	}
@@ -40,7 +41,7 @@ func (v *View) readSubmissionTime(recordIndex uint64) (int64, error) {
 		}
 		decisionIndexes, err := v.ListHistory(claim.GetOriginalID(claimID), sequence, 1)
 		if len(decisionIndexes) == 0 || err != nil {
-			return 0, errors.Join(ErrNoDecision, err)
+			return 0, errors.Join(recordlog.ErrNoDecision, err)
 		}
 		recordIndex = decisionIndexes[0]
 	}
@@ -56,7 +57,7 @@ func (v *View) readSubmissionTime(recordIndex uint64) (int64, error) {
 // findFirstWaitingIndex returns an archive index up to end that precedes the claim of every waiting commit, which a
 // late voter must read. Each of those claims was open when that of the oldest commit was ordered, or followed it.
 func (a *archive) findFirstWaitingIndex(end uint64) (uint64, error) {
-	waiting := queueReader{a.store, a.queueJournal, a.manifest.QueueLengths}
+	waiting := queueReader{a.store, a.queueJournal, a.rows.Manifest.QueueLengths}
 	indexes, _, err := waiting.listQueueCause(waitingCauseIndex, &wire.QueueRequest{LogSize: a.log.GetSize(), MaxCount: 1})
 	if len(indexes) == 0 || err != nil {
 		return end, err

@@ -97,7 +97,7 @@ func (f *fixture) listWithJoinedNodes() []*fixture {
 			require.True(t, isAccepted)
 			require.NoError(t, joined.PruneSnapshots(joined.GetCommitIndex()))
 		}
-		require.Equal(t, f.manifest.FirstRetainedIndex, joined.manifest.FirstRetainedIndex)
+		require.Equal(t, f.rows.Manifest.FirstRetainedIndex, joined.rows.Manifest.FirstRetainedIndex)
 		nodes = append(nodes, joined)
 	}
 	return nodes
@@ -119,7 +119,7 @@ func TestJoinedNodeKeepsAClaimThatWasOpenAcrossTheActivation(t *testing.T) {
 	f.reportClocks(all, startTime.Add(2*time.Second))
 	f.executeRound(all[2:], f.encodePinnedVote(subject, approval))
 	f.pruneBefore(startTime.Add(time.Second))
-	require.NotZero(t, f.manifest.FirstRetainedIndex)
+	require.NotZero(t, f.rows.Manifest.FirstRetainedIndex)
 	for _, node := range f.listWithJoinedNodes() {
 		require.Len(t, node.verifyAudit(f.getState("A").GetLatestRecordIndex()).Votes, replicaCount)
 	}
@@ -159,7 +159,7 @@ func TestJoinedNodeSkipsOnlyExpiredEntriesThatAnEarlierReleaseHasDeleted(t *test
 	joined.transferState(f, f.GetCommitIndex())
 	for endIndex := f.state.ArchiveSize; endIndex > claimIndex+1; endIndex-- {
 		require.NoError(t, joined.SkipDeletedEntries(endIndex))
-		require.Zero(t, joined.manifest.FirstRetainedIndex)
+		require.Zero(t, joined.rows.Manifest.FirstRetainedIndex)
 		response, err := f.ServeArchive(joined.NextArchiveRequest())
 		require.NoError(t, err)
 		response.Entries = response.Entries[:1]
@@ -188,7 +188,7 @@ func TestRetentionKeepsAnOverturnOfRulesVersion3ThatWasSentWithinAStall(t *testi
 		f.pruneBefore(startTime.Add(horizon))
 		for _, node := range f.listWithJoinedNodes() {
 			require.Equal(t, isDropExpected, errors.Is(node.GetView().CheckRetention(1), ErrDropped), horizon)
-			require.Equal(t, isDropExpected, node.manifest.FirstRetainedIndex > overturnIndex, horizon)
+			require.Equal(t, isDropExpected, node.rows.Manifest.FirstRetainedIndex > overturnIndex, horizon)
 		}
 	}
 }
@@ -232,7 +232,7 @@ func TestRetentionOfRandomHistoriesKeepsLaterClaimsAndDeletesDroppedOnes(t *test
 					if _, err := node.ReadAudit(recordIndex); !checked.sendTime.Before(horizon) {
 						require.NoError(t, err, "seed %d, claim %s", seed, checked.id)
 					} else if node.GetView().CheckRetention(recordIndex) != nil {
-						require.Less(t, checked.archiveIndex, node.manifest.FirstRetainedIndex, "seed %d, claim %s", seed, checked.id)
+						require.Less(t, checked.archiveIndex, node.rows.Manifest.FirstRetainedIndex, "seed %d, claim %s", seed, checked.id)
 					} else if err != nil {
 						require.ErrorIs(t, err, ErrDropped, "seed %d, claim %s", seed, checked.id)
 					}
@@ -263,7 +263,7 @@ func TestRetentionKeepsAnOverturnThatWasSentAfterTheHorizon(t *testing.T) {
 	f.reportClocks(all, startTime.Add(6*time.Second))
 	f.pruneBefore(startTime.Add(6 * time.Second))
 	require.ErrorIs(t, f.GetView().CheckRetention(1), ErrDropped)
-	require.Equal(t, f.state.ArchiveSize, f.manifest.FirstRetainedIndex)
+	require.Equal(t, f.state.ArchiveSize, f.rows.Manifest.FirstRetainedIndex)
 }
 
 // A faulty entry node orders the overturn 40 s into a stall. The next round was proposed 5 s into that stall.
@@ -305,7 +305,7 @@ func TestRetentionDeletesAnOverturnBeforeAStallExactlyIfItIsReportedAsDropped(t 
 			f.pruneBefore(startTime.Add(horizon))
 			for _, node := range f.listWithJoinedNodes() {
 				require.Equal(t, isDropExpected, errors.Is(node.GetView().CheckRetention(1), ErrDropped), horizon)
-				require.Equal(t, isDropExpected, node.manifest.FirstRetainedIndex > overturnIndex, "horizon %s, hasOpenClaim %t", horizon, hasOpenClaim)
+				require.Equal(t, isDropExpected, node.rows.Manifest.FirstRetainedIndex > overturnIndex, "horizon %s, hasOpenClaim %t", horizon, hasOpenClaim)
 				if hasOpenClaim {
 					require.Len(t, node.verifyAudit(2).Votes, replicaCount)
 				}
@@ -343,7 +343,7 @@ func TestRetentionDeletesAnEarlyCommitExactlyIfItIsReportedAsDropped(t *testing.
 		f.pruneBefore(startTime.Add(horizon))
 		for _, node := range f.listWithJoinedNodes() {
 			require.Equal(t, isDropExpected, errors.Is(node.GetView().CheckRetention(0), ErrDropped), horizon)
-			require.Equal(t, isDropExpected, node.manifest.FirstRetainedIndex > claimIndex, horizon)
+			require.Equal(t, isDropExpected, node.rows.Manifest.FirstRetainedIndex > claimIndex, horizon)
 		}
 	}
 }
@@ -365,7 +365,7 @@ func TestRetentionReportsNoOverturnAsDroppedThatAnUndecidedClaimKeeps(t *testing
 		for _, node := range f.listWithJoinedNodes() {
 			isDropExpected := horizon > 8*time.Second
 			require.Equal(t, isDropExpected, errors.Is(node.GetView().CheckRetention(1), ErrDropped), horizon)
-			require.Equal(t, isDropExpected, node.manifest.FirstRetainedIndex > overturnIndex, horizon)
+			require.Equal(t, isDropExpected, node.rows.Manifest.FirstRetainedIndex > overturnIndex, horizon)
 		}
 	}
 }

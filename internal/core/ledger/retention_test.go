@@ -46,7 +46,7 @@ func TestRetentionDropsOldClaimsAndKeepsTheirRecords(t *testing.T) {
 	require.Empty(t, f.setHorizon(startTime.Add(time.Hour)))
 	require.ErrorIs(t, f.GetView().CheckRetention(0), ErrDropped)
 	require.NoError(t, f.PruneSnapshots(f.GetCommitIndex()-1))
-	require.Zero(t, f.manifest.FirstRetainedIndex, "a retained snapshot precedes the command")
+	require.Zero(t, f.rows.Manifest.FirstRetainedIndex, "a retained snapshot precedes the command")
 	require.NoError(t, f.PruneSnapshots(f.GetCommitIndex()))
 	require.NoError(t, f.PruneSharedBlocks(0, 1))
 	require.True(t, f.holdsNarrative("B"), "the host still replays and serves that block")
@@ -80,14 +80,14 @@ func TestRetentionWaitsForOpenTallies(t *testing.T) {
 	f.reportClocks(all, startTime.Add(time.Second))
 	require.Empty(t, f.setHorizon(startTime.Add(time.Second)))
 	require.NoError(t, f.PruneSnapshots(f.GetCommitIndex()))
-	require.Zero(t, f.manifest.FirstRetainedIndex)
+	require.Zero(t, f.rows.Manifest.FirstRetainedIndex)
 	f.executeRound(all, encodeVote(subject, approval))
 	require.NoError(t, f.PruneSnapshots(f.GetCommitIndex()))
-	require.Zero(t, f.manifest.FirstRetainedIndex, "the claim was open at the horizon")
+	require.Zero(t, f.rows.Manifest.FirstRetainedIndex, "the claim was open at the horizon")
 	f.reportClocks(all, startTime.Add(2*time.Second))
 	require.Empty(t, f.setHorizon(startTime.Add(2*time.Second)))
 	require.NoError(t, f.PruneSnapshots(f.GetCommitIndex()))
-	require.Equal(t, f.state.ArchiveSize, f.manifest.FirstRetainedIndex)
+	require.Equal(t, f.state.ArchiveSize, f.rows.Manifest.FirstRetainedIndex)
 }
 
 func TestHorizonStaysWithinTheCertifiedTimes(t *testing.T) {

@@ -4,13 +4,14 @@ import (
 	"fmt"
 
 	"github.com/lorvane/quorate/internal/core/kv"
+	"github.com/lorvane/quorate/internal/core/ledger/rowstore"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 // ReadSharedBlock returns the encoding of a shared block. Formats 1 and 2 stored such a block once, for
 // both the replay and the archive, whose entry names it instead of holding its items.
 func ReadSharedBlock(store kv.Store, blockID []byte) ([]byte, error) {
-	encoded, err := store.Get(buildNameKey(prefixSharedBlock, blockID))
+	encoded, err := store.Get(rowstore.BuildNameKey(rowstore.PrefixSharedBlock, blockID))
 	if err == nil && encoded == nil {
 		err = fmt.Errorf("the store lacks shared block %x", blockID)
 	}
@@ -19,7 +20,7 @@ func ReadSharedBlock(store kv.Store, blockID []byte) ([]byte, error) {
 
 // restoreItems replaces the reference to a shared block by the archived items.
 func (r archiveReader) restoreItems(archived *wire.ArchivedBlock) error {
-	encoded, err := ReadSharedBlock(r.rows, archived.SharedBlockId)
+	encoded, err := ReadSharedBlock(r.entryStore, archived.SharedBlockId)
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/ledger/rowstore"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
@@ -18,8 +19,8 @@ func (f *fixture) shareBlock(archiveIndex uint64, delivered *block.Block) {
 	require.NoError(f.t, err)
 	blockID, batch := block.BuildID(delivered.Epoch, delivered.Reference), f.store.NewBatch()
 	entry.GetBlock().Items, entry.GetBlock().SharedBlockId = nil, blockID
-	batch.Put(buildIndexKey(prefixArchive, archiveIndex), wire.Encode(entry))
-	batch.Put(buildNameKey(prefixSharedBlock, blockID), delivered.Encoded)
+	batch.Put(rowstore.BuildIndexKey(rowstore.PrefixAuditEntry, archiveIndex), wire.Encode(entry))
+	batch.Put(rowstore.BuildNameKey(rowstore.PrefixSharedBlock, blockID), delivered.Encoded)
 	require.NoError(f.t, batch.Commit())
 }
 
@@ -73,7 +74,7 @@ func TestMissingSharedBlockIsAStorageFailure(t *testing.T) {
 	reference.decideLargeClaim("B")
 	node.executeWithSharedBlocks(reference.commits)
 	batch := node.store.NewBatch()
-	batch.DeleteRange([]byte{prefixSharedBlock}, []byte{prefixSharedBlock + 1})
+	batch.DeleteRange([]byte{rowstore.PrefixSharedBlock}, []byte{rowstore.PrefixSharedBlock + 1})
 	require.NoError(t, batch.Commit())
 	_, err := node.ReadAudit(1)
 	require.ErrorContains(t, err, "lacks shared block")

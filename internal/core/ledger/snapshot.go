@@ -8,6 +8,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/lorvane/quorate/internal/core/ledger/rowstore"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -23,8 +24,8 @@ type SnapshotInfo struct {
 
 // GetSnapshotInfo describes the last snapshot saved, loaded or installed.
 func (l *Ledger) GetSnapshotInfo() SnapshotInfo {
-	info := SnapshotInfo{CommitIndex: l.manifest.SnapshotCommitIndex, Length: l.manifest.SnapshotLength}
-	copy(info.Digest[:], l.manifest.SnapshotDigest)
+	info := SnapshotInfo{CommitIndex: l.rows.Manifest.SnapshotCommitIndex, Length: l.rows.Manifest.SnapshotLength}
+	copy(info.Digest[:], l.rows.Manifest.SnapshotDigest)
 	return info
 }
 
@@ -56,13 +57,13 @@ func (l *Ledger) writeSnapshot(parts iter.Seq[[]byte]) error {
 	var pending bytes.Buffer
 	writeChunk := func() error {
 		chunk := pending.Next(SnapshotChunkBytes)
-		l.getBatch().Put(buildChunkKey(l.state.CommitIndex, length/SnapshotChunkBytes), chunk)
+		l.rows.GetBatch().Put(rowstore.BuildChunkKey(l.state.CommitIndex, length/SnapshotChunkBytes), chunk)
 		hasher.Write(chunk)
 		// The store compresses the chunks of a batch concurrently.
 		if length += uint64(len(chunk)); length%(8*SnapshotChunkBytes) != 0 {
 			return nil
 		}
-		return l.commitBatch()
+		return l.rows.CommitBatch()
 	}
 	for part := range parts {
 		for pending.Write(part); pending.Len() > SnapshotChunkBytes; {
@@ -74,8 +75,8 @@ func (l *Ledger) writeSnapshot(parts iter.Seq[[]byte]) error {
 	if err := writeChunk(); err != nil {
 		return err
 	}
-	l.manifest.SnapshotCommitIndex, l.manifest.SnapshotLength, l.manifest.SnapshotDigest = l.state.CommitIndex, length, hasher.Sum(nil)
-	l.manifest.ImportedLogSize = nil
+	l.rows.Manifest.SnapshotCommitIndex, l.rows.Manifest.SnapshotLength, l.rows.Manifest.SnapshotDigest = l.state.CommitIndex, length, hasher.Sum(nil)
+	l.rows.Manifest.ImportedLogSize = nil
 	return l.commitChangedRows()
 }
 
@@ -85,7 +86,7 @@ func (l *Ledger) ReadSnapshot(commitIndex, offset uint64) ([]byte, error) {
 	if offset%SnapshotChunkBytes != 0 {
 		return nil, nil
 	}
-	return l.store.Get(buildChunkKey(commitIndex, offset/SnapshotChunkBytes))
+	return l.store.Get(rowstore.BuildChunkKey(commitIndex, offset/SnapshotChunkBytes))
 }
 
 // ReadSnapshotBody returns the chunks of the snapshot of commitIndex, up to length bytes or to the first missing one.
@@ -103,20 +104,20 @@ func (l *Ledger) ReadSnapshotBody(commitIndex, length uint64) (body []byte, err 
 // PruneSnapshots deletes the snapshots below belowCommitIndex, except the last one, and the archive
 // entries before the retention horizon.
 func (l *Ledger) PruneSnapshots(belowCommitIndex uint64) error {
-	if end := min(belowCommitIndex, l.manifest.SnapshotCommitIndex); end > 0 {
-		l.getBatch().DeleteRange(buildChunkKey(0, 0), buildChunkKey(end, 0))
+	if end := min(belowCommitIndex, l.rows.Manifest.SnapshotCommitIndex); end > 0 {
+		l.rows.GetBatch().DeleteRange(rowstore.BuildChunkKey(0, 0), rowstore.BuildChunkKey(end, 0))
 	}
 	if err := l.applyRetention(belowCommitIndex); err != nil {
 		return err
 	}
-	return l.commitBatch()
+	return l.rows.CommitBatch()
 }
 
 // loadSnapshot returns the snapshot that the manifest names.
 func (l *Ledger) loadSnapshot() (*wire.LedgerSnapshot, error) {
 	info := l.GetSnapshotInfo()
 	if info.Length == 0 {
-		l.queueJournal.firstRecordIndex = l.manifest.GetImportedLogSize()
+		l.queueJournal.firstRecordIndex = l.rows.Manifest.GetImportedLogSize()
 		return l.buildGenesis(), nil
 	}
 	body, err := l.ReadSnapshotBody(info.CommitIndex, info.Length)
@@ -130,7 +131,7 @@ func (l *Ledger) loadSnapshot() (*wire.LedgerSnapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	l.queueJournal.firstRecordIndex = max(snapshot.LogSize, l.manifest.GetImportedLogSize())
+	l.queueJournal.firstRecordIndex = max(snapshot.LogSize, l.rows.Manifest.GetImportedLogSize())
 	return snapshot, checkRulesVersion(snapshot.State.RulesVersion)
 }
 
@@ -154,9 +155,18 @@ func (l *Ledger) InstallSnapshot(body []byte) error {
 	}
 	// The stored archive is at least as long only if it ends with void entries.
 	if state.ArchiveSize > 0 && !bytes.Equal(state.ArchiveDigest, archiveDigest) {
-		l.manifest.Gaps = append(l.manifest.Gaps, &wire.ArchiveGap{
+		l.rows.Manifest.Gaps = append(l.rows.Manifest.Gaps, &wire.ArchiveGap{
 			FirstIndex: min(archiveSize, state.ArchiveSize-1), EndIndex: state.ArchiveSize, Digest: state.ArchiveDigest,
 		})
 	}
 	return l.writeSnapshot(slices.Chunk(body, SnapshotChunkBytes))
+}
+
+// ComputeStateDigest returns the digest that a snapshot of the current state would have.
+func (l *Ledger) ComputeStateDigest() []byte {
+	hasher := sha256.New()
+	for part := range l.encodeSnapshot {
+		hasher.Write(part)
+	}
+	return hasher.Sum(nil)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/core/calibration"
+	"github.com/lorvane/quorate/internal/core/ledger/rowstore"
 	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
@@ -40,7 +41,7 @@ func (l *Ledger) buildGenesis() *wire.LedgerSnapshot {
 func (l *Ledger) encodeSnapshot(yield func([]byte) bool) {
 	root := l.GetLogRoot()
 	snapshot := &wire.LedgerSnapshot{
-		Version: formatVersion, Position: l.position, State: l.state, LogSize: l.GetLogSize(), LogRoot: root[:],
+		Version: rowstore.FormatVersion, Position: l.position, State: l.state, LogSize: l.GetLogSize(), LogRoot: root[:],
 		Policies:    [][]byte{l.policy.GetDocument()},
 		Calibration: l.calibration.Encode(),
 	}
@@ -92,8 +93,8 @@ func decodeSnapshot(body []byte) (*wire.LedgerSnapshot, error) {
 	if err := snapshot.UnmarshalVT(body); err != nil {
 		return nil, fmt.Errorf("decode the snapshot: %w", err)
 	}
-	if snapshot.Version != formatVersion {
-		return nil, fmt.Errorf("the snapshot has format version %d; this release reads version %d", snapshot.Version, formatVersion)
+	if snapshot.Version != rowstore.FormatVersion {
+		return nil, fmt.Errorf("the snapshot has format version %d; this release reads version %d", snapshot.Version, rowstore.FormatVersion)
 	}
 	if snapshot.State == nil || len(snapshot.Policies) == 0 {
 		return nil, errors.New("the snapshot lacks its state or its policy")

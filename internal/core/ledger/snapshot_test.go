@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/internal/core/ledger/rowstore"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/memstore"
 	"github.com/lorvane/quorate/record"
@@ -165,8 +166,8 @@ func TestLargeSnapshotSpansChunks(t *testing.T) {
 	require.Equal(t, len(submissions), f.GetUndecidedCount())
 	require.Empty(t, f.changedRows)
 
-	f.getBatch().Delete(buildChunkKey(info.CommitIndex, 1))
-	require.NoError(t, f.commitBatch())
+	f.rows.GetBatch().Delete(rowstore.BuildChunkKey(info.CommitIndex, 1))
+	require.NoError(t, f.rows.CommitBatch())
 	_, err = Open(f.config, 0, f.store)
 	require.ErrorContains(t, err, "does not match its digest")
 }

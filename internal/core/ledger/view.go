@@ -7,6 +7,8 @@ import (
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/kv"
+	"github.com/lorvane/quorate/internal/core/ledger/recordlog"
 	"github.com/lorvane/quorate/internal/protocol/decision"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
@@ -18,7 +20,8 @@ var ErrStaleView = errors.New("the view is older than the ledger's last snapshot
 // ledger executes further commits, and neither waits for the other. Only the ballots of an open tally can
 // be newer than that commit.
 type View struct {
-	logReader
+	store   kv.Store
+	log     recordlog.Reader
 	archive archiveReader
 	publishedState
 	queue       queueReader
@@ -40,7 +43,7 @@ type View struct {
 }
 
 // GetLogSize returns the number of records.
-func (v *View) GetLogSize() uint64 { return v.logSize }
+func (v *View) GetLogSize() uint64 { return v.log.GetLogSize() }
 
 // GetPolicy returns the policy that the next admission pins.
 func (v *View) GetPolicy() *checker.Policy { return v.policy }
@@ -92,4 +95,9 @@ func (v *View) ListHistory(originalID string, firstSequence uint64, maxCount int
 		return nil, err
 	}
 	return listHistoryRecords(v.store, originalID, original.row, firstSequence, maxCount)
+}
+
+// ReadRange is recordlog.Reader.ReadRange.
+func (v *View) ReadRange(first, count, treeSize uint64) (*wire.LogRange, error) {
+	return v.log.ReadRange(first, count, treeSize)
 }

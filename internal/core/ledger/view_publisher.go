@@ -108,8 +108,8 @@ func (l *Ledger) GetView() *View {
 	if p.view == nil {
 		l.publishChanges()
 		p.view = &View{
-			logReader: l.getLogReader(), archive: l.archiveReader, publishedState: *p.state,
-			queue: queueReader{l.store, l.queueJournal, slices.Clone(l.manifest.QueueLengths)}, openCommits: l.openCommits.cloneOverlay(),
+			store: l.store, log: l.log.GetReader(), archive: l.archiveReader, publishedState: *p.state,
+			queue: queueReader{l.store, l.queueJournal, slices.Clone(l.rows.Manifest.QueueLengths)}, openCommits: l.openCommits.cloneOverlay(),
 			rule: l.rule, replicaCount: l.membership.GetSize(), conditions: l.conditions, policy: l.policy, genesisPolicy: l.genesisPolicy,
 			revokedTokens: l.state.RevokedTokens, retentionHorizon: l.GetRetentionHorizon(),
 			archiveSize: l.state.ArchiveSize, archiveTimeMs: l.state.ArchiveTimeMs,

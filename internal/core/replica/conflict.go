@@ -7,6 +7,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/core/ledger/recordlog"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 )
 
@@ -72,7 +73,7 @@ func (d *forkDetector) failReplay(signed checkpoint.Checkpoint) {
 
 // describeFailure returns the error that has ended this incarnation.
 func (d *forkDetector) describeFailure() error {
-	if overwrite, found := errors.AsType[*ledger.RecordOverwriteError](d.store.err); found {
+	if overwrite, found := errors.AsType[*recordlog.RecordOverwriteError](d.store.err); found {
 		conflict := &Conflict{
 			Description: fmt.Sprintf("%v: %s", overwrite, replayInstruction), LocalCheckpoint: string(d.epochs.buildCheckpoint().FormatText()),
 			StoredRecord: overwrite.Stored, ReplayedRecord: overwrite.Replayed,

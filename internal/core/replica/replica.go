@@ -9,6 +9,7 @@ import (
 	"github.com/lorvane/quorate/internal/core/consensus"
 	"github.com/lorvane/quorate/internal/core/kv"
 	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/core/ledger/recordlog"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
@@ -110,7 +111,7 @@ func Open(config Config, store kv.LoggedStore, now time.Duration) (r *Replica, e
 		return nil, err
 	}
 	signed, _ := checkpoint.ParseText(signedText) // openExecutor refuses a corrupt one.
-	base.store = &failStopStore{Store: ledger.ProtectRecords(store, signed.Size)}
+	base.store = &failStopStore{Store: recordlog.ProtectRecords(store, signed.Size)}
 	if r.executor, err = openExecutor(base, store.GetLog()); err != nil {
 		return nil, err
 	}

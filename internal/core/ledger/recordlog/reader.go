@@ -1,17 +1,26 @@
-package ledger
+package recordlog
 
 import (
 	"fmt"
 
+	"errors"
+
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/kv"
+	"github.com/lorvane/quorate/internal/core/ledger/rowstore"
 	"github.com/lorvane/quorate/internal/protocol/merklelog"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
 )
 
-// logReader reads the first logSize records, whose rows never change. It is safe for concurrent use.
-type logReader struct {
+// ErrNoDecision means that the log has no decision at the requested index.
+var ErrNoDecision = errors.New("the log has no decision at this index")
+
+// maxResponseBytes ends a range; its last record may exceed it.
+const maxResponseBytes = 1 << 20
+
+// Reader reads the first logSize records, whose rows never change. It is safe for concurrent use.
+type Reader struct {
 	store   kv.Store
 	tree    *merklelog.Log
 	logSize uint64
@@ -19,11 +28,11 @@ type logReader struct {
 
 // ReadRange returns up to count records from first, and about 1 MiB at most, with their proof in
 // the tree of treeSize records. The range ends at treeSize at the latest.
-func (r logReader) ReadRange(first, count, treeSize uint64) (*wire.LogRange, error) {
+func (r Reader) ReadRange(first, count, treeSize uint64) (*wire.LogRange, error) {
 	if first > treeSize || treeSize > r.logSize {
 		return nil, fmt.Errorf("first index %d with tree size %d is outside the log of %d records", first, treeSize, r.logSize)
 	}
-	records, err := r.readRecords(first, min(count, treeSize-first))
+	records, err := r.ReadRecords(first, min(count, treeSize-first))
 	if err != nil {
 		return nil, err
 	}
@@ -34,17 +43,18 @@ func (r logReader) ReadRange(first, count, treeSize uint64) (*wire.LogRange, err
 	return &wire.LogRange{FirstIndex: first, Records: records, LeftHashes: left, RightHashes: right}, nil
 }
 
-func (r logReader) readRecords(first, count uint64) (records [][]byte, err error) {
+// ReadRecords returns count encoded records from first, or fewer once they exceed 1 MiB.
+func (r Reader) ReadRecords(first, count uint64) (records [][]byte, err error) {
 	byteCount := 0
 	switch count {
 	case 0:
 	case 1: // A point read uses the Bloom filters and needs no iterator.
 		var encoded []byte
-		if encoded, err = r.store.Get(buildIndexKey(prefixRecord, first)); encoded != nil {
+		if encoded, err = r.store.Get(rowstore.BuildIndexKey(rowstore.PrefixRecord, first)); encoded != nil {
 			records = [][]byte{encoded}
 		}
 	default:
-		err = r.store.Scan(buildIndexKey(prefixRecord, first), buildIndexKey(prefixRecord, first+count), func(_, value []byte) bool {
+		err = r.store.Scan(rowstore.BuildIndexKey(rowstore.PrefixRecord, first), rowstore.BuildIndexKey(rowstore.PrefixRecord, first+count), func(_, value []byte) bool {
 			records = append(records, append([]byte(nil), value...))
 			byteCount += len(value)
 			return byteCount < maxResponseBytes
@@ -56,19 +66,24 @@ func (r logReader) readRecords(first, count uint64) (records [][]byte, err error
 	return records, err
 }
 
-func (r logReader) readEntry(recordIndex uint64) (record.Entry, error) {
-	records, err := r.readRecords(recordIndex, 1)
+// ReadEntry returns the decoded record at recordIndex.
+func (r Reader) ReadEntry(recordIndex uint64) (record.Entry, error) {
+	records, err := r.ReadRecords(recordIndex, 1)
 	if err != nil {
 		return record.Entry{}, err
 	}
 	return record.Decode(records[0])
 }
 
-func (r logReader) readDecision(recordIndex uint64) (*claim.Decision, error) {
+// ReadDecision returns the decision at recordIndex, or ErrNoDecision.
+func (r Reader) ReadDecision(recordIndex uint64) (*claim.Decision, error) {
 	if recordIndex < r.logSize {
-		if entry, err := r.readEntry(recordIndex); err != nil || entry.Decision != nil {
+		if entry, err := r.ReadEntry(recordIndex); err != nil || entry.Decision != nil {
 			return entry.Decision, err
 		}
 	}
 	return nil, fmt.Errorf("record %d: %w", recordIndex, ErrNoDecision)
 }
+
+// GetLogSize returns the number of records.
+func (r Reader) GetLogSize() uint64 { return r.logSize }
