@@ -25,7 +25,7 @@ import (
 	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/core/voting"
 	"github.com/lorvane/quorate/internal/node/model"
-	"github.com/lorvane/quorate/internal/node/rationale"
+	"github.com/lorvane/quorate/internal/node/rationale/codec"
 	"github.com/lorvane/quorate/internal/node/voter"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/signing"
@@ -102,14 +102,14 @@ func (r *simulatedReplica) Ask(ctx context.Context, call model.Call) (model.Repl
 	return r.ask(ctx, call)
 }
 
-func (r *simulatedReplica) Disperse(ctx context.Context, text []byte) (rationale.Locator, error) {
+func (r *simulatedReplica) Disperse(ctx context.Context, text []byte) (codec.Locator, error) {
 	if r.dispersalNanoseconds.Load() > 0 {
 		r.dispersalSlot <- struct{}{}
 		r.dispersalCount.Add(1)
 		delay.Sleep(ctx, time.Duration(r.dispersalNanoseconds.Load()))
 		<-r.dispersalSlot
 	}
-	return rationale.Locator{Digest: sha256.Sum256(text), Segment: 1}, ctx.Err()
+	return codec.Locator{Digest: sha256.Sum256(text), Segment: 1}, ctx.Err()
 }
 
 // setVoteRate replaces simulationOptions.voteRate, also for the rationales that are queued.

@@ -11,7 +11,7 @@ import (
 	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/internal/core/kv"
 	"github.com/lorvane/quorate/internal/core/ledger"
-	"github.com/lorvane/quorate/internal/node/rationale"
+	"github.com/lorvane/quorate/internal/node/rationale/repair"
 	"github.com/lorvane/quorate/internal/node/storage"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
@@ -91,12 +91,12 @@ func (n *node) addArchiveGap(corrupt *wire.ArchiveGap) error {
 }
 
 // listVotedSegments implements rationale.Config.ListVotedSegments.
-func (n *node) listVotedSegments(cursor uint64) (rationale.VotedSegments, error) {
+func (n *node) listVotedSegments(cursor uint64) (repair.VotedSegments, error) {
 	if !n.view.Load().ready {
-		return rationale.VotedSegments{Cursor: cursor, IsLast: true}, nil
+		return repair.VotedSegments{Cursor: cursor, IsLast: true}, nil
 	}
 	page, err := ledger.ReadArchivePage(n.store, cursor)
-	return rationale.VotedSegments{
+	return repair.VotedSegments{
 		Segments: page.Segments, Cursor: page.EndIndex, IsLast: page.IsLast || page.Gap != nil || page.Corrupt != nil, IsComplete: page.IsLast,
 		GapEndCursor: page.Gap.GetEndIndex(), FirstCursor: page.FirstRetainedIndex, EndCursor: n.view.Load().archiveSize,
 	}, err

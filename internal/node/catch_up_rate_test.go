@@ -10,7 +10,7 @@ import (
 
 	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/internal/node"
-	"github.com/lorvane/quorate/internal/node/rationale"
+	"github.com/lorvane/quorate/internal/node/rationale/codec"
 	"github.com/lorvane/quorate/internal/node/voter"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/testutil/knownissue"
@@ -22,7 +22,7 @@ import (
 // delayedDisperser adds a latency of 4 s to each vote, and uses no bandwidth for that.
 type delayedDisperser struct{ voter.Disperser }
 
-func (d delayedDisperser) Disperse(ctx context.Context, text []byte) (rationale.Locator, error) {
+func (d delayedDisperser) Disperse(ctx context.Context, text []byte) (codec.Locator, error) {
 	delay.Sleep(ctx, 4*time.Second)
 	return d.Disperser.Disperse(ctx, text)
 }

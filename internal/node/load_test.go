@@ -22,7 +22,7 @@ import (
 	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/internal/node"
 	"github.com/lorvane/quorate/internal/node/model"
-	"github.com/lorvane/quorate/internal/node/rationale"
+	"github.com/lorvane/quorate/internal/node/rationale/codec"
 	"github.com/lorvane/quorate/internal/node/voter"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/rpc"
@@ -39,7 +39,7 @@ type blockedDisperser struct {
 	unblocked chan struct{}
 }
 
-func (d blockedDisperser) Disperse(ctx context.Context, text []byte) (rationale.Locator, error) {
+func (d blockedDisperser) Disperse(ctx context.Context, text []byte) (codec.Locator, error) {
 	select {
 	case <-d.unblocked:
 	case <-ctx.Done():

@@ -8,7 +8,7 @@ import (
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/core/replica"
-	"github.com/lorvane/quorate/internal/node/rationale"
+	"github.com/lorvane/quorate/internal/node/rationale/clusterview"
 	"github.com/lorvane/quorate/record"
 )
 
@@ -36,7 +36,7 @@ type view struct {
 	certifiedSize     uint64
 	admissionCount    uint64
 	undecidedCount    int
-	rationaleState    rationale.LedgerState
+	rationaleState    clusterview.LedgerState
 	executionLag      time.Duration
 	counters          replica.Counters
 	// acceptsSubmissionOptions is rules.Ledger.HasSubmissionOptions of the active rules.
@@ -87,7 +87,7 @@ func (n *node) captureView(previous *view) *view {
 	if now := n.getTime(); current.ledger != previous.ledger || now-current.statusTime >= maxStatusAge {
 		current.status, current.statusTime = new(n.replica.GetStatus()), now
 	}
-	current.rationaleState = rationale.LedgerState{AdmissionCount: current.admissionCount, Time: state.GetTime(), RetentionHorizon: state.GetRetentionHorizon()}
+	current.rationaleState = clusterview.LedgerState{AdmissionCount: current.admissionCount, Time: state.GetTime(), RetentionHorizon: state.GetRetentionHorizon()}
 	for index := range current.membership.GetSize() {
 		if state.IsExcluded(index) {
 			current.rationaleState.Excluded.Add(index)

@@ -10,4 +10,4 @@
 
 **Cost.** Two index reads and one `stat` for each stored group of shards. One lagging holder and f liars can make an author go without a vocabulary until its next renewal, and repeat the dispersals in flight once. A holder of an earlier release never reports the lack.
 
-**Test.** `TestNewRepliesDoNotDependOnALostVocabulary` in `internal/node/rationale`.
+**Test.** `TestNewRepliesDoNotDependOnALostDictionary` in `internal/node/rationale`.

@@ -10,4 +10,4 @@
 
 **Cost.** One read for each gap in each survey. A new disk now rebuilds shards during its back-fill.
 
-**Test.** `TestSurveyReadsEachVoteOnceAroundAShrinkingArchiveGap` in `internal/node/rationale`.
+**Test.** `TestScanReadsEachVoteOnceAroundAShrinkingArchiveGap` in `internal/node/rationale/repair`.

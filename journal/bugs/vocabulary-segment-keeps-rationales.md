@@ -10,4 +10,4 @@
 
 **Cost.** One more segment in 4,096. Existing segments stay until the horizon has passed them by 6 hours.
 
-**Test.** `TestVocabularySharesNoSegmentWithAReply` in `internal/node/rationale`.
+**Test.** `TestDictionarySharesNoSegmentWithAReply` in `internal/node/rationale/dispersal`.

@@ -17,7 +17,7 @@ import (
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/voting"
 	"github.com/lorvane/quorate/internal/node/model"
-	"github.com/lorvane/quorate/internal/node/rationale"
+	"github.com/lorvane/quorate/internal/node/rationale/codec"
 	"github.com/lorvane/quorate/internal/node/voter"
 	"github.com/lorvane/quorate/internal/protocol/decision"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -184,8 +184,8 @@ func (t *candidateTrial) Ask(ctx context.Context, call model.Call) (model.Reply,
 }
 
 // Disperse implements voter.Disperser. An evaluation keeps no rationale.
-func (t *candidateTrial) Disperse(context.Context, []byte) (rationale.Locator, error) {
-	return rationale.Locator{}, nil
+func (t *candidateTrial) Disperse(context.Context, []byte) (codec.Locator, error) {
+	return codec.Locator{}, nil
 }
 
 func (t *candidateTrial) requestVote(ctx context.Context, attempt *voter.Attempt) *wire.Vote {

@@ -16,7 +16,7 @@ import (
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/voting"
 	"github.com/lorvane/quorate/internal/node/model"
-	"github.com/lorvane/quorate/internal/node/rationale"
+	"github.com/lorvane/quorate/internal/node/rationale/codec"
 	"github.com/lorvane/quorate/internal/node/voter"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
@@ -31,8 +31,8 @@ var (
 
 type discardingDisperser struct{}
 
-func (discardingDisperser) Disperse(context.Context, []byte) (rationale.Locator, error) {
-	return rationale.Locator{}, nil
+func (discardingDisperser) Disperse(context.Context, []byte) (codec.Locator, error) {
+	return codec.Locator{}, nil
 }
 
 // voteDuringFault runs a Voter on one long claim, which its model denies, beside a short one every 2 s. For faultDuration, the endpoint

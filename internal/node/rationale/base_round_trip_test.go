@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/internal/bench/faultproxy"
+	"github.com/lorvane/quorate/internal/node/rationale/congestion"
 	"github.com/lorvane/quorate/internal/testutil/knownissue"
 	"github.com/lorvane/quorate/internal/testutil/selection"
 )
@@ -20,13 +21,13 @@ func TestBurstDoesNotLengthenTheQueueOfASlowLink(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		committee, _ := startSlowCommittee(t)
-		time.Sleep(2 * baseRoundTripPeriod)
+		time.Sleep(2 * congestion.BaseRoundTripPeriod)
 		var author sync.WaitGroup
 		author.Go(func() { committee.disperseBurst(committee.newContext(), 200) })
 		var longestTransfer time.Duration
 		for range 400 {
 			time.Sleep(100 * time.Millisecond)
-			longestTransfer = max(longestTransfer, time.Duration(committee.replicas[0].peers[1].transferDuration.Load()))
+			longestTransfer = max(longestTransfer, committee.replicas[0].disperser.GetTransferDuration(1))
 		}
 		author.Wait()
 		require.Less(t, longestTransfer, 3*time.Second)
@@ -54,7 +55,7 @@ func TestDispersalAdaptsToARisenRoundTrip(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		require.Less(t, measurePeakLoadAfterRise(t, baseRoundTripPeriod+time.Second), 2*maxDistantDispersal)
+		require.Less(t, measurePeakLoadAfterRise(t, congestion.BaseRoundTripPeriod+time.Second), 2*maxDistantDispersal)
 	})
 }
 

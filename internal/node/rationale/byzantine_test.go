@@ -18,9 +18,15 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/lorvane/quorate/internal/concurrency/delay"
+	"github.com/lorvane/quorate/internal/node/rationale/clusterview"
+	"github.com/lorvane/quorate/internal/node/rationale/codec"
+	"github.com/lorvane/quorate/internal/node/rationale/dispersal"
+	"github.com/lorvane/quorate/internal/node/rationale/retrieval"
+	"github.com/lorvane/quorate/internal/node/rationale/shardstore"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/rpc"
 	"github.com/lorvane/quorate/internal/sim/simkeys"
+	"github.com/lorvane/quorate/internal/testutil/rationaletest"
 	"github.com/lorvane/quorate/internal/transport"
 )
 
@@ -75,7 +81,7 @@ func (c *testCommittee) sendShards(client rpc.ShardServiceClient, shards ...*wir
 
 func TestRetrieveAndRepairTolerateLyingHolders(t *testing.T) {
 	t.Parallel()
-	coder := newCoder(7, false)
+	coder := codec.NewCoder(7, false)
 	editShards := func(edit func(*wire.Shard)) func(any) {
 		return func(response any) {
 			if batch, isBatch := response.(*wire.ShardBatch); isBatch {
@@ -91,12 +97,12 @@ func TestRetrieveAndRepairTolerateLyingHolders(t *testing.T) {
 		},
 		"valid shards of another segment": func(_ context.Context, holder int) func(any) {
 			return editShards(func(shard *wire.Shard) {
-				other := coder.encodeSegment(getSegmentID(shard), []byte("another segment"))[holder]
+				other := coder.EncodeSegment(codec.GetSegmentID(shard), []byte("another segment"))[holder]
 				shard.Root, shard.Proof, shard.Data = other.Root, other.Proof, other.Data
 			})
 		},
 		"the other code": func(context.Context, int) func(any) {
-			return editShards(func(shard *wire.Shard) { shard.DataShardCount ^= uint32(coder.highRate.dataShardCount) })
+			return editShards(func(shard *wire.Shard) { shard.DataShardCount ^= uint32(coder.HighRate.DataShardCount) })
 		},
 		"no answer": func(ctx context.Context, _ int) func(any) { return func(any) { <-ctx.Done() } },
 		// Holder 2 also lists an author that does not exist.
@@ -106,7 +112,7 @@ func TestRetrieveAndRepairTolerateLyingHolders(t *testing.T) {
 					// The virtual clock would never advance during an endless list that takes no time. It also seeds each page.
 					delay.Sleep(ctx, 50*time.Millisecond)
 					random := rand.New(rand.NewPCG(uint64(holder), uint64(time.Now().UnixNano())))
-					for len(page.Segments) < maxPageEntries {
+					for len(page.Segments) < shardstore.MaxPageEntries {
 						page.Segments = append(page.Segments, &wire.ShardSummary{Author: random.Uint32N(uint32(6 + holder)), Segment: random.Uint64()})
 					}
 				}
@@ -146,22 +152,22 @@ func TestHolderRefusesInvalidShards(t *testing.T) {
 		committee := newTestCommittee(t, 4)
 		committee.startReplicas(0, 1, 2)
 		saved := committee.disperseTexts(1, 0)
-		coder := committee.replicas[holder].coder
-		newShard := func(id segmentID, segment []byte) *wire.Shard { return coder.encodeSegment(id, segment)[holder] }
-		own, segment := segmentID{1, sender}, []byte("segment")
+		coder := committee.replicas[holder].view.Coder
+		newShard := func(id codec.SegmentID, segment []byte) *wire.Shard { return coder.EncodeSegment(id, segment)[holder] }
+		own, segment := codec.SegmentID{Number: 1, Author: sender}, []byte("segment")
 		// One connection serves all cases, because a key may hold only a few.
 		client := committee.dialHolder(sender, holder)
 		padded := newShard(own, segment)
 		require.NoError(t, padded.UnmarshalVT(append([]byte{0x7a, 0x80, 0x08}, make([]byte, 1024)...)))
 
 		for expectedMessage, shards := range map[string][]*wire.Shard{
-			"replica 3 sent a shard of replica 0": {newShard(segmentID{saved[0].locator.Segment, 0}, segment)},
-			"is not shard 1":                      {coder.encodeSegment(own, segment)[2]},
-			"invalid size":                        {newShard(own, make([]byte, maxSegmentBytes+2))},
+			"replica 3 sent a shard of replica 0": {newShard(codec.SegmentID{Number: saved[0].locator.Segment, Author: 0}, segment)},
+			"is not shard 1":                      {coder.EncodeSegment(own, segment)[2]},
+			"invalid size":                        {newShard(own, make([]byte, codec.MaxSegmentBytes+2))},
 			"bytes of unknown fields":             {padded},
 			"data_shard_count is 1":               {{Author: sender, DataShardCount: 1}},
-			"must end with the shard":             slices.Repeat([]*wire.Shard{newShard(own, make([]byte, deliveryBatchBytes))}, 3),
-			"257 elements":                        make([]*wire.Shard, maxBatchShards+1),
+			"must end with the shard":             slices.Repeat([]*wire.Shard{newShard(own, make([]byte, dispersal.DeliveryBatchBytes))}, 3),
+			"257 elements":                        make([]*wire.Shard, shardstore.MaxBatchShards+1),
 		} {
 			_, err := committee.sendShards(client, shards...)
 			require.ErrorContains(t, err, expectedMessage)
@@ -191,31 +197,33 @@ func TestRetrieveRefusesInvalidSegments(t *testing.T) {
 		reader, text := committee.replicas[0], []byte("text")
 		digest := sha256.Sum256(text)
 		clients := []rpc.ShardServiceClient{committee.dialHolder(author, 0), committee.dialHolder(author, 1), committee.dialHolder(author, 2)}
-		encodeTexts := func(number uint64, vocabulary *vocabulary, texts ...[]byte) (shards []*wire.Shard) {
-			packSegment(texts, vocabulary, func(segment []byte) { shards = reader.coder.encodeSegment(segmentID{number, author}, segment) })
+		encodeTexts := func(number uint64, dictionary *codec.Dictionary, texts ...[]byte) (shards []*wire.Shard) {
+			codec.PackSegment(texts, dictionary, func(segment []byte) {
+				shards = reader.view.Coder.EncodeSegment(codec.SegmentID{Number: number, Author: author}, segment)
+			})
 			return shards
 		}
-		prose := generateProse(1, 1000)
-		selfReferring, _ := buildVocabulary(prose)
-		selfReferring.locator = Locator{3, digest}
+		prose := rationaletest.GenerateProse(1, 1000)
+		selfReferring, _ := codec.BuildDictionary(prose)
+		selfReferring.Locator = codec.Locator{Segment: 3, Digest: digest}
 		for expectedMessage, shards := range map[string][]*wire.Shard{
-			"size exceeds":                 encodeTexts(1, nil, text, make([]byte, 4*maxSegmentBytes)),
+			"size exceeds":                 encodeTexts(1, nil, text, make([]byte, 4*codec.MaxSegmentBytes)),
 			"no reply with the digest":     encodeTexts(2, nil, []byte("another text")),
-			"depend on another vocabulary": encodeTexts(3, selfReferring, prose),
-			"not of format version":        reader.coder.encodeSegment(segmentID{4, author}, generateText(1, 100)),
-			"decode the segment":           buildShards(&wire.Shard{Segment: 5, Author: author}, [][]byte{{1}, {1, 2}, {1, 2, 3}, {1}}),
+			"depend on another dictionary": encodeTexts(3, selfReferring, prose),
+			"not of format version":        reader.view.Coder.EncodeSegment(codec.SegmentID{Number: 4, Author: author}, rationaletest.GenerateText(1, 100)),
+			"decode the segment":           codec.BuildShards(&wire.Shard{Segment: 5, Author: author}, [][]byte{{1}, {1, 2}, {1, 2, 3}, {1}}),
 		} {
 			for holder, client := range clients {
 				_, err := committee.sendShards(client, shards[holder])
 				require.NoError(t, err)
 			}
 			start := time.Now()
-			_, err := reader.Retrieve(committee.newContext(), author, Locator{shards[0].GetSegment(), digest})
-			require.Less(t, time.Since(start), minRetrievalTimeout, "an invalid segment must not wait for its stopped author")
-			require.ErrorIs(t, err, ErrUnavailable)
+			_, err := reader.Retrieve(committee.newContext(), author, codec.Locator{Segment: shards[0].GetSegment(), Digest: digest})
+			require.Less(t, time.Since(start), retrieval.MinTimeout, "an invalid segment must not wait for its stopped author")
+			require.ErrorIs(t, err, retrieval.ErrUnavailable)
 			require.ErrorContains(t, err, expectedMessage)
 		}
-		_, err := reader.Retrieve(committee.newContext(), author, Locator{6, digest})
+		_, err := reader.Retrieve(committee.newContext(), author, codec.Locator{Segment: 6, Digest: digest})
 		require.ErrorContains(t, err, "0 matching shards")
 	})
 }
@@ -226,16 +234,16 @@ func TestPeerThatNeverReadsHoldsFewResponses(t *testing.T) {
 		committee := newTestCommittee(t, 4)
 		var responseCount atomic.Int32
 		committee.replicas[0].serverOptions = editResponses(func(response any) {
-			if batch, isBatch := response.(*wire.ShardBatch); isBatch && batch.SizeVT() > batchBytes/2 {
+			if batch, isBatch := response.(*wire.ShardBatch); isBatch && batch.SizeVT() > shardstore.BatchBytes/2 {
 				responseCount.Add(1)
 			}
 		})
 		committee.startReplicas(0)
 		holder := committee.replicas[0]
-		_, err := holder.store.appendShards(holder.coder.encodeSegment(segmentID{number: 1}, make([]byte, 2*batchBytes))[:1])
+		_, err := holder.store.AppendShards(holder.view.Coder.EncodeSegment(codec.SegmentID{Number: 1}, make([]byte, 2*shardstore.BatchBytes))[:1])
 		require.NoError(t, err)
 		client := committee.dialHolder(3, 0, grpc.WithStaticStreamWindowSize(64<<10))
-		const readLimit = maxConcurrentFetches + 1
+		const readLimit = retrieval.MaxServedReads
 		for callIndex := range 50 {
 			stream, err := client.FetchShards(t.Context(), &wire.FetchShardsRequest{Segments: []*wire.ShardSummary{{Segment: 1}}})
 			require.NoError(t, err)
@@ -243,8 +251,7 @@ func TestPeerThatNeverReadsHoldsFewResponses(t *testing.T) {
 			case callIndex < readLimit:
 				waitUntil(t, "the call is answered", func() bool { return int(responseCount.Load()) > callIndex })
 			case callIndex < transport.MaxReplicaStreams:
-				// A semaphore refuses a weight of 0 only while it has a waiter.
-				waitUntil(t, "a call waits for its turn", func() bool { return !holder.peers[3].servedReads.TryAcquire(0) })
+				synctest.Wait() // The call waits for a read slot.
 			default:
 				_, err := stream.Recv()
 				require.Equal(t, codes.ResourceExhausted, status.Code(err))
@@ -252,12 +259,6 @@ func TestPeerThatNeverReadsHoldsFewResponses(t *testing.T) {
 		}
 		require.Equal(t, readLimit, int(responseCount.Load()))
 	})
-}
-
-func TestRebuildRefusesInvalidCodeWord(t *testing.T) {
-	shards := buildShards(&wire.Shard{}, [][]byte{{1}, {2}, {3}, {4}})
-	_, err := newCoder(4, false).rebuildShard([]*wire.Shard{shards[0], shards[1], nil, nil}, 2)
-	require.ErrorContains(t, err, "do not match the root")
 }
 
 func TestAuthorCannotExceedDiskQuota(t *testing.T) {
@@ -271,14 +272,14 @@ func TestAuthorCannotExceedDiskQuota(t *testing.T) {
 		limited := committee.replicas[0]
 		var saved []savedText
 		sendSegment := func(number uint64, holders ...int) {
-			shards := limited.coder.encodeSegment(segmentID{number, author}, make([]byte, 2*baseQuotaBytes))
+			shards := limited.view.Coder.EncodeSegment(codec.SegmentID{Number: number, Author: author}, make([]byte, 2*baseQuotaBytes))
 			for _, holder := range holders {
 				_, err := committee.sendShards(committee.dialHolder(author, holder), shards[holder])
 				assert.NoError(t, err)
 			}
 		}
 		for number := range uint64(3) {
-			saved = append(saved, savedText{author: author, locator: Locator{Segment: number}})
+			saved = append(saved, savedText{author: author, locator: codec.Locator{Segment: number}})
 		}
 		sendSegment(0, 0)
 		// The usage outlives a restart.
@@ -295,7 +296,7 @@ func TestAuthorCannotExceedDiskQuota(t *testing.T) {
 		require.False(t, committee.hasShards(0, saved[1:2]))
 		require.False(t, committee.hasShards(0, saved[2:]))
 
-		limited.SetLedgerState(LedgerState{AdmissionCount: 10})
+		limited.SetLedgerState(clusterview.LedgerState{AdmissionCount: 10})
 		delayed.Wait()
 		committee.waitForShards(saved, 0)
 	})
@@ -312,13 +313,13 @@ func TestAuthorCannotExceedTransferRate(t *testing.T) {
 		limited.settings.readClock = func() time.Time { return time.Unix(1, 0) }
 		warnings := limited.watchLog("has used its quota")
 		committee.startReplicas(0, 1, 2)
-		limited.SetLedgerState(LedgerState{AdmissionCount: 1_000_000})
+		limited.SetLedgerState(clusterview.LedgerState{AdmissionCount: 1_000_000})
 		client := committee.dialHolder(author, 0)
 		var answerCount atomic.Int32
 		var sender sync.WaitGroup
 		sender.Go(func() {
 			for seed := range 3 {
-				_, err := committee.sendShards(client, limited.coder.encodeSegment(segmentID{1, author}, generateText(seed, burstBytes))[0])
+				_, err := committee.sendShards(client, limited.view.Coder.EncodeSegment(codec.SegmentID{Number: 1, Author: author}, rationaletest.GenerateText(seed, burstBytes))[0])
 				assert.NoError(t, err)
 				answerCount.Add(1)
 			}
@@ -326,12 +327,12 @@ func TestAuthorCannotExceedTransferRate(t *testing.T) {
 		<-warnings
 		committee.waitForShards(committee.disperseTexts(2, 1), 0)
 		require.EqualValues(t, 2, answerCount.Load())
-		limited.SetLedgerState(LedgerState{AdmissionCount: 1_000_001})
+		limited.SetLedgerState(clusterview.LedgerState{AdmissionCount: 1_000_001})
 		sender.Wait()
 	})
 }
 
-func TestExcludedReplicaIsNeitherServedNorSentShards(t *testing.T) {
+func TestExcludedReplicaIsNotServed(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const excluded = 3
@@ -341,19 +342,17 @@ func TestExcludedReplicaIsNeitherServedNorSentShards(t *testing.T) {
 		committee.stopReplicas(excluded)
 		committee.wipeReplicas(0)
 		holder, client := committee.replicas[0], committee.dialHolder(excluded, 0)
-		holder.SetLedgerState(LedgerState{Excluded: 1 << excluded})
-		shard := holder.coder.encodeSegment(segmentID{1, excluded}, []byte("segment"))[0]
+		holder.SetLedgerState(clusterview.LedgerState{Excluded: 1 << excluded})
+		shard := holder.view.Coder.EncodeSegment(codec.SegmentID{Number: 1, Author: excluded}, []byte("segment"))[0]
 		_, err := committee.sendShards(client, shard)
 		require.Equal(t, codes.PermissionDenied, status.Code(err))
 		_, err = client.ListShards(t.Context(), &wire.ListShardsRequest{})
 		require.Equal(t, codes.PermissionDenied, status.Code(err))
 		committee.disperseTexts(1, 0)
-		queued, _ := holder.peers[excluded].outbox.takeBatch(batchBytes, false)
-		require.Empty(t, queued)
 		// Audits still need the rationales of the votes that it made before its exclusion.
 		committee.waitForShards(earlier, 0)
 
-		holder.SetLedgerState(LedgerState{})
+		holder.SetLedgerState(clusterview.LedgerState{})
 		stored, err := committee.sendShards(client, shard)
 		require.NoError(t, err)
 		require.Equal(t, []bool{true}, stored)
@@ -369,18 +368,23 @@ func TestInvalidCodeWordsUseOnlyTheirAuthorsRepairBudget(t *testing.T) {
 		rebuilder.settings.burstBytes = 2
 		rebuilder.settings.readClock = func() time.Time { return time.Unix(1, 0) }
 		committee.startReplicas(0, 1, 2)
-		invalid := buildShards(&wire.Shard{Author: author, Segment: 1}, [][]byte{{1}, {2}, {3}, {4}})
+		invalid := codec.BuildShards(&wire.Shard{Author: author, Segment: 1}, [][]byte{{1}, {2}, {3}, {4}})
 		for holder := 1; holder < author; holder++ {
-			_, err := committee.replicas[holder].store.appendShards(invalid[holder : holder+1])
+			_, err := committee.replicas[holder].store.AppendShards(invalid[holder : holder+1])
 			require.NoError(t, err)
 		}
-		waitUntil(t, "the download is charged", func() bool { return !rebuilder.hasRepairQuota(1, author) })
-		honest := &wire.ShardSummary{Author: 1, Segment: 2}
-		var result rebuildResult
-		selected, err := rebuilder.selectRebuilds(1, []*wire.ShardSummary{honest, {Author: author, Segment: 2}, honest}, &result)
-		require.NoError(t, err)
-		require.Equal(t, []*wire.ShardSummary{honest}, selected)
-		require.Len(t, result.postponed, 1)
+		time.Sleep(time.Second)
+		for _, segmentAuthor := range []uint32{1, author} {
+			shards := rebuilder.view.Coder.EncodeSegment(codec.SegmentID{Number: 2, Author: segmentAuthor}, []byte("segment"))
+			for holder := 1; holder < author; holder++ {
+				_, err := committee.replicas[holder].store.AppendShards(shards[holder : holder+1])
+				require.NoError(t, err)
+			}
+		}
+		time.Sleep(time.Second)
+		require.True(t, committee.hasShards(0, []savedText{{author: 1, locator: codec.Locator{Segment: 2}}}))
+		require.False(t, committee.hasShards(0, []savedText{{author: author, locator: codec.Locator{Segment: 2}}}))
+		require.NotZero(t, rebuilder.countQueuedRepairs(1))
 	})
 }
 
@@ -394,7 +398,7 @@ func TestPeerCannotExceedReadRate(t *testing.T) {
 		holder.settings.readBytesPerSecond = readBytesPerSecond
 		holder.settings.readClock = func() time.Time { return time.Unix(1, 0) }
 		committee.startReplicas(0)
-		_, err := holder.store.appendShards(holder.coder.encodeSegment(segmentID{number: 1}, make([]byte, 2*readBytesPerSecond))[:1])
+		_, err := holder.store.AppendShards(holder.view.Coder.EncodeSegment(codec.SegmentID{Number: 1}, make([]byte, 2*readBytesPerSecond))[:1])
 		require.NoError(t, err)
 		fetchShard := func(client rpc.ShardServiceClient, timeout time.Duration) error {
 			ctx, cancel := context.WithTimeout(t.Context(), timeout)
@@ -410,7 +414,7 @@ func TestPeerCannotExceedReadRate(t *testing.T) {
 			require.NoError(t, fetchShard(client, testTimeout))
 		}
 		require.Equal(t, codes.DeadlineExceeded, status.Code(fetchShard(client, 500*time.Millisecond)))
-		require.Zero(t, holder.chargeRead(holder.peers[2], lookupBytes), "another peer has its own bucket")
+		require.NoError(t, fetchShard(committee.dialHolder(2, 0), 500*time.Millisecond), "another peer has its own bucket")
 		require.NoError(t, fetchShard(client, testTimeout), "a read is delayed and not refused")
 	})
 }

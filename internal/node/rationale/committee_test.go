@@ -5,10 +5,8 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -21,10 +19,13 @@ import (
 
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/concurrency/wakeup"
+	"github.com/lorvane/quorate/internal/node/rationale/codec"
+	"github.com/lorvane/quorate/internal/node/rationale/repair"
+	"github.com/lorvane/quorate/internal/node/rationale/shardstore"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/simkeys"
-	"github.com/lorvane/quorate/internal/sim/simmodel"
 	"github.com/lorvane/quorate/internal/testutil/memorynet"
+	"github.com/lorvane/quorate/internal/testutil/rationaletest"
 	"github.com/lorvane/quorate/internal/transport"
 )
 
@@ -37,7 +38,7 @@ const (
 type testReplica struct {
 	*Service
 	// listVotedSegments, unless nil, replaces the list of the committee's votes.
-	listVotedSegments func(cursor uint64) (VotedSegments, error)
+	listVotedSegments func(cursor uint64) (repair.VotedSegments, error)
 	key               ed25519.PrivateKey
 	directory         string
 	disk              *vfs.MemFS
@@ -69,7 +70,7 @@ type testCommittee struct {
 // savedText is a reply for which Disperse has returned.
 type savedText struct {
 	author  int
-	locator Locator
+	locator codec.Locator
 	text    []byte
 }
 
@@ -90,21 +91,14 @@ func newTestCommittee(t testing.TB, replicaCount int) *testCommittee {
 	var err error
 	committee.membership, err = cluster.NewMembership("test", 0, members)
 	require.NoError(t, err)
-	t.Cleanup(func() { committee.stopReplicas(listRange(0, replicaCount)...) })
+	t.Cleanup(func() { committee.stopReplicas(rationaletest.ListRange(0, replicaCount)...) })
 	return committee
 }
 
 func startTestCommittee(t testing.TB, replicaCount int) *testCommittee {
 	committee := newTestCommittee(t, replicaCount)
-	committee.startReplicas(listRange(0, replicaCount)...)
+	committee.startReplicas(rationaletest.ListRange(0, replicaCount)...)
 	return committee
-}
-
-func listRange(first, end int) (indexes []int) {
-	for index := first; index < end; index++ {
-		indexes = append(indexes, index)
-	}
-	return indexes
 }
 
 func (r *testReplica) setDisk(disk *vfs.MemFS) {
@@ -170,19 +164,6 @@ func (c *testCommittee) wipeReplicas(indexes ...int) {
 	c.startReplicas(indexes...)
 }
 
-func generateText(seed, byteCount int) []byte {
-	random, text := rand.NewPCG(uint64(seed), 1), make([]byte, 0, byteCount+8)
-	for len(text) < byteCount {
-		// Each byte is one of the letters a to p.
-		text = binary.LittleEndian.AppendUint64(text, random.Uint64()&0x0f0f0f0f0f0f0f0f+0x6161616161616161)
-	}
-	return text[:byteCount:byteCount]
-}
-
-func generateProse(seed, byteCount int) []byte {
-	return []byte(simmodel.GenerateClaim(1, uint64(seed), byteCount).Narrative)
-}
-
 func (c *testCommittee) newContext() context.Context {
 	ctx, cancel := context.WithTimeout(c.t.Context(), testTimeout)
 	c.t.Cleanup(cancel)
@@ -198,7 +179,7 @@ func (c *testCommittee) disperseTexts(countPerAuthor int, authors ...int) []save
 	for position, author := range authors {
 		group.Go(func() {
 			for index := position * countPerAuthor; index < (position+1)*countPerAuthor; index++ {
-				saved[index] = savedText{author: author, text: generateText(c.textCount+index, 2000+index)}
+				saved[index] = savedText{author: author, text: rationaletest.GenerateText(c.textCount+index, 2000+index)}
 				saved[index].locator, errs[index] = c.replicas[author].Disperse(ctx, saved[index].text)
 			}
 		})
@@ -222,14 +203,9 @@ func (c *testCommittee) requireRetrievable(reader int, saved []savedText) {
 // hasShards reports whether holder has an intact shard of every reply. It queues no repair.
 func (c *testCommittee) hasShards(holder int, saved []savedText) bool {
 	replica := c.replicas[holder]
-	reader := replica.store.files.newReader()
-	defer reader.closeFile()
 	for _, expected := range saved {
-		stored, exists, _ := replica.store.index.findEntry(segmentID{expected.locator.Segment, uint32(expected.author)})
-		if !exists {
-			return false
-		}
-		if shard, err := reader.readRecord(stored); err != nil || replica.coder.checkShard(shard, holder) != nil {
+		shard, err := replica.store.PeekShard(codec.SegmentID{Number: expected.locator.Segment, Author: uint32(expected.author)})
+		if err != nil || replica.view.Coder.CheckShard(shard, holder) != nil {
 			return false
 		}
 	}
@@ -248,34 +224,26 @@ func waitUntil(t testing.TB, description string, isReached func() bool) {
 	require.Eventually(t, isReached, testTimeout, 5*time.Millisecond, description)
 }
 
-// encodeInCode is encodeSegment with a choice of the code.
-func (c *coder) encodeInCode(id segmentID, isHighRate bool, segment []byte) []*wire.Shard {
-	if !isHighRate {
-		return c.encodeSegment(id, segment)
-	}
-	return c.encodeShards(&wire.Shard{Author: id.author, Segment: id.number, DataShardCount: uint32(c.highRate.dataShardCount)}, segment)
-}
-
 // storeHighRateTexts gives the running replicas one reply of each author, as an earlier release dispersed it.
 func (c *testCommittee) storeHighRateTexts(authors ...int) (saved []savedText) {
 	for _, author := range authors {
 		c.textCount++
-		text, id := generateText(c.textCount, 2000), segmentID{uint64(c.textCount), uint32(author)}
-		packSegment([][]byte{text}, nil, func(segment []byte) {
-			for holder, shard := range newCoder(len(c.replicas), false).encodeInCode(id, true, segment) {
+		text, id := rationaletest.GenerateText(c.textCount, 2000), codec.SegmentID{Number: uint64(c.textCount), Author: uint32(author)}
+		codec.PackSegment([][]byte{text}, nil, func(segment []byte) {
+			for holder, shard := range encodeInCode(codec.NewCoder(len(c.replicas), false), id, true, segment) {
 				if replica := c.replicas[holder]; replica.Service != nil {
-					_, err := replica.store.appendShards([]*wire.Shard{shard})
+					_, err := replica.store.AppendShards([]*wire.Shard{shard})
 					require.NoError(c.t, err)
 				}
 			}
 		})
-		saved = append(saved, savedText{author, Locator{id.number, sha256.Sum256(text)}, text})
+		saved = append(saved, savedText{author, codec.Locator{Segment: id.Number, Digest: sha256.Sum256(text)}, text})
 	}
 	return saved
 }
 
 func (r *testReplica) countQueuedRepairs(source int) int {
-	queued, _ := r.store.index.listRepairs(source, nil, 2*maxPageEntries, func(segmentID) bool { return true })
+	queued, _ := r.store.ListRepairs(source, nil, 2*shardstore.MaxPageEntries, func(codec.SegmentID) bool { return true })
 	return len(queued)
 }
 
@@ -301,22 +269,30 @@ func (r *testReplica) watchLog(text string) <-chan struct{} {
 
 // storeSegments puts segments of all authors directly into the stores of the running replicas.
 func (c *testCommittee) storeSegments(segmentCount, segmentBytes int, isHighRate bool) (saved []savedText) {
-	coder, content := newCoder(len(c.replicas), false), generateText(1, segmentBytes+segmentCount)
-	for numbers := range slices.Chunk(listRange(0, segmentCount), 1+(8<<20)/segmentBytes) {
+	coder, content := codec.NewCoder(len(c.replicas), false), rationaletest.GenerateText(1, segmentBytes+segmentCount)
+	for numbers := range slices.Chunk(rationaletest.ListRange(0, segmentCount), 1+(8<<20)/segmentBytes) {
 		batches := make([][]*wire.Shard, len(c.replicas))
 		for _, number := range numbers {
 			author := number % len(c.replicas)
-			for holder, shard := range coder.encodeInCode(segmentID{uint64(number), uint32(author)}, isHighRate, content[number:][:segmentBytes]) {
+			for holder, shard := range encodeInCode(coder, codec.SegmentID{Number: uint64(number), Author: uint32(author)}, isHighRate, content[number:][:segmentBytes]) {
 				batches[holder] = append(batches[holder], shard)
 			}
-			saved = append(saved, savedText{author: author, locator: Locator{Segment: uint64(number)}})
+			saved = append(saved, savedText{author: author, locator: codec.Locator{Segment: uint64(number)}})
 		}
 		for holder, replica := range c.replicas {
 			if replica.Service != nil {
-				_, err := replica.store.appendShards(batches[holder])
+				_, err := replica.store.AppendShards(batches[holder])
 				require.NoError(c.t, err)
 			}
 		}
 	}
 	return saved
+}
+
+// encodeInCode is Coder.EncodeSegment with a choice of the code.
+func encodeInCode(coder *codec.Coder, id codec.SegmentID, isHighRate bool, segment []byte) []*wire.Shard {
+	if !isHighRate {
+		return coder.EncodeSegment(id, segment)
+	}
+	return coder.EncodeShards(&wire.Shard{Author: id.Author, Segment: id.Number, DataShardCount: uint32(coder.HighRate.DataShardCount)}, segment)
 }

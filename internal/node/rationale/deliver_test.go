@@ -12,6 +12,8 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/lorvane/quorate/internal/core/timing"
+	"github.com/lorvane/quorate/internal/node/rationale/shardstore"
+	"github.com/lorvane/quorate/internal/testutil/rationaletest"
 )
 
 // Every holder is needed. Batches that queue at a slow disk must share its fsyncs.
@@ -23,7 +25,7 @@ func TestDueReplyWaitsForNoEarlierBatch(t *testing.T) {
 		committee.stopReplicas(2, 3)
 		holder := committee.replicas[2]
 		holder.settings.environment.FileSystem = errorfs.Wrap(holder.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if operation.Kind == errorfs.OpFileSyncData && strings.HasSuffix(operation.Path, fileSuffix) {
+			if operation.Kind == errorfs.OpFileSyncData && strings.HasSuffix(operation.Path, shardstore.FileSuffix) {
 				time.Sleep(time.Duration(syncDuration.Load()))
 			}
 			return nil
@@ -38,10 +40,10 @@ func TestDueReplyWaitsForNoEarlierBatch(t *testing.T) {
 				time.Sleep(30 * time.Millisecond)
 				group.Go(func() {
 					start := time.Now()
-					_, err := committee.replicas[0].Disperse(t.Context(), generateText(100+index, 1000))
+					_, err := committee.replicas[0].Disperse(t.Context(), rationaletest.GenerateText(100+index, 1000))
 					assert.NoError(t, err)
 					// A batch waits for at most two fsyncs, each of which follows an equal pause.
-					assert.LessOrEqual(t, time.Since(start), timing.SealInterval+2*(linkDelay+syncInterval)+4*duration)
+					assert.LessOrEqual(t, time.Since(start), timing.SealInterval+2*(linkDelay+shardstore.SyncInterval)+4*duration)
 				})
 			}
 			group.Wait()

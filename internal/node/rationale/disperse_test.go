@@ -13,8 +13,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/internal/core/timing"
+	"github.com/lorvane/quorate/internal/node/rationale/codec"
+	"github.com/lorvane/quorate/internal/node/rationale/retrieval"
+	"github.com/lorvane/quorate/internal/node/rationale/shardstore"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/faultfs"
+	"github.com/lorvane/quorate/internal/testutil/rationaletest"
 )
 
 // Only a quorum runs, all of it loses power, and f of its disks never return.
@@ -52,7 +56,7 @@ func TestDisperseWaitsForQuorum(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		committee := newTestCommittee(t, 4)
 		committee.startReplicas(0, 1)
-		author, text := committee.replicas[0].Service, generateText(1, 1000)
+		author, text := committee.replicas[0].Service, rationaletest.GenerateText(1, 1000)
 		require.True(t, author.CanDisperse(), "an idle author has no evidence of a fault")
 		result := make(chan savedText)
 		go func() {
@@ -61,7 +65,7 @@ func TestDisperseWaitsForQuorum(t *testing.T) {
 		}()
 		ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
 		defer cancel()
-		_, err := author.Disperse(ctx, generateText(2, 1000))
+		_, err := author.Disperse(ctx, rationaletest.GenerateText(2, 1000))
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 		waitUntil(t, "the author reports that it cannot disperse", func() bool { return !author.CanDisperse() })
 
@@ -70,7 +74,7 @@ func TestDisperseWaitsForQuorum(t *testing.T) {
 		waitUntil(t, "the author reports that it can disperse", author.CanDisperse)
 		committee.stopReplicas(0)
 		_, err = author.Disperse(t.Context(), text)
-		require.ErrorIs(t, err, ErrClosed)
+		require.ErrorIs(t, err, shardstore.ErrClosed)
 	})
 }
 
@@ -80,9 +84,9 @@ func TestConcurrentRepliesShareSegments(t *testing.T) {
 		committee := startTestCommittee(t, 4)
 		saved := make([]savedText, 400)
 		for index := range saved {
-			saved[index].text = generateText(index, 20_000)
+			saved[index].text = rationaletest.GenerateText(index, 20_000)
 		}
-		saved[1].text, saved[2].text = []byte{}, make([]byte, MaxTextBytes)
+		saved[1].text, saved[2].text = []byte{}, make([]byte, codec.MaxTextBytes)
 		var group sync.WaitGroup
 		for index := range saved {
 			group.Go(func() {
@@ -100,38 +104,38 @@ func TestConcurrentRepliesShareSegments(t *testing.T) {
 		for _, reply := range segments {
 			committee.requireRetrievable(2, []savedText{reply})
 		}
-		_, err := committee.replicas[0].Disperse(t.Context(), make([]byte, MaxTextBytes+1))
+		_, err := committee.replicas[0].Disperse(t.Context(), make([]byte, codec.MaxTextBytes+1))
 		require.ErrorContains(t, err, "the limit is")
 	})
 }
 
-func TestVocabulariesSurviveTheirAuthor(t *testing.T) {
+func TestDictionariesSurviveTheirAuthor(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		committee := newTestCommittee(t, 4)
 		committee.replicas[0].settings.sampleBytes = 100_000
+		committee.replicas[0].settings.dictionarySegmentCount = 10
 		committee.startReplicas(0, 1, 2, 3)
 		author := committee.replicas[0]
 		var saved []savedText
 		disperseText := func() (firstShard []byte) {
-			text := generateProse(len(saved), 20_000)
+			text := rationaletest.GenerateProse(len(saved), 20_000)
 			locator, err := author.Disperse(committee.newContext(), text)
 			require.NoError(t, err)
 			saved = append(saved, savedText{0, locator, text})
 			committee.waitForShards(saved[len(saved)-1:], 0)
-			batch, err := author.readLocalShards([]*wire.ShardSummary{{Segment: locator.Segment}})
+			batch, err := author.store.ReadBatch([]*wire.ShardSummary{{Segment: locator.Segment}}, 0)
 			require.NoError(t, err)
 			return batch.GetShards()[0].GetData()
 		}
 		plainBytes := len(disperseText())
-		// The second vocabulary is dispersed while the first is in use.
+		// The second dictionary is dispersed while the first is in use.
 		for range 2 {
-			author.skippedSampleCount.Store(0)
-			for previous := author.vocabulary.Load(); author.vocabulary.Load() == previous; {
+			for previous := author.disperser.GetDictionary(); author.disperser.GetDictionary() == previous; {
 				disperseText()
 			}
 			firstShard := disperseText()
-			require.Equal(t, author.vocabulary.Load().locator.Digest[:], firstShard[13:segmentHeaderBytes])
+			require.Equal(t, author.disperser.GetDictionary().Locator.Digest[:], firstShard[13:codec.SegmentHeaderBytes])
 			require.Less(t, len(firstShard), plainBytes*4/5)
 		}
 		committee.stopReplicas(0)
@@ -167,19 +171,6 @@ func TestSlowHolderGetsBoundedBacklog(t *testing.T) {
 	})
 }
 
-func TestOutboxKeepsAwaitedShardsBeyondLimit(t *testing.T) {
-	outbox := newOutbox(4 * deliveryOverheadBytes)
-	awaited, abandoned := &dispersal{done: make(chan struct{})}, &dispersal{done: make(chan struct{})}
-	awaited.waiterCount.Store(1)
-	for range 10 {
-		outbox.addDelivery(delivery{segment: abandoned})
-		outbox.addDelivery(delivery{segment: awaited})
-	}
-	batch, _ := outbox.takeBatch(batchBytes, false)
-	require.Len(t, batch, 10)
-	require.NotContains(t, batch, delivery{segment: abandoned})
-}
-
 func TestDiskFailureStopsHolderWithoutAcknowledgement(t *testing.T) {
 	t.Parallel()
 	for _, failure := range []faultfs.Failure{faultfs.FullDisk, faultfs.FailedSync} {
@@ -188,7 +179,7 @@ func TestDiskFailureStopsHolderWithoutAcknowledgement(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				committee := newTestCommittee(t, 4)
 				holder := committee.replicas[2]
-				faulty, enable := failure.Inject(holder.disk, fileSuffix)
+				faulty, enable := failure.Inject(holder.disk, shardstore.FileSuffix)
 				holder.settings.environment.FileSystem = faulty
 				committee.startReplicas(0, 1, 2)
 				saved := committee.disperseTexts(2, 0)
@@ -197,12 +188,12 @@ func TestDiskFailureStopsHolderWithoutAcknowledgement(t *testing.T) {
 				ctx, cancel := context.WithCancel(t.Context())
 				result := make(chan error)
 				go func() {
-					_, err := committee.replicas[0].Disperse(ctx, generateText(9, 1000))
+					_, err := committee.replicas[0].Disperse(ctx, rationaletest.GenerateText(9, 1000))
 					result <- err
 				}()
 				require.ErrorIs(t, <-holder.failures, failure.Err)
 				_, err := holder.Disperse(t.Context(), []byte("text"))
-				require.ErrorIs(t, err, ErrClosed)
+				require.ErrorIs(t, err, shardstore.ErrClosed)
 				time.AfterFunc(500*time.Millisecond, cancel)
 				require.ErrorIs(t, <-result, context.Canceled, "the failed holder is needed for a quorum")
 
@@ -223,7 +214,7 @@ func TestRetrieveWaitsForReturningHolder(t *testing.T) {
 		committee.waitForShards(saved, 0, 1)
 		committee.stopReplicas(1, 2, 3)
 		_, err := committee.replicas[0].Retrieve(committee.newContext(), 0, saved[0].locator)
-		require.ErrorIs(t, err, ErrUnavailable)
+		require.ErrorIs(t, err, retrieval.ErrUnavailable)
 		committee.startReplicas(1)
 		committee.requireRetrievable(0, saved)
 	})
@@ -234,13 +225,13 @@ func TestHighRateRepliesSurviveFaultLimitOfDisks(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		committee := newTestCommittee(t, 7)
-		committee.startReplicas(listRange(0, 6)...)
+		committee.startReplicas(rationaletest.ListRange(0, 6)...)
 		saved := committee.storeHighRateTexts(0)
 		for _, replica := range committee.replicas[2:6] {
 			replica.setDisk(replica.disk.CrashClone(vfs.CrashCloneCfg{}))
 		}
-		committee.stopReplicas(listRange(0, 6)...)
-		committee.startReplicas(listRange(2, 6)...)
+		committee.stopReplicas(rationaletest.ListRange(0, 6)...)
+		committee.startReplicas(rationaletest.ListRange(2, 6)...)
 		committee.requireRetrievable(2, saved)
 	})
 }
@@ -250,37 +241,10 @@ func TestRepliesOfAHealthyCommitteeSurviveEightLostDisks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		committee := startTestCommittee(t, 13)
 		saved := committee.disperseTexts(5, 0)
-		committee.waitForShards(saved, listRange(0, 13)...)
-		committee.stopReplicas(listRange(0, 8)...)
+		committee.waitForShards(saved, rationaletest.ListRange(0, 13)...)
+		committee.stopReplicas(rationaletest.ListRange(0, 8)...)
 		committee.requireRetrievable(8, saved)
 	})
-}
-
-func TestOutboxSendsAwaitedShardsBeforeBacklog(t *testing.T) {
-	outbox := newOutbox(batchBytes)
-	awaited := &dispersal{number: 9}
-	awaited.waiterCount.Store(1)
-	oldest, shard := &dispersal{number: 3}, &wire.Shard{Data: []byte("data")}
-	for _, segment := range []*dispersal{oldest, {number: 4}, {number: 5}, awaited} {
-		outbox.addDelivery(delivery{segment, shard, false})
-	}
-	batch, backlogStart := outbox.takeBatch(2*shard.SizeVT(), false)
-	require.Equal(t, []delivery{{awaited, shard, false}, {oldest, shard, false}}, batch)
-	require.EqualValues(t, 4, backlogStart)
-}
-
-func TestCongestionWindowFollowsBandwidth(t *testing.T) {
-	window := newCongestionWindow(deliveryBatchBytes)
-	transferRepeatedly := func(bytesPerSecond int) (lastDuration time.Duration) {
-		for range 12 {
-			lastDuration = 80*time.Millisecond + time.Duration(window.byteLimit)*time.Second/time.Duration(bytesPerSecond)
-			window.recordTransfer(window.byteLimit, lastDuration)
-		}
-		return lastDuration
-	}
-	transferRepeatedly(100 << 20)
-	require.Equal(t, deliveryBatchBytes, window.byteLimit)
-	require.Less(t, transferRepeatedly(100<<10), 2*transferTimeTarget)
 }
 
 func TestStragglersCannotDelayAReply(t *testing.T) {
@@ -295,7 +259,7 @@ func TestStragglersCannotDelayAReply(t *testing.T) {
 		saved := make([]savedText, 3)
 		for index := range saved {
 			group.Go(func() {
-				text := generateText(100+index, 1000)
+				text := rationaletest.GenerateText(100+index, 1000)
 				locator, err := author.Disperse(t.Context(), text)
 				assert.NoError(t, err)
 				assert.WithinDuration(t, start, time.Now(), 2*timing.SealInterval)

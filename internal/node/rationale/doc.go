@@ -4,28 +4,39 @@
 // shards. Replica i is the holder of shard i. The package maintains these invariants:
 //
 //   - Durability. Disperse returns only when n-f holders have fsynced their shards. The base code has
-//     f+1 data shards, so the segment then survives any f of them. At least f+1 of them hold its vocabulary too.
+//     f+1 data shards, so the segment then survives any f of them. At least f+1 of them hold its dictionary too.
 //   - Authenticity. A holder accepts a shard only from its author, and never replaces it with one of
 //     another root. A reader needs at least f+1 shards under one root, so one of them comes from an
 //     honest holder. That rule needs no key of the author, so it outlives key replacements.
 //   - Isolation. Every queue, quota and concurrency limit belongs to one peer, so a Byzantine peer can
 //     exhaust only its own. An excluded replica is neither served nor sent anything.
 //   - Bounded repair. A holder rebuilds the shards that its peers list and that it lacks. When too
-//     few holders answer, it stops after a few segments, however many are missing. Only a survey
+//     few holders answer, it stops after a few segments, however many are missing. Only a scan
 //     asks relayed holders, within a budget.
 //   - No amplification. Congestion lowers the bytes that the node requests and sends. Audits then download
 //     one segment at a time and no shard in transit is rebuilt.
-//   - All-clear. Health.Progress is 1 only while this process has read, through the path of its file, its
-//     shard of every segment that a vote requires, directly or as a vocabulary. Exempt are the segments that
+//   - Verified redundancy. Health.Progress is 1 only while this process has read, through the path of its file, its
+//     shard of every segment that a vote requires, directly or as a dictionary. Exempt are the segments that
 //     nobody can rebuild, and new ones that this node has never held. Any sign of damage withdraws it.
 //   - Retention. A segment's number is a time that is not before the admission of any attempt that
-//     needs the segment, directly or as its vocabulary. Dropping the segments below a number
+//     needs the segment, directly or as its dictionary. Dropping the segments below a number
 //     therefore loses nothing that a later attempt needs.
+//
+// # Packages
+//
+// Service connects these parts:
+//
+//   - codec converts between replies, segments and shards.
+//   - shardstore keeps a holder's shards on its disk.
+//   - dispersal sends an author's shards to the holders, and receives those of other authors.
+//   - retrieval serves and downloads shards, and rebuilds replies.
+//   - repair rebuilds the shards that a holder lacks.
+//   - clusterview and congestion hold the ledger's state and the link estimates that the last three use.
 //
 // # Stored format
 //
 // A segment's number is the time of its sealing in Unix nanoseconds, limited to the 10 s from the ledger's time, so
-// a wrong clock cannot have it dropped early or kept. An author builds each vocabulary from its recent replies, and
+// a wrong clock cannot have it dropped early or kept. An author builds each compression dictionary from its recent replies, and
 // stores it like a reply, in a segment of its own that uses none. That segment's number is 6 hours
 // later, so it outlives the segments that use it. Earlier releases of formats 2 and 3 also wrote a high-rate
 // code with n-f-1 data shards, which holders still accept, read and rebuild.
@@ -34,23 +45,23 @@
 // GF(2^8) modulo 0x11d: at each offset, the byte of shard i is p(i), for one polynomial p of degree below k.
 // Fixed-size integers are big-endian, sizes are in bytes, and a varint is unsigned LEB128.
 //
-//	segment:      version 1 (1) | body length (4) | vocabulary segment (8) | vocabulary SHA-256 (32) | body
+//	segment:      version 1 (1) | body length (4) | dictionary segment (8) | dictionary SHA-256 (32) | body
 //	content:      the replies, each after its length as a varint
-//	body:         the content as a zstd frame if the vocabulary fields are zero, and otherwise
+//	body:         the content as a zstd frame if the dictionary fields are zero, and otherwise
 //	              varint length, symbols as raw DEFLATE | varint length, offsets | literals as a zstd frame
-//	vocabulary:   up to 30,848 entries of 8 bytes: a token of 1 to 8 bytes, padded with zeros.
+//	dictionary:   up to 30,848 entries of 8 bytes: a token of 1 to 8 bytes, padded with zeros.
 //	              Only its first byte can be zero.
 //	shard:        Shard of rationale.proto: author, segment number, RFC 6962 root over the SHA-256 of
-//	              all shards, inclusion proof, data, k unless it is f+1, and the vocabulary segment
+//	              all shards, inclusion proof, data, k unless it is f+1, and the dictionary segment
 //	file header:  "QRTSHARD" (8) | version 1 (4) | random marker (8) | CRC-32C of those (4)
 //	file record:  marker (8) | shard length (4) | CRC-32C of the shard (4) | shard
 //
 // Each symbol byte s appends one token to the content:
 //
-//	0 to 127:    vocabulary entry s
-//	128 to 247:  vocabulary entry 128 + 256*(s-128) + the next offset byte
+//	0 to 127:    dictionary entry s
+//	128 to 247:  dictionary entry 128 + 256*(s-128) + the next offset byte
 //	248 to 255:  the next s-247 literal bytes
 //
 // A shard file is named by its creation time in Unix nanoseconds, and may hold zeros between and after its
-// records. index_rows.go lists the rows of the index.
+// records. shardstore/index_rows.go lists the rows of the index.
 package rationale

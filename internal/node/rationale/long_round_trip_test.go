@@ -11,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/internal/bench/faultproxy"
+	"github.com/lorvane/quorate/internal/node/rationale/dispersal"
+	"github.com/lorvane/quorate/internal/testutil/rationaletest"
 )
 
 const (
@@ -33,7 +35,7 @@ func startCommitteeOnLongRoundTrip(t *testing.T) *testCommittee {
 
 func (c *testCommittee) measureDispersal(seed int) time.Duration {
 	start := time.Now()
-	_, err := c.replicas[0].Disperse(c.t.Context(), generateText(seed, 20_000))
+	_, err := c.replicas[0].Disperse(c.t.Context(), rationaletest.GenerateText(seed, 20_000))
 	assert.NoError(c.t, err)
 	return time.Since(start)
 }
@@ -43,7 +45,7 @@ func TestDispersalAfterAnIdlePeriodNeedsNoHandshake(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		committee := startCommitteeOnLongRoundTrip(t)
 		require.Less(t, committee.measureDispersal(0), maxDistantDispersal)
-		time.Sleep(2 * idleTimeout)
+		time.Sleep(2 * dispersal.IdleTimeout)
 		committee.stopReplicas(2, 3)
 		committee.startReplicas(2, 3)
 		time.Sleep(time.Minute)

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/node/rationale/repair"
 )
 
 // The archive of a new disk is fetched backward, so its gap ends ever earlier.
@@ -18,8 +20,8 @@ func TestProgressFollowsTheVotesThatANewDiskFetches(t *testing.T) {
 		gapEnd.Store(endCursor)
 		committee := newTestCommittee(t, 4)
 		replica := committee.replicas[0]
-		replica.listVotedSegments = func(cursor uint64) (VotedSegments, error) {
-			page := VotedSegments{Cursor: max(cursor, firstCursor), IsLast: true, GapEndCursor: gapEnd.Load(), FirstCursor: firstCursor, EndCursor: endCursor}
+		replica.listVotedSegments = func(cursor uint64) (repair.VotedSegments, error) {
+			page := repair.VotedSegments{Cursor: max(cursor, firstCursor), IsLast: true, GapEndCursor: gapEnd.Load(), FirstCursor: firstCursor, EndCursor: endCursor}
 			if page.Cursor >= page.GapEndCursor {
 				page.Cursor, page.IsComplete = endCursor, true
 			}
@@ -33,7 +35,7 @@ func TestProgressFollowsTheVotesThatANewDiskFetches(t *testing.T) {
 			require.InDelta(t, 0.5+float64(fetchedCount)/200, replica.GetHealth().Progress, 0.01)
 		}
 		gapEnd.Store(0)
-		committee.waitForAllClear(0)
+		committee.waitForVerifiedRedundancy(0)
 	})
 }
 
@@ -41,7 +43,7 @@ func TestProgressOfAnEmptyDiskIsZeroBeforeItsPeersAnswer(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		committee := newTestCommittee(t, 4)
-		committee.replicas[0].listVotedSegments = func(uint64) (VotedSegments, error) { return VotedSegments{IsLast: true}, nil }
+		committee.replicas[0].listVotedSegments = func(uint64) (repair.VotedSegments, error) { return repair.VotedSegments{IsLast: true}, nil }
 		committee.startReplicas(0)
 		time.Sleep(time.Second)
 		require.Zero(t, committee.replicas[0].GetHealth().Progress)
@@ -58,8 +60,8 @@ func TestScrubberReadsAllShardsInEachInterval(t *testing.T) {
 		replica.settings.scrubInterval = interval
 		committee.startReplicas(0)
 		committee.storeSegments(4, 100_000, false)
-		initialBytes := replica.startupCheck.scrubbedBytes.Load()
+		initialBytes := replica.store.GetScrubbedBytes()
 		time.Sleep((passCount + 1) * interval)
-		require.GreaterOrEqual(t, replica.startupCheck.scrubbedBytes.Load()-initialBytes, passCount*replica.store.index.sumStoredBytes())
+		require.GreaterOrEqual(t, replica.store.GetScrubbedBytes()-initialBytes, passCount*replica.store.SumStoredBytes())
 	})
 }

@@ -9,7 +9,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/internal/bench/faultproxy"
-	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/node/rationale/clusterview"
+	"github.com/lorvane/quorate/internal/node/rationale/codec"
+	"github.com/lorvane/quorate/internal/node/rationale/dispersal"
+	"github.com/lorvane/quorate/internal/node/rationale/repair"
+	"github.com/lorvane/quorate/internal/node/rationale/retrieval"
+	"github.com/lorvane/quorate/internal/testutil/rationaletest"
 )
 
 const linkDelay = 40 * time.Millisecond
@@ -47,10 +52,10 @@ func TestOnlyTheShardsOfAQuorumCrossAPartition(t *testing.T) {
 		}
 
 		// Holder 2 now refuses the author's shards.
-		committee.replicas[2].SetLedgerState(LedgerState{Excluded: 1 << 0})
+		committee.replicas[2].SetLedgerState(clusterview.LedgerState{Excluded: 1 << 0})
 		start := time.Now()
 		committee.requireRetrievable(3, committee.disperseTexts(1, 0))
-		require.Less(t, time.Since(start), 3*deferralTimeout)
+		require.Less(t, time.Since(start), 3*dispersal.DeferralTimeout)
 
 		// With both other sources down, the deferred shards can come only from the author.
 		committee.stopReplicas(1, 2)
@@ -64,44 +69,26 @@ func TestRetrievalTakesOneRoundTrip(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		committee := startDistantCommittee(t, 4)
 		author, reader := committee.replicas[0], committee.replicas[1]
-		var locator Locator
-		for seed, usesVocabulary := 0, false; !usesVocabulary; seed++ {
-			usesVocabulary = author.vocabulary.Load() != nil
-			locator, _ = author.Disperse(committee.newContext(), generateProse(seed, 20_000))
+		var locator codec.Locator
+		for seed, usesDictionary := 0, false; !usesDictionary; seed++ {
+			usesDictionary = author.disperser.GetDictionary() != nil
+			locator, _ = author.Disperse(committee.newContext(), rationaletest.GenerateProse(seed, 20_000))
 		}
-		countRoundTrips := func(locator Locator, expectedErr error) int {
+		countRoundTrips := func(locator codec.Locator, expectedErr error) int {
 			start := time.Now()
 			_, err := reader.Retrieve(t.Context(), 0, locator)
 			require.ErrorIs(t, err, expectedErr)
 			return int(time.Since(start) / (2 * linkDelay))
 		}
-		require.Equal(t, 2, countRoundTrips(locator, nil), "the first retrieval also loads the vocabulary")
+		require.Equal(t, 2, countRoundTrips(locator, nil), "the first retrieval also loads the dictionary")
 		require.Equal(t, 1, countRoundTrips(locator, nil))
-		require.Equal(t, 1, countRoundTrips(Locator{Segment: 1}, ErrUnavailable))
-		reader.SetLedgerState(LedgerState{Excluded: 1 << 1})
-		require.Zero(t, countRoundTrips(locator, ErrNoQuorum))
+		require.Equal(t, 1, countRoundTrips(codec.Locator{Segment: 1}, retrieval.ErrUnavailable))
+		reader.SetLedgerState(clusterview.LedgerState{Excluded: 1 << 1})
+		require.Zero(t, countRoundTrips(locator, retrieval.ErrNoQuorum))
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		_, err := reader.Disperse(ctx, []byte("text"))
 		require.ErrorIs(t, err, context.DeadlineExceeded, "an excluded replica must send no shards")
-	})
-}
-
-func TestBacklogWaitsForTheDirectPathAndDeferredShardsArePaced(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		outbox, shard := newOutbox(batchBytes), &wire.Shard{Data: make([]byte, deferredBytesPerSecond-100)}
-		outbox.addDelivery(delivery{&dispersal{}, shard, false})
-		for range 10 {
-			outbox.addDelivery(delivery{&dispersal{}, shard, true})
-		}
-		countTaken := func(isRelayed bool) int {
-			batch, _ := outbox.takeBatch(batchBytes, isRelayed)
-			return len(batch)
-		}
-		require.Zero(t, countTaken(true))
-		require.Equal(t, 1+int(idleTimeout.Seconds()), countTaken(false))
-		time.Sleep(time.Second)
-		require.Equal(t, 1, countTaken(false))
 	})
 }
 
@@ -136,7 +123,7 @@ func TestRestartedHolderRebuildsNoDeferredShardThroughTheRelay(t *testing.T) {
 		committee.network.Faults.SetPartition([][]int{{0, 1, 2, 4}, {3}})
 		time.Sleep(3 * time.Second)
 		saved := committee.disperseTexts(3, 0)
-		time.Sleep(deferralMargin + time.Second)
+		time.Sleep(repair.DeferralMargin + time.Second)
 		committee.stopReplicas(3)
 		committee.startReplicas(3)
 		time.Sleep(10 * time.Second)

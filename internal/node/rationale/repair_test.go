@@ -14,25 +14,28 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
+	"github.com/lorvane/quorate/internal/node/rationale/codec"
+	"github.com/lorvane/quorate/internal/node/rationale/shardstore"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/faultfs"
 	"github.com/lorvane/quorate/internal/sim/simkeys"
+	"github.com/lorvane/quorate/internal/testutil/rationaletest"
 )
 
 func TestRepairRestoresWipedDisks(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		committee := startTestCommittee(t, 13)
-		base := committee.disperseTexts(1, listRange(0, 13)...)
-		saved := slices.Concat(base, committee.disperseTexts(2, listRange(0, 13)...), committee.storeHighRateTexts(0))
+		base := committee.disperseTexts(1, rationaletest.ListRange(0, 13)...)
+		saved := slices.Concat(base, committee.disperseTexts(2, rationaletest.ListRange(0, 13)...), committee.storeHighRateTexts(0))
 		for first := 0; first < 12; first += 4 {
-			committee.wipeReplicas(listRange(first, first+4)...)
-			committee.waitForShards(saved, listRange(first, first+4)...)
+			committee.wipeReplicas(rationaletest.ListRange(first, first+4)...)
+			committee.waitForShards(saved, rationaletest.ListRange(first, first+4)...)
 		}
 		// Every remaining shard is a rebuilt one.
-		committee.stopReplicas(listRange(8, 13)...)
+		committee.stopReplicas(rationaletest.ListRange(8, 13)...)
 		committee.requireRetrievable(0, saved)
-		committee.stopReplicas(listRange(5, 8)...)
+		committee.stopReplicas(rationaletest.ListRange(5, 8)...)
 		committee.requireRetrievable(0, base)
 	})
 }
@@ -42,7 +45,7 @@ func TestRepairCoversSeveralPages(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		committee := newTestCommittee(t, 4)
 		committee.startReplicas(0, 1)
-		saved := committee.storeSegments(maxPageEntries+100, 50, false)
+		saved := committee.storeSegments(shardstore.MaxPageEntries+100, 50, false)
 		committee.startReplicas(3)
 		committee.waitForShards(saved, 3)
 	})
@@ -124,7 +127,7 @@ func TestScrubberRepairsDamagedFiles(t *testing.T) {
 		"removed": func(t *testing.T, disk vfs.FS, path string) { require.NoError(t, disk.Remove(path)) },
 		"corrupt header and no index": func(t *testing.T, disk vfs.FS, path string) {
 			faultfs.EditFile(t, disk, path, faultfs.FlipBit(0))
-			require.NoError(t, disk.RemoveAll(filepath.Join(testDirectory, indexName)))
+			require.NoError(t, disk.RemoveAll(filepath.Join(testDirectory, shardstore.IndexName)))
 		},
 	}
 	for name, damage := range damages {
@@ -137,7 +140,7 @@ func TestScrubberRepairsDamagedFiles(t *testing.T) {
 				// The restart of the authors empties their outboxes.
 				committee.stopReplicas(0, 1, 3)
 				disk := committee.replicas[3].disk
-				damage(t, disk, faultfs.ListFiles(t, disk, testDirectory, fileSuffix)[0])
+				damage(t, disk, faultfs.ListFiles(t, disk, testDirectory, shardstore.FileSuffix)[0])
 				committee.startReplicas(3)
 				require.False(t, committee.hasShards(3, saved))
 				committee.startReplicas(0, 1)
@@ -172,46 +175,24 @@ func TestUnrepairableBacklogCostsFewDownloadsAndShowsAsRebuild(t *testing.T) {
 		committee.stopReplicas(3)
 		committee.startReplicas(rebuilder)
 		waitUntil(t, "the sources are polled repeatedly", func() bool {
-			_, isRebuilding := committee.replicas[rebuilder].GetRebuildProgress()
+			_, isRebuilding := committee.replicas[rebuilder].repairer.GetRebuildProgress()
 			return isRebuilding && pollCount.Load() > 25
 		})
 		// Each of the 3 sources has one window of about 200 segments, and then one segment per author and poll.
 		require.LessOrEqual(t, shardCount.Load(), 3*220+7*pollCount.Load())
-		progress, _ := committee.replicas[rebuilder].GetRebuildProgress()
+		progress, _ := committee.replicas[rebuilder].repairer.GetRebuildProgress()
 		require.Zero(t, progress)
 
 		committee.startReplicas(3)
 		committee.waitForShards(saved, rebuilder)
 		waitUntil(t, "the rebuild is reported as finished", func() bool {
-			_, isRebuilding := committee.replicas[rebuilder].GetRebuildProgress()
+			_, isRebuilding := committee.replicas[rebuilder].repairer.GetRebuildProgress()
 			return !isRebuilding
 		})
 	})
 }
 
-func TestFaultyPeersCannotChangeRebuildProgress(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		committee := newTestCommittee(t, 7)
-		committee.startReplicas(0)
-		committee.storeSegments(10, 50, false)
-		replica := committee.replicas[0]
-		reportMissingShards := func(peer int, storedBytes uint64) {
-			replica.peers[peer].hasMissingShards.Store(true)
-			replica.peers[peer].storedBytes.Store(storedBytes)
-		}
-		reportMissingShards(1, 1<<60)
-		reportMissingShards(2, 1<<60)
-		_, isRebuilding := replica.GetRebuildProgress()
-		require.False(t, isRebuilding)
-		reportMissingShards(3, 4*replica.store.index.sumStoredBytes())
-		progress, isRebuilding := replica.GetRebuildProgress()
-		require.True(t, isRebuilding)
-		require.InDelta(t, 0.25, progress, 0.001)
-	})
-}
-
-func TestRepairLeavesBacklogToItsAuthor(t *testing.T) {
+func TestBacklogOfAnAuthorEndsWithItsStream(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		committee := newTestCommittee(t, 4)
@@ -219,20 +200,9 @@ func TestRepairLeavesBacklogToItsAuthor(t *testing.T) {
 		holder := committee.replicas[0]
 		stream, err := committee.dialHolder(3, 0).StoreShards(committee.newContext())
 		require.NoError(t, err)
-		require.NoError(t, stream.Send(&wire.ShardBatch{Shards: holder.coder.encodeSegment(segmentID{1, 3}, []byte("segment"))[:1], BacklogStart: 5}))
-		selectRebuilds := func() (selected, postponed []*wire.ShardSummary) {
-			var result rebuildResult
-			selected, _ = holder.selectRebuilds(1, []*wire.ShardSummary{{Author: 3, Segment: 1}, {Author: 3, Segment: 4}, {Author: 3, Segment: 5}, {Author: 2, Segment: 6}}, &result)
-			return selected, result.postponed
-		}
-		waitUntil(t, "only segment 5 is postponed", func() bool {
-			selected, postponed := selectRebuilds()
-			return len(selected) == 2 && len(postponed) == 1 && postponed[0].GetSegment() == 5
-		})
+		require.NoError(t, stream.Send(&wire.ShardBatch{Shards: holder.view.Coder.EncodeSegment(codec.SegmentID{Number: 1, Author: 3}, []byte("segment"))[:1], BacklogStart: 5}))
+		waitUntil(t, "the holder knows the backlog", func() bool { return holder.receiver.GetBacklogStart(3) == 5 })
 		require.NoError(t, stream.CloseSend())
-		waitUntil(t, "segment 5 is selected after the stream has ended", func() bool {
-			selected, _ := selectRebuilds()
-			return len(selected) == 3
-		})
+		waitUntil(t, "the backlog ends with the stream", func() bool { return holder.receiver.GetBacklogStart(3) == 0 })
 	})
 }

@@ -11,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/internal/node/rationale/clusterview"
+	"github.com/lorvane/quorate/internal/node/rationale/shardstore"
 	"github.com/lorvane/quorate/internal/sim/faultfs"
 )
 
@@ -21,12 +23,12 @@ func TestRetentionDropsTheRepliesOfAnAuthorWhoseClockIsAhead(t *testing.T) {
 		author := committee.replicas[0]
 		author.settings.readClock = func() time.Time { return time.Now().AddDate(1, 0, 0) }
 		committee.startReplicas(0, 1, 2, 3)
-		author.SetLedgerState(LedgerState{Time: time.Now()})
+		author.SetLedgerState(clusterview.LedgerState{Time: time.Now()})
 		committee.waitForShards(committee.disperseTexts(3, 0), 0, 1, 2, 3)
 		for _, holder := range committee.replicas {
-			holder.SetLedgerState(LedgerState{RetentionHorizon: time.Now().Add(11 * time.Second)})
+			holder.SetLedgerState(clusterview.LedgerState{RetentionHorizon: time.Now().Add(11 * time.Second)})
 			time.Sleep(time.Second)
-			require.Empty(t, faultfs.ListFiles(t, holder.disk, testDirectory, fileSuffix))
+			require.Empty(t, faultfs.ListFiles(t, holder.disk, testDirectory, shardstore.FileSuffix))
 		}
 	})
 }
@@ -38,16 +40,16 @@ func TestRetentionRetriesAFailedDeletion(t *testing.T) {
 		holder := committee.replicas[0]
 		var removalCount atomic.Int32
 		holder.settings.environment.FileSystem = errorfs.Wrap(holder.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if operation.Kind == errorfs.OpRemoveAll && strings.HasSuffix(operation.Path, fileSuffix) && removalCount.Add(1) == 1 {
+			if operation.Kind == errorfs.OpRemoveAll && strings.HasSuffix(operation.Path, shardstore.FileSuffix) && removalCount.Add(1) == 1 {
 				return syscall.EIO
 			}
 			return nil
 		}))
 		committee.startReplicas(0)
 		committee.storeSegments(3, 100, false)
-		holder.SetLedgerState(LedgerState{RetentionHorizon: time.Now()})
+		holder.SetLedgerState(clusterview.LedgerState{RetentionHorizon: time.Now()})
 		time.Sleep(2 * holder.settings.pollInterval)
 		require.EqualValues(t, 2, removalCount.Load())
-		require.Empty(t, faultfs.ListFiles(t, holder.disk, testDirectory, fileSuffix))
+		require.Empty(t, faultfs.ListFiles(t, holder.disk, testDirectory, shardstore.FileSuffix))
 	})
 }

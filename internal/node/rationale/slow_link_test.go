@@ -13,7 +13,10 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/lorvane/quorate/internal/bench/faultproxy"
+	"github.com/lorvane/quorate/internal/node/rationale/codec"
+	"github.com/lorvane/quorate/internal/node/rationale/retrieval"
 	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/testutil/rationaletest"
 )
 
 const slowLinkBytesPerSecond = 125_000
@@ -34,7 +37,7 @@ func startSlowCommittee(t *testing.T) (*testCommittee, *atomic.Int64) {
 			}
 		})
 	}
-	committee.startReplicas(listRange(0, replicaCount)...)
+	committee.startReplicas(rationaletest.ListRange(0, replicaCount)...)
 	return committee, servedBytes
 }
 
@@ -43,7 +46,7 @@ func (c *testCommittee) disperseBurst(ctx context.Context, replyCount int) []sav
 	saved, errs := make([]savedText, replyCount), make([]error, replyCount)
 	var authors sync.WaitGroup
 	for index := range saved {
-		saved[index].text = generateText(index, 20_000)
+		saved[index].text = rationaletest.GenerateText(index, 20_000)
 		authors.Go(func() { saved[index].locator, errs[index] = c.replicas[0].Disperse(ctx, saved[index].text) })
 		synctest.Wait()
 	}
@@ -58,7 +61,7 @@ func TestAuditsRequestLessThanSlowLinksCarry(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const loadSeconds = 40
 		committee, servedBytes := startSlowCommittee(t)
-		large := savedText{text: generateText(0, 200_000)}
+		large := savedText{text: rationaletest.GenerateText(0, 200_000)}
 		var err error
 		large.locator, err = committee.replicas[0].Disperse(committee.newContext(), large.text)
 		require.NoError(t, err)
@@ -73,7 +76,7 @@ func TestAuditsRequestLessThanSlowLinksCarry(t *testing.T) {
 		}
 		clients.Wait()
 		require.Less(t, servedBytes.Load(), int64(len(committee.replicas)*loadSeconds*slowLinkBytesPerSecond))
-		time.Sleep((1 + downloadPauseFactor) * retrievalTimeout)
+		time.Sleep((1 + retrieval.DownloadPauseFactor) * retrieval.Timeout)
 		committee.requireRetrievable(2, []savedText{large})
 	})
 }
@@ -88,34 +91,21 @@ func TestReaderOfOneReplyDownloadsLittleOfABurstOnSlowLinks(t *testing.T) {
 	})
 }
 
-func TestSegmentSizeFollowsTheRateOfDispersal(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		batcher := newBatcher()
-		for _, step := range []struct{ bytesPerSecond, expected int }{{50 << 20, targetSegmentBytes}, {5_000_000, 500_000}, {200_000, minFullSegmentBytes}} {
-			for range 1000 {
-				batcher.recordSavedText(step.bytesPerSecond / 100)
-				time.Sleep(10 * time.Millisecond)
-			}
-			require.InEpsilon(t, step.expected, batcher.computeByteLimit(), 0.02)
-		}
-	})
-}
-
 // The author has given its shards to holders 1 and 2 only, and a vote names the segment.
-func TestSurveyAndRepairDownloadNoShardInTransit(t *testing.T) {
+func TestScanAndRepairDownloadNoShardInTransit(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		committee, servedBytes := startSlowCommittee(t)
 		time.Sleep(5 * time.Second)
-		holder, number := committee.replicas[0], convertToSegmentNumber(time.Now())
-		shards := holder.coder.encodeSegment(segmentID{number, 3}, generateText(0, 1000))
+		holder, number := committee.replicas[0], codec.ConvertToSegmentNumber(time.Now())
+		shards := holder.view.Coder.EncodeSegment(codec.SegmentID{Number: number, Author: 3}, rationaletest.GenerateText(0, 1000))
 		for _, index := range []int{1, 2} {
-			_, err := committee.replicas[index].store.appendShards(shards[index:][:1])
+			_, err := committee.replicas[index].store.AppendShards(shards[index:][:1])
 			require.NoError(t, err)
 		}
-		require.NoError(t, holder.store.index.addMissing(VotedSegments{Segments: []*wire.ShardSummary{{Author: 3, Segment: number}}}))
+		require.NoError(t, holder.store.AddMissing([]*wire.ShardSummary{{Author: 3, Segment: number}}))
 		time.Sleep(holder.settings.pollInterval - time.Second)
 		require.Zero(t, servedBytes.Load())
-		committee.waitForShards([]savedText{{author: 3, locator: Locator{Segment: number}}}, 0)
+		committee.waitForShards([]savedText{{author: 3, locator: codec.Locator{Segment: number}}}, 0)
 	})
 }

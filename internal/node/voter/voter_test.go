@@ -17,7 +17,7 @@ import (
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/voting"
 	"github.com/lorvane/quorate/internal/node/model"
-	"github.com/lorvane/quorate/internal/node/rationale"
+	"github.com/lorvane/quorate/internal/node/rationale/codec"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -48,10 +48,10 @@ func (f *fixture) Ask(ctx context.Context, _ model.Call) (model.Reply, error) {
 	}
 }
 
-func (f *fixture) Disperse(_ context.Context, text []byte) (rationale.Locator, error) {
+func (f *fixture) Disperse(_ context.Context, text []byte) (codec.Locator, error) {
 	time.Sleep(time.Second)
 	f.dispersedText.Store(string(text))
-	return rationale.Locator{Segment: 7}, nil
+	return codec.Locator{Segment: 7}, nil
 }
 
 func newFixture(t *testing.T, reply string) *fixture {

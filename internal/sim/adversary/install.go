@@ -6,7 +6,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/lorvane/quorate/internal/node"
-	"github.com/lorvane/quorate/internal/node/rationale"
+	"github.com/lorvane/quorate/internal/node/rationale/codec"
 	"github.com/lorvane/quorate/internal/node/voter"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/transport"
@@ -86,7 +86,7 @@ type switchedDisperser struct {
 	isActive func() bool
 }
 
-func (d switchedDisperser) Disperse(ctx context.Context, text []byte) (rationale.Locator, error) {
+func (d switchedDisperser) Disperse(ctx context.Context, text []byte) (codec.Locator, error) {
 	if d.isActive() {
 		return d.behavior.disperser.Disperse(ctx, text)
 	}

@@ -7,7 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lorvane/quorate/internal/node/rationale"
+	"github.com/lorvane/quorate/internal/node/rationale/codec"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/transport"
 )
@@ -39,8 +39,8 @@ func newWithholder(self identity) behavior {
 
 type discardingDisperser struct{}
 
-func (discardingDisperser) Disperse(_ context.Context, text []byte) (rationale.Locator, error) {
-	return rationale.Locator{Segment: rand.Uint64(), Digest: sha256.Sum256(text)}, nil
+func (discardingDisperser) Disperse(_ context.Context, text []byte) (codec.Locator, error) {
+	return codec.Locator{Segment: rand.Uint64(), Digest: sha256.Sum256(text)}, nil
 }
 
 func corruptPeerResponse(original *wire.PeerMessage) *wire.PeerMessage {

@@ -1,0 +1,88 @@
+// Package clusterview holds what all rationale packages know of the committee and the ledger.
+package clusterview
+
+import (
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/node/rationale/codec"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/transport"
+)
+
+// LedgerState is what the service needs to know of the node's ledger.
+type LedgerState struct {
+	// AdmissionCount is the number of attempts that were admitted in all. It sets each author's quota.
+	AdmissionCount uint64
+	// Time is the ledger's current time.
+	Time time.Time
+	// RetentionHorizon is not after the admission of any attempt whose rationales are kept. The segments
+	// that were sealed before it are deleted. The zero value keeps all.
+	RetentionHorizon time.Time
+	Excluded         replicaset.Set
+}
+
+// Config configures New.
+type Config struct {
+	Self, ReplicaCount int
+	// Relay and SentBytes may be nil.
+	Relay     *transport.Relay
+	SentBytes prometheus.Counter
+	Logger    *slog.Logger
+	ReadClock func() time.Time
+}
+
+// View is one replica's knowledge of its committee. It is safe for concurrent use.
+type View struct {
+	Config
+	Coder       *codec.Coder
+	StartTime   time.Time
+	ledgerState atomic.Pointer[LedgerState]
+}
+
+// New returns a view with an empty LedgerState.
+func New(config Config) *View {
+	v := &View{Config: config, Coder: codec.NewCoder(config.ReplicaCount, false), StartTime: config.ReadClock()}
+	v.ledgerState.Store(&LedgerState{})
+	return v
+}
+
+// SwapLedgerState stores state and returns the previous one.
+func (v *View) SwapLedgerState(state LedgerState) *LedgerState { return v.ledgerState.Swap(&state) }
+
+// GetLedgerState returns the latest state, which the caller must not modify.
+func (v *View) GetLedgerState() *LedgerState { return v.ledgerState.Load() }
+
+// GetQuorum returns n-f.
+func (v *View) GetQuorum() int { return cluster.ComputeQuorum(v.ReplicaCount) }
+
+// GetFaultLimit returns f.
+func (v *View) GetFaultLimit() int { return cluster.ComputeFaultLimit(v.ReplicaCount) }
+
+// IsExcluded reports whether the ledger has excluded replica.
+func (v *View) IsExcluded(replica int) bool { return v.GetLedgerState().Excluded.Contains(replica) }
+
+// IsRelayed reports whether the traffic to peer passes through other nodes.
+func (v *View) IsRelayed(peer int) bool { return v.Relay.GetRoute(peer).IsRelayed() }
+
+// GetRetentionCutoff returns the lowest segment number that is kept.
+func (v *View) GetRetentionCutoff() uint64 {
+	return codec.ConvertToSegmentNumber(v.GetLedgerState().RetentionHorizon)
+}
+
+// CountSentBytes omits a relayed batch, which the relay counts.
+func (v *View) CountSentBytes(receiver int, batch *wire.ShardBatch) {
+	if v.SentBytes != nil && !v.IsRelayed(receiver) {
+		v.SentBytes.Add(float64(batch.SizeVT()))
+	}
+}
+
+// ErrCallerExcluded answers each call of an excluded replica.
+var ErrCallerExcluded = status.Error(codes.PermissionDenied, "the caller is an excluded replica")

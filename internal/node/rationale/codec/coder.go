@@ -1,0 +1,210 @@
+// Package codec compresses replies into segments, and erasure-codes segments into shards. It does no I/O.
+// Package rationale documents the formats.
+package codec
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/klauspost/reedsolomon"
+	"github.com/transparency-dev/merkle/proof"
+	"github.com/transparency-dev/merkle/rfc6962"
+	"google.golang.org/grpc/mem"
+
+	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+// shardBuffers recycles the data of the shards that their holders have acknowledged.
+var shardBuffers = mem.NewTieredBufferPool(1<<10, 2<<10, 4<<10, 8<<10, 16<<10, 32<<10, 64<<10, 96<<10, 128<<10, 192<<10, 256<<10, 512<<10)
+
+// RecycleShard releases the data of a shard from EncodeSegment, which must not be used afterwards.
+func RecycleShard(shard *wire.Shard) { shardBuffers.Put(new(shard.GetData())) }
+
+// Coder converts between segments and shards. A shard set is a slice indexed by holder, with nil
+// for a missing shard, whose shards have the same root and code.
+type Coder struct {
+	shardCount int
+	// The base code has f+1 data shards, and the high-rate code n-f-1. Only earlier releases
+	// disperse segments in the high-rate code.
+	Base, HighRate ErasureCode
+}
+
+// ErasureCode is a Reed-Solomon code in which any DataShardCount shards rebuild a segment.
+type ErasureCode struct {
+	reedsolomon.Encoder
+	DataShardCount int
+}
+
+// NewCoder returns the coder of a committee. With cachesInversions, the coder decodes many segments
+// from the same holders faster, but grows with every new set of holders and must be short-lived.
+func NewCoder(replicaCount int, cachesInversions bool) *Coder {
+	newCode := func(DataShardCount int) ErasureCode {
+		encoder, err := reedsolomon.New(DataShardCount, replicaCount-DataShardCount,
+			reedsolomon.WithMaxGoroutines(1), reedsolomon.WithInversionCache(cachesInversions))
+		if err != nil {
+			panic(err) // A membership has 1 to cluster.MaxReplicaCount replicas.
+		}
+		return ErasureCode{encoder, DataShardCount}
+	}
+	faultLimit := cluster.ComputeFaultLimit(replicaCount)
+	return &Coder{replicaCount, newCode(faultLimit + 1), newCode(max(faultLimit+1, replicaCount-faultLimit-1))}
+}
+
+// GetCode returns the code of a shard that has passed CheckShard.
+func (c *Coder) GetCode(shard *wire.Shard) ErasureCode {
+	if shard.GetDataShardCount() == 0 {
+		return c.Base
+	}
+	return c.HighRate
+}
+
+// EncodeSegment returns the shards of segment in the base code.
+func (c *Coder) EncodeSegment(id SegmentID, segment []byte) []*wire.Shard {
+	return c.EncodeShards(&wire.Shard{Author: id.Author, Segment: id.Number, VocabularySegment: parseDictionaryNumber(segment)}, segment)
+}
+
+// EncodeShards returns the shards of segment in the code of header.
+func (c *Coder) EncodeShards(header *wire.Shard, segment []byte) []*wire.Shard {
+	code := c.GetCode(header)
+	// The allocations are separate, so that the backlog of a slow peer retains only that peer's shards.
+	data := make([][]byte, c.shardCount)
+	shardBytes := code.ComputeShardBytes(len(segment))
+	for index := range data {
+		data[index] = *shardBuffers.Get(shardBytes)
+		copiedBytes := copy(data[index], segment)
+		clear(data[index][copiedBytes:])
+		segment = segment[copiedBytes:]
+	}
+	if err := code.Encode(data); err != nil {
+		panic(err) // The shards have the right count and equal sizes.
+	}
+	return BuildShards(header, data)
+}
+
+// ComputeShardBytes returns the size of the data in each shard of a segment.
+func (c ErasureCode) ComputeShardBytes(segmentBytes int) int {
+	return (segmentBytes + c.DataShardCount - 1) / c.DataShardCount
+}
+
+// BuildShards returns the shards that hold data, with the segment and the code of header.
+func BuildShards(header *wire.Shard, data [][]byte) []*wire.Shard {
+	hashes := hashShardData(data)
+	shards := make([]*wire.Shard, len(data))
+	for holder, inclusionProof := range block.ProveItems(hashes) {
+		root, err := computeRoot(holder, len(hashes), hashes[holder], inclusionProof)
+		if err != nil {
+			panic(err) // The proof was built for this index and count.
+		}
+		shards[holder] = newShard(header, root, inclusionProof, data[holder])
+	}
+	return shards
+}
+
+func hashShardData(data [][]byte) [][]byte {
+	hashes := make([][]byte, len(data))
+	for index := range data {
+		hash := sha256.Sum256(data[index])
+		hashes[index] = hash[:]
+	}
+	return hashes
+}
+
+func newShard(header *wire.Shard, root []byte, inclusionProof [][]byte, data []byte) *wire.Shard {
+	return &wire.Shard{
+		Author: header.GetAuthor(), Segment: header.GetSegment(), DataShardCount: header.GetDataShardCount(),
+		VocabularySegment: header.GetVocabularySegment(), Root: root, Proof: inclusionProof, Data: data,
+	}
+}
+
+// proofHasher allocates a third as often as the hasher that it embeds. Rebuilding shards of 1 KB at
+// 100 MiB/s verifies 800,000 proofs a second.
+type proofHasher struct{ *rfc6962.Hasher }
+
+func (proofHasher) HashChildren(left, right []byte) []byte {
+	node := append(make([]byte, 0, 1+2*sha256.Size), rfc6962.RFC6962NodeHashPrefix)
+	hash := sha256.Sum256(append(append(node, left...), right...))
+	return hash[:]
+}
+
+func computeRoot(holder, shardCount int, dataHash []byte, inclusionProof [][]byte) ([]byte, error) {
+	hasher := proofHasher{rfc6962.DefaultHasher}
+	return proof.RootFromInclusionProof(hasher, uint64(holder), uint64(shardCount), hasher.HashLeaf(dataHash), inclusionProof)
+}
+
+// CheckShard verifies that shard is the shard of holder under its root, and has a bounded size.
+func (c *Coder) CheckShard(shard *wire.Shard, holder int) error {
+	const maxMetadataBytes = 512
+	if count := int(shard.GetDataShardCount()); count != 0 && count != c.HighRate.DataShardCount {
+		return fmt.Errorf("data_shard_count is %d, not 0 or %d", count, c.HighRate.DataShardCount)
+	}
+	dataBytes := len(shard.GetData())
+	if dataBytes == 0 || dataBytes > c.GetCode(shard).ComputeShardBytes(MaxSegmentBytes) || shard.SizeVT() > dataBytes+maxMetadataBytes {
+		return fmt.Errorf("the shard has an invalid size: %d bytes, of which %d are data", shard.SizeVT(), dataBytes)
+	}
+	hash := sha256.Sum256(shard.GetData())
+	root, err := computeRoot(holder, c.shardCount, hash[:], shard.GetProof())
+	if err != nil || !bytes.Equal(root, shard.GetRoot()) {
+		return fmt.Errorf("the data is not shard %d under the root", holder)
+	}
+	return nil
+}
+
+// DecodeText returns the reply with digest from a shard set.
+func (c *Coder) DecodeText(shards []*wire.Shard, digest [32]byte, loadDictionary DictionaryLoader) ([]byte, error) {
+	header, data := splitShardSet(shards)
+	code := c.GetCode(header)
+	if err := code.ReconstructData(data); err != nil {
+		return nil, fmt.Errorf("decode the segment: %w", err)
+	}
+	return extractText(bytes.Join(data[:code.DataShardCount], nil), digest, loadDictionary)
+}
+
+// RebuildShard returns the shard of holder from a shard set. It fails if the author committed to
+// other data for that holder than the code gives.
+func (c *Coder) RebuildShard(shards []*wire.Shard, holder int) (*wire.Shard, error) {
+	header, data := splitShardSet(shards)
+	if err := c.GetCode(header).Reconstruct(data); err != nil {
+		return nil, fmt.Errorf("decode the segment: %w", err)
+	}
+	// Hashing is most of a rebuild, so only the smallest subtree that holds a known shard is hashed.
+	// The rest of the proof is that of the known shard.
+	first, end := findKnownSubtree(shards, holder)
+	known, hashes := slices.IndexFunc(shards[first:end], isPresent), hashShardData(data[first:end])
+	inclusionProof := append(block.ProveItem(hashes, holder-first), shards[first+known].GetProof()[len(block.ProveItem(hashes, known)):]...)
+	root, err := computeRoot(holder, len(shards), hashes[holder-first], inclusionProof)
+	if err != nil || !bytes.Equal(root, header.GetRoot()) {
+		return nil, errors.New("the rebuilt shards do not match the root")
+	}
+	rebuilt := newShard(header, root, inclusionProof, data[holder])
+	// The root does not cover this field of the other holders' shards.
+	rebuilt.VocabularySegment = parseDictionaryNumber(data...)
+	return rebuilt, nil
+}
+
+func isPresent(shard *wire.Shard) bool { return shard != nil }
+
+// findKnownSubtree returns the smallest subtree of the Merkle tree that holds the index holder and a shard of the set.
+func findKnownSubtree(shards []*wire.Shard, holder int) (first, end int) {
+	for size := 1; ; size *= 2 {
+		first = holder / size * size
+		if end = min(first+size, len(shards)); slices.ContainsFunc(shards[first:end], isPresent) {
+			return first, end
+		}
+	}
+}
+
+// splitShardSet returns one shard of a set, for the fields that all share, and the data of each.
+func splitShardSet(shards []*wire.Shard) (header *wire.Shard, data [][]byte) {
+	data = make([][]byte, len(shards))
+	for holder, shard := range shards {
+		if shard != nil {
+			header, data[holder] = shard, shard.GetData()
+		}
+	}
+	return header, data
+}

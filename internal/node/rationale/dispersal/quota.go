@@ -1,0 +1,58 @@
+package dispersal
+
+import (
+	"context"
+	"time"
+
+	"github.com/lorvane/quorate/internal/concurrency/delay"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+const (
+	// attemptQuotaBytes is the compressed reply that each admitted attempt adds to the quota of every
+	// author. Prose of claim.MaxReplyBytes compresses to about 90 KB.
+	attemptQuotaBytes = 96 << 10
+	// An author's unused disk quota grows for years, so a token bucket also bounds how fast it may use
+	// the quota. The bucket fills with each admitted attempt, as the quota does, and at this rate.
+	transferBytesPerSecond = 256 << 10
+)
+
+// getAdmittedBytes returns what all admitted attempts have added to the quota of each author.
+func (s *Receiver) getAdmittedBytes() uint64 {
+	return s.GetLedgerState().AdmissionCount * uint64(s.Coder.Base.ComputeShardBytes(attemptQuotaBytes))
+}
+
+// hasQuota reports whether the shards of author take less than its quota minus reservedBytes.
+func (s *Receiver) hasQuota(author uint32, reservedBytes uint64) bool {
+	return s.store.GetStoredBytes(author)+reservedBytes < s.config.BaseQuotaBytes+s.getAdmittedBytes()
+}
+
+// takeTransferTokens charges batch to the token bucket of author, unless the bucket is empty. Shards
+// that the store then refuses are charged too, because they cost the same hashing.
+func (s *Receiver) takeTransferTokens(author int, batch *wire.ShardBatch) bool {
+	issued := s.getAdmittedBytes() + uint64(s.ReadClock().Sub(s.StartTime).Seconds()*transferBytesPerSecond)
+	spent := &s.authors[author].spentTransferTokens
+	if *spent >= issued+s.config.BurstBytes {
+		return false
+	}
+	*spent = max(*spent, issued) + uint64(batch.SizeVT()+len(batch.GetShards())*deliveryOverheadBytes)
+	return true
+}
+
+// waitForQuota delays the batch of an author that has used its disk quota or its transfer tokens.
+func (s *Receiver) waitForQuota(ctx context.Context, author int, batch *wire.ShardBatch) error {
+	for !s.hasQuota(uint32(author), 0) || !s.takeTransferTokens(author, batch) {
+		s.authors[author].quotaWarnings.Do(func() {
+			s.Logger.Warn("delaying the shards of a replica that has used its quota", "author", author)
+		})
+		if !delay.Sleep(ctx, 50*time.Millisecond) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// HasRepairQuota keeps half of the base quota for new segments, whose votes are waiting.
+func (s *Receiver) HasRepairQuota(author uint32) bool {
+	return s.hasQuota(author, s.config.BaseQuotaBytes/2)
+}

@@ -1,0 +1,35 @@
+package repair
+
+// maxUnfinishedProgress keeps an estimate from reading as verified redundancy.
+const maxUnfinishedProgress = 0.99
+
+// Health is what the node knows of its own shards and of the segments whose shards it lacks.
+type Health struct {
+	// Progress is 1, which means verified redundancy, while this process has read its shard of every segment that a vote requires
+	// and that is not lost, and has seen no damage since. Otherwise it is an estimate below 1.
+	Progress float32
+	Redundancy
+}
+
+// GetHealth does not block.
+func (s *Repairer) GetHealth() Health {
+	uncomparedCount := 0
+	for index, peer := range s.sources {
+		if index != s.Self && !peer.isCompared.Load() {
+			uncomparedCount++
+		}
+	}
+	// The checks publish their results before their completion, so the completion is read first.
+	scannedCount := s.scannedDamageCount.Load()
+	isChecked := scannedCount != nil && *scannedCount == s.store.GetDamageCount() &&
+		uncomparedCount <= s.GetFaultLimit()
+	progress, _ := s.GetRebuildProgress()
+	if !isChecked {
+		// Either step may take most of the time, and their mean moves with both.
+		progress = (s.estimateStoredShare() + min(maxUnfinishedProgress, float32(s.scannedVotePercent.Load())/100)) / 2
+	}
+	if !s.store.IsScrubbed() {
+		progress = min(progress, float32(s.store.GetScrubbedBytes())/float32(max(1, s.store.SumStoredBytes())))
+	}
+	return Health{progress, *s.redundancy.Load()}
+}

@@ -1,0 +1,219 @@
+package retrieval
+
+import (
+	"bytes"
+	"context"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/lorvane/quorate/internal/concurrency/delay"
+	"github.com/lorvane/quorate/internal/node/rationale/clusterview"
+	"github.com/lorvane/quorate/internal/node/rationale/codec"
+	"github.com/lorvane/quorate/internal/node/rationale/shardstore"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/rpc"
+	"github.com/lorvane/quorate/internal/transport"
+)
+
+const (
+	// maxConcurrentFetches leaves room for a peer's other streams in transport.MaxReplicaStreams.
+	maxConcurrentFetches = 3
+	// maxFetchBytes bounds the shards that one collection takes from one holder.
+	maxFetchBytes = 2 * shardstore.BatchBytes
+)
+
+// Collector downloads and verifies the shards of segments. It is safe for concurrent use.
+type Collector struct {
+	*clusterview.View
+	store   Store
+	links   *transport.Links
+	holders []*holderState
+}
+
+type holderState struct {
+	// fetches bounds the calls to the holder.
+	fetches   *semaphore.Weighted
+	lastFetch atomic.Pointer[fetchRecord]
+}
+
+// NewCollector returns a collector that reads the node's own shards from store.
+func NewCollector(view *clusterview.View, store Store, links *transport.Links) *Collector {
+	s := &Collector{View: view, store: store, links: links}
+	for range view.ReplicaCount {
+		holder := &holderState{fetches: semaphore.NewWeighted(maxConcurrentFetches)}
+		holder.lastFetch.Store(&fetchRecord{})
+		s.holders = append(s.holders, holder)
+	}
+	return s
+}
+
+// CollectRequest describes one call of CollectShards.
+type CollectRequest struct {
+	Segments []*wire.ShardSummary
+	// Holders are asked in this order: FirstCount at once, then as many as are needed, and after
+	// HedgeDelay all.
+	Holders    []int
+	FirstCount int
+	HedgeDelay time.Duration
+	// RetryInterval, unless it is 0, is the pause after which a needed holder whose call has failed is asked again.
+	RetryInterval time.Duration
+	// SpareCount is the number of shards that a set needs beyond those that rebuild its segment.
+	SpareCount int
+	// ReportQuorum, if set, is called when the calls to a quorum have ended. Faulty holders can delay that
+	// by HedgeDelay at most.
+	ReportQuorum func()
+	// Decode receives each shard set that suffices for its code, and reports whether it is usable.
+	Decode func(set []*wire.Shard) bool
+}
+
+// holderAnswer holds a holder's verified shards of a prefix of the requested segments. A nil
+// element means that the holder has no valid shard.
+type holderAnswer struct {
+	holder int
+	shards []*wire.Shard
+}
+
+// Collection gathers the shards of one segment.
+type Collection struct {
+	Shards      []*wire.Shard
+	AnswerCount int
+	// LargestSet is the largest shard set, which has LargestSetSize shards.
+	LargestSet     []*wire.Shard
+	LargestSetSize int
+	// MissingCount is the smallest number of further shards that could complete a set, also a new one.
+	// It is negative if a set has spare shards.
+	MissingCount int
+	IsComplete   bool
+}
+
+// NewCollection returns an empty collection.
+func (s *Collector) NewCollection() Collection {
+	return Collection{Shards: make([]*wire.Shard, s.ReplicaCount), MissingCount: s.Coder.Base.DataShardCount}
+}
+
+// IsSettled reports whether the holders that did not answer could not change the result.
+func (c *Collection) IsSettled() bool {
+	return c.IsComplete || len(c.Shards)-c.AnswerCount < c.MissingCount
+}
+
+// addShard returns the shard set to which shard belongs, and its size.
+func (c *Collection) addShard(holder int, shard *wire.Shard) (set []*wire.Shard, setSize int) {
+	c.Shards[holder] = shard
+	set = make([]*wire.Shard, len(c.Shards))
+	for index, other := range c.Shards {
+		if other != nil && other.GetDataShardCount() == shard.GetDataShardCount() && bytes.Equal(other.GetRoot(), shard.GetRoot()) {
+			set[index] = other
+			setSize++
+		}
+	}
+	if setSize > c.LargestSetSize {
+		c.LargestSet, c.LargestSetSize = set, setSize
+	}
+	return set, setSize
+}
+
+// CollectShards asks further holders as answers fail or are late, until
+// every segment is settled, all holders have answered or ctx ends.
+func (s *Collector) CollectShards(ctx context.Context, request CollectRequest) []Collection {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	collections := make([]Collection, len(request.Segments))
+	for index := range collections {
+		collections[index] = s.NewCollection()
+	}
+	unasked := request.Holders
+	answers := make(chan holderAnswer, len(unasked))
+	pauses := make([]time.Duration, s.ReplicaCount)
+	hedge := time.After(request.HedgeDelay)
+	minPendingCount, pendingCount, endedCount := 1, 0, 0
+	for neededCount := max(request.FirstCount, s.Coder.Base.DataShardCount); neededCount > 0; {
+		for ; len(unasked) > 0 && pendingCount < max(neededCount, minPendingCount); pendingCount++ {
+			holder := unasked[0]
+			unasked = unasked[1:]
+			go func() {
+				if delay.Sleep(ctx, pauses[holder]) {
+					answers <- holderAnswer{holder, s.fetchShards(ctx, holder, request.Segments)}
+				}
+			}()
+		}
+		if pendingCount == 0 {
+			break
+		}
+		select {
+		case answer := <-answers:
+			if pendingCount--; len(answer.shards) == 0 && request.RetryInterval > 0 {
+				unasked, pauses[answer.holder] = append(unasked, answer.holder), request.RetryInterval
+			}
+			if endedCount++; endedCount == s.GetQuorum() && request.ReportQuorum != nil {
+				request.ReportQuorum()
+			}
+			neededCount = s.applyAnswer(collections, answer, &request)
+		case <-hedge:
+			minPendingCount = s.ReplicaCount
+		case <-ctx.Done():
+			return collections
+		}
+	}
+	return collections
+}
+
+// applyAnswer returns the number of further answers that the collections need at least.
+func (s *Collector) applyAnswer(collections []Collection, answer holderAnswer, request *CollectRequest) (neededCount int) {
+	for index := range collections {
+		current := &collections[index]
+		if index < len(answer.shards) && !current.IsComplete {
+			current.AnswerCount++
+			if shard := answer.shards[index]; shard != nil {
+				set, setSize := current.addShard(answer.holder, shard)
+				missingCount := s.Coder.GetCode(shard).DataShardCount - setSize
+				current.MissingCount = min(current.MissingCount, missingCount)
+				current.IsComplete = missingCount == -request.SpareCount && request.Decode(set)
+			}
+		}
+		if !current.IsSettled() {
+			neededCount = max(neededCount, 1, current.MissingCount)
+		}
+	}
+	return neededCount
+}
+
+// fetchShards returns the shards of a holderAnswer.
+func (s *Collector) fetchShards(ctx context.Context, holder int, segments []*wire.ShardSummary) (shards []*wire.Shard) {
+	defer s.holders[holder].recordFetch(time.Now())
+	for byteCount := 0; len(shards) < len(segments) && byteCount < maxFetchBytes; {
+		batch, err := s.fetchBatch(ctx, holder, segments[len(shards):])
+		if err != nil || len(batch.GetShards()) == 0 || len(batch.GetShards()) > len(segments)-len(shards) {
+			break
+		}
+		for _, shard := range batch.GetShards() {
+			byteCount += shard.SizeVT()
+			if codec.GetSegmentID(shard) != codec.GetSegmentID(segments[len(shards)]) || s.Coder.CheckShard(shard, holder) != nil {
+				shard = nil
+			}
+			shards = append(shards, shard)
+		}
+	}
+	return shards
+}
+
+func (s *Collector) fetchBatch(ctx context.Context, holder int, segments []*wire.ShardSummary) (*wire.ShardBatch, error) {
+	if holder == s.Self {
+		return s.store.ReadBatch(segments, s.GetRetentionCutoff())
+	}
+	fetches := s.holders[holder].fetches
+	if err := fetches.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer fetches.Release(1)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	client := rpc.NewShardServiceClient(s.links.Get(holder).Connection)
+	stream, err := client.FetchShards(ctx, &wire.FetchShardsRequest{Segments: segments})
+	if err != nil {
+		return nil, err
+	}
+	var received codec.ReusableBatch
+	return &received.ShardBatch, stream.RecvMsg(&received)
+}

@@ -1,0 +1,185 @@
+package shardstore
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/lorvane/quorate/internal/core/kv"
+	"github.com/lorvane/quorate/internal/node/rationale/codec"
+	"github.com/lorvane/quorate/internal/node/storage"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+// MaxCopyFactor bounds the bytes that retention copies for each byte that it frees. Authors choose
+// their segment numbers, so without it a Byzantine one could have every file rewritten at each horizon.
+const MaxCopyFactor = 7
+
+// DropSegments frees the disk space of the segments with numbers below cutoff.
+func (s *Store) DropSegments(ctx context.Context, cutoff uint64) error {
+	err := s.writeRows(func(batch kv.Batch) {
+		batch.DeleteRange(newKey(prefixRequired), newRequiredKey(codec.SegmentID{Number: cutoff}))
+	})
+	if err != nil {
+		return err
+	}
+	numbers, err := s.listFilesBefore(cutoff)
+	for _, number := range numbers {
+		if err != nil || ctx.Err() != nil {
+			break
+		}
+		err = s.compactFile(number, cutoff)
+	}
+	return err
+}
+
+// listFilesBefore returns the files that hold a segment below cutoff, and those that were created
+// before it, whose records may all have been superseded.
+func (s *Store) listFilesBefore(cutoff uint64) ([]uint64, error) {
+	numbers, err := s.files.listNumbers()
+	if err != nil {
+		return nil, err
+	}
+	isListed := map[uint64]bool{}
+	numbers = slices.DeleteFunc(numbers, func(number uint64) bool { return number >= cutoff })
+	err = s.scanRows(newKey(prefixShard), newShardKey(codec.SegmentID{Number: cutoff}), func(_, value []byte) bool {
+		if number := parsePosition(value).file; !isListed[number] {
+			numbers, isListed[number] = append(numbers, number), true
+		}
+		return true
+	})
+	slices.Sort(numbers)
+	return slices.Compact(numbers), err
+}
+
+// compactFile appends the kept shards of a file to the current one, and then removes the file. If that
+// would copy too much, it overwrites the expired records instead. The index rows go last,
+// so that the next pass finishes what a crash has interrupted.
+func (s *Store) compactFile(number, cutoff uint64) error {
+	err := s.runOnWriter(func() error {
+		if s.writer != nil && s.writer.end.file == number {
+			return s.finishFile()
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	records, err := s.listRecords(number)
+	if err != nil {
+		return err
+	}
+	kept, err := s.selectIndexed(records)
+	if err != nil {
+		return err
+	}
+	kept = slices.DeleteFunc(kept, func(record Entry) bool { return record.id.Number < cutoff })
+	if keptBytes := sumLengths(kept); keptBytes > MaxCopyFactor*(sumLengths(records)-keptBytes) {
+		records = slices.DeleteFunc(records, func(record Entry) bool { return record.id.Number >= cutoff })
+		err = s.eraseRecords(number, records)
+	} else if err = s.copyRecords(kept); err == nil {
+		s.damage.untrackFile(number)
+		err = errors.Join(s.files.FileSystem.RemoveAll(s.files.getPath(number)), storage.SyncDirectory(s.files.FileSystem, s.files.directory))
+	}
+	if err != nil {
+		return err
+	}
+	// The records are sorted, and listFilesBefore finds the file by the lowest, so those go last.
+	slices.Reverse(records)
+	for page := range slices.Chunk(records, MaxPageEntries) {
+		if err := s.runOnWriter(func() error { return s.removeEntries(page) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// eraseRecords overwrites records of one finished file with zeros, which a replay skips.
+func (s *Store) eraseRecords(number uint64, records []Entry) error {
+	extents := make([]storage.Extent, len(records))
+	for index, record := range records {
+		extents[index] = storage.Extent{Offset: int64(record.offset), Length: int64(record.length)}
+	}
+	return storage.EraseExtents(s.files.FileSystem, s.files.getPath(number), extents)
+}
+
+func sumLengths(records []Entry) (byteCount int) {
+	for _, record := range records {
+		byteCount += int(record.length)
+	}
+	return byteCount
+}
+
+// splitRecords cuts records after the one that reaches BatchBytes.
+func splitRecords(records []Entry) (batch, remaining []Entry) {
+	count := 0
+	for byteCount := 0; count < len(records) && byteCount < BatchBytes; count++ {
+		byteCount += int(records[count].length)
+	}
+	return records[:count], records[count:]
+}
+
+// copyRecords stores the shards of records again. It marks the unreadable ones as missing.
+func (s *Store) copyRecords(records []Entry) error {
+	for len(records) > 0 {
+		var batch []Entry
+		batch, records = splitRecords(records)
+		intact, err := s.readEntries(batch)
+		if err != nil {
+			return err
+		}
+		var shards []*wire.Shard
+		for _, record := range batch {
+			if shard := intact[record.id]; shard != nil {
+				shards = append(shards, shard)
+			}
+		}
+		if _, err := s.AppendShards(shards); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listRecords returns the records of a file, without their root prefixes.
+func (x *index) listRecords(file uint64) (records []Entry, err error) {
+	lower, upper := position{file: file}.appendTo(newKey(prefixArrival)), position{file: file + 1}.appendTo(newKey(prefixArrival))
+	err = x.scanRows(lower, upper, func(key, value []byte) bool {
+		records = append(records, parseArrival(key, value))
+		return true
+	})
+	return records, err
+}
+
+// selectIndexed sorts records by segment, and returns those that no later record has superseded.
+func (x *index) selectIndexed(records []Entry) (indexed []Entry, err error) {
+	slices.SortFunc(records, func(a, b Entry) int { return a.id.CompareTo(b.id) })
+	segments := make([]*wire.ShardSummary, len(records))
+	for index, record := range records {
+		segments[index] = record.newSummary()
+	}
+	entries, err := x.FindEntries(segments)
+	for index, found := range entries {
+		if found != nil && found.position == records[index].position {
+			indexed = append(indexed, *found)
+		}
+	}
+	return indexed, err
+}
+
+// removeEntries undoes addEntries for records, whose file no longer exists.
+func (x *index) removeEntries(records []Entry) error {
+	indexed, err := x.selectIndexed(records)
+	if err != nil {
+		return err
+	}
+	return x.writeRows(func(batch kv.Batch) {
+		x.updateStoredBytes(batch, records, -1)
+		for _, record := range records {
+			batch.Delete(record.appendTo(newKey(prefixArrival)))
+		}
+		for _, record := range indexed {
+			batch.Delete(newShardKey(record.id))
+		}
+	})
+}
