@@ -262,7 +262,7 @@ expect_failure commit-after-end-of-epoch ./internal/core/replica TestCommitsAfte
 replace_text internal/core/replica/vote_queue.go 'q.reports[dueCount].voteCount <= q.poppedCount' 'true'
 expect_failure report-overtakes-votes ./internal/core/replica TestReportFollowsTheVotesThatPrecedeIt
 
-replace_text internal/core/ledger/view_publisher.go 'p.rowVersion.Add(1)' ''
+replace_text internal/core/ledger/claimindex/index.go 'x.rowVersion.Add(1)' ''
 expect_failure view-reads-newer-rows ./internal/core/ledger TestViewAnswersAsOfItsCommitUntilASnapshotReplacesItsRows
 
 replace_text internal/node/storage/write_order.go 'f.ordering.syncPredecessor != nil' 'false'

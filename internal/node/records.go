@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/core/ledger/claimindex"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
@@ -69,7 +70,7 @@ func (s *clientService) ListQueue(ctx context.Context, request *wire.QueueReques
 	}
 	request.MaxCount = min(request.MaxCount, maxLogReadCount)
 	err = s.queryLedger(ctx, func(current *view) (err error) {
-		if response, err = current.ledger.ListQueue(request); errors.Is(err, ledger.ErrQueueUnavailable) {
+		if response, err = current.ledger.ListQueue(request); errors.Is(err, claimindex.ErrReviewQueueUnavailable) {
 			return status.Error(codes.Unavailable, err.Error())
 		}
 		if err == nil && request.HorizonMs > 0 {

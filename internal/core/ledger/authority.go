@@ -40,7 +40,7 @@ func (l *Ledger) checkTerms(authority claim.Authority, facts *claim.Facts, histo
 			return nil, err
 		}
 		count := min(history.DecidedCount, l.GetRules().Histories.RepeatableRecordCount)
-		newestIndexes, err := listHistoryRecords(l.store, claim.GetOriginalID(facts.ID), history, history.DecidedCount-count+1, int(count))
+		newestIndexes, err := l.index.ListHistory(claim.GetOriginalID(facts.ID), history.DecidedCount-count+1, int(count))
 		if err != nil {
 			return nil, err
 		}

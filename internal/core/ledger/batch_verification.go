@@ -6,7 +6,6 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/lorvane/quorate/claim"
-	"github.com/lorvane/quorate/internal/core/ledger/rowstore"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -38,8 +37,8 @@ func (l *Ledger) parseClaim(encoded []byte) parsedClaim {
 		return parsedClaim{}
 	}
 	// Execution repeats a read that fails, and reports the error.
-	row, err := l.store.Get(rowstore.BuildNameKey(rowstore.PrefixClaim, claim.GetOriginalID(submitted.ID)))
-	return parsedClaim{submitted, submitted.GetFacts(), row == nil && err == nil}
+	hasRow, err := l.index.HasStoredRow(claim.GetOriginalID(submitted.ID))
+	return parsedClaim{submitted, submitted.GetFacts(), !hasRow && err == nil}
 }
 
 // verifyBatch parses the claims only if the batch is signed by an authorized client.

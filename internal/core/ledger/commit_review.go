@@ -51,7 +51,7 @@ func (l *Ledger) applyReview(decided *claim.Decision, open *tally, input decisio
 
 // readTallyPredecessors is readPredecessors for the record that open is about to get.
 func (l *Ledger) readTallyPredecessors(open *tally, history *wire.ClaimRow) (priorHistory, error) {
-	row, err := l.readRow(open.facts.ID)
+	row, err := l.index.ReadRow(open.facts.ID)
 	repeatedAttempts := 0
 	for facts := open.facts; facts.Attempt > 1 && err == nil; repeatedAttempts++ {
 		facts.Attempt--
@@ -97,7 +97,7 @@ func (l *Ledger) readDissent(decided *claim.Decision, repeatedAttempts int, hist
 		case earlier == nil:
 			return closable, entry.LateDissent != nil, err
 		case earlier.IsCommit():
-			row, err := l.readRow(earlier.ClaimID)
+			row, err := l.index.ReadRow(earlier.ClaimID)
 			if err == nil {
 				earlier, err = l.applyFinalization(earlier, row)
 			}

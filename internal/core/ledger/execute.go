@@ -133,7 +133,7 @@ func (l *Ledger) Execute(blocks []*block.Block) (Effects, error) {
 	if err := e.finalizeCommits(); err != nil {
 		return Effects{}, err
 	}
-	e.effects.ChangedCommits, l.changedCommits = l.changedCommits, nil
+	e.effects.ChangedCommits = l.index.TakeChangedCommits()
 	if err := e.settleTallies(); err != nil {
 		return Effects{}, err
 	}

@@ -5,7 +5,7 @@ import (
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
-	"github.com/lorvane/quorate/internal/core/ledger/rowstore"
+	"github.com/lorvane/quorate/internal/core/ledger/claimindex"
 	"github.com/lorvane/quorate/internal/protocol/decision"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -24,13 +24,13 @@ func (e *execution) finalizeCommits() error {
 		return err
 	}
 	if cursor := e.state.ReviewCursor; cursor != nil {
-		keys, err := e.listOpenCommits(*cursor, limits.MaxReviewsPerCommit)
+		openIndexes, err := e.index.ListOpenCommits(*cursor, limits.MaxReviewsPerCommit)
 		if err != nil {
 			return err
 		}
 		e.state.ReviewCursor = nil
-		for _, key := range keys {
-			recordIndexes, e.state.ReviewCursor = append(recordIndexes, parseRecordIndex(key)), new(parseRecordIndex(key)+1)
+		for _, recordIndex := range openIndexes {
+			recordIndexes, e.state.ReviewCursor = append(recordIndexes, recordIndex), new(recordIndex+1)
 		}
 	}
 	timedOut, err := e.takeTimedOutCommits(limits.MaxReviewsPerCommit)
@@ -62,30 +62,19 @@ func (l *Ledger) scheduleReviews(firstIndex uint64) {
 
 // takeTimedOutCommits returns up to maxCount open commits whose release deadline has passed, each only once.
 func (l *Ledger) takeTimedOutCommits(maxCount int) (recordIndexes []uint64, err error) {
-	lower, upper := l.state.DeadlineCursor, buildDeadlineKey(l.state.OrderingMs+1, 0)
-	if lower == nil {
-		lower = []byte{rowstore.PrefixDeadline}
-	}
-	keys, err := l.openCommits.listKeys(lower, upper, maxCount+1)
-	if l.state.DeadlineCursor = upper; len(keys) > maxCount {
-		keys, l.state.DeadlineCursor = keys[:maxCount], keys[maxCount]
-	}
-	for _, key := range keys {
-		recordIndexes = append(recordIndexes, parseRecordIndex(key))
-	}
+	recordIndexes, l.state.DeadlineCursor, err = l.index.ListTimedOutCommits(l.state.DeadlineCursor, l.state.OrderingMs, maxCount)
 	return recordIndexes, err
 }
 
 // HasPendingReviews reports whether further commits would review open commits without any further item.
 func (l *Ledger) HasPendingReviews() bool {
-	cursor := l.state.DeadlineCursor
-	return l.state.ReviewCursor != nil || cursor != nil && !slices.Equal(cursor, buildDeadlineKey(l.state.OrderingMs+1, 0))
+	return l.state.ReviewCursor != nil || claimindex.IsCursorBehind(l.state.DeadlineCursor, l.state.OrderingMs)
 }
 
 // reviewOpenCommit appends the finalization of the decision at recordIndex if it is an open commit, and one is due.
 // It then returns the next open commit of its history, whose hold may depend on that finalization.
 func (e *execution) reviewOpenCommit(recordIndex uint64) (successor *uint64, err error) {
-	row, err := readOpenCommit(e.openCommits, recordIndex)
+	row, err := e.index.ReadOpenCommit(recordIndex)
 	if row == nil {
 		return nil, err
 	}
@@ -101,7 +90,7 @@ func (e *execution) reviewOpenCommit(recordIndex uint64) (successor *uint64, err
 	input := e.restoreInput(decided, row)
 	e.scoreLateBallots(recordIndex, decided, input, policy)
 	originalID := claim.GetOriginalID(decided.ClaimID)
-	history, err := e.readRow(originalID)
+	history, err := e.index.ReadRow(originalID)
 	if err != nil || row.IsWaiting && history.FirstWaitingRecordIndex != recordIndex {
 		return nil, err
 	}
@@ -113,7 +102,7 @@ func (e *execution) reviewOpenCommit(recordIndex uint64) (successor *uint64, err
 	if err := e.indexRecord(entry, e.appendRecord(entry)); err != nil || history.LatestRecordIndex == recordIndex {
 		return nil, err
 	}
-	return e.findNextOpenCommit(finalized, history)
+	return e.index.FindNextOpenCommit(finalized, history)
 }
 
 // restoreInput returns the frozen input of an open commit, with its late ballots and the current waivers.
@@ -155,7 +144,7 @@ func (l *Ledger) buildFinalization(decided *claim.Decision, row *wire.OpenCommit
 	} else {
 		finalized.SuggestedCents = decision.ComputeSuggestedCents(input, decided.Outcome, decided.Verdict)
 	}
-	if finalized.QueueCause = finalized.GetOwnQueueCause(); hasLaterQueueCause(history, decided.Sequence) {
+	if finalized.QueueCause = finalized.GetOwnQueueCause(); claimindex.HasLaterQueueCause(history, decided.Sequence) {
 		finalized.QueueCause = history.QueueCause
 	}
 	if history.DecidedCount > decided.Sequence {

@@ -190,7 +190,7 @@ func (r *paymentRun) checkNewRecords() {
 			r.follower.executeCommit(r.commits[r.followedCount]...)
 		}
 		require.Equal(r.t, r.GetLogRoot(), r.follower.GetLogRoot())
-		require.True(r.t, r.state.EqualVT(r.follower.state) && r.openCommitTotals.EqualVT(r.follower.openCommitTotals))
+		require.True(r.t, r.state.EqualVT(r.follower.state) && r.index.GetOpenCommitTotals().EqualVT(r.follower.index.GetOpenCommitTotals()))
 	}
 }
 
@@ -341,20 +341,20 @@ func (r *paymentRun) checkConvergence() {
 	r.requireWaitingCount(0)
 	for _, attempt := range r.attempts {
 		if attempt.decided.IsCommit() && attempt.decided.Sequence == 1 && string(attempt.sent[:]) == allApprove {
-			row, err := r.readRow(attempt.Claim.ID)
+			row, err := r.index.ReadRow(attempt.Claim.ID)
 			require.NoError(r.t, err)
 			require.Positive(r.t, row.AwardedCents, attempt.Claim.ID)
 			r.coverage["undisputed"]++
 		}
 	}
 	for originalID, history := range r.unresolved {
-		row, err := r.readRow(originalID)
+		row, err := r.index.ReadRow(originalID)
 		require.NoError(r.t, err)
 		if slices.ContainsFunc(history, func(a *modelAttempt) bool { return a.decided.Hold != "" }) || !history[len(history)-1].decided.IsCommit() {
 			require.NotEmpty(r.t, row.QueueCause, "%s is neither settled nor in the queue", originalID)
 		}
 	}
-	totals := r.openCommitTotals
+	totals := r.index.GetOpenCommitTotals()
 	require.NoError(r.t, r.RebuildRows())
-	require.True(r.t, totals.EqualVT(r.openCommitTotals))
+	require.True(r.t, totals.EqualVT(r.index.GetOpenCommitTotals()))
 }

@@ -71,7 +71,7 @@ func (f *fixture) advanceOrderingTime(duration time.Duration) {
 }
 
 func (f *fixture) getFinalization(claimID string) *record.Finalization {
-	row, err := f.readRow(claimID)
+	row, err := f.index.ReadRow(claimID)
 	require.NoError(f.t, err)
 	finalized, err := f.readFinalization(row)
 	require.NoError(f.t, err)
@@ -80,7 +80,7 @@ func (f *fixture) getFinalization(claimID string) *record.Finalization {
 
 func (f *fixture) requireWaitingCount(expected int) {
 	f.t.Helper()
-	listed, err := f.GetView().ListQueue(&wire.QueueRequest{LogSize: f.GetLogSize(), Causes: []string{waitingCause}})
+	listed, err := f.GetView().ListQueue(&wire.QueueRequest{LogSize: f.GetLogSize(), Causes: []string{string(claim.AwaitingBallots)}})
 	require.NoError(f.t, err)
 	require.Equal(f.t, []int{expected, expected}, []int{int(listed.Total), int(f.GetStatus().Waiting.Count)})
 }
@@ -527,7 +527,7 @@ func TestHonestReplicaWhoseDissentLiarsShareIsNotMarked(t *testing.T) {
 // sumAwardedCents covers the histories C0 to C<claimCount-1>.
 func (f *fixture) sumAwardedCents(claimCount int) (cents int64) {
 	for index := range claimCount {
-		row, err := f.readRow(fmt.Sprint("C", index))
+		row, err := f.index.ReadRow(fmt.Sprint("C", index))
 		require.NoError(f.t, err)
 		cents += row.AwardedCents
 	}

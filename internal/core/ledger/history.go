@@ -2,8 +2,6 @@ package ledger
 
 import (
 	"github.com/lorvane/quorate/claim"
-	"github.com/lorvane/quorate/internal/core/kv"
-	"github.com/lorvane/quorate/internal/core/ledger/rowstore"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
 )
@@ -54,15 +52,15 @@ func (l *Ledger) readClaimStateWithHint(claimID string, isHistoryUnstored bool) 
 	queue := l.pendingHistories[originalID]
 	var history *wire.ClaimRow
 	if isHistoryUnstored {
-		history = l.changedRows[originalID]
+		history = l.index.GetChangedRow(originalID)
 	} else if queue == nil || !queue.first.isFirstInHistory {
-		if history, err = l.readRow(originalID); err != nil {
+		if history, err = l.index.ReadRow(originalID); err != nil {
 			return claimState{}, err
 		}
 	}
 	row := history
 	if history != nil && claimID != originalID {
-		if row, err = l.readRow(claimID); err != nil {
+		if row, err = l.index.ReadRow(claimID); err != nil {
 			return claimState{}, err
 		}
 	}
@@ -104,40 +102,12 @@ func buildClaimState(row, history *wire.ClaimRow, pendingDigest []byte, queue pe
 	return state
 }
 
-// listHistoryRecords is View.ListHistory for the row history, which may be nil.
-func listHistoryRecords(store kv.Store, originalID string, history *wire.ClaimRow, firstSequence uint64, maxCount int) ([]uint64, error) {
-	firstSequence = max(firstSequence, 1)
-	if firstSequence > history.GetDecidedCount() || maxCount <= 0 {
-		return nil, nil
-	}
-	var indexes []uint64
-	var decodeError error
-	lower, upper := rowstore.BuildSequenceKey(originalID, firstSequence), rowstore.BuildSequenceKey(originalID, history.DecidedCount)
-	err := store.Scan(lower, upper, func(_, value []byte) bool {
-		var index uint64
-		index, decodeError = rowstore.DecodeIndex(value)
-		indexes = append(indexes, index)
-		return decodeError == nil && len(indexes) < maxCount
-	})
-	if err != nil {
-		return nil, err
-	}
-	if len(indexes) < maxCount {
-		indexes = append(indexes, getNewestIndex(history))
-	}
-	return indexes, decodeError
-}
-
 // readHistoryEntry returns the record that has sequence in a history, which must exist.
 func (l *Ledger) readHistoryEntry(originalID string, sequence uint64) (record.Entry, error) {
 	if err := l.rows.CommitBatch(); err != nil {
 		return record.Entry{}, err
 	}
-	history, err := l.readRow(originalID)
-	if err != nil {
-		return record.Entry{}, err
-	}
-	indexes, err := listHistoryRecords(l.store, originalID, history, sequence, 1)
+	indexes, err := l.index.ListHistory(originalID, sequence, 1)
 	if err != nil {
 		return record.Entry{}, err
 	}

@@ -31,7 +31,7 @@ func (t *tally) isMissingRetryBallots(awaitedMask uint64) bool {
 // readPriorHistory takes the dissent from the records, because a row may have been stored by a release
 // without holds. It reads more than one record only after several aborts.
 func (l *Ledger) readPriorHistory(open *tally) (prior priorHistory, err error) {
-	history, err := l.readRow(open.getOriginalID())
+	history, err := l.index.ReadRow(open.getOriginalID())
 	if history == nil {
 		return prior, err
 	} else if open.hasFinalization() {

@@ -26,7 +26,7 @@ func (l *Ledger) appendLateDissent(closing *tally) error {
 	if explanation == nil {
 		return nil
 	}
-	history, err := l.readRow(closing.getOriginalID())
+	history, err := l.index.ReadRow(closing.getOriginalID())
 	if err != nil || history.GetLatestResolutionRecordIndex() > *closing.RecordIndex {
 		return err
 	}

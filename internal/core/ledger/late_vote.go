@@ -30,7 +30,7 @@ func (e *execution) executeLateVote(position itemPosition, vote *wire.Vote) (boo
 		e.late.votersByDecision[context.DecisionIndex].Contains(author) {
 		return false, nil //nolint:nilerr // A malformed vote is ignored; only a storage failure is an error.
 	}
-	row, err := readOpenCommit(e.openCommits, context.DecisionIndex)
+	row, err := e.index.ReadOpenCommit(context.DecisionIndex)
 	if !hasReplica(row.GetMissingMask(), author) || !bytes.Equal(vote.Subject, row.Subject) || vote.RulesVersion != row.RulesVersion {
 		return false, err
 	}
@@ -72,7 +72,7 @@ func (e *execution) appendLateBallots() (recordIndexes []uint64, err error) {
 	var ballots []record.LateBallot
 	for _, ballot := range e.late.ballots {
 		// A tally in memory takes votes after its commit has closed.
-		row, err := readOpenCommit(e.openCommits, ballot.DecisionIndex)
+		row, err := e.index.ReadOpenCommit(ballot.DecisionIndex)
 		if err != nil {
 			return nil, err
 		}

@@ -7,13 +7,14 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"google.golang.org/protobuf/proto"
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/core/calibration"
 	"github.com/lorvane/quorate/internal/core/kv"
+	"github.com/lorvane/quorate/internal/core/ledger/claimindex"
 	"github.com/lorvane/quorate/internal/core/ledger/recordlog"
 	"github.com/lorvane/quorate/internal/core/ledger/rowstore"
 	"github.com/lorvane/quorate/internal/protocol/decision"
@@ -89,7 +90,9 @@ type storageState struct {
 	rows  *rowstore.Store
 	// firstRetainedIndex is the manifest's, for concurrent readers.
 	firstRetainedIndex atomic.Uint64
-	localState
+	index              *claimindex.Index
+	// earlierPolicies saves compiling a policy for each resolution of a claim that pinned it.
+	earlierPolicies *simplelru.LRU[claim.Digest, *checker.Policy]
 }
 
 // scratchState only saves allocations. Each use overwrites the buffers.
@@ -125,11 +128,13 @@ func (o Options) Open(config *cluster.Config, committee int, store kv.Store) (*L
 	if err != nil {
 		return nil, err
 	}
+	const cachedPolicyCount = 16
+	earlierPolicies, _ := simplelru.NewLRU[claim.Digest, *checker.Policy](cachedPolicyCount, nil) // It fails only on a size below 1.
 	l := &Ledger{
 		options: o, config: config, committee: committee, genesisPolicy: policy, rule: rule,
 		replicatedState: replicatedState{membership: membership},
 		storageState: storageState{
-			store: store, rows: rows, localState: newLocalState(store, membership.GetSize()),
+			store: store, rows: rows, earlierPolicies: earlierPolicies,
 		},
 		scratchState: scratchState{
 			observations: make([]calibration.Observation, membership.GetSize()),
@@ -138,10 +143,6 @@ func (o Options) Open(config *cluster.Config, committee int, store kv.Store) (*L
 	l.archive, l.publisher.auditedBlocks = newArchive(&l.replicatedState, &l.storageState), newOpenedBlockCache()
 	l.auditedBlocks = l.publisher.auditedBlocks
 	l.firstRetainedIndex.Store(rows.Manifest.FirstRetainedIndex)
-	rows.Manifest.QueueLengths = append(rows.Manifest.QueueLengths, make([]uint64, len(queueCauses))...)[:len(queueCauses)]
-	if totals := l.rows.Manifest.OpenCommitTotals; totals != nil {
-		l.openCommitTotals = proto.CloneOf(totals)
-	}
 	snapshot, err := l.loadSnapshot()
 	if err != nil {
 		return nil, err
@@ -150,6 +151,7 @@ func (o Options) Open(config *cluster.Config, committee int, store kv.Store) (*L
 	if l.IsImporting() {
 		logSize = l.rows.Manifest.GetImportedLogSize()
 	}
+	l.index = claimindex.Open(rows, logSize, membership.GetSize(), l.publisher.recordChangedClaim)
 	if l.log, err = recordlog.Open(rows, logSize); err != nil {
 		return nil, fmt.Errorf("open the log: %w", err)
 	}

@@ -10,21 +10,21 @@ import (
 
 // NeedsLateBallot reports whether the decision at recordIndex is an open commit of subject that lacks the ballot of replica.
 func (l *Ledger) NeedsLateBallot(recordIndex uint64, subject claim.Digest, replica int) (bool, error) {
-	row, err := readOpenCommit(l.openCommits, recordIndex)
+	row, err := l.index.ReadOpenCommit(recordIndex)
 	return hasReplica(row.GetMissingMask(), replica) && claim.Digest(row.Subject) == subject, err
 }
 
 // ListOwedBallots examines up to maxCount open commits from firstIndex on. It returns those that lack the ballot of replica
 // and whose tallies have left memory. nextIndex continues the search, and is nil at its end.
 func (l *Ledger) ListOwedBallots(replica int, firstIndex uint64, maxCount int) (recordIndexes []uint64, nextIndex *uint64, err error) {
-	keys, err := l.listOpenCommits(firstIndex, maxCount+1)
-	if len(keys) > maxCount {
-		keys, nextIndex = keys[:maxCount], new(parseRecordIndex(keys[maxCount]))
+	openIndexes, err := l.index.ListOpenCommits(firstIndex, maxCount+1)
+	if len(openIndexes) > maxCount {
+		openIndexes, nextIndex = openIndexes[:maxCount], new(openIndexes[maxCount])
 	}
-	for position := 0; position < len(keys) && err == nil; position++ {
+	for position := 0; position < len(openIndexes) && err == nil; position++ {
 		var row *wire.OpenCommitRow
-		recordIndex := parseRecordIndex(keys[position])
-		if row, err = readOpenCommit(l.openCommits, recordIndex); hasReplica(row.GetMissingMask(), replica) && l.talliesByRecordIndex[recordIndex] == nil {
+		recordIndex := openIndexes[position]
+		if row, err = l.index.ReadOpenCommit(recordIndex); hasReplica(row.GetMissingMask(), replica) && l.talliesByRecordIndex[recordIndex] == nil {
 			recordIndexes = append(recordIndexes, recordIndex)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/ledger/claimindex"
 	"github.com/lorvane/quorate/internal/core/ledger/rowstore"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
@@ -65,7 +66,7 @@ func TestQueuePagesMatchTheDefinitionAtEveryKnownLogSize(t *testing.T) {
 			}
 		}
 		logSize := restartSize + random.IntN(len(entries)-restartSize+1)
-		request := &wire.QueueRequest{LogSize: uint64(logSize), MaxCount: 1 + random.Uint32N(9), Causes: queueCauses[:random.IntN(4)]}
+		request := &wire.QueueRequest{LogSize: uint64(logSize), MaxCount: 1 + random.Uint32N(9), Causes: record.ListQueueCauses()[:random.IntN(4)]}
 		expected, listed := computeQueue(entries[:logSize], request.Causes), []uint64{}
 		for {
 			response, err := f.GetView().ListQueue(request)
@@ -80,7 +81,7 @@ func TestQueuePagesMatchTheDefinitionAtEveryKnownLogSize(t *testing.T) {
 	}
 	for _, logSize := range []int{restartSize - 1, len(entries) + 1} {
 		_, err := f.GetView().ListQueue(&wire.QueueRequest{LogSize: uint64(logSize)})
-		require.ErrorIs(t, err, ErrQueueUnavailable)
+		require.ErrorIs(t, err, claimindex.ErrReviewQueueUnavailable)
 	}
 }
 

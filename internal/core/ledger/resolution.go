@@ -8,6 +8,7 @@ import (
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/ledger/claimindex"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
 )
@@ -79,7 +80,7 @@ func (e *execution) executeResolution(source submissionSource, submitter claim.S
 	}
 	// The client must also have seen the newest record. Otherwise a request that was refused because
 	// an attempt was pending could be replayed once that attempt is decided.
-	if refusal := e.checkPredecessor(source, state, getNewestIndex(state.history)+1); refusal != nil {
+	if refusal := e.checkPredecessor(source, state, claimindex.GetNewestIndex(state.history)+1); refusal != nil {
 		return refusal, nil
 	}
 	scoreResolution := e.refundUpheldDissent

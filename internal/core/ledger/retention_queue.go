@@ -2,11 +2,9 @@ package ledger
 
 import (
 	"errors"
-	"slices"
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/ledger/recordlog"
-	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 // FindSubmittedBefore returns the first of the queue's recordIndexes whose claim a retention horizon of
@@ -57,12 +55,11 @@ func (v *View) readSubmissionTime(recordIndex uint64) (int64, error) {
 // findFirstWaitingIndex returns an archive index up to end that precedes the claim of every waiting commit, which a
 // late voter must read. Each of those claims was open when that of the oldest commit was ordered, or followed it.
 func (a *archive) findFirstWaitingIndex(end uint64) (uint64, error) {
-	waiting := queueReader{a.store, a.queueJournal, a.rows.Manifest.QueueLengths}
-	indexes, _, err := waiting.listQueueCause(waitingCauseIndex, &wire.QueueRequest{LogSize: a.log.GetSize(), MaxCount: 1})
-	if len(indexes) == 0 || err != nil {
+	oldest, err := a.index.FindOldestWaitingCommit(a.log.GetSize())
+	if oldest == nil {
 		return end, err
 	}
-	oldestIndex := slices.Min(indexes)
+	oldestIndex := *oldest
 	stored, err := a.readArchivedTally(oldestIndex)
 	for open := range a.iterateTallies {
 		if open.RecordIndex != nil && *open.RecordIndex == oldestIndex {

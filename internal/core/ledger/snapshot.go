@@ -117,7 +117,6 @@ func (l *Ledger) PruneSnapshots(belowCommitIndex uint64) error {
 func (l *Ledger) loadSnapshot() (*wire.LedgerSnapshot, error) {
 	info := l.GetSnapshotInfo()
 	if info.Length == 0 {
-		l.queueJournal.firstRecordIndex = l.rows.Manifest.GetImportedLogSize()
 		return l.buildGenesis(), nil
 	}
 	body, err := l.ReadSnapshotBody(info.CommitIndex, info.Length)
@@ -131,7 +130,6 @@ func (l *Ledger) loadSnapshot() (*wire.LedgerSnapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	l.queueJournal.firstRecordIndex = max(snapshot.LogSize, l.rows.Manifest.GetImportedLogSize())
 	return snapshot, checkRulesVersion(snapshot.State.RulesVersion)
 }
 

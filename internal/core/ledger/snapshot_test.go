@@ -164,7 +164,7 @@ func TestLargeSnapshotSpansChunks(t *testing.T) {
 	require.Equal(t, info, f.GetSnapshotInfo())
 	require.True(t, position.EqualVT(f.GetPosition()))
 	require.Equal(t, len(submissions), f.GetUndecidedCount())
-	require.Empty(t, f.changedRows)
+	require.Empty(t, f.index.ListChangedClaimIDs())
 
 	f.rows.GetBatch().Delete(rowstore.BuildChunkKey(info.CommitIndex, 1))
 	require.NoError(t, f.rows.CommitBatch())

@@ -38,7 +38,7 @@ func (l *Ledger) GetStatus() record.Status {
 		ExclusionRecords: slices.Clone(l.state.ExclusionRecords),
 	}
 	report, current := l.calibration.GetReport(), l.conditions
-	status.Cautious, status.Waiting, status.OrderingMilliseconds = report.Cautious, convertTotal(l.openCommitTotals.Waiting), l.state.OrderingMs
+	status.Cautious, status.Waiting, status.OrderingMilliseconds = report.Cautious, convertTotal(l.index.GetOpenCommitTotals().Waiting), l.state.OrderingMs
 	for index, replica := range l.membership.Replicas {
 		scores, newest := report.Replicas[index], l.state.Replicas[index].Report
 		if l.IsExcluded(index) {
@@ -57,7 +57,7 @@ func (l *Ledger) GetStatus() record.Status {
 			Version: newest.GetSoftwareVersion(), MaxRulesVersion: newest.GetMaxRulesVersion(),
 			// Under earlier rules the nodes can run different releases, whose reports must agree.
 			FrequentBlocker: scores.FrequentBlocker && l.GetRules().Histories.HasFinalization,
-			Waiver:          l.getWaiver(index), Awaited: convertTotal(l.openCommitTotals.Awaited[index]), Held: convertTotal(l.openCommitTotals.Held[index]),
+			Waiver:          l.getWaiver(index), Awaited: convertTotal(l.index.GetOpenCommitTotals().Awaited[index]), Held: convertTotal(l.index.GetOpenCommitTotals().Held[index]),
 			ResolvedContestCount: l.state.Replicas[index].ResolvedContestCount, UpheldContestCount: l.state.Replicas[index].UpheldContestCount,
 		})
 	}

@@ -1,20 +1,17 @@
 package ledger
 
 import (
-	"errors"
-	"sync/atomic"
 	"time"
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/kv"
+	"github.com/lorvane/quorate/internal/core/ledger/claimindex"
 	"github.com/lorvane/quorate/internal/core/ledger/recordlog"
 	"github.com/lorvane/quorate/internal/protocol/decision"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
-
-// ErrStaleView means that a snapshot has replaced stored rows that a View needs. A later View answers the query.
-var ErrStaleView = errors.New("the view is older than the ledger's last snapshot")
 
 // View answers queries about the ledger as of one commit. It is safe for concurrent use, also while the
 // ledger executes further commits, and neither waits for the other. Only the ballots of an open tally can
@@ -24,8 +21,7 @@ type View struct {
 	log     recordlog.Reader
 	archive archiveReader
 	publishedState
-	queue       queueReader
-	openCommits rowOverlay
+	index claimindex.Reader
 
 	rule                  *decision.Rule
 	replicaCount          int
@@ -36,10 +32,7 @@ type View struct {
 	archiveSize           uint64
 	archiveTimeMs         int64
 
-	// The stored claim and queue rows belong to this view while currentRowVersion equals rowVersion.
-	rowVersion        uint64
-	currentRowVersion *atomic.Uint64
-	auditedBlocks     *openedBlockCache
+	auditedBlocks *openedBlockCache
 }
 
 // GetLogSize returns the number of records.
@@ -51,14 +44,6 @@ func (v *View) GetPolicy() *checker.Policy { return v.policy }
 // GetRevokedTokens returns the revocations that the ledger has executed.
 func (v *View) GetRevokedTokens() RevokedTokens { return v.revokedTokens }
 
-// checkRowVersion must follow the reads of claim and queue rows.
-func (v *View) checkRowVersion() error {
-	if v.currentRowVersion.Load() != v.rowVersion {
-		return ErrStaleView
-	}
-	return nil
-}
-
 func (v *View) readClaim(claimID string) (result publishedClaim, err error) {
 	if published := v.claims.getValue(claimID); published != nil {
 		result = *published
@@ -66,10 +51,8 @@ func (v *View) readClaim(claimID string) (result publishedClaim, err error) {
 	if result.isRowKnown {
 		return result, nil
 	}
-	if result.row, err = readStoredRow(v.store, claimID); err != nil {
-		return result, err
-	}
-	return result, v.checkRowVersion()
+	result.row, err = v.index.ReadStoredRow(claimID)
+	return result, err
 }
 
 // Lookup returns the executed state of claimID and of its history. It reads at most two rows,
@@ -94,10 +77,21 @@ func (v *View) ListHistory(originalID string, firstSequence uint64, maxCount int
 	if err != nil {
 		return nil, err
 	}
-	return listHistoryRecords(v.store, originalID, original.row, firstSequence, maxCount)
+	return v.index.ListHistory(originalID, original.row, firstSequence, maxCount)
 }
 
 // ReadRange is recordlog.Reader.ReadRange.
 func (v *View) ReadRange(first, count, treeSize uint64) (*wire.LogRange, error) {
 	return v.log.ReadRange(first, count, treeSize)
+}
+
+// ReadMissingReplicas returns the replicas whose ballots the open commit at recordIndex lacks. It is empty for any other record.
+func (v *View) ReadMissingReplicas(recordIndex uint64) (replicaset.Set, error) {
+	row, err := v.index.ReadOpenCommit(recordIndex)
+	return replicaset.Set(row.GetMissingMask()), err
+}
+
+// ListQueue is claimindex.Reader.ListReviewQueue.
+func (v *View) ListQueue(request *wire.QueueRequest) (*wire.QueueResponse, error) {
+	return v.index.ListReviewQueue(request)
 }

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"bytes"
-	"slices"
 	"sync/atomic"
 
 	"github.com/lorvane/quorate/checker"
@@ -59,8 +58,6 @@ type viewPublisher struct {
 	// closedTallies holds the tallies that the running commit has closed.
 	closedTallies []*publishedTally
 
-	// rowVersion rises before each change of the stored claim and queue rows.
-	rowVersion    atomic.Uint64
 	auditedBlocks *openedBlockCache
 }
 
@@ -93,7 +90,6 @@ func (p *viewPublisher) finishCommit() {
 
 // invalidateRows must precede a change of the stored claim and queue rows.
 func (p *viewPublisher) invalidateRows() {
-	p.rowVersion.Add(1)
 	p.view, p.state = nil, nil
 	p.discardChanges()
 }
@@ -109,11 +105,11 @@ func (l *Ledger) GetView() *View {
 		l.publishChanges()
 		p.view = &View{
 			store: l.store, log: l.log.GetReader(), archive: l.archiveReader, publishedState: *p.state,
-			queue: queueReader{l.store, l.queueJournal, slices.Clone(l.rows.Manifest.QueueLengths)}, openCommits: l.openCommits.cloneOverlay(),
-			rule: l.rule, replicaCount: l.membership.GetSize(), conditions: l.conditions, policy: l.policy, genesisPolicy: l.genesisPolicy,
+			index: l.index.GetReader(l.GetLogSize()),
+			rule:  l.rule, replicaCount: l.membership.GetSize(), conditions: l.conditions, policy: l.policy, genesisPolicy: l.genesisPolicy,
 			revokedTokens: l.state.RevokedTokens, retentionHorizon: l.GetRetentionHorizon(),
 			archiveSize: l.state.ArchiveSize, archiveTimeMs: l.state.ArchiveTimeMs,
-			rowVersion: p.rowVersion.Load(), currentRowVersion: &p.rowVersion, auditedBlocks: p.auditedBlocks,
+			auditedBlocks: p.auditedBlocks,
 		}
 	}
 	return p.view
@@ -123,7 +119,7 @@ func (l *Ledger) GetView() *View {
 func (l *Ledger) recordWholeState() {
 	p := &l.publisher
 	p.state = &publishedState{}
-	for claimID := range l.changedRows {
+	for _, claimID := range l.index.ListChangedClaimIDs() {
 		p.recordChangedClaim(claimID)
 	}
 	for open := range l.iterateTallies {
@@ -163,7 +159,7 @@ func (l *Ledger) buildPublishedClaims(claimIDs []string) map[string]*publishedCl
 		if claims[claimID] != nil {
 			continue
 		}
-		row, queue := l.changedRows[claimID], l.pendingHistories[claimID]
+		row, queue := l.index.GetChangedRow(claimID), l.pendingHistories[claimID]
 		summary := queue.getSummary()
 		summary.lastClaimDigest = bytes.Clone(summary.lastClaimDigest)
 		claims[claimID] = &publishedClaim{

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lorvane/quorate/internal/core/ledger/claimindex"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
 )
@@ -73,9 +74,9 @@ func TestViewAnswersAsOfItsCommitUntilASnapshotReplacesItsRows(t *testing.T) {
 	_, err := f.SaveSnapshot(nil)
 	require.NoError(t, err)
 	_, err = firstView.Lookup("A")
-	require.ErrorIs(t, err, ErrStaleView)
+	require.ErrorIs(t, err, claimindex.ErrStaleReader)
 	_, err = firstView.ListQueue(&wire.QueueRequest{})
-	require.ErrorIs(t, err, ErrStaleView)
+	require.ErrorIs(t, err, claimindex.ErrStaleReader)
 	require.EqualValues(t, 3, f.getState("A").DecidedCount)
 }
 
@@ -94,7 +95,7 @@ func TestViewsAreReadWhileTheLedgerExecutes(t *testing.T) {
 					return
 				}
 				if state, err := view.Lookup(fmt.Sprint(recordIndex)); err != nil {
-					assert.ErrorIs(t, err, ErrStaleView)
+					assert.ErrorIs(t, err, claimindex.ErrStaleReader)
 				} else {
 					assert.Equal(t, recordIndex, state.GetLatestRecordIndex())
 				}

@@ -1,4 +1,4 @@
-package ledger
+package claimindex
 
 import (
 	"github.com/google/btree"

@@ -1,4 +1,4 @@
-package ledger
+package claimindex
 
 import (
 	"encoding/binary"
@@ -13,43 +13,43 @@ import (
 	"github.com/lorvane/quorate/record"
 )
 
-// retainedQueueChanges is the number of stored changes that stay in memory, so that the queue can
+// retainedQueueChanges is the number of stored changes that stay in memory, so that the review queue can
 // be evaluated at a certified log size that is behind the executed one.
 const retainedQueueChanges = 16384
 
-// ErrQueueUnavailable means that the node cannot evaluate the queue at the requested log size.
-var ErrQueueUnavailable = errors.New("the node does not know the queue at this log size")
+// ErrReviewQueueUnavailable means that the node cannot evaluate the review queue at the requested log size.
+var ErrReviewQueueUnavailable = errors.New("the node does not know the review queue at this log size")
 
-// The waiting commits are not part of the queue, but they share its rows and its journal under waitingCause.
+// The waiting commits are not part of the review queue, but they share its rows and its journal under waitingCause.
 const waitingCause, waitingCauseIndex = string(claim.AwaitingBallots), 12
 
-var queueCauses = slices.Insert(record.ListQueueCauses(), waitingCauseIndex, waitingCause)
+var reviewQueueCauses = slices.Insert(record.ListQueueCauses(), waitingCauseIndex, waitingCause)
 
-// queueChange is one history's entry into the queue, or its removal.
-type queueChange struct {
+// reviewQueueChange is one history's entry into the review queue, or its removal.
+type reviewQueueChange struct {
 	// itemIndex is the record that needs a person. recordIndex is the record that made the change:
 	// the same one for an entry, and the history's next one for a removal.
 	itemIndex, recordIndex uint64
-	// cause is an index into queueCauses.
+	// cause is an index into reviewQueueCauses.
 	cause int
 }
 
-func (c queueChange) isRemoval() bool { return c.recordIndex != c.itemIndex }
+func (c reviewQueueChange) isRemoval() bool { return c.recordIndex != c.itemIndex }
 
-// queueJournal holds the recent changes of the queue in log order. It is local to the node. The
+// reviewQueueJournal holds the recent changes of the review queue in log order. It is local to the node. The
 // store has one row for each history that was queued at the last snapshot.
-type queueJournal struct {
+type reviewQueueJournal struct {
 	// Views share the elements of changes, so they are never overwritten.
-	changes []queueChange
+	changes []reviewQueueChange
 	// The first storedCount changes have reached the store.
 	storedCount int
 	// changes is complete from this record on.
 	firstRecordIndex uint64
 }
 
-func (j *queueJournal) addChange(cause string, itemIndex, recordIndex uint64) {
-	if index := slices.Index(queueCauses, cause); index >= 0 {
-		j.changes = append(j.changes, queueChange{itemIndex: itemIndex, recordIndex: recordIndex, cause: index})
+func (j *reviewQueueJournal) addChange(cause string, itemIndex, recordIndex uint64) {
+	if index := slices.Index(reviewQueueCauses, cause); index >= 0 {
+		j.changes = append(j.changes, reviewQueueChange{itemIndex: itemIndex, recordIndex: recordIndex, cause: index})
 	}
 }
 
@@ -58,15 +58,15 @@ func buildQueueKey(cause int, itemIndex uint64) []byte {
 }
 
 // writeQueueChanges adds the new changes to the batch and to the manifest.
-func (s *storageState) writeQueueChanges() {
-	journal := &s.queueJournal
+func (x *Index) writeQueueChanges() {
+	journal := &x.reviewQueueJournal
 	for _, change := range journal.changes[journal.storedCount:] {
 		if key := buildQueueKey(change.cause, change.itemIndex); change.isRemoval() {
-			s.rows.GetBatch().Delete(key)
-			s.rows.Manifest.QueueLengths[change.cause]--
+			x.rows.GetBatch().Delete(key)
+			x.rows.Manifest.QueueLengths[change.cause]--
 		} else {
-			s.rows.GetBatch().Put(key, nil)
-			s.rows.Manifest.QueueLengths[change.cause]++
+			x.rows.GetBatch().Put(key, nil)
+			x.rows.Manifest.QueueLengths[change.cause]++
 		}
 	}
 	if surplus := len(journal.changes) - retainedQueueChanges; surplus > 0 {
@@ -76,26 +76,26 @@ func (s *storageState) writeQueueChanges() {
 	journal.storedCount = len(journal.changes)
 }
 
-// queueReader combines the stored rows of the queue with a journal.
-type queueReader struct {
+// reviewQueueReader combines the stored rows of the review queue with a journal.
+type reviewQueueReader struct {
 	store   kv.Store
-	journal queueJournal
+	journal reviewQueueJournal
 	// storedLengths holds the number of rows of each cause.
 	storedLengths []uint64
 }
 
-// ListQueue returns one page of the histories that needed a person when the log had
-// request.LogSize records. Its cost does not depend on the length of the queue.
-func (v *View) ListQueue(request *wire.QueueRequest) (*wire.QueueResponse, error) {
-	if request.LogSize < v.queue.journal.firstRecordIndex || request.LogSize > v.GetLogSize() {
-		return nil, fmt.Errorf("log_size %d is outside [%d, %d]: %w", request.LogSize, v.queue.journal.firstRecordIndex, v.GetLogSize(), ErrQueueUnavailable)
+// ListReviewQueue returns one page of the histories that needed a person when the log had
+// request.LogSize records. Its cost does not depend on the length of the review queue.
+func (r Reader) ListReviewQueue(request *wire.QueueRequest) (*wire.QueueResponse, error) {
+	if request.LogSize < r.queue.journal.firstRecordIndex || request.LogSize > r.logSize {
+		return nil, fmt.Errorf("log_size %d is outside [%d, %d]: %w", request.LogSize, r.queue.journal.firstRecordIndex, r.logSize, ErrReviewQueueUnavailable)
 	}
 	response := &wire.QueueResponse{}
-	for cause, name := range queueCauses {
+	for cause, name := range reviewQueueCauses {
 		if (len(request.Causes) > 0 || name == waitingCause) && !slices.Contains(request.Causes, name) {
 			continue
 		}
-		indexes, length, err := v.queue.listQueueCause(cause, request)
+		indexes, length, err := r.queue.listQueueCause(cause, request)
 		if err != nil {
 			return nil, err
 		}
@@ -104,11 +104,11 @@ func (v *View) ListQueue(request *wire.QueueRequest) (*wire.QueueResponse, error
 	}
 	slices.Sort(response.RecordIndexes)
 	response.RecordIndexes = response.RecordIndexes[:min(len(response.RecordIndexes), int(request.MaxCount))]
-	return response, v.checkRowVersion()
+	return response, r.checkRowVersion()
 }
 
 // listQueueCause returns the number of items of one cause, and an unordered superset of the requested page.
-func (r queueReader) listQueueCause(cause int, request *wire.QueueRequest) (indexes []uint64, length uint64, err error) {
+func (r reviewQueueReader) listQueueCause(cause int, request *wire.QueueRequest) (indexes []uint64, length uint64, err error) {
 	// differences is +1 for an item that lacks its row, and -1 for a row that is not an item.
 	differences := map[uint64]int{}
 	for position, change := range r.journal.changes {
@@ -139,4 +139,14 @@ func (r queueReader) listQueueCause(cause int, request *wire.QueueRequest) (inde
 		return len(indexes) < maxCount
 	})
 	return indexes, length, err
+}
+
+// FindOldestWaitingCommit returns the lowest record index of a commit that awaits ballots at logSize, or nil.
+func (x *Index) FindOldestWaitingCommit(logSize uint64) (*uint64, error) {
+	reader := reviewQueueReader{x.rows.Store, x.reviewQueueJournal, x.rows.Manifest.QueueLengths}
+	indexes, _, err := reader.listQueueCause(waitingCauseIndex, &wire.QueueRequest{LogSize: logSize, MaxCount: 1})
+	if len(indexes) == 0 || err != nil {
+		return nil, err
+	}
+	return new(slices.Min(indexes)), nil
 }
