@@ -36,12 +36,12 @@ func (c *Client) ProposeCommand(ctx context.Context, committee int, command reco
 	if err != nil {
 		return ApprovedCommand{}, err
 	}
-	if !status.Admins.ContainsKey(signing.GetPublicKey(c.key)) {
+	if !status.Admins.ContainsKey(signing.GetPublicKey(c.runtime.key)) {
 		return ApprovedCommand{}, errors.New("the key is not the admin_key of the cluster or one of its further admin keys")
 	}
 	command.Sequence = status.AdminSequence + 1
 	approved := ApprovedCommand{Committee: committee, Command: command}
-	err = approved.AddSignature(c.config, c.key)
+	err = approved.AddSignature(c.config, c.runtime.key)
 	return approved, err
 }
 
@@ -95,7 +95,7 @@ func (c *Client) checkSigners(approved ApprovedCommand, current cluster.Admins) 
 	if next == nil {
 		return nil
 	}
-	if !next.ContainsKey(signing.GetPublicKey(c.key)) {
+	if !next.ContainsKey(signing.GetPublicKey(c.runtime.key)) {
 		return errors.New("an admin cannot retire its own key, because it could not read the result; add the new key first, and retire the old one with it")
 	}
 	if count := len(next.SelectSignatures(approved.Signatures)); count < next.Threshold {
@@ -139,7 +139,7 @@ func (c *committee) executeCommand(ctx context.Context, command record.AdminComm
 				}
 			}
 		}
-		if err := c.client.sleepUnlessClosed(ctx, pollInterval); err != nil {
+		if err := c.runtime.sleepUnlessClosed(ctx, pollInterval); err != nil {
 			return nil, newUnknownOutcomeError(c.explainFailure(err))
 		}
 	}

@@ -19,13 +19,13 @@ func (c *Client) GetAdminStatus(ctx context.Context, committee int) (status reco
 	target := c.committees[committee]
 	_, hasDeadline := ctx.Deadline()
 	for {
-		readContext, cancel := c.limitRead(ctx)
+		readContext, cancel := c.runtime.limitRead(ctx)
 		err = pollNodes(readContext, target, readStatusReport, func(reports []any) (isMerged bool) {
-			status, isMerged = target.mergeCurrentStatus(reports)
+			status, isMerged = mergeCurrentStatus(reports, target.quorum, target.weakQuorumSize)
 			return isMerged
 		})
 		cancel()
-		if !hasDeadline || !errors.Is(err, ErrUnavailable) || target.checkAccess() != nil || c.sleepUnlessClosed(ctx, pollInterval) != nil {
+		if !hasDeadline || !errors.Is(err, ErrUnavailable) || target.checkAccess() != nil || c.runtime.sleepUnlessClosed(ctx, pollInterval) != nil {
 			return status, err
 		}
 	}
@@ -33,7 +33,7 @@ func (c *Client) GetAdminStatus(ctx context.Context, committee int) (status reco
 
 // mergeCurrentStatus merges reports that follow equally many admin commands and exclusions, if a quorum reports
 // at most that many. That quorum includes an honest signer of every certified record.
-func (c *committee) mergeCurrentStatus(reports []any) (_ record.Status, isMerged bool) {
+func mergeCurrentStatus(reports []any, quorum, weakQuorumSize int) (_ record.Status, isMerged bool) {
 	reportsByChangeCount := map[float64][]any{}
 	for _, report := range reports {
 		members := report.(map[string]any) // decodeStatusReport guarantees the types.
@@ -42,8 +42,8 @@ func (c *committee) mergeCurrentStatus(reports []any) (_ record.Status, isMerged
 	}
 	reportCount := 0
 	for _, changeCount := range slices.Sorted(maps.Keys(reportsByChangeCount)) {
-		if reportCount += len(reportsByChangeCount[changeCount]); reportCount >= c.quorum {
-			if status, err := mergeStatus(reportsByChangeCount[changeCount], c.weakQuorumSize); err == nil {
+		if reportCount += len(reportsByChangeCount[changeCount]); reportCount >= quorum {
+			if status, err := mergeStatus(reportsByChangeCount[changeCount], weakQuorumSize); err == nil {
 				return status, true
 			}
 		}

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 
@@ -23,17 +22,8 @@ func (c *Client) SubmitAmendments(ctx context.Context, subjects []*claim.Claim) 
 			return 0, &claim.FieldError{Field: "attempt", Problem: "must be 1; submit a later attempt by itself"}
 		}
 	}
-	var submissions []*submission
-	for _, subject := range subjects {
-		var s *submission
-		if s, err = c.newClaimSubmission(ctx, subject); err != nil {
-			break
-		}
-		submissions = append(submissions, s)
-		if s.predecessorID != "" {
-			ctx = WithSubmitOptions(ctx, SubmitOptions{IsBulk: s.isBulk})
-		}
+	if len(subjects) == 0 {
+		return 0, nil
 	}
-	admittedCount, admissionErr := submitInOrder(submissions...)
-	return admittedCount, cmp.Or(admissionErr, err)
+	return c.findSubmitter(subjects[0].ID).SubmitAmendments(ctx, subjects)
 }

@@ -25,7 +25,7 @@ import (
 // only if a quorum of nodes cannot rebuild it; see verify.AuditBundle.ListMissingRationales.
 func (c *Client) GetAudit(ctx context.Context, claimID string) (_ *verify.AuditBundle, err error) {
 	defer c.guardGeneration()(&err)
-	ctx, cancel := c.limitRead(ctx)
+	ctx, cancel := c.runtime.limitRead(ctx)
 	defer cancel()
 	result, err := c.Get(ctx, claimID)
 	if err != nil {
@@ -40,7 +40,7 @@ func (c *Client) GetAttemptAudit(ctx context.Context, claimID string, attempt in
 	if attempt < 1 || attempt > claim.MaxAttempt {
 		return nil, &claim.FieldError{Field: "attempt", Problem: fmt.Sprintf("must be between 1 and %d, got %d", claim.MaxAttempt, attempt)}
 	}
-	ctx, cancel := c.limitRead(ctx)
+	ctx, cancel := c.runtime.limitRead(ctx)
 	defer cancel()
 	newest, err := c.readNewest(ctx, claimID, selectWithLaterRecords(claimID, selectAttempt(claimID, attempt))...)
 	if errors.Is(err, ErrNotFound) {
@@ -105,7 +105,7 @@ func (n *node) readAuditBundle(ctx context.Context, result verify.Result) (*veri
 	for _, vote := range bundle.ListBallots() {
 		vote.RationaleUnreachable = false
 	}
-	if err := n.committee.client.verifier.VerifyAudit(bundle); err != nil {
+	if err := n.committee.runtime.verifier.VerifyAudit(bundle); err != nil {
 		return nil, n.reportInvalidReply(err)
 	}
 	return bundle, nil

@@ -72,7 +72,7 @@ func (b *submitter) renewAuthorizationsLocked(h *history) {
 // authorizeBatches reports whether the signed batches may be sent now. It also checks the submissions whose
 // callers have left, because the signature covers them. A batch with a denied submission is never sent again.
 func (b *submitter) authorizeBatches(batches []*batch) bool {
-	ctx, cancel := context.WithTimeout(b.committee.client.lifetime, callTimeout)
+	ctx, cancel := context.WithTimeout(b.committee.runtime.lifetime, callTimeout)
 	defer cancel()
 	var links []*link
 	b.mutex.Lock()

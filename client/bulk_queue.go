@@ -8,19 +8,19 @@ import (
 )
 
 const (
-	// minBulkWindow is the number of bulk claims that a client keeps in the waiting line while none is admitted.
+	// minBulkWindow is the number of bulk claims that a client keeps in the admission queue while none is admitted.
 	minBulkWindow = 16
 	// bulkDeadlineMargin is the time that a signed claim can need until its admission or its return.
 	bulkDeadlineMargin = 8 * time.Second
 )
 
 // bulkQueue holds the histories that have only bulk submissions. They wait in the client, because every node stores
-// a claim each time that it joins the waiting line. The zero value is an empty queue.
+// a claim each time that it joins the admission queue. The zero value is an empty queue.
 type bulkQueue struct {
 	// histories is in order of arrival. Each has isInBulkQueue set.
 	histories []*history
 	// sentCount is the number of unresolved bulk links. It is limited to minBulkWindow plus admissions, so the
-	// waiting line holds what the committee admits in about windowDecayTime.
+	// admission queue holds what the committee admits in about windowDecayTime.
 	sentCount  int
 	admissions decayingSum
 }
@@ -64,7 +64,7 @@ func (b *submitter) startBulkTimerLocked(s *submission) {
 			b.mutex.Lock()
 			defer b.mutex.Unlock()
 			if s.isBulkWaitOver = true; !s.isFinished && !s.wasSigned {
-				b.returnSubmissionLocked(s)
+				b.rejectSubmissionLocked(s)
 			}
 		})
 	}

@@ -20,7 +20,7 @@ func TestClientConfirmsTheLogOnALongRoundTrip(t *testing.T) {
 		}))
 		distant := f.newClient(clientKey, Options{EpochDirectory: directory})
 		time.Sleep(DefaultReadTimeout)
-		require.Equal(t, replicaCount, distant.committees[0].countNodes(func(n *node) bool { return n.hasConfirmedLog.Load() }))
+		require.Len(t, distant.ListResponsiveNodes()[0], replicaCount)
 	})
 }
 

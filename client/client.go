@@ -18,13 +18,14 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/verify"
 )
 
 // DefaultReadTimeout is the default of Options.ReadTimeout.
-const DefaultReadTimeout = 8 * time.Second
+const defaultReadTimeoutAlias = 0 // ALIAS
 
 // Options adjusts a Client. The zero value of each field selects its default. The limits apply
 // to each committee; a submission that would exceed one gets ErrOverloaded. Live and bulk claims
@@ -49,19 +50,13 @@ type Options struct {
 // Client is a connection to every node of a cluster. It is safe for concurrent use, and batches
 // concurrent calls.
 type Client struct {
-	config      *cluster.Config
-	key         ed25519.PrivateKey
-	options     Options
-	dialOptions []grpc.DialOption
-	verifier    *verify.Verifier
-	committees  []*committee
+	config  *cluster.Config
+	runtime *clientRuntime
+	// committees and submitters are indexed by committee.
+	committees []*committee
+	submitters []*submitter
 	// reservedItems holds each itemKey that a call of LeaseNext is asking for, so that no other call competes for it.
 	reservedItems sync.Map
-
-	// lifetime ends with Close.
-	lifetime context.Context
-	stop     context.CancelCauseFunc
-	workers  sync.WaitGroup
 }
 
 // New returns a client that authenticates and signs with key, which is a client key or the admin
@@ -79,23 +74,35 @@ func connectClient(config *cluster.Config, key ed25519.PrivateKey, options Optio
 	if err != nil {
 		return nil, err
 	}
-	options.MaxUnadmittedCount = cmp.Or(options.MaxUnadmittedCount, 100_000)
-	options.MaxUnadmittedBytes = cmp.Or(options.MaxUnadmittedBytes, 128<<20)
-	options.MaxInFlightCount = cmp.Or(options.MaxInFlightCount, 200_000)
-	options.ReadTimeout = cmp.Or(options.ReadTimeout, DefaultReadTimeout)
-	options.Logger = cmp.Or(options.Logger, slog.Default())
-
-	c := &Client{config: config, key: key, options: options, dialOptions: dialOptions, verifier: verifier}
-	c.lifetime, c.stop = context.WithCancelCause(context.Background())
+	limits := queueLimits{
+		MaxUnadmittedCount: cmp.Or(options.MaxUnadmittedCount, 100_000),
+		MaxUnadmittedBytes: cmp.Or(options.MaxUnadmittedBytes, 128<<20),
+		MaxInFlightCount:   cmp.Or(options.MaxInFlightCount, 200_000),
+	}
+	c := &Client{config: config, runtime: newRuntime(Settings{
+		key: key, verifier: verifier, dialOptions: dialOptions, EpochDirectory: options.EpochDirectory,
+		ReadTimeout: cmp.Or(options.ReadTimeout, DefaultReadTimeout), Logger: cmp.Or(options.Logger, slog.Default()),
+	})}
 	for index := range config.Committees {
-		connected, err := connectCommittee(c, index)
-		if err != nil {
+		if err := c.connectCommittee(index, limits); err != nil {
 			c.Close()
 			return nil, err
 		}
-		c.committees = append(c.committees, connected)
 	}
 	return c, nil
+}
+
+func (c *Client) connectCommittee(index int, limits queueLimits) error {
+	committee, err := newCommittee(c.runtime, c.config, index)
+	if err != nil {
+		return err
+	}
+	submitter := newSubmitter(committee, limits, func(ctx context.Context, recordIndex uint64) (*claim.Claim, error) {
+		return committee.fetchClaim(ctx, recordIndex)
+	})
+	c.committees, c.submitters = append(c.committees, committee), append(c.submitters, submitter)
+	c.runtime.workers.Go(submitter.dispatchSubmissions)
+	return committee.connectNodes(submitter.countReceipt)
 }
 
 // Open is New with the cluster.json and the client key of a gateway directory, which also becomes
@@ -111,14 +118,7 @@ func Open(gatewayDirectory string, options Options) (*Client, error) {
 
 // Close ends all calls with ErrUnavailable and closes the connections.
 func (c *Client) Close() error {
-	c.stop(errors.New("the client is closed"))
-	// An epoch change, which may run on a caller's goroutine, starts workers.
-	for _, committee := range c.committees {
-		committee.epochsMutex.Lock()
-		committee.isClosed = true
-		committee.epochsMutex.Unlock()
-	}
-	c.workers.Wait()
+	c.runtime.Close()
 	return nil
 }
 
@@ -167,14 +167,6 @@ func (c *Client) findCommittee(claimID string) *committee {
 	return c.committees[c.config.FindCommittee(claimID)]
 }
 
-// sleepUnlessClosed waits for duration. It returns ErrUnavailable if ctx ends or the client closes first.
-func (c *Client) sleepUnlessClosed(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return newUnavailableError(getContextError(ctx))
-	case <-c.lifetime.Done():
-		return newUnavailableError(context.Cause(c.lifetime))
-	}
+func (c *Client) findSubmitter(claimID string) *submitter {
+	return c.submitters[c.config.FindCommittee(claimID)]
 }

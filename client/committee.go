@@ -9,11 +9,12 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
-	"golang.org/x/sync/semaphore"
 
+	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/concurrency/stallguard"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/epochchain"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 const (
@@ -27,9 +28,9 @@ const (
 
 // committee is the client's state for one replica group.
 type committee struct {
-	client *Client
-	index  int
-	origin string
+	runtime *clientRuntime
+	index   int
+	origin  string
 	// quorum is n-f. weakQuorumSize is f+1, the fewest nodes that include an honest one.
 	quorum, weakQuorumSize int
 	// session routes the receipts of this client's batches.
@@ -37,53 +38,52 @@ type committee struct {
 	nodes   []*node
 
 	epochs atomic.Pointer[epochchain.Chain]
-	// epochsMutex serializes the changes of epochs, witnessed and the connections, and guards isClosed.
+	// epochsMutex serializes the changes of epochs, trusted and the connections, and guards isClosed.
 	epochsMutex sync.Mutex
 	isClosed    bool
-	// saveError is set from a failed write of the witnessed checkpoint until a write succeeds.
+	// saveError is set from a failed write of the trusted checkpoint until a write succeeds.
 	saveError             atomic.Pointer[error]
 	saveGuard             stallguard.Guard
 	retiredSignersWarning sync.Once
 
 	checkpoints *lru.Cache[string, checkpoint.Checkpoint]
 	records     *lru.Cache[uint64, *provenRecord]
-	witnessed   atomic.Pointer[witnessedCheckpoint]
+	trusted     atomic.Pointer[trustedCheckpoint]
 
 	entryRanking, logRanking, readRanking, rationaleRanking *ranking
 
 	logPageLimit logPageLimit
 
-	lookups        *batcher[*query]
-	refusalQueries *semaphore.Weighted
+	lookups *batcher[*query]
 	// lookupLatency is a moving average of the nanoseconds until a quorum answers a lookup.
 	lookupLatency atomic.Int64
 
-	follower    *follower
-	submitter   *submitter
-	revocations revocationList
+	follower     *follower
+	countReceipt func(*node, *wire.BatchReceipt)
+	revocations  revocationList
 
 	// wasServed is set by the first notification or record. logVersion changes with each later generation.
 	wasServed  atomic.Bool
 	logVersion atomic.Uint64
 }
 
-func connectCommittee(client *Client, index int) (*committee, error) {
-	chain, err := epochchain.New(client.config, index)
+// newCommittee restores the saved state of the committee at index. It opens no connection.
+func newCommittee(runtime *clientRuntime, config *cluster.Config, index int) (*committee, error) {
+	chain, err := epochchain.New(config, index)
 	if err != nil {
 		return nil, err
 	}
 	membership := chain.GetMembership()
 	c := &committee{
-		client:         client,
+		runtime:        runtime,
 		index:          index,
 		origin:         membership.Origin,
 		quorum:         membership.GetQuorum(),
 		weakQuorumSize: membership.GetFaultLimit() + 1,
 		session:        rand.Uint64(),
-		refusalQueries: semaphore.NewWeighted(maxRefusalQueryCount),
 	}
 	c.epochs.Store(chain)
-	if err := c.loadWitness(client.options.EpochDirectory); err != nil {
+	if err := c.loadTrustedCheckpoint(runtime.EpochDirectory); err != nil {
 		return nil, err
 	}
 	if c.checkpoints, err = lru.New[string, checkpoint.Checkpoint](checkpointCacheSize); err != nil {
@@ -101,19 +101,23 @@ func connectCommittee(client *Client, index int) (*committee, error) {
 	c.rationaleRanking = newRanking(c.nodes, hedgeDelay)
 	c.lookups = newBatcher(c.getLookupInterval, maxLookupCount, c.sendLookups)
 	c.follower = newFollower(c)
-	c.submitter = newSubmitter(c)
+	runtime.committees = append(runtime.committees, c)
+	return c, nil
+}
 
+// connectNodes connects in the background, and passes each receipt that a node sends to countReceipt.
+func (c *committee) connectNodes(countReceipt func(*node, *wire.BatchReceipt)) error {
+	c.countReceipt = countReceipt
 	// An early epoch change must not race with the first connections.
 	c.epochsMutex.Lock()
 	defer c.epochsMutex.Unlock()
 	for _, node := range c.nodes {
 		if err := node.dialReplica(c.getMembership()); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	client.workers.Go(c.follower.followLog)
-	client.workers.Go(c.submitter.dispatchSubmissions)
-	return c, nil
+	c.runtime.workers.Go(c.follower.followLog)
+	return nil
 }
 
 func (c *committee) countNodes(predicate func(*node) bool) int {
@@ -130,12 +134,6 @@ func (c *committee) hasResponsiveQuorum() bool {
 	return c.countNodes((*node).isResponsive) >= c.quorum
 }
 
-// isOverloaded reports whether f+1 nodes, and so an honest one, have no headroom beyond the claims
-// that this client has already accepted.
-func (c *committee) isOverloaded(unadmittedCount int) bool {
-	return c.countNodes(func(n *node) bool { return n.isOverloaded(unadmittedCount) }) >= c.weakQuorumSize
-}
-
 // waitForQuorum returns once a quorum has reported at most maxReportAge before the call, so that getCertifiedSize is current.
 func (c *committee) waitForQuorum(ctx context.Context) error {
 	start := time.Now()
@@ -147,7 +145,7 @@ func (c *committee) waitForQuorum(ctx context.Context) error {
 		if err := c.checkAccess(); err != nil {
 			return err
 		}
-		if err := c.client.sleepUnlessClosed(ctx, pollInterval); err != nil {
+		if err := c.runtime.sleepUnlessClosed(ctx, pollInterval); err != nil {
 			return c.explainFailure(err)
 		}
 	}
@@ -162,5 +160,5 @@ func (c *committee) getCertifiedSize() uint64 {
 		sizes[index] = node.certifiedSize.Load()
 	}
 	slices.Sort(sizes)
-	return max(sizes[len(sizes)-c.weakQuorumSize], c.witnessed.Load().Size)
+	return max(sizes[len(sizes)-c.weakQuorumSize], c.trusted.Load().Size)
 }

@@ -72,7 +72,7 @@ func (c *committee) fetchPosition(ctx context.Context, size uint64) (logPosition
 		},
 	}.callNodes(ctx, c)
 	if status.Code(err) == codes.NotFound {
-		return logPosition{}, c.newVoidCursorError(size)
+		return logPosition{}, newVoidCursorError(c.index, size)
 	}
 	if err != nil {
 		return logPosition{}, err
@@ -80,9 +80,9 @@ func (c *committee) fetchPosition(ctx context.Context, size uint64) (logPosition
 	return getPositionAfter(records[0]), nil
 }
 
-func (c *committee) newVoidCursorError(size uint64) error {
+func newVoidCursorError(committeeIndex int, size uint64) error {
 	return fmt.Errorf("%w: the log of committee %d does not hold the %d records that the cursor refers to, which happens after a restore that lost records; read again without a cursor",
-		ErrInvalidCursor, c.index, size)
+		ErrInvalidCursor, committeeIndex, size)
 }
 
 // unverifiableCursorError matches ErrInvalidCursor, but does not assert that the cursor is from another log.
@@ -165,12 +165,17 @@ func (c *committee) verifyPosition(ctx context.Context, asserted logPosition) (l
 	if err != nil {
 		return logPosition{}, err
 	}
+	return actual, checkPosition(c.index, c.getGeneration(), asserted, actual)
+}
+
+// checkPosition returns nil if asserted, which may lack its root, is the position actual in the log of generation.
+func checkPosition(committeeIndex int, generation uint32, asserted, actual logPosition) error {
 	if asserted.root != "" && asserted != actual {
-		return logPosition{}, c.newVoidCursorError(asserted.size)
+		return newVoidCursorError(committeeIndex, asserted.size)
 	}
 	// A size within the kept records proves nothing, because an accepted loss can keep either side of a fork.
-	if asserted != actual && c.getGeneration() > 0 {
-		return logPosition{}, unverifiableCursorError{c.index}
+	if asserted != actual && generation > 0 {
+		return unverifiableCursorError{committeeIndex}
 	}
-	return actual, nil
+	return nil
 }

@@ -87,7 +87,7 @@ func (b *submitter) addToDeliveryLocked(d *delivery, l *link) {
 }
 
 func (b *submitter) signBatch(unsigned *batch) {
-	key := b.committee.client.key
+	key := b.committee.runtime.key
 	message := &wire.SubmissionBatch{
 		ClientKey:   signing.GetPublicKey(key),
 		Session:     b.committee.session,
@@ -114,7 +114,7 @@ func (b *submitter) deliverBatch(d *delivery) {
 	}
 	start := time.Now()
 	var tried replicaset.Set
-	for c.client.lifetime.Err() == nil {
+	for c.runtime.lifetime.Err() == nil {
 		unresolved, _ := b.inspectDelivery(d)
 		if len(unresolved) == 0 {
 			return
@@ -125,26 +125,26 @@ func (b *submitter) deliverBatch(d *delivery) {
 		}
 		if entry == nil {
 			tried = 0
-			_ = c.client.sleepUnlessClosed(c.client.lifetime, 4*pollInterval)
+			_ = c.runtime.sleepUnlessClosed(c.runtime.lifetime, 4*pollInterval)
 			continue
 		}
 		tried.Add(entry.index)
 		sendTime := time.Now()
 		isOrdered := b.sendAndWait(d, unresolved, entry)
-		entry.entryBytes.Add(-int64(d.byteCount))
+		b.nodeLoads[entry.index].entryBytes.Add(-int64(d.byteCount))
 		if isOrdered {
 			// A delivery that has ended only because its callers have left says nothing about the speed of ordering.
 			if !b.hasAbandonedBatch(d) {
 				b.recordAdmission(d, start, sendTime)
 			}
-			b.waitInLine(d)
+			b.waitInAdmissionQueue(d)
 			start, tried = time.Now(), 0
 		}
 	}
 }
 
-// waitInLine returns once d is resolved, or must be sent again.
-func (b *submitter) waitInLine(d *delivery) {
+// waitInAdmissionQueue returns once d is resolved, or must be sent again.
+func (b *submitter) waitInAdmissionQueue(d *delivery) {
 	// While ordering is slow, the receipts are late, and a resend would add to the load.
 	b.mutex.Lock()
 	timeout := time.After(waitingResendTimeout + 10*b.admissionLatency)
@@ -155,7 +155,7 @@ func (b *submitter) waitInLine(d *delivery) {
 		}
 		select {
 		case <-d.wake:
-		case <-b.committee.client.lifetime.Done():
+		case <-b.committee.runtime.lifetime.Done():
 			return
 		case <-timeout:
 			b.forgetWaitingReceipts(d)
@@ -209,17 +209,17 @@ func (b *submitter) chooseEntryNode(d *delivery, tried replicaset.Set) *node {
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if entry.entryBytes.Load() >= deliveryBytes {
+	if b.nodeLoads[entry.index].entryBytes.Load() >= deliveryBytes {
 		entry = slices.MinFunc(c.entryRanking.listBestNodes(tried, c.quorum), func(first, second *node) int {
-			return cmp.Compare(first.entryBytes.Load(), second.entryBytes.Load())
+			return cmp.Compare(b.nodeLoads[first.index].entryBytes.Load(), b.nodeLoads[second.index].entryBytes.Load())
 		})
 	}
-	entry.entryBytes.Add(int64(d.byteCount))
+	b.nodeLoads[entry.index].entryBytes.Add(int64(d.byteCount))
 	return entry
 }
 
 // sendAndWait gives batches to entry, updates its rank, and reports whether all submissions of d
-// were resolved or in the waiting line within the resend timeout.
+// were resolved or in the admission queue within the resend timeout.
 func (b *submitter) sendAndWait(d *delivery, batches []*batch, entry *node) bool {
 	c := b.committee
 	b.mutex.Lock()
@@ -271,9 +271,9 @@ func (b *submitter) sendAndWait(d *delivery, batches []*batch, entry *node) bool
 			}
 		case <-refused:
 			c.entryRanking.demoteNode(entry)
-			_ = c.client.sleepUnlessClosed(c.client.lifetime, computeBackOff(minDispatchInterval, d.refusalCount))
+			_ = c.runtime.sleepUnlessClosed(c.runtime.lifetime, computeBackOff(minDispatchInterval, d.refusalCount))
 			d.refusalCount++
-		case <-c.client.lifetime.Done():
+		case <-c.runtime.lifetime.Done():
 		}
 		return false
 	}

@@ -18,7 +18,7 @@ func (c *committee) resolveDuplicate(s *submission) {
 	resolve := sync.OnceFunc(func() { s.pending.resolveAdmission(nil) })
 	defer resolve()
 	defer context.AfterFunc(s.ctx, resolve)()
-	lifetime := c.client.lifetime
+	lifetime := c.runtime.lifetime
 	for {
 		newest, err := c.readNewest(lifetime, s.key.claimID, selectWithLaterRecords(s.key.claimID, selectAttempt(s.key.claimID, s.key.attempt))...)
 		if err == nil {
@@ -27,7 +27,7 @@ func (c *committee) resolveDuplicate(s *submission) {
 			return
 		}
 		// After any other error the decision may precede the follower's position, so only this read can deliver it.
-		if errors.Is(err, ErrPending) || s.pending.hasLeftGeneration() || c.client.sleepUnlessClosed(lifetime, minQueryRetryInterval) != nil {
+		if errors.Is(err, ErrPending) || s.pending.hasLeftGeneration() || c.runtime.sleepUnlessClosed(lifetime, minQueryRetryInterval) != nil {
 			return
 		}
 	}
@@ -35,12 +35,13 @@ func (c *committee) resolveDuplicate(s *submission) {
 
 // resolveOverload answers a submission for which there is no capacity. ErrOverloaded would tell the
 // caller that the claim is not admitted, so a quorum must confirm that no earlier submission has admitted it.
-func (c *committee) resolveOverload(s *submission) {
-	ctx, cancel := c.client.limitRead(s.ctx)
+func (b *submitter) resolveOverload(s *submission) {
+	c := b.committee
+	ctx, cancel := c.runtime.limitRead(s.ctx)
 	defer cancel()
 	isAdmitted, err := false, s.authorization.renewExpiry(ctx)
 	if err == nil {
-		isAdmitted, err = c.readAdmission(s.ctx, s)
+		isAdmitted, err = b.readAdmission(s.ctx, s)
 	}
 	switch {
 	case err != nil:
@@ -54,12 +55,13 @@ func (c *committee) resolveOverload(s *submission) {
 }
 
 // readAdmission returns the answer of a quorum to whether the attempt of s is admitted with the content of s.
-func (c *committee) readAdmission(ctx context.Context, s *submission) (isAdmitted bool, err error) {
-	if c.refusalQueries.Acquire(ctx, 1) != nil {
+func (b *submitter) readAdmission(ctx context.Context, s *submission) (isAdmitted bool, err error) {
+	c := b.committee
+	if b.refusalQueries.Acquire(ctx, 1) != nil {
 		return false, c.explainFailure(getContextError(ctx))
 	}
-	defer c.refusalQueries.Release(1)
-	ctx, cancel := c.client.limitRead(ctx)
+	defer b.refusalQueries.Release(1)
+	ctx, cancel := c.runtime.limitRead(ctx)
 	defer cancel()
 	err = c.runQuery(ctx, s.key.claimID, func(_ *query, progress queryProgress) bool {
 		var admittedCount, unknownCount int

@@ -15,6 +15,11 @@ func TestBurstIsSpreadEvenlyOverAQuorumOfEntryNodes(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		const quorum, deliveriesPerNode = replicaCount - faultLimit, 2
 		f := newFixture(t)
+		c := f.newClient(clientKey, Options{})
+		// These claims enlarge the send window, which the whole burst must fit.
+		for _, pending := range f.enqueueBurst(c, "W", 4, 60_000) {
+			mustGet(pending.Wait(f.ctx))
+		}
 		var callCounts [replicaCount]atomic.Int32
 		f.setScript(0, replicaCount, interceptMethod("Submit", func(call scriptedCall) (any, error) {
 			callCounts[call.node.index].Add(1)
@@ -22,12 +27,6 @@ func TestBurstIsSpreadEvenlyOverAQuorumOfEntryNodes(t *testing.T) {
 			time.Sleep(time.Second)
 			return call.serve()
 		}))
-		c := f.newClient(clientKey, Options{})
-		// The whole burst must fit the send window.
-		submitter := c.committees[0].submitter
-		submitter.mutex.Lock()
-		submitter.window.recordDelivery(time.Now(), minWindowBytes, time.Millisecond)
-		submitter.mutex.Unlock()
 		var pendings []*Pending
 		for index := range 2 * quorum * deliveriesPerNode {
 			subject := newClaim(fmt.Sprint("A", index))

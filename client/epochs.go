@@ -18,11 +18,14 @@ import (
 	"github.com/lorvane/quorate/internal/transport"
 )
 
-func (c *committee) getMembership() *cluster.Membership { return c.epochs.Load().GetMembership() }
+// getChain returns the verified epochs and the log generation. The value is immutable.
+func (c *committee) getChain() *epochchain.Chain { return c.epochs.Load() }
+
+func (c *committee) getMembership() *cluster.Membership { return c.getChain().GetMembership() }
 
 func (c *committee) getEpoch() uint32 { return c.getMembership().Epoch }
 
-func (c *committee) getGeneration() uint32 { return c.epochs.Load().GetGeneration() }
+func (c *committee) getGeneration() uint32 { return c.getChain().GetGeneration() }
 
 // learnEpochs adopts the certificates of the epochs after knownEpoch, up to the first invalid one.
 func (c *committee) learnEpochs(knownEpoch uint32, encodedCertificates [][]byte) error {
@@ -40,13 +43,13 @@ func (c *committee) learnEpochs(knownEpoch uint32, encodedCertificates [][]byte)
 // verifies the bytes of one node, so it runs without the lock, and again if the chain has changed meanwhile.
 func (c *committee) updateChain(deriveChain func(*epochchain.Chain) (*epochchain.Chain, error), adoptLocked func(*epochchain.Chain) error) error {
 	for {
-		previous := c.epochs.Load()
+		previous := c.getChain()
 		next, err := deriveChain(previous)
 		if next == previous {
 			return err
 		}
 		c.epochsMutex.Lock()
-		isCurrent := c.epochs.Load() == previous
+		isCurrent := c.getChain() == previous
 		if isCurrent {
 			err = cmp.Or(adoptLocked(next), err)
 		}
@@ -64,9 +67,8 @@ func (c *committee) adoptChainLocked(chain *epochchain.Chain) {
 	if next == previous || c.isClosed {
 		return
 	}
-	options := c.client.options
-	logEpochs(options.Logger.With("committee", c.index), chain, previous.Epoch)
-	logger := options.Logger.With("committee", c.index, "epoch", next.Epoch)
+	logEpochs(c.runtime.Logger.With("committee", c.index), chain, previous.Epoch)
+	logger := c.runtime.Logger.With("committee", c.index, "epoch", next.Epoch)
 	for _, node := range c.nodes {
 		if next.Replicas[node.index] == previous.Replicas[node.index] {
 			continue
@@ -75,10 +77,10 @@ func (c *committee) adoptChainLocked(chain *epochchain.Chain) {
 			logger.Error("cannot connect to the new replica", "error", err)
 		}
 	}
-	if options.EpochDirectory != "" {
-		if err := c.saveEpochs(options.EpochDirectory); err != nil {
+	if c.runtime.EpochDirectory != "" {
+		if err := c.saveEpochs(c.runtime.EpochDirectory); err != nil {
 			logger.Error("cannot save the epoch certificates, and will retry", "error", err)
-			c.client.workers.Go(c.retryEpochSave)
+			c.runtime.workers.Go(c.retryEpochSave)
 		}
 	}
 }
@@ -99,9 +101,9 @@ func logEpochs(logger *slog.Logger, chain *epochchain.Chain, knownEpoch uint32) 
 
 // retryEpochSave returns once the epoch certificates are saved or the client is closed.
 func (c *committee) retryEpochSave() {
-	for isSaved := false; !isSaved && c.client.sleepUnlessClosed(c.client.lifetime, saveRetryInterval) == nil; {
+	for isSaved := false; !isSaved && c.runtime.sleepUnlessClosed(c.runtime.lifetime, saveRetryInterval) == nil; {
 		c.epochsMutex.Lock()
-		isSaved = c.saveEpochs(c.client.options.EpochDirectory) == nil
+		isSaved = c.saveEpochs(c.runtime.EpochDirectory) == nil
 		c.epochsMutex.Unlock()
 	}
 }
@@ -109,15 +111,15 @@ func (c *committee) retryEpochSave() {
 // loadEpochs adopts the saved certificates. The nodes supply any that are missing or damaged.
 func (c *committee) loadEpochs(directory string) {
 	encodedCertificates, readErr := deployment.ReadEpochs(directory, c.index)
-	chain, err := c.epochs.Load().Extend(0, encodedCertificates)
+	chain, err := c.getChain().Extend(0, encodedCertificates)
 	c.epochs.Store(chain)
 	if err = cmp.Or(readErr, err); err != nil {
-		c.client.options.Logger.Warn("cannot load the epoch certificates", "committee", c.index, "error", err)
+		c.runtime.Logger.Warn("cannot load the epoch certificates", "committee", c.index, "error", err)
 	}
 }
 
 func (c *committee) saveEpochs(directory string) error {
-	chain := c.epochs.Load()
+	chain := c.getChain()
 	if len(chain.Certificates) == 0 && chain.GetGeneration() == 0 {
 		return nil
 	}
@@ -138,7 +140,7 @@ func (c *Client) ListMemberships(ctx context.Context, committee int, lastEpoch u
 	if err := c.waitForEpoch(ctx, committee, lastEpoch); err != nil {
 		return nil, err
 	}
-	chain := c.committees[committee].epochs.Load()
+	chain := c.committees[committee].getChain()
 	for epoch := range min(lastEpoch, chain.GetMembership().Epoch) + 1 {
 		memberships = append(memberships, chain.FindMembership(epoch))
 	}
@@ -150,7 +152,7 @@ func (c *Client) waitForEpoch(ctx context.Context, committee int, minEpoch uint3
 		return err
 	}
 	for c.committees[committee].getEpoch() < minEpoch {
-		if err := c.sleepUnlessClosed(ctx, pollInterval); err != nil {
+		if err := c.runtime.sleepUnlessClosed(ctx, pollInterval); err != nil {
 			return err
 		}
 	}
@@ -164,14 +166,14 @@ func (n *node) fetchEpochs() {
 		return
 	}
 	c := n.committee
-	c.client.workers.Go(func() {
+	c.runtime.workers.Go(func() {
 		defer n.isFetchingEpochs.Store(false)
-		ctx, cancel := context.WithTimeout(c.client.lifetime, c.getReadCallTimeout())
+		ctx, cancel := context.WithTimeout(c.runtime.lifetime, c.getReadCallTimeout())
 		defer cancel()
 		knownEpoch := c.getEpoch()
 		response, err := n.getService().ReadLog(ctx, &wire.ReadLogRequest{MaxCount: 1, KnownEpoch: knownEpoch})
 		if err != nil || c.learnEpochs(knownEpoch, response.EpochCertificates) != nil || c.getEpoch() == knownEpoch {
-			_ = c.client.sleepUnlessClosed(ctx, 250*time.Millisecond)
+			_ = c.runtime.sleepUnlessClosed(ctx, 250*time.Millisecond)
 		}
 	})
 }
@@ -182,18 +184,18 @@ func (n *node) fetchEpochs() {
 func (c *committee) fetchEpochsUnauthenticated(ctx context.Context, addresses []string) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	options := append([]grpc.DialOption{transport.WithGenesis(c.getMembership().GenesisDigest)}, c.client.dialOptions...)
+	options := append([]grpc.DialOption{transport.WithGenesis(c.getMembership().GenesisDigest)}, c.runtime.dialOptions...)
 	var group sync.WaitGroup
 	defer group.Wait()
 	for _, address := range addresses {
 		group.Go(func() {
-			channel, err := transport.DialUnauthenticated(address, c.client.key, options...)
+			channel, err := transport.DialUnauthenticated(address, c.runtime.key, options...)
 			if err != nil {
 				return
 			}
 			defer channel.Close()
 			// The report must show the checkpoint, because a restored node takes it for all that this key has seen.
-			if state, err := rpc.NewClientServiceClient(channel).ExchangeHistory(ctx, c.buildHistoryReport(c.witnessed.Load())); err == nil {
+			if state, err := rpc.NewClientServiceClient(channel).ExchangeHistory(ctx, c.buildTrustedReport()); err == nil {
 				_ = c.learnEpochs(0, state.EpochCertificates) // The caller repeats the request while the key is unknown.
 			}
 		})

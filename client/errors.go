@@ -15,7 +15,7 @@ var (
 	// ErrPending means that the claim is admitted and has no decision yet.
 	ErrPending = errors.New("the claim is admitted and not yet decided")
 	// ErrOverloaded means that the submission was refused before it was signed, or was returned from the
-	// waiting line, so this call cannot lead to an admission. Except from Enqueue, which does not wait for
+	// admission queue, so this call cannot lead to an admission. Except from Enqueue, which does not wait for
 	// the nodes, it also means that no earlier call has had the claim admitted.
 	ErrOverloaded = errors.New("the cluster is overloaded and this submission was not admitted")
 	// ErrUnavailable means that no proof arrived in time. The outcome of a submission is then

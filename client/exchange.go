@@ -19,9 +19,9 @@ var ErrLogConflict error = refusalError("the nodes' log lacks or contradicts cer
 
 var errLogUnconfirmed = status.Error(codes.Unavailable, "the node's log does not include the checkpoint that this client has verified")
 
-// getWitnessError returns ErrCheckpointNotSaved while the client's disk fails, and ErrLogConflict if
+// getCheckpointError returns ErrCheckpointNotSaved while the client's disk fails, and ErrLogConflict if
 // more than f nodes, and so an honest one, have halted.
-func (c *committee) getWitnessError() error {
+func (c *committee) getCheckpointError() error {
 	if err := c.saveError.Load(); err != nil {
 		return *err
 	}
@@ -33,13 +33,13 @@ func (c *committee) getWitnessError() error {
 		"start the nodes that hold the newest data, or, if that data is lost, run `quorate admin accept-loss`", ErrLogConflict, haltedCount, len(c.nodes), c.index)
 }
 
-// confirmLog shows the witnessed checkpoint to the node, and returns nil if the node's log includes
+// confirmLog shows the trusted checkpoint to the node, and returns nil if the node's log includes
 // it. It must precede each Watch stream, because a node may come back with an older disk.
 func (n *node) confirmLog(ctx context.Context) error {
 	// A node that is catching up sees the same checkpoint until it has reached it.
 	shown := n.unconfirmed.Swap(nil)
 	if shown == nil {
-		shown = n.committee.witnessed.Load()
+		shown = n.committee.trusted.Load()
 	}
 	state, err := n.exchangeHistory(ctx, n.committee.buildHistoryReport(shown))
 	n.hasConfirmedLog.Store(state.GetIncludesCheckpoints())
@@ -55,7 +55,7 @@ func (n *node) confirmLog(ctx context.Context) error {
 func (n *node) confirmLogBeforeCall(
 	ctx context.Context, method string, request, reply any, channel *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
 ) error {
-	if method != rpc.ClientService_ExchangeHistory_FullMethodName && !n.hasConfirmedLog.Load() && n.committee.witnessed.Load().Size > 0 {
+	if method != rpc.ClientService_ExchangeHistory_FullMethodName && !n.hasConfirmedLog.Load() && n.committee.trusted.Load().Size > 0 {
 		if err := n.confirmLog(ctx); err != nil {
 			return err
 		}
@@ -63,8 +63,13 @@ func (n *node) confirmLogBeforeCall(
 	return invoke(ctx, method, request, reply, channel, options...)
 }
 
-func (c *committee) buildHistoryReport(shown *witnessedCheckpoint) *wire.HistoryReport {
-	chain := c.epochs.Load()
+// buildTrustedReport returns the report that shows the trusted checkpoint, the epochs and the generation to a node.
+func (c *committee) buildTrustedReport() *wire.HistoryReport {
+	return c.buildHistoryReport(c.trusted.Load())
+}
+
+func (c *committee) buildHistoryReport(shown *trustedCheckpoint) *wire.HistoryReport {
+	chain := c.getChain()
 	report := &wire.HistoryReport{LossAcceptance: chain.EncodedAcceptance, EpochCertificates: chain.EncodedCertificates}
 	if shown.note != "" {
 		report.Checkpoints = [][]byte{[]byte(shown.note)}

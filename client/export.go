@@ -67,7 +67,7 @@ func (c *Client) ReadExport(ctx context.Context, request ExportRequest, cursor s
 	} else if _, err := fmt.Sscanf(cursor, exportCursorFormat, &index, &next, &end); err != nil || c.checkCommittee(index) != nil || next > end {
 		return page, ErrInvalidCursor
 	}
-	ctx, cancel := c.limitRead(ctx)
+	ctx, cancel := c.runtime.limitRead(ctx)
 	defer cancel()
 	fields := strings.Split(cursor, ".")
 	finishedPositions, err := c.verifyFinishedPositions(ctx, fields[min(len(fields), exportCursorFieldCount):], index)

@@ -71,8 +71,8 @@ func pollNodes[Reply any](ctx context.Context, c *committee, call func(context.C
 			askNodes()
 		case <-ctx.Done():
 			return c.explainFailure(getContextError(ctx))
-		case <-c.client.lifetime.Done():
-			return newUnavailableError(context.Cause(c.client.lifetime))
+		case <-c.runtime.lifetime.Done():
+			return newUnavailableError(context.Cause(c.runtime.lifetime))
 		}
 	}
 }

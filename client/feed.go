@@ -77,7 +77,7 @@ func (c *Client) readLogPage(ctx context.Context, period Period, cursor string, 
 	if err := checkLimit(limit); err != nil {
 		return logPage{}, err
 	}
-	ctx, cancel := c.limitRead(ctx)
+	ctx, cancel := c.runtime.limitRead(ctx)
 	defer cancel()
 	positions, err := c.verifyCursor(ctx, feedCursorFormat, cursor)
 	if err != nil {
@@ -130,7 +130,7 @@ func (c *Client) FindTimeIndex(ctx context.Context, committee int, instant time.
 	if err := c.checkCommittee(committee); err != nil {
 		return 0, err
 	}
-	ctx, cancel := c.limitRead(ctx)
+	ctx, cancel := c.runtime.limitRead(ctx)
 	defer cancel()
 	searched := c.committees[committee]
 	if err := searched.waitForQuorum(ctx); err != nil {
@@ -195,7 +195,7 @@ func (c *Client) WaitPeriod(ctx context.Context, period Period, cursor string) e
 		if !slices.Contains(isFinished, false) {
 			return nil
 		}
-		err = c.sleepUnlessClosed(ctx, pollInterval)
+		err = c.runtime.sleepUnlessClosed(ctx, pollInterval)
 	}
 	return err
 }
@@ -203,7 +203,7 @@ func (c *Client) WaitPeriod(ctx context.Context, period Period, cursor string) e
 // GetTailCursor returns the cursor before the last recordCount records of each committee. With
 // recordCount 0 it is the current end of the feed.
 func (c *Client) GetTailCursor(ctx context.Context, recordCount uint64) (string, error) {
-	ctx, cancel := c.limitRead(ctx)
+	ctx, cancel := c.runtime.limitRead(ctx)
 	defer cancel()
 	if err := c.WaitReady(ctx); err != nil {
 		return "", err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"errors"
 	"flag"
 	"fmt"
 	"log/slog"
@@ -12,6 +13,7 @@ import (
 	"runtime/debug"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -129,6 +131,8 @@ type fixture struct {
 	config     *cluster.Config
 	committees []*fakeCommittee
 	verifier   *verify.Verifier
+	// refusesClientKey makes each new connection fail as the handshake of an unknown key does.
+	refusesClientKey atomic.Bool
 }
 
 // runInVirtualTime runs test in parallel with the others, on a clock that advances only when every
@@ -180,6 +184,9 @@ func newConfiguredFixture(t testing.TB, committeeCount, replicaCount int, option
 }
 
 func (f *fixture) dialNode(ctx context.Context, address string) (net.Conn, error) {
+	if f.refusesClientKey.Load() {
+		return nil, errors.New("remote error: tls: bad certificate")
+	}
 	for _, c := range f.committees {
 		for _, n := range c.nodes {
 			if n.address == address {
@@ -192,14 +199,14 @@ func (f *fixture) dialNode(ctx context.Context, address string) (net.Conn, error
 
 // newClient returns a client that reaches every running node. It prefers the replicas with the
 // lowest indexes in every role, which is where the tests put the faulty ones.
-func (f *fixture) newClient(key ed25519.PrivateKey, options Options) *Client {
+func (f *fixture) newClient(key ed25519.PrivateKey, options Options, dialOptions ...grpc.DialOption) *Client {
 	options.Logger = slog.New(slog.DiscardHandler)
-	c, err := connectClient(f.config, key, options, grpc.WithContextDialer(f.dialNode))
+	c, err := connectClient(f.config, key, options, append(dialOptions, grpc.WithContextDialer(f.dialNode))...)
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() { require.NoError(f.t, c.Close()) })
 	for index, committee := range c.committees {
 		for _, ranking := range []*ranking{committee.entryRanking, committee.logRanking, committee.readRanking, committee.rationaleRanking} {
-			ranking.firstIndex = 0
+			ranking.startRotationAt(0)
 		}
 		f.waitUntil(func() bool {
 			for _, n := range f.committees[index].nodes {
@@ -379,4 +386,15 @@ func (n *fakeNode) stopServer() {
 		n.server.Stop()
 		n.server = nil
 	}
+}
+
+// isResolved reports whether WaitAdmitted returns without an advance of the virtual clock.
+func isResolved(pending *Pending) bool {
+	var hasReturned atomic.Bool
+	go func() {
+		_ = pending.WaitAdmitted()
+		hasReturned.Store(true)
+	}()
+	synctest.Wait()
+	return hasReturned.Load()
 }

@@ -90,7 +90,7 @@ func (f *follower) deliverRecords(records ...*provenRecord) {
 }
 
 func (f *follower) followLog() {
-	for lifetime := f.committee.client.lifetime; lifetime.Err() == nil; {
+	for lifetime := f.committee.runtime.lifetime; lifetime.Err() == nil; {
 		ctx, cancel := context.WithCancel(lifetime)
 		f.mutex.Lock()
 		position, isIdle := f.position, len(f.waiters) == 0

@@ -18,7 +18,7 @@ var errGenerationChanged = errors.New("the log generation has changed during the
 func (c *Client) guardGeneration() func(*error) {
 	sumVersions := func() (sum uint64) {
 		for _, committee := range c.committees {
-			sum += committee.logVersion.Load()
+			sum += committee.getLogVersion()
 		}
 		return sum
 	}
@@ -30,6 +30,9 @@ func (c *Client) guardGeneration() func(*error) {
 	}
 }
 
+// getLogVersion returns a number that changes whenever an accepted loss may have voided verified records.
+func (c *committee) getLogVersion() uint64 { return c.logVersion.Load() }
+
 // learnGeneration adopts the generation that a loss acceptance starts, if it is a new one.
 func (c *committee) learnGeneration(encodedAcceptance []byte) error {
 	acceptLoss := func(chain *epochchain.Chain) (*epochchain.Chain, error) {
@@ -38,7 +41,7 @@ func (c *committee) learnGeneration(encodedAcceptance []byte) error {
 	err := c.updateChain(acceptLoss, c.startGenerationLocked)
 	if errors.Is(err, epochchain.ErrRetiredSigners) {
 		c.retiredSignersWarning.Do(func() {
-			c.client.options.Logger.Warn("ignoring a loss acceptance that omits a certified key change; if the admin has signed it, "+
+			c.runtime.Logger.Warn("ignoring a loss acceptance that omits a certified key change; if the admin has signed it, "+
 				"repeat that change, delete epochs-*.jsonl in this client's directory and restart it", "committee", c.index)
 		})
 	}
@@ -48,10 +51,10 @@ func (c *committee) learnGeneration(encodedAcceptance []byte) error {
 // startGenerationLocked forgets everything that the client has read of the earlier log, and fails the calls
 // that are in progress. It requires epochsMutex.
 func (c *committee) startGenerationLocked(next *epochchain.Chain) error {
-	if err := c.saveWitnessLocked(next, &witnessedCheckpoint{}); err != nil {
+	if err := c.saveTrustedCheckpointLocked(next, &trustedCheckpoint{}); err != nil {
 		return err
 	}
-	c.client.options.Logger.Warn("the admin has accepted a loss; certificates beyond the kept records are void",
+	c.runtime.Logger.Warn("the admin has accepted a loss; certificates beyond the kept records are void",
 		"committee", c.index, "generation", next.GetGeneration(), "kept_record_count", next.Acceptance.Size, "proved_record_count", next.Acceptance.GetInheritedSize())
 	// A new client learns the generation before any node serves it, so its first calls need not fail.
 	if c.wasServed.Load() {
@@ -61,7 +64,7 @@ func (c *committee) startGenerationLocked(next *epochchain.Chain) error {
 		defer c.follower.dropWaiters()
 	}
 	c.adoptChainLocked(next)
-	c.witnessed.Store(&witnessedCheckpoint{})
+	c.trusted.Store(&trustedCheckpoint{})
 	c.records.Purge()
 	for _, n := range c.nodes {
 		n.certifiedSize.Store(0)

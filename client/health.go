@@ -175,7 +175,7 @@ func (c *committee) checkAccess() error {
 	if c.countNodes(func(n *node) bool { return n.getFailureCode() == transport.GenesisMismatchCode }) >= c.quorum {
 		return ErrGenesisMismatch
 	}
-	return c.getWitnessError()
+	return c.getCheckpointError()
 }
 
 // findStalledNodes returns the responsive nodes that have completed no recent round, and the number of the other responsive nodes.
@@ -246,4 +246,12 @@ func (c *committee) explainFailure(cause error) error {
 		}
 	}
 	return err
+}
+
+// getHeadroom returns the number of further live claims that a responsive node accepts, if it has reported one.
+func (n *node) getHeadroom() (headroom int64, isReported bool) {
+	if report := n.getReport(); report != nil && report.Headroom != nil {
+		return int64(*report.Headroom), true
+	}
+	return 0, false
 }

@@ -102,7 +102,7 @@ func (h hedgedCall[Reply]) callNodes(ctx context.Context, c *committee) (Reply, 
 					return noReply, finished.err
 				}
 			} else {
-				c.client.options.Logger.Debug("node call failed", "committee", c.index, "replica", finished.node.index, "error", finished.err)
+				c.runtime.Logger.Debug("node call failed", "committee", c.index, "replica", finished.node.index, "error", finished.err)
 				h.ranking.demoteNode(finished.node)
 			}
 			outstanding.Remove(finished.node.index)
@@ -129,8 +129,8 @@ func (h hedgedCall[Reply]) callNodes(ctx context.Context, c *committee) (Reply, 
 			}
 		case <-ctx.Done():
 			return noReply, c.explainFailure(getContextError(ctx))
-		case <-c.client.lifetime.Done():
-			return noReply, newUnavailableError(context.Cause(c.client.lifetime))
+		case <-c.runtime.lifetime.Done():
+			return noReply, newUnavailableError(context.Cause(c.runtime.lifetime))
 		}
 	}
 }

@@ -62,8 +62,8 @@ type submission struct {
 	// dependent must not be admitted unless this submission is. It has hasDependency set.
 	dependent     *submission
 	hasDependency bool
-	// followsReturn is set if an earlier submission of the history was returned while this one was queued.
-	followsReturn bool
+	// followsRejection is set if an earlier submission of the history was returned while this one was queued.
+	followsRejection bool
 	// deferralCount is the number of times that the ledger has asked for the submission to be signed again later.
 	deferralCount int
 	// link is the submission's part in the run that is in flight, or nil.
@@ -112,7 +112,7 @@ type link struct {
 	batch     *batch
 	tally     receiptTally
 
-	// isOrdered is set once the link is resolved or in the waiting line, and so needs no entry node.
+	// isOrdered is set once the link is resolved or in the admission queue, and so needs no entry node.
 	isOrdered, isResolved bool
 	// provenHead is the head that the resolution implies, if hasProvenHead is set.
 	provenHead    []byte

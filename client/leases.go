@@ -45,7 +45,7 @@ func (v QueueView) LeaseNext(ctx context.Context, holder, cursor string, causes 
 	if err := claim.ValidateTokenName(holder); err != nil {
 		return nil, err
 	}
-	ctx, cancel := v.client.limitRead(ctx)
+	ctx, cancel := v.client.runtime.limitRead(ctx)
 	defer cancel()
 	search := leaseSearch{view: v, holder: holder, causes: causes}
 	leased, err := search.scanQueue(ctx, cursor)
@@ -116,7 +116,7 @@ func (s *leaseSearch) tryLease(ctx context.Context, item *QueueItem, key itemKey
 		return false, err
 	}
 	// The random delay keeps two callers from colliding on the next item too.
-	return false, c.sleepUnlessClosed(ctx, rand.N(min(time.Since(start), hedgeDelay)/2+1))
+	return false, c.runtime.sleepUnlessClosed(ctx, rand.N(min(time.Since(start), hedgeDelay)/2+1))
 }
 
 // readLeases returns, for each committee, the leases that f+1 nodes of a quorum report. It first ends

@@ -3,14 +3,12 @@ package client
 import (
 	"fmt"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/ledger"
-	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
 )
@@ -62,15 +60,8 @@ func TestLegacyCursorAfterALossIsReportedAsUnverifiable(t *testing.T) {
 		f.decideClaim(reader, newClaim("A"))
 		committee := reader.committees[0]
 		position := mustGet(committee.verifyPosition(f.ctx, logPosition{size: 1}))
-		kept := *mustGet(committee.fetchRecord(f.ctx, 0))
-		kept.generation = 1
-		synctest.Wait()
-		committee.records.Add(0, &kept)
-		chain := *committee.epochs.Load()
-		chain.Acceptance = &checkpoint.LossAcceptance{Generation: 1, Size: 1}
-		committee.epochs.Store(&chain)
-		require.Equal(t, position, mustGet(committee.verifyPosition(f.ctx, position)))
-		_, err := committee.verifyPosition(f.ctx, logPosition{size: 1})
+		require.NoError(t, checkPosition(0, 1, position, position))
+		err := checkPosition(0, 1, logPosition{size: 1}, position)
 		require.ErrorIs(t, err, ErrInvalidCursor)
 		require.ErrorContains(t, err, "cannot be verified after the accepted loss of committee 0")
 	})

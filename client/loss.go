@@ -37,7 +37,7 @@ func (c *Client) GetAdmins(committee int) (cluster.Admins, error) {
 // IsKeyRevokedByLoss reports whether a loss acceptance that the client has verified keeps clientKey revoked.
 func (c *Client) IsKeyRevokedByLoss(clientKey ed25519.PublicKey) bool {
 	return slices.ContainsFunc(c.committees, func(target *committee) bool {
-		acceptance := target.epochs.Load().Acceptance
+		acceptance := target.getChain().Acceptance
 		return acceptance != nil && slices.ContainsFunc(acceptance.RevokedClientKeys, func(key []byte) bool { return bytes.Equal(key, clientKey) })
 	})
 }
@@ -49,25 +49,7 @@ func (c *Client) DraftLossAcceptance(ctx context.Context, committee int) ([]byte
 	if err := c.checkCommittee(committee); err != nil {
 		return nil, err
 	}
-	var refusal string
-	for target := c.committees[committee]; !target.hasResponsiveQuorum(); {
-		report := target.buildHistoryReport(target.witnessed.Load())
-		report.IsDrafting = true
-		states, callErrors := target.collectStates(ctx, report)
-		if draft := target.findHaltedLog(states); draft != nil {
-			if err := target.checkNoLongerLog(ctx, draft, states); err != nil {
-				return nil, err
-			}
-			draft.Expiry = time.Now().Add(lossAcceptanceLifetime).UTC().Truncate(time.Second)
-			return draft.Encode(), nil
-		}
-		refusal = cmp.Or(describeDraftRefusal(states, callErrors), refusal)
-		if err := c.sleepUnlessClosed(ctx, hedgeDelay); err != nil {
-			return nil, fmt.Errorf("%w; %d nodes must be ready, or run this release and be halted at the same commit: "+
-				`start more nodes, stop and start all nodes if only some have halted, or follow "Accept a loss" in docs/runbooks.md%s`, err, target.quorum, refusal)
-		}
-	}
-	return nil, nil
+	return draftAcceptance(ctx, c.committees[committee])
 }
 
 // describeDraftRefusal quotes the problem of the first halted node that can endorse no acceptance, or a node's rejection of the report.
@@ -88,16 +70,56 @@ func describeDraftRefusal(states []*wire.HistoryState, callErrors []error) strin
 // of DraftLossAcceptance and has not expired, or has started the generation that the committee serves.
 // Each admin calls it before signing.
 func (c *Client) CheckLossAcceptance(ctx context.Context, committee int, encoded []byte) error {
+	if err := c.checkCommittee(committee); err != nil {
+		return err
+	}
+	return checkAcceptance(ctx, c.committees[committee], encoded)
+}
+
+// DeliverLossAcceptance gives a signed result of DraftLossAcceptance to the nodes, and returns once
+// the committee serves the new log generation. It sends nothing if the draft is out of date.
+func (c *Client) DeliverLossAcceptance(ctx context.Context, committee int, encoded []byte) error {
+	if err := c.checkCommittee(committee); err != nil {
+		return err
+	}
+	return deliverAcceptance(ctx, c.committees[committee], encoded)
+}
+
+// draftAcceptance returns the unsigned acceptance of the log at which a quorum has halted, or nil if c is serving.
+func draftAcceptance(ctx context.Context, c *committee) ([]byte, error) {
+	var refusal string
+	for !c.hasResponsiveQuorum() {
+		report := c.buildTrustedReport()
+		report.IsDrafting = true
+		states, callErrors := c.collectStates(ctx, report)
+		if draft := c.findHaltedLog(states); draft != nil {
+			if err := c.checkNoLongerLog(ctx, draft, states); err != nil {
+				return nil, err
+			}
+			draft.Expiry = time.Now().Add(lossAcceptanceLifetime).UTC().Truncate(time.Second)
+			return draft.Encode(), nil
+		}
+		refusal = cmp.Or(describeDraftRefusal(states, callErrors), refusal)
+		if err := c.runtime.sleepUnlessClosed(ctx, hedgeDelay); err != nil {
+			return nil, fmt.Errorf("%w; %d nodes must be ready, or run this release and be halted at the same commit: "+
+				`start more nodes, stop and start all nodes if only some have halted, or follow "Accept a loss" in docs/runbooks.md%s`, err, c.quorum, refusal)
+		}
+	}
+	return nil, nil
+}
+
+// checkAcceptance returns nil if encoded is the current, unexpired draft, or has started the generation that c serves.
+func checkAcceptance(ctx context.Context, c *committee, encoded []byte) error {
 	acceptance, err := checkpoint.ParseLossAcceptance(encoded)
 	if err != nil {
 		return err
 	}
-	draft, err := c.DraftLossAcceptance(ctx, committee)
+	draft, err := draftAcceptance(ctx, c)
 	if err != nil {
 		return err
 	}
 	digest := acceptance.ComputeDigest()
-	if current := c.committees[committee].epochs.Load().Acceptance; draft == nil && current != nil && bytes.Equal(current.ComputeDigest(), digest) {
+	if current := c.getChain().Acceptance; draft == nil && current != nil && bytes.Equal(current.ComputeDigest(), digest) {
 		return nil
 	}
 	if expected, err := checkpoint.ParseLossAcceptance(draft); err != nil || !bytes.Equal(expected.ComputeDigest(), digest) {
@@ -111,27 +133,25 @@ func (c *Client) CheckLossAcceptance(ctx context.Context, committee int, encoded
 	return nil
 }
 
-// DeliverLossAcceptance gives a signed result of DraftLossAcceptance to the nodes, and returns once
-// the committee serves the new log generation. It sends nothing if the draft is out of date.
-func (c *Client) DeliverLossAcceptance(ctx context.Context, committee int, encoded []byte) error {
+// deliverAcceptance gives a signed draft to the nodes, and returns once c serves the new generation.
+func deliverAcceptance(ctx context.Context, c *committee, encoded []byte) error {
 	acceptance, err := checkpoint.ParseLossAcceptance(encoded)
 	if err != nil {
 		return err
 	}
-	if err := c.CheckLossAcceptance(ctx, committee, encoded); err != nil {
+	if err := checkAcceptance(ctx, c, encoded); err != nil {
 		return err
 	}
-	target := c.committees[committee]
-	if err := target.collectEndorsements(ctx, acceptance); err != nil {
+	if err := c.collectEndorsements(ctx, acceptance); err != nil {
 		return err
 	}
-	for target.getGeneration() < acceptance.Generation || !target.hasResponsiveQuorum() || target.getCertifiedSize() < acceptance.Size {
-		report := target.buildHistoryReport(target.witnessed.Load())
+	for c.getGeneration() < acceptance.Generation || !c.hasResponsiveQuorum() || c.getCertifiedSize() < acceptance.Size {
+		report := c.buildTrustedReport()
 		report.LossAcceptance = acceptance.Encode()
-		target.collectStates(ctx, report)
-		if err := c.sleepUnlessClosed(ctx, watchRetryInterval); err != nil {
+		c.collectStates(ctx, report)
+		if err := c.runtime.sleepUnlessClosed(ctx, watchRetryInterval); err != nil {
 			return fmt.Errorf("the loss is accepted, and log generation %d keeps %d records, but the committee does not serve it yet; repeat the command: %w",
-				acceptance.Generation, acceptance.Size, target.explainFailure(err))
+				acceptance.Generation, acceptance.Size, c.explainFailure(err))
 		}
 	}
 	return nil
@@ -139,7 +159,7 @@ func (c *Client) DeliverLossAcceptance(ctx context.Context, committee int, encod
 
 // collectEndorsements completes acceptance, unless its generation has already started.
 func (c *committee) collectEndorsements(ctx context.Context, acceptance *checkpoint.LossAcceptance) error {
-	signers, err := c.epochs.Load().ProveSigners(acceptance)
+	signers, err := c.getChain().ProveSigners(acceptance)
 	if err != nil {
 		return err
 	}
@@ -149,7 +169,7 @@ func (c *committee) collectEndorsements(ctx context.Context, acceptance *checkpo
 	proposed := acceptance.Encode()
 	acceptance.Endorsements = make([][]byte, len(c.nodes))
 	for c.getGeneration() < acceptance.Generation {
-		report := c.buildHistoryReport(c.witnessed.Load())
+		report := c.buildTrustedReport()
 		report.ProposedLossAcceptance = proposed
 		states, _ := c.collectStates(ctx, report)
 		for replica, state := range states {
@@ -161,7 +181,7 @@ func (c *committee) collectEndorsements(ctx context.Context, acceptance *checkpo
 		if err == nil {
 			break
 		}
-		if c.client.sleepUnlessClosed(ctx, watchRetryInterval) != nil {
+		if c.runtime.sleepUnlessClosed(ctx, watchRetryInterval) != nil {
 			return fmt.Errorf("%w; check that the nodes are still halted, that their directories are writable and that their clocks are right, "+
 				"and repeat the command", err)
 		}
@@ -184,7 +204,7 @@ func (c *committee) collectStates(ctx context.Context, report *wire.HistoryRepor
 func (c *committee) findHaltedLog(states []*wire.HistoryState) *checkpoint.LossAcceptance {
 	groups := map[string][]*wire.HistoryState{}
 	for _, state := range states {
-		draft := c.epochs.Load().DraftAcceptance(state)
+		draft := c.getChain().DraftAcceptance(state)
 		if draft == nil {
 			continue
 		}

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+	"github.com/lorvane/quorate/internal/protocol/epochchain"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/rpc"
 	"github.com/lorvane/quorate/internal/transport"
@@ -23,11 +24,11 @@ import (
 // checkNoLongerLog returns nil if no running node holds more than draft. Beyond states, it asks the nodes that the
 // client's epochs have retired or do not know, because those epochs may be from the other side of a fork.
 func (c *committee) checkNoLongerLog(ctx context.Context, draft *checkpoint.LossAcceptance, states []*wire.HistoryState) error {
-	chain := c.epochs.Load()
+	chain := c.getChain()
 	logGeneration := c.findLogGeneration(draft, states)
 	var checks errgroup.Group
 	for replica, state := range states {
-		if err := c.checkNodeLog(state, draft); err != nil {
+		if err := checkNodeLog(c.getChain(), state, draft); err != nil {
 			return describeHolder(draft, logGeneration, replica, chain.GetMembership().Replicas[replica].Address, err)
 		}
 	}
@@ -75,13 +76,13 @@ func (c *committee) findLogGeneration(draft *checkpoint.LossAcceptance, states [
 // It awaits a slow node until ctx ends. The transport fails a connection that is silent.
 func (c *committee) checkLogAtAddress(ctx context.Context, address string, isReplicaKey func(ed25519.PublicKey) bool, draft *checkpoint.LossAcceptance) error {
 	var isRunning atomic.Bool
-	channel, err := transport.DialWithKeyCheck(address, c.client.key, func(key ed25519.PublicKey) error {
+	channel, err := transport.DialWithKeyCheck(address, c.runtime.key, func(key ed25519.PublicKey) error {
 		if !isReplicaKey(key) {
 			return errors.New("the server's key is not one of this replica")
 		}
 		isRunning.Store(true)
 		return nil
-	}, append([]grpc.DialOption{transport.WithGenesis(c.getMembership().GenesisDigest)}, c.client.dialOptions...)...)
+	}, append([]grpc.DialOption{transport.WithGenesis(c.getMembership().GenesisDigest)}, c.runtime.dialOptions...)...)
 	if err != nil {
 		return fmt.Errorf("cannot be dialed: %w", err)
 	}
@@ -91,18 +92,18 @@ func (c *committee) checkLogAtAddress(ctx context.Context, address string, isRep
 	if err != nil && isRunning.Load() {
 		return describeSilentHolder(err)
 	}
-	return c.checkNodeLog(state, draft)
+	return checkNodeLog(c.getChain(), state, draft)
 }
 
 // checkNodeLog also fails on a shorter log if the void records of draft may replace valid ones of it.
 // Neither size nor generation orders two logs that lack the last accepted log, because a loss can keep any earlier log.
-func (c *committee) checkNodeLog(state *wire.HistoryState, draft *checkpoint.LossAcceptance) error {
-	if validCount := c.epochs.Load().CountValidRecords(state); draft.VoidRecordCount > 0 && validCount > draft.GetInheritedSize() {
+func checkNodeLog(chain *epochchain.Chain, state *wire.HistoryState, draft *checkpoint.LossAcceptance) error {
+	if validCount := chain.CountValidRecords(state); draft.VoidRecordCount > 0 && validCount > draft.GetInheritedSize() {
 		return fmt.Errorf("holds %d valid records, and only %d of the quorum's are proved to be valid", validCount, draft.GetInheritedSize())
 	}
 	hasUnprovedRecords := draft.VoidRecordCount > 0 && !state.GetIncludesAcceptedLog() && state.GetLogSize() > draft.GetInheritedSize()
 	hasDifferentRoot := len(state.GetLogRoot()) > 0 && !bytes.Equal(state.LogRoot, draft.Root[:])
-	if hasDifferentRoot && (hasUnprovedRecords || state.LogGeneration > c.getGeneration()) {
+	if hasDifferentRoot && (hasUnprovedRecords || state.LogGeneration > chain.GetGeneration()) {
 		return fmt.Errorf("holds a different log, of generation %d, with %d records that may be valid", state.LogGeneration, state.LogSize)
 	}
 	return checkLogNotLonger(state, draft)

@@ -44,8 +44,7 @@ func TestDraftRefusalNamesAnEarlierRelease(t *testing.T) {
 }
 
 func TestDraftDoesNotReplaceRecordsThatMayBeValid(t *testing.T) {
-	var target committee
-	target.epochs.Store(&epochchain.Chain{Acceptance: &checkpoint.LossAcceptance{Generation: 2, Size: 3, Root: [32]byte{1}}})
+	chain := &epochchain.Chain{Acceptance: &checkpoint.LossAcceptance{Generation: 2, Size: 3, Root: [32]byte{1}}}
 	draftRoot, otherRoot := [32]byte{2}, [32]byte{3}
 	const unprovedError = "records that may be valid"
 	for name, test := range map[string]struct {
@@ -68,7 +67,7 @@ func TestDraftDoesNotReplaceRecordsThatMayBeValid(t *testing.T) {
 		"draft without any void record": {0, &wire.HistoryState{LogSize: 2, LogRoot: otherRoot[:]}, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
-			err := target.checkNodeLog(test.state, &checkpoint.LossAcceptance{Size: 61, Root: draftRoot, VoidRecordCount: test.voidRecordCount})
+			err := checkNodeLog(chain, test.state, &checkpoint.LossAcceptance{Size: 61, Root: draftRoot, VoidRecordCount: test.voidRecordCount})
 			if test.expectedError == "" {
 				require.NoError(t, err)
 			} else {

@@ -38,21 +38,16 @@ type node struct {
 	failureCode        atomic.Uint32
 	// certifiedSize is that of the last report, and outlives the stream.
 	certifiedSize atomic.Uint64
-	// unprovenCount counts the claims that this node has admitted or keeps waiting, and so has left out of its
-	// headroom, while their admission still lacks a quorum.
-	unprovenCount atomic.Int64
 
 	// hasConfirmedLog holds from the success of confirmLog until the Watch stream ends. unconfirmed is
 	// the checkpoint that the node has seen and not yet reached.
 	hasConfirmedLog atomic.Bool
-	unconfirmed     atomic.Pointer[witnessedCheckpoint]
+	unconfirmed     atomic.Pointer[trustedCheckpoint]
 	isHalted        atomic.Bool
 
 	isFetchingEpochs, isProvingSize, wasLastCallSlow atomic.Bool
-	// entryBytes is the size of the unresolved deliveries that were last sent to this node.
-	entryBytes       atomic.Int64
-	outstandingCalls atomic.Int32
-	recordRequests   *batcher[recordRequest]
+	outstandingCalls                                 atomic.Int32
+	recordRequests                                   *batcher[recordRequest]
 }
 
 type connection struct {
@@ -69,35 +64,35 @@ func newNode(committee *committee, index int) *node {
 // dialReplica dials the address and pins the key that membership has for the replica, and closes the
 // previous connection.
 func (n *node) dialReplica(membership *cluster.Membership) error {
-	client := n.committee.client
+	runtime := n.committee.runtime
 	addresses := membership.ListAddresses(n.index)
 	address := addresses[0]
 	dialOptions := append([]grpc.DialOption{
 		transport.WithGenesis(membership.GenesisDigest), grpc.WithChainUnaryInterceptor(n.confirmLogBeforeCall, n.measureCall),
-	}, client.dialOptions...)
-	channel, err := transport.Dial(address, client.key, membership.Keys[n.index], append(dialOptions, transport.WithAddresses(addresses))...)
-	bulk, bulkErr := transport.Dial(address, client.key, membership.Keys[n.index], append(dialOptions, transport.WithAddresses(addresses))...)
+	}, runtime.dialOptions...)
+	channel, err := transport.Dial(address, runtime.key, membership.Keys[n.index], append(dialOptions, transport.WithAddresses(addresses))...)
+	bulk, bulkErr := transport.Dial(address, runtime.key, membership.Keys[n.index], append(dialOptions, transport.WithAddresses(addresses))...)
 	if err := cmp.Or(err, bulkErr); err != nil {
 		return fmt.Errorf("replica %d at %s: %w", n.index, address, err)
 	}
-	ctx, cancel := context.WithCancel(client.lifetime)
+	ctx, cancel := context.WithCancel(runtime.lifetime)
 	service := rpc.NewClientServiceClient(channelPair{channel, bulk})
 	if previous := n.connection.Swap(&connection{service: service, close: cancel}); previous != nil {
 		previous.close()
 	}
-	client.workers.Go(func() {
+	runtime.workers.Go(func() {
 		defer channel.Close()
 		defer bulk.Close()
 		bulk.Connect()
 		epochFetches := rate.Sometimes{Interval: epochFetchInterval}
 		for ctx.Err() == nil {
 			err := n.receiveNotifications(ctx, service)
-			client.options.Logger.Debug("node connection failed", "committee", n.committee.index, "replica", n.index, "error", err)
+			runtime.Logger.Debug("node connection failed", "committee", n.committee.index, "replica", n.index, "error", err)
 			n.storeFailure(err)
 			if transport.IsKeyMismatch(err) {
-				epochFetches.Do(func() { client.workers.Go(func() { n.committee.fetchEpochsUnauthenticated(ctx, addresses) }) })
+				epochFetches.Do(func() { runtime.workers.Go(func() { n.committee.fetchEpochsUnauthenticated(ctx, addresses) }) })
 			}
-			_ = client.sleepUnlessClosed(ctx, watchRetryInterval)
+			_ = runtime.sleepUnlessClosed(ctx, watchRetryInterval)
 		}
 	})
 	return nil
@@ -130,7 +125,7 @@ func (n *node) receiveNotifications(ctx context.Context, service rpc.ClientServi
 			n.fetchEpochs()
 		}
 		for _, receipt := range notification.Receipts {
-			c.submitter.countReceipt(n, receipt)
+			c.countReceipt(n, receipt)
 		}
 		notification.Receipts = nil
 		n.storeReport(notification)
@@ -138,11 +133,6 @@ func (n *node) receiveNotifications(ctx context.Context, service rpc.ClientServi
 }
 
 func (n *node) getService() rpc.ClientServiceClient { return n.connection.Load().service }
-
-func (n *node) isOverloaded(unadmittedCount int) bool {
-	report := n.getReport()
-	return report != nil && report.Headroom != nil && int64(*report.Headroom) <= max(0, int64(unadmittedCount)-n.unprovenCount.Load())
-}
 
 // startCall runs call in the background with timeout. It returns false, without running call,
 // if the node has maxOutstandingCalls unanswered.
@@ -153,7 +143,7 @@ func (n *node) startCall(timeout time.Duration, call func(ctx context.Context)) 
 	}
 	go func() {
 		defer n.outstandingCalls.Add(-1)
-		ctx, cancel := context.WithTimeout(n.committee.client.lifetime, timeout)
+		ctx, cancel := context.WithTimeout(n.committee.runtime.lifetime, timeout)
 		defer cancel()
 		call(ctx)
 	}()

@@ -21,6 +21,8 @@ type logPageLimit struct{ limit atomic.Int64 }
 
 func (l *logPageLimit) getLimit() int { return cmp.Or(int(l.limit.Load()), initialLogPageLimit) }
 
+func (l *logPageLimit) setLimit(recordCount int) { l.limit.Store(int64(recordCount)) }
+
 // observeRead takes the duration of a read of recordCount records, whether or not it succeeded.
 func (l *logPageLimit) observeRead(recordCount int, duration time.Duration, err error) {
 	limit := l.getLimit()
@@ -35,5 +37,5 @@ func (l *logPageLimit) observeRead(recordCount int, duration time.Duration, err 
 	default:
 		return
 	}
-	l.limit.Store(int64(limit))
+l.setLimit(limit)
 }

@@ -38,7 +38,7 @@ type PaymentPage struct {
 // is reached when the cursor no longer changes, and WaitFeed waits for more.
 func (c *Client) ReadPayments(ctx context.Context, cursor string, limit int) (_ PaymentPage, err error) {
 	defer c.guardGeneration()(&err)
-	deadline := time.Now().Add(c.getReadTimeout(ctx))
+	deadline := time.Now().Add(c.runtime.getReadTimeout(ctx))
 	read, err := c.readLogPage(ctx, Period{}, cursor, limit)
 	if err != nil {
 		return PaymentPage{}, err

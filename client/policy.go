@@ -12,7 +12,7 @@ func (c *Client) GetPolicy(ctx context.Context, committee int) (*checker.Policy,
 	if err := c.checkCommittee(committee); err != nil {
 		return nil, err
 	}
-	ctx, cancel := c.limitRead(ctx)
+	ctx, cancel := c.runtime.limitRead(ctx)
 	defer cancel()
 	agreed, err := readAgreedReply(ctx, c.committees[committee], func(ctx context.Context, n *node) (*wire.PolicyResponse, error) {
 		return n.getService().GetPolicy(ctx, &wire.PolicyRequest{})

@@ -16,14 +16,15 @@ const (
 
 // waitForPredecessor returns once the named predecessor of s is queued in this client or admitted, or after
 // predecessorTimeout. It precedes the queuing of s, because a predecessor that is queued behind s could not pass it.
-func (c *committee) waitForPredecessor(s *submission) {
+func (b *submitter) waitForPredecessor(s *submission) {
+	c := b.committee
 	if s.predecessorID == "" {
 		return
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, predecessorTimeout)
 	defer cancel()
-	for !c.submitter.hasQueuedClaim(s.predecessorID) {
-		if isAdmitted, _ := c.isClaimAdmitted(ctx, s.predecessorID); isAdmitted || c.client.sleepUnlessClosed(ctx, predecessorPollInterval) != nil {
+	for !b.hasQueuedClaim(s.predecessorID) {
+		if isAdmitted, _ := c.isClaimAdmitted(ctx, s.predecessorID); isAdmitted || c.runtime.sleepUnlessClosed(ctx, predecessorPollInterval) != nil {
 			return
 		}
 	}
@@ -31,8 +32,9 @@ func (c *committee) waitForPredecessor(s *submission) {
 
 // confirmPredecessor replaces the ledger's check under rules before version 5. It signs nothing before the predecessor
 // is admitted, so the amendments of a history then take one consensus round trip each.
-func (c *committee) confirmPredecessor(s *submission) error {
-	if queued := c.submitter.findQueuedPredecessor(s); queued != nil {
+func (b *submitter) confirmPredecessor(s *submission) error {
+	c := b.committee
+	if queued := b.findQueuedPredecessor(s); queued != nil {
 		select {
 		case <-queued.resolved:
 		case <-s.ctx.Done():

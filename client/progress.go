@@ -23,7 +23,7 @@ type HistoryProgress struct {
 // GetProgress returns who or what currently works on the history of claimID.
 func (c *Client) GetProgress(ctx context.Context, claimID string) (_ *HistoryProgress, err error) {
 	defer c.guardGeneration()(&err)
-	ctx, cancel := c.limitRead(ctx)
+	ctx, cancel := c.runtime.limitRead(ctx)
 	defer cancel()
 	newest, err := c.readNewest(ctx, claimID, selectHistory(claimID))
 	if err != nil {
@@ -44,7 +44,7 @@ func (c *Client) GetProgress(ctx context.Context, claimID string) (_ *HistoryPro
 
 // AddProgress sets the Progress of the items of a QueuePage. That costs the nodes one lookup for each item.
 func (v QueueView) AddProgress(ctx context.Context, items []QueueItem) error {
-	ctx, cancel := v.client.limitRead(ctx)
+	ctx, cancel := v.client.runtime.limitRead(ctx)
 	defer cancel()
 	leases, err := v.readLeases(ctx, "")
 	if err != nil {

@@ -84,8 +84,8 @@ func (c *committee) runQuery(ctx context.Context, claimID string, isResolved fun
 			timer.Reset(retryInterval)
 		case <-ctx.Done():
 			return c.explainFailure(getContextError(ctx))
-		case <-c.client.lifetime.Done():
-			return newUnavailableError(context.Cause(c.client.lifetime))
+		case <-c.runtime.lifetime.Done():
+			return newUnavailableError(context.Cause(c.runtime.lifetime))
 		}
 		q.mutex.Lock()
 		hasQuorum := q.replyCount >= q.quorum

@@ -67,7 +67,7 @@ func (v QueueView) readItems(ctx context.Context, cursor string, limit int, caus
 		return QueuePage{}, err
 	}
 	limit, causes = min(limit, maxLogReadCount), slices.Compact(slices.Sorted(slices.Values(causes)))
-	ctx, cancel := c.limitRead(ctx)
+	ctx, cancel := c.runtime.limitRead(ctx)
 	defer cancel()
 	positions, err := c.parseCursor(queueCursorFormat, cursor)
 	if err != nil {
@@ -155,7 +155,7 @@ func (c *Client) findItemTime(ctx context.Context, item *QueueItem) (time.Time, 
 	if recordTime := item.Record.GetTime(); !recordTime.IsZero() {
 		return recordTime, nil
 	}
-	ctx, cancel := c.limitRead(ctx)
+	ctx, cancel := c.runtime.limitRead(ctx)
 	defer cancel()
 	owner := c.committees[c.config.FindCommittee(item.ClaimID)]
 	size := owner.getCertifiedSize()

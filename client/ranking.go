@@ -14,6 +14,9 @@ import (
 // latencyTolerance is a difference between two nodes that is too small to act on.
 const latencyTolerance = 15 * time.Millisecond
 
+// minDemotedScore ranks a demoted node behind every node that answers within the longest resend timeout.
+const minDemotedScore = 2 * time.Second
+
 // ranking orders the nodes of a committee by their latency in one role.
 //
 // A demoted node moves behind all others and gets no probe traffic. At least n-f nodes are
@@ -36,7 +39,16 @@ type ranking struct {
 // newRanking starts every node at the prior score, in a random rotation that spreads clients over
 // the nodes.
 func newRanking(nodes []*node, prior time.Duration) *ranking {
-	return &ranking{nodes: nodes, scores: slices.Repeat([]time.Duration{prior}, len(nodes)), firstIndex: rand.IntN(len(nodes))}
+	r := &ranking{nodes: nodes, scores: slices.Repeat([]time.Duration{prior}, len(nodes))}
+	r.startRotationAt(rand.IntN(len(nodes)))
+	return r
+}
+
+// startRotationAt ranks the nodes with equal scores in rotation from firstIndex.
+func (r *ranking) startRotationAt(firstIndex int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.firstIndex = firstIndex
 }
 
 func (r *ranking) recordLatency(n *node, latency time.Duration) {
@@ -62,7 +74,7 @@ func (r *ranking) recordLatency(n *node, latency time.Duration) {
 func (r *ranking) demoteNode(n *node) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.scores[n.index] = max(slices.Max(r.scores), maxResendTimeout) + time.Microsecond
+	r.scores[n.index] = max(slices.Max(r.scores), minDemotedScore) + time.Microsecond
 	r.measured.Remove(n.index)
 	r.used.Add(n.index)
 }

@@ -21,7 +21,7 @@ import (
 // For the ID of an overturning resolution it returns an *OverturnError with that record.
 func (c *Client) Get(ctx context.Context, claimID string) (_ *verify.Result, err error) {
 	defer c.guardGeneration()(&err)
-	ctx, cancel := c.limitRead(ctx)
+	ctx, cancel := c.runtime.limitRead(ctx)
 	defer cancel()
 	for wasClosed := false; ; {
 		newest, err := c.readNewest(ctx, claimID, selectWithLaterRecords(claimID, selectClaim(claimID))...)
@@ -91,7 +91,7 @@ func (c *Client) GetLatest(ctx context.Context, claimID string) (*verify.Result,
 // derived from the newest record and the records before it, so it describes a single moment.
 func (c *Client) GetLatestState(ctx context.Context, claimID string) (_ *LatestState, err error) {
 	defer c.guardGeneration()(&err)
-	ctx, cancel := c.limitRead(ctx)
+	ctx, cancel := c.runtime.limitRead(ctx)
 	defer cancel()
 	newest, err := c.readNewest(ctx, claimID, selectHistory(claimID))
 	if err != nil {
@@ -123,7 +123,7 @@ func (c *Client) GetLatestState(ctx context.Context, claimID string) (_ *LatestS
 		return isOwedKnown && hasCommit()
 	}
 	if !visitRecord(newest[0]) {
-		if err := c.visitEarlierRecords(ctx, newest[0], c.getReadTimeout(ctx), visitRecord); err != nil {
+		if err := c.visitEarlierRecords(ctx, newest[0], c.runtime.getReadTimeout(ctx), visitRecord); err != nil {
 			return nil, err
 		}
 	}
@@ -156,7 +156,7 @@ func (c *Client) GetFullHistory(ctx context.Context, claimID string) (_ *History
 		return nil, err
 	}
 	_, recordCount := newest[0].getHistoryPosition()
-	remainingTime := c.getReadTimeout(ctx) - time.Since(start)
+	remainingTime := c.runtime.getReadTimeout(ctx) - time.Since(start)
 	if err := reservation.Resize(ctx, int(recordCount)); err != nil {
 		return nil, err
 	}
@@ -223,8 +223,8 @@ func (c *Client) visitEarlierRecords(ctx context.Context, last *provenRecord, ti
 		if err != nil {
 			return err
 		}
-		extension := c.options.ReadTimeout / maxRecordCount * time.Duration(count)
-		deadline = time.Now().Add(min(time.Until(deadline)+extension, 2*c.options.ReadTimeout))
+		extension := c.runtime.ReadTimeout / maxRecordCount * time.Duration(count)
+		deadline = time.Now().Add(min(time.Until(deadline)+extension, 2*c.runtime.ReadTimeout))
 		for _, proven := range slices.Backward(page) {
 			if visit(proven) {
 				return nil
@@ -251,7 +251,7 @@ func (c *Client) readNewest(ctx context.Context, claimID string, selectors ...se
 	if err := claim.ValidateID(claimID); err != nil {
 		return nil, err
 	}
-	ctx, cancel := c.limitRead(ctx)
+	ctx, cancel := c.runtime.limitRead(ctx)
 	defer cancel()
 	return c.findCommittee(claimID).readNewest(ctx, claimID, selectors...)
 }

@@ -37,7 +37,7 @@ type receiptTally struct {
 	// admitted holds the nodes that report an admission or a duplicate. undecided holds those of
 	// them that report no decision.
 	admitted, undecided replicaset.Set
-	// waiting holds the nodes that report the claim in the waiting line, and accepted all that have
+	// waiting holds the nodes that report the claim in the admission queue, and accepted all that have
 	// reported either state.
 	waiting, accepted replicaset.Set
 	// answers holds, by replica, each node's last receipt of the kinds that f+1 nodes prove.
@@ -62,7 +62,7 @@ func (b *submitter) countReceipt(n *node, receipt *wire.BatchReceipt) {
 		switch current := receipt.Receipts[position]; {
 		case l.isResolved:
 		case current.Status == wire.AdmissionStatus_ADMISSION_STATUS_WAITING || current.Status == wire.AdmissionStatus_ADMISSION_STATUS_STILL_WAITING:
-			l.addAcceptance(n)
+			b.addAcceptanceLocked(n, l)
 			if l.tally.waiting.Add(n.index); l.tally.waiting.Count() >= b.committee.weakQuorumSize {
 				b.markOrderedLocked(l)
 			}
@@ -91,16 +91,16 @@ func (sent *batch) selectLinks(indexes []uint32) (links []*link) {
 	return links
 }
 
-// addAcceptance ignores a bulk submission, because the headroom of n covers only live ones.
-func (l *link) addAcceptance(n *node) {
+// addAcceptanceLocked ignores a bulk submission, because the headroom of n covers only live ones.
+func (b *submitter) addAcceptanceLocked(n *node, l *link) {
 	if !l.submission.isBulk && !l.tally.accepted.Contains(n.index) {
 		l.tally.accepted.Add(n.index)
-		n.unprovenCount.Add(1)
+		b.nodeLoads[n.index].unprovenCount.Add(1)
 	}
 }
 
 func (b *submitter) countAdmissionLocked(n *node, l *link, receipt *wire.Receipt) {
-	l.addAcceptance(n)
+	b.addAcceptanceLocked(n, l)
 	l.tally.admitted.Add(n.index)
 	if receipt.RecordIndex == nil {
 		l.tally.undecided.Add(n.index)
@@ -162,7 +162,7 @@ func (b *submitter) applyRefusalLocked(l *link, receipt *wire.Receipt) {
 		s.wasSigned = false // The return voids every signed copy.
 		b.signAgainLocked(l)
 	case receipt.Status == wire.AdmissionStatus_ADMISSION_STATUS_RETURNED:
-		b.returnSubmissionLocked(s)
+		b.rejectSubmissionLocked(s)
 	case code == CodeUnknownOriginal && s.resolution != nil && !s.wasChained:
 		b.failLocked(s, ErrNotFound)
 	case receipt.Status == wire.AdmissionStatus_ADMISSION_STATUS_PREDECESSOR_MISMATCH,
@@ -206,12 +206,12 @@ func (b *submitter) applyRefusalLocked(l *link, receipt *wire.Receipt) {
 	}
 }
 
-// returnSubmissionLocked refuses s. The later submissions of its history are not signed any more, so that
+// rejectSubmissionLocked refuses s. The later submissions of its history are not signed any more, so that
 // none overtakes s. Those that are signed already get their own receipts.
-func (b *submitter) returnSubmissionLocked(s *submission) {
-	if queue := s.history.queue; !s.followsReturn {
+func (b *submitter) rejectSubmissionLocked(s *submission) {
+	if queue := s.history.queue; !s.followsRejection {
 		for _, later := range queue[slices.Index(queue, s)+1:] {
-			if later.followsReturn = true; later.link == nil || later.link.isResolved {
+			if later.followsRejection = true; later.link == nil || later.link.isResolved {
 				b.failSuccessorLocked(later)
 			}
 		}
@@ -219,7 +219,7 @@ func (b *submitter) returnSubmissionLocked(s *submission) {
 	b.failLocked(s, ErrOverloaded)
 }
 
-// failSuccessorLocked ends a submission that has followsReturn set, and no receipt that voids it.
+// failSuccessorLocked ends a submission that has followsRejection set, and no receipt that voids it.
 func (b *submitter) failSuccessorLocked(s *submission) {
 	if s.wasSigned || s.isAttemptTaken || s.resolution != nil {
 		b.failLocked(s, newUnavailableError(errors.New("an earlier submission of this history was refused because of overload")))
@@ -230,7 +230,7 @@ func (b *submitter) failSuccessorLocked(s *submission) {
 
 // signAgainLocked puts the submission of l in a later run.
 func (b *submitter) signAgainLocked(l *link) {
-	if l.submission.followsReturn {
+	if l.submission.followsRejection {
 		b.failSuccessorLocked(l.submission)
 	}
 	b.resolveLinkLocked(l)

@@ -78,7 +78,7 @@ func (n *node) getRecords(ctx context.Context, indexes []uint64) ([]*provenRecor
 }
 
 func (n *node) reportInvalidReply(err error) error {
-	n.committee.client.options.Logger.Debug("invalid reply", "committee", n.committee.index, "replica", n.index, "error", err)
+	n.committee.runtime.Logger.Debug("invalid reply", "committee", n.committee.index, "replica", n.index, "error", err)
 	return err
 }
 
@@ -111,7 +111,7 @@ func (n *node) verifyRecords(ctx context.Context, knownEpoch uint32, response *w
 	if err := c.learnEpochs(knownEpoch, response.EpochCertificates); err != nil {
 		return nil, err
 	}
-	chain := c.epochs.Load()
+	chain := c.getChain()
 	certified, ranges, err := n.verifyRanges(ctx, chain, response)
 	if err != nil {
 		return nil, err
@@ -145,11 +145,11 @@ func (n *node) verifyRecords(ctx context.Context, knownEpoch uint32, response *w
 }
 
 // verifyRanges checks the ranges of response against its checkpoint, and that against chain and the
-// witnessed checkpoint. The cache holds the notes that have passed both checks.
-func (n *node) verifyRanges(ctx context.Context, chain *epochchain.Chain, response *wire.CertifiedRecords) (*witnessedCheckpoint, []*merklelog.Range, error) {
+// trusted checkpoint. The cache holds the notes that have passed both checks.
+func (n *node) verifyRanges(ctx context.Context, chain *epochchain.Chain, response *wire.CertifiedRecords) (*trustedCheckpoint, []*merklelog.Range, error) {
 	var (
 		c         = n.committee
-		certified = &witnessedCheckpoint{note: string(response.Checkpoint)}
+		certified = &trustedCheckpoint{note: string(response.Checkpoint)}
 		isCached  bool
 		err       error
 	)
@@ -171,7 +171,7 @@ func (n *node) verifyRanges(ctx context.Context, chain *epochchain.Chain, respon
 		}
 	}
 	if !isCached {
-		if err := n.witnessCheckpoint(ctx, certified, ranges); err != nil {
+		if err := n.advanceTrustedCheckpoint(ctx, certified, ranges); err != nil {
 			return nil, nil, err
 		}
 		c.checkpoints.Add(certified.note, certified.Checkpoint)

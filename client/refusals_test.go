@@ -2,12 +2,15 @@ package client
 
 import (
 	"context"
+	"errors"
+	"os"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
-	"google.golang.org/grpc/codes"
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -35,11 +38,11 @@ func TestFailedAmendmentStopsThoseBehindADuplicate(t *testing.T) {
 func TestSignedSubmissionIsNotRefusedForARevokedKey(t *testing.T) {
 	for name, revokeKey := range map[string]func(*fixture, *Client){
 		"refused connections": func(f *fixture, c *Client) {
-			for index, n := range f.nodes {
+			f.refusesClientKey.Store(true)
+			for _, n := range f.nodes {
 				n.stopServer()
-				time.Sleep(time.Millisecond)
-				c.committees[0].nodes[index].failureCode.Store(uint32(codes.PermissionDenied))
 			}
+			f.waitUntil(func() bool { return errors.Is(c.CheckReadable(), ErrKeyRevoked) })
 		},
 		"refused resend": func(f *fixture, _ *Client) {
 			mustGet(f.newClient(adminKey, Options{}).Administer(f.ctx, 0, record.AdminCommand{Action: record.ActionRevokeClientKey, Name: "gateway"}))
@@ -69,7 +72,7 @@ func TestOverloadDoesNotRefuseTheRepeatOfAnAdmittedClaim(t *testing.T) {
 	for name, causeOverload := range map[string]func(*fixture, *Client){
 		"no headroom": func(f *fixture, c *Client) {
 			f.setScript(0, replicaCount, script{editNotification: func(notification *wire.Notification) { notification.Headroom = new(uint32(0)) }})
-			f.waitUntil(func() bool { return c.committees[0].isOverloaded(0) })
+			f.waitUntil(func() bool { return c.submitters[0].isOverloaded(0) })
 		},
 		"full send window": func(f *fixture, c *Client) {
 			f.limitOrdering(rate.Inf, time.Hour)
@@ -122,11 +125,18 @@ func TestDuplicateGetsItsDecisionAfterATransientRefusalOfReads(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		f := newFixture(t)
 		expected := f.decideClaim(f.newClient(clientKey, Options{}), newClaim("A")).Decision
-		c := f.newClient(clientKey, Options{})
-		saveError := &c.committees[0].saveError
+		directory := t.TempDir()
+		c := f.newClient(clientKey, Options{EpochDirectory: directory})
+		var hasFailed atomic.Bool
 		f.setScript(0, replicaCount, interceptMethod("Submit", func(call scriptedCall) (any, error) {
-			saveError.Store(&ErrCheckpointNotSaved)
-			time.AfterFunc(time.Second, func() { saveError.Store(nil) })
+			if !hasFailed.Swap(true) {
+				assert.NoError(t, os.Rename(directory, directory+"-moved"))
+				time.AfterFunc(time.Second/2, func() { assert.NoError(t, os.Rename(directory+"-moved", directory)) })
+				ctx, cancel := context.WithTimeout(f.ctx, 50*time.Millisecond)
+				defer cancel()
+				_, err := c.Get(ctx, "A")
+				assert.ErrorIs(t, err, ErrCheckpointNotSaved)
+			}
 			return call.serve()
 		}))
 		require.Equal(t, expected, f.decideClaim(c, newClaim("A")).Decision)

@@ -8,40 +8,41 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/lorvane/quorate/internal/protocol/wire"
-	"github.com/lorvane/quorate/internal/rpc"
 	"github.com/lorvane/quorate/internal/testutil/costfuzz"
 	"github.com/lorvane/quorate/verify"
 )
 
-// fixedReply answers every unary call with the same bytes.
-type fixedReply struct {
-	grpc.ClientConnInterface
-	encoded []byte
-}
+type fixedReplyKey struct{}
 
-func (r fixedReply) Invoke(_ context.Context, _ string, _, reply any, _ ...grpc.CallOption) error {
-	_, err := wire.Decode(r.encoded, reply.(wire.Message))
+// returnFixedReply is an interceptor that answers a call with the bytes that its context holds, if it holds any.
+func returnFixedReply(
+	ctx context.Context, method string, request, reply any, channel *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
+) error {
+	encoded, isFixed := ctx.Value(fixedReplyKey{}).([]byte)
+	if !isFixed {
+		return invoke(ctx, method, request, reply, channel, options...)
+	}
+	_, err := wire.Decode(encoded, reply.(wire.Message))
 	return err
 }
 
 // The same test in package rpc covers the replies that hold no further encoding.
 func TestCostliestMessages(t *testing.T) {
 	f := newFixture(t)
-	c, ctx := f.newClient(clientKey, Options{}).committees[0], t.Context()
-	for reply, readReply := range map[wire.Message]func(*node){
-		&wire.HistoryState{}:   func(n *node) { _, _ = n.exchangeHistory(ctx, &wire.HistoryReport{}) },
-		&wire.StatusResponse{}: func(n *node) { _, _ = readStatusReport(ctx, n) },
-		&wire.AuditResponse{}:  func(n *node) { _, _ = n.readAuditBundle(ctx, verify.Result{}) },
-		&wire.CertifiedRecords{}: func(n *node) {
+	n := f.newClient(clientKey, Options{}, grpc.WithChainUnaryInterceptor(returnFixedReply)).committees[0].nodes[0]
+	for reply, readReply := range map[wire.Message]func(context.Context){
+		&wire.HistoryState{}:   func(ctx context.Context) { _, _ = n.exchangeHistory(ctx, &wire.HistoryReport{}) },
+		&wire.StatusResponse{}: func(ctx context.Context) { _, _ = readStatusReport(ctx, n) },
+		&wire.AuditResponse{}:  func(ctx context.Context) { _, _ = n.readAuditBundle(ctx, verify.Result{}) },
+		&wire.CertifiedRecords{}: func(ctx context.Context) {
 			if response, err := n.getService().GetRecords(ctx, nil); err == nil {
 				_, _ = n.verifyRecords(ctx, 0, response)
 			}
 		},
 	} {
 		costfuzz.CheckCorpus(t, reply, func(encoded []byte) costfuzz.Processing {
-			n := newNode(c, 0)
-			n.connection.Store(&connection{service: rpc.NewClientServiceClient(fixedReply{encoded: encoded})})
-			return costfuzz.Processing{RunPrivately: func() { readReply(n) }}
+			ctx := context.WithValue(t.Context(), fixedReplyKey{}, encoded)
+			return costfuzz.Processing{RunPrivately: func() { readReply(ctx) }}
 		})
 	}
 }

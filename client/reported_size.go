@@ -17,12 +17,12 @@ func (n *node) proveReportedSize(size uint64) {
 	if n.isProvingSize.Load() || size <= c.getCertifiedSize() || n.isProvingSize.Swap(true) {
 		return
 	}
-	c.client.workers.Go(func() {
+	c.runtime.workers.Go(func() {
 		defer n.isProvingSize.Store(false)
-		ctx, cancel := context.WithTimeout(c.client.lifetime, c.getReadCallTimeout())
+		ctx, cancel := context.WithTimeout(c.runtime.lifetime, c.getReadCallTimeout())
 		defer cancel()
-		if c.client.sleepUnlessClosed(ctx, sizeConfirmationTimeout) == nil && size > c.getCertifiedSize() {
-			_, _ = n.getRecords(ctx, []uint64{size - 1}) // A valid reply becomes the witnessed checkpoint.
+		if c.runtime.sleepUnlessClosed(ctx, sizeConfirmationTimeout) == nil && size > c.getCertifiedSize() {
+			_, _ = n.getRecords(ctx, []uint64{size - 1}) // A valid reply becomes the trusted checkpoint.
 		}
 	})
 }

@@ -21,7 +21,7 @@ func (c *Client) Resolve(ctx context.Context, request record.ResolutionRequest, 
 	if err := request.Validate(); err != nil {
 		return nil, err
 	}
-	s := &submission{key: attemptKey{claimID: request.ClaimID}, resolution: request.Encode()}
+	var encodedClaim []byte
 	if subject != nil {
 		subject = subject.WithDefaultAttempt()
 		if err := subject.Validate(); err != nil {
@@ -30,13 +30,9 @@ func (c *Client) Resolve(ctx context.Context, request record.ResolutionRequest, 
 		if subject.ID != request.ClaimID {
 			return nil, &claim.FieldError{Field: "claim.claim_id", Problem: fmt.Sprintf("must be %q, the ID of the resolution", request.ClaimID)}
 		}
-		s.encoded = subject.Encode()
+		encodedClaim = subject.Encode()
 	}
-	if err := c.completeSubmission(ctx, s); err != nil {
-		return nil, err
-	}
-	committee := s.pending.committee
-	_, err = submitInOrder(s)
+	recordIndex, err := c.findSubmitter(request.ClaimID).SubmitResolution(ctx, request.ClaimID, request.Encode(), encodedClaim)
 	if conflict, isConflict := errors.AsType[*ConflictError](err); isConflict && conflict.Code == CodeRulesInactive && request.AllowDecrease {
 		// Rules version 2 allows every decrease, and rejects the member.
 		request.AllowDecrease = false
@@ -45,7 +41,7 @@ func (c *Client) Resolve(ctx context.Context, request record.ResolutionRequest, 
 	if err != nil {
 		return nil, err
 	}
-	proven, err := committee.fetchRecord(ctx, s.resolutionIndex)
+	proven, err := c.findCommittee(request.ClaimID).fetchRecord(ctx, recordIndex)
 	if err != nil {
 		return nil, newUnknownOutcomeError(err)
 	}
@@ -56,7 +52,7 @@ func (c *Client) Resolve(ctx context.Context, request record.ResolutionRequest, 
 // The checker needs that claim if the policy declares facts or the decision predates format 2. It sets no terms,
 // so the token of s stays as it is.
 func (b *submitter) attachClaim(s *submission, recordIndex uint64) {
-	subject, err := b.committee.fetchClaim(s.ctx, recordIndex)
+	subject, err := b.fetchClaim(s.ctx, recordIndex)
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if err != nil {

@@ -25,7 +25,7 @@ func (c *Client) FindQueuedBefore(ctx context.Context, horizon time.Time) (_ str
 // findQueuedBefore searches the page of the queue that starts at record index first. next starts the
 // following page, and is 0 if the search has ended.
 func (c *committee) findQueuedBefore(ctx context.Context, horizon time.Time, first uint64) (claimID string, next uint64, err error) {
-	ctx, cancel := c.client.limitRead(ctx)
+	ctx, cancel := c.runtime.limitRead(ctx)
 	defer cancel()
 	if err := c.waitForQuorum(ctx); err != nil {
 		return "", 0, err

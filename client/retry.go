@@ -83,7 +83,7 @@ func (c *Client) RetryAborts(ctx context.Context, cursor string, limit int) (_ R
 	if err != nil {
 		return RetryPage{}, err
 	}
-	filters, err := mapCommittees(c, func(owner *committee) (*retryFilter, error) { return owner.readRetryFilter(ctx) })
+	filters, err := mapCommittees(c, func(owner *committee) (*retryFilter, error) { return c.readRetryFilter(ctx, owner) })
 	if err != nil {
 		return RetryPage{}, err
 	}
@@ -169,7 +169,7 @@ func (c *committee) prepareRetry(ctx context.Context, item *QueueItem, filter *r
 	case item.LeasedBy != "":
 		return nil, RetryLeased, nil
 	}
-	ctx, cancel := c.client.limitRead(ctx)
+	ctx, cancel := c.runtime.limitRead(ctx)
 	defer cancel()
 	aborted, recordIndex := item.Record.Decision, item.Certificate.Index
 	// The finalization of an earlier claim ID can follow the abort.
@@ -221,10 +221,10 @@ type retryFilter struct {
 }
 
 // readRetryFilter reflects every waiver that was certified before the call.
-func (c *committee) readRetryFilter(ctx context.Context) (*retryFilter, error) {
-	ctx, cancel := c.client.limitRead(ctx)
+func (c *Client) readRetryFilter(ctx context.Context, committee *committee) (*retryFilter, error) {
+	ctx, cancel := c.runtime.limitRead(ctx)
 	defer cancel()
-	status, err := c.client.GetAdminStatus(ctx, c.index)
+	status, err := c.GetAdminStatus(ctx, committee.index)
 	if err != nil {
 		return nil, err
 	}
@@ -232,7 +232,7 @@ func (c *committee) readRetryFilter(ctx context.Context) (*retryFilter, error) {
 	for _, replica := range status.Replicas {
 		filter.waivedDissenters.SetMember(replica.Index, replica.Waiver == claim.WaivedWithDissent || replica.Standing == record.Excluded)
 	}
-	filter.rule, err = decision.NewRule(c.epochs.Load().FindMembership(0).GetFamilyIndexes())
+	filter.rule, err = decision.NewRule(committee.getChain().FindMembership(0).GetFamilyIndexes())
 	return filter, err
 }
 

@@ -52,7 +52,7 @@ func (c *Client) ReadRevocations(ctx context.Context, committee int) (_ []record
 	if err := c.checkCommittee(committee); err != nil {
 		return nil, err
 	}
-	ctx, cancel := c.limitRead(ctx)
+	ctx, cancel := c.runtime.limitRead(ctx)
 	defer cancel()
 	return c.committees[committee].readRevocations(ctx)
 }
@@ -100,7 +100,7 @@ func (c *Client) RevokeToken(ctx context.Context, tokenDigest claim.Digest, toke
 		return err
 	}
 	_, err = mapCommittees(c, func(committee *committee) (struct{}, error) {
-		return struct{}{}, committee.certifyRevocation(ctx, signing.SignRevocation(c.key, committee.origin, tokenDigest, tokenName))
+		return struct{}{}, committee.certifyRevocation(ctx, signing.SignRevocation(c.runtime.key, committee.origin, tokenDigest, tokenName))
 	})
 	return err
 }
@@ -124,7 +124,7 @@ func (c *committee) certifyRevocation(ctx context.Context, signed *wire.SignedRe
 			c.broadcastItem(&wire.Item{Kind: &wire.Item_Revocation{Revocation: signed}})
 			sendTime = time.Now()
 		}
-		if err := c.client.sleepUnlessClosed(ctx, hedgeDelay); err != nil {
+		if err := c.runtime.sleepUnlessClosed(ctx, hedgeDelay); err != nil {
 			return c.explainFailure(err)
 		}
 	}

@@ -30,7 +30,7 @@ func countUnprovenRefusals(t *testing.T, claimCount int, bytesPerSecond rate.Lim
 	})
 	behavior.editNotification = func(notification *wire.Notification) { notification.Headroom = new(uint32(0)) }
 	f.setScript(0, replicaCount, behavior)
-	f.waitUntil(func() bool { return c.committees[0].isOverloaded(0) })
+	f.waitUntil(func() bool { return c.submitters[0].isOverloaded(0) })
 	results := make(chan error, claimCount)
 	for index := range cap(results) {
 		if index%50 == 0 {

@@ -31,7 +31,7 @@ func (c *Client) GetCommitteeStatus(ctx context.Context, committee int) (record.
 // ListEvidence returns every exclusion record, with its evidence and certificate.
 func (c *Client) ListEvidence(ctx context.Context) (_ []verify.Event, err error) {
 	defer c.guardGeneration()(&err)
-	ctx, cancel := c.limitRead(ctx)
+	ctx, cancel := c.runtime.limitRead(ctx)
 	defer cancel()
 	statuses, err := c.GetStatus(ctx)
 	if err != nil {
@@ -61,7 +61,7 @@ func (c *Client) ListEvidence(ctx context.Context) (_ []verify.Event, err error)
 }
 
 func (c *committee) readStatus(ctx context.Context) (record.Status, error) {
-	ctx, cancel := c.client.limitRead(ctx)
+	ctx, cancel := c.runtime.limitRead(ctx)
 	defer cancel()
 	var status record.Status
 	err := pollNodes(ctx, c, readStatusReport, func(reports []any) bool {

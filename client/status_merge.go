@@ -42,7 +42,7 @@ func mergeStatus(reports []any, weakQuorumSize int) (record.Status, error) {
 	return status, nil
 }
 
-var errNoAgreement = errors.New("no value has enough witnesses")
+var errNoAgreement = errors.New("no value has enough reports")
 
 // mergeValues combines decoded JSON values, of which fewer than weakQuorumSize are false. nil stands
 // for an absent value. Nodes report at different commits, so equal reports cannot be required.

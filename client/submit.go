@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,7 +15,6 @@ import (
 
 // Pending is a submission whose decision may not exist yet. It needs no cleanup.
 type Pending struct {
-	client    *Client
 	committee *committee
 	// logVersion is that of committee at the submission.
 	logVersion uint64
@@ -43,14 +43,7 @@ func (c *Client) Decide(ctx context.Context, subject *claim.Claim) (*verify.Resu
 // ErrOverloaded, ErrModelsUnavailable, ErrKeyRevoked, ErrForbidden, *ConflictError and *claim.FieldError.
 // After those the call never takes effect.
 func (c *Client) Submit(ctx context.Context, subject *claim.Claim) (*Pending, error) {
-	s, err := c.newClaimSubmission(ctx, subject)
-	if err != nil {
-		return nil, err
-	}
-	if _, err := submitInOrder(s); err != nil {
-		return nil, err
-	}
-	return s.pending, nil
+	return wrapPending(c.findSubmitter(subject.ID).Submit(ctx, subject))
 }
 
 // Enqueue is the non-blocking first half of Submit, and WaitAdmitted is the second. The claims of
@@ -59,29 +52,77 @@ func (c *Client) Submit(ctx context.Context, subject *claim.Claim) (*Pending, er
 // Both halves can return ErrOverloaded, because a claim that waits too long for room is returned.
 // Enqueue does not wait for a named predecessor, which must be admitted or enqueued already.
 func (c *Client) Enqueue(ctx context.Context, subject *claim.Claim) (*Pending, error) {
-	s, err := c.newClaimSubmission(ctx, subject)
+	return wrapPending(c.findSubmitter(subject.ID).Enqueue(ctx, subject))
+}
+
+// Submit returns once a quorum has admitted subject.
+func (b *submitter) Submit(ctx context.Context, subject *claim.Claim) (*Pending, error) {
+	s, err := b.newClaimSubmission(ctx, subject)
 	if err != nil {
 		return nil, err
 	}
-	if _, err := s.pending.committee.submitter.enqueueSubmissions(s); err != nil {
+	if _, err := b.submitInOrder(s); err != nil {
+		return nil, err
+	}
+	return s.pending, nil
+}
+
+// Enqueue gives subject its position in its history, and does not block.
+func (b *submitter) Enqueue(ctx context.Context, subject *claim.Claim) (*Pending, error) {
+	s, err := b.newClaimSubmission(ctx, subject)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := b.enqueueSubmissions(s); err != nil {
 		s.pending.abandon(nil)
 		return nil, err
 	}
 	return s.pending, nil
 }
 
+// SubmitAmendments submits amendments of one original, each of which depends on the one before it.
+// It returns how many were admitted, and the error of the next one.
+func (b *submitter) SubmitAmendments(ctx context.Context, subjects []*claim.Claim) (admittedCount int, err error) {
+	var submissions []*submission
+	for _, subject := range subjects {
+		var s *submission
+		if s, err = b.newClaimSubmission(ctx, subject); err != nil {
+			break
+		}
+		submissions = append(submissions, s)
+		if s.predecessorID != "" {
+			ctx = WithSubmitOptions(ctx, SubmitOptions{IsBulk: s.isBulk})
+		}
+	}
+	admittedCount, admissionErr := b.submitInOrder(submissions...)
+	return admittedCount, cmp.Or(admissionErr, err)
+}
+
+// SubmitResolution returns the index of the resolution's record, as f+1 nodes report it. encodedClaim may be nil.
+func (b *submitter) SubmitResolution(ctx context.Context, claimID string, encodedRequest, encodedClaim []byte) (recordIndex uint64, err error) {
+	s := &submission{key: attemptKey{claimID: claimID}, resolution: encodedRequest, encoded: encodedClaim}
+	if err := b.completeSubmission(ctx, s); err != nil {
+		return 0, err
+	}
+	if _, err := b.submitInOrder(s); err != nil {
+		return 0, err
+	}
+	return s.resolutionIndex, nil
+}
+
+func wrapPending(pending *Pending, err error) (*Pending, error) { return pending, err }
+
 // submitInOrder queues submissions of one history, of which none may be admitted unless the one before it is.
 // It returns how many were admitted, and the error of the next one.
-func submitInOrder(submissions ...*submission) (admittedCount int, err error) {
+func (b *submitter) submitInOrder(submissions ...*submission) (admittedCount int, err error) {
 	if len(submissions) == 0 {
 		return 0, nil
 	}
-	committee := submissions[0].pending.committee
-	committee.waitForPredecessor(submissions[0])
-	queuedCount, err := committee.submitter.enqueueSubmissions(submissions...)
+	b.waitForPredecessor(submissions[0])
+	queuedCount, err := b.enqueueSubmissions(submissions...)
 	for _, s := range submissions[queuedCount:] {
 		if errors.Is(err, ErrOverloaded) {
-			go committee.resolveOverload(s)
+			go b.resolveOverload(s)
 		} else {
 			s.pending.resolveAdmission(err)
 		}
@@ -94,7 +135,7 @@ func submitInOrder(submissions ...*submission) (admittedCount int, err error) {
 	return len(submissions), nil
 }
 
-func (c *Client) newClaimSubmission(ctx context.Context, subject *claim.Claim) (*submission, error) {
+func (b *submitter) newClaimSubmission(ctx context.Context, subject *claim.Claim) (*submission, error) {
 	subject = subject.WithDefaultAttempt()
 	if err := subject.Validate(); err != nil {
 		return nil, err
@@ -109,24 +150,24 @@ func (c *Client) newClaimSubmission(ctx context.Context, subject *claim.Claim) (
 		predecessorID: options.PredecessorID, isBulk: options.IsBulk,
 		optionByteCount: len(wire.SubmissionOptions{PredecessorID: options.PredecessorID, IsBulk: options.IsBulk}.AppendToToken("")),
 	}
-	return s, c.completeSubmission(ctx, s)
+	return s, b.completeSubmission(ctx, s)
 }
 
 // completeSubmission sets the remaining fields of s, of which the key and the content are set.
-func (c *Client) completeSubmission(ctx context.Context, s *submission) error {
+func (b *submitter) completeSubmission(ctx context.Context, s *submission) error {
 	if ctx.Err() != nil {
 		return newUnavailableError(getContextError(ctx))
 	}
 	if err := s.setToken(ctx); err != nil {
 		return err
 	}
-	committee := c.findCommittee(s.key.claimID)
+	committee := b.committee
 	if err := committee.checkAccess(); err != nil {
 		return err
 	}
 	ctx, abandon := context.WithCancelCause(ctx)
 	s.ctx, s.pending = ctx, &Pending{
-		client: c, committee: committee, logVersion: committee.logVersion.Load(), abandon: abandon, resolved: make(chan struct{}),
+		committee: committee, logVersion: committee.getLogVersion(), abandon: abandon, resolved: make(chan struct{}),
 	}
 	// During an outage of the models, the hint tells a repeated submission from a new one.
 	s.needsHint = !s.key.isFirstOfHistory() || committee.checkModels() != nil
@@ -161,8 +202,8 @@ func (p *Pending) Wait(ctx context.Context) (*verify.Result, error) {
 	select {
 	case <-p.waiter.decided:
 	case <-ctx.Done():
-	case <-p.client.lifetime.Done():
-		return nil, newUnavailableError(context.Cause(p.client.lifetime))
+	case <-p.committee.runtime.lifetime.Done():
+		return nil, newUnavailableError(context.Cause(p.committee.runtime.lifetime))
 	}
 	isFinished := isClosed(p.waiter.decided)
 	switch {
@@ -178,7 +219,7 @@ func (p *Pending) Wait(ctx context.Context) (*verify.Result, error) {
 	return result, nil
 }
 
-func (p *Pending) hasLeftGeneration() bool { return p.committee.logVersion.Load() != p.logVersion }
+func (p *Pending) hasLeftGeneration() bool { return p.committee.getLogVersion() != p.logVersion }
 
 func isClosed(channel <-chan struct{}) bool {
 	select {
@@ -204,9 +245,10 @@ type historyHint struct {
 }
 
 // prepareSubmission authorizes s, and makes the reads that precede the signing of an amendment or a later attempt.
-func (c *committee) prepareSubmission(s *submission) {
+func (b *submitter) prepareSubmission(s *submission) {
+	c := b.committee
 	if err := s.authorization.renewExpiry(s.ctx); err != nil || !s.needsHint {
-		c.submitter.finishPreparation(s, historyHint{}, err)
+		b.finishPreparation(s, historyHint{}, err)
 		return
 	}
 	hint, err := c.readHistoryHint(s.ctx, s.key)
@@ -215,14 +257,14 @@ func (c *committee) prepareSubmission(s *submission) {
 	}
 	if err == nil && s.predecessorID != "" && !c.acceptsSubmissionOptions() {
 		if !hint.isAttemptTaken {
-			err = c.confirmPredecessor(s)
+			err = b.confirmPredecessor(s)
 		}
 		s.predecessorID = ""
 	}
 	if err == nil && !hint.isAttemptTaken && s.resolution == nil {
 		err = c.checkModels()
 	}
-	c.submitter.finishPreparation(s, hint, err)
+	b.finishPreparation(s, hint, err)
 }
 
 func (c *committee) readHistoryHint(ctx context.Context, key attemptKey) (historyHint, error) {

@@ -80,11 +80,19 @@ func TestBulkClaimsLeaveHalfOfTheSendWindow(t *testing.T) {
 			f.enqueueAll(withBulk(f.ctx), c, large)
 		}
 		time.Sleep(time.Second)
-		submitter := c.committees[0].submitter
-		submitter.mutex.Lock()
-		defer submitter.mutex.Unlock()
-		require.Equal(t, 3, submitter.bulk.sentCount)
-		require.False(t, submitter.window.isFull(time.Now()))
+		countSentClaims := func() int {
+			sentClaims := map[string]bool{}
+			for _, item := range recorder.listItems() {
+				for _, sent := range item.GetSubmissions().Submissions {
+					sentClaims[string(sent.Claim)] = true
+				}
+			}
+			return len(sentClaims)
+		}
+		require.Equal(t, 3, countSentClaims())
+		f.enqueueAll(f.ctx, c, newClaim("A"))
+		time.Sleep(100 * time.Millisecond)
+		require.Equal(t, 4, countSentClaims())
 	})
 }
 

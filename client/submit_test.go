@@ -181,11 +181,8 @@ func TestPipelinedAmendmentsKeepTheirOrder(t *testing.T) {
 			require.Equal(t, expectedIDs[index], result.Decision.ClaimID)
 		}
 		f.waitUntil(func() bool {
-			submitter := c.committees[0].submitter
-			submitter.mutex.Lock()
-			defer submitter.mutex.Unlock()
 			waiterCount, _ := c.committees[0].follower.inspectWaiters(claim.Digest{})
-			return len(submitter.histories)+len(submitter.batches)+submitter.unadmittedLive.submissionCount+submitter.unadmittedLive.byteCount+waiterCount == 0
+			return c.submitters[0].isIdle() && waiterCount == 0
 		})
 	})
 }
@@ -221,22 +218,14 @@ func TestWithheldSubmissionIsNeverAdmittedAfterALaterOne(t *testing.T) {
 		c := f.newClient(clientKey, Options{})
 		f.decideClaim(c, newClaim("A"))
 
-		// Both amendments must be in one run, so the second is prepared before the first is.
-		submitter := c.committees[0].submitter
+		// Both amendments must be in one run, so both are prepared while no quorum responds.
 		recorder := itemRecorder{firstBatchNumber: 2}
-		f.setScript(0, replicaCount, interceptMethod("Lookup", scriptedCall.stallCall))
+		f.setSilent(c, true)
 		ctx, cancel := context.WithCancel(f.ctx)
 		defer cancel()
 		pendings := f.enqueueAll(ctx, c, newClaim("A~1"), newClaim("A~2"))
-		head := f.getState("A").HeadDigest
-		submitter.mutex.Lock()
-		h := submitter.histories["A"]
+		time.Sleep(time.Second)
 		f.setScript(0, replicaCount, recorder.newScript())
-		for _, s := range h.queue {
-			h.head, s.isPrepared = head, true
-		}
-		submitter.scheduleLocked(h)
-		submitter.mutex.Unlock()
 		f.waitUntil(func() bool { return len(recorder.listItems()) > 0 })
 		withheld := recorder.listItems()[0]
 		require.Len(t, withheld.GetSubmissions().Submissions, 2)
@@ -301,12 +290,7 @@ func TestDroppedOriginalDoesNotRefuseItsAmendments(t *testing.T) {
 		// Without a quorum nothing is dispatched, so all the claims form one run of two batches.
 		f.setSilent(c, true)
 		pendings := f.enqueueAll(f.ctx, c, subjects...)
-		f.waitUntil(func() bool {
-			submitter := c.committees[0].submitter
-			submitter.mutex.Lock()
-			defer submitter.mutex.Unlock()
-			return !slices.ContainsFunc(submitter.histories["A"].queue, func(s *submission) bool { return !s.isPrepared })
-		})
+		time.Sleep(time.Second)
 		f.setSilent(c, false)
 		for _, pending := range pendings {
 			require.NoError(t, pending.WaitAdmitted())
@@ -377,7 +361,7 @@ func TestForgedReceiptsProveNothing(t *testing.T) {
 				f.waitUntil(func() bool { return forgedCount.Load() > 2*faultLimit })
 				pending := f.enqueueAll(f.ctx, c, newClaim("A"))[0]
 				f.waitUntil(func() bool { return len(recorder.listItems()) > 1 })
-				require.False(t, isClosed(pending.resolved))
+				require.False(t, isResolved(pending))
 
 				f.setScript(faultLimit, replicaCount, script{})
 				result, err := pending.Wait(f.ctx)
@@ -394,7 +378,7 @@ func TestAdmissionNeedsAQuorumOfReceipts(t *testing.T) {
 		f.setScript(0, faultLimit+1, script{editNotification: func(notification *wire.Notification) { notification.Receipts = nil }})
 		pending := f.enqueueAll(f.ctx, f.newClient(clientKey, Options{}), newClaim("A"))[0]
 		f.waitUntil(func() bool { return f.countStatus(wire.AdmissionStatus_ADMISSION_STATUS_DUPLICATE) > 0 })
-		require.False(t, isClosed(pending.resolved))
+		require.False(t, isResolved(pending))
 		f.setScript(faultLimit, faultLimit+1, script{})
 		_, err := pending.Wait(f.ctx)
 		require.NoError(t, err)
@@ -493,13 +477,13 @@ func TestOverloadIsReportedBeforeSigning(t *testing.T) {
 		}
 		require.NoError(t, submitClaim("A"))
 		f.setScript(0, faultLimit+1, script{editNotification: func(notification *wire.Notification) { notification.Headroom = new(uint32(0)) }})
-		f.waitUntil(func() bool { return c.committees[0].isOverloaded(0) })
+		f.waitUntil(func() bool { return c.submitters[0].isOverloaded(0) })
 		require.ErrorIs(t, submitClaim("B"), ErrOverloaded)
 		require.ErrorIs(t, submitClaim("A~1"), ErrOverloaded)
 		require.NoError(t, submitClaim("A"), "a duplicate in flight is admitted, so it cannot be called not admitted")
 
 		f.setScript(0, replicaCount, script{})
-		f.waitUntil(func() bool { return !c.committees[0].isOverloaded(0) })
+		f.waitUntil(func() bool { return !c.submitters[0].isOverloaded(0) })
 		require.NoError(t, submitClaim("C"))
 		require.ErrorIs(t, submitClaim("D"), ErrOverloaded)
 		require.Equal(t, []string{"A", "C"}, f.listAdmittedIDs())

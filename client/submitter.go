@@ -4,16 +4,39 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/concurrency/wakeup"
 )
 
+// queueLimits bounds the submissions to one committee. The fields are as in client.Options.
+type queueLimits struct{ MaxUnadmittedCount, MaxUnadmittedBytes, MaxInFlightCount int }
+
+// claimFetcher returns the verified claim of the decision at recordIndex.
+type claimFetcher func(ctx context.Context, recordIndex uint64) (*claim.Claim, error)
+
+// nodeLoad is what this client has outstanding at one node.
+type nodeLoad struct {
+	// unprovenCount counts the claims that the node has admitted or keeps waiting, and so has left out of its
+	// headroom, while their admission still lacks a quorum.
+	unprovenCount atomic.Int64
+	// entryBytes is the size of the unresolved deliveries that were last sent to the node.
+	entryBytes atomic.Int64
+}
+
 // submitter owns a committee's submissions from Enqueue until their admission or refusal.
 type submitter struct {
-	committee *committee
-	wake      chan struct{}
+	committee  *committee
+	limits     queueLimits
+	fetchClaim claimFetcher
+	wake       chan struct{}
+	// nodeLoads is indexed by replica.
+	nodeLoads      []nodeLoad
+	refusalQueries *semaphore.Weighted
 
 	mutex     sync.Mutex
 	histories map[string]*history
@@ -21,7 +44,7 @@ type submitter struct {
 	scheduled       []*history
 	batches         map[uint64]*batch
 	lastBatchNumber uint64
-	// Each priority has the limits of Options to itself.
+	// Each priority has the limits to itself.
 	unadmittedLive, unadmittedBulk queueSize
 	bulk                           bulkQueue
 	// abandoned holds the batches that have abandonedBytes.
@@ -43,13 +66,18 @@ func (b *submitter) getUnadmitted(s *submission) *queueSize {
 	return &b.unadmittedLive
 }
 
-func newSubmitter(committee *committee) *submitter {
+// newSubmitter returns a submitter that needs a goroutine for dispatchSubmissions, and every receipt passed to countReceipt.
+func newSubmitter(committee *committee, limits queueLimits, fetchClaim claimFetcher) *submitter {
 	return &submitter{
-		committee: committee,
-		wake:      make(chan struct{}, 1),
-		histories: map[string]*history{},
-		batches:   map[uint64]*batch{},
-		abandoned: map[uint64]*batch{},
+		committee:      committee,
+		limits:         limits,
+		fetchClaim:     fetchClaim,
+		nodeLoads:      make([]nodeLoad, len(committee.nodes)),
+		refusalQueries: semaphore.NewWeighted(maxRefusalQueryCount),
+		wake:           make(chan struct{}, 1),
+		histories:      map[string]*history{},
+		batches:        map[uint64]*batch{},
+		abandoned:      map[uint64]*batch{},
 	}
 }
 
@@ -58,7 +86,7 @@ func newSubmitter(committee *committee) *submitter {
 func (b *submitter) enqueueSubmissions(submissions ...*submission) (queuedCount int, err error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if cause := context.Cause(b.committee.client.lifetime); cause != nil {
+	if cause := context.Cause(b.committee.runtime.lifetime); cause != nil {
 		return 0, newUnavailableError(cause)
 	}
 	for index, s := range submissions {
@@ -95,17 +123,16 @@ func (b *submitter) enqueueLocked(s *submission) {
 	if s.isPrepared {
 		b.scheduleLocked(h)
 	} else {
-		go b.committee.prepareSubmission(s)
+		go b.prepareSubmission(s)
 	}
 }
 
 func (b *submitter) checkCapacityLocked(s *submission) error {
-	options := b.committee.client.options
 	waiterCount, isInFlight := b.committee.follower.inspectWaiters(s.digest)
 	// A repeat needs no room, so it does not wait behind the claims that do.
 	s.isBulk = s.isBulk && !isInFlight
 	unadmitted := b.getUnadmitted(s)
-	isFull := unadmitted.submissionCount >= options.MaxUnadmittedCount || unadmitted.byteCount+s.getByteCount() > options.MaxUnadmittedBytes
+	isFull := unadmitted.submissionCount >= b.limits.MaxUnadmittedCount || unadmitted.byteCount+s.getByteCount() > b.limits.MaxUnadmittedBytes
 	switch {
 	case isInFlight && isFull:
 		// ErrOverloaded would tell the caller that the claim is not admitted.
@@ -115,12 +142,28 @@ func (b *submitter) checkCapacityLocked(s *submission) error {
 	case isInFlight, s.resolution != nil:
 		// A duplicate or a resolution causes no model calls, so the load of the nodes is no reason to refuse it.
 		return nil
-	case isFull || waiterCount+unadmitted.submissionCount >= options.MaxInFlightCount,
-		s.isBulk && waiterCount >= (options.MaxInFlightCount+1)/2,
-		!s.isBulk && b.committee.isOverloaded(unadmitted.submissionCount):
+	case isFull || waiterCount+unadmitted.submissionCount >= b.limits.MaxInFlightCount,
+		s.isBulk && waiterCount >= (b.limits.MaxInFlightCount+1)/2,
+		!s.isBulk && b.isOverloaded(unadmitted.submissionCount):
 		return ErrOverloaded
 	}
 	return nil
+}
+
+// isOverloaded reports whether f+1 nodes, and so an honest one, have no headroom beyond the unadmittedCount claims
+// that this client has already accepted.
+func (b *submitter) isOverloaded(unadmittedCount int) bool {
+	return b.committee.countNodes(func(n *node) bool {
+		headroom, isReported := n.getHeadroom()
+		return isReported && headroom <= max(0, int64(unadmittedCount)-b.nodeLoads[n.index].unprovenCount.Load())
+	}) >= b.committee.weakQuorumSize
+}
+
+// isIdle reports whether the submitter holds no state of any submission.
+func (b *submitter) isIdle() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return len(b.histories)+len(b.batches) == 0 && b.unadmittedLive == queueSize{} && b.unadmittedBulk == queueSize{}
 }
 
 func (b *submitter) finishPreparation(s *submission, hint historyHint, err error) {
@@ -187,7 +230,7 @@ func (b *submitter) failLocked(s *submission, err error) {
 	}
 	b.finishLocked(s, false)
 	if errors.Is(err, ErrOverloaded) && !s.wasSigned && s.resolution == nil {
-		go b.committee.resolveOverload(s)
+		go b.resolveOverload(s)
 	} else {
 		s.pending.resolveAdmission(err)
 	}
@@ -214,7 +257,7 @@ func (b *submitter) resolveLinkLocked(l *link) {
 		b.bulk.sentCount--
 	}
 	for index := range l.tally.accepted.All() {
-		b.committee.nodes[index].unprovenCount.Add(-1)
+		b.nodeLoads[index].unprovenCount.Add(-1)
 	}
 	b.markOrderedLocked(l)
 	if l.batch.unresolvedCount--; l.batch.unresolvedCount == 0 {
@@ -230,25 +273,25 @@ func (b *submitter) resolveLinkLocked(l *link) {
 
 // dispatchSubmissions starts the runs of the scheduled histories until the client closes.
 func (b *submitter) dispatchSubmissions() {
-	client := b.committee.client
+	runtime := b.committee.runtime
 	defer b.failAll()
 	for {
 		select {
 		case <-b.wake:
-		case <-client.lifetime.Done():
+		case <-runtime.lifetime.Done():
 			return
 		}
 		// Receipts go only to sessions that are registered when a batch executes. Without a quorum,
 		// the pass still discards the submissions whose callers have left.
 		canSend := b.committee.hasResponsiveQuorum()
 		for _, d := range b.buildDeliveries(canSend) {
-			client.workers.Go(func() { b.deliverBatch(d) })
+			runtime.workers.Go(func() { b.deliverBatch(d) })
 		}
 		interval := b.getDispatchInterval()
 		if !canSend {
 			interval = pollInterval
 		}
-		if client.sleepUnlessClosed(client.lifetime, interval) != nil {
+		if runtime.sleepUnlessClosed(runtime.lifetime, interval) != nil {
 			return
 		}
 	}
@@ -320,14 +363,14 @@ func (b *submitter) deferHistoryLocked(h *history, now time.Time) {
 	}
 	if _, isInFlight := b.committee.follower.inspectWaiters(s.digest); !isInFlight {
 		b.window.lastRefusalTime = now
-		b.returnSubmissionLocked(s)
+		b.rejectSubmissionLocked(s)
 	}
 }
 
 func (b *submitter) failAll() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	err := newUnavailableError(context.Cause(b.committee.client.lifetime))
+	err := newUnavailableError(context.Cause(b.committee.runtime.lifetime))
 	for _, h := range b.histories {
 		for _, s := range h.queue {
 			b.failLocked(s, err)

@@ -47,7 +47,7 @@ func (c *Client) ReadWaiting(ctx context.Context, cursor string, limit int) (Wai
 // ReadWaiting returns at most limit of the commits after cursor that await ballots, oldest first.
 func (v QueueView) ReadWaiting(ctx context.Context, cursor string, limit int) (_ WaitingPage, err error) {
 	defer v.client.guardGeneration()(&err)
-	ctx, cancel := v.client.limitRead(ctx)
+	ctx, cancel := v.client.runtime.limitRead(ctx)
 	defer cancel()
 	listed, err := v.readItems(ctx, cursor, limit, []string{string(claim.AwaitingBallots)})
 	if err != nil {
@@ -108,7 +108,7 @@ func (c *committee) setMissingReplicas(ctx context.Context, claims []*WaitingCla
 // the answer of the last complete read.
 func (c *Client) WaitFinalized(ctx context.Context, claimID string) (*verify.Result, error) {
 	result, err := c.Get(ctx, claimID)
-	for (errors.Is(err, ErrPending) || err == nil && result.IsWaiting()) && c.sleepUnlessClosed(ctx, finalizationPollInterval) == nil {
+	for (errors.Is(err, ErrPending) || err == nil && result.IsWaiting()) && c.runtime.sleepUnlessClosed(ctx, finalizationPollInterval) == nil {
 		if current, currentErr := c.Get(ctx, claimID); currentErr == nil || ctx.Err() == nil {
 			result, err = current, currentErr
 		}

@@ -30,7 +30,7 @@ func TestReturnedClaimIsRefusedWithItsSuccessors(t *testing.T) {
 		f.reportRoom(0, 0)
 		pendings := f.enqueueAll(f.ctx, c, newClaim("A"), newClaim("A~1"), newClaim("A~2"))
 		time.Sleep(5 * time.Second)
-		require.False(t, isClosed(pendings[0].resolved))
+		require.False(t, isResolved(pendings[0]))
 		require.Zero(t, f.countStatus(wire.AdmissionStatus_ADMISSION_STATUS_STILL_WAITING), "a waiting claim is not sent again")
 
 		f.reportRoom(1, 0)

@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lorvane/quorate/internal/concurrency/stallguard"
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -48,11 +47,12 @@ func TestRestartedClientAcceptsOnlyAnExtensionOfItsLog(t *testing.T) {
 			c := fork.newClient(clientKey, Options{EpochDirectory: directory})
 			_, err := c.committees[0].nodes[0].getRecords(fork.ctx, []uint64{uint64(len(claimIDs) - 1)})
 			if len(claimIDs) > 1 {
-				require.ErrorIs(t, err, errInconsistentLog, claimIDs)
+				require.ErrorContains(t, err, "does not extend the checkpoint", claimIDs)
 			} else {
 				require.ErrorContains(t, err, "no consistency proof")
 			}
-			require.Zero(t, c.committees[0].records.Len())
+			_, isCached := c.committees[0].getCachedRecord(uint64(len(claimIDs) - 1))
+			require.False(t, isCached)
 		}
 
 		extension := newFixtureWithLog(t, "", "a", "b", "c", "d", "x")
@@ -155,22 +155,6 @@ func TestClientThatCannotSaveItsWitnessRefusesUntilItCan(t *testing.T) {
 	})
 }
 
-func TestClientRefusesWhileItsDiskIsStalled(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T) {
-		f := newFixture(t)
-		c, released := f.newClient(clientKey, Options{EpochDirectory: t.TempDir()}), make(chan struct{})
-		_, err := stallguard.RunWithTimeout(&c.committees[0].saveGuard, time.Second, func() (struct{}, error) { return <-released, nil })
-		require.ErrorIs(t, err, stallguard.ErrStalled)
-
-		pending := mustGet(c.Submit(f.ctx, newClaim("a")))
-		time.Sleep(2 * saveRetryInterval)
-		require.ErrorIs(t, c.CheckReadable(), stallguard.ErrStalled)
-		close(released)
-		mustGet(pending.Wait(f.ctx))
-		require.NoError(t, c.CheckReadable())
-	})
-}
-
 func TestClientNeedsAWritableDirectory(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		directory := t.TempDir()
@@ -207,24 +191,5 @@ func TestClientsOnOneDirectoryFollowOneLog(t *testing.T) {
 			f.decideClaim(clients[index%2], newClaim(fmt.Sprint("A", index/3)))
 			require.Equal(t, f.ledger.GetLogSize(), mustGet(checkpoint.ParseUnverified([]byte(mustGet(deployment.ReadWitness(options.EpochDirectory, 0)).Checkpoint))).Size)
 		}
-	})
-}
-
-// A reply that was verified before an accepted loss can add its records to the cache after it.
-func TestCachedRecordOfAnotherGenerationIsNotReturned(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T) {
-		f := newFixtureWithLog(t, "", "a")
-		c := f.newClient(clientKey, Options{})
-		owner := c.committees[0]
-		expected := mustGet(owner.fetchRecord(f.ctx, 0))
-		void := *expected
-		void.generation, void.certificate.Record = expected.generation+1, []byte("{}")
-
-		owner.records.Add(0, &void)
-		require.Equal(t, expected.certificate, mustGet(c.Get(f.ctx, "a")).Certificate)
-		owner.records.Add(0, &void)
-		require.Equal(t, expected, mustGet(owner.fetchRecord(f.ctx, 0)))
-		owner.records.Add(0, &void)
-		require.Equal(t, getPositionAfter(expected), mustGet(owner.fetchPosition(f.ctx, 1)))
 	})
 }

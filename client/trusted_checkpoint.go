@@ -15,11 +15,11 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-// witnessedCheckpoint is the largest checkpoint that the client has verified in the current log
+// trustedCheckpoint is the largest checkpoint that the client has verified in the current log
 // generation. The client accepts records only from a log that is consistent with it, and saves it
 // before it returns them. It therefore never returns two certificates that contradict each other,
 // even if a quorum has lost its disks and signs both. The value is immutable.
-type witnessedCheckpoint struct {
+type trustedCheckpoint struct {
 	checkpoint.Checkpoint
 	note string
 	// isFromOtherProcess is set if another process on the same directory has saved the checkpoint.
@@ -33,21 +33,21 @@ const (
 
 var errInconsistentLog = errors.New("the log does not extend the checkpoint that this client has verified before")
 
-// loadWitness restores the epochs, the generation and the checkpoint that directory holds.
-func (c *committee) loadWitness(directory string) error {
-	c.witnessed.Store(&witnessedCheckpoint{})
+// loadTrustedCheckpoint restores the epochs, the generation and the checkpoint that directory holds.
+func (c *committee) loadTrustedCheckpoint(directory string) error {
+	c.trusted.Store(&trustedCheckpoint{})
 	if directory == "" {
 		return nil
 	}
 	saved, readErr := deployment.ReadWitness(directory, c.index)
-	chain, acceptanceErr := c.epochs.Load().AcceptLoss(saved.LossAcceptance, 0)
+	chain, acceptanceErr := c.getChain().AcceptLoss(saved.LossAcceptance, 0)
 	c.epochs.Store(chain)
 	c.loadEpochs(directory)
 	err := errors.Join(readErr, acceptanceErr)
 	if err == nil && saved.Checkpoint != "" {
-		var witnessed *witnessedCheckpoint
-		witnessed, err = c.parseSavedCheckpoint(saved.Checkpoint)
-		c.witnessed.Store(witnessed)
+		var trusted *trustedCheckpoint
+		trusted, err = c.parseSavedCheckpoint(saved.Checkpoint)
+		c.trusted.Store(trusted)
 	}
 	if err != nil {
 		return fmt.Errorf("%s holds no valid checkpoint of this cluster; copy that directory from another gateway, or delete it: %w",
@@ -58,28 +58,28 @@ func (c *committee) loadWitness(directory string) error {
 		return fmt.Errorf("%w: %w", ErrCheckpointNotSaved, err)
 	}
 	// A directory that is not writable is reported before any claim is admitted.
-	return c.writeWitness(c.epochs.Load(), c.witnessed.Load())
+	return c.writeTrustedCheckpoint(c.getChain(), c.trusted.Load())
 }
 
-func (c *committee) parseSavedCheckpoint(note string) (_ *witnessedCheckpoint, err error) {
-	witnessed := &witnessedCheckpoint{note: note}
+func (c *committee) parseSavedCheckpoint(note string) (_ *trustedCheckpoint, err error) {
+	trusted := &trustedCheckpoint{note: note}
 	// If the epoch certificates are lost, the nodes verify the signatures when they see the note.
-	if witnessed.Checkpoint, err = checkpoint.ParseUnverified([]byte(note)); err == nil && witnessed.Epoch <= c.getEpoch() {
-		_, err = c.epochs.Load().VerifyNote([]byte(note))
+	if trusted.Checkpoint, err = checkpoint.ParseUnverified([]byte(note)); err == nil && trusted.Epoch <= c.getEpoch() {
+		_, err = c.getChain().VerifyNote([]byte(note))
 	}
-	return witnessed, err
+	return trusted, err
 }
 
-func (c *committee) writeWitness(chain *epochchain.Chain, witnessed *witnessedCheckpoint) error {
-	directory := c.client.options.EpochDirectory
+func (c *committee) writeTrustedCheckpoint(chain *epochchain.Chain, trusted *trustedCheckpoint) error {
+	directory := c.runtime.EpochDirectory
 	if directory == "" {
 		return nil
 	}
-	saved := deployment.Witness{Checkpoint: witnessed.note, LossAcceptance: chain.EncodedAcceptance}
-	previousSize := c.witnessed.Load().Size
+	saved := deployment.Witness{Checkpoint: trusted.note, LossAcceptance: chain.EncodedAcceptance}
+	previousSize := c.trusted.Load().Size
 	// A write that finishes after its timeout is like that of another process.
 	_, err := stallguard.RunWithTimeout(&c.saveGuard, saveTimeout, func() (struct{}, error) {
-		return struct{}{}, deployment.WriteWitness(directory, c.index, chain.GetGeneration(), previousSize, witnessed.Size, saved)
+		return struct{}{}, deployment.WriteWitness(directory, c.index, chain.GetGeneration(), previousSize, trusted.Size, saved)
 	})
 	if err != nil && !errors.Is(err, deployment.ErrNewerWitness) {
 		return fmt.Errorf("%w; make %s writable, or free space on its disk: %w", ErrCheckpointNotSaved, deployment.GetWitnessDirectory(directory, c.index), err)
@@ -87,73 +87,73 @@ func (c *committee) writeWitness(chain *epochchain.Chain, witnessed *witnessedCh
 	return err
 }
 
-// saveWitnessLocked requires epochsMutex. After an error the client refuses all calls until the
+// saveTrustedCheckpointLocked requires epochsMutex. After an error the client refuses all calls until the
 // directory is writable again, because a restart would forget what it has returned.
-func (c *committee) saveWitnessLocked(chain *epochchain.Chain, witnessed *witnessedCheckpoint) error {
+func (c *committee) saveTrustedCheckpointLocked(chain *epochchain.Chain, trusted *trustedCheckpoint) error {
 	if c.isClosed {
-		return newUnavailableError(context.Cause(c.client.lifetime))
+		return newUnavailableError(context.Cause(c.runtime.lifetime))
 	}
-	err := c.writeWitness(chain, witnessed)
+	err := c.writeTrustedCheckpoint(chain, trusted)
 	if err == nil {
 		c.saveError.Store(nil)
 	} else if !errors.Is(err, deployment.ErrNewerWitness) && c.saveError.Swap(&err) == nil {
-		c.client.options.Logger.Error("refusing all requests", "committee", c.index, "error", err)
-		c.client.workers.Go(c.retrySave)
+		c.runtime.Logger.Error("refusing all requests", "committee", c.index, "error", err)
+		c.runtime.workers.Go(c.retrySave)
 	}
 	return err
 }
 
 func (c *committee) retrySave() {
-	for c.saveError.Load() != nil && c.client.sleepUnlessClosed(c.client.lifetime, saveRetryInterval) == nil {
+	for c.saveError.Load() != nil && c.runtime.sleepUnlessClosed(c.runtime.lifetime, saveRetryInterval) == nil {
 		c.epochsMutex.Lock()
-		_ = c.saveWitnessLocked(c.epochs.Load(), c.witnessed.Load()) // saveError holds the result.
+		_ = c.saveTrustedCheckpointLocked(c.getChain(), c.trusted.Load()) // saveError holds the result.
 		c.epochsMutex.Unlock()
 	}
 }
 
-// witnessCheckpoint proves that a verified checkpoint from n is consistent with the witnessed one,
+// advanceTrustedCheckpoint proves that a verified checkpoint from n is consistent with the trusted one,
 // and replaces that if it is larger. ranges are verified against the new checkpoint.
-func (n *node) witnessCheckpoint(ctx context.Context, received *witnessedCheckpoint, ranges []*merklelog.Range) error {
+func (n *node) advanceTrustedCheckpoint(ctx context.Context, received *trustedCheckpoint, ranges []*merklelog.Range) error {
 	c := n.committee
 	for {
-		previous := c.witnessed.Load()
+		previous := c.trusted.Load()
 		if received.Generation != c.getGeneration() {
 			return errGenerationChanged
 		}
 		err := n.proveConsistency(ctx, previous.Checkpoint, received.Checkpoint, ranges)
 		if errors.Is(err, errInconsistentLog) || err != nil && previous.isFromOtherProcess {
-			// The next call shows the witnessed checkpoint to the node, which then halts.
+			// The next call shows the trusted checkpoint to the node, which then halts.
 			n.hasConfirmedLog.Store(false)
 		}
 		if err != nil || received.Size <= previous.Size {
 			return err
 		}
-		if isReplaced, err := c.replaceWitnessed(previous, received); isReplaced || err != nil {
+		if isReplaced, err := c.replaceTrustedCheckpoint(previous, received); isReplaced || err != nil {
 			return err
 		}
 	}
 }
 
-// replaceWitnessed reports false if a concurrent call or another process has replaced previous.
-func (c *committee) replaceWitnessed(previous, next *witnessedCheckpoint) (isReplaced bool, err error) {
+// replaceTrustedCheckpoint reports false if a concurrent call or another process has replaced previous.
+func (c *committee) replaceTrustedCheckpoint(previous, next *trustedCheckpoint) (isReplaced bool, err error) {
 	c.epochsMutex.Lock()
 	defer c.epochsMutex.Unlock()
-	if c.witnessed.Load() != previous {
+	if c.trusted.Load() != previous {
 		return false, nil
 	}
-	if err := c.saveWitnessLocked(c.epochs.Load(), next); errors.Is(err, deployment.ErrNewerWitness) {
+	if err := c.saveTrustedCheckpointLocked(c.getChain(), next); errors.Is(err, deployment.ErrNewerWitness) {
 		return false, c.adoptSavedCheckpointLocked()
 	} else if err != nil {
 		return false, err
 	}
-	c.witnessed.Store(next)
+	c.trusted.Store(next)
 	return true, nil
 }
 
-// adoptSavedCheckpointLocked replaces the witnessed checkpoint by the extension of it that another process has saved.
+// adoptSavedCheckpointLocked replaces the trusted checkpoint by the extension of it that another process has saved.
 func (c *committee) adoptSavedCheckpointLocked() error {
 	saved, err := stallguard.RunWithTimeout(&c.saveGuard, saveTimeout, func() (deployment.Witness, error) {
-		return deployment.ReadWitness(c.client.options.EpochDirectory, c.index)
+		return deployment.ReadWitness(c.runtime.EpochDirectory, c.index)
 	})
 	if err != nil {
 		return err
@@ -164,29 +164,29 @@ func (c *committee) adoptSavedCheckpointLocked() error {
 		return err
 	case adopted.Generation != c.getGeneration():
 		return errGenerationChanged
-	case adopted.Size <= c.witnessed.Load().Size:
+	case adopted.Size <= c.trusted.Load().Size:
 		return fmt.Errorf("the newest saved checkpoint has size %d, which is less than its file name states", adopted.Size)
 	}
 	adopted.isFromOtherProcess = true
-	c.witnessed.Store(adopted)
+	c.trusted.Store(adopted)
 	return nil
 }
 
 // proveConsistency returns nil if the shorter log of two checkpoints is a prefix of the longer one.
 // A client that follows the log finds the proof in the ranges that it has just read.
-func (n *node) proveConsistency(ctx context.Context, witnessed, received checkpoint.Checkpoint, ranges []*merklelog.Range) error {
-	if witnessed.Size == 0 || received.Size == 0 {
+func (n *node) proveConsistency(ctx context.Context, trusted, received checkpoint.Checkpoint, ranges []*merklelog.Range) error {
+	if trusted.Size == 0 || received.Size == 0 {
 		return nil
 	}
-	if witnessed.Size == received.Size {
-		return compareRoots(witnessed.Root, received.Root)
+	if trusted.Size == received.Size {
+		return compareRoots(trusted.Root, received.Root)
 	}
 	for _, verified := range ranges {
-		if root, found := verified.FindPrefixRoot(witnessed.Size); found {
-			return compareRoots(witnessed.Root, root)
+		if root, found := verified.FindPrefixRoot(trusted.Size); found {
+			return compareRoots(trusted.Root, root)
 		}
 	}
-	return n.fetchConsistencyProof(ctx, witnessed, received)
+	return n.fetchConsistencyProof(ctx, trusted, received)
 }
 
 // fetchConsistencyProof fetches the last record of each checkpoint's log. Their proofs yield the
