@@ -67,6 +67,7 @@ linters:
           files:
             - "!$test"
             - "**/client/*.go"
+            - "**/client/internal/{lossacceptance,quorumclient,statusmerge,submission}/**"
             - "**/internal/gateway/**"
           allow:
             - github.com/lorvane/quorate/checker

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/lorvane/quorate/client/internal/quorumclient"
 	"github.com/lorvane/quorate/cluster"
-	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
@@ -36,12 +36,12 @@ func (c *Client) ProposeCommand(ctx context.Context, committee int, command reco
 	if err != nil {
 		return ApprovedCommand{}, err
 	}
-	if !status.Admins.ContainsKey(signing.GetPublicKey(c.runtime.key)) {
+	if !status.Admins.ContainsKey(signing.GetPublicKey(c.runtime.Key)) {
 		return ApprovedCommand{}, errors.New("the key is not the admin_key of the cluster or one of its further admin keys")
 	}
 	command.Sequence = status.AdminSequence + 1
 	approved := ApprovedCommand{Committee: committee, Command: command}
-	err = approved.AddSignature(c.config, c.runtime.key)
+	err = approved.AddSignature(c.config, c.runtime.Key)
 	return approved, err
 }
 
@@ -54,7 +54,7 @@ func (c *Client) ExecuteApproved(ctx context.Context, approved ApprovedCommand) 
 	if err != nil {
 		return nil, err
 	}
-	return c.committees[approved.Committee].executeCommand(ctx, approved.Command, item)
+	return executeCommand(ctx, c.committees[approved.Committee], approved.Command, item)
 }
 
 // CheckApproved returns nil if approved has the signatures that ExecuteApproved requires. It submits nothing.
@@ -95,7 +95,7 @@ func (c *Client) checkSigners(approved ApprovedCommand, current cluster.Admins) 
 	if next == nil {
 		return nil
 	}
-	if !next.ContainsKey(signing.GetPublicKey(c.runtime.key)) {
+	if !next.ContainsKey(signing.GetPublicKey(c.runtime.Key)) {
 		return errors.New("an admin cannot retire its own key, because it could not read the result; add the new key first, and retire the old one with it")
 	}
 	if count := len(next.SelectSignatures(approved.Signatures)); count < next.Threshold {
@@ -104,54 +104,44 @@ func (c *Client) checkSigners(approved ApprovedCommand, current cluster.Admins) 
 	return nil
 }
 
-func (c *committee) executeCommand(ctx context.Context, command record.AdminCommand, item *wire.Item) (*verify.Event, error) {
-	if err := c.waitForQuorum(ctx); err != nil {
+func executeCommand(ctx context.Context, c *quorumclient.Committee, command record.AdminCommand, item *wire.Item) (*verify.Event, error) {
+	if err := c.WaitForQuorum(ctx); err != nil {
 		return nil, err
 	}
-	position := c.getCertifiedSize()
-	status, err := c.readStatus(ctx)
+	position := c.GetCertifiedSize()
+	status, err := readStatus(ctx, c)
 	if err != nil {
 		return nil, err
 	}
-	c.broadcastItem(item)
+	c.BroadcastItem(item)
 	for sendTime, isSequenceTaken := time.Now(), false; ; {
 		if time.Since(sendTime) >= adminResendInterval {
 			// A status from before the previous command yields a number that the ledger ignores.
 			if isSequenceTaken && position >= status.LogSize {
-				return nil, newUnavailableError(fmt.Errorf("sequence number %d is already used; repeat the command, with new signatures", command.Sequence))
+				return nil, quorumclient.NewUnavailableError(fmt.Errorf("sequence number %d is already used; repeat the command, with new signatures", command.Sequence))
 			}
-			c.broadcastItem(item)
-			if current, err := c.readStatus(ctx); err == nil && !isSequenceTaken {
+			c.BroadcastItem(item)
+			if current, err := readStatus(ctx, c); err == nil && !isSequenceTaken {
 				status, isSequenceTaken = current, current.AdminSequence >= command.Sequence
 			}
 			sendTime = time.Now()
 		}
-		for position < c.getCertifiedSize() {
-			records, err := c.readCertifiedLog(ctx, position, maxLogReadCount)
+		for position < c.GetCertifiedSize() {
+			records, err := c.ReadCertifiedLog(ctx, position, quorumclient.MaxLogReadCount)
 			if err != nil {
-				return nil, newUnknownOutcomeError(err)
+				return nil, quorumclient.NewUnknownOutcomeError(err)
 			}
 			position += uint64(len(records))
 			for _, proven := range records {
-				if admin := proven.entry.Admin; admin != nil && admin.Command.Sequence == command.Sequence {
-					event := proven.buildEvent()
+				if admin := proven.Entry.Admin; admin != nil && admin.Command.Sequence == command.Sequence {
+					event := proven.BuildEvent()
 					return &event, checkCommandOutcome(command, admin)
 				}
 			}
 		}
-		if err := c.runtime.sleepUnlessClosed(ctx, pollInterval); err != nil {
-			return nil, newUnknownOutcomeError(c.explainFailure(err))
+		if err := c.Runtime.SleepUnlessClosed(ctx, quorumclient.PollInterval); err != nil {
+			return nil, quorumclient.NewUnknownOutcomeError(c.ExplainFailure(err))
 		}
-	}
-}
-
-// broadcastItem gives item to f+1 nodes, so to at least one honest one.
-func (c *committee) broadcastItem(item *wire.Item) {
-	var chosen replicaset.Set
-	for range c.weakQuorumSize {
-		n := c.entryRanking.chooseNode(chosen, len(c.nodes))
-		chosen.Add(n.index)
-		n.startCall(callTimeout, func(ctx context.Context) { _, _ = n.getService().Submit(ctx, item) })
 	}
 }
 

@@ -3,9 +3,9 @@ package client
 import (
 	"context"
 	"errors"
-	"maps"
-	"slices"
 
+	"github.com/lorvane/quorate/client/internal/quorumclient"
+	"github.com/lorvane/quorate/client/internal/statusmerge"
 	"github.com/lorvane/quorate/record"
 )
 
@@ -19,34 +19,14 @@ func (c *Client) GetAdminStatus(ctx context.Context, committee int) (status reco
 	target := c.committees[committee]
 	_, hasDeadline := ctx.Deadline()
 	for {
-		readContext, cancel := c.runtime.limitRead(ctx)
-		err = pollNodes(readContext, target, readStatusReport, func(reports []any) (isMerged bool) {
-			status, isMerged = mergeCurrentStatus(reports, target.quorum, target.weakQuorumSize)
+		readContext, cancel := c.runtime.LimitRead(ctx)
+		err = quorumclient.PollNodes(readContext, target, readStatusReport, func(reports []any) (isMerged bool) {
+			status, isMerged = statusmerge.MergeCurrentReports(reports, target.Quorum, target.WeakQuorumSize)
 			return isMerged
 		})
 		cancel()
-		if !hasDeadline || !errors.Is(err, ErrUnavailable) || target.checkAccess() != nil || c.runtime.sleepUnlessClosed(ctx, pollInterval) != nil {
+		if !hasDeadline || !errors.Is(err, ErrUnavailable) || target.CheckAccess() != nil || c.runtime.SleepUnlessClosed(ctx, quorumclient.PollInterval) != nil {
 			return status, err
 		}
 	}
-}
-
-// mergeCurrentStatus merges reports that follow equally many admin commands and exclusions, if a quorum reports
-// at most that many. That quorum includes an honest signer of every certified record.
-func mergeCurrentStatus(reports []any, quorum, weakQuorumSize int) (_ record.Status, isMerged bool) {
-	reportsByChangeCount := map[float64][]any{}
-	for _, report := range reports {
-		members := report.(map[string]any) // decodeStatusReport guarantees the types.
-		changeCount := members["admin_sequence"].(float64) + float64(len(members["exclusion_records"].([]any)))
-		reportsByChangeCount[changeCount] = append(reportsByChangeCount[changeCount], report)
-	}
-	reportCount := 0
-	for _, changeCount := range slices.Sorted(maps.Keys(reportsByChangeCount)) {
-		if reportCount += len(reportsByChangeCount[changeCount]); reportCount >= quorum {
-			if status, err := mergeStatus(reportsByChangeCount[changeCount], weakQuorumSize); err == nil {
-				return status, true
-			}
-		}
-	}
-	return record.Status{}, false
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/client/internal/statusmerge"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/simkeys"
 	"github.com/lorvane/quorate/record"
@@ -97,12 +98,12 @@ func TestStatusIsReadableWhileAReplicaKeepsChangingItsVersions(t *testing.T) {
 	var reports []any
 	for commitIndex := range quorum {
 		version := fmt.Sprint("v", commitIndex)
-		reports = append(reports, mustGet(decodeStatusReport(mustGet(json.Marshal(record.Status{
+		reports = append(reports, mustGet(statusmerge.DecodeReport(mustGet(json.Marshal(record.Status{
 			Replicas: []record.ReplicaStatus{{Version: version, PromptVersion: version}, {Version: "stable"}},
 			Families: []record.FamilyStatus{{PromptVersions: []string{version}}},
 		})))))
 	}
-	status, err := mergeStatus(reports, faultLimit+1)
+	status, err := statusmerge.MergeReports(reports, faultLimit+1)
 	require.NoError(t, err)
 	require.Equal(t, []record.ReplicaStatus{{}, {Version: "stable"}}, status.Replicas)
 }

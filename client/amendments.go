@@ -2,12 +2,9 @@ package client
 
 import (
 	"context"
-	"errors"
 
 	"github.com/lorvane/quorate/claim"
 )
-
-var errDependencyFailed = newUnavailableError(errors.New("the preceding amendment was not admitted"))
 
 // SubmitAmendments is like calling Submit for each of subjects until the first error, but all of
 // them share the consensus round trips. They must be first attempts that amend one original. It

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/client/internal/quorumclient"
 	"github.com/lorvane/quorate/internal/protocol/evidence"
 	"github.com/lorvane/quorate/internal/protocol/jsonbound"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -25,13 +26,13 @@ import (
 // only if a quorum of nodes cannot rebuild it; see verify.AuditBundle.ListMissingRationales.
 func (c *Client) GetAudit(ctx context.Context, claimID string) (_ *verify.AuditBundle, err error) {
 	defer c.guardGeneration()(&err)
-	ctx, cancel := c.runtime.limitRead(ctx)
+	ctx, cancel := c.runtime.LimitRead(ctx)
 	defer cancel()
 	result, err := c.Get(ctx, claimID)
 	if err != nil {
 		return nil, err
 	}
-	return c.findCommittee(claimID).fetchFullAudit(ctx, result)
+	return fetchFullAudit(ctx, c.findCommittee(claimID), result)
 }
 
 // GetAttemptAudit is GetAudit for one attempt of claimID, whether or not a later one exists.
@@ -40,30 +41,30 @@ func (c *Client) GetAttemptAudit(ctx context.Context, claimID string, attempt in
 	if attempt < 1 || attempt > claim.MaxAttempt {
 		return nil, &claim.FieldError{Field: "attempt", Problem: fmt.Sprintf("must be between 1 and %d, got %d", claim.MaxAttempt, attempt)}
 	}
-	ctx, cancel := c.runtime.limitRead(ctx)
+	ctx, cancel := c.runtime.LimitRead(ctx)
 	defer cancel()
-	newest, err := c.readNewest(ctx, claimID, selectWithLaterRecords(claimID, selectAttempt(claimID, attempt))...)
+	newest, err := c.readNewest(ctx, claimID, quorumclient.SelectWithLaterRecords(claimID, quorumclient.SelectAttempt(claimID, attempt))...)
 	if errors.Is(err, ErrNotFound) {
 		return nil, fmt.Errorf("%w, or has no attempt %d", err, attempt)
 	}
 	if err != nil {
 		return nil, err
 	}
-	result := newest[0].buildResult()
-	newLaterRecords(newest).annotateResult(result)
-	return c.findCommittee(claimID).fetchFullAudit(ctx, result)
+	result := newest[0].BuildResult()
+	quorumclient.NewLaterRecords(newest).AnnotateResult(result)
+	return fetchFullAudit(ctx, c.findCommittee(claimID), result)
 }
 
 // fetchFullAudit returns the verified bundle of result with its rationales.
-func (c *committee) fetchFullAudit(ctx context.Context, result *verify.Result) (*verify.AuditBundle, error) {
+func fetchFullAudit(ctx context.Context, c *quorumclient.Committee, result *verify.Result) (*verify.AuditBundle, error) {
 	result.Resolution = nil // A bundle covers one attempt.
-	bundle, err := c.fetchAuditBundle(ctx, result)
+	bundle, err := fetchAuditBundle(ctx, c, result)
 	if err != nil {
 		return nil, err
 	}
 	fetches, ctx := errgroup.WithContext(ctx)
 	for _, vote := range bundle.ListBallots() {
-		fetches.Go(func() error { return c.fetchRationale(ctx, vote) })
+		fetches.Go(func() error { return fetchRationale(ctx, c, vote) })
 	}
 	if err := fetches.Wait(); err != nil {
 		return nil, err
@@ -72,41 +73,41 @@ func (c *committee) fetchFullAudit(ctx context.Context, result *verify.Result) (
 }
 
 // fetchAuditBundle returns the verified bundle of result, without rationales.
-func (c *committee) fetchAuditBundle(ctx context.Context, result *verify.Result) (*verify.AuditBundle, error) {
-	bundle, err := hedgedCall[*verify.AuditBundle]{
-		ranking: c.readRanking, finalCode: codes.OutOfRange, finalCount: c.weakQuorumSize,
-		call: func(ctx context.Context, n *node) (*verify.AuditBundle, error) {
-			return n.readAuditBundle(ctx, *result)
+func fetchAuditBundle(ctx context.Context, c *quorumclient.Committee, result *verify.Result) (*verify.AuditBundle, error) {
+	bundle, err := quorumclient.HedgedCall[*verify.AuditBundle]{
+		Ranking: c.ReadRanking, FinalCode: codes.OutOfRange, FinalCount: c.WeakQuorumSize,
+		Call: func(ctx context.Context, n *quorumclient.Node) (*verify.AuditBundle, error) {
+			return readAuditBundle(ctx, n, *result)
 		},
-	}.callNodes(ctx, c)
+	}.CallNodes(ctx, c)
 	if status.Code(err) == codes.OutOfRange {
 		return nil, ErrDropped
 	}
 	return bundle, err
 }
 
-func (n *node) readAuditBundle(ctx context.Context, result verify.Result) (*verify.AuditBundle, error) {
+func readAuditBundle(ctx context.Context, n *quorumclient.Node, result verify.Result) (*verify.AuditBundle, error) {
 	index := result.Certificate.Index
-	response, err := n.getService().GetAudit(ctx, &wire.AuditRequest{RecordIndex: index})
+	response, err := n.GetService().GetAudit(ctx, &wire.AuditRequest{RecordIndex: index})
 	if err != nil {
 		return nil, err
 	}
 	bundle, err := decodeBundle(response.Bundle)
 	if err != nil {
-		return nil, n.reportInvalidReply(err)
+		return nil, n.ReportInvalidReply(err)
 	}
 	// A late vote can be of a later epoch than the cached certificate, so take a current one.
-	records, err := n.getRecords(ctx, []uint64{index})
+	records, err := n.GetRecords(ctx, []uint64{index})
 	if err != nil {
 		return nil, err
 	}
-	result.Certificate = records[0].certificate
+	result.Certificate = records[0].Certificate
 	bundle.Result = result
 	for _, vote := range bundle.ListBallots() {
 		vote.RationaleUnreachable = false
 	}
-	if err := n.committee.runtime.verifier.VerifyAudit(bundle); err != nil {
-		return nil, n.reportInvalidReply(err)
+	if err := n.Committee.Runtime.Verifier.VerifyAudit(bundle); err != nil {
+		return nil, n.ReportInvalidReply(err)
 	}
 	return bundle, nil
 }
@@ -127,7 +128,7 @@ func decodeBundle(encoded []byte) (*verify.AuditBundle, error) {
 const rationaleBroadcastDelay = 3500 * time.Millisecond
 
 // fetchRationale stores the vote's rationale in it, if a node supplies text with the signed digest.
-func (c *committee) fetchRationale(ctx context.Context, vote *verify.AuditVote) error {
+func fetchRationale(ctx context.Context, c *quorumclient.Committee, vote *verify.AuditVote) error {
 	request := evidence.NewRationaleRequest(vote)
 	if request == nil {
 		return nil
@@ -135,15 +136,15 @@ func (c *committee) fetchRationale(ctx context.Context, vote *verify.AuditVote) 
 	// An answer that unreachable holders leave open counts towards the quorum, because a Byzantine author
 	// could otherwise block every audit. absentMask holds the nodes that have proved the absence instead.
 	var absentMask atomic.Uint64
-	text, err := hedgedCall[[]byte]{
+	text, err := quorumclient.HedgedCall[[]byte]{
 		// Honest nodes fail on a withheld rationale, which must not affect their other ranks.
-		ranking: c.rationaleRanking, isSpread: true, finalCode: codes.NotFound, finalCount: c.quorum, broadcastDelay: rationaleBroadcastDelay,
-		call: func(ctx context.Context, n *node) ([]byte, error) {
+		Ranking: c.RationaleRanking, IsSpread: true, FinalCode: codes.NotFound, FinalCount: c.Quorum, BroadcastDelay: rationaleBroadcastDelay,
+		Call: func(ctx context.Context, n *quorumclient.Node) ([]byte, error) {
 			start := time.Now()
-			response, err := n.getService().GetRationale(ctx, request)
+			response, err := n.GetService().GetRationale(ctx, request)
 			if code := status.Code(err); code == codes.NotFound || code == codes.OutOfRange || code == codes.Aborted {
 				if code != codes.Aborted {
-					absentMask.Or(1 << n.index)
+					absentMask.Or(1 << n.Index)
 				}
 				return nil, status.Error(codes.NotFound, "the node cannot rebuild the rationale")
 			}
@@ -151,17 +152,17 @@ func (c *committee) fetchRationale(ctx context.Context, vote *verify.AuditVote) 
 				return nil, err
 			}
 			if digest := sha256.Sum256(response.Text); string(digest[:]) != string(request.Digest) {
-				return nil, n.reportInvalidReply(errors.New("the rationale does not have the signed digest"))
+				return nil, n.ReportInvalidReply(errors.New("the rationale does not have the signed digest"))
 			}
-			c.rationaleRanking.recordLatency(n, time.Since(start))
+			c.RationaleRanking.RecordLatency(n, time.Since(start))
 			return response.Text, nil
 		},
-	}.callNodes(ctx, c)
+	}.CallNodes(ctx, c)
 	if err == nil {
 		vote.SetRationale(text)
 	} else if status.Code(err) != codes.NotFound {
 		return err
 	}
-	vote.RationaleUnreachable = err != nil && bits.OnesCount64(absentMask.Load()) < c.weakQuorumSize
+	vote.RationaleUnreachable = err != nil && bits.OnesCount64(absentMask.Load()) < c.WeakQuorumSize
 	return nil
 }

@@ -9,6 +9,8 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/lorvane/quorate/client/internal/quorumclient"
 )
 
 func TestWithheldRationaleIsRequestedOnceFromEachNodeInTwoRoundTrips(t *testing.T) {
@@ -73,7 +75,7 @@ func TestAuditOfAnUnknownAttemptNamesIt(t *testing.T) {
 	})
 }
 
-func TestDroppedAuditNeedsAnHonestWitness(t *testing.T) {
+func TestDroppedAuditNeedsAnHonestReport(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		f := newFixture(t)
 		f.decideClaim(f.newClient(clientKey, Options{}), newClaim("A"))
@@ -114,7 +116,7 @@ func TestSilentNodesAndAPartlyDispersedRationaleCannotTimeOutAnAudit(t *testing.
 			start := time.Now()
 			_, err := c.GetAudit(f.ctx, "A")
 			require.NoError(t, err)
-			require.Less(t, time.Since(start), 2*retrievalTimeout+congestedHedgeDelay)
+			require.Less(t, time.Since(start), 2*retrievalTimeout+quorumclient.CongestedHedgeDelay)
 		}
 	})
 }

@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/client/internal/quorumclient"
 )
 
 func TestClientConfirmsTheLogOnALongRoundTrip(t *testing.T) {
@@ -30,7 +32,7 @@ func TestStalledMinorityCannotExtendTheCallTimeout(t *testing.T) {
 		f.setScript(0, (replicaCount-1)/3, interceptMethod("Lookup", func(call scriptedCall) (any, error) {
 			start := time.Now()
 			<-call.ctx.Done()
-			assert.LessOrEqual(t, time.Since(start), callTimeout)
+			assert.LessOrEqual(t, time.Since(start), quorumclient.CallTimeout)
 			return nil, call.ctx.Err()
 		}))
 		reader := f.newClient(clientKey, Options{})

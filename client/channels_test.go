@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
+	"github.com/lorvane/quorate/client/internal/quorumclient"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -36,14 +37,14 @@ func TestLargeReplyDelaysNoNotification(t *testing.T) {
 		require.NoError(t, err)
 		defer c.Close()
 		time.Sleep(time.Second)
-		n := c.committees[0].nodes[0]
+		n := c.committees[0].Nodes[0]
 		var reader sync.WaitGroup
 		defer reader.Wait()
 		reader.Go(func() {
-			_, err := n.getService().GetRationale(f.ctx, &wire.RationaleRequest{})
+			_, err := n.GetService().GetRationale(f.ctx, &wire.RationaleRequest{})
 			assert.NoError(t, err)
 		})
-		time.Sleep(notificationTimeout + 500*time.Millisecond)
-		require.True(t, n.isResponsive())
+		time.Sleep(quorumclient.NotificationTimeout + 500*time.Millisecond)
+		require.True(t, n.IsResponsive())
 	})
 }

@@ -16,16 +16,19 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/client/internal/quorumclient"
+	"github.com/lorvane/quorate/client/internal/submission"
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/verify"
 )
 
 // DefaultReadTimeout is the default of Options.ReadTimeout.
-const defaultReadTimeoutAlias = 0 // ALIAS
+const DefaultReadTimeout = quorumclient.DefaultReadTimeout
 
 // Options adjusts a Client. The zero value of each field selects its default. The limits apply
 // to each committee; a submission that would exceed one gets ErrOverloaded. Live and bulk claims
@@ -51,10 +54,10 @@ type Options struct {
 // concurrent calls.
 type Client struct {
 	config  *cluster.Config
-	runtime *clientRuntime
+	runtime *quorumclient.Runtime
 	// committees and submitters are indexed by committee.
-	committees []*committee
-	submitters []*submitter
+	committees []*quorumclient.Committee
+	submitters []*submission.Submitter
 	// reservedItems holds each itemKey that a call of LeaseNext is asking for, so that no other call competes for it.
 	reservedItems sync.Map
 }
@@ -74,13 +77,13 @@ func connectClient(config *cluster.Config, key ed25519.PrivateKey, options Optio
 	if err != nil {
 		return nil, err
 	}
-	limits := queueLimits{
+	limits := submission.Limits{
 		MaxUnadmittedCount: cmp.Or(options.MaxUnadmittedCount, 100_000),
 		MaxUnadmittedBytes: cmp.Or(options.MaxUnadmittedBytes, 128<<20),
 		MaxInFlightCount:   cmp.Or(options.MaxInFlightCount, 200_000),
 	}
-	c := &Client{config: config, runtime: newRuntime(Settings{
-		key: key, verifier: verifier, dialOptions: dialOptions, EpochDirectory: options.EpochDirectory,
+	c := &Client{config: config, runtime: quorumclient.NewRuntime(quorumclient.Settings{
+		Key: key, Verifier: verifier, DialOptions: dialOptions, EpochDirectory: options.EpochDirectory,
 		ReadTimeout: cmp.Or(options.ReadTimeout, DefaultReadTimeout), Logger: cmp.Or(options.Logger, slog.Default()),
 	})}
 	for index := range config.Committees {
@@ -92,17 +95,17 @@ func connectClient(config *cluster.Config, key ed25519.PrivateKey, options Optio
 	return c, nil
 }
 
-func (c *Client) connectCommittee(index int, limits queueLimits) error {
-	committee, err := newCommittee(c.runtime, c.config, index)
+func (c *Client) connectCommittee(index int, limits submission.Limits) error {
+	committee, err := quorumclient.NewCommittee(c.runtime, c.config, index)
 	if err != nil {
 		return err
 	}
-	submitter := newSubmitter(committee, limits, func(ctx context.Context, recordIndex uint64) (*claim.Claim, error) {
-		return committee.fetchClaim(ctx, recordIndex)
+	submitter := submission.NewSubmitter(committee, limits, func(ctx context.Context, recordIndex uint64) (*claim.Claim, error) {
+		return fetchClaim(ctx, committee, recordIndex)
 	})
 	c.committees, c.submitters = append(c.committees, committee), append(c.submitters, submitter)
-	c.runtime.workers.Go(submitter.dispatchSubmissions)
-	return committee.connectNodes(submitter.countReceipt)
+	c.runtime.Workers.Go(submitter.DispatchSubmissions)
+	return committee.ConnectNodes(submitter.CountReceipt)
 }
 
 // Open is New with the cluster.json and the client key of a gateway directory, which also becomes
@@ -127,9 +130,9 @@ func (c *Client) Close() error {
 func (c *Client) ListResponsiveNodes() [][]int {
 	replicas := make([][]int, len(c.committees))
 	for index, committee := range c.committees {
-		for _, node := range committee.nodes {
-			if node.isResponsive() {
-				replicas[index] = append(replicas[index], node.index)
+		for _, node := range committee.Nodes {
+			if node.IsResponsive() {
+				replicas[index] = append(replicas[index], node.Index)
 			}
 		}
 	}
@@ -139,7 +142,7 @@ func (c *Client) ListResponsiveNodes() [][]int {
 // IsReady reports whether a quorum of every committee currently serves this client.
 func (c *Client) IsReady() bool {
 	for _, committee := range c.committees {
-		if !committee.hasResponsiveQuorum() {
+		if !committee.HasResponsiveQuorum() {
 			return false
 		}
 	}
@@ -149,7 +152,7 @@ func (c *Client) IsReady() bool {
 // WaitReady blocks until a quorum of every committee has served this client.
 func (c *Client) WaitReady(ctx context.Context) error {
 	for _, committee := range c.committees {
-		if err := committee.waitForQuorum(ctx); err != nil {
+		if err := committee.WaitForQuorum(ctx); err != nil {
 			return err
 		}
 	}
@@ -163,10 +166,44 @@ func (c *Client) checkCommittee(committee int) error {
 	return nil
 }
 
-func (c *Client) findCommittee(claimID string) *committee {
+func (c *Client) findCommittee(claimID string) *quorumclient.Committee {
 	return c.committees[c.config.FindCommittee(claimID)]
 }
 
-func (c *Client) findSubmitter(claimID string) *submitter {
+func (c *Client) findSubmitter(claimID string) *submission.Submitter {
 	return c.submitters[c.config.FindCommittee(claimID)]
+}
+
+// mapCommittees calls read for all committees concurrently, and returns the results by committee index.
+func mapCommittees[Result any](c *Client, read func(*quorumclient.Committee) (Result, error)) ([]Result, error) {
+	results := make([]Result, len(c.committees))
+	var group errgroup.Group
+	for index, committee := range c.committees {
+		group.Go(func() (err error) {
+			results[index], err = read(committee)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return results, nil
+}
+
+// guardGeneration returns a function that sets its argument to ErrLossAccepted if a committee has left its
+// log generation since. Every call that returns a certificate defers it, because a record that was
+// verified before a wait can be void after it.
+func (c *Client) guardGeneration() func(*error) {
+	sumVersions := func() (sum uint64) {
+		for _, committee := range c.committees {
+			sum += committee.GetLogVersion()
+		}
+		return sum
+	}
+	startSum := sumVersions()
+	return func(err *error) {
+		if sumVersions() != startSum {
+			*err = ErrLossAccepted
+		}
+	}
 }

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/lorvane/quorate/client/internal/quorumclient"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/merklelog"
 )
@@ -47,8 +48,8 @@ func parsePosition(text string) (logPosition, error) {
 }
 
 // getPositionAfter returns the position that ends with proven.
-func getPositionAfter(proven *provenRecord) logPosition {
-	certificate := &proven.certificate
+func getPositionAfter(proven *quorumclient.ProvenRecord) logPosition {
+	certificate := &proven.Certificate
 	certified, _ := checkpoint.ParseUnverified([]byte(certificate.Checkpoint)) // The record's verification has parsed it.
 	prefix := merklelog.ExtractPrefix(certificate.Index, certificate.InclusionProof, certified.Size)
 	prefix.Append(certificate.Record)
@@ -58,21 +59,21 @@ func getPositionAfter(proven *provenRecord) logPosition {
 
 // fetchPosition returns the position after the first size records. A certified record was executed by
 // a quorum, so a quorum that lacks the last of them proves that size is from another log.
-func (c *committee) fetchPosition(ctx context.Context, size uint64) (logPosition, error) {
+func fetchPosition(ctx context.Context, c *quorumclient.Committee, size uint64) (logPosition, error) {
 	if size == 0 {
 		return logPosition{}, nil
 	}
-	if cached, found := c.getCachedRecord(size - 1); found {
+	if cached, found := c.GetCachedRecord(size - 1); found {
 		return getPositionAfter(cached), nil
 	}
-	records, err := hedgedCall[[]*provenRecord]{
-		ranking: c.readRanking, finalCode: codes.NotFound, finalCount: c.quorum,
-		call: func(ctx context.Context, n *node) ([]*provenRecord, error) {
-			return n.getRecords(ctx, []uint64{size - 1})
+	records, err := quorumclient.HedgedCall[[]*quorumclient.ProvenRecord]{
+		Ranking: c.ReadRanking, FinalCode: codes.NotFound, FinalCount: c.Quorum,
+		Call: func(ctx context.Context, n *quorumclient.Node) ([]*quorumclient.ProvenRecord, error) {
+			return n.GetRecords(ctx, []uint64{size - 1})
 		},
-	}.callNodes(ctx, c)
+	}.CallNodes(ctx, c)
 	if status.Code(err) == codes.NotFound {
-		return logPosition{}, newVoidCursorError(c.index, size)
+		return logPosition{}, newVoidCursorError(c.Index, size)
 	}
 	if err != nil {
 		return logPosition{}, err
@@ -154,18 +155,18 @@ func (c *Client) verifyCursor(ctx context.Context, format, cursor string) ([]log
 	if err := c.WaitReady(ctx); err != nil {
 		return nil, err
 	}
-	return mapCommittees(c, func(committee *committee) (logPosition, error) {
-		return committee.verifyPosition(ctx, positions[committee.index])
+	return mapCommittees(c, func(committee *quorumclient.Committee) (logPosition, error) {
+		return verifyPosition(ctx, committee, positions[committee.Index])
 	})
 }
 
 // verifyPosition returns asserted with its root, if it is a prefix of the current log.
-func (c *committee) verifyPosition(ctx context.Context, asserted logPosition) (logPosition, error) {
-	actual, err := c.fetchPosition(ctx, asserted.size)
+func verifyPosition(ctx context.Context, c *quorumclient.Committee, asserted logPosition) (logPosition, error) {
+	actual, err := fetchPosition(ctx, c, asserted.size)
 	if err != nil {
 		return logPosition{}, err
 	}
-	return actual, checkPosition(c.index, c.getGeneration(), asserted, actual)
+	return actual, checkPosition(c.Index, c.GetGeneration(), asserted, actual)
 }
 
 // checkPosition returns nil if asserted, which may lack its root, is the position actual in the log of generation.

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/client/internal/submission"
 )
 
 func TestBurstIsSpreadEvenlyOverAQuorumOfEntryNodes(t *testing.T) {
@@ -30,7 +32,7 @@ func TestBurstIsSpreadEvenlyOverAQuorumOfEntryNodes(t *testing.T) {
 		var pendings []*Pending
 		for index := range 2 * quorum * deliveriesPerNode {
 			subject := newClaim(fmt.Sprint("A", index))
-			subject.Narrative = strings.Repeat("a", deliveryBytes/2)
+			subject.Narrative = strings.Repeat("a", submission.DeliveryBytes/2)
 			pending, err := c.Enqueue(f.ctx, subject)
 			require.NoError(t, err)
 			pendings = append(pendings, pending)

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/client/internal/quorumclient"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/verify"
 )
@@ -67,7 +68,7 @@ func (c *Client) ReadExport(ctx context.Context, request ExportRequest, cursor s
 	} else if _, err := fmt.Sscanf(cursor, exportCursorFormat, &index, &next, &end); err != nil || c.checkCommittee(index) != nil || next > end {
 		return page, ErrInvalidCursor
 	}
-	ctx, cancel := c.runtime.limitRead(ctx)
+	ctx, cancel := c.runtime.LimitRead(ctx)
 	defer cancel()
 	fields := strings.Split(cursor, ".")
 	finishedPositions, err := c.verifyFinishedPositions(ctx, fields[min(len(fields), exportCursorFieldCount):], index)
@@ -78,20 +79,20 @@ func (c *Client) ReadExport(ctx context.Context, request ExportRequest, cursor s
 	// A cursor with no records left stands for the start of its committee.
 	if next == end {
 		start := verify.NewExportStart(c.config, index)
-		if start.Previous, next, end, err = exported.findExportBounds(ctx, request.Period); err != nil {
+		if start.Previous, next, end, err = findExportBounds(ctx, exported, request.Period); err != nil {
 			return ExportPage{}, err
 		}
 		page.Lines = append(page.Lines, verify.ExportLine{Start: start})
-		endPosition, err = exported.fetchPosition(ctx, end)
+		endPosition, err = fetchPosition(ctx, exported, end)
 	} else {
 		_, root, _ := strings.Cut(fields[exportCursorFieldCount-1], "-")
-		endPosition, err = exported.verifyPosition(ctx, logPosition{end, root})
+		endPosition, err = verifyPosition(ctx, exported, logPosition{end, root})
 	}
 	if err != nil {
 		return ExportPage{}, err
 	}
 	if next < end {
-		lines, err := exported.readExportLines(ctx, next, end, request.Claims)
+		lines, err := readExportLines(ctx, exported, next, end, request.Claims)
 		if err != nil {
 			return ExportPage{}, err
 		}
@@ -101,7 +102,7 @@ func (c *Client) ReadExport(ctx context.Context, request ExportRequest, cursor s
 			return page, nil
 		}
 	}
-	last, err := exported.proveExportEnd(ctx, request, end)
+	last, err := proveExportEnd(ctx, exported, request, end)
 	if err != nil {
 		return ExportPage{}, err
 	}
@@ -125,7 +126,7 @@ func (c *Client) verifyFinishedPositions(ctx context.Context, fields []string, f
 				return "", ErrInvalidCursor
 			}
 		}
-		if position, err = finished.verifyPosition(ctx, position); err != nil {
+		if position, err = verifyPosition(ctx, finished, position); err != nil {
 			return "", err
 		}
 		suffix += "." + formatPosition(position)
@@ -134,54 +135,54 @@ func (c *Client) verifyFinishedPositions(ctx context.Context, fields []string, f
 }
 
 // findExportBounds returns the indexes [first, end) of the period, and the certificate of the record before them.
-func (c *committee) findExportBounds(ctx context.Context, period Period) (previous *verify.Certificate, first, end uint64, err error) {
-	if err := c.waitForQuorum(ctx); err != nil {
+func findExportBounds(ctx context.Context, c *quorumclient.Committee, period Period) (previous *verify.Certificate, first, end uint64, err error) {
+	if err := c.WaitForQuorum(ctx); err != nil {
 		return nil, 0, 0, err
 	}
-	if end = c.getCertifiedSize(); !period.Until.IsZero() {
-		if end, err = c.searchTime(ctx, period.Until, end); err != nil {
+	if end = c.GetCertifiedSize(); !period.Until.IsZero() {
+		if end, err = searchTime(ctx, c, period.Until, end); err != nil {
 			return nil, 0, 0, err
 		}
 	}
-	if first, err = c.searchTime(ctx, period.Since, end); err != nil || first == 0 {
+	if first, err = searchTime(ctx, c, period.Since, end); err != nil || first == 0 {
 		return nil, 0, end, err
 	}
-	proven, err := c.fetchRecord(ctx, first-1)
+	proven, err := c.FetchRecord(ctx, first-1)
 	if err != nil {
 		return nil, 0, 0, err
 	}
-	return &proven.certificate, first, end, nil
+	return &proven.Certificate, first, end, nil
 }
 
 // readExportLines returns at least one of the records [first, end).
-func (c *committee) readExportLines(ctx context.Context, first, end uint64, includesClaims bool) ([]verify.ExportLine, error) {
+func readExportLines(ctx context.Context, c *quorumclient.Committee, first, end uint64, includesClaims bool) ([]verify.ExportLine, error) {
 	maxCount := min(end-first, maxExportedRecordCount)
 	if includesClaims {
 		maxCount = min(maxCount, maxExportedClaimCount)
 	}
-	records, err := c.readCertifiedLog(ctx, first, int(maxCount))
+	records, err := c.ReadCertifiedLog(ctx, first, int(maxCount))
 	if err != nil {
 		return nil, err
 	}
 	lines := make([]verify.ExportLine, len(records))
 	for offset, proven := range records {
-		lines[offset] = verify.ExportLine{Index: &proven.certificate.Index, Record: proven.certificate.Record}
+		lines[offset] = verify.ExportLine{Index: &proven.Certificate.Index, Record: proven.Certificate.Record}
 	}
 	if !includesClaims {
 		return lines, nil
 	}
-	completeCount, err := c.addExportClaims(ctx, lines, records)
+	completeCount, err := addExportClaims(ctx, c, lines, records)
 	return lines[:completeCount], err
 }
 
 // addExportClaims completes a prefix of lines, and returns its length, which is positive unless there is an error.
 // It starts no read in the second half of the time until the deadline of ctx.
-func (c *committee) addExportClaims(ctx context.Context, lines []verify.ExportLine, records []*provenRecord) (completeCount int, _ error) {
+func addExportClaims(ctx context.Context, c *quorumclient.Committee, lines []verify.ExportLine, records []*quorumclient.ProvenRecord) (completeCount int, _ error) {
 	deadline, _ := ctx.Deadline()
 	lastStartTime := time.Now().Add(time.Until(deadline) / 2)
 	for batchSize, pageBytes := 1, 0; ; {
 		start, end := time.Now(), min(completeCount+batchSize, len(lines))
-		if err := c.fetchExportClaims(ctx, lines[completeCount:end], records[completeCount:end]); err != nil {
+		if err := fetchExportClaims(ctx, c, lines[completeCount:end], records[completeCount:end]); err != nil {
 			if completeCount > 0 && errors.Is(ctx.Err(), context.DeadlineExceeded) {
 				return completeCount, nil
 			}
@@ -198,7 +199,7 @@ func (c *committee) addExportClaims(ctx context.Context, lines []verify.ExportLi
 			return completeCount, nil
 		}
 		// Concurrent reads share the link, so on a slow one none of many would finish.
-		if time.Since(start) < fastReadDuration {
+		if time.Since(start) < quorumclient.FastReadDuration {
 			batchSize = min(2*batchSize, maxConcurrentClaimReads)
 		} else {
 			batchSize = max(batchSize/2, 1)
@@ -207,15 +208,15 @@ func (c *committee) addExportClaims(ctx context.Context, lines []verify.ExportLi
 }
 
 // fetchExportClaims concurrently adds the claim and the votes of each of records to its line.
-func (c *committee) fetchExportClaims(ctx context.Context, lines []verify.ExportLine, records []*provenRecord) error {
+func fetchExportClaims(ctx context.Context, c *quorumclient.Committee, lines []verify.ExportLine, records []*quorumclient.ProvenRecord) error {
 	reads, ctx := errgroup.WithContext(ctx)
 	for offset, proven := range records {
-		if line := &lines[offset]; proven.entry.HasOwnClaim() {
+		if line := &lines[offset]; proven.Entry.HasOwnClaim() {
 			reads.Go(func() (err error) {
-				if proven.entry.Decision != nil {
-					line.Audit, err = c.fetchExportedBundle(ctx, proven)
+				if proven.Entry.Decision != nil {
+					line.Audit, err = fetchExportedBundle(ctx, c, proven)
 				} else {
-					line.Claim, err = c.fetchClaim(ctx, proven.certificate.Index)
+					line.Claim, err = fetchClaim(ctx, c, proven.Certificate.Index)
 				}
 				if line.Dropped = errors.Is(err, ErrDropped); line.Dropped {
 					return nil
@@ -229,45 +230,45 @@ func (c *committee) fetchExportClaims(ctx context.Context, lines []verify.Export
 
 // fetchExportedBundle returns the bundle of a decision. That of an open commit has its newest finalization, so that
 // no node can omit the late votes behind it.
-func (c *committee) fetchExportedBundle(ctx context.Context, proven *provenRecord) (*verify.AuditBundle, error) {
-	result := proven.buildResult()
+func fetchExportedBundle(ctx context.Context, c *quorumclient.Committee, proven *quorumclient.ProvenRecord) (*verify.AuditBundle, error) {
+	result := proven.BuildResult()
 	if decided := &result.Decision; decided.IsOpen() {
-		newest, err := c.readNewest(ctx, decided.ClaimID, selectAttempt(decided.ClaimID, decided.Attempt), selectFinalization(decided.ClaimID))
+		newest, err := c.ReadNewest(ctx, decided.ClaimID, quorumclient.SelectAttempt(decided.ClaimID, decided.Attempt), quorumclient.SelectFinalization(decided.ClaimID))
 		if err != nil {
 			return nil, err
 		}
-		(&laterRecords{finalization: newest[1]}).annotateResult(result)
+		(&quorumclient.LaterRecords{Finalization: newest[1]}).AnnotateResult(result)
 	}
-	return c.fetchAuditBundle(ctx, result)
+	return fetchAuditBundle(ctx, c, result)
 }
 
 // fetchClaim returns the claim of the decision or overturning resolution at recordIndex.
-func (c *committee) fetchClaim(ctx context.Context, recordIndex uint64) (*claim.Claim, error) {
-	proven, err := c.fetchRecord(ctx, recordIndex)
+func fetchClaim(ctx context.Context, c *quorumclient.Committee, recordIndex uint64) (*claim.Claim, error) {
+	proven, err := c.FetchRecord(ctx, recordIndex)
 	if err != nil {
 		return nil, err
 	}
 	var claimDigest claim.Digest
-	if decided := proven.entry.Decision; decided != nil {
+	if decided := proven.Entry.Decision; decided != nil {
 		claimDigest = decided.ClaimDigest
 	} else {
-		claimDigest = proven.entry.Resolution.ClaimDigest
+		claimDigest = proven.Entry.Resolution.ClaimDigest
 	}
-	carried, err := hedgedCall[*claim.Claim]{
-		ranking: c.readRanking, finalCode: codes.OutOfRange, finalCount: c.weakQuorumSize,
-		call: func(ctx context.Context, n *node) (*claim.Claim, error) {
-			response, err := n.getService().GetAudit(ctx, &wire.AuditRequest{RecordIndex: recordIndex})
+	carried, err := quorumclient.HedgedCall[*claim.Claim]{
+		Ranking: c.ReadRanking, FinalCode: codes.OutOfRange, FinalCount: c.WeakQuorumSize,
+		Call: func(ctx context.Context, n *quorumclient.Node) (*claim.Claim, error) {
+			response, err := n.GetService().GetAudit(ctx, &wire.AuditRequest{RecordIndex: recordIndex})
 			if err != nil {
 				return nil, err
 			}
 			bundle, err := decodeBundle(response.Bundle)
 			if err != nil || bundle.Claim == nil ||
 				new(bundle.Claim.GetFacts()).ComputeDigest() != claimDigest {
-				return nil, n.reportInvalidReply(errors.New("the reply is not a claim with the certified claim_digest"))
+				return nil, n.ReportInvalidReply(errors.New("the reply is not a claim with the certified claim_digest"))
 			}
 			return bundle.Claim, nil
 		},
-	}.callNodes(ctx, c)
+	}.CallNodes(ctx, c)
 	if status.Code(err) == codes.OutOfRange {
 		return nil, ErrDropped
 	}
@@ -275,21 +276,21 @@ func (c *committee) fetchClaim(ctx context.Context, recordIndex uint64) (*claim.
 }
 
 // proveExportEnd returns the proof of an export whose records end before index end.
-func (c *committee) proveExportEnd(ctx context.Context, request ExportRequest, end uint64) (*verify.ExportEnd, error) {
+func proveExportEnd(ctx context.Context, c *quorumclient.Committee, request ExportRequest, end uint64) (*verify.ExportEnd, error) {
 	last, indexes := &verify.ExportEnd{}, []uint64{end - 1}
-	if !request.Until.IsZero() && end < c.getCertifiedSize() {
-		following, err := c.fetchRecord(ctx, end)
+	if !request.Until.IsZero() && end < c.GetCertifiedSize() {
+		following, err := c.FetchRecord(ctx, end)
 		if err != nil {
 			return nil, err
 		}
-		if !following.entry.GetTime().Before(request.Until) {
+		if !following.Entry.GetTime().Before(request.Until) {
 			last.Until, indexes[0] = request.Until, end
 		}
 	}
-	if c.index < len(request.CheckpointSizes) && request.CheckpointSizes[c.index] > 0 {
-		size := request.CheckpointSizes[c.index]
-		if _, err := c.fetchPosition(ctx, size); errors.Is(err, ErrInvalidCursor) {
-			return nil, &claim.FieldError{Field: "extends", Problem: fmt.Sprintf("the log of committee %d is shorter than the checkpoint of %d records", c.index, size)}
+	if c.Index < len(request.CheckpointSizes) && request.CheckpointSizes[c.Index] > 0 {
+		size := request.CheckpointSizes[c.Index]
+		if _, err := fetchPosition(ctx, c, size); errors.Is(err, ErrInvalidCursor) {
+			return nil, &claim.FieldError{Field: "extends", Problem: fmt.Sprintf("the log of committee %d is shorter than the checkpoint of %d records", c.Index, size)}
 		}
 		indexes = append(indexes, size-1)
 	}
@@ -297,15 +298,17 @@ func (c *committee) proveExportEnd(ctx context.Context, request ExportRequest, e
 		return last, nil
 	}
 	// One reply has one checkpoint, so it proves that both records are in the same log.
-	records, err := hedgedCall[[]*provenRecord]{
-		ranking: c.readRanking,
-		call:    func(ctx context.Context, n *node) ([]*provenRecord, error) { return n.getRecords(ctx, indexes) },
-	}.callNodes(ctx, c)
+	records, err := quorumclient.HedgedCall[[]*quorumclient.ProvenRecord]{
+		Ranking: c.ReadRanking,
+		Call: func(ctx context.Context, n *quorumclient.Node) ([]*quorumclient.ProvenRecord, error) {
+			return n.GetRecords(ctx, indexes)
+		},
+	}.CallNodes(ctx, c)
 	if err != nil {
 		return nil, err
 	}
-	if last.Certificate = &records[0].certificate; len(records) > 1 {
-		last.Extends = &records[1].certificate
+	if last.Certificate = &records[0].Certificate; len(records) > 1 {
+		last.Extends = &records[1].Certificate
 	}
 	return last, nil
 }

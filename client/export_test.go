@@ -17,7 +17,7 @@ func TestExportCursorIsValidOnlyInItsOwnLog(t *testing.T) {
 			return newFixtureWithLog(t, "", claimIDs...).newClient(clientKey, Options{})
 		}
 		c := openLog("a", "b", "c", "d", "e")
-		c.committees[0].logPageLimit.setLimit(4)
+		c.committees[0].LogPageLimit.SetLimit(4)
 		cursor := mustGet(c.ReadExport(t.Context(), ExportRequest{}, "")).Cursor
 		require.NotEmpty(t, cursor)
 

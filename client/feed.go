@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/client/internal/quorumclient"
 	"github.com/lorvane/quorate/verify"
 )
 
@@ -29,7 +30,7 @@ type Period struct{ Since, Until time.Time }
 // logPage holds consecutive records of each committee.
 type logPage struct {
 	// All three slices are indexed by committee. cursorPositions are those of the request, and endPositions follow records.
-	records                       [][]*provenRecord
+	records                       [][]*quorumclient.ProvenRecord
 	cursorPositions, endPositions []logPosition
 	isComplete                    bool
 }
@@ -57,10 +58,10 @@ func (c *Client) ReadPeriod(ctx context.Context, period Period, cursor string, l
 	}
 	page := Page{Cursor: c.formatCursor(feedCursorFormat, read.endPositions), Complete: read.isComplete}
 	for _, proven := range slices.Concat(read.records...) {
-		if proven.entry.Decision != nil {
-			page.Results = append(page.Results, *proven.buildResult())
+		if proven.Entry.Decision != nil {
+			page.Results = append(page.Results, *proven.BuildResult())
 		} else {
-			page.Events = append(page.Events, proven.buildEvent())
+			page.Events = append(page.Events, proven.BuildEvent())
 		}
 	}
 	return page, nil
@@ -77,27 +78,27 @@ func (c *Client) readLogPage(ctx context.Context, period Period, cursor string, 
 	if err := checkLimit(limit); err != nil {
 		return logPage{}, err
 	}
-	ctx, cancel := c.runtime.limitRead(ctx)
+	ctx, cancel := c.runtime.LimitRead(ctx)
 	defer cancel()
 	positions, err := c.verifyCursor(ctx, feedCursorFormat, cursor)
 	if err != nil {
 		return logPage{}, err
 	}
-	spans, err := mapCommittees(c, func(committee *committee) (logSpan, error) {
-		return committee.findSpan(ctx, period, positions[committee.index].size)
+	spans, err := mapCommittees(c, func(committee *quorumclient.Committee) (logSpan, error) {
+		return findSpan(ctx, committee, period, positions[committee.Index].size)
 	})
 	if err != nil {
 		return logPage{}, err
 	}
 	counts, cursorPositions := divideLimit(spans, limit), slices.Clone(positions)
-	records, err := mapCommittees(c, func(committee *committee) (records []*provenRecord, err error) {
-		index, start := committee.index, spans[committee.index].start
+	records, err := mapCommittees(c, func(committee *quorumclient.Committee) (records []*quorumclient.ProvenRecord, err error) {
+		index, start := committee.Index, spans[committee.Index].start
 		if counts[index] > 0 {
-			if records, err = committee.readCertifiedLog(ctx, start, counts[index]); err != nil {
+			if records, err = committee.ReadCertifiedLog(ctx, start, counts[index]); err != nil {
 				return nil, err
 			}
 		}
-		positions[index], err = committee.fetchPosition(ctx, start+uint64(len(records)))
+		positions[index], err = fetchPosition(ctx, committee, start+uint64(len(records)))
 		return records, err
 	})
 	if err != nil {
@@ -111,14 +112,14 @@ func (c *Client) readLogPage(ctx context.Context, period Period, cursor string, 
 }
 
 // findSpan returns the certified records of period from firstIndex on.
-func (c *committee) findSpan(ctx context.Context, period Period, firstIndex uint64) (span logSpan, err error) {
-	size := c.getCertifiedSize()
+func findSpan(ctx context.Context, c *quorumclient.Committee, period Period, firstIndex uint64) (span logSpan, err error) {
+	size := c.GetCertifiedSize()
 	span.end = size
 	if !period.Since.IsZero() {
-		span.start, err = c.searchTime(ctx, period.Since, size)
+		span.start, err = searchTime(ctx, c, period.Since, size)
 	}
 	if err == nil && !period.Until.IsZero() {
-		span.end, err = c.searchTime(ctx, period.Until, size)
+		span.end, err = searchTime(ctx, c, period.Until, size)
 	}
 	span.start, span.isFinal = max(span.start, firstIndex), span.end < size
 	return span, err
@@ -130,13 +131,13 @@ func (c *Client) FindTimeIndex(ctx context.Context, committee int, instant time.
 	if err := c.checkCommittee(committee); err != nil {
 		return 0, err
 	}
-	ctx, cancel := c.runtime.limitRead(ctx)
+	ctx, cancel := c.runtime.LimitRead(ctx)
 	defer cancel()
 	searched := c.committees[committee]
-	if err := searched.waitForQuorum(ctx); err != nil {
+	if err := searched.WaitForQuorum(ctx); err != nil {
 		return 0, err
 	}
-	return searched.searchTime(ctx, instant, searched.getCertifiedSize())
+	return searchTime(ctx, searched, instant, searched.GetCertifiedSize())
 }
 
 // maxRecordTimeLead is how far the time of a record may be ahead of the client's clock and still bound a period.
@@ -145,26 +146,26 @@ const maxRecordTimeLead = 5 * time.Minute
 // searchTime returns how many of the first size records precede instant. Times never decrease along
 // the log, so a binary search over certified records proves the answer. The steps are powers of two,
 // which do not depend on size, so a repeated search finds its records in the cache.
-func (c *committee) searchTime(ctx context.Context, instant time.Time, size uint64) (count uint64, err error) {
+func searchTime(ctx context.Context, c *quorumclient.Committee, instant time.Time, size uint64) (count uint64, err error) {
 	var followingTime time.Time
 	for step := uint64(1) << bits.Len64(size); step > 0; step /= 2 {
 		if count+step > size {
 			continue
 		}
-		proven, err := c.fetchRecord(ctx, count+step-1)
+		proven, err := c.FetchRecord(ctx, count+step-1)
 		if err != nil {
 			return 0, err
 		}
-		if proven.entry.GetTime().Before(instant) {
+		if proven.Entry.GetTime().Before(instant) {
 			count += step
 		} else {
-			followingTime = proven.entry.GetTime()
+			followingTime = proven.Entry.GetTime()
 		}
 	}
 	// Such a record may well have been made before instant, so it proves no bound of a period.
 	if !instant.IsZero() && time.Until(followingTime) > maxRecordTimeLead {
 		return 0, &claim.FieldError{Field: "period", Problem: fmt.Sprintf("record %d of committee %d has the future time %s, so this clock "+
-			"or the nodes' clocks have been wrong; select the records without this bound", count, c.index, followingTime.Format(time.RFC3339))}
+			"or the nodes' clocks have been wrong; select the records without this bound", count, c.Index, followingTime.Format(time.RFC3339))}
 	}
 	return count, nil
 }
@@ -180,14 +181,14 @@ func (c *Client) WaitPeriod(ctx context.Context, period Period, cursor string) e
 	isFinished := make([]bool, len(c.committees))
 	for err == nil {
 		for index, committee := range c.committees {
-			if isFinished[index] || committee.getCertifiedSize() <= positions[index].size {
+			if isFinished[index] || committee.GetCertifiedSize() <= positions[index].size {
 				continue
 			}
 			if period.Until.IsZero() {
 				return nil
 			}
-			next, err := committee.fetchRecord(ctx, positions[index].size)
-			if err != nil || next.entry.GetTime().Before(period.Until) {
+			next, err := committee.FetchRecord(ctx, positions[index].size)
+			if err != nil || next.Entry.GetTime().Before(period.Until) {
 				return err
 			}
 			isFinished[index] = true
@@ -195,7 +196,7 @@ func (c *Client) WaitPeriod(ctx context.Context, period Period, cursor string) e
 		if !slices.Contains(isFinished, false) {
 			return nil
 		}
-		err = c.runtime.sleepUnlessClosed(ctx, pollInterval)
+		err = c.runtime.SleepUnlessClosed(ctx, quorumclient.PollInterval)
 	}
 	return err
 }
@@ -203,14 +204,14 @@ func (c *Client) WaitPeriod(ctx context.Context, period Period, cursor string) e
 // GetTailCursor returns the cursor before the last recordCount records of each committee. With
 // recordCount 0 it is the current end of the feed.
 func (c *Client) GetTailCursor(ctx context.Context, recordCount uint64) (string, error) {
-	ctx, cancel := c.runtime.limitRead(ctx)
+	ctx, cancel := c.runtime.LimitRead(ctx)
 	defer cancel()
 	if err := c.WaitReady(ctx); err != nil {
 		return "", err
 	}
-	positions, err := mapCommittees(c, func(committee *committee) (logPosition, error) {
-		size := committee.getCertifiedSize()
-		return committee.fetchPosition(ctx, size-min(size, recordCount))
+	positions, err := mapCommittees(c, func(committee *quorumclient.Committee) (logPosition, error) {
+		size := committee.GetCertifiedSize()
+		return fetchPosition(ctx, committee, size-min(size, recordCount))
 	})
 	if err != nil {
 		return "", err
@@ -231,7 +232,7 @@ func divideLimit(spans []logSpan, limit int) []int {
 			unread = append(unread, index)
 		}
 	}
-	limit = min(limit, len(spans)*maxLogReadCount)
+	limit = min(limit, len(spans)*quorumclient.MaxLogReadCount)
 	counts := make([]int, len(spans))
 	for offset := range unread {
 		index := unread[(startSum+uint64(offset))%uint64(len(unread))]
@@ -239,42 +240,4 @@ func divideLimit(spans []logSpan, limit int) []int {
 		counts[index] = int(min(uint64(share), spans[index].end-spans[index].start))
 	}
 	return counts
-}
-
-// listCachedRecords returns up to maxCount consecutive records from firstIndex.
-func (c *committee) listCachedRecords(firstIndex uint64, maxCount int) (records []*provenRecord) {
-	for len(records) < maxCount {
-		cached, exists := c.records.Peek(firstIndex + uint64(len(records)))
-		if !exists || cached.generation != c.getGeneration() {
-			break
-		}
-		records = append(records, cached)
-	}
-	return records
-}
-
-// readCertifiedLog returns 1 to maxCount records from firstIndex, which must be certified.
-func (c *committee) readCertifiedLog(ctx context.Context, firstIndex uint64, maxCount int) ([]*provenRecord, error) {
-	// The readers of a gateway's feed mostly want the same recent records, which then cross the nodes' links once.
-	// A record that a lookup has cached must not end a page.
-	pageCount := int(min(c.getCertifiedSize()-firstIndex, uint64(maxCount), maxLogReadCount))
-	if cached := c.listCachedRecords(firstIndex, pageCount); len(cached) >= max(pageCount, 1) {
-		return cached, nil
-	}
-	maxCount = min(maxCount, c.logPageLimit.getLimit())
-	start := time.Now()
-	records, err := hedgedCall[[]*provenRecord]{
-		ranking: c.logRanking,
-		call: func(ctx context.Context, n *node) ([]*provenRecord, error) {
-			availableCount := min(c.getCertifiedSize()-firstIndex, uint64(maxCount), minFullReplyCount)
-			records, err := n.readLog(ctx, firstIndex, maxCount)
-			// An honest node can be one commit behind. One that is far short slows the feed.
-			if err == nil && availableCount == minFullReplyCount && len(records) < minFullReplyCount/8 {
-				c.logRanking.demoteNode(n)
-			}
-			return records, err
-		},
-	}.callNodes(ctx, c)
-	c.logPageLimit.observeRead(min(pageCount, maxCount), time.Since(start), err)
-	return records, err
 }

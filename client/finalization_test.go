@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/client/internal/statusmerge"
 	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/protocol/decision"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -80,7 +81,7 @@ func (f *fixture) waitForLog(c *Client) {
 	f.waitUntil(func() bool {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
-		return c.committees[0].getCertifiedSize() == f.ledger.GetLogSize()
+		return c.committees[0].GetCertifiedSize() == f.ledger.GetLogSize()
 	})
 }
 
@@ -186,9 +187,9 @@ func TestOmittedTotalsMergeAsZero(t *testing.T) {
 	// Two faulty nodes invent a total, and one honest node is ahead of the others.
 	for _, count := range []int64{700, 900, 1, 0, 0, 0, 0} {
 		status := record.Status{Waiting: record.CommitTotal{Count: count, Cents: count}, OrderingMilliseconds: count}
-		reports = append(reports, mustGet(decodeStatusReport(mustGet(json.Marshal(status)))))
+		reports = append(reports, mustGet(statusmerge.DecodeReport(mustGet(json.Marshal(status)))))
 	}
-	merged, err := mergeStatus(reports, faultLimit+1)
+	merged, err := statusmerge.MergeReports(reports, faultLimit+1)
 	require.NoError(t, err)
 	require.Zero(t, merged.Waiting)
 	require.Zero(t, merged.OrderingMilliseconds)

@@ -25,6 +25,7 @@ import (
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/client/internal/quorumclient"
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/core/rules"
@@ -205,12 +206,12 @@ func (f *fixture) newClient(key ed25519.PrivateKey, options Options, dialOptions
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() { require.NoError(f.t, c.Close()) })
 	for index, committee := range c.committees {
-		for _, ranking := range []*ranking{committee.entryRanking, committee.logRanking, committee.readRanking, committee.rationaleRanking} {
-			ranking.startRotationAt(0)
+		for _, ranking := range []*quorumclient.Ranking{committee.EntryRanking, committee.LogRanking, committee.ReadRanking, committee.RationaleRanking} {
+			ranking.StartRotationAt(0)
 		}
 		f.waitUntil(func() bool {
 			for _, n := range f.committees[index].nodes {
-				if n.server != nil && n.getScript().isWatchSilent == committee.nodes[n.index].isResponsive() {
+				if n.server != nil && n.getScript().isWatchSilent == committee.Nodes[n.index].IsResponsive() {
 					return false
 				}
 			}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/client/internal/quorumclient"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -19,7 +20,7 @@ func TestNodeWhoseLogDoesNotAdvanceCountsAgainstTheBudget(t *testing.T) {
 		f.setScript(1, 2, script{editNotification: func(notification *wire.Notification) { notification.ShardRebuildProgress = new(float32(0.5)) }})
 		c := f.newClient(clientKey, Options{})
 		countStalled := func() int {
-			time.Sleep(stallTimeout + time.Second)
+			time.Sleep(quorumclient.StallTimeout + time.Second)
 			return mustGet(c.GetCommitteeStatus(f.ctx, 0)).FaultBudget.Stalled
 		}
 		require.Zero(t, countStalled(), "an idle node is not stalled")

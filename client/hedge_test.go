@@ -8,17 +8,18 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/client/internal/quorumclient"
 	"github.com/lorvane/quorate/internal/concurrency/delay"
 )
 
-// measureHedgedCall returns the number of nodes that one hedgedCall asks, and its duration.
-func measureHedgedCall(t *testing.T, c *committee, getLatency func(*node) time.Duration) (int, time.Duration) {
+// measureHedgedCall returns the number of nodes that one HedgedCall asks, and its duration.
+func measureHedgedCall(t *testing.T, c *quorumclient.Committee, getLatency func(*quorumclient.Node) time.Duration) (int, time.Duration) {
 	var callCount atomic.Int32
 	start := time.Now()
-	_, err := hedgedCall[bool]{ranking: c.readRanking, call: func(ctx context.Context, n *node) (bool, error) {
+	_, err := quorumclient.HedgedCall[bool]{Ranking: c.ReadRanking, Call: func(ctx context.Context, n *quorumclient.Node) (bool, error) {
 		callCount.Add(1)
 		return delay.Sleep(ctx, getLatency(n)), ctx.Err()
-	}}.callNodes(t.Context(), c)
+	}}.CallNodes(t.Context(), c)
 	require.NoError(t, err)
 	return int(callCount.Load()), time.Since(start)
 }
@@ -27,7 +28,7 @@ func TestCongestionDoesNotMultiplyReads(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		c := newFixture(t).newClient(clientKey, Options{}).committees[0]
 		for _, expectedCount := range []int{faultLimit + 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1} {
-			callCount, _ := measureHedgedCall(t, c, func(*node) time.Duration { return 1400 * time.Millisecond })
+			callCount, _ := measureHedgedCall(t, c, func(*quorumclient.Node) time.Duration { return 1400 * time.Millisecond })
 			require.Equal(t, expectedCount, callCount)
 		}
 	})
@@ -38,17 +39,17 @@ func TestFaultyNodesCannotLengthenTheHedgeDelay(t *testing.T) {
 		c := newFixture(t).newClient(clientKey, Options{}).committees[0]
 		time.Sleep(time.Second) // Only responsive nodes are ranked.
 		for range 3 {
-			for _, honest := range c.nodes[faultLimit:] {
-				c.readRanking.demoteNode(honest)
+			for _, honest := range c.Nodes[faultLimit:] {
+				c.ReadRanking.DemoteNode(honest)
 			}
-			callCount, duration := measureHedgedCall(t, c, func(n *node) time.Duration {
-				if n.index < faultLimit {
+			callCount, duration := measureHedgedCall(t, c, func(n *quorumclient.Node) time.Duration {
+				if n.Index < faultLimit {
 					return time.Hour
 				}
 				return 0
 			})
 			require.Equal(t, faultLimit+1, callCount)
-			require.Equal(t, faultLimit*hedgeDelay, duration)
+			require.Equal(t, faultLimit*quorumclient.HedgeDelay, duration)
 		}
 	})
 }
@@ -59,9 +60,9 @@ func TestFeedReadsCachedRecordsFromNoNode(t *testing.T) {
 		c := f.newClient(clientKey, Options{})
 		f.decideClaim(c, newClaim("A"))
 		f.setScript(0, replicaCount, interceptMethod("ReadLog", scriptedCall.stallCall))
-		records, err := c.committees[0].readCertifiedLog(f.ctx, 0, maxLogReadCount)
+		records, err := c.committees[0].ReadCertifiedLog(f.ctx, 0, quorumclient.MaxLogReadCount)
 		require.NoError(t, err)
 		require.Len(t, records, 1)
-		require.Equal(t, "A", records[0].entry.Decision.ClaimID)
+		require.Equal(t, "A", records[0].Entry.Decision.ClaimID)
 	})
 }

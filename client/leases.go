@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/client/internal/quorumclient"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -45,7 +46,7 @@ func (v QueueView) LeaseNext(ctx context.Context, holder, cursor string, causes 
 	if err := claim.ValidateTokenName(holder); err != nil {
 		return nil, err
 	}
-	ctx, cancel := v.client.runtime.limitRead(ctx)
+	ctx, cancel := v.client.runtime.LimitRead(ctx)
 	defer cancel()
 	search := leaseSearch{view: v, holder: holder, causes: causes}
 	leased, err := search.scanQueue(ctx, cursor)
@@ -70,7 +71,7 @@ func (s *leaseSearch) scanQueue(ctx context.Context, cursor string) (_ *LeasedIt
 	if s.leases, err = s.view.readLeases(ctx, s.holder); err != nil {
 		return nil, err
 	}
-	for pageSize := leasePageSize; ; pageSize = min(2*pageSize, maxLogReadCount) {
+	for pageSize := leasePageSize; ; pageSize = min(2*pageSize, quorumclient.MaxLogReadCount) {
 		page, err := s.view.ReadQueue(ctx, cursor, pageSize, s.causes...)
 		if err != nil || len(page.Items) == 0 {
 			return nil, cmp.Or(err, ErrQueueEmpty)
@@ -81,7 +82,7 @@ func (s *leaseSearch) scanQueue(ctx context.Context, cursor string) (_ *LeasedIt
 		positions, _ := c.parseCursor(queueCursorFormat, cursor) // ReadQueue has verified it.
 		for _, item := range page.Items {
 			key := itemKey{c.config.FindCommittee(item.ClaimID), item.Certificate.Index}
-			positions[key.committee] = getPositionAfter(&provenRecord{certificate: item.Certificate})
+			positions[key.committee] = getPositionAfter(&quorumclient.ProvenRecord{Certificate: item.Certificate})
 			if isLeased, err := s.tryLease(ctx, &item, key); err != nil {
 				return nil, err
 			} else if isLeased {
@@ -102,44 +103,46 @@ func (s *leaseSearch) tryLease(ctx context.Context, item *QueueItem, key itemKey
 	if _, isReserved := c.reservedItems.LoadOrStore(key, nil); isReserved {
 		return false, nil
 	}
-	isLeased, err = committee.requestLease(ctx, s.holder, key.recordIndex)
+	isLeased, err = requestLease(ctx, committee, s.holder, key.recordIndex)
 	c.reservedItems.Delete(key)
 	if err == nil && isLeased && s.hasLostRequest {
 		// The page is now old enough for another holder to have finished the item.
-		item.Pending, err = committee.hasLaterAdmission(ctx, item.ClaimID, item.Sequence)
+		item.Pending, err = hasLaterAdmission(ctx, committee, item.ClaimID, item.Sequence)
 	}
 	if err != nil || isLeased && !item.Pending {
 		return isLeased, err
 	}
 	s.hasLostRequest = true
-	if s.leases[key.committee], err = committee.readLeases(ctx, s.holder); err != nil {
+	if s.leases[key.committee], err = readLeases(ctx, committee, s.holder); err != nil {
 		return false, err
 	}
 	// The random delay keeps two callers from colliding on the next item too.
-	return false, c.runtime.sleepUnlessClosed(ctx, rand.N(min(time.Since(start), hedgeDelay)/2+1))
+	return false, c.runtime.SleepUnlessClosed(ctx, rand.N(min(time.Since(start), quorumclient.HedgeDelay)/2+1))
 }
 
 // readLeases returns, for each committee, the leases that f+1 nodes of a quorum report. It first ends
 // the lease of releasedHolder, unless that is empty.
 func (v QueueView) readLeases(ctx context.Context, releasedHolder string) ([]leaseHolders, error) {
-	return mapViewCommittees(v, func(committee *committee) (leaseHolders, error) { return committee.readLeases(ctx, releasedHolder) })
+	return mapViewCommittees(v, func(committee *quorumclient.Committee) (leaseHolders, error) {
+		return readLeases(ctx, committee, releasedHolder)
+	})
 }
 
-func (c *committee) readLeases(ctx context.Context, releasedHolder string) (leaseHolders, error) {
+func readLeases(ctx context.Context, c *quorumclient.Committee, releasedHolder string) (leaseHolders, error) {
 	type lease struct {
 		recordIndex uint64
 		holder      string
 	}
 	agreed := leaseHolders{}
-	return agreed, c.updateLease(ctx, &wire.Lease{Holder: releasedHolder}, func(replies []leaseHolders) bool {
-		if len(replies) < c.quorum {
+	return agreed, updateLease(ctx, c, &wire.Lease{Holder: releasedHolder}, func(replies []leaseHolders) bool {
+		if len(replies) < c.Quorum {
 			return false
 		}
 		reportCounts := map[lease]int{}
 		for _, reply := range replies {
 			for recordIndex, holder := range reply {
 				reported := lease{recordIndex, holder}
-				if reportCounts[reported]++; reportCounts[reported] >= c.weakQuorumSize {
+				if reportCounts[reported]++; reportCounts[reported] >= c.WeakQuorumSize {
 					agreed[recordIndex] = holder
 				}
 			}
@@ -150,25 +153,25 @@ func (c *committee) readLeases(ctx context.Context, releasedHolder string) (leas
 
 // requestLease reports false if f+1 nodes have leased the item to others, so faulty nodes alone cannot
 // withhold an item. Two callers that hear from the same 2f+1 honest nodes cannot both succeed.
-func (c *committee) requestLease(ctx context.Context, holder string, recordIndex uint64) (isGranted bool, err error) {
+func requestLease(ctx context.Context, c *quorumclient.Committee, holder string, recordIndex uint64) (isGranted bool, err error) {
 	start := time.Now()
-	err = c.updateLease(ctx, &wire.Lease{Holder: holder, RecordIndex: &recordIndex}, func(replies []leaseHolders) bool {
+	err = updateLease(ctx, c, &wire.Lease{Holder: holder, RecordIndex: &recordIndex}, func(replies []leaseHolders) bool {
 		grantCount := 0
 		for _, reply := range replies {
 			if reply[recordIndex] == holder {
 				grantCount++
 			}
 		}
-		isGranted = len(replies)-grantCount < c.weakQuorumSize
-		isComplete := len(replies) >= c.countNodes((*node).isResponsive) || time.Since(start) >= hedgeDelay
-		return !isGranted || grantCount >= c.quorum || isComplete && len(replies) >= c.quorum
+		isGranted = len(replies)-grantCount < c.WeakQuorumSize
+		isComplete := len(replies) >= c.CountNodes((*quorumclient.Node).IsResponsive) || time.Since(start) >= quorumclient.HedgeDelay
+		return !isGranted || grantCount >= c.Quorum || isComplete && len(replies) >= c.Quorum
 	})
 	return isGranted, err
 }
 
-func (c *committee) updateLease(ctx context.Context, request *wire.Lease, isSufficient func([]leaseHolders) bool) error {
-	return pollNodes(ctx, c, func(ctx context.Context, n *node) (leaseHolders, error) {
-		list, err := n.getService().UpdateLease(ctx, request)
+func updateLease(ctx context.Context, c *quorumclient.Committee, request *wire.Lease, isSufficient func([]leaseHolders) bool) error {
+	return quorumclient.PollNodes(ctx, c, func(ctx context.Context, n *quorumclient.Node) (leaseHolders, error) {
+		list, err := n.GetService().UpdateLease(ctx, request)
 		if status.Code(err) == codes.Unimplemented {
 			list, err = &wire.LeaseList{Leases: []*wire.Lease{request}}, nil // The node's release knows no other lease.
 		}

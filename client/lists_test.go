@@ -59,7 +59,7 @@ func TestLegacyCursorAfterALossIsReportedAsUnverifiable(t *testing.T) {
 		reader := f.newClient(clientKey, Options{})
 		f.decideClaim(reader, newClaim("A"))
 		committee := reader.committees[0]
-		position := mustGet(committee.verifyPosition(f.ctx, logPosition{size: 1}))
+		position := mustGet(verifyPosition(f.ctx, committee, logPosition{size: 1}))
 		require.NoError(t, checkPosition(0, 1, position, position))
 		err := checkPosition(0, 1, logPosition{size: 1}, position)
 		require.ErrorIs(t, err, ErrInvalidCursor)

@@ -124,7 +124,7 @@ func TestOverloadOfSmallEndpointsPaysNoDisputedClaim(t *testing.T) {
 	}
 }
 
-// Replicas with one slot stand for Byzantine ones, which can also report no room and withhold their votes.
+// Replicas with one slot stand for Byzantine ones, which can also report no capacity and withhold their votes.
 func TestFourReplicasWithoutRoomRefuseNeitherThePeakLoadNorABurst(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	for name, load := range map[string]disputedLoad{

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lorvane/quorate/client/internal/quorumclient"
 	"github.com/lorvane/quorate/verify"
 )
 
@@ -38,7 +39,7 @@ type PaymentPage struct {
 // is reached when the cursor no longer changes, and WaitFeed waits for more.
 func (c *Client) ReadPayments(ctx context.Context, cursor string, limit int) (_ PaymentPage, err error) {
 	defer c.guardGeneration()(&err)
-	deadline := time.Now().Add(c.runtime.getReadTimeout(ctx))
+	deadline := time.Now().Add(c.runtime.GetReadTimeout(ctx))
 	read, err := c.readLogPage(ctx, Period{}, cursor, limit)
 	if err != nil {
 		return PaymentPage{}, err
@@ -67,17 +68,17 @@ type owedTotal struct {
 }
 
 // addRecords adds the payments of records and updates totals. It stops before the first record whose previous total is unknown.
-func (p *PaymentPage) addRecords(records []*provenRecord, totals map[string]*owedTotal) (addedCount int) {
+func (p *PaymentPage) addRecords(records []*quorumclient.ProvenRecord, totals map[string]*owedTotal) (addedCount int) {
 	for offset, proven := range records {
-		originalID, sequence := proven.getHistoryPosition()
-		cents, isSet := proven.entry.GetOwedCents()
+		originalID, sequence := proven.GetHistoryPosition()
+		cents, isSet := proven.Entry.GetOwedCents()
 		switch total := totals[originalID]; {
 		case !isSet:
 		case !total.isKnown:
 			return offset
 		case cents != total.cents:
 			p.Payments = append(p.Payments, Payment{
-				ClaimID: originalID, Sequence: sequence, OwedCents: cents, PreviousOwedCents: total.cents, Event: proven.buildEvent(),
+				ClaimID: originalID, Sequence: sequence, OwedCents: cents, PreviousOwedCents: total.cents, Event: proven.BuildEvent(),
 			})
 			total.cents = cents
 		}
@@ -87,21 +88,21 @@ func (p *PaymentPage) addRecords(records []*provenRecord, totals map[string]*owe
 
 // readInitialOwedCents returns, for each history whose total one of records sets, the total before records.
 // The error is that of the first read that has failed, and the other totals are valid in spite of it.
-func (c *Client) readInitialOwedCents(ctx context.Context, records []*provenRecord, deadline time.Time) (map[string]*owedTotal, error) {
+func (c *Client) readInitialOwedCents(ctx context.Context, records []*quorumclient.ProvenRecord, deadline time.Time) (map[string]*owedTotal, error) {
 	totals := map[string]*owedTotal{}
 	var reads errgroup.Group
 	reads.SetLimit(maxConcurrentHistoryReads)
 	for _, proven := range records {
-		originalID, sequence := proven.getHistoryPosition()
-		_, isSet := proven.entry.GetOwedCents()
+		originalID, sequence := proven.GetHistoryPosition()
+		_, isSet := proven.Entry.GetOwedCents()
 		switch total := (&owedTotal{isKnown: sequence == 1}); {
 		case total.isKnown:
 			totals[originalID] = total
 		case isSet && totals[originalID] == nil:
 			totals[originalID] = total
 			reads.Go(func() error {
-				err := c.visitEarlierRecords(ctx, proven, time.Until(deadline), func(earlier *provenRecord) (isDone bool) {
-					total.cents, isDone = earlier.entry.GetOwedCents()
+				err := c.visitEarlierRecords(ctx, proven, time.Until(deadline), func(earlier *quorumclient.ProvenRecord) (isDone bool) {
+					total.cents, isDone = earlier.Entry.GetOwedCents()
 					return isDone
 				})
 				total.isKnown = err == nil

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/client/internal/quorumclient"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -12,10 +13,10 @@ func (c *Client) GetPolicy(ctx context.Context, committee int) (*checker.Policy,
 	if err := c.checkCommittee(committee); err != nil {
 		return nil, err
 	}
-	ctx, cancel := c.runtime.limitRead(ctx)
+	ctx, cancel := c.runtime.LimitRead(ctx)
 	defer cancel()
-	agreed, err := readAgreedReply(ctx, c.committees[committee], func(ctx context.Context, n *node) (*wire.PolicyResponse, error) {
-		return n.getService().GetPolicy(ctx, &wire.PolicyRequest{})
+	agreed, err := quorumclient.ReadAgreedReply(ctx, c.committees[committee], func(ctx context.Context, n *quorumclient.Node) (*wire.PolicyResponse, error) {
+		return n.GetService().GetPolicy(ctx, &wire.PolicyRequest{})
 	})
 	if err != nil {
 		return nil, err

@@ -4,6 +4,8 @@ import (
 	"context"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/lorvane/quorate/client/internal/quorumclient"
 )
 
 // Progress is the work on a history that has no record yet, as f+1 nodes report it. It is not certified.
@@ -23,20 +25,20 @@ type HistoryProgress struct {
 // GetProgress returns who or what currently works on the history of claimID.
 func (c *Client) GetProgress(ctx context.Context, claimID string) (_ *HistoryProgress, err error) {
 	defer c.guardGeneration()(&err)
-	ctx, cancel := c.runtime.limitRead(ctx)
+	ctx, cancel := c.runtime.LimitRead(ctx)
 	defer cancel()
-	newest, err := c.readNewest(ctx, claimID, selectHistory(claimID))
+	newest, err := c.readNewest(ctx, claimID, quorumclient.SelectHistory(claimID))
 	if err != nil {
 		return nil, err
 	}
 	committee := c.findCommittee(claimID)
-	holders, err := committee.readLeases(ctx, "")
+	holders, err := readLeases(ctx, committee, "")
 	if err != nil {
 		return nil, err
 	}
-	progress := &HistoryProgress{Progress: Progress{LeasedBy: holders[newest[0].certificate.Index]}}
-	_, progress.Sequence = newest[0].getHistoryPosition()
-	if progress.Pending, err = committee.hasLaterAdmission(ctx, claimID, progress.Sequence); err != nil {
+	progress := &HistoryProgress{Progress: Progress{LeasedBy: holders[newest[0].Certificate.Index]}}
+	_, progress.Sequence = newest[0].GetHistoryPosition()
+	if progress.Pending, err = hasLaterAdmission(ctx, committee, claimID, progress.Sequence); err != nil {
 		return nil, err
 	}
 	return progress, nil
@@ -44,7 +46,7 @@ func (c *Client) GetProgress(ctx context.Context, claimID string) (_ *HistoryPro
 
 // AddProgress sets the Progress of the items of a QueuePage. That costs the nodes one lookup for each item.
 func (v QueueView) AddProgress(ctx context.Context, items []QueueItem) error {
-	ctx, cancel := v.client.runtime.limitRead(ctx)
+	ctx, cancel := v.client.runtime.LimitRead(ctx)
 	defer cancel()
 	leases, err := v.readLeases(ctx, "")
 	if err != nil {
@@ -58,9 +60,9 @@ func (c *Client) setProgress(ctx context.Context, items []QueueItem, leases []le
 	var lookups errgroup.Group
 	for index := range items {
 		item, committee := &items[index], c.findCommittee(items[index].ClaimID)
-		item.LeasedBy = leases[committee.index][item.Certificate.Index]
+		item.LeasedBy = leases[committee.Index][item.Certificate.Index]
 		lookups.Go(func() (err error) {
-			item.Pending, err = committee.hasLaterAdmission(ctx, item.ClaimID, item.Sequence)
+			item.Pending, err = hasLaterAdmission(ctx, committee, item.ClaimID, item.Sequence)
 			return err
 		})
 	}
@@ -68,15 +70,15 @@ func (c *Client) setProgress(ctx context.Context, items []QueueItem, leases []le
 }
 
 // hasLaterAdmission reports whether f+1 nodes have admitted something to the history of claimID after sequence.
-func (c *committee) hasLaterAdmission(ctx context.Context, claimID string, sequence uint64) (bool, error) {
+func hasLaterAdmission(ctx context.Context, c *quorumclient.Committee, claimID string, sequence uint64) (bool, error) {
 	reportCount := 0
-	err := c.runQuery(ctx, claimID, func(_ *query, received queryProgress) bool {
-		for _, state := range received.states {
+	err := c.RunQuery(ctx, claimID, func(_ *quorumclient.Query, received quorumclient.QueryProgress) bool {
+		for _, state := range received.States {
 			if state.GetAdmittedCount() > sequence {
 				reportCount++
 			}
 		}
 		return true
 	})
-	return reportCount >= c.weakQuorumSize, err
+	return reportCount >= c.WeakQuorumSize, err
 }

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/client/internal/quorumclient"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
@@ -44,7 +45,7 @@ type QueuePage struct {
 
 // queuePart is one committee's contribution to a QueuePage.
 type queuePart struct {
-	records []*provenRecord
+	records []*quorumclient.ProvenRecord
 	total   uint64
 }
 
@@ -66,22 +67,22 @@ func (v QueueView) readItems(ctx context.Context, cursor string, limit int, caus
 	if err := checkLimit(limit); err != nil {
 		return QueuePage{}, err
 	}
-	limit, causes = min(limit, maxLogReadCount), slices.Compact(slices.Sorted(slices.Values(causes)))
-	ctx, cancel := c.runtime.limitRead(ctx)
+	limit, causes = min(limit, quorumclient.MaxLogReadCount), slices.Compact(slices.Sorted(slices.Values(causes)))
+	ctx, cancel := c.runtime.LimitRead(ctx)
 	defer cancel()
 	positions, err := c.parseCursor(queueCursorFormat, cursor)
 	if err != nil {
 		return QueuePage{}, err
 	}
-	parts, err := mapViewCommittees(v, func(committee *committee) (queuePart, error) {
-		if err := committee.waitForQuorum(ctx); err != nil {
+	parts, err := mapViewCommittees(v, func(committee *quorumclient.Committee) (queuePart, error) {
+		if err := committee.WaitForQuorum(ctx); err != nil {
 			return queuePart{}, err
 		}
-		if _, err := committee.verifyPosition(ctx, positions[committee.index]); err != nil {
+		if _, err := verifyPosition(ctx, committee, positions[committee.Index]); err != nil {
 			return queuePart{}, err
 		}
-		return committee.readQueue(ctx, &wire.QueueRequest{
-			LogSize: committee.getCertifiedSize(), FirstIndex: positions[committee.index].size, MaxCount: uint32(limit), Causes: causes,
+		return readQueue(ctx, committee, &wire.QueueRequest{
+			LogSize: committee.GetCertifiedSize(), FirstIndex: positions[committee.Index].size, MaxCount: uint32(limit), Causes: causes,
 		})
 	})
 	if err != nil {
@@ -89,24 +90,26 @@ func (v QueueView) readItems(ctx context.Context, cursor string, limit int, caus
 	}
 	var (
 		page    QueuePage
-		records []*provenRecord
+		records []*quorumclient.ProvenRecord
 	)
 	for index, part := range parts {
 		if v.endPositions != nil {
-			part.records = slices.DeleteFunc(part.records, func(proven *provenRecord) bool { return proven.certificate.Index >= v.endPositions[index].size })
+			part.records = slices.DeleteFunc(part.records, func(proven *quorumclient.ProvenRecord) bool {
+				return proven.Certificate.Index >= v.endPositions[index].size
+			})
 		}
 		records, page.Total = append(records, part.records...), page.Total+part.total
 	}
 	// Times never decrease along a log, so the stable sort keeps each committee's records in log order.
-	slices.SortStableFunc(records, func(a, b *provenRecord) int { return a.entry.GetTime().Compare(b.entry.GetTime()) })
+	slices.SortStableFunc(records, func(a, b *quorumclient.ProvenRecord) int { return a.Entry.GetTime().Compare(b.Entry.GetTime()) })
 	for _, proven := range records[:min(len(records), limit)] {
-		entry := proven.entry
+		entry := proven.Entry
 		claimID := entry.GetNewestClaimID()
-		_, sequence := proven.getHistoryPosition()
+		_, sequence := proven.GetHistoryPosition()
 		positions[c.config.FindCommittee(claimID)] = getPositionAfter(proven)
 		page.Items = append(page.Items, QueueItem{
 			ClaimID: claimID, Sequence: sequence, Cause: entry.GetQueueCause(), SuggestedCents: entry.GetSuggestedCents(),
-			PredatesMigration: entry.Decision != nil && entry.Decision.RulesVersion == 0, Event: proven.buildEvent(),
+			PredatesMigration: entry.Decision != nil && entry.Decision.RulesVersion == 0, Event: proven.BuildEvent(),
 		})
 	}
 	page.Cursor, page.MissingCommittees = c.formatCursor(queueCursorFormat, positions), slices.Clone(v.missingCommittees)
@@ -155,40 +158,42 @@ func (c *Client) findItemTime(ctx context.Context, item *QueueItem) (time.Time, 
 	if recordTime := item.Record.GetTime(); !recordTime.IsZero() {
 		return recordTime, nil
 	}
-	ctx, cancel := c.runtime.limitRead(ctx)
+	ctx, cancel := c.runtime.LimitRead(ctx)
 	defer cancel()
 	owner := c.committees[c.config.FindCommittee(item.ClaimID)]
-	size := owner.getCertifiedSize()
-	index, err := owner.searchTime(ctx, time.UnixMilli(1), size)
+	size := owner.GetCertifiedSize()
+	index, err := searchTime(ctx, owner, time.UnixMilli(1), size)
 	if err != nil || index == size {
 		return time.Time{}, err
 	}
-	proven, err := owner.fetchRecord(ctx, index)
+	proven, err := owner.FetchRecord(ctx, index)
 	if err != nil {
 		return time.Time{}, err
 	}
-	return proven.entry.GetTime(), nil
+	return proven.Entry.GetTime(), nil
 }
 
 // readQueue returns the records of a list that f+1 nodes report. The request names a certified log
 // size, so all honest nodes report the same list under any load, and one of the f+1 is honest.
-func (c *committee) readQueue(ctx context.Context, request *wire.QueueRequest) (queuePart, error) {
-	agreed, err := readAgreedReply(ctx, c, func(ctx context.Context, n *node) (*wire.QueueResponse, error) {
-		return n.getService().ListQueue(ctx, request)
+func readQueue(ctx context.Context, c *quorumclient.Committee, request *wire.QueueRequest) (queuePart, error) {
+	agreed, err := quorumclient.ReadAgreedReply(ctx, c, func(ctx context.Context, n *quorumclient.Node) (*wire.QueueResponse, error) {
+		return n.GetService().ListQueue(ctx, request)
 	})
 	if err != nil {
 		return queuePart{}, err
 	}
 	// Each record needs its own proof, which is most of the cost of a page, so the chunks run concurrently.
-	part := queuePart{records: make([]*provenRecord, len(agreed.RecordIndexes)), total: agreed.Total}
+	part := queuePart{records: make([]*quorumclient.ProvenRecord, len(agreed.RecordIndexes)), total: agreed.Total}
 	fetches, ctx := errgroup.WithContext(ctx)
-	for start := 0; start < len(part.records); start += maxRecordCount {
+	for start := 0; start < len(part.records); start += quorumclient.MaxRecordCount {
 		fetches.Go(func() error {
-			indexes := agreed.RecordIndexes[start:min(start+maxRecordCount, len(part.records))]
-			records, err := hedgedCall[[]*provenRecord]{
-				ranking: c.readRanking,
-				call:    func(ctx context.Context, n *node) ([]*provenRecord, error) { return n.getRecords(ctx, indexes) },
-			}.callNodes(ctx, c)
+			indexes := agreed.RecordIndexes[start:min(start+quorumclient.MaxRecordCount, len(part.records))]
+			records, err := quorumclient.HedgedCall[[]*quorumclient.ProvenRecord]{
+				Ranking: c.ReadRanking,
+				Call: func(ctx context.Context, n *quorumclient.Node) ([]*quorumclient.ProvenRecord, error) {
+					return n.GetRecords(ctx, indexes)
+				},
+			}.CallNodes(ctx, c)
 			copy(part.records[start:], records)
 			return err
 		})

@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"slices"
+
+	"github.com/lorvane/quorate/client/internal/quorumclient"
 )
 
 // QueueView is the queue of some or all committees. A cursor keeps the position of every other
@@ -19,8 +21,8 @@ type QueueView struct {
 func (c *Client) SelectAvailableQueue() QueueView {
 	view := c.SelectWholeQueue()
 	for _, committee := range c.committees {
-		if !committee.hasResponsiveQuorum() {
-			view.missingCommittees = append(view.missingCommittees, committee.index)
+		if !committee.HasResponsiveQuorum() {
+			view.missingCommittees = append(view.missingCommittees, committee.Index)
 		}
 	}
 	if len(view.missingCommittees) == len(c.committees) {
@@ -48,9 +50,9 @@ func (c *Client) LeaseNext(ctx context.Context, holder, cursor string, causes ..
 }
 
 // mapViewCommittees is mapCommittees with the zero Result for each committee that view omits.
-func mapViewCommittees[Result any](view QueueView, read func(*committee) (Result, error)) ([]Result, error) {
-	return mapCommittees(view.client, func(committee *committee) (zero Result, _ error) {
-		if slices.Contains(view.missingCommittees, committee.index) {
+func mapViewCommittees[Result any](view QueueView, read func(*quorumclient.Committee) (Result, error)) ([]Result, error) {
+	return mapCommittees(view.client, func(committee *quorumclient.Committee) (zero Result, _ error) {
+		if slices.Contains(view.missingCommittees, committee.Index) {
 			return zero, nil
 		}
 		return read(committee)

@@ -4,13 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/client/internal/quorumclient"
 	"github.com/lorvane/quorate/internal/concurrency/reservation"
-	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/verify"
 )
 
@@ -21,22 +20,22 @@ import (
 // For the ID of an overturning resolution it returns an *OverturnError with that record.
 func (c *Client) Get(ctx context.Context, claimID string) (_ *verify.Result, err error) {
 	defer c.guardGeneration()(&err)
-	ctx, cancel := c.runtime.limitRead(ctx)
+	ctx, cancel := c.runtime.LimitRead(ctx)
 	defer cancel()
 	for wasClosed := false; ; {
-		newest, err := c.readNewest(ctx, claimID, selectWithLaterRecords(claimID, selectClaim(claimID))...)
+		newest, err := c.readNewest(ctx, claimID, quorumclient.SelectWithLaterRecords(claimID, quorumclient.SelectClaim(claimID))...)
 		if errors.Is(err, ErrNotFound) {
-			if resolved := newLaterRecords(newest).resolution; resolved != nil && resolved.entry.Resolution.Overturns {
-				return nil, &OverturnError{new(resolved.buildEvent())}
+			if resolved := quorumclient.NewLaterRecords(newest).Resolution; resolved != nil && resolved.Entry.Resolution.Overturns {
+				return nil, &OverturnError{new(resolved.BuildEvent())}
 			}
 		}
 		if err != nil {
 			return nil, err
 		}
-		result, later := newest[0].buildResult(), newLaterRecords(newest)
-		later.annotateResult(result)
+		result, later := newest[0].BuildResult(), quorumclient.NewLaterRecords(newest)
+		later.AnnotateResult(result)
 		// The next read covers every record before those of this one, and no record of claimID follows a closing one.
-		if wasClosed || !later.mayOmitRecord(result) {
+		if wasClosed || !later.MayOmitRecord(result) {
 			return result, nil
 		}
 		wasClosed = result.SupersededBy != "" || result.Resolution != nil
@@ -72,9 +71,9 @@ type History struct {
 type newestFinalizations map[uint64]*verify.Event
 
 // addEarlierRecord takes a finalization that precedes all those that it has taken.
-func (f newestFinalizations) addEarlierRecord(proven *provenRecord) {
-	if sequence := proven.entry.Finalization.DecisionSequence; f[sequence] == nil {
-		f[sequence] = new(proven.buildEvent())
+func (f newestFinalizations) addEarlierRecord(proven *quorumclient.ProvenRecord) {
+	if sequence := proven.Entry.Finalization.DecisionSequence; f[sequence] == nil {
+		f[sequence] = new(proven.BuildEvent())
 	}
 }
 
@@ -91,49 +90,49 @@ func (c *Client) GetLatest(ctx context.Context, claimID string) (*verify.Result,
 // derived from the newest record and the records before it, so it describes a single moment.
 func (c *Client) GetLatestState(ctx context.Context, claimID string) (_ *LatestState, err error) {
 	defer c.guardGeneration()(&err)
-	ctx, cancel := c.runtime.limitRead(ctx)
+	ctx, cancel := c.runtime.LimitRead(ctx)
 	defer cancel()
-	newest, err := c.readNewest(ctx, claimID, selectHistory(claimID))
+	newest, err := c.readNewest(ctx, claimID, quorumclient.SelectHistory(claimID))
 	if err != nil {
 		return nil, err
 	}
 	var (
 		state                LatestState
-		decision, resolution *provenRecord
+		decision, resolution *quorumclient.ProvenRecord
 		isOwedKnown          bool
 		lateDissents         = map[uint64]*verify.Event{}
 		finalizations        = newestFinalizations{}
 	)
-	hasCommit := func() bool { return decision != nil && decision.entry.Decision.IsCommit() }
-	visitRecord := func(proven *provenRecord) (isDone bool) {
+	hasCommit := func() bool { return decision != nil && decision.Entry.Decision.IsCommit() }
+	visitRecord := func(proven *quorumclient.ProvenRecord) (isDone bool) {
 		if !isOwedKnown {
-			state.OwedCents, isOwedKnown = proven.entry.GetOwedCents()
+			state.OwedCents, isOwedKnown = proven.Entry.GetOwedCents()
 		}
 		switch {
 		case hasCommit():
-		case proven.entry.LateDissent != nil:
-			lateDissents[proven.entry.LateDissent.ContestedSequence] = new(proven.buildEvent())
-		case proven.entry.Finalization != nil:
+		case proven.Entry.LateDissent != nil:
+			lateDissents[proven.Entry.LateDissent.ContestedSequence] = new(proven.BuildEvent())
+		case proven.Entry.Finalization != nil:
 			finalizations.addEarlierRecord(proven)
-		case proven.entry.Resolution != nil:
+		case proven.Entry.Resolution != nil:
 			resolution = cmp.Or(resolution, proven)
-		case decision == nil || proven.entry.Decision.IsCommit():
+		case decision == nil || proven.Entry.Decision.IsCommit():
 			decision = proven
 		}
 		return isOwedKnown && hasCommit()
 	}
 	if !visitRecord(newest[0]) {
-		if err := c.visitEarlierRecords(ctx, newest[0], c.runtime.getReadTimeout(ctx), visitRecord); err != nil {
+		if err := c.visitEarlierRecords(ctx, newest[0], c.runtime.GetReadTimeout(ctx), visitRecord); err != nil {
 			return nil, err
 		}
 	}
 	// decision is set, because every history starts with one.
-	state.Result = *decision.buildResult()
+	state.Result = *decision.BuildResult()
 	state.LateDissent, state.Finalization = lateDissents[state.Decision.Sequence], finalizations[state.Decision.Sequence]
-	_, state.Sequence = newest[0].getHistoryPosition()
+	_, state.Sequence = newest[0].GetHistoryPosition()
 	if resolution != nil {
-		state.Resolution = new(resolution.buildEvent())
-		markSuperseded(&state.Result, resolution)
+		state.Resolution = new(resolution.BuildEvent())
+		quorumclient.MarkSuperseded(&state.Result, resolution)
 	}
 	return &state, nil
 }
@@ -151,43 +150,43 @@ func (c *Client) GetHistory(ctx context.Context, claimID string) ([]verify.Resul
 func (c *Client) GetFullHistory(ctx context.Context, claimID string) (_ *History, err error) {
 	defer c.guardGeneration()(&err)
 	start := time.Now()
-	newest, err := c.readNewest(ctx, claimID, selectHistory(claimID))
+	newest, err := c.readNewest(ctx, claimID, quorumclient.SelectHistory(claimID))
 	if err != nil {
 		return nil, err
 	}
-	_, recordCount := newest[0].getHistoryPosition()
-	remainingTime := c.runtime.getReadTimeout(ctx) - time.Since(start)
+	_, recordCount := newest[0].GetHistoryPosition()
+	remainingTime := c.runtime.GetReadTimeout(ctx) - time.Since(start)
 	if err := reservation.Resize(ctx, int(recordCount)); err != nil {
 		return nil, err
 	}
 	var (
 		full          History
-		superseding   *provenRecord
+		superseding   *quorumclient.ProvenRecord
 		isOwedKnown   bool
 		finalizations = newestFinalizations{}
 	)
-	visitRecord := func(proven *provenRecord) (isDone bool) {
+	visitRecord := func(proven *quorumclient.ProvenRecord) (isDone bool) {
 		if !isOwedKnown {
-			full.OwedCents, isOwedKnown = proven.entry.GetOwedCents()
+			full.OwedCents, isOwedKnown = proven.Entry.GetOwedCents()
 		}
 		switch {
-		case proven.entry.Resolution != nil:
-			full.Resolutions = append(full.Resolutions, proven.buildEvent())
-		case proven.entry.LateDissent != nil:
-			full.LateDissents = append(full.LateDissents, proven.buildEvent())
-		case proven.entry.Finalization != nil:
-			full.Finalizations = append(full.Finalizations, proven.buildEvent())
+		case proven.Entry.Resolution != nil:
+			full.Resolutions = append(full.Resolutions, proven.BuildEvent())
+		case proven.Entry.LateDissent != nil:
+			full.LateDissents = append(full.LateDissents, proven.BuildEvent())
+		case proven.Entry.Finalization != nil:
+			full.Finalizations = append(full.Finalizations, proven.BuildEvent())
 			finalizations.addEarlierRecord(proven)
 		default:
-			result := proven.buildResult()
+			result := proven.BuildResult()
 			result.Finalization = finalizations[result.Decision.Sequence]
-			markSuperseded(result, superseding)
-			if result.IsWaiting() && superseding != nil && superseding.entry.Resolution != nil {
-				result.Resolution = new(superseding.buildEvent())
+			quorumclient.MarkSuperseded(result, superseding)
+			if result.IsWaiting() && superseding != nil && superseding.Entry.Resolution != nil {
+				result.Resolution = new(superseding.BuildEvent())
 			}
 			full.Results = append(full.Results, *result)
 		}
-		if superseding == nil && proven.isSuperseding() {
+		if superseding == nil && proven.IsSuperseding() {
 			superseding = proven
 		}
 		return false
@@ -201,7 +200,7 @@ func (c *Client) GetFullHistory(ctx context.Context, claimID string) (_ *History
 	slices.Reverse(full.LateDissents)
 	slices.Reverse(full.Finalizations)
 	full.Sequence = recordCount
-	full.QueueCause = newest[0].entry.GetQueueCause()
+	full.QueueCause = newest[0].Entry.GetQueueCause()
 	return &full, nil
 }
 
@@ -211,19 +210,19 @@ func (c *Client) GetFullHistory(ctx context.Context, claimID string) (_ *History
 //
 // Each verified page extends timeout in proportion to its size, a full one by Options.ReadTimeout. At most twice
 // that remains, which tolerates one slow page and bounds a stall.
-func (c *Client) visitEarlierRecords(ctx context.Context, last *provenRecord, timeout time.Duration, visit func(*provenRecord) (isDone bool)) error {
-	originalID, sequence := last.getHistoryPosition()
+func (c *Client) visitEarlierRecords(ctx context.Context, last *quorumclient.ProvenRecord, timeout time.Duration, visit func(*quorumclient.ProvenRecord) (isDone bool)) error {
+	originalID, sequence := last.GetHistoryPosition()
 	deadline := time.Now().Add(timeout)
-	for pageSize := uint64(2); sequence > 1; pageSize = min(16*pageSize, maxRecordCount) {
+	for pageSize := uint64(2); sequence > 1; pageSize = min(16*pageSize, quorumclient.MaxRecordCount) {
 		count := min(pageSize, sequence-1)
 		sequence -= count
 		pageContext, cancel := context.WithDeadline(ctx, deadline)
-		page, err := c.findCommittee(originalID).readHistoryPage(pageContext, originalID, sequence, int(count))
+		page, err := c.findCommittee(originalID).ReadHistoryPage(pageContext, originalID, sequence, int(count))
 		cancel()
 		if err != nil {
 			return err
 		}
-		extension := c.runtime.ReadTimeout / maxRecordCount * time.Duration(count)
+		extension := c.runtime.ReadTimeout / quorumclient.MaxRecordCount * time.Duration(count)
 		deadline = time.Now().Add(min(time.Until(deadline)+extension, 2*c.runtime.ReadTimeout))
 		for _, proven := range slices.Backward(page) {
 			if visit(proven) {
@@ -234,64 +233,11 @@ func (c *Client) visitEarlierRecords(ctx context.Context, last *provenRecord, ti
 	return nil
 }
 
-// getHistoryPosition returns the zero values for a record that belongs to no history.
-func (r *provenRecord) getHistoryPosition() (originalID string, sequence uint64) {
-	claimID, sequence, _ := r.entry.GetHistoryPosition()
-	return claim.GetOriginalID(claimID), sequence
-}
-
-// isSuperseding reports whether the record is a resolution, or a commit or finalization without a hold, each of which supersedes
-// the earlier claim IDs of its history.
-func (r *provenRecord) isSuperseding() bool {
-	return r.entry.Resolution != nil || r.entry.Finalization != nil && r.entry.Finalization.Hold == "" ||
-		r.entry.Decision != nil && r.entry.Decision.IsCommit() && r.entry.Decision.Hold == ""
-}
-
-func (c *Client) readNewest(ctx context.Context, claimID string, selectors ...selector) ([]*provenRecord, error) {
+func (c *Client) readNewest(ctx context.Context, claimID string, selectors ...quorumclient.Selector) ([]*quorumclient.ProvenRecord, error) {
 	if err := claim.ValidateID(claimID); err != nil {
 		return nil, err
 	}
-	ctx, cancel := c.runtime.limitRead(ctx)
+	ctx, cancel := c.runtime.LimitRead(ctx)
 	defer cancel()
-	return c.findCommittee(claimID).readNewest(ctx, claimID, selectors...)
-}
-
-func markSuperseded(result *verify.Result, superseding *provenRecord) {
-	if superseding == nil {
-		return
-	}
-	claimID, sequence, _ := superseding.entry.GetHistoryPosition()
-	// The finalization of an earlier claim ID can follow the decision of a later one.
-	if finalized := superseding.entry.Finalization; finalized != nil {
-		sequence = finalized.DecisionSequence
-	}
-	if sequence > result.Decision.Sequence && claimID != result.Decision.ClaimID {
-		result.SupersededBy = claimID
-	}
-}
-
-// readHistoryPage returns the count records of a history from firstSequence, which must exist.
-func (c *committee) readHistoryPage(ctx context.Context, originalID string, firstSequence uint64, count int) ([]*provenRecord, error) {
-	request := &wire.HistoryRequest{OriginalId: originalID, FirstSequence: firstSequence, MaxCount: uint32(count)}
-	readPage := func(ctx context.Context, n *node) ([]*provenRecord, error) {
-		response, err := n.getService().ListHistory(ctx, request)
-		if err != nil {
-			return nil, err
-		}
-		if len(response.RecordIndexes) != count {
-			return nil, fmt.Errorf("the reply lists %d of %d records", len(response.RecordIndexes), count)
-		}
-		records, err := n.getRecords(ctx, response.RecordIndexes)
-		if err != nil {
-			return nil, err
-		}
-		for offset, proven := range records {
-			sequence := firstSequence + uint64(offset)
-			if actualID, actualSequence := proven.getHistoryPosition(); actualID != originalID || actualSequence != sequence {
-				return nil, n.reportInvalidReply(fmt.Errorf("record %d does not have sequence %d in the history", proven.certificate.Index, sequence))
-			}
-		}
-		return records, nil
-	}
-	return hedgedCall[[]*provenRecord]{ranking: c.readRanking, call: readPage}.callNodes(ctx, c)
+	return c.findCommittee(claimID).ReadNewest(ctx, claimID, selectors...)
 }

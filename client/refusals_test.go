@@ -25,8 +25,8 @@ func TestFailedAmendmentStopsThoseBehindADuplicate(t *testing.T) {
 			f.decideClaim(c, newClaim(claimID))
 		}
 		// While A~3 waits, the ledger defers the conflict of A~1 and answers the duplicate A~2.
-		f.reportRoom(0, 0)
-		time.AfterFunc(time.Second, func() { f.reportRoom(100, 0) })
+		f.reportCapacity(0, 0)
+		time.AfterFunc(time.Second, func() { f.reportCapacity(100, 0) })
 		admittedCount, err := c.SubmitAmendments(f.ctx, []*claim.Claim{newClaim("A~3"), newAbortingClaim("A~1", 1), newClaim("A~2"), newClaim("A~4")})
 		_ = requireConflict(t, CodeContentConflict, err)
 		require.Equal(t, 1, admittedCount)
@@ -72,7 +72,7 @@ func TestOverloadDoesNotRefuseTheRepeatOfAnAdmittedClaim(t *testing.T) {
 	for name, causeOverload := range map[string]func(*fixture, *Client){
 		"no headroom": func(f *fixture, c *Client) {
 			f.setScript(0, replicaCount, script{editNotification: func(notification *wire.Notification) { notification.Headroom = new(uint32(0)) }})
-			f.waitUntil(func() bool { return c.submitters[0].isOverloaded(0) })
+			f.waitUntil(func() bool { return c.submitters[0].IsOverloaded(0) })
 		},
 		"full send window": func(f *fixture, c *Client) {
 			f.limitOrdering(rate.Inf, time.Hour)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"testing"
 
-	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -29,14 +28,14 @@ func returnFixedReply(
 // The same test in package rpc covers the replies that hold no further encoding.
 func TestCostliestMessages(t *testing.T) {
 	f := newFixture(t)
-	n := f.newClient(clientKey, Options{}, grpc.WithChainUnaryInterceptor(returnFixedReply)).committees[0].nodes[0]
+	n := f.newClient(clientKey, Options{}, grpc.WithChainUnaryInterceptor(returnFixedReply)).committees[0].Nodes[0]
 	for reply, readReply := range map[wire.Message]func(context.Context){
-		&wire.HistoryState{}:   func(ctx context.Context) { _, _ = n.exchangeHistory(ctx, &wire.HistoryReport{}) },
+		&wire.HistoryState{}:   func(ctx context.Context) { _, _ = n.ExchangeHistory(ctx, &wire.HistoryReport{}) },
 		&wire.StatusResponse{}: func(ctx context.Context) { _, _ = readStatusReport(ctx, n) },
-		&wire.AuditResponse{}:  func(ctx context.Context) { _, _ = n.readAuditBundle(ctx, verify.Result{}) },
+		&wire.AuditResponse{}:  func(ctx context.Context) { _, _ = readAuditBundle(ctx, n, verify.Result{}) },
 		&wire.CertifiedRecords{}: func(ctx context.Context) {
-			if response, err := n.getService().GetRecords(ctx, nil); err == nil {
-				_, _ = n.verifyRecords(ctx, 0, response)
+			if response, err := n.GetService().GetRecords(ctx, nil); err == nil {
+				_, _ = n.VerifyRecords(ctx, 0, response)
 			}
 		},
 	} {
@@ -44,12 +43,5 @@ func TestCostliestMessages(t *testing.T) {
 			ctx := context.WithValue(t.Context(), fixedReplyKey{}, encoded)
 			return costfuzz.Processing{RunPrivately: func() { readReply(ctx) }}
 		})
-	}
-}
-
-func TestStatusReportOfAnotherTypeIsRefusedAlone(t *testing.T) {
-	for _, report := range []string{`{"commit_index":10.5}`, `{"epoch":-1}`, `{"replicas":[{"standing":"x"}]}`, `{"time":"2027-01-01T00:00:00+24:00"}`} {
-		_, err := decodeStatusReport([]byte(report))
-		require.Error(t, err, report)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/client/internal/quorumclient"
 	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
 )
@@ -41,25 +42,9 @@ func (c *Client) Resolve(ctx context.Context, request record.ResolutionRequest, 
 	if err != nil {
 		return nil, err
 	}
-	proven, err := c.findCommittee(request.ClaimID).fetchRecord(ctx, recordIndex)
+	proven, err := c.findCommittee(request.ClaimID).FetchRecord(ctx, recordIndex)
 	if err != nil {
-		return nil, newUnknownOutcomeError(err)
+		return nil, quorumclient.NewUnknownOutcomeError(err)
 	}
-	return new(proven.buildEvent()), nil
-}
-
-// attachClaim gives the resolution s the claim of the decision at recordIndex, while s keeps its position in its history.
-// The checker needs that claim if the policy declares facts or the decision predates format 2. It sets no terms,
-// so the token of s stays as it is.
-func (b *submitter) attachClaim(s *submission, recordIndex uint64) {
-	subject, err := b.fetchClaim(s.ctx, recordIndex)
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if err != nil {
-		b.failLocked(s, err)
-	} else if !s.isFinished {
-		s.encoded, s.isPrepared = subject.Encode(), true
-		b.getUnadmitted(s).byteCount += len(s.encoded)
-		b.scheduleLocked(s.history)
-	}
+	return new(proven.BuildEvent()), nil
 }

@@ -36,6 +36,6 @@ func TestAmendmentDoesNotOvertakeAResolutionThatNeedsItsClaim(t *testing.T) {
 		require.EqualValues(t, 3, amendment.Decision.Sequence)
 		require.Positive(t, f.countStatus(wire.AdmissionStatus_ADMISSION_STATUS_CLAIM_REQUIRED))
 		synctest.Wait()
-		f.waitUntil(c.findSubmitter("A").isIdle)
+		f.waitUntil(c.findSubmitter("A").IsIdle)
 	})
 }

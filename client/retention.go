@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/lorvane/quorate/client/internal/quorumclient"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -12,9 +13,9 @@ import (
 // that retention would drop it. It returns "" if there is none.
 func (c *Client) FindQueuedBefore(ctx context.Context, horizon time.Time) (_ string, err error) {
 	defer c.guardGeneration()(&err)
-	claimIDs, err := mapCommittees(c, func(committee *committee) (claimID string, err error) {
+	claimIDs, err := mapCommittees(c, func(committee *quorumclient.Committee) (claimID string, err error) {
 		for first, isLast := uint64(0), false; claimID == "" && !isLast && err == nil; {
-			claimID, first, err = committee.findQueuedBefore(ctx, horizon, first)
+			claimID, first, err = findQueuedBefore(ctx, committee, horizon, first)
 			isLast = first == 0
 		}
 		return claimID, err
@@ -24,26 +25,26 @@ func (c *Client) FindQueuedBefore(ctx context.Context, horizon time.Time) (_ str
 
 // findQueuedBefore searches the page of the queue that starts at record index first. next starts the
 // following page, and is 0 if the search has ended.
-func (c *committee) findQueuedBefore(ctx context.Context, horizon time.Time, first uint64) (claimID string, next uint64, err error) {
-	ctx, cancel := c.runtime.limitRead(ctx)
+func findQueuedBefore(ctx context.Context, c *quorumclient.Committee, horizon time.Time, first uint64) (claimID string, next uint64, err error) {
+	ctx, cancel := c.Runtime.LimitRead(ctx)
 	defer cancel()
-	if err := c.waitForQuorum(ctx); err != nil {
+	if err := c.WaitForQuorum(ctx); err != nil {
 		return "", 0, err
 	}
-	request := &wire.QueueRequest{LogSize: c.getCertifiedSize(), FirstIndex: first, MaxCount: maxRecordCount, HorizonMs: horizon.UnixMilli()}
-	page, err := readAgreedReply(ctx, c, func(ctx context.Context, n *node) (*wire.QueueResponse, error) {
-		return n.getService().ListQueue(ctx, request)
+	request := &wire.QueueRequest{LogSize: c.GetCertifiedSize(), FirstIndex: first, MaxCount: quorumclient.MaxRecordCount, HorizonMs: horizon.UnixMilli()}
+	page, err := quorumclient.ReadAgreedReply(ctx, c, func(ctx context.Context, n *quorumclient.Node) (*wire.QueueResponse, error) {
+		return n.GetService().ListQueue(ctx, request)
 	})
 	if err != nil || len(page.RecordIndexes) == 0 {
 		return "", 0, err
 	}
 	// Nodes of earlier releases ignore horizon_ms, but the time of the oldest record is certified.
-	candidate, err := c.fetchRecord(ctx, *cmp.Or(page.ExpiredIndex, &page.RecordIndexes[0]))
+	candidate, err := c.FetchRecord(ctx, *cmp.Or(page.ExpiredIndex, &page.RecordIndexes[0]))
 	if err != nil {
 		return "", 0, err
 	}
-	if page.ExpiredIndex == nil && !candidate.entry.GetTime().Before(horizon) {
+	if page.ExpiredIndex == nil && !candidate.Entry.GetTime().Before(horizon) {
 		return "", page.RecordIndexes[len(page.RecordIndexes)-1] + 1, nil
 	}
-	return candidate.entry.GetNewestClaimID(), 0, nil
+	return candidate.Entry.GetNewestClaimID(), 0, nil
 }

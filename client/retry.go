@@ -10,6 +10,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/client/internal/quorumclient"
+	"github.com/lorvane/quorate/client/internal/submission"
 	"github.com/lorvane/quorate/internal/protocol/decision"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/record"
@@ -83,7 +85,7 @@ func (c *Client) RetryAborts(ctx context.Context, cursor string, limit int) (_ R
 	if err != nil {
 		return RetryPage{}, err
 	}
-	filters, err := mapCommittees(c, func(owner *committee) (*retryFilter, error) { return c.readRetryFilter(ctx, owner) })
+	filters, err := mapCommittees(c, func(owner *quorumclient.Committee) (*retryFilter, error) { return c.readRetryFilter(ctx, owner) })
 	if err != nil {
 		return RetryPage{}, err
 	}
@@ -95,7 +97,7 @@ func (c *Client) RetryAborts(ctx context.Context, cursor string, limit int) (_ R
 		case task.err != nil && (err == nil || errors.Is(task.err, ErrUnavailable)):
 			err = task.err
 		case err == nil:
-			positions[c.config.FindCommittee(task.ClaimID)] = getPositionAfter(&provenRecord{certificate: items[index].Certificate})
+			positions[c.config.FindCommittee(task.ClaimID)] = getPositionAfter(&quorumclient.ProvenRecord{Certificate: items[index].Certificate})
 			fallthrough
 		case task.Status == RetrySubmitted:
 			page.Outcomes = append(page.Outcomes, task.RetryOutcome)
@@ -140,7 +142,7 @@ func (c *Client) retryItems(ctx context.Context, items []QueueItem, filters []*r
 		task.ClaimID = items[index].ClaimID
 		reads.Go(func() error {
 			var next *nextAttempt
-			if next, task.Status, task.err = owner.prepareRetry(ctx, &items[index], filters[owner.index]); next != nil {
+			if next, task.Status, task.err = prepareRetry(ctx, owner, &items[index], filters[owner.Index]); next != nil {
 				submissions.Go(func() {
 					if task.Status, task.err = c.submitRetry(ctx, next); task.Status == RetrySubmitted {
 						task.Attempt = next.subject.Attempt
@@ -162,28 +164,28 @@ type nextAttempt struct {
 }
 
 // prepareRetry returns one of the next attempt of item, the status with which it is skipped, and an error.
-func (c *committee) prepareRetry(ctx context.Context, item *QueueItem, filter *retryFilter) (*nextAttempt, RetryStatus, error) {
+func prepareRetry(ctx context.Context, c *quorumclient.Committee, item *QueueItem, filter *retryFilter) (*nextAttempt, RetryStatus, error) {
 	switch {
 	case item.Pending:
 		return nil, RetryPending, nil
 	case item.LeasedBy != "":
 		return nil, RetryLeased, nil
 	}
-	ctx, cancel := c.runtime.limitRead(ctx)
+	ctx, cancel := c.Runtime.LimitRead(ctx)
 	defer cancel()
 	aborted, recordIndex := item.Record.Decision, item.Certificate.Index
 	// The finalization of an earlier claim ID can follow the abort.
 	if aborted == nil {
-		newest, err := c.readNewest(ctx, item.ClaimID, selectClaim(item.ClaimID))
+		newest, err := c.ReadNewest(ctx, item.ClaimID, quorumclient.SelectClaim(item.ClaimID))
 		if err != nil {
 			return nil, "", err
 		}
-		aborted, recordIndex = newest[0].entry.Decision, newest[0].certificate.Index
+		aborted, recordIndex = newest[0].Entry.Decision, newest[0].Certificate.Index
 	}
 	if status := filter.findObstacle(aborted); status != "" {
 		return nil, status, nil
 	}
-	subject, err := c.fetchClaim(ctx, recordIndex)
+	subject, err := fetchClaim(ctx, c, recordIndex)
 	if errors.Is(err, ErrDropped) {
 		return nil, RetryDropped, nil
 	} else if err != nil {
@@ -194,7 +196,7 @@ func (c *committee) prepareRetry(ctx context.Context, item *QueueItem, filter *r
 }
 
 func (c *Client) submitRetry(ctx context.Context, next *nextAttempt) (RetryStatus, error) {
-	if authority := getAuthority(ctx); next.maxPayoutCents != nil && authority.AllowsTotal(*next.maxPayoutCents) {
+	if authority := submission.GetAuthority(ctx); next.maxPayoutCents != nil && authority.AllowsTotal(*next.maxPayoutCents) {
 		authority.MaxPayoutCents = next.maxPayoutCents
 		ctx = WithAuthority(ctx, authority)
 	}
@@ -221,10 +223,10 @@ type retryFilter struct {
 }
 
 // readRetryFilter reflects every waiver that was certified before the call.
-func (c *Client) readRetryFilter(ctx context.Context, committee *committee) (*retryFilter, error) {
-	ctx, cancel := c.runtime.limitRead(ctx)
+func (c *Client) readRetryFilter(ctx context.Context, committee *quorumclient.Committee) (*retryFilter, error) {
+	ctx, cancel := c.runtime.LimitRead(ctx)
 	defer cancel()
-	status, err := c.GetAdminStatus(ctx, committee.index)
+	status, err := c.GetAdminStatus(ctx, committee.Index)
 	if err != nil {
 		return nil, err
 	}
@@ -232,7 +234,7 @@ func (c *Client) readRetryFilter(ctx context.Context, committee *committee) (*re
 	for _, replica := range status.Replicas {
 		filter.waivedDissenters.SetMember(replica.Index, replica.Waiver == claim.WaivedWithDissent || replica.Standing == record.Excluded)
 	}
-	filter.rule, err = decision.NewRule(committee.getChain().FindMembership(0).GetFamilyIndexes())
+	filter.rule, err = decision.NewRule(committee.GetChain().FindMembership(0).GetFamilyIndexes())
 	return filter, err
 }
 

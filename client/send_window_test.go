@@ -12,12 +12,13 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
 
+	"github.com/lorvane/quorate/client/internal/submission"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 // limitOrdering orders each batch after latency, plus its time in one queue of bytesPerSecond. It returns the count of signed submissions.
 func (f *fixture) limitOrdering(bytesPerSecond rate.Limit, latency time.Duration) *atomic.Int64 {
-	ordering := rate.NewLimiter(bytesPerSecond, 2*maxBatchBytes)
+	ordering := rate.NewLimiter(bytesPerSecond, 2*submission.MaxBatchBytes)
 	var signatures sync.Map
 	var signedCount atomic.Int64
 	f.holdVotes()
@@ -74,7 +75,7 @@ func TestLoadBeyondTheRateOfOrderingIsRefusedUnsigned(t *testing.T) {
 				}
 				require.Less(t, time.Since(start), 5*time.Second)
 				require.Less(t, admittedCount, len(pendings)*3/4)
-				require.Greater(t, admittedCount*test.narrativeBytes, minWindowBytes)
+				require.Greater(t, admittedCount*test.narrativeBytes, submission.MinWindowBytes)
 				require.EqualValues(t, admittedCount, signedCount.Load(), "a refused claim must not be signed")
 				time.Sleep(time.Second)
 			})
@@ -99,7 +100,7 @@ func TestFirstBurstOnFastLinksIsAdmittedInTwoRoundTrips(t *testing.T) {
 func TestFullSendWindowRefusesSuccessorsButNoDuplicateInFlight(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		f := newFixture(t)
-		f.limitOrdering(rate.Inf, 2*sendQueueTimeout)
+		f.limitOrdering(rate.Inf, 2*submission.SendQueueTimeout)
 		c := f.newClient(clientKey, Options{})
 		require.NoError(t, f.enqueueAll(f.ctx, c, newClaim("A"))[0].WaitAdmitted())
 		time.Sleep(time.Second)
@@ -111,24 +112,16 @@ func TestFullSendWindowRefusesSuccessorsButNoDuplicateInFlight(t *testing.T) {
 	})
 }
 
-func TestSendWindowBeyondABurstHoldsOnlyRecentlyOrderedBytes(t *testing.T) {
-	now, window := time.Now(), sendWindow{}
-	for range 4 {
-		window.recordDelivery(now, burstWindowBytes, time.Millisecond)
-	}
-	require.InDelta(t, 4*burstWindowBytes, window.extraBytes.getValue(now), 1)
-}
-
 func TestStandingSendQueueRefusesQuickly(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		f := newFixture(t)
-		f.limitOrdering(rate.Inf, 2*sendQueueTimeout)
+		f.limitOrdering(rate.Inf, 2*submission.SendQueueTimeout)
 		c := f.newClient(clientKey, Options{})
 		pendings := f.enqueueBurst(c, "large", 10, 60_000)
 		require.ErrorIs(t, pendings[9].WaitAdmitted(), ErrOverloaded)
 		start := time.Now()
 		require.ErrorIs(t, f.enqueueAll(f.ctx, c, newClaim("A"))[0].WaitAdmitted(), ErrOverloaded)
-		require.Less(t, time.Since(start), sendQueueTimeout/4)
+		require.Less(t, time.Since(start), submission.SendQueueTimeout/4)
 		require.NoError(t, pendings[0].WaitAdmitted())
 		time.Sleep(time.Second)
 	})
@@ -153,7 +146,7 @@ func TestCallersThatLeaveDoNotFreeTheSendWindow(t *testing.T) {
 					}
 				}
 				abandonClaims()
-				require.EqualValues(t, minWindowBytes/narrativeBytes+1, signedCount.Swap(0))
+				require.EqualValues(t, submission.MinWindowBytes/narrativeBytes+1, signedCount.Swap(0))
 				time.Sleep(min(orderingLatency, 10*time.Second))
 				abandonClaims()
 				require.Positive(t, signedCount.Load(), "the window must open again")

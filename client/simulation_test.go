@@ -53,7 +53,7 @@ type simulationOptions struct {
 	// voteRate is the number of rationales that each node disperses in a second.
 	voteRate     rate.Limit
 	rulesVersion uint32
-	// The models of the last deadCount replicas never run, and their nodes report no room.
+	// The models of the last deadCount replicas never run, and their nodes report no capacity.
 	deadCount int
 	// With areDeadReplicasHeard, those replicas are never absent, so they withhold their votes and reports.
 	areDeadReplicasHeard bool

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
 
+	"github.com/lorvane/quorate/client/internal/quorumclient"
 	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/testutil/knownissue"
@@ -30,7 +31,7 @@ func countUnprovenRefusals(t *testing.T, claimCount int, bytesPerSecond rate.Lim
 	})
 	behavior.editNotification = func(notification *wire.Notification) { notification.Headroom = new(uint32(0)) }
 	f.setScript(0, replicaCount, behavior)
-	f.waitUntil(func() bool { return c.submitters[0].isOverloaded(0) })
+	f.waitUntil(func() bool { return c.submitters[0].IsOverloaded(0) })
 	results := make(chan error, claimCount)
 	for index := range cap(results) {
 		if index%50 == 0 {
@@ -78,7 +79,7 @@ func TestDecisionsArriveInTimeOnSlowLink(t *testing.T) {
 		f.waitUntil(func() bool { return len(f.listAdmittedIDs()) == claimCount })
 		f.releaseVotes()
 		start := time.Now()
-		page := mustGet(f.nodes[0].ReadLog(f.ctx, &wire.ReadLogRequest{MaxCount: maxLogReadCount}))
+		page := mustGet(f.nodes[0].ReadLog(f.ctx, &wire.ReadLogRequest{MaxCount: quorumclient.MaxLogReadCount}))
 		require.GreaterOrEqual(t, len(page.Ranges[0].Records), claimCount)
 		transferTime := time.Duration(page.SizeVT()) * time.Second / bytesPerSecond
 		require.Less(t, transferTime, maxLatency*2/3)

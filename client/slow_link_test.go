@@ -62,25 +62,3 @@ func TestExportFinishesOnSlowLink(t *testing.T) {
 		})
 	}
 }
-
-func TestLogPageLimitRecoversAfterSlowReads(t *testing.T) {
-	var limit logPageLimit
-	limit.limit.Store(maxLogReadCount)
-	for _, expected := range []int{512, 128, minLogPageLimit, minLogPageLimit} {
-		limit.observeRead(limit.getLimit(), 8*time.Second, ErrUnavailable)
-		require.Equal(t, expected, limit.getLimit())
-	}
-	for _, expected := range []int{128, 256, 512, 1024, maxLogReadCount, maxLogReadCount} {
-		limit.observeRead(limit.getLimit(), time.Millisecond, nil)
-		require.Equal(t, expected, limit.getLimit())
-	}
-}
-
-func TestLogPageLimitRecoversOnALongRoundTrip(t *testing.T) {
-	var limit logPageLimit
-	limit.limit.Store(minLogPageLimit)
-	for range 32 {
-		limit.observeRead(limit.getLimit(), 2*time.Second, nil)
-	}
-	require.Equal(t, maxLogReadCount, limit.getLimit())
-}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/client/internal/submission"
 	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/internal/node/model"
 	"github.com/lorvane/quorate/internal/testutil/selection"
@@ -23,7 +24,7 @@ func delayBeyondWindow(ask askFunction) askFunction {
 
 // A claim waits at most 25 s for its admission and for late ballots. It is then certified within three rounds,
 // and needs as many to be ordered and to be admitted. Before that, it can wait in its client.
-const lateBallotWaitLimit = simulatedExpiry*5/4 + 9*200*time.Millisecond + sendQueueTimeout
+const lateBallotWaitLimit = simulatedExpiry*5/4 + 9*200*time.Millisecond + submission.SendQueueTimeout
 
 func TestOverloadedMinorityDelaysClaimsOnlyUntilTheExpiry(t *testing.T) {
 	for name, impairModel := range map[string]func(askFunction) askFunction{

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/lorvane/quorate/client/internal/quorumclient"
+	"github.com/lorvane/quorate/client/internal/statusmerge"
 	"github.com/lorvane/quorate/internal/concurrency/reservation"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
@@ -17,7 +19,7 @@ const decisionsPerExclusion = 100
 // quorum of reports so that each number lies between two honest reports, and each other value is
 // one that an honest node reported.
 func (c *Client) GetStatus(ctx context.Context) ([]record.Status, error) {
-	return mapCommittees(c, func(committee *committee) (record.Status, error) { return committee.readStatus(ctx) })
+	return mapCommittees(c, func(committee *quorumclient.Committee) (record.Status, error) { return readStatus(ctx, committee) })
 }
 
 // GetCommitteeStatus is GetStatus for one committee.
@@ -25,13 +27,13 @@ func (c *Client) GetCommitteeStatus(ctx context.Context, committee int) (record.
 	if err := c.checkCommittee(committee); err != nil {
 		return record.Status{}, err
 	}
-	return c.committees[committee].readStatus(ctx)
+	return readStatus(ctx, c.committees[committee])
 }
 
 // ListEvidence returns every exclusion record, with its evidence and certificate.
 func (c *Client) ListEvidence(ctx context.Context) (_ []verify.Event, err error) {
 	defer c.guardGeneration()(&err)
-	ctx, cancel := c.runtime.limitRead(ctx)
+	ctx, cancel := c.runtime.LimitRead(ctx)
 	defer cancel()
 	statuses, err := c.GetStatus(ctx)
 	if err != nil {
@@ -47,37 +49,37 @@ func (c *Client) ListEvidence(ctx context.Context) (_ []verify.Event, err error)
 	var events []verify.Event
 	for index, status := range statuses {
 		for _, recordIndex := range status.ExclusionRecords {
-			proven, err := c.committees[index].fetchRecord(ctx, recordIndex)
+			proven, err := c.committees[index].FetchRecord(ctx, recordIndex)
 			if err != nil {
 				return nil, err
 			}
-			if proven.entry.Exclusion == nil {
-				return nil, newUnavailableError(fmt.Errorf("record %d of committee %d is not an exclusion", recordIndex, index))
+			if proven.Entry.Exclusion == nil {
+				return nil, quorumclient.NewUnavailableError(fmt.Errorf("record %d of committee %d is not an exclusion", recordIndex, index))
 			}
-			events = append(events, proven.buildEvent())
+			events = append(events, proven.BuildEvent())
 		}
 	}
 	return events, nil
 }
 
-func (c *committee) readStatus(ctx context.Context) (record.Status, error) {
-	ctx, cancel := c.runtime.limitRead(ctx)
+func readStatus(ctx context.Context, c *quorumclient.Committee) (record.Status, error) {
+	ctx, cancel := c.Runtime.LimitRead(ctx)
 	defer cancel()
 	var status record.Status
-	err := pollNodes(ctx, c, readStatusReport, func(reports []any) bool {
-		if len(reports) < c.quorum {
+	err := quorumclient.PollNodes(ctx, c, readStatusReport, func(reports []any) bool {
+		if len(reports) < c.Quorum {
 			return false
 		}
 		var err error
-		status, err = mergeStatus(reports, c.weakQuorumSize)
+		status, err = statusmerge.MergeReports(reports, c.WeakQuorumSize)
 		return err == nil
 	})
 	if err != nil {
 		return record.Status{}, err
 	}
 	// A node's own notifications are newer than the ledger's view, and can only count against itself.
-	for index := range min(len(status.Replicas), len(c.nodes)) {
-		replica, health := &status.Replicas[index], c.nodes[index].getHealth()
+	for index := range min(len(status.Replicas), len(c.Nodes)) {
+		replica, health := &status.Replicas[index], c.Nodes[index].GetHealth()
 		replica.Stalled = health.Stalled
 		replica.ModelAvailable = replica.ModelAvailable && (health.ModelAvailable || !health.Reachable)
 	}
@@ -86,10 +88,10 @@ func (c *committee) readStatus(ctx context.Context) (record.Status, error) {
 }
 
 // readStatusReport returns the node's status as a decoded JSON object.
-func readStatusReport(ctx context.Context, n *node) (any, error) {
-	response, err := n.getService().GetStatus(ctx, &wire.StatusRequest{})
+func readStatusReport(ctx context.Context, n *quorumclient.Node) (any, error) {
+	response, err := n.GetService().GetStatus(ctx, &wire.StatusRequest{})
 	if err != nil {
 		return nil, err
 	}
-	return decodeStatusReport(response.Status)
+	return statusmerge.DecodeReport(response.Status)
 }

@@ -1,32 +1,12 @@
 package client
 
 import (
-	"bytes"
-	"cmp"
 	"context"
-	"errors"
-	"fmt"
-	"sync/atomic"
 
 	"github.com/lorvane/quorate/claim"
-	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/client/internal/submission"
 	"github.com/lorvane/quorate/verify"
 )
-
-// Pending is a submission whose decision may not exist yet. It needs no cleanup.
-type Pending struct {
-	committee *committee
-	// logVersion is that of committee at the submission.
-	logVersion uint64
-	// abandon ends the context of the submission.
-	abandon context.CancelCauseFunc
-	// resolved is closed once err, or else waiter, is final.
-	resolved chan struct{}
-	err      error
-	waiter   *waiter
-	// laterRecords is set before waiter is final, if the attempt was decided before this submission.
-	laterRecords atomic.Pointer[laterRecords]
-}
 
 // Decide submits subject and waits for its verified result.
 func (c *Client) Decide(ctx context.Context, subject *claim.Claim) (*verify.Result, error) {
@@ -49,274 +29,29 @@ func (c *Client) Submit(ctx context.Context, subject *claim.Claim) (*Pending, er
 // Enqueue is the non-blocking first half of Submit, and WaitAdmitted is the second. The claims of
 // one history are admitted in the order of their Enqueue calls, so one goroutine can pipeline
 // amendments. ctx governs the submission until it is admitted. Attempt 0 stands for attempt 1.
-// Both halves can return ErrOverloaded, because a claim that waits too long for room is returned.
+// Both halves can return ErrOverloaded, because a claim that waits too long for capacity is rejected.
 // Enqueue does not wait for a named predecessor, which must be admitted or enqueued already.
 func (c *Client) Enqueue(ctx context.Context, subject *claim.Claim) (*Pending, error) {
 	return wrapPending(c.findSubmitter(subject.ID).Enqueue(ctx, subject))
 }
 
-// Submit returns once a quorum has admitted subject.
-func (b *submitter) Submit(ctx context.Context, subject *claim.Claim) (*Pending, error) {
-	s, err := b.newClaimSubmission(ctx, subject)
+// Pending is a submission whose decision may not exist yet. It needs no cleanup.
+type Pending struct{ state *submission.Pending }
+
+func wrapPending(state *submission.Pending, err error) (*Pending, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err := b.submitInOrder(s); err != nil {
-		return nil, err
-	}
-	return s.pending, nil
-}
-
-// Enqueue gives subject its position in its history, and does not block.
-func (b *submitter) Enqueue(ctx context.Context, subject *claim.Claim) (*Pending, error) {
-	s, err := b.newClaimSubmission(ctx, subject)
-	if err != nil {
-		return nil, err
-	}
-	if _, err := b.enqueueSubmissions(s); err != nil {
-		s.pending.abandon(nil)
-		return nil, err
-	}
-	return s.pending, nil
-}
-
-// SubmitAmendments submits amendments of one original, each of which depends on the one before it.
-// It returns how many were admitted, and the error of the next one.
-func (b *submitter) SubmitAmendments(ctx context.Context, subjects []*claim.Claim) (admittedCount int, err error) {
-	var submissions []*submission
-	for _, subject := range subjects {
-		var s *submission
-		if s, err = b.newClaimSubmission(ctx, subject); err != nil {
-			break
-		}
-		submissions = append(submissions, s)
-		if s.predecessorID != "" {
-			ctx = WithSubmitOptions(ctx, SubmitOptions{IsBulk: s.isBulk})
-		}
-	}
-	admittedCount, admissionErr := b.submitInOrder(submissions...)
-	return admittedCount, cmp.Or(admissionErr, err)
-}
-
-// SubmitResolution returns the index of the resolution's record, as f+1 nodes report it. encodedClaim may be nil.
-func (b *submitter) SubmitResolution(ctx context.Context, claimID string, encodedRequest, encodedClaim []byte) (recordIndex uint64, err error) {
-	s := &submission{key: attemptKey{claimID: claimID}, resolution: encodedRequest, encoded: encodedClaim}
-	if err := b.completeSubmission(ctx, s); err != nil {
-		return 0, err
-	}
-	if _, err := b.submitInOrder(s); err != nil {
-		return 0, err
-	}
-	return s.resolutionIndex, nil
-}
-
-func wrapPending(pending *Pending, err error) (*Pending, error) { return pending, err }
-
-// submitInOrder queues submissions of one history, of which none may be admitted unless the one before it is.
-// It returns how many were admitted, and the error of the next one.
-func (b *submitter) submitInOrder(submissions ...*submission) (admittedCount int, err error) {
-	if len(submissions) == 0 {
-		return 0, nil
-	}
-	b.waitForPredecessor(submissions[0])
-	queuedCount, err := b.enqueueSubmissions(submissions...)
-	for _, s := range submissions[queuedCount:] {
-		if errors.Is(err, ErrOverloaded) {
-			go b.resolveOverload(s)
-		} else {
-			s.pending.resolveAdmission(err)
-		}
-	}
-	for index, s := range submissions {
-		if err := s.pending.WaitAdmitted(); err != nil {
-			return index, err
-		}
-	}
-	return len(submissions), nil
-}
-
-func (b *submitter) newClaimSubmission(ctx context.Context, subject *claim.Claim) (*submission, error) {
-	subject = subject.WithDefaultAttempt()
-	if err := subject.Validate(); err != nil {
-		return nil, err
-	}
-	options := GetSubmitOptions(ctx)
-	if err := options.Validate(subject.ID); err != nil {
-		return nil, err
-	}
-	facts := subject.GetFacts()
-	s := &submission{
-		key: attemptKey{subject.ID, subject.Attempt}, digest: facts.ComputeDigest(), encoded: subject.Encode(),
-		predecessorID: options.PredecessorID, isBulk: options.IsBulk,
-		optionByteCount: len(wire.SubmissionOptions{PredecessorID: options.PredecessorID, IsBulk: options.IsBulk}.AppendToToken("")),
-	}
-	return s, b.completeSubmission(ctx, s)
-}
-
-// completeSubmission sets the remaining fields of s, of which the key and the content are set.
-func (b *submitter) completeSubmission(ctx context.Context, s *submission) error {
-	if ctx.Err() != nil {
-		return newUnavailableError(getContextError(ctx))
-	}
-	if err := s.setToken(ctx); err != nil {
-		return err
-	}
-	committee := b.committee
-	if err := committee.checkAccess(); err != nil {
-		return err
-	}
-	ctx, abandon := context.WithCancelCause(ctx)
-	s.ctx, s.pending = ctx, &Pending{
-		committee: committee, logVersion: committee.getLogVersion(), abandon: abandon, resolved: make(chan struct{}),
-	}
-	// During an outage of the models, the hint tells a repeated submission from a new one.
-	s.needsHint = !s.key.isFirstOfHistory() || committee.checkModels() != nil
-	s.isPrepared = !s.needsHint && s.authorization == nil
-	return nil
+	return &Pending{state}, nil
 }
 
 // WaitAdmitted blocks until the admission is proven or the context of Enqueue ends, and returns
 // the error of Submit.
-func (p *Pending) WaitAdmitted() error {
-	<-p.resolved
-	if _, isConflict := errors.AsType[*ConflictError](p.err); isConflict && p.hasLeftGeneration() {
-		return ErrLossAccepted
-	}
-	return p.err
-}
+func (p *Pending) WaitAdmitted() error { return p.state.WaitAdmitted() }
 
 // Wait returns the verified result of the submitted attempt. If ctx ends after the admission,
 // the error is ErrPending, and Wait can be called again. If it ends earlier, the submission ends
 // as it would with the context of Enqueue. An accepted loss causes ErrLossAccepted.
 //
 // The result of a repeated submission also has SupersededBy, Finalization, Resolution and LateDissent, as that of Get does.
-func (p *Pending) Wait(ctx context.Context) (*verify.Result, error) {
-	select {
-	case <-p.resolved:
-	case <-ctx.Done():
-		p.abandon(getContextError(ctx))
-	}
-	if err := p.WaitAdmitted(); err != nil {
-		return nil, err
-	}
-	select {
-	case <-p.waiter.decided:
-	case <-ctx.Done():
-	case <-p.committee.runtime.lifetime.Done():
-		return nil, newUnavailableError(context.Cause(p.committee.runtime.lifetime))
-	}
-	isFinished := isClosed(p.waiter.decided)
-	switch {
-	case p.hasLeftGeneration() || isFinished && p.waiter.decision == nil:
-		return nil, ErrLossAccepted
-	case !isFinished:
-		return nil, fmt.Errorf("%w: %w", ErrPending, getContextError(ctx))
-	}
-	result := p.waiter.decision.buildResult()
-	if later := p.laterRecords.Load(); later != nil {
-		later.annotateResult(result)
-	}
-	return result, nil
-}
-
-func (p *Pending) hasLeftGeneration() bool { return p.committee.getLogVersion() != p.logVersion }
-
-func isClosed(channel <-chan struct{}) bool {
-	select {
-	case <-channel:
-		return true
-	default:
-		return false
-	}
-}
-
-func (p *Pending) resolveAdmission(err error) {
-	p.err = err
-	close(p.resolved)
-	p.abandon(nil)
-}
-
-// historyHint is what f+1 nodes report about the history of a submission. It may be outdated,
-// which costs a predecessor mismatch, but it describes a state that really existed.
-type historyHint struct {
-	head []byte
-	// isAttemptTaken means that the ledger will not admit the submission as a new attempt.
-	isAttemptTaken bool
-}
-
-// prepareSubmission authorizes s, and makes the reads that precede the signing of an amendment or a later attempt.
-func (b *submitter) prepareSubmission(s *submission) {
-	c := b.committee
-	if err := s.authorization.renewExpiry(s.ctx); err != nil || !s.needsHint {
-		b.finishPreparation(s, historyHint{}, err)
-		return
-	}
-	hint, err := c.readHistoryHint(s.ctx, s.key)
-	if err == nil && s.key.attempt > 1 && !hint.isAttemptTaken {
-		hint.isAttemptTaken, err = c.checkPreviousAttempt(s.ctx, s.key)
-	}
-	if err == nil && s.predecessorID != "" && !c.acceptsSubmissionOptions() {
-		if !hint.isAttemptTaken {
-			err = b.confirmPredecessor(s)
-		}
-		s.predecessorID = ""
-	}
-	if err == nil && !hint.isAttemptTaken && s.resolution == nil {
-		err = c.checkModels()
-	}
-	b.finishPreparation(s, hint, err)
-}
-
-func (c *committee) readHistoryHint(ctx context.Context, key attemptKey) (historyHint, error) {
-	var hint historyHint
-	err := c.runQuery(ctx, key.claimID, func(_ *query, progress queryProgress) bool {
-		countStates := func(predicate func(*wire.ClaimState) bool) (count int) {
-			for _, state := range progress.states {
-				if state != nil && predicate(state) {
-					count++
-				}
-			}
-			return count
-		}
-		hint.isAttemptTaken = countStates(selectAttempt(key.claimID, key.attempt).isAdmitted) >= c.weakQuorumSize
-		for _, candidate := range progress.states {
-			head := candidate.GetHeadDigest()
-			hasHead := func(state *wire.ClaimState) bool { return bytes.Equal(state.HeadDigest, head) }
-			if len(head) > 0 && countStates(hasHead) >= c.weakQuorumSize {
-				hint.head = head
-				break
-			}
-		}
-		return true
-	})
-	return hint, err
-}
-
-// checkPreviousAttempt refuses an attempt whose previous attempt is not yet decided. The ledger
-// would refuse it too, but a node could keep the signed bytes and have them admitted after the
-// abort, although the caller was told of a conflict.
-func (c *committee) checkPreviousAttempt(ctx context.Context, key attemptKey) (isCommitted bool, err error) {
-	newest, err := c.readNewest(ctx, key.claimID, selectClaim(key.claimID))
-	if err != nil && !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrPending) {
-		return false, err
-	}
-	if err == nil {
-		if decision := newest[0].entry.Decision; decision.IsCommit() || decision.Attempt >= key.attempt-1 {
-			return decision.IsCommit(), nil
-		}
-	}
-	return false, &ConflictError{Code: CodePreviousAttemptNotAborted}
-}
-
-// buildConflictError adds the decision at recordIndex, which f+1 receipts name, to a refusal.
-func (c *committee) buildConflictError(ctx context.Context, code string, recordIndex uint64) error {
-	conflicting, err := c.fetchRecord(ctx, recordIndex)
-	if err != nil {
-		return err
-	}
-	conflict := &ConflictError{Code: code}
-	if conflicting.entry.Decision != nil {
-		conflict.Standing = conflicting.buildResult()
-	}
-	return conflict
-}
+func (p *Pending) Wait(ctx context.Context) (*verify.Result, error) { return p.state.Wait(ctx) }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/client/internal/submission"
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -33,8 +34,8 @@ func (f *fixture) enqueueBulkClaims(ctx context.Context, c *Client, count int) (
 	return pendings
 }
 
-// reportBulkRoom lets all replicas report ample live room, and then waits for 200 ms.
-func (f *fixture) reportBulkRoom(bulkAttemptCount uint64) {
+// reportBulkCapacity lets all replicas report ample live capacity, and then waits for 200 ms.
+func (f *fixture) reportBulkCapacity(bulkAttemptCount uint64) {
 	f.mutex.Lock()
 	report := &wire.Report{AdmissionLimit: new(uint64(math.MaxUint32)), BulkAdmissionLimit: f.ledger.GetAdmissionCount() + bulkAttemptCount}
 	f.commitLocked(slices.Repeat([][][]byte{{wire.Encode(&wire.Item{Kind: &wire.Item_Report{Report: report}})}}, replicaCount))
@@ -47,21 +48,21 @@ func TestBulkBacklogWaitsInTheClientAndDelaysNoLiveClaim(t *testing.T) {
 		const bulkCount = 200
 		f := newFixture(t)
 		c := f.newClient(clientKey, Options{MaxUnadmittedCount: bulkCount})
-		f.reportBulkRoom(0)
+		f.reportBulkCapacity(0)
 		pendings := f.enqueueBulkClaims(t.Context(), c, bulkCount)
 		time.Sleep(3 * time.Second)
-		require.Equal(t, minBulkWindow, f.countStatus(wire.AdmissionStatus_ADMISSION_STATUS_WAITING))
+		require.Equal(t, submission.MinBulkWindow, f.countStatus(wire.AdmissionStatus_ADMISSION_STATUS_WAITING))
 
 		start := time.Now()
 		f.decideClaim(c, newClaim("L"))
 		require.Less(t, time.Since(start), 500*time.Millisecond)
 
-		f.reportRoom(100, math.MaxUint64)
-		require.Equal(t, minBulkWindow, f.countStatus(wire.AdmissionStatus_ADMISSION_STATUS_RETURNED))
+		f.reportCapacity(100, math.MaxUint64)
+		require.Equal(t, submission.MinBulkWindow, f.countStatus(wire.AdmissionStatus_ADMISSION_STATUS_RETURNED))
 		for range bulkCount / 10 {
-			f.reportBulkRoom(10)
+			f.reportBulkCapacity(10)
 		}
-		require.Len(t, f.listAdmittedIDs(), 1+bulkCount, "all bulk room is used")
+		require.Len(t, f.listAdmittedIDs(), 1+bulkCount, "all bulk capacity is used")
 		for _, pending := range pendings {
 			require.NoError(t, pending.WaitAdmitted())
 		}
@@ -74,7 +75,7 @@ func TestBulkClaimsLeaveHalfOfTheSendWindow(t *testing.T) {
 		c := f.newClient(clientKey, Options{})
 		var recorder itemRecorder
 		f.setScript(0, replicaCount, recorder.newScript())
-		for index := range minBulkWindow {
+		for index := range submission.MinBulkWindow {
 			large := newClaim(fmt.Sprint("B", index))
 			large.Narrative = strings.Repeat("x", 50_000)
 			f.enqueueAll(withBulk(f.ctx), c, large)
@@ -100,16 +101,16 @@ func TestBulkClaimIsRefusedBeforeItsDeadline(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		f := newFixture(t)
 		c := f.newClient(clientKey, Options{})
-		f.reportBulkRoom(0)
-		ctx, cancel := context.WithTimeout(f.ctx, bulkDeadlineMargin+4*time.Second)
+		f.reportBulkCapacity(0)
+		ctx, cancel := context.WithTimeout(f.ctx, submission.BulkDeadlineMargin+4*time.Second)
 		defer cancel()
-		pendings := f.enqueueBulkClaims(ctx, c, 2*minBulkWindow)
+		pendings := f.enqueueBulkClaims(ctx, c, 2*submission.MinBulkWindow)
 		time.Sleep(5 * time.Second)
-		f.reportRoom(100, math.MaxUint64)
+		f.reportCapacity(100, math.MaxUint64)
 		for _, pending := range pendings {
 			require.ErrorIs(t, pending.WaitAdmitted(), ErrOverloaded)
 		}
-		f.reportBulkRoom(100)
+		f.reportBulkCapacity(100)
 		require.Empty(t, f.listAdmittedIDs())
 	})
 }
@@ -118,7 +119,7 @@ func TestLiveAmendmentPromotesItsQueuedBulkOriginal(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		f := newFixture(t)
 		c := f.newClient(clientKey, Options{})
-		f.reportBulkRoom(0)
+		f.reportBulkCapacity(0)
 		f.enqueueBulkClaims(f.ctx, c, 50)
 		time.Sleep(time.Second)
 		f.decideClaim(c, newClaim("B49~1"))

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/client/internal/quorumclient"
 	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
@@ -181,8 +182,8 @@ func TestPipelinedAmendmentsKeepTheirOrder(t *testing.T) {
 			require.Equal(t, expectedIDs[index], result.Decision.ClaimID)
 		}
 		f.waitUntil(func() bool {
-			waiterCount, _ := c.committees[0].follower.inspectWaiters(claim.Digest{})
-			return c.submitters[0].isIdle() && waiterCount == 0
+			waiterCount, _ := c.committees[0].Follower.InspectWaiters(claim.Digest{})
+			return c.submitters[0].IsIdle() && waiterCount == 0
 		})
 	})
 }
@@ -196,7 +197,7 @@ func TestMismatchRechainsInOrder(t *testing.T) {
 		f.setScript(0, replicaCount, recorder.newScript())
 		pendings := f.enqueueAll(f.ctx, first, newClaim("A~1"), newClaim("A~2"), newClaim("A~3"))
 		f.waitUntil(func() bool { return len(recorder.listItems()) > 0 })
-		firstSession := first.committees[0].session
+		firstSession := first.committees[0].Session
 		f.setScript(0, replicaCount, interceptMethod("Submit", func(call scriptedCall) (any, error) {
 			if call.request.(*wire.Item).GetSubmissions().Session == firstSession && len(f.listAdmittedIDs()) < 2 {
 				return &wire.SubmitResponse{}, nil
@@ -353,7 +354,7 @@ func TestForgedReceiptsProveNothing(t *testing.T) {
 				liar := recorder.newScript()
 				liar.editNotification = func(notification *wire.Notification) {
 					forgedCount.Add(1)
-					receipt := &wire.BatchReceipt{Session: c.committees[0].session, BatchNumber: 1, Receipts: []*wire.Receipt{forged}}
+					receipt := &wire.BatchReceipt{Session: c.committees[0].Session, BatchNumber: 1, Receipts: []*wire.Receipt{forged}}
 					notification.Receipts = slices.Repeat([]*wire.BatchReceipt{receipt}, replicaCount)
 					notification.CertifiedLogSize, notification.Epoch, notification.Headroom = 1<<60, 9, new(uint32(0))
 				}
@@ -405,11 +406,11 @@ func TestFaultyLogSourcesAreReplaced(t *testing.T) {
 			return call.serve()
 		},
 		"delay each reply below the hedge delay": func(call scriptedCall) (any, error) {
-			defer time.Sleep(hedgeDelay * 3 / 4)
+			defer time.Sleep(quorumclient.HedgeDelay * 3 / 4)
 			return call.serve()
 		},
 		"send one record at a time": func(call scriptedCall) (any, error) {
-			time.Sleep(hedgeDelay / 2)
+			time.Sleep(quorumclient.HedgeDelay / 2)
 			call.request.(*wire.ReadLogRequest).MaxCount = 1
 			return call.serve()
 		},
@@ -477,13 +478,13 @@ func TestOverloadIsReportedBeforeSigning(t *testing.T) {
 		}
 		require.NoError(t, submitClaim("A"))
 		f.setScript(0, faultLimit+1, script{editNotification: func(notification *wire.Notification) { notification.Headroom = new(uint32(0)) }})
-		f.waitUntil(func() bool { return c.submitters[0].isOverloaded(0) })
+		f.waitUntil(func() bool { return c.submitters[0].IsOverloaded(0) })
 		require.ErrorIs(t, submitClaim("B"), ErrOverloaded)
 		require.ErrorIs(t, submitClaim("A~1"), ErrOverloaded)
 		require.NoError(t, submitClaim("A"), "a duplicate in flight is admitted, so it cannot be called not admitted")
 
 		f.setScript(0, replicaCount, script{})
-		f.waitUntil(func() bool { return !c.submitters[0].isOverloaded(0) })
+		f.waitUntil(func() bool { return !c.submitters[0].IsOverloaded(0) })
 		require.NoError(t, submitClaim("C"))
 		require.ErrorIs(t, submitClaim("D"), ErrOverloaded)
 		require.Equal(t, []string{"A", "C"}, f.listAdmittedIDs())

@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/client/internal/lossacceptance"
+	"github.com/lorvane/quorate/client/internal/quorumclient"
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -45,13 +47,13 @@ func TestRestartedClientAcceptsOnlyAnExtensionOfItsLog(t *testing.T) {
 		for _, claimIDs := range [][]string{{"x"}, {"a", "x"}, {"a", "y", "x"}, {"a", "y", "z", "w", "x"}} {
 			fork := newFixtureWithLog(t, "", claimIDs...)
 			c := fork.newClient(clientKey, Options{EpochDirectory: directory})
-			_, err := c.committees[0].nodes[0].getRecords(fork.ctx, []uint64{uint64(len(claimIDs) - 1)})
+			_, err := c.committees[0].Nodes[0].GetRecords(fork.ctx, []uint64{uint64(len(claimIDs) - 1)})
 			if len(claimIDs) > 1 {
 				require.ErrorContains(t, err, "does not extend the checkpoint", claimIDs)
 			} else {
 				require.ErrorContains(t, err, "no consistency proof")
 			}
-			_, isCached := c.committees[0].getCachedRecord(uint64(len(claimIDs) - 1))
+			_, isCached := c.committees[0].GetCachedRecord(uint64(len(claimIDs) - 1))
 			require.False(t, isCached)
 		}
 
@@ -63,7 +65,7 @@ func TestRestartedClientAcceptsOnlyAnExtensionOfItsLog(t *testing.T) {
 	})
 }
 
-func TestNodeThatLacksTheWitnessedLogAnswersNoRead(t *testing.T) {
+func TestNodeThatLacksTheTrustedLogAnswersNoRead(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		directory := t.TempDir()
 		newFixtureWithLog(t, directory, "a")
@@ -88,8 +90,8 @@ func TestFaultyNodesNeitherHaltTheClientNorStartAGeneration(t *testing.T) {
 		forged.AddSignature(clientKey)
 		for _, haltedCount := range []int{faultLimit, faultLimit + 1} {
 			f.setScript(0, haltedCount, editReplies(func(state *wire.HistoryState) { state.Problem, state.LossAcceptance = "halted", forged.Encode() }))
-			c.committees[0].collectStates(f.ctx, &wire.HistoryReport{IsStarting: true})
-			require.Zero(t, c.committees[0].getGeneration())
+			lossacceptance.CollectStates(f.ctx, c.committees[0], &wire.HistoryReport{IsStarting: true})
+			require.Zero(t, c.committees[0].GetGeneration())
 			if err := c.CheckReady(); haltedCount == faultLimit {
 				require.NoError(t, err)
 			} else {
@@ -115,29 +117,29 @@ func TestNodesThatRecoverBeforeWatchDoNotCountAsHalted(t *testing.T) {
 	})
 }
 
-func TestDamagedWitnessIsReported(t *testing.T) {
+func TestDamagedCheckpointIsReported(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		directory := t.TempDir()
 		f := newFixtureWithLog(t, directory, "a")
-		witnessDirectory := deployment.GetWitnessDirectory(directory, 0)
-		require.NoError(t, os.WriteFile(filepath.Join(witnessDirectory, "9.json"), []byte(`{"checkpoint":"x"}`), 0o600))
+		checkpointDirectory := deployment.GetWitnessDirectory(directory, 0)
+		require.NoError(t, os.WriteFile(filepath.Join(checkpointDirectory, "9.json"), []byte(`{"checkpoint":"x"}`), 0o600))
 		_, err := New(f.config, clientKey, Options{EpochDirectory: directory})
-		require.ErrorContains(t, err, witnessDirectory+" holds no valid checkpoint")
+		require.ErrorContains(t, err, checkpointDirectory+" holds no valid checkpoint")
 	})
 }
 
-func TestClientThatCannotSaveItsWitnessRefusesUntilItCan(t *testing.T) {
+func TestClientThatCannotSaveItsCheckpointRefusesUntilItCan(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		f, directory := newFixture(t), t.TempDir()
 		c := f.newClient(clientKey, Options{EpochDirectory: directory})
 		f.decideClaim(c, newClaim("a"))
 		// Unlike a permission, a file in place of the directory also stops the superuser.
-		witnessDirectory := deployment.GetWitnessDirectory(directory, 0)
-		require.NoError(t, os.RemoveAll(witnessDirectory))
-		require.NoError(t, os.WriteFile(witnessDirectory, nil, 0o600))
+		checkpointDirectory := deployment.GetWitnessDirectory(directory, 0)
+		require.NoError(t, os.RemoveAll(checkpointDirectory))
+		require.NoError(t, os.WriteFile(checkpointDirectory, nil, 0o600))
 
 		pending := mustGet(c.Submit(f.ctx, newClaim("b")))
-		ctx, cancel := context.WithTimeout(f.ctx, 2*saveRetryInterval)
+		ctx, cancel := context.WithTimeout(f.ctx, 2*quorumclient.SaveRetryInterval)
 		defer cancel()
 		_, err := pending.Wait(ctx)
 		require.ErrorIs(t, err, ErrPending)
@@ -145,10 +147,10 @@ func TestClientThatCannotSaveItsWitnessRefusesUntilItCan(t *testing.T) {
 		_, readError := c.Get(f.ctx, "b")
 		for _, err := range []error{submitError, readError, c.CheckReady()} {
 			require.ErrorIs(t, err, ErrCheckpointNotSaved)
-			require.ErrorContains(t, err, "make "+witnessDirectory+" writable")
+			require.ErrorContains(t, err, "make "+checkpointDirectory+" writable")
 		}
 
-		require.NoError(t, os.Remove(witnessDirectory))
+		require.NoError(t, os.Remove(checkpointDirectory))
 		result := mustGet(pending.Wait(f.ctx))
 		require.Equal(t, result.Certificate.Checkpoint, mustGet(deployment.ReadWitness(directory, 0)).Checkpoint)
 		require.NoError(t, c.CheckReady())

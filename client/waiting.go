@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/client/internal/quorumclient"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/verify"
@@ -47,29 +48,29 @@ func (c *Client) ReadWaiting(ctx context.Context, cursor string, limit int) (Wai
 // ReadWaiting returns at most limit of the commits after cursor that await ballots, oldest first.
 func (v QueueView) ReadWaiting(ctx context.Context, cursor string, limit int) (_ WaitingPage, err error) {
 	defer v.client.guardGeneration()(&err)
-	ctx, cancel := v.client.runtime.limitRead(ctx)
+	ctx, cancel := v.client.runtime.LimitRead(ctx)
 	defer cancel()
 	listed, err := v.readItems(ctx, cursor, limit, []string{string(claim.AwaitingBallots)})
 	if err != nil {
 		return WaitingPage{}, err
 	}
 	page := WaitingPage{Claims: make([]WaitingClaim, len(listed.Items)), Total: listed.Total, Cursor: listed.Cursor, MissingCommittees: listed.MissingCommittees}
-	claimsByCommittee := map[*committee][]*WaitingClaim{}
+	claimsByCommittee := map[*quorumclient.Committee][]*WaitingClaim{}
 	for index, item := range listed.Items {
 		cents := cmp.Or(item.Record.Decision.PayoutCents, item.Record.Decision.SuggestedCents, new(int64))
 		page.Claims[index] = WaitingClaim{ClaimID: item.ClaimID, Sequence: item.Sequence, Cents: *cents, Event: item.Event}
 		owner := v.client.findCommittee(item.ClaimID)
 		claimsByCommittee[owner] = append(claimsByCommittee[owner], &page.Claims[index])
 	}
-	if _, err := mapCommittees(v.client, func(owner *committee) (struct{}, error) {
-		return struct{}{}, owner.setMissingReplicas(ctx, claimsByCommittee[owner])
+	if _, err := mapCommittees(v.client, func(owner *quorumclient.Committee) (struct{}, error) {
+		return struct{}{}, setMissingReplicas(ctx, owner, claimsByCommittee[owner])
 	}); err != nil {
 		return WaitingPage{}, err
 	}
 	return page, nil
 }
 
-func (c *committee) setMissingReplicas(ctx context.Context, claims []*WaitingClaim) error {
+func setMissingReplicas(ctx context.Context, c *quorumclient.Committee, claims []*WaitingClaim) error {
 	if len(claims) == 0 {
 		return nil
 	}
@@ -77,14 +78,14 @@ func (c *committee) setMissingReplicas(ctx context.Context, claims []*WaitingCla
 	for _, waiting := range claims {
 		request.RecordIndexes = append(request.RecordIndexes, waiting.Certificate.Index)
 	}
-	return pollNodes(ctx, c, func(ctx context.Context, n *node) ([]uint64, error) {
-		response, err := n.getService().ListMissingReplicas(ctx, request)
+	return quorumclient.PollNodes(ctx, c, func(ctx context.Context, n *quorumclient.Node) ([]uint64, error) {
+		response, err := n.GetService().ListMissingReplicas(ctx, request)
 		if err == nil && len(response.Masks) != len(claims) {
-			err = n.reportInvalidReply(fmt.Errorf("the reply has %d masks for %d indexes", len(response.Masks), len(claims)))
+			err = n.ReportInvalidReply(fmt.Errorf("the reply has %d masks for %d indexes", len(response.Masks), len(claims)))
 		}
 		return response.GetMasks(), err
 	}, func(replies [][]uint64) bool {
-		if len(replies) < c.quorum {
+		if len(replies) < c.Quorum {
 			return false
 		}
 		for position, waiting := range claims {
@@ -95,7 +96,7 @@ func (c *committee) setMissingReplicas(ctx context.Context, claims []*WaitingCla
 						reportCount++
 					}
 				}
-				if reportCount >= c.weakQuorumSize {
+				if reportCount >= c.WeakQuorumSize {
 					waiting.MissingReplicas = append(waiting.MissingReplicas, replica)
 				}
 			}
@@ -108,7 +109,7 @@ func (c *committee) setMissingReplicas(ctx context.Context, claims []*WaitingCla
 // the answer of the last complete read.
 func (c *Client) WaitFinalized(ctx context.Context, claimID string) (*verify.Result, error) {
 	result, err := c.Get(ctx, claimID)
-	for (errors.Is(err, ErrPending) || err == nil && result.IsWaiting()) && c.runtime.sleepUnlessClosed(ctx, finalizationPollInterval) == nil {
+	for (errors.Is(err, ErrPending) || err == nil && result.IsWaiting()) && c.runtime.SleepUnlessClosed(ctx, finalizationPollInterval) == nil {
 		if current, currentErr := c.Get(ctx, claimID); currentErr == nil || ctx.Err() == nil {
 			result, err = current, currentErr
 		}

@@ -11,11 +11,12 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/lorvane/quorate/client/internal/submission"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-// reportRoom lets all replicas report room for attemptCount attempts, and then waits for a second.
-func (f *fixture) reportRoom(attemptCount, waitWatermark uint64) {
+// reportCapacity lets all replicas report capacity for attemptCount attempts, and then waits for a second.
+func (f *fixture) reportCapacity(attemptCount, waitWatermark uint64) {
 	f.mutex.Lock()
 	report := &wire.Report{AdmissionLimit: new(f.ledger.GetAdmissionCount() + attemptCount), WaitWatermark: waitWatermark}
 	f.commitLocked(slices.Repeat([][][]byte{{wire.Encode(&wire.Item{Kind: &wire.Item_Report{Report: report}})}}, replicaCount))
@@ -27,17 +28,17 @@ func TestReturnedClaimIsRefusedWithItsSuccessors(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		f := newFixture(t)
 		c := f.newClient(clientKey, Options{})
-		f.reportRoom(0, 0)
+		f.reportCapacity(0, 0)
 		pendings := f.enqueueAll(f.ctx, c, newClaim("A"), newClaim("A~1"), newClaim("A~2"))
 		time.Sleep(5 * time.Second)
 		require.False(t, isResolved(pendings[0]))
 		require.Zero(t, f.countStatus(wire.AdmissionStatus_ADMISSION_STATUS_STILL_WAITING), "a waiting claim is not sent again")
 
-		f.reportRoom(1, 0)
+		f.reportCapacity(1, 0)
 		require.NoError(t, pendings[0].WaitAdmitted())
 		pendings = append(pendings, f.enqueueAll(f.ctx, c, newClaim("A~3"))...)
-		f.reportRoom(0, math.MaxUint64)
-		f.reportRoom(100, 0)
+		f.reportCapacity(0, math.MaxUint64)
+		f.reportCapacity(100, 0)
 		for _, pending := range pendings[1:] {
 			require.ErrorIs(t, pending.WaitAdmitted(), ErrOverloaded)
 		}
@@ -50,11 +51,11 @@ func TestLostReceiptsOfAWaitingClaimAreReplaced(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		f := newFixture(t)
 		c := f.newClient(clientKey, Options{})
-		f.reportRoom(0, 0)
+		f.reportCapacity(0, 0)
 		pending := f.enqueueAll(f.ctx, c, newClaim("A"))[0]
 		time.Sleep(time.Second)
 		f.setScript(0, replicaCount, script{editNotification: func(notification *wire.Notification) { notification.Receipts = nil }})
-		f.reportRoom(1, 0)
+		f.reportCapacity(1, 0)
 		f.setScript(0, replicaCount, script{})
 		require.NoError(t, pending.WaitAdmitted())
 	})
@@ -72,14 +73,14 @@ func TestFaultyNodesCannotFakeAWaitOrAReturn(t *testing.T) {
 				liar.editNotification = func(notification *wire.Notification) {
 					for _, index := range []uint32{0, 0, 0, 1, math.MaxUint32} {
 						notification.Receipts = append(notification.Receipts, &wire.BatchReceipt{
-							Session: c.committees[0].session, BatchNumber: 1, Receipts: []*wire.Receipt{{Status: forged}}, SubmissionIndexes: []uint32{index},
+							Session: c.committees[0].Session, BatchNumber: 1, Receipts: []*wire.Receipt{{Status: forged}}, SubmissionIndexes: []uint32{index},
 						})
 					}
 				}
 				f.setScript(0, faultLimit, liar)
 				start := time.Now()
 				f.decideClaim(c, newClaim("A"))
-				require.Less(t, time.Since(start), waitingResendTimeout/2)
+				require.Less(t, time.Since(start), submission.WaitingResendTimeout/2)
 			})
 		})
 	}

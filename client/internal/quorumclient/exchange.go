@@ -1,0 +1,90 @@
+package quorumclient
+
+import (
+	"context"
+	"fmt"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/rpc"
+)
+
+var errLogUnconfirmed = status.Error(codes.Unavailable, "the node's log does not include the checkpoint that this client has verified")
+
+// getCheckpointError returns ErrCheckpointNotSaved while the client's disk fails, and ErrLogConflict if
+// more than f nodes, and so an honest one, have halted.
+func (c *Committee) getCheckpointError() error {
+	if err := c.saveError.Load(); err != nil {
+		return *err
+	}
+	haltedCount := c.CountNodes(func(n *Node) bool { return n.isHalted.Load() })
+	if haltedCount < c.WeakQuorumSize {
+		return nil
+	}
+	return fmt.Errorf("%w; %d of the %d nodes of committee %d have halted; follow \"Restore the whole cluster\" in docs/runbooks.md: "+
+		"start the nodes that hold the newest data, or, if that data is lost, run `quorate admin accept-loss`", ErrLogConflict, haltedCount, len(c.Nodes), c.Index)
+}
+
+// confirmLog shows the trusted checkpoint to the node, and returns nil if the node's log includes
+// it. It must precede each Watch stream, because a node may come back with an older disk.
+func (n *Node) confirmLog(ctx context.Context) error {
+	// A node that is catching up sees the same checkpoint until it has reached it.
+	shown := n.unconfirmed.Swap(nil)
+	if shown == nil {
+		shown = n.Committee.trusted.Load()
+	}
+	state, err := n.ExchangeHistory(ctx, n.Committee.buildHistoryReport(shown))
+	n.hasConfirmedLog.Store(state.GetIncludesCheckpoints())
+	if err == nil && !state.IncludesCheckpoints {
+		n.unconfirmed.Store(shown)
+		return errLogUnconfirmed
+	}
+	return err
+}
+
+// confirmLogBeforeCall is the interceptor of all unary calls. A restored node could otherwise count
+// towards the answer that a certified claim is unknown.
+func (n *Node) confirmLogBeforeCall(
+	ctx context.Context, method string, request, reply any, channel *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
+) error {
+	if method != rpc.ClientService_ExchangeHistory_FullMethodName && !n.hasConfirmedLog.Load() && n.Committee.trusted.Load().Size > 0 {
+		if err := n.confirmLog(ctx); err != nil {
+			return err
+		}
+	}
+	return invoke(ctx, method, request, reply, channel, options...)
+}
+
+// BuildTrustedReport returns the report that shows the trusted checkpoint, the epochs and the generation to a node.
+func (c *Committee) BuildTrustedReport() *wire.HistoryReport {
+	return c.buildHistoryReport(c.trusted.Load())
+}
+
+func (c *Committee) buildHistoryReport(shown *trustedCheckpoint) *wire.HistoryReport {
+	chain := c.GetChain()
+	report := &wire.HistoryReport{LossAcceptance: chain.EncodedAcceptance, EpochCertificates: chain.EncodedCertificates}
+	if shown.note != "" {
+		report.Checkpoints = [][]byte{[]byte(shown.note)}
+	}
+	return report
+}
+
+// ExchangeHistory returns the node's state after it has seen report, and adopts any later log
+// generation and epochs that the node proves.
+func (n *Node) ExchangeHistory(ctx context.Context, report *wire.HistoryReport) (*wire.HistoryState, error) {
+	ctx, cancel := context.WithTimeout(ctx, n.Committee.getReadCallTimeout())
+	defer cancel()
+	state, err := n.GetService().ExchangeHistory(ctx, report)
+	n.isHalted.Store(state.GetProblem() != "")
+	if err == nil {
+		err = n.Committee.learnGeneration(state.LossAcceptance)
+	}
+	if err != nil {
+		return nil, err
+	}
+	_ = n.Committee.learnEpochs(0, state.EpochCertificates) // The epochs of the other side of a fork do not verify.
+	return state, nil
+}
