@@ -10,7 +10,7 @@ import (
 
 	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/internal/core/kv"
-	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/core/ledger/auditlog"
 	"github.com/lorvane/quorate/internal/node/rationale/repair"
 	"github.com/lorvane/quorate/internal/node/storage"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -59,7 +59,7 @@ func (n *node) scrubArchive(ctx context.Context) error {
 			continue
 		}
 		start := time.Now()
-		page, err := ledger.ReadArchivePage(n.store, index)
+		page, err := auditlog.ReadPage(n.store, index)
 		switch index = page.EndIndex; {
 		case err != nil:
 			return err
@@ -87,7 +87,7 @@ func (n *node) addArchiveGap(corrupt *wire.ArchiveGap) error {
 	defer n.executor.requestAdvance()
 	n.executor.mutex.Lock()
 	defer n.executor.mutex.Unlock()
-	return n.replica.GetLedger().AddArchiveGap(corrupt)
+	return n.replica.GetLedger().GetAuditLog().AddGap(corrupt)
 }
 
 // listVotedSegments implements rationale.Config.ListVotedSegments.
@@ -95,7 +95,7 @@ func (n *node) listVotedSegments(cursor uint64) (repair.VotedSegments, error) {
 	if !n.view.Load().ready {
 		return repair.VotedSegments{Cursor: cursor, IsLast: true}, nil
 	}
-	page, err := ledger.ReadArchivePage(n.store, cursor)
+	page, err := auditlog.ReadPage(n.store, cursor)
 	return repair.VotedSegments{
 		Segments: page.Segments, Cursor: page.EndIndex, IsLast: page.IsLast || page.Gap != nil || page.Corrupt != nil, IsComplete: page.IsLast,
 		GapEndCursor: page.Gap.GetEndIndex(), FirstCursor: page.FirstRetainedIndex, EndCursor: n.view.Load().archiveSize,
@@ -109,7 +109,7 @@ func (n *node) runEraser(ctx context.Context, directory *storage.Directory) erro
 	erasedIndex, erasureTime := finalIndex, time.Time{}
 	for err == nil && delay.Sleep(ctx, retentionPollInterval) {
 		var index uint64
-		switch index, err = ledger.ReadFirstRetainedIndex(n.store); {
+		switch index, err = auditlog.ReadFirstRetainedIndex(n.store); {
 		case err != nil:
 		case index != erasedIndex:
 			if err = n.eraseDeletedValues(ctx, directory); err == nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/core/ledger/auditlog"
 	"github.com/lorvane/quorate/internal/node/storage"
 	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/record"
@@ -64,7 +65,7 @@ func TestReplacedDiskIsRefilledOnlyBackToTheRetentionHorizon(t *testing.T) {
 		state, err := ledger.Open(c.Config, 0, directory.Store)
 		require.NoError(t, err)
 		_, err = state.GetView().ReadAudit(c.getFirstRecordIndex())
-		require.ErrorIs(t, err, ledger.ErrNotArchived, "node %d", index)
+		require.ErrorIs(t, err, auditlog.ErrNotStored, "node %d", index)
 		_, err = state.GetView().ReadAudit(retained.Certificate.Index)
 		require.NoError(t, err, "node %d", index)
 		require.NoError(t, directory.Close())

@@ -12,12 +12,8 @@ import (
 var ErrUnsupportedRules = errors.New("install a newer release of quorate and restart the node")
 
 // GetRules returns the rules that the next admission pins.
-func (l *Ledger) GetRules() *rules.Definition { return getNearestRules(l.state.RulesVersion) }
-
-// getNearestRules clamps version to the supported ones. The state is outside those bounds only until
-// the end of the running commit.
-func getNearestRules(version uint32) *rules.Definition {
-	return rules.GetDefinition(min(max(version, rules.InitialVersion), rules.LatestVersion))
+func (l *Ledger) GetRules() *rules.Definition {
+	return rules.GetNearestDefinition(l.state.RulesVersion)
 }
 
 func checkRulesVersion(version uint32) error {

@@ -8,11 +8,12 @@ import (
 	"strings"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/ledger/auditlog"
 	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-// submissionSource is a submission with its authenticated batch and its position in the archive.
+// submissionSource is a submission with its authenticated batch and its position in the audit log.
 type submissionSource struct {
 	*wire.Submission
 	batch    *wire.SubmissionBatch
@@ -115,7 +116,7 @@ func (e *execution) executeSubmission(source submissionSource) (*wire.Receipt, e
 	opened.HistoryHead = head[:]
 	opened.claim, opened.isFirstInHistory = submitted, state.AdmittedCount == 0
 	e.state.OpenClaimBytes += uint64(opened.ClaimBytes)
-	e.openClaims.addCount(opened, 1)
+	e.auditLog.RetainClaim(opened.ClaimLocation)
 	if e.mustWait(opened) {
 		e.joinLine(opened, source.batch)
 		return &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_WAITING}, nil
@@ -124,7 +125,7 @@ func (e *execution) executeSubmission(source submissionSource) (*wire.Receipt, e
 }
 
 // startAttempt admits a claim for which there is room. reader is needed only for one that has waited across a restart.
-func (e *execution) startAttempt(opened *tally, reader *claimReader) error {
+func (e *execution) startAttempt(opened *tally, reader *auditlog.ClaimReader) error {
 	opened.AdmissionIndex = e.state.AdmissionCount
 	e.state.AdmissionCount++
 	e.addTally(opened)

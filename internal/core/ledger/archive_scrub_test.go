@@ -8,8 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/internal/core/kv"
+	"github.com/lorvane/quorate/internal/core/ledger/auditlog"
 	"github.com/lorvane/quorate/internal/core/ledger/recordlog"
 	"github.com/lorvane/quorate/internal/core/ledger/rowstore"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/memstore"
 )
 
@@ -44,12 +46,12 @@ func TestCorruptArchiveEntriesAreFetchedAgain(t *testing.T) {
 		require.NoError(t, batch.Commit())
 	}
 	scrubArchive := func() {
-		for page := (ArchivePage{}); !page.IsLast; {
+		for page := (auditlog.Page{}); !page.IsLast; {
 			var err error
-			page, err = ReadArchivePage(f.store, max(page.EndIndex, page.Gap.GetEndIndex()))
+			page, err = auditlog.ReadPage(f.store, max(page.EndIndex, page.Gap.GetEndIndex()))
 			require.NoError(t, err)
 			if page.Corrupt != nil {
-				require.NoError(t, f.AddArchiveGap(page.Corrupt))
+				require.NoError(t, f.auditLog.AddGap(page.Corrupt))
 			}
 		}
 	}
@@ -59,20 +61,22 @@ func TestCorruptArchiveEntriesAreFetchedAgain(t *testing.T) {
 			corruptEntries()
 			scrubArchive()
 		}
-		for request := f.NextArchiveRequest(); request != nil; request = f.NextArchiveRequest() {
-			own, err := f.ServeArchive(request)
+		for request := f.auditLog.GetNextRequest(); request != nil; request = f.auditLog.GetNextRequest() {
+			own, err := f.auditLog.ServeEntries(request)
 			require.NoError(t, err, "a peer's request for a corrupt entry must not stop the node")
 			require.Empty(t, own.Entries)
-			response, err := peer.ServeArchive(request)
+			response, err := peer.auditLog.ServeEntries(request)
 			require.NoError(t, err)
-			isAccepted, err := f.ImportArchive(response)
+			isAccepted, err := f.auditLog.ImportEntries(response)
 			require.NoError(t, err)
 			require.True(t, isAccepted)
 		}
 		for index := range f.state.ArchiveSize {
-			expected, _ := peer.readArchiveEntry(index)
-			actual, err := f.readArchiveEntry(index)
+			request := &wire.ArchiveRequest{FirstIndex: index, EndIndex: index + 1}
+			expected, _ := peer.auditLog.ServeEntries(request)
+			actual, err := f.auditLog.ServeEntries(request)
 			require.NoError(t, err)
+			require.Len(t, actual.Entries, 1)
 			require.True(t, expected.EqualVT(actual))
 		}
 	}
@@ -83,9 +87,9 @@ func TestArchivePageListsTheSegmentsOfVotes(t *testing.T) {
 	vote := newVote(f.admitClaim("A", 1), approval)
 	vote.RationaleDigest, vote.RationaleSegment = make([]byte, 32), 77
 	f.executeRound([]int{5}, encodeVoteItem(vote))
-	// The second cursor is from a longer archive that a restore has replaced.
+	// The second cursor is from a longer audit log that a restore has replaced.
 	for _, cursor := range []uint64{0, 1000} {
-		page, err := ReadArchivePage(f.store, cursor)
+		page, err := auditlog.ReadPage(f.store, cursor)
 		require.NoError(t, err)
 		require.True(t, page.IsLast)
 		require.Equal(t, f.state.ArchiveSize, page.EndIndex)

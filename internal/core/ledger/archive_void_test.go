@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/internal/core/ledger/auditlog"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -35,14 +36,14 @@ func TestVoidArchiveEntrySuppliesNoClaim(t *testing.T) {
 		transferCurrentState()
 		recordIndex := node.getState("A").GetLatestRecordIndex()
 		_, err = node.ReadAudit(recordIndex)
-		require.ErrorIs(t, err, ErrNotArchived)
-		for request := node.NextArchiveRequest(); request != nil; request = node.NextArchiveRequest() {
+		require.ErrorIs(t, err, auditlog.ErrNotStored)
+		for request := node.auditLog.GetNextRequest(); request != nil; request = node.auditLog.GetNextRequest() {
 			// This audit caches the void block once the tally has arrived.
 			_, err = node.ReadAudit(recordIndex)
-			require.ErrorIs(t, err, ErrNotArchived)
-			response, err := peer.ServeArchive(request)
+			require.ErrorIs(t, err, auditlog.ErrNotStored)
+			response, err := peer.auditLog.ServeEntries(request)
 			require.NoError(t, err)
-			isAccepted, err := node.ImportArchive(response)
+			isAccepted, err := node.auditLog.ImportEntries(response)
 			require.NoError(t, err)
 			require.True(t, isAccepted)
 		}

@@ -2,17 +2,18 @@ package ledger
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/ledger/auditlog"
+	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/protocol/evidence"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
 )
 
 // ReadAudit returns the claim, the policy and the ballots behind the decision at recordIndex, with
-// the late ballots so far and without the rationales. It fails with recordlog.ErrNoDecision or ErrNotArchived
+// the late ballots so far and without the rationales. It fails with recordlog.ErrNoDecision or auditlog.ErrNotStored
 // if the node cannot build it; any other error is a storage failure.
 func (v *View) ReadAudit(recordIndex uint64) (*record.Audit, error) {
 	decided, err := v.log.ReadDecision(recordIndex)
@@ -24,7 +25,7 @@ func (v *View) ReadAudit(recordIndex uint64) (*record.Audit, error) {
 		return nil, err
 	}
 	audit := &record.Audit{Decision: *decided, Inputs: evidence.NewAuditInputs(fillRuleInput(stored.Input, nil, make(ballotBuffer, v.replicaCount)))}
-	if audit.Claim, err = (&claimReader{archive: v.archive, cache: v.auditedBlocks}).readClaim(stored, decided.ClaimDigest); err != nil {
+	if audit.Claim, err = v.auditLog.NewClaimReader().ReadClaim(stored, decided.ClaimDigest); err != nil {
 		return nil, err
 	}
 	if audit.Claim.History, err = decodeHistoryContext(stored); err != nil {
@@ -33,7 +34,7 @@ func (v *View) ReadAudit(recordIndex uint64) (*record.Audit, error) {
 	if audit.Policy, err = readPolicyDocument(v.store, v.genesisPolicy, decided.PolicyDigest); err != nil {
 		return nil, err
 	}
-	lateVotes, err := v.readLateVotes(decided, recordIndex)
+	lateVotes, err := v.auditLog.ReadLateVotes(v.auditHead, decided, recordIndex)
 	if err != nil {
 		return nil, err
 	}
@@ -43,7 +44,7 @@ func (v *View) ReadAudit(recordIndex uint64) (*record.Audit, error) {
 		return left.Replica == right.Replica && left.IsSecond == right.IsSecond
 	})
 	for _, vote := range votes {
-		proof, err := v.archive.proveArchivedVote(vote, v.auditedBlocks)
+		proof, err := v.auditLog.ProveVote(vote)
 		if err != nil {
 			return nil, err
 		}
@@ -69,11 +70,11 @@ func (v *View) findTally(recordIndex uint64) (*wire.Tally, error) {
 			}, nil
 		}
 	}
-	return v.archive.readArchivedTally(recordIndex)
+	return v.auditLog.ReadTally(recordIndex)
 }
 
 // ReadOverturnClaim returns the claim that the overturning resolution at recordIndex carried. It
-// returns nil if the log has no such record there, and ErrNotArchived if the node lacks the claim.
+// returns nil if the log has no such record there, and auditlog.ErrNotStored if the node lacks the claim.
 func (v *View) ReadOverturnClaim(recordIndex uint64) (*claim.Claim, error) {
 	if recordIndex >= v.GetLogSize() {
 		return nil, nil
@@ -82,14 +83,14 @@ func (v *View) ReadOverturnClaim(recordIndex uint64) (*claim.Claim, error) {
 	if err != nil || entry.Resolution == nil || !entry.Resolution.Overturns {
 		return nil, err
 	}
-	stored, err := v.archive.readArchivedTally(recordIndex)
+	stored, err := v.auditLog.ReadTally(recordIndex)
 	if err != nil {
 		return nil, err
 	}
-	return (&claimReader{archive: v.archive}).readClaim(stored, entry.Resolution.ClaimDigest)
+	return v.auditLog.NewClaimReader().ReadClaim(stored, entry.Resolution.ClaimDigest)
 }
 
-// CheckRetention returns ErrDropped if the log has a record at recordIndex whose time proves that its claim
+// CheckRetention returns auditlog.ErrDropped if the log has a record at recordIndex whose time proves that its claim
 // is older than the horizon, whether or not this node has deleted it yet.
 func (v *View) CheckRetention(recordIndex uint64) error {
 	if v.retentionHorizon.IsZero() || recordIndex >= v.GetLogSize() {
@@ -102,40 +103,13 @@ func (v *View) CheckRetention(recordIndex uint64) error {
 	var lagMilliseconds int64
 	isOverturn := entry.Resolution != nil && entry.Resolution.Overturns
 	if isOverturn {
-		lagMilliseconds = getNearestRules(entry.Resolution.RulesVersion).Ledger.OverturnLagMilliseconds
+		lagMilliseconds = rules.GetNearestDefinition(entry.Resolution.RulesVersion).Ledger.OverturnLagMilliseconds
 	}
 	if entry.GetTime().UnixMilli()+lagMilliseconds >= v.retentionHorizon.UnixMilli() {
 		return nil
 	}
 	if isOverturn {
-		return v.checkOverturnRetention(recordIndex, getNearestRules(entry.Resolution.RulesVersion).Ledger.RetainsOpenClaims)
+		return v.auditLog.CheckOverturnRetention(v.auditHead, recordIndex, v.retentionHorizon.UnixMilli(), rules.GetNearestDefinition(entry.Resolution.RulesVersion).Ledger.RetainsOpenClaims)
 	}
-	return ErrDropped
-}
-
-// checkOverturnRetention returns ErrDropped if the archive entries up to the horizon prove that retention deletes the
-// overturn at recordIndex. Unlike the time of a decision, its own proves nothing about the claims before it, which may keep it.
-func (v *View) checkOverturnRetention(recordIndex uint64, hasPredecessorCounts bool) error {
-	stored, err := v.archive.readArchivedTally(recordIndex)
-	if errors.Is(err, ErrNotArchived) {
-		// A node that has joined after the deletion has no row for the tally.
-		return ErrDropped
-	} else if err != nil {
-		return err
-	}
-	claimIndex, horizonMs, isLaterClaimClosed := stored.ClaimLocation.GetArchiveIndex(), v.retentionHorizon.UnixMilli(), false
-	for index := claimIndex + 1; index < v.archiveSize; index++ {
-		entry, err := v.archive.readStoredEntry(index)
-		if err != nil || entry.PreviousTimeMs >= horizonMs {
-			return err
-		}
-		if isLaterClaimClosed || hasPredecessorCounts && index-entry.NeededPredecessorCount > claimIndex {
-			return ErrDropped
-		}
-		isLaterClaimClosed = entry.GetTally().GetInput() != nil && entry.GetTally().ClaimLocation.GetArchiveIndex() >= claimIndex
-	}
-	if v.archiveTimeMs < horizonMs && (isLaterClaimClosed || hasPredecessorCounts) {
-		return ErrDropped
-	}
-	return nil
+	return auditlog.ErrDropped
 }

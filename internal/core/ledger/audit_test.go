@@ -51,7 +51,7 @@ func TestArchiveOmitsPadding(t *testing.T) {
 		f.executeCommit(blocks...)
 		require.Len(t, f.verifyAudit(f.GetLogSize()-1).Votes, replicaCount)
 	}
-	response, err := f.ServeArchive(&wire.ArchiveRequest{EndIndex: f.state.ArchiveSize})
+	response, err := f.auditLog.ServeEntries(&wire.ArchiveRequest{EndIndex: f.state.ArchiveSize})
 	require.NoError(t, err)
 	require.Len(t, response.Entries, 11*15)
 	for _, entry := range response.Entries {

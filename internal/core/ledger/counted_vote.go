@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -26,7 +27,7 @@ func (v *countedVote) getForm() claim.Form {
 	return claim.Form{Verdict: v.verdict, PayoutCents: v.payoutCents, ReasonCodes: v.labels.reasonCodes}
 }
 
-// getLocation returns the fields that locate the vote in the archive.
+// getLocation returns the fields that locate the vote in the audit log.
 func (v *countedVote) getLocation() wire.TallyVote {
 	return wire.TallyVote{Replica: uint32(v.replica), ArchiveIndex: v.archiveIndex, ItemIndex: v.itemIndex, IsSecond: v.isSecond}
 }
@@ -62,7 +63,7 @@ func (l *Ledger) restoreVotes(restored *tally) {
 		labels := l.interner.internLabels(&wire.Vote{
 			Verdict: stored.Verdict, ReasonCodes: stored.ReasonCodes, PromptVersion: stored.PromptVersion, RulesVersion: restored.RulesVersion,
 			AbstentionReason: stored.AbstentionReason, FailedRule: stored.FailedRule, FailedRuleError: stored.FailedRuleError,
-		}, getNearestRules(restored.RulesVersion).Calibration.MaxPromptVersionBytes)
+		}, rules.GetNearestDefinition(restored.RulesVersion).Calibration.MaxPromptVersionBytes)
 		vote := countedVote{
 			labels: labels, payoutCents: stored.PayoutCents, incarnation: stored.Incarnation, isSecond: stored.IsSecond,
 			archiveIndex: stored.ArchiveIndex, itemIndex: stored.ItemIndex, replica: uint8(stored.Replica), verdict: claim.Verdict(stored.Verdict),

@@ -16,13 +16,13 @@
 //   - The decisions of one history reach the log in admission order. A resolution is appended only
 //     while its history has no pending attempt, and it changes no decision.
 //   - The claim, sequence, queue, open commit and policy rows follow from the records alone; see indexRecord.
-//     Execution depends on those rows and on records, but never on the archive, which can have gaps.
+//     Execution depends on those rows and on records, but never on the audit log, which can have gaps.
 //   - The time of the records never decreases.
 //   - A replica is excluded only with evidence that an offline verifier accepts.
-//   - Rows that never change (records, tree nodes, the archive) are written by each Execute, and a
+//   - Rows that never change (records, tree nodes, the audit log) are written by each Execute, and a
 //     replay writes the same rows again. All other state reaches the store only together with a
 //     snapshot, so Open returns the state of the last snapshot and the caller replays from there.
 //
 // It has three parts. Ledger is the state machine, and is not safe for concurrent use except for the methods
-// that say so. Its archive keeps what audits need. A View answers all queries, concurrently with execution.
+// that say so. Its audit log keeps what audits need. A View answers all queries, concurrently with execution.
 package ledger

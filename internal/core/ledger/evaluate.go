@@ -4,6 +4,7 @@ import (
 	"math/bits"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/protocol/decision"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -77,7 +78,9 @@ func (t *tally) countMaxSupporters() int {
 	return max(bits.OnesCount64(t.approvingMask&^t.DiscardedMask), bits.OnesCount64(t.denyingMask&^t.DiscardedMask))
 }
 
-func (t *tally) decidesEarly() bool { return getNearestRules(t.RulesVersion).Ledger.DecidesEarly }
+func (t *tally) decidesEarly() bool {
+	return rules.GetNearestDefinition(t.RulesVersion).Ledger.DecidesEarly
+}
 
 // mayHaveWeakerOutcome is a quick test that is false while the ballots of awaitedMask determine
 // whether the tally gets t answers, or a change of standing could still let those commit.

@@ -2,11 +2,12 @@ package ledger
 
 import (
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/protocol/decision"
 )
 
 func (t *tally) awaitsAllBallots() bool {
-	return getNearestRules(t.RulesVersion).Voting.AwaitsAllBallots
+	return rules.GetNearestDefinition(t.RulesVersion).Voting.AwaitsAllBallots
 }
 
 // evaluateAllBallots is evaluateTally under rules version 4, which requests no second ballots. The outcome is

@@ -4,10 +4,11 @@ import (
 	"math/bits"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/rules"
 )
 
 func (t *tally) hasFinalization() bool {
-	return getNearestRules(t.RulesVersion).Histories.HasFinalization
+	return rules.GetNearestDefinition(t.RulesVersion).Histories.HasFinalization
 }
 
 func (l *Ledger) hasThresholdOfBallots(open *tally) bool {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/ledger/auditlog"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/evidence"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -83,7 +84,7 @@ type voteConflict struct {
 	itemIndex int
 }
 
-// addConflict keeps one conflict for each author and commit, since each costs an archive read.
+// addConflict keeps one conflict for each author and commit, since each costs an audit log read.
 func (e *execution) addConflict(first *countedVote, second *block.Block, itemIndex int) {
 	if !slices.ContainsFunc(e.conflicts, func(other voteConflict) bool { return other.second.Author == second.Author }) {
 		location := first.getLocation()
@@ -96,9 +97,9 @@ func (e *execution) addConflict(first *countedVote, second *block.Block, itemInd
 func (e *execution) assembleAccusations() error {
 	for _, conflict := range e.conflicts {
 		second := conflict.second
-		first, err := e.proveArchivedVote(conflict.first, nil)
+		first, err := e.auditLog.ProveVote(conflict.first)
 		switch {
-		case errors.Is(err, ErrNotArchived):
+		case errors.Is(err, auditlog.ErrNotStored):
 		case err != nil:
 			return err
 		case first.Header.Epoch != e.membership.Epoch || e.IsExcluded(second.Author):

@@ -31,7 +31,7 @@ type Effects struct {
 	// VoteCosts is indexed by author, and holds the refundable cost of the votes that were counted.
 	VoteCosts []int
 	// Accusations holds the JSON evidence of vote equivocation that this node could assemble. It
-	// and ConflictCount depend on the node's archive, so they may differ between nodes.
+	// and ConflictCount depend on the node's audit log, so they may differ between nodes.
 	Accusations [][]byte
 	// ConflictCount counts the conflicting votes from different incarnations, which are no evidence.
 	ConflictCount int
@@ -76,7 +76,7 @@ type execution struct {
 	*Ledger
 	preparation
 	effects Effects
-	decoder itemDecoder
+	decoder wire.ItemDecoder
 	// admissionLimits are those of the reports before this commit.
 	admissionLimits admissionLimits
 	// touched lists the tallies that got a vote.
@@ -101,7 +101,7 @@ func (l *Ledger) Execute(blocks []*block.Block) (Effects, error) {
 	e := &execution{Ledger: l, preparation: l.prepareCommit(blocks), admissionLimits: l.computeAdmissionLimits()}
 	e.effects.VoteCosts = make([]int, len(l.state.Replicas))
 	l.state.CommitIndex++
-	l.firstNeededIndex = l.openClaims.findFirstIndex(l.state.ArchiveSize)
+	l.auditLog.BeginCommit()
 	for _, replica := range l.state.Replicas {
 		for _, wasted := range [...]*uint64{&replica.WastedMicroseconds, &replica.WastedDocumentMicroseconds} {
 			*wasted -= min(*wasted, l.GetRules().Voting.WastedMicrosecondsPerCommit)
@@ -115,7 +115,7 @@ func (l *Ledger) Execute(blocks []*block.Block) (Effects, error) {
 			return Effects{}, err
 		}
 	}
-	// Views read the archive entries of the ballots that the next steps publish.
+	// Views read the audit log entries of the ballots that the next steps publish.
 	if err := l.rows.CommitBatch(); err != nil {
 		return Effects{}, err
 	}
@@ -126,7 +126,7 @@ func (l *Ledger) Execute(blocks []*block.Block) (Effects, error) {
 		return Effects{}, err
 	}
 	l.extendOverturns()
-	l.closeOverturns()
+	l.auditLog.CloseOverturns()
 	if err := e.advanceLine(); err != nil {
 		return Effects{}, err
 	}
@@ -177,13 +177,13 @@ func (e *execution) executeBlock(delivered *block.Block) error {
 		}
 	}
 	if retainedIndexes != nil {
-		e.archiveBlock(delivered, retainedIndexes)
+		e.auditLog.AppendBlock(delivered, retainedIndexes)
 	}
 	author.Watermark = max(author.Watermark, min(delivered.Watermark, e.state.AdmissionCount))
 	return nil
 }
 
-// executeItem reports whether the item had an effect for which the archive must keep it.
+// executeItem reports whether the item had an effect for which the audit log must keep it.
 func (e *execution) executeItem(position itemPosition, checked *checkedVote) (retained bool, err error) {
 	if e.executeCheckedVote(checked) {
 		return true, nil
@@ -192,7 +192,7 @@ func (e *execution) executeItem(position itemPosition, checked *checkedVote) (re
 	if !e.isItemDecodable(encoded) {
 		return false, nil
 	}
-	item := e.decoder.decodeItem(e.removeUnsupportedFields(encoded))
+	item := e.decoder.DecodeItem(e.removeUnsupportedFields(encoded))
 	if item.GetRevocation() != nil && e.GetRules().Ledger.MaxRevocationsPerClient == 0 {
 		return false, nil
 	}

@@ -48,7 +48,7 @@ type paymentRun struct {
 	elapsed    time.Duration
 	entries    []record.Entry
 	coverage   map[string]int
-	// follower executes the same commits as the fixture, but has joined by a state transfer and has no archive.
+	// follower executes the same commits as the fixture, but has joined by a state transfer and has no audit log.
 	follower      *fixture
 	followedCount int
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/ledger/auditlog"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/decision"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -568,7 +569,7 @@ func TestRetentionKeepsTheClaimsThatLateVotersNeed(t *testing.T) {
 	f.decideWithoutTally("retained", allApprove)
 	f.pruneBefore(f.GetTime())
 	_, err := f.ReadAudit(dropped)
-	require.ErrorIs(t, err, ErrDropped)
+	require.ErrorIs(t, err, auditlog.ErrDropped)
 	for _, node := range f.listWithJoinedNodes() {
 		require.NotNil(t, node.getLateAttempt(waiting))
 	}

@@ -11,7 +11,7 @@ import (
 // readHistoryContext returns what the policy's rules and the models see of the history of claimID, whose state
 // is given. The attempts that claimID already has must be the newest claims of the history.
 //
-// It reads records and pending tallies only, because a node may lack parts of the archive.
+// It reads records and pending tallies only, because a node may lack parts of the audit log.
 func (l *Ledger) readHistoryContext(claimID string, state claimState) (pinned claim.HistoryContext, err error) {
 	originalID := claim.GetOriginalID(claimID)
 	if claimID == originalID {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/protocol/decision"
 	"github.com/lorvane/quorate/record"
 )
@@ -20,7 +21,7 @@ type priorHistory struct {
 	repeatedAttempts int
 }
 
-func (t *tally) hasHolds() bool { return getNearestRules(t.RulesVersion).Histories.HasHolds }
+func (t *tally) hasHolds() bool { return rules.GetNearestDefinition(t.RulesVersion).Histories.HasHolds }
 
 // isMissingRetryBallots reports whether a retry lacks a first ballot of awaitedMask. It commits only once
 // it has them all, because the replicas that missed the previous attempt determine whether it is held.

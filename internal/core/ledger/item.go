@@ -63,28 +63,3 @@ func (l *Ledger) removeUnsupportedFields(encoded []byte) []byte {
 	}
 	return protowire.AppendBytes(encoded[:tagLength:tagLength], supported)
 }
-
-// itemDecoder decodes votes and reports without allocating. Each call overwrites the result of the previous one.
-type itemDecoder struct {
-	item wire.Item
-	kind wire.Item_Vote
-	vote wire.Vote
-
-	reportKind wire.Item_Report
-	report     wire.Report
-}
-
-// decodeItem returns nil if encoded is malformed, and an empty vote if it has no kind. The result points into encoded.
-func (d *itemDecoder) decodeItem(encoded []byte) *wire.Item {
-	d.vote = wire.Vote{ReasonCodes: d.vote.ReasonCodes[:0]}
-	d.kind.Vote = &d.vote
-	d.item = wire.Item{Kind: &d.kind}
-	if number, _, _ := protowire.ConsumeTag(encoded); number == wire.ReportFieldNumber {
-		d.report = wire.Report{}
-		d.reportKind.Report, d.item.Kind = &d.report, &d.reportKind
-	}
-	if d.item.UnmarshalVTUnsafe(encoded) != nil {
-		return nil
-	}
-	return &d.item
-}

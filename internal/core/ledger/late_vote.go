@@ -6,7 +6,6 @@ import (
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
-	"github.com/lorvane/quorate/internal/core/ledger/rowstore"
 	"github.com/lorvane/quorate/internal/protocol/decision"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -65,9 +64,7 @@ func (e *execution) executeLateVote(position itemPosition, vote *wire.Vote) (boo
 // appendLateBallots logs the commit's late ballots, and returns the record indexes of their decisions.
 func (e *execution) appendLateBallots() (recordIndexes []uint64, err error) {
 	if e.late.locations != nil {
-		entry := &wire.ArchiveEntry{Kind: &wire.ArchiveEntry_LateVotes{LateVotes: &wire.LateVoteLocations{Votes: e.late.locations}}}
-		index, encoded := e.chainArchiveEntry(entry, e.state.TimeMs)
-		e.writeArchiveEntry(index, encoded, entry)
+		e.auditLog.AppendLateVotes(e.late.locations)
 	}
 	var ballots []record.LateBallot
 	for _, ballot := range e.late.ballots {
@@ -98,36 +95,4 @@ func (e *execution) scoreLateBallots(recordIndex uint64, decided *claim.Decision
 		}
 	}
 	delete(e.late.votersByDecision, recordIndex)
-}
-
-func buildLateVoteKey(decisionIndex uint64, replica int) []byte {
-	return append(rowstore.BuildIndexKey(rowstore.PrefixLateVote, decisionIndex), byte(replica))
-}
-
-// readLateVotes returns the locations of the votes with decision.LateOrdinal on decided, the decision at recordIndex.
-// A row can be from a commit that an accepted loss has voided, so only the archive entry that it names is trusted.
-func (v *View) readLateVotes(decided *claim.Decision, recordIndex uint64) (locations []*wire.TallyVote, err error) {
-	if !decided.IsOpen() {
-		return nil, nil
-	}
-	for _, replica := range decided.Ballots.Missing {
-		value, err := v.archive.entryStore.Get(buildLateVoteKey(recordIndex, replica))
-		archiveIndex := v.archiveSize
-		if value != nil {
-			archiveIndex, err = rowstore.DecodeIndex(value)
-		}
-		var entry *wire.ArchiveEntry
-		if err == nil && archiveIndex < v.archiveSize {
-			entry, err = v.archive.readStoredEntry(archiveIndex)
-		}
-		if err != nil {
-			return nil, err
-		}
-		for _, late := range entry.GetLateVotes().GetVotes() {
-			if late.DecisionIndex == recordIndex && int(late.Vote.Replica) == replica {
-				locations = append(locations, late.Vote)
-			}
-		}
-	}
-	return locations, nil
 }

@@ -5,7 +5,6 @@ import (
 	"container/list"
 	"fmt"
 	"slices"
-	"sync/atomic"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
@@ -14,6 +13,7 @@ import (
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/core/calibration"
 	"github.com/lorvane/quorate/internal/core/kv"
+	"github.com/lorvane/quorate/internal/core/ledger/auditlog"
 	"github.com/lorvane/quorate/internal/core/ledger/claimindex"
 	"github.com/lorvane/quorate/internal/core/ledger/recordlog"
 	"github.com/lorvane/quorate/internal/core/ledger/rowstore"
@@ -47,7 +47,7 @@ type Ledger struct {
 	tallyIndexes
 	storageState
 	scratchState
-	*archive
+	auditLog  *auditlog.Log
 	publisher viewPublisher
 }
 
@@ -62,8 +62,6 @@ type replicatedState struct {
 	// openTallies holds each *tally in admission order.
 	openTallies list.List
 	line        waitingLine
-	// openClaims follows from openTallies and line.
-	openClaims openClaimCounts
 }
 
 // tallyIndexes follows from the replicated state, and is rebuilt when a snapshot is restored.
@@ -88,15 +86,14 @@ type tallyIndexes struct {
 type storageState struct {
 	store kv.Store
 	rows  *rowstore.Store
-	// firstRetainedIndex is the manifest's, for concurrent readers.
-	firstRetainedIndex atomic.Uint64
-	index              *claimindex.Index
+	index *claimindex.Index
 	// earlierPolicies saves compiling a policy for each resolution of a claim that pinned it.
 	earlierPolicies *simplelru.LRU[claim.Digest, *checker.Policy]
 }
 
 // scratchState only saves allocations. Each use overwrites the buffers.
 type scratchState struct {
+	voteBuffer   voteBuffer
 	interner     interner
 	ballots      ballotBuffer
 	observations []calibration.Observation
@@ -140,9 +137,6 @@ func (o Options) Open(config *cluster.Config, committee int, store kv.Store) (*L
 			observations: make([]calibration.Observation, membership.GetSize()),
 		},
 	}
-	l.archive, l.publisher.auditedBlocks = newArchive(&l.replicatedState, &l.storageState), newOpenedBlockCache()
-	l.auditedBlocks = l.publisher.auditedBlocks
-	l.firstRetainedIndex.Store(rows.Manifest.FirstRetainedIndex)
 	snapshot, err := l.loadSnapshot()
 	if err != nil {
 		return nil, err
@@ -158,6 +152,7 @@ func (o Options) Open(config *cluster.Config, committee int, store kv.Store) (*L
 	if root := l.log.GetRoot(); logSize > 0 && !l.IsImporting() && !bytes.Equal(root[:], snapshot.LogRoot) {
 		return nil, fmt.Errorf("the stored log of %d records does not have the root of the snapshot", logSize)
 	}
+	l.auditLog = auditlog.Open(rows, l.log, l.findOldestWaitingCommit)
 	if err := l.restoreSnapshot(snapshot); err != nil {
 		return nil, err
 	}
@@ -217,3 +212,6 @@ func (l *Ledger) GetNeededOrdinal(subject claim.Digest, replica int) uint32 {
 	}
 	return open.getNeededOrdinal(replica)
 }
+
+// GetAuditLog returns the audit log, for the node to serve, back-fill and prune.
+func (l *Ledger) GetAuditLog() *auditlog.Log { return l.auditLog }

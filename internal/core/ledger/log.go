@@ -28,7 +28,7 @@ func (l *Ledger) appendCalibrationChanges(changes calibration.Changes) {
 }
 
 // IsImporting reports whether the log is ahead of the working state: from the first ImportRecords,
-// across restarts, until InstallSnapshot. Meanwhile only the log and the archive may be read.
+// across restarts, until InstallSnapshot. Meanwhile only the log and the audit log may be read.
 func (l *Ledger) IsImporting() bool { return l.rows.Manifest.ImportedLogSize != nil }
 
 // ImportRecords appends records, which the caller has verified against a certified root, and

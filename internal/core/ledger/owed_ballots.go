@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/ledger/auditlog"
 	"github.com/lorvane/quorate/internal/protocol/decision"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
@@ -31,22 +32,22 @@ func (l *Ledger) ListOwedBallots(replica int, firstIndex uint64, maxCount int) (
 	return recordIndexes, nextIndex, err
 }
 
-// ReadLateAttempts returns the attempt of each of the open commits at recordIndexes. An element is nil if the archive
+// ReadLateAttempts returns the attempt of each of the open commits at recordIndexes. An element is nil if the audit log
 // lacks the claim, and isAwaitingClaims is then true unless retention has dropped it.
 func (l *Ledger) ReadLateAttempts(recordIndexes []uint64) (attempts []*Attempt, isAwaitingClaims bool, err error) {
-	reader := &claimReader{archive: l.archiveReader}
+	reader := l.auditLog.NewClaimReader()
 	for _, recordIndex := range recordIndexes {
 		attempt, err := l.readLateAttempt(reader, recordIndex)
-		if err != nil && !errors.Is(err, ErrNotArchived) {
+		if err != nil && !errors.Is(err, auditlog.ErrNotStored) {
 			return nil, false, err
 		}
-		attempts, isAwaitingClaims = append(attempts, attempt), isAwaitingClaims || err != nil && !errors.Is(err, ErrDropped)
+		attempts, isAwaitingClaims = append(attempts, attempt), isAwaitingClaims || err != nil && !errors.Is(err, auditlog.ErrDropped)
 	}
 	return attempts, isAwaitingClaims, nil
 }
 
-func (l *Ledger) readLateAttempt(reader *claimReader, recordIndex uint64) (*Attempt, error) {
-	stored, err := l.readArchivedTally(recordIndex)
+func (l *Ledger) readLateAttempt(reader *auditlog.ClaimReader, recordIndex uint64) (*Attempt, error) {
+	stored, err := l.auditLog.ReadTally(recordIndex)
 	if err != nil {
 		return nil, err
 	}
@@ -57,7 +58,7 @@ func (l *Ledger) readLateAttempt(reader *claimReader, recordIndex uint64) (*Atte
 	attempt := &Attempt{
 		Subject: decided.Ballots.Subject, AdmissionIndex: stored.AdmissionIndex, Ordinal: decision.FirstOrdinal, RulesVersion: decided.RulesVersion, IsDecided: true,
 	}
-	if attempt.Claim, err = reader.readClaim(stored, decided.ClaimDigest); err != nil {
+	if attempt.Claim, err = reader.ReadClaim(stored, decided.ClaimDigest); err != nil {
 		return nil, err
 	}
 	if attempt.Claim.History, err = decodeHistoryContext(stored); err != nil {
@@ -65,7 +66,7 @@ func (l *Ledger) readLateAttempt(reader *claimReader, recordIndex uint64) (*Atte
 	}
 	if attempt.Facts = new(attempt.Claim.GetFacts()); attempt.Facts.ComputeSubject(decided.PolicyDigest) != attempt.Subject {
 		// The tally is from a commit that an accepted loss has voided.
-		return nil, ErrNotArchived
+		return nil, auditlog.ErrNotStored
 	}
 	attempt.Policy, err = l.loadPolicy(decided.PolicyDigest)
 	return attempt, err
@@ -74,4 +75,13 @@ func (l *Ledger) readLateAttempt(reader *claimReader, recordIndex uint64) (*Atte
 // EncodeLateVoteContext returns the context of a vote with decision.LateOrdinal on the decision at recordIndex.
 func EncodeLateVoteContext(recordIndex uint64, facts *claim.Facts) []byte {
 	return wire.Encode(&wire.LateVoteContext{DecisionIndex: recordIndex, Facts: encodeFacts(facts), HistoryContext: encodeHistoryContext(facts.History)})
+}
+
+// findOldestWaitingCommit is an auditlog.WaitingCommitFinder.
+func (l *Ledger) findOldestWaitingCommit() (recordIndex *uint64, openTally *wire.Tally, err error) {
+	recordIndex, err = l.index.FindOldestWaitingCommit(l.GetLogSize())
+	if recordIndex != nil && l.talliesByRecordIndex[*recordIndex] != nil {
+		openTally = l.talliesByRecordIndex[*recordIndex].Tally
+	}
+	return recordIndex, openTally, err
 }

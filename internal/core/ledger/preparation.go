@@ -46,14 +46,14 @@ func (l *Ledger) prepareCommit(blocks []*block.Block) preparation {
 
 // checkVotes fills results for the items of delivered from firstIndex.
 func (l *Ledger) checkVotes(delivered *block.Block, firstIndex int, results []checkedVote) {
-	decoder, authorBit := &itemDecoder{}, uint64(1)<<delivered.Author
+	decoder, authorBit := &wire.ItemDecoder{}, uint64(1)<<delivered.Author
 	l.prefetchVotedTallies(delivered.Items[firstIndex:][:len(results)])
 	for offset := range results {
 		encoded := delivered.Items[firstIndex+offset]
 		if number, _, _ := protowire.ConsumeTag(encoded); number != wire.VoteFieldNumber || !l.isItemDecodable(encoded) {
 			continue
 		}
-		vote := decoder.decodeItem(encoded).GetVote()
+		vote := decoder.DecodeItem(encoded).GetVote()
 		open := l.findVotedTally(vote)
 		// checkedMask keeps an author that repeats a vote from running the checker more than once here.
 		if open == nil || vote.Ordinal != decision.FirstOrdinal || open.checkedMask.Or(authorBit)&authorBit != 0 || !open.isValidForm(decision.ParseForm(vote)) {

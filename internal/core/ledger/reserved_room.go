@@ -1,6 +1,9 @@
 package ledger
 
-import "github.com/lorvane/quorate/internal/protocol/wire"
+import (
+	"github.com/lorvane/quorate/internal/core/ledger/auditlog"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
 
 // hasReservedRoom reports whether clientKey may exceed the admission limit. Slow claims of one key can
 // hold all room for longer than a claim may wait, so the other keys together may add a share of that key's attempts.
@@ -13,7 +16,7 @@ func (l *Ledger) hasReservedRoom(clientKey string) bool {
 }
 
 // admitToReservedRoom lets clientKeys take turns at the room beyond the admission limit.
-func (e *execution) admitToReservedRoom(clientKeys []string, reader *claimReader, receipts map[batchID]*wire.BatchReceipt) error {
+func (e *execution) admitToReservedRoom(clientKeys []string, reader *auditlog.ClaimReader, receipts map[batchID]*wire.BatchReceipt) error {
 	for turn, skippedCount := e.state.AdmissionCount, 0; skippedCount < len(clientKeys); turn++ {
 		clientKey := clientKeys[turn%uint64(len(clientKeys))]
 		skippedCount++

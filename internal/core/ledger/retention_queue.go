@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/ledger/auditlog"
 	"github.com/lorvane/quorate/internal/core/ledger/recordlog"
 )
 
@@ -12,7 +13,7 @@ import (
 func (v *View) FindSubmittedBefore(recordIndexes []uint64, horizonMs int64) (found *uint64, err error) {
 	for _, recordIndex := range recordIndexes {
 		timeMs, err := v.readSubmissionTime(recordIndex)
-		if err != nil && !errors.Is(err, ErrDropped) {
+		if err != nil && !errors.Is(err, auditlog.ErrDropped) {
 			return nil, err
 		}
 		if err != nil || timeMs < horizonMs {
@@ -47,29 +48,5 @@ func (v *View) readSubmissionTime(recordIndex uint64) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
-	// The time of an entry is stored in its successor. A vote or the closed tally follows every decided claim.
-	successor, err := v.archive.readStoredEntry(stored.ClaimLocation.GetArchiveIndex() + 1)
-	return successor.GetPreviousTimeMs(), err
-}
-
-// findFirstWaitingIndex returns an archive index up to end that precedes the claim of every waiting commit, which a
-// late voter must read. Each of those claims was open when that of the oldest commit was ordered, or followed it.
-func (a *archive) findFirstWaitingIndex(end uint64) (uint64, error) {
-	oldest, err := a.index.FindOldestWaitingCommit(a.log.GetSize())
-	if oldest == nil {
-		return end, err
-	}
-	oldestIndex := *oldest
-	stored, err := a.readArchivedTally(oldestIndex)
-	for open := range a.iterateTallies {
-		if open.RecordIndex != nil && *open.RecordIndex == oldestIndex {
-			stored, err = open.Tally, nil
-		}
-	}
-	if err != nil {
-		return 0, err
-	}
-	claimIndex := stored.ClaimLocation.GetArchiveIndex()
-	entry, err := a.readStoredEntry(claimIndex)
-	return min(end, claimIndex-entry.GetNeededPredecessorCount()), err
+	return v.auditLog.ReadClaimTime(stored.ClaimLocation)
 }

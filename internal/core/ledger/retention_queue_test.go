@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/internal/core/ledger/auditlog"
 	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/testutil/selection"
 )
@@ -39,7 +40,7 @@ func TestClaimThatIsDecidedAfterTheHorizonExpiresWithItsSubmission(t *testing.T)
 	// An export marks the claim as dropped after this error, and retries after any other.
 	require.NoError(t, f.GetView().CheckRetention(1))
 	_, err := f.ReadAudit(1)
-	require.ErrorIs(t, err, ErrDropped)
+	require.ErrorIs(t, err, auditlog.ErrDropped)
 }
 
 // No later claim is decided before the horizon, so claim A stays readable although set-retention warns of it.
@@ -80,19 +81,19 @@ func TestRetentionKeepsAClaimThatWasSentAfterAHorizonWithinAStall(t *testing.T) 
 	}
 }
 
-// listWithJoinedNodes returns f and two nodes that have fetched its archive, and requires that they retain the same entries.
+// listWithJoinedNodes returns f and two nodes that have fetched its audit log, and requires that they retain the same entries.
 func (f *fixture) listWithJoinedNodes() []*fixture {
 	t, nodes := f.t, []*fixture{f}
 	for _, maxEntryCount := range []int{1, 100} {
 		joined := newFixture(t, f.options)
 		joined.transferState(f, f.GetCommitIndex())
-		// A replica prunes after a state transfer, which closes the gap if the whole archive has expired.
+		// A replica prunes after a state transfer, which closes the gap if the whole audit log has expired.
 		require.NoError(t, joined.PruneSnapshots(joined.GetCommitIndex()))
-		for request := joined.NextArchiveRequest(); request != nil; request = joined.NextArchiveRequest() {
-			response, err := f.ServeArchive(request)
+		for request := joined.auditLog.GetNextRequest(); request != nil; request = joined.auditLog.GetNextRequest() {
+			response, err := f.auditLog.ServeEntries(request)
 			require.NoError(t, err)
 			response.Entries = response.Entries[:min(len(response.Entries), maxEntryCount)]
-			isAccepted, err := joined.ImportArchive(response)
+			isAccepted, err := joined.auditLog.ImportEntries(response)
 			require.NoError(t, err)
 			require.True(t, isAccepted)
 			require.NoError(t, joined.PruneSnapshots(joined.GetCommitIndex()))
@@ -147,7 +148,7 @@ func TestRetentionKeepsAClaimOfRulesVersion3ThatWasSentWithinAStall(t *testing.T
 		for _, node := range f.listWithJoinedNodes() {
 			require.Equal(t, "A", node.verifyAudit(1).Claim.ID)
 			_, err := node.ReadAudit(0)
-			require.ErrorIs(t, err, ErrDropped)
+			require.ErrorIs(t, err, auditlog.ErrDropped)
 		}
 	}
 }
@@ -158,17 +159,17 @@ func TestJoinedNodeSkipsOnlyExpiredEntriesThatAnEarlierReleaseHasDeleted(t *test
 	joined := newFixture(t, f.options)
 	joined.transferState(f, f.GetCommitIndex())
 	for endIndex := f.state.ArchiveSize; endIndex > claimIndex+1; endIndex-- {
-		require.NoError(t, joined.SkipDeletedEntries(endIndex))
+		require.NoError(t, joined.auditLog.SkipDeletedEntries(endIndex))
 		require.Zero(t, joined.rows.Manifest.FirstRetainedIndex)
-		response, err := f.ServeArchive(joined.NextArchiveRequest())
+		response, err := f.auditLog.ServeEntries(joined.auditLog.GetNextRequest())
 		require.NoError(t, err)
 		response.Entries = response.Entries[:1]
-		_, err = joined.ImportArchive(response)
+		_, err = joined.auditLog.ImportEntries(response)
 		require.NoError(t, err)
 	}
-	require.NotNil(t, joined.NextArchiveRequest())
-	require.NoError(t, joined.SkipDeletedEntries(claimIndex+1))
-	require.Nil(t, joined.NextArchiveRequest())
+	require.NotNil(t, joined.auditLog.GetNextRequest())
+	require.NoError(t, joined.auditLog.SkipDeletedEntries(claimIndex+1))
+	require.Nil(t, joined.auditLog.GetNextRequest())
 }
 
 // The overturn is sent 3 s into a stall of 4 s. Claim B is decided after the stall.
@@ -184,10 +185,10 @@ func TestRetentionKeepsAnOverturnOfRulesVersion3ThatWasSentWithinAStall(t *testi
 	for _, horizon := range []time.Duration{time.Second, 5 * time.Second} {
 		require.Empty(t, f.setHorizon(startTime.Add(horizon)))
 		isDropExpected := horizon > 4*time.Second
-		require.Equal(t, isDropExpected, errors.Is(f.GetView().CheckRetention(1), ErrDropped), horizon)
+		require.Equal(t, isDropExpected, errors.Is(f.GetView().CheckRetention(1), auditlog.ErrDropped), horizon)
 		f.pruneBefore(startTime.Add(horizon))
 		for _, node := range f.listWithJoinedNodes() {
-			require.Equal(t, isDropExpected, errors.Is(node.GetView().CheckRetention(1), ErrDropped), horizon)
+			require.Equal(t, isDropExpected, errors.Is(node.GetView().CheckRetention(1), auditlog.ErrDropped), horizon)
 			require.Equal(t, isDropExpected, node.rows.Manifest.FirstRetainedIndex > overturnIndex, horizon)
 		}
 	}
@@ -234,7 +235,7 @@ func TestRetentionOfRandomHistoriesKeepsLaterClaimsAndDeletesDroppedOnes(t *test
 					} else if node.GetView().CheckRetention(recordIndex) != nil {
 						require.Less(t, checked.archiveIndex, node.rows.Manifest.FirstRetainedIndex, "seed %d, claim %s", seed, checked.id)
 					} else if err != nil {
-						require.ErrorIs(t, err, ErrDropped, "seed %d, claim %s", seed, checked.id)
+						require.ErrorIs(t, err, auditlog.ErrDropped, "seed %d, claim %s", seed, checked.id)
 					}
 				}
 			}
@@ -262,7 +263,7 @@ func TestRetentionKeepsAnOverturnThatWasSentAfterTheHorizon(t *testing.T) {
 
 	f.reportClocks(all, startTime.Add(6*time.Second))
 	f.pruneBefore(startTime.Add(6 * time.Second))
-	require.ErrorIs(t, f.GetView().CheckRetention(1), ErrDropped)
+	require.ErrorIs(t, f.GetView().CheckRetention(1), auditlog.ErrDropped)
 	require.Equal(t, f.state.ArchiveSize, f.rows.Manifest.FirstRetainedIndex)
 }
 
@@ -282,7 +283,7 @@ func TestRetentionKeepsABackdatedOverturn(t *testing.T) {
 		require.NoError(t, err)
 	}
 	f.pruneBefore(startTime.Add(42 * time.Second))
-	require.ErrorIs(t, f.GetView().CheckRetention(1), ErrDropped)
+	require.ErrorIs(t, f.GetView().CheckRetention(1), auditlog.ErrDropped)
 }
 
 // The certified time jumps by 20 s after the overturn. Claim B, if any, is decided by the commit with that jump.
@@ -304,7 +305,7 @@ func TestRetentionDeletesAnOverturnBeforeAStallExactlyIfItIsReportedAsDropped(t 
 			f.executeRound(all, items...)
 			f.pruneBefore(startTime.Add(horizon))
 			for _, node := range f.listWithJoinedNodes() {
-				require.Equal(t, isDropExpected, errors.Is(node.GetView().CheckRetention(1), ErrDropped), horizon)
+				require.Equal(t, isDropExpected, errors.Is(node.GetView().CheckRetention(1), auditlog.ErrDropped), horizon)
 				require.Equal(t, isDropExpected, node.rows.Manifest.FirstRetainedIndex > overturnIndex, "horizon %s, hasOpenClaim %t", horizon, hasOpenClaim)
 				if hasOpenClaim {
 					require.Len(t, node.verifyAudit(2).Votes, replicaCount)
@@ -323,7 +324,7 @@ func TestRetentionDeletesEveryClaimThatIsReportedAsDropped(t *testing.T) {
 	f.reportClocks(all, startTime.Add(2*time.Second))
 	f.executeRound(all, f.encodePinnedVote(subject, approval))
 	f.pruneBefore(startTime.Add(time.Second))
-	require.ErrorIs(t, f.GetView().CheckRetention(0), ErrDropped)
+	require.ErrorIs(t, f.GetView().CheckRetention(0), auditlog.ErrDropped)
 	for _, node := range f.listWithJoinedNodes() {
 		require.False(t, node.holdsNarrative("B"))
 	}
@@ -342,7 +343,7 @@ func TestRetentionDeletesAnEarlyCommitExactlyIfItIsReportedAsDropped(t *testing.
 		f.executeRound(all[:1], vote)
 		f.pruneBefore(startTime.Add(horizon))
 		for _, node := range f.listWithJoinedNodes() {
-			require.Equal(t, isDropExpected, errors.Is(node.GetView().CheckRetention(0), ErrDropped), horizon)
+			require.Equal(t, isDropExpected, errors.Is(node.GetView().CheckRetention(0), auditlog.ErrDropped), horizon)
 			require.Equal(t, isDropExpected, node.rows.Manifest.FirstRetainedIndex > claimIndex, horizon)
 		}
 	}
@@ -364,7 +365,7 @@ func TestRetentionReportsNoOverturnAsDroppedThatAnUndecidedClaimKeeps(t *testing
 		f.pruneBefore(startTime.Add(horizon))
 		for _, node := range f.listWithJoinedNodes() {
 			isDropExpected := horizon > 8*time.Second
-			require.Equal(t, isDropExpected, errors.Is(node.GetView().CheckRetention(1), ErrDropped), horizon)
+			require.Equal(t, isDropExpected, errors.Is(node.GetView().CheckRetention(1), auditlog.ErrDropped), horizon)
 			require.Equal(t, isDropExpected, node.rows.Manifest.FirstRetainedIndex > overturnIndex, horizon)
 		}
 	}

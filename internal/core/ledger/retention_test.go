@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/internal/core/ledger/auditlog"
 	"github.com/lorvane/quorate/record"
 )
 
@@ -44,28 +45,28 @@ func TestRetentionDropsOldClaimsAndKeepsTheirRecords(t *testing.T) {
 	require.True(t, f.holdsNarrative("A"), "nothing is dropped by default")
 
 	require.Empty(t, f.setHorizon(startTime.Add(time.Hour)))
-	require.ErrorIs(t, f.GetView().CheckRetention(0), ErrDropped)
+	require.ErrorIs(t, f.GetView().CheckRetention(0), auditlog.ErrDropped)
 	require.NoError(t, f.PruneSnapshots(f.GetCommitIndex()-1))
 	require.Zero(t, f.rows.Manifest.FirstRetainedIndex, "a retained snapshot precedes the command")
 	require.NoError(t, f.PruneSnapshots(f.GetCommitIndex()))
-	require.NoError(t, f.PruneSharedBlocks(0, 1))
+	require.NoError(t, f.auditLog.PruneSharedBlocks(0, 1))
 	require.True(t, f.holdsNarrative("B"), "the host still replays and serves that block")
-	require.NoError(t, f.PruneSharedBlocks(0, f.round))
+	require.NoError(t, f.auditLog.PruneSharedBlocks(0, f.round))
 
 	joined := newFixture(t, f.options)
 	joined.catchUp(f, 3)
 	joined.transferState(f, f.GetCommitIndex())
-	response, err := f.ServeArchive(joined.NextArchiveRequest())
+	response, err := f.auditLog.ServeEntries(joined.auditLog.GetNextRequest())
 	require.NoError(t, err)
-	_, err = joined.ImportArchive(response)
+	_, err = joined.auditLog.ImportEntries(response)
 	require.NoError(t, err)
 
 	for _, node := range []*fixture{f, joined} {
 		node.restartLedger()
-		require.Nil(t, node.NextArchiveRequest())
+		require.Nil(t, node.auditLog.GetNextRequest())
 		require.Equal(t, []bool{false, false, true}, []bool{node.holdsNarrative("A"), node.holdsNarrative("B"), node.holdsNarrative("D")})
 		_, err := node.ReadAudit(0)
-		require.ErrorIs(t, err, ErrDropped)
+		require.ErrorIs(t, err, auditlog.ErrDropped)
 		require.NoError(t, node.GetView().CheckRetention(3))
 		require.Equal(t, "D", node.verifyAudit(3).Claim.ID)
 		require.Equal(t, "ALREADY_COMMITTED", getStatusName(t, node.executeSubmissions(node.newSubmission(newClaim("A", 2)))))

@@ -143,7 +143,7 @@ func (e *execution) emitDecisions(originalID string) error {
 	return nil
 }
 
-// closeTally judges the late ballots of an emitted tally, gives its votes to calibration and moves it to the archive.
+// closeTally judges the late ballots of an emitted tally, gives its votes to calibration and moves it to the audit log.
 func (e *execution) closeTally(open *tally) error {
 	neighbors := &openSample{e.Ledger, open.element.Prev(), open.element.Next()}
 	e.openTallies.Remove(open.element)
@@ -164,7 +164,7 @@ func (e *execution) closeTally(open *tally) error {
 		return err
 	}
 	e.scoreVotes(open, neighbors)
-	e.archiveTally(open)
+	e.moveTallyToAuditLog(open)
 	return nil
 }
 

@@ -8,15 +8,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/ledger/auditlog"
 	"github.com/lorvane/quorate/internal/core/ledger/rowstore"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-// shareBlock stores the archive entry of delivered as format 2 did.
+// shareBlock stores the audit log entry of delivered as format 2 did.
 func (f *fixture) shareBlock(archiveIndex uint64, delivered *block.Block) {
-	entry, err := f.readStoredEntry(archiveIndex)
+	encoded, err := f.store.Get(rowstore.BuildIndexKey(rowstore.PrefixAuditEntry, archiveIndex))
 	require.NoError(f.t, err)
+	entry := &wire.ArchiveEntry{}
+	require.NoError(f.t, entry.UnmarshalVT(encoded))
 	blockID, batch := block.BuildID(delivered.Epoch, delivered.Reference), f.store.NewBatch()
 	entry.GetBlock().Items, entry.GetBlock().SharedBlockId = nil, blockID
 	batch.Put(rowstore.BuildIndexKey(rowstore.PrefixAuditEntry, archiveIndex), wire.Encode(entry))
@@ -60,9 +63,9 @@ func TestSharedBlocksChangeNoReplicatedByte(t *testing.T) {
 		require.Equal(t, reference.verifyAudit(index), node.verifyAudit(index))
 	}
 	request := &wire.ArchiveRequest{EndIndex: reference.state.ArchiveSize}
-	expected, err := reference.ServeArchive(request)
+	expected, err := reference.auditLog.ServeEntries(request)
 	require.NoError(t, err)
-	served, err := node.ServeArchive(request)
+	served, err := node.auditLog.ServeEntries(request)
 	require.NoError(t, err)
 	require.Len(t, served.Entries, int(request.EndIndex))
 	require.Equal(t, expected.Entries, served.Entries)
@@ -78,5 +81,5 @@ func TestMissingSharedBlockIsAStorageFailure(t *testing.T) {
 	require.NoError(t, batch.Commit())
 	_, err := node.ReadAudit(1)
 	require.ErrorContains(t, err, "lacks shared block")
-	require.NotErrorIs(t, err, ErrNotArchived)
+	require.NotErrorIs(t, err, auditlog.ErrNotStored)
 }

@@ -101,13 +101,13 @@ func (l *Ledger) ReadSnapshotBody(commitIndex, length uint64) (body []byte, err 
 	return body, nil
 }
 
-// PruneSnapshots deletes the snapshots below belowCommitIndex, except the last one, and the archive
+// PruneSnapshots deletes the snapshots below belowCommitIndex, except the last one, and the audit log
 // entries before the retention horizon.
 func (l *Ledger) PruneSnapshots(belowCommitIndex uint64) error {
 	if end := min(belowCommitIndex, l.rows.Manifest.SnapshotCommitIndex); end > 0 {
 		l.rows.GetBatch().DeleteRange(rowstore.BuildChunkKey(0, 0), rowstore.BuildChunkKey(end, 0))
 	}
-	if err := l.applyRetention(belowCommitIndex); err != nil {
+	if err := l.auditLog.ApplyRetention(belowCommitIndex); err != nil {
 		return err
 	}
 	return l.rows.CommitBatch()
@@ -151,12 +151,7 @@ func (l *Ledger) InstallSnapshot(body []byte) error {
 	if err := l.restoreSnapshot(snapshot); err != nil {
 		return err
 	}
-	// The stored archive is at least as long only if it ends with void entries.
-	if state.ArchiveSize > 0 && !bytes.Equal(state.ArchiveDigest, archiveDigest) {
-		l.rows.Manifest.Gaps = append(l.rows.Manifest.Gaps, &wire.ArchiveGap{
-			FirstIndex: min(archiveSize, state.ArchiveSize-1), EndIndex: state.ArchiveSize, Digest: state.ArchiveDigest,
-		})
-	}
+	l.auditLog.AddSkippedEntries(archiveSize, archiveDigest)
 	return l.writeSnapshot(slices.Chunk(body, SnapshotChunkBytes))
 }
 

@@ -149,14 +149,15 @@ func (l *Ledger) restoreSnapshot(snapshot *wire.LedgerSnapshot) error {
 	l.position, l.state, l.membership, l.policy, l.calibration = snapshot.Position, snapshot.State, membership, policies[0], calibrationState
 	l.calibration.SetParameters(&l.GetRules().Calibration)
 	l.openTallies.Init()
-	l.line, l.openClaims = newWaitingLine(), openClaimCounts{}
+	l.line = newWaitingLine()
+	l.auditLog.RestoreState(l.state)
 	l.tallyIndexes = tallyIndexes{
 		talliesBySubject: map[claim.Digest]*tally{}, talliesByRecordIndex: map[uint64]*tally{}, undecidedByIndex: map[uint64]*tally{},
 		pendingByClaimID: map[string]*tally{}, pendingHistories: map[string]*pendingHistory{}, undecidedCountsByKey: map[string]int{},
 		watermarks: l.computeWatermarks(),
 	}
 	for _, open := range tallies {
-		l.openClaims.addCount(open, 1)
+		l.auditLog.RetainClaim(open.ClaimLocation)
 		if open.LineEntry != nil {
 			l.line.addClaim(open)
 		} else {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/internal/core/ledger/auditlog"
 	"github.com/lorvane/quorate/internal/core/ledger/rowstore"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/memstore"
@@ -125,19 +126,19 @@ func TestStateTransferAndBackfillRebuildEveryRow(t *testing.T) {
 		require.NoError(t, err)
 		require.Nil(t, unvoted[0].Claim)
 		_, err = node.ReadAudit(node.getState("C0").GetLatestRecordIndex())
-		require.ErrorIs(t, err, ErrNotArchived)
+		require.ErrorIs(t, err, auditlog.ErrNotStored)
 		node.catchUp(reference, workloadCommitCount)
 		require.Equal(t, reference.GetSnapshotInfo(), node.GetSnapshotInfo())
 
-		for request := node.NextArchiveRequest(); request != nil; request = node.NextArchiveRequest() {
-			response, err := reference.ServeArchive(request)
+		for request := node.auditLog.GetNextRequest(); request != nil; request = node.auditLog.GetNextRequest() {
+			response, err := reference.auditLog.ServeEntries(request)
 			require.NoError(t, err)
 			// The peer corrupts every hundredth entry.
 			if len(response.Entries) > 100 {
 				response.Entries[100][40]++
 			}
 			for _, expected := range []bool{true, false} {
-				accepted, err := node.ImportArchive(response)
+				accepted, err := node.auditLog.ImportEntries(response)
 				require.NoError(t, err)
 				require.Equal(t, expected, accepted)
 			}

@@ -126,11 +126,13 @@ func (l *Ledger) addTally(opened *tally) {
 	queue.length++
 }
 
-// archiveTally moves a closed tally from memory to the archive.
-func (l *Ledger) archiveTally(closed *tally) {
+// moveTallyToAuditLog moves a closed tally from memory to the audit log.
+func (l *Ledger) moveTallyToAuditLog(closed *tally) {
 	l.state.OpenClaimBytes -= uint64(closed.ClaimBytes)
-	l.openClaims.addCount(closed, -1)
-	l.appendClosedTally(closed)
+	l.auditLog.ReleaseClaim(closed.ClaimLocation)
+	closed.Votes = l.voteBuffer.convertLocations(closed.votes)
+	closed.Facts, closed.PolicyDigest, closed.ClaimBytes = nil, nil, 0
+	l.auditLog.AppendTally(closed.Tally)
 	l.publisher.closedTallies = append(l.publisher.closedTallies, closed.published)
 }
 

@@ -5,6 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"errors"
+	"fmt"
+
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -64,4 +67,30 @@ func (l *Ledger) countOpposingClocks(minClock, maxClock int64) (count int) {
 		}
 	}
 	return count
+}
+
+// GetRetentionHorizon returns the time before which submitted claims, their votes and their
+// rationales are dropped. It only increases, and it is zero if nothing is dropped.
+func (l *Ledger) GetRetentionHorizon() time.Time {
+	return convertMilliseconds(l.state.RetentionHorizonMs)
+}
+
+func (l *Ledger) setRetentionHorizon(horizon time.Time) error {
+	formatTime := func(unixMilliseconds int64) string {
+		return convertMilliseconds(unixMilliseconds).Format(time.RFC3339Nano)
+	}
+	switch horizonMs := horizon.UnixMilli(); {
+	case horizonMs <= 0:
+		return errors.New("horizon is required")
+	case horizonMs > l.state.TimeMs:
+		return fmt.Errorf("horizon is after the certified time, %s", formatTime(l.state.TimeMs))
+	case horizonMs < l.state.FirstTimeMs:
+		// Data of format 1 has no time, so any horizon drops all of it, whatever its age.
+		return fmt.Errorf("horizon is before the first certified time, %s", formatTime(l.state.FirstTimeMs))
+	case horizonMs < l.state.RetentionHorizonMs:
+		return fmt.Errorf("horizon is before the current horizon, %s", formatTime(l.state.RetentionHorizonMs))
+	case horizonMs > l.state.RetentionHorizonMs:
+		l.state.RetentionHorizonMs, l.state.RetentionCommitIndex = horizonMs, l.state.CommitIndex
+	}
+	return nil
 }

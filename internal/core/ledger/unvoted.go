@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/ledger/auditlog"
 	"github.com/lorvane/quorate/internal/protocol/decision"
 )
 
@@ -14,7 +15,7 @@ import (
 // replica. Claim is nil if the node has not back-filled it.
 func (l *Ledger) ListUnvoted(replica int) ([]*Attempt, error) {
 	var attempts []*Attempt
-	reader := &claimReader{archive: l.archiveReader}
+	reader := l.auditLog.NewClaimReader()
 	for open := range l.iterateTallies {
 		if l.GetNeededOrdinal(open.subject, replica) == 0 {
 			continue
@@ -53,16 +54,16 @@ func (l *Ledger) FindRevote(subject claim.Digest, replica int) (*Attempt, error)
 	if l.GetNeededOrdinal(subject, replica) != decision.SecondOrdinal {
 		return nil, nil
 	}
-	return readAttempt(&claimReader{archive: l.archiveReader}, l.talliesBySubject[subject], replica)
+	return readAttempt(l.auditLog.NewClaimReader(), l.talliesBySubject[subject], replica)
 }
 
-func readAttempt(reader *claimReader, open *tally, replica int) (*Attempt, error) {
+func readAttempt(reader *auditlog.ClaimReader, open *tally, replica int) (*Attempt, error) {
 	attempt := open.buildAttempt(open.claim)
 	if attempt.Claim == nil {
-		archived, err := reader.readClaim(open.Tally, open.claimDigest)
+		archived, err := reader.ReadClaim(open.Tally, open.claimDigest)
 		if err == nil {
 			archived.History, attempt.Claim = open.facts.History, archived
-		} else if !errors.Is(err, ErrNotArchived) {
+		} else if !errors.Is(err, auditlog.ErrNotStored) {
 			return nil, err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/kv"
+	"github.com/lorvane/quorate/internal/core/ledger/auditlog"
 	"github.com/lorvane/quorate/internal/core/ledger/claimindex"
 	"github.com/lorvane/quorate/internal/core/ledger/recordlog"
 	"github.com/lorvane/quorate/internal/protocol/decision"
@@ -17,9 +18,9 @@ import (
 // ledger executes further commits, and neither waits for the other. Only the ballots of an open tally can
 // be newer than that commit.
 type View struct {
-	store   kv.Store
-	log     recordlog.Reader
-	archive archiveReader
+	store    kv.Store
+	log      recordlog.Reader
+	auditLog auditlog.Reader
 	publishedState
 	index claimindex.Reader
 
@@ -29,10 +30,7 @@ type View struct {
 	policy, genesisPolicy *checker.Policy
 	revokedTokens         RevokedTokens
 	retentionHorizon      time.Time
-	archiveSize           uint64
-	archiveTimeMs         int64
-
-	auditedBlocks *openedBlockCache
+	auditHead             auditlog.Head
 }
 
 // GetLogSize returns the number of records.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/ledger/auditlog"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -31,7 +32,7 @@ type publishedTally struct {
 	submissionIndex uint32
 	historyContext  []byte
 	policy          *checker.Policy
-	// ballots is nil once the store has the tally's archive entry.
+	// ballots is nil once the store has the tally's audit log entry.
 	ballots atomic.Pointer[publishedBallots]
 }
 
@@ -42,7 +43,7 @@ type publishedBallots struct {
 	input                                 *wire.DecisionInput
 }
 
-// publishBallots requires that the store has the archive entries of all votes.
+// publishBallots requires that the store has the audit log entries of all votes.
 func (t *tally) publishBallots() {
 	t.published.ballots.Store(&publishedBallots{t.votes, t.getCastMask(), t.revotedMask &^ t.DiscardedMask, t.getMissingMask(), t.Input})
 }
@@ -57,8 +58,6 @@ type viewPublisher struct {
 	openedTallies, emittedTallies []*tally
 	// closedTallies holds the tallies that the running commit has closed.
 	closedTallies []*publishedTally
-
-	auditedBlocks *openedBlockCache
 }
 
 func (p *viewPublisher) recordChangedClaim(claimID string) {
@@ -104,12 +103,11 @@ func (l *Ledger) GetView() *View {
 	if p.view == nil {
 		l.publishChanges()
 		p.view = &View{
-			store: l.store, log: l.log.GetReader(), archive: l.archiveReader, publishedState: *p.state,
+			store: l.store, log: l.log.GetReader(), auditLog: l.auditLog.WithBlockCache(), publishedState: *p.state,
 			index: l.index.GetReader(l.GetLogSize()),
 			rule:  l.rule, replicaCount: l.membership.GetSize(), conditions: l.conditions, policy: l.policy, genesisPolicy: l.genesisPolicy,
 			revokedTokens: l.state.RevokedTokens, retentionHorizon: l.GetRetentionHorizon(),
-			archiveSize: l.state.ArchiveSize, archiveTimeMs: l.state.ArchiveTimeMs,
-			auditedBlocks: p.auditedBlocks,
+			auditHead: auditlog.Head{Size: l.state.ArchiveSize, TimeMs: l.state.ArchiveTimeMs},
 		}
 	}
 	return p.view

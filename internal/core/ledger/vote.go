@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/decision"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -72,13 +73,13 @@ func (e *execution) executeVote(delivered *block.Block, itemIndex int, vote *wir
 func (l *Ledger) newCountedVote(position itemPosition, vote *wire.Vote, itemDigest [sha256.Size]byte) countedVote {
 	form := decision.ParseForm(vote)
 	return countedVote{
-		labels:      l.interner.internLabels(vote, getNearestRules(vote.RulesVersion).Calibration.MaxPromptVersionBytes),
+		labels:      l.interner.internLabels(vote, rules.GetNearestDefinition(vote.RulesVersion).Calibration.MaxPromptVersionBytes),
 		payoutCents: form.PayoutCents, verdict: form.Verdict, itemIndex: uint32(position.index), itemDigest: itemDigest,
 		replica: uint8(position.block.Author), incarnation: position.block.Incarnation, isSecond: vote.Ordinal == decision.SecondOrdinal,
 	}
 }
 
-// countVote adds a vote of the running block, which becomes the next archive entry.
+// countVote adds a vote of the running block, which becomes the next audit log entry.
 func (e *execution) countVote(open *tally, vote countedVote) {
 	if !vote.isSecond {
 		e.recordTimelyVote(open, int(vote.replica))

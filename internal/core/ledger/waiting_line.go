@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/ledger/auditlog"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -187,7 +188,7 @@ func (e *execution) advanceLine() error {
 		return nil
 	}
 	limits := e.computeAdmissionLimits()
-	receipts, reader := map[batchID]*wire.BatchReceipt{}, &claimReader{archive: e.archiveReader}
+	receipts, reader := map[batchID]*wire.BatchReceipt{}, e.auditLog.NewClaimReader()
 	liveKeys := slices.Sorted(maps.Keys(e.line.live))
 	if err := e.admitInTurns(e.line.live, limits.live, reader, receipts); err != nil {
 		return err
@@ -207,7 +208,7 @@ func (e *execution) advanceLine() error {
 }
 
 // admitInTurns lets the client keys of queues take turns until the admission count reaches limit.
-func (e *execution) admitInTurns(queues map[string]*keyQueue, limit uint64, reader *claimReader, receipts map[batchID]*wire.BatchReceipt) error {
+func (e *execution) admitInTurns(queues map[string]*keyQueue, limit uint64, reader *auditlog.ClaimReader, receipts map[batchID]*wire.BatchReceipt) error {
 	clientKeys := slices.Sorted(maps.Keys(queues))
 	for turn := e.state.AdmissionCount; len(queues) > 0 && e.state.AdmissionCount < limit; turn++ {
 		if next := e.getAdmissibleClaim(queues[clientKeys[turn%uint64(len(clientKeys))]]); next != nil {
@@ -221,7 +222,7 @@ func (e *execution) admitInTurns(queues map[string]*keyQueue, limit uint64, read
 
 // admitWaitingClaim starts the attempt of the first waiting claim of a history. It returns the claim instead
 // if an admin command has made it inadmissible, so that the client's next submission gets the refusal.
-func (e *execution) admitWaitingClaim(waiting *tally, reader *claimReader, receipts map[batchID]*wire.BatchReceipt) error {
+func (e *execution) admitWaitingClaim(waiting *tally, reader *auditlog.ClaimReader, receipts map[batchID]*wire.BatchReceipt) error {
 	if e.GetRules().Ledger.PinsAtAdmission {
 		state, err := e.readClaimStateWithHint(waiting.facts.ID, waiting.isFirstInHistory)
 		if err != nil {
@@ -255,7 +256,7 @@ func (e *execution) returnHistory(originalID string, receipts map[batchID]*wire.
 		e.voidBatch(returned)
 		e.leaveLine(returned, wire.AdmissionStatus_ADMISSION_STATUS_RETURNED, receipts)
 		e.state.OpenClaimBytes -= uint64(returned.ClaimBytes)
-		e.openClaims.addCount(returned, -1)
+		e.auditLog.ReleaseClaim(returned.ClaimLocation)
 	}
 }
 

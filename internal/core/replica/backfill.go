@@ -12,10 +12,10 @@ const fullArchiveResponseBytes = 1 << 20
 
 // incompleteArchive is the part of the ledger that the back-fill uses.
 type incompleteArchive interface {
-	NextArchiveRequest() *wire.ArchiveRequest
-	ImportArchive(response *wire.ArchiveResponse) (isAccepted bool, err error)
-	FindArchiveGapBelow(endIndex uint64) *wire.ArchiveGap
-	SplitArchiveGap(endIndex uint64, digest []byte) error
+	GetNextRequest() *wire.ArchiveRequest
+	ImportEntries(response *wire.ArchiveResponse) (isAccepted bool, err error)
+	FindGapBelow(endIndex uint64) *wire.ArchiveGap
+	SplitGap(endIndex uint64, digest []byte) error
 	SkipDeletedEntries(endIndex uint64) error
 }
 
@@ -40,7 +40,7 @@ func (b *archiveBackfill) advanceFetch(now time.Duration, faultLimit int) []Mess
 		return nil
 	}
 	previousPeer := b.fetch.peer
-	if b.archive.NextArchiveRequest() == nil || !b.fetch.selectPeer(now, b.peers) {
+	if b.archive.GetNextRequest() == nil || !b.fetch.selectPeer(now, b.peers) {
 		return nil
 	}
 	if b.isTurnOpen {
@@ -63,7 +63,7 @@ func (b *archiveBackfill) addResponse(now time.Duration, peer int, response *wir
 	if err := b.search.addResponse(b.archive, peer, response); err != nil {
 		return false, err
 	}
-	isAccepted, err := b.archive.ImportArchive(response)
+	isAccepted, err := b.archive.ImportEntries(response)
 	if peer == b.fetch.peer && (isCurrent || b.owedCounts[peer] == 0) {
 		if isAccepted && response.SizeVT() >= fullArchiveResponseBytes && now-b.requestTime < fetchTimeout/2 {
 			b.turnScale = turnScale{}

@@ -28,12 +28,12 @@ type gapSearch struct {
 
 // buildRequest returns nil if archive is complete.
 func (s *gapSearch) buildRequest(archive incompleteArchive) *wire.ArchiveRequest {
-	newest := archive.NextArchiveRequest()
+	newest := archive.GetNextRequest()
 	if s.limitIndex == 0 || newest.GetEndIndex() != s.newestEndIndex {
 		s.newestEndIndex, s.limitIndex = newest.GetEndIndex(), 0
 		return newest
 	}
-	switch gap := archive.FindArchiveGapBelow(s.limitIndex); {
+	switch gap := archive.FindGapBelow(s.limitIndex); {
 	case gap == nil:
 		return newest
 	case gap.EndIndex > s.limitIndex:
@@ -66,7 +66,7 @@ func (s *gapSearch) selectLimit(archive incompleteArchive) uint64 {
 		return 0
 	}
 	neededCount := max(1, s.faultLimit+1-len(s.digests))
-	return max(indexes[len(indexes)-neededCount], archive.FindArchiveGapBelow(s.endIndex).GetFirstIndex())
+	return max(indexes[len(indexes)-neededCount], archive.FindGapBelow(s.endIndex).GetFirstIndex())
 }
 
 // addResponse splits the gap at response once more than f peers have sent the same first entry.
@@ -88,7 +88,7 @@ func (s *gapSearch) addResponse(archive incompleteArchive, peer int, response *w
 	if holderCount <= s.faultLimit {
 		return nil
 	}
-	return archive.SplitArchiveGap(s.endIndex, digest[:])
+	return archive.SplitGap(s.endIndex, digest[:])
 }
 
 // skipDeletedEntries waits for more than f peers that lack the entry before s.endIndex and name no gap below it.

@@ -21,20 +21,20 @@ func (a *countingArchive) SkipDeletedEntries(endIndex uint64) error {
 	return nil
 }
 
-func (a *countingArchive) FindArchiveGapBelow(uint64) *wire.ArchiveGap {
+func (a *countingArchive) FindGapBelow(uint64) *wire.ArchiveGap {
 	return &wire.ArchiveGap{EndIndex: a.missingCount}
 }
 
-func (a *countingArchive) SplitArchiveGap(endIndex uint64, _ []byte) error {
+func (a *countingArchive) SplitGap(endIndex uint64, _ []byte) error {
 	a.splitIndexes = append(a.splitIndexes, endIndex)
 	return nil
 }
 
-func (a *countingArchive) NextArchiveRequest() *wire.ArchiveRequest {
+func (a *countingArchive) GetNextRequest() *wire.ArchiveRequest {
 	return &wire.ArchiveRequest{EndIndex: a.missingCount}
 }
 
-func (a *countingArchive) ImportArchive(response *wire.ArchiveResponse) (bool, error) {
+func (a *countingArchive) ImportEntries(response *wire.ArchiveResponse) (bool, error) {
 	if response.EndIndex != a.missingCount {
 		return false, nil
 	}

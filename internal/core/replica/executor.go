@@ -55,7 +55,7 @@ func openExecutor(base stage, log kv.Store) (e *executor, err error) {
 	}
 	e.forkDetector = newForkDetector(config, e.store, log, e.ledger, e.epochs)
 	e.transfer = &transfer{self: e.self, ledger: e.ledger, peers: e.peers}
-	e.backfill = &archiveBackfill{archive: e.ledger, peers: e.peers, fetch: fetcher{peer: e.self}}
+	e.backfill = &archiveBackfill{archive: e.ledger.GetAuditLog(), peers: e.peers, fetch: fetcher{peer: e.self}}
 	e.certifier = &certifier{self: e.self, key: config.Key, epochs: e.epochs, early: make([][]*wire.CheckpointSignature, len(e.peers))}
 	e.snapshots = &snapshotRetention{config: config.Consensus, store: e.store, ledger: e.ledger, epochs: e.epochs}
 	e.refunds = newRefundPolicy(config.Consensus.RefundFactor, e.ledger.GetLogSize())
@@ -132,10 +132,10 @@ func (e *executor) handleArchiveResponse(peer int, response *wire.ArchiveRespons
 	if !e.mayBackfill() {
 		return
 	}
-	gap := e.ledger.NextArchiveRequest()
+	gap := e.ledger.GetAuditLog().GetNextRequest()
 	isRejected, err := e.backfill.addResponse(e.now, peer, response)
 	e.countRejection(e.store.checkError(err) && isRejected)
-	remainingGap := e.ledger.NextArchiveRequest()
+	remainingGap := e.ledger.GetAuditLog().GetNextRequest()
 	if gap != nil && remainingGap == nil {
 		// The operator may replace the next disk once this archive is reported as complete.
 		e.requestSync()

@@ -4,7 +4,7 @@ import (
 	"cmp"
 
 	"github.com/lorvane/quorate/internal/core/kv"
-	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/core/ledger/auditlog"
 )
 
 // moveFormat2Rows moves the rows that format 2 kept in the ledger's store to the log. It deletes them
@@ -34,7 +34,7 @@ func moveFormat2Rows(store kv.LoggedStore) error {
 
 func copyFormat2Row(store kv.LoggedStore, key, value []byte) (err error) {
 	if key[0] == prefixBlock && len(value) == 0 {
-		if value, err = ledger.ReadSharedBlock(store, key[1:]); err != nil {
+		if value, err = auditlog.ReadSharedBlock(store, key[1:]); err != nil {
 			return err
 		}
 	}

@@ -102,7 +102,7 @@ func (s *server) serveRequest(now time.Duration, peer int, request *wire.PeerMes
 		if !w.hasBudget() {
 			return nil
 		}
-		if response, err := s.ledger.ServeArchive(content.ArchiveRequest); s.store.checkError(err) && response != nil {
+		if response, err := s.ledger.GetAuditLog().ServeEntries(content.ArchiveRequest); s.store.checkError(err) && response != nil {
 			w.addResponse(&wire.PeerMessage{Kind: &wire.PeerMessage_ArchiveResponse{ArchiveResponse: response}})
 		}
 	}

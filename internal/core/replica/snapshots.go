@@ -81,5 +81,5 @@ func (s *snapshotRetention) dropOldest(dropCount int) {
 	oldest := s.retained[0]
 	s.store.checkError(s.ledger.PruneSnapshots(oldest.commitIndex))
 	s.firstRetained = oldest.firstRound
-	s.store.checkError(s.ledger.PruneSharedBlocks(oldest.firstRound.epoch, oldest.firstRound.round))
+	s.store.checkError(s.ledger.GetAuditLog().PruneSharedBlocks(oldest.firstRound.epoch, oldest.firstRound.round))
 }

@@ -60,7 +60,7 @@ func (s *simulation) findLivenessDefect() string {
 			return fmt.Sprintf("%v has no certificate of the last epoch", m)
 		case p.GetLedger().GetUndecidedCount() > 0:
 			return fmt.Sprintf("%v has undecided attempts", m)
-		case m.isUnrecovered || p.GetLedger().NextArchiveRequest() != nil:
+		case m.isUnrecovered || p.GetLedger().GetAuditLog().GetNextRequest() != nil:
 			return fmt.Sprintf("%v has not recovered its state and archive", m)
 		}
 	}

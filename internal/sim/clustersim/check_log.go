@@ -93,7 +93,7 @@ func (s *simulation) observeProcess(p *process) {
 	if p.observed.isReady != previous.isReady {
 		s.traceEvent("%v ready: %v, at commit %d, round %d", m, p.IsReady(), p.observed.commitIndex, p.GetRound())
 	}
-	if m.isUnrecovered && p.IsReady() && p.hasNewHighestRound && state.NextArchiveRequest() == nil {
+	if m.isUnrecovered && p.IsReady() && p.hasNewHighestRound && state.GetAuditLog().GetNextRequest() == nil {
 		s.traceEvent("%v has recovered", m)
 		m.isUnrecovered = false
 	}

@@ -25,7 +25,7 @@ func TestHaltedReplicaFetchesTheArchive(t *testing.T) {
 		r.requireHalt()
 		for _, m := range r.machines[1:] {
 			require.Positive(t, m.process.GetCounters().StateTransfers)
-			require.Nil(t, m.process.GetLedger().NextArchiveRequest())
+			require.Nil(t, m.process.GetLedger().GetAuditLog().GetNextRequest())
 			require.Equal(t, readArchiveEntries(r.machines[0], 1), readArchiveEntries(m, 1))
 		}
 	})

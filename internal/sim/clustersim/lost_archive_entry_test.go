@@ -7,20 +7,20 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/core/ledger/auditlog"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/testutil/selection"
 )
 
 func readArchiveEntries(m *machine, endIndex uint64) [][]byte {
-	return requireValue(m.process.GetLedger().ServeArchive(&wire.ArchiveRequest{EndIndex: endIndex})).Entries
+	return requireValue(m.process.GetLedger().GetAuditLog().ServeEntries(&wire.ArchiveRequest{EndIndex: endIndex})).Entries
 }
 
 // loseArchiveEntry makes every response stop before the entry at lostIndex, and lets the replicas prune its block.
 func (r *restore) loseArchiveEntry() (lostIndex, archiveSize uint64) {
 	r.decideClaims(4)
 	r.runFor(40 * time.Second)
-	archiveSize = requireValue(ledger.ReadArchivePage(r.machines[0].store, 0)).EndIndex
+	archiveSize = requireValue(auditlog.ReadPage(r.machines[0].store, 0)).EndIndex
 	lostIndex = archiveSize / 2
 	r.network.intercept = func(_ *machine, content *wire.PeerMessage, _ func()) bool {
 		if response := content.GetArchiveResponse(); response.GetEndIndex() > lostIndex && uint64(len(response.Entries)) >= response.EndIndex-lostIndex {
@@ -47,7 +47,7 @@ func TestNewDisksFetchTheArchiveBelowALostEntry(t *testing.T) {
 			}
 			// Replica 0 supplies the entry after all.
 			r.network.intercept = nil
-			r.waitForAll(func(m *machine) bool { return m.process.GetLedger().NextArchiveRequest() == nil })
+			r.waitForAll(func(m *machine) bool { return m.process.GetLedger().GetAuditLog().GetNextRequest() == nil })
 			require.Equal(t, readArchiveEntries(r.machines[0], archiveSize), readArchiveEntries(r.machines[1], archiveSize))
 		})
 	}
@@ -61,7 +61,7 @@ func TestSoleHolderCannotSupplyTheArchiveBelowALostEntry(t *testing.T) {
 		lostIndex, _ := r.loseArchiveEntry()
 		r.restoreDisks(slices.Replace(r.backUpDisks(), 1, 4, nil, nil, nil), nil)
 		r.runFor(30 * time.Second)
-		require.Equal(t, lostIndex+1, r.machines[1].process.GetLedger().NextArchiveRequest().GetEndIndex())
+		require.Equal(t, lostIndex+1, r.machines[1].process.GetLedger().GetAuditLog().GetNextRequest().GetEndIndex())
 		require.Empty(t, readArchiveEntries(r.machines[1], lostIndex))
 		require.NotEmpty(t, readArchiveEntries(r.machines[0], lostIndex))
 	})

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/claim"
-	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/core/ledger/auditlog"
 	"github.com/lorvane/quorate/internal/core/replica"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/memstore"
@@ -96,8 +96,8 @@ func TestBackupThatAnEarlierLossHasVoidedRejoinsWithTheCertifiedArchive(t *testi
 		}
 
 		readArchive := func(m *machine) [][]byte {
-			end := requireValue(ledger.ReadArchivePage(r.machines[0].store, 0)).EndIndex
-			return requireValue(m.process.GetLedger().ServeArchive(&wire.ArchiveRequest{EndIndex: end})).Entries
+			end := requireValue(auditlog.ReadPage(r.machines[0].store, 0)).EndIndex
+			return requireValue(m.process.GetLedger().GetAuditLog().ServeEntries(&wire.ArchiveRequest{EndIndex: end})).Entries
 		}
 		for _, backup := range []*memstore.Store{withVoidClaim, withVoidCheckpoint} {
 			r.restartMachine(r.machines[3], 0)

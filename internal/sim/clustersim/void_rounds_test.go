@@ -143,7 +143,7 @@ func TestRecoveringReplicaWithoutAQuorumFetchesTheArchive(t *testing.T) {
 			require.NoError(t, m.process.GetLogProblem())
 			require.False(t, isReady(m), r.describeMachines())
 			require.Positive(t, m.process.GetCounters().StateTransfers)
-			require.Nil(t, m.process.GetLedger().NextArchiveRequest())
+			require.Nil(t, m.process.GetLedger().GetAuditLog().GetNextRequest())
 			require.Equal(t, readArchiveEntries(r.machines[3], 1), readArchiveEntries(m, 1))
 		}
 	})

@@ -11,9 +11,9 @@ const FormatVersion = 2
 // The first byte of each key. Integers in keys are big-endian. The claim, queue, open commit, deadline, snapshot and manifest
 // rows are written with a snapshot. The claim, sequence, queue, open commit, deadline and policy rows follow from the records alone.
 const (
-	// PrefixAuditEntry + archive index holds an ArchiveEntry: a block or a closed tally.
+	// PrefixAuditEntry + audit log index holds an ArchiveEntry: a block or a closed tally.
 	PrefixAuditEntry = 'a'
-	// PrefixSharedBlock + epoch + round + author + digest holds a block that an archive entry names instead of
+	// PrefixSharedBlock + epoch + round + author + digest holds a block that an audit log entry names instead of
 	// holding its items. Only formats 1 and 2 of the data directory wrote such rows.
 	PrefixSharedBlock = 'b'
 	// PrefixClaim + claim ID holds a ClaimRow: the decided attempts, the resolution and, for an original ID,
@@ -21,7 +21,7 @@ const (
 	PrefixClaim = 'c'
 	// PrefixDeadline + release deadline + record index is empty, and exists while that commit is open.
 	PrefixDeadline = 'd'
-	// PrefixLateVote + record index + replica (1 byte) holds, as a varint, the index of the archive entry that locates that late vote.
+	// PrefixLateVote + record index + replica (1 byte) holds, as a varint, the index of the audit log entry that locates that late vote.
 	PrefixLateVote = 'l'
 	// prefixManifest holds the LedgerManifest.
 	prefixManifest = 'm'
@@ -39,7 +39,7 @@ const (
 	PrefixRecord = 'r'
 	// prefixSnapshot + commit index + chunk index holds a chunk of a LedgerSnapshot.
 	prefixSnapshot = 's'
-	// PrefixTally + record index holds, as a varint, the archive index of the closed tally of that decision or overturn.
+	// PrefixTally + record index holds, as a varint, the audit log index of the closed tally of that decision or overturn.
 	PrefixTally = 't'
 	// PrefixReviewQueue + cause (1 byte) + record index is empty, and exists while the history that ends with that record
 	// is in the queue. With waitingCause, it exists while that commit is waiting.

@@ -1,4 +1,4 @@
-package ledger
+package auditlog
 
 import (
 	"bytes"
@@ -14,74 +14,72 @@ import (
 )
 
 const (
-	maxArchivePageEntries = 1024
-	// maxArchiveGaps bounds the manifest, which each response of a back-fill rewrites.
-	maxArchiveGaps = 64
+	maxPageEntries = 1024
+	// maxGapCount bounds the manifest, which each response of a back-fill rewrites.
+	maxGapCount = 64
 )
 
-// ArchivePage describes consecutive entries of the archive that were read without an error.
-type ArchivePage struct {
-	// FirstRetainedIndex is the start of the whole archive.
+// Page describes consecutive entries of the audit log that were read without an error.
+type Page struct {
+	// FirstRetainedIndex is the start of the whole audit log.
 	FirstRetainedIndex uint64
 	// EndIndex follows the last entry of the page.
 	EndIndex  uint64
 	ByteCount int
 	// Segments holds the rationale segments that their votes name.
 	Segments []*wire.ShardSummary
-	// IsLast means that the archive ends at EndIndex.
+	// IsLast means that the audit log ends at EndIndex.
 	IsLast bool
 	// Gap, unless it is nil, holds the entries from EndIndex that the node is already fetching.
 	Gap *wire.ArchiveGap
-	// Corrupt, unless it is nil, holds the entries from EndIndex that need AddArchiveGap.
+	// Corrupt, unless it is nil, holds the entries from EndIndex that need AddGap.
 	Corrupt *wire.ArchiveGap
 }
 
-// openStoredArchive returns an archive that supports only reads.
-func openStoredArchive(store kv.Store) (*archive, error) {
+// openReadOnly returns an audit log that supports only reads.
+func openReadOnly(store kv.Store) (*Log, error) {
 	rows, err := rowstore.Open(store)
 	if err != nil {
 		return nil, err
 	}
-	a := newArchive(nil, &storageState{store: store, rows: rows})
-	a.firstRetainedIndex.Store(rows.Manifest.FirstRetainedIndex)
-	return a, nil
+	return Open(rows, nil, nil), nil
 }
 
-// ReadFirstRetainedIndex returns the number of archive entries that retention has deleted from store.
+// ReadFirstRetainedIndex returns the number of audit log entries that retention has deleted from store.
 func ReadFirstRetainedIndex(store kv.Store) (uint64, error) {
-	a, err := openStoredArchive(store)
+	l, err := openReadOnly(store)
 	if err != nil {
 		return 0, err
 	}
-	return a.rows.Manifest.FirstRetainedIndex, nil
+	return l.rows.Manifest.FirstRetainedIndex, nil
 }
 
-// GetArchiveSize returns the index that follows the last entry, whether or not the node has all entries.
-func (a *archive) GetArchiveSize() uint64 { return a.state.ArchiveSize }
+// GetSize returns the index that follows the last entry, whether or not the node has all entries.
+func (l *Log) GetSize() uint64 { return l.state.ArchiveSize }
 
-// ReadArchivePage reads the retained entries from firstIndex. It needs no lock, so it may run while a
-// Ledger writes to store. If the archive ends before firstIndex, as after a restore, it starts again.
-func ReadArchivePage(store kv.Store, firstIndex uint64) (page ArchivePage, err error) {
-	a, err := openStoredArchive(store)
+// ReadPage reads the retained entries from firstIndex. It needs no lock, so it may run while a
+// Ledger writes to store. If the audit log ends before firstIndex, as after a restore, it starts again.
+func ReadPage(store kv.Store, firstIndex uint64) (page Page, err error) {
+	l, err := openReadOnly(store)
 	if err != nil {
 		return page, err
 	}
-	page.FirstRetainedIndex = a.rows.Manifest.FirstRetainedIndex
+	page.FirstRetainedIndex = l.rows.Manifest.FirstRetainedIndex
 	if page.EndIndex = page.FirstRetainedIndex; firstIndex > page.EndIndex {
-		if previous, err := store.Get(rowstore.BuildIndexKey(rowstore.PrefixAuditEntry, firstIndex-1)); previous != nil || err != nil || a.findGap(firstIndex-1) != nil {
+		if previous, err := store.Get(rowstore.BuildIndexKey(rowstore.PrefixAuditEntry, firstIndex-1)); previous != nil || err != nil || l.findGap(firstIndex-1) != nil {
 			page.EndIndex = firstIndex
 		}
 	}
-	for count := 0; count < maxArchivePageEntries && page.ByteCount < maxResponseBytes; count++ {
-		if page.Gap = a.findGap(page.EndIndex); page.Gap != nil {
+	for count := 0; count < maxPageEntries && page.ByteCount < maxResponseBytes; count++ {
+		if page.Gap = l.findGap(page.EndIndex); page.Gap != nil {
 			break
 		}
-		entry, err := a.readArchiveEntry(page.EndIndex)
+		entry, err := l.readEntry(page.EndIndex)
 		switch {
 		case errors.Is(err, kv.ErrUnreadableValue):
-			page.Corrupt = a.findCorruptEntries(page.EndIndex)
+			page.Corrupt = l.findCorruptEntries(page.EndIndex)
 			return page, nil
-		case errors.Is(err, ErrNotArchived):
+		case errors.Is(err, ErrNotStored):
 			// A gap or a deletion may have followed the manifest, so only the absence of later rows proves the end.
 			page.IsLast = true
 			err = store.Scan(rowstore.BuildIndexKey(rowstore.PrefixAuditEntry, page.EndIndex), []byte{rowstore.PrefixAuditEntry + 1}, func(key, _ []byte) bool {
@@ -99,8 +97,8 @@ func ReadArchivePage(store kv.Store, firstIndex uint64) (page ArchivePage, err e
 	return page, nil
 }
 
-func (a *archive) findGap(index uint64) *wire.ArchiveGap {
-	for _, gap := range a.rows.Manifest.Gaps {
+func (l *Log) findGap(index uint64) *wire.ArchiveGap {
+	for _, gap := range l.rows.Manifest.Gaps {
 		if gap.FirstIndex <= index && index < gap.EndIndex {
 			return gap
 		}
@@ -110,12 +108,12 @@ func (a *archive) findGap(index uint64) *wire.ArchiveGap {
 
 // findCorruptEntries returns the unreadable entries from firstIndex. The result has a digest only if a
 // readable entry follows them.
-func (a *archive) findCorruptEntries(firstIndex uint64) *wire.ArchiveGap {
+func (l *Log) findCorruptEntries(firstIndex uint64) *wire.ArchiveGap {
 	for end := firstIndex + 1; ; end++ {
-		if a.findGap(end) != nil {
+		if l.findGap(end) != nil {
 			return &wire.ArchiveGap{FirstIndex: firstIndex, EndIndex: end}
 		}
-		if entry, err := a.readArchiveEntry(end); !errors.Is(err, kv.ErrUnreadableValue) {
+		if entry, err := l.readEntry(end); !errors.Is(err, kv.ErrUnreadableValue) {
 			return &wire.ArchiveGap{FirstIndex: firstIndex, EndIndex: end, Digest: bytes.Clone(entry.GetPreviousDigest())}
 		}
 	}
@@ -123,13 +121,13 @@ func (a *archive) findCorruptEntries(firstIndex uint64) *wire.ArchiveGap {
 
 // appendVotedSegments skips a segment that the previous vote has named too.
 func appendVotedSegments(segments []*wire.ShardSummary, archived *wire.ArchivedBlock) []*wire.ShardSummary {
-	var decoder itemDecoder
+	var decoder wire.ItemDecoder
 	var previous *wire.ShardSummary
 	for _, encoded := range archived.GetItems() {
 		if number, _, _ := protowire.ConsumeTag(encoded); number != wire.VoteFieldNumber {
 			continue
 		}
-		vote := decoder.decodeItem(encoded).GetVote()
+		vote := decoder.DecodeItem(encoded).GetVote()
 		if len(vote.GetRationaleDigest()) > 0 && (previous == nil || previous.Segment != vote.RationaleSegment) {
 			previous = &wire.ShardSummary{Author: archived.Header.Author, Segment: vote.RationaleSegment}
 			segments = append(segments, previous)
@@ -138,25 +136,25 @@ func appendVotedSegments(segments []*wire.ShardSummary, archived *wire.ArchivedB
 	return segments
 }
 
-// AddArchiveGap has the entries of ArchivePage.Corrupt fetched again, and verified against the hash chain.
+// AddGap has the entries of Page.Corrupt fetched again, and verified against the hash chain.
 // It does nothing if the ledger has since changed around them or has too many gaps. The caller then
 // finds them again on the next page.
-func (a *archive) AddArchiveGap(corrupt *wire.ArchiveGap) error {
-	gaps := a.rows.Manifest.Gaps
-	if corrupt.FirstIndex < a.rows.Manifest.FirstRetainedIndex || corrupt.EndIndex > a.state.ArchiveSize || len(gaps) >= maxArchiveGaps ||
+func (l *Log) AddGap(corrupt *wire.ArchiveGap) error {
+	gaps := l.rows.Manifest.Gaps
+	if corrupt.FirstIndex < l.rows.Manifest.FirstRetainedIndex || corrupt.EndIndex > l.state.ArchiveSize || len(gaps) >= maxGapCount ||
 		slices.ContainsFunc(gaps, func(gap *wire.ArchiveGap) bool {
 			return gap.FirstIndex < corrupt.EndIndex && corrupt.FirstIndex < gap.EndIndex
 		}) {
 		return nil
 	}
-	if corrupt.EndIndex == a.state.ArchiveSize {
-		corrupt.Digest = a.state.ArchiveDigest
+	if corrupt.EndIndex == l.state.ArchiveSize {
+		corrupt.Digest = l.state.ArchiveDigest
 	}
-	if following := a.findGap(corrupt.EndIndex); following != nil {
+	if following := l.findGap(corrupt.EndIndex); following != nil {
 		following.FirstIndex = corrupt.FirstIndex
 	} else if corrupt.Digest != nil {
-		a.rows.Manifest.Gaps = append(a.rows.Manifest.Gaps, corrupt)
-		slices.SortFunc(a.rows.Manifest.Gaps, func(a, b *wire.ArchiveGap) int { return cmp.Compare(a.FirstIndex, b.FirstIndex) })
+		l.rows.Manifest.Gaps = append(l.rows.Manifest.Gaps, corrupt)
+		slices.SortFunc(l.rows.Manifest.Gaps, func(left, right *wire.ArchiveGap) int { return cmp.Compare(left.FirstIndex, right.FirstIndex) })
 	}
-	return a.rows.CommitWithManifest()
+	return l.rows.CommitWithManifest()
 }

@@ -1,4 +1,4 @@
-package ledger
+package auditlog
 
 import (
 	"fmt"
@@ -18,9 +18,9 @@ import (
 	"github.com/lorvane/quorate/record"
 )
 
-// archiveBlock stores the items at retainedIndexes, and only the subtree hashes of the others, so
+// AppendBlock stores the items at retainedIndexes, and only the subtree hashes of the others, so
 // that a replica cannot fill the disks by padding a block that holds one valid vote.
-func (a *archive) archiveBlock(delivered *block.Block, retainedIndexes []uint32) {
+func (l *Log) AppendBlock(delivered *block.Block, retainedIndexes []uint32) {
 	header := delivered.Header
 	archived := &wire.ArchivedBlock{
 		Header: &wire.BlockHeader{
@@ -42,13 +42,12 @@ func (a *archive) archiveBlock(delivered *block.Block, retainedIndexes []uint32)
 		}
 	}
 	entry := &wire.ArchiveEntry{Kind: &wire.ArchiveEntry_Block{Block: archived}}
-	archiveIndex, encoded := a.chainArchiveEntry(entry, a.state.TimeMs)
-	a.writeArchiveEntry(archiveIndex, encoded, entry)
+	l.appendEntry(entry, l.state.TimeMs)
 	// An overturn has no votes, but an entry of the same form lets ReadOverturnClaim find its claim.
-	for _, overturn := range a.overturns {
-		a.appendTallyEntry(overturn, a.state.TimeMs)
+	for _, overturn := range l.overturns {
+		l.appendTallyEntry(overturn, l.state.TimeMs)
 	}
-	a.overturns = nil
+	l.overturns = nil
 }
 
 func selectItems(items [][]byte, indexes []uint32) [][]byte {
@@ -86,16 +85,16 @@ func (t payloadTree) computeHash(nodeID compact.NodeID) []byte {
 	return t[nodeID]
 }
 
-// openedBlock is a decoded archive entry. Its tree is built by the first proof.
+// openedBlock is a decoded audit log entry. Its tree is built by the first proof.
 type openedBlock struct {
-	archiveIndex uint64
-	archived     *wire.ArchivedBlock
+	entryIndex uint64
+	archived   *wire.ArchivedBlock
 	// proofMutex guards tree and the payload root of the header.
 	proofMutex sync.Mutex
 	tree       payloadTree
 }
 
-// openedBlockCache holds the blocks that the last audits have read, by archive index. Neighboring decisions
+// openedBlockCache holds the blocks that the last audits have read, by audit log index. Neighboring decisions
 // share their blocks, so an export would otherwise decode and hash each block once for each of its items.
 type openedBlockCache = lru.Cache[uint64, *openedBlock]
 
@@ -104,20 +103,19 @@ func newOpenedBlockCache() *openedBlockCache {
 	return cache
 }
 
-// openArchivedBlock reads through cache unless that is nil.
-func (r archiveReader) openArchivedBlock(archiveIndex uint64, cache *openedBlockCache) (*openedBlock, error) {
-	if cache != nil && archiveIndex >= r.firstIndex.Load() {
-		if opened, found := cache.Get(archiveIndex); found {
+func (r Reader) openArchivedBlock(entryIndex uint64) (*openedBlock, error) {
+	if r.isCaching && entryIndex >= r.firstIndex.Load() {
+		if opened, found := r.blockCache.Get(entryIndex); found {
 			return opened, nil
 		}
 	}
-	entry, err := r.readArchiveEntry(archiveIndex)
+	entry, err := r.readEntry(entryIndex)
 	if err != nil {
 		return nil, err
 	}
-	opened := &openedBlock{archiveIndex: archiveIndex, archived: entry.GetBlock()}
-	if cache != nil {
-		cache.Add(archiveIndex, opened)
+	opened := &openedBlock{entryIndex: entryIndex, archived: entry.GetBlock()}
+	if r.isCaching {
+		r.blockCache.Add(entryIndex, opened)
 	}
 	return opened, nil
 }
@@ -125,13 +123,14 @@ func (r archiveReader) openArchivedBlock(archiveIndex uint64, cache *openedBlock
 func (b *openedBlock) findItem(itemIndex uint32) ([]byte, error) {
 	position, found := slices.BinarySearch(b.archived.GetItemIndexes(), itemIndex)
 	if !found {
-		return nil, fmt.Errorf("archive entry %d has no item %d, so it is void and %w", b.archiveIndex, itemIndex, ErrNotArchived)
+		return nil, fmt.Errorf("audit log entry %d has no item %d, so it is void and %w", b.entryIndex, itemIndex, ErrNotStored)
 	}
 	return b.archived.Items[position], nil
 }
 
-func (r archiveReader) proveArchivedVote(vote *wire.TallyVote, cache *openedBlockCache) (record.VoteProof, error) {
-	opened, err := r.openArchivedBlock(vote.ArchiveIndex, cache)
+// ProveVote returns the vote at a location with its inclusion proof in the signed block.
+func (r Reader) ProveVote(vote *wire.TallyVote) (record.VoteProof, error) {
+	opened, err := r.openArchivedBlock(vote.ArchiveIndex)
 	if err != nil {
 		return record.VoteProof{}, err
 	}
@@ -172,20 +171,21 @@ func (b *openedBlock) proveItem(itemIndex uint32) (record.VoteProof, error) {
 	return record.VoteProof{Header: evidence.NewBlockHeader(archived.Header), Item: item, Index: int(index), Proof: hashes}, err
 }
 
-// claimReader reads archived claims. It keeps the last batch, which neighbouring tallies share.
-type claimReader struct {
-	archive archiveReader
-	// cache is optional.
-	cache    *openedBlockCache
+// ClaimReader reads archived claims. It keeps the last batch, which neighbouring tallies share.
+type ClaimReader struct {
+	entries  Reader
 	location *wire.ItemLocation
 	batch    *wire.SubmissionBatch
 }
 
-// readClaim returns ErrNotArchived unless the claim has expectedDigest. Until the back-fill reaches it,
+// NewClaimReader returns a reader for use on one goroutine.
+func (r Reader) NewClaimReader() *ClaimReader { return &ClaimReader{entries: r} }
+
+// ReadClaim returns ErrNotStored unless the claim has expectedDigest. Until the back-fill reaches it,
 // an entry may be from a commit that an accepted loss has voided.
-func (r *claimReader) readClaim(stored *wire.Tally, expectedDigest claim.Digest) (*claim.Claim, error) {
+func (r *ClaimReader) ReadClaim(stored *wire.Tally, expectedDigest claim.Digest) (*claim.Claim, error) {
 	if !stored.ClaimLocation.EqualVT(r.location) {
-		opened, err := r.archive.openArchivedBlock(stored.ClaimLocation.ArchiveIndex, r.cache)
+		opened, err := r.entries.openArchivedBlock(stored.ClaimLocation.ArchiveIndex)
 		if err != nil {
 			return nil, err
 		}
@@ -206,5 +206,5 @@ func (r *claimReader) readClaim(stored *wire.Tally, expectedDigest claim.Digest)
 			}
 		}
 	}
-	return nil, fmt.Errorf("archive entry %d lacks claim %s, so it is void and %w", stored.ClaimLocation.GetArchiveIndex(), expectedDigest, ErrNotArchived)
+	return nil, fmt.Errorf("audit log entry %d lacks claim %s, so it is void and %w", stored.ClaimLocation.GetArchiveIndex(), expectedDigest, ErrNotStored)
 }
