@@ -187,7 +187,7 @@ expect_failure retry-commits-early ./internal/core/ledger TestRetryWaitsForTheRe
 replace_text internal/core/ledger/evaluate_all_ballots.go 'e.conditions.getPresentMask()' 'e.conditions.reachableMask'
 expect_failure unreachable-dissent-is-lost ./internal/core/ledger TestLastBallotsCount
 
-replace_text internal/core/ledger/evaluate_all_ballots.go 'decision.IsPayoutFinal(input, result)' '(decision.IsPayoutFinal(input, result) || true)'
+replace_text internal/core/ledger/evaluate_all_ballots.go 'legacy.IsPayoutFinal(input, result)' '(legacy.IsPayoutFinal(input, result) || true)'
 expect_failure early-commit-skips-a-tier ./internal/core/ledger TestLastBallotsCount
 
 replace_text internal/core/ledger/evaluate_all_ballots.go 'e.conditions.reachableMargin' 'e.conditions.supportMargin'

@@ -13,6 +13,7 @@ import (
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/protocol/decision"
+	"github.com/lorvane/quorate/internal/protocol/decision/legacy"
 	"github.com/lorvane/quorate/internal/protocol/evidence"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
@@ -52,18 +53,19 @@ func (v *Verifier) VerifyAudit(bundle *AuditBundle) error {
 	if err != nil {
 		return err
 	}
-	recomputed, certain := rule.Evaluate(input, policy, &facts)
+	evaluator := legacy.SelectRule(rule, decided.RulesVersion)
+	recomputed, certain := evaluator.Evaluate(input, policy, &facts)
 	if !certain {
 		return errors.New("the votes do not determine an outcome, but a decision was certified")
 	}
 	if !matchesDecision(recomputed, decided) {
 		return fmt.Errorf("the decision rule yields %+v, which differs from the certified decision", recomputed)
 	}
-	if explanation := rule.Explain(input, recomputed, policy); decided.RulesVersion != 0 && !reflect.DeepEqual(explanation, decided.Explanation) {
+	if explanation := evaluator.Explain(input, recomputed, policy); decided.RulesVersion != 0 && !reflect.DeepEqual(explanation, decided.Explanation) {
 		return fmt.Errorf("the votes yield the explanation %+v, which differs from the certified one", explanation)
 	}
 	isReviewed := decided.SupportsFinalization() && decided.IsCommit()
-	if decided.SupportsHolds() && (!isReviewed && !reflect.DeepEqual(decision.ExtractBallots(input, decided), decided.Ballots) ||
+	if decided.SupportsHolds() && (!isReviewed && !reflect.DeepEqual(evaluator.ExtractBallots(input, decided), decided.Ballots) ||
 		!reflect.DeepEqual(decision.ComputeSuggestedCents(input, decided.Outcome, decided.Verdict), decided.SuggestedCents)) {
 		return errors.New("the certified ballots or suggested_cents do not follow from the votes")
 	}
@@ -72,7 +74,7 @@ func (v *Verifier) VerifyAudit(bundle *AuditBundle) error {
 		if err != nil {
 			return err
 		}
-		if explanation := rule.ExplainLateDissent(input, lateBallots, policy, &facts); !reflect.DeepEqual(explanation, &event.Record.LateDissent.Explanation) {
+		if explanation := legacy.NewRule(rule, decided.RulesVersion).ExplainLateDissent(input, lateBallots, policy, &facts); !reflect.DeepEqual(explanation, &event.Record.LateDissent.Explanation) {
 			return fmt.Errorf("the late votes yield the explanation %+v, which differs from that of the certified late dissent", explanation)
 		}
 	}
@@ -117,7 +119,6 @@ func rebuildInput(bundle *AuditBundle, memberships []*cluster.Membership) (decis
 		return decision.Input{}, fmt.Errorf("inputs.standings and inputs.awaited must each have %d elements", replicaCount)
 	}
 	input := decision.Input{Ballots: make([]decision.Ballot, replicaCount), Expired: inputs.Expired, SupportMargin: decision.SupportMargin(inputs.Caution)}
-	input.Variant = decision.SelectVariant(decided.RulesVersion)
 	for replica := range input.Ballots {
 		input.Ballots[replica] = decision.Ballot{Standing: inputs.Standings[replica], Awaited: inputs.Awaited[replica]}
 	}

@@ -21,7 +21,7 @@ import (
 // approve the right, a low and an excessive amount, d denies, and a dot is silent. An upper-case vote is late.
 func (f *fixture) newWaitingAudit(ballots string) *AuditBundle {
 	bundle := &AuditBundle{Version: AuditVersion, Claim: exampleClaim, Policy: policy.GetDocument()}
-	input := decision.Input{Ballots: make([]decision.Ballot, 13), Variant: decision.WithFinalization}
+	input := decision.Input{Ballots: make([]decision.Ballot, 13)}
 	digests := make([]decision.BallotDigests, 13)
 	for replica, letter := range ballots {
 		if letter == '.' {

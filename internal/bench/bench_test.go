@@ -128,7 +128,7 @@ func TestDecidingLatencyMatchesTheRule(t *testing.T) {
 	var mismatchCount, byNonSupporterCount int
 	for index := range uint64(3000) {
 		facts := simmodel.GenerateClaim(1, index, 0).GetFacts()
-		input := decision.Input{Ballots: slices.Repeat([]decision.Ballot{{Awaited: true}}, 13), Variant: decision.WithFinalization}
+		input := decision.Input{Ballots: slices.Repeat([]decision.Ballot{{Awaited: true}}, 13)}
 		order := rand.New(rand.NewPCG(index, 0)).Perm(13)
 		slices.SortFunc(order, func(a, b int) int {
 			return cmp.Compare(sampler.DrawLatency(&facts, a, 0), sampler.DrawLatency(&facts, b, 0))

@@ -66,7 +66,7 @@ func findDecidingLatency(sampler *simmodel.Sampler, rule *decision.Rule, policy 
 		otherVotes       []vote
 		supporterLatency time.Duration
 		askedAt          = attempt.SentAt
-		input            = decision.Input{Ballots: make([]decision.Ballot, replicaCount), Variant: decision.WithFinalization}
+		input            = decision.Input{Ballots: make([]decision.Ballot, replicaCount)}
 	)
 	for replica := range input.Ballots {
 		latency := sampler.DrawLatency(attempt.Facts, replica, askedAt)

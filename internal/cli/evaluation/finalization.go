@@ -7,6 +7,7 @@ import (
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/decision"
+	"github.com/lorvane/quorate/internal/protocol/decision/legacy"
 	"github.com/lorvane/quorate/verify"
 )
 
@@ -28,7 +29,7 @@ func (a attemptReplay) replayVotes(facts *claim.Facts) (Outcome, error) {
 			return Outcome{}, err
 		}
 		input.Waivers = a.convertWaivers(a.audit.Result.Decision.Waived)
-		result, isCertain := a.rule.Evaluate(input, a.policy, facts)
+		result, isCertain := legacy.SelectRule(a.rule, a.audit.Result.Decision.RulesVersion).Evaluate(input, a.policy, facts)
 		outcome := Outcome{Outcome: result.Outcome, Form: result.Form, AbortReason: result.AbortReason}
 		switch {
 		case !isCertain:

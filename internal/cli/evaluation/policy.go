@@ -175,7 +175,6 @@ func resolveCodes(candidate *checker.Policy, recorded []string) (codes []string)
 // buildInput returns the recorded input of the decision rule, in which a vote that is not in forms abstains.
 func buildInput(audit *verify.AuditBundle, forms map[*verify.AuditVote]claim.Form, includesLateVotes bool) decision.Input {
 	input := decision.Input{Expired: audit.Inputs.Expired, SupportMargin: decision.SupportMargin(audit.Inputs.Caution)}
-	input.Variant = decision.SelectVariant(audit.Result.Decision.RulesVersion)
 	for replica, standing := range audit.Inputs.Standings {
 		input.Ballots = append(input.Ballots, decision.Ballot{Standing: standing, Awaited: audit.Inputs.Awaited[replica] && !includesLateVotes})
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/calibration"
 	"github.com/lorvane/quorate/internal/protocol/decision"
+	"github.com/lorvane/quorate/internal/protocol/decision/legacy"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
@@ -65,7 +66,7 @@ func (c *committee) scoreBallots(t *testing.T, random *rand.Rand, ballots []deci
 	state := c.restoreState(t, wire.Encode(before))
 	rule, err := decision.NewRule(c.membership.GetFamilyIndexes())
 	require.NoError(t, err)
-	result, _ = rule.Evaluate(decision.Input{Ballots: ballots, SupportMargin: state.GetSupportMargin()}, policy, &claim.Facts{Terms: claim.Terms{
+	result, _ = legacy.NewRule(rule, 4).Evaluate(decision.Input{Ballots: ballots, SupportMargin: state.GetSupportMargin()}, policy, &claim.Facts{Terms: claim.Terms{
 		LossDate: "2027-01-03", ClaimedCents: 500_000,
 		Coverage: claim.Coverage{LimitCents: 500_000, EffectiveFrom: "2027-01-01", EffectiveTo: "2027-12-31"},
 	}})

@@ -13,6 +13,7 @@ import (
 	"github.com/lorvane/quorate/internal/core/calibration"
 	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/protocol/decision"
+	"github.com/lorvane/quorate/internal/protocol/decision/legacy"
 )
 
 // Whatever votes calibration has seen, a commit under its standings and support margin has nine
@@ -51,7 +52,7 @@ func TestCalibrationNeverLowersThresholdOrWidensTolerance(t *testing.T) {
 				}
 				c.Observe(votes, policy, unvotedTallies(0))
 
-				result, _ := rule.Evaluate(input, policy, facts)
+				result, _ := legacy.NewRule(rule, 4).Evaluate(input, policy, facts)
 				if result.Outcome == claim.Abort {
 					continue
 				}

@@ -6,6 +6,7 @@ import (
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/decision"
+	"github.com/lorvane/quorate/internal/protocol/decision/legacy"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 )
 
@@ -106,7 +107,7 @@ func (s *State) exemptAgreeingReplicas(scores *claimScores, grouping *decision.G
 	for replica, mask := range s.correlatedPairs.GetMasks() {
 		input.Ballots[replica].CorrelatedWith = replicaset.Set(mask)
 	}
-	agreeing := decision.FindAgreeingReplicas(s.families, input, grouping, policy)
+	agreeing := legacy.FindAgreeingReplicas(s.families, input, grouping, policy)
 	leading.RemoveDissenters(agreeing)
 	scores.divergent &^= agreeing
 	scores.firstDivergent &^= agreeing

@@ -39,7 +39,7 @@ func (l *Ledger) buildDecision(open *tally, prior priorHistory, ballots *ballotB
 		Simulated:   l.config.Simulated, RulesVersion: open.RulesVersion, Terms: open.facts.GetSummary(),
 		Submitter: open.getSubmitter(), Time: l.GetTime(),
 	}
-	decided.Explanation = l.rule.Explain(input, decision.Result{Outcome: decided.Outcome, AbortReason: decided.AbortReason}, open.policy)
+	decided.Explanation = l.selectRule(open).Explain(input, decision.Result{Outcome: decided.Outcome, AbortReason: decided.AbortReason}, open.policy)
 	if decided.Outcome == claim.SemanticCommit {
 		decided.PayoutCents = &pending.PayoutCents
 	}

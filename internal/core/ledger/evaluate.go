@@ -6,6 +6,7 @@ import (
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/protocol/decision"
+	"github.com/lorvane/quorate/internal/protocol/decision/legacy"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
@@ -96,10 +97,10 @@ func (e *evaluation) decideIfCertain(open *tally, replicaMask uint64, requiresSe
 	outstandingMask, missingMask := open.getOutstandingMask()&replicaMask, open.getMissingMask()&replicaMask
 	tryDecision := func(awaitedMask uint64) bool {
 		input := e.buildCurrentInput(open, awaitedMask)
-		result, isCertain := e.rule.Evaluate(input, open.policy, &open.facts)
+		result, isCertain := e.getLegacyRule(open).Evaluate(input, open.policy, &open.facts)
 		if !isCertain || requiresSemanticCommit && result.Outcome != claim.SemanticCommit ||
 			result.Outcome != claim.Abort && open.isMissingRetryBallots(replicaMask) ||
-			awaitedMask != outstandingMask && !e.rule.IsCommitWithoutRevote(input, result, open.policy) {
+			awaitedMask != outstandingMask && !e.getLegacyRule(open).IsCommitWithoutRevote(input, result, open.policy) {
 			return false
 		}
 		e.recordResult(open, awaitedMask, result)
@@ -116,10 +117,10 @@ func (e *evaluation) requestRevotes(open *tally, maxSupporterCount int) {
 	if open.AdmissionIndex >= e.watermarks.revote {
 		expectedCount = bits.OnesCount64(open.getMissingMask() & e.conditions.reachableMask)
 	}
-	if !e.rule.MayNeedRevote(maxSupporterCount, expectedCount, open.policy) {
+	if !e.getLegacyRule(open).MayNeedRevote(maxSupporterCount, expectedCount, open.policy) {
 		return
 	}
-	revoters := e.rule.SelectRevoters(e.buildCurrentInput(open, 0), expectedCount, open.policy)
+	revoters := e.getLegacyRule(open).SelectRevoters(e.buildCurrentInput(open, 0), expectedCount, open.policy)
 	if addedMask := uint64(revoters) &^ open.RevoteMask; addedMask != 0 {
 		open.RevoteMask |= addedMask
 		open.PendingRevoteMask |= addedMask
@@ -128,7 +129,7 @@ func (e *evaluation) requestRevotes(open *tally, maxSupporterCount int) {
 }
 
 func (e *evaluation) decideOnCastBallots(open *tally) {
-	result, isCertain := e.rule.Evaluate(e.buildCurrentInput(open, 0), open.policy, &open.facts)
+	result, isCertain := e.selectRule(open).Evaluate(e.buildCurrentInput(open, 0), open.policy, &open.facts)
 	if !isCertain {
 		panic("the decision rule left a tally without awaited ballots undecided")
 	}
@@ -188,9 +189,17 @@ func (l *Ledger) buildRuleInput(input *wire.DecisionInput, open *tally, buffer *
 	if *buffer == nil {
 		*buffer = make(ballotBuffer, l.membership.GetSize())
 	}
-	filled := fillRuleInput(input, open.votes, *buffer)
-	filled.Variant = decision.SelectVariant(open.RulesVersion)
-	return filled
+	return fillRuleInput(input, open.votes, *buffer)
+}
+
+// selectRule returns the decision rule of the rules version that open pins.
+func (l *Ledger) selectRule(open *tally) decision.Evaluator {
+	return legacy.SelectRule(l.rule, open.RulesVersion)
+}
+
+// getLegacyRule is selectRule for a tally of a rules version before 5.
+func (l *Ledger) getLegacyRule(open *tally) *legacy.Rule {
+	return legacy.NewRule(l.rule, open.RulesVersion)
 }
 
 // fillRuleInput is buildRuleInput with a buffer that has an element for each replica.

@@ -3,7 +3,7 @@ package ledger
 import (
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/rules"
-	"github.com/lorvane/quorate/internal/protocol/decision"
+	"github.com/lorvane/quorate/internal/protocol/decision/legacy"
 )
 
 func (t *tally) awaitsAllBallots() bool {
@@ -34,11 +34,11 @@ func (e *evaluation) commitIfCertain(open *tally) {
 	missingMask := open.getMissingMask() & e.getIncludedMask(e.conditions.excludedMask)
 	input := e.buildCurrentInput(open, missingMask)
 	input.SupportMargin = e.conditions.reachableMargin
-	result, _ := e.rule.Evaluate(input, open.policy, &open.facts)
-	if result.Outcome == claim.SemanticCommit && decision.IsPayoutFinal(input, result) {
+	result, _ := e.getLegacyRule(open).Evaluate(input, open.policy, &open.facts)
+	if result.Outcome == claim.SemanticCommit && legacy.IsPayoutFinal(input, result) {
 		// An audit uses the margin in force, which can select other supporters of the same payout.
 		input.SupportMargin = e.conditions.supportMargin
-		result, _ = e.rule.Evaluate(input, open.policy, &open.facts)
+		result, _ = e.getLegacyRule(open).Evaluate(input, open.policy, &open.facts)
 		e.recordResult(open, missingMask, result)
 	}
 }

@@ -213,7 +213,7 @@ func TestEarlyDecisionMatchesTheRuleAppliedToAllBallots(t *testing.T) {
 				ballots[replica].SecondCast, ballots[replica].SecondForm = false, claim.Form{}
 			}
 		}
-		expected, _ := f.rule.Evaluate(decision.Input{Ballots: ballots}, open.policy, &open.facts)
+		expected, _ := f.getLegacyRule(open).Evaluate(decision.Input{Ballots: ballots}, open.policy, &open.facts)
 		decided := f.listEntries()[0].Decision
 		require.Equal(t, expected.Outcome, decided.Outcome, "seed %d", seed)
 		require.Equal(t, expected.Form.Verdict, decided.Verdict, "seed %d", seed)

@@ -96,14 +96,14 @@ func (l *Ledger) readClosableBallots(open *tally, newestSequence uint64) (ballot
 func (l *Ledger) applyHoldRules(decided *claim.Decision, open *tally, input decision.Input, prior priorHistory) {
 	decided.FollowsDissent = prior.HasOpenDissent
 	decided.SuggestedCents = decision.ComputeSuggestedCents(input, decided.Outcome, decided.Verdict)
-	decided.Ballots = decision.ExtractBallots(input, decided)
+	decided.Ballots = l.selectRule(open).ExtractBallots(input, decided)
 	if open.hasFinalization() {
 		l.applyReview(decided, open, input, prior)
 		return
 	}
 	if prior.closableBallots != nil {
 		prior.HasOpenDissent = slices.ContainsFunc(prior.closableBallots, func(earlier *claim.Ballots) bool {
-			return !l.rule.ConfirmsCommit(earlier, input, open.policy, &open.facts)
+			return !l.getLegacyRule(open).ConfirmsCommit(earlier, input, open.policy, &open.facts)
 		})
 	}
 	decided.Hold = prior.FindHold(decided)

@@ -22,7 +22,7 @@ func (l *Ledger) appendLateDissent(closing *tally) error {
 			lateBallots[int(vote.replica)] = decision.Ballot{Form: vote.getForm(), Abstention: vote.labels.abstention}
 		}
 	}
-	explanation := l.rule.ExplainLateDissent(l.buildRuleInput(closing.Input, closing, &l.ballots), lateBallots, closing.policy, &closing.facts)
+	explanation := l.getLegacyRule(closing).ExplainLateDissent(l.buildRuleInput(closing.Input, closing, &l.ballots), lateBallots, closing.policy, &closing.facts)
 	if explanation == nil {
 		return nil
 	}

@@ -70,7 +70,7 @@ func (a *assessor) findAgreeing(candidate *assessment) (agreeing replicaset.Set)
 // An outstanding ballot can repeat any rival answer, and two of them can give the other verdict. They can thus
 // contest the candidate exactly if they and the rivals belong to more than one family.
 func (a *assessor) gradeCandidate(candidate assessment) assessment {
-	requiredCount := a.getRequiredSupport(a.policy, candidate.form.PayoutCents)
+	requiredCount := a.GetRequiredSupport(a.policy, candidate.form.PayoutCents)
 	candidate.hasSupport = candidate.supporters.Count() >= requiredCount
 	if (candidate.supporters | a.outstanding).Count() < requiredCount {
 		candidate.grade = unsupported
@@ -101,7 +101,7 @@ func (a *assessor) gradeRivalPair(replica, other int, verdict claim.Verdict) gra
 	switch haveOtherVerdict := first.Form.Verdict != verdict && second.Form.Verdict != verdict; {
 	case !haveOtherVerdict && !Agree(&first.Form, &second.Form, a.policy):
 		return conclusive
-	case first.Standing != Active || second.Standing != Active || areCorrelated(a.Ballots, replica, other):
+	case first.Standing != Active || second.Standing != Active || AreCorrelated(a.Ballots, replica, other):
 		return discounted
 	}
 	return contested

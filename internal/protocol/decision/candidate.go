@@ -21,7 +21,7 @@ type Candidate struct {
 
 // NewVerdictCandidate returns the candidate of verdict among the replicas in answered.
 func NewVerdictCandidate(ballots []Ballot, answered replicaset.Set, verdict claim.Verdict) Candidate {
-	return newCandidate(ballots, answered, nil, func(form *claim.Form) bool { return form.Verdict == verdict })
+	return NewCandidate(ballots, answered, nil, func(form *claim.Form) bool { return form.Verdict == verdict })
 }
 
 // NewFormCandidate returns the candidate of window, which is one of the windows that a Grouping
@@ -33,20 +33,22 @@ func NewFormCandidate(ballots []Ballot, answered, window replicaset.Set, policy 
 			lowest = form
 		}
 	}
-	return newWindowCandidate(ballots, answered, lowest, policy)
+	return NewWindowCandidate(ballots, answered, lowest, policy)
 }
 
-func newWindowCandidate(ballots []Ballot, answered replicaset.Set, lowest *claim.Form, policy *checker.Policy) Candidate {
+// NewWindowCandidate returns the candidate of the window that starts at lowest.
+func NewWindowCandidate(ballots []Ballot, answered replicaset.Set, lowest *claim.Form, policy *checker.Policy) Candidate {
 	widthCents := policy.GetWindowWidth(lowest.PayoutCents)
-	return newCandidate(ballots, answered, policy, func(form *claim.Form) bool {
+	return NewCandidate(ballots, answered, policy, func(form *claim.Form) bool {
 		return form.PayoutCents >= lowest.PayoutCents && isInWindow(lowest, widthCents, form)
 	})
 }
 
-func newCandidate(ballots []Ballot, answered replicaset.Set, policy *checker.Policy, isSupport func(*claim.Form) bool) Candidate {
+// NewCandidate returns the candidate that the answers with isSupport support. policy is nil for a verdict.
+func NewCandidate(ballots []Ballot, answered replicaset.Set, policy *checker.Policy, isSupport func(*claim.Form) bool) Candidate {
 	candidate := Candidate{ballots: ballots, policy: policy}
 	for replica := range answered.All() {
-		for ballotIndex, form := range ballots[replica].getForms() {
+		for ballotIndex, form := range ballots[replica].GetForms() {
 			if form.Verdict == claim.NoVerdict {
 				continue
 			}
@@ -62,9 +64,11 @@ func newCandidate(ballots []Ballot, answered replicaset.Set, policy *checker.Pol
 	return candidate
 }
 
-func (b *Ballot) getForms() [2]*claim.Form { return [2]*claim.Form{&b.Form, &b.SecondForm} }
+// GetForms returns the first and the second answer.
+func (b *Ballot) GetForms() [2]*claim.Form { return [2]*claim.Form{&b.Form, &b.SecondForm} }
 
-func (c *Candidate) getDissenters() replicaset.Set { return c.dissenters[0] | c.dissenters[1] }
+// GetDissenters returns the replicas that gave another answer in any ballot.
+func (c *Candidate) GetDissenters() replicaset.Set { return c.dissenters[0] | c.dissenters[1] }
 
 // RemoveDissenters makes both ballots of replicas contest nothing. They do not become supporters.
 func (c *Candidate) RemoveDissenters(replicas replicaset.Set) {
@@ -75,13 +79,13 @@ func (c *Candidate) RemoveDissenters(replicas replicaset.Set) {
 // RemoveAgreeingDissent makes the ballots that agree with median, the form that c would commit, contest nothing.
 // Liars can choose the edges of a window, but honest amounts bracket the median of t supporters.
 func (c *Candidate) RemoveAgreeingDissent(median *claim.Form) {
-	c.removeDissentInRange(*median, median.PayoutCents, median.PayoutCents)
+	c.RemoveDissentInRange(*median, median.PayoutCents, median.PayoutCents)
 }
 
-// removeDissentInRange is RemoveAgreeingDissent for every payout of median from minCents to maxCents.
-func (c *Candidate) removeDissentInRange(median claim.Form, minCents, maxCents int64) {
-	for replica := range c.getDissenters().All() {
-		for ballotIndex, form := range c.ballots[replica].getForms() {
+// RemoveDissentInRange is RemoveAgreeingDissent for every payout of median from minCents to maxCents.
+func (c *Candidate) RemoveDissentInRange(median claim.Form, minCents, maxCents int64) {
+	for replica := range c.GetDissenters().All() {
+		for ballotIndex, form := range c.ballots[replica].GetForms() {
 			median.PayoutCents = min(max(form.PayoutCents, minCents), maxCents)
 			if Agree(form, &median, c.policy) {
 				c.dissenters[ballotIndex].Remove(replica)
@@ -95,9 +99,9 @@ func (c *Candidate) removeDissentInRange(median claim.Form, minCents, maxCents i
 func (c *Candidate) FindRivals(families Families, active replicaset.Set) replicaset.Set {
 	var rivals replicaset.Set
 	for _, members := range families {
-		for replica := range (c.getDissenters() & members).All() {
-			for other := range (c.getDissenters() & active &^ members).All() {
-				if !areCorrelated(c.ballots, replica, other) && c.haveCommonDissent(replica, other) {
+		for replica := range (c.GetDissenters() & members).All() {
+			for other := range (c.GetDissenters() & active &^ members).All() {
+				if !AreCorrelated(c.ballots, replica, other) && c.haveCommonDissent(replica, other) {
 					rivals.Add(replica)
 				}
 			}
@@ -107,8 +111,8 @@ func (c *Candidate) FindRivals(families Families, active replicaset.Set) replica
 }
 
 func (c *Candidate) haveCommonDissent(replica, other int) bool {
-	for ballotIndex, form := range c.ballots[replica].getForms() {
-		for otherIndex, otherForm := range c.ballots[other].getForms() {
+	for ballotIndex, form := range c.ballots[replica].GetForms() {
+		for otherIndex, otherForm := range c.ballots[other].GetForms() {
 			if c.dissenters[ballotIndex].Contains(replica) && c.dissenters[otherIndex].Contains(other) &&
 				(c.policy == nil || Agree(form, otherForm, c.policy)) {
 				return true

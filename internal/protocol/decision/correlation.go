@@ -3,8 +3,6 @@ package decision
 import (
 	"fmt"
 	"slices"
-
-	"github.com/lorvane/quorate/internal/protocol/replicaset"
 )
 
 // ListCorrelatedPairs returns the pairs of replicas that form no contest, in ascending order.
@@ -33,20 +31,7 @@ func (input Input) SetCorrelatedPairs(pairs [][2]int) error {
 	return nil
 }
 
-func areCorrelated(ballots []Ballot, replica, other int) bool {
+// AreCorrelated reports whether replica and other list each other in CorrelatedWith.
+func AreCorrelated(ballots []Ballot, replica, other int) bool {
 	return ballots[replica].CorrelatedWith.Contains(other) && ballots[other].CorrelatedWith.Contains(replica)
-}
-
-// canContest reports whether two of replicas are of different families and not correlated.
-func (f Families) canContest(ballots []Ballot, replicas replicaset.Set) bool {
-	for _, members := range f {
-		for replica := range (replicas & members).All() {
-			for other := range (replicas &^ members).All() {
-				if !areCorrelated(ballots, replica, other) {
-					return true
-				}
-			}
-		}
-	}
-	return false
 }

@@ -8,8 +8,7 @@
 //   - Every commit has t supporters. t exceeds the Byzantine replicas plus one whole family, and leaves the
 //     honest supporters a majority of the honest replicas.
 //   - A commit is confirmed only if it is not contested, and no values of its missing ballots would contest
-//     it. Only Waivers make an exception. A replica's standing chooses between an abort and a hold, and confirms nothing.
+//     it. Only Waivers make an exception. A replica's status chooses between an abort and a hold, and confirms nothing.
 //
-// The files assessment.go, outcome.go, review.go and waivers.go hold that rule. Under the earlier variants,
-// enough supporters settle a contest, marked replicas form none, and missing ballots count as consent.
+// Package legacy holds the rules of the versions before 5.
 package decision

@@ -6,63 +6,42 @@ import (
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
-	"github.com/lorvane/quorate/internal/protocol/replicaset"
 )
 
-// Explain says why result, which Evaluate returned for input, is not a semantic commit. It returns
-// nil for a semantic commit. The counts are those of the cast ballots, and the obstacle is one that no
-// awaited ballot can remove.
+// Explain says why result, which Evaluate returned for input, is not a semantic commit. It returns nil for a semantic commit.
 func (r *Rule) Explain(input Input, result Result, policy *checker.Policy) *claim.Explanation {
 	if result.Outcome == claim.SemanticCommit {
 		return nil
 	}
-	if input.Variant == WithFinalization {
-		return r.newAssessor(input, policy).explainOutcome(result)
-	}
-	var awaited replicaset.Set
-	if input.Variant != WithoutRevotes {
-		awaited, input = newTally(input).awaited, copyWithoutAwaited(input)
-	}
-	votes := newTally(input)
+	a := r.newAssessor(input, policy)
 	var grouping Grouping
-	grouping.Build(input.Ballots, votes.getAnswered(), policy)
-	leading := grouping.FindLargestWindow()
-	explanation := countBallots(input.Ballots)
-	explanation.Threshold, explanation.LargestAgreement = r.threshold, leading.Count()
-	explanation.Disagreement = result.AbortReason.IsDisagreement()
-
-	verdict, _ := votes.findLeadingVerdict()
-	candidate := NewVerdictCandidate(input.Ballots, votes.getAnswered(), verdict)
-	var tier claim.TierRequirement
-	if result.Outcome == claim.VerdictCommit {
-		candidate = NewFormCandidate(input.Ballots, votes.getAnswered(), leading, policy)
-		median := input.Ballots[grouping.FindMedian(leading)].GetLastForm()
-		tier = findTier(policy, median.PayoutCents)
-		if input.Variant == WithSupportMargin && leading.Count() >= r.threshold {
-			candidate.RemoveAgreeingDissent(median)
-		}
+	grouping.Build(a.Ballots, a.answered, a.policy)
+	leading := assessment{supporters: grouping.FindLargestWindow()}
+	if leading.supporters != 0 {
+		leading.form = a.Ballots[grouping.FindMedian(leading.supporters)].Form
 	}
-	switch supporterCount := candidate.Supporters.Count(); {
-	case (candidate.Supporters | awaited).Count() < r.threshold:
+	explanation := CountBallots(a.Ballots)
+	explanation.Threshold, explanation.LargestAgreement, explanation.Disagreement = a.threshold, leading.supporters.Count(), result.AbortReason.IsDisagreement()
+
+	candidate := a.gradeLeadingVerdict()
+	if result.Outcome == claim.VerdictCommit {
+		candidate = a.gradeCandidate(leading)
+	}
+	switch {
+	case candidate.supporters.Count() < a.threshold:
 		explanation.Obstacle = claim.BelowThreshold
-	case r.isContested(&candidate, votes):
-		explanation.Obstacle = claim.RivalAnswer
-		if input.Variant == WithSupportMargin {
-			explanation.LeadingAnswer = input.Ballots[grouping.FindMedian(leading)].Form
-			for replica := range candidate.getDissenters().All() {
-				explanation.Dissents = append(explanation.Dissents, claim.Dissent{Replica: replica, Answer: input.Ballots[replica].Form})
-			}
-		}
-	case supporterCount < tier.Supporters:
-		explanation.Obstacle, explanation.Tier = claim.MissedTier, &tier
+	case candidate.dissenters != 0:
+		explanation.Obstacle, explanation.LeadingAnswer, explanation.Dissents = claim.RivalAnswer, leading.form, a.listDissents(candidate.dissenters)
+	case !candidate.hasSupport:
+		explanation.Obstacle, explanation.Tier = claim.MissedTier, new(FindTier(a.policy, leading.form.PayoutCents))
 	default:
 		explanation.Obstacle = claim.FailedCheck
 	}
 	return explanation
 }
 
-// countBallots returns an explanation that holds only the counts and their details.
-func countBallots(ballots []Ballot) *claim.Explanation {
+// CountBallots returns an explanation that holds only the counts and their details.
+func CountBallots(ballots []Ballot) *claim.Explanation {
 	explanation := &claim.Explanation{}
 	denialCodes, reasons, failures := map[string]int{}, map[string]int{}, map[claim.RuleFailure]int{}
 	for replica := range ballots {

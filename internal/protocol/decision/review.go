@@ -119,7 +119,7 @@ func ExtractOpenBallots(input Input, review Review) *claim.Ballots {
 // RestoreInput is the inverse of ExtractOpenBallots, for a certified decision that has Ballots. The result has no waivers.
 func (r *Rule) RestoreInput(decided *claim.Decision) Input {
 	replicas, ballots := r.getReplicas(), decided.Ballots
-	input := Input{Ballots: make([]Ballot, replicas.Count()), Variant: WithFinalization}
+	input := Input{Ballots: make([]Ballot, replicas.Count())}
 	for replica := range (replicas &^ replicaset.New(ballots.Missing...)).All() {
 		input.Ballots[replica].Cast = true
 	}

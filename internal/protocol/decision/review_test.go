@@ -57,7 +57,7 @@ func TestConclusiveTallyMatchesBruteForce(t *testing.T) {
 	}
 	random, counts := rand.New(rand.NewPCG(39, 0)), map[claim.Hold]int{}
 	for range 20_000 {
-		input := decision.Input{Ballots: make([]decision.Ballot, len(familyIndexes)), Variant: decision.WithFinalization}
+		input := decision.Input{Ballots: make([]decision.Ballot, len(familyIndexes))}
 		for replica := range input.Ballots {
 			switch draw := random.IntN(100); {
 			case draw < 72:

@@ -111,6 +111,6 @@ func PredictOutcome(rule *decision.Rule, forms []claim.Form, policy *checker.Pol
 	for replica, form := range forms {
 		ballots[replica] = decision.Ballot{Cast: true, Form: form}
 	}
-	result, _ := rule.Evaluate(decision.Input{Ballots: ballots, Variant: decision.WithFinalization}, policy, facts)
+	result, _ := rule.Evaluate(decision.Input{Ballots: ballots}, policy, facts)
 	return result
 }

@@ -1,12 +1,14 @@
-package decision
+package legacy
 
 import (
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/protocol/decision"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 )
 
 // tally is an Input as sets of replicas. Excluded replicas are in no set.
 type tally struct {
+	ballots []decision.Ballot
 	// approving and denying hold last answers. An awaited replica has no last answer yet.
 	approving, denying replicaset.Set
 	active             replicaset.Set
@@ -14,18 +16,18 @@ type tally struct {
 	awaited replicaset.Set
 	// overdue had not voted at expiry; it is empty before expiry.
 	overdue       replicaset.Set
-	supportMargin SupportMargin
+	supportMargin decision.SupportMargin
 }
 
-func newTally(input Input) tally {
-	votes := tally{supportMargin: input.SupportMargin}
+func newTally(input decision.Input) tally {
+	votes := tally{ballots: input.Ballots, supportMargin: input.SupportMargin}
 	for replica := range input.Ballots {
 		ballot := &input.Ballots[replica]
-		if ballot.Standing == Active {
+		if ballot.Standing == decision.Active {
 			votes.active = votes.active.With(replica)
 		}
 		switch {
-		case ballot.Standing == Excluded:
+		case ballot.Standing == decision.Excluded:
 		case ballot.Awaited && !input.Expired:
 			votes.awaited = votes.awaited.With(replica)
 		case ballot.Cast && ballot.GetLastForm().Verdict == claim.Approve:

@@ -1,4 +1,4 @@
-package decision_test
+package legacy_test
 
 import (
 	"testing"
@@ -23,12 +23,9 @@ func buildPartialInput(tally string) (input decision.Input) {
 }
 
 func TestContestedFormGetsARevoteOnlyUnderRulesVersion2IfItLacksOneSupporter(t *testing.T) {
-	rule, err := decision.NewRule([]int{0, 0, 0, 0, 1, 1, 1, 2, 2, 2, 3, 3, 3})
-	require.NoError(t, err)
 	for tally, expectedCount := range map[string]int{"daaadaaaaa---": 5, "daaadaaaaaa--": 0, "daaadaaaa----": 0} {
 		input := buildPartialInput(tally)
-		require.Zero(t, rule.SelectRevoters(input, -4, checker.GetDefaultPolicy()), tally)
-		input.Variant = decision.WithContestedRevotes
-		require.Equal(t, expectedCount, rule.SelectRevoters(input, -4, checker.GetDefaultPolicy()).Count(), tally)
+		require.Zero(t, newRule(t, defaultFamilies, 3).SelectRevoters(input, -4, checker.GetDefaultPolicy()), tally)
+		require.Equal(t, expectedCount, newRule(t, defaultFamilies, 2).SelectRevoters(input, -4, checker.GetDefaultPolicy()).Count(), tally)
 	}
 }

@@ -1,16 +1,17 @@
-package decision
+package legacy
 
 import (
 	"math"
 
 	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/internal/protocol/decision"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 )
 
 // MayNeedRevote is a quick test that is true whenever SelectRevoters would select a replica.
 // maxSupporterCount is an upper bound on the supporters of the leading form.
 func (r *Rule) MayNeedRevote(maxSupporterCount, expectedCount int, policy *checker.Policy) bool {
-	maxShortfall := r.getRequiredSupport(policy, math.MaxInt64) - (r.faultLimit + 1)
+	maxShortfall := r.current.GetRequiredSupport(policy, math.MaxInt64) - (r.faultLimit + 1)
 	return maxSupporterCount > r.faultLimit && maxShortfall > expectedCount
 }
 
@@ -21,9 +22,9 @@ func (r *Rule) MayNeedRevote(maxSupporterCount, expectedCount int, policy *check
 //
 // The leading form needs more than f supporters, so that Byzantine replicas alone cannot make
 // honest ones call their models again.
-func (r *Rule) SelectRevoters(input Input, expectedCount int, policy *checker.Policy) replicaset.Set {
+func (r *Rule) SelectRevoters(input decision.Input, expectedCount int, policy *checker.Policy) replicaset.Set {
 	votes := newTally(input)
-	var grouping Grouping
+	var grouping decision.Grouping
 	grouping.Build(input.Ballots, votes.getAnswered(), policy)
 	leading := grouping.FindLargestWindow()
 	if leading.Count() <= r.faultLimit {
@@ -33,7 +34,7 @@ func (r *Rule) SelectRevoters(input Input, expectedCount int, policy *checker.Po
 	uncastCount := 0
 	for replica := range input.Ballots {
 		switch ballot := &input.Ballots[replica]; {
-		case ballot.Standing == Excluded:
+		case ballot.Standing == decision.Excluded:
 		case !ballot.Cast:
 			uncastCount++
 		case !ballot.SecondCast && !leading.Contains(replica):
@@ -41,15 +42,15 @@ func (r *Rule) SelectRevoters(input Input, expectedCount int, policy *checker.Po
 		}
 	}
 	median := input.Ballots[grouping.FindMedian(leading)].GetLastForm()
-	shortfall := r.getRequiredSupport(policy, median.PayoutCents) - leading.Count()
+	shortfall := r.current.GetRequiredSupport(policy, median.PayoutCents) - leading.Count()
 	if shortfall <= expectedCount || shortfall > uncastCount+revoters.Count() {
 		return 0
 	}
-	if shortfall == 1 && input.Variant == WithContestedRevotes {
+	if shortfall == 1 && r.version == version2 {
 		return revoters
 	}
 	// Second ballots cannot settle a contest.
-	if candidate := NewFormCandidate(input.Ballots, votes.getAnswered(), leading, policy); r.isContested(&candidate, votes) {
+	if candidate := decision.NewFormCandidate(input.Ballots, votes.getAnswered(), leading, policy); r.isContested(&candidate, votes) {
 		return 0
 	}
 	return revoters

@@ -1,4 +1,4 @@
-package decision_test
+package legacy_test
 
 import (
 	"flag"
@@ -12,6 +12,7 @@ import (
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/protocol/decision"
+	"github.com/lorvane/quorate/internal/protocol/decision/legacy"
 )
 
 // TestMain sets defaults that the command line can override.
@@ -76,10 +77,10 @@ func drawInput(t *rapid.T, replicaCount, maxAwaitedCount int) decision.Input {
 	return input
 }
 
-func newRule(t require.TestingT, families []int) *decision.Rule {
+func newRule(t require.TestingT, families []int, rulesVersion uint32) *legacy.Rule {
 	rule, err := decision.NewRule(families)
 	require.NoError(t, err)
-	return rule
+	return legacy.NewRule(rule, rulesVersion)
 }
 
 func TestFinalOutcomeMatchesNaiveRule(t *testing.T) {
@@ -89,7 +90,7 @@ func TestFinalOutcomeMatchesNaiveRule(t *testing.T) {
 		families, policy := committeeGenerator.Draw(t, "families"), rapid.SampledFrom(policies).Draw(t, "policy")
 		input := drawInput(t, len(families), 0)
 		input.Expired = rapid.Bool().Draw(t, "expired")
-		result, certain := newRule(t, families).Evaluate(input, policy, &testFacts)
+		result, certain := newRule(t, families, 4).Evaluate(input, policy, &testFacts)
 		require.True(t, certain)
 		require.Equal(t, naiveRule{families, input, policy}.decideOutcome(), result)
 		seen[string(result.Outcome)+string(result.AbortReason)] = true
@@ -103,7 +104,7 @@ func TestAwaitedVotesCannotChangeACertainOutcome(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		families := committeeGenerator.Draw(t, "families")
 		input := drawInput(t, len(families), 5)
-		early, certain := newRule(t, families).Evaluate(input, policy, &testFacts)
+		early, certain := newRule(t, families, 4).Evaluate(input, policy, &testFacts)
 		if !certain {
 			require.True(t, slices.ContainsFunc(input.Ballots, func(ballot decision.Ballot) bool { return ballot.Awaited }))
 			return
@@ -134,7 +135,7 @@ func TestCommitAgreesWithMostHonestReplicas(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		families := committeeGenerator.Draw(t, "families")
 		input := drawInput(t, len(families), 5)
-		result, _ := newRule(t, families).Evaluate(input, policy, &testFacts)
+		result, _ := newRule(t, families, 4).Evaluate(input, policy, &testFacts)
 		if result.Outcome != claim.SemanticCommit && result.Outcome != claim.VerdictCommit {
 			return
 		}
@@ -165,7 +166,7 @@ func TestTiersAndSupportMarginOnlyRemoveCommits(t *testing.T) {
 	policies := []*checker.Policy{newTieredPolicy(t, 0, 1), newTieredPolicy(t, 100_500, 11), newTieredPolicy(t, 0, 13)}
 	strength := map[claim.Outcome]int{claim.VerdictCommit: 1, claim.SemanticCommit: 2}
 	rapid.Check(t, func(t *rapid.T) {
-		rule, input := newRule(t, defaultFamilies), drawInput(t, len(defaultFamilies), 0)
+		rule, input := newRule(t, defaultFamilies, 4), drawInput(t, len(defaultFamilies), 0)
 		strict, _ := rule.Evaluate(input, rapid.SampledFrom(policies).Draw(t, "policy"), &testFacts)
 		input.SupportMargin = 0
 		plain, _ := rule.Evaluate(input, checker.GetDefaultPolicy(), &testFacts)

@@ -11,7 +11,7 @@ type Standing uint8
 const (
 	// Active replicas support and contest candidates.
 	Active Standing = iota
-	// Abstaining replicas support uncontested candidates only, and their dissent is ignored.
+	// Abstaining replicas support candidates, and their contests hold a commit instead of preventing it.
 	Abstaining
 	// Excluded replicas are ignored.
 	Excluded

@@ -1,4 +1,4 @@
-package decision_test
+package legacy_test
 
 import (
 	"fmt"
@@ -13,6 +13,7 @@ import (
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/protocol/decision"
+	"github.com/lorvane/quorate/internal/protocol/decision/legacy"
 )
 
 // The first three amounts form two overlapping windows. No drawn tally has the last two forms.
@@ -24,7 +25,7 @@ var completionForms = []claim.Form{
 // completionSearch visits every combination of answers of every subset of the awaited replicas.
 type completionSearch struct {
 	naiveRule
-	rule *decision.Rule
+	rule *legacy.Rule
 	// outcomes holds the type, verdict and abort reason of each combination in which all have answered.
 	outcomes                     map[string]bool
 	canRevote, canCommitFullForm bool
@@ -97,7 +98,7 @@ func TestWeakerOutcomeIsCertainExactlyIfEveryCompletionYieldsIt(t *testing.T) {
 	for seed := range uint64(500) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		families, policy := [][]int{defaultFamilies, {0, 0, 1, 1, 2, 2, 3}}[random.IntN(2)], policies[random.IntN(2)]
-		rule := newRule(t, families)
+		rule := newRule(t, families, 4)
 		input, awaited := drawPartialInput(random, len(families))
 		early, isCertain := rule.Evaluate(input, policy, &testFacts)
 		for _, replica := range awaited {
@@ -119,8 +120,7 @@ func TestWeakerOutcomeIsCertainExactlyIfEveryCompletionYieldsIt(t *testing.T) {
 func TestOnlyRulesVersion2RevotesAContestedForm(t *testing.T) {
 	for supporterCount, expectedCount := range map[int]int{7: 0, 8: 5, 9: 0} {
 		input := decision.Input{Ballots: parseBallots(t, "deny "+strings.Repeat("100 ", supporterCount)+strings.Repeat("abstain ", 11-supporterCount)+"deny")}
-		require.Zero(t, newRule(t, defaultFamilies).SelectRevoters(input, -4, checker.GetDefaultPolicy()))
-		input.Variant = decision.WithContestedRevotes
-		require.Equal(t, expectedCount, newRule(t, defaultFamilies).SelectRevoters(input, -4, checker.GetDefaultPolicy()).Count())
+		require.Zero(t, newRule(t, defaultFamilies, 4).SelectRevoters(input, -4, checker.GetDefaultPolicy()))
+		require.Equal(t, expectedCount, newRule(t, defaultFamilies, 2).SelectRevoters(input, -4, checker.GetDefaultPolicy()).Count())
 	}
 }
