@@ -1,0 +1,80 @@
+// Package bucket stores objects in an S3-compatible bucket or in a directory. Every read has a size limit,
+// every write is conditional, and every network request has a timeout.
+package bucket
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+)
+
+var (
+	// ErrNotFound means that no object has the key.
+	ErrNotFound = errors.New("the object is missing")
+	// ErrConflict means that the object does not have the version that Put expects.
+	ErrConflict = errors.New("another writer has changed the object")
+)
+
+// Version identifies one content of an object.
+type Version string
+
+// Absent is the version of an object that does not exist.
+const Absent Version = ""
+
+// Reader is the read-only part of a bucket. It is safe for concurrent use. Keys are paths with slashes.
+type Reader interface {
+	// Get returns the object, or an error if it exceeds maxBytes.
+	Get(ctx context.Context, key string, maxBytes int64) ([]byte, Version, error)
+	// GetRange returns exactly length bytes from offset. length must be positive.
+	GetRange(ctx context.Context, key string, offset, length int64) ([]byte, error)
+	// HasObject reports whether the object exists.
+	HasObject(ctx context.Context, key string) (bool, error)
+	// List returns, in ascending order, the first maxCount names after startAfter in a directory without subdirectories.
+	List(ctx context.Context, directory, startAfter string, maxCount int) ([]string, error)
+}
+
+// Bucket adds atomic and durable writes to Reader.
+type Bucket interface {
+	Reader
+	// Put writes the object if its version is expected, and otherwise returns ErrConflict.
+	Put(ctx context.Context, key string, content []byte, expected Version) error
+	// Delete removes the object if it exists.
+	Delete(ctx context.Context, key string) error
+}
+
+// Open returns the bucket at file:///DIRECTORY or s3://BUCKET[/PREFIX][?endpoint=URL&region=NAME]. It sends no request.
+func Open(rawURL string) (Bucket, error) {
+	location, err := url.Parse(rawURL)
+	switch {
+	case err != nil:
+		return nil, errors.New("the archive URL is malformed; use s3://BUCKET/PREFIX or file:///DIRECTORY")
+	case location.User != nil:
+		return nil, errors.New("the archive URL must not hold credentials; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	case location.Scheme == "s3":
+		return openS3(location)
+	case location.Scheme == "file":
+		return openDirectory(location)
+	}
+	return nil, fmt.Errorf("archive URL %q starts with neither s3:// nor file://", rawURL)
+}
+
+// readContent reads an object whose declared length is size.
+func readContent(source io.Reader, size, maxBytes int64) ([]byte, error) {
+	if size < 0 || size > maxBytes {
+		return nil, fmt.Errorf("the object has %d bytes, and the limit is %d", size, maxBytes)
+	}
+	content := make([]byte, size)
+	if readCount, err := io.ReadFull(source, content); err != nil {
+		return nil, fmt.Errorf("read %d of %d bytes: %w", readCount, size, err)
+	}
+	return content, nil
+}
+
+// annotateError adds key to *err, unless that is nil.
+func annotateError(key string, err *error) {
+	if *err != nil {
+		*err = fmt.Errorf("%s: %w", key, *err)
+	}
+}

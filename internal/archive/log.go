@@ -1,0 +1,125 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"sync/atomic"
+
+	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/archive/bucket"
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+	"github.com/lorvane/quorate/internal/protocol/epochchain"
+	"github.com/lorvane/quorate/verify"
+)
+
+// ErrCorrupt means that an object exists but fails verification.
+var ErrCorrupt = errors.New("the object is corrupt")
+
+func newCorruptError(key string, cause error) error {
+	return fmt.Errorf("%s: %w: %w", key, ErrCorrupt, cause)
+}
+
+// Log is one generation of a committee's log in a bucket. It is safe for concurrent use.
+type Log struct {
+	Committee  int
+	Generation uint32
+	Manifest   Manifest
+
+	objects  bucket.Reader
+	verifier *verify.Verifier
+	// parent is nil if Manifest.InheritedSize is 0.
+	parent *Log
+	// chain caches the verified epoch certificates.
+	chain atomic.Pointer[epochchain.Chain]
+}
+
+// ListGenerations returns the archived generations of committee in ascending order.
+func ListGenerations(ctx context.Context, objects bucket.Reader, committee int) (generations []uint32, err error) {
+	names, err := objects.List(ctx, getManifestDirectory(committee), "", checkpoint.MaxGeneration+1)
+	for _, name := range names {
+		if generation, err := strconv.ParseUint(name, 10, 32); err == nil {
+			generations = append(generations, uint32(generation))
+		}
+	}
+	return generations, err
+}
+
+// OpenNewestView returns the view of the newest archived generation of committee.
+func OpenNewestView(ctx context.Context, objects bucket.Reader, config *cluster.Config, committee int) (*View, error) {
+	generations, err := ListGenerations(ctx, objects, committee)
+	if err != nil {
+		return nil, err
+	}
+	var newest uint32
+	if len(generations) > 0 {
+		newest = generations[len(generations)-1]
+	}
+	log, err := OpenLog(ctx, objects, config, committee, newest)
+	if err != nil {
+		return nil, err
+	}
+	return log.ReadView(ctx)
+}
+
+// OpenLog verifies the manifest of generation, and those of the generations that it inherits from.
+func OpenLog(ctx context.Context, objects bucket.Reader, config *cluster.Config, committee int, generation uint32) (*Log, error) {
+	if committee < 0 || committee >= len(config.Committees) {
+		return nil, fmt.Errorf("committee %d does not exist; the cluster has %d", committee, len(config.Committees))
+	}
+	chain, err := epochchain.New(config, committee)
+	if err != nil {
+		return nil, err
+	}
+	key := GetManifestKey(committee, generation)
+	manifest, _, err := ReadJSON[Manifest](ctx, objects, key)
+	switch {
+	case err != nil:
+		return nil, err
+	case manifest.FormatVersion != FormatVersion:
+		return nil, fmt.Errorf("%s: format_version is %d; this release reads version %d", key, manifest.FormatVersion, FormatVersion)
+	case manifest.GenesisDigest != chain.GetMembership().GenesisDigest:
+		return nil, fmt.Errorf("%s: genesis_digest is not that of cluster %s, so the archive belongs to another cluster", key, config.ID)
+	case manifest.InheritedSize%BundleSize != 0 || manifest.InheritedSize > 0 && manifest.ParentGeneration >= generation:
+		return nil, newCorruptError(key, fmt.Errorf("it inherits %d records from generation %d", manifest.InheritedSize, manifest.ParentGeneration))
+	}
+	if chain, err = chain.AcceptLoss(manifest.LossAcceptance, 0); err != nil || chain.GetGeneration() != generation {
+		return nil, newCorruptError(key, errors.Join(fmt.Errorf("loss_acceptance does not start generation %d", generation), err))
+	}
+	log := &Log{Committee: committee, Generation: generation, Manifest: manifest, objects: objects}
+	log.chain.Store(chain)
+	if log.verifier, err = verify.New(config); err == nil && manifest.InheritedSize > 0 {
+		log.parent, err = OpenLog(ctx, objects, config, committee, manifest.ParentGeneration)
+	}
+	return log, err
+}
+
+// ReadView returns the log as of its stored checkpoint, whose signatures it verifies.
+func (l *Log) ReadView(ctx context.Context) (*View, error) {
+	key := l.GetKey(CheckpointName)
+	note, version, err := l.objects.Get(ctx, key, maxMetadataBytes)
+	if err != nil {
+		return nil, err
+	}
+	asserted, err := checkpoint.ParseUnverified(note)
+	if err != nil {
+		return nil, newCorruptError(key, err)
+	}
+	chain := l.chain.Load()
+	for epoch := chain.GetMembership().Epoch; epoch < asserted.Epoch; epoch++ {
+		encoded, _, err := l.objects.Get(ctx, l.GetEpochKey(epoch+1), maxMetadataBytes)
+		if err != nil {
+			return nil, err
+		}
+		if chain, err = chain.Extend(epoch, [][]byte{encoded}); err != nil {
+			return nil, newCorruptError(l.GetEpochKey(epoch+1), err)
+		}
+		l.chain.Store(chain)
+	}
+	certified, err := chain.VerifyNote(note)
+	if err != nil {
+		return nil, newCorruptError(key, err)
+	}
+	return &View{Log: l, Checkpoint: certified, Version: version, note: string(note), epochs: chain.Certificates[:certified.Epoch:certified.Epoch]}, nil
+}
