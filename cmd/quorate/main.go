@@ -29,7 +29,7 @@ func newRootCommand() *cobra.Command {
 				return fmt.Errorf("--log-level %q is not debug, info, warn or error", logLevel)
 			}
 			logOutput := command.ErrOrStderr()
-			if name := command.Name(); name == "node" || name == "gateway" {
+			if name := command.Name(); name == "node" || name == "gateway" || name == "archiver" {
 				// A server outlives a log collector that blocks or exits.
 				signal.Ignore(syscall.SIGPIPE)
 				logOutput = logqueue.NewWriter(logOutput)
@@ -63,6 +63,8 @@ func newRootCommand() *cobra.Command {
 		newUpCommand(),
 		newNodeCommand(),
 		newGatewayCommand(),
+		newArchiverCommand(),
+		newArchiveCommand(),
 		newBenchCommand(),
 		newDemoCommand(),
 	)

@@ -1,8 +1,7 @@
 // Package archive defines the format of a cluster's archive in object storage, and reads and verifies it
 // with nothing but cluster.json. docs/archive.md describes the objects.
 //
-// A reader trusts no object. Records are checked against a certified checkpoint, and evidence against its record.
-// The unsigned objects only locate data, so a false one causes an error or a reported omission.
+// A reader trusts no object. Records are checked against a certified checkpoint.
 package archive
 
 import (
@@ -20,7 +19,7 @@ import (
 const (
 	// FormatVersion is the version of the layout and of every object in it.
 	FormatVersion = 1
-	// MaxObjectBytes limits a record bundle, and a segment of evidence before and after compression.
+	// MaxObjectBytes limits a record bundle.
 	MaxObjectBytes = 256 << 20
 
 	maxMetadataBytes = 4 << 20
@@ -32,9 +31,6 @@ type Manifest struct {
 	GenesisDigest string `json:"genesis_digest"`
 	// LossAcceptance has started the generation. Generation 0 has none.
 	LossAcceptance jsontext.Value `json:"loss_acceptance,omitzero"`
-	// The first InheritedSize records, a multiple of BundleSize, equal those of ParentGeneration and use its objects.
-	ParentGeneration uint32 `json:"parent_generation,omitzero"`
-	InheritedSize    uint64 `json:"inherited_size,omitzero"`
 }
 
 // Backfill states that the records in [NextIndex, EndIndex) may not be archived yet, although the checkpoint covers them.
@@ -50,9 +46,9 @@ type Cursor struct {
 
 // The names of a generation's mutable objects, for Log.GetKey.
 const (
-	CheckpointName        = "checkpoint"
-	BackfillName          = "backfill.json"
-	EvidenceWatermarkName = "evidence/watermark.json"
+	CheckpointName = "checkpoint"
+	BackfillName   = "backfill.json"
+	ScrubName      = "scrub.json"
 )
 
 func getManifestDirectory(committee int) string {
@@ -74,11 +70,8 @@ func (l *Log) GetEpochKey(epoch uint32) string {
 	return l.GetKey(fmt.Sprintf("epochs/%d.json", epoch))
 }
 
-// GetTileKey returns the C2SP path of tile, in the generation that stores it.
+// GetTileKey returns the C2SP path of tile.
 func (l *Log) GetTileKey(tile tlog.Tile) string {
-	if _, end := GetTileRange(tile); tile.W == BundleSize && end <= l.Manifest.InheritedSize {
-		return l.parent.GetTileKey(tile)
-	}
 	return l.GetKey("tile/" + strings.Replace(strings.TrimPrefix(tile.Path(), "tile/8/"), "data", "entries", 1))
 }
 

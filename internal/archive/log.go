@@ -29,8 +29,6 @@ type Log struct {
 
 	objects  bucket.Reader
 	verifier *verify.Verifier
-	// parent is nil if Manifest.InheritedSize is 0.
-	parent *Log
 	// chain caches the verified epoch certificates.
 	chain atomic.Pointer[epochchain.Chain]
 }
@@ -63,7 +61,7 @@ func OpenNewestView(ctx context.Context, objects bucket.Reader, config *cluster.
 	return log.ReadView(ctx)
 }
 
-// OpenLog verifies the manifest of generation, and those of the generations that it inherits from.
+// OpenLog verifies the manifest of generation.
 func OpenLog(ctx context.Context, objects bucket.Reader, config *cluster.Config, committee int, generation uint32) (*Log, error) {
 	if committee < 0 || committee >= len(config.Committees) {
 		return nil, fmt.Errorf("committee %d does not exist; the cluster has %d", committee, len(config.Committees))
@@ -81,17 +79,13 @@ func OpenLog(ctx context.Context, objects bucket.Reader, config *cluster.Config,
 		return nil, fmt.Errorf("%s: format_version is %d; this release reads version %d", key, manifest.FormatVersion, FormatVersion)
 	case manifest.GenesisDigest != chain.GetMembership().GenesisDigest:
 		return nil, fmt.Errorf("%s: genesis_digest is not that of cluster %s, so the archive belongs to another cluster", key, config.ID)
-	case manifest.InheritedSize%BundleSize != 0 || manifest.InheritedSize > 0 && manifest.ParentGeneration >= generation:
-		return nil, newCorruptError(key, fmt.Errorf("it inherits %d records from generation %d", manifest.InheritedSize, manifest.ParentGeneration))
 	}
 	if chain, err = chain.AcceptLoss(manifest.LossAcceptance, 0); err != nil || chain.GetGeneration() != generation {
 		return nil, newCorruptError(key, errors.Join(fmt.Errorf("loss_acceptance does not start generation %d", generation), err))
 	}
 	log := &Log{Committee: committee, Generation: generation, Manifest: manifest, objects: objects}
 	log.chain.Store(chain)
-	if log.verifier, err = verify.New(config); err == nil && manifest.InheritedSize > 0 {
-		log.parent, err = OpenLog(ctx, objects, config, committee, manifest.ParentGeneration)
-	}
+	log.verifier, err = verify.New(config)
 	return log, err
 }
 

@@ -27,8 +27,6 @@ const Absent Version = ""
 type Reader interface {
 	// Get returns the object, or an error if it exceeds maxBytes.
 	Get(ctx context.Context, key string, maxBytes int64) ([]byte, Version, error)
-	// GetRange returns exactly length bytes from offset. length must be positive.
-	GetRange(ctx context.Context, key string, offset, length int64) ([]byte, error)
 	// HasObject reports whether the object exists.
 	HasObject(ctx context.Context, key string) (bool, error)
 	// List returns, in ascending order, the first maxCount names after startAfter in a directory without subdirectories.

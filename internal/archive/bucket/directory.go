@@ -60,16 +60,6 @@ func (b directoryBucket) Get(ctx context.Context, key string, maxBytes int64) (_
 	return content, computeVersion(content), err
 }
 
-func (b directoryBucket) GetRange(ctx context.Context, key string, offset, length int64) (_ []byte, err error) {
-	defer annotateError(key, &err)
-	file, err := b.openFile(ctx, key)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	return readContent(io.NewSectionReader(file, offset, length), length, length)
-}
-
 func (b directoryBucket) HasObject(_ context.Context, key string) (bool, error) {
 	_, err := os.Stat(b.getPath(key))
 	return err == nil, ignoreNotExist(err)

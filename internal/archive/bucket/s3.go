@@ -78,18 +78,6 @@ func (b *s3Bucket) Get(ctx context.Context, key string, maxBytes int64) ([]byte,
 	return b.getObject(ctx, key, maxBytes, minio.GetObjectOptions{})
 }
 
-func (b *s3Bucket) GetRange(ctx context.Context, key string, offset, length int64) ([]byte, error) {
-	var options minio.GetObjectOptions
-	if err := options.SetRange(offset, offset+length-1); err != nil {
-		return nil, fmt.Errorf("%s: %w", key, err)
-	}
-	content, _, err := b.getObject(ctx, key, length, options)
-	if err == nil && int64(len(content)) != length {
-		return nil, fmt.Errorf("%s: read %d of %d bytes", key, len(content), length)
-	}
-	return content, err
-}
-
 func (b *s3Bucket) getObject(ctx context.Context, key string, maxBytes int64, options minio.GetObjectOptions) (_ []byte, _ Version, err error) {
 	ctx, finish := startRequest(ctx, key, maxBytes)
 	defer finish(&err)

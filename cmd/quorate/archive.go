@@ -1,0 +1,98 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/archive"
+	"github.com/lorvane/quorate/internal/archive/bucket"
+	"github.com/lorvane/quorate/internal/cli/display"
+	"github.com/lorvane/quorate/verify"
+)
+
+type archiveFlags struct{ url, clusterPath string }
+
+func newArchiveCommand() *cobra.Command {
+	var flags archiveFlags
+	command := &cobra.Command{Use: "archive", Short: "Verify or read an archive without the cluster", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() }}
+	command.PersistentFlags().StringVar(&flags.url, "archive", "", "`URL` of the bucket: s3://BUCKET/PREFIX or file:///DIRECTORY (required)")
+	command.PersistentFlags().StringVar(&flags.clusterPath, "cluster", "", "path of the cluster's cluster.json (required)")
+	cobra.CheckErr(errors.Join(command.MarkPersistentFlagRequired("archive"), command.MarkPersistentFlagRequired("cluster")))
+	command.AddCommand(newArchiveVerifyCommand(&flags), newArchiveGetCommand(&flags))
+	return command
+}
+
+func (f *archiveFlags) openArchive() (bucket.Reader, *cluster.Config, error) {
+	objects, bucketErr := bucket.Open(f.url)
+	config, configErr := cluster.Load(f.clusterPath)
+	return objects, config, errors.Join(bucketErr, configErr)
+}
+
+func newArchiveVerifyCommand(flags *archiveFlags) *cobra.Command {
+	command := &cobra.Command{Use: "verify", Short: "Check that the archive holds every record up to its checkpoints", Args: cobra.NoArgs}
+	checkpointPath := command.Flags().String("extends", "", "require the archive to extend the checkpoints in this `file`: a checkpoint, a result or an export")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		objects, config, openErr := flags.openArchive()
+		notes, err := readCheckpointFile(*checkpointPath)
+		if err := errors.Join(openErr, err); err != nil {
+			return err
+		}
+		views := make([]*archive.View, len(config.Committees))
+		for committee := range views {
+			if views[committee], err = archive.OpenNewestView(command.Context(), objects, config, committee); err != nil {
+				return err
+			}
+		}
+		for _, note := range notes {
+			committee := slices.IndexFunc(views, func(view *archive.View) bool { return view.HasOrigin(note) })
+			if committee < 0 {
+				return fmt.Errorf("--extends %s has a checkpoint of another cluster", *checkpointPath)
+			}
+			if err := views[committee].CheckExtends(command.Context(), note); err != nil {
+				return err
+			}
+		}
+		for _, view := range views {
+			if err := view.VerifyRecords(command.Context()); err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), "committee %d, generation %d: all %d records are intact\n", view.Committee, view.Generation, view.Checkpoint.Size)
+		}
+		return nil
+	}
+	return command
+}
+
+func newArchiveGetCommand(flags *archiveFlags) *cobra.Command {
+	command := &cobra.Command{Use: "get INDEX", Short: "Print an archived record with its certificate", Args: cobra.ExactArgs(1)}
+	committee := command.Flags().Int("committee", 0, "index of the committee")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		index, err := strconv.ParseUint(arguments[0], 10, 63)
+		if err != nil {
+			return fmt.Errorf("INDEX %q is not the index of a record", arguments[0])
+		}
+		objects, config, err := flags.openArchive()
+		if err != nil {
+			return err
+		}
+		view, err := archive.OpenNewestView(command.Context(), objects, config, *committee)
+		if err != nil {
+			return err
+		}
+		event, err := view.ReadRecord(command.Context(), index)
+		if err != nil {
+			return err
+		}
+		if decided := event.Record.Decision; decided != nil {
+			return display.WriteJSON(command.OutOrStdout(), verify.Result{Decision: *decided, Certificate: event.Certificate})
+		}
+		return display.WriteJSON(command.OutOrStdout(), event)
+	}
+	return command
+}

@@ -1,0 +1,142 @@
+// Package archiver copies a cluster's certified records to buckets. It keeps no local state and writes only
+// conditionally, with the checkpoint last, so several archivers can share a bucket and any can stop at any point.
+package archiver
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"strconv"
+	"sync"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/archive"
+	"github.com/lorvane/quorate/internal/archive/bucket"
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+)
+
+const (
+	publishInterval  = 250 * time.Millisecond
+	backfillInterval = time.Second
+	scrubInterval    = 10 * time.Second
+	retryDelay       = time.Second
+	subtreeCacheSize = 4096
+)
+
+// Options configures Run. Every field but Registry is required.
+type Options struct {
+	Config *cluster.Config
+	Source Source
+	// Buckets maps a name for logs and metrics to each bucket. No bucket waits for another.
+	Buckets  map[string]bucket.Bucket
+	Logger   *slog.Logger
+	Registry prometheus.Registerer
+}
+
+// writer archives one committee in one bucket.
+type writer struct {
+	Options
+	bucketName   string
+	objects      bucket.Bucket
+	committee    int
+	recordCounts *prometheus.GaugeVec
+	errorCounts  *prometheus.CounterVec
+
+	// openGeneration sets the following fields while no task runs.
+	generation   uint32
+	log          *archive.Log
+	subtreeRoots *lru.Cache[[2]uint64, [32]byte]
+}
+
+// Run archives until ctx ends. It logs, counts and retries every failure.
+func Run(ctx context.Context, options Options) {
+	factory := promauto.With(options.Registry)
+	recordCounts := factory.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "quorate_archiver_records", Help: "Records that are certified, that the archived checkpoint covers, or that the backfill has yet to upload.",
+	}, []string{"archive", "committee", "state"})
+	errorCounts := factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "quorate_archiver_errors_total", Help: "Failed steps of each task.",
+	}, []string{"archive", "committee", "task"})
+	var writers sync.WaitGroup
+	for name, objects := range options.Buckets {
+		for committee := range options.Config.Committees {
+			w := &writer{Options: options, bucketName: name, objects: objects, committee: committee, recordCounts: recordCounts, errorCounts: errorCounts}
+			writers.Go(func() { _ = w.repeatStep(ctx, "open", retryDelay, w.archiveGeneration) })
+		}
+	}
+	writers.Wait()
+}
+
+// archiveGeneration runs the tasks of the current generation until it ends.
+func (w *writer) archiveGeneration(ctx context.Context) error {
+	if err := w.openGeneration(ctx); err != nil {
+		return err
+	}
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return w.repeatStep(ctx, "publish", publishInterval, w.publishCheckpoint) })
+	tasks.Go(func() error { return w.repeatStep(ctx, "backfill", backfillInterval, w.backfillRecords) })
+	tasks.Go(func() error { return w.repeatStep(ctx, "scrub", scrubInterval, w.scrubRecords) })
+	return ignoreError(tasks.Wait(), errGenerationChanged)
+}
+
+func (w *writer) openGeneration(ctx context.Context) error {
+	// The source knows the generation only once a quorum has served it.
+	if _, err := w.Source.GetLogSize(ctx, w.committee); err != nil {
+		return err
+	}
+	membership, err := w.Config.NewMembership(w.committee)
+	if err != nil {
+		return err
+	}
+	manifest := archive.Manifest{FormatVersion: archive.FormatVersion, GenesisDigest: membership.GenesisDigest, LossAcceptance: w.Source.GetLossAcceptance(w.committee)}
+	if manifest.LossAcceptance != nil {
+		acceptance, err := checkpoint.ParseLossAcceptance(manifest.LossAcceptance)
+		if err != nil {
+			return err
+		}
+		w.generation = acceptance.Generation
+	}
+	// This refuses the archive of another cluster before anything is written to it.
+	if _, err := archive.OpenNewestView(ctx, w.objects, w.Config, w.committee); ignoreError(err, bucket.ErrNotFound) != nil {
+		return err
+	}
+	if err := putJSON(ctx, w.objects, archive.GetManifestKey(w.committee, w.generation), manifest, bucket.Absent); ignoreError(err, bucket.ErrConflict) != nil {
+		return err
+	}
+	if w.log, err = archive.OpenLog(ctx, w.objects, w.Config, w.committee, w.generation); err == nil {
+		w.subtreeRoots, err = lru.New[[2]uint64, [32]byte](subtreeCacheSize)
+	}
+	return err
+}
+
+// repeatStep runs step until ctx ends or the generation changes. A conflict means that another archiver has made progress.
+func (w *writer) repeatStep(ctx context.Context, task string, interval time.Duration, step func(context.Context) error) error {
+	errorCount := w.errorCounts.WithLabelValues(w.bucketName, strconv.Itoa(w.committee), task)
+	for ctx.Err() == nil {
+		next := time.After(interval)
+		err := ignoreError(step(ctx), bucket.ErrConflict)
+		if errors.Is(err, errGenerationChanged) {
+			return err
+		}
+		if err != nil && ctx.Err() == nil {
+			errorCount.Inc()
+			w.Logger.Error("cannot archive, and will retry", "archive", w.bucketName, "committee", w.committee, "task", task, "error", err)
+			next = time.After(max(interval, retryDelay))
+		}
+		select {
+		case <-next:
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+func (w *writer) setGauge(state string, recordCount uint64) {
+	w.recordCounts.WithLabelValues(w.bucketName, strconv.Itoa(w.committee), state).Set(float64(recordCount))
+}

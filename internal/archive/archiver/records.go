@@ -1,0 +1,237 @@
+package archiver
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"path"
+
+	"github.com/go-json-experiment/json"
+	"golang.org/x/mod/sumdb/tlog"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lorvane/quorate/internal/archive"
+	"github.com/lorvane/quorate/internal/archive/bucket"
+	"github.com/lorvane/quorate/verify"
+)
+
+const (
+	maxConcurrentRequests = 16
+	// stepRecordCount is the number of records that one step of the backfill or of the scrub covers.
+	stepRecordCount = archive.BundleSize * archive.BundleSize
+)
+
+// publishCheckpoint uploads the records after the archived checkpoint, and then the cluster's checkpoint.
+// Without an archived checkpoint it uploads only the last bundle, and leaves the rest to backfillRecords.
+func (w *writer) publishCheckpoint(ctx context.Context) error {
+	size, err := w.Source.GetLogSize(ctx, w.log.Committee)
+	if err != nil || size == 0 {
+		return err
+	}
+	w.setGauge("certified", size)
+	view, err := w.log.ReadView(ctx)
+	firstIndex, version := archive.GetBundleStart(size-1), bucket.Absent
+	if err == nil {
+		firstIndex, version = view.Checkpoint.Size, view.Version
+		if err := w.checkConsistency(ctx, view); err != nil {
+			return err
+		}
+		if w.setGauge("checkpoint", firstIndex); size <= firstIndex {
+			return nil
+		}
+	} else if !errors.Is(err, bucket.ErrNotFound) {
+		return err
+	}
+	last, target, err := w.readCertificate(ctx, size-1)
+	if err != nil {
+		return err
+	}
+	if view == nil || view.Checkpoint.Epoch != target.Epoch {
+		if err := w.createEpochs(ctx, last.Epochs); err != nil {
+			return err
+		}
+	}
+	tiles := archive.ListNewTiles(firstIndex, target.Size)
+	if view == nil {
+		if err := w.requestBackfill(ctx, firstIndex); err != nil {
+			return err
+		}
+		tiles = append(tiles, archive.ListPartialTiles(target.Size)...)
+	}
+	if err := runConcurrently(ctx, tiles, w.createTile); err != nil {
+		return err
+	}
+	if err := w.objects.Put(ctx, w.log.GetKey(archive.CheckpointName), []byte(last.Checkpoint), version); err != nil {
+		return err
+	}
+	w.setGauge("checkpoint", target.Size)
+	return runConcurrently(ctx, tiles, w.deletePartialTiles)
+}
+
+// checkConsistency fails unless the cluster's log extends that of view.
+func (w *writer) checkConsistency(ctx context.Context, view *archive.View) error {
+	root, err := w.computeRoot(ctx, view.Checkpoint.Size)
+	if err != nil {
+		return fmt.Errorf("the cluster does not supply the last of the %d archived records: %w", view.Checkpoint.Size, err)
+	}
+	if root != view.Checkpoint.Root {
+		return fmt.Errorf("the cluster's first %d records differ from the archived ones, which proves a fork or a rollback", view.Checkpoint.Size)
+	}
+	return nil
+}
+
+// readConsistentView returns nil if the bucket has no checkpoint yet.
+func (w *writer) readConsistentView(ctx context.Context) (*archive.View, error) {
+	view, err := w.log.ReadView(ctx)
+	if err == nil {
+		err = w.checkConsistency(ctx, view)
+	}
+	if err != nil {
+		return nil, ignoreError(err, bucket.ErrNotFound)
+	}
+	return view, nil
+}
+
+func (w *writer) createEpochs(ctx context.Context, certificates []verify.Certificate) error {
+	for index, certificate := range certificates {
+		err := putJSON(ctx, w.objects, w.log.GetEpochKey(uint32(index+1)), certificate, bucket.Absent)
+		if ignoreError(err, bucket.ErrConflict) != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *writer) requestBackfill(ctx context.Context, endIndex uint64) error {
+	key := w.log.GetKey(archive.BackfillName)
+	stored, version, err := archive.ReadJSON[archive.Backfill](ctx, w.objects, key)
+	if ignoreError(err, bucket.ErrNotFound) != nil {
+		return err
+	}
+	return putJSON(ctx, w.objects, key, archive.Backfill{EndIndex: max(stored.EndIndex, endIndex)}, version)
+}
+
+// backfillRecords uploads the next part of the records that precede the first checkpoint.
+func (w *writer) backfillRecords(ctx context.Context) error {
+	view, err := w.readConsistentView(ctx)
+	if view == nil {
+		return err
+	}
+	key := w.log.GetKey(archive.BackfillName)
+	gap, version, err := archive.ReadJSON[archive.Backfill](ctx, w.objects, key)
+	if errors.Is(err, bucket.ErrNotFound) {
+		return w.requestBackfill(ctx, archive.GetBundleStart(view.Checkpoint.Size))
+	} else if err != nil {
+		return err
+	}
+	if w.setGauge("backfill", gap.EndIndex-min(gap.NextIndex, gap.EndIndex)); gap.NextIndex >= gap.EndIndex {
+		return nil
+	}
+	end := min(gap.NextIndex+stepRecordCount, gap.EndIndex)
+	if err := runConcurrently(ctx, listFullTiles(gap.NextIndex, end), w.createMissingTile); err != nil {
+		return err
+	}
+	return putJSON(ctx, w.objects, key, archive.Backfill{NextIndex: end, EndIndex: gap.EndIndex}, version)
+}
+
+// scrubRecords uploads again what the bucket has lost of the partial tiles and of the next part of the log.
+func (w *writer) scrubRecords(ctx context.Context) error {
+	view, err := w.readConsistentView(ctx)
+	if view == nil {
+		return err
+	}
+	key, size := w.log.GetKey(archive.ScrubName), view.Checkpoint.Size
+	cursor, version, err := archive.ReadJSON[archive.Cursor](ctx, w.objects, key)
+	if ignoreError(err, bucket.ErrNotFound) != nil {
+		return err
+	}
+	end := min(cursor.NextIndex+stepRecordCount, size)
+	if err := runConcurrently(ctx, append(archive.ListPartialTiles(size), listFullTiles(min(cursor.NextIndex, end), end)...), w.createMissingTile); err != nil {
+		return err
+	}
+	if end == size {
+		end = 0
+	}
+	if end == cursor.NextIndex {
+		return nil
+	}
+	return putJSON(ctx, w.objects, key, archive.Cursor{NextIndex: end}, version)
+}
+
+func listFullTiles(oldSize, newSize uint64) (tiles []tlog.Tile) {
+	for _, tile := range archive.ListNewTiles(oldSize, newSize) {
+		if tile.W == archive.BundleSize {
+			tiles = append(tiles, tile)
+		}
+	}
+	return tiles
+}
+
+func (w *writer) createMissingTile(ctx context.Context, tile tlog.Tile) error {
+	if exists, err := w.objects.HasObject(ctx, w.log.GetTileKey(tile)); exists || err != nil {
+		return err
+	}
+	return w.createTile(ctx, tile)
+}
+
+// createTile never overwrites. Every archiver derives the same content, so any other content is an error.
+func (w *writer) createTile(ctx context.Context, tile tlog.Tile) error {
+	content, err := w.buildTile(ctx, tile)
+	if err != nil {
+		return err
+	}
+	key := w.log.GetTileKey(tile)
+	if err := w.objects.Put(ctx, key, content, bucket.Absent); !errors.Is(err, bucket.ErrConflict) {
+		return err
+	}
+	stored, _, err := w.objects.Get(ctx, key, int64(len(content)))
+	if errors.Is(err, bucket.ErrNotFound) {
+		return bucket.ErrConflict
+	}
+	if err == nil && !bytes.Equal(stored, content) {
+		return fmt.Errorf("%s: %w: it differs from the cluster's log; move it away to have it written again", key, archive.ErrCorrupt)
+	}
+	return err
+}
+
+// deletePartialTiles deletes the prefixes of tile if that is full.
+func (w *writer) deletePartialTiles(ctx context.Context, tile tlog.Tile) error {
+	if tile.W < archive.BundleSize {
+		return nil
+	}
+	directory := w.log.GetTileKey(tile) + ".p"
+	names, err := w.objects.List(ctx, directory, "", archive.BundleSize)
+	return errors.Join(err, runConcurrently(ctx, names, func(ctx context.Context, name string) error {
+		return w.objects.Delete(ctx, path.Join(directory, name))
+	}))
+}
+
+func runConcurrently[Item any](ctx context.Context, items []Item, process func(context.Context, Item) error) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentRequests)
+	for _, item := range items {
+		if groupContext.Err() == nil {
+			group.Go(func() error { return process(groupContext, item) })
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return ctx.Err()
+}
+
+func putJSON(ctx context.Context, objects bucket.Bucket, key string, value any, expected bucket.Version) error {
+	content, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return objects.Put(ctx, key, content, expected)
+}
+
+func ignoreError(err, ignored error) error {
+	if errors.Is(err, ignored) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,100 @@
+package archiver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/lorvane/quorate/internal/archive"
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+	"github.com/lorvane/quorate/internal/protocol/merklelog"
+	"github.com/lorvane/quorate/verify"
+)
+
+// Source is the part of client.Client that the archiver uses. It verifies what it returns.
+type Source interface {
+	GetLogSize(ctx context.Context, committee int) (uint64, error)
+	ReadLog(ctx context.Context, committee int, firstIndex uint64, maxCount int) ([]verify.Event, error)
+	GetLossAcceptance(committee int) []byte
+}
+
+var errGenerationChanged = errors.New("the log generation has changed")
+
+// readRecords returns 1 to maxCount records of the writer's generation, and the checkpoint of the last.
+func (w *writer) readRecords(ctx context.Context, firstIndex uint64, maxCount int) ([]verify.Event, checkpoint.Checkpoint, error) {
+	events, err := w.Source.ReadLog(ctx, w.committee, firstIndex, maxCount)
+	if err != nil {
+		return nil, checkpoint.Checkpoint{}, err
+	}
+	certified, err := checkpoint.ParseUnverified([]byte(events[len(events)-1].Certificate.Checkpoint))
+	if err == nil && certified.Generation != w.generation {
+		err = errGenerationChanged
+	}
+	return events, certified, err
+}
+
+func (w *writer) readCertificate(ctx context.Context, index uint64) (*verify.Certificate, checkpoint.Checkpoint, error) {
+	events, certified, err := w.readRecords(ctx, index, 1)
+	if err != nil {
+		return nil, certified, err
+	}
+	return &events[0].Certificate, certified, nil
+}
+
+// computeRoot returns the root of the cluster's first size records.
+func (w *writer) computeRoot(ctx context.Context, size uint64) ([32]byte, error) {
+	last, certified, err := w.readCertificate(ctx, size-1)
+	if err != nil {
+		return [32]byte{}, err
+	}
+	prefix := merklelog.ExtractPrefix(last.Index, last.InclusionProof, certified.Size)
+	prefix.Append(last.Record)
+	return prefix.GetRoot(), nil
+}
+
+// fetchSubtreeRoot returns the root of the perfect subtree [first, end), which the proof of its last record contains.
+func (w *writer) fetchSubtreeRoot(ctx context.Context, first, end uint64) ([32]byte, error) {
+	if root, found := w.subtreeRoots.Get([2]uint64{first, end}); found {
+		return root, nil
+	}
+	last, certified, err := w.readCertificate(ctx, end-1)
+	if err != nil {
+		return [32]byte{}, err
+	}
+	for _, subtree := range merklelog.ListSubtrees(last.Record, last.Index, last.InclusionProof, certified.Size) {
+		if subtree.First == first && subtree.End == end {
+			w.subtreeRoots.Add([2]uint64{first, end}, subtree.Root)
+			return subtree.Root, nil
+		}
+	}
+	return [32]byte{}, fmt.Errorf("the records [%d, %d) are not a subtree", first, end)
+}
+
+// buildTile derives any tile from at most 256 records of the cluster, and from nothing in the bucket.
+func (w *writer) buildTile(ctx context.Context, tile tlog.Tile) (content []byte, err error) {
+	first, end := archive.GetTileRange(tile)
+	for step := (end - first) / uint64(tile.W); tile.L > 0 && first < end; first += step {
+		root, err := w.fetchSubtreeRoot(ctx, first, first+step)
+		if err != nil {
+			return nil, err
+		}
+		content = append(content, root[:]...)
+	}
+	for first < end {
+		events, _, err := w.readRecords(ctx, first, int(end-first))
+		if err != nil {
+			return nil, err
+		}
+		for _, event := range events {
+			if tile.L == archive.BundleLevel {
+				content = archive.AppendRecord(content, event.Certificate.Record)
+			} else {
+				content = append(content, new(tlog.RecordHash(event.Certificate.Record))[:]...)
+			}
+		}
+		first += uint64(len(events))
+	}
+	return content, nil
+}
