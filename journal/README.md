@@ -435,7 +435,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [An overload of the model endpoints paid disputed claims](bugs/small-endpoints-lose-dissent.md)
 - [A volume snapshot beside an older node directory counted as intact](bugs/snapshot-beside-older-witness.md)
 - [A run of similar claims muted the replicas that denied them](bugs/sorted-batch-mutes-dissenters.md)
-- [A claim was paid again under the ID that a spreadsheet had made (open)](bugs/spreadsheet-id-paid-twice.md)
+- [A claim was paid again under the ID that a spreadsheet had made](bugs/spreadsheet-id-paid-twice.md)
 - [`accept-loss` reported success with the proposal of an earlier loss](bugs/stale-loss-proposal.md)
 - [Requests for an overdue round repeated queued blocks](bugs/stall-requests-repeat-queued-blocks.md)
 - [A node that recovered without a quorum fetched no archive](bugs/stalled-recovery-fetches-no-archive.md)

@@ -30,9 +30,10 @@ On 100,000 claims of seed 7, 46 of the 47 frontier cases gave identical output, 
 
 An independent model tester showed that the first version ignored tiers. Two liars agreed with a window of nine that could not commit, and blocked nearly all of 20,000 payouts without a charge. Such a window now exempts nobody, as `TestOnlyLiarsAreChargedForBlockingAPayoutOfATier` shows.
 
-**Limit.** Scores use the ballots and standings at the close of a tally. If the honest amounts exceed one window, late ballots can move the median away from a replica that agrees with the payout.
+**Limit of rules version 4.** Scores use the ballots and standings at the close of a tally. If the honest amounts exceed one window, late ballots can move the median away from a replica that agrees with the payout.
 
 **Tests.** `TestNoScoreCountsAReplicaThatAgreesWithTheCommit`, `TestNoScoreCountsHonestReplicasThatAgreeWithEachOther` and `TestLiarsThatBlockNineAgreeingReplicasAreCharged`, on 10,000 seeds each.
 The ballots of `TestResolutionThatAgreesWithTheMajorityRefundsNoNearbyAmount` now commit, so one of them changed. It still fails without the guard that it covers.
 
-`TestLateBallotsChargeNoReplicaThatAgreesWithTheCommit` is expected to fail on that limit. With amounts spread over 3.5% and two late ballots, 6 scores in 2,000 claims count such a replica.
+`TestLateBallotsChargeNoReplicaThatAgreesWithTheCommit` shows that limit: with amounts spread over 3.5% and two late ballots, 8 scores in 2,000 claims counted such a replica.
+Rules version 5 no longer guesses which form could commit. The ledger tells calibration which ballots agree with the certified form, and none is counted.

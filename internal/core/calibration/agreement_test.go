@@ -51,25 +51,37 @@ func drawBallots(random *rand.Rand, agreeingCount int) (ballots []decision.Ballo
 	return ballots, agreeing
 }
 
-// scoreBallots decides and observes ballots in a state with random caution and frequent blockers, whose sums are 0.
+// scoreBallots decides ballots without those of lateReplicas, and observes all of them in a state with random caution and
+// frequent blockers, whose sums are 0. From rules version 5, it removes the second ballots.
 // charged holds the replicas that any score then counts, as a member of a pair too.
-func (c *committee) scoreBallots(t *testing.T, random *rand.Rand, ballots []decision.Ballot, policy *checker.Policy) (result decision.Result, charged replicaset.Set) {
+func (c *committee) scoreBallots(t *testing.T, random *rand.Rand, ballots []decision.Ballot, policy *checker.Policy, lateReplicas ...int) (result decision.Result, charged replicaset.Set) {
 	before, after := &wire.CalibrationState{}, &wire.CalibrationState{}
 	require.NoError(t, before.UnmarshalVT(c.Encode()))
 	before.Codivergent = random.IntN(2) == 0
 	blockerShare := float64(random.IntN(3)) / 2
 	var votes []calibration.Observation
-	for replica, ballot := range ballots {
+	for replica := range ballots {
+		ballot := &ballots[replica]
+		if c.rulesVersion >= 5 {
+			ballot.SecondCast, ballot.SecondForm = false, claim.Form{}
+		}
 		before.Replicas[replica].FrequentBlocker = random.Float64() < blockerShare
 		votes = append(votes, calibration.Observation{Cast: true, Form: ballot.Form, SecondForm: ballot.SecondForm})
 	}
 	state := c.restoreState(t, wire.Encode(before))
 	rule, err := decision.NewRule(c.membership.GetFamilyIndexes())
 	require.NoError(t, err)
-	result, _ = legacy.NewRule(rule, 4).Evaluate(decision.Input{Ballots: ballots, SupportMargin: state.GetSupportMargin()}, policy, &claim.Facts{Terms: claim.Terms{
+	timely := slices.Clone(ballots)
+	for _, replica := range lateReplicas {
+		timely[replica] = decision.Ballot{}
+	}
+	result, _ = legacy.SelectRule(rule, c.rulesVersion).Evaluate(decision.Input{Ballots: timely, SupportMargin: state.GetSupportMargin()}, policy, &claim.Facts{Terms: claim.Terms{
 		LossDate: "2027-01-03", ClaimedCents: 500_000,
 		Coverage: claim.Coverage{LimitCents: 500_000, EffectiveFrom: "2027-01-01", EffectiveTo: "2027-12-31"},
 	}})
+	for replica := range votes {
+		votes[replica].AgreesWithCommit = result.Outcome == claim.SemanticCommit && decision.Agree(&votes[replica].Form, &result.Form, policy)
+	}
 
 	state.Observe(votes, policy, unvotedTallies(0))
 	require.NoError(t, after.UnmarshalVT(state.Encode()))

@@ -2,7 +2,6 @@ package calibration_test
 
 import (
 	"math/rand/v2"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,7 +9,6 @@ import (
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/decision"
-	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
 
 // The honest amounts exceed one window, and the claim is decided without the answers of the last two replicas.
@@ -22,16 +20,12 @@ func TestLateBallotsChargeNoReplicaThatAgreesWithTheCommit(t *testing.T) {
 		for replica := range ballots {
 			ballots[replica] = decision.Ballot{Cast: true, Form: newApproval(394_000 + random.Int64N(14_000))}
 		}
-		timely := slices.Clone(ballots)
-		timely[11].Form, timely[12].Form = claim.Form{}, claim.Form{}
-		result, _ := c.scoreBallots(t, random, timely, policy)
-		_, charged := c.scoreBallots(t, random, ballots, policy)
+		result, charged := c.scoreBallots(t, random, ballots, policy, 11, 12)
 		for replica := range charged.All() {
 			if result.Outcome == claim.SemanticCommit && decision.Agree(&ballots[replica].Form, &result.Form, policy) {
 				chargedCount++
 			}
 		}
 	}
-	t.Logf("chargedCount is %d", chargedCount)
-	knownissue.ExpectFailure(t, "bug-liars-correlate-honest-pair.md", func(t testing.TB) { require.Zero(t, chargedCount) })
+	require.Zero(t, chargedCount)
 }

@@ -67,7 +67,7 @@ func (s *State) scoreVotes(votes []Observation, policy *checker.Policy) claimSco
 	})
 	scores.isCodivergent = s.hasTrustedContest(&leading)
 	if s.parameters.ExemptsAgreeing {
-		s.exemptAgreeingReplicas(&scores, &grouping, policy)
+		s.exemptAgreeingReplicas(votes, &scores, &grouping, policy)
 	}
 	scores.formBlockers = s.findBlockers(&scores.leading)
 	// Before rules version 4, a verdict is judged only when no form commits.
@@ -84,7 +84,7 @@ func (s *State) scoreVotes(votes []Observation, policy *checker.Policy) claimSco
 }
 
 // exemptAgreeingReplicas removes from scores the dissent that results only from the position of the leading window, which liars can choose.
-func (s *State) exemptAgreeingReplicas(scores *claimScores, grouping *decision.Grouping, policy *checker.Policy) {
+func (s *State) exemptAgreeingReplicas(votes []Observation, scores *claimScores, grouping *decision.Grouping, policy *checker.Policy) {
 	leading := &scores.leading
 	if leading.Supporters.Count() < s.threshold {
 		// The median of fewer than t supporters may be a liar's amount.
@@ -97,8 +97,23 @@ func (s *State) exemptAgreeingReplicas(scores *claimScores, grouping *decision.G
 	leading.RemoveAgreeingDissent(s.ballots[grouping.FindMedian(leading.Supporters)].GetLastForm())
 
 	// The decision rule may commit another window than the leading one.
+	var agreeing replicaset.Set
+	if s.parameters.UsesCertifiedForm {
+		for replica := range scores.answered.All() {
+			agreeing.SetMember(replica, votes[replica].AgreesWithCommit)
+		}
+	} else {
+		agreeing = s.findAgreeingReplicas(scores.answered, grouping, policy)
+	}
+	leading.RemoveDissenters(agreeing)
+	scores.divergent &^= agreeing
+	scores.firstDivergent &^= agreeing
+}
+
+// findAgreeingReplicas returns the replicas that agree with a form which rules version 4 could commit.
+func (s *State) findAgreeingReplicas(answered replicaset.Set, grouping *decision.Grouping, policy *checker.Policy) replicaset.Set {
 	input := decision.Input{Ballots: slices.Clone(s.ballots), SupportMargin: s.GetSupportMargin()}
-	for replica := range scores.answered.All() {
+	for replica := range answered.All() {
 		input.Ballots[replica].Cast = true
 		if s.IsAbstaining(replica) {
 			input.Ballots[replica].Standing = decision.Abstaining
@@ -107,10 +122,7 @@ func (s *State) exemptAgreeingReplicas(scores *claimScores, grouping *decision.G
 	for replica, mask := range s.correlatedPairs.GetMasks() {
 		input.Ballots[replica].CorrelatedWith = replicaset.Set(mask)
 	}
-	agreeing := legacy.FindAgreeingReplicas(s.families, input, grouping, policy)
-	leading.RemoveDissenters(agreeing)
-	scores.divergent &^= agreeing
-	scores.firstDivergent &^= agreeing
+	return legacy.FindAgreeingReplicas(s.families, input, grouping, policy)
 }
 
 // scoreDivergence compares each ballot with the plurality of the other families' first ballots, which

@@ -26,6 +26,8 @@ type Observation struct {
 	Cast bool
 	// IsCanceled is true if the replica abstained because the attempt was decided before its model answered.
 	IsCanceled bool
+	// AgreesWithCommit is true if the attempt has a semantic commit, and Form agrees with its form.
+	AgreesWithCommit bool
 	// Form is the first ballot. SecondForm has claim.NoVerdict unless a second ballot answered.
 	Form, SecondForm claim.Form
 	PromptVersion    string

@@ -170,6 +170,7 @@ func (e *execution) closeTally(open *tally) error {
 
 func (e *execution) scoreVotes(open *tally, neighbors *openSample) {
 	clear(e.observations)
+	decided, _ := e.selectRule(open).Evaluate(e.buildRuleInput(open.Input, open, &e.ballots), open.policy, &open.facts)
 	for index := range open.votes {
 		switch vote := &open.votes[index]; {
 		case !hasReplica(open.getCastMask(), int(vote.replica)):
@@ -181,6 +182,8 @@ func (e *execution) scoreVotes(open *tally, neighbors *openSample) {
 				Sequence:   vote.getSequence(),
 				IsCanceled: vote.labels.abstention != nil && vote.labels.abstention.Reason == decision.ReasonStoppedAtDecision,
 			}
+			observed := &e.observations[vote.replica]
+			observed.AgreesWithCommit = decided.Outcome == claim.SemanticCommit && decision.Agree(&observed.Form, &decided.Form, open.policy)
 		}
 	}
 	if open.FollowsDissent {

@@ -68,6 +68,8 @@ type Calibration struct {
 	// With ExemptsAgreeing, no detector of a replica or a pair counts a replica that agrees with a form that can commit.
 	// If no form has t supporters, a replica that agrees with more than f others blocks no form.
 	ExemptsAgreeing bool
+	// With UsesCertifiedForm, the form that can commit is the certified one. Otherwise it is recomputed with the late ballots.
+	UsesCertifiedForm bool
 	// A replica whose last SuspectStreak votes diverge is likely to become abstaining.
 	SuspectStreak int
 
@@ -169,7 +171,7 @@ func newCalibrationVersion4() Calibration { return newCalibrationWithRunLength(1
 // Version 5 marks a replica early, because a mark no longer lets a contested claim be paid.
 func newCalibrationVersion5() Calibration {
 	version5 := newCalibrationWithRunLength(80)
-	version5.IsAlwaysCautious = true
+	version5.IsAlwaysCautious, version5.UsesCertifiedForm = true, true
 	return version5
 }
 
