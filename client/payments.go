@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lorvane/quorate/client/internal/quorumclient"
+	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
 )
 
@@ -37,17 +38,24 @@ type PaymentPage struct {
 // a prefix of them if the read timeout ends first.
 // They are derived from consecutive certified records, so no node can omit one. The end of the log
 // is reached when the cursor no longer changes, and WaitFeed waits for more.
-func (c *Client) ReadPayments(ctx context.Context, cursor string, limit int) (_ PaymentPage, err error) {
+func (c *Client) ReadPayments(ctx context.Context, cursor string, limit int) (PaymentPage, error) {
+	return c.readTotalChanges(ctx, cursor, limit, record.Entry.GetOwedCents)
+}
+
+// totalFunc returns the total of a history from a record on, if the record sets it.
+type totalFunc func(record.Entry) (cents int64, isSet bool)
+
+func (c *Client) readTotalChanges(ctx context.Context, cursor string, limit int, getTotal totalFunc) (_ PaymentPage, err error) {
 	defer c.guardGeneration()(&err)
 	deadline := time.Now().Add(c.runtime.GetReadTimeout(ctx))
 	read, err := c.readLogPage(ctx, Period{}, cursor, limit)
 	if err != nil {
 		return PaymentPage{}, err
 	}
-	totals, totalsErr := c.readInitialOwedCents(ctx, slices.Concat(read.records...), deadline)
+	totals, totalsErr := c.readInitialOwedCents(ctx, slices.Concat(read.records...), deadline, getTotal)
 	var page PaymentPage
 	for committee, records := range read.records {
-		if addedCount := page.addRecords(records, totals); addedCount == 0 {
+		if addedCount := page.addRecords(records, totals, getTotal); addedCount == 0 {
 			read.endPositions[committee] = read.cursorPositions[committee]
 		} else {
 			read.endPositions[committee] = getPositionAfter(records[addedCount-1])
@@ -68,10 +76,10 @@ type owedTotal struct {
 }
 
 // addRecords adds the payments of records and updates totals. It stops before the first record whose previous total is unknown.
-func (p *PaymentPage) addRecords(records []*quorumclient.ProvenRecord, totals map[string]*owedTotal) (addedCount int) {
+func (p *PaymentPage) addRecords(records []*quorumclient.ProvenRecord, totals map[string]*owedTotal, getTotal totalFunc) (addedCount int) {
 	for offset, proven := range records {
 		originalID, sequence := proven.GetHistoryPosition()
-		cents, isSet := proven.Entry.GetOwedCents()
+		cents, isSet := getTotal(proven.Entry)
 		switch total := totals[originalID]; {
 		case !isSet:
 		case !total.isKnown:
@@ -88,13 +96,13 @@ func (p *PaymentPage) addRecords(records []*quorumclient.ProvenRecord, totals ma
 
 // readInitialOwedCents returns, for each history whose total one of records sets, the total before records.
 // The error is that of the first read that has failed, and the other totals are valid in spite of it.
-func (c *Client) readInitialOwedCents(ctx context.Context, records []*quorumclient.ProvenRecord, deadline time.Time) (map[string]*owedTotal, error) {
+func (c *Client) readInitialOwedCents(ctx context.Context, records []*quorumclient.ProvenRecord, deadline time.Time, getTotal totalFunc) (map[string]*owedTotal, error) {
 	totals := map[string]*owedTotal{}
 	var reads errgroup.Group
 	reads.SetLimit(maxConcurrentHistoryReads)
 	for _, proven := range records {
 		originalID, sequence := proven.GetHistoryPosition()
-		_, isSet := proven.Entry.GetOwedCents()
+		_, isSet := getTotal(proven.Entry)
 		switch total := (&owedTotal{isKnown: sequence == 1}); {
 		case total.isKnown:
 			totals[originalID] = total
@@ -102,7 +110,7 @@ func (c *Client) readInitialOwedCents(ctx context.Context, records []*quorumclie
 			totals[originalID] = total
 			reads.Go(func() error {
 				err := c.visitEarlierRecords(ctx, proven, time.Until(deadline), func(earlier *quorumclient.ProvenRecord) (isDone bool) {
-					total.cents, isDone = earlier.Entry.GetOwedCents()
+					total.cents, isDone = getTotal(earlier.Entry)
 					return isDone
 				})
 				total.isKnown = err == nil

@@ -53,10 +53,15 @@ func (e Entry) GetTerms() claim.Summary {
 // kind sets it to 0. An abort, an approving verdict commit, a held commit and late dissent leave it.
 // A finalization acts as the commit that Finalization.ApplyTo returns. A simulated record owes nothing.
 func (e Entry) GetOwedCents() (cents int64, isSet bool) {
-	if e.Decision != nil && e.Decision.Simulated || e.Resolution != nil && e.Resolution.Simulated || e.Finalization != nil && e.Finalization.Simulated {
+	if e.IsSimulated() {
 		return 0, true
 	}
 	return e.GetAwardedCents()
+}
+
+// IsSimulated reports whether the record is a decision, a finalization or a resolution of a simulated cluster.
+func (e Entry) IsSimulated() bool {
+	return e.Decision != nil && e.Decision.Simulated || e.Resolution != nil && e.Resolution.Simulated || e.Finalization != nil && e.Finalization.Simulated
 }
 
 // GetAwardedCents is GetOwedCents as if the record were not simulated. A policy's rules see this

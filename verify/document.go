@@ -40,6 +40,8 @@ func (v documentVerifier) verifyDocument(data []byte) (string, error) {
 		return verifyAs(data, "result", v.verifyLatestResponse)
 	case members["certificate"] != nil && members["owed_cents"] != nil:
 		return verifyAs(data, "payment", v.verifyPayment)
+	case members["certificate"] != nil && members["trial_cents"] != nil:
+		return verifyAs(data, "trial payment", v.verifyTrialPayment)
 	case members["certificate"] != nil && members["cause"] != nil:
 		return verifyAs(data, "queue item", v.verifyQueueItem)
 	case members["certificate"] != nil && members["missing_replicas"] != nil:
@@ -52,7 +54,7 @@ func (v documentVerifier) verifyDocument(data []byte) (string, error) {
 		return verifyAs(data, "certificate", v.verifyCertificateDocument)
 	case members["kind"] != nil && members["replica"] != nil:
 		return verifyAs(data, "evidence", v.verifyEvidenceDocument)
-	case members["results"] != nil || members["events"] != nil || members["evidence"] != nil || members["payments"] != nil || members["items"] != nil || members["claims"] != nil:
+	case members["results"] != nil || members["events"] != nil || members["evidence"] != nil || members["payments"] != nil || members["trial_payments"] != nil || members["items"] != nil || members["claims"] != nil:
 		return v.verifyList(data)
 	}
 	return "", errors.New("the document is not a result, certificate, audit bundle, event, evidence or a list of them")

@@ -132,6 +132,7 @@ func (v documentVerifier) verifyList(data []byte) (string, error) {
 		LateDissents      []jsontext.Value `json:"late_dissents"`
 		Finalizations     []jsontext.Value `json:"finalizations"`
 		Payments          []jsontext.Value `json:"payments"`
+		TrialPayments     []jsontext.Value `json:"trial_payments"`
 		Items             []jsontext.Value `json:"items"`
 		Claims            []jsontext.Value `json:"claims"`
 		Cursor            string           `json:"cursor"`
@@ -170,6 +171,7 @@ func (v documentVerifier) verifyList(data []byte) (string, error) {
 		verifyElements(&lines, list.LateDissents, "late_dissents", "event", verifyEventOfKind(record.KindLateDissent)),
 		verifyElements(&lines, list.Finalizations, "finalizations", "event", verifyEventOfKind(record.KindFinalization)),
 		verifyElements(&lines, list.Payments, "payments", "payment", v.verifyPayment),
+		verifyElements(&lines, list.TrialPayments, "trial_payments", "trial payment", v.verifyTrialPayment),
 		verifyElements(&lines, list.Claims, "claims", "waiting claim", v.verifyWaitingItem),
 		verifyElements(&lines, list.Items, "items", "queue item", v.verifyQueueItem),
 	)

@@ -52,6 +52,15 @@ func (h *handler) readPayments(r *request) (any, error) {
 	return page, err
 }
 
+func (h *handler) readTrialPayments(r *request) (any, error) {
+	var page client.TrialPaymentPage
+	err := h.pollLog(r, client.Period{}, func(cursor string, limit int) (_ string, _ bool, err error) {
+		page, err = h.client.ReadTrialPayments(r.Context(), cursor, limit)
+		return page.Cursor, len(page.TrialPayments) > 0, err
+	})
+	return page, err
+}
+
 // pollLog applies the parameters after, limit and wait. It calls readPage until a page is useful, or
 // the wait is over.
 func (h *handler) pollLog(r *request, period client.Period, readPage pageReader) error {

@@ -97,6 +97,14 @@ func NewPaymentWriter(output io.Writer, isJSON bool) *ListWriter[client.Payment]
 	}}
 }
 
+// NewTrialPaymentWriter returns a writer of trial payments.
+func NewTrialPaymentWriter(output io.Writer, isJSON bool) *ListWriter[client.TrialPayment] {
+	return &ListWriter[client.TrialPayment]{output, isJSON, "CLAIM\tSEQUENCE\tTIME\tRECORD\tTRIAL TOTAL (NOT OWED)\tPREVIOUS TRIAL TOTAL\n", func(payment *client.TrialPayment) string {
+		return fmt.Sprintf("%s\t%d\t%s\t%s\t%s\t%s\n", payment.ClaimID, payment.Sequence, formatTime(payment.Record.GetTime()),
+			payment.Record.Kind, formatDollars(payment.TrialCents), formatDollars(payment.PreviousTrialCents))
+	}}
+}
+
 // WritePage writes the next items of the list.
 func (w *ListWriter[Item]) WritePage(items []Item) error {
 	buffered := bufio.NewWriter(w.output)

@@ -73,6 +73,11 @@ func (c *Client) ReadPayments(ctx context.Context, cursor string, limit int, wai
 	return readPage[client.PaymentPage](ctx, c, "/v1/payments", newPageParameters(cursor, limit, wait), wait)
 }
 
+// ReadTrialPayments is ReadPayments for a simulated cluster, as client.Client.ReadTrialPayments describes.
+func (c *Client) ReadTrialPayments(ctx context.Context, cursor string, limit int, wait time.Duration) (client.TrialPaymentPage, error) {
+	return readPage[client.TrialPaymentPage](ctx, c, "/v1/trial/payments", newPageParameters(cursor, limit, wait), wait)
+}
+
 // ReadQueue returns at most limit of the histories after cursor that need a person for one of causes,
 // or for any cause if none is given.
 func (c *Client) ReadQueue(ctx context.Context, cursor string, limit int, causes ...string) (client.QueuePage, error) {

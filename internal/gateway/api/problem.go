@@ -72,6 +72,7 @@ var sentinelProblems = []struct {
 	{client.ErrDropped, http.StatusGone, CodeDropped},
 	{client.ErrFailedCheck, http.StatusUnprocessableEntity, CodeFailedCheck},
 	{client.ErrNotFound, http.StatusNotFound, CodeNotFound},
+	{client.ErrNotSimulated, http.StatusNotFound, CodeNotFound},
 	{claim.ErrTooLarge, http.StatusRequestEntityTooLarge, CodeClaimTooLarge},
 	{client.ErrOverloaded, http.StatusTooManyRequests, CodeOverloaded},
 	{client.ErrLogConflict, http.StatusServiceUnavailable, CodeLogConflict},
