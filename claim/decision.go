@@ -71,6 +71,8 @@ type Decision struct {
 	Waived []Waiver `json:"waived,omitempty"`
 	// QueueCause is set on a commit with AwaitingBallots if an earlier record keeps its history in the queue.
 	QueueCause string `json:"queue_cause,omitzero"`
+	// MembershipEpoch is the epoch whose voters and families have made the decision. They also finalize it.
+	MembershipEpoch uint32 `json:"membership_epoch,omitzero"`
 	// RulesVersion is the version of the replicated rules that the attempt pinned.
 	RulesVersion uint32 `json:"rules_version,omitzero"`
 	// Terms is what later amendments and resolutions of the history are checked against.

@@ -10,6 +10,8 @@ const (
 	WaivedWithDissent WaiverCause = "dissent_waiver"
 	// WaivedByExclusion means that the replica is excluded.
 	WaivedByExclusion WaiverCause = "exclusion"
+	// WaivedByRemoval means that the replica was removed from the committee after the decision.
+	WaivedByRemoval WaiverCause = "removal"
 	// WaivedByTimeout means that the policy's release timeout has passed. It releases only unanimous answers.
 	WaivedByTimeout WaiverCause = "timeout"
 )

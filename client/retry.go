@@ -234,7 +234,7 @@ func (c *Client) readRetryFilter(ctx context.Context, committee *quorumclient.Co
 	for _, replica := range status.Replicas {
 		filter.waivedDissenters.SetMember(replica.Index, replica.Waiver == claim.WaivedWithDissent || replica.Standing == record.Excluded)
 	}
-	filter.rule, err = decision.NewRule(committee.GetChain().FindMembership(0).GetFamilyIndexes())
+	filter.rule, err = decision.NewRule(committee.GetMembership().GetFamilyIndexes())
 	return filter, err
 }
 

@@ -61,7 +61,21 @@ type Replica struct {
 	Address     string  `json:"address"`
 	// VerifierKey is the replica's Ed25519 key in the signed-note verifier format.
 	VerifierKey string `json:"verifier_key"`
+	// Role is Voter for every replica of cluster.json.
+	Role Role `json:"role,omitzero"`
 }
+
+// Role is the part that a replica has in one epoch.
+type Role string
+
+const (
+	// Voter replicas order, vote and sign. Only they count toward n.
+	Voter Role = ""
+	// Learner replicas follow the log and score their own answers. They sign nothing.
+	Learner Role = "learner"
+	// Removed replicas keep their index, so that no other replica gets it.
+	Removed Role = "removed"
+)
 
 var clusterIDPattern = regexp.MustCompile(`^[A-Za-z0-9._-]{1,64}$`)
 
@@ -149,6 +163,9 @@ func (c *Config) NewMembership(committee int) (*Membership, error) {
 	membership, err := NewMembership(c.GetOrigin(committee), 0, c.Committees[committee].Replicas)
 	if err != nil {
 		return nil, err
+	}
+	if membership.GetVoterCount() != membership.GetSize() {
+		return nil, errors.New("a replica has a role; only an epoch record can set one")
 	}
 	membership.Admins, membership.configuredReplicas = c.GetAdmins(), membership.Replicas
 	if membership.GenesisDigest, err = c.ComputeGenesisDigest(); err != nil {

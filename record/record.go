@@ -96,12 +96,15 @@ type Admin struct {
 	Signers [][]byte `json:"signers,omitempty"`
 }
 
-// Epoch records the key change that starts an epoch. The previous epoch's keys certify it.
+// Epoch records the change of keys or members that starts an epoch. The previous epoch's keys certify it.
 type Epoch struct {
 	Epoch       uint32 `json:"epoch"`
 	Replica     int    `json:"replica"`
-	VerifierKey string `json:"verifier_key"`
+	VerifierKey string `json:"verifier_key,omitzero"`
 	Address     string `json:"address,omitzero"`
+	// Replicas is the whole membership, if the epoch changes it. A replica without an address keeps that of cluster.json.
+	// VerifierKey is then absent, so that a verifier which does not know this member fails.
+	Replicas []cluster.Replica `json:"replicas,omitempty"`
 	// Admins is set if the epoch changes the admin keys instead. Replica and VerifierKey then repeat
 	// the key of replica 0, so that a verifier of certificates treats every epoch record alike.
 	Admins *cluster.Admins `json:"admins,omitzero"`
@@ -109,6 +112,17 @@ type Epoch struct {
 	// PreviousDigest is the ComputeDigest of the previous epoch record, if any. They bind an epoch to its side of a fork.
 	LogRoot        claim.Digest `json:"log_root,omitzero"`
 	PreviousDigest claim.Digest `json:"previous_digest,omitzero"`
+}
+
+// ApplyTo returns the membership that follows previous.
+func (e *Epoch) ApplyTo(previous *cluster.Membership) (*cluster.Membership, error) {
+	switch {
+	case e.Admins != nil:
+		return previous.WithAdmins(*e.Admins)
+	case e.Replicas != nil:
+		return previous.WithReplicas(e.Replicas)
+	}
+	return previous.WithReplacement(e.Replica, e.VerifierKey, e.Address)
 }
 
 // ComputeDigest returns the SHA-256 digest of the record without its time, which changes when an accepted loss repeats it.
@@ -127,6 +141,8 @@ const (
 	ActionActivateRules = "activate_rules"
 	// ActionSetRetention drops the narratives, votes and rationales of the claims submitted before Horizon.
 	ActionSetRetention = "set_retention"
+	// ActionChangeMembership starts an epoch in which all of Changes have taken effect.
+	ActionChangeMembership = "change_membership"
 	// ActionSetAdmins starts an epoch whose admin keys are Admins.
 	ActionSetAdmins = "set_admins"
 	// ActionAddWaiver waives the missing ballots of Replica, and ActionAddDissentWaiver also its contests. Each
@@ -138,17 +154,18 @@ const (
 
 // AdminCommand is what the holders of the admin keys sign. Action selects the other fields.
 type AdminCommand struct {
-	Sequence     uint64          `json:"sequence"`
-	Action       string          `json:"action"`
-	Replica      int             `json:"replica,omitzero"`
-	VerifierKey  string          `json:"verifier_key,omitzero"`
-	Address      string          `json:"address,omitzero"`
-	Name         string          `json:"name,omitzero"`
-	PublicKey    []byte          `json:"public_key,omitzero"`
-	Policy       jsontext.Value  `json:"policy,omitzero"`
-	RulesVersion uint32          `json:"rules_version,omitzero"`
-	Horizon      time.Time       `json:"horizon,omitzero"`
-	Admins       *cluster.Admins `json:"admins,omitzero"`
+	Sequence     uint64           `json:"sequence"`
+	Action       string           `json:"action"`
+	Replica      int              `json:"replica,omitzero"`
+	VerifierKey  string           `json:"verifier_key,omitzero"`
+	Address      string           `json:"address,omitzero"`
+	Name         string           `json:"name,omitzero"`
+	PublicKey    []byte           `json:"public_key,omitzero"`
+	Policy       jsontext.Value   `json:"policy,omitzero"`
+	RulesVersion uint32           `json:"rules_version,omitzero"`
+	Horizon      time.Time        `json:"horizon,omitzero"`
+	Admins       *cluster.Admins  `json:"admins,omitzero"`
+	Changes      []cluster.Change `json:"changes,omitempty"`
 }
 
 type tagged[Body any] struct {

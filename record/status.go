@@ -56,7 +56,7 @@ type CommitTotal struct {
 func (s *Status) FindPendingRulesVersion() uint32 {
 	var versions []uint32
 	for _, replica := range s.Replicas {
-		if replica.Standing != Excluded {
+		if replica.Standing != Excluded && replica.IsVoter() {
 			versions = append(versions, replica.MaxRulesVersion)
 		}
 	}
@@ -66,7 +66,7 @@ func (s *Status) FindPendingRulesVersion() uint32 {
 	return slices.Min(versions)
 }
 
-// Standing is "active", "abstaining" or "excluded" in JSON.
+// Standing is "active", "abstaining", "excluded" or "non_voting" in JSON.
 type Standing = decision.Standing
 
 // The values of Standing.
@@ -74,6 +74,7 @@ const (
 	Active     = decision.Active
 	Abstaining = decision.Abstaining
 	Excluded   = decision.Excluded
+	NonVoting  = decision.NonVoting
 )
 
 // ReplicaStatus describes one replica.
@@ -84,6 +85,8 @@ type ReplicaStatus struct {
 	Address     string   `json:"address"`
 	VerifierKey string   `json:"verifier_key"`
 	Standing    Standing `json:"standing"`
+	// Role is absent for a voter. Any other replica has the standing NonVoting.
+	Role cluster.Role `json:"role,omitzero"`
 	// Reason is the cause of a standing other than Active.
 	Reason string `json:"reason,omitzero"`
 	// CorrelatedWith lists the replicas with which this one has blocked so many commits that their common
@@ -120,12 +123,22 @@ type ReplicaStatus struct {
 	UpheldContestCount   uint64 `json:"upheld_contest_count,omitzero"`
 }
 
+// IsVoter reports whether the replica counts toward n.
+func (s *ReplicaStatus) IsVoter() bool { return s.Role == cluster.Voter }
+
+// ListVoters returns the elements of Replicas that count toward n.
+func (s *Status) ListVoters() []ReplicaStatus { return selectVoters(s.Replicas) }
+
+func selectVoters(replicas []ReplicaStatus) []ReplicaStatus {
+	return slices.DeleteFunc(slices.Clone(replicas), func(replica ReplicaStatus) bool { return !replica.IsVoter() })
+}
+
 // IsMarked reports whether calibration finds that the replica itself dissents on too many claims.
 func (s *ReplicaStatus) IsMarked() bool { return s.Standing == Abstaining || s.FrequentBlocker }
 
 // IsAwaited reports whether commits wait for ballots of the replica that are not waived.
 func (s *ReplicaStatus) IsAwaited() bool {
-	return s.Awaited.Count > 0 && s.Waiver == "" && s.Standing != Excluded
+	return s.Awaited.Count > 0 && s.IsVoter() && s.Waiver == "" && s.Standing != Excluded
 }
 
 // IsVoting reports whether the replica casts its ballots in time.
@@ -156,8 +169,9 @@ type FaultBudget struct {
 	Remaining int `json:"remaining"`
 }
 
-// NewFaultBudget counts the faulty replicas of one committee.
+// NewFaultBudget counts the faulty voters of one committee.
 func NewFaultBudget(replicas []ReplicaStatus) FaultBudget {
+	replicas = selectVoters(replicas)
 	budget := FaultBudget{Limit: cluster.ComputeFaultLimit(len(replicas))}
 	for _, replica := range replicas {
 		switch {

@@ -45,11 +45,15 @@ func (v *Verifier) VerifyAudit(bundle *AuditBundle) error {
 	if len(bundle.Votes) == 0 && bundle.History != (claim.HistoryContext{}) {
 		return errors.New("history is present, but the bundle has no vote that signs it")
 	}
-	input, err := rebuildInput(bundle, proven.memberships)
+	membership, err := selectEpoch(proven.memberships, decided.MembershipEpoch)
+	if err != nil {
+		return fmt.Errorf("membership_epoch: %w", err)
+	}
+	input, err := rebuildInput(bundle, membership, proven.memberships)
 	if err != nil {
 		return err
 	}
-	rule, err := decision.NewRule(proven.memberships[0].GetFamilyIndexes())
+	rule, err := decision.NewRule(membership.GetFamilyIndexes())
 	if err != nil {
 		return err
 	}
@@ -113,17 +117,26 @@ func (v *Verifier) openPolicy(document []byte, certifiedDigest claim.Digest) (*c
 }
 
 // rebuildInput returns the input of the decision rule that the certified votes_digest commits to.
-func rebuildInput(bundle *AuditBundle, memberships []*cluster.Membership) (decision.Input, error) {
-	decided, inputs, replicaCount := &bundle.Result.Decision, &bundle.Inputs, memberships[0].GetSize()
+// membership is that of the decision.
+func rebuildInput(bundle *AuditBundle, membership *cluster.Membership, memberships []*cluster.Membership) (decision.Input, error) {
+	decided, inputs, replicaCount := &bundle.Result.Decision, &bundle.Inputs, membership.GetSize()
 	if len(inputs.Standings) != replicaCount || len(inputs.Awaited) != replicaCount {
 		return decision.Input{}, fmt.Errorf("inputs.standings and inputs.awaited must each have %d elements", replicaCount)
 	}
 	input := decision.Input{Ballots: make([]decision.Ballot, replicaCount), Expired: inputs.Expired, SupportMargin: decision.SupportMargin(inputs.Caution)}
 	for replica := range input.Ballots {
+		if (inputs.Standings[replica] == decision.NonVoting) == membership.GetVoters().Contains(replica) {
+			return decision.Input{}, fmt.Errorf("inputs.standings[%d] contradicts the membership of epoch %d", replica, membership.Epoch)
+		}
 		input.Ballots[replica] = decision.Ballot{Standing: inputs.Standings[replica], Awaited: inputs.Awaited[replica]}
 	}
 	if err := input.SetCorrelatedPairs(inputs.CorrelatedPairs); err != nil {
 		return decision.Input{}, fmt.Errorf("inputs: %w", err)
+	}
+	for _, vote := range bundle.ListBallots() {
+		if vote.Replica < 0 || !membership.GetVoters().Contains(vote.Replica) {
+			return decision.Input{}, fmt.Errorf("the bundle has a vote of replica %d, which is no voter of epoch %d", vote.Replica, membership.Epoch)
+		}
 	}
 	subject := bundle.History.ExtendSubject(claim.ComputeSubject(decided.ClaimDigest, decided.Attempt, decided.PolicyDigest))
 	firstVotes, err := verifyAuditVotes("votes", bundle.Votes, subject, memberships)

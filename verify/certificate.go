@@ -283,10 +283,7 @@ func applyEpochRecord(membership *cluster.Membership, entry record.Entry) (*clus
 	if entry.Epoch == nil || entry.Epoch.Epoch != membership.Epoch+1 {
 		return nil, fmt.Errorf("the record of kind %q does not start epoch %d", entry.Kind, membership.Epoch+1)
 	}
-	if admins := entry.Epoch.Admins; admins != nil {
-		return membership.WithAdmins(*admins)
-	}
-	return membership.WithReplacement(entry.Epoch.Replica, entry.Epoch.VerifierKey, entry.Epoch.Address)
+	return entry.Epoch.ApplyTo(membership)
 }
 
 // openRecord checks certificate against the keys of one epoch and decodes its record.

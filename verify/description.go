@@ -22,6 +22,8 @@ func DescribeEntry(entry record.Entry) string {
 		return fmt.Sprintf("replica %d was excluded for %s", entry.Exclusion.Replica, entry.Exclusion.Evidence.Kind)
 	case entry.Epoch != nil && entry.Epoch.Admins != nil:
 		return fmt.Sprintf("epoch %d changed the admin keys", entry.Epoch.Epoch)
+	case entry.Epoch != nil && entry.Epoch.Replicas != nil:
+		return fmt.Sprintf("epoch %d changed the membership", entry.Epoch.Epoch)
 	case entry.Epoch != nil:
 		return fmt.Sprintf("epoch %d gave replica %d a new key", entry.Epoch.Epoch, entry.Epoch.Replica)
 	case entry.Resolution != nil:

@@ -4,7 +4,8 @@ import { createHash, createPublicKey, verify } from "node:crypto";
 
 /**
  * @typedef {{version: number, record: string, index: number, inclusion_proof: string[], checkpoint: string, epochs?: Certificate[]}} Certificate
- * @typedef {{cluster_id: string, committees: {replicas: {verifier_key: string}[]}[]}} Cluster
+ * @typedef {{verifier_key: string, role?: string}} Replica
+ * @typedef {{cluster_id: string, committees: {replicas: Replica[]}[]}} Cluster
  */
 
 /** @type {(...parts: Buffer[]) => Buffer} */
@@ -23,16 +24,17 @@ export function verifyCertificate(cluster, certificate) {
   const committee = cluster.committees.findIndex((_, index) => origin === `quorate/${cluster.cluster_id}/${index}`);
   if (committee < 0) throw new Error("the checkpoint is of another cluster");
 
-  // Each epoch record is signed with the keys before it, and replaces one of them.
-  const keys = cluster.committees[committee].replicas.map((replica) => replica.verifier_key);
+  // Each epoch record is signed with the keys before it, and replaces one of them or lists all replicas. Only those without a role vote.
+  let keys = cluster.committees[committee].replicas.map((replica) => replica.verifier_key);
   const epochs = certificate.epochs ?? [];
   for (const [epoch, epochCertificate] of epochs.entries()) {
-    const change = openRecord(epochCertificate, origin, epoch, keys);
+    const change = openRecord(epochCertificate, origin, epoch, keys.filter(Boolean));
     if (change.kind !== "epoch" || change.epoch !== epoch + 1) throw new Error(`epochs[${epoch}] does not start epoch ${epoch + 1}`);
-    keys[change.replica] = change.verifier_key;
+    if (change.replicas) keys = change.replicas.map((/** @type {Replica} */ replica) => replica.role ? "" : replica.verifier_key);
+    else if (keys[change.replica]) keys[change.replica] = change.verifier_key;
   }
 
-  const record = openRecord(certificate, origin, epochs.length, keys);
+  const record = openRecord(certificate, origin, epochs.length, keys.filter(Boolean));
   if (["decision", "finalization", "resolution", "late_dissent"].includes(record.kind)) {
     const position = computeHash(Buffer.from(record.claim_id.split("~")[0])).readBigUInt64BE();
     if (Number(position * BigInt(cluster.committees.length) >> 64n) !== committee) throw new Error("another committee owns the claim ID");

@@ -28,7 +28,7 @@ func (s *Session) checkKeyRoles(ctx context.Context, command record.AdminCommand
 			return err
 		}
 		for _, membership := range memberships {
-			table.AddKeys(keyroles.Replica, membership.Keys...)
+			table.AddReplicas(membership.Replicas)
 			table.AddKeys(keyroles.Admin, membership.Admins.Keys...)
 		}
 		for _, key := range slices.Concat(status.ClientKeys, status.RevokedClientKeys) {

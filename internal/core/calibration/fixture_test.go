@@ -1,7 +1,6 @@
 package calibration_test
 
 import (
-	"crypto/ed25519"
 	"flag"
 	"testing"
 	"time"
@@ -15,6 +14,7 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/decision"
 	"github.com/lorvane/quorate/internal/sim/liar"
 	"github.com/lorvane/quorate/internal/sim/scenario"
+	"github.com/lorvane/quorate/internal/sim/simkeys"
 	"github.com/lorvane/quorate/internal/sim/simmodel"
 )
 
@@ -48,10 +48,9 @@ func newCommittee(t require.TestingT, document string) *committee {
 func newCommitteeWithRules(t require.TestingT, rulesVersion uint32, document string) *committee {
 	parsed, err := scenario.Parse([]byte(document))
 	require.NoError(t, err)
-	membership := &cluster.Membership{}
+	membership := simkeys.NewCommittee("test", len(parsed.ListReplicas())).Membership
 	for index, replica := range parsed.ListReplicas() {
-		membership.Replicas = append(membership.Replicas, cluster.Replica{Index: index, Family: replica.Family, Temperature: replica.Temperature})
-		membership.Keys = append(membership.Keys, ed25519.PublicKey{byte(index)})
+		membership.Replicas[index].Family, membership.Replicas[index].Temperature = replica.Family, replica.Temperature
 	}
 	created := &committee{scenario: parsed, sampler: simmodel.NewSampler(parsed), membership: membership, rulesVersion: rulesVersion}
 	created.State = created.restoreState(t, calibration.New(membership).Encode())

@@ -46,9 +46,10 @@ type State struct {
 	parameters  *rules.Calibration
 	families    decision.Families
 	familyNames []string
-	familyOf    []int
-	faultLimit  int
-	threshold   int
+	// familyOf is -1 for a replica that is no voter.
+	familyOf   []int
+	faultLimit int
+	threshold  int
 	// temperatureFactors holds each replica's expected rate as a percentage of its family's.
 	temperatureFactors []int64
 
@@ -80,7 +81,9 @@ func New(membership *cluster.Membership) *State {
 		})
 	}
 	for replica, family := range s.familyOf {
-		s.temperatureFactors = append(s.temperatureFactors, computeTemperatureFactor(membership, s.families[family], replica))
+		if s.temperatureFactors = append(s.temperatureFactors, 0); family >= 0 {
+			s.temperatureFactors[replica] = computeTemperatureFactor(membership, s.families[family], replica)
+		}
 		s.stored.Replicas = append(s.stored.Replicas, newReplicaCalibration(s.parameters.InitialBaseline))
 	}
 	return s
@@ -176,7 +179,11 @@ func (s *State) IsAbstaining(replica int) bool { return s.abstaining.Contains(re
 
 // ResetReplica discards the history of a replica that was replaced or reinstated.
 func (s *State) ResetReplica(replica int) {
-	s.stored.Replicas[replica] = newReplicaCalibration(s.stored.Families[s.familyOf[replica]].Baseline)
+	baseline := s.parameters.InitialBaseline
+	if family := s.familyOf[replica]; family >= 0 {
+		baseline = s.stored.Families[family].Baseline
+	}
+	s.stored.Replicas[replica] = newReplicaCalibration(baseline)
 	s.abstaining.Remove(replica)
 	s.frequentBlockers.Remove(replica)
 	for _, other := range s.stored.Replicas {

@@ -32,7 +32,7 @@ func (s *State) ComputeReachableMargin(claimCount int) decision.SupportMargin {
 }
 
 func (s *State) getCautiousMargin() decision.SupportMargin {
-	return decision.SupportMargin(max(len(s.familyOf)-s.threshold-2, 0))
+	return decision.SupportMargin(max(s.families.GetVoters().Count()-s.threshold-2, 0))
 }
 
 // ObserveRepeatedDispute is Observe for a tally that follows open dissent. Such claims are a biased sample, which

@@ -19,7 +19,7 @@ import (
 func (e *execution) executeAdminCommand(signed *wire.SignedAdminCommand) error {
 	var command record.AdminCommand
 	if e.nextMembership != nil || e.decodeDocument(signed.GetCommand(), &command) != nil ||
-		command.Sequence != e.state.AdminSequence+1 {
+		command.Sequence != e.state.AdminSequence+1 || e.hasVersion5CommandMember(signed.Command) {
 		return nil //nolint:nilerr // An invalid command is ignored; only a storage failure is an error.
 	}
 	signers, isAuthentic := e.verifyAdminSignatures(signed)
@@ -52,6 +52,9 @@ func (e *execution) executeAdminCommand(signed *wire.SignedAdminCommand) error {
 	}
 	epoch := &record.Epoch{
 		Epoch: next.Epoch, Replica: command.Replica, VerifierKey: next.Replicas[command.Replica].VerifierKey, Address: command.Address, Admins: command.Admins,
+	}
+	if e.isMembershipChanging() {
+		epoch = &record.Epoch{Epoch: next.Epoch, Replicas: e.listNextReplicas()}
 	}
 	if err := e.linkEpoch(epoch); err != nil {
 		return err
@@ -119,11 +122,18 @@ func (e *execution) applyAdminCommand(command *record.AdminCommand) error {
 	if (command.Admins != nil) != (command.Action == record.ActionSetAdmins) {
 		return errors.New("admins is required for set_admins, and not allowed for any other action")
 	}
+	if len(command.Changes) > 0 && command.Action != record.ActionChangeMembership {
+		return errors.New("changes is allowed only for change_membership")
+	}
 	switch command.Action {
+	case record.ActionChangeMembership:
+		if e.GetRules().Ledger.HasMembershipChanges {
+			return e.changeMembership(command)
+		}
 	case record.ActionSetAdmins:
 		return e.setAdmins(command)
 	case record.ActionReplaceReplica, record.ActionReinstateReplica:
-		if err := e.checkReplicaIndex(command.Replica); err != nil {
+		if err := e.membership.CheckMember(command.Replica); err != nil {
 			return err
 		}
 		if command.Action == record.ActionReinstateReplica {
@@ -151,13 +161,6 @@ func (e *execution) applyAdminCommand(command *record.AdminCommand) error {
 		}
 	}
 	return errors.New("action is unknown")
-}
-
-func (l *Ledger) checkReplicaIndex(replica int) error {
-	if replica < 0 || replica >= l.membership.GetSize() {
-		return fmt.Errorf("replica %d does not exist; the committee has %d", replica, l.membership.GetSize())
-	}
-	return nil
 }
 
 func (l *Ledger) getAdmins() cluster.Admins {
@@ -201,14 +204,19 @@ func (e *execution) reinstateReplica(index int) error {
 	return nil
 }
 
-// startEpoch runs after the last block of the commit, because all of them are of the old epoch.
-func (e *execution) startEpoch() {
-	e.membership, e.effects.EpochEnded = e.nextMembership, true
-	e.state.Epoch = e.membership.Epoch
+// restartRounds prepares the state for the DAG of e.nextMembership.
+func (e *execution) restartRounds() {
+	e.state.Epoch, e.effects.EpochEnded = e.nextMembership.Epoch, true
 	e.state.HighestRound -= e.state.HighestRound % checkpoint.RoundsPerGeneration
 	for _, replica := range e.state.Replicas {
 		replica.FirstAccountableRound, replica.UsedEvidenceRounds, replica.ReportRound = 0, nil, 0
 	}
+}
+
+// startEpoch runs after the last block of the commit, because all of them are of the old epoch.
+func (e *execution) startEpoch() {
+	e.restartRounds()
+	e.membership = e.nextMembership
 	// The new replica keeps the watermark, which never decreases, and the time of the last block, so
 	// that nobody waits for a replica that has not started yet.
 	replica, replaced := e.state.Replicas[e.replacedReplica], e.membership.Replicas[e.replacedReplica]

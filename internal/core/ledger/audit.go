@@ -24,7 +24,8 @@ func (v *View) ReadAudit(recordIndex uint64) (*record.Audit, error) {
 	if err != nil {
 		return nil, err
 	}
-	audit := &record.Audit{Decision: *decided, Inputs: evidence.NewAuditInputs(fillRuleInput(stored.Input, nil, make(ballotBuffer, v.replicaCount)))}
+	rule := v.rulesByEpoch[decided.MembershipEpoch]
+	audit := &record.Audit{Decision: *decided, Inputs: evidence.NewAuditInputs(fillRuleInput(rule, stored.Input, nil, new(ballotBuffer)))}
 	if audit.Claim, err = v.auditLog.NewClaimReader().ReadClaim(stored, decided.ClaimDigest); err != nil {
 		return nil, err
 	}
@@ -39,6 +40,8 @@ func (v *View) ReadAudit(recordIndex uint64) (*record.Audit, error) {
 		return nil, err
 	}
 	votes := slices.SortedStableFunc(slices.Values(slices.Concat(lateVotes, stored.Votes)), func(left, right *wire.TallyVote) int { return cmp.Compare(left.Replica, right.Replica) })
+	// A voter that was removed before the decision has no ballot in it.
+	votes = slices.DeleteFunc(votes, func(vote *wire.TallyVote) bool { return !rule.GetVoters().Contains(int(vote.Replica)) })
 	// The late vote of a reinstated replica replaces the vote that its exclusion has discarded.
 	votes = slices.CompactFunc(votes, func(left, right *wire.TallyVote) bool {
 		return left.Replica == right.Replica && left.IsSecond == right.IsSecond

@@ -15,10 +15,11 @@ import (
 
 // reviewCommit adds the holds that follow from prior to the review of the ballots.
 func (l *Ledger) reviewCommit(decided *claim.Decision, input decision.Input, policy *checker.Policy, prior priorHistory) decision.Review {
-	review := l.rule.ReviewCommit(decided, input, policy)
+	rule := l.rulesByEpoch[decided.MembershipEpoch]
+	review := rule.ReviewCommit(decided, input, policy)
 	if prior.closableBallots != nil {
 		// An approval without an amount needs a person in any case.
-		prior.HasOpenDissent = !review.IsConfirmed || !l.rule.ReviewRetry(&review, prior.closableBallots, input, policy)
+		prior.HasOpenDissent = !review.IsConfirmed || !rule.ReviewRetry(&review, prior.closableBallots, input, policy)
 	}
 	effective := *decided
 	if review.IsComplete {

@@ -45,9 +45,9 @@ func (l *Ledger) computeConditions() conditions {
 	if l.GetRules().Voting.AwaitsAllBallots || l.GetRules().Histories.HasFinalization {
 		current.reachableMargin = l.calibration.ComputeReachableMargin(l.openTallies.Len())
 	}
-	for index, replica := range l.state.Replicas {
+	for index := range l.membership.GetVoters().All() {
 		bit := uint64(1) << index
-		if replica.Excluded {
+		if l.IsExcluded(index) {
 			current.excludedMask |= bit
 			continue
 		}
@@ -91,7 +91,7 @@ func (l *Ledger) selectExpectedReplicas(reachableMask uint64) uint64 {
 }
 
 func (l *Ledger) getIncludedMask(excludedMask uint64) uint64 {
-	return (uint64(1)<<len(l.state.Replicas) - 1) &^ excludedMask
+	return uint64(l.membership.GetVoters()) &^ excludedMask
 }
 
 func (l *Ledger) isReportedByQuorum(replica int, getMask func(*wire.Report) uint64) bool {

@@ -37,7 +37,7 @@ func (l *Ledger) buildDecision(open *tally, prior priorHistory, ballots *ballotB
 		ClaimDigest: open.claimDigest, PolicyDigest: open.policy.GetDigest(),
 		VotesDigest: decision.ComputeVotesDigest(input, digests[:]),
 		Simulated:   l.config.Simulated, RulesVersion: open.RulesVersion, Terms: open.facts.GetSummary(),
-		Submitter: open.getSubmitter(), Time: l.GetTime(),
+		Submitter: open.getSubmitter(), Time: l.GetTime(), MembershipEpoch: open.Input.MembershipEpoch,
 	}
 	decided.Explanation = l.selectRule(open).Explain(input, decision.Result{Outcome: decided.Outcome, AbortReason: decided.AbortReason}, open.policy)
 	if decided.Outcome == claim.SemanticCommit {

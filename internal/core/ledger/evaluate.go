@@ -156,7 +156,7 @@ func (l *Ledger) isExpired(open *tally) bool { return open.AdmissionIndex < l.wa
 
 func (l *Ledger) buildStoredInput(open *tally, awaitedMask uint64) *wire.DecisionInput {
 	input := l.conditions.buildInput(open.getCastMask(), open.revotedMask&^open.DiscardedMask, awaitedMask)
-	input.Expired = l.isExpired(open)
+	input.Expired, input.MembershipEpoch = l.isExpired(open), l.membership.MembershipEpoch
 	if open.hasFinalization() {
 		input.Caution, input.DissentWaivedMask = 0, l.conditions.dissentWaivedMask
 		// A waived replica that votes in time keeps its say.
@@ -186,25 +186,30 @@ type ballotBuffer []decision.Ballot
 
 // buildRuleInput returns the argument of the decision rule, whose ballots are stored in buffer.
 func (l *Ledger) buildRuleInput(input *wire.DecisionInput, open *tally, buffer *ballotBuffer) decision.Input {
-	if *buffer == nil {
-		*buffer = make(ballotBuffer, l.membership.GetSize())
-	}
-	return fillRuleInput(input, open.votes, *buffer)
+	return fillRuleInput(l.findRule(open), input, open.votes, buffer)
 }
 
 // selectRule returns the decision rule of the rules version that open pins.
 func (l *Ledger) selectRule(open *tally) decision.Evaluator {
-	return legacy.SelectRule(l.rule, open.RulesVersion)
+	return legacy.SelectRule(l.findRule(open), open.RulesVersion)
 }
 
 // getLegacyRule is selectRule for a tally of a rules version before 5.
 func (l *Ledger) getLegacyRule(open *tally) *legacy.Rule {
-	return legacy.NewRule(l.rule, open.RulesVersion)
+	return legacy.NewRule(l.findRule(open), open.RulesVersion)
 }
 
-// fillRuleInput is buildRuleInput with a buffer that has an element for each replica.
-func fillRuleInput(input *wire.DecisionInput, votes []countedVote, ballots ballotBuffer) decision.Input {
+// fillRuleInput is buildRuleInput for the rule of input.
+func fillRuleInput(rule *decision.Rule, input *wire.DecisionInput, votes []countedVote, buffer *ballotBuffer) decision.Input {
+	if len(*buffer) != rule.GetSize() {
+		*buffer = make(ballotBuffer, rule.GetSize())
+	}
+	ballots := *buffer
 	for replica := range ballots {
+		if !rule.GetVoters().Contains(replica) {
+			ballots[replica] = decision.Ballot{Standing: decision.NonVoting}
+			continue
+		}
 		ballots[replica] = decision.Ballot{
 			Cast:       hasReplica(input.CastMask, replica),
 			SecondCast: hasReplica(input.SecondCastMask, replica),

@@ -19,7 +19,7 @@ func (l *Ledger) hasThresholdOfBallots(open *tally) bool {
 func (l *Ledger) markOverdueTallies(first, end uint64) {
 	for index := max(first, l.firstUndecidedIndex); index < end; index++ {
 		if open := l.undecidedByIndex[index]; open != nil && open.hasFinalization() {
-			open.IsOverdue = !l.hasThresholdOfBallots(open)
+			open.IsOverdue = open.IsOverdue || !l.hasThresholdOfBallots(open)
 		}
 	}
 }

@@ -100,6 +100,7 @@ func (l *Ledger) Execute(blocks []*block.Block) (Effects, error) {
 	}
 	e := &execution{Ledger: l, preparation: l.prepareCommit(blocks), admissionLimits: l.computeAdmissionLimits()}
 	e.effects.VoteCosts = make([]int, len(l.state.Replicas))
+	e.isReevaluationDue, l.state.IsReevaluationDue = l.state.IsReevaluationDue, false
 	l.state.CommitIndex++
 	l.auditLog.BeginCommit()
 	for _, replica := range l.state.Replicas {
@@ -119,7 +120,7 @@ func (l *Ledger) Execute(blocks []*block.Block) (Effects, error) {
 	if err := l.rows.CommitBatch(); err != nil {
 		return Effects{}, err
 	}
-	if e.nextMembership != nil {
+	if e.nextMembership != nil && !e.isMembershipChanging() {
 		e.startEpoch()
 	}
 	if err := l.applyReports(); err != nil {
@@ -136,6 +137,11 @@ func (l *Ledger) Execute(blocks []*block.Block) (Effects, error) {
 	e.effects.ChangedCommits = l.index.TakeChangedCommits()
 	if err := e.settleTallies(); err != nil {
 		return Effects{}, err
+	}
+	if e.isMembershipChanging() {
+		if err := e.adoptMembership(); err != nil {
+			return Effects{}, err
+		}
 	}
 	if err := l.rows.CommitBatch(); err != nil {
 		return Effects{}, err

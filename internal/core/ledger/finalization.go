@@ -107,14 +107,14 @@ func (e *execution) reviewOpenCommit(recordIndex uint64) (successor *uint64, err
 
 // restoreInput returns the frozen input of an open commit, with its late ballots and the current waivers.
 func (l *Ledger) restoreInput(decided *claim.Decision, row *wire.OpenCommitRow) decision.Input {
-	input := l.rule.RestoreInput(decided)
+	input := l.rulesByEpoch[decided.MembershipEpoch].RestoreInput(decided)
 	for _, late := range row.LateBallots {
 		ballot := &input.Ballots[late.Replica]
 		ballot.Cast, ballot.Form = true, claim.Form{Verdict: claim.Verdict(late.Verdict), PayoutCents: late.PayoutCents, ReasonCodes: late.ReasonCodes}
 	}
 	input.Waivers = decision.Waivers{
 		ByAdmin: replicaset.Set(l.state.WaivedMask), WithDissent: replicaset.Set(l.state.DissentWaivedMask),
-		HasTimedOut: row.ReleaseDeadlineMs != 0 && row.ReleaseDeadlineMs <= l.state.OrderingMs,
+		ByRemoval: l.membership.GetRemoved(), HasTimedOut: row.ReleaseDeadlineMs != 0 && row.ReleaseDeadlineMs <= l.state.OrderingMs,
 	}
 	for replica := range l.state.Replicas {
 		input.Waivers.ByExclusion.SetMember(replica, l.IsExcluded(replica))

@@ -248,8 +248,8 @@ func (f *fixture) getLastEntry() record.Entry {
 func (f *fixture) certifyRecord(recordIndex uint64, membership *cluster.Membership) verify.Certificate {
 	head := checkpoint.Checkpoint{Origin: membership.Origin, Size: f.GetLogSize(), Root: f.GetLogRoot(), Epoch: membership.Epoch}
 	signatures := map[int][]byte{}
-	for replica, key := range f.keys {
-		signatures[replica] = ed25519.Sign(key, head.FormatText())
+	for replica := range membership.GetVoters().All() {
+		signatures[replica] = ed25519.Sign(f.keys[replica], head.FormatText())
 	}
 	logRange, err := f.ReadRange(recordIndex, 1, head.Size)
 	require.NoError(f.t, err)

@@ -38,13 +38,16 @@ func (e *execution) repeatEpoch(encoded []byte) error {
 	if epoch.Admins != nil {
 		err = e.setAdmins(&record.AdminCommand{Admins: epoch.Admins})
 	} else {
-		e.nextMembership, err = e.membership.WithReplacement(epoch.Replica, epoch.VerifierKey, epoch.Address)
+		e.nextMembership, err = epoch.ApplyTo(e.membership)
 	}
-	if err == nil {
-		e.appendEpochRecord(epoch)
-		e.startEpoch()
+	if err != nil {
+		return err
 	}
-	return err
+	if e.appendEpochRecord(epoch); e.isMembershipChanging() {
+		return e.adoptMembership()
+	}
+	e.startEpoch()
+	return nil
 }
 
 const adminSequencesPerGeneration = 1_000_000_000

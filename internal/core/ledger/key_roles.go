@@ -23,7 +23,7 @@ func (l *Ledger) checkKeyRoles(command *record.AdminCommand) (rejection, err err
 		if err != nil {
 			return nil, err
 		}
-		if change.Admins != nil {
+		if table.AddReplicas(change.Replicas); change.Admins != nil {
 			table.AddKeys(keyroles.Admin, change.Admins.Keys...)
 		} else if key, err := cluster.ParseVerifierKey(change.VerifierKey); err == nil {
 			table.AddKeys(keyroles.Replica, key)

@@ -41,7 +41,6 @@ type Ledger struct {
 	config        *cluster.Config
 	committee     int
 	genesisPolicy *checker.Policy
-	rule          *decision.Rule
 
 	replicatedState
 	tallyIndexes
@@ -53,12 +52,15 @@ type Ledger struct {
 
 // replicatedState is the same on every node after the same commits. A snapshot encodes it.
 type replicatedState struct {
-	position    *wire.ConsensusPosition
-	log         *recordlog.Log
-	state       *wire.LedgerState
-	membership  *cluster.Membership
-	policy      *checker.Policy
-	calibration *calibration.State
+	position   *wire.ConsensusPosition
+	log        *recordlog.Log
+	state      *wire.LedgerState
+	membership *cluster.Membership
+	// rule is that of membership. It and rulesByEpoch follow from state.
+	rule         *decision.Rule
+	rulesByEpoch membershipRules
+	policy       *checker.Policy
+	calibration  *calibration.State
 	// openTallies holds each *tally in admission order.
 	openTallies list.List
 	line        waitingLine
@@ -110,8 +112,7 @@ func (o Options) Open(config *cluster.Config, committee int, store kv.Store) (*L
 	if err != nil {
 		return nil, err
 	}
-	rule, err := decision.NewRule(membership.GetFamilyIndexes())
-	if err != nil {
+	if _, err := decision.NewRule(membership.GetFamilyIndexes()); err != nil {
 		return nil, err
 	}
 	policy, err := checker.ParseAdoptedPolicy(config.Policy)
@@ -128,13 +129,10 @@ func (o Options) Open(config *cluster.Config, committee int, store kv.Store) (*L
 	const cachedPolicyCount = 16
 	earlierPolicies, _ := simplelru.NewLRU[claim.Digest, *checker.Policy](cachedPolicyCount, nil) // It fails only on a size below 1.
 	l := &Ledger{
-		options: o, config: config, committee: committee, genesisPolicy: policy, rule: rule,
+		options: o, config: config, committee: committee, genesisPolicy: policy,
 		replicatedState: replicatedState{membership: membership},
 		storageState: storageState{
 			store: store, rows: rows, earlierPolicies: earlierPolicies,
-		},
-		scratchState: scratchState{
-			observations: make([]calibration.Observation, membership.GetSize()),
 		},
 	}
 	snapshot, err := l.loadSnapshot()
@@ -191,7 +189,9 @@ func (l *Ledger) GetMembership() *cluster.Membership { return l.membership }
 func (l *Ledger) GetPolicy() *checker.Policy { return l.policy }
 
 // IsExcluded reports whether the payloads of replica are ignored.
-func (l *Ledger) IsExcluded(replica int) bool { return l.state.Replicas[replica].Excluded }
+func (l *Ledger) IsExcluded(replica int) bool {
+	return replica < len(l.state.Replicas) && l.state.Replicas[replica].Excluded
+}
 
 // ListEpochRecords returns the record index of each epoch record, from epoch 1.
 func (l *Ledger) ListEpochRecords() []uint64 { return slices.Clone(l.state.EpochRecords) }
@@ -207,7 +207,7 @@ func (l *Ledger) NeedsVote(subject claim.Digest, replica int) bool {
 // GetNeededOrdinal returns the ordinal of the ballot of replica that would count on subject, or 0.
 func (l *Ledger) GetNeededOrdinal(subject claim.Digest, replica int) uint32 {
 	open := l.talliesBySubject[subject]
-	if open == nil || l.IsExcluded(replica) {
+	if open == nil || l.IsExcluded(replica) || !l.membership.GetVoters().Contains(replica) {
 		return 0
 	}
 	return open.getNeededOrdinal(replica)

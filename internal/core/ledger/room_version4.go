@@ -21,7 +21,7 @@ func (l *Ledger) findTrialReplicas(ignoredMask uint64) (trialMask, trialLimit ui
 		}
 	}
 	// Without a quorum of other replicas, the commits need those of trialMask too.
-	if trialMask |= l.computeConditions().slowMask; bits.OnesCount64(ignoredMask|trialMask) > l.membership.GetFaultLimit() {
+	if trialMask |= l.computeConditions().slowMask; bits.OnesCount64((ignoredMask|trialMask)&uint64(l.membership.GetVoters())) > l.membership.GetFaultLimit() {
 		return 0, 0
 	}
 	return trialMask, l.state.AdmissionCount + uint64(max(0, l.GetRules().Ledger.TrialAttemptCount-l.GetUndecidedCount()))

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
-	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/core/calibration"
 	"github.com/lorvane/quorate/internal/core/ledger/rowstore"
 	"github.com/lorvane/quorate/internal/protocol/signing"
@@ -104,16 +102,11 @@ func decodeSnapshot(body []byte) (*wire.LedgerSnapshot, error) {
 
 // restoreSnapshot replaces the working state. It changes nothing if it returns an error.
 func (l *Ledger) restoreSnapshot(snapshot *wire.LedgerSnapshot) error {
-	replicas := slices.Clone(l.membership.Replicas)
-	if len(snapshot.State.Replicas) != len(replicas) {
-		return fmt.Errorf("the snapshot has %d replicas, not %d", len(snapshot.State.Replicas), len(replicas))
+	membership, err := l.restoreMembership(snapshot.State)
+	if err != nil {
+		return fmt.Errorf("membership of the snapshot: %w", err)
 	}
-	for index, replica := range snapshot.State.Replicas {
-		replicas[index].VerifierKey = replica.VerifierKey
-		// The addresses in cluster.json may differ between nodes, so a snapshot holds only those of admin commands.
-		replicas[index].Address = cmp.Or(replica.Address, l.config.Committees[l.committee].Replicas[index].Address)
-	}
-	membership, err := cluster.NewMembership(l.membership.Origin, snapshot.State.Epoch, replicas)
+	rulesByEpoch, err := l.buildMembershipRules(snapshot.State)
 	if err != nil {
 		return fmt.Errorf("membership of the snapshot: %w", err)
 	}
@@ -146,7 +139,8 @@ func (l *Ledger) restoreSnapshot(snapshot *wire.LedgerSnapshot) error {
 		l.restoreVotes(tallies[index])
 	}
 
-	l.position, l.state, l.membership, l.policy, l.calibration = snapshot.Position, snapshot.State, membership, policies[0], calibrationState
+	l.position, l.state, l.policy, l.calibration = snapshot.Position, snapshot.State, policies[0], calibrationState
+	l.setMembership(membership, rulesByEpoch)
 	l.calibration.SetParameters(&l.GetRules().Calibration)
 	l.openTallies.Init()
 	l.line = newWaitingLine()

@@ -37,17 +37,17 @@ func (l *Ledger) GetStatus() record.Status {
 		RulesVersion: l.GetRules().Version, Time: l.GetTime(), RetentionHorizon: convertMilliseconds(l.state.RetentionHorizonMs),
 		ExclusionRecords: slices.Clone(l.state.ExclusionRecords),
 	}
-	report, current := l.calibration.GetReport(), l.conditions
-	status.Cautious, status.Waiting, status.OrderingMilliseconds = report.Cautious, convertTotal(l.index.GetOpenCommitTotals().Waiting), l.state.OrderingMs
+	report, current, totals := l.calibration.GetReport(), l.conditions, l.index.GetOpenCommitTotals()
+	status.Cautious, status.Waiting, status.OrderingMilliseconds = report.Cautious, convertTotal(totals.Waiting), l.state.OrderingMs
 	for index, replica := range l.membership.Replicas {
 		scores, newest := report.Replicas[index], l.state.Replicas[index].Report
 		if l.IsExcluded(index) {
 			scores.Reason = reasonEvidence
 		}
-		isReachable := !l.IsExcluded(index) && !l.isReportedByQuorum(index, (*wire.Report).GetUnreachableMask)
+		isReachable := replica.Role == cluster.Voter && !l.IsExcluded(index) && !l.isReportedByQuorum(index, (*wire.Report).GetUnreachableMask)
 		status.Replicas = append(status.Replicas, record.ReplicaStatus{
 			Index: index, Family: replica.Family, Temperature: replica.Temperature,
-			Address: replica.Address, VerifierKey: replica.VerifierKey,
+			Role: replica.Role, Address: replica.Address, VerifierKey: replica.VerifierKey,
 			Standing: getStanding(current.excludedMask, current.abstainingMask, index), Reason: scores.Reason, CorrelatedWith: scores.CorrelatedWith,
 			Responsive: isReachable && l.state.Replicas[index].MissedExpiryCount < maxMissedExpiries,
 			Slow:       isReachable && (l.state.Replicas[index].Timeliness.GetSlow() || newest.GetBehind() && !hasReplica(current.expectedMask, index)),
@@ -57,9 +57,12 @@ func (l *Ledger) GetStatus() record.Status {
 			Version: newest.GetSoftwareVersion(), MaxRulesVersion: newest.GetMaxRulesVersion(),
 			// Under earlier rules the nodes can run different releases, whose reports must agree.
 			FrequentBlocker: scores.FrequentBlocker && l.GetRules().Histories.HasFinalization,
-			Waiver:          l.getWaiver(index), Awaited: convertTotal(l.index.GetOpenCommitTotals().Awaited[index]), Held: convertTotal(l.index.GetOpenCommitTotals().Held[index]),
+			Waiver:          l.getWaiver(index), Awaited: findTotal(totals.Awaited, index), Held: findTotal(totals.Held, index),
 			ResolvedContestCount: l.state.Replicas[index].ResolvedContestCount, UpheldContestCount: l.state.Replicas[index].UpheldContestCount,
 		})
+		if replica.Role != cluster.Voter {
+			status.Replicas[index].Standing = record.NonVoting
+		}
 	}
 	for _, family := range report.Families {
 		status.Families = append(status.Families, record.FamilyStatus{Name: family.Name, Baseline: family.Baseline, PromptVersions: family.PromptVersions})
@@ -76,6 +79,14 @@ func (l *Ledger) GetStatus() record.Status {
 	status.Admins = l.getAdmins()
 	status.FaultBudget = record.NewFaultBudget(status.Replicas)
 	return status
+}
+
+// findTotal returns zero for a replica that no open commit has named yet.
+func findTotal(totals []*wire.CommitTotal, replica int) record.CommitTotal {
+	if replica >= len(totals) {
+		return record.CommitTotal{}
+	}
+	return convertTotal(totals[replica])
 }
 
 func convertTotal(total *wire.CommitTotal) record.CommitTotal {

@@ -58,7 +58,8 @@ func (l *Ledger) advanceTime() {
 // countOpposingClocks counts the replicas that have not reported a clock above maxClock. It omits those
 // that are excluded, that an honest replica does not hear, or whose current clock is below minClock.
 func (l *Ledger) countOpposingClocks(minClock, maxClock int64) (count int) {
-	for index, replica := range l.state.Replicas {
+	for index := range l.membership.GetVoters().All() {
+		replica := l.state.Replicas[index]
 		clock := replica.Report.GetUnixMilliseconds()
 		isBehind := clock < minClock && replica.ReportRound+currentReportRounds > l.state.HighestRound
 		if clock <= maxClock && !isBehind && !replica.Excluded &&

@@ -45,7 +45,7 @@ func (l *Ledger) IsMinorityAnswer(subject claim.Digest, form claim.Form) bool {
 		return false
 	}
 	differingCount := bits.OnesCount64(open.approvingMask|open.denyingMask) - open.countAgreeingBallots(form)
-	return differingCount > l.membership.GetSize()-l.rule.GetThreshold()
+	return differingCount > l.membership.GetVoterCount()-l.rule.GetThreshold()
 }
 
 // FindRevote returns the attempt of subject if it needs a second ballot of replica, and otherwise

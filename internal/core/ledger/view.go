@@ -9,7 +9,6 @@ import (
 	"github.com/lorvane/quorate/internal/core/ledger/auditlog"
 	"github.com/lorvane/quorate/internal/core/ledger/claimindex"
 	"github.com/lorvane/quorate/internal/core/ledger/recordlog"
-	"github.com/lorvane/quorate/internal/protocol/decision"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
@@ -24,8 +23,7 @@ type View struct {
 	publishedState
 	index claimindex.Reader
 
-	rule                  *decision.Rule
-	replicaCount          int
+	rulesByEpoch          membershipRules
 	conditions            conditions
 	policy, genesisPolicy *checker.Policy
 	revokedTokens         RevokedTokens

@@ -104,8 +104,8 @@ func (l *Ledger) GetView() *View {
 		l.publishChanges()
 		p.view = &View{
 			store: l.store, log: l.log.GetReader(), auditLog: l.auditLog.WithBlockCache(), publishedState: *p.state,
-			index: l.index.GetReader(l.GetLogSize()),
-			rule:  l.rule, replicaCount: l.membership.GetSize(), conditions: l.conditions, policy: l.policy, genesisPolicy: l.genesisPolicy,
+			index:        l.index.GetReader(l.GetLogSize()),
+			rulesByEpoch: l.rulesByEpoch, conditions: l.conditions, policy: l.policy, genesisPolicy: l.genesisPolicy,
 			revokedTokens: l.state.RevokedTokens, retentionHorizon: l.GetRetentionHorizon(),
 			auditHead: auditlog.Head{Size: l.state.ArchiveSize, TimeMs: l.state.ArchiveTimeMs},
 		}

@@ -10,11 +10,13 @@ import (
 
 // applyWaiverCommand adds, replaces or removes the waiver of one replica. A removal takes back no finalization.
 func (l *Ledger) applyWaiverCommand(command *record.AdminCommand) error {
-	if err := l.checkReplicaIndex(command.Replica); err != nil {
+	if err := l.membership.CheckMember(command.Replica); err != nil {
 		return err
 	}
 	bit, faultLimit := uint64(1)<<command.Replica, l.membership.GetFaultLimit()
 	switch {
+	case l.membership.GetLearners().Contains(command.Replica):
+		return fmt.Errorf("replica %d is a learner, whose ballots nothing awaits", command.Replica)
 	case command.Action == record.ActionRemoveWaiver && l.state.WaivedMask&bit == 0:
 		return fmt.Errorf("replica %d has no waiver", command.Replica)
 	case command.Action == record.ActionRemoveWaiver:

@@ -4,6 +4,8 @@ import "github.com/lorvane/quorate/internal/protocol/wire"
 
 // Ledger holds the limits of admission and execution, and the schedule of snapshots.
 type Ledger struct {
+	// HasMembershipChanges enables the admin action that adds, promotes and removes replicas and sets their families.
+	HasMembershipChanges bool
 	// MaxOpenTallies is the number of open tallies at which admission stops.
 	MaxOpenTallies int
 	// MaxOpenClaimBytes is the total size of their claims at which admission stops. A node holds each
@@ -133,6 +135,7 @@ func newLedgerVersion5() Ledger {
 	version5.AwaitsOverturnClocks = true
 	version5.MaxUnsupportedCount, version5.TrialAttemptCount, version5.HasSubmissionOptions = 0, 0, true
 	version5.SeparatesKeyRoles = true
+	version5.HasMembershipChanges = true
 	return version5
 }
 

@@ -44,7 +44,7 @@ func (a *Acknowledgement) Sign(membership *cluster.Membership, key ed25519.Priva
 // HasValidSignature reports whether Signer has signed the acknowledgement in the epoch of membership.
 func (a *Acknowledgement) HasValidSignature(membership *cluster.Membership) bool {
 	return a.Epoch == membership.Epoch &&
-		signing.VerifyReplicaMessage(membership.Keys[a.Signer], signing.BuildMessage(signing.DomainAcknowledgement, membership.Origin, a.hashContent()), a.Signature)
+		signing.VerifyReplicaMessage(membership.GetVoterKey(a.Signer), signing.BuildMessage(signing.DomainAcknowledgement, membership.Origin, a.hashContent()), a.Signature)
 }
 
 func (a *Acknowledgement) hashContent() [32]byte {

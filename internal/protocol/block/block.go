@@ -226,8 +226,8 @@ func (b *Block) checkParents(membership *cluster.Membership) error {
 		return fmt.Errorf("block of round %d has parents in %d rounds", b.Round, len(b.Parents))
 	}
 	for _, authors := range b.Parents {
-		if authors>>membership.GetSize() != 0 {
-			return fmt.Errorf("parent authors %#x exceed the committee of %d", uint64(authors), membership.GetSize())
+		if authors&^membership.GetVoters() != 0 {
+			return fmt.Errorf("parent authors %#x exceed the committee of %d", uint64(authors), membership.GetVoterCount())
 		}
 	}
 	if len(b.Parents) > 0 && b.Parents[0].Count() < membership.GetQuorum() {

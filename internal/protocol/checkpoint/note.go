@@ -52,9 +52,9 @@ func Verify(signedNote []byte, membership *cluster.Membership) (Checkpoint, erro
 	case parsed.Epoch != membership.Epoch:
 		return Checkpoint{}, fmt.Errorf("checkpoint is of epoch %d, not %d", parsed.Epoch, membership.Epoch)
 	}
-	verifiers := make([]note.Verifier, membership.GetSize())
-	for replica := range verifiers {
-		verifiers[replica] = newReplicaVerifier(membership, replica)
+	verifiers := make([]note.Verifier, 0, membership.GetVoterCount())
+	for replica := range membership.GetVoters().All() {
+		verifiers = append(verifiers, newReplicaVerifier(membership, replica))
 	}
 	// Open lists each known key at most once in Sigs, and a membership has distinct keys.
 	opened, err := note.Open(signedNote, note.VerifierList(verifiers...))

@@ -47,13 +47,13 @@ type assessor struct {
 
 func (r *Rule) newAssessor(input Input, policy *checker.Policy) *assessor {
 	a := &assessor{Rule: r, Input: input, policy: policy}
-	for replica := range input.Ballots {
+	for replica := range r.voters.All() {
 		if ballot := &input.Ballots[replica]; ballot.Standing != Excluded {
 			a.answered.SetMember(replica, ballot.Cast && ballot.Form.Verdict != claim.NoVerdict)
 			a.missing.SetMember(replica, !ballot.Cast)
 		}
 	}
-	a.outstanding = a.missing &^ (input.Waivers.ByAdmin | input.Waivers.ByExclusion | input.Waivers.WithDissent)
+	a.outstanding = a.missing &^ (input.Waivers.ByAdmin | input.Waivers.ByExclusion | input.Waivers.ByRemoval | input.Waivers.WithDissent)
 	return a
 }
 

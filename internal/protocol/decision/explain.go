@@ -47,6 +47,7 @@ func CountBallots(ballots []Ballot) *claim.Explanation {
 	for replica := range ballots {
 		ballot := &ballots[replica]
 		switch form := ballot.GetLastForm(); {
+		case ballot.Standing == NonVoting:
 		case !ballot.Cast || ballot.Standing == Excluded:
 			explanation.Missing++
 		case form.Verdict == claim.Approve:

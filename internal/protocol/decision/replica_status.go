@@ -15,9 +15,11 @@ const (
 	Abstaining
 	// Excluded replicas are ignored.
 	Excluded
+	// NonVoting replicas are learners or have been removed. No ballot of theirs exists or is missing.
+	NonVoting
 )
 
-var standingNames = []string{Active: "active", Abstaining: "abstaining", Excluded: "excluded"}
+var standingNames = []string{Active: "active", Abstaining: "abstaining", Excluded: "excluded", NonVoting: "non_voting"}
 
 // String returns the name that JSON documents use.
 func (s Standing) String() string {

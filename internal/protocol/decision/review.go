@@ -91,15 +91,8 @@ func (r *Rule) ReviewRetry(review *Review, aborts []*claim.Ballots, input Input,
 func (r *Rule) CanRetryCloseDissent(aborted *claim.Decision, waivedDissenters replicaset.Set) bool {
 	// A verdict has no tier, and its rivals need no tolerance.
 	a := r.newAssessor(r.RestoreInput(aborted), &checker.Policy{})
-	a.Waivers.WithDissent, a.outstanding = waivedDissenters, r.getReplicas()&^a.answered
+	a.Waivers.WithDissent, a.outstanding = waivedDissenters, r.voters&^a.answered
 	return a.gradeLeadingVerdict().grade >= inconclusive
-}
-
-func (r *Rule) getReplicas() (replicas replicaset.Set) {
-	for _, members := range r.families {
-		replicas |= members
-	}
-	return replicas
 }
 
 // ExtractOpenBallots returns the members of Decision.Ballots that follow from the input of an open commit and its review.
@@ -118,8 +111,11 @@ func ExtractOpenBallots(input Input, review Review) *claim.Ballots {
 
 // RestoreInput is the inverse of ExtractOpenBallots, for a certified decision that has Ballots. The result has no waivers.
 func (r *Rule) RestoreInput(decided *claim.Decision) Input {
-	replicas, ballots := r.getReplicas(), decided.Ballots
-	input := Input{Ballots: make([]Ballot, replicas.Count())}
+	replicas, ballots := r.voters, decided.Ballots
+	input := Input{Ballots: make([]Ballot, r.size)}
+	for replica := range ((1<<r.size - 1) &^ replicas).All() {
+		input.Ballots[replica].Standing = NonVoting
+	}
 	for replica := range (replicas &^ replicaset.New(ballots.Missing...)).All() {
 		input.Ballots[replica].Cast = true
 	}

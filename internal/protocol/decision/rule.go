@@ -6,6 +6,7 @@ import (
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
 )
 
 // SupportMargin is the number of active supporters beyond t+1 that settle a contest in package legacy. Rule ignores it.
@@ -43,22 +44,26 @@ type Rule struct {
 	families   Families
 	threshold  int
 	faultLimit int
+	voters     replicaset.Set
+	size       int
 }
 
-// NewRule returns the rule for a committee, given the family index of each replica. It fails
+// NewRule returns the rule for a committee, given the family index of each replica, or -1 for one that is no voter. It fails
 // if the honest replicas alone could not reach the support threshold.
 func NewRule(familyIndexes []int) (*Rule, error) {
-	replicaCount := len(familyIndexes)
-	if replicaCount == 0 || replicaCount > cluster.MaxReplicaCount {
-		return nil, fmt.Errorf("a committee has 1 to %d replicas, not %d", cluster.MaxReplicaCount, replicaCount)
-	}
 	families := GroupFamilies(familyIndexes)
+	replicaCount := families.GetVoters().Count()
+	if replicaCount == 0 || len(familyIndexes) > cluster.MaxReplicaCount {
+		return nil, fmt.Errorf("a committee has 1 to %d replicas, not %d", cluster.MaxReplicaCount, len(familyIndexes))
+	}
 	threshold := ComputeThreshold(families)
 	if quorum := cluster.ComputeQuorum(replicaCount); threshold > quorum {
 		return nil, fmt.Errorf("the support threshold %d exceeds the quorum %d: among %d replicas, a family may have at most %d",
 			threshold, quorum, replicaCount, quorum-cluster.ComputeFaultLimit(replicaCount)-1)
 	}
-	return &Rule{families: families, threshold: threshold, faultLimit: cluster.ComputeFaultLimit(replicaCount)}, nil
+	return &Rule{
+		families: families, threshold: threshold, faultLimit: cluster.ComputeFaultLimit(replicaCount), voters: families.GetVoters(), size: len(familyIndexes),
+	}, nil
 }
 
 // ComputeThreshold returns t = max((n+f)/2 + 1, f+d+1), where d is the largest family's size.
@@ -74,6 +79,12 @@ func ComputeThreshold(families Families) int {
 
 // GetThreshold returns t, the number of supporters that every commit has at least.
 func (r *Rule) GetThreshold() int { return r.threshold }
+
+// GetVoters returns the replicas whose ballots count.
+func (r *Rule) GetVoters() replicaset.Set { return r.voters }
+
+// GetSize returns the length of Input.Ballots.
+func (r *Rule) GetSize() int { return r.size }
 
 // GetFaultLimit returns f.
 func (r *Rule) GetFaultLimit() int { return r.faultLimit }

@@ -10,8 +10,8 @@ import (
 
 // Waivers holds the replicas whose missing ballots a commit does not wait for. No waiver removes a supporter.
 type Waivers struct {
-	// ByAdmin and ByExclusion waive only missing ballots. WithDissent also waives contests.
-	ByAdmin, ByExclusion, WithDissent replicaset.Set
+	// ByAdmin, ByExclusion and ByRemoval waive only missing ballots. WithDissent also waives contests.
+	ByAdmin, ByExclusion, ByRemoval, WithDissent replicaset.Set
 	// HasTimedOut waives every missing ballot of a tally whose answers are unanimous.
 	HasTimedOut bool
 }
@@ -21,12 +21,16 @@ func (input Input) ListWaivers() (waivers []claim.Waiver) {
 	for replica := range input.Ballots {
 		var cause claim.WaiverCause
 		switch ballot := &input.Ballots[replica]; {
+		case ballot.Standing == NonVoting:
+			continue
 		case ballot.Standing == Excluded:
 			cause = claim.WaivedByExclusion
 		case input.Waivers.WithDissent.Contains(replica):
 			cause = claim.WaivedWithDissent
 		case ballot.Cast:
 			continue
+		case input.Waivers.ByRemoval.Contains(replica):
+			cause = claim.WaivedByRemoval
 		case input.Waivers.ByExclusion.Contains(replica):
 			cause = claim.WaivedByExclusion
 		case input.Waivers.ByAdmin.Contains(replica):
@@ -47,6 +51,7 @@ func ParseWaivers(listed []claim.Waiver) (waivers Waivers) {
 		replica := max(waiver.Replica, 0)
 		waivers.ByAdmin.SetMember(replica, waiver.Cause == claim.WaivedByAdmin)
 		waivers.ByExclusion.SetMember(replica, waiver.Cause == claim.WaivedByExclusion)
+		waivers.ByRemoval.SetMember(replica, waiver.Cause == claim.WaivedByRemoval)
 		waivers.WithDissent.SetMember(replica, waiver.Cause == claim.WaivedWithDissent)
 		waivers.HasTimedOut = waivers.HasTimedOut || waiver.Cause == claim.WaivedByTimeout
 	}

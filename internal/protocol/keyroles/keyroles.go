@@ -37,13 +37,18 @@ func NewTable(config *cluster.Config) Table {
 		table.AddKeys(Client, key.PublicKey)
 	}
 	for _, committee := range config.Committees {
-		for _, replica := range committee.Replicas {
-			if key, err := cluster.ParseVerifierKey(replica.VerifierKey); err == nil {
-				table.AddKeys(Replica, key)
-			}
-		}
+		table.AddReplicas(committee.Replicas)
 	}
 	return table
+}
+
+// AddReplicas notes the keys of replicas, whatever their roles in the committee.
+func (t Table) AddReplicas(replicas []cluster.Replica) {
+	for _, replica := range replicas {
+		if key, err := cluster.ParseVerifierKey(replica.VerifierKey); err == nil {
+			t.AddKeys(Replica, key)
+		}
+	}
 }
 
 // AddKeys notes that keys have or had role.
@@ -64,6 +69,14 @@ func ListAssignedKeys(command *record.AdminCommand) (Role, []ed25519.PublicKey) 
 		if key, err := cluster.ParseVerifierKey(command.VerifierKey); err == nil {
 			return Replica, []ed25519.PublicKey{key}
 		}
+	case command.Action == record.ActionChangeMembership:
+		var keys []ed25519.PublicKey
+		for _, change := range command.Changes {
+			if key, err := cluster.ParseVerifierKey(change.VerifierKey); err == nil {
+				keys = append(keys, key)
+			}
+		}
+		return Replica, keys
 	}
 	return "", nil
 }

@@ -5,12 +5,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/lorvane/quorate/cluster"
 )
 
 func TestSetHoldsEveryReplicaIndex(t *testing.T) {
-	const highestIndex = cluster.MaxReplicaCount - 1
+	const highestIndex = 64 - 1
 	set := Set(0).With(highestIndex).With(3)
 	set.Add(0)
 	set.SetMember(5, true)

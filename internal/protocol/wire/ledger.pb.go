@@ -181,8 +181,12 @@ type LedgerState struct {
 	ReviewCursor *uint64 `protobuf:"varint,73,opt,name=review_cursor,json=reviewCursor,proto3,oneof" json:"review_cursor,omitempty"`
 	// The release deadlines below this key have had their review.
 	DeadlineCursor []byte `protobuf:"bytes,74,opt,name=deadline_cursor,json=deadlineCursor,proto3" json:"deadline_cursor,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// One for each epoch that began with a membership change.
+	Memberships []*MembershipState `protobuf:"bytes,100,rep,name=memberships,proto3" json:"memberships,omitempty"`
+	// The previous commit has changed the membership, so this one evaluates every open tally.
+	IsReevaluationDue bool `protobuf:"varint,101,opt,name=is_reevaluation_due,json=isReevaluationDue,proto3" json:"is_reevaluation_due,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LedgerState) Reset() {
@@ -453,6 +457,134 @@ func (x *LedgerState) GetDeadlineCursor() []byte {
 	return nil
 }
 
+func (x *LedgerState) GetMemberships() []*MembershipState {
+	if x != nil {
+		return x.Memberships
+	}
+	return nil
+}
+
+func (x *LedgerState) GetIsReevaluationDue() bool {
+	if x != nil {
+		return x.IsReevaluationDue
+	}
+	return false
+}
+
+// MembershipState holds what the decisions of one epoch depend on.
+type MembershipState struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Replicas      []*MemberState         `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MembershipState) Reset() {
+	*x = MembershipState{}
+	mi := &file_quorate_v1_ledger_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MembershipState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MembershipState) ProtoMessage() {}
+
+func (x *MembershipState) ProtoReflect() protoreflect.Message {
+	mi := &file_quorate_v1_ledger_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MembershipState.ProtoReflect.Descriptor instead.
+func (*MembershipState) Descriptor() ([]byte, []int) {
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *MembershipState) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *MembershipState) GetReplicas() []*MemberState {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
+type MemberState struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Family      string                 `protobuf:"bytes,1,opt,name=family,proto3" json:"family,omitempty"`
+	Temperature float64                `protobuf:"fixed64,2,opt,name=temperature,proto3" json:"temperature,omitempty"`
+	// A cluster.Role.
+	Role          string `protobuf:"bytes,3,opt,name=role,proto3" json:"role,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemberState) Reset() {
+	*x = MemberState{}
+	mi := &file_quorate_v1_ledger_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberState) ProtoMessage() {}
+
+func (x *MemberState) ProtoReflect() protoreflect.Message {
+	mi := &file_quorate_v1_ledger_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberState.ProtoReflect.Descriptor instead.
+func (*MemberState) Descriptor() ([]byte, []int) {
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *MemberState) GetFamily() string {
+	if x != nil {
+		return x.Family
+	}
+	return ""
+}
+
+func (x *MemberState) GetTemperature() float64 {
+	if x != nil {
+		return x.Temperature
+	}
+	return 0
+}
+
+func (x *MemberState) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
 // OpenOverturn is an overturn that may have been sent after the certified time.
 type OpenOverturn struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -468,7 +600,7 @@ type OpenOverturn struct {
 
 func (x *OpenOverturn) Reset() {
 	*x = OpenOverturn{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[2]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -480,7 +612,7 @@ func (x *OpenOverturn) String() string {
 func (*OpenOverturn) ProtoMessage() {}
 
 func (x *OpenOverturn) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[2]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -493,7 +625,7 @@ func (x *OpenOverturn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenOverturn.ProtoReflect.Descriptor instead.
 func (*OpenOverturn) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{2}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *OpenOverturn) GetTally() *Tally {
@@ -532,7 +664,7 @@ type VoidBatches struct {
 
 func (x *VoidBatches) Reset() {
 	*x = VoidBatches{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[3]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +676,7 @@ func (x *VoidBatches) String() string {
 func (*VoidBatches) ProtoMessage() {}
 
 func (x *VoidBatches) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[3]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +689,7 @@ func (x *VoidBatches) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoidBatches.ProtoReflect.Descriptor instead.
 func (*VoidBatches) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{3}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *VoidBatches) GetClientKey() []byte {
@@ -593,7 +725,7 @@ type VoidSession struct {
 
 func (x *VoidSession) Reset() {
 	*x = VoidSession{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[4]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +737,7 @@ func (x *VoidSession) String() string {
 func (*VoidSession) ProtoMessage() {}
 
 func (x *VoidSession) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[4]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +750,7 @@ func (x *VoidSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoidSession.ProtoReflect.Descriptor instead.
 func (*VoidSession) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{4}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *VoidSession) GetSession() uint64 {
@@ -652,7 +784,7 @@ type AuthorizedClient struct {
 
 func (x *AuthorizedClient) Reset() {
 	*x = AuthorizedClient{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[5]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +796,7 @@ func (x *AuthorizedClient) String() string {
 func (*AuthorizedClient) ProtoMessage() {}
 
 func (x *AuthorizedClient) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[5]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +809,7 @@ func (x *AuthorizedClient) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthorizedClient.ProtoReflect.Descriptor instead.
 func (*AuthorizedClient) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AuthorizedClient) GetName() string {
@@ -740,7 +872,7 @@ type ClaimRow struct {
 
 func (x *ClaimRow) Reset() {
 	*x = ClaimRow{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[6]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +884,7 @@ func (x *ClaimRow) String() string {
 func (*ClaimRow) ProtoMessage() {}
 
 func (x *ClaimRow) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[6]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +897,7 @@ func (x *ClaimRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRow.ProtoReflect.Descriptor instead.
 func (*ClaimRow) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ClaimRow) GetAttempts() []*DecidedAttempt {
@@ -932,7 +1064,7 @@ type DecidedAttempt struct {
 
 func (x *DecidedAttempt) Reset() {
 	*x = DecidedAttempt{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[7]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -944,7 +1076,7 @@ func (x *DecidedAttempt) String() string {
 func (*DecidedAttempt) ProtoMessage() {}
 
 func (x *DecidedAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[7]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -957,7 +1089,7 @@ func (x *DecidedAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecidedAttempt.ProtoReflect.Descriptor instead.
 func (*DecidedAttempt) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DecidedAttempt) GetClaimDigest() []byte {
@@ -998,7 +1130,7 @@ type LedgerManifest struct {
 
 func (x *LedgerManifest) Reset() {
 	*x = LedgerManifest{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[8]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1142,7 @@ func (x *LedgerManifest) String() string {
 func (*LedgerManifest) ProtoMessage() {}
 
 func (x *LedgerManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[8]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1155,7 @@ func (x *LedgerManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerManifest.ProtoReflect.Descriptor instead.
 func (*LedgerManifest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LedgerManifest) GetVersion() uint32 {
@@ -1101,7 +1233,7 @@ type ArchiveGap struct {
 
 func (x *ArchiveGap) Reset() {
 	*x = ArchiveGap{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[9]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1113,7 +1245,7 @@ func (x *ArchiveGap) String() string {
 func (*ArchiveGap) ProtoMessage() {}
 
 func (x *ArchiveGap) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[9]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1126,7 +1258,7 @@ func (x *ArchiveGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveGap.ProtoReflect.Descriptor instead.
 func (*ArchiveGap) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ArchiveGap) GetFirstIndex() uint64 {
@@ -1164,7 +1296,7 @@ const file_quorate_v1_ledger_proto_rawDesc = "" +
 	"\blog_root\x18\x05 \x01(\fR\alogRoot\x12\x1a\n" +
 	"\bpolicies\x18\x06 \x03(\fR\bpolicies\x12 \n" +
 	"\vcalibration\x18\a \x01(\fR\vcalibration\x12+\n" +
-	"\atallies\x18\b \x03(\v2\x11.quorate.v1.TallyR\atallies\"\xce\v\n" +
+	"\atallies\x18\b \x03(\v2\x11.quorate.v1.TallyR\atallies\"\xbd\f\n" +
 	"\vLedgerState\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12'\n" +
 	"\x0fadmission_count\x18\x02 \x01(\x04R\x0eadmissionCount\x12\x14\n" +
@@ -1205,8 +1337,17 @@ const file_quorate_v1_ledger_proto_rawDesc = "" +
 	"\vordering_ms\x18H \x01(\x03R\n" +
 	"orderingMs\x12(\n" +
 	"\rreview_cursor\x18I \x01(\x04H\x00R\freviewCursor\x88\x01\x01\x12'\n" +
-	"\x0fdeadline_cursor\x18J \x01(\fR\x0edeadlineCursorB\x10\n" +
-	"\x0e_review_cursor\"\x91\x01\n" +
+	"\x0fdeadline_cursor\x18J \x01(\fR\x0edeadlineCursor\x12=\n" +
+	"\vmemberships\x18d \x03(\v2\x1b.quorate.v1.MembershipStateR\vmemberships\x12.\n" +
+	"\x13is_reevaluation_due\x18e \x01(\bR\x11isReevaluationDueB\x10\n" +
+	"\x0e_review_cursor\"\\\n" +
+	"\x0fMembershipState\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x123\n" +
+	"\breplicas\x18\x02 \x03(\v2\x17.quorate.v1.MemberStateR\breplicas\"[\n" +
+	"\vMemberState\x12\x16\n" +
+	"\x06family\x18\x01 \x01(\tR\x06family\x12 \n" +
+	"\vtemperature\x18\x02 \x01(\x01R\vtemperature\x12\x12\n" +
+	"\x04role\x18\x03 \x01(\tR\x04role\"\x91\x01\n" +
 	"\fOpenOverturn\x12'\n" +
 	"\x05tally\x18\x01 \x01(\v2\x11.quorate.v1.TallyR\x05tally\x123\n" +
 	"\x16max_submission_time_ms\x18\x02 \x01(\x03R\x13maxSubmissionTimeMs\x12#\n" +
@@ -1291,44 +1432,48 @@ func file_quorate_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_quorate_v1_ledger_proto_rawDescData
 }
 
-var file_quorate_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_quorate_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_quorate_v1_ledger_proto_goTypes = []any{
 	(*LedgerSnapshot)(nil),    // 0: quorate.v1.LedgerSnapshot
 	(*LedgerState)(nil),       // 1: quorate.v1.LedgerState
-	(*OpenOverturn)(nil),      // 2: quorate.v1.OpenOverturn
-	(*VoidBatches)(nil),       // 3: quorate.v1.VoidBatches
-	(*VoidSession)(nil),       // 4: quorate.v1.VoidSession
-	(*AuthorizedClient)(nil),  // 5: quorate.v1.AuthorizedClient
-	(*ClaimRow)(nil),          // 6: quorate.v1.ClaimRow
-	(*DecidedAttempt)(nil),    // 7: quorate.v1.DecidedAttempt
-	(*LedgerManifest)(nil),    // 8: quorate.v1.LedgerManifest
-	(*ArchiveGap)(nil),        // 9: quorate.v1.ArchiveGap
-	(*ConsensusPosition)(nil), // 10: quorate.v1.ConsensusPosition
-	(*Tally)(nil),             // 11: quorate.v1.Tally
-	(*ReplicaState)(nil),      // 12: quorate.v1.ReplicaState
-	(*RevokedToken)(nil),      // 13: quorate.v1.RevokedToken
-	(*OpenCommitTotals)(nil),  // 14: quorate.v1.OpenCommitTotals
+	(*MembershipState)(nil),   // 2: quorate.v1.MembershipState
+	(*MemberState)(nil),       // 3: quorate.v1.MemberState
+	(*OpenOverturn)(nil),      // 4: quorate.v1.OpenOverturn
+	(*VoidBatches)(nil),       // 5: quorate.v1.VoidBatches
+	(*VoidSession)(nil),       // 6: quorate.v1.VoidSession
+	(*AuthorizedClient)(nil),  // 7: quorate.v1.AuthorizedClient
+	(*ClaimRow)(nil),          // 8: quorate.v1.ClaimRow
+	(*DecidedAttempt)(nil),    // 9: quorate.v1.DecidedAttempt
+	(*LedgerManifest)(nil),    // 10: quorate.v1.LedgerManifest
+	(*ArchiveGap)(nil),        // 11: quorate.v1.ArchiveGap
+	(*ConsensusPosition)(nil), // 12: quorate.v1.ConsensusPosition
+	(*Tally)(nil),             // 13: quorate.v1.Tally
+	(*ReplicaState)(nil),      // 14: quorate.v1.ReplicaState
+	(*RevokedToken)(nil),      // 15: quorate.v1.RevokedToken
+	(*OpenCommitTotals)(nil),  // 16: quorate.v1.OpenCommitTotals
 }
 var file_quorate_v1_ledger_proto_depIdxs = []int32{
-	10, // 0: quorate.v1.LedgerSnapshot.position:type_name -> quorate.v1.ConsensusPosition
+	12, // 0: quorate.v1.LedgerSnapshot.position:type_name -> quorate.v1.ConsensusPosition
 	1,  // 1: quorate.v1.LedgerSnapshot.state:type_name -> quorate.v1.LedgerState
-	11, // 2: quorate.v1.LedgerSnapshot.tallies:type_name -> quorate.v1.Tally
-	12, // 3: quorate.v1.LedgerState.replicas:type_name -> quorate.v1.ReplicaState
-	5,  // 4: quorate.v1.LedgerState.clients:type_name -> quorate.v1.AuthorizedClient
-	13, // 5: quorate.v1.LedgerState.revoked_tokens:type_name -> quorate.v1.RevokedToken
-	5,  // 6: quorate.v1.LedgerState.revoked_clients:type_name -> quorate.v1.AuthorizedClient
-	3,  // 7: quorate.v1.LedgerState.void_batches:type_name -> quorate.v1.VoidBatches
-	2,  // 8: quorate.v1.LedgerState.open_overturns:type_name -> quorate.v1.OpenOverturn
-	11, // 9: quorate.v1.OpenOverturn.tally:type_name -> quorate.v1.Tally
-	4,  // 10: quorate.v1.VoidBatches.sessions:type_name -> quorate.v1.VoidSession
-	7,  // 11: quorate.v1.ClaimRow.attempts:type_name -> quorate.v1.DecidedAttempt
-	9,  // 12: quorate.v1.LedgerManifest.gaps:type_name -> quorate.v1.ArchiveGap
-	14, // 13: quorate.v1.LedgerManifest.open_commit_totals:type_name -> quorate.v1.OpenCommitTotals
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	13, // 2: quorate.v1.LedgerSnapshot.tallies:type_name -> quorate.v1.Tally
+	14, // 3: quorate.v1.LedgerState.replicas:type_name -> quorate.v1.ReplicaState
+	7,  // 4: quorate.v1.LedgerState.clients:type_name -> quorate.v1.AuthorizedClient
+	15, // 5: quorate.v1.LedgerState.revoked_tokens:type_name -> quorate.v1.RevokedToken
+	7,  // 6: quorate.v1.LedgerState.revoked_clients:type_name -> quorate.v1.AuthorizedClient
+	5,  // 7: quorate.v1.LedgerState.void_batches:type_name -> quorate.v1.VoidBatches
+	4,  // 8: quorate.v1.LedgerState.open_overturns:type_name -> quorate.v1.OpenOverturn
+	2,  // 9: quorate.v1.LedgerState.memberships:type_name -> quorate.v1.MembershipState
+	3,  // 10: quorate.v1.MembershipState.replicas:type_name -> quorate.v1.MemberState
+	13, // 11: quorate.v1.OpenOverturn.tally:type_name -> quorate.v1.Tally
+	6,  // 12: quorate.v1.VoidBatches.sessions:type_name -> quorate.v1.VoidSession
+	9,  // 13: quorate.v1.ClaimRow.attempts:type_name -> quorate.v1.DecidedAttempt
+	11, // 14: quorate.v1.LedgerManifest.gaps:type_name -> quorate.v1.ArchiveGap
+	16, // 15: quorate.v1.LedgerManifest.open_commit_totals:type_name -> quorate.v1.OpenCommitTotals
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_quorate_v1_ledger_proto_init() }
@@ -1341,15 +1486,15 @@ func file_quorate_v1_ledger_proto_init() {
 	file_quorate_v1_revocation_proto_init()
 	file_quorate_v1_tally_proto_init()
 	file_quorate_v1_ledger_proto_msgTypes[1].OneofWrappers = []any{}
-	file_quorate_v1_ledger_proto_msgTypes[6].OneofWrappers = []any{}
 	file_quorate_v1_ledger_proto_msgTypes[8].OneofWrappers = []any{}
+	file_quorate_v1_ledger_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorate_v1_ledger_proto_rawDesc), len(file_quorate_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -459,7 +459,7 @@ type Tally struct {
 	ClaimBytes uint32 `protobuf:"varint,22,opt,name=claim_bytes,json=claimBytes,proto3" json:"claim_bytes,omitempty"`
 	// The history had open dissent before the record, so calibration does not score the votes.
 	FollowsDissent bool `protobuf:"varint,30,opt,name=follows_dissent,json=followsDissent,proto3" json:"follows_dissent,omitempty"`
-	// The tally had fewer ballots than the threshold at the end of its answer window.
+	// The tally had fewer ballots than the threshold at the end of its answer window, or has got further voters.
 	IsOverdue bool `protobuf:"varint,31,opt,name=is_overdue,json=isOverdue,proto3" json:"is_overdue,omitempty"`
 	// Its record is an open commit, so further votes are late ballots.
 	IsOpenCommit bool `protobuf:"varint,32,opt,name=is_open_commit,json=isOpenCommit,proto3" json:"is_open_commit,omitempty"`
@@ -995,8 +995,10 @@ type DecisionInput struct {
 	// The waivers of the admin that applied.
 	WaivedMask        uint64 `protobuf:"varint,9,opt,name=waived_mask,json=waivedMask,proto3" json:"waived_mask,omitempty"`
 	DissentWaivedMask uint64 `protobuf:"varint,10,opt,name=dissent_waived_mask,json=dissentWaivedMask,proto3" json:"dissent_waived_mask,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The epoch whose voters and families apply.
+	MembershipEpoch uint32 `protobuf:"varint,20,opt,name=membership_epoch,json=membershipEpoch,proto3" json:"membership_epoch,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DecisionInput) Reset() {
@@ -1095,6 +1097,13 @@ func (x *DecisionInput) GetWaivedMask() uint64 {
 func (x *DecisionInput) GetDissentWaivedMask() uint64 {
 	if x != nil {
 		return x.DissentWaivedMask
+	}
+	return 0
+}
+
+func (x *DecisionInput) GetMembershipEpoch() uint32 {
+	if x != nil {
+		return x.MembershipEpoch
 	}
 	return 0
 }
@@ -1344,7 +1353,7 @@ const file_quorate_v1_tally_proto_rawDesc = "" +
 	"\x11abstention_reason\x18\v \x01(\tR\x10abstentionReason\x12\x1f\n" +
 	"\vfailed_rule\x18\f \x01(\tR\n" +
 	"failedRule\x12*\n" +
-	"\x11failed_rule_error\x18\r \x01(\tR\x0ffailedRuleError\"\x94\x03\n" +
+	"\x11failed_rule_error\x18\r \x01(\tR\x0ffailedRuleError\"\xbf\x03\n" +
 	"\rDecisionInput\x12\x1b\n" +
 	"\tcast_mask\x18\x01 \x01(\x04R\bcastMask\x12!\n" +
 	"\fawaited_mask\x18\x02 \x01(\x04R\vawaitedMask\x12'\n" +
@@ -1357,7 +1366,8 @@ const file_quorate_v1_tally_proto_rawDesc = "" +
 	"\vwaived_mask\x18\t \x01(\x04R\n" +
 	"waivedMask\x12.\n" +
 	"\x13dissent_waived_mask\x18\n" +
-	" \x01(\x04R\x11dissentWaivedMask\"'\n" +
+	" \x01(\x04R\x11dissentWaivedMask\x12)\n" +
+	"\x10membership_epoch\x18\x14 \x01(\rR\x0fmembershipEpoch\"'\n" +
 	"\x0fCorrelatedPairs\x12\x14\n" +
 	"\x05masks\x18\x01 \x03(\x04R\x05masks\"\xce\x01\n" +
 	"\x0fPendingDecision\x12\x18\n" +

@@ -448,6 +448,9 @@ func (this *DecisionInput) EqualVT(that *DecisionInput) bool {
 	if this.DissentWaivedMask != that.DissentWaivedMask {
 		return false
 	}
+	if this.MembershipEpoch != that.MembershipEpoch {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1396,6 +1399,13 @@ func (m *DecisionInput) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MembershipEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MembershipEpoch))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.DissentWaivedMask != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DissentWaivedMask))
 		i--
@@ -1988,6 +1998,9 @@ func (m *DecisionInput) SizeVT() (n int) {
 	}
 	if m.DissentWaivedMask != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DissentWaivedMask))
+	}
+	if m.MembershipEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MembershipEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4652,6 +4665,25 @@ func (m *DecisionInput) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DissentWaivedMask |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MembershipEpoch", wireType)
+			}
+			m.MembershipEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MembershipEpoch |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7709,6 +7741,25 @@ func (m *DecisionInput) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DissentWaivedMask |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MembershipEpoch", wireType)
+			}
+			m.MembershipEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MembershipEpoch |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

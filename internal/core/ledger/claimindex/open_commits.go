@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"math/bits"
 	"slices"
 
 	"github.com/lorvane/quorate/claim"
@@ -59,6 +60,9 @@ func (x *Index) removeOpenCommit(recordIndex uint64) (*wire.OpenCommitRow, error
 
 func (x *Index) addToTotals(row *wire.OpenCommitRow, sign int64) {
 	totals := x.openCommitTotals
+	for len(totals.Held) < bits.Len64(row.MissingMask|row.DissenterMask) {
+		totals.Awaited, totals.Held = append(totals.Awaited, &wire.CommitTotal{}), append(totals.Held, &wire.CommitTotal{})
+	}
 	addTo := func(total *wire.CommitTotal) { total.Count, total.Cents = total.Count+sign, total.Cents+sign*row.Cents }
 	if row.IsWaiting {
 		addTo(totals.Waiting)

@@ -7,7 +7,7 @@ import { isWaiting } from "./history.js";
 
 /** @type {Record<string, string>} */
 const waiverDescriptions = {
-  waiver: "ballot waived by the admin", dissent_waiver: "ballot and dissent waived by the admin", exclusion: "excluded", timeout: "no ballot before the release timeout",
+  waiver: "ballot waived by the admin", dissent_waiver: "ballot and dissent waived by the admin", exclusion: "excluded", removal: "removed from the committee", timeout: "no ballot before the release timeout",
 };
 
 /** @type {(lines: string[]) => Child} */
