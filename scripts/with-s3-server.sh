@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs a command with QUORATE_TEST_S3_ENDPOINT set to a temporary SeaweedFS server, which has the bucket quorate-test.
+# Runs a command with QUORATE_TEST_S3_ENDPOINT set to a temporary SeaweedFS server, which has the buckets quorate-test and quorate-versioned.
 # It needs weed on PATH, and 8 loopback ports from FIRST_PORT.
 set -euo pipefail
 port=${FIRST_PORT:-21900}
@@ -12,7 +12,15 @@ weed -logtostderr server -dir "$directory" -ip 127.0.0.1 -master.telemetry=false
 server=$!
 disown
 trap 'kill -KILL $server; rm -rf "$directory"' EXIT
-curl --silent --fail --output /dev/null --retry 60 --retry-delay 1 --retry-all-errors --request PUT --aws-sigv4 aws:amz:us-east-1:s3 \
-  --header 'x-amz-content-sha256: UNSIGNED-PAYLOAD' --user "$AWS_ACCESS_KEY_ID:$AWS_SECRET_ACCESS_KEY" "$QUORATE_TEST_S3_ENDPOINT/quorate-test" ||
-  { tail "$directory/log"; exit 1; }
+# put_resource PATH ARGUMENT... retries until the server has started.
+put_resource() {
+  curl --silent --fail --output /dev/null --retry 60 --retry-delay 1 --retry-all-errors --request PUT --aws-sigv4 aws:amz:us-east-1:s3 \
+    --header 'x-amz-content-sha256: UNSIGNED-PAYLOAD' --user "$AWS_ACCESS_KEY_ID:$AWS_SECRET_ACCESS_KEY" "$QUORATE_TEST_S3_ENDPOINT/$1" "${@:2}" ||
+    { tail "$directory/log"; exit 1; }
+}
+put_resource quorate-test
+# A new server accepts one object, and then blocks writes for about 15 s while it creates its volumes.
+for name in 1 2 3; do put_resource "quorate-test/warm-up/$name" --data content; done
+put_resource quorate-versioned
+put_resource quorate-versioned?versioning= --data '<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>'
 "$@"

@@ -7,7 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/url"
+
+	"github.com/lorvane/quorate/cluster"
 )
 
 var (
@@ -27,6 +28,10 @@ const Absent Version = ""
 type Reader interface {
 	// Get returns the object, or an error if it exceeds maxBytes.
 	Get(ctx context.Context, key string, maxBytes int64) ([]byte, Version, error)
+	// GetRange returns exactly length bytes from offset. length must be positive.
+	GetRange(ctx context.Context, key string, offset, length int64) ([]byte, error)
+	// IsVersioned reports whether the bucket keeps the earlier versions of overwritten and deleted objects.
+	IsVersioned(ctx context.Context) (bool, error)
 	// HasObject reports whether the object exists.
 	HasObject(ctx context.Context, key string) (bool, error)
 	// List returns, in ascending order, the first maxCount names after startAfter in a directory without subdirectories.
@@ -40,22 +45,21 @@ type Bucket interface {
 	Put(ctx context.Context, key string, content []byte, expected Version) error
 	// Delete removes the object if it exists.
 	Delete(ctx context.Context, key string) error
+	// DeleteEarlierVersions removes the versions of the object that are not current. It succeeds without an effect if the
+	// bucket's policy forbids that, because a lifecycle rule then removes them.
+	DeleteEarlierVersions(ctx context.Context, key string) error
 }
 
-// Open returns the bucket at file:///DIRECTORY or s3://BUCKET[/PREFIX][?endpoint=URL&region=NAME]. It sends no request.
+// Open returns the bucket at file:///DIRECTORY or s3://BUCKET[/PREFIX][?endpoint=URL&region=NAME&profile=NAME]. It sends no request.
 func Open(rawURL string) (Bucket, error) {
-	location, err := url.Parse(rawURL)
-	switch {
-	case err != nil:
-		return nil, errors.New("the archive URL is malformed; use s3://BUCKET/PREFIX or file:///DIRECTORY")
-	case location.User != nil:
-		return nil, errors.New("the archive URL must not hold credentials; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
-	case location.Scheme == "s3":
-		return openS3(location)
-	case location.Scheme == "file":
-		return openDirectory(location)
+	location, err := cluster.ParseArchiveURL(rawURL)
+	if err != nil {
+		return nil, err
 	}
-	return nil, fmt.Errorf("archive URL %q starts with neither s3:// nor file://", rawURL)
+	if location.Directory != "" {
+		return directoryBucket{location.Directory}, nil
+	}
+	return openS3(location)
 }
 
 // readContent reads an object whose declared length is size.

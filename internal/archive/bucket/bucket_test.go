@@ -1,10 +1,17 @@
 package bucket_test
 
 import (
+	"crypto/rand"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -19,6 +26,11 @@ func TestReadsAreBounded(t *testing.T) {
 	}
 	_, _, err := objects.Get(ctx, "d/a", 6)
 	require.ErrorContains(t, err, "d/a: the object has 7 bytes")
+	content, err := objects.GetRange(ctx, "d/a", 2, 3)
+	require.NoError(t, err)
+	require.Equal(t, "nte", string(content))
+	_, err = objects.GetRange(ctx, "d/a", 5, 3)
+	require.Error(t, err)
 	names, err := objects.List(ctx, "d", "a", 1)
 	require.NoError(t, err)
 	require.Equal(t, []string{"b"}, names)
@@ -32,7 +44,8 @@ func TestOneOfConcurrentWritesSucceeds(t *testing.T) {
 	for round := range byte(5) {
 		var writers sync.WaitGroup
 		var successCount atomic.Int32
-		for index := range byte(8) {
+		// SeaweedFS admits one waiting writer of a key every second or two, and a request has a timeout of 10 s.
+		for index := range byte(3) {
 			writers.Go(func() {
 				if err := objects.Put(t.Context(), "key", []byte{round, index}, version); err == nil {
 					successCount.Add(1)
@@ -49,10 +62,47 @@ func TestOneOfConcurrentWritesSucceeds(t *testing.T) {
 	}
 }
 
+func TestDeleteEarlierVersionsKeepsOnlyTheCurrentOne(t *testing.T) {
+	endpoint := os.Getenv("QUORATE_TEST_S3_ENDPOINT")
+	if endpoint == "" {
+		t.Skip("the test needs scripts/with-s3-server.sh")
+	}
+	ctx, prefix := t.Context(), rand.Text()
+	objects, err := bucket.Open("s3://quorate-versioned/" + prefix + "?endpoint=" + endpoint)
+	require.NoError(t, err)
+	for opened, expected := range map[bucket.Bucket]bool{objects: true, testbucket.Open(t): false} {
+		isVersioned, err := opened.IsVersioned(ctx)
+		require.NoError(t, err)
+		require.Equal(t, expected, isVersioned)
+	}
+	for _, content := range []string{"old", "new"} {
+		_, version, _ := objects.Get(ctx, "key", 3)
+		require.NoError(t, objects.Put(ctx, "key", []byte(content), version))
+	}
+	inspector, err := minio.New(strings.TrimPrefix(endpoint, "http://"), &minio.Options{Creds: credentials.NewEnvAWS()})
+	require.NoError(t, err)
+	countVersions := func() int {
+		return len(slices.Collect(inspector.ListObjectsIter(ctx, "quorate-versioned", minio.ListObjectsOptions{Prefix: prefix + "/key", WithVersions: true})))
+	}
+	require.Equal(t, 2, countVersions())
+	require.NoError(t, objects.DeleteEarlierVersions(ctx, "key"))
+	require.Equal(t, 1, countVersions())
+	content, _, err := objects.Get(ctx, "key", 3)
+	require.NoError(t, err)
+	require.Equal(t, "new", string(content))
+}
+
 func TestOpenRejectsInvalidURLs(t *testing.T) {
 	t.Setenv("AWS_ACCESS_KEY_ID", "")
+	t.Setenv("AWS_ACCESS_KEY", "")
+	credentialsPath := filepath.Join(t.TempDir(), "credentials")
+	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", credentialsPath)
+	require.NoError(t, os.WriteFile(credentialsPath, []byte("[first]\naws_access_key_id=a\naws_secret_access_key=b\n"), 0o600))
+	_, err := bucket.Open("s3://name?profile=first")
+	require.NoError(t, err)
 	for url, expected := range map[string]string{
 		"/archive": "neither", "file://relative": "absolute", "s3://key:secret@name": "credentials", "s3://name?zone=a": "unknown", "s3://name": "AWS_ACCESS_KEY_ID",
+		"s3://name?profile=second": "has no keys",
 	} {
 		_, err := bucket.Open(url)
 		require.ErrorContains(t, err, expected)

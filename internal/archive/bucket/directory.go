@@ -5,8 +5,8 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
-	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -17,13 +17,6 @@ import (
 
 // directoryBucket keeps each object in a file. A version is the digest of the content.
 type directoryBucket struct{ root string }
-
-func openDirectory(location *url.URL) (Bucket, error) {
-	if location.Host != "" || !filepath.IsAbs(location.Path) || location.RawQuery != "" || location.Fragment != "" {
-		return nil, fmt.Errorf("archive URL %q must be an absolute path without parameters, such as file:///var/archive", location)
-	}
-	return directoryBucket{filepath.Clean(location.Path)}, nil
-}
 
 func (b directoryBucket) getPath(key string) string {
 	return filepath.Join(b.root, filepath.Clean("/"+key))
@@ -58,6 +51,20 @@ func (b directoryBucket) Get(ctx context.Context, key string, maxBytes int64) (_
 	content, err := readContent(file, info.Size(), maxBytes)
 	return content, computeVersion(content), err
 }
+
+func (b directoryBucket) GetRange(ctx context.Context, key string, offset, length int64) (_ []byte, err error) {
+	defer annotateError(key, &err)
+	file, err := b.openFile(ctx, key)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return readContent(io.NewSectionReader(file, offset, length), length, length)
+}
+
+func (directoryBucket) IsVersioned(context.Context) (bool, error) { return false, nil }
+
+func (directoryBucket) DeleteEarlierVersions(context.Context, string) error { return nil }
 
 func (b directoryBucket) HasObject(_ context.Context, key string) (bool, error) {
 	_, err := os.Stat(b.getPath(key))

@@ -2,18 +2,16 @@ package bucket
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"net/url"
-	"os"
 	"path"
-	"strings"
 	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"github.com/lorvane/quorate/cluster"
 )
 
 const (
@@ -29,34 +27,24 @@ type s3Bucket struct {
 	name, prefix string
 }
 
-func openS3(location *url.URL) (Bucket, error) {
-	parameters, err := url.ParseQuery(location.RawQuery)
-	if err != nil || location.Host == "" {
-		return nil, fmt.Errorf("archive URL %q is not s3://BUCKET[/PREFIX][?endpoint=URL&region=NAME]", location)
+func openS3(location cluster.ArchiveLocation) (Bucket, error) {
+	keys := credentials.NewFileAWSCredentials("", location.Profile)
+	if location.Profile == "" {
+		keys = credentials.NewEnvAWS()
 	}
-	for name := range parameters {
-		if name != "endpoint" && name != "region" || parameters.Get(name) == "" {
-			return nil, fmt.Errorf("parameter %q of the archive URL is empty or unknown; the parameters are endpoint and region", name)
-		}
+	switch value, err := keys.GetWithContext(nil); {
+	case location.Profile == "" && value.SignerType.IsAnonymous():
+		return nil, errors.New("an s3:// archive needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in the environment, or the parameter profile")
+	case err != nil || value.AccessKeyID == "":
+		return nil, errors.Join(fmt.Errorf("profile %q has no keys in AWS_SHARED_CREDENTIALS_FILE or ~/.aws/credentials", location.Profile), err)
 	}
-	endpoint, err := url.Parse(cmp.Or(parameters.Get("endpoint"), "https://s3.amazonaws.com"))
-	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || endpoint.User != nil || strings.Trim(endpoint.Path, "/") != "" {
-		return nil, errors.New("the endpoint of the archive URL must be https://HOST[:PORT] or http://HOST[:PORT]")
-	}
-	accessKey, secretKey := os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
-	if accessKey == "" || secretKey == "" {
-		return nil, errors.New("an s3:// archive needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in the environment")
-	}
-	client, err := minio.NewCore(endpoint.Host, &minio.Options{
-		Creds:      credentials.NewStaticV4(accessKey, secretKey, os.Getenv("AWS_SESSION_TOKEN")),
-		Secure:     endpoint.Scheme == "https",
-		Region:     cmp.Or(parameters.Get("region"), "us-east-1"),
-		MaxRetries: maxAttemptCount,
+	client, err := minio.NewCore(location.Endpoint.Host, &minio.Options{
+		Creds: keys, Secure: location.Endpoint.Scheme == "https", Region: location.Region, MaxRetries: maxAttemptCount,
 	})
 	if err != nil {
-		return nil, fmt.Errorf("endpoint %q: %w", endpoint, err)
+		return nil, fmt.Errorf("endpoint %q: %w", location.Endpoint, err)
 	}
-	return &s3Bucket{client: client, name: location.Host, prefix: strings.Trim(location.Path, "/")}, nil
+	return &s3Bucket{client: client, name: location.Bucket, prefix: location.Prefix}, nil
 }
 
 // startRequest applies the timeout. The caller defers finish, which translates the error.
@@ -76,6 +64,42 @@ func startRequest(ctx context.Context, key string, byteCount int64) (_ context.C
 
 func (b *s3Bucket) Get(ctx context.Context, key string, maxBytes int64) ([]byte, Version, error) {
 	return b.getObject(ctx, key, maxBytes, minio.GetObjectOptions{})
+}
+
+func (b *s3Bucket) GetRange(ctx context.Context, key string, offset, length int64) ([]byte, error) {
+	var options minio.GetObjectOptions
+	if err := options.SetRange(offset, offset+length-1); err != nil {
+		return nil, err
+	}
+	content, _, err := b.getObject(ctx, key, length, options)
+	if err == nil && int64(len(content)) != length {
+		return nil, fmt.Errorf("%s: read %d of %d bytes at offset %d", key, len(content), length, offset)
+	}
+	return content, err
+}
+
+func (b *s3Bucket) IsVersioned(ctx context.Context) (_ bool, err error) {
+	ctx, finish := startRequest(ctx, b.name, 0)
+	defer finish(&err)
+	versioning, err := b.client.GetBucketVersioning(ctx, b.name)
+	return versioning.Enabled(), err
+}
+
+func (b *s3Bucket) DeleteEarlierVersions(ctx context.Context, key string) (err error) {
+	ctx, finish := startRequest(ctx, key, 0)
+	defer finish(&err)
+	name := path.Join(b.prefix, key)
+	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: name, WithVersions: true}) {
+		if err = object.Err; err == nil && object.Key == name && !object.IsLatest {
+			err = b.client.RemoveObject(ctx, b.name, name, minio.RemoveObjectOptions{VersionID: object.VersionID})
+		}
+		if minio.ToErrorResponse(err).Code == minio.AccessDenied {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
 }
 
 func (b *s3Bucket) getObject(ctx context.Context, key string, maxBytes int64, options minio.GetObjectOptions) (_ []byte, _ Version, err error) {

@@ -1,0 +1,170 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/archive/bucket"
+	"github.com/lorvane/quorate/internal/protocol/evidence"
+	"github.com/lorvane/quorate/record"
+	"github.com/lorvane/quorate/verify"
+)
+
+const (
+	// MaxPartBytes limits a part.
+	MaxPartBytes    = 96 << 20
+	policyCacheSize = 16
+)
+
+// EvidenceReader reads the claims, votes and rationales of one committee. It is safe for concurrent use.
+type EvidenceReader struct {
+	objects   bucket.Reader
+	committee int
+	policies  *lru.Cache[claim.Digest, []byte]
+}
+
+// NewEvidenceReader sends no request.
+func NewEvidenceReader(objects bucket.Reader, committee int) *EvidenceReader {
+	policies, _ := lru.New[claim.Digest, []byte](policyCacheSize) // Only a size below 1 fails.
+	return &EvidenceReader{objects: objects, committee: committee, policies: policies}
+}
+
+// GetPolicyKey returns the key of the policy document that has digest.
+func GetPolicyKey(committee int, digest claim.Digest) string {
+	return fmt.Sprintf("committee-%d/policies/%x.json", committee, digest[:])
+}
+
+func (r *EvidenceReader) readPolicy(ctx context.Context, digest claim.Digest) ([]byte, error) {
+	if document, found := r.policies.Get(digest); found {
+		return document, nil
+	}
+	key := GetPolicyKey(r.committee, digest)
+	document, _, err := r.objects.Get(ctx, key, maxMetadataBytes)
+	if err != nil {
+		return nil, err
+	}
+	if actual, err := evidence.HashPolicy(document); err != nil || actual != digest {
+		return nil, newCorruptError(key, errors.New("it does not have the digest in its name"))
+	}
+	r.policies.Add(digest, document)
+	return document, nil
+}
+
+// Pack is the evidence of the records of one bundle, as of one version of its Index.
+type Pack struct {
+	Index
+	// Version is bucket.Absent if the index does not exist. The pack then has no slots.
+	Version bucket.Version
+
+	reader    *EvidenceReader
+	directory string
+	parts     map[string][]byte
+}
+
+// OpenPack reads the index that covers recordIndex.
+func (r *EvidenceReader) OpenPack(ctx context.Context, recordIndex uint64) (*Pack, error) {
+	pack := &Pack{reader: r, directory: getPackDirectory(r.committee, recordIndex)}
+	var err error
+	if pack.Index, pack.Version, err = ReadJSON[Index](ctx, r.objects, pack.GetIndexKey()); err != nil && !errors.Is(err, bucket.ErrNotFound) {
+		return nil, err
+	}
+	for _, slot := range pack.Slots {
+		if slot == nil || (slot.Absence == "") == (len(slot.Extents) == 0) || slices.ContainsFunc(slot.Extents, func(extent Extent) bool {
+			return extent.Offset < 0 || extent.Offset > MaxPartBytes || extent.Length <= 0 || extent.Length > maxExtentBytes
+		}) {
+			return nil, newCorruptError(pack.GetIndexKey(), errors.New("a slot has invalid extents"))
+		}
+	}
+	if pack.Slots == nil {
+		pack.Slots = map[uint64]*Slot{}
+	}
+	return pack, nil
+}
+
+// GetIndexKey returns the key of the pack's Index.
+func (p *Pack) GetIndexKey() string { return p.directory + ".json" }
+
+// GetPartKey returns the key of the part that has name.
+func (p *Pack) GetPartKey(name string) string { return p.directory + "/" + name }
+
+// ListParts returns the names of the parts that the slots refer to, in ascending order.
+func (p *Pack) ListParts() (names []string) {
+	for _, slot := range p.Slots {
+		for _, extent := range slot.Extents {
+			names = append(names, extent.Part)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// Prefetch downloads all parts, so that ReadAudit sends no request for them. It must not run concurrently with ReadAudit.
+func (p *Pack) Prefetch(ctx context.Context) (err error) {
+	parts := map[string][]byte{}
+	for _, name := range p.ListParts() {
+		if parts[name], _, err = p.reader.objects.Get(ctx, p.GetPartKey(name), MaxPartBytes); err != nil {
+			return err
+		}
+	}
+	p.parts = parts
+	return nil
+}
+
+// ReadAudit returns the bundle of the encoded record at recordIndex, with its rationales but without a certificate.
+// The bundle of a resolution has no votes, policy or result. The caller must verify the bundle.
+func (p *Pack) ReadAudit(ctx context.Context, recordIndex uint64, encoded []byte) (bundle *verify.AuditBundle, err error) {
+	slot := p.FindSlot(recordIndex, encoded)
+	if slot == nil {
+		return nil, fmt.Errorf("%s: the evidence of record %d: %w", p.GetIndexKey(), recordIndex, bucket.ErrNotFound)
+	}
+	if slot.Absence != "" {
+		cause := map[Absence]error{Erased: ErrErased, Dropped: ErrDropped, Lost: ErrLost}[slot.Absence]
+		return nil, fmt.Errorf("%s: record %d: %w", p.GetIndexKey(), recordIndex, cmp.Or(cause, ErrCorrupt))
+	}
+	for _, extent := range slot.Extents {
+		opened, err := p.readExtent(ctx, extent)
+		if err != nil {
+			return nil, fmt.Errorf("record %d: %w", recordIndex, err)
+		}
+		if bundle == nil {
+			bundle = opened
+		} else {
+			bundle.Votes, bundle.SecondVotes = mergeVotes(bundle.Votes, opened.Votes), mergeVotes(bundle.SecondVotes, opened.SecondVotes)
+		}
+	}
+	entry, err := record.Decode(encoded)
+	if err == nil && entry.Decision != nil {
+		bundle.Result.Decision = *entry.Decision
+		bundle.Policy, err = p.reader.readPolicy(ctx, entry.Decision.PolicyDigest)
+	}
+	return bundle, err
+}
+
+func (p *Pack) readExtent(ctx context.Context, extent Extent) (_ *verify.AuditBundle, err error) {
+	key := p.GetPartKey(extent.Part)
+	sealed, isPrefetched := p.parts[extent.Part]
+	if isPrefetched {
+		size := int64(len(sealed))
+		sealed = sealed[min(extent.Offset, size):min(extent.Offset+extent.Length, size)]
+	} else if sealed, err = p.reader.objects.GetRange(ctx, key, extent.Offset, extent.Length); err != nil {
+		return nil, err
+	}
+	bundle, err := openExtent(sealed, extent.Key)
+	if err != nil {
+		return nil, newCorruptError(key, err)
+	}
+	return bundle, nil
+}
+
+// mergeVotes returns the union of the votes in replica order. A later vote replaces an earlier one of its replica.
+func mergeVotes(earlier, later []verify.AuditVote) []verify.AuditVote {
+	merged := slices.Concat(later, earlier)
+	slices.SortStableFunc(merged, func(left, right verify.AuditVote) int { return cmp.Compare(left.Replica, right.Replica) })
+	return slices.CompactFunc(merged, func(left, right verify.AuditVote) bool { return left.Replica == right.Replica })
+}
