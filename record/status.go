@@ -87,6 +87,8 @@ type ReplicaStatus struct {
 	Standing    Standing `json:"standing"`
 	// Role is absent for a voter. Any other replica has the standing NonVoting.
 	Role cluster.Role `json:"role,omitzero"`
+	// Learner is set for a learner. ModelAvailable, MaxRulesVersion and the members on divergence are then its own report too.
+	Learner *LearnerStatus `json:"learner,omitzero"`
 	// Reason is the cause of a standing other than Active.
 	Reason string `json:"reason,omitzero"`
 	// CorrelatedWith lists the replicas with which this one has blocked so many commits that their common
@@ -144,6 +146,24 @@ func (s *ReplicaStatus) IsAwaited() bool {
 // IsVoting reports whether the replica casts its ballots in time.
 func (s *ReplicaStatus) IsVoting() bool {
 	return s.Responsive && s.ModelAvailable && !s.Slow && !s.Stalled
+}
+
+// LearnerStatus describes a learner since the start of its process. It reports all but CaughtUp and LagRecords itself.
+type LearnerStatus struct {
+	// CaughtUp is true while it follows the rounds of the voters, which its promotion requires.
+	CaughtUp bool `json:"caught_up"`
+	// LagRecords is the number of certified records that it lacks.
+	LagRecords      uint64 `json:"lag_records"`
+	AnswerCount     uint32 `json:"answer_count"`
+	AbstentionCount uint32 `json:"abstention_count"`
+	// MissedCount is the number of attempts on which its model gave no reply in time.
+	MissedCount uint32 `json:"missed_count"`
+	// The latencies are from an admission to its reply, over the recent attempts.
+	MedianLatencyMilliseconds uint32 `json:"median_latency_ms"`
+	P99LatencyMilliseconds    uint32 `json:"p99_latency_ms"`
+	// SharedErrorCounts holds, for each family of the voters, the divergent answers that a member of it has given too.
+	// Once the learner votes, such a pair of two families contests a claim.
+	SharedErrorCounts map[string]uint32 `json:"shared_error_counts"`
 }
 
 // FamilyStatus describes one model family.

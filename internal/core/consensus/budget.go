@@ -38,18 +38,18 @@ func (c *Config) computePayloadCost(items [][]byte) (cost int) {
 }
 
 func (c *Core) createBuckets() {
-	c.buckets = newBuckets(c.config, c.config.CostPerSecond, c.config.BurstCost)
-	c.ceilings = newBuckets(c.config, c.config.CeilingCostPerSecond, c.config.CeilingBurstCost)
+	c.buckets = c.newBuckets(c.config.CostPerSecond, c.config.BurstCost)
+	c.ceilings = c.newBuckets(c.config.CeilingCostPerSecond, c.config.CeilingBurstCost)
 }
 
 // newBuckets returns a token bucket for each author. The own bucket is smaller and slower, so that an
 // honest block finds tokens at its receivers in spite of jitter.
-func newBuckets(config Config, costPerSecond, burstCost int) []*rate.Limiter {
-	buckets := make([]*rate.Limiter, config.ReplicaCount)
+func (c *Core) newBuckets(costPerSecond, burstCost int) []*rate.Limiter {
+	buckets := make([]*rate.Limiter, c.dag.replicaCount)
 	for author := range buckets {
 		buckets[author] = rate.NewLimiter(rate.Limit(costPerSecond), burstCost*5/4)
 	}
-	buckets[config.Self] = rate.NewLimiter(rate.Limit(costPerSecond)*0.95, burstCost)
+	buckets[c.config.Self] = rate.NewLimiter(rate.Limit(costPerSecond)*0.95, burstCost)
 	return buckets
 }
 

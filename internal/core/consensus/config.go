@@ -7,9 +7,10 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-// Config parameterizes a Core. ReplicaCount and Ordering must be equal on all replicas.
+// Config parameterizes a Core. Ordering must be equal on all replicas.
 type Config struct {
 	rules.Ordering
+	// ReplicaCount is n. New takes it from the membership.
 	ReplicaCount int
 	Self         int
 	// MinRoundInterval is the least mean time between own proposals while work is pending.
@@ -39,7 +40,7 @@ func NewConfig(replicaCount, self int) Config {
 	}
 }
 
-// GetLeader returns the replica that owns the leader slot of round.
+// GetLeader returns the replica that owns the leader slot of round, if the voters have the indexes below n.
 func (c Config) GetLeader(round uint64) int { return int(round % uint64(c.ReplicaCount)) }
 
 // ComputeGarbageRound returns the highest round that no commit after position delivers.

@@ -41,6 +41,7 @@ type Core struct {
 	config     Config
 	membership *cluster.Membership
 	quorum     int
+	voters     []int
 
 	dag       dag
 	pacemaker pacemaker
@@ -79,12 +80,15 @@ type Core struct {
 // All peers start as connected.
 func New(now time.Duration, config Config, membership *cluster.Membership, position *wire.ConsensusPosition) *Core {
 	committedRound := max(position.GetCommittedRound(), position.GetGenesisRound())
+	// Every index has a slot. No block fills that of a replica that is no voter, so the direct rule skips it.
+	slotCount := max(membership.GetSize(), config.Self+1)
+	config.ReplicaCount = membership.GetVoterCount()
 	c := &Core{
-		config: config, membership: membership, quorum: membership.GetQuorum(),
-		dag:          dag{replicaCount: config.ReplicaCount, garbageRound: ComputeGarbageRound(config, position)},
+		config: config, membership: membership, quorum: membership.GetQuorum(), voters: membership.GetVoters().ListReplicas(),
+		dag:          dag{replicaCount: slotCount, garbageRound: ComputeGarbageRound(config, position)},
 		genesisRound: position.GetGenesisRound(), committedRound: committedRound, quorumRound: committedRound, quorumTime: now,
-		exclusionRounds:  make([]uint64, config.ReplicaCount),
-		authorProgress:   make([]authorProgress, config.ReplicaCount),
+		exclusionRounds:  make([]uint64, slotCount),
+		authorProgress:   make([]authorProgress, slotCount),
 		proposalDeadline: NoDeadline, acknowledgementDeadline: NoDeadline,
 	}
 	c.createBuckets()
@@ -98,6 +102,8 @@ func New(now time.Duration, config Config, membership *cluster.Membership, posit
 	}
 	return c
 }
+
+func (c *Core) getLeader(round uint64) int { return c.voters[c.config.GetLeader(round)] }
 
 // TakeEffects returns the effects accumulated since the last call.
 func (c *Core) TakeEffects() Effects {

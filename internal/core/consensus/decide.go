@@ -16,7 +16,7 @@ func (c *Core) countSupport(b *block.Block) {
 }
 
 func (c *Core) isRoundDecided(round uint64) bool {
-	return c.dag.getRound(round).decided.Count() == c.config.ReplicaCount
+	return c.dag.getRound(round).decided.Count() == c.dag.replicaCount
 }
 
 // countUndecidedRounds counts the rounds from the first with an undecided slot to the quorum round.
@@ -63,7 +63,7 @@ func (c *Core) applyDirectRule(state *roundState) {
 // replica skips directly has at most f supporters in the whole DAG.
 func (c *Core) applyIndirectRule(state *roundState) {
 	for round := state.round + anchorDistance; ; round++ {
-		anchorState, leader := c.dag.getRound(round), c.config.GetLeader(round)
+		anchorState, leader := c.dag.getRound(round), c.getLeader(round)
 		if !anchorState.decided.Contains(leader) {
 			return
 		}

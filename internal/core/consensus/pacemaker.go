@@ -83,7 +83,7 @@ func (c *Core) isBlockAwaited(author int) bool {
 // isLeaderAwaited reports whether the next proposal still waits for the leader of the quorum round.
 // That leader matters only as the anchor of a slot that is undecided two or more rounds earlier.
 func (c *Core) isLeaderAwaited() bool {
-	leader := c.config.GetLeader(c.quorumRound)
+	leader := c.getLeader(c.quorumRound)
 	return c.countUndecidedRounds() > anchorDistance && !c.disconnected.Contains(leader) && c.isBlockAwaited(leader)
 }
 

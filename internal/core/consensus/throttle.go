@@ -63,7 +63,9 @@ func (c *Core) recordAuthorProgress(now time.Duration, b *block.Block) {
 // RequestThrottling makes author count as active until endTime, although it lags too far to propose.
 // A Byzantine author could cause the same throttling by delaying its blocks.
 func (c *Core) RequestThrottling(author int, endTime time.Duration) {
-	c.authorProgress[author].requestedUntil = endTime
+	if c.membership.GetVoters().Contains(author) {
+		c.authorProgress[author].requestedUntil = endTime
+	}
 }
 
 // computeThrottleEnd returns the time until which ThrottledRoundInterval applies without further input, or 0.

@@ -23,6 +23,8 @@ type Effects struct {
 	Decided []claim.Digest
 	// Closed lists the subjects whose tallies take no more votes.
 	Closed []claim.Digest
+	// ClosedTallies describes them, if SetListsClosedTallies has asked for that.
+	ClosedTallies []ClosedTally
 	// OpenCommits holds the record index of each subject of Closed whose commit may still take late votes.
 	OpenCommits map[claim.Digest]uint64
 	// ChangedCommits lists the record indexes of the open commits that have got a ballot or have closed.
@@ -57,6 +59,8 @@ type Attempt struct {
 	// These describe the first ballot that the ledger has counted, if Ordinal is 2.
 	FirstBallotDigest      []byte
 	FirstBallotIncarnation uint64
+	// IsTrial is true if a learner only scores the answer, so that its rationale is not stored.
+	IsTrial bool
 	// IsDecided is true if the attempt already has its decision, so that the ballot is a late one.
 	IsDecided bool
 }

@@ -48,6 +48,8 @@ type Ledger struct {
 	scratchState
 	auditLog  *auditlog.Log
 	publisher viewPublisher
+
+	listsClosedTallies bool
 }
 
 // replicatedState is the same on every node after the same commits. A snapshot encodes it.

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/core/calibration"
 	"github.com/lorvane/quorate/internal/protocol/decision"
@@ -152,4 +153,28 @@ func (l *Ledger) restoreMembership(state *wire.LedgerState) (*cluster.Membership
 	}
 	membership.MembershipEpoch = last.GetEpoch()
 	return membership, nil
+}
+
+// ClosedTally is what a learner compares its own answer with.
+type ClosedTally struct {
+	Subject         claim.Digest
+	Result          decision.Result
+	AnswersByFamily map[string][]claim.Form
+}
+
+// SetListsClosedTallies selects whether Effects.ClosedTallies is filled. It affects no result.
+func (l *Ledger) SetListsClosedTallies(isListed bool) { l.listsClosedTallies = isListed }
+
+// listClosedTally follows the collection of e.observations.
+func (e *execution) listClosedTally(subject claim.Digest, result decision.Result) {
+	if !e.listsClosedTallies {
+		return
+	}
+	closed := ClosedTally{Subject: subject, Result: result, AnswersByFamily: map[string][]claim.Form{}}
+	for replica, observed := range e.observations {
+		if family := e.membership.Replicas[replica].Family; observed.Form.Verdict != claim.NoVerdict {
+			closed.AnswersByFamily[family] = append(closed.AnswersByFamily[family], observed.Form)
+		}
+	}
+	e.effects.ClosedTallies = append(e.effects.ClosedTallies, closed)
 }

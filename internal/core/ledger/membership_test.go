@@ -58,8 +58,8 @@ func (f *membershipFixture) applyChanges(changes ...cluster.Change) {
 	require.Equal(f.t, []any{status, conditions, watermarks}, []any{f.GetStatus(), f.conditions, f.watermarks})
 }
 
-func (f *membershipFixture) readDecision(claimID string) *claim.Decision {
-	return &f.verifyAudit(f.getState(claimID).GetLatestRecordIndex(), f.epochs...).Result.Decision
+func (f *membershipFixture) readDecision() *claim.Decision {
+	return &f.verifyAudit(f.getState("A").GetLatestRecordIndex(), f.epochs...).Result.Decision
 }
 
 func TestLearnersChangeNoDecision(t *testing.T) {
@@ -68,7 +68,7 @@ func TestLearnersChangeNoDecision(t *testing.T) {
 	require.False(t, f.NeedsVote(subject, 13))
 	f.castBallots(subject, "AAAAAAAAAAAAA")
 	require.False(t, f.IsOpen(subject))
-	require.Equal(t, listRange(0, replicaCount), f.readDecision("A").Supporters)
+	require.Equal(t, listRange(0, replicaCount), f.readDecision().Supporters)
 	require.Equal(t, record.FaultBudget{Limit: 4, Remaining: 4}, f.GetStatus().FaultBudget)
 }
 
@@ -78,7 +78,7 @@ func TestUndecidedAttemptFollowsTheNewMembership(t *testing.T) {
 	f.castBallots(subject, "AAAAAAAA..DD.")
 	f.applyChanges(slices.Concat(newChanges(cluster.PromoteLearner, 13, 14, 15), newChanges(cluster.RemoveReplica, 10, 11, 12))...)
 	f.castBallots(subject, "........--...AAA")
-	decided := f.readDecision("A")
+	decided := f.readDecision()
 	require.Equal(t, []any{claim.SemanticCommit, uint32(2), claim.Hold("")}, []any{decided.Outcome, decided.MembershipEpoch, decided.Hold})
 	require.Equal(t, []int{0, 1, 2, 3, 4, 5, 6, 7, 13, 14, 15}, decided.Supporters)
 }
@@ -91,7 +91,7 @@ func TestAbortWaitsForPromotedReplicasBeyondTheAnswerWindow(t *testing.T) {
 	f.executeRound(listRange(0, replicaCount), encodeReportItem(&wire.Report{WindowWatermark: 1}))
 	require.Equal(t, 1, f.GetUndecidedCount())
 	f.castBallots(subject, ".............AAA")
-	require.Len(t, f.readDecision("A").Supporters, 11)
+	require.Len(t, f.readDecision().Supporters, 11)
 }
 
 func TestWaitingCommitKeepsTheMembershipOfItsDecision(t *testing.T) {
@@ -107,7 +107,7 @@ func TestWaitingCommitKeepsTheMembershipOfItsDecision(t *testing.T) {
 	f.setWaivers("")
 	f.requireHistory("A", approval.PayoutCents, "")
 	require.Equal(t, []claim.Waiver{{Replica: 8, Cause: claim.WaivedByRemoval}}, f.getFinalization("A").Waived)
-	require.EqualValues(t, 1, f.readDecision("A").MembershipEpoch)
+	require.EqualValues(t, 1, f.readDecision().MembershipEpoch)
 }
 
 func TestLateDissentIsJudgedByTheFamiliesOfTheDecision(t *testing.T) {

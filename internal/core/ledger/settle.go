@@ -186,6 +186,7 @@ func (e *execution) scoreVotes(open *tally, neighbors *openSample) {
 			observed.AgreesWithCommit = decided.Outcome == claim.SemanticCommit && decision.Agree(&observed.Form, &decided.Form, open.policy)
 		}
 	}
+	e.listClosedTally(open.subject, decided)
 	if open.FollowsDissent {
 		e.calibration.ObserveRepeatedDispute(e.observations, open.policy)
 		return

@@ -35,18 +35,18 @@ type archiveBackfill struct {
 }
 
 // advanceFetch returns the request that is due, if there is one.
-func (b *archiveBackfill) advanceFetch(now time.Duration, faultLimit int) []Message {
+func (b *archiveBackfill) advanceFetch(now time.Duration, voterCount int) []Message {
 	if now < b.fetch.deadline {
 		return nil
 	}
-	previousPeer := b.fetch.peer
+	previousPeer, faultLimit := b.fetch.peer, cluster.ComputeFaultLimit(voterCount)
 	if b.archive.GetNextRequest() == nil || !b.fetch.selectPeer(now, b.peers) {
 		return nil
 	}
 	if b.isTurnOpen {
 		b.recordSlowPeer(previousPeer, faultLimit)
 	}
-	request := b.search.startTurn(b.archive, len(b.peers)-1, faultLimit)
+	request := b.search.startTurn(b.archive, voterCount-1, faultLimit)
 	b.owedCounts[b.fetch.peer]++
 	b.isTurnOpen, b.requestTime, b.fetch.deadline = true, now, now+fetchTimeout<<b.turnDoublings
 	return []Message{{Peer: b.fetch.peer, Content: &wire.PeerMessage{Kind: &wire.PeerMessage_ArchiveRequest{ArchiveRequest: request}}}}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/core/consensus"
 	"github.com/lorvane/quorate/internal/core/timing"
 	"github.com/lorvane/quorate/internal/protocol/block"
@@ -110,7 +111,7 @@ type syncChannel struct {
 }
 
 func newCatchUp(config Config, execution *executionState, dag *dag, peers peerTable) *catchUp {
-	channels := make([]syncChannel, config.Consensus.ReplicaCount)
+	channels := make([]syncChannel, len(peers))
 	for peer := range channels {
 		channels[peer] = syncChannel{maxBytes: initialSyncBytes, requestTime: -tickInterval, minRoundTrip: timing.MaxRoundTrip}
 	}
@@ -119,6 +120,9 @@ func newCatchUp(config Config, execution *executionState, dag *dag, peers peerTa
 		channels: channels, lastPeer: config.Consensus.Self, deadline: consensus.NoDeadline,
 	}
 }
+
+// getPeerMembership returns the membership whose voters the replica fetches from. The DAG may be of an earlier epoch.
+func (c *catchUp) getPeerMembership() *cluster.Membership { return c.execution.chain.GetMembership() }
 
 // isDue reports whether dueTime has come, and otherwise schedules an Advance for it.
 func (c *catchUp) isDue(now, dueTime time.Duration) bool {
@@ -189,12 +193,12 @@ func (c *syncChannel) isOverdue(now time.Duration) bool {
 // the link congested.
 func (c *catchUp) isCongested(now time.Duration) bool {
 	lateCount := 0
-	for _, channel := range c.channels {
-		if channel.isLate(now) {
+	for peer := range c.getPeerMembership().GetVoters().All() {
+		if c.channels[peer].isLate(now) {
 			lateCount++
 		}
 	}
-	return lateCount > c.execution.membership.GetFaultLimit()
+	return lateCount > c.getPeerMembership().GetFaultLimit()
 }
 
 func getStatusRound(status *wire.PeerStatus) epochRound {
@@ -211,13 +215,13 @@ func (c *catchUp) isFarBehind(now time.Duration) bool {
 // It returns 0 up to maxLagRounds.
 func (c *catchUp) countLagRounds() uint64 {
 	var lags []uint64
-	for peer := range c.peers {
+	for peer := range c.getPeerMembership().GetVoters().All() {
 		status, quorumRound := c.peers.getLastStatus(peer), c.dag.getQuorumRound()
 		if c.dag.isRunningEpoch(status.GetEpoch()) && status.GetHighestRound() > quorumRound+maxLagRounds {
 			lags = append(lags, status.HighestRound-quorumRound)
 		}
 	}
-	if index := len(lags) - 1 - c.execution.membership.GetFaultLimit(); index >= 0 {
+	if index := len(lags) - 1 - c.getPeerMembership().GetFaultLimit(); index >= 0 {
 		slices.Sort(lags)
 		return lags[index]
 	}
@@ -303,8 +307,9 @@ func (c *catchUp) prefersSnapshot(now time.Duration) bool {
 // requestFromEachPeer takes the peers in rotation, so that none is starved on a congested link.
 func (c *catchUp) requestFromEachPeer(now time.Duration) (requests []Message) {
 	firstPeer, unaccepted := c.lastPeer+1, c.dag.core.ListUnacceptedAuthors()
-	for offset := range c.channels {
-		peer := (firstPeer + offset) % len(c.channels)
+	indexCount := c.getPeerMembership().GetSize()
+	for offset := range indexCount {
+		peer := (firstPeer + offset) % indexCount
 		if lastRound := c.findNeededRound(now, peer, unaccepted.Contains(peer)); lastRound > 0 {
 			if c.isCongested(now) && !c.isDue(now, c.channels[c.lastPeer].requestTime+syncTimeout) {
 				break
@@ -318,7 +323,7 @@ func (c *catchUp) requestFromEachPeer(now time.Duration) (requests []Message) {
 // findNeededRound returns the last round of the request that is due to peer, or 0.
 func (c *catchUp) findNeededRound(now time.Duration, peer int, hasUnacceptedBlock bool) uint64 {
 	channel := &c.channels[peer]
-	if !c.peers[peer].connected.Load() {
+	if !c.peers.isVoter(peer) || !c.peers[peer].connected.Load() {
 		return 0
 	}
 	if !channel.isOutstanding && (channel.hasMore || c.state == catchUpStalled && c.isDue(now, channel.requestTime+syncTimeout)) {
@@ -424,7 +429,7 @@ func (c *catchUp) addCertificate(now time.Duration, peer int, message *wire.Roun
 	if !channel.isOutstanding {
 		return false
 	}
-	if certificate, err := block.ParseRoundCertificate(message, len(c.peers)); err != nil || !c.dag.core.AddCertificate(now, certificate) {
+	if certificate, err := block.ParseRoundCertificate(message, c.execution.membership.GetSize()); err != nil || !c.dag.core.AddCertificate(now, certificate) {
 		channel.isOutstanding = false
 		return true
 	}
@@ -433,7 +438,7 @@ func (c *catchUp) addCertificate(now time.Duration, peer int, message *wire.Roun
 
 // isTrueOfHonestPeer reports whether more than f recent statuses satisfy predicate.
 func (c *catchUp) isTrueOfHonestPeer(now time.Duration, predicate func(*wire.PeerStatus) bool) bool {
-	return c.peers.countStatuses(now, predicate) > c.execution.membership.GetFaultLimit()
+	return c.peers.countStatuses(now, predicate) > c.getPeerMembership().GetFaultLimit()
 }
 
 func (c *catchUp) countReceivedBytes(peer, byteCount int) {
@@ -478,7 +483,7 @@ func (c *catchUp) discardOutdatedRoundTrips() {
 // probeRoundTrips returns an empty request with number 0 for each new connection, and repeats it while longRoundTrip is set,
 // which may be due to a queue. It must precede advanceState, so that no other response delays the measurement of baseRoundTrip.
 func (c *catchUp) probeRoundTrips(now time.Duration) (probes []Message) {
-	for peer := range c.channels {
+	for peer := range c.getPeerMembership().GetVoters().All() {
 		channel := &c.channels[peer]
 		needsRepetition := c.longRoundTrip > 0 && channel.baseRoundTrip > timing.MaxRoundTrip && !channel.isProbeOutstanding
 		if (channel.needsProbe || needsRepetition) && c.dag.isRunning() {
@@ -494,12 +499,12 @@ func (c *catchUp) updateLongRoundTrip() {
 }
 
 func (c *catchUp) computeLongRoundTrip(minMatchingProbeCount int) time.Duration {
-	roundTrips := make([]time.Duration, len(c.channels))
-	for peer, channel := range c.channels {
-		if channel.baseRoundTrip > timing.MaxRoundTrip && channel.matchingProbeCount >= minMatchingProbeCount {
+	roundTrips := make([]time.Duration, c.getPeerMembership().GetSize())
+	for peer := range c.getPeerMembership().GetVoters().All() {
+		if channel := &c.channels[peer]; channel.baseRoundTrip > timing.MaxRoundTrip && channel.matchingProbeCount >= minMatchingProbeCount {
 			roundTrips[peer] = channel.baseRoundTrip
 		}
 	}
 	slices.Sort(roundTrips)
-	return roundTrips[len(roundTrips)-1-c.execution.membership.GetFaultLimit()]
+	return roundTrips[len(roundTrips)-1-c.getPeerMembership().GetFaultLimit()]
 }

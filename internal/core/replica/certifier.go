@@ -104,7 +104,7 @@ func (c *certifier) findLastPending(requireSnapshot bool) *pendingCheckpoint {
 // signPending signs and returns the checkpoints that lack this replica's signature, oldest first.
 func (c *certifier) signPending(now time.Duration) (signed []*pendingCheckpoint) {
 	for _, pending := range c.pending {
-		if pending.ownState == signatureAbsent && c.epochs.findMembership(pending.Epoch).Keys[c.self].Equal(c.key.Public()) {
+		if pending.ownState == signatureAbsent && c.epochs.findMembership(pending.Epoch).GetVoterKey(c.self).Equal(c.key.Public()) {
 			pending.ownState, pending.signedAt = signatureUnsynced, now
 			pending.ownSignature = &wire.CheckpointSignature{CommitIndex: pending.CommitIndex, Signature: signing.SignMessage(c.key, pending.text)}
 			signed = append(signed, pending)
@@ -152,7 +152,7 @@ func (c *certifier) addPeerSignature(peer int, message *wire.CheckpointSignature
 		return
 	}
 	pending.checkedPeers.Add(peer)
-	if signing.VerifyReplicaMessage(c.epochs.findMembership(pending.Epoch).Keys[peer], pending.text, message.Signature) {
+	if signing.VerifyReplicaMessage(c.epochs.findMembership(pending.Epoch).GetVoterKey(peer), pending.text, message.Signature) {
 		c.addSignature(pending, peer, message.Signature)
 	}
 }

@@ -93,6 +93,15 @@ func (c *coldStart) addReport(peer int, report *wire.HistoryReport) {
 	c.restoredReplicas.SetMember(peer, report.GetIsDiskRestored())
 }
 
+// retainVoters discards the reports of the peers that have been removed.
+func (c *coldStart) retainVoters(voters replicaset.Set) {
+	for peer := range (c.reportedPeers &^ voters).All() {
+		delete(c.logGenerations, peer)
+		delete(c.inheritedGenerations, peer)
+	}
+	c.reportedPeers, c.runningPeers, c.haltedPeers = c.reportedPeers&voters, c.runningPeers&voters, c.haltedPeers&voters
+}
+
 func (c *coldStart) isDiskRestored() bool {
 	return c.state != coldStartComplete && c.restoredReplicas.Contains(c.self)
 }
@@ -102,13 +111,12 @@ func (c *coldStart) isDiskRestored() bool {
 func (c *coldStart) advanceState(
 	now time.Duration, membership *cluster.Membership, clients ledger.ClientSet, recoveryReporters replicaset.Set, hasCaughtUp bool,
 ) {
-	known := c.reportedPeers & recoveryReporters
-	known.Add(c.self)
+	known := (c.reportedPeers & recoveryReporters).With(c.self) & membership.GetVoters()
 	isCommitteeRunning := c.runningPeers.Count() > membership.GetFaultLimit()
 	if c.state == coldStartAwaitingQuorum && known.Count() >= membership.GetQuorum() {
 		c.state, c.deadline = coldStartAwaitingAll, now+c.wait
 	}
-	if c.state == coldStartAwaitingAll && (known.Count() == membership.GetSize() || isCommitteeRunning || c.isLossAccepted || now >= c.deadline) {
+	if c.state == coldStartAwaitingAll && (known == membership.GetVoters() || isCommitteeRunning || c.isLossAccepted || now >= c.deadline) {
 		c.state = coldStartCatchingUp
 	}
 	if c.problem = nil; c.state == coldStartCatchingUp && hasCaughtUp {
@@ -123,7 +131,7 @@ func (c *coldStart) advanceState(
 }
 
 func (c *coldStart) listAbsentParties(membership *cluster.Membership, clients ledger.ClientSet, known replicaset.Set) (absent []string) {
-	for index := range membership.GetSize() {
+	for index := range membership.GetVoters().All() {
 		if !known.Contains(index) {
 			absent = append(absent, fmt.Sprintf("replica %d", index))
 		}
@@ -140,7 +148,7 @@ func (c *coldStart) listAbsentParties(membership *cluster.Membership, clients le
 }
 
 func (c *coldStart) hasQuorumReported(membership *cluster.Membership) bool {
-	return 1+c.reportedPeers.Count() >= membership.GetQuorum()
+	return (c.reportedPeers.With(c.self) & membership.GetVoters()).Count() >= membership.GetQuorum()
 }
 
 // isNewestReportedGeneration reports whether the wait for the peers has ended, and none has a log of a later generation.
@@ -171,5 +179,5 @@ func (c *coldStart) isQuorumStarting(membership *cluster.Membership) bool {
 
 // isQuorumBlockedByPeers reports whether the replica is running, and every quorum includes one of haltedPeers.
 func (c *coldStart) isQuorumBlockedByPeers(membership *cluster.Membership) bool {
-	return c.state == coldStartComplete && membership.GetSize()-c.haltedPeers.Count() < membership.GetQuorum()
+	return c.state == coldStartComplete && membership.GetVoterCount()-c.haltedPeers.Count() < membership.GetQuorum()
 }

@@ -23,6 +23,7 @@ import (
 type epochStore struct {
 	store  *failStopStore
 	ledger *ledger.Ledger
+	peers  peerTable
 	// chain is atomic because Decode reads it without the host's lock.
 	chain atomic.Pointer[epochchain.Chain]
 	// changeCount counts the changes of chain.
@@ -32,7 +33,7 @@ type epochStore struct {
 }
 
 // openEpochStore restores the stored epochs and generation.
-func openEpochStore(config Config, store *failStopStore, state *ledger.Ledger) (*epochStore, error) {
+func openEpochStore(config Config, store *failStopStore, state *ledger.Ledger, peers peerTable) (*epochStore, error) {
 	chain, err := epochchain.New(config.Cluster, config.Committee)
 	if err != nil {
 		return nil, err
@@ -51,8 +52,8 @@ func openEpochStore(config Config, store *failStopStore, state *ledger.Ledger) (
 	if err := errors.Join(scanErr, epochsErr, acceptanceErr); err != nil {
 		return nil, err
 	}
-	e := &epochStore{store: store, ledger: state}
-	e.chain.Store(chain)
+	e := &epochStore{store: store, ledger: state, peers: peers}
+	e.setChain(chain)
 	if keptCount < len(stored) {
 		var dropped verify.Certificate
 		if err := json.Unmarshal(stored[keptCount], &dropped); err != nil {
@@ -62,6 +63,11 @@ func openEpochStore(config Config, store *failStopStore, state *ledger.Ledger) (
 		e.commitChain(store.NewBatch(), chain)
 	}
 	return e, nil
+}
+
+func (e *epochStore) setChain(chain *epochchain.Chain) {
+	e.chain.Store(chain)
+	e.peers.setVoters(chain.GetMembership().GetVoters())
 }
 
 func (e *epochStore) getChain() *epochchain.Chain { return e.chain.Load() }
@@ -88,7 +94,7 @@ func (e *epochStore) commitChain(batch kv.Batch, next *epochchain.Chain) {
 		batch.Put(binary.BigEndian.AppendUint32([]byte{prefixEpoch}, uint32(index+1)), encoded)
 	}
 	e.store.checkError(batch.Commit())
-	e.chain.Store(next)
+	e.setChain(next)
 	e.changeCount++
 }
 

@@ -28,6 +28,7 @@ func (e *executor) executeCommit(commit *orderedCommit) {
 		e.config.ObserveCommit(commit.Commit)
 	}
 	logSize := e.ledger.GetLogSize()
+	e.ledger.SetListsClosedTallies(e.voting.IsLearner())
 	effects, err := e.ledger.Execute(commit.Blocks)
 	if !e.store.checkError(err) {
 		return

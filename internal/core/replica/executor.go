@@ -41,6 +41,8 @@ type executor struct {
 	recoveryProgress stallDetector
 	// lag is the time for which the last executed commit had waited.
 	lag time.Duration
+	// learnerReport is immutable, and as of the last tick.
+	learnerReport *wire.LearnerReport
 }
 
 // openExecutor loads the last snapshot. log holds the checkpoints that must be durable with their blocks.
@@ -50,7 +52,7 @@ func openExecutor(base stage, log kv.Store) (e *executor, err error) {
 	if e.ledger, err = config.Ledger.Open(config.Cluster, config.Committee, e.store); err != nil {
 		return nil, err
 	}
-	if e.epochs, err = openEpochStore(config, e.store, e.ledger); err != nil {
+	if e.epochs, err = openEpochStore(config, e.store, e.ledger, e.peers); err != nil {
 		return nil, err
 	}
 	e.forkDetector = newForkDetector(config, e.store, log, e.ledger, e.epochs)
@@ -119,13 +121,15 @@ func (e *executor) Receive(now time.Duration, peer int, message Inbound) {
 	case *wire.PeerMessage_ArchiveResponse:
 		e.handleArchiveResponse(peer, content.ArchiveResponse)
 	default:
-		e.handleTransferResponse(peer, message)
+		if e.peers.isVoter(peer) {
+			e.handleTransferResponse(peer, message)
+		}
 	}
 }
 
 // mayBackfill includes a halted or stalled replica, whose store the operator may copy over those that hold the archive.
 func (e *executor) mayBackfill() bool {
-	return e.isVoting || (e.forkDetector.getProblem() != nil || e.recoveryProgress.isStalled) && !e.ledger.IsImporting()
+	return e.isVoting || e.IsFollowing() || (e.forkDetector.getProblem() != nil || e.recoveryProgress.isStalled) && !e.ledger.IsImporting()
 }
 
 func (e *executor) handleArchiveResponse(peer int, response *wire.ArchiveResponse) {
@@ -175,8 +179,8 @@ func (e *executor) Advance(now time.Duration) (Output, error) {
 	e.signCheckpoints()
 	e.recoveryProgress.observeSize(now, e.ledger.GetCommitIndex(), !e.isVoting && e.transfer.state <= transferAwaitingOffer)
 	if e.mayBackfill() {
-		e.backfill.search.isDisabled = !e.isVoting
-		e.sendMessages(e.backfill.advanceFetch(now, e.GetMembership().GetFaultLimit()))
+		e.backfill.search.isDisabled = !e.isVoting && !e.IsFollowing()
+		e.sendMessages(e.backfill.advanceFetch(now, e.GetMembership().GetVoterCount()))
 	}
 	if e.tryStartTick() {
 		e.runTick()
@@ -201,6 +205,7 @@ func (e *executor) Advance(now time.Duration) (Output, error) {
 
 func (e *executor) runTick() {
 	e.adoptTimerAges()
+	e.learnerReport = e.voting.BuildLearnerReport()
 	if e.forkDetector.advanceTick(e.now, e.maySign()) {
 		e.sendHistoryReport(Broadcast)
 	}

@@ -90,11 +90,12 @@ func (e *executor) buildState() executionState {
 		},
 		time: e.now, commitIndex: e.ledger.GetCommitIndex(), logSize: e.ledger.GetLogSize(),
 		certifiedSize: e.certifier.latest.Size, snapshot: e.certifier.snapshot, timerAges: e.buildTimerAges(),
+		learnerReport:  e.learnerReport,
 		mayFetchRounds: e.forkDetector.mayFetchGeneration(e.ledger.GetGeneration()),
 	}
 	problem := e.forkDetector.getProblem()
 	state.needsOperator = problem != nil && !errors.Is(problem, errLogIncomplete)
-	for replica := range e.peers {
+	for replica := range e.ledger.GetMembership().GetSize() {
 		state.excluded.SetMember(replica, e.ledger.IsExcluded(replica))
 	}
 	state.report.item, state.report.expiryWatermark = e.voting.BuildReport(true)

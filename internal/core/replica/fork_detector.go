@@ -148,6 +148,9 @@ func (d *forkDetector) checkLog(now time.Duration, certifiedSize uint64, recover
 	}
 	d.checkUnprovenNote()
 	d.comparePeerLogs()
+	voters := d.epochs.getChain().GetMembership().GetVoters()
+	d.coldStart.retainVoters(voters)
+	d.outdatedPeers &= voters
 	faultLimit := d.epochs.getChain().GetMembership().GetFaultLimit()
 	hasHonestHolder := (holders &^ d.listUnconfirmedPeers()).Count() > faultLimit
 	logSize := d.ledger.GetLogSize()
@@ -164,7 +167,7 @@ func (d *forkDetector) checkLog(now time.Duration, certifiedSize uint64, recover
 // isQuorumUnreachable reports whether all signers of a checkpoint may be unreachable. Missing records then indicate no loss.
 func (d *forkDetector) isQuorumUnreachable() bool {
 	membership := d.epochs.getChain().GetMembership()
-	return membership.GetSize()-1-d.reachablePeers.Count() >= membership.GetQuorum()
+	return (membership.GetVoters() &^ d.reachablePeers.With(d.coldStart.self)).Count() >= membership.GetQuorum()
 }
 
 func (d *forkDetector) checkUnprovenNote() {

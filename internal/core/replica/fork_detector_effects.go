@@ -34,19 +34,19 @@ func (e *executor) sendHistoryReport(peer int) {
 func (e *executor) handleHistoryReport(peer int, message Inbound) {
 	report := message.Content.GetHistoryReport()
 	e.forkDetector.peerLogs.confirmingPeers.SetMember(peer, replicaset.Set(report.GetPrefixPeers()).Contains(e.self))
-	e.forkDetector.coldStart.haltedPeers.SetMember(peer, report.GetIsAwaitingLossAcceptance())
+	e.forkDetector.coldStart.haltedPeers.SetMember(peer, report.GetIsAwaitingLossAcceptance() && e.peers.isVoter(peer))
 	if !e.forkDetector.chargeReport(e.now, peer) {
 		return
 	}
 	e.forkDetector.addPeerLog(peer, report)
 	// A report that cannot be verified does not count, because it may describe the newest data.
-	if _, err := e.applyHistoryReport(report); err == nil && message.ProofError == nil {
+	if _, err := e.applyHistoryReport(report); err == nil && message.ProofError == nil && e.peers.isVoter(peer) {
 		e.forkDetector.coldStart.addReport(peer, report)
 		if delete(e.forkDetector.coldStart.inheritedGenerations, peer); e.forkDetector.hasOnlyAcceptedRecords(report) {
 			e.forkDetector.coldStart.inheritedGenerations[peer] = report.GetSignedGeneration()
 		}
 	}
-	e.forkDetector.outdatedPeers.SetMember(peer, errors.Is(message.ProofError, epochchain.ErrRetiredSigners))
+	e.forkDetector.outdatedPeers.SetMember(peer, errors.Is(message.ProofError, epochchain.ErrRetiredSigners) && e.peers.isVoter(peer))
 	switch reply := e.forkDetector.buildReport(e.certifier.latest.Note, e.IsReady()); {
 	case report.GetEpoch() < reply.Epoch:
 		reply.EpochCertificates = e.GetEpochCertificates()

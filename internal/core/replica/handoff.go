@@ -119,8 +119,9 @@ type executionState struct {
 	mayFetchRounds bool
 	// report follows all votes that have been handed over.
 	report blockReport
-	// timerAges is immutable.
-	timerAges *wire.TimerAges
+	// timerAges and learnerReport are immutable.
+	timerAges     *wire.TimerAges
+	learnerReport *wire.LearnerReport
 }
 
 // executionControl is the part of an executionState whose change wakes the orderer.

@@ -83,6 +83,10 @@ func (o *orderer) applyExecution(state executionState, queue []ordererWork) (sig
 	if state.chain != previous.chain {
 		o.recovery.discardReplacedReports(previous.chain.GetMembership(), state.chain.GetMembership())
 	}
+	if state.membership.GetVoters() != previous.membership.GetVoters() {
+		o.recovery.reopenCollection()
+		o.requestReports()
+	}
 	if state.resetCount != previous.resetCount {
 		o.recovery.revokeReadiness()
 	}
@@ -142,7 +146,7 @@ func (o *orderer) replaceDAG() {
 // applyLedgerState gives consensus the active rules and the exclusions.
 func (o *orderer) applyLedgerState() {
 	o.dag.core.SetOrdering(o.execution.rules.Ordering)
-	for peer := range o.peers {
+	for peer := range o.execution.membership.GetSize() {
 		isExcluded := o.execution.excluded.Contains(peer)
 		o.dag.core.SetExcluded(peer, isExcluded)
 		o.peers.setExcluded(o.now, peer, isExcluded)

@@ -7,7 +7,7 @@ import "github.com/lorvane/quorate/internal/protocol/wire"
 const maxBackloggedRounds = 32
 
 func (o *orderer) canAcknowledge() bool {
-	return o.dag.isRunning() && o.execution.allowsSigning && o.recovery.hasRecovered() && o.config.isMember(o.execution.membership)
+	return o.dag.isRunning() && o.execution.allowsSigning && o.recovery.hasRecovered() && o.config.isVoter(o.execution.membership)
 }
 
 // signNextMessage signs a block or an acknowledgement if one is due, and reports whether it did. A replica

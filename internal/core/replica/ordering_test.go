@@ -97,10 +97,11 @@ func (f orderingFixture) takeSyncRequests(elapsed time.Duration) map[int]*wire.S
 
 func TestRecoveryIgnoresAnInflatedReportAndSettlesAfterItsRounds(t *testing.T) {
 	s := recovery{reports: []peerReport{{}, {isPresent: true, round: epochRound{0, math.MaxUint64}}, {isPresent: true, round: epochRound{0, 8}}, {}}}
-	require.False(t, s.tryEndCollection(epochRound{0, 10}, 3))
+	membership := simkeys.NewCommittee("test", 4).Membership
+	require.False(t, s.tryEndCollection(epochRound{0, 10}, membership))
 	s.reports[3] = peerReport{isPresent: true, round: epochRound{0, 10}}
-	require.False(t, s.tryEndCollection(epochRound{0, 9}, 3))
-	require.True(t, s.tryEndCollection(epochRound{0, 10}, 3))
+	require.False(t, s.tryEndCollection(epochRound{0, 9}, membership))
+	require.True(t, s.tryEndCollection(epochRound{0, 10}, membership))
 
 	// An earlier incarnation may have acknowledged round 11. A replica that starts after a commit
 	// reaches at least the round of that commit.

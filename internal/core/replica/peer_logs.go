@@ -3,6 +3,8 @@ package replica
 import (
 	"bytes"
 	"errors"
+	"maps"
+	"slices"
 
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
@@ -71,5 +73,5 @@ func (d *forkDetector) listUnconfirmedPeers() (unconfirmed replicaset.Set) {
 // isHaltedBehindPeer reports whether the cold start has halted while a peer has executed more records, which may be
 // uncertified. The replica must fetch them, because a loss acceptance needs a quorum at one commit.
 func (d *forkDetector) isHaltedBehindPeer() bool {
-	return d.coldStart.problem != nil && len(d.peerLogs.uncompared) > 0
+	return d.coldStart.problem != nil && slices.ContainsFunc(slices.Collect(maps.Keys(d.peerLogs.uncompared)), d.epochs.peers.isVoter)
 }

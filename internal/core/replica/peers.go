@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/core/voting"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -14,7 +15,9 @@ import (
 // peerState is what this replica knows of one peer. None of it is trusted on its own. All stages share
 // it, except for answeredOwnRound and served, which belong to the orderer.
 type peerState struct {
-	isSelf    bool
+	isSelf bool
+	// isVoter follows the newest certified membership. Only the status of a voter counts.
+	isVoter   atomic.Bool
 	connected atomic.Bool
 	// isCatchingUp follows the peer's status. It is assumed from a lost connection until the next status.
 	isCatchingUp atomic.Bool
@@ -49,11 +52,12 @@ const (
 	requestsPerSecond = 256
 )
 
-// peerTable holds the state of each replica, by index.
+// peerTable holds the state of each possible replica index.
 type peerTable []peerState
 
-func newPeerTable(now time.Duration, replicaCount, self int) peerTable {
-	peers := make(peerTable, replicaCount)
+func newPeerTable(now time.Duration, voters replicaset.Set, self int) peerTable {
+	peers := make(peerTable, cluster.MaxReplicaCount)
+	peers.setVoters(voters)
 	for index := range peers {
 		peers[index].isSelf = index == self
 		peers[index].status.Store(&receivedStatus{})
@@ -64,6 +68,14 @@ func newPeerTable(now time.Duration, replicaCount, self int) peerTable {
 	}
 	return peers
 }
+
+func (t peerTable) setVoters(voters replicaset.Set) {
+	for peer := range t {
+		t[peer].isVoter.Store(voters.Contains(peer))
+	}
+}
+
+func (t peerTable) isVoter(peer int) bool { return t[peer].isVoter.Load() }
 
 func (t peerTable) recordMessage(now time.Duration, peer int) {
 	t[peer].lastHeardTime.Store(int64(now))
@@ -85,17 +97,25 @@ func (t peerTable) replaceStatus(now time.Duration, peer int, status *wire.PeerS
 	return t[peer].status.Swap(&receivedStatus{status, now}).message
 }
 
-// getStatus returns the peer's status, or nil if it has sent none recently.
+// getStatus returns the status of a voter, or nil if it has sent none recently.
 func (t peerTable) getStatus(now time.Duration, peer int) *wire.PeerStatus {
+	if !t.isVoter(peer) {
+		return nil
+	}
+	return t.getMemberStatus(now, peer)
+}
+
+// getMemberStatus is getStatus that includes the learners.
+func (t peerTable) getMemberStatus(now time.Duration, peer int) *wire.PeerStatus {
 	if status := t[peer].status.Load(); t[peer].connected.Load() && now-status.time <= statusLifetime {
 		return status.message
 	}
 	return nil
 }
 
-// getLastStatus returns the status of a connected peer, however old. A newer one may be queued behind a large response.
+// getLastStatus returns the status of a connected voter, however old. A newer one may be queued behind a large response.
 func (t peerTable) getLastStatus(peer int) *wire.PeerStatus {
-	if !t[peer].connected.Load() {
+	if !t.isVoter(peer) || !t[peer].connected.Load() {
 		return nil
 	}
 	return t[peer].status.Load().message

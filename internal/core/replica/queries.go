@@ -11,7 +11,7 @@ import (
 // IsReady reports whether the ledger is recent enough to answer clients. A replica whose records
 // remain uncertified is not ready, because its peers may be on another ledger.
 func (e *executor) IsReady() bool {
-	return e.isVoting && e.forkDetector.getProblem() == nil && !e.forkDetector.certificationProgress.isStalled
+	return e.isVoting && e.forkDetector.getProblem() == nil && !e.forkDetector.certificationProgress.isStalled && e.peers.isVoter(e.self)
 }
 
 // GetLedger returns the ledger for queries, which are meaningful only while IsReady.
@@ -51,6 +51,9 @@ func (e *executor) GetStatus() record.Status {
 	for peer := range status.Replicas {
 		if !e.peers.isHeard(e.now, peer) {
 			status.Replicas[peer].Responsive = false
+		}
+		if status.Replicas[peer].Role == cluster.Learner {
+			e.describeLearner(&status.Replicas[peer])
 		}
 	}
 	status.FaultBudget = record.NewFaultBudget(status.Replicas)

@@ -71,22 +71,30 @@ type peerReport struct {
 	ownHeader           *wire.BlockHeader
 }
 
-// tryEndCollection moves to recoverySettling if local has reached the reports of a quorum, this replica included.
-func (s *recovery) tryEndCollection(local epochRound, quorum int) bool {
-	reportCount, reached := 1, epochRound{}
-	for _, report := range s.reports {
-		if report.isPresent && !local.isBefore(report.round) {
+// tryEndCollection moves to recoverySettling if local has reached the reports of a quorum of membership, this replica included.
+func (s *recovery) tryEndCollection(local epochRound, membership *cluster.Membership) bool {
+	reportCount, reached := 0, epochRound{}
+	for peer := range membership.GetVoters().All() {
+		if report := &s.reports[peer]; peer == s.self || report.isPresent && !local.isBefore(report.round) {
 			reportCount++
 			if reached.isBefore(report.round) {
 				reached = report.round
 			}
 		}
 	}
-	if reportCount < quorum {
+	if reportCount < membership.GetQuorum() {
 		return false
 	}
 	s.state, s.reached = recoverySettling, reached
 	return true
+}
+
+// reopenCollection follows a change of the voters. An earlier incarnation may have signed in the new epoch, whose
+// quorums need not intersect the one that has reported. That is ruled out only for a replica that was ready before.
+func (s *recovery) reopenCollection() {
+	if !s.isReady() {
+		s.state = recoveryCollecting
+	}
 }
 
 // discardProvenRounds follows an accepted loss, which may have voided those rounds.
@@ -125,10 +133,8 @@ func (s *recovery) hasRecovered() bool { return s.state != recoveryCollecting }
 
 // listReportedPeers returns the peers that have told this incarnation their highest round.
 func (s *recovery) listReportedPeers() (peers replicaset.Set) {
-	for peer, report := range s.reports {
-		if report.isPresent {
-			peers.Add(peer)
-		}
+	for peer := range s.execution.chain.GetMembership().GetSize() {
+		peers.SetMember(peer, s.reports[peer].isPresent)
 	}
 	return peers
 }
@@ -155,7 +161,7 @@ func (s *recovery) addReport(now time.Duration, peer int, message *wire.Recovery
 	}
 	s.checkReportedHeader(message.GetRequesterHeader())
 
-	certificate, err := block.ParseRoundCertificate(message.GetCertificate(), len(s.peers))
+	certificate, err := block.ParseRoundCertificate(message.GetCertificate(), s.execution.chain.GetMembership().GetSize())
 	if err != nil || report.hasShownCertificate {
 		return
 	}
@@ -173,7 +179,7 @@ func (s *recovery) addReport(now time.Duration, peer int, message *wire.Recovery
 // run but has seen nothing of the later epochs.
 func (s *recovery) discardReplacedReports(previous, next *cluster.Membership) {
 	for peer, report := range s.reports {
-		if report.isPresent && !s.isReady() && !previous.Keys[peer].Equal(next.Keys[peer]) {
+		if report.isPresent && !s.isReady() && !previous.GetMemberKey(peer).Equal(next.GetMemberKey(peer)) {
 			s.reports[peer], s.state = peerReport{}, recoveryCollecting
 		}
 	}
@@ -195,7 +201,7 @@ func (s *recovery) recordOwnHeader(header *wire.BlockHeader) {
 		return
 	}
 	s.ownHighest = getHeaderRound(header)
-	if header.Incarnation != s.config.Incarnation && !s.isReady() && s.config.isMember(s.execution.chain.FindMembership(header.Epoch)) {
+	if header.Incarnation != s.config.Incarnation && !s.isReady() && s.config.isVoter(s.execution.chain.FindMembership(header.Epoch)) {
 		s.hasLostBlocks = true
 	}
 }
@@ -208,7 +214,7 @@ func (s *recovery) advanceCollection(now time.Duration, local epochRound) {
 			return
 		}
 	}
-	if s.tryEndCollection(local, s.execution.membership.GetQuorum()) {
+	if s.tryEndCollection(local, s.execution.membership) {
 		s.checkReportedHeaders()
 	}
 }

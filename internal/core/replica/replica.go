@@ -17,7 +17,7 @@ import (
 const (
 	// tickInterval is the period of all retransmissions, and the shortest of status messages.
 	tickInterval = 500 * time.Millisecond
-	// Broadcast as Message.Peer addresses every other replica.
+	// Broadcast as Message.Peer addresses every other voter and learner.
 	Broadcast = -1
 )
 
@@ -64,9 +64,9 @@ func (c *Config) wakeStage(id StageID) {
 	}
 }
 
-// isMember reports whether this replica's key is the key of its index in membership.
-func (c *Config) isMember(membership *cluster.Membership) bool {
-	return membership.Keys[c.Consensus.Self].Equal(c.Key.Public())
+// isVoter reports whether this replica's key is that of a voter of membership, at its index.
+func (c *Config) isVoter(membership *cluster.Membership) bool {
+	return membership.GetVoterKey(c.Consensus.Self).Equal(c.Key.Public())
 }
 
 // Message is a message to one peer or to Broadcast.
@@ -101,7 +101,7 @@ func Open(config Config, store kv.LoggedStore, now time.Duration) (r *Replica, e
 	}
 	base := stage{
 		config: config, self: config.Consensus.Self, now: now, nextTick: now,
-		peers:      newPeerTable(now, config.Consensus.ReplicaCount, config.Consensus.Self),
+		peers:      newPeerTable(now, 0, config.Consensus.Self),
 		toExecutor: &handoff[orderingState, executorWork]{wakeReceiver: func() { config.wakeStage(ExecutorStage) }},
 		toOrderer:  &handoff[executionState, ordererWork]{wakeReceiver: func() { config.wakeStage(OrdererStage) }},
 	}

@@ -59,6 +59,9 @@ func (s *server) Advance(now time.Duration) (Output, error) {
 		output.UnsyncedStore, output.handOver = s.store, func() { s.durability.syncedIndex.Store(savedIndex) }
 	}
 	for peer := range s.peers {
+		if len(s.requestedChunks[peer]) == 0 {
+			continue
+		}
 		if output.Messages = append(output.Messages, s.serveSnapshotChunks(now, peer)...); len(s.requestedChunks[peer]) > 0 {
 			output.Deadline = now + tickInterval/4
 		}

@@ -85,6 +85,10 @@ func (s *syncServer) sendCertifiedBlocks(w *responseWriter, request *wire.SyncRe
 		}
 		return true
 	}
+	membership := s.execution.chain.FindMembership(request.Epoch)
+	if membership == nil {
+		return false
+	}
 	hadBudget := w.hasBudget()
 	describedCount, lastRound := len(request.CertifiedAuthors), request.LastRound
 	if s.dag.isRunningEpoch(request.Epoch) {
@@ -109,7 +113,7 @@ func (s *syncServer) sendCertifiedBlocks(w *responseWriter, request *wire.SyncRe
 		if !s.store.checkError(err) || certificate == nil && index >= describedCount {
 			return false
 		}
-		references, record := certificate.ListCertified(s.execution.membership.GetQuorum()), served.getRound(epochRound{request.Epoch, round})
+		references, record := certificate.ListCertified(membership.GetQuorum()), served.getRound(epochRound{request.Epoch, round})
 		var authors replicaset.Set
 		for _, reference := range references {
 			authors.Add(reference.Author)

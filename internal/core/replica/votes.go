@@ -17,6 +17,7 @@ func (e *executor) AddVote(vote *wire.Vote) { e.voting.AddVote(vote) }
 func (e *executor) advanceTimers() {
 	e.voting.AdvanceTimers(e.now, voting.State{
 		HostState: e.hostState, CanOrder: e.isVoting && e.isOrderingLive(), IsCertificationStalled: e.forkDetector.certificationProgress.isStalled,
+		IsFollowing: e.IsFollowing(),
 	})
 }
 

@@ -43,10 +43,11 @@ func (p *Participant) getOrAddBallot(subject claim.Digest) *ownBallot {
 }
 
 // AddVote queues the ballot for an attempt from Requests.Attempts, and sets the fields of vote that the
-// attempt determines. It ignores a ballot that is not requested, or no longer is.
+// attempt determines. It only scores the reply of a learner, and ignores a ballot that is not requested, or no longer is.
 func (p *Participant) AddVote(vote *wire.Vote) {
 	ballot := p.ballots[claim.Digest(vote.Subject)]
 	if !ballot.isRequested() {
+		p.trials.AddReply(p.clock.GetLastReading(), vote)
 		return
 	}
 	vote.Ordinal, vote.RulesVersion = decision.FirstOrdinal, ballot.attempt.RulesVersion
@@ -125,6 +126,7 @@ func (p *Participant) IsAwaitingClaims() bool { return p.isAwaitingClaims }
 // that is not ready only cancels ballots, and calls Resume once it is.
 func (p *Participant) ApplyEffects(effects ledger.Effects, isReady bool) (Requests, error) {
 	var requests Requests
+	p.advanceTrials(effects, &requests)
 	for _, subject := range effects.Decided {
 		if p.ballots[subject].isRequested() {
 			requests.Decided = append(requests.Decided, subject)

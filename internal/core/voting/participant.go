@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/core/learning"
 	"github.com/lorvane/quorate/internal/core/ledger"
 )
 
@@ -40,6 +42,8 @@ type State struct {
 	// CanOrder is true if an item that the replica queues now would be ordered without delay.
 	CanOrder               bool
 	IsCertificationStalled bool
+	// IsFollowing is true while a learner executes the commits of the voters without a lag.
+	IsFollowing bool
 }
 
 // Requests is the work that a Participant hands to the host's voter.
@@ -59,14 +63,15 @@ type Participant struct {
 	// ballots has an entry for each open tally or open commit on which this incarnation has requested or signed a ballot.
 	ballots          map[claim.Digest]*ownBallot
 	late             lateBallots
+	trials           learning.Scorer
 	isAwaitingClaims bool
 
 	clock                    votingClock
 	windowTimer, expiryTimer watermarkTimer
 	// heldDuration is the total time for which a stall of dispersal or the limits of its model have held the replica's ballots.
 	heldDuration time.Duration
-	// silences holds the time on the voting clock since the last message of each peer.
-	silences []time.Duration
+	// silences holds the time on the voting clock since the last message of each voter. It starts at its promotion.
+	silences [cluster.MaxReplicaCount]time.Duration
 	// nextDeadline is the time on the voting clock at which the next timer runs out.
 	nextDeadline time.Duration
 	// observed is current as of the last AdvanceTimers, and reported is what the last block said.
@@ -78,6 +83,5 @@ type Participant struct {
 func NewParticipant(config Config, state *ledger.Ledger) *Participant {
 	return &Participant{
 		config: config, ledger: state, ballots: map[claim.Digest]*ownBallot{}, late: lateBallots{subjects: map[uint64]claim.Digest{}},
-		silences: make([]time.Duration, state.GetMembership().GetSize()),
 	}
 }

@@ -562,8 +562,10 @@ type PeerStatus struct {
 	TimerAges    *TimerAges `protobuf:"bytes,12,opt,name=timer_ages,json=timerAges,proto3" json:"timer_ages,omitempty"`
 	// The sender fetches rounds too slowly to catch up, unless its peers throttle theirs.
 	NeedsThrottling bool `protobuf:"varint,15,opt,name=needs_throttling,json=needsThrottling,proto3" json:"needs_throttling,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Present while the sender is a learner that has caught up.
+	LearnerReport *LearnerReport `protobuf:"bytes,20,opt,name=learner_report,json=learnerReport,proto3" json:"learner_report,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PeerStatus) Reset() {
@@ -659,6 +661,134 @@ func (x *PeerStatus) GetNeedsThrottling() bool {
 	return false
 }
 
+func (x *PeerStatus) GetLearnerReport() *LearnerReport {
+	if x != nil {
+		return x.LearnerReport
+	}
+	return nil
+}
+
+// LearnerReport is a learner's own score since its start. No decision depends on it. The counts have 32 bits, so
+// that every value survives the JSON of a status.
+type LearnerReport struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	AnswerCount     uint32                 `protobuf:"varint,1,opt,name=answer_count,json=answerCount,proto3" json:"answer_count,omitempty"`
+	AbstentionCount uint32                 `protobuf:"varint,2,opt,name=abstention_count,json=abstentionCount,proto3" json:"abstention_count,omitempty"`
+	// The attempts on which its model gave no reply in time.
+	MissedCount uint32 `protobuf:"varint,3,opt,name=missed_count,json=missedCount,proto3" json:"missed_count,omitempty"`
+	// The answers on attempts that were committed, and those of them that disagree with the commit.
+	ScoredCount    uint32 `protobuf:"varint,4,opt,name=scored_count,json=scoredCount,proto3" json:"scored_count,omitempty"`
+	DivergentCount uint32 `protobuf:"varint,5,opt,name=divergent_count,json=divergentCount,proto3" json:"divergent_count,omitempty"`
+	// For each family of the voters, the divergent answers that a member of it has given too.
+	SharedErrorCounts []uint32 `protobuf:"varint,6,rep,packed,name=shared_error_counts,json=sharedErrorCounts,proto3" json:"shared_error_counts,omitempty"`
+	MedianLatencyMs   uint32   `protobuf:"varint,7,opt,name=median_latency_ms,json=medianLatencyMs,proto3" json:"median_latency_ms,omitempty"`
+	P99LatencyMs      uint32   `protobuf:"varint,8,opt,name=p99_latency_ms,json=p99LatencyMs,proto3" json:"p99_latency_ms,omitempty"`
+	MaxRulesVersion   uint32   `protobuf:"varint,9,opt,name=max_rules_version,json=maxRulesVersion,proto3" json:"max_rules_version,omitempty"`
+	ModelUnavailable  bool     `protobuf:"varint,10,opt,name=model_unavailable,json=modelUnavailable,proto3" json:"model_unavailable,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *LearnerReport) Reset() {
+	*x = LearnerReport{}
+	mi := &file_quorate_v1_peer_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LearnerReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LearnerReport) ProtoMessage() {}
+
+func (x *LearnerReport) ProtoReflect() protoreflect.Message {
+	mi := &file_quorate_v1_peer_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LearnerReport.ProtoReflect.Descriptor instead.
+func (*LearnerReport) Descriptor() ([]byte, []int) {
+	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LearnerReport) GetAnswerCount() uint32 {
+	if x != nil {
+		return x.AnswerCount
+	}
+	return 0
+}
+
+func (x *LearnerReport) GetAbstentionCount() uint32 {
+	if x != nil {
+		return x.AbstentionCount
+	}
+	return 0
+}
+
+func (x *LearnerReport) GetMissedCount() uint32 {
+	if x != nil {
+		return x.MissedCount
+	}
+	return 0
+}
+
+func (x *LearnerReport) GetScoredCount() uint32 {
+	if x != nil {
+		return x.ScoredCount
+	}
+	return 0
+}
+
+func (x *LearnerReport) GetDivergentCount() uint32 {
+	if x != nil {
+		return x.DivergentCount
+	}
+	return 0
+}
+
+func (x *LearnerReport) GetSharedErrorCounts() []uint32 {
+	if x != nil {
+		return x.SharedErrorCounts
+	}
+	return nil
+}
+
+func (x *LearnerReport) GetMedianLatencyMs() uint32 {
+	if x != nil {
+		return x.MedianLatencyMs
+	}
+	return 0
+}
+
+func (x *LearnerReport) GetP99LatencyMs() uint32 {
+	if x != nil {
+		return x.P99LatencyMs
+	}
+	return 0
+}
+
+func (x *LearnerReport) GetMaxRulesVersion() uint32 {
+	if x != nil {
+		return x.MaxRulesVersion
+	}
+	return 0
+}
+
+func (x *LearnerReport) GetModelUnavailable() bool {
+	if x != nil {
+		return x.ModelUnavailable
+	}
+	return false
+}
+
 // TimerAges describes the sender's timers. Each list divides the duration of its timer into max_elements steps.
 // All indexes below element i have an age of at least i+1 steps.
 type TimerAges struct {
@@ -677,7 +807,7 @@ type TimerAges struct {
 
 func (x *TimerAges) Reset() {
 	*x = TimerAges{}
-	mi := &file_quorate_v1_peer_proto_msgTypes[5]
+	mi := &file_quorate_v1_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -689,7 +819,7 @@ func (x *TimerAges) String() string {
 func (*TimerAges) ProtoMessage() {}
 
 func (x *TimerAges) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_peer_proto_msgTypes[5]
+	mi := &file_quorate_v1_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -702,7 +832,7 @@ func (x *TimerAges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimerAges.ProtoReflect.Descriptor instead.
 func (*TimerAges) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{5}
+	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TimerAges) GetGeneration() uint32 {
@@ -742,7 +872,7 @@ type RecoveryRequest struct {
 
 func (x *RecoveryRequest) Reset() {
 	*x = RecoveryRequest{}
-	mi := &file_quorate_v1_peer_proto_msgTypes[6]
+	mi := &file_quorate_v1_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +884,7 @@ func (x *RecoveryRequest) String() string {
 func (*RecoveryRequest) ProtoMessage() {}
 
 func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_peer_proto_msgTypes[6]
+	mi := &file_quorate_v1_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +897,7 @@ func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryRequest.ProtoReflect.Descriptor instead.
 func (*RecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{6}
+	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RecoveryRequest) GetIncarnation() uint64 {
@@ -793,7 +923,7 @@ type RecoveryReport struct {
 
 func (x *RecoveryReport) Reset() {
 	*x = RecoveryReport{}
-	mi := &file_quorate_v1_peer_proto_msgTypes[7]
+	mi := &file_quorate_v1_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +935,7 @@ func (x *RecoveryReport) String() string {
 func (*RecoveryReport) ProtoMessage() {}
 
 func (x *RecoveryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_peer_proto_msgTypes[7]
+	mi := &file_quorate_v1_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,7 +948,7 @@ func (x *RecoveryReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryReport.ProtoReflect.Descriptor instead.
 func (*RecoveryReport) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{7}
+	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RecoveryReport) GetIncarnation() uint64 {
@@ -864,7 +994,7 @@ type SnapshotOfferRequest struct {
 
 func (x *SnapshotOfferRequest) Reset() {
 	*x = SnapshotOfferRequest{}
-	mi := &file_quorate_v1_peer_proto_msgTypes[8]
+	mi := &file_quorate_v1_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -876,7 +1006,7 @@ func (x *SnapshotOfferRequest) String() string {
 func (*SnapshotOfferRequest) ProtoMessage() {}
 
 func (x *SnapshotOfferRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_peer_proto_msgTypes[8]
+	mi := &file_quorate_v1_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -889,7 +1019,7 @@ func (x *SnapshotOfferRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOfferRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotOfferRequest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{8}
+	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{9}
 }
 
 type SnapshotOffer struct {
@@ -904,7 +1034,7 @@ type SnapshotOffer struct {
 
 func (x *SnapshotOffer) Reset() {
 	*x = SnapshotOffer{}
-	mi := &file_quorate_v1_peer_proto_msgTypes[9]
+	mi := &file_quorate_v1_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +1046,7 @@ func (x *SnapshotOffer) String() string {
 func (*SnapshotOffer) ProtoMessage() {}
 
 func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_peer_proto_msgTypes[9]
+	mi := &file_quorate_v1_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +1059,7 @@ func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOffer.ProtoReflect.Descriptor instead.
 func (*SnapshotOffer) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{9}
+	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotOffer) GetCheckpoint() []byte {
@@ -956,7 +1086,7 @@ type LogRequest struct {
 
 func (x *LogRequest) Reset() {
 	*x = LogRequest{}
-	mi := &file_quorate_v1_peer_proto_msgTypes[10]
+	mi := &file_quorate_v1_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1098,7 @@ func (x *LogRequest) String() string {
 func (*LogRequest) ProtoMessage() {}
 
 func (x *LogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_peer_proto_msgTypes[10]
+	mi := &file_quorate_v1_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1111,7 @@ func (x *LogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
 func (*LogRequest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{10}
+	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LogRequest) GetFirstIndex() uint64 {
@@ -1008,7 +1138,7 @@ type LogResponse struct {
 
 func (x *LogResponse) Reset() {
 	*x = LogResponse{}
-	mi := &file_quorate_v1_peer_proto_msgTypes[11]
+	mi := &file_quorate_v1_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +1150,7 @@ func (x *LogResponse) String() string {
 func (*LogResponse) ProtoMessage() {}
 
 func (x *LogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_peer_proto_msgTypes[11]
+	mi := &file_quorate_v1_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +1163,7 @@ func (x *LogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogResponse.ProtoReflect.Descriptor instead.
 func (*LogResponse) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{11}
+	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LogResponse) GetTreeSize() uint64 {
@@ -1060,7 +1190,7 @@ type SnapshotChunkRequest struct {
 
 func (x *SnapshotChunkRequest) Reset() {
 	*x = SnapshotChunkRequest{}
-	mi := &file_quorate_v1_peer_proto_msgTypes[12]
+	mi := &file_quorate_v1_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1072,7 +1202,7 @@ func (x *SnapshotChunkRequest) String() string {
 func (*SnapshotChunkRequest) ProtoMessage() {}
 
 func (x *SnapshotChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_peer_proto_msgTypes[12]
+	mi := &file_quorate_v1_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1085,7 +1215,7 @@ func (x *SnapshotChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunkRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotChunkRequest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{12}
+	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SnapshotChunkRequest) GetCommitIndex() uint64 {
@@ -1113,7 +1243,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_quorate_v1_peer_proto_msgTypes[13]
+	mi := &file_quorate_v1_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1255,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_peer_proto_msgTypes[13]
+	mi := &file_quorate_v1_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1268,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{13}
+	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SnapshotChunk) GetCommitIndex() uint64 {
@@ -1199,7 +1329,7 @@ const file_quorate_v1_peer_proto_rawDesc = "" +
 	"\x04kindJ\x04\b\x04\x10\aJ\x04\b\x12\x10\x15\"\\\n" +
 	"\x13CheckpointSignature\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\"\n" +
-	"\tsignature\x18\x02 \x01(\fB\x04\x88\xb5\x18@R\tsignature\"\xfe\x02\n" +
+	"\tsignature\x18\x02 \x01(\fB\x04\x88\xb5\x18@R\tsignature\"\xc0\x03\n" +
 	"\n" +
 	"PeerStatus\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12#\n" +
@@ -1211,7 +1341,20 @@ const file_quorate_v1_peer_proto_rawDesc = "" +
 	"\x0eis_catching_up\x18\a \x01(\bR\fisCatchingUp\x124\n" +
 	"\n" +
 	"timer_ages\x18\f \x01(\v2\x15.quorate.v1.TimerAgesR\ttimerAges\x12)\n" +
-	"\x10needs_throttling\x18\x0f \x01(\bR\x0fneedsThrottling\"\xc2\x01\n" +
+	"\x10needs_throttling\x18\x0f \x01(\bR\x0fneedsThrottling\x12@\n" +
+	"\x0elearner_report\x18\x14 \x01(\v2\x19.quorate.v1.LearnerReportR\rlearnerReport\"\xad\x03\n" +
+	"\rLearnerReport\x12!\n" +
+	"\fanswer_count\x18\x01 \x01(\rR\vanswerCount\x12)\n" +
+	"\x10abstention_count\x18\x02 \x01(\rR\x0fabstentionCount\x12!\n" +
+	"\fmissed_count\x18\x03 \x01(\rR\vmissedCount\x12!\n" +
+	"\fscored_count\x18\x04 \x01(\rR\vscoredCount\x12'\n" +
+	"\x0fdivergent_count\x18\x05 \x01(\rR\x0edivergentCount\x124\n" +
+	"\x13shared_error_counts\x18\x06 \x03(\rB\x04\x90\xb5\x18@R\x11sharedErrorCounts\x12*\n" +
+	"\x11median_latency_ms\x18\a \x01(\rR\x0fmedianLatencyMs\x12$\n" +
+	"\x0ep99_latency_ms\x18\b \x01(\rR\fp99LatencyMs\x12*\n" +
+	"\x11max_rules_version\x18\t \x01(\rR\x0fmaxRulesVersion\x12+\n" +
+	"\x11model_unavailable\x18\n" +
+	" \x01(\bR\x10modelUnavailable\"\xc2\x01\n" +
 	"\tTimerAges\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +
@@ -1261,63 +1404,65 @@ func file_quorate_v1_peer_proto_rawDescGZIP() []byte {
 	return file_quorate_v1_peer_proto_rawDescData
 }
 
-var file_quorate_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_quorate_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_quorate_v1_peer_proto_goTypes = []any{
 	(*Heartbeat)(nil),            // 0: quorate.v1.Heartbeat
 	(*Envelope)(nil),             // 1: quorate.v1.Envelope
 	(*PeerMessage)(nil),          // 2: quorate.v1.PeerMessage
 	(*CheckpointSignature)(nil),  // 3: quorate.v1.CheckpointSignature
 	(*PeerStatus)(nil),           // 4: quorate.v1.PeerStatus
-	(*TimerAges)(nil),            // 5: quorate.v1.TimerAges
-	(*RecoveryRequest)(nil),      // 6: quorate.v1.RecoveryRequest
-	(*RecoveryReport)(nil),       // 7: quorate.v1.RecoveryReport
-	(*SnapshotOfferRequest)(nil), // 8: quorate.v1.SnapshotOfferRequest
-	(*SnapshotOffer)(nil),        // 9: quorate.v1.SnapshotOffer
-	(*LogRequest)(nil),           // 10: quorate.v1.LogRequest
-	(*LogResponse)(nil),          // 11: quorate.v1.LogResponse
-	(*SnapshotChunkRequest)(nil), // 12: quorate.v1.SnapshotChunkRequest
-	(*SnapshotChunk)(nil),        // 13: quorate.v1.SnapshotChunk
-	(*RelayFrame)(nil),           // 14: quorate.v1.RelayFrame
-	(*ArchiveRequest)(nil),       // 15: quorate.v1.ArchiveRequest
-	(*ArchiveResponse)(nil),      // 16: quorate.v1.ArchiveResponse
-	(*HistoryReport)(nil),        // 17: quorate.v1.HistoryReport
-	(*Acknowledgement)(nil),      // 18: quorate.v1.Acknowledgement
-	(*RoundCertificate)(nil),     // 19: quorate.v1.RoundCertificate
-	(*SyncRequest)(nil),          // 20: quorate.v1.SyncRequest
-	(*SyncResponse)(nil),         // 21: quorate.v1.SyncResponse
-	(*BlockHeader)(nil),          // 22: quorate.v1.BlockHeader
-	(*LogRange)(nil),             // 23: quorate.v1.LogRange
+	(*LearnerReport)(nil),        // 5: quorate.v1.LearnerReport
+	(*TimerAges)(nil),            // 6: quorate.v1.TimerAges
+	(*RecoveryRequest)(nil),      // 7: quorate.v1.RecoveryRequest
+	(*RecoveryReport)(nil),       // 8: quorate.v1.RecoveryReport
+	(*SnapshotOfferRequest)(nil), // 9: quorate.v1.SnapshotOfferRequest
+	(*SnapshotOffer)(nil),        // 10: quorate.v1.SnapshotOffer
+	(*LogRequest)(nil),           // 11: quorate.v1.LogRequest
+	(*LogResponse)(nil),          // 12: quorate.v1.LogResponse
+	(*SnapshotChunkRequest)(nil), // 13: quorate.v1.SnapshotChunkRequest
+	(*SnapshotChunk)(nil),        // 14: quorate.v1.SnapshotChunk
+	(*RelayFrame)(nil),           // 15: quorate.v1.RelayFrame
+	(*ArchiveRequest)(nil),       // 16: quorate.v1.ArchiveRequest
+	(*ArchiveResponse)(nil),      // 17: quorate.v1.ArchiveResponse
+	(*HistoryReport)(nil),        // 18: quorate.v1.HistoryReport
+	(*Acknowledgement)(nil),      // 19: quorate.v1.Acknowledgement
+	(*RoundCertificate)(nil),     // 20: quorate.v1.RoundCertificate
+	(*SyncRequest)(nil),          // 21: quorate.v1.SyncRequest
+	(*SyncResponse)(nil),         // 22: quorate.v1.SyncResponse
+	(*BlockHeader)(nil),          // 23: quorate.v1.BlockHeader
+	(*LogRange)(nil),             // 24: quorate.v1.LogRange
 }
 var file_quorate_v1_peer_proto_depIdxs = []int32{
 	2,  // 0: quorate.v1.Envelope.messages:type_name -> quorate.v1.PeerMessage
-	14, // 1: quorate.v1.Envelope.frames:type_name -> quorate.v1.RelayFrame
+	15, // 1: quorate.v1.Envelope.frames:type_name -> quorate.v1.RelayFrame
 	3,  // 2: quorate.v1.PeerMessage.checkpoint_signature:type_name -> quorate.v1.CheckpointSignature
 	4,  // 3: quorate.v1.PeerMessage.status:type_name -> quorate.v1.PeerStatus
-	6,  // 4: quorate.v1.PeerMessage.recovery_request:type_name -> quorate.v1.RecoveryRequest
-	7,  // 5: quorate.v1.PeerMessage.recovery_report:type_name -> quorate.v1.RecoveryReport
-	8,  // 6: quorate.v1.PeerMessage.snapshot_offer_request:type_name -> quorate.v1.SnapshotOfferRequest
-	9,  // 7: quorate.v1.PeerMessage.snapshot_offer:type_name -> quorate.v1.SnapshotOffer
-	10, // 8: quorate.v1.PeerMessage.log_request:type_name -> quorate.v1.LogRequest
-	11, // 9: quorate.v1.PeerMessage.log_response:type_name -> quorate.v1.LogResponse
-	12, // 10: quorate.v1.PeerMessage.snapshot_chunk_request:type_name -> quorate.v1.SnapshotChunkRequest
-	13, // 11: quorate.v1.PeerMessage.snapshot_chunk:type_name -> quorate.v1.SnapshotChunk
-	15, // 12: quorate.v1.PeerMessage.archive_request:type_name -> quorate.v1.ArchiveRequest
-	16, // 13: quorate.v1.PeerMessage.archive_response:type_name -> quorate.v1.ArchiveResponse
-	17, // 14: quorate.v1.PeerMessage.history_report:type_name -> quorate.v1.HistoryReport
-	18, // 15: quorate.v1.PeerMessage.acknowledgement:type_name -> quorate.v1.Acknowledgement
-	19, // 16: quorate.v1.PeerMessage.round_certificate:type_name -> quorate.v1.RoundCertificate
-	20, // 17: quorate.v1.PeerMessage.sync_request:type_name -> quorate.v1.SyncRequest
-	21, // 18: quorate.v1.PeerMessage.sync_response:type_name -> quorate.v1.SyncResponse
-	22, // 19: quorate.v1.PeerMessage.conflicting_header:type_name -> quorate.v1.BlockHeader
-	5,  // 20: quorate.v1.PeerStatus.timer_ages:type_name -> quorate.v1.TimerAges
-	22, // 21: quorate.v1.RecoveryReport.requester_header:type_name -> quorate.v1.BlockHeader
-	19, // 22: quorate.v1.RecoveryReport.certificate:type_name -> quorate.v1.RoundCertificate
-	23, // 23: quorate.v1.LogResponse.range:type_name -> quorate.v1.LogRange
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	7,  // 4: quorate.v1.PeerMessage.recovery_request:type_name -> quorate.v1.RecoveryRequest
+	8,  // 5: quorate.v1.PeerMessage.recovery_report:type_name -> quorate.v1.RecoveryReport
+	9,  // 6: quorate.v1.PeerMessage.snapshot_offer_request:type_name -> quorate.v1.SnapshotOfferRequest
+	10, // 7: quorate.v1.PeerMessage.snapshot_offer:type_name -> quorate.v1.SnapshotOffer
+	11, // 8: quorate.v1.PeerMessage.log_request:type_name -> quorate.v1.LogRequest
+	12, // 9: quorate.v1.PeerMessage.log_response:type_name -> quorate.v1.LogResponse
+	13, // 10: quorate.v1.PeerMessage.snapshot_chunk_request:type_name -> quorate.v1.SnapshotChunkRequest
+	14, // 11: quorate.v1.PeerMessage.snapshot_chunk:type_name -> quorate.v1.SnapshotChunk
+	16, // 12: quorate.v1.PeerMessage.archive_request:type_name -> quorate.v1.ArchiveRequest
+	17, // 13: quorate.v1.PeerMessage.archive_response:type_name -> quorate.v1.ArchiveResponse
+	18, // 14: quorate.v1.PeerMessage.history_report:type_name -> quorate.v1.HistoryReport
+	19, // 15: quorate.v1.PeerMessage.acknowledgement:type_name -> quorate.v1.Acknowledgement
+	20, // 16: quorate.v1.PeerMessage.round_certificate:type_name -> quorate.v1.RoundCertificate
+	21, // 17: quorate.v1.PeerMessage.sync_request:type_name -> quorate.v1.SyncRequest
+	22, // 18: quorate.v1.PeerMessage.sync_response:type_name -> quorate.v1.SyncResponse
+	23, // 19: quorate.v1.PeerMessage.conflicting_header:type_name -> quorate.v1.BlockHeader
+	6,  // 20: quorate.v1.PeerStatus.timer_ages:type_name -> quorate.v1.TimerAges
+	5,  // 21: quorate.v1.PeerStatus.learner_report:type_name -> quorate.v1.LearnerReport
+	23, // 22: quorate.v1.RecoveryReport.requester_header:type_name -> quorate.v1.BlockHeader
+	20, // 23: quorate.v1.RecoveryReport.certificate:type_name -> quorate.v1.RoundCertificate
+	24, // 24: quorate.v1.LogResponse.range:type_name -> quorate.v1.LogRange
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_quorate_v1_peer_proto_init() }
@@ -1360,7 +1505,7 @@ func file_quorate_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorate_v1_peer_proto_rawDesc), len(file_quorate_v1_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

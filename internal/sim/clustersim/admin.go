@@ -3,6 +3,7 @@ package clustersim
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
+	"math"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -22,6 +23,7 @@ type admin struct {
 	isOutstanding bool
 	// replacement is set from a replace command until its epoch is certified.
 	replacement        *replacement
+	change             *membershipChange
 	policies           map[claim.Digest]*checker.Policy
 	maxPayoutsByPolicy map[claim.Digest]int64
 	releaseTimeout     time.Duration
@@ -79,7 +81,11 @@ func (s *simulation) requestWaiverChange() {
 // peer needs the operator's epoch certificates.
 func (s *simulation) requestReplacement() {
 	maxEpoch := s.parameters.replicaCount - s.parameters.byzantineCount - 2
-	if m := s.drawDiskLossVictim(); m != nil && !s.admin.isOutstanding && len(s.log.memberships) <= maxEpoch {
+	m := s.drawDiskLossVictim()
+	if s.options.ChangesMembership && m != nil && m.adversary == nil && s.countOriginalKeys(1<<m.index) >= 2 {
+		maxEpoch = math.MaxInt
+	}
+	if m != nil && !s.admin.isOutstanding && len(s.log.memberships) <= maxEpoch {
 		s.replaceReplica(m.index)
 	}
 }
@@ -114,6 +120,9 @@ func (s *simulation) issueCommand(command record.AdminCommand) {
 func (s *simulation) handleCertifiedAdminRecord(result *record.Admin) {
 	s.admin.isOutstanding = false
 	switch {
+	case result.Command.Action == record.ActionChangeMembership && !result.Applied:
+		s.traceEvent("the change is rejected: %s", result.Error)
+		s.admin.change = nil
 	case result.Command.Action == record.ActionSetPolicy && result.Applied:
 		s.countCoverage(CoveragePolicyChange, 1)
 	case result.Command.Action == record.ActionReinstateReplica && result.Applied:
@@ -124,8 +133,12 @@ func (s *simulation) handleCertifiedAdminRecord(result *record.Admin) {
 }
 
 // handleCertifiedEpoch starts the new machine. Half of the old ones keep running.
-func (s *simulation) handleCertifiedEpoch(source *process) {
+func (s *simulation) handleCertifiedEpoch(source *process, epoch *record.Epoch) {
 	s.countCoverage(CoverageEpoch, 1)
+	if s.log.certifiedEpoch = epoch.Epoch; epoch.Replicas != nil {
+		s.handleCertifiedMembership(source, epoch.Epoch)
+		return
+	}
 	index, key := s.admin.replacement.index, s.admin.replacement.key
 	s.admin.replacement = nil
 	for _, old := range s.listMachines(func(m *machine) bool { return m.index == index }) {

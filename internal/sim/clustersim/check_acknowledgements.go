@@ -66,23 +66,24 @@ func (s *simulation) isCertifiable(b *acknowledgedBlock, epoch uint32) bool {
 
 // canCompleteQuorum reports whether signerCount honest replicas and the Byzantine ones are a quorum.
 func (s *simulation) canCompleteQuorum(signerCount int, epoch uint32) bool {
-	for _, m := range s.machines[:s.parameters.replicaCount] {
-		if m.adversary != nil && s.log.memberships[epoch].Keys[m.index].Equal(m.key.Public()) {
-			signerCount++
+	var byzantine replicaset.Set
+	for _, m := range s.machines {
+		if m.adversary != nil && s.log.memberships[epoch].GetVoterKey(m.index).Equal(m.key.Public()) {
+			byzantine.Add(m.index)
 		}
 	}
-	return signerCount >= s.getQuorum()
+	return signerCount+byzantine.Count() >= computeQuorum(s.getVoters(epoch))
 }
 
 // recordCertifyingAcknowledgements records m as a signer of each block that its own signature in message
 // helps to certify. After a crash between the fsync and the broadcast, that signature is sent only there.
 func (s *simulation) recordCertifyingAcknowledgements(m *machine, message *wire.RoundCertificate) {
-	certificate := requireValue(block.ParseRoundCertificate(message, s.parameters.replicaCount))
+	certificate := requireValue(block.ParseRoundCertificate(message, s.getIndexCount()))
 	epoch := certificate[0].Epoch
-	if !s.log.memberships[epoch].Keys[m.index].Equal(m.key.Public()) {
+	if !s.log.memberships[epoch].GetVoterKey(m.index).Equal(m.key.Public()) {
 		return
 	}
-	for _, reference := range certificate.ListCertified(s.getQuorum()) {
+	for _, reference := range certificate.ListCertified(computeQuorum(s.getVoters(epoch))) {
 		isOwn := func(a *block.Acknowledgement) bool { return a.Signer == m.index && a.CoversBlock(reference) }
 		if slices.ContainsFunc(certificate, isOwn) {
 			certified := s.signed.findAcknowledged(slotKey{epochRound{epoch, reference.Round}, reference.Author}, reference.Digest)
@@ -93,7 +94,7 @@ func (s *simulation) recordCertifyingAcknowledgements(m *machine, message *wire.
 
 // checkAcknowledgement checks the causes of a fork, which appear in far more runs than a fork does.
 func (s *simulation) checkAcknowledgement(p *process, message *wire.Acknowledgement) {
-	m, sent := p.machine, requireValue(block.ParseAcknowledgement(message, s.parameters.replicaCount))
+	m, sent := p.machine, requireValue(block.ParseAcknowledgement(message, s.getIndexCount()))
 	for author := range sent.Authors.All() {
 		slot := slotKey{epochRound{sent.Epoch, sent.Round}, author}
 		current := s.signed.findAcknowledged(slot, sent.GetReference(author).Digest)

@@ -45,7 +45,8 @@ func (s *simulation) followsContestedAbort(decided *submission) bool {
 		for _, answer := range earlier.effective.Ballots.Answers {
 			rivals.SetMember(answer.Replica, answer.First.Verdict != decided.decision.Verdict)
 		}
-		return spansFamilies(rivals &^ s.log.waivers.withDissent)
+		epoch := decided.decision.MembershipEpoch
+		return s.spansFamilies(epoch, rivals&s.getVoters(epoch)&^s.log.waivers.withDissent)
 	})
 }
 

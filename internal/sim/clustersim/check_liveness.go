@@ -52,7 +52,7 @@ func (s *simulation) findLivenessDefect() string {
 	}
 	for _, m := range s.listMachines(isHonestMember) {
 		switch p := m.process; {
-		case p == nil || !p.IsReady():
+		case p == nil || s.isHonestVoter(m) && !p.IsReady() || !s.isHonestVoter(m) && !p.IsFollowing():
 			return fmt.Sprintf("%v is not ready", m)
 		case p.GetCertified().Size < uint64(len(s.log.records)):
 			return fmt.Sprintf("%v has certified %d of %d records", m, p.GetCertified().Size, len(s.log.records))
@@ -64,7 +64,7 @@ func (s *simulation) findLivenessDefect() string {
 			return fmt.Sprintf("%v has not recovered its state and archive", m)
 		}
 	}
-	return s.findWaitingDefect(s.listMachines(isHonestMember))
+	return s.findWaitingDefect(s.listMachines(s.isHonestVoter))
 }
 
 // checkTotals compares the rows that each honest member has executed, or rebuilt after a state transfer, with the log.

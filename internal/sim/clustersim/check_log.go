@@ -26,7 +26,9 @@ type canonicalLog struct {
 	// memberships is indexed by epoch.
 	memberships   []*cluster.Membership
 	certifiedSize uint64
-	committedIDs  map[string]bool
+	// certifiedEpoch is that of the last epoch record below certifiedSize.
+	certifiedEpoch uint32
+	committedIDs   map[string]bool
 	// histories is indexed by original claim ID.
 	histories map[string]*history
 	// openCommits is in log order.
@@ -93,7 +95,9 @@ func (s *simulation) observeProcess(p *process) {
 	if p.observed.isReady != previous.isReady {
 		s.traceEvent("%v ready: %v, at commit %d, round %d", m, p.IsReady(), p.observed.commitIndex, p.GetRound())
 	}
-	if m.isUnrecovered && p.IsReady() && p.hasNewHighestRound && state.GetAuditLog().GetNextRequest() == nil {
+	// A learner has signed nothing, unless its promotion has begun.
+	isRecoveredLearner := isFollowing(m) && s.admin.change == nil && s.getMembership().GetLearners().Contains(m.index)
+	if m.isUnrecovered && (isRecoveredLearner || p.IsReady() && p.hasNewHighestRound && state.GetAuditLog().GetNextRequest() == nil) {
 		s.traceEvent("%v has recovered", m)
 		m.isUnrecovered = false
 	}
@@ -135,7 +139,7 @@ func (s *simulation) appendRecord(encoded []byte) {
 	case entry.LateDissent != nil:
 		s.checkLateDissent(entry.LateDissent)
 	case entry.Standing != nil && entry.Standing.Standing == record.Abstaining:
-		if s.machines[entry.Standing.Replica].adversary == nil {
+		if !s.isByzantine(entry.Standing.Replica) {
 			s.countCoverage(CoverageAbstainingHonest, 1)
 		} else {
 			s.countCoverage(CoverageAbstainingByzantine, 1)
@@ -144,8 +148,7 @@ func (s *simulation) appendRecord(encoded []byte) {
 		s.checkExclusion(entry.Exclusion)
 	case entry.Epoch != nil:
 		s.traceEvent("epoch %d is in the log", entry.Epoch.Epoch)
-		last := l.memberships[len(l.memberships)-1]
-		l.memberships = append(l.memberships, requireValue(last.WithReplacement(entry.Epoch.Replica, entry.Epoch.VerifierKey, entry.Epoch.Address)))
+		l.memberships = append(l.memberships, requireValue(entry.Epoch.ApplyTo(s.getMembership())))
 	}
 }
 
@@ -176,6 +179,7 @@ func (s *simulation) checkCertified(p *process) {
 	if verified, err := checkpoint.Verify(certified.Note, l.memberships[certified.Epoch]); err != nil || verified != certified.Checkpoint {
 		s.failCheck(CheckCertificate, "the note of %v does not certify commit %d: %v", p.machine, certified.CommitIndex, err)
 	}
+	s.checkSigners(certified.Note, certified.Epoch)
 	for _, entry := range l.entries[l.certifiedSize:certified.Size] {
 		switch {
 		case entry.Decision != nil:
@@ -188,7 +192,7 @@ func (s *simulation) checkCertified(p *process) {
 		case entry.Admin != nil:
 			s.handleCertifiedAdminRecord(entry.Admin)
 		case entry.Epoch != nil:
-			s.handleCertifiedEpoch(p)
+			s.handleCertifiedEpoch(p, entry.Epoch)
 		}
 	}
 	l.certifiedSize = certified.Size

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/record"
 )
@@ -27,14 +28,6 @@ type waiverState struct {
 	byAdmin, withDissent, excluded replicaset.Set
 }
 
-func spansFamilies(replicas replicaset.Set) bool {
-	var families replicaset.Set
-	for replica := range replicas.All() {
-		families.Add(replica % familyCount)
-	}
-	return families.Count() > 1
-}
-
 func (s *submission) isWaiting() bool { return s.effective.Hold == claim.AwaitingBallots }
 
 // isOwed reports whether the commit has set the total of its history, which a denial does too.
@@ -49,8 +42,9 @@ func (s *submission) followsWaitingCommit() bool {
 
 // findHonestRivals returns the honest replicas whose models give the other verdict than decided has, whether or not they have voted.
 func (s *simulation) findHonestRivals(decided *submission) (rivals replicaset.Set) {
-	for index, replies := range decided.replies {
-		rivals.SetMember(index, s.machines[index].adversary == nil && replies[0].Verdict != claim.NoVerdict && replies[0].Verdict != decided.decision.Verdict)
+	for index := range s.getVoters(decided.decision.MembershipEpoch).All() {
+		replies := decided.replies[index]
+		rivals.SetMember(index, !s.isByzantine(index) && replies[0].Verdict != claim.NoVerdict && replies[0].Verdict != decided.decision.Verdict)
 	}
 	return rivals
 }
@@ -64,14 +58,14 @@ func (s *simulation) addCommitTally(decided *submission, decisionTime time.Time)
 		}
 		s.log.openCommits = append(s.log.openCommits, added)
 	} else {
-		committee := replicaset.Set(1<<s.parameters.replicaCount - 1)
+		committee := s.getVoters(decided.decision.MembershipEpoch)
 		added.missing = committee &^ replicaset.New(decided.decision.Supporters...) &^ s.signed.abstainers[decided.subject]
 	}
 	s.checkPayment(added, decided.decision.Waived, decisionTime)
 }
 
 func (s *simulation) countBallot(tally *commitTally, replica int, verdict claim.Verdict) {
-	if s.machines[replica].adversary == nil && verdict != tally.replies[replica][0].Verdict &&
+	if !s.isByzantine(replica) && verdict != tally.replies[replica][0].Verdict &&
 		(verdict != claim.NoVerdict || !s.signed.abstainers[tally.subject].Contains(replica)) {
 		s.failCheck(CheckPayment, "%s has the verdict %v of replica %d, whose model gives %v", tally.claim.ID, verdict, replica, tally.replies[replica][0].Verdict)
 	}
@@ -99,7 +93,7 @@ func (s *simulation) checkLateBallots(late *record.LateBallots) {
 			}
 		}
 		s.countBallot(tally, ballot.Replica, ballot.Answer.Verdict)
-		s.countReached(map[CoveragePoint]bool{CoverageLateBallot: true, CoverageByzantineLateBallot: s.machines[ballot.Replica].adversary != nil})
+		s.countReached(map[CoveragePoint]bool{CoverageLateBallot: true, CoverageByzantineLateBallot: s.isByzantine(ballot.Replica)})
 	}
 }
 
@@ -125,13 +119,14 @@ func (s *simulation) checkFinalization(finalized *record.Finalization, recordTim
 
 // checkPayment judges the hold that a decision or finalization with waivers has given tally at recordTime.
 func (s *simulation) checkPayment(tally *commitTally, waivers []claim.Waiver, recordTime time.Time) {
-	timeout, inForce := s.parameters.releaseTimeout, s.log.waivers
+	timeout, inForce, epoch := s.parameters.releaseTimeout, s.log.waivers, tally.decision.MembershipEpoch
 	hasTimedOut := timeout != 0 && recordTime.Sub(tally.decisionTime) >= timeout
 	var waived, waivedDissenters replicaset.Set
 	for _, waiver := range waivers {
 		if !map[claim.WaiverCause]bool{
 			claim.WaivedByAdmin: inForce.byAdmin.Contains(waiver.Replica), claim.WaivedWithDissent: inForce.withDissent.Contains(waiver.Replica),
 			claim.WaivedByExclusion: s.log.everExcluded.Contains(waiver.Replica), claim.WaivedByTimeout: hasTimedOut,
+			claim.WaivedByRemoval: s.getMembership().Replicas[waiver.Replica].Role == cluster.Removed,
 		}[waiver.Cause] {
 			s.failCheck(CheckPayment, "%s names the waiver %+v, which is not in force", tally.claim.ID, waiver)
 		}
@@ -140,12 +135,12 @@ func (s *simulation) checkPayment(tally *commitTally, waivers []claim.Waiver, re
 	}
 	rivals, outstanding := tally.rivals&^waivedDissenters, tally.missing&^waived
 	// The tally of a retry also has the rivals of its aborts.
-	mayBeDisputed := spansFamilies(rivals|outstanding) || tally.claim.Attempt > 1 && tally.missing != 0
+	mayBeDisputed := s.spansFamilies(epoch, rivals|outstanding) || tally.claim.Attempt > 1 && tally.missing != 0
 	isJustified, hasOwnHold := map[claim.Hold]bool{
 		claim.AwaitingBallots:   tally.isOpen && (mayBeDisputed || tally.followsWaitingCommit()),
 		claim.MissingBallots:    mayBeDisputed && hasTimedOut,
-		claim.LateDissent:       spansFamilies(rivals),
-		claim.DiscountedDissent: spansFamilies(rivals),
+		claim.LateDissent:       s.spansFamilies(epoch, rivals),
+		claim.DiscountedDissent: s.spansFamilies(epoch, rivals),
 	}[tally.effective.Hold]
 	switch {
 	case hasOwnHold && !isJustified:
@@ -154,11 +149,11 @@ func (s *simulation) checkPayment(tally *commitTally, waivers []claim.Waiver, re
 		s.failCheck(CheckPayment, "%s does not wait for an earlier commit of its history", tally.claim.ID)
 	case hasOwnHold:
 		s.countCoverage(CoveragePoint(tally.effective.Hold), 1)
-	case spansFamilies(rivals | outstanding):
+	case s.spansFamilies(epoch, rivals|outstanding):
 		s.failCheck(CheckPayment, "%s is released with the rivals %b and the outstanding ballots %b", tally.claim.ID, rivals, outstanding)
-	case spansFamilies(s.findHonestRivals(tally.submission) &^ waived &^ s.signed.abstainers[tally.subject]):
+	case s.spansFamilies(epoch, s.findHonestRivals(tally.submission)&^waived&^s.signed.abstainers[tally.subject]):
 		s.failCheck(CheckPayment, "%s is released although the honest replicas %b dispute it", tally.claim.ID, s.findHonestRivals(tally.submission))
-	case tally.isOpen && spansFamilies(tally.rivals|tally.missing):
+	case tally.isOpen && s.spansFamilies(epoch, tally.rivals|tally.missing):
 		for _, waiver := range waivers {
 			s.countCoverage(releasePrefix+CoveragePoint(waiver.Cause), 1)
 		}
@@ -179,15 +174,17 @@ func (w *waiverState) applyCommand(command record.AdminCommand) {
 // findWaitingDefect describes an open commit that lacks the ballot of one of voters, or that waits without
 // a cause. It returns "" if there is none.
 func (s *simulation) findWaitingDefect(voters []*machine) string {
-	inForce := s.log.waivers
+	inForce, removed := s.log.waivers, s.getMembership().GetRemoved()
+	inForce.withDissent &^= removed
 	for _, tally := range s.log.openCommits {
+		epoch := tally.decision.MembershipEpoch
 		for _, m := range voters {
 			if tally.missing.Contains(m.index) && tally.replies[m.index][0].Latency != infiniteLatency {
 				return fmt.Sprintf("the open commit of %s lacks the ballot of %v", tally.claim.ID, m)
 			}
 		}
-		outstanding := tally.missing &^ (inForce.byAdmin | inForce.withDissent | inForce.excluded)
-		mayBeDisputed := outstanding != 0 && (tally.claim.Attempt > 1 || spansFamilies(tally.rivals&^inForce.withDissent|outstanding))
+		outstanding := tally.missing &^ (inForce.byAdmin | inForce.withDissent | inForce.excluded | removed)
+		mayBeDisputed := outstanding != 0 && (tally.claim.Attempt > 1 || s.spansFamilies(epoch, tally.rivals&^inForce.withDissent|outstanding))
 		if tally.isWaiting() && !tally.followsWaitingCommit() && (!mayBeDisputed || s.parameters.releaseTimeout != 0) {
 			return fmt.Sprintf("%s still waits with the rivals %b and the outstanding ballots %b", tally.claim.ID, tally.rivals, outstanding)
 		}

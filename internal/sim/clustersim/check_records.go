@@ -53,9 +53,9 @@ func (s *simulation) checkCommitValidity(decided *submission, decision *claim.De
 		s.failCheck(CheckValidity, "the commit of %s fails the checker: %v", decision.ClaimID, err)
 	}
 	var honestCount, agreeingCount int
-	for index, replies := range decided.replies {
-		// The first machine of an index shows whether it was ever Byzantine.
-		if s.machines[index].adversary == nil {
+	s.checkSupporters(decision)
+	for index := range s.getVoters(decision.MembershipEpoch).All() {
+		if replies := decided.replies[index]; !s.isByzantine(index) {
 			honestCount++
 			if replies[0].Verdict == decision.Verdict || decided.requestTimes[index][1] != 0 && replies[1].Verdict == decision.Verdict {
 				agreeingCount++

@@ -111,6 +111,10 @@ func (s *simulation) observeMessage(p *process, content *wire.PeerMessage) {
 	if p.machine.adversary != nil || s.observeFork != nil {
 		return
 	}
+	isSigning := content.GetCheckpointSignature() != nil || content.GetAcknowledgement() != nil
+	if isSigning && s.getMembership().GetLearners().Contains(p.machine.index) {
+		s.failCheck(CheckCertificate, "%v signs as a learner", p.machine)
+	}
 	if signature := content.GetCheckpointSignature(); signature != nil {
 		if key := (signedCheckpoint{p, signature.CommitIndex}); !s.signed.checkpoints[key] {
 			s.signed.checkpoints[key] = true
@@ -124,7 +128,7 @@ func (s *simulation) observeMessage(p *process, content *wire.PeerMessage) {
 		s.recordCertifyingAcknowledgements(p.machine, certificate)
 	}
 	if sent := s.decodeBlock(content); sent != nil {
-		if s.machines[sent.Author].adversary != nil {
+		if s.isByzantine(sent.Author) {
 			s.countCoverage(CoverageRelayedByzantineBlock, 1)
 		}
 		if sent.Author == p.machine.index && sent.Incarnation == p.incarnation && s.signed.blocks[sent.Digest] == nil {
@@ -197,7 +201,7 @@ func (s *simulation) checkConflict(p *process, round epochRound, earlier *signed
 	switch {
 	case earlier.process == p || m.lossTime < earlier.sendTime:
 		s.failCheck(CheckBlockConflict, "%v signs %+v twice without a disk loss", m, round)
-	case len(isHolder) > s.getFaultLimit():
+	case len(isHolder) > computeFaultLimit(s.getVoters(round.epoch)):
 		s.failCheck(CheckBlockConflict, "%v signs %+v again although %d honest peers hold its first block", m, round, len(isHolder))
 	}
 	s.traceEvent("%v signs %+v again after an undetected loss", m, round)

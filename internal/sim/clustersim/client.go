@@ -48,7 +48,7 @@ type submission struct {
 	facts   *claim.Facts
 	// replies and requestTimes are indexed by replica and ballot.
 	replies      []ballotReplies
-	requestTimes [productionReplicaCount][2]time.Duration
+	requestTimes [productionReplicaCount + maxAddedCount][2]time.Duration
 	// isOrdered is set by the first receipt of an honest replica, and isAdmitted by a quorum of receipts.
 	isOrdered   bool
 	isAdmitted  bool
@@ -189,8 +189,9 @@ func (s *simulation) receiveReceipt(sender *machine, receipt ledger.ClientReceip
 	b := s.client.batches[receipt.BatchNumber]
 	b.submission.isOrdered = b.submission.isOrdered || sender.adversary == nil
 	key := receiptKey{receipt.CommitIndex, receipt.Receipts[0].Status}
+	voters := uint64(s.getVoters(s.log.certifiedEpoch))
 	previousCount := bits.OnesCount64(b.reporters[key])
-	b.reporters[key] |= 1 << sender.index
+	b.reporters[key] |= 1 << sender.index & voters
 	if previousCount >= s.getQuorum() || bits.OnesCount64(b.reporters[key]) < s.getQuorum() {
 		return
 	}

@@ -138,13 +138,7 @@ func (s *simulation) injectPause() {
 
 // canBecomeFaulty reports whether the fault bound allows the replica at index to lose its state.
 func (s *simulation) canBecomeFaulty(index int) bool {
-	isFaulty := map[int]bool{index: true}
-	for _, m := range s.machines {
-		if m.adversary != nil || m.isUnrecovered && !m.isRetired || s.admin.replacement != nil && s.admin.replacement.index == m.index {
-			isFaulty[m.index] = true
-		}
-	}
-	return len(isFaulty) <= s.getFaultLimit()
+	return s.toleratesFaults(1<<index, s.admin.change)
 }
 
 func (s *simulation) drawDiskLossVictim() *machine {

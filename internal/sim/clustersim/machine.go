@@ -22,7 +22,7 @@ type machine struct {
 	adversary *adversary
 	// process is nil while the machine is down.
 	process *process
-	// isRetired is set once a certified epoch has replaced the key.
+	// isRetired is set once a certified epoch has replaced or removed the key.
 	isRetired bool
 	// epochCertificates is the operator's input to Config.EpochCertificates.
 	epochCertificates [][]byte
@@ -106,7 +106,7 @@ func (s *simulation) startMachine(m *machine) {
 	}
 	p := &process{
 		machine: m, incarnation: s.random.Uint64(), startTime: s.now,
-		clockOffset: s.drawDuration(0, time.Hour) - s.now, connected: make([]bool, s.parameters.replicaCount),
+		clockOffset: s.drawDuration(0, time.Hour) - s.now, connected: make([]bool, s.getIndexCount()),
 	}
 	if m.adversary != nil && m.adversary.incarnation != 0 {
 		p.incarnation = m.adversary.incarnation

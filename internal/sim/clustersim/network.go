@@ -77,7 +77,7 @@ func (s *simulation) isLinked(sender, receiver *process) bool {
 }
 
 func acceptsKey(p *process, peer *machine) bool {
-	return bytes.Equal(p.GetMembership().Keys[peer.index], signing.GetPublicKey(peer.key))
+	return bytes.Equal(p.GetMembership().GetMemberKey(peer.index), signing.GetPublicKey(peer.key))
 }
 
 // shortenRecords halves a response, as the size limit does in a log far longer than a simulated one.

@@ -35,8 +35,8 @@ func (r *timedRun) compareWithOracle() (mismatches []string) {
 		for replica := range r.findTimelyVoters(decided).All() {
 			voters[decided.replies[replica][0].Verdict] |= 1 << replica
 		}
-		if approvers, deniers := voters[claim.Approve], voters[claim.Deny]; approvers.Count() >= r.getQuorum() && !spansFamilies(deniers) ||
-			deniers.Count() >= r.getQuorum() && !spansFamilies(approvers) {
+		if approvers, deniers := voters[claim.Approve], voters[claim.Deny]; approvers.Count() >= r.getQuorum() && !r.spansFamilies(0, deniers) ||
+			deniers.Count() >= r.getQuorum() && !r.spansFamilies(0, approvers) {
 			mismatches = append(mismatches, fmt.Sprintf("%s: %s on %d answers, although %b approve and %b deny in time",
 				entry.Decision.ClaimID, entry.Decision.AbortReason, countedCount, approvers, deniers))
 		}

@@ -32,21 +32,26 @@ func (s *simulation) readHistory(h *history, handle func(*wire.ClaimState)) {
 	})
 }
 
-// attemptRead asks every member, and passes the newest of the first quorum of replies to handle
+// attemptRead asks every voter of a membership, which may be outdated, and passes the newest of the first quorum of replies to handle
 // unless the read times out. Byzantine replicas reply first, and deny that the history exists.
 func (s *simulation) attemptRead(h *history, handle func(*wire.ClaimState)) {
 	expectedCount, endTime := h.certifiedCount, s.now+readTimeout
 	newest := &wire.ClaimState{}
 	var decidedCount, repliers uint64
+	membership := s.log.memberships[s.log.certifiedEpoch]
+	if s.options.ChangesMembership && s.drawChance(0.2) {
+		membership = drawElement(s.random, s.log.memberships[:membership.Epoch+1])
+	}
+	quorum := computeQuorum(listVoters(membership))
 	addReply := func(m *machine, state *wire.ClaimState) {
-		if bits.OnesCount64(repliers) >= s.getQuorum() || s.now >= endTime {
+		if bits.OnesCount64(repliers) >= quorum || s.now >= endTime {
 			return
 		}
 		repliers |= 1 << m.index
 		if decidedCount = max(decidedCount, state.DecidedCount); state.AdmittedCount > newest.AdmittedCount {
 			newest = state
 		}
-		if bits.OnesCount64(repliers) < s.getQuorum() {
+		if bits.OnesCount64(repliers) < quorum {
 			return
 		}
 		s.countCoverage(CoverageQuorumRead, 1)
@@ -55,14 +60,14 @@ func (s *simulation) attemptRead(h *history, handle func(*wire.ClaimState)) {
 		}
 		handle(newest)
 	}
-	for _, m := range s.listMachines(func(m *machine) bool { return !m.isRetired }) {
+	for _, m := range s.listMachines(func(m *machine) bool { return membership.GetVoterKey(m.index).Equal(m.key.Public()) }) {
 		if m.adversary != nil {
 			addReply(m, &wire.ClaimState{})
 			continue
 		}
 		p := m.process
 		s.scheduleOnProcess(p, s.drawNetworkDelay(), func() {
-			if p.IsReady() && !p.hasFailedWrite {
+			if p.IsReady() && !p.hasFailedWrite && p.GetLedger().GetMembership().MembershipEpoch == membership.MembershipEpoch {
 				addReply(m, requireValue(p.GetLedger().GetView().Lookup(h.originalID)))
 			}
 		})

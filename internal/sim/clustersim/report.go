@@ -92,6 +92,15 @@ const (
 	CoverageFinalization           CoveragePoint = "finalization"
 	CoverageQueuedFinalization     CoveragePoint = "finalization-of-queued-commit"
 	CoverageWaiverRemoval          CoveragePoint = "waiver-removal"
+	CoverageTrial                  CoveragePoint = "trial-of-a-learner"
+	CoverageByzantineLearner       CoveragePoint = "byzantine-learner"
+	CoveragePromotion              CoveragePoint = "promotion"
+	CoverageRemoval                CoveragePoint = "removal"
+	CoverageSwap                   CoveragePoint = "promotion-with-removal"
+	CoverageHigherFaultLimit       CoveragePoint = "higher-fault-limit"
+	CoverageLowerFaultLimit        CoveragePoint = "lower-fault-limit"
+	CoverageChangeWithOpenCommit   CoveragePoint = "membership-change-with-open-commit"
+	CoverageReleaseByRemoval                     = releasePrefix + CoveragePoint(claim.WaivedByRemoval)
 	CoverageAwaitingBallots                      = CoveragePoint(claim.AwaitingBallots)
 	CoverageMissingBallots                       = CoveragePoint(claim.MissingBallots)
 	CoverageLateContest                          = CoveragePoint(claim.LateDissent)

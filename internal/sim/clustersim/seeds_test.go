@@ -17,13 +17,14 @@ import (
 )
 
 var (
-	firstSeed    = flag.Uint64("first-seed", 0, "first seed of TestSeeds")
-	seedCount    = flag.Uint64("seeds", 30, "number of seeds of TestSeeds; from 300, they must reach every coverage point")
-	replicaCount = flag.Int("replicas", 0, "committee size of TestSeeds; 0 derives it from each seed")
-	maxFailures  = flag.Int("max-failures", 1, "number of failed seeds after which TestSeeds stops")
-	onlyCheck    = flag.String("only-check", "", "if set, TestSeeds ignores the violations of other checks")
-	isTracing    = flag.Bool("trace-events", false, "print the faults and stages of each run")
-	usesEd25519  = flag.Bool("ed25519", false, "make real signatures, which is several times slower and turns off their part of the CPU model")
+	firstSeed      = flag.Uint64("first-seed", 0, "first seed of TestSeeds")
+	seedCount      = flag.Uint64("seeds", 30, "number of seeds of TestSeeds; from 300, they must reach every coverage point")
+	replicaCount   = flag.Int("replicas", 0, "committee size of TestSeeds; 0 derives it from each seed")
+	maxFailures    = flag.Int("max-failures", 1, "number of failed seeds after which TestSeeds stops")
+	onlyMembership = flag.Bool("only-membership", false, "make TestSeeds run each seed only with membership changes")
+	onlyCheck      = flag.String("only-check", "", "if set, TestSeeds ignores the violations of other checks")
+	isTracing      = flag.Bool("trace-events", false, "print the faults and stages of each run")
+	usesEd25519    = flag.Bool("ed25519", false, "make real signatures, which is several times slower and turns off their part of the CPU model")
 )
 
 func TestMain(m *testing.M) {
@@ -57,6 +58,13 @@ func TestSeeds(t *testing.T) {
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	var runs []Options
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		if *onlyMembership || seed%3 == 2 {
+			runs = append(runs, buildOptions(seed, *replicaCount))
+			runs[len(runs)-1].ChangesMembership = true
+		}
+		if *onlyMembership {
+			continue
+		}
 		runs = append(runs, buildOptions(seed, *replicaCount))
 		// Upgraded clusters run earlier rules until the activation. Only under version 3 does a run have enough claims to change a standing.
 		if rulesVersion := [...]uint32{3, 4, 0, 3, 0, 0}[seed%6]; rulesVersion != 0 {
@@ -66,7 +74,7 @@ func TestSeeds(t *testing.T) {
 	}
 	// Few runs change a standing, so further seeds follow until both kinds of replica have become abstaining.
 	requiredCount, checksCoverage := len(runs), *seedCount >= 300 && *onlyCheck == ""
-	for offset := *seedCount; checksCoverage && offset < 5**seedCount; offset++ {
+	for offset := *seedCount; checksCoverage && !*onlyMembership && offset < 5**seedCount; offset++ {
 		runs = append(runs, Options{Seed: 3 * (*firstSeed + offset), ReplicaCount: *replicaCount, RulesVersion: 3})
 	}
 	for runIndex, options := range runs {
@@ -84,7 +92,7 @@ func TestSeeds(t *testing.T) {
 			defer mutex.Unlock()
 			if violation, isViolation := errors.AsType[*Violation](err); isViolation && (*onlyCheck == "" || violation.Check == Check(*onlyCheck)) {
 				failureCount++
-				t.Errorf("seed %d, %d replicas: %v (rules version option %d)", seed, report.ReplicaCount, err, options.RulesVersion)
+				t.Errorf("seed %d, %d replicas: %v (rules version option %d, membership changes: %v)", seed, report.ReplicaCount, err, options.RulesVersion, options.ChangesMembership)
 			} else if report.RecoveryTime > livenessTimeout/2 {
 				t.Logf("seed %d, %d replicas: recovery took %v", seed, report.ReplicaCount, report.RecoveryTime)
 			}
@@ -106,6 +114,10 @@ func TestSeeds(t *testing.T) {
 		t.Logf("%s: %d", point, counts[point])
 	}
 	if checksCoverage {
+		requireReached(t, counts, CoverageTrial, CoverageByzantineLearner, CoveragePromotion, CoverageRemoval, CoverageSwap,
+			CoverageHigherFaultLimit, CoverageLowerFaultLimit, CoverageChangeWithOpenCommit, CoverageReleaseByRemoval)
+	}
+	if checksCoverage && !*onlyMembership {
 		requireReached(t, counts,
 			CoverageCommit, CoverageAbort, CoverageExpiry, CoverageAmendment, CoverageRetriedAttempt,
 			CoveragePredecessorMismatch, CoverageReplayedSubmission, CoverageQuorumRead, CoverageAudit,

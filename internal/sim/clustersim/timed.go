@@ -251,7 +251,7 @@ func (r *timedRun) measureRun() measurement {
 		} else if c.isWaiting() {
 			result.WaitingCount++
 		}
-		if c.decision != nil && c.decision.IsCommit() && spansFamilies(r.findHonestRivals(c.submission)) {
+		if c.decision != nil && c.decision.IsCommit() && r.spansFamilies(0, r.findHonestRivals(c.submission)) {
 			result.DisputedCommitCount++
 		}
 		if c.isCertified {
