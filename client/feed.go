@@ -52,7 +52,7 @@ func (c *Client) ReadFeed(ctx context.Context, cursor string, limit int) (Page, 
 // ReadPeriod is ReadFeed for the records of period.
 func (c *Client) ReadPeriod(ctx context.Context, period Period, cursor string, limit int) (_ Page, err error) {
 	defer c.guardGeneration()(&err)
-	read, err := c.readLogPage(ctx, period, cursor, limit)
+	read, err := c.readLogPage(ctx, period, cursor, limit, nil)
 	if err != nil {
 		return Page{}, err
 	}
@@ -74,7 +74,8 @@ func checkLimit(limit int) error {
 	return nil
 }
 
-func (c *Client) readLogPage(ctx context.Context, period Period, cursor string, limit int) (logPage, error) {
+// readLogPage calls limitSpans, unless that is nil, to shorten the unread span of each committee.
+func (c *Client) readLogPage(ctx context.Context, period Period, cursor string, limit int, limitSpans func(context.Context, []logSpan)) (logPage, error) {
 	if err := checkLimit(limit); err != nil {
 		return logPage{}, err
 	}
@@ -89,6 +90,9 @@ func (c *Client) readLogPage(ctx context.Context, period Period, cursor string, 
 	})
 	if err != nil {
 		return logPage{}, err
+	}
+	if limitSpans != nil {
+		limitSpans(ctx, spans)
 	}
 	counts, cursorPositions := divideLimit(spans, limit), slices.Clone(positions)
 	records, err := mapCommittees(c, func(committee *quorumclient.Committee) (records []*quorumclient.ProvenRecord, err error) {

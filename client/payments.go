@@ -37,7 +37,8 @@ type PaymentPage struct {
 // ReadPayments returns the payments among the records that ReadFeed returns for the same arguments, or among
 // a prefix of them if the read timeout ends first.
 // They are derived from consecutive certified records, so no node can omit one. The end of the log
-// is reached when the cursor no longer changes, and WaitFeed waits for more.
+// is reached when the cursor no longer changes, and WaitFeed waits for more. If the cluster has an archive, the log
+// ends with the last archived record, and the call waits up to 2 s for a certified record to be archived.
 func (c *Client) ReadPayments(ctx context.Context, cursor string, limit int) (PaymentPage, error) {
 	return c.readTotalChanges(ctx, cursor, limit, record.Entry.GetOwedCents)
 }
@@ -48,7 +49,7 @@ type totalFunc func(record.Entry) (cents int64, isSet bool)
 func (c *Client) readTotalChanges(ctx context.Context, cursor string, limit int, getTotal totalFunc) (_ PaymentPage, err error) {
 	defer c.guardGeneration()(&err)
 	deadline := time.Now().Add(c.runtime.GetReadTimeout(ctx))
-	read, err := c.readLogPage(ctx, Period{}, cursor, limit)
+	read, err := c.readLogPage(ctx, Period{}, cursor, limit, c.limitToArchived)
 	if err != nil {
 		return PaymentPage{}, err
 	}

@@ -11,8 +11,9 @@ import (
 
 const (
 	// MaxArchiveCount is the largest number of buckets of a cluster.
-	MaxArchiveCount    = 2
-	maxArchiveURLBytes = 1024
+	MaxArchiveCount = 2
+	// MaxArchiveURLBytes limits the URL of a bucket. Both limits are part of the replicated rules.
+	MaxArchiveURLBytes = 1024
 )
 
 // ArchiveLocation is a parsed archive URL. Either Directory or Bucket is set.
@@ -29,7 +30,7 @@ type ArchiveLocation struct {
 func ParseArchiveURL(rawURL string) (ArchiveLocation, error) {
 	parsed, err := url.Parse(rawURL)
 	switch {
-	case err != nil || len(rawURL) > maxArchiveURLBytes || parsed.Fragment != "":
+	case err != nil || len(rawURL) > MaxArchiveURLBytes || parsed.Fragment != "":
 		return ArchiveLocation{}, errors.New("the archive URL is malformed; use s3://BUCKET/PREFIX or file:///DIRECTORY")
 	case parsed.User != nil:
 		return ArchiveLocation{}, errors.New("the archive URL must not hold credentials; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")

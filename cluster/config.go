@@ -40,6 +40,8 @@ type Config struct {
 	ClientKeys     []ClientKey    `json:"client_keys"`
 	Committees     []Committee    `json:"committees"`
 	Policy         jsontext.Value `json:"policy"`
+	// Archives holds the URLs of the buckets with which the log starts.
+	Archives []string `json:"archives,omitempty"`
 }
 
 // ClientKey authorizes its holder to submit and read claims.
@@ -116,7 +118,7 @@ func (c *Config) Validate() error {
 	case len(c.Committees) == 0:
 		return errors.New("committees is empty")
 	}
-	if err := c.GetAdmins().Validate(); err != nil {
+	if err := errors.Join(c.GetAdmins().Validate(), ValidateArchives(c.Archives)); err != nil {
 		return err
 	}
 	for index, key := range c.ClientKeys {

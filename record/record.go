@@ -143,6 +143,8 @@ const (
 	ActionSetRetention = "set_retention"
 	// ActionChangeMembership starts an epoch in which all of Changes have taken effect.
 	ActionChangeMembership = "change_membership"
+	// ActionSetArchive replaces the buckets of the archive with Archives.
+	ActionSetArchive = "set_archive"
 	// ActionSetAdmins starts an epoch whose admin keys are Admins.
 	ActionSetAdmins = "set_admins"
 	// ActionAddWaiver waives the missing ballots of Replica, and ActionAddDissentWaiver also its contests. Each
@@ -166,6 +168,7 @@ type AdminCommand struct {
 	Horizon      time.Time        `json:"horizon,omitzero"`
 	Admins       *cluster.Admins  `json:"admins,omitzero"`
 	Changes      []cluster.Change `json:"changes,omitempty"`
+	Archives     []string         `json:"archives,omitempty"`
 }
 
 type tagged[Body any] struct {

@@ -39,6 +39,8 @@ type Status struct {
 	Time time.Time `json:"time,omitzero"`
 	// RetentionHorizon is the time before which narratives, votes and rationales are dropped.
 	RetentionHorizon time.Time `json:"retention_horizon,omitzero"`
+	// Archives holds the URLs of the buckets. With any, a payment appears only once its record is in one of them.
+	Archives []string `json:"archives,omitempty"`
 	// Waiting describes the commits that have the hold claim.AwaitingBallots and no finalization.
 	Waiting CommitTotal `json:"waiting,omitzero"`
 	// OrderingMilliseconds is the time for which the committee has ordered blocks under rules version 5 or later.

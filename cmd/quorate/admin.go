@@ -35,7 +35,7 @@ approve that file, and then apply it.`,
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	command.AddCommand(newReplaceReplicaCommand(), newReinstateReplicaCommand(), newSetPolicyCommand(), newAddClientKeyCommand(), newRevokeClientKeyCommand())
-	command.AddCommand(newAddWaiverCommand(), newRemoveWaiverCommand())
+	command.AddCommand(newAddWaiverCommand(), newRemoveWaiverCommand(), newSetArchiveCommand())
 	command.AddCommand(newSetRetentionCommand(), newActivateRulesCommand(), newSetAdminsCommand(), newApproveCommand(), newApplyCommand(), newAcceptLossCommand())
 	return command
 }

@@ -16,7 +16,7 @@ import (
 // initFlags holds the flags that describe a new cluster.
 type initFlags struct {
 	basePort, committeeCount             int
-	hosts                                []string
+	hosts, archives                      []string
 	scenarioPath, policyPath, modelsPath string
 	nodeKeys, adminKeys                  []ed25519.PublicKey
 	gatewayKey                           ed25519.PublicKey
@@ -52,6 +52,7 @@ Without --models the cluster runs simulated models and marks its decisions as si
 	addPublicKeyFlag(command, &flags.gatewayKey, "gateway-key", "public key `file` of the gateway (default: generate the key here)")
 	addPublicKeyListFlag(command, &flags.adminKeys, "admin-keys", "comma-separated public key `files` of the admins (default: generate one key here)")
 	command.Flags().IntVar(&flags.adminThreshold, "admin-threshold", 0, "number of admin keys that must sign a command (default: a majority)")
+	command.Flags().StringArrayVar(&flags.archives, "archive", nil, "`URL` of a bucket for the archive: s3://BUCKET/PREFIX or file:///DIRECTORY (repeat it for a second bucket)")
 	command.MarkFlagsMutuallyExclusive("scenario", "models")
 	return command
 }
@@ -64,7 +65,7 @@ func (f *initFlags) createCluster(directory string) (err error) {
 		}
 	}
 	options := launch.NewInitOptions(s)
-	options.BasePort, options.Hosts = f.basePort, f.hosts
+	options.BasePort, options.Hosts, options.Archives = f.basePort, f.hosts, f.archives
 	options.NodeKeys, options.GatewayKey, options.AdminKeys, options.AdminThreshold = f.nodeKeys, f.gatewayKey, f.adminKeys, f.adminThreshold
 	if f.committeeCount != 0 {
 		options.CommitteeCount = f.committeeCount

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"net/url"
 	"os"
 	"path/filepath"
 
@@ -22,13 +23,18 @@ func newUpCommand() *cobra.Command {
 	)
 	command := &cobra.Command{
 		Use:   "up DIR",
-		Short: "Run every node and a gateway on this machine",
-		Long: `Start the nodes and the gateway of DIR, each in its own process, and stop them on an interrupt.
-If DIR has no cluster, one is created. A process that exits later is reported and not restarted.`,
+		Short: "Run every node, a gateway and an archiver on this machine",
+		Long: `Start the nodes, the gateway and the archiver of DIR, each in its own process, and stop them on an interrupt.
+If DIR has no cluster, one is created, with its archive in DIR/archive. A process that exits later is reported and not restarted.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			directory := arguments[0]
 			if _, err := os.Stat(deployment.GetClusterPath(directory)); errors.Is(err, fs.ErrNotExist) {
+				archivePath, err := filepath.Abs(filepath.Join(directory, "archive"))
+				if err != nil {
+					return err
+				}
+				flags.archives = []string{(&url.URL{Scheme: "file", Path: archivePath}).String()}
 				if err := flags.createCluster(directory); err != nil {
 					return err
 				}

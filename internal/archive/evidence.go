@@ -45,7 +45,7 @@ func (r *EvidenceReader) readPolicy(ctx context.Context, digest claim.Digest) ([
 		return document, nil
 	}
 	key := GetPolicyKey(r.committee, digest)
-	document, _, err := r.objects.Get(ctx, key, maxMetadataBytes)
+	document, _, err := r.objects.Get(ctx, key, MaxMetadataBytes)
 	if err != nil {
 		return nil, err
 	}

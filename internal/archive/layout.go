@@ -22,7 +22,8 @@ const (
 	// MaxObjectBytes limits a record bundle.
 	MaxObjectBytes = 256 << 20
 
-	maxMetadataBytes = 4 << 20
+	// MaxMetadataBytes limits a checkpoint or a JSON object.
+	MaxMetadataBytes = 4 << 20
 )
 
 // Manifest describes one generation of a committee's log. It is the first object of the generation, and immutable.
@@ -77,7 +78,7 @@ func (l *Log) GetTileKey(tile tlog.Tile) string {
 
 // ReadJSON decodes a metadata object. If that is missing, it returns the zero value, bucket.Absent and bucket.ErrNotFound.
 func ReadJSON[Value any](ctx context.Context, objects bucket.Reader, key string) (value Value, version bucket.Version, err error) {
-	content, version, err := objects.Get(ctx, key, maxMetadataBytes)
+	content, version, err := objects.Get(ctx, key, MaxMetadataBytes)
 	if err != nil {
 		return value, bucket.Absent, err
 	}

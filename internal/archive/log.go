@@ -92,7 +92,7 @@ func OpenLog(ctx context.Context, objects bucket.Reader, config *cluster.Config,
 // ReadView returns the log as of its stored checkpoint, whose signatures it verifies.
 func (l *Log) ReadView(ctx context.Context) (*View, error) {
 	key := l.GetKey(CheckpointName)
-	note, version, err := l.objects.Get(ctx, key, maxMetadataBytes)
+	note, version, err := l.objects.Get(ctx, key, MaxMetadataBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -102,7 +102,7 @@ func (l *Log) ReadView(ctx context.Context) (*View, error) {
 	}
 	chain := l.chain.Load()
 	for epoch := chain.GetMembership().Epoch; epoch < asserted.Epoch; epoch++ {
-		encoded, _, err := l.objects.Get(ctx, l.GetEpochKey(epoch+1), maxMetadataBytes)
+		encoded, _, err := l.objects.Get(ctx, l.GetEpochKey(epoch+1), MaxMetadataBytes)
 		if err != nil {
 			return nil, err
 		}

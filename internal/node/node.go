@@ -21,6 +21,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/archive"
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/core/consensus"
 	"github.com/lorvane/quorate/internal/core/kv"
@@ -88,6 +89,8 @@ type node struct {
 	hasVoted          atomic.Bool
 	lastMigrationPoll atomic.Pointer[migrationPoll]
 
+	archiveWatcher *archive.Watcher
+
 	clock clockFilter
 	disk  *storage.DiskMonitor
 	// isArchiveScrubbed is set once this process has read every entry of the archive.
@@ -141,7 +144,8 @@ func runIncarnation(ctx context.Context, options Options) (err error) {
 	n := &node{config: config, logger: logger, startTime: time.Now(), store: directory.Store, disk: disk}
 	n.orderer, n.executor, n.server = newStageLoop(n.getTime), newStageLoop(n.getTime), newStageLoop(n.getTime)
 	n.dataDirectory = options.DataDirectory
-	n.metrics = newMetrics(n)
+	n.metrics, n.archiveWatcher = newMetrics(n), n.newArchiveWatcher()
+	n.metrics.registry.MustRegister(n.archiveWatcher)
 	if err := n.openReplica(options.OpenReplica, directory); err != nil {
 		return err
 	}
@@ -172,6 +176,7 @@ func runIncarnation(ctx context.Context, options Options) (err error) {
 	defer fail(nil)
 	maintenance.Go(func() { fail(n.runArchiveScrubber(runContext, directory)) })
 	maintenance.Go(func() { fail(n.runEraser(runContext, directory)) })
+	maintenance.Go(func() { n.archiveWatcher.Run(runContext) })
 	maintenance.Go(func() { n.witness.runSaver(runContext) })
 	defer n.witness.saveState()
 

@@ -124,7 +124,7 @@ func (s *clientService) Watch(request *wire.WatchRequest, stream grpc.ServerStre
 			Receipts: receipts, CertifiedLogSize: current.certifiedSize, Epoch: current.membership.Epoch,
 			Headroom: new(s.node.voter.GetAdmission().GetHeadroom(clientKey)), ModelUnavailable: s.node.voter.GetAdmission().IsModelUnavailable(),
 			ExcludedReplicas: uint64(current.rationaleState.Excluded), OrderingStalled: time.Since(current.roundTime) >= orderingStallTimeout,
-			AcceptsSubmissionOptions: current.acceptsSubmissionOptions,
+			AcceptsSubmissionOptions: current.acceptsSubmissionOptions, ArchivedLogSize: s.node.archiveWatcher.GetArchivedSize(),
 		}
 		shards := s.node.rationales.GetHealth()
 		notification.LostSegmentCount, notification.AtRiskSegmentCount = shards.LostCount, shards.AtRiskCount

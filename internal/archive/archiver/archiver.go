@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -25,24 +26,28 @@ const (
 	publishInterval  = 250 * time.Millisecond
 	backfillInterval = time.Second
 	scrubInterval    = 10 * time.Second
+	settingsInterval = 2 * time.Second
 	retryDelay       = time.Second
 	subtreeCacheSize = 4096
 )
 
-// Options configures Run. Every field but Registry is required.
+// Options configures Run.
 type Options struct {
 	Config *cluster.Config
 	Source Source
-	// Buckets maps a name for logs and metrics to each bucket. No bucket waits for another.
-	Buckets  map[string]bucket.Bucket
-	Logger   *slog.Logger
+	Logger *slog.Logger
+	// Registry is optional.
 	Registry prometheus.Registerer
+	// OpenBucket is optional; the default is bucket.Open.
+	OpenBucket func(url string) (bucket.Bucket, error)
 }
 
 // writer archives one committee in one bucket.
 type writer struct {
 	Options
+	// bucketName is the URL of objects, and otherURLs holds those of the committee's other buckets.
 	bucketName   string
+	otherURLs    []string
 	objects      bucket.Bucket
 	committee    int
 	recordCounts *prometheus.GaugeVec
@@ -52,24 +57,56 @@ type writer struct {
 	generation   uint32
 	log          *archive.Log
 	subtreeRoots *lru.Cache[[2]uint64, [32]byte]
+	publisher    role
 }
 
-// Run archives until ctx ends. It logs, counts and retries every failure.
+// Run archives to the buckets that each committee's status names, until ctx ends. It logs, counts and retries every failure.
 func Run(ctx context.Context, options Options) {
+	if options.OpenBucket == nil {
+		options.OpenBucket = bucket.Open
+	}
 	factory := promauto.With(options.Registry)
 	recordCounts := factory.NewGaugeVec(prometheus.GaugeOpts{
-		Name: "quorate_archiver_records", Help: "Records that are certified, that the archived checkpoint covers, or that the backfill has yet to upload.",
+		Name: "quorate_archiver_records", Help: "Records that are certified, that the backfill has yet to upload, or that the checkpoint or an evidence cursor covers.",
 	}, []string{"archive", "committee", "state"})
 	errorCounts := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "quorate_archiver_errors_total", Help: "Failed steps of each task.",
 	}, []string{"archive", "committee", "task"})
-	var writers sync.WaitGroup
-	for name, objects := range options.Buckets {
-		for committee := range options.Config.Committees {
-			w := &writer{Options: options, bucketName: name, objects: objects, committee: committee, recordCounts: recordCounts, errorCounts: errorCounts}
+	var committees sync.WaitGroup
+	for committee := range options.Config.Committees {
+		committees.Go(func() {
+			followBuckets(ctx, writer{Options: options, committee: committee, recordCounts: recordCounts, errorCounts: errorCounts})
+		})
+	}
+	committees.Wait()
+}
+
+// followBuckets runs a copy of template for each bucket of its committee. No bucket waits for another.
+func followBuckets(ctx context.Context, template writer) {
+	var (
+		urls    []string
+		writers sync.WaitGroup
+		cancel  = func() {}
+	)
+	_ = template.repeatStep(ctx, "settings", settingsInterval, func(ctx context.Context) error {
+		status, err := template.Source.GetAdminStatus(ctx, template.committee)
+		if err != nil || slices.Equal(status.Archives, urls) {
+			return err
+		}
+		cancel()
+		writers.Wait()
+		template.recordCounts.DeletePartialMatch(prometheus.Labels{"committee": strconv.Itoa(template.committee)})
+		urls = status.Archives
+		template.Logger.Info("archiving", "committee", template.committee, "archives", urls)
+		ctx, cancel = context.WithCancel(ctx)
+		for position, url := range urls {
+			w := template
+			w.bucketName, w.otherURLs = url, slices.Delete(slices.Clone(urls), position, position+1)
 			writers.Go(func() { _ = w.repeatStep(ctx, "open", retryDelay, w.archiveGeneration) })
 		}
-	}
+		return nil
+	})
+	cancel()
 	writers.Wait()
 }
 
@@ -85,7 +122,10 @@ func (w *writer) archiveGeneration(ctx context.Context) error {
 	return ignoreError(tasks.Wait(), errGenerationChanged)
 }
 
-func (w *writer) openGeneration(ctx context.Context) error {
+func (w *writer) openGeneration(ctx context.Context) (err error) {
+	if w.objects, err = w.OpenBucket(w.bucketName); err != nil {
+		return err
+	}
 	// The source knows the generation only once a quorum has served it.
 	if _, err := w.Source.GetLogSize(ctx, w.committee); err != nil {
 		return err
@@ -106,7 +146,7 @@ func (w *writer) openGeneration(ctx context.Context) error {
 	if _, err := archive.OpenNewestView(ctx, w.objects, w.Config, w.committee); ignoreError(err, bucket.ErrNotFound) != nil {
 		return err
 	}
-	if err := putJSON(ctx, w.objects, archive.GetManifestKey(w.committee, w.generation), manifest, bucket.Absent); ignoreError(err, bucket.ErrConflict) != nil {
+	if err := createJSON(ctx, w.objects, archive.GetManifestKey(w.committee, w.generation), manifest); err != nil {
 		return err
 	}
 	if w.log, err = archive.OpenLog(ctx, w.objects, w.Config, w.committee, w.generation); err == nil {

@@ -10,9 +10,12 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/archive"
 	"github.com/lorvane/quorate/internal/archive/archiver"
 	"github.com/lorvane/quorate/internal/archive/bucket"
+	"github.com/lorvane/quorate/internal/cli/admin"
+	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/testutil/selection"
 	"github.com/lorvane/quorate/internal/testutil/testbucket"
 	"github.com/lorvane/quorate/internal/testutil/testcluster"
@@ -31,12 +34,23 @@ func submitClaims(t *testing.T, c *testcluster.Cluster, firstIndex, count int) {
 	require.NoError(t, submissions.Wait())
 }
 
-func startArchiver(t *testing.T, c *testcluster.Cluster, objects bucket.Bucket) {
+// startCluster returns a cluster whose cluster.json names a new bucket.
+func startCluster(t *testing.T, options testcluster.Options) (*testcluster.Cluster, bucket.Bucket) {
+	url := testbucket.NewURL(t)
+	objects, err := bucket.Open(url)
+	require.NoError(t, err)
+	options.ConfigureCluster = func(config *cluster.Config) { config.Archives = []string{url} }
+	return testcluster.Start(t, options), objects
+}
+
+func startArchiver(t *testing.T, c *testcluster.Cluster) (stop func()) {
 	ctx, cancel := context.WithCancel(t.Context())
-	options := archiver.Options{Config: c.Config, Source: c.NewClient(), Buckets: map[string]bucket.Bucket{"test": objects}, Logger: slog.New(slog.NewTextHandler(t.Output(), nil))}
+	options := archiver.Options{Config: c.Config, Source: c.NewClient(), Logger: slog.New(slog.NewTextHandler(t.Output(), nil))}
 	var running sync.WaitGroup
 	running.Go(func() { archiver.Run(ctx, options) })
-	t.Cleanup(func() { cancel(); running.Wait() })
+	stop = func() { cancel(); running.Wait() }
+	t.Cleanup(stop)
+	return stop
 }
 
 func waitUntilArchived(t *testing.T, c *testcluster.Cluster, objects bucket.Bucket, recordCount uint64) (view *archive.View) {
@@ -50,10 +64,10 @@ func waitUntilArchived(t *testing.T, c *testcluster.Cluster, objects bucket.Buck
 
 func TestTwoArchiversCopyThePastAndTheLiveLog(t *testing.T) {
 	selection.SkipUnlessSelected(t)
-	c, objects := testcluster.Start(t, testcluster.Options{}), testbucket.Open(t)
+	c, objects := startCluster(t, testcluster.Options{})
 	submitClaims(t, c, 0, 300)
-	startArchiver(t, c, objects)
-	startArchiver(t, c, objects)
+	startArchiver(t, c)
+	startArchiver(t, c)
 	submitClaims(t, c, 300, 300)
 	view := waitUntilArchived(t, c, objects, 600)
 	event, err := view.ReadRecord(t.Context(), 10)
@@ -68,4 +82,39 @@ func TestTwoArchiversCopyThePastAndTheLiveLog(t *testing.T) {
 	require.ErrorIs(t, view.VerifyRecords(t.Context()), archive.ErrCorrupt)
 	require.NoError(t, objects.Delete(t.Context(), key))
 	waitUntilArchived(t, c, objects, 600)
+}
+
+func TestPaymentsWaitForTheArchiveThatTheAdminHasSet(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	c := testcluster.Start(t, testcluster.Options{IsReal: true})
+	reader := c.NewClient()
+	countPayments := func() int {
+		page, err := reader.ReadPayments(t.Context(), "", 1000)
+		require.NoError(t, err)
+		return len(page.Payments)
+	}
+	submitClaims(t, c, 0, 20)
+	require.Eventually(t, func() bool { return countPayments() > 0 }, time.Minute, 50*time.Millisecond)
+
+	session, err := admin.Open(deployment.GetAdminDirectory(c.Directory), slog.Default())
+	require.NoError(t, err)
+	defer session.Close()
+	_, err = session.SetArchive(t.Context(), []string{testbucket.NewURL(t)}, false)
+	require.NoError(t, err)
+	_, err = session.SetArchive(t.Context(), []string{testbucket.NewURL(t)}, false)
+	require.ErrorContains(t, err, "--abandon-current")
+	require.Eventually(t, func() bool { return countPayments() == 0 }, time.Minute, 50*time.Millisecond)
+
+	stop := startArchiver(t, c)
+	require.Eventually(t, func() bool { return countPayments() > 0 }, time.Minute, 50*time.Millisecond)
+	stop()
+	archivedCount := countPayments()
+	submitClaims(t, c, 20, 20)
+	page, err := reader.ReadPayments(t.Context(), "", 1000)
+	require.NoError(t, err)
+	next, err := reader.ReadPayments(t.Context(), page.Cursor, 1000)
+	require.NoError(t, err)
+	require.Len(t, append(page.Payments, next.Payments...), archivedCount)
+	startArchiver(t, c)
+	require.Eventually(t, func() bool { return countPayments() > archivedCount }, time.Minute, 50*time.Millisecond)
 }

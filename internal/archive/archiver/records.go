@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"golang.org/x/mod/sumdb/tlog"
@@ -17,7 +18,8 @@ import (
 )
 
 const (
-	maxConcurrentRequests = 16
+	maxConcurrentRequests  = 16
+	publishFailoverTimeout = time.Second
 	// stepRecordCount is the number of records that one step of the backfill or of the scrub covers.
 	stepRecordCount = archive.BundleSize * archive.BundleSize
 )
@@ -43,6 +45,9 @@ func (w *writer) publishCheckpoint(ctx context.Context) error {
 	} else if !errors.Is(err, bucket.ErrNotFound) {
 		return err
 	}
+	if err := w.publisher.awaitTurn(ctx, w.objects, w.log.GetKey(archive.CheckpointName), version, publishFailoverTimeout); err != nil {
+		return err
+	}
 	last, target, err := w.readCertificate(ctx, size-1)
 	if err != nil {
 		return err
@@ -62,7 +67,7 @@ func (w *writer) publishCheckpoint(ctx context.Context) error {
 	if err := runConcurrently(ctx, tiles, w.createTile); err != nil {
 		return err
 	}
-	if err := w.objects.Put(ctx, w.log.GetKey(archive.CheckpointName), []byte(last.Checkpoint), version); err != nil {
+	if err := w.publisher.recordOutcome(w.objects.Put(ctx, w.log.GetKey(archive.CheckpointName), []byte(last.Checkpoint), version)); err != nil {
 		return err
 	}
 	w.setGauge("checkpoint", target.Size)
@@ -95,8 +100,7 @@ func (w *writer) readConsistentView(ctx context.Context) (*archive.View, error) 
 
 func (w *writer) createEpochs(ctx context.Context, certificates []verify.Certificate) error {
 	for index, certificate := range certificates {
-		err := putJSON(ctx, w.objects, w.log.GetEpochKey(uint32(index+1)), certificate, bucket.Absent)
-		if ignoreError(err, bucket.ErrConflict) != nil {
+		if err := createJSON(ctx, w.objects, w.log.GetEpochKey(uint32(index+1)), certificate); err != nil {
 			return err
 		}
 	}
@@ -135,10 +139,20 @@ func (w *writer) backfillRecords(ctx context.Context) error {
 	return putJSON(ctx, w.objects, key, archive.Backfill{NextIndex: end, EndIndex: gap.EndIndex}, version)
 }
 
-// scrubRecords uploads again what the bucket has lost of the partial tiles and of the next part of the log.
+// scrubRecords uploads again what the bucket has lost of the manifest, the epochs, the partial tiles and the next part of the log.
 func (w *writer) scrubRecords(ctx context.Context) error {
+	if err := createJSON(ctx, w.objects, archive.GetManifestKey(w.committee, w.generation), w.log.Manifest); err != nil {
+		return err
+	}
 	view, err := w.readConsistentView(ctx)
 	if view == nil {
+		return err
+	}
+	last, _, err := w.readCertificate(ctx, view.Checkpoint.Size-1)
+	if err == nil {
+		err = w.createEpochs(ctx, last.Epochs)
+	}
+	if err != nil {
 		return err
 	}
 	key, size := w.log.GetKey(archive.ScrubName), view.Checkpoint.Size
@@ -227,6 +241,14 @@ func putJSON(ctx context.Context, objects bucket.Bucket, key string, value any, 
 		return err
 	}
 	return objects.Put(ctx, key, content, expected)
+}
+
+// createJSON writes value unless key exists.
+func createJSON(ctx context.Context, objects bucket.Bucket, key string, value any) error {
+	if exists, err := objects.HasObject(ctx, key); exists || err != nil {
+		return err
+	}
+	return ignoreError(putJSON(ctx, objects, key, value, bucket.Absent), bucket.ErrConflict)
 }
 
 func ignoreError(err, ignored error) error {

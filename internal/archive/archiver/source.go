@@ -10,6 +10,7 @@ import (
 	"github.com/lorvane/quorate/internal/archive"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/merklelog"
+	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
 )
 
@@ -18,6 +19,7 @@ type Source interface {
 	GetLogSize(ctx context.Context, committee int) (uint64, error)
 	ReadLog(ctx context.Context, committee int, firstIndex uint64, maxCount int) ([]verify.Event, error)
 	GetLossAcceptance(committee int) []byte
+	GetAdminStatus(ctx context.Context, committee int) (record.Status, error)
 }
 
 var errGenerationChanged = errors.New("the log generation has changed")

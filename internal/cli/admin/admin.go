@@ -206,6 +206,8 @@ func isApplied(command record.AdminCommand, status record.Status) bool {
 		return replica.VerifierKey == command.VerifierKey && (command.Address == "" || replica.Address == command.Address)
 	case record.ActionSetAdmins:
 		return command.Admins != nil && status.Admins.Equal(*command.Admins)
+	case record.ActionSetArchive:
+		return slices.Equal(status.Archives, command.Archives)
 	case record.ActionSetRetention:
 		return status.RetentionHorizon.Equal(command.Horizon.Truncate(time.Millisecond))
 	case record.ActionActivateRules:

@@ -44,6 +44,9 @@ func WriteStatus(output io.Writer, status *api.StatusResponse) error {
 	if !status.RetentionHorizon.IsZero() {
 		fmt.Fprintf(table, "retention\tclaims and votes before %s are dropped\n", formatTime(status.RetentionHorizon))
 	}
+	if len(status.Archives) > 0 {
+		fmt.Fprintf(table, "archive\t%s\n", joinText(status.Archives))
+	}
 	names := make([]string, len(status.ClientKeys))
 	for index, key := range status.ClientKeys {
 		names[index] = key.Name

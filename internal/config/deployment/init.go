@@ -52,6 +52,8 @@ type InitOptions struct {
 	Hosts  []string
 	Policy *checker.Policy
 	Expiry time.Duration
+	// Archives holds the URLs of the buckets.
+	Archives []string
 	// NodeKeys, GatewayKey and AdminKeys are public halves from GenerateRoleKey. Init generates
 	// the keys of a role that has none, and writes no secret of a role that has them.
 	NodeKeys   []ed25519.PublicKey
@@ -90,6 +92,7 @@ func Init(directory string, options InitOptions) error {
 		ClientKeys:   []cluster.ClientKey{{Name: "gateway", PublicKey: clientKey.public}},
 		Committees:   make([]cluster.Committee, options.CommitteeCount),
 		Policy:       options.Policy.GetDocument(),
+		Archives:     options.Archives,
 	}
 	if len(options.AdminKeys) > 1 || options.AdminThreshold != 0 {
 		config.AdditionalAdminKeys, config.AdminThreshold = options.AdminKeys[1:], cmp.Or(options.AdminThreshold, len(options.AdminKeys)/2+1)

@@ -145,6 +145,10 @@ func (e *execution) applyAdminCommand(command *record.AdminCommand) error {
 		}
 		e.nextMembership = next
 		return nil
+	case record.ActionSetArchive:
+		if e.GetRules().Ledger.HasArchiveSettings {
+			return e.setArchiveURLs(command.Archives)
+		}
 	case record.ActionSetPolicy:
 		return e.setPolicy(command.Policy)
 	case record.ActionAddClientKey:

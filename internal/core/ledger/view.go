@@ -27,6 +27,7 @@ type View struct {
 	conditions            conditions
 	policy, genesisPolicy *checker.Policy
 	revokedTokens         RevokedTokens
+	archiveURLs           []string
 	retentionHorizon      time.Time
 	auditHead             auditlog.Head
 }

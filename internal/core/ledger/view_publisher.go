@@ -106,7 +106,7 @@ func (l *Ledger) GetView() *View {
 			store: l.store, log: l.log.GetReader(), auditLog: l.auditLog.WithBlockCache(), publishedState: *p.state,
 			index:        l.index.GetReader(l.GetLogSize()),
 			rulesByEpoch: l.rulesByEpoch, conditions: l.conditions, policy: l.policy, genesisPolicy: l.genesisPolicy,
-			revokedTokens: l.state.RevokedTokens, retentionHorizon: l.GetRetentionHorizon(),
+			revokedTokens: l.state.RevokedTokens, retentionHorizon: l.GetRetentionHorizon(), archiveURLs: l.getArchiveURLs(),
 			auditHead: auditlog.Head{Size: l.state.ArchiveSize, TimeMs: l.state.ArchiveTimeMs},
 		}
 	}

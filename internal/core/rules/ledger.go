@@ -6,6 +6,8 @@ import "github.com/lorvane/quorate/internal/protocol/wire"
 type Ledger struct {
 	// HasMembershipChanges enables the admin action that adds, promotes and removes replicas and sets their families.
 	HasMembershipChanges bool
+	// HasArchiveSettings enables the admin action that names the buckets of the archive.
+	HasArchiveSettings bool
 	// MaxOpenTallies is the number of open tallies at which admission stops.
 	MaxOpenTallies int
 	// MaxOpenClaimBytes is the total size of their claims at which admission stops. A node holds each
@@ -135,6 +137,7 @@ func newLedgerVersion5() Ledger {
 	version5.AwaitsOverturnClocks = true
 	version5.MaxUnsupportedCount, version5.TrialAttemptCount, version5.HasSubmissionOptions = 0, 0, true
 	version5.SeparatesKeyRoles = true
+	version5.HasArchiveSettings = true
 	version5.HasMembershipChanges = true
 	return version5
 }

@@ -36,14 +36,14 @@ type Cluster struct {
 	options Options
 	configs []*deployment.NodeConfig
 	// nodes has nil for a node whose key was replaced.
-	nodes   []*process
-	gateway *process
+	nodes             []*process
+	gateway, archiver *process
 }
 
 // New starts nothing. The caller calls Stop or Kill, also after a failed start.
 func New(options Options) *Cluster { return &Cluster{options: options} }
 
-// StartAll starts every node and a gateway on address, and returns once all are ready. Nodes whose
+// StartAll starts every node, an archiver and a gateway on address, and returns once all are ready. Nodes whose
 // directories were copied become ready only after the gateway has shown its checkpoint.
 func (c *Cluster) StartAll(ctx context.Context, address string) error {
 	if err := c.launchNodes(); err != nil {
@@ -55,7 +55,16 @@ func (c *Cluster) StartAll(ctx context.Context, address string) error {
 	if err := c.waitForNodes(ctx, append(slices.Clip(c.nodes), c.gateway)); err != nil {
 		return err
 	}
-	return waitUntilReady(ctx, address, "gateway", []*process{c.gateway})
+	if err := waitUntilReady(ctx, address, "gateway", []*process{c.gateway}); err != nil {
+		return err
+	}
+	return c.StartArchiver()
+}
+
+// StartArchiver starts an archiver with further arguments, and does not wait for it.
+func (c *Cluster) StartArchiver(arguments ...string) (err error) {
+	c.archiver, err = c.startChild("archiver", nil, append([]string{"archiver", deployment.GetGatewayDirectory(c.options.Directory)}, arguments...)...)
+	return err
 }
 
 // StartNodes starts every node of the deployment and returns once all are ready.
@@ -179,9 +188,10 @@ func (c *Cluster) ResumeNode(node int) error {
 	return c.nodes[node].resumeChild()
 }
 
-// Stop shuts down the gateway and then all nodes gracefully.
+// Stop shuts down the gateway, the archiver and then all nodes gracefully.
 func (c *Cluster) Stop() {
 	c.gateway.stopChild()
+	c.archiver.stopChild()
 	var group sync.WaitGroup
 	for _, node := range c.nodes {
 		group.Go(node.stopChild)
@@ -192,7 +202,7 @@ func (c *Cluster) Stop() {
 // Kill ends every child with SIGKILL.
 func (c *Cluster) Kill() {
 	var group sync.WaitGroup
-	for _, child := range append([]*process{c.gateway}, c.nodes...) {
+	for _, child := range append([]*process{c.gateway, c.archiver}, c.nodes...) {
 		group.Go(child.killChild)
 	}
 	group.Wait()

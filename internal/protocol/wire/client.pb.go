@@ -260,8 +260,10 @@ type Notification struct {
 	OrderingStalled bool `protobuf:"varint,22,opt,name=ordering_stalled,json=orderingStalled,proto3" json:"ordering_stalled,omitempty"`
 	// The active rules take a token_name with wire.SubmissionOptions.
 	AcceptsSubmissionOptions bool `protobuf:"varint,40,opt,name=accepts_submission_options,json=acceptsSubmissionOptions,proto3" json:"accepts_submission_options,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// The size of the newest checkpoint that the node has read from a bucket and verified. Absent: the cluster has no archive.
+	ArchivedLogSize *uint64 `protobuf:"varint,50,opt,name=archived_log_size,json=archivedLogSize,proto3,oneof" json:"archived_log_size,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Notification) Reset() {
@@ -369,6 +371,13 @@ func (x *Notification) GetAcceptsSubmissionOptions() bool {
 		return x.AcceptsSubmissionOptions
 	}
 	return false
+}
+
+func (x *Notification) GetArchivedLogSize() uint64 {
+	if x != nil && x.ArchivedLogSize != nil {
+		return *x.ArchivedLogSize
+	}
+	return 0
 }
 
 // BatchReceipt is the ledger's response to one execution of a batch.
@@ -1695,7 +1704,7 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"\x0eSubmitResponse\"U\n" +
 	"\fWatchRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12+\n" +
-	"\x11unix_milliseconds\x18\x02 \x01(\x03R\x10unixMilliseconds\"\xca\x04\n" +
+	"\x11unix_milliseconds\x18\x02 \x01(\x03R\x10unixMilliseconds\"\x91\x05\n" +
 	"\fNotification\x12;\n" +
 	"\breceipts\x18\x01 \x03(\v2\x18.quorate.v1.BatchReceiptB\x05\x90\xb5\x18\x80@R\breceipts\x12,\n" +
 	"\x12certified_log_size\x18\x02 \x01(\x04R\x10certifiedLogSize\x12\x14\n" +
@@ -1707,9 +1716,11 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"\x11model_unavailable\x18\x06 \x01(\bR\x10modelUnavailable\x12+\n" +
 	"\x11excluded_replicas\x18\a \x01(\x04R\x10excludedReplicas\x12)\n" +
 	"\x10ordering_stalled\x18\x16 \x01(\bR\x0forderingStalled\x12<\n" +
-	"\x1aaccepts_submission_options\x18( \x01(\bR\x18acceptsSubmissionOptionsB\v\n" +
+	"\x1aaccepts_submission_options\x18( \x01(\bR\x18acceptsSubmissionOptions\x12/\n" +
+	"\x11archived_log_size\x182 \x01(\x04H\x02R\x0farchivedLogSize\x88\x01\x01B\v\n" +
 	"\t_headroomB\x19\n" +
-	"\x17_shard_rebuild_progressJ\x04\b\b\x10\t\"\xde\x01\n" +
+	"\x17_shard_rebuild_progressB\x14\n" +
+	"\x12_archived_log_sizeJ\x04\b\b\x10\t\"\xde\x01\n" +
 	"\fBatchReceipt\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12!\n" +
 	"\fbatch_number\x18\x02 \x01(\x04R\vbatchNumber\x12!\n" +

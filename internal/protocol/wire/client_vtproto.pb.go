@@ -113,6 +113,9 @@ func (this *Notification) EqualVT(that *Notification) bool {
 	if this.AcceptsSubmissionOptions != that.AcceptsSubmissionOptions {
 		return false
 	}
+	if p, q := this.ArchivedLogSize, that.ArchivedLogSize; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -878,6 +881,13 @@ func (m *Notification) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ArchivedLogSize != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ArchivedLogSize))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.AcceptsSubmissionOptions {
 		i--
@@ -2241,6 +2251,9 @@ func (m *Notification) SizeVT() (n int) {
 	if m.AcceptsSubmissionOptions {
 		n += 3
 	}
+	if m.ArchivedLogSize != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.ArchivedLogSize))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3084,6 +3097,26 @@ func (m *Notification) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AcceptsSubmissionOptions = bool(v != 0)
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArchivedLogSize", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ArchivedLogSize = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6352,6 +6385,26 @@ func (m *Notification) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AcceptsSubmissionOptions = bool(v != 0)
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArchivedLogSize", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ArchivedLogSize = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

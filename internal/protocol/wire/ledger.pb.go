@@ -185,8 +185,10 @@ type LedgerState struct {
 	Memberships []*MembershipState `protobuf:"bytes,100,rep,name=memberships,proto3" json:"memberships,omitempty"`
 	// The previous commit has changed the membership, so this one evaluates every open tally.
 	IsReevaluationDue bool `protobuf:"varint,101,opt,name=is_reevaluation_due,json=isReevaluationDue,proto3" json:"is_reevaluation_due,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The buckets of the newest applied set_archive command; absent while those of cluster.json apply.
+	ArchiveSettings *ArchiveSettings `protobuf:"bytes,110,opt,name=archive_settings,json=archiveSettings,proto3" json:"archive_settings,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LedgerState) Reset() {
@@ -471,6 +473,57 @@ func (x *LedgerState) GetIsReevaluationDue() bool {
 	return false
 }
 
+func (x *LedgerState) GetArchiveSettings() *ArchiveSettings {
+	if x != nil {
+		return x.ArchiveSettings
+	}
+	return nil
+}
+
+type ArchiveSettings struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Urls          []string               `protobuf:"bytes,1,rep,name=urls,proto3" json:"urls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveSettings) Reset() {
+	*x = ArchiveSettings{}
+	mi := &file_quorate_v1_ledger_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveSettings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveSettings) ProtoMessage() {}
+
+func (x *ArchiveSettings) ProtoReflect() protoreflect.Message {
+	mi := &file_quorate_v1_ledger_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveSettings.ProtoReflect.Descriptor instead.
+func (*ArchiveSettings) Descriptor() ([]byte, []int) {
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ArchiveSettings) GetUrls() []string {
+	if x != nil {
+		return x.Urls
+	}
+	return nil
+}
+
 // MembershipState holds what the decisions of one epoch depend on.
 type MembershipState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -482,7 +535,7 @@ type MembershipState struct {
 
 func (x *MembershipState) Reset() {
 	*x = MembershipState{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[2]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -494,7 +547,7 @@ func (x *MembershipState) String() string {
 func (*MembershipState) ProtoMessage() {}
 
 func (x *MembershipState) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[2]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -507,7 +560,7 @@ func (x *MembershipState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipState.ProtoReflect.Descriptor instead.
 func (*MembershipState) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{2}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *MembershipState) GetEpoch() uint32 {
@@ -536,7 +589,7 @@ type MemberState struct {
 
 func (x *MemberState) Reset() {
 	*x = MemberState{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[3]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -548,7 +601,7 @@ func (x *MemberState) String() string {
 func (*MemberState) ProtoMessage() {}
 
 func (x *MemberState) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[3]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -561,7 +614,7 @@ func (x *MemberState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberState.ProtoReflect.Descriptor instead.
 func (*MemberState) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{3}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *MemberState) GetFamily() string {
@@ -600,7 +653,7 @@ type OpenOverturn struct {
 
 func (x *OpenOverturn) Reset() {
 	*x = OpenOverturn{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[4]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -612,7 +665,7 @@ func (x *OpenOverturn) String() string {
 func (*OpenOverturn) ProtoMessage() {}
 
 func (x *OpenOverturn) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[4]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -625,7 +678,7 @@ func (x *OpenOverturn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenOverturn.ProtoReflect.Descriptor instead.
 func (*OpenOverturn) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{4}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *OpenOverturn) GetTally() *Tally {
@@ -664,7 +717,7 @@ type VoidBatches struct {
 
 func (x *VoidBatches) Reset() {
 	*x = VoidBatches{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[5]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +729,7 @@ func (x *VoidBatches) String() string {
 func (*VoidBatches) ProtoMessage() {}
 
 func (x *VoidBatches) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[5]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +742,7 @@ func (x *VoidBatches) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoidBatches.ProtoReflect.Descriptor instead.
 func (*VoidBatches) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *VoidBatches) GetClientKey() []byte {
@@ -725,7 +778,7 @@ type VoidSession struct {
 
 func (x *VoidSession) Reset() {
 	*x = VoidSession{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[6]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +790,7 @@ func (x *VoidSession) String() string {
 func (*VoidSession) ProtoMessage() {}
 
 func (x *VoidSession) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[6]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +803,7 @@ func (x *VoidSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoidSession.ProtoReflect.Descriptor instead.
 func (*VoidSession) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *VoidSession) GetSession() uint64 {
@@ -784,7 +837,7 @@ type AuthorizedClient struct {
 
 func (x *AuthorizedClient) Reset() {
 	*x = AuthorizedClient{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[7]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +849,7 @@ func (x *AuthorizedClient) String() string {
 func (*AuthorizedClient) ProtoMessage() {}
 
 func (x *AuthorizedClient) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[7]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +862,7 @@ func (x *AuthorizedClient) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthorizedClient.ProtoReflect.Descriptor instead.
 func (*AuthorizedClient) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AuthorizedClient) GetName() string {
@@ -872,7 +925,7 @@ type ClaimRow struct {
 
 func (x *ClaimRow) Reset() {
 	*x = ClaimRow{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[8]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -884,7 +937,7 @@ func (x *ClaimRow) String() string {
 func (*ClaimRow) ProtoMessage() {}
 
 func (x *ClaimRow) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[8]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +950,7 @@ func (x *ClaimRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRow.ProtoReflect.Descriptor instead.
 func (*ClaimRow) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ClaimRow) GetAttempts() []*DecidedAttempt {
@@ -1064,7 +1117,7 @@ type DecidedAttempt struct {
 
 func (x *DecidedAttempt) Reset() {
 	*x = DecidedAttempt{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[9]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1076,7 +1129,7 @@ func (x *DecidedAttempt) String() string {
 func (*DecidedAttempt) ProtoMessage() {}
 
 func (x *DecidedAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[9]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1089,7 +1142,7 @@ func (x *DecidedAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecidedAttempt.ProtoReflect.Descriptor instead.
 func (*DecidedAttempt) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DecidedAttempt) GetClaimDigest() []byte {
@@ -1130,7 +1183,7 @@ type LedgerManifest struct {
 
 func (x *LedgerManifest) Reset() {
 	*x = LedgerManifest{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[10]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1142,7 +1195,7 @@ func (x *LedgerManifest) String() string {
 func (*LedgerManifest) ProtoMessage() {}
 
 func (x *LedgerManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[10]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1155,7 +1208,7 @@ func (x *LedgerManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerManifest.ProtoReflect.Descriptor instead.
 func (*LedgerManifest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LedgerManifest) GetVersion() uint32 {
@@ -1233,7 +1286,7 @@ type ArchiveGap struct {
 
 func (x *ArchiveGap) Reset() {
 	*x = ArchiveGap{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[11]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1298,7 @@ func (x *ArchiveGap) String() string {
 func (*ArchiveGap) ProtoMessage() {}
 
 func (x *ArchiveGap) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[11]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1311,7 @@ func (x *ArchiveGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveGap.ProtoReflect.Descriptor instead.
 func (*ArchiveGap) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ArchiveGap) GetFirstIndex() uint64 {
@@ -1296,7 +1349,7 @@ const file_quorate_v1_ledger_proto_rawDesc = "" +
 	"\blog_root\x18\x05 \x01(\fR\alogRoot\x12\x1a\n" +
 	"\bpolicies\x18\x06 \x03(\fR\bpolicies\x12 \n" +
 	"\vcalibration\x18\a \x01(\fR\vcalibration\x12+\n" +
-	"\atallies\x18\b \x03(\v2\x11.quorate.v1.TallyR\atallies\"\xbd\f\n" +
+	"\atallies\x18\b \x03(\v2\x11.quorate.v1.TallyR\atallies\"\x85\r\n" +
 	"\vLedgerState\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12'\n" +
 	"\x0fadmission_count\x18\x02 \x01(\x04R\x0eadmissionCount\x12\x14\n" +
@@ -1339,8 +1392,11 @@ const file_quorate_v1_ledger_proto_rawDesc = "" +
 	"\rreview_cursor\x18I \x01(\x04H\x00R\freviewCursor\x88\x01\x01\x12'\n" +
 	"\x0fdeadline_cursor\x18J \x01(\fR\x0edeadlineCursor\x12=\n" +
 	"\vmemberships\x18d \x03(\v2\x1b.quorate.v1.MembershipStateR\vmemberships\x12.\n" +
-	"\x13is_reevaluation_due\x18e \x01(\bR\x11isReevaluationDueB\x10\n" +
-	"\x0e_review_cursor\"\\\n" +
+	"\x13is_reevaluation_due\x18e \x01(\bR\x11isReevaluationDue\x12F\n" +
+	"\x10archive_settings\x18n \x01(\v2\x1b.quorate.v1.ArchiveSettingsR\x0farchiveSettingsB\x10\n" +
+	"\x0e_review_cursor\"%\n" +
+	"\x0fArchiveSettings\x12\x12\n" +
+	"\x04urls\x18\x01 \x03(\tR\x04urls\"\\\n" +
 	"\x0fMembershipState\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x123\n" +
 	"\breplicas\x18\x02 \x03(\v2\x17.quorate.v1.MemberStateR\breplicas\"[\n" +
@@ -1432,48 +1488,50 @@ func file_quorate_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_quorate_v1_ledger_proto_rawDescData
 }
 
-var file_quorate_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_quorate_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_quorate_v1_ledger_proto_goTypes = []any{
 	(*LedgerSnapshot)(nil),    // 0: quorate.v1.LedgerSnapshot
 	(*LedgerState)(nil),       // 1: quorate.v1.LedgerState
-	(*MembershipState)(nil),   // 2: quorate.v1.MembershipState
-	(*MemberState)(nil),       // 3: quorate.v1.MemberState
-	(*OpenOverturn)(nil),      // 4: quorate.v1.OpenOverturn
-	(*VoidBatches)(nil),       // 5: quorate.v1.VoidBatches
-	(*VoidSession)(nil),       // 6: quorate.v1.VoidSession
-	(*AuthorizedClient)(nil),  // 7: quorate.v1.AuthorizedClient
-	(*ClaimRow)(nil),          // 8: quorate.v1.ClaimRow
-	(*DecidedAttempt)(nil),    // 9: quorate.v1.DecidedAttempt
-	(*LedgerManifest)(nil),    // 10: quorate.v1.LedgerManifest
-	(*ArchiveGap)(nil),        // 11: quorate.v1.ArchiveGap
-	(*ConsensusPosition)(nil), // 12: quorate.v1.ConsensusPosition
-	(*Tally)(nil),             // 13: quorate.v1.Tally
-	(*ReplicaState)(nil),      // 14: quorate.v1.ReplicaState
-	(*RevokedToken)(nil),      // 15: quorate.v1.RevokedToken
-	(*OpenCommitTotals)(nil),  // 16: quorate.v1.OpenCommitTotals
+	(*ArchiveSettings)(nil),   // 2: quorate.v1.ArchiveSettings
+	(*MembershipState)(nil),   // 3: quorate.v1.MembershipState
+	(*MemberState)(nil),       // 4: quorate.v1.MemberState
+	(*OpenOverturn)(nil),      // 5: quorate.v1.OpenOverturn
+	(*VoidBatches)(nil),       // 6: quorate.v1.VoidBatches
+	(*VoidSession)(nil),       // 7: quorate.v1.VoidSession
+	(*AuthorizedClient)(nil),  // 8: quorate.v1.AuthorizedClient
+	(*ClaimRow)(nil),          // 9: quorate.v1.ClaimRow
+	(*DecidedAttempt)(nil),    // 10: quorate.v1.DecidedAttempt
+	(*LedgerManifest)(nil),    // 11: quorate.v1.LedgerManifest
+	(*ArchiveGap)(nil),        // 12: quorate.v1.ArchiveGap
+	(*ConsensusPosition)(nil), // 13: quorate.v1.ConsensusPosition
+	(*Tally)(nil),             // 14: quorate.v1.Tally
+	(*ReplicaState)(nil),      // 15: quorate.v1.ReplicaState
+	(*RevokedToken)(nil),      // 16: quorate.v1.RevokedToken
+	(*OpenCommitTotals)(nil),  // 17: quorate.v1.OpenCommitTotals
 }
 var file_quorate_v1_ledger_proto_depIdxs = []int32{
-	12, // 0: quorate.v1.LedgerSnapshot.position:type_name -> quorate.v1.ConsensusPosition
+	13, // 0: quorate.v1.LedgerSnapshot.position:type_name -> quorate.v1.ConsensusPosition
 	1,  // 1: quorate.v1.LedgerSnapshot.state:type_name -> quorate.v1.LedgerState
-	13, // 2: quorate.v1.LedgerSnapshot.tallies:type_name -> quorate.v1.Tally
-	14, // 3: quorate.v1.LedgerState.replicas:type_name -> quorate.v1.ReplicaState
-	7,  // 4: quorate.v1.LedgerState.clients:type_name -> quorate.v1.AuthorizedClient
-	15, // 5: quorate.v1.LedgerState.revoked_tokens:type_name -> quorate.v1.RevokedToken
-	7,  // 6: quorate.v1.LedgerState.revoked_clients:type_name -> quorate.v1.AuthorizedClient
-	5,  // 7: quorate.v1.LedgerState.void_batches:type_name -> quorate.v1.VoidBatches
-	4,  // 8: quorate.v1.LedgerState.open_overturns:type_name -> quorate.v1.OpenOverturn
-	2,  // 9: quorate.v1.LedgerState.memberships:type_name -> quorate.v1.MembershipState
-	3,  // 10: quorate.v1.MembershipState.replicas:type_name -> quorate.v1.MemberState
-	13, // 11: quorate.v1.OpenOverturn.tally:type_name -> quorate.v1.Tally
-	6,  // 12: quorate.v1.VoidBatches.sessions:type_name -> quorate.v1.VoidSession
-	9,  // 13: quorate.v1.ClaimRow.attempts:type_name -> quorate.v1.DecidedAttempt
-	11, // 14: quorate.v1.LedgerManifest.gaps:type_name -> quorate.v1.ArchiveGap
-	16, // 15: quorate.v1.LedgerManifest.open_commit_totals:type_name -> quorate.v1.OpenCommitTotals
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	14, // 2: quorate.v1.LedgerSnapshot.tallies:type_name -> quorate.v1.Tally
+	15, // 3: quorate.v1.LedgerState.replicas:type_name -> quorate.v1.ReplicaState
+	8,  // 4: quorate.v1.LedgerState.clients:type_name -> quorate.v1.AuthorizedClient
+	16, // 5: quorate.v1.LedgerState.revoked_tokens:type_name -> quorate.v1.RevokedToken
+	8,  // 6: quorate.v1.LedgerState.revoked_clients:type_name -> quorate.v1.AuthorizedClient
+	6,  // 7: quorate.v1.LedgerState.void_batches:type_name -> quorate.v1.VoidBatches
+	5,  // 8: quorate.v1.LedgerState.open_overturns:type_name -> quorate.v1.OpenOverturn
+	3,  // 9: quorate.v1.LedgerState.memberships:type_name -> quorate.v1.MembershipState
+	2,  // 10: quorate.v1.LedgerState.archive_settings:type_name -> quorate.v1.ArchiveSettings
+	4,  // 11: quorate.v1.MembershipState.replicas:type_name -> quorate.v1.MemberState
+	14, // 12: quorate.v1.OpenOverturn.tally:type_name -> quorate.v1.Tally
+	7,  // 13: quorate.v1.VoidBatches.sessions:type_name -> quorate.v1.VoidSession
+	10, // 14: quorate.v1.ClaimRow.attempts:type_name -> quorate.v1.DecidedAttempt
+	12, // 15: quorate.v1.LedgerManifest.gaps:type_name -> quorate.v1.ArchiveGap
+	17, // 16: quorate.v1.LedgerManifest.open_commit_totals:type_name -> quorate.v1.OpenCommitTotals
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_quorate_v1_ledger_proto_init() }
@@ -1486,15 +1544,15 @@ func file_quorate_v1_ledger_proto_init() {
 	file_quorate_v1_revocation_proto_init()
 	file_quorate_v1_tally_proto_init()
 	file_quorate_v1_ledger_proto_msgTypes[1].OneofWrappers = []any{}
-	file_quorate_v1_ledger_proto_msgTypes[8].OneofWrappers = []any{}
-	file_quorate_v1_ledger_proto_msgTypes[10].OneofWrappers = []any{}
+	file_quorate_v1_ledger_proto_msgTypes[9].OneofWrappers = []any{}
+	file_quorate_v1_ledger_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorate_v1_ledger_proto_rawDesc), len(file_quorate_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

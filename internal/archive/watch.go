@@ -1,0 +1,149 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/archive/bucket"
+	"github.com/lorvane/quorate/internal/concurrency/delay"
+)
+
+const (
+	watchInterval = 200 * time.Millisecond
+	// idleWatchInterval applies while the bucket has every certified record.
+	idleWatchInterval = 10 * time.Second
+)
+
+// WatchTarget is the state of the node that a Watcher serves.
+type WatchTarget struct {
+	URLs          []string
+	Generation    uint32
+	CertifiedSize uint64
+}
+
+// Watcher tells a node how many records the buckets hold. It is a prometheus.Collector.
+type Watcher struct {
+	Config    *cluster.Config
+	Committee int
+	GetTarget func() WatchTarget
+	Logger    *slog.Logger
+
+	// readings is indexed like WatchTarget.URLs.
+	readings [cluster.MaxArchiveCount]atomic.Pointer[reading]
+}
+
+type reading struct {
+	url        string
+	generation uint32
+	// size is that of the largest verified checkpoint, and outlives a failure.
+	size      uint64
+	hasFailed bool
+}
+
+// findReading returns a reading of size 0 unless the stored one is of the bucket and the generation of target.
+func (w *Watcher) findReading(target WatchTarget, position int) reading {
+	if found := w.readings[position].Load(); found != nil && found.url == target.URLs[position] && found.generation == target.Generation {
+		return *found
+	}
+	return reading{url: target.URLs[position], generation: target.Generation}
+}
+
+// GetArchivedSize returns the size of the largest checkpoint in any bucket, up to the certified size,
+// or nil if the cluster has no archive.
+func (w *Watcher) GetArchivedSize() *uint64 {
+	target := w.GetTarget()
+	var sizes []uint64
+	for position := range target.URLs {
+		sizes = append(sizes, w.findReading(target, position).size)
+	}
+	if sizes == nil {
+		return nil
+	}
+	return new(min(slices.Max(sizes), target.CertifiedSize))
+}
+
+// Run polls the buckets until ctx ends. No bucket waits for another.
+func (w *Watcher) Run(ctx context.Context) {
+	var polls sync.WaitGroup
+	for position := range w.readings {
+		polls.Go(func() { w.pollBucket(ctx, position) })
+	}
+	polls.Wait()
+}
+
+func (w *Watcher) pollBucket(ctx context.Context, position int) {
+	var (
+		objects  bucket.Reader
+		log      *Log
+		previous reading
+		readTime time.Time
+		warnings = rate.Sometimes{Interval: time.Minute}
+	)
+	for delay.Sleep(ctx, delay.GetTimeToMultiple(watchInterval)) {
+		target := w.GetTarget()
+		if position >= len(target.URLs) {
+			continue
+		}
+		current := w.findReading(target, position)
+		if current.url != previous.url || current.generation != previous.generation {
+			objects, log = nil, nil
+		} else if current.size >= target.CertifiedSize && time.Since(readTime) < idleWatchInterval {
+			continue
+		}
+		var (
+			view *View
+			err  error
+		)
+		if objects == nil {
+			objects, err = bucket.Open(current.url)
+		}
+		if err == nil && log == nil {
+			log, err = OpenLog(ctx, objects, w.Config, w.Committee, current.generation)
+		}
+		if err == nil {
+			view, err = log.ReadView(ctx)
+		}
+		if err == nil {
+			current.size = max(current.size, view.Checkpoint.Size)
+		}
+		// A bucket has no checkpoint until the archiver has written the first record.
+		if current.hasFailed = err != nil && !errors.Is(err, bucket.ErrNotFound); current.hasFailed && ctx.Err() == nil {
+			warnings.Do(func() { w.Logger.Warn("cannot read the archive", "archive", current.url, "error", err) })
+		}
+		w.readings[position].Store(&current)
+		previous, readTime = current, time.Now()
+	}
+}
+
+var (
+	archivedSizeMetric = prometheus.NewDesc("quorate_archived_log_size", "Records under the checkpoint in the bucket.", []string{"archive"}, nil)
+	readableMetric     = prometheus.NewDesc("quorate_bucket_readable", "1 unless the node's last read of the bucket's checkpoint has failed.", []string{"archive"}, nil)
+)
+
+// Describe implements prometheus.Collector.
+func (*Watcher) Describe(descriptions chan<- *prometheus.Desc) {
+	descriptions <- archivedSizeMetric
+	descriptions <- readableMetric
+}
+
+// Collect implements prometheus.Collector.
+func (w *Watcher) Collect(metrics chan<- prometheus.Metric) {
+	target := w.GetTarget()
+	for position, url := range target.URLs {
+		found, readable := w.findReading(target, position), 1.0
+		if found.hasFailed {
+			readable = 0
+		}
+		metrics <- prometheus.MustNewConstMetric(archivedSizeMetric, prometheus.GaugeValue, float64(found.size), url)
+		metrics <- prometheus.MustNewConstMetric(readableMetric, prometheus.GaugeValue, readable, url)
+	}
+}
