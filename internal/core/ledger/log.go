@@ -51,5 +51,7 @@ func (l *Ledger) ReadRange(first, count, treeSize uint64) (*wire.LogRange, error
 // ComputeLogRoot returns the root of the first size records, which the log must have.
 func (l *Ledger) ComputeLogRoot(size uint64) ([32]byte, error) { return l.log.ComputePrefixRoot(size) }
 
-// HasUnreplayedRecords reports whether the store holds a record that a later commit has appended.
-func (l *Ledger) HasUnreplayedRecords() (bool, error) { return l.log.HasUnreplayedRecords() }
+// HasUnreplayedRecords reports whether the store holds a record beyond the first size that a later commit has appended.
+func (l *Ledger) HasUnreplayedRecords(size uint64) (bool, error) {
+	return l.log.HasUnreplayedRecords(size)
+}

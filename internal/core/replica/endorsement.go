@@ -38,6 +38,7 @@ func (d *forkDetector) describeHaltedLog(state *wire.HistoryState) {
 		state.Problem = errEpochsDiverged.Error()
 		return
 	}
+	d.includeArchivedRecords(state)
 	state.StateDigest, state.EpochCertificates = d.ledger.ComputeStateDigest(), d.epochs.getChain().EncodedCertificates
 	if accepted := d.epochs.getChain().Acceptance; accepted != nil && accepted.Size <= d.ledger.GetLogSize() {
 		root, err := d.ledger.ComputeLogRoot(accepted.Size)

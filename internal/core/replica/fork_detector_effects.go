@@ -21,7 +21,7 @@ func (e *executor) advanceHistory() {
 	// side of a fork, or end at an earlier generation, whose acceptance nobody keeps.
 	if e.epochs.isBeforeGeneration() && !e.transfer.isRunning() {
 		// The replay must first reach any void record, which then halts the replica. An import would fail on it.
-		if isReplaying, err := e.ledger.HasUnreplayedRecords(); e.store.checkError(err) && !isReplaying {
+		if isReplaying, err := e.ledger.HasUnreplayedRecords(e.ledger.GetLogSize()); e.store.checkError(err) && !isReplaying {
 			e.startTransfer()
 		}
 	}
@@ -117,11 +117,17 @@ func (e *executor) acceptLoss(encoded []byte) error {
 // the snapshot from which the next DAG starts. It must follow every commit. A replica that is far
 // behind instead gets a later snapshot by state transfer.
 func (e *executor) enterGeneration() {
-	position := e.forkDetector.checkGenerationStart()
+	position, keptRecords := e.forkDetector.checkGenerationStart()
 	if position == nil {
 		return
 	}
 	e.leaveConsensus()
+	if keptRecords != nil {
+		if !e.store.checkError(e.ledger.AppendKeptRecords(keptRecords)) {
+			return
+		}
+		e.addBallotRequests(e.voting.AdoptSnapshot())
+	}
 	chain := e.epochs.getChain()
 	var lostEpochRecords [][]byte
 	for epoch := int(e.ledger.GetMembership().Epoch); epoch < len(chain.Acceptance.EpochDigests); epoch++ {

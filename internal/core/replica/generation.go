@@ -44,23 +44,25 @@ func (d *forkDetector) buildVoidLogConflict(acceptance *checkpoint.LossAcceptanc
 
 // checkGenerationStart returns the position from which the next DAG starts if the ledger is at the commit
 // that the admin has accepted, and otherwise nil. It halts the replica if that commit has another log.
-func (d *forkDetector) checkGenerationStart() *wire.ConsensusPosition {
+// keptRecords are the staged records that the acceptance keeps beyond that commit.
+func (d *forkDetector) checkGenerationStart() (position *wire.ConsensusPosition, keptRecords [][]byte) {
 	acceptance := d.epochs.getChain().Acceptance
 	if acceptance == nil || d.ledger.GetCommitIndex() != acceptance.CommitIndex || d.ledger.IsImporting() ||
 		d.guard.conflict != nil || !d.epochs.isLedgerEpochCertified() {
-		return nil
+		return nil, nil
 	}
-	hasLaterRecords, err := d.ledger.HasUnreplayedRecords()
+	hasLaterRecords, err := d.ledger.HasUnreplayedRecords(acceptance.Size)
 	if !d.store.checkError(err) {
-		return nil
+		return nil, nil
 	}
 	epochDigests := d.epochs.getChain().ListEpochDigests(uint32(len(acceptance.EpochDigests)))
-	if hasLaterRecords || d.ledger.GetLogRoot() != acceptance.Root || !slices.EqualFunc(epochDigests, acceptance.EpochDigests, bytes.Equal) ||
+	keptRecords = d.readArchivedRecords(acceptance.Size, acceptance.Root)
+	if hasLaterRecords || d.ledger.ComputeExtendedRoot(keptRecords) != acceptance.Root || !slices.EqualFunc(epochDigests, acceptance.EpochDigests, bytes.Equal) ||
 		len(acceptance.StateDigest) > 0 && !bytes.Equal(d.ledger.ComputeStateDigest(), acceptance.StateDigest) {
 		d.haltOnConflict(d.buildVoidLogConflict(acceptance))
-		return nil
+		return nil, nil
 	}
-	return &wire.ConsensusPosition{GenesisRound: uint64(acceptance.Generation+1) * checkpoint.RoundsPerGeneration}
+	return &wire.ConsensusPosition{GenesisRound: uint64(acceptance.Generation+1) * checkpoint.RoundsPerGeneration}, keptRecords
 }
 
 // mayFetchGeneration reports whether the replica may take blocks or a snapshot of generation from its peers. Any peer

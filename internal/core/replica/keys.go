@@ -5,6 +5,8 @@ const logKeyPrefixes = string(prefixBlock) + string(prefixHeader) + string(keyRe
 
 // The replica's rows. The ledger owns the lower-case prefixes.
 const (
+	// prefixArchivedRecord + record index holds a record that a restore has staged. The prefix alone holds the quorum-signed note of the last one.
+	prefixArchivedRecord = 'A'
 	// prefixBlock + epoch + reference holds an encoded block. With 0xff and a number in place of the
 	// author and the digest, it holds acknowledgements that certify blocks of that round.
 	prefixBlock = 'B'

@@ -85,6 +85,18 @@ func (l *Log) ComputePrefixRoot(size uint64) ([32]byte, error) {
 	return computeRoot(hashes), err
 }
 
+// ComputeExtendedRoot returns the root hash that the tree would have after records.
+func (l *Log) ComputeExtendedRoot(records [][]byte) [32]byte {
+	extended, err := rangeFactory.NewRange(0, l.GetSize(), slices.Clone(l.frontier.Hashes()))
+	for index := 0; index < len(records) && err == nil; index++ {
+		err = extended.Append(hasher.HashLeaf(records[index]), nil)
+	}
+	if err != nil {
+		panic(err) // The frontier is valid.
+	}
+	return computeRoot(extended.Hashes())
+}
+
 // computeRoot returns the root hash of the tree whose compact range from leaf 0 is hashes.
 func computeRoot(hashes [][]byte) [32]byte {
 	if len(hashes) == 0 {

@@ -13,10 +13,10 @@ import (
 	"github.com/lorvane/quorate/record"
 )
 
-// HasUnreplayedRecords reports whether the store holds a record that a later commit has appended. No commit
-// begins with an epoch record, so such a record is from an EnterGeneration that a crash has interrupted.
-func (l *Log) HasUnreplayedRecords() (bool, error) {
-	stored, err := l.rows.Get(rowstore.BuildIndexKey(rowstore.PrefixRecord, l.GetSize()))
+// HasUnreplayedRecords reports whether the store holds a record beyond the first size that a later commit has appended.
+// No commit begins with an epoch record, so such a record is from an EnterGeneration that a crash has interrupted.
+func (l *Log) HasUnreplayedRecords(size uint64) (bool, error) {
+	stored, err := l.rows.Get(rowstore.BuildIndexKey(rowstore.PrefixRecord, size))
 	if stored == nil {
 		return false, err
 	}

@@ -28,6 +28,11 @@ func (l *Log) GetRoot() [32]byte { return l.tree.GetRoot() }
 // ComputePrefixRoot returns the root of the first size records, which the log must have.
 func (l *Log) ComputePrefixRoot(size uint64) ([32]byte, error) { return l.tree.ComputePrefixRoot(size) }
 
+// ComputeExtendedRoot returns the root that the log would have after records.
+func (l *Log) ComputeExtendedRoot(records [][]byte) [32]byte {
+	return l.tree.ComputeExtendedRoot(records)
+}
+
 // AppendRecord adds a record to the pending batch and returns its index.
 func (l *Log) AppendRecord(encoded []byte) uint64 {
 	recordIndex := l.GetSize()

@@ -1,0 +1,83 @@
+package ledger
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/record"
+)
+
+// ComputeExtendedRoot returns the root that the log would have after records.
+func (l *Ledger) ComputeExtendedRoot(records [][]byte) [32]byte {
+	return l.log.ComputeExtendedRoot(records)
+}
+
+// AppendKeptRecords appends certified records whose commits are lost, and gives them their effect on the state. Only
+// EnterGeneration may follow, because the result is the state of no commit.
+//
+// The records may decide any open attempt, so all open attempts and the waiting line are discarded, and their clients
+// submit them again. The calibration stays as it is, because the records lack the ballots that it counts.
+func (l *Ledger) AppendKeptRecords(records [][]byte) error {
+	var body bytes.Buffer
+	for part := range l.encodeSnapshot {
+		body.Write(part)
+	}
+	snapshot, err := decodeSnapshot(body.Bytes())
+	if err != nil {
+		return err
+	}
+	snapshot.Tallies, snapshot.State.OpenClaimBytes = nil, 0
+	l.publisher.invalidateRows()
+	if err := l.restoreSnapshot(snapshot); err != nil {
+		return err
+	}
+	e, expectedRoot := &execution{Ledger: l}, l.ComputeExtendedRoot(records)
+	for _, encoded := range records {
+		recordIndex := l.GetLogSize()
+		if err := e.appendKeptRecord(encoded); err != nil {
+			return fmt.Errorf("apply archived record %d: %w", recordIndex, err)
+		}
+	}
+	if l.GetLogRoot() != expectedRoot {
+		return fmt.Errorf("applying %d archived records has changed one of them", len(records))
+	}
+	l.scheduleReviews(0)
+	l.conditions = l.computeConditions()
+	return nil
+}
+
+func (e *execution) appendKeptRecord(encoded []byte) error {
+	entry, err := record.Decode(encoded)
+	if err != nil {
+		return err
+	}
+	if recordTime := entry.GetTime(); !recordTime.IsZero() {
+		e.state.TimeMs = max(e.state.TimeMs, recordTime.UnixMilli())
+		e.state.FirstTimeMs = cmp.Or(e.state.FirstTimeMs, e.state.TimeMs)
+	}
+	recordIndex := e.GetLogSize()
+	switch {
+	case entry.Epoch != nil:
+		// The preceding admin record has set nextMembership.
+		e.appendEpochRecord(entry.Epoch)
+		e.startEpoch()
+		return nil
+	case entry.Rules != nil:
+		e.activateRules(entry.Rules.Version)
+		return checkRulesVersion(entry.Rules.Version)
+	case entry.Admin != nil && entry.Admin.Applied && entry.Admin.Command.Action != record.ActionActivateRules:
+		if err := e.applyAdminCommand(&entry.Admin.Command); err != nil {
+			return err
+		}
+	case entry.Exclusion != nil:
+		e.state.Replicas[entry.Exclusion.Replica].Excluded = true
+		e.state.ExclusionRecords = append(e.state.ExclusionRecords, recordIndex)
+	case entry.Revocation != nil:
+		e.state.RevokedTokens = append(e.state.RevokedTokens, &wire.RevokedToken{
+			TokenDigest: entry.Revocation.TokenDigest[:], ClientKey: entry.Revocation.ClientKey, RecordIndex: recordIndex,
+		})
+	}
+	return e.indexRecord(entry, e.log.AppendRecord(encoded))
+}

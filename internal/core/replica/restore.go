@@ -1,0 +1,114 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/core/kv"
+	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/core/ledger/recordlog"
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+	"github.com/lorvane/quorate/internal/protocol/epochchain"
+)
+
+// ArchivedLog is a certified log in an archive. All its content is verified.
+type ArchivedLog struct {
+	Chain      *epochchain.Chain
+	Checkpoint Certified
+	// Snapshot covers a prefix of the log, and is of its generation. It is zero if the archive has none.
+	Snapshot     Certified
+	SnapshotBody []byte
+	// ComputeRoot returns the root of the first size records.
+	ComputeRoot func(size uint64) ([32]byte, error)
+	// VisitRecords passes the records [firstIndex, endIndex) to visit, in order, until that fails.
+	VisitRecords func(firstIndex, endIndex uint64, visit func(records [][]byte) error) error
+}
+
+// Restore brings the store of a stopped replica to the snapshot of archived, unless it is further, and stages the
+// remaining records. The log of store must be a prefix of archived or extend it. Another call resumes an interrupted one.
+func Restore(config *cluster.Config, committee int, store kv.LoggedStore, archived ArchivedLog) error {
+	protected := &failStopStore{Store: recordlog.ProtectRecords(store, 0)}
+	state, err := ledger.Open(config, committee, protected)
+	if err != nil {
+		return err
+	}
+	epochs, err := openEpochStore(Config{Cluster: config, Committee: committee}, protected, state)
+	if err != nil {
+		return err
+	}
+	if err := checkRestorable(state, epochs.getChain(), archived); err != nil {
+		return err
+	}
+	if chain := epochs.getChain(); chain.GetGeneration() < archived.Chain.GetGeneration() || chain.GetMembership().Epoch < archived.Chain.GetMembership().Epoch {
+		batch := protected.NewBatch()
+		if archived.Chain.Acceptance != nil {
+			batch.Put([]byte{keyLossAcceptance}, archived.Chain.EncodedAcceptance)
+		}
+		epochs.commitChain(batch, archived.Chain)
+	}
+	detector := newForkDetector(Config{}, protected, store.GetLog(), state, epochs)
+	if err := detector.loadState(); err != nil {
+		return err
+	}
+	detector.raiseLargestCertified(archived.Checkpoint)
+	if archived.Snapshot.CommitIndex > state.GetCommitIndex() {
+		if err := archived.VisitRecords(state.GetLogSize(), archived.Snapshot.Size, state.ImportRecords); err != nil {
+			return err
+		}
+		if err := state.InstallSnapshot(archived.SnapshotBody); err != nil {
+			return err
+		}
+		protected.putValue([]byte{keySnapshotNote}, archived.Snapshot.Note)
+	}
+	return errors.Join(stageArchivedRecords(store, state.GetLogSize(), archived), protected.err, store.GetLog().Sync(), store.Sync())
+}
+
+func checkRestorable(state *ledger.Ledger, chain *epochchain.Chain, archived ArchivedLog) error {
+	const instruction = "keep a copy, and restore into an empty data directory"
+	generation := archived.Chain.GetGeneration()
+	switch {
+	case archived.Snapshot.Generation != generation:
+		return fmt.Errorf("the archive has no snapshot of log generation %d", generation)
+	case chain.GetGeneration() > generation:
+		return fmt.Errorf("the archive is stale: it has log generation %d, and the data directory has generation %d", generation, chain.GetGeneration())
+	case state.GetCommitIndex() > 0 && state.GetGeneration() != generation:
+		return fmt.Errorf("the data directory has log generation %d, and the archive has generation %d; %s", state.GetGeneration(), generation, instruction)
+	case state.IsImporting() && state.GetLogSize() > archived.Snapshot.Size:
+		return fmt.Errorf("the data directory has %d records of an unfinished state transfer, and the archived snapshot covers %d; %s",
+			state.GetLogSize(), archived.Snapshot.Size, instruction)
+	}
+	size := min(state.GetLogSize(), archived.Checkpoint.Size)
+	if size == 0 {
+		return nil
+	}
+	localRoot, localErr := state.ComputeLogRoot(size)
+	archivedRoot, err := archived.ComputeRoot(size)
+	if err = errors.Join(localErr, err); err == nil && localRoot != archivedRoot {
+		return fmt.Errorf("the first %d records of the data directory differ from the archived ones, which proves a fork; %s", size, instruction)
+	}
+	return err
+}
+
+// stageArchivedRecords writes the note last, so that it never names missing records.
+func stageArchivedRecords(store kv.Store, firstIndex uint64, archived ArchivedLog) error {
+	if staged, err := store.Get([]byte{prefixArchivedRecord}); err != nil {
+		return err
+	} else if earlier, _ := checkpoint.ParseUnverified(staged); earlier.Generation == archived.Checkpoint.Generation && earlier.Size >= archived.Checkpoint.Size {
+		return nil
+	}
+	err := archived.VisitRecords(firstIndex, archived.Checkpoint.Size, func(records [][]byte) error {
+		batch := store.NewBatch()
+		for _, encoded := range records {
+			batch.Put(buildArchivedRecordKey(firstIndex), encoded)
+			firstIndex++
+		}
+		return batch.Commit()
+	})
+	if err != nil {
+		return err
+	}
+	batch := store.NewBatch()
+	batch.Put([]byte{prefixArchivedRecord}, archived.Checkpoint.Note)
+	return batch.Commit()
+}
