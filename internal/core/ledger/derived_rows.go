@@ -38,21 +38,15 @@ func (l *Ledger) RebuildRows() error {
 		if err != nil {
 			return err
 		}
-		for _, encoded := range records {
-			if err := l.indexEncodedRecord(encoded, recordIndex); err != nil {
-				return err
-			}
-			recordIndex++
+		entries, err := l.decodeRecords(records, recordIndex)
+		if err != nil {
+			return err
 		}
+		if err := l.indexRecords(entries, recordIndex); err != nil {
+			return err
+		}
+		recordIndex += uint64(len(records))
 	}
-}
-
-func (l *Ledger) indexEncodedRecord(encoded []byte, recordIndex uint64) error {
-	entry, err := record.Decode(encoded)
-	if err != nil {
-		return fmt.Errorf("record %d: %w", recordIndex, err)
-	}
-	return l.indexRecord(entry, recordIndex)
 }
 
 func (l *Ledger) commitChangedRows() error {

@@ -145,10 +145,10 @@ func (o Options) Open(config *cluster.Config, committee int, store kv.Store) (*L
 	if l.IsImporting() {
 		logSize = l.rows.Manifest.GetImportedLogSize()
 	}
-	l.index = claimindex.Open(rows, logSize, membership.GetSize(), l.publisher.recordChangedClaim)
 	if l.log, err = recordlog.Open(rows, logSize); err != nil {
 		return nil, fmt.Errorf("open the log: %w", err)
 	}
+	l.index = claimindex.Open(rows, l.log.GetReader(), membership.GetSize(), l.publisher.recordChangedClaim)
 	if root := l.log.GetRoot(); logSize > 0 && !l.IsImporting() && !bytes.Equal(root[:], snapshot.LogRoot) {
 		return nil, fmt.Errorf("the stored log of %d records does not have the root of the snapshot", logSize)
 	}

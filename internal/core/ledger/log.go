@@ -27,22 +27,6 @@ func (l *Ledger) appendCalibrationChanges(changes calibration.Changes) {
 	}
 }
 
-// IsImporting reports whether the log is ahead of the working state: from the first ImportRecords,
-// across restarts, until InstallSnapshot. Meanwhile only the log and the audit log may be read.
-func (l *Ledger) IsImporting() bool { return l.rows.Manifest.ImportedLogSize != nil }
-
-// ImportRecords appends records, which the caller has verified against a certified root, and
-// indexes them as their execution would have.
-func (l *Ledger) ImportRecords(records [][]byte) error {
-	for _, encoded := range records {
-		if err := l.indexEncodedRecord(encoded, l.log.AppendRecord(encoded)); err != nil {
-			return err
-		}
-	}
-	l.rows.Manifest.ImportedLogSize = new(l.GetLogSize())
-	return l.commitChangedRows()
-}
-
 // ReadRange is View.ReadRange. It may run concurrently with any method that began with at least treeSize records.
 func (l *Ledger) ReadRange(first, count, treeSize uint64) (*wire.LogRange, error) {
 	return l.log.GetReader().ReadRange(first, count, treeSize)

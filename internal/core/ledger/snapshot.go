@@ -75,6 +75,11 @@ func (l *Ledger) writeSnapshot(parts iter.Seq[[]byte]) error {
 	if err := writeChunk(); err != nil {
 		return err
 	}
+	if l.GetRules().Ledger.PacksRecords {
+		if err := l.log.PackRecords(maxPacksPerSnapshot, l.runTasks); err != nil {
+			return err
+		}
+	}
 	l.rows.Manifest.SnapshotCommitIndex, l.rows.Manifest.SnapshotLength, l.rows.Manifest.SnapshotDigest = l.state.CommitIndex, length, hasher.Sum(nil)
 	l.rows.Manifest.ImportedLogSize = nil
 	return l.commitChangedRows()

@@ -60,6 +60,9 @@ type Ledger struct {
 	// With AwaitsOverturnClocks, it also counts as open until a quorum has reported clocks that were read after it was sent.
 	AwaitsOverturnClocks bool
 
+	// PacksRecords lets a node store old records in packs, and claim rows in their short form. It affects no result. A release
+	// that cannot read them lacks these rules too.
+	PacksRecords bool
 	// SnapshotInterval is the largest number of commits between two snapshots.
 	SnapshotInterval uint64
 	// A snapshot is also due after MaxReplayMicroseconds of estimated execution time, or after
@@ -139,6 +142,7 @@ func newLedgerVersion5() Ledger {
 	version5.SeparatesKeyRoles = true
 	version5.HasArchiveSettings = true
 	version5.HasMembershipChanges = true
+	version5.PacksRecords = true
 	return version5
 }
 

@@ -58,16 +58,29 @@ func Open(size uint64, nodes NodeStore) (*Log, error) {
 
 // Append adds record as the next leaf.
 func (l *Log) Append(record []byte) {
-	key := encodeKey(l.GetSize())
+	l.nodes.Put(encodeKey(l.GetSize()), appendLeaf(l.frontier, record))
+	l.size.Add(1)
+}
+
+// ComputeRows returns the NodeStore rows of a tree of records. If those are a perfect subtree of a larger tree, that
+// tree has the same rows, except for the last.
+func ComputeRows(records [][]byte) [][]byte {
+	rows, frontier := make([][]byte, len(records)), rangeFactory.NewEmptyRange(0)
+	for index, record := range records {
+		rows[index] = appendLeaf(frontier, record)
+	}
+	return rows
+}
+
+func appendLeaf(frontier *compact.Range, record []byte) []byte {
 	row := make([]byte, 0, 2*sha256.Size)
-	err := l.frontier.Append(hasher.HashLeaf(record), func(_ compact.NodeID, hash []byte) {
+	err := frontier.Append(hasher.HashLeaf(record), func(_ compact.NodeID, hash []byte) {
 		row = append(row, hash...)
 	})
 	if err != nil {
-		panic(err) // Open validated the frontier, and only Append changes it.
+		panic(err) // The frontier was valid, and only this function changes it.
 	}
-	l.nodes.Put(key, row)
-	l.size.Add(1)
+	return row
 }
 
 // GetSize returns the number of leaves.
@@ -88,11 +101,11 @@ func (l *Log) ComputePrefixRoot(size uint64) ([32]byte, error) {
 // ComputeExtendedRoot returns the root hash that the tree would have after records.
 func (l *Log) ComputeExtendedRoot(records [][]byte) [32]byte {
 	extended, err := rangeFactory.NewRange(0, l.GetSize(), slices.Clone(l.frontier.Hashes()))
-	for index := 0; index < len(records) && err == nil; index++ {
-		err = extended.Append(hasher.HashLeaf(records[index]), nil)
-	}
 	if err != nil {
 		panic(err) // The frontier is valid.
+	}
+	for _, record := range records {
+		appendLeaf(extended, record)
 	}
 	return computeRoot(extended.Hashes())
 }

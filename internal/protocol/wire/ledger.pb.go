@@ -1175,6 +1175,8 @@ type LedgerManifest struct {
 	QueueLengths []uint64 `protobuf:"varint,7,rep,packed,name=queue_lengths,json=queueLengths,proto3" json:"queue_lengths,omitempty"`
 	// The archive entries below this index are older than the retention horizon, and are deleted.
 	FirstRetainedIndex uint64 `protobuf:"varint,8,opt,name=first_retained_index,json=firstRetainedIndex,proto3" json:"first_retained_index,omitempty"`
+	// The records below this index are in packs.
+	PackedLogSize uint64 `protobuf:"varint,40,opt,name=packed_log_size,json=packedLogSize,proto3" json:"packed_log_size,omitempty"`
 	// Absent before the first snapshot of a release that has open commits.
 	OpenCommitTotals *OpenCommitTotals `protobuf:"bytes,20,opt,name=open_commit_totals,json=openCommitTotals,proto3" json:"open_commit_totals,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -1263,6 +1265,13 @@ func (x *LedgerManifest) GetQueueLengths() []uint64 {
 func (x *LedgerManifest) GetFirstRetainedIndex() uint64 {
 	if x != nil {
 		return x.FirstRetainedIndex
+	}
+	return 0
+}
+
+func (x *LedgerManifest) GetPackedLogSize() uint64 {
+	if x != nil {
+		return x.PackedLogSize
 	}
 	return 0
 }
@@ -1457,7 +1466,7 @@ const file_quorate_v1_ledger_proto_rawDesc = "" +
 	"!_latest_finalization_record_index\"V\n" +
 	"\x0eDecidedAttempt\x12!\n" +
 	"\fclaim_digest\x18\x01 \x01(\fR\vclaimDigest\x12!\n" +
-	"\frecord_index\x18\x02 \x01(\x04R\vrecordIndex\"\xc6\x03\n" +
+	"\frecord_index\x18\x02 \x01(\x04R\vrecordIndex\"\xee\x03\n" +
 	"\x0eLedgerManifest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12'\n" +
 	"\x0fsnapshot_length\x18\x02 \x01(\x04R\x0esnapshotLength\x122\n" +
@@ -1466,7 +1475,8 @@ const file_quorate_v1_ledger_proto_rawDesc = "" +
 	"\x11imported_log_size\x18\x05 \x01(\x04H\x00R\x0fimportedLogSize\x88\x01\x01\x12*\n" +
 	"\x04gaps\x18\x06 \x03(\v2\x16.quorate.v1.ArchiveGapR\x04gaps\x12#\n" +
 	"\rqueue_lengths\x18\a \x03(\x04R\fqueueLengths\x120\n" +
-	"\x14first_retained_index\x18\b \x01(\x04R\x12firstRetainedIndex\x12J\n" +
+	"\x14first_retained_index\x18\b \x01(\x04R\x12firstRetainedIndex\x12&\n" +
+	"\x0fpacked_log_size\x18( \x01(\x04R\rpackedLogSize\x12J\n" +
 	"\x12open_commit_totals\x18\x14 \x01(\v2\x1c.quorate.v1.OpenCommitTotalsR\x10openCommitTotalsB\x14\n" +
 	"\x12_imported_log_size\"b\n" +
 	"\n" +

@@ -693,6 +693,9 @@ func (this *LedgerManifest) EqualVT(that *LedgerManifest) bool {
 	if !this.OpenCommitTotals.EqualVT(that.OpenCommitTotals) {
 		return false
 	}
+	if this.PackedLogSize != that.PackedLogSize {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1786,6 +1789,13 @@ func (m *LedgerManifest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PackedLogSize != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PackedLogSize))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.OpenCommitTotals != nil {
 		size, err := m.OpenCommitTotals.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2391,6 +2401,9 @@ func (m *LedgerManifest) SizeVT() (n int) {
 	if m.OpenCommitTotals != nil {
 		l = m.OpenCommitTotals.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.PackedLogSize != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PackedLogSize))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5482,6 +5495,25 @@ func (m *LedgerManifest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PackedLogSize", wireType)
+			}
+			m.PackedLogSize = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PackedLogSize |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8681,6 +8713,25 @@ func (m *LedgerManifest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PackedLogSize", wireType)
+			}
+			m.PackedLogSize = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PackedLogSize |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

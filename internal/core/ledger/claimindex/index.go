@@ -3,7 +3,6 @@ package claimindex
 import (
 	"bytes"
 	"cmp"
-	"fmt"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/kv"
+	"github.com/lorvane/quorate/internal/core/ledger/recordlog"
 	"github.com/lorvane/quorate/internal/core/ledger/rowstore"
 	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -21,6 +21,9 @@ import (
 // Index derives rows from records, and buffers them until CommitChanges. It is not safe for concurrent use.
 type Index struct {
 	rows *rowstore.Store
+	log  recordlog.Reader
+	// shortRows holds the elements of changedRows that have a short form. An edit replaces a row by a copy, which has none.
+	shortRows map[*wire.ClaimRow]bool
 	// changedRows holds the claim rows that have changed since the last CommitChanges.
 	changedRows        map[string]*wire.ClaimRow
 	reviewQueueJournal reviewQueueJournal
@@ -33,11 +36,12 @@ type Index struct {
 	rowVersion atomic.Uint64
 }
 
-// Open returns the index whose stored rows cover logSize records. It calls onRowChange for each claim row that it changes.
-func Open(rows *rowstore.Store, logSize uint64, replicaCount int, onRowChange func(claimID string)) *Index {
+// Open returns the index whose stored rows cover the records of log. It calls onRowChange for each claim row that it changes.
+func Open(rows *rowstore.Store, log recordlog.Reader, replicaCount int, onRowChange func(claimID string)) *Index {
 	rows.Manifest.QueueLengths = append(rows.Manifest.QueueLengths, make([]uint64, len(reviewQueueCauses))...)[:len(reviewQueueCauses)]
 	return &Index{
-		rows: rows, changedRows: map[string]*wire.ClaimRow{}, reviewQueueJournal: reviewQueueJournal{firstRecordIndex: logSize}, onRowChange: onRowChange,
+		log: log, shortRows: map[*wire.ClaimRow]bool{},
+		rows: rows, changedRows: map[string]*wire.ClaimRow{}, reviewQueueJournal: reviewQueueJournal{firstRecordIndex: log.GetLogSize()}, onRowChange: onRowChange,
 		openCommits: newRowOverlay(rows.Store), openCommitTotals: cmp.Or(proto.CloneOf(rows.Manifest.OpenCommitTotals), newOpenCommitTotals(replicaCount)),
 	}
 }
@@ -65,6 +69,9 @@ func (x *Index) IndexHistoryRecord(entry record.Entry, recordIndex uint64) error
 	history, err := x.editRow(originalID, sequence == 1)
 	if err != nil {
 		return err
+	}
+	if hasShortRow(entry) {
+		x.shortRows[history] = true
 	}
 	if entry.LateDissent != nil {
 		claimID = entry.LateDissent.ContestedClaimID
@@ -134,19 +141,7 @@ func (x *Index) ReadRow(claimID string) (*wire.ClaimRow, error) {
 	if row := x.changedRows[claimID]; row != nil {
 		return row, nil
 	}
-	return readStoredRow(x.rows.Store, claimID)
-}
-
-func readStoredRow(store kv.Store, claimID string) (*wire.ClaimRow, error) {
-	value, err := store.Get(rowstore.BuildNameKey(rowstore.PrefixClaim, claimID))
-	if err != nil || value == nil {
-		return nil, err
-	}
-	row := &wire.ClaimRow{}
-	if err := row.UnmarshalVTUnsafe(value); err != nil || len(row.Attempts) == 0 && row.ResolutionRecordIndex == nil {
-		return nil, fmt.Errorf("the stored row of claim %q is corrupt", claimID)
-	}
-	return row, nil
+	return readStoredRow(x.rows.Store, x.log, claimID)
 }
 
 // editRow returns the row of claimID, and schedules it to be written with the next snapshot. The
@@ -168,8 +163,9 @@ func (x *Index) editRow(claimID string, isAbsent bool) (row *wire.ClaimRow, err 
 // current log size.
 func (x *Index) CommitChanges() error {
 	for _, claimID := range slices.Sorted(maps.Keys(x.changedRows)) {
-		x.rows.GetBatch().Put(rowstore.BuildNameKey(rowstore.PrefixClaim, claimID), wire.Encode(x.changedRows[claimID]))
+		x.rows.GetBatch().Put(rowstore.BuildNameKey(rowstore.PrefixClaim, claimID), x.encodeRow(x.changedRows[claimID]))
 	}
+	clear(x.shortRows)
 	clear(x.changedRows)
 	x.writeQueueChanges()
 	x.openCommits.flushChanges(x.rows.GetBatch())

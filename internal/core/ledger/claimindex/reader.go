@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/lorvane/quorate/internal/core/kv"
+	"github.com/lorvane/quorate/internal/core/ledger/recordlog"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -16,6 +17,7 @@ var ErrStaleReader = errors.New("the view is older than the ledger's last snapsh
 // Reader reads the index as of one log size. It is safe for concurrent use, also while the Index changes.
 type Reader struct {
 	store       kv.Store
+	log         recordlog.Reader
 	logSize     uint64
 	queue       reviewQueueReader
 	openCommits rowOverlay
@@ -27,7 +29,7 @@ type Reader struct {
 // GetReader takes constant time. logSize is the number of records that the index covers.
 func (x *Index) GetReader(logSize uint64) Reader {
 	return Reader{
-		store: x.rows.Store, logSize: logSize, queue: reviewQueueReader{x.rows.Store, x.reviewQueueJournal, slices.Clone(x.rows.Manifest.QueueLengths)},
+		store: x.rows.Store, log: x.log, logSize: logSize, queue: reviewQueueReader{x.rows.Store, x.reviewQueueJournal, slices.Clone(x.rows.Manifest.QueueLengths)},
 		openCommits: x.openCommits.cloneOverlay(), rowVersion: x.rowVersion.Load(), currentRowVersion: &x.rowVersion,
 	}
 }
@@ -42,7 +44,7 @@ func (r Reader) checkRowVersion() error {
 
 // ReadStoredRow returns the row of claimID as of the last CommitChanges, or nil.
 func (r Reader) ReadStoredRow(claimID string) (*wire.ClaimRow, error) {
-	row, err := readStoredRow(r.store, claimID)
+	row, err := readStoredRow(r.store, r.log, claimID)
 	return row, cmp.Or(err, r.checkRowVersion())
 }
 

@@ -92,7 +92,7 @@ func (b *protectedBatch) Commit() error {
 // other, and has that log's last readable record.
 func CheckLogExtends(store kv.Store, logSize uint64, other kv.Store) (err error) {
 	readRecord := func(source kv.Store, index int) (encoded []byte, isUnreadable bool) {
-		encoded, readErr := source.Get(rowstore.BuildIndexKey(rowstore.PrefixRecord, uint64(index)))
+		encoded, readErr := newPackStore(source).readRecord(uint64(index))
 		if isUnreadable = errors.Is(readErr, kv.ErrUnreadableValue); !isUnreadable {
 			err = cmp.Or(err, readErr)
 		}

@@ -9,14 +9,16 @@ import (
 
 // Log appends records. It is not safe for concurrent use, but its Readers are.
 type Log struct {
-	rows *rowstore.Store
-	tree *merklelog.Log
+	rows  *rowstore.Store
+	nodes *treeStore
+	tree  *merklelog.Log
 }
 
 // Open returns the log of the first size records in rows.
 func Open(rows *rowstore.Store, size uint64) (*Log, error) {
-	tree, err := merklelog.Open(size, treeStore{rows})
-	return &Log{rows, tree}, err
+	nodes := &treeStore{packStore: newPackStore(rows.Store), rows: rows}
+	tree, err := merklelog.Open(size, nodes)
+	return &Log{rows, nodes, tree}, err
 }
 
 // GetSize returns the number of records.
@@ -42,7 +44,7 @@ func (l *Log) AppendRecord(encoded []byte) uint64 {
 }
 
 // GetReader returns a Reader of the current records. It does not see those of the pending batch.
-func (l *Log) GetReader() Reader { return Reader{l.rows.Store, l.tree, l.GetSize()} }
+func (l *Log) GetReader() Reader { return Reader{l.nodes.packStore, l.tree, l.GetSize()} }
 
 // ReadEntry commits the pending batch and calls Reader.ReadEntry.
 func (l *Log) ReadEntry(recordIndex uint64) (record.Entry, error) {
@@ -58,15 +60,4 @@ func (l *Log) ReadDecision(recordIndex uint64) (*claim.Decision, error) {
 		return nil, err
 	}
 	return l.GetReader().ReadDecision(recordIndex)
-}
-
-// treeStore gives the Merkle tree its key range.
-type treeStore struct{ rows *rowstore.Store }
-
-func (s treeStore) Get(key []byte) ([]byte, error) {
-	return s.rows.Get(rowstore.BuildNameKey(rowstore.PrefixTreeNode, key))
-}
-
-func (s treeStore) Put(key, value []byte) {
-	s.rows.GetBatch().Put(rowstore.BuildNameKey(rowstore.PrefixTreeNode, key), value)
 }

@@ -1,12 +1,13 @@
 package recordlog
 
 import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
 	"fmt"
 
-	"errors"
-
 	"github.com/lorvane/quorate/claim"
-	"github.com/lorvane/quorate/internal/core/kv"
 	"github.com/lorvane/quorate/internal/core/ledger/rowstore"
 	"github.com/lorvane/quorate/internal/protocol/merklelog"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -21,7 +22,7 @@ const maxResponseBytes = 1 << 20
 
 // Reader reads the first logSize records, whose rows never change. It is safe for concurrent use.
 type Reader struct {
-	store   kv.Store
+	packStore
 	tree    *merklelog.Log
 	logSize uint64
 }
@@ -43,27 +44,40 @@ func (r Reader) ReadRange(first, count, treeSize uint64) (*wire.LogRange, error)
 	return &wire.LogRange{FirstIndex: first, Records: records, LeftHashes: left, RightHashes: right}, nil
 }
 
-// ReadRecords returns count encoded records from first, or fewer once they exceed 1 MiB.
+// ReadRecords returns count encoded records from first, or fewer once they exceed 1 MiB. The caller must not modify them.
 func (r Reader) ReadRecords(first, count uint64) (records [][]byte, err error) {
 	byteCount := 0
-	switch count {
-	case 0:
-	case 1: // A point read uses the Bloom filters and needs no iterator.
-		var encoded []byte
-		if encoded, err = r.store.Get(rowstore.BuildIndexKey(rowstore.PrefixRecord, first)); encoded != nil {
-			records = [][]byte{encoded}
+	needsMore := func() bool { return uint64(len(records)) < count && byteCount < maxResponseBytes }
+	for needsMore() {
+		// A point read uses the Bloom filters and needs no iterator.
+		next := first + uint64(len(records))
+		encoded, err := r.readRecord(next)
+		if encoded == nil {
+			return nil, cmp.Or(err, fmt.Errorf("the store has %d of the %d records from index %d", len(records), count, first))
 		}
-	default:
-		err = r.store.Scan(rowstore.BuildIndexKey(rowstore.PrefixRecord, first), rowstore.BuildIndexKey(rowstore.PrefixRecord, first+count), func(_, value []byte) bool {
-			records = append(records, append([]byte(nil), value...))
-			byteCount += len(value)
-			return byteCount < maxResponseBytes
+		if records, byteCount = append(records, encoded), byteCount+len(encoded); !needsMore() {
+			break
+		}
+		if packed, found := r.cache.Get(next - next%PackSize); found {
+			for _, encoded := range packed.records[next%PackSize+1:] {
+				if needsMore() {
+					records, byteCount = append(records, encoded), byteCount+len(encoded)
+				}
+			}
+			continue
+		}
+		err = r.store.Scan(rowstore.BuildIndexKey(rowstore.PrefixRecord, next+1), rowstore.BuildIndexKey(rowstore.PrefixRecord, first+count), func(key, value []byte) bool {
+			if binary.BigEndian.Uint64(key[1:]) != first+uint64(len(records)) {
+				return false // A pack has just replaced the rows before key.
+			}
+			records, byteCount = append(records, bytes.Clone(value)), byteCount+len(value)
+			return needsMore()
 		})
+		if err != nil {
+			return nil, err
+		}
 	}
-	if err == nil && uint64(len(records)) < count && byteCount < maxResponseBytes {
-		err = fmt.Errorf("the store has %d of the %d records from index %d", len(records), count, first)
-	}
-	return records, err
+	return records, nil
 }
 
 // ReadEntry returns the decoded record at recordIndex.

@@ -17,10 +17,14 @@ const (
 	// holding its items. Only formats 1 and 2 of the data directory wrote such rows.
 	PrefixSharedBlock = 'b'
 	// PrefixClaim + claim ID holds a ClaimRow: the decided attempts, the resolution and, for an original ID,
-	// the history's head, counts and total.
+	// the history's head, counts and total. claimindex/row_codec.go defines a short form.
 	PrefixClaim = 'c'
 	// PrefixDeadline + release deadline + record index is empty, and exists while that commit is open.
 	PrefixDeadline = 'd'
+	// PrefixPackNode + record index holds the row of PrefixTreeNode for the last record of a pack.
+	PrefixPackNode = 'j'
+	// PrefixPack + index of the first record holds a pack of records, which replaces their rows and their tree rows.
+	PrefixPack = 'k'
 	// PrefixLateVote + record index + replica (1 byte) holds, as a varint, the index of the audit log entry that locates that late vote.
 	PrefixLateVote = 'l'
 	// prefixManifest holds the LedgerManifest.
