@@ -65,6 +65,7 @@ func newRootCommand() *cobra.Command {
 		newGatewayCommand(),
 		newArchiverCommand(),
 		newArchiveCommand(),
+		newRestoreCommand(),
 		newBenchCommand(),
 		newDemoCommand(),
 	)

@@ -28,6 +28,11 @@ type View struct {
 // readTile returns the unverified content of tile, and the tile that holds it. The archiver deletes a partial tile once the full one exists.
 func (v *View) readTile(ctx context.Context, tile tlog.Tile, maxBytes int64) (content []byte, stored tlog.Tile, err error) {
 	content, _, err = v.objects.Get(ctx, v.GetTileKey(tile), maxBytes)
+	if errors.Is(err, bucket.ErrNotFound) {
+		if content, err := v.readInheritedTile(ctx, tile, maxBytes); !errors.Is(err, bucket.ErrNotFound) {
+			return content, tile, err
+		}
+	}
 	if errors.Is(err, bucket.ErrNotFound) && tile.W < BundleSize {
 		full := tile
 		full.W = BundleSize

@@ -34,6 +34,7 @@ const (
 	ClientService_GetStatus_FullMethodName           = "/quorate.v1.ClientService/GetStatus"
 	ClientService_GetPolicy_FullMethodName           = "/quorate.v1.ClientService/GetPolicy"
 	ClientService_GetAudit_FullMethodName            = "/quorate.v1.ClientService/GetAudit"
+	ClientService_GetSnapshot_FullMethodName         = "/quorate.v1.ClientService/GetSnapshot"
 	ClientService_GetRationale_FullMethodName        = "/quorate.v1.ClientService/GetRationale"
 )
 
@@ -77,6 +78,8 @@ type ClientServiceClient interface {
 	// For a resolution that overturns, the bundle holds only the claim.
 	// It answers OUT_OF_RANGE if the claim was submitted before the retention horizon.
 	GetAudit(ctx context.Context, in *wire.AuditRequest, opts ...grpc.CallOption) (*wire.AuditResponse, error)
+	// GetSnapshot returns the note of the newest certified snapshot, or one part of a snapshot.
+	GetSnapshot(ctx context.Context, in *wire.SnapshotRequest, opts ...grpc.CallOption) (*wire.SnapshotPart, error)
 	// GetRationale rebuilds one model reply from the committee's shards.
 	GetRationale(ctx context.Context, in *wire.RationaleRequest, opts ...grpc.CallOption) (*wire.RationaleResponse, error)
 }
@@ -238,6 +241,16 @@ func (c *clientServiceClient) GetAudit(ctx context.Context, in *wire.AuditReques
 	return out, nil
 }
 
+func (c *clientServiceClient) GetSnapshot(ctx context.Context, in *wire.SnapshotRequest, opts ...grpc.CallOption) (*wire.SnapshotPart, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(wire.SnapshotPart)
+	err := c.cc.Invoke(ctx, ClientService_GetSnapshot_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *clientServiceClient) GetRationale(ctx context.Context, in *wire.RationaleRequest, opts ...grpc.CallOption) (*wire.RationaleResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(wire.RationaleResponse)
@@ -288,6 +301,8 @@ type ClientServiceServer interface {
 	// For a resolution that overturns, the bundle holds only the claim.
 	// It answers OUT_OF_RANGE if the claim was submitted before the retention horizon.
 	GetAudit(context.Context, *wire.AuditRequest) (*wire.AuditResponse, error)
+	// GetSnapshot returns the note of the newest certified snapshot, or one part of a snapshot.
+	GetSnapshot(context.Context, *wire.SnapshotRequest) (*wire.SnapshotPart, error)
 	// GetRationale rebuilds one model reply from the committee's shards.
 	GetRationale(context.Context, *wire.RationaleRequest) (*wire.RationaleResponse, error)
 	mustEmbedUnimplementedClientServiceServer()
@@ -341,6 +356,9 @@ func (UnimplementedClientServiceServer) GetPolicy(context.Context, *wire.PolicyR
 }
 func (UnimplementedClientServiceServer) GetAudit(context.Context, *wire.AuditRequest) (*wire.AuditResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetAudit not implemented")
+}
+func (UnimplementedClientServiceServer) GetSnapshot(context.Context, *wire.SnapshotRequest) (*wire.SnapshotPart, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetSnapshot not implemented")
 }
 func (UnimplementedClientServiceServer) GetRationale(context.Context, *wire.RationaleRequest) (*wire.RationaleResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetRationale not implemented")
@@ -611,6 +629,24 @@ func _ClientService_GetAudit_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ClientService_GetSnapshot_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(wire.SnapshotRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClientServiceServer).GetSnapshot(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClientService_GetSnapshot_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClientServiceServer).GetSnapshot(ctx, req.(*wire.SnapshotRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _ClientService_GetRationale_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(wire.RationaleRequest)
 	if err := dec(in); err != nil {
@@ -687,6 +723,10 @@ var ClientService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetAudit",
 			Handler:    _ClientService_GetAudit_Handler,
+		},
+		{
+			MethodName: "GetSnapshot",
+			Handler:    _ClientService_GetSnapshot_Handler,
 		},
 		{
 			MethodName: "GetRationale",

@@ -54,10 +54,12 @@ type writer struct {
 	errorCounts  *prometheus.CounterVec
 
 	// openGeneration sets the following fields while no task runs.
-	generation   uint32
-	log          *archive.Log
-	subtreeRoots *lru.Cache[[2]uint64, [32]byte]
-	publisher    role
+	generation uint32
+	// inheritedSize is the number of records that the generation has kept of its predecessor.
+	inheritedSize uint64
+	log           *archive.Log
+	subtreeRoots  *lru.Cache[[2]uint64, [32]byte]
+	publisher     role
 }
 
 // Run archives to the buckets that each committee's status names, until ctx ends. It logs, counts and retries every failure.
@@ -115,8 +117,12 @@ func (w *writer) archiveGeneration(ctx context.Context) error {
 	if err := w.openGeneration(ctx); err != nil {
 		return err
 	}
+	if err := w.uploadFirstSnapshot(ctx); err != nil {
+		return ignoreError(err, errGenerationChanged)
+	}
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return w.repeatStep(ctx, "publish", publishInterval, w.publishCheckpoint) })
+	tasks.Go(func() error { return w.repeatStep(ctx, "snapshot", snapshotInterval, w.archiveSnapshot) })
 	tasks.Go(func() error { return w.repeatStep(ctx, "backfill", backfillInterval, w.backfillRecords) })
 	tasks.Go(func() error { return w.repeatStep(ctx, "scrub", scrubInterval, w.scrubRecords) })
 	return ignoreError(tasks.Wait(), errGenerationChanged)
@@ -140,7 +146,7 @@ func (w *writer) openGeneration(ctx context.Context) (err error) {
 		if err != nil {
 			return err
 		}
-		w.generation = acceptance.Generation
+		w.generation, w.inheritedSize = acceptance.Generation, acceptance.Size
 	}
 	// This refuses the archive of another cluster before anything is written to it.
 	if _, err := archive.OpenNewestView(ctx, w.objects, w.Config, w.committee); ignoreError(err, bucket.ErrNotFound) != nil {

@@ -34,6 +34,10 @@ func (w *writer) publishCheckpoint(ctx context.Context) error {
 	w.setGauge("certified", size)
 	view, err := w.log.ReadView(ctx)
 	firstIndex, version := archive.GetBundleStart(size-1), bucket.Absent
+	if w.inheritedSize > 0 {
+		// Readers find the earlier tiles in the generation that has ended there.
+		firstIndex = min(firstIndex, archive.GetBundleStart(w.inheritedSize))
+	}
 	if err == nil {
 		firstIndex, version = view.Checkpoint.Size, view.Version
 		if err := w.checkConsistency(ctx, view); err != nil {

@@ -20,6 +20,7 @@ type Source interface {
 	ReadLog(ctx context.Context, committee int, firstIndex uint64, maxCount int) ([]verify.Event, error)
 	GetLossAcceptance(committee int) []byte
 	GetAdminStatus(ctx context.Context, committee int) (record.Status, error)
+	ReadSnapshot(ctx context.Context, committee int, knownCommitIndex uint64) (note, body []byte, err error)
 }
 
 var errGenerationChanged = errors.New("the log generation has changed")

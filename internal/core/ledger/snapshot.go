@@ -8,6 +8,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/lorvane/quorate/internal/core/kv"
 	"github.com/lorvane/quorate/internal/core/ledger/rowstore"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
@@ -88,10 +89,19 @@ func (l *Ledger) writeSnapshot(parts iter.Seq[[]byte]) error {
 // ReadSnapshot returns the chunk of up to 1 MiB that starts at offset in the snapshot of
 // commitIndex, or nil if the node has no such chunk.
 func (l *Ledger) ReadSnapshot(commitIndex, offset uint64) ([]byte, error) {
+	return readSnapshotChunk(l.store, commitIndex, offset)
+}
+
+// ReadSnapshot is Ledger.ReadSnapshot.
+func (v *View) ReadSnapshot(commitIndex, offset uint64) ([]byte, error) {
+	return readSnapshotChunk(v.store, commitIndex, offset)
+}
+
+func readSnapshotChunk(store kv.Store, commitIndex, offset uint64) ([]byte, error) {
 	if offset%SnapshotChunkBytes != 0 {
 		return nil, nil
 	}
-	return l.store.Get(rowstore.BuildChunkKey(commitIndex, offset/SnapshotChunkBytes))
+	return store.Get(rowstore.BuildChunkKey(commitIndex, offset/SnapshotChunkBytes))
 }
 
 // ReadSnapshotBody returns the chunks of the snapshot of commitIndex, up to length bytes or to the first missing one.

@@ -25,6 +25,9 @@ type ArchivedLog struct {
 	VisitRecords func(firstIndex, endIndex uint64, visit func(records [][]byte) error) error
 }
 
+// ReadSnapshotNote returns the note of the newest certified snapshot in store, or nil. It may run beside a Replica.
+func ReadSnapshotNote(store kv.Store) ([]byte, error) { return store.Get([]byte{keySnapshotNote}) }
+
 // Restore brings the store of a stopped replica to the snapshot of archived, unless it is further, and stages the
 // remaining records. The log of store must be a prefix of archived or extend it. Another call resumes an interrupted one.
 func Restore(config *cluster.Config, committee int, store kv.LoggedStore, archived ArchivedLog) error {

@@ -1590,6 +1590,112 @@ func (x *AuditResponse) GetBundle() []byte {
 	return nil
 }
 
+type SnapshotRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 asks for the note.
+	CommitIndex uint64 `protobuf:"varint,1,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	// A multiple of 1 MiB.
+	Offset        uint64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotRequest) Reset() {
+	*x = SnapshotRequest{}
+	mi := &file_quorate_v1_client_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotRequest) ProtoMessage() {}
+
+func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quorate_v1_client_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
+func (*SnapshotRequest) Descriptor() ([]byte, []int) {
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *SnapshotRequest) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
+func (x *SnapshotRequest) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+type SnapshotPart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Checkpoint    []byte                 `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotPart) Reset() {
+	*x = SnapshotPart{}
+	mi := &file_quorate_v1_client_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotPart) ProtoMessage() {}
+
+func (x *SnapshotPart) ProtoReflect() protoreflect.Message {
+	mi := &file_quorate_v1_client_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotPart.ProtoReflect.Descriptor instead.
+func (*SnapshotPart) Descriptor() ([]byte, []int) {
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *SnapshotPart) GetCheckpoint() []byte {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return nil
+}
+
+func (x *SnapshotPart) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 type RationaleRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Author        uint32                 `protobuf:"varint,1,opt,name=author,proto3" json:"author,omitempty"`
@@ -1601,7 +1707,7 @@ type RationaleRequest struct {
 
 func (x *RationaleRequest) Reset() {
 	*x = RationaleRequest{}
-	mi := &file_quorate_v1_client_proto_msgTypes[24]
+	mi := &file_quorate_v1_client_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1613,7 +1719,7 @@ func (x *RationaleRequest) String() string {
 func (*RationaleRequest) ProtoMessage() {}
 
 func (x *RationaleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_client_proto_msgTypes[24]
+	mi := &file_quorate_v1_client_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1626,7 +1732,7 @@ func (x *RationaleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RationaleRequest.ProtoReflect.Descriptor instead.
 func (*RationaleRequest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_client_proto_rawDescGZIP(), []int{24}
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RationaleRequest) GetAuthor() uint32 {
@@ -1660,7 +1766,7 @@ type RationaleResponse struct {
 
 func (x *RationaleResponse) Reset() {
 	*x = RationaleResponse{}
-	mi := &file_quorate_v1_client_proto_msgTypes[25]
+	mi := &file_quorate_v1_client_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1672,7 +1778,7 @@ func (x *RationaleResponse) String() string {
 func (*RationaleResponse) ProtoMessage() {}
 
 func (x *RationaleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_client_proto_msgTypes[25]
+	mi := &file_quorate_v1_client_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1685,7 +1791,7 @@ func (x *RationaleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RationaleResponse.ProtoReflect.Descriptor instead.
 func (*RationaleResponse) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_client_proto_rawDescGZIP(), []int{25}
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RationaleResponse) GetText() []byte {
@@ -1818,7 +1924,15 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"\fAuditRequest\x12!\n" +
 	"\frecord_index\x18\x01 \x01(\x04R\vrecordIndex\"6\n" +
 	"\rAuditResponse\x12%\n" +
-	"\x06bundle\x18\x01 \x01(\fB\r\x88\xb5\x18\x80\x80\x80\x02\x98\xb5\x18\x80\x80\bR\x06bundle\"b\n" +
+	"\x06bundle\x18\x01 \x01(\fB\r\x88\xb5\x18\x80\x80\x80\x02\x98\xb5\x18\x80\x80\bR\x06bundle\"L\n" +
+	"\x0fSnapshotRequest\x12!\n" +
+	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\"R\n" +
+	"\fSnapshotPart\x12&\n" +
+	"\n" +
+	"checkpoint\x18\x01 \x01(\fB\x06\x88\xb5\x18\x80\x80\x02R\n" +
+	"checkpoint\x12\x1a\n" +
+	"\x04data\x18\x02 \x01(\fB\x06\x88\xb5\x18\x80\x80@R\x04data\"b\n" +
 	"\x10RationaleRequest\x12\x16\n" +
 	"\x06author\x18\x01 \x01(\rR\x06author\x12\x18\n" +
 	"\asegment\x18\x02 \x01(\x06R\asegment\x12\x1c\n" +
@@ -1866,7 +1980,7 @@ func file_quorate_v1_client_proto_rawDescGZIP() []byte {
 }
 
 var file_quorate_v1_client_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_quorate_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_quorate_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_quorate_v1_client_proto_goTypes = []any{
 	(AdmissionStatus)(0),            // 0: quorate.v1.AdmissionStatus
 	(*SubmitResponse)(nil),          // 1: quorate.v1.SubmitResponse
@@ -1893,9 +2007,11 @@ var file_quorate_v1_client_proto_goTypes = []any{
 	(*PolicyResponse)(nil),          // 22: quorate.v1.PolicyResponse
 	(*AuditRequest)(nil),            // 23: quorate.v1.AuditRequest
 	(*AuditResponse)(nil),           // 24: quorate.v1.AuditResponse
-	(*RationaleRequest)(nil),        // 25: quorate.v1.RationaleRequest
-	(*RationaleResponse)(nil),       // 26: quorate.v1.RationaleResponse
-	(*LogRange)(nil),                // 27: quorate.v1.LogRange
+	(*SnapshotRequest)(nil),         // 25: quorate.v1.SnapshotRequest
+	(*SnapshotPart)(nil),            // 26: quorate.v1.SnapshotPart
+	(*RationaleRequest)(nil),        // 27: quorate.v1.RationaleRequest
+	(*RationaleResponse)(nil),       // 28: quorate.v1.RationaleResponse
+	(*LogRange)(nil),                // 29: quorate.v1.LogRange
 }
 var file_quorate_v1_client_proto_depIdxs = []int32{
 	4,  // 0: quorate.v1.Notification.receipts:type_name -> quorate.v1.BatchReceipt
@@ -1903,7 +2019,7 @@ var file_quorate_v1_client_proto_depIdxs = []int32{
 	0,  // 2: quorate.v1.Receipt.status:type_name -> quorate.v1.AdmissionStatus
 	8,  // 3: quorate.v1.LookupResponse.states:type_name -> quorate.v1.ClaimState
 	9,  // 4: quorate.v1.ClaimState.attempts:type_name -> quorate.v1.AttemptState
-	27, // 5: quorate.v1.CertifiedRecords.ranges:type_name -> quorate.v1.LogRange
+	29, // 5: quorate.v1.CertifiedRecords.ranges:type_name -> quorate.v1.LogRange
 	6,  // [6:6] is the sub-list for method output_type
 	6,  // [6:6] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
@@ -1929,7 +2045,7 @@ func file_quorate_v1_client_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorate_v1_client_proto_rawDesc), len(file_quorate_v1_client_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,177 @@
+// Package restore fills the data directory of a stopped node from an archive. It trusts no object of the archive.
+package restore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/lorvane/quorate/internal/archive"
+	"github.com/lorvane/quorate/internal/archive/bucket"
+	"github.com/lorvane/quorate/internal/config/deployment"
+	"github.com/lorvane/quorate/internal/core/replica"
+	"github.com/lorvane/quorate/internal/node/storage"
+	"github.com/lorvane/quorate/internal/protocol/epochchain"
+	"github.com/lorvane/quorate/internal/protocol/signing"
+)
+
+const (
+	// recordsPerImport are read while the previous ones are imported.
+	recordsPerImport     = 256 * archive.BundleSize
+	maxConcurrentBundles = 64
+	progressInterval     = 10 * time.Second
+)
+
+// Result describes the archived log that a node has received.
+type Result struct {
+	Generation                uint32
+	RecordCount, SnapshotSize uint64
+}
+
+// FillNode restores from the bucket with the newest checkpoint. Every bucket must be readable, because any one may hold
+// the only copy of a payment. A later call resumes an interrupted one.
+func FillNode(ctx context.Context, config *deployment.NodeConfig, dataDirectory string, buckets []bucket.Reader) (result Result, err error) {
+	archived, err := openArchivedLog(ctx, config, buckets)
+	if err != nil {
+		return result, err
+	}
+	identity, err := storage.NewIdentity(config.Cluster, config.Committee, config.Replica, signing.GetPublicKey(config.Key))
+	if err != nil {
+		return result, err
+	}
+	directory, err := storage.OpenDirectory(dataDirectory, identity)
+	if err != nil {
+		return result, err
+	}
+	defer func() { err = errors.Join(err, directory.Close()) }()
+	// The store must count as restored, even if the node directory is a copy from before the first start.
+	deployment.ConsumeFirstStart(config.Directory)
+	if err := replica.Restore(config.Cluster, config.Committee, directory.Store, archived); err != nil {
+		return result, storage.AddRepairInstruction(err)
+	}
+	knownEpochs, err := deployment.ReadEpochs(config.Directory, config.Committee)
+	if err == nil && len(knownEpochs) < len(archived.Chain.EncodedCertificates) {
+		err = deployment.WriteEpochs(config.Directory, config.Committee, archived.Chain.EncodedCertificates)
+	}
+	return Result{archived.Checkpoint.Generation, archived.Checkpoint.Size, archived.Snapshot.Size}, err
+}
+
+func openArchivedLog(ctx context.Context, config *deployment.NodeConfig, buckets []bucket.Reader) (archived replica.ArchivedLog, err error) {
+	views := make([]*archive.View, len(buckets))
+	for index, objects := range buckets {
+		if views[index], err = openNewestCheckpoint(ctx, objects, config); err != nil {
+			return archived, fmt.Errorf("archive %d of %d: %w", index+1, len(buckets), err)
+		}
+	}
+	view := slices.MaxFunc(views, func(left, right *archive.View) int {
+		return cmp.Or(cmp.Compare(left.Generation, right.Generation), cmp.Compare(left.Checkpoint.Size, right.Checkpoint.Size))
+	})
+	archived = replica.ArchivedLog{
+		Checkpoint:  replica.Certified{Checkpoint: view.Checkpoint, Note: view.GetNote()},
+		ComputeRoot: func(size uint64) ([32]byte, error) { return view.ComputeRoot(ctx, size) },
+		VisitRecords: func(firstIndex, endIndex uint64, visit func([][]byte) error) error {
+			return visitRecords(ctx, view, firstIndex, endIndex, visit)
+		},
+	}
+	snapshot, err := view.ReadSnapshot(ctx)
+	if err != nil {
+		return archived, err
+	}
+	if snapshot != nil {
+		archived.Snapshot, archived.SnapshotBody = replica.Certified{Checkpoint: snapshot.Checkpoint, Note: snapshot.Note}, snapshot.Body
+	}
+	archived.Chain, err = readChain(ctx, view)
+	return archived, err
+}
+
+// openNewestCheckpoint skips a generation whose archiver has stopped before its first checkpoint.
+func openNewestCheckpoint(ctx context.Context, objects bucket.Reader, config *deployment.NodeConfig) (*archive.View, error) {
+	view, newestErr := archive.OpenNewestView(ctx, objects, config.Cluster, config.Committee)
+	if !errors.Is(newestErr, bucket.ErrNotFound) {
+		return view, newestErr
+	}
+	generations, err := archive.ListGenerations(ctx, objects, config.Committee)
+	if err != nil || len(generations) < 2 {
+		return nil, errors.Join(newestErr, err)
+	}
+	log, err := archive.OpenLog(ctx, objects, config.Cluster, config.Committee, generations[len(generations)-2])
+	if err != nil {
+		return nil, err
+	}
+	// The archiver deletes these snapshots after that first checkpoint, which the bucket must then have lost.
+	if names, err := log.ListSnapshots(ctx); len(names) == 0 {
+		return nil, errors.Join(newestErr, err)
+	}
+	return log.ReadView(ctx)
+}
+
+// readChain includes an epoch that begins with the end of the log. No checkpoint has needed its keys yet.
+func readChain(ctx context.Context, view *archive.View) (*epochchain.Chain, error) {
+	last, err := view.ReadRecord(ctx, view.Checkpoint.Size-1)
+	if err != nil || last.Record.Epoch == nil {
+		return view.GetChain(), err
+	}
+	last.Certificate.Epochs = nil
+	encoded, err := json.Marshal(last.Certificate)
+	if err != nil {
+		return nil, err
+	}
+	return view.GetChain().Extend(last.Record.Epoch.Epoch-1, [][]byte{encoded})
+}
+
+func visitRecords(ctx context.Context, view *archive.View, firstIndex, endIndex uint64, visit func([][]byte) error) error {
+	parts := make(chan [][]byte)
+	stages, ctx := errgroup.WithContext(ctx)
+	stages.Go(func() error {
+		defer close(parts)
+		progressLog := rate.Sometimes{Interval: progressInterval}
+		for index := firstIndex; index < endIndex; {
+			progressLog.Do(func() { slog.Info("reading the archived records", "next_index", index, "end_index", endIndex) })
+			records, err := readRecords(ctx, view, index, min(endIndex, archive.GetBundleStart(index)+recordsPerImport))
+			if err != nil {
+				return err
+			}
+			select {
+			case parts <- records:
+				index += uint64(len(records))
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		return nil
+	})
+	stages.Go(func() error {
+		for records := range parts {
+			if err := visit(records); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return stages.Wait()
+}
+
+func readRecords(ctx context.Context, view *archive.View, firstIndex, endIndex uint64) ([][]byte, error) {
+	start := archive.GetBundleStart(firstIndex)
+	records := make([][]byte, endIndex-start)
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(maxConcurrentBundles)
+	for index := start; index < endIndex; index += archive.BundleSize {
+		reads.Go(func() error {
+			bundle, err := view.ReadBundle(ctx, index)
+			if err == nil {
+				copy(records[index-start:], bundle.Records)
+			}
+			return err
+		})
+	}
+	return records[firstIndex-start:], reads.Wait()
+}
