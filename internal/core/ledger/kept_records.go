@@ -33,10 +33,16 @@ func (l *Ledger) AppendKeptRecords(records [][]byte) error {
 	if err := l.restoreSnapshot(snapshot); err != nil {
 		return err
 	}
-	e, expectedRoot := &execution{Ledger: l}, l.ComputeExtendedRoot(records)
-	for _, encoded := range records {
+	expectedRoot := l.ComputeExtendedRoot(records)
+	entries, err := l.decodeRecords(records, l.GetLogSize())
+	if err != nil {
+		return err
+	}
+	for position, entry := range entries {
+		// Such a command has its effect through the next record.
+		isFollowedByEffect := position+1 < len(entries) && (entries[position+1].Epoch != nil || entries[position+1].Rules != nil)
 		recordIndex := l.GetLogSize()
-		if err := e.appendKeptRecord(encoded); err != nil {
+		if err := (&execution{Ledger: l}).appendKeptRecord(entry, records[position], isFollowedByEffect); err != nil {
 			return fmt.Errorf("apply archived record %d: %w", recordIndex, err)
 		}
 	}
@@ -48,11 +54,7 @@ func (l *Ledger) AppendKeptRecords(records [][]byte) error {
 	return nil
 }
 
-func (e *execution) appendKeptRecord(encoded []byte) error {
-	entry, err := record.Decode(encoded)
-	if err != nil {
-		return err
-	}
+func (e *execution) appendKeptRecord(entry record.Entry, encoded []byte, isFollowedByEffect bool) error {
 	if recordTime := entry.GetTime(); !recordTime.IsZero() {
 		e.state.TimeMs = max(e.state.TimeMs, recordTime.UnixMilli())
 		e.state.FirstTimeMs = cmp.Or(e.state.FirstTimeMs, e.state.TimeMs)
@@ -60,14 +62,11 @@ func (e *execution) appendKeptRecord(encoded []byte) error {
 	recordIndex := e.GetLogSize()
 	switch {
 	case entry.Epoch != nil:
-		// The preceding admin record has set nextMembership.
-		e.appendEpochRecord(entry.Epoch)
-		e.startEpoch()
-		return nil
+		return e.repeatEpoch(encoded)
 	case entry.Rules != nil:
 		e.activateRules(entry.Rules.Version)
 		return checkRulesVersion(entry.Rules.Version)
-	case entry.Admin != nil && entry.Admin.Applied && entry.Admin.Command.Action != record.ActionActivateRules:
+	case entry.Admin != nil && entry.Admin.Applied && !isFollowedByEffect:
 		if err := e.applyAdminCommand(&entry.Admin.Command); err != nil {
 			return err
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/rules"
+	"github.com/lorvane/quorate/internal/sim/simmodel"
 	"github.com/lorvane/quorate/record"
 )
 
@@ -23,13 +24,8 @@ const AbortInterval = 20
 
 var policyDigest = sync.OnceValue(func() claim.Digest { return checker.GetDefaultPolicy().GetDigest() })
 
-// Every record has these terms and this submitter.
-var (
-	terms = claim.Summary{LossDate: "2020-01-01", ClaimedCents: 1_050_000, Coverage: claim.Coverage{
-		Type: "auto", LimitCents: 2_500_000, DeductibleCents: 50_000, EffectiveFrom: "2019-06-01", EffectiveTo: "2020-05-31",
-	}}
-	submitter = claim.Submitter{ClientKey: make([]byte, ed25519.PublicKeySize), TokenName: "preload"}
-)
+// submitter is that of every record.
+var submitter = claim.Submitter{ClientKey: make([]byte, ed25519.PublicKeySize), TokenName: "preload"}
 
 // ComputeTime returns the time of the record at index. Records are 90 ms apart, which is 40,000 an
 // hour, and begin in 2020, so that they precede the records that the cluster adds.
@@ -45,14 +41,16 @@ func FormatClaimID(index uint64) string {
 }
 
 // GenerateRecord returns the record at index of every preloaded log: a decision of the
-// claim FormatClaimID(index), with digests as incompressible as real ones.
+// claim FormatClaimID(index), with digests as incompressible as real ones, and the terms of a simulated claim.
 func GenerateRecord(index uint64) []byte {
 	claimDigest := sha256.Sum256(binary.BigEndian.AppendUint64(nil, index))
+	generated := simmodel.GenerateClaim(0, index, 0)
+	terms := claim.Summary{LossDate: generated.LossDate, ClaimedCents: generated.ClaimedCents, Coverage: generated.Coverage}
 	decision := &claim.Decision{
 		ClaimID: FormatClaimID(index), Attempt: 1, Sequence: 1, Outcome: claim.SemanticCommit, Verdict: claim.Approve,
 		PayoutCents: new(int64(binary.BigEndian.Uint32(claimDigest[:]) % 1_000_000)), ReasonCodes: []string{"COVERED_LOSS"},
 		ClaimDigest: claimDigest, VotesDigest: sha256.Sum256(claimDigest[:]), PolicyDigest: policyDigest(), Simulated: true,
-		RulesVersion: rules.InitialVersion, Terms: terms, Submitter: submitter, Time: ComputeTime(index),
+		RulesVersion: rules.LatestVersion, Terms: terms, Submitter: submitter, Time: ComputeTime(index),
 	}
 	for replica := range 13 {
 		if (replica+int(claimDigest[4]))%13 < 10 {
