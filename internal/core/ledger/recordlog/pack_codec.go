@@ -56,12 +56,13 @@ func encodePack(records [][]byte) []byte {
 			}
 			label := encoded[labelStart:searchStart]
 			next, found := columnsByLabel[string(label)]
-			if found {
+			switch {
+			case found:
 				layout = append(layout, next)
-			} else if len(columns) < maxColumnCount {
+			case len(columns) < maxColumnCount:
 				next, columns = byte(len(columns)), append(columns, nil)
 				columnsByLabel[string(label)], layout = next, appendSized(append(layout, next), label)
-			} else {
+			default:
 				continue
 			}
 			columns[column] = appendValue(columns[column], encoded[valueStart:labelStart])
