@@ -36,7 +36,7 @@ func Restore(config *cluster.Config, committee int, store kv.LoggedStore, archiv
 	if err != nil {
 		return err
 	}
-	epochs, err := openEpochStore(Config{Cluster: config, Committee: committee}, protected, state)
+	epochs, err := openEpochStore(Config{Cluster: config, Committee: committee}, protected, state, newPeerTable(0, 0, 0))
 	if err != nil {
 		return err
 	}
