@@ -16,6 +16,7 @@ import (
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/archive"
 	"github.com/lorvane/quorate/internal/archive/archiver"
 	"github.com/lorvane/quorate/internal/archive/bucket"
@@ -49,8 +50,11 @@ func startArchivedCluster(t *testing.T) *archivedCluster {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
-	c := &archivedCluster{t: t, ctx: ctx, objects: testbucket.Open(t), logger: slog.New(slog.NewTextHandler(t.Output(), nil))}
-	c.Cluster = testcluster.Start(t, testcluster.Options{ConfigureNode: func(_ int, options *node.Options) {
+	url := testbucket.NewURL(t)
+	objects, err := bucket.Open(url)
+	require.NoError(t, err)
+	c := &archivedCluster{t: t, ctx: ctx, objects: objects, logger: slog.New(slog.NewTextHandler(t.Output(), nil))}
+	c.Cluster = testcluster.Start(t, testcluster.Options{ConfigureCluster: func(config *cluster.Config) { config.Archives = []string{url} }, ConfigureNode: func(_ int, options *node.Options) {
 		options.OpenReplica = func(config replica.Config, store kv.LoggedStore) (node.Replica, error) {
 			config.Ledger.SnapshotInterval, config.Consensus.GarbageDepth = 10, 12
 			return replica.Open(config, store, 0)
@@ -98,7 +102,7 @@ func (c *archivedCluster) archiveLog(minSnapshotSize uint64) (view *archive.View
 	defer running.Wait()
 	defer cancel()
 	running.Go(func() {
-		archiver.Run(ctx, archiver.Options{Config: c.Config, Source: snapshotFilter{source, minSnapshotSize == 0}, Buckets: map[string]bucket.Bucket{"test": c.objects}, Logger: c.logger})
+		archiver.Run(ctx, archiver.Options{Config: c.Config, Source: snapshotFilter{source, minSnapshotSize == 0}, Logger: c.logger})
 	})
 	require.Eventually(c.t, func() bool {
 		if view, err = archive.OpenNewestView(ctx, c.objects, c.Config, 0); err != nil || view.Checkpoint.Size < logSize || view.VerifyRecords(ctx) != nil {
