@@ -3,6 +3,7 @@
 package rationale
 
 import (
+	"bytes"
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
@@ -20,9 +21,13 @@ import (
 	"github.com/lorvane/quorate/internal/testutil/rationaletest"
 )
 
-func readCPUTime(b *testing.B) time.Duration {
-	var usage syscall.Rusage
+func readUsage(b *testing.B) (usage syscall.Rusage) {
 	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return usage
+}
+
+func readCPUTime(b *testing.B) time.Duration {
+	usage := readUsage(b)
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
@@ -31,18 +36,25 @@ func readCPUTime(b *testing.B) time.Duration {
 // with one author has the segment sizes of a busy cluster, and needs two cores instead of twenty.
 func BenchmarkDisperse(b *testing.B) {
 	replies := rationaletest.GenerateReplies(400)
-	for _, load := range []struct{ claimRate, authorCount int }{{11, 13}, {500, 13}, {4000, 1}} {
+	for _, load := range []struct{ claimRate, authorCount int }{{11, 13}, {100, 13}, {700, 13}, {4000, 1}} {
 		b.Run(fmt.Sprintf("rate=%d/authors=%d", load.claimRate, load.authorCount), func(b *testing.B) {
 			committee, root := newDiskCommittee(b)
 			committee.startReplicas(rationaletest.ListRange(0, 13)...)
 			for _, replica := range committee.replicas {
 				replica.SetLedgerState(clusterview.LedgerState{AdmissionCount: uint64(b.N)})
 			}
-			committee.disperseTexts(1, rationaletest.ListRange(0, 13)...)
 			latencies := make([]time.Duration, load.authorCount*b.N)
 			var group sync.WaitGroup
+			for _, replica := range committee.replicas[:load.authorCount] {
+				group.Go(func() {
+					for index := 0; replica.disperser.GetDictionary() == nil; index++ {
+						_, _ = replica.Disperse(b.Context(), bytes.Join(replies[200+index%13*10:][:10], nil))
+					}
+				})
+			}
+			group.Wait()
 			b.ResetTimer()
-			start, startCPUTime := time.Now(), readCPUTime(b)
+			start, startCPUTime, startBlocks := time.Now(), readCPUTime(b), readUsage(b).Oublock
 			for author, replica := range committee.replicas[:load.authorCount] {
 				group.Go(func() {
 					arrival := start
@@ -62,6 +74,7 @@ func BenchmarkDisperse(b *testing.B) {
 			group.Wait()
 			b.StopTimer()
 			cpuTime := readCPUTime(b) - startCPUTime
+			b.ReportMetric(float64(readUsage(b).Oublock-startBlocks)*512/float64(len(latencies)), "written-B/reply")
 			committee.stopReplicas(rationaletest.ListRange(0, 13)...)
 			slices.Sort(latencies)
 			b.ReportMetric(float64(cpuTime.Microseconds())/float64(len(latencies)), "CPU-µs/reply")
