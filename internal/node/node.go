@@ -220,6 +220,7 @@ func (n *node) openReplica(open ReplicaOpener, directory *storage.Directory) (er
 		IsDiskRestored: isRestored, EndorsedLoss: endorsedLoss, WitnessedNote: []byte(saved.Checkpoint),
 		// The epoch file is saved before the witness, so only the operator leaves a witness without the known epochs.
 		DropsUnexecutedEpochs: n.witness.hadFile && len(saved.epochCertificates) == 0,
+		GetReleaseDelay:       func() time.Duration { return n.rationales.GetReleaseDelay() },
 		Wake:                  func(id replica.StageID) { n.listStageLoops()[id].requestAdvance() },
 	}, n.store)
 	if err != nil {

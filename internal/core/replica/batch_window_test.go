@@ -32,6 +32,6 @@ func TestBatchWindowFollowsTheRoundDelayAndLimitsNoVote(t *testing.T) {
 			pool.urgent.pushItem(make([]byte, itemBytes))
 		}
 		pool.window.startBlock(step.roundDelay)
-		require.Equal(t, voteCount+step.expectedCount, len(pool.takePayload(config, config.MaxBlockCost)), "%+v", step)
+		require.Equal(t, voteCount+step.expectedCount, len(pool.takePayload(0, config, config.MaxBlockCost)), "%+v", step)
 	}
 }

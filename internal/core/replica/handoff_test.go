@@ -49,7 +49,7 @@ func TestCommitsAfterTheEndOfADAGAreDiscardedAndTheirOwnItemsProposedAgain(t *te
 	f.stopOrdering()
 	runExecutor(t, f.Replica)
 	require.Zero(t, f.ledger.GetCommitIndex())
-	require.Equal(t, [][]byte{item}, f.mempool.takePayload(f.dag.config, f.dag.config.BurstCost))
+	require.Equal(t, [][]byte{item}, f.mempool.takePayload(0, f.dag.config, f.dag.config.BurstCost))
 }
 
 func TestReportFollowsTheVotesThatPrecedeIt(t *testing.T) {

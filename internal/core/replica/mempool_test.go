@@ -23,7 +23,7 @@ func TestLargestItemFitsTheBudgetWithoutRefunds(t *testing.T) {
 	}
 	require.ErrorContains(t, queueCommand(block.MaxItemBytes-7), "the limit is")
 	require.NoError(t, queueCommand(block.MaxItemBytes-8))
-	require.Len(t, m.takePayload(config, config.BurstCost-reservedCost), 1)
+	require.Len(t, m.takePayload(0, config, config.BurstCost-reservedCost), 1)
 }
 
 func TestOnlyVotesUseTheReserve(t *testing.T) {
@@ -31,8 +31,8 @@ func TestOnlyVotesUseTheReserve(t *testing.T) {
 	require.NoError(t, m.queueClientItem(buildBatchItem("key", 1), true))
 	m.queueAccusations([][]byte{{}})
 	m.urgent.pushItem(vote)
-	require.Equal(t, [][]byte{vote}, m.takePayload(config, voteReserveCost))
-	require.Len(t, m.takePayload(config, 2*voteReserveCost), 2)
+	require.Equal(t, [][]byte{vote}, m.takePayload(0, config, voteReserveCost))
+	require.Len(t, m.takePayload(0, config, 2*voteReserveCost), 2)
 }
 
 func TestReceiptRemovesTheQueuedCopiesOfItsBatch(t *testing.T) {
@@ -43,7 +43,7 @@ func TestReceiptRemovesTheQueuedCopiesOfItsBatch(t *testing.T) {
 	}
 	m.removeAnsweredBatches([]ledger.ClientReceipt{{ClientKey: []byte("key"), BatchReceipt: &wire.BatchReceipt{BatchNumber: 1}}})
 	require.Equal(t, later.SizeVT(), m.client.findKey("key").byteCount)
-	require.Equal(t, [][]byte{wire.Encode(later), wire.Encode(foreign)}, m.takePayload(config, config.BurstCost))
+	require.Equal(t, [][]byte{wire.Encode(later), wire.Encode(foreign)}, m.takePayload(0, config, config.BurstCost))
 }
 
 func TestFullQueueOfOneKeyLeavesHalfOfTheBudgetToAnother(t *testing.T) {
@@ -56,6 +56,6 @@ func TestFullQueueOfOneKeyLeavesHalfOfTheBudgetToAnother(t *testing.T) {
 		require.ErrorIs(t, m.queueClientItem(flood, true), ErrQueueFull)
 		require.NoError(t, m.queueClientItem(regular, true))
 	}
-	payload := m.takePayload(config, config.BurstCost)
+	payload := m.takePayload(0, config, config.BurstCost)
 	require.ElementsMatch(t, slices.Repeat([][]byte{wire.Encode(flood), wire.Encode(regular)}, 3), payload[:6])
 }

@@ -70,6 +70,7 @@ func (o *orderer) applyExecution(state executionState, queue []ordererWork) (sig
 		case work.signature != nil:
 			signatures = append(signatures, work.signature)
 		default:
+			o.mempool.scheduleVote(o.now, o.config.getReleaseDelay())
 			o.mempool.urgent.pushItem(work.vote)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/internal/core/consensus"
 	"github.com/lorvane/quorate/internal/core/timing"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
@@ -117,9 +118,9 @@ func TestItemsOfACollectedBlockAreProposedAgain(t *testing.T) {
 	item := wire.Encode(&wire.Item{Kind: &wire.Item_Submissions{Submissions: &wire.SubmissionBatch{Session: 7}}})
 	f.proposer.undelivered = []*block.Block{{Reference: block.Reference{Round: 1}, Items: [][]byte{item}}}
 	f.completeRounds(f.orderer.config.Consensus.GarbageDepth + 1)
-	require.True(t, f.mempool.isEmpty())
+	require.Equal(t, consensus.NoDeadline, f.mempool.getReleaseTime())
 	f.completeRounds(f.orderer.config.Consensus.GarbageDepth + 2)
-	require.Equal(t, [][]byte{item}, f.mempool.takePayload(f.orderer.config.Consensus, f.orderer.config.Consensus.BurstCost))
+	require.Equal(t, [][]byte{item}, f.mempool.takePayload(0, f.orderer.config.Consensus, f.orderer.config.Consensus.BurstCost))
 }
 
 func TestUnansweredRequestDelaysNoOtherAndIsNotRepeated(t *testing.T) {

@@ -160,5 +160,5 @@ func TestAdminCommandPrecedesQueuedBatches(t *testing.T) {
 	require.Greater(t, r.mempool.client.keys[0].byteCount, maxClientQueueBytes-100)
 	command := &wire.Item{Kind: &wire.Item_Admin{Admin: &wire.SignedAdminCommand{Command: make([]byte, 100)}}}
 	require.NoError(t, r.Submit(command))
-	require.Equal(t, wire.Encode(command), r.mempool.takePayload(r.orderer.config.Consensus, r.orderer.config.Consensus.MaxBlockCost)[0])
+	require.Equal(t, wire.Encode(command), r.mempool.takePayload(0, r.orderer.config.Consensus, r.orderer.config.Consensus.MaxBlockCost)[0])
 }

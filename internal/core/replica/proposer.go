@@ -48,7 +48,7 @@ func (p *proposer) signNextBlock(now time.Duration, isReady bool) *block.Block {
 	// A replica becomes ready by commits, so until then it keeps an idle cluster at the fast pace.
 	isUrgent := !isReady || p.urgentReportCount != p.execution.urgentReportCount
 	isExcluded := p.execution.excluded.Contains(p.self)
-	proposal, found := p.dag.core.NextProposal(now, !isExcluded && (isUrgent || !p.mempool.isEmpty() || len(p.undelivered) > 0))
+	proposal, found := p.dag.core.NextProposal(now, !isExcluded && (isUrgent || p.mempool.getReleaseTime() <= now || len(p.undelivered) > 0))
 	if !found {
 		return nil
 	}
@@ -56,7 +56,7 @@ func (p *proposer) signNextBlock(now time.Duration, isReady bool) *block.Block {
 	draft := block.Draft{Round: proposal.Round, Author: p.self, Incarnation: p.config.Incarnation, Parents: proposal.Parents}
 	if !proposal.IsBackfill {
 		p.mempool.window.startBlock(p.dag.core.GetQuorumTime() - p.lastBlockTime)
-		draft.Items = p.mempool.takePayload(p.dag.core.GetConfig(), proposal.Budget-reservedCost)
+		draft.Items = p.mempool.takePayload(now, p.dag.core.GetConfig(), proposal.Budget-reservedCost)
 		if isUrgent && len(draft.Items) == 0 {
 			// The ledger ignores an empty item, but it makes the block count as work.
 			draft.Items = append(draft.Items, []byte{})

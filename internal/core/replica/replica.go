@@ -56,6 +56,9 @@ type Config struct {
 	ObserveCommit func(consensus.Commit)
 	// Wake, unless it is nil, asks the host for an Advance of a stage. Another stage calls it, so it must not block.
 	Wake func(StageID)
+	// GetReleaseDelay, unless it is nil, returns the time until the next release (release.go), at most
+	// timing.ReleaseInterval, or 0 if new items must not wait. The orderer calls it.
+	GetReleaseDelay func() time.Duration
 }
 
 func (c *Config) wakeStage(id StageID) {

@@ -16,8 +16,11 @@ const (
 	// AcknowledgementDelay is how long an acknowledgement waits for the last blocks of its round, so
 	// that one signature, one fsync and one broadcast usually cover all of them.
 	AcknowledgementDelay = 10 * time.Millisecond
-	// SealInterval is the longest time that a rationale waits for others to share its segment.
-	SealInterval = 50 * time.Millisecond
+	// ReleaseInterval separates the instants at which the replicas of a busy committee propose their new
+	// items. A submission waits for one, and a reply for the seal that precedes one.
+	ReleaseInterval = 200 * time.Millisecond
+	// MaxReleaseLead is the longest time by which that seal precedes its release.
+	MaxReleaseLead = ReleaseInterval / 2
 )
 
 // These bounds hold on a timely network, whatever f Byzantine replicas do.

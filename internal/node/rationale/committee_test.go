@@ -15,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
 	"github.com/lorvane/quorate/cluster"
@@ -279,12 +280,17 @@ func (c *testCommittee) storeSegments(segmentCount, segmentBytes int, isHighRate
 			}
 			saved = append(saved, savedText{author: author, locator: codec.Locator{Segment: uint64(number)}})
 		}
+		// A holder that stored later than the others would first rebuild its shards, and so hold them twice.
+		var holders errgroup.Group
 		for holder, replica := range c.replicas {
 			if replica.Service != nil {
-				_, err := replica.store.AppendShards(batches[holder])
-				require.NoError(c.t, err)
+				holders.Go(func() error {
+					_, err := replica.store.AppendShards(batches[holder])
+					return err
+				})
 			}
 		}
+		require.NoError(c.t, holders.Wait())
 	}
 	return saved
 }

@@ -253,6 +253,7 @@ func TestStragglersCannotDelayAReply(t *testing.T) {
 		committee := startTestCommittee(t, 7)
 		committee.disperseTexts(2, 0)
 		author := committee.replicas[0]
+		time.Sleep(10 * time.Second) // An idle author seals at once.
 		committee.stopReplicas(5, 6)
 		var group sync.WaitGroup
 		start := time.Now()
@@ -262,7 +263,7 @@ func TestStragglersCannotDelayAReply(t *testing.T) {
 				text := rationaletest.GenerateText(100+index, 1000)
 				locator, err := author.Disperse(t.Context(), text)
 				assert.NoError(t, err)
-				assert.WithinDuration(t, start, time.Now(), 2*timing.SealInterval)
+				assert.WithinDuration(t, start, time.Now(), timing.ReleaseInterval/2)
 				saved[index] = savedText{0, locator, text}
 			})
 		}

@@ -11,7 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/internal/bench/faultproxy"
+	"github.com/lorvane/quorate/internal/core/timing"
 	"github.com/lorvane/quorate/internal/node/rationale/dispersal"
+	"github.com/lorvane/quorate/internal/node/rationale/shardstore"
 	"github.com/lorvane/quorate/internal/testutil/rationaletest"
 )
 
@@ -66,6 +68,6 @@ func TestPeakLoadIsDispersedInOneLongRoundTrip(t *testing.T) {
 		}
 		authors.Wait()
 		require.Less(t, slices.Max(durations), 2*maxDistantDispersal)
-		require.Less(t, slices.Max(durations[15*repliesPerSecond:]), maxDistantDispersal)
+		require.Less(t, slices.Max(durations[15*repliesPerSecond:]), longRoundTrip+timing.ReleaseInterval+2*shardstore.GroupCommitDelay)
 	})
 }

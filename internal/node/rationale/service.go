@@ -145,6 +145,9 @@ func (s *Service) Disperse(ctx context.Context, text []byte) (codec.Locator, err
 // CanDisperse is [dispersal.Disperser.CanDisperse].
 func (s *Service) CanDisperse() bool { return s.disperser.CanDisperse() }
 
+// GetReleaseDelay is [dispersal.Disperser.GetReleaseDelay].
+func (s *Service) GetReleaseDelay() time.Duration { return s.disperser.GetReleaseDelay() }
+
 // Retrieve is [retrieval.Retriever.Retrieve].
 func (s *Service) Retrieve(ctx context.Context, author int, locator codec.Locator) ([]byte, error) {
 	return s.retriever.Retrieve(ctx, author, locator)

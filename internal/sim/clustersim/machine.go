@@ -127,7 +127,8 @@ func (s *simulation) startMachine(m *machine) {
 		Cluster: s.config, Key: m.key, Incarnation: p.incarnation, Expiry: s.parameters.expiry, Consensus: consensusConfig,
 		Ledger: ledger.Options{SnapshotInterval: s.parameters.snapshotInterval, IsSequential: true}, EpochCertificates: m.epochCertificates,
 		ColdStartWait: s.parameters.coldStartWait, IsDiskRestored: m.isDiskRestored,
-		Wake: func(id replica.StageID) { s.wakeStage(p.stages[id], s.parameters.maxInputDelay/10) },
+		Wake:            func(id replica.StageID) { s.wakeStage(p.stages[id], s.parameters.maxInputDelay/10) },
+		GetReleaseDelay: func() time.Duration { return s.getReleaseDelay(p) },
 		ObserveCommit: func(commit consensus.Commit) {
 			s.signed.recordCommit(commit)
 			for _, delivered := range commit.Blocks {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/internal/core/consensus"
+	"github.com/lorvane/quorate/internal/core/timing"
 )
 
 // familyCount gives families of 4, 3, 3 and 3 replicas in a committee of 13.
@@ -30,6 +31,8 @@ type parameters struct {
 	maxInputDelay time.Duration
 	// stallsExecutors lets an executor fall behind its orderer at random.
 	stallsExecutors bool
+	// releases selects when new items are proposed.
+	releases releaseMode
 	// bitsPerSecond is the bandwidth of each machine in each direction; 0 is unlimited.
 	bitsPerSecond int
 	// hasDivergentModel makes the model of replica 0 wrong on every claim.
@@ -41,6 +44,27 @@ type parameters struct {
 	meanFaultInterval time.Duration
 	// faultMask selects entries of faultKinds. A run with few kinds reaches their rare sequences.
 	faultMask uint64
+}
+
+type releaseMode int
+
+const (
+	immediateReleases releaseMode = iota
+	// sharedReleases is the mode of a busy committee, and skewedReleases that of one whose clocks disagree.
+	sharedReleases
+	skewedReleases
+)
+
+// getReleaseDelay implements replica.Config.GetReleaseDelay for p.
+func (s *simulation) getReleaseDelay(p *process) time.Duration {
+	switch s.parameters.releases {
+	case sharedReleases:
+		return timing.ReleaseInterval - s.now%timing.ReleaseInterval
+	case skewedReleases:
+		return timing.ReleaseInterval - (s.now+p.clockOffset)%timing.ReleaseInterval
+	case immediateReleases:
+	}
+	return 0
 }
 
 func drawParameters(random *rand.Rand, replicaCount int) parameters {

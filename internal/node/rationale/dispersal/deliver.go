@@ -10,7 +10,6 @@ import (
 
 	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/internal/concurrency/wakeup"
-	"github.com/lorvane/quorate/internal/core/timing"
 	"github.com/lorvane/quorate/internal/node/rationale/clusterview"
 	"github.com/lorvane/quorate/internal/node/rationale/codec"
 	"github.com/lorvane/quorate/internal/node/rationale/congestion"
@@ -83,7 +82,7 @@ func (p *pipeline) computeLimits() (byteLimit, batchLimit int) {
 	}
 	roundTrip = min(roundTrip, p.estimateQuorumRoundTrip(), maxCoveredRoundTrip)
 	peakBytes := int(roundTrip.Seconds()*peakReplyBytesPerSecond) / p.Coder.Base.DataShardCount
-	return max(p.window.ByteLimit, peakBytes), max(maxBatchesInFlight, int(roundTrip/timing.SealInterval))
+	return max(p.window.ByteLimit, peakBytes), max(maxBatchesInFlight, int(2*roundTrip/fullSegmentDuration))
 }
 
 // estimateQuorumRoundTrip returns the time within which a quorum of holders acknowledges a batch.

@@ -11,21 +11,22 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
+	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/internal/concurrency/wakeup"
-	"github.com/lorvane/quorate/internal/core/timing"
 	"github.com/lorvane/quorate/internal/node/rationale/codec"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-// Segments that are not full are sealed at most once per timing.SealInterval, after sealBurst of them. A
-// reply on a lightly loaded node therefore waits for nothing, and a busy node makes large segments.
-const sealBurst = 8
-
 const (
-	// A segment is sealed as soon as it reaches targetSegmentBytes or codec.MaxSegmentTexts.
+	// A segment is full at targetSegmentBytes at the latest.
 	targetSegmentBytes = 2 << 20
-	// sealerCount is the number of segments that are compressed in parallel.
+	// From maxWaitingBytes of unsealed replies, full segments do not wait for their seal time. Compressing
+	// them all at that time would delay their votes.
+	maxWaitingBytes = 1 << 20
+	// fullSegmentDuration relates the size of a full segment to the rate of dispersal.
+	fullSegmentDuration = 100 * time.Millisecond
+	// sealerCount is the number of groups of segments that are compressed in parallel.
 	sealerCount = 4
 )
 
@@ -40,12 +41,12 @@ type batcher struct {
 	// so it estimates the bytes per second.
 	savedBytes float64
 	saveTime   time.Time
-	// started and filled signal a first and a last reply of a segment.
-	started, filled chan struct{}
+	// changed signals a first or a last text of a segment.
+	changed chan struct{}
 }
 
 func newBatcher() batcher {
-	return batcher{started: make(chan struct{}, 1), filled: make(chan struct{}, 1)}
+	return batcher{changed: make(chan struct{}, 1)}
 }
 
 // recordSavedText adds a saved reply of byteCount bytes to the rate of dispersal.
@@ -59,14 +60,15 @@ func (b *batcher) estimateBytesPerSecond() float64 {
 	return b.savedBytes * math.Exp(-time.Since(b.saveTime).Seconds())
 }
 
-// computeByteLimit returns the size at which a new segment is full: what the links have recently carried in two
-// seal intervals. The reader of one reply downloads its whole segment, so replies that become ready together
+// computeByteLimit returns the size at which a new segment is full: what the links have recently carried in
+// fullSegmentDuration. The reader of one reply downloads its whole segment, so replies that become ready together
 // must not form a segment that occupies a slow link for seconds.
 func (b *batcher) computeByteLimit() int {
-	return min(max(int(b.estimateBytesPerSecond()*2*timing.SealInterval.Seconds()), minFullSegmentBytes), targetSegmentBytes)
+	return min(max(int(b.estimateBytesPerSecond()*fullSegmentDuration.Seconds()), minFullSegmentBytes), targetSegmentBytes)
 }
 
-func (b *batcher) addText(text []byte, isDictionary bool) *pendingSegment {
+// addText adds a reply that must be sealed at sealTime, or a dictionary.
+func (b *batcher) addText(text []byte, isDictionary bool, sealTime time.Time) *pendingSegment {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if isDictionary {
@@ -74,34 +76,41 @@ func (b *batcher) addText(text []byte, isDictionary bool) *pendingSegment {
 		segment := &pendingSegment{texts: [][]byte{text}, byteCount: len(text), hasDictionary: true, done: make(chan struct{})}
 		segment.waiterCount.Add(1)
 		b.unsealed = slices.Insert(b.unsealed, 0, segment)
-		wakeup.Send(b.filled)
+		wakeup.Send(b.changed)
 		return segment
 	}
 	if len(b.unsealed) == 0 || b.unsealed[len(b.unsealed)-1].isFull() {
-		b.unsealed = append(b.unsealed, &pendingSegment{byteLimit: b.computeByteLimit(), done: make(chan struct{})})
-		wakeup.Send(b.started)
+		b.unsealed = append(b.unsealed, &pendingSegment{byteLimit: b.computeByteLimit(), sealTime: sealTime, done: make(chan struct{})})
 	}
 	open := b.unsealed[len(b.unsealed)-1]
 	open.texts = append(open.texts, text)
 	open.byteCount += len(text)
 	open.waiterCount.Add(1)
-	if open.isFull() {
-		wakeup.Send(b.filled)
+	if len(open.texts) == 1 || open.isFull() {
+		wakeup.Send(b.changed)
 	}
 	return open
 }
 
-func (b *batcher) takeSegments(onlyFull bool) (taken []*pendingSegment) {
+// takeDueSegments removes the segments to seal at now. sealTime is that of the oldest other one, or zero.
+func (b *batcher) takeDueSegments(now time.Time) (taken []*pendingSegment, sealTime time.Time) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	byteCount := 0
+	for _, segment := range b.unsealed {
+		byteCount += segment.byteCount
+	}
 	b.unsealed = slices.DeleteFunc(b.unsealed, func(segment *pendingSegment) bool {
-		isTaken := !onlyFull || segment.isFull()
+		isTaken := !segment.sealTime.After(now) || segment.isFull() && byteCount >= maxWaitingBytes
 		if isTaken {
 			taken = append(taken, segment)
 		}
 		return isTaken
 	})
-	return taken
+	if len(b.unsealed) > 0 {
+		sealTime = b.unsealed[0].sealTime
+	}
+	return taken, sealTime
 }
 
 // Disperse returns once a quorum of replicas has fsynced the shards that hold text. It retries
@@ -116,9 +125,11 @@ func (s *Disperser) disperseText(ctx context.Context, text []byte, isDictionary 
 	}
 	digest := sha256.Sum256(text)
 	for {
-		segment := s.batcher.addText(text, isDictionary)
+		segment := s.batcher.addText(text, isDictionary, s.schedule.addReply(time.Now()))
 		if err := s.waitForResult(ctx, segment); err == nil {
 			s.batcher.recordSavedText(len(text))
+			// The vote of a segment that was sealed early would otherwise count as late for the previous release.
+			delay.Sleep(ctx, time.Until(segment.sealTime))
 			return codec.Locator{Segment: segment.number, Digest: digest}, nil
 		} else if !errors.Is(err, errSegmentConflict) && !errors.Is(err, errDictionaryLost) {
 			return codec.Locator{}, err
@@ -130,34 +141,32 @@ func (s *Disperser) runBatcher() {
 	var sealers errgroup.Group
 	sealers.SetLimit(sealerCount)
 	defer func() { _ = sealers.Wait() }()
-	limiter := rate.NewLimiter(rate.Every(timing.SealInterval), sealBurst)
 	var number uint64
 	var sealTimeout <-chan time.Time
 	for {
-		started, onlyFull := s.batcher.started, false
-		if sealTimeout != nil {
-			started = nil
-		}
 		select {
-		case <-started:
-			if delay := limiter.Reserve().Delay(); delay > 0 {
-				sealTimeout = time.After(delay)
-				continue
-			}
+		case <-s.batcher.changed:
 		case <-sealTimeout:
-			sealTimeout = nil
-		case <-s.batcher.filled:
-			onlyFull = true
 		case <-s.ctx.Done():
 			return
 		}
-		for _, segment := range s.batcher.takeSegments(onlyFull) {
+		now := time.Now()
+		segments, sealTime := s.batcher.takeDueSegments(now)
+		if sealTimeout = nil; !sealTime.IsZero() {
+			sealTimeout = time.After(sealTime.Sub(now))
+		}
+		for start, end, byteCount := 0, 1, 0; end <= len(segments); end++ {
+			segment := segments[end-1]
 			number = max(number+1, s.computeMinSegmentNumber())
 			segment.number = number
 			if segment.hasDictionary {
 				segment.number += uint64(DictionaryLifetime)
 			}
-			sealers.Go(func() error { s.sealSegment(segment); return nil })
+			if byteCount += segment.byteCount; byteCount >= maxWaitingBytes/2 || end == len(segments) {
+				group := segments[start:end]
+				sealers.Go(func() error { s.sealSegments(group); return nil })
+				start, byteCount = end, 0
+			}
 		}
 	}
 }
@@ -178,11 +187,17 @@ func (s *Disperser) computeMinSegmentNumber() uint64 {
 	return max(ledgerNumber, min(clockNumber, ledgerNumber+uint64(maxClockLead)-clockNumber%uint64(time.Second)))
 }
 
-func (s *Disperser) sealSegment(segment *pendingSegment) {
-	segment.usedDictionary = s.selectDictionary(segment)
-	codec.PackSegment(segment.texts, segment.usedDictionary, func(packed []byte) {
-		shards := s.Coder.EncodeSegment(codec.SegmentID{Number: segment.number, Author: uint32(s.Self)}, packed)
+// sealSegments queues the shards of all segments together, so that each holder gets them in one batch.
+func (s *Disperser) sealSegments(segments []*pendingSegment) {
+	shards := make([][]*wire.Shard, len(segments))
+	for index, segment := range segments {
+		segment.usedDictionary = s.selectDictionary(segment)
+		codec.PackSegment(segment.texts, segment.usedDictionary, func(packed []byte) {
+			shards[index] = s.Coder.EncodeSegment(codec.SegmentID{Number: segment.number, Author: uint32(s.Self)}, packed)
+		})
 		segment.texts = nil
-		s.queueShards(segment, shards)
-	})
+	}
+	for index, segment := range segments {
+		s.queueShards(segment, shards[index])
+	}
 }

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/core/timing"
 )
 
 func TestSegmentSizeFollowsTheRateOfDispersal(t *testing.T) {
@@ -24,8 +26,40 @@ func TestSegmentSizeFollowsTheRateOfDispersal(t *testing.T) {
 // Retention keeps the segment of a dictionary for DictionaryLifetime longer than a reply may stay.
 func TestDictionarySharesNoSegmentWithAReply(t *testing.T) {
 	b := newBatcher()
-	first, dictionary, second := b.addText([]byte("first"), false), b.addText([]byte("dictionary"), true), b.addText([]byte("second"), false)
+	now := time.Now()
+	sealTime := now.Add(time.Second)
+	first, dictionary, second := b.addText([]byte("first"), false, sealTime), b.addText([]byte("dictionary"), true, sealTime), b.addText([]byte("second"), false, sealTime)
 	require.Len(t, dictionary.texts, 1)
 	require.Same(t, first, second)
-	require.Equal(t, []*pendingSegment{dictionary}, b.takeSegments(true))
+	taken, nextSealTime := b.takeDueSegments(now)
+	require.Equal(t, []*pendingSegment{dictionary}, taken)
+	require.Equal(t, sealTime, nextSealTime)
+}
+
+func TestFullSegmentsWaitForTheirSealTimeOnlyUpToALimit(t *testing.T) {
+	b, now := newBatcher(), time.Now()
+	for count := 1; count <= maxWaitingBytes/minFullSegmentBytes; count++ {
+		taken, _ := b.takeDueSegments(now)
+		require.Empty(t, taken)
+		b.addText(make([]byte, minFullSegmentBytes), false, now.Add(time.Second))
+	}
+	taken, _ := b.takeDueSegments(now)
+	require.Len(t, taken, maxWaitingBytes/minFullSegmentBytes)
+}
+
+func TestSealPrecedesTheReleaseByTheRecentDispersalTime(t *testing.T) {
+	var s schedule
+	release := time.Unix(1000, 0)
+	now := release.Add(-timing.ReleaseInterval)
+	for range minPacedReplyCount - 1 {
+		require.Equal(t, now, s.addReply(now), "a rare reply waits for nothing")
+	}
+	for _, step := range []struct{ duration, expectedLead time.Duration }{
+		{15 * time.Millisecond, leadStep}, {45 * time.Millisecond, 3 * leadStep}, {0, 3 * leadStep}, {time.Minute, timing.MaxReleaseLead},
+	} {
+		s.recordDispersal(now, step.duration)
+		require.Equal(t, release.Add(-step.expectedLead), s.addReply(now), "%+v", step)
+	}
+	now = now.Add(time.Minute)
+	require.Equal(t, now, s.addReply(now), "the load has ended")
 }

@@ -31,7 +31,8 @@ type Disperser struct {
 	store   Store
 	holders []*holderState
 
-	batcher batcher
+	batcher  batcher
+	schedule schedule
 	// dictionary is nil until the first one has been built from samples.
 	dictionary atomic.Pointer[codec.Dictionary]
 	samples    chan [][]byte

@@ -61,7 +61,7 @@ func TestExcludedHolderIsQueuedNoShard(t *testing.T) {
 	view := clusterview.New(clusterview.Config{ReplicaCount: 4, ReadClock: time.Now})
 	view.SwapLedgerState(clusterview.LedgerState{Excluded: 1 << excluded})
 	disperser := NewDisperser(t.Context(), view, nil, Config{BacklogBytes: shardstore.BatchBytes})
-	disperser.sealSegment(disperser.batcher.addText([]byte("text"), false))
+	disperser.sealSegments([]*pendingSegment{disperser.batcher.addText([]byte("text"), false, time.Now())})
 	for index, holder := range disperser.holders {
 		require.Equal(t, index == excluded, holder.outbox.isEmpty(), "holder %d", index)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/lorvane/quorate/internal/node/rationale/codec"
 	"github.com/lorvane/quorate/internal/node/rationale/shardstore"
@@ -23,6 +24,8 @@ type pendingSegment struct {
 	byteCount int
 	byteLimit int
 	number    uint64
+	// sealTime is the latest time for the seal. It is zero for a dictionary.
+	sealTime time.Time
 	// hasDictionary is set if the only text is a dictionary, which must not depend on another.
 	hasDictionary bool
 	// usedDictionary is the one with which the segment was packed, or nil.
@@ -79,6 +82,9 @@ func (s *Disperser) recordAnswer(segment *pendingSegment, isStored, lacksDiction
 		return
 	}
 	if int(segment.storedCount.Add(1)) == quorum {
+		if !segment.hasDictionary {
+			s.schedule.recordDispersal(time.Now(), time.Since(segment.sealTime))
+		}
 		segment.setResult(nil)
 	}
 }

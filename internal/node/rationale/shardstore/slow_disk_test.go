@@ -22,8 +22,8 @@ func TestSmallWritesLeaveHalfOfASlowDiskIdle(t *testing.T) {
 		expectedBusyShare float64
 	}{
 		"few operations": {200 * time.Millisecond, 1000, 0.5},
-		"low bandwidth":  {200 * time.Millisecond, BatchBytes, 1},
-		"healthy":        {SyncInterval, 1000, 1},
+		"low bandwidth":  {200 * time.Millisecond, BatchBytes, 0.95},
+		"healthy":        {4 * GroupCommitDelay, 1000, 0.8},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			var busyTime atomic.Int64

@@ -12,16 +12,15 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/internal/node/rationale/codec"
 	"github.com/lorvane/quorate/internal/node/storage"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-// After a burst, fsyncs are SyncInterval apart, so that a busy node commits larger groups.
-const (
-	SyncInterval = 10 * time.Millisecond
-	syncBurst    = 2
-)
+// GroupCommitDelay is how long a request waits for others to share its fsync. Authors seal their segments
+// at the same instants, so the shards from one site arrive within it.
+const GroupCommitDelay = 10 * time.Millisecond
 
 // A group of under BatchBytes whose fsync takes over slowSyncDuration shows a disk that is limited by its
 // operations and not by its bandwidth. The writer then leaves that disk to the block log for as long as
@@ -41,7 +40,8 @@ const (
 var ErrClosed = errors.New("the rationale service has stopped")
 
 type appendRequest struct {
-	shards []*wire.Shard
+	shards      []*wire.Shard
+	arrivalTime time.Time
 	// result receives whether each shard was accepted, once the accepted ones are durable.
 	result chan []bool
 }
@@ -166,7 +166,7 @@ func (s *Store) AppendShards(shards []*wire.Shard) ([]bool, error) {
 	if len(shards) == 0 {
 		return nil, nil
 	}
-	request := appendRequest{shards, make(chan []bool, 1)}
+	request := appendRequest{shards, time.Now(), make(chan []bool, 1)}
 	select {
 	case s.requests <- request:
 	case <-s.stopped:
@@ -193,7 +193,6 @@ func (s *Store) runOnWriter(task func() error) error {
 
 func (s *Store) runWriter() {
 	defer close(s.stopped)
-	limiter := rate.NewLimiter(rate.Every(SyncInterval), syncBurst)
 	for {
 		var group []appendRequest
 		select {
@@ -208,7 +207,7 @@ func (s *Store) runWriter() {
 		case <-s.ctx.Done():
 			return
 		}
-		if limiter.Wait(s.ctx) != nil {
+		if !delay.Sleep(s.ctx, GroupCommitDelay-time.Since(group[0].arrivalTime)) {
 			return
 		}
 		// Every caller waits for its result, so the group has one request per author at most,

@@ -1,0 +1,62 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/lorvane/quorate/internal/core/consensus"
+	"github.com/lorvane/quorate/internal/core/timing"
+)
+
+// releaseTimes lets the new items of a busy committee share one pair of rounds. They start no round before the
+// next release, an instant on which the hosts of all replicas agree. Everything else that needs a round, such as a
+// peer's block, an undecided slot or a report, gets it as if no item waited.
+type releaseTimes struct {
+	// votes and batches are the releases of the oldest queued item of each kind.
+	votes, batches time.Duration
+	// hasNewBatch is set by Submit, which does not know the time.
+	hasNewBatch bool
+}
+
+func (c *Config) getReleaseDelay() time.Duration {
+	if c.GetReleaseDelay == nil {
+		return 0
+	}
+	return c.GetReleaseDelay()
+}
+
+// scheduleVote must precede the push of a vote. One that comes over timing.MaxReleaseLead before a release has
+// missed the previous one, and does not wait again.
+func (m *mempool) scheduleVote(now, releaseDelay time.Duration) {
+	if len(m.urgent.items) == 0 {
+		if m.releases.votes = now; releaseDelay <= timing.MaxReleaseLead {
+			m.releases.votes += releaseDelay
+		}
+	}
+}
+
+// scheduleBatches sets the release of the batches that have entered an empty queue since the last call.
+func (m *mempool) scheduleBatches(now, releaseDelay time.Duration) {
+	if m.releases.hasNewBatch {
+		m.releases.batches, m.releases.hasNewBatch = now+releaseDelay, false
+	}
+}
+
+// mayTakeBatches keeps new batches out of the second block of a release, where they would need a third round.
+func (m *mempool) mayTakeBatches(now time.Duration) bool {
+	return m.releases.batches-now <= timing.MaxReleaseLead
+}
+
+// getReleaseTime returns the time from which the queued items start a round, or consensus.NoDeadline if there are none.
+func (m *mempool) getReleaseTime() time.Duration {
+	if len(m.admin.items)+len(m.accusations.items) > 0 {
+		return 0
+	}
+	releaseTime := consensus.NoDeadline
+	if len(m.urgent.items) > 0 {
+		releaseTime = m.releases.votes
+	}
+	if len(m.client.keys) > 0 {
+		releaseTime = min(releaseTime, m.releases.batches)
+	}
+	return releaseTime
+}
