@@ -81,7 +81,7 @@ func fetchAuditBundle(ctx context.Context, c *quorumclient.Committee, result *ve
 		},
 	}.CallNodes(ctx, c)
 	if status.Code(err) == codes.OutOfRange {
-		return nil, ErrDropped
+		return nil, explainDrop(ctx, c, result.Decision.ClaimID)
 	}
 	return bundle, err
 }

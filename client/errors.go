@@ -38,6 +38,8 @@ var (
 	ErrForbidden = submission.ErrForbidden
 	// ErrDropped means that the claim and the votes of a decision are older than the retention horizon.
 	ErrDropped = errors.New("the claim and its votes were dropped at the retention horizon; only the certified record remains")
+	// ErrErased means that the admin has erased the history of a claim. It also matches ErrDropped.
+	ErrErased error = erasedError{}
 	// ErrLogConflict means that the nodes have halted, because their log lacks or contradicts certified
 	// records. It lasts until the operator supplies those records or the admin accepts their loss.
 	// An error that matches it also matches ErrUnavailable.

@@ -211,14 +211,18 @@ func addExportClaims(ctx context.Context, c *quorumclient.Committee, lines []ver
 func fetchExportClaims(ctx context.Context, c *quorumclient.Committee, lines []verify.ExportLine, records []*quorumclient.ProvenRecord) error {
 	reads, ctx := errgroup.WithContext(ctx)
 	for offset, proven := range records {
-		if line := &lines[offset]; proven.Entry.HasOwnClaim() {
+		if line := &lines[offset]; proven.Entry.Decision != nil || proven.Entry.Resolution.HasText() {
 			reads.Go(func() (err error) {
 				if proven.Entry.Decision != nil {
 					line.Audit, err = fetchExportedBundle(ctx, c, proven)
-				} else {
+				} else if proven.Entry.HasOwnClaim() {
 					line.Claim, err = fetchClaim(ctx, c, proven.Certificate.Index)
 				}
+				if resolution := proven.Entry.Resolution; err == nil && resolution.HasNoteDigest() {
+					line.Note, err = fetchNote(ctx, c, resolution, proven.Certificate.Index)
+				}
 				if line.Dropped = errors.Is(err, ErrDropped); line.Dropped {
+					line.Claim = nil
 					return nil
 				}
 				return err
@@ -270,7 +274,7 @@ func fetchClaim(ctx context.Context, c *quorumclient.Committee, recordIndex uint
 		},
 	}.CallNodes(ctx, c)
 	if status.Code(err) == codes.OutOfRange {
-		return nil, ErrDropped
+		return nil, explainDrop(ctx, c, proven.Entry.GetNewestClaimID())
 	}
 	return carried, err
 }

@@ -26,7 +26,9 @@ func (c *Client) Get(ctx context.Context, claimID string) (_ *verify.Result, err
 		newest, err := c.readNewest(ctx, claimID, quorumclient.SelectWithLaterRecords(claimID, quorumclient.SelectClaim(claimID))...)
 		if errors.Is(err, ErrNotFound) {
 			if resolved := quorumclient.NewLaterRecords(newest).Resolution; resolved != nil && resolved.Entry.Resolution.Overturns {
-				return nil, &OverturnError{new(resolved.BuildEvent())}
+				overturn := new(resolved.BuildEvent())
+				addNotes(ctx, c.findCommittee(claimID), overturn)
+				return nil, &OverturnError{overturn}
 			}
 		}
 		if err != nil {
@@ -36,6 +38,7 @@ func (c *Client) Get(ctx context.Context, claimID string) (_ *verify.Result, err
 		later.AnnotateResult(result)
 		// The next read covers every record before those of this one, and no record of claimID follows a closing one.
 		if wasClosed || !later.MayOmitRecord(result) {
+			addNotes(ctx, c.findCommittee(claimID), result.Resolution)
 			return result, nil
 		}
 		wasClosed = result.SupersededBy != "" || result.Resolution != nil
@@ -65,6 +68,7 @@ type History struct {
 	Sequence  uint64 `json:"sequence"`
 	// QueueCause is the cause of the history's item in the queue, or empty if it has none.
 	QueueCause string `json:"queue_cause,omitzero"`
+	RetentionState
 }
 
 // newestFinalizations maps the sequence of a commit to its newest finalization.
@@ -133,6 +137,7 @@ func (c *Client) GetLatestState(ctx context.Context, claimID string) (_ *LatestS
 	if resolution != nil {
 		state.Resolution = new(resolution.BuildEvent())
 		quorumclient.MarkSuperseded(&state.Result, resolution)
+		addNotes(ctx, c.findCommittee(claimID), state.Resolution)
 	}
 	return &state, nil
 }
@@ -150,7 +155,7 @@ func (c *Client) GetHistory(ctx context.Context, claimID string) ([]verify.Resul
 func (c *Client) GetFullHistory(ctx context.Context, claimID string) (_ *History, err error) {
 	defer c.guardGeneration()(&err)
 	start := time.Now()
-	newest, err := c.readNewest(ctx, claimID, quorumclient.SelectHistory(claimID))
+	newest, err := c.readNewest(ctx, claimID, quorumclient.SelectWithRetentionState(claimID)...)
 	if err != nil {
 		return nil, err
 	}
@@ -199,7 +204,12 @@ func (c *Client) GetFullHistory(ctx context.Context, claimID string) (_ *History
 	slices.Reverse(full.Resolutions)
 	slices.Reverse(full.LateDissents)
 	slices.Reverse(full.Finalizations)
-	full.Sequence = recordCount
+	full.Sequence, full.RetentionState = recordCount, newRetentionState(newest)
+	resolutions := make([]*verify.Event, len(full.Resolutions))
+	for index := range resolutions {
+		resolutions[index] = &full.Resolutions[index]
+	}
+	addNotes(ctx, c.findCommittee(claimID), resolutions...)
 	full.QueueCause = newest[0].Entry.GetQueueCause()
 	return &full, nil
 }

@@ -46,5 +46,9 @@ func (c *Client) Resolve(ctx context.Context, request record.ResolutionRequest, 
 	if err != nil {
 		return nil, quorumclient.NewUnknownOutcomeError(err)
 	}
-	return new(proven.BuildEvent()), nil
+	event := new(proven.BuildEvent())
+	if err := confirmNote(ctx, c.findCommittee(request.ClaimID), event, request.Note); err != nil {
+		return nil, err
+	}
+	return event, nil
 }

@@ -108,6 +108,8 @@ type entry struct {
 	checkpoint   checkpoint
 	keysByEpoch  [][]string
 	supersededBy string
+	// noteText is the verified text behind NoteDigest, if the response had it.
+	noteText string
 }
 
 func (v *verifier) verifyLeaf(c *certificate, keysByEpoch [][]string) (*entry, error) {
@@ -157,6 +159,12 @@ func (v *verifier) verifyDocument(d *document) (*entry, error) {
 		if errors.Join(actualErr, expectedErr) != nil || !bytes.Equal(actual, expected) {
 			return nil, fmt.Errorf("readable copy %s differs from the record %s", readableCopy, e.leaf)
 		}
+	}
+	if d.Note != nil {
+		if d.Note.computeDigest() != e.NoteDigest {
+			return nil, fmt.Errorf("note %q does not match the record %s", d.Note.Text, e.leaf)
+		}
+		e.noteText = d.Note.Text
 	}
 	e.supersededBy = d.SupersededBy
 	return e, nil

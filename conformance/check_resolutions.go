@@ -17,19 +17,45 @@ func (c *checker) attachHistory(submitted *claim) *claim {
 	return &extended
 }
 
+// findUnansweredNote returns the note of a request that has never had a final answer and that explains the resolution e.
+func (c *checker) findUnansweredNote(e *entry) string {
+	isAnswered := map[string]bool{}
+	for _, o := range c.operations {
+		if o.Kind == kindResolve && slices.Contains([]int{http.StatusOK, http.StatusConflict, http.StatusUnprocessableEntity}, o.Status) {
+			isAnswered[o.Resolution.Note] = true
+		}
+	}
+	for _, o := range c.operations {
+		if o.Kind == kindResolve && o.ClaimID == e.ClaimID && !isAnswered[o.Resolution.Note] && c.verifyResolution(e, o) == nil {
+			return o.Resolution.Note
+		}
+	}
+	return ""
+}
+
 // checkResolutions checks each resolution against its request, and each response against the log.
 func (c *checker) checkResolutions() {
-	requests, records := map[string]*operation{}, map[string]*entry{}
+	requests, records, textsByDigest := map[string]*operation{}, map[string]*entry{}, map[string]string{}
 	for _, o := range c.operations {
+		for _, e := range o.entries {
+			if e.noteText != "" {
+				textsByDigest[e.NoteDigest] = e.noteText
+			}
+		}
 		if o.Kind == kindResolve {
 			requests[o.Resolution.Note] = o
 		}
 	}
 	for _, e := range c.log {
 		if e.Kind == recordResolution {
-			err := c.verifyResolution(e, requests[e.Note])
-			c.assertTrue(promiseResolutions, err == nil && records[e.Note] == nil, "resolution at index %d is repeated or invalid: %v", e.index, err)
-			records[e.Note] = e
+			text := cmp.Or(e.Note, textsByDigest[e.NoteDigest])
+			if text == "" {
+				text = c.findUnansweredNote(e)
+			}
+			c.assertTrue(promiseResolutions, e.Note == "" || e.RulesVersion < 5, "resolution at index %d holds its note", e.index)
+			err := c.verifyResolution(e, requests[text])
+			c.assertTrue(promiseResolutions, err == nil && records[text] == nil, "resolution at index %d is repeated or invalid: %v", e.index, err)
+			records[text] = e
 			c.counts["resolution by "+cmp.Or(e.Action, "own answer")]++
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -78,6 +79,18 @@ type document struct {
 	Record       json.RawMessage `json:"record,omitempty"`
 	Certificate  certificate     `json:"certificate"`
 	SupersededBy string          `json:"superseded_by,omitempty"`
+	Note         *note           `json:"note,omitempty"`
+}
+
+// note is the text behind the note_digest of a resolution.
+type note struct {
+	Text string `json:"text"`
+	Salt string `json:"salt"`
+}
+
+func (n *note) computeDigest() string {
+	salt, _ := hex.DecodeString(n.Salt)
+	return fmt.Sprintf("%x", sha256.Sum256([]byte("quorate/note/v1\x00"+string(salt)+n.Text)))
 }
 
 // record has the members of every kind of log record.
@@ -108,6 +121,7 @@ type record struct {
 	Submitter    submitter       `json:"submitter,omitzero"`
 	Explanation  *explanation    `json:"explanation,omitempty"`
 	Note         string          `json:"note,omitempty"`
+	NoteDigest   string          `json:"note_digest,omitempty"`
 	Applied      bool            `json:"applied,omitempty"`
 
 	Hold              string `json:"hold,omitempty"`

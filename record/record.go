@@ -152,6 +152,11 @@ const (
 	ActionAddWaiver        = "add_waiver"
 	ActionAddDissentWaiver = "add_dissent_waiver"
 	ActionRemoveWaiver     = "remove_waiver"
+	// ActionEraseHistory erases the narratives, facts, rationales and notes of the history of ClaimID, an original
+	// claim ID. ActionAddLegalHold protects that history from erasure and retention.
+	ActionEraseHistory    = "erase_history"
+	ActionAddLegalHold    = "add_legal_hold"
+	ActionRemoveLegalHold = "remove_legal_hold"
 )
 
 // AdminCommand is what the holders of the admin keys sign. Action selects the other fields.
@@ -166,6 +171,7 @@ type AdminCommand struct {
 	Policy       jsontext.Value   `json:"policy,omitzero"`
 	RulesVersion uint32           `json:"rules_version,omitzero"`
 	Horizon      time.Time        `json:"horizon,omitzero"`
+	ClaimID      string           `json:"claim_id,omitzero"`
 	Admins       *cluster.Admins  `json:"admins,omitzero"`
 	Changes      []cluster.Change `json:"changes,omitempty"`
 	Archives     []string         `json:"archives,omitempty"`

@@ -96,7 +96,9 @@ type Resolution struct {
 	Verdict     claim.Verdict `json:"verdict"`
 	PayoutCents int64         `json:"payout_cents"`
 	ReasonCodes []string      `json:"reason_codes"`
-	Note        string        `json:"note,omitzero"`
+	// Note is set only before rules version 5. A later record with a note has NoteDigest, so that the text can be erased.
+	Note       string       `json:"note,omitzero"`
+	NoteDigest claim.Digest `json:"note_digest,omitzero"`
 	// Action is empty for an own answer. KeepTotal approves a positive total and denies a total of 0.
 	Action ResolutionAction `json:"action,omitzero"`
 	// Overturns marks a resolution of a new amendment ID, on which no vote was held.

@@ -41,6 +41,9 @@ type Status struct {
 	RetentionHorizon time.Time `json:"retention_horizon,omitzero"`
 	// Archives holds the URLs of the buckets. With any, a payment appears only once its record is in one of them.
 	Archives []string `json:"archives,omitempty"`
+	// LegalHoldCount is the number of histories under a legal hold, and ErasedHistoryCount that of the erased ones.
+	LegalHoldCount     int    `json:"legal_hold_count,omitzero"`
+	ErasedHistoryCount uint64 `json:"erased_history_count,omitzero"`
 	// Waiting describes the commits that have the hold claim.AwaitingBallots and no finalization.
 	Waiting CommitTotal `json:"waiting,omitzero"`
 	// OrderingMilliseconds is the time for which the committee has ordered blocks under rules version 5 or later.

@@ -56,6 +56,10 @@ type Result struct {
 type Event struct {
 	Record      record.Entry `json:"record"`
 	Certificate Certificate  `json:"certificate"`
+	// Note is the text behind the note_digest of a resolution. Lists of events omit it.
+	Note *record.Note `json:"note,omitzero"`
+	// NoteAbsence says why a read could not supply Note. It is not certified.
+	NoteAbsence NoteAbsence `json:"note_absence,omitzero"`
 }
 
 // Verifier checks documents against one cluster. It is safe for concurrent use, and checks the
@@ -117,7 +121,7 @@ func (v *Verifier) VerifyEvent(event *Event) error {
 	if err != nil {
 		return err
 	}
-	return compareEntries("record", event.Record, proven.entry)
+	return errors.Join(compareEntries("record", event.Record, proven.entry), event.checkNote())
 }
 
 func (v *Verifier) openResult(result *Result) (certified, error) {

@@ -38,6 +38,8 @@ func DescribeEntry(entry record.Entry) string {
 		return fmt.Sprintf("rules version %d took effect", entry.Rules.Version)
 	case entry.Revocation != nil:
 		return fmt.Sprintf("a secret of token %q was revoked", entry.Revocation.TokenName)
+	case entry.Admin.Applied && entry.Admin.Command.IsHistoryCommand():
+		return fmt.Sprintf("admin command %d, %q, was applied to %q", entry.Admin.Command.Sequence, entry.Admin.Command.Action, entry.Admin.Command.ClaimID)
 	case entry.Admin.Applied:
 		return fmt.Sprintf("admin command %d, %q, was applied", entry.Admin.Command.Sequence, entry.Admin.Command.Action)
 	}

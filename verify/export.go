@@ -29,9 +29,11 @@ type ExportLine struct {
 	// Record holds the exact bytes of the record.
 	Record jsontext.Value `json:"record,omitzero"`
 	// If the header has Claims, a decision has Audit, without rationales, and an overturning resolution
-	// has Claim. Dropped replaces either if the claim is older than the retention horizon.
+	// has Claim. A resolution with a note digest has Note. Dropped replaces them if the history is erased, or the
+	// claim is older than the retention horizon.
 	Audit   *AuditBundle `json:"audit,omitzero"`
 	Claim   *claim.Claim `json:"claim,omitzero"`
+	Note    *record.Note `json:"note,omitzero"`
 	Dropped bool         `json:"dropped,omitzero"`
 }
 

@@ -81,7 +81,7 @@ type exportSection struct {
 
 func (p *exportProof) addLine(line *ExportLine) error {
 	isRecord := line.Record != nil && line.Index != nil
-	attachmentCount := countTrue(line.Audit != nil, line.Claim != nil, line.Dropped)
+	attachmentCount := countTrue(line.Audit != nil, line.Claim != nil || line.Note != nil, line.Dropped)
 	switch {
 	case countTrue(line.Export != nil, line.Start != nil, line.End != nil, line.Record != nil || line.Index != nil || attachmentCount > 0) != 1 || attachmentCount > 1:
 	case line.Export != nil && p.header == nil:
@@ -163,6 +163,11 @@ func (p *exportProof) addRecord(line *ExportLine) error {
 	section.prefix.Append(line.Record)
 	p.observePrefix(section.prefix)
 
+	if err := checkNote(line.Note, entry); err != nil {
+		return err
+	} else if p.header.Claims && entry.Resolution.HasNoteDigest() && line.Note == nil && !line.Dropped {
+		return fmt.Errorf("the note of record %d is missing", *line.Index)
+	}
 	switch {
 	case line.Audit != nil:
 		section.auditCount++

@@ -185,7 +185,7 @@ func TestResponsesWithFinalizations(t *testing.T) {
 		document any
 		isValid  bool
 	}{
-		{Event{lateBallots, f.certifyEntry(lateBallots, 9)}, true},
+		{Event{Record: lateBallots, Certificate: f.certifyEntry(lateBallots, 9)}, true},
 		{latestResponse{Result: paid, OwedCents: 432500, Sequence: 2}, true},
 		{map[string]any{"results": []Result{paid}, "finalizations": []*Event{paid.Finalization}}, true},
 		{map[string]any{"finalizations": []Event{waiting}}, false},

@@ -142,6 +142,8 @@ func (v documentVerifier) verifyList(data []byte) (string, error) {
 		Total             *uint64          `json:"total"`
 		OwedCents         *int64           `json:"owed_cents"`
 		Sequence          *uint64          `json:"sequence"`
+		Erasure           jsontext.Value   `json:"erasure"`
+		LegalHold         jsontext.Value   `json:"legal_hold"`
 	}
 	if err := json.Unmarshal(data, &list, json.RejectUnknownMembers(true)); err != nil {
 		return "", fmt.Errorf("malformed list: %w", err)
@@ -163,7 +165,22 @@ func (v documentVerifier) verifyList(data []byte) (string, error) {
 			return v.verifyEventDocument(event)
 		}
 	}
+	verifyCommand := func(encoded jsontext.Value, member, action string) error {
+		if encoded == nil {
+			return nil
+		}
+		return verifyElements(&lines, []jsontext.Value{encoded}, member, "event", func(event *Event) (string, error) {
+			admin := event.Record.Admin
+			if admin == nil || !admin.Applied || admin.Command.Action != action {
+				return "", fmt.Errorf("record is not an applied %s command", action)
+			}
+			originalIDs[admin.Command.ClaimID] = true
+			return v.verifyEventDocument(event)
+		})
+	}
 	err := errors.Join(
+		verifyCommand(list.Erasure, "erasure", record.ActionEraseHistory),
+		verifyCommand(list.LegalHold, "legal_hold", record.ActionAddLegalHold),
 		verifyElements(&lines, list.Results, "results", "result", verifyResult),
 		verifyElements(&lines, list.Events, "events", "event", v.verifyEventDocument),
 		verifyElements(&lines, list.Evidence, "evidence", "evidence", verifyEventOfKind(record.KindExclusion)),

@@ -27,7 +27,9 @@ func compareMembers(t *testing.T, path string, goType reflect.Type, schema *open
 		var names []string
 		for _, field := range reflect.VisibleFields(goType) {
 			name, options, _ := strings.Cut(field.Tag.Get("json"), ",")
-			if name == "" || name == "-" {
+			// Every kind of event has one Go type, and only a resolution has a note.
+			kindOfRecord := schema.Properties["record"]
+			if name == "" || name == "-" || goType.Name() != "ExportLine" && strings.HasPrefix(name, "note") && !strings.HasSuffix(kindOfRecord.Ref, "/Resolution") {
 				continue
 			}
 			names = append(names, name)

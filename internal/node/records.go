@@ -73,7 +73,9 @@ func (s *clientService) ListQueue(ctx context.Context, request *wire.QueueReques
 		if response, err = current.ledger.ListQueue(request); errors.Is(err, claimindex.ErrReviewQueueUnavailable) {
 			return status.Error(codes.Unavailable, err.Error())
 		}
-		if err == nil && request.HorizonMs > 0 {
+		if err == nil && request.ChecksLegalHolds {
+			response.ExpiredIndex, err = current.ledger.FindHeldBefore(request.HorizonMs)
+		} else if err == nil && request.HorizonMs > 0 {
 			response.ExpiredIndex, err = current.ledger.FindSubmittedBefore(response.RecordIndexes, request.HorizonMs)
 		}
 		return err

@@ -75,8 +75,8 @@ type ClientServiceClient interface {
 	GetStatus(ctx context.Context, in *wire.StatusRequest, opts ...grpc.CallOption) (*wire.StatusResponse, error)
 	GetPolicy(ctx context.Context, in *wire.PolicyRequest, opts ...grpc.CallOption) (*wire.PolicyResponse, error)
 	// GetAudit returns the audit bundle of one decision without certificate and rationales.
-	// For a resolution that overturns, the bundle holds only the claim.
-	// It answers OUT_OF_RANGE if the claim was submitted before the retention horizon.
+	// For a resolution, the reply holds only its note and the claim that it overturns with.
+	// It answers OUT_OF_RANGE if the history is erased, or the claim was submitted before the retention horizon.
 	GetAudit(ctx context.Context, in *wire.AuditRequest, opts ...grpc.CallOption) (*wire.AuditResponse, error)
 	// GetSnapshot returns the note of the newest certified snapshot, or one part of a snapshot.
 	GetSnapshot(ctx context.Context, in *wire.SnapshotRequest, opts ...grpc.CallOption) (*wire.SnapshotPart, error)
@@ -298,8 +298,8 @@ type ClientServiceServer interface {
 	GetStatus(context.Context, *wire.StatusRequest) (*wire.StatusResponse, error)
 	GetPolicy(context.Context, *wire.PolicyRequest) (*wire.PolicyResponse, error)
 	// GetAudit returns the audit bundle of one decision without certificate and rationales.
-	// For a resolution that overturns, the bundle holds only the claim.
-	// It answers OUT_OF_RANGE if the claim was submitted before the retention horizon.
+	// For a resolution, the reply holds only its note and the claim that it overturns with.
+	// It answers OUT_OF_RANGE if the history is erased, or the claim was submitted before the retention horizon.
 	GetAudit(context.Context, *wire.AuditRequest) (*wire.AuditResponse, error)
 	// GetSnapshot returns the note of the newest certified snapshot, or one part of a snapshot.
 	GetSnapshot(context.Context, *wire.SnapshotRequest) (*wire.SnapshotPart, error)

@@ -1,7 +1,11 @@
 package quorumclient
 
 import (
+	"slices"
+
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
 )
 
@@ -70,5 +74,20 @@ func MarkSuperseded(result *verify.Result, superseding *ProvenRecord) {
 	}
 	if sequence > result.Decision.Sequence && claimID != result.Decision.ClaimID {
 		result.SupersededBy = claimID
+	}
+}
+
+// SelectWithRetentionState selects the newest record of the history of claimID, its erasure, and the newest change of its legal hold.
+func SelectWithRetentionState(claimID string) []Selector {
+	selectCommands := func(getIndex func(*wire.ClaimState) *uint64, actions ...string) Selector {
+		return Selector{getIndex: getIndex, matches: func(proven *ProvenRecord) bool {
+			admin := proven.Entry.Admin
+			return admin != nil && admin.Applied && admin.Command.ClaimID == claim.GetOriginalID(claimID) && slices.Contains(actions, admin.Command.Action)
+		}}
+	}
+	return []Selector{
+		SelectHistory(claimID),
+		selectCommands(func(state *wire.ClaimState) *uint64 { return state.ErasureRecordIndex }, record.ActionEraseHistory),
+		selectCommands(func(state *wire.ClaimState) *uint64 { return state.LegalHoldRecordIndex }, record.ActionAddLegalHold, record.ActionRemoveLegalHold),
 	}
 }

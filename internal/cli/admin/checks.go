@@ -20,6 +20,9 @@ const (
 
 // checkCommand reports whether command is safe and has not yet taken effect on committee, according to status.
 func (s *Session) checkCommand(ctx context.Context, committee int, command record.AdminCommand) (status record.Status, isNeeded bool, err error) {
+	if command.IsHistoryCommand() {
+		return s.checkHistoryCommand(ctx, committee, command)
+	}
 	for {
 		if status, err = s.readReplica(ctx, committee, command.Replica); err != nil || isApplied(command, status) {
 			return status, false, err
@@ -42,6 +45,11 @@ func (s *Session) checkCommand(ctx context.Context, committee int, command recor
 func (s *Session) checkChange(ctx context.Context, command record.AdminCommand, status record.Status) error {
 	if err := predictRejection(command, status); err != nil {
 		return err
+	}
+	if command.Action == record.ActionSetRetention && status.LegalHoldCount > 0 {
+		if err := s.checkLegalHolds(ctx, command.Horizon); err != nil {
+			return err
+		}
 	}
 	return s.checkKeyRoles(ctx, command, status)
 }
@@ -105,7 +113,12 @@ func (s *Session) reconcileFailure(ctx context.Context, outcome *Outcome, comman
 	if err == nil {
 		return nil
 	}
-	if status, statusErr := s.readReplica(ctx, outcome.Committee, command.Replica); statusErr == nil && isApplied(command, status) {
+	if command.IsHistoryCommand() {
+		if _, isNeeded, checkErr := s.checkHistoryCommand(ctx, outcome.Committee, command); checkErr == nil && !isNeeded {
+			outcome.Event = nil
+			return nil
+		}
+	} else if status, statusErr := s.readReplica(ctx, outcome.Committee, command.Replica); statusErr == nil && isApplied(command, status) {
 		outcome.Event = nil
 		return nil
 	}

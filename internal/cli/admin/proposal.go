@@ -134,7 +134,7 @@ func (s *Session) checkProposal(ctx context.Context, proposed *proposal) (needed
 
 // checkOmittedCommittees requires that the committees which needed no change when commands were signed still need none.
 func (s *Session) checkOmittedCommittees(ctx context.Context, commands []client.ApprovedCommand) error {
-	if len(commands) == 0 || isReplicaCommand(commands[0].Command) {
+	if len(commands) == 0 || isReplicaCommand(commands[0].Command) || commands[0].Command.IsHistoryCommand() {
 		return nil
 	}
 	statuses, err := s.readStatuses(ctx)

@@ -73,6 +73,11 @@ func WriteHistory(output io.Writer, history *client.History) error {
 		fmt.Fprintln(table)
 	}
 	fmt.Fprintf(table, "owed\t%s, as of sequence %d\n", formatDollars(history.OwedCents), history.Sequence)
+	if history.Erasure != nil {
+		fmt.Fprintf(table, "erased\t%s, with its narratives, facts, rationales and notes\n", formatTime(history.Erasure.Record.Time))
+	} else if history.LegalHold != nil {
+		fmt.Fprintf(table, "legal hold\tsince %s\n", formatTime(history.LegalHold.Record.Time))
+	}
 	return table.Flush()
 }
 
@@ -221,8 +226,10 @@ func addResolutionRows(table io.Writer, event *verify.Event) {
 		fmt.Fprint(table, "outcome\tresolution by a person\n")
 		addFormRows(table, resolution.GetForm())
 	}
-	if resolution.Note != "" {
-		fmt.Fprintf(table, "note\t%s\n", escapeText(resolution.Note))
+	if text := event.GetNoteText(); text != "" {
+		fmt.Fprintf(table, "note\t%s\n", escapeText(text))
+	} else if event.NoteAbsence != "" {
+		fmt.Fprintf(table, "note\t(%s)\n", escapeText(string(event.NoteAbsence)))
 	}
 	addOriginRows(table, resolution.Submitter, event.Record.GetTime(), event.Certificate.Index, resolution.Simulated)
 }

@@ -41,6 +41,9 @@ func WriteStatus(output io.Writer, status *api.StatusResponse) error {
 	if pending := status.FindPendingRulesVersion(); pending != 0 {
 		fmt.Fprintf(table, "\trules %d await activation: upgrade every gateway and verifier, then run quorate admin activate-rules DIR/admin %[1]d\n", pending)
 	}
+	if status.LegalHoldCount > 0 || status.ErasedHistoryCount > 0 {
+		fmt.Fprintf(table, "histories\t%d under a legal hold, %d erased\n", status.LegalHoldCount, status.ErasedHistoryCount)
+	}
 	if !status.RetentionHorizon.IsZero() {
 		fmt.Fprintf(table, "retention\tclaims and votes before %s are dropped\n", formatTime(status.RetentionHorizon))
 	}

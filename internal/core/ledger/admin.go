@@ -36,13 +36,20 @@ func (e *execution) executeAdminCommand(signed *wire.SignedAdminCommand) error {
 	if err != nil {
 		return err
 	}
-	if rejection == nil {
+	if rejection == nil && command.IsHistoryCommand() && e.GetRules().Histories.HasErasure {
+		if rejection, err = e.applyHistoryCommand(&command); err != nil {
+			return err
+		}
+	} else if rejection == nil {
 		rejection = e.applyAdminCommand(&command)
 	}
 	if rejection != nil {
 		result.Applied, result.Error = false, rejection.Error()
 	}
-	e.appendRecord(record.Entry{Kind: record.KindAdmin, Admin: result})
+	recordIndex := e.appendRecord(record.Entry{Kind: record.KindAdmin, Admin: result})
+	if result.Applied && command.IsHistoryCommand() {
+		return e.index.IndexHistoryCommand(&command, recordIndex)
+	}
 	if result.Applied && command.Action == record.ActionActivateRules {
 		e.activateRules(command.RulesVersion)
 	}

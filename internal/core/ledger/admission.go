@@ -117,6 +117,7 @@ func (e *execution) executeSubmission(source submissionSource) (*wire.Receipt, e
 	opened.claim, opened.isFirstInHistory = submitted, state.AdmittedCount == 0
 	e.state.OpenClaimBytes += uint64(opened.ClaimBytes)
 	e.auditLog.RetainClaim(opened.ClaimLocation)
+	e.auditLog.AddSubmission(source.location, source.index, submitted.ID, &wire.SubmissionText{Claim: source.Claim})
 	if e.mustWait(opened) {
 		e.joinLine(opened, source.batch)
 		return &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_WAITING}, nil
@@ -167,6 +168,8 @@ func (l *Ledger) judgeAdmission(facts *claim.Facts, source submissionSource, sta
 	case attempt <= attemptCount && claim.Digest(state.Attempts[attempt-1].ClaimDigest) == facts.ComputeDigest():
 		receipt.Status = wire.AdmissionStatus_ADMISSION_STATUS_DUPLICATE
 		receipt.RecordIndex = state.Attempts[attempt-1].RecordIndex
+	case state.ErasureRecordIndex != nil:
+		return newErasedRefusal(wire.AdmissionStatus_ADMISSION_STATUS_INVALID_CLAIM)
 	case attempt <= attemptCount:
 		receipt.Status = wire.AdmissionStatus_ADMISSION_STATUS_CONTENT_CONFLICT
 	case state.ResolutionRecordIndex != nil:

@@ -93,18 +93,39 @@ func (v *View) ReadOverturnClaim(recordIndex uint64) (*claim.Claim, error) {
 	return v.auditLog.NewClaimReader().ReadClaim(stored, entry.Resolution.ClaimDigest)
 }
 
-// CheckRetention returns auditlog.ErrDropped if the log has a record at recordIndex whose time proves that its claim
+// ReadNote returns the note of the resolution at recordIndex. It returns nil if the log has no record with a
+// note digest there, and auditlog.ErrNotStored if the node lacks the note.
+func (v *View) ReadNote(recordIndex uint64) (*record.Note, error) {
+	if recordIndex >= v.GetLogSize() {
+		return nil, nil
+	}
+	entry, err := v.log.ReadEntry(recordIndex)
+	if err != nil || !entry.Resolution.HasNoteDigest() {
+		return nil, err
+	}
+	stored, err := v.auditLog.ReadTally(recordIndex)
+	if err != nil {
+		return nil, err
+	}
+	return v.auditLog.NewClaimReader().ReadNote(stored, entry.Resolution.NoteDigest)
+}
+
+// CheckRetention returns auditlog.ErrErased if the record at recordIndex belongs to an erased history, and
+// auditlog.ErrDropped if the log has a record at recordIndex whose time proves that its claim
 // is older than the horizon, whether or not this node has deleted it yet.
 func (v *View) CheckRetention(recordIndex uint64) error {
-	if v.retentionHorizon.IsZero() || recordIndex >= v.GetLogSize() {
+	if v.retentionHorizon.IsZero() && v.erasedHistoryCount == 0 || recordIndex >= v.GetLogSize() {
 		return nil
 	}
 	entry, err := v.log.ReadEntry(recordIndex)
 	if err != nil {
 		return err
 	}
+	if err := v.checkErasure(entry); err != nil || v.retentionHorizon.IsZero() {
+		return err
+	}
 	var lagMilliseconds int64
-	isOverturn := entry.Resolution != nil && entry.Resolution.Overturns
+	isOverturn := entry.Resolution.HasText()
 	if isOverturn {
 		lagMilliseconds = rules.GetNearestDefinition(entry.Resolution.RulesVersion).Ledger.OverturnLagMilliseconds
 	}

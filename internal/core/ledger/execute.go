@@ -91,6 +91,8 @@ type execution struct {
 	successors []*tally
 	// isReevaluationDue is set by a change to all tallies that the conditions may not show.
 	isReevaluationDue bool
+	// hasErased asks for a snapshot, after which no replay writes the erased text again.
+	hasErased bool
 	// nextMembership and replacedReplica are set by the command that ends the epoch.
 	nextMembership  *cluster.Membership
 	replacedReplica int
@@ -135,6 +137,7 @@ func (l *Ledger) Execute(blocks []*block.Block) (Effects, error) {
 	if err := e.advanceLine(); err != nil {
 		return Effects{}, err
 	}
+	l.auditLog.AppendReturnedClaims()
 	if err := e.finalizeCommits(); err != nil {
 		return Effects{}, err
 	}
@@ -157,7 +160,7 @@ func (l *Ledger) Execute(blocks []*block.Block) (Effects, error) {
 	l.state.ReplayCommitCount++
 	replayLimit := l.GetRules().Ledger.ComputeReplayLimit(l.openTallies.Len()+l.GetWaitingCount(), l.GetUndecidedCount())
 	snapshotInterval := cmp.Or(l.options.SnapshotInterval, l.GetRules().Ledger.SnapshotInterval)
-	if e.effects.EpochEnded || l.state.ReplayCommitCount >= snapshotInterval || l.state.ReplayMicroseconds >= replayLimit {
+	if e.effects.EpochEnded || e.hasErased || l.state.ReplayCommitCount >= snapshotInterval || l.state.ReplayMicroseconds >= replayLimit {
 		e.effects.SnapshotDue = true
 		l.state.ReplayCommitCount, l.state.ReplayMicroseconds = 0, 0
 	}
@@ -187,7 +190,7 @@ func (e *execution) executeBlock(delivered *block.Block) error {
 		}
 	}
 	if retainedIndexes != nil {
-		e.auditLog.AppendBlock(delivered, retainedIndexes)
+		e.auditLog.AppendBlock(delivered, retainedIndexes, e.GetRules().Histories.HasErasure)
 	}
 	author.Watermark = max(author.Watermark, min(delivered.Watermark, e.state.AdmissionCount))
 	return nil

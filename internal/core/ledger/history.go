@@ -84,6 +84,7 @@ func buildClaimState(row, history *wire.ClaimRow, pendingDigest []byte, queue pe
 		state.LatestResolutionRecordIndex = history.LatestResolutionRecordIndex
 		state.LatestLateDissentRecordIndex = history.LatestLateDissentRecordIndex
 		state.LatestFinalizationRecordIndex = history.LatestFinalizationRecordIndex
+		state.ErasureRecordIndex, state.LegalHoldRecordIndex = history.ErasureRecordIndex, history.LegalHoldRecordIndex
 		state.AdmittedCount, state.DecidedCount = history.DecidedCount, history.DecidedCount
 		state.LatestRecordIndex = new(history.LatestRecordIndex)
 		state.LatestCommitRecordIndex = history.LatestCommitRecordIndex

@@ -66,6 +66,10 @@ func (e *execution) appendKeptRecord(entry record.Entry, encoded []byte, isFollo
 	case entry.Rules != nil:
 		e.activateRules(entry.Rules.Version)
 		return checkRulesVersion(entry.Rules.Version)
+	case entry.Admin != nil && entry.Admin.Applied && entry.Admin.Command.IsHistoryCommand():
+		if rejection, err := e.applyHistoryCommand(&entry.Admin.Command); rejection != nil || err != nil {
+			return cmp.Or(err, rejection)
+		}
 	case entry.Admin != nil && entry.Admin.Applied && !isFollowedByEffect:
 		if err := e.applyAdminCommand(&entry.Admin.Command); err != nil {
 			return err

@@ -153,6 +153,7 @@ func (o Options) Open(config *cluster.Config, committee int, store kv.Store) (*L
 		return nil, fmt.Errorf("the stored log of %d records does not have the root of the snapshot", logSize)
 	}
 	l.auditLog = auditlog.Open(rows, l.log, l.findOldestWaitingCommit)
+	l.auditLog.IsErased = l.index.IsErased
 	if err := l.restoreSnapshot(snapshot); err != nil {
 		return nil, err
 	}

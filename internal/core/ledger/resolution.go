@@ -44,6 +44,9 @@ func (e *execution) executeResolution(source submissionSource, submitter claim.S
 	if receipt, err := e.findRepeatedResolution(candidate); receipt != nil || err != nil {
 		return receipt, err
 	}
+	if state.ErasureRecordIndex != nil {
+		return newErasedRefusal(wire.AdmissionStatus_ADMISSION_STATUS_INVALID_RESOLUTION), nil
+	}
 	if refusal := candidate.checkSequence(); refusal != nil {
 		return refusal, nil
 	}
@@ -97,8 +100,9 @@ func (e *execution) executeResolution(source submissionSource, submitter claim.S
 		Simulated: e.config.Simulated, RulesVersion: e.GetRules().Version, Terms: facts.GetSummary(),
 		Submitter: submitter,
 	}}
+	e.separateResolutionText(entry.Resolution, source)
 	recordIndex := e.appendRecord(entry)
-	if entry.Resolution.Overturns {
+	if entry.Resolution.HasText() {
 		e.openOverturn(&wire.Tally{ClaimLocation: source.location, SubmissionIndex: source.index, RecordIndex: &recordIndex})
 	}
 	return &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_ADMITTED, RecordIndex: &recordIndex}, e.indexRecord(entry, recordIndex)
@@ -146,7 +150,12 @@ func (l *Ledger) findRepeatedResolution(candidate *resolutionCandidate) (*wire.R
 		return nil, err
 	}
 	existing := entry.Resolution
-	if existing.Sequence != candidate.ExpectedSequence+1 || existing.Action != candidate.Action || existing.Note != candidate.Note ||
+	// The salt of a note is not replicated state, so the client compares the texts.
+	mayHaveSameNote := existing.Note == candidate.Note
+	if existing.HasNoteDigest() {
+		mayHaveSameNote = candidate.Note != ""
+	}
+	if existing.Sequence != candidate.ExpectedSequence+1 || existing.Action != candidate.Action || !mayHaveSameNote ||
 		candidate.Action == "" && !existing.GetForm().Equal(candidate.GetForm()) ||
 		candidate.carried != nil && candidate.carried.ComputeDigest() != existing.ClaimDigest {
 		return nil, nil

@@ -53,8 +53,11 @@ func TestResolutionIsRecordedOnceAndEndsTheClaimID(t *testing.T) {
 	require.Equal(t, &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_ADMITTED, RecordIndex: new(uint64(1))}, receipts[0])
 	require.Equal(t, &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_DUPLICATE, RecordIndex: new(uint64(1))}, receipts[1])
 	require.Equal(t, wire.AdmissionStatus_ADMISSION_STATUS_STALE_SEQUENCE, receipts[2].Status)
+	note, err := f.GetView().ReadNote(1)
+	require.NoError(t, err)
+	require.Equal(t, "Invoice checked.", note.Text)
 	require.Equal(t, &record.Resolution{
-		ClaimID: "A", Sequence: 2, Verdict: claim.Approve, PayoutCents: approval.PayoutCents, ReasonCodes: approval.ReasonCodes, Note: "Invoice checked.",
+		ClaimID: "A", Sequence: 2, Verdict: claim.Approve, PayoutCents: approval.PayoutCents, ReasonCodes: approval.ReasonCodes, NoteDigest: note.ComputeDigest(),
 		ClaimDigest: aborted.ClaimDigest, PolicyDigest: aborted.PolicyDigest, RulesVersion: rules.LatestVersion, Terms: newClaim("A", 1).GetSummary(),
 		Submitter: claim.Submitter{ClientKey: signing.GetPublicKey(clientKey), TokenName: "adjuster"},
 	}, f.getLastEntry().Resolution)

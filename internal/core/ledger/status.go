@@ -36,6 +36,7 @@ func (l *Ledger) GetStatus() record.Status {
 		UndecidedCount: l.GetUndecidedCount(), PolicyDigest: l.policy.GetDigest(),
 		RulesVersion: l.GetRules().Version, Time: l.GetTime(), RetentionHorizon: convertMilliseconds(l.state.RetentionHorizonMs),
 		ExclusionRecords: slices.Clone(l.state.ExclusionRecords), Archives: slices.Clone(l.getArchiveURLs()),
+		LegalHoldCount: len(l.state.LegalHolds), ErasedHistoryCount: l.state.ErasedHistoryCount,
 	}
 	report, current, totals := l.calibration.GetReport(), l.conditions, l.index.GetOpenCommitTotals()
 	status.Cautious, status.Waiting, status.OrderingMilliseconds = report.Cautious, convertTotal(totals.Waiting), l.state.OrderingMs

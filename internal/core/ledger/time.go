@@ -91,6 +91,9 @@ func (l *Ledger) setRetentionHorizon(horizon time.Time) error {
 	case horizonMs < l.state.RetentionHorizonMs:
 		return fmt.Errorf("horizon is before the current horizon, %s", formatTime(l.state.RetentionHorizonMs))
 	case horizonMs > l.state.RetentionHorizonMs:
+		if err := l.checkLegalHolds(horizonMs); err != nil {
+			return err
+		}
 		l.state.RetentionHorizonMs, l.state.RetentionCommitIndex = horizonMs, l.state.CommitIndex
 	}
 	return nil

@@ -29,6 +29,8 @@ type View struct {
 	revokedTokens         RevokedTokens
 	archiveURLs           []string
 	retentionHorizon      time.Time
+	erasedHistoryCount    uint64
+	legalHolds            []*wire.LegalHold
 	auditHead             auditlog.Head
 }
 

@@ -107,6 +107,7 @@ func (l *Ledger) GetView() *View {
 			index:        l.index.GetReader(l.GetLogSize()),
 			rulesByEpoch: l.rulesByEpoch, conditions: l.conditions, policy: l.policy, genesisPolicy: l.genesisPolicy,
 			revokedTokens: l.state.RevokedTokens, retentionHorizon: l.GetRetentionHorizon(), archiveURLs: l.getArchiveURLs(),
+			erasedHistoryCount: l.state.ErasedHistoryCount, legalHolds: l.state.LegalHolds,
 			auditHead: auditlog.Head{Size: l.state.ArchiveSize, TimeMs: l.state.ArchiveTimeMs},
 		}
 	}

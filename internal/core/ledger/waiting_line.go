@@ -257,6 +257,9 @@ func (e *execution) returnHistory(originalID string, receipts map[batchID]*wire.
 		e.leaveLine(returned, wire.AdmissionStatus_ADMISSION_STATUS_RETURNED, receipts)
 		e.state.OpenClaimBytes -= uint64(returned.ClaimBytes)
 		e.auditLog.ReleaseClaim(returned.ClaimLocation)
+		if e.GetRules().Histories.HasErasure {
+			e.auditLog.AddReturnedClaim(originalID, returned.ClaimLocation)
+		}
 	}
 }
 

@@ -15,7 +15,7 @@ type incompleteArchive interface {
 	GetNextRequest() *wire.ArchiveRequest
 	ImportEntries(response *wire.ArchiveResponse) (isAccepted bool, err error)
 	FindGapBelow(endIndex uint64) *wire.ArchiveGap
-	SplitGap(endIndex uint64, digest []byte) error
+	TrustEntry(endIndex uint64, encoded []byte) error
 	SkipDeletedEntries(endIndex uint64) error
 }
 

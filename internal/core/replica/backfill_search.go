@@ -69,7 +69,7 @@ func (s *gapSearch) selectLimit(archive incompleteArchive) uint64 {
 	return max(indexes[len(indexes)-neededCount], archive.FindGapBelow(s.endIndex).GetFirstIndex())
 }
 
-// addResponse splits the gap at response once more than f peers have sent the same first entry.
+// addResponse trusts the first entry of response once more than f peers have sent it.
 func (s *gapSearch) addResponse(archive incompleteArchive, peer int, response *wire.ArchiveResponse) error {
 	if s.isDisabled || response.EndIndex != s.endIndex {
 		return nil
@@ -88,7 +88,7 @@ func (s *gapSearch) addResponse(archive incompleteArchive, peer int, response *w
 	if holderCount <= s.faultLimit {
 		return nil
 	}
-	return archive.SplitGap(s.endIndex, digest[:])
+	return archive.TrustEntry(s.endIndex, response.Entries[0])
 }
 
 // skipDeletedEntries waits for more than f peers that lack the entry before s.endIndex and name no gap below it.

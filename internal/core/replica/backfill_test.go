@@ -25,7 +25,7 @@ func (a *countingArchive) FindGapBelow(uint64) *wire.ArchiveGap {
 	return &wire.ArchiveGap{EndIndex: a.missingCount}
 }
 
-func (a *countingArchive) SplitGap(endIndex uint64, _ []byte) error {
+func (a *countingArchive) TrustEntry(endIndex uint64, _ []byte) error {
 	a.splitIndexes = append(a.splitIndexes, endIndex)
 	return nil
 }

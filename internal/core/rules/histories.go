@@ -30,6 +30,10 @@ type Histories struct {
 	ReviewMicroseconds  uint64
 	// MaxLateBallotsPerRecord keeps a record of late ballots below 512 KiB.
 	MaxLateBallotsPerRecord int
+	// HasErasure enables erasures and legal holds. A record then holds only a salted digest of a note, and the audit log
+	// holds each accepted submission apart from its batch. MaxLegalHolds bounds the holds, which snapshots list.
+	HasErasure    bool
+	MaxLegalHolds int
 }
 
 var (
@@ -49,5 +53,6 @@ func newHistoriesVersion5() Histories {
 	version5.HasFinalization, version5.MaxLateBallotsPerRecord = true, 256
 	version5.MaxReviewsPerCommit, version5.ReviewMicroseconds = 128, 80
 	version5.AllowsDenialOfVerdictCommit = true
+	version5.HasErasure, version5.MaxLegalHolds = true, 16_384
 	return version5
 }

@@ -23,6 +23,7 @@ const (
 	CodeInvalidResolution = "invalid_resolution"
 	CodeClientKeyRevoked  = "client_key_revoked"
 	CodeDropped           = "dropped"
+	CodeErased            = "erased"
 	CodeFailedCheck       = "failed_check"
 	CodeNotFound          = "not_found"
 	CodeUnknownRoute      = "unknown_route"
@@ -69,6 +70,7 @@ var sentinelProblems = []struct {
 	{ErrUnauthorized, http.StatusUnauthorized, CodeUnauthorized},
 	{ErrForbidden, http.StatusForbidden, CodeForbidden},
 	{client.ErrKeyRevoked, http.StatusForbidden, CodeClientKeyRevoked},
+	{client.ErrErased, http.StatusGone, CodeErased},
 	{client.ErrDropped, http.StatusGone, CodeDropped},
 	{client.ErrFailedCheck, http.StatusUnprocessableEntity, CodeFailedCheck},
 	{client.ErrNotFound, http.StatusNotFound, CodeNotFound},

@@ -72,6 +72,12 @@ func describeCommand(command record.AdminCommand) string {
 		return fmt.Sprint("remove the waiver of replica ", command.Replica)
 	case record.ActionAddClientKey, record.ActionRevokeClientKey:
 		return fmt.Sprintf("%s %q", action, command.Name)
+	case record.ActionEraseHistory:
+		return fmt.Sprintf("erase the history of %q", command.ClaimID)
+	case record.ActionAddLegalHold:
+		return fmt.Sprintf("add a legal hold on %q", command.ClaimID)
+	case record.ActionRemoveLegalHold:
+		return fmt.Sprintf("remove the legal hold on %q", command.ClaimID)
 	case record.ActionSetRetention:
 		return "drop the narratives and rationales before " + command.Horizon.Format(time.RFC3339)
 	}

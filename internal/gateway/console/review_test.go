@@ -14,14 +14,14 @@ import (
 	"github.com/lorvane/quorate/verify"
 )
 
-func (s *session) requireSettled(claimID string, expectedCents int64, expectedAction record.ResolutionAction) *record.Resolution {
+func (s *session) requireSettled(claimID string, expectedCents int64, expectedAction record.ResolutionAction) *verify.Event {
 	s.t.Helper()
 	history, err := s.gateway.GetFullHistory(s.t.Context(), claimID)
 	require.NoError(s.t, err)
 	require.Len(s.t, history.Resolutions, 1)
 	resolution := history.Resolutions[0].Record.Resolution
 	require.Equal(s.t, []any{expectedCents, expectedAction, ""}, []any{history.OwedCents, resolution.Action, history.QueueCause})
-	return resolution
+	return &history.Resolutions[0]
 }
 
 func (s *session) checkHolds(t *testing.T) {
@@ -61,7 +61,7 @@ func (s *session) checkHolds(t *testing.T) {
 	s.waitForScript(`document.querySelector("#resolve-next:enabled") !== null`)
 	s.runActions(chromedp.SendKeys(chromedp.CSS(`[value="keep"]`), kb.Enter))
 	s.waitForTexts("#confirmation", "KEPT~DENIED is resolved: Keep $4,000.00. No further claim is available.")
-	require.Equal(t, "Only the supplement is excluded.", s.requireSettled("KEPT", 400_000, record.KeepTotal).Note)
+	require.Equal(t, "Only the supplement is excluded.", s.requireSettled("KEPT", 400_000, record.KeepTotal).GetNoteText())
 
 	s.submitForm("#search", "KEPT~UNKNOWN")
 	s.waitForTexts("#notice p", "This amendment was never submitted.")

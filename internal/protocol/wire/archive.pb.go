@@ -24,13 +24,14 @@ const (
 // ArchiveEntry is one link of the hash chain that holds what audits need.
 type ArchiveEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// SHA-256 of the previous entry's encoding; zeros in the first entry.
+	// SHA-256 of the previous entry's encoding without submission_texts; zeros in the first entry.
 	PreviousDigest []byte `protobuf:"bytes,1,opt,name=previous_digest,json=previousDigest,proto3" json:"previous_digest,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*ArchiveEntry_Block
 	//	*ArchiveEntry_Tally
 	//	*ArchiveEntry_LateVotes
+	//	*ArchiveEntry_ReturnedClaims
 	Kind isArchiveEntry_Kind `protobuf_oneof:"kind"`
 	// The certified time of the previous entry in Unix milliseconds. A retained entry thus
 	// proves that all entries before it are older than the retention horizon.
@@ -38,8 +39,14 @@ type ArchiveEntry struct {
 	// Retention keeps this many entries before the first one that is not older than the horizon. They reach back to the
 	// start of the entry's commit, and to the oldest claim that was open then. It is 0 before rules version 4.
 	NeededPredecessorCount uint64 `protobuf:"varint,5,opt,name=needed_predecessor_count,json=neededPredecessorCount,proto3" json:"needed_predecessor_count,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// Only in a block that was appended before rules version 5 and then converted for an erasure: the digest by which
+	// the next entry refers to it.
+	OriginalDigest []byte `protobuf:"bytes,14,opt,name=original_digest,json=originalDigest,proto3" json:"original_digest,omitempty"`
+	// The encoded SubmissionText of each of the block's submissions, or nothing if it is erased. These follow all
+	// other fields in the encoding, and the entry's digest covers them only through text_digest.
+	SubmissionTexts [][]byte `protobuf:"bytes,15,rep,name=submission_texts,json=submissionTexts,proto3" json:"submission_texts,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ArchiveEntry) Reset() {
@@ -113,6 +120,15 @@ func (x *ArchiveEntry) GetLateVotes() *LateVoteLocations {
 	return nil
 }
 
+func (x *ArchiveEntry) GetReturnedClaims() *ReturnedClaims {
+	if x != nil {
+		if x, ok := x.Kind.(*ArchiveEntry_ReturnedClaims); ok {
+			return x.ReturnedClaims
+		}
+	}
+	return nil
+}
+
 func (x *ArchiveEntry) GetPreviousTimeMs() int64 {
 	if x != nil {
 		return x.PreviousTimeMs
@@ -125,6 +141,20 @@ func (x *ArchiveEntry) GetNeededPredecessorCount() uint64 {
 		return x.NeededPredecessorCount
 	}
 	return 0
+}
+
+func (x *ArchiveEntry) GetOriginalDigest() []byte {
+	if x != nil {
+		return x.OriginalDigest
+	}
+	return nil
+}
+
+func (x *ArchiveEntry) GetSubmissionTexts() [][]byte {
+	if x != nil {
+		return x.SubmissionTexts
+	}
+	return nil
 }
 
 type isArchiveEntry_Kind interface {
@@ -144,11 +174,245 @@ type ArchiveEntry_LateVotes struct {
 	LateVotes *LateVoteLocations `protobuf:"bytes,10,opt,name=late_votes,json=lateVotes,proto3,oneof"`
 }
 
+type ArchiveEntry_ReturnedClaims struct {
+	ReturnedClaims *ReturnedClaims `protobuf:"bytes,11,opt,name=returned_claims,json=returnedClaims,proto3,oneof"`
+}
+
 func (*ArchiveEntry_Block) isArchiveEntry_Kind() {}
 
 func (*ArchiveEntry_Tally) isArchiveEntry_Kind() {}
 
 func (*ArchiveEntry_LateVotes) isArchiveEntry_Kind() {}
+
+func (*ArchiveEntry_ReturnedClaims) isArchiveEntry_Kind() {}
+
+// ArchivedSubmission is the part of an accepted submission that outlives the erasure of its history.
+type ArchivedSubmission struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	ItemIndex       uint32                 `protobuf:"varint,1,opt,name=item_index,json=itemIndex,proto3" json:"item_index,omitempty"`
+	SubmissionIndex uint32                 `protobuf:"varint,2,opt,name=submission_index,json=submissionIndex,proto3" json:"submission_index,omitempty"`
+	OriginalId      string                 `protobuf:"bytes,3,opt,name=original_id,json=originalId,proto3" json:"original_id,omitempty"`
+	// SHA-256 of the encoded SubmissionText.
+	TextDigest    []byte `protobuf:"bytes,4,opt,name=text_digest,json=textDigest,proto3" json:"text_digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchivedSubmission) Reset() {
+	*x = ArchivedSubmission{}
+	mi := &file_quorate_v1_archive_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchivedSubmission) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchivedSubmission) ProtoMessage() {}
+
+func (x *ArchivedSubmission) ProtoReflect() protoreflect.Message {
+	mi := &file_quorate_v1_archive_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchivedSubmission.ProtoReflect.Descriptor instead.
+func (*ArchivedSubmission) Descriptor() ([]byte, []int) {
+	return file_quorate_v1_archive_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ArchivedSubmission) GetItemIndex() uint32 {
+	if x != nil {
+		return x.ItemIndex
+	}
+	return 0
+}
+
+func (x *ArchivedSubmission) GetSubmissionIndex() uint32 {
+	if x != nil {
+		return x.SubmissionIndex
+	}
+	return 0
+}
+
+func (x *ArchivedSubmission) GetOriginalId() string {
+	if x != nil {
+		return x.OriginalId
+	}
+	return ""
+}
+
+func (x *ArchivedSubmission) GetTextDigest() []byte {
+	if x != nil {
+		return x.TextDigest
+	}
+	return nil
+}
+
+// SubmissionText is the erasable part of a submission.
+type SubmissionText struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Claim         []byte                 `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`
+	Note          string                 `protobuf:"bytes,2,opt,name=note,proto3" json:"note,omitempty"`
+	NoteSalt      []byte                 `protobuf:"bytes,3,opt,name=note_salt,json=noteSalt,proto3" json:"note_salt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SubmissionText) Reset() {
+	*x = SubmissionText{}
+	mi := &file_quorate_v1_archive_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubmissionText) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubmissionText) ProtoMessage() {}
+
+func (x *SubmissionText) ProtoReflect() protoreflect.Message {
+	mi := &file_quorate_v1_archive_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubmissionText.ProtoReflect.Descriptor instead.
+func (*SubmissionText) Descriptor() ([]byte, []int) {
+	return file_quorate_v1_archive_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SubmissionText) GetClaim() []byte {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
+func (x *SubmissionText) GetNote() string {
+	if x != nil {
+		return x.Note
+	}
+	return ""
+}
+
+func (x *SubmissionText) GetNoteSalt() []byte {
+	if x != nil {
+		return x.NoteSalt
+	}
+	return nil
+}
+
+// ReturnedClaims locates claims that the waiting line has returned. They have no tally, and an erasure must find them.
+type ReturnedClaims struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Claims        []*ReturnedClaim       `protobuf:"bytes,1,rep,name=claims,proto3" json:"claims,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReturnedClaims) Reset() {
+	*x = ReturnedClaims{}
+	mi := &file_quorate_v1_archive_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReturnedClaims) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReturnedClaims) ProtoMessage() {}
+
+func (x *ReturnedClaims) ProtoReflect() protoreflect.Message {
+	mi := &file_quorate_v1_archive_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReturnedClaims.ProtoReflect.Descriptor instead.
+func (*ReturnedClaims) Descriptor() ([]byte, []int) {
+	return file_quorate_v1_archive_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ReturnedClaims) GetClaims() []*ReturnedClaim {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
+}
+
+type ReturnedClaim struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	OriginalId    string                 `protobuf:"bytes,1,opt,name=original_id,json=originalId,proto3" json:"original_id,omitempty"`
+	ArchiveIndex  uint64                 `protobuf:"varint,2,opt,name=archive_index,json=archiveIndex,proto3" json:"archive_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReturnedClaim) Reset() {
+	*x = ReturnedClaim{}
+	mi := &file_quorate_v1_archive_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReturnedClaim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReturnedClaim) ProtoMessage() {}
+
+func (x *ReturnedClaim) ProtoReflect() protoreflect.Message {
+	mi := &file_quorate_v1_archive_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReturnedClaim.ProtoReflect.Descriptor instead.
+func (*ReturnedClaim) Descriptor() ([]byte, []int) {
+	return file_quorate_v1_archive_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ReturnedClaim) GetOriginalId() string {
+	if x != nil {
+		return x.OriginalId
+	}
+	return ""
+}
+
+func (x *ReturnedClaim) GetArchiveIndex() uint64 {
+	if x != nil {
+		return x.ArchiveIndex
+	}
+	return 0
+}
 
 // ArchivedBlock is a block without its parents and without the items that had no effect.
 type ArchivedBlock struct {
@@ -162,13 +426,15 @@ type ArchivedBlock struct {
 	OmittedHashes [][]byte `protobuf:"bytes,4,rep,name=omitted_hashes,json=omittedHashes,proto3" json:"omitted_hashes,omitempty"`
 	// Only in a node's own store, instead of the items: the ID of the shared block that holds them.
 	SharedBlockId []byte `protobuf:"bytes,5,opt,name=shared_block_id,json=sharedBlockId,proto3" json:"shared_block_id,omitempty"`
+	// From rules version 5, a batch is an omitted item, and these describe its accepted submissions in order.
+	Submissions   []*ArchivedSubmission `protobuf:"bytes,6,rep,name=submissions,proto3" json:"submissions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArchivedBlock) Reset() {
 	*x = ArchivedBlock{}
-	mi := &file_quorate_v1_archive_proto_msgTypes[1]
+	mi := &file_quorate_v1_archive_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -180,7 +446,7 @@ func (x *ArchivedBlock) String() string {
 func (*ArchivedBlock) ProtoMessage() {}
 
 func (x *ArchivedBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_archive_proto_msgTypes[1]
+	mi := &file_quorate_v1_archive_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -193,7 +459,7 @@ func (x *ArchivedBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedBlock.ProtoReflect.Descriptor instead.
 func (*ArchivedBlock) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_archive_proto_rawDescGZIP(), []int{1}
+	return file_quorate_v1_archive_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ArchivedBlock) GetHeader() *BlockHeader {
@@ -231,6 +497,13 @@ func (x *ArchivedBlock) GetSharedBlockId() []byte {
 	return nil
 }
 
+func (x *ArchivedBlock) GetSubmissions() []*ArchivedSubmission {
+	if x != nil {
+		return x.Submissions
+	}
+	return nil
+}
+
 // ArchiveRequest asks for entries in [first_index, end_index) that a snapshot installation skipped.
 type ArchiveRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -242,7 +515,7 @@ type ArchiveRequest struct {
 
 func (x *ArchiveRequest) Reset() {
 	*x = ArchiveRequest{}
-	mi := &file_quorate_v1_archive_proto_msgTypes[2]
+	mi := &file_quorate_v1_archive_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -254,7 +527,7 @@ func (x *ArchiveRequest) String() string {
 func (*ArchiveRequest) ProtoMessage() {}
 
 func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_archive_proto_msgTypes[2]
+	mi := &file_quorate_v1_archive_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -267,7 +540,7 @@ func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_archive_proto_rawDescGZIP(), []int{2}
+	return file_quorate_v1_archive_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ArchiveRequest) GetFirstIndex() uint64 {
@@ -297,7 +570,7 @@ type ArchiveResponse struct {
 
 func (x *ArchiveResponse) Reset() {
 	*x = ArchiveResponse{}
-	mi := &file_quorate_v1_archive_proto_msgTypes[3]
+	mi := &file_quorate_v1_archive_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -309,7 +582,7 @@ func (x *ArchiveResponse) String() string {
 func (*ArchiveResponse) ProtoMessage() {}
 
 func (x *ArchiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_archive_proto_msgTypes[3]
+	mi := &file_quorate_v1_archive_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -322,7 +595,7 @@ func (x *ArchiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveResponse.ProtoReflect.Descriptor instead.
 func (*ArchiveResponse) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_archive_proto_rawDescGZIP(), []int{3}
+	return file_quorate_v1_archive_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ArchiveResponse) GetEndIndex() uint64 {
@@ -351,23 +624,45 @@ var File_quorate_v1_archive_proto protoreflect.FileDescriptor
 const file_quorate_v1_archive_proto_rawDesc = "" +
 	"\n" +
 	"\x18quorate/v1/archive.proto\x12\n" +
-	"quorate.v1\x1a\x16quorate/v1/block.proto\x1a\x17quorate/v1/bounds.proto\x1a\x1cquorate/v1/open_commit.proto\x1a\x16quorate/v1/tally.proto\"\xc1\x02\n" +
+	"quorate.v1\x1a\x16quorate/v1/block.proto\x1a\x17quorate/v1/bounds.proto\x1a\x1cquorate/v1/open_commit.proto\x1a\x16quorate/v1/tally.proto\"\xdc\x03\n" +
 	"\fArchiveEntry\x12'\n" +
 	"\x0fprevious_digest\x18\x01 \x01(\fR\x0epreviousDigest\x121\n" +
 	"\x05block\x18\x02 \x01(\v2\x19.quorate.v1.ArchivedBlockH\x00R\x05block\x12)\n" +
 	"\x05tally\x18\x03 \x01(\v2\x11.quorate.v1.TallyH\x00R\x05tally\x12>\n" +
 	"\n" +
 	"late_votes\x18\n" +
-	" \x01(\v2\x1d.quorate.v1.LateVoteLocationsH\x00R\tlateVotes\x12(\n" +
+	" \x01(\v2\x1d.quorate.v1.LateVoteLocationsH\x00R\tlateVotes\x12E\n" +
+	"\x0freturned_claims\x18\v \x01(\v2\x1a.quorate.v1.ReturnedClaimsH\x00R\x0ereturnedClaims\x12(\n" +
 	"\x10previous_time_ms\x18\x04 \x01(\x03R\x0epreviousTimeMs\x128\n" +
-	"\x18needed_predecessor_count\x18\x05 \x01(\x04R\x16neededPredecessorCountB\x06\n" +
-	"\x04kind\"\xc8\x01\n" +
+	"\x18needed_predecessor_count\x18\x05 \x01(\x04R\x16neededPredecessorCount\x12'\n" +
+	"\x0foriginal_digest\x18\x0e \x01(\fR\x0eoriginalDigest\x12)\n" +
+	"\x10submission_texts\x18\x0f \x03(\fR\x0fsubmissionTextsB\x06\n" +
+	"\x04kind\"\xa0\x01\n" +
+	"\x12ArchivedSubmission\x12\x1d\n" +
+	"\n" +
+	"item_index\x18\x01 \x01(\rR\titemIndex\x12)\n" +
+	"\x10submission_index\x18\x02 \x01(\rR\x0fsubmissionIndex\x12\x1f\n" +
+	"\voriginal_id\x18\x03 \x01(\tR\n" +
+	"originalId\x12\x1f\n" +
+	"\vtext_digest\x18\x04 \x01(\fR\n" +
+	"textDigest\"W\n" +
+	"\x0eSubmissionText\x12\x14\n" +
+	"\x05claim\x18\x01 \x01(\fR\x05claim\x12\x12\n" +
+	"\x04note\x18\x02 \x01(\tR\x04note\x12\x1b\n" +
+	"\tnote_salt\x18\x03 \x01(\fR\bnoteSalt\"C\n" +
+	"\x0eReturnedClaims\x121\n" +
+	"\x06claims\x18\x01 \x03(\v2\x19.quorate.v1.ReturnedClaimR\x06claims\"U\n" +
+	"\rReturnedClaim\x12\x1f\n" +
+	"\voriginal_id\x18\x01 \x01(\tR\n" +
+	"originalId\x12#\n" +
+	"\rarchive_index\x18\x02 \x01(\x04R\farchiveIndex\"\x8a\x02\n" +
 	"\rArchivedBlock\x12/\n" +
 	"\x06header\x18\x01 \x01(\v2\x17.quorate.v1.BlockHeaderR\x06header\x12\x14\n" +
 	"\x05items\x18\x02 \x03(\fR\x05items\x12!\n" +
 	"\fitem_indexes\x18\x03 \x03(\rR\vitemIndexes\x12%\n" +
 	"\x0eomitted_hashes\x18\x04 \x03(\fR\romittedHashes\x12&\n" +
-	"\x0fshared_block_id\x18\x05 \x01(\fR\rsharedBlockId\"N\n" +
+	"\x0fshared_block_id\x18\x05 \x01(\fR\rsharedBlockId\x12@\n" +
+	"\vsubmissions\x18\x06 \x03(\v2\x1e.quorate.v1.ArchivedSubmissionR\vsubmissions\"N\n" +
 	"\x0eArchiveRequest\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
 	"firstIndex\x12\x1b\n" +
@@ -389,26 +684,33 @@ func file_quorate_v1_archive_proto_rawDescGZIP() []byte {
 	return file_quorate_v1_archive_proto_rawDescData
 }
 
-var file_quorate_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_quorate_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_quorate_v1_archive_proto_goTypes = []any{
-	(*ArchiveEntry)(nil),      // 0: quorate.v1.ArchiveEntry
-	(*ArchivedBlock)(nil),     // 1: quorate.v1.ArchivedBlock
-	(*ArchiveRequest)(nil),    // 2: quorate.v1.ArchiveRequest
-	(*ArchiveResponse)(nil),   // 3: quorate.v1.ArchiveResponse
-	(*Tally)(nil),             // 4: quorate.v1.Tally
-	(*LateVoteLocations)(nil), // 5: quorate.v1.LateVoteLocations
-	(*BlockHeader)(nil),       // 6: quorate.v1.BlockHeader
+	(*ArchiveEntry)(nil),       // 0: quorate.v1.ArchiveEntry
+	(*ArchivedSubmission)(nil), // 1: quorate.v1.ArchivedSubmission
+	(*SubmissionText)(nil),     // 2: quorate.v1.SubmissionText
+	(*ReturnedClaims)(nil),     // 3: quorate.v1.ReturnedClaims
+	(*ReturnedClaim)(nil),      // 4: quorate.v1.ReturnedClaim
+	(*ArchivedBlock)(nil),      // 5: quorate.v1.ArchivedBlock
+	(*ArchiveRequest)(nil),     // 6: quorate.v1.ArchiveRequest
+	(*ArchiveResponse)(nil),    // 7: quorate.v1.ArchiveResponse
+	(*Tally)(nil),              // 8: quorate.v1.Tally
+	(*LateVoteLocations)(nil),  // 9: quorate.v1.LateVoteLocations
+	(*BlockHeader)(nil),        // 10: quorate.v1.BlockHeader
 }
 var file_quorate_v1_archive_proto_depIdxs = []int32{
-	1, // 0: quorate.v1.ArchiveEntry.block:type_name -> quorate.v1.ArchivedBlock
-	4, // 1: quorate.v1.ArchiveEntry.tally:type_name -> quorate.v1.Tally
-	5, // 2: quorate.v1.ArchiveEntry.late_votes:type_name -> quorate.v1.LateVoteLocations
-	6, // 3: quorate.v1.ArchivedBlock.header:type_name -> quorate.v1.BlockHeader
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	5,  // 0: quorate.v1.ArchiveEntry.block:type_name -> quorate.v1.ArchivedBlock
+	8,  // 1: quorate.v1.ArchiveEntry.tally:type_name -> quorate.v1.Tally
+	9,  // 2: quorate.v1.ArchiveEntry.late_votes:type_name -> quorate.v1.LateVoteLocations
+	3,  // 3: quorate.v1.ArchiveEntry.returned_claims:type_name -> quorate.v1.ReturnedClaims
+	4,  // 4: quorate.v1.ReturnedClaims.claims:type_name -> quorate.v1.ReturnedClaim
+	10, // 5: quorate.v1.ArchivedBlock.header:type_name -> quorate.v1.BlockHeader
+	1,  // 6: quorate.v1.ArchivedBlock.submissions:type_name -> quorate.v1.ArchivedSubmission
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_quorate_v1_archive_proto_init() }
@@ -424,6 +726,7 @@ func file_quorate_v1_archive_proto_init() {
 		(*ArchiveEntry_Block)(nil),
 		(*ArchiveEntry_Tally)(nil),
 		(*ArchiveEntry_LateVotes)(nil),
+		(*ArchiveEntry_ReturnedClaims)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -431,7 +734,7 @@ func file_quorate_v1_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorate_v1_archive_proto_rawDesc), len(file_quorate_v1_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

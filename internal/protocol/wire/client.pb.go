@@ -650,8 +650,11 @@ type ClaimState struct {
 	// The newest finalization of the commit of the claim ID, and the newest one of the whole history.
 	FinalizationRecordIndex       *uint64 `protobuf:"varint,11,opt,name=finalization_record_index,json=finalizationRecordIndex,proto3,oneof" json:"finalization_record_index,omitempty"`
 	LatestFinalizationRecordIndex *uint64 `protobuf:"varint,12,opt,name=latest_finalization_record_index,json=latestFinalizationRecordIndex,proto3,oneof" json:"latest_finalization_record_index,omitempty"`
-	unknownFields                 protoimpl.UnknownFields
-	sizeCache                     protoimpl.SizeCache
+	// The admin record that has erased the history, and the newest one that has added or removed its legal hold.
+	ErasureRecordIndex   *uint64 `protobuf:"varint,20,opt,name=erasure_record_index,json=erasureRecordIndex,proto3,oneof" json:"erasure_record_index,omitempty"`
+	LegalHoldRecordIndex *uint64 `protobuf:"varint,21,opt,name=legal_hold_record_index,json=legalHoldRecordIndex,proto3,oneof" json:"legal_hold_record_index,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ClaimState) Reset() {
@@ -764,6 +767,20 @@ func (x *ClaimState) GetFinalizationRecordIndex() uint64 {
 func (x *ClaimState) GetLatestFinalizationRecordIndex() uint64 {
 	if x != nil && x.LatestFinalizationRecordIndex != nil {
 		return *x.LatestFinalizationRecordIndex
+	}
+	return 0
+}
+
+func (x *ClaimState) GetErasureRecordIndex() uint64 {
+	if x != nil && x.ErasureRecordIndex != nil {
+		return *x.ErasureRecordIndex
+	}
+	return 0
+}
+
+func (x *ClaimState) GetLegalHoldRecordIndex() uint64 {
+	if x != nil && x.LegalHoldRecordIndex != nil {
+		return *x.LegalHoldRecordIndex
 	}
 	return 0
 }
@@ -943,9 +960,11 @@ type QueueRequest struct {
 	// decisions of the waiting commits, which are not part of the queue.
 	Causes []string `protobuf:"bytes,4,rep,name=causes,proto3" json:"causes,omitempty"`
 	// A retention horizon in Unix milliseconds, which requests expired_index.
-	HorizonMs     int64 `protobuf:"varint,5,opt,name=horizon_ms,json=horizonMs,proto3" json:"horizon_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HorizonMs int64 `protobuf:"varint,5,opt,name=horizon_ms,json=horizonMs,proto3" json:"horizon_ms,omitempty"`
+	// Makes expired_index describe the histories under a legal hold instead of the queue.
+	ChecksLegalHolds bool `protobuf:"varint,10,opt,name=checks_legal_holds,json=checksLegalHolds,proto3" json:"checks_legal_holds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *QueueRequest) Reset() {
@@ -1011,6 +1030,13 @@ func (x *QueueRequest) GetHorizonMs() int64 {
 		return x.HorizonMs
 	}
 	return 0
+}
+
+func (x *QueueRequest) GetChecksLegalHolds() bool {
+	if x != nil {
+		return x.ChecksLegalHolds
+	}
+	return false
 }
 
 type QueueResponse struct {
@@ -1548,7 +1574,10 @@ func (x *AuditRequest) GetRecordIndex() uint64 {
 type AuditResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The JSON encoding of the bundle.
-	Bundle        []byte `protobuf:"bytes,1,opt,name=bundle,proto3" json:"bundle,omitempty"`
+	Bundle []byte `protobuf:"bytes,1,opt,name=bundle,proto3" json:"bundle,omitempty"`
+	// Set for a resolution that has a note_digest. The bound is record.MaxNoteBytes.
+	Note          string `protobuf:"bytes,10,opt,name=note,proto3" json:"note,omitempty"`
+	NoteSalt      []byte `protobuf:"bytes,11,opt,name=note_salt,json=noteSalt,proto3" json:"note_salt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1586,6 +1615,20 @@ func (*AuditResponse) Descriptor() ([]byte, []int) {
 func (x *AuditResponse) GetBundle() []byte {
 	if x != nil {
 		return x.Bundle
+	}
+	return nil
+}
+
+func (x *AuditResponse) GetNote() string {
+	if x != nil {
+		return x.Note
+	}
+	return ""
+}
+
+func (x *AuditResponse) GetNoteSalt() []byte {
+	if x != nil {
+		return x.NoteSalt
 	}
 	return nil
 }
@@ -1845,7 +1888,7 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"\tclaim_ids\x18\x01 \x03(\tB\n" +
 	"\x88\xb5\x18\x80\x04\x90\xb5\x18\x80 R\bclaimIds\"G\n" +
 	"\x0eLookupResponse\x125\n" +
-	"\x06states\x18\x01 \x03(\v2\x16.quorate.v1.ClaimStateB\x05\x90\xb5\x18\x80 R\x06states\"\xd1\a\n" +
+	"\x06states\x18\x01 \x03(\v2\x16.quorate.v1.ClaimStateB\x05\x90\xb5\x18\x80 R\x06states\"\xf9\b\n" +
 	"\n" +
 	"ClaimState\x12:\n" +
 	"\battempts\x18\x01 \x03(\v2\x18.quorate.v1.AttemptStateB\x04\x90\xb5\x18dR\battempts\x12%\n" +
@@ -1861,7 +1904,9 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	" latest_late_dissent_record_index\x18\n" +
 	" \x01(\x04H\x05R\x1clatestLateDissentRecordIndex\x88\x01\x01\x12?\n" +
 	"\x19finalization_record_index\x18\v \x01(\x04H\x06R\x17finalizationRecordIndex\x88\x01\x01\x12L\n" +
-	" latest_finalization_record_index\x18\f \x01(\x04H\aR\x1dlatestFinalizationRecordIndex\x88\x01\x01B\x16\n" +
+	" latest_finalization_record_index\x18\f \x01(\x04H\aR\x1dlatestFinalizationRecordIndex\x88\x01\x01\x125\n" +
+	"\x14erasure_record_index\x18\x14 \x01(\x04H\bR\x12erasureRecordIndex\x88\x01\x01\x12:\n" +
+	"\x17legal_hold_record_index\x18\x15 \x01(\x04H\tR\x14legalHoldRecordIndex\x88\x01\x01B\x16\n" +
 	"\x14_latest_record_indexB\x1d\n" +
 	"\x1b_latest_commit_record_indexB!\n" +
 	"\x1f_latest_resolution_record_indexB\x1a\n" +
@@ -1869,7 +1914,9 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"\x1a_late_dissent_record_indexB#\n" +
 	"!_latest_late_dissent_record_indexB\x1c\n" +
 	"\x1a_finalization_record_indexB#\n" +
-	"!_latest_finalization_record_index\"\x8e\x01\n" +
+	"!_latest_finalization_record_indexB\x17\n" +
+	"\x15_erasure_record_indexB\x1a\n" +
+	"\x18_legal_hold_record_index\"\x8e\x01\n" +
 	"\fAttemptState\x12'\n" +
 	"\fclaim_digest\x18\x01 \x01(\fB\x04\x88\xb5\x18 R\vclaimDigest\x12&\n" +
 	"\frecord_index\x18\x02 \x01(\x04H\x00R\vrecordIndex\x88\x01\x01\x12\x1c\n" +
@@ -1881,7 +1928,7 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12\x1b\n" +
 	"\tmax_count\x18\x03 \x01(\rR\bmaxCount\"?\n" +
 	"\x0fHistoryResponse\x12,\n" +
-	"\x0erecord_indexes\x18\x01 \x03(\x04B\x05\x90\xb5\x18\x80 R\rrecordIndexes\"\xa8\x01\n" +
+	"\x0erecord_indexes\x18\x01 \x03(\x04B\x05\x90\xb5\x18\x80 R\rrecordIndexes\"\xd6\x01\n" +
 	"\fQueueRequest\x12\x19\n" +
 	"\blog_size\x18\x01 \x01(\x04R\alogSize\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
@@ -1889,7 +1936,9 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"\tmax_count\x18\x03 \x01(\rR\bmaxCount\x12 \n" +
 	"\x06causes\x18\x04 \x03(\tB\b\x88\xb5\x18@\x90\xb5\x18@R\x06causes\x12\x1d\n" +
 	"\n" +
-	"horizon_ms\x18\x05 \x01(\x03R\thorizonMs\"\x8f\x01\n" +
+	"horizon_ms\x18\x05 \x01(\x03R\thorizonMs\x12,\n" +
+	"\x12checks_legal_holds\x18\n" +
+	" \x01(\bR\x10checksLegalHolds\"\x8f\x01\n" +
 	"\rQueueResponse\x12,\n" +
 	"\x0erecord_indexes\x18\x01 \x03(\x04B\x05\x90\xb5\x18\x80 R\rrecordIndexes\x12\x14\n" +
 	"\x05total\x18\x02 \x01(\x04R\x05total\x12(\n" +
@@ -1922,9 +1971,12 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"\x0ePolicyResponse\x12(\n" +
 	"\bdocument\x18\x01 \x01(\fB\f\x88\xb5\x18\x80\x80\b\x98\xb5\x18\x80\x80\x02R\bdocument\"1\n" +
 	"\fAuditRequest\x12!\n" +
-	"\frecord_index\x18\x01 \x01(\x04R\vrecordIndex\"6\n" +
+	"\frecord_index\x18\x01 \x01(\x04R\vrecordIndex\"t\n" +
 	"\rAuditResponse\x12%\n" +
-	"\x06bundle\x18\x01 \x01(\fB\r\x88\xb5\x18\x80\x80\x80\x02\x98\xb5\x18\x80\x80\bR\x06bundle\"L\n" +
+	"\x06bundle\x18\x01 \x01(\fB\r\x88\xb5\x18\x80\x80\x80\x02\x98\xb5\x18\x80\x80\bR\x06bundle\x12\x19\n" +
+	"\x04note\x18\n" +
+	" \x01(\tB\x05\x88\xb5\x18\x80 R\x04note\x12!\n" +
+	"\tnote_salt\x18\v \x01(\fB\x04\x88\xb5\x18 R\bnoteSalt\"L\n" +
 	"\x0fSnapshotRequest\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\"R\n" +

@@ -187,8 +187,11 @@ type LedgerState struct {
 	IsReevaluationDue bool `protobuf:"varint,101,opt,name=is_reevaluation_due,json=isReevaluationDue,proto3" json:"is_reevaluation_due,omitempty"`
 	// The buckets of the newest applied set_archive command; absent while those of cluster.json apply.
 	ArchiveSettings *ArchiveSettings `protobuf:"bytes,110,opt,name=archive_settings,json=archiveSettings,proto3" json:"archive_settings,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// In the order in which they were added.
+	LegalHolds         []*LegalHold `protobuf:"bytes,90,rep,name=legal_holds,json=legalHolds,proto3" json:"legal_holds,omitempty"`
+	ErasedHistoryCount uint64       `protobuf:"varint,91,opt,name=erased_history_count,json=erasedHistoryCount,proto3" json:"erased_history_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *LedgerState) Reset() {
@@ -480,6 +483,82 @@ func (x *LedgerState) GetArchiveSettings() *ArchiveSettings {
 	return nil
 }
 
+func (x *LedgerState) GetLegalHolds() []*LegalHold {
+	if x != nil {
+		return x.LegalHolds
+	}
+	return nil
+}
+
+func (x *LedgerState) GetErasedHistoryCount() uint64 {
+	if x != nil {
+		return x.ErasedHistoryCount
+	}
+	return 0
+}
+
+// LegalHold protects a history from erasure and retention.
+type LegalHold struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	OriginalId string                 `protobuf:"bytes,1,opt,name=original_id,json=originalId,proto3" json:"original_id,omitempty"`
+	// The history's first decision, and its time in Unix milliseconds or 0.
+	FirstRecordIndex uint64 `protobuf:"varint,2,opt,name=first_record_index,json=firstRecordIndex,proto3" json:"first_record_index,omitempty"`
+	FirstTimeMs      int64  `protobuf:"varint,3,opt,name=first_time_ms,json=firstTimeMs,proto3" json:"first_time_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *LegalHold) Reset() {
+	*x = LegalHold{}
+	mi := &file_quorate_v1_ledger_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LegalHold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LegalHold) ProtoMessage() {}
+
+func (x *LegalHold) ProtoReflect() protoreflect.Message {
+	mi := &file_quorate_v1_ledger_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LegalHold.ProtoReflect.Descriptor instead.
+func (*LegalHold) Descriptor() ([]byte, []int) {
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LegalHold) GetOriginalId() string {
+	if x != nil {
+		return x.OriginalId
+	}
+	return ""
+}
+
+func (x *LegalHold) GetFirstRecordIndex() uint64 {
+	if x != nil {
+		return x.FirstRecordIndex
+	}
+	return 0
+}
+
+func (x *LegalHold) GetFirstTimeMs() int64 {
+	if x != nil {
+		return x.FirstTimeMs
+	}
+	return 0
+}
+
 type ArchiveSettings struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Urls          []string               `protobuf:"bytes,1,rep,name=urls,proto3" json:"urls,omitempty"`
@@ -489,7 +568,7 @@ type ArchiveSettings struct {
 
 func (x *ArchiveSettings) Reset() {
 	*x = ArchiveSettings{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[2]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -501,7 +580,7 @@ func (x *ArchiveSettings) String() string {
 func (*ArchiveSettings) ProtoMessage() {}
 
 func (x *ArchiveSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[2]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -514,7 +593,7 @@ func (x *ArchiveSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveSettings.ProtoReflect.Descriptor instead.
 func (*ArchiveSettings) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{2}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ArchiveSettings) GetUrls() []string {
@@ -535,7 +614,7 @@ type MembershipState struct {
 
 func (x *MembershipState) Reset() {
 	*x = MembershipState{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[3]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -547,7 +626,7 @@ func (x *MembershipState) String() string {
 func (*MembershipState) ProtoMessage() {}
 
 func (x *MembershipState) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[3]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -560,7 +639,7 @@ func (x *MembershipState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipState.ProtoReflect.Descriptor instead.
 func (*MembershipState) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{3}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *MembershipState) GetEpoch() uint32 {
@@ -589,7 +668,7 @@ type MemberState struct {
 
 func (x *MemberState) Reset() {
 	*x = MemberState{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[4]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +680,7 @@ func (x *MemberState) String() string {
 func (*MemberState) ProtoMessage() {}
 
 func (x *MemberState) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[4]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +693,7 @@ func (x *MemberState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberState.ProtoReflect.Descriptor instead.
 func (*MemberState) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{4}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MemberState) GetFamily() string {
@@ -653,7 +732,7 @@ type OpenOverturn struct {
 
 func (x *OpenOverturn) Reset() {
 	*x = OpenOverturn{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[5]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +744,7 @@ func (x *OpenOverturn) String() string {
 func (*OpenOverturn) ProtoMessage() {}
 
 func (x *OpenOverturn) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[5]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +757,7 @@ func (x *OpenOverturn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenOverturn.ProtoReflect.Descriptor instead.
 func (*OpenOverturn) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *OpenOverturn) GetTally() *Tally {
@@ -717,7 +796,7 @@ type VoidBatches struct {
 
 func (x *VoidBatches) Reset() {
 	*x = VoidBatches{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[6]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -729,7 +808,7 @@ func (x *VoidBatches) String() string {
 func (*VoidBatches) ProtoMessage() {}
 
 func (x *VoidBatches) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[6]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -742,7 +821,7 @@ func (x *VoidBatches) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoidBatches.ProtoReflect.Descriptor instead.
 func (*VoidBatches) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *VoidBatches) GetClientKey() []byte {
@@ -778,7 +857,7 @@ type VoidSession struct {
 
 func (x *VoidSession) Reset() {
 	*x = VoidSession{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[7]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +869,7 @@ func (x *VoidSession) String() string {
 func (*VoidSession) ProtoMessage() {}
 
 func (x *VoidSession) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[7]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +882,7 @@ func (x *VoidSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoidSession.ProtoReflect.Descriptor instead.
 func (*VoidSession) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *VoidSession) GetSession() uint64 {
@@ -837,7 +916,7 @@ type AuthorizedClient struct {
 
 func (x *AuthorizedClient) Reset() {
 	*x = AuthorizedClient{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[8]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -849,7 +928,7 @@ func (x *AuthorizedClient) String() string {
 func (*AuthorizedClient) ProtoMessage() {}
 
 func (x *AuthorizedClient) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[8]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -862,7 +941,7 @@ func (x *AuthorizedClient) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthorizedClient.ProtoReflect.Descriptor instead.
 func (*AuthorizedClient) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AuthorizedClient) GetName() string {
@@ -919,13 +998,16 @@ type ClaimRow struct {
 	FirstOpenSequence uint64 `protobuf:"varint,19,opt,name=first_open_sequence,json=firstOpenSequence,proto3" json:"first_open_sequence,omitempty"`
 	// While that is set, the sequence of the decision to which queue_cause is due, or 0 for an earlier one.
 	QueueSequence uint64 `protobuf:"varint,20,opt,name=queue_sequence,json=queueSequence,proto3" json:"queue_sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The admin record that has erased the history, and the newest one that has added or removed its legal hold.
+	ErasureRecordIndex   *uint64 `protobuf:"varint,30,opt,name=erasure_record_index,json=erasureRecordIndex,proto3,oneof" json:"erasure_record_index,omitempty"`
+	LegalHoldRecordIndex *uint64 `protobuf:"varint,31,opt,name=legal_hold_record_index,json=legalHoldRecordIndex,proto3,oneof" json:"legal_hold_record_index,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ClaimRow) Reset() {
 	*x = ClaimRow{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[9]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +1019,7 @@ func (x *ClaimRow) String() string {
 func (*ClaimRow) ProtoMessage() {}
 
 func (x *ClaimRow) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[9]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1032,7 @@ func (x *ClaimRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRow.ProtoReflect.Descriptor instead.
 func (*ClaimRow) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ClaimRow) GetAttempts() []*DecidedAttempt {
@@ -1107,6 +1189,20 @@ func (x *ClaimRow) GetQueueSequence() uint64 {
 	return 0
 }
 
+func (x *ClaimRow) GetErasureRecordIndex() uint64 {
+	if x != nil && x.ErasureRecordIndex != nil {
+		return *x.ErasureRecordIndex
+	}
+	return 0
+}
+
+func (x *ClaimRow) GetLegalHoldRecordIndex() uint64 {
+	if x != nil && x.LegalHoldRecordIndex != nil {
+		return *x.LegalHoldRecordIndex
+	}
+	return 0
+}
+
 type DecidedAttempt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ClaimDigest   []byte                 `protobuf:"bytes,1,opt,name=claim_digest,json=claimDigest,proto3" json:"claim_digest,omitempty"`
@@ -1117,7 +1213,7 @@ type DecidedAttempt struct {
 
 func (x *DecidedAttempt) Reset() {
 	*x = DecidedAttempt{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[10]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1129,7 +1225,7 @@ func (x *DecidedAttempt) String() string {
 func (*DecidedAttempt) ProtoMessage() {}
 
 func (x *DecidedAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[10]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1142,7 +1238,7 @@ func (x *DecidedAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecidedAttempt.ProtoReflect.Descriptor instead.
 func (*DecidedAttempt) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DecidedAttempt) GetClaimDigest() []byte {
@@ -1185,7 +1281,7 @@ type LedgerManifest struct {
 
 func (x *LedgerManifest) Reset() {
 	*x = LedgerManifest{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[11]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1293,7 @@ func (x *LedgerManifest) String() string {
 func (*LedgerManifest) ProtoMessage() {}
 
 func (x *LedgerManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[11]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1306,7 @@ func (x *LedgerManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerManifest.ProtoReflect.Descriptor instead.
 func (*LedgerManifest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LedgerManifest) GetVersion() uint32 {
@@ -1295,7 +1391,7 @@ type ArchiveGap struct {
 
 func (x *ArchiveGap) Reset() {
 	*x = ArchiveGap{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[12]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1403,7 @@ func (x *ArchiveGap) String() string {
 func (*ArchiveGap) ProtoMessage() {}
 
 func (x *ArchiveGap) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[12]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1416,7 @@ func (x *ArchiveGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveGap.ProtoReflect.Descriptor instead.
 func (*ArchiveGap) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ArchiveGap) GetFirstIndex() uint64 {
@@ -1358,7 +1454,7 @@ const file_quorate_v1_ledger_proto_rawDesc = "" +
 	"\blog_root\x18\x05 \x01(\fR\alogRoot\x12\x1a\n" +
 	"\bpolicies\x18\x06 \x03(\fR\bpolicies\x12 \n" +
 	"\vcalibration\x18\a \x01(\fR\vcalibration\x12+\n" +
-	"\atallies\x18\b \x03(\v2\x11.quorate.v1.TallyR\atallies\"\x85\r\n" +
+	"\atallies\x18\b \x03(\v2\x11.quorate.v1.TallyR\atallies\"\xef\r\n" +
 	"\vLedgerState\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12'\n" +
 	"\x0fadmission_count\x18\x02 \x01(\x04R\x0eadmissionCount\x12\x14\n" +
@@ -1402,8 +1498,16 @@ const file_quorate_v1_ledger_proto_rawDesc = "" +
 	"\x0fdeadline_cursor\x18J \x01(\fR\x0edeadlineCursor\x12=\n" +
 	"\vmemberships\x18d \x03(\v2\x1b.quorate.v1.MembershipStateR\vmemberships\x12.\n" +
 	"\x13is_reevaluation_due\x18e \x01(\bR\x11isReevaluationDue\x12F\n" +
-	"\x10archive_settings\x18n \x01(\v2\x1b.quorate.v1.ArchiveSettingsR\x0farchiveSettingsB\x10\n" +
-	"\x0e_review_cursor\"%\n" +
+	"\x10archive_settings\x18n \x01(\v2\x1b.quorate.v1.ArchiveSettingsR\x0farchiveSettings\x126\n" +
+	"\vlegal_holds\x18Z \x03(\v2\x15.quorate.v1.LegalHoldR\n" +
+	"legalHolds\x120\n" +
+	"\x14erased_history_count\x18[ \x01(\x04R\x12erasedHistoryCountB\x10\n" +
+	"\x0e_review_cursor\"~\n" +
+	"\tLegalHold\x12\x1f\n" +
+	"\voriginal_id\x18\x01 \x01(\tR\n" +
+	"originalId\x12,\n" +
+	"\x12first_record_index\x18\x02 \x01(\x04R\x10firstRecordIndex\x12\"\n" +
+	"\rfirst_time_ms\x18\x03 \x01(\x03R\vfirstTimeMs\"%\n" +
 	"\x0fArchiveSettings\x12\x12\n" +
 	"\x04urls\x18\x01 \x03(\tR\x04urls\"\\\n" +
 	"\x0fMembershipState\x12\x14\n" +
@@ -1430,8 +1534,7 @@ const file_quorate_v1_ledger_proto_rawDesc = "" +
 	"\x10AuthorizedClient\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x02 \x01(\fR\tpublicKey\"\xcf\n" +
-	"\n" +
+	"public_key\x18\x02 \x01(\fR\tpublicKey\"\xf7\v\n" +
 	"\bClaimRow\x126\n" +
 	"\battempts\x18\x01 \x03(\v2\x1a.quorate.v1.DecidedAttemptR\battempts\x12\x1c\n" +
 	"\tcommitted\x18\x02 \x01(\bR\tcommitted\x12;\n" +
@@ -1456,14 +1559,18 @@ const file_quorate_v1_ledger_proto_rawDesc = "" +
 	"\x1afirst_waiting_record_index\x18\x15 \x01(\x04R\x17firstWaitingRecordIndex\x12#\n" +
 	"\rwaiting_cents\x18\x16 \x01(\x03R\fwaitingCents\x12.\n" +
 	"\x13first_open_sequence\x18\x13 \x01(\x04R\x11firstOpenSequence\x12%\n" +
-	"\x0equeue_sequence\x18\x14 \x01(\x04R\rqueueSequenceB\x1a\n" +
+	"\x0equeue_sequence\x18\x14 \x01(\x04R\rqueueSequence\x125\n" +
+	"\x14erasure_record_index\x18\x1e \x01(\x04H\aR\x12erasureRecordIndex\x88\x01\x01\x12:\n" +
+	"\x17legal_hold_record_index\x18\x1f \x01(\x04H\bR\x14legalHoldRecordIndex\x88\x01\x01B\x1a\n" +
 	"\x18_resolution_record_indexB\x1c\n" +
 	"\x1a_late_dissent_record_indexB\x1c\n" +
 	"\x1a_finalization_record_indexB\x1d\n" +
 	"\x1b_latest_commit_record_indexB!\n" +
 	"\x1f_latest_resolution_record_indexB#\n" +
 	"!_latest_late_dissent_record_indexB#\n" +
-	"!_latest_finalization_record_index\"V\n" +
+	"!_latest_finalization_record_indexB\x17\n" +
+	"\x15_erasure_record_indexB\x1a\n" +
+	"\x18_legal_hold_record_index\"V\n" +
 	"\x0eDecidedAttempt\x12!\n" +
 	"\fclaim_digest\x18\x01 \x01(\fR\vclaimDigest\x12!\n" +
 	"\frecord_index\x18\x02 \x01(\x04R\vrecordIndex\"\xee\x03\n" +
@@ -1498,50 +1605,52 @@ func file_quorate_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_quorate_v1_ledger_proto_rawDescData
 }
 
-var file_quorate_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_quorate_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_quorate_v1_ledger_proto_goTypes = []any{
 	(*LedgerSnapshot)(nil),    // 0: quorate.v1.LedgerSnapshot
 	(*LedgerState)(nil),       // 1: quorate.v1.LedgerState
-	(*ArchiveSettings)(nil),   // 2: quorate.v1.ArchiveSettings
-	(*MembershipState)(nil),   // 3: quorate.v1.MembershipState
-	(*MemberState)(nil),       // 4: quorate.v1.MemberState
-	(*OpenOverturn)(nil),      // 5: quorate.v1.OpenOverturn
-	(*VoidBatches)(nil),       // 6: quorate.v1.VoidBatches
-	(*VoidSession)(nil),       // 7: quorate.v1.VoidSession
-	(*AuthorizedClient)(nil),  // 8: quorate.v1.AuthorizedClient
-	(*ClaimRow)(nil),          // 9: quorate.v1.ClaimRow
-	(*DecidedAttempt)(nil),    // 10: quorate.v1.DecidedAttempt
-	(*LedgerManifest)(nil),    // 11: quorate.v1.LedgerManifest
-	(*ArchiveGap)(nil),        // 12: quorate.v1.ArchiveGap
-	(*ConsensusPosition)(nil), // 13: quorate.v1.ConsensusPosition
-	(*Tally)(nil),             // 14: quorate.v1.Tally
-	(*ReplicaState)(nil),      // 15: quorate.v1.ReplicaState
-	(*RevokedToken)(nil),      // 16: quorate.v1.RevokedToken
-	(*OpenCommitTotals)(nil),  // 17: quorate.v1.OpenCommitTotals
+	(*LegalHold)(nil),         // 2: quorate.v1.LegalHold
+	(*ArchiveSettings)(nil),   // 3: quorate.v1.ArchiveSettings
+	(*MembershipState)(nil),   // 4: quorate.v1.MembershipState
+	(*MemberState)(nil),       // 5: quorate.v1.MemberState
+	(*OpenOverturn)(nil),      // 6: quorate.v1.OpenOverturn
+	(*VoidBatches)(nil),       // 7: quorate.v1.VoidBatches
+	(*VoidSession)(nil),       // 8: quorate.v1.VoidSession
+	(*AuthorizedClient)(nil),  // 9: quorate.v1.AuthorizedClient
+	(*ClaimRow)(nil),          // 10: quorate.v1.ClaimRow
+	(*DecidedAttempt)(nil),    // 11: quorate.v1.DecidedAttempt
+	(*LedgerManifest)(nil),    // 12: quorate.v1.LedgerManifest
+	(*ArchiveGap)(nil),        // 13: quorate.v1.ArchiveGap
+	(*ConsensusPosition)(nil), // 14: quorate.v1.ConsensusPosition
+	(*Tally)(nil),             // 15: quorate.v1.Tally
+	(*ReplicaState)(nil),      // 16: quorate.v1.ReplicaState
+	(*RevokedToken)(nil),      // 17: quorate.v1.RevokedToken
+	(*OpenCommitTotals)(nil),  // 18: quorate.v1.OpenCommitTotals
 }
 var file_quorate_v1_ledger_proto_depIdxs = []int32{
-	13, // 0: quorate.v1.LedgerSnapshot.position:type_name -> quorate.v1.ConsensusPosition
+	14, // 0: quorate.v1.LedgerSnapshot.position:type_name -> quorate.v1.ConsensusPosition
 	1,  // 1: quorate.v1.LedgerSnapshot.state:type_name -> quorate.v1.LedgerState
-	14, // 2: quorate.v1.LedgerSnapshot.tallies:type_name -> quorate.v1.Tally
-	15, // 3: quorate.v1.LedgerState.replicas:type_name -> quorate.v1.ReplicaState
-	8,  // 4: quorate.v1.LedgerState.clients:type_name -> quorate.v1.AuthorizedClient
-	16, // 5: quorate.v1.LedgerState.revoked_tokens:type_name -> quorate.v1.RevokedToken
-	8,  // 6: quorate.v1.LedgerState.revoked_clients:type_name -> quorate.v1.AuthorizedClient
-	6,  // 7: quorate.v1.LedgerState.void_batches:type_name -> quorate.v1.VoidBatches
-	5,  // 8: quorate.v1.LedgerState.open_overturns:type_name -> quorate.v1.OpenOverturn
-	3,  // 9: quorate.v1.LedgerState.memberships:type_name -> quorate.v1.MembershipState
-	2,  // 10: quorate.v1.LedgerState.archive_settings:type_name -> quorate.v1.ArchiveSettings
-	4,  // 11: quorate.v1.MembershipState.replicas:type_name -> quorate.v1.MemberState
-	14, // 12: quorate.v1.OpenOverturn.tally:type_name -> quorate.v1.Tally
-	7,  // 13: quorate.v1.VoidBatches.sessions:type_name -> quorate.v1.VoidSession
-	10, // 14: quorate.v1.ClaimRow.attempts:type_name -> quorate.v1.DecidedAttempt
-	12, // 15: quorate.v1.LedgerManifest.gaps:type_name -> quorate.v1.ArchiveGap
-	17, // 16: quorate.v1.LedgerManifest.open_commit_totals:type_name -> quorate.v1.OpenCommitTotals
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	15, // 2: quorate.v1.LedgerSnapshot.tallies:type_name -> quorate.v1.Tally
+	16, // 3: quorate.v1.LedgerState.replicas:type_name -> quorate.v1.ReplicaState
+	9,  // 4: quorate.v1.LedgerState.clients:type_name -> quorate.v1.AuthorizedClient
+	17, // 5: quorate.v1.LedgerState.revoked_tokens:type_name -> quorate.v1.RevokedToken
+	9,  // 6: quorate.v1.LedgerState.revoked_clients:type_name -> quorate.v1.AuthorizedClient
+	7,  // 7: quorate.v1.LedgerState.void_batches:type_name -> quorate.v1.VoidBatches
+	6,  // 8: quorate.v1.LedgerState.open_overturns:type_name -> quorate.v1.OpenOverturn
+	4,  // 9: quorate.v1.LedgerState.memberships:type_name -> quorate.v1.MembershipState
+	3,  // 10: quorate.v1.LedgerState.archive_settings:type_name -> quorate.v1.ArchiveSettings
+	2,  // 11: quorate.v1.LedgerState.legal_holds:type_name -> quorate.v1.LegalHold
+	5,  // 12: quorate.v1.MembershipState.replicas:type_name -> quorate.v1.MemberState
+	15, // 13: quorate.v1.OpenOverturn.tally:type_name -> quorate.v1.Tally
+	8,  // 14: quorate.v1.VoidBatches.sessions:type_name -> quorate.v1.VoidSession
+	11, // 15: quorate.v1.ClaimRow.attempts:type_name -> quorate.v1.DecidedAttempt
+	13, // 16: quorate.v1.LedgerManifest.gaps:type_name -> quorate.v1.ArchiveGap
+	18, // 17: quorate.v1.LedgerManifest.open_commit_totals:type_name -> quorate.v1.OpenCommitTotals
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_quorate_v1_ledger_proto_init() }
@@ -1554,15 +1663,15 @@ func file_quorate_v1_ledger_proto_init() {
 	file_quorate_v1_revocation_proto_init()
 	file_quorate_v1_tally_proto_init()
 	file_quorate_v1_ledger_proto_msgTypes[1].OneofWrappers = []any{}
-	file_quorate_v1_ledger_proto_msgTypes[9].OneofWrappers = []any{}
-	file_quorate_v1_ledger_proto_msgTypes[11].OneofWrappers = []any{}
+	file_quorate_v1_ledger_proto_msgTypes[10].OneofWrappers = []any{}
+	file_quorate_v1_ledger_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorate_v1_ledger_proto_rawDesc), len(file_quorate_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

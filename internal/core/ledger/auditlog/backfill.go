@@ -20,14 +20,19 @@ func (l *Log) FindGapBelow(endIndex uint64) *wire.ArchiveGap {
 	return nil
 }
 
-// SplitGap lets ImportEntries follow the hash chain from entry endIndex-1, for whose digest an honest peer
-// must vouch. It does nothing unless endIndex is inside a gap, or if there are too many gaps.
-func (l *Log) SplitGap(endIndex uint64, digest []byte) error {
+// TrustEntry takes entry endIndex-1 as an honest peer has encoded it. ImportEntries then accepts its erasures, and follows
+// the hash chain from it even if endIndex is inside a gap, unless there are too many gaps.
+func (l *Log) TrustEntry(endIndex uint64, encoded []byte) error {
+	var entry wire.ArchiveEntry
+	if err := entry.UnmarshalVTUnsafe(encoded); err != nil {
+		return nil //nolint:nilerr // Only more than f faulty peers can agree on such an entry.
+	}
+	l.agreedDigest = sha256.Sum256(encoded)
 	gaps, upper := l.rows.Manifest.Gaps, l.findGap(endIndex)
 	if upper == nil || upper.FirstIndex == endIndex || len(gaps) >= maxGapCount {
 		return nil
 	}
-	l.rows.Manifest.Gaps = slices.Insert(gaps, slices.Index(gaps, upper), &wire.ArchiveGap{FirstIndex: upper.FirstIndex, EndIndex: endIndex, Digest: digest})
+	l.rows.Manifest.Gaps = slices.Insert(gaps, slices.Index(gaps, upper), &wire.ArchiveGap{FirstIndex: upper.FirstIndex, EndIndex: endIndex, Digest: computeEntryDigest(&entry)})
 	upper.FirstIndex = endIndex
 	return l.rows.CommitWithManifest()
 }
@@ -63,15 +68,16 @@ func (l *Log) ImportEntries(response *wire.ArchiveResponse) (accepted bool, err 
 	}
 	gap, expiredCount := l.rows.Manifest.Gaps[gapIndex], uint64(0)
 	for _, encoded := range response.Entries {
-		digest := sha256.Sum256(encoded)
-		var entry wire.ArchiveEntry
-		if !bytes.Equal(digest[:], gap.Digest) || entry.UnmarshalVTUnsafe(encoded) != nil {
+		entry, err := l.openImportedEntry(encoded, gap.Digest)
+		if err != nil {
+			return false, err
+		} else if entry == nil {
 			break
 		}
 		accepted = true
 		gap.EndIndex--
 		gap.Digest = bytes.Clone(entry.PreviousDigest)
-		l.writeEntry(gap.EndIndex, encoded, &entry)
+		l.writeEntry(gap.EndIndex, encodeEntry(entry), entry)
 		if entry.PreviousTimeMs < l.state.RetentionHorizonMs {
 			expiredCount = max(expiredCount, gap.EndIndex)
 		}
@@ -97,6 +103,36 @@ func (l *Log) ImportEntries(response *wire.ArchiveResponse) (accepted bool, err 
 	return true, l.rows.CommitWithManifest()
 }
 
+// openImportedEntry returns the entry without the texts of erased histories, or nil unless it has expectedDigest and
+// all other texts. The digest of a converted entry proves nothing, so that needs TrustEntry.
+func (l *Log) openImportedEntry(encoded, expectedDigest []byte) (*wire.ArchiveEntry, error) {
+	hashedPart, textCount := cutTexts(encoded)
+	entry := &wire.ArchiveEntry{}
+	isChained := hasDigest(hashedPart, expectedDigest)
+	if !isChained && sha256.Sum256(encoded) != l.agreedDigest || entry.UnmarshalVTUnsafe(hashedPart) != nil ||
+		!isChained && !bytes.Equal(entry.OriginalDigest, expectedDigest) ||
+		textCount != len(entry.GetBlock().GetSubmissions()) || entry.UnmarshalVTUnsafe(encoded[len(hashedPart):]) != nil {
+		return nil, nil //nolint:nilerr // Only a storage failure is an error.
+	}
+	for position, submission := range entry.GetBlock().GetSubmissions() {
+		text := entry.SubmissionTexts[position]
+		if hasDigest(text, submission.TextDigest) {
+			continue
+		}
+		// An accepted loss can void the record of an erasure that the peers have carried out.
+		isErased, err := l.IsErased(submission.OriginalId)
+		if err != nil || len(text) > 0 || !isErased && sha256.Sum256(encoded) != l.agreedDigest {
+			return nil, err
+		}
+	}
+	if l.state.ErasedHistoryCount > 0 {
+		if _, err := removeErasedTexts(entry, l.IsErased); err != nil {
+			return nil, err
+		}
+	}
+	return entry, nil
+}
+
 // voidEntryStep is the number of entries by which one extendGapOverVoidEntries extends a gap.
 const voidEntryStep = 256
 
@@ -115,7 +151,7 @@ func (l *Log) extendGapOverVoidEntries(gap *wire.ArchiveGap) error {
 	} else if err != nil {
 		return err
 	}
-	if digest := sha256.Sum256(wire.Encode(previous)); !bytes.Equal(digest[:], gap.Digest) {
+	if !bytes.Equal(computeEntryDigest(previous), gap.Digest) {
 		for gap.EndIndex-gap.FirstIndex < voidEntryStep && isStoredBefore(gap.FirstIndex) {
 			gap.FirstIndex--
 		}

@@ -11,7 +11,6 @@ import (
 	"github.com/transparency-dev/merkle/proof"
 	"github.com/transparency-dev/merkle/rfc6962"
 
-	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/evidence"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -19,8 +18,14 @@ import (
 )
 
 // AppendBlock stores the items at retainedIndexes, and only the subtree hashes of the others, so
-// that a replica cannot fill the disks by padding a block that holds one valid vote.
-func (l *Log) AppendBlock(delivered *block.Block, retainedIndexes []uint32) {
+// that a replica cannot fill the disks by padding a block that holds one valid vote. If separatesSubmissions
+// is set, it stores the arguments of AddSubmission instead of the batches.
+func (l *Log) AppendBlock(delivered *block.Block, retainedIndexes []uint32, separatesSubmissions bool) {
+	if separatesSubmissions {
+		retainedIndexes = slices.DeleteFunc(retainedIndexes, func(index uint32) bool { return isBatch(delivered.Items[index]) })
+	} else {
+		l.submissions, l.texts = nil, nil
+	}
 	header := delivered.Header
 	archived := &wire.ArchivedBlock{
 		Header: &wire.BlockHeader{
@@ -29,6 +34,7 @@ func (l *Log) AppendBlock(delivered *block.Block, retainedIndexes []uint32) {
 		},
 		Items:       selectItems(delivered.Items, retainedIndexes),
 		ItemIndexes: retainedIndexes,
+		Submissions: l.submissions,
 	}
 	if nodeIDs := listOmittedNodes(archived); nodeIDs != nil {
 		tree := payloadTree{}
@@ -37,13 +43,11 @@ func (l *Log) AppendBlock(delivered *block.Block, retainedIndexes []uint32) {
 				tree.addItem(uint64(index), item)
 			}
 		}
-		for _, nodeID := range nodeIDs {
-			archived.OmittedHashes = append(archived.OmittedHashes, tree.computeHash(nodeID))
-		}
+		archived.OmittedHashes = tree.computeHashes(nodeIDs)
 	}
-	entry := &wire.ArchiveEntry{Kind: &wire.ArchiveEntry_Block{Block: archived}}
-	l.appendEntry(entry, l.state.TimeMs)
-	// An overturn has no votes, but an entry of the same form lets ReadOverturnClaim find its claim.
+	l.appendEntry(&wire.ArchiveEntry{Kind: &wire.ArchiveEntry_Block{Block: archived}, SubmissionTexts: l.texts}, l.state.TimeMs)
+	l.submissions, l.texts = nil, nil
+	// A resolution has no votes, but an entry of the same form locates its claim and its note.
 	for _, overturn := range l.overturns {
 		l.appendTallyEntry(overturn, l.state.TimeMs)
 	}
@@ -58,8 +62,11 @@ func selectItems(items [][]byte, indexes []uint32) [][]byte {
 	return selected
 }
 
-// listOmittedNodes returns the largest perfect subtrees that hold no retained item.
+// listOmittedNodes returns the largest perfect subtrees that hold no retained item. A block without items needs no proof.
 func listOmittedNodes(archived *wire.ArchivedBlock) (nodeIDs []compact.NodeID) {
+	if len(archived.ItemIndexes) == 0 {
+		return nil
+	}
 	begin := uint64(0)
 	for _, index := range archived.ItemIndexes {
 		nodeIDs = compact.RangeNodes(begin, uint64(index), nodeIDs)
@@ -85,10 +92,29 @@ func (t payloadTree) computeHash(nodeID compact.NodeID) []byte {
 	return t[nodeID]
 }
 
+func (t payloadTree) computeHashes(nodeIDs []compact.NodeID) (hashes [][]byte) {
+	for _, nodeID := range nodeIDs {
+		hashes = append(hashes, t.computeHash(nodeID))
+	}
+	return hashes
+}
+
+func newPayloadTree(archived *wire.ArchivedBlock) payloadTree {
+	tree := payloadTree{}
+	for position, index := range archived.ItemIndexes {
+		tree.addItem(uint64(index), archived.Items[position])
+	}
+	for position, nodeID := range listOmittedNodes(archived) {
+		tree[nodeID] = archived.OmittedHashes[position]
+	}
+	return tree
+}
+
 // openedBlock is a decoded audit log entry. Its tree is built by the first proof.
 type openedBlock struct {
 	entryIndex uint64
 	archived   *wire.ArchivedBlock
+	texts      [][]byte
 	// proofMutex guards tree and the payload root of the header.
 	proofMutex sync.Mutex
 	tree       payloadTree
@@ -113,7 +139,7 @@ func (r Reader) openArchivedBlock(entryIndex uint64) (*openedBlock, error) {
 	if err != nil {
 		return nil, err
 	}
-	opened := &openedBlock{entryIndex: entryIndex, archived: entry.GetBlock()}
+	opened := &openedBlock{entryIndex: entryIndex, archived: entry.GetBlock(), texts: entry.SubmissionTexts}
 	if r.isCaching {
 		r.blockCache.Add(entryIndex, opened)
 	}
@@ -146,13 +172,7 @@ func (b *openedBlock) proveItem(itemIndex uint32) (record.VoteProof, error) {
 	defer b.proofMutex.Unlock()
 	archived := b.archived
 	if b.tree == nil {
-		b.tree = payloadTree{}
-		for position, index := range archived.ItemIndexes {
-			b.tree.addItem(uint64(index), archived.Items[position])
-		}
-		for position, nodeID := range listOmittedNodes(archived) {
-			b.tree[nodeID] = archived.OmittedHashes[position]
-		}
+		b.tree = newPayloadTree(archived)
 	}
 	index, itemCount := uint64(itemIndex), uint64(archived.Header.ItemCount)
 	nodes, err := proof.Inclusion(index, itemCount)
@@ -169,42 +189,4 @@ func (b *openedBlock) proveItem(itemIndex uint32) (record.VoteProof, error) {
 	}
 	archived.Header.PayloadRoot, err = proof.RootFromInclusionProof(hasher, index, itemCount, hasher.HashLeaf(item), hashes)
 	return record.VoteProof{Header: evidence.NewBlockHeader(archived.Header), Item: item, Index: int(index), Proof: hashes}, err
-}
-
-// ClaimReader reads archived claims. It keeps the last batch, which neighbouring tallies share.
-type ClaimReader struct {
-	entries  Reader
-	location *wire.ItemLocation
-	batch    *wire.SubmissionBatch
-}
-
-// NewClaimReader returns a reader for use on one goroutine.
-func (r Reader) NewClaimReader() *ClaimReader { return &ClaimReader{entries: r} }
-
-// ReadClaim returns ErrNotStored unless the claim has expectedDigest. Until the back-fill reaches it,
-// an entry may be from a commit that an accepted loss has voided.
-func (r *ClaimReader) ReadClaim(stored *wire.Tally, expectedDigest claim.Digest) (*claim.Claim, error) {
-	if !stored.ClaimLocation.EqualVT(r.location) {
-		opened, err := r.entries.openArchivedBlock(stored.ClaimLocation.ArchiveIndex)
-		if err != nil {
-			return nil, err
-		}
-		encoded, err := opened.findItem(stored.ClaimLocation.ItemIndex)
-		if err != nil {
-			return nil, err
-		}
-		var item wire.Item
-		if err := item.UnmarshalVTUnsafe(encoded); err != nil {
-			return nil, err
-		}
-		r.location, r.batch = stored.ClaimLocation, item.GetSubmissions()
-	}
-	if submissions := r.batch.GetSubmissions(); int(stored.SubmissionIndex) < len(submissions) {
-		if archived, err := claim.Parse(submissions[stored.SubmissionIndex].Claim); err == nil {
-			if facts := archived.GetFacts(); facts.ComputeDigest() == expectedDigest {
-				return archived, nil
-			}
-		}
-	}
-	return nil, fmt.Errorf("audit log entry %d lacks claim %s, so it is void and %w", stored.ClaimLocation.GetArchiveIndex(), expectedDigest, ErrNotStored)
 }

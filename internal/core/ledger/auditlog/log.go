@@ -29,12 +29,20 @@ type Log struct {
 	rows                    *rowstore.Store
 	log                     *recordlog.Log
 	findOldestWaitingCommit WaitingCommitFinder
+	// IsErased reports whether the history of originalID is erased. It must be set before ImportEntries.
+	IsErased func(originalID string) (bool, error)
 	// Of the replicated state, the Log changes only the head of the hash chain and the open overturns.
 	state *wire.LedgerState
 	// openClaims counts the enqueued claims and the open tallies by the index of the entry that holds the claim.
 	openClaims map[uint64]int
 	// overturns holds the locations of the claims that resolutions in the running block have carried.
 	overturns []*wire.Tally
+	// submissions and texts hold the accepted submissions of the running block, and returned the returned claims of the running commit.
+	submissions []*wire.ArchivedSubmission
+	texts       [][]byte
+	returned    []*wire.ReturnedClaim
+	// agreedDigest is the SHA-256 of the last encoded entry that TrustEntry has received.
+	agreedDigest [sha256.Size]byte
 	// firstNeededIndex is the first entry of the running commit, or that of the oldest claim that was open before it.
 	firstNeededIndex uint64
 	// cachedRetention is a final result of findFirstNeededIndex, which would otherwise read the same records at every snapshot.
@@ -76,8 +84,9 @@ func (l *Log) appendEntry(entry *wire.ArchiveEntry, timeMs int64) {
 	if rules.GetNearestDefinition(l.state.RulesVersion).Ledger.RetainsOpenClaims {
 		entry.NeededPredecessorCount = l.state.ArchiveSize - l.findFirstOverturnIndex(l.firstNeededIndex)
 	}
-	l.entryBuffer = wire.Append(l.entryBuffer[:0], entry)
+	l.entryBuffer = appendHashedPart(l.entryBuffer[:0], entry)
 	digest := sha256.Sum256(l.entryBuffer)
+	l.entryBuffer = appendTexts(l.entryBuffer, entry)
 	l.state.ArchiveDigest = digest[:]
 	l.state.ArchiveSize++
 	l.writeEntry(l.state.ArchiveSize-1, l.entryBuffer, entry)
@@ -90,6 +99,9 @@ func (l *Log) writeEntry(index uint64, encoded []byte, entry *wire.ArchiveEntry)
 	}
 	for _, late := range entry.GetLateVotes().GetVotes() {
 		l.rows.GetBatch().Put(buildLateVoteKey(late.DecisionIndex, int(late.Vote.Replica)), rowstore.EncodeIndex(index))
+	}
+	for _, returned := range entry.GetReturnedClaims().GetClaims() {
+		l.rows.GetBatch().Put(buildReturnedClaimKey(returned.OriginalId, returned.ArchiveIndex), nil)
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-// Reader reads the entries of the audit log, which never change. It is safe for concurrent use,
+// Reader reads the entries of the audit log, which only an erasure changes. It is safe for concurrent use,
 // also while the audit log is written.
 type Reader struct {
 	store kv.Store
@@ -109,7 +109,7 @@ func (r Reader) ServeEntries(request *wire.ArchiveRequest) (*wire.ArchiveRespons
 		} else if err != nil {
 			return nil, err
 		}
-		encoded := wire.Encode(entry)
+		encoded := encodeEntry(entry)
 		response.Entries = append(response.Entries, encoded)
 		byteCount += len(encoded)
 	}

@@ -31,7 +31,9 @@ type Index struct {
 	openCommits      rowOverlay
 	openCommitTotals *wire.OpenCommitTotals
 	changedCommits   []uint64
-	onRowChange      func(claimID string)
+	// erasures holds the erasures since the last CommitChanges.
+	erasures    []Erasure
+	onRowChange func(claimID string)
 	// rowVersion rises before each change of the stored rows.
 	rowVersion atomic.Uint64
 }
@@ -168,6 +170,7 @@ func (x *Index) CommitChanges() error {
 	clear(x.shortRows)
 	clear(x.changedRows)
 	x.writeQueueChanges()
+	x.writeErasures()
 	x.openCommits.flushChanges(x.rows.GetBatch())
 	x.rows.Manifest.OpenCommitTotals, x.changedCommits = proto.CloneOf(x.openCommitTotals), nil
 	x.rowVersion.Add(1)

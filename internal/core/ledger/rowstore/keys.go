@@ -21,6 +21,8 @@ const (
 	PrefixClaim = 'c'
 	// PrefixDeadline + release deadline + record index is empty, and exists while that commit is open.
 	PrefixDeadline = 'd'
+	// PrefixErasure + record index holds the original ID of an erased history, until this node has removed its text.
+	PrefixErasure = 'e'
 	// PrefixPackNode + record index holds the row of PrefixTreeNode for the last record of a pack.
 	PrefixPackNode = 'j'
 	// PrefixPack + index of the first record holds a pack of records, which replaces their rows and their tree rows.
@@ -50,6 +52,9 @@ const (
 	PrefixReviewQueue = 'u'
 	// PrefixOpenCommit + record index holds an OpenCommitRow.
 	PrefixOpenCommit = 'v'
+	// PrefixReturnedClaim + original ID + 0 + audit log index is empty, and exists if that entry holds a claim that the
+	// waiting line has returned.
+	PrefixReturnedClaim = 'w'
 )
 
 // BuildIndexKey returns a key that sorts by index.

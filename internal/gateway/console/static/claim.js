@@ -6,8 +6,8 @@ import { renderAnswers, renderRationales } from "./answers.js";
 import { fetchJSON, fetchText, getCommittee, hasStatus } from "./api.js";
 import { describeCause } from "./codes.js";
 import { applyFinalization, getClaimLocation, isFinalDenial, renderClaimLink, renderOutcome, summarizeDecision } from "./decisions.js";
-import { renderParagraphs } from "./direction.js";
 import { createBadge, createDefinitions, createDownloadButton, createElement, createPanel, createTable, createTabs } from "./dom.js";
+import { renderNote, renderRetentionState } from "./erasure.js";
 import { explainDecision, renderExplanation, renderHold, renderLateDissent } from "./explanation.js";
 import { renderFinalization } from "./finalization.js";
 import { formatDateTime, formatNumber, formatSentence } from "./format.js";
@@ -44,15 +44,15 @@ const renderCertificate = ({ decision, certificate, finalization }, bundleText) 
 };
 
 /** @type {(resolution: ResolutionEvent) => HTMLElement} */
-const renderResolution = ({ record, certificate }) => createPanel("resolution", "Resolved by a person",
-  createDownloadButton("Download the resolution", `${record.claim_id}.resolution.json`, JSON.stringify({ record, certificate })),
+const renderResolution = ({ record, certificate, note, note_absence }) => createPanel("resolution", "Resolved by a person",
+  createDownloadButton("Download the resolution", `${record.claim_id}.resolution.json`, JSON.stringify({ record, certificate, note })),
   createDefinitions([
     ["Decision", [createElement("strong", { "data-current": true }, summarizeDecision(record)), record.action === "accept" && ", by accepting the held decision"]],
     ["Reason codes", record.reason_codes.length > 0 && createElement("code", {}, record.reason_codes.join(", "))],
     ["Token", record.submitter.token_name],
     ["Time", formatDateTime(record.time)],
   ]),
-  record.note && createElement("p", { class: "quoted" }, renderParagraphs(record.note)));
+  renderNote({ record, note, note_absence }));
 
 /** @type {(exclusions: ExclusionEvent[]) => HTMLElement} */
 const renderExclusions = (exclusions) =>
@@ -100,6 +100,7 @@ const renderWarnings = (shown, history, query) => {
   const [successor, open] = [findSuccessor(shown, history), findOpenDecision(history)];
   return [
     shown.simulated && createElement("p", { class: "banner warning" }, "This cluster runs simulated models. Its decisions authorize no payment."),
+    renderRetentionState(history),
     successor && createElement("p", { id: "superseded", class: "banner warning" }, "This decision is superseded by ", renderClaimLink(successor.claim_id), "."),
     open && open.sequence !== shown.sequence && createElement("p", { id: "open-item", class: "banner warning" },
       `Attempt ${open.attempt} of `, renderClaimLink(open.claim_id, { ...query, attempt: String(open.attempt) }), " is waiting for a person."),
@@ -108,9 +109,10 @@ const renderWarnings = (shown, history, query) => {
 
 /**
  * The page still shows the certified record if the token lacks the scope or retention dropped the votes.
- * @type {(decision: Decision, signal: AbortSignal) => Promise<{bundleText?: string, absenceReason?: string, isDropped?: boolean}>}
+ * @type {(decision: Decision, history: ClaimHistory, signal: AbortSignal) => Promise<{bundleText?: string, absenceReason?: string, isDropped?: boolean}>}
  */
-const fetchAudit = async ({ claim_id: claimID, attempt }, signal) => {
+const fetchAudit = async ({ claim_id: claimID, attempt }, history, signal) => {
+  if (history.erasure) return { isDropped: true, absenceReason: "The narrative, the facts and the rationales were erased." };
   try {
     return { bundleText: await fetchText(`claims/${encodeURIComponent(claimID)}/audit?attempt=${attempt}`, signal, { timeoutMilliseconds: auditTimeoutMilliseconds }) };
   } catch (error) {
@@ -125,7 +127,7 @@ const loadAttempt = async (result, history, resolution, token, page) => {
   const [decision, { query, signal }, committee] = [applyFinalization(result.decision, result.finalization?.record), page, getCommittee(result.certificate)];
   /** @type {[Awaited<ReturnType<typeof fetchAudit>>, CommitteeStatus, Policy]} */
   const [{ bundleText, absenceReason, isDropped }, status, policy] = await Promise.all([
-    fetchAudit(decision, signal), fetchJSON(`status?committee=${committee}`, signal), fetchJSON(`policy?committee=${committee}`, signal),
+    fetchAudit(decision, history, signal), fetchJSON(`status?committee=${committee}`, signal), fetchJSON(`policy?committee=${committee}`, signal),
   ]);
   /** @type {AuditBundle | undefined} */
   const bundle = bundleText && JSON.parse(bundleText);

@@ -2,8 +2,8 @@
 
 import { describeAbstention } from "./codes.js";
 import { isFinalDenial, renderClaimLink, summarizeAnswer, summarizeDecision } from "./decisions.js";
-import { renderParagraphs } from "./direction.js";
 import { createDefinitions, createElement, createPanel } from "./dom.js";
+import { renderNote } from "./erasure.js";
 import { formatCents, formatDateTime } from "./format.js";
 import { computeTotalCents, listEffects } from "./history.js";
 
@@ -80,7 +80,8 @@ export const renderExplanation = (decision) => {
  */
 export const renderHold = (decision, history, isOpen) => {
   if (!decision.hold || decision.hold === "awaiting_ballots") return null;
-  const resolution = history.resolutions.findLast(({ record }) => record.sequence < decision.sequence)?.record;
+  const resolutionEvent = history.resolutions.findLast(({ record }) => record.sequence < decision.sequence);
+  const resolution = resolutionEvent?.record;
   const dispute = listEffects(history).findLast((earlier) =>
     earlier.sequence < decision.sequence && earlier.sequence > (resolution?.sequence ?? 0) && (earlier.explanation?.disagreement || ballotHolds.includes(earlier.hold)));
   return createPanel("hold", `Why this decision ${isOpen ? "is" : "was"} held`, isOpen && "It has not changed the total.", createDefinitions([
@@ -91,7 +92,7 @@ export const renderHold = (decision, history, isOpen) => {
     ["Last resolution", resolution && [
       `${summarizeDecision(resolution)} `, createElement("code", {}, resolution.reason_codes.join(", ")),
       createElement("div", { class: "muted" }, [resolution.submitter.token_name, formatDateTime(resolution.time)].filter(Boolean).join(", ")),
-      resolution.note && createElement("p", { class: "quoted" }, renderParagraphs(resolution.note)),
+      renderNote(resolutionEvent),
     ]],
   ]));
 };

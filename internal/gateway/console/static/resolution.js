@@ -82,7 +82,7 @@ export const renderResolutionFields = (context) => {
     totalCents > 0 && createElement("fieldset", { class: "own-answer" }, renderChoice("checkbox", "reduction", "confirmed",
       createElement("span", { "data-current": true }, `Reduce the ${totalText} that is already owed`))),
     waiting && renderChoice("checkbox", "cancellation", "confirmed", "Allow a total below the payout that awaits ballots"),
-    createElement("label", {}, "Note, which stays on the certified record", createElement("textarea", { name: "note", rows: 2, dir: "auto" })),
+    createElement("label", {}, "Note, whose digest stays on the certified record", createElement("textarea", { name: "note", rows: 2, dir: "auto" })),
   ];
 };
 

@@ -1,0 +1,97 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/lorvane/quorate/client/internal/quorumclient"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/record"
+	"github.com/lorvane/quorate/verify"
+)
+
+const (
+	// notesTimeout bounds the time by which notes delay a read, whose certified answer does not depend on them.
+	notesTimeout           = 2 * time.Second
+	maxConcurrentNoteReads = 8
+)
+
+// GetNote returns the verified text behind the note_digest of a resolution, such as one from the feed. It returns
+// nil if the event has no such digest, and ErrErased or ErrDropped if the text is gone.
+func (c *Client) GetNote(ctx context.Context, event *verify.Event) (_ *record.Note, err error) {
+	defer c.guardGeneration()(&err)
+	resolution := event.Record.Resolution
+	if !resolution.HasNoteDigest() {
+		return nil, nil
+	}
+	ctx, cancel := c.runtime.LimitRead(ctx)
+	defer cancel()
+	return fetchNote(ctx, c.findCommittee(resolution.ClaimID), resolution, event.Certificate.Index)
+}
+
+func fetchNote(ctx context.Context, c *quorumclient.Committee, resolution *record.Resolution, recordIndex uint64) (*record.Note, error) {
+	note, err := quorumclient.HedgedCall[*record.Note]{
+		Ranking: c.ReadRanking, FinalCode: codes.OutOfRange, FinalCount: c.WeakQuorumSize,
+		Call: func(ctx context.Context, n *quorumclient.Node) (*record.Note, error) {
+			response, err := n.GetService().GetAudit(ctx, &wire.AuditRequest{RecordIndex: recordIndex})
+			if err != nil {
+				return nil, err
+			}
+			note := &record.Note{Text: response.Note}
+			if copy(note.Salt[:], response.NoteSalt); note.ComputeDigest() != resolution.NoteDigest {
+				return nil, n.ReportInvalidReply(errors.New("the reply is not a note with the certified note_digest"))
+			}
+			return note, nil
+		},
+	}.CallNodes(ctx, c)
+	if status.Code(err) == codes.OutOfRange {
+		return nil, explainDrop(ctx, c, resolution.ClaimID)
+	}
+	return note, err
+}
+
+// addNotes sets Note or NoteAbsence in each of events that has a note digest. An event may be nil.
+func addNotes(ctx context.Context, c *quorumclient.Committee, events ...*verify.Event) {
+	var reads errgroup.Group
+	reads.SetLimit(maxConcurrentNoteReads)
+	deadline := time.Now().Add(notesTimeout)
+	for _, event := range events {
+		if event == nil || !event.Record.Resolution.HasNoteDigest() {
+			continue
+		}
+		reads.Go(func() (err error) {
+			ctx, cancel := context.WithDeadline(ctx, deadline)
+			defer cancel()
+			switch event.Note, err = fetchNote(ctx, c, event.Record.Resolution, event.Certificate.Index); {
+			case errors.Is(err, ErrErased):
+				event.NoteAbsence = verify.NoteErased
+			case errors.Is(err, ErrDropped):
+				event.NoteAbsence = verify.NoteDropped
+			case err != nil:
+				event.NoteAbsence = verify.NoteUnavailable
+			}
+			return nil
+		})
+	}
+	_ = reads.Wait()
+}
+
+// confirmNote adds its note to the resolution that answers a request with requestedText. The committee takes a
+// request that differs only in that text for a repetition, because it keeps no salt.
+func confirmNote(ctx context.Context, c *quorumclient.Committee, event *verify.Event, requestedText string) (err error) {
+	if !event.Record.Resolution.HasNoteDigest() {
+		return nil
+	}
+	event.Note, err = fetchNote(ctx, c, event.Record.Resolution, event.Certificate.Index)
+	if errors.Is(err, ErrDropped) || err == nil && event.Note.Text != requestedText {
+		return &ConflictError{Code: CodeStaleSequence}
+	} else if err != nil {
+		return quorumclient.NewUnknownOutcomeError(err)
+	}
+	return nil
+}

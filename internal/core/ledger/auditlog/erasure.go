@@ -1,0 +1,124 @@
+package auditlog
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/ledger/rowstore"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+// ErrErased means that the admin has erased the history. It wraps ErrDropped, because no node will hold the text again.
+var ErrErased error = erasedError{}
+
+type erasedError struct{}
+
+func (erasedError) Error() string { return "the history is erased" }
+func (erasedError) Unwrap() error { return ErrDropped }
+
+// AddReturnedClaim passes a claim that has left the waiting line without a tally to the next AppendReturnedClaims.
+func (l *Log) AddReturnedClaim(originalID string, location *wire.ItemLocation) {
+	l.returned = append(l.returned, &wire.ReturnedClaim{OriginalId: originalID, ArchiveIndex: location.GetArchiveIndex()})
+}
+
+// AppendReturnedClaims appends an entry unless no claim was returned since the last call.
+func (l *Log) AppendReturnedClaims() {
+	if l.returned != nil {
+		l.appendEntry(&wire.ArchiveEntry{Kind: &wire.ArchiveEntry_ReturnedClaims{ReturnedClaims: &wire.ReturnedClaims{Claims: l.returned}}}, l.state.TimeMs)
+		l.returned = nil
+	}
+}
+
+func buildReturnedClaimKey(originalID string, entryIndex uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(rowstore.BuildNameKey(rowstore.PrefixReturnedClaim, originalID), 0), entryIndex)
+}
+
+// ListReturnedClaims returns the indexes of the entries with a claim of the history that the waiting line has returned.
+func (r Reader) ListReturnedClaims(originalID string) (entryIndexes []uint64, err error) {
+	err = r.store.Scan(buildReturnedClaimKey(originalID, 0), buildReturnedClaimKey(originalID, math.MaxUint64), func(key, _ []byte) bool {
+		entryIndexes = append(entryIndexes, binary.BigEndian.Uint64(key[len(key)-8:]))
+		return true
+	})
+	return entryIndexes, err
+}
+
+// ReadVote returns the vote at a location.
+func (r Reader) ReadVote(location *wire.TallyVote) (*wire.Vote, error) {
+	opened, err := r.openArchivedBlock(location.ArchiveIndex)
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := opened.findItem(location.ItemIndex)
+	return new(wire.ItemDecoder).DecodeItem(encoded).GetVote(), err
+}
+
+// RemoveErasedTexts rewrites the entry at index without the texts of erased histories. It does nothing if that entry
+// is deleted. The entry must precede the last snapshot, because a replay would write it again.
+func (l *Log) RemoveErasedTexts(index uint64) error {
+	stored, err := l.readStoredEntry(index)
+	var entry *wire.ArchiveEntry
+	if err == nil {
+		entry, err = l.readEntry(index)
+	}
+	if errors.Is(err, ErrDropped) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if isChanged, err := removeErasedTexts(entry, l.IsErased); !isChanged || err != nil {
+		return err
+	}
+	if blockID := stored.GetBlock().SharedBlockId; blockID != nil {
+		l.rows.GetBatch().Delete(rowstore.BuildNameKey(rowstore.PrefixSharedBlock, blockID))
+	}
+	l.writeEntry(index, encodeEntry(entry), entry)
+	defer l.blockCache.Remove(index)
+	return l.rows.CommitBatch()
+}
+
+// removeErasedTexts changes entry only if it holds a text of an erased history.
+func removeErasedTexts(entry *wire.ArchiveEntry, isErased func(originalID string) (bool, error)) (isChanged bool, err error) {
+	archived, texts := entry.GetBlock(), entry.SubmissionTexts
+	isConverted := archived != nil && len(texts) == 0
+	if isConverted {
+		archived, texts = separateSubmissions(archived)
+	}
+	for position, submission := range archived.GetSubmissions() {
+		if matches, err := isErased(submission.OriginalId); err != nil {
+			return false, fmt.Errorf("look up the history %s: %w", submission.OriginalId, err)
+		} else if matches && len(texts[position]) > 0 {
+			texts[position], isChanged = nil, true
+		}
+	}
+	if isChanged && isConverted {
+		entry.OriginalDigest = computeEntryDigest(entry)
+		entry.Kind, entry.SubmissionTexts = &wire.ArchiveEntry_Block{Block: archived}, texts
+	}
+	return isChanged, nil
+}
+
+// separateSubmissions converts a block from before rules version 5. Every node derives the same result, so that more
+// than f of them can vouch for it. The notes of that time are in the records, so only the claims remain.
+func separateSubmissions(original *wire.ArchivedBlock) (converted *wire.ArchivedBlock, texts [][]byte) {
+	converted = &wire.ArchivedBlock{Header: original.Header}
+	for position, itemIndex := range original.ItemIndexes {
+		item := original.Items[position]
+		if !isBatch(item) {
+			converted.Items, converted.ItemIndexes = append(converted.Items, item), append(converted.ItemIndexes, itemIndex)
+			continue
+		}
+		for submissionIndex, submission := range new(wire.ItemDecoder).DecodeItem(item).GetSubmissions().GetSubmissions() {
+			if parsed, err := claim.Parse(submission.Claim); err == nil {
+				archived, text := newArchivedSubmission(itemIndex, uint32(submissionIndex), parsed.ID, &wire.SubmissionText{Claim: submission.Claim})
+				converted.Submissions, texts = append(converted.Submissions, archived), append(texts, text)
+			}
+		}
+	}
+	if texts != nil {
+		converted.OmittedHashes = newPayloadTree(original).computeHashes(listOmittedNodes(converted))
+	}
+	return converted, texts
+}
