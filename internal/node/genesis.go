@@ -34,7 +34,7 @@ func (n *node) requireGenesis(fail func(error)) grpc.ServerOption {
 		}
 		differingPeers.Add(peer)
 		n.logger.Warn("peer has another cluster.json and is refused", "peer", peer, "peer_genesis_digest", callerDigest, "genesis_digest", genesisDigest)
-		if replicaCount := current.membership.GetSize(); !current.ready && differingPeers.Count() > replicaCount/2 {
+		if replicaCount := current.membership.GetVoterCount(); !current.ready && (differingPeers&current.membership.GetVoters()).Count() > replicaCount/2 {
 			fail(fmt.Errorf("cluster.json has genesis digest %.16s, and %d of the %d replicas have another; copy cluster.json from one of them",
 				genesisDigest, differingPeers.Count(), replicaCount))
 		}

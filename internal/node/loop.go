@@ -104,7 +104,7 @@ func (n *node) sendMessage(message replica.Message) {
 }
 
 func (n *node) broadcastMessage(content *wire.PeerMessage) {
-	for peer := range n.view.Load().membership.GetSize() {
+	for peer := range n.view.Load().membership.GetMembers().All() {
 		if peer != n.config.Replica {
 			n.sender.Send(peer, content)
 		}

@@ -17,7 +17,7 @@ import (
 // Link is the relation to one peer for as long as it keeps its key and address.
 type Link struct {
 	Peer int
-	// Context ends when the peer is replaced or the links are closed.
+	// Context ends when the peer is replaced or removed, or the links are closed.
 	Context    context.Context
 	Connection *grpc.ClientConn
 
@@ -76,14 +76,20 @@ func ListPeerAddresses(membership *cluster.Membership, overrides map[int]string,
 	return membership.ListAddresses(peer)
 }
 
-// SetMembership replaces the link of every peer whose key or address changed. It does not block.
+// SetMembership replaces the link of every peer whose key or address changed, and ends those of former members. It does not block.
 func (l *Links) SetMembership(membership *cluster.Membership) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for peer := range membership.Replicas {
+	for peer, link := range l.links {
+		if !membership.GetMembers().Contains(peer) {
+			link.cancel()
+			delete(l.links, peer)
+		}
+	}
+	for peer := range membership.GetMembers().All() {
 		addresses := ListPeerAddresses(membership, l.config.Addresses, peer)
 		address := addresses[0]
-		key, previous := membership.Keys[peer], l.links[peer]
+		key, previous := membership.GetMemberKey(peer), l.links[peer]
 		if l.isClosed || peer == l.config.Self || previous != nil && previous.key.Equal(key) && previous.address == address {
 			continue
 		}

@@ -62,9 +62,9 @@ type Relay struct {
 	mutex      sync.Mutex
 	membership *cluster.Membership
 	peers      [cluster.MaxReplicaCount]relayPeer
-	// excluded replicas are neither an end of a session nor on its path.
-	excluded  replicaset.Set
-	tickCount int
+	// Only the voters that are not excluded can be an end of a session or on its path.
+	voters, excluded replicaset.Set
+	tickCount        int
 	// rotation selects among equivalent paths, and advances when a packet needs to be resent.
 	rotation int
 }
@@ -141,7 +141,7 @@ func (r *Relay) ListIndirectPeers() (relayed, unreachable replicaset.Set) {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for peer := 0; r.membership != nil && peer < r.membership.GetSize(); peer++ {
+	for peer := range r.voters.All() {
 		relayed.SetMember(peer, r.GetRoute(peer).IsRelayed())
 		unreachable.SetMember(peer, peer != r.self && r.peers[peer].isSilent())
 	}
@@ -158,13 +158,13 @@ func (r *Relay) CountCommonNeighbors(peer int) int {
 func (r *Relay) setMembership(membership *cluster.Membership) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for peer, key := range membership.Keys {
-		if r.membership != nil && !r.membership.Keys[peer].Equal(key) {
+	for peer := range r.peers {
+		if r.voters.Contains(peer) && !r.membership.Keys[peer].Equal(membership.GetVoterKey(peer)) {
 			r.closeSession(peer)
 		}
 		r.inboxes[peer].replicaCount.Store(uint32(membership.GetSize()))
 	}
-	r.membership = membership
+	r.membership, r.voters = membership, membership.GetVoters()
 }
 
 // recordHeartbeat notes the heartbeatCount-th heartbeat of a direct stream to peer.
@@ -233,9 +233,9 @@ func (r *Relay) setRoute(peer int, next *session) {
 	}
 }
 
-// isUsablePeer reports whether index names another replica that is not excluded.
+// isUsablePeer reports whether index names another voter that is not excluded.
 func (r *Relay) isUsablePeer(index uint32) bool {
-	return index < uint32(r.membership.GetSize()) && int(index) != r.self && !r.excluded.Contains(int(index))
+	return index < cluster.MaxReplicaCount && r.voters.Contains(int(index)) && int(index) != r.self && !r.excluded.Contains(int(index))
 }
 
 func (r *Relay) listNeighbors() (neighbors replicaset.Set) {
@@ -243,7 +243,7 @@ func (r *Relay) listNeighbors() (neighbors replicaset.Set) {
 		state := &r.peers[peer]
 		neighbors.SetMember(peer, state.heartbeatCount >= minNeighborHeartbeats && state.silentTicks < neighborSilenceTicks && !state.direct.isSlow())
 	}
-	return neighbors &^ r.excluded
+	return neighbors & r.voters &^ r.excluded
 }
 
 // listIntermediates returns the peers that this node reaches on a fast direct path, and that claim to reach target.
@@ -252,5 +252,5 @@ func (r *Relay) listIntermediates(target int) (intermediates replicaset.Set) {
 		state := &r.peers[peer]
 		intermediates.SetMember(peer, peer != target && !state.isSilent() && !state.direct.isSlow() && state.neighbors.Contains(target))
 	}
-	return intermediates &^ r.excluded
+	return intermediates & r.voters &^ r.excluded
 }

@@ -152,7 +152,7 @@ func TestHolderRefusesInvalidShards(t *testing.T) {
 		committee := newTestCommittee(t, 4)
 		committee.startReplicas(0, 1, 2)
 		saved := committee.disperseTexts(1, 0)
-		coder := committee.replicas[holder].view.Coder
+		coder := committee.replicas[holder].view.GetCoder()
 		newShard := func(id codec.SegmentID, segment []byte) *wire.Shard { return coder.EncodeSegment(id, segment)[holder] }
 		own, segment := codec.SegmentID{Number: 1, Author: sender}, []byte("segment")
 		// One connection serves all cases, because a key may hold only a few.
@@ -199,7 +199,7 @@ func TestRetrieveRefusesInvalidSegments(t *testing.T) {
 		clients := []rpc.ShardServiceClient{committee.dialHolder(author, 0), committee.dialHolder(author, 1), committee.dialHolder(author, 2)}
 		encodeTexts := func(number uint64, dictionary *codec.Dictionary, texts ...[]byte) (shards []*wire.Shard) {
 			codec.PackSegment(texts, dictionary, func(segment []byte) {
-				shards = reader.view.Coder.EncodeSegment(codec.SegmentID{Number: number, Author: author}, segment)
+				shards = reader.view.GetCoder().EncodeSegment(codec.SegmentID{Number: number, Author: author}, segment)
 			})
 			return shards
 		}
@@ -210,7 +210,7 @@ func TestRetrieveRefusesInvalidSegments(t *testing.T) {
 			"size exceeds":                 encodeTexts(1, nil, text, make([]byte, 4*codec.MaxSegmentBytes)),
 			"no reply with the digest":     encodeTexts(2, nil, []byte("another text")),
 			"depend on another dictionary": encodeTexts(3, selfReferring, prose),
-			"not of format version":        reader.view.Coder.EncodeSegment(codec.SegmentID{Number: 4, Author: author}, rationaletest.GenerateText(1, 100)),
+			"not of format version":        reader.view.GetCoder().EncodeSegment(codec.SegmentID{Number: 4, Author: author}, rationaletest.GenerateText(1, 100)),
 			"decode the segment":           codec.BuildShards(&wire.Shard{Segment: 5, Author: author}, [][]byte{{1}, {1, 2}, {1, 2, 3}, {1}}),
 		} {
 			for holder, client := range clients {
@@ -240,7 +240,7 @@ func TestPeerThatNeverReadsHoldsFewResponses(t *testing.T) {
 		})
 		committee.startReplicas(0)
 		holder := committee.replicas[0]
-		_, err := holder.store.AppendShards(holder.view.Coder.EncodeSegment(codec.SegmentID{Number: 1}, make([]byte, 2*shardstore.BatchBytes))[:1])
+		_, err := holder.store.AppendShards(holder.view.GetCoder().EncodeSegment(codec.SegmentID{Number: 1}, make([]byte, 2*shardstore.BatchBytes))[:1])
 		require.NoError(t, err)
 		client := committee.dialHolder(3, 0, grpc.WithStaticStreamWindowSize(64<<10))
 		const readLimit = retrieval.MaxServedReads
@@ -272,7 +272,7 @@ func TestAuthorCannotExceedDiskQuota(t *testing.T) {
 		limited := committee.replicas[0]
 		var saved []savedText
 		sendSegment := func(number uint64, holders ...int) {
-			shards := limited.view.Coder.EncodeSegment(codec.SegmentID{Number: number, Author: author}, make([]byte, 2*baseQuotaBytes))
+			shards := limited.view.GetCoder().EncodeSegment(codec.SegmentID{Number: number, Author: author}, make([]byte, 2*baseQuotaBytes))
 			for _, holder := range holders {
 				_, err := committee.sendShards(committee.dialHolder(author, holder), shards[holder])
 				assert.NoError(t, err)
@@ -319,7 +319,7 @@ func TestAuthorCannotExceedTransferRate(t *testing.T) {
 		var sender sync.WaitGroup
 		sender.Go(func() {
 			for seed := range 3 {
-				_, err := committee.sendShards(client, limited.view.Coder.EncodeSegment(codec.SegmentID{Number: 1, Author: author}, rationaletest.GenerateText(seed, burstBytes))[0])
+				_, err := committee.sendShards(client, limited.view.GetCoder().EncodeSegment(codec.SegmentID{Number: 1, Author: author}, rationaletest.GenerateText(seed, burstBytes))[0])
 				assert.NoError(t, err)
 				answerCount.Add(1)
 			}
@@ -343,7 +343,7 @@ func TestExcludedReplicaIsNotServed(t *testing.T) {
 		committee.wipeReplicas(0)
 		holder, client := committee.replicas[0], committee.dialHolder(excluded, 0)
 		holder.SetLedgerState(clusterview.LedgerState{Excluded: 1 << excluded})
-		shard := holder.view.Coder.EncodeSegment(codec.SegmentID{Number: 1, Author: excluded}, []byte("segment"))[0]
+		shard := holder.view.GetCoder().EncodeSegment(codec.SegmentID{Number: 1, Author: excluded}, []byte("segment"))[0]
 		_, err := committee.sendShards(client, shard)
 		require.Equal(t, codes.PermissionDenied, status.Code(err))
 		_, err = client.ListShards(t.Context(), &wire.ListShardsRequest{})
@@ -375,7 +375,7 @@ func TestInvalidCodeWordsUseOnlyTheirAuthorsRepairBudget(t *testing.T) {
 		}
 		time.Sleep(time.Second)
 		for _, segmentAuthor := range []uint32{1, author} {
-			shards := rebuilder.view.Coder.EncodeSegment(codec.SegmentID{Number: 2, Author: segmentAuthor}, []byte("segment"))
+			shards := rebuilder.view.GetCoder().EncodeSegment(codec.SegmentID{Number: 2, Author: segmentAuthor}, []byte("segment"))
 			for holder := 1; holder < author; holder++ {
 				_, err := committee.replicas[holder].store.AppendShards(shards[holder : holder+1])
 				require.NoError(t, err)
@@ -398,7 +398,7 @@ func TestPeerCannotExceedReadRate(t *testing.T) {
 		holder.settings.readBytesPerSecond = readBytesPerSecond
 		holder.settings.readClock = func() time.Time { return time.Unix(1, 0) }
 		committee.startReplicas(0)
-		_, err := holder.store.AppendShards(holder.view.Coder.EncodeSegment(codec.SegmentID{Number: 1}, make([]byte, 2*readBytesPerSecond))[:1])
+		_, err := holder.store.AppendShards(holder.view.GetCoder().EncodeSegment(codec.SegmentID{Number: 1}, make([]byte, 2*readBytesPerSecond))[:1])
 		require.NoError(t, err)
 		fetchShard := func(client rpc.ShardServiceClient, timeout time.Duration) error {
 			ctx, cancel := context.WithTimeout(t.Context(), timeout)

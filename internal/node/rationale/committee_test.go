@@ -206,7 +206,7 @@ func (c *testCommittee) hasShards(holder int, saved []savedText) bool {
 	replica := c.replicas[holder]
 	for _, expected := range saved {
 		shard, err := replica.store.PeekShard(codec.SegmentID{Number: expected.locator.Segment, Author: uint32(expected.author)})
-		if err != nil || replica.view.Coder.CheckShard(shard, holder) != nil {
+		if err != nil || replica.view.GetHolders().CheckShard(shard, holder) != nil {
 			return false
 		}
 	}

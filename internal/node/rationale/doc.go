@@ -1,7 +1,7 @@
 // Package rationale keeps the models' raw replies, which never enter a block.
 //
 // An author batches its replies into segments, compresses each, and Reed-Solomon codes it into n
-// shards. Replica i is the holder of shard i. The package maintains these invariants:
+// shards. Each voter holds one of them; package shardlayout says which. The package maintains these invariants:
 //
 //   - Durability. Disperse returns only when n-f holders have fsynced their shards. The base code has
 //     f+1 data shards, so the segment then survives any f of them. At least f+1 of them hold its dictionary too.
@@ -52,7 +52,7 @@
 //	dictionary:   up to 30,848 entries of 8 bytes: a token of 1 to 8 bytes, padded with zeros.
 //	              Only its first byte can be zero.
 //	shard:        Shard of rationale.proto: author, segment number, RFC 6962 root over the SHA-256 of
-//	              all shards, inclusion proof, data, k unless it is f+1, and the dictionary segment
+//	              all shards, inclusion proof, data, k unless it is f+1, the dictionary segment and the layout
 //	file header:  "QRTSHARD" (8) | version 1 (4) | random marker (8) | CRC-32C of those (4)
 //	file record:  marker (8) | shard length (4) | CRC-32C of the shard (4) | shard
 //

@@ -100,7 +100,7 @@ func TestScanCountsLostAndAtRiskSegments(t *testing.T) {
 		committee.startReplicas(rationaletest.ListRange(0, scanner)...)
 		// The base code needs 3 shards. Segment i has i holders, and no vote names segment 1.
 		for number := range scanner {
-			shards := committee.replicas[0].view.Coder.EncodeSegment(codec.SegmentID{Number: uint64(number)}, rationaletest.GenerateText(number, 100))
+			shards := committee.replicas[0].view.GetCoder().EncodeSegment(codec.SegmentID{Number: uint64(number)}, rationaletest.GenerateText(number, 100))
 			for holder := range number {
 				_, err := committee.replicas[holder].store.AppendShards(shards[holder : holder+1])
 				require.NoError(t, err)

@@ -200,7 +200,7 @@ func TestBacklogOfAnAuthorEndsWithItsStream(t *testing.T) {
 		holder := committee.replicas[0]
 		stream, err := committee.dialHolder(3, 0).StoreShards(committee.newContext())
 		require.NoError(t, err)
-		require.NoError(t, stream.Send(&wire.ShardBatch{Shards: holder.view.Coder.EncodeSegment(codec.SegmentID{Number: 1, Author: 3}, []byte("segment"))[:1], BacklogStart: 5}))
+		require.NoError(t, stream.Send(&wire.ShardBatch{Shards: holder.view.GetCoder().EncodeSegment(codec.SegmentID{Number: 1, Author: 3}, []byte("segment"))[:1], BacklogStart: 5}))
 		waitUntil(t, "the holder knows the backlog", func() bool { return holder.receiver.GetBacklogStart(3) == 5 })
 		require.NoError(t, stream.CloseSend())
 		waitUntil(t, "the backlog ends with the stream", func() bool { return holder.receiver.GetBacklogStart(3) == 0 })

@@ -102,9 +102,9 @@ func openWithSettings(config Config, membership *cluster.Membership, settings se
 	settings.environment.Logger = config.Logger
 	environment := settings.environment.WithDefaults()
 	s := &Service{cutoffChanged: make(chan struct{}, 1), view: clusterview.New(clusterview.Config{
-		Self: config.Self, ReplicaCount: membership.GetSize(), Relay: config.Relay, SentBytes: config.SentBytes,
+		Self: config.Self, Relay: config.Relay, SentBytes: config.SentBytes,
 		Logger: environment.Logger, ReadClock: settings.readClock,
-	})}
+	}, membership)}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	fail := func(err error) {
 		s.cancel()
@@ -156,9 +156,10 @@ func (s *Service) Retrieve(ctx context.Context, author int, locator codec.Locato
 // GetHealth is [repair.Repairer.GetHealth].
 func (s *Service) GetHealth() repair.Health { return s.repairer.GetHealth() }
 
-// SetMembership follows changes of keys and addresses. It does not block.
+// SetMembership follows changes of keys, addresses and voters. It does not block.
 func (s *Service) SetMembership(membership *cluster.Membership) {
 	s.links.SetMembership(membership)
+	s.view.SetMembership(membership)
 }
 
 // SetLedgerState follows the ledger. It does not block.

@@ -98,7 +98,7 @@ func TestScanAndRepairDownloadNoShardInTransit(t *testing.T) {
 		committee, servedBytes := startSlowCommittee(t)
 		time.Sleep(5 * time.Second)
 		holder, number := committee.replicas[0], codec.ConvertToSegmentNumber(time.Now())
-		shards := holder.view.Coder.EncodeSegment(codec.SegmentID{Number: number, Author: 3}, rationaletest.GenerateText(0, 1000))
+		shards := holder.view.GetCoder().EncodeSegment(codec.SegmentID{Number: number, Author: 3}, rationaletest.GenerateText(0, 1000))
 		for _, index := range []int{1, 2} {
 			_, err := committee.replicas[index].store.AppendShards(shards[index:][:1])
 			require.NoError(t, err)

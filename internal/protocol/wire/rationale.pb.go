@@ -21,7 +21,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Shard is one replica's part of a segment. Its index in the code is that replica's index.
+// Shard is one replica's part of a segment. Its index in the code follows from that replica and the layout.
 type Shard struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Author  uint32                 `protobuf:"varint,1,opt,name=author,proto3" json:"author,omitempty"`
@@ -36,8 +36,10 @@ type Shard struct {
 	DataShardCount uint32 `protobuf:"varint,6,opt,name=data_shard_count,json=dataShardCount,proto3" json:"data_shard_count,omitempty"`
 	// The author's segment that holds the vocabulary of this one. Unset if there is none, or if it was not recorded.
 	VocabularySegment uint64 `protobuf:"fixed64,7,opt,name=vocabulary_segment,json=vocabularySegment,proto3" json:"vocabulary_segment,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The first epoch of the voters for which the segment is coded.
+	LayoutEpoch   uint32 `protobuf:"varint,8,opt,name=layout_epoch,json=layoutEpoch,proto3" json:"layout_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Shard) Reset() {
@@ -115,6 +117,13 @@ func (x *Shard) GetDataShardCount() uint32 {
 func (x *Shard) GetVocabularySegment() uint64 {
 	if x != nil {
 		return x.VocabularySegment
+	}
+	return 0
+}
+
+func (x *Shard) GetLayoutEpoch() uint32 {
+	if x != nil {
+		return x.LayoutEpoch
 	}
 	return 0
 }
@@ -453,7 +462,7 @@ var File_quorate_v1_rationale_proto protoreflect.FileDescriptor
 const file_quorate_v1_rationale_proto_rawDesc = "" +
 	"\n" +
 	"\x1aquorate/v1/rationale.proto\x12\n" +
-	"quorate.v1\x1a\x17quorate/v1/bounds.proto\"\xe9\x01\n" +
+	"quorate.v1\x1a\x17quorate/v1/bounds.proto\"\x8c\x02\n" +
 	"\x05Shard\x12\x16\n" +
 	"\x06author\x18\x01 \x01(\rR\x06author\x12\x18\n" +
 	"\asegment\x18\x02 \x01(\x06R\asegment\x12\x18\n" +
@@ -461,7 +470,8 @@ const file_quorate_v1_rationale_proto_rawDesc = "" +
 	"\x05proof\x18\x04 \x03(\fB\b\x88\xb5\x18 \x90\xb5\x18\x06R\x05proof\x12\x1b\n" +
 	"\x04data\x18\x05 \x01(\fB\a\x88\xb5\x18\x80\x80\xc0\x03R\x04data\x12(\n" +
 	"\x10data_shard_count\x18\x06 \x01(\rR\x0edataShardCount\x12-\n" +
-	"\x12vocabulary_segment\x18\a \x01(\x06R\x11vocabularySegment\"c\n" +
+	"\x12vocabulary_segment\x18\a \x01(\x06R\x11vocabularySegment\x12!\n" +
+	"\flayout_epoch\x18\b \x01(\rR\vlayoutEpoch\"c\n" +
 	"\n" +
 	"ShardBatch\x120\n" +
 	"\x06shards\x18\x01 \x03(\v2\x11.quorate.v1.ShardB\x05\x90\xb5\x18\x80\x02R\x06shards\x12#\n" +

@@ -53,6 +53,9 @@ func (this *Shard) EqualVT(that *Shard) bool {
 	if this.VocabularySegment != that.VocabularySegment {
 		return false
 	}
+	if this.LayoutEpoch != that.LayoutEpoch {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -275,6 +278,11 @@ func (m *Shard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LayoutEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LayoutEpoch))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.VocabularySegment != 0 {
 		i -= 8
@@ -659,6 +667,9 @@ func (m *Shard) SizeVT() (n int) {
 	if m.VocabularySegment != 0 {
 		n += 9
 	}
+	if m.LayoutEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LayoutEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -960,6 +971,25 @@ func (m *Shard) UnmarshalVT(dAtA []byte) error {
 			}
 			m.VocabularySegment = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LayoutEpoch", wireType)
+			}
+			m.LayoutEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LayoutEpoch |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1824,6 +1854,25 @@ func (m *Shard) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.VocabularySegment = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LayoutEpoch", wireType)
+			}
+			m.LayoutEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LayoutEpoch |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

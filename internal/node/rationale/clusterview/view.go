@@ -31,7 +31,7 @@ type LedgerState struct {
 
 // Config configures New.
 type Config struct {
-	Self, ReplicaCount int
+	Self int
 	// Relay and SentBytes may be nil.
 	Relay     *transport.Relay
 	SentBytes prometheus.Counter
@@ -42,17 +42,35 @@ type Config struct {
 // View is one replica's knowledge of its committee. It is safe for concurrent use.
 type View struct {
 	Config
-	Coder       *codec.Coder
 	StartTime   time.Time
+	holders     atomic.Pointer[Holders]
 	ledgerState atomic.Pointer[LedgerState]
 }
 
 // New returns a view with an empty LedgerState.
-func New(config Config) *View {
-	v := &View{Config: config, Coder: codec.NewCoder(config.ReplicaCount, false), StartTime: config.ReadClock()}
+func New(config Config, membership *cluster.Membership) *View {
+	v := &View{Config: config, StartTime: config.ReadClock()}
 	v.ledgerState.Store(&LedgerState{})
+	v.holders.Store(newHolders(membership))
 	return v
 }
+
+// SetMembership follows a change of the voters. Calls must not overlap.
+func (v *View) SetMembership(membership *cluster.Membership) {
+	if next, previous := newHolders(membership), v.GetHolders(); next.Voters != previous.Voters || next.Coder.LayoutEpoch != previous.Coder.LayoutEpoch {
+		v.holders.Store(next)
+		close(previous.Replaced)
+	}
+}
+
+// GetHolders returns the current voters.
+func (v *View) GetHolders() *Holders { return v.holders.Load() }
+
+// GetCoder returns the coder of new segments.
+func (v *View) GetCoder() *codec.Coder { return v.GetHolders().Coder }
+
+// IsVoter reports whether replica disperses and holds shards.
+func (v *View) IsVoter(replica int) bool { return v.GetHolders().Voters.Contains(replica) }
 
 // SwapLedgerState stores state and returns the previous one.
 func (v *View) SwapLedgerState(state LedgerState) *LedgerState { return v.ledgerState.Swap(&state) }
@@ -61,13 +79,15 @@ func (v *View) SwapLedgerState(state LedgerState) *LedgerState { return v.ledger
 func (v *View) GetLedgerState() *LedgerState { return v.ledgerState.Load() }
 
 // GetQuorum returns n-f.
-func (v *View) GetQuorum() int { return cluster.ComputeQuorum(v.ReplicaCount) }
+func (v *View) GetQuorum() int { return v.GetHolders().Quorum }
 
 // GetFaultLimit returns f.
-func (v *View) GetFaultLimit() int { return cluster.ComputeFaultLimit(v.ReplicaCount) }
+func (v *View) GetFaultLimit() int { return v.GetHolders().FaultLimit }
 
-// IsExcluded reports whether the ledger has excluded replica.
-func (v *View) IsExcluded(replica int) bool { return v.GetLedgerState().Excluded.Contains(replica) }
+// IsExcluded reports whether the ledger has excluded replica, or it is no voter.
+func (v *View) IsExcluded(replica int) bool {
+	return !v.IsVoter(replica) || v.GetLedgerState().Excluded.Contains(replica)
+}
 
 // IsRelayed reports whether the traffic to peer passes through other nodes.
 func (v *View) IsRelayed(peer int) bool { return v.Relay.GetRoute(peer).IsRelayed() }
@@ -85,4 +105,4 @@ func (v *View) CountSentBytes(receiver int, batch *wire.ShardBatch) {
 }
 
 // ErrCallerExcluded answers each call of an excluded replica.
-var ErrCallerExcluded = status.Error(codes.PermissionDenied, "the caller is an excluded replica")
+var ErrCallerExcluded = status.Error(codes.PermissionDenied, "the caller is an excluded replica, or no voter")

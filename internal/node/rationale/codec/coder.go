@@ -25,10 +25,12 @@ var shardBuffers = mem.NewTieredBufferPool(1<<10, 2<<10, 4<<10, 8<<10, 16<<10, 3
 // RecycleShard releases the data of a shard from EncodeSegment, which must not be used afterwards.
 func RecycleShard(shard *wire.Shard) { shardBuffers.Put(new(shard.GetData())) }
 
-// Coder converts between segments and shards. A shard set is a slice indexed by holder, with nil
+// Coder converts between segments and shards. A shard set is a slice in the order of the code, with nil
 // for a missing shard, whose shards have the same root and code.
 type Coder struct {
-	shardCount int
+	// LayoutEpoch is that of the shards from EncodeSegment.
+	LayoutEpoch uint32
+	shardCount  int
 	// The base code has f+1 data shards, and the high-rate code n-f-1. Only earlier releases
 	// disperse segments in the high-rate code.
 	Base, HighRate ErasureCode
@@ -52,7 +54,7 @@ func NewCoder(replicaCount int, cachesInversions bool) *Coder {
 		return ErasureCode{encoder, DataShardCount}
 	}
 	faultLimit := cluster.ComputeFaultLimit(replicaCount)
-	return &Coder{replicaCount, newCode(faultLimit + 1), newCode(max(faultLimit+1, replicaCount-faultLimit-1))}
+	return &Coder{0, replicaCount, newCode(faultLimit + 1), newCode(max(faultLimit+1, replicaCount-faultLimit-1))}
 }
 
 // GetCode returns the code of a shard that has passed CheckShard.
@@ -65,7 +67,7 @@ func (c *Coder) GetCode(shard *wire.Shard) ErasureCode {
 
 // EncodeSegment returns the shards of segment in the base code.
 func (c *Coder) EncodeSegment(id SegmentID, segment []byte) []*wire.Shard {
-	return c.EncodeShards(&wire.Shard{Author: id.Author, Segment: id.Number, VocabularySegment: parseDictionaryNumber(segment)}, segment)
+	return c.EncodeShards(&wire.Shard{Author: id.Author, Segment: id.Number, LayoutEpoch: c.LayoutEpoch, VocabularySegment: parseDictionaryNumber(segment)}, segment)
 }
 
 // EncodeShards returns the shards of segment in the code of header.
@@ -116,7 +118,7 @@ func hashShardData(data [][]byte) [][]byte {
 
 func newShard(header *wire.Shard, root []byte, inclusionProof [][]byte, data []byte) *wire.Shard {
 	return &wire.Shard{
-		Author: header.GetAuthor(), Segment: header.GetSegment(), DataShardCount: header.GetDataShardCount(),
+		Author: header.GetAuthor(), Segment: header.GetSegment(), DataShardCount: header.GetDataShardCount(), LayoutEpoch: header.GetLayoutEpoch(),
 		VocabularySegment: header.GetVocabularySegment(), Root: root, Proof: inclusionProof, Data: data,
 	}
 }

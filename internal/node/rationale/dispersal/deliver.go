@@ -33,7 +33,7 @@ const (
 // has none to acknowledge counts, so an idle node can disperse. It does not block.
 func (s *Disperser) CanDisperse() bool {
 	holderCount := 0
-	for holder := range s.holders {
+	for holder := range s.GetHolders().Voters.All() {
 		if s.isAcknowledging(holder) {
 			holderCount++
 		}
@@ -81,23 +81,25 @@ func (p *pipeline) computeLimits() (byteLimit, batchLimit int) {
 		return p.window.ByteLimit, maxBatchesInFlight
 	}
 	roundTrip = min(roundTrip, p.estimateQuorumRoundTrip(), maxCoveredRoundTrip)
-	peakBytes := int(roundTrip.Seconds()*peakReplyBytesPerSecond) / p.Coder.Base.DataShardCount
+	peakBytes := int(roundTrip.Seconds()*peakReplyBytesPerSecond) / p.GetCoder().Base.DataShardCount
 	return max(p.window.ByteLimit, peakBytes), max(maxBatchesInFlight, int(2*roundTrip/fullSegmentDuration))
 }
 
 // estimateQuorumRoundTrip returns the time within which a quorum of holders acknowledges a batch.
 func (s *Disperser) estimateQuorumRoundTrip() time.Duration {
-	durations := make([]time.Duration, s.ReplicaCount)
-	for index, holder := range s.holders {
-		durations[index] = s.GetTransferDuration(index)
-		if s.IsExcluded(index) {
-			durations[index] = maxCoveredRoundTrip
-		} else if start := holder.outbox.waitStart.Load(); start != nil {
-			durations[index] = max(durations[index], time.Since(*start))
+	var durations []time.Duration
+	holders := s.GetHolders()
+	for holder := range holders.Voters.All() {
+		duration := s.GetTransferDuration(holder)
+		if s.IsExcluded(holder) {
+			duration = maxCoveredRoundTrip
+		} else if start := s.holders[holder].outbox.waitStart.Load(); start != nil {
+			duration = max(duration, time.Since(*start))
 		}
+		durations = append(durations, duration)
 	}
 	slices.Sort(durations)
-	return durations[s.GetQuorum()-1]
+	return durations[holders.Quorum-1]
 }
 
 // startTransfer returns the next batch to send, or nil if the window is full or no shard is due.

@@ -125,13 +125,14 @@ func (s *Disperser) disperseText(ctx context.Context, text []byte, isDictionary 
 	}
 	digest := sha256.Sum256(text)
 	for {
+		holders := s.GetHolders()
 		segment := s.batcher.addText(text, isDictionary, s.schedule.addReply(time.Now()))
-		if err := s.waitForResult(ctx, segment); err == nil {
+		if err := s.waitForResult(ctx, segment, holders); err == nil {
 			s.batcher.recordSavedText(len(text))
 			// The vote of a segment that was sealed early would otherwise count as late for the previous release.
 			delay.Sleep(ctx, time.Until(segment.sealTime))
 			return codec.Locator{Segment: segment.number, Digest: digest}, nil
-		} else if !errors.Is(err, errSegmentConflict) && !errors.Is(err, errDictionaryLost) {
+		} else if !errors.Is(err, errSegmentConflict) && !errors.Is(err, errDictionaryLost) && !errors.Is(err, errVotersChanged) {
 			return codec.Locator{}, err
 		}
 	}
@@ -191,9 +192,9 @@ func (s *Disperser) computeMinSegmentNumber() uint64 {
 func (s *Disperser) sealSegments(segments []*pendingSegment) {
 	shards := make([][]*wire.Shard, len(segments))
 	for index, segment := range segments {
-		segment.usedDictionary = s.selectDictionary(segment)
+		segment.usedDictionary, segment.holders = s.selectDictionary(segment), s.GetHolders()
 		codec.PackSegment(segment.texts, segment.usedDictionary, func(packed []byte) {
-			shards[index] = s.Coder.EncodeSegment(codec.SegmentID{Number: segment.number, Author: uint32(s.Self)}, packed)
+			shards[index] = segment.holders.Coder.EncodeSegment(codec.SegmentID{Number: segment.number, Author: uint32(s.Self)}, packed)
 		})
 		segment.texts = nil
 	}

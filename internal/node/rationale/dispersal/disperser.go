@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/node/rationale/clusterview"
 	"github.com/lorvane/quorate/internal/node/rationale/codec"
 	"github.com/lorvane/quorate/internal/node/rationale/congestion"
@@ -50,7 +51,7 @@ type holderState struct {
 // NewDisperser returns a disperser that appends its own shards to store, and stops when ctx ends.
 func NewDisperser(ctx context.Context, view *clusterview.View, store Store, config Config) *Disperser {
 	s := &Disperser{View: view, ctx: ctx, config: config, store: store, batcher: newBatcher(), samples: make(chan [][]byte, sealerCount)}
-	for range view.ReplicaCount {
+	for range cluster.MaxReplicaCount {
 		s.holders = append(s.holders, &holderState{outbox: newOutbox(config.BacklogBytes)})
 	}
 	return s

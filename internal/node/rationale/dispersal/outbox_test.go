@@ -10,6 +10,7 @@ import (
 	"github.com/lorvane/quorate/internal/node/rationale/clusterview"
 	"github.com/lorvane/quorate/internal/node/rationale/shardstore"
 	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/sim/simkeys"
 )
 
 func TestOutboxKeepsAwaitedShardsBeyondLimit(t *testing.T) {
@@ -58,11 +59,11 @@ func TestBacklogWaitsForTheDirectPathAndDeferredShardsArePaced(t *testing.T) {
 
 func TestExcludedHolderIsQueuedNoShard(t *testing.T) {
 	const excluded = 3
-	view := clusterview.New(clusterview.Config{ReplicaCount: 4, ReadClock: time.Now})
+	view := clusterview.New(clusterview.Config{ReadClock: time.Now}, simkeys.NewCommittee("test", 4).Membership)
 	view.SwapLedgerState(clusterview.LedgerState{Excluded: 1 << excluded})
 	disperser := NewDisperser(t.Context(), view, nil, Config{BacklogBytes: shardstore.BatchBytes})
 	disperser.sealSegments([]*pendingSegment{disperser.batcher.addText([]byte("text"), false, time.Now())})
-	for index, holder := range disperser.holders {
+	for index, holder := range disperser.holders[:4] {
 		require.Equal(t, index == excluded, holder.outbox.isEmpty(), "holder %d", index)
 	}
 }

@@ -19,7 +19,7 @@ const (
 
 // getAdmittedBytes returns what all admitted attempts have added to the quota of each author.
 func (s *Receiver) getAdmittedBytes() uint64 {
-	return s.GetLedgerState().AdmissionCount * uint64(s.Coder.Base.ComputeShardBytes(attemptQuotaBytes))
+	return s.GetLedgerState().AdmissionCount * uint64(s.GetCoder().Base.ComputeShardBytes(attemptQuotaBytes))
 }
 
 // hasQuota reports whether the shards of author take less than its quota minus reservedBytes.

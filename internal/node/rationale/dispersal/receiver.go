@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/node/rationale/clusterview"
 	"github.com/lorvane/quorate/internal/node/rationale/shardstore"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -54,7 +55,7 @@ type authorState struct {
 // NewReceiver returns a receiver that appends to store.
 func NewReceiver(view *clusterview.View, store Store, config ReceiverConfig) *Receiver {
 	s := &Receiver{View: view, config: config, store: store}
-	for range view.ReplicaCount {
+	for range cluster.MaxReplicaCount {
 		s.authors = append(s.authors, &authorState{quotaWarnings: rate.Sometimes{Interval: time.Minute}})
 	}
 	return s
@@ -135,7 +136,7 @@ func (s *Receiver) checkBatch(shards []*wire.Shard, author int) error {
 		if shard.GetAuthor() != uint32(author) {
 			return fmt.Errorf("replica %d sent a shard of replica %d", author, shard.GetAuthor())
 		}
-		if err := s.Coder.CheckShard(shard, s.Self); err != nil {
+		if err := s.GetHolders().CheckShard(shard, s.Self); err != nil {
 			return err
 		}
 	}

@@ -14,12 +14,12 @@ const (
 	DeferralTimeout = 500 * time.Millisecond
 )
 
-// queueShards hands shard i of segment to the outbox of holder i.
+// queueShards hands each shard of segment to the outbox of its holder.
 func (s *Disperser) queueShards(segment *pendingSegment, shards []*wire.Shard) {
 	deferred := s.selectDeferredHolders(segment)
-	for holder, shard := range shards {
+	for index, holder := range segment.holders.Voters.ListReplicas() {
 		if !s.IsExcluded(holder) {
-			s.holders[holder].outbox.addDelivery(delivery{segment, shard, deferred.Contains(holder)})
+			s.holders[holder].outbox.addDelivery(delivery{segment, shards[index], deferred.Contains(holder)})
 		}
 	}
 	if deferred != 0 {
@@ -37,8 +37,8 @@ func (s *Disperser) selectDeferredHolders(segment *pendingSegment) (deferred rep
 	if segment.hasDictionary {
 		return 0
 	}
-	missingCount := s.GetQuorum()
-	for holder := range s.holders {
+	missingCount := segment.holders.Quorum
+	for holder := range segment.holders.Voters.All() {
 		if s.IsRelayed(holder) {
 			deferred.Add(holder)
 		} else if s.isAcknowledging(holder) {

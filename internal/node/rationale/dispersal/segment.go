@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lorvane/quorate/internal/node/rationale/clusterview"
 	"github.com/lorvane/quorate/internal/node/rationale/codec"
 	"github.com/lorvane/quorate/internal/node/rationale/shardstore"
 )
@@ -16,6 +17,9 @@ var errSegmentConflict = errors.New("the segment number is already in use")
 
 // errDictionaryLost has the same effect. The new segment does not use that dictionary.
 var errDictionaryLost = errors.New("more than f holders lack the dictionary of the segment")
+
+// errVotersChanged has the same effect, because too few of the former voters may still answer.
+var errVotersChanged = errors.New("the voters have changed")
 
 // pendingSegment is one segment, from its first reply until enough holders have stored it.
 type pendingSegment struct {
@@ -30,6 +34,8 @@ type pendingSegment struct {
 	hasDictionary bool
 	// usedDictionary is the one with which the segment was packed, or nil.
 	usedDictionary *codec.Dictionary
+	// holders are those for which it is coded.
+	holders *clusterview.Holders
 
 	waiterCount, storedCount, conflictCount atomic.Int32
 	// lackingCount counts the holders that have stored the shard and lack usedDictionary.
@@ -44,12 +50,14 @@ func (d *pendingSegment) isFull() bool {
 	return d.hasDictionary || d.byteCount >= d.byteLimit || len(d.texts) >= codec.MaxSegmentTexts
 }
 
-// waitForResult returns the result of the segment, or the error of ctx.
-func (s *Disperser) waitForResult(ctx context.Context, segment *pendingSegment) error {
+// waitForResult returns the result of the segment, or the error of ctx. holders precede its sealing.
+func (s *Disperser) waitForResult(ctx context.Context, segment *pendingSegment, holders *clusterview.Holders) error {
 	defer segment.waiterCount.Add(-1)
 	select {
 	case <-segment.done:
 		return segment.err
+	case <-holders.Replaced:
+		return errVotersChanged
 	case <-ctx.Done():
 		return ctx.Err()
 	case <-s.ctx.Done():
@@ -67,7 +75,7 @@ func (d *pendingSegment) setResult(err error) {
 
 // recordAnswer counts the answer of one holder, which answers at most once.
 func (s *Disperser) recordAnswer(segment *pendingSegment, isStored, lacksDictionary bool) {
-	quorum, faultLimit := s.GetQuorum(), s.GetFaultLimit()
+	quorum, faultLimit := segment.holders.Quorum, segment.holders.FaultLimit
 	if !isStored {
 		if int(segment.conflictCount.Add(1)) > faultLimit {
 			segment.setResult(errSegmentConflict)

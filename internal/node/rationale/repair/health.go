@@ -11,11 +11,14 @@ type Health struct {
 	Redundancy
 }
 
-// GetHealth does not block.
+// GetHealth does not block. A replica that is no voter lacks no shard.
 func (s *Repairer) GetHealth() Health {
+	if !s.IsVoter(s.Self) {
+		return Health{Progress: 1}
+	}
 	uncomparedCount := 0
-	for index, peer := range s.sources {
-		if index != s.Self && !peer.isCompared.Load() {
+	for index := range s.GetHolders().Voters.All() {
+		if index != s.Self && !s.sources[index].isCompared.Load() {
 			uncomparedCount++
 		}
 	}

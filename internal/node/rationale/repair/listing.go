@@ -40,7 +40,7 @@ type listFollower struct {
 func (s *Repairer) FollowPeer(ctx context.Context, source int, client rpc.ShardServiceClient) {
 	r := &listFollower{Repairer: s, source: source, client: client}
 	// Each source has its own phase, because the lists of all at once would saturate a slow link.
-	peerCount := s.ReplicaCount
+	peerCount := s.GetHolders().Voters.Count()
 	firstPause := s.config.PollInterval * time.Duration(peerCount-(s.Self+source)%peerCount) / time.Duration(peerCount)
 	// Verified redundancy waits for the first comparison, so its retries start early.
 	retryPause := s.config.PollInterval / firstRetryDivisor
@@ -100,7 +100,7 @@ func (r *listFollower) followListing(ctx context.Context) bool {
 // listPage returns the source's next page, or nil if the source gives no valid one.
 func (r *listFollower) listPage(ctx context.Context) *wire.ListShardsResponse {
 	cursor, err := r.store.GetPeerCursor(r.source)
-	if err != nil || r.IsExcluded(r.source) || r.IsRelayed(r.source) {
+	if err != nil || !r.IsVoter(r.Self) || r.IsExcluded(r.source) || r.IsRelayed(r.source) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, ListTimeout)
@@ -108,7 +108,7 @@ func (r *listFollower) listPage(ctx context.Context) *wire.ListShardsResponse {
 	start := time.Now()
 	page, err := r.client.ListShards(ctx, &wire.ListShardsRequest{Cursor: cursor}, grpc.WaitForReady(true))
 	if err != nil || len(page.GetSegments()) > shardstore.MaxPageEntries || len(page.GetCursor()) > shardstore.MaxCursorBytes ||
-		slices.ContainsFunc(page.GetSegments(), func(segment *wire.ShardSummary) bool { return segment.GetAuthor() >= uint32(r.ReplicaCount) }) {
+		slices.ContainsFunc(page.GetSegments(), func(segment *wire.ShardSummary) bool { return segment.GetAuthor() >= cluster.MaxReplicaCount }) {
 		return nil
 	}
 	r.config.RecordRoundTrip(r.source, time.Since(start))
@@ -157,8 +157,8 @@ func (r *listFollower) retryQueue(ctx context.Context) (pendingAuthors replicase
 // segments, and if so estimates the share of its shards that it holds. It does not block.
 func (s *Repairer) GetRebuildProgress() (progress float32, isRebuilding bool) {
 	sourceCount := 0
-	for _, peer := range s.sources {
-		if peer.hasMissingShards.Load() {
+	for peer := range s.GetHolders().Voters.All() {
+		if s.sources[peer].hasMissingShards.Load() {
 			sourceCount++
 		}
 	}
@@ -172,10 +172,11 @@ func (s *Repairer) GetRebuildProgress() (progress float32, isRebuilding bool) {
 // estimateStoredShare compares the size of the node's shards with those of its peers, up to f of which may report false sizes.
 func (s *Repairer) estimateStoredShare() float32 {
 	peerBytes := make([]uint64, 0, cluster.MaxReplicaCount)
-	for _, peer := range s.sources {
-		peerBytes = append(peerBytes, peer.storedBytes.Load())
+	holders := s.GetHolders()
+	for peer := range holders.Voters.All() {
+		peerBytes = append(peerBytes, s.sources[peer].storedBytes.Load())
 	}
 	slices.Sort(peerBytes)
-	expectedBytes := max(1, peerBytes[len(peerBytes)-1-s.GetFaultLimit()])
+	expectedBytes := max(1, peerBytes[len(peerBytes)-1-holders.FaultLimit])
 	return min(maxUnfinishedProgress, float32(s.store.SumStoredBytes())/float32(expectedBytes))
 }

@@ -156,10 +156,10 @@ func splitSegments(segments []*wire.ShardSummary, byteLimit, countLimit int) (fi
 func (s *Repairer) rebuildBatch(ctx context.Context, source int, segments []*wire.ShardSummary) (rebuilt []*wire.Shard, failed []*wire.ShardSummary) {
 	ctx, cancel := context.WithTimeout(ctx, 2*repairHedgeDelay)
 	defer cancel()
-	coder, isRebuilt := codec.NewCoder(s.ReplicaCount, true), make(map[codec.SegmentID]bool, len(segments))
+	rebuilder, isRebuilt := s.NewRebuilder(), make(map[codec.SegmentID]bool, len(segments))
 	collections := s.collector.CollectShards(ctx, retrieval.CollectRequest{Segments: segments, Holders: s.rankDirectHolders(), HedgeDelay: repairHedgeDelay, Decode: func(set []*wire.Shard) bool {
 		// Other shards under the same root cannot succeed where these fail.
-		if shard, err := coder.RebuildShard(set, s.Self); err == nil {
+		if shard, err := rebuilder.RebuildShard(set); err == nil {
 			rebuilt, isRebuilt[codec.GetSegmentID(shard)] = append(rebuilt, shard), true
 		}
 		return true

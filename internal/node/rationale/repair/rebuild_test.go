@@ -12,6 +12,7 @@ import (
 	"github.com/lorvane/quorate/internal/node/rationale/shardstore"
 	"github.com/lorvane/quorate/internal/node/storage"
 	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/sim/simkeys"
 )
 
 // backlogStarts is a Deliveries with unlimited quotas.
@@ -30,7 +31,7 @@ func newTestRepairer(t *testing.T, deliveries Deliveries) *Repairer {
 	t.Cleanup(func() { require.NoError(t, store.Close()) })
 	_, err = store.AppendShards([]*wire.Shard{{Author: 3, Segment: 2, Data: []byte("data")}})
 	require.NoError(t, err)
-	view := clusterview.New(clusterview.Config{ReplicaCount: 7, ReadClock: time.Now})
+	view := clusterview.New(clusterview.Config{ReadClock: time.Now}, simkeys.NewCommittee("test", 7).Membership)
 	return New(t.Context(), store, retrieval.NewCollector(view, store, nil), deliveries, Config{BurstBytes: 1})
 }
 

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/node/rationale/clusterview"
 	"github.com/lorvane/quorate/internal/node/rationale/congestion"
 	"github.com/lorvane/quorate/internal/node/rationale/retrieval"
@@ -84,9 +85,9 @@ func New(ctx context.Context, store *shardstore.Store, collector *retrieval.Coll
 		rebuildReports:    rate.Sometimes{Interval: 5 * time.Second},
 	}
 	s.redundancy.Store(&Redundancy{})
-	for range s.ReplicaCount {
+	for range cluster.MaxReplicaCount {
 		source := &sourceState{}
-		for range s.ReplicaCount {
+		for range cluster.MaxReplicaCount {
 			source.wastedDownloads = append(source.wastedDownloads, rate.NewLimiter(wastedBytesPerSecond, int(config.BurstBytes)))
 		}
 		s.sources = append(s.sources, source)

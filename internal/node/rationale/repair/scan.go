@@ -73,6 +73,13 @@ type scanner struct {
 }
 
 func (s *Repairer) runScans() {
+	for holders := s.GetHolders(); !holders.Voters.Contains(s.Self); holders = s.GetHolders() {
+		select {
+		case <-holders.Replaced:
+		case <-s.ctx.Done():
+			return
+		}
+	}
 	v := &scanner{Repairer: s, batchTimeout: minScanTimeout}
 	minPause := s.config.PollInterval / firstRetryDivisor
 	for retryPause := minPause; ; {

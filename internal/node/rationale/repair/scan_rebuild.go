@@ -97,7 +97,7 @@ func (s *scanner) rebuildMissing(missing []missingShard, collections []retrieval
 		return nil, err
 	}
 	var rebuilt []*wire.Shard
-	coder, isStored := codec.NewCoder(s.ReplicaCount, true), make([]bool, len(missing))
+	rebuilder, isStored := s.NewRebuilder(), make([]bool, len(missing))
 	for index, candidate := range missing {
 		result, author, current := &collections[index], candidate.segment.GetAuthor(), entries[index]
 		isStored[index] = current != nil && (candidate.unreadable == nil || *current != *candidate.unreadable)
@@ -110,7 +110,7 @@ func (s *scanner) rebuildMissing(missing []missingShard, collections []retrieval
 			if candidate.isRequired {
 				s.markPending(author)
 			}
-		} else if shard, err := coder.RebuildShard(result.LargestSet, s.Self); err == nil {
+		} else if shard, err := rebuilder.RebuildShard(result.LargestSet); err == nil {
 			if err := s.requireDictionary(candidate, shard); err != nil {
 				return nil, err
 			}

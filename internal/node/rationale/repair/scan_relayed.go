@@ -65,7 +65,7 @@ func (s *scanner) needsRelay(missing missingShard) bool {
 // hasSpareHolder reports whether every quorum has more reachable members than a segment needs.
 func (s *Repairer) hasSpareHolder() bool {
 	_, unreachable := s.Relay.ListIndirectPeers()
-	return s.GetQuorum()-unreachable.Count() > s.Coder.Base.DataShardCount
+	return s.GetQuorum()-unreachable.Count() > s.GetCoder().Base.DataShardCount
 }
 
 // downloadThroughRelay replaces the collections that only relayed holders can complete, one at a time.
@@ -98,7 +98,7 @@ func (s *scanner) downloadThroughRelay(missing []missingShard, collections []ret
 func (s *Repairer) isDeferredByAuthor(segment *wire.ShardSummary) bool {
 	author := int(segment.GetAuthor())
 	return s.IsRelayed(author) &&
-		segment.GetSegment() <= codec.ConvertToSegmentNumber(time.Now().Add(DeferralMargin)) && s.countDirectHolders(author) <= s.Coder.Base.DataShardCount
+		segment.GetSegment() <= codec.ConvertToSegmentNumber(time.Now().Add(DeferralMargin)) && s.countDirectHolders(author) <= s.GetCoder().Base.DataShardCount
 }
 
 // countDirectHolders estimates how many peers that are not relayed hold each segment of a relayed author, which

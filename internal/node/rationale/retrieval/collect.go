@@ -3,15 +3,20 @@ package retrieval
 import (
 	"bytes"
 	"context"
+	"fmt"
+	"math/bits"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/internal/node/rationale/clusterview"
 	"github.com/lorvane/quorate/internal/node/rationale/codec"
 	"github.com/lorvane/quorate/internal/node/rationale/shardstore"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/rpc"
 	"github.com/lorvane/quorate/internal/transport"
@@ -41,7 +46,7 @@ type holderState struct {
 // NewCollector returns a collector that reads the node's own shards from store.
 func NewCollector(view *clusterview.View, store Store, links *transport.Links) *Collector {
 	s := &Collector{View: view, store: store, links: links}
-	for range view.ReplicaCount {
+	for range cluster.MaxReplicaCount {
 		holder := &holderState{fetches: semaphore.NewWeighted(maxConcurrentFetches)}
 		holder.lastFetch.Store(&fetchRecord{})
 		s.holders = append(s.holders, holder)
@@ -77,9 +82,11 @@ type holderAnswer struct {
 
 // Collection gathers the shards of one segment.
 type Collection struct {
+	// Shards is indexed by holder.
 	Shards      []*wire.Shard
 	AnswerCount int
-	// LargestSet is the largest shard set, which has LargestSetSize shards.
+	holders     *clusterview.Holders
+	// LargestSet is the largest shard set, which comes from LargestSetSize holders.
 	LargestSet     []*wire.Shard
 	LargestSetSize int
 	// MissingCount is the smallest number of further shards that could complete a set, also a new one.
@@ -90,28 +97,36 @@ type Collection struct {
 
 // NewCollection returns an empty collection.
 func (s *Collector) NewCollection() Collection {
-	return Collection{Shards: make([]*wire.Shard, s.ReplicaCount), MissingCount: s.Coder.Base.DataShardCount}
+	return newCollection(s.GetHolders())
+}
+
+func newCollection(holders *clusterview.Holders) Collection {
+	return Collection{Shards: make([]*wire.Shard, bits.Len64(uint64(holders.Voters))), holders: holders, MissingCount: holders.FaultLimit + 1}
 }
 
 // IsSettled reports whether the holders that did not answer could not change the result.
 func (c *Collection) IsSettled() bool {
-	return c.IsComplete || len(c.Shards)-c.AnswerCount < c.MissingCount
+	return c.IsComplete || c.holders.Voters.Count()-c.AnswerCount < c.MissingCount
 }
 
-// addShard returns the shard set to which shard belongs, and its size.
-func (c *Collection) addShard(holder int, shard *wire.Shard) (set []*wire.Shard, setSize int) {
+// addShard returns the shard set to which shard belongs, and the number of further shards that it needs. The holders
+// of a set must be more than the current f, so that faulty ones cannot forge a set in the layout of a smaller committee.
+func (c *Collection) addShard(holder int, shard *wire.Shard) (set []*wire.Shard, missingCount int) {
 	c.Shards[holder] = shard
-	set = make([]*wire.Shard, len(c.Shards))
+	layout := c.holders.FindLayout(shard)
+	set = make([]*wire.Shard, layout.ShardCount)
+	var setHolders replicaset.Set
 	for index, other := range c.Shards {
-		if other != nil && other.GetDataShardCount() == shard.GetDataShardCount() && bytes.Equal(other.GetRoot(), shard.GetRoot()) {
-			set[index] = other
-			setSize++
+		if other != nil && other.GetLayoutEpoch() == shard.GetLayoutEpoch() && other.GetDataShardCount() == shard.GetDataShardCount() &&
+			bytes.Equal(other.GetRoot(), shard.GetRoot()) {
+			set[layout.GetShardIndex(index)] = other
+			setHolders.Add(index)
 		}
 	}
-	if setSize > c.LargestSetSize {
-		c.LargestSet, c.LargestSetSize = set, setSize
+	if setHolders.Count() > c.LargestSetSize {
+		c.LargestSet, c.LargestSetSize = set, setHolders.Count()
 	}
-	return set, setSize
+	return set, max(layout.GetCode(shard).DataShardCount-layout.CountShards(setHolders), c.holders.FaultLimit+1-setHolders.Count())
 }
 
 // CollectShards asks further holders as answers fail or are late, until
@@ -119,22 +134,22 @@ func (c *Collection) addShard(holder int, shard *wire.Shard) (set []*wire.Shard,
 func (s *Collector) CollectShards(ctx context.Context, request CollectRequest) []Collection {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	collections := make([]Collection, len(request.Segments))
+	collections, holders := make([]Collection, len(request.Segments)), s.GetHolders()
 	for index := range collections {
-		collections[index] = s.NewCollection()
+		collections[index] = newCollection(holders)
 	}
-	unasked := request.Holders
+	unasked := slices.DeleteFunc(slices.Clone(request.Holders), func(holder int) bool { return !holders.Voters.Contains(holder) })
 	answers := make(chan holderAnswer, len(unasked))
-	pauses := make([]time.Duration, s.ReplicaCount)
+	pauses := make([]time.Duration, cluster.MaxReplicaCount)
 	hedge := time.After(request.HedgeDelay)
 	minPendingCount, pendingCount, endedCount := 1, 0, 0
-	for neededCount := max(request.FirstCount, s.Coder.Base.DataShardCount); neededCount > 0; {
+	for neededCount := max(request.FirstCount, holders.FaultLimit+1); neededCount > 0; {
 		for ; len(unasked) > 0 && pendingCount < max(neededCount, minPendingCount); pendingCount++ {
 			holder := unasked[0]
 			unasked = unasked[1:]
 			go func() {
 				if delay.Sleep(ctx, pauses[holder]) {
-					answers <- holderAnswer{holder, s.fetchShards(ctx, holder, request.Segments)}
+					answers <- holderAnswer{holder, s.fetchShards(ctx, holders, holder, request.Segments)}
 				}
 			}()
 		}
@@ -146,12 +161,12 @@ func (s *Collector) CollectShards(ctx context.Context, request CollectRequest) [
 			if pendingCount--; len(answer.shards) == 0 && request.RetryInterval > 0 {
 				unasked, pauses[answer.holder] = append(unasked, answer.holder), request.RetryInterval
 			}
-			if endedCount++; endedCount == s.GetQuorum() && request.ReportQuorum != nil {
+			if endedCount++; endedCount == holders.Quorum && request.ReportQuorum != nil {
 				request.ReportQuorum()
 			}
 			neededCount = s.applyAnswer(collections, answer, &request)
 		case <-hedge:
-			minPendingCount = s.ReplicaCount
+			minPendingCount = cluster.MaxReplicaCount
 		case <-ctx.Done():
 			return collections
 		}
@@ -166,8 +181,7 @@ func (s *Collector) applyAnswer(collections []Collection, answer holderAnswer, r
 		if index < len(answer.shards) && !current.IsComplete {
 			current.AnswerCount++
 			if shard := answer.shards[index]; shard != nil {
-				set, setSize := current.addShard(answer.holder, shard)
-				missingCount := s.Coder.GetCode(shard).DataShardCount - setSize
+				set, missingCount := current.addShard(answer.holder, shard)
 				current.MissingCount = min(current.MissingCount, missingCount)
 				current.IsComplete = missingCount == -request.SpareCount && request.Decode(set)
 			}
@@ -180,7 +194,7 @@ func (s *Collector) applyAnswer(collections []Collection, answer holderAnswer, r
 }
 
 // fetchShards returns the shards of a holderAnswer.
-func (s *Collector) fetchShards(ctx context.Context, holder int, segments []*wire.ShardSummary) (shards []*wire.Shard) {
+func (s *Collector) fetchShards(ctx context.Context, holders *clusterview.Holders, holder int, segments []*wire.ShardSummary) (shards []*wire.Shard) {
 	defer s.holders[holder].recordFetch(time.Now())
 	for byteCount := 0; len(shards) < len(segments) && byteCount < maxFetchBytes; {
 		batch, err := s.fetchBatch(ctx, holder, segments[len(shards):])
@@ -189,7 +203,7 @@ func (s *Collector) fetchShards(ctx context.Context, holder int, segments []*wir
 		}
 		for _, shard := range batch.GetShards() {
 			byteCount += shard.SizeVT()
-			if codec.GetSegmentID(shard) != codec.GetSegmentID(segments[len(shards)]) || s.Coder.CheckShard(shard, holder) != nil {
+			if codec.GetSegmentID(shard) != codec.GetSegmentID(segments[len(shards)]) || holders.CheckShard(shard, holder) != nil {
 				shard = nil
 			}
 			shards = append(shards, shard)
@@ -209,8 +223,11 @@ func (s *Collector) fetchBatch(ctx context.Context, holder int, segments []*wire
 	defer fetches.Release(1)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	client := rpc.NewShardServiceClient(s.links.Get(holder).Connection)
-	stream, err := client.FetchShards(ctx, &wire.FetchShardsRequest{Segments: segments})
+	link := s.links.Get(holder)
+	if link == nil {
+		return nil, fmt.Errorf("replica %d has been removed", holder)
+	}
+	stream, err := rpc.NewShardServiceClient(link.Connection).FetchShards(ctx, &wire.FetchShardsRequest{Segments: segments})
 	if err != nil {
 		return nil, err
 	}

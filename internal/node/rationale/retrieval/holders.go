@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 )
 
@@ -26,9 +27,9 @@ func (p *holderState) recordFetch(start time.Time) {
 // the end of their backoff, and last the relayed and the excluded replicas.
 func (s *Collector) RankHolders() []int {
 	var preferred, relayed, excluded replicaset.Set
-	backoffs, now := make([]time.Duration, s.ReplicaCount), time.Now()
-	for holder, peer := range s.holders {
-		backoffs[holder] = peer.lastFetch.Load().backoffEnd.Sub(now)
+	backoffs, now := make([]time.Duration, cluster.MaxReplicaCount), time.Now()
+	for holder := range s.GetHolders().Voters.All() {
+		backoffs[holder] = s.holders[holder].lastFetch.Load().backoffEnd.Sub(now)
 		switch {
 		case holder == s.Self:
 		case s.IsExcluded(holder):

@@ -11,6 +11,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/node/rationale/clusterview"
 	"github.com/lorvane/quorate/internal/node/rationale/codec"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -63,7 +64,7 @@ type authorState struct {
 // NewRetriever returns a retriever whose downloads end with ctx.
 func NewRetriever(ctx context.Context, collector *Collector) *Retriever {
 	s := &Retriever{View: collector.View, ctx: ctx, collector: collector, downloads: newDownloadLimiter()}
-	for range s.ReplicaCount {
+	for range cluster.MaxReplicaCount {
 		dictionaries, _ := lru.New[codec.Locator, []byte](maxCachedDictionaries) // Only a size below 1 fails.
 		s.authors = append(s.authors, &authorState{transport.NewFairSemaphore(maxAuthorRetrievals), dictionaries})
 	}
@@ -73,8 +74,8 @@ func NewRetriever(ctx context.Context, collector *Collector) *Retriever {
 // Retrieve rebuilds the reply of replica author from the committee's shards. The result always
 // has the digest of locator. If too few valid shards are reachable, the error is ErrUnavailable.
 func (s *Retriever) Retrieve(ctx context.Context, author int, locator codec.Locator) ([]byte, error) {
-	if author < 0 || author >= s.ReplicaCount {
-		return nil, fmt.Errorf("author %d does not exist; the committee has %d replicas", author, s.ReplicaCount)
+	if author < 0 || author >= len(s.authors) {
+		return nil, fmt.Errorf("author %d does not exist", author)
 	}
 	if locator.Segment < s.GetRetentionCutoff() {
 		return nil, fmt.Errorf("segment %d of replica %d: %w", locator.Segment, author, ErrDropped)
@@ -130,7 +131,7 @@ func (s *Retriever) rebuildText(ctx context.Context, deadline time.Time, author 
 	}
 	decode := func(set []*wire.Shard) bool {
 		finishDownload() // The dictionary needs a download slot of its own.
-		text, err = s.Coder.DecodeText(set, locator.Digest, loadDictionary)
+		text, err = s.DecodeText(set, locator.Digest, loadDictionary)
 		// A set includes a shard of an honest holder, so no other set of an honest author exists.
 		return true
 	}

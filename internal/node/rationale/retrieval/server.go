@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/internal/node/rationale/clusterview"
 	"github.com/lorvane/quorate/internal/node/rationale/shardstore"
@@ -39,7 +40,7 @@ type callerState struct {
 // NewServer gives each peer a token bucket whose rate and capacity are readBytesPerSecond.
 func NewServer(view *clusterview.View, store Store, readBytesPerSecond int) *Server {
 	s := &Server{View: view, store: store}
-	for range view.ReplicaCount {
+	for range cluster.MaxReplicaCount {
 		s.callers = append(s.callers, &callerState{semaphore.NewWeighted(MaxServedReads), rate.NewLimiter(rate.Limit(readBytesPerSecond), readBytesPerSecond)})
 	}
 	return s

@@ -1,0 +1,105 @@
+package clusterview
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/node/rationale/codec"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
+	"github.com/lorvane/quorate/internal/protocol/shardlayout"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+// Holders is one set of voters, with the layouts of all segments that they hold. It is immutable.
+type Holders struct {
+	Voters             replicaset.Set
+	Quorum, FaultLimit int
+	// Coder is that of new segments. Shard i belongs to the voter with the i-th lowest index.
+	Coder *codec.Coder
+	// Replaced is closed once the view has other voters.
+	Replaced chan struct{}
+	layouts  []Layout
+}
+
+// Layout is a layout with its coder.
+type Layout struct {
+	shardlayout.Layout
+	*codec.Coder
+}
+
+func newHolders(membership *cluster.Membership) *Holders {
+	h := &Holders{Voters: membership.GetVoters(), Quorum: membership.GetQuorum(), FaultLimit: membership.GetFaultLimit(), Replaced: make(chan struct{})}
+	for _, layout := range shardlayout.ListLayouts(membership) {
+		h.Coder = codec.NewCoder(layout.ShardCount, false)
+		h.Coder.LayoutEpoch = layout.Epoch
+		h.layouts = append(h.layouts, Layout{layout, h.Coder})
+	}
+	return h
+}
+
+// FindLayout returns the layout that shard names, or nil.
+func (h *Holders) FindLayout(shard *wire.Shard) *Layout {
+	index := slices.IndexFunc(h.layouts, func(layout Layout) bool { return layout.Epoch == shard.GetLayoutEpoch() })
+	if index < 0 {
+		return nil
+	}
+	return &h.layouts[index]
+}
+
+// CheckShard verifies that shard is the one that holder must keep.
+func (h *Holders) CheckShard(shard *wire.Shard, holder int) error {
+	layout := h.FindLayout(shard)
+	switch {
+	case layout == nil:
+		return fmt.Errorf("layout_epoch %d is not a known change of the voters", shard.GetLayoutEpoch())
+	case !h.Voters.Contains(holder):
+		return fmt.Errorf("replica %d is no voter", holder)
+	}
+	return layout.CheckShard(shard, layout.GetShardIndex(holder))
+}
+
+// Rebuilder rebuilds the shards of one holder. It caches matrix inversions, and so must be short-lived.
+type Rebuilder struct {
+	view   *View
+	coders map[int]*codec.Coder
+}
+
+// NewRebuilder returns the rebuilder of the view's own shards.
+func (v *View) NewRebuilder() *Rebuilder { return &Rebuilder{v, map[int]*codec.Coder{}} }
+
+// RebuildShard is codec.Coder.RebuildShard for a set of any layout.
+func (r *Rebuilder) RebuildShard(set []*wire.Shard) (*wire.Shard, error) {
+	holders := r.view.GetHolders()
+	layout, err := holders.findSetLayout(set)
+	if err != nil {
+		return nil, err
+	}
+	if !holders.Voters.Contains(r.view.Self) {
+		return nil, fmt.Errorf("replica %d is no voter", r.view.Self)
+	}
+	if r.coders[len(set)] == nil {
+		r.coders[len(set)] = codec.NewCoder(len(set), true)
+	}
+	return r.coders[len(set)].RebuildShard(set, layout.GetShardIndex(r.view.Self))
+}
+
+// DecodeText is codec.Coder.DecodeText for a set of any layout.
+func (v *View) DecodeText(set []*wire.Shard, digest [32]byte, loadDictionary codec.DictionaryLoader) ([]byte, error) {
+	layout, err := v.GetHolders().findSetLayout(set)
+	if err != nil {
+		return nil, err
+	}
+	return layout.DecodeText(set, digest, loadDictionary)
+}
+
+// findSetLayout fails only if an accepted loss has voided the layout since the shards of set were checked.
+func (h *Holders) findSetLayout(set []*wire.Shard) (*Layout, error) {
+	for _, shard := range set {
+		if layout := h.FindLayout(shard); shard != nil && layout != nil && layout.ShardCount == len(set) {
+			return layout, nil
+		}
+	}
+	return nil, errors.New("the shard set has no known layout")
+}
