@@ -59,7 +59,7 @@ func TestOverloadOfAnUndeclaredLimitDelaysAndAbortsNoClaim(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	runInVirtualTime(t, func(t *testing.T) {
 		claims := submitBurstsToBatchingEndpoint(t, "")
-		require.Less(t, claims.weakCount, claims.claimCount/50)
+		require.Zero(t, claims.weakCount)
 		knownissue.ExpectFailure(t, "bug-undeclared-limit-delays-claims.md", func(t testing.TB) { require.Less(t, claims.getWait(100), 30*time.Second) })
 	})
 }
@@ -67,8 +67,11 @@ func TestOverloadOfAnUndeclaredLimitDelaysAndAbortsNoClaim(t *testing.T) {
 func TestOverloadOfAnIdleBatchingEndpointAbortsNoClaim(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		s, burst := startBatchingEndpoints(t, ""), &claimGroup{}
+		// A node with a remote endpoint has the reply to a health check from its start. This claim stands for it.
+		s.submitBurst(burst, 1)
+		time.Sleep(time.Minute)
 		s.submitBurst(burst, 200)
 		s.waitForClaims(burst)
-		knownissue.ExpectFailure(t, "bug-undeclared-limit-delays-claims.md", func(t testing.TB) { require.Zero(t, burst.weakCount) })
+		require.Zero(t, burst.weakCount)
 	})
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/lorvane/quorate/internal/node/model"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/simmodel"
-	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
 
 func TestOverloadLeavesNoBacklogAfterTheCapacityReturns(t *testing.T) {
@@ -32,9 +31,7 @@ func TestOverloadLeavesNoBacklogAfterTheCapacityReturns(t *testing.T) {
 		recoveryTime := s.getTime()
 		s.submitLoad(&later, claimsPerSecond, 25*time.Second)
 		s.waitForClaims(&backlog, &later)
-		knownissue.ExpectFailure(t, "bug-backlog-drains-slowly.md", func(t testing.TB) {
-			require.Less(t, backlog.lastDecisionTime-recoveryTime, 30*time.Second)
-		})
+		require.Less(t, backlog.lastDecisionTime-recoveryTime, 30*time.Second)
 	})
 }
 

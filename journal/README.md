@@ -152,7 +152,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [Admitted claims miss 30 s on saturated processors](bugs/saturated-processors-delay-claims.md)
 - [A partition stops ordering if its only bridge is slow](bugs/slow-bridge-stops-ordering.md)
 - [Claims in flight miss 30 s during a lasting slowdown](bugs/slowdown-delays-admitted-claims.md)
-- [A burst beyond an undeclared limit is late or aborts (open)](bugs/undeclared-limit-delays-claims.md)
+- [A burst beyond an undeclared limit is late (open)](bugs/undeclared-limit-delays-claims.md)
 
 ### Fixed, unless the entry says otherwise
 

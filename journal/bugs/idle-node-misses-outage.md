@@ -20,4 +20,7 @@ on a smaller one. The list of models needs no quota, but a proxy serves it while
 
 **Bounded** by the [work queue](../work-queue.md) under rules version 5, which replaces the mechanisms above. An idle node checks its endpoint every 5 minutes, without a budget.
 Its test is `TestIdleNodeNoticesAnOutageAndItsEndAfterAnyTime`.
-The symptom remains within those 5 minutes. Expected to fail: `TestIdleNodeNoticesAnOutageWithin30Seconds`.
+
+**The list of models** is now requested every 18 s while a node is idle, and a change of its status starts a health check. That reveals a dead server, a failed proxy and a revoked key
+within 30 s, at no cost in quota. `TestIdleNodeNoticesAFailedServerWithin30SecondsWithoutFurtherCalls` checks it.
+The symptom remains if only the calls fail. A brief call every 25 s was rejected again, because four nodes on one account would make 14,000 a day. Expected to fail: `TestIdleNodeNoticesFailingCallsWithin30Seconds`.

@@ -1,10 +1,10 @@
-# A burst beyond an undeclared limit is late or aborts (open)
+# A burst beyond an undeclared limit is late (open)
 
 **Found by** the simulated overloads, when the [work queue](../work-queue.md) replaced early calls.
 
 **Cause.** A healthy model must cause no refusal, even if its first reply takes 100 s. Until a reply or a `429` arrives, a small endpoint looks the same, so its burst is admitted.
 
-| Endpoint without a declared limit | Live claims | Aborts at first | Aborts now | Longest wait now |
+| Endpoint without a declared limit | Live claims | Aborts at first | Aborts after the steps below | Longest wait |
 |---|---|---|---|---|
 | 25 calls a second, then `429` | 600 | 0 | 0 | about 30 s |
 | 16 slots and a queue | 300 | 0 | 0 | 44 s |
@@ -26,12 +26,28 @@ A full endpoint with a declared limit that becomes eight times slower aborts not
 From a cold start, an unlimited model with a lognormal latency (median 50 s, sigma 0.4) at 100 claims a second had refusals in 21 of 40 seeds, 6% of all claims. Its first replies are its fastest, so
 the later ones looked late while the backlog still grew. With the last step, no seed has a refusal in any of eight combinations of latency and load.
 
-**Still open.** A server that finishes nothing looks like one that hangs. Stopping the expiry for it would hold every claim of an outage for minutes.
-A limit on the first burst would refuse claims on healthy slow models, and was not tried.
+## The aborts are fixed
+
+**Four slots.** A burst of 150 claims aborted 67 to 73 in some runs. The first calls of a burst count as unqueued, but requests arrive in any order. One that was served last
+raised the base latency to half a minute, which hid the queue. A call now gives the base latency only if few replies preceded its own. None of 60 repetitions aborts a claim.
+
+**A shared server.** A silence of 20 s no longer resumes the expiry; only the open circuit does. A timeout that no later call has passed starts a congestion, as in TCP, and a timely reply beside many calls ends it.
+Twelve seeds of the four bursts abort nothing, and neither does the burst from idle once the node has seen one reply.
+The cost is that claims at more than f hanging endpoints abort only after the circuit has opened.
+
+| Attempt | Aborts on the shared server |
+|---|---|
+| A congestion only after 20 s of silence | 305 to 323 in three of six seeds, because one reply hid the silence |
+| The rate of replies over a horizon of one latency | 173 in one of six seeds |
+| A window from the calls in flight divided by the latency | 47 or 199 of 200 from idle, and a bulk load exceeded its wait |
+
+## The wait is open
+
+Bounding it needs the capacity before the admission. Two designs were worked out and not built:
+
+- A first window that doubles. It must start at about 12 for one slot, and [credits from 6](../admission.md) took 16 s instead of 5.6 s for a burst on a large endpoint.
+- Calls for waiting claims, as in the last release. They refuse claims on any model that is slower than the waiting line, and fill a shared server with calls that are then canceled.
 
 **Remedy.** With `max_concurrency` or `requests_per_minute`, each endpoint of the first table refuses its excess and aborts nothing.
 
-**Tests.** Expected to fail: `TestOverloadOfAnIdleBatchingEndpointAbortsNoClaim`, and the checks of the wait in `TestOverloadOfAnUndeclaredLimitDelaysAndAbortsNoClaim` and `TestOverloadByAnEightfoldSlowdownReachesNoAdjuster`.
-
-**Also open: four slots.** A burst of 150 claims on endpoints with four undeclared slots aborted 67 to 73 of them in three runs, one of those among 60 repetitions. The cause is unknown.
-The result depends on the scheduling of goroutines, so that case can be neither a passing test nor an expected failure, and `TestOverloadOfASmallEndpointReachesNoAdjuster` omits it.
+**Tests.** `TestQueueIsNoticedIfTheFirstCallsOfABurstArriveLast` and `TestOverloadOfAnIdleBatchingEndpointAbortsNoClaim`. Expected to fail: the checks of the wait in `TestOverloadOfAnUndeclaredLimitDelaysAndAbortsNoClaim` and `TestOverloadByAnEightfoldSlowdownReachesNoAdjuster`.

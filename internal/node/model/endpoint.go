@@ -27,7 +27,7 @@ type endpoint struct {
 	template       *template.Template
 	client         *http.Client
 	allowSimulator bool
-	url            string
+	baseURL        *url.URL
 	header         http.Header
 	// lastPrompt caches the prompt of the policy that the last call used.
 	lastPrompt atomic.Pointer[prompt]
@@ -57,6 +57,9 @@ func newEndpoint(config *configuration, client *http.Client, allowSimulator bool
 	for name, value := range config.Headers {
 		header.Set(name, value)
 	}
+	if config.Stream {
+		header.Add("Accept", "text/event-stream")
+	}
 	if config.APIKeyHeader != "" {
 		header.Set(config.APIKeyHeader, config.apiKey)
 	} else if config.apiKey != "" {
@@ -64,7 +67,7 @@ func newEndpoint(config *configuration, client *http.Client, allowSimulator bool
 	}
 	return &endpoint{
 		config: config, template: parsed, client: client, allowSimulator: allowSimulator,
-		url: address.JoinPath("chat/completions").String(), header: header, usage: &usageAverage{}, measurement: newContextMeasurement(),
+		baseURL: address, header: header, usage: &usageAverage{}, measurement: newContextMeasurement(),
 		connectionResets: rate.Sometimes{Interval: pingTimeout},
 	}, nil
 }
@@ -132,16 +135,7 @@ func (e *endpoint) exchangeMessages(ctx context.Context, chat chatRequest) (*com
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, e.url, bytes.NewReader(body))
-	if err != nil {
-		return nil, newTransportError(err)
-	}
-	request.Header = e.header.Clone()
-	request.Host = cmp.Or(e.header.Get("Host"), request.Host) // net/http ignores that entry of Header.
-	if e.config.Stream {
-		request.Header.Add("Accept", "text/event-stream")
-	}
-	response, err := e.client.Do(request)
+	response, err := e.sendRequest(ctx, http.MethodPost, "chat/completions", body)
 	if err != nil {
 		return nil, newTransportError(err)
 	}
@@ -154,6 +148,16 @@ func (e *endpoint) exchangeMessages(ctx context.Context, chat chatRequest) (*com
 		_, _ = io.Copy(io.Discard, response.Body)
 	}
 	return decoded, err
+}
+
+func (e *endpoint) sendRequest(ctx context.Context, method, path string, body []byte) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, e.baseURL.JoinPath(path).String(), bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header = e.header.Clone()
+	request.Host = cmp.Or(e.header.Get("Host"), request.Host) // net/http ignores that entry of Header.
+	return e.client.Do(request)
 }
 
 // newTransportError omits the URL, because a query parameter may be a credential.

@@ -130,7 +130,7 @@ type Metered interface {
 
 // Remote is implemented by a Model that calls a server, which can fail while the node is idle.
 type Remote interface {
-	// RefreshSettings applies changed settings if their prompt renders under policy. It returns the number of changes so far,
-	// and an error if the prompt of the current settings does not render.
+	// RefreshSettings applies changed settings if their prompt renders under policy. It returns the number of changes so far, of
+	// the settings or of the status of an idle server, and an error if the prompt of the current settings does not render.
 	RefreshSettings(policy *checker.Policy) (changeCount int, err error)
 }

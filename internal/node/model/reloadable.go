@@ -18,6 +18,8 @@ const (
 	reloadInterval = time.Second
 	// An HTTP/2 connection gets a ping after a silence of pingTimeout, and is closed after another.
 	pingTimeout = 5 * time.Second
+	// After listInterval without a request, a node asks for the list of models, which needs no quota.
+	listInterval = 18 * time.Second
 )
 
 type reloadable struct {
@@ -31,6 +33,9 @@ type reloadable struct {
 	// lastLoadError is empty after a successful load.
 	lastLoadError string
 	changeCount   int
+	// listStatus is the HTTP status of the last list of models, or 0 if its request failed.
+	listStatus      int
+	lastRequestTime time.Time
 	// policy is the one in force, or nil if it is unknown.
 	policy atomic.Pointer[checker.Policy]
 }
@@ -40,7 +45,7 @@ type reloadable struct {
 // are invalid then, it logs the error and keeps the previous configuration.
 // Unless allowSimulator is set, a reply from `quorate sim serve` is an error.
 func OpenReloadable(path string, allowSimulator bool) (Model, error) {
-	model := &reloadable{path: path, allowSimulator: allowSimulator, client: newHTTPClient()}
+	model := &reloadable{path: path, allowSimulator: allowSimulator, client: newHTTPClient(), listStatus: http.StatusOK, lastRequestTime: time.Now()}
 	if _, err := model.loadEndpointLocked(); err != nil {
 		return nil, fmt.Errorf("model settings %s: %w", path, err)
 	}
@@ -48,6 +53,9 @@ func OpenReloadable(path string, allowSimulator bool) (Model, error) {
 }
 
 func (r *reloadable) Ask(ctx context.Context, call Call) (Reply, error) {
+	r.mutex.Lock()
+	r.lastRequestTime = time.Now()
+	r.mutex.Unlock()
 	return r.getEndpoint().askModel(ctx, call)
 }
 
@@ -64,7 +72,27 @@ func (r *reloadable) RefreshSettings(policy *checker.Policy) (changeCount int, e
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if time.Since(r.lastRequestTime) >= listInterval {
+		r.lastRequestTime = time.Now()
+		go r.checkModelList(current)
+	}
 	return r.changeCount, err
+}
+
+// checkModelList counts only a change of the status, because some healthy servers have no such list.
+func (r *reloadable) checkModelList(e *endpoint) {
+	ctx, cancel := context.WithTimeout(context.Background(), pingTimeout)
+	defer cancel()
+	status := 0
+	if response, err := e.sendRequest(ctx, http.MethodGet, "models", nil); err == nil {
+		status = response.StatusCode
+		_ = response.Body.Close() // Only the status matters.
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if status != r.listStatus {
+		r.listStatus, r.changeCount = status, r.changeCount+1
+	}
 }
 
 func (r *reloadable) getEndpoint() *endpoint {

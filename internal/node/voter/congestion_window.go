@@ -25,8 +25,9 @@ const (
 // Late replies alone may come from a slower model, which must cause no refusal. The window therefore applies to
 // live claims only in a congestion, in which the backlog grows too.
 type congestionWindow struct {
-	replies backpressure.Meter
-	// latency covers all replies, and baseLatency those with permit.isBaseline. Both are in seconds.
+	replies    backpressure.Meter
+	replyCount int
+	// latency covers all replies, and baseLatency those that met no queue. Both are in seconds.
 	latency, baseLatency             movingMean
 	lastReplyTime, congestionEndTime time.Duration
 	// lastReplyStartTime is the latest start of a call that has succeeded.
@@ -46,29 +47,37 @@ func (w *congestionWindow) computeSize(now time.Duration) int {
 	return max(minWindowSize, int(w.replies.GetRate(now)*w.computeTargetLatency()))
 }
 
-// isDraining reports whether replies arrive, and even the latest call among them has queued.
+// isLate reports whether the last replies were late, and so was the latest answered call. The first condition
+// does not suffice, because the last replies of any batch are its slowest.
+func (w *congestionWindow) isLate() bool {
+	return min(w.latency.value, (w.lastReplyTime-w.lastReplyStartTime).Seconds()) > w.computeTargetLatency()
+}
+
 func (w *congestionWindow) isDraining(now time.Duration) bool {
-	return w.latency.sampleCount > 0 && now-w.lastReplyTime < maxReplyGap && (w.lastReplyTime-w.lastReplyStartTime).Seconds() > w.computeTargetLatency()
+	return w.isLate() && now-w.lastReplyTime < maxReplyGap
 }
 
 func (w *congestionWindow) isCongested(now time.Duration) bool { return now < w.congestionEndTime }
 
-// isBaseline reports whether a call beside callCount others meets at most a short queue.
-func (w *congestionWindow) isBaseline(now time.Duration, callCount int) bool {
-	return float64(callCount) < min(minWindowSize, minBaselineCount+w.replies.GetRate(now)*w.baseLatency.value)
+// isBaseline reports whether an answered call has met at most a short queue. Few calls in flight at its
+// start do not suffice, because the requests of a burst arrive in any order.
+func (w *congestionWindow) isBaseline(now time.Duration, call permit) bool {
+	maxCallCount := min(minWindowSize, minBaselineCount+int(w.replies.GetRate(now)*w.baseLatency.value))
+	return w.replyCount == 0 || call.callCount < maxCallCount && w.replyCount-call.replyCount < call.callCount+minBaselineCount
 }
 
 // recordReply takes the number of other calls in flight, and of those that are not live.
 func (w *congestionWindow) recordReply(now time.Duration, call permit, callCount, backgroundCount int) {
-	wasLate := w.latency.value > w.computeTargetLatency()
+	wasLate := w.isLate()
 	seconds := max(time.Microsecond, now-call.startTime).Seconds()
-	if w.latency.addSample(seconds); call.isBaseline || w.baseLatency.sampleCount == 0 {
+	if w.latency.addSample(seconds); w.isBaseline(now, call) {
 		w.baseLatency.addSample(seconds)
 	}
 	w.replies.Horizon, w.lastReplyTime = max(minReplyHorizon, convertSeconds(w.baseLatency.value/2)), now
 	w.replies.AddEvents(now, 1)
+	w.replyCount++
 	w.lastReplyStartTime = max(w.lastReplyStartTime, call.startTime)
-	isLate := w.latency.value > w.computeTargetLatency()
+	isLate := w.isLate()
 	if !wasLate {
 		w.timelyCallCount, w.timelyRate = callCount, w.replies.GetRate(now)
 	}
@@ -76,6 +85,9 @@ func (w *congestionWindow) recordReply(now time.Duration, call permit, callCount
 	hasBacklogGrown := float64(callCount) > backlogGrowthFactor*float64(w.timelyCallCount)*max(1, w.replies.GetRate(now)/w.timelyRate)+minWindowSize
 	if w.isCongested(now) && callCount+1 >= w.computeSize(now) || isLate && hasBacklogGrown {
 		w.congestionEndTime = now + learnedLimitLifetime
+	}
+	if seconds <= w.computeTargetLatency() && call.callCount > 2*w.computeSize(now) {
+		w.congestionEndTime = 0 // The calls before this one have not delayed it.
 	}
 	if !isLate || w.isCongested(now) || backgroundCount > minWindowSize {
 		w.lateStartTime = now

@@ -72,8 +72,9 @@ func (b bucket) setRate(now time.Duration, countPerSecond float64) {
 // permit describes a call in flight.
 type permit struct {
 	startTime time.Duration
-	// isBaseline is true if too few calls were in flight for a queue at the endpoint.
-	isBaseline, isLive bool
+	// callCount others were in flight at the start, and the endpoint had given replyCount replies.
+	callCount, replyCount int
+	isLive                bool
 }
 
 // limiter combines the declared limits of an endpoint with the two that a node learns.
@@ -129,7 +130,7 @@ func (l *limiter) acquirePermit(now time.Duration, level priority, tokenCount in
 	l.requests.chargeTokens(now, 1)
 	l.tokens.chargeTokens(now, tokenCount)
 	l.throttle.recordCall(now)
-	acquired := permit{startTime: now, isBaseline: l.window.isBaseline(now, l.callCount), isLive: level == livePriority}
+	acquired := permit{startTime: now, callCount: l.callCount, replyCount: l.window.replyCount, isLive: level == livePriority}
 	if l.callCount++; !acquired.isLive {
 		l.backgroundCount++
 	}
@@ -152,20 +153,20 @@ func (l *limiter) recordAdmission(now time.Duration, tokenCount int) {
 	}
 }
 
-// estimateLatency returns seconds. The age of the calls in flight shows a slowdown before their replies do.
-func (l *limiter) estimateLatency(now time.Duration) float64 {
-	latency := cmp.Or(l.window.latency.value, assumedLatencySeconds)
-	return max(latency, (float64(l.callCount)*now.Seconds()-l.startSecondsSum)/float64(max(1, l.callCount, l.settings.MaxConcurrency)))
+// computeMeanAge returns the seconds since the start of the calls in flight, in which a free declared slot counts as 0.
+func (l *limiter) computeMeanAge(now time.Duration) float64 {
+	return (float64(l.callCount)*now.Seconds() - l.startSecondsSum) / float64(max(1, l.callCount, l.settings.MaxConcurrency))
 }
 
 // estimateQueueSeconds returns the time for which calls wait at the endpoint. Old calls that later ones have passed are slow, and not queued.
 func (l *limiter) estimateQueueSeconds(now time.Duration) float64 {
 	w := &l.window
-	latency := w.latency.value
-	if l.callCount > minBaselineCount {
-		latency = min(l.estimateLatency(now), max(latency, (now-w.lastReplyStartTime).Seconds()))
+	latency := min(l.computeMeanAge(now), (now - w.lastReplyStartTime).Seconds())
+	if w.isCongested(now) && l.callCount > 0 {
+		// Little's law predicts the latency of calls that are still new.
+		latency = max(latency, min(maxReplyGap.Seconds(), float64(l.callCount)/w.replies.GetRate(now)))
 	}
-	if latency <= w.computeTargetLatency() || w.latency.sampleCount == 0 || now-w.lastReplyTime >= maxReplyGap {
+	if latency <= w.computeTargetLatency() || w.replyCount == 0 || l.callCount <= minBaselineCount && !w.isDraining(now) {
 		return 0
 	}
 	return latency - w.baseLatency.value
@@ -173,7 +174,9 @@ func (l *limiter) estimateQueueSeconds(now time.Duration) float64 {
 
 // computeRoom takes the number of undecided ballots that await a call, and also returns ModelState.QueueDelay.
 func (l *limiter) computeRoom(now time.Duration, queuedCount int) (backpressure.ModelRoom, time.Duration) {
-	latency, pauseSeconds := l.estimateLatency(now), max(0, l.throttle.pauseEndTime-now).Seconds()
+	// The age of the calls in flight shows a slowdown before their replies do.
+	latency := max(cmp.Or(l.window.latency.value, assumedLatencySeconds), l.computeMeanAge(now))
+	pauseSeconds := max(0, l.throttle.pauseEndTime-now).Seconds()
 	callRate := min(l.computeQuotaRate(), l.throttle.computeRate(now))
 	countRoom := func(level priority, queueSeconds float64) int {
 		slotCount := float64(l.computeSlotCount(now, level))

@@ -209,16 +209,10 @@ func (q *Queue) handleFailure(now time.Duration, failed *task, failure *model.En
 // Advance ends the timeouts and backoffs that are due at now, and starts the calls that the limits allow.
 func (q *Queue) Advance(now time.Duration) Effects {
 	for due, found := q.timers.Min(); found && due.dueTime <= now; due, found = q.timers.Min() {
-		switch q.timers.Delete(due); {
-		case due.callID == 0:
+		if q.timers.Delete(due); due.callID == 0 {
 			q.ready[due.priority].ReplaceOrInsert(due)
-		case q.limiter.settings.RequestTimeoutMs == 0 && q.limiter.window.isDraining(now) && now-due.permit.startTime < maxTimeout:
-			// The endpoint's queue drains, and a retry would enter at its end.
-			due.dueTime, q.limiter.window.congestionEndTime = now+maxReplyGap, now+learnedLimitLifetime
-			q.timers.ReplaceOrInsert(due)
-		default:
-			q.cancelCall(due)
-			q.handleFailure(now, due, errTimeout)
+		} else {
+			q.handleTimeout(now, due)
 		}
 	}
 	q.effects.WakeTime = now + maxAdvanceInterval
@@ -230,6 +224,23 @@ func (q *Queue) Advance(now time.Duration) Effects {
 	effects := q.effects
 	q.effects = Effects{}
 	return effects
+}
+
+func (q *Queue) handleTimeout(now time.Duration, due *task) {
+	window := &q.limiter.window
+	isDraining := q.limiter.settings.RequestTimeoutMs == 0 && window.isDraining(now) && now-due.permit.startTime < maxTimeout
+	// A server that shares its throughput among many calls finishes none of them in time, and would not finish as many retries.
+	if isDraining || due.attempt != nil && len(q.calls) > minWindowSize && window.lastReplyStartTime <= due.permit.startTime {
+		window.congestionEndTime = now + learnedLimitLifetime
+	}
+	if isDraining {
+		// A retry would enter at the end of the endpoint's queue.
+		due.dueTime = now + maxReplyGap
+		q.timers.ReplaceOrInsert(due)
+	} else {
+		q.cancelCall(due)
+		q.handleFailure(now, due, errTimeout)
+	}
 }
 
 // advanceHealthChecks ignores the limit on concurrency, because hung calls may hold every slot.

@@ -85,7 +85,34 @@ func TestCallInADrainingQueueIsNotRepeated(t *testing.T) {
 	require.Len(t, f.ballots, f.callCount)
 }
 
-func TestIdleNodeNoticesAnOutageWithin30Seconds(t *testing.T) {
+func TestSlowestRepliesOfAFinishedLoadShowNoQueue(t *testing.T) {
+	f := newQueueFixture(model.CallSettings{}, 2*second)
+	f.serveCall = func(Call) (time.Duration, error) {
+		return convertSeconds(2 * math.Exp(0.6*f.random.NormFloat64())), nil
+	}
+	f.offerLiveLoad(500, 10*second)
+	f.runFor(30 * second)
+	require.Zero(t, f.GetState(f.now).QueueDelay)
+	f.offerLiveLoad(500, 10*second)
+	f.runFor(10 * second)
+	require.Zero(t, f.refusedCount+f.countBallots(isDelayed))
+}
+
+func TestQueueIsNoticedIfTheFirstCallsOfABurstArriveLast(t *testing.T) {
+	const ballotCount, callInterval = 150, 500 * time.Millisecond
+	f := newQueueFixture(model.CallSettings{}, second)
+	f.serveCall = func(call Call) (time.Duration, error) {
+		// The calls that start beside the fewest others are served in the middle of the burst.
+		return 2*second + time.Duration((call.Attempt.AdmissionIndex+60)%ballotCount)*callInterval, nil
+	}
+	for range ballotCount {
+		f.addBallot(Attempt{})
+	}
+	f.runFor(40 * second)
+	require.Greater(t, f.GetState(f.now).QueueDelay, 35*second)
+}
+
+func TestIdleNodeNoticesFailingCallsWithin30Seconds(t *testing.T) {
 	f := newQueueFixture(model.CallSettings{}, 2*second)
 	f.EnableIdleChecks(0)
 	f.failCalls(second, errOutage, func(Call) bool { return f.now >= minute })
