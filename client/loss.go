@@ -38,6 +38,15 @@ func (c *Client) DraftLossAcceptance(ctx context.Context, committee int) ([]byte
 	return lossacceptance.CreateDraft(ctx, c.committees[committee])
 }
 
+// GetArchivedLogSize returns the number of records that, according to more than f halted nodes, the archive holds of the
+// current log generation.
+func (c *Client) GetArchivedLogSize(ctx context.Context, committee int) (uint64, error) {
+	if err := c.checkCommittee(committee); err != nil {
+		return 0, err
+	}
+	return lossacceptance.ReadArchivedLogSize(ctx, c.committees[committee])
+}
+
 // CheckLossAcceptance returns nil if encoded, apart from its signatures and expiry, is the current result
 // of DraftLossAcceptance and has not expired, or has started the generation that the committee serves.
 // Each admin calls it before signing.

@@ -13,7 +13,7 @@ import (
 
 func newAcceptLossCommand() *cobra.Command {
 	var proposalPath string
-	var keepsVoidRecords bool
+	var keepsVoidRecords, discardsArchivedRecords bool
 	command := &cobra.Command{
 		Use:   "accept-loss DIR/admin",
 		Short: "Let a halted cluster continue from a log that lacks certified records",
@@ -26,9 +26,13 @@ If several admins must sign, each runs this command with the same --proposal fil
 	}
 	command.Flags().StringVar(&proposalPath, "proposal", "", "`file` that collects the signatures, if several admins must sign")
 	command.Flags().BoolVar(&keepsVoidRecords, "keep-void-records", false, "keep the restored records that an earlier accepted loss may have voided")
+	command.Flags().BoolVar(&discardsArchivedRecords, "discard-archived-records", false, "void the archived records that the nodes lack, although their payments may have been made")
 	setSessionHandler(command, func(ctx context.Context, session *admin.Session, _ []string) error {
 		if keepsVoidRecords {
 			session.AllowVoidRecords()
+		}
+		if discardsArchivedRecords {
+			session.AllowArchiveLoss()
 		}
 		losses, isDelivered, err := session.AcceptLoss(ctx, proposalPath)
 		if err == nil && len(losses) == 0 {

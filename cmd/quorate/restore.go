@@ -22,12 +22,19 @@ node has, and resumes after an interruption. Start the node afterwards, and it f
 If they have lost their data too, follow "Restore the whole cluster" in docs/runbooks.md.`,
 		Args: cobra.ExactArgs(1),
 	}
-	urls := command.Flags().StringArray("archive", nil, "`URL` of a bucket (repeatable)")
+	urls := command.Flags().StringArray("archive", nil, "`URL` of a bucket (repeatable; default: those in witness.json, or else in cluster.json)")
 	dataDirectory := command.Flags().String("data", "", "directory of the node's state (default DIR/node-N/data)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		config, err := deployment.LoadNode(arguments[0])
 		if err != nil {
 			return err
+		}
+		if len(*urls) == 0 {
+			witness, err := deployment.ReadNodeState[deployment.NodeWitness](config.Directory, deployment.NodeWitnessFileName)
+			if err != nil {
+				return err
+			}
+			*urls = witness.GetArchives(config.Cluster.Archives)
 		}
 		if len(*urls) == 0 {
 			return errors.New("the node directory names no archive; pass --archive URL")

@@ -58,6 +58,7 @@ func (s *clientService) applyHistory(ctx context.Context, report *wire.HistoryRe
 		state.Problem, state.StateDigest, proposed = refusal.Error(), nil, nil
 	}
 	if state.StateDigest != nil {
+		state.ArchivedLogSize = n.getArchivedSize()
 		state.RevokedClientKeys = n.witness.listRevokedKeys(n.replica.GetLedger().GetClients())
 	}
 	if state.Endorsement, err = n.endorseLoss(proposed); err != nil {

@@ -90,6 +90,8 @@ type node struct {
 	lastMigrationPoll atomic.Pointer[migrationPoll]
 
 	archiveWatcher *archive.Watcher
+	// archivedSizes holds the result of showArchivedCheckpoints for each generation. executor.mutex guards it.
+	archivedSizes map[uint32]uint64
 
 	clock clockFilter
 	disk  *storage.DiskMonitor
@@ -143,7 +145,7 @@ func runIncarnation(ctx context.Context, options Options) (err error) {
 
 	n := &node{config: config, logger: logger, startTime: time.Now(), store: directory.Store, disk: disk}
 	n.orderer, n.executor, n.server = newStageLoop(n.getTime), newStageLoop(n.getTime), newStageLoop(n.getTime)
-	n.dataDirectory = options.DataDirectory
+	n.dataDirectory, n.archivedSizes = options.DataDirectory, map[uint32]uint64{}
 	n.metrics, n.archiveWatcher = newMetrics(n), n.newArchiveWatcher()
 	n.metrics.registry.MustRegister(n.archiveWatcher)
 	if err := n.openReplica(options.OpenReplica, directory); err != nil {
@@ -179,6 +181,7 @@ func runIncarnation(ctx context.Context, options Options) (err error) {
 	maintenance.Go(func() { n.archiveWatcher.Run(runContext) })
 	maintenance.Go(func() { n.witness.runSaver(runContext) })
 	defer n.witness.saveState()
+	n.showArchivedCheckpoints(runContext, &maintenance)
 
 	return ignoreAfterStop(ctx, n.serveCommittee(runContext, fail, listener, options))
 }

@@ -114,6 +114,9 @@ func (w *witness) observeView(previous, current *view) {
 	if !slices.Equal(current.clients, previous.clients) || current.ready != previous.ready {
 		next.RevokedClientKeys = updateRevokedKeys(last.RevokedClientKeys, previous, current)
 	}
+	if current.ready {
+		next.Archives = current.ledger.GetArchiveURLs()
+	}
 	w.latest.Store(&next)
 	if isNewGeneration || isCheckpointVoid || current.membership != previous.membership || len(next.RevokedClientKeys) != len(last.RevokedClientKeys) {
 		w.saveState()

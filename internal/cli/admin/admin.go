@@ -41,6 +41,7 @@ type Session struct {
 	stopsOldNodes bool
 	// allowsVoidRecords is set by AllowVoidRecords.
 	allowsVoidRecords bool
+	allowsArchiveLoss bool
 }
 
 // Open connects to the cluster of the admin directory.

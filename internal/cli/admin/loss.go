@@ -25,6 +25,9 @@ type AcceptedLoss struct {
 // AllowVoidRecords lets AcceptLoss keep records that an earlier accepted loss may have voided.
 func (s *Session) AllowVoidRecords() { s.allowsVoidRecords = true }
 
+// AllowArchiveLoss lets AcceptLoss void records that the archive holds.
+func (s *Session) AllowArchiveLoss() { s.allowsArchiveLoss = true }
+
 // AcceptLoss signs a loss acceptance for each halted committee, and delivers them once they have
 // enough signatures. If the cluster requires several admins, the acceptances pass between them in
 // the file at proposalPath: the first call creates it, and each call adds one signature.
@@ -39,6 +42,9 @@ func (s *Session) AcceptLoss(ctx context.Context, proposalPath string) (losses [
 		}
 		if loss.Acceptance.VoidRecordCount > 0 && !s.allowsVoidRecords {
 			return nil, false, newVoidRecordsError(loss)
+		}
+		if err := s.checkKeepsArchive(ctx, loss); err != nil {
+			return nil, false, err
 		}
 		admins, err := s.client.GetAdmins(loss.Committee)
 		if err != nil {
@@ -59,6 +65,16 @@ func (s *Session) AcceptLoss(ctx context.Context, proposalPath string) (losses [
 		}
 	}
 	return losses, true, nil
+}
+
+func (s *Session) checkKeepsArchive(ctx context.Context, loss AcceptedLoss) error {
+	archivedSize, err := s.client.GetArchivedLogSize(ctx, loss.Committee)
+	if err != nil || archivedSize <= loss.Acceptance.Size || s.allowsArchiveLoss {
+		return err
+	}
+	return fmt.Errorf("committee %d: the nodes hold %d records and the archive has %d, whose payments may have been made, so nothing was signed; "+
+		"stop the nodes, run `quorate restore` for each, and start them; if that cannot succeed, --discard-archived-records voids the remaining records",
+		loss.Committee, loss.Acceptance.Size, archivedSize)
 }
 
 func newVoidRecordsError(loss AcceptedLoss) error {

@@ -26,8 +26,18 @@ type NodeWitness struct {
 	Witness
 	// RevokedClientKeys holds the public keys whose revocation the node has executed.
 	RevokedClientKeys [][]byte `json:"revoked_client_keys,omitempty"`
+	// Archives holds the URLs of the buckets, as of the last time at which the node was ready.
+	Archives []string `json:"archives,omitempty"`
 	// Sequence increases with each write. The store receives it first, so a store with a lower one was rolled back.
 	Sequence uint64 `json:"sequence,omitzero"`
+}
+
+// GetArchives returns Archives, or defaultURLs if w is nil or has none.
+func (w *NodeWitness) GetArchives(defaultURLs []string) []string {
+	if w == nil || len(w.Archives) == 0 {
+		return defaultURLs
+	}
+	return w.Archives
 }
 
 // ConsumeFirstStart reports whether it has durably deleted FirstStartFileName. A file that cannot be

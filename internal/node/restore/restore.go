@@ -67,8 +67,10 @@ func FillNode(ctx context.Context, config *deployment.NodeConfig, dataDirectory 
 func openArchivedLog(ctx context.Context, config *deployment.NodeConfig, buckets []bucket.Reader) (archived replica.ArchivedLog, err error) {
 	views := make([]*archive.View, len(buckets))
 	for index, objects := range buckets {
-		if views[index], err = openNewestCheckpoint(ctx, objects, config); err != nil {
-			return archived, fmt.Errorf("archive %d of %d: %w", index+1, len(buckets), err)
+		if views[index], err = openNewestCheckpoint(ctx, objects, config); err != nil && len(buckets) == 1 {
+			return archived, err
+		} else if err != nil {
+			return archived, fmt.Errorf("bucket %d of %d: %w; if it is lost, name only the other with --archive", index+1, len(buckets), err)
 		}
 	}
 	view := slices.MaxFunc(views, func(left, right *archive.View) int {

@@ -278,3 +278,26 @@ func TestRestoredNodeJoinsRunningPeers(t *testing.T) {
 	_, err = c.restoreNode(0)
 	require.ErrorContains(t, err, "lock")
 }
+
+func TestArchivedCheckpointRevealsARollbackOfAllMachines(t *testing.T) {
+	c := startArchivedCluster(t)
+	c.decideClaims(5)
+	archived := c.archiveLog(0)
+	c.StopGateway()
+	c.destroyAllNodes()
+	// No machine shows that it has ever run.
+	for nodeIndex, config := range c.Nodes {
+		require.NoError(t, os.WriteFile(filepath.Join(config.Directory, deployment.FirstStartFileName), nil, 0o600))
+		c.StartNode(nodeIndex)
+	}
+	session := c.openSession()
+	_, _, err := session.AcceptLoss(c.ctx, "")
+	require.ErrorContains(t, err, "the nodes hold 0 records and the archive has 5")
+	require.NoError(t, session.Close())
+
+	for nodeIndex := range c.Nodes {
+		c.StopNode(nodeIndex)
+	}
+	require.Equal(t, archived.Checkpoint.Size, c.restoreCluster())
+	c.requireSameResults()
+}

@@ -214,8 +214,10 @@ type HistoryState struct {
 	RevokedClientKeys [][]byte `protobuf:"bytes,13,rep,name=revoked_client_keys,json=revokedClientKeys,proto3" json:"revoked_client_keys,omitempty"`
 	// The log begins with all the records that loss_acceptance has kept.
 	IncludesAcceptedLog bool `protobuf:"varint,15,opt,name=includes_accepted_log,json=includesAcceptedLog,proto3" json:"includes_accepted_log,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The size of the largest checkpoint of the current generation that the node has found in a bucket at its start.
+	ArchivedLogSize uint64 `protobuf:"varint,16,opt,name=archived_log_size,json=archivedLogSize,proto3" json:"archived_log_size,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *HistoryState) Reset() {
@@ -353,6 +355,13 @@ func (x *HistoryState) GetIncludesAcceptedLog() bool {
 	return false
 }
 
+func (x *HistoryState) GetArchivedLogSize() uint64 {
+	if x != nil {
+		return x.ArchivedLogSize
+	}
+	return 0
+}
+
 var File_quorate_v1_history_proto protoreflect.FileDescriptor
 
 const file_quorate_v1_history_proto_rawDesc = "" +
@@ -377,7 +386,7 @@ const file_quorate_v1_history_proto_rawDesc = "" +
 	"\fprefix_peers\x18\v \x01(\x04R\vprefixPeers\x12=\n" +
 	"\x1bis_awaiting_loss_acceptance\x18\f \x01(\bR\x18isAwaitingLossAcceptance\x12%\n" +
 	"\x0elog_generation\x18\r \x01(\rR\rlogGeneration\x12+\n" +
-	"\x11signed_generation\x18\x0e \x01(\rR\x10signedGeneration:\x06\xb0\xb5\x18\x80\x80@\"\xb9\x05\n" +
+	"\x11signed_generation\x18\x0e \x01(\rR\x10signedGeneration:\x06\xb0\xb5\x18\x80\x80@\"\xe5\x05\n" +
 	"\fHistoryState\x125\n" +
 	"\x0floss_acceptance\x18\x01 \x01(\fB\f\x88\xb5\x18\x80\x80 \x98\xb5\x18\x80\x80\x01R\x0elossAcceptance\x121\n" +
 	"\x14includes_checkpoints\x18\x02 \x01(\bR\x13includesCheckpoints\x12!\n" +
@@ -394,7 +403,8 @@ const file_quorate_v1_history_proto_rawDesc = "" +
 	"\x13endorsed_generation\x18\v \x01(\rR\x12endorsedGeneration\x12-\n" +
 	"\x0fendorsed_digest\x18\f \x01(\fB\x04\x88\xb5\x18 R\x0eendorsedDigest\x129\n" +
 	"\x13revoked_client_keys\x18\r \x03(\fB\t\x88\xb5\x18 \x90\xb5\x18\x80\bR\x11revokedClientKeys\x122\n" +
-	"\x15includes_accepted_log\x18\x0f \x01(\bR\x13includesAcceptedLog:\a\xb0\xb5\x18\x80\x80\x80\x01B3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
+	"\x15includes_accepted_log\x18\x0f \x01(\bR\x13includesAcceptedLog\x12*\n" +
+	"\x11archived_log_size\x18\x10 \x01(\x04R\x0farchivedLogSize:\a\xb0\xb5\x18\x80\x80\x80\x01B3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
 
 var (
 	file_quorate_v1_history_proto_rawDescOnce sync.Once

@@ -159,6 +159,9 @@ func (this *HistoryState) EqualVT(that *HistoryState) bool {
 	if this.IncludesAcceptedLog != that.IncludesAcceptedLog {
 		return false
 	}
+	if this.ArchivedLogSize != that.ArchivedLogSize {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -335,6 +338,13 @@ func (m *HistoryState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ArchivedLogSize != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArchivedLogSize))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.IncludesAcceptedLog {
 		i--
@@ -574,6 +584,9 @@ func (m *HistoryState) SizeVT() (n int) {
 	}
 	if m.IncludesAcceptedLog {
 		n += 2
+	}
+	if m.ArchivedLogSize != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ArchivedLogSize))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1414,6 +1427,25 @@ func (m *HistoryState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IncludesAcceptedLog = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArchivedLogSize", wireType)
+			}
+			m.ArchivedLogSize = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ArchivedLogSize |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2246,6 +2278,25 @@ func (m *HistoryState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IncludesAcceptedLog = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArchivedLogSize", wireType)
+			}
+			m.ArchivedLogSize = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ArchivedLogSize |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -52,7 +52,7 @@ func PopulateNodes(ctx context.Context, nodes []*deployment.NodeConfig, decision
 			return err
 		}
 	}
-	snapshot, err := buildSnapshot(config, decisionCount, state.GetLogRoot())
+	snapshot, err := BuildSnapshot(config, 0, decisionCount, state.GetLogRoot())
 	if err := errors.Join(err, template.WaitForCompactions()); err != nil {
 		return err
 	}
@@ -63,8 +63,8 @@ func PopulateNodes(ctx context.Context, nodes []*deployment.NodeConfig, decision
 	return group.Wait()
 }
 
-// buildSnapshot returns the genesis state of config on top of a log of logSize records.
-func buildSnapshot(config *cluster.Config, logSize uint64, logRoot [32]byte) ([]byte, error) {
+// BuildSnapshot returns the genesis state of config, as of commitIndex and on top of a log of logSize records.
+func BuildSnapshot(config *cluster.Config, commitIndex, logSize uint64, logRoot [32]byte) ([]byte, error) {
 	genesis, err := ledger.Open(config, 0, memstore.New())
 	if err != nil {
 		return nil, err
@@ -76,6 +76,9 @@ func buildSnapshot(config *cluster.Config, logSize uint64, logRoot [32]byte) ([]
 		return nil, err
 	}
 	snapshot.LogSize, snapshot.LogRoot = logSize, logRoot[:]
+	if snapshot.State.CommitIndex = commitIndex; commitIndex > 0 {
+		snapshot.Position = &wire.ConsensusPosition{}
+	}
 	return wire.Encode(&snapshot), nil
 }
 
