@@ -20,8 +20,8 @@ func (c *Client) GetAdminStatus(ctx context.Context, committee int) (status reco
 	_, hasDeadline := ctx.Deadline()
 	for {
 		readContext, cancel := c.runtime.LimitRead(ctx)
-		err = quorumclient.PollNodes(readContext, target, readStatusReport, func(reports []any) (isMerged bool) {
-			status, isMerged = statusmerge.MergeCurrentReports(reports, target.Quorum, target.WeakQuorumSize)
+		err = quorumclient.PollNodesInEpoch(readContext, target, readStatusReport, func(voters *quorumclient.Voters, reports []any) (isMerged bool) {
+			status, isMerged = statusmerge.MergeCurrentReports(reports, voters.Quorum, voters.WeakQuorumSize)
 			return isMerged
 		})
 		cancel()

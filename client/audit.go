@@ -75,7 +75,7 @@ func fetchFullAudit(ctx context.Context, c *quorumclient.Committee, result *veri
 // fetchAuditBundle returns the verified bundle of result, without rationales.
 func fetchAuditBundle(ctx context.Context, c *quorumclient.Committee, result *verify.Result) (*verify.AuditBundle, error) {
 	bundle, err := quorumclient.HedgedCall[*verify.AuditBundle]{
-		Ranking: c.ReadRanking, FinalCode: codes.OutOfRange, FinalCount: c.WeakQuorumSize,
+		Ranking: c.ReadRanking, FinalCode: codes.OutOfRange, FinalCount: c.GetVoters().WeakQuorumSize,
 		Call: func(ctx context.Context, n *quorumclient.Node) (*verify.AuditBundle, error) {
 			return readAuditBundle(ctx, n, *result)
 		},
@@ -138,7 +138,7 @@ func fetchRationale(ctx context.Context, c *quorumclient.Committee, vote *verify
 	var absentMask atomic.Uint64
 	text, err := quorumclient.HedgedCall[[]byte]{
 		// Honest nodes fail on a withheld rationale, which must not affect their other ranks.
-		Ranking: c.RationaleRanking, IsSpread: true, FinalCode: codes.NotFound, FinalCount: c.Quorum, BroadcastDelay: rationaleBroadcastDelay,
+		Ranking: c.RationaleRanking, IsSpread: true, FinalCode: codes.NotFound, FinalCount: c.GetVoters().Quorum, BroadcastDelay: rationaleBroadcastDelay,
 		Call: func(ctx context.Context, n *quorumclient.Node) ([]byte, error) {
 			start := time.Now()
 			response, err := n.GetService().GetRationale(ctx, request)
@@ -163,6 +163,6 @@ func fetchRationale(ctx context.Context, c *quorumclient.Committee, vote *verify
 	} else if status.Code(err) != codes.NotFound {
 		return err
 	}
-	vote.RationaleUnreachable = err != nil && bits.OnesCount64(absentMask.Load()) < c.WeakQuorumSize
+	vote.RationaleUnreachable = err != nil && bits.OnesCount64(absentMask.Load()) < c.GetVoters().WeakQuorumSize
 	return nil
 }

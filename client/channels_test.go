@@ -37,7 +37,7 @@ func TestLargeReplyDelaysNoNotification(t *testing.T) {
 		require.NoError(t, err)
 		defer c.Close()
 		time.Sleep(time.Second)
-		n := c.committees[0].Nodes[0]
+		n := c.committees[0].GetVoters().Nodes[0]
 		var reader sync.WaitGroup
 		defer reader.Wait()
 		reader.Go(func() {

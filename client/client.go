@@ -130,7 +130,7 @@ func (c *Client) Close() error {
 func (c *Client) ListResponsiveNodes() [][]int {
 	replicas := make([][]int, len(c.committees))
 	for index, committee := range c.committees {
-		for _, node := range committee.Nodes {
+		for _, node := range committee.GetVoters().Nodes {
 			if node.IsResponsive() {
 				replicas[index] = append(replicas[index], node.Index)
 			}

@@ -67,7 +67,7 @@ func fetchPosition(ctx context.Context, c *quorumclient.Committee, size uint64) 
 		return getPositionAfter(cached), nil
 	}
 	records, err := quorumclient.HedgedCall[[]*quorumclient.ProvenRecord]{
-		Ranking: c.ReadRanking, FinalCode: codes.NotFound, FinalCount: c.Quorum,
+		Ranking: c.ReadRanking, FinalCode: codes.NotFound, FinalCount: c.GetVoters().Quorum,
 		Call: func(ctx context.Context, n *quorumclient.Node) ([]*quorumclient.ProvenRecord, error) {
 			return n.GetRecords(ctx, []uint64{size - 1})
 		},

@@ -259,7 +259,7 @@ func fetchClaim(ctx context.Context, c *quorumclient.Committee, recordIndex uint
 		claimDigest = proven.Entry.Resolution.ClaimDigest
 	}
 	carried, err := quorumclient.HedgedCall[*claim.Claim]{
-		Ranking: c.ReadRanking, FinalCode: codes.OutOfRange, FinalCount: c.WeakQuorumSize,
+		Ranking: c.ReadRanking, FinalCode: codes.OutOfRange, FinalCount: c.GetVoters().WeakQuorumSize,
 		Call: func(ctx context.Context, n *quorumclient.Node) (*claim.Claim, error) {
 			response, err := n.GetService().GetAudit(ctx, &wire.AuditRequest{RecordIndex: recordIndex})
 			if err != nil {

@@ -211,7 +211,7 @@ func (f *fixture) newClient(key ed25519.PrivateKey, options Options, dialOptions
 		}
 		f.waitUntil(func() bool {
 			for _, n := range f.committees[index].nodes {
-				if n.server != nil && n.getScript().isWatchSilent == committee.Nodes[n.index].IsResponsive() {
+				if n.server != nil && n.getScript().isWatchSilent == committee.GetVoters().Nodes[n.index].IsResponsive() {
 					return false
 				}
 			}

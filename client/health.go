@@ -9,11 +9,11 @@ import (
 // NodeHealth is what one node last told this client about itself. Nobody else confirms it.
 type NodeHealth = quorumclient.NodeHealth
 
-// ListNodeHealth returns, for each committee, the health of each node. It makes no call.
+// ListNodeHealth returns, for each committee, the health of each voter. It makes no call.
 func (c *Client) ListNodeHealth() [][]NodeHealth {
 	health := make([][]NodeHealth, len(c.committees))
 	for index, committee := range c.committees {
-		for _, n := range committee.Nodes {
+		for _, n := range committee.GetVoters().Nodes {
 			health[index] = append(health[index], n.GetHealth())
 		}
 	}

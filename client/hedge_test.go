@@ -39,7 +39,7 @@ func TestFaultyNodesCannotLengthenTheHedgeDelay(t *testing.T) {
 		c := newFixture(t).newClient(clientKey, Options{}).committees[0]
 		time.Sleep(time.Second) // Only responsive nodes are ranked.
 		for range 3 {
-			for _, honest := range c.Nodes[faultLimit:] {
+			for _, honest := range c.GetVoters().Nodes[faultLimit:] {
 				c.ReadRanking.DemoteNode(honest)
 			}
 			callCount, duration := measureHedgedCall(t, c, func(n *quorumclient.Node) time.Duration {

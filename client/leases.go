@@ -134,15 +134,15 @@ func readLeases(ctx context.Context, c *quorumclient.Committee, releasedHolder s
 		holder      string
 	}
 	agreed := leaseHolders{}
-	return agreed, updateLease(ctx, c, &wire.Lease{Holder: releasedHolder}, func(replies []leaseHolders) bool {
-		if len(replies) < c.Quorum {
+	return agreed, updateLease(ctx, c, &wire.Lease{Holder: releasedHolder}, func(voters *quorumclient.Voters, replies []leaseHolders) bool {
+		if len(replies) < voters.Quorum {
 			return false
 		}
 		reportCounts := map[lease]int{}
 		for _, reply := range replies {
 			for recordIndex, holder := range reply {
 				reported := lease{recordIndex, holder}
-				if reportCounts[reported]++; reportCounts[reported] >= c.WeakQuorumSize {
+				if reportCounts[reported]++; reportCounts[reported] >= voters.WeakQuorumSize {
 					agreed[recordIndex] = holder
 				}
 			}
@@ -155,21 +155,21 @@ func readLeases(ctx context.Context, c *quorumclient.Committee, releasedHolder s
 // withhold an item. Two callers that hear from the same 2f+1 honest nodes cannot both succeed.
 func requestLease(ctx context.Context, c *quorumclient.Committee, holder string, recordIndex uint64) (isGranted bool, err error) {
 	start := time.Now()
-	err = updateLease(ctx, c, &wire.Lease{Holder: holder, RecordIndex: &recordIndex}, func(replies []leaseHolders) bool {
+	err = updateLease(ctx, c, &wire.Lease{Holder: holder, RecordIndex: &recordIndex}, func(voters *quorumclient.Voters, replies []leaseHolders) bool {
 		grantCount := 0
 		for _, reply := range replies {
 			if reply[recordIndex] == holder {
 				grantCount++
 			}
 		}
-		isGranted = len(replies)-grantCount < c.WeakQuorumSize
-		isComplete := len(replies) >= c.CountNodes((*quorumclient.Node).IsResponsive) || time.Since(start) >= quorumclient.HedgeDelay
-		return !isGranted || grantCount >= c.Quorum || isComplete && len(replies) >= c.Quorum
+		isGranted = len(replies)-grantCount < voters.WeakQuorumSize
+		isComplete := len(replies) >= voters.SelectNodes((*quorumclient.Node).IsResponsive).Count() || time.Since(start) >= quorumclient.HedgeDelay
+		return !isGranted || grantCount >= voters.Quorum || isComplete && len(replies) >= voters.Quorum
 	})
 	return isGranted, err
 }
 
-func updateLease(ctx context.Context, c *quorumclient.Committee, request *wire.Lease, isSufficient func([]leaseHolders) bool) error {
+func updateLease(ctx context.Context, c *quorumclient.Committee, request *wire.Lease, isSufficient func(*quorumclient.Voters, []leaseHolders) bool) error {
 	return quorumclient.PollNodes(ctx, c, func(ctx context.Context, n *quorumclient.Node) (leaseHolders, error) {
 		list, err := n.GetService().UpdateLease(ctx, request)
 		if status.Code(err) == codes.Unimplemented {

@@ -36,7 +36,7 @@ func (c *Client) GetNote(ctx context.Context, event *verify.Event) (_ *record.No
 
 func fetchNote(ctx context.Context, c *quorumclient.Committee, resolution *record.Resolution, recordIndex uint64) (*record.Note, error) {
 	note, err := quorumclient.HedgedCall[*record.Note]{
-		Ranking: c.ReadRanking, FinalCode: codes.OutOfRange, FinalCount: c.WeakQuorumSize,
+		Ranking: c.ReadRanking, FinalCode: codes.OutOfRange, FinalCount: c.GetVoters().WeakQuorumSize,
 		Call: func(ctx context.Context, n *quorumclient.Node) (*record.Note, error) {
 			response, err := n.GetService().GetAudit(ctx, &wire.AuditRequest{RecordIndex: recordIndex})
 			if err != nil {

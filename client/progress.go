@@ -70,15 +70,16 @@ func (c *Client) setProgress(ctx context.Context, items []QueueItem, leases []le
 }
 
 // hasLaterAdmission reports whether f+1 nodes have admitted something to the history of claimID after sequence.
-func hasLaterAdmission(ctx context.Context, c *quorumclient.Committee, claimID string, sequence uint64) (bool, error) {
-	reportCount := 0
-	err := c.RunQuery(ctx, claimID, func(_ *quorumclient.Query, received quorumclient.QueryProgress) bool {
+func hasLaterAdmission(ctx context.Context, c *quorumclient.Committee, claimID string, sequence uint64) (isAdmitted bool, err error) {
+	err = c.RunQuery(ctx, claimID, func(_ *quorumclient.Query, received quorumclient.QueryProgress) bool {
+		reportCount := 0
 		for _, state := range received.States {
 			if state.GetAdmittedCount() > sequence {
 				reportCount++
 			}
 		}
+		isAdmitted = reportCount >= received.Voters.WeakQuorumSize
 		return true
 	})
-	return reportCount >= c.WeakQuorumSize, err
+	return isAdmitted, err
 }

@@ -28,10 +28,10 @@ func returnFixedReply(
 // The same test in package rpc covers the replies that hold no further encoding.
 func TestCostliestMessages(t *testing.T) {
 	f := newFixture(t)
-	n := f.newClient(clientKey, Options{}, grpc.WithChainUnaryInterceptor(returnFixedReply)).committees[0].Nodes[0]
+	n := f.newClient(clientKey, Options{}, grpc.WithChainUnaryInterceptor(returnFixedReply)).committees[0].GetVoters().Nodes[0]
 	for reply, readReply := range map[wire.Message]func(context.Context){
 		&wire.HistoryState{}:   func(ctx context.Context) { _, _ = n.ExchangeHistory(ctx, &wire.HistoryReport{}) },
-		&wire.StatusResponse{}: func(ctx context.Context) { _, _ = readStatusReport(ctx, n) },
+		&wire.StatusResponse{}: func(ctx context.Context) { _, _, _ = readStatusReport(ctx, n) },
 		&wire.AuditResponse{}:  func(ctx context.Context) { _, _ = readAuditBundle(ctx, n, verify.Result{}) },
 		&wire.CertifiedRecords{}: func(ctx context.Context) {
 			if response, err := n.GetService().GetRecords(ctx, nil); err == nil {

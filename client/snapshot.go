@@ -22,7 +22,7 @@ func (c *Client) ReadSnapshot(ctx context.Context, committee int, knownCommitInd
 		return nil, nil, err
 	}
 	target := c.committees[committee]
-	nodes := slices.DeleteFunc(slices.Clone(target.Nodes), func(n *quorumclient.Node) bool { return !n.IsResponsive() })
+	nodes := slices.DeleteFunc(slices.Clone(target.GetVoters().Nodes), func(n *quorumclient.Node) bool { return !n.IsResponsive() })
 	if len(nodes) == 0 {
 		return nil, nil, target.ExplainFailure(ErrUnavailable)
 	}

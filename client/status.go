@@ -66,20 +66,23 @@ func readStatus(ctx context.Context, c *quorumclient.Committee) (record.Status, 
 	ctx, cancel := c.Runtime.LimitRead(ctx)
 	defer cancel()
 	var status record.Status
-	err := quorumclient.PollNodes(ctx, c, readStatusReport, func(reports []any) bool {
-		if len(reports) < c.Quorum {
+	err := quorumclient.PollNodes(ctx, c, func(ctx context.Context, n *quorumclient.Node) (any, error) {
+		report, _, err := readStatusReport(ctx, n)
+		return report, err
+	}, func(voters *quorumclient.Voters, reports []any) bool {
+		if len(reports) < voters.Quorum {
 			return false
 		}
 		var err error
-		status, err = statusmerge.MergeReports(reports, c.WeakQuorumSize)
+		status, err = statusmerge.MergeReports(reports, voters.WeakQuorumSize)
 		return err == nil
 	})
 	if err != nil {
 		return record.Status{}, err
 	}
 	// A node's own notifications are newer than the ledger's view, and can only count against itself.
-	for index := range min(len(status.Replicas), len(c.Nodes)) {
-		replica, health := &status.Replicas[index], c.Nodes[index].GetHealth()
+	for index := range (c.GetVoters().Set & (1<<len(status.Replicas) - 1)).All() {
+		replica, health := &status.Replicas[index], c.GetNode(index).GetHealth()
 		replica.Stalled = health.Stalled
 		replica.ModelAvailable = replica.ModelAvailable && (health.ModelAvailable || !health.Reachable)
 	}
@@ -88,10 +91,11 @@ func readStatus(ctx context.Context, c *quorumclient.Committee) (record.Status, 
 }
 
 // readStatusReport returns the node's status as a decoded JSON object.
-func readStatusReport(ctx context.Context, n *quorumclient.Node) (any, error) {
+func readStatusReport(ctx context.Context, n *quorumclient.Node) (report any, membershipEpoch uint32, err error) {
 	response, err := n.GetService().GetStatus(ctx, &wire.StatusRequest{})
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	return statusmerge.DecodeReport(response.Status)
+	report, err = statusmerge.DecodeReport(response.Status)
+	return report, response.MembershipEpoch, err
 }

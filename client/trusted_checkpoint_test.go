@@ -47,7 +47,7 @@ func TestRestartedClientAcceptsOnlyAnExtensionOfItsLog(t *testing.T) {
 		for _, claimIDs := range [][]string{{"x"}, {"a", "x"}, {"a", "y", "x"}, {"a", "y", "z", "w", "x"}} {
 			fork := newFixtureWithLog(t, "", claimIDs...)
 			c := fork.newClient(clientKey, Options{EpochDirectory: directory})
-			_, err := c.committees[0].Nodes[0].GetRecords(fork.ctx, []uint64{uint64(len(claimIDs) - 1)})
+			_, err := c.committees[0].GetVoters().Nodes[0].GetRecords(fork.ctx, []uint64{uint64(len(claimIDs) - 1)})
 			if len(claimIDs) > 1 {
 				require.ErrorContains(t, err, "does not extend the checkpoint", claimIDs)
 			} else {

@@ -84,8 +84,8 @@ func setMissingReplicas(ctx context.Context, c *quorumclient.Committee, claims [
 			err = n.ReportInvalidReply(fmt.Errorf("the reply has %d masks for %d indexes", len(response.Masks), len(claims)))
 		}
 		return response.GetMasks(), err
-	}, func(replies [][]uint64) bool {
-		if len(replies) < c.Quorum {
+	}, func(voters *quorumclient.Voters, replies [][]uint64) bool {
+		if len(replies) < voters.Quorum {
 			return false
 		}
 		for position, waiting := range claims {
@@ -96,7 +96,7 @@ func setMissingReplicas(ctx context.Context, c *quorumclient.Committee, claims [
 						reportCount++
 					}
 				}
-				if reportCount >= c.WeakQuorumSize {
+				if reportCount >= voters.WeakQuorumSize {
 					waiting.MissingReplicas = append(waiting.MissingReplicas, replica)
 				}
 			}

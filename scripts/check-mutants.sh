@@ -120,8 +120,9 @@ expect_failure timers-run-during-outage "$simulation_package" TestDispersalOutag
 replace_text internal/core/ledger/timeliness.go 'open.AdmissionIndex < l.watermarks.window' 'false'
 expect_failure late-vote-ends-slowness ./internal/core/ledger TestSlowReplicaKeepsVotingAndIsAwaitedFromItsFirstTimelyVote
 
-replace_text client/internal/quorumclient/query.go 'quorum: c.Quorum,' 'quorum: 1,'
-replace_text client/internal/quorumclient/quorum_read.go 'quorum := r.committee.Quorum;' 'quorum := 1;'
+replace_text client/internal/quorumclient/query.go 'hasQuorum := q.replyCount >= voters.Quorum' 'hasQuorum := q.replyCount >= 1'
+replace_text client/internal/quorumclient/query.go 'q.replyCount >= q.voters.Quorum' 'q.replyCount >= 1'
+replace_text client/internal/quorumclient/quorum_read.go 'quorum := progress.Voters.Quorum;' 'quorum := 1;'
 expect_failure read-from-one-node ./client TestReadDoesNotTrustFewerThanAQuorum
 
 replace_text internal/protocol/decision/rule.go 'threshold: threshold' 'threshold: replicaCount/2 + 1'
@@ -247,7 +248,7 @@ expect_violation no-search-for-owed-ballots liveness 7
 replace_text internal/core/voting/ballots.go 'vote.Context = decision.LateOrdinal,' 'vote.Context = decision.FirstOrdinal,'
 expect_violation late-vote-reuses-ordinal vote 7
 
-replace_text client/internal/quorumclient/revocations.go 'len(replies) >= c.Quorum' 'len(replies) >= c.Quorum-1'
+replace_text client/internal/quorumclient/revocations.go 'len(replies) >= voters.Quorum' 'len(replies) >= voters.Quorum-1'
 expect_failure revocations-without-quorum ./client TestFaultyAndLaggingNodesCannotHideARevocation
 
 replace_text internal/gateway/authorization.go 'waitForRead(ctx, maxAge); err != nil' 'waitForRead(ctx, maxAge); err != nil && false'

@@ -10,6 +10,7 @@ func (s *clientService) ListRevocations(ctx context.Context, request *wire.Revoc
 	response := &wire.RevocationsResponse{}
 	return response, s.queryLedger(ctx, func(current *view) error {
 		response.RecordIndexes = current.ledger.GetRevokedTokens().ListRecordIndexes(request.KnownCount, wire.MaxRevocationPageCount)
+		response.MembershipEpoch = current.ledgerMembershipEpoch
 		return nil
 	})
 }

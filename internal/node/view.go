@@ -30,15 +30,17 @@ type view struct {
 	hasArchiveGap     bool
 	archiveSize       uint64
 	membership        *cluster.Membership
-	clients           ledger.ClientSet
-	round             uint64
-	logSize           uint64
-	certifiedSize     uint64
-	admissionCount    uint64
-	undecidedCount    int
-	rationaleState    clusterview.LedgerState
-	executionLag      time.Duration
-	counters          replica.Counters
+	// ledgerMembershipEpoch is that of the executed state, which is ahead of membership until the change is certified.
+	ledgerMembershipEpoch uint32
+	clients               ledger.ClientSet
+	round                 uint64
+	logSize               uint64
+	certifiedSize         uint64
+	admissionCount        uint64
+	undecidedCount        int
+	rationaleState        clusterview.LedgerState
+	executionLag          time.Duration
+	counters              replica.Counters
 	// acceptsSubmissionOptions is rules.Ledger.HasSubmissionOptions of the active rules.
 	acceptsSubmissionOptions bool
 	// commitTime is when commitIndex or ready last changed.
@@ -82,6 +84,7 @@ func (n *node) captureView(previous *view) *view {
 		lossAcceptance:    n.replica.GetLossAcceptance(),
 		certifiedChanged:  previous.certifiedChanged,
 
+		ledgerMembershipEpoch:    state.GetMembership().MembershipEpoch,
 		acceptsSubmissionOptions: state.GetRules().Ledger.HasSubmissionOptions,
 	}
 	if now := n.getTime(); current.ledger != previous.ledger || now-current.statusTime >= maxStatusAge {

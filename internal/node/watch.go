@@ -121,7 +121,7 @@ func (s *clientService) Watch(request *wire.WatchRequest, stream grpc.ServerStre
 	for {
 		current := s.node.view.Load()
 		notification := &wire.Notification{
-			Receipts: receipts, CertifiedLogSize: current.certifiedSize, Epoch: current.membership.Epoch,
+			Receipts: receipts, CertifiedLogSize: current.certifiedSize, Epoch: current.membership.Epoch, MembershipEpoch: current.ledgerMembershipEpoch,
 			Headroom: new(s.node.voter.GetAdmission().GetHeadroom(clientKey)), ModelUnavailable: s.node.voter.GetAdmission().IsModelUnavailable(),
 			ExcludedReplicas: uint64(current.rationaleState.Excluded), OrderingStalled: time.Since(current.roundTime) >= orderingStallTimeout,
 			AcceptsSubmissionOptions: current.acceptsSubmissionOptions, ArchivedLogSize: s.node.archiveWatcher.GetArchivedSize(),

@@ -56,7 +56,7 @@ func CreateDraft(ctx context.Context, c *quorumclient.Committee) ([]byte, error)
 		refusal = cmp.Or(describeDraftRefusal(states, callErrors), refusal)
 		if err := c.Runtime.SleepUnlessClosed(ctx, quorumclient.HedgeDelay); err != nil {
 			return nil, fmt.Errorf("%w; %d nodes must be ready, or run this release and be halted at the same commit: "+
-				`start more nodes, stop and start all nodes if only some have halted, or follow "Accept a loss" in docs/runbooks.md%s`, err, c.Quorum, refusal)
+				`start more nodes, stop and start all nodes if only some have halted, or follow "Accept a loss" in docs/runbooks.md%s`, err, c.GetVoters().Quorum, refusal)
 		}
 	}
 	return nil, nil
@@ -121,13 +121,13 @@ func collectEndorsements(ctx context.Context, c *quorumclient.Committee, accepta
 		return err
 	}
 	proposed := acceptance.Encode()
-	acceptance.Endorsements = make([][]byte, len(c.Nodes))
+	acceptance.Endorsements = make([][]byte, signers.GetMembership().GetSize())
 	for c.GetGeneration() < acceptance.Generation {
 		report := c.BuildTrustedReport()
 		report.ProposedLossAcceptance = proposed
 		states, _ := CollectStates(ctx, c, report)
 		for replica, state := range states {
-			if len(state.GetEndorsement()) == ed25519.SignatureSize {
+			if len(state.GetEndorsement()) == ed25519.SignatureSize && replica < len(acceptance.Endorsements) {
 				acceptance.Endorsements[replica] = state.Endorsement
 			}
 		}
@@ -143,12 +143,14 @@ func collectEndorsements(ctx context.Context, c *quorumclient.Committee, accepta
 	return nil
 }
 
-// CollectStates returns the state of each node, or nil and the error of one that does not answer.
+// CollectStates returns the state of each voter by replica index, or nil and the error of one that does not answer.
 func CollectStates(ctx context.Context, c *quorumclient.Committee, report *wire.HistoryReport) (states []*wire.HistoryState, callErrors []error) {
-	states, callErrors = make([]*wire.HistoryState, len(c.Nodes)), make([]error, len(c.Nodes))
+	nodes := c.GetVoters().Nodes
+	indexBound := nodes[len(nodes)-1].Index + 1
+	states, callErrors = make([]*wire.HistoryState, indexBound), make([]error, indexBound)
 	var calls sync.WaitGroup
-	for index, n := range c.Nodes {
-		calls.Go(func() { states[index], callErrors[index] = n.ExchangeHistory(ctx, report) })
+	for _, n := range nodes {
+		calls.Go(func() { states[n.Index], callErrors[n.Index] = n.ExchangeHistory(ctx, report) })
 	}
 	calls.Wait()
 	return states, callErrors
@@ -163,7 +165,7 @@ func findHaltedLog(c *quorumclient.Committee, states []*wire.HistoryState) *chec
 			continue
 		}
 		digest := string(draft.ComputeDigest())
-		if groups[digest] = append(groups[digest], state); len(groups[digest]) >= c.Quorum {
+		if groups[digest] = append(groups[digest], state); len(groups[digest]) >= c.GetVoters().Quorum {
 			draft.RevokedClientKeys = listRevokedClientKeys(c, states)
 			selectGeneration(c, draft, groups[digest])
 			return draft
@@ -183,7 +185,7 @@ func listRevokedClientKeys(c *quorumclient.Committee, states []*wire.HistoryStat
 		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(reporters)) {
-		if reporters[key].Count() >= c.WeakQuorumSize {
+		if reporters[key].Count() >= c.GetVoters().WeakQuorumSize {
 			revokedKeys = append(revokedKeys, []byte(key))
 		}
 	}
@@ -195,7 +197,7 @@ func listRevokedClientKeys(c *quorumclient.Committee, states []*wire.HistoryStat
 func selectGeneration(c *quorumclient.Committee, draft *checkpoint.LossAcceptance, endorsers []*wire.HistoryState) {
 	slices.SortFunc(endorsers, func(a, b *wire.HistoryState) int { return cmp.Compare(b.EndorsedGeneration, a.EndorsedGeneration) })
 	logGeneration := findLogGeneration(c, draft, endorsers)
-	draft.SetGeneration(max(c.GetGeneration()+1, endorsers[c.WeakQuorumSize-1].EndorsedGeneration), logGeneration)
+	draft.SetGeneration(max(c.GetGeneration()+1, endorsers[min(c.GetVoters().WeakQuorumSize, len(endorsers))-1].EndorsedGeneration), logGeneration)
 	if slices.ContainsFunc(endorsers, func(state *wire.HistoryState) bool { return !epochchain.MayEndorse(state, draft) }) {
 		draft.SetGeneration(draft.Generation+1, logGeneration)
 	}

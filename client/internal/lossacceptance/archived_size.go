@@ -17,5 +17,5 @@ func ReadArchivedLogSize(ctx context.Context, c *quorumclient.Committee) (uint64
 		sizes[replica] = state.GetArchivedLogSize()
 	}
 	slices.Sort(sizes)
-	return sizes[len(sizes)-c.WeakQuorumSize], ctx.Err()
+	return sizes[len(sizes)-c.GetVoters().WeakQuorumSize], ctx.Err()
 }

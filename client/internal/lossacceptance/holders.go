@@ -33,18 +33,20 @@ func CheckNoLongerLog(ctx context.Context, c *quorumclient.Committee, draft *che
 			return describeHolder(draft, logGeneration, replica, chain.GetMembership().Replicas[replica].Address, err)
 		}
 	}
-	for replica := range states {
+	for replica := range chain.GetMembership().GetSize() {
 		var addresses []string
 		replicaKeys := map[string]bool{}
 		for epoch := range chain.GetMembership().Epoch + 1 {
-			membership := chain.FindMembership(epoch)
-			addresses, replicaKeys[string(membership.Keys[replica])] = append(addresses, membership.ListAddresses(replica)...), true
+			if membership := chain.FindMembership(epoch); membership.GetMembers().Contains(replica) {
+				addresses, replicaKeys[string(membership.GetMemberKey(replica))] = append(addresses, membership.ListAddresses(replica)...), true
+			}
 		}
 		slices.Sort(addresses)
 		for _, address := range slices.Compact(addresses) {
 			// A former address may now belong to another committee.
 			isReplicaKey := func(key ed25519.PublicKey) bool {
-				return replicaKeys[string(key)] || address == chain.GetMembership().Replicas[replica].Address
+				current := chain.GetMembership()
+				return replicaKeys[string(key)] || current.GetMembers().Contains(replica) && address == current.Replicas[replica].Address
 			}
 			checks.Go(func() error {
 				if err := checkLogAtAddress(ctx, c, address, isReplicaKey, draft); err != nil {
@@ -65,7 +67,7 @@ func findLogGeneration(c *quorumclient.Committee, draft *checkpoint.LossAcceptan
 	reportCounts := map[uint32]int{}
 	for _, state := range states {
 		if bytes.Equal(state.GetLogRoot(), draft.Root[:]) && bytes.Equal(state.StateDigest, draft.StateDigest) {
-			if reportCounts[state.LogGeneration]++; reportCounts[state.LogGeneration] >= c.WeakQuorumSize {
+			if reportCounts[state.LogGeneration]++; reportCounts[state.LogGeneration] >= c.GetVoters().WeakQuorumSize {
 				return state.LogGeneration
 			}
 		}

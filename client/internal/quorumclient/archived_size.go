@@ -15,10 +15,11 @@ type archiveReport struct {
 // cluster has no archive. f nodes can therefore neither raise nor lower it.
 func (c *Committee) GetArchivedSize() uint64 {
 	var (
+		voters      = c.GetVoters()
 		sizes       []uint64
 		absentCount int
 	)
-	for _, n := range c.Nodes {
+	for _, n := range voters.Nodes {
 		switch report := n.archiveReport.Load(); {
 		case report == nil:
 		case report.hasArchive:
@@ -28,7 +29,7 @@ func (c *Committee) GetArchivedSize() uint64 {
 		}
 	}
 	slices.Sort(sizes)
-	switch weakQuorumSize := c.WeakQuorumSize; {
+	switch weakQuorumSize := voters.WeakQuorumSize; {
 	case len(sizes) >= weakQuorumSize:
 		return sizes[len(sizes)-weakQuorumSize]
 	case absentCount >= weakQuorumSize:

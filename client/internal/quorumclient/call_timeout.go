@@ -24,7 +24,7 @@ func (n *Node) measureCall(
 
 // getReadCallTimeout exceeds CallTimeout only while more than f nodes are slow, so that no quorum answers within it.
 func (c *Committee) getReadCallTimeout() time.Duration {
-	if c.CountNodes(func(n *Node) bool { return n.wasLastCallSlow.Load() }) >= c.WeakQuorumSize {
+	if c.HoldsForWeakQuorum(func(n *Node) bool { return n.wasLastCallSlow.Load() }) {
 		return DefaultReadTimeout
 	}
 	return CallTimeout

@@ -4,6 +4,8 @@ import (
 	"context"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/lorvane/quorate/internal/rpc"
 )
@@ -25,4 +27,17 @@ func (p channelPair) Invoke(ctx context.Context, method string, request, reply a
 	default:
 		return p.ClientConn.Invoke(ctx, method, request, reply, options...)
 	}
+}
+
+var errNotConnected = status.Error(codes.Unavailable, "the client has no connection to the replica")
+
+// closedChannel fails every call.
+type closedChannel struct{}
+
+func (closedChannel) Invoke(context.Context, string, any, any, ...grpc.CallOption) error {
+	return errNotConnected
+}
+
+func (closedChannel) NewStream(context.Context, *grpc.StreamDesc, string, ...grpc.CallOption) (grpc.ClientStream, error) {
+	return nil, errNotConnected
 }

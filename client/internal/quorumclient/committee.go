@@ -31,11 +31,10 @@ type Committee struct {
 	Runtime *Runtime
 	Index   int
 	Origin  string
-	// Quorum is n-f. WeakQuorumSize is f+1, the fewest nodes that include an honest one.
-	Quorum, WeakQuorumSize int
 	// Session routes the receipts of this client's batches.
 	Session uint64
-	Nodes   []*Node
+	nodes   [cluster.MaxReplicaCount]*Node
+	voters  atomic.Pointer[Voters]
 
 	epochs atomic.Pointer[epochchain.Chain]
 	// epochsMutex serializes the changes of epochs, trusted and the connections, and guards isClosed.
@@ -73,14 +72,11 @@ func NewCommittee(runtime *Runtime, config *cluster.Config, index int) (*Committ
 	if err != nil {
 		return nil, err
 	}
-	membership := chain.GetMembership()
 	c := &Committee{
-		Runtime:        runtime,
-		Index:          index,
-		Origin:         membership.Origin,
-		Quorum:         membership.GetQuorum(),
-		WeakQuorumSize: membership.GetFaultLimit() + 1,
-		Session:        rand.Uint64(),
+		Runtime: runtime,
+		Index:   index,
+		Origin:  chain.GetMembership().Origin,
+		Session: rand.Uint64(),
 	}
 	c.epochs.Store(chain)
 	if err := c.loadTrustedCheckpoint(runtime.EpochDirectory); err != nil {
@@ -92,13 +88,14 @@ func NewCommittee(runtime *Runtime, config *cluster.Config, index int) (*Committ
 	if c.records, err = lru.New[uint64, *ProvenRecord](recordCacheSize); err != nil {
 		return nil, err
 	}
-	for replica := range membership.Replicas {
-		c.Nodes = append(c.Nodes, newNode(c, replica))
+	for replica := range c.nodes {
+		c.nodes[replica] = newNode(c, replica)
 	}
-	c.EntryRanking = newRanking(c.Nodes, 250*time.Millisecond)
-	c.LogRanking = newRanking(c.Nodes, 20*time.Millisecond)
-	c.ReadRanking = newRanking(c.Nodes, 50*time.Millisecond)
-	c.RationaleRanking = newRanking(c.Nodes, HedgeDelay)
+	c.storeVoters(c.GetMembership())
+	c.EntryRanking = newRanking(c, 250*time.Millisecond)
+	c.LogRanking = newRanking(c, 20*time.Millisecond)
+	c.ReadRanking = newRanking(c, 50*time.Millisecond)
+	c.RationaleRanking = newRanking(c, HedgeDelay)
 	c.lookups = newBatcher(c.getLookupInterval, maxLookupCount, c.sendLookups)
 	c.Follower = newFollower(c)
 	runtime.committees = append(runtime.committees, c)
@@ -111,7 +108,7 @@ func (c *Committee) ConnectNodes(countReceipt func(*Node, *wire.BatchReceipt)) e
 	// An early epoch change must not race with the first connections.
 	c.epochsMutex.Lock()
 	defer c.epochsMutex.Unlock()
-	for _, node := range c.Nodes {
+	for _, node := range c.GetVoters().Nodes {
 		if err := node.dialReplica(c.GetMembership()); err != nil {
 			return err
 		}
@@ -120,20 +117,9 @@ func (c *Committee) ConnectNodes(countReceipt func(*Node, *wire.BatchReceipt)) e
 	return nil
 }
 
-// CountNodes returns the number of nodes that satisfy predicate.
-func (c *Committee) CountNodes(predicate func(*Node) bool) int {
-	count := 0
-	for _, node := range c.Nodes {
-		if predicate(node) {
-			count++
-		}
-	}
-	return count
-}
-
 // HasResponsiveQuorum reports whether a quorum of nodes is responsive.
 func (c *Committee) HasResponsiveQuorum() bool {
-	return c.CountNodes((*Node).IsResponsive) >= c.Quorum
+	return c.HoldsForQuorum((*Node).IsResponsive)
 }
 
 // WaitForQuorum returns once a quorum has reported at most maxReportAge before the call, so that GetCertifiedSize is current.
@@ -143,7 +129,7 @@ func (c *Committee) WaitForQuorum(ctx context.Context) error {
 		report := n.getReport()
 		return report != nil && start.Sub(report.receiveTime) <= maxReportAge
 	}
-	for c.CountNodes(hasRecentReport) < c.Quorum {
+	for !c.HoldsForQuorum(hasRecentReport) {
 		if err := c.CheckAccess(); err != nil {
 			return err
 		}
@@ -157,10 +143,11 @@ func (c *Committee) WaitForQuorum(ctx context.Context) error {
 // GetCertifiedSize returns a log size that is certainly certified: the size that f+1 nodes have
 // reported, or that a verified checkpoint proves.
 func (c *Committee) GetCertifiedSize() uint64 {
-	sizes := make([]uint64, len(c.Nodes))
-	for index, node := range c.Nodes {
+	voters := c.GetVoters()
+	sizes := make([]uint64, len(voters.Nodes))
+	for index, node := range voters.Nodes {
 		sizes[index] = node.certifiedSize.Load()
 	}
 	slices.Sort(sizes)
-	return max(sizes[len(sizes)-c.WeakQuorumSize], c.trusted.Load().Size)
+	return max(sizes[len(sizes)-voters.WeakQuorumSize], c.trusted.Load().Size)
 }

@@ -63,7 +63,8 @@ func (c *Committee) updateChain(deriveChain func(*epochchain.Chain) (*epochchain
 	}
 }
 
-// adoptChainLocked requires epochsMutex. It reconnects to each replica whose key has changed.
+// adoptChainLocked requires epochsMutex. It connects to each new voter, reconnects to each whose key has changed, and
+// disconnects from each former one.
 func (c *Committee) adoptChainLocked(chain *epochchain.Chain) {
 	previous, next := c.GetMembership(), chain.GetMembership()
 	c.epochs.Store(chain)
@@ -72,13 +73,17 @@ func (c *Committee) adoptChainLocked(chain *epochchain.Chain) {
 	}
 	logEpochs(c.Runtime.Logger.With("committee", c.Index), chain, previous.Epoch)
 	logger := c.Runtime.Logger.With("committee", c.Index, "epoch", next.Epoch)
-	for _, node := range c.Nodes {
-		if next.Replicas[node.Index] == previous.Replicas[node.Index] {
+	for index := range next.GetVoters().All() {
+		if next.Keys[index].Equal(previous.GetVoterKey(index)) && next.Replicas[index].Address == previous.Replicas[index].Address {
 			continue
 		}
-		if err := node.dialReplica(next); err != nil {
+		if err := c.nodes[index].dialReplica(next); err != nil {
 			logger.Error("cannot connect to the new replica", "error", err)
 		}
+	}
+	c.storeVoters(next)
+	for index := range (previous.GetVoters() &^ next.GetVoters()).All() {
+		c.nodes[index].connection.Load().close()
 	}
 	if c.Runtime.EpochDirectory != "" {
 		if err := c.SaveEpochs(c.Runtime.EpochDirectory); err != nil {
@@ -92,14 +97,20 @@ func (c *Committee) adoptChainLocked(chain *epochchain.Chain) {
 // those that it has missed during its next command.
 func logEpochs(logger *slog.Logger, chain *epochchain.Chain, knownEpoch uint32) {
 	for epoch := knownEpoch + 1; epoch <= chain.GetMembership().Epoch; epoch++ {
-		change := "the admin keys"
-		for index, replica := range chain.FindMembership(epoch).Replicas {
-			if replica != chain.FindMembership(epoch - 1).Replicas[index] {
-				change = fmt.Sprint("the key of replica ", index)
-			}
-		}
-		logger.Info("verified an epoch certificate", "epoch", epoch, "change", change)
+		logger.Info("verified an epoch certificate", "epoch", epoch, "change", describeEpochChange(chain.FindMembership(epoch)))
 	}
+}
+
+func describeEpochChange(membership *cluster.Membership) string {
+	if membership.MembershipEpoch == membership.Epoch {
+		return fmt.Sprintf("the membership, which has %d voters", membership.GetVoterCount())
+	}
+	for index, replica := range membership.Replicas {
+		if replica != membership.Previous.Replicas[index] {
+			return fmt.Sprint("the key of replica ", index)
+		}
+	}
+	return "the admin keys"
 }
 
 // retryEpochSave returns once the epoch certificates are saved or the client is closed.

@@ -20,12 +20,13 @@ func (c *Committee) getCheckpointError() error {
 	if err := c.saveError.Load(); err != nil {
 		return *err
 	}
-	haltedCount := c.CountNodes(func(n *Node) bool { return n.isHalted.Load() })
-	if haltedCount < c.WeakQuorumSize {
+	voters := c.GetVoters()
+	haltedCount := voters.SelectNodes(func(n *Node) bool { return n.isHalted.Load() }).Count()
+	if haltedCount < voters.WeakQuorumSize {
 		return nil
 	}
 	return fmt.Errorf("%w; %d of the %d nodes of committee %d have halted; follow \"Restore the whole cluster\" in docs/runbooks.md: "+
-		"start the nodes that hold the newest data, or, if that data is lost, run `quorate admin accept-loss`", ErrLogConflict, haltedCount, len(c.Nodes), c.Index)
+		"start the nodes that hold the newest data, or, if that data is lost, run `quorate admin accept-loss`", ErrLogConflict, haltedCount, len(voters.Nodes), c.Index)
 }
 
 // confirmLog shows the trusted checkpoint to the node, and returns nil if the node's log includes

@@ -44,7 +44,7 @@ func (c *Committee) startGenerationLocked(next *epochchain.Chain) error {
 	c.adoptChainLocked(next)
 	c.trusted.Store(&trustedCheckpoint{})
 	c.records.Purge()
-	for _, n := range c.Nodes {
+	for _, n := range c.nodes {
 		n.certifiedSize.Store(0)
 		n.archiveReport.Store(nil)
 	}

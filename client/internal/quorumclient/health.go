@@ -1,7 +1,6 @@
 package quorumclient
 
 import (
-	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -131,18 +130,18 @@ func (n *Node) GetHealth() NodeHealth {
 // CheckAccess returns the error of a condition that no retry can end. It takes a quorum of refusals
 // to prove a revocation, because an honest node that lags refuses a key that was just added.
 func (c *Committee) CheckAccess() error {
-	if c.CountNodes(func(n *Node) bool { return n.getFailureCode() == codes.PermissionDenied }) >= c.Quorum {
+	if c.HoldsForQuorum(func(n *Node) bool { return n.getFailureCode() == codes.PermissionDenied }) {
 		return ErrKeyRevoked
 	}
-	if c.CountNodes(func(n *Node) bool { return n.getFailureCode() == transport.GenesisMismatchCode }) >= c.Quorum {
+	if c.HoldsForQuorum(func(n *Node) bool { return n.getFailureCode() == transport.GenesisMismatchCode }) {
 		return ErrGenesisMismatch
 	}
 	return c.getCheckpointError()
 }
 
 // findStalledNodes returns the responsive nodes that have completed no recent round, and the number of the other responsive nodes.
-func (c *Committee) findStalledNodes() (stalled replicaset.Set, orderingCount int) {
-	for _, n := range c.Nodes {
+func (v *Voters) findStalledNodes() (stalled replicaset.Set, orderingCount int) {
+	for _, n := range v.Nodes {
 		if report := n.getReport(); report != nil && report.OrderingStalled {
 			stalled.Add(n.Index)
 		} else if report != nil {
@@ -154,42 +153,44 @@ func (c *Committee) findStalledNodes() (stalled replicaset.Set, orderingCount in
 
 // CheckOrdering returns ErrUnavailable if stalled nodes leave less than a quorum.
 func (c *Committee) CheckOrdering() error {
-	stalled, orderingCount := c.findStalledNodes()
-	if stalled == 0 || orderingCount >= c.Quorum {
+	voters := c.GetVoters()
+	stalled, orderingCount := voters.findStalledNodes()
+	if stalled == 0 || orderingCount >= voters.Quorum {
 		return nil
 	}
 	return NewUnavailableError(fmt.Errorf("%d of the %d nodes of committee %d complete no rounds; check the links between the nodes",
-		stalled.Count(), len(c.Nodes), c.Index))
+		stalled.Count(), len(voters.Nodes), c.Index))
 }
 
 // CheckModels returns ErrModelsUnavailable if a quorum responds and fewer have a model that answers.
 // The model of a replica that f+1 nodes report as excluded does not count, because its votes do not.
 func (c *Committee) CheckModels() error {
 	var (
+		voters              = c.GetVoters()
 		responsiveCount     int
 		available, excluded replicaset.Set
 		exclusionCounts     [64]int
 	)
-	for _, n := range c.Nodes {
+	for _, n := range voters.Nodes {
 		if report := n.getReport(); report != nil {
 			responsiveCount++
 			available.SetMember(n.Index, !report.ModelUnavailable)
 			for replica := range replicaset.Set(report.ExcludedReplicas).All() {
 				exclusionCounts[replica]++
-				excluded.SetMember(replica, exclusionCounts[replica] >= c.WeakQuorumSize)
+				excluded.SetMember(replica, exclusionCounts[replica] >= voters.WeakQuorumSize)
 			}
 		} else {
-			available.SetMember(n.Index, time.Since(*cmp.Or(n.modelAvailableTime.Load(), &n.creationTime)) < modelReportTimeout)
+			available.SetMember(n.Index, time.Since(*n.modelAvailableTime.Load()) < modelReportTimeout)
 		}
 	}
 	// The votes of a node that is cut off from an ordering quorum reach no tally. Without such a quorum nothing
 	// is admitted, so a submission can wait for the end of the partition.
-	if stalled, orderingCount := c.findStalledNodes(); orderingCount >= c.Quorum {
+	if stalled, orderingCount := voters.findStalledNodes(); orderingCount >= voters.Quorum {
 		available &^= stalled
 	}
-	if availableCount := (available &^ excluded).Count(); responsiveCount >= c.Quorum && availableCount < c.Quorum {
+	if availableCount := (available &^ excluded).Count(); responsiveCount >= voters.Quorum && availableCount < voters.Quorum {
 		return fmt.Errorf("%w; %d of the %d replicas of committee %d can answer and are not excluded, and %d are required",
-			ErrModelsUnavailable, availableCount, len(c.Nodes), c.Index, c.Quorum)
+			ErrModelsUnavailable, availableCount, len(voters.Nodes), c.Index, voters.Quorum)
 	}
 	return nil
 }
@@ -200,9 +201,10 @@ func (c *Committee) ExplainFailure(cause error) error {
 	if err := c.CheckAccess(); err != nil {
 		return err
 	}
+	voters := c.GetVoters()
 	err := fmt.Errorf("%w; %d of the %d nodes of committee %d respond, and %d are required",
-		NewUnavailableError(cause), c.CountNodes((*Node).IsResponsive), len(c.Nodes), c.Index, c.Quorum)
-	for _, n := range c.Nodes {
+		NewUnavailableError(cause), voters.SelectNodes((*Node).IsResponsive).Count(), len(voters.Nodes), c.Index, voters.Quorum)
+	for _, n := range voters.Nodes {
 		if !n.IsResponsive() {
 			return fmt.Errorf("%w; replica %d %s", err, n.Index, n.describeFailure())
 		}
@@ -220,8 +222,8 @@ func (n *Node) GetHeadroom() (headroom int64, isReported bool) {
 
 // AcceptsSubmissionOptions reports whether f+1 nodes, and so an honest one, have activated rules version 5.
 func (c *Committee) AcceptsSubmissionOptions() bool {
-	return c.CountNodes(func(n *Node) bool {
+	return c.HoldsForWeakQuorum(func(n *Node) bool {
 		report := n.report.Load()
 		return report != nil && report.AcceptsSubmissionOptions
-	}) >= c.WeakQuorumSize
+	})
 }

@@ -48,7 +48,7 @@ func (h HedgedCall[Reply]) CallNodes(ctx context.Context, c *Committee) (Reply, 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var (
-		outcomes           = make(chan outcome, len(c.Nodes))
+		outcomes           = make(chan outcome)
 		tried, outstanding replicaset.Set
 		final              replicaset.Set
 		newest             *Node
@@ -58,7 +58,7 @@ func (h HedgedCall[Reply]) CallNodes(ctx context.Context, c *Committee) (Reply, 
 	)
 	choiceCount := 1
 	if h.IsSpread {
-		choiceCount = c.WeakQuorumSize
+		choiceCount = c.GetVoters().WeakQuorumSize
 	}
 	askNextNode := func() {
 		newestStart, isNewestOverdue = time.Now(), false
@@ -71,7 +71,10 @@ func (h HedgedCall[Reply]) CallNodes(ctx context.Context, c *Committee) (Reply, 
 		outstanding.Add(newest.Index)
 		go func(n *Node) {
 			reply, err := h.Call(ctx, n)
-			outcomes <- outcome{n, reply, err}
+			select {
+			case outcomes <- outcome{n, reply, err}:
+			case <-ctx.Done():
+			}
 		}(newest)
 	}
 	ticker := time.NewTicker(2 * PollInterval)
@@ -84,13 +87,13 @@ func (h HedgedCall[Reply]) CallNodes(ctx context.Context, c *Committee) (Reply, 
 		select {
 		case <-broadcast:
 			// Slow replies of f+1 nodes show congestion, which silent nodes alone do not cause.
-			for newest != nil && h.Ranking.countSlowNodes() < c.WeakQuorumSize {
+			for newest != nil && h.Ranking.countSlowNodes() < c.GetVoters().WeakQuorumSize {
 				askNextNode()
 			}
 		case finished := <-outcomes:
 			if finished.err == nil {
 				for replica := range final.All() {
-					h.Ranking.DemoteNode(c.Nodes[replica])
+					h.Ranking.DemoteNode(c.nodes[replica])
 				}
 				return finished.reply, nil
 			}
@@ -124,7 +127,7 @@ func (h HedgedCall[Reply]) CallNodes(ctx context.Context, c *Committee) (Reply, 
 					h.Ranking.recordOverdue(newest)
 					isNewestOverdue = true
 				}
-				if h.Ranking.countOverdueNodes() < c.WeakQuorumSize || time.Since(newestStart) >= CongestedHedgeDelay {
+				if h.Ranking.countOverdueNodes() < c.GetVoters().WeakQuorumSize || time.Since(newestStart) >= CongestedHedgeDelay {
 					askNextNode()
 				}
 			}

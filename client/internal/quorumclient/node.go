@@ -23,6 +23,8 @@ const (
 	// CallTimeout and maxOutstandingCalls bound what the batched calls to a stalled node hold.
 	CallTimeout         = 3 * time.Second
 	maxOutstandingCalls = 128
+	// maxHeldReceiptBytes bounds the notifications that wait for an epoch certificate.
+	maxHeldReceiptBytes = 1 << 20
 )
 
 // Node is the connection to one replica and what that replica last reported.
@@ -33,9 +35,8 @@ type Node struct {
 	connection atomic.Pointer[connection]
 	// report is nil while the node has no Watch stream. failureCode is then the codes.Code of the cause.
 	report atomic.Pointer[nodeReport]
-	// modelAvailableTime is when the node last reported an available model; nil if it never has.
+	// modelAvailableTime is when the node last reported an available model, or became a voter.
 	modelAvailableTime atomic.Pointer[time.Time]
-	creationTime       time.Time
 	failureCode        atomic.Uint32
 	// certifiedSize is that of the last report, and outlives the stream.
 	certifiedSize atomic.Uint64
@@ -59,8 +60,10 @@ type connection struct {
 }
 
 func newNode(committee *Committee, index int) *Node {
-	n := &Node{creationTime: time.Now(), Committee: committee, Index: index}
+	n := &Node{Committee: committee, Index: index}
 	n.recordRequests = newBatcher(func() time.Duration { return committee.getLookupInterval() / 2 }, MaxRecordCount, n.sendRecordRequests)
+	// A voter whose address cannot be dialed fails its calls.
+	n.connection.Store(&connection{service: rpc.NewClientServiceClient(closedChannel{}), close: func() {}})
 	return n
 }
 
@@ -80,9 +83,7 @@ func (n *Node) dialReplica(membership *cluster.Membership) error {
 	}
 	ctx, cancel := context.WithCancel(runtime.Lifetime)
 	service := rpc.NewClientServiceClient(channelPair{channel, bulk})
-	if previous := n.connection.Swap(&connection{service: service, close: cancel}); previous != nil {
-		previous.close()
-	}
+	n.connection.Swap(&connection{service: service, close: cancel}).close()
 	runtime.Workers.Go(func() {
 		defer channel.Close()
 		defer bulk.Close()
@@ -112,6 +113,10 @@ func (n *Node) receiveNotifications(ctx context.Context, service rpc.ClientServi
 	if err != nil {
 		return err
 	}
+	var (
+		heldReceipts []*wire.BatchReceipt
+		heldBytes    int
+	)
 	for {
 		notification, err := stream.Recv()
 		if err != nil {
@@ -128,8 +133,14 @@ func (n *Node) receiveNotifications(ctx context.Context, service rpc.ClientServi
 		if notification.Epoch > c.GetEpoch() {
 			n.fetchEpochs()
 		}
-		for _, receipt := range notification.Receipts {
-			c.countReceipt(n, receipt)
+		// A receipt from a later membership epoch must count towards the quorum of that epoch.
+		if heldReceipts = append(heldReceipts, notification.Receipts...); notification.MembershipEpoch <= c.GetVoters().MembershipEpoch {
+			for _, receipt := range heldReceipts {
+				c.countReceipt(n, receipt)
+			}
+			heldReceipts, heldBytes = nil, 0
+		} else if heldBytes += notification.SizeVT(); heldBytes > maxHeldReceiptBytes {
+			return fmt.Errorf("membership epoch %d is not certified", notification.MembershipEpoch)
 		}
 		notification.Receipts = nil
 		n.storeReport(notification)

@@ -2,6 +2,7 @@ package quorumclient
 
 import (
 	"context"
+	"math/bits"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,7 +30,7 @@ const (
 // were sent after the query began, which is what makes a read linearizable.
 type Query struct {
 	claimID string
-	quorum  int
+	voters  *Voters
 	wake    chan struct{}
 	// isOutstanding holds from the queuing of a lookup until its calls to a quorum have ended.
 	isOutstanding atomic.Bool
@@ -54,6 +55,8 @@ type recordRequest struct {
 
 // QueryProgress is what a query has received.
 type QueryProgress struct {
+	Voters *Voters
+	// States is indexed by replica. It holds only replies of Voters from their membership epoch.
 	States []*wire.ClaimState
 	// fetched holds the outcomes since the previous QueryProgress.
 	fetched []fetchOutcome
@@ -62,21 +65,25 @@ type QueryProgress struct {
 }
 
 // RunQuery asks all nodes about claimID, and calls isResolved whenever a quorum has replied and
-// something has changed, until it returns true.
+// something has changed, until it returns true. After a membership change it starts again with another Query.
 func (c *Committee) RunQuery(ctx context.Context, claimID string, isResolved func(*Query, QueryProgress) bool) error {
-	if err := c.CheckAccess(); err != nil {
-		return err
-	}
-	q := &Query{claimID: claimID, quorum: c.Quorum, wake: make(chan struct{}, 1), states: make([]*wire.ClaimState, len(c.Nodes))}
+	return c.repeatPerMembership(func(voters *Voters) error { return c.queryVoters(ctx, voters, claimID, isResolved) })
+}
+
+func (c *Committee) queryVoters(ctx context.Context, voters *Voters, claimID string, isResolved func(*Query, QueryProgress) bool) error {
+	indexBound := bits.Len64(uint64(voters.Set))
+	q := &Query{claimID: claimID, voters: voters, wake: make(chan struct{}, 1), states: make([]*wire.ClaimState, indexBound)}
 	c.queueLookup(q)
 	retryInterval := min(max(2*time.Duration(c.lookupLatency.Load()), MinQueryRetryInterval), maxQueryRetryInterval)
 	timer := time.NewTimer(retryInterval)
 	defer timer.Stop()
-	states := make([]*wire.ClaimState, len(c.Nodes))
+	states := make([]*wire.ClaimState, indexBound)
 	for {
-		progress := QueryProgress{States: states}
+		progress := QueryProgress{Voters: voters, States: states}
 		select {
 		case <-q.wake:
+		case <-voters.replaced:
+			return errVotersChanged
 		case <-timer.C:
 			progress.isRetry = true
 			c.queueLookup(q)
@@ -88,7 +95,7 @@ func (c *Committee) RunQuery(ctx context.Context, claimID string, isResolved fun
 			return NewUnavailableError(context.Cause(c.Runtime.Lifetime))
 		}
 		q.mutex.Lock()
-		hasQuorum := q.replyCount >= q.quorum
+		hasQuorum := q.replyCount >= voters.Quorum
 		copy(states, q.states)
 		progress.fetched, q.fetched = q.fetched, nil
 		q.mutex.Unlock()
@@ -105,7 +112,10 @@ func (c *Committee) queueLookup(q *Query) {
 	}
 }
 
-func (q *Query) addState(n *Node, state *wire.ClaimState) {
+func (q *Query) addState(n *Node, membershipEpoch uint32, state *wire.ClaimState) {
+	if q.voters.CheckMembershipEpoch(membershipEpoch) != nil || !q.voters.Set.Contains(n.Index) {
+		return
+	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	// A repeated reply replaces the first only to report an admission. Following every newer
@@ -117,7 +127,7 @@ func (q *Query) addState(n *Node, state *wire.ClaimState) {
 		return
 	}
 	q.states[n.Index] = state
-	if q.replyCount >= q.quorum {
+	if q.replyCount >= q.voters.Quorum {
 		wakeup.Send(q.wake)
 	}
 }
@@ -139,28 +149,28 @@ func (c *Committee) sendLookups(queries []*Query) {
 	claimIDs, stateIndexes := collectKeys(queries, func(q *Query) string { return q.claimID })
 	request := &wire.LookupRequest{ClaimIds: claimIDs}
 	sizeLimit := grpc.MaxCallRecvMsgSize(len(claimIDs) * maxStateBytes)
-	start, timeout := time.Now(), c.getReadCallTimeout()
+	start, timeout, voters := time.Now(), c.getReadCallTimeout(), c.GetVoters()
 	var replyCount, endedCount atomic.Int32
 	endCall := func() {
-		if int(endedCount.Add(1)) == c.Quorum {
+		if int(endedCount.Add(1)) == voters.Quorum {
 			for _, q := range queries {
 				q.isOutstanding.Store(false)
 			}
 		}
 	}
-	for _, n := range c.Nodes {
+	for _, n := range voters.Nodes {
 		isStarted := n.StartCall(timeout, func(ctx context.Context) {
 			defer endCall()
 			response, err := n.GetService().Lookup(ctx, request, sizeLimit)
 			if err != nil || len(response.States) != len(claimIDs) {
 				return
 			}
-			if int(replyCount.Add(1)) == c.Quorum {
+			if int(replyCount.Add(1)) == voters.Quorum {
 				average := c.lookupLatency.Load()
 				c.lookupLatency.Store(average + (int64(time.Since(start))-average)/8)
 			}
 			for position, q := range queries {
-				q.addState(n, response.States[stateIndexes[position]])
+				q.addState(n, response.MembershipEpoch, response.States[stateIndexes[position]])
 			}
 		})
 		if !isStarted {

@@ -129,7 +129,9 @@ type quorumRead struct {
 	committee *Committee
 	selectors []Selector
 	// newest is indexed like selectors.
-	newest  []*ProvenRecord
+	newest []*ProvenRecord
+	// query receives the outcomes of fetches.
+	query   *Query
 	fetches map[uint64]*recordFetch
 	// absence is ErrNotFound or ErrPending when the first selector has no decision.
 	absence error
@@ -152,6 +154,9 @@ func (c *Committee) ReadNewest(ctx context.Context, claimID string, selectors ..
 
 // applyProgress applies progress, and reports whether the read has its answer.
 func (r *quorumRead) applyProgress(q *Query, progress QueryProgress) bool {
+	if r.query != q {
+		r.query, r.fetches = q, nil
+	}
 	for _, outcome := range progress.fetched {
 		fetch := r.fetches[outcome.index]
 		fetch.isOutstanding = false
@@ -174,7 +179,7 @@ func (r *quorumRead) applyProgress(q *Query, progress QueryProgress) bool {
 		nodes.Add(n.Index)
 		reporters[index] = nodes
 	})
-	if r.hasAnswer(progress.States, unproven) {
+	if r.hasAnswer(progress, unproven) {
 		return true
 	}
 	for index, nodes := range reporters {
@@ -203,15 +208,15 @@ func (r *quorumRead) visitUnprovenReports(states []*wire.ClaimState, visit func(
 		}
 		for position, selector := range r.selectors {
 			if index := selector.getIndex(state); index != nil && r.isNewer(position, *index) {
-				visit(r.committee.Nodes[replica], *index)
+				visit(r.committee.nodes[replica], *index)
 			}
 		}
 	}
 }
 
-func (r *quorumRead) hasAnswer(states []*wire.ClaimState, unproven replicaset.Set) bool {
+func (r *quorumRead) hasAnswer(progress QueryProgress, unproven replicaset.Set) bool {
 	var admittedCount, unknownCount int
-	for replica, state := range states {
+	for replica, state := range progress.States {
 		switch {
 		case state == nil || unproven.Contains(replica):
 		case r.selectors[0].IsAdmitted(state):
@@ -220,7 +225,7 @@ func (r *quorumRead) hasAnswer(states []*wire.ClaimState, unproven replicaset.Se
 			unknownCount++
 		}
 	}
-	switch quorum := r.committee.Quorum; {
+	switch quorum := progress.Voters.Quorum; {
 	case r.newest[0] != nil:
 		return admittedCount+unknownCount >= quorum
 	case admittedCount >= quorum:

@@ -17,14 +17,15 @@ const latencyTolerance = 15 * time.Millisecond
 // minDemotedScore ranks a demoted node behind every node that answers within the longest resend timeout.
 const minDemotedScore = 2 * time.Second
 
-// Ranking orders the nodes of a committee by their latency in one role.
+// Ranking orders the voters of a committee by their latency in one role.
 //
 // A demoted node moves behind all others and gets no probe traffic. At least n-f nodes are
 // honest, so the front of the order can always be filled without it, and a faulty node costs
 // another timeout only after the nodes before it have failed too.
 type Ranking struct {
-	mutex  sync.Mutex
-	nodes  []*Node
+	committee *Committee
+	mutex     sync.Mutex
+	// scores is indexed by replica.
 	scores []time.Duration
 	// Nodes with equal scores are ranked in rotation from firstIndex.
 	firstIndex int
@@ -38,9 +39,10 @@ type Ranking struct {
 
 // newRanking starts every node at the prior score, in a random rotation that spreads clients over
 // the nodes.
-func newRanking(nodes []*Node, prior time.Duration) *Ranking {
-	r := &Ranking{nodes: nodes, scores: slices.Repeat([]time.Duration{prior}, len(nodes))}
-	r.StartRotationAt(rand.IntN(len(nodes)))
+func newRanking(c *Committee, prior time.Duration) *Ranking {
+	r := &Ranking{committee: c, scores: slices.Repeat([]time.Duration{prior}, cluster.MaxReplicaCount)}
+	nodes := c.GetVoters().Nodes
+	r.StartRotationAt(nodes[rand.IntN(len(nodes))].Index)
 	return r
 }
 
@@ -65,7 +67,7 @@ func (r *Ranking) RecordLatency(n *Node, latency time.Duration) {
 	r.measured.Add(n.Index)
 	r.used.Add(n.Index)
 	// An unused node replaces one that is much slower than the fastest, even within the timeouts.
-	for _, other := range r.nodes {
+	for _, other := range r.committee.GetVoters().Nodes {
 		if !r.used.Contains(other.Index) {
 			r.scores[other.Index] = min(r.scores[other.Index], 2*latency+latencyTolerance)
 		}
@@ -96,8 +98,8 @@ func (r *Ranking) countSlowNodes() int { return r.countRecentTimes(r.slowReplyTi
 func (r *Ranking) countRecentTimes(eventTimes []time.Time) (nodeCount int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for _, eventTime := range eventTimes[:len(r.nodes)] {
-		if time.Since(eventTime) < congestionMemory {
+	for index := range r.committee.GetVoters().Set.All() {
+		if time.Since(eventTimes[index]) < congestionMemory {
 			nodeCount++
 		}
 	}
@@ -117,7 +119,7 @@ func (r *Ranking) ChooseNode(excluded replicaset.Set, choiceCount int) *Node {
 // ListBestNodes returns at most maxCount nodes outside excluded, best first.
 func (r *Ranking) ListBestNodes(excluded replicaset.Set, maxCount int) []*Node {
 	var responsive, unresponsive replicaset.Set
-	for _, n := range r.nodes {
+	for _, n := range r.committee.GetVoters().Nodes {
 		switch {
 		case excluded.Contains(n.Index):
 		case n.IsResponsive():
@@ -131,7 +133,7 @@ func (r *Ranking) ListBestNodes(excluded replicaset.Set, maxCount int) []*Node {
 	ranked := cmp.Or(responsive, unresponsive).RankMembers(r.firstIndex-1, func(index int) time.Duration { return r.scores[index] })
 	best := make([]*Node, min(maxCount, len(ranked)))
 	for position := range best {
-		best[position] = r.nodes[ranked[position]]
+		best[position] = r.committee.nodes[ranked[position]]
 	}
 	return best
 }

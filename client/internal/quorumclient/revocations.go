@@ -38,33 +38,34 @@ func (l *revocationList) addRecords(generation uint32, records []*ProvenRecord) 
 // ReadRevocations finishes once a quorum has executed no revocation beyond the verified ones. A
 // certified record was executed by a quorum, and any two quorums share an honest node.
 func (c *Committee) ReadRevocations(ctx context.Context) ([]record.Revocation, error) {
-	err := PollNodes(ctx, c,
-		func(ctx context.Context, n *Node) (struct{}, error) { return struct{}{}, n.fetchRevocations(ctx) },
-		func(replies []struct{}) bool { return len(replies) >= c.Quorum })
+	err := PollNodesInEpoch(ctx, c, func(ctx context.Context, n *Node) (struct{}, uint32, error) {
+		membershipEpoch, err := n.fetchRevocations(ctx)
+		return struct{}{}, membershipEpoch, err
+	}, func(voters *Voters, replies []struct{}) bool { return len(replies) >= voters.Quorum })
 	if err != nil {
 		return nil, err
 	}
 	return c.revocations.addRecords(c.GetGeneration(), nil), nil
 }
 
-// fetchRevocations returns nil once the client has verified every revocation that the node reports.
-func (n *Node) fetchRevocations(ctx context.Context) error {
+// fetchRevocations succeeds once the client has verified every revocation that the node reports.
+func (n *Node) fetchRevocations(ctx context.Context) (membershipEpoch uint32, err error) {
 	c := n.Committee
 	for knownCount := len(c.revocations.addRecords(c.GetGeneration(), nil)); ; {
 		response, err := n.GetService().ListRevocations(ctx, &wire.RevocationsRequest{KnownCount: uint64(knownCount)})
 		if status.Code(err) == codes.Unimplemented {
-			return nil // The node's release cannot execute a revocation.
+			return 0, nil // The node's release cannot execute a revocation.
 		}
 		if err != nil || len(response.RecordIndexes) == 0 {
-			return err
+			return response.GetMembershipEpoch(), err
 		}
 		records, err := n.GetRecords(ctx, response.RecordIndexes[:min(len(response.RecordIndexes), MaxRecordCount)])
 		if err != nil {
-			return err
+			return 0, err
 		}
 		previousCount := knownCount
 		if knownCount = len(c.revocations.addRecords(c.GetGeneration(), records)); knownCount <= previousCount {
-			return n.ReportInvalidReply(fmt.Errorf("record %d is not revocation %d", response.RecordIndexes[0], previousCount+1))
+			return 0, n.ReportInvalidReply(fmt.Errorf("record %d is not revocation %d", response.RecordIndexes[0], previousCount+1))
 		}
 	}
 }

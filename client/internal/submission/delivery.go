@@ -202,7 +202,7 @@ func (b *Submitter) chooseEntryNode(d *delivery, tried replicaset.Set) *quorumcl
 	c := b.committee
 	choiceCount := 1
 	if tried == 0 {
-		choiceCount = c.WeakQuorumSize
+		choiceCount = c.GetVoters().WeakQuorumSize
 	}
 	entry := c.EntryRanking.ChooseNode(tried, choiceCount)
 	if entry == nil || !entry.IsResponsive() || !c.HasResponsiveQuorum() {
@@ -211,7 +211,7 @@ func (b *Submitter) chooseEntryNode(d *delivery, tried replicaset.Set) *quorumcl
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.nodeLoads[entry.Index].entryBytes.Load() >= DeliveryBytes {
-		entry = slices.MinFunc(c.EntryRanking.ListBestNodes(tried, c.Quorum), func(first, second *quorumclient.Node) int {
+		entry = slices.MinFunc(append(c.EntryRanking.ListBestNodes(tried, c.GetVoters().Quorum), entry), func(first, second *quorumclient.Node) int {
 			return cmp.Compare(b.nodeLoads[first.Index].entryBytes.Load(), b.nodeLoads[second.Index].entryBytes.Load())
 		})
 	}
@@ -307,7 +307,7 @@ func (b *Submitter) inspectDelivery(d *delivery) (unresolved []*batch, isOrdered
 		if sent.unresolvedCount > 0 {
 			unresolved = append(unresolved, sent)
 		}
-		isOrdered = isOrdered && sent.executors.Count() >= b.committee.WeakQuorumSize
+		isOrdered = isOrdered && b.committee.GetVoters().HasWeakQuorum(sent.executors)
 	}
 	return unresolved, isOrdered
 }

@@ -76,8 +76,8 @@ func (b *Submitter) readAdmission(ctx context.Context, s *submission) (isAdmitte
 				unknownCount++
 			}
 		}
-		isAdmitted = admittedCount >= c.Quorum
-		return isAdmitted || unknownCount >= c.Quorum
+		isAdmitted = admittedCount >= progress.Voters.Quorum
+		return isAdmitted || unknownCount >= progress.Voters.Quorum
 	})
 	return isAdmitted, err
 }

@@ -60,8 +60,8 @@ func isClaimAdmitted(ctx context.Context, c *quorumclient.Committee, claimID str
 				unknownCount++
 			}
 		}
-		isAdmitted = admittedCount >= c.WeakQuorumSize
-		return isAdmitted || unknownCount >= c.Quorum
+		isAdmitted = admittedCount >= progress.Voters.WeakQuorumSize
+		return isAdmitted || unknownCount >= progress.Voters.Quorum
 	})
 	return isAdmitted, err
 }

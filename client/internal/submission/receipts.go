@@ -42,7 +42,7 @@ type receiptTally struct {
 	// reported either state.
 	waiting, accepted replicaset.Set
 	// answers holds, by replica, each node's last receipt of the kinds that f+1 nodes prove.
-	answers []*wire.Receipt
+	answers map[int]*wire.Receipt
 }
 
 // CountReceipt applies an untrusted receipt of n to the submissions of its batch.
@@ -57,7 +57,7 @@ func (b *Submitter) CountReceipt(n *quorumclient.Node, receipt *wire.BatchReceip
 	if len(receipt.Receipts) != len(links) {
 		return
 	}
-	if sent.executors.Add(n.Index); sent.executors.Count() >= b.committee.WeakQuorumSize {
+	if sent.executors.Add(n.Index); b.committee.GetVoters().HasWeakQuorum(sent.executors) {
 		b.releaseAbandonedLocked(sent)
 	}
 	for position, l := range links {
@@ -65,7 +65,7 @@ func (b *Submitter) CountReceipt(n *quorumclient.Node, receipt *wire.BatchReceip
 		case l.isResolved:
 		case current.Status == wire.AdmissionStatus_ADMISSION_STATUS_WAITING || current.Status == wire.AdmissionStatus_ADMISSION_STATUS_STILL_WAITING:
 			b.addAcceptanceLocked(n, l)
-			if l.tally.waiting.Add(n.Index); l.tally.waiting.Count() >= b.committee.WeakQuorumSize {
+			if l.tally.waiting.Add(n.Index); b.committee.GetVoters().HasWeakQuorum(l.tally.waiting) {
 				b.markOrderedLocked(l)
 			}
 		case current.Status != wire.AdmissionStatus_ADMISSION_STATUS_ADMITTED && current.Status != wire.AdmissionStatus_ADMISSION_STATUS_DUPLICATE:
@@ -107,14 +107,15 @@ func (b *Submitter) countAdmissionLocked(n *quorumclient.Node, l *link, receipt 
 	if receipt.RecordIndex == nil {
 		l.tally.undecided.Add(n.Index)
 	}
-	if l.tally.admitted.Count() < b.committee.Quorum {
+	voters := b.committee.GetVoters()
+	if !voters.HasQuorum(l.tally.admitted) {
 		return
 	}
 	if l.options.IsBulk {
 		b.bulk.admissions.addOne(time.Now())
 	}
 	s := l.submission
-	isUndecided := l.tally.undecided.Count() >= b.committee.WeakQuorumSize
+	isUndecided := voters.HasWeakQuorum(l.tally.undecided)
 	l.provenHead, l.hasProvenHead = l.successor, isUndecided && l.successor != nil
 	s.isAttemptTaken, s.earlier = true, nil
 	b.finishLocked(s, true)
@@ -138,16 +139,14 @@ func (b *Submitter) countResolutionLocked(n *quorumclient.Node, l *link, receipt
 // addEqualReceiptLocked stores the receipt of n, and reports whether f+1 nodes have sent an equal one.
 func (b *Submitter) addEqualReceiptLocked(n *quorumclient.Node, l *link, receipt *wire.Receipt) bool {
 	if l.tally.answers == nil {
-		l.tally.answers = make([]*wire.Receipt, len(b.committee.Nodes))
+		l.tally.answers = map[int]*wire.Receipt{}
 	}
 	l.tally.answers[n.Index] = receipt
-	equalCount := 0
-	for _, other := range l.tally.answers {
-		if other != nil && areReceiptsEqual(receipt, other) {
-			equalCount++
-		}
+	var equal replicaset.Set
+	for replica, other := range l.tally.answers {
+		equal.SetMember(replica, areReceiptsEqual(receipt, other))
 	}
-	return equalCount >= b.committee.WeakQuorumSize
+	return b.committee.GetVoters().HasWeakQuorum(equal)
 }
 
 func areReceiptsEqual(first, second *wire.Receipt) bool {

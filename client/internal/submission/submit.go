@@ -245,11 +245,11 @@ func readHistoryHint(ctx context.Context, c *quorumclient.Committee, key attempt
 			}
 			return count
 		}
-		hint.isAttemptTaken = countStates(quorumclient.SelectAttempt(key.claimID, key.attempt).IsAdmitted) >= c.WeakQuorumSize
+		hint.isAttemptTaken = countStates(quorumclient.SelectAttempt(key.claimID, key.attempt).IsAdmitted) >= progress.Voters.WeakQuorumSize
 		for _, candidate := range progress.States {
 			head := candidate.GetHeadDigest()
 			hasHead := func(state *wire.ClaimState) bool { return bytes.Equal(state.HeadDigest, head) }
-			if len(head) > 0 && countStates(hasHead) >= c.WeakQuorumSize {
+			if len(head) > 0 && countStates(hasHead) >= progress.Voters.WeakQuorumSize {
 				hint.head = head
 				break
 			}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client/internal/quorumclient"
+	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/concurrency/wakeup"
 )
 
@@ -36,7 +37,7 @@ type Submitter struct {
 	fetchClaim claimFetcher
 	wake       chan struct{}
 	// nodeLoads is indexed by replica.
-	nodeLoads      []nodeLoad
+	nodeLoads      [cluster.MaxReplicaCount]nodeLoad
 	refusalQueries *semaphore.Weighted
 
 	mutex     sync.Mutex
@@ -73,7 +74,6 @@ func NewSubmitter(committee *quorumclient.Committee, limits Limits, fetchClaim c
 		committee:      committee,
 		limits:         limits,
 		fetchClaim:     fetchClaim,
-		nodeLoads:      make([]nodeLoad, len(committee.Nodes)),
 		refusalQueries: semaphore.NewWeighted(maxRefusalQueryCount),
 		wake:           make(chan struct{}, 1),
 		histories:      map[string]*history{},
@@ -154,10 +154,10 @@ func (b *Submitter) checkCapacityLocked(s *submission) error {
 // IsOverloaded reports whether f+1 nodes, and so an honest one, have no headroom beyond the unadmittedCount claims
 // that this client has already accepted.
 func (b *Submitter) IsOverloaded(unadmittedCount int) bool {
-	return b.committee.CountNodes(func(n *quorumclient.Node) bool {
+	return b.committee.HoldsForWeakQuorum(func(n *quorumclient.Node) bool {
 		headroom, isReported := n.GetHeadroom()
 		return isReported && headroom <= max(0, int64(unadmittedCount)-b.nodeLoads[n.Index].unprovenCount.Load())
-	}) >= b.committee.WeakQuorumSize
+	})
 }
 
 // IsIdle reports whether the submitter holds no state of any submission.

@@ -244,6 +244,8 @@ type Notification struct {
 	Receipts         []*BatchReceipt        `protobuf:"bytes,1,rep,name=receipts,proto3" json:"receipts,omitempty"`
 	CertifiedLogSize uint64                 `protobuf:"varint,2,opt,name=certified_log_size,json=certifiedLogSize,proto3" json:"certified_log_size,omitempty"`
 	Epoch            uint32                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The last epoch that began with a membership change in the node's ledger. It may not be certified yet.
+	MembershipEpoch uint32 `protobuf:"varint,60,opt,name=membership_epoch,json=membershipEpoch,proto3" json:"membership_epoch,omitempty"`
 	// How many claims of the caller's key the node can accept beyond those that it has executed. Absent: no limit.
 	Headroom *uint32 `protobuf:"varint,4,opt,name=headroom,proto3,oneof" json:"headroom,omitempty"`
 	// From 0 to 1 while the node verifies or rebuilds its rationale shards; absent otherwise.
@@ -313,6 +315,13 @@ func (x *Notification) GetCertifiedLogSize() uint64 {
 func (x *Notification) GetEpoch() uint32 {
 	if x != nil {
 		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Notification) GetMembershipEpoch() uint32 {
+	if x != nil {
+		return x.MembershipEpoch
 	}
 	return 0
 }
@@ -586,9 +595,11 @@ func (x *LookupRequest) GetClaimIds() []string {
 type LookupResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each claim ID, in order.
-	States        []*ClaimState `protobuf:"bytes,1,rep,name=states,proto3" json:"states,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	States []*ClaimState `protobuf:"bytes,1,rep,name=states,proto3" json:"states,omitempty"`
+	// As in Notification.
+	MembershipEpoch uint32 `protobuf:"varint,2,opt,name=membership_epoch,json=membershipEpoch,proto3" json:"membership_epoch,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LookupResponse) Reset() {
@@ -626,6 +637,13 @@ func (x *LookupResponse) GetStates() []*ClaimState {
 		return x.States
 	}
 	return nil
+}
+
+func (x *LookupResponse) GetMembershipEpoch() uint32 {
+	if x != nil {
+		return x.MembershipEpoch
+	}
+	return 0
 }
 
 type ClaimState struct {
@@ -1404,9 +1422,11 @@ func (*StatusRequest) Descriptor() ([]byte, []int) {
 type StatusResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The JSON encoding of the committee's status.
-	Status        []byte `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Status []byte `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
+	// As in Notification.
+	MembershipEpoch uint32 `protobuf:"varint,2,opt,name=membership_epoch,json=membershipEpoch,proto3" json:"membership_epoch,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -1444,6 +1464,13 @@ func (x *StatusResponse) GetStatus() []byte {
 		return x.Status
 	}
 	return nil
+}
+
+func (x *StatusResponse) GetMembershipEpoch() uint32 {
+	if x != nil {
+		return x.MembershipEpoch
+	}
+	return 0
 }
 
 type PolicyRequest struct {
@@ -1853,11 +1880,12 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"\x0eSubmitResponse\"U\n" +
 	"\fWatchRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12+\n" +
-	"\x11unix_milliseconds\x18\x02 \x01(\x03R\x10unixMilliseconds\"\x91\x05\n" +
+	"\x11unix_milliseconds\x18\x02 \x01(\x03R\x10unixMilliseconds\"\xbc\x05\n" +
 	"\fNotification\x12;\n" +
 	"\breceipts\x18\x01 \x03(\v2\x18.quorate.v1.BatchReceiptB\x05\x90\xb5\x18\x80@R\breceipts\x12,\n" +
 	"\x12certified_log_size\x18\x02 \x01(\x04R\x10certifiedLogSize\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12\x1f\n" +
+	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12)\n" +
+	"\x10membership_epoch\x18< \x01(\rR\x0fmembershipEpoch\x12\x1f\n" +
 	"\bheadroom\x18\x04 \x01(\rH\x00R\bheadroom\x88\x01\x01\x12F\n" +
 	"\x16shard_rebuild_progress\x18\x05 \x01(\x02B\v\xa9\xb5\x18\x00\x00\x00\x00\x00\x00\xf0?H\x01R\x14shardRebuildProgress\x88\x01\x01\x12,\n" +
 	"\x12lost_segment_count\x18\x14 \x01(\x04R\x10lostSegmentCount\x121\n" +
@@ -1886,9 +1914,10 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"\r_record_index\"8\n" +
 	"\rLookupRequest\x12'\n" +
 	"\tclaim_ids\x18\x01 \x03(\tB\n" +
-	"\x88\xb5\x18\x80\x04\x90\xb5\x18\x80 R\bclaimIds\"G\n" +
+	"\x88\xb5\x18\x80\x04\x90\xb5\x18\x80 R\bclaimIds\"r\n" +
 	"\x0eLookupResponse\x125\n" +
-	"\x06states\x18\x01 \x03(\v2\x16.quorate.v1.ClaimStateB\x05\x90\xb5\x18\x80 R\x06states\"\xf9\b\n" +
+	"\x06states\x18\x01 \x03(\v2\x16.quorate.v1.ClaimStateB\x05\x90\xb5\x18\x80 R\x06states\x12)\n" +
+	"\x10membership_epoch\x18\x02 \x01(\rR\x0fmembershipEpoch\"\xf9\b\n" +
 	"\n" +
 	"ClaimState\x12:\n" +
 	"\battempts\x18\x01 \x03(\v2\x18.quorate.v1.AttemptStateB\x04\x90\xb5\x18dR\battempts\x12%\n" +
@@ -1964,9 +1993,10 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"checkpoint\x123\n" +
 	"\x06ranges\x18\x02 \x03(\v2\x14.quorate.v1.LogRangeB\x05\x90\xb5\x18\x80\bR\x06ranges\x12?\n" +
 	"\x12epoch_certificates\x18\x03 \x03(\fB\x10\x88\xb5\x18\x80\x80\x04\x90\xb5\x18\x80\b\x98\xb5\x18\x80\x01R\x11epochCertificates\"\x0f\n" +
-	"\rStatusRequest\"6\n" +
+	"\rStatusRequest\"a\n" +
 	"\x0eStatusResponse\x12$\n" +
-	"\x06status\x18\x01 \x01(\fB\f\x88\xb5\x18\x80\x80@\x98\xb5\x18\x80\x80\x01R\x06status\"\x0f\n" +
+	"\x06status\x18\x01 \x01(\fB\f\x88\xb5\x18\x80\x80@\x98\xb5\x18\x80\x80\x01R\x06status\x12)\n" +
+	"\x10membership_epoch\x18\x02 \x01(\rR\x0fmembershipEpoch\"\x0f\n" +
 	"\rPolicyRequest\":\n" +
 	"\x0ePolicyResponse\x12(\n" +
 	"\bdocument\x18\x01 \x01(\fB\f\x88\xb5\x18\x80\x80\b\x98\xb5\x18\x80\x80\x02R\bdocument\"1\n" +

@@ -201,8 +201,10 @@ type RevocationsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The next revocation records in log order. It is empty at the end of the list.
 	RecordIndexes []uint64 `protobuf:"varint,1,rep,packed,name=record_indexes,json=recordIndexes,proto3" json:"record_indexes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// As in Notification.
+	MembershipEpoch uint32 `protobuf:"varint,2,opt,name=membership_epoch,json=membershipEpoch,proto3" json:"membership_epoch,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RevocationsResponse) Reset() {
@@ -242,6 +244,13 @@ func (x *RevocationsResponse) GetRecordIndexes() []uint64 {
 	return nil
 }
 
+func (x *RevocationsResponse) GetMembershipEpoch() uint32 {
+	if x != nil {
+		return x.MembershipEpoch
+	}
+	return 0
+}
+
 var File_quorate_v1_revocation_proto protoreflect.FileDescriptor
 
 const file_quorate_v1_revocation_proto_rawDesc = "" +
@@ -262,9 +271,10 @@ const file_quorate_v1_revocation_proto_rawDesc = "" +
 	"\frecord_index\x18\x03 \x01(\x04R\vrecordIndex\";\n" +
 	"\x12RevocationsRequest\x12\x1f\n" +
 	"\vknown_count\x18\x01 \x01(\x04R\n" +
-	"knownCount:\x04\xb0\xb5\x18@\"J\n" +
+	"knownCount:\x04\xb0\xb5\x18@\"u\n" +
 	"\x13RevocationsResponse\x12,\n" +
-	"\x0erecord_indexes\x18\x01 \x03(\x04B\x05\x90\xb5\x18\x80\x02R\rrecordIndexes:\x05\xb0\xb5\x18\x80 B3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
+	"\x0erecord_indexes\x18\x01 \x03(\x04B\x05\x90\xb5\x18\x80\x02R\rrecordIndexes\x12)\n" +
+	"\x10membership_epoch\x18\x02 \x01(\rR\x0fmembershipEpoch:\x05\xb0\xb5\x18\x80 B3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
 
 var (
 	file_quorate_v1_revocation_proto_rawDescOnce sync.Once
