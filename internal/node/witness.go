@@ -115,7 +115,7 @@ func (w *witness) observeView(previous, current *view) {
 		next.RevokedClientKeys = updateRevokedKeys(last.RevokedClientKeys, previous, current)
 	}
 	if current.ready {
-		next.Archives = current.ledger.GetArchiveURLs()
+		next.Archives = current.status.Archives
 	}
 	w.latest.Store(&next)
 	if isNewGeneration || isCheckpointVoid || current.membership != previous.membership || len(next.RevokedClientKeys) != len(last.RevokedClientKeys) {
