@@ -57,6 +57,7 @@ func newRootCommand() *cobra.Command {
 		newModelCommand(),
 		newKeygenCommand(),
 		newTokenCommand(),
+		newLoginCommand(),
 		newAdminCommand(),
 		newVersionCommand(),
 		newInitCommand(),

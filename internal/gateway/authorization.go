@@ -23,7 +23,12 @@ func (h *handler) authenticateCaller(authorization string) (deployment.Token, er
 	if !strings.EqualFold(scheme, "Bearer") {
 		return deployment.Token{}, api.ErrUnauthorized
 	}
-	token, err := h.findToken(strings.TrimSpace(secret))
+	secret = strings.TrimSpace(secret)
+	token, err := h.findToken(secret)
+	if errors.Is(err, deployment.ErrUnknownToken) && h.provider != nil {
+		token, err = h.provider.AuthenticateToken(secret)
+		return token, convertSignInError(err)
+	}
 	if err == nil && h.revocations.isRevoked(token.Digest) {
 		err = deployment.ErrRevokedToken
 	}

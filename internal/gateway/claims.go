@@ -115,6 +115,7 @@ func (h *handler) readAudit(r *request) (any, error) {
 		if scopeErr := r.requireScope(deployment.ScopeRead); err == nil && scopeErr != nil && bundle.History.Resolution != nil {
 			return nil, fmt.Errorf("%w, and the bundle holds an earlier resolution", scopeErr)
 		}
+		r.narrativeIDs = []string{claimID}
 		return bundle, err
 	})(r)
 }

@@ -42,5 +42,12 @@ func (h *handler) readExport(r *request) (_ any, err error) {
 	if invalid, isInvalid := errors.AsType[*claim.FieldError](err); isInvalid {
 		return nil, newParameterProblem(invalid.Field, "%s", invalid.Problem)
 	}
+	for _, line := range page.Lines {
+		if line.Audit != nil {
+			r.narrativeIDs = append(r.narrativeIDs, line.Audit.Result.Decision.ClaimID)
+		} else if line.Claim != nil {
+			r.narrativeIDs = append(r.narrativeIDs, line.Claim.ID)
+		}
+	}
 	return page, err
 }

@@ -71,13 +71,16 @@ func Run(ctx context.Context, config *deployment.GatewayConfig, options Options)
 	revocations, stopRevocations := startRevocationTracker(clusterClient, len(config.Cluster.Committees), tokens, logger)
 	defer stopRevocations()
 	routes := &handler{
-		serving: ctx, config: config.Cluster, client: clusterClient, monitor: monitor, tokens: tokens, revocations: revocations,
+		serving: ctx, config: config.Cluster, client: clusterClient, monitor: monitor, tokens: tokens, directory: config.Directory, revocations: revocations,
 		readTimeout: cmp.Or(options.Client.ReadTimeout, client.DefaultReadTimeout), readPool: newReadPool(), bodyPool: newBodyPool(), bulkBodyPool: newBodyPool(),
 		logger: logger, metrics: gatewayMetrics, failureLog: rate.Sometimes{Interval: time.Second},
 	}
 
 	requestContext, cancelRequests := context.WithCancelCause(context.Background())
 	defer cancelRequests(nil)
+	if err := routes.startProvider(requestContext, config.Directory); err != nil {
+		return err
+	}
 	go delay.Repeat(requestContext, pauseCheckInterval, func(context.Context) { routes.pauses.detectPause() })
 	server := &http.Server{
 		Handler:           routes.newMux(),

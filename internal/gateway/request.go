@@ -42,6 +42,8 @@ type request struct {
 	elapsedTime time.Duration
 	// wait is the value that getWait has returned.
 	wait time.Duration
+	// narrativeIDs lists, for the access log, the claims whose narratives are in the response.
+	narrativeIDs []string
 	// needsConfirmation is set once the response can depend on the cluster's data.
 	needsConfirmation bool
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/gateway/api"
 	"github.com/lorvane/quorate/internal/gateway/console"
+	"github.com/lorvane/quorate/internal/gateway/signin"
 	"github.com/lorvane/quorate/internal/transport/httpserver"
 )
 
@@ -33,12 +34,16 @@ type handler struct {
 	monitor        *console.Monitor
 	tokens         deployment.TokenStore
 	directoryGuard stallguard.Guard
+	directory      string
+	accessLogGuard stallguard.Guard
 	logger         *slog.Logger
 	metrics        *metrics
 	revocations    *revocationTracker
 	arrivals       arrivalQueue
 	pauses         pauseGuard
 	readPool       *reservation.Pool
+	// provider is nil if the gateway accepts only static tokens.
+	provider *signin.Provider
 	// Bulk requests have their own pool, so that they take no room from live ones.
 	bodyPool, bulkBodyPool *reservation.Pool
 	// readTimeout is that of the client.
@@ -89,6 +94,9 @@ func (h *handler) listRoutes() []route {
 		{method: http.MethodGet, path: "/v1/evidence", scope: deployment.ScopeRead, serve: h.listEvidence},
 		{method: http.MethodGet, path: "/v1/activity", isLocal: true, scope: deployment.ScopeRead, serve: h.readActivity},
 		{method: http.MethodGet, path: "/v1/token", serve: describeToken},
+		{method: http.MethodGet, path: "/sign-in", isPublic: true, serve: h.describeProvider},
+		{method: http.MethodPost, path: "/sign-in/start", isPublic: true, serve: h.startSignIn},
+		{method: http.MethodPost, path: "/sign-in/token", isPublic: true, serve: h.redeemGrant},
 		{method: http.MethodGet, path: "/healthz", isPublic: true, serve: checkHealth},
 		{method: http.MethodGet, path: "/readyz", isPublic: true, parameters: []string{"for"}, serve: h.checkReadiness},
 		{method: http.MethodGet, path: "/openapi.json", isPublic: true, serve: func(*request) (any, error) {
@@ -145,6 +153,9 @@ func (h *handler) callRoute(current route, r *request) (any, error) {
 		return current.serve(r)
 	}
 	body, err := h.serveCaller(current, r)
+	if err == nil {
+		err = h.logNarrativeReads(r, current)
+	}
 	return h.confirmResponse(r, current, body, err)
 }
 
@@ -155,7 +166,7 @@ func (h *handler) serveCaller(current route, r *request) (_ any, err error) {
 		httpserver.SetBodyEndCallback(r.Context(), r.ticket.endUpload)
 	}
 	httpserver.ReleaseNextRequest(r.Context())
-	if r.token, err = h.authenticateCaller(r.Header.Get("Authorization")); err != nil {
+	if r.token, err = h.authenticateRequest(r); err != nil {
 		return nil, err
 	}
 	if current.scope != "" {

@@ -18,7 +18,7 @@ func TestOpenAPIDocumentDescribesExactlyTheRoutes(t *testing.T) {
 	var documented []route
 	for path, item := range document.Paths.Map() {
 		for method, operation := range item.Operations() {
-			described := route{method: method, path: path, isPublic: operation.Security != nil, isSubmission: operation.RequestBody != nil}
+			described := route{method: method, path: path, isPublic: operation.Security != nil, isSubmission: operation.RequestBody != nil && operation.Security == nil}
 			if scope, hasScope := operation.Extensions["x-scope"].(string); hasScope {
 				described.scope = deployment.Scope(scope)
 			}

@@ -36,6 +36,8 @@ const (
 const (
 	// DefaultTokenName is the name of the token in the file TokenFileName, which has every scope.
 	DefaultTokenName = "default"
+	// ProviderNamePrefix starts the name of each user of an identity provider, so that none shares a name with a static token.
+	ProviderNamePrefix = "oidc."
 
 	// tokenDirectoryName holds one file for each named token. The file's name is the SHA-256 of the
 	// secret, so the directory holds no secret, a lookup is one read, and no change needs a lock.
@@ -264,12 +266,20 @@ func (t Token) validateFields() error {
 	switch {
 	case t.Name == DefaultTokenName:
 		return fmt.Errorf("token name %q is reserved for the token in the file named %s", t.Name, TokenFileName)
-	case len(t.Scopes) == 0:
-		return fmt.Errorf("token %q needs at least one scope of %q", t.Name, allScopes)
+	case strings.HasPrefix(t.Name, ProviderNamePrefix):
+		return fmt.Errorf("token name %q has the prefix %q, which is reserved for the users of an identity provider", t.Name, ProviderNamePrefix)
 	case t.isExpired():
 		return fmt.Errorf("the expiry %s of token %q is in the past", t.Expires.Format(time.RFC3339), t.Name)
 	}
-	for _, scope := range t.Scopes {
+	return ValidateScopes(t.Scopes)
+}
+
+// ValidateScopes returns an error if scopes is empty or has an unknown element.
+func ValidateScopes(scopes []Scope) error {
+	if len(scopes) == 0 {
+		return fmt.Errorf("a token needs at least one scope of %q", allScopes)
+	}
+	for _, scope := range scopes {
 		if !slices.Contains(allScopes, scope) {
 			return fmt.Errorf("scope %q is not one of %q", scope, allScopes)
 		}

@@ -44,8 +44,9 @@ func (e unreachableError) Unwrap() []error {
 // Client calls one gateway, and has the operations and errors of client.Client. An error that the
 // gateway reported is also a *Problem. It does not verify certificates; the gateway has.
 type Client struct {
-	baseURL       string
-	authorization string
+	baseURL string
+	// GetToken is called for each request. It may be replaced before the first, for a token that is renewed.
+	GetToken func(context.Context) (string, error)
 	// HTTPClient may be replaced before the first call.
 	HTTPClient *http.Client
 }
@@ -57,8 +58,8 @@ func NewClient(url, token string) *Client {
 	// A request's timeout ends only its stream, so every retry would otherwise use the same dead connection.
 	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: 15 * time.Second}
 	return &Client{
-		baseURL:       strings.TrimRight(url, "/"),
-		authorization: "Bearer " + token,
+		baseURL:  strings.TrimRight(url, "/"),
+		GetToken: func(context.Context) (string, error) { return token, nil },
 		HTTPClient: &http.Client{
 			Transport: transport,
 			// The gateway redirects no API request, and the token is for it alone.
@@ -87,6 +88,10 @@ func (r timerResettingReader) Read(buffer []byte) (int, error) {
 // sendRequest makes a POST if body is not nil, and otherwise a GET. It decodes a 200 response.
 // wait is the time for which the request asks the gateway to wait.
 func sendRequest[Response any](ctx context.Context, c *Client, target string, body []byte, wait time.Duration) (*Response, error) {
+	token, err := c.GetToken(ctx)
+	if err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	timer := time.AfterFunc(wait+responseTimeout, func() { cancel(context.DeadlineExceeded) })
@@ -99,7 +104,7 @@ func sendRequest[Response any](ctx context.Context, c *Client, target string, bo
 	if err != nil {
 		return nil, err
 	}
-	request.Header.Set("Authorization", c.authorization)
+	request.Header.Set("Authorization", "Bearer "+token)
 	if body != nil {
 		request.Header.Set("Content-Type", "application/json")
 	}

@@ -1,13 +1,7 @@
 // Requests to the gateway. The token is sent in a header only, never in a URL or a cookie.
 
 import { formatCents, formatSentence } from "./format.js";
-
-const tokenKey = "quorate-token";
-
-export const hasToken = () => sessionStorage.getItem(tokenKey) !== null;
-export const clearToken = () => sessionStorage.removeItem(tokenKey);
-/** @type {(token: string) => void} */
-export const storeToken = (token) => sessionStorage.setItem(tokenKey, token);
+import { getToken } from "./session.js";
 
 /** The gateway answers a read within 8 s and an admission within 9 s, if only with an error. */
 const defaultTimeoutMilliseconds = 12_000;
@@ -59,12 +53,13 @@ const convertProblem = (status, body) => {
 
 /** @type {(path: string, signal: AbortSignal, options?: RequestOptions) => Promise<string>} */
 export const fetchText = async (path, signal, { body, timeoutMilliseconds = defaultTimeoutMilliseconds } = {}) => {
+  const token = await getToken();
   const timeout = AbortSignal.timeout(timeoutMilliseconds);
   let response, text;
   try {
     response = await fetch(`../v1/${path}`, {
       method: body ? "POST" : "GET", body: JSON.stringify(body), cache: "no-store", signal: AbortSignal.any([signal, timeout]),
-      headers: { Authorization: `Bearer ${sessionStorage.getItem(tokenKey)}` },
+      headers: { Authorization: `Bearer ${token}` },
     });
     text = await response.text();
   } catch {

@@ -1,14 +1,16 @@
 // Sign-in, routing and the refresh loops.
 
-import { clearToken, describeError, fetchJSON, hasStatus, hasToken, storeToken } from "./api.js";
+import { describeError, fetchJSON, hasStatus } from "./api.js";
 import { loadClaimPage } from "./claim.js";
 import { getClaimLocation } from "./decisions.js";
 import { createElement } from "./dom.js";
 import { renderEventsPage } from "./events.js";
+import { formatSentence } from "./format.js";
 import { assessHealth } from "./health.js";
 import { renderOverviewPage } from "./overview.js";
 import { patchChildren, waitForClick } from "./patch.js";
 import { loadQueuePage } from "./queue.js";
+import { clearToken, fetchProviderHost, finishSignIn, hasToken, startSignIn, storeToken } from "./session.js";
 import { createTextNodes } from "./text.js";
 import { loadWaitingPage } from "./waiting.js";
 
@@ -171,6 +173,13 @@ handleForm("#sign-in", (token) => {
   storeToken(token);
   openPage();
 });
+findElement("#provider-sign-in").addEventListener("click", () => startSignIn().catch((error) => setBanner("#error", formatSentence(error.message))));
+fetchProviderHost().then((host) => {
+  findElement("#provider-sign-in").hidden = host === undefined;
+  if (host === undefined) return;
+  findElement("#provider-sign-in").textContent = `Sign in with ${host}`;
+  findElement("#token-sign-in").classList.remove("primary");
+});
 handleForm("#search", (claimID) => navigateTo(getClaimLocation(claimID)));
 findElement("#sign-out").addEventListener("click", () => {
   sessionController.abort();
@@ -181,4 +190,7 @@ findElement("#sign-out").addEventListener("click", () => {
 });
 history.scrollRestoration = "manual";
 addEventListener("hashchange", () => openPage());
-openPage();
+finishSignIn().then(() => openPage(), (error) => {
+  openPage();
+  setBanner("#error", formatSentence(error.message));
+});

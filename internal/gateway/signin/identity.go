@@ -1,0 +1,131 @@
+package signin
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"math"
+	"regexp"
+	"slices"
+
+	"github.com/coreos/go-oidc/v3/oidc"
+	"github.com/go-jose/go-jose/v4"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/config/deployment"
+)
+
+var (
+	// ErrMalformedToken means that a secret is not a JWT with a public-key signature.
+	ErrMalformedToken = errors.New("the token is not a signed JWT")
+	// ErrRefused means that a token, an authorization code or a refresh token is not valid.
+	ErrRefused = errors.New("the sign-in is refused")
+	// ErrUnknownKey means that a token may become valid after WaitForRefresh. It also matches ErrRefused.
+	ErrUnknownKey = fmt.Errorf("%w: the identity provider does not publish the key that signed the token", ErrRefused)
+	// ErrNoGroup means that a valid token has none of the configured groups.
+	ErrNoGroup = errors.New("none of your groups has access to this service")
+
+	signatureAlgorithms = []jose.SignatureAlgorithm{jose.RS256, jose.RS384, jose.RS512, jose.PS256, jose.PS384, jose.PS512, jose.ES256, jose.ES384, jose.ES512, jose.EdDSA}
+	// payingScopes can change what is owed.
+	payingScopes = []deployment.Scope{deployment.ScopeSubmit, deployment.ScopeResolve}
+
+	invalidNameCharacters = regexp.MustCompile(`[^A-Za-z0-9._@-]`)
+	digestSuffix          = regexp.MustCompile(`--[0-9a-f]{16}$`)
+)
+
+// maxReadableNameLength leaves room for the prefix and the digestSuffix in a token name of 64 characters.
+const maxReadableNameLength = 64 - len(deployment.ProviderNamePrefix) - 18
+
+// AuthenticateToken returns the name and the authority of the bearer of an ID token, or of an access token
+// that is a JWT. It never waits for the provider.
+func (p *Provider) AuthenticateToken(secret string) (deployment.Token, error) {
+	verified, err := p.verifyToken(secret)
+	if err != nil {
+		return deployment.Token{}, err
+	}
+	var claims map[string]any
+	if err := verified.Claims(&claims); err != nil {
+		return deployment.Token{}, fmt.Errorf("%w: %w", ErrRefused, err)
+	}
+	name := p.config.getUserName(claims, verified.Subject)
+	scopes, maxPayoutCents := p.config.combineGrants(claims[p.config.GroupsClaim])
+	if len(scopes) == 0 {
+		return deployment.Token{}, fmt.Errorf("%w: the claim %q of %q names no group of %s", ErrNoGroup, p.config.GroupsClaim, name, ConfigFileName)
+	}
+	return deployment.Token{
+		Name: formatTokenName(name), Scopes: scopes, MaxPayoutCents: maxPayoutCents, Expires: verified.Expiry.UTC(), Digest: sha256.Sum256([]byte(secret)),
+	}, nil
+}
+
+// verifyToken checks the signature, the issuer, the period of validity and the audience.
+func (p *Provider) verifyToken(secret string) (*oidc.IDToken, error) {
+	signed, err := jose.ParseSignedCompact(secret, signatureAlgorithms)
+	if err != nil {
+		return nil, ErrMalformedToken
+	}
+	known := p.getMetadata()
+	if keyID := signed.Signatures[0].Header.KeyID; known == nil || keyID != "" && !known.keyIDs[keyID] {
+		return nil, ErrUnknownKey
+	}
+	verified, err := known.verifier.Verify(context.Background(), secret)
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("%w: %w", ErrRefused, err)
+	case !slices.ContainsFunc(verified.Audience, func(audience string) bool {
+		return audience == p.config.ClientID || slices.Contains(p.config.Audiences, audience)
+	}):
+		return nil, fmt.Errorf("%w: the token is for the audience %q, which %s does not list", ErrRefused, verified.Audience, ConfigFileName)
+	case verified.Subject == "":
+		return nil, fmt.Errorf("%w: the token has no sub claim", ErrRefused)
+	}
+	return verified, nil
+}
+
+// getUserName returns subject for a service account, which has no name, and for an address that may be another person's.
+func (c *Config) getUserName(claims map[string]any, subject string) string {
+	name, _ := claims[c.NameClaim].(string)
+	if verification := claims["email_verified"]; name == "" || c.NameClaim == "email" && (verification == false || verification == "false") {
+		return subject
+	}
+	return name
+}
+
+// formatTokenName returns a valid token name that differs for different values of userName.
+func formatTokenName(userName string) string {
+	if name := deployment.ProviderNamePrefix + userName; claim.ValidateTokenName(name) == nil && !digestSuffix.MatchString(name) {
+		return name
+	}
+	digest := sha256.Sum256([]byte(userName))
+	return fmt.Sprintf("%s%.*s--%x", deployment.ProviderNamePrefix, maxReadableNameLength, invalidNameCharacters.ReplaceAllString(userName, "_"), digest[:8])
+}
+
+// combineGrants returns the union of the scopes of the groups in groupsClaim. A token has one payout limit for both
+// payingScopes, so it gets the lower of the highest limits of each. No combination then exceeds every single grant.
+func (c *Config) combineGrants(groupsClaim any) (scopes []deployment.Scope, maxPayoutCents *int64) {
+	groups, isList := groupsClaim.([]any)
+	if !isList {
+		groups = []any{groupsClaim}
+	}
+	highestLimits := map[deployment.Scope]int64{}
+	for _, group := range groups {
+		name, isString := group.(string)
+		if !isString {
+			continue
+		}
+		grant, limit := c.Groups[name], int64(math.MaxInt64)
+		if grant.MaxPayoutCents != nil {
+			limit = *grant.MaxPayoutCents
+		}
+		for _, scope := range grant.Scopes {
+			scopes, highestLimits[scope] = append(scopes, scope), max(highestLimits[scope], limit)
+		}
+	}
+	for _, scope := range payingScopes {
+		if limit, isGranted := highestLimits[scope]; isGranted && limit < math.MaxInt64 && (maxPayoutCents == nil || limit < *maxPayoutCents) {
+			maxPayoutCents = &limit
+		}
+	}
+	slices.Sort(scopes)
+	return slices.Compact(scopes), maxPayoutCents
+}
