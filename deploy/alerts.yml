@@ -139,6 +139,11 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations: {summary: "Gateway {{ $labels.instance }} answers more than 5% of requests with 503 or 500."}
+      - alert: QuorateIdentityProviderDown
+        expr: quorate_gateway_identity_provider_up == 0
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "Gateway {{ $labels.instance }} cannot read its identity provider's keys, so nobody can sign in. Its log has the cause."}
       - alert: QuorateCertificateExpiring
         expr: quorate_gateway_tls_certificate_expiry_timestamp_seconds - time() < 7 * 86400
         labels: {severity: ticket}

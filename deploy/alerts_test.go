@@ -56,6 +56,7 @@ var alertCases = []alertCase{
 	{"Overloaded", `quorate_vote_delay_seconds`, "2x9", "1x9", "1m", "1m", "2m", nil},
 	{"Overloaded", `quorate_headroom`, "0x9", "0 1x9", "30s", "1m", "2m", nil},
 	{"RequestsFailing", `quorate_gateway_requests_total{route="/v1/claims",code="503"}`, "0+6x9", "0+5x9", "1m", "2m", "3m", map[string]string{`quorate_gateway_requests_total{route="/v1/claims",code="499"}`: "0+100x20"}},
+	{"IdentityProviderDown", `quorate_gateway_identity_provider_up`, "0x9", "0x3 1x9", "1m", "4m", "5m", nil},
 	{"CertificateExpiring", `quorate_gateway_tls_certificate_expiry_timestamp_seconds`, "604830x9", "700000x9", "1m", "0m", "1m", nil},
 	{"QueueItemOverdue", `quorate_queue_oldest_age_seconds`, "259200+60x9", "259200 0", "1m", "0m", "1m", nil},
 	{"QueueGrowing", `quorate_queue_depth`, "0+5x50", "0+4x50", "1h", "40h", "49h", nil},

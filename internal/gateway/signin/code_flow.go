@@ -89,12 +89,7 @@ func (p *Provider) getClientConfig(ctx context.Context, redirectURI string) (*oa
 			return nil, err
 		}
 	}
-	endpoint := p.getMetadata().endpoint
-	// The library's default tries both styles, and the first can use up the code.
-	if endpoint.AuthStyle = oauth2.AuthStyleInHeader; p.config.clientSecret == "" {
-		endpoint.AuthStyle = oauth2.AuthStyleInParams
-	}
 	return &oauth2.Config{
-		ClientID: p.config.ClientID, ClientSecret: p.config.clientSecret, Endpoint: endpoint, RedirectURL: redirectURI, Scopes: p.config.RequestedScopes,
+		ClientID: p.config.ClientID, ClientSecret: p.config.clientSecret, Endpoint: p.getMetadata().endpoint, RedirectURL: redirectURI, Scopes: p.config.RequestedScopes,
 	}, nil
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -160,7 +161,10 @@ func (p *Provider) fetchMetadata(ctx context.Context) (*metadata, error) {
 	if err != nil {
 		return nil, err
 	}
-	var document oidc.ProviderConfig
+	var document struct {
+		oidc.ProviderConfig
+		AuthMethods []string `json:"token_endpoint_auth_methods_supported"`
+	}
 	if err := cmp.Or(discovered.Claims(&document), validateURL("jwks_uri", document.JWKSURL),
 		validateURL("authorization_endpoint", document.AuthURL), validateURL("token_endpoint", document.TokenURL)); err != nil {
 		return nil, err
@@ -170,6 +174,10 @@ func (p *Provider) fetchMetadata(ctx context.Context) (*metadata, error) {
 		return nil, fmt.Errorf("jwks_uri %s: %w", document.JWKSURL, err)
 	}
 	fetched, keySet := &metadata{endpoint: discovered.Endpoint(), keyIDs: map[string]bool{}}, &oidc.StaticKeySet{}
+	// Providers disagree on how a secret is escaped in the header. The library's default tries both styles, and the first can use up the code.
+	if fetched.endpoint.AuthStyle = oauth2.AuthStyleInHeader; p.config.clientSecret == "" || slices.Contains(document.AuthMethods, "client_secret_post") {
+		fetched.endpoint.AuthStyle = oauth2.AuthStyleInParams
+	}
 	for _, key := range keys {
 		fetched.keyIDs[key.KeyID], keySet.PublicKeys = true, append(keySet.PublicKeys, key.Key)
 	}

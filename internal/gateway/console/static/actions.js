@@ -1,6 +1,7 @@
 // Resolving or retrying a claim whose history needs a person.
 
-import { describeError, fetchJSON, hasStatus, hasToken } from "./api.js";
+import { describeError, fetchJSON, hasStatus } from "./api.js";
+import { hasToken } from "./session.js";
 import { getClaimLocation, isDisagreement, summarizeDecision } from "./decisions.js";
 import { createElement, createPanel } from "./dom.js";
 import { attachDraft, deleteDraft } from "./drafts.js";
