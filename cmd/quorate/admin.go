@@ -36,6 +36,7 @@ approve that file, and then apply it.`,
 	}
 	command.AddCommand(newReplaceReplicaCommand(), newReinstateReplicaCommand(), newSetPolicyCommand(), newAddClientKeyCommand(), newRevokeClientKeyCommand())
 	command.AddCommand(newAddWaiverCommand(), newRemoveWaiverCommand(), newSetArchiveCommand())
+	command.AddCommand(newEraseHistoryCommand(), newAddLegalHoldCommand(), newRemoveLegalHoldCommand())
 	command.AddCommand(newSetRetentionCommand(), newActivateRulesCommand(), newSetAdminsCommand(), newApproveCommand(), newApplyCommand(), newAcceptLossCommand())
 	return command
 }

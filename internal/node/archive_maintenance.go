@@ -2,30 +2,20 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/lorvane/quorate/internal/concurrency/delay"
-	"github.com/lorvane/quorate/internal/core/kv"
 	"github.com/lorvane/quorate/internal/core/ledger/auditlog"
 	"github.com/lorvane/quorate/internal/node/rationale/repair"
 	"github.com/lorvane/quorate/internal/node/storage"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-const (
-	// archivePollInterval separates the reads of a scrubber that waits for the replica.
-	archivePollInterval = 50 * time.Millisecond
-	// retentionPollInterval separates the checks for entries that retention has deleted.
-	retentionPollInterval = time.Second
-	// finalErasureDelay exceeds the time for which an idle node keeps a snapshot. One that was retained at a
-	// deletion may hold facts of the last dropped claims.
-	finalErasureDelay    = 90 * time.Minute
-	erasureRetryInterval = time.Minute
-)
+// archivePollInterval separates the reads of a scrubber that waits for the replica.
+const archivePollInterval = 50 * time.Millisecond
 
 // runArchiveScrubber reads the whole archive at the start, once in each storage.ScrubInterval, and after
 // any other read has found a corrupt value. It returns when ctx ends or the store fails.
@@ -100,44 +90,4 @@ func (n *node) listVotedSegments(cursor uint64) (repair.VotedSegments, error) {
 		Segments: page.Segments, Cursor: page.EndIndex, IsLast: page.IsLast || page.Gap != nil || page.Corrupt != nil, IsComplete: page.IsLast,
 		GapEndCursor: page.Gap.GetEndIndex(), FirstCursor: page.FirstRetainedIndex, EndCursor: n.view.Load().archiveSize,
 	}, err
-}
-
-// runEraser removes the bytes of the entries that retention deletes from the store's files, at once and
-// again after finalErasureDelay. It returns when ctx ends or the store fails.
-func (n *node) runEraser(ctx context.Context, directory *storage.Directory) error {
-	finalIndex, err := directory.GetErasureMark()
-	erasedIndex, erasureTime := finalIndex, time.Time{}
-	for err == nil && delay.Sleep(ctx, retentionPollInterval) {
-		var index uint64
-		switch index, err = auditlog.ReadFirstRetainedIndex(n.store); {
-		case err != nil:
-		case index != erasedIndex:
-			if err = n.eraseDeletedValues(ctx, directory); err == nil {
-				n.logger.Info("erased the claims and votes before the retention horizon", "entry_count", index)
-			}
-			erasedIndex, erasureTime = index, time.Now()
-		case index != finalIndex && time.Since(erasureTime) >= finalErasureDelay:
-			if err = n.eraseDeletedValues(ctx, directory); err == nil {
-				finalIndex, err = index, directory.SetErasureMark(index)
-			}
-		}
-	}
-	if err != nil {
-		return fmt.Errorf("erase the data before the retention horizon: %w", err)
-	}
-	return ctx.Err()
-}
-
-// eraseDeletedValues retries while a corrupt value prevents the erasure. The failed read has woken the
-// scrubber, which replaces a corrupt archive entry, and pruning deletes an old snapshot.
-func (n *node) eraseDeletedValues(ctx context.Context, directory *storage.Directory) error {
-	for {
-		err := directory.EraseDeletedValues(ctx)
-		if !errors.Is(err, kv.ErrUnreadableValue) {
-			return err
-		}
-		if n.logger.Warn("the erasure waits for the repair of a corrupt value", "error", err); !delay.Sleep(ctx, erasureRetryInterval) {
-			return ctx.Err()
-		}
-	}
 }

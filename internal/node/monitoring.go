@@ -54,6 +54,7 @@ func newMetrics(n *node) *metrics {
 		func(v *view) bool { return v.hasArchiveGap || !n.isArchiveScrubbed.Load() })
 	addGauge("quorate_shard_rebuild_progress", "The share of its rationale shards that the node has verified or rebuilt; 1 is the all-clear.",
 		func(*view) float64 { return float64(n.rationales.GetHealth().Progress) })
+	addGauge("quorate_pending_erasures", "Erased histories whose text the node has yet to remove from its files, up to 256.", n.countPendingErasures)
 	addGauge("quorate_lost_segments", "Rationale segments of which too few shards remain to rebuild them.",
 		func(*view) float64 { return float64(n.rationales.GetHealth().LostCount) })
 	addGauge("quorate_at_risk_segments", "Rationale segments of which the reachable nodes hold no spare shard.",

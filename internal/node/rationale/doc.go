@@ -18,6 +18,8 @@
 //   - Verified redundancy. Health.Progress is 1 only while this process has read, through the path of its file, its
 //     shard of every segment that a vote requires, directly or as a dictionary. Exempt are the segments that
 //     nobody can rebuild, and new ones that this node has never held. Any sign of damage withdraws it.
+//   - Erasure. A holder replaces its shard only with one that holds all remaining replies of the segment, so they stay
+//     readable however far the other holders are. A dictionary has only tokens that several replies share.
 //   - Retention. A segment's number is a time that is not before the admission of any attempt that
 //     needs the segment, directly or as its dictionary. Dropping the segments below a number
 //     therefore loses nothing that a later attempt needs.
@@ -40,6 +42,8 @@
 // stores it like a reply, in a segment of its own that uses none. That segment's number is 6 hours
 // later, so it outlives the segments that use it. Earlier releases of formats 2 and 3 also wrote a high-rate
 // code with n-f-1 data shards, which holders still accept, read and rebuild.
+//
+// An erasure rewrites a segment with k = 1. Its replies are then sorted, and a tombstone replaces each erased one.
 //
 // Shards 0 to k-1 are consecutive equal parts of the zero-padded segment. The code is Reed-Solomon over
 // GF(2^8) modulo 0x11d: at each offset, the byte of shard i is p(i), for one polynomial p of degree below k.

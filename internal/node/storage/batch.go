@@ -15,8 +15,9 @@ import (
 const (
 	// maxRetainedBatchBytes lets Pebble reuse the buffer of a batch that holds a whole commit.
 	maxRetainedBatchBytes = 4 << 20
-	// minLoggedValueBytes is about what the fsync of a value file costs, which rewrites its last page.
-	minLoggedValueBytes = 4 << 10
+	// minLoggedValueBytes is below the size of any value with a claim or a note. Those must not reach Pebble's
+	// files, from which only a pass over the whole store erases them.
+	minLoggedValueBytes = 192
 )
 
 // minConcurrentValueBytes is the size from which a value is compressed while the caller fills its batch.
@@ -24,12 +25,16 @@ const minConcurrentValueBytes = 32 << 10
 
 // databaseBatch discards the errors of its writes: a Pebble batch without an index returns none.
 type databaseBatch struct {
-	database         *Database
-	batch            *pebble.Batch
-	loggedValues     []*loggedValue
-	compressions     sync.WaitGroup
-	hasRangeDeletion bool
+	database     *Database
+	batch        *pebble.Batch
+	loggedValues []*loggedValue
+	compressions sync.WaitGroup
+	// changedKeys holds the keys with a prefix of the value log that Put and Delete have received.
+	changedKeys   [][]byte
+	deletedRanges []keyRange
 }
+
+type keyRange struct{ lower, upper []byte }
 
 // loggedValue is a value for the value log. Its location depends on the order of the commits, so
 // Commit fills in its reference, which ends at referenceEnd in the encoding of the batch.
@@ -48,6 +53,7 @@ func (d *Database) usesValueLog(key []byte) bool {
 }
 
 func (b *databaseBatch) Put(key, value []byte) {
+	b.addChangedKey(key)
 	// A value that has the form of a reference is logged too, so that no read mistakes it for one.
 	isLogged := len(value) >= minLoggedValueBytes && len(value) <= minlz.MaxBlockSize || isValueReference(value)
 	if !isLogged || !b.database.usesValueLog(key) {
@@ -65,12 +71,21 @@ func (b *databaseBatch) Put(key, value []byte) {
 	b.compressions.Go(func() { logged.record = encodeRecord(nil, copied) })
 }
 
-func (b *databaseBatch) Delete(key []byte) { _ = b.batch.Delete(key, nil) }
+func (b *databaseBatch) addChangedKey(key []byte) {
+	if b.database.usesValueLog(key) {
+		b.changedKeys = append(b.changedKeys, bytes.Clone(key))
+	}
+}
+
+func (b *databaseBatch) Delete(key []byte) {
+	b.addChangedKey(key)
+	_ = b.batch.Delete(key, nil)
+}
 
 func (b *databaseBatch) DeleteRange(lower, upper []byte) {
 	if lower = excludeReservedKeys(lower); bytes.Compare(lower, upper) < 0 {
 		_ = b.batch.DeleteRange(lower, upper, nil)
-		b.hasRangeDeletion = true
+		b.deletedRanges = append(b.deletedRanges, keyRange{bytes.Clone(lower), bytes.Clone(upper)})
 	}
 }
 
@@ -85,16 +100,20 @@ func (b *databaseBatch) Commit() error {
 	}
 	d.commitMutex.Lock()
 	defer d.commitMutex.Unlock()
-	maxKeys := map[valueFileID][]byte{}
+	if err := b.trackDeletions(); err != nil {
+		return d.describeError("write", err)
+	}
+	heads := map[*valueFileHead]bool{}
 	for _, value := range b.loggedValues {
-		reference, maxKey := d.values.appendRecord(d.batchCount+1, value.key, value.record)
+		reference, head := d.values.appendRecord(d.batchCount+1, value.key, value.record)
 		copy(b.batch.Repr()[value.referenceEnd-referenceBytes:], reference.encodeRow())
-		maxKeys[reference.file] = maxKey
+		heads[head] = true
 	}
-	for file, maxKey := range maxKeys {
-		_ = b.batch.Set(buildCatalogKey(file), maxKey, nil)
+	for head := range heads {
+		_ = b.batch.Set(buildCatalogKey(head.id), head.maxKey, nil)
+		_ = b.batch.Set(buildSpanKey(head.id), encodeSpan(head.byteCount, head.minKey), nil)
 	}
-	if b.hasRangeDeletion {
+	if b.deletedRanges != nil {
 		wakeup.Send(d.rangeDeleted)
 	}
 	return d.describeError("write", d.commitNumbered(b.batch))

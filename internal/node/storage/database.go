@@ -51,6 +51,8 @@ type Database struct {
 
 	commitMutex sync.Mutex
 	batchCount  uint64
+	// untrackedEnds caches the rows of trackingKey, by key prefix.
+	untrackedEnds map[byte][]byte
 
 	reads readTracker
 	// rangeDeleted wakes the file collector.
@@ -117,6 +119,9 @@ func OpenDatabase(path string, options DatabaseOptions) (*Database, error) {
 		return nil, errors.Join(err, engine.Close())
 	}
 	if err := database.reconcileValueFiles(); err != nil {
+		return nil, errors.Join(database.describeError("open", err), engine.Close())
+	}
+	if err := database.openTracking(); err != nil {
 		return nil, errors.Join(database.describeError("open", err), engine.Close())
 	}
 	var ctx context.Context

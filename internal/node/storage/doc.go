@@ -1,8 +1,8 @@
 // Package storage holds a node's data directory and the key-value database inside it.
 //
 // The database is Pebble, which writes each value twice: to its write-ahead log, and then to a table
-// or blob file. Blocks and snapshots are most of the bytes, so a large one is instead compressed and
-// appended once to a value file, and its row holds a reference. The package maintains these invariants:
+// or blob file. Blocks and snapshots are most of the bytes, and an erasure must find them, so all but the smallest are instead compressed and
+// appended once to a value file. The row holds a reference. The package maintains these invariants:
 //
 //   - Continuity. The stored batches are a prefix of the committed ones, or the database does not open.
 //   - Write order. A record is durable before any byte of its reference is written, so a crash leaves

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"math"
 	"path/filepath"
@@ -15,32 +14,96 @@ import (
 	"github.com/lorvane/quorate/internal/concurrency/delay"
 )
 
-// erasureMarkKey is the reserved row of SetErasureMark.
-const erasureMarkKey = "\x00e"
-
-// GetErasureMark returns the value of the last SetErasureMark, or 0.
-func (d *Directory) GetErasureMark() (uint64, error) {
-	value, err := d.database.Get([]byte(erasureMarkKey))
-	mark, _ := binary.Uvarint(value)
-	return mark, err
-}
-
-// SetErasureMark records how far the caller has erased, so that a restart need not repeat it.
-func (d *Directory) SetErasureMark(mark uint64) error {
-	batch := d.database.NewBatch()
-	batch.Put([]byte(erasureMarkKey), binary.AppendUvarint(nil, mark))
-	return batch.Commit()
-}
-
-// EraseDeletedValues returns once no file holds a value of the archive, a snapshot or a shared block
-// that was deleted or replaced before the call. It reads all keys of those ranges. Pebble unlinks the
-// files that it has replaced in the background.
+// EraseDeletedValues returns once no file holds a value of the audit log, a snapshot or a shared block that was
+// deleted or replaced before the call. It reads only the keys of the value files that a range deletion has reached.
+// If an earlier release wrote such a value, it reads the whole store. Pebble unlinks the files that it has replaced in the
+// background. Calls must not overlap.
 func (d *Directory) EraseDeletedValues(ctx context.Context) error {
-	err := d.database.eraseValueFiles(ctx)
-	if err == nil {
-		err = d.database.eraseEngineFiles(ctx)
+	for _, erase := range []func(context.Context) error{d.database.eraseReplacedRecords, d.database.eraseValueFiles, d.database.eraseEngineGarbage} {
+		if err := erase(ctx); err != nil {
+			return d.database.describeError("erase deleted values from", err)
+		}
 	}
-	return d.database.describeError("erase deleted values from", err)
+	return nil
+}
+
+func (d *Database) writeReservedRows(write func(*pebble.Batch)) error {
+	d.commitMutex.Lock()
+	defer d.commitMutex.Unlock()
+	batch := d.engine.NewBatch()
+	defer batch.Close()
+	write(batch)
+	return d.commitNumbered(batch)
+}
+
+// eraseReplacedRecords overwrites the records that the rows of replacedPrefix locate.
+func (d *Database) eraseReplacedRecords(context.Context) error {
+	var references []valueReference
+	extents := map[valueFileID][]Extent{}
+	err := d.scanPrefix(replacedPrefix, func(row, _ []byte) {
+		reference := parseValueReference(row)
+		references = append(references, reference)
+		extents[reference.file] = append(extents[reference.file], Extent{int64(reference.offset), int64(reference.length)})
+	})
+	if references == nil || err != nil {
+		return err
+	}
+	d.removalMutex.Lock()
+	defer d.removalMutex.Unlock()
+	// A record that is still queued would be written after its erasure.
+	if err := errors.Join(d.values.syncRecords(), d.waitForDeletions()); err != nil {
+		return err
+	}
+	for file := range extents {
+		if err := EraseExtents(d.options.FileSystem, d.values.getPath(file), extents[file]); err != nil {
+			return err
+		}
+	}
+	return d.writeReservedRows(func(batch *pebble.Batch) {
+		for _, reference := range references {
+			_ = batch.Delete(append([]byte(replacedPrefix), reference.encodeRow()...), nil)
+		}
+	})
+}
+
+// eraseEngineGarbage calls eraseEngineFiles if engineGarbageKey exists. A deletion during that call sets the row again.
+func (d *Database) eraseEngineGarbage(ctx context.Context) error {
+	const startedKey = engineGarbageKey + "started"
+	hasGarbage := false
+	if err := d.scanPrefix(engineGarbageKey, func(_, _ []byte) { hasGarbage = true }); !hasGarbage || err != nil {
+		return err
+	}
+	var scanErr error
+	err := d.writeReservedRows(func(batch *pebble.Batch) {
+		_, _ = batch.Delete([]byte(engineGarbageKey), nil), batch.Set([]byte(startedKey), nil, nil)
+		for prefix, end := range d.untrackedEnds {
+			first, err := d.findFirstKey(prefix)
+			if scanErr = errors.Join(scanErr, err); err == nil && bytes.Compare(first, end) > 0 {
+				delete(d.untrackedEnds, prefix)
+				_ = batch.Delete(append([]byte(trackingKey), prefix), nil)
+			}
+		}
+	})
+	if err = errors.Join(err, scanErr); err == nil {
+		err = d.eraseEngineFiles(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return d.writeReservedRows(func(batch *pebble.Batch) { _ = batch.Delete([]byte(startedKey), nil) })
+}
+
+// findFirstKey returns the lowest key with prefix, or the next prefix if there is none.
+func (d *Database) findFirstKey(prefix byte) ([]byte, error) {
+	first := []byte{prefix + 1}
+	iterator, err := d.engine.NewIter(&pebble.IterOptions{LowerBound: []byte{prefix}, UpperBound: first})
+	if err != nil {
+		return nil, err
+	}
+	if iterator.First() {
+		first = bytes.Clone(iterator.Key())
+	}
+	return first, iterator.Close()
 }
 
 // eraseEngineFiles replaces the write-ahead logs, tables and blob files that hold deleted values.
@@ -81,36 +144,73 @@ type valueFileUsage struct {
 	byteCount int64
 }
 
-// eraseValueFiles overwrites the bytes of value files to which no row refers.
+// eraseValueFiles overwrites the bytes to which no row refers, in the files that listPartlyDeletedFiles returns.
 func (d *Database) eraseValueFiles(ctx context.Context) error {
-	files, err := d.completeFiles()
-	usages := map[valueFileID]valueFileUsage{}
 	for _, prefix := range []byte(d.options.ValueLogPrefixes) {
-		err = errors.Join(err, d.scanReferences(ctx, []byte{prefix}, []byte{prefix + 1}, func(key []byte, reference valueReference) {
+		files, err := d.listPartlyDeletedFiles(prefix)
+		if err != nil {
+			return err
+		} else if files == nil {
+			continue
+		}
+		usages := map[valueFileID]valueFileUsage{}
+		maxKey := slices.MaxFunc(files, func(a, b catalogEntry) int { return bytes.Compare(a.maxKey, b.maxKey) }).maxKey
+		err = d.scanReferences(ctx, []byte{prefix}, buildSuccessorKey(maxKey), func(key []byte, reference valueReference) {
 			usage, exists := usages[reference.file]
 			if usage.byteCount += int64(reference.length); !exists {
 				usage.firstKey = bytes.Clone(key)
 			}
 			usages[reference.file] = usage
-		}))
+		})
+		for index := 0; err == nil && index < len(files); index++ {
+			if err = d.eraseValueFile(ctx, files[index], usages[files[index].file]); err == nil {
+				err = d.raiseMinKey(files[index].file, usages[files[index].file].firstKey)
+			}
+		}
+		if err != nil {
+			return err
+		}
 	}
-	for index := 0; err == nil && index < len(files); index++ {
-		err = d.eraseValueFile(ctx, files[index], usages[files[index].file])
-	}
-	return err
+	return nil
 }
 
-// completeFiles returns the value files, and makes later batches begin new ones. The rows that refer
-// to a returned file can then only become fewer.
-func (d *Database) completeFiles() (files []catalogEntry, err error) {
-	d.commitMutex.Lock()
-	clear(d.values.heads)
-	err = d.scanCatalog([]byte(catalogPrefix), func(entry catalogEntry) bool {
-		files = append(files, entry)
-		return true
+// raiseMinKey records that file has no bytes below firstKey, or none at all if that is nil.
+func (d *Database) raiseMinKey(file valueFileID, firstKey []byte) (err error) {
+	if firstKey == nil {
+		firstKey = []byte{file.prefix + 1}
+	}
+	writeErr := d.writeReservedRows(func(batch *pebble.Batch) {
+		var cataloged []byte
+		if cataloged, err = d.Get(buildCatalogKey(file)); cataloged != nil {
+			_ = batch.Set(buildSpanKey(file), encodeSpan(math.MaxUint32, firstKey), nil)
+		}
 	})
+	return errors.Join(err, writeErr)
+}
+
+// listPartlyDeletedFiles returns the value files with a key below the first row of prefix, and those of an earlier
+// release that no erasure has checked. None of them takes further records, so their rows can only become fewer.
+func (d *Database) listPartlyDeletedFiles(prefix byte) (files []catalogEntry, err error) {
+	d.commitMutex.Lock()
+	first, err := d.findFirstKey(prefix)
+	if head := d.values.heads[prefix]; head != nil && bytes.Compare(head.minKey, first) < 0 {
+		delete(d.values.heads, prefix)
+	}
+	isIntact := map[valueFileID]bool{}
+	err = errors.Join(err, d.scanPrefix(spanPrefix, func(file, span []byte) {
+		isIntact[parseValueFileID(file)] = bytes.Compare(span[4:], first) >= 0
+	}))
+	err = errors.Join(err, d.scanCatalog(buildCatalogKey(valueFileID{prefix: prefix}), func(entry catalogEntry) bool {
+		if entry.file.prefix == prefix && !isIntact[entry.file] {
+			files = append(files, entry)
+		}
+		return entry.file.prefix == prefix
+	}))
 	d.commitMutex.Unlock()
-	return files, errors.Join(err, d.Sync())
+	if files == nil || err != nil {
+		return nil, err
+	}
+	return files, errors.Join(d.values.syncRecords(), d.Sync())
 }
 
 func (d *Database) eraseValueFile(ctx context.Context, entry catalogEntry, usage valueFileUsage) error {

@@ -2,12 +2,14 @@ package storage
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -18,7 +20,7 @@ import (
 
 // generateArchiveRow returns an incompressible value that is stored in a table, a blob file or a value file.
 func generateArchiveRow(number int) (key, value []byte) {
-	value = make([]byte, []int{minBlobValueBytes / 2, 2 * minBlobValueBytes, minLoggedValueBytes}[number%3])
+	value = make([]byte, []int{minBlobValueBytes / 2, 2 * minBlobValueBytes, 4 << 10}[number%3])
 	_, _ = rand.NewChaCha8([32]byte{byte(number)}).Read(value)
 	return fmt.Appendf(nil, "a%02d", number), value
 }
@@ -30,6 +32,27 @@ func putArchiveRows(t *testing.T, store kv.Store, numbers []int) {
 		require.NoError(t, batch.Commit())
 	}
 	require.NoError(t, store.Sync())
+}
+
+// putUntrackedRows writes the rows as a release without trackingKey did, and reopens the directory.
+func putUntrackedRows(t *testing.T, disk vfs.FS, numbers []int) *Directory {
+	directory := openTestDirectory(t, disk)
+	for numbers := range slices.Chunk(numbers, 20) {
+		completeValueFiles(directory.database)
+		for _, number := range numbers {
+			if key, value := generateArchiveRow(number); len(value) >= 4<<10 {
+				putArchiveRows(t, directory.Store, []int{number})
+			} else {
+				require.NoError(t, directory.database.writeReservedRows(func(batch *pebble.Batch) { _ = batch.Set(key, value, nil) }))
+			}
+		}
+		require.NoError(t, directory.database.engine.Flush())
+	}
+	require.NoError(t, directory.database.writeReservedRows(func(batch *pebble.Batch) {
+		_ = batch.DeleteRange([]byte(trackingKey), []byte(catalogPrefix), nil)
+	}))
+	require.NoError(t, directory.Close())
+	return openTestDirectory(t, disk)
 }
 
 func listFilesWithRow(t *testing.T, disk *vfs.MemFS, number int) []string {
@@ -50,37 +73,84 @@ func listFilesWithRow(t *testing.T, disk *vfs.MemFS, number int) []string {
 
 func TestErasureLeavesNoDeletedValueInAnyFile(t *testing.T) {
 	t.Parallel()
-	const rowCount, deletedCount = 60, 30
+	// The order is random, because a back-fill or a repair writes old keys to new files.
+	numbers := rand.New(rand.NewPCG(1, 2)).Perm(60)
+	for _, isUpgraded := range []bool{false, true} {
+		disk := vfs.NewCrashableMem()
+		var directory *Directory
+		if isUpgraded {
+			directory = putUntrackedRows(t, disk, numbers)
+		} else {
+			directory = openTestDirectory(t, disk)
+			for numbers := range slices.Chunk(numbers, 20) {
+				completeValueFiles(directory.database)
+				putArchiveRows(t, directory.Store, numbers)
+			}
+		}
+		// The second round finds the files that the first has checked.
+		for _, first := range []int{0, 15} {
+			erased := []int{first + 1, first + 2, first + 13, first + 14, first + 40, first + 41, first + 43, first + 44}
+			deleteRange(t, directory.Store, "a", fmt.Sprint("a", first+15))
+			batch := directory.Store.NewBatch()
+			for _, number := range erased[4:] {
+				if key, _ := generateArchiveRow(number); number%2 == 0 {
+					batch.Delete(key)
+				} else {
+					batch.Put(key, make([]byte, 300))
+				}
+			}
+			require.NoError(t, batch.Commit())
+			require.NotEmpty(t, listFilesWithRow(t, disk, erased[len(erased)-1]))
+			expectedRows := readRows(t, directory.Store)
+			require.NoError(t, directory.Close())
+
+			directory = openTestDirectory(t, disk)
+			require.NoError(t, directory.EraseDeletedValues(t.Context()))
+			for _, number := range erased {
+				require.EventuallyWithT(t, func(attempt *assert.CollectT) {
+					assert.Empty(attempt, listFilesWithRow(t, disk, number), "row %d", number)
+				}, time.Minute, 10*time.Millisecond)
+			}
+			require.Equal(t, expectedRows, readRows(t, directory.Store))
+		}
+		require.NoError(t, directory.Close())
+	}
+}
+
+func TestErasureOfOneValueReadsNoOtherFile(t *testing.T) {
+	t.Parallel()
 	disk := vfs.NewCrashableMem()
 	directory := openTestDirectory(t, disk)
-	// The order is random, because a back-fill or a repair writes old keys to new files.
-	for numbers := range slices.Chunk(rand.New(rand.NewPCG(1, 2)).Perm(rowCount), 20) {
-		require.NoError(t, directory.database.engine.Flush())
-		completeValueFiles(directory.database)
-		putArchiveRows(t, directory.Store, numbers)
-	}
-	deleteRange(t, directory.Store, "a", fmt.Sprint("a", deletedCount))
-	for number := range deletedCount {
-		require.NotEmpty(t, listFilesWithRow(t, disk, number), "row %d", number)
-	}
-	expectedRows := readRows(t, directory.Store)
-
-	require.NoError(t, directory.EraseDeletedValues(t.Context()))
-	for number := range deletedCount {
-		require.EventuallyWithT(t, func(attempt *assert.CollectT) {
-			assert.Empty(attempt, listFilesWithRow(t, disk, number), "row %d", number)
-		}, time.Minute, 10*time.Millisecond)
-	}
-	require.NoError(t, directory.SetErasureMark(deletedCount))
-	require.NoError(t, directory.Close())
-
-	directory = openTestDirectory(t, disk)
 	defer directory.Close()
-	require.Len(t, expectedRows, rowCount-deletedCount)
-	require.Equal(t, expectedRows, readRows(t, directory.Store))
-	mark, err := directory.GetErasureMark()
+	for _, number := range []int{1, 2, 4, 2} {
+		completeValueFiles(directory.database)
+		putArchiveRows(t, directory.Store, []int{number})
+	}
+	require.Len(t, listFilesWithRow(t, disk, 2), 2)
+	files, err := directory.database.listPartlyDeletedFiles('a')
 	require.NoError(t, err)
-	require.EqualValues(t, deletedCount, mark)
+	require.Empty(t, files)
+	require.NoError(t, directory.EraseDeletedValues(t.Context()))
+	require.Len(t, listFilesWithRow(t, disk, 2), 1)
+	require.Zero(t, directory.database.engine.Metrics().Flush.Count, "the pass over Pebble's files begins with a flush")
+}
+
+func TestRestartErasesARecordWhoseRowWasLost(t *testing.T) {
+	t.Parallel()
+	disk := vfs.NewCrashableMem()
+	directory := openTestDirectory(t, disk)
+	putArchiveRows(t, directory.Store, []int{1})
+	batch := directory.Store.NewBatch()
+	batch.Put(generateArchiveRow(2))
+	require.NoError(t, errors.Join(batch.Commit(), directory.database.values.syncRecords()))
+	crashed := disk.CrashClone(vfs.CrashCloneCfg{})
+	require.NoError(t, directory.Close())
+	require.Len(t, listFilesWithRow(t, crashed, 2), 1)
+
+	directory = openTestDirectory(t, crashed)
+	defer directory.Close()
+	require.Empty(t, listFilesWithRow(t, crashed, 2))
+	require.Len(t, readRows(t, directory.Store), 1)
 }
 
 func TestCrashDuringErasureLeavesEveryRowReadable(t *testing.T) {
@@ -106,9 +176,7 @@ func TestCrashDuringErasureLeavesEveryRowReadable(t *testing.T) {
 func TestCorruptValueIsSignaledAndRepairedByAPut(t *testing.T) {
 	for suffix, number := range map[string]int{".blob": 1, valueFileSuffix: 2} {
 		disk := vfs.NewCrashableMem()
-		directory := openTestDirectory(t, disk)
-		putArchiveRows(t, directory.Store, []int{number})
-		require.NoError(t, directory.database.engine.Flush())
+		directory := putUntrackedRows(t, disk, []int{number})
 		require.NoError(t, directory.Close())
 		faultfs.EditFile(t, disk, listStoreFiles(t, disk, suffix)[0], faultfs.FlipBit(0.3))
 

@@ -126,5 +126,5 @@ func (d *Database) uncatalogOldestFile(prefix byte) (oldest *catalogEntry, err e
 	}
 	batch := d.engine.NewBatch()
 	defer batch.Close()
-	return oldest, errors.Join(batch.Delete(buildCatalogKey(oldest.file), nil), d.commitNumbered(batch))
+	return oldest, errors.Join(batch.Delete(buildCatalogKey(oldest.file), nil), batch.Delete(buildSpanKey(oldest.file), nil), d.commitNumbered(batch))
 }

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bufio"
 	"bytes"
 	"errors"
 	"fmt"
@@ -25,6 +26,9 @@ const (
 // maxPendingBytes bounds the memory of the queued records while no Sync occurs or the disk is slow.
 const maxPendingBytes = 32 << 20
 
+// writeBufferBytes joins the writes of small records.
+const writeBufferBytes = 32 << 10
+
 // valueLog appends records to value files and reads them. An append only queues its record, so that
 // a commit does not wait for the file system.
 type valueLog struct {
@@ -43,9 +47,9 @@ type valueLog struct {
 }
 
 type valueFileHead struct {
-	id        valueFileID
-	byteCount uint32
-	maxKey    []byte
+	id             valueFileID
+	byteCount      uint32
+	minKey, maxKey []byte
 }
 
 type pendingRecord struct {
@@ -57,9 +61,9 @@ func (l *valueLog) getPath(file valueFileID) string {
 	return filepath.Join(l.directory, file.getName())
 }
 
-// appendRecord queues the record of key. It returns its reference, and the highest key in its file.
-func (l *valueLog) appendRecord(batchNumber uint64, key, record []byte) (reference valueReference, maxKey []byte) {
-	head := l.heads[key[0]]
+// appendRecord queues the record of key. It returns its reference and its file.
+func (l *valueLog) appendRecord(batchNumber uint64, key, record []byte) (reference valueReference, head *valueFileHead) {
+	head = l.heads[key[0]]
 	// A batch does not span files, because its number is the name of a new file.
 	if head == nil || head.byteCount >= maxValueFileBytes && batchNumber > head.id.firstBatch || batchNumber-head.id.firstBatch >= maxValueFileBatches {
 		head = &valueFileHead{id: valueFileID{key[0], batchNumber}}
@@ -70,11 +74,14 @@ func (l *valueLog) appendRecord(batchNumber uint64, key, record []byte) (referen
 	if bytes.Compare(key, head.maxKey) > 0 {
 		head.maxKey = key
 	}
+	if head.minKey == nil || bytes.Compare(key, head.minKey) < 0 {
+		head.minKey = key
+	}
 	l.pendingMutex.Lock()
 	defer l.pendingMutex.Unlock()
 	l.pending = append(l.pending, pendingRecord{reference, record})
 	l.pendingBytes.Add(int64(cap(record)))
-	return reference, head.maxKey
+	return reference, head
 }
 
 // listPending returns a slice whose elements never change.
@@ -118,10 +125,12 @@ func (l *valueLog) writeRecords(records []pendingRecord) error {
 	if err != nil {
 		return err
 	}
+	writer := bufio.NewWriterSize(io.NewOffsetWriter(file, int64(first.offset)), writeBufferBytes)
 	for _, next := range records {
-		if _, err := file.WriteAt(next.record, int64(next.reference.offset)); err != nil {
-			return errors.Join(err, file.Close())
-		}
+		_, _ = writer.Write(next.record) // Flush returns the error.
+	}
+	if err := writer.Flush(); err != nil {
+		return errors.Join(err, file.Close())
 	}
 	if err := errors.Join(file.SyncData(), file.Close()); err != nil || first.offset > 0 {
 		return err

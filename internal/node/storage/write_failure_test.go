@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
@@ -62,19 +63,21 @@ func TestErasureReportsACorruptBlobFile(t *testing.T) {
 func requireCorruptBlobReport(t *testing.T, prefix byte) {
 	disk := vfs.NewCrashableMem()
 	directory := openTestDirectory(t, disk)
-	batch := directory.Store.NewBatch()
-	for number := range 20 {
-		key, value := generateRow(number, 0)
-		key[0] = prefix
-		batch.Put(key, value[:2*minBlobValueBytes])
-	}
-	require.NoError(t, errors.Join(batch.Commit(), directory.database.engine.Flush(), directory.Close()))
+	err := directory.database.writeReservedRows(func(batch *pebble.Batch) {
+		for number := range 20 {
+			key, value := generateRow(number, 0)
+			key[0] = prefix
+			_ = batch.Set(key, value[:2*minBlobValueBytes], nil)
+		}
+		_ = batch.Delete([]byte(trackingKey), nil)
+	})
+	require.NoError(t, errors.Join(err, directory.database.engine.Flush(), directory.Close()))
 	faultfs.EditFile(t, disk, faultfs.ListFiles(t, disk, filepath.Join(testPath, storeName), ".blob")[0], faultfs.FlipBit(0.8))
 
 	environment, results := newEnvironment(disk)
-	directory, err := environment.OpenDirectory(testPath, testIdentity)
+	directory, err = environment.OpenDirectory(testPath, testIdentity)
 	require.NoError(t, err)
-	batch = directory.Store.NewBatch()
+	batch := directory.Store.NewBatch()
 	batch.DeleteRange([]byte{prefix}, append([]byte{prefix}, "0005"...))
 	require.NoError(t, batch.Commit())
 	go func() { results <- directory.EraseDeletedValues(t.Context()) }()

@@ -32,7 +32,7 @@ type Shard struct {
 	Proof [][]byte `protobuf:"bytes,4,rep,name=proof,proto3" json:"proof,omitempty"`
 	// Empty in a reply of FetchShards if the node has no intact shard.
 	Data []byte `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
-	// The number of shards that rebuild the segment: n-f-1, or unset for f+1.
+	// The number of shards that rebuild the segment: n-f-1, 1 after an erasure, or unset for f+1.
 	DataShardCount uint32 `protobuf:"varint,6,opt,name=data_shard_count,json=dataShardCount,proto3" json:"data_shard_count,omitempty"`
 	// The author's segment that holds the vocabulary of this one. Unset if there is none, or if it was not recorded.
 	VocabularySegment uint64 `protobuf:"fixed64,7,opt,name=vocabulary_segment,json=vocabularySegment,proto3" json:"vocabulary_segment,omitempty"`

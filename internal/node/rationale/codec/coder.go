@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/klauspost/reedsolomon"
 	"github.com/transparency-dev/merkle/proof"
@@ -34,6 +35,8 @@ type Coder struct {
 	// The base code has f+1 data shards, and the high-rate code n-f-1. Only earlier releases
 	// disperse segments in the high-rate code.
 	Base, HighRate ErasureCode
+	// getRepetitionCode returns the code of rewritten segments, which has one data shard.
+	getRepetitionCode func() ErasureCode
 }
 
 // ErasureCode is a Reed-Solomon code in which any DataShardCount shards rebuild a segment.
@@ -54,13 +57,16 @@ func NewCoder(replicaCount int, cachesInversions bool) *Coder {
 		return ErasureCode{encoder, DataShardCount}
 	}
 	faultLimit := cluster.ComputeFaultLimit(replicaCount)
-	return &Coder{0, replicaCount, newCode(faultLimit + 1), newCode(max(faultLimit+1, replicaCount-faultLimit-1))}
+	return &Coder{0, replicaCount, newCode(faultLimit + 1), newCode(max(faultLimit+1, replicaCount-faultLimit-1)),
+		sync.OnceValue(func() ErasureCode { return newCode(1) })}
 }
 
 // GetCode returns the code of a shard that has passed CheckShard.
 func (c *Coder) GetCode(shard *wire.Shard) ErasureCode {
 	if shard.GetDataShardCount() == 0 {
 		return c.Base
+	} else if IsRewritten(shard) {
+		return c.getRepetitionCode()
 	}
 	return c.HighRate
 }
@@ -141,8 +147,8 @@ func computeRoot(holder, shardCount int, dataHash []byte, inclusionProof [][]byt
 // CheckShard verifies that shard is the shard of holder under its root, and has a bounded size.
 func (c *Coder) CheckShard(shard *wire.Shard, holder int) error {
 	const maxMetadataBytes = 512
-	if count := int(shard.GetDataShardCount()); count != 0 && count != c.HighRate.DataShardCount {
-		return fmt.Errorf("data_shard_count is %d, not 0 or %d", count, c.HighRate.DataShardCount)
+	if count := int(shard.GetDataShardCount()); count > 1 && count != c.HighRate.DataShardCount {
+		return fmt.Errorf("data_shard_count is %d, not 0, 1 or %d", count, c.HighRate.DataShardCount)
 	}
 	dataBytes := len(shard.GetData())
 	if dataBytes == 0 || dataBytes > c.GetCode(shard).ComputeShardBytes(MaxSegmentBytes) || shard.SizeVT() > dataBytes+maxMetadataBytes {
@@ -158,12 +164,20 @@ func (c *Coder) CheckShard(shard *wire.Shard, holder int) error {
 
 // DecodeText returns the reply with digest from a shard set.
 func (c *Coder) DecodeText(shards []*wire.Shard, digest [32]byte, loadDictionary DictionaryLoader) ([]byte, error) {
+	segment, err := c.decodeSegment(shards)
+	if err != nil {
+		return nil, err
+	}
+	return extractText(segment, digest, loadDictionary)
+}
+
+func (c *Coder) decodeSegment(shards []*wire.Shard) ([]byte, error) {
 	header, data := splitShardSet(shards)
 	code := c.GetCode(header)
 	if err := code.ReconstructData(data); err != nil {
 		return nil, fmt.Errorf("decode the segment: %w", err)
 	}
-	return extractText(bytes.Join(data[:code.DataShardCount], nil), digest, loadDictionary)
+	return bytes.Join(data[:code.DataShardCount], nil), nil
 }
 
 // RebuildShard returns the shard of holder from a shard set. It fails if the author committed to

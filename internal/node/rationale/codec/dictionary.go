@@ -57,15 +57,37 @@ func (v *Dictionary) findCode(token uint64) uint64 {
 	return v.slots[hash>>(64-slotBits)] ^ hash<<slotBits ^ codeLimit
 }
 
-// BuildDictionary returns the dictionary of sample and its stored form.
-func BuildDictionary(sample []byte) (v *Dictionary, stored []byte) {
-	// The space guarantees that entry 0 exists.
-	counts := map[uint64]int{' ': 1}
-	for len(sample) >= tokenBytes {
-		token, length := readToken(binary.LittleEndian.Uint64(sample))
-		counts[token]++
-		sample = sample[length:]
+// MinTokenReplyCount is the number of replies that must share a token of a dictionary. An erasure leaves
+// dictionaries as they are, so they must hold no name or number from the replies to a single claim.
+const MinTokenReplyCount = 4
+
+// countSharedTokens counts the tokens that occur in MinTokenReplyCount of replies, or in all if there are fewer.
+func countSharedTokens(replies [][]byte) map[uint64]int {
+	type usage struct{ count, replyCount, lastReply int }
+	usages := map[uint64]usage{}
+	for index, reply := range replies {
+		for len(reply) >= tokenBytes {
+			token, length := readToken(binary.LittleEndian.Uint64(reply))
+			current := usages[token]
+			if current.count++; current.lastReply != index+1 {
+				current.replyCount, current.lastReply = current.replyCount+1, index+1
+			}
+			usages[token], reply = current, reply[length:]
+		}
 	}
+	counts := map[uint64]int{}
+	for token, current := range usages {
+		if current.replyCount >= min(len(replies), MinTokenReplyCount) {
+			counts[token] = current.count
+		}
+	}
+	return counts
+}
+
+// BuildDictionary returns the dictionary of a sample of replies, and its stored form.
+func BuildDictionary(replies ...[]byte) (v *Dictionary, stored []byte) {
+	counts := countSharedTokens(replies)
+	counts[' ']++ // This guarantees that entry 0 exists.
 	v = &Dictionary{}
 	for _, token := range slices.SortedFunc(maps.Keys(counts), func(a, b uint64) int { return cmp.Or(counts[b]-counts[a], cmp.Compare(a, b)) }) {
 		// Of two tokens with one slot, the rarer remains a literal.
@@ -147,10 +169,10 @@ func decodeTokens(streams tokenStreams, stored []byte) (text []byte, err error) 
 
 // MeasureSegmentByteLimit returns the size below which a segment of text like sample is smaller
 // with a dictionary. zstd gains on repeated phrases, and the more so the larger the segment.
-func MeasureSegmentByteLimit(sample []byte) int {
+func MeasureSegmentByteLimit(sample [][]byte) int {
 	const smallSegmentBytes = 16 << 10
-	training, heldOut := sample[:len(sample)*3/4], sample[len(sample)*3/4:]
-	candidate, _ := BuildDictionary(training)
+	training, heldOut := sample[:len(sample)*3/4], slices.Concat(sample[len(sample)*3/4:]...)
+	candidate, _ := BuildDictionary(training...)
 	measurePackedBytes := func(dictionary *Dictionary, segmentBytes int) (byteCount int) {
 		for text := range slices.Chunk(heldOut, segmentBytes) {
 			PackSegment([][]byte{text}, dictionary, func(segment []byte) { byteCount += len(segment) })

@@ -2,6 +2,7 @@ package codec
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -171,8 +172,8 @@ func decompressFrame(frame []byte) ([]byte, error) {
 	return decoder.DecodeAll(frame, nil)
 }
 
-// extractText returns the reply with digest from segment.
-func extractText(segment []byte, digest [32]byte, loadDictionary DictionaryLoader) ([]byte, error) {
+// extractTexts returns the replies of segment, up to the first malformed one.
+func extractTexts(segment []byte, loadDictionary DictionaryLoader) (texts [][]byte, _ error) {
 	content, err := unpackSegment(segment, loadDictionary)
 	if err != nil {
 		return nil, fmt.Errorf("decompress the segment: %w", err)
@@ -182,13 +183,21 @@ func extractText(segment []byte, digest [32]byte, loadDictionary DictionaryLoade
 		if consumed < 0 {
 			break
 		}
+		texts, content = append(texts, text), content[consumed:]
+	}
+	return texts, nil
+}
+
+// extractText returns the reply with digest from segment.
+func extractText(segment []byte, digest [32]byte, loadDictionary DictionaryLoader) ([]byte, error) {
+	texts, err := extractTexts(segment, loadDictionary)
+	for _, text := range texts {
 		if sha256.Sum256(text) == digest {
 			if len(text) > MaxTextBytes {
 				return nil, fmt.Errorf("the reply has %d bytes; the limit is %d", len(text), MaxTextBytes)
 			}
 			return append([]byte{}, text...), nil
 		}
-		content = content[consumed:]
 	}
-	return nil, errors.New("the segment holds no reply with the digest")
+	return nil, cmp.Or(err, errors.New("the segment holds no reply with the digest"))
 }

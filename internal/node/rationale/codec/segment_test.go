@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -157,7 +158,7 @@ func TestDictionaryIsSelectedOnlyWhereItIsSmaller(t *testing.T) {
 		"repeats within each reply": {repeatProse(2 << 10), false, false},
 		"no words":                  {rationaletest.GenerateText(1, sampleBytes), false, false},
 	} {
-		byteLimit := MeasureSegmentByteLimit(test.sample)
+		byteLimit := MeasureSegmentByteLimit(slices.Collect(slices.Chunk(test.sample, 20_000)))
 		require.Equal(t, test.isSmallUsed, byteLimit > 20_000, name)
 		require.Equal(t, test.isLargeUsed, byteLimit > 1<<20, name)
 	}

@@ -41,20 +41,24 @@ func (s *Disperser) selectDictionary(segment *pendingSegment) *codec.Dictionary 
 
 func (s *Disperser) runDictionaryBuilder() {
 	for {
-		var sample []byte
-		for len(sample) < s.config.SampleBytes {
+		var sample [][]byte
+		byteCount := 0
+		isSampleFull := func() bool { return byteCount >= s.config.SampleBytes && len(sample) >= codec.MinTokenReplyCount }
+		for !isSampleFull() {
 			select {
 			case texts := <-s.samples:
 				for _, text := range texts {
-					sample = append(sample, text...)
+					if !isSampleFull() {
+						sample, byteCount = append(sample, text), byteCount+len(text)
+					}
 				}
 			case <-s.ctx.Done():
 				return
 			}
 		}
 		s.skippedSampleCount.Store(s.config.DictionarySegmentCount)
-		built, stored := codec.BuildDictionary(sample[:s.config.SampleBytes])
-		built.SegmentByteLimit = codec.MeasureSegmentByteLimit(sample[:s.config.SampleBytes])
+		built, stored := codec.BuildDictionary(sample...)
+		built.SegmentByteLimit = codec.MeasureSegmentByteLimit(sample)
 		// No segment refers to the dictionary until a quorum has stored it.
 		var err error
 		if built.Locator, err = s.disperseText(s.ctx, stored, true); err != nil {

@@ -2,6 +2,7 @@ package dispersal
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/node/rationale/clusterview"
+	"github.com/lorvane/quorate/internal/node/rationale/codec"
 	"github.com/lorvane/quorate/internal/node/rationale/shardstore"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/rpc"
@@ -133,6 +135,9 @@ func (s *Receiver) checkBatch(shards []*wire.Shard, author int) error {
 			return fmt.Errorf("a batch must end with the shard that reaches %d bytes", DeliveryBatchBytes)
 		}
 		byteCount += len(shard.GetData())
+		if codec.IsRewritten(shard) {
+			return errors.New("data_shard_count is 1, which only an erasure produces")
+		}
 		if shard.GetAuthor() != uint32(author) {
 			return fmt.Errorf("replica %d sent a shard of replica %d", author, shard.GetAuthor())
 		}

@@ -109,16 +109,31 @@ func (s *Retriever) loadDictionary(ctx context.Context, deadline time.Time, auth
 	return stored, err
 }
 
-// rebuildText retries until deadline while needed holders do not answer, because a call fails at
-// once during a connection's backoff, also if the holder has just returned.
-func (s *Retriever) rebuildText(ctx context.Context, deadline time.Time, author int, locator codec.Locator, loadDictionary codec.DictionaryLoader) ([]byte, error) {
+func (s *Retriever) rebuildText(ctx context.Context, deadline time.Time, author int, locator codec.Locator, loadDictionary codec.DictionaryLoader) (text []byte, err error) {
+	decode := func(set []*wire.Shard) (err error) {
+		text, err = s.DecodeText(set, locator.Digest, loadDictionary)
+		return err
+	}
+	shards, err := s.collectSegment(ctx, deadline, codec.SegmentID{Number: locator.Segment, Author: uint32(author)}, decode)
+	// During an erasure, no version of the segment may have f+1 holders. The digest proves the reply of a single one.
+	for holder := 0; err != nil && holder < len(shards); holder++ {
+		if set := s.buildRewrittenSet(shards[holder], holder); set != nil && decode(set) == nil {
+			return text, nil
+		}
+	}
+	return text, err
+}
+
+// collectSegment passes a complete shard set to decodeSet. If it finds none, it returns the shards by holder. It retries until
+// deadline while needed holders do not answer, because a call fails at once during a connection's backoff, also if the
+// holder has just returned.
+func (s *Retriever) collectSegment(ctx context.Context, deadline time.Time, id codec.SegmentID, decodeSet func([]*wire.Shard) error) ([]*wire.Shard, error) {
 	finishDownload, err := s.downloads.startDownload(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer finishDownload()
-	var text []byte
-	segments := []*wire.ShardSummary{{Author: uint32(author), Segment: locator.Segment}}
+	segments := []*wire.ShardSummary{{Author: id.Author, Segment: id.Number}}
 	// The answers of a quorum rebuild a segment of either code or show its absence, in one round trip.
 	quorum := s.GetQuorum()
 	// Requested shards use the links even if their calls are canceled, so neither ctx nor deadline releases the slot.
@@ -131,7 +146,7 @@ func (s *Retriever) rebuildText(ctx context.Context, deadline time.Time, author 
 	}
 	decode := func(set []*wire.Shard) bool {
 		finishDownload() // The dictionary needs a download slot of its own.
-		text, err = s.DecodeText(set, locator.Digest, loadDictionary)
+		err = decodeSet(set)
 		// A set includes a shard of an honest holder, so no other set of an honest author exists.
 		return true
 	}
@@ -141,7 +156,7 @@ func (s *Retriever) rebuildText(ctx context.Context, deadline time.Time, author 
 	})[0]
 	switch {
 	case result.IsComplete && err == nil:
-		return text, nil
+		return nil, nil
 	case ctx.Err() != nil:
 		return nil, ctx.Err()
 	case err == nil && !result.IsSettled() && result.AnswerCount < quorum:
@@ -152,5 +167,8 @@ func (s *Retriever) rebuildText(ctx context.Context, deadline time.Time, author 
 		err = fmt.Errorf("%d replicas answered with %d matching shards, and at least %d more are needed",
 			result.AnswerCount, result.LargestSetSize, result.MissingCount)
 	}
-	return nil, fmt.Errorf("%w: segment %d of replica %d: %w", ErrUnavailable, locator.Segment, author, err)
+	if result.IsComplete {
+		result.Shards = nil
+	}
+	return result.Shards, fmt.Errorf("%w: segment %d of replica %d: %w", ErrUnavailable, id.Number, id.Author, err)
 }

@@ -212,7 +212,14 @@ func (x *index) updateStoredBytes(batch kv.Batch, entries []Entry, sign int64) {
 // addEntries indexes durable records, and notes that a replay may start at end. It must not overlap
 // with itself or with removeEntries.
 func (x *index) addEntries(entries []Entry, end position) error {
+	superseded, err := x.listSuperseded(entries)
+	if err != nil {
+		return err
+	}
 	return x.writeRows(func(batch kv.Batch) {
+		for _, record := range superseded {
+			batch.Put(newSupersededKey(record), record.encodeValue())
+		}
 		x.updateStoredBytes(batch, entries, 1)
 		for _, added := range entries {
 			batch.Put(newShardKey(added.id), added.encodeValue())

@@ -14,6 +14,9 @@ const (
 	prefixShard = 's'
 	// file (8), offset (4) -> segment number (8), author (4), length (4)
 	prefixArrival = 'a'
+	// segment number (8), author (4), file (8), offset (4) -> the value of prefixShard before a later record of that
+	// segment has replaced it
+	prefixSuperseded = 'd'
 	// no key -> file (8), offset (4) up to which the shard files are indexed
 	prefixReplayPosition = 'p'
 	// author (4) -> the length of all its records (8)

@@ -177,6 +177,9 @@ func (x *index) removeEntries(records []Entry) error {
 		x.updateStoredBytes(batch, records, -1)
 		for _, record := range records {
 			batch.Delete(record.appendTo(newKey(prefixArrival)))
+			if len(indexed) < len(records) {
+				batch.Delete(newSupersededKey(record))
+			}
 		}
 		for _, record := range indexed {
 			batch.Delete(newShardKey(record.id))

@@ -44,6 +44,8 @@ type appendRequest struct {
 	arrivalTime time.Time
 	// result receives whether each shard was accepted, once the accepted ones are durable.
 	result chan []bool
+	// replacesRoot accepts a shard whose segment is stored with another root.
+	replacesRoot bool
 }
 
 // Store holds the node's shards. A record is fsynced and read back before it is indexed or acknowledged.
@@ -166,7 +168,7 @@ func (s *Store) AppendShards(shards []*wire.Shard) ([]bool, error) {
 	if len(shards) == 0 {
 		return nil, nil
 	}
-	request := appendRequest{shards, time.Now(), make(chan []bool, 1)}
+	request := appendRequest{shards, time.Now(), make(chan []bool, 1), false}
 	select {
 	case s.requests <- request:
 	case <-s.stopped:
@@ -285,7 +287,7 @@ func (s *Store) writeGroup(group []appendRequest) (entries []Entry, results [][]
 			if !exists && indexed[shardIndex] != nil {
 				previous, exists = *indexed[shardIndex], true
 			}
-			isAccepted := !exists || previous.rootPrefix == getRootPrefix(shard)
+			isAccepted := !exists || request.replacesRoot || previous.rootPrefix == getRootPrefix(shard)
 			results[index] = append(results[index], isAccepted)
 			if isAccepted {
 				added := s.writer.addRecord(shard)

@@ -1,0 +1,142 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/lorvane/quorate/internal/concurrency/delay"
+	"github.com/lorvane/quorate/internal/core/kv"
+	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/core/ledger/auditlog"
+	"github.com/lorvane/quorate/internal/core/ledger/claimindex"
+	"github.com/lorvane/quorate/internal/node/rationale/codec"
+	"github.com/lorvane/quorate/internal/node/rationale/retrieval"
+	"github.com/lorvane/quorate/internal/node/storage"
+)
+
+const (
+	// erasurePollInterval is the least pause between two passes of the eraser.
+	erasurePollInterval = time.Second
+	// maxErasuresPerPage bounds the erasures that share one pass over the store's files.
+	maxErasuresPerPage = 256
+)
+
+// errErasurePostponed means that the node lacks data without which it cannot find or remove a text.
+var errErasurePostponed = errors.New("the erasure needs data from the peers")
+
+// runEraser removes the texts of erased histories, and the bytes of the entries that retention has deleted, from the
+// node's files. It returns when ctx ends or the store fails.
+func (n *node) runEraser(ctx context.Context, directory *storage.Directory) error {
+	var erasedIndex uint64
+	for pause := erasurePollInterval; delay.Sleep(ctx, pause); {
+		start := time.Now()
+		err := n.eraseHistories(ctx, directory)
+		if err == nil && !n.view.Load().rationaleState.RetentionHorizon.IsZero() {
+			erasedIndex, err = n.eraseExpiredEntries(ctx, directory, erasedIndex)
+		}
+		if errors.Is(err, kv.ErrUnreadableValue) {
+			// The failed read has woken the scrubber, which replaces a corrupt entry, and pruning deletes an old snapshot.
+			n.logger.Warn("the erasure waits for the repair of a corrupt value", "error", err)
+		} else if err != nil {
+			return fmt.Errorf("erase texts: %w", err)
+		}
+		pause = max(erasurePollInterval, storage.ScrubPauseFactor*time.Since(start))
+	}
+	return ctx.Err()
+}
+
+// eraseExpiredEntries returns the number of deleted entries of which no file holds a byte.
+func (n *node) eraseExpiredEntries(ctx context.Context, directory *storage.Directory, erasedIndex uint64) (uint64, error) {
+	index, err := auditlog.ReadFirstRetainedIndex(n.store)
+	if index == erasedIndex || err != nil {
+		return erasedIndex, err
+	}
+	if err := directory.EraseDeletedValues(ctx); err != nil {
+		return erasedIndex, err
+	}
+	n.logger.Info("erased the claims and votes before the retention horizon", "entry_count", index)
+	return index, nil
+}
+
+// eraseHistories makes one attempt at each pending erasure.
+func (n *node) eraseHistories(ctx context.Context, directory *storage.Directory) error {
+	for firstRecordIndex := uint64(0); n.view.Load().ready; {
+		pending, err := claimindex.ListPendingErasures(n.store, firstRecordIndex, maxErasuresPerPage)
+		if len(pending) == 0 || err != nil {
+			return err
+		}
+		var finished []claimindex.Erasure
+		for _, erasure := range pending {
+			if err := n.removeTexts(ctx, erasure.OriginalID); err == nil {
+				finished = append(finished, erasure)
+			} else if !errors.Is(err, errErasurePostponed) {
+				return err
+			}
+		}
+		if err := directory.EraseDeletedValues(ctx); err != nil {
+			return err
+		}
+		for _, erasure := range finished {
+			if err := claimindex.CompleteErasure(n.store, erasure); err != nil {
+				return err
+			}
+			n.logger.Info("erased a history", "record_index", erasure.RecordIndex)
+		}
+		firstRecordIndex = pending[len(pending)-1].RecordIndex + 1
+	}
+	return nil
+}
+
+// removeTexts removes all texts of a history that it can, and returns errErasurePostponed if others may remain.
+func (n *node) removeTexts(ctx context.Context, originalID string) error {
+	current := n.view.Load()
+	texts, err := current.ledger.LocateTexts(originalID)
+	if errors.Is(err, claimindex.ErrStaleReader) {
+		return errErasurePostponed
+	} else if err != nil {
+		return err
+	}
+	isComplete := texts.IsComplete && !current.hasArchiveGap
+	for _, index := range texts.EntryIndexes {
+		if err := n.removeErasedTexts(index); errors.Is(err, auditlog.ErrNotStored) {
+			// The import of a missing entry omits the erased texts.
+			isComplete = isComplete && !errors.Is(err, kv.ErrUnreadableValue)
+		} else if err != nil {
+			return err
+		}
+	}
+	for id, replies := range groupBySegment(texts.Rationales) {
+		if err := n.rationales.EraseReplies(ctx, id, replies); errors.Is(err, retrieval.ErrNoQuorum) {
+			isComplete = false
+		} else if err != nil {
+			return err
+		}
+	}
+	if !isComplete {
+		return errErasurePostponed
+	}
+	return nil
+}
+
+func (n *node) removeErasedTexts(entryIndex uint64) error {
+	n.executor.mutex.Lock()
+	defer n.executor.mutex.Unlock()
+	return n.replica.GetLedger().GetAuditLog().RemoveErasedTexts(entryIndex)
+}
+
+func groupBySegment(rationales []ledger.RationaleLocation) map[codec.SegmentID][]codec.ErasedReply {
+	groups := map[codec.SegmentID][]codec.ErasedReply{}
+	for _, rationale := range rationales {
+		id := codec.SegmentID{Number: rationale.Segment, Author: uint32(rationale.Author)}
+		groups[id] = append(groups[id], codec.ErasedReply{Digest: rationale.Digest, Subject: rationale.Subject})
+	}
+	return groups
+}
+
+// countPendingErasures returns the number of erased histories whose text the node may still hold, up to maxErasuresPerPage.
+func (n *node) countPendingErasures(*view) float64 {
+	pending, _ := claimindex.ListPendingErasures(n.store, 0, maxErasuresPerPage) // runEraser reports the error.
+	return float64(len(pending))
+}

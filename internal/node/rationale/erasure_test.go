@@ -1,0 +1,94 @@
+package rationale
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/node/rationale/codec"
+	"github.com/lorvane/quorate/internal/node/rationale/retrieval"
+	"github.com/lorvane/quorate/internal/node/rationale/shardstore"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/sim/faultfs"
+	"github.com/lorvane/quorate/internal/testutil/rationaletest"
+)
+
+var sharedSegmentID = codec.SegmentID{Number: 7, Author: 1}
+
+// storeSharedSegment gives each of holders its shard of a segment of three replies, twice.
+func (c *testCommittee) storeSharedSegment(holders ...int) (saved []savedText, shards []*wire.Shard) {
+	var texts [][]byte
+	for index := range 3 {
+		text := rationaletest.GenerateText(index, 3000)
+		texts, saved = append(texts, text), append(saved, savedText{1, codec.Locator{Segment: 7, Digest: sha256.Sum256(text)}, text})
+	}
+	codec.PackSegment(texts, nil, func(segment []byte) { shards = c.replicas[0].view.GetCoder().EncodeSegment(sharedSegmentID, segment) })
+	for _, holder := range append(holders, holders...) {
+		_, err := c.replicas[holder].store.AppendShards(shards[holder : holder+1])
+		require.NoError(c.t, err)
+	}
+	return saved, shards
+}
+
+func (c *testCommittee) eraseReply(holder int, erased savedText) error {
+	return c.replicas[holder].EraseReplies(c.newContext(), sharedSegmentID, []codec.ErasedReply{{Digest: erased.locator.Digest}})
+}
+
+func (c *testCommittee) hasBytes(t *testing.T, holder int, content []byte) (isFound bool) {
+	disk := c.replicas[holder].disk
+	for _, path := range faultfs.ListFiles(t, disk, testDirectory, shardstore.FileSuffix) {
+		faultfs.EditFile(t, disk, path, func(stored []byte) []byte {
+			isFound = isFound || bytes.Contains(stored, content)
+			return stored
+		})
+	}
+	return isFound
+}
+
+func TestErasureKeepsTheOtherRepliesReadableAtEveryStep(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, holders := startTestCommittee(t, 13), rationaletest.ListRange(0, 13)
+		saved, shards := c.storeSharedSegment(holders...)
+		// With four holders stopped, the two erasures leave no version of the segment with five holders.
+		c.stopReplicas(9, 10, 11, 12)
+		for holder, replies := range [][]savedText{saved[:2], saved[:2], saved[1:2], saved[1:2], saved[:1]} {
+			require.True(t, c.hasBytes(t, holder, shards[holder].Data))
+			for _, erased := range replies {
+				require.NoError(t, c.eraseReply(holder, erased))
+				c.requireRetrievable(8, saved[2:])
+			}
+		}
+		require.ErrorIs(t, c.eraseReply(8, saved[0]), retrieval.ErrNoQuorum)
+		c.startReplicas(9, 10, 11, 12)
+		for _, holder := range holders {
+			for _, erased := range saved[:2] {
+				waitUntil(t, "the erasure", func() bool { return c.eraseReply(holder, erased) == nil })
+			}
+			require.False(t, c.hasBytes(t, holder, shards[holder].Data), "holder %d", holder)
+			require.False(t, c.hasBytes(t, holder, saved[0].text[:100]) || c.hasBytes(t, holder, saved[1].text[:100]), "holder %d", holder)
+			stored, err := c.replicas[holder].store.AppendShards(shards[holder : holder+1])
+			require.NoError(t, err)
+			require.Equal(t, []bool{false}, stored, "a late delivery must not restore the shard")
+		}
+
+		c.stopReplicas(3)
+		c.wipeReplicas(3)
+		c.startReplicas(3)
+		c.waitForShards(saved, 3)
+		require.True(t, c.hasBytes(t, 3, saved[2].text[:100]), "the texts are incompressible")
+		_, err := c.replicas[3].Retrieve(c.newContext(), 1, saved[0].locator)
+		require.ErrorIs(t, err, retrieval.ErrUnavailable)
+	})
+}
+
+func TestErasureRemovesTheShardOfALostSegment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTestCommittee(t, 4)
+		saved, shards := c.storeSharedSegment(0)
+		require.NoError(t, c.eraseReply(0, saved[0]))
+		require.False(t, c.hasBytes(t, 0, shards[0].Data))
+	})
+}
