@@ -20,7 +20,7 @@ func TestNewRepliesDoNotDependOnALostDictionary(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			committee := newTestCommittee(t, 4)
 			author := committee.replicas[0]
-			author.settings.sampleBytes = 100_000
+			author.settings.sampleBytes = 2 << 20
 			committee.startReplicas(0, 1, 2, 3)
 			disperseProse := func() []savedText {
 				committee.textCount++

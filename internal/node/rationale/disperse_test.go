@@ -113,7 +113,7 @@ func TestDictionariesSurviveTheirAuthor(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		committee := newTestCommittee(t, 4)
-		committee.replicas[0].settings.sampleBytes = 100_000
+		committee.replicas[0].settings.sampleBytes = 2 << 20
 		committee.replicas[0].settings.dictionarySegmentCount = 10
 		committee.startReplicas(0, 1, 2, 3)
 		author := committee.replicas[0]

@@ -74,9 +74,7 @@ func TestErasureKeepsTheOtherRepliesReadableAtEveryStep(t *testing.T) {
 			require.Equal(t, []bool{false}, stored, "a late delivery must not restore the shard")
 		}
 
-		c.stopReplicas(3)
 		c.wipeReplicas(3)
-		c.startReplicas(3)
 		c.waitForShards(saved, 3)
 		require.True(t, c.hasBytes(t, 3, saved[2].text[:100]), "the texts are incompressible")
 		_, err := c.replicas[3].Retrieve(c.newContext(), 1, saved[0].locator)

@@ -25,7 +25,7 @@ func startDistantCommittee(t *testing.T, replicaCount int) *testCommittee {
 	committee.hasRelays = true
 	committee.network.Faults.SetConditions(faultproxy.Conditions{Delay: linkDelay})
 	for _, replica := range committee.replicas {
-		replica.settings.pollInterval, replica.settings.sampleBytes = time.Second, 100_000
+		replica.settings.pollInterval, replica.settings.sampleBytes = time.Second, 2<<20
 	}
 	for index := range replicaCount {
 		committee.startReplicas(index)

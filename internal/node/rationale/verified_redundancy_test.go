@@ -120,7 +120,7 @@ func TestVerifiedRedundancyCoversTheDictionariesOfVotedSegments(t *testing.T) {
 		committee := newTestCommittee(t, 4)
 		committee.hideShardLists()
 		author := committee.replicas[0]
-		author.settings.sampleBytes = 100_000
+		author.settings.sampleBytes = 2 << 20
 		committee.startReplicas(0, 1, 2)
 		var locator codec.Locator
 		for seed, usesDictionary := 0, false; !usesDictionary; seed++ {
