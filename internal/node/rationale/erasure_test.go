@@ -3,6 +3,7 @@ package rationale
 import (
 	"bytes"
 	"crypto/sha256"
+	"slices"
 	"testing"
 	"testing/synctest"
 
@@ -48,6 +49,18 @@ func (c *testCommittee) hasBytes(t *testing.T, holder int, content []byte) (isFo
 	return isFound
 }
 
+// requireOnlyReply decodes the shard of holder by itself.
+func (c *testCommittee) requireOnlyReply(t *testing.T, holder int, expected savedText) {
+	set := make([]*wire.Shard, len(c.replicas))
+	var err error
+	set[holder], err = c.replicas[holder].store.PeekShard(sharedSegmentID)
+	require.NoError(t, err)
+	texts, err := c.replicas[holder].view.GetCoder().DecodeTexts(set, nil)
+	require.NoError(t, err)
+	isTombstone := func(text []byte) bool { return len(text) < 100 }
+	require.Equal(t, [][]byte{expected.text}, slices.DeleteFunc(texts, isTombstone), "holder %d", holder)
+}
+
 func TestErasureKeepsTheOtherRepliesReadableAtEveryStep(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, holders := startTestCommittee(t, 13), rationaletest.ListRange(0, 13)
@@ -68,7 +81,7 @@ func TestErasureKeepsTheOtherRepliesReadableAtEveryStep(t *testing.T) {
 				waitUntil(t, "the erasure", func() bool { return c.eraseReply(holder, erased) == nil })
 			}
 			require.False(t, c.hasBytes(t, holder, shards[holder].Data), "holder %d", holder)
-			require.False(t, c.hasBytes(t, holder, saved[0].text[:100]) || c.hasBytes(t, holder, saved[1].text[:100]), "holder %d", holder)
+			c.requireOnlyReply(t, holder, saved[2])
 			stored, err := c.replicas[holder].store.AppendShards(shards[holder : holder+1])
 			require.NoError(t, err)
 			require.Equal(t, []bool{false}, stored, "a late delivery must not restore the shard")
@@ -76,7 +89,7 @@ func TestErasureKeepsTheOtherRepliesReadableAtEveryStep(t *testing.T) {
 
 		c.wipeReplicas(3)
 		c.waitForShards(saved, 3)
-		require.True(t, c.hasBytes(t, 3, saved[2].text[:100]), "the texts are incompressible")
+		c.requireOnlyReply(t, 3, saved[2])
 		_, err := c.replicas[3].Retrieve(c.newContext(), 1, saved[0].locator)
 		require.ErrorIs(t, err, retrieval.ErrUnavailable)
 	})

@@ -99,6 +99,19 @@ func (s *Store) readEntries(entries []Entry) (map[codec.SegmentID]*wire.Shard, e
 	defer reader.closeFile()
 	for index, stored := range entries {
 		shard, err := reader.readRecord(stored, entries[index+1:]...)
+		if err != nil {
+			// An erasure may have replaced the record since the lookup.
+			current, exists, lookupErr := s.findEntry(stored.id)
+			if lookupErr != nil {
+				return nil, lookupErr
+			} else if !exists {
+				continue
+			} else if current.position != stored.position {
+				reader.closeFile()
+				stored = current
+				shard, err = reader.readRecord(stored)
+			}
+		}
 		if err == nil {
 			shards[stored.id] = shard
 			s.damage.recordVerified(stored)
