@@ -111,7 +111,7 @@ func newReplaceReplicaCommand() *cobra.Command {
 				}
 			}
 			if outcomes, err = session.ReplaceReplica(ctx, replacement); err == nil && !outcomes[0].IsProposed {
-				slog.Info("stop the old node and run quorate node on the new directory", "directory", replacement.OutputDirectory)
+				slog.Info("stop the old node, move its data directory into the new directory unless the machine is compromised, and run quorate node on that", "directory", replacement.OutputDirectory)
 			}
 			return outcomes, err
 		})

@@ -43,12 +43,11 @@ func requireRefusal(t *testing.T, path string, identity Identity, expectedMessag
 func TestOpenRefusesAnotherIdentity(t *testing.T) {
 	path := createDirectory(t)
 	for expectedMessage, edit := range map[string]func(*Identity){
-		"belongs to cluster alpha, not cluster beta":                    func(i *Identity) { i.ClusterID = "beta" },
-		"committee count 2, but cluster.json has 8":                     func(i *Identity) { i.CommitteeCount = 8 },
-		"belongs to replica 3 of committee 1, not replica 4":            func(i *Identity) { i.Replica = 4 },
-		"not replica 3 of committee 0":                                  func(i *Identity) { i.Committee = 0 },
-		"a replacement replica must start with an empty data directory": func(i *Identity) { i.PublicKey = []byte{4} },
-		"restore the original cluster.json":                             func(i *Identity) { i.GenesisDigest = "other" },
+		"belongs to cluster alpha, not cluster beta":         func(i *Identity) { i.ClusterID = "beta" },
+		"committee count 2, but cluster.json has 8":          func(i *Identity) { i.CommitteeCount = 8 },
+		"belongs to replica 3 of committee 1, not replica 4": func(i *Identity) { i.Replica = 4 },
+		"not replica 3 of committee 0":                       func(i *Identity) { i.Committee = 0 },
+		"restore the original cluster.json":                  func(i *Identity) { i.GenesisDigest = "other" },
 	} {
 		identity := testIdentity
 		edit(&identity)

@@ -27,7 +27,7 @@ const (
 // current format. OpenDirectory has changed nothing in it.
 var ErrFormat1 = errors.New("has format version 1")
 
-// Identity names the only node that may open a data directory.
+// Identity names the only replica that may open a data directory. Its key may change.
 type Identity struct {
 	ClusterID      string `json:"cluster_id"`
 	CommitteeCount int    `json:"committee_count"`
@@ -52,10 +52,12 @@ type identityFile struct {
 	Identity
 }
 
-// checkIdentity reports whether the directory path is unused or of format 2, and returns an error
+// checkIdentity reports whether the directory path is unused, of format 2 or of an earlier key, and returns an error
 // unless the directory is unused or belongs to expected.
 func checkIdentity(fileSystem vfs.FS, path string, expected Identity) (needsIdentity bool, err error) {
 	stored, err := readIdentity(fileSystem, filepath.Join(path, identityName))
+	// No row depends on the key, because each signature is checked against the keys of its own epoch.
+	hasSameKey := bytes.Equal(stored.PublicKey, expected.PublicKey)
 	switch {
 	case errors.Is(err, fs.ErrNotExist) && !containsData(fileSystem, path):
 		return true, nil
@@ -72,8 +74,8 @@ func checkIdentity(fileSystem vfs.FS, path string, expected Identity) (needsIden
 	case stored.Committee != expected.Committee || stored.Replica != expected.Replica:
 		err = fmt.Errorf("belongs to replica %d of committee %d, not replica %d of committee %d",
 			stored.Replica, stored.Committee, expected.Replica, expected.Committee)
-	case !bytes.Equal(stored.PublicKey, expected.PublicKey):
-		err = fmt.Errorf("was written with another key of replica %d; a replacement replica must start with an empty data directory", stored.Replica)
+	case stored.Version == 1 && !hasSameKey:
+		err = fmt.Errorf("has format version 1 and was written with another key of replica %d; upgrade it with that key first", stored.Replica)
 	case stored.Version == 1:
 		err = ErrFormat1
 	case stored.GenesisDigest == unboundGenesis:
@@ -82,7 +84,7 @@ func checkIdentity(fileSystem vfs.FS, path string, expected Identity) (needsIden
 		err = fmt.Errorf("was written under a cluster.json with genesis digest %.16s, but this cluster.json has %.16s; "+
 			"restore the original cluster.json, and change the policy or the keys with `quorate admin`", stored.GenesisDigest, expected.GenesisDigest)
 	default:
-		return stored.Version != formatVersion, nil
+		return stored.Version != formatVersion || !hasSameKey, nil
 	}
 	return false, fmt.Errorf("data directory %s %w", path, err)
 }
