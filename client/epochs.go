@@ -2,9 +2,11 @@ package client
 
 import (
 	"context"
+	"time"
 
 	"github.com/lorvane/quorate/client/internal/quorumclient"
 	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/record"
 )
 
 // ExportEpochs waits until the client has verified minEpoch of committee, and then writes the
@@ -26,6 +28,19 @@ func (c *Client) ListMemberships(ctx context.Context, committee int, lastEpoch u
 		memberships = append(memberships, chain.FindMembership(epoch))
 	}
 	return memberships, nil
+}
+
+// GetEpochTime returns the certified time of the record that began epoch, if the client has verified it.
+func (c *Client) GetEpochTime(committee int, epoch uint32) (_ time.Time, isVerified bool) {
+	if c.checkCommittee(committee) != nil || epoch == 0 {
+		return time.Time{}, false
+	}
+	certificates := c.committees[committee].GetChain().Certificates
+	if int(epoch) > len(certificates) {
+		return time.Time{}, false
+	}
+	entry, err := record.Decode(certificates[epoch-1].Record)
+	return entry.GetTime(), err == nil
 }
 
 func (c *Client) waitForEpoch(ctx context.Context, committee int, minEpoch uint32) error {

@@ -150,6 +150,7 @@ func (e *executor) SetConnected(peer int, _ bool) {
 	}
 }
 
+func (e *executor) IsFollowing() bool                  { return false }
 func (e *executor) IsReady() bool                      { return e.proposer.hasDeliveredBlock }
 func (e *executor) HasLostState() bool                 { return false }
 func (e *executor) GetStatus() record.Status           { return e.ledger.GetStatus() }

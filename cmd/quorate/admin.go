@@ -25,7 +25,7 @@ type adminOperation func(ctx context.Context, session *admin.Session, arguments 
 func newAdminCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "admin",
-		Short: "Replace, reinstate or waive a replica, change the policy, or manage keys",
+		Short: "Change the replicas, the waivers, the policy or the keys",
 		Long: `Change a running cluster with the key in DIR/admin. These commands connect to the nodes, not to
 a gateway. Each returns once its change is certified, and can be repeated after an interruption.
 
@@ -35,6 +35,7 @@ approve that file, and then apply it.`,
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	command.AddCommand(newReplaceReplicaCommand(), newReinstateReplicaCommand(), newSetPolicyCommand(), newAddClientKeyCommand(), newRevokeClientKeyCommand())
+	command.AddCommand(newAddReplicaCommand(), newPromoteReplicaCommand(), newRemoveReplicaCommand(), newSetFamilyCommand(), newChangeMembershipCommand())
 	command.AddCommand(newAddWaiverCommand(), newRemoveWaiverCommand(), newSetArchiveCommand())
 	command.AddCommand(newEraseHistoryCommand(), newAddLegalHoldCommand(), newRemoveLegalHoldCommand())
 	command.AddCommand(newSetRetentionCommand(), newActivateRulesCommand(), newSetAdminsCommand(), newApproveCommand(), newApplyCommand(), newAcceptLossCommand())
@@ -78,6 +79,9 @@ func setSessionHandler(command *cobra.Command, handle func(context.Context, *adm
 			return err
 		}
 		defer session.Close()
+		session.SetPlanReporter(func(effect display.MembershipEffect) error {
+			return display.WriteMembershipEffect(command.ErrOrStderr(), effect)
+		})
 		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
 		defer cancel()
 		if err = handle(ctx, session, arguments[1:]); errors.Is(err, client.ErrKeyRevoked) {
@@ -105,10 +109,8 @@ func newReplaceReplicaCommand() *cobra.Command {
 	)
 	command := newProposingSubcommand("replace-replica DIR/admin --replica N --output NODE_DIR", "Give a replica a new key and write its node directory", 1,
 		func(ctx context.Context, session *admin.Session, _ []string) (outcomes []admin.Outcome, err error) {
-			if modelPath != "" {
-				if replacement.ModelSettings, err = os.ReadFile(modelPath); err != nil {
-					return nil, fmt.Errorf("--model: %w", err)
-				}
+			if replacement.ModelSettings, err = readModelFlag(modelPath); err != nil {
+				return nil, err
 			}
 			if outcomes, err = session.ReplaceReplica(ctx, replacement); err == nil && !outcomes[0].IsProposed {
 				slog.Info("stop the old node, move its data directory into the new directory unless the machine is compromised, and run quorate node on that", "directory", replacement.OutputDirectory)
@@ -116,13 +118,29 @@ func newReplaceReplicaCommand() *cobra.Command {
 			return outcomes, err
 		})
 	addReplicaFlags(command, &replacement.Committee, &replacement.Replica)
-	addOutputFlag(command, &replacement.OutputDirectory, "node `directory` to create")
 	command.Flags().StringVar(&replacement.Address, "address", "", "`HOST:PORT` at which peers reach the new node (default: the replica's current address)")
-	command.Flags().StringVar(&replacement.ListenAddress, "listen", "", "`address` on which the new node listens (default: the port of --address)")
-	command.Flags().StringVar(&replacement.MetricsAddress, "metrics-address", "", "loopback `address` of the new node's metrics (default: the one from init)")
-	addPublicKeyFlag(command, &replacement.PublicKey, "public-key", "public key `file` from quorate keygen (default: generate the key here)")
-	command.Flags().StringVar(&modelPath, "model", "", "model.json `file` of the new node (required unless the cluster is simulated)")
+	addNewNodeFlags(command, &replacement, &modelPath)
 	return command
+}
+
+func addNewNodeFlags(command *cobra.Command, replacement *admin.Replacement, modelPath *string) {
+	addOutputFlag(command, &replacement.OutputDirectory, "node `directory` to create")
+	command.Flags().StringVar(&replacement.ListenAddress, "listen", "", "`address` on which the new node listens (default: the port of --address)")
+	command.Flags().StringVar(&replacement.MetricsAddress, "metrics-address", "", "loopback `address` of the new node's metrics (default: as from init, the port plus the number of nodes in cluster.json)")
+	addPublicKeyFlag(command, &replacement.PublicKey, "public-key", "public key `file` from quorate keygen (default: generate the key here)")
+	command.Flags().StringVar(modelPath, "model", "", "model.json `file` of the new node (required unless the cluster is simulated)")
+}
+
+// readModelFlag returns nil for an empty path.
+func readModelFlag(path string) ([]byte, error) {
+	if path == "" {
+		return nil, nil
+	}
+	settings, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("--model: %w", err)
+	}
+	return settings, nil
 }
 
 func newReinstateReplicaCommand() *cobra.Command {

@@ -9,6 +9,9 @@ import (
 	"github.com/lorvane/quorate/internal/cli/admin"
 )
 
+// dryRunFlag makes a command that has it sign nothing, so one admin key is enough.
+const dryRunFlag = "dry-run"
+
 func newApproveCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "approve DIR/admin PROPOSAL_FILE",
@@ -34,9 +37,12 @@ func newApplyCommand() *cobra.Command {
 }
 
 // newProposingSubcommand is newAdminSubcommand for an operation that may need further approvals.
-func newProposingSubcommand(use, short string, argumentCount int, operation adminOperation) *cobra.Command {
+func newProposingSubcommand(use, short string, argumentCount int, operation adminOperation) (command *cobra.Command) {
 	var proposalPath string
-	command := newAdminSubcommand(use, short, argumentCount, func(ctx context.Context, session *admin.Session, arguments []string) ([]admin.Outcome, error) {
+	command = newAdminSubcommand(use, short, argumentCount, func(ctx context.Context, session *admin.Session, arguments []string) ([]admin.Outcome, error) {
+		if isDryRun, _ := command.Flags().GetBool(dryRunFlag); isDryRun {
+			return operation(ctx, session, arguments)
+		}
 		if proposalPath == "" {
 			if err := session.CheckSingleAdmin(ctx); err != nil {
 				return nil, err

@@ -13,7 +13,8 @@ const commitTimeout = 20 * time.Second
 // orderingStallTimeout exceeds the heartbeat together with the longest leader timeout of one round.
 const orderingStallTimeout = 6 * time.Second
 
-// describeUnreadiness returns the body of /readyz, which is empty if the node is ready.
+// describeUnreadiness returns the body of /readyz, which is empty if the node is ready, or is a learner that
+// has caught up.
 func (n *node) describeUnreadiness() string {
 	problem := n.describeReplicaProblem(n.view.Load())
 	if n.witness.isUnwritable.Load() {
@@ -32,9 +33,11 @@ func (n *node) describeReplicaProblem(current *view) string {
 		return "halted: " + cmp.Or(n.checkMigratingPeer(current.logSize), current.logProblem).Error()
 	case stall != nil:
 		return "stalled disk: " + stall.Error()
+	case current.membership.GetRemoved().Contains(n.config.Replica):
+		return "removed from the committee; stop this node"
 	case current.isInColdStartWait:
 		return "waiting for the last nodes to start, for up to " + n.config.ColdStartWait.String()
-	case !current.ready:
+	case !current.ready && !current.isFollowing:
 		return "recovering"
 	case time.Since(current.commitTime) >= commitTimeout:
 		return fmt.Sprintf("no commit for %s; check that this node's disk works, and that it can reach %d other running nodes",

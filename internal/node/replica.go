@@ -25,6 +25,7 @@ type Replica interface {
 	SetHostState(state replica.HostState)
 
 	IsReady() bool
+	IsFollowing() bool
 	HasLostState() bool
 	IsInColdStartWait() bool
 	GetLogProblem() error

@@ -23,6 +23,7 @@ type view struct {
 	statusTime time.Duration
 
 	ready             bool
+	isFollowing       bool
 	hasLostState      bool
 	isInColdStartWait bool
 	logProblem        error
@@ -64,6 +65,7 @@ func (n *node) captureView(previous *view) *view {
 		status:            previous.status,
 		statusTime:        previous.statusTime,
 		ready:             n.replica.IsReady(),
+		isFollowing:       n.replica.IsFollowing(),
 		hasLostState:      n.replica.HasLostState(),
 		isInColdStartWait: n.replica.IsInColdStartWait(),
 		logProblem:        n.replica.GetLogProblem(),

@@ -14,6 +14,7 @@ import (
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/cli/display"
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
@@ -41,6 +42,7 @@ type Session struct {
 	stopsOldNodes bool
 	// allowsVoidRecords is set by AllowVoidRecords.
 	allowsVoidRecords bool
+	reportPlan        func(display.MembershipEffect) error
 	allowsArchiveLoss bool
 }
 
@@ -182,10 +184,10 @@ func (s *Session) proposeCommand(ctx context.Context, committee int, command rec
 	return s.client.ProposeCommand(ctx, committee, command)
 }
 
-// isReplicaCommand reports whether command concerns one replica, and so need not be applied to every committee.
+// isReplicaCommand reports whether command concerns the replicas of one committee, and so need not be applied to every committee.
 func isReplicaCommand(command record.AdminCommand) bool {
 	_, isWaiver := waiversByAction[command.Action]
-	return isWaiver || command.Action == record.ActionReplaceReplica || command.Action == record.ActionReinstateReplica
+	return isWaiver || slices.Contains([]string{record.ActionReplaceReplica, record.ActionReinstateReplica, record.ActionChangeMembership}, command.Action)
 }
 
 func isApplied(command record.AdminCommand, status record.Status) bool {
@@ -205,6 +207,8 @@ func isApplied(command record.AdminCommand, status record.Status) bool {
 	case record.ActionReplaceReplica:
 		replica := status.Replicas[command.Replica]
 		return replica.VerifierKey == command.VerifierKey && (command.Address == "" || replica.Address == command.Address)
+	case record.ActionChangeMembership:
+		return len(selectPendingChanges(command.Changes, status)) == 0
 	case record.ActionSetAdmins:
 		return command.Admins != nil && status.Admins.Equal(*command.Admins)
 	case record.ActionSetArchive:

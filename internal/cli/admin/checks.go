@@ -37,6 +37,8 @@ func (s *Session) checkCommand(ctx context.Context, committee int, command recor
 	}
 	if err = s.checkChange(ctx, command, status); err == nil && command.Action == record.ActionReplaceReplica {
 		err = s.checkQuorumSurvives(status, command.Replica)
+	} else if err == nil && command.Action == record.ActionChangeMembership {
+		err = s.checkMembershipChange(ctx, status, command.Changes)
 	}
 	return status, err == nil, err
 }
@@ -76,10 +78,10 @@ func predictRejection(command record.AdminCommand, status record.Status) error {
 		if command.RulesVersion < status.RulesVersion {
 			return fmt.Errorf("rules_version %d is not above the active version %d", command.RulesVersion, status.RulesVersion)
 		}
-		supporters := slices.DeleteFunc(slices.Clone(status.Replicas), func(replica record.ReplicaStatus) bool {
+		supporters := slices.DeleteFunc(status.ListVoters(), func(replica record.ReplicaStatus) bool {
 			return replica.Standing == record.Excluded || replica.MaxRulesVersion < command.RulesVersion
 		})
-		if quorum := cluster.ComputeQuorum(len(status.Replicas)); len(supporters) < quorum {
+		if quorum := cluster.ComputeQuorum(len(status.ListVoters())); len(supporters) < quorum {
 			return fmt.Errorf("rules_version %d is supported by %d replicas; %d are required", command.RulesVersion, len(supporters), quorum)
 		}
 	}

@@ -22,7 +22,7 @@ import (
 // connectTimeout is how long a new session may take to reach every running node.
 const connectTimeout = 2 * time.Second
 
-// Replacement describes the node that takes over one replica index.
+// Replacement describes the new node of one replica index.
 type Replacement struct {
 	Committee, Replica int
 	// OutputDirectory receives the new node directory. If an interrupted call has already
@@ -57,6 +57,9 @@ func (s *Session) ReplaceReplica(ctx context.Context, replacement Replacement) (
 	if err != nil {
 		return nil, err
 	}
+	if status.Replicas[replacement.Replica].Role == cluster.Removed {
+		return nil, fmt.Errorf("replica %d has been removed; run quorate admin add-replica instead", replacement.Replica)
+	}
 	if err := s.checkQuorumSurvives(status, replacement.Replica); err != nil {
 		return nil, err
 	}
@@ -71,8 +74,7 @@ func (s *Session) ReplaceReplica(ctx context.Context, replacement Replacement) (
 			return nil, err
 		}
 	}
-	replacement.Address = cmp.Or(replacement.Address, status.Replicas[replacement.Replica].Address,
-		s.config.Cluster.Committees[replacement.Committee].Replicas[replacement.Replica].Address)
+	replacement.Address = cmp.Or(replacement.Address, status.Replicas[replacement.Replica].Address, s.getGenesisReplica(replacement).Address)
 	if command.VerifierKey, err = s.prepareNodeDirectory(replacement); err != nil {
 		return nil, err
 	}
@@ -110,17 +112,15 @@ func checkReplicaIndex(status record.Status, replica int) error {
 // checkQuorumSurvives refuses to retire a running replica that the quorum needs. Its successor
 // could never join, because joining takes a quorum.
 func (s *Session) checkQuorumSurvives(status record.Status, retiredReplica int) error {
-	quorum := cluster.ComputeQuorum(len(status.Replicas))
-	for start := time.Now(); ; time.Sleep(connectTimeout / 100) {
+	quorum := cluster.ComputeQuorum(len(status.ListVoters()))
+	return retryWhileConnecting(func() error {
 		remaining := slices.DeleteFunc(s.client.ListResponsiveNodes()[status.Committee], func(replica int) bool { return replica == retiredReplica })
 		if len(remaining) >= quorum {
 			return nil
 		}
-		if time.Since(start) > connectTimeout {
-			return fmt.Errorf("without replica %d only replicas %v would be running, and the quorum is %d; start or replace a stopped replica first",
-				retiredReplica, remaining, quorum)
-		}
-	}
+		return fmt.Errorf("without replica %d only replicas %v would be running, and the quorum is %d; start or replace a stopped replica first",
+			retiredReplica, remaining, quorum)
+	})
 }
 
 // prepareNodeDirectory creates the node directory unless it exists, and returns its verifier key.
@@ -174,17 +174,25 @@ func (s *Session) readPreparedKey(replacement Replacement) (string, error) {
 		return "", err
 	}
 	_, dataError := os.Stat(deployment.GetDataDirectory(replacement.OutputDirectory))
-	isGenesisKey := verifierKey == s.config.Cluster.Committees[replacement.Committee].Replicas[replacement.Replica].VerifierKey
+	isGenesisKey := verifierKey == s.getGenesisReplica(replacement).VerifierKey
 	if node.Cluster.ID != s.config.Cluster.ID || node.Committee != replacement.Committee || node.Replica != replacement.Replica || isGenesisKey || dataError == nil {
-		return "", fmt.Errorf("output directory %s already holds a node that is not an unused replacement of replica %d; name a new directory",
+		return "", fmt.Errorf("output directory %s already holds a node that is not an unused new node of replica %d; name a new directory",
 			replacement.OutputDirectory, replacement.Replica)
 	}
 	return verifierKey, nil
 }
 
+// getGenesisReplica returns the zero value for a replica that was added later.
+func (s *Session) getGenesisReplica(replacement Replacement) cluster.Replica {
+	if replicas := s.config.Cluster.Committees[replacement.Committee].Replicas; replacement.Replica < len(replicas) {
+		return replicas[replacement.Replica]
+	}
+	return cluster.Replica{}
+}
+
 // getInitialMetricsAddress relies on init placing the metrics ports after all gRPC ports.
 func (s *Session) getInitialMetricsAddress(replacement Replacement) string {
-	_, portText, _ := net.SplitHostPort(s.config.Cluster.Committees[replacement.Committee].Replicas[replacement.Replica].Address)
+	_, portText, _ := net.SplitHostPort(cmp.Or(s.getGenesisReplica(replacement).Address, replacement.Address))
 	port, _ := strconv.Atoi(portText)
 	return net.JoinHostPort("127.0.0.1", strconv.Itoa(port+deployment.CountNodes(s.config.Cluster)))
 }

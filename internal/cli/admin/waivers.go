@@ -46,6 +46,9 @@ func checkWaivers(status record.Status, action string, replicas []int) error {
 		if err := checkReplicaIndex(status, replica); err != nil {
 			return err
 		}
+		if role := status.Replicas[replica].Role; role != cluster.Voter {
+			return fmt.Errorf("replica %d has the role %s, and no payment waits for its ballots", replica, role)
+		}
 	}
 	if !(claim.Decision{RulesVersion: status.RulesVersion}).SupportsFinalization() {
 		return fmt.Errorf("waivers need rules version 5, and version %d is active, under which no payment waits for a ballot; "+
@@ -57,7 +60,7 @@ func checkWaivers(status record.Status, action string, replicas []int) error {
 			waived = append(waived, replica.Index)
 		}
 	}
-	if limit := cluster.ComputeFaultLimit(len(status.Replicas)); action != record.ActionRemoveWaiver && len(waived) > limit {
+	if limit := cluster.ComputeFaultLimit(len(status.ListVoters())); action != record.ActionRemoveWaiver && len(waived) > limit {
 		return fmt.Errorf("replicas %v would have a waiver, and the fault limit is %d; name fewer replicas, or run quorate admin remove-waiver first", waived, limit)
 	}
 	return nil

@@ -22,7 +22,7 @@ func WriteStatus(output io.Writer, status *api.StatusResponse) error {
 	budget := status.FaultBudget
 	fmt.Fprintf(table, "fault budget\t%d of %d remaining (%d excluded, %d unresponsive, %d stalled, %d without a model, %d slow, %d abstaining)\n",
 		budget.Remaining, budget.Limit, budget.Excluded, budget.Unresponsive, budget.Stalled, budget.Unavailable, budget.Slow, budget.Abstaining)
-	fmt.Fprintf(table, "nodes\t%d of %d reachable from the gateway\n", status.ReachableNodes, len(status.Replicas))
+	fmt.Fprintf(table, "nodes\t%d of %d reachable from the gateway\n", status.ReachableNodes, len(status.ListVoters()))
 	for _, node := range status.Nodes {
 		if problems := describeNodeProblems(node); problems != "" {
 			fmt.Fprintf(table, "node %d\t%s\n", node.Index, problems)
@@ -58,7 +58,7 @@ func WriteStatus(output io.Writer, status *api.StatusResponse) error {
 	fmt.Fprintf(table, "admin keys\t%d of %d must sign\n", status.Admins.Threshold, len(status.Admins.Keys))
 
 	fmt.Fprint(table, "\nREPLICA\tFAMILY\tTEMPERATURE\tRESPONSIVE\tDIVERGENCE\tSCORED\tPROMPT\tVERSION\tRULES\tSTANDING\n")
-	for _, replica := range status.Replicas {
+	for _, replica := range status.ListVoters() {
 		standing := replica.Standing.String()
 		if replica.Reason != "" {
 			standing += " (" + escapeText(replica.Reason) + ")"
@@ -69,6 +69,7 @@ func WriteStatus(output io.Writer, status *api.StatusResponse) error {
 		fmt.Fprintf(table, "%d\t%s\t%g\t%t\t%.1f%%\t%d\t%s\t%s\t%d\t%s\n", replica.Index, escapeText(replica.Family), replica.Temperature,
 			replica.Responsive, 100*replica.Divergence, replica.ScoredCount, escapeText(replica.PromptVersion), escapeText(replica.Version), replica.MaxRulesVersion, standing)
 	}
+	addLearnerRows(table, &status.Status)
 	fmt.Fprint(table, "\nFAMILY\tBASELINE\tPROMPTS\n")
 	for _, family := range status.Families {
 		fmt.Fprintf(table, "%s\t%.1f%%\t%s\n", escapeText(family.Name), 100*family.Baseline, joinText(family.PromptVersions))

@@ -3,7 +3,9 @@ package deployment
 import (
 	"cmp"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"os"
 	"path/filepath"
@@ -125,6 +127,12 @@ func ReadListenAddress(directory string) (string, error) {
 	return file.ListenAddress, err
 }
 
+// ReadReplicaIndex returns the replica of a node directory, which need not hold its key.
+func ReadReplicaIndex(directory string) (int, error) {
+	file, err := readNodeFile(directory)
+	return file.Replica, err
+}
+
 // LoadNode reads and validates a node directory.
 func LoadNode(directory string) (*NodeConfig, error) {
 	file, err := readNodeFile(directory)
@@ -167,17 +175,16 @@ func (f nodeFile) toConfig(clusterConfig *cluster.Config) (*NodeConfig, error) {
 	if f.Version != nodeFormatVersion {
 		return nil, fmt.Errorf("version is %d; this release reads version %d", f.Version, nodeFormatVersion)
 	}
-	membership, err := clusterConfig.NewMembership(f.Committee)
-	if err != nil {
+	if _, err := clusterConfig.NewMembership(f.Committee); err != nil {
 		return nil, err
 	}
-	if f.Replica < 0 || f.Replica >= membership.GetSize() {
-		return nil, fmt.Errorf("replica %d does not exist; the committee has %d", f.Replica, membership.GetSize())
+	if f.Replica < 0 || f.Replica >= cluster.MaxReplicaCount {
+		return nil, fmt.Errorf("replica %d is not between 0 and %d", f.Replica, cluster.MaxReplicaCount-1)
 	}
 	addresses := map[string]string{"listen_address": f.ListenAddress, "metrics_address": f.MetricsAddress}
 	for peer, address := range f.PeerAddresses {
-		if peer < 0 || peer >= membership.GetSize() {
-			return nil, fmt.Errorf("peer_addresses names replica %d; the committee has %d", peer, membership.GetSize())
+		if peer < 0 || peer >= cluster.MaxReplicaCount {
+			return nil, fmt.Errorf("peer_addresses names replica %d, which is not between 0 and %d", peer, cluster.MaxReplicaCount-1)
 		}
 		addresses[fmt.Sprintf("peer_addresses[%d]", peer)] = address
 	}
@@ -228,4 +235,18 @@ func LoadNodes(directory string) ([]*NodeConfig, error) {
 		}
 	}
 	return configs, nil
+}
+
+// LoadAddedNodes reads the node directories of a deployment whose numbers are at least firstIndex, up to the first gap.
+func LoadAddedNodes(directory string, firstIndex int) (configs []*NodeConfig, err error) {
+	for index := firstIndex; ; index++ {
+		if _, err := os.Stat(GetNodeDirectory(directory, index)); errors.Is(err, fs.ErrNotExist) {
+			return configs, nil
+		}
+		config, err := LoadNode(GetNodeDirectory(directory, index))
+		if err != nil {
+			return nil, err
+		}
+		configs = append(configs, config)
+	}
 }

@@ -21,8 +21,8 @@ func (l *Ledger) setPolicy(document []byte) error {
 		return errors.New("policy is not a valid policy document")
 	}
 	for index, tier := range policy.GetTiers() {
-		if !checksAsInit && tier.Supporters > l.membership.GetSize() {
-			return fmt.Errorf("policy.tiers[%d].supporters is %d; the committee has %d replicas", index, tier.Supporters, l.membership.GetSize())
+		if !checksAsInit && tier.Supporters > l.membership.GetVoterCount() {
+			return fmt.Errorf("policy.tiers[%d].supporters is %d; the committee has %d replicas", index, tier.Supporters, l.membership.GetVoterCount())
 		}
 	}
 	// The record of this command is the next one.

@@ -7,6 +7,7 @@ import (
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/node"
+	"github.com/lorvane/quorate/internal/protocol/epochchain"
 	"github.com/lorvane/quorate/internal/sim/adversary"
 	"github.com/lorvane/quorate/internal/sim/scenario"
 	"github.com/lorvane/quorate/internal/sim/simmodel"
@@ -24,10 +25,33 @@ func NewNodeOptions(config *deployment.NodeConfig, s *scenario.Scenario, clock s
 	if err != nil || options.Model != nil {
 		return options, err
 	}
+	replica, err := findReplica(config)
+	if err != nil {
+		return node.Options{}, err
+	}
 	sampler := simmodel.NewSampler(s)
+	if initial := config.Cluster.Committees[config.Committee].Replicas; config.Replica >= len(initial) ||
+		replica.Family != initial[config.Replica].Family || replica.Temperature != initial[config.Replica].Temperature {
+		sampler = sampler.WithReplica(s, config.Replica, scenario.Replica{Family: replica.Family, Temperature: replica.Temperature})
+	}
 	options.Model = sampler.NewModel(config.Replica, clock)
 	options.Hooks = adversary.NewHooks(s, config, sampler, clock)
 	return options, nil
+}
+
+// findReplica returns the node's replica in the last epoch that its directory proves. Before that epoch, an added
+// replica is a family of its own.
+func findReplica(config *deployment.NodeConfig) (cluster.Replica, error) {
+	chain, err := epochchain.New(config.Cluster, config.Committee)
+	if err != nil {
+		return cluster.Replica{}, err
+	}
+	// The node itself reports a damaged file.
+	certificates, _ := deployment.ReadEpochs(config.Directory, config.Committee)
+	if chain, _ = chain.Extend(0, certificates); config.Replica < chain.GetMembership().GetSize() {
+		return chain.GetMembership().Replicas[config.Replica], nil
+	}
+	return cluster.Replica{Family: fmt.Sprint("replica-", config.Replica)}, nil
 }
 
 // CheckScenario returns an error unless the nodes of config may run s.

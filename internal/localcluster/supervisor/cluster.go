@@ -35,7 +35,7 @@ type Options struct {
 type Cluster struct {
 	options Options
 	configs []*deployment.NodeConfig
-	// nodes has nil for a node whose key was replaced.
+	// nodes has nil for a node whose key is not in the membership.
 	nodes             []*process
 	gateway, archiver *process
 }
@@ -79,6 +79,11 @@ func (c *Cluster) launchNodes() (err error) {
 	if c.configs, err = deployment.LoadNodes(c.options.Directory); err != nil {
 		return err
 	}
+	added, err := deployment.LoadAddedNodes(c.options.Directory, len(c.configs))
+	if err != nil {
+		return err
+	}
+	c.configs = append(c.configs, added...)
 	members, err := listMembers(c.configs)
 	if err != nil {
 		return err
@@ -161,6 +166,18 @@ func (c *Cluster) StartNode(node int) error {
 	var err error
 	c.nodes[node], err = c.startChild(fmt.Sprintf("node-%d", node), environment, arguments...)
 	return err
+}
+
+// StartAddedNode starts the node of the next node directory, which add-replica has written, and returns its number.
+// It does not wait for the node, and must not be concurrent with another call.
+func (c *Cluster) StartAddedNode() (node int, err error) {
+	node = len(c.configs)
+	config, err := deployment.LoadNode(deployment.GetNodeDirectory(c.options.Directory, node))
+	if err != nil {
+		return 0, err
+	}
+	c.configs, c.nodes = append(c.configs, config), append(c.nodes, nil)
+	return node, c.StartNode(node)
 }
 
 // IsRunning reports whether the node's process exists. A paused node is running.

@@ -8,7 +8,8 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/signing"
 )
 
-// listMembers returns the indexes of configs, except those of nodes whose keys a certified epoch has retired.
+// listMembers returns the indexes of configs, except those of nodes whose keys a certified epoch has retired, and of
+// added nodes whose keys no epoch has.
 // Such a node never becomes ready, and its replacement may need its ports.
 func listMembers(configs []*deployment.NodeConfig) (members []int, err error) {
 	chains := map[int]*epochchain.Chain{}
@@ -23,7 +24,11 @@ func listMembers(configs []*deployment.NodeConfig) (members []int, err error) {
 		chains[config.Committee], _ = chains[config.Committee].Extend(0, certificates)
 	}
 	for node, config := range configs {
-		if isRetired(config, chains[config.Committee]) {
+		membership := chains[config.Committee].GetMembership()
+		if _, isMember := membership.FindReplica(signing.GetPublicKey(config.Key)); membership.GetRemoved().Contains(config.Replica) ||
+			!isMember && node >= deployment.CountNodes(config.Cluster) {
+			slog.Info("not starting a node that is not a member of its committee", "directory", config.Directory)
+		} else if isRetired(config, chains[config.Committee]) {
 			slog.Warn("not starting a replaced node; move its replacement to this directory, or start that with quorate node", "directory", config.Directory)
 		} else {
 			members = append(members, node)

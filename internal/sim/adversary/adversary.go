@@ -45,7 +45,8 @@ func NewHooks(s *scenario.Scenario, config *deployment.NodeConfig, sampler *simm
 	var hooks node.Hooks
 	self := identity{config}
 	for _, adversary := range s.Adversaries {
-		if !slices.Contains(adversary.Replicas, self.getNodeNumber(config.Replica)) {
+		// A scenario has no number for an added replica.
+		if config.Replica >= self.getReplicaCount() || !slices.Contains(adversary.Replicas, self.getNodeNumber(config.Replica)) {
 			continue
 		}
 		isActive := func() bool { return adversary.IsActive(clock()) }

@@ -6,6 +6,7 @@ package simmodel
 
 import (
 	"encoding/binary"
+	"hash/crc32"
 	"math"
 	"slices"
 	"time"
@@ -97,6 +98,27 @@ func NewSampler(s *scenario.Scenario) *Sampler {
 		}
 	}
 	return sampler
+}
+
+// WithReplica returns the sampler of s after a membership change has added or changed the replica at index.
+// A family that s lacks has the default profile, and draws of its own.
+func (w *Sampler) WithReplica(s *scenario.Scenario, index int, replica scenario.Replica) *Sampler {
+	family := scenario.Family{Name: replica.Family}
+	familyIndex := slices.IndexFunc(s.Models.Families, func(known scenario.Family) bool { return known.Name == replica.Family })
+	if familyIndex >= 0 {
+		family = s.Models.Families[familyIndex]
+	} else {
+		familyIndex = w.familyCount + int(crc32.ChecksumIEEE([]byte(replica.Family))>>16)
+	}
+	family.Temperatures = []float64{replica.Temperature}
+	changed := *w
+	changed.replicas = make([]replicaModel, max(len(w.replicas), index+1))
+	copy(changed.replicas, w.replicas)
+	changed.replicas[index] = replicaModel{
+		family: familyIndex, firstFamilyReplica: index, temperature: replica.Temperature, familyTemperatures: family.Temperatures,
+		timeline: newTimeline(s, &family, 0),
+	}
+	return &changed
 }
 
 // deriveClaimStream returns the root of all draws about a claim. It ignores the attempt.

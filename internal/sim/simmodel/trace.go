@@ -46,7 +46,7 @@ func computeLogLength(length int) float64 { return math.Log(float64(max(length, 
 // first call for a claim uses the replica's own column, and every other one another column of its family.
 func (t *trace) drawReply(claimStream, callStream stream, replica int, member *replicaModel) (answer int, latencyScore float64) {
 	lineStream, random := claimStream.deriveStream(labelTrace), callStream.deriveIndexed(labelTrace, replica)
-	line, column := drawElement(&lineStream, t.lines), replica
+	line, column := drawElement(&lineStream, t.lines), replica%len(t.columns)
 	if familySize := len(member.familyTemperatures); familySize > 1 && callStream != deriveCallStream(claimStream, 1, 0) {
 		column = member.firstFamilyReplica + (replica-member.firstFamilyReplica+1+random.drawIndex(familySize-1))%familySize
 	}
