@@ -166,8 +166,8 @@ func TestCreateNodeAndGatewayReturnTheirNewKeys(t *testing.T) {
 	require.NoError(t, err)
 
 	nodeDirectory := filepath.Join(directory, "replacement")
-	_, err = CreateNode(nodeDirectory, config, NodeOptions{Replica: 4, ListenAddress: ":1", MetricsAddress: ":2"})
-	require.ErrorContains(t, err, "replica 4 does not exist")
+	_, err = CreateNode(nodeDirectory, config, NodeOptions{Replica: 64, ListenAddress: ":1", MetricsAddress: ":2"})
+	require.ErrorContains(t, err, "replica 64 is not between 0 and 63")
 	verifierKey, err := CreateNode(nodeDirectory, config, NodeOptions{Replica: 2, ListenAddress: ":1", MetricsAddress: ":2"})
 	require.NoError(t, err)
 	node, err := LoadNode(nodeDirectory)
