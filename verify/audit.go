@@ -49,7 +49,7 @@ func (v *Verifier) VerifyAudit(bundle *AuditBundle) error {
 	if err != nil {
 		return fmt.Errorf("membership_epoch: %w", err)
 	}
-	input, err := rebuildInput(bundle, membership, proven.memberships)
+	input, err := v.rebuildInput(bundle, membership, proven.memberships)
 	if err != nil {
 		return err
 	}
@@ -118,7 +118,7 @@ func (v *Verifier) openPolicy(document []byte, certifiedDigest claim.Digest) (*c
 
 // rebuildInput returns the input of the decision rule that the certified votes_digest commits to.
 // membership is that of the decision.
-func rebuildInput(bundle *AuditBundle, membership *cluster.Membership, memberships []*cluster.Membership) (decision.Input, error) {
+func (v *Verifier) rebuildInput(bundle *AuditBundle, membership *cluster.Membership, memberships []*cluster.Membership) (decision.Input, error) {
 	decided, inputs, replicaCount := &bundle.Result.Decision, &bundle.Inputs, membership.GetSize()
 	if len(inputs.Standings) != replicaCount || len(inputs.Awaited) != replicaCount {
 		return decision.Input{}, fmt.Errorf("inputs.standings and inputs.awaited must each have %d elements", replicaCount)
@@ -139,11 +139,11 @@ func rebuildInput(bundle *AuditBundle, membership *cluster.Membership, membershi
 		}
 	}
 	subject := bundle.History.ExtendSubject(claim.ComputeSubject(decided.ClaimDigest, decided.Attempt, decided.PolicyDigest))
-	firstVotes, err := verifyAuditVotes("votes", bundle.Votes, subject, memberships)
+	firstVotes, err := v.verifyAuditVotes("votes", bundle.Votes, subject, memberships)
 	if err != nil {
 		return decision.Input{}, err
 	}
-	secondVotes, err := verifyAuditVotes("second_votes", bundle.SecondVotes, subject, memberships)
+	secondVotes, err := v.verifyAuditVotes("second_votes", bundle.SecondVotes, subject, memberships)
 	if err != nil {
 		return decision.Input{}, err
 	}
@@ -182,26 +182,26 @@ func rebuildInput(bundle *AuditBundle, membership *cluster.Membership, membershi
 }
 
 // verifyAuditVotes returns the signed vote of each element of the bundle's member that has name.
-func verifyAuditVotes(name string, auditVotes []AuditVote, subject claim.Digest, memberships []*cluster.Membership) ([]*wire.Vote, error) {
+func (v *Verifier) verifyAuditVotes(name string, auditVotes []AuditVote, subject claim.Digest, memberships []*cluster.Membership) ([]*wire.Vote, error) {
 	votes := make([]*wire.Vote, len(auditVotes))
 	for index := range auditVotes {
 		if index > 0 && auditVotes[index].Replica <= auditVotes[index-1].Replica {
 			return nil, fmt.Errorf("%s[%d] repeats a replica or is out of replica order", name, index)
 		}
 		var err error
-		if votes[index], err = verifyAuditVote(&auditVotes[index], subject, memberships); err != nil {
+		if votes[index], err = v.verifyAuditVote(&auditVotes[index], subject, memberships); err != nil {
 			return nil, fmt.Errorf("%s[%d]: %w", name, index, err)
 		}
 	}
 	return votes, nil
 }
 
-func verifyAuditVote(auditVote *AuditVote, subject claim.Digest, memberships []*cluster.Membership) (*wire.Vote, error) {
+func (v *Verifier) verifyAuditVote(auditVote *AuditVote, subject claim.Digest, memberships []*cluster.Membership) (*wire.Vote, error) {
 	membership, err := selectEpoch(memberships, auditVote.Proof.Header.Epoch)
 	if err != nil {
 		return nil, err
 	}
-	vote, err := evidence.VerifyVote(&auditVote.Proof, auditVote.Replica, membership)
+	vote, err := v.votes.VerifyVote(&auditVote.Proof, auditVote.Replica, membership)
 	if err != nil {
 		return nil, err
 	}

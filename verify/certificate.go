@@ -16,6 +16,7 @@ import (
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+	"github.com/lorvane/quorate/internal/protocol/evidence"
 	"github.com/lorvane/quorate/internal/protocol/merklelog"
 	"github.com/lorvane/quorate/record"
 )
@@ -63,12 +64,13 @@ type Event struct {
 }
 
 // Verifier checks documents against one cluster. It is safe for concurrent use, and checks the
-// signatures of a recently seen checkpoint only once.
+// signatures of a recently seen checkpoint or block only once.
 type Verifier struct {
 	config      *cluster.Config
 	genesis     map[string]*cluster.Membership // by origin
 	checkpoints *lru.Cache[cacheKey, checkpointCheck]
 	nextEpochs  *lru.Cache[cacheKey, *cluster.Membership]
+	votes       *evidence.VoteVerifier
 	// lastPolicy is the policy of the last audit bundle, because compiling it costs more than the other checks.
 	lastPolicy atomic.Pointer[checker.Policy]
 }
@@ -81,7 +83,7 @@ type cacheKey struct {
 
 // New returns a verifier that trusts the keys in config.
 func New(config *cluster.Config) (*Verifier, error) {
-	verifier := &Verifier{config: config, genesis: map[string]*cluster.Membership{}}
+	verifier := &Verifier{config: config, genesis: map[string]*cluster.Membership{}, votes: evidence.NewVoteVerifier()}
 	for committee := range config.Committees {
 		membership, err := config.NewMembership(committee)
 		if err != nil {

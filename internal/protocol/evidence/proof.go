@@ -46,6 +46,11 @@ func VerifyVote(proof *record.VoteProof, replica int, membership *cluster.Member
 	if _, err := verifyHeader(&proof.Header, replica, membership); err != nil {
 		return nil, err
 	}
+	return openVote(proof)
+}
+
+// openVote returns the vote in proof, whose header is verified.
+func openVote(proof *record.VoteProof) (*wire.Vote, error) {
 	// A block's payload is an RFC 6962 tree, like the log.
 	err := merklelog.VerifyInclusion(proof.Item, uint64(proof.Index), proof.Proof, uint64(proof.Header.ItemCount), [32]byte(proof.Header.PayloadRoot))
 	if err != nil {
