@@ -2,12 +2,10 @@ package verify
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"iter"
 	"time"
 
-	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/lorvane/quorate/claim"
@@ -90,52 +88,20 @@ func ReadExport(input io.Reader) iter.Seq2[ExportRecord, error] {
 	return func(yield func(ExportRecord, error) bool) {
 		errStopped := errors.New("the caller has stopped")
 		var families []string
-		err := visitExportLines(newDecoder(input), nil, func(line *ExportLine, _ jsontext.Value) error {
+		err := visitExportLines(newDecoder(input), nil, nil, func(line *decodedLine) error {
 			if line.Start != nil {
 				families = line.Start.Families
 			}
 			if line.Record == nil {
 				return nil
 			}
-			entry, err := record.Decode(line.Record)
-			if err == nil && !yield(ExportRecord{Entry: entry, Audit: line.Audit, Families: families}, nil) {
+			if line.entryErr == nil && !yield(ExportRecord{Entry: line.entry, Audit: line.Audit, Families: families}, nil) {
 				return errStopped
 			}
-			return err
+			return line.entryErr
 		})
 		if err != nil && !errors.Is(err, errStopped) {
 			yield(ExportRecord{}, err)
 		}
-	}
-}
-
-// visitExportLines decodes each line. firstLine is nil unless the caller has already read it.
-func visitExportLines(decoder *jsontext.Decoder, firstLine jsontext.Value, visit func(*ExportLine, jsontext.Value) error) error {
-	isAfterEnd := false
-	for number, encoded := 1, firstLine; ; number, encoded = number+1, nil {
-		var line ExportLine
-		var err error
-		if encoded == nil {
-			encoded, err = decoder.ReadValue()
-		}
-		if err == nil {
-			err = json.Unmarshal(encoded, &line, json.RejectUnknownMembers(true))
-		}
-		switch {
-		case number == 1 && line.Export == nil:
-			return errors.New(`the input is not an export; "quorate export" writes one`)
-		case errors.Is(err, io.EOF) && isAfterEnd:
-			return nil
-		case errors.Is(err, io.EOF):
-			return fmt.Errorf("the export is truncated after line %d", number-1)
-		case number == 1 && line.Export.Version != ExportVersion:
-			return fmt.Errorf("export version is %d; this release reads version %d", line.Export.Version, ExportVersion)
-		case err == nil:
-			err = visit(&line, encoded)
-		}
-		if err != nil {
-			return fmt.Errorf("line %d: %w", number, err)
-		}
-		isAfterEnd = line.End != nil
 	}
 }

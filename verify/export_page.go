@@ -29,11 +29,11 @@ func (v documentVerifier) verifyExportPage(data []byte) (string, error) {
 	}
 	// This is a second pass, because a record is evidence of a fork only once the end of its section has proved it.
 	var section []*ExportLine
-	err = visitExportLines(newDecoder(bytes.NewReader(encoded)), nil, func(line *ExportLine, _ jsontext.Value) error {
+	err = visitExportLines(newDecoder(bytes.NewReader(encoded)), nil, nil, func(line *decodedLine) error {
 		if line.Start != nil {
 			section = nil
 		}
-		if section = append(section, line); line.End == nil || line.End.Certificate == nil {
+		if section = append(section, &line.ExportLine); line.End == nil || line.End.Certificate == nil {
 			return nil
 		}
 		return v.addExportSection(section[0].Start, section[1:len(section)-1], line.End)

@@ -39,10 +39,13 @@ func (v *Verifier) verifyExport(decoder *jsontext.Decoder, firstLine jsontext.Va
 		}
 		proof.earlier[earlier.Origin] = earlier
 	}
-	addExactLine := func(line *ExportLine, encoded jsontext.Value) error {
-		return cmp.Or(checkEncoding(encoded, line), proof.addLine(line))
+	checkLine := func(line *decodedLine) {
+		if line.encodingErr = checkEncoding(line.encoded, &line.ExportLine); line.Audit != nil {
+			line.auditErr = v.VerifyAudit(line.Audit)
+		}
 	}
-	if err := visitExportLines(decoder, firstLine, addExactLine); err != nil {
+	addLine := func(line *decodedLine) error { return cmp.Or(line.encodingErr, proof.addLine(line)) }
+	if err := visitExportLines(decoder, firstLine, checkLine, addLine); err != nil {
 		return "", err
 	}
 	if committee := len(proof.summaries); committee < len(v.config.Committees) {
@@ -79,7 +82,7 @@ type exportSection struct {
 	auditCount, finalizationCount, droppedCount int
 }
 
-func (p *exportProof) addLine(line *ExportLine) error {
+func (p *exportProof) addLine(line *decodedLine) error {
 	isRecord := line.Record != nil && line.Index != nil
 	attachmentCount := countTrue(line.Audit != nil, line.Claim != nil || line.Note != nil, line.Dropped)
 	switch {
@@ -148,15 +151,15 @@ func (p *exportProof) observePrefix(prefix merklelog.Prefix) {
 	}
 }
 
-func (p *exportProof) addRecord(line *ExportLine) error {
+func (p *exportProof) addRecord(line *decodedLine) error {
 	section := p.section
 	if expected := section.prefix.GetSize(); *line.Index != expected {
 		return fmt.Errorf("record %d is missing: the next record has index %d", expected, *line.Index)
 	}
-	entry, err := record.Decode(line.Record)
-	if err != nil {
-		return err
+	if line.entryErr != nil {
+		return line.entryErr
 	}
+	entry := line.entry
 	if section.lastTime = entry.GetTime(); section.lastTime.Before(p.header.Since) {
 		return fmt.Errorf("record %d is before the period", *line.Index)
 	}
@@ -178,8 +181,8 @@ func (p *exportProof) addRecord(line *ExportLine) error {
 		if !bytes.Equal(line.Audit.Result.Certificate.Record, line.Record) {
 			return errors.New("audit belongs to another record")
 		}
-		if err := p.VerifyAudit(line.Audit); err != nil {
-			return fmt.Errorf("audit: %w", err)
+		if line.auditErr != nil {
+			return fmt.Errorf("audit: %w", line.auditErr)
 		}
 		_, auditPrefix := extractPrefix(&line.Audit.Result.Certificate)
 		if auditPrefix.Append(line.Record); auditPrefix.GetRoot() != section.prefix.GetRoot() {
