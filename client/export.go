@@ -5,10 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"time"
 
-	"github.com/go-json-experiment/json"
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -18,19 +15,20 @@ import (
 	"github.com/lorvane/quorate/verify"
 )
 
+// MaxExportLimit is the most records of a page. Without claims, they cross a link of 256 kbit/s in about 15 s.
+const MaxExportLimit = 512
+
 const (
-	// A page of maxExportedRecordCount records crosses a link of 256 kbit/s in about half of the 30 s that a gateway allows.
-	maxExportedRecordCount = 512
-	// maxExportedClaimCount limits the records of a page that holds claims and votes.
-	maxExportedClaimCount   = 128
-	maxConcurrentClaimReads = 16
+	// maxExportedClaimCount limits the records of a default page that holds claims and votes.
+	maxExportedClaimCount = 128
 	// A cursor holds the committee, the next index and the end index. Within a committee, "-" and the root of the
 	// logPosition at the end index follow. The end position of each finished committee follows after ".", so that
 	// all pages of an export are from one log.
 	exportCursorFormat     = "export.%d.%d.%d"
 	exportCursorFieldCount = 4
 	// maxExportedClaimBytes of JSON end a page of claims and votes, so that it crosses the same link as a page of records.
-	maxExportedClaimBytes = 512 << 10
+	// A request with a limit gets up to maxRequestedPageBytes.
+	maxExportedClaimBytes, maxRequestedPageBytes = 512 << 10, 8 << 20
 )
 
 // ExportRequest selects the content of an export.
@@ -41,6 +39,8 @@ type ExportRequest struct {
 	// CheckpointSizes holds, by committee, 0 or the size of a checkpoint
 	// that the export must prove its log to extend.
 	CheckpointSizes []uint64
+	// Limit is the most records of a page, up to MaxExportLimit. With 0, a page is small enough for a link of 256 kbit/s.
+	Limit int
 }
 
 // ExportPage holds consecutive lines of an export.
@@ -92,7 +92,7 @@ func (c *Client) ReadExport(ctx context.Context, request ExportRequest, cursor s
 		return ExportPage{}, err
 	}
 	if next < end {
-		lines, err := readExportLines(ctx, exported, next, end, request.Claims)
+		lines, err := readExportLines(ctx, exported, next, end, request)
 		if err != nil {
 			return ExportPage{}, err
 		}
@@ -155,12 +155,14 @@ func findExportBounds(ctx context.Context, c *quorumclient.Committee, period Per
 }
 
 // readExportLines returns at least one of the records [first, end).
-func readExportLines(ctx context.Context, c *quorumclient.Committee, first, end uint64, includesClaims bool) ([]verify.ExportLine, error) {
-	maxCount := min(end-first, maxExportedRecordCount)
-	if includesClaims {
-		maxCount = min(maxCount, maxExportedClaimCount)
+func readExportLines(ctx context.Context, c *quorumclient.Committee, first, end uint64, request ExportRequest) ([]verify.ExportLine, error) {
+	maxCount, maxPageBytes := MaxExportLimit, maxExportedClaimBytes
+	if request.Limit > 0 {
+		maxCount, maxPageBytes = min(maxCount, request.Limit), maxRequestedPageBytes
+	} else if request.Claims {
+		maxCount = maxExportedClaimCount
 	}
-	records, err := c.ReadCertifiedLog(ctx, first, int(maxCount))
+	records, err := c.ReadCertifiedLog(ctx, first, int(min(end-first, uint64(maxCount))))
 	if err != nil {
 		return nil, err
 	}
@@ -168,82 +170,11 @@ func readExportLines(ctx context.Context, c *quorumclient.Committee, first, end 
 	for offset, proven := range records {
 		lines[offset] = verify.ExportLine{Index: &proven.Certificate.Index, Record: proven.Certificate.Record}
 	}
-	if !includesClaims {
+	if !request.Claims {
 		return lines, nil
 	}
-	completeCount, err := addExportClaims(ctx, c, lines, records)
+	completeCount, err := addExportClaims(ctx, c, lines, records, maxPageBytes)
 	return lines[:completeCount], err
-}
-
-// addExportClaims completes a prefix of lines, and returns its length, which is positive unless there is an error.
-// It starts no read in the second half of the time until the deadline of ctx.
-func addExportClaims(ctx context.Context, c *quorumclient.Committee, lines []verify.ExportLine, records []*quorumclient.ProvenRecord) (completeCount int, _ error) {
-	deadline, _ := ctx.Deadline()
-	lastStartTime := time.Now().Add(time.Until(deadline) / 2)
-	for batchSize, pageBytes := 1, 0; ; {
-		start, end := time.Now(), min(completeCount+batchSize, len(lines))
-		if err := fetchExportClaims(ctx, c, lines[completeCount:end], records[completeCount:end]); err != nil {
-			if completeCount > 0 && errors.Is(ctx.Err(), context.DeadlineExceeded) {
-				return completeCount, nil
-			}
-			return 0, err
-		}
-		for ; completeCount < end && pageBytes < maxExportedClaimBytes; completeCount++ {
-			encoded, err := json.Marshal(&lines[completeCount])
-			if err != nil {
-				return 0, err
-			}
-			pageBytes += len(encoded)
-		}
-		if end == len(lines) || pageBytes >= maxExportedClaimBytes || time.Now().After(lastStartTime) {
-			return completeCount, nil
-		}
-		// Concurrent reads share the link, so on a slow one none of many would finish.
-		if time.Since(start) < quorumclient.FastReadDuration {
-			batchSize = min(2*batchSize, maxConcurrentClaimReads)
-		} else {
-			batchSize = max(batchSize/2, 1)
-		}
-	}
-}
-
-// fetchExportClaims concurrently adds the claim and the votes of each of records to its line.
-func fetchExportClaims(ctx context.Context, c *quorumclient.Committee, lines []verify.ExportLine, records []*quorumclient.ProvenRecord) error {
-	reads, ctx := errgroup.WithContext(ctx)
-	for offset, proven := range records {
-		if line := &lines[offset]; proven.Entry.Decision != nil || proven.Entry.Resolution.HasText() {
-			reads.Go(func() (err error) {
-				if proven.Entry.Decision != nil {
-					line.Audit, err = fetchExportedBundle(ctx, c, proven)
-				} else if proven.Entry.HasOwnClaim() {
-					line.Claim, err = fetchClaim(ctx, c, proven.Certificate.Index)
-				}
-				if resolution := proven.Entry.Resolution; err == nil && resolution.HasNoteDigest() {
-					line.Note, err = fetchNote(ctx, c, resolution, proven.Certificate.Index)
-				}
-				if line.Dropped = errors.Is(err, ErrDropped); line.Dropped {
-					line.Claim = nil
-					return nil
-				}
-				return err
-			})
-		}
-	}
-	return reads.Wait()
-}
-
-// fetchExportedBundle returns the bundle of a decision. That of an open commit has its newest finalization, so that
-// no node can omit the late votes behind it.
-func fetchExportedBundle(ctx context.Context, c *quorumclient.Committee, proven *quorumclient.ProvenRecord) (*verify.AuditBundle, error) {
-	result := proven.BuildResult()
-	if decided := &result.Decision; decided.IsOpen() {
-		newest, err := c.ReadNewest(ctx, decided.ClaimID, quorumclient.SelectAttempt(decided.ClaimID, decided.Attempt), quorumclient.SelectFinalization(decided.ClaimID))
-		if err != nil {
-			return nil, err
-		}
-		(&quorumclient.LaterRecords{Finalization: newest[1]}).AnnotateResult(result)
-	}
-	return fetchAuditBundle(ctx, c, result)
 }
 
 // fetchClaim returns the claim of the decision or overturning resolution at recordIndex.

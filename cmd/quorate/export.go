@@ -2,8 +2,10 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"path"
 	"strconv"
@@ -12,10 +14,13 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/internal/cli/batch"
+	"github.com/lorvane/quorate/internal/gateway/api"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+	"github.com/lorvane/quorate/verify"
 )
 
 func newExportCommand() *cobra.Command {
@@ -28,7 +33,7 @@ Lines. "quorate verify FILE --complete" checks the result offline.
 A time is in RFC 3339, such as 2027-01-31T09:00:00Z, or is a date, which means midnight in UTC.`,
 		Args: cobra.NoArgs,
 	}
-	var request client.ExportRequest
+	request := client.ExportRequest{Limit: client.MaxExportLimit}
 	var checkpointPath string
 	flags, timeFormats := addGatewayFlags(command), []string{time.RFC3339, time.DateOnly}
 	command.Flags().TimeVar(&request.Since, "since", time.Time{}, timeFormats, "start of the period (default: the first record)")
@@ -45,31 +50,40 @@ A time is in RFC 3339, such as 2027-01-31T09:00:00Z, or is a date, which means m
 		if request.CheckpointSizes, err = readCheckpointSizes(checkpointPath); err != nil {
 			return err
 		}
-		output := bufio.NewWriter(command.OutOrStdout())
-		encoder, sendWithRetries := jsontext.NewEncoder(output), batch.NewRetrier(*retryTimeout)
-		for cursor := ""; ; {
-			var page client.ExportPage
-			err := sendWithRetries(command.Context(), func(ctx context.Context) (err error) {
+		sendWithRetries := batch.NewRetrier(*retryTimeout)
+		// Each page is written while the next one is read.
+		writes, ctx := errgroup.WithContext(command.Context())
+		writes.SetLimit(1)
+		for cursor, hasMore := "", true; hasMore; hasMore = cursor != "" {
+			var page *api.ExportPage
+			err := sendWithRetries(ctx, func(ctx context.Context) (err error) {
 				page, err = gateway.ReadExport(ctx, request, cursor)
 				return err
 			})
 			if err != nil {
-				return fmt.Errorf("export: %w", err)
+				return fmt.Errorf("export: %w", cmp.Or(writes.Wait(), err))
 			}
-			for _, line := range page.Lines {
-				if line.End != nil && line.End.Until.IsZero() && !request.Until.IsZero() {
-					slog.Warn("the log has no record at or after --until yet, so the export ends at the newest record")
-				}
-				if err := json.MarshalEncode(encoder, &line); err != nil {
-					return err
-				}
-			}
-			if cursor = page.Cursor; cursor == "" {
-				return output.Flush()
-			}
+			cursor = page.Cursor
+			writes.Go(func() error { return writeExportPage(command.OutOrStdout(), page, request) })
 		}
+		return writes.Wait()
 	}
 	return command
+}
+
+func writeExportPage(output io.Writer, page *api.ExportPage, request client.ExportRequest) error {
+	buffered := bufio.NewWriterSize(output, 1<<20)
+	encoder := jsontext.NewEncoder(buffered)
+	for index, line := range page.Lines {
+		var last verify.ExportLine
+		if index == len(page.Lines)-1 && json.Unmarshal(line, &last) == nil && last.End != nil && last.End.Until.IsZero() && !request.Until.IsZero() {
+			slog.Warn("the log has no record at or after --until yet, so the export ends at the newest record")
+		}
+		if err := encoder.WriteValue(line); err != nil {
+			return err
+		}
+	}
+	return buffered.Flush()
 }
 
 // readCheckpointSizes returns the sizes of the checkpoints in a file, indexed by committee.

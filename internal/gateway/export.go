@@ -19,6 +19,9 @@ func (h *handler) readExport(r *request) (_ any, err error) {
 	if export.Claims, err = r.getBoolean("claims"); err != nil {
 		return nil, err
 	}
+	if export.Limit, err = r.getInteger("limit", 0, 1, client.MaxExportLimit); err != nil {
+		return nil, err
+	}
 	readSize := exportReadSize
 	if export.Claims {
 		readSize = claimExportReadSize

@@ -26,7 +26,7 @@ var File_quorate_v1_client_service_proto protoreflect.FileDescriptor
 const file_quorate_v1_client_service_proto_rawDesc = "" +
 	"\n" +
 	"\x1fquorate/v1/client_service.proto\x12\n" +
-	"quorate.v1\x1a\x17quorate/v1/client.proto\x1a\x18quorate/v1/history.proto\x1a\x15quorate/v1/item.proto\x1a\x16quorate/v1/lease.proto\x1a\x1bquorate/v1/revocation.proto2\xef\b\n" +
+	"quorate.v1\x1a\x1cquorate/v1/audit_batch.proto\x1a\x17quorate/v1/client.proto\x1a\x18quorate/v1/history.proto\x1a\x15quorate/v1/item.proto\x1a\x16quorate/v1/lease.proto\x1a\x1bquorate/v1/revocation.proto2\xb7\t\n" +
 	"\rClientService\x126\n" +
 	"\x06Submit\x12\x10.quorate.v1.Item\x1a\x1a.quorate.v1.SubmitResponse\x12=\n" +
 	"\x05Watch\x12\x18.quorate.v1.WatchRequest\x1a\x18.quorate.v1.Notification0\x01\x12?\n" +
@@ -43,7 +43,8 @@ const file_quorate_v1_client_service_proto_rawDesc = "" +
 	"\tGetStatus\x12\x19.quorate.v1.StatusRequest\x1a\x1a.quorate.v1.StatusResponse\x12B\n" +
 	"\tGetPolicy\x12\x19.quorate.v1.PolicyRequest\x1a\x1a.quorate.v1.PolicyResponse\x12?\n" +
 	"\bGetAudit\x12\x18.quorate.v1.AuditRequest\x1a\x19.quorate.v1.AuditResponse\x12D\n" +
-	"\vGetSnapshot\x12\x1b.quorate.v1.SnapshotRequest\x1a\x18.quorate.v1.SnapshotPart\x12K\n" +
+	"\vGetSnapshot\x12\x1b.quorate.v1.SnapshotRequest\x1a\x18.quorate.v1.SnapshotPart\x12F\n" +
+	"\rGetAuditBatch\x12\x1d.quorate.v1.AuditBatchRequest\x1a\x16.quorate.v1.AuditBatch\x12K\n" +
 	"\fGetRationale\x12\x1c.quorate.v1.RationaleRequest\x1a\x1d.quorate.v1.RationaleResponseB)Z'github.com/lorvane/quorate/internal/rpcb\x06proto3"
 
 var file_quorate_v1_client_service_proto_goTypes = []any{
@@ -62,22 +63,24 @@ var file_quorate_v1_client_service_proto_goTypes = []any{
 	(*wire.PolicyRequest)(nil),           // 12: quorate.v1.PolicyRequest
 	(*wire.AuditRequest)(nil),            // 13: quorate.v1.AuditRequest
 	(*wire.SnapshotRequest)(nil),         // 14: quorate.v1.SnapshotRequest
-	(*wire.RationaleRequest)(nil),        // 15: quorate.v1.RationaleRequest
-	(*wire.SubmitResponse)(nil),          // 16: quorate.v1.SubmitResponse
-	(*wire.Notification)(nil),            // 17: quorate.v1.Notification
-	(*wire.LookupResponse)(nil),          // 18: quorate.v1.LookupResponse
-	(*wire.HistoryResponse)(nil),         // 19: quorate.v1.HistoryResponse
-	(*wire.QueueResponse)(nil),           // 20: quorate.v1.QueueResponse
-	(*wire.MissingReplicasResponse)(nil), // 21: quorate.v1.MissingReplicasResponse
-	(*wire.LeaseList)(nil),               // 22: quorate.v1.LeaseList
-	(*wire.RevocationsResponse)(nil),     // 23: quorate.v1.RevocationsResponse
-	(*wire.CertifiedRecords)(nil),        // 24: quorate.v1.CertifiedRecords
-	(*wire.HistoryState)(nil),            // 25: quorate.v1.HistoryState
-	(*wire.StatusResponse)(nil),          // 26: quorate.v1.StatusResponse
-	(*wire.PolicyResponse)(nil),          // 27: quorate.v1.PolicyResponse
-	(*wire.AuditResponse)(nil),           // 28: quorate.v1.AuditResponse
-	(*wire.SnapshotPart)(nil),            // 29: quorate.v1.SnapshotPart
-	(*wire.RationaleResponse)(nil),       // 30: quorate.v1.RationaleResponse
+	(*wire.AuditBatchRequest)(nil),       // 15: quorate.v1.AuditBatchRequest
+	(*wire.RationaleRequest)(nil),        // 16: quorate.v1.RationaleRequest
+	(*wire.SubmitResponse)(nil),          // 17: quorate.v1.SubmitResponse
+	(*wire.Notification)(nil),            // 18: quorate.v1.Notification
+	(*wire.LookupResponse)(nil),          // 19: quorate.v1.LookupResponse
+	(*wire.HistoryResponse)(nil),         // 20: quorate.v1.HistoryResponse
+	(*wire.QueueResponse)(nil),           // 21: quorate.v1.QueueResponse
+	(*wire.MissingReplicasResponse)(nil), // 22: quorate.v1.MissingReplicasResponse
+	(*wire.LeaseList)(nil),               // 23: quorate.v1.LeaseList
+	(*wire.RevocationsResponse)(nil),     // 24: quorate.v1.RevocationsResponse
+	(*wire.CertifiedRecords)(nil),        // 25: quorate.v1.CertifiedRecords
+	(*wire.HistoryState)(nil),            // 26: quorate.v1.HistoryState
+	(*wire.StatusResponse)(nil),          // 27: quorate.v1.StatusResponse
+	(*wire.PolicyResponse)(nil),          // 28: quorate.v1.PolicyResponse
+	(*wire.AuditResponse)(nil),           // 29: quorate.v1.AuditResponse
+	(*wire.SnapshotPart)(nil),            // 30: quorate.v1.SnapshotPart
+	(*wire.AuditBatch)(nil),              // 31: quorate.v1.AuditBatch
+	(*wire.RationaleResponse)(nil),       // 32: quorate.v1.RationaleResponse
 }
 var file_quorate_v1_client_service_proto_depIdxs = []int32{
 	0,  // 0: quorate.v1.ClientService.Submit:input_type -> quorate.v1.Item
@@ -95,25 +98,27 @@ var file_quorate_v1_client_service_proto_depIdxs = []int32{
 	12, // 12: quorate.v1.ClientService.GetPolicy:input_type -> quorate.v1.PolicyRequest
 	13, // 13: quorate.v1.ClientService.GetAudit:input_type -> quorate.v1.AuditRequest
 	14, // 14: quorate.v1.ClientService.GetSnapshot:input_type -> quorate.v1.SnapshotRequest
-	15, // 15: quorate.v1.ClientService.GetRationale:input_type -> quorate.v1.RationaleRequest
-	16, // 16: quorate.v1.ClientService.Submit:output_type -> quorate.v1.SubmitResponse
-	17, // 17: quorate.v1.ClientService.Watch:output_type -> quorate.v1.Notification
-	18, // 18: quorate.v1.ClientService.Lookup:output_type -> quorate.v1.LookupResponse
-	19, // 19: quorate.v1.ClientService.ListHistory:output_type -> quorate.v1.HistoryResponse
-	20, // 20: quorate.v1.ClientService.ListQueue:output_type -> quorate.v1.QueueResponse
-	21, // 21: quorate.v1.ClientService.ListMissingReplicas:output_type -> quorate.v1.MissingReplicasResponse
-	22, // 22: quorate.v1.ClientService.UpdateLease:output_type -> quorate.v1.LeaseList
-	23, // 23: quorate.v1.ClientService.ListRevocations:output_type -> quorate.v1.RevocationsResponse
-	24, // 24: quorate.v1.ClientService.ReadLog:output_type -> quorate.v1.CertifiedRecords
-	24, // 25: quorate.v1.ClientService.GetRecords:output_type -> quorate.v1.CertifiedRecords
-	25, // 26: quorate.v1.ClientService.ExchangeHistory:output_type -> quorate.v1.HistoryState
-	26, // 27: quorate.v1.ClientService.GetStatus:output_type -> quorate.v1.StatusResponse
-	27, // 28: quorate.v1.ClientService.GetPolicy:output_type -> quorate.v1.PolicyResponse
-	28, // 29: quorate.v1.ClientService.GetAudit:output_type -> quorate.v1.AuditResponse
-	29, // 30: quorate.v1.ClientService.GetSnapshot:output_type -> quorate.v1.SnapshotPart
-	30, // 31: quorate.v1.ClientService.GetRationale:output_type -> quorate.v1.RationaleResponse
-	16, // [16:32] is the sub-list for method output_type
-	0,  // [0:16] is the sub-list for method input_type
+	15, // 15: quorate.v1.ClientService.GetAuditBatch:input_type -> quorate.v1.AuditBatchRequest
+	16, // 16: quorate.v1.ClientService.GetRationale:input_type -> quorate.v1.RationaleRequest
+	17, // 17: quorate.v1.ClientService.Submit:output_type -> quorate.v1.SubmitResponse
+	18, // 18: quorate.v1.ClientService.Watch:output_type -> quorate.v1.Notification
+	19, // 19: quorate.v1.ClientService.Lookup:output_type -> quorate.v1.LookupResponse
+	20, // 20: quorate.v1.ClientService.ListHistory:output_type -> quorate.v1.HistoryResponse
+	21, // 21: quorate.v1.ClientService.ListQueue:output_type -> quorate.v1.QueueResponse
+	22, // 22: quorate.v1.ClientService.ListMissingReplicas:output_type -> quorate.v1.MissingReplicasResponse
+	23, // 23: quorate.v1.ClientService.UpdateLease:output_type -> quorate.v1.LeaseList
+	24, // 24: quorate.v1.ClientService.ListRevocations:output_type -> quorate.v1.RevocationsResponse
+	25, // 25: quorate.v1.ClientService.ReadLog:output_type -> quorate.v1.CertifiedRecords
+	25, // 26: quorate.v1.ClientService.GetRecords:output_type -> quorate.v1.CertifiedRecords
+	26, // 27: quorate.v1.ClientService.ExchangeHistory:output_type -> quorate.v1.HistoryState
+	27, // 28: quorate.v1.ClientService.GetStatus:output_type -> quorate.v1.StatusResponse
+	28, // 29: quorate.v1.ClientService.GetPolicy:output_type -> quorate.v1.PolicyResponse
+	29, // 30: quorate.v1.ClientService.GetAudit:output_type -> quorate.v1.AuditResponse
+	30, // 31: quorate.v1.ClientService.GetSnapshot:output_type -> quorate.v1.SnapshotPart
+	31, // 32: quorate.v1.ClientService.GetAuditBatch:output_type -> quorate.v1.AuditBatch
+	32, // 33: quorate.v1.ClientService.GetRationale:output_type -> quorate.v1.RationaleResponse
+	17, // [17:34] is the sub-list for method output_type
+	0,  // [0:17] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

@@ -35,6 +35,7 @@ const (
 	ClientService_GetPolicy_FullMethodName           = "/quorate.v1.ClientService/GetPolicy"
 	ClientService_GetAudit_FullMethodName            = "/quorate.v1.ClientService/GetAudit"
 	ClientService_GetSnapshot_FullMethodName         = "/quorate.v1.ClientService/GetSnapshot"
+	ClientService_GetAuditBatch_FullMethodName       = "/quorate.v1.ClientService/GetAuditBatch"
 	ClientService_GetRationale_FullMethodName        = "/quorate.v1.ClientService/GetRationale"
 )
 
@@ -80,6 +81,8 @@ type ClientServiceClient interface {
 	GetAudit(ctx context.Context, in *wire.AuditRequest, opts ...grpc.CallOption) (*wire.AuditResponse, error)
 	// GetSnapshot returns the note of the newest certified snapshot, or one part of a snapshot.
 	GetSnapshot(ctx context.Context, in *wire.SnapshotRequest, opts ...grpc.CallOption) (*wire.SnapshotPart, error)
+	// GetAuditBatch is GetAudit for several decisions, in a compact form.
+	GetAuditBatch(ctx context.Context, in *wire.AuditBatchRequest, opts ...grpc.CallOption) (*wire.AuditBatch, error)
 	// GetRationale rebuilds one model reply from the committee's shards.
 	GetRationale(ctx context.Context, in *wire.RationaleRequest, opts ...grpc.CallOption) (*wire.RationaleResponse, error)
 }
@@ -251,6 +254,16 @@ func (c *clientServiceClient) GetSnapshot(ctx context.Context, in *wire.Snapshot
 	return out, nil
 }
 
+func (c *clientServiceClient) GetAuditBatch(ctx context.Context, in *wire.AuditBatchRequest, opts ...grpc.CallOption) (*wire.AuditBatch, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(wire.AuditBatch)
+	err := c.cc.Invoke(ctx, ClientService_GetAuditBatch_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *clientServiceClient) GetRationale(ctx context.Context, in *wire.RationaleRequest, opts ...grpc.CallOption) (*wire.RationaleResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(wire.RationaleResponse)
@@ -303,6 +316,8 @@ type ClientServiceServer interface {
 	GetAudit(context.Context, *wire.AuditRequest) (*wire.AuditResponse, error)
 	// GetSnapshot returns the note of the newest certified snapshot, or one part of a snapshot.
 	GetSnapshot(context.Context, *wire.SnapshotRequest) (*wire.SnapshotPart, error)
+	// GetAuditBatch is GetAudit for several decisions, in a compact form.
+	GetAuditBatch(context.Context, *wire.AuditBatchRequest) (*wire.AuditBatch, error)
 	// GetRationale rebuilds one model reply from the committee's shards.
 	GetRationale(context.Context, *wire.RationaleRequest) (*wire.RationaleResponse, error)
 	mustEmbedUnimplementedClientServiceServer()
@@ -359,6 +374,9 @@ func (UnimplementedClientServiceServer) GetAudit(context.Context, *wire.AuditReq
 }
 func (UnimplementedClientServiceServer) GetSnapshot(context.Context, *wire.SnapshotRequest) (*wire.SnapshotPart, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetSnapshot not implemented")
+}
+func (UnimplementedClientServiceServer) GetAuditBatch(context.Context, *wire.AuditBatchRequest) (*wire.AuditBatch, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetAuditBatch not implemented")
 }
 func (UnimplementedClientServiceServer) GetRationale(context.Context, *wire.RationaleRequest) (*wire.RationaleResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetRationale not implemented")
@@ -647,6 +665,24 @@ func _ClientService_GetSnapshot_Handler(srv interface{}, ctx context.Context, de
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ClientService_GetAuditBatch_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(wire.AuditBatchRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClientServiceServer).GetAuditBatch(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClientService_GetAuditBatch_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClientServiceServer).GetAuditBatch(ctx, req.(*wire.AuditBatchRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _ClientService_GetRationale_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(wire.RationaleRequest)
 	if err := dec(in); err != nil {
@@ -727,6 +763,10 @@ var ClientService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetSnapshot",
 			Handler:    _ClientService_GetSnapshot_Handler,
+		},
+		{
+			MethodName: "GetAuditBatch",
+			Handler:    _ClientService_GetAuditBatch_Handler,
 		},
 		{
 			MethodName: "GetRationale",

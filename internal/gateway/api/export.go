@@ -7,11 +7,19 @@ import (
 	"strings"
 	"time"
 
+	"github.com/go-json-experiment/json/jsontext"
+
 	"github.com/lorvane/quorate/client"
 )
 
+// ExportPage is a client.ExportPage whose lines are still encoded.
+type ExportPage struct {
+	Lines  []jsontext.Value `json:"lines"`
+	Cursor string           `json:"cursor"`
+}
+
 // ReadExport is client.Client.ReadExport.
-func (c *Client) ReadExport(ctx context.Context, request client.ExportRequest, cursor string) (client.ExportPage, error) {
+func (c *Client) ReadExport(ctx context.Context, request client.ExportRequest, cursor string) (*ExportPage, error) {
 	query := url.Values{"after": {cursor}, "claims": {strconv.FormatBool(request.Claims)}}
 	for name, bound := range map[string]time.Time{"since": request.Since, "until": request.Until} {
 		if !bound.IsZero() {
@@ -25,9 +33,8 @@ func (c *Client) ReadExport(ctx context.Context, request client.ExportRequest, c
 	if sizes != nil {
 		query.Set("extends", strings.Join(sizes, ","))
 	}
-	page, err := sendRequest[client.ExportPage](ctx, c, "/v1/export?"+query.Encode(), nil, 0)
-	if err != nil {
-		return client.ExportPage{}, err
+	if request.Limit > 0 {
+		query.Set("limit", strconv.Itoa(request.Limit))
 	}
-	return *page, nil
+	return sendRequest[ExportPage](ctx, c, "/v1/export?"+query.Encode(), nil, 0)
 }

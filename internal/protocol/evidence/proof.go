@@ -20,8 +20,8 @@ func NewBlockHeader(header *wire.BlockHeader) record.BlockHeader {
 	}
 }
 
-// convertToWire is the inverse of NewBlockHeader.
-func convertToWire(header *record.BlockHeader) *wire.BlockHeader {
+// ConvertToWire is the inverse of NewBlockHeader.
+func ConvertToWire(header *record.BlockHeader) *wire.BlockHeader {
 	return &wire.BlockHeader{
 		Epoch: header.Epoch, Round: header.Round, Author: header.Author,
 		Incarnation: header.Incarnation, Watermark: header.Watermark, ItemCount: header.ItemCount,
@@ -38,7 +38,7 @@ func verifyHeader(header *record.BlockHeader, replica int, membership *cluster.M
 	if int64(header.Author) != int64(replica) {
 		return block.Reference{}, fmt.Errorf("the block's author is %d, not replica %d", header.Author, replica)
 	}
-	return block.VerifyHeader(convertToWire(header), membership)
+	return block.VerifyHeader(ConvertToWire(header), membership)
 }
 
 // VerifyVote returns the vote in proof if replica signed it.

@@ -33,7 +33,7 @@ func NewVoteVerifier() *VoteVerifier {
 
 // VerifyVote has the result of the function VerifyVote.
 func (v *VoteVerifier) VerifyVote(proof *record.VoteProof, replica int, membership *cluster.Membership) (*wire.Vote, error) {
-	encodedHeader, err := convertToWire(&proof.Header).MarshalVT()
+	encodedHeader, err := ConvertToWire(&proof.Header).MarshalVT()
 	if err != nil {
 		return nil, err
 	}

@@ -53,6 +53,10 @@ func (f *clientForger) answerCall(request any, handle func() (any, error)) (any,
 		response.Status = bytes.ReplaceAll(response.Status, []byte(`"active"`), []byte(`"excluded"`))
 	case *wire.AuditResponse:
 		response.Bundle = bytes.ReplaceAll(response.Bundle, []byte(`"approve"`), []byte(`"deny"`))
+	case *wire.AuditBatch:
+		for _, audit := range response.Audits {
+			audit.Votes = audit.Votes[:len(audit.Votes)/2]
+		}
 	case *wire.RationaleResponse:
 		response.Text = corruptBytes(response.Text)
 	}

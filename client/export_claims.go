@@ -1,0 +1,185 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/lorvane/quorate/client/internal/quorumclient"
+	"github.com/lorvane/quorate/internal/protocol/auditbatch"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/verify"
+)
+
+const (
+	// A page reads its claims in rounds, each of which is at most maxRoundGrowth times as large as the one before it.
+	maxRoundClaimCount, maxRoundGrowth = 16 * auditbatch.MaxAuditCount, 16
+	// maxConcurrentClaimReads bounds the reads of single claims, whose replies can be much larger than a batch.
+	maxConcurrentClaimReads = 16
+)
+
+// exportedClaim is a line of an export whose record has a claim or a note.
+type exportedClaim struct {
+	line   *verify.ExportLine
+	proven *quorumclient.ProvenRecord
+	// result is nil unless the record is a decision.
+	result *verify.Result
+}
+
+// addExportClaims completes a prefix of lines of about maxPageBytes, and returns its length, which is positive unless there is an error.
+// It starts no read in the second half of the time until the deadline of ctx.
+func addExportClaims(ctx context.Context, c *quorumclient.Committee, lines []verify.ExportLine, records []*quorumclient.ProvenRecord, maxPageBytes int) (completeCount int, _ error) {
+	deadline, _ := ctx.Deadline()
+	lastStartTime := time.Now().Add(time.Until(deadline) / 2)
+	for roundSize, pageBytes, claimCount := 1, 0, 0; ; {
+		var claims []*exportedClaim
+		start, end := time.Now(), completeCount
+		for ; end < len(lines) && len(claims) < roundSize; end++ {
+			if entry := &records[end].Entry; entry.Decision != nil || entry.Resolution.HasText() {
+				claims = append(claims, &exportedClaim{line: &lines[end], proven: records[end]})
+			}
+		}
+		if err := fetchExportClaims(ctx, c, claims); err != nil {
+			if completeCount > 0 && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+				return completeCount, nil
+			}
+			return 0, err
+		}
+		for claimCount += len(claims); completeCount < end && pageBytes < maxPageBytes; completeCount++ {
+			encoded, err := json.Marshal(&lines[completeCount])
+			if err != nil {
+				return 0, err
+			}
+			pageBytes += len(encoded)
+		}
+		if end == len(lines) || pageBytes >= maxPageBytes || time.Now().After(lastStartTime) {
+			return completeCount, nil
+		}
+		// Concurrent reads share the link, so on a slow one none of many would finish.
+		growth := min(maxRoundGrowth, quorumclient.FastReadDuration.Seconds()/time.Since(start).Seconds())
+		remainingCount := 1 + (maxPageBytes-pageBytes)*claimCount/pageBytes
+		roundSize = max(1, min(int(growth*float64(roundSize)), remainingCount, maxRoundClaimCount))
+	}
+}
+
+// fetchExportClaims adds the claim and the votes to the line of each of claims.
+func fetchExportClaims(ctx context.Context, c *quorumclient.Committee, claims []*exportedClaim) error {
+	decisions := slices.DeleteFunc(slices.Clone(claims), func(exported *exportedClaim) bool { return exported.proven.Entry.Decision == nil })
+	err := runConcurrently(ctx, decisions, len(decisions), func(ctx context.Context, exported *exportedClaim) error { return exported.fetchResult(ctx, c) })
+	if err != nil {
+		return err
+	}
+	err = runConcurrently(ctx, slices.Collect(slices.Chunk(decisions, auditbatch.MaxAuditCount)), len(decisions), func(ctx context.Context, batch []*exportedClaim) error {
+		return fetchAuditBatches(ctx, c, batch)
+	})
+	if err != nil {
+		return err
+	}
+	return runConcurrently(ctx, claims, maxConcurrentClaimReads, func(ctx context.Context, exported *exportedClaim) error { return exported.completeLine(ctx, c) })
+}
+
+// completeLine reads what no batch has supplied.
+func (e *exportedClaim) completeLine(ctx context.Context, c *quorumclient.Committee) (err error) {
+	line, entry, recordIndex := e.line, &e.proven.Entry, e.proven.Certificate.Index
+	if e.result != nil && line.Audit == nil {
+		line.Audit, err = fetchAuditBundle(ctx, c, e.result)
+	} else if e.result == nil && entry.HasOwnClaim() {
+		line.Claim, err = fetchClaim(ctx, c, recordIndex)
+	}
+	if err == nil && entry.Resolution.HasNoteDigest() {
+		line.Note, err = fetchNote(ctx, c, entry.Resolution, recordIndex)
+	}
+	if line.Dropped = errors.Is(err, ErrDropped); line.Dropped {
+		line.Claim = nil
+		return nil
+	}
+	return err
+}
+
+func runConcurrently[Item any](ctx context.Context, items []Item, maxConcurrency int, run func(context.Context, Item) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrency)
+	for _, item := range items {
+		group.Go(func() error { return run(ctx, item) })
+	}
+	return group.Wait()
+}
+
+// fetchResult gives an open commit its newest finalization, so that no node can omit the late votes behind it.
+func (e *exportedClaim) fetchResult(ctx context.Context, c *quorumclient.Committee) error {
+	e.result = e.proven.BuildResult()
+	if decided := &e.result.Decision; decided.IsOpen() {
+		newest, err := c.ReadNewest(ctx, decided.ClaimID, quorumclient.SelectAttempt(decided.ClaimID, decided.Attempt), quorumclient.SelectFinalization(decided.ClaimID))
+		if err != nil {
+			return err
+		}
+		(&quorumclient.LaterRecords{Finalization: newest[1]}).AnnotateResult(e.result)
+	}
+	return nil
+}
+
+// fetchAuditBatches sets the audit of each of decisions that a batch supplies. Nodes of earlier releases supply none.
+func fetchAuditBatches(ctx context.Context, c *quorumclient.Committee, decisions []*exportedClaim) error {
+	for len(decisions) > 0 {
+		requested := decisions
+		bundles, err := quorumclient.HedgedCall[[]*verify.AuditBundle]{
+			Ranking: c.ReadRanking, IsSpread: true, FinalCode: codes.Unimplemented, FinalCount: c.WeakQuorumSize,
+			Call: func(ctx context.Context, n *quorumclient.Node) ([]*verify.AuditBundle, error) {
+				return readAuditBatch(ctx, n, requested)
+			},
+		}.CallNodes(ctx, c)
+		if status.Code(err) == codes.Unimplemented {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		for index, bundle := range bundles {
+			decisions[index].line.Audit = bundle
+		}
+		decisions = decisions[len(bundles):]
+	}
+	return nil
+}
+
+// readAuditBatch returns the verified bundles of a non-empty prefix of decisions. An element is nil if its audit needs a read of its own.
+func readAuditBatch(ctx context.Context, n *quorumclient.Node, decisions []*exportedClaim) ([]*verify.AuditBundle, error) {
+	request := &wire.AuditBatchRequest{}
+	for _, exported := range decisions {
+		request.RecordIndexes = append(request.RecordIndexes, exported.result.Certificate.Index)
+	}
+	batch, err := n.GetService().GetAuditBatch(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	if len(batch.Audits) == 0 || len(batch.Audits) > len(decisions) {
+		return nil, n.ReportInvalidReply(fmt.Errorf("the batch has %d audits for %d records", len(batch.Audits), len(decisions)))
+	}
+	bundles := make([]*verify.AuditBundle, len(batch.Audits))
+	for index := range bundles {
+		bundle, err := auditbatch.DecodeBundle(batch, index)
+		if err != nil {
+			return nil, n.ReportInvalidReply(err)
+		}
+		result := decisions[index].result
+		// A late vote can be of a later epoch than the certificate.
+		isOfLaterEpoch := func(vote *verify.AuditVote) bool {
+			return int(vote.Proof.Header.Epoch) > len(result.Certificate.Epochs)
+		}
+		if bundle == nil || slices.ContainsFunc(bundle.ListBallots(), isOfLaterEpoch) {
+			n.Committee.ReadRanking.DemoteNode(n)
+			continue
+		}
+		bundle.Result, bundles[index] = *result, bundle
+		if err := n.Committee.Runtime.Verifier.VerifyAudit(bundle); err != nil {
+			return nil, n.ReportInvalidReply(err)
+		}
+	}
+	return bundles, nil
+}

@@ -1,0 +1,112 @@
+// Package auditbatch converts between audit bundles and wire.AuditBatch, which is a third of their size in JSON.
+package auditbatch
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"slices"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/lorvane/quorate/internal/protocol/evidence"
+	"github.com/lorvane/quorate/internal/protocol/jsonbound"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/record"
+	"github.com/lorvane/quorate/verify"
+)
+
+const (
+	// MaxAuditCount is the bound of wire.AuditBatchRequest.RecordIndexes.
+	MaxAuditCount = 16
+	// A batch ends once it has targetBytes. With one more audit of maxAuditBytes, it is within the bound of wire.AuditBatch.
+	targetBytes, maxAuditBytes = 256 << 10, 512 << 10
+)
+
+// bundleDocument is a bundle without the members that have a binary form, or that the client has from the log.
+type bundleDocument struct {
+	*verify.AuditBundle
+	Policy      struct{} `json:"policy,omitzero"`
+	Votes       struct{} `json:"votes,omitzero"`
+	SecondVotes struct{} `json:"second_votes,omitzero"`
+	Result      struct{} `json:"result,omitzero"`
+}
+
+// Build answers request. readBundle returns nil for a record whose audit the batch must omit.
+func Build(request *wire.AuditBatchRequest, readBundle func(recordIndex uint64) (*verify.AuditBundle, error)) (*wire.AuditBatch, error) {
+	batch, byteCount := &wire.AuditBatch{}, 0
+	var lastPolicy []byte
+	for _, recordIndex := range request.RecordIndexes {
+		bundle, err := readBundle(recordIndex)
+		if err != nil {
+			return nil, err
+		}
+		audit := &wire.BatchedAudit{}
+		if bundle != nil {
+			if audit.Bundle, err = json.Marshal(bundleDocument{AuditBundle: bundle}, jsontext.AllowInvalidUTF8(true)); err != nil {
+				return nil, err
+			}
+			if audit.Votes, audit.SecondVotes = encodeVotes(bundle.Votes), encodeVotes(bundle.SecondVotes); !bytes.Equal(bundle.Policy, lastPolicy) {
+				audit.Policy = bundle.Policy
+			}
+			if audit.SizeVT() > maxAuditBytes {
+				audit = &wire.BatchedAudit{}
+			} else {
+				lastPolicy = bundle.Policy
+			}
+		}
+		if batch.Audits, byteCount = append(batch.Audits, audit), byteCount+audit.SizeVT(); byteCount >= targetBytes {
+			break
+		}
+	}
+	return batch, nil
+}
+
+func encodeVotes(votes []verify.AuditVote) []*wire.BatchedVote {
+	encoded := make([]*wire.BatchedVote, len(votes))
+	for index := range votes {
+		proof := &votes[index].Proof
+		encoded[index] = &wire.BatchedVote{
+			Header: evidence.ConvertToWire(&proof.Header), Item: proof.Item, ItemIndex: uint32(proof.Index), Proof: bytes.Join(proof.Proof, nil), IsLate: votes[index].Late,
+		}
+	}
+	return encoded
+}
+
+// DecodeBundle returns the audit at index of an untrusted batch, or nil if the batch omits it. The caller must add the result, and verify the bundle.
+func DecodeBundle(batch *wire.AuditBatch, index int) (bundle *verify.AuditBundle, err error) {
+	audit := batch.Audits[index]
+	if len(audit.Bundle) == 0 {
+		return nil, nil
+	}
+	bundle = &verify.AuditBundle{}
+	if err := jsonbound.Unmarshal(audit.Bundle, &bundleDocument{AuditBundle: bundle}); err != nil {
+		return nil, err
+	}
+	for ; len(bundle.Policy) == 0 && index >= 0; index-- {
+		bundle.Policy = batch.Audits[index].Policy
+	}
+	if bundle.Votes, err = decodeVotes(audit.Votes); err != nil {
+		return nil, err
+	}
+	bundle.SecondVotes, err = decodeVotes(audit.SecondVotes)
+	return bundle, err
+}
+
+func decodeVotes(encoded []*wire.BatchedVote) ([]verify.AuditVote, error) {
+	votes := make([]verify.AuditVote, len(encoded))
+	for index, vote := range encoded {
+		if vote.Header == nil {
+			return nil, errors.New("a vote of the batch has no header")
+		}
+		proof := record.VoteProof{
+			Header: evidence.NewBlockHeader(vote.Header), Item: vote.Item, Index: int(vote.ItemIndex), Proof: slices.Collect(slices.Chunk(vote.Proof, sha256.Size)),
+		}
+		var err error
+		if votes[index], err = evidence.NewAuditVote(proof, vote.IsLate); err != nil {
+			return nil, err
+		}
+	}
+	return votes, nil
+}
