@@ -5,8 +5,6 @@ import (
 	"slices"
 	"sync"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-
 	"github.com/transparency-dev/merkle/compact"
 	"github.com/transparency-dev/merkle/proof"
 	"github.com/transparency-dev/merkle/rfc6962"
@@ -100,7 +98,7 @@ func (t payloadTree) computeHashes(nodeIDs []compact.NodeID) (hashes [][]byte) {
 }
 
 func newPayloadTree(archived *wire.ArchivedBlock) payloadTree {
-	tree := payloadTree{}
+	tree := make(payloadTree, 2*len(archived.Items))
 	for position, index := range archived.ItemIndexes {
 		tree.addItem(uint64(index), archived.Items[position])
 	}
@@ -115,18 +113,11 @@ type openedBlock struct {
 	entryIndex uint64
 	archived   *wire.ArchivedBlock
 	texts      [][]byte
-	// proofMutex guards tree and the payload root of the header.
+	byteCount  int64
+	// proofMutex guards tree, root and the payload root of the header.
 	proofMutex sync.Mutex
 	tree       payloadTree
-}
-
-// openedBlockCache holds the blocks that the last audits have read, by audit log index. Neighboring decisions
-// share their blocks, so an export would otherwise decode and hash each block once for each of its items.
-type openedBlockCache = lru.Cache[uint64, *openedBlock]
-
-func newOpenedBlockCache() *openedBlockCache {
-	cache, _ := lru.New[uint64, *openedBlock](32) // It fails only on a size below 1.
-	return cache
+	root       []byte
 }
 
 func (r Reader) openArchivedBlock(entryIndex uint64) (*openedBlock, error) {
@@ -141,7 +132,7 @@ func (r Reader) openArchivedBlock(entryIndex uint64) (*openedBlock, error) {
 	}
 	opened := &openedBlock{entryIndex: entryIndex, archived: entry.GetBlock(), texts: entry.SubmissionTexts}
 	if r.isCaching {
-		r.blockCache.Add(entryIndex, opened)
+		r.blockCache.addBlock(opened, entry.SizeVT())
 	}
 	return opened, nil
 }
@@ -187,6 +178,9 @@ func (b *openedBlock) proveItem(itemIndex uint32) (record.VoteProof, error) {
 	if hashes, err = nodes.Rehash(hashes, hasher.HashChildren); err != nil {
 		return record.VoteProof{}, err
 	}
-	archived.Header.PayloadRoot, err = proof.RootFromInclusionProof(hasher, index, itemCount, hasher.HashLeaf(item), hashes)
+	if b.root == nil {
+		b.root, err = proof.RootFromInclusionProof(hasher, index, itemCount, hasher.HashLeaf(item), hashes)
+		archived.Header.PayloadRoot = b.root
+	}
 	return record.VoteProof{Header: evidence.NewBlockHeader(archived.Header), Item: item, Index: int(index), Proof: hashes}, err
 }
