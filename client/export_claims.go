@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/go-json-experiment/json"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -53,11 +52,7 @@ func addExportClaims(ctx context.Context, c *quorumclient.Committee, lines []ver
 			return 0, err
 		}
 		for claimCount += len(claims); completeCount < end && pageBytes < maxPageBytes; completeCount++ {
-			encoded, err := json.Marshal(&lines[completeCount])
-			if err != nil {
-				return 0, err
-			}
-			pageBytes += len(encoded)
+			pageBytes += estimateLineBytes(&lines[completeCount])
 		}
 		if end == len(lines) || pageBytes >= maxPageBytes || time.Now().After(lastStartTime) {
 			return completeCount, nil
@@ -67,6 +62,27 @@ func addExportClaims(ctx context.Context, c *quorumclient.Committee, lines []ver
 		remainingCount := 1 + (maxPageBytes-pageBytes)*claimCount/pageBytes
 		roundSize = max(1, min(int(growth*float64(roundSize)), remainingCount, maxRoundClaimCount))
 	}
+}
+
+// estimateLineBytes returns about the size of line in JSON, which takes a third of an export's time to compute exactly.
+func estimateLineBytes(line *verify.ExportLine) int {
+	const memberBytes, hashBytes = 512, 47
+	byteCount := len(line.Record) + memberBytes/8
+	if line.Note != nil {
+		byteCount += len(line.Note.Text)
+	}
+	subject := line.Claim
+	if audit := line.Audit; audit != nil {
+		subject, byteCount = audit.Claim, byteCount+2*len(line.Record)+len(audit.Policy)+len(audit.Result.Certificate.Checkpoint)+2*memberBytes
+		for _, vote := range audit.ListBallots() {
+			// The item appears in base64, and again as the answer.
+			byteCount += memberBytes + 3*len(vote.Proof.Item) + hashBytes*len(vote.Proof.Proof)
+		}
+	}
+	if subject != nil {
+		byteCount += len(subject.Encode())
+	}
+	return byteCount
 }
 
 // fetchExportClaims adds the claim and the votes to the line of each of claims.
@@ -130,7 +146,7 @@ func fetchAuditBatches(ctx context.Context, c *quorumclient.Committee, decisions
 	for len(decisions) > 0 {
 		requested := decisions
 		bundles, err := quorumclient.HedgedCall[[]*verify.AuditBundle]{
-			Ranking: c.ReadRanking, IsSpread: true, FinalCode: codes.Unimplemented, FinalCount: c.WeakQuorumSize,
+			Ranking: c.ReadRanking, IsSpread: true, FinalCode: codes.Unimplemented, FinalCount: c.GetVoters().WeakQuorumSize,
 			Call: func(ctx context.Context, n *quorumclient.Node) ([]*verify.AuditBundle, error) {
 				return readAuditBatch(ctx, n, requested)
 			},
@@ -150,11 +166,11 @@ func fetchAuditBatches(ctx context.Context, c *quorumclient.Committee, decisions
 
 // readAuditBatch returns the verified bundles of a non-empty prefix of decisions. An element is nil if its audit needs a read of its own.
 func readAuditBatch(ctx context.Context, n *quorumclient.Node, decisions []*exportedClaim) ([]*verify.AuditBundle, error) {
-	request := &wire.AuditBatchRequest{}
+	request := &wire.CompactAuditsRequest{}
 	for _, exported := range decisions {
 		request.RecordIndexes = append(request.RecordIndexes, exported.result.Certificate.Index)
 	}
-	batch, err := n.GetService().GetAuditBatch(ctx, request)
+	batch, err := n.GetService().GetCompactAudits(ctx, request)
 	if err != nil {
 		return nil, err
 	}

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/test/bufconn"
 
+	"github.com/lorvane/quorate/internal/protocol/auditbatch"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/rpc"
 	"github.com/lorvane/quorate/internal/transport"
@@ -223,6 +224,14 @@ func (n *fakeNode) GetAudit(_ context.Context, request *wire.AuditRequest) (*wir
 	n.committee.mutex.Lock()
 	defer n.committee.mutex.Unlock()
 	return &wire.AuditResponse{Bundle: mustGet(json.Marshal(verify.NewAuditBundle(mustGet(n.committee.ledger.GetView().ReadAudit(request.RecordIndex)))))}, nil
+}
+
+func (n *fakeNode) GetCompactAudits(_ context.Context, request *wire.CompactAuditsRequest) (*wire.CompactAudits, error) {
+	n.committee.mutex.Lock()
+	defer n.committee.mutex.Unlock()
+	return auditbatch.Build(request, func(recordIndex uint64) (*verify.AuditBundle, error) {
+		return verify.NewAuditBundle(mustGet(n.committee.ledger.GetView().ReadAudit(recordIndex))), nil
+	})
 }
 
 func (n *fakeNode) GetRationale(_ context.Context, request *wire.RationaleRequest) (*wire.RationaleResponse, error) {

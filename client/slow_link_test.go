@@ -29,7 +29,7 @@ func TestExportFinishesOnSlowLink(t *testing.T) {
 	for method, test := range map[string]struct {
 		claimCount, narrativeBytes, maxFailureCount int
 		bytesPerSecond                              rate.Limit
-	}{"GetAudit": {60, 60_000, 0, 250_000}, "ReadLog": {600, 10, 2, 50_000}} {
+	}{"GetCompactAudits": {60, 60_000, 0, 250_000}, "ReadLog": {600, 10, 2, 50_000}} {
 		t.Run(method, func(t *testing.T) {
 			runInVirtualTime(t, func(t *testing.T) {
 				f := newFixture(t)
@@ -42,7 +42,7 @@ func TestExportFinishesOnSlowLink(t *testing.T) {
 				defer time.Sleep(time.Minute) // The canceled replies end.
 				recordCount, failureCount := 0, 0
 				for cursor := ""; cursor != "" || recordCount == 0; {
-					page, err := reader.ReadExport(t.Context(), ExportRequest{Claims: method == "GetAudit"}, cursor)
+					page, err := reader.ReadExport(t.Context(), ExportRequest{Claims: method == "GetCompactAudits", Limit: MaxExportLimit}, cursor)
 					if err != nil {
 						failureCount++
 						require.LessOrEqual(t, failureCount, test.maxFailureCount, err)
@@ -51,7 +51,7 @@ func TestExportFinishesOnSlowLink(t *testing.T) {
 					for _, line := range page.Lines {
 						if line.Index != nil {
 							require.EqualValues(t, recordCount, *line.Index)
-							require.Equal(t, method == "GetAudit", line.Audit != nil)
+							require.Equal(t, method == "GetCompactAudits", line.Audit != nil)
 							recordCount++
 						}
 					}

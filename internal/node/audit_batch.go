@@ -11,7 +11,7 @@ import (
 	"github.com/lorvane/quorate/verify"
 )
 
-func (s *clientService) GetAuditBatch(ctx context.Context, request *wire.AuditBatchRequest) (batch *wire.AuditBatch, err error) {
+func (s *clientService) GetCompactAudits(ctx context.Context, request *wire.CompactAuditsRequest) (batch *wire.CompactAudits, err error) {
 	err = s.queryLedger(ctx, func(current *view) error {
 		batch, err = auditbatch.Build(request, func(recordIndex uint64) (*verify.AuditBundle, error) {
 			bundle, err := buildAudit(current.ledger, recordIndex, &wire.AuditResponse{})

@@ -26,7 +26,7 @@ var File_quorate_v1_client_service_proto protoreflect.FileDescriptor
 const file_quorate_v1_client_service_proto_rawDesc = "" +
 	"\n" +
 	"\x1fquorate/v1/client_service.proto\x12\n" +
-	"quorate.v1\x1a\x1cquorate/v1/audit_batch.proto\x1a\x17quorate/v1/client.proto\x1a\x18quorate/v1/history.proto\x1a\x15quorate/v1/item.proto\x1a\x16quorate/v1/lease.proto\x1a\x1bquorate/v1/revocation.proto2\xb7\t\n" +
+	"quorate.v1\x1a\x17quorate/v1/client.proto\x1a\x1fquorate/v1/compact_audits.proto\x1a\x18quorate/v1/history.proto\x1a\x15quorate/v1/item.proto\x1a\x16quorate/v1/lease.proto\x1a\x1bquorate/v1/revocation.proto2\xc0\t\n" +
 	"\rClientService\x126\n" +
 	"\x06Submit\x12\x10.quorate.v1.Item\x1a\x1a.quorate.v1.SubmitResponse\x12=\n" +
 	"\x05Watch\x12\x18.quorate.v1.WatchRequest\x1a\x18.quorate.v1.Notification0\x01\x12?\n" +
@@ -43,8 +43,8 @@ const file_quorate_v1_client_service_proto_rawDesc = "" +
 	"\tGetStatus\x12\x19.quorate.v1.StatusRequest\x1a\x1a.quorate.v1.StatusResponse\x12B\n" +
 	"\tGetPolicy\x12\x19.quorate.v1.PolicyRequest\x1a\x1a.quorate.v1.PolicyResponse\x12?\n" +
 	"\bGetAudit\x12\x18.quorate.v1.AuditRequest\x1a\x19.quorate.v1.AuditResponse\x12D\n" +
-	"\vGetSnapshot\x12\x1b.quorate.v1.SnapshotRequest\x1a\x18.quorate.v1.SnapshotPart\x12F\n" +
-	"\rGetAuditBatch\x12\x1d.quorate.v1.AuditBatchRequest\x1a\x16.quorate.v1.AuditBatch\x12K\n" +
+	"\vGetSnapshot\x12\x1b.quorate.v1.SnapshotRequest\x1a\x18.quorate.v1.SnapshotPart\x12O\n" +
+	"\x10GetCompactAudits\x12 .quorate.v1.CompactAuditsRequest\x1a\x19.quorate.v1.CompactAudits\x12K\n" +
 	"\fGetRationale\x12\x1c.quorate.v1.RationaleRequest\x1a\x1d.quorate.v1.RationaleResponseB)Z'github.com/lorvane/quorate/internal/rpcb\x06proto3"
 
 var file_quorate_v1_client_service_proto_goTypes = []any{
@@ -63,7 +63,7 @@ var file_quorate_v1_client_service_proto_goTypes = []any{
 	(*wire.PolicyRequest)(nil),           // 12: quorate.v1.PolicyRequest
 	(*wire.AuditRequest)(nil),            // 13: quorate.v1.AuditRequest
 	(*wire.SnapshotRequest)(nil),         // 14: quorate.v1.SnapshotRequest
-	(*wire.AuditBatchRequest)(nil),       // 15: quorate.v1.AuditBatchRequest
+	(*wire.CompactAuditsRequest)(nil),    // 15: quorate.v1.CompactAuditsRequest
 	(*wire.RationaleRequest)(nil),        // 16: quorate.v1.RationaleRequest
 	(*wire.SubmitResponse)(nil),          // 17: quorate.v1.SubmitResponse
 	(*wire.Notification)(nil),            // 18: quorate.v1.Notification
@@ -79,7 +79,7 @@ var file_quorate_v1_client_service_proto_goTypes = []any{
 	(*wire.PolicyResponse)(nil),          // 28: quorate.v1.PolicyResponse
 	(*wire.AuditResponse)(nil),           // 29: quorate.v1.AuditResponse
 	(*wire.SnapshotPart)(nil),            // 30: quorate.v1.SnapshotPart
-	(*wire.AuditBatch)(nil),              // 31: quorate.v1.AuditBatch
+	(*wire.CompactAudits)(nil),           // 31: quorate.v1.CompactAudits
 	(*wire.RationaleResponse)(nil),       // 32: quorate.v1.RationaleResponse
 }
 var file_quorate_v1_client_service_proto_depIdxs = []int32{
@@ -98,7 +98,7 @@ var file_quorate_v1_client_service_proto_depIdxs = []int32{
 	12, // 12: quorate.v1.ClientService.GetPolicy:input_type -> quorate.v1.PolicyRequest
 	13, // 13: quorate.v1.ClientService.GetAudit:input_type -> quorate.v1.AuditRequest
 	14, // 14: quorate.v1.ClientService.GetSnapshot:input_type -> quorate.v1.SnapshotRequest
-	15, // 15: quorate.v1.ClientService.GetAuditBatch:input_type -> quorate.v1.AuditBatchRequest
+	15, // 15: quorate.v1.ClientService.GetCompactAudits:input_type -> quorate.v1.CompactAuditsRequest
 	16, // 16: quorate.v1.ClientService.GetRationale:input_type -> quorate.v1.RationaleRequest
 	17, // 17: quorate.v1.ClientService.Submit:output_type -> quorate.v1.SubmitResponse
 	18, // 18: quorate.v1.ClientService.Watch:output_type -> quorate.v1.Notification
@@ -115,7 +115,7 @@ var file_quorate_v1_client_service_proto_depIdxs = []int32{
 	28, // 29: quorate.v1.ClientService.GetPolicy:output_type -> quorate.v1.PolicyResponse
 	29, // 30: quorate.v1.ClientService.GetAudit:output_type -> quorate.v1.AuditResponse
 	30, // 31: quorate.v1.ClientService.GetSnapshot:output_type -> quorate.v1.SnapshotPart
-	31, // 32: quorate.v1.ClientService.GetAuditBatch:output_type -> quorate.v1.AuditBatch
+	31, // 32: quorate.v1.ClientService.GetCompactAudits:output_type -> quorate.v1.CompactAudits
 	32, // 33: quorate.v1.ClientService.GetRationale:output_type -> quorate.v1.RationaleResponse
 	17, // [17:34] is the sub-list for method output_type
 	0,  // [0:17] is the sub-list for method input_type

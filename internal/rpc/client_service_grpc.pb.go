@@ -35,7 +35,7 @@ const (
 	ClientService_GetPolicy_FullMethodName           = "/quorate.v1.ClientService/GetPolicy"
 	ClientService_GetAudit_FullMethodName            = "/quorate.v1.ClientService/GetAudit"
 	ClientService_GetSnapshot_FullMethodName         = "/quorate.v1.ClientService/GetSnapshot"
-	ClientService_GetAuditBatch_FullMethodName       = "/quorate.v1.ClientService/GetAuditBatch"
+	ClientService_GetCompactAudits_FullMethodName    = "/quorate.v1.ClientService/GetCompactAudits"
 	ClientService_GetRationale_FullMethodName        = "/quorate.v1.ClientService/GetRationale"
 )
 
@@ -81,8 +81,8 @@ type ClientServiceClient interface {
 	GetAudit(ctx context.Context, in *wire.AuditRequest, opts ...grpc.CallOption) (*wire.AuditResponse, error)
 	// GetSnapshot returns the note of the newest certified snapshot, or one part of a snapshot.
 	GetSnapshot(ctx context.Context, in *wire.SnapshotRequest, opts ...grpc.CallOption) (*wire.SnapshotPart, error)
-	// GetAuditBatch is GetAudit for several decisions, in a compact form.
-	GetAuditBatch(ctx context.Context, in *wire.AuditBatchRequest, opts ...grpc.CallOption) (*wire.AuditBatch, error)
+	// GetCompactAudits is GetAudit for several decisions, in a compact form.
+	GetCompactAudits(ctx context.Context, in *wire.CompactAuditsRequest, opts ...grpc.CallOption) (*wire.CompactAudits, error)
 	// GetRationale rebuilds one model reply from the committee's shards.
 	GetRationale(ctx context.Context, in *wire.RationaleRequest, opts ...grpc.CallOption) (*wire.RationaleResponse, error)
 }
@@ -254,10 +254,10 @@ func (c *clientServiceClient) GetSnapshot(ctx context.Context, in *wire.Snapshot
 	return out, nil
 }
 
-func (c *clientServiceClient) GetAuditBatch(ctx context.Context, in *wire.AuditBatchRequest, opts ...grpc.CallOption) (*wire.AuditBatch, error) {
+func (c *clientServiceClient) GetCompactAudits(ctx context.Context, in *wire.CompactAuditsRequest, opts ...grpc.CallOption) (*wire.CompactAudits, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(wire.AuditBatch)
-	err := c.cc.Invoke(ctx, ClientService_GetAuditBatch_FullMethodName, in, out, cOpts...)
+	out := new(wire.CompactAudits)
+	err := c.cc.Invoke(ctx, ClientService_GetCompactAudits_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -316,8 +316,8 @@ type ClientServiceServer interface {
 	GetAudit(context.Context, *wire.AuditRequest) (*wire.AuditResponse, error)
 	// GetSnapshot returns the note of the newest certified snapshot, or one part of a snapshot.
 	GetSnapshot(context.Context, *wire.SnapshotRequest) (*wire.SnapshotPart, error)
-	// GetAuditBatch is GetAudit for several decisions, in a compact form.
-	GetAuditBatch(context.Context, *wire.AuditBatchRequest) (*wire.AuditBatch, error)
+	// GetCompactAudits is GetAudit for several decisions, in a compact form.
+	GetCompactAudits(context.Context, *wire.CompactAuditsRequest) (*wire.CompactAudits, error)
 	// GetRationale rebuilds one model reply from the committee's shards.
 	GetRationale(context.Context, *wire.RationaleRequest) (*wire.RationaleResponse, error)
 	mustEmbedUnimplementedClientServiceServer()
@@ -375,8 +375,8 @@ func (UnimplementedClientServiceServer) GetAudit(context.Context, *wire.AuditReq
 func (UnimplementedClientServiceServer) GetSnapshot(context.Context, *wire.SnapshotRequest) (*wire.SnapshotPart, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetSnapshot not implemented")
 }
-func (UnimplementedClientServiceServer) GetAuditBatch(context.Context, *wire.AuditBatchRequest) (*wire.AuditBatch, error) {
-	return nil, status.Error(codes.Unimplemented, "method GetAuditBatch not implemented")
+func (UnimplementedClientServiceServer) GetCompactAudits(context.Context, *wire.CompactAuditsRequest) (*wire.CompactAudits, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetCompactAudits not implemented")
 }
 func (UnimplementedClientServiceServer) GetRationale(context.Context, *wire.RationaleRequest) (*wire.RationaleResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetRationale not implemented")
@@ -665,20 +665,20 @@ func _ClientService_GetSnapshot_Handler(srv interface{}, ctx context.Context, de
 	return interceptor(ctx, in, info, handler)
 }
 
-func _ClientService_GetAuditBatch_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(wire.AuditBatchRequest)
+func _ClientService_GetCompactAudits_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(wire.CompactAuditsRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(ClientServiceServer).GetAuditBatch(ctx, in)
+		return srv.(ClientServiceServer).GetCompactAudits(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: ClientService_GetAuditBatch_FullMethodName,
+		FullMethod: ClientService_GetCompactAudits_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ClientServiceServer).GetAuditBatch(ctx, req.(*wire.AuditBatchRequest))
+		return srv.(ClientServiceServer).GetCompactAudits(ctx, req.(*wire.CompactAuditsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -765,8 +765,8 @@ var ClientService_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _ClientService_GetSnapshot_Handler,
 		},
 		{
-			MethodName: "GetAuditBatch",
-			Handler:    _ClientService_GetAuditBatch_Handler,
+			MethodName: "GetCompactAudits",
+			Handler:    _ClientService_GetCompactAudits_Handler,
 		},
 		{
 			MethodName: "GetRationale",

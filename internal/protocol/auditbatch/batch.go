@@ -1,4 +1,4 @@
-// Package auditbatch converts between audit bundles and wire.AuditBatch, which is a third of their size in JSON.
+// Package auditbatch converts between audit bundles and wire.CompactAudits, which has their votes in binary form.
 package auditbatch
 
 import (
@@ -18,9 +18,9 @@ import (
 )
 
 const (
-	// MaxAuditCount is the bound of wire.AuditBatchRequest.RecordIndexes.
+	// MaxAuditCount is the bound of wire.CompactAuditsRequest.RecordIndexes.
 	MaxAuditCount = 16
-	// A batch ends once it has targetBytes. With one more audit of maxAuditBytes, it is within the bound of wire.AuditBatch.
+	// A batch ends once it has targetBytes. With one more audit of maxAuditBytes, it is within the bound of wire.CompactAudits.
 	targetBytes, maxAuditBytes = 256 << 10, 512 << 10
 )
 
@@ -34,15 +34,15 @@ type bundleDocument struct {
 }
 
 // Build answers request. readBundle returns nil for a record whose audit the batch must omit.
-func Build(request *wire.AuditBatchRequest, readBundle func(recordIndex uint64) (*verify.AuditBundle, error)) (*wire.AuditBatch, error) {
-	batch, byteCount := &wire.AuditBatch{}, 0
+func Build(request *wire.CompactAuditsRequest, readBundle func(recordIndex uint64) (*verify.AuditBundle, error)) (*wire.CompactAudits, error) {
+	batch, byteCount := &wire.CompactAudits{}, 0
 	var lastPolicy []byte
 	for _, recordIndex := range request.RecordIndexes {
 		bundle, err := readBundle(recordIndex)
 		if err != nil {
 			return nil, err
 		}
-		audit := &wire.BatchedAudit{}
+		audit := &wire.CompactAudit{}
 		if bundle != nil {
 			if audit.Bundle, err = json.Marshal(bundleDocument{AuditBundle: bundle}, jsontext.AllowInvalidUTF8(true)); err != nil {
 				return nil, err
@@ -51,7 +51,7 @@ func Build(request *wire.AuditBatchRequest, readBundle func(recordIndex uint64) 
 				audit.Policy = bundle.Policy
 			}
 			if audit.SizeVT() > maxAuditBytes {
-				audit = &wire.BatchedAudit{}
+				audit = &wire.CompactAudit{}
 			} else {
 				lastPolicy = bundle.Policy
 			}
@@ -63,11 +63,11 @@ func Build(request *wire.AuditBatchRequest, readBundle func(recordIndex uint64) 
 	return batch, nil
 }
 
-func encodeVotes(votes []verify.AuditVote) []*wire.BatchedVote {
-	encoded := make([]*wire.BatchedVote, len(votes))
+func encodeVotes(votes []verify.AuditVote) []*wire.CompactVote {
+	encoded := make([]*wire.CompactVote, len(votes))
 	for index := range votes {
 		proof := &votes[index].Proof
-		encoded[index] = &wire.BatchedVote{
+		encoded[index] = &wire.CompactVote{
 			Header: evidence.ConvertToWire(&proof.Header), Item: proof.Item, ItemIndex: uint32(proof.Index), Proof: bytes.Join(proof.Proof, nil), IsLate: votes[index].Late,
 		}
 	}
@@ -75,7 +75,7 @@ func encodeVotes(votes []verify.AuditVote) []*wire.BatchedVote {
 }
 
 // DecodeBundle returns the audit at index of an untrusted batch, or nil if the batch omits it. The caller must add the result, and verify the bundle.
-func DecodeBundle(batch *wire.AuditBatch, index int) (bundle *verify.AuditBundle, err error) {
+func DecodeBundle(batch *wire.CompactAudits, index int) (bundle *verify.AuditBundle, err error) {
 	audit := batch.Audits[index]
 	if len(audit.Bundle) == 0 {
 		return nil, nil
@@ -94,7 +94,7 @@ func DecodeBundle(batch *wire.AuditBatch, index int) (bundle *verify.AuditBundle
 	return bundle, err
 }
 
-func decodeVotes(encoded []*wire.BatchedVote) ([]verify.AuditVote, error) {
+func decodeVotes(encoded []*wire.CompactVote) ([]verify.AuditVote, error) {
 	votes := make([]verify.AuditVote, len(encoded))
 	for index, vote := range encoded {
 		if vote.Header == nil {

@@ -53,7 +53,7 @@ func (f *clientForger) answerCall(request any, handle func() (any, error)) (any,
 		response.Status = bytes.ReplaceAll(response.Status, []byte(`"active"`), []byte(`"excluded"`))
 	case *wire.AuditResponse:
 		response.Bundle = bytes.ReplaceAll(response.Bundle, []byte(`"approve"`), []byte(`"deny"`))
-	case *wire.AuditBatch:
+	case *wire.CompactAudits:
 		for _, audit := range response.Audits {
 			audit.Votes = audit.Votes[:len(audit.Votes)/2]
 		}

@@ -139,6 +139,7 @@ func (s *tokenStreams) reserveBytes(byteCount int) {
 
 // decodeTokens returns the text in streams, given the stored form of its dictionary.
 func decodeTokens(streams tokenStreams, stored []byte) (text []byte, err error) {
+	text = make([]byte, 0, min(tokenBytes*len(streams.symbols), MaxSegmentBytes)+2*tokenBytes)
 	for _, symbol := range streams.symbols {
 		index := int(symbol)
 		switch {
