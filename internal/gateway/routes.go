@@ -88,7 +88,7 @@ func (h *handler) listRoutes() []route {
 		{method: http.MethodPost, path: "/v1/queue/next", scope: deployment.ScopeResolve, parameters: []string{"partial", "after", "cause"}, serve: h.leaseNextItem},
 		{method: http.MethodPost, path: "/v1/queue/retry", scope: deployment.ScopeSubmit, parameters: []string{"after", "limit"}, serve: h.retryAborts},
 		{method: http.MethodGet, path: "/v1/waiting", scope: deployment.ScopeRead, parameters: []string{"partial", "after", "limit"}, serve: h.readWaiting},
-		{method: http.MethodGet, path: "/v1/export", scope: deployment.ScopeRead, parameters: []string{"after", "since", "until", "claims", "extends", "limit"}, serve: h.readExport},
+		{method: http.MethodGet, path: "/v1/export", scope: deployment.ScopeRead, parameters: []string{"after", "since", "until", "claims", "limit", "extends"}, serve: h.readExport},
 		{method: http.MethodGet, path: "/v1/status", scope: deployment.ScopeRead, parameters: []string{"committee"}, serve: h.readStatus},
 		{method: http.MethodGet, path: "/v1/policy", parameters: []string{"committee"}, serve: h.readPolicy},
 		{method: http.MethodGet, path: "/v1/evidence", scope: deployment.ScopeRead, serve: h.listEvidence},
