@@ -67,6 +67,10 @@ pending at the activation ignore all marks, because that version would pay over 
 | None waits | 86 MiB | 4,249 B | 2.5 ms | 11 s | |
 | All wait | 95 MiB | 4,265 B | 2.2 ms | 28 s | 65 s, with the same log on both copies |
 
+On real processes (`scenarios/scale/million-waiting.yaml`, one run on a busy machine), two dead nodes left about 985,000 claims waiting. A node's resident memory
+stayed between 1.4 and 1.7 GB from 560,000 claims on; there was no control run without waiting claims. A killed node was ready 0.9 s after its start, and a wiped one after 89 s.
+The waiver finalized all claims within 36 s, and the wiped node reached the same certified log size. The run's report was lost: it searched all decisions for each finalization, which it no longer does.
+
 The seeded property of the promise passed 1,500 seeds.
 
 The p99 of the wait in seconds, in three alternating runs of each build, with 13 nodes on four vCPUs and a gateway:
@@ -89,6 +93,7 @@ from four vCPUs, which is the likely cause.
 2,132 of 5,000 claims aborted on eight approvals. Bulk claims now abort only once every reachable replica has voted, and the same run aborted none.
 
 **Liars.** Beside two liars, 108 of 1,500 claims aborted and the rest were held. All were paid after the waiver and one retry.
+In single runs on a busy machine, the p99 was 10.0 s beside four `exhaust` adversaries, and 9.1 s in `false-recovery-data.yaml`, without a violation.
 
 **Capacity.** Offered 2,500 claims a second on 32 vCPUs, version 4 decided 2,246, 2,336 and 2,310, at 13.2, 10.8 and 11.1 ms of processor time each. Version 5 decided 2,400, 2,404 and 2,390,
 at 10.4, 10.3 and 10.2 ms. Aborts rose from 0.12% to 0.22% of the claims, because every contest counts.

@@ -300,6 +300,9 @@ func (r *run) addStandings(report *Report, decided []*history.Attempt, statuses 
 		return cmp.Or(cmp.Compare(a.Position.Committee, b.Position.Committee), cmp.Compare(a.Position.Index, b.Position.Index))
 	})
 	for _, event := range slices.CompactFunc(events, func(a, b history.Event) bool { return a.Position == b.Position }) {
+		if event.Recalibration == nil && event.Standing == nil && event.Exclusion == nil {
+			continue
+		}
 		var atSeconds float64
 		for _, attempt := range decided {
 			atSeconds = attempt.DecidedAt.Seconds()
