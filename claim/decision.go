@@ -73,6 +73,8 @@ type Decision struct {
 	QueueCause string `json:"queue_cause,omitzero"`
 	// MembershipEpoch is the epoch whose voters and families have made the decision. They also finalize it.
 	MembershipEpoch uint32 `json:"membership_epoch,omitzero"`
+	// Timing exists from rules version 5.
+	Timing *Timing `json:"timing,omitzero"`
 	// RulesVersion is the version of the replicated rules that the attempt pinned.
 	RulesVersion uint32 `json:"rules_version,omitzero"`
 	// Terms is what later amendments and resolutions of the history are checked against.

@@ -66,6 +66,11 @@ type Answer struct {
 	// that rule could not be evaluated.
 	FailedRule      string `json:"failed_rule,omitzero"`
 	FailedRuleError string `json:"failed_rule_error,omitzero"`
+
+	// From rules version 5, a replica reports the tokens of its model call, and its own clock at the ballot.
+	PromptTokens     uint32 `json:"prompt_tokens,omitzero"`
+	CompletionTokens uint32 `json:"completion_tokens,omitzero"`
+	UnixMilliseconds int64  `json:"unix_ms,omitzero"`
 }
 
 // SetRationale stores the model's raw reply in the member that can hold it.

@@ -29,6 +29,8 @@ const (
 	KindLateDissent   = "late_dissent"
 	KindLateBallots   = "late_ballots"
 	KindFinalization  = "finalization"
+	KindReview        = "review"
+	KindUsage         = "usage"
 )
 
 // Entry is one record of the log. Exactly the field that Kind names is set. Its JSON is that
@@ -47,6 +49,8 @@ type Entry struct {
 	LateDissent   *LateDissent
 	LateBallots   *LateBallots
 	Finalization  *Finalization
+	Review        *Review
+	Usage         *Usage
 	// Time is the "time" member of every kind but a decision, which has its own. Use GetTime.
 	Time time.Time
 }
@@ -232,6 +236,10 @@ func (e Entry) MarshalJSON() ([]byte, error) {
 		value = tagged[LateBallots]{KindLateBallots, e.LateBallots, e.Time}
 	case e.Finalization != nil:
 		value = tagged[Finalization]{KindFinalization, e.Finalization, e.Time}
+	case e.Review != nil:
+		value = tagged[Review]{KindReview, e.Review, e.Time}
+	case e.Usage != nil:
+		value = tagged[Usage]{KindUsage, e.Usage, e.Time}
 	default:
 		return nil, fmt.Errorf("record of kind %q has no body", e.Kind)
 	}
@@ -279,6 +287,10 @@ func (e *Entry) UnmarshalJSON(data []byte) (err error) {
 		e.LateBallots, e.Time, err = decodeBody[LateBallots](data)
 	case KindFinalization:
 		e.Finalization, e.Time, err = decodeBody[Finalization](data)
+	case KindReview:
+		e.Review, e.Time, err = decodeBody[Review](data)
+	case KindUsage:
+		e.Usage, e.Time, err = decodeBody[Usage](data)
 	default:
 		err = fmt.Errorf("kind %.64q is unknown", header.Kind)
 	}

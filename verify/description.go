@@ -2,6 +2,7 @@ package verify
 
 import (
 	"fmt"
+	"time"
 	"slices"
 
 	"github.com/lorvane/quorate/claim"
@@ -34,6 +35,10 @@ func DescribeEntry(entry record.Entry) string {
 		return fmt.Sprintf("claim %s: %s%s", entry.Finalization.ClaimID, describeFinalization(entry.Finalization), describeSimulation(entry.Finalization.Simulated))
 	case entry.LateBallots != nil:
 		return fmt.Sprintf("late ballots on open commits: %d", len(entry.LateBallots.Ballots))
+	case entry.Review != nil:
+		return describeReview(entry.Review)
+	case entry.Usage != nil:
+		return fmt.Sprintf("tokens that %d replicas reported for the minute from %s", len(entry.Usage.Replicas), entry.Usage.Start.Format(time.RFC3339))
 	case entry.Rules != nil:
 		return fmt.Sprintf("rules version %d took effect", entry.Rules.Version)
 	case entry.Revocation != nil:
@@ -147,4 +152,12 @@ func describeAudit(bundle *AuditBundle) string {
 		text += "; unreachable nodes may hold some of them"
 	}
 	return text
+}
+
+func describeReview(review *record.Review) string {
+	relation := "differs from"
+	if review.Agrees {
+		relation = "agrees with"
+	}
+	return fmt.Sprintf("claim %s: a review (%s, %d cents) %s the commit, and changes no total", review.ClaimID, review.Verdict, review.PayoutCents, relation)
 }

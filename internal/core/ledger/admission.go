@@ -11,6 +11,7 @@ import (
 	"github.com/lorvane/quorate/internal/core/ledger/auditlog"
 	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/record"
 )
 
 // submissionSource is a submission with its authenticated batch and its position in the audit log.
@@ -75,6 +76,9 @@ func (e *execution) executeSubmission(source submissionSource) (*wire.Receipt, e
 	if err != nil {
 		return newFieldRefusal(wire.AdmissionStatus_ADMISSION_STATUS_INVALID_CLAIM, err), nil
 	}
+	if record.IsReviewRequest(source.Resolution) && e.GetRules().Histories.HasBlindReviews {
+		return e.executeBlindReview(source.Resolution, submitter)
+	}
 	if len(source.Resolution) > 0 {
 		return e.executeResolution(source, submitter)
 	}
@@ -111,6 +115,7 @@ func (e *execution) executeSubmission(source submissionSource) (*wire.Receipt, e
 	opened := newTally(&wire.Tally{
 		ClaimLocation: source.location, SubmissionIndex: source.index, ClaimBytes: uint32(len(source.Claim)),
 		RulesVersion: e.GetRules().Version, ClientKey: source.batch.ClientKey, TokenName: strings.Clone(token), IsBulk: source.options.IsBulk,
+		Timing: e.newTallyTiming(),
 	}, facts, e.policy)
 	head := signing.AdvanceHistoryHead(state.HeadDigest, opened.claimDigest)
 	opened.HistoryHead = head[:]
@@ -119,6 +124,9 @@ func (e *execution) executeSubmission(source submissionSource) (*wire.Receipt, e
 	e.auditLog.RetainClaim(opened.ClaimLocation)
 	e.auditLog.AddSubmission(source.location, source.index, submitted.ID, &wire.SubmissionText{Claim: source.Claim})
 	if e.mustWait(opened) {
+		if opened.Timing != nil {
+			opened.Timing.LineTimeMs = e.state.TimeMs
+		}
 		e.joinLine(opened, source.batch)
 		return &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_WAITING}, nil
 	}

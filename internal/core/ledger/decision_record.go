@@ -38,6 +38,7 @@ func (l *Ledger) buildDecision(open *tally, prior priorHistory, ballots *ballotB
 		VotesDigest: decision.ComputeVotesDigest(input, digests[:]),
 		Simulated:   l.config.Simulated, RulesVersion: open.RulesVersion, Terms: open.facts.GetSummary(),
 		Submitter: open.getSubmitter(), Time: l.GetTime(), MembershipEpoch: open.Input.MembershipEpoch,
+		Timing: buildTiming(open, len(input.Ballots)),
 	}
 	decided.Explanation = l.selectRule(open).Explain(input, decision.Result{Outcome: decided.Outcome, AbortReason: decided.AbortReason}, open.policy)
 	if decided.Outcome == claim.SemanticCommit {
@@ -65,7 +66,7 @@ func (l *Ledger) appendDecision(open *tally) (uint64, error) {
 		built = l.buildRecord(open, prior, &l.ballots)
 	}
 	open.ClientKey, open.TokenName, open.FollowsDissent = nil, "", built.entry.Decision.FollowsDissent
-	open.IsOpenCommit = built.entry.Decision.IsOpen()
+	open.IsOpenCommit, open.Timing = built.entry.Decision.IsOpen(), nil
 	recordIndex := l.log.AppendRecord(built.encoded)
 	l.publisher.recordEmittedTally(open)
 	return recordIndex, l.indexRecord(built.entry, recordIndex)

@@ -16,6 +16,8 @@ func (l *Ledger) indexRecord(entry record.Entry, recordIndex uint64) error {
 		return l.index.IndexLateBallots(entry.LateBallots.Ballots)
 	case entry.Admin != nil && entry.Admin.Applied && entry.Admin.Command.IsHistoryCommand():
 		return l.index.IndexHistoryCommand(&entry.Admin.Command, recordIndex)
+	case entry.Review != nil:
+		return l.index.IndexBlindReview(entry.Review.ClaimID, recordIndex)
 	case entry.Rules != nil:
 		return checkRulesVersion(entry.Rules.Version)
 	case entry.Admin != nil && entry.Admin.Applied && entry.Admin.Command.Action == record.ActionSetPolicy:

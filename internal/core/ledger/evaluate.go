@@ -146,6 +146,9 @@ func (e *evaluation) recordResult(open *tally, awaitedMask uint64, result decisi
 	for index, replica := range result.Supporters {
 		open.Pending.Supporters[index] = uint32(replica)
 	}
+	if open.Timing != nil {
+		open.Timing.Trigger = string(e.findTrigger(open, awaitedMask))
+	}
 	e.decided = append(e.decided, open)
 	if open.isFirstInHistory {
 		open.record = e.buildRecord(open, priorHistory{}, &e.ballots)

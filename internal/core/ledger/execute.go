@@ -109,6 +109,7 @@ func (l *Ledger) Execute(blocks []*block.Block) (Effects, error) {
 	e.isReevaluationDue, l.state.IsReevaluationDue = l.state.IsReevaluationDue, false
 	l.state.CommitIndex++
 	l.auditLog.BeginCommit()
+	e.appendUsage()
 	for _, replica := range l.state.Replicas {
 		for _, wasted := range [...]*uint64{&replica.WastedMicroseconds, &replica.WastedDocumentMicroseconds} {
 			*wasted -= min(*wasted, l.GetRules().Voting.WastedMicrosecondsPerCommit)
@@ -138,6 +139,7 @@ func (l *Ledger) Execute(blocks []*block.Block) (Effects, error) {
 		return Effects{}, err
 	}
 	l.auditLog.AppendReturnedClaims()
+	e.stampTallies()
 	if err := e.finalizeCommits(); err != nil {
 		return Effects{}, err
 	}

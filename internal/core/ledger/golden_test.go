@@ -194,6 +194,9 @@ func recordGoldenInput(t *testing.T) goldenInput {
 	f.executeSubmissions(f.newResolution("verdict~1", 2, denial, newClaim("verdict~1", 1)), f.newSubmission(newClaim("verdict", 2)))
 	f.executeEveryEndOfAWait()
 	f.executeHoldsAndWaits()
+	f.executeVotesWithUsage()
+	f.decidePattern("reviewed", allApprove)
+	f.submitBlindReview("reviewed", claim.Deny, 0)
 
 	f.executeCommand(record.AdminCommand{Action: record.ActionSetPolicy, Policy: editDefaultPolicy(`"tiers":`, `"facts":[{"name":"currency","type":"string"}],"tiers":`)})
 	declared := newClaim("declared", 1)
@@ -225,6 +228,7 @@ func recordGoldenInput(t *testing.T) goldenInput {
 	}
 	for _, kind := range []string{
 		record.KindRevocation, record.KindResolution, record.KindRecalibration, record.KindExclusion, record.KindEpoch, record.KindLateBallots, record.KindFinalization,
+		record.KindReview, record.KindUsage,
 	} {
 		require.Contains(t, kinds, kind)
 	}

@@ -22,6 +22,7 @@ type preparation struct {
 type checkedVote struct {
 	tally *tally
 	vote  countedVote
+	usage decision.Usage
 }
 
 func (l *Ledger) prepareCommit(blocks []*block.Block) preparation {
@@ -59,6 +60,6 @@ func (l *Ledger) checkVotes(delivered *block.Block, firstIndex int, results []ch
 		if open == nil || vote.Ordinal != decision.FirstOrdinal || open.checkedMask.Or(authorBit)&authorBit != 0 || !open.isValidForm(decision.ParseForm(vote)) {
 			continue
 		}
-		results[offset] = checkedVote{open, l.newCountedVote(itemPosition{delivered, firstIndex + offset}, vote, sha256.Sum256(encoded))}
+		results[offset] = checkedVote{open, l.newCountedVote(itemPosition{delivered, firstIndex + offset}, vote, sha256.Sum256(encoded)), decision.ParseUsage(vote)}
 	}
 }

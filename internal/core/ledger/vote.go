@@ -32,6 +32,7 @@ func (e *execution) executeCheckedVote(checked *checkedVote) bool {
 	e.observeVote(int(checked.vote.replica))
 	e.touchTally(checked.tally)
 	e.countVote(checked.tally, checked.vote)
+	e.addUsage(int(checked.vote.replica), checked.usage)
 	return true
 }
 
@@ -66,6 +67,7 @@ func (e *execution) executeVote(delivered *block.Block, itemIndex int, vote *wir
 		return false
 	}
 	e.countVote(open, e.newCountedVote(itemPosition{delivered, itemIndex}, vote, itemDigest))
+	e.addUsage(delivered.Author, decision.ParseUsage(vote))
 	return true
 }
 

@@ -28,6 +28,8 @@ type Histories struct {
 	// waiver, a release timeout, and the finalization of a predecessor. Each costs an estimated ReviewMicroseconds.
 	MaxReviewsPerCommit int
 	ReviewMicroseconds  uint64
+	// HasBlindReviews enables review records.
+	HasBlindReviews bool
 	// MaxLateBallotsPerRecord keeps a record of late ballots below 512 KiB.
 	MaxLateBallotsPerRecord int
 	// HasErasure enables erasures and legal holds. A record then holds only a salted digest of a note, and the audit log
@@ -54,5 +56,6 @@ func newHistoriesVersion5() Histories {
 	version5.MaxReviewsPerCommit, version5.ReviewMicroseconds = 128, 80
 	version5.AllowsDenialOfVerdictCommit = true
 	version5.HasErasure, version5.MaxLegalHolds = true, 16_384
+	version5.HasBlindReviews = true
 	return version5
 }

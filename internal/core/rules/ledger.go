@@ -39,6 +39,8 @@ type Ledger struct {
 	// MaxClientKeys is the number of current and revoked client keys at which no further one is added. If it
 	// is 0, there is no limit, and the ledger forgets a revoked key.
 	MaxClientKeys int
+	// With RecordsTiming, a decision has the times of its admission and its ballots. With RecordsUsage, the log has usage records.
+	RecordsTiming, RecordsUsage bool
 	// With LinksEpochs, an epoch record names its log and its predecessor.
 	LinksEpochs bool
 	// With SeparatesKeyRoles, no command gives a current or retired key of a replica, a client or an admin another role.
@@ -138,6 +140,7 @@ func newLedgerVersion4() Ledger {
 func newLedgerVersion5() Ledger {
 	version5 := newLedgerVersion4()
 	version5.AwaitsOverturnClocks = true
+	version5.RecordsTiming, version5.RecordsUsage = true, true
 	version5.MaxUnsupportedCount, version5.TrialAttemptCount, version5.HasSubmissionOptions = 0, 0, true
 	version5.SeparatesKeyRoles = true
 	version5.HasArchiveSettings = true

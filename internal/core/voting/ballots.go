@@ -51,8 +51,16 @@ func (p *Participant) AddVote(vote *wire.Vote) {
 		return
 	}
 	vote.Ordinal, vote.RulesVersion = decision.FirstOrdinal, ballot.attempt.RulesVersion
+	usage := decision.ParseUsage(vote)
+	if usage.UnixMilliseconds == 0 && !p.state.WallClock.IsZero() {
+		usage.UnixMilliseconds = p.state.WallClock.UnixMilli()
+	}
+	vote.Context = nil
 	if ballot.recordIndex != nil {
 		vote.Ordinal, vote.Context = decision.LateOrdinal, ledger.EncodeLateVoteContext(*ballot.recordIndex, ballot.attempt.Facts)
+	}
+	if vote.RulesVersion >= decision.UsageRulesVersion {
+		vote.Context = append(vote.Context, usage.Encode()...)
 	}
 	p.queueVote(vote, encodeVote(vote))
 }

@@ -106,6 +106,7 @@ func (e *Evaluation) newVote(attempt *Attempt) *wire.Vote {
 	}
 	return &wire.Vote{
 		Subject: bytes.Clone(attempt.Subject[:]), Ordinal: decision.FirstOrdinal,
+		Context:       decision.Usage{PromptTokens: uint32(e.PromptTokenCount), CompletionTokens: uint32(e.CompletionTokenCount)}.Encode(),
 		PromptVersion: e.PromptVersion, ModelName: e.ModelName, PromptDigest: e.PromptDigest,
 		Verdict: uint32(e.Form.Verdict), PayoutCents: e.Form.PayoutCents, ReasonCodes: e.Form.ReasonCodes,
 		AbstentionReason: e.AbstentionReason,

@@ -47,6 +47,8 @@ func NewAnswer(vote *wire.Vote) record.Answer {
 		answer.RulesVersion, answer.ModelName, answer.PromptDigest = vote.RulesVersion, sanitize(vote.ModelName), hex.EncodeToString(vote.PromptDigest)
 		answer.FailedRule, answer.FailedRuleError = sanitize(vote.FailedRule), sanitize(vote.FailedRuleError)
 	}
+	usage := decision.ParseUsage(vote)
+	answer.PromptTokens, answer.CompletionTokens, answer.UnixMilliseconds = usage.PromptTokens, usage.CompletionTokens, usage.UnixMilliseconds
 	for _, code := range vote.ReasonCodes {
 		answer.ReasonCodes = append(answer.ReasonCodes, sanitize(code))
 	}

@@ -178,7 +178,7 @@ type Submission struct {
 	// The name of the gateway token that made the request, with its authority; see claim.FormatToken.
 	// wire.SubmissionOptions may follow it.
 	TokenName string `protobuf:"bytes,3,opt,name=token_name,json=tokenName,proto3" json:"token_name,omitempty"`
-	// The JSON of a record.ResolutionRequest. If it is present, no vote is held.
+	// The JSON of a record.ResolutionRequest or a record.ReviewRequest. If it is present, no vote is held.
 	Resolution    []byte `protobuf:"bytes,4,opt,name=resolution,proto3" json:"resolution,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -190,8 +190,11 @@ type LedgerState struct {
 	// In the order in which they were added.
 	LegalHolds         []*LegalHold `protobuf:"bytes,90,rep,name=legal_holds,json=legalHolds,proto3" json:"legal_holds,omitempty"`
 	ErasedHistoryCount uint64       `protobuf:"varint,91,opt,name=erased_history_count,json=erasedHistoryCount,proto3" json:"erased_history_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The token counts that no record holds yet, in replica order, and the start of their interval.
+	Usage         []*UsageSum `protobuf:"bytes,150,rep,name=usage,proto3" json:"usage,omitempty"`
+	UsageStartMs  int64       `protobuf:"varint,151,opt,name=usage_start_ms,json=usageStartMs,proto3" json:"usage_start_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LedgerState) Reset() {
@@ -497,6 +500,88 @@ func (x *LedgerState) GetErasedHistoryCount() uint64 {
 	return 0
 }
 
+func (x *LedgerState) GetUsage() []*UsageSum {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
+func (x *LedgerState) GetUsageStartMs() int64 {
+	if x != nil {
+		return x.UsageStartMs
+	}
+	return 0
+}
+
+type UsageSum struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Replica          uint32                 `protobuf:"varint,1,opt,name=replica,proto3" json:"replica,omitempty"`
+	BallotCount      uint64                 `protobuf:"varint,2,opt,name=ballot_count,json=ballotCount,proto3" json:"ballot_count,omitempty"`
+	PromptTokens     uint64                 `protobuf:"varint,3,opt,name=prompt_tokens,json=promptTokens,proto3" json:"prompt_tokens,omitempty"`
+	CompletionTokens uint64                 `protobuf:"varint,4,opt,name=completion_tokens,json=completionTokens,proto3" json:"completion_tokens,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *UsageSum) Reset() {
+	*x = UsageSum{}
+	mi := &file_quorate_v1_ledger_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsageSum) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsageSum) ProtoMessage() {}
+
+func (x *UsageSum) ProtoReflect() protoreflect.Message {
+	mi := &file_quorate_v1_ledger_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsageSum.ProtoReflect.Descriptor instead.
+func (*UsageSum) Descriptor() ([]byte, []int) {
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *UsageSum) GetReplica() uint32 {
+	if x != nil {
+		return x.Replica
+	}
+	return 0
+}
+
+func (x *UsageSum) GetBallotCount() uint64 {
+	if x != nil {
+		return x.BallotCount
+	}
+	return 0
+}
+
+func (x *UsageSum) GetPromptTokens() uint64 {
+	if x != nil {
+		return x.PromptTokens
+	}
+	return 0
+}
+
+func (x *UsageSum) GetCompletionTokens() uint64 {
+	if x != nil {
+		return x.CompletionTokens
+	}
+	return 0
+}
+
 // LegalHold protects a history from erasure and retention.
 type LegalHold struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -510,7 +595,7 @@ type LegalHold struct {
 
 func (x *LegalHold) Reset() {
 	*x = LegalHold{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[2]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -522,7 +607,7 @@ func (x *LegalHold) String() string {
 func (*LegalHold) ProtoMessage() {}
 
 func (x *LegalHold) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[2]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -535,7 +620,7 @@ func (x *LegalHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegalHold.ProtoReflect.Descriptor instead.
 func (*LegalHold) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{2}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LegalHold) GetOriginalId() string {
@@ -568,7 +653,7 @@ type ArchiveSettings struct {
 
 func (x *ArchiveSettings) Reset() {
 	*x = ArchiveSettings{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[3]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -580,7 +665,7 @@ func (x *ArchiveSettings) String() string {
 func (*ArchiveSettings) ProtoMessage() {}
 
 func (x *ArchiveSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[3]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -593,7 +678,7 @@ func (x *ArchiveSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveSettings.ProtoReflect.Descriptor instead.
 func (*ArchiveSettings) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{3}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ArchiveSettings) GetUrls() []string {
@@ -614,7 +699,7 @@ type MembershipState struct {
 
 func (x *MembershipState) Reset() {
 	*x = MembershipState{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[4]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +711,7 @@ func (x *MembershipState) String() string {
 func (*MembershipState) ProtoMessage() {}
 
 func (x *MembershipState) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[4]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +724,7 @@ func (x *MembershipState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipState.ProtoReflect.Descriptor instead.
 func (*MembershipState) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{4}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MembershipState) GetEpoch() uint32 {
@@ -668,7 +753,7 @@ type MemberState struct {
 
 func (x *MemberState) Reset() {
 	*x = MemberState{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[5]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +765,7 @@ func (x *MemberState) String() string {
 func (*MemberState) ProtoMessage() {}
 
 func (x *MemberState) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[5]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +778,7 @@ func (x *MemberState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberState.ProtoReflect.Descriptor instead.
 func (*MemberState) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MemberState) GetFamily() string {
@@ -732,7 +817,7 @@ type OpenOverturn struct {
 
 func (x *OpenOverturn) Reset() {
 	*x = OpenOverturn{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[6]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -744,7 +829,7 @@ func (x *OpenOverturn) String() string {
 func (*OpenOverturn) ProtoMessage() {}
 
 func (x *OpenOverturn) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[6]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -757,7 +842,7 @@ func (x *OpenOverturn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenOverturn.ProtoReflect.Descriptor instead.
 func (*OpenOverturn) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *OpenOverturn) GetTally() *Tally {
@@ -796,7 +881,7 @@ type VoidBatches struct {
 
 func (x *VoidBatches) Reset() {
 	*x = VoidBatches{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[7]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -808,7 +893,7 @@ func (x *VoidBatches) String() string {
 func (*VoidBatches) ProtoMessage() {}
 
 func (x *VoidBatches) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[7]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +906,7 @@ func (x *VoidBatches) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoidBatches.ProtoReflect.Descriptor instead.
 func (*VoidBatches) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *VoidBatches) GetClientKey() []byte {
@@ -857,7 +942,7 @@ type VoidSession struct {
 
 func (x *VoidSession) Reset() {
 	*x = VoidSession{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[8]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -869,7 +954,7 @@ func (x *VoidSession) String() string {
 func (*VoidSession) ProtoMessage() {}
 
 func (x *VoidSession) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[8]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -882,7 +967,7 @@ func (x *VoidSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoidSession.ProtoReflect.Descriptor instead.
 func (*VoidSession) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *VoidSession) GetSession() uint64 {
@@ -916,7 +1001,7 @@ type AuthorizedClient struct {
 
 func (x *AuthorizedClient) Reset() {
 	*x = AuthorizedClient{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[9]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +1013,7 @@ func (x *AuthorizedClient) String() string {
 func (*AuthorizedClient) ProtoMessage() {}
 
 func (x *AuthorizedClient) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[9]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +1026,7 @@ func (x *AuthorizedClient) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthorizedClient.ProtoReflect.Descriptor instead.
 func (*AuthorizedClient) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AuthorizedClient) GetName() string {
@@ -971,6 +1056,8 @@ type ClaimRow struct {
 	LateDissentRecordIndex *uint64 `protobuf:"varint,14,opt,name=late_dissent_record_index,json=lateDissentRecordIndex,proto3,oneof" json:"late_dissent_record_index,omitempty"`
 	// The newest finalization of the commit.
 	FinalizationRecordIndex *uint64 `protobuf:"varint,16,opt,name=finalization_record_index,json=finalizationRecordIndex,proto3,oneof" json:"finalization_record_index,omitempty"`
+	// A person's review of the commit.
+	ReviewRecordIndex *uint64 `protobuf:"varint,40,opt,name=review_record_index,json=reviewRecordIndex,proto3,oneof" json:"review_record_index,omitempty"`
 	// The remaining fields describe the history, in the row of its original claim ID only.
 	// The number of records, and the newest decision.
 	DecidedCount            uint64  `protobuf:"varint,3,opt,name=decided_count,json=decidedCount,proto3" json:"decided_count,omitempty"`
@@ -1007,7 +1094,7 @@ type ClaimRow struct {
 
 func (x *ClaimRow) Reset() {
 	*x = ClaimRow{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[10]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1106,7 @@ func (x *ClaimRow) String() string {
 func (*ClaimRow) ProtoMessage() {}
 
 func (x *ClaimRow) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[10]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1119,7 @@ func (x *ClaimRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRow.ProtoReflect.Descriptor instead.
 func (*ClaimRow) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ClaimRow) GetAttempts() []*DecidedAttempt {
@@ -1073,6 +1160,13 @@ func (x *ClaimRow) GetLateDissentRecordIndex() uint64 {
 func (x *ClaimRow) GetFinalizationRecordIndex() uint64 {
 	if x != nil && x.FinalizationRecordIndex != nil {
 		return *x.FinalizationRecordIndex
+	}
+	return 0
+}
+
+func (x *ClaimRow) GetReviewRecordIndex() uint64 {
+	if x != nil && x.ReviewRecordIndex != nil {
+		return *x.ReviewRecordIndex
 	}
 	return 0
 }
@@ -1213,7 +1307,7 @@ type DecidedAttempt struct {
 
 func (x *DecidedAttempt) Reset() {
 	*x = DecidedAttempt{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[11]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1225,7 +1319,7 @@ func (x *DecidedAttempt) String() string {
 func (*DecidedAttempt) ProtoMessage() {}
 
 func (x *DecidedAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[11]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1238,7 +1332,7 @@ func (x *DecidedAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecidedAttempt.ProtoReflect.Descriptor instead.
 func (*DecidedAttempt) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DecidedAttempt) GetClaimDigest() []byte {
@@ -1281,7 +1375,7 @@ type LedgerManifest struct {
 
 func (x *LedgerManifest) Reset() {
 	*x = LedgerManifest{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[12]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1387,7 @@ func (x *LedgerManifest) String() string {
 func (*LedgerManifest) ProtoMessage() {}
 
 func (x *LedgerManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[12]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1400,7 @@ func (x *LedgerManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerManifest.ProtoReflect.Descriptor instead.
 func (*LedgerManifest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LedgerManifest) GetVersion() uint32 {
@@ -1391,7 +1485,7 @@ type ArchiveGap struct {
 
 func (x *ArchiveGap) Reset() {
 	*x = ArchiveGap{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[13]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1497,7 @@ func (x *ArchiveGap) String() string {
 func (*ArchiveGap) ProtoMessage() {}
 
 func (x *ArchiveGap) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[13]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1510,7 @@ func (x *ArchiveGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveGap.ProtoReflect.Descriptor instead.
 func (*ArchiveGap) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ArchiveGap) GetFirstIndex() uint64 {
@@ -1454,7 +1548,7 @@ const file_quorate_v1_ledger_proto_rawDesc = "" +
 	"\blog_root\x18\x05 \x01(\fR\alogRoot\x12\x1a\n" +
 	"\bpolicies\x18\x06 \x03(\fR\bpolicies\x12 \n" +
 	"\vcalibration\x18\a \x01(\fR\vcalibration\x12+\n" +
-	"\atallies\x18\b \x03(\v2\x11.quorate.v1.TallyR\atallies\"\xef\r\n" +
+	"\atallies\x18\b \x03(\v2\x11.quorate.v1.TallyR\atallies\"\xc3\x0e\n" +
 	"\vLedgerState\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12'\n" +
 	"\x0fadmission_count\x18\x02 \x01(\x04R\x0eadmissionCount\x12\x14\n" +
@@ -1501,8 +1595,15 @@ const file_quorate_v1_ledger_proto_rawDesc = "" +
 	"\x10archive_settings\x18n \x01(\v2\x1b.quorate.v1.ArchiveSettingsR\x0farchiveSettings\x126\n" +
 	"\vlegal_holds\x18Z \x03(\v2\x15.quorate.v1.LegalHoldR\n" +
 	"legalHolds\x120\n" +
-	"\x14erased_history_count\x18[ \x01(\x04R\x12erasedHistoryCountB\x10\n" +
-	"\x0e_review_cursor\"~\n" +
+	"\x14erased_history_count\x18[ \x01(\x04R\x12erasedHistoryCount\x12+\n" +
+	"\x05usage\x18\x96\x01 \x03(\v2\x14.quorate.v1.UsageSumR\x05usage\x12%\n" +
+	"\x0eusage_start_ms\x18\x97\x01 \x01(\x03R\fusageStartMsB\x10\n" +
+	"\x0e_review_cursor\"\x99\x01\n" +
+	"\bUsageSum\x12\x18\n" +
+	"\areplica\x18\x01 \x01(\rR\areplica\x12!\n" +
+	"\fballot_count\x18\x02 \x01(\x04R\vballotCount\x12#\n" +
+	"\rprompt_tokens\x18\x03 \x01(\x04R\fpromptTokens\x12+\n" +
+	"\x11completion_tokens\x18\x04 \x01(\x04R\x10completionTokens\"~\n" +
 	"\tLegalHold\x12\x1f\n" +
 	"\voriginal_id\x18\x01 \x01(\tR\n" +
 	"originalId\x12,\n" +
@@ -1534,37 +1635,39 @@ const file_quorate_v1_ledger_proto_rawDesc = "" +
 	"\x10AuthorizedClient\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x02 \x01(\fR\tpublicKey\"\xf7\v\n" +
+	"public_key\x18\x02 \x01(\fR\tpublicKey\"\xc4\f\n" +
 	"\bClaimRow\x126\n" +
 	"\battempts\x18\x01 \x03(\v2\x1a.quorate.v1.DecidedAttemptR\battempts\x12\x1c\n" +
 	"\tcommitted\x18\x02 \x01(\bR\tcommitted\x12;\n" +
 	"\x17resolution_record_index\x18\b \x01(\x04H\x00R\x15resolutionRecordIndex\x88\x01\x01\x12-\n" +
 	"\x12disagreement_count\x18\t \x01(\rR\x11disagreementCount\x12>\n" +
 	"\x19late_dissent_record_index\x18\x0e \x01(\x04H\x01R\x16lateDissentRecordIndex\x88\x01\x01\x12?\n" +
-	"\x19finalization_record_index\x18\x10 \x01(\x04H\x02R\x17finalizationRecordIndex\x88\x01\x01\x12#\n" +
+	"\x19finalization_record_index\x18\x10 \x01(\x04H\x02R\x17finalizationRecordIndex\x88\x01\x01\x123\n" +
+	"\x13review_record_index\x18( \x01(\x04H\x03R\x11reviewRecordIndex\x88\x01\x01\x12#\n" +
 	"\rdecided_count\x18\x03 \x01(\x04R\fdecidedCount\x12.\n" +
 	"\x13latest_record_index\x18\x04 \x01(\x04R\x11latestRecordIndex\x12@\n" +
-	"\x1alatest_commit_record_index\x18\x05 \x01(\x04H\x03R\x17latestCommitRecordIndex\x88\x01\x01\x12)\n" +
+	"\x1alatest_commit_record_index\x18\x05 \x01(\x04H\x04R\x17latestCommitRecordIndex\x88\x01\x01\x12)\n" +
 	"\x10amendment_digest\x18\x06 \x01(\fR\x0famendmentDigest\x12\x12\n" +
 	"\x04head\x18\a \x01(\fR\x04head\x12H\n" +
 	"\x1elatest_resolution_record_index\x18\n" +
-	" \x01(\x04H\x04R\x1blatestResolutionRecordIndex\x88\x01\x01\x12#\n" +
+	" \x01(\x04H\x05R\x1blatestResolutionRecordIndex\x88\x01\x01\x12#\n" +
 	"\rawarded_cents\x18\v \x01(\x03R\fawardedCents\x12=\n" +
 	"\x1bprevious_claim_record_index\x18\f \x01(\x04R\x18previousClaimRecordIndex\x12\x1f\n" +
 	"\vqueue_cause\x18\r \x01(\tR\n" +
 	"queueCause\x12K\n" +
-	" latest_late_dissent_record_index\x18\x0f \x01(\x04H\x05R\x1clatestLateDissentRecordIndex\x88\x01\x01\x12L\n" +
-	" latest_finalization_record_index\x18\x11 \x01(\x04H\x06R\x1dlatestFinalizationRecordIndex\x88\x01\x01\x12#\n" +
+	" latest_late_dissent_record_index\x18\x0f \x01(\x04H\x06R\x1clatestLateDissentRecordIndex\x88\x01\x01\x12L\n" +
+	" latest_finalization_record_index\x18\x11 \x01(\x04H\aR\x1dlatestFinalizationRecordIndex\x88\x01\x01\x12#\n" +
 	"\rwaiting_count\x18\x12 \x01(\x04R\fwaitingCount\x12;\n" +
 	"\x1afirst_waiting_record_index\x18\x15 \x01(\x04R\x17firstWaitingRecordIndex\x12#\n" +
 	"\rwaiting_cents\x18\x16 \x01(\x03R\fwaitingCents\x12.\n" +
 	"\x13first_open_sequence\x18\x13 \x01(\x04R\x11firstOpenSequence\x12%\n" +
 	"\x0equeue_sequence\x18\x14 \x01(\x04R\rqueueSequence\x125\n" +
-	"\x14erasure_record_index\x18\x1e \x01(\x04H\aR\x12erasureRecordIndex\x88\x01\x01\x12:\n" +
-	"\x17legal_hold_record_index\x18\x1f \x01(\x04H\bR\x14legalHoldRecordIndex\x88\x01\x01B\x1a\n" +
+	"\x14erasure_record_index\x18\x1e \x01(\x04H\bR\x12erasureRecordIndex\x88\x01\x01\x12:\n" +
+	"\x17legal_hold_record_index\x18\x1f \x01(\x04H\tR\x14legalHoldRecordIndex\x88\x01\x01B\x1a\n" +
 	"\x18_resolution_record_indexB\x1c\n" +
 	"\x1a_late_dissent_record_indexB\x1c\n" +
-	"\x1a_finalization_record_indexB\x1d\n" +
+	"\x1a_finalization_record_indexB\x16\n" +
+	"\x14_review_record_indexB\x1d\n" +
 	"\x1b_latest_commit_record_indexB!\n" +
 	"\x1f_latest_resolution_record_indexB#\n" +
 	"!_latest_late_dissent_record_indexB#\n" +
@@ -1605,52 +1708,54 @@ func file_quorate_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_quorate_v1_ledger_proto_rawDescData
 }
 
-var file_quorate_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_quorate_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_quorate_v1_ledger_proto_goTypes = []any{
 	(*LedgerSnapshot)(nil),    // 0: quorate.v1.LedgerSnapshot
 	(*LedgerState)(nil),       // 1: quorate.v1.LedgerState
-	(*LegalHold)(nil),         // 2: quorate.v1.LegalHold
-	(*ArchiveSettings)(nil),   // 3: quorate.v1.ArchiveSettings
-	(*MembershipState)(nil),   // 4: quorate.v1.MembershipState
-	(*MemberState)(nil),       // 5: quorate.v1.MemberState
-	(*OpenOverturn)(nil),      // 6: quorate.v1.OpenOverturn
-	(*VoidBatches)(nil),       // 7: quorate.v1.VoidBatches
-	(*VoidSession)(nil),       // 8: quorate.v1.VoidSession
-	(*AuthorizedClient)(nil),  // 9: quorate.v1.AuthorizedClient
-	(*ClaimRow)(nil),          // 10: quorate.v1.ClaimRow
-	(*DecidedAttempt)(nil),    // 11: quorate.v1.DecidedAttempt
-	(*LedgerManifest)(nil),    // 12: quorate.v1.LedgerManifest
-	(*ArchiveGap)(nil),        // 13: quorate.v1.ArchiveGap
-	(*ConsensusPosition)(nil), // 14: quorate.v1.ConsensusPosition
-	(*Tally)(nil),             // 15: quorate.v1.Tally
-	(*ReplicaState)(nil),      // 16: quorate.v1.ReplicaState
-	(*RevokedToken)(nil),      // 17: quorate.v1.RevokedToken
-	(*OpenCommitTotals)(nil),  // 18: quorate.v1.OpenCommitTotals
+	(*UsageSum)(nil),          // 2: quorate.v1.UsageSum
+	(*LegalHold)(nil),         // 3: quorate.v1.LegalHold
+	(*ArchiveSettings)(nil),   // 4: quorate.v1.ArchiveSettings
+	(*MembershipState)(nil),   // 5: quorate.v1.MembershipState
+	(*MemberState)(nil),       // 6: quorate.v1.MemberState
+	(*OpenOverturn)(nil),      // 7: quorate.v1.OpenOverturn
+	(*VoidBatches)(nil),       // 8: quorate.v1.VoidBatches
+	(*VoidSession)(nil),       // 9: quorate.v1.VoidSession
+	(*AuthorizedClient)(nil),  // 10: quorate.v1.AuthorizedClient
+	(*ClaimRow)(nil),          // 11: quorate.v1.ClaimRow
+	(*DecidedAttempt)(nil),    // 12: quorate.v1.DecidedAttempt
+	(*LedgerManifest)(nil),    // 13: quorate.v1.LedgerManifest
+	(*ArchiveGap)(nil),        // 14: quorate.v1.ArchiveGap
+	(*ConsensusPosition)(nil), // 15: quorate.v1.ConsensusPosition
+	(*Tally)(nil),             // 16: quorate.v1.Tally
+	(*ReplicaState)(nil),      // 17: quorate.v1.ReplicaState
+	(*RevokedToken)(nil),      // 18: quorate.v1.RevokedToken
+	(*OpenCommitTotals)(nil),  // 19: quorate.v1.OpenCommitTotals
 }
 var file_quorate_v1_ledger_proto_depIdxs = []int32{
-	14, // 0: quorate.v1.LedgerSnapshot.position:type_name -> quorate.v1.ConsensusPosition
+	15, // 0: quorate.v1.LedgerSnapshot.position:type_name -> quorate.v1.ConsensusPosition
 	1,  // 1: quorate.v1.LedgerSnapshot.state:type_name -> quorate.v1.LedgerState
-	15, // 2: quorate.v1.LedgerSnapshot.tallies:type_name -> quorate.v1.Tally
-	16, // 3: quorate.v1.LedgerState.replicas:type_name -> quorate.v1.ReplicaState
-	9,  // 4: quorate.v1.LedgerState.clients:type_name -> quorate.v1.AuthorizedClient
-	17, // 5: quorate.v1.LedgerState.revoked_tokens:type_name -> quorate.v1.RevokedToken
-	9,  // 6: quorate.v1.LedgerState.revoked_clients:type_name -> quorate.v1.AuthorizedClient
-	7,  // 7: quorate.v1.LedgerState.void_batches:type_name -> quorate.v1.VoidBatches
-	6,  // 8: quorate.v1.LedgerState.open_overturns:type_name -> quorate.v1.OpenOverturn
-	4,  // 9: quorate.v1.LedgerState.memberships:type_name -> quorate.v1.MembershipState
-	3,  // 10: quorate.v1.LedgerState.archive_settings:type_name -> quorate.v1.ArchiveSettings
-	2,  // 11: quorate.v1.LedgerState.legal_holds:type_name -> quorate.v1.LegalHold
-	5,  // 12: quorate.v1.MembershipState.replicas:type_name -> quorate.v1.MemberState
-	15, // 13: quorate.v1.OpenOverturn.tally:type_name -> quorate.v1.Tally
-	8,  // 14: quorate.v1.VoidBatches.sessions:type_name -> quorate.v1.VoidSession
-	11, // 15: quorate.v1.ClaimRow.attempts:type_name -> quorate.v1.DecidedAttempt
-	13, // 16: quorate.v1.LedgerManifest.gaps:type_name -> quorate.v1.ArchiveGap
-	18, // 17: quorate.v1.LedgerManifest.open_commit_totals:type_name -> quorate.v1.OpenCommitTotals
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	16, // 2: quorate.v1.LedgerSnapshot.tallies:type_name -> quorate.v1.Tally
+	17, // 3: quorate.v1.LedgerState.replicas:type_name -> quorate.v1.ReplicaState
+	10, // 4: quorate.v1.LedgerState.clients:type_name -> quorate.v1.AuthorizedClient
+	18, // 5: quorate.v1.LedgerState.revoked_tokens:type_name -> quorate.v1.RevokedToken
+	10, // 6: quorate.v1.LedgerState.revoked_clients:type_name -> quorate.v1.AuthorizedClient
+	8,  // 7: quorate.v1.LedgerState.void_batches:type_name -> quorate.v1.VoidBatches
+	7,  // 8: quorate.v1.LedgerState.open_overturns:type_name -> quorate.v1.OpenOverturn
+	5,  // 9: quorate.v1.LedgerState.memberships:type_name -> quorate.v1.MembershipState
+	4,  // 10: quorate.v1.LedgerState.archive_settings:type_name -> quorate.v1.ArchiveSettings
+	3,  // 11: quorate.v1.LedgerState.legal_holds:type_name -> quorate.v1.LegalHold
+	2,  // 12: quorate.v1.LedgerState.usage:type_name -> quorate.v1.UsageSum
+	6,  // 13: quorate.v1.MembershipState.replicas:type_name -> quorate.v1.MemberState
+	16, // 14: quorate.v1.OpenOverturn.tally:type_name -> quorate.v1.Tally
+	9,  // 15: quorate.v1.VoidBatches.sessions:type_name -> quorate.v1.VoidSession
+	12, // 16: quorate.v1.ClaimRow.attempts:type_name -> quorate.v1.DecidedAttempt
+	14, // 17: quorate.v1.LedgerManifest.gaps:type_name -> quorate.v1.ArchiveGap
+	19, // 18: quorate.v1.LedgerManifest.open_commit_totals:type_name -> quorate.v1.OpenCommitTotals
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_quorate_v1_ledger_proto_init() }
@@ -1663,15 +1768,15 @@ func file_quorate_v1_ledger_proto_init() {
 	file_quorate_v1_revocation_proto_init()
 	file_quorate_v1_tally_proto_init()
 	file_quorate_v1_ledger_proto_msgTypes[1].OneofWrappers = []any{}
-	file_quorate_v1_ledger_proto_msgTypes[10].OneofWrappers = []any{}
-	file_quorate_v1_ledger_proto_msgTypes[12].OneofWrappers = []any{}
+	file_quorate_v1_ledger_proto_msgTypes[11].OneofWrappers = []any{}
+	file_quorate_v1_ledger_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorate_v1_ledger_proto_rawDesc), len(file_quorate_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

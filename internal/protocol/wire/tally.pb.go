@@ -466,7 +466,9 @@ type Tally struct {
 	// Present while the claim is in the waiting line. It then has no admission index and no votes.
 	LineEntry *LineEntry `protobuf:"bytes,40,opt,name=line_entry,json=lineEntry,proto3" json:"line_entry,omitempty"`
 	// The claim uses only the capacity that live claims leave.
-	IsBulk        bool `protobuf:"varint,41,opt,name=is_bulk,json=isBulk,proto3" json:"is_bulk,omitempty"`
+	IsBulk bool `protobuf:"varint,41,opt,name=is_bulk,json=isBulk,proto3" json:"is_bulk,omitempty"`
+	// Present from rules version 5, until there is a record.
+	Timing        *TallyTiming `protobuf:"bytes,55,opt,name=timing,proto3" json:"timing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -662,6 +664,93 @@ func (x *Tally) GetIsBulk() bool {
 	return false
 }
 
+func (x *Tally) GetTiming() *TallyTiming {
+	if x != nil {
+		return x.Timing
+	}
+	return nil
+}
+
+// TallyTiming holds certified times in milliseconds.
+type TallyTiming struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// When the claim joined the waiting line; 0 if it did not.
+	LineTimeMs      int64 `protobuf:"varint,1,opt,name=line_time_ms,json=lineTimeMs,proto3" json:"line_time_ms,omitempty"`
+	AdmissionTimeMs int64 `protobuf:"varint,2,opt,name=admission_time_ms,json=admissionTimeMs,proto3" json:"admission_time_ms,omitempty"`
+	// For each replica of stamped_mask, the time from the admission to its first ballot.
+	BallotMs    []int64 `protobuf:"varint,3,rep,packed,name=ballot_ms,json=ballotMs,proto3" json:"ballot_ms,omitempty"`
+	StampedMask uint64  `protobuf:"varint,4,opt,name=stamped_mask,json=stampedMask,proto3" json:"stamped_mask,omitempty"`
+	// A claim.Trigger, once the outcome is certain.
+	Trigger       string `protobuf:"bytes,5,opt,name=trigger,proto3" json:"trigger,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TallyTiming) Reset() {
+	*x = TallyTiming{}
+	mi := &file_quorate_v1_tally_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TallyTiming) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TallyTiming) ProtoMessage() {}
+
+func (x *TallyTiming) ProtoReflect() protoreflect.Message {
+	mi := &file_quorate_v1_tally_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TallyTiming.ProtoReflect.Descriptor instead.
+func (*TallyTiming) Descriptor() ([]byte, []int) {
+	return file_quorate_v1_tally_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *TallyTiming) GetLineTimeMs() int64 {
+	if x != nil {
+		return x.LineTimeMs
+	}
+	return 0
+}
+
+func (x *TallyTiming) GetAdmissionTimeMs() int64 {
+	if x != nil {
+		return x.AdmissionTimeMs
+	}
+	return 0
+}
+
+func (x *TallyTiming) GetBallotMs() []int64 {
+	if x != nil {
+		return x.BallotMs
+	}
+	return nil
+}
+
+func (x *TallyTiming) GetStampedMask() uint64 {
+	if x != nil {
+		return x.StampedMask
+	}
+	return 0
+}
+
+func (x *TallyTiming) GetTrigger() string {
+	if x != nil {
+		return x.Trigger
+	}
+	return ""
+}
+
 // ItemLocation addresses a payload item in the archive.
 type ItemLocation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -673,7 +762,7 @@ type ItemLocation struct {
 
 func (x *ItemLocation) Reset() {
 	*x = ItemLocation{}
-	mi := &file_quorate_v1_tally_proto_msgTypes[5]
+	mi := &file_quorate_v1_tally_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -685,7 +774,7 @@ func (x *ItemLocation) String() string {
 func (*ItemLocation) ProtoMessage() {}
 
 func (x *ItemLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_tally_proto_msgTypes[5]
+	mi := &file_quorate_v1_tally_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -698,7 +787,7 @@ func (x *ItemLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ItemLocation.ProtoReflect.Descriptor instead.
 func (*ItemLocation) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_tally_proto_rawDescGZIP(), []int{5}
+	return file_quorate_v1_tally_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ItemLocation) GetArchiveIndex() uint64 {
@@ -734,7 +823,7 @@ type ClaimFacts struct {
 
 func (x *ClaimFacts) Reset() {
 	*x = ClaimFacts{}
-	mi := &file_quorate_v1_tally_proto_msgTypes[6]
+	mi := &file_quorate_v1_tally_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +835,7 @@ func (x *ClaimFacts) String() string {
 func (*ClaimFacts) ProtoMessage() {}
 
 func (x *ClaimFacts) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_tally_proto_msgTypes[6]
+	mi := &file_quorate_v1_tally_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +848,7 @@ func (x *ClaimFacts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimFacts.ProtoReflect.Descriptor instead.
 func (*ClaimFacts) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_tally_proto_rawDescGZIP(), []int{6}
+	return file_quorate_v1_tally_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ClaimFacts) GetClaimId() string {
@@ -861,7 +950,7 @@ type TallyVote struct {
 
 func (x *TallyVote) Reset() {
 	*x = TallyVote{}
-	mi := &file_quorate_v1_tally_proto_msgTypes[7]
+	mi := &file_quorate_v1_tally_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +962,7 @@ func (x *TallyVote) String() string {
 func (*TallyVote) ProtoMessage() {}
 
 func (x *TallyVote) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_tally_proto_msgTypes[7]
+	mi := &file_quorate_v1_tally_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +975,7 @@ func (x *TallyVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TallyVote.ProtoReflect.Descriptor instead.
 func (*TallyVote) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_tally_proto_rawDescGZIP(), []int{7}
+	return file_quorate_v1_tally_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TallyVote) GetReplica() uint32 {
@@ -1003,7 +1092,7 @@ type DecisionInput struct {
 
 func (x *DecisionInput) Reset() {
 	*x = DecisionInput{}
-	mi := &file_quorate_v1_tally_proto_msgTypes[8]
+	mi := &file_quorate_v1_tally_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1015,7 +1104,7 @@ func (x *DecisionInput) String() string {
 func (*DecisionInput) ProtoMessage() {}
 
 func (x *DecisionInput) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_tally_proto_msgTypes[8]
+	mi := &file_quorate_v1_tally_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1028,7 +1117,7 @@ func (x *DecisionInput) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionInput.ProtoReflect.Descriptor instead.
 func (*DecisionInput) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_tally_proto_rawDescGZIP(), []int{8}
+	return file_quorate_v1_tally_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DecisionInput) GetCastMask() uint64 {
@@ -1119,7 +1208,7 @@ type CorrelatedPairs struct {
 
 func (x *CorrelatedPairs) Reset() {
 	*x = CorrelatedPairs{}
-	mi := &file_quorate_v1_tally_proto_msgTypes[9]
+	mi := &file_quorate_v1_tally_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1131,7 +1220,7 @@ func (x *CorrelatedPairs) String() string {
 func (*CorrelatedPairs) ProtoMessage() {}
 
 func (x *CorrelatedPairs) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_tally_proto_msgTypes[9]
+	mi := &file_quorate_v1_tally_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1144,7 +1233,7 @@ func (x *CorrelatedPairs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CorrelatedPairs.ProtoReflect.Descriptor instead.
 func (*CorrelatedPairs) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_tally_proto_rawDescGZIP(), []int{9}
+	return file_quorate_v1_tally_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CorrelatedPairs) GetMasks() []uint64 {
@@ -1168,7 +1257,7 @@ type PendingDecision struct {
 
 func (x *PendingDecision) Reset() {
 	*x = PendingDecision{}
-	mi := &file_quorate_v1_tally_proto_msgTypes[10]
+	mi := &file_quorate_v1_tally_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1269,7 @@ func (x *PendingDecision) String() string {
 func (*PendingDecision) ProtoMessage() {}
 
 func (x *PendingDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_tally_proto_msgTypes[10]
+	mi := &file_quorate_v1_tally_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1193,7 +1282,7 @@ func (x *PendingDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingDecision.ProtoReflect.Descriptor instead.
 func (*PendingDecision) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_tally_proto_rawDescGZIP(), []int{10}
+	return file_quorate_v1_tally_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PendingDecision) GetOutcome() string {
@@ -1284,7 +1373,7 @@ const file_quorate_v1_tally_proto_rawDesc = "" +
 	"\n" +
 	"line_index\x18\x01 \x01(\x04R\tlineIndex\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12!\n" +
-	"\fbatch_number\x18\x03 \x01(\x04R\vbatchNumber\"\xc2\a\n" +
+	"\fbatch_number\x18\x03 \x01(\x04R\vbatchNumber\"\xf3\a\n" +
 	"\x05Tally\x12'\n" +
 	"\x0fadmission_index\x18\x01 \x01(\x04R\x0eadmissionIndex\x12?\n" +
 	"\x0eclaim_location\x18\x02 \x01(\v2\x18.quorate.v1.ItemLocationR\rclaimLocation\x12)\n" +
@@ -1315,8 +1404,16 @@ const file_quorate_v1_tally_proto_rawDesc = "" +
 	"\x0eis_open_commit\x18  \x01(\bR\fisOpenCommit\x124\n" +
 	"\n" +
 	"line_entry\x18( \x01(\v2\x15.quorate.v1.LineEntryR\tlineEntry\x12\x17\n" +
-	"\ais_bulk\x18) \x01(\bR\x06isBulkB\x0f\n" +
-	"\r_record_index\"R\n" +
+	"\ais_bulk\x18) \x01(\bR\x06isBulk\x12/\n" +
+	"\x06timing\x187 \x01(\v2\x17.quorate.v1.TallyTimingR\x06timingB\x0f\n" +
+	"\r_record_index\"\xb5\x01\n" +
+	"\vTallyTiming\x12 \n" +
+	"\fline_time_ms\x18\x01 \x01(\x03R\n" +
+	"lineTimeMs\x12*\n" +
+	"\x11admission_time_ms\x18\x02 \x01(\x03R\x0fadmissionTimeMs\x12\x1b\n" +
+	"\tballot_ms\x18\x03 \x03(\x03R\bballotMs\x12!\n" +
+	"\fstamped_mask\x18\x04 \x01(\x04R\vstampedMask\x12\x18\n" +
+	"\atrigger\x18\x05 \x01(\tR\atrigger\"R\n" +
 	"\fItemLocation\x12#\n" +
 	"\rarchive_index\x18\x01 \x01(\x04R\farchiveIndex\x12\x1d\n" +
 	"\n" +
@@ -1392,37 +1489,39 @@ func file_quorate_v1_tally_proto_rawDescGZIP() []byte {
 	return file_quorate_v1_tally_proto_rawDescData
 }
 
-var file_quorate_v1_tally_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_quorate_v1_tally_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_quorate_v1_tally_proto_goTypes = []any{
 	(*ReplicaState)(nil),    // 0: quorate.v1.ReplicaState
 	(*Timeliness)(nil),      // 1: quorate.v1.Timeliness
 	(*ReplicaRoom)(nil),     // 2: quorate.v1.ReplicaRoom
 	(*LineEntry)(nil),       // 3: quorate.v1.LineEntry
 	(*Tally)(nil),           // 4: quorate.v1.Tally
-	(*ItemLocation)(nil),    // 5: quorate.v1.ItemLocation
-	(*ClaimFacts)(nil),      // 6: quorate.v1.ClaimFacts
-	(*TallyVote)(nil),       // 7: quorate.v1.TallyVote
-	(*DecisionInput)(nil),   // 8: quorate.v1.DecisionInput
-	(*CorrelatedPairs)(nil), // 9: quorate.v1.CorrelatedPairs
-	(*PendingDecision)(nil), // 10: quorate.v1.PendingDecision
-	(*Report)(nil),          // 11: quorate.v1.Report
+	(*TallyTiming)(nil),     // 5: quorate.v1.TallyTiming
+	(*ItemLocation)(nil),    // 6: quorate.v1.ItemLocation
+	(*ClaimFacts)(nil),      // 7: quorate.v1.ClaimFacts
+	(*TallyVote)(nil),       // 8: quorate.v1.TallyVote
+	(*DecisionInput)(nil),   // 9: quorate.v1.DecisionInput
+	(*CorrelatedPairs)(nil), // 10: quorate.v1.CorrelatedPairs
+	(*PendingDecision)(nil), // 11: quorate.v1.PendingDecision
+	(*Report)(nil),          // 12: quorate.v1.Report
 }
 var file_quorate_v1_tally_proto_depIdxs = []int32{
-	11, // 0: quorate.v1.ReplicaState.report:type_name -> quorate.v1.Report
+	12, // 0: quorate.v1.ReplicaState.report:type_name -> quorate.v1.Report
 	1,  // 1: quorate.v1.ReplicaState.timeliness:type_name -> quorate.v1.Timeliness
 	2,  // 2: quorate.v1.ReplicaState.room:type_name -> quorate.v1.ReplicaRoom
-	5,  // 3: quorate.v1.Tally.claim_location:type_name -> quorate.v1.ItemLocation
-	6,  // 4: quorate.v1.Tally.facts:type_name -> quorate.v1.ClaimFacts
-	7,  // 5: quorate.v1.Tally.votes:type_name -> quorate.v1.TallyVote
-	8,  // 6: quorate.v1.Tally.input:type_name -> quorate.v1.DecisionInput
-	10, // 7: quorate.v1.Tally.pending:type_name -> quorate.v1.PendingDecision
+	6,  // 3: quorate.v1.Tally.claim_location:type_name -> quorate.v1.ItemLocation
+	7,  // 4: quorate.v1.Tally.facts:type_name -> quorate.v1.ClaimFacts
+	8,  // 5: quorate.v1.Tally.votes:type_name -> quorate.v1.TallyVote
+	9,  // 6: quorate.v1.Tally.input:type_name -> quorate.v1.DecisionInput
+	11, // 7: quorate.v1.Tally.pending:type_name -> quorate.v1.PendingDecision
 	3,  // 8: quorate.v1.Tally.line_entry:type_name -> quorate.v1.LineEntry
-	9,  // 9: quorate.v1.DecisionInput.correlated_pairs:type_name -> quorate.v1.CorrelatedPairs
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	5,  // 9: quorate.v1.Tally.timing:type_name -> quorate.v1.TallyTiming
+	10, // 10: quorate.v1.DecisionInput.correlated_pairs:type_name -> quorate.v1.CorrelatedPairs
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_quorate_v1_tally_proto_init() }
@@ -1438,7 +1537,7 @@ func file_quorate_v1_tally_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorate_v1_tally_proto_rawDesc), len(file_quorate_v1_tally_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

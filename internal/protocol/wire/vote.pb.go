@@ -41,6 +41,7 @@ type Vote struct {
 	// ledger's memory. Rules version 1 has only first ballots, with 0.
 	Ordinal uint32 `protobuf:"varint,9,opt,name=ordinal,proto3" json:"ordinal,omitempty"`
 	// With ordinal 2, the SHA-256 of the item of the author's first ballot. With ordinal 3, a LateVoteContext.
+	// From rules version 5, a first ballot appends a VoteUsage.
 	Context []byte `protobuf:"bytes,10,opt,name=context,proto3" json:"context,omitempty"`
 	// The rules version that the attempt pins. It is 0 in a vote of rules version 1.
 	RulesVersion uint32 `protobuf:"varint,11,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"`
@@ -190,6 +191,69 @@ func (x *Vote) GetFailedRuleError() string {
 	return ""
 }
 
+// VoteUsage is the author's own report on a model call. Its field numbers differ from those of a LateVoteContext.
+// It is no field of Vote, because a decoder of an earlier release would accept such a field with any wire type.
+type VoteUsage struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	PromptTokens     uint32                 `protobuf:"varint,8,opt,name=prompt_tokens,json=promptTokens,proto3" json:"prompt_tokens,omitempty"`
+	CompletionTokens uint32                 `protobuf:"varint,9,opt,name=completion_tokens,json=completionTokens,proto3" json:"completion_tokens,omitempty"`
+	// The author's wall clock when it cast the ballot.
+	UnixMilliseconds int64 `protobuf:"varint,10,opt,name=unix_milliseconds,json=unixMilliseconds,proto3" json:"unix_milliseconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *VoteUsage) Reset() {
+	*x = VoteUsage{}
+	mi := &file_quorate_v1_vote_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VoteUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VoteUsage) ProtoMessage() {}
+
+func (x *VoteUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_quorate_v1_vote_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VoteUsage.ProtoReflect.Descriptor instead.
+func (*VoteUsage) Descriptor() ([]byte, []int) {
+	return file_quorate_v1_vote_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *VoteUsage) GetPromptTokens() uint32 {
+	if x != nil {
+		return x.PromptTokens
+	}
+	return 0
+}
+
+func (x *VoteUsage) GetCompletionTokens() uint32 {
+	if x != nil {
+		return x.CompletionTokens
+	}
+	return 0
+}
+
+func (x *VoteUsage) GetUnixMilliseconds() int64 {
+	if x != nil {
+		return x.UnixMilliseconds
+	}
+	return 0
+}
+
 // Report is what a block's author observes on its own clocks. It replaces the author's earlier
 // reports. Bit i of a mask stands for replica i.
 type Report struct {
@@ -224,7 +288,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_quorate_v1_vote_proto_msgTypes[1]
+	mi := &file_quorate_v1_vote_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -236,7 +300,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_vote_proto_msgTypes[1]
+	mi := &file_quorate_v1_vote_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -249,7 +313,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_vote_proto_rawDescGZIP(), []int{1}
+	return file_quorate_v1_vote_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Report) GetWindowWatermark() uint64 {
@@ -367,7 +431,12 @@ const file_quorate_v1_vote_proto_rawDesc = "" +
 	"\rprompt_digest\x18\r \x01(\fB\x06\x88\xb5\x18\x80\x80\x01R\fpromptDigest\x12'\n" +
 	"\vfailed_rule\x18\x0e \x01(\tB\x06\x88\xb5\x18\x80\x80\x01R\n" +
 	"failedRule\x122\n" +
-	"\x11failed_rule_error\x18\x0f \x01(\tB\x06\x88\xb5\x18\x80\x80\x01R\x0ffailedRuleError:\x06\xb0\xb5\x18\x80\x80\x01\"\xca\x04\n" +
+	"\x11failed_rule_error\x18\x0f \x01(\tB\x06\x88\xb5\x18\x80\x80\x01R\x0ffailedRuleError:\x06\xb0\xb5\x18\x80\x80\x01\"\x8a\x01\n" +
+	"\tVoteUsage\x12#\n" +
+	"\rprompt_tokens\x18\b \x01(\rR\fpromptTokens\x12+\n" +
+	"\x11completion_tokens\x18\t \x01(\rR\x10completionTokens\x12+\n" +
+	"\x11unix_milliseconds\x18\n" +
+	" \x01(\x03R\x10unixMilliseconds\"\xca\x04\n" +
 	"\x06Report\x12)\n" +
 	"\x10window_watermark\x18\x01 \x01(\x04R\x0fwindowWatermark\x12)\n" +
 	"\x10revote_watermark\x18\x02 \x01(\x04R\x0frevoteWatermark\x12)\n" +
@@ -398,10 +467,11 @@ func file_quorate_v1_vote_proto_rawDescGZIP() []byte {
 	return file_quorate_v1_vote_proto_rawDescData
 }
 
-var file_quorate_v1_vote_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_quorate_v1_vote_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_quorate_v1_vote_proto_goTypes = []any{
-	(*Vote)(nil),   // 0: quorate.v1.Vote
-	(*Report)(nil), // 1: quorate.v1.Report
+	(*Vote)(nil),      // 0: quorate.v1.Vote
+	(*VoteUsage)(nil), // 1: quorate.v1.VoteUsage
+	(*Report)(nil),    // 2: quorate.v1.Report
 }
 var file_quorate_v1_vote_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -417,14 +487,14 @@ func file_quorate_v1_vote_proto_init() {
 		return
 	}
 	file_quorate_v1_bounds_proto_init()
-	file_quorate_v1_vote_proto_msgTypes[1].OneofWrappers = []any{}
+	file_quorate_v1_vote_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorate_v1_vote_proto_rawDesc), len(file_quorate_v1_vote_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -133,6 +133,15 @@ func (x *Index) IndexHistoryRecord(entry record.Entry, recordIndex uint64) error
 	return nil
 }
 
+// IndexBlindReview marks the commit of claimID as reviewed.
+func (x *Index) IndexBlindReview(claimID string, recordIndex uint64) error {
+	row, err := x.editRow(claimID, false)
+	if err == nil {
+		row.ReviewRecordIndex = new(recordIndex)
+	}
+	return err
+}
+
 // GetNewestIndex returns the index of the history's newest record.
 func GetNewestIndex(history *wire.ClaimRow) uint64 {
 	return max(history.LatestRecordIndex, history.GetLatestResolutionRecordIndex(), history.GetLatestLateDissentRecordIndex(), history.GetLatestFinalizationRecordIndex())

@@ -15,7 +15,7 @@ import { renderWaivers } from "./waivers.js";
 /** @type {Category[]} */
 const outcomes = ["semantic_commit", "held", "verdict_commit", "abort"];
 /** One fault causes thousands of these records, so only the events page lists them. */
-const frequentEventKinds = ["late_ballots", "finalization"];
+const frequentEventKinds = ["late_ballots", "finalization", "review", "usage"];
 const visibleRowCount = 6;
 
 /** @type {(samples: Sample[], counted: Category[]) => number} */
