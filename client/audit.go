@@ -38,11 +38,19 @@ func (c *Client) GetAudit(ctx context.Context, claimID string) (_ *verify.AuditB
 // GetAttemptAudit is GetAudit for one attempt of claimID, whether or not a later one exists.
 func (c *Client) GetAttemptAudit(ctx context.Context, claimID string, attempt int) (_ *verify.AuditBundle, err error) {
 	defer c.guardGeneration()(&err)
+	ctx, cancel := c.runtime.LimitRead(ctx)
+	defer cancel()
+	result, err := c.getAttemptResult(ctx, claimID, attempt)
+	if err != nil {
+		return nil, err
+	}
+	return fetchFullAudit(ctx, c.findCommittee(claimID), result)
+}
+
+func (c *Client) getAttemptResult(ctx context.Context, claimID string, attempt int) (*verify.Result, error) {
 	if attempt < 1 || attempt > claim.MaxAttempt {
 		return nil, &claim.FieldError{Field: "attempt", Problem: fmt.Sprintf("must be between 1 and %d, got %d", claim.MaxAttempt, attempt)}
 	}
-	ctx, cancel := c.runtime.LimitRead(ctx)
-	defer cancel()
 	newest, err := c.readNewest(ctx, claimID, quorumclient.SelectWithLaterRecords(claimID, quorumclient.SelectAttempt(claimID, attempt))...)
 	if errors.Is(err, ErrNotFound) {
 		return nil, fmt.Errorf("%w, or has no attempt %d", err, attempt)
@@ -52,7 +60,7 @@ func (c *Client) GetAttemptAudit(ctx context.Context, claimID string, attempt in
 	}
 	result := newest[0].BuildResult()
 	quorumclient.NewLaterRecords(newest).AnnotateResult(result)
-	return fetchFullAudit(ctx, c.findCommittee(claimID), result)
+	return result, nil
 }
 
 // fetchFullAudit returns the verified bundle of result with its rationales.

@@ -61,6 +61,7 @@ const (
 	CodeResolved                  = submission.CodeResolved
 	CodeStaleSequence             = submission.CodeStaleSequence
 	CodePayoutDecrease            = submission.CodePayoutDecrease
+	CodeAlreadyReviewed           = submission.CodeAlreadyReviewed
 	CodeRulesInactive             = submission.CodeRulesInactive
 )
 

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"github.com/go-json-experiment/json"
 
@@ -73,9 +74,10 @@ func DecodeReviewRequest(encoded []byte) (ReviewRequest, error) {
 // history, so it changes no total, hold or standing. A commit has at most one.
 type Review struct {
 	ClaimID string `json:"claim_id"`
-	// DecisionIndex is the log index of the commit, and Attempt its attempt.
-	DecisionIndex uint64 `json:"decision_index"`
-	Attempt       int    `json:"attempt"`
+	// DecisionIndex, DecisionTime and Attempt are the log index, the time and the attempt of the commit.
+	DecisionIndex uint64    `json:"decision_index"`
+	DecisionTime  time.Time `json:"decision_time,omitzero"`
+	Attempt       int       `json:"attempt"`
 	ReviewAnswer
 	// Agrees is true if the commit has the same verdict, and a payout within the tolerance of the policy that it pinned.
 	Agrees    bool            `json:"agrees"`

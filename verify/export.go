@@ -76,6 +76,8 @@ type ExportEnd struct {
 // ExportRecord is one record of an export.
 type ExportRecord struct {
 	Entry record.Entry
+	// Encoded holds the bytes of Entry in the log.
+	Encoded []byte
 	// Audit is nil unless the record is a decision and the export has its claim and votes.
 	Audit *AuditBundle
 	// Families holds the family of each replica of the record's committee.
@@ -95,7 +97,7 @@ func ReadExport(input io.Reader) iter.Seq2[ExportRecord, error] {
 			if line.Record == nil {
 				return nil
 			}
-			if line.entryErr == nil && !yield(ExportRecord{Entry: line.entry, Audit: line.Audit, Families: families}, nil) {
+			if line.entryErr == nil && !yield(ExportRecord{Entry: line.entry, Encoded: line.Record, Audit: line.Audit, Families: families}, nil) {
 				return errStopped
 			}
 			return line.entryErr

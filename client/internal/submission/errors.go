@@ -30,6 +30,7 @@ const (
 	CodeStaleSequence             = "stale_sequence"
 	CodePayoutDecrease            = "payout_decrease"
 	CodeRulesInactive             = "rules_inactive"
+	CodeAlreadyReviewed           = "already_reviewed"
 )
 
 var conflictDescriptions = map[string]string{
@@ -43,6 +44,7 @@ var conflictDescriptions = map[string]string{
 	CodeResolved:                  "this claim_id has a resolution and takes no further attempt; submit an amendment",
 	CodeStaleSequence:             "expected_sequence is not the newest sequence of the history, or an attempt is pending; read the history again",
 	CodePayoutDecrease:            "the answer lowers the total that is owed; repeat it with allow_decrease, or keep the total",
+	CodeAlreadyReviewed:           "the commit of this claim_id has a review with another answer, and a review is never replaced",
 	CodeRulesInactive:             "an amendment, a retry, an action, a token's payout limit, and a claim from a token that cannot submit all need rules version 3; run quorate admin activate-rules",
 }
 

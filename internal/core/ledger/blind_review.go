@@ -55,7 +55,7 @@ func (e *execution) executeBlindReview(encoded []byte, submitter claim.Submitter
 		return nil, err
 	}
 	review := record.Entry{Kind: record.KindReview, Review: &record.Review{
-		ClaimID: decided.ClaimID, DecisionIndex: decisionIndex, Attempt: decided.Attempt, ReviewAnswer: request.ReviewAnswer,
+		ClaimID: decided.ClaimID, DecisionIndex: decisionIndex, DecisionTime: decided.Time, Attempt: decided.Attempt, ReviewAnswer: request.ReviewAnswer,
 		Agrees:    decision.Agree(new(request.GetForm()), &claim.Form{Verdict: decided.Verdict, PayoutCents: committedCents}, policy),
 		Simulated: e.config.Simulated, Submitter: submitter,
 	}}
