@@ -18,15 +18,19 @@ const (
 	Expiry Trigger = "expiry"
 )
 
-// NoBallot is the element of Timing.BallotMilliseconds of a replica whose ballot the decision has not counted.
-const NoBallot = -1
+// In Timing.BallotMilliseconds, NoBallot marks a voter whose ballot the decision has not counted, and NoVoter a
+// learner or a removed replica.
+const (
+	NoBallot = -1
+	NoVoter  = -2
+)
 
 // Timing holds the certified times of an attempt before its decision.
 type Timing struct {
 	AdmissionTime time.Time `json:"admission_time"`
 	// LineMilliseconds is the time that the attempt spent in the waiting line before its admission.
 	LineMilliseconds int64 `json:"line_ms,omitzero"`
-	// BallotMilliseconds is indexed by replica. It holds the time from the admission until the ballot was ordered, or NoBallot.
+	// BallotMilliseconds is indexed by replica. It holds the time from the admission until the ballot was ordered.
 	BallotMilliseconds []int64 `json:"ballot_ms"`
 	Trigger            Trigger `json:"trigger"`
 }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/protocol/decision"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
@@ -49,20 +50,25 @@ func (e *evaluation) findTrigger(open *tally, awaitedMask uint64) claim.Trigger 
 }
 
 // buildTiming returns nil if open has no timing, or was admitted before the committee had a time.
-func buildTiming(open *tally, replicaCount int) *claim.Timing {
+func buildTiming(open *tally, ballots []decision.Ballot) *claim.Timing {
 	stored := open.Timing
 	if stored.GetAdmissionTimeMs() == 0 {
 		return nil
 	}
 	timing := &claim.Timing{
-		AdmissionTime: convertMilliseconds(stored.AdmissionTimeMs), BallotMilliseconds: make([]int64, replicaCount), Trigger: claim.Trigger(stored.Trigger),
+		AdmissionTime: convertMilliseconds(stored.AdmissionTimeMs), BallotMilliseconds: make([]int64, len(ballots)), Trigger: claim.Trigger(stored.Trigger),
 	}
 	if stored.LineTimeMs != 0 {
 		timing.LineMilliseconds = stored.AdmissionTimeMs - stored.LineTimeMs
 	}
-	for replica := range timing.BallotMilliseconds {
-		if timing.BallotMilliseconds[replica] = claim.NoBallot; hasReplica(open.Input.CastMask, replica) {
+	for replica := range ballots {
+		switch {
+		case ballots[replica].Standing == decision.NonVoting:
+			timing.BallotMilliseconds[replica] = claim.NoVoter
+		case hasReplica(open.Input.CastMask, replica):
 			timing.BallotMilliseconds[replica] = stored.BallotMs[replica]
+		default:
+			timing.BallotMilliseconds[replica] = claim.NoBallot
 		}
 	}
 	return timing

@@ -38,7 +38,7 @@ func (l *Ledger) buildDecision(open *tally, prior priorHistory, ballots *ballotB
 		VotesDigest: decision.ComputeVotesDigest(input, digests[:]),
 		Simulated:   l.config.Simulated, RulesVersion: open.RulesVersion, Terms: open.facts.GetSummary(),
 		Submitter: open.getSubmitter(), Time: l.GetTime(), MembershipEpoch: open.Input.MembershipEpoch,
-		Timing: buildTiming(open, len(input.Ballots)),
+		Timing: buildTiming(open, input.Ballots),
 	}
 	decided.Explanation = l.selectRule(open).Explain(input, decision.Result{Outcome: decided.Outcome, AbortReason: decided.AbortReason}, open.policy)
 	if decided.Outcome == claim.SemanticCommit {

@@ -64,8 +64,10 @@ type modelAnswer struct {
 // newModelAnswer omits the fields in which a late vote differs from the timely one that it repeats.
 func newModelAnswer(m *machine, vote *wire.Vote) modelAnswer {
 	timely := proto.CloneOf(vote)
-	if vote.Ordinal == decision.LateOrdinal {
-		timely.Ordinal, timely.Context = decision.FirstOrdinal, nil
+	if vote.Ordinal != decision.SecondOrdinal {
+		usage := decision.ParseUsage(vote)
+		usage.UnixMilliseconds = 0
+		timely.Ordinal, timely.Context = decision.FirstOrdinal, usage.Encode()
 	}
 	return modelAnswer{m, string(wire.Encode(timely))}
 }
