@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -18,6 +19,9 @@ import (
 // reviewRulesVersion is the first rules version that has review records.
 const reviewRulesVersion = 5
 
+// ErrNoReviewableCommit means that a claim ID has no commit that has taken effect without a person. It matches ErrNotFound.
+var ErrNoReviewableCommit = fmt.Errorf("%w, or has no commit that has taken effect without a person", ErrNotFound)
+
 // BlindClaim is what the models of a commit were given. It holds none of their answers.
 type BlindClaim struct {
 	Claim *claim.Claim `json:"claim"`
@@ -26,8 +30,7 @@ type BlindClaim struct {
 	Policy  jsontext.Value       `json:"policy"`
 }
 
-// GetBlindClaim returns the claim for a review. It returns ErrNotFound unless claimID has a commit that has
-// taken effect without a person.
+// GetBlindClaim returns the claim for a review. Beside the errors of every read, it returns ErrNoReviewableCommit and ErrDropped.
 func (c *Client) GetBlindClaim(ctx context.Context, claimID string) (_ *BlindClaim, err error) {
 	defer c.guardGeneration()(&err)
 	bundle, err := c.fetchReviewableBundle(ctx, claimID)
@@ -39,11 +42,13 @@ func (c *Client) GetBlindClaim(ctx context.Context, claimID string) (_ *BlindCla
 
 func (c *Client) getReviewableResult(ctx context.Context, claimID string) (*verify.Result, error) {
 	result, err := c.Get(ctx, claimID)
-	if err != nil {
+	if errors.Is(err, ErrPending) || errors.Is(err, ErrNotFound) {
+		return nil, ErrNoReviewableCommit
+	} else if err != nil {
 		return nil, err
 	}
 	if _, hasTakenEffect := (record.Entry{Decision: new(result.GetEffectiveDecision())}).GetAwardedCents(); !hasTakenEffect {
-		return nil, fmt.Errorf("%w, or has no commit that has taken effect without a person", ErrNotFound)
+		return nil, ErrNoReviewableCommit
 	}
 	result.Resolution = nil
 	return result, nil
@@ -61,7 +66,7 @@ func (c *Client) fetchReviewableBundle(ctx context.Context, claimID string) (*ve
 
 // SubmitReview records a person's independent answer to the commit of claimID, and returns the certified review.
 // It changes no total. A repeated call returns the same record, and another answer gets CodeAlreadyReviewed.
-// The other errors are *claim.FieldError, ErrNotFound as in GetBlindClaim and, if ctx ends first, ErrUnavailable.
+// The other errors are *claim.FieldError, ErrNoReviewableCommit and, if ctx ends first, ErrUnavailable.
 func (c *Client) SubmitReview(ctx context.Context, claimID string, answer record.ReviewAnswer) (_ *verify.Event, err error) {
 	defer c.guardGeneration()(&err)
 	if err := answer.Validate(); err != nil {

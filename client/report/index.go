@@ -22,6 +22,7 @@ const (
 	followInterval = time.Second
 	// catchUpTimeout is how long a query waits for the index to reach the end of the log.
 	catchUpTimeout = 8 * time.Second
+	closeTimeout   = 3 * time.Second
 )
 
 // Source is the part of *client.Client that an Index uses.
@@ -80,12 +81,12 @@ func Open(directory string, source Source, logger *slog.Logger) *Index {
 	return x
 }
 
-// Close ends all queries, and waits until the index is saved or ctx ends. An unsaved index reads its newest records again.
-func (x *Index) Close(ctx context.Context) {
+// Close ends all queries, and waits up to closeTimeout until the index is saved. An unsaved index reads its newest records again.
+func (x *Index) Close() {
 	x.endLifetime(errors.New("the index is closed"))
 	select {
 	case <-x.stopped:
-	case <-ctx.Done():
+	case <-time.After(closeTimeout):
 	}
 }
 

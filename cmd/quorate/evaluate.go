@@ -27,12 +27,7 @@ func newEvaluationGroup(name string, command *cobra.Command, evaluate func(argum
 		defer export.Close()
 		return evaluate(arguments, export, *isJSON)
 	}
-	group := &cobra.Command{
-		Use: name, Short: command.Short, Args: cobra.NoArgs,
-		RunE: func(group *cobra.Command, _ []string) error { return group.Help() },
-	}
-	group.AddCommand(command)
-	return group
+	return newCommandGroup(name, command.Short, command)
 }
 
 func newPolicyCommand() *cobra.Command {
@@ -70,13 +65,14 @@ func newModelCommand() *cobra.Command {
 		Long: `Ask the model that MODEL.json describes about the claims in EXPORT, and print its divergence, the
 errors that it shares with each family, its abstentions, latency and tokens. Without MODEL.json,
 print only the recorded families. The right answer to a claim is its resolution, or else its
-semantic commit. Nothing is certified.`,
+review, or else its semantic commit. Nothing is certified.`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	var options evaluation.ModelOptions
 	command.Flags().IntVar(&options.MaxClaimCount, "limit", 1000, "maximum number of claims to send to the model")
 	command.Flags().IntVar(&options.Concurrency, "concurrency", 32, "maximum number of claims in flight")
 	command.Flags().DurationVar(&options.Timeout, "timeout", 20*time.Second, "time after which a claim counts as an abstention")
+	command.Flags().BoolVar(&options.UsesOnlyReviews, "reviews-only", false, "score only the claims that have a review, against that review")
 	group := newEvaluationGroup("model", command, func(arguments []string, export *os.File, isJSON bool) (err error) {
 		if options.MaxClaimCount < 1 || options.Concurrency < 1 || options.Timeout <= 0 {
 			return errors.New("--limit, --concurrency and --timeout must be positive")

@@ -30,6 +30,9 @@ An address that is not on the loopback interface requires TLS.`,
 	command.Flags().StringVar(&options.ListenAddress, "listen", api.DefaultAddress, "address to listen on")
 	command.Flags().StringVar(&options.TLSCertificateFile, "tls-certificate", "", "PEM file with the certificate chain")
 	command.Flags().StringVar(&options.TLSKeyFile, "tls-key", "", "PEM file with the private key")
+	command.Flags().StringVar(&options.IndexDirectory, "index-directory", "", "`directory` of the report index (default DIR/gateway/index)")
+	command.Flags().BoolVar(&options.DisablesReports, "no-reports", false, "keep no report index, and serve no lists, sums or samples")
+	command.MarkFlagsMutuallyExclusive("index-directory", "no-reports")
 	command.MarkFlagsRequiredTogether("tls-certificate", "tls-key")
 	return command
 }

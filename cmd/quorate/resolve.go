@@ -1,11 +1,9 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"os"
-	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -33,13 +31,7 @@ Repeating the command returns the same record.`,
 	set.StringVar((*string)(&request.Action), "action", "", "accept or keep, instead of an own answer")
 	set.BoolVar(&request.AllowDecrease, "allow-decrease", false, "allow an own answer to lower the total that is owed, or any answer to cancel a payout that awaits ballots")
 	verdict := set.String("verdict", "", "approve or deny")
-	// An Int64 flag would read an amount with a leading zero as octal.
-	set.Func("payout-cents", "the total in `cents` that is owed on the history; required for an approval", func(text string) (err error) {
-		if request.PayoutCents, err = strconv.ParseInt(text, 10, 64); err != nil {
-			return errors.New("must be a whole number of cents")
-		}
-		return nil
-	})
+	addPayoutFlag(command, &request.PayoutCents)
 	set.StringSliceVar(&request.ReasonCodes, "reason-codes", nil, "comma-separated reason `codes` of the policy")
 	set.StringVar(&request.Note, "note", "", "text for the record")
 	claimPath := set.String("claim", "", "JSON `file` with the claim of a new amendment ID")
@@ -49,13 +41,10 @@ Repeating the command returns the same record.`,
 	command.MarkFlagsMutuallyExclusive("action", "verdict")
 	command.MarkFlagsMutuallyExclusive("action", "payout-cents")
 	command.MarkFlagsRequiredTogether("verdict", "reason-codes")
-	command.RunE = func(command *cobra.Command, arguments []string) error {
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		request.ClaimID = arguments[0]
-		if request.Verdict.UnmarshalText([]byte(*verdict)) != nil {
-			return fmt.Errorf("--verdict %q is not approve or deny", *verdict)
-		}
-		if request.Verdict == claim.Approve && !set.Changed("payout-cents") {
-			return fmt.Errorf("--payout-cents is required with --verdict %s", *verdict)
+		if request.Verdict, err = parseVerdictFlag(command, *verdict); err != nil {
+			return err
 		}
 		subject, err := readOptionalClaim(*claimPath)
 		if err != nil {

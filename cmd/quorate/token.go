@@ -50,7 +50,7 @@ func runWithTokenStore(action tokenAction) func(*cobra.Command, []string) error 
 
 func newTokenAddCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "add NAME --scope read,submit,resolve,audit",
+		Use:   "add NAME --scope read,submit,resolve,audit,review",
 		Short: "Create a token and print its secret",
 		Long: `Print the secret of a new token. The gateway stores only its digest, so it cannot be shown again.
 To rotate a token, add it again with --rotate, move its users to the new secret, and then run
@@ -58,7 +58,7 @@ To rotate a token, add it again with --rotate, move its users to the new secret,
 without --expires the lifetime.`,
 		Args: cobra.ExactArgs(1),
 	}
-	scopeNames := command.Flags().StringSlice("scope", nil, "comma-separated `scopes`: read, submit, resolve, audit")
+	scopeNames := command.Flags().StringSlice("scope", nil, "comma-separated `scopes`: read, submit, resolve, audit, review")
 	isRotation := command.Flags().Bool("rotate", false, "add a secret to an existing name; the earlier secrets stay valid")
 	var token deployment.Token
 	command.Flags().Func("max-payout", "the highest total, in `dollars`, that the token can bring about for one claim", func(text string) error {

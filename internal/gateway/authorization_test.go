@@ -26,10 +26,12 @@ func TestScopesAndRevocations(t *testing.T) {
 	tokens, err := deployment.OpenTokenStore(f.Gateway.Directory)
 	require.NoError(t, err)
 	requestsByScope := map[deployment.Scope][]string{
-		deployment.ScopeRead:    {"GET claims/A", "GET claims/A/latest", "GET claims/A/history", "GET decisions", "GET payments", "GET queue", "GET status", "GET evidence"},
+		deployment.ScopeRead: {"GET claims/A", "GET claims/A/latest", "GET claims/A/history", "GET decisions", "GET payments", "GET queue", "GET status", "GET evidence",
+			"GET reports/claims", "GET reports/payments", "GET reports/tokens", "GET reports/errors", "GET claims/A/timeline"},
 		deployment.ScopeSubmit:  {"POST claims", "POST amendments"},
 		deployment.ScopeResolve: {"POST claims/A/resolution"},
 		deployment.ScopeAudit:   {"GET claims/A/audit"},
+		deployment.ScopeReview:  {"GET sample", "GET claims/A/blind", "POST claims/A/review"},
 	}
 	for scope := range requestsByScope {
 		secret, err := tokens.AddToken(deployment.Token{Name: string(scope) + "-only", Scopes: []deployment.Scope{scope}}, false)

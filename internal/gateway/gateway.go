@@ -8,11 +8,13 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"path/filepath"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/client/report"
 	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/gateway/api"
@@ -35,6 +37,10 @@ type Options struct {
 	TLSCertificateFile string
 	TLSKeyFile         string
 	Logger             *slog.Logger
+	// IndexDirectory holds the report index. It defaults to "index" in the gateway's directory.
+	IndexDirectory string
+	// DisablesReports saves the index, and refuses the routes that need it.
+	DisablesReports bool
 	// Client adjusts the limits of the gateway's cluster client.
 	Client client.Options
 }
@@ -74,6 +80,10 @@ func Run(ctx context.Context, config *deployment.GatewayConfig, options Options)
 		serving: ctx, config: config.Cluster, client: clusterClient, monitor: monitor, tokens: tokens, directory: config.Directory, revocations: revocations,
 		readTimeout: cmp.Or(options.Client.ReadTimeout, client.DefaultReadTimeout), readPool: newReadPool(), bodyPool: newBodyPool(), bulkBodyPool: newBodyPool(),
 		logger: logger, metrics: gatewayMetrics, failureLog: rate.Sometimes{Interval: time.Second},
+	}
+	if !options.DisablesReports {
+		routes.index = report.Open(cmp.Or(options.IndexDirectory, filepath.Join(config.Directory, "index")), clusterClient, logger)
+		defer routes.index.Close()
 	}
 
 	requestContext, cancelRequests := context.WithCancelCause(context.Background())

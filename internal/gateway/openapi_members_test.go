@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/client/report"
 	"github.com/lorvane/quorate/record"
 )
 
@@ -54,6 +55,8 @@ func TestOpenAPISchemasHaveEveryMember(t *testing.T) {
 	for name, value := range map[string]any{
 		"Finalization": finalizationRecord{}, "ReplicaStatus": record.ReplicaStatus{}, "History": client.History{},
 		"LatestState": client.LatestState{}, "WaitingPage": client.WaitingPage{},
+		"ClaimPage": report.ClaimPage{}, "PaymentReport": report.PaymentReport{}, "TokenReport": report.TokenReport{}, "ErrorReport": report.ErrorReport{},
+		"SamplePage": report.SamplePage{}, "BlindClaim": client.BlindClaim{}, "Timeline": client.Timeline{},
 	} {
 		compareMembers(t, name, reflect.TypeOf(value), document.Components.Schemas[name].Value)
 	}

@@ -24,6 +24,10 @@ func writeResponse(writer http.ResponseWriter, body any, err error) int {
 		writer.WriteHeader(http.StatusNoContent)
 		return http.StatusNoContent
 	}
+	if download, isDownload := body.(csvDownload); isDownload && err == nil {
+		writeDownload(writer, download)
+		return http.StatusOK
+	}
 	status, contentType := http.StatusOK, "application/json"
 	if pending, isPending := body.(*api.PendingResponse); isPending {
 		status = http.StatusAccepted

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/client/report"
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/concurrency/reservation"
 	"github.com/lorvane/quorate/internal/concurrency/stallguard"
@@ -32,6 +33,7 @@ type handler struct {
 	config         *cluster.Config
 	client         *client.Client
 	monitor        *console.Monitor
+	index          *report.Index // nil with Options.DisablesReports
 	tokens         deployment.TokenStore
 	directoryGuard stallguard.Guard
 	directory      string
@@ -72,7 +74,7 @@ type route struct {
 }
 
 func (h *handler) listRoutes() []route {
-	return []route{
+	return append(h.listReportRoutes(), []route{
 		{method: http.MethodPost, path: "/v1/claims", isSubmission: true, scope: deployment.ScopeSubmit, parameters: []string{"wait", "predecessor", "bulk"}, serve: h.submitClaim},
 		{method: http.MethodPost, path: "/v1/amendments", isSubmission: true, scope: deployment.ScopeSubmit, parameters: []string{"predecessor", "bulk"}, serve: h.submitAmendments},
 		{method: http.MethodGet, path: "/v1/claims/{id}", scope: deployment.ScopeRead, parameters: []string{"wait"}, serve: h.readClaimRecord},
@@ -102,7 +104,7 @@ func (h *handler) listRoutes() []route {
 		{method: http.MethodGet, path: "/openapi.json", isPublic: true, serve: func(*request) (any, error) {
 			return jsontext.Value(openAPIDocument), nil
 		}},
-	}
+	}...)
 }
 
 func (h *handler) newMux() http.Handler {

@@ -85,9 +85,10 @@ func WriteModelReport(output io.Writer, report *evaluation.ModelReport) error {
 		families[candidateName] = &candidate.FamilyErrors
 	}
 	names := slices.Sorted(maps.Keys(families))
-	fmt.Fprintf(table, "The right answer is a resolution for %d claims and the semantic commit for %d.\n", report.ResolvedCount, report.ClaimCount-report.ResolvedCount)
+	fmt.Fprintf(table, "The right answer is a resolution for %d claims, a review for %d and the semantic commit for %d.\n",
+		report.ResolvedCount, report.ReviewedCount, report.ClaimCount-report.ResolvedCount-report.ReviewedCount)
 	if report.UnresolvedCount > 0 {
-		fmt.Fprintf(table, "%d claims have neither. Errors of two families usually prevent a commit, so resolve these claims to count such errors.\n", report.UnresolvedCount)
+		fmt.Fprintf(table, "%d claims have none of these. Errors of two families usually prevent a commit, so resolve these claims to count such errors.\n", report.UnresolvedCount)
 	}
 	writeSkippedCount(table, report.SkippedCount)
 	fmt.Fprintln(table, "\nFAMILY\tDIVERGENT ANSWERS\tCLAIMS WITH A SHARED ERROR")

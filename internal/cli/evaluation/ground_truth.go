@@ -16,21 +16,55 @@ type historyPosition struct {
 // groundTruth holds the resolutions, the finalizations and the late dissent of an export, by the position of the record that each follows.
 type groundTruth map[historyPosition]record.Entry
 
-// readGroundTruth also returns the number of claims in export.
-func readGroundTruth(export io.Reader) (truth groundTruth, claimCount int, err error) {
-	truth = groundTruth{}
+// references holds the right answers of an export.
+type references struct {
+	truth groundTruth
+	// reviews holds, by claim ID, the reviews of the commits whose claims are in the export.
+	reviews    map[string]*record.Review
+	claimCount int
+}
+
+type referenceKind int
+
+const (
+	commitReference referenceKind = iota
+	reviewReference
+	resolutionReference
+)
+
+// findReference returns the right answer to the claim of audit, or the zero form. A review has no reason codes.
+func (r *references) findReference(audit *verify.AuditBundle, usesOnlyReviews bool) (claim.Form, referenceKind) {
+	form, isResolution := r.truth.findAnswer(audit)
+	switch review := r.reviews[audit.Result.Decision.ClaimID]; {
+	case isResolution && !usesOnlyReviews:
+		return form, resolutionReference
+	case review != nil && review.Attempt == audit.Result.Decision.Attempt:
+		return review.GetForm(), reviewReference
+	case usesOnlyReviews:
+		return claim.Form{}, reviewReference
+	}
+	return form, commitReference
+}
+
+func readReferences(export io.Reader) (*references, error) {
+	read := &references{truth: groundTruth{}, reviews: map[string]*record.Review{}}
+	committedIDs := map[string]bool{}
 	for exported, err := range verify.ReadExport(export) {
 		if err != nil {
-			return nil, 0, err
+			return nil, err
 		}
-		if exported.Audit != nil {
-			claimCount++
+		if audit := exported.Audit; audit != nil {
+			read.claimCount++
+			committedIDs[audit.Result.Decision.ClaimID] = audit.Result.Decision.IsCommit()
+		}
+		if review := exported.Entry.Review; review != nil && committedIDs[review.ClaimID] {
+			read.reviews[review.ClaimID] = review
 		}
 		if claimID, sequence, isInHistory := exported.Entry.GetHistoryPosition(); isInHistory && exported.Entry.Decision == nil {
-			truth[historyPosition{claim.GetOriginalID(claimID), sequence - 1}] = exported.Entry
+			read.truth[historyPosition{claim.GetOriginalID(claimID), sequence - 1}] = exported.Entry
 		}
 	}
-	return truth, claimCount, nil
+	return read, nil
 }
 
 // findAnswer returns the right answer to the claim of audit: that of the last person who settled or overturned

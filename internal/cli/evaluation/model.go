@@ -30,16 +30,19 @@ type ModelOptions struct {
 	Candidate model.Model
 	// MaxClaimCount limits the claims that the candidate is asked about, and Concurrency those in flight.
 	MaxClaimCount, Concurrency int
+	// UsesOnlyReviews omits the claims without a review.
+	UsesOnlyReviews bool
 	// Timeout bounds the calls for one claim.
 	Timeout time.Duration
 }
 
 // ModelReport compares the recorded families and a candidate with the right answers.
 type ModelReport struct {
-	// ClaimCount claims have a right answer, ResolvedCount of them from a person. UnresolvedCount
+	// ClaimCount claims have a right answer, ResolvedCount of them from a resolution and ReviewedCount from a review. UnresolvedCount
 	// claims have none, and the claims of SkippedCount decisions are not in the export.
 	ClaimCount      int                      `json:"claim_count"`
 	ResolvedCount   int                      `json:"resolved_count"`
+	ReviewedCount   int                      `json:"reviewed_count"`
 	UnresolvedCount int                      `json:"unresolved_count"`
 	SkippedCount    int                      `json:"skipped_count"`
 	Families        map[string]*FamilyErrors `json:"families"`
@@ -63,12 +66,18 @@ type CandidateReport struct {
 // EvaluateModels scores the first answers in export, and those of the candidate to the same claims.
 // It reads export twice, because a resolution follows the decision that it corrects.
 func EvaluateModels(ctx context.Context, export io.ReadSeeker, options ModelOptions) (*ModelReport, error) {
-	truth, exportedCount, err := readGroundTruth(export)
+	known, err := readReferences(export)
 	if err == nil {
 		_, err = export.Seek(0, io.SeekStart)
 	}
 	if err != nil {
 		return nil, err
+	}
+	exportedCount := known.claimCount
+	if options.UsesOnlyReviews {
+		if exportedCount = len(known.reviews); exportedCount == 0 {
+			return nil, errNoReviews
+		}
 	}
 	report, policies := &ModelReport{Families: map[string]*FamilyErrors{}}, recordedPolicies{}
 	var trial *candidateTrial
@@ -82,15 +91,20 @@ func EvaluateModels(ctx context.Context, export io.ReadSeeker, options ModelOpti
 		if err != nil {
 			return err
 		}
-		answer, isResolution := truth.findAnswer(audit)
-		if answer.Verdict == claim.NoVerdict {
+		answer, kind := known.findReference(audit, options.UsesOnlyReviews)
+		switch {
+		case answer.Verdict == claim.NoVerdict && options.UsesOnlyReviews:
+			return nil
+		case answer.Verdict == claim.NoVerdict:
 			report.UnresolvedCount++
 			return nil
-		}
-		if report.ClaimCount++; isResolution {
+		case kind == resolutionReference:
 			report.ResolvedCount++
+		case kind == reviewReference:
+			report.ReviewedCount++
 		}
-		scored := &scoredClaim{policy: policy, truth: answer, sharedErrors: map[string]*claim.Form{}}
+		report.ClaimCount++
+		scored := &scoredClaim{policy: policy, ignoresReasonCodes: kind == reviewReference, truth: answer, sharedErrors: map[string]*claim.Form{}}
 		report.scoreFamilies(scored, audit, families)
 		// The sample is spread over the whole export, because a burst's undisputed claims are decided first.
 		if trial != nil && askedCount*exportedCount < report.ClaimCount*min(options.MaxClaimCount, exportedCount) {

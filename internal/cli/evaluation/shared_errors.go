@@ -34,8 +34,9 @@ func (o *ErrorOverlap) ComputeExpectedCount() float64 {
 
 // scoredClaim holds the right answer to one claim, and what the recorded families answered.
 type scoredClaim struct {
-	policy *checker.Policy
-	truth  claim.Form
+	policy             *checker.Policy
+	truth              claim.Form
+	ignoresReasonCodes bool
 	// sharedErrors has an entry for each family that answered: its shared wrong answer, or nil.
 	sharedErrors map[string]*claim.Form
 }
@@ -44,6 +45,11 @@ type scoredClaim struct {
 func (e *FamilyErrors) addAnswers(scored *scoredClaim, answers []claim.Form) (sharedError *claim.Form) {
 	e.ClaimCount++
 	e.AnswerCount += len(answers)
+	for index := range answers {
+		if scored.ignoresReasonCodes {
+			answers[index].ReasonCodes = nil
+		}
+	}
 	for _, answer := range answers {
 		if decision.Agree(&answer, &scored.truth, scored.policy) {
 			continue

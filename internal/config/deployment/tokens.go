@@ -31,6 +31,7 @@ const (
 	ScopeSubmit  Scope = "submit"
 	ScopeResolve Scope = "resolve"
 	ScopeAudit   Scope = "audit"
+	ScopeReview  Scope = "review"
 )
 
 const (
@@ -50,7 +51,7 @@ const (
 )
 
 var (
-	allScopes = []Scope{ScopeRead, ScopeSubmit, ScopeResolve, ScopeAudit}
+	allScopes = []Scope{ScopeRead, ScopeSubmit, ScopeResolve, ScopeAudit, ScopeReview}
 	// getEffectiveUserID is replaced in tests, which may lack the privilege to change an owner.
 	getEffectiveUserID = os.Geteuid
 

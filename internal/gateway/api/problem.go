@@ -21,6 +21,7 @@ const (
 	CodeUnauthorized      = "unauthorized"
 	CodeForbidden         = "forbidden"
 	CodeInvalidResolution = "invalid_resolution"
+	CodeInvalidReview     = "invalid_review"
 	CodeClientKeyRevoked  = "client_key_revoked"
 	CodeDropped           = "dropped"
 	CodeErased            = "erased"
@@ -124,7 +125,7 @@ func (p *Problem) Unwrap() error {
 		}
 	}
 	switch {
-	case p.Code == CodeInvalidClaim, p.Code == CodeInvalidResolution:
+	case p.Code == CodeInvalidClaim, p.Code == CodeInvalidResolution, p.Code == CodeInvalidReview:
 		return &claim.FieldError{Field: p.Field, Problem: strings.TrimPrefix(p.Detail, p.Field+": ")}
 	case p.Status == http.StatusConflict:
 		return &client.ConflictError{Code: p.Code, Detail: strings.TrimPrefix(p.Detail, p.Code+": "), Standing: p.ConflictingResult}
