@@ -11,9 +11,9 @@ import (
 )
 
 var (
-	// inertTextPattern matches text that starts with a letter, and that no spreadsheet reads as a number, an amount, a
-	// date or a Boolean in any language. It has two words of letters, or a word, a separator and then five digits or a second word.
-	inertTextPattern = regexp.MustCompile(`^[A-Za-z]+[-_.][\w.~@-]*(?:[0-9]{5}|_|@|~)[\w.~@-]*$|^[A-Za-z]+(?:[-_.@][A-Za-z]+)+$`)
+	// inertTextPattern matches text that no spreadsheet reads as a formula, a number, an amount, a date or a Boolean in any language.
+	// It is several words of letters, or a word and then two groups after hyphens, of which the second has at least five digits.
+	inertTextPattern = regexp.MustCompile(`^[A-Za-z]+(?:[-_.@][A-Za-z]+)+$|^[A-Za-z]+-[A-Za-z0-9]+-[0-9]{5}[\w.~-]*$`)
 	// cellStartPattern matches where a spreadsheet that splits at semicolons or tabs, and ignores the quotes, starts another cell.
 	cellStartPattern = regexp.MustCompile(`[;\t\r\n]`)
 )

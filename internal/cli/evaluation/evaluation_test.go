@@ -211,3 +211,21 @@ func TestEvaluationStopsAtAPromptThatCannotRender(t *testing.T) {
 	_, err = EvaluateModels(t.Context(), encodeExport(t, newDecisionLine("right", 'a', "aaaaaaaaaaaaa")), options)
 	require.ErrorContains(t, err, "can't evaluate field Rulez")
 }
+
+func TestReviewIsTheReferenceOfItsCommit(t *testing.T) {
+	newReviewLine := func(claimID string, answer record.ReviewAnswer) verify.ExportLine {
+		return verify.ExportLine{Record: record.Encode(record.Entry{Review: &record.Review{ClaimID: claimID, Attempt: 1, ReviewAnswer: answer}})}
+	}
+	lines := []verify.ExportLine{
+		newDecisionLine("unreviewed", 'a', "aaaaaaaaaaaaa"), newDecisionLine("right", 'a', "aaaaaaaaaaaaa"), newDecisionLine("wrong", 'a', "aaaaaaaaaaddd"),
+		newReviewLine("right", record.ReviewAnswer{Verdict: claim.Approve, PayoutCents: 400_000}), newReviewLine("wrong", record.ReviewAnswer{Verdict: claim.Deny}),
+	}
+	for usesOnlyReviews, expectedClaimCount := range map[bool]int{false: 3, true: 2} {
+		report, err := EvaluateModels(t.Context(), encodeExport(t, lines...), ModelOptions{UsesOnlyReviews: usesOnlyReviews})
+		require.NoError(t, err)
+		require.Equal(t, []int{expectedClaimCount, 2, 0}, []int{report.ClaimCount, report.ReviewedCount, report.UnresolvedCount})
+		require.Equal(t, []int{1, 0}, []int{report.Families["p"].SharedErrorCount, report.Families["s"].SharedErrorCount})
+	}
+	_, err := EvaluateModels(t.Context(), encodeExport(t, lines[:3]...), ModelOptions{UsesOnlyReviews: true})
+	require.ErrorIs(t, err, errNoReviews)
+}
