@@ -2,8 +2,8 @@ package verify
 
 import (
 	"fmt"
-	"time"
 	"slices"
+	"time"
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/record"

@@ -52,13 +52,12 @@ func (s *fakeSource) FindCommittee(claimID string) int {
 	return int(digest.Sum32()) % len(s.logs)
 }
 
-// appendEntry returns the log index of entry in the committee of claimID.
-func (s *fakeSource) appendEntry(claimID string, entry record.Entry) uint64 {
+// appendEntry appends entry to the committee of claimID.
+func (s *fakeSource) appendEntry(claimID string, entry record.Entry) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	log := &s.logs[s.FindCommittee(claimID)]
 	*log = append(*log, entry)
-	return uint64(len(*log) - 1)
 }
 
 func (s *fakeSource) modify(edit func()) {
@@ -124,8 +123,8 @@ func newCommit(claimID string, instant time.Time, payoutCents int64) *claim.Deci
 	}
 }
 
-func (s *fakeSource) appendDecision(decided *claim.Decision) uint64 {
-	return s.appendEntry(decided.ClaimID, record.Entry{Kind: record.KindDecision, Decision: decided})
+func (s *fakeSource) appendDecision(decided *claim.Decision) {
+	s.appendEntry(decided.ClaimID, record.Entry{Kind: record.KindDecision, Decision: decided})
 }
 
 // listAllClaims follows the cursor in pages of limit.

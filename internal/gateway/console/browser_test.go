@@ -176,7 +176,7 @@ func (b *browser) downloadFile(selector string) []byte {
 	var content []byte
 	require.Eventually(b.t, func() bool {
 		// The browser renames the file when it is complete.
-		if paths, _ := filepath.Glob(filepath.Join(directory, "*.json")); len(paths) == 1 {
+		if paths, _ := filepath.Glob(filepath.Join(directory, "[^.]*")); len(paths) == 1 && filepath.Ext(paths[0]) != ".crdownload" {
 			content, _ = os.ReadFile(paths[0])
 		}
 		return len(content) > 0

@@ -10,6 +10,8 @@ import { assessHealth } from "./health.js";
 import { renderOverviewPage } from "./overview.js";
 import { patchChildren, waitForClick } from "./patch.js";
 import { loadQueuePage } from "./queue.js";
+import { loadReportPage } from "./reports.js";
+import { loadReviewPage } from "./reviews.js";
 import { clearToken, fetchProviderHost, finishSignIn, hasToken, startSignIn, storeToken } from "./session.js";
 import { createTextNodes } from "./text.js";
 import { loadWaitingPage } from "./waiting.js";
@@ -92,6 +94,16 @@ const showPage = async ({ content, isFinal }, signal) => {
   return isFinal;
 };
 
+/**
+ * The pages that read the cluster, by the first segment of their location.
+ * @type {Map<string, (argument: string, page: PageContext) => Promise<LoadedPage>>}
+ */
+const pageLoaders = new Map([
+  ["claims", loadClaimPage], ["reports", loadReportPage], ["reviews", loadReviewPage],
+  ["queue", async (_, page) => ({ content: await loadQueuePage(page), isFinal: false })],
+  ["waiting", async (_, page) => ({ content: await loadWaitingPage(page), isFinal: false })],
+]);
+
 /** @param {AbortSignal} signal */
 function startRefreshLoops(signal) {
   const [path, search] = location.hash.split("?");
@@ -105,20 +117,21 @@ function startRefreshLoops(signal) {
     navigateTo: (target, confirmation) => signal.aborted || navigateTo(target, confirmation),
     repeatRefresh: (refresh, showFailure) => runRefreshLoop(signal, refresh, showFailure),
   };
-  const readsCluster = ["claims", "queue", "waiting"].includes(name);
+  const loadPage = pageLoaders.get(name);
   runRefreshLoop(signal, async () => {
-    /** @type {Activity} */
-    const activity = await fetchJSON("activity", signal, activityOptions);
-    showHealth(assessHealth(activity), false);
-    if (readsCluster) return false;
+    /** @type {Activity | undefined} */
+    const activity = await fetchJSON("activity", signal, activityOptions).catch(async (error) => {
+      // A reviewer's token lacks the scope "read", which would show the models' answers.
+      if (!hasStatus(error, 403) || name && name !== "reviews" || !(await fetchJSON("token", signal)).scopes.includes("review")) throw error;
+      if (!name) context.navigateTo("#/reviews");
+    });
+    showHealth(activity ? assessHealth(activity) : { tone: "", text: "" }, false);
+    if (loadPage || !activity) return !activity;
     return showPage({ content: name === "events" ? renderEventsPage(activity, query) : renderOverviewPage(activity, argument ? Number(argument) : undefined), isFinal: false }, signal);
   }, (message) => showHealth({ tone: "danger", text: `${message} The cluster's health is unknown, and this page is out of date.` }, true));
-  if (!readsCluster) return;
-  const loadList = name === "queue" ? loadQueuePage : loadWaitingPage;
-  runRefreshLoop(signal, async () => {
-    const page = name === "claims" ? await loadClaimPage(decodeURIComponent(argument), context) : { content: await loadList(context), isFinal: false };
-    return showPage(page, signal);
-  }, (message) => setBanner("#error", `${message} The console keeps trying.`));
+  if (!loadPage) return;
+  runRefreshLoop(signal, async () => showPage(await loadPage(decodeURIComponent(argument), context), signal),
+    (message) => setBanner("#error", `${message} The console keeps trying.`));
 }
 
 function openPage(confirmation = "") {
@@ -134,7 +147,7 @@ function openPage(confirmation = "") {
   findElement("#sign-in").hidden = hasToken();
   document.body.classList.toggle("signed-in", hasToken());
   for (const link of document.querySelectorAll("nav a")) {
-    link.setAttribute("aria-current", String(link.getAttribute("href") === (location.hash.split("?")[0] || "#/")));
+    link.setAttribute("aria-current", String(link.getAttribute("href") === (location.hash.split("?")[0].split("/", 2).join("/") || "#/")));
   }
   if (hasToken()) startRefreshLoops(pageController.signal);
   else if (!isEditing) findElement("#sign-in input").focus();

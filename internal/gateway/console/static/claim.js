@@ -17,6 +17,7 @@ import { renderProgress } from "./progress.js";
 import { getQueueLocation, openNextItem } from "./queue.js";
 import { renderClaim } from "./terms.js";
 import { createTextNodes } from "./text.js";
+import { renderTimeline } from "./timeline.js";
 
 /** An audit is several reads in a row, and each may take 8 s. */
 const auditTimeoutMilliseconds = 30_000;
@@ -161,7 +162,7 @@ const loadAttempt = async (result, history, resolution, token, page) => {
     createElement("div", { class: review.length > 0 ? "columns two" : "page" },
       terms && renderClaim(terms), review.length > 0 && createElement("div", { class: "page" }, review)),
     bundle && [renderAnswers(participants, bundle), renderAmounts(participants, decision), renderRationales(participants)],
-    renderHistory(history, query),
+    renderTimeline(decision, page), renderHistory(history, query),
     createElement("div", { class: "columns two" },
       renderCertificate(result, bundleText), renderEvidence(committee, page)),
   ];

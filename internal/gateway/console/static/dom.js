@@ -67,12 +67,13 @@ export const createBadge = (tone, label) => createElement("span", { class: `badg
 export const createLegend = (entries) =>
   createElement("span", { class: "legend" }, entries.map(([tone, label]) => createElement("span", { class: tone }, label)));
 
+/** @type {(fileName: string, text: string, type: string) => void} */
+export const saveFile = (fileName, text, type) => {
+  const href = URL.createObjectURL(new Blob([text], { type }));
+  createElement("a", { href, download: fileName }).click();
+  URL.revokeObjectURL(href);
+};
+
 /** @type {(label: string, fileName: string, text: string) => HTMLElement} */
-export const createDownloadButton = (label, fileName, text) => createElement("button", {
-  type: "button",
-  click: () => {
-    const href = URL.createObjectURL(new Blob([text], { type: "application/json" }));
-    createElement("a", { href, download: fileName }).click();
-    URL.revokeObjectURL(href);
-  },
-}, label);
+export const createDownloadButton = (label, fileName, text) =>
+  createElement("button", { type: "button", click: () => saveFile(fileName, text, "application/json") }, label);

@@ -122,3 +122,28 @@ interface ActionContext {
 interface LoadedPage { content: HTMLElement; isFinal: boolean }
 
 type Child = Node | string | number | false | null | undefined | Child[];
+
+interface ListedClaim {
+  time?: string; claim_id: string; attempt?: number; outcome: string; verdict?: string; hold?: string; payout_cents?: number; claimed_cents: number;
+  followed_by?: string; missing_replicas?: number[]; review?: string;
+}
+interface ClaimPage { claims: ListedClaim[]; cursor: string; complete: boolean; simulated?: boolean }
+interface PaymentSum { period: string; decisions: number; increases: number; increase_cents: number; decreases: number; decrease_cents: number; net_cents: number }
+interface TokenSum { period: string; family: string; ballots: number; prompt_tokens: number; completion_tokens: number }
+interface Interval { estimate?: number; low?: number; high?: number }
+interface ErrorEstimate {
+  period: string; family?: string; commits: number; reviewed: number; wrong: number; skipped: number; unused: number;
+  rate: Interval; overpaid_cents: Interval; underpaid_cents: Interval;
+}
+interface SamplePage { claims: { claim_id: string; draw: number }[] }
+interface BlindClaim { claim: Claim; history?: { previous?: Terms; owed_cents: number } }
+interface Timeline {
+  certified: {
+    admission_time?: string; line_ms?: number; ballots: { replica: number; family: string; time: string }[];
+    decision_time?: string; effect_time?: string; decision_wait: string; payment_wait: string;
+  };
+  reported?: {
+    ballots: { replica: number; family: string; late: boolean; time?: string; prompt_tokens: number; completion_tokens: number }[];
+    prompt_tokens: number; completion_tokens: number;
+  };
+}

@@ -1,0 +1,73 @@
+// Blind reviews: the sample, and the form for one commit. No request of this module returns a model's answer.
+
+import { addQuery, describeError, fetchJSON } from "./api.js";
+import { createDefinitions, createElement, createPanel, createTable } from "./dom.js";
+import { createField, createFilterForm, getPeriodParameters, loadReport } from "./filters.js";
+import { formatCents, parseDollars } from "./format.js";
+import { renderClaim } from "./terms.js";
+
+const pageSize = 100;
+
+/** @type {(claimID: string, query: Query) => string} */
+const getReviewLocation = (claimID, query) => addQuery(`#/reviews/${encodeURIComponent(claimID)}`, query);
+
+/** @type {(query: Query, limit: number) => string} */
+const getSamplePath = (query, limit) => addQuery("sample", { ...getPeriodParameters(query), rate: query.rate, unreviewed: "true", limit });
+
+/** @type {(page: PageContext) => Promise<Child>} */
+const loadSample = async (page) => createPanel("sample", "Blind reviews", "The sampled commits that have no review yet",
+  createElement("p", { class: "muted" }, "Choose a period that has ended. Review its claims from the top, and skip none. The order is random, and nobody can choose it."),
+  createFilterForm("#/reviews", page, createField("Sampling rate", "rate", page.query, { inputmode: "decimal", placeholder: "1" })),
+  await loadReport(getSamplePath(page.query, pageSize), page.signal, (/** @type {SamplePage} */ { claims }) => createTable(["Claim", "Draw"],
+    claims.map(({ claim_id: claimID, draw }) => [createElement("a", { href: getReviewLocation(claimID, page.query) }, claimID), draw.toFixed(9)]),
+    "No commit of this sample lacks a review.")));
+
+/** @type {(claimID: string, answer: {verdict: string, payout_cents: number}, page: PageContext) => Promise<void>} */
+const submitReview = async (claimID, answer, { query, signal, sessionSignal, navigateTo }) => {
+  await fetchJSON(`claims/${encodeURIComponent(claimID)}/review`, sessionSignal, { body: answer });
+  // The review is certified, so a failure to find the next claim only leads to the list.
+  /** @type {SamplePage} */
+  const { claims: [next] } = await fetchJSON(getSamplePath(query, 1), signal).catch(() => ({ claims: [] }));
+  navigateTo(next ? getReviewLocation(next.claim_id, query) : addQuery("#/reviews", query), `Your review of ${claimID} is recorded.`);
+};
+
+/** @type {(blind: BlindClaim, page: PageContext) => HTMLElement} */
+const renderForm = ({ claim, history }, page) => {
+  const [failure, button] = [createElement("p", { id: "review-error", class: "banner danger", role: "alert" }), createElement("button", { id: "submit-review", class: "primary", "data-delayed": true }, "Record and open the next")];
+  const form = /** @type {HTMLFormElement} */ (createElement("form", { class: "fields" },
+    createElement("label", {}, "Verdict", createElement("select", { name: "verdict", required: true },
+      [["", ""], ["approve", "Approve"], ["deny", "Deny"]].map(([value, label]) => createElement("option", { value }, label)))),
+    createField("Total payout", "payout", {}, { inputmode: "decimal", placeholder: "$" }), button));
+  form.addEventListener("submit", async (event) => {
+    event.preventDefault();
+    const values = new FormData(form);
+    const verdict = String(values.get("verdict"));
+    const cents = parseDollars(String(values.get("payout")).trim() || (verdict === "deny" ? "0" : ""));
+    failure.textContent = cents === undefined ? "The total payout must be an amount such as 2,500.75." : "";
+    if (cents === undefined) return;
+    button.toggleAttribute("disabled", true);
+    try {
+      await submitReview(claim.claim_id, { verdict, payout_cents: cents }, page);
+    } catch (error) {
+      if (page.signal.aborted) page.reportOutcome(`The review of ${claim.claim_id} may not be recorded. ${describeError(error)}`);
+      failure.textContent = describeError(error);
+      button.toggleAttribute("disabled", false);
+    }
+  });
+  return createPanel("review", "Your answer", "It changes no payment, and cannot be replaced",
+    history && createDefinitions([
+      ["Amends", history.previous && `A claim of ${formatCents(history.previous.claimed_cents)} for a loss on ${history.previous.loss_date}`],
+      ["Owed before it", formatCents(history.owed_cents)],
+    ]), form, failure);
+};
+
+/** @type {(claimID: string, page: PageContext) => Promise<Child>} */
+const loadReview = async (claimID, page) => [
+  createElement("a", { href: addQuery("#/reviews", page.query) }, "← Blind reviews"), createElement("h1", {}, claimID),
+  await loadReport(`claims/${encodeURIComponent(claimID)}/blind`, page.signal, (/** @type {BlindClaim} */ blind) =>
+    createElement("div", { class: "columns two" }, renderClaim(blind.claim), renderForm(blind, page))),
+];
+
+/** @type {(claimID: string, page: PageContext) => Promise<LoadedPage>} */
+export const loadReviewPage = async (claimID, page) =>
+  ({ isFinal: true, content: createElement("div", { class: "page" }, await (claimID ? loadReview(claimID, page) : loadSample(page))) });
