@@ -78,3 +78,15 @@ func TestUsageRecordCountsEachBallotOnce(t *testing.T) {
 	f.advanceOrderingTime(2 * record.UsageInterval)
 	require.Equal(t, logSize, f.GetLogSize(), "an interval without tokens has no record")
 }
+
+func TestKeptUsageRecordIsNotRepeated(t *testing.T) {
+	f := newFixture(t, Options{})
+	f.advanceOrderingTime(time.Second)
+	f.executeVotesWithUsage()
+	usageRecord := record.Encode(f.getLastEntry())
+	f.commits = f.commits[:len(f.commits)-1]
+	restored := f.replayCommits(t)
+	require.NotEmpty(t, restored.state.Usage)
+	require.NoError(t, restored.AppendKeptRecords([][]byte{usageRecord}))
+	require.Empty(t, restored.state.Usage)
+}

@@ -77,6 +77,9 @@ func (e *execution) appendKeptRecord(entry record.Entry, encoded []byte, isFollo
 	case entry.Exclusion != nil:
 		e.state.Replicas[entry.Exclusion.Replica].Excluded = true
 		e.state.ExclusionRecords = append(e.state.ExclusionRecords, recordIndex)
+	case entry.Usage != nil:
+		// The first such record holds the sums of the snapshot.
+		e.state.Usage, e.state.UsageStartMs = nil, 0
 	case entry.Revocation != nil:
 		e.state.RevokedTokens = append(e.state.RevokedTokens, &wire.RevokedToken{
 			TokenDigest: entry.Revocation.TokenDigest[:], ClientKey: entry.Revocation.ClientKey, RecordIndex: recordIndex,
