@@ -80,6 +80,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [waiting-claims-and-retry](waiting-claims-and-retry.md): Reading finalized claims, listing those that wait, and retrying aborts.
 - [token-revocation](token-revocation.md): Revoking a token on every gateway.
 - [sign-in](sign-in.md): OpenID Connect without sessions in the gateways, and the access log.
+- [reports](reports.md): An index at the gateway, a sample that nobody chooses, and intervals for rare errors.
 - [queue-leases](queue-leases.md): Keeping adjusters from taking the same claim.
 - [console](console.md): Refreshing a page without losing the user's input.
 
