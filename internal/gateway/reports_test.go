@@ -5,6 +5,8 @@ import (
 	"encoding/csv"
 	"net/http"
 	"net/url"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -14,6 +16,7 @@ import (
 	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/client/report"
 	"github.com/lorvane/quorate/internal/config/deployment"
+	"github.com/lorvane/quorate/internal/gateway/accesslog"
 	"github.com/lorvane/quorate/internal/gateway/api"
 	"github.com/lorvane/quorate/internal/testutil/testcluster"
 	"github.com/lorvane/quorate/record"
@@ -63,6 +66,9 @@ func TestReportsReviewsAndTimelines(t *testing.T) {
 	blind, err := reviewer.GetBlindClaim(t.Context(), "B")
 	require.NoError(t, err)
 	require.Equal(t, denyNarrative, blind.Claim.Narrative)
+	accessLog, err := os.ReadFile(filepath.Join(f.Gateway.Directory, accesslog.FileName))
+	require.NoError(t, err)
+	require.Regexp(t, `"reader":"reviewer".*"claim_ids":\["B"\]`, string(accessLog))
 	_, err = reviewer.Get(t.Context(), "B")
 	require.ErrorIs(t, err, api.ErrForbidden)
 

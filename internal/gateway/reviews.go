@@ -25,6 +25,7 @@ func (h *handler) readBlindClaim(r *request) (any, error) {
 		if err := reservation.Resize(ctx, bundleReadSize); err != nil {
 			return nil, err
 		}
+		r.narrativeIDs = []string{claimID}
 		return h.client.GetBlindClaim(ctx, claimID)
 	})(r)
 }
