@@ -38,7 +38,7 @@ approve that file, and then apply it.`,
 	command.AddCommand(newAddReplicaCommand(), newPromoteReplicaCommand(), newRemoveReplicaCommand(), newSetFamilyCommand(), newChangeMembershipCommand())
 	command.AddCommand(newAddWaiverCommand(), newRemoveWaiverCommand(), newSetArchiveCommand())
 	command.AddCommand(newEraseHistoryCommand(), newAddLegalHoldCommand(), newRemoveLegalHoldCommand())
-	command.AddCommand(newSetRetentionCommand(), newActivateRulesCommand(), newSetAdminsCommand(), newApproveCommand(), newApplyCommand(), newAcceptLossCommand())
+	command.AddCommand(newSetRetentionCommand(), newActivateRulesCommand(), newSetAdminsCommand(), newApproveCommand(), newApplyCommand(), newDiagnoseCommand(), newAcceptLossCommand())
 	return command
 }
 

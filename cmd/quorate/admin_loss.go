@@ -19,7 +19,7 @@ func newAcceptLossCommand() *cobra.Command {
 		Short: "Let a halted cluster continue from a log that lacks certified records",
 		Long: `Start a new log generation from the log at which a quorum of nodes has halted. This cannot be undone:
 the certificates and cursors beyond that log become void, and their claims can be decided again.
-Follow "Restore the whole cluster" in docs/runbooks.md first. A committee that is serving is not changed.
+Run it only if quorate admin diagnose says so. A committee that is serving is not changed.
 
 If several admins must sign, each runs this command with the same --proposal file, within 24 hours.`,
 		Args: cobra.ExactArgs(1),

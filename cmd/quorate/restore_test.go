@@ -207,6 +207,13 @@ func (c *restoredCluster) getAcceptLossArguments() []string {
 	return strings.Fields(strings.ReplaceAll(string(match[1]), "prod/", c.directory+"/"))
 }
 
+func (c *restoredCluster) requireNextStep(pattern string) {
+	c.t.Helper()
+	stdout, stderr, exitCode := runProcess(c.t, "admin", "diagnose", c.getPath("admin"))
+	require.Regexp(c.t, "(?m)^next step: "+pattern, stdout, stderr)
+	require.Equal(c.t, strings.Contains(stdout, "is serving"), exitCode == 0)
+}
+
 func TestRestoreContinuesFromOneNewestBackup(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	c := newRestoredCluster(t)
@@ -230,6 +237,7 @@ func TestCopiedDisksDoNotContinueAfterTheColdStartWait(t *testing.T) {
 	c.setColdStartWait(time.Millisecond)
 	c.startProcesses(nodeNames[:3]...)
 	c.waitForReadiness(`^503 halted: too many disks were restored .* replica 3, client key "gateway" may hold`, nodeNames[:3]...)
+	c.requireNextStep(`Start replicas \[3\].* Only if they are lost: Too many disks were restored`)
 	c.startProcesses(nodeNames[3], gatewayName)
 	c.waitUntilReady(append(nodeNames, gatewayName)...)
 	c.requireAllResults()
@@ -253,6 +261,7 @@ func TestRestoreHaltsUntilTheNewestBackupStarts(t *testing.T) {
 	_, stderr, exitCode := runProcess(t, c.getAcceptLossArguments()...)
 	require.Zero(t, exitCode)
 	require.Contains(t, stderr, "no change is needed")
+	c.requireNextStep("None")
 }
 
 func TestRestoreOfOldBackupsNeedsAnAcceptedLoss(t *testing.T) {
@@ -267,6 +276,7 @@ func TestRestoreOfOldBackupsNeedsAnAcceptedLoss(t *testing.T) {
 	c.requireProblem(lostPath, "", "log_conflict")
 	c.requireProblem("/v1/claims", string(testcluster.NewClaim(1).Encode()), "log_conflict")
 
+	c.requireNextStep("Certified records are missing.* keeps 1 records")
 	require.Equal(t, "committee 0: log generation 1 keeps the first 1 records and has started\n", requireProcessSuccess(t, c.getAcceptLossArguments()...))
 	c.waitUntilReady(append(nodeNames, gatewayName)...)
 	c.requireProblem(lostPath, "", "not_found")
@@ -284,6 +294,7 @@ func TestRestoreOfOldBackupsNeedsAnAcceptedLoss(t *testing.T) {
 	require.NoError(t, os.Rename(c.getPath("new/"+nodeNames[3]), c.getDataPath(nodeNames[3])))
 	c.startProcesses(nodeNames[3])
 	c.waitForReadiness("^503 halted: .*move this node's data directory away", nodeNames[3])
+	c.requireNextStep(`Replicas \[3\] hold commits that an accepted loss has voided`)
 	c.decideClaim(4)
 }
 
@@ -310,9 +321,11 @@ func TestForkHaltsBothSidesWithEvidence(t *testing.T) {
 	for _, result := range []verify.Result{forked, c.results[2]} {
 		require.Contains(t, string(evidence), strings.Split(result.Certificate.Checkpoint, "\n")[2])
 	}
+	c.requireNextStep("The log has forked")
 	requireProcessFailure(t, "replica 3 holds commit", c.getAcceptLossArguments()...)
 
 	c.killProcess(nodeNames[3])
+	c.requireNextStep(`Start replicas \[3\].* If you have done its first three steps: .*accept-loss`)
 	requireProcessSuccess(t, c.getAcceptLossArguments()...)
 	require.NoError(t, os.RemoveAll(c.getDataPath(nodeNames[3])))
 	c.startProcesses(nodeNames[3])
@@ -335,4 +348,29 @@ func TestEditedClusterFileStopsTheNode(t *testing.T) {
 	c.restoreNodes("", "new", "new", "new")
 	c.startProcesses(nodeNames[1:]...)
 	requireProcessFailure(t, "3 of the 4 replicas have another; copy cluster.json", "node", c.getPath(nodeNames[0]))
+}
+
+func TestDiagnoseLeadsThroughTheRepairOfAFork(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	c := newRestoredCluster(t)
+	require.NoError(t, os.RemoveAll(deployment.GetWitnessDirectory(c.getPath(gatewayName), 0)))
+	c.restoreNodes("old", "old", "old", "old")
+	c.removeNodeWitnesses()
+	c.startAll()
+	c.killProcess(nodeNames[3])
+	forked := c.decideClaim(2)
+	c.backUpNodes("fork")
+	c.restoreNodes("fork", "fork", "fork", "new")
+	c.startProcesses(append(nodeNames, gatewayName)...)
+	c.waitUntilHalted(nodeNames...)
+
+	c.killAll()
+	require.NoError(t, os.RemoveAll(filepath.Join(c.getDataPath(nodeNames[3]), "store")))
+	c.startProcesses(append(nodeNames, gatewayName)...)
+	c.waitUntilHalted(nodeNames[:3]...)
+	c.requireNextStep(`The log has forked.* first three steps: .*accept-loss`)
+	requireProcessSuccess(t, c.getAcceptLossArguments()...)
+	c.waitUntilReady(append(nodeNames, gatewayName)...)
+	c.requireNextStep("None")
+	require.Equal(t, forked.Certificate.Record, c.decideClaim(2).Certificate.Record)
 }

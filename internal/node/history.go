@@ -55,7 +55,7 @@ func (s *clientService) applyHistory(ctx context.Context, report *wire.HistoryRe
 		n.replica.ConfirmClient(transport.GetCallerKey(ctx))
 	}
 	if refusal := n.checkMigratingPeer(state.LogSize); refusal != nil && state.Problem != "" {
-		state.Problem, state.StateDigest, proposed = refusal.Error(), nil, nil
+		state.Problem, state.HaltCause, state.StateDigest, proposed = refusal.Error(), wire.HaltCause_HALT_CAUSE_FORMAT_1, nil, nil
 	}
 	if state.StateDigest != nil {
 		state.ArchivedLogSize = n.getArchivedSize()

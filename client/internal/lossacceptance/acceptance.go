@@ -46,7 +46,7 @@ func CreateDraft(ctx context.Context, c *quorumclient.Committee) ([]byte, error)
 		report := c.BuildTrustedReport()
 		report.IsDrafting = true
 		states, callErrors := CollectStates(ctx, c, report)
-		if draft := findHaltedLog(c, states); draft != nil {
+		if draft := FindHaltedLog(c, states); draft != nil {
 			if err := CheckNoLongerLog(ctx, c, draft, states); err != nil {
 				return nil, err
 			}
@@ -56,7 +56,7 @@ func CreateDraft(ctx context.Context, c *quorumclient.Committee) ([]byte, error)
 		refusal = cmp.Or(describeDraftRefusal(states, callErrors), refusal)
 		if err := c.Runtime.SleepUnlessClosed(ctx, quorumclient.HedgeDelay); err != nil {
 			return nil, fmt.Errorf("%w; %d nodes must be ready, or run this release and be halted at the same commit: "+
-				`start more nodes, stop and start all nodes if only some have halted, or follow "Accept a loss" in docs/runbooks.md%s`, err, c.GetVoters().Quorum, refusal)
+				"ask `quorate admin diagnose` for the next step%s", err, c.GetVoters().Quorum, refusal)
 		}
 	}
 	return nil, nil
@@ -156,8 +156,8 @@ func CollectStates(ctx context.Context, c *quorumclient.Committee, report *wire.
 	return states, callErrors
 }
 
-// findHaltedLog returns the unsigned acceptance of the commit at which a quorum has halted, or nil.
-func findHaltedLog(c *quorumclient.Committee, states []*wire.HistoryState) *checkpoint.LossAcceptance {
+// FindHaltedLog returns the unsigned acceptance of the commit at which a quorum has halted, or nil.
+func FindHaltedLog(c *quorumclient.Committee, states []*wire.HistoryState) *checkpoint.LossAcceptance {
 	groups := map[string][]*wire.HistoryState{}
 	for _, state := range states {
 		draft := c.GetChain().DraftAcceptance(state)

@@ -132,5 +132,5 @@ func checkLogNotLonger(state *wire.HistoryState, draft *checkpoint.LossAcceptanc
 
 func describeHolder(draft *checkpoint.LossAcceptance, logGeneration uint32, replica int, address string, cause error) error {
 	return fmt.Errorf("a quorum has halted at commit %d with %d records, but replica %d %w; the quorum's log is of generation %d; "+
-		`keep the data of that node at %s, and follow "Accept a loss" in docs/runbooks.md`, draft.CommitIndex, draft.Size, replica, cause, logGeneration, address)
+		"keep the data of that node at %s, and ask `quorate admin diagnose` for the next step", draft.CommitIndex, draft.Size, replica, cause, logGeneration, address)
 }

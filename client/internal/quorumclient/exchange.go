@@ -25,7 +25,7 @@ func (c *Committee) getCheckpointError() error {
 	if haltedCount < voters.WeakQuorumSize {
 		return nil
 	}
-	return fmt.Errorf("%w; %d of the %d nodes of committee %d have halted; follow \"Restore the whole cluster\" in docs/runbooks.md: "+
+	return fmt.Errorf("%w; %d of the %d nodes of committee %d have halted; ask `quorate admin diagnose` for the next step: "+
 		"start the nodes that hold the newest data, or, if that data is lost, run `quorate admin accept-loss`", ErrLogConflict, haltedCount, len(voters.Nodes), c.Index)
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/google/renameio/v2"
 
+	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/textdecoding"
 )
@@ -20,6 +21,11 @@ import (
 type AcceptedLoss struct {
 	Committee  int                       `json:"committee"`
 	Acceptance checkpoint.LossAcceptance `json:"acceptance"`
+}
+
+// Diagnose is [client.Client.Diagnose].
+func (s *Session) Diagnose(ctx context.Context) ([]client.Diagnosis, error) {
+	return s.client.Diagnose(ctx)
 }
 
 // AllowVoidRecords lets AcceptLoss keep records that an earlier accepted loss may have voided.

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	restoreInstruction = "follow \"Restore the whole cluster\" in docs/runbooks.md: start the nodes that hold the newest data, " +
+	restoreInstruction = "ask `quorate admin diagnose` for the next step: start the nodes that hold the newest data, " +
 		"or, if that data is lost, run `quorate admin accept-loss`"
 	// conflictInstruction sets data aside only while a serving quorum holds the log, so never its only copy.
 	conflictInstruction = "if the other nodes are ready, move this node's data directory away and restart the node; otherwise keep it, and " + restoreInstruction

@@ -35,7 +35,7 @@ func (d *forkDetector) describeHaltedLog(state *wire.HistoryState) {
 		return
 	}
 	if !d.areEpochsOfThisLog() {
-		state.Problem = errEpochsDiverged.Error()
+		state.Problem, state.HaltCause = errEpochsDiverged.Error(), wire.HaltCause_HALT_CAUSE_EPOCHS_DIVERGED
 		return
 	}
 	d.includeArchivedRecords(state)

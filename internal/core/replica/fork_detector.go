@@ -240,7 +240,7 @@ func (d *forkDetector) describeLog(includesCheckpoints bool) *wire.HistoryState 
 		state.CommitIndex, state.LogRoot, state.LogGeneration = d.ledger.GetCommitIndex(), root[:], d.ledger.GetGeneration()
 	}
 	if problem := d.getProblem(); problem != nil {
-		state.Problem = problem.Error()
+		state.Problem, state.HaltCause = problem.Error(), classifyProblem(problem)
 	}
 	return state
 }

@@ -21,6 +21,79 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// HaltCause names the problems that need a repair of their own.
+type HaltCause int32
+
+const (
+	// The log lacks certified records, the peers have halted, or the node runs an earlier release.
+	HaltCause_HALT_CAUSE_UNSPECIFIED HaltCause = 0
+	// A certified checkpoint contradicts the log.
+	HaltCause_HALT_CAUSE_CONTRADICTED HaltCause = 1
+	// The log has commits that an accepted loss has voided.
+	HaltCause_HALT_CAUSE_VOID_COMMITS HaltCause = 2
+	// Nodes or clients that have not reported may hold newer records.
+	HaltCause_HALT_CAUSE_ABSENT_PARTIES HaltCause = 3
+	// The node has endorsed a loss acceptance that has not taken effect.
+	HaltCause_HALT_CAUSE_LOSS_ENDORSED HaltCause = 4
+	// An accepted loss omits a key change that the node holds.
+	HaltCause_HALT_CAUSE_EPOCH_OMITTED HaltCause = 5
+	// The log and the epoch certificates are from different sides of a fork.
+	HaltCause_HALT_CAUSE_EPOCHS_DIVERGED HaltCause = 6
+	// The log is empty, and a peer holds data of format 1.
+	HaltCause_HALT_CAUSE_FORMAT_1 HaltCause = 7
+)
+
+// Enum value maps for HaltCause.
+var (
+	HaltCause_name = map[int32]string{
+		0: "HALT_CAUSE_UNSPECIFIED",
+		1: "HALT_CAUSE_CONTRADICTED",
+		2: "HALT_CAUSE_VOID_COMMITS",
+		3: "HALT_CAUSE_ABSENT_PARTIES",
+		4: "HALT_CAUSE_LOSS_ENDORSED",
+		5: "HALT_CAUSE_EPOCH_OMITTED",
+		6: "HALT_CAUSE_EPOCHS_DIVERGED",
+		7: "HALT_CAUSE_FORMAT_1",
+	}
+	HaltCause_value = map[string]int32{
+		"HALT_CAUSE_UNSPECIFIED":     0,
+		"HALT_CAUSE_CONTRADICTED":    1,
+		"HALT_CAUSE_VOID_COMMITS":    2,
+		"HALT_CAUSE_ABSENT_PARTIES":  3,
+		"HALT_CAUSE_LOSS_ENDORSED":   4,
+		"HALT_CAUSE_EPOCH_OMITTED":   5,
+		"HALT_CAUSE_EPOCHS_DIVERGED": 6,
+		"HALT_CAUSE_FORMAT_1":        7,
+	}
+)
+
+func (x HaltCause) Enum() *HaltCause {
+	p := new(HaltCause)
+	*p = x
+	return p
+}
+
+func (x HaltCause) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (HaltCause) Descriptor() protoreflect.EnumDescriptor {
+	return file_quorate_v1_history_proto_enumTypes[0].Descriptor()
+}
+
+func (HaltCause) Type() protoreflect.EnumType {
+	return &file_quorate_v1_history_proto_enumTypes[0]
+}
+
+func (x HaltCause) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use HaltCause.Descriptor instead.
+func (HaltCause) EnumDescriptor() ([]byte, []int) {
+	return file_quorate_v1_history_proto_rawDescGZIP(), []int{0}
+}
+
 // HistoryReport is what a peer or a client can prove about the committee's log.
 type HistoryReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -216,8 +289,10 @@ type HistoryState struct {
 	IncludesAcceptedLog bool `protobuf:"varint,15,opt,name=includes_accepted_log,json=includesAcceptedLog,proto3" json:"includes_accepted_log,omitempty"`
 	// The size of the largest checkpoint of the current generation that the node has found in a bucket at its start.
 	ArchivedLogSize uint64 `protobuf:"varint,16,opt,name=archived_log_size,json=archivedLogSize,proto3" json:"archived_log_size,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Classifies problem. A halted node sets it with or without is_drafting.
+	HaltCause     HaltCause `protobuf:"varint,20,opt,name=halt_cause,json=haltCause,proto3,enum=quorate.v1.HaltCause" json:"halt_cause,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HistoryState) Reset() {
@@ -362,6 +437,13 @@ func (x *HistoryState) GetArchivedLogSize() uint64 {
 	return 0
 }
 
+func (x *HistoryState) GetHaltCause() HaltCause {
+	if x != nil {
+		return x.HaltCause
+	}
+	return HaltCause_HALT_CAUSE_UNSPECIFIED
+}
+
 var File_quorate_v1_history_proto protoreflect.FileDescriptor
 
 const file_quorate_v1_history_proto_rawDesc = "" +
@@ -386,7 +468,7 @@ const file_quorate_v1_history_proto_rawDesc = "" +
 	"\fprefix_peers\x18\v \x01(\x04R\vprefixPeers\x12=\n" +
 	"\x1bis_awaiting_loss_acceptance\x18\f \x01(\bR\x18isAwaitingLossAcceptance\x12%\n" +
 	"\x0elog_generation\x18\r \x01(\rR\rlogGeneration\x12+\n" +
-	"\x11signed_generation\x18\x0e \x01(\rR\x10signedGeneration:\x06\xb0\xb5\x18\x80\x80@\"\xe5\x05\n" +
+	"\x11signed_generation\x18\x0e \x01(\rR\x10signedGeneration:\x06\xb0\xb5\x18\x80\x80@\"\x9b\x06\n" +
 	"\fHistoryState\x125\n" +
 	"\x0floss_acceptance\x18\x01 \x01(\fB\f\x88\xb5\x18\x80\x80 \x98\xb5\x18\x80\x80\x01R\x0elossAcceptance\x121\n" +
 	"\x14includes_checkpoints\x18\x02 \x01(\bR\x13includesCheckpoints\x12!\n" +
@@ -404,7 +486,18 @@ const file_quorate_v1_history_proto_rawDesc = "" +
 	"\x0fendorsed_digest\x18\f \x01(\fB\x04\x88\xb5\x18 R\x0eendorsedDigest\x129\n" +
 	"\x13revoked_client_keys\x18\r \x03(\fB\t\x88\xb5\x18 \x90\xb5\x18\x80\bR\x11revokedClientKeys\x122\n" +
 	"\x15includes_accepted_log\x18\x0f \x01(\bR\x13includesAcceptedLog\x12*\n" +
-	"\x11archived_log_size\x18\x10 \x01(\x04R\x0farchivedLogSize:\a\xb0\xb5\x18\x80\x80\x80\x01B3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
+	"\x11archived_log_size\x18\x10 \x01(\x04R\x0farchivedLogSize\x124\n" +
+	"\n" +
+	"halt_cause\x18\x14 \x01(\x0e2\x15.quorate.v1.HaltCauseR\thaltCause:\a\xb0\xb5\x18\x80\x80\x80\x01*\xf5\x01\n" +
+	"\tHaltCause\x12\x1a\n" +
+	"\x16HALT_CAUSE_UNSPECIFIED\x10\x00\x12\x1b\n" +
+	"\x17HALT_CAUSE_CONTRADICTED\x10\x01\x12\x1b\n" +
+	"\x17HALT_CAUSE_VOID_COMMITS\x10\x02\x12\x1d\n" +
+	"\x19HALT_CAUSE_ABSENT_PARTIES\x10\x03\x12\x1c\n" +
+	"\x18HALT_CAUSE_LOSS_ENDORSED\x10\x04\x12\x1c\n" +
+	"\x18HALT_CAUSE_EPOCH_OMITTED\x10\x05\x12\x1e\n" +
+	"\x1aHALT_CAUSE_EPOCHS_DIVERGED\x10\x06\x12\x17\n" +
+	"\x13HALT_CAUSE_FORMAT_1\x10\aB3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
 
 var (
 	file_quorate_v1_history_proto_rawDescOnce sync.Once
@@ -418,17 +511,20 @@ func file_quorate_v1_history_proto_rawDescGZIP() []byte {
 	return file_quorate_v1_history_proto_rawDescData
 }
 
+var file_quorate_v1_history_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_quorate_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_quorate_v1_history_proto_goTypes = []any{
-	(*HistoryReport)(nil), // 0: quorate.v1.HistoryReport
-	(*HistoryState)(nil),  // 1: quorate.v1.HistoryState
+	(HaltCause)(0),        // 0: quorate.v1.HaltCause
+	(*HistoryReport)(nil), // 1: quorate.v1.HistoryReport
+	(*HistoryState)(nil),  // 2: quorate.v1.HistoryState
 }
 var file_quorate_v1_history_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	0, // 0: quorate.v1.HistoryState.halt_cause:type_name -> quorate.v1.HaltCause
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_quorate_v1_history_proto_init() }
@@ -442,13 +538,14 @@ func file_quorate_v1_history_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorate_v1_history_proto_rawDesc), len(file_quorate_v1_history_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_quorate_v1_history_proto_goTypes,
 		DependencyIndexes: file_quorate_v1_history_proto_depIdxs,
+		EnumInfos:         file_quorate_v1_history_proto_enumTypes,
 		MessageInfos:      file_quorate_v1_history_proto_msgTypes,
 	}.Build()
 	File_quorate_v1_history_proto = out.File

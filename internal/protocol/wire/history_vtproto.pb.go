@@ -162,6 +162,9 @@ func (this *HistoryState) EqualVT(that *HistoryState) bool {
 	if this.ArchivedLogSize != that.ArchivedLogSize {
 		return false
 	}
+	if this.HaltCause != that.HaltCause {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -338,6 +341,13 @@ func (m *HistoryState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HaltCause != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HaltCause))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.ArchivedLogSize != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArchivedLogSize))
@@ -587,6 +597,9 @@ func (m *HistoryState) SizeVT() (n int) {
 	}
 	if m.ArchivedLogSize != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ArchivedLogSize))
+	}
+	if m.HaltCause != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HaltCause))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1446,6 +1459,25 @@ func (m *HistoryState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HaltCause", wireType)
+			}
+			m.HaltCause = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HaltCause |= HaltCause(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2293,6 +2325,25 @@ func (m *HistoryState) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ArchivedLogSize |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HaltCause", wireType)
+			}
+			m.HaltCause = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HaltCause |= HaltCause(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
