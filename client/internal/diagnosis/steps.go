@@ -68,7 +68,10 @@ func (o *observation) selectIsolatedRepair() string {
 			steps, explained = append(steps, fmt.Sprintf(repair.step, replicas)), append(explained, replicas...)
 		}
 	}
-	if replicas := o.listReplicas(func(n Node) bool { return n.State != Ready && n.State != Recovering && !slices.Contains(explained, n.Replica) }); replicas != nil {
+	isUnexplained := func(n Node) bool {
+		return n.State != Ready && n.State != Recovering && !slices.Contains(explained, n.Replica)
+	}
+	if replicas := o.listReplicas(isUnexplained); replicas != nil {
 		steps = append(steps, fmt.Sprintf("Check that replicas %v run and reach their peers.", replicas))
 	}
 	return cmp.Or(strings.Join(steps, " "), "None.")

@@ -101,12 +101,12 @@ func (s *Store) readEntries(entries []Entry) (map[codec.SegmentID]*wire.Shard, e
 		shard, err := reader.readRecord(stored, entries[index+1:]...)
 		if err != nil {
 			// An erasure may have replaced the record since the lookup.
-			current, exists, lookupErr := s.findEntry(stored.id)
-			if lookupErr != nil {
+			switch current, exists, lookupErr := s.findEntry(stored.id); {
+			case lookupErr != nil:
 				return nil, lookupErr
-			} else if !exists {
+			case !exists:
 				continue
-			} else if current.position != stored.position {
+			case current.position != stored.position:
 				reader.closeFile()
 				stored = current
 				shard, err = reader.readRecord(stored)

@@ -19,7 +19,7 @@ func (s *Store) EraseRecords(id codec.SegmentID, includesCurrent bool) error {
 	return s.runOnWriter(func() error {
 		var records []Entry
 		prefix := id.AppendTo(newKey(prefixSuperseded))
-		err := s.scanRows(prefix, append(slices.Clone(prefix), 0xff), func(key, value []byte) bool {
+		err := s.scanRows(prefix, append(slices.Clone(prefix), 0xff), func(_, value []byte) bool {
 			records = append(records, parseEntry(id, value))
 			return true
 		})

@@ -1,0 +1,56 @@
+# Erasing one history
+
+**Problem.** Retention deleted only a prefix of the audit log and of the shard files. One history's text lay in places that it shares with others:
+a signed batch inside a hash chain, compressed and erasure-coded segments, compression dictionaries, Pebble's files, and the certified record of a note.
+The only way to reach the bytes was a pass over the whole store.
+
+## The audit log
+
+| Option | Result |
+|---|---|
+| Encrypt each claim with a key of its history | Not built for nodes. Every node needs the key to vote, so the key has the same problem as the text, and existing data has no key. |
+| Rewrite the entry, and let f+1 peers vouch for it | Used only for entries from before rules version 5. A restore from one surviving disk could not pass such an entry. |
+| Let the chain cover each text through a digest | Chosen. One peer proves an entry. An absent text is accepted if the log has its erasure, and an import drops the texts that it has. |
+
+A retained batch used to keep its refused submissions too, which no tally locates. From rules version 5 the entry holds only the accepted ones. A claim that
+the waiting line returns is accepted and has no tally, so it gets an entry of its own.
+
+A note's salt is the hash of the client's signature. A salt in the request would have needed a new member and knowledge of the active rules.
+The ledger cannot compare the note of a repeated request, because the salt is not replicated state, so the client does.
+
+The claim digest has no salt. With one, a resubmission through another gateway could not be recognized as a duplicate, and a holder of a claim could not match it to a certificate.
+
+## Segments
+
+| Option | Result |
+|---|---|
+| Code the remaining replies again with k = f+1 | Rejected on paper. Two erasures in one segment give the holders three versions, of which none may have k shards. |
+| Give every holder the whole remainder (k = 1) | Chosen. It stores 13 times instead of 2.6 times the remainder, for those segments only. Listing, repair and retention needed no change. |
+
+A tombstone makes the rewrite idempotent, so that an equal reply to another claim survives a repetition.
+The first run on processes logged a false `a shard is unreadable`: a read had looked up a record just before its erasure. Such a holder would also
+have answered that it has no shard, so the read now looks the record up again.
+
+A dictionary cannot be rewritten without the segments of six hours, so it now takes only tokens that four replies share.
+
+| Compression ratio of one simulated reply of 20 KB | All tokens | Shared tokens |
+|---|---|---|
+| Sample of 50 replies | 2.67 | 2.36 |
+| Sample of 200 replies | 2.79 | 2.61 |
+
+The sample therefore grew from 1 to 4 MiB, which leaves a loss of 2%. A build takes 35 ms. Without a dictionary the ratio is 1.88.
+
+## The store
+
+Pebble gives up a deleted value only by rewriting blob files, after a scan of all rows that guards against its panic on a corrupt one. So no text may enter
+Pebble: the least size for a value file fell from 4 KiB to 192 bytes. A commit records the reference of each value that it replaces, and the lowest
+key and the length of each value file. An erasure then zeroes exactly those bytes. A range deletion ends the current value file, which replaces the second pass after 90 minutes.
+
+## Legal holds
+
+The audit log can only lose a prefix, because a back-fill follows the chain backward. A hold therefore limits the horizon. Erasing the histories after a held one
+singly would lift that limit, at the price of rewriting every segment that they share.
+
+## Not solved
+
+A reply that was dispersed and whose vote was never counted has no pointer from the history. Finding it needs a tag for each reply in every shard.
