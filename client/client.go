@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/client/internal/leasing"
 	"github.com/lorvane/quorate/client/internal/quorumclient"
 	"github.com/lorvane/quorate/client/internal/submission"
 	"github.com/lorvane/quorate/cluster"
@@ -55,11 +56,12 @@ type Options struct {
 type Client struct {
 	config  *cluster.Config
 	runtime *quorumclient.Runtime
-	// committees and submitters are indexed by committee.
+	// committees, submitters and leases are indexed by committee.
 	committees []*quorumclient.Committee
 	submitters []*submission.Submitter
-	// reservedItems holds each itemKey that a call of LeaseNext is asking for, so that no other call competes for it.
-	reservedItems sync.Map
+	leases     []*leasing.Table
+	// leaseCalls maps the missing committees of a QueueView to its *leaseCombiner.
+	leaseCalls sync.Map
 }
 
 // New returns a client that authenticates and signs with key, which is a client key or the admin
@@ -104,6 +106,7 @@ func (c *Client) connectCommittee(index int, limits submission.Limits) error {
 		return fetchClaim(ctx, committee, recordIndex)
 	})
 	c.committees, c.submitters = append(c.committees, committee), append(c.submitters, submitter)
+	c.leases = append(c.leases, leasing.NewTable(committee))
 	c.runtime.Workers.Go(submitter.DispatchSubmissions)
 	return committee.ConnectNodes(submitter.CountReceipt)
 }

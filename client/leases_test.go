@@ -1,19 +1,28 @@
 package client
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-// The other nodes of the fixture lack UpdateLease, like those of an earlier release, and so grant every lease.
+// reportOtherHolder answers that another holder has every queried item. It also repeats each of leasedIndexes.
+func reportOtherHolder(leasedIndexes ...uint64) script {
+	return interceptMethod("UpdateLeases", func(call scriptedCall) (any, error) {
+		queriedCount := len(call.request.(*wire.LeaseRequest).QueriedIndexes)
+		return &wire.LeaseResponse{Holders: slices.Repeat([]string{"bob"}, queriedCount), LeasedIndexes: slices.Repeat(leasedIndexes, replicaCount)}, nil
+	})
+}
+
+// The other nodes of the fixture lack UpdateLeases, like those of an earlier release, and so grant every lease.
 func TestOnlyAnHonestNodeCanWithholdAnItem(t *testing.T) {
 	for name, withholding := range map[string]script{
-		"leased": interceptMethod("UpdateLease", func(scriptedCall) (any, error) {
-			return &wire.LeaseList{Leases: []*wire.Lease{{Holder: "bob", RecordIndex: new(uint64(0))}, {Holder: "bob", RecordIndex: new(uint64(0))}}}, nil
-		}),
+		"listed":  reportOtherHolder(0),
+		"refused": reportOtherHolder(),
 		"pending": editReplies(func(reply *wire.LookupResponse) { reply.States[0].AdmittedCount++ }),
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -21,7 +30,17 @@ func TestOnlyAnHonestNodeCanWithholdAnItem(t *testing.T) {
 				f := newFixture(t)
 				c := f.newClient(clientKey, Options{})
 				f.decideClaim(c, newAbortingClaim("a", 1))
-				f.setScript(quorum, replicaCount, script{intercept: scriptedCall.stallCall})
+				// Every quorum has all the faulty nodes. The slowest nodes answer only requests for leases, which need a majority.
+				f.setScript(quorum, replicaCount, script{intercept: func(call scriptedCall) (any, error) {
+					if call.method != "UpdateLeases" {
+						return call.stallCall()
+					}
+					select {
+					case <-time.After(time.Second):
+					case <-call.ctx.Done():
+					}
+					return call.serve()
+				}})
 				f.setScript(0, faultLimit, withholding)
 				require.Equal(t, "a", mustGet(c.LeaseNext(f.ctx, "ada", "")).ClaimID)
 
@@ -31,4 +50,20 @@ func TestOnlyAnHonestNodeCanWithholdAnItem(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The silent nodes and those that refuse may have granted the item to a caller that does not hear from the rest.
+func TestALeaseNeedsAMajority(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		c := f.newClient(clientKey, Options{})
+		f.decideClaim(c, newAbortingClaim("a", 1))
+		f.setScript(quorum, replicaCount, script{intercept: scriptedCall.stallCall})
+		f.setScript(0, quorum-replicaCount/2-1, reportOtherHolder())
+		require.Equal(t, "a", mustGet(c.LeaseNext(f.ctx, "ada", "")).ClaimID)
+
+		f.setScript(0, quorum-replicaCount/2, reportOtherHolder())
+		_, err := c.LeaseNext(f.ctx, "ada", "")
+		require.ErrorIs(t, err, ErrQueueEmpty)
+	})
 }

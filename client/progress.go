@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 
 	"golang.org/x/sync/errgroup"
@@ -32,11 +33,11 @@ func (c *Client) GetProgress(ctx context.Context, claimID string) (_ *HistoryPro
 		return nil, err
 	}
 	committee := c.findCommittee(claimID)
-	holders, err := readLeases(ctx, committee, "")
+	holder, err := c.leases[committee.Index].ReadHolder(ctx, newest[0].Certificate.Index)
 	if err != nil {
 		return nil, err
 	}
-	progress := &HistoryProgress{Progress: Progress{LeasedBy: holders[newest[0].Certificate.Index]}}
+	progress := &HistoryProgress{Progress: Progress{LeasedBy: holder}}
 	_, progress.Sequence = newest[0].GetHistoryPosition()
 	if progress.Pending, err = hasLaterAdmission(ctx, committee, claimID, progress.Sequence); err != nil {
 		return nil, err
@@ -48,21 +49,24 @@ func (c *Client) GetProgress(ctx context.Context, claimID string) (_ *HistoryPro
 func (v QueueView) AddProgress(ctx context.Context, items []QueueItem) error {
 	ctx, cancel := v.client.runtime.LimitRead(ctx)
 	defer cancel()
-	leases, err := v.readLeases(ctx, "")
-	if err != nil {
-		return err
+	var reads errgroup.Group
+	for index := range items {
+		item := &items[index]
+		reads.Go(func() (err error) {
+			item.LeasedBy, err = v.client.leases[v.client.config.FindCommittee(item.ClaimID)].ReadHolder(ctx, item.Certificate.Index)
+			return err
+		})
 	}
-	return v.client.setProgress(ctx, items, leases)
+	return cmp.Or(v.client.setPending(ctx, items), reads.Wait())
 }
 
-func (c *Client) setProgress(ctx context.Context, items []QueueItem, leases []leaseHolders) error {
+func (c *Client) setPending(ctx context.Context, items []QueueItem) error {
 	// Concurrent lookups share one call to each node.
 	var lookups errgroup.Group
 	for index := range items {
-		item, committee := &items[index], c.findCommittee(items[index].ClaimID)
-		item.LeasedBy = leases[committee.Index][item.Certificate.Index]
+		item := &items[index]
 		lookups.Go(func() (err error) {
-			item.Pending, err = hasLaterAdmission(ctx, committee, item.ClaimID, item.Sequence)
+			item.Pending, err = hasLaterAdmission(ctx, c.findCommittee(item.ClaimID), item.ClaimID, item.Sequence)
 			return err
 		})
 	}

@@ -52,12 +52,32 @@ type queuePart struct {
 // ReadQueue returns at most limit of the histories after cursor that need a person, oldest first.
 // If causes are given, it returns only the items that have one of them.
 func (v QueueView) ReadQueue(ctx context.Context, cursor string, limit int, causes ...string) (QueuePage, error) {
-	for _, cause := range causes {
-		if !slices.Contains(record.ListQueueCauses(), cause) {
-			return QueuePage{}, fmt.Errorf("cause %q is not one of %q", cause, record.ListQueueCauses())
-		}
+	if err := checkCauses(causes); err != nil {
+		return QueuePage{}, err
 	}
 	return v.readItems(ctx, cursor, limit, causes)
+}
+
+func checkCauses(causes []string) error {
+	for _, cause := range causes {
+		if !slices.Contains(record.ListQueueCauses(), cause) {
+			return fmt.Errorf("cause %q is not one of %q", cause, record.ListQueueCauses())
+		}
+	}
+	return nil
+}
+
+func normalizeCauses(causes []string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(causes)))
+}
+
+func newQueueItem(proven *quorumclient.ProvenRecord) QueueItem {
+	entry := proven.Entry
+	_, sequence := proven.GetHistoryPosition()
+	return QueueItem{
+		ClaimID: entry.GetNewestClaimID(), Sequence: sequence, Cause: entry.GetQueueCause(), SuggestedCents: entry.GetSuggestedCents(),
+		PredatesMigration: entry.Decision != nil && entry.Decision.RulesVersion == 0, Event: proven.BuildEvent(),
+	}
 }
 
 // readItems also takes claim.AwaitingBallots as a cause, which selects the decisions of the waiting commits.
@@ -67,7 +87,7 @@ func (v QueueView) readItems(ctx context.Context, cursor string, limit int, caus
 	if err := checkLimit(limit); err != nil {
 		return QueuePage{}, err
 	}
-	limit, causes = min(limit, quorumclient.MaxLogReadCount), slices.Compact(slices.Sorted(slices.Values(causes)))
+	limit, causes = min(limit, quorumclient.MaxLogReadCount), normalizeCauses(causes)
 	ctx, cancel := c.runtime.LimitRead(ctx)
 	defer cancel()
 	positions, err := c.parseCursor(queueCursorFormat, cursor)
@@ -103,14 +123,8 @@ func (v QueueView) readItems(ctx context.Context, cursor string, limit int, caus
 	// Times never decrease along a log, so the stable sort keeps each committee's records in log order.
 	slices.SortStableFunc(records, func(a, b *quorumclient.ProvenRecord) int { return a.Entry.GetTime().Compare(b.Entry.GetTime()) })
 	for _, proven := range records[:min(len(records), limit)] {
-		entry := proven.Entry
-		claimID := entry.GetNewestClaimID()
-		_, sequence := proven.GetHistoryPosition()
-		positions[c.config.FindCommittee(claimID)] = getPositionAfter(proven)
-		page.Items = append(page.Items, QueueItem{
-			ClaimID: claimID, Sequence: sequence, Cause: entry.GetQueueCause(), SuggestedCents: entry.GetSuggestedCents(),
-			PredatesMigration: entry.Decision != nil && entry.Decision.RulesVersion == 0, Event: proven.BuildEvent(),
-		})
+		item := newQueueItem(proven)
+		positions[c.config.FindCommittee(item.ClaimID)], page.Items = getPositionAfter(proven), append(page.Items, item)
 	}
 	page.Cursor, page.MissingCommittees = c.formatCursor(queueCursorFormat, positions), slices.Clone(v.missingCommittees)
 	return page, nil
@@ -173,30 +187,39 @@ func (c *Client) findItemTime(ctx context.Context, item *QueueItem) (time.Time, 
 	return proven.Entry.GetTime(), nil
 }
 
-// readQueue returns the records of a list that f+1 nodes report. The request names a certified log
-// size, so all honest nodes report the same list under any load, and one of the f+1 is honest.
-func readQueue(ctx context.Context, c *quorumclient.Committee, request *wire.QueueRequest) (queuePart, error) {
-	agreed, err := quorumclient.ReadAgreedReply(ctx, c, func(ctx context.Context, n *quorumclient.Node) (*wire.QueueResponse, error) {
+// listQueue returns a list that f+1 nodes report. The request names a certified log size, so
+// all honest nodes report the same list under any load, and one of the f+1 is honest.
+func listQueue(ctx context.Context, c *quorumclient.Committee, request *wire.QueueRequest) (*wire.QueueResponse, error) {
+	return quorumclient.ReadAgreedReply(ctx, c, func(ctx context.Context, n *quorumclient.Node) (*wire.QueueResponse, error) {
 		return n.GetService().ListQueue(ctx, request)
 	})
+}
+
+func readQueue(ctx context.Context, c *quorumclient.Committee, request *wire.QueueRequest) (queuePart, error) {
+	agreed, err := listQueue(ctx, c, request)
 	if err != nil {
 		return queuePart{}, err
 	}
+	records, err := fetchQueuedRecords(ctx, c, agreed.RecordIndexes)
+	return queuePart{records: records, total: agreed.Total}, err
+}
+
+func fetchQueuedRecords(ctx context.Context, c *quorumclient.Committee, recordIndexes []uint64) ([]*quorumclient.ProvenRecord, error) {
 	// Each record needs its own proof, which is most of the cost of a page, so the chunks run concurrently.
-	part := queuePart{records: make([]*quorumclient.ProvenRecord, len(agreed.RecordIndexes)), total: agreed.Total}
+	fetched := make([]*quorumclient.ProvenRecord, len(recordIndexes))
 	fetches, ctx := errgroup.WithContext(ctx)
-	for start := 0; start < len(part.records); start += quorumclient.MaxRecordCount {
+	for start := 0; start < len(fetched); start += quorumclient.MaxRecordCount {
 		fetches.Go(func() error {
-			indexes := agreed.RecordIndexes[start:min(start+quorumclient.MaxRecordCount, len(part.records))]
+			indexes := recordIndexes[start:min(start+quorumclient.MaxRecordCount, len(fetched))]
 			records, err := quorumclient.HedgedCall[[]*quorumclient.ProvenRecord]{
 				Ranking: c.ReadRanking,
 				Call: func(ctx context.Context, n *quorumclient.Node) ([]*quorumclient.ProvenRecord, error) {
 					return n.GetRecords(ctx, indexes)
 				},
 			}.CallNodes(ctx, c)
-			copy(part.records[start:], records)
+			copy(fetched[start:], records)
 			return err
 		})
 	}
-	return part, fetches.Wait()
+	return fetched, fetches.Wait()
 }

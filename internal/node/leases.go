@@ -1,7 +1,9 @@
 package node
 
 import (
+	"container/list"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -16,37 +18,75 @@ import (
 // leaseTable holds this node's leases on items of the queue: at most one for each holder and each item.
 type leaseTable struct {
 	mutex sync.Mutex
-	// leases is ordered by expiry.
-	leases []expiringLease
+	// updates holds the latest leaseUpdate of each holder, in order of expiry.
+	updates         list.List
+	updatesByHolder map[string]*list.Element
+	holdersByIndex  map[uint64]string
 }
 
-type expiringLease struct {
-	holder      string
-	recordIndex uint64
-	expiry      time.Time
+type leaseUpdate struct {
+	holder string
+	// recordIndex is nil unless the update was granted a lease.
+	recordIndex       *uint64
+	clientID, version uint64
+	expiry            time.Time
 }
 
-func (s *clientService) UpdateLease(ctx context.Context, request *wire.Lease) (*wire.LeaseList, error) {
+func (s *clientService) UpdateLeases(ctx context.Context, request *wire.LeaseRequest) (*wire.LeaseResponse, error) {
 	if err := s.authorizeCaller(ctx); err != nil {
 		return nil, err
 	}
-	if err := claim.ValidateTokenName(request.Holder); request.RecordIndex != nil && err != nil {
-		return nil, status.Error(codes.InvalidArgument, err.Error())
+	for _, update := range request.Updates {
+		if err := claim.ValidateTokenName(update.Holder); err != nil {
+			return nil, status.Error(codes.InvalidArgument, err.Error())
+		}
 	}
 	return s.leases.applyRequest(time.Now(), request), nil
 }
 
-func (t *leaseTable) applyRequest(now time.Time, request *wire.Lease) *wire.LeaseList {
+func (t *leaseTable) applyRequest(now time.Time, request *wire.LeaseRequest) *wire.LeaseResponse {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.leases = slices.DeleteFunc(t.leases, func(l expiringLease) bool { return l.holder == request.Holder || !now.Before(l.expiry) })
-	if index := request.RecordIndex; index != nil && !slices.ContainsFunc(t.leases, func(l expiringLease) bool { return l.recordIndex == *index }) {
-		// A full table drops its oldest lease.
-		t.leases = append(t.leases[max(0, len(t.leases)+1-wire.MaxLeaseCount):], expiringLease{request.Holder, *index, now.Add(wire.LeaseDuration)})
+	if t.updatesByHolder == nil {
+		t.updatesByHolder, t.holdersByIndex = map[string]*list.Element{}, map[uint64]string{}
 	}
-	list := &wire.LeaseList{}
-	for _, l := range t.leases {
-		list.Leases = append(list.Leases, &wire.Lease{Holder: l.holder, RecordIndex: &l.recordIndex})
+	for t.updates.Len() > 0 && !now.Before(t.updates.Front().Value.(leaseUpdate).expiry) {
+		t.removeUpdate(t.updates.Front())
 	}
-	return list
+	for _, lease := range request.Updates {
+		t.applyUpdate(leaseUpdate{lease.Holder, lease.RecordIndex, request.ClientId, request.Version, now.Add(wire.LeaseDuration)})
+	}
+	response := &wire.LeaseResponse{}
+	for _, recordIndex := range request.QueriedIndexes {
+		response.Holders = append(response.Holders, t.holdersByIndex[recordIndex])
+	}
+	if request.ListsLeasedIndexes {
+		response.LeasedIndexes = slices.Collect(maps.Keys(t.holdersByIndex))
+	}
+	return response
+}
+
+func (t *leaseTable) applyUpdate(update leaseUpdate) {
+	if element := t.updatesByHolder[update.holder]; element != nil {
+		if previous := element.Value.(leaseUpdate); previous.clientID == update.clientID && previous.version > update.version {
+			return
+		}
+		t.removeUpdate(element)
+	} else if t.updates.Len() == wire.MaxLeaseCount {
+		t.removeUpdate(t.updates.Front())
+	}
+	if update.recordIndex != nil && t.holdersByIndex[*update.recordIndex] == "" {
+		t.holdersByIndex[*update.recordIndex] = update.holder
+	} else {
+		update.recordIndex = nil
+	}
+	t.updatesByHolder[update.holder] = t.updates.PushBack(update)
+}
+
+func (t *leaseTable) removeUpdate(element *list.Element) {
+	update := t.updates.Remove(element).(leaseUpdate)
+	delete(t.updatesByHolder, update.holder)
+	if update.recordIndex != nil {
+		delete(t.holdersByIndex, *update.recordIndex)
+	}
 }

@@ -12,26 +12,32 @@ import (
 
 func TestLeaseTable(t *testing.T) {
 	var table leaseTable
-	now := time.Now()
-	updateLease := func(holder string, recordIndex *uint64) map[uint64]string {
-		holders := map[uint64]string{}
-		for _, lease := range table.applyRequest(now, &wire.Lease{Holder: holder, RecordIndex: recordIndex}).Leases {
-			holders[lease.GetRecordIndex()] = lease.Holder
-		}
-		return holders
+	now, clientID, version := time.Now(), uint64(1), uint64(5)
+	updateLease := func(holder string, recordIndex *uint64) []string {
+		return table.applyRequest(now, &wire.LeaseRequest{
+			Updates: []*wire.Lease{{Holder: holder, RecordIndex: recordIndex}}, ClientId: clientID, Version: version, QueriedIndexes: []uint64{0, 1},
+		}).Holders
 	}
-	require.Equal(t, map[uint64]string{0: "ada"}, updateLease("ada", new(uint64(0))))
-	require.Equal(t, map[uint64]string{0: "ada"}, updateLease("bob", new(uint64(0))))
-	require.Equal(t, map[uint64]string{1: "ada"}, updateLease("ada", new(uint64(1))))
+	listIndexes := func() []uint64 {
+		return table.applyRequest(now, &wire.LeaseRequest{ListsLeasedIndexes: true}).LeasedIndexes
+	}
+	require.Equal(t, []string{"ada", ""}, updateLease("ada", new(uint64(0))))
+	require.Equal(t, []string{"ada", ""}, updateLease("bob", new(uint64(0))))
+	require.Equal(t, []string{"ada", ""}, updateLease("bob", nil), "a refused holder cannot end the lease")
+	require.Equal(t, []string{"", "ada"}, updateLease("ada", new(uint64(1))))
 	now = now.Add(15*time.Minute - time.Second)
-	require.Equal(t, map[uint64]string{0: "bob", 1: "ada"}, updateLease("bob", new(uint64(0))))
+	require.Equal(t, []string{"bob", "ada"}, updateLease("bob", new(uint64(0))))
 	now = now.Add(time.Second)
-	require.Equal(t, map[uint64]string{0: "bob"}, updateLease("", nil))
-	require.Empty(t, updateLease("bob", nil))
+	require.Equal(t, []uint64{0}, listIndexes())
+
+	version--
+	require.Equal(t, []string{"bob", ""}, updateLease("bob", nil), "a delayed update is ignored")
+	clientID++
+	require.Equal(t, []string{"", ""}, updateLease("bob", nil), "the versions of two clients are unrelated")
 
 	for index := range uint64(wire.MaxLeaseCount + 1) {
-		table.applyRequest(now, &wire.Lease{Holder: fmt.Sprint(index), RecordIndex: &index})
+		updateLease(fmt.Sprint(index), &index)
 	}
-	require.Len(t, updateLease("", nil), wire.MaxLeaseCount)
-	require.NotContains(t, updateLease("", nil), uint64(0))
+	require.Len(t, listIndexes(), wire.MaxLeaseCount)
+	require.NotContains(t, listIndexes(), uint64(0))
 }

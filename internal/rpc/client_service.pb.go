@@ -26,15 +26,15 @@ var File_quorate_v1_client_service_proto protoreflect.FileDescriptor
 const file_quorate_v1_client_service_proto_rawDesc = "" +
 	"\n" +
 	"\x1fquorate/v1/client_service.proto\x12\n" +
-	"quorate.v1\x1a\x17quorate/v1/client.proto\x1a\x1fquorate/v1/compact_audits.proto\x1a\x18quorate/v1/history.proto\x1a\x15quorate/v1/item.proto\x1a\x16quorate/v1/lease.proto\x1a\x1bquorate/v1/revocation.proto2\xc0\t\n" +
+	"quorate.v1\x1a\x17quorate/v1/client.proto\x1a\x1fquorate/v1/compact_audits.proto\x1a\x18quorate/v1/history.proto\x1a\x15quorate/v1/item.proto\x1a\x16quorate/v1/lease.proto\x1a\x1bquorate/v1/revocation.proto2\xcc\t\n" +
 	"\rClientService\x126\n" +
 	"\x06Submit\x12\x10.quorate.v1.Item\x1a\x1a.quorate.v1.SubmitResponse\x12=\n" +
 	"\x05Watch\x12\x18.quorate.v1.WatchRequest\x1a\x18.quorate.v1.Notification0\x01\x12?\n" +
 	"\x06Lookup\x12\x19.quorate.v1.LookupRequest\x1a\x1a.quorate.v1.LookupResponse\x12F\n" +
 	"\vListHistory\x12\x1a.quorate.v1.HistoryRequest\x1a\x1b.quorate.v1.HistoryResponse\x12@\n" +
 	"\tListQueue\x12\x18.quorate.v1.QueueRequest\x1a\x19.quorate.v1.QueueResponse\x12^\n" +
-	"\x13ListMissingReplicas\x12\".quorate.v1.MissingReplicasRequest\x1a#.quorate.v1.MissingReplicasResponse\x127\n" +
-	"\vUpdateLease\x12\x11.quorate.v1.Lease\x1a\x15.quorate.v1.LeaseList\x12R\n" +
+	"\x13ListMissingReplicas\x12\".quorate.v1.MissingReplicasRequest\x1a#.quorate.v1.MissingReplicasResponse\x12C\n" +
+	"\fUpdateLeases\x12\x18.quorate.v1.LeaseRequest\x1a\x19.quorate.v1.LeaseResponse\x12R\n" +
 	"\x0fListRevocations\x12\x1e.quorate.v1.RevocationsRequest\x1a\x1f.quorate.v1.RevocationsResponse\x12C\n" +
 	"\aReadLog\x12\x1a.quorate.v1.ReadLogRequest\x1a\x1c.quorate.v1.CertifiedRecords\x12F\n" +
 	"\n" +
@@ -54,7 +54,7 @@ var file_quorate_v1_client_service_proto_goTypes = []any{
 	(*wire.HistoryRequest)(nil),          // 3: quorate.v1.HistoryRequest
 	(*wire.QueueRequest)(nil),            // 4: quorate.v1.QueueRequest
 	(*wire.MissingReplicasRequest)(nil),  // 5: quorate.v1.MissingReplicasRequest
-	(*wire.Lease)(nil),                   // 6: quorate.v1.Lease
+	(*wire.LeaseRequest)(nil),            // 6: quorate.v1.LeaseRequest
 	(*wire.RevocationsRequest)(nil),      // 7: quorate.v1.RevocationsRequest
 	(*wire.ReadLogRequest)(nil),          // 8: quorate.v1.ReadLogRequest
 	(*wire.RecordsRequest)(nil),          // 9: quorate.v1.RecordsRequest
@@ -71,7 +71,7 @@ var file_quorate_v1_client_service_proto_goTypes = []any{
 	(*wire.HistoryResponse)(nil),         // 20: quorate.v1.HistoryResponse
 	(*wire.QueueResponse)(nil),           // 21: quorate.v1.QueueResponse
 	(*wire.MissingReplicasResponse)(nil), // 22: quorate.v1.MissingReplicasResponse
-	(*wire.LeaseList)(nil),               // 23: quorate.v1.LeaseList
+	(*wire.LeaseResponse)(nil),           // 23: quorate.v1.LeaseResponse
 	(*wire.RevocationsResponse)(nil),     // 24: quorate.v1.RevocationsResponse
 	(*wire.CertifiedRecords)(nil),        // 25: quorate.v1.CertifiedRecords
 	(*wire.HistoryState)(nil),            // 26: quorate.v1.HistoryState
@@ -89,7 +89,7 @@ var file_quorate_v1_client_service_proto_depIdxs = []int32{
 	3,  // 3: quorate.v1.ClientService.ListHistory:input_type -> quorate.v1.HistoryRequest
 	4,  // 4: quorate.v1.ClientService.ListQueue:input_type -> quorate.v1.QueueRequest
 	5,  // 5: quorate.v1.ClientService.ListMissingReplicas:input_type -> quorate.v1.MissingReplicasRequest
-	6,  // 6: quorate.v1.ClientService.UpdateLease:input_type -> quorate.v1.Lease
+	6,  // 6: quorate.v1.ClientService.UpdateLeases:input_type -> quorate.v1.LeaseRequest
 	7,  // 7: quorate.v1.ClientService.ListRevocations:input_type -> quorate.v1.RevocationsRequest
 	8,  // 8: quorate.v1.ClientService.ReadLog:input_type -> quorate.v1.ReadLogRequest
 	9,  // 9: quorate.v1.ClientService.GetRecords:input_type -> quorate.v1.RecordsRequest
@@ -106,7 +106,7 @@ var file_quorate_v1_client_service_proto_depIdxs = []int32{
 	20, // 20: quorate.v1.ClientService.ListHistory:output_type -> quorate.v1.HistoryResponse
 	21, // 21: quorate.v1.ClientService.ListQueue:output_type -> quorate.v1.QueueResponse
 	22, // 22: quorate.v1.ClientService.ListMissingReplicas:output_type -> quorate.v1.MissingReplicasResponse
-	23, // 23: quorate.v1.ClientService.UpdateLease:output_type -> quorate.v1.LeaseList
+	23, // 23: quorate.v1.ClientService.UpdateLeases:output_type -> quorate.v1.LeaseResponse
 	24, // 24: quorate.v1.ClientService.ListRevocations:output_type -> quorate.v1.RevocationsResponse
 	25, // 25: quorate.v1.ClientService.ReadLog:output_type -> quorate.v1.CertifiedRecords
 	25, // 26: quorate.v1.ClientService.GetRecords:output_type -> quorate.v1.CertifiedRecords

@@ -26,7 +26,7 @@ const (
 	ClientService_ListHistory_FullMethodName         = "/quorate.v1.ClientService/ListHistory"
 	ClientService_ListQueue_FullMethodName           = "/quorate.v1.ClientService/ListQueue"
 	ClientService_ListMissingReplicas_FullMethodName = "/quorate.v1.ClientService/ListMissingReplicas"
-	ClientService_UpdateLease_FullMethodName         = "/quorate.v1.ClientService/UpdateLease"
+	ClientService_UpdateLeases_FullMethodName        = "/quorate.v1.ClientService/UpdateLeases"
 	ClientService_ListRevocations_FullMethodName     = "/quorate.v1.ClientService/ListRevocations"
 	ClientService_ReadLog_FullMethodName             = "/quorate.v1.ClientService/ReadLog"
 	ClientService_GetRecords_FullMethodName          = "/quorate.v1.ClientService/GetRecords"
@@ -60,9 +60,8 @@ type ClientServiceClient interface {
 	ListQueue(ctx context.Context, in *wire.QueueRequest, opts ...grpc.CallOption) (*wire.QueueResponse, error)
 	// ListMissingReplicas reports the replicas for which commits wait in the executed state, certified or not.
 	ListMissingReplicas(ctx context.Context, in *wire.MissingReplicasRequest, opts ...grpc.CallOption) (*wire.MissingReplicasResponse, error)
-	// UpdateLease ends the holder's lease, grants it the one on record_index unless another holder has
-	// that, and reports all leases. A request without a holder changes nothing.
-	UpdateLease(ctx context.Context, in *wire.Lease, opts ...grpc.CallOption) (*wire.LeaseList, error)
+	// UpdateLeases changes and reads the leases on items of the queue.
+	UpdateLeases(ctx context.Context, in *wire.LeaseRequest, opts ...grpc.CallOption) (*wire.LeaseResponse, error)
 	// ListRevocations reports the executed revocations of bearer tokens, certified or not.
 	ListRevocations(ctx context.Context, in *wire.RevocationsRequest, opts ...grpc.CallOption) (*wire.RevocationsResponse, error)
 	// ReadLog waits until first_index is certified and returns records from it.
@@ -164,10 +163,10 @@ func (c *clientServiceClient) ListMissingReplicas(ctx context.Context, in *wire.
 	return out, nil
 }
 
-func (c *clientServiceClient) UpdateLease(ctx context.Context, in *wire.Lease, opts ...grpc.CallOption) (*wire.LeaseList, error) {
+func (c *clientServiceClient) UpdateLeases(ctx context.Context, in *wire.LeaseRequest, opts ...grpc.CallOption) (*wire.LeaseResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(wire.LeaseList)
-	err := c.cc.Invoke(ctx, ClientService_UpdateLease_FullMethodName, in, out, cOpts...)
+	out := new(wire.LeaseResponse)
+	err := c.cc.Invoke(ctx, ClientService_UpdateLeases_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -295,9 +294,8 @@ type ClientServiceServer interface {
 	ListQueue(context.Context, *wire.QueueRequest) (*wire.QueueResponse, error)
 	// ListMissingReplicas reports the replicas for which commits wait in the executed state, certified or not.
 	ListMissingReplicas(context.Context, *wire.MissingReplicasRequest) (*wire.MissingReplicasResponse, error)
-	// UpdateLease ends the holder's lease, grants it the one on record_index unless another holder has
-	// that, and reports all leases. A request without a holder changes nothing.
-	UpdateLease(context.Context, *wire.Lease) (*wire.LeaseList, error)
+	// UpdateLeases changes and reads the leases on items of the queue.
+	UpdateLeases(context.Context, *wire.LeaseRequest) (*wire.LeaseResponse, error)
 	// ListRevocations reports the executed revocations of bearer tokens, certified or not.
 	ListRevocations(context.Context, *wire.RevocationsRequest) (*wire.RevocationsResponse, error)
 	// ReadLog waits until first_index is certified and returns records from it.
@@ -348,8 +346,8 @@ func (UnimplementedClientServiceServer) ListQueue(context.Context, *wire.QueueRe
 func (UnimplementedClientServiceServer) ListMissingReplicas(context.Context, *wire.MissingReplicasRequest) (*wire.MissingReplicasResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListMissingReplicas not implemented")
 }
-func (UnimplementedClientServiceServer) UpdateLease(context.Context, *wire.Lease) (*wire.LeaseList, error) {
-	return nil, status.Error(codes.Unimplemented, "method UpdateLease not implemented")
+func (UnimplementedClientServiceServer) UpdateLeases(context.Context, *wire.LeaseRequest) (*wire.LeaseResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method UpdateLeases not implemented")
 }
 func (UnimplementedClientServiceServer) ListRevocations(context.Context, *wire.RevocationsRequest) (*wire.RevocationsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListRevocations not implemented")
@@ -503,20 +501,20 @@ func _ClientService_ListMissingReplicas_Handler(srv interface{}, ctx context.Con
 	return interceptor(ctx, in, info, handler)
 }
 
-func _ClientService_UpdateLease_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(wire.Lease)
+func _ClientService_UpdateLeases_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(wire.LeaseRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(ClientServiceServer).UpdateLease(ctx, in)
+		return srv.(ClientServiceServer).UpdateLeases(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: ClientService_UpdateLease_FullMethodName,
+		FullMethod: ClientService_UpdateLeases_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ClientServiceServer).UpdateLease(ctx, req.(*wire.Lease))
+		return srv.(ClientServiceServer).UpdateLeases(ctx, req.(*wire.LeaseRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -729,8 +727,8 @@ var ClientService_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _ClientService_ListMissingReplicas_Handler,
 		},
 		{
-			MethodName: "UpdateLease",
-			Handler:    _ClientService_UpdateLease_Handler,
+			MethodName: "UpdateLeases",
+			Handler:    _ClientService_UpdateLeases_Handler,
 		},
 		{
 			MethodName: "ListRevocations",

@@ -21,7 +21,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Lease says who works on an item of the queue. It is advice, and exists only in the nodes' memory.
+// Lease says who works on an item of the queue. It exists only in the nodes' memory.
 type Lease struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A token name.
@@ -76,27 +76,33 @@ func (x *Lease) GetRecordIndex() uint64 {
 	return 0
 }
 
-type LeaseList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Leases        []*Lease               `protobuf:"bytes,1,rep,name=leases,proto3" json:"leases,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+type LeaseRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each ends its holder's lease, and grants it the one on record_index unless another holder has that.
+	Updates []*Lease `protobuf:"bytes,1,rep,name=updates,proto3" json:"updates,omitempty"`
+	// A node ignores an update if it has applied one of the same holder and client_id with a higher version.
+	ClientId           uint64   `protobuf:"fixed64,2,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
+	Version            uint64   `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	QueriedIndexes     []uint64 `protobuf:"varint,4,rep,packed,name=queried_indexes,json=queriedIndexes,proto3" json:"queried_indexes,omitempty"`
+	ListsLeasedIndexes bool     `protobuf:"varint,5,opt,name=lists_leased_indexes,json=listsLeasedIndexes,proto3" json:"lists_leased_indexes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
-func (x *LeaseList) Reset() {
-	*x = LeaseList{}
+func (x *LeaseRequest) Reset() {
+	*x = LeaseRequest{}
 	mi := &file_quorate_v1_lease_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *LeaseList) String() string {
+func (x *LeaseRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*LeaseList) ProtoMessage() {}
+func (*LeaseRequest) ProtoMessage() {}
 
-func (x *LeaseList) ProtoReflect() protoreflect.Message {
+func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_quorate_v1_lease_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -108,14 +114,96 @@ func (x *LeaseList) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use LeaseList.ProtoReflect.Descriptor instead.
-func (*LeaseList) Descriptor() ([]byte, []int) {
+// Deprecated: Use LeaseRequest.ProtoReflect.Descriptor instead.
+func (*LeaseRequest) Descriptor() ([]byte, []int) {
 	return file_quorate_v1_lease_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *LeaseList) GetLeases() []*Lease {
+func (x *LeaseRequest) GetUpdates() []*Lease {
 	if x != nil {
-		return x.Leases
+		return x.Updates
+	}
+	return nil
+}
+
+func (x *LeaseRequest) GetClientId() uint64 {
+	if x != nil {
+		return x.ClientId
+	}
+	return 0
+}
+
+func (x *LeaseRequest) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *LeaseRequest) GetQueriedIndexes() []uint64 {
+	if x != nil {
+		return x.QueriedIndexes
+	}
+	return nil
+}
+
+func (x *LeaseRequest) GetListsLeasedIndexes() bool {
+	if x != nil {
+		return x.ListsLeasedIndexes
+	}
+	return false
+}
+
+// LeaseResponse describes the leases after the updates.
+type LeaseResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The holder of each of queried_indexes, or an empty string.
+	Holders       []string `protobuf:"bytes,1,rep,name=holders,proto3" json:"holders,omitempty"`
+	LeasedIndexes []uint64 `protobuf:"varint,2,rep,packed,name=leased_indexes,json=leasedIndexes,proto3" json:"leased_indexes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaseResponse) Reset() {
+	*x = LeaseResponse{}
+	mi := &file_quorate_v1_lease_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaseResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaseResponse) ProtoMessage() {}
+
+func (x *LeaseResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quorate_v1_lease_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaseResponse.ProtoReflect.Descriptor instead.
+func (*LeaseResponse) Descriptor() ([]byte, []int) {
+	return file_quorate_v1_lease_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LeaseResponse) GetHolders() []string {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
+}
+
+func (x *LeaseResponse) GetLeasedIndexes() []uint64 {
+	if x != nil {
+		return x.LeasedIndexes
 	}
 	return nil
 }
@@ -129,9 +217,16 @@ const file_quorate_v1_lease_proto_rawDesc = "" +
 	"\x05Lease\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12&\n" +
 	"\frecord_index\x18\x02 \x01(\x04H\x00R\vrecordIndex\x88\x01\x01:\x05\xb0\xb5\x18\x80\x01B\x0f\n" +
-	"\r_record_index\"E\n" +
-	"\tLeaseList\x120\n" +
-	"\x06leases\x18\x01 \x03(\v2\x11.quorate.v1.LeaseB\x05\x90\xb5\x18\x80\bR\x06leases:\x06\xb0\xb5\x18\x80\x80\bB3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
+	"\r_record_index\"\xdb\x01\n" +
+	"\fLeaseRequest\x122\n" +
+	"\aupdates\x18\x01 \x03(\v2\x11.quorate.v1.LeaseB\x05\x90\xb5\x18\x80\bR\aupdates\x12\x1b\n" +
+	"\tclient_id\x18\x02 \x01(\x06R\bclientId\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12.\n" +
+	"\x0fqueried_indexes\x18\x04 \x03(\x04B\x05\x90\xb5\x18\x80\bR\x0equeriedIndexes\x120\n" +
+	"\x14lists_leased_indexes\x18\x05 \x01(\bR\x12listsLeasedIndexes\"c\n" +
+	"\rLeaseResponse\x12#\n" +
+	"\aholders\x18\x01 \x03(\tB\t\x88\xb5\x18@\x90\xb5\x18\x80\bR\aholders\x12-\n" +
+	"\x0eleased_indexes\x18\x02 \x03(\x04B\x06\x90\xb5\x18\x80\x80\x01R\rleasedIndexesB3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
 
 var (
 	file_quorate_v1_lease_proto_rawDescOnce sync.Once
@@ -145,13 +240,14 @@ func file_quorate_v1_lease_proto_rawDescGZIP() []byte {
 	return file_quorate_v1_lease_proto_rawDescData
 }
 
-var file_quorate_v1_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_quorate_v1_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_quorate_v1_lease_proto_goTypes = []any{
-	(*Lease)(nil),     // 0: quorate.v1.Lease
-	(*LeaseList)(nil), // 1: quorate.v1.LeaseList
+	(*Lease)(nil),         // 0: quorate.v1.Lease
+	(*LeaseRequest)(nil),  // 1: quorate.v1.LeaseRequest
+	(*LeaseResponse)(nil), // 2: quorate.v1.LeaseResponse
 }
 var file_quorate_v1_lease_proto_depIdxs = []int32{
-	0, // 0: quorate.v1.LeaseList.leases:type_name -> quorate.v1.Lease
+	0, // 0: quorate.v1.LeaseRequest.updates:type_name -> quorate.v1.Lease
 	1, // [1:1] is the sub-list for method output_type
 	1, // [1:1] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
@@ -172,7 +268,7 @@ func file_quorate_v1_lease_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorate_v1_lease_proto_rawDesc), len(file_quorate_v1_lease_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

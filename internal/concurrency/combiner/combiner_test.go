@@ -1,0 +1,47 @@
+package combiner
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestCallsThatArriveDuringABatchShareTheNext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var batches [][]int
+		doubler := New(3, 0, func(calls []*Call[int, int]) {
+			time.Sleep(time.Second)
+			var requests []int
+			for _, call := range calls {
+				requests = append(requests, call.Request)
+			}
+			batches = append(batches, requests)
+			for _, call := range calls {
+				call.Finish(2*call.Request, nil)
+			}
+		})
+		var callers sync.WaitGroup
+		for request := range 6 {
+			callers.Go(func() {
+				if request == 2 {
+					ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+					defer cancel()
+					_, err := doubler.SubmitCall(ctx, request)
+					assert.ErrorIs(t, err, context.DeadlineExceeded)
+					return
+				}
+				reply, err := doubler.SubmitCall(t.Context(), request)
+				assert.NoError(t, err)
+				assert.Equal(t, 2*request, reply)
+			})
+			synctest.Wait()
+		}
+		callers.Wait()
+		require.Equal(t, [][]int{{0}, {1, 3, 4}, {5}}, batches)
+	})
+}
