@@ -5,6 +5,8 @@ import (
 	"runtime/debug"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"github.com/lorvane/quorate/internal/node/processors"
 )
 
 const (
@@ -19,9 +21,10 @@ const (
 )
 
 // ConfigureRuntime sets the garbage collector's defaults for a node process. The environment
-// variables GOGC and GOMEMLIMIT override them.
+// variables GOGC and GOMEMLIMIT override them. GOMAXPROCS is the upper limit of the processors in use.
 func ConfigureRuntime() {
 	requestHugePages()
+	go processors.FollowLoad()
 	if os.Getenv("GOMEMLIMIT") == "" {
 		// An unknown size is 0.
 		availableBytes, _ := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
