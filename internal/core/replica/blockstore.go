@@ -43,16 +43,23 @@ func parseEpochRound(key []byte) epochRound {
 type blockStore struct {
 	store kv.Store
 	// highest holds the header of each author's highest block, or nil.
-	highest  []*wire.BlockHeader
-	retained epochRound
+	highest []*wire.BlockHeader
+	// headerRows holds the rounds of the stored copies of highest. That of a peer may lag by less than
+	// maxHeaderLag rounds while its highest block is not pruned.
+	headerRows []epochRound
+	self       int
+	retained   epochRound
 	// certificateCount numbers the rows of acknowledgements, so that a round is read in the order in
 	// which it was written. After a loss of more than f disks, the acknowledgements that certify one slot
 	// may include a second certificate of another. A replay and a peer must then choose the first one.
 	certificateCount uint64
 }
 
-func openBlockStore(store kv.Store, replicaCount int) (*blockStore, error) {
-	s := &blockStore{store: store, highest: make([]*wire.BlockHeader, replicaCount)}
+// maxHeaderLag spares most blocks a second copy of their header, which is half the size of a block without payload.
+const maxHeaderLag = 32
+
+func openBlockStore(store kv.Store, replicaCount, self int) (*blockStore, error) {
+	s := &blockStore{store: store, self: self, highest: make([]*wire.BlockHeader, replicaCount), headerRows: make([]epochRound, replicaCount)}
 	for author := range s.highest {
 		encoded, err := store.Get([]byte{prefixHeader, byte(author)})
 		if err != nil {
@@ -63,6 +70,10 @@ func openBlockStore(store kv.Store, replicaCount int) (*blockStore, error) {
 			if err := s.highest[author].UnmarshalVT(encoded); err != nil {
 				return nil, fmt.Errorf("stored header of replica %d is corrupt: %w", author, err)
 			}
+			s.headerRows[author] = getHeaderRound(s.highest[author])
+			if err := s.loadNewerHeader(author); err != nil {
+				return nil, err
+			}
 		}
 	}
 	retained, err := store.Get([]byte{keyRetained})
@@ -70,6 +81,28 @@ func openBlockStore(store kv.Store, replicaCount int) (*blockStore, error) {
 		s.retained = parseEpochRound(retained)
 	}
 	return s, err
+}
+
+// loadNewerHeader raises highest to the author's last block within maxHeaderLag of its header row.
+func (s *blockStore) loadNewerHeader(author int) error {
+	row := s.headerRows[author]
+	for round := row.round + maxHeaderLag - 1; round > row.round && getHeaderRound(s.highest[author]) == row; round-- {
+		lower := buildBlockKey(row.epoch, block.Reference{Round: round, Author: author})
+		upper := buildBlockKey(row.epoch, block.Reference{Round: round, Author: author + 1})
+		if err := s.scanRows(lower, upper, func(_ block.RoundCertificate, blocks []*block.Block) {
+			if len(blocks) > 0 {
+				s.highest[author] = blocks[0].Header
+			}
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *blockStore) putHeader(batch kv.Batch, author int) {
+	batch.Put([]byte{prefixHeader, byte(author)}, wire.Encode(s.highest[author]))
+	s.headerRows[author] = getHeaderRound(s.highest[author])
 }
 
 func buildBlockKey(epoch uint32, reference block.Reference) []byte {
@@ -97,7 +130,9 @@ func (s *blockStore) addBlocks(certificates []block.RoundCertificate, blocks []*
 		batch.Put(buildBlockKey(added.Epoch, added.Reference), added.Encoded)
 		if getHeaderRound(s.highest[added.Author]).isBefore(getHeaderRound(added.Header)) {
 			s.highest[added.Author] = added.Header
-			batch.Put([]byte{prefixHeader, byte(added.Author)}, wire.Encode(added.Header))
+			if row := s.headerRows[added.Author]; added.Author == s.self || row.round == 0 || row.epoch != added.Epoch || added.Round >= row.round+maxHeaderLag {
+				s.putHeader(batch, added.Author)
+			}
 		}
 	}
 	return batch.Commit()
@@ -171,6 +206,11 @@ func (s *blockStore) pruneRounds(firstRetained epochRound) error {
 		return nil
 	}
 	batch := s.store.NewBatch()
+	for author, header := range s.highest {
+		if getHeaderRound(header) != s.headerRows[author] {
+			s.putHeader(batch, author)
+		}
+	}
 	batch.DeleteRange(s.retained.toKey(), firstRetained.toKey())
 	batch.Put([]byte{keyRetained}, firstRetained.toKey())
 	s.retained = firstRetained

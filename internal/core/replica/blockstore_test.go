@@ -14,7 +14,7 @@ func TestCertificatesAreReadInWriteOrderAcrossRestarts(t *testing.T) {
 	r, _ := openReplica(t)
 	var expected block.RoundCertificate
 	for index := range byte(20) {
-		reopened, err := openBlockStore(r.orderer.store, len(r.orderer.peers))
+		reopened, err := openBlockStore(r.orderer.store, len(r.orderer.peers), 0)
 		require.NoError(t, err)
 		require.NoError(t, reopened.scanRounds(epochRound{0, 1}, func(block.RoundCertificate, []*block.Block) {}))
 		expected = append(expected, &block.Acknowledgement{Round: 1, Authors: 1, Digests: []byte{31: index}, Signature: make([]byte, 64)})
@@ -35,4 +35,29 @@ func TestRestartedReplicaRequestsNoStoredRound(t *testing.T) {
 	request, expected := reopened.dag.core.BuildSyncRequest(highestRound), slices.Repeat([]uint64{uint64(peerSet)}, highestRound)
 	require.Equal(t, expected, request.CertifiedAuthors)
 	require.Equal(t, expected, request.HeldAuthors)
+}
+
+func TestHighestHeadersSurviveARestartAndPruning(t *testing.T) {
+	f := newOrderingFixture(t)
+	blocks := f.orderer.blocks
+	requireSameAfterRestart := func() {
+		reopened, err := openBlockStore(blocks.store, len(blocks.highest), 0)
+		require.NoError(t, err)
+		for author, header := range blocks.highest {
+			require.True(t, header.EqualVT(reopened.highest[author]), "author %d, round %d", author, header.GetRound())
+		}
+	}
+	const lastRound = 3*maxHeaderLag + 5
+	for round := uint64(1); round <= lastRound; round++ {
+		// Author a proposes in every (a+1)th round.
+		for author := range replicaCount {
+			if round%uint64(author+1) == 0 {
+				require.NoError(t, blocks.addBlocks(nil, []*block.Block{f.signBlock(round, author)}))
+			}
+		}
+		requireSameAfterRestart()
+	}
+	require.Less(t, blocks.headerRows[1].round, blocks.highest[1].Round)
+	require.NoError(t, blocks.pruneRounds(epochRound{0, lastRound + 1}))
+	requireSameAfterRestart()
 }

@@ -12,7 +12,8 @@ const (
 	prefixBlock = 'B'
 	// prefixEpoch + epoch holds the JSON certificate of the record that began the epoch.
 	prefixEpoch = 'E'
-	// prefixHeader + author holds the header of the author's highest block. It outlives pruning.
+	// prefixHeader + author holds the header of the author's highest block, or of one shortly before it if
+	// that block is stored. It outlives pruning.
 	prefixHeader = 'H'
 	// keyRetained holds the epoch and round before which all blocks are pruned.
 	keyRetained = 'R'
