@@ -130,7 +130,7 @@ func (c *checker) verifyResponse(o *operation) {
 			(*items)[index].document = document{}
 		}
 	}
-	if o.Status == http.StatusOK && slices.Contains([]string{kindSubmit, kindGet, kindLatest, kindResolve}, o.Kind) {
+	if o.Status == http.StatusOK && slices.Contains([]string{kindSubmit, kindGet, kindLatest, kindResolve, kindReview}, o.Kind) {
 		documents = append(documents, body.document)
 	}
 	for _, nested := range []*document{body.Result, body.Standing, body.Resolution, body.Problem.Standing} {
@@ -171,6 +171,7 @@ func (c *checker) checkOperations(operations []*operation) *report {
 	c.checkFeeds()
 	c.checkDecisions()
 	c.checkResolutions()
+	c.checkReviews()
 	c.checkHolds()
 	c.checkFinalizations()
 	c.checkPayments()
@@ -251,6 +252,8 @@ func (c *checker) checkErrors() {
 			}
 		case kindSubmit:
 			expectedStatuses = append(expectedStatuses, http.StatusAccepted, http.StatusConflict)
+		case kindReview:
+			expectedStatuses = append(expectedStatuses, http.StatusConflict, http.StatusNotFound)
 		case kindBatch:
 			expectedStatuses = append(expectedStatuses, http.StatusConflict)
 		case kindResolve:

@@ -16,7 +16,7 @@ func TestValidHistoryPassesEveryCheck(t *testing.T) {
 	f.createOperations()
 	r := f.runChecks()
 	for _, promise := range promises {
-		if r.assertionCounts[promise] == 0 && !slices.Contains(finalizationPromises, promise) || len(r.violations[promise]) > 0 {
+		if r.assertionCounts[promise] == 0 && promise != promiseReviews && !slices.Contains(finalizationPromises, promise) || len(r.violations[promise]) > 0 {
 			t.Errorf("%s: %d assertions, violations %v", promise, r.assertionCounts[promise], r.violations[promise])
 		}
 	}

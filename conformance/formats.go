@@ -22,6 +22,7 @@ const (
 	recordLateDissent  = "late_dissent"
 	recordLateBallots  = "late_ballots"
 	recordFinalization = "finalization"
+	recordReview       = "review"
 
 	actionAccept = "accept"
 	actionKeep   = "keep"
@@ -129,6 +130,9 @@ type record struct {
 	Action            string `json:"action,omitempty"`
 	ContestedClaimID  string `json:"contested_claim_id,omitempty"`
 	ContestedSequence int    `json:"contested_sequence,omitempty"`
+
+	DecisionIndex int  `json:"decision_index,omitempty"`
+	Agrees        bool `json:"agrees,omitempty"`
 
 	// Ballots is an object in a decision, and an array in a late_ballots record.
 	Ballots          json.RawMessage `json:"ballots,omitempty"`

@@ -32,6 +32,7 @@ const (
 	kindPayments     = "payments"
 	kindQueue        = "queue"
 	kindResolve      = "resolve"
+	kindReview       = "review"
 	// kindTransfers is no request. It records the transfers of one pass of the payer.
 	kindTransfers = "transfers"
 	kindFinalFeed = "final_feed"

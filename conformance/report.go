@@ -36,6 +36,7 @@ const (
 	promiseConclusive  = "9f conclusive"
 	promiseWaivers     = "9g waivers"
 	promiseFinalized   = "9h finalized"
+	promiseReviews     = "9i reviews"
 	promiseReadiness   = "10a readiness"
 	promiseStatus      = "10b status"
 	promiseRevocation  = "11 revocation"
@@ -45,7 +46,7 @@ var promises = []string{promiseCertified, promiseUnique, promiseDurable, promise
 	promiseOrdered, promiseFresh, promiseEvidence, promiseLive, promiseDecided, promiseAdmitted, promiseRefused, promiseCapacity,
 	promiseFeed, promiseAudit, promiseRationales,
 	promiseErrors, promiseReadTimeout, promiseResolutions, promisePayments, promiseQueue, promiseTime, promiseHolds,
-	promiseConclusive, promiseWaivers, promiseFinalized, promiseReadiness, promiseStatus, promiseRevocation}
+	promiseConclusive, promiseWaivers, promiseFinalized, promiseReviews, promiseReadiness, promiseStatus, promiseRevocation}
 
 const maxPrintedViolations = 4
 

@@ -108,6 +108,9 @@ func (w *workload) decideClaim(ctx context.Context, s submission) {
 		if result.Decision.Outcome == abort || s.purpose != "new" || s.claim.ClaimedCents%4 == 0 {
 			w.client.sendRequest(ctx, createRead(kindGet, s.claim.ID, response.Gateway+1))
 		}
+		if reviewed := s; result.Decision.RulesVersion >= 5 && s.claim.ClaimedCents%7 == 0 {
+			w.requests.Go(func() { w.reviewCommit(ctx, reviewed) })
+		}
 		switch remainder := s.claim.ClaimedCents % 4; {
 		case result.Decision.Hold != awaitingBallots || remainder == 0:
 			w.startResolutionRace(ctx, s.claim, &result.Decision)
