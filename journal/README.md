@@ -351,7 +351,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A paused gateway reordered originals, overturns and batches](bugs/pause-guard-misses-submissions.md)
 - [After a gateway pause, an amendment overtook its original](bugs/pause-guard-uses-parsing-order.md)
 - [A gateway pause let the later of two different requests for one claim ID win](bugs/pause-reorders-one-claim-id.md)
-- [A node on congested links reports a halt (open)](bugs/congestion-reported-as-a-halt.md)
+- [A node on congested links reported a halt](bugs/congestion-reported-as-a-halt.md)
 - [A paused node reported a loss](bugs/pause-reported-as-a-halt.md)
 - [A paused gateway reordered amendments](bugs/paused-gateway-reorders.md)
 - [`quorate payments` repeated a page that the gateway had truncated](bugs/payments-repeats-a-truncated-page.md)

@@ -1,4 +1,4 @@
-# A node on congested links reports a halt (open)
+# A node on congested links reported a halt
 
 **Symptom.** On links of 300 kbit/s, 3 of 13 healthy nodes logged `the node is halted` with `this node's log lacks certified records`, and then resumed by themselves.
 The message says to check the connections first, and then refers to "Restore the whole cluster".
@@ -14,4 +14,8 @@ It counts only the peers whose last status is at most 3 s old. The logs show con
 
 **Effect.** A false error and `quorate_halted` of 1. The report is not stored, and ends when the log grows.
 
-**Test.** `TestReplicaOnCongestedLinksReportsNoLoss` in `internal/core/replica` is expected to fail.
+**Test.** `TestReplicaOnCongestedLinksReportsNoLoss` in `internal/core/replica` failed before the fix.
+
+**Fix.** The report rested on the absence of holders, which silence also produces. It now needs evidence: 5 nodes, the reporting one included, that lack the
+records, so that one of them is a signer. A reachable holder no longer counts toward that number. The 9 nodes that an acceptance needs still see each other.
+The run at 300 kbit/s was not repeated. A node that is starting counts a holder only once their logs are compared, so it can still report a halt on such links, as can 5 nodes that all lag.

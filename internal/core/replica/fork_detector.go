@@ -152,22 +152,24 @@ func (d *forkDetector) checkLog(now time.Duration, certifiedSize uint64, recover
 	d.coldStart.retainVoters(voters)
 	d.outdatedPeers &= voters
 	faultLimit := d.epochs.getChain().GetMembership().GetFaultLimit()
-	hasHonestHolder := (holders &^ d.listUnconfirmedPeers()).Count() > faultLimit
+	confirmedHolders := holders &^ d.listUnconfirmedPeers()
+	hasHonestHolder := confirmedHolders.Count() > faultLimit
 	logSize := d.ledger.GetLogSize()
 	d.confirmationProgress.observeSize(now, logSize, !hasHonestHolder && holders.Count() > faultLimit)
 	d.confirmationProgress.isStalled = d.confirmationProgress.hasWaited(now, confirmationTimeout)
 	hasCaughtUp := d.isLogCurrent()
-	d.logProgress.observeSize(now, logSize, !hasCaughtUp && !hasHonestHolder && !d.isQuorumUnreachable())
+	d.logProgress.observeSize(now, logSize, !hasCaughtUp && !hasHonestHolder && !d.mayQuorumHoldRecords(confirmedHolders))
 	d.certificationProgress.observeSize(now, certifiedSize, certifiedSize < logSize)
 	if !d.hasCompletedColdStart() {
 		d.coldStart.advanceState(now, d.epochs.getChain().GetMembership(), d.ledger.GetClients(), recoveryReporters, hasCaughtUp)
 	}
 }
 
-// isQuorumUnreachable reports whether all signers of a checkpoint may be unreachable. Missing records then indicate no loss.
-func (d *forkDetector) isQuorumUnreachable() bool {
+// mayQuorumHoldRecords reports whether all signers of a checkpoint may be among holders and the unreachable peers. Missing
+// records then indicate no loss.
+func (d *forkDetector) mayQuorumHoldRecords(holders replicaset.Set) bool {
 	membership := d.epochs.getChain().GetMembership()
-	return (membership.GetVoters() &^ d.reachablePeers.With(d.coldStart.self)).Count() >= membership.GetQuorum()
+	return (membership.GetVoters() &^ (d.reachablePeers &^ holders).With(d.coldStart.self)).Count() >= membership.GetQuorum()
 }
 
 func (d *forkDetector) checkUnprovenNote() {

@@ -8,22 +8,24 @@ import (
 
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/wire"
-	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
 
-// A replica that reaches no peer may only be cut off from the holders.
+// A replica that reaches no peer without the records may only be cut off from their signers.
 func TestLaggingReplicaReportsALossOnlyWithoutAnHonestHolder(t *testing.T) {
-	for holderCount, expected := range []error{nil, errLogIncomplete, nil} {
+	for _, test := range []struct {
+		peerLogSizes []uint64
+		expected     error
+	}{{nil, nil}, {[]uint64{5}, nil}, {[]uint64{0}, errLogIncomplete}, {[]uint64{5, 0}, errLogIncomplete}, {[]uint64{5, 5, 0}, nil}} {
 		r, _ := openReplica(t)
 		r.forkDetector.raiseLargestCertified(Certified{Checkpoint: checkpoint.Checkpoint{Size: 5, CommitIndex: 9}})
 		for now := time.Duration(0); now <= 2*stallTimeout; now += tickInterval {
-			for peer := 1; peer <= holderCount; peer++ {
-				r.orderer.SetConnected(peer, true)
-				deliverMessage(r, now, peer, &wire.PeerMessage{Kind: &wire.PeerMessage_Status{Status: &wire.PeerStatus{CertifiedLogSize: 5}}})
+			for index, logSize := range test.peerLogSizes {
+				r.orderer.SetConnected(index+1, true)
+				deliverMessage(r, now, index+1, &wire.PeerMessage{Kind: &wire.PeerMessage_Status{Status: &wire.PeerStatus{CertifiedLogSize: logSize}}})
 			}
 			advanceStage(t, r.executor, now)
 		}
-		require.Equal(t, expected, r.GetLogProblem(), "%d holders", holderCount)
+		require.Equal(t, test.expected, r.GetLogProblem(), "%v", test.peerLogSizes)
 	}
 }
 
@@ -40,7 +42,7 @@ func TestReplicaOnCongestedLinksReportsNoLoss(t *testing.T) {
 		}
 		advanceStage(t, r.executor, now)
 	}
-	knownissue.ExpectFailure(t, "bug-congestion-reported-as-a-halt.md", func(t testing.TB) { require.NoError(t, r.GetLogProblem()) })
+	require.NoError(t, r.GetLogProblem())
 }
 
 func TestHoldersHaveTimeToConfirmAStalledLog(t *testing.T) {
