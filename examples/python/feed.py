@@ -1,0 +1,108 @@
+"""Reads the payments feed of a gateway, and believes only what each item's certificate proves."""
+
+import http.client
+import json
+import urllib.parse
+from contextlib import closing
+from dataclasses import dataclass
+from http import HTTPStatus
+from pathlib import Path
+from typing import Any
+
+from certificate import Certificate, Cluster, Record, VerificationError, get_original_id, verify_certificate
+
+RESPONSE_TIMEOUT_SECONDS = 90
+
+
+@dataclass(frozen=True)
+class Payment:
+    """From sequence on, the history of claim_id is owed total_cents in all."""
+
+    claim_id: str
+    sequence: int
+    total_cents: int
+    certificate: Certificate
+
+
+@dataclass(frozen=True)
+class Page:
+    payments: list[Payment]
+    cursor: str
+
+
+class GatewayUnavailableError(Exception):
+    """The request can be repeated, on any gateway."""
+
+
+class InvalidCursorError(Exception):
+    """The log lacks the records before the cursor, as after a restore."""
+
+
+class RequestRefusedError(Exception):
+    """A repeat of the request cannot succeed."""
+
+
+@dataclass(frozen=True)
+class Feed:
+    cluster: Cluster
+    token_path: Path
+    is_trial: bool
+    page_size: int
+
+    def fetch_page(self, gateway_url: str, cursor: str, wait_seconds: int) -> Page:
+        path, list_name = ("/v1/trial/payments", "trial_payments") if self.is_trial else ("/v1/payments", "payments")
+        parameters = {"limit": str(self.page_size), "wait": f"{wait_seconds}s"} | ({"after": cursor} if cursor else {})
+        body = self.send_request(gateway_url, f"{path}?{urllib.parse.urlencode(parameters)}")
+        try:
+            page = json.loads(body)
+            return Page([self.verify_item(item) for item in page[list_name]], page["cursor"])
+        except (LookupError, TypeError, ValueError, AttributeError) as error:
+            raise VerificationError(f"{gateway_url} sent a malformed page: {error!r}") from error
+
+    def send_request(self, gateway_url: str, target: str) -> bytes:
+        url = urllib.parse.urlsplit(gateway_url)
+        connection_type = http.client.HTTPSConnection if url.scheme == "https" else http.client.HTTPConnection
+        # The file is read for each request, so another program can renew the token.
+        headers = {"Authorization": f"Bearer {self.token_path.read_text(encoding='utf-8-sig').strip()}"}
+        try:
+            with closing(connection_type(url.netloc, timeout=RESPONSE_TIMEOUT_SECONDS)) as connection:
+                connection.request("GET", url.path.rstrip("/") + target, headers=headers)
+                response = connection.getresponse()
+                body = response.read()
+        except (OSError, http.client.HTTPException) as error:
+            raise GatewayUnavailableError(f"{gateway_url}: {error!r}") from error
+        if response.status == HTTPStatus.OK:
+            return body
+        message = f"{gateway_url} answered {response.status}: {body[:500].decode(errors='replace').strip()!r}"
+        if response.status >= HTTPStatus.INTERNAL_SERVER_ERROR or response.status in (HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.TOO_MANY_REQUESTS):
+            raise GatewayUnavailableError(message)
+        if response.status == HTTPStatus.BAD_REQUEST and get_problem_code(body) == "invalid_cursor":
+            raise InvalidCursorError(message)
+        raise RequestRefusedError(message)
+
+    def verify_item(self, item: dict[str, Any]) -> Payment:
+        record = verify_certificate(self.cluster, item["certificate"])
+        if record.get("simulated", False) != self.is_trial:
+            raise VerificationError(f"the record of {record['claim_id']!r} is {'real' if self.is_trial else 'simulated'}, unlike its feed")
+        payment = Payment(get_original_id(record), record["sequence"], get_total_cents(record), item["certificate"])
+        stated = (item["claim_id"], item["sequence"], item["trial_cents" if self.is_trial else "owed_cents"])
+        if stated != (payment.claim_id, payment.sequence, payment.total_cents):
+            raise VerificationError(f"the item {stated} does not follow from its certified record")
+        return payment
+
+
+def get_problem_code(body: bytes) -> object:
+    try:
+        return json.loads(body)["code"]
+    except (LookupError, TypeError, ValueError):
+        return None
+
+
+def get_total_cents(record: Record) -> int:
+    """Return the total that record sets, as docs/records.md defines it."""
+    if record["kind"] in ("decision", "finalization", "resolution") and not record.get("hold"):
+        if record.get("verdict") == "deny":
+            return 0
+        if record.get("verdict") == "approve" and "payout_cents" in record:
+            return int(record["payout_cents"])
+    raise VerificationError(f"the {record['kind']} record of {record['claim_id']!r} sets no total")

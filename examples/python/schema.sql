@@ -1,0 +1,27 @@
+-- Every transaction locks the single row of this table, so several payers can share a database.
+CREATE TABLE feed (
+    is_only_row boolean PRIMARY KEY DEFAULT true CHECK (is_only_row),
+    cluster_id text NOT NULL,
+    feed_cursor text NOT NULL DEFAULT ''
+);
+
+-- sequence, owed_cents and certificate are null if the current log has no payment for a history.
+CREATE TABLE histories (
+    claim_id text PRIMARY KEY,
+    sequence bigint,
+    owed_cents bigint,
+    certificate jsonb,
+    paid_cents bigint NOT NULL DEFAULT 0
+);
+CREATE INDEX unsettled_histories ON histories (claim_id) WHERE owed_cents <> paid_cents;
+
+-- The outbox. transfer_id is the idempotency key for the bank, and negative cents are an overpayment to recover.
+CREATE TABLE transfers (
+    transfer_id uuid PRIMARY KEY DEFAULT gen_random_uuid(),
+    transfer_number bigint GENERATED ALWAYS AS IDENTITY UNIQUE,
+    claim_id text NOT NULL REFERENCES histories,
+    sequence bigint NOT NULL,
+    cents bigint NOT NULL CHECK (cents <> 0),
+    certificate jsonb NOT NULL,
+    created timestamptz NOT NULL DEFAULT now()
+);
