@@ -141,6 +141,15 @@ func fetchRationale(ctx context.Context, c *quorumclient.Committee, vote *verify
 	if request == nil {
 		return nil
 	}
+	text, isUnreachable, err := fetchText(ctx, c, request)
+	if vote.RationaleUnreachable = isUnreachable; text != nil {
+		vote.SetRationale(text)
+	}
+	return err
+}
+
+// fetchText returns nil if a quorum of nodes cannot rebuild the text, and then whether unreachable nodes may hold it.
+func fetchText(ctx context.Context, c *quorumclient.Committee, request *wire.RationaleRequest) (_ []byte, isUnreachable bool, _ error) {
 	// An answer that unreachable holders leave open counts towards the quorum, because a Byzantine author
 	// could otherwise block every audit. absentMask holds the nodes that have proved the absence instead.
 	var absentMask atomic.Uint64
@@ -166,11 +175,10 @@ func fetchRationale(ctx context.Context, c *quorumclient.Committee, vote *verify
 			return response.Text, nil
 		},
 	}.CallNodes(ctx, c)
-	if err == nil {
-		vote.SetRationale(text)
-	} else if status.Code(err) != codes.NotFound {
-		return err
+	if status.Code(err) == codes.NotFound {
+		return nil, bits.OnesCount64(absentMask.Load()) < c.GetVoters().WeakQuorumSize, nil
+	} else if err != nil {
+		return nil, false, err
 	}
-	vote.RationaleUnreachable = err != nil && bits.OnesCount64(absentMask.Load()) < c.GetVoters().WeakQuorumSize
-	return nil
+	return append([]byte{}, text...), false, nil
 }

@@ -33,6 +33,9 @@ func (v *Verifier) VerifyAudit(bundle *AuditBundle) error {
 	if bundle.Claim == nil {
 		return errors.New("claim is missing")
 	}
+	if bundle.Note != nil {
+		return errors.New("note is present, but a decision has none")
+	}
 	facts := bundle.Claim.GetFacts()
 	facts.History = bundle.History
 	if facts.ComputeDigest() != decided.ClaimDigest || facts.ID != decided.ClaimID || facts.Attempt != decided.Attempt {

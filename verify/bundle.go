@@ -25,6 +25,8 @@ type AuditBundle struct {
 	SecondVotes []AuditVote `json:"second_votes,omitempty"`
 	Inputs      AuditInputs `json:"inputs"`
 	Result      Result      `json:"result"`
+	// Note is only in the bundle of a resolution, which has no votes, policy or result. See VerifyRecordAudit.
+	Note *record.Note `json:"note,omitzero"`
 }
 
 // The parts of a bundle that a node's ledger supplies are defined in package record.

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/http/pprof"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -25,7 +26,7 @@ func newArchiverCommand() *cobra.Command {
 may run, and any may be killed. Payments wait while none runs.`,
 		Args: cobra.ExactArgs(1),
 	}
-	metricsAddress := command.Flags().String("metrics", "", "`address` on which to serve Prometheus metrics")
+	metricsAddress := command.Flags().String("metrics", "", "`address` on which to serve Prometheus metrics and profiles, without authentication")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		gateway, err := deployment.LoadGateway(arguments[0])
 		if err != nil {
@@ -38,7 +39,11 @@ may run, and any may be killed. Payments wait while none runs.`,
 			if err != nil {
 				return fmt.Errorf("--metrics: %w", err)
 			}
-			server := &http.Server{Handler: promhttp.HandlerFor(registry, promhttp.HandlerOpts{}), ReadTimeout: 10 * time.Second}
+			mux := http.NewServeMux()
+			mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+			mux.HandleFunc("GET /debug/pprof/", pprof.Index)
+			mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+			server := &http.Server{Handler: mux, ReadTimeout: 10 * time.Second}
 			defer server.Close()
 			go func() { _ = server.Serve(listener) }()
 		}

@@ -117,14 +117,14 @@ func (p *Pack) Prefetch(ctx context.Context) (err error) {
 }
 
 // ReadAudit returns the bundle of the encoded record at recordIndex, with its rationales but without a certificate.
-// The bundle of a resolution has no votes, policy or result. The caller must verify the bundle.
+// The bundle of a resolution has only its claim and its note. The caller must verify the bundle.
 func (p *Pack) ReadAudit(ctx context.Context, recordIndex uint64, encoded []byte) (bundle *verify.AuditBundle, err error) {
 	slot := p.FindSlot(recordIndex, encoded)
 	if slot == nil {
 		return nil, fmt.Errorf("%s: the evidence of record %d: %w", p.GetIndexKey(), recordIndex, bucket.ErrNotFound)
 	}
 	if slot.Absence != "" {
-		cause := map[Absence]error{Erased: ErrErased, Dropped: ErrDropped, Lost: ErrLost}[slot.Absence]
+		cause := map[Absence]error{Erased: ErrErased, Dropped: ErrDropped, Lost: ErrLost, NotApplicable: bucket.ErrNotFound}[slot.Absence]
 		return nil, fmt.Errorf("%s: record %d: %w", p.GetIndexKey(), recordIndex, cmp.Or(cause, ErrCorrupt))
 	}
 	for _, extent := range slot.Extents {
@@ -137,6 +137,9 @@ func (p *Pack) ReadAudit(ctx context.Context, recordIndex uint64, encoded []byte
 		} else {
 			bundle.Votes, bundle.SecondVotes = mergeVotes(bundle.Votes, opened.Votes), mergeVotes(bundle.SecondVotes, opened.SecondVotes)
 		}
+	}
+	for _, vote := range bundle.ListBallots() {
+		vote.RationaleUnreachable = slot.UnreachableVoters>>uint(vote.Replica)&1 != 0 && vote.Rationale == nil && vote.RationaleBytes == nil
 	}
 	entry, err := record.Decode(encoded)
 	if err == nil && entry.Decision != nil {

@@ -1,18 +1,18 @@
 package archive
 
 import (
+	"cmp"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/rand"
 	"errors"
-	"slices"
 	"sync"
 
-	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
 	"github.com/klauspost/compress/zstd"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/lorvane/quorate/internal/protocol/auditbatch"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/verify"
 )
 
@@ -23,16 +23,9 @@ const (
 )
 
 // An extent is the AES-256-GCM ciphertext of a zstd frame. The nonce is zero, because no key encrypts two extents.
-// The frame holds fields, each after its length as a varint: the JSON of an audit bundle without its policy,
-// result and rationales, and then for each of its ballots either an empty field or the byte 1 and the rationale.
+// The frame holds fields, each after its length as a varint: a wire.CompactAudit without its policy,
+// and then for each of its ballots either an empty field or the byte 1 and the rationale.
 var zeroNonce = make([]byte, 12)
-
-// storedBundle hides the members of a bundle that the archive stores elsewhere.
-type storedBundle struct {
-	verify.AuditBundle
-	Policy struct{} `json:"policy,omitzero"`
-	Result struct{} `json:"result,omitzero"`
-}
 
 var (
 	getEncoder = sync.OnceValues(func() (*zstd.Encoder, error) {
@@ -54,22 +47,17 @@ func newCipher(key []byte) (cipher.AEAD, error) {
 
 // SealExtent returns the extent of bundle and its new key.
 func SealExtent(bundle *verify.AuditBundle) (sealed, key []byte, err error) {
-	stored := storedBundle{AuditBundle: *bundle}
-	stored.Votes, stored.SecondVotes = slices.Clone(bundle.Votes), slices.Clone(bundle.SecondVotes)
-	for _, vote := range stored.ListBallots() {
-		vote.Rationale, vote.RationaleBytes = nil, nil
-	}
-	encoded, jsonErr := json.Marshal(&stored, jsontext.AllowInvalidUTF8(true))
+	audit, auditErr := auditbatch.EncodeAudit(bundle)
 	key = make([]byte, keyBytes)
 	_, randomErr := rand.Read(key)
 	aead, cipherErr := newCipher(key)
 	encoder, encoderErr := getEncoder()
-	if err := errors.Join(jsonErr, randomErr, cipherErr, encoderErr); err != nil {
+	if err := errors.Join(auditErr, randomErr, cipherErr, encoderErr); err != nil {
 		return nil, nil, err
 	}
 	buffer := contentBuffers.Get().(*[]byte)
 	defer contentBuffers.Put(buffer)
-	content := protowire.AppendBytes((*buffer)[:0], encoded)
+	content := protowire.AppendBytes((*buffer)[:0], wire.Encode(audit))
 	for _, vote := range bundle.ListBallots() {
 		switch {
 		case vote.Rationale != nil:
@@ -99,12 +87,16 @@ func openExtent(sealed, key []byte) (*verify.AuditBundle, error) {
 	if err != nil {
 		return nil, err
 	}
-	var stored storedBundle
+	var audit wire.CompactAudit
 	field, consumed := protowire.ConsumeBytes(content)
-	if err := json.Unmarshal(field, &stored); err != nil {
+	if err := audit.UnmarshalVT(field); err != nil {
 		return nil, err
 	}
-	for _, vote := range stored.ListBallots() {
+	bundle, err := auditbatch.DecodeBundle(&wire.CompactAudits{Audits: []*wire.CompactAudit{&audit}}, 0)
+	if bundle == nil || err != nil {
+		return nil, cmp.Or(err, errors.New("the extent has no bundle"))
+	}
+	for _, vote := range bundle.ListBallots() {
 		content = content[consumed:]
 		if field, consumed = protowire.ConsumeBytes(content); consumed < 0 {
 			return nil, errors.New("the extent has fewer rationale fields than ballots")
@@ -113,5 +105,5 @@ func openExtent(sealed, key []byte) (*verify.AuditBundle, error) {
 			vote.SetRationale(field[1:])
 		}
 	}
-	return &stored.AuditBundle, nil
+	return bundle, nil
 }

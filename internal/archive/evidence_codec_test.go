@@ -6,11 +6,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/verify"
 )
 
 func TestExtentRoundTripsOnlyWithItsKey(t *testing.T) {
 	bundle := &verify.AuditBundle{Version: 2, Votes: make([]verify.AuditVote, 4), Policy: []byte(`{"a":1}`)}
+	for index := range bundle.Votes {
+		bundle.Votes[index].Proof.Item = wire.Encode(&wire.Item{Kind: &wire.Item_Vote{Vote: &wire.Vote{Verdict: 1}}})
+	}
 	bundle.Votes[0].SetRationale([]byte(strings.Repeat("a readable reply ", 1000)))
 	bundle.Votes[1].SetRationale([]byte{0xff})
 	bundle.Votes[2].SetRationale([]byte{})

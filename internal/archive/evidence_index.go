@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
+	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/archive/bucket"
 	"github.com/lorvane/quorate/record"
 )
@@ -17,6 +18,8 @@ import (
 type Index struct {
 	// Generation is the newest log generation whose archiver has written the index.
 	Generation uint32 `json:"generation,omitzero"`
+	// Policies holds the digests of the policies that the decisions pin.
+	Policies []claim.Digest `json:"policies,omitempty"`
 	// Slots is keyed by record index.
 	Slots map[uint64]*Slot `json:"slots"`
 }
@@ -39,11 +42,13 @@ type Slot struct {
 // Absence is the reason why a record has no evidence.
 type Absence string
 
-// Erased and Dropped are permanent. Lost means that no node had the evidence.
+// Erased and Dropped are permanent. Lost means that no node had the evidence. NotApplicable is for the records
+// without HasEvidence, so that an index shows by itself whether it is complete.
 const (
-	Erased  Absence = "erased"
-	Dropped Absence = "dropped"
-	Lost    Absence = "lost"
+	NotApplicable Absence = "none"
+	Erased        Absence = "erased"
+	Dropped       Absence = "dropped"
+	Lost          Absence = "lost"
 )
 
 // Extent is a byte range of a part, which is an immutable object. Key decrypts this range and no other.
@@ -80,7 +85,7 @@ func (s *Slot) IsDeleted() bool { return s != nil && (s.Absence == Erased || s.A
 
 // HasEvidence reports whether nodes keep more about entry than the record itself.
 func HasEvidence(entry record.Entry) bool {
-	return entry.Decision != nil || entry.Resolution != nil && entry.Resolution.Overturns
+	return entry.Decision != nil || entry.Resolution.HasText()
 }
 
 // The cursors of the evidence, for GetCursorKey. Each is a Cursor of one log generation.

@@ -89,6 +89,9 @@ func OpenLog(ctx context.Context, objects bucket.Reader, config *cluster.Config,
 	return log, err
 }
 
+// GetVerifier returns a verifier of the log's cluster.
+func (l *Log) GetVerifier() *verify.Verifier { return l.verifier }
+
 // ReadView returns the log as of its stored checkpoint, whose signatures it verifies.
 func (l *Log) ReadView(ctx context.Context) (*View, error) {
 	key := l.GetKey(CheckpointName)

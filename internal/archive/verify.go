@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/lorvane/quorate/internal/archive/bucket"
 )
 
@@ -18,21 +16,13 @@ var ErrStale = errors.New("the archive is stale")
 
 // VerifyRecords reads every bundle and tile of the checkpoint, and fails at the first that is missing or corrupt.
 func (v *View) VerifyRecords(ctx context.Context) error {
-	reads, readContext := errgroup.WithContext(ctx)
-	reads.SetLimit(maxConcurrentBundles)
-	for index := uint64(0); index < v.Checkpoint.Size && readContext.Err() == nil; index += BundleSize {
-		reads.Go(func() error {
-			_, err := v.ReadBundle(readContext, index)
-			return err
-		})
-	}
-	err := reads.Wait()
+	err := v.visitBundles(ctx, maxConcurrentBundles, func(context.Context, *Bundle) error { return nil })
 	if errors.Is(err, bucket.ErrNotFound) {
 		if gap, _, _ := ReadJSON[Backfill](ctx, v.objects, v.GetKey(BackfillName)); gap.NextIndex < gap.EndIndex {
 			return fmt.Errorf("%w; the archiver has yet to backfill the records [%d, %d)", err, gap.NextIndex, gap.EndIndex)
 		}
 	}
-	return errors.Join(err, ctx.Err())
+	return err
 }
 
 // CheckExtends fails unless the archived log extends the checkpoint in signedNote, which must be of the same committee.

@@ -45,6 +45,8 @@ type Options struct {
 	// DataDirectory is the parent of the temporary cluster.
 	DataDirectory string
 	KeepData      bool
+	// Archives holds the bucket URLs of the temporary cluster. With any, the run has an archiver and verifies the first bucket.
+	Archives []string
 	// PreloadCount is the number of decisions that the temporary cluster starts with.
 	// PreloadTemplate, if set, is a directory that keeps them for later runs.
 	PreloadCount    uint64
@@ -114,6 +116,12 @@ func (r *run) measureScenario(ctx context.Context) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	archived, err := r.startArchiveMonitor(ctx)
+	if err != nil {
+		return nil, err
+	}
 	monitor := startMonitor(ctx, r.target.nodes)
 	defer monitor.stop()
 	r.loadStart = time.Now()
@@ -126,12 +134,14 @@ func (r *run) measureScenario(ctx context.Context) (*Report, error) {
 		return nil, err
 	}
 	timeline := history.Timeline{Outages: faults.outages, End: r.getOffset()}
+	archived.waitUntilComplete()
 	usage := monitor.stop()
 
 	r.Logger.Info("reading back and checking", "drained_after", timeline.End.Round(time.Millisecond))
 	if err := faults.endOutage(ctx); err != nil {
 		return nil, err
 	}
+	archiveReport := archived.verifyArchive(ctx)
 	final := r.readBack(ctx, feedCursor)
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
@@ -140,7 +150,9 @@ func (r *run) measureScenario(ctx context.Context) (*Report, error) {
 		r.recorder.RecordUnexpectedError(exit)
 	}
 	timeline.ExpiryIncrease = r.getExpiryIncrease()
-	return r.buildReport(r.recorder.Check(timeline), timeline.End, usage, faults.recoveries, final), nil
+	report := r.buildReport(r.recorder.Check(timeline), timeline.End, usage, faults.recoveries, final)
+	report.Archive = archiveReport
+	return report, nil
 }
 
 // playScenario returns once the load has drained, the operator's actions have ended and the late ballots have arrived.

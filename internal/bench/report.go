@@ -91,6 +91,8 @@ type Report struct {
 	MaxRSSBytes *float64        `json:"max_rss_bytes"`
 	Resources   *ResourceReport `json:"resources"`
 
+	Archive *ArchiveReport `json:"archive,omitzero"`
+
 	// Checked says how much was read back after the run. Violations has at most 20 findings of a kind.
 	Checked    Checked             `json:"checked"`
 	Violations []history.Violation `json:"violations"`

@@ -96,6 +96,13 @@ func (report *Report) WriteText(output io.Writer) error {
 		writeRow("first/max/last", "%d/%d/%d MiB, %d/%d/%d goroutines, %d/%d/%d file descriptors", first.RSSBytes>>20, peak.RSSBytes>>20, last.RSSBytes>>20,
 			first.Goroutines, peak.Goroutines, last.Goroutines, first.FileDescriptors, peak.FileDescriptors, last.FileDescriptors)
 	}
+	if archived := report.Archive; archived != nil {
+		writeRow("archive", "%d claims verified, %d rationales missing; %s and %s of the archiver per claim; %s",
+			archived.VerifiedClaims, archived.MissingRationales, formatFigure("%.1f KB", archived.BytesPerClaim, 1e3),
+			formatFigure("%.2f ms", archived.CPUPerClaim, 1), formatFigure("%.0f MiB", archived.MaxRSSBytes, 1<<20))
+		writeRow("archive lag of records", "%s", archived.RecordLag)
+		writeRow("archive lag of claims", "%s", archived.RationaleLag)
+	}
 	checked := report.Checked
 	writeRow("read back", "%d from the feed, %d by quorum read, %d tallies, %d audit bundles, %d pieces of evidence",
 		checked.FeedDecisions, checked.FinalReads, checked.Tallies, checked.AuditBundles, checked.Evidence)

@@ -52,6 +52,9 @@ func openTarget(ctx context.Context, options Options) (*target, error) {
 	if options.PreloadCount > 0 && options.ClusterDirectory != "" {
 		return nil, errors.New("--preload applies only to a temporary cluster, not to --cluster")
 	}
+	if len(options.Archives) > 0 && options.ClusterDirectory != "" {
+		return nil, errors.New("--archive applies only to a temporary cluster, not to --cluster")
+	}
 	t := &target{}
 	if err := t.openCluster(ctx, options); err != nil {
 		t.closeCluster()
@@ -67,7 +70,7 @@ func (t *target) openCluster(ctx context.Context, options Options) error {
 	directory := options.ClusterDirectory
 	if directory == "" {
 		directory = t.workDirectory
-		if err := t.createCluster(options.Scenario); err != nil {
+		if err := t.createCluster(options.Scenario, options.Archives); err != nil {
 			return err
 		}
 	} else if slices.ContainsFunc(options.Scenario.Events, isFault) {
@@ -133,14 +136,14 @@ func (t *target) acquirePorts(portCount int) (*portlease.Lease, error) {
 	return lease, err
 }
 
-func (t *target) createCluster(s *scenario.Scenario) error {
+func (t *target) createCluster(s *scenario.Scenario, archives []string) error {
 	options := launch.NewInitOptions(s)
 	nodeCount := s.Committees * len(options.Replicas)
 	lease, err := t.acquirePorts(deployment.PortsPerNode * nodeCount)
 	if err != nil {
 		return err
 	}
-	options.BasePort = lease.FirstPort
+	options.BasePort, options.Archives = lease.FirstPort, t.resolveArchives(archives)
 	if slices.ContainsFunc(s.Events, isNetworkFault) {
 		t.network = faultproxy.New(nodeCount)
 		t.cleanups = append(t.cleanups, t.network.Close)

@@ -30,7 +30,7 @@ func compareMembers(t *testing.T, path string, goType reflect.Type, schema *open
 			name, options, _ := strings.Cut(field.Tag.Get("json"), ",")
 			// Every kind of event has one Go type, and only a resolution has a note.
 			kindOfRecord := schema.Properties["record"]
-			if name == "" || name == "-" || goType.Name() != "ExportLine" && strings.HasPrefix(name, "note") && !strings.HasSuffix(kindOfRecord.Ref, "/Resolution") {
+			if name == "" || name == "-" || goType.Name() != "ExportLine" && strings.HasPrefix(name, "note") && (kindOfRecord == nil || !strings.HasSuffix(kindOfRecord.Ref, "/Resolution")) {
 				continue
 			}
 			names = append(names, name)

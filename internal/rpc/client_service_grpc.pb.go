@@ -37,6 +37,8 @@ const (
 	ClientService_GetSnapshot_FullMethodName         = "/quorate.v1.ClientService/GetSnapshot"
 	ClientService_GetCompactAudits_FullMethodName    = "/quorate.v1.ClientService/GetCompactAudits"
 	ClientService_GetRationale_FullMethodName        = "/quorate.v1.ClientService/GetRationale"
+	ClientService_ListEvidence_FullMethodName        = "/quorate.v1.ClientService/ListEvidence"
+	ClientService_GetSegments_FullMethodName         = "/quorate.v1.ClientService/GetSegments"
 )
 
 // ClientServiceClient is the client API for ClientService service.
@@ -84,6 +86,10 @@ type ClientServiceClient interface {
 	GetCompactAudits(ctx context.Context, in *wire.CompactAuditsRequest, opts ...grpc.CallOption) (*wire.CompactAudits, error)
 	// GetRationale rebuilds one model reply from the committee's shards.
 	GetRationale(ctx context.Context, in *wire.RationaleRequest, opts ...grpc.CallOption) (*wire.RationaleResponse, error)
+	// ListEvidence reports which ballots of some records the node stores. It reads no bucket.
+	ListEvidence(ctx context.Context, in *wire.EvidenceRequest, opts ...grpc.CallOption) (*wire.EvidenceList, error)
+	// GetSegments rebuilds whole segments of replies from the committee's shards, and does not decompress them.
+	GetSegments(ctx context.Context, in *wire.SegmentsRequest, opts ...grpc.CallOption) (*wire.SegmentBatch, error)
 }
 
 type clientServiceClient struct {
@@ -273,6 +279,26 @@ func (c *clientServiceClient) GetRationale(ctx context.Context, in *wire.Rationa
 	return out, nil
 }
 
+func (c *clientServiceClient) ListEvidence(ctx context.Context, in *wire.EvidenceRequest, opts ...grpc.CallOption) (*wire.EvidenceList, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(wire.EvidenceList)
+	err := c.cc.Invoke(ctx, ClientService_ListEvidence_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clientServiceClient) GetSegments(ctx context.Context, in *wire.SegmentsRequest, opts ...grpc.CallOption) (*wire.SegmentBatch, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(wire.SegmentBatch)
+	err := c.cc.Invoke(ctx, ClientService_GetSegments_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ClientServiceServer is the server API for ClientService service.
 // All implementations must embed UnimplementedClientServiceServer
 // for forward compatibility.
@@ -318,6 +344,10 @@ type ClientServiceServer interface {
 	GetCompactAudits(context.Context, *wire.CompactAuditsRequest) (*wire.CompactAudits, error)
 	// GetRationale rebuilds one model reply from the committee's shards.
 	GetRationale(context.Context, *wire.RationaleRequest) (*wire.RationaleResponse, error)
+	// ListEvidence reports which ballots of some records the node stores. It reads no bucket.
+	ListEvidence(context.Context, *wire.EvidenceRequest) (*wire.EvidenceList, error)
+	// GetSegments rebuilds whole segments of replies from the committee's shards, and does not decompress them.
+	GetSegments(context.Context, *wire.SegmentsRequest) (*wire.SegmentBatch, error)
 	mustEmbedUnimplementedClientServiceServer()
 }
 
@@ -378,6 +408,12 @@ func (UnimplementedClientServiceServer) GetCompactAudits(context.Context, *wire.
 }
 func (UnimplementedClientServiceServer) GetRationale(context.Context, *wire.RationaleRequest) (*wire.RationaleResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetRationale not implemented")
+}
+func (UnimplementedClientServiceServer) ListEvidence(context.Context, *wire.EvidenceRequest) (*wire.EvidenceList, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListEvidence not implemented")
+}
+func (UnimplementedClientServiceServer) GetSegments(context.Context, *wire.SegmentsRequest) (*wire.SegmentBatch, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetSegments not implemented")
 }
 func (UnimplementedClientServiceServer) mustEmbedUnimplementedClientServiceServer() {}
 func (UnimplementedClientServiceServer) testEmbeddedByValue()                       {}
@@ -699,6 +735,42 @@ func _ClientService_GetRationale_Handler(srv interface{}, ctx context.Context, d
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ClientService_ListEvidence_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(wire.EvidenceRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClientServiceServer).ListEvidence(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClientService_ListEvidence_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClientServiceServer).ListEvidence(ctx, req.(*wire.EvidenceRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _ClientService_GetSegments_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(wire.SegmentsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClientServiceServer).GetSegments(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClientService_GetSegments_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClientServiceServer).GetSegments(ctx, req.(*wire.SegmentsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // ClientService_ServiceDesc is the grpc.ServiceDesc for ClientService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -769,6 +841,14 @@ var ClientService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetRationale",
 			Handler:    _ClientService_GetRationale_Handler,
+		},
+		{
+			MethodName: "ListEvidence",
+			Handler:    _ClientService_ListEvidence_Handler,
+		},
+		{
+			MethodName: "GetSegments",
+			Handler:    _ClientService_GetSegments_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

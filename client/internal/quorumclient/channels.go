@@ -22,7 +22,8 @@ type channelPair struct {
 func (p channelPair) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
 	switch method {
 	case rpc.ClientService_ReadLog_FullMethodName, rpc.ClientService_GetRecords_FullMethodName,
-		rpc.ClientService_GetAudit_FullMethodName, rpc.ClientService_GetCompactAudits_FullMethodName, rpc.ClientService_GetRationale_FullMethodName:
+		rpc.ClientService_GetAudit_FullMethodName, rpc.ClientService_GetCompactAudits_FullMethodName, rpc.ClientService_GetRationale_FullMethodName,
+		rpc.ClientService_GetSegments_FullMethodName:
 		return p.bulk.Invoke(ctx, method, request, reply, options...)
 	default:
 		return p.ClientConn.Invoke(ctx, method, request, reply, options...)

@@ -1,8 +1,9 @@
-// Package archiver copies a cluster's certified records to buckets. It keeps no local state and writes only
+// Package archiver copies a cluster's certified records and their evidence to buckets. It keeps no local state and writes only
 // conditionally, with the checkpoint last, so several archivers can share a bucket and any can stop at any point.
 package archiver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -16,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/archive"
 	"github.com/lorvane/quorate/internal/archive/bucket"
@@ -29,6 +31,9 @@ const (
 	settingsInterval = 2 * time.Second
 	retryDelay       = time.Second
 	subtreeCacheSize = 4096
+	packLockCount    = 1021
+	// replyCacheBytes holds the replies of 13 replicas to 750 claims a second for the 4 s that a vote precedes its decision.
+	replyCacheBytes = 768 << 20
 )
 
 // Options configures Run.
@@ -38,6 +43,8 @@ type Options struct {
 	Logger *slog.Logger
 	// Registry is optional.
 	Registry prometheus.Registerer
+	// EvidenceDelay is the age from which a claim is archived. The default is DefaultEvidenceDelay.
+	EvidenceDelay time.Duration
 	// OpenBucket is optional; the default is bucket.Open.
 	OpenBucket func(url string) (bucket.Bucket, error)
 }
@@ -52,6 +59,9 @@ type writer struct {
 	committee    int
 	recordCounts *prometheus.GaugeVec
 	errorCounts  *prometheus.CounterVec
+	rationales   *client.RationaleReader
+	// packLocks keeps the tasks from conflicting on an index. Packs share its elements.
+	packLocks []sync.Mutex
 
 	// openGeneration sets the following fields while no task runs.
 	generation uint32
@@ -60,6 +70,7 @@ type writer struct {
 	log           *archive.Log
 	subtreeRoots  *lru.Cache[[2]uint64, [32]byte]
 	publisher     role
+	evidence      *archive.EvidenceReader
 }
 
 // Run archives to the buckets that each committee's status names, until ctx ends. It logs, counts and retries every failure.
@@ -67,6 +78,7 @@ func Run(ctx context.Context, options Options) {
 	if options.OpenBucket == nil {
 		options.OpenBucket = bucket.Open
 	}
+	options.EvidenceDelay = cmp.Or(options.EvidenceDelay, DefaultEvidenceDelay)
 	factory := promauto.With(options.Registry)
 	recordCounts := factory.NewGaugeVec(prometheus.GaugeOpts{
 		Name: "quorate_archiver_records", Help: "Records that are certified, that the backfill has yet to upload, or that the checkpoint or an evidence cursor covers.",
@@ -104,6 +116,7 @@ func followBuckets(ctx context.Context, template writer) {
 		for position, url := range urls {
 			w := template
 			w.bucketName, w.otherURLs = url, slices.Delete(slices.Clone(urls), position, position+1)
+			w.rationales, w.packLocks = w.Source.NewRationaleReader(w.committee, replyCacheBytes, decodeSegment), make([]sync.Mutex, packLockCount)
 			writers.Go(func() { _ = w.repeatStep(ctx, "open", retryDelay, w.archiveGeneration) })
 		}
 		return nil
@@ -125,6 +138,12 @@ func (w *writer) archiveGeneration(ctx context.Context) error {
 	tasks.Go(func() error { return w.repeatStep(ctx, "snapshot", snapshotInterval, w.archiveSnapshot) })
 	tasks.Go(func() error { return w.repeatStep(ctx, "backfill", backfillInterval, w.backfillRecords) })
 	tasks.Go(func() error { return w.repeatStep(ctx, "scrub", scrubInterval, w.scrubRecords) })
+	for _, task := range w.newEvidenceTasks() {
+		tasks.Go(func() error {
+			return w.repeatStep(ctx, task.cursorName, min(evidenceInterval, w.EvidenceDelay), task.advanceCursor)
+		})
+	}
+	tasks.Go(func() error { return w.repeatStep(ctx, "scrub_evidence", scrubInterval, w.scrubEvidence) })
 	return ignoreError(tasks.Wait(), errGenerationChanged)
 }
 
@@ -132,6 +151,7 @@ func (w *writer) openGeneration(ctx context.Context) (err error) {
 	if w.objects, err = w.OpenBucket(w.bucketName); err != nil {
 		return err
 	}
+	w.evidence = archive.NewEvidenceReader(w.objects, w.committee)
 	// The source knows the generation only once a quorum has served it.
 	if _, err := w.Source.GetLogSize(ctx, w.committee); err != nil {
 		return err

@@ -27,7 +27,7 @@ func submitClaims(t *testing.T, c *testcluster.Cluster, firstIndex, count int) {
 	submissions.SetLimit(64)
 	for index := range count {
 		submissions.Go(func() error {
-			_, err := submitter.Submit(t.Context(), testcluster.NewClaim(firstIndex+index))
+			_, err := submitter.Decide(t.Context(), testcluster.NewClaim(firstIndex+index))
 			return err
 		})
 	}
@@ -45,7 +45,7 @@ func startCluster(t *testing.T, options testcluster.Options) (*testcluster.Clust
 
 func startArchiver(t *testing.T, c *testcluster.Cluster) (stop func()) {
 	ctx, cancel := context.WithCancel(t.Context())
-	options := archiver.Options{Config: c.Config, Source: c.NewClient(), Logger: slog.New(slog.NewTextHandler(t.Output(), nil))}
+	options := archiver.Options{Config: c.Config, Source: c.NewClient(), EvidenceDelay: 200 * time.Millisecond, Logger: slog.New(slog.NewTextHandler(t.Output(), nil))}
 	var running sync.WaitGroup
 	running.Go(func() { archiver.Run(ctx, options) })
 	stop = func() { cancel(); running.Wait() }
@@ -64,6 +64,7 @@ func waitUntilArchived(t *testing.T, c *testcluster.Cluster, objects bucket.Buck
 
 func TestTwoArchiversCopyThePastAndTheLiveLog(t *testing.T) {
 	selection.SkipUnlessSelected(t)
+	t.Parallel()
 	c, objects := startCluster(t, testcluster.Options{})
 	submitClaims(t, c, 0, 300)
 	startArchiver(t, c)
@@ -86,6 +87,7 @@ func TestTwoArchiversCopyThePastAndTheLiveLog(t *testing.T) {
 
 func TestPaymentsWaitForTheArchiveThatTheAdminHasSet(t *testing.T) {
 	selection.SkipUnlessSelected(t)
+	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{IsReal: true})
 	reader := c.NewClient()
 	countPayments := func() int {

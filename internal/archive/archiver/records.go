@@ -14,6 +14,7 @@ import (
 
 	"github.com/lorvane/quorate/internal/archive"
 	"github.com/lorvane/quorate/internal/archive/bucket"
+	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/verify"
 )
 
@@ -80,6 +81,10 @@ func (w *writer) publishCheckpoint(ctx context.Context) error {
 
 // checkConsistency fails unless the cluster's log extends that of view.
 func (w *writer) checkConsistency(ctx context.Context, view *archive.View) error {
+	// Another archiver can be ahead of this one's client, whose size is at most 250 ms old.
+	if size, _ := w.Source.GetLogSize(ctx, w.committee); size < view.Checkpoint.Size {
+		delay.Sleep(ctx, 2*publishInterval)
+	}
 	root, err := w.computeRoot(ctx, view.Checkpoint.Size)
 	if err != nil {
 		return fmt.Errorf("the cluster does not supply the last of the %d archived records: %w", view.Checkpoint.Size, err)

@@ -7,7 +7,9 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
+	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/internal/archive"
+	"github.com/lorvane/quorate/internal/node/rationale/codec"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/merklelog"
 	"github.com/lorvane/quorate/record"
@@ -21,6 +23,14 @@ type Source interface {
 	GetLossAcceptance(committee int) []byte
 	GetAdminStatus(ctx context.Context, committee int) (record.Status, error)
 	ReadSnapshot(ctx context.Context, committee int, knownCommitIndex uint64) (note, body []byte, err error)
+	ListAuditStates(ctx context.Context, committee int, recordIndexes []uint64, logSize uint64) ([]client.AuditState, error)
+	FetchAudits(ctx context.Context, committee int, requests []client.AuditRequest) ([]*verify.AuditBundle, error)
+	GetFullHistory(ctx context.Context, claimID string) (*client.History, error)
+	NewRationaleReader(committee, cacheBytes int, decodeSegment client.SegmentDecoder) *client.RationaleReader
+}
+
+func decodeSegment(segment []byte, loadDictionary func(uint64, [32]byte) ([]byte, error)) ([][]byte, error) {
+	return codec.ListTexts(segment, func(locator codec.Locator) ([]byte, error) { return loadDictionary(locator.Segment, locator.Digest) })
 }
 
 var errGenerationChanged = errors.New("the log generation has changed")

@@ -20,6 +20,7 @@ import (
 	"github.com/lorvane/quorate/internal/node/rationale/retrieval"
 	"github.com/lorvane/quorate/internal/node/rationale/shardstore"
 	"github.com/lorvane/quorate/internal/node/storage"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/rpc"
 	"github.com/lorvane/quorate/internal/transport"
 )
@@ -151,6 +152,11 @@ func (s *Service) GetReleaseDelay() time.Duration { return s.disperser.GetReleas
 // Retrieve is [retrieval.Retriever.Retrieve].
 func (s *Service) Retrieve(ctx context.Context, author int, locator codec.Locator) ([]byte, error) {
 	return s.retriever.Retrieve(ctx, author, locator)
+}
+
+// RetrieveSegments is [retrieval.Retriever.RetrieveSegments].
+func (s *Service) RetrieveSegments(ctx context.Context, segments []*wire.ShardSummary) ([]*wire.PackedSegment, error) {
+	return s.retriever.RetrieveSegments(ctx, segments)
 }
 
 // GetHealth is [repair.Repairer.GetHealth].

@@ -44,10 +44,10 @@ func Build(request *wire.CompactAuditsRequest, readBundle func(recordIndex uint6
 		}
 		audit := &wire.CompactAudit{}
 		if bundle != nil {
-			if audit.Bundle, err = json.Marshal(bundleDocument{AuditBundle: bundle}, jsontext.AllowInvalidUTF8(true)); err != nil {
+			if audit, err = EncodeAudit(bundle); err != nil {
 				return nil, err
 			}
-			if audit.Votes, audit.SecondVotes = encodeVotes(bundle.Votes), encodeVotes(bundle.SecondVotes); !bytes.Equal(bundle.Policy, lastPolicy) {
+			if !bytes.Equal(bundle.Policy, lastPolicy) {
 				audit.Policy = bundle.Policy
 			}
 			if audit.SizeVT() > maxAuditBytes {
@@ -61,6 +61,12 @@ func Build(request *wire.CompactAuditsRequest, readBundle func(recordIndex uint6
 		}
 	}
 	return batch, nil
+}
+
+// EncodeAudit returns bundle without its policy, result and rationales. The archive stores this form.
+func EncodeAudit(bundle *verify.AuditBundle) (*wire.CompactAudit, error) {
+	document, err := json.Marshal(bundleDocument{AuditBundle: bundle}, jsontext.AllowInvalidUTF8(true))
+	return &wire.CompactAudit{Bundle: document, Votes: encodeVotes(bundle.Votes), SecondVotes: encodeVotes(bundle.SecondVotes)}, err
 }
 
 func encodeVotes(votes []verify.AuditVote) []*wire.CompactVote {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"hash/crc32"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -54,11 +55,27 @@ func (f *clientForger) answerCall(request any, handle func() (any, error)) (any,
 	case *wire.AuditResponse:
 		response.Bundle = bytes.ReplaceAll(response.Bundle, []byte(`"approve"`), []byte(`"deny"`))
 	case *wire.CompactAudits:
+		if callNumber%2 == 0 {
+			// A bundle without its late votes still verifies.
+			for _, audit := range response.Audits {
+				audit.Votes = slices.DeleteFunc(audit.Votes, (*wire.CompactVote).GetIsLate)
+			}
+			break
+		}
 		for _, audit := range response.Audits {
 			audit.Votes = audit.Votes[:len(audit.Votes)/2]
 		}
 	case *wire.RationaleResponse:
 		response.Text = corruptBytes(response.Text)
+	case *wire.EvidenceList:
+		// The archiver would delete dropped evidence, and would omit the ballots that a closed tally lacks.
+		for position, index := range request.(*wire.EvidenceRequest).GetRecordIndexes() {
+			response.States[position] = &wire.EvidenceState{Status: wire.EvidenceStatus(index % uint64(len(wire.EvidenceStatus_name)))}
+		}
+	case *wire.SegmentBatch:
+		for position := range response.Segments {
+			response.Segments[position] = &wire.PackedSegment{}
+		}
 	}
 	return response, nil
 }
@@ -89,6 +106,7 @@ func (f *clientForger) falsifyNotification(message any) any {
 	}
 	notification := proto.CloneOf(original)
 	notification.Headroom, notification.CertifiedLogSize = new(uint32(0)), math.MaxUint64
+	notification.ArchivedLogSize = new(uint64(math.MaxUint64))
 	for _, batch := range notification.Receipts {
 		for index := range batch.Receipts {
 			batch.Receipts[index] = &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_CONTENT_CONFLICT, RecordIndex: new(batch.GetBatchNumber())}

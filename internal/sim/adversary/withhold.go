@@ -72,6 +72,10 @@ func corruptRationaleResponse(response any) {
 		for _, segment := range response.GetSegments() {
 			segment.Segment++
 		}
+	case *wire.SegmentBatch:
+		for _, segment := range response.GetSegments() {
+			segment.Data = corruptBytes(segment.GetData())
+		}
 	case *wire.RationaleResponse:
 		response.Text = corruptBytes(response.GetText())
 	}

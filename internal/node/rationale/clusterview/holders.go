@@ -94,6 +94,15 @@ func (v *View) DecodeText(set []*wire.Shard, digest [32]byte, loadDictionary cod
 	return layout.DecodeText(set, digest, loadDictionary)
 }
 
+// DecodeSegment is [codec.Coder.DecodeSegment] in the layout of set.
+func (v *View) DecodeSegment(set []*wire.Shard) ([]byte, error) {
+	layout, err := v.GetHolders().findSetLayout(set)
+	if err != nil {
+		return nil, err
+	}
+	return layout.DecodeSegment(set)
+}
+
 // findSetLayout fails only if an accepted loss has voided the layout since the shards of set were checked.
 func (h *Holders) findSetLayout(set []*wire.Shard) (*Layout, error) {
 	for _, shard := range set {

@@ -164,14 +164,15 @@ func (c *Coder) CheckShard(shard *wire.Shard, holder int) error {
 
 // DecodeText returns the reply with digest from a shard set.
 func (c *Coder) DecodeText(shards []*wire.Shard, digest [32]byte, loadDictionary DictionaryLoader) ([]byte, error) {
-	segment, err := c.decodeSegment(shards)
+	segment, err := c.DecodeSegment(shards)
 	if err != nil {
 		return nil, err
 	}
 	return extractText(segment, digest, loadDictionary)
 }
 
-func (c *Coder) decodeSegment(shards []*wire.Shard) ([]byte, error) {
+// DecodeSegment returns the segment of a shard set, with its padding.
+func (c *Coder) DecodeSegment(shards []*wire.Shard) ([]byte, error) {
 	header, data := splitShardSet(shards)
 	code := c.GetCode(header)
 	if err := code.ReconstructData(data); err != nil {

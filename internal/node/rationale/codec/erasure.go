@@ -54,9 +54,9 @@ func (c *Coder) EncodeRewritten(id SegmentID, texts [][]byte, shardIndex int) (s
 
 // DecodeTexts returns all replies of the segment of a shard set.
 func (c *Coder) DecodeTexts(shards []*wire.Shard, loadDictionary DictionaryLoader) ([][]byte, error) {
-	segment, err := c.decodeSegment(shards)
+	segment, err := c.DecodeSegment(shards)
 	if err != nil {
 		return nil, err
 	}
-	return extractTexts(segment, loadDictionary)
+	return ListTexts(segment, loadDictionary)
 }

@@ -172,8 +172,8 @@ func decompressFrame(frame []byte) ([]byte, error) {
 	return decoder.DecodeAll(frame, nil)
 }
 
-// extractTexts returns the replies of segment, up to the first malformed one.
-func extractTexts(segment []byte, loadDictionary DictionaryLoader) (texts [][]byte, _ error) {
+// ListTexts returns the replies of segment, up to the first malformed one.
+func ListTexts(segment []byte, loadDictionary DictionaryLoader) (texts [][]byte, _ error) {
 	content, err := unpackSegment(segment, loadDictionary)
 	if err != nil {
 		return nil, fmt.Errorf("decompress the segment: %w", err)
@@ -190,7 +190,7 @@ func extractTexts(segment []byte, loadDictionary DictionaryLoader) (texts [][]by
 
 // extractText returns the reply with digest from segment.
 func extractText(segment []byte, digest [32]byte, loadDictionary DictionaryLoader) ([]byte, error) {
-	texts, err := extractTexts(segment, loadDictionary)
+	texts, err := ListTexts(segment, loadDictionary)
 	for _, text := range texts {
 		if sha256.Sum256(text) == digest {
 			if len(text) > MaxTextBytes {

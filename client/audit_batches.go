@@ -1,0 +1,209 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/lorvane/quorate/client/internal/quorumclient"
+	"github.com/lorvane/quorate/internal/protocol/auditbatch"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/record"
+	"github.com/lorvane/quorate/verify"
+)
+
+// MaxAuditBatchSize is the largest number of records in one call of ListAuditStates.
+const MaxAuditBatchSize = 256
+
+const maxConcurrentAuditBatches = 4
+
+// AuditStatus says whether the nodes store the claim and the ballots of a record.
+type AuditStatus int
+
+// An open tally can still get votes. Missing evidence was evicted or lost, on at least f+1 nodes.
+const (
+	AuditMissing = AuditStatus(wire.EvidenceStatus_EVIDENCE_STATUS_MISSING)
+	AuditOpen    = AuditStatus(wire.EvidenceStatus_EVIDENCE_STATUS_OPEN)
+	AuditClosed  = AuditStatus(wire.EvidenceStatus_EVIDENCE_STATUS_CLOSED)
+	AuditDropped = AuditStatus(wire.EvidenceStatus_EVIDENCE_STATUS_DROPPED)
+	AuditErased  = AuditStatus(wire.EvidenceStatus_EVIDENCE_STATUS_ERASED)
+)
+
+// AuditState is what f+1 nodes report about one record. Ballots is set only for a closed tally.
+type AuditState struct {
+	Status  AuditStatus
+	Ballots record.BallotSet
+}
+
+// ListAuditStates returns the states of certified records, as of the first logSize records or later. No certificate
+// covers a late ballot, so this is how a reader of a whole log knows that an audit omits none.
+func (c *Client) ListAuditStates(ctx context.Context, committee int, recordIndexes []uint64, logSize uint64) (agreed []AuditState, err error) {
+	defer c.guardGeneration()(&err)
+	if len(recordIndexes) > MaxAuditBatchSize {
+		return nil, fmt.Errorf("recordIndexes has %d elements; the limit is %d", len(recordIndexes), MaxAuditBatchSize)
+	}
+	if err := c.checkCommittee(committee); err != nil {
+		return nil, err
+	}
+	ctx, cancel := c.runtime.LimitRead(ctx)
+	defer cancel()
+	target, request := c.committees[committee], &wire.EvidenceRequest{RecordIndexes: recordIndexes, LogSize: logSize}
+	// Usually f+1 nodes agree, so the others are asked only if those disagree or are late.
+	var first replicaset.Set
+	for range target.GetVoters().WeakQuorumSize {
+		if n := target.ReadRanking.ChooseNode(first, target.GetVoters().WeakQuorumSize); n != nil {
+			first.Add(n.Index)
+		}
+	}
+	needsAll := make(chan struct{})
+	askAll := sync.OnceFunc(func() { close(needsAll) })
+	defer time.AfterFunc(2*quorumclient.HedgeDelay, askAll).Stop()
+	err = quorumclient.PollNodes(ctx, target, func(ctx context.Context, n *quorumclient.Node) ([]AuditState, error) {
+		if !first.Contains(n.Index) {
+			select {
+			case <-needsAll:
+			case <-ctx.Done():
+				return nil, ctx.Err()
+			}
+		}
+		states, err := readEvidenceStates(ctx, n, request)
+		if err != nil {
+			askAll()
+		}
+		return states, err
+	}, func(voters *quorumclient.Voters, replies [][]AuditState) bool {
+		if agreed = findAgreedStates(replies, voters.WeakQuorumSize, voters.Quorum); agreed == nil && len(replies) >= voters.WeakQuorumSize {
+			askAll()
+		}
+		return agreed != nil
+	})
+	return agreed, err
+}
+
+func readEvidenceStates(ctx context.Context, n *quorumclient.Node, request *wire.EvidenceRequest) (states []AuditState, err error) {
+	response, err := n.GetService().ListEvidence(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	if len(response.States) != len(request.RecordIndexes) {
+		return nil, n.ReportInvalidReply(fmt.Errorf("%d states answer %d records", len(response.States), len(request.RecordIndexes)))
+	}
+	for _, state := range response.States {
+		states = append(states, AuditState{AuditStatus(state.Status), record.BallotSet{First: state.FirstMask, Second: state.SecondMask, AfterClose: state.AfterCloseMask}})
+	}
+	return states, nil
+}
+
+// findAgreedStates returns nil unless weakQuorumSize replies agree on each record. It takes evidence for missing only
+// if a quorum has replied, and no other state has that many replies.
+func findAgreedStates(replies [][]AuditState, weakQuorumSize, quorum int) []AuditState {
+	agreed := make([]AuditState, len(replies[0]))
+	for position := range agreed {
+		counts := map[AuditState]int{}
+		for _, reply := range replies {
+			if counts[reply[position]]++; counts[reply[position]] >= weakQuorumSize && reply[position].Status != AuditMissing {
+				agreed[position] = reply[position]
+			}
+		}
+		if agreed[position].Status == AuditMissing && (len(replies) < quorum || counts[AuditState{}] < weakQuorumSize) {
+			return nil
+		}
+	}
+	return agreed
+}
+
+// AuditRequest asks for the bundle of a decision or resolution from ReadLog, with at least Ballots.
+type AuditRequest struct {
+	Event   *verify.Event
+	Ballots record.BallotSet
+}
+
+// FetchAudits returns verified bundles without rationales, and nil for each that a quorum of nodes lacks. Unlike GetAudit,
+// it adds no later record.
+func (c *Client) FetchAudits(ctx context.Context, committee int, requests []AuditRequest) (_ []*verify.AuditBundle, err error) {
+	defer c.guardGeneration()(&err)
+	if err := c.checkCommittee(committee); err != nil {
+		return nil, err
+	}
+	target, bundles := c.committees[committee], make([]*verify.AuditBundle, len(requests))
+	fetches, ctx := errgroup.WithContext(ctx)
+	fetches.SetLimit(maxConcurrentAuditBatches)
+	for first := 0; first < len(requests); first += auditbatch.MaxAuditCount {
+		fetches.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, batchTimeout)
+			defer cancel()
+			batch := requests[first:min(len(requests), first+auditbatch.MaxAuditCount)]
+			received, err := quorumclient.BatchCall[verify.AuditBundle]{
+				Ranking: target.ReadRanking, Count: len(batch), FinalCount: target.GetVoters().Quorum,
+				Call: func(ctx context.Context, n *quorumclient.Node, positions []int) ([]*verify.AuditBundle, error) {
+					return readRequestedAudits(ctx, n, batch, positions)
+				},
+			}.CallNodes(ctx, target)
+			copy(bundles[first:], received)
+			return err
+		})
+	}
+	return bundles, fetches.Wait()
+}
+
+// readRequestedAudits is the BatchCall.Call of FetchAudits.
+func readRequestedAudits(ctx context.Context, n *quorumclient.Node, requests []AuditRequest, positions []int) ([]*verify.AuditBundle, error) {
+	request := &wire.CompactAuditsRequest{}
+	for _, position := range positions {
+		request.RecordIndexes = append(request.RecordIndexes, requests[position].Event.Certificate.Index)
+	}
+	batch, err := n.GetService().GetCompactAudits(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	bundles := make([]*verify.AuditBundle, min(len(batch.Audits), len(positions)))
+	for offset := range bundles {
+		requested := requests[positions[offset]]
+		bundle, err := auditbatch.DecodeBundle(batch, offset)
+		if err == nil && (bundle == nil || requested.Event.Record.Decision == nil) {
+			bundle, err = readSingleAudit(ctx, n, requested.Event.Certificate.Index)
+		}
+		if err == nil && bundle != nil {
+			err = requested.checkBundle(n.Committee.Runtime.Verifier, bundle)
+		}
+		if err != nil {
+			return nil, err
+		}
+		bundles[offset] = bundle
+	}
+	return bundles, nil
+}
+
+// readSingleAudit returns the unverified bundle with its note, or nil if the node lacks it.
+func readSingleAudit(ctx context.Context, n *quorumclient.Node, recordIndex uint64) (*verify.AuditBundle, error) {
+	response, err := n.GetService().GetAudit(ctx, &wire.AuditRequest{RecordIndex: recordIndex})
+	if code := status.Code(err); code == codes.NotFound || code == codes.OutOfRange {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	bundle, err := decodeBundle(response.Bundle)
+	if len(response.NoteSalt) > 0 {
+		bundle.Note = &record.Note{Text: response.Note}
+		copy(bundle.Note.Salt[:], response.NoteSalt)
+	}
+	return bundle, err
+}
+
+// checkBundle can also fail on the bundle of an honest node that is behind the request, or ahead of its epoch.
+func (r AuditRequest) checkBundle(verifier *verify.Verifier, bundle *verify.AuditBundle) error {
+	required := record.BallotSet{First: r.Ballots.First | r.Ballots.AfterClose, Second: r.Ballots.Second}
+	if omitted := required.Subtract(record.NewBallotSet(bundle.Votes, bundle.SecondVotes)); omitted != (record.BallotSet{}) {
+		return fmt.Errorf("the bundle omits the ballots %+v", omitted)
+	}
+	for _, vote := range bundle.ListBallots() {
+		vote.RationaleUnreachable = false
+	}
+	return verifier.VerifyRecordAudit(r.Event, bundle)
+}

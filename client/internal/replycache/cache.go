@@ -1,0 +1,101 @@
+// Package replycache keeps the model replies that arrived with a segment until their votes are read, and
+// tracks which segments are being downloaded.
+package replycache
+
+import (
+	"context"
+	"math"
+	"sync"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+)
+
+// entryBytes is the memory of an entry beside its text.
+const entryBytes = 200
+
+// SegmentID names a segment within a committee.
+type SegmentID struct {
+	Author uint32
+	Number uint64
+}
+
+// Cache is safe for concurrent use.
+type Cache struct {
+	mutex               sync.Mutex
+	replies             *simplelru.LRU[[32]byte, string]
+	byteCount, maxBytes int
+	downloads           map[SegmentID]*Download
+}
+
+// New returns a cache that evicts its oldest replies beyond maxBytes.
+func New(maxBytes int) *Cache {
+	c := &Cache{maxBytes: maxBytes, downloads: map[SegmentID]*Download{}}
+	// Only a size below 1 fails.
+	c.replies, _ = simplelru.NewLRU(math.MaxInt, func(_ [32]byte, text string) { c.byteCount -= len(text) + entryBytes })
+	return c
+}
+
+// AddReplies takes replies by their SHA-256 digests.
+func (c *Cache) AddReplies(replies map[[32]byte]*string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for digest, text := range replies {
+		if !c.replies.Contains(digest) {
+			c.replies.Add(digest, *text)
+			c.byteCount += len(*text) + entryBytes
+		}
+	}
+	for c.byteCount > c.maxBytes && c.replies.Len() > 0 {
+		c.replies.RemoveOldest()
+	}
+}
+
+// TakeReply removes and returns the reply that has digest.
+func (c *Cache) TakeReply(digest [32]byte) (text string, found bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	text, _ = c.replies.Peek(digest)
+	return text, c.replies.Remove(digest)
+}
+
+// Download holds the segments that one goroutine has reserved.
+type Download struct {
+	cache    *Cache
+	reserved []SegmentID
+	others   []*Download
+	finished chan struct{}
+}
+
+// NewDownload returns a download whose FinishAndWait the caller must call.
+func (c *Cache) NewDownload() *Download { return &Download{cache: c, finished: make(chan struct{})} }
+
+// ReserveSegment returns false if another download holds segment.
+func (d *Download) ReserveSegment(segment SegmentID) bool {
+	d.cache.mutex.Lock()
+	defer d.cache.mutex.Unlock()
+	switch owner := d.cache.downloads[segment]; owner {
+	case nil:
+		d.cache.downloads[segment], d.reserved = d, append(d.reserved, segment)
+	case d:
+	default:
+		d.others = append(d.others, owner)
+		return false
+	}
+	return true
+}
+
+// FinishAndWait releases the reserved segments, and then waits for the downloads of those that ReserveSegment has refused.
+func (d *Download) FinishAndWait(ctx context.Context) {
+	d.cache.mutex.Lock()
+	for _, segment := range d.reserved {
+		delete(d.cache.downloads, segment)
+	}
+	d.cache.mutex.Unlock()
+	close(d.finished)
+	for _, other := range d.others {
+		select {
+		case <-other.finished:
+		case <-ctx.Done():
+		}
+	}
+}

@@ -1,0 +1,195 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"math/bits"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+	"unicode/utf8"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/client/internal/quorumclient"
+	"github.com/lorvane/quorate/client/internal/replycache"
+	"github.com/lorvane/quorate/internal/protocol/evidence"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/verify"
+)
+
+const (
+	batchTimeout         = 20 * time.Second
+	dictionaryCacheCount = 64
+)
+
+// SegmentDecoder returns the replies in a compressed segment. loadDictionary returns the text with digest in
+// another segment of the same author. The decoder is a parameter so that other clients link no part of a node.
+type SegmentDecoder func(segment []byte, loadDictionary func(segmentNumber uint64, digest [sha256.Size]byte) ([]byte, error)) ([][]byte, error)
+
+// RationaleReader fetches the rationales of many neighboring decisions. It downloads whole segments, and keeps their other
+// replies for later calls. It is safe for concurrent use.
+type RationaleReader struct {
+	committee     *quorumclient.Committee
+	replies       *replycache.Cache
+	dictionaries  *lru.Cache[[sha256.Size]byte, []byte]
+	decodeSegment SegmentDecoder
+}
+
+// NewRationaleReader returns a reader that keeps at most cacheBytes of replies. committee must exist.
+func (c *Client) NewRationaleReader(committee, cacheBytes int, decodeSegment SegmentDecoder) *RationaleReader {
+	dictionaries, _ := lru.New[[sha256.Size]byte, []byte](dictionaryCacheCount) // Only a size below 1 fails.
+	return &RationaleReader{committee: c.committees[committee], replies: replycache.New(cacheBytes), dictionaries: dictionaries, decodeSegment: decodeSegment}
+}
+
+type pendingRationale struct {
+	vote    *verify.AuditVote
+	segment replycache.SegmentID
+	digest  [sha256.Size]byte
+}
+
+// FillRationales stores in each verified vote its rationale, unless f+1 nodes cannot rebuild it. At most f authors can
+// make their own replies time out, which are then marked as unreachable.
+func (r *RationaleReader) FillRationales(ctx context.Context, votes []*verify.AuditVote) error {
+	byAuthor := map[uint32][]pendingRationale{}
+	for _, vote := range votes {
+		if request := evidence.NewRationaleRequest(vote); request != nil {
+			vote.RationaleUnreachable = true
+			segment := replycache.SegmentID{Author: request.Author, Number: request.Segment}
+			byAuthor[request.Author] = append(byAuthor[request.Author], pendingRationale{vote, segment, [sha256.Size]byte(request.Digest)})
+		}
+	}
+	fetchContext, cancel := context.WithTimeout(ctx, batchTimeout)
+	defer cancel()
+	var fetches sync.WaitGroup
+	failures := make(chan error, len(byAuthor))
+	for _, pending := range byAuthor {
+		fetches.Go(func() {
+			if err := r.fillFromAuthor(fetchContext, pending); err != nil {
+				failures <- err
+			}
+		})
+	}
+	if fetches.Wait(); len(failures) >= r.committee.GetVoters().WeakQuorumSize {
+		return <-failures
+	}
+	return ctx.Err()
+}
+
+// fillFromAuthor leaves each segment that a concurrent call is downloading to that call.
+func (r *RationaleReader) fillFromAuthor(ctx context.Context, pending []pendingRationale) error {
+	slices.SortFunc(pending, func(left, right pendingRationale) int { return cmp.Compare(left.segment.Number, right.segment.Number) })
+	var own, shared []pendingRationale
+	download := r.replies.NewDownload()
+	for _, rationale := range r.takeCached(pending) {
+		if download.ReserveSegment(rationale.segment) {
+			own = append(own, rationale)
+		} else {
+			shared = append(shared, rationale)
+		}
+	}
+	err := r.downloadRationales(ctx, r.takeCached(own))
+	if download.FinishAndWait(ctx); err != nil {
+		return err
+	}
+	return r.downloadRationales(ctx, r.takeCached(shared))
+}
+
+// takeCached returns the elements of pending that the cache lacks.
+func (r *RationaleReader) takeCached(pending []pendingRationale) []pendingRationale {
+	return slices.DeleteFunc(pending, func(rationale pendingRationale) bool {
+		text, found := r.replies.TakeReply(rationale.digest)
+		if found {
+			rationale.setText(text)
+		}
+		return found
+	})
+}
+
+func (p pendingRationale) setText(text string) {
+	if p.vote.RationaleUnreachable = false; utf8.ValidString(text) {
+		p.vote.Rationale = &text
+	} else {
+		p.vote.SetRationale([]byte(text))
+	}
+}
+
+// downloadRationales requires that pending is of one author, and sorted by segment.
+func (r *RationaleReader) downloadRationales(ctx context.Context, pending []pendingRationale) error {
+	if len(pending) == 0 {
+		return nil
+	}
+	c := r.committee
+	// absentMasks holds, for each element of pending, the nodes that have proved its absence.
+	absentMasks := make([]atomic.Uint64, len(pending))
+	texts, err := quorumclient.BatchCall[string]{
+		Ranking: c.RationaleRanking, IsSpread: true, Count: len(pending), FinalCount: c.GetVoters().WeakQuorumSize,
+		Call: func(ctx context.Context, n *quorumclient.Node, positions []int) (texts []*string, err error) {
+			request, groups := &wire.SegmentsRequest{}, map[uint64][]int{}
+			for _, position := range positions {
+				segment := pending[position].segment
+				if groups[segment.Number] == nil {
+					if len(groups) == MaxAuditBatchSize {
+						break
+					}
+					request.Segments = append(request.Segments, &wire.ShardSummary{Author: segment.Author, Segment: segment.Number})
+				}
+				groups[segment.Number] = append(groups[segment.Number], position)
+			}
+			response, err := n.GetService().GetSegments(ctx, request)
+			if err != nil {
+				return nil, err
+			}
+			for offset, packed := range response.Segments[:min(len(response.Segments), len(groups))] {
+				segment := request.Segments[offset]
+				replies, isUnreachable := r.unpackSegment(ctx, segment.Author, packed)
+				for _, position := range groups[segment.Segment] {
+					text := replies[pending[position].digest]
+					if texts = append(texts, text); text == nil && !isUnreachable {
+						absentMasks[position].Or(1 << n.Index)
+					}
+				}
+				for _, position := range groups[segment.Segment] {
+					delete(replies, pending[position].digest)
+				}
+				r.replies.AddReplies(replies)
+			}
+			return texts, ctx.Err()
+		},
+	}.CallNodes(ctx, c)
+	for position, text := range texts {
+		if text != nil {
+			pending[position].setText(*text)
+		} else {
+			pending[position].vote.RationaleUnreachable = bits.OnesCount64(absentMasks[position].Load()) < c.GetVoters().WeakQuorumSize
+		}
+	}
+	return err
+}
+
+// unpackSegment returns the replies in packed by their digests. It returns none if the node or the author has sent an invalid segment.
+func (r *RationaleReader) unpackSegment(ctx context.Context, author uint32, packed *wire.PackedSegment) (replies map[[sha256.Size]byte]*string, isUnreachable bool) {
+	isUnreachable = packed.IsUnreachable
+	texts, _ := r.decodeSegment(packed.Data, func(segmentNumber uint64, digest [sha256.Size]byte) ([]byte, error) {
+		if dictionary, found := r.dictionaries.Get(digest); found {
+			return dictionary, nil
+		}
+		dictionary, mayExist, err := fetchText(ctx, r.committee, &wire.RationaleRequest{Author: author, Segment: segmentNumber, Digest: digest[:]})
+		if isUnreachable = mayExist || err != nil; dictionary == nil {
+			return nil, cmp.Or(err, errors.New("the dictionary is absent"))
+		}
+		r.dictionaries.Add(digest, dictionary)
+		return dictionary, nil
+	})
+	replies = make(map[[sha256.Size]byte]*string, len(texts))
+	for _, text := range texts {
+		if len(text) <= claim.MaxReplyBytes {
+			replies[sha256.Sum256(text)] = new(string(text))
+		}
+	}
+	return replies, isUnreachable
+}

@@ -1,0 +1,164 @@
+package archiver
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lorvane/quorate/internal/archive"
+	"github.com/lorvane/quorate/internal/archive/bucket"
+)
+
+const (
+	// DefaultEvidenceDelay lets the late votes of a healthy committee arrive, so that a claim is written once.
+	DefaultEvidenceDelay = 10 * time.Second
+	evidenceInterval     = 2 * time.Second
+	// A standby archiver takes over after one to two times evidenceFailoverTimeout.
+	evidenceFailoverTimeout = 10 * time.Second
+	// A step of the recent cursor covers recentPackCount packs at once, and one of another cursor backgroundPackCount.
+	recentPackCount, backgroundPackCount = 16, 4
+)
+
+// evidenceTask moves one cursor along the log, and reconciles the packs that it passes.
+type evidenceTask struct {
+	*writer
+	role
+	cursorName string
+	packCount  uint64
+	// getLimit returns the index that the cursor must not pass.
+	getLimit func(context.Context) (uint64, error)
+	// reconcile processes the records [first, end) of one pack, and returns the first that it must see again, or end.
+	reconcile func(ctx context.Context, first, end uint64) (next uint64, later followUps, err error)
+}
+
+func (w *writer) newEvidenceTasks() []*evidenceTask {
+	followCursor := func(name string) func(context.Context) (uint64, error) {
+		return func(ctx context.Context) (uint64, error) {
+			return archive.ReadCursor(ctx, w.objects, w.committee, w.generation, name)
+		}
+	}
+	return []*evidenceTask{
+		{writer: w, cursorName: archive.RecentCursor, packCount: recentPackCount, getLimit: w.newDelayedSize(), reconcile: w.reconcileRecent},
+		{writer: w, cursorName: archive.CompleteCursor, packCount: backgroundPackCount, getLimit: followCursor(archive.RecentCursor), reconcile: w.reconcileComplete},
+		{writer: w, cursorName: archive.RetentionCursor, packCount: 1, getLimit: followCursor(archive.CompleteCursor), reconcile: w.reconcileRetention},
+	}
+}
+
+// newDelayedSize returns a function that returns the size that the log had EvidenceDelay ago, or 0 before then.
+func (w *writer) newDelayedSize() func(context.Context) (uint64, error) {
+	type observation struct {
+		time time.Time
+		size uint64
+	}
+	observations := []observation{{}}
+	return func(ctx context.Context) (uint64, error) {
+		size, err := w.Source.GetLogSize(ctx, w.committee)
+		if err != nil {
+			return 0, err
+		}
+		observations = append(observations, observation{time.Now(), size})
+		for len(observations) > 1 && time.Since(observations[1].time) >= w.EvidenceDelay {
+			observations = observations[1:]
+		}
+		return observations[0].size, nil
+	}
+}
+
+// advanceCursor runs steps until the cursor reaches its limit or a record that it must see again.
+func (t *evidenceTask) advanceCursor(ctx context.Context) error {
+	key := archive.GetCursorKey(t.committee, t.generation, t.cursorName)
+	for {
+		cursor, version, err := archive.ReadJSON[archive.Cursor](ctx, t.objects, key)
+		if errors.Is(err, bucket.ErrNotFound) && t.cursorName == archive.RecentCursor {
+			// The complete cursor archives the past, so that it does not delay new claims.
+			if cursor.NextIndex, err = t.Source.GetLogSize(ctx, t.committee); err != nil {
+				return err
+			}
+			return putJSON(ctx, t.objects, key, cursor, bucket.Absent)
+		} else if ignoreError(err, bucket.ErrNotFound) != nil {
+			return err
+		}
+		t.setGauge(t.cursorName, cursor.NextIndex)
+		limit, err := t.getLimit(ctx)
+		if err != nil || cursor.NextIndex >= limit {
+			return err
+		}
+		if err := t.awaitTurn(ctx, t.objects, key, version, evidenceFailoverTimeout+rand.N(evidenceFailoverTimeout)); err != nil {
+			return err
+		}
+		end := min(limit, archive.GetBundleStart(cursor.NextIndex)+t.packCount*archive.BundleSize)
+		next, err := t.reconcileRange(ctx, cursor.NextIndex, end)
+		if err == nil && next == cursor.NextIndex {
+			return nil
+		}
+		if err == nil {
+			err = putJSON(ctx, t.objects, key, archive.Cursor{NextIndex: next}, version)
+		}
+		if t.recordOutcome(err) != nil {
+			return err
+		}
+		if t.setGauge(t.cursorName, next); next < end || end == limit {
+			return nil
+		}
+	}
+}
+
+// reconcileRange lets every pack finish even if another fails, so that its download is not repeated.
+func (t *evidenceTask) reconcileRange(ctx context.Context, first, end uint64) (next uint64, err error) {
+	var (
+		packs sync.WaitGroup
+		mutex sync.Mutex
+		all   followUps
+	)
+	next = end
+	for start := first; start < end; start = archive.GetBundleStart(start) + archive.BundleSize {
+		packs.Go(func() {
+			packEnd := min(end, archive.GetBundleStart(start)+archive.BundleSize)
+			packNext, later, packErr := t.reconcile(ctx, start, packEnd)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if packNext < packEnd {
+				next = min(next, packNext)
+			}
+			if all = slices.Concat(all, later); err == nil || errors.Is(err, bucket.ErrConflict) && packErr != nil {
+				err = packErr
+			}
+		})
+	}
+	if packs.Wait(); err != nil {
+		return first, err
+	}
+	return next, t.reconcileFollowUps(ctx, all)
+}
+
+// scrubEvidence checks that the objects of the next packs exist, and uploads again what they lack.
+func (w *writer) scrubEvidence(ctx context.Context) error {
+	limit, err := archive.ReadCursor(ctx, w.objects, w.committee, w.generation, archive.CompleteCursor)
+	if err != nil {
+		return err
+	}
+	key := archive.GetCursorKey(w.committee, w.generation, archive.ScrubCursor)
+	cursor, version, err := archive.ReadJSON[archive.Cursor](ctx, w.objects, key)
+	if ignoreError(err, bucket.ErrNotFound) != nil {
+		return err
+	}
+	// A pack that cannot be repaired does not keep the scrub from the later ones.
+	var packErrors []error
+	next := archive.GetBundleStart(cursor.NextIndex)
+	for end, repairCount := min(limit, next+stepRecordCount), 0; next < end && repairCount < backgroundPackCount; next += archive.BundleSize {
+		wasDamaged, err := w.repairPack(ctx, next, min(limit, next+archive.BundleSize))
+		if packErrors = append(packErrors, ignoreError(err, bucket.ErrConflict)); wasDamaged || err != nil {
+			repairCount++
+		}
+	}
+	if next >= limit {
+		next = 0
+	}
+	if next != cursor.NextIndex {
+		packErrors = append(packErrors, ignoreError(putJSON(ctx, w.objects, key, archive.Cursor{NextIndex: next}, version), bucket.ErrConflict))
+	}
+	return errors.Join(packErrors...)
+}

@@ -1,0 +1,150 @@
+package archiver
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"slices"
+
+	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/internal/archive"
+	"github.com/lorvane/quorate/internal/archive/bucket"
+	"github.com/lorvane/quorate/verify"
+)
+
+// partBytes ends a part. Its last extent may exceed it.
+const partBytes = 32 << 20
+
+// packEdit changes one pack. Parts are written before the index that refers to them, and the index only if
+// nobody else has changed it. Until then their keys are only in memory, so an abandoned part reveals nothing.
+type packEdit struct {
+	*writer
+	pack *archive.Pack
+	// firstIndex is that of any record of the pack.
+	firstIndex uint64
+	// logSize includes every record that the edit knows of.
+	logSize             uint64
+	prefersOtherBuckets bool
+	// unreadable holds the record indexes whose slots refer to a missing object.
+	unreadable map[uint64]bool
+
+	initialParts, writtenParts []string
+	partName                   string
+	part                       []byte
+	checkedPolicies            map[string]bool
+	isChanged, deletesKeys     bool
+}
+
+func (w *writer) startEdit(ctx context.Context, recordIndex uint64) (*packEdit, error) {
+	logSize, err := w.Source.GetLogSize(ctx, w.committee)
+	if err != nil {
+		return nil, err
+	}
+	pack, err := w.evidence.OpenPack(ctx, recordIndex)
+	if err != nil {
+		return nil, err
+	}
+	if pack.Generation > w.generation {
+		return nil, errors.New(pack.GetIndexKey() + " was written in a later log generation than the cluster's")
+	}
+	return &packEdit{
+		writer: w, pack: pack, firstIndex: recordIndex, logSize: logSize, initialParts: pack.ListParts(), partName: rand.Text(),
+		unreadable: map[uint64]bool{}, checkedPolicies: map[string]bool{},
+	}, nil
+}
+
+func (e *packEdit) findSlot(event *verify.Event) *archive.Slot {
+	return e.pack.FindSlot(event.Certificate.Index, event.Certificate.Record)
+}
+
+// resetSlot replaces the slot of event with one that has only absence.
+func (e *packEdit) resetSlot(event *verify.Event, absence archive.Absence) *archive.Slot {
+	slot := archive.NewSlot(event.Certificate.Record)
+	slot.Absence = absence
+	e.pack.Slots[event.Certificate.Index], e.isChanged = slot, true
+	delete(e.unreadable, event.Certificate.Index)
+	return slot
+}
+
+// deleteSlot deletes the keys of event. status is client.AuditErased or client.AuditDropped.
+func (e *packEdit) deleteSlot(event *verify.Event, status client.AuditStatus) {
+	e.deletesKeys = true
+	switch {
+	case !archive.HasEvidence(event.Record), e.findSlot(event).IsDeleted():
+	case status == client.AuditErased:
+		e.resetSlot(event, archive.Erased)
+	default:
+		e.resetSlot(event, archive.Dropped)
+	}
+}
+
+// addExtent appends bundle to slot, and stores its policy.
+func (e *packEdit) addExtent(ctx context.Context, slot *archive.Slot, bundle *verify.AuditBundle) error {
+	if err := e.createPolicy(ctx, bundle); err != nil {
+		return err
+	}
+	sealed, key, err := archive.SealExtent(bundle)
+	if err != nil {
+		return err
+	}
+	slot.Extents = append(slot.Extents, archive.Extent{Part: e.partName, Offset: int64(len(e.part)), Length: int64(len(sealed)), Key: key})
+	if e.part, e.isChanged = append(e.part, sealed...), true; len(e.part) < partBytes {
+		return nil
+	}
+	return e.flushPart(ctx)
+}
+
+func (e *packEdit) createPolicy(ctx context.Context, bundle *verify.AuditBundle) error {
+	digest := bundle.Result.Decision.PolicyDigest
+	key := archive.GetPolicyKey(e.committee, digest)
+	if len(bundle.Policy) == 0 || e.checkedPolicies[key] {
+		return nil
+	}
+	if e.checkedPolicies[key] = true; !slices.Contains(e.pack.Policies, digest) {
+		e.pack.Policies = append(e.pack.Policies, digest)
+	}
+	return createJSON(ctx, e.objects, key, bundle.Policy)
+}
+
+func (e *packEdit) flushPart(ctx context.Context) error {
+	if len(e.part) == 0 {
+		return nil
+	}
+	// The name is random, so a conflict is the library's retry of a write that has succeeded.
+	err := ignoreError(e.objects.Put(ctx, e.pack.GetPartKey(e.partName), e.part, bucket.Absent), bucket.ErrConflict)
+	e.writtenParts, e.partName, e.part = append(e.writtenParts, e.partName), rand.Text(), nil
+	return err
+}
+
+// commitIndex stores the changes, and deletes the parts to which the stored index does not refer.
+func (e *packEdit) commitIndex(ctx context.Context) error {
+	if e.isChanged {
+		if err := e.flushPart(ctx); err != nil {
+			return err
+		}
+		e.pack.Generation = e.generation
+		err := putJSON(ctx, e.objects, e.pack.GetIndexKey(), e.pack.Index, e.pack.Version)
+		if errors.Is(err, bucket.ErrConflict) {
+			// The conflict may be with the library's own earlier attempt.
+			if stored, readErr := e.evidence.OpenPack(ctx, e.firstIndex); readErr == nil {
+				_ = e.deleteUnusedParts(ctx, e.writtenParts, stored) // A remaining part is only a waste of space.
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if e.deletesKeys {
+		if err := e.objects.DeleteEarlierVersions(ctx, e.pack.GetIndexKey()); err != nil {
+			return err
+		}
+	}
+	return e.deleteUnusedParts(ctx, e.initialParts, e.pack)
+}
+
+func (e *packEdit) deleteUnusedParts(ctx context.Context, names []string, stored *archive.Pack) error {
+	used := stored.ListParts()
+	return runConcurrently(ctx, slices.DeleteFunc(names, func(name string) bool { return slices.Contains(used, name) }), func(ctx context.Context, name string) error {
+		return e.objects.Delete(ctx, stored.GetPartKey(name))
+	})
+}
