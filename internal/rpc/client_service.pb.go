@@ -26,12 +26,8 @@ var File_quorate_v1_client_service_proto protoreflect.FileDescriptor
 const file_quorate_v1_client_service_proto_rawDesc = "" +
 	"\n" +
 	"\x1fquorate/v1/client_service.proto\x12\n" +
-<<<<<<< HEAD
-	"quorate.v1\x1a\x17quorate/v1/client.proto\x1a\x1fquorate/v1/compact_audits.proto\x1a\x18quorate/v1/history.proto\x1a\x15quorate/v1/item.proto\x1a\x16quorate/v1/lease.proto\x1a\x1bquorate/v1/revocation.proto2\xcc\t\n" +
-=======
-	"quorate.v1\x1a\x17quorate/v1/client.proto\x1a\x1fquorate/v1/compact_audits.proto\x1a\x19quorate/v1/evidence.proto\x1a\x18quorate/v1/history.proto\x1a\x15quorate/v1/item.proto\x1a\x16quorate/v1/lease.proto\x1a\x1bquorate/v1/revocation.proto2\xcd\n" +
+	"quorate.v1\x1a\x17quorate/v1/client.proto\x1a\x1fquorate/v1/compact_audits.proto\x1a\x19quorate/v1/evidence.proto\x1a\x18quorate/v1/history.proto\x1a\x15quorate/v1/item.proto\x1a\x16quorate/v1/lease.proto\x1a\x1bquorate/v1/revocation.proto2\xd9\n" +
 	"\n" +
->>>>>>> 4fac45fc (Archive each claim with its votes, rationales and notes)
 	"\rClientService\x126\n" +
 	"\x06Submit\x12\x10.quorate.v1.Item\x1a\x1a.quorate.v1.SubmitResponse\x12=\n" +
 	"\x05Watch\x12\x18.quorate.v1.WatchRequest\x1a\x18.quorate.v1.Notification0\x01\x12?\n" +
@@ -72,24 +68,6 @@ var file_quorate_v1_client_service_proto_goTypes = []any{
 	(*wire.SnapshotRequest)(nil),         // 14: quorate.v1.SnapshotRequest
 	(*wire.CompactAuditsRequest)(nil),    // 15: quorate.v1.CompactAuditsRequest
 	(*wire.RationaleRequest)(nil),        // 16: quorate.v1.RationaleRequest
-<<<<<<< HEAD
-	(*wire.SubmitResponse)(nil),          // 17: quorate.v1.SubmitResponse
-	(*wire.Notification)(nil),            // 18: quorate.v1.Notification
-	(*wire.LookupResponse)(nil),          // 19: quorate.v1.LookupResponse
-	(*wire.HistoryResponse)(nil),         // 20: quorate.v1.HistoryResponse
-	(*wire.QueueResponse)(nil),           // 21: quorate.v1.QueueResponse
-	(*wire.MissingReplicasResponse)(nil), // 22: quorate.v1.MissingReplicasResponse
-	(*wire.LeaseResponse)(nil),           // 23: quorate.v1.LeaseResponse
-	(*wire.RevocationsResponse)(nil),     // 24: quorate.v1.RevocationsResponse
-	(*wire.CertifiedRecords)(nil),        // 25: quorate.v1.CertifiedRecords
-	(*wire.HistoryState)(nil),            // 26: quorate.v1.HistoryState
-	(*wire.StatusResponse)(nil),          // 27: quorate.v1.StatusResponse
-	(*wire.PolicyResponse)(nil),          // 28: quorate.v1.PolicyResponse
-	(*wire.AuditResponse)(nil),           // 29: quorate.v1.AuditResponse
-	(*wire.SnapshotPart)(nil),            // 30: quorate.v1.SnapshotPart
-	(*wire.CompactAudits)(nil),           // 31: quorate.v1.CompactAudits
-	(*wire.RationaleResponse)(nil),       // 32: quorate.v1.RationaleResponse
-=======
 	(*wire.EvidenceRequest)(nil),         // 17: quorate.v1.EvidenceRequest
 	(*wire.SegmentsRequest)(nil),         // 18: quorate.v1.SegmentsRequest
 	(*wire.SubmitResponse)(nil),          // 19: quorate.v1.SubmitResponse
@@ -98,7 +76,7 @@ var file_quorate_v1_client_service_proto_goTypes = []any{
 	(*wire.HistoryResponse)(nil),         // 22: quorate.v1.HistoryResponse
 	(*wire.QueueResponse)(nil),           // 23: quorate.v1.QueueResponse
 	(*wire.MissingReplicasResponse)(nil), // 24: quorate.v1.MissingReplicasResponse
-	(*wire.LeaseList)(nil),               // 25: quorate.v1.LeaseList
+	(*wire.LeaseResponse)(nil),           // 25: quorate.v1.LeaseResponse
 	(*wire.RevocationsResponse)(nil),     // 26: quorate.v1.RevocationsResponse
 	(*wire.CertifiedRecords)(nil),        // 27: quorate.v1.CertifiedRecords
 	(*wire.HistoryState)(nil),            // 28: quorate.v1.HistoryState
@@ -110,7 +88,6 @@ var file_quorate_v1_client_service_proto_goTypes = []any{
 	(*wire.RationaleResponse)(nil),       // 34: quorate.v1.RationaleResponse
 	(*wire.EvidenceList)(nil),            // 35: quorate.v1.EvidenceList
 	(*wire.SegmentBatch)(nil),            // 36: quorate.v1.SegmentBatch
->>>>>>> 4fac45fc (Archive each claim with its votes, rationales and notes)
 }
 var file_quorate_v1_client_service_proto_depIdxs = []int32{
 	0,  // 0: quorate.v1.ClientService.Submit:input_type -> quorate.v1.Item
@@ -130,27 +107,6 @@ var file_quorate_v1_client_service_proto_depIdxs = []int32{
 	14, // 14: quorate.v1.ClientService.GetSnapshot:input_type -> quorate.v1.SnapshotRequest
 	15, // 15: quorate.v1.ClientService.GetCompactAudits:input_type -> quorate.v1.CompactAuditsRequest
 	16, // 16: quorate.v1.ClientService.GetRationale:input_type -> quorate.v1.RationaleRequest
-<<<<<<< HEAD
-	17, // 17: quorate.v1.ClientService.Submit:output_type -> quorate.v1.SubmitResponse
-	18, // 18: quorate.v1.ClientService.Watch:output_type -> quorate.v1.Notification
-	19, // 19: quorate.v1.ClientService.Lookup:output_type -> quorate.v1.LookupResponse
-	20, // 20: quorate.v1.ClientService.ListHistory:output_type -> quorate.v1.HistoryResponse
-	21, // 21: quorate.v1.ClientService.ListQueue:output_type -> quorate.v1.QueueResponse
-	22, // 22: quorate.v1.ClientService.ListMissingReplicas:output_type -> quorate.v1.MissingReplicasResponse
-	23, // 23: quorate.v1.ClientService.UpdateLeases:output_type -> quorate.v1.LeaseResponse
-	24, // 24: quorate.v1.ClientService.ListRevocations:output_type -> quorate.v1.RevocationsResponse
-	25, // 25: quorate.v1.ClientService.ReadLog:output_type -> quorate.v1.CertifiedRecords
-	25, // 26: quorate.v1.ClientService.GetRecords:output_type -> quorate.v1.CertifiedRecords
-	26, // 27: quorate.v1.ClientService.ExchangeHistory:output_type -> quorate.v1.HistoryState
-	27, // 28: quorate.v1.ClientService.GetStatus:output_type -> quorate.v1.StatusResponse
-	28, // 29: quorate.v1.ClientService.GetPolicy:output_type -> quorate.v1.PolicyResponse
-	29, // 30: quorate.v1.ClientService.GetAudit:output_type -> quorate.v1.AuditResponse
-	30, // 31: quorate.v1.ClientService.GetSnapshot:output_type -> quorate.v1.SnapshotPart
-	31, // 32: quorate.v1.ClientService.GetCompactAudits:output_type -> quorate.v1.CompactAudits
-	32, // 33: quorate.v1.ClientService.GetRationale:output_type -> quorate.v1.RationaleResponse
-	17, // [17:34] is the sub-list for method output_type
-	0,  // [0:17] is the sub-list for method input_type
-=======
 	17, // 17: quorate.v1.ClientService.ListEvidence:input_type -> quorate.v1.EvidenceRequest
 	18, // 18: quorate.v1.ClientService.GetSegments:input_type -> quorate.v1.SegmentsRequest
 	19, // 19: quorate.v1.ClientService.Submit:output_type -> quorate.v1.SubmitResponse
@@ -159,7 +115,7 @@ var file_quorate_v1_client_service_proto_depIdxs = []int32{
 	22, // 22: quorate.v1.ClientService.ListHistory:output_type -> quorate.v1.HistoryResponse
 	23, // 23: quorate.v1.ClientService.ListQueue:output_type -> quorate.v1.QueueResponse
 	24, // 24: quorate.v1.ClientService.ListMissingReplicas:output_type -> quorate.v1.MissingReplicasResponse
-	25, // 25: quorate.v1.ClientService.UpdateLease:output_type -> quorate.v1.LeaseList
+	25, // 25: quorate.v1.ClientService.UpdateLeases:output_type -> quorate.v1.LeaseResponse
 	26, // 26: quorate.v1.ClientService.ListRevocations:output_type -> quorate.v1.RevocationsResponse
 	27, // 27: quorate.v1.ClientService.ReadLog:output_type -> quorate.v1.CertifiedRecords
 	27, // 28: quorate.v1.ClientService.GetRecords:output_type -> quorate.v1.CertifiedRecords
@@ -174,7 +130,6 @@ var file_quorate_v1_client_service_proto_depIdxs = []int32{
 	36, // 37: quorate.v1.ClientService.GetSegments:output_type -> quorate.v1.SegmentBatch
 	19, // [19:38] is the sub-list for method output_type
 	0,  // [0:19] is the sub-list for method input_type
->>>>>>> 4fac45fc (Archive each claim with its votes, rationales and notes)
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
