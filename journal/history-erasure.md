@@ -31,6 +31,9 @@ A tombstone makes the rewrite idempotent, so that an equal reply to another clai
 The first run on processes logged a false `a shard is unreadable`: a read had looked up a record just before its erasure. Such a holder would also
 have answered that it has no shard, so the read now looks the record up again.
 
+The first version deleted a shard whenever a quorum could not rebuild its segment. A review showed that this happens for a time during the rewrite itself.
+A holder now deletes it only if all voters have answered, none with a rewritten shard. Otherwise the erasure stays pending.
+
 A dictionary cannot be rewritten without the segments of six hours, so it now takes only tokens that four replies share.
 
 | Compression ratio of one simulated reply of 20 KB | All tokens | Shared tokens |

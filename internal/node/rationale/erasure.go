@@ -6,6 +6,7 @@ import (
 
 	"github.com/lorvane/quorate/internal/node/rationale/codec"
 	"github.com/lorvane/quorate/internal/node/rationale/retrieval"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 // EraseReplies returns once none of this node's files holds a part of the replies, which must be of the segment id. The
@@ -16,8 +17,7 @@ func (s *Service) EraseReplies(ctx context.Context, id codec.SegmentID, replies 
 	}
 	segment, err := s.retriever.RetrieveSegment(ctx, id)
 	if errors.Is(err, retrieval.ErrUnavailable) && !errors.Is(err, retrieval.ErrNoQuorum) {
-		// Nobody can read the other replies, but a shard still holds a part of the segment.
-		return s.store.EraseRecords(id, true)
+		return s.eraseUnreadableSegment(ctx, id, segment.UnavailableID)
 	} else if err != nil {
 		return err
 	}
@@ -33,4 +33,16 @@ func (s *Service) EraseReplies(ctx context.Context, id codec.SegmentID, replies 
 		}
 	}
 	return s.store.EraseRecords(id, shard == nil)
+}
+
+// eraseUnreadableSegment removes this node's shard, which still holds a part of the segment, once it can be of no use to the other replies.
+func (s *Service) eraseUnreadableSegment(ctx context.Context, id codec.SegmentID, unavailableID *codec.SegmentID) error {
+	own, err := s.store.FindEntries([]*wire.ShardSummary{{Author: id.Author, Segment: id.Number}})
+	if err != nil {
+		return err
+	}
+	if own[0] != nil && unavailableID != nil && !s.retriever.IsSegmentLost(ctx, *unavailableID) {
+		return retrieval.ErrHoldersUnreachable
+	}
+	return s.store.EraseRecords(id, true)
 }

@@ -103,3 +103,27 @@ func TestErasureRemovesTheShardOfALostSegment(t *testing.T) {
 		require.False(t, c.hasBytes(t, 0, shards[0].Data))
 	})
 }
+
+func TestErasureKeepsAShardWhileAnotherVersionMayExist(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// Only five holders have their shards, and no repair adds others. The first rewrite then leaves too few of either version.
+		c := newTestCommittee(t, 13)
+		c.hideShardLists()
+		c.startReplicas(rationaletest.ListRange(0, 13)...)
+		saved, shards := c.storeSharedSegment(0, 1, 2, 3, 4)
+		for _, holder := range []int{0, 1} {
+			shard := c.replicas[0].view.GetCoder().EncodeRewritten(sharedSegmentID, [][]byte{saved[2].text}, holder)
+			require.NoError(t, c.replicas[holder].store.ReplaceShard(shard))
+		}
+		require.ErrorIs(t, c.eraseReply(4, saved[0]), retrieval.ErrNoQuorum)
+		c.wipeReplicas(1)
+		c.stopReplicas(0)
+		require.ErrorIs(t, c.eraseReply(4, saved[0]), retrieval.ErrNoQuorum)
+		require.True(t, c.hasBytes(t, 4, shards[4].Data))
+		c.startReplicas(0)
+		waitUntil(t, "the read", func() bool {
+			text, _ := c.replicas[4].Retrieve(c.newContext(), 1, saved[2].locator)
+			return bytes.Equal(text, saved[2].text)
+		})
+	})
+}
