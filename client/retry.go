@@ -232,7 +232,7 @@ func (c *Client) readRetryFilter(ctx context.Context, committee *quorumclient.Co
 	}
 	filter := &retryFilter{policyDigest: status.PolicyDigest}
 	for _, replica := range status.Replicas {
-		filter.waivedDissenters.SetMember(replica.Index, replica.Waiver == claim.WaivedWithDissent || replica.Standing == record.Excluded)
+		filter.waivedDissenters.SetMember(replica.Index, replica.Waiver == claim.WaivedWithDissent || replica.Standing == record.Excluded || !replica.IsVoter())
 	}
 	filter.rule, err = decision.NewRule(committee.GetMembership().GetFamilyIndexes())
 	return filter, err

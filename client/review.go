@@ -124,7 +124,7 @@ func (c *Client) CompareFamilies(ctx context.Context, claimID string, answer rec
 	for _, vote := range bundle.Votes {
 		form := claim.Form{PayoutCents: vote.Answer.PayoutCents}
 		if form.Verdict.UnmarshalText([]byte(vote.Answer.Verdict)) == nil {
-			family := findFamily(c.findCommittee(claimID), vote.Replica)
+			family := findFamily(c.findCommittee(claimID), &bundle.Result.Decision, vote.Replica)
 			formsByFamily[family] = append(formsByFamily[family], form)
 		}
 	}
@@ -138,9 +138,12 @@ func (c *Client) CompareFamilies(ctx context.Context, claimID string, answer rec
 	return compared, nil
 }
 
-// findFamily takes the index of a replica that a certified record or a verified vote names.
-func findFamily(c *quorumclient.Committee, replica int) string {
-	return c.GetChain().GetMembership().Replicas[replica].Family
+// findFamily returns the family that replica had when decided was made, or "" if it did not exist.
+func findFamily(c *quorumclient.Committee, decided *claim.Decision, replica int) string {
+	if membership := c.GetChain().FindMembership(decided.MembershipEpoch); membership != nil && replica < membership.GetSize() {
+		return membership.Replicas[replica].Family
+	}
+	return ""
 }
 
 // FindCommittee returns the index of the committee that owns the history of claimID.

@@ -84,7 +84,7 @@ func (c *Client) GetTimeline(ctx context.Context, claimID string, attempt int) (
 		return nil, err
 	}
 	committee, decided := c.findCommittee(claimID), &result.Decision
-	getFamily := func(replica int) string { return findFamily(committee, replica) }
+	getFamily := func(replica int) string { return findFamily(committee, decided, replica) }
 	timeline := &Timeline{
 		ClaimID: claimID, Attempt: decided.Attempt, Outcome: decided.Outcome, Simulated: decided.Simulated, Certified: buildCertifiedTimeline(result, getFamily),
 	}

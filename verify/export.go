@@ -46,7 +46,7 @@ type ExportHeader struct {
 // ExportStart begins the records of one committee.
 type ExportStart struct {
 	Committee int `json:"committee"`
-	// Families holds the family of each replica, so that the votes can be evaluated without cluster.json.
+	// Families holds the family of each replica in cluster.json, so that the votes can be evaluated without that file.
 	Families []string `json:"families"`
 	// Previous certifies the last record before the period, if there is one.
 	Previous *Certificate `json:"previous,omitzero"`
@@ -80,8 +80,24 @@ type ExportRecord struct {
 	Encoded []byte
 	// Audit is nil unless the record is a decision and the export has its claim and votes.
 	Audit *AuditBundle
-	// Families holds the family of each replica of the record's committee.
+	// Families holds, with Audit, the family of each replica at the decision, or "" for one that was no voter.
 	Families []string
+}
+
+// listVoterFamilies returns nil unless the unverified certificates hold a membership change that begins epoch.
+func listVoterFamilies(certificates []Certificate, epoch uint32) (families []string) {
+	if epoch == 0 || int(epoch) > len(certificates) {
+		return nil
+	}
+	if entry, err := record.Decode(certificates[epoch-1].Record); err == nil && entry.Epoch != nil {
+		families = make([]string, len(entry.Epoch.Replicas))
+		for index, replica := range entry.Epoch.Replicas {
+			if replica.Role == cluster.Voter {
+				families[index] = replica.Family
+			}
+		}
+	}
+	return families
 }
 
 // ReadExport yields the records of an export, each committee's in log order. It checks no proof;
@@ -89,13 +105,21 @@ type ExportRecord struct {
 func ReadExport(input io.Reader) iter.Seq2[ExportRecord, error] {
 	return func(yield func(ExportRecord, error) bool) {
 		errStopped := errors.New("the caller has stopped")
-		var families []string
+		var familiesByEpoch map[uint32][]string
 		err := visitExportLines(newDecoder(input), nil, nil, func(line *decodedLine) error {
 			if line.Start != nil {
-				families = line.Start.Families
+				familiesByEpoch = map[uint32][]string{0: line.Start.Families}
 			}
 			if line.Record == nil {
 				return nil
+			}
+			var families []string
+			if line.Audit != nil {
+				epoch := line.Audit.Result.Decision.MembershipEpoch
+				if families = familiesByEpoch[epoch]; families == nil && familiesByEpoch != nil {
+					families = listVoterFamilies(line.Audit.Result.Certificate.Epochs, epoch)
+					familiesByEpoch[epoch] = families
+				}
 			}
 			if line.entryErr == nil && !yield(ExportRecord{Entry: line.entry, Encoded: line.Record, Audit: line.Audit, Families: families}, nil) {
 				return errStopped

@@ -20,7 +20,7 @@ func describeCommitteeGauge(name, help string, labels ...string) *prometheus.Des
 var (
 	reachableNodesGauge    = describeCommitteeGauge("quorate_gateway_reachable_nodes", "Nodes that currently serve this gateway.")
 	committeeUpGauge       = describeCommitteeGauge("quorate_committee_up", "1 if a quorum reports its status and completes rounds. The other committee metrics need only the status.")
-	epochGauge             = describeCommitteeGauge("quorate_committee_epoch", "Number of replica replacements and changes of admin keys.")
+	epochGauge             = describeCommitteeGauge("quorate_committee_epoch", "Number of changes of the replicas, their keys and the admin keys.")
 	logSizeGauge           = describeCommitteeGauge("quorate_committee_log_size", "Records in the log.")
 	undecidedGauge         = describeCommitteeGauge("quorate_committee_undecided_claims", "Admitted attempts without a decision.")
 	simulatedGauge         = describeCommitteeGauge("quorate_committee_simulated", "1 if the decisions come from simulated models.")
@@ -106,7 +106,7 @@ func exportStatus(status *record.Status, setGauge func(description *prometheus.D
 			setGauge(promptVersionGauge, 1, family.Name, version)
 		}
 	}
-	for _, replica := range status.Replicas {
+	for _, replica := range status.ListVoters() {
 		index := strconv.Itoa(replica.Index)
 		for _, standing := range []record.Standing{record.Active, record.Abstaining, record.Excluded} {
 			setGauge(standingGauge, convertBool(replica.Standing == standing), index, replica.Family, standing.String())

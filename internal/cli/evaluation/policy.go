@@ -96,7 +96,11 @@ func (r *PolicyReport) addDecision(candidate, recordedPolicy *checker.Policy, au
 	}
 	var committee cluster.Membership
 	for _, family := range families {
-		committee.Replicas = append(committee.Replicas, cluster.Replica{Family: family})
+		replica := cluster.Replica{Family: family}
+		if family == "" {
+			replica.Role = cluster.Removed
+		}
+		committee.Replicas = append(committee.Replicas, replica)
 	}
 	rule, err := decision.NewRule(committee.GetFamilyIndexes())
 	if err != nil {

@@ -237,8 +237,10 @@ func (r *Report) setNodes(nodes [][]client.NodeHealth) {
 		status := &r.Committees[committee]
 		status.Replicas = slices.Clone(status.Replicas)
 		for _, node := range nodes[committee] {
-			replica := &status.Replicas[node.Index]
-			replica.Responsive = replica.Responsive && node.Reachable
+			// The status can predate the epoch that has added the replica.
+			if node.Index < len(status.Replicas) && !node.Reachable {
+				status.Replicas[node.Index].Responsive = false
+			}
 		}
 		status.FaultBudget = record.NewFaultBudget(status.Replicas)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
 )
@@ -64,6 +65,12 @@ func describeCommand(command record.AdminCommand) string {
 	switch command.Action {
 	case record.ActionReplaceReplica, record.ActionReinstateReplica:
 		return fmt.Sprintf("%s %d", action, command.Replica)
+	case record.ActionChangeMembership:
+		changes := make([]string, len(command.Changes))
+		for index, change := range command.Changes {
+			changes[index] = describeChange(change)
+		}
+		return strings.Join(changes, ", ")
 	case record.ActionAddWaiver:
 		return fmt.Sprint("waive the missing ballots of replica ", command.Replica)
 	case record.ActionAddDissentWaiver:
@@ -82,4 +89,14 @@ func describeCommand(command record.AdminCommand) string {
 		return "drop the narratives and rationales before " + command.Horizon.Format(time.RFC3339)
 	}
 	return action
+}
+
+func describeChange(change cluster.Change) string {
+	switch change.Action {
+	case cluster.AddLearner:
+		return fmt.Sprintf("add replica %d as a learner of family %q", change.Replica, change.Family)
+	case cluster.SetFamily:
+		return fmt.Sprintf("move replica %d to family %q", change.Replica, change.Family)
+	}
+	return fmt.Sprintf("%s replica %d", change.Action, change.Replica)
 }

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -20,6 +21,7 @@ import (
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/cli/admin"
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/gateway"
 	"github.com/lorvane/quorate/internal/localcluster/launch"
@@ -168,6 +170,36 @@ func (c *Cluster) StartNode(nodeIndex int) {
 		c.options.ConfigureNode(nodeIndex, &options)
 	}
 	c.nodes[nodeIndex] = startTask(func(ctx context.Context) error { return migration.RunNode(ctx, options) })
+}
+
+// AddLearner adds a replica of family to committee 0 with session, and returns the index of its node, which is stopped.
+func (c *Cluster) AddLearner(session *admin.Session, family string) (nodeIndex int) {
+	c.t.Helper()
+	lease, err := portlease.Acquire(deployment.PortsPerNode)
+	require.NoError(c.t, err)
+	c.t.Cleanup(lease.Release)
+	nodeIndex = len(c.Nodes)
+	directory := deployment.GetNodeDirectory(c.Directory, nodeIndex)
+	added := admin.Replacement{OutputDirectory: directory, Address: lease.GetAddress(0), MetricsAddress: lease.GetAddress(1)}
+	if c.options.IsReal {
+		added.ModelSettings = []byte("{}")
+	}
+	_, _, err = session.AddReplica(c.t.Context(), added, family, 0.2)
+	require.NoError(c.t, err)
+	require.NoError(c.t, os.RemoveAll(filepath.Join(directory, deployment.ModelFileName)))
+	config, err := deployment.LoadNode(directory)
+	require.NoError(c.t, err)
+	c.Nodes, c.nodes = append(c.Nodes, config), append(c.nodes, nil)
+	return nodeIndex
+}
+
+// ChangeMembership repeats the command until the committee is ready for it.
+func (c *Cluster) ChangeMembership(session *admin.Session, changes ...cluster.Change) {
+	c.t.Helper()
+	require.EventuallyWithT(c.t, func(t *assert.CollectT) {
+		_, err := session.ChangeMembership(c.t.Context(), 0, changes)
+		assert.NoError(t, err)
+	}, readyTimeout, 100*time.Millisecond)
 }
 
 // WaitUntilNodeReady returns once the node has recovered and answers clients.

@@ -10,6 +10,9 @@ export const conditionLabels = {
   active: "Active", excluded: "Excluded", unresponsive: "Unresponsive", stalled: "Stalled", model_unavailable: "Model down", slow: "Behind", abstaining: "Abstaining",
 };
 
+/** @type {(replica: ReplicaStatus) => boolean} */
+export const isVoter = ({ role }) => !role;
+
 /**
  * The precedence is that of the fault budget.
  * @type {(replica: ReplicaStatus) => string}
@@ -31,8 +34,8 @@ const renderFaultBudget = ({ limit, remaining, ...faultCounts }) => {
 };
 
 /** @type {(status: CommitteeStatus, nodes: NodeHealth[]) => string[]} */
-const listFindings = (status, nodes) => status.replicas.flatMap(({ index, standing, reason, correlated_with: partners, frequent_blocker: isFrequentBlocker }) => {
-  const { problem, shard_rebuild_progress: progress } = nodes[index];
+const listFindings = (status, nodes) => status.replicas.filter(isVoter).flatMap(({ index, standing, reason, correlated_with: partners, frequent_blocker: isFrequentBlocker }) => {
+  const { problem, shard_rebuild_progress: progress } = nodes.find((node) => node.index === index) ?? {};
   return [
     reason && `is ${standing} because ${describeCause(reason)}`, problem,
     isFrequentBlocker && partners && `is marked, because it blocks many claims together with ${partners.join(", ")}`,
@@ -42,7 +45,7 @@ const listFindings = (status, nodes) => status.replicas.flatMap(({ index, standi
 
 /** @type {(status: CommitteeStatus, nodes: NodeHealth[][]) => HTMLElement} */
 export const renderReplicas = (status, nodes) => createPanel("replicas", nodes.length > 1 ? `Replicas of committee ${status.committee}` : "Replicas", renderFaultBudget(status.fault_budget),
-  createElement("ol", { class: "replicas" }, status.replicas.map((replica) =>
+  createElement("ol", { class: "replicas" }, status.replicas.filter(isVoter).map((replica) =>
     createElement("li", { class: getCondition(replica), title: replica.version ? `Version ${replica.version}` : undefined },
       createElement("div", {}, createElement("strong", {}, replica.index), createElement("bdi", { class: "muted" }, `${replica.family} · T ${replica.temperature}`)),
       createElement("div", { class: "condition" }, conditionLabels[getCondition(replica)]),
@@ -53,7 +56,7 @@ export const renderReplicas = (status, nodes) => createPanel("replicas", nodes.l
 export const renderFamilies = (status, samples) => createPanel("families", "Divergence by family",
   createLegend([["accent", "Replica"], ["abstaining", "Abstaining replica"], ["baseline", "Baseline"]]),
   createElement("div", { class: "columns four" }, status.families.map((family, familyIndex) => {
-    const members = status.replicas.filter((replica) => replica.family === family.name && replica.standing !== "excluded");
+    const members = status.replicas.filter((replica) => isVoter(replica) && replica.family === family.name && replica.standing !== "excluded");
     return createElement("figure", {},
       createElement("figcaption", {},
         createElement("strong", {}, `Family ${family.name}`),

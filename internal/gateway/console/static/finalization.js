@@ -23,7 +23,7 @@ const renderByReplica = (entries, describeEntry) =>
  */
 const describeWait = (decision, status, bundle) => {
   const missing = (decision.ballots?.missing ?? []).filter((index) =>
-    !status.replicas[index].waiver && status.replicas[index].standing !== "excluded" && !bundle?.votes.some(({ replica }) => replica === index));
+    !status.replicas[index].waiver && !status.replicas[index].role && status.replicas[index].standing !== "excluded" && !bundle?.votes.some(({ replica }) => replica === index));
   return missing.length > 0 ? formatSentence(`${bundle ? "" : "at most "}${formatReplicas(missing)}`) : "An earlier claim of its history, or its finalization.";
 };
 

@@ -1,6 +1,6 @@
 // The line at the top of every page that says whether the cluster can decide claims.
 
-import { conditionLabels, getCondition } from "./committee.js";
+import { conditionLabels, getCondition, isVoter } from "./committee.js";
 import { formatSentence } from "./format.js";
 import { isMarked } from "./waivers.js";
 
@@ -8,7 +8,8 @@ import { isMarked } from "./waivers.js";
  * Returns undefined if the committee is healthy.
  * @type {(status: CommitteeStatus, nodes: NodeHealth[][]) => string | undefined}
  */
-const describeDegradation = ({ committee, replicas, fault_budget: { remaining } }, nodes) => {
+const describeDegradation = ({ committee, replicas: allReplicas, fault_budget: { remaining } }, nodes) => {
+  const replicas = allReplicas.filter(isVoter);
   const findings = [...Map.groupBy(replicas.map(getCondition).filter((condition) => condition !== "active"), (condition) => conditionLabels[condition])]
     .map(([label, members]) => `${members.length} ${label.toLowerCase()}`);
   const rebuildingCount = nodes[committee].filter((node) => node.shard_rebuild_progress !== undefined).length;

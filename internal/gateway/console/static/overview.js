@@ -7,6 +7,7 @@ import { createElement, createLegend, createPanel, createTabs } from "./dom.js";
 import { renderEventTable } from "./events.js";
 import { formatCommitTotal, formatDuration, formatIdentifier, formatNumber, formatPercent } from "./format.js";
 import { listDegradedCommittees } from "./health.js";
+import { renderLearners } from "./learners.js";
 import { sumWaiting } from "./waiting.js";
 import { renderWaivers } from "./waivers.js";
 
@@ -80,7 +81,7 @@ export const renderOverviewPage = (activity, selectedCommittee) => {
     renderTraffic(activity.samples),
     activity.committees.length > 1 && createTabs(activity.committees.map((other, index) =>
       [`Committee ${index}${degraded.includes(other) ? " (degraded)" : ""}`, `#/committees/${index}`, index === committee])),
-    status && [renderReplicas(status, activity.nodes), renderWaivers(status, activity.nodes.length), renderFamilies(status, activity.samples)],
+    status && [renderReplicas(status, activity.nodes), renderLearners(status), renderWaivers(status, activity.nodes.length), renderFamilies(status, activity.samples)],
     createElement("div", { class: "columns two" },
       createPanel("decisions", "Newest decisions", "", renderDecisionTable(activity.decisions.slice(0, visibleRowCount), activity)),
       createPanel("events", "Certified events",

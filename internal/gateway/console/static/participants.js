@@ -50,6 +50,6 @@ const buildParticipant = ({ votes, second_votes: secondVotes = [], inputs, resul
 
 /** @type {(bundle: AuditBundle, replicas: ReplicaStatus[]) => Participant[]} */
 export const listParticipants = (bundle, replicas) => {
-  const participants = replicas.map((replica) => buildParticipant(bundle, replica));
+  const participants = replicas.filter(({ index }) => (bundle.inputs.standings[index] ?? "non_voting") !== "non_voting").map((replica) => buildParticipant(bundle, replica));
   return getProposedCents(bundle.result.decision) === undefined ? markMinority(participants, bundle.policy) : participants;
 };

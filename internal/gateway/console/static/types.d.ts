@@ -1,6 +1,6 @@
 // The gateway's JSON, as far as the console reads it. Editors and tsc use this file; browsers do not.
 
-type Standing = "active" | "abstaining" | "excluded";
+type Standing = "active" | "abstaining" | "excluded" | "non_voting";
 type Outcome = "semantic_commit" | "verdict_commit" | "abort";
 
 interface Decision {
@@ -56,6 +56,11 @@ interface ReplicaStatus {
   index: number; family: string; temperature: number; standing: Standing; reason?: string; divergence: number;
   responsive: boolean; stalled: boolean; slow: boolean; correlated_with?: number[]; frequent_blocker?: boolean; model_available: boolean; version: string;
   waiver?: string; awaited?: CommitTotal; held?: CommitTotal; resolved_contest_count?: number; upheld_contest_count?: number;
+  role?: "learner" | "removed"; learner?: LearnerStatus; scored_count: number;
+}
+interface LearnerStatus {
+  caught_up: boolean; lag_records: number; answer_count: number; abstention_count: number; missed_count: number;
+  median_latency_ms: number; p99_latency_ms: number; shared_error_counts: Record<string, number>;
 }
 interface FamilyStatus { name: string; baseline: number; prompt_versions: string[] }
 interface CommitteeStatus {

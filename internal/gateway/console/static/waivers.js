@@ -12,7 +12,7 @@ export const isMarked = ({ standing, frequent_blocker: isFrequentBlocker = false
  */
 const selectAdvice = (replica) => {
   const { waiver, awaited, responsive, stalled, slow, model_available: hasModel } = replica;
-  if (replica.standing === "excluded" && !waiver) return undefined;
+  if (replica.role || replica.standing === "excluded" && !waiver) return undefined;
   if (waiver === "dissent_waiver") return { label: "Ballots and dissent waived", condition: "Once it is repaired", command: "remove-waiver" };
   if (isMarked(replica)) return { label: waiver ? "Marked, ballots waived" : "Marked", condition: "If its dissent is wrong", command: "add-waiver", flags: " --dissent" };
   if (waiver) return { label: "Ballots waived", condition: "Once it votes again", command: "remove-waiver" };
