@@ -10,6 +10,7 @@ weed -logtostderr server -dir "$directory" -ip 127.0.0.1 -master.telemetry=false
   -master.port $((port + 2)) -master.port.grpc $((port + 3)) -volume.port $((port + 4)) -volume.port.grpc $((port + 5)) \
   -filer.port $((port + 6)) -filer.port.grpc $((port + 7)) -filer.localSocket "$directory/filer.sock" >"$directory/log" 2>&1 &
 server=$!
+export QUORATE_TEST_S3_PID=$server
 disown
 trap 'kill -KILL $server; rm -rf "$directory"' EXIT
 # put_resource PATH ARGUMENT... retries until the server has started.

@@ -18,21 +18,23 @@ import (
 
 const (
 	// MaxPartBytes limits a part.
-	MaxPartBytes    = 96 << 20
-	policyCacheSize = 16
+	MaxPartBytes = 96 << 20
+	cacheSize    = 32
 )
 
 // EvidenceReader reads the claims, votes and rationales of one committee. It is safe for concurrent use.
 type EvidenceReader struct {
-	objects   bucket.Reader
-	committee int
-	policies  *lru.Cache[claim.Digest, []byte]
+	objects      bucket.Reader
+	committee    int
+	policies     *lru.Cache[claim.Digest, []byte]
+	dictionaries *lru.Cache[string, []byte]
 }
 
 // NewEvidenceReader sends no request.
 func NewEvidenceReader(objects bucket.Reader, committee int) *EvidenceReader {
-	policies, _ := lru.New[claim.Digest, []byte](policyCacheSize) // Only a size below 1 fails.
-	return &EvidenceReader{objects: objects, committee: committee, policies: policies}
+	policies, _ := lru.New[claim.Digest, []byte](cacheSize) // Only a size below 1 fails.
+	dictionaries, _ := lru.New[string, []byte](cacheSize)
+	return &EvidenceReader{objects: objects, committee: committee, policies: policies, dictionaries: dictionaries}
 }
 
 // GetPolicyKey returns the key of the policy document that has digest.
@@ -97,7 +99,9 @@ func (p *Pack) GetPartKey(name string) string { return p.directory + "/" + name 
 func (p *Pack) ListParts() (names []string) {
 	for _, slot := range p.Slots {
 		for _, extent := range slot.Extents {
-			names = append(names, extent.Part)
+			if names = append(names, extent.Part); extent.Dictionary != "" {
+				names = append(names, extent.Dictionary)
+			}
 		}
 	}
 	slices.Sort(names)
@@ -158,11 +162,34 @@ func (p *Pack) readExtent(ctx context.Context, extent Extent) (_ *verify.AuditBu
 	} else if sealed, err = p.reader.objects.GetRange(ctx, key, extent.Offset, extent.Length); err != nil {
 		return nil, err
 	}
-	bundle, err := openExtent(sealed, extent.Key)
+	dictionary, err := p.readDictionary(ctx, extent.Dictionary)
+	if err != nil {
+		return nil, err
+	}
+	bundle, err := openExtent(sealed, extent.Key, dictionary)
 	if err != nil {
 		return nil, newCorruptError(key, err)
 	}
 	return bundle, nil
+}
+
+// readDictionary returns nil if name is empty.
+func (p *Pack) readDictionary(ctx context.Context, name string) (stored []byte, err error) {
+	key := p.GetPartKey(name)
+	stored, isCached := p.reader.dictionaries.Get(key)
+	if isCached || name == "" {
+		return stored, nil
+	}
+	if stored = p.parts[name]; stored == nil {
+		if stored, _, err = p.reader.objects.Get(ctx, key, MaxMetadataBytes); err != nil {
+			return nil, err
+		}
+	}
+	if !hasDictionaryName(name, stored) {
+		return nil, newCorruptError(key, errors.New("it does not have the digest in its name"))
+	}
+	p.reader.dictionaries.Add(key, stored)
+	return stored, nil
 }
 
 // mergeVotes returns the union of the votes in replica order. A later vote replaces an earlier one of its replica.

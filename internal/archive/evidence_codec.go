@@ -11,6 +11,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/lorvane/quorate/internal/node/rationale/codec"
 	"github.com/lorvane/quorate/internal/protocol/auditbatch"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/verify"
@@ -19,21 +20,20 @@ import (
 const (
 	// maxExtentBytes limits an extent before and after compression. It exceeds two replies of 256 KiB from each of 64 replicas.
 	maxExtentBytes = 48 << 20
-	keyBytes       = 32
+	// maxSegmentContentBytes leaves room for the framing within codec.MaxSegmentBytes.
+	maxSegmentContentBytes = 4 << 20
+	keyBytes               = 32
 )
 
-// An extent is the AES-256-GCM ciphertext of a zstd frame. The nonce is zero, because no key encrypts two extents.
-// The frame holds fields, each after its length as a varint: a wire.CompactAudit without its policy,
+// An extent is the AES-256-GCM ciphertext of compressed content. The nonce is zero, because no key encrypts two extents.
+// With a dictionary, the content is the only reply of a rationale segment, and otherwise a zstd frame holds it.
+// The content is a sequence of fields, each after its length as a varint: a wire.CompactAudit without its policy,
 // and then for each of its ballots either an empty field or the byte 1 and the rationale.
 var zeroNonce = make([]byte, 12)
 
 var (
-	getEncoder = sync.OnceValues(func() (*zstd.Encoder, error) {
-		return zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true), zstd.WithWindowSize(512<<10))
-	})
-	getDecoder = sync.OnceValues(func() (*zstd.Decoder, error) {
-		return zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxExtentBytes), zstd.WithDecoderConcurrency(0))
-	})
+	zstdEncoder, _ = zstd.NewWriter(nil, zstd.WithEncoderCRC(false), zstd.WithWindowSize(512<<10)) // The options are valid.
+	zstdDecoder, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxExtentBytes), zstd.WithDecoderConcurrency(0))
 	contentBuffers = sync.Pool{New: func() any { return new([]byte) }}
 )
 
@@ -45,19 +45,9 @@ func newCipher(key []byte) (cipher.AEAD, error) {
 	return cipher.NewGCM(block)
 }
 
-// SealExtent returns the extent of bundle and its new key.
-func SealExtent(bundle *verify.AuditBundle) (sealed, key []byte, err error) {
-	audit, auditErr := auditbatch.EncodeAudit(bundle)
-	key = make([]byte, keyBytes)
-	_, randomErr := rand.Read(key)
-	aead, cipherErr := newCipher(key)
-	encoder, encoderErr := getEncoder()
-	if err := errors.Join(auditErr, randomErr, cipherErr, encoderErr); err != nil {
-		return nil, nil, err
-	}
-	buffer := contentBuffers.Get().(*[]byte)
-	defer contentBuffers.Put(buffer)
-	content := protowire.AppendBytes((*buffer)[:0], wire.Encode(audit))
+func appendContent(content []byte, bundle *verify.AuditBundle) ([]byte, error) {
+	audit, err := auditbatch.EncodeAudit(bundle)
+	content = protowire.AppendBytes(content, wire.Encode(audit))
 	for _, vote := range bundle.ListBallots() {
 		switch {
 		case vote.Rationale != nil:
@@ -68,22 +58,48 @@ func SealExtent(bundle *verify.AuditBundle) (sealed, key []byte, err error) {
 			content = append(content, 0)
 		}
 	}
-	*buffer = encoder.EncodeAll(content, content)
-	return aead.Seal(nil, zeroNonce, (*buffer)[len(content):], nil), key, nil
+	return content, err
 }
 
-// openExtent is the inverse of SealExtent.
-func openExtent(sealed, key []byte) (*verify.AuditBundle, error) {
-	aead, cipherErr := newCipher(key)
-	decoder, decoderErr := getDecoder()
-	if err := errors.Join(cipherErr, decoderErr); err != nil {
-		return nil, err
+// compressContent calls use with the compressed content. dictionary may be nil.
+func compressContent(content []byte, dictionary *Dictionary, use func([]byte)) {
+	if dictionary == nil {
+		use(zstdEncoder.EncodeAll(content, nil))
+	} else {
+		codec.PackSegment([][]byte{content}, dictionary.encoder, use)
 	}
-	frame, err := aead.Open(nil, zeroNonce, sealed, nil)
+}
+
+// AppendExtent appends the extent of bundle to part. It returns its new key, and the dictionary that it needs, if any.
+func (c *Compressor) AppendExtent(part []byte, bundle *verify.AuditBundle) (_, key []byte, dictionary *Dictionary, _ error) {
+	buffer := contentBuffers.Get().(*[]byte)
+	defer contentBuffers.Put(buffer)
+	key = make([]byte, keyBytes)
+	_, randomErr := rand.Read(key)
+	aead, cipherErr := newCipher(key)
+	content, contentErr := appendContent((*buffer)[:0], bundle)
+	if err := errors.Join(randomErr, cipherErr, contentErr); err != nil {
+		return nil, nil, nil, err
+	}
+	// Late votes go to old packs, which would need a copy of the current dictionary for a few kilobytes.
+	if *buffer = content; bundle.Result.Decision.ClaimID != "" && len(content) <= maxSegmentContentBytes {
+		dictionary = c.selectDictionary(bundle.Result.Decision.ClaimID, content)
+	}
+	compressContent(content, dictionary, func(compressed []byte) { part = aead.Seal(part, zeroNonce, compressed, nil) })
+	return part, key, dictionary, nil
+}
+
+// openExtent is the inverse of AppendExtent. dictionary is the stored form, or nil.
+func openExtent(sealed, key, dictionary []byte) (*verify.AuditBundle, error) {
+	aead, err := newCipher(key)
 	if err != nil {
 		return nil, err
 	}
-	content, err := decoder.DecodeAll(frame, nil)
+	compressed, err := aead.Open(nil, zeroNonce, sealed, nil)
+	if err != nil {
+		return nil, err
+	}
+	content, err := decompressContent(compressed, dictionary)
 	if err != nil {
 		return nil, err
 	}
@@ -106,4 +122,15 @@ func openExtent(sealed, key []byte) (*verify.AuditBundle, error) {
 		}
 	}
 	return bundle, nil
+}
+
+func decompressContent(compressed, dictionary []byte) ([]byte, error) {
+	if dictionary == nil {
+		return zstdDecoder.DecodeAll(compressed, nil)
+	}
+	texts, err := codec.ListTexts(compressed, func(codec.Locator) ([]byte, error) { return dictionary, nil })
+	if len(texts) != 1 {
+		return nil, cmp.Or(err, errors.New("the segment does not hold one text"))
+	}
+	return texts[0], nil
 }

@@ -1,6 +1,8 @@
 package archive
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -10,26 +12,62 @@ import (
 	"github.com/lorvane/quorate/verify"
 )
 
-func TestExtentRoundTripsOnlyWithItsKey(t *testing.T) {
-	bundle := &verify.AuditBundle{Version: 2, Votes: make([]verify.AuditVote, 4), Policy: []byte(`{"a":1}`)}
-	for index := range bundle.Votes {
+func newBundle(claimID string, rationales ...[]byte) *verify.AuditBundle {
+	bundle := &verify.AuditBundle{Version: 2, Votes: make([]verify.AuditVote, len(rationales)), Policy: []byte(`{"a":1}`)}
+	bundle.Result.Decision.ClaimID = claimID
+	for index, rationale := range rationales {
 		bundle.Votes[index].Proof.Item = wire.Encode(&wire.Item{Kind: &wire.Item_Vote{Vote: &wire.Vote{Verdict: 1}}})
+		if rationale != nil {
+			bundle.Votes[index].SetRationale(rationale)
+		}
 	}
-	bundle.Votes[0].SetRationale([]byte(strings.Repeat("a readable reply ", 1000)))
-	bundle.Votes[1].SetRationale([]byte{0xff})
-	bundle.Votes[2].SetRationale([]byte{})
-	sealed, key, err := SealExtent(bundle)
+	return bundle
+}
+
+func TestExtentRoundTripsOnlyWithItsKey(t *testing.T) {
+	var compressor Compressor
+	bundle := newBundle("A", []byte(strings.Repeat("a readable reply ", 1000)), []byte{0xff}, []byte{}, nil)
+	sealed, key, _, err := compressor.AppendExtent(nil, bundle)
 	require.NoError(t, err)
 	require.Less(t, len(sealed), 1000)
-	opened, err := openExtent(sealed, key)
+	opened, err := openExtent(sealed, key, nil)
 	require.NoError(t, err)
 	require.Empty(t, opened.Policy)
 	for index, vote := range bundle.Votes {
 		require.Equal(t, vote.Rationale, opened.Votes[index].Rationale)
 		require.Equal(t, vote.RationaleBytes, opened.Votes[index].RationaleBytes)
 	}
-	_, otherKey, err := SealExtent(bundle)
+	_, otherKey, _, err := compressor.AppendExtent(nil, bundle)
 	require.NoError(t, err)
-	_, err = openExtent(sealed, otherKey)
+	_, err = openExtent(sealed, otherKey, nil)
 	require.Error(t, err)
+}
+
+func TestDictionaryHoldsNoWordOfASingleHistory(t *testing.T) {
+	var compressor Compressor
+	random := rand.New(rand.NewPCG(1, 2))
+	generateText := func(name string) (text []byte) {
+		for range 3000 {
+			text = fmt.Appendf(text, " w%x", random.IntN(2000)*7919)
+		}
+		return append(text, " "+name+" ends the text."...)
+	}
+	for amendment := range 10 {
+		_, _, _, err := compressor.AppendExtent(nil, newBundle(fmt.Sprint("A~", amendment+1), generateText("Secret"), generateText("Secret")))
+		require.NoError(t, err)
+	}
+	for history := 1; ; history++ {
+		require.LessOrEqual(t, history, sampleHistoryCount)
+		bundle := newBundle(fmt.Sprint("B", history), generateText("Common"))
+		sealed, key, dictionary, err := compressor.AppendExtent(nil, bundle)
+		require.NoError(t, err)
+		if dictionary != nil {
+			require.Contains(t, string(dictionary.Stored), "Common")
+			require.NotContains(t, string(dictionary.Stored), "Secret")
+			opened, err := openExtent(sealed, key, dictionary.Stored)
+			require.NoError(t, err)
+			require.Equal(t, bundle.Votes[0].Rationale, opened.Votes[0].Rationale)
+			return
+		}
+	}
 }

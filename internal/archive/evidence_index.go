@@ -57,6 +57,8 @@ type Extent struct {
 	Offset int64  `json:"offset"`
 	Length int64  `json:"length"`
 	Key    []byte `json:"key"`
+	// Dictionary names the part with the Dictionary of the extent, if it has one.
+	Dictionary string `json:"dictionary,omitzero"`
 }
 
 // The errors of a slot with an Absence.

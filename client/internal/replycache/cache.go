@@ -6,12 +6,22 @@ import (
 	"context"
 	"math"
 	"sync"
+	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 )
 
-// entryBytes is the memory of an entry beside its text.
-const entryBytes = 200
+const (
+	// entryBytes is the memory of an entry beside its text.
+	entryBytes = 200
+	// maxAge frees the replies whose votes the reader has passed or will never read.
+	maxAge = 3 * time.Minute
+)
+
+type entry struct {
+	text    string
+	addTime time.Time
+}
 
 // SegmentID names a segment within a committee.
 type SegmentID struct {
@@ -22,7 +32,7 @@ type SegmentID struct {
 // Cache is safe for concurrent use.
 type Cache struct {
 	mutex               sync.Mutex
-	replies             *simplelru.LRU[[32]byte, string]
+	replies             *simplelru.LRU[[32]byte, entry]
 	byteCount, maxBytes int
 	downloads           map[SegmentID]*Download
 }
@@ -31,7 +41,7 @@ type Cache struct {
 func New(maxBytes int) *Cache {
 	c := &Cache{maxBytes: maxBytes, downloads: map[SegmentID]*Download{}}
 	// Only a size below 1 fails.
-	c.replies, _ = simplelru.NewLRU(math.MaxInt, func(_ [32]byte, text string) { c.byteCount -= len(text) + entryBytes })
+	c.replies, _ = simplelru.NewLRU(math.MaxInt, func(_ [32]byte, evicted entry) { c.byteCount -= len(evicted.text) + entryBytes })
 	return c
 }
 
@@ -41,11 +51,14 @@ func (c *Cache) AddReplies(replies map[[32]byte]*string) {
 	defer c.mutex.Unlock()
 	for digest, text := range replies {
 		if !c.replies.Contains(digest) {
-			c.replies.Add(digest, *text)
+			c.replies.Add(digest, entry{*text, time.Now()})
 			c.byteCount += len(*text) + entryBytes
 		}
 	}
-	for c.byteCount > c.maxBytes && c.replies.Len() > 0 {
+	for {
+		if _, oldest, found := c.replies.GetOldest(); !found || c.byteCount <= c.maxBytes && time.Since(oldest.addTime) < maxAge {
+			return
+		}
 		c.replies.RemoveOldest()
 	}
 }
@@ -54,8 +67,8 @@ func (c *Cache) AddReplies(replies map[[32]byte]*string) {
 func (c *Cache) TakeReply(digest [32]byte) (text string, found bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	text, _ = c.replies.Peek(digest)
-	return text, c.replies.Remove(digest)
+	cached, _ := c.replies.Peek(digest)
+	return cached.text, c.replies.Remove(digest)
 }
 
 // Download holds the segments that one goroutine has reserved.

@@ -60,6 +60,7 @@ type writer struct {
 	recordCounts *prometheus.GaugeVec
 	errorCounts  *prometheus.CounterVec
 	rationales   *client.RationaleReader
+	compressor   *archive.Compressor
 	// packLocks keeps the tasks from conflicting on an index. Packs share its elements.
 	packLocks []sync.Mutex
 
@@ -116,6 +117,7 @@ func followBuckets(ctx context.Context, template writer) {
 		for position, url := range urls {
 			w := template
 			w.bucketName, w.otherURLs = url, slices.Delete(slices.Clone(urls), position, position+1)
+			w.compressor = new(archive.Compressor)
 			w.rationales, w.packLocks = w.Source.NewRationaleReader(w.committee, replyCacheBytes, decodeSegment), make([]sync.Mutex, packLockCount)
 			writers.Go(func() { _ = w.repeatStep(ctx, "open", retryDelay, w.archiveGeneration) })
 		}

@@ -167,11 +167,11 @@ func (w *writer) repairPack(ctx context.Context, first, end uint64) (wasDamaged 
 		return false, nil
 	}
 	edit, _, err := w.editRange(ctx, first, end, func(edit *packEdit, events []*verify.Event) error {
-		edit.prefersOtherBuckets = true
+		edit.prefersOtherBuckets, edit.missingParts = true, missingParts
 		return edit.updateSlots(ctx, slices.DeleteFunc(events, func(event *verify.Event) bool {
 			slot, decided := edit.findSlot(event), event.Record.Decision
 			if slot != nil && slices.ContainsFunc(slot.Extents, func(extent archive.Extent) bool {
-				return missingParts[extent.Part] || decided != nil && missingPolicies[decided.PolicyDigest]
+				return missingParts[extent.Part] || missingParts[extent.Dictionary] || decided != nil && missingPolicies[decided.PolicyDigest]
 			}) {
 				edit.unreadable[event.Certificate.Index] = true
 				return false

@@ -132,21 +132,25 @@ func changeIndex(t *testing.T, change func(map[uint64]*archive.Slot)) func([]byt
 func TestVerifyNamesEachDamagedObjectAndTheScrubReplacesMissingOnes(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	t.Parallel()
-	c, objects := startCluster(t, testcluster.Options{})
+	// That many claims with long rationales give the pack a dictionary.
+	c, objects := startCluster(t, testcluster.Options{ConfigureScenario: func(s *scenario.Scenario) { s.Models.RationaleBytes = 20_000 }})
 	stop := startArchiver(t, c)
-	submitClaims(t, c, 0, 20)
-	intact := archive.EvidenceSummary{IntactCount: 20}
+	submitClaims(t, c, 0, 50)
+	intact := archive.EvidenceSummary{IntactCount: 50}
 	waitUntilComplete(t, c, objects, intact)
 	stop()
 	pack, err := archive.NewEvidenceReader(objects, 0).OpenPack(t.Context(), 0)
 	require.NoError(t, err)
 	indexKey, partKey, policyKey := pack.GetIndexKey(), pack.GetPartKey(pack.ListParts()[0]), archive.GetPolicyKey(0, pack.Policies[0])
+	dictionaryKey := pack.GetPartKey(slices.Max(pack.ListParts()))
+	require.Contains(t, dictionaryKey, "dictionary")
 	for _, damage := range []struct {
 		key, expected string
 		change        func([]byte) []byte
 	}{
 		{partKey, "corrupt", func(content []byte) []byte { content[0] ^= 1; return content }},
 		{partKey, "corrupt", func(content []byte) []byte { return content[:len(content)-1] }},
+		{dictionaryKey, "digest", func(content []byte) []byte { return content[8:] }},
 		{policyKey, "digest", func([]byte) []byte { return []byte("{}") }},
 		{indexKey, "corrupt", func(content []byte) []byte { return content[1:] }},
 		{indexKey, "stale", changeIndex(t, func(slots map[uint64]*archive.Slot) { delete(slots, 5) })},
@@ -160,7 +164,12 @@ func TestVerifyNamesEachDamagedObjectAndTheScrubReplacesMissingOnes(t *testing.T
 		require.ErrorContains(t, err, damage.expected)
 		undo()
 	}
-	for _, key := range []string{partKey, policyKey, indexKey, archive.GetManifestKey(0, 0)} {
+	for _, key := range []string{dictionaryKey, "", policyKey, indexKey, archive.GetManifestKey(0, 0)} {
+		if key == "" {
+			repaired, err := archive.NewEvidenceReader(objects, 0).OpenPack(t.Context(), 0)
+			require.NoError(t, err)
+			key = repaired.GetPartKey(repaired.ListParts()[0])
+		}
 		require.NoError(t, objects.Delete(t.Context(), key))
 		_, err := verifyEvidence(t, c, objects)
 		require.ErrorContains(t, err, key)

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/internal/archive"
@@ -14,6 +15,9 @@ import (
 
 // partBytes ends a part. Its last extent may exceed it.
 const partBytes = 32 << 20
+
+// typicalExtentBytes is the size of a claim with 13 rationales of 20 KB.
+const typicalExtentBytes = 110 << 10
 
 // packEdit changes one pack. Parts are written before the index that refers to them, and the index only if
 // nobody else has changed it. Until then their keys are only in memory, so an abandoned part reveals nothing.
@@ -26,7 +30,8 @@ type packEdit struct {
 	logSize             uint64
 	prefersOtherBuckets bool
 	// unreadable holds the record indexes whose slots refer to a missing object.
-	unreadable map[uint64]bool
+	unreadable   map[uint64]bool
+	missingParts map[string]bool
 
 	initialParts, writtenParts []string
 	partName                   string
@@ -83,15 +88,30 @@ func (e *packEdit) addExtent(ctx context.Context, slot *archive.Slot, bundle *ve
 	if err := e.createPolicy(ctx, bundle); err != nil {
 		return err
 	}
-	sealed, key, err := archive.SealExtent(bundle)
+	extent := archive.Extent{Part: e.partName, Offset: int64(len(e.part))}
+	part, key, dictionary, err := e.compressor.AppendExtent(e.part, bundle)
+	if err == nil && dictionary != nil {
+		extent.Dictionary, err = e.createDictionary(ctx, dictionary)
+	}
 	if err != nil {
 		return err
 	}
-	slot.Extents = append(slot.Extents, archive.Extent{Part: e.partName, Offset: int64(len(e.part)), Length: int64(len(sealed)), Key: key})
-	if e.part, e.isChanged = append(e.part, sealed...), true; len(e.part) < partBytes {
+	extent.Length, extent.Key = int64(len(part))-extent.Offset, key
+	if slot.Extents, e.part, e.isChanged = append(slot.Extents, extent), part, true; len(e.part) < partBytes {
 		return nil
 	}
 	return e.flushPart(ctx)
+}
+
+// createDictionary returns the name of the pack's copy of dictionary.
+func (e *packEdit) createDictionary(ctx context.Context, dictionary *archive.Dictionary) (string, error) {
+	for _, name := range slices.Concat(e.writtenParts, e.initialParts) {
+		if strings.HasPrefix(name, dictionary.NamePrefix) && !e.missingParts[name] {
+			return name, nil
+		}
+	}
+	name := dictionary.NamePrefix + rand.Text()
+	return name, e.writePart(ctx, name, dictionary.Stored)
 }
 
 func (e *packEdit) createPolicy(ctx context.Context, bundle *verify.AuditBundle) error {
@@ -110,10 +130,15 @@ func (e *packEdit) flushPart(ctx context.Context) error {
 	if len(e.part) == 0 {
 		return nil
 	}
-	// The name is random, so a conflict is the library's retry of a write that has succeeded.
-	err := ignoreError(e.objects.Put(ctx, e.pack.GetPartKey(e.partName), e.part, bucket.Absent), bucket.ErrConflict)
-	e.writtenParts, e.partName, e.part = append(e.writtenParts, e.partName), rand.Text(), nil
+	err := e.writePart(ctx, e.partName, e.part)
+	e.partName, e.part = rand.Text(), e.part[:0]
 	return err
+}
+
+func (e *packEdit) writePart(ctx context.Context, name string, content []byte) error {
+	e.writtenParts = append(e.writtenParts, name)
+	// The name is random, so a conflict is the library's retry of a write that has succeeded.
+	return ignoreError(e.objects.Put(ctx, e.pack.GetPartKey(name), content, bucket.Absent), bucket.ErrConflict)
 }
 
 // commitIndex stores the changes, and deletes the parts to which the stored index does not refer.

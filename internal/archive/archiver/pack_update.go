@@ -13,6 +13,9 @@ import (
 	"github.com/lorvane/quorate/verify"
 )
 
+// fetchedBundleCount bounds the bundles of one pack that are in memory with their uncompressed rationales.
+const fetchedBundleCount = 64
+
 // slotUpdate is a record for which the nodes may have something that its slot lacks.
 type slotUpdate struct {
 	event  *verify.Event
@@ -77,23 +80,23 @@ func (e *packEdit) updateSlots(ctx context.Context, events []*verify.Event) erro
 			slot.IsOpen, e.isChanged = false, true
 		}
 	}
-	if err := e.fetchBundles(ctx, updates); err != nil {
-		return err
-	}
-	for _, update := range updates {
-		if err := e.applyUpdate(ctx, update); err != nil {
+	e.part = slices.Grow(e.part, len(updates)*typicalExtentBytes)
+	for batch := range slices.Chunk(updates, fetchedBundleCount) {
+		if err := e.fetchBundles(ctx, batch); err != nil {
 			return err
 		}
-		update.bundle = nil
+		for _, update := range batch {
+			if err := e.applyUpdate(ctx, update); err != nil {
+				return err
+			}
+			update.bundle = nil
+		}
 	}
 	return nil
 }
 
 // fetchBundles sets the bundle of each update that the nodes have. It leaves out what the slot already holds.
 func (e *packEdit) fetchBundles(ctx context.Context, updates []*slotUpdate) error {
-	if len(updates) == 0 {
-		return nil
-	}
 	requests := make([]client.AuditRequest, len(updates))
 	for position, update := range updates {
 		requests[position] = client.AuditRequest{Event: update.event, Ballots: update.state.Ballots}

@@ -163,14 +163,10 @@ func unpackTokens(body []byte) (streams tokenStreams, err error) {
 	return streams, err
 }
 
-func decompressFrame(frame []byte) ([]byte, error) {
-	decoder, err := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(MaxSegmentBytes), zstd.WithDecoderConcurrency(1))
-	if err != nil {
-		return nil, err
-	}
-	defer decoder.Close()
-	return decoder.DecodeAll(frame, nil)
-}
+// zstdDecoder has valid options, and runs one call for each processor at a time.
+var zstdDecoder, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(MaxSegmentBytes), zstd.WithDecoderConcurrency(0))
+
+func decompressFrame(frame []byte) ([]byte, error) { return zstdDecoder.DecodeAll(frame, nil) }
 
 // ListTexts returns the replies of segment, up to the first malformed one.
 func ListTexts(segment []byte, loadDictionary DictionaryLoader) (texts [][]byte, _ error) {
