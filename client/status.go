@@ -86,6 +86,9 @@ func readStatus(ctx context.Context, c *quorumclient.Committee) (record.Status, 
 		replica.Stalled = health.Stalled
 		replica.ModelAvailable = replica.ModelAvailable && (health.ModelAvailable || !health.Reachable)
 	}
+	if status.ArchivedLogSize = nil; len(status.Archives) > 0 {
+		status.ArchivedLogSize = new(min(c.GetArchivedSize(), status.LogSize))
+	}
 	status.FaultBudget = record.NewFaultBudget(status.Replicas)
 	return status, nil
 }

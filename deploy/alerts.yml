@@ -118,6 +118,28 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations: {summary: "The data volume of {{ $labels.instance }} is nearly full. All nodes fill at the same rate."}
+      - alert: QuoratePaymentsAwaitArchive
+        expr: max without (archive) (quorate_archived_log_size) < quorate_certified_log_size offset 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} finds records of a minute ago in no bucket, so their payments wait."}
+      - alert: QuorateBucketBehind
+        expr: quorate_archived_log_size < ignoring (archive) group_left quorate_certified_log_size offset 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.archive }} lacks records of ten minutes ago."}
+      - alert: QuorateBucketUnreadable
+        expr: quorate_bucket_readable == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} cannot read {{ $labels.archive }}."}
+      - alert: QuorateArchivedClaimsBehind
+        expr: quorate_archiver_records{state="recent"} < ignoring (state) quorate_archiver_records{state="checkpoint"} offset 3m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.archive }} lacks the claims and rationales of records that are three minutes old."}
+      - alert: QuorateArchiverFailing
+        expr: increase(quorate_archiver_errors_total[5m]) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "The task {{ $labels.task }} keeps failing on {{ $labels.archive }}."}
       - alert: QuorateClockOffset
         expr: abs(quorate_clock_offset_seconds) > 30
         for: 30s

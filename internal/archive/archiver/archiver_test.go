@@ -117,6 +117,9 @@ func TestPaymentsWaitForTheArchiveThatTheAdminHasSet(t *testing.T) {
 	next, err := reader.ReadPayments(t.Context(), page.Cursor, 1000)
 	require.NoError(t, err)
 	require.Len(t, append(page.Payments, next.Payments...), archivedCount)
+	status, err := reader.GetCommitteeStatus(t.Context(), 0)
+	require.NoError(t, err)
+	require.Less(t, *status.ArchivedLogSize, status.LogSize)
 	startArchiver(t, c)
 	require.Eventually(t, func() bool { return countPayments() > archivedCount }, time.Minute, 50*time.Millisecond)
 }

@@ -50,6 +50,9 @@ func WriteStatus(output io.Writer, status *api.StatusResponse) error {
 	if len(status.Archives) > 0 {
 		fmt.Fprintf(table, "archive\t%s\n", joinText(status.Archives))
 	}
+	if size := status.ArchivedLogSize; size != nil && *size < status.LogSize {
+		fmt.Fprintf(table, "\tthe payments of the last %d records wait for quorate archiver\n", status.LogSize-*size)
+	}
 	names := make([]string, len(status.ClientKeys))
 	for index, key := range status.ClientKeys {
 		names[index] = key.Name
