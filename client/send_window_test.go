@@ -97,6 +97,31 @@ func TestFirstBurstOnFastLinksIsAdmittedInTwoRoundTrips(t *testing.T) {
 	})
 }
 
+func TestBurstOfLargeClaimsWaitsForOrderingThatIsFast(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		// A quarter of the burst, at a quarter of the ordering budgets of nine entry nodes.
+		f := newFixture(t)
+		f.limitOrdering(9*3<<20/4, 400*time.Millisecond)
+		for _, pending := range f.enqueueBurst(f.newClient(clientKey, Options{}), "A", burstCount/4, 60_000) {
+			require.NoError(t, pending.WaitAdmitted())
+		}
+	})
+}
+
+func TestRepeatOfAPendingClaimIsNotOrderedAgain(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		signedCount := f.limitOrdering(rate.Inf, 100*time.Millisecond)
+		c := f.newClient(clientKey, Options{})
+		first, repeat := mustGet(c.Submit(f.ctx, newClaim("A"))), mustGet(c.Submit(f.ctx, newClaim("A")))
+		require.EqualValues(t, 1, signedCount.Load())
+		mustGet(c.Submit(WithTokenName(f.ctx, "other"), newClaim("A")))
+		require.EqualValues(t, 2, signedCount.Load(), "only the ledger knows what another token may do")
+		f.releaseVotes()
+		require.Equal(t, mustGet(first.Wait(f.ctx)), mustGet(repeat.Wait(f.ctx)))
+	})
+}
+
 func TestFullSendWindowRefusesSuccessorsButNoDuplicateInFlight(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		f := newFixture(t)

@@ -31,6 +31,8 @@ type follower struct {
 type Waiter struct {
 	digest         claim.Digest
 	referenceCount int
+	// admittedToken is the token of a submission whose admission a quorum has reported, or nil.
+	admittedToken *string
 	// decision is set before decided is closed, unless the log generation has changed.
 	Decided  chan struct{}
 	Decision *ProvenRecord
@@ -65,6 +67,23 @@ func (f *follower) ReleaseWaiter(w *Waiter) {
 	if w.referenceCount--; w.referenceCount == 0 && f.waiters[w.digest] == w {
 		delete(f.waiters, w.digest)
 	}
+}
+
+// MarkAdmitted records that a quorum has reported the admission of the claim of w, submitted with token.
+func (f *follower) MarkAdmitted(w *Waiter, token string) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	w.admittedToken = &token
+}
+
+// FindAdmittedWaiter returns the waiter for digest if it is marked with token, and otherwise nil. It needs no release.
+func (f *follower) FindAdmittedWaiter(digest claim.Digest, token string) *Waiter {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if w := f.waiters[digest]; w != nil && w.admittedToken != nil && *w.admittedToken == token {
+		return w
+	}
+	return nil
 }
 
 // InspectWaiters returns the number of waiters, and whether one of them waits for digest.

@@ -14,6 +14,22 @@ import (
 // of 2,000 takes four round trips.
 const maxRefusalQueryCount = 512
 
+// tryJoinPendingClaim resolves s without ordering it if this client has had the same claim admitted, and a quorum still lacks its
+// decision. A caller waits for a slow model by repeating its submission, which every node would otherwise store again.
+func (b *Submitter) tryJoinPendingClaim(s *submission) bool {
+	c := b.committee
+	waiter := c.Follower.FindAdmittedWaiter(s.digest, s.tokenName)
+	if waiter == nil || s.authorization.renewExpiry(s.ctx) != nil {
+		return false
+	}
+	if _, err := c.ReadNewest(s.ctx, s.key.claimID, quorumclient.SelectAttempt(s.key.claimID, s.key.attempt)); !errors.Is(err, quorumclient.ErrPending) {
+		return false
+	}
+	s.pending.waiter = waiter
+	s.pending.resolveAdmission(nil)
+	return true
+}
+
 // resolveDuplicate reports the admission of s together with the decision that it may already
 // have. If the attempt is still pending, the follower delivers the decision.
 func resolveDuplicate(c *quorumclient.Committee, s *submission) {

@@ -120,6 +120,7 @@ func (b *Submitter) countAdmissionLocked(n *quorumclient.Node, l *link, receipt 
 	s.isAttemptTaken, s.earlier = true, nil
 	b.finishLocked(s, true)
 	if isUndecided {
+		b.committee.Follower.MarkAdmitted(s.pending.waiter, s.tokenName)
 		s.pending.resolveAdmission(nil)
 	} else {
 		go resolveDuplicate(b.committee, s)

@@ -20,6 +20,8 @@ const (
 	windowDecayTime = 2 * time.Second
 	// SendQueueTimeout limits the wait for the window. With the wait timeout and the expiry, it leaves 3 s of the promised 30 s for ordering.
 	SendQueueTimeout = 2 * time.Second
+	// The ordering budgets of nine entry nodes carry a burst of maxBurstCount claims of 60 KB in burstQueueTimeout.
+	maxBurstCount, burstQueueTimeout = 2400, 7 * time.Second
 	// abandonedTimeout is the time after which a batch that is no longer resent counts as lost.
 	abandonedTimeout = 10 * time.Second
 )
@@ -35,9 +37,13 @@ type sendWindow struct {
 }
 
 // getQueueTimeout is short while claims are being refused. The queue is then a standing one, and only adds to each wait.
-func (w *sendWindow) getQueueTimeout(now time.Time) time.Duration {
-	if now.Sub(w.lastRefusalTime) < SendQueueTimeout {
+// It is long for a burst of queuedCount claims if ordering has proved fast, which leaves only their size as the cause.
+func (w *sendWindow) getQueueTimeout(now time.Time, queuedCount int) time.Duration {
+	switch {
+	case now.Sub(w.lastRefusalTime) < SendQueueTimeout:
 		return SendQueueTimeout / 8
+	case queuedCount <= maxBurstCount && w.getSize(now) >= burstWindowBytes/2:
+		return burstQueueTimeout
 	}
 	return SendQueueTimeout
 }

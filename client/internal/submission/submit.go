@@ -35,6 +35,9 @@ func (b *Submitter) Submit(ctx context.Context, subject *claim.Claim) (*Pending,
 	if err != nil {
 		return nil, err
 	}
+	if b.tryJoinPendingClaim(s) {
+		return s.pending, nil
+	}
 	if _, err := b.submitInOrder(s); err != nil {
 		return nil, err
 	}

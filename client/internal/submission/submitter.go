@@ -359,7 +359,7 @@ func (b *Submitter) deferHistoryLocked(h *history, now time.Time) {
 	b.scheduled = append(b.scheduled, h)
 	wakeup.Send(b.wake)
 	s := h.queue[0]
-	if now.Sub(h.scheduleTime) < b.window.getQueueTimeout(now) || !s.isPrepared || s.wasSigned || s.isAttemptTaken || s.resolution != nil {
+	if now.Sub(h.scheduleTime) < b.window.getQueueTimeout(now, b.unadmittedLive.submissionCount) || !s.isPrepared || s.wasSigned || s.isAttemptTaken || s.resolution != nil {
 		return
 	}
 	if _, isInFlight := b.committee.Follower.InspectWaiters(s.digest); !isInFlight {
