@@ -68,6 +68,43 @@ func TestBulkRowsOutlastTheRetryTimeoutAndUseTheCapacityWithFewRefusals(t *testi
 	})
 }
 
+// slowGateway decides each claim latency after its first request.
+type slowGateway struct {
+	*fakeGateway
+	latency                 time.Duration
+	decisionTimes           sync.Map
+	openCount, surplusCount atomic.Int64
+}
+
+func (g *slowGateway) PostClaim(ctx context.Context, subject *claim.Claim, wait time.Duration) (*verify.Result, error) {
+	defer g.openCount.Add(-1)
+	if g.openCount.Add(1) > maxLongPollCount+maxAdmissionCount {
+		g.surplusCount.Add(1)
+	}
+	decisionTime, _ := g.decisionTimes.LoadOrStore(subject.ID, time.Now().Add(g.latency))
+	if time.Sleep(max(time.Second, min(wait, time.Until(decisionTime.(time.Time))))); time.Now().Before(decisionTime.(time.Time)) {
+		return nil, client.ErrPending
+	}
+	return g.fakeGateway.PostClaim(ctx, subject, wait)
+}
+
+func TestClaimsInFlightNeedNoConnectionEach(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rowCount = 15_000
+		gateway, startTime := &slowGateway{fakeGateway: newFakeGateway(injectNothing), latency: 80 * time.Second}, time.Now()
+		rows := func(yield func(Row, error) bool) {
+			for index := range rowCount {
+				if claimID := fmt.Sprint("C", index); !yield(Row{ClaimID: claimID, Claim: &claim.Claim{Terms: claim.Terms{ID: claimID, Attempt: 1}}}, nil) {
+					return
+				}
+			}
+		}
+		require.NoError(t, Submit(t.Context(), gateway, rows, SubmitOptions{Concurrency: rowCount, IsBulk: true}, func(outcome Outcome) error { return outcome.Err }))
+		require.Zero(t, gateway.surplusCount.Load())
+		require.Less(t, time.Since(startTime), gateway.latency+4*maxBackoff)
+	})
+}
+
 func TestAmendmentNamesThePrecedingRowOfItsHistory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var mutex sync.Mutex

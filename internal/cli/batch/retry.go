@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/internal/concurrency/delay"
@@ -19,6 +21,9 @@ import (
 const (
 	initialBackoff = 250 * time.Millisecond
 	maxBackoff     = 4 * time.Second
+	// Each open request takes a connection of HTTP/1.1, of which the gateway, a proxy and the ports of a host allow only some thousands.
+	// At most maxLongPollCount submissions wait for their decision, and maxAdmissionCount others for their admission.
+	maxLongPollCount, maxAdmissionCount = 8192, 4096
 )
 
 // poster retries the requests of one run.
@@ -27,6 +32,8 @@ type poster struct {
 	retryTimeout time.Duration
 	// limiter is needed only for bulk submissions.
 	limiter *rowLimiter
+	// These are needed only for submissions.
+	longPolls, admissions *semaphore.Weighted
 	// successCount counts the requests that the gateway answered with 200 or 202, and the bulk ones that it answered with 429.
 	successCount atomic.Uint64
 	hasResponded atomic.Bool
@@ -39,13 +46,31 @@ func (p *poster) postWithRetries(ctx context.Context, subject *claim.Claim, retu
 	if returnAtAdmission {
 		wait = 0
 	}
+	isAdmitted := false
 	err = p.sendWithRetries(ctx, NewLongPoll(wait, func(ctx context.Context, wait time.Duration) (err error) {
-		if result, err = p.gateway.PostClaim(ctx, subject, wait); returnAtAdmission && errors.Is(err, client.ErrPending) {
+		result, err = p.postClaim(ctx, subject, wait, isAdmitted)
+		if isAdmitted = isAdmitted || errors.Is(err, client.ErrPending); returnAtAdmission && isAdmitted {
 			return nil
 		}
 		return err
 	}))
 	return result, p.attributeFailure(ctx, err)
+}
+
+// postClaim makes one request. While all long polls are in use, a new claim is only admitted, and an admitted one awaits its turn.
+func (p *poster) postClaim(ctx context.Context, subject *claim.Claim, wait time.Duration, isAdmitted bool) (_ *verify.Result, err error) {
+	slots := p.longPolls
+	if wait > 0 && isAdmitted {
+		err = slots.Acquire(ctx, 1)
+	} else if wait == 0 || !slots.TryAcquire(1) {
+		slots, wait = p.admissions, 0
+		err = slots.Acquire(ctx, 1)
+	}
+	if err != nil {
+		return nil, context.Cause(ctx)
+	}
+	defer slots.Release(1)
+	return p.gateway.PostClaim(ctx, subject, wait)
 }
 
 // NewLongPoll returns a request that calls send with wait, or with 0 after a failure. That response ends the retry timeout at once,
@@ -60,6 +85,13 @@ func NewLongPoll(wait time.Duration, send func(ctx context.Context, wait time.Du
 			nextWait = wait
 		}
 		return err
+	}
+}
+
+func newPoster(gateway Gateway, retryTimeout time.Duration, limiter *rowLimiter) *poster {
+	return &poster{
+		gateway: gateway, retryTimeout: retryTimeout, limiter: limiter,
+		longPolls: semaphore.NewWeighted(maxLongPollCount), admissions: semaphore.NewWeighted(maxAdmissionCount),
 	}
 }
 

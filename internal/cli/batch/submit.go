@@ -97,7 +97,7 @@ func Submit(ctx context.Context, gateway Gateway, rows iter.Seq2[Row, error], op
 	defer cancel(nil)
 	limiter := newRowLimiter(options.Concurrency)
 	s := &submitter{
-		poster:         &poster{gateway: gateway, retryTimeout: options.RetryTimeout, limiter: limiter},
+		poster:         newPoster(gateway, options.RetryTimeout, limiter),
 		limiter:        limiter,
 		isBulk:         options.IsBulk,
 		liveRowCount:   options.LiveRowCount,

@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -18,14 +19,23 @@ type lingeringListener struct {
 	net.Listener
 	timeout  time.Duration
 	maxBytes int64
+	// A connection beyond maxOpenCount, unless that is 0, is closed at once. In the backlog, its request could run after its caller has left.
+	maxOpenCount int64
+	openCount    atomic.Int64
 }
 
 func (l *lingeringListener) Accept() (net.Conn, error) {
-	connection, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
+	for {
+		connection, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		if l.maxOpenCount == 0 || l.openCount.Load() < l.maxOpenCount {
+			l.openCount.Add(1)
+			return &lingeringConnection{TCPConn: connection.(*net.TCPConn), listener: l}, nil
+		}
+		_ = connection.Close() // Nothing was written.
 	}
-	return &lingeringConnection{TCPConn: connection.(*net.TCPConn), listener: l}, nil
 }
 
 type lingeringConnection struct {
@@ -45,6 +55,7 @@ func (c *lingeringConnection) Close() (err error) {
 
 // discardInput releases the socket when the client has closed its side or a limit is reached.
 func (c *lingeringConnection) discardInput() {
+	defer c.listener.openCount.Add(-1)
 	defer c.TCPConn.Close()
 	// A read deadline would not be a bound, because a handler that is still running can reset it.
 	defer time.AfterFunc(c.listener.timeout, func() { _ = c.TCPConn.Close() }).Stop()

@@ -111,3 +111,19 @@ func TestEachLimitEndsAnEndlessUpload(t *testing.T) {
 		require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
 	}
 }
+
+func TestConnectionBeyondTheLimitIsClosedUntilAnotherHasEnded(t *testing.T) {
+	listener := &lingeringListener{Listener: listenOnLoopback(t), timeout: time.Hour, maxBytes: 1 << 20, maxOpenCount: 1}
+	server := &http.Server{Handler: http.NotFoundHandler()}
+	go func() { _ = server.Serve(listener) }()
+	defer server.Close()
+	first, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	isServed := func() bool {
+		response, err := http.Get("http://" + listener.Addr().String())
+		return err == nil && response.Body.Close() == nil
+	}
+	require.False(t, isServed())
+	require.NoError(t, first.Close())
+	require.Eventually(t, isServed, time.Minute, time.Millisecond)
+}
