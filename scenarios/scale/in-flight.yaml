@@ -7,4 +7,5 @@ answer_window: 110s
 load: {rate: 310, max_in_flight: 30000, amendment_fraction: 0}
 models:
   rationale_bytes: 200
+  settings: {max_concurrency: 30000}
   defaults: {latency: {min: 25s, median: 80s, p99: 100s, max: 100s}}

@@ -57,10 +57,8 @@ func NewCollector(view *clusterview.View, store Store, links *transport.Links) *
 // CollectRequest describes one call of CollectShards.
 type CollectRequest struct {
 	Segments []*wire.ShardSummary
-	// Holders are asked in this order: FirstCount at once, then as many as are needed, and after
-	// HedgeDelay all.
+	// Holders are asked in this order: as many as are needed, and after HedgeDelay all.
 	Holders    []int
-	FirstCount int
 	HedgeDelay time.Duration
 	// RetryInterval, unless it is 0, is the pause after which a needed holder whose call has failed is asked again.
 	RetryInterval time.Duration
@@ -143,7 +141,7 @@ func (s *Collector) CollectShards(ctx context.Context, request CollectRequest) [
 	pauses := make([]time.Duration, cluster.MaxReplicaCount)
 	hedge := time.After(request.HedgeDelay)
 	minPendingCount, pendingCount, endedCount := 1, 0, 0
-	for neededCount := max(request.FirstCount, holders.FaultLimit+1); neededCount > 0; {
+	for neededCount := holders.FaultLimit + 1; neededCount > 0; {
 		for ; len(unasked) > 0 && pendingCount < max(neededCount, minPendingCount); pendingCount++ {
 			holder := unasked[0]
 			unasked = unasked[1:]

@@ -134,7 +134,6 @@ func (s *Retriever) collectSegment(ctx context.Context, deadline time.Time, id c
 	}
 	defer finishDownload()
 	segments := []*wire.ShardSummary{{Author: id.Author, Segment: id.Number}}
-	// The answers of a quorum rebuild a segment of either code or show its absence, in one round trip.
 	quorum := s.GetQuorum()
 	// Requested shards use the links even if their calls are canceled, so neither ctx nor deadline releases the slot.
 	collectContext, cancel := context.WithTimeout(s.ctx, Timeout)
@@ -151,7 +150,7 @@ func (s *Retriever) collectSegment(ctx context.Context, deadline time.Time, id c
 		return true
 	}
 	result := s.collector.CollectShards(collectContext, CollectRequest{
-		Segments: segments, Holders: s.collector.RankHolders(), FirstCount: quorum, HedgeDelay: s.downloads.getHedgeDelay(),
+		Segments: segments, Holders: s.collector.RankHolders(), HedgeDelay: s.downloads.getHedgeDelay(),
 		RetryInterval: transport.StreamRetryInterval, ReportQuorum: reportQuorum, Decode: decode,
 	})[0]
 	switch {
