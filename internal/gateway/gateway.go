@@ -17,6 +17,7 @@ import (
 	"github.com/lorvane/quorate/client/report"
 	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/internal/config/deployment"
+	"github.com/lorvane/quorate/internal/config/descriptors"
 	"github.com/lorvane/quorate/internal/gateway/api"
 	"github.com/lorvane/quorate/internal/gateway/console"
 	"github.com/lorvane/quorate/internal/transport/httpserver"
@@ -105,7 +106,7 @@ func Run(ctx context.Context, config *deployment.GatewayConfig, options Options)
 		server.TLSConfig = certificates.startServing(requestContext, routes.metrics.registry, logger)
 	}
 	serveErrors := make(chan error, 1)
-	go func() { serveErrors <- httpserver.Serve(server, listener) }()
+	go func() { serveErrors <- httpserver.Serve(server, listener, descriptors.GetGatewayConnectionLimit()) }()
 	logger.Info("gateway listening", "address", listener.Addr().String(), "tls", certificates != nil, "cluster", config.Cluster.ID)
 	if err := waitForShutdown(ctx, serveErrors, clusterClient); err != nil {
 		return errors.Join(err, server.Close())

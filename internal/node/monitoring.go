@@ -121,6 +121,6 @@ func (n *node) serveMonitoring(fail func(error)) (stop func(), err error) {
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
-	go func() { fail(httpserver.Serve(server, listener)) }()
+	go func() { fail(httpserver.Serve(server, listener, 0)) }()
 	return func() { _ = server.Close() }, nil
 }

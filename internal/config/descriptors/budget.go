@@ -10,8 +10,8 @@ const maxUsefulLimit = 1 << 20
 // GetModelConnectionLimit returns the most connections that a node may open to its model endpoint.
 func GetModelConnectionLimit() int { return getProcessLimit() / 2 }
 
-// GetServedConnectionLimit returns the most connections that an HTTP server accepts. A gateway needs the rest for its files and nodes.
-func GetServedConnectionLimit() int { return getProcessLimit() * 3 / 4 }
+// GetGatewayConnectionLimit returns the most connections that a gateway accepts. It needs the rest for its files and nodes.
+func GetGatewayConnectionLimit() int { return getProcessLimit() * 3 / 4 }
 
 // GetDatabaseFileLimit returns the most files that each of a node's two databases may keep open.
 func GetDatabaseFileLimit() int { return min(getProcessLimit()/8, 512) }

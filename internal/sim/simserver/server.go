@@ -84,7 +84,7 @@ func Serve(ctx context.Context, listener net.Listener, s *scenario.Scenario, tls
 	if tlsConfig != nil {
 		err = httpServer.ServeTLS(listener, "", "")
 	} else {
-		err = httpserver.Serve(httpServer, listener)
+		err = httpserver.Serve(httpServer, listener, 0)
 	}
 	if errors.Is(err, http.ErrServerClosed) {
 		return nil

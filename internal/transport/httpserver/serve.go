@@ -12,15 +12,14 @@ import (
 	"net"
 	"net/http"
 	"time"
-
-	"github.com/lorvane/quorate/internal/config/descriptors"
 )
 
 // Serve replaces server.Handler with a wrapper and serves on listener, with TLS if server.TLSConfig
 // is set. It returns the error of server.Serve. With TLS, the handler of a POST must call ReleaseNextRequest.
-func Serve(server *http.Server, listener net.Listener) error {
+// A maxConnectionCount of 0 sets no limit.
+func Serve(server *http.Server, listener net.Listener, maxConnectionCount int) error {
 	server.Handler = closeOnUnreadBody(server.Handler)
-	listener = &lingeringListener{Listener: listener, timeout: lingerTimeout, maxBytes: maxLingerBytes, maxOpenCount: int64(descriptors.GetServedConnectionLimit())}
+	listener = &lingeringListener{Listener: listener, timeout: lingerTimeout, maxBytes: maxLingerBytes, maxOpenCount: int64(maxConnectionCount)}
 	if server.TLSConfig != nil {
 		ctx := context.Background()
 		if server.BaseContext != nil {

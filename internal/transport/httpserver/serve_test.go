@@ -35,7 +35,7 @@ func startServer(t *testing.T, tlsConfig *tls.Config) string {
 		http.Error(writer, "refused", http.StatusTooManyRequests)
 	})}
 	serveErrors := make(chan error, 1)
-	go func() { serveErrors <- Serve(server, listener) }()
+	go func() { serveErrors <- Serve(server, listener, 0) }()
 	t.Cleanup(func() {
 		_ = server.Close()
 		require.ErrorIs(t, <-serveErrors, http.ErrServerClosed)

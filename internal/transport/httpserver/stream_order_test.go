@@ -37,7 +37,7 @@ func TestStreamsReachTheirHandlersInOrder(t *testing.T) {
 	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	go func() { _ = Serve(server, listener) }()
+	go func() { _ = Serve(server, listener, 0) }()
 	defer server.Close()
 	roots := certificateSource.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs
 	connection, err := tls.Dial("tcp", listener.Addr().String(), &tls.Config{RootCAs: roots, NextProtos: []string{http2.NextProtoTLS}})
