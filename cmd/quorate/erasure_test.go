@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"crypto/rand"
+	"encoding/base64"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -18,11 +19,16 @@ import (
 	"testing"
 	"time"
 
+	"github.com/go-json-experiment/json"
+	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/internal/archive"
+	"github.com/lorvane/quorate/internal/archive/bucket"
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/node/rationale/codec"
 	"github.com/lorvane/quorate/internal/node/rationale/shardstore"
@@ -33,12 +39,15 @@ import (
 	"github.com/lorvane/quorate/verify"
 )
 
+const zstdMagic = "\x28\xb5\x2f\xfd"
+
 // erasureCluster has decided many claims at once, so that they share blocks and segments.
 type erasureCluster struct {
 	*restoredCluster
 	claims []*claim.Claim
 	// secrets are random, so the store's compression, which only replaces repetitions, leaves them as they are.
-	secrets []string
+	secrets           []string
+	bucketDirectories []string
 }
 
 func (c *erasureCluster) addSecret() string {
@@ -46,17 +55,26 @@ func (c *erasureCluster) addSecret() string {
 	return c.secrets[len(c.secrets)-1]
 }
 
-// listFilesWithSecrets searches the whole deployment, with its logs and its bucket.
+// listFilesWithSecrets searches the whole deployment and its buckets, whose compressed objects it decompresses.
 func (c *erasureCluster) listFilesWithSecrets() (paths []string) {
-	require.NoError(c.t, filepath.WalkDir(c.directory, func(path string, _ fs.DirEntry, _ error) error {
-		content, _ := os.ReadFile(path) // A node may have removed it.
-		if slices.ContainsFunc(c.secrets, func(secret string) bool {
-			return bytes.Contains(content, []byte(secret[:13])) || bytes.Contains(content, []byte(secret[13:]))
-		}) {
-			paths = append(paths, path)
-		}
-		return nil
-	}))
+	for _, directory := range append([]string{c.directory}, c.bucketDirectories...) {
+		require.NoError(c.t, filepath.WalkDir(directory, func(path string, _ fs.DirEntry, _ error) error {
+			content, _ := os.ReadFile(path) // A process may have removed it.
+			if start := bytes.Index(content, []byte(zstdMagic)); start >= 0 && directory != c.directory {
+				decoder, err := zstd.NewReader(bytes.NewReader(content[start:]))
+				require.NoError(c.t, err)
+				defer decoder.Close()
+				decompressed, _ := io.ReadAll(decoder)
+				content = append(content, decompressed...)
+			}
+			if slices.ContainsFunc(c.secrets, func(secret string) bool {
+				return bytes.Contains(content, []byte(secret[:13])) || bytes.Contains(content, []byte(secret[13:]))
+			}) {
+				paths = append(paths, path)
+			}
+			return nil
+		}))
+	}
 	return paths
 }
 
@@ -127,15 +145,51 @@ func (c *erasureCluster) eraseHistory(claimID string) {
 
 func TestErasedHistoryLeavesNoTextInAnyFile(t *testing.T) {
 	selection.SkipUnlessSelected(t)
+	t.Run("without a bucket", func(t *testing.T) { checkErasure(t, nil) })
+	t.Run("with two buckets", func(t *testing.T) { checkErasure(t, []string{t.TempDir(), t.TempDir()}) })
+}
+
+// readArchiveKeys returns the keys with which a bucket has encrypted the evidence of a record, as its index encodes them.
+func (c *erasureCluster) readArchiveKeys(directory string, recordIndex uint64) (keys []string) {
+	objects, err := bucket.Open("file://" + directory)
+	require.NoError(c.t, err)
+	require.Eventually(c.t, func() bool {
+		pack, err := archive.NewEvidenceReader(objects, 0).OpenPack(c.t.Context(), recordIndex)
+		if err != nil || pack.Slots[recordIndex] == nil {
+			return false
+		}
+		for _, extent := range pack.Slots[recordIndex].Extents {
+			keys = append(keys, base64.StdEncoding.EncodeToString(extent.Key))
+		}
+		return keys != nil
+	}, 2*time.Minute, 100*time.Millisecond)
+	return keys
+}
+
+func checkErasure(t *testing.T, bucketDirectories []string) {
 	c := &erasureCluster{restoredCluster: &restoredCluster{localCluster: newLocalCluster(t), processes: map[string]*exec.Cmd{}}}
+	c.bucketDirectories = bucketDirectories
 	t.Cleanup(c.killAll)
-	requireProcessSuccess(t, "init", c.directory, "--scenario", c.scenarioPath, "--base-port", strconv.Itoa(c.ports.FirstPort))
-	c.startAll()
+	var policy map[string]any
+	require.NoError(t, json.Unmarshal(checker.GetDefaultPolicy().GetDocument(), &policy))
+	policy["facts"] = []any{map[string]string{"name": "insured", "type": "string"}}
+	document, err := json.Marshal(policy)
+	require.NoError(t, err)
+	arguments := []string{"init", c.directory, "--scenario", c.scenarioPath, "--base-port", strconv.Itoa(c.ports.FirstPort), "--policy", writeTemporaryFile(t, string(document))}
+	for _, directory := range bucketDirectories {
+		arguments = append(arguments, "--archive", "file://"+directory)
+	}
+	requireProcessSuccess(t, arguments...)
+	if c.startAll(); bucketDirectories != nil {
+		c.processes["archiver"] = newProcess(t, "archiver", c.getPath(gatewayName))
+		require.NoError(t, c.processes["archiver"].Start())
+	}
 	var submissions sync.WaitGroup
 	for index := range 400 {
 		subject := testcluster.NewClaim(index)
 		if c.claims = append(c.claims, subject); index == 200 {
 			subject.Narrative += c.addSecret()
+			subject.DeclaredFacts = claim.DeclaredFacts(fmt.Sprintf(`{"insured":%q}`, c.addSecret()))
 		}
 		submissions.Go(func() {
 			for statusCode := 0; statusCode != http.StatusOK; time.Sleep(10 * time.Millisecond) {
@@ -154,7 +208,7 @@ func TestErasedHistoryLeavesNoTextInAnyFile(t *testing.T) {
 	var resolution verify.Event
 	c.requestJSON("/v1/claims/"+overturn.ID+"/resolution", fmt.Sprintf(`{"expected_sequence": %d, "verdict": "approve", "payout_cents": 100,
 		"reason_codes": ["COVERED_LOSS"], "allow_decrease": true, "note": %q, "claim": %s}`, before.Sequence, c.addSecret(), overturn.Encode()), &resolution)
-	require.Equal(t, c.secrets[2], resolution.Note.Text)
+	require.Equal(t, c.secrets[3], resolution.Note.Text)
 
 	adminDirectory := c.getPath("admin")
 	requireProcessSuccess(t, "admin", "add-legal-hold", adminDirectory, erasedID)
@@ -170,6 +224,10 @@ func TestErasedHistoryLeavesNoTextInAnyFile(t *testing.T) {
 	require.Contains(t, strings.Join(c.listFilesWithSecrets(), " "), c.getDataPath(nodeNames[0]), "the search must find a text that exists")
 	shardCount, _ := c.countRationaleShards(nodeNames[0], &audit)
 	require.Positive(t, shardCount)
+	for _, directory := range bucketDirectories {
+		c.secrets = slices.Concat(c.secrets, c.readArchiveKeys(directory, audit.Result.Certificate.Index), c.readArchiveKeys(directory, resolution.Certificate.Index))
+		require.Contains(t, strings.Join(c.listFilesWithSecrets(), " "), directory)
+	}
 
 	// Node 0 is down during the erasure, and node 1 then loses its disk.
 	c.eraseHistory(erasedID)
@@ -188,6 +246,7 @@ func TestErasedHistoryLeavesNoTextInAnyFile(t *testing.T) {
 	for ; len(c.listFilesWithSecrets()) > 0; erasureCount++ {
 		require.Less(t, erasureCount, maxFurtherErasureCount, "%v", c.listFilesWithSecrets())
 		c.eraseHistory(c.claims[erasureCount].ID)
+		time.Sleep(300 * time.Millisecond) // The archiver replaces its snapshots every 10 s.
 	}
 	t.Logf("no file had the text after %d further erasures and %v", erasureCount, time.Since(start))
 	c.waitForMetric("quorate_archive_incomplete 0", nodeNames...)
@@ -197,7 +256,13 @@ func TestErasedHistoryLeavesNoTextInAnyFile(t *testing.T) {
 	for _, name := range nodeNames {
 		shardCount, otherReplyCount := c.countRationaleShards(name, &audit)
 		require.Zero(t, shardCount, name)
-		require.Positive(t, otherReplyCount, "the erased replies must have shared a segment")
+		require.True(t, otherReplyCount > 0 || bucketDirectories != nil, "the erased replies must have shared a segment")
+	}
+	for _, directory := range bucketDirectories {
+		require.EventuallyWithT(t, func(attempt *assert.CollectT) {
+			_, stderr, exitCode := runProcess(t, "archive", "verify", "--archive", "file://"+directory, "--cluster", c.getPath("cluster.json"))
+			assert.Zero(attempt, exitCode, stderr)
+		}, 2*time.Minute, time.Second)
 	}
 
 	var after client.History

@@ -247,3 +247,29 @@ func TestCodeOfEarlierPolicyIsUsableWithoutAuditScope(t *testing.T) {
 	s.clickElement("#resolve")
 	s.waitForTexts("#resolution code", "SUSPECTED_FRAUD")
 }
+
+func TestClaimPageShowsALegalHoldAndAnErasure(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	s := startSession(t, 1)
+	s.decideClaim("BULK-1", claim.Abort)
+	_, err := s.gateway.Resolve(t.Context(), record.ResolutionRequest{ClaimID: "BULK-1", ExpectedSequence: 1, Action: record.KeepTotal, Note: "A private note."}, nil)
+	require.NoError(t, err)
+	session := s.openAdminSession()
+	changeHistory := func(action string) {
+		require.Eventually(t, func() bool {
+			_, err := session.ChangeHistory(t.Context(), action, "BULK-1")
+			return err == nil
+		}, time.Minute, 100*time.Millisecond)
+	}
+	changeHistory(record.ActionAddLegalHold)
+	s.openClaim(s.cluster.Token, "BULK-1")
+	s.waitForTexts("#resolution .quoted", "A private note.")
+	require.Contains(t, s.readTexts("#legal-hold")[0], "under a legal hold since")
+	changeHistory(record.ActionRemoveLegalHold)
+	changeHistory(record.ActionEraseHistory)
+	s.clickElement("#sign-out")
+	s.openClaim(s.cluster.Token, "BULK-1")
+	s.waitForTexts("#resolution p.muted", "The note was erased.")
+	require.Contains(t, s.readTexts("#erased")[0], "This history was erased")
+	s.checkPage("erased")
+}
