@@ -39,7 +39,7 @@ func TestRestartedReplicaRequestsNoStoredRound(t *testing.T) {
 
 func TestHighestHeadersSurviveARestartAndPruning(t *testing.T) {
 	f := newOrderingFixture(t)
-	blocks := f.orderer.blocks
+	blocks := f.blocks
 	requireSameAfterRestart := func() {
 		reopened, err := openBlockStore(blocks.store, len(blocks.highest), 0)
 		require.NoError(t, err)
