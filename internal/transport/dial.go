@@ -142,6 +142,6 @@ func WithDialer(dial Dialer) grpc.DialOption {
 			return nil, err
 		}
 		allowance, _ := allowancesByAddress.LoadOrStore(address, new(atomic.Int64))
-		return &silenceDetector{Conn: connection, allowance: allowance.(*atomic.Int64)}, nil
+		return &silenceDetector{Conn: wrapSocket(connection), allowance: allowance.(*atomic.Int64)}, nil
 	})
 }

@@ -63,7 +63,7 @@ type limitedCredentials struct {
 }
 
 func (c limitedCredentials) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	connection, information, err := c.TransportCredentials.ServerHandshake(raw)
+	connection, information, err := c.TransportCredentials.ServerHandshake(wrapSocket(raw))
 	if err != nil {
 		return nil, nil, err
 	}
