@@ -16,7 +16,7 @@ import (
 
 const (
 	// The dispatch interval bounds the rate of batches, each of which costs every node a signature
-	// verification and a receipt. It is a sixteenth of the admission latency, within these bounds. A
+	// verification and a receipt. It is an eighth of the admission latency, within these bounds. A
 	// submission after an idle interval leaves at once.
 	minDispatchInterval = 4 * time.Millisecond
 	maxDispatchInterval = 25 * time.Millisecond

@@ -301,7 +301,7 @@ func (b *Submitter) DispatchSubmissions() {
 func (b *Submitter) getDispatchInterval() time.Duration {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return min(max(b.admissionLatency/16, minDispatchInterval), maxDispatchInterval)
+	return min(max(b.admissionLatency/8, minDispatchInterval), maxDispatchInterval)
 }
 
 func (b *Submitter) buildDeliveries(canSend bool) []*delivery {

@@ -43,8 +43,12 @@ func (l *Ledger) parseClaim(encoded []byte) parsedClaim {
 
 // verifyBatch parses the claims only if the batch is signed by an authorized client.
 func (l *Ledger) verifyBatch(batch *wire.SubmissionBatch) (verified verifiedBatch) {
-	verified.hasValidSignature = signing.Verify(batch.ClientKey, signing.DomainSubmission, l.membership.Origin, signing.HashSubmissionBatch(batch), batch.Signature)
-	if verified.hasValidSignature && l.GetClients().ContainsKey(batch.ClientKey) {
+	verify, isAuthorized := signing.VerifyMessage, l.GetClients().ContainsKey(batch.ClientKey)
+	if isAuthorized {
+		verify = signing.VerifyReplicaMessage
+	}
+	message := signing.BuildMessage(signing.DomainSubmission, l.membership.Origin, signing.HashSubmissionBatch(batch))
+	if verified.hasValidSignature = verify(batch.ClientKey, message, batch.Signature); verified.hasValidSignature && isAuthorized {
 		verified.claims = make([]parsedClaim, len(batch.Submissions))
 		for index, submission := range batch.Submissions {
 			if len(submission.Resolution) == 0 {

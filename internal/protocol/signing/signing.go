@@ -57,7 +57,7 @@ func VerifyMessage(key ed25519.PublicKey, message, signature []byte) bool {
 }
 
 // VerifyReplicaMessage is VerifyMessage in half of the time. It caches the decoded key, which must
-// therefore come from a membership, and never from a message.
+// therefore be that of a member or of an authorized client, and never one that a message chooses freely.
 func VerifyReplicaMessage(key ed25519.PublicKey, message, signature []byte) bool {
 	return len(key) == ed25519.PublicKeySize && verifyReplicaSignature(key, message, signature)
 }
