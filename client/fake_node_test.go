@@ -160,7 +160,9 @@ func (n *fakeNode) Watch(request *wire.WatchRequest, stream grpc.ServerStreaming
 }
 
 func (n *fakeNode) Lookup(_ context.Context, request *wire.LookupRequest) (*wire.LookupResponse, error) {
-	response := &wire.LookupResponse{}
+	n.committee.mutex.Lock()
+	response := &wire.LookupResponse{MembershipEpoch: n.committee.ledger.GetMembership().MembershipEpoch}
+	n.committee.mutex.Unlock()
 	for _, claimID := range request.ClaimIds {
 		response.States = append(response.States, n.committee.getState(claimID))
 	}

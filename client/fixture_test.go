@@ -351,8 +351,9 @@ func (c *fakeCommittee) commitDraftsLocked(drafts []block.Draft) ledger.Effects 
 			Version: verify.CertificateVersion, Record: proven.Records[0], Index: index, InclusionProof: proven.ProveInclusion(index), Checkpoint: string(c.signedNote),
 		})))
 		c.round = 1
-		replaced := mustGet(record.Decode(proven.Records[0])).Epoch.Replica
-		c.keys[replaced] = deriveReplacementKey(replaced)
+		if epoch := mustGet(record.Decode(proven.Records[0])).Epoch; epoch.Replicas == nil {
+			c.keys[epoch.Replica] = deriveReplacementKey(epoch.Replica)
+		}
 	}
 	close(c.logGrew)
 	c.logGrew = make(chan struct{})

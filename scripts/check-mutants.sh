@@ -50,9 +50,9 @@ report_survivor() {
   tail -n 20 "$log_path"
 }
 
-# check_violation NAME CHECK REPLICA_COUNT searches simulation seeds for a violation of CHECK.
+# check_violation NAME CHECK REPLICA_COUNT [FLAG...] searches simulation seeds for a violation of CHECK.
 check_violation() {
-  local simulation=("$simulation_package" -run '^TestSeeds$' -replicas "$3") violation seed
+  local simulation=("$simulation_package" -run '^TestSeeds$' -replicas "$3" "${@:4}") violation seed
   run_mutant "${simulation[@]}" -seeds 600 -only-check "$2"
   if ! violation=$(grep -m 1 -oE "seed [0-9]+, [0-9]+ replicas: violation of $2 .{0,110}" "$log_path"); then
     report_survivor "$1" "no seed violates $2"
@@ -301,6 +301,25 @@ expect_failure any-scope ./internal/gateway TestScopesAndRevocations
 
 replace_text internal/gateway/revocations.go 'return t.revoked[digest]' 'return false'
 expect_failure revocation-stays-local ./internal/gateway TestRevocationReachesEveryGateway
+
+quorum_method='GetQuorum() int { return ComputeQuorum(m.GetVoterCount()) }'
+replace_text cluster/membership.go "$quorum_method" 'GetQuorum() int { for m.Previous != nil { m = m.Previous }; return ComputeQuorum(m.GetVoterCount()) }'
+expect_violation quorum-of-cluster-json certificate 4 -only-membership
+
+replace_text cluster/membership.go "$quorum_method" 'GetQuorum() int { return ComputeQuorum(m.GetMembers().Count()) }'
+expect_violation quorum-includes-learners liveness 4 -only-membership
+
+replace_text internal/core/consensus/core.go 'quorum: membership.GetQuorum(),' 'quorum: min(membership.GetQuorum(), 3),'
+expect_violation consensus-keeps-its-quorum liveness 4 -only-membership
+
+replace_text internal/core/ledger/membership.go 'rulesByEpoch, rulesByEpoch[membership.MembershipEpoch]' 'rulesByEpoch, rulesByEpoch[0]'
+expect_failure threshold-of-cluster-json ./internal/core/ledger TestUndecidedAttemptFollowsTheNewMembership
+
+replace_text internal/core/ledger/membership.go 'return l.rulesByEpoch[open.Input.MembershipEpoch]' 'return l.rule'
+expect_failure finalization-under-new-membership ./internal/core/ledger TestLateDissentIsJudgedByTheFamiliesOfTheDecision
+
+replace_text client/internal/quorumclient/voters.go 'replyEpoch != v.MembershipEpoch' 'false'
+expect_failure read-from-former-voters ./client TestReadCountsOnlyVotersInTheClientsMembershipEpoch
 
 wait
 caught_count=$(cat "$work_directory"/*.result | grep -c '^caught ')

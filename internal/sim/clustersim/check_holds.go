@@ -45,6 +45,11 @@ func (s *simulation) followsContestedAbort(decided *submission) bool {
 		for _, answer := range earlier.effective.Ballots.Answers {
 			rivals.SetMember(answer.Replica, answer.First.Verdict != decided.decision.Verdict)
 		}
+		for _, waiver := range decided.effective.Waived {
+			if waiver.Cause == claim.WaivedByExclusion {
+				rivals.Remove(waiver.Replica)
+			}
+		}
 		epoch := decided.decision.MembershipEpoch
 		return s.spansFamilies(epoch, rivals&s.getVoters(epoch)&^s.log.waivers.withDissent)
 	})

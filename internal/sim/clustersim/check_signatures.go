@@ -133,6 +133,10 @@ func (s *simulation) observeMessage(p *process, content *wire.PeerMessage) {
 		if s.isByzantine(sent.Author) {
 			s.countCoverage(CoverageRelayedByzantineBlock, 1)
 		}
+		// A crash can precede the first send of a block, which the next incarnation then makes.
+		if sent.Author == p.machine.index && s.signed.blocks[sent.Digest] == nil {
+			s.recordAbstentions(sent)
+		}
 		if sent.Author == p.machine.index && sent.Incarnation == p.incarnation && s.signed.blocks[sent.Digest] == nil {
 			s.checkDurability(p, "block")
 			s.checkVotes(p, sent)
@@ -145,6 +149,15 @@ func (s *simulation) observeMessage(p *process, content *wire.PeerMessage) {
 func (s *simulation) checkDurability(p *process, kind string) {
 	if count := p.machine.store.GetUnsyncedLogCount(); count > 0 {
 		s.failCheck(CheckDurability, "%v sends its %s while a crash would lose %d batches", p.machine, kind, count)
+	}
+}
+
+func (s *simulation) recordAbstentions(sent *block.Block) {
+	for _, encoded := range sent.Items {
+		var item wire.Item
+		if item.UnmarshalVT(encoded) == nil && item.GetVote() != nil && item.GetVote().Verdict == 0 && item.GetVote().Ordinal != decision.SecondOrdinal {
+			s.signed.abstainers[claim.Digest(item.GetVote().Subject)] |= 1 << sent.Author
+		}
 	}
 }
 
@@ -162,9 +175,6 @@ func (s *simulation) checkVotes(p *process, sent *block.Block) {
 			s.failCheck(CheckVote, "%v signs two votes of ordinal %d on subject %x", p.machine, key.ordinal, key.subject)
 		}
 		s.signed.votes[key], s.signed.votePositions[key] = vote, votePosition{sent, itemIndex}
-		if item.GetVote().Verdict == 0 && key.ordinal != decision.SecondOrdinal {
-			s.signed.abstainers[claim.Digest(item.GetVote().Subject)] |= 1 << p.machine.index
-		}
 		switch key.ordinal {
 		case decision.SecondOrdinal:
 			s.countCoverage(CoverageSecondBallot, 1)
