@@ -315,7 +315,7 @@ expect_violation consensus-keeps-its-quorum liveness 4 -only-membership
 replace_text internal/core/ledger/membership.go 'rulesByEpoch, rulesByEpoch[membership.MembershipEpoch]' 'rulesByEpoch, rulesByEpoch[0]'
 expect_failure threshold-of-cluster-json ./internal/core/ledger TestUndecidedAttemptFollowsTheNewMembership
 
-replace_text internal/core/ledger/membership.go 'return l.rulesByEpoch[open.Input.MembershipEpoch]' 'return l.rule'
+replace_text internal/core/ledger/commit_review.go 'l.rulesByEpoch[decided.MembershipEpoch]' 'l.rule'
 expect_failure finalization-under-new-membership ./internal/core/ledger TestLateDissentIsJudgedByTheFamiliesOfTheDecision
 
 replace_text client/internal/quorumclient/voters.go 'replyEpoch != v.MembershipEpoch' 'false'
