@@ -6,7 +6,7 @@ An insurer could not list claims, add up a day, explain a delay or measure wrong
 
 | Option | Result |
 |---|---|
-| Filter the feed at each request | The gateway verifies tens of thousands of records a second, so one day takes about a minute. |
+| Filter the feed at each request | A gateway reads about 34,000 records a second from the nodes, so one day takes over a minute. |
 | An index at the nodes | It would take most of the 150 bytes that a node may keep for a decision. A certificate proves a row but not its completeness, so each page would also need f+1 equal answers at one log size. |
 | SQLite at the gateway | Not built. The filters combine freely, so it would scan too, and its pure-Go builds add a large dependency. |
 | **Pebble at the gateway** | Chosen. It is a dependency already, and every row follows from consecutive verified records. |
@@ -22,6 +22,9 @@ There are no secondary indexes. A filter scans rows of 27 bytes, and only a matc
 | A sample of 2,000 | 33 ms | 71 ms |
 
 The index took 143 bytes a claim, and 65,000 claims a second including their generation. A longer period ends a page after 0.7 s, with a cursor.
+Over HTTP, with 13 preloaded nodes on the same 3 cores, the slowest of ten requests took 3 ms for a first page, and 504 ms if no claim passed the filter. The gateway built the index
+from the nodes in 89 s, had a peak of 416 MB, and wrote the CSV of 450 MB in 27 s.
+
 The write-ahead log is off: a batch holds its cursor, so a crash only repeats records.
 
 ## The sample

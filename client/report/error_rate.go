@@ -3,7 +3,6 @@ package report
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -120,7 +119,7 @@ func (x *Index) loadFamilyAnswers(ctx context.Context, database *pebble.DB, samp
 			}
 			var err error
 			if answers[index], err = x.source.CompareFamilies(ctx, row.ClaimID, row.ReviewAnswer); err != nil && !errors.Is(err, client.ErrDropped) {
-				return fmt.Errorf("%w: cannot read the votes of every reviewed claim; a repeat of the request continues at %s: %s", client.ErrUnavailable, row.ClaimID, err.Error())
+				return newUnavailableError("cannot read the votes of every reviewed claim; a repeat of the request continues at %s: %s", row.ClaimID, err.Error())
 			}
 			encoded, err := json.Marshal(answers[index])
 			return errors.Join(err, database.Set(key, encoded, pebble.NoSync))

@@ -182,18 +182,18 @@ func (x *Index) indexPage(opened *store) (recordCount int, err error) {
 
 func (x *Index) describeStoreError(err error) error {
 	if pebble.IsCorruptionError(err) {
-		return fmt.Errorf("%w: the report index is damaged; stop the process and delete %s, which it then rebuilds: %w", client.ErrUnavailable, x.directory, err)
+		return newUnavailableError("the report index is damaged; stop the process and delete %s, which it then rebuilds: %w", x.directory, err)
 	}
 	return err
 }
 
-// runQuery calls query with a view of every record that was certified before the call. The context of query also ends at Close.
+// runQuery calls query with a view of every record that the source knew to be certified at the call. The context of query also ends at Close.
 func runQuery[Result any](ctx context.Context, x *Index, query func(context.Context, view) (Result, error)) (empty Result, _ error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(x.lifetime, func() { cancel(context.Cause(x.lifetime)) })()
 	if x.lifetime.Err() != nil || !x.queries.TryRLock() {
-		return empty, fmt.Errorf("%w: %w", client.ErrUnavailable, context.Cause(x.lifetime))
+		return empty, unavailableError{context.Cause(x.lifetime)}
 	}
 	defer x.queries.RUnlock()
 	current, err := x.waitForView(ctx)
@@ -203,7 +203,7 @@ func runQuery[Result any](ctx context.Context, x *Index, query func(context.Cont
 	defer current.Close()
 	result, err := query(ctx, current)
 	if err != nil && ctx.Err() != nil {
-		err = fmt.Errorf("%w: %w", client.ErrUnavailable, context.Cause(ctx))
+		err = unavailableError{context.Cause(ctx)}
 	}
 	return result, x.describeStoreError(err)
 }
@@ -225,7 +225,17 @@ func (x *Index) waitForView(ctx context.Context) (view, error) {
 		case <-ctx.Done():
 			x.mutex.Lock()
 			defer x.mutex.Unlock()
-			return view{}, fmt.Errorf("%w: the report index is still reading the log, and has reached the records of %s", client.ErrUnavailable, x.indexedTime.Format(time.RFC3339))
+			return view{}, newUnavailableError("the report index is still reading the log, and has reached the records of %s", x.indexedTime.Format(time.RFC3339))
 		}
 	}
+}
+
+// unavailableError matches client.ErrUnavailable, whose own text would blame the nodes.
+type unavailableError struct{ cause error }
+
+func (e unavailableError) Error() string   { return e.cause.Error() }
+func (e unavailableError) Unwrap() []error { return []error{client.ErrUnavailable, e.cause} }
+
+func newUnavailableError(format string, values ...any) error {
+	return unavailableError{fmt.Errorf(format, values...)}
 }

@@ -15,8 +15,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/go-json-experiment/json"
-
-	"github.com/lorvane/quorate/client"
 )
 
 // The first byte of a key selects one of these kinds of row. A rowID identifies a decision or a resolution.
@@ -77,7 +75,7 @@ func openStore(directory string, logger *slog.Logger, reportFailure context.Canc
 			break
 		}
 	}
-	return nil, fmt.Errorf("%w: cannot open the report index: %w", client.ErrUnavailable, err)
+	return nil, newUnavailableError("cannot open the report index: %w", err)
 }
 
 func (s *store) openDatabase(path string, logger engineLogger) (err error) {

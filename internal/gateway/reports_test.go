@@ -9,12 +9,14 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/client/report"
+	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/gateway/accesslog"
 	"github.com/lorvane/quorate/internal/gateway/api"
@@ -115,4 +117,22 @@ func TestReportsReviewsAndTimelines(t *testing.T) {
 	require.WithinRange(t, timeline.Certified.Ballots[2].Time, timeline.Certified.AdmissionTime, decided.Time)
 	require.Positive(t, timeline.Reported.Ballots[0].PromptTokens)
 	require.NotZero(t, timeline.Reported.Ballots[0].Time)
+}
+
+func TestReviewNeedsRulesVersion5(t *testing.T) {
+	f := newFixture(t, testcluster.Options{ConfigureCluster: func(config *cluster.Config) { config.RulesVersion = 4 }})
+	f.decideClaim(newClaim("A", 1, denyNarrative))
+	f.requireProblem(f.sendRequest(http.MethodPost, "/v1/claims/A/review", `{"verdict":"deny"}`), http.StatusConflict, client.CodeRulesInactive)
+	require.Equal(t, []string{"A"}, f.listClaimIDs(""))
+	timeline, err := f.api.GetTimeline(t.Context(), "A", 0)
+	require.NoError(t, err)
+	require.Zero(t, timeline.Certified.AdmissionTime)
+	require.Equal(t, timeline.Certified.DecisionTime, timeline.Certified.EffectTime)
+}
+
+func TestDateStartsAtItsFirstInstant(t *testing.T) {
+	// In Santiago, the clocks went from 24:00 on 2 September 2023 to 01:00.
+	calendar, err := api.ParseCalendar(url.Values{"since": {"2023-09-02"}, "until": {"2023-09-03"}, "time_zone": {"America/Santiago"}})
+	require.NoError(t, err)
+	require.Equal(t, []string{"2023-09-02T00:00:00-04:00", "2023-09-03T01:00:00-03:00"}, []string{calendar.Since.Format(time.RFC3339), calendar.Until.Format(time.RFC3339)})
 }

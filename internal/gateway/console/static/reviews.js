@@ -27,7 +27,9 @@ const submitReview = async (claimID, answer, { query, signal, sessionSignal, nav
   await fetchJSON(`claims/${encodeURIComponent(claimID)}/review`, sessionSignal, { body: answer });
   // The review is certified, so a failure to find the next claim only leads to the list.
   /** @type {SamplePage} */
-  const { claims: [next] } = await fetchJSON(getSamplePath(query, 1), signal).catch(() => ({ claims: [] }));
+  const { claims } = await fetchJSON(getSamplePath(query, 2), signal).catch(() => ({ claims: [] }));
+  // Behind a load balancer, another gateway may not have the review yet.
+  const next = claims.find((sampled) => sampled.claim_id !== claimID);
   navigateTo(next ? getReviewLocation(next.claim_id, query) : addQuery("#/reviews", query), `Your review of ${claimID} is recorded.`);
 };
 
