@@ -138,12 +138,17 @@ func (c *Client) CompareFamilies(ctx context.Context, claimID string, answer rec
 	return compared, nil
 }
 
-// findFamily returns the family that replica had when decided was made, or "" if it did not exist.
+// findFamily returns the family that replica had at the decision. It marks that of a learner, which may try another
+// prompt or model. replica must be from a certified record or a verified vote.
 func findFamily(c *quorumclient.Committee, decided *claim.Decision, replica int) string {
-	if membership := c.GetChain().FindMembership(decided.MembershipEpoch); membership != nil && replica < membership.GetSize() {
-		return membership.Replicas[replica].Family
+	membership := c.GetChain().FindMembership(decided.MembershipEpoch)
+	if membership == nil || replica >= membership.GetSize() {
+		membership = c.GetChain().GetMembership()
 	}
-	return ""
+	if membership.GetLearners().Contains(replica) {
+		return membership.Replicas[replica].Family + " (learner)"
+	}
+	return membership.Replicas[replica].Family
 }
 
 // FindCommittee returns the index of the committee that owns the history of claimID.
