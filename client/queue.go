@@ -126,7 +126,7 @@ func (v QueueView) readItems(ctx context.Context, cursor string, limit int, caus
 		item := newQueueItem(proven)
 		positions[c.config.FindCommittee(item.ClaimID)], page.Items = getPositionAfter(proven), append(page.Items, item)
 	}
-	page.Cursor, page.MissingCommittees = c.formatCursor(queueCursorFormat, positions), slices.Clone(v.missingCommittees)
+	page.Cursor, page.MissingCommittees = c.formatCursor(queueCursorFormat, positions), v.ListMissingCommittees()
 	return page, nil
 }
 

@@ -34,6 +34,9 @@ func (c *Client) SelectAvailableQueue() QueueView {
 // SelectWholeQueue returns the view of all committees. Its calls fail if any of them is unavailable.
 func (c *Client) SelectWholeQueue() QueueView { return QueueView{client: c} }
 
+// ListMissingCommittees returns the committees that the view omits.
+func (v QueueView) ListMissingCommittees() []int { return slices.Clone(v.missingCommittees) }
+
 // ReadQueue is [QueueView.ReadQueue] for all committees.
 func (c *Client) ReadQueue(ctx context.Context, cursor string, limit int, causes ...string) (QueuePage, error) {
 	return c.SelectWholeQueue().ReadQueue(ctx, cursor, limit, causes...)

@@ -1,14 +1,18 @@
 package gateway
 
 import (
+	"cmp"
+	"context"
 	"errors"
-	"time"
+	"fmt"
 
 	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/internal/concurrency/reservation"
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/record"
 )
+
+var errQueueTimeout = fmt.Errorf("%w: the nodes did not return the queue in time", client.ErrUnavailable)
 
 // selectQueue omits unavailable committees only for a caller that asks for a partial queue.
 func (h *handler) selectQueue(r *request) (client.QueueView, error) {
@@ -39,11 +43,18 @@ func (h *handler) readQueue(r *request) (any, error) {
 	if err := reservation.Resize(r.Context(), limit); err != nil {
 		return nil, err
 	}
-	start := time.Now()
-	page, err := queue.ReadQueue(r.Context(), r.query.Get("after"), limit, causes...)
-	if err == nil && includesProgress {
-		r.addElapsedTime(start)
-		err = queue.AddProgress(r.Context(), page.Items)
+	// Every adjuster's console asks for the same first page.
+	ctx, cancel := context.WithTimeout(r.Context(), h.readTimeout-r.elapsedTime)
+	defer cancel()
+	page, err := h.queueReads.Read(ctx, fmt.Sprint(r.query.Encode(), queue.ListMissingCommittees()), func(ctx context.Context) (client.QueuePage, error) {
+		page, err := queue.ReadQueue(ctx, r.query.Get("after"), limit, causes...)
+		if err == nil && includesProgress {
+			err = queue.AddProgress(ctx, page.Items)
+		}
+		return page, err
+	})
+	if err != nil && ctx.Err() != nil {
+		err = cmp.Or(h.client.CheckReadable(), errQueueTimeout)
 	}
 	return page, err
 }

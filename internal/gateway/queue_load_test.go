@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -26,7 +27,10 @@ import (
 	"github.com/lorvane/quorate/internal/testutil/testcluster"
 )
 
-var adjusterNodeCount = flag.Int("adjuster-nodes", 4, "size of the committee in the test with 2,500 adjusters: 4 or 13")
+var (
+	adjusterNodeCount = flag.Int("adjuster-nodes", 4, "size of the committee in the test with 2,500 adjusters: 4 or 13")
+	workDuration      = flag.Duration("adjuster-work", 30*time.Second, "time within which each of the 2,500 adjusters resolves a claim")
+)
 
 // adjusterTeam sends each request to a random gateway, and repeats it after a 503 or a 429.
 type adjusterTeam struct {
@@ -52,9 +56,9 @@ func (a *adjusterTeam) sendRequest(adjuster int, method, target, body string) (s
 		}
 		content, _ = io.ReadAll(response.Body)
 		response.Body.Close()
-		isRepeated := (response.StatusCode == http.StatusServiceUnavailable || response.StatusCode == http.StatusTooManyRequests) && time.Since(start) < 3*time.Minute
+		isRepeated := (response.StatusCode == http.StatusServiceUnavailable || response.StatusCode == http.StatusTooManyRequests) && time.Since(start) < time.Minute
 		a.mutex.Lock()
-		if name := filepath.Base(target); isRepeated {
+		if name := path.Base(request.URL.Path); isRepeated {
 			a.repeatCount++
 		} else {
 			a.durations[name] = append(a.durations[name], time.Since(start))
@@ -80,6 +84,18 @@ func (a *adjusterTeam) leaseNext(adjuster int) (claimID string) {
 	return item.ClaimID
 }
 
+func (a *adjusterTeam) readPaths(adjuster int, targets ...string) {
+	for _, target := range targets {
+		status, content := a.sendRequest(adjuster, http.MethodGet, target, "")
+		assert.Equal(a.t, http.StatusOK, status, "%s: %.300s", target, content)
+	}
+}
+
+// openClaim sends the requests of the console's page for a claim.
+func (a *adjusterTeam) openClaim(adjuster int, claimID string) {
+	a.readPaths(adjuster, "/v1/token", "/v1/claims/"+claimID+"/history", "/v1/claims/"+claimID+"/audit", "/v1/status", "/v1/policy")
+}
+
 // runPhase calls work for all adjusters at once, and logs the latencies.
 func (a *adjusterTeam) runPhase(name string, work func(adjuster int)) {
 	a.durations, a.repeatCount = map[string][]time.Duration{}, 0
@@ -99,7 +115,7 @@ func (a *adjusterTeam) runPhase(name string, work func(adjuster int)) {
 
 func Test2500AdjustersOnTwoGatewaysNeverShareAClaim(t *testing.T) {
 	selection.SkipUnlessSelected(t)
-	const adjusterCount, spareCount, workDuration = 2500, 100, 30 * time.Second
+	const adjusterCount, spareCount = 2500, 100
 	f := newFixture(t, testcluster.Options{NodeCount: *adjusterNodeCount})
 	provider := startMockProvider(f)
 	f.addToken("unused", deployment.ScopeRead)
@@ -125,17 +141,22 @@ func Test2500AdjustersOnTwoGatewaysNeverShareAClaim(t *testing.T) {
 	require.NoError(t, submissions.Wait())
 
 	claimIDs := make([]string, adjusterCount)
+	team.runPhase("all open the queue at once", func(adjuster int) { team.readPaths(adjuster, "/v1/queue?limit=50&progress=true&partial=true") })
 	team.runPhase("all take a claim at once", func(adjuster int) { claimIDs[adjuster] = team.leaseNext(adjuster) })
-	team.runPhase("all poll as the console does, resolve and take the next", func(adjuster int) {
-		path := "/v1/claims/" + claimIDs[adjuster]
-		end := time.Now().Add(rand.N(workDuration))
+	for nodeIndex := range (*adjusterNodeCount - 1) / 3 {
+		f.StopNode(nodeIndex)
+	}
+	team.runPhase("with f nodes dead, all poll as the console does, resolve and open the next", func(adjuster int) {
+		claimPath := "/v1/claims/" + claimIDs[adjuster]
+		end := time.Now().Add(rand.N(*workDuration))
 		for time.Sleep(rand.N(2 * time.Second)); time.Now().Before(end); time.Sleep(2 * time.Second) {
-			_, content := team.sendRequest(adjuster, http.MethodGet, path+"/progress", "")
+			_, content := team.sendRequest(adjuster, http.MethodGet, claimPath+"/progress", "")
 			assert.Contains(t, string(content), fmt.Sprintf(`"leased_by":"oidc.%d@example.com"`, adjuster))
+			team.readPaths(adjuster, "/v1/activity?health_only=true")
 		}
-		status, content := team.sendRequest(adjuster, http.MethodPost, path+"/resolution", `{"expected_sequence": 1, "verdict": "deny", "reason_codes": ["EXCLUDED_PERIL"]}`)
+		status, content := team.sendRequest(adjuster, http.MethodPost, claimPath+"/resolution", `{"expected_sequence": 1, "verdict": "deny", "reason_codes": ["EXCLUDED_PERIL"]}`)
 		assert.Equal(t, http.StatusOK, status, "%s", content)
-		team.leaseNext(adjuster)
+		team.openClaim(adjuster, team.leaseNext(adjuster))
 	})
 	require.Len(t, team.holders, 2*adjusterCount)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/client/report"
 	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/concurrency/combiner"
 	"github.com/lorvane/quorate/internal/concurrency/reservation"
 	"github.com/lorvane/quorate/internal/concurrency/stallguard"
 	"github.com/lorvane/quorate/internal/config/deployment"
@@ -43,6 +44,7 @@ type handler struct {
 	revocations    *revocationTracker
 	arrivals       arrivalQueue
 	pauses         pauseGuard
+	queueReads     combiner.SharedReads[client.QueuePage]
 	readPool       *reservation.Pool
 	// provider is nil if the gateway accepts only static tokens.
 	provider *signin.Provider
@@ -94,7 +96,7 @@ func (h *handler) listRoutes() []route {
 		{method: http.MethodGet, path: "/v1/status", scope: deployment.ScopeRead, parameters: []string{"committee"}, serve: h.readStatus},
 		{method: http.MethodGet, path: "/v1/policy", parameters: []string{"committee"}, serve: h.readPolicy},
 		{method: http.MethodGet, path: "/v1/evidence", scope: deployment.ScopeRead, serve: h.listEvidence},
-		{method: http.MethodGet, path: "/v1/activity", isLocal: true, scope: deployment.ScopeRead, serve: h.readActivity},
+		{method: http.MethodGet, path: "/v1/activity", isLocal: true, scope: deployment.ScopeRead, parameters: []string{"health_only"}, serve: h.readActivity},
 		{method: http.MethodGet, path: "/v1/token", serve: describeToken},
 		{method: http.MethodGet, path: "/sign-in", isPublic: true, serve: h.describeProvider},
 		{method: http.MethodPost, path: "/sign-in/start", isPublic: true, serve: h.startSignIn},

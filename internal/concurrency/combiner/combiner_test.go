@@ -45,3 +45,36 @@ func TestCallsThatArriveDuringABatchShareTheNext(t *testing.T) {
 		require.Equal(t, [][]int{{0}, {1, 3, 4}, {5}}, batches)
 	})
 }
+
+func TestSharedReadIsNeverOlderThanItsCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var (
+			reads   SharedReads[time.Time]
+			callers sync.WaitGroup
+		)
+		start, readTimes := time.Now(), make([]time.Duration, 4)
+		for index, key := range []string{"a", "a", "a", "b"} {
+			callers.Go(func() {
+				readTime, err := reads.Read(t.Context(), key, func(context.Context) (time.Time, error) {
+					defer time.Sleep(10 * time.Second)
+					return time.Now(), nil
+				})
+				assert.NoError(t, err)
+				readTimes[index] = readTime.Sub(start) / time.Second
+			})
+			time.Sleep(time.Second)
+		}
+		callers.Wait()
+		require.Equal(t, []time.Duration{0, 10, 10, 3}, readTimes)
+
+		// synctest fails the test if this read outlives its only caller.
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err := reads.Read(ctx, "a", func(ctx context.Context) (time.Time, error) {
+			<-ctx.Done()
+			return time.Time{}, nil
+		})
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		require.Empty(t, reads.groups)
+	})
+}

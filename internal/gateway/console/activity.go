@@ -219,10 +219,14 @@ func (a *activity) takeSample(now time.Time, statuses []record.Status, statusErr
 
 // buildReport returns a value that later updates do not modify.
 func (a *activity) buildReport() Report {
-	built := Report{
-		Samples: slices.Clone(a.samples), Latency: computeQuantiles(a.latencies.Merge()), Committees: a.statuses,
-		Decisions: listNewestFirst(a.decisions), Events: listNewestFirst(a.events), Queue: listNewestFirst(a.queue), QueueLength: a.queueLength,
-	}
+	built := a.buildHealthReport()
+	built.Samples, built.Latency = slices.Clone(a.samples), computeQuantiles(a.latencies.Merge())
+	built.Decisions, built.Events, built.Queue = listNewestFirst(a.decisions), listNewestFirst(a.events), listNewestFirst(a.queue)
+	return built
+}
+
+func (a *activity) buildHealthReport() Report {
+	built := Report{Committees: a.statuses, QueueLength: a.queueLength}
 	if err := cmp.Or(a.statusErr, a.feedErr, a.queueErr); err != nil {
 		built.Error = err.Error()
 	}

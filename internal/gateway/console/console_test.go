@@ -469,6 +469,7 @@ func (s *session) checkReadOnlyToken(t *testing.T) {
 	s.clickElement("#queue td a")
 	s.waitForTexts("#no-audit, #narrative, #actions p, #actions button",
 		"The narrative, the votes and the rationales need a token with the audit scope.", "Resolving a claim needs a token with the resolve scope.")
+	s.waitForPolls("/progress") // Its banner would move the button from under the pointer.
 	s.verifyDownload("#certificate button")
 	s.checkPage("read-only")
 }

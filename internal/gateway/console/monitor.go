@@ -101,8 +101,15 @@ func (m *Monitor) ObserveLatency(latency time.Duration) {
 }
 
 // GetReport returns the recent activity. It holds claim IDs and payouts.
-func (m *Monitor) GetReport() (report Report) {
-	m.updateActivity(func(a *activity) { report = a.buildReport() })
+// With isHealthOnly it omits the samples and the records, which can be over 100 times as large as the rest.
+func (m *Monitor) GetReport(isHealthOnly bool) (report Report) {
+	m.updateActivity(func(a *activity) {
+		if isHealthOnly {
+			report = a.buildHealthReport()
+		} else {
+			report = a.buildReport()
+		}
+	})
 	report.setNodes(m.source.ListNodeHealth())
 	if err := m.source.CheckReady(); err != nil {
 		report.NotReadyReason = err.Error()

@@ -18,7 +18,7 @@ import (
 func (s *session) waitForPolls(path string) {
 	s.t.Helper()
 	s.evaluateScript("performance.clearResourceTimings(), true")
-	s.waitForScript(fmt.Sprintf(`performance.getEntriesByType("resource").filter(({ name }) => name.endsWith(%q)).length >= 2`, path))
+	s.waitForScript(fmt.Sprintf(`performance.getEntriesByType("resource").filter(({ name }) => new URL(name).pathname.endsWith(%q)).length >= 2`, path))
 }
 
 func (s *session) countRequests(path string) *atomic.Int32 {

@@ -120,7 +120,7 @@ function startRefreshLoops(signal) {
   const loadPage = pageLoaders.get(name);
   runRefreshLoop(signal, async () => {
     /** @type {Activity | undefined} */
-    const activity = await fetchJSON("activity", signal, activityOptions).catch(async (error) => {
+    const activity = await fetchJSON(loadPage ? "activity?health_only=true" : "activity", signal, activityOptions).catch(async (error) => {
       // A reviewer's token lacks the scope "read", which would show the models' answers.
       if (!hasStatus(error, 403) || name && name !== "reviews" || !(await fetchJSON("token", signal)).scopes.includes("review")) throw error;
       if (!name) context.navigateTo("#/reviews");
