@@ -72,7 +72,7 @@ func fetchFullAudit(ctx context.Context, c *quorumclient.Committee, result *veri
 	}
 	fetches, ctx := errgroup.WithContext(ctx)
 	for _, vote := range bundle.ListBallots() {
-		fetches.Go(func() error { return fetchRationale(ctx, c, vote) })
+		fetches.Go(func() error { return fetchRationale(ctx, c, vote, result.Certificate.Index) })
 	}
 	if err := fetches.Wait(); err != nil {
 		return nil, err
@@ -136,11 +136,12 @@ func decodeBundle(encoded []byte) (*verify.AuditBundle, error) {
 const rationaleBroadcastDelay = 3500 * time.Millisecond
 
 // fetchRationale stores the vote's rationale in it, if a node supplies text with the signed digest.
-func fetchRationale(ctx context.Context, c *quorumclient.Committee, vote *verify.AuditVote) error {
+func fetchRationale(ctx context.Context, c *quorumclient.Committee, vote *verify.AuditVote, recordIndex uint64) error {
 	request := evidence.NewRationaleRequest(vote)
 	if request == nil {
 		return nil
 	}
+	request.RecordIndex = &recordIndex
 	text, isUnreachable, err := fetchText(ctx, c, request)
 	if vote.RationaleUnreachable = isUnreachable; text != nil {
 		vote.SetRationale(text)

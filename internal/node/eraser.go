@@ -33,7 +33,7 @@ func (n *node) runEraser(ctx context.Context, directory *storage.Directory) erro
 	for pause := erasurePollInterval; delay.Sleep(ctx, pause); {
 		start := time.Now()
 		err := n.eraseHistories(ctx, directory)
-		if err == nil && !n.view.Load().rationaleState.RetentionHorizon.IsZero() {
+		if err == nil && !n.view.Load().status.RetentionHorizon.IsZero() {
 			erasedIndex, err = n.eraseExpiredEntries(ctx, directory, erasedIndex)
 		}
 		if errors.Is(err, kv.ErrUnreadableValue) {

@@ -13,6 +13,7 @@ func (n *node) getHostState() replica.HostState {
 	return replica.HostState{
 		WallClock: time.Now(), SoftwareVersion: buildinfo.GetVersion(), IsDispersalStalled: !n.rationales.CanDisperse(),
 		IsModelUnavailable: admission.IsModelUnavailable(), IsBehind: admission.IsBehind, Room: &admission.Report,
+		VerifiedPrefix: n.evictionVerifier.GetPrefix(),
 	}
 }
 

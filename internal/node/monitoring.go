@@ -52,6 +52,10 @@ func newMetrics(n *node) *metrics {
 	addGauge("quorate_log_generation", "Losses that the admin has accepted, as of the newest certified checkpoint.", func(v *view) float64 { return float64(v.generation) })
 	addFlag("quorate_archive_incomplete", "1 until the node has verified its claims and votes, and while it lacks any.",
 		func(v *view) bool { return v.hasArchiveGap || !n.isArchiveScrubbed.Load() })
+	addFlag("quorate_eviction_blocked", "1 while the node cannot verify the archived copy of a claim that is older than eviction_delay.",
+		func(*view) bool { return n.evictionVerifier.IsBlocked() })
+	addGauge("quorate_evicted_time_seconds", "The Unix time before which only the archive holds claims, votes and rationales, or 0.",
+		func(v *view) float64 { return float64(max(0, v.evictedTime.Unix())) })
 	addGauge("quorate_shard_rebuild_progress", "The share of its rationale shards that the node has verified or rebuilt; 1 is the all-clear.",
 		func(*view) float64 { return float64(n.rationales.GetHealth().Progress) })
 	addGauge("quorate_pending_erasures", "Erased histories whose text the node has yet to remove from its files, up to 256.", n.countPendingErasures)

@@ -26,6 +26,7 @@ import (
 	"github.com/lorvane/quorate/internal/core/consensus"
 	"github.com/lorvane/quorate/internal/core/kv"
 	"github.com/lorvane/quorate/internal/core/replica"
+	"github.com/lorvane/quorate/internal/node/eviction"
 	"github.com/lorvane/quorate/internal/node/model"
 	"github.com/lorvane/quorate/internal/node/rationale"
 	"github.com/lorvane/quorate/internal/node/storage"
@@ -89,7 +90,8 @@ type node struct {
 	hasVoted          atomic.Bool
 	lastMigrationPoll atomic.Pointer[migrationPoll]
 
-	archiveWatcher *archive.Watcher
+	archiveWatcher   *archive.Watcher
+	evictionVerifier *eviction.Verifier
 	// archivedSizes holds the result of showArchivedCheckpoints for each generation. executor.mutex guards it.
 	archivedSizes map[uint32]uint64
 
@@ -148,6 +150,9 @@ func runIncarnation(ctx context.Context, options Options) (err error) {
 	n.dataDirectory, n.archivedSizes = options.DataDirectory, map[uint32]uint64{}
 	n.metrics, n.archiveWatcher = newMetrics(n), n.newArchiveWatcher()
 	n.metrics.registry.MustRegister(n.archiveWatcher)
+	if n.evictionVerifier, err = n.newEvictionVerifier(); err != nil {
+		return err
+	}
 	if err := n.openReplica(options.OpenReplica, directory); err != nil {
 		return err
 	}
@@ -179,6 +184,7 @@ func runIncarnation(ctx context.Context, options Options) (err error) {
 	maintenance.Go(func() { fail(n.runArchiveScrubber(runContext, directory)) })
 	maintenance.Go(func() { fail(n.runEraser(runContext, directory)) })
 	maintenance.Go(func() { n.archiveWatcher.Run(runContext) })
+	maintenance.Go(func() { n.evictionVerifier.Run(runContext) })
 	maintenance.Go(func() { n.witness.runSaver(runContext) })
 	defer n.witness.saveState()
 	n.showArchivedCheckpoints(runContext, &maintenance)

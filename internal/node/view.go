@@ -28,9 +28,12 @@ type view struct {
 	isInColdStartWait bool
 	logProblem        error
 	generation        uint32
-	hasArchiveGap     bool
-	archiveSize       uint64
-	membership        *cluster.Membership
+	// ledgerGeneration is that of the executed log, and generation that of the certified one.
+	ledgerGeneration uint32
+	evictedTime      time.Time
+	hasArchiveGap    bool
+	archiveSize      uint64
+	membership       *cluster.Membership
 	// ledgerMembershipEpoch is that of the executed state, which is ahead of membership until the change is certified.
 	ledgerMembershipEpoch uint32
 	clients               ledger.ClientSet
@@ -70,6 +73,8 @@ func (n *node) captureView(previous *view) *view {
 		isInColdStartWait: n.replica.IsInColdStartWait(),
 		logProblem:        n.replica.GetLogProblem(),
 		generation:        n.replica.GetCertified().Generation,
+		ledgerGeneration:  state.GetGeneration(),
+		evictedTime:       state.GetAuditLog().GetEvictedTime(),
 		hasArchiveGap:     state.GetAuditLog().GetNextRequest() != nil,
 		archiveSize:       state.GetAuditLog().GetSize(),
 		membership:        n.replica.GetMembership(),
@@ -93,6 +98,9 @@ func (n *node) captureView(previous *view) *view {
 		current.status, current.statusTime = new(n.replica.GetStatus()), now
 	}
 	current.rationaleState = clusterview.LedgerState{AdmissionCount: current.admissionCount, Time: state.GetTime(), RetentionHorizon: state.GetRetentionHorizon()}
+	if current.evictedTime.After(current.rationaleState.RetentionHorizon) {
+		current.rationaleState.RetentionHorizon = current.evictedTime
+	}
 	for index := range current.membership.GetSize() {
 		if state.IsExcluded(index) {
 			current.rationaleState.Excluded.Add(index)

@@ -49,6 +49,8 @@ type NodeHealth struct {
 	// of which the reachable nodes hold no spare shard. A node counts those whose shards it lacks.
 	LostSegments   uint64 `json:"lost_segments,omitzero"`
 	AtRiskSegments uint64 `json:"at_risk_segments,omitzero"`
+	// EvictedTime is the time before which the node has left claims, votes and rationales to the archive.
+	EvictedTime time.Time `json:"-"`
 }
 
 func (n *Node) storeReport(notification *wire.Notification) {
@@ -117,6 +119,7 @@ func (n *Node) GetHealth() NodeHealth {
 	}
 	health := NodeHealth{
 		Index: n.Index, Reachable: true, CertifiedSize: report.CertifiedLogSize,
+		EvictedTime:  time.UnixMilli(report.EvictedTimeMs),
 		LostSegments: report.LostSegmentCount, AtRiskSegments: report.AtRiskSegmentCount,
 		Stalled: report.receiveTime.Sub(report.progressTime) >= StallTimeout, ModelAvailable: !report.ModelUnavailable,
 	}

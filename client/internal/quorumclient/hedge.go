@@ -2,6 +2,7 @@ package quorumclient
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -38,7 +39,7 @@ type HedgedCall[Reply any] struct {
 }
 
 // CallNodes asks the best node, and adds the next one whenever the last has failed or is overdue. It
-// returns the first verified reply, and keeps retrying until ctx ends.
+// returns the first verified reply, and keeps retrying until ctx ends or a quorum has answered with codes.DataLoss.
 func (h HedgedCall[Reply]) CallNodes(ctx context.Context, c *Committee) (Reply, error) {
 	type outcome struct {
 		node  *Node
@@ -50,7 +51,7 @@ func (h HedgedCall[Reply]) CallNodes(ctx context.Context, c *Committee) (Reply, 
 	var (
 		outcomes           = make(chan outcome)
 		tried, outstanding replicaset.Set
-		final              replicaset.Set
+		final, lacking     replicaset.Set
 		newest             *Node
 		newestStart        time.Time
 		isNewestOverdue    bool
@@ -99,6 +100,12 @@ func (h HedgedCall[Reply]) CallNodes(ctx context.Context, c *Committee) (Reply, 
 			}
 			if ctx.Err() != nil {
 				continue
+			}
+			if status.Code(finished.err) == codes.DataLoss {
+				if lacking.Add(finished.node.Index); lacking.Count() >= c.GetVoters().Quorum {
+					return noReply, NewUnavailableError(fmt.Errorf("%d nodes lack the data; replica %d reports %.500q",
+						lacking.Count(), finished.node.Index, status.Convert(finished.err).Message()))
+				}
 			}
 			// An honest node gives the final answer too, so it lowers a rank only if a reply disproves it.
 			if h.FinalCount > 0 && status.Code(finished.err) == h.FinalCode {

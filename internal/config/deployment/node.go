@@ -25,6 +25,9 @@ const DefaultExpiry = 20 * time.Second
 // DefaultColdStartWait is how long a node waits for all peers when none of them is running yet.
 const DefaultColdStartWait = 15 * time.Second
 
+// DefaultEvictionDelay is the age from which a node may delete a claim that the archive holds.
+const DefaultEvictionDelay = time.Hour
+
 const nodeFormatVersion = 1
 
 // NodeConfig is the content of a node directory.
@@ -40,6 +43,7 @@ type NodeConfig struct {
 	PeerAddresses map[int]string
 	Expiry        time.Duration
 	ColdStartWait time.Duration
+	EvictionDelay time.Duration
 }
 
 // GetModelPath returns the path of the node's model.json, which need not exist.
@@ -55,6 +59,7 @@ type nodeFile struct {
 	PeerAddresses  map[int]string `json:"peer_addresses,omitempty"`
 	Expiry         string         `json:"expiry"`
 	ColdStartWait  string         `json:"cold_start_wait,omitzero"`
+	EvictionDelay  string         `json:"eviction_delay,omitzero"`
 }
 
 // NodeOptions describes a node directory to create.
@@ -201,7 +206,12 @@ func (f nodeFile) toConfig(clusterConfig *cluster.Config) (*NodeConfig, error) {
 	if err != nil || coldStartWait <= 0 {
 		return nil, fmt.Errorf("cold_start_wait %q is not a positive duration such as 15s", f.ColdStartWait)
 	}
+	evictionDelay, err := time.ParseDuration(cmp.Or(f.EvictionDelay, DefaultEvictionDelay.String()))
+	if err != nil || evictionDelay < time.Second {
+		return nil, fmt.Errorf("eviction_delay %q is not a duration of at least 1s, such as 24h", f.EvictionDelay)
+	}
 	return &NodeConfig{
+		EvictionDelay:  evictionDelay,
 		Cluster:        clusterConfig,
 		Committee:      f.Committee,
 		Replica:        f.Replica,

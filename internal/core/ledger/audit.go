@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/ledger/auditlog"
@@ -62,6 +63,11 @@ func (v *View) ReadAudit(recordIndex uint64) (*record.Audit, error) {
 		*ballots = append(*ballots, auditVote)
 	}
 	return audit, nil
+}
+
+// ListClosedTallies is auditlog.Reader.ListClosedTallies up to the view's last entry.
+func (v *View) ListClosedTallies(firstIndex uint64, maxTime time.Time, maxCount int) (auditlog.TallyPage, error) {
+	return v.auditLog.ListClosedTallies(firstIndex, v.auditHead.Size, maxTime, maxCount)
 }
 
 func (v *View) findTally(recordIndex uint64) (*wire.Tally, error) {

@@ -31,6 +31,9 @@ func (v *View) DescribeEvidence(recordIndex uint64) (*wire.EvidenceState, error)
 
 func (v *View) addClosedBallots(recordIndex uint64, state *wire.EvidenceState) error {
 	stored, err := v.auditLog.ReadTally(recordIndex)
+	if err == nil {
+		err = v.auditLog.CheckStored(stored.ClaimLocation.GetArchiveIndex())
+	}
 	if err != nil {
 		return err
 	}

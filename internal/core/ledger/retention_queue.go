@@ -26,7 +26,7 @@ func (v *View) FindSubmittedBefore(recordIndexes []uint64, horizonMs int64) (fou
 
 // readSubmissionTime returns the time, in Unix milliseconds, that retention compares with its horizon for the
 // claim of the decision, finalization or late dissent at recordIndex.
-func (v *View) readSubmissionTime(recordIndex uint64) (int64, error) {
+func (v *View) readSubmissionTime(recordIndex uint64) (timeMs int64, err error) {
 	entry, err := v.log.ReadEntry(recordIndex)
 	if err != nil {
 		return 0, err
@@ -45,8 +45,15 @@ func (v *View) readSubmissionTime(recordIndex uint64) (int64, error) {
 		recordIndex = decisionIndexes[0]
 	}
 	stored, err := v.findTally(recordIndex)
-	if err != nil {
+	if err == nil {
+		timeMs, err = v.auditLog.ReadClaimTime(stored.ClaimLocation)
+	}
+	if !errors.Is(err, auditlog.ErrNotStored) || len(v.archiveURLs) == 0 {
+		return timeMs, err
+	}
+	// The archive drops an evicted claim by the time of its decision.
+	if entry, err = v.log.ReadEntry(recordIndex); err != nil {
 		return 0, err
 	}
-	return v.auditLog.ReadClaimTime(stored.ClaimLocation)
+	return entry.GetTime().UnixMilli(), nil
 }

@@ -83,6 +83,7 @@ func (l *Ledger) writeSnapshot(parts iter.Seq[[]byte]) error {
 	}
 	l.rows.Manifest.SnapshotCommitIndex, l.rows.Manifest.SnapshotLength, l.rows.Manifest.SnapshotDigest = l.state.CommitIndex, length, hasher.Sum(nil)
 	l.rows.Manifest.ImportedLogSize = nil
+	l.auditLog.MarkSnapshot()
 	return l.commitChangedRows()
 }
 

@@ -35,8 +35,9 @@ type executor struct {
 	startPosition                            *wire.ConsensusPosition
 
 	// isVoting holds while the ledger is recent enough to vote.
-	isVoting  bool
-	hostState HostState
+	isVoting         bool
+	hostState        HostState
+	verifiedPrefixes verifiedPrefixes
 	// recoveryProgress watches the commit index while the replica neither votes nor downloads a snapshot.
 	recoveryProgress stallDetector
 	// lag is the time for which the last executed commit had waited.
@@ -205,6 +206,7 @@ func (e *executor) Advance(now time.Duration) (Output, error) {
 
 func (e *executor) runTick() {
 	e.adoptTimerAges()
+	e.evictVerifiedEntries()
 	e.learnerReport = e.voting.BuildLearnerReport()
 	if e.forkDetector.advanceTick(e.now, e.maySign()) {
 		e.sendHistoryReport(Broadcast)

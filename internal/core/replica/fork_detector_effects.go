@@ -28,11 +28,14 @@ func (e *executor) advanceHistory() {
 }
 
 func (e *executor) sendHistoryReport(peer int) {
-	e.sendMessage(peer, wrapHistoryReport(e.forkDetector.buildReport(e.certifier.latest.Note, e.IsReady())))
+	report := e.forkDetector.buildReport(e.certifier.latest.Note, e.IsReady())
+	report.VerifiedAuditLogSize = e.getVerifiedSize(e.self)
+	e.sendMessage(peer, wrapHistoryReport(report))
 }
 
 func (e *executor) handleHistoryReport(peer int, message Inbound) {
 	report := message.Content.GetHistoryReport()
+	e.verifiedPrefixes[peer] = VerifiedPrefix{Generation: report.GetLogGeneration(), Size: report.GetVerifiedAuditLogSize()}
 	e.forkDetector.peerLogs.confirmingPeers.SetMember(peer, replicaset.Set(report.GetPrefixPeers()).Contains(e.self))
 	e.forkDetector.coldStart.haltedPeers.SetMember(peer, report.GetIsAwaitingLossAcceptance() && e.peers.isVoter(peer))
 	if !e.forkDetector.chargeReport(e.now, peer) {

@@ -22,7 +22,7 @@ func (e *executor) GetCounters() Counters {
 	counters := e.toExecutor.getState().counters
 	counters.IncarnationConflicts += e.counters.IncarnationConflicts
 	counters.RejectedResponses += e.counters.RejectedResponses
-	counters.StateTransfers = e.counters.StateTransfers
+	counters.StateTransfers, counters.VerifiedAuditLogSize = e.counters.StateTransfers, e.counters.VerifiedAuditLogSize
 	return counters
 }
 

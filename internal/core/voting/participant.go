@@ -34,6 +34,15 @@ type HostState struct {
 	IsModelUnavailable bool
 	// Room is nil if the host does not limit admissions. All hosts of a committee must then omit it.
 	Room *Room
+	// VerifiedPrefix is for the replica, and affects no ballot.
+	VerifiedPrefix VerifiedPrefix
+}
+
+// VerifiedPrefix states that the archive holds the final audit bundle of every tally in the first Size entries of the
+// audit log of Generation.
+type VerifiedPrefix struct {
+	Generation uint32
+	Size       uint64
 }
 
 // State adds what the replica knows to the state of its host.

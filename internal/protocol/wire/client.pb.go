@@ -264,8 +264,10 @@ type Notification struct {
 	AcceptsSubmissionOptions bool `protobuf:"varint,40,opt,name=accepts_submission_options,json=acceptsSubmissionOptions,proto3" json:"accepts_submission_options,omitempty"`
 	// The size of the newest checkpoint that the node has read from a bucket and verified. Absent: the cluster has no archive.
 	ArchivedLogSize *uint64 `protobuf:"varint,50,opt,name=archived_log_size,json=archivedLogSize,proto3,oneof" json:"archived_log_size,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The node has left the claims, votes and rationales from before this time to the archive.
+	EvictedTimeMs int64 `protobuf:"varint,51,opt,name=evicted_time_ms,json=evictedTimeMs,proto3" json:"evicted_time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Notification) Reset() {
@@ -385,6 +387,13 @@ func (x *Notification) GetAcceptsSubmissionOptions() bool {
 func (x *Notification) GetArchivedLogSize() uint64 {
 	if x != nil && x.ArchivedLogSize != nil {
 		return *x.ArchivedLogSize
+	}
+	return 0
+}
+
+func (x *Notification) GetEvictedTimeMs() int64 {
+	if x != nil {
+		return x.EvictedTimeMs
 	}
 	return 0
 }
@@ -1767,10 +1776,12 @@ func (x *SnapshotPart) GetData() []byte {
 }
 
 type RationaleRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Author        uint32                 `protobuf:"varint,1,opt,name=author,proto3" json:"author,omitempty"`
-	Segment       uint64                 `protobuf:"fixed64,2,opt,name=segment,proto3" json:"segment,omitempty"`
-	Digest        []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Author  uint32                 `protobuf:"varint,1,opt,name=author,proto3" json:"author,omitempty"`
+	Segment uint64                 `protobuf:"fixed64,2,opt,name=segment,proto3" json:"segment,omitempty"`
+	Digest  []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The decision of the vote, under which the archive keeps the reply.
+	RecordIndex   *uint64 `protobuf:"varint,4,opt,name=record_index,json=recordIndex,proto3,oneof" json:"record_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1824,6 +1835,13 @@ func (x *RationaleRequest) GetDigest() []byte {
 		return x.Digest
 	}
 	return nil
+}
+
+func (x *RationaleRequest) GetRecordIndex() uint64 {
+	if x != nil && x.RecordIndex != nil {
+		return *x.RecordIndex
+	}
+	return 0
 }
 
 type RationaleResponse struct {
@@ -1880,7 +1898,7 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"\x0eSubmitResponse\"U\n" +
 	"\fWatchRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12+\n" +
-	"\x11unix_milliseconds\x18\x02 \x01(\x03R\x10unixMilliseconds\"\xbc\x05\n" +
+	"\x11unix_milliseconds\x18\x02 \x01(\x03R\x10unixMilliseconds\"\xe4\x05\n" +
 	"\fNotification\x12;\n" +
 	"\breceipts\x18\x01 \x03(\v2\x18.quorate.v1.BatchReceiptB\x05\x90\xb5\x18\x80@R\breceipts\x12,\n" +
 	"\x12certified_log_size\x18\x02 \x01(\x04R\x10certifiedLogSize\x12\x14\n" +
@@ -1894,7 +1912,8 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"\x11excluded_replicas\x18\a \x01(\x04R\x10excludedReplicas\x12)\n" +
 	"\x10ordering_stalled\x18\x16 \x01(\bR\x0forderingStalled\x12<\n" +
 	"\x1aaccepts_submission_options\x18( \x01(\bR\x18acceptsSubmissionOptions\x12/\n" +
-	"\x11archived_log_size\x182 \x01(\x04H\x02R\x0farchivedLogSize\x88\x01\x01B\v\n" +
+	"\x11archived_log_size\x182 \x01(\x04H\x02R\x0farchivedLogSize\x88\x01\x01\x12&\n" +
+	"\x0fevicted_time_ms\x183 \x01(\x03R\revictedTimeMsB\v\n" +
 	"\t_headroomB\x19\n" +
 	"\x17_shard_rebuild_progressB\x14\n" +
 	"\x12_archived_log_sizeJ\x04\b\b\x10\t\"\xde\x01\n" +
@@ -2014,11 +2033,13 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\fB\x06\x88\xb5\x18\x80\x80\x02R\n" +
 	"checkpoint\x12\x1a\n" +
-	"\x04data\x18\x02 \x01(\fB\x06\x88\xb5\x18\x80\x80@R\x04data\"b\n" +
+	"\x04data\x18\x02 \x01(\fB\x06\x88\xb5\x18\x80\x80@R\x04data\"\x9b\x01\n" +
 	"\x10RationaleRequest\x12\x16\n" +
 	"\x06author\x18\x01 \x01(\rR\x06author\x12\x18\n" +
 	"\asegment\x18\x02 \x01(\x06R\asegment\x12\x1c\n" +
-	"\x06digest\x18\x03 \x01(\fB\x04\x88\xb5\x18 R\x06digest\"/\n" +
+	"\x06digest\x18\x03 \x01(\fB\x04\x88\xb5\x18 R\x06digest\x12&\n" +
+	"\frecord_index\x18\x04 \x01(\x04H\x00R\vrecordIndex\x88\x01\x01B\x0f\n" +
+	"\r_record_index\"/\n" +
 	"\x11RationaleResponse\x12\x1a\n" +
 	"\x04text\x18\x01 \x01(\fB\x06\x88\xb5\x18\x80\x80\x10R\x04text*\xa0\a\n" +
 	"\x0fAdmissionStatus\x12 \n" +
@@ -2121,6 +2142,7 @@ func file_quorate_v1_client_proto_init() {
 	file_quorate_v1_client_proto_msgTypes[7].OneofWrappers = []any{}
 	file_quorate_v1_client_proto_msgTypes[8].OneofWrappers = []any{}
 	file_quorate_v1_client_proto_msgTypes[12].OneofWrappers = []any{}
+	file_quorate_v1_client_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -116,6 +116,9 @@ func (this *Notification) EqualVT(that *Notification) bool {
 	if p, q := this.ArchivedLogSize, that.ArchivedLogSize; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
+	if this.EvictedTimeMs != that.EvictedTimeMs {
+		return false
+	}
 	if this.MembershipEpoch != that.MembershipEpoch {
 		return false
 	}
@@ -814,6 +817,9 @@ func (this *RationaleRequest) EqualVT(that *RationaleRequest) bool {
 	if string(this.Digest) != string(that.Digest) {
 		return false
 	}
+	if p, q := this.RecordIndex, that.RecordIndex; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -956,6 +962,13 @@ func (m *Notification) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.EvictedTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EvictedTimeMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.ArchivedLogSize != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ArchivedLogSize))
@@ -2335,6 +2348,11 @@ func (m *RationaleRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RecordIndex != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.RecordIndex))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Digest) > 0 {
 		i -= len(m.Digest)
 		copy(dAtA[i:], m.Digest)
@@ -2466,6 +2484,9 @@ func (m *Notification) SizeVT() (n int) {
 	}
 	if m.ArchivedLogSize != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.ArchivedLogSize))
+	}
+	if m.EvictedTimeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EvictedTimeMs))
 	}
 	if m.MembershipEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MembershipEpoch))
@@ -2971,6 +2992,9 @@ func (m *RationaleRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.RecordIndex != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.RecordIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3390,6 +3414,25 @@ func (m *Notification) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ArchivedLogSize = &v
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EvictedTimeMs", wireType)
+			}
+			m.EvictedTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EvictedTimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MembershipEpoch", wireType)
@@ -6561,6 +6604,26 @@ func (m *RationaleRequest) UnmarshalVT(dAtA []byte) error {
 				m.Digest = []byte{}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordIndex", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RecordIndex = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7069,6 +7132,25 @@ func (m *Notification) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ArchivedLogSize = &v
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EvictedTimeMs", wireType)
+			}
+			m.EvictedTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EvictedTimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MembershipEpoch", wireType)
@@ -10230,6 +10312,26 @@ func (m *RationaleRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Digest = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordIndex", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RecordIndex = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

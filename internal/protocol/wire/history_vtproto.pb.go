@@ -80,6 +80,9 @@ func (this *HistoryReport) EqualVT(that *HistoryReport) bool {
 	if this.SignedGeneration != that.SignedGeneration {
 		return false
 	}
+	if this.VerifiedAuditLogSize != that.VerifiedAuditLogSize {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -204,6 +207,13 @@ func (m *HistoryReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.VerifiedAuditLogSize != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VerifiedAuditLogSize))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.SignedGeneration != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SignedGeneration))
@@ -524,6 +534,9 @@ func (m *HistoryReport) SizeVT() (n int) {
 	}
 	if m.SignedGeneration != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SignedGeneration))
+	}
+	if m.VerifiedAuditLogSize != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.VerifiedAuditLogSize))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -971,6 +984,25 @@ func (m *HistoryReport) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SignedGeneration |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VerifiedAuditLogSize", wireType)
+			}
+			m.VerifiedAuditLogSize = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VerifiedAuditLogSize |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1855,6 +1887,25 @@ func (m *HistoryReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SignedGeneration |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VerifiedAuditLogSize", wireType)
+			}
+			m.VerifiedAuditLogSize = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VerifiedAuditLogSize |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

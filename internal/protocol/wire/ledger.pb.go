@@ -1367,6 +1367,8 @@ type LedgerManifest struct {
 	FirstRetainedIndex uint64 `protobuf:"varint,8,opt,name=first_retained_index,json=firstRetainedIndex,proto3" json:"first_retained_index,omitempty"`
 	// The records below this index are in packs.
 	PackedLogSize uint64 `protobuf:"varint,40,opt,name=packed_log_size,json=packedLogSize,proto3" json:"packed_log_size,omitempty"`
+	// The time of the last entry that an eviction has deleted.
+	EvictedTimeMs int64 `protobuf:"varint,41,opt,name=evicted_time_ms,json=evictedTimeMs,proto3" json:"evicted_time_ms,omitempty"`
 	// Absent before the first snapshot of a release that has open commits.
 	OpenCommitTotals *OpenCommitTotals `protobuf:"bytes,20,opt,name=open_commit_totals,json=openCommitTotals,proto3" json:"open_commit_totals,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -1462,6 +1464,13 @@ func (x *LedgerManifest) GetFirstRetainedIndex() uint64 {
 func (x *LedgerManifest) GetPackedLogSize() uint64 {
 	if x != nil {
 		return x.PackedLogSize
+	}
+	return 0
+}
+
+func (x *LedgerManifest) GetEvictedTimeMs() int64 {
+	if x != nil {
+		return x.EvictedTimeMs
 	}
 	return 0
 }
@@ -1676,7 +1685,7 @@ const file_quorate_v1_ledger_proto_rawDesc = "" +
 	"\x18_legal_hold_record_index\"V\n" +
 	"\x0eDecidedAttempt\x12!\n" +
 	"\fclaim_digest\x18\x01 \x01(\fR\vclaimDigest\x12!\n" +
-	"\frecord_index\x18\x02 \x01(\x04R\vrecordIndex\"\xee\x03\n" +
+	"\frecord_index\x18\x02 \x01(\x04R\vrecordIndex\"\x96\x04\n" +
 	"\x0eLedgerManifest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12'\n" +
 	"\x0fsnapshot_length\x18\x02 \x01(\x04R\x0esnapshotLength\x122\n" +
@@ -1686,7 +1695,8 @@ const file_quorate_v1_ledger_proto_rawDesc = "" +
 	"\x04gaps\x18\x06 \x03(\v2\x16.quorate.v1.ArchiveGapR\x04gaps\x12#\n" +
 	"\rqueue_lengths\x18\a \x03(\x04R\fqueueLengths\x120\n" +
 	"\x14first_retained_index\x18\b \x01(\x04R\x12firstRetainedIndex\x12&\n" +
-	"\x0fpacked_log_size\x18( \x01(\x04R\rpackedLogSize\x12J\n" +
+	"\x0fpacked_log_size\x18( \x01(\x04R\rpackedLogSize\x12&\n" +
+	"\x0fevicted_time_ms\x18) \x01(\x03R\revictedTimeMs\x12J\n" +
 	"\x12open_commit_totals\x18\x14 \x01(\v2\x1c.quorate.v1.OpenCommitTotalsR\x10openCommitTotalsB\x14\n" +
 	"\x12_imported_log_size\"b\n" +
 	"\n" +

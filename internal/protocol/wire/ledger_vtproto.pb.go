@@ -798,6 +798,9 @@ func (this *LedgerManifest) EqualVT(that *LedgerManifest) bool {
 	if this.PackedLogSize != that.PackedLogSize {
 		return false
 	}
+	if this.EvictedTimeMs != that.EvictedTimeMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2057,6 +2060,13 @@ func (m *LedgerManifest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EvictedTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EvictedTimeMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.PackedLogSize != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PackedLogSize))
 		i--
@@ -2741,6 +2751,9 @@ func (m *LedgerManifest) SizeVT() (n int) {
 	}
 	if m.PackedLogSize != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PackedLogSize))
+	}
+	if m.EvictedTimeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EvictedTimeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6261,6 +6274,25 @@ func (m *LedgerManifest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PackedLogSize |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EvictedTimeMs", wireType)
+			}
+			m.EvictedTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EvictedTimeMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9897,6 +9929,25 @@ func (m *LedgerManifest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PackedLogSize |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EvictedTimeMs", wireType)
+			}
+			m.EvictedTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EvictedTimeMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -51,8 +51,10 @@ type Log struct {
 		index     uint64
 	}
 	// sweptIndex is the first retained index for which PruneSharedBlocks has nothing left to do.
-	sweptIndex  uint64
-	entryBuffer []byte
+	sweptIndex uint64
+	// snapshotSize is the size of the log in the last snapshot, and appliedVerifiedIndex that of the last eviction's verified prefix.
+	snapshotSize, appliedVerifiedIndex uint64
+	entryBuffer                        []byte
 }
 
 // Open returns the audit log in rows. RestoreState must precede any other call.
@@ -63,7 +65,10 @@ func Open(rows *rowstore.Store, records *recordlog.Log, findOldestWaitingCommit 
 }
 
 // RestoreState continues from the state of a snapshot. The caller must then retain its open claims.
-func (l *Log) RestoreState(state *wire.LedgerState) { l.state, l.openClaims = state, map[uint64]int{} }
+func (l *Log) RestoreState(state *wire.LedgerState) {
+	l.state, l.openClaims = state, map[uint64]int{}
+	l.MarkSnapshot()
+}
 
 // BeginCommit must precede the entries of each commit.
 func (l *Log) BeginCommit() { l.firstNeededIndex = l.findFirstClaimIndex(l.state.ArchiveSize) }

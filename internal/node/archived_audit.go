@@ -1,0 +1,147 @@
+package node
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/lorvane/quorate/internal/archive"
+	"github.com/lorvane/quorate/internal/archive/bucket"
+	"github.com/lorvane/quorate/internal/core/ledger/auditlog"
+	"github.com/lorvane/quorate/internal/node/eviction"
+	"github.com/lorvane/quorate/internal/node/rationale/codec"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/verify"
+)
+
+const (
+	// maxConcurrentArchiveReads bounds the memory of the bundles that a node reads for its clients.
+	maxConcurrentArchiveReads  = 16
+	optionalArchiveReadTimeout = time.Second
+)
+
+func (v *view) getCertifiedLog() eviction.CertifiedLog {
+	return eviction.CertifiedLog{Ledger: v.ledger, Note: v.certifiedNote, EpochCertificates: v.epochCertificates}
+}
+
+func (n *node) newEvictionVerifier() (*eviction.Verifier, error) {
+	buckets, err := eviction.NewBuckets(n.config.Cluster, n.config.Committee)
+	return &eviction.Verifier{
+		Buckets: buckets, Delay: n.config.EvictionDelay, Logger: n.logger,
+		RetrieveRationale: func(ctx context.Context, author int, locator codec.Locator) ([]byte, error) {
+			return n.rationales.Retrieve(ctx, author, locator)
+		},
+		GetState: func() eviction.State {
+			current := n.view.Load()
+			voters := current.membership.GetVoters()
+			rank := slices.Index(voters.ListReplicas(), n.config.Replica)
+			return eviction.State{
+				CertifiedLog: current.getCertifiedLog(), IsReady: current.ready && rank >= 0 && current.certifiedNote != nil, Generation: current.ledgerGeneration,
+				Time: current.rationaleState.Time, StandbyRank: max(0, rank-current.membership.GetFaultLimit()), AgreedSize: current.counters.VerifiedAuditLogSize,
+			}
+		},
+	}, err
+}
+
+// readArchivedAudit returns the bundle of a record with its rationales. It returns nil if the record or the cluster has none in
+// an archive. Only a failure of the archive is an *archiveError.
+func (s *clientService) readArchivedAudit(ctx context.Context, recordIndex uint64) (*verify.AuditBundle, error) {
+	var (
+		event *verify.Event
+		urls  []string
+	)
+	err := s.queryLedger(ctx, func(current *view) (err error) {
+		if urls = current.ledger.GetArchiveURLs(); len(urls) == 0 || recordIndex >= current.certifiedSize {
+			return nil
+		}
+		// The archiver may not have deleted its copy yet.
+		if err := current.ledger.CheckRetention(recordIndex); errors.Is(err, auditlog.ErrDropped) {
+			return status.Error(codes.OutOfRange, err.Error())
+		} else if err != nil && !errors.Is(err, auditlog.ErrNotStored) {
+			return err
+		}
+		event, err = current.getCertifiedLog().ReadEvent(recordIndex)
+		return err
+	})
+	if err != nil || event == nil || !archive.HasEvidence(event.Record) {
+		return nil, err
+	}
+	release, err := s.archiveReads.Acquire(ctx)
+	if err != nil {
+		return nil, status.FromContextError(err).Err()
+	}
+	defer release()
+	bundle, err := s.node.evictionVerifier.Buckets.ReadAudit(ctx, urls, event)
+	if err != nil {
+		return nil, &archiveError{err}
+	}
+	return bundle, nil
+}
+
+type archiveError struct{ error }
+
+// GRPCStatus gives the error its code.
+func (e *archiveError) GRPCStatus() *status.Status {
+	return status.Newf(codes.DataLoss, "the node has no copy, and the archive does not supply one: %v", e.error)
+}
+
+// getArchivedAudit answers a GetAudit that has failed locally with localErr.
+func (s *clientService) getArchivedAudit(ctx context.Context, recordIndex uint64, localErr error) (*wire.AuditResponse, error) {
+	bundle, err := s.readArchivedAudit(ctx, recordIndex)
+	if bundle == nil {
+		return nil, cmp.Or(err, localErr)
+	}
+	response := &wire.AuditResponse{}
+	if note := bundle.Note; note != nil {
+		response.Note, response.NoteSalt, bundle.Note = note.Text, note.Salt[:], nil
+	}
+	bundle.Result.Certificate = verify.Certificate{}
+	for _, vote := range bundle.ListBallots() {
+		vote.Rationale, vote.RationaleBytes, vote.RationaleUnreachable = nil, nil, false
+	}
+	response.Bundle, err = json.Marshal(bundle, jsontext.AllowInvalidUTF8(true))
+	return response, err
+}
+
+// getArchivedRationale answers a GetRationale that has failed locally with localErr.
+func (s *clientService) getArchivedRationale(ctx context.Context, request *wire.RationaleRequest, localErr error) (*wire.RationaleResponse, error) {
+	isDeleted := status.Code(localErr) == codes.OutOfRange
+	if !isDeleted {
+		// A faulty author has probably withheld it, and a slow bucket must not fail the audit.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, optionalArchiveReadTimeout)
+		defer cancel()
+	}
+	bundle, err := s.readArchivedAudit(ctx, *request.RecordIndex)
+	failure, hasFailed := errors.AsType[*archiveError](err)
+	switch {
+	case hasFailed && isDeleted:
+		return nil, err
+	case hasFailed && !errors.Is(failure.error, bucket.ErrNotFound) && !errors.Is(failure.error, archive.ErrLost):
+		// Like an unreachable holder, the bucket may supply it later.
+		return nil, status.Error(codes.Aborted, failure.Error())
+	case bundle == nil && (err == nil || hasFailed):
+		return nil, localErr
+	case err != nil:
+		return nil, err
+	}
+	for _, vote := range bundle.ListBallots() {
+		text := vote.RationaleBytes
+		if vote.Rationale != nil {
+			text = []byte(*vote.Rationale)
+		}
+		if digest := sha256.Sum256(text); text != nil && bytes.Equal(digest[:], request.Digest) {
+			return &wire.RationaleResponse{Text: text}, nil
+		}
+	}
+	return nil, localErr
+}

@@ -1,0 +1,279 @@
+package eviction
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/lorvane/quorate/internal/archive"
+	"github.com/lorvane/quorate/internal/concurrency/delay"
+	"github.com/lorvane/quorate/internal/core/ledger/auditlog"
+	"github.com/lorvane/quorate/internal/core/ledger/claimindex"
+	"github.com/lorvane/quorate/internal/core/replica"
+	"github.com/lorvane/quorate/internal/node/rationale/codec"
+	"github.com/lorvane/quorate/internal/node/rationale/retrieval"
+	"github.com/lorvane/quorate/internal/protocol/evidence"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/record"
+	"github.com/lorvane/quorate/verify"
+)
+
+const (
+	// maxPassInterval separates the reports. Each eviction copies the shard file at its boundary, so they are not frequent.
+	maxPassInterval = time.Minute
+	// A replica waits standbyPassCount passes longer than the voter before it, except for the first f+1. It then finds
+	// the work done, unless one of those has failed.
+	standbyPassCount    = 2
+	maxConcurrentAudits = 8
+	pageTallyCount      = 256
+	staleViewDelay      = 2 * time.Millisecond
+)
+
+// State is what a Verifier needs to know of its node.
+type State struct {
+	CertifiedLog
+	IsReady    bool
+	Generation uint32
+	// Time is the ledger's.
+	Time time.Time
+	// StandbyRank is 0 for the first f+1 voters, and rises by 1 for each further one.
+	StandbyRank int
+	// AgreedSize is the prefix of the audit log that more than f voters have verified.
+	AgreedSize uint64
+}
+
+// Verifier finds the prefix of the audit log whose final bundles every bucket holds.
+type Verifier struct {
+	Buckets *Buckets
+	// Delay is the age from which a claim is read back.
+	Delay             time.Duration
+	GetState          func() State
+	RetrieveRationale func(ctx context.Context, author int, locator codec.Locator) ([]byte, error)
+	Logger            *slog.Logger
+
+	prefix    atomic.Pointer[replica.VerifiedPrefix]
+	isBlocked atomic.Bool
+
+	urls []string
+	// gapEnd is the end of the last gap that a pass has met, and gapTime when it has first met that.
+	gapEnd  uint64
+	gapTime time.Time
+	// hasSkippedGap is set once a gap has turned out to be permanent. Later tallies may have their claims in it.
+	hasSkippedGap bool
+}
+
+// GetPrefix returns the result so far. It is safe for concurrent use.
+func (v *Verifier) GetPrefix() replica.VerifiedPrefix {
+	if prefix := v.prefix.Load(); prefix != nil {
+		return *prefix
+	}
+	return replica.VerifiedPrefix{}
+}
+
+// IsBlocked reports whether the last pass has stopped at a claim that is old enough. It is safe for concurrent use.
+func (v *Verifier) IsBlocked() bool { return v.isBlocked.Load() }
+
+func (v *Verifier) getPassInterval() time.Duration { return min(maxPassInterval, v.Delay/2) }
+
+// Run verifies until ctx ends.
+func (v *Verifier) Run(ctx context.Context) {
+	warnings := rate.Sometimes{Interval: time.Minute}
+	for next := time.Now().Add(v.getPassInterval()); delay.Sleep(ctx, time.Until(next)); {
+		next = time.Now().Add(v.getPassInterval())
+		err := v.runPass(ctx, next)
+		if v.isBlocked.Store(err != nil); err != nil && ctx.Err() == nil {
+			warnings.Do(func() { v.Logger.Warn("keeping the local copies of old claims", "error", err) })
+		}
+	}
+}
+
+// runPass starts no page after deadline.
+func (v *Verifier) runPass(ctx context.Context, deadline time.Time) error {
+	state, prefix := v.GetState(), v.GetPrefix()
+	if !state.IsReady {
+		return nil
+	}
+	if urls := state.Ledger.GetArchiveURLs(); prefix.Generation != state.Generation || !slices.Equal(urls, v.urls) {
+		prefix, v.urls = replica.VerifiedPrefix{Generation: state.Generation}, urls
+	}
+	defer func() { v.prefix.Store(&prefix) }()
+	if hasSecondCopy, err := v.Buckets.hasSecondCopy(ctx, v.urls); !hasSecondCopy {
+		return err
+	}
+	maxTime := state.Time.Add(-v.Delay - time.Duration(state.StandbyRank*standbyPassCount)*v.getPassInterval())
+	for ; state.IsReady && state.Generation == prefix.Generation && time.Now().Before(deadline); state = v.GetState() {
+		prefix.Size = max(prefix.Size, state.AgreedSize)
+		page, err := state.Ledger.ListClosedTallies(prefix.Size, maxTime, pageTallyCount)
+		if err != nil {
+			return err
+		}
+		verifiedCount, err := v.verifyTallies(ctx, state, page.Tallies)
+		// Only the entry of a closed tally is certain to count the predecessors that later tallies need.
+		if verifiedCount > 0 {
+			prefix.Size = page.Tallies[verifiedCount-1].EntryIndex + 1
+		}
+		switch {
+		case err != nil:
+			return err
+		case page.Gap != nil && !v.isGapPermanent(page.Gap):
+			return nil
+		case page.Gap != nil:
+			v.Logger.Error("no peer has supplied these claims and votes, so only the archive may have them", "first_index", page.Gap.FirstIndex, "end_index", page.Gap.EndIndex)
+			prefix.Size, v.hasSkippedGap = page.Gap.EndIndex, true
+		case verifiedCount < pageTallyCount:
+			return nil
+		}
+	}
+	return nil
+}
+
+// isGapPermanent reports whether the back-fill has made no progress for Delay, as after the loss of all disks.
+func (v *Verifier) isGapPermanent(gap *wire.ArchiveGap) bool {
+	if gap.EndIndex != v.gapEnd {
+		v.gapEnd, v.gapTime = gap.EndIndex, time.Now()
+	}
+	return time.Since(v.gapTime) >= v.Delay
+}
+
+// pageCheck holds what the checks of one page share.
+type pageCheck struct {
+	*Verifier
+	state State
+	// packs maps a packKey to a function that opens the pack once, and absentSegments holds each segmentKey that nobody can rebuild.
+	packs, absentSegments sync.Map
+}
+
+type packKey struct {
+	url        string
+	firstIndex uint64
+}
+
+type segmentKey struct {
+	author  uint32
+	segment uint64
+}
+
+// verifyTallies returns the number of tallies before the first failure, and that failure.
+func (v *Verifier) verifyTallies(ctx context.Context, state State, tallies []auditlog.ClosedTally) (verifiedCount int, err error) {
+	check, failures := &pageCheck{Verifier: v, state: state}, make([]error, len(tallies))
+	var (
+		audits    errgroup.Group
+		hasFailed atomic.Bool
+	)
+	audits.SetLimit(maxConcurrentAudits)
+	for position := 0; position < len(tallies) && !hasFailed.Load(); position++ {
+		audits.Go(func() error {
+			if failures[position] = check.verifyRecord(ctx, tallies[position].RecordIndex); failures[position] != nil {
+				hasFailed.Store(true)
+			}
+			return nil
+		})
+	}
+	_ = audits.Wait()
+	if position := slices.IndexFunc(failures, func(err error) bool { return err != nil }); position >= 0 {
+		return position, fmt.Errorf("record %d: %w", tallies[position].RecordIndex, failures[position])
+	}
+	return len(tallies), nil
+}
+
+// describeFinalEvidence fails while a replica may still vote on the record, because it must be able to read the claim.
+func (c *pageCheck) describeFinalEvidence(ctx context.Context, recordIndex uint64) (*wire.EvidenceState, error) {
+	for {
+		state := c.GetState()
+		if !state.IsReady || state.Generation != c.state.Generation {
+			return nil, errors.New("the node is recovering")
+		}
+		missing, err := state.Ledger.ReadMissingReplicas(recordIndex)
+		var local *wire.EvidenceState
+		if err == nil {
+			local, err = state.Ledger.DescribeEvidence(recordIndex)
+		}
+		switch {
+		case errors.Is(err, claimindex.ErrStaleReader) && delay.Sleep(ctx, staleViewDelay):
+		case err == nil && missing != 0 && local.Status == wire.EvidenceStatus_EVIDENCE_STATUS_CLOSED:
+			return nil, fmt.Errorf("the commit is open and lacks the ballots of replicas %v; start them, or resolve the claim", missing.ListReplicas())
+		default:
+			return local, err
+		}
+	}
+}
+
+func (c *pageCheck) verifyRecord(ctx context.Context, recordIndex uint64) error {
+	local, err := c.describeFinalEvidence(ctx, recordIndex)
+	switch {
+	case err != nil, local.Status == wire.EvidenceStatus_EVIDENCE_STATUS_ERASED, local.Status == wire.EvidenceStatus_EVIDENCE_STATUS_DROPPED:
+		return err
+	case local.Status == wire.EvidenceStatus_EVIDENCE_STATUS_OPEN:
+		return errors.New("its tally is still in memory")
+	case local.Status != wire.EvidenceStatus_EVIDENCE_STATUS_CLOSED && c.hasSkippedGap:
+		return nil
+	case local.Status != wire.EvidenceStatus_EVIDENCE_STATUS_CLOSED:
+		return errors.New("the node lacks its claim or its votes")
+	}
+	event, err := c.state.ReadEvent(recordIndex)
+	if err != nil {
+		return err
+	}
+	expected := record.BallotSet{First: local.FirstMask, Second: local.SecondMask, AfterClose: local.AfterCloseMask}
+	for _, url := range c.urls {
+		if err := c.verifyCopy(ctx, url, event, expected); err != nil {
+			return fmt.Errorf("%s: %w", url, err)
+		}
+	}
+	return nil
+}
+
+func (c *pageCheck) verifyCopy(ctx context.Context, url string, event *verify.Event, expected record.BallotSet) error {
+	index := event.Certificate.Index
+	openPack, _ := c.packs.LoadOrStore(packKey{url, archive.GetBundleStart(index)}, sync.OnceValues(func() (*archive.Pack, error) {
+		return c.Buckets.openPack(ctx, url, index)
+	}))
+	pack, err := openPack.(func() (*archive.Pack, error))()
+	if err != nil {
+		return err
+	}
+	bundle, err := c.Buckets.readVerifiedBundle(ctx, pack, event)
+	if err != nil {
+		return err
+	}
+	archived := record.NewBallotSet(bundle.Votes, bundle.SecondVotes)
+	archived.AfterClose = pack.Slots[index].Ballots.AfterClose & archived.First
+	if absent := expected.Subtract(archived); absent != (record.BallotSet{}) {
+		return fmt.Errorf("%s lacks the ballots %+v", pack.GetIndexKey(), absent)
+	}
+	for _, vote := range bundle.ListBallots() {
+		if err := c.checkRationale(ctx, vote); err != nil {
+			return fmt.Errorf("%s lacks the rationale of replica %d: %w", pack.GetIndexKey(), vote.Replica, err)
+		}
+	}
+	return nil
+}
+
+// checkRationale accepts an absent rationale only if the nodes cannot rebuild it either.
+func (c *pageCheck) checkRationale(ctx context.Context, vote *verify.AuditVote) error {
+	request := evidence.NewRationaleRequest(vote)
+	if request == nil || vote.Rationale != nil || vote.RationaleBytes != nil {
+		return nil
+	}
+	key := segmentKey{request.Author, request.Segment}
+	if _, isAbsent := c.absentSegments.Load(key); isAbsent {
+		return nil
+	}
+	switch _, err := c.RetrieveRationale(ctx, int(request.Author), codec.Locator{Segment: request.Segment, Digest: [32]byte(request.Digest)}); {
+	case err == nil:
+		return errors.New("the nodes have it")
+	case errors.Is(err, retrieval.ErrDropped), errors.Is(err, retrieval.ErrUnavailable) && !errors.Is(err, retrieval.ErrNoQuorum):
+		c.absentSegments.Store(key, true)
+		return nil
+	default:
+		return err
+	}
+}
