@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"log"
 	"net/http"
 	"os"
 	"os/exec"
@@ -29,6 +30,9 @@ const (
 )
 
 func TestMain(m *testing.M) {
+	if directory := os.Getenv(payingNodeVariable); directory != "" {
+		log.Fatal(runPayingNode(directory))
+	}
 	if os.Getenv(runMainVariable) != "" {
 		main()
 		return
