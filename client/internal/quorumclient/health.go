@@ -49,8 +49,8 @@ type NodeHealth struct {
 	// of which the reachable nodes hold no spare shard. A node counts those whose shards it lacks.
 	LostSegments   uint64 `json:"lost_segments,omitzero"`
 	AtRiskSegments uint64 `json:"at_risk_segments,omitzero"`
-	// EvictedTime is the time before which the node has left claims, votes and rationales to the archive.
-	EvictedTime time.Time `json:"-"`
+	// EvictedTimeMs is the Unix time before which the node has left claims, votes and rationales to the archive.
+	EvictedTimeMs int64 `json:"-"`
 }
 
 func (n *Node) storeReport(notification *wire.Notification) {
@@ -119,8 +119,8 @@ func (n *Node) GetHealth() NodeHealth {
 	}
 	health := NodeHealth{
 		Index: n.Index, Reachable: true, CertifiedSize: report.CertifiedLogSize,
-		EvictedTime:  time.UnixMilli(report.EvictedTimeMs),
-		LostSegments: report.LostSegmentCount, AtRiskSegments: report.AtRiskSegmentCount,
+		EvictedTimeMs: report.EvictedTimeMs,
+		LostSegments:  report.LostSegmentCount, AtRiskSegments: report.AtRiskSegmentCount,
 		Stalled: report.receiveTime.Sub(report.progressTime) >= StallTimeout, ModelAvailable: !report.ModelUnavailable,
 	}
 	// The comparison also drops NaN, which JSON cannot hold.

@@ -228,7 +228,14 @@ func (s *Session) checkShards(status record.Status, next *cluster.Membership) er
 // isLayoutDropped reports whether no stored rationale needs a segment from before endEpoch, even as its dictionary.
 func (s *Session) isLayoutDropped(status record.Status, endEpoch uint32) bool {
 	endTime, isCertified := s.client.GetEpochTime(status.Committee, endEpoch)
-	return isCertified && status.RetentionHorizon.After(endTime.Add(dispersal.DictionaryLifetime))
+	endTime = endTime.Add(dispersal.DictionaryLifetime)
+	evictionCount := 0
+	for _, node := range s.client.ListNodeHealth()[status.Committee] {
+		if node.EvictedTimeMs > endTime.UnixMilli() {
+			evictionCount++
+		}
+	}
+	return isCertified && (status.RetentionHorizon.After(endTime) || evictionCount > cluster.ComputeFaultLimit(len(status.ListVoters())))
 }
 
 // retryWhileConnecting repeats check until it passes or a new session has had the time to reach every running node.

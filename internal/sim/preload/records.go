@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -52,11 +53,16 @@ func GenerateRecord(index uint64) []byte {
 		ClaimDigest: claimDigest, VotesDigest: sha256.Sum256(claimDigest[:]), PolicyDigest: policyDigest(), Simulated: true,
 		RulesVersion: rules.LatestVersion, Terms: terms, Submitter: submitter, Time: ComputeTime(index),
 	}
+	timingDigest := sha256.Sum256(decision.VotesDigest[:])
+	timing := &claim.Timing{BallotMilliseconds: make([]int64, 13), Trigger: claim.AllBallots}
 	for replica := range 13 {
 		if (replica+int(claimDigest[4]))%13 < 10 {
 			decision.Supporters = append(decision.Supporters, replica)
 		}
+		// Uniform times are less compressible than real ones.
+		timing.BallotMilliseconds[replica] = 500 + int64(binary.BigEndian.Uint16(timingDigest[2*replica:]))%7500
 	}
+	timing.AdmissionTime, decision.Timing = decision.Time.Add(-time.Duration(slices.Max(timing.BallotMilliseconds))*time.Millisecond), timing
 	if index%AbortInterval == AbortInterval-1 {
 		decision.Outcome, decision.AbortReason = claim.Abort, claim.SplitVerdict
 		decision.Verdict, decision.PayoutCents, decision.ReasonCodes, decision.Supporters = claim.NoVerdict, nil, nil, nil

@@ -1,0 +1,261 @@
+package eviction_test
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"math"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/archive"
+	"github.com/lorvane/quorate/internal/archive/archiver"
+	"github.com/lorvane/quorate/internal/archive/bucket"
+	"github.com/lorvane/quorate/internal/core/kv"
+	"github.com/lorvane/quorate/internal/core/replica"
+	"github.com/lorvane/quorate/internal/node"
+	"github.com/lorvane/quorate/internal/sim/scenario"
+	"github.com/lorvane/quorate/internal/testutil/selection"
+	"github.com/lorvane/quorate/internal/testutil/testcluster"
+	"github.com/lorvane/quorate/verify"
+)
+
+const testTimeout = 2 * time.Minute
+
+// lyingReplica reports that it has verified everything.
+type lyingReplica struct{ *replica.Replica }
+
+func (r lyingReplica) SetHostState(state replica.HostState) {
+	state.VerifiedPrefix.Size = math.MaxUint64
+	r.Replica.SetHostState(state)
+}
+
+// evictingCluster has 4 nodes, of which node 0 lies about its verification.
+type evictingCluster struct {
+	*testcluster.Cluster
+	t             *testing.T
+	client        *client.Client
+	directories   []string
+	evictionDelay time.Duration
+	results       []*verify.Result
+}
+
+func startEvictingCluster(t *testing.T, bucketCount int, evictionDelay time.Duration, configure func(*scenario.Scenario)) *evictingCluster {
+	selection.SkipUnlessSelected(t)
+	t.Parallel()
+	c := &evictingCluster{t: t, evictionDelay: evictionDelay}
+	var urls []string
+	for range bucketCount {
+		c.directories = append(c.directories, t.TempDir())
+		urls = append(urls, "file://"+c.directories[len(urls)])
+	}
+	c.Cluster = testcluster.Start(t, testcluster.Options{
+		Expiry: 2 * time.Second, ConfigureScenario: configure, ConfigureCluster: func(config *cluster.Config) { config.Archives = urls },
+		ConfigureNode: func(nodeIndex int, options *node.Options) {
+			options.Config.EvictionDelay = c.evictionDelay
+			options.OpenReplica = func(config replica.Config, store kv.LoggedStore) (node.Replica, error) {
+				config.Ledger.SnapshotInterval, config.Consensus.GarbageDepth = 5, 12
+				opened, err := replica.Open(config, store, 0)
+				if nodeIndex == 0 {
+					return lyingReplica{opened}, err
+				}
+				return opened, err
+			}
+		},
+	})
+	c.client = c.NewClient()
+	return c
+}
+
+func (c *evictingCluster) startArchiver() (stop func()) {
+	ctx, cancel := context.WithCancel(c.t.Context())
+	options := archiver.Options{Config: c.Config, Source: c.NewClient(), Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)), EvidenceDelay: time.Millisecond}
+	var running sync.WaitGroup
+	running.Go(func() { archiver.Run(ctx, options) })
+	stop = func() { cancel(); running.Wait() }
+	c.t.Cleanup(stop)
+	return stop
+}
+
+func (c *evictingCluster) decideClaims(count int) {
+	for range count {
+		result, err := c.client.Decide(c.t.Context(), testcluster.NewClaim(len(c.results)))
+		require.NoError(c.t, err)
+		c.results = append(c.results, result)
+	}
+}
+
+func (c *evictingCluster) waitUntilArchived() {
+	for _, directory := range c.directories {
+		objects, err := bucket.Open("file://" + directory)
+		require.NoError(c.t, err)
+		require.Eventually(c.t, func() bool {
+			next, _ := archive.ReadCursor(c.t.Context(), objects, 0, 0, archive.CompleteCursor)
+			return next > c.results[len(c.results)-1].Certificate.Index
+		}, testTimeout, 50*time.Millisecond)
+	}
+}
+
+func (c *evictingCluster) readMetric(nodeIndex int, name string) float64 {
+	response, err := http.Get("http://" + c.Nodes[nodeIndex].MetricsAddress + "/metrics")
+	require.NoError(c.t, err)
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	require.NoError(c.t, err)
+	value, err := strconv.ParseFloat(string(regexp.MustCompile(`(?m)^` + name + ` (\S+)$`).FindSubmatch(text)[1]), 64)
+	require.NoError(c.t, err)
+	return value
+}
+
+func (c *evictingCluster) waitForMetric(name string, expected float64, nodeIndexes ...int) {
+	for _, nodeIndex := range nodeIndexes {
+		require.Eventually(c.t, func() bool { return c.readMetric(nodeIndex, name) == expected }, testTimeout, 50*time.Millisecond, "%s of node %d", name, nodeIndex)
+	}
+}
+
+// waitUntilEvicted decides further claims until no node holds the current ones.
+func (c *evictingCluster) waitUntilEvicted() {
+	evictedTime := float64(time.Now().Unix() + 1)
+	for nodeIndex, deadline := 0, time.Now().Add(testTimeout); nodeIndex < len(c.Nodes); time.Sleep(200 * time.Millisecond) {
+		require.True(c.t, time.Now().Before(deadline), "node %d has not evicted the claims", nodeIndex)
+		if c.decideClaims(1); c.readMetric(nodeIndex, "quorate_evicted_time_seconds") > evictedTime {
+			nodeIndex++
+		}
+	}
+}
+
+// requireNoEviction waits for several passes and reports of every node.
+func (c *evictingCluster) requireNoEviction(nodeIndexes ...int) {
+	for range 8 {
+		time.Sleep(time.Second)
+		c.decideClaims(1)
+	}
+	for _, nodeIndex := range nodeIndexes {
+		require.Zero(c.t, c.readMetric(nodeIndex, "quorate_evicted_time_seconds"))
+	}
+}
+
+func (c *evictingCluster) requireAudits(count, missingRationaleCount int) {
+	for _, result := range c.results[:count] {
+		bundle, err := c.client.GetAudit(c.t.Context(), result.Decision.ClaimID)
+		require.NoError(c.t, err)
+		require.Len(c.t, bundle.Votes, len(c.Nodes))
+		require.Len(c.t, bundle.ListMissingRationales(), missingRationaleCount)
+	}
+}
+
+// flipParts changes one bit in every 64 bytes of the parts in a bucket. A second call reverts that.
+func (c *evictingCluster) flipParts(bucketIndex int) {
+	paths, err := filepath.Glob(filepath.Join(c.directories[bucketIndex], "committee-0/evidence/000/*"))
+	require.NoError(c.t, err)
+	require.NotEmpty(c.t, paths)
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		require.NoError(c.t, err)
+		for offset := 0; offset < len(content); offset += 64 {
+			content[offset] ^= 1
+		}
+		require.NoError(c.t, os.WriteFile(path, content, 0o600))
+	}
+}
+
+func TestOneUnversionedBucketAllowsNoEviction(t *testing.T) {
+	c := startEvictingCluster(t, 1, time.Second, nil)
+	c.startArchiver()
+	c.decideClaims(10)
+	c.waitUntilArchived()
+	c.requireNoEviction(0, 1, 2, 3)
+}
+
+func TestNodesEvictOnlyWhatBothBucketsHoldIntact(t *testing.T) {
+	const claimCount = 10
+	c := startEvictingCluster(t, 2, time.Hour, nil)
+	stopArchiver := c.startArchiver()
+	c.decideClaims(claimCount)
+	c.waitUntilArchived()
+	stopArchiver()
+
+	c.flipParts(1)
+	c.evictionDelay = time.Second
+	for nodeIndex := range c.Nodes {
+		c.StopNode(nodeIndex)
+		c.StartNode(nodeIndex)
+		c.WaitUntilNodeReady(nodeIndex)
+	}
+	c.waitForMetric("quorate_eviction_blocked", 1, 1, 2, 3)
+	c.requireNoEviction(0, 1, 2, 3)
+
+	c.flipParts(1)
+	stopArchiver = c.startArchiver()
+	c.waitUntilEvicted()
+	c.requireAudits(claimCount, 0)
+	page, err := c.client.ReadExport(t.Context(), client.ExportRequest{Claims: true}, "")
+	require.NoError(t, err)
+	require.Equal(t, testcluster.NewClaim(0).Narrative, page.Lines[0].Audit.Claim.Narrative)
+
+	// An empty node gets no evicted entry from its peers, and must not wait for one.
+	c.StopNode(3)
+	c.WipeNode(3)
+	c.StartNode(3)
+	c.WaitUntilNodeReady(3)
+	c.waitUntilEvicted()
+	c.waitForMetric("quorate_archive_incomplete", 0, 3)
+	c.waitForMetric("quorate_shard_rebuild_progress", 1, 3)
+	c.waitForMetric("quorate_lost_segments", 0, 1, 2, 3)
+
+	stopArchiver()
+	c.flipParts(0)
+	c.requireAudits(claimCount, 0)
+	c.flipParts(1)
+	_, err = c.client.GetAudit(t.Context(), c.results[0].Decision.ClaimID)
+	require.ErrorIs(t, err, client.ErrUnavailable)
+	require.ErrorContains(t, err, archive.ErrCorrupt.Error())
+
+	// No decision depends on a bucket.
+	for _, directory := range c.directories {
+		require.NoError(t, os.RemoveAll(directory))
+	}
+	_, err = c.client.GetAudit(t.Context(), c.results[0].Decision.ClaimID)
+	require.ErrorContains(t, err, bucket.ErrNotFound.Error())
+	amendment := testcluster.NewClaim(0)
+	amendment.ID += "~1"
+	result, err := c.client.Decide(t.Context(), amendment)
+	require.NoError(t, err)
+	require.True(t, result.Decision.IsCommit())
+}
+
+func TestEvictionKeepsTheClaimOfAnOpenCommit(t *testing.T) {
+	c := startEvictingCluster(t, 2, time.Second, func(s *scenario.Scenario) { s.Models.Defaults.AmountJitter = 0.02 })
+	c.startArchiver()
+	c.StopNode(3)
+	c.decideClaims(10)
+	require.Equal(t, claim.AwaitingBallots, c.results[0].Decision.Hold)
+	c.waitForMetric("quorate_eviction_blocked", 1, 1, 2)
+	c.requireNoEviction(0, 1, 2)
+
+	c.StartNode(3)
+	c.WaitUntilNodeReady(3)
+	c.waitUntilEvicted()
+	c.requireAudits(1, 0)
+}
+
+func TestWithheldRationalesDoNotBlockEviction(t *testing.T) {
+	c := startEvictingCluster(t, 2, time.Second, func(s *scenario.Scenario) {
+		s.Adversaries = []scenario.Adversary{{Replicas: []int{0}, Behavior: "withhold"}}
+	})
+	c.startArchiver()
+	c.decideClaims(5)
+	c.waitUntilEvicted()
+	c.requireAudits(5, 1)
+}
