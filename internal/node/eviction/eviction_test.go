@@ -41,7 +41,7 @@ func (r lyingReplica) SetHostState(state replica.HostState) {
 	r.Replica.SetHostState(state)
 }
 
-// evictingCluster has 4 nodes, of which node 0 lies about its verification.
+// evictingCluster has a node 0 that lies about its verification.
 type evictingCluster struct {
 	*testcluster.Cluster
 	t             *testing.T
@@ -51,7 +51,7 @@ type evictingCluster struct {
 	results       []*verify.Result
 }
 
-func startEvictingCluster(t *testing.T, bucketCount int, evictionDelay time.Duration, configure func(*scenario.Scenario)) *evictingCluster {
+func startEvictingCluster(t *testing.T, bucketCount int, evictionDelay time.Duration, options testcluster.Options) *evictingCluster {
 	selection.SkipUnlessSelected(t)
 	t.Parallel()
 	c := &evictingCluster{t: t, evictionDelay: evictionDelay}
@@ -61,7 +61,8 @@ func startEvictingCluster(t *testing.T, bucketCount int, evictionDelay time.Dura
 		urls = append(urls, "file://"+c.directories[len(urls)])
 	}
 	c.Cluster = testcluster.Start(t, testcluster.Options{
-		Expiry: 2 * time.Second, ConfigureScenario: configure, ConfigureCluster: func(config *cluster.Config) { config.Archives = urls },
+		NodeCount: options.NodeCount, Expiry: 2 * time.Second, ConfigureScenario: options.ConfigureScenario,
+		ConfigureCluster: func(config *cluster.Config) { config.Archives = urls },
 		ConfigureNode: func(nodeIndex int, options *node.Options) {
 			options.Config.EvictionDelay = c.evictionDelay
 			options.OpenReplica = func(config replica.Config, store kv.LoggedStore) (node.Replica, error) {
@@ -171,7 +172,7 @@ func (c *evictingCluster) flipParts(bucketIndex int) {
 }
 
 func TestOneUnversionedBucketAllowsNoEviction(t *testing.T) {
-	c := startEvictingCluster(t, 1, time.Second, nil)
+	c := startEvictingCluster(t, 1, time.Second, testcluster.Options{})
 	c.startArchiver()
 	c.decideClaims(10)
 	c.waitUntilArchived()
@@ -180,7 +181,7 @@ func TestOneUnversionedBucketAllowsNoEviction(t *testing.T) {
 
 func TestNodesEvictOnlyWhatBothBucketsHoldIntact(t *testing.T) {
 	const claimCount = 10
-	c := startEvictingCluster(t, 2, time.Hour, nil)
+	c := startEvictingCluster(t, 2, time.Hour, testcluster.Options{})
 	stopArchiver := c.startArchiver()
 	c.decideClaims(claimCount)
 	c.waitUntilArchived()
@@ -202,7 +203,7 @@ func TestNodesEvictOnlyWhatBothBucketsHoldIntact(t *testing.T) {
 	c.requireAudits(claimCount, 0)
 	page, err := c.client.ReadExport(t.Context(), client.ExportRequest{Claims: true}, "")
 	require.NoError(t, err)
-	require.Equal(t, testcluster.NewClaim(0).Narrative, page.Lines[0].Audit.Claim.Narrative)
+	require.Equal(t, testcluster.NewClaim(0).Narrative, page.Lines[2].Audit.Claim.Narrative)
 
 	// An empty node gets no evicted entry from its peers, and must not wait for one.
 	c.StopNode(3)
@@ -236,24 +237,34 @@ func TestNodesEvictOnlyWhatBothBucketsHoldIntact(t *testing.T) {
 }
 
 func TestEvictionKeepsTheClaimOfAnOpenCommit(t *testing.T) {
-	c := startEvictingCluster(t, 2, time.Second, func(s *scenario.Scenario) { s.Models.Defaults.AmountJitter = 0.02 })
+	c := startEvictingCluster(t, 2, time.Second, testcluster.Options{NodeCount: 13})
 	c.startArchiver()
 	c.StopNode(3)
+	c.StopNode(12)
 	c.decideClaims(10)
 	require.Equal(t, claim.AwaitingBallots, c.results[0].Decision.Hold)
 	c.waitForMetric("quorate_eviction_blocked", 1, 1, 2)
 	c.requireNoEviction(0, 1, 2)
 
-	c.StartNode(3)
-	c.WaitUntilNodeReady(3)
+	for _, nodeIndex := range []int{3, 12} {
+		c.StartNode(nodeIndex)
+		c.WaitUntilNodeReady(nodeIndex)
+	}
 	c.waitUntilEvicted()
-	c.requireAudits(1, 0)
+	require.Eventually(t, func() bool {
+		result, err := c.client.Get(t.Context(), c.results[0].Decision.ClaimID)
+		return err == nil && result.Finalization != nil
+	}, testTimeout, 50*time.Millisecond)
+	bundle, err := c.client.GetAudit(t.Context(), c.results[0].Decision.ClaimID)
+	require.NoError(t, err)
+	require.Greater(t, len(bundle.Votes), 11)
+	require.Empty(t, bundle.ListMissingRationales())
 }
 
 func TestWithheldRationalesDoNotBlockEviction(t *testing.T) {
-	c := startEvictingCluster(t, 2, time.Second, func(s *scenario.Scenario) {
+	c := startEvictingCluster(t, 2, time.Second, testcluster.Options{ConfigureScenario: func(s *scenario.Scenario) {
 		s.Adversaries = []scenario.Adversary{{Replicas: []int{0}, Behavior: "withhold"}}
-	})
+	}})
 	c.startArchiver()
 	c.decideClaims(5)
 	c.waitUntilEvicted()
