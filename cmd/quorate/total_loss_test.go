@@ -6,12 +6,14 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -24,6 +26,8 @@ import (
 
 	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/archive"
+	"github.com/lorvane/quorate/internal/archive/bucket"
 	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/localcluster/launch"
@@ -33,6 +37,7 @@ import (
 	"github.com/lorvane/quorate/internal/testutil/selection"
 	"github.com/lorvane/quorate/internal/testutil/testbucket"
 	"github.com/lorvane/quorate/internal/testutil/testcluster"
+	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
 )
 
@@ -275,6 +280,44 @@ func (c *payingCluster) requireShownPayments() {
 	}
 }
 
+// measureLostEvidence verifies the archive, and returns the longest time between a kept decision without evidence and its loss.
+func (c *payingCluster) measureLostEvidence() (longest time.Duration) {
+	config, err := cluster.Load(deployment.GetClusterPath(c.getPath(gatewayName)))
+	require.NoError(c.t, err)
+	objects, err := bucket.Open(config.Archives[0])
+	require.NoError(c.t, err)
+	var view *archive.View
+	require.Eventually(c.t, func() bool {
+		if view, err = archive.OpenNewestView(c.t.Context(), objects, config, 0); err != nil {
+			return false
+		}
+		next, _ := archive.ReadCursor(c.t.Context(), objects, 0, view.Generation, archive.CompleteCursor)
+		return next >= view.Checkpoint.Size
+	}, 2*time.Minute, 100*time.Millisecond)
+	_, err = view.VerifyEvidence(c.t.Context())
+	require.NoError(c.t, err)
+	var firstLostTime time.Time
+	for first := uint64(0); first < view.Checkpoint.Size; first += archive.BundleSize {
+		bundle, err := view.ReadBundle(c.t.Context(), first)
+		require.NoError(c.t, err)
+		pack, err := archive.NewEvidenceReader(objects, 0).OpenPack(c.t.Context(), first)
+		require.NoError(c.t, err)
+		for offset, encoded := range bundle.Records {
+			index := first + uint64(offset)
+			entry, err := record.Decode(encoded)
+			require.NoError(c.t, err)
+			if firstLostTime.IsZero() && pack.Slots[index].Absence == archive.Lost {
+				firstLostTime = entry.GetTime()
+			}
+			if !firstLostTime.IsZero() && slices.Contains(slices.Collect(maps.Values(c.keptSizes)), index+1) {
+				longest, firstLostTime = max(longest, entry.GetTime().Sub(firstLostTime)), time.Time{}
+			}
+		}
+	}
+	require.Zero(c.t, firstLostTime, "a decision after the last loss lacks its evidence")
+	return longest
+}
+
 func TestLossOfAllDisksKeepsEveryPayment(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	c := startPayingCluster(t)
@@ -303,5 +346,5 @@ func TestLossOfAllDisksKeepsEveryPayment(t *testing.T) {
 	load.Wait()
 	c.requireOneCertificatePerClaim()
 	c.requireShownPayments()
-	t.Logf("checked %d certificates and %d payments", len(c.certificates), len(c.payments))
+	t.Logf("checked %d certificates and %d payments; a loss took at most %v of claims, votes and rationales", len(c.certificates), len(c.payments), c.measureLostEvidence())
 }

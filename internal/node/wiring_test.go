@@ -134,7 +134,10 @@ func TestEverySignalOfTheHostReachesTheReplica(t *testing.T) {
 	c.StopNode(2)
 	isFailing.Store(false)
 	for field := range reflect.TypeFor[replica.HostState]().Fields() {
-		observed.waitForSignal(t, field.Name)
+		// The tests of package eviction cover the remaining field.
+		if field.Name != "VerifiedPrefix" {
+			observed.waitForSignal(t, field.Name)
+		}
 	}
 	for id := range replica.StageCount {
 		observed.waitForSignal(t, fmt.Sprintf("stage %d: peer 3 connected: true", id))

@@ -10,6 +10,7 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/preload"
+	"github.com/lorvane/quorate/record"
 )
 
 // countRoundTrips delivers the requests of r to serve, and the responses to r, until none is left.
@@ -31,7 +32,11 @@ func TestTransferPipelinesRecords(t *testing.T) {
 	const initialCount, recordCount = 100, maxRequestedRecords + logSegmentRecords + 7
 	records := make([][]byte, recordCount)
 	for index := range records {
-		records[index] = preload.GenerateRecord(uint64(index))
+		// The burst of the source's budget must cover all requested records.
+		entry, err := record.Decode(preload.GenerateRecord(uint64(index)))
+		require.NoError(t, err)
+		entry.Decision.Timing = nil
+		records[index] = record.Encode(entry)
 	}
 	source, _ := openReplica(t)
 	require.NoError(t, source.ledger.ImportRecords(records))

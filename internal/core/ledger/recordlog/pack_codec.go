@@ -3,7 +3,6 @@ package recordlog
 import (
 	"bytes"
 	"encoding/binary"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"sync"
@@ -15,15 +14,13 @@ import (
 // A label is such a name with its punctuation, like `,"verdict":`, and the bytes up to the next label are its value.
 // Column 0 has an empty label and begins each record. Values of one label resemble each other, so each column is compressed alone.
 //
-//	pack:    version 1 (1) | frames: the layout, then each column
+//	pack:    version 1 (1) | frames: the layout, the three streams of pack_values.go, then each column
 //	frame:   varint length | zstd frame
 //	layout:  for each value in order, its column (1), followed by varint length | label at the column's first use
-//	column:  for each value, varint (length+1) | value, or 0 | 32 bytes for a JSON string of 64 lower-case hex digits
 const (
 	packVersion = 1
 	// maxColumnCount bounds the frames. A further label stays part of the preceding value.
 	maxColumnCount = 128
-	digestBytes    = 32
 )
 
 var (
@@ -36,11 +33,12 @@ var (
 		decoder, _ := zstd.NewReader(nil)
 		return decoder
 	})
-	errTruncatedPack = errors.New("a length exceeds the remaining bytes")
+	errTruncatedPack = errors.New("a length or an index exceeds the pack")
 )
 
 func encodePack(records [][]byte) []byte {
-	layout, columns, columnsByLabel := []byte(nil), [][]byte{nil}, map[string]byte{}
+	var streams [streamCount][]byte
+	layout, columns, columnsByLabel := []byte(nil), []columnEncoder{{indexes: map[string]int{}}}, map[string]byte{}
 	for _, encoded := range records {
 		column, valueStart := byte(0), 0
 		layout = append(layout, 0)
@@ -60,18 +58,22 @@ func encodePack(records [][]byte) []byte {
 			case found:
 				layout = append(layout, next)
 			case len(columns) < maxColumnCount:
-				next, columns = byte(len(columns)), append(columns, nil)
+				next, columns = byte(len(columns)), append(columns, columnEncoder{indexes: map[string]int{}})
 				columnsByLabel[string(label)], layout = next, appendSized(append(layout, next), label)
 			default:
 				continue
 			}
-			columns[column] = appendValue(columns[column], encoded[valueStart:labelStart])
+			columns[column].addValue(encoded[valueStart:labelStart], &streams)
 			column, valueStart = next, searchStart
 		}
-		columns[column] = appendValue(columns[column], encoded[valueStart:])
+		columns[column].addValue(encoded[valueStart:], &streams)
+	}
+	contents := append([][]byte{layout}, streams[:]...)
+	for _, column := range columns {
+		contents = append(contents, column.codes)
 	}
 	pack, frame := []byte{packVersion}, []byte(nil)
-	for _, content := range append([][]byte{layout}, columns...) {
+	for _, content := range contents {
 		frame = getEncoder().EncodeAll(content, frame[:0])
 		pack = appendSized(pack, frame)
 	}
@@ -82,22 +84,13 @@ func appendSized(buffer, content []byte) []byte {
 	return append(binary.AppendUvarint(buffer, uint64(len(content))), content...)
 }
 
-func appendValue(column, value []byte) []byte {
-	if len(value) == 2*digestBytes+2 && value[0] == '"' && value[len(value)-1] == '"' && !bytes.ContainsAny(value, "ABCDEF") {
-		if extended, err := hex.AppendDecode(append(column, 0), value[1:len(value)-1]); err == nil {
-			return extended
-		}
-	}
-	return append(binary.AppendUvarint(column, uint64(len(value)+1)), value...)
-}
-
 // packReader consumes a byte string. After an error, which it keeps, it returns nothing.
 type packReader struct {
 	remaining []byte
 	err       error
 }
 
-func (r *packReader) readLength() uint64 {
+func (r *packReader) readVarint() uint64 {
 	length, byteCount := binary.Uvarint(r.remaining)
 	if byteCount <= 0 {
 		r.remaining, r.err = nil, errTruncatedPack
@@ -116,13 +109,6 @@ func (r *packReader) readBytes(length uint64) (content []byte) {
 	return content
 }
 
-func (r *packReader) appendNextValue(buffer []byte) []byte {
-	if length := r.readLength(); length > 0 {
-		return append(buffer, r.readBytes(length-1)...)
-	}
-	return append(hex.AppendEncode(append(buffer, '"'), r.readBytes(digestBytes)), '"')
-}
-
 func decodePack(pack []byte) (records [][]byte, err error) {
 	if len(pack) == 0 || pack[0] != packVersion {
 		return nil, fmt.Errorf("the pack does not begin with version %d", packVersion)
@@ -130,17 +116,21 @@ func decodePack(pack []byte) (records [][]byte, err error) {
 	var frames []packReader
 	byteCount := 0
 	for source := (packReader{remaining: pack[1:]}); len(source.remaining) > 0; {
-		content, err := getDecoder().DecodeAll(source.readBytes(source.readLength()), nil)
+		content, err := getDecoder().DecodeAll(source.readBytes(source.readVarint()), nil)
 		if err := errors.Join(source.err, err); err != nil {
 			return nil, err
 		}
 		frames, byteCount = append(frames, packReader{remaining: content}), byteCount+len(content)
 	}
-	if len(frames) < 2 {
+	if len(frames) < 2+streamCount {
 		return nil, errTruncatedPack
 	}
-	layout, columns, labels := &frames[0], frames[1:], [][]byte{nil}
-	const expectedExpansion = 3
+	layout, streams, labels := &frames[0], frames[1:1+streamCount], [][]byte{nil}
+	columns := make([]columnDecoder, len(frames)-1-streamCount)
+	for index := range columns {
+		columns[index].codes = &frames[1+streamCount+index]
+	}
+	const expectedExpansion = 4
 	buffer, starts := make([]byte, 0, expectedExpansion*byteCount), []int(nil)
 	for len(layout.remaining) > 0 {
 		column := int(layout.readBytes(1)[0])
@@ -148,11 +138,11 @@ func decodePack(pack []byte) (records [][]byte, err error) {
 		case column > len(labels) || column >= len(columns):
 			return nil, fmt.Errorf("the layout names the undefined column %d", column)
 		case column == len(labels):
-			labels = append(labels, layout.readBytes(layout.readLength()))
+			labels = append(labels, layout.readBytes(layout.readVarint()))
 		case column == 0:
 			starts = append(starts, len(buffer))
 		}
-		buffer = columns[column].appendNextValue(append(buffer, labels[column]...))
+		buffer = columns[column].appendNextValue(append(buffer, labels[column]...), streams)
 	}
 	for _, frame := range frames {
 		if frame.err != nil {

@@ -21,6 +21,7 @@ func FuzzPackPreservesAnyRecords(f *testing.F) {
 	}
 	for _, seed := range []string{
 		"", `":`, `"":"":":`, `{"a":{"b":[{"c":"x\":y"}]}}`, `{"d":"` + digest + `"}`, `{"d":"` + digest + `","e":"` + strings.ToUpper(digest) + `","f":1}`, manyLabels.String(),
+		`{"a":[-1,65534,300],"b":[65535,1000],"c":[0100,1000],"d":[+100,1000],"e":[-2,10000],"f":[1000,],"a":[-1,65534,300],"g":1}`,
 	} {
 		f.Add([]byte(seed))
 	}
