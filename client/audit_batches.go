@@ -182,7 +182,7 @@ func readRequestedAudits(ctx context.Context, n *quorumclient.Node, requests []A
 
 // readSingleAudit returns the unverified bundle with its note, or nil if the node lacks it.
 func readSingleAudit(ctx context.Context, n *quorumclient.Node, recordIndex uint64) (*verify.AuditBundle, error) {
-	response, err := n.GetService().GetAudit(ctx, &wire.AuditRequest{RecordIndex: recordIndex})
+	response, err := n.GetService().GetAudit(ctx, &wire.AuditRequest{RecordIndex: recordIndex, IsLocal: true})
 	if code := status.Code(err); code == codes.NotFound || code == codes.OutOfRange {
 		return nil, nil
 	} else if err != nil {

@@ -1564,8 +1564,10 @@ func (x *PolicyResponse) GetDocument() []byte {
 }
 
 type AuditRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RecordIndex   uint64                 `protobuf:"varint,1,opt,name=record_index,json=recordIndex,proto3" json:"record_index,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	RecordIndex uint64                 `protobuf:"varint,1,opt,name=record_index,json=recordIndex,proto3" json:"record_index,omitempty"`
+	// The node does not read the archive. An archiver asks for what the nodes themselves hold.
+	IsLocal       bool `protobuf:"varint,2,opt,name=is_local,json=isLocal,proto3" json:"is_local,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1605,6 +1607,13 @@ func (x *AuditRequest) GetRecordIndex() uint64 {
 		return x.RecordIndex
 	}
 	return 0
+}
+
+func (x *AuditRequest) GetIsLocal() bool {
+	if x != nil {
+		return x.IsLocal
+	}
+	return false
 }
 
 type AuditResponse struct {
@@ -2018,9 +2027,10 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"\x10membership_epoch\x18\x02 \x01(\rR\x0fmembershipEpoch\"\x0f\n" +
 	"\rPolicyRequest\":\n" +
 	"\x0ePolicyResponse\x12(\n" +
-	"\bdocument\x18\x01 \x01(\fB\f\x88\xb5\x18\x80\x80\b\x98\xb5\x18\x80\x80\x02R\bdocument\"1\n" +
+	"\bdocument\x18\x01 \x01(\fB\f\x88\xb5\x18\x80\x80\b\x98\xb5\x18\x80\x80\x02R\bdocument\"L\n" +
 	"\fAuditRequest\x12!\n" +
-	"\frecord_index\x18\x01 \x01(\x04R\vrecordIndex\"t\n" +
+	"\frecord_index\x18\x01 \x01(\x04R\vrecordIndex\x12\x19\n" +
+	"\bis_local\x18\x02 \x01(\bR\aisLocal\"t\n" +
 	"\rAuditResponse\x12%\n" +
 	"\x06bundle\x18\x01 \x01(\fB\r\x88\xb5\x18\x80\x80\x80\x02\x98\xb5\x18\x80\x80\bR\x06bundle\x12\x19\n" +
 	"\x04note\x18\n" +
