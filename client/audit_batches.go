@@ -21,7 +21,7 @@ import (
 // MaxAuditBatchSize is the largest number of records in one call of ListAuditStates.
 const MaxAuditBatchSize = 256
 
-const maxConcurrentAuditBatches = 4
+const maxConcurrentAuditBatches = 8
 
 // AuditStatus says whether the nodes store the claim and the ballots of a record.
 type AuditStatus int

@@ -104,13 +104,14 @@ func (r *RationaleReader) takeCached(pending []pendingRationale) []pendingRation
 	return slices.DeleteFunc(pending, func(rationale pendingRationale) bool {
 		text, found := r.replies.TakeReply(rationale.digest)
 		if found {
-			rationale.setText(text)
+			r.setText(rationale, text)
 		}
 		return found
 	})
 }
 
-func (p pendingRationale) setText(text string) {
+func (r *RationaleReader) setText(p pendingRationale, text string) {
+	r.replies.MarkUsed(p.digest)
 	if p.vote.RationaleUnreachable = false; utf8.ValidString(text) {
 		p.vote.Rationale = &text
 	} else {
@@ -163,7 +164,7 @@ func (r *RationaleReader) downloadRationales(ctx context.Context, pending []pend
 	}.CallNodes(ctx, c)
 	for position, text := range texts {
 		if text != nil {
-			pending[position].setText(*text)
+			r.setText(pending[position], *text)
 		} else {
 			pending[position].vote.RationaleUnreachable = bits.OnesCount64(absentMasks[position].Load()) < c.GetVoters().WeakQuorumSize
 		}

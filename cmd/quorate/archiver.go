@@ -6,6 +6,8 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"os"
+	"runtime/debug"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -17,6 +19,9 @@ import (
 	"github.com/lorvane/quorate/internal/archive/archiver"
 	"github.com/lorvane/quorate/internal/config/deployment"
 )
+
+// archiverMemoryLimitBytes keeps the garbage of a backlog from doubling the memory of the packs and the cache.
+const archiverMemoryLimitBytes = 3 << 30
 
 func newArchiverCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -31,6 +36,9 @@ may run, and any may be killed. Payments wait while none runs.`,
 		gateway, err := deployment.LoadGateway(arguments[0])
 		if err != nil {
 			return err
+		}
+		if os.Getenv("GOMEMLIMIT") == "" {
+			debug.SetMemoryLimit(archiverMemoryLimitBytes)
 		}
 		registry := prometheus.NewRegistry()
 		registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))

@@ -16,6 +16,8 @@ const (
 	entryBytes = 200
 	// maxAge frees the replies whose votes the reader has passed or will never read.
 	maxAge = 3 * time.Minute
+	// maxUsedCount is the number of replies of 750 claims a second in 25 s.
+	maxUsedCount = 1 << 18
 )
 
 type entry struct {
@@ -34,12 +36,15 @@ type Cache struct {
 	mutex               sync.Mutex
 	replies             *simplelru.LRU[[32]byte, entry]
 	byteCount, maxBytes int
-	downloads           map[SegmentID]*Download
+	// used and previouslyUsed hold digest prefixes of the replies that have been read. A segment that is downloaded
+	// again would otherwise fill the cache with them, and so cause further downloads.
+	used, previouslyUsed map[[8]byte]bool
+	downloads            map[SegmentID]*Download
 }
 
 // New returns a cache that evicts its oldest replies beyond maxBytes.
 func New(maxBytes int) *Cache {
-	c := &Cache{maxBytes: maxBytes, downloads: map[SegmentID]*Download{}}
+	c := &Cache{maxBytes: maxBytes, used: map[[8]byte]bool{}, downloads: map[SegmentID]*Download{}}
 	// Only a size below 1 fails.
 	c.replies, _ = simplelru.NewLRU(math.MaxInt, func(_ [32]byte, evicted entry) { c.byteCount -= len(evicted.text) + entryBytes })
 	return c
@@ -50,7 +55,7 @@ func (c *Cache) AddReplies(replies map[[32]byte]*string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for digest, text := range replies {
-		if !c.replies.Contains(digest) {
+		if prefix := [8]byte(digest[:]); !c.used[prefix] && !c.previouslyUsed[prefix] && !c.replies.Contains(digest) {
 			c.replies.Add(digest, entry{*text, time.Now()})
 			c.byteCount += len(*text) + entryBytes
 		}
@@ -60,6 +65,15 @@ func (c *Cache) AddReplies(replies map[[32]byte]*string) {
 			return
 		}
 		c.replies.RemoveOldest()
+	}
+}
+
+// MarkUsed keeps the reply that has digest out of the cache for a while.
+func (c *Cache) MarkUsed(digest [32]byte) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.used[[8]byte(digest[:])] = true; len(c.used) == maxUsedCount {
+		c.used, c.previouslyUsed = map[[8]byte]bool{}, c.used
 	}
 }
 

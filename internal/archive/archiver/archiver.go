@@ -33,7 +33,7 @@ const (
 	subtreeCacheSize = 4096
 	packLockCount    = 1021
 	// replyCacheBytes holds the replies of 13 replicas to 750 claims a second for the 4 s that a vote precedes its decision.
-	replyCacheBytes = 768 << 20
+	replyCacheBytes = 1 << 30
 )
 
 // Options configures Run.

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/lorvane/quorate/internal/archive"
 	"github.com/lorvane/quorate/internal/archive/bucket"
 )
@@ -18,8 +20,10 @@ const (
 	evidenceInterval     = 2 * time.Second
 	// A standby archiver takes over after one to two times evidenceFailoverTimeout.
 	evidenceFailoverTimeout = 10 * time.Second
-	// A step of the recent cursor covers recentPackCount packs at once, and one of another cursor backgroundPackCount.
-	recentPackCount, backgroundPackCount = 16, 4
+	// A step of the recent cursor covers recentPackCount packs, and one of another cursor backgroundPackCount.
+	recentPackCount, backgroundPackCount = 32, 4
+	// maxConcurrentPacks sustains 750 claims a second while a pack takes 4 s. Each needs about 100 MB.
+	maxConcurrentPacks = 12
 )
 
 // evidenceTask moves one cursor along the log, and reconciles the packs that it passes.
@@ -109,13 +113,14 @@ func (t *evidenceTask) advanceCursor(ctx context.Context) error {
 // reconcileRange lets every pack finish even if another fails, so that its download is not repeated.
 func (t *evidenceTask) reconcileRange(ctx context.Context, first, end uint64) (next uint64, err error) {
 	var (
-		packs sync.WaitGroup
+		packs errgroup.Group
 		mutex sync.Mutex
 		all   followUps
 	)
 	next = end
+	packs.SetLimit(maxConcurrentPacks)
 	for start := first; start < end; start = archive.GetBundleStart(start) + archive.BundleSize {
-		packs.Go(func() {
+		packs.Go(func() error {
 			packEnd := min(end, archive.GetBundleStart(start)+archive.BundleSize)
 			packNext, later, packErr := t.reconcile(ctx, start, packEnd)
 			mutex.Lock()
@@ -126,9 +131,10 @@ func (t *evidenceTask) reconcileRange(ctx context.Context, first, end uint64) (n
 			if all = slices.Concat(all, later); err == nil || errors.Is(err, bucket.ErrConflict) && packErr != nil {
 				err = packErr
 			}
+			return nil
 		})
 	}
-	if packs.Wait(); err != nil {
+	if _ = packs.Wait(); err != nil {
 		return first, err
 	}
 	return next, t.reconcileFollowUps(ctx, all)

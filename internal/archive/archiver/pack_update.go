@@ -13,9 +13,6 @@ import (
 	"github.com/lorvane/quorate/verify"
 )
 
-// fetchedBundleCount bounds the bundles of one pack that are in memory with their uncompressed rationales.
-const fetchedBundleCount = 64
-
 // slotUpdate is a record for which the nodes may have something that its slot lacks.
 type slotUpdate struct {
 	event  *verify.Event
@@ -80,17 +77,18 @@ func (e *packEdit) updateSlots(ctx context.Context, events []*verify.Event) erro
 			slot.IsOpen, e.isChanged = false, true
 		}
 	}
+	if len(updates) == 0 {
+		return nil
+	}
+	if err := e.fetchBundles(ctx, updates); err != nil {
+		return err
+	}
 	e.part = slices.Grow(e.part, len(updates)*typicalExtentBytes)
-	for batch := range slices.Chunk(updates, fetchedBundleCount) {
-		if err := e.fetchBundles(ctx, batch); err != nil {
+	for _, update := range updates {
+		if err := e.applyUpdate(ctx, update); err != nil {
 			return err
 		}
-		for _, update := range batch {
-			if err := e.applyUpdate(ctx, update); err != nil {
-				return err
-			}
-			update.bundle = nil
-		}
+		update.bundle = nil
 	}
 	return nil
 }

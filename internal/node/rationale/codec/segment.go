@@ -156,9 +156,12 @@ func unpackTokens(body []byte) (streams tokenStreams, err error) {
 		}
 		body = body[consumed:]
 	}
-	if streams.symbols, err = io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(streams.symbols)), MaxSegmentBytes)); err != nil {
+	// A Huffman code of symbols has at least 5 bits in ordinary text.
+	symbols := bytes.NewBuffer(make([]byte, 0, len(streams.symbols)*8/5+bytes.MinRead))
+	if _, err := symbols.ReadFrom(io.LimitReader(flate.NewReader(bytes.NewReader(streams.symbols)), MaxSegmentBytes)); err != nil {
 		return streams, err
 	}
+	streams.symbols = symbols.Bytes()
 	streams.literals, err = decompressFrame(body)
 	return streams, err
 }
