@@ -35,6 +35,8 @@ type Slot struct {
 	IsOpen bool `json:"open,omitzero"`
 	// UnreachableVoters is a mask of the replicas with a rationale that unreachable nodes may hold.
 	UnreachableVoters uint64 `json:"unreachable_voters,omitzero"`
+	// LostVoters is a mask of the replicas whose late ballot is in the log, but whose signed vote no node had.
+	LostVoters uint64 `json:"lost_voters,omitzero"`
 	// Extents holds the claim with its first votes, and then any later votes.
 	Extents []Extent `json:"extents,omitempty"`
 }

@@ -27,7 +27,7 @@ type EvidenceSummary struct {
 	IntactCount, ErasedCount, DroppedCount uint64
 	// PendingCount is the number of the newest records, whose evidence is not archived or not complete yet.
 	PendingCount uint64
-	// LostCount is the number of records that the index lists as Lost. Nothing certifies that.
+	// LostCount is the number of records that the index lists as Lost, or with LostVoters. Nothing certifies that.
 	LostCount uint64
 	// MissingRationaleCount is the number of votes without their rationale, which a Byzantine author can withhold.
 	MissingRationaleCount uint64
@@ -153,7 +153,9 @@ func (c *evidenceCheck) checkRecord(ctx context.Context, pack *Pack, event *veri
 		if err := c.checkAudit(event, slot, audit); err != nil {
 			return newCorruptError(pack.GetIndexKey(), fmt.Errorf("claim %s of record %d: %w", claimID, index, err))
 		}
-		missingCount = len(audit.ListMissingRationales())
+		if missingCount = len(audit.ListMissingRationales()); slot.LostVoters&^record.NewBallotSet(audit.Votes, nil).First != 0 {
+			counter = &c.summary.LostCount
+		}
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -163,7 +165,7 @@ func (c *evidenceCheck) checkRecord(ctx context.Context, pack *Pack, event *veri
 }
 
 func (c *evidenceCheck) checkAudit(event *verify.Event, slot *Slot, audit *verify.AuditBundle) error {
-	required := record.BallotSet{First: slot.Ballots.First | slot.Ballots.AfterClose | c.lateVoters[event.Certificate.Index], Second: slot.Ballots.Second}
+	required := record.BallotSet{First: slot.Ballots.First | slot.Ballots.AfterClose | c.lateVoters[event.Certificate.Index]&^slot.LostVoters, Second: slot.Ballots.Second}
 	if omitted := required.Subtract(record.NewBallotSet(audit.Votes, audit.SecondVotes)); omitted != (record.BallotSet{}) {
 		return fmt.Errorf("the index is stale, because it lacks the ballots in the masks %+v", omitted)
 	}

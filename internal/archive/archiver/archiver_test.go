@@ -44,8 +44,12 @@ func startCluster(t *testing.T, options testcluster.Options) (*testcluster.Clust
 }
 
 func startArchiver(t *testing.T, c *testcluster.Cluster) (stop func()) {
+	return startArchiverOf(t, c, c.NewClient())
+}
+
+func startArchiverOf(t *testing.T, c *testcluster.Cluster, source archiver.Source) (stop func()) {
 	ctx, cancel := context.WithCancel(t.Context())
-	options := archiver.Options{Config: c.Config, Source: c.NewClient(), EvidenceDelay: 200 * time.Millisecond, Logger: slog.New(slog.NewTextHandler(t.Output(), nil))}
+	options := archiver.Options{Config: c.Config, Source: source, EvidenceDelay: 200 * time.Millisecond, Logger: slog.New(slog.NewTextHandler(t.Output(), nil))}
 	var running sync.WaitGroup
 	running.Go(func() { archiver.Run(ctx, options) })
 	stop = func() { cancel(); running.Wait() }

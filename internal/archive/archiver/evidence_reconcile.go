@@ -46,8 +46,13 @@ func (w *writer) listChangedIndexes(ctx context.Context, event *verify.Event) (i
 
 // reconcileFollowUps adds late ballots to the slots of their decisions, and deletes the keys of erased histories.
 func (w *writer) reconcileFollowUps(ctx context.Context, later followUps) error {
-	indexesByPack := map[uint64][]uint64{}
+	indexesByPack, lateVoters := map[uint64][]uint64{}, map[uint64]uint64{}
 	for _, event := range later {
+		if late := event.Record.LateBallots; late != nil {
+			for _, ballot := range late.Ballots {
+				lateVoters[ballot.DecisionIndex] |= 1 << ballot.Replica
+			}
+		}
 		indexes, err := w.listChangedIndexes(ctx, event)
 		if err != nil {
 			return err
@@ -58,7 +63,15 @@ func (w *writer) reconcileFollowUps(ctx context.Context, later followUps) error 
 	}
 	return runConcurrently(ctx, slices.Collect(maps.Values(indexesByPack)), func(ctx context.Context, indexes []uint64) error {
 		_, _, err := w.editRange(ctx, slices.Min(indexes), slices.Max(indexes)+1, func(edit *packEdit, events []*verify.Event) error {
-			return edit.updateSlots(ctx, slices.DeleteFunc(events, func(event *verify.Event) bool { return !slices.Contains(indexes, event.Certificate.Index) }))
+			events = slices.DeleteFunc(events, func(event *verify.Event) bool { return !slices.Contains(indexes, event.Certificate.Index) })
+			err := edit.updateSlots(ctx, slices.Clone(events))
+			for _, event := range events {
+				if slot := edit.findReadableSlot(event); slot != nil && !slot.IsOpen {
+					lost := lateVoters[event.Certificate.Index] &^ (slot.Ballots.First | slot.Ballots.AfterClose | slot.LostVoters)
+					slot.LostVoters, edit.isChanged = slot.LostVoters|lost, edit.isChanged || lost != 0
+				}
+			}
+			return err
 		})
 		return err
 	})

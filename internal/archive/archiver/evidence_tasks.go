@@ -77,11 +77,7 @@ func (t *evidenceTask) advanceCursor(ctx context.Context) error {
 	for {
 		cursor, version, err := archive.ReadJSON[archive.Cursor](ctx, t.objects, key)
 		if errors.Is(err, bucket.ErrNotFound) && t.cursorName == archive.RecentCursor {
-			// The complete cursor archives the past, so that it does not delay new claims.
-			if cursor.NextIndex, err = t.Source.GetLogSize(ctx, t.committee); err != nil {
-				return err
-			}
-			return putJSON(ctx, t.objects, key, cursor, bucket.Absent)
+			return t.createCursors(ctx)
 		} else if ignoreError(err, bucket.ErrNotFound) != nil {
 			return err
 		}
@@ -108,6 +104,43 @@ func (t *evidenceTask) advanceCursor(ctx context.Context) error {
 			return nil
 		}
 	}
+}
+
+// createCursors starts the recent cursor at the end of the log, so that the past does not delay new claims. After
+// an accepted loss that has kept every archived record, the other cursors continue those of the previous generation.
+func (w *writer) createCursors(ctx context.Context) error {
+	size, err := w.Source.GetLogSize(ctx, w.committee)
+	if err != nil {
+		return err
+	}
+	if keptSize := w.findKeptSize(ctx); keptSize > 0 {
+		for _, name := range []string{archive.CompleteCursor, archive.RetentionCursor} {
+			next, err := archive.ReadCursor(ctx, w.objects, w.committee, w.generation-1, name)
+			if err == nil {
+				err = createJSON(ctx, w.objects, archive.GetCursorKey(w.committee, w.generation, name), archive.Cursor{NextIndex: min(next, keptSize)})
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return createJSON(ctx, w.objects, archive.GetCursorKey(w.committee, w.generation, archive.RecentCursor), archive.Cursor{NextIndex: size})
+}
+
+// findKeptSize returns the size of the previous generation's checkpoint if the log extends it. Any failure yields 0, which costs only time.
+func (w *writer) findKeptSize(ctx context.Context) uint64 {
+	if w.generation == 0 {
+		return 0
+	}
+	previous, err := archive.OpenLog(ctx, w.objects, w.Config, w.committee, w.generation-1)
+	if err != nil {
+		return 0
+	}
+	view, err := previous.ReadView(ctx)
+	if err != nil || w.checkConsistency(ctx, view) != nil {
+		return 0
+	}
+	return view.Checkpoint.Size
 }
 
 // reconcileRange lets every pack finish even if another fails, so that its download is not repeated.

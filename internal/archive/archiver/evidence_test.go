@@ -1,6 +1,7 @@
 package archiver_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -22,6 +23,7 @@ import (
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/sim/scenario"
 	"github.com/lorvane/quorate/internal/testutil/selection"
+	"github.com/lorvane/quorate/internal/testutil/testbucket"
 	"github.com/lorvane/quorate/internal/testutil/testcluster"
 	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
@@ -93,7 +95,7 @@ func TestLateBallotsJoinTheirArchivedDecisions(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	t.Parallel()
 	c, objects := startCluster(t, testcluster.Options{NodeCount: 13, Expiry: 10 * time.Second})
-	startArchiver(t, c)
+	stop := startArchiver(t, c)
 	c.StopNode(0)
 	c.StopNode(12)
 	submitClaims(t, c, 0, 10)
@@ -105,9 +107,15 @@ func TestLateBallotsJoinTheirArchivedDecisions(t *testing.T) {
 	c.StartNode(0)
 	require.Eventually(t, func() bool { return countArchivedVotes(t, c, objects) == 12*10 }, time.Minute, 100*time.Millisecond)
 	waitUntilComplete(t, c, objects, archive.EvidenceSummary{IntactCount: 10})
+	stop()
 	replaceObject(t, objects, "committee-0/evidence/000.json", func([]byte) []byte { return stale })
 	_, err = verifyEvidence(t, c, objects)
 	require.ErrorContains(t, err, "the index is stale")
+
+	// After the loss of all disks, the late votes are gone.
+	require.NoError(t, objects.Delete(t.Context(), archive.GetCursorKey(0, 0, archive.CompleteCursor)))
+	startArchiverOf(t, c, evictedSource{c.NewClient()})
+	waitUntilComplete(t, c, objects, archive.EvidenceSummary{LostCount: 10})
 }
 
 // replaceObject returns a function that restores the object.
@@ -248,4 +256,75 @@ func TestErasureDeletesTheKeysOfOneHistory(t *testing.T) {
 	}))
 	_, err = verifyEvidence(t, c, objects)
 	require.ErrorContains(t, err, "holds the keys of claim "+erasedID)
+}
+
+func TestArchiveFollowsEpochs(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	t.Parallel()
+	c, objects := startCluster(t, testcluster.Options{Expiry: 10 * time.Second})
+	stop := startArchiver(t, c)
+	submitClaims(t, c, 0, 10)
+	session := openAdmin(t, c)
+	for replica := range 2 {
+		directory := filepath.Join(t.TempDir(), "node")
+		_, err := session.ReplaceReplica(t.Context(), admin.Replacement{
+			Replica: replica, OutputDirectory: directory, MetricsAddress: c.Nodes[replica].MetricsAddress,
+		})
+		require.NoError(t, err)
+		c.StopNode(replica)
+		c.Nodes[replica], err = deployment.LoadNode(directory)
+		require.NoError(t, err)
+		c.StartNode(replica)
+		c.WaitUntilNodeReady(replica)
+		submitClaims(t, c, 10*(replica+1), 10)
+		waitUntilComplete(t, c, objects, archive.EvidenceSummary{IntactCount: uint64(10 * (replica + 2))})
+	}
+	stop()
+	view, err := archive.OpenNewestView(t.Context(), objects, c.Config, 0)
+	require.NoError(t, err)
+	require.EqualValues(t, 2, view.Checkpoint.Epoch)
+	require.NoError(t, objects.Delete(t.Context(), view.GetEpochKey(1)))
+	_, err = verifyEvidence(t, c, objects)
+	require.ErrorContains(t, err, view.GetEpochKey(1))
+	startArchiver(t, c)
+	waitUntilComplete(t, c, objects, archive.EvidenceSummary{IntactCount: 30})
+}
+
+// evictedSource is a cluster whose nodes have deleted every claim.
+type evictedSource struct{ *client.Client }
+
+func (evictedSource) ListAuditStates(_ context.Context, _ int, indexes []uint64, _ uint64) ([]client.AuditState, error) {
+	return make([]client.AuditState, len(indexes)), nil
+}
+
+func (evictedSource) FetchAudits(_ context.Context, _ int, requests []client.AuditRequest) ([]*verify.AuditBundle, error) {
+	return make([]*verify.AuditBundle, len(requests)), nil
+}
+
+func TestOnlyTheOtherBucketReplacesClaimsThatNoNodeHas(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	t.Parallel()
+	c, first := startCluster(t, testcluster.Options{})
+	stop := startArchiver(t, c)
+	submitClaims(t, c, 0, 20)
+	waitUntilComplete(t, c, first, archive.EvidenceSummary{IntactCount: 20})
+	stop()
+	submitClaims(t, c, 20, 5)
+	secondURL := testbucket.NewURL(t)
+	second, err := bucket.Open(secondURL)
+	require.NoError(t, err)
+	_, err = openAdmin(t, c).SetArchive(t.Context(), []string{c.Config.Archives[0], secondURL}, false)
+	require.NoError(t, err)
+	stop = startArchiverOf(t, c, evictedSource{c.NewClient()})
+	for _, objects := range []bucket.Bucket{first, second} {
+		waitUntilComplete(t, c, objects, archive.EvidenceSummary{IntactCount: 20, LostCount: 5})
+	}
+	stop()
+
+	require.NoError(t, first.Delete(t.Context(), "committee-0/evidence/000.json"))
+	stop = startArchiverOf(t, c, evictedSource{c.NewClient()})
+	waitUntilComplete(t, c, first, archive.EvidenceSummary{IntactCount: 20, LostCount: 5})
+	stop()
+	startArchiver(t, c)
+	waitUntilComplete(t, c, second, archive.EvidenceSummary{IntactCount: 25})
 }
