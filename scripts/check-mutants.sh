@@ -321,6 +321,18 @@ expect_failure finalization-under-new-membership ./internal/core/ledger TestLate
 replace_text client/internal/quorumclient/voters.go 'replyEpoch != v.MembershipEpoch' 'false'
 expect_failure read-from-former-voters ./client TestReadCountsOnlyVotersInTheClientsMembershipEpoch
 
+replace_text client/internal/quorumclient/archived_size.go 'sizes[len(sizes)-weakQuorumSize]' 'sizes[len(sizes)-1]'
+expect_failure archived-size-of-one-node ./client TestLiarsNeitherAdvanceNorDelayTheArchivedPayments
+
+replace_text client/audit_batches.go 'counts[reply[position]] >= weakQuorumSize &&' 'counts[reply[position]] >= weakQuorumSize-1 &&'
+expect_failure audit-state-of-f-nodes ./client TestFourLiarsDetermineNoAuditState
+
+replace_text internal/archive/compressor.go 'c.sample[claim.GetOriginalID(claimID)]' 'c.sample[claim.GetOriginalID(claimID)+claimID]'
+expect_failure dictionary-of-one-history ./internal/archive TestDictionaryHoldsNoWordOfASingleHistory
+
+replace_text internal/archive/archiver/evidence_reconcile.go 'admin.Command.Action != record.ActionEraseHistory' 'admin.Command.Action != record.ActionAddLegalHold'
+expect_failure erasure-keeps-archived-keys ./internal/archive/archiver TestErasureDeletesTheKeysOfOneHistory
+
 wait
 caught_count=$(cat "$work_directory"/*.result | grep -c '^caught ')
 echo "$caught_count of $mutant_count mutants caught"
