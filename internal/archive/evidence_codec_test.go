@@ -53,7 +53,7 @@ func TestDictionaryHoldsNoWordOfASingleHistory(t *testing.T) {
 		return append(text, " "+name+" ends the text."...)
 	}
 	for amendment := range 10 {
-		_, _, _, err := compressor.AppendExtent(nil, newBundle(fmt.Sprint("A~", amendment+1), generateText("Secret"), generateText("Secret")))
+		_, _, _, err := compressor.AppendExtent(nil, newBundle(fmt.Sprint("A~", amendment+1), generateText("Zelda"), generateText("Zelda")))
 		require.NoError(t, err)
 	}
 	for history := 1; ; history++ {
@@ -63,7 +63,7 @@ func TestDictionaryHoldsNoWordOfASingleHistory(t *testing.T) {
 		require.NoError(t, err)
 		if dictionary != nil {
 			require.Contains(t, string(dictionary.Stored), "Common")
-			require.NotContains(t, string(dictionary.Stored), "Secret")
+			require.NotContains(t, string(dictionary.Stored), "Zelda")
 			opened, err := openExtent(sealed, key, dictionary.Stored)
 			require.NoError(t, err)
 			require.Equal(t, bundle.Votes[0].Rationale, opened.Votes[0].Rationale)
