@@ -24,6 +24,7 @@ load:
 # (30%), a payout 5% to 40% away (50%), or another material code (20%, and whenever the drawn change is impossible).
 models:
   rationale_bytes: 20000 # A node compresses this text 2.8 to 1, like a real model's prose.
+  omits_usage: false     # If true, the models report no tokens.
   shared_divergence: 0   # The probability that two random families give one divergent answer, in addition to divergence.
 
   # max_concurrency, requests_per_minute, tokens_per_minute, request_timeout_ms and context_tokens, as in model.json.

@@ -9,6 +9,8 @@ import (
 // Models describes the simulated models of one committee.
 type Models struct {
 	RationaleBytes int `yaml:"rationale_bytes"`
+	// OmitsUsage makes the models report no tokens, so that the log gets no usage records.
+	OmitsUsage bool `yaml:"omits_usage"`
 	// SharedDivergence is the probability that two random families give the same divergent answer.
 	SharedDivergence float64  `yaml:"shared_divergence"`
 	Defaults         Profile  `yaml:"defaults"`

@@ -59,7 +59,9 @@ func (m *simulatedModel) Ask(ctx context.Context, call model.Call) (model.Reply,
 	}
 	// Rendering follows the wait, so a call in flight holds no rationale in memory.
 	reply.Text = m.sampler.RenderReply(&facts, answer, variant)
-	reply.PromptTokenCount, reply.CompletionTokenCount = countPromptTokens(call), (len(reply.Text)+BytesPerToken-1)/BytesPerToken
+	if !m.sampler.omitsUsage {
+		reply.PromptTokenCount, reply.CompletionTokenCount = countPromptTokens(call), (len(reply.Text)+BytesPerToken-1)/BytesPerToken
+	}
 	return reply, nil
 }
 

@@ -56,6 +56,7 @@ type Sampler struct {
 	seed             stream
 	sharedDivergence float64
 	rationaleBytes   int
+	omitsUsage       bool
 	familyCount      int
 	callSettings     model.CallSettings
 	replicas         []replicaModel
@@ -79,6 +80,7 @@ func NewSampler(s *scenario.Scenario) *Sampler {
 		seed:             stream(0).deriveStream(s.Seed),
 		sharedDivergence: s.Models.SharedDivergence,
 		rationaleBytes:   s.Models.RationaleBytes,
+		omitsUsage:       s.Models.OmitsUsage,
 		familyCount:      len(s.Models.Families),
 		callSettings:     s.Models.Settings,
 		difficulty:       difficulty(s.Models.Difficulty),
