@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -18,7 +19,7 @@ import (
 const (
 	// AllPeriods is the ErrorEstimate.Period of the whole calendar.
 	AllPeriods = "all"
-	// The votes of each reviewed commit are fetched once. A report that lacks some after familyFetchTimeout fails, and keeps those that it has.
+	// The votes of each reviewed commit are fetched once. A report omits those that it lacks after familyFetchTimeout.
 	familyFetchTimeout       = 15 * time.Second
 	maxConcurrentFamilyFetch = 8
 )
@@ -48,6 +49,9 @@ type ErrorReport struct {
 	// Confidence is the probability with which each interval covers its true value.
 	Confidence float64         `json:"confidence"`
 	Estimates  []ErrorEstimate `json:"estimates"`
+	// UnreadCount is the number of reviewed commits whose votes could not be read in time. The estimates of the families
+	// omit them, and the next report tries again.
+	UnreadCount int `json:"unread,omitzero"`
 	// Simulated marks a cluster of simulated models, on which nothing is owed.
 	Simulated bool `json:"simulated,omitzero"`
 }
@@ -66,19 +70,23 @@ func (x *Index) EstimateErrors(ctx context.Context, calendar Calendar) (ErrorRep
 		}
 		groups = slices.DeleteFunc(groups, func(group *counterGroup) bool { return group.sums[reviewCounter] == 0 })
 		report := ErrorReport{Confidence: confidence, Simulated: x.source.IsSimulated()}
+		var unreadIDs sync.Map
 		fetchDeadline := time.Now().Add(familyFetchTimeout)
 		for _, group := range append([]*counterGroup{total}, groups...) {
 			sample, err := readReviewedSample(ctx, current, group)
 			if err != nil {
 				return ErrorReport{}, err
 			}
-			answers, err := x.loadFamilyAnswers(ctx, current.database, sample, fetchDeadline)
+			answers, err := x.loadFamilyAnswers(ctx, current.database, sample, fetchDeadline, &unreadIDs)
 			if err != nil {
 				return ErrorReport{}, err
 			}
 			report.Estimates = append(report.Estimates, estimateGroup(group, sample, answers)...)
 		}
-		return report, nil
+		for range unreadIDs.Range {
+			report.UnreadCount++
+		}
+		return report, ctx.Err()
 	})
 }
 
@@ -100,14 +108,15 @@ func readReviewedSample(ctx context.Context, current view, group *counterGroup) 
 }
 
 // loadFamilyAnswers returns the answers to each commit of sample. They are nil if it has no review, or if its votes have been dropped.
-func (x *Index) loadFamilyAnswers(ctx context.Context, database *pebble.DB, sample []*claimRow, deadline time.Time) ([][]client.FamilyAnswer, error) {
+// They are also nil for the claim IDs in unreadIDs, to which it adds those whose votes it cannot read.
+func (x *Index) loadFamilyAnswers(ctx context.Context, database *pebble.DB, sample []*claimRow, deadline time.Time, unreadIDs *sync.Map) ([][]client.FamilyAnswer, error) {
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	answers := make([][]client.FamilyAnswer, len(sample))
-	fetches, ctx := errgroup.WithContext(ctx)
+	var fetches errgroup.Group
 	fetches.SetLimit(maxConcurrentFamilyFetch)
 	for index, row := range sample {
-		if row.Review == "" {
+		if _, isUnread := unreadIDs.Load(row.ClaimID); isUnread || row.Review == "" {
 			continue
 		}
 		fetches.Go(func() error {
@@ -119,7 +128,8 @@ func (x *Index) loadFamilyAnswers(ctx context.Context, database *pebble.DB, samp
 			}
 			var err error
 			if answers[index], err = x.source.CompareFamilies(ctx, row.ClaimID, row.ReviewAnswer); err != nil && !errors.Is(err, client.ErrDropped) {
-				return newUnavailableError("cannot read the votes of every reviewed claim; a repeat of the request continues at %s: %s", row.ClaimID, err.Error())
+				unreadIDs.Store(row.ClaimID, nil)
+				return nil //nolint:nilerr // The estimate of the commits needs no votes.
 			}
 			encoded, err := json.Marshal(answers[index])
 			return errors.Join(err, database.Set(key, encoded, pebble.NoSync))

@@ -116,18 +116,24 @@ func TestErrorEstimateCannotBeSteered(t *testing.T) {
 	require.Equal(t, total, estimate()[0])
 }
 
-func TestErrorEstimateNeedsTheVotesUnlessTheyAreDropped(t *testing.T) {
+func TestErrorEstimateOmitsTheFamiliesWhileTheirVotesAreUnread(t *testing.T) {
 	source := newSampledSource()
 	index := openIndex(t, t.TempDir(), source)
-	source.appendReview(drawSample(t, index, SampleQuery{Limit: 1})[0].ClaimID, 0)
-	source.modify(func() { source.familyErr = client.ErrNotFound })
-	_, err := index.EstimateErrors(t.Context(), Calendar{})
-	require.ErrorIs(t, err, client.ErrUnavailable)
-	source.modify(func() { source.familyErr = client.ErrDropped })
-	report, err := index.EstimateErrors(t.Context(), Calendar{})
-	require.NoError(t, err)
-	require.Len(t, report.Estimates, 2)
-	require.Equal(t, 1, report.Estimates[0].WrongCount)
+	sample := drawSample(t, index, SampleQuery{Limit: 2})
+	requireCounts := func(familyErr error, expectedUnreadCount, expectedFamilyCount int) {
+		t.Helper()
+		source.modify(func() { source.familyErr = familyErr })
+		report, err := index.EstimateErrors(t.Context(), Calendar{ByMonth: true})
+		require.NoError(t, err)
+		require.Equal(t, expectedUnreadCount, report.UnreadCount)
+		require.Len(t, report.Estimates, 2*(1+expectedFamilyCount))
+		require.EqualValues(t, 1, *report.Estimates[0].Rate.Estimate)
+	}
+	source.appendReview(sample[0].ClaimID, 0)
+	requireCounts(client.ErrDropped, 0, 0)
+	source.appendReview(sample[1].ClaimID, 0)
+	requireCounts(client.ErrUnavailable, 1, 0)
+	requireCounts(nil, 0, 2)
 }
 
 // The payouts are log-normal, and a wrong one should have been denied, which is the most skewed kind of error.

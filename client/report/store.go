@@ -83,8 +83,15 @@ func (s *store) openDatabase(path string, logger engineLogger) (err error) {
 		Lock: s.lock, Logger: logger, FormatMajorVersion: pebble.FormatValueSeparation, CacheSize: 32 << 20, MemTableSize: 16 << 20, MaxOpenFiles: 128,
 		// A crash loses the newest batches together with their cursor, so the index reads those records again.
 		DisableWAL: true,
-		// The read that has found the corruption returns it as an error.
-		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}},
+		EventListener: &pebble.EventListener{
+			// The read that has found the corruption returns it as an error.
+			DataCorruption: func(pebble.DataCorruptionInfo) {},
+			// Pebble repeats a failed flush at once, which would take a core while the disk is full.
+			BackgroundError: func(err error) {
+				logger.Errorf("%v", err)
+				time.Sleep(time.Second)
+			},
+		},
 	}
 	options.Levels[0] = pebble.LevelOptions{BlockSize: 16 << 10, FilterPolicy: bloom.FilterPolicy(10)}
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })

@@ -87,6 +87,9 @@ func WriteErrorReport(output io.Writer, errors report.ErrorReport) error {
 			row.WrongCount, formatInterval(row.Rate, formatPercent), formatInterval(row.OverpaidCents, formatWholeDollars), formatInterval(row.UnderpaidCents, formatWholeDollars))
 	}
 	fmt.Fprintf(table, "\nThe intervals have %.0f%% confidence, and the dollars are for all commits of the period. A family's row shows what it would have paid alone.\n", 100*errors.Confidence)
+	if errors.UnreadCount > 0 {
+		fmt.Fprintf(table, "Reviewed commits that the families' rows omit, because their votes were not read in time: %d. Repeat the command.\n", errors.UnreadCount)
+	}
 	if len(errors.Estimates) > 0 && errors.Estimates[0].UnusedCount > 0 {
 		fmt.Fprintf(table, "Reviews outside the sample, which do not count: %d. Review the commits in the order of \"quorate review sample\".\n", errors.Estimates[0].UnusedCount)
 	}

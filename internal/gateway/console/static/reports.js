@@ -102,13 +102,14 @@ const renderTokens = ({ periods }) => [
 const renderInterval = ({ estimate, low = 0, high = 0 }, format) => estimate === undefined ? "Unknown"
   : [createElement("strong", {}, format(estimate)), createElement("div", { class: "muted" }, `${format(low)} to ${format(high)}`)];
 
-/** @type {(report: {confidence: number, estimates: ErrorEstimate[]}) => Child} */
-const renderErrors = ({ confidence, estimates }) => {
+/** @type {(report: {confidence: number, estimates: ErrorEstimate[], unread?: number}) => Child} */
+const renderErrors = ({ confidence, estimates, unread = 0 }) => {
   /** @type {(cents: number) => string} */
   const formatDollars = (cents) => formatCents(100 * Math.round(cents / 100)).slice(0, -3);
   return [
     createElement("p", { class: "muted" }, "Estimates from ", createElement("a", { href: "#/reviews" }, "blind reviews"),
       `, with ${100 * confidence}% confidence intervals. The dollars are for all commits of the period. A family's row shows what it would have paid alone.`),
+    unread > 0 && createElement("p", { class: "banner warning" }, `Reviewed commits that the families' rows omit, because their votes were not read in time: ${formatNumber(unread)}. Reload the page.`),
     estimates[0].unused > 0 && createElement("p", { class: "banner warning" }, `Reviews outside the sample, which do not count: ${formatNumber(estimates[0].unused)}.`),
     createTable(["Period", "Answers of", "Commits", "Reviewed", "Skipped", "Wrong", "Rate", "Overpaid", "Underpaid"], estimates.map((row) => [
       formatPeriod(row.period), row.family ?? createElement("strong", {}, "The commits"), ...[row.commits, row.reviewed, row.skipped, row.wrong].map(formatNumber),
