@@ -44,6 +44,12 @@ func estimateErrors(reviewed, skipped []observation, commitCount int64) ErrorEst
 	estimate.UnderpaidCents = estimateSum(reviewed, skipped, commitCount, func(o observation) (actual, possible int64) {
 		return o.reviewCents - o.payoutCents, o.claimedCents - o.payoutCents
 	})
+	if int64(len(reviewed)) == commitCount {
+		// Every commit is reviewed, so nothing is extrapolated.
+		for _, exact := range []*Interval{&estimate.Rate, &estimate.OverpaidCents, &estimate.UnderpaidCents} {
+			exact.Low, exact.High = exact.Estimate, exact.Estimate
+		}
+	}
 	return estimate
 }
 

@@ -32,7 +32,7 @@ func TestReportAndReviewCommands(t *testing.T) {
 
 	require.Regexp(t, `narrative +\\x1b\[2J"Hail"\n +second line\n`, runCommand("review show "+subject.ID))
 	require.Contains(t, runCommand("review add "+subject.ID+" --verdict approve --payout-cents 1"), "differs from the commit")
-	require.Regexp(t, `all +\(commits\) +1 +1 +0 +1 +100.00% \(2.50% to 100.00%\)`, runCommand("report errors"))
+	require.Regexp(t, `all +\(commits\) +1 +1 +0 +1 +100.00% \(100.00% to 100.00%\)`, runCommand("report errors"))
 
 	exportPath := writeTemporaryFile(t, runCommand("export --claims"))
 	require.Contains(t, runCommand("verify --complete --cluster "+running.ClusterPath+" "+exportPath), "complete export")
