@@ -49,6 +49,15 @@ Pebble gives up a deleted value only by rewriting blob files, after a scan of al
 Pebble: the least size for a value file fell from 4 KiB to 192 bytes. A commit records the reference of each value that it replaces, and the lowest
 key and the length of each value file. An erasure then zeroes exactly those bytes. A range deletion ends the current value file, which replaces the second pass after 90 minutes.
 
+Erasing one replaced value takes 0.1 to 0.8 ms in a store of 10,000 rows, and 0.4 to 0.7 ms in one of 2 million (on tmpfs). The audit log grows by about
+60 bytes a claim. `BenchmarkExecute` with 4,000 open tallies took 74 to 76 µs a claim without these changes and 71 to 83 µs with them, on a shared machine.
+
+## A run on 13 processes
+
+The previous release decided 600 claims, and the nodes were upgraded and decided 600 more. Three erasures, two of them of old claims, each ended
+on 12 nodes about 1 s after the command. The 13th was down, and another node was wiped afterward. Once 15 further erasures had forced the snapshots that prune the block log,
+no file held a marker from the three narratives. With four nodes stopped, all 1,182 other audits had every rationale.
+
 ## Legal holds
 
 The audit log can only lose a prefix, because a back-fill follows the chain backward. A hold therefore limits the horizon. Erasing the histories after a held one
