@@ -40,6 +40,12 @@ func (n *node) newEvictionVerifier() (*eviction.Verifier, error) {
 		RetrieveRationale: func(ctx context.Context, author int, locator codec.Locator) ([]byte, error) {
 			return n.rationales.Retrieve(ctx, author, locator)
 		},
+		AbandonGap: func(endIndex uint64) error {
+			defer n.executor.requestAdvance()
+			n.executor.mutex.Lock()
+			defer n.executor.mutex.Unlock()
+			return n.replica.GetLedger().GetAuditLog().AbandonGap(endIndex)
+		},
 		GetState: func() eviction.State {
 			current := n.view.Load()
 			voters := current.membership.GetVoters()

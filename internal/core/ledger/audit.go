@@ -70,6 +70,9 @@ func (v *View) ListClosedTallies(firstIndex uint64, maxTime time.Time, maxCount 
 	return v.auditLog.ListClosedTallies(firstIndex, v.auditHead.Size, maxTime, maxCount)
 }
 
+// FindLeadingGap is auditlog.Reader.FindLeadingGap.
+func (v *View) FindLeadingGap() (*wire.ArchiveGap, error) { return v.auditLog.FindLeadingGap() }
+
 func (v *View) findTally(recordIndex uint64) (*wire.Tally, error) {
 	if open := v.talliesByRecordIndex.getValue(recordIndex); open != nil {
 		if ballots := open.ballots.Load(); ballots != nil {

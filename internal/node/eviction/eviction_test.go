@@ -22,9 +22,12 @@ import (
 	"github.com/lorvane/quorate/internal/archive"
 	"github.com/lorvane/quorate/internal/archive/archiver"
 	"github.com/lorvane/quorate/internal/archive/bucket"
+	"github.com/lorvane/quorate/internal/cli/admin"
+	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/core/kv"
 	"github.com/lorvane/quorate/internal/core/replica"
 	"github.com/lorvane/quorate/internal/node"
+	"github.com/lorvane/quorate/internal/node/restore"
 	"github.com/lorvane/quorate/internal/sim/scenario"
 	"github.com/lorvane/quorate/internal/testutil/selection"
 	"github.com/lorvane/quorate/internal/testutil/testcluster"
@@ -103,7 +106,8 @@ func (c *evictingCluster) waitUntilArchived() {
 		require.NoError(c.t, err)
 		require.Eventually(c.t, func() bool {
 			next, _ := archive.ReadCursor(c.t.Context(), objects, 0, 0, archive.CompleteCursor)
-			return next > c.results[len(c.results)-1].Certificate.Index
+			view, err := archive.OpenNewestView(c.t.Context(), objects, c.Config, 0)
+			return err == nil && min(next, view.Checkpoint.Size) > c.results[len(c.results)-1].Certificate.Index
 		}, testTimeout, 50*time.Millisecond)
 	}
 }
@@ -269,4 +273,44 @@ func TestWithheldRationalesDoNotBlockEviction(t *testing.T) {
 	c.decideClaims(5)
 	c.waitUntilEvicted()
 	c.requireAudits(5, 1)
+}
+
+func TestRestoredClusterReadsTheArchiveAndEvictsAgain(t *testing.T) {
+	c := startEvictingCluster(t, 2, time.Second, testcluster.Options{})
+	c.startArchiver()
+	c.decideClaims(5)
+	c.waitUntilArchived()
+	objects, err := bucket.Open(c.Config.Archives[0])
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		view, err := archive.OpenNewestView(t.Context(), objects, c.Config, 0)
+		if err != nil {
+			return false
+		}
+		snapshot, _ := view.ReadSnapshot(t.Context())
+		return snapshot != nil && snapshot.Size >= 5
+	}, testTimeout, 50*time.Millisecond)
+	c.decideClaims(5)
+	c.waitUntilArchived()
+	for nodeIndex := range c.Nodes {
+		c.StopNode(nodeIndex)
+		c.WipeNode(nodeIndex)
+	}
+	for nodeIndex, config := range c.Nodes {
+		_, err := restore.FillNode(t.Context(), config, c.GetDataDirectory(nodeIndex), []bucket.Reader{objects})
+		require.NoError(t, err)
+		c.StartNode(nodeIndex)
+	}
+	session, err := admin.Open(deployment.GetAdminDirectory(c.Directory), slog.Default())
+	require.NoError(t, err)
+	defer session.Close()
+	_, _, err = session.AcceptLoss(t.Context(), "")
+	require.NoError(t, err)
+
+	c.waitForMetric("quorate_archive_incomplete", 0, 0, 1, 2, 3)
+	c.waitForMetric("quorate_shard_rebuild_progress", 1, 0, 1, 2, 3)
+	c.client = c.NewClient()
+	c.requireAudits(10, 0)
+	c.waitUntilEvicted()
+	c.requireAudits(11, 0)
 }

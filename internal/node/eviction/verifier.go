@@ -57,15 +57,16 @@ type Verifier struct {
 	Delay             time.Duration
 	GetState          func() State
 	RetrieveRationale func(ctx context.Context, author int, locator codec.Locator) ([]byte, error)
-	Logger            *slog.Logger
+	// AbandonGap is auditlog.Log.AbandonGap.
+	AbandonGap func(endIndex uint64) error
+	Logger     *slog.Logger
 
 	prefix    atomic.Pointer[replica.VerifiedPrefix]
 	isBlocked atomic.Bool
 
 	urls []string
-	// gapEnd is the end of the last gap that a pass has met, and gapTime when it has first met that.
-	gapEnd  uint64
-	gapTime time.Time
+	// leadingGap watches the gap before all stored entries, and nextGap the one at the end of the prefix.
+	leadingGap, nextGap gapTimer
 	// hasSkippedGap is set once a gap has turned out to be permanent. Later tallies may have their claims in it.
 	hasSkippedGap bool
 }
@@ -99,12 +100,16 @@ func (v *Verifier) Run(ctx context.Context) {
 func (v *Verifier) runPass(ctx context.Context, deadline time.Time) error {
 	state, prefix := v.GetState(), v.GetPrefix()
 	if !state.IsReady {
+		v.leadingGap, v.nextGap = gapTimer{}, gapTimer{}
 		return nil
 	}
 	if urls := state.Ledger.GetArchiveURLs(); prefix.Generation != state.Generation || !slices.Equal(urls, v.urls) {
 		prefix, v.urls = replica.VerifiedPrefix{Generation: state.Generation}, urls
 	}
 	defer func() { v.prefix.Store(&prefix) }()
+	if err := v.abandonLeadingGap(state); err != nil {
+		return err
+	}
 	if hasSecondCopy, err := v.Buckets.hasSecondCopy(ctx, v.urls); !hasSecondCopy {
 		return err
 	}
@@ -123,10 +128,10 @@ func (v *Verifier) runPass(ctx context.Context, deadline time.Time) error {
 		switch {
 		case err != nil:
 			return err
-		case page.Gap != nil && !v.isGapPermanent(page.Gap):
+		case page.Gap != nil && !v.nextGap.isStalled(page.Gap, v.Delay):
 			return nil
 		case page.Gap != nil:
-			v.Logger.Error("no peer has supplied these claims and votes, so only the archive may have them", "first_index", page.Gap.FirstIndex, "end_index", page.Gap.EndIndex)
+			v.reportPermanentGap(page.Gap)
 			prefix.Size, v.hasSkippedGap = page.Gap.EndIndex, true
 		case verifiedCount < pageTallyCount:
 			return nil
@@ -135,12 +140,31 @@ func (v *Verifier) runPass(ctx context.Context, deadline time.Time) error {
 	return nil
 }
 
-// isGapPermanent reports whether the back-fill has made no progress for Delay, as after the loss of all disks.
-func (v *Verifier) isGapPermanent(gap *wire.ArchiveGap) bool {
-	if gap.EndIndex != v.gapEnd {
-		v.gapEnd, v.gapTime = gap.EndIndex, time.Now()
+// abandonLeadingGap lets a node complete its recovery after the loss of all disks. It deletes nothing.
+func (v *Verifier) abandonLeadingGap(state State) error {
+	gap, err := state.Ledger.FindLeadingGap()
+	if gap == nil || len(v.urls) == 0 || !v.leadingGap.isStalled(gap, v.Delay) {
+		return err
 	}
-	return time.Since(v.gapTime) >= v.Delay
+	v.reportPermanentGap(gap)
+	return v.AbandonGap(gap.EndIndex)
+}
+
+func (v *Verifier) reportPermanentGap(gap *wire.ArchiveGap) {
+	v.Logger.Warn("no peer has supplied these claims and votes, so only the archive may have them", "first_index", gap.FirstIndex, "end_index", gap.EndIndex)
+}
+
+// gapTimer holds the end of a gap, which every progress of the back-fill lowers, and when it was first seen.
+type gapTimer struct {
+	endIndex  uint64
+	startTime time.Time
+}
+
+func (t *gapTimer) isStalled(gap *wire.ArchiveGap, timeout time.Duration) bool {
+	if gap.EndIndex != t.endIndex {
+		*t = gapTimer{gap.EndIndex, time.Now()}
+	}
+	return time.Since(t.startTime) >= timeout
 }
 
 // pageCheck holds what the checks of one page share.

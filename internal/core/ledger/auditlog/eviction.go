@@ -87,6 +87,24 @@ func (l *Log) EvictEntries(verifiedIndex uint64) error {
 	return l.rows.CommitWithManifest()
 }
 
+// AbandonGap ends the back-fill of the gap that ends at endIndex, if no stored entry precedes that gap.
+func (l *Log) AbandonGap(endIndex uint64) error {
+	if gap := l.findGap(l.rows.Manifest.FirstRetainedIndex); gap == nil || gap.EndIndex != endIndex {
+		return nil
+	}
+	l.dropArchivePrefix(endIndex)
+	return l.rows.CommitWithManifest()
+}
+
+// FindLeadingGap returns the gap that no stored entry precedes, or nil.
+func (r Reader) FindLeadingGap() (*wire.ArchiveGap, error) {
+	stored, err := openReadOnly(r.store)
+	if err != nil {
+		return nil, err
+	}
+	return stored.findGap(stored.rows.Manifest.FirstRetainedIndex), nil
+}
+
 func ignoreDropped(err error) error {
 	if errors.Is(err, ErrDropped) {
 		return nil

@@ -1,0 +1,57 @@
+package ledger
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/protocol/signing"
+	"github.com/lorvane/quorate/internal/sim/simkeys"
+	"github.com/lorvane/quorate/record"
+)
+
+func TestKeptRecordsHaveTheEffectOfTheirLostCommits(t *testing.T) {
+	lost := newFixture(t, Options{})
+	decidedSubject, undecidedSubject := lost.admitClaim("decided", 1), lost.admitClaim("undecided", 1)
+	restored := lost.replayCommits(t)
+
+	lost.castBallots(decidedSubject, "AAAAAAAAAAAAA")
+	lost.decideClaim("erased", 1, approval)
+	lost.executeCommand(record.AdminCommand{Action: record.ActionEraseHistory, ClaimID: "erased"})
+	lost.executeCommand(record.AdminCommand{Action: record.ActionAddLegalHold, ClaimID: "decided"})
+	lost.executeCommand(record.AdminCommand{Action: record.ActionAddWaiver, Replica: 2})
+	lost.executeCommand(record.AdminCommand{Action: record.ActionRemoveWaiver, Replica: 3})
+	require.False(t, lost.getLastEntry().Admin.Applied)
+	lost.executeCommand(record.AdminCommand{Action: record.ActionSetArchive, Archives: []string{"file:///archive"}})
+	lost.executeCommand(record.AdminCommand{Action: record.ActionAddClientKey, Name: "other", PublicKey: signing.GetPublicKey(simkeys.DeriveKey("other"))})
+	require.Equal(t, 1, lost.executeRevocationItem(lost.signRevocation(clientKey, 1)))
+	lost.executeAccusation(lost.newBlockEquivocation(5, 1, 0))
+	learnerKey := simkeys.FormatVerifierKey(replicaCount, simkeys.DeriveKey("learner"))
+	lost.executeCommand(record.AdminCommand{Action: record.ActionChangeMembership, Changes: []cluster.Change{newAddition(replicaCount, learnerKey)}})
+	lost.executeCommand(lost.newReplacement(7, simkeys.DeriveKey("replacement")))
+
+	logRange, err := lost.ReadRange(0, lost.GetLogSize(), lost.GetLogSize())
+	require.NoError(t, err)
+	require.NoError(t, restored.AppendKeptRecords(logRange.Records))
+	require.NoError(t, restored.EnterGeneration(1, nil, nil))
+	_, err = restored.SaveSnapshot(nil)
+	require.NoError(t, err)
+	restored.restartLedger()
+
+	describeState := func(f *fixture) []any {
+		status := f.GetStatus()
+		return []any{
+			f.GetLogRoot(), f.GetMembership().Replicas, f.ListEpochRecords(), status.ExclusionRecords, f.IsExcluded(5), f.state.WaivedMask, status.Archives,
+			status.ClientKeys, status.LegalHoldCount, status.ErasedHistoryCount, f.GetView().GetRevokedTokens().ListRecordIndexes(0, 10),
+			f.getState("decided").String(), f.getState("erased").String(),
+		}
+	}
+	require.Equal(t, describeState(lost), describeState(restored))
+	require.Equal(t, []any{true, 1, uint32(2)}, []any{restored.IsExcluded(5), restored.GetStatus().LegalHoldCount, restored.GetMembership().Epoch})
+
+	// No attempt is open any more, so the decided one gets no second record, and the other is admitted again.
+	require.False(t, restored.IsOpen(decidedSubject) || restored.IsOpen(undecidedSubject))
+	require.Empty(t, restored.executeSubmissions(restored.newSubmission(newClaim("decided", 1))).Admitted)
+	require.Equal(t, undecidedSubject, restored.admitClaim("undecided", 1))
+}
