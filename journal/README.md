@@ -91,6 +91,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [value-files](value-files.md): Writing large values once. **Partly replaced** by [the stages and the block log](../docs/architecture.md#inside-a-node).
 - [shared-blocks](shared-blocks.md): Storing a block once for both replay and archive. **Replaced** by [the stages and the block log](../docs/architecture.md#inside-a-node).
 - [archive-repair-and-erasure](archive-repair-and-erasure.md): Repairing corrupt claims and votes, and erasing dropped ones.
+- [archive-restore](archive-restore.md): Restoring from the archive, evicting old claims, and 150 bytes for a decision.
 - [archive-format](archive-format.md): Records, claims and rationales in object storage, and the feed's wait for them.
 - [history-erasure](history-erasure.md): Erasing one history from shared blocks and segments, salted notes and legal holds.
 - [rationales](rationales.md): Dispersing replies as erasure-coded shards.

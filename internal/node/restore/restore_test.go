@@ -301,3 +301,29 @@ func TestArchivedCheckpointRevealsARollbackOfAllMachines(t *testing.T) {
 	require.Equal(t, archived.Checkpoint.Size, c.restoreCluster())
 	c.requireSameResults()
 }
+
+func TestOneSurvivorMakesARestoreLossless(t *testing.T) {
+	c := startArchivedCluster(t)
+	c.decideClaims(20)
+	c.archiveLog(1)
+	c.decideClaims(5)
+	c.archiveLog(0)
+	// A certificate needs the signature of node 3 while node 0 is stopped.
+	c.StopNode(0)
+	c.decideClaims(5)
+	for nodeIndex := 1; nodeIndex < len(c.Nodes); nodeIndex++ {
+		c.StopNode(nodeIndex)
+	}
+	for nodeIndex := range c.Nodes {
+		if nodeIndex != 3 {
+			c.WipeNode(nodeIndex)
+		}
+		_, err := c.restoreNode(nodeIndex)
+		require.NoError(t, err)
+		c.StartNode(nodeIndex)
+	}
+	for nodeIndex := range c.Nodes {
+		c.WaitUntilNodeReady(nodeIndex)
+	}
+	c.requireSameResults()
+}
