@@ -93,6 +93,7 @@ func (e *execution) executeSubmission(source submissionSource) (*wire.Receipt, e
 	if err != nil {
 		return nil, err
 	}
+	e.chargePackRead(state.history)
 	lastWaiting := e.line.extendClaimState(submitted.ID, &state)
 	if refusal := e.judgeAdmission(&facts, source, state); refusal != nil {
 		return e.line.deferRefusal(refusal, &facts, source), nil

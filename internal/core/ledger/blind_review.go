@@ -27,7 +27,7 @@ func (e *execution) executeBlindReview(encoded []byte, submitter claim.Submitter
 	if err != nil {
 		return nil, err
 	}
-	if !row.GetCommitted() {
+	if e.chargePackRead(row); !row.GetCommitted() {
 		return refuse("claim_id", "has no commit")
 	}
 	// The client compares the earlier review with its own.

@@ -91,6 +91,8 @@ type execution struct {
 	successors []*tally
 	// isReevaluationDue is set by a change to all tallies that the conditions may not show.
 	isReevaluationDue bool
+	// chargedPacks holds the numbers of the packs for which chargePackRead has recently charged.
+	chargedPacks map[uint64]bool
 	// hasErased asks for a snapshot, after which no replay writes the erased text again.
 	hasErased bool
 	// nextMembership and replacedReplica are set by the command that ends the epoch.

@@ -41,6 +41,7 @@ func (e *execution) executeResolution(source submissionSource, submitter claim.S
 		return nil, err
 	}
 	state := candidate.state
+	e.chargePackRead(state.history)
 	if receipt, err := e.findRepeatedResolution(candidate); receipt != nil || err != nil {
 		return receipt, err
 	}

@@ -62,9 +62,11 @@ type Ledger struct {
 	// With AwaitsOverturnClocks, it also counts as open until a quorum has reported clocks that were read after it was sent.
 	AwaitsOverturnClocks bool
 
-	// PacksRecords lets a node store old records in packs, and claim rows in their short form. It affects no result. A release
-	// that cannot read them lacks these rules too.
+	// PacksRecords lets a node store old records in packs, and claim rows in their short form. A release that cannot read
+	// them lacks these rules too.
 	PacksRecords bool
+	// PackMicroseconds is the estimated time to decode a pack. Those of the last RecentRecordCount records count as cached.
+	PackMicroseconds, RecentRecordCount uint64
 	// SnapshotInterval is the largest number of commits between two snapshots.
 	SnapshotInterval uint64
 	// A snapshot is also due after MaxReplayMicroseconds of estimated execution time, or after
@@ -145,7 +147,7 @@ func newLedgerVersion5() Ledger {
 	version5.SeparatesKeyRoles = true
 	version5.HasArchiveSettings = true
 	version5.HasMembershipChanges = true
-	version5.PacksRecords = true
+	version5.PacksRecords, version5.PackMicroseconds, version5.RecentRecordCount = true, 600, 8192
 	return version5
 }
 
