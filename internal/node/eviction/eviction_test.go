@@ -2,6 +2,7 @@ package eviction_test
 
 import (
 	"context"
+	"crypto/rand"
 	"io"
 	"log/slog"
 	"math"
@@ -55,14 +56,19 @@ type evictingCluster struct {
 }
 
 func startEvictingCluster(t *testing.T, bucketCount int, evictionDelay time.Duration, options testcluster.Options) *evictingCluster {
-	selection.SkipUnlessSelected(t)
+	var directories, urls []string
+	for range bucketCount {
+		directories = append(directories, t.TempDir())
+		urls = append(urls, "file://"+directories[len(urls)])
+	}
+	c := startClusterWithBuckets(t, urls, evictionDelay, options)
+	c.directories = directories
+	return c
+}
+
+func startClusterWithBuckets(t *testing.T, urls []string, evictionDelay time.Duration, options testcluster.Options) *evictingCluster {
 	t.Parallel()
 	c := &evictingCluster{t: t, evictionDelay: evictionDelay}
-	var urls []string
-	for range bucketCount {
-		c.directories = append(c.directories, t.TempDir())
-		urls = append(urls, "file://"+c.directories[len(urls)])
-	}
 	c.Cluster = testcluster.Start(t, testcluster.Options{
 		NodeCount: options.NodeCount, Expiry: 2 * time.Second, ConfigureScenario: options.ConfigureScenario,
 		ConfigureCluster: func(config *cluster.Config) { config.Archives = urls },
@@ -176,6 +182,7 @@ func (c *evictingCluster) flipParts(bucketIndex int) {
 }
 
 func TestOneUnversionedBucketAllowsNoEviction(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	c := startEvictingCluster(t, 1, time.Second, testcluster.Options{})
 	c.startArchiver()
 	c.decideClaims(10)
@@ -184,6 +191,7 @@ func TestOneUnversionedBucketAllowsNoEviction(t *testing.T) {
 }
 
 func TestNodesEvictOnlyWhatBothBucketsHoldIntact(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	const claimCount = 10
 	c := startEvictingCluster(t, 2, time.Hour, testcluster.Options{})
 	stopArchiver := c.startArchiver()
@@ -241,6 +249,7 @@ func TestNodesEvictOnlyWhatBothBucketsHoldIntact(t *testing.T) {
 }
 
 func TestEvictionKeepsTheClaimOfAnOpenCommit(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	c := startEvictingCluster(t, 2, time.Second, testcluster.Options{NodeCount: 13})
 	c.startArchiver()
 	c.StopNode(3)
@@ -266,6 +275,7 @@ func TestEvictionKeepsTheClaimOfAnOpenCommit(t *testing.T) {
 }
 
 func TestWithheldRationalesDoNotBlockEviction(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	c := startEvictingCluster(t, 2, time.Second, testcluster.Options{ConfigureScenario: func(s *scenario.Scenario) {
 		s.Adversaries = []scenario.Adversary{{Replicas: []int{0}, Behavior: "withhold"}}
 	}})
@@ -276,6 +286,7 @@ func TestWithheldRationalesDoNotBlockEviction(t *testing.T) {
 }
 
 func TestRestoredClusterReadsTheArchiveAndEvictsAgain(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	c := startEvictingCluster(t, 2, time.Second, testcluster.Options{})
 	c.startArchiver()
 	c.decideClaims(5)
@@ -313,4 +324,16 @@ func TestRestoredClusterReadsTheArchiveAndEvictsAgain(t *testing.T) {
 	c.requireAudits(10, 0)
 	c.waitUntilEvicted()
 	c.requireAudits(11, 0)
+}
+
+func TestOneVersionedBucketAllowsEviction(t *testing.T) {
+	endpoint := os.Getenv("QUORATE_TEST_S3_ENDPOINT")
+	if endpoint == "" {
+		t.Skip("scripts/with-s3-server.sh provides the versioned bucket")
+	}
+	c := startClusterWithBuckets(t, []string{"s3://quorate-versioned/" + rand.Text() + "?endpoint=" + endpoint}, time.Second, testcluster.Options{})
+	c.startArchiver()
+	c.decideClaims(5)
+	c.waitUntilEvicted()
+	c.requireAudits(5, 0)
 }

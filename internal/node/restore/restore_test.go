@@ -46,7 +46,6 @@ type archivedCluster struct {
 }
 
 func startArchivedCluster(t *testing.T) *archivedCluster {
-	selection.SkipUnlessSelected(t)
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
@@ -173,6 +172,7 @@ func (c *archivedCluster) readStatus() record.Status {
 }
 
 func TestRestoreKeepsRecordsAndCommandsBeyondTheSnapshot(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	c := startArchivedCluster(t)
 	c.decideClaims(600)
 	c.archiveLog(512)
@@ -220,6 +220,7 @@ func TestRestoreKeepsRecordsAndCommandsBeyondTheSnapshot(t *testing.T) {
 }
 
 func TestRestoreWithoutSnapshotKeepsAFinalEpochRecord(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	c := startArchivedCluster(t)
 	c.decideClaims(5)
 	session := c.openSession()
@@ -242,6 +243,7 @@ func TestRestoreWithoutSnapshotKeepsAFinalEpochRecord(t *testing.T) {
 }
 
 func TestRestoredNodeJoinsRunningPeers(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	c := startArchivedCluster(t)
 	c.decideClaims(600)
 	c.archiveLog(512)
@@ -280,6 +282,7 @@ func TestRestoredNodeJoinsRunningPeers(t *testing.T) {
 }
 
 func TestArchivedCheckpointRevealsARollbackOfAllMachines(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	c := startArchivedCluster(t)
 	c.decideClaims(5)
 	archived := c.archiveLog(0)
@@ -303,6 +306,7 @@ func TestArchivedCheckpointRevealsARollbackOfAllMachines(t *testing.T) {
 }
 
 func TestOneSurvivorMakesARestoreLossless(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	c := startArchivedCluster(t)
 	c.decideClaims(20)
 	c.archiveLog(1)
