@@ -137,14 +137,12 @@ func (s *tokenStreams) reserveBytes(byteCount int) {
 	*s = tokenStreams{slices.Grow(s.symbols, byteCount), slices.Grow(s.offsets, byteCount), slices.Grow(s.literals, byteCount)}
 }
 
-// decodeTokens returns the text in streams, given the stored form of its dictionary.
-func decodeTokens(streams tokenStreams, stored []byte) (text []byte, err error) {
-	text = make([]byte, 0, min(tokenBytes*len(streams.symbols), MaxSegmentBytes)+2*tokenBytes)
+// appendTokens consumes the symbols of streams, and appends their text. stored is the stored form of the dictionary.
+func (streams *tokenStreams) appendTokens(text, stored []byte) ([]byte, error) {
+	text = slices.Grow(text, tokenBytes*len(streams.symbols))
 	for _, symbol := range streams.symbols {
 		index := int(symbol)
 		switch {
-		case len(text) > MaxSegmentBytes:
-			return nil, fmt.Errorf("the decoded size exceeds %d bytes", MaxSegmentBytes)
 		case symbol >= firstLiteralSymbol:
 			length := index - firstLiteralSymbol + 1
 			if length > len(streams.literals) {

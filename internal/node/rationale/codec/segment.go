@@ -124,30 +124,60 @@ func (p *packer) packTokens(texts [][]byte, dictionary *Dictionary) bool {
 // DictionaryLoader returns the stored form of the author's dictionary at a locator.
 type DictionaryLoader func(Locator) ([]byte, error)
 
-// unpackSegment returns the content of segment, which may be followed by padding.
-func unpackSegment(segment []byte, loadDictionary DictionaryLoader) ([]byte, error) {
+// symbolChunkBytes of symbols decode to at most 64 KiB, which stay in the CPU cache.
+const symbolChunkBytes = 8 << 10
+
+// readContent passes the content of segment, which may be followed by padding, to consume in growing parts.
+// consume returns the suffix that the next part must repeat, and whether it needs one.
+func readContent(segment []byte, loadDictionary DictionaryLoader, consume func(content []byte) (remainder []byte, needsMore bool)) error {
 	if len(segment) < SegmentHeaderBytes || segment[0] != segmentVersion {
-		return nil, fmt.Errorf("the segment is not of format version %d", segmentVersion)
+		return fmt.Errorf("the segment is not of format version %d", segmentVersion)
 	}
 	body, bodyBytes := segment[SegmentHeaderBytes:], binary.BigEndian.Uint32(segment[1:])
 	if uint64(bodyBytes) > uint64(len(body)) {
-		return nil, fmt.Errorf("the segment declares %d bytes and has %d", bodyBytes, len(body))
+		return fmt.Errorf("the segment declares %d bytes and has %d", bodyBytes, len(body))
 	}
 	locator := Locator{Segment: binary.BigEndian.Uint64(segment[5:]), Digest: [32]byte(segment[13:])}
 	if locator == (Locator{}) {
-		return decompressFrame(body[:bodyBytes])
+		content, err := decompressFrame(body[:bodyBytes])
+		if err == nil {
+			consume(content)
+		}
+		return err
 	}
 	streams, err := unpackTokens(body[:bodyBytes])
 	if err != nil {
-		return nil, err
+		return err
 	}
 	stored, err := loadDictionary(locator)
 	if err != nil {
-		return nil, fmt.Errorf("load the dictionary: %w", err)
+		return fmt.Errorf("load the dictionary: %w", err)
 	}
-	return decodeTokens(streams, stored)
+	symbols, chunk := flate.NewReader(bytes.NewReader(streams.symbols)), make([]byte, symbolChunkBytes)
+	var content []byte
+	for consumedBytes := 0; ; {
+		count, readErr := symbols.Read(chunk)
+		if readErr != nil && !errors.Is(readErr, io.EOF) {
+			return readErr
+		}
+		streams.symbols = chunk[:count]
+		if content, err = streams.appendTokens(content, stored); err != nil {
+			return err
+		}
+		if consumedBytes+len(content) > MaxSegmentBytes {
+			return fmt.Errorf("the decoded size exceeds %d bytes", MaxSegmentBytes)
+		}
+		remainder, needsMore := consume(content)
+		if !needsMore || readErr != nil {
+			return nil
+		}
+		if len(remainder) < len(content) {
+			consumedBytes, content = consumedBytes+len(content)-len(remainder), append(content[:0], remainder...)
+		}
+	}
 }
 
+// unpackTokens leaves the symbols compressed.
 func unpackTokens(body []byte) (streams tokenStreams, err error) {
 	for _, stream := range []*[]byte{&streams.symbols, &streams.offsets} {
 		var consumed int
@@ -156,12 +186,6 @@ func unpackTokens(body []byte) (streams tokenStreams, err error) {
 		}
 		body = body[consumed:]
 	}
-	// A Huffman code of symbols has at least 5 bits in ordinary text.
-	symbols := bytes.NewBuffer(make([]byte, 0, len(streams.symbols)*8/5+bytes.MinRead))
-	if _, err := symbols.ReadFrom(io.LimitReader(flate.NewReader(bytes.NewReader(streams.symbols)), MaxSegmentBytes)); err != nil {
-		return streams, err
-	}
-	streams.symbols = symbols.Bytes()
 	streams.literals, err = decompressFrame(body)
 	return streams, err
 }
@@ -171,32 +195,53 @@ var zstdDecoder, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(MaxSegmentByt
 
 func decompressFrame(frame []byte) ([]byte, error) { return zstdDecoder.DecodeAll(frame, nil) }
 
-// ListTexts returns the replies of segment, up to the first malformed one.
-func ListTexts(segment []byte, loadDictionary DictionaryLoader) (texts [][]byte, _ error) {
-	content, err := unpackSegment(segment, loadDictionary)
-	if err != nil {
-		return nil, fmt.Errorf("decompress the segment: %w", err)
-	}
-	for range MaxSegmentTexts {
-		text, consumed := protowire.ConsumeBytes(content)
-		if consumed < 0 {
-			break
+// visitTexts passes the replies of segment to visit, up to the first malformed one or until it returns false.
+// A text is valid only during the call.
+func visitTexts(segment []byte, loadDictionary DictionaryLoader, visit func(text []byte) bool) error {
+	textCount := 0
+	err := readContent(segment, loadDictionary, func(content []byte) ([]byte, bool) {
+		for ; textCount < MaxSegmentTexts; textCount++ {
+			text, consumed := protowire.ConsumeBytes(content)
+			if consumed < 0 {
+				return content, true
+			}
+			if content = content[consumed:]; !visit(text) {
+				break
+			}
 		}
-		texts, content = append(texts, text), content[consumed:]
+		return nil, false
+	})
+	if err != nil {
+		return fmt.Errorf("decompress the segment: %w", err)
+	}
+	return nil
+}
+
+// ListTexts returns the replies of segment, up to the first malformed one.
+func ListTexts(segment []byte, loadDictionary DictionaryLoader) (texts [][]byte, err error) {
+	err = visitTexts(segment, loadDictionary, func(text []byte) bool {
+		texts = append(texts, bytes.Clone(text))
+		return true
+	})
+	if err != nil {
+		return nil, err
 	}
 	return texts, nil
 }
 
-// extractText returns the reply with digest from segment.
-func extractText(segment []byte, digest [32]byte, loadDictionary DictionaryLoader) ([]byte, error) {
-	texts, err := ListTexts(segment, loadDictionary)
-	for _, text := range texts {
+// extractText returns the reply with digest from segment, and decodes nothing after it.
+func extractText(segment []byte, digest [32]byte, loadDictionary DictionaryLoader) (found []byte, err error) {
+	err = visitTexts(segment, loadDictionary, func(text []byte) bool {
 		if sha256.Sum256(text) == digest {
-			if len(text) > MaxTextBytes {
-				return nil, fmt.Errorf("the reply has %d bytes; the limit is %d", len(text), MaxTextBytes)
-			}
-			return append([]byte{}, text...), nil
+			found = append([]byte{}, text...)
 		}
+		return found == nil
+	})
+	switch {
+	case found == nil:
+		return nil, cmp.Or(err, errors.New("the segment holds no reply with the digest"))
+	case len(found) > MaxTextBytes:
+		return nil, fmt.Errorf("the reply has %d bytes; the limit is %d", len(found), MaxTextBytes)
 	}
-	return nil, cmp.Or(err, errors.New("the segment holds no reply with the digest"))
+	return found, nil
 }

@@ -12,7 +12,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/lorvane/quorate/internal/testutil/rationaletest"
 )
@@ -45,7 +44,7 @@ func requireTokenRoundTrip(t *testing.T, sample, text []byte) {
 	expected := tokenStreams{[]byte{}, []byte{}, []byte{}}
 	dictionary.encodeTokens(&expected, text)
 	require.Equal(t, expected, streams, "encodePrefix differs from encodeTokens")
-	decoded, err := decodeTokens(streams, stored)
+	decoded, err := streams.appendTokens(nil, stored)
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(text, decoded), "sample %q, text %q, decoded %q", sample[:min(len(sample), 200)], text[:min(len(text), 200)], decoded[:min(len(decoded), 200)])
 }
@@ -85,7 +84,7 @@ func TestDecodeTokensFollowsStoredFormat(t *testing.T) {
 	for index, token := range map[int]string{1: "The", 127: " claimant"[:8], 128: " was", 128 + 256 + 2: " paid"} {
 		copy(stored[index*tokenBytes:], token)
 	}
-	text, err := decodeTokens(tokenStreams{[]byte{1, 127, 248, 128, 129, 255, 0}, []byte{0, 2}, []byte("t $1,234.")}, stored)
+	text, err := (&tokenStreams{[]byte{1, 127, 248, 128, 129, 255, 0}, []byte{0, 2}, []byte("t $1,234.")}).appendTokens(nil, stored)
 	require.NoError(t, err)
 	require.Equal(t, "The claimant was paid $1,234.\x00", string(text))
 
@@ -93,11 +92,21 @@ func TestDecodeTokensFollowsStoredFormat(t *testing.T) {
 		"literal stream is truncated": {symbols: []byte{249}, literals: []byte("a")},
 		"offset stream is truncated":  {symbols: []byte{128}},
 		"none has index 400":          {symbols: []byte{129}, offsets: []byte{16}},
-		"size exceeds":                {symbols: bytes.Repeat([]byte{127}, MaxSegmentBytes/4)},
 	} {
-		_, err := decodeTokens(streams, stored)
+		_, err := streams.appendTokens(nil, stored)
 		require.ErrorContains(t, err, expectedMessage)
 	}
+}
+
+func TestDecodingEndsAtTheReplyOrAtTheSizeLimit(t *testing.T) {
+	prose := rationaletest.GenerateProse(1, 200_000)
+	segment, loadDictionary := packTexts(prose, slices.Repeat([][]byte{prose}, 2*MaxSegmentBytes/len(prose))...)
+	require.True(t, hasDictionaryLocator(segment))
+	_, err := ListTexts(segment, loadDictionary)
+	require.ErrorContains(t, err, "size exceeds")
+	text, err := extractText(segment, sha256.Sum256(prose), loadDictionary)
+	require.NoError(t, err)
+	require.Equal(t, prose, text)
 }
 
 // The compatibility fixture has too few replies for a dictionary. Never regenerate these files.
@@ -133,13 +142,9 @@ func TestSegmentUsesDictionaryOnlyIfItFits(t *testing.T) {
 	} {
 		segment, loadDictionary := packTexts(append(prose, delimiters[:200]...), test.texts...)
 		require.Equal(t, test.usesDictionary, hasDictionaryLocator(segment), name)
-		var expected []byte
-		for _, text := range test.texts {
-			expected = protowire.AppendBytes(expected, text)
-		}
-		content, err := unpackSegment(append(segment, 0, 0, 0), loadDictionary)
+		texts, err := ListTexts(append(segment, 0, 0, 0), loadDictionary)
 		require.NoError(t, err, name)
-		require.True(t, bytes.Equal(expected, content), name)
+		require.True(t, slices.EqualFunc(test.texts, texts, bytes.Equal), name)
 	}
 }
 
