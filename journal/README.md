@@ -96,6 +96,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [history-erasure](history-erasure.md): Erasing one history from shared blocks and segments, salted notes and legal holds.
 - [rationales](rationales.md): Dispersing replies as erasure-coded shards.
 - [high-rate-code](high-rate-code.md): Fewer shard bytes while nearly all nodes run.
+- [bulk-reads](bulk-reads.md): Batched exports, parallel verification, and why audits stay slow.
 - [audit-retrieval](audit-retrieval.md): Keeping audits fast beside a replica that withholds its replies.
 - [rationale-redundancy](rationale-redundancy.md): Knowing whether the rationales still exist.
 
@@ -188,6 +189,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A second attempt failed after a repeated row](bugs/attempt-after-repeated-row.md)
 - [Requests for slow rationales filled a gateway's link](bugs/audit-broadcast-fills-link.md)
 - [The back-fill of the archive never completed on a slow link](bugs/backfill-livelock.md)
+- [A backlog drained slowly after an overload](bugs/backlog-drains-slowly.md)
 - [Claims missed 30 s after a migration under load](bugs/backlog-after-a-migration.md)
 - [After an outage, the waiting ballots used up their retries on 429](bugs/backlog-of-outage-exhausts-retries.md)
 - [A backup call's denial was held past the expiry](bugs/backup-answer-misses-expiry.md)

@@ -36,4 +36,30 @@ Other single runs on the same four cores, without a quota:
 | The same as bulk | All decided in 29 s, after at most 142 such responses. Two expired. |
 | 25,000 bulk claims on models of 80 s | Admitted at about 350 a second, with 24,895 in flight. The file took 235 s, 7 claims expired, and 109,577 requests got `503`. Tests shared the cores. |
 
-**Open.** The likely cause of those `503`s is that a caller waits beyond 45 s by repeating its submission, and every repeat is ordered again. A quorum read could answer the repeat of a pending claim. That was not tried.
+**A first guess.** The likely cause of those `503`s is that a caller waits beyond 45 s by repeating its submission, and every repeat is ordered again. A quorum read could answer the repeat of a pending claim.
+
+## The cause of those responses
+
+The guess above was wrong, or at most a small part. Each waiting row held a connection, and the gateway ran out of its 20,000 descriptors. It could then neither read its tokens nor save
+its checkpoint. A run without declared limits had 407,005 responses of `503` after six minutes, and 478 decisions.
+
+- `quorate submit` keeps at most 8,192 long polls open. Further rows return at their admission, and poll in turn.
+- The gateway closes connections beyond three quarters of its descriptor limit.
+- The repeat of a claim that the same gateway has had admitted costs a quorum read, and is not ordered.
+
+These were measured together, once: `COUNT=25000 NARRATIVE_BYTES=1000 SCENARIO=scenarios/scale/in-flight.yaml scripts/time-burst.sh` took 168 s, with no `503` and 6,933 responses of `429`.
+That scenario declares `max_concurrency`. Without it, the window for bulk claims starts at 16 and doubles with each latency, which takes about a quarter of an hour on models of 80 s.
+
+## A burst of large claims
+
+2,000 claims of 60 KB are 120 MB. The ordering budgets of nine entry nodes carry 27 MiB a second, so the floor is over 4 s, and the send queue refused after 2 s.
+It now waits up to 7 s if it holds no more than a burst, and the window has grown to 1 MiB. Slow links and sustained overloads keep the 2 s.
+A forecast from the rate of ordering was rejected, because after 2 s of the window's growth that rate is still a fraction of the capacity.
+
+`scripts/time-burst.sh` ran on four cores, with the release and this build alternating.
+
+| Nodes | Release | Now |
+|---|---|---|
+| 4 | 3,436, 3,038 and 3,318 responses of `429`; 19.9 to 20.3 s | none; 18.4 to 19.3 s |
+
+Thirteen nodes need 48 ms of CPU time for each such claim, with a flat profile. Four cores thus decide about 80 a second and must refuse. That case was not run on enough cores.
