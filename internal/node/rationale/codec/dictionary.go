@@ -137,24 +137,24 @@ func (s *tokenStreams) reserveBytes(byteCount int) {
 	*s = tokenStreams{slices.Grow(s.symbols, byteCount), slices.Grow(s.offsets, byteCount), slices.Grow(s.literals, byteCount)}
 }
 
-// appendTokens consumes the symbols of streams, and appends their text. stored is the stored form of the dictionary.
-func (streams *tokenStreams) appendTokens(text, stored []byte) ([]byte, error) {
-	text = slices.Grow(text, tokenBytes*len(streams.symbols))
-	for _, symbol := range streams.symbols {
+// appendTokens consumes the symbols of s, and appends their text. stored is the stored form of the dictionary.
+func (s *tokenStreams) appendTokens(text, stored []byte) ([]byte, error) {
+	text = slices.Grow(text, tokenBytes*len(s.symbols))
+	for _, symbol := range s.symbols {
 		index := int(symbol)
 		switch {
 		case symbol >= firstLiteralSymbol:
 			length := index - firstLiteralSymbol + 1
-			if length > len(streams.literals) {
+			if length > len(s.literals) {
 				return nil, errors.New("the literal stream is truncated")
 			}
-			text, streams.literals = append(text, streams.literals[:length]...), streams.literals[length:]
+			text, s.literals = append(text, s.literals[:length]...), s.literals[length:]
 			continue
 		case symbol >= firstPageSymbol:
-			if len(streams.offsets) == 0 {
+			if len(s.offsets) == 0 {
 				return nil, errors.New("the offset stream is truncated")
 			}
-			index, streams.offsets = firstPageSymbol+(index-firstPageSymbol)<<8+int(streams.offsets[0]), streams.offsets[1:]
+			index, s.offsets = firstPageSymbol+(index-firstPageSymbol)<<8+int(s.offsets[0]), s.offsets[1:]
 		}
 		if index >= len(stored)/tokenBytes {
 			return nil, fmt.Errorf("the dictionary has %d entries, so none has index %d", len(stored)/tokenBytes, index)

@@ -168,7 +168,7 @@ func readContent(segment []byte, loadDictionary DictionaryLoader, consume func(c
 			return fmt.Errorf("the decoded size exceeds %d bytes", MaxSegmentBytes)
 		}
 		remainder, needsMore := consume(content)
-		if !needsMore || readErr != nil {
+		if !needsMore || errors.Is(readErr, io.EOF) {
 			return nil
 		}
 		if len(remainder) < len(content) {
