@@ -50,8 +50,8 @@ func (v *verifier) verifyAudit(bundle *auditBundle, decision *entry, keysByEpoch
 	if bundle.Claim.computeDigest() != decision.ClaimDigest || p.digest != decision.PolicyDigest {
 		return nil, errors.New("claim or policy does not match the decision's digest")
 	}
-	if len(bundle.Inputs.Standings) != len(v.initialKeys) || len(bundle.Inputs.Awaited) != len(v.initialKeys) {
-		return nil, fmt.Errorf("inputs do not have %d ballots", len(v.initialKeys))
+	if count := len(v.getMembers(decision)); len(bundle.Inputs.Standings) != count || len(bundle.Inputs.Awaited) != count {
+		return nil, fmt.Errorf("inputs do not have %d ballots", count)
 	}
 	var missingRationales []int
 	bundle.Claim.History = bundle.History
@@ -121,7 +121,7 @@ func (b *auditBundle) computeVotesDigest() string {
 	message = append(message, encodeUint64(b.Inputs.Caution)...)
 	for replica, standing := range b.Inputs.Standings {
 		counted := b.listCountedVotes(replica)
-		message = append(message, byte(slices.Index([]string{"active", "abstaining", "excluded"}, standing)),
+		message = append(message, byte(slices.Index([]string{"active", "abstaining", "excluded", "non_voting"}, standing)),
 			encodeBool(b.Inputs.Awaited[replica]), byte(len(counted)))
 		for _, listed := range counted {
 			itemDigest := hashParts(listed.Proof.Item)

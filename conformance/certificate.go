@@ -17,13 +17,36 @@ type clusterFile struct {
 	ClusterID  string `json:"cluster_id"`
 	Simulated  bool   `json:"simulated"`
 	Committees []struct {
-		Replicas []struct {
-			VerifierKey string `json:"verifier_key"`
-			Family      string `json:"family"`
-		} `json:"replicas"`
+		Replicas []member `json:"replicas"`
 	} `json:"committees"`
 	Policy json.RawMessage `json:"policy"`
 }
+
+// member is a voter unless it has a Role.
+type member struct {
+	VerifierKey string `json:"verifier_key"`
+	Family      string `json:"family"`
+	Role        string `json:"role,omitempty"`
+}
+
+// listVoterKeys returns "" for each member that is no voter.
+func listVoterKeys(members []member) []string {
+	keys := make([]string, len(members))
+	for index, m := range members {
+		if m.Role == "" {
+			keys[index] = m.VerifierKey
+		}
+	}
+	return keys
+}
+
+func countVoters(keys []string) int {
+	return len(slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return key == "" }))
+}
+
+func computeFaultLimit(keys []string) int { return (countVoters(keys) - 1) / 3 }
+
+func computeQuorum(keys []string) int { return countVoters(keys) - computeFaultLimit(keys) }
 
 type checkpoint struct {
 	treeSize int
@@ -36,8 +59,8 @@ type checkpoint struct {
 type verifier struct {
 	origin string
 	// origins holds the origin of every committee of the cluster.
-	origins     []string
-	initialKeys []string
+	origins        []string
+	initialMembers []member
 	// checkpoints caches verified notes by keys and text.
 	checkpoints sync.Map
 }
@@ -51,13 +74,31 @@ func newVerifier(cluster *clusterFile, committee int) (*verifier, error) {
 		v.origins = append(v.origins, fmt.Sprintf("quorate/%s/%d", cluster.ClusterID, index))
 	}
 	v.origin = v.origins[committee]
-	for _, replica := range cluster.Committees[committee].Replicas {
-		v.initialKeys = append(v.initialKeys, replica.VerifierKey)
-	}
+	v.initialMembers = cluster.Committees[committee].Replicas
 	return v, nil
 }
 
-func (v *verifier) getQuorum() int { return len(v.initialKeys) - (len(v.initialKeys)-1)/3 }
+// getMembers returns the replicas that have made the decision of e.
+func (v *verifier) getMembers(e *entry) []member {
+	if e.members == nil {
+		return v.initialMembers
+	}
+	return e.members
+}
+
+// computeThreshold returns the number of supporters that the decision of e needs outside the tiers.
+func (v *verifier) computeThreshold(e *entry) int {
+	members := v.getMembers(e)
+	keys, familySizes, maxFamilySize := listVoterKeys(members), map[string]int{}, 0
+	for _, m := range members {
+		if m.Role == "" {
+			familySizes[m.Family]++
+			maxFamilySize = max(maxFamilySize, familySizes[m.Family])
+		}
+	}
+	faultLimit := computeFaultLimit(keys)
+	return min(computeQuorum(keys), max((countVoters(keys)+faultLimit)/2+1, faultLimit+maxFamilySize+1))
+}
 
 func verifySignature(verifierKey string, message, signature []byte) bool {
 	fields := strings.SplitN(verifierKey, "+", 3)
@@ -92,8 +133,8 @@ func (v *verifier) verifyCheckpoint(note string, keys []string, epoch int) (chec
 		}
 		signers[replica] = true
 	}
-	if len(signers) < v.getQuorum() {
-		return checkpoint{}, fmt.Errorf("checkpoint has %d signatures, expected at least %d", len(signers), v.getQuorum())
+	if len(signers) < computeQuorum(keys) {
+		return checkpoint{}, fmt.Errorf("checkpoint has %d signatures, expected at least %d", len(signers), computeQuorum(keys))
 	}
 	verified := checkpoint{treeSize, digest(root), strings.Contains(text, "\ngeneration ")}
 	v.checkpoints.Store(cacheKey, verified)
@@ -103,10 +144,12 @@ func (v *verifier) verifyCheckpoint(note string, keys []string, epoch int) (chec
 // entry is a record whose certificate has been verified.
 type entry struct {
 	record
-	index        int
-	leaf         []byte
-	checkpoint   checkpoint
-	keysByEpoch  [][]string
+	index       int
+	leaf        []byte
+	checkpoint  checkpoint
+	keysByEpoch [][]string
+	// members is set if the record has a membership_epoch, or finalizes a decision that has one.
+	members      []member
 	supersededBy string
 	// noteText is the verified text behind NoteDigest, if the response had it.
 	noteText string
@@ -129,22 +172,33 @@ func (v *verifier) verifyLeaf(c *certificate, keysByEpoch [][]string) (*entry, e
 }
 
 func (v *verifier) verifyDocument(d *document) (*entry, error) {
-	keysByEpoch := [][]string{v.initialKeys}
+	keysByEpoch, membersByEpoch := [][]string{listVoterKeys(v.initialMembers)}, map[int][]member{}
 	for epoch := range d.Certificate.Epochs {
 		change, err := v.verifyLeaf(&d.Certificate.Epochs[epoch], keysByEpoch)
 		if err != nil {
 			return nil, fmt.Errorf("epochs[%d]: %w", epoch, err)
 		}
-		if change.Kind != "epoch" || change.Epoch != epoch+1 || change.Replica < 0 || change.Replica >= len(v.initialKeys) {
+		if change.Kind != "epoch" || change.Epoch != epoch+1 || change.Replica < 0 || change.Replica >= len(keysByEpoch[epoch]) {
 			return nil, fmt.Errorf("epochs[%d] holds the record %s", epoch, change.leaf)
 		}
 		keys := slices.Clone(keysByEpoch[epoch])
-		keys[change.Replica] = change.VerifierKey
+		var membership struct{ Replicas []member }
+		if err := json.Unmarshal(change.leaf, &membership); err != nil {
+			return nil, fmt.Errorf("epochs[%d]: %w", epoch, err)
+		}
+		if membership.Replicas != nil {
+			keys, membersByEpoch[change.Epoch] = listVoterKeys(membership.Replicas), membership.Replicas
+		} else if keys[change.Replica] != "" {
+			keys[change.Replica] = change.VerifierKey
+		}
 		keysByEpoch = append(keysByEpoch, keys)
 	}
 	e, err := v.verifyLeaf(&d.Certificate, keysByEpoch)
 	if err != nil {
 		return nil, err
+	}
+	if e.members = membersByEpoch[e.MembershipEpoch]; e.members == nil && e.MembershipEpoch != 0 {
+		return nil, fmt.Errorf("membership_epoch %d is not the epoch of a membership change", e.MembershipEpoch)
 	}
 	if e.ClaimID != "" && !v.ownsClaim(e.ClaimID) {
 		return nil, fmt.Errorf("%s does not own the claim %s", v.origin, e.ClaimID)

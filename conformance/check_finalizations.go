@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"maps"
 	"reflect"
 	"slices"
 )
@@ -23,6 +24,10 @@ func (s waiverState) applyRecord(e *entry) {
 	var command struct {
 		Action  string
 		Replica int
+		Changes []struct {
+			Action  string
+			Replica int
+		}
 	}
 	if e.Kind == "exclusion" {
 		s[waiver{e.Replica, waivedByExclusion}] = true
@@ -34,6 +39,10 @@ func (s waiverState) applyRecord(e *entry) {
 	case "add_waiver", "add_dissent_waiver", "remove_waiver":
 		s[waiver{command.Replica, waivedByAdmin}] = command.Action == "add_waiver"
 		s[waiver{command.Replica, waivedWithDissent}] = command.Action == "add_dissent_waiver"
+	case "change_membership":
+		for _, change := range command.Changes {
+			s[waiver{change.Replica, waivedByRemoval}] = change.Action == "remove"
+		}
 	case "reinstate_replica", "replace_replica":
 		s[waiver{command.Replica, waivedByExclusion}] = false
 	}
@@ -97,7 +106,7 @@ func (c *checker) checkWaivers(e *entry, isInForce func(waiver) bool) {
 			adminCount++
 		}
 		c.counts["ballot of a "+e.Kind+" waived by "+w.Cause]++
-		c.assertTrue(promiseWaivers, isInForce(w) && adminCount <= len(c.initialKeys)-c.getQuorum(),
+		c.assertTrue(promiseWaivers, isInForce(w) && adminCount <= computeFaultLimit(listVoterKeys(c.getMembers(e))),
 			"index %d names the waiver %+v, which is not in force or exceeds the fault limit", e.index, w)
 	}
 }
@@ -131,7 +140,7 @@ func (c *checker) checkFinalization(e *entry, commits []*openCommit, waivers wai
 		return
 	}
 	commit := commits[index]
-	commit.isWaiting, commit.isClosed = false, !e.Open
+	commit.isWaiting, commit.isClosed, e.members = false, !e.Open, commit.members
 	c.assertTrue(promiseFinalized, e.Hold != awaitingBallots && e.Verdict == commit.Verdict && slices.Equal(e.LateVoters, slices.Sorted(slices.Values(commit.lateVoters))) &&
 		(commit.PayoutCents == nil || reflect.DeepEqual(e.PayoutCents, commit.PayoutCents) && slices.Equal(e.ReasonCodes, commit.ReasonCodes)),
 		"index %d still waits, changes the answer of index %d, or does not count exactly the late ballots of %v", e.index, commit.index, commit.lateVoters)
@@ -164,6 +173,8 @@ func (c *checker) checkAbortedAnswers(e, commit *entry, p *policy) {
 					delete(parsed.answers, w.Replica)
 				}
 			}
+			// A retry is judged by the voters of its own decision.
+			maps.DeleteFunc(parsed.answers, func(replica int, _ answer) bool { return c.getMembers(commit)[replica].Role != "" })
 			c.assertTrue(promiseConclusive, err == nil && !c.canBeContested(e, parsed.applyWaivers(e.Waived), p),
 				"index %d takes effect, but the answers of attempt %d contest it", e.index, attempt)
 		}
@@ -191,6 +202,8 @@ func (c *checker) checkAuditedBallots(commit *entry, bundle *auditBundle) {
 	signed := tally{answers: map[int]answer{}}
 	for replica, standing := range bundle.Inputs.Standings {
 		switch {
+		case standing == "non_voting":
+			c.assertTrue(promiseAudit, c.getMembers(commit)[replica].Role != "", "index %d takes voter %d for non_voting", commit.index, replica)
 		case standing == "excluded":
 			c.assertTrue(promiseWaivers, slices.Contains(commit.Waived, waiver{replica, waivedByExclusion}), "index %d omits the exclusion of replica %d", commit.index, replica)
 		case len(bundle.listCountedVotes(replica)) == 0:

@@ -48,8 +48,9 @@ func (c *checker) checkHealth() {
 }
 
 func (c *checker) checkStatus(o *operation) {
-	maxRemaining := len(c.initialKeys) - c.getQuorum()
-	for _, replica := range o.status.Replicas {
+	voters := slices.DeleteFunc(slices.Clone(o.status.Replicas), func(replica replicaStatus) bool { return replica.Standing == "non_voting" })
+	maxRemaining := (max(len(voters), len(c.initialMembers)) - 1) / 3
+	for _, replica := range voters {
 		outages := c.replicaOutages[replica.Index]
 		if o.mustDetect(outages) {
 			maxRemaining--

@@ -128,7 +128,7 @@ func (c *checker) checkDecisions() {
 			continue
 		}
 		c.counts[fmt.Sprintf("decision under policy %d", policyIndex)]++
-		err := c.policies[policyIndex].checkDecision(c.attachHistory(sent.claim), &e.record, c.getQuorum())
+		err := c.policies[policyIndex].checkDecision(c.attachHistory(sent.claim), &e.record, c.computeThreshold(e))
 		c.assertTrue(promiseChecked, err == nil, "%v: %v", key, err)
 		if e.RulesVersion > 1 {
 			isExplained := e.Explanation != nil && e.Explanation.Disagreement == e.isDisagreement()

@@ -134,7 +134,7 @@ func haveSameIndexes(first, second []*entry) bool {
 // checkAudits verifies every bundle, which must hold the rationale of every honest vote. After the
 // faults have ended, each bundle must also be available.
 func (c *checker) checkAudits() {
-	keysByEpoch := [][]string{c.initialKeys}
+	keysByEpoch := [][]string{listVoterKeys(c.initialMembers)}
 	for _, e := range c.log {
 		if len(e.keysByEpoch) > len(keysByEpoch) {
 			keysByEpoch = e.keysByEpoch

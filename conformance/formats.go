@@ -125,6 +125,8 @@ type record struct {
 	NoteDigest   string          `json:"note_digest,omitempty"`
 	Applied      bool            `json:"applied,omitempty"`
 
+	MembershipEpoch int `json:"membership_epoch,omitempty"`
+
 	Hold              string `json:"hold,omitempty"`
 	SuggestedCents    int64  `json:"suggested_cents,omitempty"`
 	Action            string `json:"action,omitempty"`

@@ -130,8 +130,7 @@ func (p *policy) checkAnswer(c *claim, a answer, isVerdictOnly bool) error {
 	return nil
 }
 
-func (p *policy) getThreshold(payoutCents int64, quorum int) int {
-	threshold := quorum
+func (p *policy) getThreshold(payoutCents int64, threshold int) int {
 	for _, tier := range p.Tiers {
 		if payoutCents > tier.AboveCents {
 			threshold = max(threshold, tier.Supporters)

@@ -11,6 +11,7 @@ const (
 	waivedByAdmin     = "waiver"
 	waivedWithDissent = "dissent_waiver"
 	waivedByExclusion = "exclusion"
+	waivedByRemoval   = "removal"
 	waivedByTimeout   = "timeout"
 )
 
@@ -89,7 +90,7 @@ func (c *checker) canBeContested(commit *entry, t tally, p *policy) bool {
 		family string
 	}
 	var rivals []rival
-	for replica, member := range c.cluster.Committees[c.committee].Replicas {
+	for replica, member := range c.getMembers(commit) {
 		for _, value := range values[replica] {
 			if p.isSupporter(value, commit) {
 				continue
@@ -115,7 +116,7 @@ func (c *checker) checkEffect(e *entry, t tally, p *policy) {
 		return len(slices.DeleteFunc(slices.Collect(maps.Values(counted.answers)), func(cast answer) bool { return !p.isSupporter(cast, e) }))
 	}
 	remaining := t.applyWaivers(e.Waived)
-	c.assertTrue(promiseConclusive, !c.canBeContested(e, remaining, p) && countSupporters(t) >= p.getThreshold(cents, c.getQuorum()),
+	c.assertTrue(promiseConclusive, !c.canBeContested(e, remaining, p) && countSupporters(t) >= p.getThreshold(cents, c.computeThreshold(e)),
 		"index %d takes effect, but the ballots %v lack supporters or can contest it", e.index, remaining)
 	if slices.ContainsFunc(e.Waived, func(w waiver) bool { return w.Cause == waivedByTimeout }) && c.canBeContested(e, t.applyWaivers(
 		slices.DeleteFunc(slices.Clone(e.Waived), func(w waiver) bool { return w.Cause == waivedByTimeout })), p) {

@@ -41,7 +41,7 @@ func (h *header) encodeSignedMessage(origin string) string {
 }
 
 func (v *verifier) verifyHeader(h *header, replica int, keysByEpoch [][]string) error {
-	if h.Author != replica || replica < 0 || replica >= len(v.initialKeys) || h.Epoch < 0 || h.Epoch >= len(keysByEpoch) ||
+	if h.Author != replica || replica < 0 || h.Epoch < 0 || h.Epoch >= len(keysByEpoch) || replica >= len(keysByEpoch[h.Epoch]) ||
 		!verifySignature(keysByEpoch[h.Epoch][replica], []byte(h.encodeSignedMessage(v.origin)), h.Signature) {
 		return fmt.Errorf("header of round %d is not signed by replica %d in epoch %d", h.Round, replica, h.Epoch)
 	}

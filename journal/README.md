@@ -15,6 +15,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [restart-under-load](restart-under-load.md): Where the time of a restart goes at 3,000 claims a second.
 - [transfer-turns](transfer-turns.md): Bounding a slow peer's effect on a state transfer.
 - [restore](restore.md): Keeping one log through any restore from backups.
+- [membership](membership.md): Stable indexes, which membership decides a claim, learners, and shards that are never coded again.
 - [admin-keys](admin-keys.md): Changing the admin keys, and the expiry of a loss acceptance.
 
 ## Voting and calibration

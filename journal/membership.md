@@ -1,0 +1,41 @@
+# Changing the membership
+
+Epochs already replaced keys: the old keys certify an epoch record, and consensus starts again. A membership change is an epoch whose record lists all replicas.
+
+## Indexes
+
+Bitmaps, calibration, waivers, waiting commits, shards and certificates all name a replica by index. Dense indexes would have to be translated in each of them at every change.
+Indexes are therefore stable and never reused, and a replica has a role. `Membership.Keys` is nil for all but voters, so code that forgets the role cannot accept a signature.
+The price is a limit of 64 replicas in a committee's lifetime.
+
+The record of a membership change has no `verifier_key`, so that an earlier verifier fails instead of keeping the old quorum.
+
+## Which membership decides
+
+Pinning the membership at the admission was rejected. A swap of three replicas would leave each claim in flight with too few ballots, and abort it.
+A tally follows the membership until its decision, and keeps that one for its finalization. The switch follows the last decision of its commit, because
+the certificate of that commit proves only the old membership.
+
+One epoch removes at most n−2f−1 voters. The quorum that certifies it then includes an honest voter that stays, and serves the last commits of the old epoch.
+
+## Reads
+
+Quorums of two memberships need not share an honest node. A client therefore counts a lookup only if the node's ledger is in exactly the client's membership epoch,
+and holds receipts from a later one until it has the certificate. Reads wait for that certificate, which takes one commit.
+
+## Learners
+
+A learner scores itself. Ordering its ballots would cost every voter bandwidth and give an untested machine a way into the ledger. It would prove nothing either,
+because a learner reads the voters' ballots and could copy them. It asks its model under another subject, so no such reply becomes a vote after the promotion.
+
+## Shards
+
+Coding all segments again would move every stored byte at each change. A segment keeps its layout instead, and each later voter rebuilds the shard with the fewest holders.
+Old segments thus keep their old tolerance when the committee grows, and a committee cannot shrink below what its stored layouts need.
+
+## Checks
+
+SIMRESULT
+
+Mutants with the quorum of `cluster.json`, a quorum that counts learners, and a consensus core that keeps its quorum fail within four seeds.
+Two mutants survive 600 seeds: a recovery that does not collect its reports again after the voters change, and a peer table that takes learners for voters.
