@@ -170,7 +170,7 @@ func readRequestedAudits(ctx context.Context, n *quorumclient.Node, requests []A
 			bundle, err = readSingleAudit(ctx, n, requested.Event.Certificate.Index)
 		}
 		if err == nil && bundle != nil {
-			err = requested.checkBundle(n.Committee.Runtime.Verifier, bundle)
+			err = requested.checkBundle(ctx, n, bundle)
 		}
 		if err != nil {
 			return nil, err
@@ -196,14 +196,22 @@ func readSingleAudit(ctx context.Context, n *quorumclient.Node, recordIndex uint
 	return bundle, err
 }
 
-// checkBundle can also fail on the bundle of an honest node that is behind the request, or ahead of its epoch.
-func (r AuditRequest) checkBundle(verifier *verify.Verifier, bundle *verify.AuditBundle) error {
+// checkBundle can also fail on the bundle of an honest node that is behind the request.
+func (r AuditRequest) checkBundle(ctx context.Context, n *quorumclient.Node, bundle *verify.AuditBundle) error {
 	required := record.BallotSet{First: r.Ballots.First | r.Ballots.AfterClose, Second: r.Ballots.Second}
 	if omitted := required.Subtract(record.NewBallotSet(bundle.Votes, bundle.SecondVotes)); omitted != (record.BallotSet{}) {
 		return fmt.Errorf("the bundle omits the ballots %+v", omitted)
 	}
 	for _, vote := range bundle.ListBallots() {
 		vote.RationaleUnreachable = false
+		// A late vote can be of a later epoch than the certificate.
+		if int(vote.Proof.Header.Epoch) > len(r.Event.Certificate.Epochs) {
+			records, err := n.GetRecords(ctx, []uint64{r.Event.Certificate.Index})
+			if err != nil {
+				return err
+			}
+			r.Event = new(records[0].BuildEvent())
+		}
 	}
-	return verifier.VerifyRecordAudit(r.Event, bundle)
+	return n.Committee.Runtime.Verifier.VerifyRecordAudit(r.Event, bundle)
 }

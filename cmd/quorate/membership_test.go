@@ -22,6 +22,7 @@ import (
 	"github.com/lorvane/quorate/internal/localcluster/portlease"
 	"github.com/lorvane/quorate/internal/localcluster/supervisor"
 	"github.com/lorvane/quorate/internal/testutil/selection"
+	"github.com/lorvane/quorate/internal/testutil/testbucket"
 	"github.com/lorvane/quorate/internal/testutil/testcluster"
 	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
@@ -208,7 +209,8 @@ func (c *changingCluster) checkHistory(expectedMembershipCount int) {
 
 func TestMembershipChangesUnderLoad(t *testing.T) {
 	selection.SkipUnlessSelected(t)
-	c := startChangingCluster(t, "testdata/membership.yaml")
+	archiveURL := testbucket.NewURL(t)
+	c := startChangingCluster(t, "testdata/membership.yaml", "--archive", archiveURL)
 	stopLoad := c.startLoad(*membershipClaimRate)
 	c.waitForVoters(13)
 
@@ -248,6 +250,10 @@ func TestMembershipChangesUnderLoad(t *testing.T) {
 	require.Equal(t, record.FaultBudget{Limit: 4, Remaining: 4}, status.FaultBudget)
 	require.Equal(t, cluster.Removed, status.Replicas[0].Role)
 	c.checkHistory(5)
+	require.EventuallyWithT(t, func(collector *assert.CollectT) {
+		stdout, stderr, _ := runProcess(t, "archive", "verify", "--archive", archiveURL, "--cluster", c.getPath("cluster.json"))
+		assert.Contains(collector, stdout, fmt.Sprintf("claims: %d intact, 0 not archived yet, 0 erased, 0 dropped by retention, 0 lost; 0 votes lack", len(c.results)), stderr)
+	}, membershipTimeout, 2*time.Second)
 	slices.Sort(c.latencies)
 	p99 := c.latencies[len(c.latencies)*99/100]
 	t.Logf("%d claims; latency p50 %v, p99 %v, max %v", len(c.latencies), c.latencies[len(c.latencies)/2], p99, slices.Max(c.latencies))

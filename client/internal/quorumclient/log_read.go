@@ -8,11 +8,12 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-// listCachedRecords returns up to maxCount consecutive records from firstIndex.
+// listCachedRecords returns up to maxCount consecutive records from firstIndex. It omits a certificate of an earlier
+// epoch, which cannot prove the key of a later vote on its record.
 func (c *Committee) listCachedRecords(firstIndex uint64, maxCount int) (records []*ProvenRecord) {
 	for len(records) < maxCount {
 		cached, exists := c.records.Peek(firstIndex + uint64(len(records)))
-		if !exists || cached.generation != c.GetGeneration() {
+		if !exists || cached.generation != c.GetGeneration() || len(cached.Certificate.Epochs) < int(c.GetEpoch()) {
 			break
 		}
 		records = append(records, cached)
