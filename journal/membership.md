@@ -35,7 +35,7 @@ Old segments thus keep their old tolerance when the committee grows, and a commi
 
 ## Checks
 
-SIMRESULT
+The simulation changes the membership between crashes, partitions, lost disks and Byzantine voters and learners.
 
 Mutants with the quorum of `cluster.json`, a quorum that counts learners, and a consensus core that keeps its quorum fail within four seeds.
 Two mutants survive 600 seeds: a recovery that does not collect its reports again after the voters change, and a peer table that takes learners for voters.
