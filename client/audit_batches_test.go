@@ -25,6 +25,6 @@ func TestFourLiarsDetermineNoAuditState(t *testing.T) {
 func TestBundleMustHoldTheAgreedBallots(t *testing.T) {
 	bundle := &verify.AuditBundle{Votes: []verify.AuditVote{{Replica: 0}}}
 	for _, ballots := range []record.BallotSet{{First: 3}, {Second: 1}, {AfterClose: 2}} {
-		require.ErrorContains(t, AuditRequest{Ballots: ballots}.checkBundle(nil, bundle), "omits")
+		require.ErrorContains(t, AuditRequest{Ballots: ballots}.checkBundle(t.Context(), nil, bundle), "omits")
 	}
 }
