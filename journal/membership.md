@@ -38,4 +38,8 @@ Old segments thus keep their old tolerance when the committee grows, and a commi
 The simulation changes the membership between crashes, partitions, lost disks and Byzantine voters and learners.
 
 Mutants with the quorum of `cluster.json`, a quorum that counts learners, and a consensus core that keeps its quorum fail within four seeds.
-Two mutants survive 600 seeds: a recovery that does not collect its reports again after the voters change, and a peer table that takes learners for voters.
+Two mutants survive 600 seeds. A recovery that does not collect its reports again after the voters change has a unit test instead.
+A peer table that takes learners for voters has no test, and recovery filters by the membership again.
+
+The conformance checker found no violation of a certificate, audit, order or finalization in a run with all four changes and a liar. That run showed that the archiver
+stalled on a late vote from a later epoch than the cached certificate of its decision. The client now fetches a newer certificate.

@@ -312,6 +312,9 @@ expect_violation quorum-includes-learners liveness 4 -only-membership
 replace_text internal/core/consensus/core.go 'quorum: membership.GetQuorum(),' 'quorum: min(membership.GetQuorum(), 3),'
 expect_violation consensus-keeps-its-quorum liveness 4 -only-membership
 
+replace_text internal/core/replica/orderer_handoff.go 'o.recovery.reopenCollection()' ''
+expect_failure recovery-with-former-voters ./internal/core/replica TestUnfinishedRecoveryCollectsItsReportsAgainFromNewVoters
+
 replace_text internal/core/ledger/membership.go 'rulesByEpoch, rulesByEpoch[membership.MembershipEpoch]' 'rulesByEpoch, rulesByEpoch[0]'
 expect_failure threshold-of-cluster-json ./internal/core/ledger TestUndecidedAttemptFollowsTheNewMembership
 

@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/sim/simkeys"
 )
 
 func containsBlock(messages []Message) bool {
@@ -50,6 +52,21 @@ func TestCommitsAfterTheEndOfADAGAreDiscardedAndTheirOwnItemsProposedAgain(t *te
 	runExecutor(t, f.Replica)
 	require.Zero(t, f.ledger.GetCommitIndex())
 	require.Equal(t, [][]byte{item}, f.mempool.takePayload(0, f.dag.config, f.dag.config.BurstCost))
+}
+
+func TestUnfinishedRecoveryCollectsItsReportsAgainFromNewVoters(t *testing.T) {
+	for before, expected := range map[recoveryState]recoveryState{recoverySettled: recoveryCollecting, recoveryReady: recoveryReady} {
+		f := newOrderingFixture(t)
+		f.orderer.recovery.state = before
+		state := f.orderer.execution
+		added := cluster.Replica{Index: state.membership.GetSize(), Family: "e", Address: "127.0.0.1:1"}
+		added.VerifierKey = simkeys.FormatVerifierKey(added.Index, simkeys.DeriveKey("added"))
+		var err error
+		state.membership, err = state.membership.WithReplicas(append(slices.Clone(state.membership.Replicas), added))
+		require.NoError(t, err)
+		f.orderer.applyExecution(state, nil)
+		require.Equal(t, expected, f.orderer.recovery.state)
+	}
 }
 
 func TestReportFollowsTheVotesThatPrecedeIt(t *testing.T) {

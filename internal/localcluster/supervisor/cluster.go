@@ -134,8 +134,10 @@ func (c *Cluster) launchGateway(address string) (err error) {
 	return err
 }
 
-// CountNodes returns the number of nodes that StartNodes found.
-func (c *Cluster) CountNodes() int { return len(c.nodes) }
+// CountNodes returns the number of nodes that have been started.
+func (c *Cluster) CountNodes() int {
+	return len(slices.DeleteFunc(slices.Clone(c.nodes), func(child *process) bool { return child == nil }))
+}
 
 // sharedMachineMemoryLimit keeps each node from taking the share of a node that has the machine to itself.
 const sharedMachineMemoryLimit = "GOMEMLIMIT=1750MiB"
