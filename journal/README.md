@@ -114,6 +114,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [staged-capacity](staged-capacity.md): Capacity, overload and large committees after that split. **Partly replaced** by [remaining-costs](remaining-costs.md).
 - [rationale-cost](rationale-cost.md): Compressing replies with a vocabulary.
 - [cpu-per-claim](cpu-per-claim.md): The vector tokenizer, huge pages, and the costs that remain. **Partly replaced** by [remaining-costs](remaining-costs.md).
+- [releases](releases.md): Shared instants for segments and rounds, and a scheduler that fits the load.
 - [remaining-costs](remaining-costs.md): The profile at capacity, a node that catches up, restarts and faster signatures.
 - [shard-write-costs](shard-write-costs.md): Decoding replies, and writing shards to a slow disk.
 - [cache-warming](cache-warming.md): Prefetching tallies in the ledger. **Replaced** by [staged-capacity](staged-capacity.md).
