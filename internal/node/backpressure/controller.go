@@ -86,11 +86,12 @@ func (c *Controller) ComputeLimits(now time.Duration, backlog Backlog, model Mod
 	if backlog.VoteDelay >= queuingDelay {
 		c.queuingEndTime = now + recoveryDuration
 	}
-	window := maxBurstCount + growthFactor*c.votes.GetCount(now)*(1-backlog.VoteDelay.Seconds()/queuingDelay.Seconds())
+	growth := growthFactor * (1 - backlog.VoteDelay.Seconds()/queuingDelay.Seconds())
+	window := maxBurstCount + growth*c.votes.GetCount(now)
 	voteRoom, rate := window-c.admissions.GetCount(now), window/rateHorizon.Seconds()
 	if now < c.queuingEndTime {
-		// By Little's law, this many ballots keep the node busy.
-		rate = max(minVoteRate, c.votes.GetRate(now))
+		// By Little's law, this many ballots keep the node busy. While no vote queues, the rate is below the capacity.
+		rate = max(minVoteRate, c.votes.GetRate(now)*(1+max(0, growth)))
 		window = max(minVoteWindow, rate*(min(model.MeanLatency, maxLookahead)+maxVoteDelay).Seconds())
 		if now >= c.overloadEndTime {
 			window = max(window, min(maxBurstCount, rate*maxBurstDelay.Seconds()))
