@@ -29,9 +29,10 @@ type Period struct{ Since, Until time.Time }
 
 // logPage holds consecutive records of each committee.
 type logPage struct {
-	// All three slices are indexed by committee. cursorPositions are those of the request, and endPositions follow records.
+	// All four slices are indexed by committee. cursorPositions are those of the request, and endPositions follow records.
 	records                       [][]*quorumclient.ProvenRecord
 	cursorPositions, endPositions []logPosition
+	spans                         []logSpan
 	isComplete                    bool
 }
 
@@ -112,7 +113,7 @@ func (c *Client) readLogPage(ctx context.Context, period Period, cursor string, 
 	for index, span := range spans {
 		isComplete = isComplete && span.isFinal && positions[index].size >= span.end
 	}
-	return logPage{records, cursorPositions, positions, isComplete}, nil
+	return logPage{records, cursorPositions, positions, spans, isComplete}, nil
 }
 
 // findSpan returns the certified records of period from firstIndex on.

@@ -32,12 +32,14 @@ type PaymentPage struct {
 	Payments []Payment `json:"payments"`
 	// Cursor resumes the payments after this page. Cursors of the feed and of the payments are interchangeable.
 	Cursor string `json:"cursor"`
+	// Complete means that Cursor has reached what was the end of the log at the call, so a payer can now pay.
+	Complete bool `json:"complete"`
 }
 
 // ReadPayments returns the payments among the records that ReadFeed returns for the same arguments, or among
 // a prefix of them if the read timeout ends first.
-// They are derived from consecutive certified records, so no node can omit one. The end of the log
-// is reached when the cursor no longer changes, and WaitFeed waits for more. If the cluster has an archive, the log
+// They are derived from consecutive certified records, so no node can omit one. After a page
+// that is Complete, WaitFeed waits for more. If the cluster has an archive, the log
 // ends with the last archived record, and the call waits up to 2 s for a certified record to be archived.
 func (c *Client) ReadPayments(ctx context.Context, cursor string, limit int) (PaymentPage, error) {
 	return c.readTotalChanges(ctx, cursor, limit, record.Entry.GetOwedCents)
@@ -54,13 +56,14 @@ func (c *Client) readTotalChanges(ctx context.Context, cursor string, limit int,
 		return PaymentPage{}, err
 	}
 	totals, totalsErr := c.readInitialOwedCents(ctx, slices.Concat(read.records...), deadline, getTotal)
-	var page PaymentPage
+	page := PaymentPage{Complete: true}
 	for committee, records := range read.records {
 		if addedCount := page.addRecords(records, totals, getTotal); addedCount == 0 {
 			read.endPositions[committee] = read.cursorPositions[committee]
 		} else {
 			read.endPositions[committee] = getPositionAfter(records[addedCount-1])
 		}
+		page.Complete = page.Complete && read.endPositions[committee].size >= read.spans[committee].end
 	}
 	// An unchanged cursor would state that the log has ended.
 	if totalsErr != nil && slices.Equal(read.endPositions, read.cursorPositions) {

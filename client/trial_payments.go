@@ -27,6 +27,7 @@ type TrialPayment struct {
 type TrialPaymentPage struct {
 	TrialPayments []TrialPayment `json:"trial_payments"`
 	Cursor        string         `json:"cursor"`
+	Complete      bool           `json:"complete"`
 }
 
 // ReadTrialPayments is ReadPayments for developing a payer against a simulated cluster. On a real cluster, it returns ErrNotSimulated.
@@ -35,7 +36,7 @@ func (c *Client) ReadTrialPayments(ctx context.Context, cursor string, limit int
 		return TrialPaymentPage{}, ErrNotSimulated
 	}
 	changes, err := c.readTotalChanges(ctx, cursor, limit, record.Entry.GetAwardedCents)
-	page := TrialPaymentPage{Cursor: changes.Cursor}
+	page := TrialPaymentPage{Cursor: changes.Cursor, Complete: changes.Complete}
 	for _, change := range changes.Payments {
 		page.TrialPayments = append(page.TrialPayments, TrialPayment{
 			ClaimID: change.ClaimID, Sequence: change.Sequence, TrialCents: change.OwedCents, PreviousTrialCents: change.PreviousOwedCents, Event: change.Event,

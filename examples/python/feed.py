@@ -16,9 +16,10 @@ RESPONSE_TIMEOUT_SECONDS = 90
 
 @dataclass(frozen=True)
 class Payment:
-    """From sequence on, the history of claim_id is owed total_cents in all."""
+    """From sequence on, the history of claim_id is owed total_cents in all. time is that of the record."""
 
     claim_id: str
+    time: str
     sequence: int
     total_cents: int
     certificate: Certificate
@@ -28,6 +29,7 @@ class Payment:
 class Page:
     payments: list[Payment]
     cursor: str
+    is_complete: bool
 
 
 class GatewayUnavailableError(Exception):
@@ -55,7 +57,7 @@ class Feed:
         body = self.send_request(gateway_url, f"{path}?{urllib.parse.urlencode(parameters)}")
         try:
             page = json.loads(body)
-            return Page([self.verify_item(item) for item in page[list_name]], page["cursor"])
+            return Page([self.verify_item(item) for item in page[list_name]], page["cursor"], page["complete"])
         except (LookupError, TypeError, ValueError, AttributeError) as error:
             raise VerificationError(f"{gateway_url} sent a malformed page: {error!r}") from error
 
@@ -84,7 +86,8 @@ class Feed:
         record = verify_certificate(self.cluster, item["certificate"])
         if record.get("simulated", False) != self.is_trial:
             raise VerificationError(f"the record of {record['claim_id']!r} is {'real' if self.is_trial else 'simulated'}, unlike its feed")
-        payment = Payment(get_original_id(record), record["sequence"], get_total_cents(record), item["certificate"])
+        time = record.get("time", "-infinity")  # The records of the first format have no time.
+        payment = Payment(get_original_id(record), time, record["sequence"], get_total_cents(record), item["certificate"])
         stated = (item["claim_id"], item["sequence"], item["trial_cents" if self.is_trial else "owed_cents"])
         if stated != (payment.claim_id, payment.sequence, payment.total_cents):
             raise VerificationError(f"the item {stated} does not follow from its certified record")

@@ -28,19 +28,15 @@ def follow_feed(feed: Feed, store: Store, gateway_url: str, *, stops_at_end: boo
         try:
             page = feed.fetch_page(gateway_url, cursor, wait_seconds)
         except InvalidCursorError as error:
-            logger.warning("reading the feed again; afterwards, review each paid history whose owed_cents is null: %s", error)
+            logger.warning("reading the feed again; afterwards, review the rows of the view discrepancies: %s", error)
             store.restart_feed(cursor)
             wait_seconds = 0
             continue
-        if page.cursor != cursor:
-            store.store_page(cursor, page)
-            wait_seconds = 0
-            continue
-        # Before the end of the feed, a total can be one that a later record has replaced.
-        if transfer_count := store.write_transfers(cursor):
+        transfer_count = store.apply_page(cursor, page)
+        if transfer_count:
             logger.info("wrote %d %s", transfer_count, "trial transfers, which are not owed" if feed.is_trial else "transfers")
-        if store.lock_cursor() != cursor:
-            wait_seconds = 0  # Another payer has advanced the cursor, and may be killed before it pays.
+        if transfer_count is None:
+            wait_seconds = 0
         elif stops_at_end:
             return
         else:

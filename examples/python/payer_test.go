@@ -222,7 +222,7 @@ func TestPayerFollowsEpochsAndRefusesForgeries(t *testing.T) {
 	require.Len(t, latest.Certificate.Epochs, 2)
 	runOnPayments := func(payments ...client.Payment) (string, error) {
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-			_ = json.MarshalWrite(writer, client.PaymentPage{Payments: payments, Cursor: page.Cursor})
+			_ = json.MarshalWrite(writer, client.PaymentPage{Payments: payments, Cursor: page.Cursor, Complete: true})
 		}))
 		defer server.Close()
 		return f.runToEnd(server.URL)

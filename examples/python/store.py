@@ -11,15 +11,22 @@ from feed import Page
 
 SCHEMA_LOCK_KEY = 0x71756F72617465
 
-# The condition keeps a replayed certificate from undoing a later one.
+# The condition keeps a replayed certificate from undoing a later one. A restore reuses sequences, so the time comes first.
 STORE_PAYMENT = """
-INSERT INTO histories (claim_id, sequence, owed_cents, certificate) VALUES (%s, %s, %s, %s)
-ON CONFLICT (claim_id) DO UPDATE SET sequence = excluded.sequence, owed_cents = excluded.owed_cents, certificate = excluded.certificate
-WHERE histories.sequence IS NULL OR histories.sequence < excluded.sequence"""
+INSERT INTO histories (claim_id, record_time, sequence, owed_cents, certificate) VALUES (%s, %s, %s, %s, %s)
+ON CONFLICT (claim_id) DO UPDATE
+SET record_time = excluded.record_time, sequence = excluded.sequence, owed_cents = excluded.owed_cents, certificate = excluded.certificate
+WHERE histories.sequence IS NULL OR (histories.record_time, histories.sequence) < (excluded.record_time, excluded.sequence)"""
 
 WRITE_TRANSFERS = """
-INSERT INTO transfers (claim_id, sequence, cents, certificate)
-SELECT claim_id, sequence, owed_cents - paid_cents, certificate FROM histories WHERE owed_cents <> paid_cents"""
+WITH written AS (
+    INSERT INTO transfers (claim_id, sequence, cents, certificate)
+    SELECT claim_id, sequence, owed_cents - paid_cents, certificate FROM histories
+    WHERE owed_cents <> paid_cents AND (record_time, sequence) >= (min_time, min_sequence)
+    RETURNING claim_id)
+UPDATE histories SET paid_cents = owed_cents WHERE claim_id IN (SELECT claim_id FROM written)"""
+
+RAISE_MINIMUMS = "UPDATE histories SET min_time = record_time, min_sequence = sequence WHERE (record_time, sequence) > (min_time, min_sequence)"
 
 
 class WrongClusterError(Exception):
@@ -51,24 +58,23 @@ class Store:
         cursor: str = self.connection.execute("SELECT feed_cursor FROM feed FOR UPDATE").fetchall()[0][0]
         return cursor
 
-    def store_page(self, previous_cursor: str, page: Page) -> None:
+    def apply_page(self, previous_cursor: str, page: Page) -> int | None:
+        """Store page, and pay each difference between owed and paid. Return the number of transfers, or None if the next page must be read first."""
         with self.connection.transaction(), self.connection.cursor() as statement:
-            if self.lock_cursor() == previous_cursor:
-                statement.executemany(STORE_PAYMENT, [(item.claim_id, item.sequence, item.total_cents, Jsonb(item.certificate)) for item in page.payments])
-                statement.execute("UPDATE feed SET feed_cursor = %s", [page.cursor])
-
-    def write_transfers(self, end_cursor: str) -> int:
-        """Pay each difference between owed and paid, if the totals are still those at end_cursor. Return the number of transfers."""
-        with self.connection.transaction():
-            if self.lock_cursor() != end_cursor:
-                return 0
-            transfer_count = self.connection.execute(WRITE_TRANSFERS).rowcount
-            self.connection.execute("UPDATE histories SET paid_cents = owed_cents WHERE owed_cents <> paid_cents")
-            return transfer_count
+            if self.lock_cursor() != previous_cursor:
+                return None  # Another payer has advanced the cursor.
+            statement.executemany(
+                STORE_PAYMENT, [(item.claim_id, item.time, item.sequence, item.total_cents, Jsonb(item.certificate)) for item in page.payments]
+            )
+            statement.execute("UPDATE feed SET feed_cursor = %s", [page.cursor])
+            if not page.is_complete:
+                return None  # A later record may have replaced a total.
+            return self.connection.execute(WRITE_TRANSFERS).rowcount
 
     def restart_feed(self, invalid_cursor: str) -> None:
-        """Forget what is owed, and keep what is paid."""
+        """Forget what is owed. Keep what is paid, and the position of each history's newest record."""
         with self.connection.transaction():
             if self.lock_cursor() == invalid_cursor:
-                self.connection.execute("UPDATE histories SET sequence = NULL, owed_cents = NULL, certificate = NULL")
+                self.connection.execute(RAISE_MINIMUMS)
+                self.connection.execute("UPDATE histories SET record_time = NULL, sequence = NULL, owed_cents = NULL, certificate = NULL")
                 self.connection.execute("UPDATE feed SET feed_cursor = ''")

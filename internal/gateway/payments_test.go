@@ -24,12 +24,9 @@ type payer struct {
 
 // runUntilKilled asks isKilled before each write, and reports whether it has settled the whole log.
 func (p *payer) runUntilKilled(f *fixture, isKilled func() bool) bool {
-	for {
+	for isComplete := false; !isComplete; {
 		page, err := f.api.ReadPayments(f.t.Context(), p.cursor, 7, 0)
 		require.NoError(f.t, err)
-		if page.Cursor == p.cursor {
-			break
-		}
 		for _, payment := range page.Payments {
 			if isKilled() {
 				return false
@@ -39,7 +36,7 @@ func (p *payer) runUntilKilled(f *fixture, isKilled func() bool) bool {
 		if isKilled() {
 			return false
 		}
-		p.cursor = page.Cursor
+		p.cursor, isComplete = page.Cursor, page.Complete
 	}
 	for claimID, owedCents := range p.owedCents {
 		if difference := owedCents - p.paidCents[claimID]; difference != 0 {
