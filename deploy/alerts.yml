@@ -140,6 +140,10 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "The task {{ $labels.task }} keeps failing on {{ $labels.archive }}."}
+      - alert: QuorateArchivedClaimsLost
+        expr: increase(quorate_archiver_errors_total{task="lost_evidence"}[1h]) > 0
+        labels: {severity: page}
+        annotations: {summary: "Neither {{ $labels.archive }} nor any node has some claims. An earlier version of their index may."}
       - alert: QuorateClockOffset
         expr: abs(quorate_clock_offset_seconds) > 30
         for: 30s

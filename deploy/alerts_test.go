@@ -56,6 +56,7 @@ var alertCases = []alertCase{
 	{"BucketUnreadable", `quorate_bucket_readable`, "0x9", "0 1x9", "1m", "1m", "2m", nil},
 	{"ArchivedClaimsBehind", `quorate_archiver_records{state="recent"}`, "5x9", "5 9x9", "1m", "2m", "3m", map[string]string{`quorate_archiver_records{state="checkpoint"}`: "9x9"}},
 	{"ArchiverFailing", `quorate_archiver_errors_total`, "0+1x20", "0 1x20", "1m", "10m", "11m", nil},
+	{"ArchivedClaimsLost", `quorate_archiver_errors_total{task="lost_evidence"}`, "0 9", "9 9", "1m", "0m", "1m", nil},
 	{"ClockOffset", `quorate_clock_offset_seconds`, "-31x9", "30x9", "15s", "15s", "30s", nil},
 	{"IncarnationConflict", `quorate_incarnation_conflicts_total`, "3 4", "3 0", "1m", "0m", "1m", nil},
 	{"Overloaded", `quorate_vote_delay_seconds`, "2x9", "1x9", "1m", "1m", "2m", nil},

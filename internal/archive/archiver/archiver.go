@@ -117,6 +117,7 @@ func followBuckets(ctx context.Context, template writer) {
 		for position, url := range urls {
 			w := template
 			w.bucketName, w.otherURLs = url, slices.Delete(slices.Clone(urls), position, position+1)
+			w.getErrorCounter(lostEvidenceTask) // An alert sees an increase only after a sample of 0.
 			w.compressor = new(archive.Compressor)
 			w.rationales, w.packLocks = w.Source.NewRationaleReader(w.committee, replyCacheBytes, decodeSegment), make([]sync.Mutex, packLockCount)
 			writers.Go(func() { _ = w.repeatStep(ctx, "open", retryDelay, w.archiveGeneration) })
@@ -185,7 +186,7 @@ func (w *writer) openGeneration(ctx context.Context) (err error) {
 
 // repeatStep runs step until ctx ends or the generation changes. A conflict means that another archiver has made progress.
 func (w *writer) repeatStep(ctx context.Context, task string, interval time.Duration, step func(context.Context) error) error {
-	errorCount := w.errorCounts.WithLabelValues(w.bucketName, strconv.Itoa(w.committee), task)
+	errorCount := w.getErrorCounter(task)
 	for ctx.Err() == nil {
 		next := time.After(interval)
 		err := ignoreError(step(ctx), bucket.ErrConflict)
@@ -203,6 +204,10 @@ func (w *writer) repeatStep(ctx context.Context, task string, interval time.Dura
 		}
 	}
 	return nil
+}
+
+func (w *writer) getErrorCounter(task string) prometheus.Counter {
+	return w.errorCounts.WithLabelValues(w.bucketName, strconv.Itoa(w.committee), task)
 }
 
 func (w *writer) setGauge(state string, recordCount uint64) {

@@ -23,7 +23,6 @@ import (
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/sim/scenario"
 	"github.com/lorvane/quorate/internal/testutil/selection"
-	"github.com/lorvane/quorate/internal/testutil/testbucket"
 	"github.com/lorvane/quorate/internal/testutil/testcluster"
 	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
@@ -293,8 +292,14 @@ func TestArchiveFollowsEpochs(t *testing.T) {
 // evictedSource is a cluster whose nodes have deleted every claim.
 type evictedSource struct{ *client.Client }
 
-func (evictedSource) ListAuditStates(_ context.Context, _ int, indexes []uint64, _ uint64) ([]client.AuditState, error) {
-	return make([]client.AuditState, len(indexes)), nil
+func (s evictedSource) ListAuditStates(ctx context.Context, committee int, indexes []uint64, logSize uint64) ([]client.AuditState, error) {
+	states, err := s.Client.ListAuditStates(ctx, committee, indexes, logSize)
+	for position, state := range states {
+		if state.Status != client.AuditErased {
+			states[position] = client.AuditState{}
+		}
+	}
+	return states, err
 }
 
 func (evictedSource) FetchAudits(_ context.Context, _ int, requests []client.AuditRequest) ([]*verify.AuditBundle, error) {
@@ -310,7 +315,7 @@ func TestOnlyTheOtherBucketReplacesClaimsThatNoNodeHas(t *testing.T) {
 	waitUntilComplete(t, c, first, archive.EvidenceSummary{IntactCount: 20})
 	stop()
 	submitClaims(t, c, 20, 5)
-	secondURL := testbucket.NewURL(t)
+	secondURL := "file://" + t.TempDir()
 	second, err := bucket.Open(secondURL)
 	require.NoError(t, err)
 	_, err = openAdmin(t, c).SetArchive(t.Context(), []string{c.Config.Archives[0], secondURL}, false)

@@ -38,6 +38,8 @@ type packEdit struct {
 	part                       []byte
 	checkedPolicies            map[string]bool
 	isChanged, deletesKeys     bool
+	// lostCount is the number of slots that the edit has set to archive.Lost.
+	lostCount int
 }
 
 func (w *writer) startEdit(ctx context.Context, recordIndex uint64) (*packEdit, error) {
@@ -159,10 +161,13 @@ func (e *packEdit) commitIndex(ctx context.Context) error {
 			return err
 		}
 	}
-	if e.deletesKeys {
-		if err := e.objects.DeleteEarlierVersions(ctx, e.pack.GetIndexKey()); err != nil {
-			return err
-		}
+	if e.lostCount > 0 {
+		e.getErrorCounter(lostEvidenceTask).Add(float64(e.lostCount))
+		e.Logger.Error("no node or other bucket has these claims; unless all disks were lost, restore an earlier version of the index",
+			"archive", e.bucketName, "key", e.pack.GetIndexKey(), "record_count", e.lostCount)
+	}
+	if err := e.deleteEarlierIndexes(ctx); err != nil {
+		return err
 	}
 	return e.deleteUnusedParts(ctx, e.initialParts, e.pack)
 }

@@ -136,6 +136,7 @@ func (e *packEdit) applyUpdate(ctx context.Context, update *slotUpdate) error {
 		// An unreadable slot keeps its keys, because the operator may restore the missing object.
 		if e.findSlot(event) == nil {
 			e.resetSlot(event, archive.Lost)
+			e.lostCount++
 		}
 		return nil
 	case slot == nil:

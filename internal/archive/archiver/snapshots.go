@@ -75,6 +75,6 @@ func (w *writer) deleteVoidSnapshots(ctx context.Context) error {
 
 func (w *writer) deleteSnapshots(ctx context.Context, log *archive.Log, names []archive.SnapshotName) error {
 	return runConcurrently(ctx, names, func(ctx context.Context, name archive.SnapshotName) error {
-		return errors.Join(w.objects.Delete(ctx, log.GetSnapshotKey(name)), w.objects.DeleteEarlierVersions(ctx, log.GetSnapshotKey(name)))
+		return w.objects.DeleteAllVersions(ctx, log.GetSnapshotKey(name))
 	})
 }

@@ -45,9 +45,11 @@ type Bucket interface {
 	Put(ctx context.Context, key string, content []byte, expected Version) error
 	// Delete removes the object if it exists.
 	Delete(ctx context.Context, key string) error
-	// DeleteEarlierVersions removes the versions of the object that are not current. It succeeds without an effect if the
-	// bucket's policy forbids that, because a lifecycle rule then removes them.
-	DeleteEarlierVersions(ctx context.Context, key string) error
+	// DeleteAllVersions is Delete that also removes the earlier versions. After a failure, the object exists or no version does.
+	DeleteAllVersions(ctx context.Context, key string) error
+	// DeleteEarlierVersions removes the versions of the object that are not current, unless isNeeded accepts their content of up
+	// to maxBytes. Both methods leave the earlier versions to a lifecycle rule if the bucket's policy forbids their removal.
+	DeleteEarlierVersions(ctx context.Context, key string, maxBytes int64, isNeeded func(versionID string, content []byte) bool) error
 }
 
 // Open returns the bucket at file:///DIRECTORY or s3://BUCKET[/PREFIX][?endpoint=URL&region=NAME&profile=NAME]. It sends no request.

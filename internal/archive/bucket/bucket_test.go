@@ -1,14 +1,18 @@
 package bucket_test
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/rand"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -62,7 +66,7 @@ func TestOneOfConcurrentWritesSucceeds(t *testing.T) {
 	}
 }
 
-func TestDeleteEarlierVersionsKeepsOnlyTheCurrentOne(t *testing.T) {
+func TestDeletedVersionsAreGoneUnlessTheyAreNeeded(t *testing.T) {
 	endpoint := os.Getenv("QUORATE_TEST_S3_ENDPOINT")
 	if endpoint == "" {
 		t.Skip("the test needs scripts/with-s3-server.sh")
@@ -75,7 +79,7 @@ func TestDeleteEarlierVersionsKeepsOnlyTheCurrentOne(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, isVersioned)
 	}
-	for _, content := range []string{"old", "new"} {
+	for _, content := range []string{"old", "key", "new"} {
 		_, version, _ := objects.Get(ctx, "key", 3)
 		require.NoError(t, objects.Put(ctx, "key", []byte(content), version))
 	}
@@ -84,12 +88,53 @@ func TestDeleteEarlierVersionsKeepsOnlyTheCurrentOne(t *testing.T) {
 	countVersions := func() int {
 		return len(slices.Collect(inspector.ListObjectsIter(ctx, "quorate-versioned", minio.ListObjectsOptions{Prefix: prefix + "/key", WithVersions: true})))
 	}
+	require.Equal(t, 3, countVersions())
+	require.NoError(t, objects.DeleteEarlierVersions(ctx, "key", 3, func(_ string, content []byte) bool { return string(content) == "key" }))
 	require.Equal(t, 2, countVersions())
-	require.NoError(t, objects.DeleteEarlierVersions(ctx, "key"))
-	require.Equal(t, 1, countVersions())
 	content, _, err := objects.Get(ctx, "key", 3)
 	require.NoError(t, err)
 	require.Equal(t, "new", string(content))
+	require.NoError(t, objects.DeleteAllVersions(ctx, "key"))
+	require.Zero(t, countVersions())
+}
+
+func TestDeleteAllVersionsRemovesAnUnversionedObject(t *testing.T) {
+	objects, ctx := testbucket.Open(t), t.Context()
+	require.NoError(t, objects.Put(ctx, "d/a", []byte("content"), bucket.Absent))
+	for range 2 {
+		require.NoError(t, objects.DeleteAllVersions(ctx, "d/a"))
+		_, _, err := objects.Get(ctx, "d/a", 7)
+		require.ErrorIs(t, err, bucket.ErrNotFound)
+	}
+}
+
+const writerDirectoryVariable = "QUORATE_TEST_WRITER_DIRECTORY"
+
+func TestKilledWriterLeavesNoContentAfterTheNextPut(t *testing.T) {
+	directory := cmp.Or(os.Getenv(writerDirectoryVariable), t.TempDir())
+	objects, err := bucket.Open("file://" + directory)
+	require.NoError(t, err)
+	putContent := func(content []byte) {
+		_, version, _ := objects.Get(t.Context(), "index", 1<<30)
+		require.NoError(t, objects.Put(t.Context(), "index", content, version))
+	}
+	for os.Getenv(writerDirectoryVariable) != "" {
+		putContent(bytes.Repeat([]byte("erased key"), 1<<20))
+	}
+	countTemporaryFiles := func() int {
+		paths, _ := filepath.Glob(filepath.Join(directory, ".*"))
+		return len(paths)
+	}
+	for countTemporaryFiles() == 0 {
+		writer := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+		writer.Env = append(os.Environ(), writerDirectoryVariable+"="+directory, "TMPDIR="+t.TempDir())
+		require.NoError(t, writer.Start())
+		require.Eventually(t, func() bool { return countTemporaryFiles() > 0 }, time.Minute, 100*time.Microsecond)
+		require.NoError(t, writer.Process.Kill())
+		require.Error(t, writer.Wait())
+	}
+	putContent([]byte("tombstone"))
+	require.Zero(t, countTemporaryFiles())
 }
 
 func TestOpenRejectsInvalidURLs(t *testing.T) {

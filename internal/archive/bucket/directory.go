@@ -11,9 +11,11 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
-
-	"github.com/google/renameio/v2"
 )
+
+// pendingName is the one temporary file of a directory. The next Put there replaces what a killed process has left in it,
+// which may be keys or facts that an erasure must remove.
+const pendingName = ".pending"
 
 // directoryBucket keeps each object in a file. A version is the digest of the content.
 type directoryBucket struct{ root string }
@@ -64,7 +66,18 @@ func (b directoryBucket) GetRange(ctx context.Context, key string, offset, lengt
 
 func (directoryBucket) IsVersioned(context.Context) (bool, error) { return false, nil }
 
-func (directoryBucket) DeleteEarlierVersions(context.Context, string) error { return nil }
+func (directoryBucket) DeleteEarlierVersions(context.Context, string, int64, func(string, []byte) bool) error {
+	return nil
+}
+
+func (b directoryBucket) DeleteAllVersions(ctx context.Context, key string) error {
+	directory, err := lockDirectory(filepath.Dir(b.getPath(key)))
+	if err != nil {
+		return ignoreNotExist(err)
+	}
+	defer directory.Close()
+	return errors.Join(ignoreNotExist(os.Remove(filepath.Join(directory.Name(), pendingName))), b.Delete(ctx, key))
+}
 
 func (b directoryBucket) HasObject(_ context.Context, key string) (bool, error) {
 	_, err := os.Stat(b.getPath(key))
@@ -74,7 +87,6 @@ func (b directoryBucket) HasObject(_ context.Context, key string) (bool, error) 
 func (b directoryBucket) List(_ context.Context, directory, startAfter string, maxCount int) (names []string, err error) {
 	entries, err := os.ReadDir(b.getPath(directory))
 	for _, entry := range entries {
-		// The temporary file of a Put starts with a dot.
 		if name := entry.Name(); name > startAfter && !strings.HasPrefix(name, ".") && len(names) < maxCount {
 			names = append(names, name)
 		}
@@ -91,15 +103,11 @@ func (b directoryBucket) Put(ctx context.Context, key string, content []byte, ex
 	if err := createDirectory(filepath.Dir(path)); err != nil {
 		return err
 	}
-	directory, err := os.Open(filepath.Dir(path))
+	directory, err := lockDirectory(filepath.Dir(path))
 	if err != nil {
 		return err
 	}
 	defer directory.Close()
-	// The lock makes the comparison and the rename atomic across processes. Close releases it.
-	if err := syscall.Flock(int(directory.Fd()), syscall.LOCK_EX); err != nil {
-		return err
-	}
 	actual := Absent
 	if stored, err := os.ReadFile(path); err == nil {
 		actual = computeVersion(stored)
@@ -109,10 +117,39 @@ func (b directoryBucket) Put(ctx context.Context, key string, content []byte, ex
 	if actual != expected {
 		return ErrConflict
 	}
-	if err := renameio.WriteFile(path, content, 0o640, renameio.WithTempDir(directory.Name())); err != nil {
+	pendingPath := filepath.Join(directory.Name(), pendingName)
+	if err := writeNewFile(pendingPath, content); err != nil {
+		return err
+	}
+	if err := os.Rename(pendingPath, path); err != nil {
 		return err
 	}
 	return directory.Sync()
+}
+
+// lockDirectory excludes the other writers of path, in any process, until the result is closed.
+func lockDirectory(path string) (*os.File, error) {
+	directory, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(directory.Fd()), syscall.LOCK_EX); err != nil {
+		return nil, errors.Join(err, directory.Close())
+	}
+	return directory, nil
+}
+
+// writeNewFile replaces any file at path with a synced one.
+func writeNewFile(path string, content []byte) error {
+	if err := ignoreNotExist(os.Remove(path)); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o640)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	return errors.Join(err, file.Sync(), file.Close())
 }
 
 // createDirectory is os.MkdirAll that makes each new directory entry durable.

@@ -85,17 +85,44 @@ func (b *s3Bucket) IsVersioned(ctx context.Context) (_ bool, err error) {
 	return versioning.Enabled(), err
 }
 
-func (b *s3Bucket) DeleteEarlierVersions(ctx context.Context, key string) (err error) {
+func (b *s3Bucket) DeleteEarlierVersions(ctx context.Context, key string, maxBytes int64, isNeeded func(string, []byte) bool) error {
+	return b.deleteVersions(ctx, key, func(version minio.ObjectInfo) (bool, error) {
+		if version.IsLatest || version.IsDeleteMarker {
+			return version.IsLatest, nil
+		}
+		content, _, err := b.getObject(ctx, key, maxBytes, minio.GetObjectOptions{VersionID: version.VersionID})
+		return err == nil && isNeeded(version.VersionID, content), err
+	})
+}
+
+func (b *s3Bucket) DeleteAllVersions(ctx context.Context, key string) error {
+	if err := b.deleteVersions(ctx, key, func(minio.ObjectInfo) (bool, error) { return false, nil }); err != nil {
+		return err
+	}
+	if exists, err := b.HasObject(ctx, key); !exists {
+		return err
+	}
+	return b.Delete(ctx, key)
+}
+
+// deleteVersions stops without an error at the first request that the bucket's policy denies.
+func (b *s3Bucket) deleteVersions(ctx context.Context, key string, isKept func(minio.ObjectInfo) (bool, error)) (err error) {
 	ctx, finish := startRequest(ctx, key, 0)
 	defer finish(&err)
 	name := path.Join(b.prefix, key)
-	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: name, WithVersions: true}) {
-		if err = object.Err; err == nil && object.Key == name && !object.IsLatest {
-			err = b.client.RemoveObject(ctx, b.name, name, minio.RemoveObjectOptions{VersionID: object.VersionID})
+	for version := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: name, WithVersions: true}) {
+		isSkipped, err := true, version.Err
+		if err == nil && version.Key == name {
+			isSkipped, err = isKept(version)
 		}
-		if minio.ToErrorResponse(err).Code == minio.AccessDenied {
+		if err == nil && !isSkipped {
+			err = b.client.RemoveObject(ctx, b.name, name, minio.RemoveObjectOptions{VersionID: version.VersionID})
+		}
+		switch response, _ := errors.AsType[minio.ErrorResponse](err); {
+		case response.Code == minio.AccessDenied:
 			return nil
-		} else if err != nil {
+		case response.Code == minio.NoSuchVersion, errors.Is(err, ErrNotFound): // Another archiver has removed it.
+		case err != nil:
 			return err
 		}
 	}
