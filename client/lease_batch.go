@@ -3,10 +3,12 @@ package client
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"github.com/lorvane/quorate/client/internal/leasing"
 	"github.com/lorvane/quorate/client/internal/quorumclient"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
@@ -14,6 +16,8 @@ import (
 // maxLeasePassCount is how often a batch asks for the same item. Two clients that split the nodes between
 // them both lose, and leave the item available.
 const maxLeasePassCount = 3
+
+var errUndecidedLease = fmt.Errorf("%w: too few nodes have answered to determine whether an item of the queue is leased", ErrUnavailable)
 
 // itemKey identifies an item of the queue.
 type itemKey struct {
@@ -27,7 +31,7 @@ type leaseBatch struct {
 	view  QueueView
 	calls []*leaseCall
 	// lostItems are skipped until the end of the pass.
-	lostItems map[itemKey]bool
+	lostItems map[itemKey]leasing.Outcome
 	passCount int
 	// finishedCalls have had their Finish.
 	finishedCalls map[*leaseCall]bool
@@ -43,7 +47,7 @@ type leaseAssignment struct {
 func (v QueueView) serveLeaseCalls(calls []*leaseCall) {
 	ctx, cancel := v.client.runtime.LimitRead(context.Background())
 	defer cancel()
-	batch := leaseBatch{view: v, calls: slices.Clone(calls), lostItems: map[itemKey]bool{}, passCount: 1, finishedCalls: map[*leaseCall]bool{}}
+	batch := leaseBatch{view: v, calls: slices.Clone(calls), lostItems: map[itemKey]leasing.Outcome{}, passCount: 1, finishedCalls: map[*leaseCall]bool{}}
 	// In this order, one forward scan serves all calls that have the same causes.
 	slices.SortStableFunc(calls, func(a, b *leaseCall) int {
 		return slices.CompareFunc(a.Request.positions, b.Request.positions, func(a, b logPosition) int { return cmp.Compare(a.size, b.size) })
@@ -86,11 +90,16 @@ func (b *leaseBatch) runRound(ctx context.Context, calls []*leaseCall) error {
 	if err != nil {
 		return err
 	}
-	hasSkippedItem := false
+	hasSkippedItem, exhaustionErr := false, ErrQueueEmpty
 	finder := newItemFinder(b.view, func(key itemKey) bool {
-		isLeased := leasedIndexes[key.committee][key.recordIndex]
-		hasSkippedItem = hasSkippedItem || !isLeased && b.lostItems[key]
-		return !isLeased && !b.lostItems[key]
+		if leasedIndexes[key.committee][key.recordIndex] {
+			return false
+		}
+		outcome, isLost := b.lostItems[key]
+		if hasSkippedItem = hasSkippedItem || isLost; isLost && outcome == leasing.Undecided {
+			exhaustionErr = errUndecidedLease
+		}
+		return !isLost
 	})
 	assignments := make([][]leaseAssignment, len(c.committees))
 	for index, call := range calls {
@@ -101,7 +110,7 @@ func (b *leaseBatch) runRound(ctx context.Context, calls []*leaseCall) error {
 		case item != nil:
 			assignments[key.committee] = append(assignments[key.committee], leaseAssignment{call, key, *item})
 		case !hasSkippedItem || b.passCount == maxLeasePassCount:
-			b.finishCall(call, LeasedItem{}, ErrQueueEmpty)
+			b.finishCall(call, LeasedItem{}, exhaustionErr)
 		}
 	}
 	if hasSkippedItem && b.passCount < maxLeasePassCount && !slices.ContainsFunc(assignments, func(part []leaseAssignment) bool { return len(part) > 0 }) {
@@ -118,7 +127,7 @@ func (b *leaseBatch) runRound(ctx context.Context, calls []*leaseCall) error {
 // leaseItems finishes each call that gets its item. assignments is indexed by committee.
 func (b *leaseBatch) leaseItems(ctx context.Context, assignments [][]leaseAssignment) (hasLostItem bool, _ error) {
 	c, expiry := b.view.client, time.Now().Add(wire.LeaseDuration).UTC().Truncate(time.Second)
-	winners, err := mapViewCommittees(b.view, func(committee *quorumclient.Committee) ([]bool, error) {
+	outcomes, err := mapViewCommittees(b.view, func(committee *quorumclient.Committee) ([]leasing.Outcome, error) {
 		// The caller of an abandoned call may since have got a lease from another client.
 		assignments[committee.Index] = slices.DeleteFunc(assignments[committee.Index], func(a leaseAssignment) bool { return a.call.IsAbandoned() })
 		return c.acquireItems(ctx, committee.Index, assignments[committee.Index])
@@ -128,8 +137,8 @@ func (b *leaseBatch) leaseItems(ctx context.Context, assignments [][]leaseAssign
 	}
 	for committee, part := range assignments {
 		for index, assignment := range part {
-			if !winners[committee][index] {
-				b.lostItems[assignment.key], hasLostItem = true, true
+			if outcome := outcomes[committee][index]; outcome != leasing.Granted {
+				b.lostItems[assignment.key], hasLostItem = outcome, true
 				continue
 			}
 			request := assignment.call.Request
@@ -142,8 +151,8 @@ func (b *leaseBatch) leaseItems(ctx context.Context, assignments [][]leaseAssign
 	return hasLostItem, nil
 }
 
-// acquireItems reports for each of assignments whether its holder now has the lease on an item that still needs a person.
-func (c *Client) acquireItems(ctx context.Context, committee int, assignments []leaseAssignment) ([]bool, error) {
+// acquireItems returns the outcome of each of assignments. An item that no longer needs a person counts as refused.
+func (c *Client) acquireItems(ctx context.Context, committee int, assignments []leaseAssignment) ([]leasing.Outcome, error) {
 	if len(assignments) == 0 {
 		return nil, nil
 	}
@@ -155,7 +164,7 @@ func (c *Client) acquireItems(ctx context.Context, committee int, assignments []
 		leases = append(leases, &wire.Lease{Holder: assignment.call.Request.holder, RecordIndex: &assignment.key.recordIndex})
 		items = append(items, assignment.item)
 	}
-	isWon, err := c.leases[committee].AcquireLeases(ctx, leases)
+	outcomes, err := c.leases[committee].AcquireLeases(ctx, leases)
 	if err != nil {
 		return nil, err
 	}
@@ -163,8 +172,10 @@ func (c *Client) acquireItems(ctx context.Context, committee int, assignments []
 	if err := c.setPending(ctx, items); err != nil {
 		return nil, err
 	}
-	for index := range isWon {
-		isWon[index] = isWon[index] && !items[index].Pending
+	for index := range outcomes {
+		if items[index].Pending {
+			outcomes[index] = leasing.Refused
+		}
 	}
-	return isWon, nil
+	return outcomes, nil
 }

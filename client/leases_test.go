@@ -64,6 +64,22 @@ func TestALeaseNeedsAMajority(t *testing.T) {
 
 		f.setScript(0, quorum-replicaCount/2, reportOtherHolder())
 		_, err := c.LeaseNext(f.ctx, "ada", "")
-		require.ErrorIs(t, err, ErrQueueEmpty)
+		require.ErrorIs(t, err, ErrUnavailable)
+	})
+}
+
+// While the slowest honest nodes are silent, the faulty ones can prevent a majority, but cannot make the queue look empty.
+func TestFaultyNodesCannotReportAnEmptyQueue(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		c := f.newClient(clientKey, Options{})
+		f.decideClaim(c, newAbortingClaim("a", 1))
+		f.setScript(quorum, replicaCount, script{intercept: scriptedCall.stallCall})
+		f.setScript(0, faultLimit, reportOtherHolder(0))
+		_, err := c.LeaseNext(f.ctx, "ada", "")
+		require.ErrorIs(t, err, ErrUnavailable)
+
+		f.setScript(quorum, replicaCount, script{})
+		require.Equal(t, "a", mustGet(c.LeaseNext(f.ctx, "ada", "")).ClaimID)
 	})
 }

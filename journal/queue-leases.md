@@ -54,3 +54,9 @@ that began before the request, and so an item that the caller has just resolved.
 
 When each adjuster resolved and opened a claim within 30 s, the three cores were saturated: audits had a median of 8 s, and 24 requests got a `503` or `429`. No claim was shared.
 An open queue page still fetches 50 certified items every 2 s. That was not measured with 2,500 such pages left open.
+
+## An undecided lease
+
+The majority rule cost a property that a test had asserted: four lying nodes could not withhold an item even while four honest ones were silent. No rule has both, because the five remaining grants are also
+what two callers can each collect. The test then let the slow nodes answer after 1 s, just within the client's 1.5 s. With slower ones the caller got `204`, which says that there is no work.
+A request with neither a majority nor f+1 refusals is now *undecided*, and a caller that finds no other item gets `503`. Waiting longer was rejected, because one such item would delay its whole batch.

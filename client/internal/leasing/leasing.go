@@ -94,28 +94,41 @@ func (t *Table) ReleaseLeases(ctx context.Context, holders []string) (leasedInde
 	return leasedIndexes, err
 }
 
-// AcquireLeases reports for each of leases whether it is granted. That takes the grants of a majority, so two holders
+// Outcome is the result of a request for one lease.
+type Outcome int
+
+// The values of Outcome. Undecided means that too few nodes have answered for either of the others.
+const (
+	Undecided Outcome = iota
+	Granted
+	Refused
+)
+
+// AcquireLeases returns the Outcome of each of leases. Granted takes the grants of a majority, so two holders
 // cannot both succeed unless nodes lie or restart. It also takes fewer than f+1 refusals, so they cannot
-// either if they hear from the same 2f+1 honest nodes. Faulty nodes alone cannot withhold an item.
+// either if they hear from the same 2f+1 honest nodes. Refused takes f+1 refusals, so faulty nodes alone cannot cause it.
 //
 // A quorum of grants is not required, because with f nodes dead, one node's orphaned lease would then block the item.
-func (t *Table) AcquireLeases(ctx context.Context, leases []*wire.Lease) (isGranted []bool, err error) {
+func (t *Table) AcquireLeases(ctx context.Context, leases []*wire.Lease) (outcomes []Outcome, err error) {
 	start, request := time.Now(), &wire.LeaseRequest{Updates: leases}
 	for _, lease := range leases {
 		request.QueriedIndexes = append(request.QueriedIndexes, lease.GetRecordIndex())
 	}
-	isGranted = make([]bool, len(leases))
+	outcomes = make([]Outcome, len(leases))
 	_, _, err = t.sendRequest(ctx, request, func(voters *quorumclient.Voters, replies []*wire.LeaseResponse) bool {
 		isCertain := true
 		for offset, lease := range leases {
 			grantCount := countReports(replies, offset, lease.Holder)
-			isRefused := len(replies)-grantCount >= voters.WeakQuorumSize
-			isGranted[offset] = !isRefused && 2*grantCount > len(voters.Nodes)
-			isCertain = isCertain && (isRefused || grantCount >= voters.Quorum)
+			if len(replies)-grantCount >= voters.WeakQuorumSize {
+				outcomes[offset] = Refused
+			} else if 2*grantCount > len(voters.Nodes) {
+				outcomes[offset] = Granted
+			}
+			isCertain = isCertain && (outcomes[offset] == Refused || grantCount >= voters.Quorum)
 		}
 		return isCertain || len(replies) >= voters.SelectNodes((*quorumclient.Node).IsResponsive).Count() || time.Since(start) >= quorumclient.CongestedHedgeDelay
 	})
-	return isGranted, err
+	return outcomes, err
 }
 
 // sendRequest returns the first replies of at least a quorum for which isSufficient, unless nil, returns true.
