@@ -124,6 +124,9 @@ func (c *checker) checkResolutionAnswer(o *operation, p *policy, rulesVersion in
 			!isOpen && (previous.Outcome != verdictCommit || o.Resolution.Action == "" && !isVerdictAllowed) {
 			return nil, fmt.Errorf("index %d is no abort, disputed commit or matching verdict commit of this claim and policy", previous.index)
 		}
+		if o.Resolution.Action == "" && o.Resolution.Verdict == "approve" && previous.Verdict == "deny" && !prefix[len(prefix)-1].needsPerson() {
+			return nil, fmt.Errorf("index %d is a denial that is not in the queue", previous.index)
+		}
 		resolved = sent.claim
 	} else if slices.ContainsFunc(prefix, func(e *entry) bool { return e.ClaimID == o.ClaimID }) {
 		return nil, errors.New("the overturn reuses a claim ID")
