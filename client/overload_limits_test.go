@@ -45,7 +45,7 @@ func TestOverloadByAnEightfoldSlowdownReachesNoAdjuster(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		claims := submitDuringSlowdown(t, 16)
 		require.Zero(t, claims.weakCount)
-		knownissue.ExpectFailure(t, "bug-undeclared-limit-delays-claims.md", func(t testing.TB) { require.Less(t, claims.getWait(100), 30*time.Second) })
+		knownissue.ExpectFailure(t, "undeclared-limit-delays-claims.md", func(t testing.TB) { require.Less(t, claims.getWait(100), 30*time.Second) })
 	})
 }
 

@@ -92,7 +92,7 @@ func TestDecisionsArriveInTimeOnSlowLink(t *testing.T) {
 		latency := time.Since(start)
 		t.Logf("latency %v", latency)
 		require.Less(t, latency, 5*transferTime, "pages of maxLogReadCount records took over six times transferTime")
-		knownissue.ExpectFailure(t, "bug-hedged-log-reads-congest-slow-link.md", func(t testing.TB) {
+		knownissue.ExpectFailure(t, "hedged-log-reads-congest-slow-link.md", func(t testing.TB) {
 			require.Less(t, latency, maxLatency, "one copy of the decisions takes %v", transferTime)
 		})
 	})

@@ -66,7 +66,7 @@ func TestLateVotesWithoutAShardBacklogDoNotLimitCatchUpResponses(t *testing.T) {
 	}()
 	waitUntilVotesQueue(t, cluster)
 	request := &wire.PeerMessage{Kind: &wire.PeerMessage_LogRequest{LogRequest: &wire.LogRequest{TreeSize: claimCount}}}
-	knownissue.ExpectFailure(t, "bug-latency-limits-catch-up.md", func(t testing.TB) {
+	knownissue.ExpectFailure(t, "latency-limits-catch-up.md", func(t testing.TB) {
 		require.Eventually(t, func() bool {
 			for range 10 {
 				requester.Load().(transport.Sender).Send(0, request)

@@ -29,5 +29,5 @@ func TestQueuedPacketsDoNotCrossTheOnlyCommonNeighborTwice(t *testing.T) {
 		time.Sleep(sessionTicks * tickInterval)
 		forwardedBytes = float64(nodes[1].frameBytes.total.Load())
 	})
-	knownissue.ExpectFailure(t, "bug-slow-bridge-stops-ordering.md", func(t testing.TB) { require.InEpsilon(t, messageBytes, forwardedBytes, 0.1) })
+	knownissue.ExpectFailure(t, "slow-bridge-stops-ordering.md", func(t testing.TB) { require.InEpsilon(t, messageBytes, forwardedBytes, 0.1) })
 }

@@ -64,6 +64,6 @@ func TestDispersalAdaptsAtOnceToARisenRoundTrip(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		duration := measurePeakLoadAfterRise(t, 30*time.Second)
-		knownissue.ExpectFailure(t, "bug-queue-raises-shard-limit.md", func(t testing.TB) { require.Less(t, duration, 2*maxDistantDispersal) })
+		knownissue.ExpectFailure(t, "queue-raises-shard-limit.md", func(t testing.TB) { require.Less(t, duration, 2*maxDistantDispersal) })
 	})
 }

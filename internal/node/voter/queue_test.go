@@ -117,7 +117,7 @@ func TestIdleNodeNoticesFailingCallsWithin30Seconds(t *testing.T) {
 	f.EnableIdleChecks(0)
 	f.failCalls(second, errOutage, func(Call) bool { return f.now >= minute })
 	f.runFor(minute + 30*second)
-	knownissue.ExpectFailure(t, "bug-idle-node-misses-outage.md", func(t testing.TB) { require.Error(t, f.GetState(f.now).Outage) })
+	knownissue.ExpectFailure(t, "idle-node-misses-outage.md", func(t testing.TB) { require.Error(t, f.GetState(f.now).Outage) })
 }
 
 func TestSlowdownOfAnUnlimitedEndpointCausesNoRefusal(t *testing.T) {

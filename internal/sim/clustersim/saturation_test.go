@@ -33,7 +33,7 @@ func TestAdmittedClaimIsDecidedInTimeOnSaturatedNodes(t *testing.T) {
 		require.True(t, r.runUntil(r.isEveryClaimCertified, pollInterval, 2*unansweredWaitLimit))
 	})
 	require.NoError(t, err)
-	knownissue.ExpectFailure(t, "bug-saturated-processors-delay-claims.md", func(t testing.TB) {
+	knownissue.ExpectFailure(t, "saturated-processors-delay-claims.md", func(t testing.TB) {
 		require.LessOrEqual(t, max(result.MaxWait, result.MaxUnansweredWait), unansweredWaitLimit)
 	})
 }

@@ -63,7 +63,7 @@ func TestAdmittedClaimsAreDecidedInTimeAfterALastingSlowdown(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	result, _ := runWithoutSpareReplicas(t, (*timedRun).slowDownAfterAdmissions)
 	require.Less(t, result.MaxAdmissionDelay, time.Second)
-	knownissue.ExpectFailure(t, "bug-slowdown-delays-admitted-claims.md", func(t testing.TB) {
+	knownissue.ExpectFailure(t, "slowdown-delays-admitted-claims.md", func(t testing.TB) {
 		require.LessOrEqual(t, result.MaxWait, unansweredWaitLimit)
 	})
 }

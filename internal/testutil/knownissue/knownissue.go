@@ -10,7 +10,7 @@ import (
 )
 
 // ExpectFailure runs check, which asserts the correct behavior, and fails t unless check fails. journalFile names
-// the bug's file in journal/. The setup belongs outside check, so that its failure is not taken for the bug.
+// the bug's file in journal/bugs/. The setup belongs outside check, so that its failure is not taken for the bug.
 func ExpectFailure(t testing.TB, journalFile string, check func(t testing.TB)) {
 	t.Helper()
 	if !recordFailure(t, check) {
