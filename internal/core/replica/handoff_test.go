@@ -57,15 +57,15 @@ func TestCommitsAfterTheEndOfADAGAreDiscardedAndTheirOwnItemsProposedAgain(t *te
 func TestUnfinishedRecoveryCollectsItsReportsAgainFromNewVoters(t *testing.T) {
 	for before, expected := range map[recoveryState]recoveryState{recoverySettled: recoveryCollecting, recoveryReady: recoveryReady} {
 		f := newOrderingFixture(t)
-		f.orderer.recovery.state = before
+		f.recovery.state = before
 		state := f.orderer.execution
 		added := cluster.Replica{Index: state.membership.GetSize(), Family: "e", Address: "127.0.0.1:1"}
 		added.VerifierKey = simkeys.FormatVerifierKey(added.Index, simkeys.DeriveKey("added"))
 		var err error
 		state.membership, err = state.membership.WithReplicas(append(slices.Clone(state.membership.Replicas), added))
 		require.NoError(t, err)
-		f.orderer.applyExecution(state, nil)
-		require.Equal(t, expected, f.orderer.recovery.state)
+		f.applyExecution(state, nil)
+		require.Equal(t, expected, f.recovery.state)
 	}
 }
 
