@@ -67,7 +67,16 @@ Each cell goes from rules version 5 without these changes to the build with them
 | A burst and a dead node, three runs in turn | 9.29, 9.50, 12.47 to 9.30, 9.32, 9.08 | 2,050, 3,388, 5,627 to 4,869, 2,014, 1,643 |
 
 The wait rose by at most 0.25 s, but the bold overheads by over 0.3 s. In a trace with four dead nodes, about 1% of the claims waited 1.5 to 3.6 s, mostly until those were reported unreachable,
-and no other had an overhead above 456 ms. That p99 thus depends on a claim or two. The other three were not traced. `timing.ReleaseInterval` trades them against CPU time.
+and no other had an overhead above 456 ms. That p99 thus depends on a claim or two. The other three were run again with one cluster at a time, and stayed within the limit:
+
+| Scenario | p99 of the wait, s | p99 of the overhead, ms |
+|---|---|---|
+| One node pauses, 50 s | 8.18 to 8.41 | 209 to 436 |
+| A family's outage, 50 s | 8.20 to 8.41 | 314 to 458 |
+| Rolling restart, 90 s | 8.67 to 8.69 | 2,370 to 2,360 |
+
+`timing.ReleaseInterval` trades this latency against CPU time. Clocks that disagree were simulated for safety, but their cost was not measured.
+Four nodes were killed and upgraded in turn from `11656d35` at 16 claims a second, and all 504 claims committed.
 
 ## Designs that were not kept or not built
 
