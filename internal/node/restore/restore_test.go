@@ -67,7 +67,7 @@ func (c *archivedCluster) decideClaims(count int) {
 	defer submitter.Close()
 	c.results = append(c.results, make([]*verify.Result, count)...)
 	var submissions errgroup.Group
-	submissions.SetLimit(64)
+	submissions.SetLimit(2048)
 	for index := firstIndex; index < len(c.results); index++ {
 		submissions.Go(func() (err error) {
 			c.results[index], err = submitter.Decide(c.ctx, testcluster.NewClaim(index))
