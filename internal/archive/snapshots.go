@@ -121,6 +121,14 @@ func decodeSnapshot(content []byte, chain *epochchain.Chain) (snapshot *Snapshot
 	return snapshot, nil
 }
 
+// WithObjects returns a view of the same checkpoint that reads from objects.
+func (v *View) WithObjects(objects bucket.Reader) *View {
+	copied := *v
+	copied.Log = &Log{Committee: v.Committee, Generation: v.Generation, Manifest: v.Manifest, objects: objects, verifier: v.verifier}
+	copied.chain.Store(v.GetChain())
+	return &copied
+}
+
 // GetEarlierLog returns a Log that can only name and list the objects of generation.
 func (l *Log) GetEarlierLog(generation uint32) *Log {
 	return &Log{Committee: l.Committee, Generation: generation, objects: l.objects}

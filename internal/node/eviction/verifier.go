@@ -21,6 +21,7 @@ import (
 	"github.com/lorvane/quorate/internal/node/rationale/codec"
 	"github.com/lorvane/quorate/internal/node/rationale/retrieval"
 	"github.com/lorvane/quorate/internal/protocol/evidence"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
@@ -46,6 +47,7 @@ type State struct {
 	Time time.Time
 	// StandbyRank is 0 for the first f+1 voters, and rises by 1 for each further one.
 	StandbyRank int
+	FaultLimit  int
 	// AgreedSize is the prefix of the audit log that more than f voters have verified.
 	AgreedSize uint64
 }
@@ -181,8 +183,9 @@ type packKey struct {
 }
 
 type segmentKey struct {
-	author  uint32
-	segment uint64
+	author      uint32
+	segment     uint64
+	mayBeFaulty bool
 }
 
 // verifyTallies returns the number of tallies before the first failure, and that failure.
@@ -273,28 +276,46 @@ func (c *pageCheck) verifyCopy(ctx context.Context, url string, event *verify.Ev
 	if absent := expected.Subtract(archived); absent != (record.BallotSet{}) {
 		return fmt.Errorf("%s lacks the ballots %+v", pack.GetIndexKey(), absent)
 	}
+	return c.checkAbsentRationales(ctx, pack, index, bundle)
+}
+
+// checkAbsentRationales lets up to f authors lack a rationale. A faulty one can withhold it from the archiver and supply
+// it to the nodes, and would otherwise stop the eviction for good. If more lack one, the nodes must lack those too.
+func (c *pageCheck) checkAbsentRationales(ctx context.Context, pack *archive.Pack, recordIndex uint64, bundle *verify.AuditBundle) error {
+	var (
+		requests []*wire.RationaleRequest
+		authors  replicaset.Set
+	)
 	for _, vote := range bundle.ListBallots() {
-		if err := c.checkRationale(ctx, vote); err != nil {
-			return fmt.Errorf("%s lacks the rationale of replica %d: %w", pack.GetIndexKey(), vote.Replica, err)
+		if request := evidence.NewRationaleRequest(vote); request != nil && vote.Rationale == nil && vote.RationaleBytes == nil {
+			requests = append(requests, request)
+			authors.Add(vote.Replica)
+		}
+	}
+	mayBeFaulty := authors.Count() <= c.state.FaultLimit
+	for _, request := range requests {
+		// The archiver asks again for a rationale whose holders were unreachable.
+		if mayBeFaulty && !replicaset.Set(pack.Slots[recordIndex].UnreachableVoters).Contains(int(request.Author)) {
+			continue
+		}
+		if err := c.checkAbsence(ctx, request, mayBeFaulty); err != nil {
+			return fmt.Errorf("%s lacks the rationale of replica %d: %w", pack.GetIndexKey(), request.Author, err)
 		}
 	}
 	return nil
 }
 
-// checkRationale accepts an absent rationale only if the nodes cannot rebuild it either.
-func (c *pageCheck) checkRationale(ctx context.Context, vote *verify.AuditVote) error {
-	request := evidence.NewRationaleRequest(vote)
-	if request == nil || vote.Rationale != nil || vote.RationaleBytes != nil {
-		return nil
-	}
-	key := segmentKey{request.Author, request.Segment}
+// checkAbsence fails unless the nodes cannot rebuild the rationale. A faulty author may be its own silent holder.
+func (c *pageCheck) checkAbsence(ctx context.Context, request *wire.RationaleRequest, mayBeFaulty bool) error {
+	key := segmentKey{request.Author, request.Segment, mayBeFaulty}
 	if _, isAbsent := c.absentSegments.Load(key); isAbsent {
 		return nil
 	}
 	switch _, err := c.RetrieveRationale(ctx, int(request.Author), codec.Locator{Segment: request.Segment, Digest: [32]byte(request.Digest)}); {
 	case err == nil:
 		return errors.New("the nodes have it")
-	case errors.Is(err, retrieval.ErrDropped), errors.Is(err, retrieval.ErrUnavailable) && !errors.Is(err, retrieval.ErrNoQuorum):
+	case errors.Is(err, retrieval.ErrDropped), errors.Is(err, retrieval.ErrUnavailable) && !errors.Is(err, retrieval.ErrNoQuorum),
+		mayBeFaulty && errors.Is(err, retrieval.ErrHoldersUnreachable):
 		c.absentSegments.Store(key, true)
 		return nil
 	default:

@@ -36,7 +36,7 @@ type Result struct {
 	RecordCount, SnapshotSize uint64
 }
 
-// FillNode restores from the bucket with the newest checkpoint. Every bucket must be readable, because any one may hold
+// FillNode restores up to the newest checkpoint of buckets. Every bucket must be readable, because any one may hold
 // the only copy of a payment. A later call resumes an interrupted one.
 func FillNode(ctx context.Context, config *deployment.NodeConfig, dataDirectory string, buckets []bucket.Reader) (result Result, err error) {
 	archived, err := openArchivedLog(ctx, config, buckets)
@@ -76,21 +76,24 @@ func openArchivedLog(ctx context.Context, config *deployment.NodeConfig, buckets
 	view := slices.MaxFunc(views, func(left, right *archive.View) int {
 		return cmp.Or(cmp.Compare(left.Generation, right.Generation), cmp.Compare(left.Checkpoint.Size, right.Checkpoint.Size))
 	})
+	copies := newReplicatedView(view, buckets)
 	archived = replica.ArchivedLog{
-		Checkpoint:  replica.Certified{Checkpoint: view.Checkpoint, Note: view.GetNote()},
-		ComputeRoot: func(size uint64) ([32]byte, error) { return view.ComputeRoot(ctx, size) },
+		Checkpoint: replica.Certified{Checkpoint: view.Checkpoint, Note: view.GetNote()},
+		ComputeRoot: func(size uint64) ([32]byte, error) {
+			return readAny(copies, func(view *archive.View) ([32]byte, error) { return view.ComputeRoot(ctx, size) })
+		},
 		VisitRecords: func(firstIndex, endIndex uint64, visit func([][]byte) error) error {
-			return visitRecords(ctx, view, firstIndex, endIndex, visit)
+			return visitRecords(ctx, copies, firstIndex, endIndex, visit)
 		},
 	}
-	snapshot, err := view.ReadSnapshot(ctx)
+	snapshot, err := copies.readSnapshot(ctx)
 	if err != nil {
 		return archived, err
 	}
 	if snapshot != nil {
 		archived.Snapshot, archived.SnapshotBody = replica.Certified{Checkpoint: snapshot.Checkpoint, Note: snapshot.Note}, snapshot.Body
 	}
-	archived.Chain, err = readChain(ctx, view)
+	archived.Chain, err = readAny(copies, func(view *archive.View) (*epochchain.Chain, error) { return readChain(ctx, view) })
 	return archived, err
 }
 
@@ -129,7 +132,7 @@ func readChain(ctx context.Context, view *archive.View) (*epochchain.Chain, erro
 	return view.GetChain().Extend(last.Record.Epoch.Epoch-1, [][]byte{encoded})
 }
 
-func visitRecords(ctx context.Context, view *archive.View, firstIndex, endIndex uint64, visit func([][]byte) error) error {
+func visitRecords(ctx context.Context, copies replicatedView, firstIndex, endIndex uint64, visit func([][]byte) error) error {
 	parts := make(chan [][]byte)
 	stages, ctx := errgroup.WithContext(ctx)
 	stages.Go(func() error {
@@ -137,7 +140,7 @@ func visitRecords(ctx context.Context, view *archive.View, firstIndex, endIndex 
 		progressLog := rate.Sometimes{Interval: progressInterval}
 		for index := firstIndex; index < endIndex; {
 			progressLog.Do(func() { slog.Info("reading the archived records", "next_index", index, "end_index", endIndex) })
-			records, err := readRecords(ctx, view, index, min(endIndex, archive.GetBundleStart(index)+recordsPerImport))
+			records, err := readRecords(ctx, copies, index, min(endIndex, archive.GetBundleStart(index)+recordsPerImport))
 			if err != nil {
 				return err
 			}
@@ -161,14 +164,14 @@ func visitRecords(ctx context.Context, view *archive.View, firstIndex, endIndex 
 	return stages.Wait()
 }
 
-func readRecords(ctx context.Context, view *archive.View, firstIndex, endIndex uint64) ([][]byte, error) {
+func readRecords(ctx context.Context, copies replicatedView, firstIndex, endIndex uint64) ([][]byte, error) {
 	start := archive.GetBundleStart(firstIndex)
 	records := make([][]byte, endIndex-start)
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(maxConcurrentBundles)
 	for index := start; index < endIndex; index += archive.BundleSize {
 		reads.Go(func() error {
-			bundle, err := view.ReadBundle(ctx, index)
+			bundle, err := readAny(copies, func(view *archive.View) (*archive.Bundle, error) { return view.ReadBundle(ctx, index) })
 			if err == nil {
 				copy(records[index-start:], bundle.Records)
 			}

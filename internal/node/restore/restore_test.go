@@ -3,6 +3,7 @@ package restore_test
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -330,4 +331,31 @@ func TestOneSurvivorMakesARestoreLossless(t *testing.T) {
 		c.WaitUntilNodeReady(nodeIndex)
 	}
 	c.requireSameResults()
+}
+
+func TestRestoreCombinesTwoIncompleteBuckets(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	c := startArchivedCluster(t)
+	c.decideClaims(600)
+	older := c.archiveLog(512)
+	directory := t.TempDir()
+	require.NoError(t, os.CopyFS(directory, os.DirFS(strings.TrimPrefix(c.Config.Archives[0], "file://"))))
+	second, err := bucket.Open("file://" + directory)
+	require.NoError(t, err)
+	c.decideClaims(5)
+	newer := c.archiveLog(0)
+
+	// The bucket with the newer checkpoint lacks one bundle and its snapshots, and has altered another bundle.
+	require.NoError(t, c.objects.Delete(c.ctx, newer.GetTileKey(archive.GetBundleTile(0, 600))))
+	key := newer.GetTileKey(archive.GetBundleTile(archive.BundleSize, 600))
+	require.NoError(t, errors.Join(c.objects.Delete(c.ctx, key), c.objects.Put(c.ctx, key, []byte("altered"), bucket.Absent)))
+	names, err := older.ListSnapshots(c.ctx)
+	require.NoError(t, err)
+	for _, name := range names {
+		require.NoError(t, c.objects.Delete(c.ctx, older.GetSnapshotKey(name)))
+	}
+	result, err := restore.FillNode(c.ctx, c.Nodes[0], t.TempDir(), []bucket.Reader{second, c.objects})
+	require.NoError(t, err)
+	require.Equal(t, newer.Checkpoint.Size, result.RecordCount)
+	require.GreaterOrEqual(t, result.SnapshotSize, uint64(512))
 }
