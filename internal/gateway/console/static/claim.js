@@ -162,9 +162,11 @@ const loadAttempt = async (result, history, resolution, token, page) => {
     createElement("div", { class: review.length > 0 ? "columns two" : "page" },
       terms && renderClaim(terms), review.length > 0 && createElement("div", { class: "page" }, review)),
     bundle && [renderAnswers(participants, bundle), renderAmounts(participants, decision), renderRationales(participants)],
-    renderTimeline(decision, page), renderHistory(history, query),
+    renderHistory(history, query),
     createElement("div", { class: "columns two" },
       renderCertificate(result, bundleText), renderEvidence(committee, page)),
+    // It grows when it has loaded, which would move every link and button below it.
+    renderTimeline(decision, page),
   ];
 };
 
