@@ -139,6 +139,13 @@ func TestPayerPaysNothingTwiceAfterAnAcceptedLoss(t *testing.T) {
 
 	f.waitForRows(listTransfers, []string{"H002|1000", "H005|3000"})
 	require.Equal(t, []string{"H001|7000|5000", "H004||4000"}, f.queryRows("SELECT claim_id, owed_cents, paid_cents FROM payer.discrepancies ORDER BY claim_id"))
+	sums, err := api.NewClient(f.GatewayURL, f.Token).SumPayments(t.Context(), nil)
+	require.NoError(t, err)
+	var netCents int64
+	for _, day := range sums.Periods {
+		netCents += day.NetCents
+	}
+	require.EqualValues(t, 7000+7000+6000+4000+3000, netCents, "the gateway's index has dropped the void records")
 	f.queryRows("UPDATE payer.histories SET min_time = DEFAULT WHERE claim_id = 'H001'")
 	f.waitForRows(listTransfers, []string{"H001|2000", "H002|1000", "H005|3000"})
 }

@@ -133,6 +133,9 @@ func TestProviderTokensAreVerifiedAndLimited(t *testing.T) {
 	const approval = `{"expected_sequence": 1, "verdict": "approve", "payout_cents": %d, "reason_codes": ["COVERED_LOSS"]}`
 	f.requireProblem(f.postWithToken(valid, "/v1/claims/QUEUED/resolution", fmt.Sprintf(approval, 5001)), http.StatusForbidden, api.CodeForbidden)
 	require.Contains(t, string(f.postWithToken(valid, "/v1/claims/QUEUED/resolution", fmt.Sprintf(approval, 5000)).body), `"token_name":"oidc.ada@example.com"`)
+	// Some providers use the login name as the subject, and let the user choose it.
+	impostor := p.issueToken(tokenClaims{"sub": "ada@example.com", "email": nil})
+	require.Regexp(t, `"name":"oidc.ada@example.com--[0-9a-f]{16}"`, string(f.sendWithAuthorization("Bearer "+impostor, http.MethodGet, "/v1/token", nil).body))
 	_, err := f.openTokens().AddToken(deployment.Token{Name: "oidc.ada@example.com", Scopes: []deployment.Scope{deployment.ScopeRead}}, false)
 	require.ErrorContains(t, err, "reserved")
 

@@ -48,13 +48,13 @@ func (p *Provider) AuthenticateToken(secret string) (deployment.Token, error) {
 	if err := verified.Claims(&claims); err != nil {
 		return deployment.Token{}, fmt.Errorf("%w: %w", ErrRefused, err)
 	}
-	name := p.config.getUserName(claims, verified.Subject)
+	name := p.config.getTokenName(claims, verified.Subject)
 	scopes, maxPayoutCents := p.config.combineGrants(claims[p.config.GroupsClaim])
 	if len(scopes) == 0 {
 		return deployment.Token{}, fmt.Errorf("%w: the claim %q of %q names no group of %s", ErrNoGroup, p.config.GroupsClaim, name, ConfigFileName)
 	}
 	return deployment.Token{
-		Name: formatTokenName(name), Scopes: scopes, MaxPayoutCents: maxPayoutCents, Expires: verified.Expiry.UTC(), Digest: sha256.Sum256([]byte(secret)),
+		Name: name, Scopes: scopes, MaxPayoutCents: maxPayoutCents, Expires: verified.Expiry.UTC(), Digest: sha256.Sum256([]byte(secret)),
 	}, nil
 }
 
@@ -82,13 +82,14 @@ func (p *Provider) verifyToken(secret string) (*oidc.IDToken, error) {
 	return verified, nil
 }
 
-// getUserName returns subject for a service account, which has no name, and for an address that may be another person's.
-func (c *Config) getUserName(claims map[string]any, subject string) string {
+// getTokenName uses subject for a service account, which has no name, and for an address that may be another person's.
+// A subject can equal the name of another user, so it always gets a digest.
+func (c *Config) getTokenName(claims map[string]any, subject string) string {
 	name, _ := claims[c.NameClaim].(string)
 	if verification := claims["email_verified"]; name == "" || c.NameClaim == "email" && (verification == false || verification == "false") {
-		return subject
+		return formatNameWithDigest("sub", subject)
 	}
-	return name
+	return formatTokenName(name)
 }
 
 // formatTokenName returns a valid token name that differs for different values of userName.
@@ -96,8 +97,13 @@ func formatTokenName(userName string) string {
 	if name := deployment.ProviderNamePrefix + userName; claim.ValidateTokenName(name) == nil && !digestSuffix.MatchString(name) {
 		return name
 	}
-	digest := sha256.Sum256([]byte(userName))
-	return fmt.Sprintf("%s%.*s--%x", deployment.ProviderNamePrefix, maxReadableNameLength, invalidNameCharacters.ReplaceAllString(userName, "_"), digest[:8])
+	return formatNameWithDigest("name", userName)
+}
+
+// formatNameWithDigest returns a valid token name that differs for different arguments.
+func formatNameWithDigest(kind, value string) string {
+	digest := sha256.Sum256([]byte(kind + ":" + value))
+	return fmt.Sprintf("%s%.*s--%x", deployment.ProviderNamePrefix, maxReadableNameLength, invalidNameCharacters.ReplaceAllString(value, "_"), digest[:8])
 }
 
 // combineGrants returns the union of the scopes of the groups in groupsClaim. A token has one payout limit for both

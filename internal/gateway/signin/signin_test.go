@@ -72,7 +72,7 @@ func TestEveryUserHasADistinctValidName(t *testing.T) {
 
 func TestUnverifiedAddressIsNoName(t *testing.T) {
 	config := Config{NameClaim: "email"}
-	require.Equal(t, "a@example.com", config.getUserName(map[string]any{"email": "a@example.com"}, "17"))
-	require.Equal(t, "17", config.getUserName(map[string]any{"email": "a@example.com", "email_verified": false}, "17"))
-	require.Equal(t, "17", config.getUserName(nil, "17"))
+	require.Equal(t, "oidc.a@example.com", config.getTokenName(map[string]any{"email": "a@example.com"}, "17"))
+	require.Regexp(t, `^oidc\.17--[0-9a-f]{16}$`, config.getTokenName(map[string]any{"email": "a@example.com", "email_verified": false}, "17"))
+	require.Regexp(t, `^oidc\.17--[0-9a-f]{16}$`, config.getTokenName(nil, "17"))
 }
