@@ -28,7 +28,11 @@ func (e *packEdit) listStates(ctx context.Context, events []*verify.Event) ([]cl
 	for position, event := range events {
 		indexes[position] = event.Certificate.Index
 	}
-	return e.Source.ListAuditStates(ctx, e.committee, indexes, e.logSize)
+	states, err := e.Source.ListAuditStates(ctx, e.committee, indexes, e.logSize)
+	if err != nil {
+		return nil, fmt.Errorf("list the ballots from record %d on: %w", indexes[0], err)
+	}
+	return states, nil
 }
 
 // findReadableSlot returns nil unless event has a slot with evidence.
@@ -101,7 +105,7 @@ func (e *packEdit) fetchBundles(ctx context.Context, updates []*slotUpdate) erro
 	}
 	bundles, err := e.Source.FetchAudits(ctx, e.committee, requests)
 	if err != nil {
-		return err
+		return fmt.Errorf("fetch the votes from record %d on: %w", updates[0].event.Certificate.Index, err)
 	}
 	var votes []*verify.AuditVote
 	for position, bundle := range bundles {
@@ -117,7 +121,10 @@ func (e *packEdit) fetchBundles(ctx context.Context, updates []*slotUpdate) erro
 		}
 		update.bundle, votes = bundle, append(votes, bundle.ListBallots()...)
 	}
-	return e.rationales.FillRationales(ctx, votes)
+	if err := e.rationales.FillRationales(ctx, votes); err != nil {
+		return fmt.Errorf("fetch the rationales from record %d on: %w", updates[0].event.Certificate.Index, err)
+	}
+	return nil
 }
 
 func removeVotes(votes []verify.AuditVote, replicaMask uint64) []verify.AuditVote {
