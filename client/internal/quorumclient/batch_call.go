@@ -10,7 +10,8 @@ import (
 	"google.golang.org/grpc/status"
 )
 
-// batchHedgeDelay replaces HedgeDelay for a batch, which an honest node needs longer to serve.
+// batchHedgeDelay replaces HedgeDelay for a batch, which an honest node needs longer to serve. It doubles with each
+// outstanding call, because congestion delays all of them.
 const batchHedgeDelay = 2 * time.Second
 
 // BatchCall gets Count replies that the client can verify by itself. Each may come from another node.
@@ -35,13 +36,18 @@ func (b BatchCall[Reply]) CallNodes(ctx context.Context, c *Committee) ([]*Reply
 		return positions
 	}
 	var lastCallTime atomic.Pointer[time.Time]
+	var outstandingCount atomic.Int32
 	lastCallTime.Store(new(time.Now()))
 	_, err := HedgedCall[struct{}]{
 		Ranking: b.Ranking, IsSpread: b.IsSpread, FinalCode: codes.NotFound, FinalCount: b.FinalCount,
-		isOverdue: func() bool { return time.Since(*lastCallTime.Load()) >= batchHedgeDelay },
+		isOverdue: func() bool {
+			return time.Since(*lastCallTime.Load()) >= batchHedgeDelay<<min(max(outstandingCount.Load()-1, 0), 4)
+		},
 		Call: func(ctx context.Context, n *Node) (none struct{}, err error) {
 			start := time.Now()
 			lastCallTime.Store(&start)
+			outstandingCount.Add(1)
+			defer outstandingCount.Add(-1)
 			for positions := listMissing(0); len(positions) > 0; {
 				replies, err := b.Call(ctx, n, positions)
 				if err != nil {

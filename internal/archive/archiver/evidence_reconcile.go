@@ -45,7 +45,7 @@ func (w *writer) listChangedIndexes(ctx context.Context, event *verify.Event) (i
 }
 
 // reconcileFollowUps adds late ballots to the slots of their decisions, and deletes the keys of erased histories.
-func (w *writer) reconcileFollowUps(ctx context.Context, later followUps) error {
+func (w *writer) reconcileFollowUps(ctx context.Context, later followUps, concurrency int) error {
 	indexesByPack, lateVoters := map[uint64][]uint64{}, map[uint64]uint64{}
 	for _, event := range later {
 		if late := event.Record.LateBallots; late != nil {
@@ -61,7 +61,7 @@ func (w *writer) reconcileFollowUps(ctx context.Context, later followUps) error 
 			indexesByPack[archive.GetBundleStart(index)] = append(indexesByPack[archive.GetBundleStart(index)], index)
 		}
 	}
-	return runConcurrently(ctx, slices.Collect(maps.Values(indexesByPack)), func(ctx context.Context, indexes []uint64) error {
+	return runLimited(ctx, concurrency, slices.Collect(maps.Values(indexesByPack)), func(ctx context.Context, indexes []uint64) error {
 		_, _, err := w.editRange(ctx, slices.Min(indexes), slices.Max(indexes)+1, func(edit *packEdit, events []*verify.Event) error {
 			events = slices.DeleteFunc(events, func(event *verify.Event) bool { return !slices.Contains(indexes, event.Certificate.Index) })
 			err := edit.updateSlots(ctx, slices.Clone(events))

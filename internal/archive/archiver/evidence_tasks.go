@@ -20,10 +20,10 @@ const (
 	evidenceInterval     = 2 * time.Second
 	// A standby archiver takes over after one to two times evidenceFailoverTimeout.
 	evidenceFailoverTimeout = 10 * time.Second
-	// A step of the recent cursor covers recentPackCount packs, and one of another cursor backgroundPackCount.
-	recentPackCount, backgroundPackCount = 32, 4
-	// maxConcurrentPacks sustains 750 claims a second while a pack takes 4 s. Each needs about 100 MB.
-	maxConcurrentPacks = 12
+	// backgroundPackCount is the largest window of the complete cursor, and the number of repairs in a step of the scrub.
+	backgroundPackCount = 4
+	// windowsPerStep is the length of a step, after which the cursor is stored.
+	windowsPerStep = 2
 )
 
 // evidenceTask moves one cursor along the log, and reconciles the packs that it passes.
@@ -31,7 +31,7 @@ type evidenceTask struct {
 	*writer
 	role
 	cursorName string
-	packCount  uint64
+	window     packWindow
 	// getLimit returns the index that the cursor must not pass.
 	getLimit func(context.Context) (uint64, error)
 	// reconcile processes the records [first, end) of one pack, and returns the first that it must see again, or end.
@@ -45,9 +45,9 @@ func (w *writer) newEvidenceTasks() []*evidenceTask {
 		}
 	}
 	return []*evidenceTask{
-		{writer: w, cursorName: archive.RecentCursor, packCount: recentPackCount, getLimit: w.newDelayedSize(), reconcile: w.reconcileRecent},
-		{writer: w, cursorName: archive.CompleteCursor, packCount: backgroundPackCount, getLimit: followCursor(archive.RecentCursor), reconcile: w.reconcileComplete},
-		{writer: w, cursorName: archive.RetentionCursor, packCount: 1, getLimit: followCursor(archive.CompleteCursor), reconcile: w.reconcileRetention},
+		{writer: w, cursorName: archive.RecentCursor, window: newPackWindow(maxConcurrentPacks), getLimit: w.newDelayedSize(), reconcile: w.reconcileRecent},
+		{writer: w, cursorName: archive.CompleteCursor, window: newPackWindow(backgroundPackCount), getLimit: followCursor(archive.RecentCursor), reconcile: w.reconcileComplete},
+		{writer: w, cursorName: archive.RetentionCursor, window: newPackWindow(1), getLimit: followCursor(archive.CompleteCursor), reconcile: w.reconcileRetention},
 	}
 }
 
@@ -89,7 +89,7 @@ func (t *evidenceTask) advanceCursor(ctx context.Context) error {
 		if err := t.awaitTurn(ctx, t.objects, key, version, evidenceFailoverTimeout+rand.N(evidenceFailoverTimeout)); err != nil {
 			return err
 		}
-		end := min(limit, archive.GetBundleStart(cursor.NextIndex)+t.packCount*archive.BundleSize)
+		end := min(limit, archive.GetBundleStart(cursor.NextIndex)+uint64(t.window.size)*windowsPerStep*archive.BundleSize)
 		next, err := t.reconcileRange(ctx, cursor.NextIndex, end)
 		if err == nil && next == cursor.NextIndex {
 			return nil
@@ -146,19 +146,20 @@ func (w *writer) findKeptSize(ctx context.Context) uint64 {
 // reconcileRange lets every pack finish even if another fails, so that its download is not repeated.
 func (t *evidenceTask) reconcileRange(ctx context.Context, first, end uint64) (next uint64, err error) {
 	var (
-		packs errgroup.Group
-		mutex sync.Mutex
-		all   followUps
+		packs     errgroup.Group
+		mutex     sync.Mutex
+		all       followUps
+		durations []time.Duration
 	)
 	next = end
-	packs.SetLimit(maxConcurrentPacks)
+	packs.SetLimit(t.window.size)
 	for start := first; start < end; start = archive.GetBundleStart(start) + archive.BundleSize {
 		packs.Go(func() error {
-			packEnd := min(end, archive.GetBundleStart(start)+archive.BundleSize)
+			packEnd, startTime := min(end, archive.GetBundleStart(start)+archive.BundleSize), time.Now()
 			packNext, later, packErr := t.reconcile(ctx, start, packEnd)
 			mutex.Lock()
 			defer mutex.Unlock()
-			if packNext < packEnd {
+			if durations = append(durations, time.Since(startTime)); packNext < packEnd {
 				next = min(next, packNext)
 			}
 			if all = slices.Concat(all, later); err == nil || errors.Is(err, bucket.ErrConflict) && packErr != nil {
@@ -167,10 +168,11 @@ func (t *evidenceTask) reconcileRange(ctx context.Context, first, end uint64) (n
 			return nil
 		})
 	}
-	if _ = packs.Wait(); err != nil {
-		return first, err
+	if _ = packs.Wait(); err == nil {
+		err = t.reconcileFollowUps(ctx, all, t.window.size)
 	}
-	return next, t.reconcileFollowUps(ctx, all)
+	t.window.recordStep(len(durations), slices.Max(durations), ignoreError(err, bucket.ErrConflict) != nil)
+	return next, err
 }
 
 // scrubEvidence checks that the objects of the next packs exist, and uploads again what they lack.

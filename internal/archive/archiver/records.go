@@ -231,8 +231,12 @@ func (w *writer) deletePartialTiles(ctx context.Context, tile tlog.Tile) error {
 }
 
 func runConcurrently[Item any](ctx context.Context, items []Item, process func(context.Context, Item) error) error {
+	return runLimited(ctx, maxConcurrentRequests, items, process)
+}
+
+func runLimited[Item any](ctx context.Context, concurrency int, items []Item, process func(context.Context, Item) error) error {
 	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentRequests)
+	group.SetLimit(concurrency)
 	for _, item := range items {
 		if groupContext.Err() == nil {
 			group.Go(func() error { return process(groupContext, item) })
