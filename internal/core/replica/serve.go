@@ -10,9 +10,9 @@ import (
 
 const (
 	// A log request covers the records up to the next multiple of logSegmentRecords, so that the
-	// requester knows where its next request begins. A segment of decisions has about 2 MiB.
+	// requester knows where its next request begins. A segment of decisions has about 4 MiB, and a response 1 MiB.
 	logSegmentRecords         = 4096
-	maxLogResponsesPerRequest = 4
+	maxLogResponsesPerRequest = 8
 )
 
 // server is the stage that serves snapshots, records and the archive to peers that catch up. It reads only

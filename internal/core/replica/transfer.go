@@ -15,7 +15,7 @@ const (
 	// A response waits for a round and an fsync of its sender, so a transfer keeps about 8 MiB
 	// requested. The peer answers in order.
 	maxRequestedChunks  = 8
-	maxRequestedRecords = 4 * logSegmentRecords
+	maxRequestedRecords = 2 * logSegmentRecords
 	// A response that ends inside a segment with fewer than minContinuedResponseBytes has no successor.
 	minContinuedResponseBytes = 64 << 10
 	// initialSnapshotBytesPerSecond lengthens the first turns for a large snapshot.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"crypto/sha256"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -32,11 +33,7 @@ func TestTransferPipelinesRecords(t *testing.T) {
 	const initialCount, recordCount = 100, maxRequestedRecords + logSegmentRecords + 7
 	records := make([][]byte, recordCount)
 	for index := range records {
-		// The burst of the source's budget must cover all requested records.
-		entry, err := record.Decode(preload.GenerateRecord(uint64(index)))
-		require.NoError(t, err)
-		entry.Decision.Timing = nil
-		records[index] = record.Encode(entry)
+		records[index] = preload.GenerateRecord(uint64(index))
 	}
 	source, _ := openReplica(t)
 	require.NoError(t, source.ledger.ImportRecords(records))
@@ -59,6 +56,26 @@ func TestTransferPipelinesRecords(t *testing.T) {
 	require.Equal(t, target.Root, r.ledger.GetLogRoot())
 	require.Equal(t, recordCount-initialCount, servedCount)
 	require.Equal(t, 2, roundTripCount)
+}
+
+// The requester discards every pipelined segment that follows an incomplete one.
+func TestSegmentOfLargeRecordsIsServedCompletely(t *testing.T) {
+	records := make([][]byte, logSegmentRecords)
+	for index := range records {
+		entry, err := record.Decode(preload.GenerateRecord(uint64(index)))
+		require.NoError(t, err)
+		entry.Decision.ReasonCodes = []string{strings.Repeat("A", 800)}
+		records[index] = record.Encode(entry)
+	}
+	source, _ := openReplica(t)
+	require.NoError(t, source.ledger.ImportRecords(records))
+	advanceStage(t, source.executor, 0)
+	receiveMessage(source, &wire.PeerMessage{Kind: &wire.PeerMessage_LogRequest{LogRequest: &wire.LogRequest{TreeSize: logSegmentRecords}}})
+	servedCount := 0
+	for _, response := range advanceStage(t, source.server, 0) {
+		servedCount += len(response.Content.GetLogResponse().Range.Records)
+	}
+	require.Equal(t, logSegmentRecords, servedCount)
 }
 
 func TestTransferPipelinesSnapshotChunks(t *testing.T) {
