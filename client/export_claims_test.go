@@ -45,6 +45,7 @@ func TestExportHasTheSameClaimsWhateverNodesDoToTheirBatches(t *testing.T) {
 
 		for name, editBatch := range map[string]func(*wire.CompactAudits){
 			"no audit":      func(batch *wire.CompactAudits) { batch.Audits = nil },
+			"one audit":     func(batch *wire.CompactAudits) { batch.Audits = batch.Audits[:1] },
 			"surplus audit": func(batch *wire.CompactAudits) { batch.Audits = append(batch.Audits[:1:1], batch.Audits...) },
 			"omitted audit": func(batch *wire.CompactAudits) { batch.Audits[0] = &wire.CompactAudit{} },
 			"omitted vote":  func(batch *wire.CompactAudits) { batch.Audits[0].Votes = batch.Audits[0].Votes[1:] },

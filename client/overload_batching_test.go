@@ -33,7 +33,7 @@ func shareThroughput(ask askFunction) askFunction {
 func startBatchingEndpoints(t *testing.T, settings string) *simulation {
 	return startSimulation(t, simulationOptions{
 		scenario:  "models: {settings: {" + settings + "}, defaults: {latency: {min: 1ms, median: 1ms, p99: 1ms, max: 1ms}}}",
-		wrapModel: shareThroughput, allowsLongWaits: settings == "",
+		wrapModel: shareThroughput, allowsLongWaits: settings == "", hasIdleChecks: true,
 	})
 }
 
@@ -64,14 +64,23 @@ func TestOverloadOfAnUndeclaredLimitDelaysAndAbortsNoClaim(t *testing.T) {
 	})
 }
 
-func TestOverloadOfAnIdleBatchingEndpointAbortsNoClaim(t *testing.T) {
+// countAbortsOfFirstBurst submits 200 claims to nodes that have been idle for idleDuration since their start.
+func countAbortsOfFirstBurst(t *testing.T, idleDuration time.Duration) (abortCount int) {
 	runInVirtualTime(t, func(t *testing.T) {
 		s, burst := startBatchingEndpoints(t, ""), &claimGroup{}
-		// A node with a remote endpoint has the reply to a health check from its start. This claim stands for it.
-		s.submitBurst(burst, 1)
-		time.Sleep(time.Minute)
+		time.Sleep(idleDuration)
 		s.submitBurst(burst, 200)
 		s.waitForClaims(burst)
-		require.Zero(t, burst.weakCount)
+		abortCount = burst.weakCount
 	})
+	return abortCount
+}
+
+func TestOverloadOfAnIdleBatchingEndpointAbortsNoClaim(t *testing.T) {
+	require.Zero(t, countAbortsOfFirstBurst(t, 10*time.Second))
+}
+
+func TestOverloadOfABatchingEndpointBeforeItsFirstReplyAbortsNoClaim(t *testing.T) {
+	abortCount := countAbortsOfFirstBurst(t, 0)
+	knownissue.ExpectFailure(t, "undeclared-limit-delays-claims.md", func(t testing.TB) { require.Zero(t, abortCount) })
 }

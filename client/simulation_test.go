@@ -61,8 +61,10 @@ type simulationOptions struct {
 	replicaCount int
 	// hasModelErrors keeps the errors of the scenario. Without them, every outcome but a semantic commit is the result of overload.
 	hasModelErrors bool
-	// With allowsLongWaits, claims may take over 30 s (journal/bug-undeclared-limit-delays-claims.md).
+	// With allowsLongWaits, claims may take over 30 s (journal/bugs/undeclared-limit-delays-claims.md).
 	allowsLongWaits bool
+	// With hasIdleChecks, each voter makes the health checks of a remote endpoint while it is idle.
+	hasIdleChecks bool
 }
 
 type askFunction func(context.Context, model.Call) (model.Reply, error)
@@ -101,6 +103,11 @@ type simulatedReplica struct {
 func (r *simulatedReplica) Ask(ctx context.Context, call model.Call) (model.Reply, error) {
 	return r.ask(ctx, call)
 }
+
+// remoteModel implements model.Remote with settings that were loaded once.
+type remoteModel struct{ *simulatedReplica }
+
+func (remoteModel) RefreshSettings(*checker.Policy) (changeCount int, _ error) { return 1, nil }
 
 func (r *simulatedReplica) Disperse(ctx context.Context, text []byte) (codec.Locator, error) {
 	if r.dispersalNanoseconds.Load() > 0 {
@@ -182,8 +189,12 @@ func (s *simulation) startReplica(t *testing.T, index int, source model.Model, o
 			return s.getTime()
 		},
 	}, s.ledger)
+	var endpoint model.Model = r
+	if options.hasIdleChecks {
+		endpoint = remoteModel{r}
+	}
 	r.Voter = voter.New(voter.Config{
-		Model: r, Evaluator: voter.ModelEvaluator{Model: r}, Disperser: r, GetPolicy: checker.GetDefaultPolicy, Seed: uint64(index), Logger: slog.New(slog.DiscardHandler),
+		Model: endpoint, Evaluator: voter.ModelEvaluator{Model: r}, Disperser: r, GetPolicy: checker.GetDefaultPolicy, Seed: uint64(index), Logger: slog.New(slog.DiscardHandler),
 		Deliver: func(vote *wire.Vote) {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()

@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/lorvane/quorate/internal/testutil/selection"
 )
@@ -26,11 +28,17 @@ func (f *fixture) limitReplies(method string, bytesPerSecond rate.Limit) {
 
 func TestExportFinishesOnSlowLink(t *testing.T) {
 	selection.SkipUnlessSelected(t)
-	for method, test := range map[string]struct {
-		claimCount, narrativeBytes, maxFailureCount int
-		bytesPerSecond                              rate.Limit
-	}{"GetCompactAudits": {60, 60_000, 0, 250_000}, "ReadLog": {600, 10, 2, 50_000}} {
-		t.Run(method, func(t *testing.T) {
+	for name, test := range map[string]struct {
+		method                                             string
+		limit, claimCount, narrativeBytes, maxFailureCount int
+		bytesPerSecond                                     rate.Limit
+	}{
+		"default pages of claims":        {"GetCompactAudits", 0, 60, 60_000, 0, 250_000},
+		"largest pages of claims":        {"GetCompactAudits", MaxExportLimit, 60, 60_000, 0, 250_000},
+		"claims from an earlier release": {"GetAudit", 0, 60, 60_000, 0, 250_000},
+		"records":                        {"ReadLog", 0, 600, 10, 2, 50_000},
+	} {
+		t.Run(name, func(t *testing.T) {
 			runInVirtualTime(t, func(t *testing.T) {
 				f := newFixture(t)
 				for _, pending := range f.enqueueBurst(f.newClient(clientKey, Options{}), "A", test.claimCount, test.narrativeBytes) {
@@ -38,11 +46,20 @@ func TestExportFinishesOnSlowLink(t *testing.T) {
 					require.NoError(t, err)
 				}
 				reader := f.newClient(clientKey, Options{ReadTimeout: 8 * time.Second})
-				f.limitReplies(method, test.bytesPerSecond)
+				f.limitReplies(test.method, test.bytesPerSecond)
+				if test.method == "GetAudit" {
+					limitRate := f.nodes[0].getScript().intercept
+					f.setScript(0, replicaCount, script{intercept: func(call scriptedCall) (any, error) {
+						if call.method == "GetCompactAudits" {
+							return nil, status.Error(codes.Unimplemented, "the node is of an earlier release")
+						}
+						return limitRate(call)
+					}})
+				}
 				defer time.Sleep(time.Minute) // The canceled replies end.
 				recordCount, failureCount := 0, 0
 				for cursor := ""; cursor != "" || recordCount == 0; {
-					page, err := reader.ReadExport(t.Context(), ExportRequest{Claims: method == "GetCompactAudits", Limit: MaxExportLimit}, cursor)
+					page, err := reader.ReadExport(t.Context(), ExportRequest{Claims: test.method != "ReadLog", Limit: test.limit}, cursor)
 					if err != nil {
 						failureCount++
 						require.LessOrEqual(t, failureCount, test.maxFailureCount, err)
@@ -51,7 +68,7 @@ func TestExportFinishesOnSlowLink(t *testing.T) {
 					for _, line := range page.Lines {
 						if line.Index != nil {
 							require.EqualValues(t, recordCount, *line.Index)
-							require.Equal(t, method == "GetCompactAudits", line.Audit != nil)
+							require.Equal(t, test.method != "ReadLog", line.Audit != nil)
 							recordCount++
 						}
 					}

@@ -12,4 +12,4 @@ healthy endpoint for a congested one. With no call in flight it reported being b
 **A second cause.** For 5 s after its votes had last queued, the node admitted by its recent rate of votes, although its queue was empty. That rate now grows by the same factor as in an idle node.
 Twelve runs took 25.3 to 25.9 s. On 13 real nodes and four cores, at 900 claims a second, three alternating runs had a p99 of 15.7 to 17.0 s, against 16.4 to 18.3 s without that change.
 
-**Tests.** `TestSlowestRepliesOfAFinishedLoadShowNoQueue`, and `TestOverloadLeavesNoBacklogAfterTheCapacityReturns` in `client` with `-overload-full`.
+**Tests.** `TestSlowestRepliesOfAFinishedLoadShowNoQueue`, `TestAdmissionsExceedTheRecentVoteRateOnceTheQueueOfVotesHasDrained`, and `TestOverloadLeavesNoBacklogAfterTheCapacityReturns` in `client` with `-overload-full`.

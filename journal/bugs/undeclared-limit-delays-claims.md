@@ -32,7 +32,7 @@ the later ones looked late while the backlog still grew. With the last step, no 
 raised the base latency to half a minute, which hid the queue. A call now gives the base latency only if few replies preceded its own. None of 60 repetitions aborts a claim.
 
 **A shared server.** A silence of 20 s no longer resumes the expiry; only the open circuit does. A timeout that no later call has passed starts a congestion, as in TCP, and a timely reply beside many calls ends it.
-Twelve seeds of the four bursts abort nothing, and neither does the burst from idle once the node has seen one reply.
+Twelve seeds of the four bursts abort nothing, and neither does the burst from idle once the node has seen one reply. Its first health check starts 5 s after the node. All 200 claims of an earlier burst still abort.
 The cost is that claims at more than f hanging endpoints abort only after the circuit has opened.
 
 | Attempt | Aborts on the shared server |
@@ -50,4 +50,4 @@ Bounding it needs the capacity before the admission. Two designs were worked out
 
 **Remedy.** With `max_concurrency` or `requests_per_minute`, each endpoint of the first table refuses its excess and aborts nothing.
 
-**Tests.** `TestQueueIsNoticedIfTheFirstCallsOfABurstArriveLast` and `TestOverloadOfAnIdleBatchingEndpointAbortsNoClaim`. Expected to fail: the checks of the wait in `TestOverloadOfAnUndeclaredLimitDelaysAndAbortsNoClaim` and `TestOverloadByAnEightfoldSlowdownReachesNoAdjuster`.
+**Tests.** `TestQueueIsNoticedIfTheFirstCallsOfABurstArriveLast` and `TestOverloadOfAnIdleBatchingEndpointAbortsNoClaim`. Expected to fail: `TestOverloadOfABatchingEndpointBeforeItsFirstReplyAbortsNoClaim`, and the checks of the wait in `TestOverloadOfAnUndeclaredLimitDelaysAndAbortsNoClaim` and `TestOverloadByAnEightfoldSlowdownReachesNoAdjuster`.

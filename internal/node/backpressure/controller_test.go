@@ -50,3 +50,14 @@ func TestBriefQueueOfVotesLeavesRoomBesideASlowModel(t *testing.T) {
 	}
 	require.Positive(t, c.ComputeLimits(now+1500*time.Millisecond, Backlog{VoteCount: 375, VoteDelay: 1500 * time.Millisecond}, slowModel).Room)
 }
+
+func TestAdmissionsExceedTheRecentVoteRateOnceTheQueueOfVotesHasDrained(t *testing.T) {
+	const votesPerSecond = 500
+	c, now := NewController(), time.Duration(0)
+	for ; now < time.Minute; now += time.Second / votesPerSecond {
+		c.RecordVote(now)
+	}
+	queuingCount := c.ComputeLimits(now, Backlog{VoteDelay: queuingDelay}, unlimitedModel).Room
+	require.InEpsilon(t, votesPerSecond*(unlimitedModel.MeanLatency+maxVoteDelay).Seconds(), queuingCount, 0.01)
+	require.InEpsilon(t, (1+growthFactor)*queuingCount, c.ComputeLimits(now, Backlog{}, unlimitedModel).Room, 0.01)
+}
