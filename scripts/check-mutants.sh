@@ -155,7 +155,7 @@ expect_failure endorser-continues-old-generation "$simulation_package" TestWithh
 replace_text internal/core/replica/cold_start.go '&& hasCaughtUp {' '{'
 expect_failure sign-below-shown-checkpoint "$simulation_package" TestShownCheckpointKeepsRestoredReplicasFromSigning
 
-replace_text internal/core/replica/replica.go 'recordlog.ProtectRecords(store, signed.Size)}' 'store}; _ = signed'
+replace_text internal/core/replica/replica.go 'recordlog.ProtectRecords(store, signed.Size)}' 'store}; _, _ = signed, recordlog.ProtectRecords'
 expect_failure replay-overwrites-records "$simulation_package" TestReplayUnderOtherRulesChangesNoRecord
 
 replace_text internal/core/replica/transfer.go 'VerifyRange(logRange, t.target.Size, t.target.Root); err != nil' 'VerifyRange(logRange, t.target.Size, t.target.Root); err != nil && false'
