@@ -58,7 +58,7 @@ func TestUnfinishedRecoveryCollectsItsReportsAgainFromNewVoters(t *testing.T) {
 	for before, expected := range map[recoveryState]recoveryState{recoverySettled: recoveryCollecting, recoveryReady: recoveryReady} {
 		f := newOrderingFixture(t)
 		f.recovery.state = before
-		state := f.orderer.execution
+		state := f.execution
 		added := cluster.Replica{Index: state.membership.GetSize(), Family: "e", Address: "127.0.0.1:1"}
 		added.VerifierKey = simkeys.FormatVerifierKey(added.Index, simkeys.DeriveKey("added"))
 		var err error
