@@ -20,6 +20,9 @@ The ledger cannot compare the note of a repeated request, because the salt is no
 
 The claim digest has no salt. With one, a resubmission through another gateway could not be recognized as a duplicate, and a holder of a claim could not match it to a certificate.
 
+A late vote repeats the claim's facts, so that a node can check it without the claim. The first version overlooked that, and left them in one entry for each
+late voter. The signed item is now a text of its entry too. Its digest is its Merkle leaf hash, so the other votes of the block stay provable.
+
 ## Segments
 
 | Option | Result |
@@ -57,6 +60,14 @@ Erasing one replaced value takes 0.1 to 0.8 ms in a store of 10,000 rows, and 0.
 The previous release decided 600 claims, and the nodes were upgraded and decided 600 more. Three erasures, two of them of old claims, each ended
 on 12 nodes about 1 s after the command. The 13th was down, and another node was wiped afterward. Once 15 further erasures had forced the snapshots that prune the block log,
 no file held a marker from the three narratives. With four nodes stopped, all 1,182 other audits had every rationale.
+
+## Buckets
+
+An erasure deletes the earlier versions of an index. If that index had been deleted by mistake after eviction, those versions held the only keys of up to 255
+other claims: a test on SeaweedFS lost 9 of 9. Skipping every index with a lost claim would never complete an erasure after the loss of all disks, so the
+archiver reads each version, and keeps only one with keys that the current index lacks.
+
+A directory bucket wrote through temporary files with random names, so a killed archiver left keys for good. Each directory now has one, which the next write replaces.
 
 ## Legal holds
 

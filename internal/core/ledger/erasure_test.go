@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -176,6 +177,41 @@ func TestErasureFindsAClaimThatTheWaitingLineHasReturned(t *testing.T) {
 	require.Equal(t, 1, f.countSecretRows())
 	f.eraseHistory("A")
 	require.Zero(t, f.countSecretRows())
+}
+
+func TestErasureRemovesTheFactsThatLateVotesRepeat(t *testing.T) {
+	f := newFixture(t, Options{})
+	f.executeCommand(record.AdminCommand{Action: record.ActionSetPolicy, Policy: editDefaultPolicy(`"tiers":`, `"facts":[{"name":"insured","type":"string"}],"tiers":`)})
+	secret := newClaim("A", 1)
+	secret.DeclaredFacts = `{"insured":"` + secretText + `"}`
+	f.castBallots(f.executeSubmissions(f.newSubmission(secret)).Admitted[0].Subject, nineApprove)
+	otherIndex := f.decideWithoutTally("B", nineApprove)
+	recordIndexes := []uint64{f.getState("A").GetLatestRecordIndex(), otherIndex}
+	// The late votes of both claims share each block.
+	var items [][]byte
+	for _, recordIndex := range recordIndexes {
+		vote := newLateVote(f.getLateAttempt(recordIndex), recordIndex, approval)
+		vote.RationaleDigest, vote.RationaleSegment = make([]byte, sha256.Size), 77
+		items = append(items, encodeVoteItem(vote))
+	}
+	f.executeRound([]int{0, 4, 7, 10}, items...)
+	f.verifyAudit(recordIndexes[0])
+	require.Equal(t, 5, f.countSecretRows(), "the claim's entry and those of 4 late votes hold the facts")
+	unerasedPeer := f.replayCommits(t)
+
+	expected := f.eraseHistory("A")
+	require.EqualValues(t, 77, expected.Rationales[replicaCount-1].Segment)
+	for _, peer := range []*fixture{f, unerasedPeer} {
+		node := f.startEmptyPeer()
+		require.Zero(t, node.fetchEntries(peer, func(*wire.ArchiveResponse) {}))
+		for _, current := range []*fixture{f, node} {
+			require.Zero(t, current.countSecretRows())
+			current.verifyAudit(otherIndex)
+			texts, err := current.GetView().LocateTexts("A")
+			require.NoError(t, err)
+			require.Equal(t, expected.Rationales, texts.Rationales, "a repeated erasure must still find the replies")
+		}
+	}
 }
 
 func TestErasureWaitsUntilNobodyNeedsTheText(t *testing.T) {

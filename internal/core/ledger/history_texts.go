@@ -12,7 +12,7 @@ import (
 
 // HistoryTexts locates the texts of one history on a node.
 type HistoryTexts struct {
-	// EntryIndexes holds the audit log entries with its claims and notes.
+	// EntryIndexes holds the audit log entries with its claims, its notes and its late votes, which repeat its facts.
 	EntryIndexes []uint64
 	Rationales   []RationaleLocation
 	// IsComplete is false if a corrupt entry may name further texts. So may the entries in a gap of the audit log.
@@ -69,6 +69,9 @@ func (v *View) locateRecordTexts(texts *HistoryTexts, recordIndex uint64) error 
 		lateVotes, err = v.auditLog.ReadLateVotes(v.auditHead, entry.Decision, recordIndex)
 	}
 	for _, location := range slices.Concat(stored.Votes, lateVotes) {
+		if slices.Contains(lateVotes, location) {
+			texts.EntryIndexes = append(texts.EntryIndexes, location.ArchiveIndex)
+		}
 		vote, err := v.auditLog.ReadVote(location)
 		if err := texts.checkReadError(err); err != nil {
 			return err

@@ -48,6 +48,7 @@ func (e *execution) executeLateVote(position itemPosition, vote *wire.Vote) (boo
 		return false, nil //nolint:nilerr // As above.
 	}
 	e.observeVote(author)
+	e.auditLog.AddLateVote(uint32(position.index), facts.ID, position.block.Items[position.index])
 	e.addUsage(author, decision.ParseUsage(vote))
 	if e.late.votersByDecision == nil {
 		e.late.votersByDecision = map[uint64]replicaset.Set{}

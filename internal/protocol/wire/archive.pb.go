@@ -186,7 +186,8 @@ func (*ArchiveEntry_LateVotes) isArchiveEntry_Kind() {}
 
 func (*ArchiveEntry_ReturnedClaims) isArchiveEntry_Kind() {}
 
-// ArchivedSubmission is the part of an accepted submission that outlives the erasure of its history.
+// ArchivedSubmission is the part of an accepted submission that outlives the erasure of its history. If item_index
+// is that of a retained item, it describes a late vote, whose text is a zero byte and the signed item.
 type ArchivedSubmission struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	ItemIndex       uint32                 `protobuf:"varint,1,opt,name=item_index,json=itemIndex,proto3" json:"item_index,omitempty"`

@@ -34,6 +34,7 @@ func (l *Log) AppendBlock(delivered *block.Block, retainedIndexes []uint32, sepa
 		ItemIndexes: retainedIndexes,
 		Submissions: l.submissions,
 	}
+	redactLateVotes(archived)
 	if nodeIDs := listOmittedNodes(archived); nodeIDs != nil {
 		tree := payloadTree{}
 		for index, item := range delivered.Items {
@@ -100,7 +101,11 @@ func (t payloadTree) computeHashes(nodeIDs []compact.NodeID) (hashes [][]byte) {
 func newPayloadTree(archived *wire.ArchivedBlock) payloadTree {
 	tree := make(payloadTree, 2*len(archived.Items))
 	for position, index := range archived.ItemIndexes {
-		tree.addItem(uint64(index), archived.Items[position])
+		if textPosition, hasText := findLateVoteText(archived, index); hasText {
+			tree[compact.NewNodeID(0, uint64(index))] = archived.Submissions[textPosition].TextDigest
+		} else {
+			tree.addItem(uint64(index), archived.Items[position])
+		}
 	}
 	for position, nodeID := range listOmittedNodes(archived) {
 		tree[nodeID] = archived.OmittedHashes[position]
@@ -155,7 +160,7 @@ func (r Reader) ProveVote(vote *wire.TallyVote) (record.VoteProof, error) {
 }
 
 func (b *openedBlock) proveItem(itemIndex uint32) (record.VoteProof, error) {
-	item, err := b.findItem(itemIndex)
+	item, err := b.findSignedItem(itemIndex)
 	if err != nil {
 		return record.VoteProof{}, err
 	}

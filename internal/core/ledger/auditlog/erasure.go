@@ -45,7 +45,7 @@ func (r Reader) ListReturnedClaims(originalID string) (entryIndexes []uint64, er
 	return entryIndexes, err
 }
 
-// ReadVote returns the vote at a location.
+// ReadVote returns the vote at a location. A late vote has only the fields that locate its rationale.
 func (r Reader) ReadVote(location *wire.TallyVote) (*wire.Vote, error) {
 	opened, err := r.openArchivedBlock(location.ArchiveIndex)
 	if err != nil {
