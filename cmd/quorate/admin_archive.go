@@ -17,6 +17,6 @@ func newSetArchiveCommand() *cobra.Command {
 	command.Args = cobra.MinimumNArgs(1)
 	command.Long = `Replace the list of buckets. A URL is s3://BUCKET/PREFIX or file:///DIRECTORY. From then on, a payment
 appears only once quorate archiver has written its record to one of them and the nodes have read it there.`
-	command.Flags().BoolVar(&abandonsCurrent, "abandon-current", false, "keep none of the current buckets, although the nodes may have deleted claims that only those hold")
+	command.Flags().BoolVar(&abandonsCurrent, "abandon-current", false, "drop a bucket without keeping a full one, although the nodes may have deleted claims that only it holds")
 	return command
 }

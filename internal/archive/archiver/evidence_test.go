@@ -333,3 +333,26 @@ func TestOnlyTheOtherBucketReplacesClaimsThatNoNodeHas(t *testing.T) {
 	startArchiver(t, c)
 	waitUntilComplete(t, c, second, archive.EvidenceSummary{IntactCount: 25})
 }
+
+func TestABucketIsDroppedOnlyOnceTheOtherIsFull(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	t.Parallel()
+	c, _ := startCluster(t, testcluster.Options{})
+	submitClaims(t, c, 0, 5)
+	session, secondURL := openAdmin(t, c), "file://"+t.TempDir()
+	_, err := session.SetArchive(t.Context(), []string{c.Config.Archives[0], secondURL}, false)
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	_, err = session.SetArchive(ctx, []string{secondURL}, false)
+	require.ErrorContains(t, err, "--abandon-current")
+
+	startArchiver(t, c)
+	_, err = session.SetArchive(t.Context(), []string{secondURL}, false)
+	require.NoError(t, err)
+	second, err := bucket.Open(secondURL)
+	require.NoError(t, err)
+	summary, err := verifyEvidence(t, c, second)
+	require.NoError(t, err)
+	require.Equal(t, archive.EvidenceSummary{IntactCount: 5}, summary)
+}
