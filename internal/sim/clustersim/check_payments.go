@@ -120,6 +120,7 @@ func (s *simulation) checkFinalization(finalized *record.Finalization, recordTim
 // checkPayment judges the hold that a decision or finalization with waivers has given tally at recordTime.
 func (s *simulation) checkPayment(tally *commitTally, waivers []claim.Waiver, recordTime time.Time) {
 	timeout, inForce, epoch := s.parameters.releaseTimeout, s.log.waivers, tally.decision.MembershipEpoch
+	inForce.withDissent &^= s.getMembership().GetRemoved()
 	hasTimedOut := timeout != 0 && recordTime.Sub(tally.decisionTime) >= timeout
 	var waived, waivedDissenters replicaset.Set
 	for _, waiver := range waivers {
