@@ -1,6 +1,7 @@
 package console_test
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
 	"testing"
@@ -31,4 +32,22 @@ func TestALateTimelineMovesNoDownloadButtonInBrowser(t *testing.T) {
 	close(released)
 	s.waitForScript(`document.querySelector("#timeline table") !== null`)
 	require.Equal(t, true, s.evaluateScript(fmt.Sprintf(`document.elementFromPoint(%f, %f).matches("#certificate button")`, center[0], center[1])))
+}
+
+// Chromium returns an empty text for a response that exceeds its longest string, which about 3.5 million claims do.
+func TestALargeCSVIsSavedWholeInBrowser(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	const chunkBytes, chunkCount = 1 << 20, 513
+	s := startSession(t, 1)
+	s.submitForm("#sign-in", s.cluster.Token)
+	s.evaluateScript(`location.hash = "#/reports"`)
+	s.waitForScript(`document.querySelector("#download-csv") !== null && document.querySelector("#health").textContent !== ""`)
+	s.interceptors.Store("/v1/reports/claims", interceptor(func(writer http.ResponseWriter, _ func(http.ResponseWriter)) {
+		chunk := bytes.Repeat([]byte("a"), chunkBytes)
+		for range chunkCount {
+			_, _ = writer.Write(chunk)
+		}
+	}))
+	byteCount := len(s.downloadFile("#download-csv"))
+	require.Equal(t, chunkBytes*chunkCount, byteCount)
 }

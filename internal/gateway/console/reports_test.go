@@ -72,3 +72,25 @@ func TestReportsAndBlindReviewsInBrowser(t *testing.T) {
 	s.checkBothWidths("timeline")
 	require.Empty(t, s.listErrors())
 }
+
+// A reviewer cannot judge an erased claim, so it stays at the top of the sample.
+func TestTheNextReviewFollowsASkippedClaimInBrowser(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	s := startSession(t, 1)
+	for _, claimID := range []string{"A", "B", "C"} {
+		s.decideClaim(claimID, claim.SemanticCommit)
+	}
+	s.submitForm("#sign-in", s.cluster.Token)
+	s.evaluateScript(`location.hash = "#/reviews"`)
+	s.waitForScript(`document.querySelectorAll("#sample td a").length === 3`)
+	claimIDs := s.readTexts("#sample td a")
+	s.clickElement("#sample tr:nth-child(2) td a")
+	for _, claimID := range claimIDs[1:] {
+		s.waitForScript(`document.querySelector("#submit-review") !== null`)
+		require.Equal(t, []string{claimID}, s.readTexts("main h1"))
+		s.fillInput("verdict", "deny")
+		s.clickElement("#submit-review")
+		s.waitForTexts("#confirmation", "Your review of "+claimID+" is recorded.")
+	}
+	s.waitForTexts("#sample td a", claimIDs[0])
+}

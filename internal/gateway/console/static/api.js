@@ -51,8 +51,8 @@ const convertProblem = (status, body) => {
 
 /** @typedef {{body?: object, timeoutMilliseconds?: number}} RequestOptions A body makes the request a POST. */
 
-/** @type {(path: string, signal: AbortSignal, options?: RequestOptions) => Promise<string>} */
-export const fetchText = async (path, signal, { body, timeoutMilliseconds = defaultTimeoutMilliseconds } = {}) => {
+/** @type {<Content>(readContent: (response: Response) => Promise<Content>, path: string, signal: AbortSignal, options?: RequestOptions) => Promise<Content>} */
+const fetchContent = async (readContent, path, signal, { body, timeoutMilliseconds = defaultTimeoutMilliseconds } = {}) => {
   const token = await getToken();
   const timeout = AbortSignal.timeout(timeoutMilliseconds);
   let response, text;
@@ -61,13 +61,22 @@ export const fetchText = async (path, signal, { body, timeoutMilliseconds = defa
       method: body ? "POST" : "GET", body: JSON.stringify(body), cache: "no-store", signal: AbortSignal.any([signal, timeout]),
       headers: { Authorization: `Bearer ${token}` },
     });
+    if (response.status === 200) return await readContent(response);
     text = await response.text();
   } catch {
     throw new GatewayError(0, timeout.aborted ? `The gateway did not answer within ${timeoutMilliseconds / 1000} s.` : "The gateway cannot be reached.");
   }
-  if (response.status !== 200) throw convertProblem(response.status, text);
-  return text;
+  throw convertProblem(response.status, text);
 };
+
+/** @type {(path: string, signal: AbortSignal, options?: RequestOptions) => Promise<string>} */
+export const fetchText = (path, signal, options) => fetchContent((response) => response.text(), path, signal, options);
+
+/**
+ * A Blob has no limit of 512 MiB, beyond which Chromium returns an empty text.
+ * @type {(path: string, signal: AbortSignal, options?: RequestOptions) => Promise<Blob>}
+ */
+export const fetchBlob = (path, signal, options) => fetchContent((response) => response.blob(), path, signal, options);
 
 /** @type {(path: string, signal: AbortSignal, options?: RequestOptions) => Promise<any>} */
 export const fetchJSON = async (path, signal, options) => JSON.parse(await fetchText(path, signal, options));

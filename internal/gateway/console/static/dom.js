@@ -67,9 +67,9 @@ export const createBadge = (tone, label) => createElement("span", { class: `badg
 export const createLegend = (entries) =>
   createElement("span", { class: "legend" }, entries.map(([tone, label]) => createElement("span", { class: tone }, label)));
 
-/** @type {(fileName: string, text: string, type: string) => void} */
-export const saveFile = (fileName, text, type) => {
-  const href = URL.createObjectURL(new Blob([text], { type }));
+/** @type {(fileName: string, content: string | Blob, type: string) => void} */
+export const saveFile = (fileName, content, type) => {
+  const href = URL.createObjectURL(new Blob([content], { type }));
   createElement("a", { href, download: fileName }).click();
   URL.revokeObjectURL(href);
 };

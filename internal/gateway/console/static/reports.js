@@ -1,6 +1,6 @@
 // The list of claims, the daily payments and tokens, and the error rate.
 
-import { addQuery, describeError, fetchText } from "./api.js";
+import { addQuery, describeError, fetchBlob } from "./api.js";
 import { renderClaimLink, renderTime } from "./decisions.js";
 import { createBadge, createElement, createPanel, createTable, createTabs, saveFile } from "./dom.js";
 import { createField, createFilterForm, createSelector, getPeriodParameters, loadReport, renderRefusal, timeZone } from "./filters.js";
@@ -21,9 +21,8 @@ const createCSVButton = (name, parameters, { sessionSignal, reportOutcome }) => 
     click: async () => {
       button.toggleAttribute("disabled", true);
       try {
-        const table = await fetchText(addQuery(`reports/${name}`, { ...parameters, format: "csv" }), sessionSignal, { timeoutMilliseconds: downloadTimeoutMilliseconds });
-        // The browser has removed the byte-order mark while decoding.
-        saveFile(`${name}.csv`, `\uFEFF${table}`, "text/csv");
+        const table = await fetchBlob(addQuery(`reports/${name}`, { ...parameters, format: "csv" }), sessionSignal, { timeoutMilliseconds: downloadTimeoutMilliseconds });
+        saveFile(`${name}.csv`, table, "text/csv");
       } catch (error) {
         reportOutcome(`The download of ${name}.csv has failed. ${describeError(error)}`);
       }

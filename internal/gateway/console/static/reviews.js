@@ -8,18 +8,21 @@ import { renderClaim } from "./terms.js";
 
 const pageSize = 100;
 
-/** @type {(claimID: string, query: Query) => string} */
-const getReviewLocation = (claimID, query) => addQuery(`#/reviews/${encodeURIComponent(claimID)}`, query);
+/** @type {(sampled: SamplePage["claims"][number], query: Query) => string} */
+const getReviewLocation = ({ claim_id: claimID, draw }, query) => addQuery(`#/reviews/${encodeURIComponent(claimID)}`, { ...query, draw });
 
-/** @type {(query: Query, limit: number) => string} */
-const getSamplePath = (query, limit) => addQuery("sample", { ...getPeriodParameters(query), rate: query.rate, unreviewed: "true", limit });
+/** @type {(query: Query) => string} */
+const getSampleLocation = (query) => addQuery("#/reviews", { ...query, draw: undefined });
+
+/** @type {(query: Query) => string} */
+const getSamplePath = (query) => addQuery("sample", { ...getPeriodParameters(query), rate: query.rate, unreviewed: "true", limit: pageSize });
 
 /** @type {(page: PageContext) => Promise<Child>} */
 const loadSample = async (page) => createPanel("sample", "Blind reviews", "The sampled commits that have no review yet",
   createElement("p", { class: "muted" }, "Choose a period that has ended. Review its claims from the top, and skip none. The order is random, and nobody can choose it."),
   createFilterForm("#/reviews", page, createField("Sampling rate", "rate", page.query, { inputmode: "decimal", placeholder: "1" })),
-  await loadReport(getSamplePath(page.query, pageSize), page.signal, (/** @type {SamplePage} */ { claims }) => createTable(["Claim", "Draw"],
-    claims.map(({ claim_id: claimID, draw }) => [createElement("a", { href: getReviewLocation(claimID, page.query) }, claimID), draw.toFixed(9)]),
+  await loadReport(getSamplePath(page.query), page.signal, (/** @type {SamplePage} */ { claims }) => createTable(["Claim", "Draw"],
+    claims.map((sampled) => [createElement("a", { href: getReviewLocation(sampled, page.query) }, sampled.claim_id), sampled.draw.toFixed(9)]),
     "No commit of this sample lacks a review.")));
 
 /** @type {(claimID: string, answer: {verdict: string, payout_cents: number}, page: PageContext) => Promise<void>} */
@@ -27,10 +30,10 @@ const submitReview = async (claimID, answer, { query, signal, sessionSignal, nav
   await fetchJSON(`claims/${encodeURIComponent(claimID)}/review`, sessionSignal, { body: answer });
   // The review is certified, so a failure to find the next claim only leads to the list.
   /** @type {SamplePage} */
-  const { claims } = await fetchJSON(getSamplePath(query, 2), signal).catch(() => ({ claims: [] }));
-  // Behind a load balancer, another gateway may not have the review yet.
-  const next = claims.find((sampled) => sampled.claim_id !== claimID);
-  navigateTo(next ? getReviewLocation(next.claim_id, query) : addQuery("#/reviews", query), `Your review of ${claimID} is recorded.`);
+  const { claims } = await fetchJSON(getSamplePath(query), signal).catch(() => ({ claims: [] }));
+  // Behind a load balancer, another gateway may not have the review yet. An erased claim never gets one.
+  const next = claims.find((sampled) => sampled.claim_id !== claimID && sampled.draw >= Number(query.draw ?? 0));
+  navigateTo(next ? getReviewLocation(next, query) : getSampleLocation(query), `Your review of ${claimID} is recorded.`);
 };
 
 /** @type {(blind: BlindClaim, page: PageContext) => HTMLElement} */
@@ -65,7 +68,7 @@ const renderForm = ({ claim, history }, page) => {
 
 /** @type {(claimID: string, page: PageContext) => Promise<Child>} */
 const loadReview = async (claimID, page) => [
-  createElement("a", { href: addQuery("#/reviews", page.query) }, "← Blind reviews"), createElement("h1", {}, claimID),
+  createElement("a", { href: getSampleLocation(page.query) }, "← Blind reviews"), createElement("h1", {}, claimID),
   await loadReport(`claims/${encodeURIComponent(claimID)}/blind`, page.signal, (/** @type {BlindClaim} */ blind) =>
     createElement("div", { class: "columns two" }, renderClaim(blind.claim), renderForm(blind, page))),
 ];
