@@ -69,3 +69,12 @@ Thirteen nodes ran in one process with the default simulated models, and 11 clai
 The client's tests ran scripted nodes on sockets and limited their own parallelism, because a busy machine
 made honest nodes miss the resend timeout. They now run in `testing/synctest` over in-memory connections,
 with TLS and gRPC unchanged. The same tests took 0.6 to 1.5 s instead of 4.8 s.
+
+## When a payer may pay
+
+The recipe was to read until the cursor no longer changes. If a record is certified between any two requests, that never happens, and the reference payer wrote no transfer in a test of that kind.
+At 11 claims a second on one machine it still paid about once a second, so the first trials showed nothing. Paying after every page was rejected, because a first pass would pay and recover every replaced total.
+A page is now `complete` if it reaches what was the end of the log. The name is that of the feed's member, because released verifiers refuse a list with an unknown one.
+
+After `invalid_cursor` the payer forgot each history's sequence. A feed that then ended early made it pay a replaced total again, and so did a real loss of a resolution that had lowered a total.
+It now keeps the time and the sequence of the newest record, and leaves earlier ones to a person. The sequence alone would not do, because a restored log reuses it.

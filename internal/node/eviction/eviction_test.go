@@ -32,6 +32,7 @@ import (
 	"github.com/lorvane/quorate/internal/sim/scenario"
 	"github.com/lorvane/quorate/internal/testutil/selection"
 	"github.com/lorvane/quorate/internal/testutil/testcluster"
+	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
 )
 
@@ -166,6 +167,21 @@ func (c *evictingCluster) requireAudits(count, missingRationaleCount int) {
 	}
 }
 
+func (c *evictingCluster) requireReviewable(resultIndex int) {
+	ctx, claimID, denial := c.t.Context(), c.results[resultIndex].Decision.ClaimID, record.ReviewAnswer{Verdict: claim.Deny}
+	blind, err := c.client.GetBlindClaim(ctx, claimID)
+	require.NoError(c.t, err)
+	require.Equal(c.t, testcluster.NewClaim(resultIndex).Narrative, blind.Claim.Narrative)
+	_, err = c.client.SubmitReview(ctx, claimID, denial)
+	require.NoError(c.t, err)
+	families, err := c.client.CompareFamilies(ctx, claimID, denial)
+	require.NoError(c.t, err)
+	require.Len(c.t, families, len(c.Nodes))
+	timeline, err := c.client.GetTimeline(ctx, claimID, 0)
+	require.NoError(c.t, err)
+	require.NotNil(c.t, timeline.Reported)
+}
+
 // flipParts changes one bit in every 64 bytes of the parts in a bucket. A second call reverts that.
 func (c *evictingCluster) flipParts(bucketIndex int) {
 	paths, err := filepath.Glob(filepath.Join(c.directories[bucketIndex], "committee-0/evidence/000/*"))
@@ -216,6 +232,7 @@ func TestNodesEvictOnlyWhatBothBucketsHoldIntact(t *testing.T) {
 	page, err := c.client.ReadExport(t.Context(), client.ExportRequest{Claims: true}, "")
 	require.NoError(t, err)
 	require.Equal(t, testcluster.NewClaim(0).Narrative, page.Lines[2].Audit.Claim.Narrative)
+	c.requireReviewable(0)
 
 	// An empty node gets no evicted entry from its peers, and must not wait for one.
 	c.StopNode(3)
