@@ -57,3 +57,9 @@ The audit log has a time for each entry, but it is not certified, and nodes evic
 Tokens in the decision would miss the ballots that follow a conclusive tally, so the ledger sums every counted ballot and logs the sums once a minute.
 They travel in the vote's `context`. A new field of the vote would have changed earlier rules: an old decoder skips it with any wire type, and a new one would refuse the vote.
 A restore from the archive first counted one minute twice, from the snapshot and from the kept record.
+
+## Amendments and dollars
+
+The first version summed the errors of all wrong commits. A payout is the total of its history, so an original and an amendment that were both $1,500 too high counted as $3,000, and an error that an amendment had corrected
+still counted. The dollars now omit a commit that the next commit has replaced, and the rate keeps it. Omitting every superseded commit was rejected: a review leads to an overturn, which would then remove just the errors
+that were found. Remembering each history's last commit raised the index from 143 to 152 bytes a claim. The figure of a past period can fall when an amendment arrives, because the error moves to the amendment's period.

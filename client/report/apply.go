@@ -33,12 +33,23 @@ const (
 	minuteCounterCount
 )
 
+// The counters of a history. The last two are 0 unless a commit has set the total.
+const (
+	totalCentsCounter = iota
+	commitMillisecondsCounter
+	// commitEndCounter is 1 more than the log index of the commit.
+	commitEndCounter
+	historyCounterCount
+)
+
 // pageWriter turns one page of the feed into one batch.
 type pageWriter struct {
 	source Source
 	batch  *pebble.Batch
 	// increments holds, by key, what the page adds to each row of counters.
 	increments map[string]counters
+	// effectiveCommit is the commit that the current record has put into effect, or nil.
+	effectiveCommit *rowID
 }
 
 // applyPage stores the rows of page together with its cursor, and returns the time of its last record.
@@ -91,7 +102,7 @@ func (w *pageWriter) getMinuteIncrements(instant time.Time) counters {
 
 func (w *pageWriter) applyRecord(entry record.Entry, certificate *verify.Certificate) error {
 	var err error
-	switch {
+	switch w.effectiveCommit = nil; {
 	case entry.Decision != nil:
 		err = w.applyDecision(entry.Decision, certificate)
 	case entry.Finalization != nil:
@@ -116,7 +127,7 @@ func (w *pageWriter) applyTotal(entry record.Entry) error {
 		return nil
 	}
 	claimID, sequence, _ := entry.GetHistoryPosition()
-	key, previous := append([]byte{prefixTotal}, claim.GetOriginalID(claimID)...), make(counters, 1)
+	key, previous := append([]byte{prefixTotal}, claim.GetOriginalID(claimID)...), make(counters, historyCounterCount)
 	if sequence > 1 {
 		stored, err := readValue(w.batch, key)
 		if err != nil {
@@ -124,18 +135,28 @@ func (w *pageWriter) applyTotal(entry record.Entry) error {
 		}
 		previous.addEncoded(stored)
 	}
-	switch change, sums := cents-previous[0], w.getMinuteIncrements(entry.GetTime()); {
-	case change == 0:
-		return nil
+	switch change, sums := cents-previous[totalCentsCounter], w.getMinuteIncrements(entry.GetTime()); {
 	case change > 0:
 		sums[increaseCounter]++
 		sums[increaseCentsCounter] += change
-	default:
+	case change < 0:
 		sums[decreaseCounter]++
 		sums[decreaseCentsCounter] -= change
 	}
-	w.setRow(key, counters{cents}.encode())
-	return nil
+	if w.effectiveCommit == nil {
+		w.setRow(key, counters{cents, 0, 0}.encode())
+		return nil
+	}
+	w.setRow(key, counters{cents, int64(w.effectiveCommit.getMilliseconds()), int64(w.effectiveCommit.getLogIndex() + 1)}.encode())
+	if previous[commitEndCounter] == 0 {
+		return nil
+	}
+	replaced, err := readClaimRow(w.batch, newRowID(w.source.FindCommittee(claimID), uint64(previous[commitMillisecondsCounter]), uint64(previous[commitEndCounter]-1)))
+	if err != nil {
+		return err
+	}
+	replaced.IsReplaced = true
+	return w.writeClaimRow(replaced)
 }
 
 func buildOpenKey(claimID string, sequence uint64) []byte {
@@ -170,7 +191,7 @@ func (w *pageWriter) applyAnswer(row *claimRow, effective *claim.Decision, insta
 		id := row.getID()
 		w.setRow(buildKey(prefixDraw, id.getMilliseconds()/dayMilliseconds, uint64(row.Draw)), id[:])
 		w.getMinuteIncrements(row.Time)[commitCounter]++
-		row.EffectTime, row.Draw = instant, 0
+		row.EffectTime, row.Draw, w.effectiveCommit = instant, 0, &id
 	}
 	return hasTakenEffect
 }

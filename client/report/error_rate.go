@@ -38,7 +38,8 @@ type ErrorEstimate struct {
 	WrongCount    int `json:"wrong"`
 	SkippedCount  int `json:"skipped"`
 	UnusedCount   int `json:"unused"`
-	// Rate is the fraction of wrong commits. The next two are the sums by which those are above and below their reviews.
+	// Rate is the fraction of wrong commits. The next two are the sums by which those are above and below their reviews,
+	// without the commits whose totals a later commit has replaced.
 	Rate           Interval `json:"rate"`
 	OverpaidCents  Interval `json:"overpaid_cents"`
 	UnderpaidCents Interval `json:"underpaid_cents"`
@@ -143,7 +144,9 @@ func estimateGroup(group *counterGroup, sample []*claimRow, answers [][]client.F
 	var skipped []observation
 	reviewedByFamily := map[string][]observation{"": nil}
 	for index, row := range sample {
-		committed := observation{payoutCents: *row.PayoutCents, claimedCents: row.ClaimedCents, reviewCents: row.ReviewAnswer.PayoutCents, isWrong: row.Review == ReviewDiffers}
+		committed := observation{
+			payoutCents: *row.PayoutCents, claimedCents: row.ClaimedCents, isReplaced: row.IsReplaced, reviewCents: row.ReviewAnswer.PayoutCents, isWrong: row.Review == ReviewDiffers,
+		}
 		if row.Review == "" {
 			skipped = append(skipped, committed)
 			continue

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/internal/concurrency/delay"
@@ -23,6 +24,8 @@ const (
 	// catchUpTimeout is how long a query waits for the index to reach the end of the log.
 	catchUpTimeout = 8 * time.Second
 	closeTimeout   = 3 * time.Second
+	// minAvailableBytes covers the flushes and compactions in progress, and leaves room for a gateway's checkpoints and access log.
+	minAvailableBytes = 256 << 20
 )
 
 // Source is the part of *client.Client that an Index uses.
@@ -37,9 +40,10 @@ type Source interface {
 
 // Index follows the log of a cluster in the background. It is safe for concurrent use.
 type Index struct {
-	source    Source
-	directory string
-	logger    *slog.Logger
+	source       Source
+	directory    string
+	logger       *slog.Logger
+	getDiskUsage func(path string) (vfs.DiskUsage, error)
 	// lifetime ends at Close, or when the database has failed.
 	lifetime    context.Context
 	endLifetime context.CancelCauseFunc
@@ -75,7 +79,11 @@ type view struct {
 // Open starts an index in directory, which it creates. Several indexes may share a directory. It does not
 // wait for the disk or the nodes; the queries report their failures. logger may be nil.
 func Open(directory string, source Source, logger *slog.Logger) *Index {
-	x := &Index{source: source, directory: directory, logger: cmp.Or(logger, slog.Default()), catchUps: make(chan catchUp), stopped: make(chan struct{})}
+	return startIndex(directory, source, cmp.Or(logger, slog.Default()), vfs.Default.GetDiskUsage)
+}
+
+func startIndex(directory string, source Source, logger *slog.Logger, getDiskUsage func(string) (vfs.DiskUsage, error)) *Index {
+	x := &Index{source: source, directory: directory, logger: logger, getDiskUsage: getDiskUsage, catchUps: make(chan catchUp), stopped: make(chan struct{})}
 	x.lifetime, x.endLifetime = context.WithCancelCause(context.Background())
 	go x.runWriter()
 	return x
@@ -163,6 +171,11 @@ func answerCatchUps(waiting []catchUp, opened *store, err error) (remaining []ca
 
 // indexPage applies the next page of the feed, which also proves that the log still holds the indexed records.
 func (x *Index) indexPage(opened *store) (recordCount int, err error) {
+	if usage, err := x.getDiskUsage(x.directory); err != nil {
+		return 0, newUnavailableError("cannot read the free space of the report index: %w", err)
+	} else if usage.AvailBytes < minAvailableBytes {
+		return 0, newUnavailableError("the report index is paused until %d MiB are available on its disk", minAvailableBytes>>20)
+	}
 	page, err := x.source.ReadFeed(x.lifetime, opened.cursor, feedPageSize)
 	if errors.Is(err, client.ErrInvalidCursor) {
 		x.logger.Warn("rebuilding the report index, because the log lacks some of its records", "error", err)

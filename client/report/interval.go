@@ -21,8 +21,10 @@ type Interval struct {
 // observation is one sampled answer. The last two fields are zero if it has no review.
 type observation struct {
 	payoutCents, claimedCents int64
-	reviewCents               int64
-	isWrong                   bool
+	// isReplaced means that a later commit has set the whole total again, so any error in dollars is that commit's.
+	isReplaced  bool
+	reviewCents int64
+	isWrong     bool
 }
 
 // estimateErrors extrapolates a sample to commitCount commits. The lower bounds assume that every skipped commit is
@@ -88,6 +90,9 @@ func estimateSum(reviewed, skipped []observation, commitCount int64, measure fun
 	var observed, exposure weightedCount
 	var largestCents float64
 	for _, sampled := range reviewed {
+		if sampled.isReplaced {
+			continue
+		}
 		actual, possible := measure(sampled)
 		if exposure.addEvent(float64(max(0, possible))); sampled.isWrong && actual > 0 {
 			observed.addEvent(float64(actual))
@@ -96,8 +101,9 @@ func estimateSum(reviewed, skipped []observation, commitCount int64, measure fun
 	}
 	worst := observed
 	for _, sampled := range skipped {
-		_, possible := measure(sampled)
-		worst.addEvent(float64(max(0, possible)))
+		if _, possible := measure(sampled); !sampled.isReplaced {
+			worst.addEvent(float64(max(0, possible)))
+		}
 	}
 	if exposure.sum > 0 {
 		largestCents = max(largestCents, exposure.sumOfSquares/exposure.sum)

@@ -77,6 +77,8 @@ type claimRow struct {
 	// Draw is kept only until the commit takes effect.
 	Draw         record.Draw         `json:"draw,omitzero"`
 	ReviewAnswer record.ReviewAnswer `json:"review_answer,omitzero"`
+	// IsReplaced means that the next record to set the total of the history was another commit.
+	IsReplaced bool `json:"replaced,omitzero"`
 }
 
 // rowID is a committee, a time in Unix milliseconds and a log index. Those of one committee sort in log order.

@@ -25,7 +25,7 @@ const (
 	prefixFilter = 'f'
 	// prefixClaim, rowID: the JSON of a claimRow.
 	prefixClaim = 'r'
-	// prefixTotal, original claim ID: the counter of the cents that the history is owed.
+	// prefixTotal, original claim ID: the counters of the history.
 	prefixTotal = 'h'
 	// prefixOpen, original claim ID, 0, sequence: the rowID of a decision that has not taken effect.
 	prefixOpen = 'o'
@@ -40,7 +40,7 @@ const (
 )
 
 // formatVersion must rise with each change of the rows. An index of another version is rebuilt.
-const formatVersion = 1
+const formatVersion = 2
 
 // maxStoreCount bounds the indexes that share one directory.
 const maxStoreCount = 16

@@ -89,17 +89,21 @@ func TestReportsReviewsAndTimelines(t *testing.T) {
 		require.Equal(t, claimID == "B", event.Record.Review.Agrees)
 	}
 	f.requireProblem(f.sendRequest(http.MethodPost, "/v1/claims/B/review", `{"verdict":"approve","payout_cents":1}`), http.StatusConflict, client.CodeAlreadyReviewed)
+	requireErrors := func(reviewedCount, overpaidCents float64) {
+		estimates, err := f.api.EstimateErrors(t.Context(), nil)
+		require.NoError(t, err)
+		require.NotEmpty(t, estimates.Estimates[1].Family)
+		for _, estimate := range estimates.Estimates[:2] {
+			require.Equal(t, []float64{reviewedCount, 1, overpaidCents}, []float64{float64(estimate.ReviewedCount), float64(estimate.WrongCount), *estimate.OverpaidCents.Estimate})
+		}
+	}
+	requireErrors(2, 5000)
 	require.Empty(t, f.decideClaim(newClaim("001~1", 1, payNarrativePrefix+"6000")).Decision.Hold)
 	require.Equal(t, []string{"001"}, f.listClaimIDs("review=differs"))
 
 	_, err = reviewer.SubmitReview(t.Context(), "001~1", record.ReviewAnswer{Verdict: claim.Approve, PayoutCents: 6000})
 	require.NoError(t, err)
-	estimates, err := f.api.EstimateErrors(t.Context(), nil)
-	require.NoError(t, err)
-	require.NotEmpty(t, estimates.Estimates[1].Family)
-	for _, estimate := range estimates.Estimates[:2] {
-		require.Equal(t, []float64{3, 1, 5000}, []float64{float64(estimate.ReviewedCount), float64(estimate.WrongCount), *estimate.OverpaidCents.Estimate})
-	}
+	requireErrors(3, 0) // The amendment has replaced the wrong total by a right one.
 	payments, err := f.api.SumPayments(t.Context(), url.Values{"by": {"month"}})
 	require.NoError(t, err)
 	require.Equal(t, report.PaymentReport{Simulated: true, Periods: []report.PaymentSum{
