@@ -219,7 +219,8 @@ func (c *fakeCommittee) readRanges(knownEpoch uint32, count uint64, firstIndexes
 func (n *fakeNode) GetStatus(context.Context, *wire.StatusRequest) (*wire.StatusResponse, error) {
 	n.committee.mutex.Lock()
 	defer n.committee.mutex.Unlock()
-	return &wire.StatusResponse{Status: mustGet(json.Marshal(n.committee.ledger.GetStatus()))}, nil
+	state := n.committee.ledger
+	return &wire.StatusResponse{Status: mustGet(json.Marshal(state.GetStatus())), MembershipEpoch: state.GetMembership().MembershipEpoch}, nil
 }
 
 func (n *fakeNode) GetAudit(_ context.Context, request *wire.AuditRequest) (*wire.AuditResponse, error) {

@@ -83,3 +83,15 @@ func TestReceiptsFromALaterMembershipEpochWaitForItsCertificate(t *testing.T) {
 		require.NoError(t, pending.WaitAdmitted())
 	})
 }
+
+func TestRetryTakesNoRemovalForAWaiverOfDissent(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		c := f.newClient(clientKey, Options{})
+		f.decideWithBallots(f.ctx, c, "A", "aaaaadd")
+		f.removeLastReplica(c)
+		require.Equal(t, map[string]RetryStatus{"A": RetryDisputed}, retryAllAborts(f.ctx, c, func() {}))
+		mustGet(f.newClient(adminKey, Options{}).Administer(f.ctx, 0, record.AdminCommand{Action: record.ActionAddDissentWaiver, Replica: replicaCount - 1}))
+		require.Equal(t, map[string]RetryStatus{"A": RetrySubmitted}, retryAllAborts(f.ctx, c, func() {}))
+	})
+}

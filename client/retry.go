@@ -217,7 +217,8 @@ func (c *Client) submitRetry(ctx context.Context, next *nextAttempt) (RetryStatu
 
 // retryFilter selects the aborts of one committee whose next attempt can take effect without a person.
 type retryFilter struct {
-	rule             *decision.Rule
+	// rulesByEpoch holds the rule of each epoch, by which the aborts of that epoch are judged.
+	rulesByEpoch     []*decision.Rule
 	policyDigest     claim.Digest
 	waivedDissenters replicaset.Set
 }
@@ -232,10 +233,20 @@ func (c *Client) readRetryFilter(ctx context.Context, committee *quorumclient.Co
 	}
 	filter := &retryFilter{policyDigest: status.PolicyDigest}
 	for _, replica := range status.Replicas {
-		filter.waivedDissenters.SetMember(replica.Index, replica.Waiver == claim.WaivedWithDissent || replica.Standing == record.Excluded || !replica.IsVoter())
+		filter.waivedDissenters.SetMember(replica.Index, replica.Waiver == claim.WaivedWithDissent || replica.Standing == record.Excluded)
 	}
-	filter.rule, err = decision.NewRule(committee.GetMembership().GetFamilyIndexes())
-	return filter, err
+	memberships, err := c.ListMemberships(ctx, committee.Index, status.Epoch)
+	if err != nil {
+		return nil, err
+	}
+	for _, membership := range memberships {
+		rule, err := decision.NewRule(membership.GetFamilyIndexes())
+		if err != nil {
+			return nil, err
+		}
+		filter.rulesByEpoch = append(filter.rulesByEpoch, rule)
+	}
+	return filter, nil
 }
 
 // findObstacle returns the empty string if decided, the newest decision of its history, should be retried.
@@ -248,15 +259,18 @@ func (f *retryFilter) findObstacle(decided *claim.Decision) RetryStatus {
 		return RetryPredatesMigration
 	case decided.Attempt == claim.MaxAttempt:
 		return RetryAttemptLimit
+	case int(decided.MembershipEpoch) >= len(f.rulesByEpoch):
+		// The abort is newer than the filter, and so than the scan of the queue.
+		return RetrySuperseded
 	case record.Entry{Decision: decided}.HasUnrecordedDissent(), !hasBallots && decided.IsDisagreement(),
-		hasBallots && !f.rule.CanRetryCloseDissent(decided, f.waivedDissenters):
+		hasBallots && !f.rulesByEpoch[decided.MembershipEpoch].CanRetryCloseDissent(decided, f.waivedDissenters):
 		return RetryDisputed
 	case hasBallots && decided.PolicyDigest != f.policyDigest:
 		return RetryPolicyChanged
 	}
 	// Before rules version 5, a replica abstained when its endpoint failed.
 	lacksBallots := decided.Explanation.Missing > 0 || !decided.SupportsFinalization() && decided.Explanation.Abstentions > 0
-	if hasWaivedDissent := hasBallots && !f.rule.CanRetryCloseDissent(decided, 0); !lacksBallots && !hasWaivedDissent {
+	if hasWaivedDissent := hasBallots && !f.rulesByEpoch[decided.MembershipEpoch].CanRetryCloseDissent(decided, 0); !lacksBallots && !hasWaivedDissent {
 		return RetryAbstained
 	}
 	return ""

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"regexp"
 	"slices"
+	"strconv"
 )
 
 // The values of Change.Action.
@@ -67,8 +69,8 @@ func (m *Membership) applyChange(replicas []Replica, change Change) ([]Replica, 
 		return nil, errors.New("the change has a member that its action does not allow")
 	case setsFamily && !familyPattern.MatchString(change.Family):
 		return nil, errors.New("family must be 1 to 64 letters, digits, spaces or the characters ._/:+-, and begin with a letter or a digit")
-	case change.Temperature != nil && *change.Temperature < 0:
-		return nil, errors.New("temperature is negative")
+	case change.Temperature != nil && (*change.Temperature < 0 || math.IsNaN(*change.Temperature) || math.IsInf(*change.Temperature, 0)):
+		return nil, errors.New("temperature is negative or not finite")
 	case isAddition:
 		return appendLearner(replicas, change)
 	}
@@ -94,14 +96,15 @@ func (m *Membership) applyChange(replicas []Replica, change Change) ([]Replica, 
 
 func appendLearner(replicas []Replica, change Change) ([]Replica, error) {
 	host, port, addressErr := net.SplitHostPort(change.Address)
+	portNumber, portErr := strconv.ParseUint(port, 10, 16)
 	_, keyErr := ParseVerifierKey(change.VerifierKey)
 	switch {
 	case len(replicas) == MaxReplicaCount:
 		return nil, fmt.Errorf("all %d replica indexes have been used; give an existing replica a new key and family instead", MaxReplicaCount)
 	case change.Replica != len(replicas):
 		return nil, fmt.Errorf("the next unused index is %d", len(replicas))
-	case addressErr != nil || host == "" || port == "":
-		return nil, errors.New("address is not HOST:PORT")
+	case addressErr != nil || host == "" || portErr != nil || portNumber == 0:
+		return nil, errors.New("address is not HOST:PORT with a port from 1 to 65535")
 	case keyErr != nil:
 		return nil, errors.New("verifier_key is malformed")
 	}

@@ -16,6 +16,10 @@ Pinning the membership at the admission was rejected. A swap of three replicas w
 A tally follows the membership until its decision, and keeps that one for its finalization. The switch follows the last decision of its commit, because
 the certificate of that commit proves only the old membership.
 
+A retry was first judged together with its abort under the retry's membership. `set-family` or a removal thus erased a certified contest and paid the claim, without a waiver.
+Each answer of an abort now keeps its family. A removal also dropped the replica's waiver of dissent, so that the claims which removed liars held could only be resolved one by one.
+That waiver now outlasts the removal.
+
 One epoch removes at most n−2f−1 voters. The quorum that certifies it then includes an honest voter that stays, and serves the last commits of the old epoch.
 
 ## Reads

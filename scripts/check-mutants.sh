@@ -176,7 +176,7 @@ expect_failure retry-erases-dissent ./internal/core/ledger TestHoldsOfAHistory
 replace_text record/history.go ' && decided.Ballots == nil' ''
 expect_failure retry-erases-too-few-answers ./internal/core/ledger TestHoldsOfAHistory
 
-replace_text internal/core/ledger/commit_review.go 'closable = append(closable, earlier.Ballots)' ''
+replace_text internal/core/ledger/commit_review.go 'closable = append(closable, earlier)' ''
 expect_failure retry-ignores-aborted-ballots ./internal/core/ledger TestHoldsOfAHistory
 
 replace_text internal/core/ledger/hold.go 't.facts.Attempt > 1' 'false'

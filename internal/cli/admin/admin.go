@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -150,22 +151,29 @@ func (s *Session) applyToAll(ctx context.Context, command record.AdminCommand) (
 
 // applyCommand calls issueCommand unless command is unsafe or has already taken effect.
 func (s *Session) applyCommand(ctx context.Context, committee int, command record.AdminCommand) (Outcome, error) {
-	if _, isNeeded, err := s.checkCommand(ctx, committee, command); !isNeeded {
+	status, isNeeded, err := s.checkCommand(ctx, committee, command)
+	if !isNeeded {
 		return Outcome{Committee: committee}, err
+	}
+	if command.Action == record.ActionChangeMembership {
+		command.Sequence = status.AdminSequence + 1
 	}
 	return s.issueCommand(ctx, committee, command)
 }
 
-// issueCommand executes command, or only signs it if other admins must approve it too.
+// issueCommand executes command, or only signs it if other admins must approve it too. If command has a
+// sequence number, it executes only with that one. That protects the checks which the ledger cannot repeat.
 func (s *Session) issueCommand(ctx context.Context, committee int, command record.AdminCommand) (outcome Outcome, err error) {
 	outcome.Committee = committee
-	if s.isProposing {
-		var approved client.ApprovedCommand
-		if approved, err = s.proposeCommand(ctx, committee, command); err == nil {
-			s.proposed, outcome.IsProposed = append(s.proposed, approved), true
-		}
-	} else {
-		outcome.Event, err = s.client.Administer(ctx, committee, command)
+	approved, err := s.proposeCommand(ctx, committee, command)
+	switch {
+	case err != nil:
+	case s.isProposing:
+		s.proposed, outcome.IsProposed = append(s.proposed, approved), true
+	case command.Sequence != 0 && command.Sequence != approved.Command.Sequence:
+		err = errors.New("another command was executed after the checks of this one, which has therefore changed nothing")
+	default:
+		outcome.Event, err = s.client.ExecuteApproved(ctx, approved)
 	}
 	err = s.reconcileFailure(ctx, &outcome, command, err)
 	return outcome, err

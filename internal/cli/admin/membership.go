@@ -55,6 +55,12 @@ func (s *Session) checkAddition(ctx context.Context, status record.Status, chang
 	if change.Replica < len(status.Replicas) {
 		return nil
 	}
+	// The ledger cannot check this, because the addresses in cluster.json may differ between nodes.
+	for _, replica := range status.Replicas {
+		if replica.Role != cluster.Removed && replica.Address == change.Address {
+			return fmt.Errorf("address %s is that of replica %d; name another one, or remove that replica first", change.Address, replica.Index)
+		}
+	}
 	key := node.PublicKey
 	if key == nil {
 		key, _, _ = ed25519.GenerateKey(nil)
@@ -140,7 +146,7 @@ func (s *Session) planChanges(ctx context.Context, status record.Status, changes
 	}
 	var waived []int
 	for _, replica := range status.Replicas {
-		if replica.Waiver != "" && next.GetVoters().Contains(replica.Index) {
+		if replica.Waiver == claim.WaivedWithDissent || replica.Waiver != "" && next.GetVoters().Contains(replica.Index) {
 			waived = append(waived, replica.Index)
 		}
 	}

@@ -2,12 +2,15 @@ package admin_test
 
 import (
 	"bytes"
+	"log/slog"
+	"math"
 	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/go-json-experiment/json"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/checker"
@@ -148,5 +151,44 @@ func TestRemovalNeedsEnoughShardsAndARunningQuorum(t *testing.T) {
 	f.StopNode(8)
 	require.Eventually(t, func() bool { return f.getStatus().FaultBudget.Remaining == 0 }, testTimeout, 50*time.Millisecond)
 	f.requireRefusal("only replicas [6 9 11 12] are running and not excluded, and the new quorum is 5", newRemoval(3))
+	f.finishLoad()
+}
+
+func TestChangeIsVoidIfAnotherCommandFollowsItsChecks(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	f := newFixture(t, testcluster.Options{NodeCount: 13})
+	otherSession, err := admin.Open(deployment.GetAdminDirectory(f.Directory), slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	defer otherSession.Close()
+	// The plan is reported after the last check, and before the command is signed.
+	f.session.SetPlanReporter(func(display.MembershipEffect) error {
+		f.ChangeMembership(otherSession, newRemoval(0))
+		return nil
+	})
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		assert.NoError(t, otherSession.PlanMembershipChange(f.ctx, 0, []cluster.Change{newRemoval(4)}))
+	}, testTimeout, 50*time.Millisecond)
+	f.requireRefusal("another command was executed after the checks", newRemoval(4))
+	require.True(t, f.getStatus().Replicas[4].IsVoter())
+	f.finishLoad()
+}
+
+func TestInvalidLearnerUsesNoIndex(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	f := newFixture(t, testcluster.Options{})
+	for expectedMessage, learner := range map[string]struct {
+		address     string
+		temperature float64
+	}{
+		"is that of replica 1":   {f.Config.Committees[0].Replicas[1].Address, 0},
+		"a port from 1 to 65535": {"127.0.0.1:99999", 0},
+		"not finite":             {"127.0.0.1:1", math.NaN()},
+	} {
+		directory := filepath.Join(t.TempDir(), "node")
+		_, _, err := f.session.AddReplica(f.ctx, admin.Replacement{OutputDirectory: directory, Address: learner.address}, "e", learner.temperature)
+		require.ErrorContains(t, err, expectedMessage)
+		require.NoDirExists(t, directory)
+	}
+	require.Len(t, f.getStatus().Replicas, 4)
 	f.finishLoad()
 }

@@ -83,6 +83,7 @@ func (s *Session) ReplaceReplica(ctx context.Context, replacement Replacement) (
 		if err := s.checkChange(ctx, command, status); err != nil {
 			return nil, err
 		}
+		command.Sequence = status.AdminSequence + 1
 		if outcome, err = s.issueCommand(ctx, replacement.Committee, command); err != nil {
 			return nil, fmt.Errorf("%w; keep %s and repeat the command", err, replacement.OutputDirectory)
 		}

@@ -46,8 +46,11 @@ func checkWaivers(status record.Status, action string, replicas []int) error {
 		if err := checkReplicaIndex(status, replica); err != nil {
 			return err
 		}
-		if role := status.Replicas[replica].Role; role != cluster.Voter {
-			return fmt.Errorf("replica %d has the role %s, and no payment waits for its ballots", replica, role)
+		switch role := status.Replicas[replica].Role; {
+		case role == cluster.Learner:
+			return fmt.Errorf("replica %d is a learner, and no payment waits for its ballots", replica)
+		case role == cluster.Removed && action == record.ActionAddWaiver:
+			return fmt.Errorf("replica %d has been removed, and no payment waits for its ballots; pass --dissent to waive the contests that it has cast", replica)
 		}
 	}
 	if !(claim.Decision{RulesVersion: status.RulesVersion}).SupportsFinalization() {

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/record"
 )
 
@@ -58,7 +59,10 @@ func addWaitingRows(table io.Writer, status *record.Status) {
 func addWaiverRows(table io.Writer, status *record.Status) {
 	var holding, returned []int
 	for _, replica := range status.Replicas {
-		if replica.IsMarked() {
+		if replica.Role == cluster.Removed && replica.Held.Count > 0 && replica.Waiver == "" {
+			fmt.Fprintf(table, "removed\tthe earlier contests of replica %d hold %s; if they are wrong: %s\n",
+				replica.Index, formatTotal(replica.Held), suggestWaiver(status, []int{replica.Index}, " --dissent"))
+		} else if replica.IsMarked() {
 			fmt.Fprintf(table, "marked\treplica %d holds %s; adjusters have upheld %d of its %d resolved contests\n",
 				replica.Index, formatTotal(replica.Held), replica.UpheldContestCount, replica.ResolvedContestCount)
 			if replica.Held.Count > 0 && replica.Waiver != claim.WaivedWithDissent {

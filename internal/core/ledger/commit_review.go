@@ -17,9 +17,9 @@ import (
 func (l *Ledger) reviewCommit(decided *claim.Decision, input decision.Input, policy *checker.Policy, prior priorHistory) decision.Review {
 	rule := l.rulesByEpoch[decided.MembershipEpoch]
 	review := rule.ReviewCommit(decided, input, policy)
-	if prior.closableBallots != nil {
+	if prior.closableAborts != nil {
 		// An approval without an amount needs a person in any case.
-		prior.HasOpenDissent = !review.IsConfirmed || !rule.ReviewRetry(&review, prior.closableBallots, input, policy)
+		prior.HasOpenDissent = !review.IsConfirmed || !rule.ReviewRetry(&review, l.buildRepeatedAborts(prior.closableAborts, decided.MembershipEpoch), input, policy)
 	}
 	effective := *decided
 	if review.IsComplete {
@@ -76,17 +76,17 @@ func (l *Ledger) readPredecessors(decided *claim.Decision, repeatedAttempts int,
 	}
 	if history.QueueCause != "" {
 		var isLasting bool
-		if prior.closableBallots, isLasting, err = l.readDissent(decided, repeatedAttempts, history); isLasting {
-			prior.closableBallots = nil
+		if prior.closableAborts, isLasting, err = l.readDissent(decided, repeatedAttempts, history); isLasting {
+			prior.closableAborts = nil
 		}
-		prior.HasOpenDissent = isLasting || prior.closableBallots != nil
+		prior.HasOpenDissent = isLasting || prior.closableAborts != nil
 	}
 	return prior, err
 }
 
-// readDissent searches the records before decided, back to the previous commit or resolution. It returns the ballots
-// of the aborts that decided repeats, and whether there is other dissent, which only a person can close.
-func (l *Ledger) readDissent(decided *claim.Decision, repeatedAttempts int, history *wire.ClaimRow) (closable []*claim.Ballots, isLasting bool, err error) {
+// readDissent searches the records before decided, back to the previous commit or resolution. It returns the
+// aborts with Ballots that decided repeats, and whether there is other dissent, which only a person can close.
+func (l *Ledger) readDissent(decided *claim.Decision, repeatedAttempts int, history *wire.ClaimRow) (closable []*claim.Decision, isLasting bool, err error) {
 	hasQueuedFinalization := false
 	for sequence := decided.Sequence - 1; sequence > 0; sequence-- {
 		entry, err := l.readHistoryEntry(claim.GetOriginalID(decided.ClaimID), sequence)
@@ -109,7 +109,7 @@ func (l *Ledger) readDissent(decided *claim.Decision, repeatedAttempts int, hist
 		if entry.HasUnrecordedDissent() || earlier.Ballots == nil && earlier.IsDisagreement() || earlier.Ballots != nil && !isRepeated {
 			return nil, true, nil
 		} else if earlier.Ballots != nil {
-			closable = append(closable, earlier.Ballots)
+			closable = append(closable, earlier)
 		}
 		// The abort's own search holds unless an open commit precedes it.
 		isSearchCurrent := earlier.RulesVersion >= record.UnrecordedDissentRulesVersion && (history.FirstOpenSequence == 0 || sequence < history.FirstOpenSequence)

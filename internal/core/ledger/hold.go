@@ -13,8 +13,8 @@ import (
 type priorHistory struct {
 	record.HistoryState
 	recordCount uint64
-	// closableBallots holds the ballots of the aborts behind the open dissent, unless the decision cannot close it.
-	closableBallots []*claim.Ballots
+	// closableAborts holds the aborts with Ballots behind the open dissent, unless the decision cannot close it.
+	closableAborts []*claim.Decision
 	// These are set from rules version 5. repeatedAttempts is claim.Ballots.RepeatedAttempts.
 	hasWaitingCommit bool
 	queueCause       string
@@ -48,9 +48,9 @@ func (l *Ledger) readPriorHistory(open *tally) (prior priorHistory, err error) {
 		prior.HasOpenDissent, isDissentKnown = entry.GetOpenDissent()
 	}
 	if prior.HasOpenDissent && claim.Outcome(open.Pending.Outcome) != claim.Abort {
-		prior.closableBallots, err = l.readClosableBallots(open, history.DecidedCount)
+		prior.closableAborts, err = l.readClosableAborts(open, history.DecidedCount)
 	}
-	if err == nil && history.QueueCause != "" && open.RulesVersion >= record.UnrecordedDissentRulesVersion && (!prior.HasOpenDissent || prior.closableBallots != nil) {
+	if err == nil && history.QueueCause != "" && open.RulesVersion >= record.UnrecordedDissentRulesVersion && (!prior.HasOpenDissent || prior.closableAborts != nil) {
 		prior.HasUnrecordedDissent, err = l.readUnrecordedDissent(open.getOriginalID(), history.DecidedCount)
 		prior.HasOpenDissent = prior.HasOpenDissent || prior.HasUnrecordedDissent
 	}
@@ -71,9 +71,9 @@ func (l *Ledger) readUnrecordedDissent(originalID string, newestSequence uint64)
 	return false, nil
 }
 
-// readClosableBallots returns nil unless all records from the opening of the dissent to newestSequence are
+// readClosableAborts returns nil unless all records from the opening of the dissent to newestSequence are
 // earlier attempts of open, with the same claim and policy. Only then do their ballots answer the same question.
-func (l *Ledger) readClosableBallots(open *tally, newestSequence uint64) (ballots []*claim.Ballots, err error) {
+func (l *Ledger) readClosableAborts(open *tally, newestSequence uint64) (aborts []*claim.Decision, err error) {
 	for facts, sequence := open.facts, newestSequence; facts.Attempt > 1; sequence-- {
 		facts.Attempt--
 		entry, err := l.readHistoryEntry(open.getOriginalID(), sequence)
@@ -83,10 +83,10 @@ func (l *Ledger) readClosableBallots(open *tally, newestSequence uint64) (ballot
 			return nil, err
 		}
 		if earlier.Ballots != nil {
-			ballots = append(ballots, earlier.Ballots)
+			aborts = append(aborts, earlier)
 		}
 		if !earlier.FollowsDissent && earlier.SupportsHolds() {
-			return ballots, nil
+			return aborts, nil
 		}
 	}
 	return nil, nil
@@ -101,9 +101,9 @@ func (l *Ledger) applyHoldRules(decided *claim.Decision, open *tally, input deci
 		l.applyReview(decided, open, input, prior)
 		return
 	}
-	if prior.closableBallots != nil {
-		prior.HasOpenDissent = slices.ContainsFunc(prior.closableBallots, func(earlier *claim.Ballots) bool {
-			return !l.getLegacyRule(open).ConfirmsCommit(earlier, input, open.policy, &open.facts)
+	if prior.closableAborts != nil {
+		prior.HasOpenDissent = slices.ContainsFunc(prior.closableAborts, func(earlier *claim.Decision) bool {
+			return !l.getLegacyRule(open).ConfirmsCommit(earlier.Ballots, input, open.policy, &open.facts)
 		})
 	}
 	decided.Hold = prior.FindHold(decided)

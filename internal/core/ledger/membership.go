@@ -32,11 +32,17 @@ func (e *execution) changeMembership(command *record.AdminCommand) error {
 	if _, err := decision.NewRule(next.GetFamilyIndexes()); err != nil {
 		return err
 	}
-	if count := (replicaset.Set(e.state.WaivedMask) & next.GetVoters()).Count(); count > next.GetFaultLimit() {
-		return fmt.Errorf("%d voters have a waiver, and the new fault limit is %d; remove a waiver first", count, next.GetFaultLimit())
+	if count := e.selectKeptWaivers(next).Count(); count > next.GetFaultLimit() {
+		return fmt.Errorf("%d replicas have a waiver, and the new fault limit is %d; remove a waiver first", count, next.GetFaultLimit())
 	}
 	e.nextMembership = next
 	return nil
+}
+
+// selectKeptWaivers returns the replicas that have a waiver in next. A removal waives the missing ballots of a replica,
+// but not the contests that it has cast, so a waiver of those remains.
+func (l *Ledger) selectKeptWaivers(next *cluster.Membership) replicaset.Set {
+	return replicaset.Set(l.state.WaivedMask)&next.GetVoters() | replicaset.Set(l.state.DissentWaivedMask)
 }
 
 func (e *execution) isMembershipChanging() bool {
@@ -79,8 +85,7 @@ func (e *execution) adoptMembership() error {
 	e.restartRounds()
 	e.calibration = e.calibration.AdaptTo(next)
 	e.setMembership(next, rulesByEpoch)
-	e.state.WaivedMask &^= uint64(removed)
-	e.state.DissentWaivedMask &^= uint64(removed)
+	e.state.WaivedMask = uint64(e.selectKeptWaivers(next))
 	for open := range e.iterateTallies {
 		if open.DiscardedMask |= uint64(removed); open.Input != nil {
 			open.DiscardedMask |= uint64(promoted)
@@ -131,6 +136,29 @@ func (l *Ledger) listReplicas(stored *wire.MembershipState) []cluster.Replica {
 		replicas[index].Family, replicas[index].Temperature, replicas[index].Role = member.Family, member.Temperature, cluster.Role(member.Role)
 	}
 	return replicas
+}
+
+// listEpochReplicas is listReplicas for a cluster.Membership.MembershipEpoch.
+func (l *Ledger) listEpochReplicas(epoch uint32) []cluster.Replica {
+	for _, stored := range l.state.Memberships {
+		if stored.Epoch == epoch {
+			return l.listReplicas(stored)
+		}
+	}
+	return l.listReplicas(nil)
+}
+
+// buildRepeatedAborts prepares aborts for the review of a commit of commitEpoch. Each answer keeps the family
+// in which it was cast, so neither the removal of a replica nor its move to another family ends a contest.
+func (l *Ledger) buildRepeatedAborts(aborts []*claim.Decision, commitEpoch uint32) (repeated []decision.RepeatedAbort) {
+	for _, aborted := range aborts {
+		merged, abortReplicas := cluster.Membership{Replicas: l.listEpochReplicas(commitEpoch)}, l.listEpochReplicas(aborted.MembershipEpoch)
+		for _, answer := range aborted.Ballots.Answers {
+			merged.Replicas[answer.Replica] = abortReplicas[answer.Replica]
+		}
+		repeated = append(repeated, decision.RepeatedAbort{Answers: aborted.Ballots.Answers, Families: decision.GroupFamilies(merged.GetFamilyIndexes())})
+	}
+	return repeated
 }
 
 // restoreMembership returns the current membership of the state of a snapshot.

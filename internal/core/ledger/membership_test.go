@@ -147,16 +147,16 @@ func TestRejectedMembershipChanges(t *testing.T) {
 	f.setWaivers(record.ActionAddWaiver, 0, 1, 2, 3)
 	newKey := simkeys.FormatVerifierKey(16, simkeys.DeriveKey("new"))
 	for expected, changes := range map[string][]cluster.Change{
-		"changes is empty":                       nil,
-		"it is not a learner":                    newChanges(cluster.PromoteLearner, 0),
-		"replica 15 has been removed":            newChanges(cluster.PromoteLearner, 15),
-		"replica 16 does not exist":              append([]cluster.Change{newAddition(16, newKey)}, newChanges(cluster.PromoteLearner, 16)...),
-		"the next unused index is 16":            {newAddition(15, newKey)},
-		"retired in the role replica":            {newAddition(16, simkeys.FormatVerifierKey(16, f.keys[15]))},
-		"one epoch can remove at most 4 of 13":   newChanges(cluster.RemoveReplica, 0, 1, 4, 7, 10),
-		"a family may have at most 4":            {{Action: cluster.SetFamily, Replica: 4, Family: "a"}},
-		"family must be":                         {{Action: cluster.SetFamily, Replica: 4}},
-		"4 voters have a waiver, and the new fa": newChanges(cluster.RemoveReplica, 12),
+		"changes is empty":                      nil,
+		"it is not a learner":                   newChanges(cluster.PromoteLearner, 0),
+		"replica 15 has been removed":           newChanges(cluster.PromoteLearner, 15),
+		"replica 16 does not exist":             append([]cluster.Change{newAddition(16, newKey)}, newChanges(cluster.PromoteLearner, 16)...),
+		"the next unused index is 16":           {newAddition(15, newKey)},
+		"retired in the role replica":           {newAddition(16, simkeys.FormatVerifierKey(16, f.keys[15]))},
+		"one epoch can remove at most 4 of 13":  newChanges(cluster.RemoveReplica, 0, 1, 4, 7, 10),
+		"a family may have at most 4":           {{Action: cluster.SetFamily, Replica: 4, Family: "a"}},
+		"family must be":                        {{Action: cluster.SetFamily, Replica: 4}},
+		"4 replicas have a waiver, and the new": newChanges(cluster.RemoveReplica, 12),
 	} {
 		f.executeCommand(record.AdminCommand{Action: record.ActionChangeMembership, Changes: changes})
 		require.Contains(t, f.getLastEntry().Admin.Error, expected)

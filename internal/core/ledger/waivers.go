@@ -10,7 +10,9 @@ import (
 
 // applyWaiverCommand adds, replaces or removes the waiver of one replica. A removal takes back no finalization.
 func (l *Ledger) applyWaiverCommand(command *record.AdminCommand) error {
-	if err := l.membership.CheckMember(command.Replica); err != nil {
+	// The contests that a removed replica has cast still hold claims.
+	concernsPastContests := command.Action != record.ActionAddWaiver && command.Replica >= 0 && l.membership.GetRemoved().Contains(command.Replica)
+	if err := l.membership.CheckMember(command.Replica); err != nil && !concernsPastContests {
 		return err
 	}
 	bit, faultLimit := uint64(1)<<command.Replica, l.membership.GetFaultLimit()

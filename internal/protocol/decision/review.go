@@ -63,10 +63,17 @@ func (a *assessor) selectHold(candidateGrade grade) claim.Hold {
 	return ""
 }
 
+// RepeatedAbort is an aborted attempt that a commit repeats.
+type RepeatedAbort struct {
+	Answers []claim.ReplicaAnswer
+	// Families holds each replica of Answers in its family of the abort, and each other voter in its family of the commit.
+	Families Families
+}
+
 // ReviewRetry judges a confirmed commit together with the ballots of the aborted attempts that it repeats. Each abort
 // keeps its answers, and takes the ballots of input for the other replicas. The commit closes their dissent if every such
 // tally confirms it. If one can only tell with the missing ballots, the review is no longer confirmed.
-func (r *Rule) ReviewRetry(review *Review, aborts []*claim.Ballots, input Input, policy *checker.Policy) (closesDissent bool) {
+func (r *Rule) ReviewRetry(review *Review, aborts []RepeatedAbort, input Input, policy *checker.Policy) (closesDissent bool) {
 	lowestGrade, ballots := conclusive, input.Ballots
 	for _, aborted := range aborts {
 		input.Ballots = slices.Clone(ballots)
@@ -78,7 +85,9 @@ func (r *Rule) ReviewRetry(review *Review, aborts []*claim.Ballots, input Input,
 				ballot.Form = answer.Second
 			}
 		}
-		lowestGrade = min(lowestGrade, r.newAssessor(input, policy).gradeAnswer(review.Form, review.Form.Verdict == claim.Deny).grade)
+		merged := *r
+		merged.families, merged.voters = aborted.Families, aborted.Families.GetVoters()
+		lowestGrade = min(lowestGrade, merged.newAssessor(input, policy).gradeAnswer(review.Form, review.Form.Verdict == claim.Deny).grade)
 	}
 	if lowestGrade == inconclusive {
 		review.IsConfirmed, review.Hold = false, r.newAssessor(input, policy).selectHold(inconclusive)

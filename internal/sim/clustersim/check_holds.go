@@ -50,8 +50,7 @@ func (s *simulation) followsContestedAbort(decided *submission) bool {
 				rivals.Remove(waiver.Replica)
 			}
 		}
-		epoch := decided.decision.MembershipEpoch
-		return s.spansFamilies(epoch, rivals&s.getVoters(epoch)&^s.log.waivers.withDissent)
+		return s.spansFamilies(earlier.effective.MembershipEpoch, rivals&^s.log.waivers.withDissent)
 	})
 }
 

@@ -176,7 +176,6 @@ func (w *waiverState) applyCommand(command record.AdminCommand) {
 // a cause. It returns "" if there is none.
 func (s *simulation) findWaitingDefect(voters []*machine) string {
 	inForce, removed := s.log.waivers, s.getMembership().GetRemoved()
-	inForce.withDissent &^= removed
 	for _, tally := range s.log.openCommits {
 		epoch := tally.decision.MembershipEpoch
 		for _, m := range voters {

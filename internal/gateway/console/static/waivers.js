@@ -12,6 +12,8 @@ export const isMarked = ({ standing, frequent_blocker: isFrequentBlocker = false
  */
 const selectAdvice = (replica) => {
   const { waiver, awaited, responsive, stalled, slow, model_available: hasModel } = replica;
+  if (replica.role === "removed" && waiver) return { label: "Removed, dissent waived", condition: "Once its aborts are retried", command: "remove-waiver" };
+  if (replica.role === "removed" && replica.held?.count) return { label: "Removed", condition: "If its dissent was wrong", command: "add-waiver", flags: " --dissent" };
   if (replica.role || replica.standing === "excluded" && !waiver) return undefined;
   if (waiver === "dissent_waiver") return { label: "Ballots and dissent waived", condition: "Once it is repaired", command: "remove-waiver" };
   if (isMarked(replica)) return { label: waiver ? "Marked, ballots waived" : "Marked", condition: "If its dissent is wrong", command: "add-waiver", flags: " --dissent" };
