@@ -87,11 +87,11 @@ func TestReceiptsFromALaterMembershipEpochWaitForItsCertificate(t *testing.T) {
 func TestRetryTakesNoRemovalForAWaiverOfDissent(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		f := newFixture(t)
-		c := f.newClient(clientKey, Options{})
+		c, adminClient := f.newClient(clientKey, Options{}), f.newClient(adminKey, Options{})
 		f.decideWithBallots(f.ctx, c, "A", "aaaaadd")
 		f.removeLastReplica(c)
 		require.Equal(t, map[string]RetryStatus{"A": RetryDisputed}, retryAllAborts(f.ctx, c, func() {}))
-		mustGet(f.newClient(adminKey, Options{}).Administer(f.ctx, 0, record.AdminCommand{Action: record.ActionAddDissentWaiver, Replica: replicaCount - 1}))
+		mustGet(adminClient.Administer(f.ctx, 0, record.AdminCommand{Action: record.ActionAddDissentWaiver, Replica: replicaCount - 1}))
 		require.Equal(t, map[string]RetryStatus{"A": RetrySubmitted}, retryAllAborts(f.ctx, c, func() {}))
 	})
 }

@@ -321,6 +321,9 @@ expect_failure threshold-of-cluster-json ./internal/core/ledger TestUndecidedAtt
 replace_text internal/core/ledger/commit_review.go 'l.rulesByEpoch[decided.MembershipEpoch]' 'l.rule'
 expect_failure finalization-under-new-membership ./internal/core/ledger TestLateDissentIsJudgedByTheFamiliesOfTheDecision
 
+replace_text internal/core/ledger/membership.go 'l.listEpochReplicas(aborted.MembershipEpoch)' 'l.listEpochReplicas(commitEpoch)'
+expect_failure retry-under-new-membership ./internal/core/ledger TestRetryJudgesAnAbortByTheMembershipOfThatAbort
+
 replace_text client/internal/quorumclient/voters.go 'replyEpoch != v.MembershipEpoch' 'false'
 expect_failure read-from-former-voters ./client TestReadCountsOnlyVotersInTheClientsMembershipEpoch
 
