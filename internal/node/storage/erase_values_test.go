@@ -18,9 +18,9 @@ import (
 	"github.com/lorvane/quorate/internal/sim/faultfs"
 )
 
-// generateArchiveRow returns an incompressible value that is stored in a table, a blob file or a value file.
+// generateArchiveRow returns an incompressible value that putUntrackedRows stores in a table, a blob file or a value file.
 func generateArchiveRow(number int) (key, value []byte) {
-	value = make([]byte, []int{minBlobValueBytes / 2, 2 * minBlobValueBytes, 4 << 10}[number%3])
+	value = make([]byte, []int{minLoggedValueBytes, 2 * minBlobValueBytes, 4 << 10}[number%3])
 	_, _ = rand.NewChaCha8([32]byte{byte(number)}).Read(value)
 	return fmt.Appendf(nil, "a%02d", number), value
 }
@@ -89,10 +89,10 @@ func TestErasureLeavesNoDeletedValueInAnyFile(t *testing.T) {
 		}
 		// The second round finds the files that the first has checked.
 		for _, first := range []int{0, 15} {
-			erased := []int{first + 1, first + 2, first + 13, first + 14, first + 40, first + 41, first + 43, first + 44}
+			erased := []int{first + 39, first + 40, first + 41, first + 42, first + 43, first + 44}
 			deleteRange(t, directory.Store, "a", fmt.Sprint("a", first+15))
 			batch := directory.Store.NewBatch()
-			for _, number := range erased[4:] {
+			for _, number := range erased {
 				if key, _ := generateArchiveRow(number); number%2 == 0 {
 					batch.Delete(key)
 				} else {
@@ -101,6 +101,9 @@ func TestErasureLeavesNoDeletedValueInAnyFile(t *testing.T) {
 			}
 			require.NoError(t, batch.Commit())
 			require.NotEmpty(t, listFilesWithRow(t, disk, erased[len(erased)-1]))
+			for number := first; number < first+15; number++ {
+				erased = append(erased, number)
+			}
 			expectedRows := readRows(t, directory.Store)
 			require.NoError(t, directory.Close())
 
