@@ -61,6 +61,23 @@ func TestLostReceiptsOfAWaitingClaimAreReplaced(t *testing.T) {
 	})
 }
 
+// A voter that is promoted while a claim waits has no session of its client yet, and so sends no receipt.
+func TestAdmissionWithReceiptsOfLessThanAQuorumIsConfirmedPromptly(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		c := f.newClient(clientKey, Options{})
+		f.reportCapacity(0, 0)
+		pending := f.enqueueAll(f.ctx, c, newClaim("A"))[0]
+		time.Sleep(time.Second)
+		f.setScript(0, faultLimit+1, script{editNotification: func(notification *wire.Notification) { notification.Receipts = nil }})
+		f.reportCapacity(1, 0)
+		f.setScript(0, replicaCount, script{})
+		start := time.Now()
+		require.NoError(t, pending.WaitAdmitted())
+		require.Less(t, time.Since(start), submission.WaitingResendTimeout/2)
+	})
+}
+
 func TestFaultyNodesCannotFakeAWaitOrAReturn(t *testing.T) {
 	for _, forged := range []wire.AdmissionStatus{wire.AdmissionStatus_ADMISSION_STATUS_WAITING, wire.AdmissionStatus_ADMISSION_STATUS_RETURNED} {
 		t.Run(forged.String(), func(t *testing.T) {

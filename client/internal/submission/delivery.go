@@ -150,6 +150,8 @@ func (b *Submitter) waitInAdmissionQueue(d *delivery) {
 	b.mutex.Lock()
 	timeout := time.After(WaitingResendTimeout + 10*b.admissionLatency)
 	b.mutex.Unlock()
+	ticker := time.NewTicker(maxResendTimeout / 4)
+	defer ticker.Stop()
 	for {
 		if unresolved, _ := b.inspectDelivery(d); len(unresolved) == 0 {
 			return
@@ -158,11 +160,28 @@ func (b *Submitter) waitInAdmissionQueue(d *delivery) {
 		case <-d.wake:
 		case <-b.committee.Runtime.Lifetime.Done():
 			return
+		case <-ticker.C:
+			if b.hasOverdueReceipts(d) {
+				b.forgetWaitingReceipts(d)
+				return
+			}
 		case <-timeout:
 			b.forgetWaitingReceipts(d)
 			return
 		}
 	}
+}
+
+// hasOverdueReceipts reports whether a submission of d has left the admission queue, and no quorum has confirmed that within
+// maxResendTimeout. A node sends that receipt only once, and only to a connected client, which a newly promoted voter lacks.
+func (b *Submitter) hasOverdueReceipts(d *delivery) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return slices.ContainsFunc(d.batches, func(sent *batch) bool {
+		return slices.ContainsFunc(sent.links, func(l *link) bool {
+			return !l.isResolved && !l.tally.admissionTime.IsZero() && time.Since(l.tally.admissionTime) >= maxResendTimeout
+		})
+	})
 }
 
 func (b *Submitter) forgetWaitingReceipts(d *delivery) {
@@ -171,7 +190,7 @@ func (b *Submitter) forgetWaitingReceipts(d *delivery) {
 	for _, sent := range d.batches {
 		for _, l := range sent.links {
 			if !l.isResolved {
-				l.isOrdered, l.tally.waiting = false, 0
+				l.isOrdered, l.tally.waiting, l.tally.admissionTime = false, 0, time.Time{}
 				d.unorderedCount++
 				b.window.unorderedBytes += l.submission.getBatchByteCount()
 			}

@@ -38,6 +38,8 @@ type receiptTally struct {
 	// admitted holds the nodes that report an admission or a duplicate. undecided holds those of
 	// them that report no decision.
 	admitted, undecided replicaset.Set
+	// admissionTime is when admitted first included f+1 nodes, or zero.
+	admissionTime time.Time
 	// waiting holds the nodes that report the claim in the admission queue, and accepted all that have
 	// reported either state.
 	waiting, accepted replicaset.Set
@@ -108,6 +110,9 @@ func (b *Submitter) countAdmissionLocked(n *quorumclient.Node, l *link, receipt 
 		l.tally.undecided.Add(n.Index)
 	}
 	voters := b.committee.GetVoters()
+	if l.tally.admissionTime.IsZero() && voters.HasWeakQuorum(l.tally.admitted) {
+		l.tally.admissionTime = time.Now()
+	}
 	if !voters.HasQuorum(l.tally.admitted) {
 		return
 	}
