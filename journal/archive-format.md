@@ -38,19 +38,20 @@ No real model's replies were measured.
 
 ## Throughput
 
-All runs had 13 nodes, the load and the archiver on four vCPUs, with the data in memory. Other work kept the machine's load average between 30 and 110 on 32 vCPUs.
-A live run at 750 claims a second did not fit, so the archiver drained a backlog of 14,507 records from otherwise idle nodes:
+All runs had 13 nodes, the load and the archiver on four vCPUs, with the data in memory. Other work kept the machine's load average between 30 and 145 on 32 vCPUs.
+A live run at 750 claims a second did not fit, so the archiver drained a backlog of about 15,000 records from otherwise idle nodes:
 
 | Build | Records a second | Archiver, ms each | Nodes, ms each | Memory |
 |---|---|---|---|---|
 | 16 packs at once, 64 claims of each at a time, a cache of 768 MiB | 402 | 5.0 | 4.0 | 4.2 GB |
 | A sliding window of 12 whole packs, a cache of 1 GiB that admits no used reply; three runs | 826 to 920 | 2.3 to 2.6 | 1.3 to 1.4 | 2.9 to 3.1 GB |
+| The window adapts from 1 to 12; three runs on 15,779 records | 846 to 877 | 2.1 to 2.2 | 1.4 to 1.5 | 3.1 GB |
 
 The small chunks were meant to save memory, and did the opposite: they touched the segments of 4,096 claims at once, the cache overflowed, and each repeated download
 refilled it with replies that had been used. The changes of the second row were measured only together. The nodes had spent 11 ms on deciding each of those claims.
 Decoding and encoding the text are over half of the archiver's time. Avoiding them would need the nodes to compress each reply by itself.
 
-`quorate bench scenarios/capacity.yaml --rate 200 --duration 40s`, three alternating pairs, in which the four vCPUs were the limit:
+`quorate bench scenarios/capacity.yaml --rate 200 --duration 40s` with the second build, three alternating pairs, in which the four vCPUs were the limit:
 
 | | Without | With `--archive temporary` |
 |---|---|---|
@@ -62,13 +63,19 @@ With the archive, the nodes' figure includes 10 to 30 s of waiting for it after 
 
 ## Faults
 
-`scripts/check-archive-faults.sh` ran once with and once without its faults, at 40 claims a second on SeaweedFS. Two replicas forged every answer, and two withheld their rationales.
+`scripts/check-archive-faults.sh` runs 40 claims a second on SeaweedFS. Two replicas forge every answer, and two withhold their rationales. Archivers are killed 15 to 21 times, and
+the bucket is slow for 25 s, is down for 25 s, and then loses a fifth of its objects.
 
-| | No other fault | 16 kills of archivers; the bucket slow for 25 s, down for 25 s, and then without a fifth of its objects |
-|---|---|---|
-| p99 of decisions | 8.5 s | 8.7 s |
-| Claims verified | 4,558 of 4,558 | 4,586 of 4,586, 28 s after the load |
-| Rationales missing | two a claim | two a claim |
+| Build | Run | p99 of decisions | The bucket was whole |
+|---|---|---|---|
+| 12 or 16 packs at once | the liars alone | 8.5 s | 9 s after the load |
+| | all faults | 8.7 s | 28 s after the load |
+| | all faults, twice, on a busier machine | 9.3 s in one | not within 240 s; the second run was stopped after the same error |
+| The window adapts | all faults, twice | 8.7 s in one | 23 and 54 s after the load |
+
+The failures were a congestion collapse. Twelve packs shared saturated processors, each batch was hedged to further nodes every 2 s, and all packs exceeded their timeout of 20 s in every step.
+The window now starts at one pack, doubles while packs take under 5 s, and falls after a slow or failed step. The hedge delay doubles with each outstanding call.
+The run of 54 s had a load average of 145, like the failures. A whole bucket has every claim, and lacks only the two withheld rationales of each.
 
 No payment appeared while the bucket was down. With two paused and two withholding replicas at 100 claims a second, records lagged by at most 2.4 s and claims by 16 s.
 A cluster with 1,969 claims of the last release had them archived within about 10 s of `set-archive`.

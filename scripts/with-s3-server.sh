@@ -11,8 +11,8 @@ weed -logtostderr server -dir "$directory" -ip 127.0.0.1 -master.telemetry=false
   -filer.port $((port + 6)) -filer.port.grpc $((port + 7)) -filer.localSocket "$directory/filer.sock" >"$directory/log" 2>&1 &
 server=$!
 export QUORATE_TEST_S3_PID=$server
-disown
-trap 'kill -KILL $server; rm -rf "$directory"' EXIT
+# The next call needs the ports, so the server must have exited.
+trap '{ kill -KILL $server; wait $server; } 2>/dev/null || true; rm -rf "$directory"' EXIT
 # put_resource PATH ARGUMENT... retries until the server has started.
 put_resource() {
   curl --silent --fail --output /dev/null --retry 60 --retry-delay 1 --retry-all-errors --request PUT --aws-sigv4 aws:amz:us-east-1:s3 \
