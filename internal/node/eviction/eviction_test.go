@@ -89,9 +89,11 @@ func startClusterWithBuckets(t *testing.T, urls []string, evictionDelay time.Dur
 	return c
 }
 
-func (c *evictingCluster) startArchiver() (stop func()) {
+func (c *evictingCluster) startArchiver() (stop func()) { return c.startArchiverOf(c.NewClient()) }
+
+func (c *evictingCluster) startArchiverOf(source archiver.Source) (stop func()) {
 	ctx, cancel := context.WithCancel(c.t.Context())
-	options := archiver.Options{Config: c.Config, Source: c.NewClient(), Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)), EvidenceDelay: time.Millisecond}
+	options := archiver.Options{Config: c.Config, Source: source, Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)), EvidenceDelay: time.Millisecond}
 	var running sync.WaitGroup
 	running.Go(func() { archiver.Run(ctx, options) })
 	stop = func() { cancel(); running.Wait() }
