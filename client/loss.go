@@ -39,7 +39,7 @@ func (c *Client) DraftLossAcceptance(ctx context.Context, committee int) ([]byte
 }
 
 // GetArchivedLogSize returns the number of records that, according to more than f halted nodes, the archive holds of the
-// current log generation.
+// current log generation. It fails if that many cannot read a bucket.
 func (c *Client) GetArchivedLogSize(ctx context.Context, committee int) (uint64, error) {
 	if err := c.checkCommittee(committee); err != nil {
 		return 0, err

@@ -25,15 +25,19 @@ func (n *node) showArchivedCheckpoints(ctx context.Context, tasks *sync.WaitGrou
 	var firstAttempts sync.WaitGroup
 	for _, url := range n.witness.latest.Load().GetArchives(n.view.Load().ledger.GetArchiveURLs()) {
 		firstAttempts.Add(1)
+		n.unreadBucketCount.Add(1)
 		finishAttempt := sync.OnceFunc(firstAttempts.Done)
 		timeout := time.AfterFunc(archivedCheckpointTimeout, finishAttempt)
 		tasks.Go(func() {
 			defer timeout.Stop()
 			// The archive watcher reports a bucket that stays unreadable.
-			for isShown := false; !isShown; {
+			for isDone := false; !isDone; {
 				err := n.showArchivedCheckpoint(ctx, url)
+				if isDone = err == nil || errors.Is(err, bucket.ErrNotFound); isDone {
+					n.unreadBucketCount.Add(-1)
+				}
 				finishAttempt()
-				isShown = err == nil || errors.Is(err, bucket.ErrNotFound) || !delay.Sleep(ctx, archivedCheckpointRetryInterval)
+				isDone = isDone || !delay.Sleep(ctx, archivedCheckpointRetryInterval)
 			}
 		})
 	}

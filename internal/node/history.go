@@ -58,7 +58,7 @@ func (s *clientService) applyHistory(ctx context.Context, report *wire.HistoryRe
 		state.Problem, state.HaltCause, state.StateDigest, proposed = refusal.Error(), wire.HaltCause_HALT_CAUSE_FORMAT_1, nil, nil
 	}
 	if state.StateDigest != nil {
-		state.ArchivedLogSize = n.getArchivedSize()
+		state.ArchivedLogSize, state.HasUnreadBucket = n.getArchivedSize(), n.unreadBucketCount.Load() > 0
 		state.RevokedClientKeys = n.witness.listRevokedKeys(n.replica.GetLedger().GetClients())
 	}
 	if state.Endorsement, err = n.endorseLoss(proposed); err != nil {

@@ -94,6 +94,8 @@ type node struct {
 	evictionVerifier *eviction.Verifier
 	// archivedSizes holds the result of showArchivedCheckpoints for each generation. executor.mutex guards it.
 	archivedSizes map[uint32]uint64
+	// unreadBucketCount is the number of buckets for which showArchivedCheckpoints has no result yet.
+	unreadBucketCount atomic.Int32
 
 	clock clockFilter
 	disk  *storage.DiskMonitor

@@ -74,9 +74,16 @@ func (s *Session) AcceptLoss(ctx context.Context, proposalPath string) (losses [
 }
 
 func (s *Session) checkKeepsArchive(ctx context.Context, loss AcceptedLoss) error {
+	if s.allowsArchiveLoss {
+		return nil
+	}
 	archivedSize, err := s.client.GetArchivedLogSize(ctx, loss.Committee)
-	if err != nil || archivedSize <= loss.Acceptance.Size || s.allowsArchiveLoss {
-		return err
+	if err != nil {
+		return fmt.Errorf("committee %d: %w; nothing was signed, because the archive may hold further payments; repair what the nodes' logs name; "+
+			"if the bucket is lost, --discard-archived-records voids any records that only it holds", loss.Committee, err)
+	}
+	if archivedSize <= loss.Acceptance.Size {
+		return nil
 	}
 	return fmt.Errorf("committee %d: the nodes hold %d records and the archive has %d, whose payments may have been made, so nothing was signed; "+
 		"stop the nodes, run `quorate restore` for each, and start them; if that cannot succeed, --discard-archived-records voids the remaining records",

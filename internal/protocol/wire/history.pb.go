@@ -298,6 +298,8 @@ type HistoryState struct {
 	IncludesAcceptedLog bool `protobuf:"varint,15,opt,name=includes_accepted_log,json=includesAcceptedLog,proto3" json:"includes_accepted_log,omitempty"`
 	// The size of the largest checkpoint of the current generation that the node has found in a bucket at its start.
 	ArchivedLogSize uint64 `protobuf:"varint,16,opt,name=archived_log_size,json=archivedLogSize,proto3" json:"archived_log_size,omitempty"`
+	// A bucket has been unreadable since then, so it may hold more records.
+	HasUnreadBucket bool `protobuf:"varint,17,opt,name=has_unread_bucket,json=hasUnreadBucket,proto3" json:"has_unread_bucket,omitempty"`
 	// Classifies problem. A halted node sets it with or without is_drafting.
 	HaltCause     HaltCause `protobuf:"varint,20,opt,name=halt_cause,json=haltCause,proto3,enum=quorate.v1.HaltCause" json:"halt_cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -446,6 +448,13 @@ func (x *HistoryState) GetArchivedLogSize() uint64 {
 	return 0
 }
 
+func (x *HistoryState) GetHasUnreadBucket() bool {
+	if x != nil {
+		return x.HasUnreadBucket
+	}
+	return false
+}
+
 func (x *HistoryState) GetHaltCause() HaltCause {
 	if x != nil {
 		return x.HaltCause
@@ -478,7 +487,7 @@ const file_quorate_v1_history_proto_rawDesc = "" +
 	"\x1bis_awaiting_loss_acceptance\x18\f \x01(\bR\x18isAwaitingLossAcceptance\x12%\n" +
 	"\x0elog_generation\x18\r \x01(\rR\rlogGeneration\x12+\n" +
 	"\x11signed_generation\x18\x0e \x01(\rR\x10signedGeneration\x125\n" +
-	"\x17verified_audit_log_size\x18\x1e \x01(\x04R\x14verifiedAuditLogSize:\x06\xb0\xb5\x18\x80\x80@\"\x9b\x06\n" +
+	"\x17verified_audit_log_size\x18\x1e \x01(\x04R\x14verifiedAuditLogSize:\x06\xb0\xb5\x18\x80\x80@\"\xc7\x06\n" +
 	"\fHistoryState\x125\n" +
 	"\x0floss_acceptance\x18\x01 \x01(\fB\f\x88\xb5\x18\x80\x80 \x98\xb5\x18\x80\x80\x01R\x0elossAcceptance\x121\n" +
 	"\x14includes_checkpoints\x18\x02 \x01(\bR\x13includesCheckpoints\x12!\n" +
@@ -496,7 +505,8 @@ const file_quorate_v1_history_proto_rawDesc = "" +
 	"\x0fendorsed_digest\x18\f \x01(\fB\x04\x88\xb5\x18 R\x0eendorsedDigest\x129\n" +
 	"\x13revoked_client_keys\x18\r \x03(\fB\t\x88\xb5\x18 \x90\xb5\x18\x80\bR\x11revokedClientKeys\x122\n" +
 	"\x15includes_accepted_log\x18\x0f \x01(\bR\x13includesAcceptedLog\x12*\n" +
-	"\x11archived_log_size\x18\x10 \x01(\x04R\x0farchivedLogSize\x124\n" +
+	"\x11archived_log_size\x18\x10 \x01(\x04R\x0farchivedLogSize\x12*\n" +
+	"\x11has_unread_bucket\x18\x11 \x01(\bR\x0fhasUnreadBucket\x124\n" +
 	"\n" +
 	"halt_cause\x18\x14 \x01(\x0e2\x15.quorate.v1.HaltCauseR\thaltCause:\a\xb0\xb5\x18\x80\x80\x80\x01*\xf5\x01\n" +
 	"\tHaltCause\x12\x1a\n" +

@@ -165,6 +165,9 @@ func (this *HistoryState) EqualVT(that *HistoryState) bool {
 	if this.ArchivedLogSize != that.ArchivedLogSize {
 		return false
 	}
+	if this.HasUnreadBucket != that.HasUnreadBucket {
+		return false
+	}
 	if this.HaltCause != that.HaltCause {
 		return false
 	}
@@ -358,6 +361,18 @@ func (m *HistoryState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.HasUnreadBucket {
+		i--
+		if m.HasUnreadBucket {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.ArchivedLogSize != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArchivedLogSize))
@@ -610,6 +625,9 @@ func (m *HistoryState) SizeVT() (n int) {
 	}
 	if m.ArchivedLogSize != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ArchivedLogSize))
+	}
+	if m.HasUnreadBucket {
+		n += 3
 	}
 	if m.HaltCause != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HaltCause))
@@ -1491,6 +1509,26 @@ func (m *HistoryState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUnreadBucket", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUnreadBucket = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HaltCause", wireType)
@@ -2380,6 +2418,26 @@ func (m *HistoryState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUnreadBucket", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUnreadBucket = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HaltCause", wireType)
