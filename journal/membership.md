@@ -40,6 +40,8 @@ Old segments thus keep their old tolerance when the committee grows, and a commi
 ## Checks
 
 The simulation changes the membership between crashes, partitions, lost disks and Byzantine voters and learners.
+20,000 seeds had about 133,000 epochs. Three of them failed because of the checks themselves, which had ignored an exclusion and the end of a removed replica's dissent waiver.
+They pass with the corrected checks.
 
 Mutants with the quorum of `cluster.json`, a quorum that counts learners, and a consensus core that keeps its quorum fail within four seeds.
 Two mutants survive 600 seeds. A recovery that does not collect its reports again after the voters change has a unit test instead.
