@@ -30,6 +30,7 @@ import (
 	"github.com/lorvane/quorate/internal/archive"
 	"github.com/lorvane/quorate/internal/archive/bucket"
 	"github.com/lorvane/quorate/internal/config/deployment"
+	"github.com/lorvane/quorate/internal/localcluster/portlease"
 	"github.com/lorvane/quorate/internal/node/rationale/codec"
 	"github.com/lorvane/quorate/internal/node/rationale/shardstore"
 	"github.com/lorvane/quorate/internal/protocol/evidence"
@@ -39,7 +40,10 @@ import (
 	"github.com/lorvane/quorate/verify"
 )
 
-const zstdMagic = "\x28\xb5\x2f\xfd"
+const (
+	zstdMagic   = "\x28\xb5\x2f\xfd"
+	learnerName = "node-4"
+)
 
 // erasureCluster has decided many claims at once, so that they share blocks and segments.
 type erasureCluster struct {
@@ -135,6 +139,17 @@ func (c *erasureCluster) waitForMetric(line string, names ...string) {
 	}
 }
 
+// startLearner adds a learner, which stores the claims as a voter does.
+func (c *erasureCluster) startLearner() {
+	ports, err := portlease.Acquire(deployment.PortsPerNode)
+	require.NoError(c.t, err)
+	c.t.Cleanup(ports.Release)
+	requireProcessSuccess(c.t, "admin", "add-replica", c.getPath("admin"), "--family", "e", "--output", c.getPath(learnerName),
+		"--address", ports.GetAddress(0), "--metrics-address", ports.GetAddress(1))
+	c.startProcesses(learnerName)
+	c.waitUntilReady(learnerName)
+}
+
 // eraseHistory repeats the command while the history still takes ballots.
 func (c *erasureCluster) eraseHistory(claimID string) {
 	require.EventuallyWithT(c.t, func(attempt *assert.CollectT) {
@@ -184,6 +199,7 @@ func checkErasure(t *testing.T, bucketDirectories []string) {
 		c.processes["archiver"] = newProcess(t, "archiver", c.getPath(gatewayName))
 		require.NoError(t, c.processes["archiver"].Start())
 	}
+	c.startLearner()
 	var submissions sync.WaitGroup
 	for index := range 400 {
 		subject := testcluster.NewClaim(index)

@@ -45,7 +45,7 @@ func (n *node) scrubArchive(ctx context.Context) error {
 	warnings := rate.Sometimes{Interval: time.Minute}
 	var firstSkippedIndex *uint64
 	for index, pause := uint64(0), time.Duration(0); delay.Sleep(ctx, pause); {
-		if pause = archivePollInterval; !n.view.Load().ready {
+		if pause = archivePollInterval; !n.view.Load().isCaughtUp() {
 			continue
 		}
 		start := time.Now()

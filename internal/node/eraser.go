@@ -62,7 +62,7 @@ func (n *node) eraseExpiredEntries(ctx context.Context, directory *storage.Direc
 
 // eraseHistories makes one attempt at each pending erasure.
 func (n *node) eraseHistories(ctx context.Context, directory *storage.Directory) error {
-	for firstRecordIndex := uint64(0); n.view.Load().ready; {
+	for firstRecordIndex := uint64(0); n.view.Load().isCaughtUp(); {
 		pending, err := claimindex.ListPendingErasures(n.store, firstRecordIndex, maxErasuresPerPage)
 		if len(pending) == 0 || err != nil {
 			return err

@@ -37,7 +37,7 @@ func (n *node) describeReplicaProblem(current *view) string {
 		return "removed from the committee; stop this node"
 	case current.isInColdStartWait:
 		return "waiting for the last nodes to start, for up to " + n.config.ColdStartWait.String()
-	case !current.ready && !current.isFollowing:
+	case !current.isCaughtUp():
 		return "recovering"
 	case time.Since(current.commitTime) >= commitTimeout:
 		return fmt.Sprintf("no commit for %s; check that this node's disk works, and that it can reach %d other running nodes",

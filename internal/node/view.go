@@ -118,6 +118,9 @@ func (n *node) captureView(previous *view) *view {
 	return current
 }
 
+// isCaughtUp is ready for a voter, and its equivalent for a learner, which is never ready.
+func (v *view) isCaughtUp() bool { return v.ready || v.isFollowing }
+
 // publishView makes current visible and reacts to what changed since the previous view. An error ends the incarnation.
 func (n *node) publishView(current *view) error {
 	previous := n.view.Load()
