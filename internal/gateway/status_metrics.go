@@ -120,6 +120,12 @@ func exportStatus(status *record.Status, setGauge func(description *prometheus.D
 			setGauge(description, value, slices.Concat([]string{index, replica.Family}, labels)...)
 		})
 	}
+	// The waiver of a removed replica still counts toward the limit, so its alert must continue.
+	for _, replica := range status.Replicas {
+		if !replica.IsVoter() && replica.Waiver != "" {
+			setGauge(waiverGauge, 1, strconv.Itoa(replica.Index), replica.Family, string(replica.Waiver))
+		}
+	}
 }
 
 // exportOpenCommits exports the effect of replica on payments.
