@@ -12,7 +12,7 @@ The state at the last archived record is thus not in the bucket.
 
 | Option | Why not |
 |---|---|
-| Let payments wait for a snapshot | It needs one every few seconds, of up to 40 MB, and delays every payment by as much. |
+| Let payments wait for a snapshot | It needs one every few seconds, of an estimated 40 MB at 25,000 open claims, and delays every payment by as much. |
 | Archive the blocks, and replay them | The result is exact. But blocks hold narratives, which erasure must reach, and the replayed attempts would still lack their rationales. Under load a gateway nearly always has a newer checkpoint, so the admin must accept a loss anyway. |
 | Derive the state in `quorate restore` | That state belongs to no commit. A node with it could not follow a surviving peer, and must never sign in the old generation. |
 | **Stage the records, and apply them when the loss is accepted** | Chosen. |
@@ -48,12 +48,12 @@ A summary with "what execution needs" would have to follow every change of the r
 | Also repeated values as an index, and the ballots' times as two byte planes | 122 |
 | Entropy: two digests 64, times 22, ID 8, the rest about 9 | 103 |
 | The tree, from 64: only the last row of a pack is stored | 1.3 |
-| The claim index, from about 120: a history of one decision is only its record index | 25 |
+| The claim index, from an estimated 120: a history of one decision is only its record index | 25 |
 
 The generator has random IDs and uniform ballot times, which is pessimistic. A restore of 301,757 real records of 4 replicas took 98 bytes for each.
 Histories with several records, and commits that have waited, keep a full index row.
 
-Decoding a pack takes about 0.6 ms. The ledger estimated 0.12 ms for a replayed batch of one old claim, so four liars could have multiplied their budget of wasted time by five.
+Decoding a pack takes 0.4 ms, and 0.8 ms on a loaded machine. The ledger estimated 0.12 ms for a replayed batch of one old claim, so four liars could have multiplied their budget of wasted time by five.
 It now charges for each distinct old pack in a commit.
 
 ## 100 million decisions
@@ -61,7 +61,16 @@ It now charges for each distinct old pack in a commit.
 `TestRestoreOfALongLog` generates each bundle when it is read, in the same process, which takes a quarter of the restore's CPU time.
 Four nodes then run in that process, on hard links to the restored store.
 
-RESULTS
+| One run each | 1,000 decisions | 100 million |
+|---|---|---|
+| Restore | 0.05 s | 17 min 23 s |
+| Bytes for a decision, without Pebble's write-ahead log | | 148.4 |
+| Restart until ready, three times | 0.42 to 0.44 s | 0.49 to 0.61 s |
+| 100,000 new claims, 2,048 at a time | 24.9 s | 24.9 s |
+| 100 reads of old claims, one at a time | 0.27 s | 0.53 s |
+
+The equal times for new claims show that latency limited that load, at 4,000 claims a second. They do not compare the capacities.
+A first run, before decisions had the times of their ballots, took 16 minutes and 128 bytes.
 
 An empty node misses the goal of 5 minutes. It must index every record before it can execute, at about 20 µs of CPU time each: JSON 5.5, packing 4, hashing 2.5, compactions 2.5, and the rest in allocation and the index.
 Four cores thus need at least 8 minutes. Meeting the goal needs the index itself in the archive, and a certified digest of it, which snapshots do not have.
@@ -80,7 +89,7 @@ On paper, at 11 billion decisions:
 Each node reports the prefix of its audit log whose final bundles it has verified in every bucket. A node deletes up to the (f+1)-th highest report, less the entries that later tallies need.
 The report travels in an existing message and is not ordered, because which entries a node stores affects no record.
 
-Verifying costs about as much CPU time as deciding: 13 nodes used 84 s each if they verified, and 55 s if not. So the voters after the first f+1 wait longer, and find the work done unless one of those has failed.
+Verifying adds half to a node's CPU time: 13 nodes used 84 s each if they verified, and 55 s if not. So the voters after the first f+1 wait longer, and find the work done unless one of those has failed.
 
 An open commit that lacks a ballot stops the prefix, because a late voter needs its claim. Merging later votes into an evicted bundle would avoid that, but would make a vote depend on the bucket.
 The price is that one old item in the queue, together with a dead replica, holds all later claims on the disks.
@@ -94,4 +103,4 @@ The first version also stopped at any rationale that the nodes had and the archi
 | One bucket | 10.2 GB | 1.5 GB |
 | 200 audits of evicted claims through a gateway | median 10 ms, at most 40 ms | not run |
 
-The 13 nodes stayed level from the third minute. Four cores were too few for 300,000 claims on them.
+From the third of their six minutes, the 13 nodes stayed between 0.39 and 0.58 GB. Four cores were too few for 300,000 claims on them.
