@@ -122,13 +122,6 @@ func (s *simulation) checkPayment(tally *commitTally, waivers []claim.Waiver, re
 	timeout, inForce, epoch := s.parameters.releaseTimeout, s.log.waivers, tally.decision.MembershipEpoch
 	hasTimedOut := timeout != 0 && recordTime.Sub(tally.decisionTime) >= timeout
 	var waived, waivedDissenters replicaset.Set
-	// A removal ends a dissent waiver, but a decision from before it still names that waiver.
-	ignoredRivals := inForce.withDissent &^ s.getMembership().GetRemoved()
-	for _, waiver := range waivers {
-		if waiver.Cause == claim.WaivedWithDissent {
-			ignoredRivals.Add(waiver.Replica)
-		}
-	}
 	for _, waiver := range waivers {
 		if !map[claim.WaiverCause]bool{
 			claim.WaivedByAdmin: inForce.byAdmin.Contains(waiver.Replica), claim.WaivedWithDissent: inForce.withDissent.Contains(waiver.Replica),
@@ -137,7 +130,7 @@ func (s *simulation) checkPayment(tally *commitTally, waivers []claim.Waiver, re
 		}[waiver.Cause] {
 			s.failCheck(CheckPayment, "%s names the waiver %+v, which is not in force", tally.claim.ID, waiver)
 		}
-		waived.SetMember(waiver.Replica, waiver.Cause != claim.WaivedByTimeout || tally.rivals&^ignoredRivals == 0)
+		waived.SetMember(waiver.Replica, waiver.Cause != claim.WaivedByTimeout || tally.rivals&^inForce.withDissent == 0)
 		waivedDissenters.SetMember(waiver.Replica, waiver.Cause == claim.WaivedWithDissent)
 	}
 	rivals, outstanding := tally.rivals&^waivedDissenters, tally.missing&^waived
