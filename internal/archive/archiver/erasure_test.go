@@ -17,7 +17,6 @@ import (
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/archive"
 	"github.com/lorvane/quorate/internal/archive/bucket"
-	"github.com/lorvane/quorate/internal/testutil/selection"
 	"github.com/lorvane/quorate/internal/testutil/testcluster"
 	"github.com/lorvane/quorate/record"
 )
@@ -84,7 +83,6 @@ func (c *versionedCluster) eraseHistory(claimIndex int) {
 }
 
 func TestTwoArchiversEraseTheKeysFromEveryVersion(t *testing.T) {
-	selection.SkipUnlessSelected(t)
 	c := startVersionedCluster(t)
 	erasedKeys := []string{c.readExtentKey(3), c.readExtentKey(4), c.readExtentKey(5)}
 	startArchiver(t, c.Cluster)
@@ -100,7 +98,6 @@ func TestTwoArchiversEraseTheKeysFromEveryVersion(t *testing.T) {
 }
 
 func TestErasureKeepsTheOnlyVersionWithTheKeysOfOtherClaims(t *testing.T) {
-	selection.SkipUnlessSelected(t)
 	c := startVersionedCluster(t)
 	erasedKey, keptKey := c.readExtentKey(3), c.readExtentKey(4)
 	intact, _, err := c.objects.Get(t.Context(), firstIndexKey, archive.MaxMetadataBytes)
