@@ -15,7 +15,7 @@ type transfer struct {
 	AmountCents int64  `json:"amount_cents"`
 }
 
-// payer follows the payment procedure of docs/api.md. Its cursor and totals are its durable state.
+// payer follows the payment procedure of docs/reference/api.md. Its cursor and totals are its durable state.
 type payer struct {
 	client     *gatewayClient
 	random     *rand.Rand

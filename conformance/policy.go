@@ -54,7 +54,7 @@ func (c *claim) computeMaxPayout() int64 {
 	return min(c.ClaimedCents, c.Coverage.LimitCents) - c.Coverage.DeductibleCents
 }
 
-// predicates restates in Go the CEL expressions of the built-in policy and of docs/policy.md.
+// predicates restates in Go the CEL expressions of the built-in policy and of docs/reference/policy.md.
 var predicates = map[string]predicate{
 	"":                  {false, func(*claim, int64) bool { return true }},
 	"payout_cents == 0": {true, func(_ *claim, payoutCents int64) bool { return payoutCents == 0 }},

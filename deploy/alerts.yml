@@ -1,5 +1,5 @@
-# Example Prometheus alert rules. docs/runbooks.md has the action for each alert.
-# They expect the jobs quorate-node and quorate-gateway of docs/deployment.md.
+# Example Prometheus alert rules. docs/guides/runbooks.md has the action for each alert.
+# They expect the jobs quorate-node and quorate-gateway of docs/guides/deployment.md.
 groups:
   - name: quorate
     rules:
@@ -34,7 +34,7 @@ groups:
         annotations:
           summary: "{{ $value }} payments wait for replica {{ $labels.replica }}, which does not vote."
           action: "Repair it, or run: quorate admin add-waiver DIR/admin --committee {{ $labels.committee }} --replica {{ $labels.replica }}"
-          runbook: "docs/runbooks.md#payments-are-waiting"
+          runbook: "docs/guides/runbooks.md#payments-are-waiting"
       - alert: QuoratePaymentOverdue
         expr: max(quorate_waiting_oldest_age_seconds) > 3600
         labels: {severity: page}
@@ -48,7 +48,7 @@ groups:
         annotations:
           summary: "Marked replica {{ $labels.replica }} holds {{ $value }} claims in the queue."
           action: "Review a sample. If the replica is wrong, run: quorate admin add-waiver DIR/admin --committee {{ $labels.committee }} --replica {{ $labels.replica }} --dissent"
-          runbook: "docs/runbooks.md#payments-are-waiting"
+          runbook: "docs/guides/runbooks.md#payments-are-waiting"
       - alert: QuorateWaivedReplicaVotes
         expr: max by (committee, replica) (quorate_replica_waiver{kind="waiver"} == 1 and ignoring (kind) quorate_replica_voting == 1)
         for: 30m
@@ -56,7 +56,7 @@ groups:
         annotations:
           summary: "Replica {{ $labels.replica }} votes, but payments do not wait for its ballots."
           action: "Run: quorate admin remove-waiver DIR/admin --committee {{ $labels.committee }} --replica {{ $labels.replica }}"
-          runbook: "docs/runbooks.md#payments-are-waiting"
+          runbook: "docs/guides/runbooks.md#payments-are-waiting"
       - alert: QuorateDissentStillWaived
         expr: max by (committee, replica) (quorate_replica_waiver{kind="dissent_waiver"} == 1)
         for: 1d
@@ -64,7 +64,7 @@ groups:
         annotations:
           summary: "The contests of replica {{ $labels.replica }} have been ignored for a day."
           action: "Repair or replace it, and run: quorate admin remove-waiver DIR/admin --committee {{ $labels.committee }} --replica {{ $labels.replica }}"
-          runbook: "docs/runbooks.md#payments-are-waiting"
+          runbook: "docs/guides/runbooks.md#payments-are-waiting"
       - alert: QuorateFamilyDrifted
         expr: quorate_family_baseline > 0.15
         for: 10m

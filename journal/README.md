@@ -9,7 +9,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [ordering](ordering.md): Why the DAG is certified.
 - [refunds](refunds.md): Ordering budgets that grow with useful work.
 - [leader-based-peer](leader-based-peer.md): The same node over SmartBFT, compared with the DAG.
-- [recovery](recovery.md): Why every start is a recovery. **Partly replaced** by [the stages and the block log](../docs/architecture.md#inside-a-node).
+- [recovery](recovery.md): Why every start is a recovery. **Partly replaced** by [the stages and the block log](../docs/internals/architecture.md#inside-a-node).
 - [stages](stages.md): Splitting ordering, execution and reads, and rounds on a slow disk.
 - [full-restart](full-restart.md): The timer that delayed decisions after a restart of all nodes.
 - [restart-under-load](restart-under-load.md): Where the time of a restart goes at 3,000 claims a second.
@@ -57,14 +57,14 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [bulk-admission](bulk-admission.md): A second reported limit, with the backlog kept in the client.
 - [named-predecessors](named-predecessors.md): The caller states the order of amendments, and the ledger checks it.
 - [overload-control](overload-control.md): Quick recovery and short waits, by trusting a rate only while its stage queues.
-- [backpressure](backpressure.md): Refusing early from reported headroom. **Replaced** by [the waiting line](../docs/deployment.md#overload).
-- [model-capacity](model-capacity.md): Bursts on small endpoints, and model outages. **Partly replaced** by [the waiting line](../docs/deployment.md#overload).
-- [client-shares](client-shares.md): A share of each resource for each client key. **Partly replaced** by [the waiting line](../docs/deployment.md#overload).
+- [backpressure](backpressure.md): Refusing early from reported headroom. **Replaced** by [the waiting line](../docs/guides/deployment.md#overload).
+- [model-capacity](model-capacity.md): Bursts on small endpoints, and model outages. **Partly replaced** by [the waiting line](../docs/guides/deployment.md#overload).
+- [client-shares](client-shares.md): A share of each resource for each client key. **Partly replaced** by [the waiting line](../docs/guides/deployment.md#overload).
 - [transport](transport.md): Detecting silent peers, and bounding queues.
 - [message-bounds](message-bounds.md): Bounding what a replica's bytes cost to decode.
 - [partial-partitions](partial-partitions.md): Relaying signed packets through common neighbors.
 - [relay-nonces](relay-nonces.md): Why the relay's unused nonces expire.
-- [slow-links](slow-links.md): Bursts on links of 10 Mbit/s. **Partly replaced** by [the waiting line](../docs/deployment.md#overload).
+- [slow-links](slow-links.md): Bursts on links of 10 Mbit/s. **Partly replaced** by [the waiting line](../docs/guides/deployment.md#overload).
 - [congestion-collapse](congestion-collapse.md): Audits and hedged reads that filled slow links after a burst.
 
 ## Records, clients and the gateway
@@ -89,8 +89,8 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 
 - [ledger-storage](ledger-storage.md): The ledger's rows, snapshots and archive.
 - [storage-faults](storage-faults.md): What a node does with a damaged store.
-- [value-files](value-files.md): Writing large values once. **Partly replaced** by [the stages and the block log](../docs/architecture.md#inside-a-node).
-- [shared-blocks](shared-blocks.md): Storing a block once for both replay and archive. **Replaced** by [the stages and the block log](../docs/architecture.md#inside-a-node).
+- [value-files](value-files.md): Writing large values once. **Partly replaced** by [the stages and the block log](../docs/internals/architecture.md#inside-a-node).
+- [shared-blocks](shared-blocks.md): Storing a block once for both replay and archive. **Replaced** by [the stages and the block log](../docs/internals/architecture.md#inside-a-node).
 - [archive-repair-and-erasure](archive-repair-and-erasure.md): Repairing corrupt claims and votes, and erasing dropped ones.
 - [archive-restore](archive-restore.md): Restoring from the archive, evicting old claims, and 150 bytes for a decision.
 - [archive-format](archive-format.md): Records, claims and rationales in object storage, and the feed's wait for them.
@@ -111,7 +111,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [low-load](low-load.md): Latency, bytes and CPU at 11 claims a second.
 - [throughput](throughput.md): Capacity on the uncertified DAG. **Replaced** by [throughput-certified-dag](throughput-certified-dag.md).
 - [throughput-certified-dag](throughput-certified-dag.md): Capacity after the change to a certified DAG. **Replaced** by [concurrent-execution](concurrent-execution.md).
-- [concurrent-execution](concurrent-execution.md): The event loop as the limit on separate machines. **Partly replaced** by [the stages and the block log](../docs/architecture.md#inside-a-node).
+- [concurrent-execution](concurrent-execution.md): The event loop as the limit on separate machines. **Partly replaced** by [the stages and the block log](../docs/internals/architecture.md#inside-a-node).
 - [staged-capacity](staged-capacity.md): Capacity, overload and large committees after that split. **Partly replaced** by [remaining-costs](remaining-costs.md).
 - [rationale-cost](rationale-cost.md): Compressing replies with a vocabulary.
 - [cpu-per-claim](cpu-per-claim.md): The vector tokenizer, huge pages, and the costs that remain. **Partly replaced** by [remaining-costs](remaining-costs.md).

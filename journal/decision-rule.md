@@ -12,7 +12,7 @@ goal was to beat it on both axes.
 Each is a comparison rule in `internal/sim/frontier`, computed from the same answers, with
 colluders that adapt to each rule. Cells are semantic commits, then wrong commits per million;
 200,000 claims each, seed 1. "Pairs" places the colluders two each in two families.
-`docs/divergence.md` has the larger runs.
+`docs/reference/divergence.md` has the larger runs.
 
 | case | any dissent needs 10 | a rival needs 10 | a rival needs 11 | a rival needs 12 | per-code |
 |---|---|---|---|---|---|

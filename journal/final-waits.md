@@ -141,7 +141,7 @@ No released scenario was to become over 0.3 s slower. Three miss that: `four-poi
 ## Method
 
 The command is `quorate bench FILE --via http --json --seed N`. The `trace` rows set `models.trace` to the
-[recorded answers](../docs/benchmarking.md#recorded-answers), and `amendment_fraction: 0` unless they say "amendments". The dead replicas are 3, 6, 9 and 12,
+[recorded answers](../docs/reference/benchmarking.md#recorded-answers), and `amendment_fraction: 0` unless they say "amendments". The dead replicas are 3, 6, 9 and 12,
 and "8 calls" is `hedging: fast` with `calls_per_ballot: 8`. Waits are in seconds, and shares are percentages of the submitted attempts, or of the claim IDs for "payable".
 
 Except in the first and the last section, each run was alone on a virtual machine with 8 AMD EPYC vCPUs. The runs of 10 minutes ran at the same time on different machines.

@@ -9,7 +9,7 @@ All figures are from one 32-core machine that ran 13 nodes and the load, unless 
 
 Growing the log through consensus takes about 40 minutes, and 13 copies of its archive do not fit the
 disk. `bench --preload` imports generated records once (94 s and 3.7 GB for ten million) and hard-links
-the tables. [docs/benchmarking.md](../docs/benchmarking.md#preloading) lists what such a store lacks.
+the tables. [docs/reference/benchmarking.md](../docs/reference/benchmarking.md#preloading) lists what such a store lacks.
 Sequential claim IDs would have flattered the result, since new rows would then overlap no old table, so
 the IDs are in random order.
 

@@ -23,7 +23,7 @@ In one run, thirteen models approve $900, which is right. In another, they appro
 the checker's result are equal, so a rule that ever commits must commit both. The same holds for nine ballots while four nodes are down, unless nothing may commit then.
 
 The argument does not apply if anyone dissents, because those ballots differ. How much dissent stops a payment is a choice of the policy, and
-[Divergence](../docs/divergence.md) measures it. Dissent that the system loses or ignores is a bug, and not this limit.
+[Divergence](../docs/reference/divergence.md) measures it. Dissent that the system loses or ignores is a bug, and not this limit.
 
 ## A narrative persuades the models
 

@@ -12,7 +12,7 @@ leaders can make double, and five reporters can spend it waiting while the voter
 that never misses an honest leader is over 300 ms, which each Byzantine leader would then add to every ordering.
 
 The reporter instead awaits one own proposal at the start of the window, and three near its end. What remains is a constant
-that follows from one delay bound. [The guarantees](../docs/guarantees.md#an-honest-answer-within-the-window-counts) have the proof.
+that follows from one delay bound. [The guarantees](../docs/reference/guarantees.md) have the proof.
 
 | Step | Proved margin |
 |---|---|

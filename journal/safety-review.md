@@ -40,7 +40,7 @@ the replicated state, would have left evidence and audits without them.
 
 ## Left
 
-These are the limits in `docs/guarantees.md`.
+These are the limits in `docs/reference/guarantees.md`.
 
 - **Replay after `attempt_limit`**, once the admin has raised the limit. Making the refusal final
   would mean that a higher limit never applies to an exhausted claim.

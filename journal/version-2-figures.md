@@ -5,7 +5,7 @@ replace most of it. The shard rebuild, the four committees, the leader-based pro
 
 Unless stated, the figures use 13 nodes and simulated models, with 20 KB rationales that compress 2.8 to 1, and with
 fsync, signatures and the checker on. The commands are `quorate bench scenarios/FILE.yaml` from a build
-with `CGO_ENABLED=0`. [Benchmarking](../docs/benchmarking.md) defines the measures, and each run checks every
+with `CGO_ENABLED=0`. [Benchmarking](../docs/reference/benchmarking.md) defines the measures, and each run checks every
 answer. A range covers three runs unless stated, and a missed goal is in bold. `journal/` has the runs
 and the commit of each; not all are of the newest one.
 

@@ -72,7 +72,7 @@ models:
   # distribution of defaults.latency.
   trace: ""
 
-# docs/benchmarking.md lists the behaviors. from and until are optional.
+# docs/reference/benchmarking.md lists the behaviors. from and until are optional.
 #
 # adversaries:
 #   - {replicas: [3], behavior: flip, from: 10s, until: 60s}

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// TestSeparateKeysAndTwoOfThreeAdmins follows docs/deployment.md. Each directory under machines
+// TestSeparateKeysAndTwoOfThreeAdmins follows docs/guides/deployment.md. Each directory under machines
 // stands for the machine of one role.
 func TestSeparateKeysAndTwoOfThreeAdmins(t *testing.T) {
 	t.Parallel()

@@ -19,7 +19,7 @@ func newRestoreCommand() *cobra.Command {
 		Short: "Fill the data directory of a stopped node from the archive",
 		Long: `Give a stopped node the archived records and the newest certified snapshot. It keeps the records that the
 node has, and resumes after an interruption. Start the node afterwards, and it fetches the rest from its peers.
-If they have lost their data too, follow "Restore the whole cluster" in docs/runbooks.md.`,
+If they have lost their data too, follow "Restore the whole cluster" in docs/guides/runbooks.md.`,
 		Args: cobra.ExactArgs(1),
 	}
 	urls := command.Flags().StringArray("archive", nil, "`URL` of a bucket (repeatable; default: those in witness.json, or else in cluster.json)")

@@ -23,7 +23,7 @@ import (
 	"github.com/lorvane/quorate/verify"
 )
 
-// These tests follow "Restore the whole cluster" in docs/runbooks.md with real processes, and take
+// These tests follow "Restore the whole cluster" in docs/guides/runbooks.md with real processes, and take
 // its commands from that page.
 
 const gatewayName = "gateway"
@@ -200,7 +200,7 @@ func (c *restoredCluster) requireAllResults() {
 
 // getAcceptLossArguments returns the runbook's command, for this cluster's directory.
 func (c *restoredCluster) getAcceptLossArguments() []string {
-	runbook, err := os.ReadFile("../../docs/runbooks.md")
+	runbook, err := os.ReadFile("../../docs/guides/runbooks.md")
 	require.NoError(c.t, err)
 	match := regexp.MustCompile(`(?m)^ *quorate (admin accept-loss .*)$`).FindSubmatch(runbook)
 	require.NotNil(c.t, match)

@@ -16,4 +16,4 @@ tests:
             exp_annotations:
               summary: "1200 payments wait for replica 5, which does not vote."
               action: "Repair it, or run: quorate admin add-waiver DIR/admin --committee 1 --replica 5"
-              runbook: "docs/runbooks.md#payments-are-waiting"
+              runbook: "docs/guides/runbooks.md#payments-are-waiting"

@@ -1,4 +1,4 @@
-// Verifies a Quorate certificate with Node.js alone. docs/certificates.md specifies the format.
+// Verifies a Quorate certificate with Node.js alone. docs/reference/certificates.md specifies the format.
 
 import { createHash, createPublicKey, verify } from "node:crypto";
 

@@ -1,4 +1,4 @@
-"""Verifies Quorate certificates. docs/certificates.md specifies the format."""
+"""Verifies Quorate certificates. docs/reference/certificates.md specifies the format."""
 
 import base64
 import functools

@@ -102,7 +102,7 @@ def get_problem_code(body: bytes) -> object:
 
 
 def get_total_cents(record: Record) -> int:
-    """Return the total that record sets, as docs/records.md defines it."""
+    """Return the total that record sets, as docs/reference/records.md defines it."""
     if record["kind"] in ("decision", "finalization", "resolution") and not record.get("hold"):
         if record.get("verdict") == "deny":
             return 0

@@ -13,7 +13,7 @@ import (
 	"github.com/lorvane/quorate/record"
 )
 
-// Report is the result of one run. docs/benchmarking.md defines the main measures. Costs are sums
+// Report is the result of one run. docs/reference/benchmarking.md defines the main measures. Costs are sums
 // over all nodes. A nil pointer is a figure that could not be measured.
 type Report struct {
 	Scenario        string  `json:"scenario"`

@@ -15,7 +15,7 @@ import (
 	"github.com/lorvane/quorate/record"
 )
 
-// payer follows the recipe of docs/api.md. Its fields are its database, which survives a kill.
+// payer follows the recipe of docs/reference/api.md. Its fields are its database, which survives a kill.
 type payer struct {
 	cursor               string
 	owedCents, paidCents map[string]int64

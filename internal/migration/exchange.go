@@ -202,6 +202,6 @@ func (e *exchange) listLogSizes() (sizes []string) {
 
 func (e *exchange) describeFailure() error {
 	return fmt.Errorf("no quorum can sign one log (replica:records %v), and nothing was changed. Start all nodes. "+
-		"If some are empty or were restored, follow \"Upgrade from format 1\" in docs/runbooks.md. "+
+		"If some are empty or were restored, follow \"Upgrade from format 1\" in docs/old-versions.md. "+
 		"Otherwise run the previous release on all nodes for a minute without submissions, stop them, and start this release again", e.listLogSizes())
 }

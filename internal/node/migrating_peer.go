@@ -67,5 +67,5 @@ func (n *node) checkMigratingPeer(logSize uint64) error {
 		return nil
 	}
 	return fmt.Errorf("the log is empty, but replica %d reports data of format 1; restore that data as in "+
-		`"Upgrade from format 1" in docs/runbooks.md, or, to discard it, stop that replica and accept the loss`, poll.peer)
+		`"Upgrade from format 1" in docs/old-versions.md, or, to discard it, stop that replica and accept the loss`, poll.peer)
 }

@@ -25,7 +25,7 @@ import (
 	"github.com/lorvane/quorate/verify"
 )
 
-// These tests follow the procedures of docs/runbooks.md.
+// These tests follow the procedures of docs/guides/runbooks.md.
 
 const runbookTimeout = 3 * time.Minute
 

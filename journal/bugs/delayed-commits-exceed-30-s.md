@@ -18,7 +18,7 @@ A traced build showed these terms, whose maxima add up to 29.4 s before the cert
 
 On saturated processors, the timers also stopped for 0.6 to 0.7 s.
 
-**Fix.** Consensus measures what throttling and undecided slots have recently added to a commit. Five times that, less 1 s, [counts as time in the line](../../docs/voting.md#the-waiting-line-and-the-expiry).
+**Fix.** Consensus measures what throttling and undecided slots have recently added to a commit. Five times that, less 1 s, [counts as time in the line](../../docs/internals/voting.md).
 An attack that began just at the line's timeout still gave 29.2 s, so time beyond that timeout now shortens the expiry too, as far as the measured delay explains it.
 Only the timers behind a node's reports change, so there is no new rules version.
 

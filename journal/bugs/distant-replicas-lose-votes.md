@@ -7,7 +7,7 @@
 **Cause.** The other nine replicas completed 25 rounds a second, so the garbage depth of 64 rounds lasted 2.56 s. On a longer
 round trip every block arrived below the garbage round, and so did the block that proposed its votes again.
 
-**Fix.** A replica [throttles its rounds](../../docs/ordering.md#lagging-replicas) to 350 ms while the highest block of an active peer is over 32 rounds old.
+**Fix.** A replica [throttles its rounds](../../docs/internals/ordering.md#lagging-replicas) to 350 ms while the highest block of an active peer is over 32 rounds old.
 A block then arrives at most 32 rounds late, plus one for each 350 ms of its round trip, which covers 10 s. Only the time of a proposal changes. The commit rule, the messages and the
 stored blocks stay the same, so there is no new rules version. A replica follows five peers that have proposed, so the fix takes effect once nine nodes run it. With four nodes of `3f16028` and a delay of 1.6 s, all 10 claims were contested.
 
@@ -34,7 +34,7 @@ simulated wait is 22.5 s within a site and 23.6 s across sites. The longest know
 ## No bug: a quorum that needs a distant replica
 
 Beside four Byzantine replicas that send only statuses, one honest replica with 1.6 s of one-way delay made simulated claims wait for 58 s. Every round needs its block and its acknowledgement, and so takes 3.2 s.
-Three rounds order a claim, three the reports of its expiry, and its certificate takes one more round trip. With the expiry that is 42 s, and the timers run for only 2 s of each round. All claims committed. [Guarantees](../../docs/guarantees.md#5-claims-get-an-answer) now states
+Three rounds order a claim, three the reports of its expiry, and its certificate takes one more round trip. With the expiry that is 42 s, and the timers run for only 2 s of each round. All claims committed. [Guarantees](../../docs/reference/guarantees.md#5-claims-get-an-answer) now states
 the assumption, and `TestQuorumWithADistantReplicaAddsOnlyItsRoundTrips` checks the seven round trips.
 
 ## A restart under load

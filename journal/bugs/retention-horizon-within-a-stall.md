@@ -30,4 +30,4 @@ On four real nodes under rules version 3, seven of eight claims that were sent a
 **Tests.** `TestRetentionKeepsAClaimThatWasSentAfterAHorizonWithinAStall`, `TestRetentionKeepsAClaimOfRulesVersion3ThatWasSentWithinAStall`, `TestRetentionKeepsAnOverturnOfRulesVersion3ThatWasSentWithinAStall`,
 `TestJoinedNodeSkipsOnlyExpiredEntriesThatAnEarlierReleaseHasDeleted` and `TestBackfillSkipsOnlyEntriesThatMoreThanFPeersHaveDeleted`.
 
-The limit under rules version 3 stays, because that version must replay exactly and its entries record no later time. `docs/records.md` states it.
+The limit under rules version 3 stays, because that version must replay exactly and its entries record no later time. `docs/reference/records.md` states it.

@@ -17,6 +17,6 @@ and earlier releases were not tried. Without the limit, the same partition relay
 In one run on four cores, which were 78% busy, 1,101 of 1,681 admitted attempts met the 30 s, and the slowest took 96 s. The longest gap between decisions was 14 s. The unchanged build was not run beside it, so no gain is shown, and the change was not kept.
 
 **A fix is left to try.** The first two reactions bound what a Byzantine holder or forwarder can delay, and by the same estimate they alone exceed 15 Mbit/s. A fix therefore needs congestion control
-across all sessions through one node. The [guarantees](../../docs/guarantees.md#5-claims-get-an-answer) assume a much faster link.
+across all sessions through one node. The [guarantees](../../docs/reference/guarantees.md#5-claims-get-an-answer) assume a much faster link.
 
 **Test.** `TestQueuedPacketsDoNotCrossTheOnlyCommonNeighborTwice` is expected to fail.

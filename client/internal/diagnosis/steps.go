@@ -48,7 +48,7 @@ func (o *observation) selectStep() string {
 		return o.selectIsolatedRepair()
 	case len(rejecting) >= o.weakQuorumSize:
 		return fmt.Sprintf("Replicas %v reject the checkpoints-N or epochs-N.jsonl of this admin directory. Restore its newest epochs-N.jsonl, "+
-			`or, if the log has forked, follow "Repair a fork" in docs/runbooks.md.`, rejecting)
+			`or, if the log has forked, follow "Repair a fork" in docs/guides/runbooks.md.`, rejecting)
 	case len(o.nodes)-len(unreachable) < o.quorum:
 		return fmt.Sprintf("Start replicas %v, or repair the network, because the quorum is %d. A node whose disk is lost starts with an empty data directory. "+
 			"If they run with node directories from a backup, they may not know this admin key; give them the admin's epochs-N.jsonl if that has more lines.", unreachable, o.quorum)
@@ -83,10 +83,10 @@ func (o *observation) selectHaltRepair() string {
 	isAllHalted := len(o.listByState(Halted))+len(o.listByState(Unreachable)) == len(o.nodes)
 	switch archivedSize := o.findArchivedSize(); {
 	case o.listByCause(wire.HaltCause_HALT_CAUSE_FORMAT_1) != nil:
-		return `The logs are empty, and a running node has data of format 1. Restore that data as in "Upgrade from format 1" in docs/runbooks.md. ` +
+		return `The logs are empty, and a running node has data of format 1. Restore that data as in "Upgrade from format 1" in docs/old-versions.md. ` +
 			"To discard it, stop the replica that the nodes name."
 	case o.listByCause(wire.HaltCause_HALT_CAUSE_EPOCHS_DIVERGED) != nil, contradicted != nil && isAllHalted:
-		return `The log has forked. Choose the side to keep, and follow "Repair a fork" in docs/runbooks.md. If you have done its first three steps: ` +
+		return `The log has forked. Choose the side to keep, and follow "Repair a fork" in docs/guides/runbooks.md. If you have done its first three steps: ` +
 			o.selectLossStep(source, "Run")
 	case contradicted != nil:
 		return fmt.Sprintf("Replicas %v have run on old backups before the newest data started. If that lasts, stop all nodes, keep a copy of their data, "+

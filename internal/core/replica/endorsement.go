@@ -13,7 +13,7 @@ var errLossEndorsed = errors.New("this node has endorsed a loss acceptance that 
 	"delete endorsed-loss.json beside its key and restart it; otherwise run `quorate admin accept-loss` again")
 
 var errEpochsDiverged = errors.New("this node's log and its epoch certificates are from different sides of a fork; " +
-	`follow "Repair a fork" in docs/runbooks.md, which also moves the discarded side's epochs-*.jsonl away`)
+	`follow "Repair a fork" in docs/guides/runbooks.md, which also moves the discarded side's epochs-*.jsonl away`)
 
 // endorsement is the last loss acceptance that the replica has endorsed. The replica signs nothing more in an
 // earlier generation, so an acceptance that is withheld can void no certificate that is issued afterwards.

@@ -9,5 +9,5 @@
 //   - A report ends an attempt's answer window only after every finished vote of the replica is in a block.
 //   - Every open commit that lacks the replica's ballot is requested in the end, and a bounded number at a time.
 //
-// docs/voting.md describes the protocol.
+// docs/internals/voting.md describes the protocol.
 package voting

@@ -16,9 +16,9 @@ import (
 	"github.com/lorvane/quorate/internal/node/model"
 )
 
-// readExampleSettings returns the model.json that docs/model-servers.md gives for serverName.
+// readExampleSettings returns the model.json that docs/guides/model-servers.md gives for serverName.
 func readExampleSettings(t *testing.T, serverName string) string {
-	page, err := os.ReadFile("../../../docs/model-servers.md")
+	page, err := os.ReadFile("../../../docs/guides/model-servers.md")
 	require.NoError(t, err)
 	match := regexp.MustCompile("(?s)\n## " + serverName + "\n.*?```json\n(.*?)```").FindSubmatch(page)
 	require.NotNil(t, match, serverName)

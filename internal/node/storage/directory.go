@@ -23,7 +23,7 @@ const (
 	storeMemtableBytes = 32 << 20
 
 	storeRepairInstruction = "if the other nodes are ready, move this directory away and restart the node, which then recovers from its peers; " +
-		`otherwise keep it, and follow "Restore the whole cluster" in docs/runbooks.md`
+		`otherwise keep it, and follow "Restore the whole cluster" in docs/guides/runbooks.md`
 
 	// storeValueLogPrefixes selects archive entries and snapshots, and the blocks that format 2 kept here.
 	storeValueLogPrefixes = "Babs"

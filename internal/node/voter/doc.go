@@ -10,5 +10,5 @@
 //   - A ballot has at most one call in flight, so no race selects among answers.
 //   - Only health checks with a fixed claim open the circuit, so no submitted claim can do that.
 //
-// docs/models.md describes the behavior, and journal/work-queue.md the reasons.
+// docs/guides/models.md describes the behavior, and journal/work-queue.md the reasons.
 package voter

@@ -14,5 +14,5 @@
 //
 // A timed run (timed.go) instead has the production parameters, a timely network and a model of
 // bandwidth and CPU. Its Byzantine replicas follow an attackPlan, and an oracle checks every decision.
-// search.go mutates such plans. docs/simulation.md lists the commands.
+// search.go mutates such plans. docs/internals/simulation.md lists the commands.
 package clustersim

@@ -15,7 +15,7 @@ import (
 	"github.com/lorvane/quorate/internal/sim/scenario"
 )
 
-// The expected values are those of the published answers that docs/benchmarking.md describes.
+// The expected values are those of the published answers that docs/reference/benchmarking.md describes.
 func TestHardClaimsDisagreeAsRealModelsDo(t *testing.T) {
 	const claimCount = 20_000
 	loaded, err := scenario.Load("../../../scenarios/hard-claims/healthy.yaml")

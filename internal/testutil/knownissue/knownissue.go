@@ -14,7 +14,7 @@ import (
 func ExpectFailure(t testing.TB, journalFile string, check func(t testing.TB)) {
 	t.Helper()
 	if !recordFailure(t, check) {
-		t.Errorf("the check of %s passes: remove ExpectFailure, and the entry under Known issues in README.md", journalFile)
+		t.Errorf("the check of %s passes: remove ExpectFailure, and its entry in docs/known-issues.md", journalFile)
 	}
 }
 
