@@ -179,7 +179,7 @@ func (n *fakeNode) ListHistory(_ context.Context, request *wire.HistoryRequest) 
 func (n *fakeNode) ListQueue(_ context.Context, request *wire.QueueRequest) (*wire.QueueResponse, error) {
 	n.committee.mutex.Lock()
 	defer n.committee.mutex.Unlock()
-	return n.committee.ledger.GetView().ListQueue(request)
+	return n.committee.ledger.GetView().ListReviewQueue(request)
 }
 
 func (n *fakeNode) ReadLog(ctx context.Context, request *wire.ReadLogRequest) (*wire.CertifiedRecords, error) {

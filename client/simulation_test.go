@@ -216,7 +216,7 @@ func (s *simulation) runRounds(ctx context.Context, interval time.Duration) {
 			requests = append(requests, mustGet(r.participant.ApplyEffects(effects, true)))
 			admission := r.UpdateAdmission(s.ledger, index)
 			r.participant.AdvanceTimers(s.getTime(), voting.State{CanOrder: true, HostState: voting.HostState{
-				Room:               &admission.Report,
+				AvailableCapacity:  &admission.Report,
 				IsDispersalStalled: s.isDispersalStalled.Load(),
 				IsModelUnavailable: admission.IsModelUnavailable(), IsBehind: admission.IsBehind,
 			}})

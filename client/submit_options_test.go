@@ -58,7 +58,7 @@ func TestBulkBacklogWaitsInTheClientAndDelaysNoLiveClaim(t *testing.T) {
 		require.Less(t, time.Since(start), 500*time.Millisecond)
 
 		f.reportCapacity(100, math.MaxUint64)
-		require.Equal(t, submission.MinBulkWindow, f.countStatus(wire.AdmissionStatus_ADMISSION_STATUS_RETURNED))
+		require.Equal(t, submission.MinBulkWindow, f.countStatus(wire.AdmissionStatus_ADMISSION_STATUS_REJECTED))
 		for range bulkCount / 10 {
 			f.reportBulkCapacity(10)
 		}

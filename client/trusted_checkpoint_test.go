@@ -59,9 +59,9 @@ func TestRestartedClientAcceptsOnlyAnExtensionOfItsLog(t *testing.T) {
 
 		extension := newFixtureWithLog(t, "", "a", "b", "c", "d", "x")
 		extension.decideClaim(extension.newClient(clientKey, Options{EpochDirectory: directory}), newClaim("x"))
-		saved := mustGet(deployment.ReadWitness(directory, 0))
+		saved := mustGet(deployment.ReadTrustedCheckpoint(directory, 0))
 		require.Equal(t, string(extension.signedNote), saved.Checkpoint)
-		require.Len(t, mustGet(os.ReadDir(deployment.GetWitnessDirectory(directory, 0))), 1)
+		require.Len(t, mustGet(os.ReadDir(deployment.GetTrustedCheckpointDirectory(directory, 0))), 1)
 	})
 }
 
@@ -121,7 +121,7 @@ func TestDamagedCheckpointIsReported(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		directory := t.TempDir()
 		f := newFixtureWithLog(t, directory, "a")
-		checkpointDirectory := deployment.GetWitnessDirectory(directory, 0)
+		checkpointDirectory := deployment.GetTrustedCheckpointDirectory(directory, 0)
 		require.NoError(t, os.WriteFile(filepath.Join(checkpointDirectory, "9.json"), []byte(`{"checkpoint":"x"}`), 0o600))
 		_, err := New(f.config, clientKey, Options{EpochDirectory: directory})
 		require.ErrorContains(t, err, checkpointDirectory+" holds no valid checkpoint")
@@ -134,7 +134,7 @@ func TestClientThatCannotSaveItsCheckpointRefusesUntilItCan(t *testing.T) {
 		c := f.newClient(clientKey, Options{EpochDirectory: directory})
 		f.decideClaim(c, newClaim("a"))
 		// Unlike a permission, a file in place of the directory also stops the superuser.
-		checkpointDirectory := deployment.GetWitnessDirectory(directory, 0)
+		checkpointDirectory := deployment.GetTrustedCheckpointDirectory(directory, 0)
 		require.NoError(t, os.RemoveAll(checkpointDirectory))
 		require.NoError(t, os.WriteFile(checkpointDirectory, nil, 0o600))
 
@@ -152,7 +152,7 @@ func TestClientThatCannotSaveItsCheckpointRefusesUntilItCan(t *testing.T) {
 
 		require.NoError(t, os.Remove(checkpointDirectory))
 		result := mustGet(pending.Wait(f.ctx))
-		require.Equal(t, result.Certificate.Checkpoint, mustGet(deployment.ReadWitness(directory, 0)).Checkpoint)
+		require.Equal(t, result.Certificate.Checkpoint, mustGet(deployment.ReadTrustedCheckpoint(directory, 0)).Checkpoint)
 		require.NoError(t, c.CheckReady())
 	})
 }
@@ -160,7 +160,7 @@ func TestClientThatCannotSaveItsCheckpointRefusesUntilItCan(t *testing.T) {
 func TestClientNeedsAWritableDirectory(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		directory := t.TempDir()
-		require.NoError(t, os.Symlink("absent/directory", deployment.GetWitnessDirectory(directory, 0)))
+		require.NoError(t, os.Symlink("absent/directory", deployment.GetTrustedCheckpointDirectory(directory, 0)))
 		_, err := New(newFixture(t).config, clientKey, Options{EpochDirectory: directory})
 		require.ErrorIs(t, err, ErrCheckpointNotSaved)
 	})
@@ -179,7 +179,7 @@ func TestClientsOnOneDirectoryKeepEachOthersCheckpoints(t *testing.T) {
 				}
 				_, err := idle.Get(fork.ctx, "x")
 				require.ErrorIs(t, err, ErrUnavailable)
-				require.Equal(t, string(original.signedNote), mustGet(deployment.ReadWitness(directory, 0)).Checkpoint)
+				require.Equal(t, string(original.signedNote), mustGet(deployment.ReadTrustedCheckpoint(directory, 0)).Checkpoint)
 			})
 		})
 	}
@@ -191,7 +191,7 @@ func TestClientsOnOneDirectoryFollowOneLog(t *testing.T) {
 		clients := []*Client{f.newClient(clientKey, options), f.newClient(clientKey, options)}
 		for index := range 6 {
 			f.decideClaim(clients[index%2], newClaim(fmt.Sprint("A", index/3)))
-			require.Equal(t, f.ledger.GetLogSize(), mustGet(checkpoint.ParseUnverified([]byte(mustGet(deployment.ReadWitness(options.EpochDirectory, 0)).Checkpoint))).Size)
+			require.Equal(t, f.ledger.GetLogSize(), mustGet(checkpoint.ParseUnverified([]byte(mustGet(deployment.ReadTrustedCheckpoint(options.EpochDirectory, 0)).Checkpoint))).Size)
 		}
 	})
 }

@@ -79,7 +79,7 @@ func TestAdmissionWithReceiptsOfLessThanAQuorumIsConfirmedPromptly(t *testing.T)
 }
 
 func TestFaultyNodesCannotFakeAWaitOrAReturn(t *testing.T) {
-	for _, forged := range []wire.AdmissionStatus{wire.AdmissionStatus_ADMISSION_STATUS_WAITING, wire.AdmissionStatus_ADMISSION_STATUS_RETURNED} {
+	for _, forged := range []wire.AdmissionStatus{wire.AdmissionStatus_ADMISSION_STATUS_WAITING, wire.AdmissionStatus_ADMISSION_STATUS_REJECTED} {
 		t.Run(forged.String(), func(t *testing.T) {
 			runInVirtualTime(t, func(t *testing.T) {
 				f := newFixture(t)

@@ -119,9 +119,9 @@ func (b *auditBundle) getLastAnswer(replica int) answer {
 func (b *auditBundle) computeVotesDigest() string {
 	message := append([]byte("quorate votes v1\x00"), encodeBool(b.Inputs.Expired))
 	message = append(message, encodeUint64(b.Inputs.Caution)...)
-	for replica, standing := range b.Inputs.Standings {
+	for replica, replicaStatus := range b.Inputs.Standings {
 		counted := b.listCountedVotes(replica)
-		message = append(message, byte(slices.Index([]string{"active", "abstaining", "excluded", "non_voting"}, standing)),
+		message = append(message, byte(slices.Index([]string{"active", "abstaining", "excluded", "non_voting"}, replicaStatus)),
 			encodeBool(b.Inputs.Awaited[replica]), byte(len(counted)))
 		for _, listed := range counted {
 			itemDigest := hashParts(listed.Proof.Item)

@@ -200,11 +200,11 @@ func (c *checker) checkAuditedBallots(commit *entry, bundle *auditBundle) {
 		return
 	}
 	signed := tally{answers: map[int]answer{}}
-	for replica, standing := range bundle.Inputs.Standings {
+	for replica, replicaStatus := range bundle.Inputs.Standings {
 		switch {
-		case standing == "non_voting":
+		case replicaStatus == "non_voting":
 			c.assertTrue(promiseAudit, c.getMembers(commit)[replica].Role != "", "index %d takes voter %d for non_voting", commit.index, replica)
-		case standing == "excluded":
+		case replicaStatus == "excluded":
 			c.assertTrue(promiseWaivers, slices.Contains(commit.Waived, waiver{replica, waivedByExclusion}), "index %d omits the exclusion of replica %d", commit.index, replica)
 		case len(bundle.listCountedVotes(replica)) == 0:
 			signed.missing = append(signed.missing, replica)

@@ -74,7 +74,7 @@ func (s *Status) FindPendingRulesVersion() uint32 {
 }
 
 // Standing is "active", "abstaining", "excluded" or "non_voting" in JSON.
-type Standing = decision.Standing
+type Standing = decision.ReplicaStatus
 
 // The values of Standing.
 const (

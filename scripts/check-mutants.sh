@@ -239,7 +239,7 @@ expect_violation timeout-starts-at-genesis payment 7
 replace_text internal/core/ledger/activation.go 'min(l.state.TimeMs-previousTimeMs, rules.MaxRecordTimeLagMilliseconds)' 'l.state.TimeMs - previousTimeMs'
 expect_failure timeout-counts-outages ./internal/core/ledger TestReleaseTimeoutCountsOrderingTimeAndNeedsUnanimity
 
-replace_text internal/core/ledger/finalization.go 'input.Waivers.ByExclusion.SetMember(replica, l.IsExcluded(replica))' 'if l.IsExcluded(replica) { input.Ballots[replica].Standing = decision.Excluded }'
+replace_text internal/core/ledger/finalization.go 'input.Waivers.ByExclusion.SetMember(replica, l.IsExcluded(replica))' 'if l.IsExcluded(replica) { input.Ballots[replica].Status = decision.Excluded }'
 expect_failure exclusion-removes-support ./internal/core/ledger TestExclusionTakesBackNoSupport
 
 replace_text internal/core/voting/ballots.go 'p.late.needsFullSearch = false, true' 'p.late.needsFullSearch = false, false'

@@ -131,7 +131,7 @@ func (v *Verifier) rebuildInput(bundle *AuditBundle, membership *cluster.Members
 		if (inputs.Standings[replica] == decision.NonVoting) == membership.GetVoters().Contains(replica) {
 			return decision.Input{}, fmt.Errorf("inputs.standings[%d] contradicts the membership of epoch %d", replica, membership.Epoch)
 		}
-		input.Ballots[replica] = decision.Ballot{Standing: inputs.Standings[replica], Awaited: inputs.Awaited[replica]}
+		input.Ballots[replica] = decision.Ballot{Status: inputs.Standings[replica], Awaited: inputs.Awaited[replica]}
 	}
 	if err := input.SetCorrelatedPairs(inputs.CorrelatedPairs); err != nil {
 		return decision.Input{}, fmt.Errorf("inputs: %w", err)

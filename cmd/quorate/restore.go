@@ -30,11 +30,11 @@ If they have lost their data too, follow "Restore the whole cluster" in docs/gui
 			return err
 		}
 		if len(*urls) == 0 {
-			witness, err := deployment.ReadNodeState[deployment.NodeWitness](config.Directory, deployment.NodeWitnessFileName)
+			trusted, err := deployment.ReadNodeState[deployment.NodeTrustedCheckpoint](config.Directory, deployment.NodeTrustedCheckpointFileName)
 			if err != nil {
 				return err
 			}
-			*urls = witness.GetArchives(config.Cluster.Archives)
+			*urls = trusted.GetArchives(config.Cluster.Archives)
 		}
 		if len(*urls) == 0 {
 			return errors.New("the node directory names no archive; pass --archive URL")

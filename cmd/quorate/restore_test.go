@@ -53,7 +53,7 @@ func newRestoredCluster(t *testing.T) *restoredCluster {
 	c.killProcess(nodeNames[0])
 	c.results, c.newCursor = append(c.results, c.decideClaim(2)), c.readFeed("").Cursor
 	require.Eventually(t, func() bool {
-		saved, _ := os.ReadFile(c.getPath(filepath.Join(nodeNames[3], deployment.NodeWitnessFileName)))
+		saved, _ := os.ReadFile(c.getPath(filepath.Join(nodeNames[3], deployment.NodeTrustedCheckpointFileName)))
 		return strings.Contains(string(saved), strings.Split(c.results[2].Certificate.Checkpoint, "\n")[2])
 	}, time.Minute, 50*time.Millisecond)
 	c.backUpNodes("new")
@@ -110,10 +110,10 @@ func (c *restoredCluster) restoreNodes(backupNames ...string) {
 	}
 }
 
-// removeNodeWitnesses also rolls back the node directories, as a restore on new machines does.
-func (c *restoredCluster) removeNodeWitnesses() {
+// removeTrustedCheckpoints also rolls back the node directories, as a restore on new machines does.
+func (c *restoredCluster) removeTrustedCheckpoints() {
 	for _, name := range nodeNames {
-		require.NoError(c.t, os.RemoveAll(c.getPath(filepath.Join(name, deployment.NodeWitnessFileName))))
+		require.NoError(c.t, os.RemoveAll(c.getPath(filepath.Join(name, deployment.NodeTrustedCheckpointFileName))))
 	}
 }
 
@@ -233,7 +233,7 @@ func TestCopiedDisksDoNotContinueAfterTheColdStartWait(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	c := newRestoredCluster(t)
 	c.restoreNodes("old", "", "old", "new")
-	c.removeNodeWitnesses()
+	c.removeTrustedCheckpoints()
 	c.setColdStartWait(time.Millisecond)
 	c.startProcesses(nodeNames[:3]...)
 	c.waitForReadiness(`^503 halted: too many disks were restored .* replica 3, client key "gateway" may hold`, nodeNames[:3]...)
@@ -303,9 +303,9 @@ func TestForkHaltsBothSidesWithEvidence(t *testing.T) {
 	c := newRestoredCluster(t)
 
 	// A gateway and nodes that have lost their checkpoints too let the old backups certify another record 1.
-	require.NoError(t, os.RemoveAll(deployment.GetWitnessDirectory(c.getPath(gatewayName), 0)))
+	require.NoError(t, os.RemoveAll(deployment.GetTrustedCheckpointDirectory(c.getPath(gatewayName), 0)))
 	c.restoreNodes("old", "old", "old", "old")
-	c.removeNodeWitnesses()
+	c.removeTrustedCheckpoints()
 	c.startAll()
 	// The first three nodes must all hold the forked record.
 	c.killProcess(nodeNames[3])
@@ -353,9 +353,9 @@ func TestEditedClusterFileStopsTheNode(t *testing.T) {
 func TestDiagnoseLeadsThroughTheRepairOfAFork(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	c := newRestoredCluster(t)
-	require.NoError(t, os.RemoveAll(deployment.GetWitnessDirectory(c.getPath(gatewayName), 0)))
+	require.NoError(t, os.RemoveAll(deployment.GetTrustedCheckpointDirectory(c.getPath(gatewayName), 0)))
 	c.restoreNodes("old", "old", "old", "old")
-	c.removeNodeWitnesses()
+	c.removeTrustedCheckpoints()
 	c.startAll()
 	c.killProcess(nodeNames[3])
 	forked := c.decideClaim(2)

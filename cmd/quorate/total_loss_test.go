@@ -203,7 +203,7 @@ func (c *payingCluster) destroyDisks(losesMachines bool) {
 	for _, name := range c.nodeNames {
 		require.NoError(c.t, os.RemoveAll(c.getDataPath(name)))
 		if losesMachines {
-			require.NoError(c.t, os.RemoveAll(c.getPath(filepath.Join(name, deployment.NodeWitnessFileName))))
+			require.NoError(c.t, os.RemoveAll(c.getPath(filepath.Join(name, deployment.NodeTrustedCheckpointFileName))))
 			require.NoError(c.t, os.RemoveAll(c.getPath(filepath.Join(name, deployment.EndorsedLossFileName))))
 		}
 	}

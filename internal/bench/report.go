@@ -69,9 +69,9 @@ type Report struct {
 	ContestedCommits    int   `json:"contested_commits"`
 	Excluded            []int `json:"excluded"`
 	EverAbstaining      []int `json:"ever_abstaining"`
-	// Recalibrations and StandingChanges are dated by the next decision.
-	Recalibrations  []Recalibration  `json:"recalibrations"`
-	StandingChanges []StandingChange `json:"standing_changes"`
+	// Recalibrations and StatusChanges are dated by the next decision.
+	Recalibrations []Recalibration `json:"recalibrations"`
+	StatusChanges  []StatusChange  `json:"standing_changes"`
 
 	// LeaderTimeouts counts the rounds since the first arrival in which the leader timeout expired.
 	LeaderTimeouts *float64 `json:"leader_timeouts"`
@@ -136,10 +136,10 @@ type Recalibration struct {
 }
 
 // StandingChange is one standing or exclusion record.
-type StandingChange struct {
+type StatusChange struct {
 	Replica   int             `json:"replica"`
 	AtSeconds float64         `json:"at_seconds"`
-	Standing  record.Standing `json:"standing"`
+	Status    record.Standing `json:"standing"`
 	Reason    string          `json:"reason"`
 }
 
@@ -161,7 +161,7 @@ func (r *run) buildReport(violations []history.Violation, end time.Duration, usa
 	decided := attempts[:countDecidedBefore(attempts, history.Never)]
 	report.addUsage(usage, len(decided))
 	r.compareWithModels(report, decided)
-	r.addStandings(report, decided, final.statuses)
+	r.addReplicaStatuses(report, decided, final.statuses)
 	report.BulkDecidedPerSecond = computeDecisionRate(selectByPriority(decided, true), r.Scenario.Duration)
 	attempts, decided = selectByPriority(attempts, false), selectByPriority(decided, false)
 	report.Submitted, report.Undecided = len(attempts), len(attempts)-len(decided)
@@ -295,9 +295,9 @@ func (report *Report) addUsage(usage usage, decidedCount int) {
 	report.Resources = &ResourceReport{First: usage.first, Max: usage.peak, Last: usage.last}
 }
 
-// addStandings dates each record by the earliest arrival of a decision that follows it in the log,
+// addReplicaStatuses dates each record by the earliest arrival of a decision that follows it in the log,
 // or by the last decision if none does.
-func (r *run) addStandings(report *Report, decided []*history.Attempt, statuses []record.Status) {
+func (r *run) addReplicaStatuses(report *Report, decided []*history.Attempt, statuses []record.Status) {
 	events := slices.SortedFunc(slices.Values(r.recorder.GetEvents()), func(a, b history.Event) int {
 		return cmp.Or(cmp.Compare(a.Position.Committee, b.Position.Committee), cmp.Compare(a.Position.Index, b.Position.Index))
 	})
@@ -319,23 +319,23 @@ func (r *run) addStandings(report *Report, decided []*history.Attempt, statuses 
 			report.Recalibrations = append(report.Recalibrations, Recalibration{committee, change.Family, atSeconds, change.Baseline, change.Cause})
 		case event.Standing != nil:
 			change := event.Standing
-			report.StandingChanges = append(report.StandingChanges, StandingChange{r.toNode(committee, change.Replica), atSeconds, change.Standing, change.Reason})
+			report.StatusChanges = append(report.StatusChanges, StatusChange{r.toNode(committee, change.Replica), atSeconds, change.Standing, change.Reason})
 		case event.Exclusion != nil:
 			change := event.Exclusion
-			report.StandingChanges = append(report.StandingChanges, StandingChange{r.toNode(committee, change.Replica), atSeconds, record.Excluded, change.Evidence.Kind})
+			report.StatusChanges = append(report.StatusChanges, StatusChange{r.toNode(committee, change.Replica), atSeconds, record.Excluded, change.Evidence.Kind})
 		}
 	}
-	nodesByStanding := map[record.Standing][]int{}
-	for _, change := range report.StandingChanges {
-		nodesByStanding[change.Standing] = append(nodesByStanding[change.Standing], change.Replica)
+	nodesByStatus := map[record.Standing][]int{}
+	for _, change := range report.StatusChanges {
+		nodesByStatus[change.Status] = append(nodesByStatus[change.Status], change.Replica)
 	}
 	for _, status := range statuses {
 		for _, replica := range status.Replicas {
-			nodesByStanding[replica.Standing] = append(nodesByStanding[replica.Standing], r.toNode(status.Committee, replica.Index))
+			nodesByStatus[replica.Standing] = append(nodesByStatus[replica.Standing], r.toNode(status.Committee, replica.Index))
 		}
 	}
-	report.Excluded = slices.Compact(slices.Sorted(slices.Values(nodesByStanding[record.Excluded])))
-	report.EverAbstaining = slices.Compact(slices.Sorted(slices.Values(nodesByStanding[record.Abstaining])))
+	report.Excluded = slices.Compact(slices.Sorted(slices.Values(nodesByStatus[record.Excluded])))
+	report.EverAbstaining = slices.Compact(slices.Sorted(slices.Values(nodesByStatus[record.Abstaining])))
 }
 
 // computePercentiles sorts samples and applies the nearest-rank method.

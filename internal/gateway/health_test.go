@@ -44,7 +44,7 @@ func TestGatewayWithoutItsDirectoryIsNotReady(t *testing.T) {
 	directory, movedDirectory := f.Gateway.Directory, f.Gateway.Directory+".moved"
 	require.NoError(t, os.Rename(directory, movedDirectory))
 	f.requireDirectoryFailure()
-	require.Error(t, deployment.WriteWitness(directory, 0, 0, 0, 1, deployment.Witness{}), "a checkpoint must not recreate the directory")
+	require.Error(t, deployment.WriteTrustedCheckpoint(directory, 0, 0, 0, 1, deployment.TrustedCheckpoint{}), "a checkpoint must not recreate the directory")
 	require.NoError(t, os.Rename(movedDirectory, directory))
 	f.waitUntilReady()
 

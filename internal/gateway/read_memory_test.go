@@ -18,7 +18,7 @@ func TestLargeReadsWaitForRoom(t *testing.T) {
 	for reservation.Resize(h.readPool.NewContext(t.Context(), "reader"), readCapacity) != nil {
 		continue // A starved process can miss the timeout of an empty pool.
 	}
-	for _, serve := range []func(*request) (any, error){h.readFeed, h.readPayments, h.readQueue, h.readExport, h.readAudit} {
+	for _, serve := range []func(*request) (any, error){h.readFeed, h.readPayments, h.readReviewQueue, h.readExport, h.readAudit} {
 		httpRequest := httptest.NewRequestWithContext(h.readPool.NewContext(t.Context(), "reader"), "GET", "/", nil)
 		httpRequest.SetPathValue("id", "A")
 		_, err := serve(&request{Request: httpRequest, query: url.Values{}})

@@ -147,13 +147,13 @@ func TestGatewayNeedsAQuorumAtItsStartAndRepeatsALostRevocation(t *testing.T) {
 	for index := range f.Nodes {
 		f.StopNode(index)
 		f.WipeNode(index)
-		require.NoError(t, os.RemoveAll(filepath.Join(f.Nodes[index].Directory, deployment.NodeWitnessFileName)))
+		require.NoError(t, os.RemoveAll(filepath.Join(f.Nodes[index].Directory, deployment.NodeTrustedCheckpointFileName)))
 	}
 
 	defer backup.startServing(client.Options{ReadTimeout: time.Second})()
 	f.requireProblem(backup.sendWithAuthorization("Bearer "+secret, http.MethodGet, "/v1/token", nil), http.StatusServiceUnavailable, api.CodeUnavailable)
 
-	require.NoError(t, os.RemoveAll(deployment.GetWitnessDirectory(f.Gateway.Directory, 0)))
+	require.NoError(t, os.RemoveAll(deployment.GetTrustedCheckpointDirectory(f.Gateway.Directory, 0)))
 	for index := range f.Nodes {
 		f.StartNode(index)
 	}

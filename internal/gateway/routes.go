@@ -88,7 +88,7 @@ func (h *handler) listRoutes() []route {
 		{method: http.MethodGet, path: "/v1/decisions", scope: deployment.ScopeRead, parameters: []string{"after", "limit", "wait", "outcome", "since", "until"}, serve: h.readFeed},
 		{method: http.MethodGet, path: "/v1/payments", scope: deployment.ScopeRead, parameters: []string{"after", "limit", "wait"}, serve: h.readPayments},
 		{method: http.MethodGet, path: "/v1/trial/payments", scope: deployment.ScopeRead, parameters: []string{"after", "limit", "wait"}, serve: h.readTrialPayments},
-		{method: http.MethodGet, path: "/v1/queue", scope: deployment.ScopeRead, parameters: []string{"partial", "after", "limit", "cause", "progress"}, serve: h.readQueue},
+		{method: http.MethodGet, path: "/v1/queue", scope: deployment.ScopeRead, parameters: []string{"partial", "after", "limit", "cause", "progress"}, serve: h.readReviewQueue},
 		{method: http.MethodPost, path: "/v1/queue/next", scope: deployment.ScopeResolve, parameters: []string{"partial", "after", "cause"}, serve: h.leaseNextItem},
 		{method: http.MethodPost, path: "/v1/queue/retry", scope: deployment.ScopeSubmit, parameters: []string{"after", "limit"}, serve: h.retryAborts},
 		{method: http.MethodGet, path: "/v1/waiting", scope: deployment.ScopeRead, parameters: []string{"partial", "after", "limit"}, serve: h.readWaiting},

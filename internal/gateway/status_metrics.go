@@ -24,14 +24,14 @@ var (
 	logSizeGauge           = describeCommitteeGauge("quorate_committee_log_size", "Records in the log.")
 	undecidedGauge         = describeCommitteeGauge("quorate_committee_undecided_claims", "Admitted attempts without a decision.")
 	simulatedGauge         = describeCommitteeGauge("quorate_committee_simulated", "1 if the decisions come from simulated models.")
-	cautiousGauge          = describeCommitteeGauge("quorate_committee_cautious", "1 while a rival answer of two families prevents a commit, as it always does from rules version 5.")
+	supportMarginGauge     = describeCommitteeGauge("quorate_committee_cautious", "1 while a rival answer of two families prevents a commit, as it always does from rules version 5.")
 	faultLimitGauge        = describeCommitteeGauge("quorate_fault_budget_limit", "Faulty replicas that the committee tolerates.")
 	faultsGauge            = describeCommitteeGauge("quorate_fault_budget_used", "Faulty replicas by cause.", "cause")
 	faultsRemainingGauge   = describeCommitteeGauge("quorate_fault_budget_remaining", "Further faulty replicas that the committee tolerates.")
 	baselineGauge          = describeCommitteeGauge("quorate_family_baseline", "Expected fraction of divergent votes.", "family")
 	promptVersionGauge     = describeCommitteeGauge("quorate_family_prompt_version_info", "1 for each prompt version in use.", "family", "prompt_version")
-	standingGauge          = describeCommitteeGauge("quorate_replica_standing", "1 for the replica's standing and 0 for the others.", "replica", "family", "standing")
-	standingReasonGauge    = describeCommitteeGauge("quorate_replica_standing_reason_info", "1 for the cause of a standing other than active.", "replica", "family", "reason")
+	replicaStatusGauge     = describeCommitteeGauge("quorate_replica_standing", "1 for the replica's standing and 0 for the others.", "replica", "family", "standing")
+	statusReasonGauge      = describeCommitteeGauge("quorate_replica_standing_reason_info", "1 for the cause of a standing other than active.", "replica", "family", "reason")
 	divergenceGauge        = describeCommitteeGauge("quorate_replica_divergence", "Recent fraction of divergent votes.", "replica", "family")
 	replicaResponsiveGauge = describeCommitteeGauge("quorate_replica_responsive", "0 if the replica is excluded, or its recent blocks or votes are missing.", "replica", "family")
 	replicaVotingGauge     = describeCommitteeGauge("quorate_replica_voting", "0 if the replica is unresponsive, stalled or behind, or its model is unavailable.", "replica", "family")
@@ -88,7 +88,7 @@ func exportStatus(status *record.Status, setGauge func(description *prometheus.D
 	setGauge(logSizeGauge, float64(status.LogSize))
 	setGauge(undecidedGauge, float64(status.UndecidedCount))
 	setGauge(simulatedGauge, convertBool(status.Simulated))
-	setGauge(cautiousGauge, convertBool(status.Cautious))
+	setGauge(supportMarginGauge, convertBool(status.Cautious))
 	setGauge(waitingClaimsGauge, float64(status.Waiting.Count))
 	setGauge(waitingCentsGauge, float64(status.Waiting.Cents))
 	budget := status.FaultBudget
@@ -108,11 +108,11 @@ func exportStatus(status *record.Status, setGauge func(description *prometheus.D
 	}
 	for _, replica := range status.ListVoters() {
 		index := strconv.Itoa(replica.Index)
-		for _, standing := range []record.Standing{record.Active, record.Abstaining, record.Excluded} {
-			setGauge(standingGauge, convertBool(replica.Standing == standing), index, replica.Family, standing.String())
+		for _, replicaStatus := range []record.Standing{record.Active, record.Abstaining, record.Excluded} {
+			setGauge(replicaStatusGauge, convertBool(replica.Standing == replicaStatus), index, replica.Family, replicaStatus.String())
 		}
 		if replica.Reason != "" {
-			setGauge(standingReasonGauge, 1, index, replica.Family, replica.Reason)
+			setGauge(statusReasonGauge, 1, index, replica.Family, replica.Reason)
 		}
 		setGauge(divergenceGauge, replica.Divergence, index, replica.Family)
 		setGauge(replicaResponsiveGauge, convertBool(replica.Responsive && !replica.Slow), index, replica.Family)

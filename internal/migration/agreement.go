@@ -176,16 +176,16 @@ func chooseCandidate(statuses map[int]*wire.MigrationStatus, minLogSize uint64, 
 // peer could offer the note of any later snapshot, so f+1 nodes must name the same checkpoint.
 func (a *agreement) findCertificate() []byte {
 	membership := a.getMembership()
-	notes, witnessCounts := map[checkpoint.Checkpoint][]byte{}, map[checkpoint.Checkpoint]int{}
+	notes, signerCounts := map[checkpoint.Checkpoint][]byte{}, map[checkpoint.Checkpoint]int{}
 	signatures := map[checkpoint.Checkpoint]map[int][]byte{}
 	for replica, status := range a.statuses {
 		text := []byte(status.SignedCandidate)
 		if certified, err := a.verifyNote(status.Certificate); err == nil {
 			notes[certified] = status.Certificate
-			witnessCounts[certified]++
+			signerCounts[certified]++
 		} else if signed, err := checkpoint.ParseText(text); err == nil && signed.Epoch == membership.Epoch &&
 			signing.VerifyMessage(membership.Keys[replica], text, status.Signature) {
-			if witnessCounts[signed]++; signatures[signed] == nil {
+			if signerCounts[signed]++; signatures[signed] == nil {
 				signatures[signed] = map[int][]byte{}
 			}
 			if signatures[signed][replica] = status.Signature; len(signatures[signed]) == membership.GetQuorum() {
@@ -194,7 +194,7 @@ func (a *agreement) findCertificate() []byte {
 		}
 	}
 	for certified, note := range notes {
-		if witnessCounts[certified] > membership.GetSize()-membership.GetQuorum() {
+		if signerCounts[certified] > membership.GetSize()-membership.GetQuorum() {
 			return note
 		}
 	}

@@ -46,7 +46,7 @@ type converter struct {
 	policy      *checker.Policy
 	policies    map[claim.Digest]*checker.Policy
 	// standings holds each combination of standings that occurred since the snapshot.
-	standings []standings
+	replicaStatuses []replicaStatuses
 	// tailDecisions holds the record indexes of the decisions after the snapshot, by original ID.
 	tailDecisions map[string][]uint64
 
@@ -171,11 +171,11 @@ func (c *converter) applyRecords(logSize uint64) (err error) {
 			return err
 		}
 	}
-	var current standings
+	var current replicaStatuses
 	for index, replica := range c.state.Replicas {
-		current.setStanding(index, replica.Excluded, c.calibration.IsAbstaining(index))
+		current.setReplicaStatus(index, replica.Excluded, c.calibration.IsAbstaining(index))
 	}
-	c.standings = []standings{current}
+	c.replicaStatuses = []replicaStatuses{current}
 	for index := c.base.LogSize; index < logSize; index++ {
 		entry, err := c.readRecord(index)
 		if err == nil {
@@ -198,10 +198,10 @@ func (c *converter) applyRecord(entry record.Entry, index uint64) error {
 		c.tailDecisions[originalID] = append(c.tailDecisions[originalID], index)
 	case entry.Standing != nil:
 		replica := entry.Standing.Replica
-		c.setStanding(replica, c.state.Replicas[replica].Excluded, entry.Standing.Standing == record.Abstaining)
+		c.setReplicaStatus(replica, c.state.Replicas[replica].Excluded, entry.Standing.Standing == record.Abstaining)
 	case entry.Exclusion != nil:
 		c.state.ExclusionRecords = append(c.state.ExclusionRecords, index)
-		c.setStanding(entry.Exclusion.Replica, true, false)
+		c.setReplicaStatus(entry.Exclusion.Replica, true, false)
 	case entry.Epoch != nil:
 		replica := c.state.Replicas[entry.Epoch.Replica]
 		replica.VerifierKey, replica.Address = entry.Epoch.VerifierKey, entry.Epoch.Address
@@ -241,12 +241,12 @@ func (c *converter) setPolicy(document []byte) (err error) {
 
 func (c *converter) resetReplica(replica int) {
 	c.calibration.ResetReplica(replica)
-	c.setStanding(replica, false, false)
+	c.setReplicaStatus(replica, false, false)
 }
 
-func (c *converter) setStanding(replica int, isExcluded, isAbstaining bool) {
+func (c *converter) setReplicaStatus(replica int, isExcluded, isAbstaining bool) {
 	c.state.Replicas[replica].Excluded = isExcluded
-	current := c.standings[len(c.standings)-1]
-	current.setStanding(replica, isExcluded, isAbstaining)
-	c.standings = append(c.standings, current)
+	current := c.replicaStatuses[len(c.replicaStatuses)-1]
+	current.setReplicaStatus(replica, isExcluded, isAbstaining)
+	c.replicaStatuses = append(c.replicaStatuses, current)
 }

@@ -13,9 +13,9 @@ import (
 const maxSearchSteps = 1 << 22
 
 // standings holds the replicas that are not active, as disjoint bit masks.
-type standings struct{ excludedMask, abstainingMask uint64 }
+type replicaStatuses struct{ excludedMask, abstainingMask uint64 }
 
-func (s *standings) setStanding(replica int, isExcluded, isAbstaining bool) {
+func (s *replicaStatuses) setReplicaStatus(replica int, isExcluded, isAbstaining bool) {
 	bit := uint64(1) << replica
 	s.excludedMask &^= bit
 	s.abstainingMask &^= bit
@@ -29,7 +29,7 @@ func (s *standings) setStanding(replica int, isExcluded, isAbstaining bool) {
 // findDecisionInput returns what the decision rule saw, or nil. Format 1 stored that only when the
 // tally closed, but the record certifies its digest and few inputs are possible: a prefix of the
 // votes, one of the standings, a caution, and a subset of the missing replicas to wait for.
-func findDecisionInput(decided *tally, candidates []standings, replicaCount int) *wire.DecisionInput {
+func findDecisionInput(decided *tally, candidates []replicaStatuses, replicaCount int) *wire.DecisionInput {
 	itemDigests, votedMasks := make([]decision.BallotDigests, replicaCount), []uint64{0}
 	for index, vote := range decided.Votes {
 		copy(itemDigests[vote.Replica].First[:], vote.ItemDigest)
@@ -60,7 +60,7 @@ func completeInput(input *wire.DecisionInput, missingMask uint64, itemDigests []
 		for variant := range itemDigests {
 			candidate := decision.Input{Ballots: ballots, SupportMargin: decision.SupportMargin(variant / 2), Expired: variant%2 == 1}
 			if *stepCount++; decision.ComputeVotesDigest(candidate, itemDigests) == expected {
-				input.Caution, input.Expired = uint64(candidate.SupportMargin), candidate.Expired
+				input.SupportMargin, input.Expired = uint64(candidate.SupportMargin), candidate.Expired
 				return true
 			}
 		}
@@ -78,9 +78,9 @@ func buildBallots(input *wire.DecisionInput, replicaCount int) []decision.Ballot
 		isSet := func(mask uint64) bool { return replicaset.Set(mask).Contains(replica) }
 		ballots[replica] = decision.Ballot{Cast: isSet(input.CastMask), Awaited: isSet(input.AwaitedMask)}
 		if isSet(input.ExcludedMask) {
-			ballots[replica].Standing = decision.Excluded
+			ballots[replica].Status = decision.Excluded
 		} else if isSet(input.AbstainingMask) {
-			ballots[replica].Standing = decision.Abstaining
+			ballots[replica].Status = decision.Abstaining
 		}
 	}
 	return ballots

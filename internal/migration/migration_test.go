@@ -151,9 +151,9 @@ func TestDecisionInputOfThirteenReplicasIsFound(t *testing.T) {
 		itemDigests[replica].First[31] = byte(replica)
 		decided.Votes = append(decided.Votes, &wire.TallyVote{Replica: replica, ItemDigest: itemDigests[replica].First[:]})
 	}
-	expected := &wire.DecisionInput{CastMask: 1<<4 | 1<<0 | 1<<2 | 1<<7, AwaitedMask: 1<<1 | 1<<12, ExcludedMask: 1 << 9, AbstainingMask: 1 << 2, Caution: 2}
+	expected := &wire.DecisionInput{CastMask: 1<<4 | 1<<0 | 1<<2 | 1<<7, AwaitedMask: 1<<1 | 1<<12, ExcludedMask: 1 << 9, AbstainingMask: 1 << 2, SupportMargin: 2}
 	decided.decision = &claim.Decision{VotesDigest: decision.ComputeVotesDigest(decision.Input{Ballots: buildBallots(expected, 13), SupportMargin: 2}, itemDigests)}
-	require.True(t, expected.EqualVT(findDecisionInput(decided, []standings{{}, {excludedMask: 1 << 9, abstainingMask: 1 << 2}}, 13)))
+	require.True(t, expected.EqualVT(findDecisionInput(decided, []replicaStatuses{{}, {excludedMask: 1 << 9, abstainingMask: 1 << 2}}, 13)))
 }
 
 // Every honest node converts a peer's cut, so a cut that no execution passes would count as genuine.

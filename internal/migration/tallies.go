@@ -188,7 +188,7 @@ func (c *converter) closeDecidedTallies() (entries []*wire.ArchiveEntry, err err
 			Input: decided.Input, RecordIndex: decided.RecordIndex,
 		}
 		if closed.Input == nil {
-			closed.Input = findDecisionInput(decided, c.standings, len(c.state.Replicas))
+			closed.Input = findDecisionInput(decided, c.replicaStatuses, len(c.state.Replicas))
 		}
 		if closed.Input == nil {
 			return nil, fmt.Errorf("%w: the inputs of the decision in record %d are not stored yet", errUnavailable, *decided.RecordIndex)

@@ -40,7 +40,7 @@ func (c *loadedCluster) decideRandomClaim(narrativeBytes int) *claim.Claim {
 	return submitted
 }
 
-func (c *loadedCluster) waitForAllClear(nodeIndex int) {
+func (c *loadedCluster) waitUntilRedundancyIsVerified(nodeIndex int) {
 	c.WaitUntilNodeReady(nodeIndex)
 	require.Eventually(c.t, func() bool {
 		return c.readMetric(nodeIndex, "quorate_archive_incomplete") == 0 && c.readMetric(nodeIndex, "quorate_shard_rebuild_progress") == 1
@@ -105,7 +105,7 @@ func TestCorruptValueFilesOfEveryNodeAreRepairedInTurn(t *testing.T) {
 			})
 		}
 		c.StartNode(index)
-		c.waitForAllClear(index)
+		c.waitUntilRedundancyIsVerified(index)
 		require.FileExists(t, paths[0], "a corrupt archive entry must not cost the whole store")
 	}
 	c.requireSavedResults()
@@ -127,7 +127,7 @@ func TestNodeReplacesAStoreWhoseSnapshotIsCorrupt(t *testing.T) {
 	c.StopNode(0)
 	isCorrupt.Store(true)
 	c.StartNode(0)
-	c.waitForAllClear(0)
+	c.waitUntilRedundancyIsVerified(0)
 	require.NoDirExists(t, filepath.Join(c.GetDataDirectory(0), "store.corrupt"))
 	c.StopNode(1)
 	c.requireSavedResults()
@@ -143,7 +143,7 @@ func TestNodesCountTheSegmentsThatARestoreHasLost(t *testing.T) {
 		require.NoError(t, os.RemoveAll(filepath.Join(c.GetDataDirectory(index), "rationales")))
 	}
 	c.startAllNodes()
-	c.waitForAllClear(1)
+	c.waitUntilRedundancyIsVerified(1)
 	require.Eventually(t, func() bool {
 		return c.readMetric(1, "quorate_lost_segments") > 0 && c.client.ListNodeHealth()[0][1].LostSegments > 0
 	}, runbookTimeout, 20*time.Millisecond)

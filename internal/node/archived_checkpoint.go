@@ -23,7 +23,7 @@ const (
 // It returns after archivedCheckpointTimeout at the latest, and leaves the remaining buckets to tasks.
 func (n *node) showArchivedCheckpoints(ctx context.Context, tasks *sync.WaitGroup) {
 	var firstAttempts sync.WaitGroup
-	for _, url := range n.witness.latest.Load().GetArchives(n.view.Load().ledger.GetArchiveURLs()) {
+	for _, url := range n.trustedCheckpoint.latest.Load().GetArchives(n.view.Load().ledger.GetArchiveURLs()) {
 		firstAttempts.Add(1)
 		n.unreadBucketCount.Add(1)
 		finishAttempt := sync.OnceFunc(firstAttempts.Done)

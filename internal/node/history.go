@@ -59,7 +59,7 @@ func (s *clientService) applyHistory(ctx context.Context, report *wire.HistoryRe
 	}
 	if state.StateDigest != nil {
 		state.ArchivedLogSize, state.HasUnreadBucket = n.getArchivedSize(), n.unreadBucketCount.Load() > 0
-		state.RevokedClientKeys = n.witness.listRevokedKeys(n.replica.GetLedger().GetClients())
+		state.RevokedClientKeys = n.trustedCheckpoint.listRevokedKeys(n.replica.GetLedger().GetClients())
 	}
 	if state.Endorsement, err = n.endorseLoss(proposed); err != nil {
 		n.logger.Error("cannot save the endorsement of a loss acceptance; make the directory writable", "directory", n.config.Directory, "error", err)

@@ -12,7 +12,7 @@ func (n *node) getHostState() replica.HostState {
 	admission := n.voter.UpdateAdmission(n.replica.GetLedger(), n.config.Replica)
 	return replica.HostState{
 		WallClock: time.Now(), SoftwareVersion: buildinfo.GetVersion(), IsDispersalStalled: !n.rationales.CanDisperse(),
-		IsModelUnavailable: admission.IsModelUnavailable(), IsBehind: admission.IsBehind, Room: &admission.Report,
+		IsModelUnavailable: admission.IsModelUnavailable(), IsBehind: admission.IsBehind, AvailableCapacity: &admission.Report,
 		VerifiedPrefix: n.evictionVerifier.GetPrefix(),
 	}
 }

@@ -32,7 +32,7 @@ type pollLimiter struct {
 	limiters sync.Map
 }
 
-func (p *pollLimiter) waitForTurn(ctx context.Context, peer int) error {
+func (p *pollLimiter) waitForPollSlot(ctx context.Context, peer int) error {
 	limiter, _ := p.limiters.LoadOrStore(peer, rate.NewLimiter(migrationPollsPerSecond, 1))
 	return limiter.(*rate.Limiter).Wait(ctx)
 }
@@ -48,7 +48,7 @@ func (s *clientService) observeMigratingPeer(ctx context.Context, report *wire.H
 	if !isPeer {
 		return 0, status.Error(codes.PermissionDenied, "the TLS key is not the key of a replica")
 	}
-	if err := s.migrationPolls.waitForTurn(ctx, peer); err != nil {
+	if err := s.migrationPolls.waitForPollSlot(ctx, peer); err != nil {
 		return 0, status.Error(codes.ResourceExhausted, err.Error())
 	}
 	s.node.lastMigrationPoll.Store(&migrationPoll{peer, s.node.getTime()})

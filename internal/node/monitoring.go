@@ -43,7 +43,9 @@ func newMetrics(n *node) *metrics {
 		})
 	}
 	addFlag("quorate_ready", "1 while the node has recovered, executes commits and has a working disk.",
-		func(v *view) bool { return n.describeReplicaProblem(v) == "" && !n.witness.isUnwritable.Load() })
+		func(v *view) bool {
+			return n.describeReplicaProblem(v) == "" && !n.trustedCheckpoint.isUnwritable.Load()
+		})
 	addGauge("quorate_disk_available_ratio", "The share of the data directory's volume that the node can still use.", func(*view) float64 {
 		usage, _ := n.disk.FileSystem.GetDiskUsage(n.dataDirectory)
 		return float64(usage.AvailBytes) / float64(usage.TotalBytes)

@@ -84,7 +84,7 @@ type node struct {
 	// view is the replica's state as of the executor's last Advance, for readers that must not wait for it.
 	view atomic.Pointer[view]
 
-	witness *witness
+	trustedCheckpoint *trustedCheckpointStore
 	// restoredDirectory is set from the start on a restored disk until the node is ready.
 	restoredDirectory *storage.Directory
 	hasVoted          atomic.Bool
@@ -187,8 +187,8 @@ func runIncarnation(ctx context.Context, options Options) (err error) {
 	maintenance.Go(func() { fail(n.runEraser(runContext, directory)) })
 	maintenance.Go(func() { n.archiveWatcher.Run(runContext) })
 	maintenance.Go(func() { n.evictionVerifier.Run(runContext) })
-	maintenance.Go(func() { n.witness.runSaver(runContext) })
-	defer n.witness.saveState()
+	maintenance.Go(func() { n.trustedCheckpoint.runSaver(runContext) })
+	defer n.trustedCheckpoint.saveState()
 	n.showArchivedCheckpoints(runContext, &maintenance)
 
 	return ignoreAfterStop(ctx, n.serveCommittee(runContext, fail, listener, options))
@@ -206,15 +206,15 @@ func (n *node) openReplica(open ReplicaOpener, directory *storage.Directory) (er
 	if open == nil {
 		open = n.openDefaultReplica
 	}
-	if n.witness, err = openWitness(n.config, directory, n.logger); err != nil {
+	if n.trustedCheckpoint, err = openTrustedCheckpointStore(n.config, directory, n.logger); err != nil {
 		return err
 	}
-	saved := n.witness.latest.Load()
+	saved := n.trustedCheckpoint.latest.Load()
 	endorsedLoss, err := deployment.ReadNodeState[checkpoint.LossAcceptance](n.config.Directory, deployment.EndorsedLossFileName)
 	if err != nil {
 		return err
 	}
-	isRestored, err := n.witness.detectRestore()
+	isRestored, err := n.trustedCheckpoint.detectRestore()
 	if err != nil {
 		return err
 	}
@@ -228,9 +228,9 @@ func (n *node) openReplica(open ReplicaOpener, directory *storage.Directory) (er
 		Cluster: n.config.Cluster, Committee: n.config.Committee, Key: n.config.Key,
 		Incarnation: binary.BigEndian.Uint64(incarnation[:]), Expiry: n.config.Expiry, ColdStartWait: n.config.ColdStartWait,
 		Consensus: consensus.NewConfig(replicaCount, n.config.Replica), EpochCertificates: saved.epochCertificates,
-		IsDiskRestored: isRestored, EndorsedLoss: endorsedLoss, WitnessedNote: []byte(saved.Checkpoint),
+		IsDiskRestored: isRestored, EndorsedLoss: endorsedLoss, TrustedNote: []byte(saved.Checkpoint),
 		// The epoch file is saved before the witness, so only the operator leaves a witness without the known epochs.
-		DropsUnexecutedEpochs: n.witness.hadFile && len(saved.epochCertificates) == 0,
+		DropsUnexecutedEpochs: n.trustedCheckpoint.hadFile && len(saved.epochCertificates) == 0,
 		GetReleaseDelay:       func() time.Duration { return n.rationales.GetReleaseDelay() },
 		Wake:                  func(id replica.StageID) { n.listStageLoops()[id].requestAdvance() },
 	}, n.store)
@@ -242,7 +242,7 @@ func (n *node) openReplica(open ReplicaOpener, directory *storage.Directory) (er
 		report.Checkpoints = [][]byte{[]byte(saved.Checkpoint)}
 	}
 	if _, err := n.replica.ExchangeHistory(report); err != nil {
-		n.logger.Warn("the node's epochs do not verify "+deployment.NodeWitnessFileName, "error", err)
+		n.logger.Warn("the node's epochs do not verify "+deployment.NodeTrustedCheckpointFileName, "error", err)
 	}
 	for id, stage := range n.replica.GetStages() {
 		n.listStageLoops()[id].stage = stage

@@ -17,7 +17,7 @@ const orderingStallTimeout = 6 * time.Second
 // has caught up.
 func (n *node) describeUnreadiness() string {
 	problem := n.describeReplicaProblem(n.view.Load())
-	if n.witness.isUnwritable.Load() {
+	if n.trustedCheckpoint.isUnwritable.Load() {
 		return strings.TrimPrefix(problem+"; cannot save witness.json: make the node's directory writable", "; ")
 	}
 	if problem == "" && n.voter.GetAdmission().IsModelUnavailable() {

@@ -70,7 +70,7 @@ func (s *clientService) ListQueue(ctx context.Context, request *wire.QueueReques
 	}
 	request.MaxCount = min(request.MaxCount, maxLogReadCount)
 	err = s.queryLedger(ctx, func(current *view) (err error) {
-		if response, err = current.ledger.ListQueue(request); errors.Is(err, claimindex.ErrReviewQueueUnavailable) {
+		if response, err = current.ledger.ListReviewQueue(request); errors.Is(err, claimindex.ErrReviewQueueUnavailable) {
 			return status.Error(codes.Unavailable, err.Error())
 		}
 		if err == nil && request.ChecksLegalHolds {

@@ -124,7 +124,7 @@ func (v *view) isCaughtUp() bool { return v.ready || v.isFollowing }
 // publishView makes current visible and reacts to what changed since the previous view. An error ends the incarnation.
 func (n *node) publishView(current *view) error {
 	previous := n.view.Load()
-	n.witness.observeView(previous, current)
+	n.trustedCheckpoint.observeView(previous, current)
 	if n.hasVoted.Load() && !bytes.Equal(current.lossAcceptance, previous.lossAcceptance) {
 		return errVotesVoided
 	}

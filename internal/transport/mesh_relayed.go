@@ -37,7 +37,7 @@ func (m *Mesh) flushRelayedQueues() {
 	for {
 		pending := map[int][]*wire.PeerMessage{}
 		for peer := range m.relay.peers {
-			if s := m.relay.GetRoute(peer).session; s != nil && s.hasRoom() {
+			if s := m.relay.GetRoute(peer).session; s != nil && s.hasCapacity() {
 				if messages := m.queues[peer].takeEnvelope().GetMessages(); messages != nil {
 					pending[peer] = messages
 				}

@@ -88,7 +88,7 @@ func drawNonce() uint64 {
 	return binary.BigEndian.Uint64(nonce[:])
 }
 
-func (s *session) hasRoom() bool { return s.transmittedBytes < sessionWindowBytes }
+func (s *session) hasCapacity() bool { return s.transmittedBytes < sessionWindowBytes }
 
 func (s *session) wakeSenders() {
 	close(s.senderWakeup)
@@ -254,7 +254,7 @@ func (r *Relay) sendChunk(targets replicaset.Set, chunk *wire.RelayChunk) {
 	for target := range targets.All() {
 		s := r.peers[target].session
 		s.unacknowledged = append(s.unacknowledged, outboundPacket{frame: frame})
-		targets.SetMember(target, s.hasRoom())
+		targets.SetMember(target, s.hasCapacity())
 	}
 	r.transmitPacket(frame, targets)
 }
@@ -280,7 +280,7 @@ func (r *Relay) applyAcknowledgement(s *session, sequence uint64) {
 	}
 	s.unacknowledged = slices.Delete(s.unacknowledged, 0, int(count))
 	s.acknowledgedSequence, s.transmittedCount = sequence, s.transmittedCount-int(count)
-	for s.hasRoom() && s.transmittedCount < len(s.unacknowledged) {
+	for s.hasCapacity() && s.transmittedCount < len(s.unacknowledged) {
 		r.transmitPacket(s.unacknowledged[s.transmittedCount].frame, 1<<s.peer)
 	}
 	s.wakeSenders()

@@ -84,7 +84,7 @@ func (r *Relay) sendTunnelChunk(s *session, chunk *wire.RelayChunk) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for s.ctx.Err() == nil && s.tunnels[chunk.GetTunnelNumber()%2].number == chunk.GetTunnelNumber() {
-		if s.hasRoom() {
+		if s.hasCapacity() {
 			r.sendChunk(1<<s.peer, chunk)
 			return true
 		}

@@ -40,7 +40,7 @@ func (c *Committee) loadTrustedCheckpoint(directory string) error {
 	if directory == "" {
 		return nil
 	}
-	saved, readErr := deployment.ReadWitness(directory, c.Index)
+	saved, readErr := deployment.ReadTrustedCheckpoint(directory, c.Index)
 	chain, acceptanceErr := c.GetChain().AcceptLoss(saved.LossAcceptance, 0)
 	c.epochs.Store(chain)
 	c.loadEpochs(directory)
@@ -52,7 +52,7 @@ func (c *Committee) loadTrustedCheckpoint(directory string) error {
 	}
 	if err != nil {
 		return fmt.Errorf("%s holds no valid checkpoint of this cluster; copy that directory from another gateway, or delete it: %w",
-			deployment.GetWitnessDirectory(directory, c.Index), err)
+			deployment.GetTrustedCheckpointDirectory(directory, c.Index), err)
 	}
 	// Only the start creates the directory, so one that vanishes later is reported instead of replaced.
 	if err := os.MkdirAll(directory, 0o700); err != nil {
@@ -76,14 +76,14 @@ func (c *Committee) writeTrustedCheckpoint(chain *epochchain.Chain, trusted *tru
 	if directory == "" {
 		return nil
 	}
-	saved := deployment.Witness{Checkpoint: trusted.note, LossAcceptance: chain.EncodedAcceptance}
+	saved := deployment.TrustedCheckpoint{Checkpoint: trusted.note, LossAcceptance: chain.EncodedAcceptance}
 	previousSize := c.trusted.Load().Size
 	// A write that finishes after its timeout is like that of another process.
 	_, err := stallguard.RunWithTimeout(&c.saveGuard, saveTimeout, func() (struct{}, error) {
-		return struct{}{}, deployment.WriteWitness(directory, c.Index, chain.GetGeneration(), previousSize, trusted.Size, saved)
+		return struct{}{}, deployment.WriteTrustedCheckpoint(directory, c.Index, chain.GetGeneration(), previousSize, trusted.Size, saved)
 	})
-	if err != nil && !errors.Is(err, deployment.ErrNewerWitness) {
-		return fmt.Errorf("%w; make %s writable, or free space on its disk: %w", ErrCheckpointNotSaved, deployment.GetWitnessDirectory(directory, c.Index), err)
+	if err != nil && !errors.Is(err, deployment.ErrNewerTrustedCheckpoint) {
+		return fmt.Errorf("%w; make %s writable, or free space on its disk: %w", ErrCheckpointNotSaved, deployment.GetTrustedCheckpointDirectory(directory, c.Index), err)
 	}
 	return err
 }
@@ -97,7 +97,7 @@ func (c *Committee) saveTrustedCheckpointLocked(chain *epochchain.Chain, trusted
 	err := c.writeTrustedCheckpoint(chain, trusted)
 	if err == nil {
 		c.saveError.Store(nil)
-	} else if !errors.Is(err, deployment.ErrNewerWitness) && c.saveError.Swap(&err) == nil {
+	} else if !errors.Is(err, deployment.ErrNewerTrustedCheckpoint) && c.saveError.Swap(&err) == nil {
 		c.Runtime.Logger.Error("refusing all requests", "committee", c.Index, "error", err)
 		c.Runtime.Workers.Go(c.retrySave)
 	}
@@ -142,7 +142,7 @@ func (c *Committee) replaceTrustedCheckpoint(previous, next *trustedCheckpoint) 
 	if c.trusted.Load() != previous {
 		return false, nil
 	}
-	if err := c.saveTrustedCheckpointLocked(c.GetChain(), next); errors.Is(err, deployment.ErrNewerWitness) {
+	if err := c.saveTrustedCheckpointLocked(c.GetChain(), next); errors.Is(err, deployment.ErrNewerTrustedCheckpoint) {
 		return false, c.adoptSavedCheckpointLocked()
 	} else if err != nil {
 		return false, err
@@ -153,8 +153,8 @@ func (c *Committee) replaceTrustedCheckpoint(previous, next *trustedCheckpoint) 
 
 // adoptSavedCheckpointLocked replaces the trusted checkpoint by the extension of it that another process has saved.
 func (c *Committee) adoptSavedCheckpointLocked() error {
-	saved, err := stallguard.RunWithTimeout(&c.saveGuard, saveTimeout, func() (deployment.Witness, error) {
-		return deployment.ReadWitness(c.Runtime.EpochDirectory, c.Index)
+	saved, err := stallguard.RunWithTimeout(&c.saveGuard, saveTimeout, func() (deployment.TrustedCheckpoint, error) {
+		return deployment.ReadTrustedCheckpoint(c.Runtime.EpochDirectory, c.Index)
 	})
 	if err != nil {
 		return err

@@ -165,10 +165,10 @@ func (b *Submitter) applyRefusalLocked(l *link, receipt *wire.Receipt) {
 	s := l.submission
 	code, isConflict := conflictCodes[receipt.Status]
 	switch {
-	case receipt.Status == wire.AdmissionStatus_ADMISSION_STATUS_RETURNED && l.options.IsBulk && !s.isBulkWaitOver:
+	case receipt.Status == wire.AdmissionStatus_ADMISSION_STATUS_REJECTED && l.options.IsBulk && !s.isBulkWaitOver:
 		s.wasSigned = false // The rejection voids every signed copy.
 		b.signAgainLocked(l)
-	case receipt.Status == wire.AdmissionStatus_ADMISSION_STATUS_RETURNED:
+	case receipt.Status == wire.AdmissionStatus_ADMISSION_STATUS_REJECTED:
 		b.rejectSubmissionLocked(s)
 	case code == CodeUnknownOriginal && s.resolution != nil && !s.wasChained:
 		b.failLocked(s, quorumclient.ErrNotFound)

@@ -86,7 +86,7 @@ func (t *evidenceTask) advanceCursor(ctx context.Context) error {
 		if err != nil || cursor.NextIndex >= limit {
 			return err
 		}
-		if err := t.awaitTurn(ctx, t.objects, key, version, evidenceFailoverTimeout+rand.N(evidenceFailoverTimeout)); err != nil {
+		if err := t.waitForFailover(ctx, t.objects, key, version, evidenceFailoverTimeout+rand.N(evidenceFailoverTimeout)); err != nil {
 			return err
 		}
 		end := min(limit, archive.GetBundleStart(cursor.NextIndex)+uint64(t.window.size)*windowsPerStep*archive.BundleSize)

@@ -50,7 +50,7 @@ func (w *writer) publishCheckpoint(ctx context.Context) error {
 	} else if !errors.Is(err, bucket.ErrNotFound) {
 		return err
 	}
-	if err := w.publisher.awaitTurn(ctx, w.objects, w.log.GetKey(archive.CheckpointName), version, publishFailoverTimeout); err != nil {
+	if err := w.publisher.waitForFailover(ctx, w.objects, w.log.GetKey(archive.CheckpointName), version, publishFailoverTimeout); err != nil {
 		return err
 	}
 	last, target, err := w.readCertificate(ctx, size-1)

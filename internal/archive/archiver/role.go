@@ -16,9 +16,9 @@ type role struct {
 	isStandby bool
 }
 
-// awaitTurn is called when the task has work. It returns bucket.ErrConflict if the archiver is the
+// waitForFailover is called when the task has work. It returns bucket.ErrConflict if the archiver is the
 // standby, and another one changes the object at key, which has version, within timeout.
-func (r *role) awaitTurn(ctx context.Context, objects bucket.Reader, key string, version bucket.Version, timeout time.Duration) error {
+func (r *role) waitForFailover(ctx context.Context, objects bucket.Reader, key string, version bucket.Version, timeout time.Duration) error {
 	if !r.isStandby {
 		return nil
 	}

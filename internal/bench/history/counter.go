@@ -43,7 +43,7 @@ func findCounterAnomaly(increments []increment, observations []observation) []st
 	for index, step := range increments {
 		observations = append(observations, observation{step.calledAt, step.returnedAt, index + 1, index + 1, step.description})
 	}
-	firstAbove, lastBelow := selectWitnesses(len(increments), observations)
+	firstAbove, lastBelow := selectBoundingObservations(len(increments), observations)
 	for first := 0; first < len(increments); first += counterWindow {
 		end := min(first+counterWindow, len(increments))
 		var operations []porcupine.Operation
@@ -51,11 +51,11 @@ func findCounterAnomaly(increments []increment, observations []observation) []st
 			step := increments[index]
 			operations = append(operations, newOperation(step.calledAt, step.returnedAt, counterStep{index, index, 1, step.description}))
 		}
-		for _, witness := range slices.Concat(slices.Compact(firstAbove[first:end]), slices.Compact(lastBelow[first:end])) {
-			if witness != nil {
+		for _, bounding := range slices.Concat(slices.Compact(firstAbove[first:end]), slices.Compact(lastBelow[first:end])) {
+			if bounding != nil {
 				// Values outside the window are projected onto its ends.
-				step := counterStep{min(witness.lowest, end), max(witness.highest, first), 0, witness.description}
-				operations = append(operations, newOperation(witness.calledAt, witness.returnedAt, step))
+				step := counterStep{min(bounding.lowest, end), max(bounding.highest, first), 0, bounding.description}
+				operations = append(operations, newOperation(bounding.calledAt, bounding.returnedAt, step))
 			}
 		}
 		if !porcupine.CheckOperations(newCounterModel(first), operations) {
@@ -65,9 +65,9 @@ func findCounterAnomaly(increments []increment, observations []observation) []st
 	return nil
 }
 
-// selectWitnesses returns, for each increment, the first observation to return that includes
+// selectBoundingObservations returns, for each increment, the first observation to return that includes
 // it and the last observation to start that excludes it.
-func selectWitnesses(incrementCount int, observations []observation) (firstAbove, lastBelow []*observation) {
+func selectBoundingObservations(incrementCount int, observations []observation) (firstAbove, lastBelow []*observation) {
 	firstAbove, lastBelow = make([]*observation, incrementCount), make([]*observation, incrementCount)
 	offerAbove := func(index int, candidate *observation) {
 		if index >= 0 && candidate != nil && (firstAbove[index] == nil || candidate.returnedAt < firstAbove[index].returnedAt) {

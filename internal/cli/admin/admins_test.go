@@ -21,7 +21,7 @@ import (
 func TestRetiredAdminKeyStaysRetiredThroughAnAcceptedLoss(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{})
-	witness, proposalPath := c.NewClient(), filepath.Join(t.TempDir(), "proposal.json")
+	trusted, proposalPath := c.NewClient(), filepath.Join(t.TempDir(), "proposal.json")
 	directories := []string{deployment.GetAdminDirectory(c.Directory), filepath.Join(t.TempDir(), "admin"), filepath.Join(t.TempDir(), "admin")}
 	var keys []ed25519.PublicKey
 	for index, directory := range directories {
@@ -42,7 +42,7 @@ func TestRetiredAdminKeyStaysRetiredThroughAnAcceptedLoss(t *testing.T) {
 		require.ErrorContains(t, err, "1 of the 2 signatures that it needs from the new admins")
 		_, err = session.SetAdmins(ctx, cluster.Admins{Keys: keys[:2], Threshold: 1})
 		require.NoError(t, err)
-		_, err = witness.Decide(ctx, testcluster.NewClaim(0))
+		_, err = trusted.Decide(ctx, testcluster.NewClaim(0))
 		require.NoError(t, err)
 	})
 	runInSession(t, directories[1], func(ctx context.Context, session *admin.Session) {
@@ -53,7 +53,7 @@ func TestRetiredAdminKeyStaysRetiredThroughAnAcceptedLoss(t *testing.T) {
 		require.NoError(t, err)
 		_, err = session.ApplyProposal(ctx, proposalPath)
 		require.NoError(t, errors.Join(err, os.Remove(proposalPath)))
-		result, err := witness.Decide(ctx, testcluster.NewClaim(2))
+		result, err := trusted.Decide(ctx, testcluster.NewClaim(2))
 		require.NoError(t, err)
 		require.Len(t, result.Certificate.Epochs, 2)
 		verifier, err := verify.New(c.Config)
@@ -68,10 +68,10 @@ func TestRetiredAdminKeyStaysRetiredThroughAnAcceptedLoss(t *testing.T) {
 		}, testTimeout, testTimeout/1000)
 	})
 
-	lost, err := witness.Decide(t.Context(), testcluster.NewClaim(2))
+	lost, err := trusted.Decide(t.Context(), testcluster.NewClaim(2))
 	require.NoError(t, err)
 	restartWithEmptyDisks(t, c, lost)
-	require.Eventually(t, func() bool { return errors.Is(witness.CheckReady(), client.ErrLogConflict) }, testTimeout, testTimeout/1000)
+	require.Eventually(t, func() bool { return errors.Is(trusted.CheckReady(), client.ErrLogConflict) }, testTimeout, testTimeout/1000)
 	// The third admin has never connected, so it learns both epochs from the halted nodes.
 	for _, index := range []int{2, 1} {
 		runInSession(t, directories[index], func(ctx context.Context, session *admin.Session) {

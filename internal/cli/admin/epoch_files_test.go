@@ -20,9 +20,9 @@ func TestFailedWriteOfEpochCertificatesIsRetried(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{})
 	directories := []string{t.TempDir(), c.Nodes[0].Directory}
-	witness, err := client.New(c.Config, c.Gateway.Key, client.Options{EpochDirectory: directories[0]})
+	trusted, err := client.New(c.Config, c.Gateway.Key, client.Options{EpochDirectory: directories[0]})
 	require.NoError(t, err)
-	defer witness.Close()
+	defer trusted.Close()
 	// Unlike a permission, a directory in place of the file also stops the superuser.
 	for _, directory := range directories {
 		require.NoError(t, os.Mkdir(filepath.Join(directory, "epochs-0.jsonl"), 0o700))
@@ -30,8 +30,8 @@ func TestFailedWriteOfEpochCertificatesIsRetried(t *testing.T) {
 	runInSession(t, deployment.GetAdminDirectory(c.Directory), func(ctx context.Context, session *admin.Session) {
 		_, err := session.ReplaceReplica(ctx, admin.Replacement{Replica: 3, OutputDirectory: filepath.Join(t.TempDir(), "node")})
 		require.NoError(t, err)
-		require.NoError(t, witness.WaitReady(ctx))
-		_, err = witness.Decide(ctx, testcluster.NewClaim(0))
+		require.NoError(t, trusted.WaitReady(ctx))
+		_, err = trusted.Decide(ctx, testcluster.NewClaim(0))
 		require.NoError(t, err)
 	})
 	for _, directory := range directories {

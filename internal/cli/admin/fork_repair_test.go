@@ -97,10 +97,10 @@ func TestUnprovenWitnessCheckpointHaltsRestoredNodes(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{})
 	note := string(checkpoint.Checkpoint{Origin: c.Config.GetOrigin(0), Size: 9, CommitIndex: 9, Epoch: 1}.FormatText()) + "\n"
-	writeWitness := func(index int) {
-		require.NoError(t, deployment.WriteNodeState(c.Nodes[index].Directory, deployment.NodeWitnessFileName, deployment.Witness{Checkpoint: note}))
+	writeTrustedCheckpoint := func(index int) {
+		require.NoError(t, deployment.WriteNodeState(c.Nodes[index].Directory, deployment.NodeTrustedCheckpointFileName, deployment.TrustedCheckpoint{Checkpoint: note}))
 	}
-	for _, step := range []func(int){c.StopNode, c.WipeNode, writeWitness, c.StartNode} {
+	for _, step := range []func(int){c.StopNode, c.WipeNode, writeTrustedCheckpoint, c.StartNode} {
 		for index := range c.Nodes {
 			step(index)
 		}

@@ -76,9 +76,9 @@ func restartWithEmptyDisks(t *testing.T, c *testcluster.Cluster, lost *verify.Re
 	}
 }
 
-func requireDecisionInGeneration1(ctx context.Context, t *testing.T, witness *client.Client) {
-	require.Eventually(t, func() bool { return witness.CheckReady() == nil }, testTimeout, testTimeout/1000)
-	result, err := witness.Decide(ctx, testcluster.NewClaim(1))
+func requireDecisionInGeneration1(ctx context.Context, t *testing.T, trusted *client.Client) {
+	require.Eventually(t, func() bool { return trusted.CheckReady() == nil }, testTimeout, testTimeout/1000)
+	result, err := trusted.Decide(ctx, testcluster.NewClaim(1))
 	require.NoError(t, err)
 	require.Zero(t, result.Certificate.Index)
 	require.Empty(t, result.Certificate.Epochs)
@@ -99,7 +99,7 @@ func acceptLoss(t *testing.T, adminDirectory string) (losses []admin.AcceptedLos
 func TestAcceptedLossKeepsLostReplacements(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{})
-	witness, adminDirectory := c.NewClient(), deployment.GetAdminDirectory(c.Directory)
+	trusted, adminDirectory := c.NewClient(), deployment.GetAdminDirectory(c.Directory)
 	for _, index := range []int{2, 3} {
 		replacement := admin.Replacement{Replica: index, OutputDirectory: filepath.Join(c.Directory, fmt.Sprint("replacement-", index))}
 		runInSession(t, adminDirectory, func(ctx context.Context, session *admin.Session) {
@@ -116,8 +116,8 @@ func TestAcceptedLossKeepsLostReplacements(t *testing.T) {
 		c.StartNode(index)
 		c.WaitUntilNodeReady(index)
 	}
-	require.NoError(t, witness.WaitReady(t.Context()))
-	lost, err := witness.Decide(t.Context(), testcluster.NewClaim(0))
+	require.NoError(t, trusted.WaitReady(t.Context()))
+	lost, err := trusted.Decide(t.Context(), testcluster.NewClaim(0))
 	require.NoError(t, err)
 	restartWithEmptyDisks(t, c, lost)
 	acceptLoss(t, adminDirectory)
@@ -128,8 +128,8 @@ func TestAcceptedLossKeepsLostReplacements(t *testing.T) {
 	}
 	newClient := c.NewClient()
 	c.StopNode(0)
-	require.Eventually(t, func() bool { return witness.CheckReady() == nil }, testTimeout, testTimeout/1000)
-	for _, submitter := range []*client.Client{witness, newClient} {
+	require.Eventually(t, func() bool { return trusted.CheckReady() == nil }, testTimeout, testTimeout/1000)
+	for _, submitter := range []*client.Client{trusted, newClient} {
 		result, err := submitter.Decide(t.Context(), testcluster.NewClaim(1))
 		require.NoError(t, err)
 		require.EqualValues(t, 2, result.Certificate.Index, "the generation begins with the two epoch records")
@@ -285,8 +285,8 @@ func TestAcceptedLossNeedsTheAdminThreshold(t *testing.T) {
 		config.AdditionalAdminKeys, config.AdminThreshold = append(config.AdditionalAdminKeys, secondKey), 2
 	}})
 	require.NoError(t, os.Symlink(c.ClusterPath, deployment.GetClusterPath(secondDirectory)))
-	witness := c.NewClient()
-	lost, err := witness.Decide(t.Context(), testcluster.NewClaim(0))
+	trusted := c.NewClient()
+	lost, err := trusted.Decide(t.Context(), testcluster.NewClaim(0))
 	require.NoError(t, err)
 
 	forged := checkpoint.LossAcceptance{Origin: c.Config.GetOrigin(0), Generation: 1}
@@ -300,7 +300,7 @@ func TestAcceptedLossNeedsTheAdminThreshold(t *testing.T) {
 	require.NoError(t, os.Remove(proposalPath))
 
 	restartWithEmptyDisks(t, c, lost)
-	require.Eventually(t, func() bool { return errors.Is(witness.CheckReady(), client.ErrLogConflict) }, testTimeout, testTimeout/1000)
+	require.Eventually(t, func() bool { return errors.Is(trusted.CheckReady(), client.ErrLogConflict) }, testTimeout, testTimeout/1000)
 	runInSession(t, deployment.GetAdminDirectory(c.Directory), func(ctx context.Context, session *admin.Session) {
 		_, _, err := session.AcceptLoss(ctx, "")
 		require.ErrorContains(t, err, "--proposal is required")
@@ -315,15 +315,15 @@ func TestAcceptedLossNeedsTheAdminThreshold(t *testing.T) {
 		_, isDelivered, err := session.AcceptLoss(ctx, proposalPath)
 		require.NoError(t, err)
 		require.True(t, isDelivered)
-		requireDecisionInGeneration1(ctx, t, witness)
+		requireDecisionInGeneration1(ctx, t, trusted)
 	})
 }
 
 func TestNodesEndorseOnlyACurrentLossAcceptance(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{})
-	witness := c.NewClient()
-	lost, err := witness.Decide(t.Context(), testcluster.NewClaim(0))
+	trusted := c.NewClient()
+	lost, err := trusted.Decide(t.Context(), testcluster.NewClaim(0))
 	require.NoError(t, err)
 
 	restartWithEmptyDisks(t, c, lost)
@@ -354,18 +354,18 @@ func TestAcceptedLossEndsEveryWaitWithoutAVoidCertificate(t *testing.T) {
 		options.Config.Expiry = time.Hour
 		options.Hooks.WrapEvaluator = func(inner voter.Evaluator) voter.Evaluator { return blockingEvaluator{inner} }
 	}})
-	witness := c.NewClient()
-	lost, err := witness.Decide(t.Context(), testcluster.NewClaim(0))
+	trusted := c.NewClient()
+	lost, err := trusted.Decide(t.Context(), testcluster.NewClaim(0))
 	require.NoError(t, err)
-	decided, err := witness.Submit(t.Context(), testcluster.NewClaim(0))
+	decided, err := trusted.Submit(t.Context(), testcluster.NewClaim(0))
 	require.NoError(t, err)
 	subject := testcluster.NewClaim(2)
 	subject.ID = blockedClaimID
-	pending, err := witness.Submit(t.Context(), subject)
+	pending, err := trusted.Submit(t.Context(), subject)
 	require.NoError(t, err)
 	restartWithEmptyDisks(t, c, lost)
 	runInSession(t, deployment.GetAdminDirectory(c.Directory), func(ctx context.Context, session *admin.Session) {
-		require.Eventually(t, func() bool { return errors.Is(witness.CheckReady(), client.ErrLogConflict) }, testTimeout, testTimeout/1000)
+		require.Eventually(t, func() bool { return errors.Is(trusted.CheckReady(), client.ErrLogConflict) }, testTimeout, testTimeout/1000)
 		_, _, err := session.AcceptLoss(ctx, "")
 		require.NoError(t, err)
 		for _, submitted := range []*client.Pending{pending, decided} {

@@ -42,10 +42,10 @@ func TestKeyRevokedUnderRulesVersion3IsNotAddedAgain(t *testing.T) {
 			switch variant {
 			case "kept revocation":
 				// The nodes of an earlier release saved no revoked keys.
-				removeWitness := func(index int) {
-					require.NoError(t, os.RemoveAll(filepath.Join(c.Nodes[index].Directory, deployment.NodeWitnessFileName)))
+				removeTrustedCheckpoint := func(index int) {
+					require.NoError(t, os.RemoveAll(filepath.Join(c.Nodes[index].Directory, deployment.NodeTrustedCheckpointFileName)))
 				}
-				for _, step := range []func(int){c.StopNode, removeWitness, backUpNodes(t, c), c.StartNode} {
+				for _, step := range []func(int){c.StopNode, removeTrustedCheckpoint, backUpNodes(t, c), c.StartNode} {
 					for index := range c.Nodes {
 						step(index)
 					}

@@ -141,8 +141,8 @@ func writeSummary(output io.Writer, report *bench.Report) {
 	writeRow("wrong commits", "%d, judged by the simulator's reference answers", report.ReferenceMismatches)
 	writeRow("latency", "median %.1f s and p99 %.1f s; the median overhead beyond the models is %.0f ms",
 		report.Latency.P50/1000, report.Latency.P99/1000, report.Overhead.P50)
-	for _, change := range report.StandingChanges {
-		writeRow(fmt.Sprint("replica ", change.Replica), "%s from %.0f s (%s)", change.Standing, change.AtSeconds, change.Reason)
+	for _, change := range report.StatusChanges {
+		writeRow(fmt.Sprint("replica ", change.Replica), "%s from %.0f s (%s)", change.Status, change.AtSeconds, change.Reason)
 	}
 	writeRow("audit bundles", "%d checked offline", report.Checked.AuditBundles)
 	writeRow("broken promises", "%d", len(report.Violations))

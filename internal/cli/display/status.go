@@ -62,15 +62,15 @@ func WriteStatus(output io.Writer, status *api.StatusResponse) error {
 
 	fmt.Fprint(table, "\nREPLICA\tFAMILY\tTEMPERATURE\tRESPONSIVE\tDIVERGENCE\tSCORED\tPROMPT\tVERSION\tRULES\tSTANDING\n")
 	for _, replica := range status.ListVoters() {
-		standing := replica.Standing.String()
+		replicaStatus := replica.Standing.String()
 		if replica.Reason != "" {
-			standing += " (" + escapeText(replica.Reason) + ")"
+			replicaStatus += " (" + escapeText(replica.Reason) + ")"
 		}
 		if len(replica.CorrelatedWith) > 0 {
-			standing += fmt.Sprintf("; dissent shared with %v is discounted", replica.CorrelatedWith)
+			replicaStatus += fmt.Sprintf("; dissent shared with %v is discounted", replica.CorrelatedWith)
 		}
 		fmt.Fprintf(table, "%d\t%s\t%g\t%t\t%.1f%%\t%d\t%s\t%s\t%d\t%s\n", replica.Index, escapeText(replica.Family), replica.Temperature,
-			replica.Responsive, 100*replica.Divergence, replica.ScoredCount, escapeText(replica.PromptVersion), escapeText(replica.Version), replica.MaxRulesVersion, standing)
+			replica.Responsive, 100*replica.Divergence, replica.ScoredCount, escapeText(replica.PromptVersion), escapeText(replica.Version), replica.MaxRulesVersion, replicaStatus)
 	}
 	addLearnerRows(table, &status.Status)
 	fmt.Fprint(table, "\nFAMILY\tBASELINE\tPROMPTS\n")

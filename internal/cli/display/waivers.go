@@ -57,7 +57,7 @@ func addWaitingRows(table io.Writer, status *record.Status) {
 
 // addWaiverRows describes the replicas that are marked or waived.
 func addWaiverRows(table io.Writer, status *record.Status) {
-	var holding, returned []int
+	var dissenting, returned []int
 	for _, replica := range status.Replicas {
 		if replica.Role == cluster.Removed && replica.Held.Count > 0 && replica.Waiver == "" {
 			fmt.Fprintf(table, "removed\tthe earlier contests of replica %d hold %s; if they are wrong: %s\n",
@@ -66,12 +66,12 @@ func addWaiverRows(table io.Writer, status *record.Status) {
 			fmt.Fprintf(table, "marked\treplica %d holds %s; adjusters have upheld %d of its %d resolved contests\n",
 				replica.Index, formatTotal(replica.Held), replica.UpheldContestCount, replica.ResolvedContestCount)
 			if replica.Held.Count > 0 && replica.Waiver != claim.WaivedWithDissent {
-				holding = append(holding, replica.Index)
+				dissenting = append(dissenting, replica.Index)
 			}
 		}
 	}
-	if len(holding) > 0 {
-		fmt.Fprintf(table, "\treview a sample of quorate queue --cause %s; if those replicas are wrong: %s\n", claim.DiscountedDissent, suggestWaiver(status, holding, " --dissent"))
+	if len(dissenting) > 0 {
+		fmt.Fprintf(table, "\treview a sample of quorate queue --cause %s; if those replicas are wrong: %s\n", claim.DiscountedDissent, suggestWaiver(status, dissenting, " --dissent"))
 	}
 	for _, replica := range status.Replicas {
 		switch replica.Waiver {

@@ -179,8 +179,8 @@ func resolveCodes(candidate *checker.Policy, recorded []string) (codes []string)
 // buildInput returns the recorded input of the decision rule, in which a vote that is not in forms abstains.
 func buildInput(audit *verify.AuditBundle, forms map[*verify.AuditVote]claim.Form, includesLateVotes bool) decision.Input {
 	input := decision.Input{Expired: audit.Inputs.Expired, SupportMargin: decision.SupportMargin(audit.Inputs.Caution)}
-	for replica, standing := range audit.Inputs.Standings {
-		input.Ballots = append(input.Ballots, decision.Ballot{Standing: standing, Awaited: audit.Inputs.Awaited[replica] && !includesLateVotes})
+	for replica, replicaStatus := range audit.Inputs.Standings {
+		input.Ballots = append(input.Ballots, decision.Ballot{Status: replicaStatus, Awaited: audit.Inputs.Awaited[replica] && !includesLateVotes})
 	}
 	for index, vote := range audit.ListBallots() {
 		switch ballot := &input.Ballots[vote.Replica]; {

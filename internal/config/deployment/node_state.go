@@ -15,15 +15,15 @@ import (
 const (
 	// FirstStartFileName marks a node of a new cluster that has never started, and so has lost no data.
 	FirstStartFileName = "first-start"
-	// NodeWitnessFileName holds a NodeWitness.
-	NodeWitnessFileName = "witness.json"
+	// NodeTrustedCheckpointFileName holds a NodeTrustedCheckpoint.
+	NodeTrustedCheckpointFileName = "witness.json"
 	// EndorsedLossFileName holds the last loss acceptance that the node has endorsed.
 	EndorsedLossFileName = "endorsed-loss.json"
 )
 
-// NodeWitness is what a node knows to be certified, whatever its data directory holds.
-type NodeWitness struct {
-	Witness
+// NodeTrustedCheckpoint is what a node knows to be certified, whatever its data directory holds.
+type NodeTrustedCheckpoint struct {
+	TrustedCheckpoint
 	// RevokedClientKeys holds the public keys whose revocation the node has executed.
 	RevokedClientKeys [][]byte `json:"revoked_client_keys,omitempty"`
 	// Archives holds the URLs of the buckets, as of the last time at which the node was ready.
@@ -33,7 +33,7 @@ type NodeWitness struct {
 }
 
 // GetArchives returns Archives, or defaultURLs if w is nil or has none.
-func (w *NodeWitness) GetArchives(defaultURLs []string) []string {
+func (w *NodeTrustedCheckpoint) GetArchives(defaultURLs []string) []string {
 	if w == nil || len(w.Archives) == 0 {
 		return defaultURLs
 	}
@@ -73,7 +73,7 @@ func WriteNodeState(directory, fileName string, state any) error {
 // CheckWritable writes a temporary file in directory as WriteNodeState would, and deletes it.
 func CheckWritable(directory string) error {
 	const fileName = ".write-check"
-	if err := WriteNodeState(directory, fileName, NodeWitness{}); err != nil {
+	if err := WriteNodeState(directory, fileName, NodeTrustedCheckpoint{}); err != nil {
 		return err
 	}
 	return os.Remove(filepath.Join(directory, fileName))

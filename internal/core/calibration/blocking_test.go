@@ -16,11 +16,11 @@ const hardClaimModels = "models: {difficulty: {error_rate: 0.039, claim_share: 0
 func TestJumpIsDetectedOnHardClaims(t *testing.T) {
 	for seed := range 10 {
 		c := newCommittee(t, fmt.Sprintf("{seed: %d, %s, events: [{at: 180s, set_family: {name: a, divergence: 0.23, correlation: 0.5}}]}", seed, hardClaimModels))
-		require.Empty(t, c.observeUntil(180*time.Second).Standings, "seed %d", seed)
+		require.Empty(t, c.observeUntil(180*time.Second).StatusChanges, "seed %d", seed)
 		require.True(t, slices.ContainsFunc(c.observeUntil(187*time.Second).Recalibrations, func(change calibration.Recalibration) bool {
 			return change.Family == "a" && change.Cause == calibration.CauseIncrease
 		}), "seed %d", seed)
-		require.Empty(t, c.observeUntil(300*time.Second).Standings, "seed %d", seed)
+		require.Empty(t, c.observeUntil(300*time.Second).StatusChanges, "seed %d", seed)
 		require.InDelta(t, 0.25, c.getBaseline(0), 0.05, "seed %d", seed)
 		require.Empty(t, c.listAbstaining(), "seed %d", seed)
 		require.Nil(t, c.GetCorrelatedPairs(), "seed %d", seed)
@@ -36,7 +36,7 @@ func TestCopiedReplicaLosesOnlyItsContestsWithTheLiars(t *testing.T) {
 			votes[copied].Form, votes[liars[c.claimCount%len(liars)]].Form = wrongForm, wrongForm
 		}
 	}
-	require.Empty(t, c.observeClaims(2000).Standings)
+	require.Empty(t, c.observeClaims(2000).StatusChanges)
 	c.State = c.restoreState(t, c.Encode())
 	require.Equal(t, liars, c.GetReport().Replicas[copied].CorrelatedWith)
 	require.Equal(t, []int{copied}, c.GetReport().Replicas[liars[0]].CorrelatedWith)
@@ -44,7 +44,7 @@ func TestCopiedReplicaLosesOnlyItsContestsWithTheLiars(t *testing.T) {
 	c.ResetReplica(liars[0])
 	require.Equal(t, liars[1:], c.GetReport().Replicas[copied].CorrelatedWith)
 	c.editVotes = nil
-	require.Empty(t, c.observeClaims(1000).Standings)
+	require.Empty(t, c.observeClaims(1000).StatusChanges)
 	require.Nil(t, c.GetCorrelatedPairs())
 }
 
@@ -55,7 +55,7 @@ func TestSiblingsThatNeverDivergeDoNotMakeAWeakReplicaAbstaining(t *testing.T) {
 			votes[5].Form = wrongForm
 		}
 	}
-	require.Empty(t, c.observeClaims(6000).Standings)
+	require.Empty(t, c.observeClaims(6000).StatusChanges)
 	require.Less(t, c.getBaseline(1), 0.016)
 }
 
@@ -70,7 +70,7 @@ func TestRunOfAmbiguousClaimsChangesNoStanding(t *testing.T) {
 					votes[(c.claimCount*rotation+offset)%len(votes)].Form = dissent
 				}
 			}
-			require.Empty(t, c.observeClaims(300).Standings)
+			require.Empty(t, c.observeClaims(300).StatusChanges)
 			require.Nil(t, c.GetCorrelatedPairs())
 		}
 	}

@@ -23,7 +23,7 @@ var wrongForm = claim.Form{Verdict: claim.Approve, PayoutCents: 1, ReasonCodes: 
 func TestHealthyCommitteeStaysActive(t *testing.T) {
 	c := newCommittee(t, "seed: 1")
 	changes := c.observeClaims(50_000)
-	require.Empty(t, changes.Standings)
+	require.Empty(t, changes.StatusChanges)
 	require.Less(t, len(changes.Recalibrations), 5)
 	require.Nil(t, c.GetCorrelatedPairs())
 	require.InDelta(t, 0.03, c.getBaseline(0), 0.015)
@@ -53,9 +53,9 @@ func TestBaselineFollowsAFamily(t *testing.T) {
 		for seed := range 10 {
 			t.Run(fmt.Sprint(test.name, " seed ", seed), func(t *testing.T) {
 				c := newCommittee(t, fmt.Sprintf("{seed: %d, events: [%s]}", seed, test.events))
-				require.Empty(t, c.observeUntil(time.Minute).Standings)
+				require.Empty(t, c.observeUntil(time.Minute).StatusChanges)
 				changes := c.observeUntil(time.Minute + test.detection)
-				require.Empty(t, changes.Standings)
+				require.Empty(t, changes.StatusChanges)
 				var causes []string
 				for _, recalibration := range changes.Recalibrations {
 					if recalibration.Family == "a" {
@@ -66,7 +66,7 @@ func TestBaselineFollowsAFamily(t *testing.T) {
 				if test.cause != "" {
 					require.Contains(t, causes, test.cause)
 				}
-				require.Empty(t, c.observeUntil(test.settledAt).Standings)
+				require.Empty(t, c.observeUntil(test.settledAt).StatusChanges)
 				require.InDelta(t, test.baseline, c.getBaseline(0), 0.05)
 				require.InDelta(t, 0.03, c.getBaseline(3), 0.03)
 			})
@@ -76,7 +76,7 @@ func TestBaselineFollowsAFamily(t *testing.T) {
 
 // The baselines are frozen by writing their initial value back into the serialized state.
 func TestFrozenBaselinesTreatDriftAsLying(t *testing.T) {
-	require.Empty(t, newCommitteeWithRules(t, 3, driftEvent).observeClaims(2000).Standings)
+	require.Empty(t, newCommitteeWithRules(t, 3, driftEvent).observeClaims(2000).StatusChanges)
 
 	c := newCommitteeWithRules(t, 3, driftEvent)
 	for range 2000 {
@@ -106,10 +106,10 @@ func TestFlippingReplicasAbstainAndReturn(t *testing.T) {
 			}
 			require.Equal(t, liars, c.listAbstaining())
 			require.Equal(t, calibration.ReasonDivergesOnMostClaims, c.GetReport().Replicas[liars[0]].Reason)
-			require.Empty(t, c.observeUntil(900*time.Second).Standings)
-			require.Len(t, c.observeClaims(500).Standings, len(liars))
+			require.Empty(t, c.observeUntil(900*time.Second).StatusChanges)
+			require.Len(t, c.observeClaims(500).StatusChanges, len(liars))
 			require.Empty(t, c.listAbstaining())
-			require.Empty(t, c.observeClaims(1000).Standings)
+			require.Empty(t, c.observeClaims(1000).StatusChanges)
 			require.InDelta(t, 0.03, c.getBaseline(c.membership.GetFamilyIndexes()[liars[0]]), 0.03)
 		})
 	}
@@ -125,7 +125,7 @@ func TestLiesScoredAmongEarlierHonestVotesAreDetected(t *testing.T) {
 	}
 	c.observeClaims(20 * 10)
 	require.Equal(t, []int{6}, c.listAbstaining())
-	require.Empty(t, c.observeClaims(1000).Standings)
+	require.Empty(t, c.observeClaims(1000).StatusChanges)
 }
 
 func TestOneOutlierAbstainsAndCannotMoveItsBaseline(t *testing.T) {
@@ -137,7 +137,7 @@ func TestOneOutlierAbstainsAndCannotMoveItsBaseline(t *testing.T) {
 	}
 	changes := c.observeClaims(3000)
 	require.Equal(t, []int{5}, c.listAbstaining())
-	require.Equal(t, calibration.ReasonAboveFamilyBaseline, changes.Standings[0].Reason)
+	require.Equal(t, calibration.ReasonAboveFamilyBaseline, changes.StatusChanges[0].Reason)
 	require.InDelta(t, 0.03, c.getBaseline(1), 0.02)
 
 	c.ResetReplica(5)
@@ -161,7 +161,7 @@ func TestRepeatedBlockingMakesDissentersAbstainUnderRulesVersion2(t *testing.T) 
 				votes[9].Cast, votes[12].Cast = false, false
 			}
 		}
-		changes := c.observeClaims(2000).Standings
+		changes := c.observeClaims(2000).StatusChanges
 		require.NotEmpty(t, changes, reason)
 		require.Equal(t, reason, changes[0].Reason)
 		for _, change := range changes {
@@ -191,7 +191,7 @@ func TestSilenceAndAbstentionAreNotScored(t *testing.T) {
 	c.editVotes = func(votes []calibration.Observation) {
 		votes[3], votes[6].Form = calibration.Observation{Form: wrongForm}, claim.Form{}
 	}
-	require.Empty(t, c.observeClaims(500).Standings)
+	require.Empty(t, c.observeClaims(500).StatusChanges)
 	require.Zero(t, c.GetReport().Replicas[3].ScoredCount)
 	require.Zero(t, c.GetReport().Replicas[6].ScoredCount)
 }

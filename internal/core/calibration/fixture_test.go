@@ -98,7 +98,7 @@ func (c *committee) observeClaims(claimCount int) calibration.Changes {
 	for range claimCount {
 		changes := c.Observe(c.drawVotes(), checker.GetDefaultPolicy(), unvotedTallies(0))
 		all.Recalibrations = append(all.Recalibrations, changes.Recalibrations...)
-		all.Standings = append(all.Standings, changes.Standings...)
+		all.StatusChanges = append(all.StatusChanges, changes.StatusChanges...)
 	}
 	return all
 }

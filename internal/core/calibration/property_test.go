@@ -45,7 +45,7 @@ func TestCalibrationNeverLowersThresholdOrWidensTolerance(t *testing.T) {
 						ballot.Form = forms[random.IntN(len(forms))]
 					}
 					if c.IsAbstaining(replica) {
-						ballot.Standing = decision.Abstaining
+						ballot.Status = decision.Abstaining
 					}
 					input.Ballots = append(input.Ballots, ballot)
 					votes = append(votes, calibration.Observation{Cast: true, Form: ballot.Form, Sequence: random.Uint64N(1 << 40)})

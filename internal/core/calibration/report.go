@@ -11,7 +11,7 @@ type Report struct {
 	Families []FamilyReport  `json:"families"`
 	Replicas []ReplicaReport `json:"replicas"`
 	// Cautious is true while a rival answer from two families prevents any commit.
-	Cautious bool `json:"cautious"`
+	HasSupportMargin bool `json:"cautious"`
 }
 
 // FamilyReport describes one family.
@@ -38,7 +38,7 @@ type ReplicaReport struct {
 
 // GetReport returns the families in the membership's order, and the replicas by index.
 func (s *State) GetReport() Report {
-	report := Report{Cautious: s.GetSupportMargin() > 0}
+	report := Report{HasSupportMargin: s.GetSupportMargin() > 0}
 	for index, family := range s.stored.Families {
 		versions := []string{}
 		for member := range s.families[index].All() {

@@ -116,7 +116,7 @@ func (s *State) findAgreeingReplicas(answered replicaset.Set, grouping *decision
 	for replica := range answered.All() {
 		input.Ballots[replica].Cast = true
 		if s.IsAbstaining(replica) {
-			input.Ballots[replica].Standing = decision.Abstaining
+			input.Ballots[replica].Status = decision.Abstaining
 		}
 	}
 	for replica, mask := range s.correlatedPairs.GetMasks() {

@@ -38,7 +38,7 @@ type Observation struct {
 // Changes holds the records that one closed tally adds to the log.
 type Changes struct {
 	Recalibrations []Recalibration
-	Standings      []StandingChange
+	StatusChanges  []StatusChange
 }
 
 // State is the calibration of one committee. It is not safe for concurrent use.
@@ -166,8 +166,8 @@ func (s *State) Observe(votes []Observation, policy *checker.Policy, open OpenTa
 		}
 	}
 	for replica := range scores.scored.All() {
-		if change, changed := s.updateStanding(replica, &votes[replica], scores, open); changed {
-			changes.Standings = append(changes.Standings, change)
+		if change, changed := s.updateReplicaStatus(replica, &votes[replica], scores, open); changed {
+			changes.StatusChanges = append(changes.StatusChanges, change)
 		}
 	}
 	s.deriveCorrelatedPairs()

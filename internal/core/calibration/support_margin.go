@@ -12,26 +12,26 @@ import (
 // supporters. A contested candidate then needs n-1, which a rival of two replicas always denies.
 // The cost is latency, as decisions wait for more votes; see journal/decision-rule.md.
 func (s *State) GetSupportMargin() decision.SupportMargin {
-	needsMargin := s.stored.Codivergent || s.parameters.IsAlwaysCautious
+	needsMargin := s.stored.Codivergent || s.parameters.AlwaysHasSupportMargin
 	for _, family := range s.stored.Families {
 		needsMargin = needsMargin || family.Baseline >= s.parameters.DriftedBaseline
 	}
 	if !needsMargin {
 		return 0
 	}
-	return s.getCautiousMargin()
+	return s.getRaisedSupportMargin()
 }
 
 // ComputeReachableMargin returns the support margin after claimCount further claims that all have a rival answer.
 func (s *State) ComputeReachableMargin(claimCount int) decision.SupportMargin {
 	detector := s.parameters.CodivergenceDetector
 	if s.stored.CodivergenceSum+int64(claimCount)*(rules.OneVote-detector.ToleratedRate) >= detector.Limit {
-		return s.getCautiousMargin()
+		return s.getRaisedSupportMargin()
 	}
 	return s.GetSupportMargin()
 }
 
-func (s *State) getCautiousMargin() decision.SupportMargin {
+func (s *State) getRaisedSupportMargin() decision.SupportMargin {
 	return decision.SupportMargin(max(s.families.GetVoters().Count()-s.threshold-2, 0))
 }
 

@@ -94,9 +94,9 @@ func (e *execution) executeSubmission(source submissionSource) (*wire.Receipt, e
 		return nil, err
 	}
 	e.chargePackRead(state.history)
-	lastWaiting := e.line.extendClaimState(submitted.ID, &state)
+	lastWaiting := e.admissionQueue.extendClaimState(submitted.ID, &state)
 	if refusal := e.judgeAdmission(&facts, source, state); refusal != nil {
-		return e.line.deferRefusal(refusal, &facts, source), nil
+		return e.admissionQueue.deferRefusal(refusal, &facts, source), nil
 	}
 	if refusal, err := e.checkNamedPredecessor(submitted.ID, source.options.PredecessorID); refusal != nil || err != nil {
 		return refusal, err
@@ -126,9 +126,9 @@ func (e *execution) executeSubmission(source submissionSource) (*wire.Receipt, e
 	e.auditLog.AddSubmission(source.location, source.index, submitted.ID, &wire.SubmissionText{Claim: source.Claim})
 	if e.mustWait(opened) {
 		if opened.Timing != nil {
-			opened.Timing.LineTimeMs = e.state.TimeMs
+			opened.Timing.AdmissionQueueTimeMs = e.state.TimeMs
 		}
-		e.joinLine(opened, source.batch)
+		e.enqueueClaim(opened, source.batch)
 		return &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_WAITING}, nil
 	}
 	return &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_ADMITTED}, e.startAttempt(opened, nil)
@@ -219,7 +219,7 @@ func (l *Ledger) isFull(clientKey []byte, isBulk bool) bool {
 	if isBulk {
 		maxCount, maxBytes = maxCount/2, maxBytes/2
 	}
-	own := l.line.getQueues(isBulk)[string(clientKey)]
+	own := l.admissionQueue.getQueues(isBulk)[string(clientKey)]
 	return l.openTallies.Len()+l.GetWaitingCount() >= maxCount || l.state.OpenClaimBytes >= maxBytes ||
 		own != nil && (own.waitingCount >= maxCount/4 || own.claimBytes >= maxBytes/4)
 }
@@ -243,7 +243,7 @@ func (l *Ledger) checkNamedPredecessor(claimID, predecessorID string) (*wire.Rec
 	}
 	if claim.GetOriginalID(predecessorID) == claim.GetOriginalID(claimID) {
 		state, err := l.readClaimState(predecessorID)
-		if err != nil || len(state.Attempts) > 0 || state.ResolutionRecordIndex != nil || l.line.byClaimID[predecessorID] != nil {
+		if err != nil || len(state.Attempts) > 0 || state.ResolutionRecordIndex != nil || l.admissionQueue.byClaimID[predecessorID] != nil {
 			return nil, err
 		}
 	}

@@ -58,12 +58,12 @@ func buildTiming(open *tally, ballots []decision.Ballot) *claim.Timing {
 	timing := &claim.Timing{
 		AdmissionTime: convertMilliseconds(stored.AdmissionTimeMs), BallotMilliseconds: make([]int64, len(ballots)), Trigger: claim.Trigger(stored.Trigger),
 	}
-	if stored.LineTimeMs != 0 {
-		timing.LineMilliseconds = stored.AdmissionTimeMs - stored.LineTimeMs
+	if stored.AdmissionQueueTimeMs != 0 {
+		timing.LineMilliseconds = stored.AdmissionTimeMs - stored.AdmissionQueueTimeMs
 	}
 	for replica := range ballots {
 		switch {
-		case ballots[replica].Standing == decision.NonVoting:
+		case ballots[replica].Status == decision.NonVoting:
 			timing.BallotMilliseconds[replica] = claim.NoVoter
 		case hasReplica(open.Input.CastMask, replica):
 			timing.BallotMilliseconds[replica] = stored.BallotMs[replica]

@@ -23,8 +23,8 @@ type conditions struct {
 	correlatedPairs *wire.CorrelatedPairs
 	// reachableMargin is the support margin that the ballots of the open tallies can bring about. It is 0 before rules version 4.
 	reachableMargin decision.SupportMargin
-	// While isStandingChanging, no disagreement is decided early, because its dissenters may soon be abstaining.
-	isStandingChanging bool
+	// While isStatusChanging, no disagreement is decided early, because its dissenters may soon be abstaining.
+	isStatusChanging bool
 	// expectedMask is reachableMask without the replicas that report being behind or lacking their model.
 	expectedMask                  uint64
 	waivedMask, dissentWaivedMask uint64
@@ -70,7 +70,7 @@ func (l *Ledger) computeConditions() conditions {
 	current.slowMask = l.selectSlowReplicas(current)
 	current.reachableMask &^= current.slowMask
 	current.recentMask &^= current.slowMask
-	current.isStandingChanging = l.GetRules().Ledger.DecidesEarly && l.calibration.IsStandingChanging(replicaset.Set(current.reachableMask))
+	current.isStatusChanging = l.GetRules().Ledger.DecidesEarly && l.calibration.IsStatusChanging(replicaset.Set(current.reachableMask))
 	current.expectedMask = l.selectExpectedReplicas(current.reachableMask)
 	return current
 }

@@ -71,7 +71,7 @@ func (e *execution) applyHistoryCommand(command *record.AdminCommand) (rejection
 // checkSettled returns nil if no model, late voter or adjuster still needs the text of the history.
 func (l *Ledger) checkSettled(originalID string, state claimState) error {
 	switch {
-	case state.AdmittedCount > state.DecidedCount || l.line.hasHistory(originalID):
+	case state.AdmittedCount > state.DecidedCount || l.admissionQueue.hasHistory(originalID):
 		return fmt.Errorf("%s has an undecided attempt; repeat the command after its decision", originalID)
 	case state.history.QueueCause != "":
 		return fmt.Errorf("%s is in the queue; resolve it first", originalID)

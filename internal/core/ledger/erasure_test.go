@@ -171,7 +171,7 @@ func TestErasureFindsAClaimThatTheWaitingLineHasReturned(t *testing.T) {
 	everyone := listRange(0, replicaCount)
 	f.executeRound(everyone, encodeReportItem(&wire.Report{AdmissionLimit: new(uint64(0))}))
 	require.Equal(t, "WAITING", getStatusName(t, f.executeSubmissions(f.newSubmission(newSecretClaim("A")))))
-	require.Equal(t, "RETURNED", getStatusName(t, f.executeRound(everyone, encodeReportItem(&wire.Report{AdmissionLimit: new(uint64(0)), WaitWatermark: 1}))))
+	require.Equal(t, "REJECTED", getStatusName(t, f.executeRound(everyone, encodeReportItem(&wire.Report{AdmissionLimit: new(uint64(0)), WaitWatermark: 1}))))
 	f.executeRound(everyone, encodeReportItem(&wire.Report{AdmissionLimit: new(uint64(9)), WaitWatermark: 1}))
 	f.decideClaim("A", 1, approval)
 	require.Equal(t, 1, f.countSecretRows())

@@ -87,7 +87,7 @@ func (t *tally) decidesEarly() bool {
 // whether the tally gets t answers, or a change of standing could still let those commit.
 func (e *evaluation) mayHaveWeakerOutcome(open *tally, awaitedMask uint64) bool {
 	answeredMask := (open.approvingMask | open.denyingMask) &^ open.DiscardedMask
-	return bits.OnesCount64(answeredMask) >= e.rule.GetThreshold() && !e.conditions.isStandingChanging ||
+	return bits.OnesCount64(answeredMask) >= e.rule.GetThreshold() && !e.conditions.isStatusChanging ||
 		bits.OnesCount64(answeredMask|open.getOutstandingMask()&awaitedMask) < e.rule.GetThreshold()
 }
 
@@ -161,7 +161,7 @@ func (l *Ledger) buildStoredInput(open *tally, awaitedMask uint64) *wire.Decisio
 	input := l.conditions.buildInput(open.getCastMask(), open.revotedMask&^open.DiscardedMask, awaitedMask)
 	input.Expired, input.MembershipEpoch = l.isExpired(open), l.membership.MembershipEpoch
 	if open.hasFinalization() {
-		input.Caution, input.DissentWaivedMask = 0, l.conditions.dissentWaivedMask
+		input.SupportMargin, input.DissentWaivedMask = 0, l.conditions.dissentWaivedMask
 		// A waived replica that votes in time keeps its say.
 		if awaitedMask == 0 {
 			input.WaivedMask = l.conditions.waivedMask
@@ -176,7 +176,7 @@ func (l *Ledger) buildStoredInput(open *tally, awaitedMask uint64) *wire.Decisio
 func (c *conditions) buildInput(castMask, secondCastMask, awaitedMask uint64) *wire.DecisionInput {
 	return &wire.DecisionInput{
 		CastMask: castMask, SecondCastMask: secondCastMask, AwaitedMask: awaitedMask,
-		AbstainingMask: c.abstainingMask, ExcludedMask: c.excludedMask, Caution: uint64(c.supportMargin), CorrelatedPairs: c.correlatedPairs,
+		AbstainingMask: c.abstainingMask, ExcludedMask: c.excludedMask, SupportMargin: uint64(c.supportMargin), CorrelatedPairs: c.correlatedPairs,
 	}
 }
 
@@ -210,14 +210,14 @@ func fillRuleInput(rule *decision.Rule, input *wire.DecisionInput, votes []count
 	ballots := *buffer
 	for replica := range ballots {
 		if !rule.GetVoters().Contains(replica) {
-			ballots[replica] = decision.Ballot{Standing: decision.NonVoting}
+			ballots[replica] = decision.Ballot{Status: decision.NonVoting}
 			continue
 		}
 		ballots[replica] = decision.Ballot{
 			Cast:       hasReplica(input.CastMask, replica),
 			SecondCast: hasReplica(input.SecondCastMask, replica),
 			Awaited:    hasReplica(input.AwaitedMask, replica),
-			Standing:   getStanding(input.ExcludedMask, input.AbstainingMask, replica),
+			Status:     getReplicaStatus(input.ExcludedMask, input.AbstainingMask, replica),
 		}
 		if masks := input.CorrelatedPairs.GetMasks(); replica < len(masks) {
 			ballots[replica].CorrelatedWith = replicaset.Set(masks[replica])
@@ -232,12 +232,12 @@ func fillRuleInput(rule *decision.Rule, input *wire.DecisionInput, votes []count
 		}
 	}
 	return decision.Input{
-		Ballots: ballots, Expired: input.Expired, SupportMargin: decision.SupportMargin(input.Caution),
+		Ballots: ballots, Expired: input.Expired, SupportMargin: decision.SupportMargin(input.SupportMargin),
 		Waivers: decision.Waivers{ByAdmin: replicaset.Set(input.WaivedMask), WithDissent: replicaset.Set(input.DissentWaivedMask)},
 	}
 }
 
-func getStanding(excludedMask, abstainingMask uint64, replica int) decision.Standing {
+func getReplicaStatus(excludedMask, abstainingMask uint64, replica int) decision.ReplicaStatus {
 	switch {
 	case hasReplica(excludedMask, replica):
 		return decision.Excluded

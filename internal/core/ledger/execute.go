@@ -137,10 +137,10 @@ func (l *Ledger) Execute(blocks []*block.Block) (Effects, error) {
 	}
 	l.extendOverturns()
 	l.auditLog.CloseOverturns()
-	if err := e.advanceLine(); err != nil {
+	if err := e.advanceAdmissionQueue(); err != nil {
 		return Effects{}, err
 	}
-	l.auditLog.AppendReturnedClaims()
+	l.auditLog.AppendRejectedClaims()
 	e.stampTallies()
 	if err := e.finalizeCommits(); err != nil {
 		return Effects{}, err
@@ -242,7 +242,7 @@ func (e *execution) executeSignedItem(author *wire.ReplicaState, position itemPo
 	if *wasted > e.GetRules().Voting.MaxWastedMicroseconds {
 		return false, nil
 	}
-	countEffects := func() uint64 { return e.state.AdmissionCount + e.state.LineCount + e.GetLogSize() }
+	countEffects := func() uint64 { return e.state.AdmissionCount + e.state.EnqueuedCount + e.GetLogSize() }
 	startMicroseconds, startEffectCount, requestCount := e.state.ReplayMicroseconds, countEffects(), uint64(1)
 	switch kind := item.Kind.(type) {
 	case *wire.Item_Submissions:

@@ -81,7 +81,7 @@ func (f *fixture) getFinalization(claimID string) *record.Finalization {
 
 func (f *fixture) requireWaitingCount(expected int) {
 	f.t.Helper()
-	listed, err := f.GetView().ListQueue(&wire.QueueRequest{LogSize: f.GetLogSize(), Causes: []string{string(claim.AwaitingBallots)}})
+	listed, err := f.GetView().ListReviewQueue(&wire.QueueRequest{LogSize: f.GetLogSize(), Causes: []string{string(claim.AwaitingBallots)}})
 	require.NoError(f.t, err)
 	require.Equal(f.t, []int{expected, expected}, []int{int(listed.Total), int(f.GetStatus().Waiting.Count)})
 }

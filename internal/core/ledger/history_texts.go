@@ -34,7 +34,7 @@ func (v *View) LocateTexts(originalID string) (*HistoryTexts, error) {
 		return nil, err
 	}
 	texts := &HistoryTexts{IsComplete: true}
-	if texts.EntryIndexes, err = v.auditLog.ListReturnedClaims(originalID); err != nil {
+	if texts.EntryIndexes, err = v.auditLog.ListRejectedClaims(originalID); err != nil {
 		return nil, err
 	}
 	for _, recordIndex := range recordIndexes {

@@ -110,7 +110,7 @@ func (f *fixture) requireHistory(originalID string, expectedCents int64, expecte
 		}
 	}
 	for _, candidate := range record.ListQueueCauses() {
-		queue, err := f.GetView().ListQueue(&wire.QueueRequest{LogSize: f.GetLogSize(), MaxCount: 100, Causes: []string{candidate}})
+		queue, err := f.GetView().ListReviewQueue(&wire.QueueRequest{LogSize: f.GetLogSize(), MaxCount: 100, Causes: []string{candidate}})
 		require.NoError(f.t, err)
 		for _, index := range queue.RecordIndexes {
 			if isInHistory(entries[index]) {

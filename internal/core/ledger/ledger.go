@@ -64,8 +64,8 @@ type replicatedState struct {
 	policy       *checker.Policy
 	calibration  *calibration.State
 	// openTallies holds each *tally in admission order.
-	openTallies list.List
-	line        waitingLine
+	openTallies    list.List
+	admissionQueue admissionQueue
 }
 
 // tallyIndexes follows from the replicated state, and is rebuilt when a snapshot is restored.

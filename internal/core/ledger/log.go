@@ -22,8 +22,8 @@ func (l *Ledger) appendCalibrationChanges(changes calibration.Changes) {
 	for index := range changes.Recalibrations {
 		l.appendRecord(record.Entry{Kind: record.KindRecalibration, Recalibration: (*record.Recalibration)(&changes.Recalibrations[index])})
 	}
-	for index := range changes.Standings {
-		l.appendRecord(record.Entry{Kind: record.KindStanding, Standing: (*record.StandingChange)(&changes.Standings[index])})
+	for _, change := range changes.StatusChanges {
+		l.appendRecord(record.Entry{Kind: record.KindStanding, Standing: &record.StandingChange{Replica: change.Replica, Standing: change.Status, Reason: change.Reason}})
 	}
 }
 

@@ -74,7 +74,7 @@ func (e *execution) adoptMembership() error {
 		if state := e.state.Replicas[index]; removed.Contains(index) {
 			e.state.Replicas[index] = &wire.ReplicaState{VerifierKey: state.VerifierKey, Address: state.Address}
 		} else if promoted.Contains(index) && isAdmissionLimited {
-			state.Room = &wire.ReplicaRoom{}
+			state.AvailableCapacity = &wire.ReplicaCapacity{}
 		}
 	}
 	e.state.Memberships = append(e.state.Memberships, stored)

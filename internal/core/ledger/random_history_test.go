@@ -61,18 +61,18 @@ func TestRandomHistories(t *testing.T) {
 				overturnCount++
 			}
 		}
-		var expectedQueue []uint64
+		var expectedReviewQueue []uint64
 		for originalID, expected := range histories {
 			actual, err := f.GetView().ListHistory(originalID, 1, stepCount)
 			require.NoError(t, err)
 			require.Equal(t, expected, actual, "seed %d", seed)
 			if last := expected[len(expected)-1]; entries[last].NeedsResolution() {
-				expectedQueue = append(expectedQueue, last)
+				expectedReviewQueue = append(expectedReviewQueue, last)
 			}
 		}
-		queue, err := f.GetView().ListQueue(&wire.QueueRequest{LogSize: f.GetLogSize(), MaxCount: stepCount})
+		queue, err := f.GetView().ListReviewQueue(&wire.QueueRequest{LogSize: f.GetLogSize(), MaxCount: stepCount})
 		require.NoError(t, err)
-		require.ElementsMatch(t, expectedQueue, queue.RecordIndexes, "seed %d", seed)
+		require.ElementsMatch(t, expectedReviewQueue, queue.RecordIndexes, "seed %d", seed)
 	}
 	require.Greater(t, overturnCount, seedCount)
 }

@@ -14,7 +14,7 @@ func (e *execution) executeReport(delivered *block.Block, report *wire.Report) {
 	if delivered.Round <= author.ReportRound {
 		return
 	}
-	e.executeRoomReport(author, report)
+	e.executeCapacityReport(author, report)
 	if delivered.Incarnation != author.ReportIncarnation && !author.Timeliness.GetClearedByRestart() {
 		// A restarted replica must not wait for the next claim to appear responsive again.
 		author.MissedExpiryCount = 0

@@ -33,7 +33,7 @@ func (e *execution) executeResolution(source submissionSource, submitter claim.S
 	if refusal != nil {
 		return refusal, nil
 	}
-	if e.line.hasHistory(candidate.ClaimID) {
+	if e.admissionQueue.hasHistory(candidate.ClaimID) {
 		return &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_LEDGER_FULL}, nil
 	}
 	var err error

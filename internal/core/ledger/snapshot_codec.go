@@ -45,7 +45,7 @@ func (l *Ledger) encodeSnapshot(yield func([]byte) bool) {
 	}
 	policyDigests := []claim.Digest{l.policy.GetDigest()}
 	tallies := slices.AppendSeq(make([]*tally, 0, l.openTallies.Len()), l.iterateTallies)
-	tallies = slices.AppendSeq(tallies, l.line.iterateClaims)
+	tallies = slices.AppendSeq(tallies, l.admissionQueue.iterateClaims)
 	for _, open := range tallies {
 		if policyDigest := open.policy.GetDigest(); !slices.Contains(policyDigests, policyDigest) {
 			policyDigests = append(policyDigests, policyDigest)
@@ -143,7 +143,7 @@ func (l *Ledger) restoreSnapshot(snapshot *wire.LedgerSnapshot) error {
 	l.setMembership(membership, rulesByEpoch)
 	l.calibration.SetParameters(&l.GetRules().Calibration)
 	l.openTallies.Init()
-	l.line = newWaitingLine()
+	l.admissionQueue = newAdmissionQueue()
 	l.auditLog.RestoreState(l.state)
 	l.tallyIndexes = tallyIndexes{
 		talliesBySubject: map[claim.Digest]*tally{}, talliesByRecordIndex: map[uint64]*tally{}, undecidedByIndex: map[uint64]*tally{},
@@ -152,8 +152,8 @@ func (l *Ledger) restoreSnapshot(snapshot *wire.LedgerSnapshot) error {
 	}
 	for _, open := range tallies {
 		l.auditLog.RetainClaim(open.ClaimLocation)
-		if open.LineEntry != nil {
-			l.line.addClaim(open)
+		if open.AdmissionQueueEntry != nil {
+			l.admissionQueue.addClaim(open)
 		} else {
 			l.addTally(open)
 		}

@@ -39,7 +39,7 @@ func (l *Ledger) GetStatus() record.Status {
 		LegalHoldCount: len(l.state.LegalHolds), ErasedHistoryCount: l.state.ErasedHistoryCount,
 	}
 	report, current, totals := l.calibration.GetReport(), l.conditions, l.index.GetOpenCommitTotals()
-	status.Cautious, status.Waiting, status.OrderingMilliseconds = report.Cautious, convertTotal(totals.Waiting), l.state.OrderingMs
+	status.Cautious, status.Waiting, status.OrderingMilliseconds = report.HasSupportMargin, convertTotal(totals.Waiting), l.state.OrderingMs
 	for index, replica := range l.membership.Replicas {
 		scores, newest := report.Replicas[index], l.state.Replicas[index].Report
 		if l.IsExcluded(index) {
@@ -49,7 +49,7 @@ func (l *Ledger) GetStatus() record.Status {
 		status.Replicas = append(status.Replicas, record.ReplicaStatus{
 			Index: index, Family: replica.Family, Temperature: replica.Temperature,
 			Role: replica.Role, Address: replica.Address, VerifierKey: replica.VerifierKey,
-			Standing: getStanding(current.excludedMask, current.abstainingMask, index), Reason: scores.Reason, CorrelatedWith: scores.CorrelatedWith,
+			Standing: getReplicaStatus(current.excludedMask, current.abstainingMask, index), Reason: scores.Reason, CorrelatedWith: scores.CorrelatedWith,
 			Responsive: isReachable && l.state.Replicas[index].MissedExpiryCount < maxMissedExpiries,
 			Slow:       isReachable && (l.state.Replicas[index].Timeliness.GetSlow() || newest.GetBehind() && !hasReplica(current.expectedMask, index)),
 			Stalled:    newest.GetCertificationStalled(),

@@ -18,7 +18,7 @@ func buildBulkChain(claimIDs ...string) []*wire.Submission {
 	return submissions
 }
 
-func (f *fixture) reportBulkRoom(attemptCount, bulkAttemptCount uint64) Effects {
+func (f *fixture) reportBulkCapacity(attemptCount, bulkAttemptCount uint64) Effects {
 	return f.executeRound(listRange(0, replicaCount), encodeReportItem(&wire.Report{
 		AdmissionLimit: new(f.GetAdmissionCount() + attemptCount), BulkAdmissionLimit: f.GetAdmissionCount() + bulkAttemptCount,
 	}))
@@ -33,8 +33,8 @@ func (f *fixture) signSuccessor(claimID, predecessorID string) *wire.SubmissionB
 }
 
 func TestBulkClaimsUseOnlyTheRoomThatLiveClaimsLeave(t *testing.T) {
-	f := newFixtureWithoutRoom(t, Options{})
-	f.reportBulkRoom(2, 1)
+	f := newFixtureWithoutCapacity(t, Options{})
+	f.reportBulkCapacity(2, 1)
 	effects := f.executeSubmissions(buildBulkChain("B1", "B2", "B3", "B4")...)
 	require.Equal(t, []string{"ADMITTED", "WAITING", "WAITING", "WAITING"}, listReceiptStatuses(effects))
 	require.True(t, effects.Admitted[0].IsBulk)
@@ -44,24 +44,24 @@ func TestBulkClaimsUseOnlyTheRoomThatLiveClaimsLeave(t *testing.T) {
 	_, err := f.SaveSnapshot(nil)
 	require.NoError(t, err)
 	f.restartLedger()
-	require.Equal(t, []string{"L2", "B2"}, listAdmittedIDs(f.reportBulkRoom(100, 2)))
-	require.Equal(t, []string{"B3"}, listAdmittedIDs(f.reportBulkRoom(1, 100)), "the bulk limit cannot exceed the live limit")
+	require.Equal(t, []string{"L2", "B2"}, listAdmittedIDs(f.reportBulkCapacity(100, 2)))
+	require.Equal(t, []string{"B3"}, listAdmittedIDs(f.reportBulkCapacity(1, 100)), "the bulk limit cannot exceed the live limit")
 
 	f.executeRound(listRange(0, replicaCount), encodeVote(effects.Admitted[0].Subject, approval))
 	require.Equal(t, "importer", f.getLastEntry().Decision.Submitter.TokenName)
 }
 
 func TestClientKeysTakeTurnsAtTheBulkRoom(t *testing.T) {
-	f := newFixtureWithoutRoom(t, Options{})
+	f := newFixtureWithoutCapacity(t, Options{})
 	secondKey := f.addSecondClient()
 	f.executeSubmissions(buildBulkChain("A1", "A2", "A3")...)
 	f.executeBatch(f.signBatch(secondKey, buildBulkChain("B1")...))
-	require.ElementsMatch(t, []string{"A1", "B1"}, listAdmittedIDs(f.reportBulkRoom(100, 2)))
+	require.ElementsMatch(t, []string{"A1", "B1"}, listAdmittedIDs(f.reportBulkCapacity(100, 2)))
 }
 
 func TestLiveAmendmentPromotesItsBulkPredecessors(t *testing.T) {
-	f := newFixtureWithoutRoom(t, Options{})
-	f.reportBulkRoom(100, 0)
+	f := newFixtureWithoutCapacity(t, Options{})
+	f.reportBulkCapacity(100, 0)
 	f.executeSubmissions(buildBulkChain("B", "A", "A~1")...)
 	effects := f.executeSubmissions(buildChain("A", "A~1", "A~2")[2])
 	require.Equal(t, []string{"A", "A~1", "A~2"}, listAdmittedIDs(effects))
@@ -69,10 +69,10 @@ func TestLiveAmendmentPromotesItsBulkPredecessors(t *testing.T) {
 }
 
 func TestBulkClaimsLeaveMemoryForLiveClaims(t *testing.T) {
-	f := newFixtureWithoutRoom(t, Options{MaxOpenTallies: 8})
+	f := newFixtureWithoutCapacity(t, Options{MaxOpenTallies: 8})
 	require.Equal(t, []string{"WAITING", "LEDGER_FULL"}, listReceiptStatuses(f.executeSubmissions(buildBulkChain("B1", "B2")...)))
 	require.Equal(t, []string{"WAITING", "WAITING"}, listReceiptStatuses(f.executeSubmissions(buildChain("L1", "L2")...)))
-	f.reportBulkRoom(100, 100)
+	f.reportBulkCapacity(100, 100)
 	require.Equal(t, []string{"ADMITTED", "LEDGER_FULL"}, listReceiptStatuses(f.executeSubmissions(buildBulkChain("B2", "B3")...)))
 	require.Len(t, f.executeSubmissions(buildChain("L3", "L4", "L5", "L6")...).Admitted, 4)
 }
@@ -91,11 +91,11 @@ func TestClaimIsAdmittedOnlyAfterItsNamedPredecessor(t *testing.T) {
 }
 
 func TestReturnOfANamedPredecessorReturnsItsSuccessor(t *testing.T) {
-	f := newFixtureWithoutRoom(t, Options{})
+	f := newFixtureWithoutCapacity(t, Options{})
 	chain := buildChain("A", "A~1")
 	chain[1].TokenName = wire.SubmissionOptions{PredecessorID: "A", IsBulk: true}.AppendToToken("")
 	require.Equal(t, []string{"WAITING", "WAITING"}, listReceiptStatuses(f.executeSubmissions(chain...)))
-	require.Equal(t, []string{"RETURNED", "RETURNED"}, listReceiptStatuses(f.reportRoom(replicaCount, 0, 1)))
+	require.Equal(t, []string{"REJECTED", "REJECTED"}, listReceiptStatuses(f.reportCapacity(replicaCount, 0, 1)))
 }
 
 func TestRulesVersion4HasNoSubmissionOptions(t *testing.T) {

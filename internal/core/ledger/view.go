@@ -91,6 +91,6 @@ func (v *View) ReadMissingReplicas(recordIndex uint64) (replicaset.Set, error) {
 }
 
 // ListQueue is claimindex.Reader.ListReviewQueue.
-func (v *View) ListQueue(request *wire.QueueRequest) (*wire.QueueResponse, error) {
+func (v *View) ListReviewQueue(request *wire.QueueRequest) (*wire.QueueResponse, error) {
 	return v.index.ListReviewQueue(request)
 }

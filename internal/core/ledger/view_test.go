@@ -75,7 +75,7 @@ func TestViewAnswersAsOfItsCommitUntilASnapshotReplacesItsRows(t *testing.T) {
 	require.NoError(t, err)
 	_, err = firstView.Lookup("A")
 	require.ErrorIs(t, err, claimindex.ErrStaleReader)
-	_, err = firstView.ListQueue(&wire.QueueRequest{})
+	_, err = firstView.ListReviewQueue(&wire.QueueRequest{})
 	require.ErrorIs(t, err, claimindex.ErrStaleReader)
 	require.EqualValues(t, 3, f.getState("A").DecidedCount)
 }

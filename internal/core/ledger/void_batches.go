@@ -33,18 +33,18 @@ func (l *Ledger) isVoid(batch *wire.SubmissionBatch) bool {
 }
 
 // voidBatch takes a claim that is about to leave the line without an admission.
-func (l *Ledger) voidBatch(returned *tally) {
-	void := l.findVoidBatches(returned.ClientKey)
+func (l *Ledger) voidBatch(rejected *tally) {
+	void := l.findVoidBatches(rejected.ClientKey)
 	if void == nil {
-		void = &wire.VoidBatches{ClientKey: returned.ClientKey}
+		void = &wire.VoidBatches{ClientKey: rejected.ClientKey}
 		l.state.VoidBatches = append(l.state.VoidBatches, void)
 	}
-	index, found := searchVoidSession(void, returned.LineEntry.Session)
+	index, found := searchVoidSession(void, rejected.AdmissionQueueEntry.Session)
 	if !found {
-		void.Sessions = slices.Insert(void.Sessions, index, &wire.VoidSession{Session: returned.LineEntry.Session})
+		void.Sessions = slices.Insert(void.Sessions, index, &wire.VoidSession{Session: rejected.AdmissionQueueEntry.Session})
 	}
 	session := void.Sessions[index]
-	session.LastBatchNumber, session.LogSize = max(session.LastBatchNumber, returned.LineEntry.BatchNumber), l.GetLogSize()
+	session.LastBatchNumber, session.LogSize = max(session.LastBatchNumber, rejected.AdmissionQueueEntry.BatchNumber), l.GetLogSize()
 }
 
 // evictVoidSessions replaces the sessions of a key that has too many by a minimum log size. A session

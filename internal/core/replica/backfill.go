@@ -26,9 +26,9 @@ type archiveBackfill struct {
 	peers   peerTable
 	fetch   fetcher
 	search  gapSearch
-	turnScale
-	requestTime time.Duration
-	isTurnOpen  bool
+	fetchBackoff
+	requestTime   time.Duration
+	isAttemptOpen bool
 	// owedCounts holds each peer's unanswered requests. A response counts even after its turn, because a slow link has
 	// already carried it.
 	owedCounts [cluster.MaxReplicaCount]int
@@ -43,12 +43,12 @@ func (b *archiveBackfill) advanceFetch(now time.Duration, voterCount int) []Mess
 	if b.archive.GetNextRequest() == nil || !b.fetch.selectPeer(now, b.peers) {
 		return nil
 	}
-	if b.isTurnOpen {
+	if b.isAttemptOpen {
 		b.recordSlowPeer(previousPeer, faultLimit)
 	}
-	request := b.search.startTurn(b.archive, voterCount-1, faultLimit)
+	request := b.search.startFetchAttempt(b.archive, voterCount-1, faultLimit)
 	b.owedCounts[b.fetch.peer]++
-	b.isTurnOpen, b.requestTime, b.fetch.deadline = true, now, now+fetchTimeout<<b.turnDoublings
+	b.isAttemptOpen, b.requestTime, b.fetch.deadline = true, now, now+fetchTimeout<<b.timeoutDoublings
 	return []Message{{Peer: b.fetch.peer, Content: &wire.PeerMessage{Kind: &wire.PeerMessage_ArchiveRequest{ArchiveRequest: request}}}}
 }
 
@@ -66,13 +66,13 @@ func (b *archiveBackfill) addResponse(now time.Duration, peer int, response *wir
 	isAccepted, err := b.archive.ImportEntries(response)
 	if peer == b.fetch.peer && (isCurrent || b.owedCounts[peer] == 0) {
 		if isAccepted && response.SizeVT() >= fullArchiveResponseBytes && now-b.requestTime < fetchTimeout/2 {
-			b.turnScale = turnScale{}
+			b.fetchBackoff = fetchBackoff{}
 		}
-		b.isTurnOpen = false
+		b.isAttemptOpen = false
 		b.fetch.skipPeer(now)
-	} else if b.isTurnOpen {
+	} else if b.isAttemptOpen {
 		// The response of this turn has waited behind an earlier one. A further request would lengthen that queue.
-		b.fetch.deadline = now + fetchTimeout<<b.turnDoublings
+		b.fetch.deadline = now + fetchTimeout<<b.timeoutDoublings
 	}
 	return isCurrent && !isAccepted, err
 }

@@ -19,8 +19,8 @@ type gapSearch struct {
 	isDisabled bool
 
 	// The remaining fields describe the turns for the entry before endIndex.
-	endIndex  uint64
-	turnCount int
+	endIndex     uint64
+	attemptCount int
 	// digests holds the entry's digest by peer, and firstMissingIndexes the answers of the peers that lack it.
 	digests             map[int][sha256.Size]byte
 	firstMissingIndexes map[int]uint64
@@ -43,19 +43,19 @@ func (s *gapSearch) buildRequest(archive incompleteArchive) *wire.ArchiveRequest
 	}
 }
 
-// startTurn returns the request for the next peer. archive must be incomplete.
-func (s *gapSearch) startTurn(archive incompleteArchive, peerCount, faultLimit int) *wire.ArchiveRequest {
+// startFetchAttempt returns the request for the next peer. archive must be incomplete.
+func (s *gapSearch) startFetchAttempt(archive incompleteArchive, peerCount, faultLimit int) *wire.ArchiveRequest {
 	s.faultLimit = faultLimit
 	request := s.buildRequest(archive)
-	isExhausted := request.EndIndex == s.endIndex && s.turnCount >= peerCount
+	isExhausted := request.EndIndex == s.endIndex && s.attemptCount >= peerCount
 	if isExhausted {
 		s.limitIndex = s.selectLimit(archive)
 		request = s.buildRequest(archive)
 	}
 	if isExhausted || request.EndIndex != s.endIndex {
-		s.endIndex, s.turnCount, s.digests, s.firstMissingIndexes = request.EndIndex, 0, map[int][sha256.Size]byte{}, map[int]uint64{}
+		s.endIndex, s.attemptCount, s.digests, s.firstMissingIndexes = request.EndIndex, 0, map[int][sha256.Size]byte{}, map[int]uint64{}
 	}
-	s.turnCount++
+	s.attemptCount++
 	return request
 }
 

@@ -76,10 +76,10 @@ func TestGapIsSplitOnlyAtAnEntryOfMoreThanFPeers(t *testing.T) {
 	const peerCount, faultLimit = 3, 1
 	archive, search := &countingArchive{missingCount: 10}, gapSearch{}
 	for peer := range peerCount {
-		require.EqualValues(t, 10, search.startTurn(archive, peerCount, faultLimit).EndIndex)
+		require.EqualValues(t, 10, search.startFetchAttempt(archive, peerCount, faultLimit).EndIndex)
 		require.NoError(t, search.addResponse(archive, peer, &wire.ArchiveResponse{EndIndex: 10, FirstMissingIndex: uint64(5 + peer)}))
 	}
-	require.EqualValues(t, 6, search.startTurn(archive, peerCount, faultLimit).EndIndex)
+	require.EqualValues(t, 6, search.startFetchAttempt(archive, peerCount, faultLimit).EndIndex)
 	sendEntry := func(peer int, entry string) {
 		require.Empty(t, archive.splitIndexes)
 		require.NoError(t, search.addResponse(archive, peer, &wire.ArchiveResponse{EndIndex: 6, Entries: [][]byte{[]byte(entry)}}))
@@ -91,12 +91,12 @@ func TestGapIsSplitOnlyAtAnEntryOfMoreThanFPeers(t *testing.T) {
 	require.Equal(t, []uint64{6}, archive.splitIndexes)
 
 	archive.missingCount = 20
-	require.EqualValues(t, 20, search.startTurn(archive, peerCount, faultLimit).EndIndex, "a newer gap comes first")
+	require.EqualValues(t, 20, search.startFetchAttempt(archive, peerCount, faultLimit).EndIndex, "a newer gap comes first")
 }
 
 func TestBackfillSkipsOnlyEntriesThatMoreThanFPeersHaveDeleted(t *testing.T) {
 	archive, search := &countingArchive{missingCount: 10}, gapSearch{}
-	search.startTurn(archive, 3, 1)
+	search.startFetchAttempt(archive, 3, 1)
 	reportMissing := func(peer int, firstMissingIndex uint64) {
 		require.Zero(t, archive.skippedCount)
 		require.NoError(t, search.addResponse(archive, peer, &wire.ArchiveResponse{EndIndex: 10, FirstMissingIndex: firstMissingIndex}))

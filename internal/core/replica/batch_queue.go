@@ -50,7 +50,7 @@ func (q *batchQueue) measureBacklog() (byteCount, batchCount int) {
 	return byteCount, batchCount
 }
 
-func (q *batchQueue) hasRoom(clientKey string, addedBytes int) bool {
+func (q *batchQueue) hasCapacity(clientKey string, addedBytes int) bool {
 	byteCount, batchCount := q.measureBacklog()
 	own := q.findKey(clientKey)
 	return own == nil || min(byteCount, own.byteCount*len(q.keys))+addedBytes <= maxClientQueueBytes &&

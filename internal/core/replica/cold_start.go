@@ -49,7 +49,7 @@ type coldStart struct {
 	logGenerations map[int]uint32
 	// inheritedGenerations holds the signed_generation of each peer for which hasOnlyAcceptedRecords is true.
 	inheritedGenerations map[int]uint32
-	// unprovenNote is Config.WitnessedNote until the epoch chain verifies it or an accepted loss voids it.
+	// unprovenNote is Config.TrustedNote until the epoch chain verifies it or an accepted loss voids it.
 	unprovenNote []byte
 	// haltedPeers holds the connected peers that await a loss acceptance.
 	haltedPeers replicaset.Set
@@ -75,7 +75,7 @@ var errPeersHalted = errors.New("too many peers have halted for a quorum to rema
 
 func newColdStart(config Config) coldStart {
 	c := coldStart{
-		self: config.Consensus.Self, wait: config.ColdStartWait, unprovenNote: config.WitnessedNote,
+		self: config.Consensus.Self, wait: config.ColdStartWait, unprovenNote: config.TrustedNote,
 		confirmedClientKeys: map[string]bool{}, logGenerations: map[int]uint32{}, inheritedGenerations: map[int]uint32{},
 	}
 	c.restoredReplicas.SetMember(c.self, config.IsDiskRestored)

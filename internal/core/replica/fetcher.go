@@ -38,19 +38,19 @@ func (f *fetcher) isAwaiting(peer int, now time.Duration) bool {
 // skipPeer ends the turn after a pause, in case every peer gives the same answer.
 func (f *fetcher) skipPeer(now time.Duration) { f.deadline = min(f.deadline, now+tickInterval/10) }
 
-// maxTurnDoublings lets a turn grow to a few minutes, which covers a link of 1 Mbit/s.
-const maxTurnDoublings = 6
+// maxTimeoutDoublings lets a turn grow to a few minutes, which covers a link of 1 Mbit/s.
+const maxTimeoutDoublings = 6
 
-// turnScale doubles the length of turns whenever more than f peers, and hence an honest one, have been too slow.
+// fetchBackoff doubles the length of turns whenever more than f peers, and hence an honest one, have been too slow.
 // Turns therefore adapt to a slow link, and f peers cannot inflate them.
-type turnScale struct {
-	// slowPeers holds the peers that have missed a deadline since the last of turnDoublings.
-	slowPeers     replicaset.Set
-	turnDoublings int
+type fetchBackoff struct {
+	// slowPeers holds the peers that have missed a deadline since the last of timeoutDoublings.
+	slowPeers        replicaset.Set
+	timeoutDoublings int
 }
 
-func (s *turnScale) recordSlowPeer(peer, faultLimit int) {
+func (s *fetchBackoff) recordSlowPeer(peer, faultLimit int) {
 	if s.slowPeers.Add(peer); s.slowPeers.Count() > faultLimit {
-		s.slowPeers, s.turnDoublings = 0, min(s.turnDoublings+1, maxTurnDoublings)
+		s.slowPeers, s.timeoutDoublings = 0, min(s.timeoutDoublings+1, maxTimeoutDoublings)
 	}
 }

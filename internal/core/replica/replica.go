@@ -39,8 +39,8 @@ type Config struct {
 	ColdStartWait time.Duration
 	// IsDiskRestored means that the store may lack what an earlier incarnation has signed: it is empty, a copy or quarantined.
 	IsDiskRestored bool
-	// WitnessedNote, unless it is empty, is a certified note that the host has kept outside the store.
-	WitnessedNote []byte
+	// TrustedNote, unless it is empty, is a certified note that the host has kept outside the store.
+	TrustedNote []byte
 	// EndorsedLoss is the last argument for which EndorseLoss has returned a signature, in any incarnation.
 	EndorsedLoss *checkpoint.LossAcceptance
 	// TransferLagRecords is the lag from which a recovering replica fetches a snapshot instead of

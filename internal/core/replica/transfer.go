@@ -62,10 +62,10 @@ type transfer struct {
 	needsSingleSource bool
 
 	fetch fetcher
-	// isTurnOpen holds while fetch.peer owes a response. lastRequestTime is the middle of its turn.
-	isTurnOpen      bool
+	// isAttemptOpen holds while fetch.peer owes a response. lastRequestTime is the middle of its turn.
+	isAttemptOpen   bool
 	lastRequestTime time.Duration
-	turnScale
+	fetchBackoff
 	// sources holds the peers that were asked for the target's data and have sent nothing invalid since.
 	// Their responses count even after their turn, because a slow link has already carried them.
 	sources replicaset.Set
@@ -90,13 +90,13 @@ type transferEffects struct {
 	isComplete bool
 }
 
-// startTurn follows the selection of fetch.peer.
-func (t *transfer) startTurn(now time.Duration, logSize uint64) transferEffects {
-	t.requestedEnd, t.isTurnOpen, t.window = 0, true, cmp.Or(t.window, maxRequestedChunks)
+// startFetchAttempt follows the selection of fetch.peer.
+func (t *transfer) startFetchAttempt(now time.Duration, logSize uint64) transferEffects {
+	t.requestedEnd, t.isAttemptOpen, t.window = 0, true, cmp.Or(t.window, maxRequestedChunks)
 	t.sources.Add(t.fetch.peer)
 	if t.state == transferFetchingRecords {
-		halfTurn := fetchTimeout << t.turnDoublings
-		t.lastRequestTime, t.fetch.deadline = now+halfTurn, now+2*halfTurn
+		halfTimeout := fetchTimeout << t.timeoutDoublings
+		t.lastRequestTime, t.fetch.deadline = now+halfTimeout, now+2*halfTimeout
 		return t.requestRecords(logSize)
 	}
 	// A first chunk can arrive several turns late on a long round trip, so an unchanged target keeps its sources.
@@ -104,17 +104,17 @@ func (t *transfer) startTurn(now time.Duration, logSize uint64) transferEffects 
 		t.state, t.target, t.body, t.sources = transferFetchingSnapshot, t.offered, nil, 0
 		t.sources.Add(t.fetch.peer)
 	}
-	initialTurn := fetchTimeout + time.Duration(t.target.StateLength/initialSnapshotBytesPerSecond)*time.Second
-	t.fetch.deadline = now + initialTurn<<t.turnDoublings
+	initialTimeout := fetchTimeout + time.Duration(t.target.StateLength/initialSnapshotBytesPerSecond)*time.Second
+	t.fetch.deadline = now + initialTimeout<<t.timeoutDoublings
 	return t.requestChunks()
 }
 
-// expireTurn must precede the selection of the next peer.
-func (t *transfer) expireTurn(now time.Duration) {
-	if !t.isTurnOpen || now < t.fetch.deadline {
+// expireFetchAttempt must precede the selection of the next peer.
+func (t *transfer) expireFetchAttempt(now time.Duration) {
+	if !t.isAttemptOpen || now < t.fetch.deadline {
 		return
 	}
-	t.isTurnOpen, t.window = false, 1
+	t.isAttemptOpen, t.window = false, 1
 	t.recordSlowPeer(t.fetch.peer, t.faultLimit)
 }
 
@@ -131,7 +131,7 @@ func (t *transfer) addChunk(now time.Duration, peer int, chunk *wire.SnapshotChu
 	if t.state != transferFetchingSnapshot || !t.sources.Contains(peer) || chunk.GetCommitIndex() != t.target.CommitIndex {
 		return effects
 	}
-	isInTurn, missingLength := t.isTurnOpen && t.fetch.isAwaiting(peer, now), t.target.StateLength-uint64(len(t.body))
+	isInAttempt, missingLength := t.isAttemptOpen && t.fetch.isAwaiting(peer, now), t.target.StateLength-uint64(len(t.body))
 	if len(chunk.GetData()) > 0 && chunk.Offset == uint64(len(t.body)) {
 		t.body = append(t.body, chunk.Data...)
 		effects.isRejected = uint64(len(chunk.Data)) != min(missingLength, ledger.SnapshotChunkBytes)
@@ -139,11 +139,11 @@ func (t *transfer) addChunk(now time.Duration, peer int, chunk *wire.SnapshotChu
 	switch isComplete := uint64(len(t.body)) == t.target.StateLength; {
 	case isComplete && sha256.Sum256(t.body) == t.target.StateDigest:
 		t.state = transferFetchingRecords
-		t.completeTurn()
+		t.completeFetchAttempt()
 	case isComplete || effects.isRejected:
 		t.body, t.sources, t.needsSingleSource, effects.isRejected = nil, 0, true, true
-		t.abortTurn(now)
-	case !isInTurn:
+		t.abortFetchAttempt(now)
+	case !isInAttempt:
 	case len(chunk.GetData()) > 0:
 		t.window++
 		effects = t.requestChunks()
@@ -152,7 +152,7 @@ func (t *transfer) addChunk(now time.Duration, peer int, chunk *wire.SnapshotChu
 		if t.offered.CommitIndex != t.target.CommitIndex {
 			t.body = nil
 		}
-		t.abortTurn(now)
+		t.abortFetchAttempt(now)
 	}
 	return effects
 }
@@ -182,23 +182,23 @@ func (t *transfer) addRecords(now time.Duration, peer int, logRange *wire.LogRan
 		}
 	}
 	switch {
-	case !t.isTurnOpen || !t.fetch.isAwaiting(peer, now):
+	case !t.isAttemptOpen || !t.fetch.isAwaiting(peer, now):
 	case !isUsable:
-		t.abortTurn(now)
+		t.abortFetchAttempt(now)
 	case end%logSegmentRecords != 0 && logRange.SizeVT() < minContinuedResponseBytes:
-		t.completeTurn()
+		t.completeFetchAttempt()
 	case now < t.lastRequestTime:
 		t.window++
 		effects.requests = t.requestRecords(max(end, logSize)).requests
 	case end >= t.requestedEnd:
-		t.completeTurn()
+		t.completeFetchAttempt()
 	}
 	return effects
 }
 
-func (t *transfer) completeTurn() { t.isTurnOpen, t.fetch.deadline = false, 0 }
+func (t *transfer) completeFetchAttempt() { t.isAttemptOpen, t.fetch.deadline = false, 0 }
 
-func (t *transfer) abortTurn(now time.Duration) {
-	t.isTurnOpen = false
+func (t *transfer) abortFetchAttempt(now time.Duration) {
+	t.isAttemptOpen = false
 	t.fetch.skipPeer(now)
 }

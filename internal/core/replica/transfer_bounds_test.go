@@ -106,9 +106,9 @@ func (s *transferSource) measureTransfer(t *testing.T, bitsPerSecond int, faulty
 				applyEffects(download.addRecords(now, response.peer, response.logRange, logSize))
 			}
 		}
-		if download.expireTurn(now); now >= download.fetch.deadline {
+		if download.expireFetchAttempt(now); now >= download.fetch.deadline {
 			download.fetch.peer = (download.fetch.peer + 1) % transferPeerCount
-			applyEffects(download.startTurn(now, logSize))
+			applyEffects(download.startFetchAttempt(now, logSize))
 		}
 	}
 	t.Logf("%d Mbit/s, faulty interval %v: %v", bitsPerSecond/1e6, faultyInterval, now)
@@ -132,10 +132,10 @@ func TestFirstChunkCountsAfterTheTurnOfItsSource(t *testing.T) {
 	body := []byte("snapshot")
 	target := checkpoint.Checkpoint{CommitIndex: 1, StateLength: uint64(len(body)), StateDigest: sha256.Sum256(body)}
 	download := &transfer{faultLimit: transferFaultLimit, offered: Certified{Checkpoint: target}}
-	download.startTurn(0, 0)
-	download.expireTurn(fetchTimeout)
+	download.startFetchAttempt(0, 0)
+	download.expireFetchAttempt(fetchTimeout)
 	download.fetch.peer = 1
-	download.startTurn(fetchTimeout, 0)
+	download.startFetchAttempt(fetchTimeout, 0)
 	download.addChunk(fetchTimeout+time.Second, 0, &wire.SnapshotChunk{CommitIndex: 1, Data: body})
 	require.Equal(t, transferFetchingRecords, download.state)
 }

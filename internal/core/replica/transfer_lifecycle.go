@@ -79,7 +79,7 @@ func (t *transfer) addOffer(offered Certified, isValid bool) transferEffects {
 
 // advanceState stops a running transfer that is no longer needed, completes it, or starts its next turn.
 func (t *transfer) advanceState(now time.Duration, isCaughtUp bool) (effects transferEffects) {
-	t.expireTurn(now)
+	t.expireFetchAttempt(now)
 	target := t.offered
 	if t.state == transferFetchingRecords {
 		target = t.target
@@ -96,7 +96,7 @@ func (t *transfer) advanceState(now time.Duration, isCaughtUp bool) (effects tra
 	case t.fetch.selectPeer(now, t.peers):
 		// Every peer is asked in turn, whatever its status: the honest signers of the target hold
 		// its data, but faulty peers may be the only ones that know it to be certified.
-		effects = t.startTurn(now, t.ledger.GetLogSize())
+		effects = t.startFetchAttempt(now, t.ledger.GetLogSize())
 	}
 	return effects
 }

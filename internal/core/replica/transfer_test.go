@@ -43,7 +43,7 @@ func TestTransferPipelinesRecords(t *testing.T) {
 
 	target := checkpoint.Checkpoint{Size: recordCount, Root: source.ledger.GetLogRoot(), CommitIndex: 1, StateLength: 1}
 	r.transfer = &transfer{ledger: r.ledger, target: Certified{Checkpoint: target}, state: transferFetchingRecords, fetch: fetcher{peer: faultyPeer}}
-	r.applyTransferEffects(r.transfer.startTurn(0, initialCount))
+	r.applyTransferEffects(r.transfer.startFetchAttempt(0, initialCount))
 	servedCount := 0
 	roundTripCount := countRoundTrips(r, func(request *wire.PeerMessage) []Message {
 		receiveMessage(source, request)
@@ -83,7 +83,7 @@ func TestTransferPipelinesSnapshotChunks(t *testing.T) {
 	target := checkpoint.Checkpoint{CommitIndex: 1, StateLength: uint64(len(body)), StateDigest: sha256.Sum256(body)}
 	r, _ := openReplica(t)
 	r.transfer = &transfer{offered: Certified{Checkpoint: target}, fetch: fetcher{peer: faultyPeer}}
-	r.applyTransferEffects(r.transfer.startTurn(0, 0))
+	r.applyTransferEffects(r.transfer.startFetchAttempt(0, 0))
 	roundTripCount := countRoundTrips(r, func(request *wire.PeerMessage) []Message {
 		offset := request.GetSnapshotChunkRequest().Offset
 		chunk := &wire.SnapshotChunk{CommitIndex: 1, Offset: offset, Data: body[offset:min(offset+ledger.SnapshotChunkBytes, target.StateLength)]}

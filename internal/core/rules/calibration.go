@@ -82,8 +82,8 @@ type Calibration struct {
 	CountsCanceledRivals bool
 	// With CountsRepeatedDisputes, it also sees the attempts that follow open dissent.
 	CountsRepeatedDisputes bool
-	// With IsAlwaysCautious, no number of supporters settles a contest.
-	IsAlwaysCautious bool
+	// With AlwaysHasSupportMargin, no number of supporters settles a contest.
+	AlwaysHasSupportMargin bool
 }
 
 // Detector holds the parameters of a one-sided CUSUM. Each event adds OneVote to the sum, and each
@@ -171,7 +171,7 @@ func newCalibrationVersion4() Calibration { return newCalibrationWithRunLength(1
 // Version 5 marks a replica early, because a mark no longer lets a contested claim be paid.
 func newCalibrationVersion5() Calibration {
 	version5 := newCalibrationWithRunLength(80)
-	version5.IsAlwaysCautious, version5.UsesCertifiedForm = true, true
+	version5.AlwaysHasSupportMargin, version5.UsesCertifiedForm = true, true
 	return version5
 }
 

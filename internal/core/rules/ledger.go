@@ -13,8 +13,8 @@ type Ledger struct {
 	// MaxOpenClaimBytes is the total size of their claims at which admission stops. A node holds each
 	// of those claims in memory until its model has answered.
 	MaxOpenClaimBytes uint64
-	// With HasWaitingLine, a claim becomes an attempt only once a quorum reports room for it.
-	HasWaitingLine bool
+	// With HasAdmissionQueue, a claim becomes an attempt only once a quorum reports room for it.
+	HasAdmissionQueue bool
 	// With PinsAtAdmission, a claim that leaves the waiting line is judged again, and takes the policy, rules
 	// version and history context of that commit.
 	PinsAtAdmission bool
@@ -27,8 +27,8 @@ type Ledger struct {
 	MaxUnsupportedCount uint32
 	TrialAttemptCount   int
 	// The other client keys together may exceed the room by the undecided attempts of the busiest key,
-	// divided by ReservedRoomDivisor. If that is 0, they may not.
-	ReservedRoomDivisor int
+	// divided by ReservedCapacityDivisor. If that is 0, they may not.
+	ReservedCapacityDivisor int
 	// MaxVoidSessions is the number of sessions with returned claims that the ledger keeps for each client key.
 	MaxVoidSessions int
 	// MaxResolutionBytes allows a note of the maximum length in which every byte is escaped.
@@ -122,7 +122,7 @@ var ledgerVersion2 = Ledger{
 func newLedgerVersion3() Ledger {
 	version3 := ledgerVersion2
 	version3.MaxRevocationsPerClient, version3.RevokedTokensPerMicrosecond = wire.MaxRevocationsPerClient, 100
-	version3.HasWaitingLine, version3.MaxVoidSessions = true, 256
+	version3.HasAdmissionQueue, version3.MaxVoidSessions = true, 256
 	version3.MaxClockStepMilliseconds = 60_000
 	version3.DecidesEarly = true
 	version3.ExemptTallyCount = 15_000
@@ -131,7 +131,7 @@ func newLedgerVersion3() Ledger {
 
 func newLedgerVersion4() Ledger {
 	version4 := newLedgerVersion3()
-	version4.MaxUnsupportedCount, version4.TrialAttemptCount, version4.ReservedRoomDivisor = 3, 4, 4
+	version4.MaxUnsupportedCount, version4.TrialAttemptCount, version4.ReservedCapacityDivisor = 3, 4, 4
 	version4.MaxClientKeys, version4.LinksEpochs = 1024, true
 	version4.PinsAtAdmission, version4.NeedsOpposingClocks = true, true
 	version4.RetainsOpenClaims, version4.AdmitsPredecessors = true, true

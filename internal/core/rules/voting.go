@@ -33,8 +33,8 @@ type Voting struct {
 	// item without a limit above that is outside the bounds of its schema. JSON is then charged at DocumentBytesPerMicrosecond.
 	ChecksItemBounds            bool
 	DocumentBytesPerMicrosecond uint64
-	// With IgnoresUnreachableRoom, a replica that a quorum reports as unreachable has no room.
-	IgnoresUnreachableRoom bool
+	// With IgnoresUnreachableCapacity, a replica that a quorum reports as unreachable has no room.
+	IgnoresUnreachableCapacity bool
 	// With ChecksPolicyAsInit, a new policy may have a tier above the committee's size, and no message literal.
 	ChecksPolicyAsInit bool
 	// RequiresOneGeneration makes two votes of different log generations no evidence.
@@ -65,7 +65,7 @@ func newVotingVersion3() Voting {
 func newVotingVersion4() Voting {
 	version4 := newVotingVersion3()
 	version4.AwaitsAllBallots = true
-	version4.ChecksPolicyAsInit, version4.IgnoresUnreachableRoom = true, true
+	version4.ChecksPolicyAsInit, version4.IgnoresUnreachableCapacity = true, true
 	version4.ClearsMissesOnce = true
 	return version4
 }

@@ -124,7 +124,7 @@ func (p *Participant) askHost(ballot *ownBallot, attempt *ledger.Attempt, reques
 	ballot.attempt, ballot.narrativeBytes = new(*attempt), len(attempt.Claim.Narrative)
 	ballot.attempt.Claim = nil
 	requests.Attempts = append(requests.Attempts, attempt)
-	p.room.requestCount++
+	p.capacity.requestCount++
 }
 
 // IsAwaitingClaims reports whether a ballot cannot be requested until the archive has its claim.
@@ -178,7 +178,7 @@ func (p *Participant) closeSubject(subject claim.Digest, requests *Requests) {
 // AdoptSnapshot closes the subjects whose tallies ended in commits that a snapshot skipped. It also discards
 // the timers, which Resume starts again, because after an accepted loss their indexes can name other claims.
 func (p *Participant) AdoptSnapshot() (Requests, error) {
-	p.windowTimer, p.expiryTimer, p.room.waitTimer = watermarkTimer{}, watermarkTimer{}, watermarkTimer{}
+	p.windowTimer, p.expiryTimer, p.capacity.waitTimer = watermarkTimer{}, watermarkTimer{}, watermarkTimer{}
 	p.observed = observations{health: p.observed.health}
 	var requests Requests
 	compareSubjects := func(left, right claim.Digest) int { return bytes.Compare(left[:], right[:]) }

@@ -33,7 +33,7 @@ type HostState struct {
 	// IsModelUnavailable is true while the circuit breaker of the host's model endpoint is open.
 	IsModelUnavailable bool
 	// Room is nil if the host does not limit admissions. All hosts of a committee must then omit it.
-	Room *Room
+	AvailableCapacity *AvailableCapacity
 	// VerifiedPrefix is for the replica, and affects no ballot.
 	VerifiedPrefix VerifiedPrefix
 }
@@ -85,7 +85,7 @@ type Participant struct {
 	nextDeadline time.Duration
 	// observed is current as of the last AdvanceTimers, and reported is what the last block said.
 	observed, reported observations
-	room               roomReporter
+	capacity           capacityReporter
 }
 
 // NewParticipant returns a Participant that reads state and never changes it.

@@ -28,7 +28,7 @@ func (p *Participant) BuildTimerAges() *wire.TimerAges {
 		})
 	}
 	if p.ledger.GetWaitingCount() > 0 {
-		ages.WaitWatermarks = p.room.waitTimer.listAgeWatermarks(p.getMaxWaitTimeout(), waitStepCount, 0, func(mark admissionMark) time.Duration {
+		ages.WaitWatermarks = p.capacity.waitTimer.listAgeWatermarks(p.getMaxWaitTimeout(), waitStepCount, 0, func(mark admissionMark) time.Duration {
 			return p.clock.GetLastReading() - mark.startTime
 		})
 	}
@@ -45,7 +45,7 @@ func (p *Participant) AdoptTimerAges(peerAges []*wire.TimerAges) {
 		})
 	}
 	for step, watermark := range p.listHonestWatermarks(peerAges, (*wire.TimerAges).GetWaitWatermarks, waitStepCount) {
-		p.room.waitTimer.lowerStartTimes(watermark, func(admissionMark) time.Duration {
+		p.capacity.waitTimer.lowerStartTimes(watermark, func(admissionMark) time.Duration {
 			return p.clock.GetLastReading() - computeStepAge(p.getMaxWaitTimeout(), step, waitStepCount)
 		})
 	}

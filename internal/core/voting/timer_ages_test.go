@@ -119,16 +119,16 @@ func TestInterruptedReplicaAdoptsAgesExceptForTheTimeThatItHeldBallots(t *testin
 }
 
 func TestRestartKeepsTheWaitInTheLine(t *testing.T) {
-	for _, isLineTooLong := range []bool{false, true} {
+	for _, isQueueTooLong := range []bool{false, true} {
 		f := newFixtureWithRules(t, rules.LatestVersion)
-		f.state.Room = &voting.Room{IsLineTooLong: isLineTooLong}
+		f.state.AvailableCapacity = &voting.AvailableCapacity{IsAdmissionQueueTooLong: isQueueTooLong}
 		for author := range 3 {
 			f.executeItem(author, wire.Encode(&wire.Item{Kind: &wire.Item_Report{Report: f.advanceTime(tick)}}))
 		}
 		require.Empty(t, f.submitNarrative("Hail.").Attempts)
 		f.advanceTime(5*time.Second + tick)
 		peerAges := f.BuildTimerAges()
-		f.state.Room = &voting.Room{}
+		f.state.AvailableCapacity = &voting.AvailableCapacity{}
 		f.restartAndResume()
 		f.adoptBesideLiar(peerAges)
 		require.Zero(t, f.advanceTime(3*time.Second-tick).WaitWatermark, "a peer's shortened timeout does not raise the age")

@@ -22,7 +22,7 @@ func (p *Participant) advanceTrials(effects ledger.Effects, requests *Requests) 
 	if p.state.IsFollowing {
 		requested := p.trials.StartTrials(now, effects.Admitted)
 		requests.Attempts = append(requests.Attempts, requested...)
-		p.room.requestCount += uint64(len(requested))
+		p.capacity.requestCount += uint64(len(requested))
 	}
 	p.trials.AddTallies(effects.ClosedTallies)
 	requests.Closed = append(requests.Closed, p.trials.EndTrials(now-learning.ReplyTimeout)...)

@@ -1,6 +1,6 @@
 // Package backpressure computes the number of further attempts for which a node reports room.
 //
-// A ballot passes two stages. The model produces a reply, and package voter supplies that stage's ModelRoom. The processors,
+// A ballot passes two stages. The model produces a reply, and package voter supplies that stage's ModelCapacity. The processors,
 // disks and links then turn the reply into an executed vote. Nobody declares their capacity, so this package measures it.
 // The latency of the model limits neither stage.
 package backpressure
@@ -28,13 +28,13 @@ const (
 	minVoteRate, minVoteWindow = 20, 400
 	// Bulk attempts leave liveShare of the capacity for votes to live ones.
 	liveShare = 0.25
-	// A node is overloaded if the live claims of the waiting line need over maxLineWait. Each client
-	// key should then keep claims for overloadLineWait in it.
-	maxLineWait, overloadLineWait = 5 * time.Second, 2 * time.Second
+	// A node is overloaded if the live claims of the waiting line need over maxQueueWait. Each client
+	// key should then keep claims for overloadQueueWait in it.
+	maxQueueWait, overloadQueueWait = 5 * time.Second, 2 * time.Second
 )
 
-// ModelRoom is the capacity of a node's model endpoint.
-type ModelRoom struct {
+// ModelCapacity is the capacity of a node's model endpoint.
+type ModelCapacity struct {
 	// AttemptCount is the number of further calls that would start soon enough. Bulk claims may use BulkAttemptCount of them.
 	AttemptCount, BulkAttemptCount int
 	CallsPerSecond                 float64
@@ -54,12 +54,12 @@ type Backlog struct {
 
 // Limits is what both stages allow.
 type Limits struct {
-	// Room is the number of further attempts, of which bulk claims may use BulkRoom.
-	Room, BulkRoom int
-	// LineLimit is the number of live claims that one client key should have in the waiting line.
-	LineLimit int
-	// IsLineTooLong asks for the early return of waiting claims, in an overload that exceeds any burst.
-	IsLineTooLong bool
+	// Room is the number of further attempts, of which bulk claims may use AvailableBulkCapacity.
+	AvailableCapacity, AvailableBulkCapacity int
+	// AdmissionQueueLimit is the number of live claims that one client key should have in the waiting line.
+	AdmissionQueueLimit int
+	// IsAdmissionQueueTooLong asks for the early return of waiting claims, in an overload that exceeds any burst.
+	IsAdmissionQueueTooLong bool
 	// QueueDelay is Backlog.VoteDelay while the queue of votes drains, and otherwise 0.
 	QueueDelay time.Duration
 }
@@ -82,13 +82,13 @@ func (c *Controller) RecordAdmission(now time.Duration) { c.admissions.AddEvents
 func (c *Controller) RecordVote(now time.Duration) { c.votes.AddEvents(now, 1) }
 
 // ComputeLimits returns the limits at the time now.
-func (c *Controller) ComputeLimits(now time.Duration, backlog Backlog, model ModelRoom) Limits {
+func (c *Controller) ComputeLimits(now time.Duration, backlog Backlog, model ModelCapacity) Limits {
 	if backlog.VoteDelay >= queuingDelay {
 		c.queuingEndTime = now + recoveryDuration
 	}
 	growth := growthFactor * (1 - backlog.VoteDelay.Seconds()/queuingDelay.Seconds())
 	window := maxBurstCount + growth*c.votes.GetCount(now)
-	voteRoom, rate := window-c.admissions.GetCount(now), window/rateHorizon.Seconds()
+	voteCapacity, rate := window-c.admissions.GetCount(now), window/rateHorizon.Seconds()
 	if now < c.queuingEndTime {
 		// By Little's law, this many ballots keep the node busy. While no vote queues, the rate is below the capacity.
 		rate = max(minVoteRate, c.votes.GetRate(now)*(1+max(0, growth)))
@@ -96,23 +96,23 @@ func (c *Controller) ComputeLimits(now time.Duration, backlog Backlog, model Mod
 		if now >= c.overloadEndTime {
 			window = max(window, min(maxBurstCount, rate*maxBurstDelay.Seconds()))
 		}
-		voteRoom = window - float64(backlog.VoteCount) - float64(model.PendingCount)*maxLookahead.Seconds()/max(model.MeanLatency, maxLookahead).Seconds()
+		voteCapacity = window - float64(backlog.VoteCount) - float64(model.PendingCount)*maxLookahead.Seconds()/max(model.MeanLatency, maxLookahead).Seconds()
 	}
 	limits := Limits{
-		Room: max(0, min(model.AttemptCount, int(voteRoom))), BulkRoom: max(0, min(model.BulkAttemptCount, int(voteRoom-liveShare*window))),
-		LineLimit: Unlimited,
+		AvailableCapacity: max(0, min(model.AttemptCount, int(voteCapacity))), AvailableBulkCapacity: max(0, min(model.BulkAttemptCount, int(voteCapacity-liveShare*window))),
+		AdmissionQueueLimit: Unlimited,
 	}
 	if c.votes.GetCount(now) >= 1 {
 		limits.QueueDelay = backlog.VoteDelay
 	}
 	rate = min(rate, model.CallsPerSecond)
-	excessCount := backlog.WaitingCount - limits.Room
-	if float64(excessCount) > rate*maxLineWait.Seconds() || excessCount > 0 && now < c.overloadEndTime {
+	excessCount := backlog.WaitingCount - limits.AvailableCapacity
+	if float64(excessCount) > rate*maxQueueWait.Seconds() || excessCount > 0 && now < c.overloadEndTime {
 		c.overloadEndTime = now + recoveryDuration
 	}
 	if now < c.overloadEndTime {
-		limits.LineLimit = limits.Room + int(math.Ceil(rate*overloadLineWait.Seconds()))
-		limits.IsLineTooLong = backlog.WaitingCount+backlog.VoteCount > maxBurstCount
+		limits.AdmissionQueueLimit = limits.AvailableCapacity + int(math.Ceil(rate*overloadQueueWait.Seconds()))
+		limits.IsAdmissionQueueTooLong = backlog.WaitingCount+backlog.VoteCount > maxBurstCount
 	}
 	return limits
 }

@@ -7,15 +7,15 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var unlimitedModel = ModelRoom{AttemptCount: Unlimited, BulkAttemptCount: Unlimited, CallsPerSecond: Unlimited, MeanLatency: 2 * time.Second}
+var unlimitedModel = ModelCapacity{AttemptCount: Unlimited, BulkAttemptCount: Unlimited, CallsPerSecond: Unlimited, MeanLatency: 2 * time.Second}
 
 func TestBulkLoadLeavesRoomForThePeakLoadBeforeAnyVote(t *testing.T) {
 	c := NewController()
 	for now := time.Duration(0); now < 100*time.Second; now += time.Second {
-		for range c.ComputeLimits(now, Backlog{}, unlimitedModel).BulkRoom {
+		for range c.ComputeLimits(now, Backlog{}, unlimitedModel).AvailableBulkCapacity {
 			c.RecordAdmission(now)
 		}
-		require.GreaterOrEqual(t, c.ComputeLimits(now, Backlog{}, unlimitedModel).Room, 250)
+		require.GreaterOrEqual(t, c.ComputeLimits(now, Backlog{}, unlimitedModel).AvailableCapacity, 250)
 		for range 250 {
 			c.RecordAdmission(now)
 		}
@@ -28,17 +28,17 @@ func TestQueueOfVotesLimitsTheRoomAndTheLineUntilItEnds(t *testing.T) {
 		c.RecordVote(now)
 	}
 	limits := c.ComputeLimits(now, Backlog{VoteCount: 500, VoteDelay: 3 * time.Second}, unlimitedModel)
-	require.InDelta(t, 1500, limits.Room, 5)
-	require.Equal(t, Unlimited, limits.LineLimit)
+	require.InDelta(t, 1500, limits.AvailableCapacity, 5)
+	require.Equal(t, Unlimited, limits.AdmissionQueueLimit)
 	limits = c.ComputeLimits(now, Backlog{WaitingCount: 1000, VoteCount: 2100, VoteDelay: 9 * time.Second}, unlimitedModel)
-	require.Zero(t, limits.Room+limits.BulkRoom)
-	require.InDelta(t, 200, limits.LineLimit, 2)
+	require.Zero(t, limits.AvailableCapacity+limits.AvailableBulkCapacity)
+	require.InDelta(t, 200, limits.AdmissionQueueLimit, 2)
 	require.Equal(t, 9*time.Second, limits.QueueDelay)
-	require.InDelta(t, 100, c.ComputeLimits(now, Backlog{VoteCount: 500, VoteDelay: 3 * time.Second}, unlimitedModel).Room, 2, "an overload keeps a short queue")
+	require.InDelta(t, 100, c.ComputeLimits(now, Backlog{VoteCount: 500, VoteDelay: 3 * time.Second}, unlimitedModel).AvailableCapacity, 2, "an overload keeps a short queue")
 
 	limits = c.ComputeLimits(now+recoveryDuration, Backlog{}, unlimitedModel)
-	require.Greater(t, limits.Room, 2000)
-	require.Equal(t, Unlimited, limits.LineLimit)
+	require.Greater(t, limits.AvailableCapacity, 2000)
+	require.Equal(t, Unlimited, limits.AdmissionQueueLimit)
 	require.Zero(t, c.ComputeLimits(now+time.Minute, Backlog{VoteCount: 1, VoteDelay: time.Minute}, unlimitedModel).QueueDelay, "no vote is executed")
 }
 
@@ -48,7 +48,7 @@ func TestBriefQueueOfVotesLeavesRoomBesideASlowModel(t *testing.T) {
 	for ; now < time.Minute; now += time.Second / 250 {
 		c.RecordVote(now)
 	}
-	require.Positive(t, c.ComputeLimits(now+1500*time.Millisecond, Backlog{VoteCount: 375, VoteDelay: 1500 * time.Millisecond}, slowModel).Room)
+	require.Positive(t, c.ComputeLimits(now+1500*time.Millisecond, Backlog{VoteCount: 375, VoteDelay: 1500 * time.Millisecond}, slowModel).AvailableCapacity)
 }
 
 func TestAdmissionsExceedTheRecentVoteRateOnceTheQueueOfVotesHasDrained(t *testing.T) {
@@ -57,7 +57,7 @@ func TestAdmissionsExceedTheRecentVoteRateOnceTheQueueOfVotesHasDrained(t *testi
 	for ; now < time.Minute; now += time.Second / votesPerSecond {
 		c.RecordVote(now)
 	}
-	queuingCount := c.ComputeLimits(now, Backlog{VoteDelay: queuingDelay}, unlimitedModel).Room
+	queuingCount := c.ComputeLimits(now, Backlog{VoteDelay: queuingDelay}, unlimitedModel).AvailableCapacity
 	require.InEpsilon(t, votesPerSecond*(unlimitedModel.MeanLatency+maxVoteDelay).Seconds(), queuingCount, 0.01)
-	require.InEpsilon(t, (1+growthFactor)*queuingCount, c.ComputeLimits(now, Backlog{}, unlimitedModel).Room, 0.01)
+	require.InEpsilon(t, (1+growthFactor)*queuingCount, c.ComputeLimits(now, Backlog{}, unlimitedModel).AvailableCapacity, 0.01)
 }

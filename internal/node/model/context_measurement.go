@@ -11,7 +11,7 @@ import (
 const (
 	minMeasurementBackOff, maxMeasurementBackOff = time.Second, 16 * time.Second
 	// A lost filler is repeated within 30 s. The timeout quadruples whenever it expires, because a server without a GPU takes minutes.
-	initialFillerTimeout, maxFillerTimeout = 20 * time.Second, 20 * time.Minute
+	initialPaddingTimeout, maxPaddingTimeout = 20 * time.Second, 20 * time.Minute
 )
 
 // contextMeasurement runs one contextSearch in the background. It has no goroutine between a failure and the next call of resumeSearch.
@@ -28,7 +28,7 @@ type contextMeasurement struct {
 }
 
 func newContextMeasurement() *contextMeasurement {
-	return &contextMeasurement{timeout: initialFillerTimeout, progress: make(chan struct{})}
+	return &contextMeasurement{timeout: initialPaddingTimeout, progress: make(chan struct{})}
 }
 
 func (m *contextMeasurement) setEndpoint(e *endpoint) {
@@ -50,7 +50,7 @@ func (m *contextMeasurement) resumeSearch() {
 func (m *contextMeasurement) advanceSearch(e *endpoint, search contextSearch, timeout time.Duration) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	err := search.sendNextFiller(ctx, e)
+	err := search.sendNextPadding(ctx, e)
 	defer m.resumeSearch()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -70,7 +70,7 @@ func (m *contextMeasurement) advanceSearch(e *endpoint, search contextSearch, ti
 	if failure, isFailure := errors.AsType[*EndpointError](err); isFailure {
 		m.retryTime = time.Now().Add(max(m.backOff, min(failure.RetryAfter, time.Minute)))
 	} else if ctx.Err() != nil {
-		m.timeout = min(4*m.timeout, maxFillerTimeout)
+		m.timeout = min(4*m.timeout, maxPaddingTimeout)
 	}
 }
 

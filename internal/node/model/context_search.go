@@ -14,11 +14,11 @@ const MaxMeasuredTokens = 80_000
 
 const (
 	// The fillers grow, so that a quota or a slow server delays only the longest prompts.
-	firstFillerWords, fillerGrowthFactor = 8000, 4
-	// maxFillerCount bounds the bisection after a refusal.
-	maxFillerCount    = 6
-	markerCount       = 5
-	fillerInstruction = "This is a test of your context. Reply with every code that follows the word CODE, and with nothing else."
+	firstPaddingWords, paddingGrowthFactor = 8000, 4
+	// maxPaddingCount bounds the bisection after a refusal.
+	maxPaddingCount    = 6
+	markerCount        = 5
+	paddingInstruction = "This is a test of your context. Reply with every code that follows the word CODE, and with nothing else."
 )
 
 var errMarkersLost = errors.New("model did not repeat the markers of a filler; set context_tokens in model.json")
@@ -28,7 +28,7 @@ type contextSearch struct {
 	size ContextSize
 	// minFailedWords is the shortest filler that the server has not provably read, or 0.
 	minFailedWords int
-	fillerCount    int
+	paddingCount   int
 	isDone         bool
 	// hasGrown is true if this search has raised size, and hasVagueRefusal if an error that names no length has bounded it.
 	hasGrown, hasVagueRefusal bool
@@ -39,13 +39,13 @@ func (s *contextSearch) isProvisional() bool {
 	return s.isDone && s.hasVagueRefusal && s.hasGrown && !s.size.IsLimit
 }
 
-// sendNextFiller makes one request. After an error, which says nothing about the context, the search can continue.
-func (s *contextSearch) sendNextFiller(ctx context.Context, e *endpoint) error {
-	wordCount := min(max(firstFillerWords, fillerGrowthFactor*s.size.TokenCount), MaxMeasuredTokens)
+// sendNextPadding makes one request. After an error, which says nothing about the context, the search can continue.
+func (s *contextSearch) sendNextPadding(ctx context.Context, e *endpoint) error {
+	wordCount := min(max(firstPaddingWords, paddingGrowthFactor*s.size.TokenCount), MaxMeasuredTokens)
 	if s.minFailedWords > 0 {
 		wordCount = (s.size.TokenCount + s.minFailedWords) / 2
 	}
-	keptCount, err := e.sendFiller(ctx, wordCount)
+	keptCount, err := e.sendPadding(ctx, wordCount)
 	switch failure, isFailure := errors.AsType[*EndpointError](err); {
 	case err == nil:
 		s.size, s.hasGrown = ContextSize{TokenCount: max(keptCount, s.size.TokenCount), IsLimit: keptCount < wordCount}, true
@@ -55,8 +55,8 @@ func (s *contextSearch) sendNextFiller(ctx context.Context, e *endpoint) error {
 	default:
 		return err
 	}
-	s.fillerCount++
-	s.isDone = s.size.IsLimit || s.size.TokenCount == MaxMeasuredTokens || s.fillerCount == maxFillerCount
+	s.paddingCount++
+	s.isDone = s.size.IsLimit || s.size.TokenCount == MaxMeasuredTokens || s.paddingCount == maxPaddingCount
 	if s.isDone && s.size.TokenCount == 0 && !errors.Is(err, errMarkersLost) {
 		*s = contextSearch{} // The server refuses every length, so the cause is another.
 		return err
@@ -64,12 +64,12 @@ func (s *contextSearch) sendNextFiller(ctx context.Context, e *endpoint) error {
 	return nil
 }
 
-// sendFiller returns the number of tokens that the server has read of a filler, up to wordCount. Evenly spaced
+// sendPadding returns the number of tokens that the server has read of a filler, up to wordCount. Evenly spaced
 // markers show that where the server reports no usage, or where a proxy reports its own count of the whole prompt.
-func (e *endpoint) sendFiller(ctx context.Context, wordCount int) (keptCount int, err error) {
-	filler, codes := generateFiller(wordCount)
+func (e *endpoint) sendPadding(ctx context.Context, wordCount int) (keptCount int, err error) {
+	padding, codes := generatePadding(wordCount)
 	// The instruction is at both ends, so that one copy survives any truncation.
-	response, err := e.postRequest(ctx, chatRequest{instructions: fillerInstruction, userText: filler + fillerInstruction})
+	response, err := e.postRequest(ctx, chatRequest{instructions: paddingInstruction, userText: padding + paddingInstruction})
 	if err != nil {
 		return 0, err
 	}
@@ -91,8 +91,8 @@ func (e *endpoint) sendFiller(ctx context.Context, wordCount int) (keptCount int
 	return 0, errMarkersLost
 }
 
-// generateFiller draws its words at random, because some providers refuse a repetitive prompt.
-func generateFiller(wordCount int) (filler string, codes []string) {
+// generatePadding draws its words at random, because some providers refuse a repetitive prompt.
+func generatePadding(wordCount int) (padding string, codes []string) {
 	vocabulary := strings.Fields("item road tree book door rain ship wall lamp card farm lake milk page ring town")
 	var text strings.Builder
 	for index := range markerCount {

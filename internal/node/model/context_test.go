@@ -42,10 +42,10 @@ type contextServer struct {
 	contextTokens, refusalTokens int
 	truncate                     truncateFunc
 	// usage is "none", "proxy" for the count before the truncation, or else the count after it.
-	usage       string
-	fillerCount atomic.Int32
-	// fillerStatus, unless it is 0, is the response to every filler.
-	fillerStatus atomic.Int32
+	usage        string
+	paddingCount atomic.Int32
+	// paddingStatus, unless it is 0, is the response to every filler.
+	paddingStatus atomic.Int32
 	// claimTokenCount is that of the latest claim before its truncation.
 	claimTokenCount int
 }
@@ -66,8 +66,8 @@ func (s *contextServer) serveRequest(request *http.Request, body string) respons
 	wholeCount, content := len(words), denial
 	if strings.HasPrefix(messages[1]["content"], "{") {
 		s.claimTokenCount = wholeCount
-	} else if s.fillerCount.Add(1); s.fillerStatus.Load() != 0 {
-		return response{status: int(s.fillerStatus.Load())}
+	} else if s.paddingCount.Add(1); s.paddingStatus.Load() != 0 {
+		return response{status: int(s.paddingStatus.Load())}
 	}
 	if s.refusalTokens > 0 && wholeCount > s.refusalTokens {
 		return response{status: http.StatusBadRequest, body: `{"error":{"code":"context_length_exceeded"}}`}
@@ -115,7 +115,7 @@ func TestTruncatedPromptNeverVotes(t *testing.T) {
 						}
 					}
 					time.Sleep(time.Hour)
-					require.LessOrEqual(t, server.fillerCount.Load(), int32(1+6), "the first filler times out")
+					require.LessOrEqual(t, server.paddingCount.Load(), int32(1+6), "the first filler times out")
 				})
 			}
 		}
@@ -140,13 +140,13 @@ func TestContextIsMeasuredOnceForEachServer(t *testing.T) {
 		writeFile(t, directory, "model.json", addSetting(`"api_key_file": "api-key", "max_concurrency": 5`))
 		refreshSettings(t, source, 5*time.Minute)
 		requireUndelayedVote(16_000)
-		require.EqualValues(t, 4, server.fillerCount.Load(), "the first filler times out")
+		require.EqualValues(t, 4, server.paddingCount.Load(), "the first filler times out")
 
 		server.contextTokens = 4096
 		writeFile(t, directory, "model.json", strings.Replace(defaultSettings, `"m"`, `"small"`, 1))
 		refreshSettings(t, source, 2*time.Second)
 		require.ErrorIs(t, askWithWords(source, 5000), model.ErrPromptTruncated)
-		require.EqualValues(t, 6, server.fillerCount.Load())
+		require.EqualValues(t, 6, server.paddingCount.Load())
 	})
 }
 
@@ -154,14 +154,14 @@ func TestFailedMeasurementDelaysOnlyLongPrompts(t *testing.T) {
 	for _, status := range []int32{400, 401, 429, 503} {
 		synctest.Test(t, func(t *testing.T) {
 			server := &contextServer{}
-			server.fillerStatus.Store(status)
+			server.paddingStatus.Store(status)
 			source := openModel(t, defaultSettings, server.serveRequest)
 			refreshSettings(t, source, 10*time.Second)
 			require.NoError(t, askWithWords(source, 10))
 
 			const outageDuration = 100 * time.Second
 			startTime := time.Now()
-			time.AfterFunc(outageDuration, func() { server.fillerStatus.Store(0) })
+			time.AfterFunc(outageDuration, func() { server.paddingStatus.Store(0) })
 			require.NoError(t, askWithWords(source, 2000), "status %d", status)
 			// The first filler after the outage times out, and a back-off of up to 16 s precedes each.
 			require.InDelta(t, outageDuration+20*time.Second+serverLatency+17*time.Second, time.Since(startTime), float64(17*time.Second))
@@ -173,10 +173,10 @@ func TestFailedMeasurementDelaysOnlyLongPrompts(t *testing.T) {
 func TestLostOrBlankFillerIsRepeatedWithin30Seconds(t *testing.T) {
 	for _, faultDuration := range []time.Duration{0, time.Hour} {
 		synctest.Test(t, func(t *testing.T) {
-			var fillerCount atomic.Int32
+			var paddingCount atomic.Int32
 			source := openModel(t, defaultSettings, func(request *http.Request, body string) response {
 				markers := markerPattern.FindAllString(body, -1)
-				if markers != nil && fillerCount.Add(1) == 1 {
+				if markers != nil && paddingCount.Add(1) == 1 {
 					delay.Sleep(request.Context(), faultDuration)
 					return buildCompletion("", "stop", 0)
 				}

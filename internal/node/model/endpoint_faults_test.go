@@ -125,10 +125,10 @@ func TestOutageDuringTheMeasurementLeavesNoLowContext(t *testing.T) {
 		// Bit N of failureMask fails filler N.
 		for failureMask := range 1 << 6 {
 			synctest.Test(t, func(t *testing.T) {
-				var fillerCount atomic.Int32
+				var paddingCount atomic.Int32
 				source := openModel(t, defaultSettings, func(_ *http.Request, body string) response {
 					markers := markerPattern.FindAllString(body, -1)
-					if markers != nil && failureMask>>(fillerCount.Add(1)-1)&1 == 1 {
+					if markers != nil && failureMask>>(paddingCount.Add(1)-1)&1 == 1 {
 						return fault
 					}
 					return buildCompletion(denial+strings.Join(markers, " "), "stop", 0)
@@ -143,7 +143,7 @@ func TestDeclaredContextEndsTheWaitForAFailingMeasurement(t *testing.T) {
 	captureStandardLog(t)
 	synctest.Test(t, func(t *testing.T) {
 		directory, server := t.TempDir(), &contextServer{}
-		server.fillerStatus.Store(http.StatusServiceUnavailable)
+		server.paddingStatus.Store(http.StatusServiceUnavailable)
 		source := openDirectory(t, directory, defaultSettings)
 		model.SetTransport(source, endpointFunc(server.serveRequest))
 		results := make(chan error, 1)

@@ -30,7 +30,7 @@ func (t *Trial) EstimateTokenCount(call Call) int { return t.endpoint.estimateCh
 // MeasureContext measures as a node without context_tokens does. After an error, another call continues the measurement.
 func (t *Trial) MeasureContext(ctx context.Context) (size ContextSize, err error) {
 	for err == nil && !t.search.isDone {
-		err = t.search.sendNextFiller(ctx, t.endpoint)
+		err = t.search.sendNextPadding(ctx, t.endpoint)
 	}
 	return t.search.size, err
 }

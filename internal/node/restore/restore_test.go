@@ -123,7 +123,7 @@ func (c *archivedCluster) destroyAllNodes() {
 	for nodeIndex, config := range c.Nodes {
 		c.StopNode(nodeIndex)
 		c.WipeNode(nodeIndex)
-		for _, name := range []string{deployment.NodeWitnessFileName, deployment.EndorsedLossFileName, "epochs-0.jsonl"} {
+		for _, name := range []string{deployment.NodeTrustedCheckpointFileName, deployment.EndorsedLossFileName, "epochs-0.jsonl"} {
 			require.NoError(c.t, os.RemoveAll(filepath.Join(config.Directory, name)))
 		}
 	}

@@ -27,7 +27,7 @@ const (
 	// StoreUnmarked consists of the files that a release without markers has written.
 	StoreUnmarked Provenance = iota
 	// StoreCreated was empty when OpenDirectory or CloseAndQuarantine created it, is a copy of a StoreUnmarked,
-	// or is a snapshot that ReconcileWitnessSequence has detected.
+	// or is a snapshot that ReconcileTrustedCheckpointSequence has detected.
 	StoreCreated
 	// StoreCopied consists of other files than those that MarkCurrent has marked.
 	StoreCopied

@@ -49,8 +49,8 @@ func (b *circuitBreaker) isOpen() bool {
 func (b *circuitBreaker) isUnresponsive() bool { return b.abandonedCount >= minAbandonedCount }
 
 func (b *circuitBreaker) isCheckDue(now time.Duration, isIdle bool) bool {
-	isSuspect := b.failureStreak >= minFailureStreak || isIdle && b.idleCheckTime != 0 && now >= b.idleCheckTime
-	return now >= b.nextCheckTime && (b.failedCheckCount > 0 || b.isCheckRequested || b.isUnresponsive() || isSuspect && len(b.checks) == 0)
+	shouldCheck := b.failureStreak >= minFailureStreak || isIdle && b.idleCheckTime != 0 && now >= b.idleCheckTime
+	return now >= b.nextCheckTime && (b.failedCheckCount > 0 || b.isCheckRequested || b.isUnresponsive() || shouldCheck && len(b.checks) == 0)
 }
 
 func (b *circuitBreaker) addCheck(now time.Duration, check *task) {

@@ -172,21 +172,21 @@ func (l *limiter) estimateQueueSeconds(now time.Duration) float64 {
 	return latency - w.baseLatency.value
 }
 
-// computeRoom takes the number of undecided ballots that await a call, and also returns ModelState.QueueDelay.
-func (l *limiter) computeRoom(now time.Duration, queuedCount int) (backpressure.ModelRoom, time.Duration) {
+// computeAvailableCapacity takes the number of undecided ballots that await a call, and also returns ModelState.QueueDelay.
+func (l *limiter) computeAvailableCapacity(now time.Duration, queuedCount int) (backpressure.ModelCapacity, time.Duration) {
 	// The age of the calls in flight shows a slowdown before their replies do.
 	latency := max(cmp.Or(l.window.latency.value, assumedLatencySeconds), l.computeMeanAge(now))
 	pauseSeconds := max(0, l.throttle.pauseEndTime-now).Seconds()
 	callRate := min(l.computeQuotaRate(), l.throttle.computeRate(now))
-	countRoom := func(level priority, queueSeconds float64) int {
+	countAvailableCapacity := func(level priority, queueSeconds float64) int {
 		slotCount := float64(l.computeSlotCount(now, level))
 		startCount := min(callRate*(queueSeconds-pauseSeconds), slotCount-float64(l.callCount)+slotCount/latency*queueSeconds)
 		return int(max(0, min(backpressure.Unlimited, math.Ceil(startCount)-float64(queuedCount))))
 	}
 	l.bulkAdmissions.setRate(now, bulkShare*l.computeQuotaRate())
-	room := backpressure.ModelRoom{
-		AttemptCount:     countRoom(livePriority, liveQueueSeconds),
-		BulkAttemptCount: max(0, min(countRoom(bulkPriority, bulkQueueSeconds), int(l.bulkAdmissions.getTokens(now)))),
+	available := backpressure.ModelCapacity{
+		AttemptCount:     countAvailableCapacity(livePriority, liveQueueSeconds),
+		BulkAttemptCount: max(0, min(countAvailableCapacity(bulkPriority, bulkQueueSeconds), int(l.bulkAdmissions.getTokens(now)))),
 		CallsPerSecond:   min(callRate, float64(l.computeSlotCount(now, livePriority))/latency),
 		PendingCount:     queuedCount + l.callCount, MeanLatency: convertSeconds(latency),
 	}
@@ -194,5 +194,5 @@ func (l *limiter) computeRoom(now time.Duration, queuedCount int) (backpressure.
 		// A node stays behind until the end of a long pause.
 		pauseSeconds = l.throttle.pauseDuration.Seconds()
 	}
-	return room, convertSeconds(pauseSeconds + l.estimateQueueSeconds(now) + float64(queuedCount)/room.CallsPerSecond)
+	return available, convertSeconds(pauseSeconds + l.estimateQueueSeconds(now) + float64(queuedCount)/available.CallsPerSecond)
 }

@@ -28,8 +28,8 @@ const (
 	priorityCount
 )
 
-// While bulk and late ballots both wait, a late one takes every lateTurnInterval-th call.
-const lateTurnInterval = 20
+// While bulk and late ballots both wait, a late one takes every lateDispatchInterval-th call.
+const lateDispatchInterval = 20
 
 // CallID identifies one request to the model.
 type CallID uint64
@@ -73,9 +73,9 @@ type Queue struct {
 	// queuedCounts counts the ballots that are ready or in a backoff.
 	queuedCounts [priorityCount]int
 	// lastID numbers both tasks and calls.
-	lastID        uint64
-	bulkTurnCount int
-	effects       Effects
+	lastID            uint64
+	bulkDispatchCount int
+	effects           Effects
 
 	limiter limiter
 	breaker circuitBreaker
@@ -263,7 +263,7 @@ func (q *Queue) startReadyCalls(now time.Duration) {
 			return
 		}
 		if next.priority != livePriority {
-			q.bulkTurnCount++
+			q.bulkDispatchCount++
 		}
 		q.ready[next.priority].Delete(next)
 		q.queuedCounts[next.priority]--
@@ -273,7 +273,7 @@ func (q *Queue) startReadyCalls(now time.Duration) {
 
 func (q *Queue) findNextTask() *task {
 	order := [...]priority{livePriority, bulkPriority, latePriority}
-	if q.bulkTurnCount%lateTurnInterval == lateTurnInterval-1 {
+	if q.bulkDispatchCount%lateDispatchInterval == lateDispatchInterval-1 {
 		order[1], order[2] = latePriority, bulkPriority
 	}
 	for _, level := range order {
@@ -307,7 +307,7 @@ func (q *Queue) cancelCall(canceled *task) {
 
 // ModelState is what a node reports about its model.
 type ModelState struct {
-	backpressure.ModelRoom
+	backpressure.ModelCapacity
 	// Outage is the last failure of a health check while the circuit is open, and otherwise nil.
 	Outage error
 	// QueueDelay is the expected wait of the last undecided ballot for the endpoint. It is 0 during an outage.
@@ -323,7 +323,7 @@ func (q *Queue) GetState(now time.Duration) ModelState {
 	if q.breaker.isOpen() {
 		state.Outage = q.breaker.lastFailure
 	} else if !q.breaker.isUnresponsive() {
-		state.ModelRoom, state.QueueDelay = q.limiter.computeRoom(now, state.QueuedCount)
+		state.ModelCapacity, state.QueueDelay = q.limiter.computeAvailableCapacity(now, state.QueuedCount)
 	}
 	return state
 }

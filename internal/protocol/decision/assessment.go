@@ -48,7 +48,7 @@ type assessor struct {
 func (r *Rule) newAssessor(input Input, policy *checker.Policy) *assessor {
 	a := &assessor{Rule: r, Input: input, policy: policy}
 	for replica := range r.voters.All() {
-		if ballot := &input.Ballots[replica]; ballot.Standing != Excluded {
+		if ballot := &input.Ballots[replica]; ballot.Status != Excluded {
 			a.answered.SetMember(replica, ballot.Cast && ballot.Form.Verdict != claim.NoVerdict)
 			a.missing.SetMember(replica, !ballot.Cast)
 		}
@@ -101,7 +101,7 @@ func (a *assessor) gradeRivalPair(replica, other int, verdict claim.Verdict) gra
 	switch haveOtherVerdict := first.Form.Verdict != verdict && second.Form.Verdict != verdict; {
 	case !haveOtherVerdict && !Agree(&first.Form, &second.Form, a.policy):
 		return conclusive
-	case first.Standing != Active || second.Standing != Active || AreCorrelated(a.Ballots, replica, other):
+	case first.Status != Active || second.Status != Active || AreCorrelated(a.Ballots, replica, other):
 		return discounted
 	}
 	return contested

@@ -24,7 +24,7 @@ const (
 type Ballot struct {
 	// Cast is true if the replica's first ballot counts, and SecondCast if its second one does.
 	Cast, SecondCast bool
-	Standing         Standing
+	Status           ReplicaStatus
 	// CorrelatedWith holds the replicas with which this one forms no contest, provided that they list it too.
 	CorrelatedWith replicaset.Set
 	// Awaited is true if the decision waits for the replica's next ballot.
@@ -107,7 +107,7 @@ func ComputeVotesDigest(input Input, digests []BallotDigests) claim.Digest {
 	for replica := range input.Ballots {
 		ballot := &input.Ballots[replica]
 		castCount := encodeBool(ballot.Cast) + encodeBool(ballot.SecondCast)
-		buffer = append(buffer, byte(ballot.Standing), encodeBool(ballot.Awaited), castCount)
+		buffer = append(buffer, byte(ballot.Status), encodeBool(ballot.Awaited), castCount)
 		if ballot.Cast {
 			buffer = append(buffer, digests[replica].First[:]...)
 		}

@@ -15,7 +15,7 @@ func ComputeSuggestedCents(input Input, outcome claim.Outcome, verdict claim.Ver
 	var payouts []int64
 	for replica := range input.Ballots {
 		ballot := &input.Ballots[replica]
-		if isCounted := ballot.Cast && ballot.Standing != Excluded && (!ballot.Awaited || input.Expired); isCounted && ballot.GetLastForm().Verdict == claim.Approve {
+		if isCounted := ballot.Cast && ballot.Status != Excluded && (!ballot.Awaited || input.Expired); isCounted && ballot.GetLastForm().Verdict == claim.Approve {
 			payouts = append(payouts, ballot.GetLastForm().PayoutCents)
 		}
 	}
@@ -38,8 +38,8 @@ func (r *Rule) ExtractBallots(input Input, decided *claim.Decision) *claim.Ballo
 
 func listAnswers(input Input) (answers []claim.ReplicaAnswer) {
 	for replica := range input.Ballots {
-		if ballot := &input.Ballots[replica]; ballot.Standing != Excluded && ballot.GetLastForm().Verdict != claim.NoVerdict {
-			answers = append(answers, claim.ReplicaAnswer{Replica: replica, First: ballot.Form, Second: ballot.SecondForm, Abstaining: ballot.Standing == Abstaining})
+		if ballot := &input.Ballots[replica]; ballot.Status != Excluded && ballot.GetLastForm().Verdict != claim.NoVerdict {
+			answers = append(answers, claim.ReplicaAnswer{Replica: replica, First: ballot.Form, Second: ballot.SecondForm, Abstaining: ballot.Status == Abstaining})
 		}
 	}
 	return answers

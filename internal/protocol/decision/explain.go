@@ -47,8 +47,8 @@ func CountBallots(ballots []Ballot) *claim.Explanation {
 	for replica := range ballots {
 		ballot := &ballots[replica]
 		switch form := ballot.GetLastForm(); {
-		case ballot.Standing == NonVoting:
-		case !ballot.Cast || ballot.Standing == Excluded:
+		case ballot.Status == NonVoting:
+		case !ballot.Cast || ballot.Status == Excluded:
 			explanation.Missing++
 		case form.Verdict == claim.Approve:
 			explanation.Approvals++

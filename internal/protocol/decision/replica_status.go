@@ -6,11 +6,11 @@ import (
 )
 
 // Standing determines how a replica's ballot counts.
-type Standing uint8
+type ReplicaStatus uint8
 
 const (
 	// Active replicas support and contest candidates.
-	Active Standing = iota
+	Active ReplicaStatus = iota
 	// Abstaining replicas support candidates, and their contests hold a commit instead of preventing it.
 	Abstaining
 	// Excluded replicas are ignored.
@@ -19,25 +19,25 @@ const (
 	NonVoting
 )
 
-var standingNames = []string{Active: "active", Abstaining: "abstaining", Excluded: "excluded", NonVoting: "non_voting"}
+var replicaStatusNames = []string{Active: "active", Abstaining: "abstaining", Excluded: "excluded", NonVoting: "non_voting"}
 
 // String returns the name that JSON documents use.
-func (s Standing) String() string {
-	if int(s) >= len(standingNames) {
+func (s ReplicaStatus) String() string {
+	if int(s) >= len(replicaStatusNames) {
 		return fmt.Sprintf("standing(%d)", uint8(s))
 	}
-	return standingNames[s]
+	return replicaStatusNames[s]
 }
 
 // MarshalText implements encoding.TextMarshaler.
-func (s Standing) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
+func (s ReplicaStatus) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
-func (s *Standing) UnmarshalText(text []byte) error {
-	index := slices.Index(standingNames, string(text))
+func (s *ReplicaStatus) UnmarshalText(text []byte) error {
+	index := slices.Index(replicaStatusNames, string(text))
 	if index < 0 {
-		return fmt.Errorf("standing %q is not one of %q", text, standingNames)
+		return fmt.Errorf("standing %q is not one of %q", text, replicaStatusNames)
 	}
-	*s = Standing(index)
+	*s = ReplicaStatus(index)
 	return nil
 }

@@ -108,7 +108,7 @@ func (r *Rule) CanRetryCloseDissent(aborted *claim.Decision, waivedDissenters re
 func ExtractOpenBallots(input Input, review Review) *claim.Ballots {
 	extracted := &claim.Ballots{Answers: listAnswers(input), Missing: review.Missing.ListReplicas(), MarkedPairs: input.ListCorrelatedPairs()}
 	for replica := range input.Ballots {
-		if input.Ballots[replica].Standing == Abstaining {
+		if input.Ballots[replica].Status == Abstaining {
 			extracted.Marked = append(extracted.Marked, replica)
 		}
 	}
@@ -123,7 +123,7 @@ func (r *Rule) RestoreInput(decided *claim.Decision) Input {
 	replicas, ballots := r.voters, decided.Ballots
 	input := Input{Ballots: make([]Ballot, r.size)}
 	for replica := range ((1<<r.size - 1) &^ replicas).All() {
-		input.Ballots[replica].Standing = NonVoting
+		input.Ballots[replica].Status = NonVoting
 	}
 	for replica := range (replicas &^ replicaset.New(ballots.Missing...)).All() {
 		input.Ballots[replica].Cast = true
@@ -132,11 +132,11 @@ func (r *Rule) RestoreInput(decided *claim.Decision) Input {
 		input.Ballots[answer.Replica].Form = answer.First
 	}
 	for _, replica := range ballots.Marked {
-		input.Ballots[replica].Standing = Abstaining
+		input.Ballots[replica].Status = Abstaining
 	}
 	for _, waiver := range decided.Waived {
 		if waiver.Cause == claim.WaivedByExclusion {
-			input.Ballots[waiver.Replica].Standing = Excluded
+			input.Ballots[waiver.Replica].Status = Excluded
 		}
 	}
 	_ = input.SetCorrelatedPairs(ballots.MarkedPairs) // ListCorrelatedPairs has produced them.

@@ -66,7 +66,7 @@ func TestConclusiveTallyMatchesBruteForce(t *testing.T) {
 				input.Ballots[replica] = decision.Ballot{Cast: true, Form: forms[random.IntN(len(forms))]}
 			}
 			if random.IntN(5) == 0 {
-				input.Ballots[replica].Standing = decision.Abstaining
+				input.Ballots[replica].Status = decision.Abstaining
 			}
 			input.Waivers.ByAdmin.SetMember(replica, random.IntN(8) == 0)
 			input.Waivers.WithDissent.SetMember(replica, random.IntN(12) == 0)

@@ -21,9 +21,9 @@ func (input Input) ListWaivers() (waivers []claim.Waiver) {
 	for replica := range input.Ballots {
 		var cause claim.WaiverCause
 		switch ballot := &input.Ballots[replica]; {
-		case ballot.Standing == NonVoting:
+		case ballot.Status == NonVoting:
 			continue
-		case ballot.Standing == Excluded:
+		case ballot.Status == Excluded:
 			cause = claim.WaivedByExclusion
 		case input.Waivers.WithDissent.Contains(replica):
 			cause = claim.WaivedWithDissent

@@ -15,7 +15,7 @@ import (
 func NewAuditInputs(input decision.Input) record.AuditInputs {
 	inputs := record.AuditInputs{Expired: input.Expired, Caution: uint64(input.SupportMargin), CorrelatedPairs: input.ListCorrelatedPairs()}
 	for _, ballot := range input.Ballots {
-		inputs.Standings = append(inputs.Standings, ballot.Standing)
+		inputs.Standings = append(inputs.Standings, ballot.Status)
 		inputs.Awaited = append(inputs.Awaited, ballot.Awaited)
 	}
 	return inputs

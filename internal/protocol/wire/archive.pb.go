@@ -31,7 +31,7 @@ type ArchiveEntry struct {
 	//	*ArchiveEntry_Block
 	//	*ArchiveEntry_Tally
 	//	*ArchiveEntry_LateVotes
-	//	*ArchiveEntry_ReturnedClaims
+	//	*ArchiveEntry_RejectedClaims
 	Kind isArchiveEntry_Kind `protobuf_oneof:"kind"`
 	// The certified time of the previous entry in Unix milliseconds. A retained entry thus
 	// proves that all entries before it are older than the retention horizon.
@@ -120,10 +120,10 @@ func (x *ArchiveEntry) GetLateVotes() *LateVoteLocations {
 	return nil
 }
 
-func (x *ArchiveEntry) GetReturnedClaims() *ReturnedClaims {
+func (x *ArchiveEntry) GetRejectedClaims() *RejectedClaims {
 	if x != nil {
-		if x, ok := x.Kind.(*ArchiveEntry_ReturnedClaims); ok {
-			return x.ReturnedClaims
+		if x, ok := x.Kind.(*ArchiveEntry_RejectedClaims); ok {
+			return x.RejectedClaims
 		}
 	}
 	return nil
@@ -174,8 +174,8 @@ type ArchiveEntry_LateVotes struct {
 	LateVotes *LateVoteLocations `protobuf:"bytes,10,opt,name=late_votes,json=lateVotes,proto3,oneof"`
 }
 
-type ArchiveEntry_ReturnedClaims struct {
-	ReturnedClaims *ReturnedClaims `protobuf:"bytes,11,opt,name=returned_claims,json=returnedClaims,proto3,oneof"`
+type ArchiveEntry_RejectedClaims struct {
+	RejectedClaims *RejectedClaims `protobuf:"bytes,11,opt,name=rejected_claims,json=rejectedClaims,proto3,oneof"`
 }
 
 func (*ArchiveEntry_Block) isArchiveEntry_Kind() {}
@@ -184,7 +184,7 @@ func (*ArchiveEntry_Tally) isArchiveEntry_Kind() {}
 
 func (*ArchiveEntry_LateVotes) isArchiveEntry_Kind() {}
 
-func (*ArchiveEntry_ReturnedClaims) isArchiveEntry_Kind() {}
+func (*ArchiveEntry_RejectedClaims) isArchiveEntry_Kind() {}
 
 // ArchivedSubmission is the part of an accepted submission that outlives the erasure of its history. If item_index
 // is that of a retained item, it describes a late vote, whose text is a zero byte and the signed item.
@@ -318,28 +318,28 @@ func (x *SubmissionText) GetNoteSalt() []byte {
 	return nil
 }
 
-// ReturnedClaims locates claims that the waiting line has returned. They have no tally, and an erasure must find them.
-type ReturnedClaims struct {
+// RejectedClaims locates claims that the waiting line has returned. They have no tally, and an erasure must find them.
+type RejectedClaims struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Claims        []*ReturnedClaim       `protobuf:"bytes,1,rep,name=claims,proto3" json:"claims,omitempty"`
+	Claims        []*RejectedClaim       `protobuf:"bytes,1,rep,name=claims,proto3" json:"claims,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ReturnedClaims) Reset() {
-	*x = ReturnedClaims{}
+func (x *RejectedClaims) Reset() {
+	*x = RejectedClaims{}
 	mi := &file_quorate_v1_archive_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ReturnedClaims) String() string {
+func (x *RejectedClaims) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ReturnedClaims) ProtoMessage() {}
+func (*RejectedClaims) ProtoMessage() {}
 
-func (x *ReturnedClaims) ProtoReflect() protoreflect.Message {
+func (x *RejectedClaims) ProtoReflect() protoreflect.Message {
 	mi := &file_quorate_v1_archive_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -351,19 +351,19 @@ func (x *ReturnedClaims) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ReturnedClaims.ProtoReflect.Descriptor instead.
-func (*ReturnedClaims) Descriptor() ([]byte, []int) {
+// Deprecated: Use RejectedClaims.ProtoReflect.Descriptor instead.
+func (*RejectedClaims) Descriptor() ([]byte, []int) {
 	return file_quorate_v1_archive_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *ReturnedClaims) GetClaims() []*ReturnedClaim {
+func (x *RejectedClaims) GetClaims() []*RejectedClaim {
 	if x != nil {
 		return x.Claims
 	}
 	return nil
 }
 
-type ReturnedClaim struct {
+type RejectedClaim struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	OriginalId    string                 `protobuf:"bytes,1,opt,name=original_id,json=originalId,proto3" json:"original_id,omitempty"`
 	ArchiveIndex  uint64                 `protobuf:"varint,2,opt,name=archive_index,json=archiveIndex,proto3" json:"archive_index,omitempty"`
@@ -371,20 +371,20 @@ type ReturnedClaim struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ReturnedClaim) Reset() {
-	*x = ReturnedClaim{}
+func (x *RejectedClaim) Reset() {
+	*x = RejectedClaim{}
 	mi := &file_quorate_v1_archive_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ReturnedClaim) String() string {
+func (x *RejectedClaim) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ReturnedClaim) ProtoMessage() {}
+func (*RejectedClaim) ProtoMessage() {}
 
-func (x *ReturnedClaim) ProtoReflect() protoreflect.Message {
+func (x *RejectedClaim) ProtoReflect() protoreflect.Message {
 	mi := &file_quorate_v1_archive_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -396,19 +396,19 @@ func (x *ReturnedClaim) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ReturnedClaim.ProtoReflect.Descriptor instead.
-func (*ReturnedClaim) Descriptor() ([]byte, []int) {
+// Deprecated: Use RejectedClaim.ProtoReflect.Descriptor instead.
+func (*RejectedClaim) Descriptor() ([]byte, []int) {
 	return file_quorate_v1_archive_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *ReturnedClaim) GetOriginalId() string {
+func (x *RejectedClaim) GetOriginalId() string {
 	if x != nil {
 		return x.OriginalId
 	}
 	return ""
 }
 
-func (x *ReturnedClaim) GetArchiveIndex() uint64 {
+func (x *RejectedClaim) GetArchiveIndex() uint64 {
 	if x != nil {
 		return x.ArchiveIndex
 	}
@@ -633,7 +633,7 @@ const file_quorate_v1_archive_proto_rawDesc = "" +
 	"\n" +
 	"late_votes\x18\n" +
 	" \x01(\v2\x1d.quorate.v1.LateVoteLocationsH\x00R\tlateVotes\x12E\n" +
-	"\x0freturned_claims\x18\v \x01(\v2\x1a.quorate.v1.ReturnedClaimsH\x00R\x0ereturnedClaims\x12(\n" +
+	"\x0frejected_claims\x18\v \x01(\v2\x1a.quorate.v1.RejectedClaimsH\x00R\x0erejectedClaims\x12(\n" +
 	"\x10previous_time_ms\x18\x04 \x01(\x03R\x0epreviousTimeMs\x128\n" +
 	"\x18needed_predecessor_count\x18\x05 \x01(\x04R\x16neededPredecessorCount\x12'\n" +
 	"\x0foriginal_digest\x18\x0e \x01(\fR\x0eoriginalDigest\x12)\n" +
@@ -651,9 +651,9 @@ const file_quorate_v1_archive_proto_rawDesc = "" +
 	"\x05claim\x18\x01 \x01(\fR\x05claim\x12\x12\n" +
 	"\x04note\x18\x02 \x01(\tR\x04note\x12\x1b\n" +
 	"\tnote_salt\x18\x03 \x01(\fR\bnoteSalt\"C\n" +
-	"\x0eReturnedClaims\x121\n" +
-	"\x06claims\x18\x01 \x03(\v2\x19.quorate.v1.ReturnedClaimR\x06claims\"U\n" +
-	"\rReturnedClaim\x12\x1f\n" +
+	"\x0eRejectedClaims\x121\n" +
+	"\x06claims\x18\x01 \x03(\v2\x19.quorate.v1.RejectedClaimR\x06claims\"U\n" +
+	"\rRejectedClaim\x12\x1f\n" +
 	"\voriginal_id\x18\x01 \x01(\tR\n" +
 	"originalId\x12#\n" +
 	"\rarchive_index\x18\x02 \x01(\x04R\farchiveIndex\"\x8a\x02\n" +
@@ -690,8 +690,8 @@ var file_quorate_v1_archive_proto_goTypes = []any{
 	(*ArchiveEntry)(nil),       // 0: quorate.v1.ArchiveEntry
 	(*ArchivedSubmission)(nil), // 1: quorate.v1.ArchivedSubmission
 	(*SubmissionText)(nil),     // 2: quorate.v1.SubmissionText
-	(*ReturnedClaims)(nil),     // 3: quorate.v1.ReturnedClaims
-	(*ReturnedClaim)(nil),      // 4: quorate.v1.ReturnedClaim
+	(*RejectedClaims)(nil),     // 3: quorate.v1.RejectedClaims
+	(*RejectedClaim)(nil),      // 4: quorate.v1.RejectedClaim
 	(*ArchivedBlock)(nil),      // 5: quorate.v1.ArchivedBlock
 	(*ArchiveRequest)(nil),     // 6: quorate.v1.ArchiveRequest
 	(*ArchiveResponse)(nil),    // 7: quorate.v1.ArchiveResponse
@@ -703,8 +703,8 @@ var file_quorate_v1_archive_proto_depIdxs = []int32{
 	5,  // 0: quorate.v1.ArchiveEntry.block:type_name -> quorate.v1.ArchivedBlock
 	8,  // 1: quorate.v1.ArchiveEntry.tally:type_name -> quorate.v1.Tally
 	9,  // 2: quorate.v1.ArchiveEntry.late_votes:type_name -> quorate.v1.LateVoteLocations
-	3,  // 3: quorate.v1.ArchiveEntry.returned_claims:type_name -> quorate.v1.ReturnedClaims
-	4,  // 4: quorate.v1.ReturnedClaims.claims:type_name -> quorate.v1.ReturnedClaim
+	3,  // 3: quorate.v1.ArchiveEntry.rejected_claims:type_name -> quorate.v1.RejectedClaims
+	4,  // 4: quorate.v1.RejectedClaims.claims:type_name -> quorate.v1.RejectedClaim
 	10, // 5: quorate.v1.ArchivedBlock.header:type_name -> quorate.v1.BlockHeader
 	1,  // 6: quorate.v1.ArchivedBlock.submissions:type_name -> quorate.v1.ArchivedSubmission
 	7,  // [7:7] is the sub-list for method output_type
@@ -727,7 +727,7 @@ func file_quorate_v1_archive_proto_init() {
 		(*ArchiveEntry_Block)(nil),
 		(*ArchiveEntry_Tally)(nil),
 		(*ArchiveEntry_LateVotes)(nil),
-		(*ArchiveEntry_ReturnedClaims)(nil),
+		(*ArchiveEntry_RejectedClaims)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

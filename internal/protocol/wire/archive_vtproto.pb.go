@@ -144,8 +144,8 @@ func (this *ArchiveEntry_LateVotes) EqualVT(thatIface isArchiveEntry_Kind) bool 
 	return true
 }
 
-func (this *ArchiveEntry_ReturnedClaims) EqualVT(thatIface isArchiveEntry_Kind) bool {
-	that, ok := thatIface.(*ArchiveEntry_ReturnedClaims)
+func (this *ArchiveEntry_RejectedClaims) EqualVT(thatIface isArchiveEntry_Kind) bool {
+	that, ok := thatIface.(*ArchiveEntry_RejectedClaims)
 	if !ok {
 		return false
 	}
@@ -155,12 +155,12 @@ func (this *ArchiveEntry_ReturnedClaims) EqualVT(thatIface isArchiveEntry_Kind) 
 	if this == nil && that != nil || this != nil && that == nil {
 		return false
 	}
-	if p, q := this.ReturnedClaims, that.ReturnedClaims; p != q {
+	if p, q := this.RejectedClaims, that.RejectedClaims; p != q {
 		if p == nil {
-			p = &ReturnedClaims{}
+			p = &RejectedClaims{}
 		}
 		if q == nil {
-			q = &ReturnedClaims{}
+			q = &RejectedClaims{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -222,7 +222,7 @@ func (this *SubmissionText) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *ReturnedClaims) EqualVT(that *ReturnedClaims) bool {
+func (this *RejectedClaims) EqualVT(that *RejectedClaims) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -235,10 +235,10 @@ func (this *ReturnedClaims) EqualVT(that *ReturnedClaims) bool {
 		vy := that.Claims[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
-				p = &ReturnedClaim{}
+				p = &RejectedClaim{}
 			}
 			if q == nil {
-				q = &ReturnedClaim{}
+				q = &RejectedClaim{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -248,14 +248,14 @@ func (this *ReturnedClaims) EqualVT(that *ReturnedClaims) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *ReturnedClaims) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*ReturnedClaims)
+func (this *RejectedClaims) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*RejectedClaims)
 	if !ok {
 		return false
 	}
 	return this.EqualVT(that)
 }
-func (this *ReturnedClaim) EqualVT(that *ReturnedClaim) bool {
+func (this *RejectedClaim) EqualVT(that *RejectedClaim) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -270,8 +270,8 @@ func (this *ReturnedClaim) EqualVT(that *ReturnedClaim) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *ReturnedClaim) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*ReturnedClaim)
+func (this *RejectedClaim) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*RejectedClaim)
 	if !ok {
 		return false
 	}
@@ -540,15 +540,15 @@ func (m *ArchiveEntry_LateVotes) MarshalToSizedBufferVT(dAtA []byte) (int, error
 	}
 	return len(dAtA) - i, nil
 }
-func (m *ArchiveEntry_ReturnedClaims) MarshalToVT(dAtA []byte) (int, error) {
+func (m *ArchiveEntry_RejectedClaims) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *ArchiveEntry_ReturnedClaims) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *ArchiveEntry_RejectedClaims) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.ReturnedClaims != nil {
-		size, err := m.ReturnedClaims.MarshalToSizedBufferVT(dAtA[:i])
+	if m.RejectedClaims != nil {
+		size, err := m.RejectedClaims.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -674,7 +674,7 @@ func (m *SubmissionText) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *ReturnedClaims) MarshalVT() (dAtA []byte, err error) {
+func (m *RejectedClaims) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -687,12 +687,12 @@ func (m *ReturnedClaims) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *ReturnedClaims) MarshalToVT(dAtA []byte) (int, error) {
+func (m *RejectedClaims) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *ReturnedClaims) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *RejectedClaims) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -719,7 +719,7 @@ func (m *ReturnedClaims) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *ReturnedClaim) MarshalVT() (dAtA []byte, err error) {
+func (m *RejectedClaim) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -732,12 +732,12 @@ func (m *ReturnedClaim) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *ReturnedClaim) MarshalToVT(dAtA []byte) (int, error) {
+func (m *RejectedClaim) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *ReturnedClaim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *RejectedClaim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1034,14 +1034,14 @@ func (m *ArchiveEntry_LateVotes) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *ArchiveEntry_ReturnedClaims) SizeVT() (n int) {
+func (m *ArchiveEntry_RejectedClaims) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.ReturnedClaims != nil {
-		l = m.ReturnedClaims.SizeVT()
+	if m.RejectedClaims != nil {
+		l = m.RejectedClaims.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 3
@@ -1094,7 +1094,7 @@ func (m *SubmissionText) SizeVT() (n int) {
 	return n
 }
 
-func (m *ReturnedClaims) SizeVT() (n int) {
+func (m *RejectedClaims) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1110,7 +1110,7 @@ func (m *ReturnedClaims) SizeVT() (n int) {
 	return n
 }
 
-func (m *ReturnedClaim) SizeVT() (n int) {
+func (m *RejectedClaim) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1434,7 +1434,7 @@ func (m *ArchiveEntry) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 11:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReturnedClaims", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RejectedClaims", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -1461,16 +1461,16 @@ func (m *ArchiveEntry) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Kind.(*ArchiveEntry_ReturnedClaims); ok {
-				if err := oneof.ReturnedClaims.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Kind.(*ArchiveEntry_RejectedClaims); ok {
+				if err := oneof.RejectedClaims.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &ReturnedClaims{}
+				v := &RejectedClaims{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Kind = &ArchiveEntry_ReturnedClaims{ReturnedClaims: v}
+				m.Kind = &ArchiveEntry_RejectedClaims{RejectedClaims: v}
 			}
 			iNdEx = postIndex
 		case 14:
@@ -1867,7 +1867,7 @@ func (m *SubmissionText) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *ReturnedClaims) UnmarshalVT(dAtA []byte) error {
+func (m *RejectedClaims) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -1890,10 +1890,10 @@ func (m *ReturnedClaims) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: ReturnedClaims: wiretype end group for non-group")
+			return fmt.Errorf("proto: RejectedClaims: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ReturnedClaims: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: RejectedClaims: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -1925,7 +1925,7 @@ func (m *ReturnedClaims) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Claims = append(m.Claims, &ReturnedClaim{})
+			m.Claims = append(m.Claims, &RejectedClaim{})
 			if err := m.Claims[len(m.Claims)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -1952,7 +1952,7 @@ func (m *ReturnedClaims) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *ReturnedClaim) UnmarshalVT(dAtA []byte) error {
+func (m *RejectedClaim) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -1975,10 +1975,10 @@ func (m *ReturnedClaim) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: ReturnedClaim: wiretype end group for non-group")
+			return fmt.Errorf("proto: RejectedClaim: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ReturnedClaim: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: RejectedClaim: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -2782,7 +2782,7 @@ func (m *ArchiveEntry) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 11:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReturnedClaims", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RejectedClaims", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -2809,16 +2809,16 @@ func (m *ArchiveEntry) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Kind.(*ArchiveEntry_ReturnedClaims); ok {
-				if err := oneof.ReturnedClaims.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Kind.(*ArchiveEntry_RejectedClaims); ok {
+				if err := oneof.RejectedClaims.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &ReturnedClaims{}
+				v := &RejectedClaims{}
 				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Kind = &ArchiveEntry_ReturnedClaims{ReturnedClaims: v}
+				m.Kind = &ArchiveEntry_RejectedClaims{RejectedClaims: v}
 			}
 			iNdEx = postIndex
 		case 14:
@@ -3210,7 +3210,7 @@ func (m *SubmissionText) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *ReturnedClaims) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *RejectedClaims) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3233,10 +3233,10 @@ func (m *ReturnedClaims) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: ReturnedClaims: wiretype end group for non-group")
+			return fmt.Errorf("proto: RejectedClaims: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ReturnedClaims: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: RejectedClaims: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3268,7 +3268,7 @@ func (m *ReturnedClaims) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Claims = append(m.Claims, &ReturnedClaim{})
+			m.Claims = append(m.Claims, &RejectedClaim{})
 			if err := m.Claims[len(m.Claims)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -3295,7 +3295,7 @@ func (m *ReturnedClaims) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *ReturnedClaim) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *RejectedClaim) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3318,10 +3318,10 @@ func (m *ReturnedClaim) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: ReturnedClaim: wiretype end group for non-group")
+			return fmt.Errorf("proto: RejectedClaim: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ReturnedClaim: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: RejectedClaim: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

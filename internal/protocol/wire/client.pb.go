@@ -54,7 +54,7 @@ const (
 	// The claim is in the waiting line. A later receipt says whether it is admitted or returned.
 	AdmissionStatus_ADMISSION_STATUS_WAITING AdmissionStatus = 19
 	// The claim could not start in time. No execution of this batch can admit it any more.
-	AdmissionStatus_ADMISSION_STATUS_RETURNED AdmissionStatus = 20
+	AdmissionStatus_ADMISSION_STATUS_REJECTED AdmissionStatus = 20
 	// An earlier execution of this batch has put the claim in the waiting line.
 	AdmissionStatus_ADMISSION_STATUS_STILL_WAITING AdmissionStatus = 21
 	// The history lacks the claim that the submission names as its predecessor.
@@ -88,7 +88,7 @@ var (
 		17: "ADMISSION_STATUS_CLAIM_REQUIRED",
 		18: "ADMISSION_STATUS_INVALID_RESOLUTION",
 		19: "ADMISSION_STATUS_WAITING",
-		20: "ADMISSION_STATUS_RETURNED",
+		20: "ADMISSION_STATUS_REJECTED",
 		21: "ADMISSION_STATUS_STILL_WAITING",
 		22: "ADMISSION_STATUS_UNKNOWN_PREDECESSOR",
 		30: "ADMISSION_STATUS_FORBIDDEN",
@@ -115,7 +115,7 @@ var (
 		"ADMISSION_STATUS_CLAIM_REQUIRED":               17,
 		"ADMISSION_STATUS_INVALID_RESOLUTION":           18,
 		"ADMISSION_STATUS_WAITING":                      19,
-		"ADMISSION_STATUS_RETURNED":                     20,
+		"ADMISSION_STATUS_REJECTED":                     20,
 		"ADMISSION_STATUS_STILL_WAITING":                21,
 		"ADMISSION_STATUS_UNKNOWN_PREDECESSOR":          22,
 		"ADMISSION_STATUS_FORBIDDEN":                    30,
@@ -2074,7 +2074,7 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"\x1fADMISSION_STATUS_CLAIM_REQUIRED\x10\x11\x12'\n" +
 	"#ADMISSION_STATUS_INVALID_RESOLUTION\x10\x12\x12\x1c\n" +
 	"\x18ADMISSION_STATUS_WAITING\x10\x13\x12\x1d\n" +
-	"\x19ADMISSION_STATUS_RETURNED\x10\x14\x12\"\n" +
+	"\x19ADMISSION_STATUS_REJECTED\x10\x14\x12\"\n" +
 	"\x1eADMISSION_STATUS_STILL_WAITING\x10\x15\x12(\n" +
 	"$ADMISSION_STATUS_UNKNOWN_PREDECESSOR\x10\x16\x12\x1e\n" +
 	"\x1aADMISSION_STATUS_FORBIDDEN\x10\x1e\x12$\n" +

@@ -168,8 +168,8 @@ type LedgerState struct {
 	// The client keys that were revoked under rules with MaxClientKeys, which bounds them.
 	RevokedClients []*AuthorizedClient `protobuf:"bytes,61,rep,name=revoked_clients,json=revokedClients,proto3" json:"revoked_clients,omitempty"`
 	// The number of claims that have ever joined the waiting line.
-	LineCount   uint64         `protobuf:"varint,40,opt,name=line_count,json=lineCount,proto3" json:"line_count,omitempty"`
-	VoidBatches []*VoidBatches `protobuf:"bytes,41,rep,name=void_batches,json=voidBatches,proto3" json:"void_batches,omitempty"`
+	EnqueuedCount uint64         `protobuf:"varint,40,opt,name=enqueued_count,json=enqueuedCount,proto3" json:"enqueued_count,omitempty"`
+	VoidBatches   []*VoidBatches `protobuf:"bytes,41,rep,name=void_batches,json=voidBatches,proto3" json:"void_batches,omitempty"`
 	// In the order of their records.
 	OpenOverturns []*OpenOverturn `protobuf:"bytes,42,rep,name=open_overturns,json=openOverturns,proto3" json:"open_overturns,omitempty"`
 	// The replicas whose missing ballots the admin has waived, and those whose contests are waived too.
@@ -409,9 +409,9 @@ func (x *LedgerState) GetRevokedClients() []*AuthorizedClient {
 	return nil
 }
 
-func (x *LedgerState) GetLineCount() uint64 {
+func (x *LedgerState) GetEnqueuedCount() uint64 {
 	if x != nil {
-		return x.LineCount
+		return x.EnqueuedCount
 	}
 	return 0
 }
@@ -1557,7 +1557,7 @@ const file_quorate_v1_ledger_proto_rawDesc = "" +
 	"\blog_root\x18\x05 \x01(\fR\alogRoot\x12\x1a\n" +
 	"\bpolicies\x18\x06 \x03(\fR\bpolicies\x12 \n" +
 	"\vcalibration\x18\a \x01(\fR\vcalibration\x12+\n" +
-	"\atallies\x18\b \x03(\v2\x11.quorate.v1.TallyR\atallies\"\xc3\x0e\n" +
+	"\atallies\x18\b \x03(\v2\x11.quorate.v1.TallyR\atallies\"\xcb\x0e\n" +
 	"\vLedgerState\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12'\n" +
 	"\x0fadmission_count\x18\x02 \x01(\x04R\x0eadmissionCount\x12\x14\n" +
@@ -1587,9 +1587,8 @@ const file_quorate_v1_ledger_proto_rawDesc = "" +
 	"admin_keys\x18\x17 \x03(\fR\tadminKeys\x12'\n" +
 	"\x0fadmin_threshold\x18\x18 \x01(\rR\x0eadminThreshold\x12?\n" +
 	"\x0erevoked_tokens\x18< \x03(\v2\x18.quorate.v1.RevokedTokenR\rrevokedTokens\x12E\n" +
-	"\x0frevoked_clients\x18= \x03(\v2\x1c.quorate.v1.AuthorizedClientR\x0erevokedClients\x12\x1d\n" +
-	"\n" +
-	"line_count\x18( \x01(\x04R\tlineCount\x12:\n" +
+	"\x0frevoked_clients\x18= \x03(\v2\x1c.quorate.v1.AuthorizedClientR\x0erevokedClients\x12%\n" +
+	"\x0eenqueued_count\x18( \x01(\x04R\renqueuedCount\x12:\n" +
 	"\fvoid_batches\x18) \x03(\v2\x17.quorate.v1.VoidBatchesR\vvoidBatches\x12?\n" +
 	"\x0eopen_overturns\x18* \x03(\v2\x18.quorate.v1.OpenOverturnR\ropenOverturns\x12\x1f\n" +
 	"\vwaived_mask\x18F \x01(\x04R\n" +

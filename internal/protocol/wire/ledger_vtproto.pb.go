@@ -206,7 +206,7 @@ func (this *LedgerState) EqualVT(that *LedgerState) bool {
 	if this.AdminThreshold != that.AdminThreshold {
 		return false
 	}
-	if this.LineCount != that.LineCount {
+	if this.EnqueuedCount != that.EnqueuedCount {
 		return false
 	}
 	if len(this.VoidBatches) != len(that.VoidBatches) {
@@ -1137,8 +1137,8 @@ func (m *LedgerState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xca
 		}
 	}
-	if m.LineCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LineCount))
+	if m.EnqueuedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EnqueuedCount))
 		i--
 		dAtA[i] = 0x2
 		i--
@@ -2343,8 +2343,8 @@ func (m *LedgerState) SizeVT() (n int) {
 	if m.AdminThreshold != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AdminThreshold))
 	}
-	if m.LineCount != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.LineCount))
+	if m.EnqueuedCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EnqueuedCount))
 	}
 	if len(m.VoidBatches) > 0 {
 		for _, e := range m.VoidBatches {
@@ -3733,9 +3733,9 @@ func (m *LedgerState) UnmarshalVT(dAtA []byte) error {
 			}
 		case 40:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LineCount", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field EnqueuedCount", wireType)
 			}
-			m.LineCount = 0
+			m.EnqueuedCount = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3745,7 +3745,7 @@ func (m *LedgerState) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.LineCount |= uint64(b&0x7F) << shift
+				m.EnqueuedCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7385,9 +7385,9 @@ func (m *LedgerState) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 40:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LineCount", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field EnqueuedCount", wireType)
 			}
-			m.LineCount = 0
+			m.EnqueuedCount = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7397,7 +7397,7 @@ func (m *LedgerState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.LineCount |= uint64(b&0x7F) << shift
+				m.EnqueuedCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -35,7 +35,7 @@ type Shard struct {
 	// The number of shards that rebuild the segment: n-f-1, 1 after an erasure, or unset for f+1.
 	DataShardCount uint32 `protobuf:"varint,6,opt,name=data_shard_count,json=dataShardCount,proto3" json:"data_shard_count,omitempty"`
 	// The author's segment that holds the vocabulary of this one. Unset if there is none, or if it was not recorded.
-	VocabularySegment uint64 `protobuf:"fixed64,7,opt,name=vocabulary_segment,json=vocabularySegment,proto3" json:"vocabulary_segment,omitempty"`
+	DictionarySegment uint64 `protobuf:"fixed64,7,opt,name=dictionary_segment,json=dictionarySegment,proto3" json:"dictionary_segment,omitempty"`
 	// The first epoch of the voters for which the segment is coded.
 	LayoutEpoch   uint32 `protobuf:"varint,8,opt,name=layout_epoch,json=layoutEpoch,proto3" json:"layout_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -114,9 +114,9 @@ func (x *Shard) GetDataShardCount() uint32 {
 	return 0
 }
 
-func (x *Shard) GetVocabularySegment() uint64 {
+func (x *Shard) GetDictionarySegment() uint64 {
 	if x != nil {
-		return x.VocabularySegment
+		return x.DictionarySegment
 	}
 	return 0
 }
@@ -189,8 +189,8 @@ type ShardAcknowledgement struct {
 	Stored []bool `protobuf:"varint,1,rep,packed,name=stored,proto3" json:"stored,omitempty"`
 	// The time that the holder took, which the author subtracts to measure the network alone.
 	StoreMilliseconds uint32 `protobuf:"varint,2,opt,name=store_milliseconds,json=storeMilliseconds,proto3" json:"store_milliseconds,omitempty"`
-	// The holder has no shard of a vocabulary_segment of this batch, or of one that it has stored with it.
-	LacksVocabulary bool `protobuf:"varint,3,opt,name=lacks_vocabulary,json=lacksVocabulary,proto3" json:"lacks_vocabulary,omitempty"`
+	// The holder has no shard of a dictionary_segment of this batch, or of one that it has stored with it.
+	LacksDictionary bool `protobuf:"varint,3,opt,name=lacks_dictionary,json=lacksDictionary,proto3" json:"lacks_dictionary,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -239,9 +239,9 @@ func (x *ShardAcknowledgement) GetStoreMilliseconds() uint32 {
 	return 0
 }
 
-func (x *ShardAcknowledgement) GetLacksVocabulary() bool {
+func (x *ShardAcknowledgement) GetLacksDictionary() bool {
 	if x != nil {
-		return x.LacksVocabulary
+		return x.LacksDictionary
 	}
 	return false
 }
@@ -470,7 +470,7 @@ const file_quorate_v1_rationale_proto_rawDesc = "" +
 	"\x05proof\x18\x04 \x03(\fB\b\x88\xb5\x18 \x90\xb5\x18\x06R\x05proof\x12\x1b\n" +
 	"\x04data\x18\x05 \x01(\fB\a\x88\xb5\x18\x80\x80\xc0\x03R\x04data\x12(\n" +
 	"\x10data_shard_count\x18\x06 \x01(\rR\x0edataShardCount\x12-\n" +
-	"\x12vocabulary_segment\x18\a \x01(\x06R\x11vocabularySegment\x12!\n" +
+	"\x12dictionary_segment\x18\a \x01(\x06R\x11dictionarySegment\x12!\n" +
 	"\flayout_epoch\x18\b \x01(\rR\vlayoutEpoch\"c\n" +
 	"\n" +
 	"ShardBatch\x120\n" +
@@ -479,7 +479,7 @@ const file_quorate_v1_rationale_proto_rawDesc = "" +
 	"\x14ShardAcknowledgement\x12\x1d\n" +
 	"\x06stored\x18\x01 \x03(\bB\x05\x90\xb5\x18\x80\x02R\x06stored\x12-\n" +
 	"\x12store_milliseconds\x18\x02 \x01(\rR\x11storeMilliseconds\x12)\n" +
-	"\x10lacks_vocabulary\x18\x03 \x01(\bR\x0flacksVocabulary\"_\n" +
+	"\x10lacks_dictionary\x18\x03 \x01(\bR\x0flacksDictionary\"_\n" +
 	"\fShardSummary\x12\x16\n" +
 	"\x06author\x18\x01 \x01(\rR\x06author\x12\x18\n" +
 	"\asegment\x18\x02 \x01(\x06R\asegment\x12\x1d\n" +

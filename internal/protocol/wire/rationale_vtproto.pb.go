@@ -50,7 +50,7 @@ func (this *Shard) EqualVT(that *Shard) bool {
 	if this.DataShardCount != that.DataShardCount {
 		return false
 	}
-	if this.VocabularySegment != that.VocabularySegment {
+	if this.DictionarySegment != that.DictionarySegment {
 		return false
 	}
 	if this.LayoutEpoch != that.LayoutEpoch {
@@ -120,7 +120,7 @@ func (this *ShardAcknowledgement) EqualVT(that *ShardAcknowledgement) bool {
 	if this.StoreMilliseconds != that.StoreMilliseconds {
 		return false
 	}
-	if this.LacksVocabulary != that.LacksVocabulary {
+	if this.LacksDictionary != that.LacksDictionary {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -284,9 +284,9 @@ func (m *Shard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x40
 	}
-	if m.VocabularySegment != 0 {
+	if m.DictionarySegment != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.VocabularySegment))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DictionarySegment))
 		i--
 		dAtA[i] = 0x39
 	}
@@ -413,9 +413,9 @@ func (m *ShardAcknowledgement) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.LacksVocabulary {
+	if m.LacksDictionary {
 		i--
-		if m.LacksVocabulary {
+		if m.LacksDictionary {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -664,7 +664,7 @@ func (m *Shard) SizeVT() (n int) {
 	if m.DataShardCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DataShardCount))
 	}
-	if m.VocabularySegment != 0 {
+	if m.DictionarySegment != 0 {
 		n += 9
 	}
 	if m.LayoutEpoch != 0 {
@@ -705,7 +705,7 @@ func (m *ShardAcknowledgement) SizeVT() (n int) {
 	if m.StoreMilliseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StoreMilliseconds))
 	}
-	if m.LacksVocabulary {
+	if m.LacksDictionary {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -963,13 +963,13 @@ func (m *Shard) UnmarshalVT(dAtA []byte) error {
 			}
 		case 7:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field VocabularySegment", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field DictionarySegment", wireType)
 			}
-			m.VocabularySegment = 0
+			m.DictionarySegment = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.VocabularySegment = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.DictionarySegment = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 8:
 			if wireType != 0 {
@@ -1227,7 +1227,7 @@ func (m *ShardAcknowledgement) UnmarshalVT(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LacksVocabulary", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksDictionary", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -1244,7 +1244,7 @@ func (m *ShardAcknowledgement) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.LacksVocabulary = bool(v != 0)
+			m.LacksDictionary = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1846,13 +1846,13 @@ func (m *Shard) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 7:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field VocabularySegment", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field DictionarySegment", wireType)
 			}
-			m.VocabularySegment = 0
+			m.DictionarySegment = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.VocabularySegment = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.DictionarySegment = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 8:
 			if wireType != 0 {
@@ -2110,7 +2110,7 @@ func (m *ShardAcknowledgement) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LacksVocabulary", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksDictionary", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -2127,7 +2127,7 @@ func (m *ShardAcknowledgement) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.LacksVocabulary = bool(v != 0)
+			m.LacksDictionary = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -44,7 +44,7 @@ type ReplicaState struct {
 	// Absent under rules version 2.
 	Timeliness *Timeliness `protobuf:"bytes,17,opt,name=timeliness,proto3" json:"timeliness,omitempty"`
 	// Absent until the replica's first report with an admission_limit.
-	Room *ReplicaRoom `protobuf:"bytes,20,opt,name=room,proto3" json:"room,omitempty"`
+	AvailableCapacity *ReplicaCapacity `protobuf:"bytes,20,opt,name=available_capacity,json=availableCapacity,proto3" json:"available_capacity,omitempty"`
 	// The replica's contests that a person has resolved, and those of them that the person has upheld.
 	ResolvedContestCount uint64 `protobuf:"varint,30,opt,name=resolved_contest_count,json=resolvedContestCount,proto3" json:"resolved_contest_count,omitempty"`
 	UpheldContestCount   uint64 `protobuf:"varint,31,opt,name=upheld_contest_count,json=upheldContestCount,proto3" json:"upheld_contest_count,omitempty"`
@@ -173,9 +173,9 @@ func (x *ReplicaState) GetTimeliness() *Timeliness {
 	return nil
 }
 
-func (x *ReplicaState) GetRoom() *ReplicaRoom {
+func (x *ReplicaState) GetAvailableCapacity() *ReplicaCapacity {
 	if x != nil {
-		return x.Room
+		return x.AvailableCapacity
 	}
 	return nil
 }
@@ -293,8 +293,8 @@ func (x *Timeliness) GetClearedByRestart() bool {
 	return false
 }
 
-// ReplicaRoom is the part of a replica's reports that moves the waiting line.
-type ReplicaRoom struct {
+// ReplicaCapacity is the part of a replica's reports that moves the waiting line.
+type ReplicaCapacity struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	AdmissionLimit uint64                 `protobuf:"varint,1,opt,name=admission_limit,json=admissionLimit,proto3" json:"admission_limit,omitempty"`
 	WaitWatermark  uint64                 `protobuf:"varint,2,opt,name=wait_watermark,json=waitWatermark,proto3" json:"wait_watermark,omitempty"`
@@ -305,20 +305,20 @@ type ReplicaRoom struct {
 	sizeCache          protoimpl.SizeCache
 }
 
-func (x *ReplicaRoom) Reset() {
-	*x = ReplicaRoom{}
+func (x *ReplicaCapacity) Reset() {
+	*x = ReplicaCapacity{}
 	mi := &file_quorate_v1_tally_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ReplicaRoom) String() string {
+func (x *ReplicaCapacity) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ReplicaRoom) ProtoMessage() {}
+func (*ReplicaCapacity) ProtoMessage() {}
 
-func (x *ReplicaRoom) ProtoReflect() protoreflect.Message {
+func (x *ReplicaCapacity) ProtoReflect() protoreflect.Message {
 	mi := &file_quorate_v1_tally_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -330,64 +330,64 @@ func (x *ReplicaRoom) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ReplicaRoom.ProtoReflect.Descriptor instead.
-func (*ReplicaRoom) Descriptor() ([]byte, []int) {
+// Deprecated: Use ReplicaCapacity.ProtoReflect.Descriptor instead.
+func (*ReplicaCapacity) Descriptor() ([]byte, []int) {
 	return file_quorate_v1_tally_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *ReplicaRoom) GetAdmissionLimit() uint64 {
+func (x *ReplicaCapacity) GetAdmissionLimit() uint64 {
 	if x != nil {
 		return x.AdmissionLimit
 	}
 	return 0
 }
 
-func (x *ReplicaRoom) GetWaitWatermark() uint64 {
+func (x *ReplicaCapacity) GetWaitWatermark() uint64 {
 	if x != nil {
 		return x.WaitWatermark
 	}
 	return 0
 }
 
-func (x *ReplicaRoom) GetUnsupportedCount() uint32 {
+func (x *ReplicaCapacity) GetUnsupportedCount() uint32 {
 	if x != nil {
 		return x.UnsupportedCount
 	}
 	return 0
 }
 
-func (x *ReplicaRoom) GetBulkAdmissionLimit() uint64 {
+func (x *ReplicaCapacity) GetBulkAdmissionLimit() uint64 {
 	if x != nil {
 		return x.BulkAdmissionLimit
 	}
 	return 0
 }
 
-// LineEntry identifies a waiting claim.
-type LineEntry struct {
+// AdmissionQueueEntry identifies a waiting claim.
+type AdmissionQueueEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The number of claims that joined the line before it.
-	LineIndex     uint64 `protobuf:"varint,1,opt,name=line_index,json=lineIndex,proto3" json:"line_index,omitempty"`
+	QueueIndex    uint64 `protobuf:"varint,1,opt,name=queue_index,json=queueIndex,proto3" json:"queue_index,omitempty"`
 	Session       uint64 `protobuf:"fixed64,2,opt,name=session,proto3" json:"session,omitempty"`
 	BatchNumber   uint64 `protobuf:"varint,3,opt,name=batch_number,json=batchNumber,proto3" json:"batch_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *LineEntry) Reset() {
-	*x = LineEntry{}
+func (x *AdmissionQueueEntry) Reset() {
+	*x = AdmissionQueueEntry{}
 	mi := &file_quorate_v1_tally_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *LineEntry) String() string {
+func (x *AdmissionQueueEntry) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*LineEntry) ProtoMessage() {}
+func (*AdmissionQueueEntry) ProtoMessage() {}
 
-func (x *LineEntry) ProtoReflect() protoreflect.Message {
+func (x *AdmissionQueueEntry) ProtoReflect() protoreflect.Message {
 	mi := &file_quorate_v1_tally_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -399,26 +399,26 @@ func (x *LineEntry) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use LineEntry.ProtoReflect.Descriptor instead.
-func (*LineEntry) Descriptor() ([]byte, []int) {
+// Deprecated: Use AdmissionQueueEntry.ProtoReflect.Descriptor instead.
+func (*AdmissionQueueEntry) Descriptor() ([]byte, []int) {
 	return file_quorate_v1_tally_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *LineEntry) GetLineIndex() uint64 {
+func (x *AdmissionQueueEntry) GetQueueIndex() uint64 {
 	if x != nil {
-		return x.LineIndex
+		return x.QueueIndex
 	}
 	return 0
 }
 
-func (x *LineEntry) GetSession() uint64 {
+func (x *AdmissionQueueEntry) GetSession() uint64 {
 	if x != nil {
 		return x.Session
 	}
 	return 0
 }
 
-func (x *LineEntry) GetBatchNumber() uint64 {
+func (x *AdmissionQueueEntry) GetBatchNumber() uint64 {
 	if x != nil {
 		return x.BatchNumber
 	}
@@ -464,7 +464,7 @@ type Tally struct {
 	// Its record is an open commit, so further votes are late ballots.
 	IsOpenCommit bool `protobuf:"varint,32,opt,name=is_open_commit,json=isOpenCommit,proto3" json:"is_open_commit,omitempty"`
 	// Present while the claim is in the waiting line. It then has no admission index and no votes.
-	LineEntry *LineEntry `protobuf:"bytes,40,opt,name=line_entry,json=lineEntry,proto3" json:"line_entry,omitempty"`
+	AdmissionQueueEntry *AdmissionQueueEntry `protobuf:"bytes,40,opt,name=admission_queue_entry,json=admissionQueueEntry,proto3" json:"admission_queue_entry,omitempty"`
 	// The claim uses only the capacity that live claims leave.
 	IsBulk bool `protobuf:"varint,41,opt,name=is_bulk,json=isBulk,proto3" json:"is_bulk,omitempty"`
 	// Present from rules version 5, until there is a record.
@@ -650,9 +650,9 @@ func (x *Tally) GetIsOpenCommit() bool {
 	return false
 }
 
-func (x *Tally) GetLineEntry() *LineEntry {
+func (x *Tally) GetAdmissionQueueEntry() *AdmissionQueueEntry {
 	if x != nil {
-		return x.LineEntry
+		return x.AdmissionQueueEntry
 	}
 	return nil
 }
@@ -675,8 +675,8 @@ func (x *Tally) GetTiming() *TallyTiming {
 type TallyTiming struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// When the claim joined the waiting line; 0 if it did not.
-	LineTimeMs      int64 `protobuf:"varint,1,opt,name=line_time_ms,json=lineTimeMs,proto3" json:"line_time_ms,omitempty"`
-	AdmissionTimeMs int64 `protobuf:"varint,2,opt,name=admission_time_ms,json=admissionTimeMs,proto3" json:"admission_time_ms,omitempty"`
+	AdmissionQueueTimeMs int64 `protobuf:"varint,1,opt,name=admission_queue_time_ms,json=admissionQueueTimeMs,proto3" json:"admission_queue_time_ms,omitempty"`
+	AdmissionTimeMs      int64 `protobuf:"varint,2,opt,name=admission_time_ms,json=admissionTimeMs,proto3" json:"admission_time_ms,omitempty"`
 	// For each replica of stamped_mask, the time from the admission to its first ballot.
 	BallotMs    []int64 `protobuf:"varint,3,rep,packed,name=ballot_ms,json=ballotMs,proto3" json:"ballot_ms,omitempty"`
 	StampedMask uint64  `protobuf:"varint,4,opt,name=stamped_mask,json=stampedMask,proto3" json:"stamped_mask,omitempty"`
@@ -716,9 +716,9 @@ func (*TallyTiming) Descriptor() ([]byte, []int) {
 	return file_quorate_v1_tally_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *TallyTiming) GetLineTimeMs() int64 {
+func (x *TallyTiming) GetAdmissionQueueTimeMs() int64 {
 	if x != nil {
-		return x.LineTimeMs
+		return x.AdmissionQueueTimeMs
 	}
 	return 0
 }
@@ -1077,7 +1077,7 @@ type DecisionInput struct {
 	AbstainingMask uint64                 `protobuf:"varint,3,opt,name=abstaining_mask,json=abstainingMask,proto3" json:"abstaining_mask,omitempty"`
 	ExcludedMask   uint64                 `protobuf:"varint,4,opt,name=excluded_mask,json=excludedMask,proto3" json:"excluded_mask,omitempty"`
 	Expired        bool                   `protobuf:"varint,5,opt,name=expired,proto3" json:"expired,omitempty"`
-	Caution        uint64                 `protobuf:"varint,6,opt,name=caution,proto3" json:"caution,omitempty"`
+	SupportMargin  uint64                 `protobuf:"varint,6,opt,name=support_margin,json=supportMargin,proto3" json:"support_margin,omitempty"`
 	SecondCastMask uint64                 `protobuf:"varint,7,opt,name=second_cast_mask,json=secondCastMask,proto3" json:"second_cast_mask,omitempty"`
 	// Absent if no pair is correlated.
 	CorrelatedPairs *CorrelatedPairs `protobuf:"bytes,8,opt,name=correlated_pairs,json=correlatedPairs,proto3" json:"correlated_pairs,omitempty"`
@@ -1155,9 +1155,9 @@ func (x *DecisionInput) GetExpired() bool {
 	return false
 }
 
-func (x *DecisionInput) GetCaution() uint64 {
+func (x *DecisionInput) GetSupportMargin() uint64 {
 	if x != nil {
-		return x.Caution
+		return x.SupportMargin
 	}
 	return 0
 }
@@ -1332,7 +1332,7 @@ var File_quorate_v1_tally_proto protoreflect.FileDescriptor
 const file_quorate_v1_tally_proto_rawDesc = "" +
 	"\n" +
 	"\x16quorate/v1/tally.proto\x12\n" +
-	"quorate.v1\x1a\x15quorate/v1/vote.proto\"\xe9\x05\n" +
+	"quorate.v1\x1a\x15quorate/v1/vote.proto\"\x88\x06\n" +
 	"\fReplicaState\x12!\n" +
 	"\fverifier_key\x18\x01 \x01(\tR\vverifierKey\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1c\n" +
@@ -1349,8 +1349,8 @@ const file_quorate_v1_tally_proto_rawDesc = "" +
 	"\x1cwasted_document_microseconds\x18\x10 \x01(\x04R\x1awastedDocumentMicroseconds\x126\n" +
 	"\n" +
 	"timeliness\x18\x11 \x01(\v2\x16.quorate.v1.TimelinessR\n" +
-	"timeliness\x12+\n" +
-	"\x04room\x18\x14 \x01(\v2\x17.quorate.v1.ReplicaRoomR\x04room\x124\n" +
+	"timeliness\x12J\n" +
+	"\x12available_capacity\x18\x14 \x01(\v2\x1b.quorate.v1.ReplicaCapacityR\x11availableCapacity\x124\n" +
 	"\x16resolved_contest_count\x18\x1e \x01(\x04R\x14resolvedContestCount\x120\n" +
 	"\x14upheld_contest_count\x18\x1f \x01(\x04R\x12upheldContestCountJ\x04\b\x04\x10\aJ\x04\b\v\x10\f\"\x97\x02\n" +
 	"\n" +
@@ -1363,17 +1363,17 @@ const file_quorate_v1_tally_proto_rawDesc = "" +
 	"\n" +
 	"miss_count\x18\x05 \x01(\x04R\tmissCount\x12*\n" +
 	"\x11has_timely_ballot\x18\x06 \x01(\bR\x0fhasTimelyBallot\x12,\n" +
-	"\x12cleared_by_restart\x18\a \x01(\bR\x10clearedByRestart\"\xbc\x01\n" +
-	"\vReplicaRoom\x12'\n" +
+	"\x12cleared_by_restart\x18\a \x01(\bR\x10clearedByRestart\"\xc0\x01\n" +
+	"\x0fReplicaCapacity\x12'\n" +
 	"\x0fadmission_limit\x18\x01 \x01(\x04R\x0eadmissionLimit\x12%\n" +
 	"\x0ewait_watermark\x18\x02 \x01(\x04R\rwaitWatermark\x12+\n" +
 	"\x11unsupported_count\x18\x03 \x01(\rR\x10unsupportedCount\x120\n" +
-	"\x14bulk_admission_limit\x18\x04 \x01(\x04R\x12bulkAdmissionLimit\"g\n" +
-	"\tLineEntry\x12\x1d\n" +
-	"\n" +
-	"line_index\x18\x01 \x01(\x04R\tlineIndex\x12\x18\n" +
+	"\x14bulk_admission_limit\x18\x04 \x01(\x04R\x12bulkAdmissionLimit\"s\n" +
+	"\x13AdmissionQueueEntry\x12\x1f\n" +
+	"\vqueue_index\x18\x01 \x01(\x04R\n" +
+	"queueIndex\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12!\n" +
-	"\fbatch_number\x18\x03 \x01(\x04R\vbatchNumber\"\xf3\a\n" +
+	"\fbatch_number\x18\x03 \x01(\x04R\vbatchNumber\"\x92\b\n" +
 	"\x05Tally\x12'\n" +
 	"\x0fadmission_index\x18\x01 \x01(\x04R\x0eadmissionIndex\x12?\n" +
 	"\x0eclaim_location\x18\x02 \x01(\v2\x18.quorate.v1.ItemLocationR\rclaimLocation\x12)\n" +
@@ -1401,15 +1401,13 @@ const file_quorate_v1_tally_proto_rawDesc = "" +
 	"\x0ffollows_dissent\x18\x1e \x01(\bR\x0efollowsDissent\x12\x1d\n" +
 	"\n" +
 	"is_overdue\x18\x1f \x01(\bR\tisOverdue\x12$\n" +
-	"\x0eis_open_commit\x18  \x01(\bR\fisOpenCommit\x124\n" +
-	"\n" +
-	"line_entry\x18( \x01(\v2\x15.quorate.v1.LineEntryR\tlineEntry\x12\x17\n" +
+	"\x0eis_open_commit\x18  \x01(\bR\fisOpenCommit\x12S\n" +
+	"\x15admission_queue_entry\x18( \x01(\v2\x1f.quorate.v1.AdmissionQueueEntryR\x13admissionQueueEntry\x12\x17\n" +
 	"\ais_bulk\x18) \x01(\bR\x06isBulk\x12/\n" +
 	"\x06timing\x187 \x01(\v2\x17.quorate.v1.TallyTimingR\x06timingB\x0f\n" +
-	"\r_record_index\"\xb5\x01\n" +
-	"\vTallyTiming\x12 \n" +
-	"\fline_time_ms\x18\x01 \x01(\x03R\n" +
-	"lineTimeMs\x12*\n" +
+	"\r_record_index\"\xca\x01\n" +
+	"\vTallyTiming\x125\n" +
+	"\x17admission_queue_time_ms\x18\x01 \x01(\x03R\x14admissionQueueTimeMs\x12*\n" +
 	"\x11admission_time_ms\x18\x02 \x01(\x03R\x0fadmissionTimeMs\x12\x1b\n" +
 	"\tballot_ms\x18\x03 \x03(\x03R\bballotMs\x12!\n" +
 	"\fstamped_mask\x18\x04 \x01(\x04R\vstampedMask\x12\x18\n" +
@@ -1450,14 +1448,14 @@ const file_quorate_v1_tally_proto_rawDesc = "" +
 	"\x11abstention_reason\x18\v \x01(\tR\x10abstentionReason\x12\x1f\n" +
 	"\vfailed_rule\x18\f \x01(\tR\n" +
 	"failedRule\x12*\n" +
-	"\x11failed_rule_error\x18\r \x01(\tR\x0ffailedRuleError\"\xbf\x03\n" +
+	"\x11failed_rule_error\x18\r \x01(\tR\x0ffailedRuleError\"\xcc\x03\n" +
 	"\rDecisionInput\x12\x1b\n" +
 	"\tcast_mask\x18\x01 \x01(\x04R\bcastMask\x12!\n" +
 	"\fawaited_mask\x18\x02 \x01(\x04R\vawaitedMask\x12'\n" +
 	"\x0fabstaining_mask\x18\x03 \x01(\x04R\x0eabstainingMask\x12#\n" +
 	"\rexcluded_mask\x18\x04 \x01(\x04R\fexcludedMask\x12\x18\n" +
-	"\aexpired\x18\x05 \x01(\bR\aexpired\x12\x18\n" +
-	"\acaution\x18\x06 \x01(\x04R\acaution\x12(\n" +
+	"\aexpired\x18\x05 \x01(\bR\aexpired\x12%\n" +
+	"\x0esupport_margin\x18\x06 \x01(\x04R\rsupportMargin\x12(\n" +
 	"\x10second_cast_mask\x18\a \x01(\x04R\x0esecondCastMask\x12F\n" +
 	"\x10correlated_pairs\x18\b \x01(\v2\x1b.quorate.v1.CorrelatedPairsR\x0fcorrelatedPairs\x12\x1f\n" +
 	"\vwaived_mask\x18\t \x01(\x04R\n" +
@@ -1491,30 +1489,30 @@ func file_quorate_v1_tally_proto_rawDescGZIP() []byte {
 
 var file_quorate_v1_tally_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_quorate_v1_tally_proto_goTypes = []any{
-	(*ReplicaState)(nil),    // 0: quorate.v1.ReplicaState
-	(*Timeliness)(nil),      // 1: quorate.v1.Timeliness
-	(*ReplicaRoom)(nil),     // 2: quorate.v1.ReplicaRoom
-	(*LineEntry)(nil),       // 3: quorate.v1.LineEntry
-	(*Tally)(nil),           // 4: quorate.v1.Tally
-	(*TallyTiming)(nil),     // 5: quorate.v1.TallyTiming
-	(*ItemLocation)(nil),    // 6: quorate.v1.ItemLocation
-	(*ClaimFacts)(nil),      // 7: quorate.v1.ClaimFacts
-	(*TallyVote)(nil),       // 8: quorate.v1.TallyVote
-	(*DecisionInput)(nil),   // 9: quorate.v1.DecisionInput
-	(*CorrelatedPairs)(nil), // 10: quorate.v1.CorrelatedPairs
-	(*PendingDecision)(nil), // 11: quorate.v1.PendingDecision
-	(*Report)(nil),          // 12: quorate.v1.Report
+	(*ReplicaState)(nil),        // 0: quorate.v1.ReplicaState
+	(*Timeliness)(nil),          // 1: quorate.v1.Timeliness
+	(*ReplicaCapacity)(nil),     // 2: quorate.v1.ReplicaCapacity
+	(*AdmissionQueueEntry)(nil), // 3: quorate.v1.AdmissionQueueEntry
+	(*Tally)(nil),               // 4: quorate.v1.Tally
+	(*TallyTiming)(nil),         // 5: quorate.v1.TallyTiming
+	(*ItemLocation)(nil),        // 6: quorate.v1.ItemLocation
+	(*ClaimFacts)(nil),          // 7: quorate.v1.ClaimFacts
+	(*TallyVote)(nil),           // 8: quorate.v1.TallyVote
+	(*DecisionInput)(nil),       // 9: quorate.v1.DecisionInput
+	(*CorrelatedPairs)(nil),     // 10: quorate.v1.CorrelatedPairs
+	(*PendingDecision)(nil),     // 11: quorate.v1.PendingDecision
+	(*Report)(nil),              // 12: quorate.v1.Report
 }
 var file_quorate_v1_tally_proto_depIdxs = []int32{
 	12, // 0: quorate.v1.ReplicaState.report:type_name -> quorate.v1.Report
 	1,  // 1: quorate.v1.ReplicaState.timeliness:type_name -> quorate.v1.Timeliness
-	2,  // 2: quorate.v1.ReplicaState.room:type_name -> quorate.v1.ReplicaRoom
+	2,  // 2: quorate.v1.ReplicaState.available_capacity:type_name -> quorate.v1.ReplicaCapacity
 	6,  // 3: quorate.v1.Tally.claim_location:type_name -> quorate.v1.ItemLocation
 	7,  // 4: quorate.v1.Tally.facts:type_name -> quorate.v1.ClaimFacts
 	8,  // 5: quorate.v1.Tally.votes:type_name -> quorate.v1.TallyVote
 	9,  // 6: quorate.v1.Tally.input:type_name -> quorate.v1.DecisionInput
 	11, // 7: quorate.v1.Tally.pending:type_name -> quorate.v1.PendingDecision
-	3,  // 8: quorate.v1.Tally.line_entry:type_name -> quorate.v1.LineEntry
+	3,  // 8: quorate.v1.Tally.admission_queue_entry:type_name -> quorate.v1.AdmissionQueueEntry
 	5,  // 9: quorate.v1.Tally.timing:type_name -> quorate.v1.TallyTiming
 	10, // 10: quorate.v1.DecisionInput.correlated_pairs:type_name -> quorate.v1.CorrelatedPairs
 	11, // [11:11] is the sub-list for method output_type

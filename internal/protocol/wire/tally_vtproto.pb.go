@@ -72,7 +72,7 @@ func (this *ReplicaState) EqualVT(that *ReplicaState) bool {
 	if !this.Timeliness.EqualVT(that.Timeliness) {
 		return false
 	}
-	if !this.Room.EqualVT(that.Room) {
+	if !this.AvailableCapacity.EqualVT(that.AvailableCapacity) {
 		return false
 	}
 	if this.ResolvedContestCount != that.ResolvedContestCount {
@@ -128,7 +128,7 @@ func (this *Timeliness) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *ReplicaRoom) EqualVT(that *ReplicaRoom) bool {
+func (this *ReplicaCapacity) EqualVT(that *ReplicaCapacity) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -149,20 +149,20 @@ func (this *ReplicaRoom) EqualVT(that *ReplicaRoom) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *ReplicaRoom) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*ReplicaRoom)
+func (this *ReplicaCapacity) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*ReplicaCapacity)
 	if !ok {
 		return false
 	}
 	return this.EqualVT(that)
 }
-func (this *LineEntry) EqualVT(that *LineEntry) bool {
+func (this *AdmissionQueueEntry) EqualVT(that *AdmissionQueueEntry) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
 		return false
 	}
-	if this.LineIndex != that.LineIndex {
+	if this.QueueIndex != that.QueueIndex {
 		return false
 	}
 	if this.Session != that.Session {
@@ -174,8 +174,8 @@ func (this *LineEntry) EqualVT(that *LineEntry) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *LineEntry) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*LineEntry)
+func (this *AdmissionQueueEntry) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*AdmissionQueueEntry)
 	if !ok {
 		return false
 	}
@@ -264,7 +264,7 @@ func (this *Tally) EqualVT(that *Tally) bool {
 	if this.IsOpenCommit != that.IsOpenCommit {
 		return false
 	}
-	if !this.LineEntry.EqualVT(that.LineEntry) {
+	if !this.AdmissionQueueEntry.EqualVT(that.AdmissionQueueEntry) {
 		return false
 	}
 	if this.IsBulk != that.IsBulk {
@@ -289,7 +289,7 @@ func (this *TallyTiming) EqualVT(that *TallyTiming) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if this.LineTimeMs != that.LineTimeMs {
+	if this.AdmissionQueueTimeMs != that.AdmissionQueueTimeMs {
 		return false
 	}
 	if this.AdmissionTimeMs != that.AdmissionTimeMs {
@@ -473,7 +473,7 @@ func (this *DecisionInput) EqualVT(that *DecisionInput) bool {
 	if this.Expired != that.Expired {
 		return false
 	}
-	if this.Caution != that.Caution {
+	if this.SupportMargin != that.SupportMargin {
 		return false
 	}
 	if this.SecondCastMask != that.SecondCastMask {
@@ -616,8 +616,8 @@ func (m *ReplicaState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
-	if m.Room != nil {
-		size, err := m.Room.MarshalToSizedBufferVT(dAtA[:i])
+	if m.AvailableCapacity != nil {
+		size, err := m.AvailableCapacity.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -818,7 +818,7 @@ func (m *Timeliness) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *ReplicaRoom) MarshalVT() (dAtA []byte, err error) {
+func (m *ReplicaCapacity) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -831,12 +831,12 @@ func (m *ReplicaRoom) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *ReplicaRoom) MarshalToVT(dAtA []byte) (int, error) {
+func (m *ReplicaCapacity) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *ReplicaRoom) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *ReplicaCapacity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -871,7 +871,7 @@ func (m *ReplicaRoom) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *LineEntry) MarshalVT() (dAtA []byte, err error) {
+func (m *AdmissionQueueEntry) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -884,12 +884,12 @@ func (m *LineEntry) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *LineEntry) MarshalToVT(dAtA []byte) (int, error) {
+func (m *AdmissionQueueEntry) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *LineEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *AdmissionQueueEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -912,8 +912,8 @@ func (m *LineEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x11
 	}
-	if m.LineIndex != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LineIndex))
+	if m.QueueIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueueIndex))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -974,8 +974,8 @@ func (m *Tally) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc8
 	}
-	if m.LineEntry != nil {
-		size, err := m.LineEntry.MarshalToSizedBufferVT(dAtA[:i])
+	if m.AdmissionQueueEntry != nil {
+		size, err := m.AdmissionQueueEntry.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1226,8 +1226,8 @@ func (m *TallyTiming) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x10
 	}
-	if m.LineTimeMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LineTimeMs))
+	if m.AdmissionQueueTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AdmissionQueueTimeMs))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -1559,8 +1559,8 @@ func (m *DecisionInput) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x38
 	}
-	if m.Caution != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Caution))
+	if m.SupportMargin != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SupportMargin))
 		i--
 		dAtA[i] = 0x30
 	}
@@ -1789,8 +1789,8 @@ func (m *ReplicaState) SizeVT() (n int) {
 		l = m.Timeliness.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Room != nil {
-		l = m.Room.SizeVT()
+	if m.AvailableCapacity != nil {
+		l = m.AvailableCapacity.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.ResolvedContestCount != 0 {
@@ -1834,7 +1834,7 @@ func (m *Timeliness) SizeVT() (n int) {
 	return n
 }
 
-func (m *ReplicaRoom) SizeVT() (n int) {
+func (m *ReplicaCapacity) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1856,14 +1856,14 @@ func (m *ReplicaRoom) SizeVT() (n int) {
 	return n
 }
 
-func (m *LineEntry) SizeVT() (n int) {
+func (m *AdmissionQueueEntry) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.LineIndex != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.LineIndex))
+	if m.QueueIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.QueueIndex))
 	}
 	if m.Session != 0 {
 		n += 9
@@ -1956,8 +1956,8 @@ func (m *Tally) SizeVT() (n int) {
 	if m.IsOpenCommit {
 		n += 3
 	}
-	if m.LineEntry != nil {
-		l = m.LineEntry.SizeVT()
+	if m.AdmissionQueueEntry != nil {
+		l = m.AdmissionQueueEntry.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsBulk {
@@ -1977,8 +1977,8 @@ func (m *TallyTiming) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.LineTimeMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.LineTimeMs))
+	if m.AdmissionQueueTimeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AdmissionQueueTimeMs))
 	}
 	if m.AdmissionTimeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AdmissionTimeMs))
@@ -2145,8 +2145,8 @@ func (m *DecisionInput) SizeVT() (n int) {
 	if m.Expired {
 		n += 2
 	}
-	if m.Caution != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Caution))
+	if m.SupportMargin != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SupportMargin))
 	}
 	if m.SecondCastMask != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SecondCastMask))
@@ -2609,7 +2609,7 @@ func (m *ReplicaState) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 20:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Room", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AvailableCapacity", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -2636,10 +2636,10 @@ func (m *ReplicaState) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Room == nil {
-				m.Room = &ReplicaRoom{}
+			if m.AvailableCapacity == nil {
+				m.AvailableCapacity = &ReplicaCapacity{}
 			}
-			if err := m.Room.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.AvailableCapacity.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -2890,7 +2890,7 @@ func (m *Timeliness) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *ReplicaRoom) UnmarshalVT(dAtA []byte) error {
+func (m *ReplicaCapacity) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -2913,10 +2913,10 @@ func (m *ReplicaRoom) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: ReplicaRoom: wiretype end group for non-group")
+			return fmt.Errorf("proto: ReplicaCapacity: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ReplicaRoom: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ReplicaCapacity: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3017,7 +3017,7 @@ func (m *ReplicaRoom) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *LineEntry) UnmarshalVT(dAtA []byte) error {
+func (m *AdmissionQueueEntry) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3040,17 +3040,17 @@ func (m *LineEntry) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: LineEntry: wiretype end group for non-group")
+			return fmt.Errorf("proto: AdmissionQueueEntry: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: LineEntry: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: AdmissionQueueEntry: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LineIndex", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueIndex", wireType)
 			}
-			m.LineIndex = 0
+			m.QueueIndex = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3060,7 +3060,7 @@ func (m *LineEntry) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.LineIndex |= uint64(b&0x7F) << shift
+				m.QueueIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3706,7 +3706,7 @@ func (m *Tally) UnmarshalVT(dAtA []byte) error {
 			m.IsOpenCommit = bool(v != 0)
 		case 40:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LineEntry", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AdmissionQueueEntry", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3733,10 +3733,10 @@ func (m *Tally) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.LineEntry == nil {
-				m.LineEntry = &LineEntry{}
+			if m.AdmissionQueueEntry == nil {
+				m.AdmissionQueueEntry = &AdmissionQueueEntry{}
 			}
-			if err := m.LineEntry.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.AdmissionQueueEntry.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -3849,9 +3849,9 @@ func (m *TallyTiming) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LineTimeMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AdmissionQueueTimeMs", wireType)
 			}
-			m.LineTimeMs = 0
+			m.AdmissionQueueTimeMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3861,7 +3861,7 @@ func (m *TallyTiming) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.LineTimeMs |= int64(b&0x7F) << shift
+				m.AdmissionQueueTimeMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4973,9 +4973,9 @@ func (m *DecisionInput) UnmarshalVT(dAtA []byte) error {
 			m.Expired = bool(v != 0)
 		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Caution", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SupportMargin", wireType)
 			}
-			m.Caution = 0
+			m.SupportMargin = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4985,7 +4985,7 @@ func (m *DecisionInput) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Caution |= uint64(b&0x7F) << shift
+				m.SupportMargin |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5907,7 +5907,7 @@ func (m *ReplicaState) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 20:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Room", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AvailableCapacity", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -5934,10 +5934,10 @@ func (m *ReplicaState) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Room == nil {
-				m.Room = &ReplicaRoom{}
+			if m.AvailableCapacity == nil {
+				m.AvailableCapacity = &ReplicaCapacity{}
 			}
-			if err := m.Room.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.AvailableCapacity.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -6188,7 +6188,7 @@ func (m *Timeliness) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *ReplicaRoom) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *ReplicaCapacity) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -6211,10 +6211,10 @@ func (m *ReplicaRoom) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: ReplicaRoom: wiretype end group for non-group")
+			return fmt.Errorf("proto: ReplicaCapacity: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ReplicaRoom: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ReplicaCapacity: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -6315,7 +6315,7 @@ func (m *ReplicaRoom) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *LineEntry) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *AdmissionQueueEntry) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -6338,17 +6338,17 @@ func (m *LineEntry) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: LineEntry: wiretype end group for non-group")
+			return fmt.Errorf("proto: AdmissionQueueEntry: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: LineEntry: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: AdmissionQueueEntry: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LineIndex", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueIndex", wireType)
 			}
-			m.LineIndex = 0
+			m.QueueIndex = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6358,7 +6358,7 @@ func (m *LineEntry) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.LineIndex |= uint64(b&0x7F) << shift
+				m.QueueIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6996,7 +6996,7 @@ func (m *Tally) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.IsOpenCommit = bool(v != 0)
 		case 40:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LineEntry", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AdmissionQueueEntry", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -7023,10 +7023,10 @@ func (m *Tally) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.LineEntry == nil {
-				m.LineEntry = &LineEntry{}
+			if m.AdmissionQueueEntry == nil {
+				m.AdmissionQueueEntry = &AdmissionQueueEntry{}
 			}
-			if err := m.LineEntry.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.AdmissionQueueEntry.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -7139,9 +7139,9 @@ func (m *TallyTiming) UnmarshalVTUnsafe(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LineTimeMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AdmissionQueueTimeMs", wireType)
 			}
-			m.LineTimeMs = 0
+			m.AdmissionQueueTimeMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7151,7 +7151,7 @@ func (m *TallyTiming) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.LineTimeMs |= int64(b&0x7F) << shift
+				m.AdmissionQueueTimeMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8305,9 +8305,9 @@ func (m *DecisionInput) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.Expired = bool(v != 0)
 		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Caution", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SupportMargin", wireType)
 			}
-			m.Caution = 0
+			m.SupportMargin = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -8317,7 +8317,7 @@ func (m *DecisionInput) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Caution |= uint64(b&0x7F) << shift
+				m.SupportMargin |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -18,9 +18,9 @@ import (
 // burstWaitLimit leaves 2 s of the promised 30 s.
 const burstWaitLimit = unansweredWaitLimit - 2*time.Second
 
-// submitBurstThroughLine submits 2,000 claims that arrive at once, and removes those that the waiting line returns.
+// submitBurstThroughAdmissionQueue submits 2,000 claims that arrive at once, and removes those that the waiting line returns.
 // The hosts have room for admissionsPerSecond, so that every wait in the line up to its timeout occurs.
-func (r *timedRun) submitBurstThroughLine(getReplies func(index int) ballotReplies) {
+func (r *timedRun) submitBurstThroughAdmissionQueue(getReplies func(index int) ballotReplies) {
 	const admissionsPerSecond, sendQueueTimeout = 150, 2 * time.Second
 	arrivalTime, firstIndex := r.now, len(r.claims)
 	r.getAdmissionLimit = func() int { return firstIndex + int((r.now-arrivalTime)*admissionsPerSecond/time.Second) }
@@ -35,11 +35,11 @@ func (r *timedRun) submitBurstThroughLine(getReplies func(index int) ballotRepli
 		}
 	}
 	r.runFor(r.parameters.expiry)
-	isReturned := map[*submission]bool{}
+	isRejected := map[*submission]bool{}
 	for _, b := range r.client.batches {
-		isReturned[b.submission] = b.returnCommitIndex != 0
+		isRejected[b.submission] = b.rejectionCommitIndex != 0
 	}
-	r.claims = slices.DeleteFunc(r.claims, func(c *timedClaim) bool { return isReturned[c.submission] })
+	r.claims = slices.DeleteFunc(r.claims, func(c *timedClaim) bool { return isRejected[c.submission] })
 }
 
 // requireBoundedBurstWait runs the network and the rules of plan against a burst on which no Byzantine replica votes.
@@ -62,7 +62,7 @@ func requireBoundedBurstWait(t *testing.T, plan attackPlan) {
 		r.getAdmissionLimit = func() int { return 100 }
 		startAttack(newCoalition(r), plan.Rules)
 		r.runLoad(lightClaimInterval, 11*time.Second, getReplies)
-		r.submitBurstThroughLine(getReplies)
+		r.submitBurstThroughAdmissionQueue(getReplies)
 		admittedCount = len(r.claims)
 	})
 	require.NoError(t, err)

@@ -66,8 +66,8 @@ type batch struct {
 	// reporters holds a mask of replicas for each distinct receipt.
 	reporters map[receiptKey]uint64
 	isRefused bool
-	// returnCommitIndex is that of the batch's return from the waiting line, or 0.
-	returnCommitIndex uint64
+	// rejectionCommitIndex is that of the batch's return from the waiting line, or 0.
+	rejectionCommitIndex uint64
 }
 
 type receiptKey struct {
@@ -198,12 +198,12 @@ func (s *simulation) receiveReceipt(sender *machine, receipt ledger.ClientReceip
 	switch key.status {
 	case wire.AdmissionStatus_ADMISSION_STATUS_ADMITTED, wire.AdmissionStatus_ADMISSION_STATUS_DUPLICATE:
 		b.submission.isAdmitted = true
-		if key.status == wire.AdmissionStatus_ADMISSION_STATUS_ADMITTED && b.returnCommitIndex != 0 && key.commitIndex > b.returnCommitIndex {
-			s.failCheck(CheckDecision, "batch %d was returned in commit %d and admitted in commit %d", receipt.BatchNumber, b.returnCommitIndex, key.commitIndex)
+		if key.status == wire.AdmissionStatus_ADMISSION_STATUS_ADMITTED && b.rejectionCommitIndex != 0 && key.commitIndex > b.rejectionCommitIndex {
+			s.failCheck(CheckDecision, "batch %d was returned in commit %d and admitted in commit %d", receipt.BatchNumber, b.rejectionCommitIndex, key.commitIndex)
 		}
-	case wire.AdmissionStatus_ADMISSION_STATUS_RETURNED:
-		s.countCoverage(CoverageReturnedClaim, 1)
-		b.returnCommitIndex = key.commitIndex
+	case wire.AdmissionStatus_ADMISSION_STATUS_REJECTED:
+		s.countCoverage(CoverageRejectedClaim, 1)
+		b.rejectionCommitIndex = key.commitIndex
 	case wire.AdmissionStatus_ADMISSION_STATUS_PREDECESSOR_MISMATCH:
 		s.countCoverage(CoveragePredecessorMismatch, 1)
 		b.isRefused = true

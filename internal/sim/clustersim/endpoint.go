@@ -133,7 +133,7 @@ func (s *simulation) addModelState(p *process, state replica.HostState) replica.
 		return state
 	}
 	current := s.getModelHost(p).queue.GetState(s.getClock(p))
-	state.Room = &voting.Room{AttemptCount: current.AttemptCount, BulkAttemptCount: current.BulkAttemptCount, RequestCount: p.requestCount}
+	state.AvailableCapacity = &voting.AvailableCapacity{AttemptCount: current.AttemptCount, BulkAttemptCount: current.BulkAttemptCount, RequestCount: p.requestCount}
 	if state.IsModelUnavailable = current.Outage != nil; state.IsModelUnavailable {
 		s.countCoverage(CoverageOpenCircuit, 1)
 	}

@@ -167,9 +167,9 @@ func (s *simulation) injectRollback() {
 	}
 	backup := m.store.Clone()
 	backup.Crash(s.random.IntN(backup.GetUnsyncedCount() + 1))
-	witness, isHidden, delay := drawElement(s.random, s.machines), s.drawChance(0.5), s.drawOutage()
+	trusted, isHidden, delay := drawElement(s.random, s.machines), s.drawChance(0.5), s.drawOutage()
 	if isHidden {
-		s.partitionNetwork(func(other *machine) bool { return other == m || other == witness }, true)
+		s.partitionNetwork(func(other *machine) bool { return other == m || other == trusted }, true)
 		delay = s.drawDuration(0, 2*s.parameters.minRoundInterval)
 	}
 	s.scheduleAfter(delay, func() {
@@ -181,7 +181,7 @@ func (s *simulation) injectRollback() {
 		s.restartMachine(m, s.drawOutage()/4)
 		s.replaceDisk(m, backup)
 		if isHidden {
-			s.partitionNetwork(func(other *machine) bool { return other == witness }, false)
+			s.partitionNetwork(func(other *machine) bool { return other == trusted }, false)
 		}
 	})
 	if isHidden {

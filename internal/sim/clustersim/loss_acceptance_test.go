@@ -85,7 +85,7 @@ func TestAcceptedLossEndsOnlyTheWaitOfItsEndorsers(t *testing.T) {
 
 		r.restoreDisks(old, nil)
 		r.runFor(2 * time.Second)
-		r.exchangeHistory(&wire.HistoryReport{LossAcceptance: r.witnessedAcceptance})
+		r.exchangeHistory(&wire.HistoryReport{LossAcceptance: r.trustedAcceptance})
 		r.runUnderLoad(2 * restoreColdStartWait)
 		require.Zero(t, r.countMachines(isReady))
 	})
@@ -147,7 +147,7 @@ func TestQuarantinedReplicaKeepsItsCheckpointAndItsHalt(t *testing.T) {
 
 		r.restoreDisks(old, nil)
 		r.runUnderLoad(10 * time.Second)
-		r.exchangeHistory(&wire.HistoryReport{Checkpoints: [][]byte{r.witnessed.Note}})
+		r.exchangeHistory(&wire.HistoryReport{Checkpoints: [][]byte{r.trusted.Note}})
 		r.requireHalt()
 		expected := r.machines[3].process.GetLogProblem()
 		r.restoreDisks([]*memstore.Store{nil, nil, nil, quarantineStore(r.machines[3].store)}, nil)

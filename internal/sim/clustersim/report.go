@@ -60,7 +60,7 @@ const (
 	CoverageRetriedAttempt         CoveragePoint = "retried-attempt"
 	CoveragePredecessorMismatch    CoveragePoint = "predecessor-mismatch"
 	CoverageReplayedSubmission     CoveragePoint = "replayed-submission"
-	CoverageReturnedClaim          CoveragePoint = "returned-claim"
+	CoverageRejectedClaim          CoveragePoint = "returned-claim"
 	CoverageQuorumRead             CoveragePoint = "quorum-read"
 	CoverageAudit                  CoveragePoint = "audit"
 	CoverageExclusion              CoveragePoint = "exclusion"

@@ -147,12 +147,12 @@ func TestLargeThirdVersionsDoNotHaltOrdering(t *testing.T) {
 	t.Parallel()
 	rules := []attackRule{sendOnlyStatuses}
 	for roundOffset := -16; roundOffset < -1; roundOffset++ {
-		filler := attackRule{Action: actionForge, RoundOffset: roundOffset, Start: 2 * time.Second, Duration: 200 * time.Millisecond}
-		large := filler
-		filler.Count, filler.Receivers = 2, allHonest&^(1<<12)
+		padding := attackRule{Action: actionForge, RoundOffset: roundOffset, Start: 2 * time.Second, Duration: 200 * time.Millisecond}
+		large := padding
+		padding.Count, padding.Receivers = 2, allHonest&^(1<<12)
 		large.Receivers, large.Endorsees = 1<<12, allHonest
 		large.blockEdit = blockEdit{ReferencesForgery: true, PaddingBytes: block.MaxEncodedBytes - 4096}
-		rules = append(rules, filler, large)
+		rules = append(rules, padding, large)
 	}
 	requireOutcome(t, buildPlan(5*time.Second, buildProfile(0, claim.Approve, 0), rules...), claim.SemanticCommit)
 }

@@ -39,9 +39,9 @@ type restore struct {
 	generation uint32
 	isForked   bool
 	// witnessed is the largest checkpoint of records. A gateway shows it while isGatewayRunning.
-	witnessed           replica.Certified
-	witnessedAcceptance []byte
-	isGatewayRunning    bool
+	trusted           replica.Certified
+	trustedAcceptance []byte
+	isGatewayRunning  bool
 }
 
 func runRestore(t *testing.T, seed uint64, replicaCount int, snapshotInterval uint64, script func(*restore)) {
@@ -68,15 +68,15 @@ func (r *restore) observeCertified(p *process) {
 	if commonCount := min(len(records), len(r.records)); !slices.EqualFunc(records[:commonCount], r.records[:commonCount], bytes.Equal) {
 		r.isForked = true
 	} else if len(records) > len(r.records) {
-		r.records, r.witnessed = records, certified
-		r.witnessedAcceptance = requireValue(p.ExchangeHistory(nil)).LossAcceptance
+		r.records, r.trusted = records, certified
+		r.trustedAcceptance = requireValue(p.ExchangeHistory(nil)).LossAcceptance
 	}
 }
 
 // showCheckpoint acts as a gateway, which reconnects to a restarted node before it submits to it.
 func (r *restore) showCheckpoint() {
 	if r.isGatewayRunning {
-		r.exchangeHistory(&wire.HistoryReport{Checkpoints: [][]byte{r.witnessed.Note}, LossAcceptance: r.witnessedAcceptance})
+		r.exchangeHistory(&wire.HistoryReport{Checkpoints: [][]byte{r.trusted.Note}, LossAcceptance: r.trustedAcceptance})
 	}
 	r.scheduleAfter(200*time.Millisecond, r.showCheckpoint)
 }
@@ -265,7 +265,7 @@ func (r *restore) runRandomRestore() (outcome string) {
 			disks[index] = backups[3][index]
 			if areHoldersLate {
 				startDelays[index] = lateStartDelay
-			} else if m.process.GetLedger().GetLogSize() >= r.witnessed.Size {
+			} else if m.process.GetLedger().GetLogSize() >= r.trusted.Size {
 				hasTimelyHolder = true
 			}
 		}
@@ -405,12 +405,12 @@ func TestConflictOutlastsARestart(t *testing.T) {
 		r.decideClaims(1)
 		r.restoreDisks(make([]*memstore.Store, 4), nil)
 		r.runUnderLoad(10 * time.Second)
-		r.exchangeHistory(&wire.HistoryReport{Checkpoints: [][]byte{r.witnessed.Note}})
+		r.exchangeHistory(&wire.HistoryReport{Checkpoints: [][]byte{r.trusted.Note}})
 		r.requireHalt()
 		r.restoreDisks(r.backUpDisks(), nil)
 		r.requireHalt()
 		conflict, _ := errors.AsType[*replica.Conflict](r.machines[0].process.GetLogProblem())
-		require.Equal(t, string(r.witnessed.Note), conflict.CertifiedCheckpoint)
+		require.Equal(t, string(r.trusted.Note), conflict.CertifiedCheckpoint)
 	})
 }
 
@@ -443,12 +443,12 @@ func TestReplayUnderOtherRulesChangesNoRecord(t *testing.T) {
 			_, err := r.replayDisk(store, edit)
 			require.ErrorContains(t, err, expectedMessage)
 			conflict, _ := errors.AsType[*replica.Conflict](err)
-			require.Equal(t, string(r.witnessed.FormatText()), conflict.SignedCheckpoint)
+			require.Equal(t, string(r.trusted.FormatText()), conflict.SignedCheckpoint)
 			require.NotEqual(t, conflict.SignedCheckpoint, conflict.LocalCheckpoint)
 
 			state, err := r.replayDisk(store, func(*replica.Config) {})
 			require.NoError(t, err)
-			require.Equal(t, r.records, requireValue(state.ReadRange(0, r.witnessed.Size, r.witnessed.Size)).Records)
+			require.Equal(t, r.records, requireValue(state.ReadRange(0, r.trusted.Size, r.trusted.Size)).Records)
 		}
 	})
 }

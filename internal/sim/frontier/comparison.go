@@ -58,7 +58,7 @@ func (b *ballotBox) loadForms(forms []claim.Form) {
 	for replica, form := range forms {
 		ballot := decision.Ballot{Cast: true, Form: form}
 		if !b.active.Contains(replica) {
-			ballot.Standing = decision.Abstaining
+			ballot.Status = decision.Abstaining
 		}
 		b.ballots = append(b.ballots, ballot)
 		switch form.Verdict {

@@ -42,7 +42,7 @@ const maxEventCount = 200
 type Event struct {
 	AtSeconds     float64                `json:"at_seconds"`
 	Recalibration *record.Recalibration  `json:"recalibration,omitzero"`
-	Standing      *record.StandingChange `json:"standing,omitzero"`
+	StatusChange  *record.StandingChange `json:"standing,omitzero"`
 }
 
 // RuleReport counts the outcomes of one rule, after their finalizations.

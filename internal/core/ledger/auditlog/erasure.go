@@ -19,26 +19,26 @@ type erasedError struct{}
 func (erasedError) Error() string { return "the history is erased" }
 func (erasedError) Unwrap() error { return ErrDropped }
 
-// AddReturnedClaim passes a claim that has left the waiting line without a tally to the next AppendReturnedClaims.
-func (l *Log) AddReturnedClaim(originalID string, location *wire.ItemLocation) {
-	l.returned = append(l.returned, &wire.ReturnedClaim{OriginalId: originalID, ArchiveIndex: location.GetArchiveIndex()})
+// AddRejectedClaim passes a claim that has left the waiting line without a tally to the next AppendRejectedClaims.
+func (l *Log) AddRejectedClaim(originalID string, location *wire.ItemLocation) {
+	l.rejected = append(l.rejected, &wire.RejectedClaim{OriginalId: originalID, ArchiveIndex: location.GetArchiveIndex()})
 }
 
-// AppendReturnedClaims appends an entry unless no claim was returned since the last call.
-func (l *Log) AppendReturnedClaims() {
-	if l.returned != nil {
-		l.appendEntry(&wire.ArchiveEntry{Kind: &wire.ArchiveEntry_ReturnedClaims{ReturnedClaims: &wire.ReturnedClaims{Claims: l.returned}}}, l.state.TimeMs)
-		l.returned = nil
+// AppendRejectedClaims appends an entry unless no claim was returned since the last call.
+func (l *Log) AppendRejectedClaims() {
+	if l.rejected != nil {
+		l.appendEntry(&wire.ArchiveEntry{Kind: &wire.ArchiveEntry_RejectedClaims{RejectedClaims: &wire.RejectedClaims{Claims: l.rejected}}}, l.state.TimeMs)
+		l.rejected = nil
 	}
 }
 
-func buildReturnedClaimKey(originalID string, entryIndex uint64) []byte {
-	return binary.BigEndian.AppendUint64(append(rowstore.BuildNameKey(rowstore.PrefixReturnedClaim, originalID), 0), entryIndex)
+func buildRejectedClaimKey(originalID string, entryIndex uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(rowstore.BuildNameKey(rowstore.PrefixRejectedClaim, originalID), 0), entryIndex)
 }
 
-// ListReturnedClaims returns the indexes of the entries with a claim of the history that the waiting line has returned.
-func (r Reader) ListReturnedClaims(originalID string) (entryIndexes []uint64, err error) {
-	err = r.store.Scan(buildReturnedClaimKey(originalID, 0), buildReturnedClaimKey(originalID, math.MaxUint64), func(key, _ []byte) bool {
+// ListRejectedClaims returns the indexes of the entries with a claim of the history that the waiting line has returned.
+func (r Reader) ListRejectedClaims(originalID string) (entryIndexes []uint64, err error) {
+	err = r.store.Scan(buildRejectedClaimKey(originalID, 0), buildRejectedClaimKey(originalID, math.MaxUint64), func(key, _ []byte) bool {
 		entryIndexes = append(entryIndexes, binary.BigEndian.Uint64(key[len(key)-8:]))
 		return true
 	})

@@ -40,7 +40,7 @@ type Log struct {
 	// submissions and texts hold the accepted submissions of the running block, and returned the returned claims of the running commit.
 	submissions []*wire.ArchivedSubmission
 	texts       [][]byte
-	returned    []*wire.ReturnedClaim
+	rejected    []*wire.RejectedClaim
 	// agreedDigest is the SHA-256 of the last encoded entry that TrustEntry has received.
 	agreedDigest [sha256.Size]byte
 	// firstNeededIndex is the first entry of the running commit, or that of the oldest claim that was open before it.
@@ -105,8 +105,8 @@ func (l *Log) writeEntry(index uint64, encoded []byte, entry *wire.ArchiveEntry)
 	for _, late := range entry.GetLateVotes().GetVotes() {
 		l.rows.GetBatch().Put(buildLateVoteKey(late.DecisionIndex, int(late.Vote.Replica)), rowstore.EncodeIndex(index))
 	}
-	for _, returned := range entry.GetReturnedClaims().GetClaims() {
-		l.rows.GetBatch().Put(buildReturnedClaimKey(returned.OriginalId, returned.ArchiveIndex), nil)
+	for _, rejected := range entry.GetRejectedClaims().GetClaims() {
+		l.rows.GetBatch().Put(buildRejectedClaimKey(rejected.OriginalId, rejected.ArchiveIndex), nil)
 	}
 }
 

@@ -52,9 +52,9 @@ const (
 	PrefixReviewQueue = 'u'
 	// PrefixOpenCommit + record index holds an OpenCommitRow.
 	PrefixOpenCommit = 'v'
-	// PrefixReturnedClaim + original ID + 0 + audit log index is empty, and exists if that entry holds a claim that the
+	// PrefixRejectedClaim + original ID + 0 + audit log index is empty, and exists if that entry holds a claim that the
 	// waiting line has returned.
-	PrefixReturnedClaim = 'w'
+	PrefixRejectedClaim = 'w'
 )
 
 // BuildIndexKey returns a key that sorts by index.

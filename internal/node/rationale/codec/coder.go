@@ -73,7 +73,7 @@ func (c *Coder) GetCode(shard *wire.Shard) ErasureCode {
 
 // EncodeSegment returns the shards of segment in the base code.
 func (c *Coder) EncodeSegment(id SegmentID, segment []byte) []*wire.Shard {
-	return c.EncodeShards(&wire.Shard{Author: id.Author, Segment: id.Number, LayoutEpoch: c.LayoutEpoch, VocabularySegment: parseDictionaryNumber(segment)}, segment)
+	return c.EncodeShards(&wire.Shard{Author: id.Author, Segment: id.Number, LayoutEpoch: c.LayoutEpoch, DictionarySegment: parseDictionaryNumber(segment)}, segment)
 }
 
 // EncodeShards returns the shards of segment in the code of header.
@@ -125,7 +125,7 @@ func hashShardData(data [][]byte) [][]byte {
 func newShard(header *wire.Shard, root []byte, inclusionProof [][]byte, data []byte) *wire.Shard {
 	return &wire.Shard{
 		Author: header.GetAuthor(), Segment: header.GetSegment(), DataShardCount: header.GetDataShardCount(), LayoutEpoch: header.GetLayoutEpoch(),
-		VocabularySegment: header.GetVocabularySegment(), Root: root, Proof: inclusionProof, Data: data,
+		DictionarySegment: header.GetDictionarySegment(), Root: root, Proof: inclusionProof, Data: data,
 	}
 }
 
@@ -199,7 +199,7 @@ func (c *Coder) RebuildShard(shards []*wire.Shard, holder int) (*wire.Shard, err
 	}
 	rebuilt := newShard(header, root, inclusionProof, data[holder])
 	// The root does not cover this field of the other holders' shards.
-	rebuilt.VocabularySegment = parseDictionaryNumber(data...)
+	rebuilt.DictionarySegment = parseDictionaryNumber(data...)
 	return rebuilt, nil
 }
 

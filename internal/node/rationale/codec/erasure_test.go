@@ -12,15 +12,15 @@ import (
 func TestRemoveRepliesKeepsTheEqualReplyToAnotherClaim(t *testing.T) {
 	equal, other := []byte("equal reply"), []byte("other reply")
 	first, second := ErasedReply{sha256.Sum256(equal), []byte("A")}, ErasedReply{sha256.Sum256(other), []byte("B")}
-	removeInTurn := func(replies ...ErasedReply) [][]byte {
+	removeInOrder := func(replies ...ErasedReply) [][]byte {
 		texts := [][]byte{other, equal, equal}
 		for _, reply := range replies {
 			texts, _ = RemoveReplies(texts, []ErasedReply{reply})
 		}
 		return texts
 	}
-	remaining := removeInTurn(first, second, first)
-	require.Equal(t, removeInTurn(second, first), remaining)
+	remaining := removeInOrder(first, second, first)
+	require.Equal(t, removeInOrder(second, first), remaining)
 	require.Equal(t, 1, bytes.Count(bytes.Join(remaining, nil), []byte(" reply")))
 	require.Contains(t, remaining, equal)
 }

@@ -135,7 +135,7 @@ func (p *pipeline) finishTransfer(acknowledgement *wire.ShardAcknowledgement) er
 	p.holders[p.holder].baseRoundTrip.RecordSample(p.lastDuration)
 	p.outbox.recordAcknowledgement()
 	for index, delivered := range oldest.batch {
-		p.recordAnswer(delivered.segment, acknowledgement.Stored[index], acknowledgement.LacksVocabulary)
+		p.recordAnswer(delivered.segment, acknowledgement.Stored[index], acknowledgement.LacksDictionary)
 		codec.RecycleShard(delivered.shard)
 	}
 	return nil

@@ -116,7 +116,7 @@ func (s *Receiver) storeGroup(ctx context.Context, author int, group []*queuedBa
 	s.authors[author].backlogStart.Store(merged.BacklogStart)
 	for _, batch := range group {
 		stored, duration := result.Stored[:len(batch.Shards)], time.Since(batch.arrivalTime)
-		acknowledgement := &wire.ShardAcknowledgement{Stored: stored, StoreMilliseconds: uint32(duration.Milliseconds()), LacksVocabulary: result.LacksVocabulary}
+		acknowledgement := &wire.ShardAcknowledgement{Stored: stored, StoreMilliseconds: uint32(duration.Milliseconds()), LacksDictionary: result.LacksDictionary}
 		if err := acknowledge(acknowledgement); err != nil {
 			return err
 		}
@@ -156,5 +156,5 @@ func storeBatch(store Store, batch *wire.ShardBatch) (*wire.ShardAcknowledgement
 		return nil, err
 	}
 	lacksDictionary, err := store.LacksDictionary(batch.GetShards())
-	return &wire.ShardAcknowledgement{Stored: stored, StoreMilliseconds: uint32(time.Since(start).Milliseconds()), LacksVocabulary: lacksDictionary}, err
+	return &wire.ShardAcknowledgement{Stored: stored, StoreMilliseconds: uint32(time.Since(start).Milliseconds()), LacksDictionary: lacksDictionary}, err
 }

@@ -70,10 +70,10 @@ func (x *index) IsRequired(id codec.SegmentID) (bool, error) {
 // RequireDictionary marks the dictionary of a required segment whose shard was stored after AddMissing. It
 // reports whether that mark is new.
 func (x *index) RequireDictionary(shard *wire.Shard) (isNew bool, err error) {
-	if shard.GetVocabularySegment() == 0 {
+	if shard.GetDictionarySegment() == 0 {
 		return false, nil
 	}
-	dictionary := &wire.ShardSummary{Author: shard.GetAuthor(), Segment: shard.GetVocabularySegment()}
+	dictionary := &wire.ShardSummary{Author: shard.GetAuthor(), Segment: shard.GetDictionarySegment()}
 	if isMarked, err := x.IsRequired(codec.GetSegmentID(dictionary)); isMarked || err != nil {
 		return false, err
 	}

@@ -58,12 +58,12 @@ type Entry struct {
 	position
 	length     uint32
 	rootPrefix [rootPrefixBytes]byte
-	// dictionaryNumber is wire.Shard.VocabularySegment.
+	// dictionaryNumber is wire.Shard.DictionarySegment.
 	dictionaryNumber uint64
 }
 
 func newEntry(shard *wire.Shard, start position, length int) Entry {
-	return Entry{codec.GetSegmentID(shard), start, uint32(length), getRootPrefix(shard), shard.GetVocabularySegment()}
+	return Entry{codec.GetSegmentID(shard), start, uint32(length), getRootPrefix(shard), shard.GetDictionarySegment()}
 }
 
 func getRootPrefix(shard *wire.Shard) (prefix [rootPrefixBytes]byte) {

@@ -334,7 +334,7 @@ func (s *Store) Close() error {
 func (s *Store) LacksDictionary(shards []*wire.Shard) (bool, error) {
 	var checkedID codec.SegmentID
 	for _, shard := range shards {
-		id := codec.SegmentID{Number: shard.GetVocabularySegment(), Author: shard.GetAuthor()}
+		id := codec.SegmentID{Number: shard.GetDictionarySegment(), Author: shard.GetAuthor()}
 		if id.Number == 0 || id == checkedID {
 			continue
 		}

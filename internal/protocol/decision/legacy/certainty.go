@@ -23,7 +23,7 @@ type partialTally struct {
 func (r *Rule) newPartialTally(input decision.Input, votes tally) partialTally {
 	created := partialTally{Rule: r, ballots: input.Ballots, votes: votes}
 	for replica := range input.Ballots {
-		created.cast.SetMember(replica, input.Ballots[replica].Cast && input.Ballots[replica].Standing != decision.Excluded)
+		created.cast.SetMember(replica, input.Ballots[replica].Cast && input.Ballots[replica].Status != decision.Excluded)
 	}
 	return created
 }
@@ -79,7 +79,7 @@ func (o *partialTally) hasViableForm(policy *checker.Policy) bool {
 func (o *partialTally) isViable(candidate decision.Candidate, requiredCount int) bool {
 	potential := candidate.Supporters
 	for replica := range o.ballots {
-		if ballot := &o.ballots[replica]; !ballot.SecondCast && ballot.Standing != decision.Excluded {
+		if ballot := &o.ballots[replica]; !ballot.SecondCast && ballot.Status != decision.Excluded {
 			potential.Add(replica)
 		}
 	}

@@ -78,9 +78,9 @@ func drawPartialInput(random *rand.Rand, replicaCount int) (input decision.Input
 			ballot.SecondCast, ballot.SecondForm = true, drawForm()
 		}
 		if random.IntN(20) == 0 {
-			ballot.Standing = decision.Abstaining
+			ballot.Status = decision.Abstaining
 		} else if !ballot.Awaited && random.IntN(30) == 0 {
-			ballot.Standing = decision.Excluded
+			ballot.Status = decision.Excluded
 		}
 		input.Ballots = append(input.Ballots, ballot)
 	}

@@ -24,10 +24,10 @@ func (r *Rule) ConfirmsCommit(earlier *claim.Ballots, input decision.Input, poli
 	combined := copyWithoutAwaited(input)
 	combined.SupportMargin = max(input.SupportMargin, decision.SupportMargin(earlier.Caution))
 	for _, answer := range earlier.Answers {
-		if ballot := &combined.Ballots[answer.Replica]; ballot.Standing != decision.Excluded {
+		if ballot := &combined.Ballots[answer.Replica]; ballot.Status != decision.Excluded {
 			*ballot = decision.Ballot{Cast: true, Form: answer.First, SecondCast: answer.Second.Verdict != claim.NoVerdict, SecondForm: answer.Second}
 			if answer.Abstaining {
-				ballot.Standing = decision.Abstaining
+				ballot.Status = decision.Abstaining
 			}
 		}
 	}

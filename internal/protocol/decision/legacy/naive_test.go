@@ -42,7 +42,7 @@ func (r naiveRule) getLastForm(replica int) claim.Form {
 func (r naiveRule) listAnswers(matches func(claim.Form) bool) []int {
 	var replicas []int
 	for replica, ballot := range r.input.Ballots {
-		if ballot.Cast && ballot.Standing != decision.Excluded && r.getLastForm(replica).Verdict != claim.NoVerdict && matches(r.getLastForm(replica)) {
+		if ballot.Cast && ballot.Status != decision.Excluded && r.getLastForm(replica).Verdict != claim.NoVerdict && matches(r.getLastForm(replica)) {
 			replicas = append(replicas, replica)
 		}
 	}
@@ -69,7 +69,7 @@ func (r naiveRule) isSupported(candidate claim.Form, agree func(lower, higher cl
 	firstSupporterCount := 0
 	for _, replica := range r.listAnswers(matchAny) {
 		ballot := r.input.Ballots[replica]
-		if ballot.Standing != decision.Active {
+		if ballot.Status != decision.Active {
 			continue
 		}
 		if slices.Contains(supporters, replica) && agree(candidate, ballot.Form) {
@@ -134,7 +134,7 @@ func (r naiveRule) decideOutcome() decision.Result {
 	}
 	overdueCount := 0
 	for _, ballot := range r.input.Ballots {
-		if r.input.Expired && !ballot.Cast && ballot.Standing != decision.Excluded {
+		if r.input.Expired && !ballot.Cast && ballot.Status != decision.Excluded {
 			overdueCount++
 		}
 	}

@@ -69,10 +69,10 @@ func drawInput(t *rapid.T, replicaCount, maxAwaitedCount int) decision.Input {
 		input.Ballots[replica].Awaited = true
 	}
 	for _, replica := range drawReplicas(3, "abstaining") {
-		input.Ballots[replica].Standing = decision.Abstaining
+		input.Ballots[replica].Status = decision.Abstaining
 	}
 	for _, replica := range drawReplicas(1, "excluded") {
-		input.Ballots[replica].Standing = decision.Excluded
+		input.Ballots[replica].Status = decision.Excluded
 	}
 	return input
 }

@@ -34,7 +34,7 @@ func (r *Rule) SelectRevoters(input decision.Input, expectedCount int, policy *c
 	uncastCount := 0
 	for replica := range input.Ballots {
 		switch ballot := &input.Ballots[replica]; {
-		case ballot.Standing == decision.Excluded:
+		case ballot.Status == decision.Excluded:
 		case !ballot.Cast:
 			uncastCount++
 		case !ballot.SecondCast && !leading.Contains(replica):

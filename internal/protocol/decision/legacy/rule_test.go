@@ -43,9 +43,9 @@ func parseBallots(t testing.TB, text string) []decision.Ballot {
 	var ballots []decision.Ballot
 	for field := range strings.FieldsSeq(text) {
 		var ballot decision.Ballot
-		answer, standing, hasStanding := strings.Cut(field, ":")
-		if hasStanding {
-			require.NoError(t, ballot.Standing.UnmarshalText([]byte(standing)))
+		answer, replicaStatus, hasStatus := strings.Cut(field, ":")
+		if hasStatus {
+			require.NoError(t, ballot.Status.UnmarshalText([]byte(replicaStatus)))
 		}
 		switch answer {
 		case "awaited":

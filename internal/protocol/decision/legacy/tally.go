@@ -23,11 +23,11 @@ func newTally(input decision.Input) tally {
 	votes := tally{ballots: input.Ballots, supportMargin: input.SupportMargin}
 	for replica := range input.Ballots {
 		ballot := &input.Ballots[replica]
-		if ballot.Standing == decision.Active {
+		if ballot.Status == decision.Active {
 			votes.active = votes.active.With(replica)
 		}
 		switch {
-		case ballot.Standing == decision.Excluded:
+		case ballot.Status == decision.Excluded:
 		case ballot.Awaited && !input.Expired:
 			votes.awaited = votes.awaited.With(replica)
 		case ballot.Cast && ballot.GetLastForm().Verdict == claim.Approve:

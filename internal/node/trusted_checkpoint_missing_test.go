@@ -12,7 +12,7 @@ import (
 
 func TestUpgradedStoreCountsAsRestoredIfNoWitnessCanBeCreated(t *testing.T) {
 	for _, isWritable := range []bool{true, false} {
-		w := openTestWitness(t, newWitnessConfig(t))
+		w := openTestTrustedCheckpoint(t, newTrustedCheckpointConfig(t))
 		// A store of an earlier release has no marker.
 		require.NoError(t, os.Remove(filepath.Join(filepath.Dir(w.directory.RationalePath), "store", "PROVENANCE")))
 		nodeDirectory := w.config.Directory
@@ -20,10 +20,10 @@ func TestUpgradedStoreCountsAsRestoredIfNoWitnessCanBeCreated(t *testing.T) {
 			// Unlike a permission, a missing directory also stops the superuser.
 			w.config.Directory = filepath.Join(nodeDirectory, "missing")
 		}
-		w, isRestored := restartWitness(t, w)
+		w, isRestored := restartTrustedCheckpoint(t, w)
 		require.Equal(t, !isWritable, isRestored)
 		w.config.Directory = nodeDirectory
-		_, isRestored = restartWitness(t, w)
+		_, isRestored = restartTrustedCheckpoint(t, w)
 		require.Equal(t, !isWritable, isRestored, "restart with a writable directory")
 		entries, err := os.ReadDir(nodeDirectory)
 		require.NoError(t, err)
@@ -33,18 +33,18 @@ func TestUpgradedStoreCountsAsRestoredIfNoWitnessCanBeCreated(t *testing.T) {
 
 func TestFirstStartFileDoesNotApplyToAStoreThatHasRun(t *testing.T) {
 	for _, hasRun := range []bool{false, true} {
-		w := openTestWitness(t, newWitnessConfig(t))
+		w := openTestTrustedCheckpoint(t, newTrustedCheckpointConfig(t))
 		nodeDirectory := w.config.Directory
 		require.NoError(t, os.WriteFile(filepath.Join(nodeDirectory, deployment.FirstStartFileName), nil, 0o600))
 		if hasRun {
 			w.config.Directory = filepath.Join(nodeDirectory, "missing")
-			w, _ = restartWitness(t, w)
+			w, _ = restartTrustedCheckpoint(t, w)
 			require.NoError(t, w.directory.MarkCurrent())
 			saveCheckpoint(w, 1, true)
 			w.saveOrMarkStale()
 			w.config.Directory = nodeDirectory
 		}
-		_, isRestored := restartWitness(t, w)
+		_, isRestored := restartTrustedCheckpoint(t, w)
 		require.Equal(t, hasRun, isRestored)
 	}
 }

@@ -21,7 +21,7 @@ func TestWaitingClaimPinsThePolicyRulesAndHistoryOfItsAdmission(t *testing.T) {
 	for _, isRestarted := range []bool{false, true} {
 		f := newFixtureWithRules(t, 3)
 		original := f.admitClaim("A", 1)
-		f.reportRoom(replicaCount, 0, 0)
+		f.reportCapacity(replicaCount, 0, 0)
 		earlierPolicy := f.GetPolicy()
 		f.executeSubmissions(f.newSubmission(newClaim("A~1", 1)))
 		f.castBallots(original, allApprove)
@@ -31,7 +31,7 @@ func TestWaitingClaimPinsThePolicyRulesAndHistoryOfItsAdmission(t *testing.T) {
 			f.restartFromSnapshot()
 		}
 
-		effects := f.reportRoom(replicaCount, 1, 0)
+		effects := f.reportCapacity(replicaCount, 1, 0)
 		admitted := effects.Admitted[0]
 		require.NotEqual(t, earlierPolicy.GetDigest(), admitted.Policy.GetDigest())
 		require.EqualValues(t, 400_000, admitted.Claim.History.OwedCents)
@@ -52,13 +52,13 @@ func TestWaitingClaimIsReturnedIfItIsNoLongerAdmissible(t *testing.T) {
 			f := newFixture(t, Options{})
 			f.addSecondClient()
 			f.decidePattern("A", evenSplit)
-			f.reportRoom(replicaCount, 0, 0)
+			f.reportCapacity(replicaCount, 0, 0)
 			f.executeSubmissions(f.newSubmission(newClaim("A", 2)))
 			f.executeCommand(command)
 			require.True(t, f.getLastEntry().Admin.Applied)
 
-			effects := f.reportRoom(replicaCount, 1, 0)
-			require.Equal(t, []string{"RETURNED"}, listReceiptStatuses(effects))
+			effects := f.reportCapacity(replicaCount, 1, 0)
+			require.Equal(t, []string{"REJECTED"}, listReceiptStatuses(effects))
 			require.Len(t, f.getState("A").Attempts, 1)
 			require.Zero(t, f.state.OpenClaimBytes)
 		})

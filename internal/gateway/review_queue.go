@@ -12,10 +12,10 @@ import (
 	"github.com/lorvane/quorate/record"
 )
 
-var errQueueTimeout = fmt.Errorf("%w: the nodes did not return the queue in time", client.ErrUnavailable)
+var errReviewQueueTimeout = fmt.Errorf("%w: the nodes did not return the queue in time", client.ErrUnavailable)
 
-// selectQueue omits unavailable committees only for a caller that asks for a partial queue.
-func (h *handler) selectQueue(r *request) (client.QueueView, error) {
+// selectReviewQueue omits unavailable committees only for a caller that asks for a partial queue.
+func (h *handler) selectReviewQueue(r *request) (client.QueueView, error) {
 	isPartial, err := r.getBoolean("partial")
 	if isPartial {
 		return h.client.SelectAvailableQueue(), err
@@ -23,12 +23,12 @@ func (h *handler) selectQueue(r *request) (client.QueueView, error) {
 	return h.client.SelectWholeQueue(), err
 }
 
-func (h *handler) readQueue(r *request) (any, error) {
+func (h *handler) readReviewQueue(r *request) (any, error) {
 	limit, err := r.getLimit()
 	if err != nil {
 		return nil, err
 	}
-	queue, err := h.selectQueue(r)
+	queue, err := h.selectReviewQueue(r)
 	if err != nil {
 		return nil, err
 	}
@@ -54,7 +54,7 @@ func (h *handler) readQueue(r *request) (any, error) {
 		return page, err
 	})
 	if err != nil && ctx.Err() != nil {
-		err = cmp.Or(h.client.CheckReadable(), errQueueTimeout)
+		err = cmp.Or(h.client.CheckReadable(), errReviewQueueTimeout)
 	}
 	return page, err
 }
@@ -64,7 +64,7 @@ func (h *handler) readWaiting(r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	view, err := h.selectQueue(r)
+	view, err := h.selectReviewQueue(r)
 	if err != nil {
 		return nil, err
 	}
@@ -79,7 +79,7 @@ func (h *handler) leaseNextItem(r *request) (any, error) {
 	if err := r.requireScope(deployment.ScopeRead); err != nil {
 		return nil, err
 	}
-	queue, err := h.selectQueue(r)
+	queue, err := h.selectReviewQueue(r)
 	if err != nil {
 		return nil, err
 	}

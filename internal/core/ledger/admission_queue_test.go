@@ -15,14 +15,14 @@ import (
 	"github.com/lorvane/quorate/record"
 )
 
-// reportRoom lets the first authorCount replicas report room for attemptCount attempts.
-func (f *fixture) reportRoom(authorCount int, attemptCount, waitWatermark uint64) Effects {
+// reportCapacity lets the first authorCount replicas report room for attemptCount attempts.
+func (f *fixture) reportCapacity(authorCount int, attemptCount, waitWatermark uint64) Effects {
 	return f.executeRound(listRange(0, authorCount), encodeReportItem(&wire.Report{AdmissionLimit: new(f.GetAdmissionCount() + attemptCount), WaitWatermark: waitWatermark}))
 }
 
-func newFixtureWithoutRoom(t *testing.T, options Options) *fixture {
+func newFixtureWithoutCapacity(t *testing.T, options Options) *fixture {
 	f := newFixture(t, options)
-	f.reportRoom(replicaCount, 0, 0)
+	f.reportCapacity(replicaCount, 0, 0)
 	return f
 }
 
@@ -66,37 +66,37 @@ func (f *fixture) addSecondClient() ed25519.PrivateKey {
 }
 
 func TestOnlyAQuorumMovesTheWaitingLine(t *testing.T) {
-	f := newFixtureWithoutRoom(t, Options{})
-	f.reportRoom(9, 1, 0)
+	f := newFixtureWithoutCapacity(t, Options{})
+	f.reportCapacity(9, 1, 0)
 	effects := f.executeSubmissions(buildChain("A", "B", "C")...)
 	require.Equal(t, []string{"ADMITTED", "WAITING", "WAITING"}, listReceiptStatuses(effects), "a claim with room starts in the commit that orders it")
 	require.True(t, f.getState("B").EqualVT(&wire.ClaimState{}))
-	subject := f.line.byClaimID["B"].subject
+	subject := f.admissionQueue.byClaimID["B"].subject
 	f.executeRound(listRange(0, replicaCount), encodeVote(subject, denial))
 
-	require.Empty(t, f.reportRoom(8, 100, math.MaxUint64).Receipts)
-	effects = f.reportRoom(9, 1, 0)
+	require.Empty(t, f.reportCapacity(8, 100, math.MaxUint64).Receipts)
+	effects = f.reportCapacity(9, 1, 0)
 	require.Equal(t, []string{"B"}, listAdmittedIDs(effects))
 	require.Equal(t, []uint32{1}, effects.Receipts[0].SubmissionIndexes)
 	require.True(t, f.NeedsVote(subject, 0), "a vote on a waiting claim does not count")
 
 	f.executeSubmissions(buildChain("D")...)
-	require.Equal(t, []string{"RETURNED"}, listReceiptStatuses(f.executeRound([]int{8}, encodeReportItem(&wire.Report{AdmissionLimit: new(uint64(0)), WaitWatermark: math.MaxUint64}))))
+	require.Equal(t, []string{"REJECTED"}, listReceiptStatuses(f.executeRound([]int{8}, encodeReportItem(&wire.Report{AdmissionLimit: new(uint64(0)), WaitWatermark: math.MaxUint64}))))
 	require.Equal(t, 1, f.GetWaitingCount(), "a report covers no claim that joins the line after it")
 }
 
 func TestReturnVoidsTheBatchAndTheSuccessorsForGood(t *testing.T) {
-	f := newFixtureWithoutRoom(t, Options{})
+	f := newFixtureWithoutCapacity(t, Options{})
 	secondKey, chain := f.addSecondClient(), buildChain("A", "A~1")
 	original := f.signBatch(clientKey, chain[0])
 	amendment := f.signBatch(secondKey, chain[1])
 	require.Equal(t, []string{"WAITING"}, f.executeBatch(original))
 	require.Equal(t, []string{"STILL_WAITING"}, f.executeBatch(original))
 	require.Equal(t, []string{"WAITING"}, f.executeBatch(amendment))
-	require.Equal(t, []string{"RETURNED", "RETURNED"}, listReceiptStatuses(f.reportRoom(replicaCount, 0, 1)))
+	require.Equal(t, []string{"REJECTED", "REJECTED"}, listReceiptStatuses(f.reportCapacity(replicaCount, 0, 1)))
 	require.Zero(t, f.state.OpenClaimBytes)
 
-	f.reportRoom(replicaCount, 100, 0)
+	f.reportCapacity(replicaCount, 100, 0)
 	_, err := f.SaveSnapshot(nil)
 	require.NoError(t, err)
 	f.restartLedger()
@@ -106,7 +106,7 @@ func TestReturnVoidsTheBatchAndTheSuccessorsForGood(t *testing.T) {
 }
 
 func TestEvictedSessionStaysVoid(t *testing.T) {
-	f := newFixtureWithoutRoom(t, Options{})
+	f := newFixtureWithoutCapacity(t, Options{})
 	var batches []*wire.SubmissionBatch
 	for session := range f.GetRules().Ledger.MaxVoidSessions + 1 {
 		batch := f.signBatch(clientKey, buildChain(fmt.Sprint("A", session))...)
@@ -115,11 +115,11 @@ func TestEvictedSessionStaysVoid(t *testing.T) {
 		require.Equal(t, []string{"WAITING"}, f.executeBatch(batch))
 		batches = append(batches, batch)
 	}
-	f.reportRoom(replicaCount, 0, f.GetLineCount()-1)
+	f.reportCapacity(replicaCount, 0, f.GetEnqueuedCount()-1)
 	f.addSecondClient()
-	f.reportRoom(replicaCount, 0, f.GetLineCount())
+	f.reportCapacity(replicaCount, 0, f.GetEnqueuedCount())
 	require.Len(t, f.state.VoidBatches[0].Sessions, 1)
-	f.reportRoom(replicaCount, 1000, 0)
+	f.reportCapacity(replicaCount, 1000, 0)
 	for _, batch := range batches {
 		require.Equal(t, []string{"PREDECESSOR_MISMATCH"}, f.executeBatch(batch))
 	}
@@ -127,7 +127,7 @@ func TestEvictedSessionStaysVoid(t *testing.T) {
 }
 
 func TestNoRefusalRestsOnAWaitingClaim(t *testing.T) {
-	f := newFixtureWithoutRoom(t, Options{})
+	f := newFixtureWithoutCapacity(t, Options{})
 	f.executeSubmissions(buildChain("A")...)
 	conflicting := newClaim("A", 1)
 	conflicting.Narrative = "Other content."
@@ -136,18 +136,18 @@ func TestNoRefusalRestsOnAWaitingClaim(t *testing.T) {
 }
 
 func TestKeysTakeTurnsWithinTheOrderOfEachHistory(t *testing.T) {
-	f := newFixtureWithoutRoom(t, Options{MaxOpenTallies: 20})
+	f := newFixtureWithoutCapacity(t, Options{MaxOpenTallies: 20})
 	secondKey, chain := f.addSecondClient(), buildChain("A", "B", "C", "D", "E", "F", "X", "Y", "D~1", "D~2")
 	require.Equal(t, []string{"WAITING", "WAITING", "WAITING", "WAITING", "WAITING", "LEDGER_FULL"}, f.executeBatch(f.signBatch(clientKey, chain[:6]...)))
 	f.executeBatch(f.signBatch(secondKey, chain[6:]...))
-	require.ElementsMatch(t, []string{"A", "B", "X", "Y"}, listAdmittedIDs(f.reportRoom(replicaCount, 4, 0)))
+	require.ElementsMatch(t, []string{"A", "B", "X", "Y"}, listAdmittedIDs(f.reportCapacity(replicaCount, 4, 0)))
 
 	peer := f.replayCommits(t)
 	_, err := f.SaveSnapshot(nil)
 	require.NoError(t, err)
 	f.restartLedger()
-	effects := f.reportRoom(replicaCount, 100, 0)
-	require.Equal(t, listAdmittedIDs(peer.reportRoom(replicaCount, 100, 0)), listAdmittedIDs(effects))
+	effects := f.reportCapacity(replicaCount, 100, 0)
+	require.Equal(t, listAdmittedIDs(peer.reportCapacity(replicaCount, 100, 0)), listAdmittedIDs(effects))
 	require.True(t, peer.state.EqualVT(f.state))
 
 	// The subject covers the context of the history, which must not depend on whether a claim has waited.
@@ -165,12 +165,12 @@ func TestKeysTakeTurnsWithinTheOrderOfEachHistory(t *testing.T) {
 }
 
 func TestAmendmentOfAnotherKeysWaitingClaimKeepsTheTurnsOfItsKey(t *testing.T) {
-	f := newFixtureWithoutRoom(t, Options{})
+	f := newFixtureWithoutCapacity(t, Options{})
 	secondKey, chain := f.addSecondClient(), buildChain("A", "B", "C", "D", "E", "F", "G", "G~1", "H")
 	f.executeSubmissions(chain[:7]...)
 	f.executeBatch(f.signBatch(secondKey, chain[7:]...))
-	require.ElementsMatch(t, []string{"A", "B", "C", "G", "G~1", "H"}, listAdmittedIDs(f.reportRoom(replicaCount, 6, 0))[:6])
+	require.ElementsMatch(t, []string{"A", "B", "C", "G", "G~1", "H"}, listAdmittedIDs(f.reportCapacity(replicaCount, 6, 0))[:6])
 	require.Less(t, f.pendingByClaimID["G"].AdmissionIndex, f.pendingByClaimID["G~1"].AdmissionIndex)
 	f.restartFromSnapshot()
-	require.Equal(t, []string{"D", "E", "F"}, listAdmittedIDs(f.reportRoom(replicaCount, 6, 0)))
+	require.Equal(t, []string{"D", "E", "F"}, listAdmittedIDs(f.reportCapacity(replicaCount, 6, 0)))
 }

@@ -12,8 +12,8 @@ import (
 
 func TestRoomOfAnUnreachableReplicaDoesNotCount(t *testing.T) {
 	const stoppedMask = 0b1111 << 9
-	f := newFixtureWithoutRoom(t, Options{})
-	f.reportRoom(replicaCount, 1000, 0)
+	f := newFixtureWithoutCapacity(t, Options{})
+	f.reportCapacity(replicaCount, 1000, 0)
 	f.executeRound(listRange(0, 8), encodeReportItem(&wire.Report{AdmissionLimit: new(uint64(1000)), UnreachableMask: stoppedMask}))
 	f.executeRound([]int{8}, encodeReportItem(&wire.Report{AdmissionLimit: new(uint64(1)), UnreachableMask: stoppedMask}))
 	require.Equal(t, []string{"ADMITTED", "WAITING"}, listReceiptStatuses(f.executeSubmissions(buildChain("A", "B")...)))
@@ -21,7 +21,7 @@ func TestRoomOfAnUnreachableReplicaDoesNotCount(t *testing.T) {
 
 func TestLiarsKeepTheLimitsWithinThoseOfHonestReplicas(t *testing.T) {
 	for falseLimit, expected := range map[uint64]admissionLimits{0: {100, 10}, math.MaxUint64: {104, 14}} {
-		f := newFixtureWithoutRoom(t, Options{})
+		f := newFixtureWithoutCapacity(t, Options{})
 		for replica := range 9 {
 			f.executeRound([]int{replica}, encodeReportItem(&wire.Report{AdmissionLimit: new(uint64(100 + replica)), BulkAdmissionLimit: uint64(10 + replica)}))
 		}
@@ -31,8 +31,8 @@ func TestLiarsKeepTheLimitsWithinThoseOfHonestReplicas(t *testing.T) {
 }
 
 func TestDissentDoesNotReduceTheRoomOfAReplica(t *testing.T) {
-	f := newFixtureWithoutRoom(t, Options{})
-	f.reportRoom(9, 1000, 0)
+	f := newFixtureWithoutCapacity(t, Options{})
+	f.reportCapacity(9, 1000, 0)
 	for index := range 4 {
 		subject := f.admitClaim(fmt.Sprint("C", index), 1)
 		f.executeRound([]int{0}, f.encodePinnedVote(subject, denial))

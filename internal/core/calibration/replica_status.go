@@ -19,10 +19,10 @@ const (
 )
 
 // StandingChange records that a replica became abstaining or active.
-type StandingChange struct {
-	Replica  int               `json:"replica"`
-	Standing decision.Standing `json:"standing"`
-	Reason   string            `json:"reason"`
+type StatusChange struct {
+	Replica int                    `json:"replica"`
+	Status  decision.ReplicaStatus `json:"standing"`
+	Reason  string                 `json:"reason"`
 }
 
 // The detectors of divergence precede those of blocking.
@@ -31,9 +31,9 @@ const divergenceDetectorCount, detectorCount = 2, 4
 // detectorReasons is in the order of the stored field DetectorSums.
 var detectorReasons = [detectorCount]string{ReasonDivergesOnMostClaims, ReasonAboveFamilyBaseline, ReasonBlocksVerdicts, ReasonBlocksForms}
 
-// updateStanding adds one scored vote to each rules.Detector of a replica. The replica is abstaining, or a
+// updateReplicaStatus adds one scored vote to each rules.Detector of a replica. The replica is abstaining, or a
 // frequent blocker, from when a sum of that kind reaches its limit until each is down to its release level.
-func (s *State) updateStanding(index int, vote *Observation, scores *claimScores, open OpenTallies) (StandingChange, bool) {
+func (s *State) updateReplicaStatus(index int, vote *Observation, scores *claimScores, open OpenTallies) (StatusChange, bool) {
 	events := [detectorCount]replicaset.Set{scores.divergent, scores.divergent, scores.verdictBlockers, scores.formBlockers}
 	outlierDetector, formBlockingDetector := s.parameters.OutlierDetector, s.parameters.FormBlockingDetector
 	if expectedRate, isKnown := s.computeExpectedRate(index, vote.PromptVersion); isKnown {
@@ -68,7 +68,7 @@ func (s *State) updateStanding(index int, vote *Observation, scores *claimScores
 		}
 	}
 	s.frequentBlockers.SetMember(index, replica.FrequentBlocker)
-	return s.setStanding(index, exceededReason)
+	return s.setReplicaStatus(index, exceededReason)
 }
 
 // ObserveLateBallot scores an answer that was ordered after Observe had seen its tally, so that voting late does not
@@ -81,27 +81,27 @@ func (s *State) ObserveLateBallot(index int, isDivergent bool) (changes Changes)
 	if s.parameters.MajorityDetector.AddSample(&replica.DetectorSums[0], isDivergent, s.IsAbstaining(index)) {
 		exceededReason = ReasonDivergesOnMostClaims
 	}
-	if change, changed := s.setStanding(index, exceededReason); changed {
-		changes.Standings = append(changes.Standings, change)
+	if change, changed := s.setReplicaStatus(index, exceededReason); changed {
+		changes.StatusChanges = append(changes.StatusChanges, change)
 	}
 	return changes
 }
 
-// setStanding makes a replica abstaining, or active if exceededReason is empty, and reports whether that is a change.
-func (s *State) setStanding(index int, exceededReason string) (StandingChange, bool) {
+// setReplicaStatus makes a replica abstaining, or active if exceededReason is empty, and reports whether that is a change.
+func (s *State) setReplicaStatus(index int, exceededReason string) (StatusChange, bool) {
 	switch replica := s.stored.Replicas[index]; {
 	case exceededReason != "" && !s.IsAbstaining(index):
 		replica.AbstainingReason = exceededReason
 		s.abstaining = s.abstaining.With(index)
-		return StandingChange{Replica: index, Standing: decision.Abstaining, Reason: exceededReason}, true
+		return StatusChange{Replica: index, Status: decision.Abstaining, Reason: exceededReason}, true
 	case exceededReason == "" && s.IsAbstaining(index):
 		// The votes that made it abstaining must not reach the family's baseline.
 		replica.Rate = s.stored.Families[s.familyOf[index]].Baseline
 		replica.IncreaseSum, replica.AbstainingReason = 0, ""
 		s.abstaining.Remove(index)
-		return StandingChange{Replica: index, Standing: decision.Active, Reason: ReasonRecovered}, true
+		return StatusChange{Replica: index, Status: decision.Active, Reason: ReasonRecovered}, true
 	}
-	return StandingChange{}, false
+	return StatusChange{}, false
 }
 
 // RefundDissent subtracts one event from the detectors of replica, because a person has upheld its dissent on one
@@ -132,8 +132,8 @@ func (s *State) addNewestVote(replica *wire.ReplicaCalibration, sequence uint64,
 	return divergentCount
 }
 
-// IsStandingChanging reports whether the newest votes of an active replica among replicas all diverge.
-func (s *State) IsStandingChanging(replicas replicaset.Set) bool {
+// IsStatusChanging reports whether the newest votes of an active replica among replicas all diverge.
+func (s *State) IsStatusChanging(replicas replicaset.Set) bool {
 	for index := range (replicas &^ s.abstaining).All() {
 		votes := s.stored.Replicas[index].NewestVotes
 		if first := len(votes) - s.parameters.SuspectStreak; first >= 0 && !slices.ContainsFunc(votes[first:], func(entry uint64) bool { return entry&1 == 0 }) {

@@ -5,22 +5,22 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-// hasReservedRoom reports whether clientKey may exceed the admission limit. Slow claims of one key can
+// hasReservedCapacity reports whether clientKey may exceed the admission limit. Slow claims of one key can
 // hold all room for longer than a claim may wait, so the other keys together may add a share of that key's attempts.
-func (l *Ledger) hasReservedRoom(clientKey string) bool {
-	divisor, maxCount := l.GetRules().Ledger.ReservedRoomDivisor, 0
+func (l *Ledger) hasReservedCapacity(clientKey string) bool {
+	divisor, maxCount := l.GetRules().Ledger.ReservedCapacityDivisor, 0
 	for _, count := range l.undecidedCountsByKey {
 		maxCount = max(maxCount, count)
 	}
 	return divisor > 0 && l.undecidedCountsByKey[clientKey] < maxCount && l.GetUndecidedCount()-maxCount < maxCount/divisor && l.HasModelQuorum()
 }
 
-// admitToReservedRoom lets clientKeys take turns at the room beyond the admission limit.
-func (e *execution) admitToReservedRoom(clientKeys []string, reader *auditlog.ClaimReader, receipts map[batchID]*wire.BatchReceipt) error {
+// admitToReservedCapacity lets clientKeys take turns at the room beyond the admission limit.
+func (e *execution) admitToReservedCapacity(clientKeys []string, reader *auditlog.ClaimReader, receipts map[batchID]*wire.BatchReceipt) error {
 	for turn, skippedCount := e.state.AdmissionCount, 0; skippedCount < len(clientKeys); turn++ {
 		clientKey := clientKeys[turn%uint64(len(clientKeys))]
 		skippedCount++
-		if next := e.getAdmissibleClaim(e.line.live[clientKey]); next != nil && e.hasReservedRoom(string(next.ClientKey)) {
+		if next := e.getAdmissibleClaim(e.admissionQueue.live[clientKey]); next != nil && e.hasReservedCapacity(string(next.ClientKey)) {
 			if err := e.admitWaitingClaim(next, reader, receipts); err != nil {
 				return err
 			}

@@ -10,8 +10,8 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/decision"
 )
 
-// paidBeforeCaution is the number of disputed claims that make a committee cautious.
-const paidBeforeCaution, disputedClaimCount = 11, 20
+// paidBeforeMargin is the number of disputed claims that make a committee cautious.
+const paidBeforeMargin, disputedClaimCount = 11, 20
 
 func (f *fixture) countAborts() (abortCount int) {
 	for _, entry := range f.listEntries() {
@@ -43,7 +43,7 @@ func TestDenialsForDifferentReasonsCauseCaution(t *testing.T) {
 	for index := range disputedClaimCount {
 		f.decidePattern(fmt.Sprint("C", index), "AAAADAAEAAAAA")
 	}
-	require.Equal(t, disputedClaimCount-paidBeforeCaution, f.countAborts())
+	require.Equal(t, disputedClaimCount-paidBeforeMargin, f.countAborts())
 }
 
 func TestAmendmentsBehindUndecidedClaimsCauseCaution(t *testing.T) {
@@ -64,7 +64,7 @@ func TestAmendmentsBehindUndecidedClaimsCauseCaution(t *testing.T) {
 			f.executeWatermarks(nineReplicas, f.GetAdmissionCount())
 		}
 		require.Zero(t, f.GetOpenCount())
-		require.Equal(t, disputedClaimCount-paidBeforeCaution, f.countAborts(), originalPattern)
+		require.Equal(t, disputedClaimCount-paidBeforeMargin, f.countAborts(), originalPattern)
 	}
 }
 
@@ -75,7 +75,7 @@ func TestCanceledCallsThatCouldHaveContestedCauseCaution(t *testing.T) {
 		slowReplicas       []int
 		expectedAbortCount int
 	}{
-		"three families": {"AAAA.AA.AA.AA", []int{4, 7, 10}, disputedClaimCount - paidBeforeCaution},
+		"three families": {"AAAA.AA.AA.AA", []int{4, 7, 10}, disputedClaimCount - paidBeforeMargin},
 		"one family":     {"AAAAAAAAAA", []int{10, 11, 12}, 0},
 	} {
 		f := newFixtureWithRules(t, 4)
@@ -102,7 +102,7 @@ func TestRetriesAfterAnOutageCauseCaution(t *testing.T) {
 			f.decidePattern(fmt.Sprint("C", index), pattern)
 		}
 	}
-	require.Equal(t, 2*disputedClaimCount-paidBeforeCaution, f.countAborts())
+	require.Equal(t, 2*disputedClaimCount-paidBeforeMargin, f.countAborts())
 	require.Zero(t, f.calibration.GetReport().Replicas[7].DivergentCount, "a retry affects no standing")
 }
 

@@ -7,14 +7,14 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-// executeRoomReport stores the room that author reports. Unlike a watermark, the limit may decrease.
-func (e *execution) executeRoomReport(author *wire.ReplicaState, report *wire.Report) {
-	if e.GetRules().Ledger.HasWaitingLine && report.AdmissionLimit != nil {
-		author.Room = &wire.ReplicaRoom{
+// executeCapacityReport stores the room that author reports. Unlike a watermark, the limit may decrease.
+func (e *execution) executeCapacityReport(author *wire.ReplicaState, report *wire.Report) {
+	if e.GetRules().Ledger.HasAdmissionQueue && report.AdmissionLimit != nil {
+		author.AvailableCapacity = &wire.ReplicaCapacity{
 			AdmissionLimit:     *report.AdmissionLimit,
 			BulkAdmissionLimit: min(report.BulkAdmissionLimit, *report.AdmissionLimit),
-			WaitWatermark:      max(author.Room.GetWaitWatermark(), min(report.WaitWatermark, e.state.LineCount)),
-			UnsupportedCount:   author.Room.GetUnsupportedCount(),
+			WaitWatermark:      max(author.AvailableCapacity.GetWaitWatermark(), min(report.WaitWatermark, e.state.EnqueuedCount)),
+			UnsupportedCount:   author.AvailableCapacity.GetUnsupportedCount(),
 		}
 	}
 }
@@ -30,11 +30,11 @@ type admissionLimits struct{ live, bulk uint64 }
 func (l *Ledger) computeAdmissionLimits() admissionLimits {
 	reportCount, ignoredMask := 0, uint64(0)
 	for replica, author := range l.state.Replicas {
-		if author.Room != nil {
+		if author.AvailableCapacity != nil {
 			reportCount++
 		}
 		// The last limit of a stopped replica can be thousands of admissions ahead.
-		isStopped := l.GetRules().Voting.IgnoresUnreachableRoom && l.isReportedByQuorum(replica, (*wire.Report).GetUnreachableMask)
+		isStopped := l.GetRules().Voting.IgnoresUnreachableCapacity && l.isReportedByQuorum(replica, (*wire.Report).GetUnreachableMask)
 		// The votes of an excluded replica do not count, and a replacement has no room before its own report.
 		if isStopped || author.Excluded || author.Report == nil {
 			ignoredMask |= 1 << replica
@@ -44,16 +44,16 @@ func (l *Ledger) computeAdmissionLimits() admissionLimits {
 		return admissionLimits{math.MaxUint64, math.MaxUint64}
 	}
 	trialMask, trialLimit := l.findTrialReplicas(ignoredMask)
-	findLimit := func(getLimit func(*wire.ReplicaRoom) uint64) uint64 {
+	findLimit := func(getLimit func(*wire.ReplicaCapacity) uint64) uint64 {
 		return l.findQuorumWatermark(func(author *wire.ReplicaState) uint64 {
 			switch replica := slices.Index(l.state.Replicas, author); {
 			case hasReplica(ignoredMask, replica):
 				return 0
 			case hasReplica(trialMask, replica):
-				return min(getLimit(author.Room), trialLimit)
+				return min(getLimit(author.AvailableCapacity), trialLimit)
 			}
-			return getLimit(author.Room)
+			return getLimit(author.AvailableCapacity)
 		})
 	}
-	return admissionLimits{findLimit((*wire.ReplicaRoom).GetAdmissionLimit), findLimit((*wire.ReplicaRoom).GetBulkAdmissionLimit)}
+	return admissionLimits{findLimit((*wire.ReplicaCapacity).GetAdmissionLimit), findLimit((*wire.ReplicaCapacity).GetBulkAdmissionLimit)}
 }

@@ -7,18 +7,18 @@ import (
 )
 
 // Room is the host's estimate of the further attempts on which it can vote in time.
-type Room struct {
+type AvailableCapacity struct {
 	AttemptCount int
 	// BulkAttemptCount is the part of AttemptCount that bulk claims can use without delaying live ones.
 	BulkAttemptCount int
 	// RequestCount is the number of elements of Requests.Attempts that the host had received by then.
 	RequestCount uint64
-	// IsLineTooLong shortens the wait timeout.
-	IsLineTooLong bool
+	// IsAdmissionQueueTooLong shortens the wait timeout.
+	IsAdmissionQueueTooLong bool
 }
 
-// roomReporter produces the part of a report that moves the waiting line.
-type roomReporter struct {
+// capacityReporter produces the part of a report that moves the waiting line.
+type capacityReporter struct {
 	// requestCount is the number of elements of Requests.Attempts that the host has been sent.
 	requestCount uint64
 	// The marks of waitTimer hold line counts.
@@ -32,7 +32,7 @@ const overloadWaitTimeout = 2 * time.Second
 func (p *Participant) getMaxWaitTimeout() time.Duration { return p.config.Expiry * 2 / 5 }
 
 func (p *Participant) getWaitTimeout() time.Duration {
-	if p.state.Room != nil && p.state.Room.IsLineTooLong {
+	if p.state.AvailableCapacity != nil && p.state.AvailableCapacity.IsAdmissionQueueTooLong {
 		return min(overloadWaitTimeout, p.getMaxWaitTimeout())
 	}
 	return p.getMaxWaitTimeout()
@@ -41,33 +41,33 @@ func (p *Participant) getWaitTimeout() time.Duration {
 // advanceWaitTimer uses the host's clock, because an overload can stop the voting clock, and only returns relieve it.
 func (p *Participant) advanceWaitTimer() {
 	now := p.clock.GetLastReading()
-	p.room.waitTimer.addMark(admissionMark{admissionCount: p.ledger.GetLineCount(), startTime: now})
-	p.passMarks(&p.room.waitTimer, func(mark admissionMark) time.Duration {
+	p.capacity.waitTimer.addMark(admissionMark{admissionCount: p.ledger.GetEnqueuedCount(), startTime: now})
+	p.passMarks(&p.capacity.waitTimer, func(mark admissionMark) time.Duration {
 		return p.clock.elapsed + mark.startTime + p.getWaitTimeout() - now
 	})
 }
 
-// countRoom deducts the attempts that were admitted after the host's estimate.
-func (p *Participant) countRoom() (liveCount, bulkCount uint64) {
-	room := p.state.Room
-	if room == nil {
+// countAvailableCapacity deducts the attempts that were admitted after the host's estimate.
+func (p *Participant) countAvailableCapacity() (liveCount, bulkCount uint64) {
+	available := p.state.AvailableCapacity
+	if available == nil {
 		return 0, 0
 	}
-	usedCount := int(p.room.requestCount - room.RequestCount)
-	return uint64(max(0, room.AttemptCount-usedCount)), uint64(max(0, room.BulkAttemptCount-usedCount))
+	usedCount := int(p.capacity.requestCount - available.RequestCount)
+	return uint64(max(0, available.AttemptCount-usedCount)), uint64(max(0, available.BulkAttemptCount-usedCount))
 }
 
-func (p *Participant) isRoomReportUrgent() bool {
-	liveCount, bulkCount := p.countRoom()
+func (p *Participant) isCapacityReportUrgent() bool {
+	liveCount, bulkCount := p.countAvailableCapacity()
 	return p.ledger.HasWaitingLiveClaim() && liveCount > 0 ||
-		p.ledger.GetWaitingCount() > 0 && (bulkCount > 0 || p.room.waitTimer.watermark > p.room.reportedWaitWatermark)
+		p.ledger.GetWaitingCount() > 0 && (bulkCount > 0 || p.capacity.waitTimer.watermark > p.capacity.reportedWaitWatermark)
 }
 
-func (p *Participant) addRoomReport(report *wire.Report) {
-	p.room.reportedWaitWatermark = p.room.waitTimer.watermark
-	if p.state.Room != nil && p.ledger.GetRules().Ledger.HasWaitingLine {
-		liveCount, bulkCount := p.countRoom()
+func (p *Participant) addCapacityReport(report *wire.Report) {
+	p.capacity.reportedWaitWatermark = p.capacity.waitTimer.watermark
+	if p.state.AvailableCapacity != nil && p.ledger.GetRules().Ledger.HasAdmissionQueue {
+		liveCount, bulkCount := p.countAvailableCapacity()
 		report.AdmissionLimit, report.BulkAdmissionLimit = new(p.ledger.GetAdmissionCount()+liveCount), p.ledger.GetAdmissionCount()+bulkCount
-		report.WaitWatermark = p.room.waitTimer.watermark
+		report.WaitWatermark = p.capacity.waitTimer.watermark
 	}
 }

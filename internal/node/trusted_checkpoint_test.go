@@ -15,54 +15,54 @@ import (
 	"github.com/lorvane/quorate/record"
 )
 
-func newWitnessConfig(t *testing.T) *deployment.NodeConfig {
+func newTrustedCheckpointConfig(t *testing.T) *deployment.NodeConfig {
 	return &deployment.NodeConfig{Directory: t.TempDir(), Cluster: &cluster.Config{ID: "old"}}
 }
 
-func openTestWitness(t *testing.T, config *deployment.NodeConfig) *witness {
+func openTestTrustedCheckpoint(t *testing.T, config *deployment.NodeConfig) *trustedCheckpointStore {
 	directory, err := storage.OpenDirectory(t.TempDir(), storage.Identity{})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, directory.Close()) })
-	w, err := openWitness(config, directory, slog.New(slog.DiscardHandler))
+	w, err := openTrustedCheckpointStore(config, directory, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	return w
 }
 
-func observeCheckpoint(w *witness, logSize uint64, isReady bool) {
+func observeCheckpoint(w *trustedCheckpointStore, logSize uint64, isReady bool) {
 	note := append(checkpoint.Checkpoint{Origin: w.config.Cluster.GetOrigin(0), Size: logSize}.FormatText(), '\n')
 	w.observeView(&view{}, &view{ready: isReady, logSize: logSize, certifiedSize: logSize, certifiedNote: note, status: &record.Status{}})
 }
 
-func saveCheckpoint(w *witness, logSize uint64, isReady bool) {
+func saveCheckpoint(w *trustedCheckpointStore, logSize uint64, isReady bool) {
 	observeCheckpoint(w, logSize, isReady)
 	w.saveState()
 }
 
 func TestWitnessOfAnotherClusterIsRefused(t *testing.T) {
-	w := openTestWitness(t, newWitnessConfig(t))
+	w := openTestTrustedCheckpoint(t, newTrustedCheckpointConfig(t))
 	saveCheckpoint(w, 9, true)
-	_, err := openWitness(w.config, w.directory, w.logger)
+	_, err := openTrustedCheckpointStore(w.config, w.directory, w.logger)
 	require.NoError(t, err)
 	w.config.Cluster.ID = "new"
-	_, err = openWitness(w.config, w.directory, w.logger)
+	_, err = openTrustedCheckpointStore(w.config, w.directory, w.logger)
 	require.ErrorContains(t, err, "is of committee quorate/old/0")
 }
 
 func TestOnlyAReadyNodeReplacesALargerWitnessCheckpoint(t *testing.T) {
-	config := newWitnessConfig(t)
-	w := openTestWitness(t, config)
+	config := newTrustedCheckpointConfig(t)
+	w := openTestTrustedCheckpoint(t, config)
 	saveCheckpoint(w, 32, true)
 	saveCheckpoint(w, 3, false)
-	require.EqualValues(t, 32, openTestWitness(t, config).saved.logSize)
+	require.EqualValues(t, 32, openTestTrustedCheckpoint(t, config).saved.logSize)
 	saveCheckpoint(w, 3, true)
-	require.EqualValues(t, 3, openTestWitness(t, config).saved.logSize)
+	require.EqualValues(t, 3, openTestTrustedCheckpoint(t, config).saved.logSize)
 }
 
 func TestVolumeSnapshotCountsAsRestoredAndPowerLossDoesNot(t *testing.T) {
-	w := openTestWitness(t, newWitnessConfig(t))
-	reopenWitness := func() (isRestored bool) {
+	w := openTestTrustedCheckpoint(t, newTrustedCheckpointConfig(t))
+	reopenTrustedCheckpoint := func() (isRestored bool) {
 		var err error
-		w, err = openWitness(w.config, w.directory, w.logger)
+		w, err = openTrustedCheckpointStore(w.config, w.directory, w.logger)
 		require.NoError(t, err)
 		isRestored, err = w.detectRestore()
 		require.NoError(t, err)
@@ -70,9 +70,9 @@ func TestVolumeSnapshotCountsAsRestoredAndPowerLossDoesNot(t *testing.T) {
 	}
 	require.NoError(t, w.directory.MarkCurrent())
 	saveCheckpoint(w, 1, true)
-	require.False(t, reopenWitness(), "a restart")
-	require.NoError(t, w.directory.WriteWitnessSequence(w.saved.Sequence+1))
-	require.False(t, reopenWitness(), "a power loss between the two writes")
+	require.False(t, reopenTrustedCheckpoint(), "a restart")
+	require.NoError(t, w.directory.WriteTrustedCheckpointSequence(w.saved.Sequence+1))
+	require.False(t, reopenTrustedCheckpoint(), "a power loss between the two writes")
 
 	// A snapshot preserves the inode of the marker, so only the sequence differs after a rollback.
 	sequencePath := filepath.Join(filepath.Dir(w.directory.RationalePath), "store", "WITNESS_SEQUENCE")
@@ -80,22 +80,22 @@ func TestVolumeSnapshotCountsAsRestoredAndPowerLossDoesNot(t *testing.T) {
 	require.NoError(t, err)
 	saveCheckpoint(w, 2, true)
 	require.NoError(t, os.WriteFile(sequencePath, snapshot, 0o600))
-	require.True(t, reopenWitness(), "a rollback")
-	require.True(t, reopenWitness(), "a restart before MarkCurrent")
+	require.True(t, reopenTrustedCheckpoint(), "a rollback")
+	require.True(t, reopenTrustedCheckpoint(), "a restart before MarkCurrent")
 	require.NoError(t, w.directory.MarkCurrent())
-	require.False(t, reopenWitness(), "a restart after MarkCurrent")
+	require.False(t, reopenTrustedCheckpoint(), "a restart after MarkCurrent")
 }
 
 func TestSnapshotOfAReplacedMachineCountsAsRestored(t *testing.T) {
-	replaced := openTestWitness(t, newWitnessConfig(t))
+	replaced := openTestTrustedCheckpoint(t, newTrustedCheckpointConfig(t))
 	saveCheckpoint(replaced, 1, true)
 	saveCheckpoint(replaced, 2, true)
 
-	w := openTestWitness(t, newWitnessConfig(t))
+	w := openTestTrustedCheckpoint(t, newTrustedCheckpointConfig(t))
 	require.NoError(t, w.directory.MarkCurrent())
 	saveCheckpoint(w, 3, true)
-	require.NoError(t, w.directory.WriteWitnessSequence(replaced.saved.Sequence))
-	w, err := openWitness(w.config, w.directory, w.logger)
+	require.NoError(t, w.directory.WriteTrustedCheckpointSequence(replaced.saved.Sequence))
+	w, err := openTrustedCheckpointStore(w.config, w.directory, w.logger)
 	require.NoError(t, err)
 	isRestored, err := w.detectRestore()
 	require.NoError(t, err)
@@ -103,7 +103,7 @@ func TestSnapshotOfAReplacedMachineCountsAsRestored(t *testing.T) {
 }
 
 func TestUnmarkedStoreOfAnUpgradeIsNotRestoredAfterARestart(t *testing.T) {
-	w := openTestWitness(t, newWitnessConfig(t))
+	w := openTestTrustedCheckpoint(t, newTrustedCheckpointConfig(t))
 	require.NoError(t, os.Remove(filepath.Join(filepath.Dir(w.directory.RationalePath), "store", "PROVENANCE")))
 	for _, hadFile := range []bool{false, true} {
 		w.hadFile = hadFile
@@ -113,8 +113,8 @@ func TestUnmarkedStoreOfAnUpgradeIsNotRestoredAfterARestart(t *testing.T) {
 	}
 }
 
-func restartWitness(t *testing.T, previous *witness) (w *witness, isRestored bool) {
-	w, err := openWitness(previous.config, previous.directory, previous.logger)
+func restartTrustedCheckpoint(t *testing.T, previous *trustedCheckpointStore) (w *trustedCheckpointStore, isRestored bool) {
+	w, err := openTrustedCheckpointStore(previous.config, previous.directory, previous.logger)
 	require.NoError(t, err)
 	isRestored, err = w.detectRestore()
 	require.NoError(t, err)
@@ -123,7 +123,7 @@ func restartWitness(t *testing.T, previous *witness) (w *witness, isRestored boo
 
 func TestVolumeSnapshotBesideAnOlderWitnessCountsAsRestored(t *testing.T) {
 	for backupSaveCount := range uint64(3) {
-		w := openTestWitness(t, newWitnessConfig(t))
+		w := openTestTrustedCheckpoint(t, newTrustedCheckpointConfig(t))
 		require.NoError(t, w.directory.MarkCurrent())
 		backupDirectory := t.TempDir()
 		for saveCount := range uint64(3) {
@@ -134,12 +134,12 @@ func TestVolumeSnapshotBesideAnOlderWitnessCountsAsRestored(t *testing.T) {
 		}
 		w.config.Directory = backupDirectory
 
-		w, isRestored := restartWitness(t, w)
+		w, isRestored := restartTrustedCheckpoint(t, w)
 		require.True(t, isRestored, "a backup after %d of 3 saves", backupSaveCount)
-		w, isRestored = restartWitness(t, w)
+		w, isRestored = restartTrustedCheckpoint(t, w)
 		require.True(t, isRestored, "a restart before MarkCurrent")
 		require.NoError(t, w.directory.MarkCurrent())
-		_, isRestored = restartWitness(t, w)
+		_, isRestored = restartTrustedCheckpoint(t, w)
 		require.False(t, isRestored, "a restart after MarkCurrent")
 	}
 }
@@ -147,7 +147,7 @@ func TestVolumeSnapshotBesideAnOlderWitnessCountsAsRestored(t *testing.T) {
 func TestRepeatedPowerLossDuringASaveIsNoRestore(t *testing.T) {
 	const fileCount = 3
 	for combination := range fileCount * fileCount {
-		w := openTestWitness(t, newWitnessConfig(t))
+		w := openTestTrustedCheckpoint(t, newTrustedCheckpointConfig(t))
 		require.NoError(t, w.directory.MarkCurrent())
 		nodeDirectory, storePath := w.config.Directory, filepath.Join(filepath.Dir(w.directory.RationalePath), "store")
 		for index, failedWrite := range []int{combination / fileCount, combination % fileCount, fileCount, combination % fileCount} {
@@ -172,7 +172,7 @@ func TestRepeatedPowerLossDuringASaveIsNoRestore(t *testing.T) {
 			}
 			w.config.Directory = nodeDirectory
 			var isRestored bool
-			w, isRestored = restartWitness(t, w)
+			w, isRestored = restartTrustedCheckpoint(t, w)
 			require.False(t, isRestored, "combination %d, save %d", combination, index)
 			require.Equal(t, failedWrite > 1, w.saved.logSize == uint64(index+1))
 		}
@@ -181,7 +181,7 @@ func TestRepeatedPowerLossDuringASaveIsNoRestore(t *testing.T) {
 
 func TestStoreCountsAsRestoredWhileTheWitnessIsNotSaved(t *testing.T) {
 	for _, test := range []struct{ failsAgain, isRepaired, isRestored bool }{{}, {failsAgain: true, isRestored: true}, {failsAgain: true, isRepaired: true}} {
-		w := openTestWitness(t, newWitnessConfig(t))
+		w := openTestTrustedCheckpoint(t, newTrustedCheckpointConfig(t))
 		require.NoError(t, w.directory.MarkCurrent())
 		saveCheckpoint(w, 1, true)
 		nodeDirectory := w.config.Directory
@@ -195,14 +195,14 @@ func TestStoreCountsAsRestoredWhileTheWitnessIsNotSaved(t *testing.T) {
 			w.saveOrMarkStale()
 		}
 		require.Equal(t, test.isRestored, w.isUnwritable.Load(), "%+v", test)
-		_, isRestored := restartWitness(t, w)
+		_, isRestored := restartTrustedCheckpoint(t, w)
 		require.Equal(t, test.isRestored, isRestored, "%+v", test)
 	}
 }
 
 // The files equal those after a rollback of the store to a snapshot from before the first failed save.
 func TestRestoreDetectedByUnwritableWitnessPersistsAcrossRestarts(t *testing.T) {
-	w := openTestWitness(t, newWitnessConfig(t))
+	w := openTestTrustedCheckpoint(t, newTrustedCheckpointConfig(t))
 	require.NoError(t, w.directory.MarkCurrent())
 	saveCheckpoint(w, 1, true)
 	// Unlike a permission, a path with no space for the name of a temporary file also stops the superuser.
@@ -218,7 +218,7 @@ func TestRestoreDetectedByUnwritableWitnessPersistsAcrossRestarts(t *testing.T) 
 		}
 		w.config.Directory = link
 	}
-	w, isRestored := restartWitness(t, w)
+	w, isRestored := restartTrustedCheckpoint(t, w)
 	require.True(t, isRestored)
 	for range 3 {
 		w.saveOrMarkStale()
@@ -227,19 +227,19 @@ func TestRestoreDetectedByUnwritableWitnessPersistsAcrossRestarts(t *testing.T) 
 	w.config.Directory = nodeDirectory
 	w.saveOrMarkStale()
 	require.False(t, w.isUnwritable.Load())
-	w, isRestored = restartWitness(t, w)
+	w, isRestored = restartTrustedCheckpoint(t, w)
 	require.True(t, isRestored, "restart after a successful save, before MarkCurrent")
 	require.NoError(t, w.directory.MarkCurrent())
-	_, isRestored = restartWitness(t, w)
+	_, isRestored = restartTrustedCheckpoint(t, w)
 	require.False(t, isRestored, "restart after MarkCurrent")
 }
 
 func TestHardLinkedBackupCountsAsRestored(t *testing.T) {
 	for _, isRunning := range []bool{false, true} {
-		w := openTestWitness(t, newWitnessConfig(t))
+		w := openTestTrustedCheckpoint(t, newTrustedCheckpointConfig(t))
 		require.NoError(t, w.directory.MarkCurrent())
 		saveCheckpoint(w, 1, true)
-		backupPath, paths := t.TempDir(), []string{filepath.Join(w.config.Directory, deployment.NodeWitnessFileName)}
+		backupPath, paths := t.TempDir(), []string{filepath.Join(w.config.Directory, deployment.NodeTrustedCheckpointFileName)}
 		for _, name := range []string{"PROVENANCE", "WITNESS_SEQUENCE", "WITNESS_CONFIRMED"} {
 			paths = append(paths, filepath.Join(filepath.Dir(w.directory.RationalePath), "store", name))
 		}
@@ -249,13 +249,13 @@ func TestHardLinkedBackupCountsAsRestored(t *testing.T) {
 		if isRunning {
 			saveCheckpoint(w, 2, true)
 		} else {
-			_, isRestored := restartWitness(t, w)
+			_, isRestored := restartTrustedCheckpoint(t, w)
 			require.False(t, isRestored, "the original")
 		}
 		for _, path := range paths {
 			require.NoError(t, os.Rename(filepath.Join(backupPath, filepath.Base(path)), path))
 		}
-		_, isRestored := restartWitness(t, w)
+		_, isRestored := restartTrustedCheckpoint(t, w)
 		require.True(t, isRestored, "isRunning is %t", isRunning)
 	}
 }

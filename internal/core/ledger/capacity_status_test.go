@@ -11,18 +11,18 @@ import (
 )
 
 func TestRoomOfAnExcludedReplicaDoesNotCount(t *testing.T) {
-	f := newFixtureWithoutRoom(t, Options{})
+	f := newFixtureWithoutCapacity(t, Options{})
 	f.executeRound([]int{12}, encodeReportItem(&wire.Report{AdmissionLimit: new(uint64(math.MaxUint64))}))
 	f.executeAccusation(f.newBlockEquivocation(12, 1, 0))
 	require.True(t, f.IsExcluded(12))
-	f.reportRoom(8, 100, 0)
+	f.reportCapacity(8, 100, 0)
 	require.Equal(t, []string{"WAITING"}, listReceiptStatuses(f.executeSubmissions(buildChain("A")...)))
 }
 
 func TestRoomOfAReplicaThatSupportsNoCommitCoversOnlyTrialAttempts(t *testing.T) {
 	f := newFixtureWithRules(t, 4)
-	f.reportRoom(replicaCount, 0, 0)
-	f.reportRoom(9, 1000, 0)
+	f.reportCapacity(replicaCount, 0, 0)
+	f.reportCapacity(9, 1000, 0)
 	decideClaim := func(dissenterCount int) {
 		subject := f.executeSubmissions(buildChain(fmt.Sprint("C", f.GetAdmissionCount()))...).Admitted[0].Subject
 		if dissenterCount > 0 {
@@ -34,7 +34,7 @@ func TestRoomOfAReplicaThatSupportsNoCommitCoversOnlyTrialAttempts(t *testing.T)
 		require.EqualValues(t, 1000, f.computeAdmissionLimits().live)
 		decideClaim(1)
 	}
-	f.reportRoom(9, 1000, 0)
+	f.reportCapacity(9, 1000, 0)
 	_, err := f.SaveSnapshot(nil)
 	require.NoError(t, err)
 	f.restartLedger()
@@ -45,11 +45,11 @@ func TestRoomOfAReplicaThatSupportsNoCommitCoversOnlyTrialAttempts(t *testing.T)
 
 func TestAmendmentGivesAnotherKeysHistoryNoReservedRoom(t *testing.T) {
 	const admissionLimit = 4
-	f := newFixtureWithoutRoom(t, Options{})
+	f := newFixtureWithoutCapacity(t, Options{})
 	secondKey, chain := f.addSecondClient(), buildChain("A", "A~1", "A~2", "A~3", "A~4", "A~5", "A~6", "A~7")
-	f.reportRoom(replicaCount, admissionLimit, 0)
+	f.reportCapacity(replicaCount, admissionLimit, 0)
 	f.executeSubmissions(chain[:7]...)
 	f.executeBatch(f.signBatch(secondKey, chain[7:]...))
 	require.EqualValues(t, admissionLimit, f.GetAdmissionCount())
-	require.Equal(t, []string{"A~4", "A~5", "A~6", "A~7"}, listAdmittedIDs(f.reportRoom(replicaCount, 8, 0)))
+	require.Equal(t, []string{"A~4", "A~5", "A~6", "A~7"}, listAdmittedIDs(f.reportCapacity(replicaCount, 8, 0)))
 }

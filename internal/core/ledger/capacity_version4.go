@@ -16,7 +16,7 @@ func (l *Ledger) findTrialReplicas(ignoredMask uint64) (trialMask, trialLimit ui
 		return 0, 0
 	}
 	for replica, author := range l.state.Replicas {
-		if author.Room.GetUnsupportedCount() == maxCount {
+		if author.AvailableCapacity.GetUnsupportedCount() == maxCount {
 			trialMask |= 1 << replica
 		}
 	}
@@ -40,10 +40,10 @@ func (l *Ledger) recordSupport(closing *tally) {
 			continue
 		}
 		for replica, author := range l.state.Replicas {
-			if author.Room != nil && hasReplica(supporterMask, replica) {
-				author.Room.UnsupportedCount = 0
-			} else if author.Room != nil {
-				author.Room.UnsupportedCount = min(author.Room.UnsupportedCount+1, maxCount)
+			if author.AvailableCapacity != nil && hasReplica(supporterMask, replica) {
+				author.AvailableCapacity.UnsupportedCount = 0
+			} else if author.AvailableCapacity != nil {
+				author.AvailableCapacity.UnsupportedCount = min(author.AvailableCapacity.UnsupportedCount+1, maxCount)
 			}
 		}
 		return

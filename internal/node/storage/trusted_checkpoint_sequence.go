@@ -12,27 +12,29 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// These files in the store hold the last argument of WriteWitnessSequence and of ConfirmWitnessSequence, in decimal.
-const witnessSequenceName, confirmedSequenceName = "WITNESS_SEQUENCE", "WITNESS_CONFIRMED"
+// These files in the store hold the last argument of WriteTrustedCheckpointSequence and of ConfirmTrustedCheckpointSequence, in decimal.
+const trustedCheckpointSequenceName, confirmedSequenceName = "WITNESS_SEQUENCE", "WITNESS_CONFIRMED"
 
-// WriteWitnessSequence durably stores sequence. The caller may then save it outside the data volume.
-func (d *Directory) WriteWitnessSequence(sequence uint64) error {
-	return d.replaceStoreFile(witnessSequenceName, strconv.FormatUint(sequence, 10))
+// WriteTrustedCheckpointSequence durably stores sequence. The caller may then save it outside the data volume.
+func (d *Directory) WriteTrustedCheckpointSequence(sequence uint64) error {
+	return d.replaceStoreFile(trustedCheckpointSequenceName, strconv.FormatUint(sequence, 10))
 }
 
-// ConfirmWitnessSequence durably records that sequence is durable outside the data volume.
-func (d *Directory) ConfirmWitnessSequence(sequence uint64) error {
+// ConfirmTrustedCheckpointSequence durably records that sequence is durable outside the data volume.
+func (d *Directory) ConfirmTrustedCheckpointSequence(sequence uint64) error {
 	return d.replaceStoreFile(confirmedSequenceName, strconv.FormatUint(sequence, 10))
 }
 
-// MarkWitnessStale makes the store and its snapshots count as restored, until the next ConfirmWitnessSequence.
-func (d *Directory) MarkWitnessStale() error { return d.ConfirmWitnessSequence(math.MaxUint64) }
+// MarkTrustedCheckpointStale makes the store and its snapshots count as restored, until the next ConfirmTrustedCheckpointSequence.
+func (d *Directory) MarkTrustedCheckpointStale() error {
+	return d.ConfirmTrustedCheckpointSequence(math.MaxUint64)
+}
 
-// ReconcileWitnessSequence returns the maximum of the stored sequence and savedSequence, which is from outside the
+// ReconcileTrustedCheckpointSequence returns the maximum of the stored sequence and savedSequence, which is from outside the
 // data volume. Every crash leaves savedSequence between the confirmed and the stored sequence. Otherwise one of the
 // two volumes was restored, and the other may be a backup too, so the store is a StoreCreated until the next MarkCurrent.
-func (d *Directory) ReconcileWitnessSequence(savedSequence uint64) (uint64, error) {
-	storedSequence, storedErr := d.readSequence(witnessSequenceName)
+func (d *Directory) ReconcileTrustedCheckpointSequence(savedSequence uint64) (uint64, error) {
+	storedSequence, storedErr := d.readSequence(trustedCheckpointSequenceName)
 	confirmedSequence, confirmedErr := d.readSequence(confirmedSequenceName)
 	if err := errors.Join(storedErr, confirmedErr); err != nil || confirmedSequence <= savedSequence && savedSequence <= storedSequence {
 		return storedSequence, err
@@ -41,7 +43,7 @@ func (d *Directory) ReconcileWitnessSequence(savedSequence uint64) (uint64, erro
 		return 0, err
 	}
 	sequence := max(storedSequence, savedSequence)
-	return sequence, errors.Join(d.WriteWitnessSequence(sequence), d.ConfirmWitnessSequence(savedSequence))
+	return sequence, errors.Join(d.WriteTrustedCheckpointSequence(sequence), d.ConfirmTrustedCheckpointSequence(savedSequence))
 }
 
 // readSequence returns 0 if the file name is missing or corrupt.

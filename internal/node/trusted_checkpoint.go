@@ -22,68 +22,68 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 )
 
-// witnessSaveInterval bounds the age of the saved checkpoint, and separates the retries of a failed write.
-const witnessSaveInterval = time.Second
+// trustedCheckpointSaveInterval bounds the age of the saved checkpoint, and separates the retries of a failed write.
+const trustedCheckpointSaveInterval = time.Second
 
 // maxReportedRevokedKeys is the bound of HistoryState.revoked_client_keys.
 const maxReportedRevokedKeys = 1024
 
-// witnessState is immutable.
-type witnessState struct {
-	deployment.NodeWitness
+// trustedState is immutable.
+type trustedState struct {
+	deployment.NodeTrustedCheckpoint
 	// logSize is that of Checkpoint.
 	logSize           uint64
 	epochCertificates [][]byte
 }
 
 // witness keeps the certified state beside the node's key, where a restore of the data directory does not roll it back.
-type witness struct {
+type trustedCheckpointStore struct {
 	config    *deployment.NodeConfig
 	directory *storage.Directory
 	logger    *slog.Logger
 	// hadFile is set if an earlier incarnation has saved a witness.
 	hadFile bool
-	latest  atomic.Pointer[witnessState]
+	latest  atomic.Pointer[trustedState]
 	// isUnwritable is set from a failed write at the start, or a failed retry, until a save succeeds.
 	isUnwritable atomic.Bool
 
 	// saveMutex guards saved and hasSaveFailed.
 	saveMutex     sync.Mutex
 	hasSaveFailed bool
-	saved         witnessState
+	saved         trustedState
 	errorLog      rate.Sometimes
 }
 
-func openWitness(config *deployment.NodeConfig, directory *storage.Directory, logger *slog.Logger) (*witness, error) {
-	stored, err := deployment.ReadNodeState[deployment.NodeWitness](config.Directory, deployment.NodeWitnessFileName)
+func openTrustedCheckpointStore(config *deployment.NodeConfig, directory *storage.Directory, logger *slog.Logger) (*trustedCheckpointStore, error) {
+	stored, err := deployment.ReadNodeState[deployment.NodeTrustedCheckpoint](config.Directory, deployment.NodeTrustedCheckpointFileName)
 	if err != nil {
 		return nil, err
 	}
-	w := &witness{config: config, directory: directory, logger: logger, hadFile: stored != nil, errorLog: rate.Sometimes{Interval: time.Minute}}
+	w := &trustedCheckpointStore{config: config, directory: directory, logger: logger, hadFile: stored != nil, errorLog: rate.Sometimes{Interval: time.Minute}}
 	var writeErr error
 	if stored != nil {
 		asserted, _ := checkpoint.ParseUnverified([]byte(stored.Checkpoint)) // The replica verifies it.
 		if origin := config.Cluster.GetOrigin(config.Committee); asserted.Origin != "" && asserted.Origin != origin {
 			return nil, fmt.Errorf("%s in %s is of committee %s, and cluster.json names %s; correct cluster.json, or, if the cluster is new, move that file, "+
-				"%s and epochs-*.jsonl away", deployment.NodeWitnessFileName, config.Directory, asserted.Origin, origin, deployment.EndorsedLossFileName)
+				"%s and epochs-*.jsonl away", deployment.NodeTrustedCheckpointFileName, config.Directory, asserted.Origin, origin, deployment.EndorsedLossFileName)
 		}
-		w.saved.NodeWitness, w.saved.logSize = *stored, asserted.Size
-		writeErr = deployment.WriteNodeState(config.Directory, deployment.NodeWitnessFileName, stored)
+		w.saved.NodeTrustedCheckpoint, w.saved.logSize = *stored, asserted.Size
+		writeErr = deployment.WriteNodeState(config.Directory, deployment.NodeTrustedCheckpointFileName, stored)
 	} else {
 		writeErr = deployment.CheckWritable(config.Directory)
 	}
 	// The store may be a snapshot from before the first failed save. The mark is durable, because a start
 	// with a writable config.Directory cannot detect that rollback.
 	if writeErr != nil {
-		if err := directory.MarkWitnessStale(); err != nil {
+		if err := directory.MarkTrustedCheckpointStale(); err != nil {
 			return nil, err
 		}
 		w.isUnwritable.Store(true)
-		logger.Error("cannot write "+deployment.NodeWitnessFileName+", so the store counts as restored until the node has recovered, also after a restart; make the directory writable",
+		logger.Error("cannot write "+deployment.NodeTrustedCheckpointFileName+", so the store counts as restored until the node has recovered, also after a restart; make the directory writable",
 			"directory", config.Directory, "error", writeErr)
 	}
-	if w.saved.Sequence, err = directory.ReconcileWitnessSequence(w.saved.Sequence); err != nil {
-		return nil, fmt.Errorf("compare the data directory with %s: %w", deployment.NodeWitnessFileName, err)
+	if w.saved.Sequence, err = directory.ReconcileTrustedCheckpointSequence(w.saved.Sequence); err != nil {
+		return nil, fmt.Errorf("compare the data directory with %s: %w", deployment.NodeTrustedCheckpointFileName, err)
 	}
 	w.saved.epochCertificates, err = deployment.ReadEpochs(config.Directory, config.Committee)
 	w.latest.Store(new(w.saved))
@@ -91,7 +91,7 @@ func openWitness(config *deployment.NodeConfig, directory *storage.Directory, lo
 }
 
 // observeView saves a change of keys or of the generation at once, and leaves a new checkpoint to runSaver.
-func (w *witness) observeView(previous, current *view) {
+func (w *trustedCheckpointStore) observeView(previous, current *view) {
 	last := w.latest.Load()
 	next := *last
 	// A store that has a conflict may hold void epochs.
@@ -100,13 +100,13 @@ func (w *witness) observeView(previous, current *view) {
 	}
 	isNewGeneration := !bytes.Equal(current.lossAcceptance, last.LossAcceptance)
 	if isNewGeneration {
-		next.Witness, next.logSize = deployment.Witness{LossAcceptance: current.lossAcceptance}, 0
+		next.TrustedCheckpoint, next.logSize = deployment.TrustedCheckpoint{LossAcceptance: current.lossAcceptance}, 0
 	}
 	// A ready log includes every checkpoint that its epochs verify, so a larger one is of a discarded fork.
 	// A later epoch could make it verifiable again.
 	isCheckpointVoid := current.ready && current.logSize < next.logSize
 	if isCheckpointVoid {
-		w.logger.Warn("replacing the checkpoint of "+deployment.NodeWitnessFileName+", which the committee's epochs do not verify", "checkpoint", next.Checkpoint)
+		w.logger.Warn("replacing the checkpoint of "+deployment.NodeTrustedCheckpointFileName+", which the committee's epochs do not verify", "checkpoint", next.Checkpoint)
 	}
 	if isCheckpointVoid || current.certifiedSize > next.logSize {
 		next.Checkpoint, next.logSize = string(current.certifiedNote), current.certifiedSize
@@ -143,7 +143,7 @@ func updateRevokedKeys(revokedKeys [][]byte, previous, current *view) [][]byte {
 }
 
 // listRevokedKeys returns up to maxReportedRevokedKeys revoked keys, beginning with those in authorized.
-func (w *witness) listRevokedKeys(authorized ledger.ClientSet) (keys [][]byte) {
+func (w *trustedCheckpointStore) listRevokedKeys(authorized ledger.ClientSet) (keys [][]byte) {
 	for _, key := range w.latest.Load().RevokedClientKeys {
 		if authorized.ContainsKey(key) {
 			keys = slices.Insert(keys, 0, key)
@@ -155,33 +155,33 @@ func (w *witness) listRevokedKeys(authorized ledger.ClientSet) (keys [][]byte) {
 }
 
 // runSaver saves the state periodically until ctx ends.
-func (w *witness) runSaver(ctx context.Context) {
-	for delay.Sleep(ctx, witnessSaveInterval) {
+func (w *trustedCheckpointStore) runSaver(ctx context.Context) {
+	for delay.Sleep(ctx, trustedCheckpointSaveInterval) {
 		w.saveOrMarkStale()
 	}
 }
 
 // saveOrMarkStale marks the store if a save fails again, because a witness that does not advance cannot show a
 // later rollback of the data volume. One failure is like a power loss, and a node whose data volume is full too stops first.
-func (w *witness) saveOrMarkStale() {
+func (w *trustedCheckpointStore) saveOrMarkStale() {
 	w.saveMutex.Lock()
 	defer w.saveMutex.Unlock()
 	isRetry := w.hasSaveFailed
 	if w.saveLocked(); isRetry && w.hasSaveFailed {
 		w.isUnwritable.Store(true)
 		if w.latest.Load().Checkpoint != w.saved.Checkpoint {
-			_ = w.directory.MarkWitnessStale() // The next call repeats it, and a failed data volume stops the node.
+			_ = w.directory.MarkTrustedCheckpointStale() // The next call repeats it, and a failed data volume stops the node.
 		}
 	}
 }
 
-func (w *witness) saveState() {
+func (w *trustedCheckpointStore) saveState() {
 	w.saveMutex.Lock()
 	defer w.saveMutex.Unlock()
 	w.saveLocked()
 }
 
-func (w *witness) saveLocked() {
+func (w *trustedCheckpointStore) saveLocked() {
 	err := w.writeChangedFiles(*w.latest.Load())
 	if w.hasSaveFailed = err != nil; w.hasSaveFailed {
 		w.errorLog.Do(func() {
@@ -194,7 +194,7 @@ func (w *witness) saveLocked() {
 }
 
 // writeChangedFiles writes the epochs first, because they prove the keys of the checkpoint.
-func (w *witness) writeChangedFiles(latest witnessState) error {
+func (w *trustedCheckpointStore) writeChangedFiles(latest trustedState) error {
 	if !slices.EqualFunc(latest.epochCertificates, w.saved.epochCertificates, bytes.Equal) {
 		if err := deployment.WriteEpochs(w.config.Directory, w.config.Committee, latest.epochCertificates); err != nil {
 			return err
@@ -202,18 +202,18 @@ func (w *witness) writeChangedFiles(latest witnessState) error {
 	}
 	latest.Sequence = w.saved.Sequence
 	var sequenceErr error
-	if w.hasSaveFailed || w.isUnwritable.Load() || !reflect.DeepEqual(latest.NodeWitness, w.saved.NodeWitness) {
+	if w.hasSaveFailed || w.isUnwritable.Load() || !reflect.DeepEqual(latest.NodeTrustedCheckpoint, w.saved.NodeTrustedCheckpoint) {
 		// The clock keeps the sequence above that of older snapshots after a loss of both files.
 		nextSequence := max(latest.Sequence+1, uint64(max(0, time.Now().UnixMicro())))
 		// The checkpoint is saved even if the data volume has failed.
-		if sequenceErr = w.directory.WriteWitnessSequence(nextSequence); sequenceErr == nil {
+		if sequenceErr = w.directory.WriteTrustedCheckpointSequence(nextSequence); sequenceErr == nil {
 			latest.Sequence = nextSequence
 		}
-		if err := deployment.WriteNodeState(w.config.Directory, deployment.NodeWitnessFileName, latest.NodeWitness); err != nil {
+		if err := deployment.WriteNodeState(w.config.Directory, deployment.NodeTrustedCheckpointFileName, latest.NodeTrustedCheckpoint); err != nil {
 			return err
 		}
 		if sequenceErr == nil {
-			sequenceErr = w.directory.ConfirmWitnessSequence(nextSequence)
+			sequenceErr = w.directory.ConfirmTrustedCheckpointSequence(nextSequence)
 		}
 	}
 	w.saved = latest
@@ -221,7 +221,7 @@ func (w *witness) writeChangedFiles(latest witnessState) error {
 }
 
 // detectRestore reports whether the store may lack what the node has signed. It otherwise marks the store as current.
-func (w *witness) detectRestore() (isRestored bool, err error) {
+func (w *trustedCheckpointStore) detectRestore() (isRestored bool, err error) {
 	provenance, err := w.directory.ReadProvenance()
 	if err != nil {
 		return false, fmt.Errorf("check whether the data directory was restored: %w", err)

@@ -9,10 +9,10 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-// waitingLine holds the claims that are ordered and admissible, but for which a quorum has no room yet.
-// Each has a tally with a LineEntry, which takes no votes and which no read reports. Later submissions
+// admissionQueue holds the claims that are ordered and admissible, but for which a quorum has no room yet.
+// Each has a tally with a AdmissionQueueEntry, which takes no votes and which no read reports. Later submissions
 // chain to a waiting claim as if it were admitted.
-type waitingLine struct {
+type admissionQueue struct {
 	// claims is in line order. Like keyQueue.claims, it keeps a claim that has left until that is in front.
 	claims []*tally
 	// live and bulk hold the claims of each priority by client key.
@@ -29,11 +29,11 @@ type keyQueue struct {
 	claimBytes   uint64
 }
 
-func newWaitingLine() waitingLine {
-	return waitingLine{live: map[string]*keyQueue{}, bulk: map[string]*keyQueue{}, byClaimID: map[string]*tally{}, byHistory: map[string][]*tally{}}
+func newAdmissionQueue() admissionQueue {
+	return admissionQueue{live: map[string]*keyQueue{}, bulk: map[string]*keyQueue{}, byClaimID: map[string]*tally{}, byHistory: map[string][]*tally{}}
 }
 
-func (w *waitingLine) getQueues(isBulk bool) map[string]*keyQueue {
+func (w *admissionQueue) getQueues(isBulk bool) map[string]*keyQueue {
 	if isBulk {
 		return w.bulk
 	}
@@ -41,24 +41,24 @@ func (w *waitingLine) getQueues(isBulk bool) map[string]*keyQueue {
 }
 
 // HasWaitingLiveClaim reports whether the waiting line has a claim that is not bulk.
-func (l *Ledger) HasWaitingLiveClaim() bool { return len(l.line.live) > 0 }
+func (l *Ledger) HasWaitingLiveClaim() bool { return len(l.admissionQueue.live) > 0 }
 
 // GetWaitingCount returns the number of claims in the waiting line.
-func (l *Ledger) GetWaitingCount() int { return len(l.line.byClaimID) }
+func (l *Ledger) GetWaitingCount() int { return len(l.admissionQueue.byClaimID) }
 
-// GetLineCount returns the number of claims that have ever joined the waiting line.
-func (l *Ledger) GetLineCount() uint64 { return l.state.LineCount }
+// GetEnqueuedCount returns the number of claims that have ever joined the waiting line.
+func (l *Ledger) GetEnqueuedCount() uint64 { return l.state.EnqueuedCount }
 
 // CountWaitingClaims returns the number of waiting live claims of each client key that has any.
 func (l *Ledger) CountWaitingClaims() map[string]int {
 	counts := map[string]int{}
-	for clientKey, queue := range l.line.live {
+	for clientKey, queue := range l.admissionQueue.live {
 		counts[clientKey] = queue.waitingCount
 	}
 	return counts
 }
 
-func (w *waitingLine) addClaim(waiting *tally) {
+func (w *admissionQueue) addClaim(waiting *tally) {
 	queues := w.getQueues(waiting.IsBulk)
 	queue := queues[string(waiting.ClientKey)]
 	if queue == nil {
@@ -73,8 +73,8 @@ func (w *waitingLine) addClaim(waiting *tally) {
 }
 
 // removeClaim requires the first waiting claim of a history.
-func (w *waitingLine) removeClaim(waiting *tally) {
-	waiting.LineEntry = nil
+func (w *admissionQueue) removeClaim(waiting *tally) {
+	waiting.AdmissionQueueEntry = nil
 	delete(w.byClaimID, waiting.facts.ID)
 	originalID := waiting.getOriginalID()
 	if w.byHistory[originalID] = trimDeparted(w.byHistory[originalID]); len(w.byHistory[originalID]) == 0 {
@@ -91,15 +91,15 @@ func (w *waitingLine) removeClaim(waiting *tally) {
 
 // trimDeparted drops the claims at the front that have left the line.
 func trimDeparted(claims []*tally) []*tally {
-	for len(claims) > 0 && claims[0].LineEntry == nil {
+	for len(claims) > 0 && claims[0].AdmissionQueueEntry == nil {
 		claims[0], claims = nil, claims[1:]
 	}
 	return claims
 }
 
-func (w *waitingLine) iterateClaims(yield func(*tally) bool) {
+func (w *admissionQueue) iterateClaims(yield func(*tally) bool) {
 	for _, waiting := range w.claims {
-		if waiting.LineEntry != nil && !yield(waiting) {
+		if waiting.AdmissionQueueEntry != nil && !yield(waiting) {
 			return
 		}
 	}
@@ -109,19 +109,19 @@ func (w *waitingLine) iterateClaims(yield func(*tally) bool) {
 // history of the queue's oldest one, whatever its key and priority.
 func (l *Ledger) getAdmissibleClaim(queue *keyQueue) *tally {
 	if queue != nil {
-		if first := l.line.byHistory[queue.claims[0].getOriginalID()][0]; first == queue.claims[0] || l.GetRules().Ledger.AdmitsPredecessors {
+		if first := l.admissionQueue.byHistory[queue.claims[0].getOriginalID()][0]; first == queue.claims[0] || l.GetRules().Ledger.AdmitsPredecessors {
 			return first
 		}
 	}
 	return nil
 }
 
-func (w *waitingLine) hasHistory(claimID string) bool {
+func (w *admissionQueue) hasHistory(claimID string) bool {
 	return len(w.byHistory[claim.GetOriginalID(claimID)]) > 0
 }
 
 // extendClaimState adds the waiting claims of the history of claimID to state, and returns the last of them or nil.
-func (w *waitingLine) extendClaimState(claimID string, state *claimState) *tally {
+func (w *admissionQueue) extendClaimState(claimID string, state *claimState) *tally {
 	claims := w.byHistory[claim.GetOriginalID(claimID)]
 	if len(claims) == 0 {
 		return nil
@@ -146,14 +146,14 @@ func deriveHistoryContext(previous *tally, state claimState) claim.HistoryContex
 }
 
 // deferRefusal replaces a refusal that may rest on a waiting claim, because that claim can still be returned.
-func (w *waitingLine) deferRefusal(refusal *wire.Receipt, facts *claim.Facts, source submissionSource) *wire.Receipt {
+func (w *admissionQueue) deferRefusal(refusal *wire.Receipt, facts *claim.Facts, source submissionSource) *wire.Receipt {
 	switch refusal.Status {
 	case wire.AdmissionStatus_ADMISSION_STATUS_DUPLICATE:
 		waiting := w.byClaimID[facts.ID]
 		if waiting == nil || waiting.facts.Attempt != facts.Attempt {
 			return refusal
 		}
-		if entry := waiting.LineEntry; entry.Session == source.batch.Session && entry.BatchNumber == source.batch.BatchNumber && waiting.SubmissionIndex == source.index {
+		if entry := waiting.AdmissionQueueEntry; entry.Session == source.batch.Session && entry.BatchNumber == source.batch.BatchNumber && waiting.SubmissionIndex == source.index {
 			return &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_STILL_WAITING}
 		}
 	case wire.AdmissionStatus_ADMISSION_STATUS_CONTENT_CONFLICT, wire.AdmissionStatus_ADMISSION_STATUS_PREVIOUS_ATTEMPT_NOT_ABORTED,
@@ -172,43 +172,43 @@ func (e *execution) mustWait(opened *tally) bool {
 	if opened.IsBulk {
 		return e.GetWaitingCount() > 0 || e.state.AdmissionCount >= e.admissionLimits.bulk
 	}
-	return e.HasWaitingLiveClaim() || e.line.hasHistory(opened.facts.ID) || e.state.AdmissionCount >= e.admissionLimits.live
+	return e.HasWaitingLiveClaim() || e.admissionQueue.hasHistory(opened.facts.ID) || e.state.AdmissionCount >= e.admissionLimits.live
 }
 
-func (e *execution) joinLine(waiting *tally, batch *wire.SubmissionBatch) {
-	waiting.LineEntry = &wire.LineEntry{LineIndex: e.state.LineCount, Session: batch.Session, BatchNumber: batch.BatchNumber}
-	e.state.LineCount++
-	e.line.addClaim(waiting)
+func (e *execution) enqueueClaim(waiting *tally, batch *wire.SubmissionBatch) {
+	waiting.AdmissionQueueEntry = &wire.AdmissionQueueEntry{QueueIndex: e.state.EnqueuedCount, Session: batch.Session, BatchNumber: batch.BatchNumber}
+	e.state.EnqueuedCount++
+	e.admissionQueue.addClaim(waiting)
 }
 
-// advanceLine admits the claims for which the reports of this commit have made room, and then returns
+// advanceAdmissionQueue admits the claims for which the reports of this commit have made room, and then returns
 // those whose wait timeout has passed at a quorum, with the later claims of their histories.
-func (e *execution) advanceLine() error {
+func (e *execution) advanceAdmissionQueue() error {
 	if e.GetWaitingCount() == 0 {
 		return nil
 	}
 	limits := e.computeAdmissionLimits()
 	receipts, reader := map[batchID]*wire.BatchReceipt{}, e.auditLog.NewClaimReader()
-	liveKeys := slices.Sorted(maps.Keys(e.line.live))
-	if err := e.admitInTurns(e.line.live, limits.live, reader, receipts); err != nil {
+	liveKeys := slices.Sorted(maps.Keys(e.admissionQueue.live))
+	if err := e.admitRoundRobin(e.admissionQueue.live, limits.live, reader, receipts); err != nil {
 		return err
 	}
-	if err := e.admitToReservedRoom(liveKeys, reader, receipts); err != nil {
+	if err := e.admitToReservedCapacity(liveKeys, reader, receipts); err != nil {
 		return err
 	}
-	if err := e.admitInTurns(e.line.bulk, limits.bulk, reader, receipts); err != nil {
+	if err := e.admitRoundRobin(e.admissionQueue.bulk, limits.bulk, reader, receipts); err != nil {
 		return err
 	}
-	watermark := e.findQuorumWatermark(func(author *wire.ReplicaState) uint64 { return author.Room.GetWaitWatermark() })
-	for e.GetWaitingCount() > 0 && e.line.claims[0].LineEntry.LineIndex < watermark {
-		e.returnHistory(e.line.claims[0].getOriginalID(), receipts)
+	watermark := e.findQuorumWatermark(func(author *wire.ReplicaState) uint64 { return author.AvailableCapacity.GetWaitWatermark() })
+	for e.GetWaitingCount() > 0 && e.admissionQueue.claims[0].AdmissionQueueEntry.QueueIndex < watermark {
+		e.returnHistory(e.admissionQueue.claims[0].getOriginalID(), receipts)
 	}
 	e.evictVoidSessions()
 	return nil
 }
 
-// admitInTurns lets the client keys of queues take turns until the admission count reaches limit.
-func (e *execution) admitInTurns(queues map[string]*keyQueue, limit uint64, reader *auditlog.ClaimReader, receipts map[batchID]*wire.BatchReceipt) error {
+// admitRoundRobin lets the client keys of queues take turns until the admission count reaches limit.
+func (e *execution) admitRoundRobin(queues map[string]*keyQueue, limit uint64, reader *auditlog.ClaimReader, receipts map[batchID]*wire.BatchReceipt) error {
 	clientKeys := slices.Sorted(maps.Keys(queues))
 	for turn := e.state.AdmissionCount; len(queues) > 0 && e.state.AdmissionCount < limit; turn++ {
 		if next := e.getAdmissibleClaim(queues[clientKeys[turn%uint64(len(clientKeys))]]); next != nil {
@@ -242,9 +242,9 @@ func (e *execution) admitWaitingClaim(waiting *tally, reader *auditlog.ClaimRead
 			waiting.claim.History = history
 		}
 	}
-	e.leaveLine(waiting, wire.AdmissionStatus_ADMISSION_STATUS_ADMITTED, receipts)
+	e.dequeueClaim(waiting, wire.AdmissionStatus_ADMISSION_STATUS_ADMITTED, receipts)
 	// The decisions of a history are emitted in order, so a live successor needs these ballots as soon as its own.
-	if successors := e.line.byHistory[waiting.getOriginalID()]; len(successors) > 0 && !successors[len(successors)-1].IsBulk {
+	if successors := e.admissionQueue.byHistory[waiting.getOriginalID()]; len(successors) > 0 && !successors[len(successors)-1].IsBulk {
 		waiting.IsBulk = false
 	}
 	return e.startAttempt(waiting, reader)
@@ -252,13 +252,13 @@ func (e *execution) admitWaitingClaim(waiting *tally, reader *auditlog.ClaimRead
 
 // returnHistory returns all waiting claims of the history of originalID.
 func (e *execution) returnHistory(originalID string, receipts map[batchID]*wire.BatchReceipt) {
-	for _, returned := range slices.Clone(e.line.byHistory[originalID]) {
-		e.voidBatch(returned)
-		e.leaveLine(returned, wire.AdmissionStatus_ADMISSION_STATUS_RETURNED, receipts)
-		e.state.OpenClaimBytes -= uint64(returned.ClaimBytes)
-		e.auditLog.ReleaseClaim(returned.ClaimLocation)
+	for _, rejected := range slices.Clone(e.admissionQueue.byHistory[originalID]) {
+		e.voidBatch(rejected)
+		e.dequeueClaim(rejected, wire.AdmissionStatus_ADMISSION_STATUS_REJECTED, receipts)
+		e.state.OpenClaimBytes -= uint64(rejected.ClaimBytes)
+		e.auditLog.ReleaseClaim(rejected.ClaimLocation)
 		if e.GetRules().Histories.HasErasure {
-			e.auditLog.AddReturnedClaim(originalID, returned.ClaimLocation)
+			e.auditLog.AddRejectedClaim(originalID, rejected.ClaimLocation)
 		}
 	}
 }
@@ -268,9 +268,9 @@ type batchID struct {
 	session, batchNumber uint64
 }
 
-// leaveLine removes a claim, and adds its final status to the receipt that this commit has for its batch.
-func (e *execution) leaveLine(waiting *tally, status wire.AdmissionStatus, receipts map[batchID]*wire.BatchReceipt) {
-	id := batchID{string(waiting.ClientKey), waiting.LineEntry.Session, waiting.LineEntry.BatchNumber}
+// dequeueClaim removes a claim, and adds its final status to the receipt that this commit has for its batch.
+func (e *execution) dequeueClaim(waiting *tally, status wire.AdmissionStatus, receipts map[batchID]*wire.BatchReceipt) {
+	id := batchID{string(waiting.ClientKey), waiting.AdmissionQueueEntry.Session, waiting.AdmissionQueueEntry.BatchNumber}
 	receipt := receipts[id]
 	if receipt == nil {
 		receipt = &wire.BatchReceipt{Session: id.session, BatchNumber: id.batchNumber, CommitIndex: e.state.CommitIndex}
@@ -279,5 +279,5 @@ func (e *execution) leaveLine(waiting *tally, status wire.AdmissionStatus, recei
 	}
 	receipt.Receipts = append(receipt.Receipts, &wire.Receipt{Status: status})
 	receipt.SubmissionIndexes = append(receipt.SubmissionIndexes, waiting.SubmissionIndex)
-	e.line.removeClaim(waiting)
+	e.admissionQueue.removeClaim(waiting)
 }

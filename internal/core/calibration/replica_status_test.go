@@ -19,17 +19,17 @@ func newApproval(payoutCents int64) claim.Form {
 }
 
 // observeForms closes one tally, and returns its changes of standing.
-func (c *committee) observeForms(getForm func(replica int) claim.Form) []calibration.StandingChange {
+func (c *committee) observeForms(getForm func(replica int) claim.Form) []calibration.StatusChange {
 	c.claimCount++
 	votes := make([]calibration.Observation, c.membership.GetSize())
 	for replica := range votes {
 		votes[replica] = calibration.Observation{Cast: true, Form: getForm(replica), Sequence: uint64(c.claimCount)}
 	}
-	return c.Observe(votes, checker.GetDefaultPolicy(), unvotedTallies(0)).Standings
+	return c.Observe(votes, checker.GetDefaultPolicy(), unvotedTallies(0)).StatusChanges
 }
 
 // observeDispute closes a tally in which one replica of each family gives dissent, and the others give majority.
-func (c *committee) observeDispute(majority, dissent claim.Form) []calibration.StandingChange {
+func (c *committee) observeDispute(majority, dissent claim.Form) []calibration.StatusChange {
 	return c.observeForms(func(replica int) claim.Form {
 		if slices.Contains([]int{0, 4, 7, 10}, replica) {
 			return dissent
@@ -113,7 +113,7 @@ func TestOnlyCorrelatedPairsStopLiarsThatAlternate(t *testing.T) {
 		for _, liar := range pairs[claimIndex%2] {
 			votes[liar].Form = fraudDenial
 		}
-		require.Empty(t, c.Observe(votes, checker.GetDefaultPolicy(), unvotedTallies(0)).Standings)
+		require.Empty(t, c.Observe(votes, checker.GetDefaultPolicy(), unvotedTallies(0)).StatusChanges)
 	}
 	require.Equal(t, []int{4}, c.GetReport().Replicas[0].CorrelatedWith)
 	require.Equal(t, []int{10}, c.GetReport().Replicas[7].CorrelatedWith)

@@ -16,8 +16,8 @@ import (
 	"github.com/lorvane/quorate/record"
 )
 
-// computeQueue is the definition of the queue: the newest record of each history, if it needs a person.
-func computeQueue(entries []record.Entry, causes []string) []uint64 {
+// computeReviewQueue is the definition of the queue: the newest record of each history, if it needs a person.
+func computeReviewQueue(entries []record.Entry, causes []string) []uint64 {
 	newestIndexes := map[string]uint64{}
 	for index, entry := range entries {
 		if claimID, _, ok := entry.GetHistoryPosition(); ok {
@@ -67,9 +67,9 @@ func TestQueuePagesMatchTheDefinitionAtEveryKnownLogSize(t *testing.T) {
 		}
 		logSize := restartSize + random.IntN(len(entries)-restartSize+1)
 		request := &wire.QueueRequest{LogSize: uint64(logSize), MaxCount: 1 + random.Uint32N(9), Causes: record.ListQueueCauses()[:random.IntN(4)]}
-		expected, listed := computeQueue(entries[:logSize], request.Causes), []uint64{}
+		expected, listed := computeReviewQueue(entries[:logSize], request.Causes), []uint64{}
 		for {
-			response, err := f.GetView().ListQueue(request)
+			response, err := f.GetView().ListReviewQueue(request)
 			require.NoError(t, err)
 			require.EqualValues(t, len(expected), response.Total)
 			if listed = append(listed, response.RecordIndexes...); len(response.RecordIndexes) < int(request.MaxCount) {
@@ -80,7 +80,7 @@ func TestQueuePagesMatchTheDefinitionAtEveryKnownLogSize(t *testing.T) {
 		require.Equal(t, append([]uint64{}, expected...), listed)
 	}
 	for _, logSize := range []int{restartSize - 1, len(entries) + 1} {
-		_, err := f.GetView().ListQueue(&wire.QueueRequest{LogSize: uint64(logSize)})
+		_, err := f.GetView().ListReviewQueue(&wire.QueueRequest{LogSize: uint64(logSize)})
 		require.ErrorIs(t, err, claimindex.ErrReviewQueueUnavailable)
 	}
 }
