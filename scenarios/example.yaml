@@ -5,6 +5,7 @@ seed: 1        # Fixes the arrivals, the claims and the meaning of every answer.
 duration: 120s # Arrivals end then, and the run waits for the outstanding decisions.
 committees: 1  # Each has all the families.
 expiry: 0s     # That of node.json; 0s selects 20s. The check of promise 5 allows for any excess over that default.
+eviction_delay: 0s # That of node.json; 0s selects 1h.
 answer_window: 0s # The policy's answer_window_ms; 0s selects 8.5s.
 
 load:

@@ -79,6 +79,7 @@ against the five promises, and print a report. The exit status is 1 if a promise
 	flags.StringVar(&options.ClusterDirectory, "cluster", "", "drive the running simulated cluster whose directory this is")
 	flags.StringVar(&options.DataDirectory, "data-directory", "", "parent of the temporary cluster (default: the system's temporary directory)")
 	flags.StringArrayVar(&options.Archives, "archive", nil, `run an archiver for this empty bucket, and verify it: a URL, or "temporary" for a directory (repeatable)`)
+	flags.BoolVar(&options.UsesHTTPSModels, "https-models", false, "serve the models from another process, over HTTPS (Linux only)")
 	flags.BoolVar(&options.KeepData, "keep", false, "keep the temporary cluster and its logs")
 	flags.Uint64Var(&options.PreloadCount, "preload", 0, "start every node with this many generated decisions")
 	flags.StringVar(&options.PreloadTemplate, "preload-template", "", "keep the decisions of --preload in this directory, for later runs")

@@ -2,6 +2,8 @@ package main
 
 import (
 	"os"
+	"runtime"
+	"strconv"
 	"testing"
 
 	"github.com/go-json-experiment/json"
@@ -68,7 +70,8 @@ events:
 func TestBenchChecksEvidenceThroughTheGateway(t *testing.T) {
 	t.Parallel()
 	scenarioPath := extendSmallScenario(t, "adversaries: [{replicas: [2], behavior: invalid}]\n")
-	report := parseReport(t, requireProcessSuccess(t, "bench", scenarioPath, "--json", "--via", "http", "--rate", "30", "--duration", "2s", "--seed", "5"))
+	report := parseReport(t, requireProcessSuccess(t, "bench", scenarioPath, "--json", "--via", "http", "--rate", "30", "--duration", "2s", "--seed", "5",
+		"--https-models="+strconv.FormatBool(runtime.GOOS == "linux")))
 	require.Equal(t, []int{2}, report.Excluded)
 	require.Equal(t, 1, report.Checked.Evidence)
 	require.Positive(t, report.SemanticCommits)

@@ -12,6 +12,8 @@ import (
 	"github.com/lorvane/quorate/internal/sim/scenario"
 )
 
+const loadStartUsage = "file that will hold the RFC 3339 time from which --scenario counts (default: process start)"
+
 func newNodeCommand() *cobra.Command {
 	var (
 		scenarioPath, dataDirectory, loadStartPath string
@@ -54,6 +56,6 @@ simulated cluster that has no model.json uses the simulator.`,
 	command.Flags().StringVar(&dataDirectory, "data", "", "directory of the node's state (default DIR/node-N/data)")
 	command.Flags().StringVar(&scenarioPath, "scenario", "", "scenario file for the simulated model and adversary")
 	command.Flags().Uint64Var(&seed, "seed", 0, "replace the seed of --scenario")
-	command.Flags().StringVar(&loadStartPath, "load-start-file", "", "file that will hold the RFC 3339 time from which --scenario counts (default: process start)")
+	command.Flags().StringVar(&loadStartPath, "load-start-file", "", loadStartUsage)
 	return command
 }

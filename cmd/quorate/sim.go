@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/lorvane/quorate/internal/localcluster/launch"
 	"github.com/lorvane/quorate/internal/sim/scenario"
 	"github.com/lorvane/quorate/internal/sim/simmodel"
 	"github.com/lorvane/quorate/internal/sim/simserver"
@@ -53,7 +54,8 @@ func newSimClaimsCommand() *cobra.Command {
 }
 
 func newSimServeCommand() *cobra.Command {
-	var listenAddress, scenarioPath, certificatePath, keyPath string
+	var listenAddress, scenarioPath, loadStartPath, certificatePath, keyPath string
+	var seed uint64
 	command := &cobra.Command{
 		Use:   "serve",
 		Short: "Serve simulated models over the OpenAI chat-completions protocol",
@@ -65,6 +67,9 @@ func newSimServeCommand() *cobra.Command {
 				if models, err = scenario.Load(scenarioPath); err != nil {
 					return err
 				}
+			}
+			if command.Flags().Changed("seed") {
+				models.Seed = seed
 			}
 			scheme, tlsConfig := "http", (*tls.Config)(nil)
 			if certificatePath != "" {
@@ -79,11 +84,13 @@ func newSimServeCommand() *cobra.Command {
 				return fmt.Errorf("--listen: %w", err)
 			}
 			slog.Info("serving simulated models", "base_url", scheme+"://"+listener.Addr().String()+"/v1", "model_count", len(models.ListReplicas()))
-			return simserver.Serve(command.Context(), listener, models, tlsConfig)
+			return simserver.Serve(command.Context(), listener, models, launch.NewClock(command.Context(), loadStartPath), tlsConfig)
 		},
 	}
 	command.Flags().StringVar(&listenAddress, "listen", "127.0.0.1:8490", "listen address")
 	command.Flags().StringVar(&scenarioPath, "scenario", "", "scenario file that describes the models")
+	command.Flags().Uint64Var(&seed, "seed", 0, "replace the seed of --scenario")
+	command.Flags().StringVar(&loadStartPath, "load-start-file", "", loadStartUsage)
 	command.Flags().StringVar(&certificatePath, "tls-certificate", "", "PEM file with the certificate chain")
 	command.Flags().StringVar(&keyPath, "tls-key", "", "PEM file with the private key")
 	command.MarkFlagsRequiredTogether("tls-certificate", "tls-key")

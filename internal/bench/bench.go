@@ -47,6 +47,8 @@ type Options struct {
 	KeepData      bool
 	// Archives holds the bucket URLs of the temporary cluster. With any, the run has an archiver and verifies the first bucket.
 	Archives []string
+	// UsesHTTPSModels makes the honest nodes of the temporary cluster call `quorate sim serve`.
+	UsesHTTPSModels bool
 	// PreloadCount is the number of decisions that the temporary cluster starts with.
 	// PreloadTemplate, if set, is a directory that keeps them for later runs.
 	PreloadCount    uint64

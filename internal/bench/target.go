@@ -49,11 +49,8 @@ func openTarget(ctx context.Context, options Options) (*target, error) {
 	if options.Via != ViaClient && options.Via != ViaHTTP {
 		return nil, fmt.Errorf("--via is %q; it must be %s or %s", options.Via, ViaClient, ViaHTTP)
 	}
-	if options.PreloadCount > 0 && options.ClusterDirectory != "" {
-		return nil, errors.New("--preload applies only to a temporary cluster, not to --cluster")
-	}
-	if len(options.Archives) > 0 && options.ClusterDirectory != "" {
-		return nil, errors.New("--archive applies only to a temporary cluster, not to --cluster")
+	if options.ClusterDirectory != "" && (options.PreloadCount > 0 || len(options.Archives) > 0 || options.UsesHTTPSModels) {
+		return nil, errors.New("--preload, --archive and --https-models apply only to a temporary cluster, not to --cluster")
 	}
 	t := &target{}
 	if err := t.openCluster(ctx, options); err != nil {
@@ -94,16 +91,22 @@ func (t *target) openCluster(ctx context.Context, options Options) error {
 	if t.policy, err = checker.ParsePolicy(t.config.Policy); err != nil {
 		return err
 	}
+	scenarioArguments := []string{
+		"--scenario", options.ScenarioPath, "--seed", strconv.FormatUint(options.Scenario.Seed, 10), "--load-start-file", t.getLoadStartPath(),
+	}
 	t.children = supervisor.New(supervisor.Options{
-		Executable: options.Executable,
-		Directory:  directory,
-		NodeArguments: []string{
-			"--scenario", options.ScenarioPath, "--seed", strconv.FormatUint(options.Scenario.Seed, 10), "--load-start-file", t.getLoadStartPath(),
-		},
-		LogDirectory: filepath.Join(t.workDirectory, "logs"),
-		ReportExit:   t.recordExit,
+		Executable:    options.Executable,
+		Directory:     directory,
+		NodeArguments: scenarioArguments,
+		LogDirectory:  filepath.Join(t.workDirectory, "logs"),
+		ReportExit:    t.recordExit,
 	})
 	t.cleanups = append(t.cleanups, t.children.Kill)
+	if options.UsesHTTPSModels {
+		if err := t.startModelServer(options.Scenario, scenarioArguments); err != nil {
+			return err
+		}
+	}
 	if options.ClusterDirectory == "" {
 		if err := t.children.StartNodes(ctx); err != nil {
 			return err

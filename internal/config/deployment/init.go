@@ -51,7 +51,8 @@ type InitOptions struct {
 	// Without hosts, every node listens on the loopback interface.
 	Hosts  []string
 	Policy *checker.Policy
-	Expiry time.Duration
+	// Expiry and EvictionDelay are those of node.json; 0 selects the default.
+	Expiry, EvictionDelay time.Duration
 	// Archives holds the URLs of the buckets.
 	Archives []string
 	// NodeKeys, GatewayKey and AdminKeys are public halves from GenerateRoleKey. Init generates
@@ -201,6 +202,7 @@ func (o *InitOptions) describeNode(node int, config *cluster.Config) (NodeOption
 		MetricsAddress: net.JoinHostPort(loopbackHost, strconv.Itoa(o.BasePort+o.countNodes()+node)),
 		PeerAddresses:  map[int]string{},
 		Expiry:         o.Expiry,
+		EvictionDelay:  o.EvictionDelay,
 	}
 	options.ModelSettings = o.Replicas[options.Replica].ModelSettings
 	for _, peer := range config.Committees[options.Committee].Replicas {

@@ -69,8 +69,8 @@ type NodeOptions struct {
 	ListenAddress  string
 	MetricsAddress string
 	PeerAddresses  map[int]string
-	// Expiry defaults to DefaultExpiry.
-	Expiry time.Duration
+	// Expiry defaults to DefaultExpiry, and EvictionDelay to DefaultEvictionDelay.
+	Expiry, EvictionDelay time.Duration
 	// ModelSettings is the content of model.json. Without it the file is not written.
 	ModelSettings []byte
 	// PublicKey is the key that the node's own machine made. With it, CreateNode generates no key.
@@ -99,6 +99,9 @@ func (w *treeWriter) createNodeDirectory(directory string, config *cluster.Confi
 		MetricsAddress: options.MetricsAddress,
 		PeerAddresses:  options.PeerAddresses,
 		Expiry:         cmp.Or(options.Expiry, DefaultExpiry).String(),
+	}
+	if options.EvictionDelay != 0 {
+		file.EvictionDelay = options.EvictionDelay.String()
 	}
 	_, err := file.toConfig(config)
 	w.recordError(err)

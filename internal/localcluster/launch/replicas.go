@@ -21,7 +21,7 @@ import (
 
 // NewInitOptions returns the options of a simulated cluster with the committees of s.
 func NewInitOptions(s *scenario.Scenario) deployment.InitOptions {
-	options := deployment.InitOptions{CommitteeCount: s.Committees, Expiry: s.Expiry}
+	options := deployment.InitOptions{CommitteeCount: s.Committees, Expiry: s.Expiry, EvictionDelay: s.EvictionDelay}
 	options.Policy, _ = s.BuildPolicy() // The scenario is validated.
 	for _, replica := range s.ListReplicas() {
 		options.Replicas = append(options.Replicas, deployment.ReplicaOptions{Family: replica.Family, Temperature: replica.Temperature})

@@ -36,8 +36,10 @@ type Cluster struct {
 	options Options
 	configs []*deployment.NodeConfig
 	// nodes has nil for a node whose key is not in the membership.
-	nodes             []*process
-	gateway, archiver *process
+	nodes                          []*process
+	gateway, archiver, modelServer *process
+	// environmentOverrides replaces variables of the supervisor in every child.
+	environmentOverrides []string
 }
 
 // New starts nothing. The caller calls Stop or Kill, also after a failed start.
@@ -64,6 +66,14 @@ func (c *Cluster) StartAll(ctx context.Context, address string) error {
 // StartArchiver starts an archiver with further arguments, and does not wait for it.
 func (c *Cluster) StartArchiver(arguments ...string) (err error) {
 	c.archiver, err = c.startChild("archiver", nil, append([]string{"archiver", deployment.GetGatewayDirectory(c.options.Directory)}, arguments...)...)
+	return err
+}
+
+// StartModelServer starts `quorate sim serve` with further arguments, and does not wait for it.
+// Children that start later also trust the certificates in the directory of certificatePath.
+func (c *Cluster) StartModelServer(certificatePath, keyPath string, arguments ...string) (err error) {
+	c.environmentOverrides = []string{"SSL_CERT_DIR=" + filepath.Dir(certificatePath)}
+	c.modelServer, err = c.startChild("models", nil, append([]string{"sim", "serve", "--tls-certificate", certificatePath, "--tls-key", keyPath}, arguments...)...)
 	return err
 }
 
@@ -152,7 +162,7 @@ func (c *Cluster) startChild(name string, environment []string, arguments ...str
 	}
 	command := exec.Command(c.options.Executable, append(arguments, c.options.CommonArguments...)...)
 	// A later entry wins, so the supervisor's own environment overrides these defaults.
-	command.Env = slices.Concat(environment, command.Environ())
+	command.Env = slices.Concat(environment, command.Environ(), c.environmentOverrides)
 	return startProcess(name, logPath, command, c.options.ReportExit)
 }
 
@@ -216,12 +226,13 @@ func (c *Cluster) Stop() {
 		group.Go(node.stopChild)
 	}
 	group.Wait()
+	c.modelServer.stopChild()
 }
 
 // Kill ends every child with SIGKILL.
 func (c *Cluster) Kill() {
 	var group sync.WaitGroup
-	for _, child := range append([]*process{c.gateway, c.archiver}, c.nodes...) {
+	for _, child := range append([]*process{c.gateway, c.archiver, c.modelServer}, c.nodes...) {
 		group.Go(child.killChild)
 	}
 	group.Wait()

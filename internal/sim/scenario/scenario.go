@@ -17,8 +17,9 @@ type Scenario struct {
 	Seed uint64 `yaml:"seed"`
 	// Duration is the length of the load; the run then drains.
 	Duration time.Duration `yaml:"duration"`
-	// Expiry is that of the nodes of a new cluster, or 0 for their default.
-	Expiry time.Duration `yaml:"expiry"`
+	// Expiry and EvictionDelay are those of the nodes of a new cluster, or 0 for their default.
+	Expiry        time.Duration `yaml:"expiry"`
+	EvictionDelay time.Duration `yaml:"eviction_delay"`
 	// AnswerWindow is that of the policy of a new cluster, or 0 for its default.
 	AnswerWindow time.Duration `yaml:"answer_window"`
 	// Committees is the committee count. Every committee has all families.

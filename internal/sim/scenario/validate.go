@@ -44,6 +44,7 @@ func requireRange[T int | float64](v *validator, key string, value, minimum, max
 func (v *validator) validateScenario() error {
 	v.requireCondition(v.scenario.Duration > 0, "duration", "must be positive")
 	v.requireCondition(v.scenario.Expiry >= 0, "expiry", "must not be negative")
+	v.requireCondition(v.scenario.EvictionDelay >= 0, "eviction_delay", "must not be negative")
 	requireRange(v, "committees", v.scenario.Committees, 1, maxCommitteeCount)
 	_, policyError := v.scenario.BuildPolicy()
 	v.requireCondition(policyError == nil, "answer_window", "%v", policyError)

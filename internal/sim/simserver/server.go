@@ -76,10 +76,9 @@ func NewHandler(s *scenario.Scenario, clock simmodel.Clock) http.Handler {
 }
 
 // Serve serves the models of s on listener until ctx is done, with TLS and HTTP/2 unless tlsConfig is nil.
-// The events of s count from this call.
-func Serve(ctx context.Context, listener net.Listener, s *scenario.Scenario, tlsConfig *tls.Config) (err error) {
-	start := time.Now()
-	httpServer := &http.Server{Handler: NewHandler(s, func() time.Duration { return time.Since(start) }), ReadHeaderTimeout: 10 * time.Second, TLSConfig: tlsConfig}
+// The events of s follow clock.
+func Serve(ctx context.Context, listener net.Listener, s *scenario.Scenario, clock simmodel.Clock, tlsConfig *tls.Config) (err error) {
+	httpServer := &http.Server{Handler: NewHandler(s, clock), ReadHeaderTimeout: 10 * time.Second, TLSConfig: tlsConfig}
 	defer context.AfterFunc(ctx, func() { _ = httpServer.Close() })()
 	if tlsConfig != nil {
 		err = httpServer.ServeTLS(listener, "", "")

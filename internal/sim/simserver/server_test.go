@@ -35,7 +35,7 @@ events: [{at: 0s, set_family: {name: d, outage: true}}]`))
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	served := make(chan error)
-	go func() { served <- Serve(ctx, listener, models, nil) }()
+	go func() { served <- Serve(ctx, listener, models, func() time.Duration { return 0 }, nil) }()
 	defer func() {
 		cancel()
 		require.NoError(t, <-served)
@@ -113,7 +113,7 @@ func TestStreamOverTLSHasAnEventForEachToken(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	go func() {
-		_ = Serve(t.Context(), listener, models, &tls.Config{Certificates: certificateSource.TLS.Certificates})
+		_ = Serve(t.Context(), listener, models, func() time.Duration { return 0 }, &tls.Config{Certificates: certificateSource.TLS.Certificates})
 	}()
 
 	response, err := certificateSource.Client().Do(newCompletionRequest(t, "https://"+listener.Addr().String(), 0))
