@@ -69,7 +69,7 @@ type Decision struct {
 	Ballots *Ballots `json:"ballots,omitzero"`
 	// Waived lists, in replica order, the waivers that applied to the decision. It exists from rules version 5.
 	Waived []Waiver `json:"waived,omitempty"`
-	// QueueCause is set on a commit with AwaitingBallots if an earlier record keeps its history in the queue.
+	// QueueCause is set on a commit with AwaitingBallots if an earlier record keeps its history in the review queue.
 	QueueCause string `json:"queue_cause,omitzero"`
 	// MembershipEpoch is the epoch whose voters and families have made the decision. They also finalize it.
 	MembershipEpoch uint32 `json:"membership_epoch,omitzero"`

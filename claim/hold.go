@@ -84,6 +84,6 @@ type ReplicaAnswer struct {
 	Replica int  `json:"replica"`
 	First   Form `json:"first,omitzero"`
 	Second  Form `json:"second,omitzero"`
-	// Abstaining is true if the replica's standing was not active.
+	// Abstaining is true if the replica's status was not active.
 	Abstaining bool `json:"abstaining,omitzero"`
 }

@@ -28,7 +28,7 @@ const (
 // Timing holds the certified times of an attempt before its decision.
 type Timing struct {
 	AdmissionTime time.Time `json:"admission_time"`
-	// LineMilliseconds is the time that the attempt spent in the waiting line before its admission.
+	// LineMilliseconds is the time that the attempt spent in the admission queue before its admission.
 	LineMilliseconds int64 `json:"line_ms,omitzero"`
 	// BallotMilliseconds is indexed by replica. It holds the time from the admission until the ballot was ordered.
 	BallotMilliseconds []int64 `json:"ballot_ms"`

@@ -12,7 +12,7 @@ import (
 )
 
 // Of four replicas, the last gives no answers. Every decision then needs replica 0, whose endpoint serves 4 calls a second.
-func TestRoomOfAReplicaWithoutAnswersAdmitsNoClaim(t *testing.T) {
+func TestCapacityOfAReplicaWithoutAnswersAdmitsNoClaim(t *testing.T) {
 	for name, lastModel := range map[string]askFunction{
 		"node is dead": nil,
 		"endpoint fails": func(context.Context, model.Call) (model.Reply, error) {

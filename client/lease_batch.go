@@ -19,7 +19,7 @@ const maxLeasePassCount = 3
 
 var errUndecidedLease = fmt.Errorf("%w: too few nodes have answered to determine whether an item of the queue is leased", ErrUnavailable)
 
-// itemKey identifies an item of the queue.
+// itemKey identifies an item of the review queue.
 type itemKey struct {
 	committee   int
 	recordIndex uint64

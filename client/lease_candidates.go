@@ -9,7 +9,7 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-// itemFinder hands out each available item of the queue at most once. It reads only the indexes of the
+// itemFinder hands out each available item of the review queue at most once. It reads only the indexes of the
 // items that others have leased, and fetches and verifies about as many records as it hands out.
 type itemFinder struct {
 	view        QueueView

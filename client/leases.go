@@ -19,10 +19,10 @@ const (
 	leaseInterval = 50 * time.Millisecond
 )
 
-// ErrQueueEmpty means that the queue has no item, or only items that are leased or have a pending attempt.
+// ErrQueueEmpty means that the review queue has no item, or only items that are leased or have a pending attempt.
 var ErrQueueEmpty = errors.New("no item of the queue is available")
 
-// LeasedItem is an item of the queue that the caller should work on.
+// LeasedItem is an item of the review queue that the caller should work on.
 type LeasedItem struct {
 	QueueItem
 	LeaseExpiry time.Time `json:"lease_expiry"`

@@ -68,7 +68,7 @@ func TestALeaseNeedsAMajority(t *testing.T) {
 	})
 }
 
-// While the slowest honest nodes are silent, the faulty ones can prevent a majority, but cannot make the queue look empty.
+// While the slowest honest nodes are silent, the faulty ones can prevent a majority, but cannot make the review queue look empty.
 func TestFaultyNodesCannotReportAnEmptyQueue(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		f := newFixture(t)

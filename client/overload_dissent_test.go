@@ -125,7 +125,7 @@ func TestOverloadOfSmallEndpointsPaysNoDisputedClaim(t *testing.T) {
 }
 
 // Replicas with one slot stand for Byzantine ones, which can also report no capacity and withhold their votes.
-func TestFourReplicasWithoutRoomRefuseNeitherThePeakLoadNorABurst(t *testing.T) {
+func TestFourReplicasWithoutCapacityRefuseNeitherThePeakLoadNorABurst(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	for name, load := range map[string]disputedLoad{
 		"peak load, 429":             {slotCount: 32, isRejecting: true, claimsPerSecond: peakRate, duration: time.Minute},
@@ -142,7 +142,7 @@ func TestFourReplicasWithoutRoomRefuseNeitherThePeakLoadNorABurst(t *testing.T) 
 	}
 }
 
-func TestFourReplicasWithoutRoomDoNotStopAdmissionsInAnOverload(t *testing.T) {
+func TestFourReplicasWithoutCapacityDoNotStopAdmissionsInAnOverload(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	runInVirtualTime(t, func(t *testing.T) {
 		// The other endpoints serve 7.4 calls a second.

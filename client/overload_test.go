@@ -231,7 +231,7 @@ func TestOverloadUnderRulesVersion2IsRefusedBeforeSigning(t *testing.T) {
 	})
 }
 
-func TestOverloadThatStopsTheVotingClockStillReturnsClaims(t *testing.T) {
+func TestOverloadThatStopsTheVotingClockStillRejectsClaims(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		s := startSimulation(t, simulationOptions{scenario: "models: {settings: {max_concurrency: 1}, defaults: {slots: 1, " + formatConstantLatency(2) + "}}"})
 		s.isDispersalStalled.Store(true)

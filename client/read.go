@@ -66,7 +66,7 @@ type History struct {
 	// OwedCents and Sequence are as in LatestState.
 	OwedCents int64  `json:"owed_cents"`
 	Sequence  uint64 `json:"sequence"`
-	// QueueCause is the cause of the history's item in the queue, or empty if it has none.
+	// QueueCause is the cause of the history's item in the review queue, or empty if it has none.
 	QueueCause string `json:"queue_cause,omitzero"`
 	RetentionState
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-// FindQueuedBefore returns the claim ID of an item of the queue whose claim was submitted before horizon, so
+// FindQueuedBefore returns the claim ID of an item of the review queue whose claim was submitted before horizon, so
 // that retention would drop it. It returns "" if there is none.
 func (c *Client) FindQueuedBefore(ctx context.Context, horizon time.Time) (_ string, err error) {
 	defer c.guardGeneration()(&err)
@@ -23,7 +23,7 @@ func (c *Client) FindQueuedBefore(ctx context.Context, horizon time.Time) (_ str
 	return cmp.Or(claimIDs...), err
 }
 
-// findQueuedBefore searches the page of the queue that starts at record index first. next starts the
+// findQueuedBefore searches the page of the review queue that starts at record index first. next starts the
 // following page, and is 0 if the search has ended.
 func findQueuedBefore(ctx context.Context, c *quorumclient.Committee, horizon time.Time, first uint64) (claimID string, next uint64, err error) {
 	ctx, cancel := c.Runtime.LimitRead(ctx)

@@ -260,7 +260,7 @@ func (f *retryFilter) findObstacle(decided *claim.Decision) RetryStatus {
 	case decided.Attempt == claim.MaxAttempt:
 		return RetryAttemptLimit
 	case int(decided.MembershipEpoch) >= len(f.rulesByEpoch):
-		// The abort is newer than the filter, and so than the scan of the queue.
+		// The abort is newer than the filter, and so than the scan of the review queue.
 		return RetrySuperseded
 	case record.Entry{Decision: decided}.HasUnrecordedDissent(), !hasBallots && decided.IsDisagreement(),
 		hasBallots && !f.rulesByEpoch[decided.MembershipEpoch].CanRetryCloseDissent(decided, f.waivedDissenters):

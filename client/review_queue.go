@@ -33,7 +33,7 @@ type QueueItem struct {
 	verify.Event
 }
 
-// QueuePage is one step through the queue. It has no items at the end of the queue.
+// QueuePage is one step through the review queue. It has no items at its end.
 type QueuePage struct {
 	Items []QueueItem `json:"items"`
 	// Total is the number of items with the requested causes, before and after the cursor.
@@ -130,7 +130,7 @@ func (v QueueView) readItems(ctx context.Context, cursor string, limit int, caus
 	return page, nil
 }
 
-// QueueBacklog describes the items of the queue that have one cause.
+// QueueBacklog describes the items of the review queue that have one cause.
 type QueueBacklog struct {
 	Cause string
 	Count uint64
@@ -153,7 +153,7 @@ func (c *Client) ReadQueueBacklogs(ctx context.Context) ([]QueueBacklog, error) 
 	return backlogs, reads.Wait()
 }
 
-// ReadWaitingBacklog describes the commits that await ballots, which are not in the queue.
+// ReadWaitingBacklog describes the commits that await ballots, which are not in the review queue.
 func (c *Client) ReadWaitingBacklog(ctx context.Context) (QueueBacklog, error) {
 	return c.readBacklog(ctx, string(claim.AwaitingBallots))
 }
@@ -167,7 +167,7 @@ func (c *Client) readBacklog(ctx context.Context, cause string) (QueueBacklog, e
 	return backlog, err
 }
 
-// findItemTime returns the earliest certified time at which item was in the queue.
+// findItemTime returns the earliest certified time at which item was in the review queue.
 func (c *Client) findItemTime(ctx context.Context, item *QueueItem) (time.Time, error) {
 	if recordTime := item.Record.GetTime(); !recordTime.IsZero() {
 		return recordTime, nil

@@ -7,7 +7,7 @@ import (
 	"github.com/lorvane/quorate/client/internal/quorumclient"
 )
 
-// QueueView is the queue of some or all committees. A cursor keeps the position of every other
+// QueueView is the review queue of some or all committees. A cursor keeps the position of every other
 // committee, so it is valid in every view.
 type QueueView struct {
 	client            *Client

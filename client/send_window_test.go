@@ -137,7 +137,7 @@ func TestFullSendWindowRefusesSuccessorsButNoDuplicateInFlight(t *testing.T) {
 	})
 }
 
-func TestStandingSendQueueRefusesQuickly(t *testing.T) {
+func TestPersistentSendQueueRefusesQuickly(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		f := newFixture(t)
 		f.limitOrdering(rate.Inf, 2*submission.SendQueueTimeout)

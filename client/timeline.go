@@ -29,7 +29,7 @@ type Timeline struct {
 // CertifiedTimeline follows from certified records alone. Before rules version 5, it lacks the admission, the trigger and the ballots.
 type CertifiedTimeline struct {
 	AdmissionTime time.Time `json:"admission_time,omitzero"`
-	// LineMilliseconds is the time in the waiting line before the admission.
+	// LineMilliseconds is the time in the admission queue before the admission.
 	LineMilliseconds int64 `json:"line_ms,omitzero"`
 	// Ballots holds those that the decision has counted, in the order of their arrival.
 	Ballots         []BallotArrival `json:"ballots"`

@@ -24,7 +24,7 @@ func (f *fixture) reportCapacity(attemptCount, waitWatermark uint64) {
 	time.Sleep(time.Second)
 }
 
-func TestReturnedClaimIsRefusedWithItsSuccessors(t *testing.T) {
+func TestRejectedClaimIsRefusedWithItsSuccessors(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		f := newFixture(t)
 		c := f.newClient(clientKey, Options{})

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// listItem is a payment or an item of the queue.
+// listItem is a payment or an item of the review queue.
 type listItem struct {
 	document
 	ClaimID           string `json:"claim_id"`

@@ -97,7 +97,7 @@ func (w *workload) resolveAfterFinalization(ctx context.Context, s submission, d
 	}
 }
 
-// readFinalQueue reads every page of the queue.
+// readFinalQueue reads every page of the review queue.
 func (w *workload) readFinalQueue(ctx context.Context) {
 	for afterParameter := ""; ; {
 		response := w.client.sendUntilAnswered(ctx, operation{Kind: kindQueue, IsFinal: true, Path: "/v1/queue?limit=100" + afterParameter})

@@ -149,7 +149,7 @@ or replaces a line of a test. 108 test files were changed or deleted, and 43 tes
 | Smaller padding, audit responses and accusations in the tests of `replica` and `transport` | As strict. The schema's bounds now refuse the earlier sizes, and the new ones still exceed the limit under test. |
 | The inbound budget, and a progress of NaN | As strict. Both moved to the decoder's tests. |
 | A replica whose execution lags; automatic activation; crashes with shared blocks | The first became `TestOrdererSignsWhileTheExecutorIsStalledAndItsQueueIsBounded`. The others went with their mechanisms, and reading shared blocks is still tested. |
-| `TestRevoteNeverErasesDissent`, `TestChangeOfStandingEndsTheWaitForAContest` | As strict. Their ballots are arranged so that an early decision does not precede the case under test. |
+| `TestRevoteNeverErasesDissent`, `TestChangeOfReplicaStatusEndsTheWaitForAContest` | As strict. Their ballots are arranged so that an early decision does not precede the case under test. |
 
 The same reader read these later changes.
 
@@ -170,8 +170,8 @@ That reader then examined the window, slow replicas, the waiting line, holds, th
 
 | Fault | Fix | Test |
 |---|---|---|
-| A node whose provider was down abstained at once, and so reported room. With another provider limited to 4 calls a second, 356 of 454 claims at peak load lost their semantic commit, and none got `429`. | ddf5e21 | `TestRoomOfAReplicaWithoutAnswersAdmitsNoClaim` |
-| The last report of an excluded replica counted toward a quorum with room for ever. | ddf5e21 | `TestRoomOfAnExcludedReplicaDoesNotCount` |
+| A node whose provider was down abstained at once, and so reported room. With another provider limited to 4 calls a second, 356 of 454 claims at peak load lost their semantic commit, and none got `429`. | ddf5e21 | `TestCapacityOfAReplicaWithoutAnswersAdmitsNoClaim` |
+| The last report of an excluded replica counted toward a quorum with room for ever. | ddf5e21 | `TestCapacityOfAnExcludedReplicaDoesNotCount` |
 | A `submit` token with 400 incomplete uploads took a gateway from 54 to 2,271 MiB. | c713737 | `TestConcurrentUploadsOfOneTokenAreBounded` |
 | A deferred answer of a hedge had no timer once the checks for hedges had ended, so it could miss its window. | 8edd32b | `TestDeferralEndsAlthoughTheMedianLatencyRises` |
 | A partly slow replica that had recovered was not awaited for the next 16 claims, however much later they came. | 15f619c | `TestIdleCommitteeAwaitsOnlyTheSlowReplicasThatHadATimelyBallot` |

@@ -16,7 +16,7 @@ type LateBallot struct {
 }
 
 // Finalization records the effect of an open commit. It changes no decision. A commit that it leaves open,
-// and thus in the queue, gets another if further replicas contest it, or if ballots or waivers confirm it, before a person resolves it.
+// and thus in the review queue, gets another if further replicas contest it, or if ballots or waivers confirm it, before a person resolves it.
 type Finalization struct {
 	ClaimID string `json:"claim_id"`
 	// Sequence is the position of this record in the history, and DecisionSequence that of the commit.

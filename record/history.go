@@ -111,7 +111,7 @@ func (e Entry) GetQueueCause() string {
 	}
 }
 
-// NeedsResolution reports whether a history that ends with this record is in the queue.
+// NeedsResolution reports whether a history that ends with this record is in the review queue.
 func (e Entry) NeedsResolution() bool { return e.GetQueueCause() != "" }
 
 // GetOpenDissent reports whether the history has open dissent after this record. If isKnown is false,

@@ -71,7 +71,7 @@ func DecodeReviewRequest(encoded []byte) (ReviewRequest, error) {
 }
 
 // Review records a person's independent answer to a commit that has taken effect. It belongs to no
-// history, so it changes no total, hold or standing. A commit has at most one.
+// history, so it changes no total, hold or replica status. A commit has at most one.
 type Review struct {
 	ClaimID string `json:"claim_id"`
 	// DecisionIndex, DecisionTime and Attempt are the log index, the time and the attempt of the commit.

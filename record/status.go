@@ -92,11 +92,11 @@ type ReplicaStatus struct {
 	Address     string   `json:"address"`
 	VerifierKey string   `json:"verifier_key"`
 	Standing    Standing `json:"standing"`
-	// Role is absent for a voter. Any other replica has the standing NonVoting.
+	// Role is absent for a voter. Any other replica has the status NonVoting.
 	Role cluster.Role `json:"role,omitzero"`
 	// Learner is set for a learner. ModelAvailable, MaxRulesVersion and the members on divergence are then its own report too.
 	Learner *LearnerStatus `json:"learner,omitzero"`
-	// Reason is the cause of a standing other than Active.
+	// Reason is the cause of a replica status other than Active.
 	Reason string `json:"reason,omitzero"`
 	// CorrelatedWith lists the replicas with which this one has blocked so many commits that their common
 	// dissent is discounted.

@@ -192,7 +192,7 @@ replace_text internal/core/ledger/evaluate_all_ballots.go 'legacy.IsPayoutFinal(
 expect_failure early-commit-skips-a-tier ./internal/core/ledger TestLastBallotsCount
 
 replace_text internal/core/ledger/evaluate_all_ballots.go 'e.conditions.reachableMargin' 'e.conditions.supportMargin'
-expect_failure early-commit-ignores-caution ./internal/core/ledger TestBallotOrderDoesNotDecideHowManyDisputedClaimsArePaid
+expect_failure early-commit-ignores-support-margin ./internal/core/ledger TestBallotOrderDoesNotDecideHowManyDisputedClaimsArePaid
 
 replace_text internal/core/ledger/late_dissent.go 'lateMask&^closing.Input.AwaitedMask == 0' 'true'
 expect_failure late-dissent-is-dropped ./internal/core/ledger TestLateBallotsOpenDissentOnlyIfTheyContestTheCommit

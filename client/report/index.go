@@ -24,7 +24,7 @@ const (
 	// catchUpTimeout is how long a query waits for the index to reach the end of the log.
 	catchUpTimeout = 8 * time.Second
 	closeTimeout   = 3 * time.Second
-	// minAvailableBytes covers the flushes and compactions in progress, and leaves room for a gateway's checkpoints and access log.
+	// minAvailableBytes covers the flushes and compactions in progress, and leaves space for a gateway's checkpoints and access log.
 	minAvailableBytes = 256 << 20
 )
 

@@ -57,7 +57,7 @@ func (q *SampleQuery) validate() error {
 	return nil
 }
 
-// addCommit takes the commits in the order of their draws, and reports whether the page has room for another.
+// addCommit takes the commits in the order of their draws, and reports whether the page has space for another.
 func (p *SamplePage) addCommit(query *SampleQuery, claimID string, draw record.Draw, isReviewed bool) (hasCapacity bool) {
 	if draw.GetFraction() >= cmp.Or(query.Rate, 1) {
 		return false

@@ -31,7 +31,7 @@ func newModelCheckCommand() *cobra.Command {
 		Use:   "check SETTINGS",
 		Short: "Try a model.json against its endpoint",
 		Long: `Send a few claims to the endpoint that SETTINGS describes, and measure its context with about 120,000
-tokens of filler. Print the model that answers, the latency, the quota that --rate needs, and the
+tokens of padding. Print the model that answers, the latency, the quota that --rate needs, and the
 settings to use. The command fails if SETTINGS cannot be used as it is.`,
 		Args: cobra.ExactArgs(1),
 		RunE: flags.runCheck,

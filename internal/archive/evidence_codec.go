@@ -20,7 +20,7 @@ import (
 const (
 	// maxExtentBytes limits an extent before and after compression. It exceeds two replies of 256 KiB from each of 64 replicas.
 	maxExtentBytes = 48 << 20
-	// maxSegmentContentBytes leaves room for the framing within codec.MaxSegmentBytes.
+	// maxSegmentContentBytes leaves space for the framing within codec.MaxSegmentBytes.
 	maxSegmentContentBytes = 4 << 20
 	keyBytes               = 32
 )

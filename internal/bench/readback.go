@@ -45,7 +45,7 @@ type finalState struct {
 }
 
 // readBack asks the cluster for what the clients saved: the whole feed, and a sample by quorum
-// reads and as audit bundles. It also fetches the standings and the evidence.
+// reads and as audit bundles. It also fetches the replica statuses and the evidence.
 func (r *run) readBack(ctx context.Context, feedCursor string) finalState {
 	final := finalState{loadReadCount: len(r.recorder.GetReads())}
 	// One unreadable item ends the read-back, because every further one could take as long.

@@ -135,7 +135,7 @@ type Recalibration struct {
 	Cause     string  `json:"cause"`
 }
 
-// StandingChange is one standing or exclusion record.
+// StatusChange is one status or exclusion record.
 type StatusChange struct {
 	Replica   int             `json:"replica"`
 	AtSeconds float64         `json:"at_seconds"`

@@ -12,8 +12,8 @@ import (
 	"github.com/lorvane/quorate/internal/concurrency/reservation"
 )
 
-// The handler has no client, so a read that asked the nodes before it had room would panic.
-func TestLargeReadsWaitForRoom(t *testing.T) {
+// The handler has no client, so a read that asked the nodes before it had capacity would panic.
+func TestLargeReadsWaitForCapacity(t *testing.T) {
 	h := &handler{serving: context.Background(), readPool: reservation.NewPool(readCapacity, time.Millisecond)}
 	for reservation.Resize(h.readPool.NewContext(t.Context(), "reader"), readCapacity) != nil {
 		continue // A starved process can miss the timeout of an empty pool.

@@ -28,7 +28,7 @@ const transferTimeout = 30 * time.Second
 type request struct {
 	*http.Request
 	bodyDigest [sha256.Size]byte
-	// bodyReservation carries the room that readBody has reserved.
+	// bodyReservation carries the capacity that readBody has reserved.
 	bodyReservation context.Context
 	writer          http.ResponseWriter
 	query           url.Values
@@ -181,7 +181,7 @@ func (r *request) readBody(maxBytes int64, errTooLarge error) (body []byte, err 
 	if r.ContentLength >= 0 {
 		maxBytes = r.ContentLength
 	}
-	// A wait for room would keep the requests of all other tokens behind this one's ticket.
+	// A wait for capacity would keep the requests of all other tokens behind this one's ticket.
 	if !reservation.TryResize(r.bodyReservation, int(maxBytes)) {
 		return nil, errBodyCapacity
 	}

@@ -10,7 +10,7 @@ import (
 	"github.com/lorvane/quorate/internal/gateway/api"
 )
 
-// A read reserves room from before it asks the nodes until its response is written.
+// A read reserves capacity from before it asks the nodes until its response is written.
 const (
 	// readUnitBytes is about what one record with its certificate takes while it is verified and encoded.
 	readUnitBytes = 7 << 10

@@ -13,7 +13,7 @@ import (
 	"github.com/lorvane/quorate/verify"
 )
 
-// maxResolutionBytes leaves room for a claim and for a note in which every character is escaped.
+// maxResolutionBytes leaves space for a claim and for a note in which every character is escaped.
 const maxResolutionBytes = 2 * claim.MaxBytes
 
 var errResolutionTooLarge = fmt.Errorf("resolution exceeds %d bytes: either its note exceeds %d bytes, or its %w", maxResolutionBytes, record.MaxNoteBytes, claim.ErrTooLarge)

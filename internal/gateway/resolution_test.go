@@ -24,7 +24,7 @@ func newApproval(claimID string, expectedSequence uint64, payoutCents int64) rec
 	}
 }
 
-// listQueuedIDs reads the queue in pages of one item.
+// listQueuedIDs reads the review queue in pages of one item.
 func (f *fixture) listQueuedIDs(causes ...string) (claimIDs []string) {
 	f.t.Helper()
 	for cursor := ""; ; {

@@ -13,7 +13,7 @@ const retryReadSize = 2 + claim.MaxRetryBytes/readUnitBytes
 
 // retryAborts takes no arrival ticket, because the ledger refuses a retry behind any later submission of its history.
 func (h *handler) retryAborts(r *request) (any, error) {
-	// The response lists the queue. It holds no claim, so the audit scope is not needed.
+	// The response lists the review queue. It holds no claim, so the audit scope is not needed.
 	if err := r.requireScope(deployment.ScopeRead); err != nil {
 		return nil, err
 	}

@@ -48,7 +48,7 @@ type handler struct {
 	readPool       *reservation.Pool
 	// provider is nil if the gateway accepts only static tokens.
 	provider *signin.Provider
-	// Bulk requests have their own pool, so that they take no room from live ones.
+	// Bulk requests have their own pool, so that they take no capacity from live ones.
 	bodyPool, bulkBodyPool *reservation.Pool
 	// readTimeout is that of the client.
 	readTimeout time.Duration

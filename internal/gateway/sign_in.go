@@ -14,7 +14,7 @@ import (
 	"github.com/lorvane/quorate/internal/gateway/signin"
 )
 
-// maxSignInBytes leaves room for a refresh token as large as any token in a header.
+// maxSignInBytes leaves space for a refresh token as large as any token in a header.
 const maxSignInBytes = maxHeaderBytes
 
 var (

@@ -45,7 +45,7 @@ type converter struct {
 	calibration *calibration.State
 	policy      *checker.Policy
 	policies    map[claim.Digest]*checker.Policy
-	// standings holds each combination of standings that occurred since the snapshot.
+	// replicaStatuses holds each combination of replica statuses that occurred since the snapshot.
 	replicaStatuses []replicaStatuses
 	// tailDecisions holds the record indexes of the decisions after the snapshot, by original ID.
 	tailDecisions map[string][]uint64

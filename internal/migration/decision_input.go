@@ -12,7 +12,7 @@ import (
 // maxSearchSteps bounds findDecisionInput. With 13 replicas it usually needs fewer than 1,000.
 const maxSearchSteps = 1 << 22
 
-// standings holds the replicas that are not active, as disjoint bit masks.
+// replicaStatuses holds the replicas that are not active, as disjoint bit masks.
 type replicaStatuses struct{ excludedMask, abstainingMask uint64 }
 
 func (s *replicaStatuses) setReplicaStatus(replica int, isExcluded, isAbstaining bool) {
@@ -28,7 +28,7 @@ func (s *replicaStatuses) setReplicaStatus(replica int, isExcluded, isAbstaining
 
 // findDecisionInput returns what the decision rule saw, or nil. Format 1 stored that only when the
 // tally closed, but the record certifies its digest and few inputs are possible: a prefix of the
-// votes, one of the standings, a caution, and a subset of the missing replicas to wait for.
+// votes, one of the replica statuses, a support margin, and a subset of the missing replicas to wait for.
 func findDecisionInput(decided *tally, candidates []replicaStatuses, replicaCount int) *wire.DecisionInput {
 	itemDigests, votedMasks := make([]decision.BallotDigests, replicaCount), []uint64{0}
 	for index, vote := range decided.Votes {
@@ -53,7 +53,7 @@ func findDecisionInput(decided *tally, candidates []replicaStatuses, replicaCoun
 	return nil
 }
 
-// completeInput searches for the awaited replicas, caution and expiry that yield the expected digest.
+// completeInput searches for the awaited replicas, support margin and expiry that yield the expected digest.
 func completeInput(input *wire.DecisionInput, missingMask uint64, itemDigests []decision.BallotDigests, expected claim.Digest, stepCount *int) bool {
 	for input.AwaitedMask = missingMask; *stepCount < maxSearchSteps; input.AwaitedMask = (input.AwaitedMask - 1) & missingMask {
 		ballots := buildBallots(input, len(itemDigests))

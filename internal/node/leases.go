@@ -15,7 +15,7 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-// leaseTable holds this node's leases on items of the queue: at most one for each holder and each item.
+// leaseTable holds this node's leases on items of the review queue: at most one for each holder and each item.
 type leaseTable struct {
 	mutex sync.Mutex
 	// updates holds the latest leaseUpdate of each holder, in order of expiry.

@@ -104,7 +104,7 @@ func TestCongestedClusterAdmitsABurstAndKeepsTheExcessWaiting(t *testing.T) {
 	for _, pending := range pendings {
 		require.NoError(t, pending.WaitAdmitted(), "a burst of 2,000 is never refused")
 	}
-	// No vote is executed, so the nodes lose their room.
+	// No vote is executed, so the nodes lose their capacity.
 	close(gate)
 	waitUntilVotesQueue(t, cluster)
 	more, err := enqueueClaims(ctx, submitter, burstSize, burstSize+100)
@@ -130,7 +130,7 @@ func TestRefusedClaimIsNotAdmittedOnceTheCongestionEnds(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), overloadTimeout)
 	defer cancel()
 
-	// The nodes return the claims beyond their room at the timeout of the waiting line.
+	// The nodes reject the claims beyond their capacity at the timeout of the admission queue.
 	const claimCount = 1000
 	_, err := submitter.Enqueue(ctx, testcluster.NewClaim(claimCount))
 	require.NoError(t, err)
@@ -157,7 +157,7 @@ func TestRefusedClaimIsNotAdmittedOnceTheCongestionEnds(t *testing.T) {
 		_, err := pending.Wait(ctx)
 		require.NoError(t, err)
 	}
-	// The line is in order, so no other claim can be admitted after this one.
+	// The queue is in order, so no other claim can be admitted after this one.
 	require.Eventually(t, func() bool {
 		_, err = submitter.Decide(ctx, testcluster.NewClaim(refusedIndexes[0]))
 		return !errors.Is(err, client.ErrOverloaded)

@@ -60,7 +60,7 @@ func (n *node) advanceAndPublish(outputs chan<- replica.Output) (replica.Output,
 	if err := n.publishView(current); err != nil {
 		return output, err
 	}
-	// Every change of the waiting line has a receipt.
+	// Every change of the admission queue has a receipt.
 	if len(output.Attempts)+len(output.Decided)+len(output.Closed)+len(output.Receipts) > 0 {
 		outputs <- output
 	}

@@ -58,7 +58,7 @@ func newMetrics(n *node) *metrics {
 		func(*view) bool { return n.evictionVerifier.IsBlocked() })
 	addGauge("quorate_evicted_time_seconds", "The Unix time before which only the archive holds claims, votes and rationales, or 0.",
 		func(v *view) float64 { return float64(max(0, v.evictedTime.Unix())) })
-	addGauge("quorate_shard_rebuild_progress", "The share of its rationale shards that the node has verified or rebuilt; 1 is the all-clear.",
+	addGauge("quorate_shard_rebuild_progress", "The share of its rationale shards that the node has verified or rebuilt; 1 means that redundancy is verified.",
 		func(*view) float64 { return float64(n.rationales.GetHealth().Progress) })
 	addGauge("quorate_pending_erasures", "Erased histories whose text the node has yet to remove from its files, up to 256.", n.countPendingErasures)
 	addGauge("quorate_lost_segments", "Rationale segments of which too few shards remain to rebuild them.",
@@ -78,8 +78,8 @@ func newMetrics(n *node) *metrics {
 	addGauge("quorate_certified_log_size", "Records under a certified checkpoint.", func(v *view) float64 { return float64(v.certifiedSize) })
 	addGauge("quorate_undecided_attempts", "Admitted attempts without a decision.", func(v *view) float64 { return float64(v.undecidedCount) })
 	addGauge("quorate_load", "Replies that await dispersal, as a fraction of their memory bound.", func(*view) float64 { return n.voter.GetAdmission().MemoryLoad })
-	addGauge("quorate_headroom", "Further attempts for which the node reports room.", func(*view) float64 { return float64(n.voter.GetAdmission().Report.AttemptCount) })
-	addGauge("quorate_waiting_claims", "Ordered claims for which no quorum has room yet.", func(*view) float64 { return float64(n.voter.GetAdmission().WaitingCount) })
+	addGauge("quorate_headroom", "Further attempts for which the node reports capacity.", func(*view) float64 { return float64(n.voter.GetAdmission().Report.AttemptCount) })
+	addGauge("quorate_waiting_claims", "Ordered claims for which no quorum has capacity yet.", func(*view) float64 { return float64(n.voter.GetAdmission().WaitingCount) })
 	addGauge("quorate_vote_delay_seconds", "Time from a model's reply to the execution of its vote.",
 		func(*view) float64 { return n.voter.GetAdmission().VoteDelay.Seconds() })
 	addCounter("quorate_leader_timeouts_total", "Rounds in which the leader timeout expired.", func(v *view) uint64 { return v.counters.LeaderTimeouts })

@@ -229,7 +229,7 @@ func (n *node) openReplica(open ReplicaOpener, directory *storage.Directory) (er
 		Incarnation: binary.BigEndian.Uint64(incarnation[:]), Expiry: n.config.Expiry, ColdStartWait: n.config.ColdStartWait,
 		Consensus: consensus.NewConfig(replicaCount, n.config.Replica), EpochCertificates: saved.epochCertificates,
 		IsDiskRestored: isRestored, EndorsedLoss: endorsedLoss, TrustedNote: []byte(saved.Checkpoint),
-		// The epoch file is saved before the witness, so only the operator leaves a witness without the known epochs.
+		// The epoch file is saved before the trusted checkpoint, so only the operator leaves a trusted checkpoint without the known epochs.
 		DropsUnexecutedEpochs: n.trustedCheckpoint.hadFile && len(saved.epochCertificates) == 0,
 		GetReleaseDelay:       func() time.Duration { return n.rationales.GetReleaseDelay() },
 		Wake:                  func(id replica.StageID) { n.listStageLoops()[id].requestAdvance() },

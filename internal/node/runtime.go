@@ -12,7 +12,7 @@ import (
 const (
 	// At the runtime's default of 100, collection takes a sixth of a loaded node's CPU time.
 	gcPercent = 400
-	// minMemoryLimitBytes leaves room within 2 GiB for the block caches, which are outside the
+	// minMemoryLimitBytes leaves space within 2 GiB for the block caches, which are outside the
 	// Go heap in a build with cgo, and for the program text.
 	minMemoryLimitBytes = 1750 << 20
 	// A node on a large machine may use one part in memoryShareDivisor of it. Near the lower limit, the

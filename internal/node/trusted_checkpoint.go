@@ -36,12 +36,12 @@ type trustedState struct {
 	epochCertificates [][]byte
 }
 
-// witness keeps the certified state beside the node's key, where a restore of the data directory does not roll it back.
+// trustedCheckpointStore keeps the certified state beside the node's key, where a restore of the data directory does not roll it back.
 type trustedCheckpointStore struct {
 	config    *deployment.NodeConfig
 	directory *storage.Directory
 	logger    *slog.Logger
-	// hadFile is set if an earlier incarnation has saved a witness.
+	// hadFile is set if an earlier incarnation has saved a trusted checkpoint.
 	hadFile bool
 	latest  atomic.Pointer[trustedState]
 	// isUnwritable is set from a failed write at the start, or a failed retry, until a save succeeds.
@@ -161,7 +161,7 @@ func (w *trustedCheckpointStore) runSaver(ctx context.Context) {
 	}
 }
 
-// saveOrMarkStale marks the store if a save fails again, because a witness that does not advance cannot show a
+// saveOrMarkStale marks the store if a save fails again, because a trusted checkpoint that does not advance cannot show a
 // later rollback of the data volume. One failure is like a power loss, and a node whose data volume is full too stops first.
 func (w *trustedCheckpointStore) saveOrMarkStale() {
 	w.saveMutex.Lock()
@@ -228,7 +228,7 @@ func (w *trustedCheckpointStore) detectRestore() (isRestored bool, err error) {
 	}
 	// A start with a read-only directory leaves the file, and a sequence in the store.
 	isFirstStart := deployment.ConsumeFirstStart(w.config.Directory) && w.saved.Sequence == 0
-	// Without a witness, an unmarked store is that of a node that is being upgraded.
+	// Without a trusted checkpoint, an unmarked store is that of a node that is being upgraded.
 	if provenance == storage.StoreCurrent || !w.hadFile && (provenance == storage.StoreUnmarked || provenance == storage.StoreCreated && isFirstStart) {
 		return false, w.directory.MarkCurrent()
 	}

@@ -10,7 +10,7 @@ import (
 	"github.com/lorvane/quorate/internal/config/deployment"
 )
 
-func TestUpgradedStoreCountsAsRestoredIfNoWitnessCanBeCreated(t *testing.T) {
+func TestUpgradedStoreCountsAsRestoredIfNoTrustedCheckpointCanBeCreated(t *testing.T) {
 	for _, isWritable := range []bool{true, false} {
 		w := openTestTrustedCheckpoint(t, newTrustedCheckpointConfig(t))
 		// A store of an earlier release has no marker.

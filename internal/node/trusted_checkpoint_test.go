@@ -38,7 +38,7 @@ func saveCheckpoint(w *trustedCheckpointStore, logSize uint64, isReady bool) {
 	w.saveState()
 }
 
-func TestWitnessOfAnotherClusterIsRefused(t *testing.T) {
+func TestTrustedCheckpointOfAnotherClusterIsRefused(t *testing.T) {
 	w := openTestTrustedCheckpoint(t, newTrustedCheckpointConfig(t))
 	saveCheckpoint(w, 9, true)
 	_, err := openTrustedCheckpointStore(w.config, w.directory, w.logger)
@@ -48,7 +48,7 @@ func TestWitnessOfAnotherClusterIsRefused(t *testing.T) {
 	require.ErrorContains(t, err, "is of committee quorate/old/0")
 }
 
-func TestOnlyAReadyNodeReplacesALargerWitnessCheckpoint(t *testing.T) {
+func TestOnlyAReadyNodeReplacesALargerTrustedCheckpoint(t *testing.T) {
 	config := newTrustedCheckpointConfig(t)
 	w := openTestTrustedCheckpoint(t, config)
 	saveCheckpoint(w, 32, true)
@@ -121,7 +121,7 @@ func restartTrustedCheckpoint(t *testing.T, previous *trustedCheckpointStore) (w
 	return w, isRestored
 }
 
-func TestVolumeSnapshotBesideAnOlderWitnessCountsAsRestored(t *testing.T) {
+func TestVolumeSnapshotBesideAnOlderTrustedCheckpointCountsAsRestored(t *testing.T) {
 	for backupSaveCount := range uint64(3) {
 		w := openTestTrustedCheckpoint(t, newTrustedCheckpointConfig(t))
 		require.NoError(t, w.directory.MarkCurrent())
@@ -179,7 +179,7 @@ func TestRepeatedPowerLossDuringASaveIsNoRestore(t *testing.T) {
 	}
 }
 
-func TestStoreCountsAsRestoredWhileTheWitnessIsNotSaved(t *testing.T) {
+func TestStoreCountsAsRestoredWhileTheTrustedCheckpointIsNotSaved(t *testing.T) {
 	for _, test := range []struct{ failsAgain, isRepaired, isRestored bool }{{}, {failsAgain: true, isRestored: true}, {failsAgain: true, isRepaired: true}} {
 		w := openTestTrustedCheckpoint(t, newTrustedCheckpointConfig(t))
 		require.NoError(t, w.directory.MarkCurrent())
@@ -201,7 +201,7 @@ func TestStoreCountsAsRestoredWhileTheWitnessIsNotSaved(t *testing.T) {
 }
 
 // The files equal those after a rollback of the store to a snapshot from before the first failed save.
-func TestRestoreDetectedByUnwritableWitnessPersistsAcrossRestarts(t *testing.T) {
+func TestRestoreDetectedByUnwritableTrustedCheckpointPersistsAcrossRestarts(t *testing.T) {
 	w := openTestTrustedCheckpoint(t, newTrustedCheckpointConfig(t))
 	require.NoError(t, w.directory.MarkCurrent())
 	saveCheckpoint(w, 1, true)

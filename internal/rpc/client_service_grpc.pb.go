@@ -62,7 +62,7 @@ type ClientServiceClient interface {
 	ListQueue(ctx context.Context, in *wire.QueueRequest, opts ...grpc.CallOption) (*wire.QueueResponse, error)
 	// ListMissingReplicas reports the replicas for which commits wait in the executed state, certified or not.
 	ListMissingReplicas(ctx context.Context, in *wire.MissingReplicasRequest, opts ...grpc.CallOption) (*wire.MissingReplicasResponse, error)
-	// UpdateLeases changes and reads the leases on items of the queue.
+	// UpdateLeases changes and reads the leases on items of the review queue.
 	UpdateLeases(ctx context.Context, in *wire.LeaseRequest, opts ...grpc.CallOption) (*wire.LeaseResponse, error)
 	// ListRevocations reports the executed revocations of bearer tokens, certified or not.
 	ListRevocations(ctx context.Context, in *wire.RevocationsRequest, opts ...grpc.CallOption) (*wire.RevocationsResponse, error)
@@ -320,7 +320,7 @@ type ClientServiceServer interface {
 	ListQueue(context.Context, *wire.QueueRequest) (*wire.QueueResponse, error)
 	// ListMissingReplicas reports the replicas for which commits wait in the executed state, certified or not.
 	ListMissingReplicas(context.Context, *wire.MissingReplicasRequest) (*wire.MissingReplicasResponse, error)
-	// UpdateLeases changes and reads the leases on items of the queue.
+	// UpdateLeases changes and reads the leases on items of the review queue.
 	UpdateLeases(context.Context, *wire.LeaseRequest) (*wire.LeaseResponse, error)
 	// ListRevocations reports the executed revocations of bearer tokens, certified or not.
 	ListRevocations(context.Context, *wire.RevocationsRequest) (*wire.RevocationsResponse, error)

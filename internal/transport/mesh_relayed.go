@@ -31,7 +31,7 @@ func (m *Mesh) runRelayedRoute(link *Link, current Route) {
 	}
 }
 
-// flushRelayedQueues sends the queued messages of all relayed peers whose window has room. It requires
+// flushRelayedQueues sends the queued messages of all relayed peers whose window has space. It requires
 // the mutex of the relay.
 func (m *Mesh) flushRelayedQueues() {
 	for {

@@ -13,7 +13,7 @@ import (
 
 const (
 	maxChunkBytes = 64 << 10
-	// maxPacketBytes leaves room for a header for each replica.
+	// maxPacketBytes leaves space for a header for each replica.
 	maxPacketBytes = maxChunkBytes + 64*cluster.MaxReplicaCount
 )
 

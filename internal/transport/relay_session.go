@@ -45,7 +45,7 @@ type session struct {
 	progressTick int
 
 	// unacknowledged holds the packets after acknowledgedSequence. The first transmittedCount of them
-	// have been sent, and the others wait for room in the window.
+	// have been sent, and the others wait for space in the window.
 	unacknowledged                     []outboundPacket
 	acknowledgedSequence               uint64
 	transmittedCount, transmittedBytes int

@@ -78,7 +78,7 @@ func (r *Relay) readFromTunnel(s *session, source tunnel) {
 	}
 }
 
-// sendTunnelChunk waits for room in the window of s. It returns false if s has ended or a newer tunnel
+// sendTunnelChunk waits for space in the window of s. It returns false if s has ended or a newer tunnel
 // has replaced that of chunk.
 func (r *Relay) sendTunnelChunk(s *session, chunk *wire.RelayChunk) bool {
 	r.mutex.Lock()

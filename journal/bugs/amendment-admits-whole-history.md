@@ -6,4 +6,4 @@ An independent model tester found it on real processes. It was a regression of [
 - **Cause:** The ledger checked the reserved room of the key whose turn it was, but charged the admission to the key of the claim. That also enlarged the reserve.
 - **Fix:** It checks the key that it charges.
 - **Cost:** While an amendment waits behind claims of the key that holds the most room, its key has its turns within the admission limit, but no reserved room.
-- **Test:** `TestAmendmentGivesAnotherKeysHistoryNoReservedRoom`.
+- **Test:** `TestAmendmentGivesAnotherKeysHistoryNoReservedCapacity`.

@@ -14,4 +14,4 @@ A probe for each call has [made timely answers late](truncated-prompt-votes.md).
 
 ## Version 5
 
-The [context is measured once](../context-measured-once.md), and the probes and their tests are gone. Without usage, every byte counts as a token (`TestDeclaredContextCausesNoFiller`).
+The [context is measured once](../context-measured-once.md), and the probes and their tests are gone. Without usage, every byte counts as a token (`TestDeclaredContextCausesNoPaddedPrompt`).

@@ -25,4 +25,4 @@ Only admission on the room of every replica prevents those aborts, and one liar 
 **Rules version 5** drops the counts and the trial attempts. They could not bound the aborts, and they took the room of an honest replica that dissented three times. The aborts pay nothing
 and use up no attempt, so the case is now a stated limit in `docs/reference/guarantees.md`. Against the plain liars above, that gives up the gain of version 4.
 
-**Test.** `TestRoomOfAReplicaThatSupportsNoCommitCoversOnlyTrialAttempts`. For version 5, `TestLiarsKeepTheLimitsWithinThoseOfHonestReplicas` and `TestDissentDoesNotReduceTheRoomOfAReplica`.
+**Test.** `TestCapacityOfAReplicaThatSupportsNoCommitCoversOnlyTrialAttempts`. For version 5, `TestLiarsKeepTheLimitsWithinThoseOfHonestReplicas` and `TestDissentDoesNotReduceTheCapacityOfAReplica`.

@@ -14,4 +14,4 @@ The first tester also found that the repair looped if the discarded side had acc
 
 **Cost.** After more than f restored disks, a lost `epochs-N.jsonl` that no peer can replace needs `accept-loss`. A node that misses the repair needs its file moved away, as the runbook says.
 
-**Tests.** `TestOnlyAReadyNodeReplacesALargerWitnessCheckpoint` in `internal/node`, and `TestUnprovenWitnessCheckpointHaltsRestoredNodes` in `internal/cli/admin`.
+**Tests.** `TestOnlyAReadyNodeReplacesALargerTrustedCheckpoint` in `internal/node`, and `TestUnprovenTrustedCheckpointHaltsRestoredNodes` in `internal/cli/admin`.

@@ -13,4 +13,4 @@ Likewise, a `first-start` file that a read-only directory had preserved made a u
 **Cost.** If more than f nodes are upgraded with read-only directories during a full stop, the cluster waits for all nodes and client keys.
 A directory that is repaired before the first start after the rollback still hides it: all files then equal those before the upgrade, as after a snapshot of the whole machine.
 
-**Tests.** `TestUpgradedStoreCountsAsRestoredIfNoWitnessCanBeCreated` and `TestFirstStartFileDoesNotApplyToAStoreThatHasRun` in `internal/node`.
+**Tests.** `TestUpgradedStoreCountsAsRestoredIfNoTrustedCheckpointCanBeCreated` and `TestFirstStartFileDoesNotApplyToAStoreThatHasRun` in `internal/node`.

@@ -12,4 +12,4 @@ They counted as intact, and a second gateway got a denial for an approved claim.
 **Cost.** Availability. An intact node whose key volume is full or read-only at one start counts as restored, even after the repair. If fewer than a quorum of intact nodes remain after a full stop,
 the cluster halts until enough intact nodes start, all nodes and client keys have shown their checkpoints, or the admin runs `accept-loss`.
 
-**Test.** `TestRestoreDetectedByUnwritableWitnessPersistsAcrossRestarts` in `internal/node`. It replaces a test that asserted the unsafe result.
+**Test.** `TestRestoreDetectedByUnwritableTrustedCheckpointPersistsAcrossRestarts` in `internal/node`. It replaces a test that asserted the unsafe result.

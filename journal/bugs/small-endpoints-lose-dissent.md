@@ -38,7 +38,7 @@ None did before, or without a small endpoint. The fix stays, because those endpo
 
 Sizing the endpoints avoids both.
 
-**Test.** `TestOverloadOfSmallEndpointsPaysNoDisputedClaim`, `TestFourReplicasWithoutRoomRefuseNeitherThePeakLoadNorABurst`, `TestFourReplicasWithoutRoomDoNotStopAdmissionsInAnOverload`.
+**Test.** `TestOverloadOfSmallEndpointsPaysNoDisputedClaim`, `TestFourReplicasWithoutCapacityRefuseNeitherThePeakLoadNorABurst`, `TestFourReplicasWithoutCapacityDoNotStopAdmissionsInAnOverload`.
 Expected to fail: `TestDissentOfSmallEndpointsBesideLargeOnesPreventsACommit`.
 
 **Fixed** by the [work queue](../work-queue.md) under rules version 5, which replaces the mechanisms above. The payment waits for the ballots of the small endpoints, so no node throttles the others.

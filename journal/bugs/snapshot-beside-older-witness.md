@@ -13,4 +13,4 @@ marks the store as restored. A store of an earlier release has confirmed nothing
 **Cost.** A busy node makes two more fsyncs a second on its data volume. A node whose `witness.json` alone was restored or deleted counts as restored until it is ready.
 A snapshot with the `witness.json` of the same time remains undetected, like one of the whole machine.
 
-**Tests.** `TestVolumeSnapshotBesideAnOlderWitnessCountsAsRestored` and `TestRepeatedPowerLossDuringASaveIsNoRestore` in `internal/node`.
+**Tests.** `TestVolumeSnapshotBesideAnOlderTrustedCheckpointCountsAsRestored` and `TestRepeatedPowerLossDuringASaveIsNoRestore` in `internal/node`.

@@ -10,4 +10,4 @@
 
 **Cost.** More claims wait or get `429` while nodes are down, as documented.
 
-**Test.** `TestRoomOfAnUnreachableReplicaDoesNotCount` in `internal/core/ledger`.
+**Test.** `TestCapacityOfAnUnreachableReplicaDoesNotCount` in `internal/core/ledger`.

@@ -13,4 +13,4 @@ Stopping the node was rejected, because one wrong permission or full system volu
 **Cost.** After a full stop, a marked node counts toward f together with the dead ones, even once its directory is repaired: its files equal those of a rollback. Beyond f, the cluster needs another node or `accept-loss`, which keeps every record of the running nodes.
 A snapshot from between the last save and the mark stays undetected if the directory is repaired between the stop and the first start on that snapshot, as any snapshot from after the last save does.
 
-**Tests.** `TestStoreCountsAsRestoredWhileTheWitnessIsNotSaved` and `TestRestoreDetectedByUnwritableWitnessPersistsAcrossRestarts` in `internal/node`.
+**Tests.** `TestStoreCountsAsRestoredWhileTheTrustedCheckpointIsNotSaved` and `TestRestoreDetectedByUnwritableTrustedCheckpointPersistsAcrossRestarts` in `internal/node`.

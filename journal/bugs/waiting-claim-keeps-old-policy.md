@@ -13,4 +13,4 @@ revoked or if the new policy refuses its facts or its attempt. Returning the who
 
 **Cost.** A model call that a node started early is repeated if the subject has changed. An amendment or a retry that waited reads its history once more.
 
-**Tests.** `TestWaitingClaimPinsThePolicyRulesAndHistoryOfItsAdmission` and `TestWaitingClaimIsReturnedIfItIsNoLongerAdmissible` in `internal/core/ledger`.
+**Tests.** `TestWaitingClaimPinsThePolicyRulesAndHistoryOfItsAdmission` and `TestWaitingClaimIsRejectedIfItIsNoLongerAdmissible` in `internal/core/ledger`.

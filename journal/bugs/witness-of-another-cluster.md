@@ -8,4 +8,4 @@
 
 **Fix.** The node refuses to start, and names both committees and the files to move. It does not overwrite the file, because `cluster.json` may be the wrong one. This costs nothing.
 
-**Test.** `TestWitnessOfAnotherClusterIsRefused` in `internal/node`.
+**Test.** `TestTrustedCheckpointOfAnotherClusterIsRefused` in `internal/node`.

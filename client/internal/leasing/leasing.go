@@ -1,4 +1,4 @@
-// Package leasing reads and changes the leases that the nodes of one committee hold on items of the queue.
+// Package leasing reads and changes the leases that the nodes of one committee hold on items of the review queue.
 package leasing
 
 import (

@@ -36,7 +36,7 @@ type sendWindow struct {
 	lastRefusalTime time.Time
 }
 
-// getQueueTimeout is short while claims are being refused. The queue is then a standing one, and only adds to each wait.
+// getQueueTimeout is short while claims are being refused. The queue is then a persistent one, and only adds to each wait.
 // It is long for a burst of queuedCount claims if ordering has proved fast, which leaves only their size as the cause.
 func (w *sendWindow) getQueueTimeout(now time.Time, queuedCount int) time.Duration {
 	switch {

@@ -36,7 +36,7 @@ type counterStep struct {
 // A hot history has hundreds of concurrent operations, and Porcupine's search is exponential
 // in that number. But a counter only grows, so it is linearizable exactly if, for each value,
 // the instant of reaching that value fits between the last operation to start that saw less
-// and the first to return that saw as much. Only these two witnesses of each increment matter,
+// and the first to return that saw as much. Only these two observations of each increment matter,
 // and increments can be searched in windows.
 func findCounterAnomaly(increments []increment, observations []observation) []string {
 	// A later increment observes the earlier ones, which ties the windows together.

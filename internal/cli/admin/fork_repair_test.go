@@ -92,7 +92,7 @@ func TestLossIsNotAcceptedWhileARunningNodeRefusesTheAdminKey(t *testing.T) {
 	require.Len(t, acceptLoss(t, adminDirectory), 1)
 }
 
-func TestUnprovenWitnessCheckpointHaltsRestoredNodes(t *testing.T) {
+func TestUnprovenTrustedCheckpointHaltsRestoredNodes(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{})

@@ -22,7 +22,7 @@ func WriteTimeline(output io.Writer, timeline *client.Timeline) error {
 	WriteSimulationWarning(output, timeline.Simulated)
 	fmt.Fprintf(table, "%s, attempt %d: %s\n\nCertified, from %s:\n", timeline.ClaimID, timeline.Attempt, timeline.Outcome, formatTime(start))
 	if certified.LineMilliseconds > 0 {
-		fmt.Fprintf(table, "  %s\tjoined the waiting line\n", formatOffset(start.Add(-time.Duration(certified.LineMilliseconds)*time.Millisecond)))
+		fmt.Fprintf(table, "  %s\tjoined the admission queue\n", formatOffset(start.Add(-time.Duration(certified.LineMilliseconds)*time.Millisecond)))
 	}
 	if !certified.AdmissionTime.IsZero() {
 		fmt.Fprintf(table, "  %s\tadmitted\n", formatOffset(start))

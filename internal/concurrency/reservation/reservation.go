@@ -1,5 +1,5 @@
 // Package reservation bounds the memory of concurrent requests. A request carries its reservation in
-// its context, so that the code that learns the size of the answer can wait for that much room.
+// its context, so that the code that learns the size of the answer can wait for that much capacity.
 package reservation
 
 import (
@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 )
 
-// ErrTimeout means that other requests have held the room until the timeout of the pool or the end of the context.
+// ErrTimeout means that other requests have held the capacity until the timeout of the pool or the end of the context.
 var ErrTimeout = errors.New("too many large reads are in progress")
 
 // Pool shares a capacity among owners. One owner can hold half of it, and so cannot block the others.
@@ -64,7 +64,7 @@ func Resize(ctx context.Context, size int) error {
 	return nil
 }
 
-// TryResize is Resize without a wait. It reports false, and leaves the reservation empty, if there is no room.
+// TryResize is Resize without a wait. It reports false, and leaves the reservation empty, if there is no capacity.
 func TryResize(ctx context.Context, size int) bool {
 	r, exists := ctx.Value(contextKey{}).(*reservation)
 	if !exists {

@@ -16,7 +16,7 @@ import (
 	"github.com/google/renameio/v2"
 )
 
-// Witness is the newest state of a committee's log that a client has verified. Readers verify it again.
+// TrustedCheckpoint is the newest state of a committee's log that a client has verified. Readers verify it again.
 type TrustedCheckpoint struct {
 	// Checkpoint is a quorum-signed note. It is empty at the start of a log generation.
 	Checkpoint string `json:"checkpoint"`
@@ -24,7 +24,7 @@ type TrustedCheckpoint struct {
 	LossAcceptance jsontext.Value `json:"loss_acceptance,omitzero"`
 }
 
-// GetTrustedCheckpointDirectory returns the directory that holds the Witness of a committee. Each version is
+// GetTrustedCheckpointDirectory returns the directory that holds the TrustedCheckpoint of a committee. Each version is
 // a file whose name sorts by generation and log size, so that processes that share the directory
 // never replace a newer version with an older one.
 func GetTrustedCheckpointDirectory(directory string, committee int) string {
@@ -45,7 +45,7 @@ func listTrustedCheckpointFiles(checkpointDirectory string) (paths []string, err
 	return paths, err
 }
 
-// ReadTrustedCheckpoint returns the newest Witness in a gateway or admin directory, or the zero value.
+// ReadTrustedCheckpoint returns the newest TrustedCheckpoint in a gateway or admin directory, or the zero value.
 func ReadTrustedCheckpoint(directory string, committee int) (trusted TrustedCheckpoint, err error) {
 	for missingPath := ""; ; {
 		paths, err := listTrustedCheckpointFiles(GetTrustedCheckpointDirectory(directory, committee))
@@ -70,7 +70,7 @@ func ReadTrustedCheckpoint(directory string, committee int) (trusted TrustedChec
 var ErrNewerTrustedCheckpoint = errors.New("another process has saved a newer checkpoint")
 
 // WriteTrustedCheckpoint durably adds the version of generation and logSize, and deletes the older ones. The caller
-// has proven that witness extends the saved version of previousSize. If another process has extended that
+// has proven that trusted extends the saved version of previousSize. If another process has extended that
 // version too, the error is ErrNewerTrustedCheckpoint. The newest version therefore extends all that were ever saved.
 func WriteTrustedCheckpoint(directory string, committee int, generation uint32, previousSize, logSize uint64, trusted TrustedCheckpoint) error {
 	content, err := json.Marshal(trusted)

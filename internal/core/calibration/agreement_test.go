@@ -51,7 +51,7 @@ func drawBallots(random *rand.Rand, agreeingCount int) (ballots []decision.Ballo
 	return ballots, agreeing
 }
 
-// scoreBallots decides ballots without those of lateReplicas, and observes all of them in a state with random caution and
+// scoreBallots decides ballots without those of lateReplicas, and observes all of them in a state with a random support margin and
 // frequent blockers, whose sums are 0. From rules version 5, it removes the second ballots.
 // charged holds the replicas that any score then counts, as a member of a pair too.
 func (c *committee) scoreBallots(t *testing.T, random *rand.Rand, ballots []decision.Ballot, policy *checker.Policy, lateReplicas ...int) (result decision.Result, charged replicaset.Set) {

@@ -59,7 +59,7 @@ func TestSiblingsThatNeverDivergeDoNotMakeAWeakReplicaAbstaining(t *testing.T) {
 	require.Less(t, c.getBaseline(1), 0.016)
 }
 
-func TestRunOfAmbiguousClaimsChangesNoStanding(t *testing.T) {
+func TestRunOfAmbiguousClaimsChangesNoReplicaStatus(t *testing.T) {
 	for _, rotation := range []int{0, 1} {
 		for _, rivalCount := range []int{1, 2} {
 			c := newCommittee(t, "models: {defaults: {divergence: 0}}")

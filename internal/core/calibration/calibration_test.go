@@ -170,7 +170,7 @@ func TestRepeatedBlockingMakesDissentersAbstainUnderRulesVersion2(t *testing.T) 
 	}
 }
 
-func TestSecondBallotsAffectStandingAndSupportMarginButNoBaseline(t *testing.T) {
+func TestSecondBallotsAffectReplicaStatusAndSupportMarginButNoBaseline(t *testing.T) {
 	c := newCommitteeWithRules(t, 3, "seed: 1")
 	liars := []int{4, 5, 7, 8}
 	c.editVotes = func(votes []calibration.Observation) {

@@ -16,7 +16,7 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/decision/legacy"
 )
 
-// Whatever votes calibration has seen, a commit under its standings and support margin has nine
+// Whatever votes calibration has seen, a commit under its replica statuses and support margin has nine
 // supporters, and for a semantic commit their amounts span at most 2%.
 func TestCalibrationNeverLowersThresholdOrWidensTolerance(t *testing.T) {
 	policy := checker.GetDefaultPolicy()

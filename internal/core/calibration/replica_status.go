@@ -9,7 +9,7 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-// The reasons for a change of standing.
+// The reasons for a change of replica status.
 const (
 	ReasonDivergesOnMostClaims = "diverges_on_most_claims"
 	ReasonAboveFamilyBaseline  = "above_family_baseline"
@@ -18,7 +18,7 @@ const (
 	ReasonRecovered            = "recovered"
 )
 
-// StandingChange records that a replica became abstaining or active.
+// StatusChange records that a replica became abstaining or active.
 type StatusChange struct {
 	Replica int                    `json:"replica"`
 	Status  decision.ReplicaStatus `json:"standing"`
@@ -105,7 +105,7 @@ func (s *State) setReplicaStatus(index int, exceededReason string) (StatusChange
 }
 
 // RefundDissent subtracts one event from the detectors of replica, because a person has upheld its dissent on one
-// claim. A larger refund would let liars that are sometimes right block other claims. The next scored vote updates the standing.
+// claim. A larger refund would let liars that are sometimes right block other claims. The next scored vote updates the status.
 func (s *State) RefundDissent(replica int, isOtherVerdict bool) {
 	sums := s.stored.Replicas[replica].DetectorSums
 	for index, reason := range detectorReasons {

@@ -18,7 +18,7 @@ func newApproval(payoutCents int64) claim.Form {
 	return claim.Form{Verdict: claim.Approve, PayoutCents: payoutCents, ReasonCodes: []string{"COVERED_LOSS"}}
 }
 
-// observeForms closes one tally, and returns its changes of standing.
+// observeForms closes one tally, and returns its changes of replica status.
 func (c *committee) observeForms(getForm func(replica int) claim.Form) []calibration.StatusChange {
 	c.claimCount++
 	votes := make([]calibration.Observation, c.membership.GetSize())
@@ -99,7 +99,7 @@ func TestLastingDivergenceMakesAbstainingUntilItEnds(t *testing.T) {
 	}
 }
 
-// Two pairs take turns and report their own prompt version, so each liar stays below the limit of 55% for a standing.
+// Two pairs take turns and report their own prompt version, so each liar stays below the limit of 55% for a replica status.
 func TestOnlyCorrelatedPairsStopLiarsThatAlternate(t *testing.T) {
 	c, pairs := newCommittee(t, "{seed: 1}"), [][]int{{0, 4}, {7, 10}}
 	votes := make([]calibration.Observation, c.membership.GetSize())

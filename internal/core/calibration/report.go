@@ -10,7 +10,7 @@ import (
 type Report struct {
 	Families []FamilyReport  `json:"families"`
 	Replicas []ReplicaReport `json:"replicas"`
-	// Cautious is true while a rival answer from two families prevents any commit.
+	// HasSupportMargin is true while a rival answer from two families prevents any commit.
 	HasSupportMargin bool `json:"cautious"`
 }
 

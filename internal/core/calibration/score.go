@@ -15,7 +15,7 @@ type claimScores struct {
 	// scored holds the replicas for which the other families had a plurality.
 	scored replicaset.Set
 	// divergent holds the scored replicas that disagree with that plurality in either ballot. A claim
-	// counts once toward a standing, so that second ballots give a liar no larger allowance.
+	// counts once toward a replica status, so that second ballots give a liar no larger allowance.
 	divergent replicaset.Set
 	// firstScored and firstDivergent cover the first ballots alone. Baselines use them, because second
 	// ballots are a biased sample: only dissenters cast them.
@@ -126,7 +126,7 @@ func (s *State) findAgreeingReplicas(answered replicaset.Set, grouping *decision
 }
 
 // scoreDivergence compares each ballot with the plurality of the other families' first ballots, which
-// grouping holds. Standings do not affect the plurality, so that a wrong standing cannot sustain itself.
+// grouping holds. Replica statuses do not affect the plurality, so that a wrong replica status cannot sustain itself.
 // In the result, divergent covers only the second ballots.
 func (s *State) scoreDivergence(votes []Observation, grouping *decision.Grouping, answered, revoted replicaset.Set, policy *checker.Policy) claimScores {
 	var scores claimScores

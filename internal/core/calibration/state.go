@@ -3,7 +3,7 @@
 // so it uses integer arithmetic only and is identical on every node.
 //
 // It can neither lower the support threshold nor widen the tolerance: its only outputs to the
-// decision rule are the standings, the correlated pairs and the support margin.
+// decision rule are the replica statuses, the correlated pairs and the support margin.
 package calibration
 
 import (

@@ -50,8 +50,8 @@ func (s *State) updateCodivergence(votes []Observation, scores *claimScores) {
 	}
 }
 
-// mayHideContest reports whether the answers of canceled calls could have completed a contest. A cautious
-// committee awaits those answers, so its caution lasts only if they do.
+// mayHideContest reports whether the answers of canceled calls could have completed a contest. With a support margin, the
+// committee awaits those answers, so the margin lasts only if they do.
 func (s *State) mayHideContest(votes []Observation, scores *claimScores) bool {
 	var canceled replicaset.Set
 	for replica := range votes {

@@ -134,7 +134,7 @@ func (e *execution) executeSubmission(source submissionSource) (*wire.Receipt, e
 	return &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_ADMITTED}, e.startAttempt(opened, nil)
 }
 
-// startAttempt admits a claim for which there is room. reader is needed only for one that has waited across a restart.
+// startAttempt admits a claim for which there is capacity. reader is needed only for one that has waited across a restart.
 func (e *execution) startAttempt(opened *tally, reader *auditlog.ClaimReader) error {
 	opened.AdmissionIndex = e.state.AdmissionCount
 	e.state.AdmissionCount++
@@ -226,7 +226,7 @@ func (l *Ledger) isFull(clientKey []byte, isBulk bool) bool {
 
 // checkPredecessor returns nil if the client signed with the current head of the history, and knew a
 // log of minLogSize records that holds the current policy. A client signs again after this refusal,
-// but a node that has kept a submission that an earlier policy refused, or that was returned, cannot.
+// but a node that has kept a submission that an earlier policy refused, or that was rejected, cannot.
 func (l *Ledger) checkPredecessor(source submissionSource, state claimState, minLogSize uint64) *wire.Receipt {
 	if bytes.Equal(source.Predecessor, state.HeadDigest) && source.batch.LogSize >= max(minLogSize, l.state.PolicyLogSize) && !l.isVoid(source.batch) {
 		return nil
@@ -235,7 +235,7 @@ func (l *Ledger) checkPredecessor(source submissionSource, state claimState, min
 }
 
 // checkNamedPredecessor returns nil if predecessorID is empty or precedes claimID in its history. A waiting predecessor
-// suffices, because its return also returns its successors. The refusal is final for the signed submission, because
+// suffices, because its rejection also rejects its successors. The refusal is final for the signed submission, because
 // checkPredecessor has accepted its head, which the admission of predecessorID changes.
 func (l *Ledger) checkNamedPredecessor(claimID, predecessorID string) (*wire.Receipt, error) {
 	if predecessorID == "" {

@@ -42,7 +42,7 @@ func TestWaitingClaimPinsThePolicyRulesAndHistoryOfItsAdmission(t *testing.T) {
 	}
 }
 
-func TestWaitingClaimIsReturnedIfItIsNoLongerAdmissible(t *testing.T) {
+func TestWaitingClaimIsRejectedIfItIsNoLongerAdmissible(t *testing.T) {
 	for name, command := range map[string]record.AdminCommand{
 		"revoked key":   {Action: record.ActionRevokeClientKey, Name: "gateway"},
 		"required fact": {Action: record.ActionSetPolicy, Policy: editDefaultPolicy(`"tiers":`, `"facts":[{"name":"currency","type":"string","required":true}],"tiers":`)},

@@ -9,20 +9,20 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-// admissionQueue holds the claims that are ordered and admissible, but for which a quorum has no room yet.
+// admissionQueue holds the claims that are ordered and admissible, but for which a quorum has no capacity yet.
 // Each has a tally with a AdmissionQueueEntry, which takes no votes and which no read reports. Later submissions
 // chain to a waiting claim as if it were admitted.
 type admissionQueue struct {
-	// claims is in line order. Like keyQueue.claims, it keeps a claim that has left until that is in front.
+	// claims is in queue order. Like keyQueue.claims, it keeps a claim that has left until that is in front.
 	claims []*tally
 	// live and bulk hold the claims of each priority by client key.
 	live, bulk map[string]*keyQueue
 	byClaimID  map[string]*tally
-	// byHistory holds the claims of each original claim ID, in line order.
+	// byHistory holds the claims of each original claim ID, in queue order.
 	byHistory map[string][]*tally
 }
 
-// keyQueue holds the waitingCount claims of one client key and priority, in line order.
+// keyQueue holds the waitingCount claims of one client key and priority, in queue order.
 type keyQueue struct {
 	claims       []*tally
 	waitingCount int
@@ -40,13 +40,13 @@ func (w *admissionQueue) getQueues(isBulk bool) map[string]*keyQueue {
 	return w.live
 }
 
-// HasWaitingLiveClaim reports whether the waiting line has a claim that is not bulk.
+// HasWaitingLiveClaim reports whether the admission queue has a claim that is not bulk.
 func (l *Ledger) HasWaitingLiveClaim() bool { return len(l.admissionQueue.live) > 0 }
 
-// GetWaitingCount returns the number of claims in the waiting line.
+// GetWaitingCount returns the number of claims in the admission queue.
 func (l *Ledger) GetWaitingCount() int { return len(l.admissionQueue.byClaimID) }
 
-// GetEnqueuedCount returns the number of claims that have ever joined the waiting line.
+// GetEnqueuedCount returns the number of claims that have ever joined the admission queue.
 func (l *Ledger) GetEnqueuedCount() uint64 { return l.state.EnqueuedCount }
 
 // CountWaitingClaims returns the number of waiting live claims of each client key that has any.
@@ -89,7 +89,7 @@ func (w *admissionQueue) removeClaim(waiting *tally) {
 	w.claims = trimDeparted(w.claims)
 }
 
-// trimDeparted drops the claims at the front that have left the line.
+// trimDeparted drops the claims at the front that have left the queue.
 func trimDeparted(claims []*tally) []*tally {
 	for len(claims) > 0 && claims[0].AdmissionQueueEntry == nil {
 		claims[0], claims = nil, claims[1:]
@@ -105,7 +105,7 @@ func (w *admissionQueue) iterateClaims(yield func(*tally) bool) {
 	}
 }
 
-// getAdmissibleClaim returns the claim that takes a turn of queue, or nil. That is the first waiting claim in the
+// getAdmissibleClaim returns the claim to admit next for queue, or nil. That is the first waiting claim in the
 // history of the queue's oldest one, whatever its key and priority.
 func (l *Ledger) getAdmissibleClaim(queue *keyQueue) *tally {
 	if queue != nil {
@@ -145,7 +145,7 @@ func deriveHistoryContext(previous *tally, state claimState) claim.HistoryContex
 	return pinned
 }
 
-// deferRefusal replaces a refusal that may rest on a waiting claim, because that claim can still be returned.
+// deferRefusal replaces a refusal that may rest on a waiting claim, because that claim can still be rejected.
 func (w *admissionQueue) deferRefusal(refusal *wire.Receipt, facts *claim.Facts, source submissionSource) *wire.Receipt {
 	switch refusal.Status {
 	case wire.AdmissionStatus_ADMISSION_STATUS_DUPLICATE:
@@ -167,7 +167,7 @@ func (w *admissionQueue) deferRefusal(refusal *wire.Receipt, facts *claim.Facts,
 	return &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_LEDGER_FULL}
 }
 
-// mustWait reports whether the new claim opened lacks room, or would overtake a waiting claim that has priority over it.
+// mustWait reports whether the new claim opened lacks capacity, or would overtake a waiting claim that has priority over it.
 func (e *execution) mustWait(opened *tally) bool {
 	if opened.IsBulk {
 		return e.GetWaitingCount() > 0 || e.state.AdmissionCount >= e.admissionLimits.bulk
@@ -181,7 +181,7 @@ func (e *execution) enqueueClaim(waiting *tally, batch *wire.SubmissionBatch) {
 	e.admissionQueue.addClaim(waiting)
 }
 
-// advanceAdmissionQueue admits the claims for which the reports of this commit have made room, and then returns
+// advanceAdmissionQueue admits the claims for which the reports of this commit have made capacity available, and then rejects
 // those whose wait timeout has passed at a quorum, with the later claims of their histories.
 func (e *execution) advanceAdmissionQueue() error {
 	if e.GetWaitingCount() == 0 {
@@ -207,7 +207,7 @@ func (e *execution) advanceAdmissionQueue() error {
 	return nil
 }
 
-// admitRoundRobin lets the client keys of queues take turns until the admission count reaches limit.
+// admitRoundRobin admits one claim for each client key of queues in rotation, until the admission count reaches limit.
 func (e *execution) admitRoundRobin(queues map[string]*keyQueue, limit uint64, reader *auditlog.ClaimReader, receipts map[batchID]*wire.BatchReceipt) error {
 	clientKeys := slices.Sorted(maps.Keys(queues))
 	for turn := e.state.AdmissionCount; len(queues) > 0 && e.state.AdmissionCount < limit; turn++ {

@@ -15,7 +15,7 @@ import (
 	"github.com/lorvane/quorate/record"
 )
 
-// reportCapacity lets the first authorCount replicas report room for attemptCount attempts.
+// reportCapacity lets the first authorCount replicas report capacity for attemptCount attempts.
 func (f *fixture) reportCapacity(authorCount int, attemptCount, waitWatermark uint64) Effects {
 	return f.executeRound(listRange(0, authorCount), encodeReportItem(&wire.Report{AdmissionLimit: new(f.GetAdmissionCount() + attemptCount), WaitWatermark: waitWatermark}))
 }
@@ -65,11 +65,11 @@ func (f *fixture) addSecondClient() ed25519.PrivateKey {
 	return key
 }
 
-func TestOnlyAQuorumMovesTheWaitingLine(t *testing.T) {
+func TestOnlyAQuorumMovesTheAdmissionQueue(t *testing.T) {
 	f := newFixtureWithoutCapacity(t, Options{})
 	f.reportCapacity(9, 1, 0)
 	effects := f.executeSubmissions(buildChain("A", "B", "C")...)
-	require.Equal(t, []string{"ADMITTED", "WAITING", "WAITING"}, listReceiptStatuses(effects), "a claim with room starts in the commit that orders it")
+	require.Equal(t, []string{"ADMITTED", "WAITING", "WAITING"}, listReceiptStatuses(effects), "a claim with capacity starts in the commit that orders it")
 	require.True(t, f.getState("B").EqualVT(&wire.ClaimState{}))
 	subject := f.admissionQueue.byClaimID["B"].subject
 	f.executeRound(listRange(0, replicaCount), encodeVote(subject, denial))
@@ -82,10 +82,10 @@ func TestOnlyAQuorumMovesTheWaitingLine(t *testing.T) {
 
 	f.executeSubmissions(buildChain("D")...)
 	require.Equal(t, []string{"REJECTED"}, listReceiptStatuses(f.executeRound([]int{8}, encodeReportItem(&wire.Report{AdmissionLimit: new(uint64(0)), WaitWatermark: math.MaxUint64}))))
-	require.Equal(t, 1, f.GetWaitingCount(), "a report covers no claim that joins the line after it")
+	require.Equal(t, 1, f.GetWaitingCount(), "a report covers no claim that joins the queue after it")
 }
 
-func TestReturnVoidsTheBatchAndTheSuccessorsForGood(t *testing.T) {
+func TestRejectionVoidsTheBatchAndTheSuccessorsForGood(t *testing.T) {
 	f := newFixtureWithoutCapacity(t, Options{})
 	secondKey, chain := f.addSecondClient(), buildChain("A", "A~1")
 	original := f.signBatch(clientKey, chain[0])
@@ -135,7 +135,7 @@ func TestNoRefusalRestsOnAWaitingClaim(t *testing.T) {
 	require.Equal(t, []string{"LEDGER_FULL", "LEDGER_FULL", "LEDGER_FULL"}, listReceiptStatuses(effects))
 }
 
-func TestKeysTakeTurnsWithinTheOrderOfEachHistory(t *testing.T) {
+func TestKeysAlternateWithinTheOrderOfEachHistory(t *testing.T) {
 	f := newFixtureWithoutCapacity(t, Options{MaxOpenTallies: 20})
 	secondKey, chain := f.addSecondClient(), buildChain("A", "B", "C", "D", "E", "F", "X", "Y", "D~1", "D~2")
 	require.Equal(t, []string{"WAITING", "WAITING", "WAITING", "WAITING", "WAITING", "LEDGER_FULL"}, f.executeBatch(f.signBatch(clientKey, chain[:6]...)))

@@ -25,7 +25,7 @@ type historyScript struct {
 	authority claim.Authority
 }
 
-// attemptEffect is what a decision means for the payer and for the queue.
+// attemptEffect is what a decision means for the payer and for the review queue.
 type attemptEffect struct {
 	Outcome     claim.Outcome
 	Verdict     claim.Verdict

@@ -7,7 +7,7 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-// executeCapacityReport stores the room that author reports. Unlike a watermark, the limit may decrease.
+// executeCapacityReport stores the capacity that author reports. Unlike a watermark, the limit may decrease.
 func (e *execution) executeCapacityReport(author *wire.ReplicaState, report *wire.Report) {
 	if e.GetRules().Ledger.HasAdmissionQueue && report.AdmissionLimit != nil {
 		author.AvailableCapacity = &wire.ReplicaCapacity{
@@ -19,7 +19,7 @@ func (e *execution) executeCapacityReport(author *wire.ReplicaState, report *wir
 	}
 }
 
-// admissionLimits holds the admission counts up to which a quorum has room for live and for bulk claims.
+// admissionLimits holds the admission counts up to which a quorum has capacity for live and for bulk claims.
 type admissionLimits struct{ live, bulk uint64 }
 
 // computeAdmissionLimits returns the limits that a quorum reports. More than f members of a quorum are honest, so
@@ -35,7 +35,7 @@ func (l *Ledger) computeAdmissionLimits() admissionLimits {
 		}
 		// The last limit of a stopped replica can be thousands of admissions ahead.
 		isStopped := l.GetRules().Voting.IgnoresUnreachableCapacity && l.isReportedByQuorum(replica, (*wire.Report).GetUnreachableMask)
-		// The votes of an excluded replica do not count, and a replacement has no room before its own report.
+		// The votes of an excluded replica do not count, and a replacement has no capacity before its own report.
 		if isStopped || author.Excluded || author.Report == nil {
 			ignoredMask |= 1 << replica
 		}

@@ -10,7 +10,7 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-func TestRoomOfAnExcludedReplicaDoesNotCount(t *testing.T) {
+func TestCapacityOfAnExcludedReplicaDoesNotCount(t *testing.T) {
 	f := newFixtureWithoutCapacity(t, Options{})
 	f.executeRound([]int{12}, encodeReportItem(&wire.Report{AdmissionLimit: new(uint64(math.MaxUint64))}))
 	f.executeAccusation(f.newBlockEquivocation(12, 1, 0))
@@ -19,7 +19,7 @@ func TestRoomOfAnExcludedReplicaDoesNotCount(t *testing.T) {
 	require.Equal(t, []string{"WAITING"}, listReceiptStatuses(f.executeSubmissions(buildChain("A")...)))
 }
 
-func TestRoomOfAReplicaThatSupportsNoCommitCoversOnlyTrialAttempts(t *testing.T) {
+func TestCapacityOfAReplicaThatSupportsNoCommitCoversOnlyTrialAttempts(t *testing.T) {
 	f := newFixtureWithRules(t, 4)
 	f.reportCapacity(replicaCount, 0, 0)
 	f.reportCapacity(9, 1000, 0)
@@ -43,7 +43,7 @@ func TestRoomOfAReplicaThatSupportsNoCommitCoversOnlyTrialAttempts(t *testing.T)
 	require.EqualValues(t, 1003, f.computeAdmissionLimits().live)
 }
 
-func TestAmendmentGivesAnotherKeysHistoryNoReservedRoom(t *testing.T) {
+func TestAmendmentGivesAnotherKeysHistoryNoReservedCapacity(t *testing.T) {
 	const admissionLimit = 4
 	f := newFixtureWithoutCapacity(t, Options{})
 	secondKey, chain := f.addSecondClient(), buildChain("A", "A~1", "A~2", "A~3", "A~4", "A~5", "A~6", "A~7")

@@ -10,7 +10,7 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-func TestRoomOfAnUnreachableReplicaDoesNotCount(t *testing.T) {
+func TestCapacityOfAnUnreachableReplicaDoesNotCount(t *testing.T) {
 	const stoppedMask = 0b1111 << 9
 	f := newFixtureWithoutCapacity(t, Options{})
 	f.reportCapacity(replicaCount, 1000, 0)
@@ -30,7 +30,7 @@ func TestLiarsKeepTheLimitsWithinThoseOfHonestReplicas(t *testing.T) {
 	}
 }
 
-func TestDissentDoesNotReduceTheRoomOfAReplica(t *testing.T) {
+func TestDissentDoesNotReduceTheCapacityOfAReplica(t *testing.T) {
 	f := newFixtureWithoutCapacity(t, Options{})
 	f.reportCapacity(9, 1000, 0)
 	for index := range 4 {

@@ -7,9 +7,9 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/decision"
 )
 
-// Only rules version 4 limits the room of a replica by its recent ballots.
+// Only rules version 4 limits the capacity of a replica by its recent ballots.
 
-// findTrialReplicas returns the replicas whose room ends at trialLimit. The attempts up to it let them show a recovery.
+// findTrialReplicas returns the replicas whose capacity ends at trialLimit. The attempts up to it let them show a recovery.
 func (l *Ledger) findTrialReplicas(ignoredMask uint64) (trialMask, trialLimit uint64) {
 	maxCount := l.GetRules().Ledger.MaxUnsupportedCount
 	if maxCount == 0 {

@@ -166,7 +166,7 @@ func TestErasureConvertsAnEntryOfEarlierRules(t *testing.T) {
 	}
 }
 
-func TestErasureFindsAClaimThatTheWaitingLineHasReturned(t *testing.T) {
+func TestErasureFindsAClaimThatTheAdmissionQueueHasRejected(t *testing.T) {
 	f := newFixture(t, Options{})
 	everyone := listRange(0, replicaCount)
 	f.executeRound(everyone, encodeReportItem(&wire.Report{AdmissionLimit: new(uint64(0))}))

@@ -84,7 +84,7 @@ func (t *tally) decidesEarly() bool {
 }
 
 // mayHaveWeakerOutcome is a quick test that is false while the ballots of awaitedMask determine
-// whether the tally gets t answers, or a change of standing could still let those commit.
+// whether the tally gets t answers, or a change of replica status could still let those commit.
 func (e *evaluation) mayHaveWeakerOutcome(open *tally, awaitedMask uint64) bool {
 	answeredMask := (open.approvingMask | open.denyingMask) &^ open.DiscardedMask
 	return bits.OnesCount64(answeredMask) >= e.rule.GetThreshold() && !e.conditions.isStatusChanging ||

@@ -13,7 +13,7 @@ func (t *tally) awaitsAllBallots() bool {
 // evaluateAllBallots is evaluateTally under rules version 4, which requests no second ballots. The outcome is
 // a function of the ballots that the present replicas cast before the expiry, and not of their order.
 func (e *evaluation) evaluateAllBallots(open *tally) {
-	// Calibration sees a tally only after its record. Outcomes that awaited their records would not cause caution.
+	// Calibration sees a tally only after its record. Outcomes that awaited their records would not cause a support margin.
 	if open.facts.IsAmendment() && e.pendingHistories[open.getOriginalID()].first != open {
 		return
 	}

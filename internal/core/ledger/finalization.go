@@ -122,7 +122,7 @@ func (l *Ledger) restoreInput(decided *claim.Decision, row *wire.OpenCommitRow) 
 	return input
 }
 
-// buildFinalization returns nil if a waiting commit still waits, or if a queued one stays in the queue and no further replica contests it.
+// buildFinalization returns nil if a waiting commit still waits, or if a queued one stays in the review queue and no further replica contests it.
 func (l *Ledger) buildFinalization(decided *claim.Decision, row *wire.OpenCommitRow, history *wire.ClaimRow, input decision.Input, policy *checker.Policy) (*record.Finalization, error) {
 	prior, err := l.readPredecessors(decided, decided.Ballots.RepeatedAttempts, history)
 	if err != nil {

@@ -152,7 +152,7 @@ func (f *fixture) executeEveryEndOfAWait() {
 }
 
 // executeHoldsAndWaits produces a hold, dissent after the window, a revocation, slow replicas, and claims that leave the
-// waiting line in both ways.
+// admission queue in both ways.
 func (f *fixture) executeHoldsAndWaits() {
 	all := listRange(0, replicaCount)
 	f.decideClaim("split", 2, approval)
@@ -167,7 +167,7 @@ func (f *fixture) executeHoldsAndWaits() {
 	f.executeEveryFinalization()
 
 	f.reportCapacity(replicaCount, 0, 0)
-	// A return voids the lower batch numbers of its session, and those of the fixture restart with each epoch.
+	// A rejection voids the lower batch numbers of its session, and those of the fixture restart with each epoch.
 	batch := f.signBatch(clientKey, buildChain("started", "returned", "returned~1")...)
 	batch.Session++
 	batch.Signature = signing.Sign(clientKey, signing.DomainSubmission, f.GetMembership().Origin, signing.HashSubmissionBatch(batch))

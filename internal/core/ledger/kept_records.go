@@ -17,7 +17,7 @@ func (l *Ledger) ComputeExtendedRoot(records [][]byte) [32]byte {
 // AppendKeptRecords appends certified records whose commits are lost, and gives them their effect on the state. Only
 // EnterGeneration may follow, because the result is the state of no commit.
 //
-// The records may decide any open attempt, so all open attempts and the waiting line are discarded, and their clients
+// The records may decide any open attempt, so all open attempts and the admission queue are discarded, and their clients
 // submit them again. The calibration stays as it is, because the records lack the ballots that it counts.
 func (l *Ledger) AppendKeptRecords(records [][]byte) error {
 	var body bytes.Buffer

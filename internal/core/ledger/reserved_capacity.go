@@ -6,7 +6,7 @@ import (
 )
 
 // hasReservedCapacity reports whether clientKey may exceed the admission limit. Slow claims of one key can
-// hold all room for longer than a claim may wait, so the other keys together may add a share of that key's attempts.
+// hold all capacity for longer than a claim may wait, so the other keys together may add a share of that key's attempts.
 func (l *Ledger) hasReservedCapacity(clientKey string) bool {
 	divisor, maxCount := l.GetRules().Ledger.ReservedCapacityDivisor, 0
 	for _, count := range l.undecidedCountsByKey {
@@ -15,7 +15,7 @@ func (l *Ledger) hasReservedCapacity(clientKey string) bool {
 	return divisor > 0 && l.undecidedCountsByKey[clientKey] < maxCount && l.GetUndecidedCount()-maxCount < maxCount/divisor && l.HasModelQuorum()
 }
 
-// admitToReservedCapacity lets clientKeys take turns at the room beyond the admission limit.
+// admitToReservedCapacity lets clientKeys share, round-robin, the capacity beyond the admission limit.
 func (e *execution) admitToReservedCapacity(clientKeys []string, reader *auditlog.ClaimReader, receipts map[batchID]*wire.BatchReceipt) error {
 	for turn, skippedCount := e.state.AdmissionCount, 0; skippedCount < len(clientKeys); turn++ {
 		clientKey := clientKeys[turn%uint64(len(clientKeys))]

@@ -16,7 +16,7 @@ import (
 	"github.com/lorvane/quorate/record"
 )
 
-// computeReviewQueue is the definition of the queue: the newest record of each history, if it needs a person.
+// computeReviewQueue is the definition of the review queue: the newest record of each history, if it needs a person.
 func computeReviewQueue(entries []record.Entry, causes []string) []uint64 {
 	newestIndexes := map[string]uint64{}
 	for index, entry := range entries {

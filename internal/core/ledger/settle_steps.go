@@ -7,8 +7,8 @@ import (
 	"github.com/lorvane/quorate/claim"
 )
 
-// settleInSteps is settleCandidates in parts, each of which ends where the committee may become cautious. Disputed claims
-// that end in one commit, as those of a burst do at their expiry, would otherwise all be decided without that caution.
+// settleInSteps is settleCandidates in parts, each of which ends where the committee may get a support margin. Disputed claims
+// that end in one commit, as those of a burst do at their expiry, would otherwise all be decided without that margin.
 func (e *execution) settleInSteps(candidates []*tally) error {
 	for len(candidates) > 0 {
 		stepLength := e.computeStepLength(candidates)

@@ -63,7 +63,7 @@ func TestMuteReplicaIsDetectedAtALowRate(t *testing.T) {
 	require.Empty(t, f.listUnresponsive(), "a restarted replica is responsive before its first vote")
 }
 
-func TestChangeOfStandingEndsTheWaitForAContest(t *testing.T) {
+func TestChangeOfReplicaStatusEndsTheWaitForAContest(t *testing.T) {
 	f := newFixtureWithRules(t, 3)
 	supporters, liars := []int{1, 2, 3, 5, 6, 7, 8, 9, 10}, []int{0, 4}
 	contested := f.admitClaim("contested", 1)

@@ -75,7 +75,7 @@ func (f *fixture) transferState(source *fixture, commitIndex uint64) {
 
 func TestWorkloadHasVerifiableAudits(t *testing.T) {
 	kindCounts := map[string]int{}
-	// The workload is too short for a change of standing under later rules.
+	// The workload is too short for a change of replica status under later rules.
 	earlier := newFixtureWithRules(t, 3)
 	earlier.executeRandomCommits(1, workloadCommitCount)
 	for _, f := range []*fixture{earlier, newWorkloadFixture(t, 1)} {

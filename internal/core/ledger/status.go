@@ -10,7 +10,7 @@ import (
 	"github.com/lorvane/quorate/record"
 )
 
-// reasonEvidence is the reason of an excluded standing; the exclusion record has the details.
+// reasonEvidence is the reason of an excluded status; the exclusion record has the details.
 const reasonEvidence = "evidence"
 
 // maxMissedExpiries is the number of consecutive tallies that may expire without the vote of a

@@ -32,7 +32,7 @@ func (f *fixture) signSuccessor(claimID, predecessorID string) *wire.SubmissionB
 	})
 }
 
-func TestBulkClaimsUseOnlyTheRoomThatLiveClaimsLeave(t *testing.T) {
+func TestBulkClaimsUseOnlyTheCapacityThatLiveClaimsLeave(t *testing.T) {
 	f := newFixtureWithoutCapacity(t, Options{})
 	f.reportBulkCapacity(2, 1)
 	effects := f.executeSubmissions(buildBulkChain("B1", "B2", "B3", "B4")...)
@@ -51,7 +51,7 @@ func TestBulkClaimsUseOnlyTheRoomThatLiveClaimsLeave(t *testing.T) {
 	require.Equal(t, "importer", f.getLastEntry().Decision.Submitter.TokenName)
 }
 
-func TestClientKeysTakeTurnsAtTheBulkRoom(t *testing.T) {
+func TestClientKeysAlternateAtTheBulkCapacity(t *testing.T) {
 	f := newFixtureWithoutCapacity(t, Options{})
 	secondKey := f.addSecondClient()
 	f.executeSubmissions(buildBulkChain("A1", "A2", "A3")...)
@@ -90,7 +90,7 @@ func TestClaimIsAdmittedOnlyAfterItsNamedPredecessor(t *testing.T) {
 	require.Equal(t, []string{"ADMITTED"}, f.executeBatch(f.signSuccessor("A~3", "A")), "other claims may follow the predecessor")
 }
 
-func TestReturnOfANamedPredecessorReturnsItsSuccessor(t *testing.T) {
+func TestRejectionOfANamedPredecessorRejectsItsSuccessor(t *testing.T) {
 	f := newFixtureWithoutCapacity(t, Options{})
 	chain := buildChain("A", "A~1")
 	chain[1].TokenName = wire.SubmissionOptions{PredecessorID: "A", IsBulk: true}.AppendToToken("")

@@ -10,7 +10,7 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/decision"
 )
 
-// paidBeforeMargin is the number of disputed claims that make a committee cautious.
+// paidBeforeMargin is the number of disputed claims that give a committee a support margin.
 const paidBeforeMargin, disputedClaimCount = 11, 20
 
 func (f *fixture) countAborts() (abortCount int) {
@@ -22,7 +22,7 @@ func (f *fixture) countAborts() (abortCount int) {
 	return abortCount
 }
 
-// Two windows of amounts are equally full, and only the caution that the open attempts could cause contests the lower one.
+// Two windows of amounts are equally full, and only the support margin that the open attempts could cause contests the lower one.
 func TestEarlyCommitHasTheSupportersThatItsAuditYields(t *testing.T) {
 	f := newFixtureWithRules(t, 4)
 	var subject claim.Digest
@@ -38,7 +38,7 @@ func TestEarlyCommitHasTheSupportersThatItsAuditYields(t *testing.T) {
 	require.Equal(t, approval.PayoutCents, *f.verifyAudit(0).Result.Decision.PayoutCents)
 }
 
-func TestDenialsForDifferentReasonsCauseCaution(t *testing.T) {
+func TestDenialsForDifferentReasonsCauseASupportMargin(t *testing.T) {
 	f := newFixtureWithRules(t, 4)
 	for index := range disputedClaimCount {
 		f.decidePattern(fmt.Sprint("C", index), "AAAADAAEAAAAA")
@@ -46,7 +46,7 @@ func TestDenialsForDifferentReasonsCauseCaution(t *testing.T) {
 	require.Equal(t, disputedClaimCount-paidBeforeMargin, f.countAborts())
 }
 
-func TestAmendmentsBehindUndecidedClaimsCauseCaution(t *testing.T) {
+func TestAmendmentsBehindUndecidedClaimsCauseASupportMargin(t *testing.T) {
 	for _, originalPattern := range []string{allApprove, "AAAAAAAAA"} {
 		f := newFixtureWithRules(t, 4)
 		var originals []claim.Digest
@@ -69,7 +69,7 @@ func TestAmendmentsBehindUndecidedClaimsCauseCaution(t *testing.T) {
 }
 
 // The slow replicas would deny every claim, but cancel their calls once it is decided.
-func TestCanceledCallsThatCouldHaveContestedCauseCaution(t *testing.T) {
+func TestCanceledCallsThatCouldHaveContestedCauseASupportMargin(t *testing.T) {
 	for name, test := range map[string]struct {
 		approvals          string
 		slowReplicas       []int
@@ -95,7 +95,7 @@ func TestCanceledCallsThatCouldHaveContestedCauseCaution(t *testing.T) {
 	}
 }
 
-func TestRetriesAfterAnOutageCauseCaution(t *testing.T) {
+func TestRetriesAfterAnOutageCauseASupportMargin(t *testing.T) {
 	f := newFixtureWithRules(t, 4)
 	for _, pattern := range []string{"AAAAAAA------", "AAAAAAADDADAA"} {
 		for index := range disputedClaimCount {
@@ -103,10 +103,10 @@ func TestRetriesAfterAnOutageCauseCaution(t *testing.T) {
 		}
 	}
 	require.Equal(t, 2*disputedClaimCount-paidBeforeMargin, f.countAborts())
-	require.Zero(t, f.calibration.GetReport().Replicas[7].DivergentCount, "a retry affects no standing")
+	require.Zero(t, f.calibration.GetReport().Replicas[7].DivergentCount, "a retry affects no replica status")
 }
 
-// Liars of several families report canceled calls before any other ballot, which keeps the committee cautious.
+// Liars of several families report canceled calls before any other ballot, which keeps the support margin.
 func TestFalseCancellationsBlockNoFurtherPayments(t *testing.T) {
 	const claimCount = 40
 	for _, test := range []struct {

@@ -8,8 +8,8 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-// A client that is told of a return relies on it, although any node may keep the signed batch and order
-// it again. The ledger therefore remembers the highest returned batch number of each session.
+// A client that is told of a rejection relies on it, although any node may keep the signed batch and order
+// it again. The ledger therefore remembers the highest rejected batch number of each session.
 
 func (l *Ledger) findVoidBatches(clientKey []byte) *wire.VoidBatches {
 	for _, void := range l.state.VoidBatches {
@@ -32,7 +32,7 @@ func (l *Ledger) isVoid(batch *wire.SubmissionBatch) bool {
 	return batch.LogSize < void.GetMinLogSize() || found && batch.BatchNumber <= void.Sessions[index].LastBatchNumber
 }
 
-// voidBatch takes a claim that is about to leave the line without an admission.
+// voidBatch takes a claim that is about to leave the queue without an admission.
 func (l *Ledger) voidBatch(rejected *tally) {
 	void := l.findVoidBatches(rejected.ClientKey)
 	if void == nil {

@@ -5,7 +5,7 @@ const OneVote = 1_000_000
 
 const percent = OneVote / 100
 
-// Calibration holds the parameters of the family baselines, the standings and the support margin.
+// Calibration holds the parameters of the family baselines, the replica statuses and the support margin.
 // journal/standing.md derives their values.
 type Calibration struct {
 	// A new committee starts from the estimate InitialBaseline, weighted as InitialClaimCount claims.
@@ -52,7 +52,7 @@ type Calibration struct {
 	// BlockingShortfall is the number of supporters that a candidate may lack and still count as blocked,
 	// because its contest has prevented the revote. Copying an honest replica's error would otherwise be free.
 	BlockingShortfall int
-	// With JudgesEveryVerdict, rivals of a verdict count as blockers, and toward caution, although they contest no form.
+	// With JudgesEveryVerdict, rivals of a verdict count as blockers, and toward the support margin, although they contest no form.
 	JudgesEveryVerdict bool
 	// With ToleratesReordering, MajorityDetector and OutlierDetector use AddReorderedSample. The order in which
 	// tallies close depends on their votes, and any replica can choose it by withholding its own.

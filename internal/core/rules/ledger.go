@@ -13,23 +13,23 @@ type Ledger struct {
 	// MaxOpenClaimBytes is the total size of their claims at which admission stops. A node holds each
 	// of those claims in memory until its model has answered.
 	MaxOpenClaimBytes uint64
-	// With HasAdmissionQueue, a claim becomes an attempt only once a quorum reports room for it.
+	// With HasAdmissionQueue, a claim becomes an attempt only once a quorum reports capacity for it.
 	HasAdmissionQueue bool
-	// With PinsAtAdmission, a claim that leaves the waiting line is judged again, and takes the policy, rules
+	// With PinsAtAdmission, a claim that leaves the admission queue is judged again, and takes the policy, rules
 	// version and history context of that commit.
 	PinsAtAdmission bool
-	// With AdmitsPredecessors, the turn of a client key admits another key's claim that precedes its own in a history.
+	// With AdmitsPredecessors, the round-robin slot of a client key admits another key's claim that precedes its own in a history.
 	AdmitsPredecessors bool
 	// With HasSubmissionOptions, a claim can be bulk or name its predecessor, and reports have a limit for bulk claims.
 	HasSubmissionOptions bool
-	// The room of a replica counts only up to TrialAttemptCount undecided attempts while it is unreachable or slow,
-	// or has supported none of the last MaxUnsupportedCount agreements. If that is 0, all room counts.
+	// The capacity of a replica counts only up to TrialAttemptCount undecided attempts while it is unreachable or slow,
+	// or has supported none of the last MaxUnsupportedCount agreements. If that is 0, all capacity counts.
 	MaxUnsupportedCount uint32
 	TrialAttemptCount   int
-	// The other client keys together may exceed the room by the undecided attempts of the busiest key,
+	// The other client keys together may exceed the capacity by the undecided attempts of the busiest key,
 	// divided by ReservedCapacityDivisor. If that is 0, they may not.
 	ReservedCapacityDivisor int
-	// MaxVoidSessions is the number of sessions with returned claims that the ledger keeps for each client key.
+	// MaxVoidSessions is the number of sessions with rejected claims that the ledger keeps for each client key.
 	MaxVoidSessions int
 	// MaxResolutionBytes allows a note of the maximum length in which every byte is escaped.
 	MaxResolutionBytes int

@@ -33,7 +33,7 @@ type Voting struct {
 	// item without a limit above that is outside the bounds of its schema. JSON is then charged at DocumentBytesPerMicrosecond.
 	ChecksItemBounds            bool
 	DocumentBytesPerMicrosecond uint64
-	// With IgnoresUnreachableCapacity, a replica that a quorum reports as unreachable has no room.
+	// With IgnoresUnreachableCapacity, a replica that a quorum reports as unreachable has no capacity.
 	IgnoresUnreachableCapacity bool
 	// With ChecksPolicyAsInit, a new policy may have a tier above the committee's size, and no message literal.
 	ChecksPolicyAsInit bool

@@ -6,7 +6,7 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-// Room is the host's estimate of the further attempts on which it can vote in time.
+// AvailableCapacity is the host's estimate of the further attempts on which it can vote in time.
 type AvailableCapacity struct {
 	AttemptCount int
 	// BulkAttemptCount is the part of AttemptCount that bulk claims can use without delaying live ones.
@@ -17,7 +17,7 @@ type AvailableCapacity struct {
 	IsAdmissionQueueTooLong bool
 }
 
-// capacityReporter produces the part of a report that moves the waiting line.
+// capacityReporter produces the part of a report that moves the admission queue.
 type capacityReporter struct {
 	// requestCount is the number of elements of Requests.Attempts that the host has been sent.
 	requestCount uint64
@@ -28,7 +28,7 @@ type capacityReporter struct {
 
 const overloadWaitTimeout = 2 * time.Second
 
-// getMaxWaitTimeout returns the time after which a claim in the waiting line is returned, which is 8 s with the default expiry.
+// getMaxWaitTimeout returns the time after which a claim in the admission queue is rejected, which is 8 s with the default expiry.
 func (p *Participant) getMaxWaitTimeout() time.Duration { return p.config.Expiry * 2 / 5 }
 
 func (p *Participant) getWaitTimeout() time.Duration {
@@ -38,7 +38,7 @@ func (p *Participant) getWaitTimeout() time.Duration {
 	return p.getMaxWaitTimeout()
 }
 
-// advanceWaitTimer uses the host's clock, because an overload can stop the voting clock, and only returns relieve it.
+// advanceWaitTimer uses the host's clock, because an overload can stop the voting clock, and only rejections relieve it.
 func (p *Participant) advanceWaitTimer() {
 	now := p.clock.GetLastReading()
 	p.capacity.waitTimer.addMark(admissionMark{admissionCount: p.ledger.GetEnqueuedCount(), startTime: now})

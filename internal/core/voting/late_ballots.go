@@ -25,7 +25,7 @@ type lateBallots struct {
 	searchIndex *uint64
 	// needsFullSearch starts a search from index 0 after the running one.
 	needsFullSearch bool
-	// wasExcluded is the standing of the replica at the previous RequestLateBallots.
+	// wasExcluded is the status of the replica at the previous RequestLateBallots.
 	wasExcluded bool
 }
 

@@ -32,7 +32,7 @@ type HostState struct {
 	IsBehind bool
 	// IsModelUnavailable is true while the circuit breaker of the host's model endpoint is open.
 	IsModelUnavailable bool
-	// Room is nil if the host does not limit admissions. All hosts of a committee must then omit it.
+	// AvailableCapacity is nil if the host does not limit admissions. All hosts of a committee must then omit it.
 	AvailableCapacity *AvailableCapacity
 	// VerifiedPrefix is for the replica, and affects no ballot.
 	VerifiedPrefix VerifiedPrefix

@@ -7,7 +7,7 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-// An expiry and a return from the waiting line need the timers of a quorum, so restarts, pauses or partitions
+// An expiry and a rejection by the admission queue need the timers of a quorum, so restarts, pauses or partitions
 // of replicas in turn would postpone them. Replicas therefore exchange the ages of these timers, and each adopts
 // an age that f+1 peers report. By induction an honest replica has measured all of that age, so Byzantine ones
 // cannot shorten a timer. No age is stored: a restart of all replicas loses the model calls, and the timers with them.

@@ -118,7 +118,7 @@ func TestInterruptedReplicaAdoptsAgesExceptForTheTimeThatItHeldBallots(t *testin
 	}
 }
 
-func TestRestartKeepsTheWaitInTheLine(t *testing.T) {
+func TestRestartKeepsTheWaitInTheAdmissionQueue(t *testing.T) {
 	for _, isQueueTooLong := range []bool{false, true} {
 		f := newFixtureWithRules(t, rules.LatestVersion)
 		f.state.AvailableCapacity = &voting.AvailableCapacity{IsAdmissionQueueTooLong: isQueueTooLong}

@@ -14,7 +14,7 @@ import (
 	"github.com/lorvane/quorate/verify"
 )
 
-// causeDescriptions completes "because ..." for the cause of a recalibration, the reason of a standing
+// causeDescriptions completes "because ..." for the cause of a recalibration, the reason of a replica status
 // and the kind of evidence.
 var causeDescriptions = parseCauseDescriptions()
 

@@ -34,7 +34,7 @@ var (
 	digestSuffix          = regexp.MustCompile(`--[0-9a-f]{16}$`)
 )
 
-// maxReadableNameLength leaves room for the prefix and the digestSuffix in a token name of 64 characters.
+// maxReadableNameLength leaves space for the prefix and the digestSuffix in a token name of 64 characters.
 const maxReadableNameLength = 64 - len(deployment.ProviderNamePrefix) - 18
 
 // AuthenticateToken returns the name and the authority of the bearer of an ID token, or of an access token

@@ -1,4 +1,4 @@
-// Package backpressure computes the number of further attempts for which a node reports room.
+// Package backpressure computes the number of further attempts for which a node reports capacity.
 //
 // A ballot passes two stages. The model produces a reply, and package voter supplies that stage's ModelCapacity. The processors,
 // disks and links then turn the reply into an executed vote. Nobody declares their capacity, so this package measures it.
@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// Unlimited is the room, and the rate, of a stage without a limit.
+	// Unlimited is the capacity, and the rate, of a stage without a limit.
 	Unlimited = math.MaxInt32
 
 	rateHorizon = 5 * time.Second
@@ -28,7 +28,7 @@ const (
 	minVoteRate, minVoteWindow = 20, 400
 	// Bulk attempts leave liveShare of the capacity for votes to live ones.
 	liveShare = 0.25
-	// A node is overloaded if the live claims of the waiting line need over maxQueueWait. Each client
+	// A node is overloaded if the live claims of the admission queue need over maxQueueWait. Each client
 	// key should then keep claims for overloadQueueWait in it.
 	maxQueueWait, overloadQueueWait = 5 * time.Second, 2 * time.Second
 )
@@ -45,7 +45,7 @@ type ModelCapacity struct {
 
 // Backlog is a node's work outside its model.
 type Backlog struct {
-	// WaitingCount live claims are in the waiting line.
+	// WaitingCount live claims are in the admission queue.
 	WaitingCount int
 	// VoteCount ballots have a reply and are not executed yet, the oldest of them for VoteDelay.
 	VoteCount int
@@ -54,11 +54,11 @@ type Backlog struct {
 
 // Limits is what both stages allow.
 type Limits struct {
-	// Room is the number of further attempts, of which bulk claims may use AvailableBulkCapacity.
+	// AvailableCapacity is the number of further attempts, of which bulk claims may use AvailableBulkCapacity.
 	AvailableCapacity, AvailableBulkCapacity int
-	// AdmissionQueueLimit is the number of live claims that one client key should have in the waiting line.
+	// AdmissionQueueLimit is the number of live claims that one client key should have in the admission queue.
 	AdmissionQueueLimit int
-	// IsAdmissionQueueTooLong asks for the early return of waiting claims, in an overload that exceeds any burst.
+	// IsAdmissionQueueTooLong asks for the early rejection of waiting claims, in an overload that exceeds any burst.
 	IsAdmissionQueueTooLong bool
 	// QueueDelay is Backlog.VoteDelay while the queue of votes drains, and otherwise 0.
 	QueueDelay time.Duration

@@ -9,7 +9,7 @@ import (
 
 var unlimitedModel = ModelCapacity{AttemptCount: Unlimited, BulkAttemptCount: Unlimited, CallsPerSecond: Unlimited, MeanLatency: 2 * time.Second}
 
-func TestBulkLoadLeavesRoomForThePeakLoadBeforeAnyVote(t *testing.T) {
+func TestBulkLoadLeavesCapacityForThePeakLoadBeforeAnyVote(t *testing.T) {
 	c := NewController()
 	for now := time.Duration(0); now < 100*time.Second; now += time.Second {
 		for range c.ComputeLimits(now, Backlog{}, unlimitedModel).AvailableBulkCapacity {
@@ -22,7 +22,7 @@ func TestBulkLoadLeavesRoomForThePeakLoadBeforeAnyVote(t *testing.T) {
 	}
 }
 
-func TestQueueOfVotesLimitsTheRoomAndTheLineUntilItEnds(t *testing.T) {
+func TestQueueOfVotesLimitsTheCapacityAndTheAdmissionQueueUntilItEnds(t *testing.T) {
 	c, now := NewController(), time.Duration(0)
 	for ; now < time.Minute; now += 10 * time.Millisecond {
 		c.RecordVote(now)
@@ -42,7 +42,7 @@ func TestQueueOfVotesLimitsTheRoomAndTheLineUntilItEnds(t *testing.T) {
 	require.Zero(t, c.ComputeLimits(now+time.Minute, Backlog{VoteCount: 1, VoteDelay: time.Minute}, unlimitedModel).QueueDelay, "no vote is executed")
 }
 
-func TestBriefQueueOfVotesLeavesRoomBesideASlowModel(t *testing.T) {
+func TestBriefQueueOfVotesLeavesCapacityBesideASlowModel(t *testing.T) {
 	c, now, slowModel := NewController(), time.Duration(0), unlimitedModel
 	slowModel.PendingCount, slowModel.MeanLatency = 25_000, 100*time.Second
 	for ; now < time.Minute; now += time.Second / 250 {

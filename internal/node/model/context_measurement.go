@@ -10,7 +10,7 @@ import (
 
 const (
 	minMeasurementBackOff, maxMeasurementBackOff = time.Second, 16 * time.Second
-	// A lost filler is repeated within 30 s. The timeout quadruples whenever it expires, because a server without a GPU takes minutes.
+	// A lost padded prompt is repeated within 30 s. The timeout quadruples whenever it expires, because a server without a GPU takes minutes.
 	initialPaddingTimeout, maxPaddingTimeout = 20 * time.Second, 20 * time.Minute
 )
 

@@ -13,7 +13,7 @@ import (
 const MaxMeasuredTokens = 80_000
 
 const (
-	// The fillers grow, so that a quota or a slow server delays only the longest prompts.
+	// The padded prompts grow, so that a quota or a slow server delays only the longest prompts.
 	firstPaddingWords, paddingGrowthFactor = 8000, 4
 	// maxPaddingCount bounds the bisection after a refusal.
 	maxPaddingCount    = 6
@@ -21,12 +21,12 @@ const (
 	paddingInstruction = "This is a test of your context. Reply with every code that follows the word CODE, and with nothing else."
 )
 
-var errMarkersLost = errors.New("model did not repeat the markers of a filler; set context_tokens in model.json")
+var errMarkersLost = errors.New("model did not repeat the markers of a padded prompt; set context_tokens in model.json")
 
-// contextSearch measures a server's context with prompts of filler, each word of which is at least one token.
+// contextSearch measures a server's context with prompts of padding, each word of which is at least one token.
 type contextSearch struct {
 	size ContextSize
-	// minFailedWords is the shortest filler that the server has not provably read, or 0.
+	// minFailedWords is the shortest padded prompt that the server has not provably read, or 0.
 	minFailedWords int
 	paddingCount   int
 	isDone         bool
@@ -64,7 +64,7 @@ func (s *contextSearch) sendNextPadding(ctx context.Context, e *endpoint) error 
 	return nil
 }
 
-// sendPadding returns the number of tokens that the server has read of a filler, up to wordCount. Evenly spaced
+// sendPadding returns the number of tokens that the server has read of a padded prompt, up to wordCount. Evenly spaced
 // markers show that where the server reports no usage, or where a proxy reports its own count of the whole prompt.
 func (e *endpoint) sendPadding(ctx context.Context, wordCount int) (keptCount int, err error) {
 	padding, codes := generatePadding(wordCount)

@@ -44,7 +44,7 @@ type contextServer struct {
 	// usage is "none", "proxy" for the count before the truncation, or else the count after it.
 	usage        string
 	paddingCount atomic.Int32
-	// paddingStatus, unless it is 0, is the response to every filler.
+	// paddingStatus, unless it is 0, is the response to every padded prompt.
 	paddingStatus atomic.Int32
 	// claimTokenCount is that of the latest claim before its truncation.
 	claimTokenCount int
@@ -115,7 +115,7 @@ func TestTruncatedPromptNeverVotes(t *testing.T) {
 						}
 					}
 					time.Sleep(time.Hour)
-					require.LessOrEqual(t, server.paddingCount.Load(), int32(1+6), "the first filler times out")
+					require.LessOrEqual(t, server.paddingCount.Load(), int32(1+6), "the first padded prompt times out")
 				})
 			}
 		}
@@ -140,7 +140,7 @@ func TestContextIsMeasuredOnceForEachServer(t *testing.T) {
 		writeFile(t, directory, "model.json", addSetting(`"api_key_file": "api-key", "max_concurrency": 5`))
 		refreshSettings(t, source, 5*time.Minute)
 		requireUndelayedVote(16_000)
-		require.EqualValues(t, 4, server.paddingCount.Load(), "the first filler times out")
+		require.EqualValues(t, 4, server.paddingCount.Load(), "the first padded prompt times out")
 
 		server.contextTokens = 4096
 		writeFile(t, directory, "model.json", strings.Replace(defaultSettings, `"m"`, `"small"`, 1))
@@ -163,14 +163,14 @@ func TestFailedMeasurementDelaysOnlyLongPrompts(t *testing.T) {
 			startTime := time.Now()
 			time.AfterFunc(outageDuration, func() { server.paddingStatus.Store(0) })
 			require.NoError(t, askWithWords(source, 2000), "status %d", status)
-			// The first filler after the outage times out, and a back-off of up to 16 s precedes each.
+			// The first padded prompt after the outage times out, and a back-off of up to 16 s precedes each.
 			require.InDelta(t, outageDuration+20*time.Second+serverLatency+17*time.Second, time.Since(startTime), float64(17*time.Second))
 			time.Sleep(time.Hour)
 		})
 	}
 }
 
-func TestLostOrBlankFillerIsRepeatedWithin30Seconds(t *testing.T) {
+func TestLostOrBlankPaddedPromptIsRepeatedWithin30Seconds(t *testing.T) {
 	for _, faultDuration := range []time.Duration{0, time.Hour} {
 		synctest.Test(t, func(t *testing.T) {
 			var paddingCount atomic.Int32
@@ -189,7 +189,7 @@ func TestLostOrBlankFillerIsRepeatedWithin30Seconds(t *testing.T) {
 	}
 }
 
-func TestRefusalOfAFillerBoundsTheContext(t *testing.T) {
+func TestRefusalOfAPaddedPromptBoundsTheContext(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source := openModel(t, defaultSettings, (&contextServer{refusalTokens: 24_000}).serveRequest)
 		require.NoError(t, askWithWords(source, 10_000))
@@ -197,7 +197,7 @@ func TestRefusalOfAFillerBoundsTheContext(t *testing.T) {
 	})
 }
 
-func TestDeclaredContextCausesNoFiller(t *testing.T) {
+func TestDeclaredContextCausesNoPaddedPrompt(t *testing.T) {
 	for _, test := range []struct {
 		narrativeBytes, reportedCount int
 		isExpectedToVote              bool

@@ -122,7 +122,7 @@ func TestRefusalOfOneClaimBecomesAnAbstention(t *testing.T) {
 func TestOutageDuringTheMeasurementLeavesNoLowContext(t *testing.T) {
 	captureStandardLog(t)
 	for _, fault := range []response{requestError, {413, nil, "<html>"}} {
-		// Bit N of failureMask fails filler N.
+		// Bit N of failureMask fails padded prompt N.
 		for failureMask := range 1 << 6 {
 			synctest.Test(t, func(t *testing.T) {
 				var paddingCount atomic.Int32

@@ -27,7 +27,7 @@ const (
 	// ollamaFingerprint is the system_fingerprint of Ollama, which omits finish_reason only if it aborted the
 	// generation. Its token counts are then 0, and cannot reveal a truncated prompt.
 	ollamaFingerprint = "fp_ollama"
-	// maxResponseBytes leaves room for JSON escapes and for reasoning text beside the reply.
+	// maxResponseBytes leaves space for JSON escapes and for reasoning text beside the reply.
 	maxResponseBytes = 16 * claim.MaxReplyBytes
 	maxErrorBytes    = 1 << 20
 	// A model under constrained decoding may finish its object and then emit whitespace until the

@@ -124,7 +124,7 @@ func findCauseInClaim(request chatRequest, status int, text string) error {
 		return nil
 	case hasPhrase(contentFilterPattern):
 		return ErrRefused
-	// If a brief prompt exceeds the context, the reply limit leaves no room for any.
+	// If a brief prompt exceeds the context, the reply limit leaves no space for any.
 	case hasPhrase(contextLengthPattern) && !isBriefPrompt(request.getByteCount(), Reply{}):
 		return ErrPromptTruncated
 	}

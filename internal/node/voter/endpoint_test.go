@@ -162,7 +162,7 @@ func (f *queueFixture) addBallot(attempt Attempt) *ballot {
 	return f.ballots[attempt.AdmissionIndex]
 }
 
-// offerLiveLoad schedules random arrivals for duration, and refuses those without room.
+// offerLiveLoad schedules random arrivals for duration, and refuses those without capacity.
 func (f *queueFixture) offerLiveLoad(claimsPerSecond float64, duration time.Duration) {
 	for delay := time.Duration(0); delay < duration; delay += convertSeconds(f.random.ExpFloat64() / claimsPerSecond) {
 		f.scheduleEvent(delay, func() {
@@ -175,7 +175,7 @@ func (f *queueFixture) offerLiveLoad(claimsPerSecond float64, duration time.Dura
 	}
 }
 
-// offerBulkLoad fills the room for bulk claims for duration.
+// offerBulkLoad fills the capacity for bulk claims for duration.
 func (f *queueFixture) offerBulkLoad(duration time.Duration) {
 	for delay := time.Duration(0); delay < duration; delay += reportInterval {
 		f.scheduleEvent(delay, func() {

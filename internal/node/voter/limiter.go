@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// A node has room for the calls that it can start within liveQueueSeconds, or bulkQueueSeconds for bulk claims.
+	// A node has capacity for the calls that it can start within liveQueueSeconds, or bulkQueueSeconds for bulk claims.
 	liveQueueSeconds, bulkQueueSeconds = 4.0, 1.0
 	// Bulk claims fill a quota only up to bulkShare, so that a node with late ballots catches up. Calls that are not
 	// live hold at most that share of max_concurrency, so that a live one need not wait for a reply.
@@ -147,7 +147,7 @@ func (l *limiter) releasePermit(released permit) {
 
 func (l *limiter) recordAdmission(now time.Duration, tokenCount int) {
 	l.meanTokenCount.addSample(float64(tokenCount))
-	// A quorum can admit more than this node has room for, which must leave no lasting debt.
+	// A quorum can admit more than this node has capacity for, which must leave no lasting debt.
 	if l.bulkAdmissions.getTokens(now) > 0 {
 		l.bulkAdmissions.chargeTokens(now, 1)
 	}

@@ -260,7 +260,7 @@ func TestEveryBallotSurvivesAnOutageAndTheCapacityReturnsWithin30Seconds(t *test
 	}
 }
 
-func TestHangThatOutlastsTheClaimsEndsTheRoomAndThenOpensTheCircuit(t *testing.T) {
+func TestHangThatOutlastsTheClaimsEndsTheCapacityAndThenOpensTheCircuit(t *testing.T) {
 	f := newQueueFixture(model.CallSettings{}, 2*second)
 	f.failCalls(never, nil, func(Call) bool { return f.now >= minute && f.now < 2*minute })
 	f.offerLiveLoad(11, minute+20*second)

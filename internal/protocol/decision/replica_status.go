@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// Standing determines how a replica's ballot counts.
+// ReplicaStatus determines how a replica's ballot counts.
 type ReplicaStatus uint8
 
 const (
@@ -24,7 +24,7 @@ var replicaStatusNames = []string{Active: "active", Abstaining: "abstaining", Ex
 // String returns the name that JSON documents use.
 func (s ReplicaStatus) String() string {
 	if int(s) >= len(replicaStatusNames) {
-		return fmt.Sprintf("standing(%d)", uint8(s))
+		return fmt.Sprintf("ReplicaStatus(%d)", uint8(s))
 	}
 	return replicaStatusNames[s]
 }

@@ -318,7 +318,7 @@ func (x *SubmissionText) GetNoteSalt() []byte {
 	return nil
 }
 
-// RejectedClaims locates claims that the waiting line has returned. They have no tally, and an erasure must find them.
+// RejectedClaims locates claims that the admission queue has rejected. They have no tally, and an erasure must find them.
 type RejectedClaims struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Claims        []*RejectedClaim       `protobuf:"bytes,1,rep,name=claims,proto3" json:"claims,omitempty"`

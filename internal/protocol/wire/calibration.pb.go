@@ -21,7 +21,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// CalibrationState is the part of a ledger snapshot that holds baselines and standings. Rates
+// CalibrationState is the part of a ledger snapshot that holds baselines and replica statuses. Rates
 // and detector sums are in parts per million of one vote.
 type CalibrationState struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -190,7 +190,7 @@ type ReplicaCalibration struct {
 	// Cumulative sums that detect a rate above and below the family's baseline.
 	IncreaseSum int64 `protobuf:"varint,9,opt,name=increase_sum,json=increaseSum,proto3" json:"increase_sum,omitempty"`
 	DecreaseSum int64 `protobuf:"varint,10,opt,name=decrease_sum,json=decreaseSum,proto3" json:"decrease_sum,omitempty"`
-	// The cumulative sum of each standing detector.
+	// The cumulative sum of each replica status detector.
 	DetectorSums []int64 `protobuf:"varint,11,rep,packed,name=detector_sums,json=detectorSums,proto3" json:"detector_sums,omitempty"`
 	// The reason that the replica is abstaining; empty while it is active.
 	AbstainingReason string `protobuf:"bytes,12,opt,name=abstaining_reason,json=abstainingReason,proto3" json:"abstaining_reason,omitempty"`

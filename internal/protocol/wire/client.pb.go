@@ -51,11 +51,11 @@ const (
 	AdmissionStatus_ADMISSION_STATUS_CLAIM_REQUIRED AdmissionStatus = 17
 	// A resolution is malformed.
 	AdmissionStatus_ADMISSION_STATUS_INVALID_RESOLUTION AdmissionStatus = 18
-	// The claim is in the waiting line. A later receipt says whether it is admitted or returned.
+	// The claim is in the admission queue. A later receipt says whether it is admitted or rejected.
 	AdmissionStatus_ADMISSION_STATUS_WAITING AdmissionStatus = 19
 	// The claim could not start in time. No execution of this batch can admit it any more.
 	AdmissionStatus_ADMISSION_STATUS_REJECTED AdmissionStatus = 20
-	// An earlier execution of this batch has put the claim in the waiting line.
+	// An earlier execution of this batch has put the claim in the admission queue.
 	AdmissionStatus_ADMISSION_STATUS_STILL_WAITING AdmissionStatus = 21
 	// The history lacks the claim that the submission names as its predecessor.
 	AdmissionStatus_ADMISSION_STATUS_UNKNOWN_PREDECESSOR AdmissionStatus = 22
@@ -979,16 +979,16 @@ func (x *HistoryResponse) GetRecordIndexes() []uint64 {
 
 type QueueRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The queue is evaluated on the first log_size records, so that honest nodes reply identically.
+	// The review queue is evaluated on the first log_size records, so that honest nodes reply identically.
 	LogSize    uint64 `protobuf:"varint,1,opt,name=log_size,json=logSize,proto3" json:"log_size,omitempty"`
 	FirstIndex uint64 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
 	MaxCount   uint32 `protobuf:"varint,3,opt,name=max_count,json=maxCount,proto3" json:"max_count,omitempty"`
 	// Elements of record.ListQueueCauses. An empty list selects all. "awaiting_ballots" selects the
-	// decisions of the waiting commits, which are not part of the queue.
+	// decisions of the waiting commits, which are not part of the review queue.
 	Causes []string `protobuf:"bytes,4,rep,name=causes,proto3" json:"causes,omitempty"`
 	// A retention horizon in Unix milliseconds, which requests expired_index.
 	HorizonMs int64 `protobuf:"varint,5,opt,name=horizon_ms,json=horizonMs,proto3" json:"horizon_ms,omitempty"`
-	// Makes expired_index describe the histories under a legal hold instead of the queue.
+	// Makes expired_index describe the histories under a legal hold instead of the review queue.
 	ChecksLegalHolds bool `protobuf:"varint,10,opt,name=checks_legal_holds,json=checksLegalHolds,proto3" json:"checks_legal_holds,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache

@@ -21,7 +21,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Lease says who works on an item of the queue. It exists only in the nodes' memory.
+// Lease says who works on an item of the review queue. It exists only in the nodes' memory.
 type Lease struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A token name.

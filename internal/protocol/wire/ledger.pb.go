@@ -33,7 +33,7 @@ type LedgerSnapshot struct {
 	// The documents of the current policy and then of the others that open tallies pin.
 	Policies    [][]byte `protobuf:"bytes,6,rep,name=policies,proto3" json:"policies,omitempty"`
 	Calibration []byte   `protobuf:"bytes,7,opt,name=calibration,proto3" json:"calibration,omitempty"`
-	// The open tallies in admission order, and then the waiting claims in line order.
+	// The open tallies in admission order, and then the waiting claims in queue order.
 	Tallies       []*Tally `protobuf:"bytes,8,rep,name=tallies,proto3" json:"tallies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -167,7 +167,7 @@ type LedgerState struct {
 	RevokedTokens  []*RevokedToken `protobuf:"bytes,60,rep,name=revoked_tokens,json=revokedTokens,proto3" json:"revoked_tokens,omitempty"`
 	// The client keys that were revoked under rules with MaxClientKeys, which bounds them.
 	RevokedClients []*AuthorizedClient `protobuf:"bytes,61,rep,name=revoked_clients,json=revokedClients,proto3" json:"revoked_clients,omitempty"`
-	// The number of claims that have ever joined the waiting line.
+	// The number of claims that have ever joined the admission queue.
 	EnqueuedCount uint64         `protobuf:"varint,40,opt,name=enqueued_count,json=enqueuedCount,proto3" json:"enqueued_count,omitempty"`
 	VoidBatches   []*VoidBatches `protobuf:"bytes,41,rep,name=void_batches,json=voidBatches,proto3" json:"void_batches,omitempty"`
 	// In the order of their records.
@@ -867,7 +867,7 @@ func (x *OpenOverturn) GetAwaitedRound() uint64 {
 }
 
 // VoidBatches names the batches of one client key that can cause no further admission, because the
-// waiting line has returned one of their claims or a claim of a later batch of their session.
+// admission queue has rejected one of their claims or a claim of a later batch of their session.
 type VoidBatches struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClientKey []byte                 `protobuf:"bytes,1,opt,name=client_key,json=clientKey,proto3" json:"client_key,omitempty"`

@@ -86,7 +86,7 @@ func (x *LateVoteContext) GetHistoryContext() []byte {
 // OpenCommitRow indexes a commit that late ballots or waivers can finalize. It follows from the records alone.
 type OpenCommitRow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The commit has no finalization and is not in the queue.
+	// The commit has no finalization and is not in the review queue.
 	IsWaiting     bool   `protobuf:"varint,1,opt,name=is_waiting,json=isWaiting,proto3" json:"is_waiting,omitempty"`
 	MissingMask   uint64 `protobuf:"varint,2,opt,name=missing_mask,json=missingMask,proto3" json:"missing_mask,omitempty"`
 	DissenterMask uint64 `protobuf:"varint,3,opt,name=dissenter_mask,json=dissenterMask,proto3" json:"dissenter_mask,omitempty"`

@@ -34,7 +34,7 @@ type Shard struct {
 	Data []byte `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
 	// The number of shards that rebuild the segment: n-f-1, 1 after an erasure, or unset for f+1.
 	DataShardCount uint32 `protobuf:"varint,6,opt,name=data_shard_count,json=dataShardCount,proto3" json:"data_shard_count,omitempty"`
-	// The author's segment that holds the vocabulary of this one. Unset if there is none, or if it was not recorded.
+	// The author's segment that holds the compression dictionary of this one. Unset if there is none, or if it was not recorded.
 	DictionarySegment uint64 `protobuf:"fixed64,7,opt,name=dictionary_segment,json=dictionarySegment,proto3" json:"dictionary_segment,omitempty"`
 	// The first epoch of the voters for which the segment is coded.
 	LayoutEpoch   uint32 `protobuf:"varint,8,opt,name=layout_epoch,json=layoutEpoch,proto3" json:"layout_epoch,omitempty"`

@@ -293,7 +293,7 @@ func (x *Timeliness) GetClearedByRestart() bool {
 	return false
 }
 
-// ReplicaCapacity is the part of a replica's reports that moves the waiting line.
+// ReplicaCapacity is the part of a replica's reports that moves the admission queue.
 type ReplicaCapacity struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	AdmissionLimit uint64                 `protobuf:"varint,1,opt,name=admission_limit,json=admissionLimit,proto3" json:"admission_limit,omitempty"`
@@ -366,7 +366,7 @@ func (x *ReplicaCapacity) GetBulkAdmissionLimit() uint64 {
 // AdmissionQueueEntry identifies a waiting claim.
 type AdmissionQueueEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The number of claims that joined the line before it.
+	// The number of claims that joined the queue before it.
 	QueueIndex    uint64 `protobuf:"varint,1,opt,name=queue_index,json=queueIndex,proto3" json:"queue_index,omitempty"`
 	Session       uint64 `protobuf:"fixed64,2,opt,name=session,proto3" json:"session,omitempty"`
 	BatchNumber   uint64 `protobuf:"varint,3,opt,name=batch_number,json=batchNumber,proto3" json:"batch_number,omitempty"`
@@ -463,7 +463,7 @@ type Tally struct {
 	IsOverdue bool `protobuf:"varint,31,opt,name=is_overdue,json=isOverdue,proto3" json:"is_overdue,omitempty"`
 	// Its record is an open commit, so further votes are late ballots.
 	IsOpenCommit bool `protobuf:"varint,32,opt,name=is_open_commit,json=isOpenCommit,proto3" json:"is_open_commit,omitempty"`
-	// Present while the claim is in the waiting line. It then has no admission index and no votes.
+	// Present while the claim is in the admission queue. It then has no admission index and no votes.
 	AdmissionQueueEntry *AdmissionQueueEntry `protobuf:"bytes,40,opt,name=admission_queue_entry,json=admissionQueueEntry,proto3" json:"admission_queue_entry,omitempty"`
 	// The claim uses only the capacity that live claims leave.
 	IsBulk bool `protobuf:"varint,41,opt,name=is_bulk,json=isBulk,proto3" json:"is_bulk,omitempty"`
@@ -674,7 +674,7 @@ func (x *Tally) GetTiming() *TallyTiming {
 // TallyTiming holds certified times in milliseconds.
 type TallyTiming struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// When the claim joined the waiting line; 0 if it did not.
+	// When the claim joined the admission queue; 0 if it did not.
 	AdmissionQueueTimeMs int64 `protobuf:"varint,1,opt,name=admission_queue_time_ms,json=admissionQueueTimeMs,proto3" json:"admission_queue_time_ms,omitempty"`
 	AdmissionTimeMs      int64 `protobuf:"varint,2,opt,name=admission_time_ms,json=admissionTimeMs,proto3" json:"admission_time_ms,omitempty"`
 	// For each replica of stamped_mask, the time from the admission to its first ballot.

@@ -276,11 +276,11 @@ type Report struct {
 	CertificationStalled bool `protobuf:"varint,9,opt,name=certification_stalled,json=certificationStalled,proto3" json:"certification_stalled,omitempty"`
 	// The author does not expect to vote on a new attempt within its answer window.
 	Behind bool `protobuf:"varint,10,opt,name=behind,proto3" json:"behind,omitempty"`
-	// The author has room for every admission index below this value.
+	// The author has capacity for every admission index below this value.
 	AdmissionLimit *uint64 `protobuf:"varint,20,opt,name=admission_limit,json=admissionLimit,proto3,oneof" json:"admission_limit,omitempty"`
 	// The wait timeout has passed for every line index below this value.
 	WaitWatermark uint64 `protobuf:"varint,21,opt,name=wait_watermark,json=waitWatermark,proto3" json:"wait_watermark,omitempty"`
-	// The author has room for a bulk claim at every admission index below this value.
+	// The author has capacity for a bulk claim at every admission index below this value.
 	BulkAdmissionLimit uint64 `protobuf:"varint,22,opt,name=bulk_admission_limit,json=bulkAdmissionLimit,proto3" json:"bulk_admission_limit,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache

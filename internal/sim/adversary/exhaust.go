@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// floodBudgetShare leaves room in each peer's budget for the replica's own blocks, so that it keeps voting.
+	// floodBudgetShare leaves space in each peer's budget for the replica's own blocks, so that it keeps voting.
 	floodBudgetShare = 0.95
 	// Bursts cost honest nodes more memory than an even flood does. They can also delay the replica's own votes.
 	floodBurstCost = 20 << 20

@@ -21,7 +21,7 @@ const (
 var oversizedBlock = sync.OnceValue(func() *wire.PeerMessage { return wrapBlock(make([]byte, block.MaxEncodedBytes+1)) })
 
 // peerForger sends its peers forged, replayed and oversized messages, none of which is evidence
-// against it, so it keeps its standing and its payloads are executed.
+// against it, so it keeps its status and its payloads are executed.
 type peerForger struct {
 	self identity
 

@@ -6,8 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// TestWaitingLineUnderFaults runs a fifth as many seeds as TestSeeds, with claims in the waiting line during the faults.
-func TestWaitingLineUnderFaults(t *testing.T) {
+// TestAdmissionQueueUnderFaults runs a fifth as many seeds as TestSeeds, with claims in the admission queue during the faults.
+func TestAdmissionQueueUnderFaults(t *testing.T) {
 	rejectedCount := 0
 	for seed := *firstSeed; seed <= *firstSeed+*seedCount/5; seed++ {
 		options := buildOptions(seed, 4)

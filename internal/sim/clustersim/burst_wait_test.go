@@ -18,8 +18,8 @@ import (
 // burstWaitLimit leaves 2 s of the promised 30 s.
 const burstWaitLimit = unansweredWaitLimit - 2*time.Second
 
-// submitBurstThroughAdmissionQueue submits 2,000 claims that arrive at once, and removes those that the waiting line returns.
-// The hosts have room for admissionsPerSecond, so that every wait in the line up to its timeout occurs.
+// submitBurstThroughAdmissionQueue submits 2,000 claims that arrive at once, and removes those that the admission queue rejects.
+// The hosts have capacity for admissionsPerSecond, so that every wait in the queue up to its timeout occurs.
 func (r *timedRun) submitBurstThroughAdmissionQueue(getReplies func(index int) ballotReplies) {
 	const admissionsPerSecond, sendQueueTimeout = 150, 2 * time.Second
 	arrivalTime, firstIndex := r.now, len(r.claims)
@@ -95,7 +95,7 @@ func TestBurstBesideWithholdersKeepsTheWaitBounded(t *testing.T) {
 	}
 }
 
-// The first late block arrives, and the slots split, just as the last claims reach the timeout of the waiting line.
+// The first late block arrives, and the slots split, just as the last claims reach the timeout of the admission queue.
 func TestBurstBesideASuddenAttackKeepsTheWaitBounded(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	t.Parallel()

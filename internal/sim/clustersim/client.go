@@ -66,7 +66,7 @@ type batch struct {
 	// reporters holds a mask of replicas for each distinct receipt.
 	reporters map[receiptKey]uint64
 	isRefused bool
-	// rejectionCommitIndex is that of the batch's return from the waiting line, or 0.
+	// rejectionCommitIndex is that of the batch's rejection by the admission queue, or 0.
 	rejectionCommitIndex uint64
 }
 
@@ -199,7 +199,7 @@ func (s *simulation) receiveReceipt(sender *machine, receipt ledger.ClientReceip
 	case wire.AdmissionStatus_ADMISSION_STATUS_ADMITTED, wire.AdmissionStatus_ADMISSION_STATUS_DUPLICATE:
 		b.submission.isAdmitted = true
 		if key.status == wire.AdmissionStatus_ADMISSION_STATUS_ADMITTED && b.rejectionCommitIndex != 0 && key.commitIndex > b.rejectionCommitIndex {
-			s.failCheck(CheckDecision, "batch %d was returned in commit %d and admitted in commit %d", receipt.BatchNumber, b.rejectionCommitIndex, key.commitIndex)
+			s.failCheck(CheckDecision, "batch %d was rejected in commit %d and admitted in commit %d", receipt.BatchNumber, b.rejectionCommitIndex, key.commitIndex)
 		}
 	case wire.AdmissionStatus_ADMISSION_STATUS_REJECTED:
 		s.countCoverage(CoverageRejectedClaim, 1)

@@ -53,7 +53,7 @@ func TestNewDisksFetchTheArchiveBelowALostEntry(t *testing.T) {
 	}
 }
 
-// No digest distinguishes the entries of a sole holder from forged ones. The gap withholds the all-clear, which protects its disk.
+// No digest distinguishes the entries of a sole holder from forged ones. The gap leaves redundancy unverified, which protects its disk.
 func TestSoleHolderCannotSupplyTheArchiveBelowALostEntry(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	t.Parallel()

@@ -24,7 +24,7 @@ const (
 	CheckVote Check = "vote"
 	// CheckExclusion: only Byzantine replicas are excluded, and with valid evidence.
 	CheckExclusion Check = "exclusion"
-	// CheckDecision: an attempt was submitted and is decided once, a claim commits once, and a returned batch is never admitted.
+	// CheckDecision: an attempt was submitted and is decided once, a claim commits once, and a rejected batch is never admitted.
 	CheckDecision Check = "decision"
 	// CheckValidity: a commit passes the checker and agrees with most honest replicas.
 	CheckValidity Check = "validity"
@@ -60,7 +60,7 @@ const (
 	CoverageRetriedAttempt         CoveragePoint = "retried-attempt"
 	CoveragePredecessorMismatch    CoveragePoint = "predecessor-mismatch"
 	CoverageReplayedSubmission     CoveragePoint = "replayed-submission"
-	CoverageRejectedClaim          CoveragePoint = "returned-claim"
+	CoverageRejectedClaim          CoveragePoint = "rejected-claim"
 	CoverageQuorumRead             CoveragePoint = "quorum-read"
 	CoverageAudit                  CoveragePoint = "audit"
 	CoverageExclusion              CoveragePoint = "exclusion"

@@ -38,7 +38,7 @@ type restore struct {
 	records    [][]byte
 	generation uint32
 	isForked   bool
-	// witnessed is the largest checkpoint of records. A gateway shows it while isGatewayRunning.
+	// trusted is the largest checkpoint of records. A gateway shows it while isGatewayRunning.
 	trusted           replica.Certified
 	trustedAcceptance []byte
 	isGatewayRunning  bool

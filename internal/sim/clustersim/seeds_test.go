@@ -66,13 +66,13 @@ func TestSeeds(t *testing.T) {
 			continue
 		}
 		runs = append(runs, buildOptions(seed, *replicaCount))
-		// Upgraded clusters run earlier rules until the activation. Only under version 3 does a run have enough claims to change a standing.
+		// Upgraded clusters run earlier rules until the activation. Only under version 3 does a run have enough claims to change a replica status.
 		if rulesVersion := [...]uint32{3, 4, 0, 3, 0, 0}[seed%6]; rulesVersion != 0 {
 			runs = append(runs, buildOptions(seed, *replicaCount))
 			runs[len(runs)-1].RulesVersion = rulesVersion
 		}
 	}
-	// Few runs change a standing, so further seeds follow until both kinds of replica have become abstaining.
+	// Few runs change a replica status, so further seeds follow until both kinds of replica have become abstaining.
 	requiredCount, checksCoverage := len(runs), *seedCount >= 300 && *onlyCheck == ""
 	for offset := *seedCount; checksCoverage && !*onlyMembership && offset < 5**seedCount; offset++ {
 		runs = append(runs, Options{Seed: 3 * (*firstSeed + offset), ReplicaCount: *replicaCount, RulesVersion: 3})

@@ -32,7 +32,7 @@ type Report struct {
 	// AwaitingCount counts the commits of the production ledger that have awaited ballots.
 	AwaitingCount int   `json:"awaiting_count"`
 	Waived        []int `json:"waived"`
-	// Events holds the first maxEventCount recalibrations and changes of standing.
+	// Events holds the first maxEventCount recalibrations and changes of replica status.
 	Events []Event `json:"events"`
 }
 

@@ -7,7 +7,7 @@ import (
 	"strings"
 )
 
-// MaxNarrativeBytes leaves room for the other fields of a generated claim.
+// MaxNarrativeBytes leaves space for the other fields of a generated claim.
 const MaxNarrativeBytes = 65_000
 
 const (
@@ -15,7 +15,7 @@ const (
 	maxCommitteeCount = 1024
 	maxRate           = 1_000_000
 	maxClaimCount     = 10_000_000
-	// maxRationaleBytes leaves room for the other fields of a reply.
+	// maxRationaleBytes leaves space for the other fields of a reply.
 	maxRationaleBytes = 250_000
 	maxTemperature    = 2
 	maxFastErrorBias  = 1000

@@ -19,12 +19,12 @@ type erasedError struct{}
 func (erasedError) Error() string { return "the history is erased" }
 func (erasedError) Unwrap() error { return ErrDropped }
 
-// AddRejectedClaim passes a claim that has left the waiting line without a tally to the next AppendRejectedClaims.
+// AddRejectedClaim passes a claim that has left the admission queue without a tally to the next AppendRejectedClaims.
 func (l *Log) AddRejectedClaim(originalID string, location *wire.ItemLocation) {
 	l.rejected = append(l.rejected, &wire.RejectedClaim{OriginalId: originalID, ArchiveIndex: location.GetArchiveIndex()})
 }
 
-// AppendRejectedClaims appends an entry unless no claim was returned since the last call.
+// AppendRejectedClaims appends an entry unless no claim was rejected since the last call.
 func (l *Log) AppendRejectedClaims() {
 	if l.rejected != nil {
 		l.appendEntry(&wire.ArchiveEntry{Kind: &wire.ArchiveEntry_RejectedClaims{RejectedClaims: &wire.RejectedClaims{Claims: l.rejected}}}, l.state.TimeMs)
@@ -36,7 +36,7 @@ func buildRejectedClaimKey(originalID string, entryIndex uint64) []byte {
 	return binary.BigEndian.AppendUint64(append(rowstore.BuildNameKey(rowstore.PrefixRejectedClaim, originalID), 0), entryIndex)
 }
 
-// ListRejectedClaims returns the indexes of the entries with a claim of the history that the waiting line has returned.
+// ListRejectedClaims returns the indexes of the entries with a claim of the history that the admission queue has rejected.
 func (r Reader) ListRejectedClaims(originalID string) (entryIndexes []uint64, err error) {
 	err = r.store.Scan(buildRejectedClaimKey(originalID, 0), buildRejectedClaimKey(originalID, math.MaxUint64), func(key, _ []byte) bool {
 		entryIndexes = append(entryIndexes, binary.BigEndian.Uint64(key[len(key)-8:]))

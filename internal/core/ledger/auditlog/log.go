@@ -37,7 +37,7 @@ type Log struct {
 	openClaims map[uint64]int
 	// overturns holds the locations of the claims that resolutions in the running block have carried.
 	overturns []*wire.Tally
-	// submissions and texts hold the accepted submissions of the running block, and returned the returned claims of the running commit.
+	// submissions and texts hold the accepted submissions of the running block, and rejected the rejected claims of the running commit.
 	submissions []*wire.ArchivedSubmission
 	texts       [][]byte
 	rejected    []*wire.RejectedClaim

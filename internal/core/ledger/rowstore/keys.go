@@ -48,12 +48,12 @@ const (
 	// PrefixTally + record index holds, as a varint, the audit log index of the closed tally of that decision or overturn.
 	PrefixTally = 't'
 	// PrefixReviewQueue + cause (1 byte) + record index is empty, and exists while the history that ends with that record
-	// is in the queue. With waitingCause, it exists while that commit is waiting.
+	// is in the review queue. With waitingCause, it exists while that commit is waiting.
 	PrefixReviewQueue = 'u'
 	// PrefixOpenCommit + record index holds an OpenCommitRow.
 	PrefixOpenCommit = 'v'
 	// PrefixRejectedClaim + original ID + 0 + audit log index is empty, and exists if that entry holds a claim that the
-	// waiting line has returned.
+	// admission queue has rejected.
 	PrefixRejectedClaim = 'w'
 )
 

@@ -59,7 +59,7 @@ export const renderAnswers = (participants, bundle) => {
       createElement("tbody", {},
         participants.some(({ vote }) => vote?.answer.model_name) && renderRow("Model", ({ vote }) => renderClipped(vote?.answer.model_name)),
         renderRow("Prompt version", ({ vote }) => renderClipped(vote?.answer.prompt_version)),
-        renderRow("Standing", ({ replica }) => bundle.inputs.standings[replica.index])))),
+        renderRow("Status", ({ replica }) => bundle.inputs.standings[replica.index])))),
     createElement("p", { id: "scroll-hint", class: "muted" }, `Scroll sideways for all ${participants.length} replicas.`));
 };
 

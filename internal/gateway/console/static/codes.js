@@ -1,4 +1,4 @@
-// Plain words for the codes of standings, evidence and abstentions.
+// Plain words for the codes of replica statuses, evidence and abstentions.
 
 import { formatIdentifier } from "./format.js";
 
@@ -6,7 +6,7 @@ import { formatIdentifier } from "./format.js";
 const causeClauses = await (await fetch("causes.json")).json();
 
 /**
- * Completes "because ..." for the reason of a standing or the kind of evidence.
+ * Completes "because ..." for the reason of a replica status or the kind of evidence.
  * @type {(code: string) => string}
  */
 export const describeCause = (code) => causeClauses[code] ?? `of ${code.replaceAll("_", " ")}`;

@@ -13,7 +13,7 @@ const renderContent = ({ certified, reported }) => {
   const replicas = [...new Set([...certified.ballots, ...reported?.ballots ?? []].map(({ replica }) => replica))];
   return [
     createDefinitions([
-      ["Admitted", certified.admission_time && [formatDateTime(certified.admission_time), certified.line_ms ? `, after ${formatDuration(certified.line_ms)} in the waiting line` : ""]],
+      ["Admitted", certified.admission_time && [formatDateTime(certified.admission_time), certified.line_ms ? `, after ${formatDuration(certified.line_ms)} in the admission queue` : ""]],
       ["Decision", [certified.admission_time && `After ${formatOffset(certified.decision_time)}. `, certified.decision_wait]],
       ["Payment", [certified.admission_time && certified.effect_time && `After ${formatOffset(certified.effect_time)}. `, certified.payment_wait]],
       ["Tokens", reported ? `${formatNumber(reported.prompt_tokens)} in prompts and ${formatNumber(reported.completion_tokens)} in completions, as the replicas report` : "No longer stored"],

@@ -11,7 +11,7 @@ import (
 // tombstonePrefix begins the element that replaces an erased reply in a segment.
 const tombstonePrefix = "\x00quorate/erased/v1\x00"
 
-// maxRewrittenBytes leaves room for the metadata of a shard. Only a Byzantine author's segment can exceed it.
+// maxRewrittenBytes leaves space for the metadata of a shard. Only a Byzantine author's segment can exceed it.
 const maxRewrittenBytes = MaxSegmentBytes - 64<<10
 
 // ErasedReply names one reply of a segment. Two claims can have equal replies, so Subject distinguishes their votes.

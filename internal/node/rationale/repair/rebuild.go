@@ -71,7 +71,7 @@ func (s *Repairer) selectRebuilds(source int, segments []*wire.ShardSummary, res
 }
 
 // isInTransit reports whether the author of segment is expected to deliver this node's shard. A delivery costs
-// a fraction of a download of the shard set, and is late exactly when the links have no room for one.
+// a fraction of a download of the shard set, and is late exactly when the links have no capacity for one.
 func (s *Repairer) isInTransit(segment *wire.ShardSummary) bool {
 	number, backlogStart := segment.GetSegment(), s.deliveries.GetBacklogStart(segment.GetAuthor())
 	// backlogStart is as old as the last batch that has arrived, so it omits the newest segments.

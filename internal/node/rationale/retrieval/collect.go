@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	// maxConcurrentFetches leaves room for a peer's other streams in transport.MaxReplicaStreams.
+	// maxConcurrentFetches leaves space for a peer's other streams in transport.MaxReplicaStreams.
 	maxConcurrentFetches = 3
 	// maxFetchBytes bounds the shards that one collection takes from one holder.
 	maxFetchBytes = 2 * shardstore.BatchBytes

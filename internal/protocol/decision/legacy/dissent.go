@@ -17,7 +17,7 @@ func (r *Rule) ExtractBallots(input decision.Input, decided *claim.Decision) *cl
 }
 
 // ConfirmsCommit reports whether the earlier ballots commit the same form as input, once the ballots of
-// input are added for the replicas that had not answered. The earlier ballots keep their standings and
+// input are added for the replicas that had not answered. The earlier ballots keep their replica statuses and
 // at least their support margin, so that a change of calibration alone closes no dissent.
 func (r *Rule) ConfirmsCommit(earlier *claim.Ballots, input decision.Input, policy *checker.Policy, facts *claim.Facts) bool {
 	committed, _ := r.Evaluate(input, policy, facts)
