@@ -75,7 +75,7 @@ against the five promises, and print a report. The exit status is 1 if a promise
 	flags.Float64Var(&overrides.rate, "rate", 0, "replace load.rate, in submissions per second")
 	flags.DurationVar(&overrides.duration, "duration", 0, "replace the scenario's duration")
 	flags.Uint64Var(&overrides.seed, "seed", 0, "replace the scenario's seed")
-	flags.StringVar(&options.Via, "via", bench.ViaClient, `"client" calls the Go client, "http" a gateway process`)
+	flags.StringVar(&options.Via, "via", bench.ViaClient, `"client" calls the Go client, "http" a gateway process with HTTP/1.1, "https" one with TLS and HTTP/2`)
 	flags.StringVar(&options.ClusterDirectory, "cluster", "", "drive the running simulated cluster whose directory this is")
 	flags.StringVar(&options.DataDirectory, "data-directory", "", "parent of the temporary cluster (default: the system's temporary directory)")
 	flags.StringArrayVar(&options.Archives, "archive", nil, `run an archiver for this empty bucket, and verify it: a URL, or "temporary" for a directory (repeatable)`)

@@ -24,6 +24,7 @@ import (
 const (
 	ViaClient = "client"
 	ViaHTTP   = "http"
+	ViaHTTPS  = "https"
 )
 
 const (

@@ -46,8 +46,8 @@ type target struct {
 }
 
 func openTarget(ctx context.Context, options Options) (*target, error) {
-	if options.Via != ViaClient && options.Via != ViaHTTP {
-		return nil, fmt.Errorf("--via is %q; it must be %s or %s", options.Via, ViaClient, ViaHTTP)
+	if options.Via != ViaClient && options.Via != ViaHTTP && options.Via != ViaHTTPS {
+		return nil, fmt.Errorf("--via is %q; it must be %s, %s or %s", options.Via, ViaClient, ViaHTTP, ViaHTTPS)
 	}
 	if options.ClusterDirectory != "" && (options.PreloadCount > 0 || len(options.Archives) > 0 || options.UsesHTTPSModels) {
 		return nil, errors.New("--preload, --archive and --https-models apply only to a temporary cluster, not to --cluster")
@@ -170,6 +170,9 @@ func (t *target) connectClients(ctx context.Context, gateway *deployment.Gateway
 	lease, err := t.acquirePorts(1)
 	if err != nil {
 		return err
+	}
+	if options.Via == ViaHTTPS {
+		return t.startTLSGateway(ctx, lease.GetAddress(0), gateway.Token)
 	}
 	t.service = httpService{api.NewClient("http://"+lease.GetAddress(0), gateway.Token)}
 	return t.children.StartGateway(ctx, lease.GetAddress(0))

@@ -14,6 +14,9 @@ func (h *handler) submitAmendments(r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := h.acquireWaitSlot(r); err != nil {
+		return nil, err
+	}
 	if err := h.assignHistory(r, describeClaims(subjects...)); err != nil {
 		return nil, err
 	}

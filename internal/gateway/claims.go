@@ -29,6 +29,9 @@ func (h *handler) submitClaim(r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := h.acquireWaitSlot(r); err != nil {
+		return nil, err
+	}
 	if err := h.assignHistory(r, describeClaims(subject)); err != nil {
 		return nil, err
 	}
@@ -78,6 +81,9 @@ func (h *handler) readClaimRecord(r *request) (any, error) {
 	}
 	return serveClaimRead(func(ctx context.Context, claimID string) (any, error) {
 		if wait > 0 {
+			if err := h.acquireWaitSlot(r); err != nil {
+				return nil, err
+			}
 			waitContext, cancel := h.limitWait(ctx, r.receiveTime.Add(wait))
 			defer cancel()
 			result, err := h.client.WaitFinalized(waitContext, claimID)

@@ -42,6 +42,8 @@ type Options struct {
 	IndexDirectory string
 	// DisablesReports saves the index, and refuses the routes that need it.
 	DisablesReports bool
+	// MaxConnectionCount defaults to most of the process's limit of open files.
+	MaxConnectionCount int
 	// Client adjusts the limits of the gateway's cluster client.
 	Client client.Options
 }
@@ -51,6 +53,7 @@ type Options struct {
 // as the nodes refuse its cluster.json, which only a restart reads again.
 func Run(ctx context.Context, config *deployment.GatewayConfig, options Options) error {
 	options.ListenAddress = cmp.Or(options.ListenAddress, api.DefaultAddress)
+	options.MaxConnectionCount = cmp.Or(options.MaxConnectionCount, descriptors.GetGatewayConnectionLimit())
 	logger := cmp.Or(options.Logger, slog.Default())
 	options.Client.Logger, options.Client.EpochDirectory = logger, config.Directory
 
@@ -80,7 +83,7 @@ func Run(ctx context.Context, config *deployment.GatewayConfig, options Options)
 	routes := &handler{
 		serving: ctx, config: config.Cluster, client: clusterClient, monitor: monitor, tokens: tokens, directory: config.Directory, revocations: revocations,
 		readTimeout: cmp.Or(options.Client.ReadTimeout, client.DefaultReadTimeout), readPool: newReadPool(), bodyPool: newBodyPool(), bulkBodyPool: newBodyPool(),
-		logger: logger, metrics: gatewayMetrics, failureLog: rate.Sometimes{Interval: time.Second},
+		waitSlots: newWaitSlots(options.MaxConnectionCount), logger: logger, metrics: gatewayMetrics, failureLog: rate.Sometimes{Interval: time.Second},
 	}
 	if !options.DisablesReports {
 		routes.index = report.Open(cmp.Or(options.IndexDirectory, filepath.Join(config.Directory, "index")), clusterClient, logger)
@@ -106,7 +109,7 @@ func Run(ctx context.Context, config *deployment.GatewayConfig, options Options)
 		server.TLSConfig = certificates.startServing(requestContext, routes.metrics.registry, logger)
 	}
 	serveErrors := make(chan error, 1)
-	go func() { serveErrors <- httpserver.Serve(server, listener, descriptors.GetGatewayConnectionLimit()) }()
+	go func() { serveErrors <- httpserver.Serve(server, listener, options.MaxConnectionCount) }()
 	logger.Info("gateway listening", "address", listener.Addr().String(), "tls", certificates != nil, "cluster", config.Cluster.ID)
 	if err := waitForShutdown(ctx, serveErrors, clusterClient); err != nil {
 		return errors.Join(err, server.Close())

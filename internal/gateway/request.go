@@ -41,7 +41,8 @@ type request struct {
 	// elapsedTime is the part of the read timeout that the earlier steps of the request have used.
 	elapsedTime time.Duration
 	// wait is the value that getWait has returned.
-	wait time.Duration
+	wait        time.Duration
+	hasWaitSlot bool
 	// narrativeIDs lists, for the access log, the claims whose narratives are in the response.
 	narrativeIDs []string
 	// needsConfirmation is set once the response can depend on the cluster's data.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json/jsontext"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/lorvane/quorate/client"
@@ -50,6 +51,7 @@ type handler struct {
 	provider *signin.Provider
 	// Bulk requests have their own pool, so that they take no capacity from live ones.
 	bodyPool, bulkBodyPool *reservation.Pool
+	waitSlots              *semaphore.Weighted
 	// readTimeout is that of the client.
 	readTimeout time.Duration
 	// failureLog limits the warnings of an outage, in which every request fails.
@@ -136,6 +138,7 @@ func (h *handler) serveRoute(current route) http.HandlerFunc {
 		defer func() {
 			reservation.Release(r.Context())
 			reservation.Release(r.bodyReservation)
+			h.releaseWaitSlot(r)
 		}()
 		body, err := h.callRoute(current, r)
 		status := writeResponse(writer, body, err)

@@ -11,7 +11,10 @@ const maxUsefulLimit = 1 << 20
 func GetModelConnectionLimit() int { return getProcessLimit() / 2 }
 
 // GetGatewayConnectionLimit returns the most connections that a gateway accepts. It needs the rest for its files and nodes.
-func GetGatewayConnectionLimit() int { return getProcessLimit() * 3 / 4 }
+func GetGatewayConnectionLimit() int {
+	limit := getProcessLimit()
+	return limit - min(limit/4, 2048)
+}
 
 // GetDatabaseFileLimit returns the most files that each of a node's two databases may keep open.
 func GetDatabaseFileLimit() int { return min(getProcessLimit()/8, 512) }

@@ -51,7 +51,7 @@ func (c *Cluster) StartAll(ctx context.Context, address string) error {
 	if err := c.launchNodes(); err != nil {
 		return err
 	}
-	if err := c.launchGateway(address); err != nil {
+	if err := c.LaunchGateway(address); err != nil {
 		return err
 	}
 	if err := c.waitForNodes(ctx, append(slices.Clip(c.nodes), c.gateway)); err != nil {
@@ -130,17 +130,18 @@ func (c *Cluster) waitForNodes(ctx context.Context, required []*process) error {
 
 // StartGateway starts a gateway on address and returns once it is ready.
 func (c *Cluster) StartGateway(ctx context.Context, address string) error {
-	if err := c.launchGateway(address); err != nil {
+	if err := c.LaunchGateway(address); err != nil {
 		return err
 	}
 	return waitUntilReady(ctx, address, "gateway", []*process{c.gateway})
 }
 
-func (c *Cluster) launchGateway(address string) (err error) {
+// LaunchGateway starts a gateway on address with further arguments, and does not wait for it.
+func (c *Cluster) LaunchGateway(address string, arguments ...string) (err error) {
 	if err := portlease.CheckAddress(address); err != nil {
 		return fmt.Errorf("the gateway cannot start: %w", err)
 	}
-	c.gateway, err = c.startChild("gateway", nil, "gateway", deployment.GetGatewayDirectory(c.options.Directory), "--listen", address)
+	c.gateway, err = c.startChild("gateway", nil, append([]string{"gateway", deployment.GetGatewayDirectory(c.options.Directory), "--listen", address}, arguments...)...)
 	return err
 }
 

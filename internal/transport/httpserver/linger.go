@@ -1,6 +1,7 @@
 package httpserver
 
 import (
+	"container/list"
 	"io"
 	"net"
 	"sync"
@@ -19,9 +20,11 @@ type lingeringListener struct {
 	net.Listener
 	timeout  time.Duration
 	maxBytes int64
-	// A connection beyond maxOpenCount, unless that is 0, is closed at once. In the backlog, its request could run after its caller has left.
+	// A connection beyond maxOpenCount, unless that is 0, replaces an idle one or is closed at once.
+	// In the backlog, its request could run after its caller has left.
 	maxOpenCount int64
 	openCount    atomic.Int64
+	idle         idleConnections
 }
 
 func (l *lingeringListener) Accept() (net.Conn, error) {
@@ -30,7 +33,7 @@ func (l *lingeringListener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		if l.maxOpenCount == 0 || l.openCount.Load() < l.maxOpenCount {
+		if l.maxOpenCount == 0 || l.openCount.Load() < l.maxOpenCount || l.idle.closeOldest() {
 			l.openCount.Add(1)
 			return &lingeringConnection{TCPConn: connection.(*net.TCPConn), listener: l}, nil
 		}
@@ -42,6 +45,8 @@ type lingeringConnection struct {
 	*net.TCPConn
 	listener  *lingeringListener
 	closeOnce sync.Once
+	// idleElement is nil unless the connection is in listener.idle, whose mutex guards it.
+	idleElement *list.Element
 }
 
 // Close closes the write side and returns. The socket is released in the background.

@@ -14,12 +14,13 @@ import (
 	"time"
 )
 
-// Serve replaces server.Handler with a wrapper and serves on listener, with TLS if server.TLSConfig
+// Serve replaces server.Handler with a wrapper, sets server.ConnState, and serves on listener, with TLS if server.TLSConfig
 // is set. It returns the error of server.Serve. With TLS, the handler of a POST must call ReleaseNextRequest.
 // A maxConnectionCount of 0 sets no limit.
 func Serve(server *http.Server, listener net.Listener, maxConnectionCount int) error {
 	server.Handler = closeOnUnreadBody(server.Handler)
 	listener = &lingeringListener{Listener: listener, timeout: lingerTimeout, maxBytes: maxLingerBytes, maxOpenCount: int64(maxConnectionCount)}
+	server.ConnState = trackIdleState
 	if server.TLSConfig != nil {
 		ctx := context.Background()
 		if server.BaseContext != nil {

@@ -1,6 +1,7 @@
 package httpserver
 
 import (
+	"bufio"
 	"bytes"
 	"crypto/tls"
 	"io"
@@ -126,4 +127,35 @@ func TestConnectionBeyondTheLimitIsClosedUntilAnotherHasEnded(t *testing.T) {
 	require.False(t, isServed())
 	require.NoError(t, first.Close())
 	require.Eventually(t, isServed, time.Minute, time.Millisecond)
+}
+
+func TestConnectionBeyondTheLimitReplacesTheOldestIdleOne(t *testing.T) {
+	listener := &lingeringListener{Listener: listenOnLoopback(t), timeout: time.Hour, maxBytes: 1 << 20, maxOpenCount: 2}
+	idleEvents := make(chan struct{}, 8)
+	server := &http.Server{Handler: http.NotFoundHandler(), ConnState: func(connection net.Conn, state http.ConnState) {
+		if trackIdleState(connection, state); state == http.StateIdle {
+			idleEvents <- struct{}{}
+		}
+	}}
+	go func() { _ = server.Serve(listener) }()
+	defer server.Close()
+	sendRequest := func(connection net.Conn) error {
+		_, _ = io.WriteString(connection, "HEAD / HTTP/1.1\r\nHost: test\r\n\r\n")
+		response, err := http.ReadResponse(bufio.NewReader(connection), &http.Request{Method: http.MethodHead})
+		if err != nil {
+			return err
+		}
+		<-idleEvents
+		return response.Body.Close()
+	}
+	var connections []net.Conn
+	for range 3 {
+		connection, err := net.Dial("tcp", listener.Addr().String())
+		require.NoError(t, err)
+		defer connection.Close()
+		require.NoError(t, sendRequest(connection))
+		connections = append(connections, connection)
+	}
+	require.Error(t, sendRequest(connections[0]))
+	require.NoError(t, sendRequest(connections[1]))
 }

@@ -1,0 +1,71 @@
+package gateway_test
+
+import (
+	"fmt"
+	"log/slog"
+	"net/http"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/gateway"
+	"github.com/lorvane/quorate/internal/gateway/api"
+	"github.com/lorvane/quorate/internal/testutil/testcluster"
+)
+
+// A gateway with 32 connections has 28 wait slots.
+const smallConnectionLimit, smallWaitSlotCount = 32, 28
+
+// startWaitingClaims returns once claimCount submissions wait for the models. The returned function lets them finish.
+func (f *fixture) startWaitingClaims(claimCount int) (finishClaims func()) {
+	var group sync.WaitGroup
+	for index := range claimCount {
+		group.Go(func() {
+			_, err := f.api.Decide(f.t.Context(), newClaim(fmt.Sprint("WAITING-", index), 1, delayNarrative))
+			assert.NoError(f.t, err)
+		})
+		f.waitForMetric(fmt.Sprint("quorate_gateway_waiting_submissions ", index+1))
+	}
+	return func() {
+		f.releaseModels()
+		group.Wait()
+	}
+}
+
+func TestWaitingSubmissionsLeaveConnectionsForRefusalsAndReads(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, testcluster.Options{})
+	transport := &http.Transport{MaxIdleConnsPerHost: smallConnectionLimit}
+	defer f.startSecondGateway(gateway.Options{MaxConnectionCount: smallConnectionLimit, Logger: slog.New(slog.DiscardHandler)}, &http.Client{Transport: transport})()
+	finishClaims := f.startWaitingClaims(smallWaitSlotCount)
+	for _, refused := range []reply{
+		f.sendRequest(http.MethodPost, "/v1/claims", validClaim),
+		f.sendRequest(http.MethodPost, "/v1/amendments", string(newClaim("WAITING-0~1", 1, denyNarrative).Encode())),
+		f.sendRequest(http.MethodGet, "/v1/claims/WAITING-0?wait=5s", ""),
+	} {
+		f.requireProblem(refused, http.StatusTooManyRequests, api.CodeOverloaded)
+		require.Equal(t, "1", refused.header.Get("Retry-After"))
+	}
+	require.Equal(t, http.StatusNotFound, f.sendRequest(http.MethodGet, "/v1/claims/WAITING-0~1", "").status)
+	require.Equal(t, http.StatusOK, f.sendRequest(http.MethodGet, "/v1/payments?wait=1ms", "").status)
+	finishClaims()
+	f.decideClaim(newClaim("LATER", 1, denyNarrative))
+}
+
+func TestHTTP2RequestsNeedNoWaitSlot(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, testcluster.Options{})
+	options := gateway.Options{
+		TLSCertificateFile: filepath.Join(t.TempDir(), "tls.crt"), TLSKeyFile: filepath.Join(t.TempDir(), "tls.key"),
+		MaxConnectionCount: 4, Logger: slog.New(slog.DiscardHandler),
+	}
+	httpClient := issueCertificate(t, options, time.Unix(5e9, 0))
+	transport := httpClient.Transport.(*http.Transport)
+	transport.ForceAttemptHTTP2, transport.DisableKeepAlives = true, false
+	defer f.startSecondGateway(options, httpClient)()
+	f.startWaitingClaims(options.MaxConnectionCount + 1)()
+}
