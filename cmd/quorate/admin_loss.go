@@ -38,6 +38,9 @@ If several admins must sign, each runs this command with the same --proposal fil
 		if err == nil && len(losses) == 0 {
 			slog.Info("no committee has halted, so no change is needed")
 		}
+		if isDelivered && len(losses) > 0 {
+			slog.Info("if the cluster has an archive, payments wait until you run quorate archiver take-over DIR/gateway")
+		}
 		for _, loss := range losses {
 			progress := "has started"
 			if !isDelivered {

@@ -31,6 +31,7 @@ func newArchiverCommand() *cobra.Command {
 may run, and any may be killed. Payments wait while none runs.`,
 		Args: cobra.ExactArgs(1),
 	}
+	command.AddCommand(newTakeOverCommand())
 	metricsAddress := command.Flags().String("metrics", "", "`address` on which to serve Prometheus metrics and profiles, without authentication")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		gateway, err := deployment.LoadGateway(arguments[0])

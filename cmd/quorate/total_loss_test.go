@@ -218,6 +218,7 @@ func (c *payingCluster) restoreFromArchive() (description string) {
 	c.waitForReadiness("^200|^503 halted", c.nodeNames...)
 	output := requireProcessSuccess(c.t, c.getAcceptLossArguments()...)
 	c.waitUntilReady(append(c.nodeNames, gatewayName)...)
+	requireProcessSuccess(c.t, archiverName, "take-over", c.getPath(gatewayName))
 	match := regexp.MustCompile(`log generation (\d+) keeps the first (\d+) records`).FindStringSubmatch(output)
 	if match == nil {
 		return "no loss"

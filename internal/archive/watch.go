@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -15,6 +16,7 @@ import (
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/archive/bucket"
 	"github.com/lorvane/quorate/internal/concurrency/delay"
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 )
 
 const (
@@ -28,6 +30,8 @@ type WatchTarget struct {
 	URLs          []string
 	Generation    uint32
 	CertifiedSize uint64
+	// ComputeRoot returns the root of the node's first size records. It fails if the node has fewer.
+	ComputeRoot func(size uint64) ([32]byte, error)
 }
 
 // Watcher tells a node how many records the buckets hold. It is a prometheus.Collector.
@@ -44,9 +48,26 @@ type Watcher struct {
 type reading struct {
 	url        string
 	generation uint32
-	// size is that of the largest verified checkpoint, and outlives a failure.
+	// size is that of the largest checkpoint that is certified and is a prefix of the node's log. It outlives a failure.
 	size      uint64
 	hasFailed bool
+}
+
+// raiseSize ignores a checkpoint that the node cannot compare with its log yet. A bucket with a longer fork of
+// that log would otherwise release payments that it does not hold.
+func (r *reading) raiseSize(target WatchTarget, archived checkpoint.Checkpoint) error {
+	if archived.Size <= r.size || archived.Size > target.CertifiedSize || archived.Generation != target.Generation {
+		return nil
+	}
+	root, err := target.ComputeRoot(archived.Size)
+	if err != nil {
+		return err
+	}
+	if root != archived.Root {
+		return fmt.Errorf("the first %d archived records differ from the node's, which proves a fork", archived.Size)
+	}
+	r.size = archived.Size
+	return nil
 }
 
 // findReading returns a reading of size 0 unless the stored one is of the bucket and the generation of target.
@@ -85,6 +106,8 @@ func (w *Watcher) pollBucket(ctx context.Context, position int) {
 		objects  bucket.Reader
 		log      *Log
 		previous reading
+		// pending is the oldest checkpoint that was beyond the node's log when it was read.
+		pending  checkpoint.Checkpoint
 		readTime time.Time
 		warnings = rate.Sometimes{Interval: time.Minute}
 	)
@@ -95,7 +118,7 @@ func (w *Watcher) pollBucket(ctx context.Context, position int) {
 		}
 		current := w.findReading(target, position)
 		if current.url != previous.url || current.generation != previous.generation {
-			objects, log = nil, nil
+			objects, log, pending = nil, nil, checkpoint.Checkpoint{}
 		} else if current.size >= target.CertifiedSize && time.Since(readTime) < idleWatchInterval {
 			continue
 		}
@@ -113,7 +136,11 @@ func (w *Watcher) pollBucket(ctx context.Context, position int) {
 			view, err = log.ReadView(ctx)
 		}
 		if err == nil {
-			current.size = max(current.size, view.Checkpoint.Size)
+			target = w.GetTarget()
+			err = errors.Join(current.raiseSize(target, pending), current.raiseSize(target, view.Checkpoint))
+			if pending.Size <= target.CertifiedSize {
+				pending = view.Checkpoint
+			}
 		}
 		// A bucket has no checkpoint until the archiver has written the first record.
 		if current.hasFailed = err != nil && !errors.Is(err, bucket.ErrNotFound); current.hasFailed && ctx.Err() == nil {

@@ -74,6 +74,7 @@ type node struct {
 	logger        *slog.Logger
 	startTime     time.Time
 	store         kv.LoggedStore
+	storeID       uint64
 	dataDirectory string
 	metrics       *metrics
 	takeItems     func() []*wire.Item
@@ -220,6 +221,9 @@ func (n *node) openReplica(open ReplicaOpener, directory *storage.Directory) (er
 	}
 	if isRestored {
 		n.restoredDirectory = directory
+	}
+	if n.storeID, err = directory.LoadStoreID(isRestored); err != nil {
+		return err
 	}
 	var incarnation [8]byte
 	rand.Read(incarnation[:])

@@ -51,6 +51,8 @@ type NodeHealth struct {
 	AtRiskSegments uint64 `json:"at_risk_segments,omitzero"`
 	// EvictedTimeMs is the Unix time before which the node has left claims, votes and rationales to the archive.
 	EvictedTimeMs int64 `json:"-"`
+	// StoreID tells the node's data directory from its copies and replacements.
+	StoreID uint64 `json:"-"`
 }
 
 func (n *Node) storeReport(notification *wire.Notification) {
@@ -119,8 +121,8 @@ func (n *Node) GetHealth() NodeHealth {
 	}
 	health := NodeHealth{
 		Index: n.Index, Reachable: true, CertifiedSize: report.CertifiedLogSize,
-		EvictedTimeMs: report.EvictedTimeMs,
-		LostSegments:  report.LostSegmentCount, AtRiskSegments: report.AtRiskSegmentCount,
+		EvictedTimeMs: report.EvictedTimeMs, StoreID: report.StoreId,
+		LostSegments: report.LostSegmentCount, AtRiskSegments: report.AtRiskSegmentCount,
 		Stalled: report.receiveTime.Sub(report.progressTime) >= StallTimeout, ModelAvailable: !report.ModelUnavailable,
 	}
 	// The comparison also drops NaN, which JSON cannot hold.

@@ -134,9 +134,10 @@ func (w *writer) archiveGeneration(ctx context.Context) error {
 		return err
 	}
 	if err := w.uploadFirstSnapshot(ctx); err != nil {
-		return ignoreError(err, errGenerationChanged)
+		return ignoreError(err, errLogChanged)
 	}
 	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return w.repeatStep(ctx, "owner", ownerInterval, w.keepOwnership) })
 	tasks.Go(func() error { return w.repeatStep(ctx, "publish", publishInterval, w.publishCheckpoint) })
 	tasks.Go(func() error { return w.repeatStep(ctx, "snapshot", snapshotInterval, w.archiveSnapshot) })
 	tasks.Go(func() error { return w.repeatStep(ctx, "backfill", backfillInterval, w.backfillRecords) })
@@ -147,32 +148,15 @@ func (w *writer) archiveGeneration(ctx context.Context) error {
 		})
 	}
 	tasks.Go(func() error { return w.repeatStep(ctx, "scrub_evidence", scrubInterval, w.scrubEvidence) })
-	return ignoreError(tasks.Wait(), errGenerationChanged)
+	return ignoreError(tasks.Wait(), errLogChanged)
 }
 
-func (w *writer) openGeneration(ctx context.Context) (err error) {
-	if w.objects, err = w.OpenBucket(w.bucketName); err != nil {
-		return err
-	}
-	w.evidence = archive.NewEvidenceReader(w.objects, w.committee)
-	// The source knows the generation only once a quorum has served it.
-	if _, err := w.Source.GetLogSize(ctx, w.committee); err != nil {
-		return err
-	}
-	membership, err := w.Config.NewMembership(w.committee)
+func (w *writer) openGeneration(ctx context.Context) error {
+	manifest, err := w.openBucket(ctx)
 	if err != nil {
 		return err
 	}
-	manifest := archive.Manifest{FormatVersion: archive.FormatVersion, GenesisDigest: membership.GenesisDigest, LossAcceptance: w.Source.GetLossAcceptance(w.committee)}
-	if manifest.LossAcceptance != nil {
-		acceptance, err := checkpoint.ParseLossAcceptance(manifest.LossAcceptance)
-		if err != nil {
-			return err
-		}
-		w.generation, w.inheritedSize = acceptance.Generation, acceptance.Size
-	}
-	// This refuses the archive of another cluster before anything is written to it.
-	if _, err := archive.OpenNewestView(ctx, w.objects, w.Config, w.committee); ignoreError(err, bucket.ErrNotFound) != nil {
+	if err := w.acquireOwnership(ctx); err != nil {
 		return err
 	}
 	if err := createJSON(ctx, w.objects, archive.GetManifestKey(w.committee, w.generation), manifest); err != nil {
@@ -184,13 +168,40 @@ func (w *writer) openGeneration(ctx context.Context) (err error) {
 	return err
 }
 
+// openBucket writes nothing. It returns the manifest of the cluster's generation.
+func (w *writer) openBucket(ctx context.Context) (manifest archive.Manifest, err error) {
+	if w.objects, err = w.OpenBucket(w.bucketName); err != nil {
+		return manifest, err
+	}
+	w.evidence = archive.NewEvidenceReader(w.objects, w.committee)
+	// The source knows the generation only once a quorum has served it.
+	if _, err := w.Source.GetLogSize(ctx, w.committee); err != nil {
+		return manifest, err
+	}
+	membership, err := w.Config.NewMembership(w.committee)
+	if err != nil {
+		return manifest, err
+	}
+	manifest = archive.Manifest{FormatVersion: archive.FormatVersion, GenesisDigest: membership.GenesisDigest, LossAcceptance: w.Source.GetLossAcceptance(w.committee)}
+	if manifest.LossAcceptance != nil {
+		acceptance, err := checkpoint.ParseLossAcceptance(manifest.LossAcceptance)
+		if err != nil {
+			return manifest, err
+		}
+		w.generation, w.inheritedSize = acceptance.Generation, acceptance.Size
+	}
+	// This refuses the archive of another cluster.
+	_, err = archive.OpenNewestView(ctx, w.objects, w.Config, w.committee)
+	return manifest, ignoreError(err, bucket.ErrNotFound)
+}
+
 // repeatStep runs step until ctx ends or the generation changes. A conflict means that another archiver has made progress.
 func (w *writer) repeatStep(ctx context.Context, task string, interval time.Duration, step func(context.Context) error) error {
 	errorCount := w.getErrorCounter(task)
 	for ctx.Err() == nil {
 		next := time.After(interval)
 		err := ignoreError(step(ctx), bucket.ErrConflict)
-		if errors.Is(err, errGenerationChanged) {
+		if errors.Is(err, errLogChanged) {
 			return err
 		}
 		if err != nil && ctx.Err() == nil {

@@ -55,7 +55,7 @@ func (w *writer) uploadSnapshot(ctx context.Context, knownCommitIndex uint64) (i
 	}
 	certified, err := checkpoint.ParseUnverified(note)
 	if err != nil || certified.Generation != w.generation {
-		return false, errors.Join(err, errGenerationChanged)
+		return false, errors.Join(err, errLogChanged)
 	}
 	key := w.log.GetSnapshotKey(archive.SnapshotName{CommitIndex: certified.CommitIndex, LogSize: certified.Size})
 	return true, ignoreError(w.objects.Put(ctx, key, archive.EncodeSnapshot(note, body), bucket.Absent), bucket.ErrConflict)

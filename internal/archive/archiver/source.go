@@ -20,6 +20,7 @@ import (
 type Source interface {
 	GetLogSize(ctx context.Context, committee int) (uint64, error)
 	ReadLog(ctx context.Context, committee int, firstIndex uint64, maxCount int) ([]verify.Event, error)
+	ListNodeHealth() [][]client.NodeHealth
 	GetLossAcceptance(committee int) []byte
 	GetAdminStatus(ctx context.Context, committee int) (record.Status, error)
 	ReadSnapshot(ctx context.Context, committee int, knownCommitIndex uint64) (note, body []byte, err error)
@@ -33,7 +34,8 @@ func decodeSegment(segment []byte, loadDictionary func(uint64, [32]byte) ([]byte
 	return codec.ListTexts(segment, func(locator codec.Locator) ([]byte, error) { return loadDictionary(locator.Segment, locator.Digest) })
 }
 
-var errGenerationChanged = errors.New("the log generation has changed")
+// errLogChanged ends the tasks of a writer, which then opens its bucket again.
+var errLogChanged = errors.New("the log generation or the owner of the bucket has changed")
 
 // readRecords returns 1 to maxCount records of the writer's generation, and the checkpoint of the last.
 func (w *writer) readRecords(ctx context.Context, firstIndex uint64, maxCount int) ([]verify.Event, checkpoint.Checkpoint, error) {
@@ -43,7 +45,7 @@ func (w *writer) readRecords(ctx context.Context, firstIndex uint64, maxCount in
 	}
 	certified, err := checkpoint.ParseUnverified([]byte(events[len(events)-1].Certificate.Checkpoint))
 	if err == nil && certified.Generation != w.generation {
-		err = errGenerationChanged
+		err = errLogChanged
 	}
 	return events, certified, err
 }

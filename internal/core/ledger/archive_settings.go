@@ -11,6 +11,9 @@ import (
 // GetArchiveURLs returns the buckets of the archive. The caller must not change the slice.
 func (v *View) GetArchiveURLs() []string { return v.archiveURLs }
 
+// ComputeLogRoot returns the root of the first size records, for a comparison with an archived checkpoint.
+func (v *View) ComputeLogRoot(size uint64) ([32]byte, error) { return v.log.ComputePrefixRoot(size) }
+
 func (l *Ledger) getArchiveURLs() []string {
 	if settings := l.state.ArchiveSettings; settings != nil {
 		return settings.Urls

@@ -336,6 +336,8 @@ func TestRestoredClusterReadsTheArchiveAndEvictsAgain(t *testing.T) {
 	defer session.Close()
 	_, _, err = session.AcceptLoss(t.Context(), "")
 	require.NoError(t, err)
+	_, err = archiver.TakeOver(t.Context(), archiver.Options{Config: c.Config, Source: c.NewClient()}, archiver.TakeoverOptions{ChallengeTimeout: 2 * time.Second})
+	require.NoError(t, err)
 
 	c.waitForMetric("quorate_archive_incomplete", 0, 0, 1, 2, 3)
 	c.waitForMetric("quorate_shard_rebuild_progress", 1, 0, 1, 2, 3)

@@ -138,6 +138,19 @@ func (c *archivedCluster) openSession() *admin.Session {
 
 // restoreCluster follows the runbook, and returns the number of records that the loss acceptance keeps.
 func (c *archivedCluster) restoreCluster() uint64 {
+	keptSize := c.restoreAndAcceptLoss()
+	require.NoError(c.t, c.takeOverBucket(false))
+	return keptSize
+}
+
+func (c *archivedCluster) takeOverBucket(discardsArchivedRecords bool) error {
+	source := c.NewClient()
+	defer source.Close()
+	_, err := archiver.TakeOver(c.ctx, archiver.Options{Config: c.Config, Source: source}, archiver.TakeoverOptions{DiscardsArchivedRecords: discardsArchivedRecords})
+	return err
+}
+
+func (c *archivedCluster) restoreAndAcceptLoss() uint64 {
 	for nodeIndex := range c.Nodes {
 		_, err := c.restoreNode(nodeIndex)
 		require.NoError(c.t, err)

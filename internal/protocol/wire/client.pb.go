@@ -266,6 +266,8 @@ type Notification struct {
 	ArchivedLogSize *uint64 `protobuf:"varint,50,opt,name=archived_log_size,json=archivedLogSize,proto3,oneof" json:"archived_log_size,omitempty"`
 	// The node has left the claims, votes and rationales from before this time to the archive.
 	EvictedTimeMs int64 `protobuf:"varint,51,opt,name=evicted_time_ms,json=evictedTimeMs,proto3" json:"evicted_time_ms,omitempty"`
+	// A random number that a restart keeps, and that an empty, restored or copied data directory replaces.
+	StoreId       uint64 `protobuf:"fixed64,52,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -394,6 +396,13 @@ func (x *Notification) GetArchivedLogSize() uint64 {
 func (x *Notification) GetEvictedTimeMs() int64 {
 	if x != nil {
 		return x.EvictedTimeMs
+	}
+	return 0
+}
+
+func (x *Notification) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
 	}
 	return 0
 }
@@ -1907,7 +1916,7 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"\x0eSubmitResponse\"U\n" +
 	"\fWatchRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12+\n" +
-	"\x11unix_milliseconds\x18\x02 \x01(\x03R\x10unixMilliseconds\"\xe4\x05\n" +
+	"\x11unix_milliseconds\x18\x02 \x01(\x03R\x10unixMilliseconds\"\xff\x05\n" +
 	"\fNotification\x12;\n" +
 	"\breceipts\x18\x01 \x03(\v2\x18.quorate.v1.BatchReceiptB\x05\x90\xb5\x18\x80@R\breceipts\x12,\n" +
 	"\x12certified_log_size\x18\x02 \x01(\x04R\x10certifiedLogSize\x12\x14\n" +
@@ -1922,7 +1931,8 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"\x10ordering_stalled\x18\x16 \x01(\bR\x0forderingStalled\x12<\n" +
 	"\x1aaccepts_submission_options\x18( \x01(\bR\x18acceptsSubmissionOptions\x12/\n" +
 	"\x11archived_log_size\x182 \x01(\x04H\x02R\x0farchivedLogSize\x88\x01\x01\x12&\n" +
-	"\x0fevicted_time_ms\x183 \x01(\x03R\revictedTimeMsB\v\n" +
+	"\x0fevicted_time_ms\x183 \x01(\x03R\revictedTimeMs\x12\x19\n" +
+	"\bstore_id\x184 \x01(\x06R\astoreIdB\v\n" +
 	"\t_headroomB\x19\n" +
 	"\x17_shard_rebuild_progressB\x14\n" +
 	"\x12_archived_log_sizeJ\x04\b\b\x10\t\"\xde\x01\n" +

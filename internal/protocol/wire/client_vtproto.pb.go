@@ -119,6 +119,9 @@ func (this *Notification) EqualVT(that *Notification) bool {
 	if this.EvictedTimeMs != that.EvictedTimeMs {
 		return false
 	}
+	if this.StoreId != that.StoreId {
+		return false
+	}
 	if this.MembershipEpoch != that.MembershipEpoch {
 		return false
 	}
@@ -965,6 +968,14 @@ func (m *Notification) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.StoreId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.StoreId))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa1
 	}
 	if m.EvictedTimeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EvictedTimeMs))
@@ -2501,6 +2512,9 @@ func (m *Notification) SizeVT() (n int) {
 	if m.EvictedTimeMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EvictedTimeMs))
 	}
+	if m.StoreId != 0 {
+		n += 10
+	}
 	if m.MembershipEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MembershipEpoch))
 	}
@@ -3449,6 +3463,16 @@ func (m *Notification) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 52:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoreId", wireType)
+			}
+			m.StoreId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StoreId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MembershipEpoch", wireType)
@@ -7187,6 +7211,16 @@ func (m *Notification) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 52:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoreId", wireType)
+			}
+			m.StoreId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StoreId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MembershipEpoch", wireType)

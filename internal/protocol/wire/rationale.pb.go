@@ -133,9 +133,11 @@ type ShardBatch struct {
 	Shards []*Shard               `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
 	// In StoreShards: the lowest segment number that the author still has queued for this holder.
 	// Unset if the queue is empty.
-	BacklogStart  uint64 `protobuf:"fixed64,2,opt,name=backlog_start,json=backlogStart,proto3" json:"backlog_start,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BacklogStart uint64 `protobuf:"fixed64,2,opt,name=backlog_start,json=backlogStart,proto3" json:"backlog_start,omitempty"`
+	// In FetchShards: the holder has deleted the segments with lower numbers, by retention or eviction.
+	RetentionCutoff uint64 `protobuf:"fixed64,3,opt,name=retention_cutoff,json=retentionCutoff,proto3" json:"retention_cutoff,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ShardBatch) Reset() {
@@ -178,6 +180,13 @@ func (x *ShardBatch) GetShards() []*Shard {
 func (x *ShardBatch) GetBacklogStart() uint64 {
 	if x != nil {
 		return x.BacklogStart
+	}
+	return 0
+}
+
+func (x *ShardBatch) GetRetentionCutoff() uint64 {
+	if x != nil {
+		return x.RetentionCutoff
 	}
 	return 0
 }
@@ -471,11 +480,12 @@ const file_quorate_v1_rationale_proto_rawDesc = "" +
 	"\x04data\x18\x05 \x01(\fB\a\x88\xb5\x18\x80\x80\xc0\x03R\x04data\x12(\n" +
 	"\x10data_shard_count\x18\x06 \x01(\rR\x0edataShardCount\x12-\n" +
 	"\x12dictionary_segment\x18\a \x01(\x06R\x11dictionarySegment\x12!\n" +
-	"\flayout_epoch\x18\b \x01(\rR\vlayoutEpoch\"c\n" +
+	"\flayout_epoch\x18\b \x01(\rR\vlayoutEpoch\"\x8e\x01\n" +
 	"\n" +
 	"ShardBatch\x120\n" +
 	"\x06shards\x18\x01 \x03(\v2\x11.quorate.v1.ShardB\x05\x90\xb5\x18\x80\x02R\x06shards\x12#\n" +
-	"\rbacklog_start\x18\x02 \x01(\x06R\fbacklogStart\"\x8f\x01\n" +
+	"\rbacklog_start\x18\x02 \x01(\x06R\fbacklogStart\x12)\n" +
+	"\x10retention_cutoff\x18\x03 \x01(\x06R\x0fretentionCutoff\"\x8f\x01\n" +
 	"\x14ShardAcknowledgement\x12\x1d\n" +
 	"\x06stored\x18\x01 \x03(\bB\x05\x90\xb5\x18\x80\x02R\x06stored\x12-\n" +
 	"\x12store_milliseconds\x18\x02 \x01(\rR\x11storeMilliseconds\x12)\n" +

@@ -92,6 +92,9 @@ func (this *ShardBatch) EqualVT(that *ShardBatch) bool {
 	if this.BacklogStart != that.BacklogStart {
 		return false
 	}
+	if this.RetentionCutoff != that.RetentionCutoff {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -361,6 +364,12 @@ func (m *ShardBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RetentionCutoff != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RetentionCutoff))
+		i--
+		dAtA[i] = 0x19
 	}
 	if m.BacklogStart != 0 {
 		i -= 8
@@ -687,6 +696,9 @@ func (m *ShardBatch) SizeVT() (n int) {
 		}
 	}
 	if m.BacklogStart != 0 {
+		n += 9
+	}
+	if m.RetentionCutoff != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -1084,6 +1096,16 @@ func (m *ShardBatch) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.BacklogStart = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetentionCutoff", wireType)
+			}
+			m.RetentionCutoff = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RetentionCutoff = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -1967,6 +1989,16 @@ func (m *ShardBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.BacklogStart = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetentionCutoff", wireType)
+			}
+			m.RetentionCutoff = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RetentionCutoff = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

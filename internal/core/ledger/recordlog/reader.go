@@ -44,6 +44,14 @@ func (r Reader) ReadRange(first, count, treeSize uint64) (*wire.LogRange, error)
 	return &wire.LogRange{FirstIndex: first, Records: records, LeftHashes: left, RightHashes: right}, nil
 }
 
+// ComputePrefixRoot returns the root of the first size records.
+func (r Reader) ComputePrefixRoot(size uint64) ([32]byte, error) {
+	if size > r.logSize {
+		return [32]byte{}, fmt.Errorf("tree size %d is outside the log of %d records", size, r.logSize)
+	}
+	return r.tree.ComputePrefixRoot(size)
+}
+
 // ReadRecords returns count encoded records from first, or fewer once they exceed 1 MiB. The caller must not modify them.
 func (r Reader) ReadRecords(first, count uint64) (records [][]byte, err error) {
 	byteCount := 0

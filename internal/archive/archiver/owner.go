@@ -1,0 +1,144 @@
+package archiver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/archive"
+	"github.com/lorvane/quorate/internal/archive/bucket"
+)
+
+const ownerInterval = time.Second
+
+// owner names the one instance of a committee whose archivers write a bucket. A copy of a cluster has the same keys, and
+// possibly the same log, but no node of it has the store of the original.
+type owner struct {
+	Generation uint32 `json:"generation"`
+	// StoreIDs is keyed by the index of a voter.
+	StoreIDs map[int]uint64 `json:"store_ids"`
+	// Challenge is set by TakeOver. An archiver of the owner removes it, which proves that the owner is running.
+	Challenge string `json:"challenge,omitzero"`
+}
+
+var (
+	errNotOwner = errors.New("the bucket belongs to another instance of this cluster, so nothing is written to it; " +
+		"if this cluster has been restored or moved and replaces that one, run `quorate archiver take-over DIR/gateway`; " +
+		"if it is a rehearsal, give it a bucket of its own with `quorate admin set-archive --abandon-current`")
+	errTooFewNodes = errors.New("too few nodes respond to tell whether this cluster owns the bucket")
+)
+
+func (w *writer) getOwnerKey() string { return fmt.Sprintf("committee-%d/owner.json", w.committee) }
+
+func (w *writer) readOwner(ctx context.Context) (owner, bucket.Version, error) {
+	return archive.ReadJSON[owner](ctx, w.objects, w.getOwnerKey())
+}
+
+// describeInstance returns the writer's cluster as an owner. It takes the store of a voter that does not respond from previous.
+func (w *writer) describeInstance(previous map[int]uint64) (owner, error) {
+	nodes, instance := w.Source.ListNodeHealth()[w.committee], owner{Generation: w.generation, StoreIDs: map[int]uint64{}}
+	for _, node := range nodes {
+		if node.StoreID != 0 {
+			instance.StoreIDs[node.Index] = node.StoreID
+		} else if previous[node.Index] != 0 {
+			instance.StoreIDs[node.Index] = previous[node.Index]
+		}
+	}
+	if len(instance.StoreIDs) < len(nodes)-cluster.ComputeFaultLimit(len(nodes)) {
+		return instance, errTooFewNodes
+	}
+	return instance, nil
+}
+
+// checkOwner returns nil if more than f voters, and so an honest one, have the store that stored names.
+func (w *writer) checkOwner(stored owner) error {
+	nodes, matchCount, silentCount := w.Source.ListNodeHealth()[w.committee], 0, 0
+	for _, node := range nodes {
+		switch node.StoreID {
+		case 0:
+			silentCount++
+		case stored.StoreIDs[node.Index]:
+			matchCount++
+		}
+	}
+	switch faultLimit := cluster.ComputeFaultLimit(len(nodes)); {
+	case stored.Generation != w.generation, matchCount+silentCount <= faultLimit:
+		return errNotOwner
+	case matchCount <= faultLimit:
+		return errTooFewNodes
+	}
+	return nil
+}
+
+// acquireOwnership must precede every write to the bucket. It takes a bucket without an owner only if that is empty
+// or has a prefix of the cluster's log.
+func (w *writer) acquireOwnership(ctx context.Context) error {
+	stored, version, err := w.readOwner(ctx)
+	if err == nil {
+		return w.checkOwner(stored)
+	} else if !isMissingOrCorrupt(err) {
+		return err
+	}
+	view, err := w.findArchivedLog(ctx)
+	if view != nil && view.Generation != w.generation {
+		return errNotOwner
+	} else if view != nil {
+		err = w.checkConsistency(ctx, view)
+	}
+	if err != nil {
+		return err
+	}
+	return w.writeOwner(ctx, nil, version)
+}
+
+func (w *writer) writeOwner(ctx context.Context, previous map[int]uint64, version bucket.Version) error {
+	instance, err := w.describeInstance(previous)
+	if err != nil {
+		return err
+	}
+	return putJSON(ctx, w.objects, w.getOwnerKey(), instance, version)
+}
+
+// keepOwnership follows the replacement of single stores and voters, answers a challenge, and rewrites a missing or corrupt object.
+func (w *writer) keepOwnership(ctx context.Context) error {
+	stored, version, err := w.readOwner(ctx)
+	if err == nil {
+		err = w.checkOwner(stored)
+	}
+	switch {
+	case errors.Is(err, errNotOwner):
+		return errLogChanged
+	case err != nil && !isMissingOrCorrupt(err):
+		return ignoreError(err, errTooFewNodes)
+	}
+	if instance, _ := w.describeInstance(stored.StoreIDs); err == nil && stored.Challenge == "" && maps.Equal(instance.StoreIDs, stored.StoreIDs) {
+		return nil
+	}
+	return w.writeOwner(ctx, stored.StoreIDs, version)
+}
+
+func isMissingOrCorrupt(err error) bool {
+	return errors.Is(err, bucket.ErrNotFound) || errors.Is(err, archive.ErrCorrupt)
+}
+
+// findArchivedLog returns the newest generation that has a checkpoint, or nil.
+func (w *writer) findArchivedLog(ctx context.Context) (*archive.View, error) {
+	generations, err := archive.ListGenerations(ctx, w.objects, w.committee)
+	if err != nil {
+		return nil, err
+	}
+	for _, generation := range slices.Backward(generations) {
+		log, err := archive.OpenLog(ctx, w.objects, w.Config, w.committee, generation)
+		if err != nil {
+			return nil, err
+		}
+		if view, err := log.ReadView(ctx); !errors.Is(err, bucket.ErrNotFound) {
+			return view, err
+		}
+	}
+	return nil, nil
+}

@@ -1,0 +1,132 @@
+package archiver
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/lorvane/quorate/internal/archive/bucket"
+	"github.com/lorvane/quorate/internal/concurrency/delay"
+)
+
+// ChallengeTimeout gives an archiver of a bucket's owner ten attempts to answer a challenge.
+const ChallengeTimeout = 10 * ownerInterval
+
+// ErrOwnerRunning means that an archiver of another instance of the cluster has answered a challenge.
+var ErrOwnerRunning = errors.New("another instance of this cluster is running and writes the bucket")
+
+// TakeoverOptions configures TakeOver.
+type TakeoverOptions struct {
+	ChallengeTimeout time.Duration
+	// DiscardsArchivedRecords permits a later log generation that lacks records of the bucket.
+	DiscardsArchivedRecords bool
+}
+
+// takeover is the change of the owner of one committee's objects in one bucket.
+type takeover struct {
+	*writer
+	TakeoverOptions
+	challenge string
+}
+
+// TakeOver makes the cluster of options.Source the owner of its buckets, and returns the number of owners that it has replaced.
+// It replaces none if an archiver of any of them is running, or if a bucket has records that the cluster lacks.
+func TakeOver(ctx context.Context, options Options, settings TakeoverOptions) (replacedCount int, err error) {
+	if options.OpenBucket == nil {
+		options.OpenBucket = bucket.Open
+	}
+	var takeovers []*takeover
+	for committee := range options.Config.Committees {
+		status, err := options.Source.GetAdminStatus(ctx, committee)
+		if err != nil {
+			return 0, err
+		}
+		for _, url := range status.Archives {
+			t := &takeover{writer: &writer{Options: options, committee: committee, bucketName: url}, TakeoverOptions: settings}
+			if err := t.challengeOwner(ctx); err != nil {
+				return 0, t.annotateError(err)
+			} else if t.challenge != "" {
+				takeovers = append(takeovers, t)
+			}
+		}
+	}
+	if len(takeovers) == 0 || !delay.Sleep(ctx, settings.ChallengeTimeout) {
+		return 0, ctx.Err()
+	}
+	versions := make([]bucket.Version, len(takeovers))
+	for position, t := range takeovers {
+		if versions[position], err = t.checkUnanswered(ctx); err != nil {
+			return 0, t.annotateError(err)
+		}
+	}
+	for position, t := range takeovers {
+		if err := t.writeOwner(ctx, nil, versions[position]); err != nil {
+			return position, t.annotateError(err)
+		}
+	}
+	return len(takeovers), nil
+}
+
+func (t *takeover) annotateError(err error) error {
+	return fmt.Errorf("committee %d cannot take over %s: %w", t.committee, t.bucketName, err)
+}
+
+// challengeOwner sets t.challenge unless the cluster owns the bucket.
+func (t *takeover) challengeOwner(ctx context.Context) error {
+	if _, err := t.openBucket(ctx); err != nil {
+		return err
+	}
+	stored, version, err := t.readOwner(ctx)
+	if err != nil && !isMissingOrCorrupt(err) {
+		return err
+	}
+	for err = t.checkOwner(stored); errors.Is(err, errTooFewNodes) && delay.Sleep(ctx, publishInterval); {
+		err = t.checkOwner(stored)
+	}
+	if !errors.Is(err, errNotOwner) {
+		return err
+	}
+	if err := t.checkKeepsRecords(ctx); err != nil {
+		return err
+	}
+	t.challenge = rand.Text()
+	stored.Challenge = t.challenge
+	return putJSON(ctx, t.objects, t.getOwnerKey(), stored, version)
+}
+
+// checkUnanswered returns the version of the owner's object if that still has the challenge.
+func (t *takeover) checkUnanswered(ctx context.Context) (bucket.Version, error) {
+	stored, version, err := t.readOwner(ctx)
+	if err != nil {
+		return version, err
+	}
+	if stored.Challenge != t.challenge {
+		return version, fmt.Errorf("%w; if this cluster is a rehearsal, give it a bucket of its own with `quorate admin set-archive --abandon-current`", ErrOwnerRunning)
+	}
+	return version, t.checkKeepsRecords(ctx)
+}
+
+func (t *takeover) checkKeepsRecords(ctx context.Context) error {
+	view, err := t.findArchivedLog(ctx)
+	switch {
+	case view == nil:
+		return err
+	case view.Generation > t.generation:
+		return fmt.Errorf("it has log generation %d, and the cluster has generation %d; restore the cluster from it", view.Generation, t.generation)
+	case view.Generation < t.generation && t.DiscardsArchivedRecords:
+		return nil
+	}
+	size, err := t.Source.GetLogSize(ctx, t.committee)
+	if err != nil {
+		return err
+	}
+	if size < view.Checkpoint.Size {
+		err = fmt.Errorf("it has %d records, and the cluster has %d", view.Checkpoint.Size, size)
+	} else if err = t.checkConsistency(ctx, view); err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w; another instance of this cluster may have written them and made their payments; "+
+		"if accept-loss has voided them on purpose, pass --discard-archived-records", err)
+}

@@ -1,0 +1,131 @@
+package restore_test
+
+import (
+	"bytes"
+	"context"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/archive"
+	"github.com/lorvane/quorate/internal/archive/archiver"
+	"github.com/lorvane/quorate/internal/archive/bucket"
+	"github.com/lorvane/quorate/internal/testutil/selection"
+)
+
+// readOnlyBucket fails the test and calls stop at a write.
+type readOnlyBucket struct {
+	bucket.Bucket
+	t    *testing.T
+	stop func()
+}
+
+func (b readOnlyBucket) Put(_ context.Context, key string, _ []byte, _ bucket.Version) error {
+	b.t.Errorf("the archiver has written %s", key)
+	b.stop()
+	return fs.ErrPermission
+}
+
+// refusalWatcher is a log that calls stop when the archiver asks for a takeover.
+type refusalWatcher struct{ stop func() }
+
+func (w refusalWatcher) Write(line []byte) (int, error) {
+	if bytes.Contains(line, []byte("quorate archiver take-over")) {
+		w.stop()
+	}
+	return len(line), nil
+}
+
+func (c *archivedCluster) requireArchiverRefuses() {
+	source := c.NewClient()
+	defer source.Close()
+	ctx, cancel := context.WithCancel(c.ctx)
+	defer cancel()
+	archiver.Run(ctx, archiver.Options{
+		Config: c.Config, Source: source, Logger: slog.New(slog.NewTextHandler(refusalWatcher{cancel}, nil)),
+		OpenBucket: func(string) (bucket.Bucket, error) { return readOnlyBucket{c.objects, c.t, cancel}, nil },
+	})
+	require.NoError(c.t, c.ctx.Err())
+}
+
+func TestRestoredClusterWritesNothingBeforeATakeover(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	c := startArchivedCluster(t)
+	c.decideClaims(5)
+	c.archiveLog(0)
+	c.destroyAllNodes()
+	c.restoreAndAcceptLoss()
+	c.decideClaims(5)
+	c.requireArchiverRefuses()
+
+	require.NoError(t, c.takeOverBucket(false))
+	require.EqualValues(t, 1, c.archiveLog(1).Generation)
+}
+
+func TestCopiedClusterWritesNothingInTheSameGeneration(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	c := startArchivedCluster(t)
+	c.decideClaims(5)
+	c.archiveLog(0)
+	restartNodes := func(copiedCount int) {
+		for nodeIndex := range c.Nodes {
+			c.StopNode(nodeIndex)
+		}
+		for nodeIndex := range c.Nodes {
+			if path, original := c.GetDataDirectory(nodeIndex), filepath.Join(t.TempDir(), "original"); nodeIndex < copiedCount {
+				require.NoError(t, os.Rename(path, original))
+				require.NoError(t, os.CopyFS(path, os.DirFS(original)))
+			}
+			c.StartNode(nodeIndex)
+		}
+		for nodeIndex := range c.Nodes {
+			c.WaitUntilNodeReady(nodeIndex)
+		}
+		c.decideClaims(1)
+	}
+	// f+1 original stores keep the bucket.
+	restartNodes(2)
+	c.archiveLog(0)
+	restartNodes(len(c.Nodes))
+	c.requireArchiverRefuses()
+
+	require.NoError(t, c.takeOverBucket(false))
+	require.Zero(t, c.archiveLog(0).Generation)
+}
+
+func TestTakeoverKeepsTheRecordsThatTheOriginalHasArchivedSince(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	c := startArchivedCluster(t)
+	directory, isDirectory := strings.CutPrefix(c.Config.Archives[0], "file://")
+	if !isDirectory {
+		t.Skip("the test exchanges two states of a directory bucket")
+	}
+	earlier, later := filepath.Join(t.TempDir(), "earlier"), filepath.Join(t.TempDir(), "later")
+	c.decideClaims(5)
+	c.archiveLog(0)
+	require.NoError(t, os.CopyFS(earlier, os.DirFS(directory)))
+	c.decideClaims(5)
+	c.archiveLog(0)
+	c.destroyAllNodes()
+	require.NoError(t, os.Rename(directory, later))
+	require.NoError(t, os.Rename(earlier, directory))
+	require.EqualValues(t, 5, c.restoreAndAcceptLoss())
+	require.NoError(t, os.Rename(directory, earlier))
+	require.NoError(t, os.Rename(later, directory))
+
+	require.ErrorContains(t, c.takeOverBucket(false), "it has 10 records, and the cluster has 5")
+	c.decideClaims(10)
+	require.ErrorContains(t, c.takeOverBucket(false), "first 10 records differ")
+	c.requireArchiverRefuses()
+	generations, err := archive.ListGenerations(c.ctx, c.objects, 0)
+	require.NoError(t, err)
+	require.Equal(t, []uint32{0}, generations)
+
+	require.NoError(t, c.takeOverBucket(true))
+	require.EqualValues(t, 1, c.archiveLog(1).Generation)
+}
