@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -41,6 +42,8 @@ type mockProvider struct {
 	current atomic.Pointer[oidctest.Server]
 	key     *ecdsa.PrivateKey
 	keyID   string
+	// redeemedAudience, if set, is the aud claim of the token endpoint's ID tokens.
+	redeemedAudience atomic.Pointer[string]
 	// While isStalled is set, the provider answers no request.
 	isStalled    atomic.Bool
 	stalledCount atomic.Int32
@@ -56,7 +59,9 @@ func startMockProvider(f *fixture) *mockProvider {
 			<-request.Context().Done()
 		case request.URL.Path == "/token":
 			writer.Header().Set("Content-Type", "application/json")
-			fmt.Fprintf(writer, `{"access_token": "opaque", "id_token": %q}`, p.issueToken(tokenClaims{"nonce": request.FormValue("code")}))
+			fmt.Fprintf(writer, `{"access_token": "opaque", "id_token": %q}`, p.issueToken(tokenClaims{
+				"nonce": request.FormValue("code"), "aud": cmp.Or(p.redeemedAudience.Load(), new("quorate")),
+			}))
 		default:
 			p.current.Load().ServeHTTP(writer, request)
 		}
@@ -101,7 +106,10 @@ func TestProviderTokensAreVerifiedAndLimited(t *testing.T) {
 	f.requireProblem(f.sendRequest(http.MethodGet, "/sign-in", ""), http.StatusNotFound, api.CodeNotFound)
 	p := startMockProvider(f)
 	valid := p.issueToken(nil)
-	for _, secret := range []string{valid, f.Token, p.issueToken(tokenClaims{"aud": []string{"other", "api://quorate"}})} {
+	for _, secret := range []string{
+		valid, f.Token, p.issueToken(tokenClaims{"aud": []string{"other", "api://quorate"}, "azp": "intake-service"}),
+		p.issueToken(tokenClaims{"aud": []string{"other", "quorate"}, "azp": "quorate"}),
+	} {
 		require.Equal(t, http.StatusOK, f.readWithToken(secret).status)
 	}
 
@@ -111,15 +119,19 @@ func TestProviderTokensAreVerifiedAndLimited(t *testing.T) {
 	unknownKeyToken := forger.issueToken(nil)
 	forger.keyID = p.keyID
 	for secret, expectedDetail := range map[string]string{
-		p.issueToken(tokenClaims{"exp": time.Now().Unix() - 1}):    "expired",
-		p.issueToken(tokenClaims{"exp": nil}):                      "expired",
-		p.issueToken(tokenClaims{"nbf": time.Now().Unix() + 1800}): "nbf",
-		p.issueToken(tokenClaims{"aud": "payroll"}):                "audience",
-		p.issueToken(tokenClaims{"aud": nil}):                      "audience",
-		p.issueToken(tokenClaims{"iss": p.url + "/other"}):         "different provider",
-		p.issueToken(tokenClaims{"sub": nil}):                      "no sub claim",
-		forger.issueToken(nil):                                     "signature",
-		unknownKeyToken:                                            "does not publish the key",
+		p.issueToken(tokenClaims{"exp": time.Now().Unix() - 1}):          "expired",
+		p.issueToken(tokenClaims{"exp": nil}):                            "expired",
+		p.issueToken(tokenClaims{"nbf": time.Now().Unix() + 1800}):       "nbf",
+		p.issueToken(tokenClaims{"aud": "payroll"}):                      "audience",
+		p.issueToken(tokenClaims{"azp": "payroll"}):                      `to the client "payroll"`,
+		p.issueToken(tokenClaims{"client_id": "payroll"}):                `to the client "payroll"`,
+		p.issueToken(tokenClaims{"azp": 7}):                              "azp",
+		p.issueToken(tokenClaims{"aud": []string{"payroll", "quorate"}}): "no azp claim",
+		p.issueToken(tokenClaims{"aud": nil}):                            "audience",
+		p.issueToken(tokenClaims{"iss": p.url + "/other"}):               "different provider",
+		p.issueToken(tokenClaims{"sub": nil}):                            "no sub claim",
+		forger.issueToken(nil):                                           "signature",
+		unknownKeyToken:                                                  "does not publish the key",
 		parts[0] + "." + strings.Split(p.issueToken(tokenClaims{"groups": "intake"}), ".")[1] + "." + parts[2]: "signature",
 		encode([]byte(`{"alg":"none"}`)) + "." + parts[1] + ".":                                                "does not hold a bearer token",
 		encode([]byte(`{"alg":"HS256"}`)) + "." + parts[1] + "." + parts[2]:                                    "does not hold a bearer token",
@@ -149,7 +161,7 @@ func TestProviderTokensAreVerifiedAndLimited(t *testing.T) {
 func TestCodeIsBoundToItsVerifierOnAnyGateway(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, testcluster.Options{})
-	startMockProvider(f)
+	p := startMockProvider(f)
 	f.addToken("unused", deployment.ScopeRead)
 	other := f.copyGateway()
 	content, err := os.ReadFile(filepath.Join(f.Gateway.Directory, signin.ConfigFileName))
@@ -172,6 +184,9 @@ func TestCodeIsBoundToItsVerifierOnAnyGateway(t *testing.T) {
 	session, err := other.api.RedeemGrant(t.Context(), api.SignInGrant{Code: query.Get("nonce"), CodeVerifier: start.CodeVerifier, RedirectURI: redirectURI})
 	require.NoError(t, err)
 	require.Equal(t, http.StatusOK, f.readWithToken(session.Token).status)
+	p.redeemedAudience.Store(new("api://quorate"))
+	_, err = other.api.RedeemGrant(t.Context(), api.SignInGrant{RefreshToken: "of another client"})
+	require.ErrorContains(t, err, "audience")
 	for _, body := range []string{"", "{}", `{"code": "a"}`, `{"code": "a", "refresh_token": "b"}`, `{"refresh_token": "` + strings.Repeat("a", 20_000) + `"}`} {
 		f.requireProblem(f.sendRequest(http.MethodPost, "/sign-in/token", body), http.StatusBadRequest, api.CodeInvalidParameter)
 	}

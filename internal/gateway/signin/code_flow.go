@@ -40,10 +40,10 @@ func (p *Provider) RedeemGrant(ctx context.Context, grant api.SignInGrant) (*api
 		return nil, err
 	}
 	secret, _ := issued.Extra("id_token").(string)
-	verified, err := p.verifyToken(secret)
+	verified, err := p.verifyToken(secret, nil)
 	if errors.Is(err, ErrUnknownKey) {
 		if err = p.WaitForRefresh(ctx); err == nil {
-			verified, err = p.verifyToken(secret)
+			verified, err = p.verifyToken(secret, nil)
 		}
 	}
 	switch {

@@ -31,7 +31,7 @@ const (
 type Config struct {
 	Issuer   string `json:"issuer"`
 	ClientID string `json:"client_id"`
-	// Audiences are accepted in the aud claim, in addition to ClientID.
+	// Audiences are accepted in the aud claim of a token of any client. Without one of them, a token must be issued to ClientID.
 	Audiences []string `json:"audiences,omitempty"`
 	// RequestedScopes are OAuth scopes, which make the provider include the two claims below.
 	RequestedScopes []string `json:"requested_scopes,omitempty"`

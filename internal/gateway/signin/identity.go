@@ -1,6 +1,7 @@
 package signin
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -40,7 +41,7 @@ const maxReadableNameLength = 64 - len(deployment.ProviderNamePrefix) - 18
 // AuthenticateToken returns the name and the authority of the bearer of an ID token, or of an access token
 // that is a JWT. It never waits for the provider.
 func (p *Provider) AuthenticateToken(secret string) (deployment.Token, error) {
-	verified, err := p.verifyToken(secret)
+	verified, err := p.verifyToken(secret, p.config.Audiences)
 	if err != nil {
 		return deployment.Token{}, err
 	}
@@ -58,8 +59,9 @@ func (p *Provider) AuthenticateToken(secret string) (deployment.Token, error) {
 	}, nil
 }
 
-// verifyToken checks the signature, the issuer, the period of validity and the audience.
-func (p *Provider) verifyToken(secret string) (*oidc.IDToken, error) {
+// verifyToken checks the signature, the issuer and the period of validity. The token must be for one of apiAudiences, or
+// else be issued to the gateway's own client.
+func (p *Provider) verifyToken(secret string, apiAudiences []string) (*oidc.IDToken, error) {
 	signed, err := jose.ParseSignedCompact(secret, signatureAlgorithms)
 	if err != nil {
 		return nil, ErrMalformedToken
@@ -72,14 +74,33 @@ func (p *Provider) verifyToken(secret string) (*oidc.IDToken, error) {
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("%w: %w", ErrRefused, err)
-	case !slices.ContainsFunc(verified.Audience, func(audience string) bool {
-		return audience == p.config.ClientID || slices.Contains(p.config.Audiences, audience)
-	}):
-		return nil, fmt.Errorf("%w: the token is for the audience %q, which %s does not list", ErrRefused, verified.Audience, ConfigFileName)
 	case verified.Subject == "":
 		return nil, fmt.Errorf("%w: the token has no sub claim", ErrRefused)
+	case slices.ContainsFunc(verified.Audience, func(audience string) bool { return slices.Contains(apiAudiences, audience) }):
+		return verified, nil
 	}
-	return verified, nil
+	return verified, p.config.checkClient(verified)
+}
+
+// checkClient returns nil if verified was issued to c.ClientID. Some providers let any client add that ID to the audience of its own tokens.
+func (c *Config) checkClient(verified *oidc.IDToken) error {
+	// An ID token names its client in azp, and an access token of RFC 9068 in client_id.
+	var parties struct {
+		AuthorizedParty string `json:"azp"`
+		ClientID        string `json:"client_id"`
+	}
+	err := verified.Claims(&parties)
+	switch party := cmp.Or(parties.AuthorizedParty, parties.ClientID); {
+	case err != nil:
+		return fmt.Errorf("%w: %w", ErrRefused, err)
+	case !slices.Contains(verified.Audience, c.ClientID):
+		return fmt.Errorf("%w: the token is for the audience %q, and client_id in %s is %q", ErrRefused, verified.Audience, ConfigFileName, c.ClientID)
+	case party == "" && len(verified.Audience) > 1:
+		return fmt.Errorf("%w: the token has the audiences %q and no azp claim", ErrRefused, verified.Audience)
+	case party != "" && party != c.ClientID:
+		return fmt.Errorf("%w: the token was issued to the client %q, and audiences in %s lists none of %q", ErrRefused, party, ConfigFileName, verified.Audience)
+	}
+	return nil
 }
 
 // getTokenName uses subject for a service account, which has no name, and for an address that may be another person's.
