@@ -113,6 +113,8 @@ func (w *pageWriter) applyRecord(entry record.Entry, certificate *verify.Certifi
 		err = w.applyReview(entry.Review)
 	case entry.Usage != nil:
 		w.applyUsage(entry.Usage)
+	case entry.Admin != nil && entry.Admin.Applied:
+		w.applyAdminCommand(&entry.Admin.Command)
 	}
 	if err != nil {
 		return err
@@ -258,6 +260,17 @@ func (w *pageWriter) applyUsage(usage *record.Usage) {
 		sums[ballotCounter] += int64(replica.BallotCount)
 		sums[promptTokenCounter] += int64(replica.PromptTokens)
 		sums[completionTokenCounter] += int64(replica.CompletionTokens)
+	}
+}
+
+func (w *pageWriter) applyAdminCommand(command *record.AdminCommand) {
+	switch command.Action {
+	case record.ActionEraseHistory:
+		w.setRow(append([]byte{prefixErased}, command.ClaimID...), []byte{1})
+	case record.ActionSetRetention:
+		w.setRow(buildKey(prefixHorizon, convertTime(command.Horizon)), nil)
+		// The horizon can also drop a claim that was in flight, and only the nodes know which.
+		_ = w.batch.DeleteRange([]byte{prefixFamilies}, []byte{prefixFamilies + 1}, nil)
 	}
 }
 

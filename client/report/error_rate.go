@@ -12,6 +12,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/record"
 )
@@ -78,7 +79,7 @@ func (x *Index) EstimateErrors(ctx context.Context, calendar Calendar) (ErrorRep
 			if err != nil {
 				return ErrorReport{}, err
 			}
-			answers, err := x.loadFamilyAnswers(ctx, current.database, sample, fetchDeadline, &unreadIDs)
+			answers, err := x.loadFamilyAnswers(ctx, current, sample, fetchDeadline, &unreadIDs)
 			if err != nil {
 				return ErrorReport{}, err
 			}
@@ -91,26 +92,21 @@ func (x *Index) EstimateErrors(ctx context.Context, calendar Calendar) (ErrorRep
 	})
 }
 
-// readReviewedSample returns the prefix of the draws in which the reviewed commits outnumber the others by most. It depends
-// on no answer. A review that was chosen by hand thus lies outside it, and a commit that was passed over stays in it.
+// readReviewedSample returns the rows of the reviewedPrefix of group.
 func readReviewedSample(ctx context.Context, current view, group *counterGroup) ([]*claimRow, error) {
 	var rows []*claimRow
-	var lead, bestLead, bestLength int
-	remainingCount := int(group.sums[reviewCounter])
+	prefix := reviewedPrefix{remainingReviewCount: int(group.sums[reviewCounter])}
 	err := visitDraws(ctx, current, group.firstMilliseconds, group.endMilliseconds, 0, func(_ record.Draw, row *claimRow) bool {
-		if rows = append(rows, row); row.Review == "" {
-			lead--
-		} else if lead, remainingCount = lead+1, remainingCount-1; lead >= bestLead {
-			bestLead, bestLength = lead, len(rows)
-		}
-		return remainingCount > 0 && lead+remainingCount >= bestLead
+		rows = append(rows, row)
+		prefix.addCommit(row.Review != "")
+		return prefix.canGrow()
 	})
-	return rows[:bestLength], err
+	return rows[:prefix.length], err
 }
 
 // loadFamilyAnswers returns the answers to each commit of sample. They are nil if it has no review, or if its votes have been dropped.
 // They are also nil for the claim IDs in unreadIDs, to which it adds those whose votes it cannot read.
-func (x *Index) loadFamilyAnswers(ctx context.Context, database *pebble.DB, sample []*claimRow, deadline time.Time, unreadIDs *sync.Map) ([][]client.FamilyAnswer, error) {
+func (x *Index) loadFamilyAnswers(ctx context.Context, current view, sample []*claimRow, deadline time.Time, unreadIDs *sync.Map) ([][]client.FamilyAnswer, error) {
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	answers := make([][]client.FamilyAnswer, len(sample))
@@ -121,8 +117,11 @@ func (x *Index) loadFamilyAnswers(ctx context.Context, database *pebble.DB, samp
 			continue
 		}
 		fetches.Go(func() error {
+			if isDropped, err := hasDroppedVotes(current, row); isDropped || err != nil {
+				return err
+			}
 			key := row.getID().buildKey(prefixFamilies)
-			if stored, err := readValue(database, key); err != nil {
+			if stored, err := readValue(current.database, key); err != nil {
 				return err
 			} else if stored != nil {
 				return json.Unmarshal(stored, &answers[index])
@@ -133,10 +132,23 @@ func (x *Index) loadFamilyAnswers(ctx context.Context, database *pebble.DB, samp
 				return nil //nolint:nilerr // The estimate of the commits needs no votes.
 			}
 			encoded, err := json.Marshal(answers[index])
-			return errors.Join(err, database.Set(key, encoded, pebble.NoSync))
+			return errors.Join(err, current.database.Set(key, encoded, pebble.NoSync))
 		})
 	}
 	return answers, fetches.Wait()
+}
+
+// hasDroppedVotes follows from the log alone, so an index that has stored the answers in time reports the same as a new one.
+func hasDroppedVotes(current view, row *claimRow) (isDropped bool, _ error) {
+	erased, err := readValue(current, append([]byte{prefixErased}, claim.GetOriginalID(row.ClaimID)...))
+	if erased != nil || err != nil {
+		return erased != nil, err
+	}
+	err = scanRows(current, buildKey(prefixHorizon, convertTime(row.Time)+1), []byte{prefixHorizon + 1}, func(_, _ []byte) error {
+		isDropped = true
+		return nil
+	})
+	return isDropped, err
 }
 
 // estimateGroup returns the estimate of the commits, and then those of the families by name.

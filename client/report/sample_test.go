@@ -136,6 +136,29 @@ func TestErrorEstimateOmitsTheFamiliesWhileTheirVotesAreUnread(t *testing.T) {
 	requireCounts(nil, 0, 2)
 }
 
+func TestFamilyEstimatesDoNotDependOnWhenTheVotesWereRead(t *testing.T) {
+	for _, action := range []string{record.ActionEraseHistory, record.ActionSetRetention} {
+		t.Run(action, func(t *testing.T) {
+			source := newSampledSource()
+			early := openIndex(t, t.TempDir(), source)
+			claimID := drawSample(t, early, SampleQuery{Limit: 1})[0].ClaimID
+			source.appendReview(claimID, 0)
+			countEstimates := func(index *Index) int {
+				report, err := index.EstimateErrors(t.Context(), Calendar{ByMonth: true})
+				require.NoError(t, err)
+				return len(report.Estimates)
+			}
+			command := record.AdminCommand{Action: action, ClaimID: claimID, Horizon: startTime.AddDate(0, 1, 0)}
+			source.appendEntry(claimID, record.Entry{Admin: &record.Admin{Command: command}})
+			require.Equal(t, 6, countEstimates(early), "the command was rejected")
+
+			// The nodes may still have the votes, or may have dropped them.
+			source.appendEntry(claimID, record.Entry{Admin: &record.Admin{Command: command, Applied: true}})
+			require.Equal(t, []int{2, 2}, []int{countEstimates(early), countEstimates(openIndex(t, t.TempDir(), source))})
+		})
+	}
+}
+
 // The payouts are log-normal, and a wrong one should have been denied, which is the most skewed kind of error.
 func TestDollarIntervalCoversTheTrueSum(t *testing.T) {
 	const commitCount, trialCount, medianCents = 1_000_000, 1000, 300_000

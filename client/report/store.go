@@ -37,10 +37,14 @@ const (
 	prefixTokens = 't'
 	// prefixFamilies, rowID: the JSON of the families' answers to a reviewed commit.
 	prefixFamilies = 'a'
+	// prefixErased, original claim ID: present if the history is erased.
+	prefixErased = 'e'
+	// prefixHorizon, Unix milliseconds: present if a committee has set that retention horizon.
+	prefixHorizon = 'z'
 )
 
 // formatVersion must rise with each change of the rows. An index of another version is rebuilt.
-const formatVersion = 2
+const formatVersion = 3
 
 // maxStoreCount bounds the indexes that share one directory.
 const maxStoreCount = 16

@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"net/url"
 	"os"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/internal/cli/display"
 	"github.com/lorvane/quorate/internal/cli/evaluation"
+	"github.com/lorvane/quorate/internal/gateway/api"
 	"github.com/lorvane/quorate/internal/node/model"
 )
 
@@ -72,12 +74,21 @@ review, or else its semantic commit. Nothing is certified.`,
 	command.Flags().IntVar(&options.MaxClaimCount, "limit", 1000, "maximum number of claims to send to the model")
 	command.Flags().IntVar(&options.Concurrency, "concurrency", 32, "maximum number of claims in flight")
 	command.Flags().DurationVar(&options.Timeout, "timeout", 20*time.Second, "time after which a claim counts as an abstention")
-	command.Flags().BoolVar(&options.UsesOnlyReviews, "reviews-only", false, "score only the claims that have a review, against that review")
+	command.Flags().BoolVar(&options.UsesOnlyReviews, "reviews-only", false, "score only the reviewed claims of the random sample from --since to --until, against their reviews")
+	periodFlags := &reportFlags{command: command, query: url.Values{}}
+	periodFlags.addPeriodParameters()
 	group := newEvaluationGroup("model", command, func(arguments []string, export *os.File, isJSON bool) (err error) {
 		if options.MaxClaimCount < 1 || options.Concurrency < 1 || options.Timeout <= 0 {
 			return errors.New("--limit, --concurrency and --timeout must be positive")
 		}
-		if len(arguments) > 0 {
+		if len(periodFlags.query) > 0 && !options.UsesOnlyReviews {
+			return errors.New("--since, --until and --time-zone need --reviews-only")
+		}
+		calendar, err := api.ParseCalendar(periodFlags.query)
+		if err != nil {
+			return err
+		}
+		if options.SamplePeriod = calendar.Period; len(arguments) > 0 {
 			if options.Candidate, err = model.OpenReloadable(arguments[0], true); err != nil {
 				return err
 			}

@@ -32,12 +32,16 @@ type reportFlags struct {
 
 func addReportFlags(command *cobra.Command) *reportFlags {
 	flags := &reportFlags{gatewayFlags: addGatewayFlags(command), command: command, query: url.Values{}}
-	flags.addParameter("since", "start of the period: a date, or an RFC 3339 `time`")
-	flags.addParameter("until", "exclusive end of the period: a date, or an RFC 3339 `time`")
-	flags.addParameter("time-zone", "IANA time `zone` in which days start (default UTC)")
+	flags.addPeriodParameters()
 	command.Flags().DurationVar(&flags.retryTimeout, "retry-timeout", 2*time.Minute, "stop retrying when no request has succeeded for this long")
 	command.Flags().BoolVar(&flags.isJSON, "json", false, "print JSON Lines")
 	return flags
+}
+
+func (f *reportFlags) addPeriodParameters() {
+	f.addParameter("since", "start of the period: a date, or an RFC 3339 `time`")
+	f.addParameter("until", "exclusive end of the period: a date, or an RFC 3339 `time`")
+	f.addParameter("time-zone", "IANA time `zone` in which days start (default UTC)")
 }
 
 func (f *reportFlags) addParameter(name, usage string) {

@@ -90,6 +90,9 @@ func WriteModelReport(output io.Writer, report *evaluation.ModelReport) error {
 	if report.UnresolvedCount > 0 {
 		fmt.Fprintf(table, "%d claims have none of these. Errors of two families usually prevent a commit, so resolve these claims to count such errors.\n", report.UnresolvedCount)
 	}
+	if report.UnusedReviewCount > 0 {
+		fmt.Fprintf(table, "Reviews outside the random sample, which do not count: %d. --since and --until must be those of that sample.\n", report.UnusedReviewCount)
+	}
 	writeSkippedCount(table, report.SkippedCount)
 	fmt.Fprintln(table, "\nFAMILY\tDIVERGENT ANSWERS\tCLAIMS WITH A SHARED ERROR")
 	for _, name := range names {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/client/report"
 	"github.com/lorvane/quorate/internal/node/model"
 	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
@@ -212,10 +213,35 @@ func TestEvaluationStopsAtAPromptThatCannotRender(t *testing.T) {
 	require.ErrorContains(t, err, "can't evaluate field Rulez")
 }
 
-func TestReviewIsTheReferenceOfItsCommit(t *testing.T) {
-	newReviewLine := func(claimID string, answer record.ReviewAnswer) verify.ExportLine {
-		return verify.ExportLine{Record: record.Encode(record.Entry{Review: &record.Review{ClaimID: claimID, Attempt: 1, ReviewAnswer: answer}})}
+func newReviewLine(claimID string, answer record.ReviewAnswer) verify.ExportLine {
+	return verify.ExportLine{Record: record.Encode(record.Entry{Review: &record.Review{ClaimID: claimID, Attempt: 1, ReviewAnswer: answer}})}
+}
+
+func TestOnlyTheReviewsOfTheRandomSampleCount(t *testing.T) {
+	var lines []verify.ExportLine
+	for number := range 20 {
+		lines = append(lines, newDecisionLine(fmt.Sprint("C", number), 'a', "aaaaaaaaaaaaa"))
 	}
+	sample, err := report.DrawSampleFromExport(encodeExport(t, lines...), report.SampleQuery{Limit: len(lines)})
+	require.NoError(t, err)
+	lines = append(lines, newReviewLine(sample.Claims[10].ClaimID, record.ReviewAnswer{Verdict: claim.Deny}))
+	options := ModelOptions{UsesOnlyReviews: true}
+	_, err = EvaluateModels(t.Context(), encodeExport(t, lines...), options)
+	require.ErrorIs(t, err, errNoSampledReviews)
+
+	for _, sampled := range sample.Claims[:3] {
+		lines = append(lines, newReviewLine(sampled.ClaimID, record.ReviewAnswer{Verdict: claim.Approve, PayoutCents: 400_000}))
+	}
+	evaluated, err := EvaluateModels(t.Context(), encodeExport(t, lines...), options)
+	require.NoError(t, err)
+	require.Equal(t, []int{3, 1, 0}, []int{evaluated.ReviewedCount, evaluated.UnusedReviewCount, evaluated.Families["p"].SharedErrorCount})
+
+	options.SamplePeriod.Since = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+	_, err = EvaluateModels(t.Context(), encodeExport(t, lines...), options)
+	require.ErrorIs(t, err, errNoSampledReviews)
+}
+
+func TestReviewIsTheReferenceOfItsCommit(t *testing.T) {
 	lines := []verify.ExportLine{
 		newDecisionLine("unreviewed", 'a', "aaaaaaaaaaaaa"), newDecisionLine("right", 'a', "aaaaaaaaaaaaa"), newDecisionLine("wrong", 'a', "aaaaaaaaaaddd"),
 		newReviewLine("right", record.ReviewAnswer{Verdict: claim.Approve, PayoutCents: 400_000}), newReviewLine("wrong", record.ReviewAnswer{Verdict: claim.Deny}),

@@ -4,6 +4,8 @@ import (
 	"io"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/client/report"
 	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
 )
@@ -65,6 +67,29 @@ func readReferences(export io.Reader) (*references, error) {
 		}
 	}
 	return read, nil
+}
+
+// keepSampledReviews removes the reviews outside the random sample of period, whose commits a person may have chosen
+// for their answers. It rewinds export.
+func (r *references) keepSampledReviews(export io.ReadSeeker, period client.Period) (removedCount int, _ error) {
+	if len(r.reviews) == 0 {
+		return 0, errNoReviews
+	}
+	sample, err := report.ReadReviewedSample(export, period)
+	if err != nil {
+		return 0, err
+	}
+	kept := map[string]*record.Review{}
+	for _, sampled := range sample {
+		if review := r.reviews[sampled.ClaimID]; review != nil {
+			kept[sampled.ClaimID] = review
+		}
+	}
+	if removedCount, r.reviews = len(r.reviews)-len(kept), kept; len(kept) == 0 {
+		return 0, errNoSampledReviews
+	}
+	_, err = export.Seek(0, io.SeekStart)
+	return removedCount, err
 }
 
 // findAnswer returns the right answer to the claim of audit: that of the last person who settled or overturned

@@ -15,6 +15,7 @@ import (
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/internal/core/voting"
 	"github.com/lorvane/quorate/internal/node/model"
 	"github.com/lorvane/quorate/internal/node/rationale/codec"
@@ -30,8 +31,9 @@ type ModelOptions struct {
 	Candidate model.Model
 	// MaxClaimCount limits the claims that the candidate is asked about, and Concurrency those in flight.
 	MaxClaimCount, Concurrency int
-	// UsesOnlyReviews omits the claims without a review.
+	// UsesOnlyReviews omits all claims but the reviewed ones in the random sample of SamplePeriod.
 	UsesOnlyReviews bool
+	SamplePeriod    client.Period
 	// Timeout bounds the calls for one claim.
 	Timeout time.Duration
 }
@@ -40,13 +42,15 @@ type ModelOptions struct {
 type ModelReport struct {
 	// ClaimCount claims have a right answer, ResolvedCount of them from a resolution and ReviewedCount from a review. UnresolvedCount
 	// claims have none, and the claims of SkippedCount decisions are not in the export.
-	ClaimCount      int                      `json:"claim_count"`
-	ResolvedCount   int                      `json:"resolved_count"`
-	ReviewedCount   int                      `json:"reviewed_count"`
-	UnresolvedCount int                      `json:"unresolved_count"`
-	SkippedCount    int                      `json:"skipped_count"`
-	Families        map[string]*FamilyErrors `json:"families"`
-	Candidate       *CandidateReport         `json:"candidate,omitzero"`
+	ClaimCount      int `json:"claim_count"`
+	ResolvedCount   int `json:"resolved_count"`
+	ReviewedCount   int `json:"reviewed_count"`
+	UnresolvedCount int `json:"unresolved_count"`
+	SkippedCount    int `json:"skipped_count"`
+	// UnusedReviewCount is the number of reviews that ModelOptions.UsesOnlyReviews omits, because they are outside the sample.
+	UnusedReviewCount int                      `json:"unused_review_count,omitzero"`
+	Families          map[string]*FamilyErrors `json:"families"`
+	Candidate         *CandidateReport         `json:"candidate,omitzero"`
 }
 
 // CandidateReport describes the answers of the candidate.
@@ -73,13 +77,14 @@ func EvaluateModels(ctx context.Context, export io.ReadSeeker, options ModelOpti
 	if err != nil {
 		return nil, err
 	}
+	report, policies := &ModelReport{Families: map[string]*FamilyErrors{}}, recordedPolicies{}
 	exportedCount := known.claimCount
 	if options.UsesOnlyReviews {
-		if exportedCount = len(known.reviews); exportedCount == 0 {
-			return nil, errNoReviews
+		if report.UnusedReviewCount, err = known.keepSampledReviews(export, options.SamplePeriod); err != nil {
+			return nil, err
 		}
+		exportedCount = len(known.reviews)
 	}
-	report, policies := &ModelReport{Families: map[string]*FamilyErrors{}}, recordedPolicies{}
 	var trial *candidateTrial
 	askedCount := 0
 	if options.Candidate != nil {

@@ -16,6 +16,8 @@ var errNoClaims = errors.New(`the export holds no claim with its votes; write it
 
 var errNoReviews = errors.New("the export holds no review of its claims; it must reach from their decisions to their reviews")
 
+var errNoSampledReviews = errors.New(`no review is in the random sample; give --since and --until of the "quorate review sample" that was reviewed`)
+
 // visitAudits calls visit for each decision whose claim and votes are in export, and then applies each
 // record to histories unless that is nil. It returns the number of the other decisions.
 func visitAudits(export io.Reader, histories historyStates, visit func(audit *verify.AuditBundle, families []string) error) (skippedCount int, err error) {
