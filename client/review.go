@@ -22,12 +22,19 @@ const reviewRulesVersion = 5
 // ErrNoReviewableCommit means that a claim ID has no commit that has taken effect without a person. It matches ErrNotFound.
 var ErrNoReviewableCommit = fmt.Errorf("%w, or has no commit that has taken effect without a person", ErrNotFound)
 
-// BlindClaim is what the models of a commit were given. It holds none of their answers.
+// BlindClaim is what the models of a commit were given, without the total and the resolution of its history. Those
+// would show the answer to an earlier claim, which may be in the sample too.
 type BlindClaim struct {
 	Claim *claim.Claim `json:"claim"`
-	// History is the state of the history at the admission of an amendment.
-	History claim.HistoryContext `json:"history,omitzero"`
-	Policy  jsontext.Value       `json:"policy"`
+	// History is zero for an original claim.
+	History BlindHistory   `json:"history,omitzero"`
+	Policy  jsontext.Value `json:"policy"`
+}
+
+// BlindHistory holds the terms of a claim.HistoryContext.
+type BlindHistory struct {
+	Original claim.Summary `json:"original,omitzero"`
+	Previous claim.Summary `json:"previous,omitzero"`
 }
 
 // GetBlindClaim returns the claim for a review. Beside the errors of every read, it returns ErrNoReviewableCommit and ErrDropped.
@@ -37,7 +44,9 @@ func (c *Client) GetBlindClaim(ctx context.Context, claimID string) (_ *BlindCla
 	if err != nil {
 		return nil, err
 	}
-	return &BlindClaim{Claim: bundle.Claim, History: bundle.History, Policy: bundle.Policy}, nil
+	blinded := *bundle.Claim
+	blinded.History = claim.HistoryContext{}
+	return &BlindClaim{Claim: &blinded, History: BlindHistory{bundle.History.Original, bundle.History.Previous}, Policy: bundle.Policy}, nil
 }
 
 func (c *Client) getReviewableResult(ctx context.Context, claimID string) (*verify.Result, error) {

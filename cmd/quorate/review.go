@@ -109,7 +109,8 @@ func newAddReviewCommand() *cobra.Command {
 		Use:   "add CLAIM_ID --verdict approve|deny [--payout-cents N]",
 		Short: "Record your own answer to a commit",
 		Long: `Record a certified review of the commit of CLAIM_ID. It changes no total, and can never be replaced.
-Repeating the command returns the same record.`,
+The command can be repeated. It prints the record only for a token with the scope read, because that
+record says whether the review agrees with the commit.`,
 		Args: cobra.ExactArgs(1),
 	}
 	flags, set := addGatewayFlags(command), command.Flags()
@@ -129,6 +130,12 @@ Repeating the command returns the same record.`,
 		event, err := gateway.SubmitReview(command.Context(), arguments[0], answer)
 		if err != nil {
 			return fmt.Errorf("review %q: %w", arguments[0], err)
+		}
+		if event == nil {
+			return printBody(command, &api.ReviewReceipt{ClaimID: arguments[0]}, func(output io.Writer, receipt *api.ReviewReceipt) error {
+				_, err := fmt.Fprintf(output, "The review of %s is recorded.\n", receipt.ClaimID)
+				return err
+			}, *isJSON)
 		}
 		return printBody(command, event, func(output io.Writer, event *verify.Event) error {
 			_, err := fmt.Fprintln(output, verify.DescribeEntry(event.Record))

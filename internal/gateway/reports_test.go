@@ -59,7 +59,7 @@ func TestReportsReviewsAndTimelines(t *testing.T) {
 	require.Equal(t, []string{"'001", "50.00"}, []string{rows[1][1], rows[1][7]})
 	require.Len(t, rows, 4)
 
-	// Nothing that a reviewer receives before its own answer holds that of the commit.
+	// Nothing that a reviewer receives depends on the answer of a commit.
 	reviewer := api.NewClient(f.GatewayURL, f.addToken("reviewer", deployment.ScopeReview))
 	reviewer.HTTPClient.Transport = f
 	sample, err := reviewer.DrawSample(t.Context(), nil)
@@ -85,6 +85,10 @@ func TestReportsReviewsAndTimelines(t *testing.T) {
 	for _, claimID := range []string{"001", "B", "001"} {
 		event, err := reviewer.SubmitReview(t.Context(), claimID, denial)
 		require.NoError(t, err)
+		require.Nil(t, event, "the record says whether the review agrees")
+		event, err = f.api.SubmitReview(t.Context(), claimID, denial)
+		require.NoError(t, err)
+		require.Equal(t, "reviewer", event.Record.Review.Submitter.TokenName)
 		require.NoError(t, f.verifier.VerifyEvent(event))
 		require.Equal(t, claimID == "B", event.Record.Review.Agrees)
 	}
@@ -100,6 +104,9 @@ func TestReportsReviewsAndTimelines(t *testing.T) {
 	requireErrors(2, 5000)
 	require.Empty(t, f.decideClaim(newClaim("001~1", 1, payNarrativePrefix+"6000")).Decision.Hold)
 	require.Equal(t, []string{"001"}, f.listClaimIDs("review=differs"))
+	amendment := string(f.sendRequest(http.MethodGet, "/v1/claims/001~1/blind", "").body)
+	require.Contains(t, amendment, `"previous":{"loss_date"`)
+	require.NotContains(t, amendment, `"owed_cents":5000`, "that is the payout of the original, which may be in the sample too")
 
 	_, err = reviewer.SubmitReview(t.Context(), "001~1", record.ReviewAnswer{Verdict: claim.Approve, PayoutCents: 6000})
 	require.NoError(t, err)

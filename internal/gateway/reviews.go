@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/internal/concurrency/reservation"
+	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/gateway/api"
 	"github.com/lorvane/quorate/verify"
 )
@@ -36,6 +38,9 @@ func (h *handler) submitReview(r *request) (any, error) {
 		problem := api.ConvertError(err)
 		problem.Code = api.CodeInvalidReview
 		return nil, problem
+	}
+	if err == nil && !slices.Contains(r.token.Scopes, deployment.ScopeRead) {
+		return api.ReviewReceipt{ClaimID: event.Record.Review.ClaimID}, nil
 	}
 	return event, err
 }

@@ -109,7 +109,7 @@ func WriteBlindClaim(output io.Writer, blind *client.BlindClaim) error {
 		fmt.Fprintf(table, "facts\t%s\n", escapeProse(string(subject.DeclaredFacts)))
 	}
 	if subject.IsAmendment() {
-		fmt.Fprintf(table, "amends\t%s, on which %s was owed\n", describeTerms(blind.History.Previous), formatDollars(blind.History.OwedCents))
+		fmt.Fprintf(table, "amends\t%s\n", describeTerms(blind.History.Previous))
 	}
 	label := "narrative"
 	for line := range strings.Lines(subject.Narrative) {

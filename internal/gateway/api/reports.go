@@ -77,6 +77,12 @@ type reviewBody struct {
 	PayoutCents *int64        `json:"payout_cents"`
 }
 
+// ReviewReceipt replaces the certified review for a token that may not read. That record says whether the review agrees with
+// the commit, which would disclose the total of an amendment's history, and teach the reviewer the models' answers.
+type ReviewReceipt struct {
+	ClaimID string `json:"claim_id"`
+}
+
 // ParseReview decodes the body of a review. The error is a *claim.FieldError.
 func ParseReview(content []byte) (answer record.ReviewAnswer, _ error) {
 	var body reviewBody
@@ -132,7 +138,7 @@ func (c *Client) GetTimeline(ctx context.Context, claimID string, attempt int) (
 	return readClaim[client.Timeline](ctx, c, claimID, suffix, 0)
 }
 
-// SubmitReview is client.Client.SubmitReview.
+// SubmitReview is client.Client.SubmitReview, but the event is nil if the gateway sends a ReviewReceipt.
 func (c *Client) SubmitReview(ctx context.Context, claimID string, answer record.ReviewAnswer) (*verify.Event, error) {
 	if err := claim.ValidateID(claimID); err != nil {
 		return nil, err
@@ -141,5 +147,12 @@ func (c *Client) SubmitReview(ctx context.Context, claimID string, answer record
 	if err != nil {
 		return nil, err
 	}
-	return sendRequest[verify.Event](ctx, c, "/v1/claims/"+claimID+"/review", body, 0)
+	response, err := sendRequest[struct {
+		ReviewReceipt
+		verify.Event
+	}](ctx, c, "/v1/claims/"+claimID+"/review", body, 0)
+	if err != nil || response.ClaimID == claimID {
+		return nil, err
+	}
+	return &response.Event, nil
 }

@@ -62,7 +62,6 @@ const renderForm = ({ claim, history }, page) => {
   return createPanel("review", "Your answer", "It changes no payment, and cannot be replaced",
     history && createDefinitions([
       ["Amends", history.previous && `A claim of ${formatCents(history.previous.claimed_cents)} for a loss on ${history.previous.loss_date}`],
-      ["Owed before it", formatCents(history.owed_cents)],
     ]), form, failure);
 };
 

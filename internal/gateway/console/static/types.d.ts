@@ -141,7 +141,7 @@ interface ErrorEstimate {
   rate: Interval; overpaid_cents: Interval; underpaid_cents: Interval;
 }
 interface SamplePage { claims: { claim_id: string; draw: number }[] }
-interface BlindClaim { claim: Claim; history?: { previous?: Terms; owed_cents: number } }
+interface BlindClaim { claim: Claim; history?: { previous?: Terms } }
 interface Timeline {
   certified: {
     admission_time?: string; line_ms?: number; ballots: { replica: number; family: string; time: string }[];
