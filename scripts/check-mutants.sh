@@ -260,8 +260,8 @@ expect_violation checkpoint-before-fsync durability 4
 replace_text internal/core/replica/executor_handoff.go 'work.commit.dagNumber == e.dagNumber' 'true'
 expect_failure commit-after-end-of-epoch ./internal/core/replica TestCommitsAfterTheEndOfADAGAreDiscardedAndTheirOwnItemsProposedAgain
 
-replace_text internal/core/replica/vote_queue.go 'q.reports[dueCount].voteCount <= q.poppedCount' 'true'
-expect_failure report-overtakes-votes ./internal/core/replica TestReportFollowsTheVotesThatPrecedeIt
+replace_text internal/core/replica/mempool/vote_queue.go 'q.reports[dueCount].voteCount <= q.poppedCount' 'true'
+expect_failure report-overtakes-votes ./internal/core/replica/mempool TestReportFollowsTheVotesThatPrecedeIt
 
 replace_text internal/core/ledger/claimindex/index.go 'x.rowVersion.Add(1)' ''
 expect_failure view-reads-newer-rows ./internal/core/ledger TestViewAnswersAsOfItsCommitUntilASnapshotReplacesItsRows

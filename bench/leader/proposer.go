@@ -7,6 +7,7 @@ import (
 
 	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/core/replica"
+	"github.com/lorvane/quorate/internal/core/replica/mempool"
 	"github.com/lorvane/quorate/internal/core/voting"
 	"github.com/lorvane/quorate/internal/protocol/block"
 )
@@ -79,7 +80,7 @@ func (p *proposer) addSubmissions(item []byte) error {
 	case len(item) > block.MaxPayloadBytes:
 		return fmt.Errorf("the item has %d bytes; the limit is %d", len(item), block.MaxPayloadBytes)
 	case p.queuedBytes+len(item) > maxQueuedBytes:
-		return replica.ErrQueueFull
+		return mempool.ErrQueueFull
 	}
 	p.submissions, p.queuedBytes = append(p.submissions, item), p.queuedBytes+len(item)
 	return nil

@@ -98,6 +98,6 @@ func (e *executor) buildState() executionState {
 	for replica := range e.ledger.GetMembership().GetSize() {
 		state.excluded.SetMember(replica, e.ledger.IsExcluded(replica))
 	}
-	state.report.item, state.report.expiryWatermark = e.voting.BuildReport(true)
+	state.report.Item, state.report.ExpiryWatermark = e.voting.BuildReport(true)
 	return state
 }

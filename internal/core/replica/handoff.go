@@ -7,6 +7,7 @@ import (
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/core/consensus"
 	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/core/replica/mempool"
 	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/protocol/epochchain"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
@@ -118,7 +119,7 @@ type executionState struct {
 	// mayFetchRounds is forkDetector.mayFetchGeneration for the generation of the DAG.
 	mayFetchRounds bool
 	// report follows all votes that have been handed over.
-	report blockReport
+	report mempool.Report
 	// timerAges and learnerReport are immutable.
 	timerAges     *wire.TimerAges
 	learnerReport *wire.LearnerReport
@@ -148,10 +149,4 @@ type executionControl struct {
 	urgentReportCount uint64
 
 	allowsRecovery, allowsSigning, isLogCurrent, allowsOptionalTransfer, isTransferring bool
-}
-
-// blockReport is the last item of a block, and the expiry watermark for its header.
-type blockReport struct {
-	item            []byte
-	expiryWatermark uint64
 }

@@ -51,7 +51,7 @@ func TestCommitsAfterTheEndOfADAGAreDiscardedAndTheirOwnItemsProposedAgain(t *te
 	f.stopOrdering()
 	runExecutor(t, f.Replica)
 	require.Zero(t, f.ledger.GetCommitIndex())
-	require.Equal(t, [][]byte{item}, f.mempool.takePayload(0, f.dag.config, f.dag.config.BurstCost))
+	require.Equal(t, [][]byte{item}, f.mempool.TakePayload(0, f.dag.config, f.dag.config.BurstCost))
 }
 
 func TestUnfinishedRecoveryCollectsItsReportsAgainFromNewVoters(t *testing.T) {
@@ -66,19 +66,5 @@ func TestUnfinishedRecoveryCollectsItsReportsAgainFromNewVoters(t *testing.T) {
 		require.NoError(t, err)
 		f.applyExecution(state, nil)
 		require.Equal(t, expected, f.recovery.state)
-	}
-}
-
-func TestReportFollowsTheVotesThatPrecedeIt(t *testing.T) {
-	var queue voteQueue
-	for watermark := range uint64(3) {
-		queue.pushReport(blockReport{expiryWatermark: 10 * watermark})
-		queue.pushReport(blockReport{expiryWatermark: 10*watermark + 1})
-		queue.pushItem([]byte{})
-		queue.pushItem([]byte{})
-	}
-	for _, expected := range []uint64{1, 1, 11, 11, 21, 21} {
-		require.Equal(t, expected, queue.getReport().expiryWatermark)
-		queue.popItem(0)
 	}
 }

@@ -1,8 +1,6 @@
 package replica
 
-import (
-	"github.com/lorvane/quorate/record"
-)
+import "github.com/lorvane/quorate/record"
 
 // A learner runs the same stages as a voter. It has no key of a voter, so it signs nothing and never becomes ready.
 // The voters send it their broadcasts and answer its requests, and count nothing that it says.

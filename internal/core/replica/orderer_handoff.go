@@ -70,11 +70,10 @@ func (o *orderer) applyExecution(state executionState, queue []ordererWork) (sig
 		case work.signature != nil:
 			signatures = append(signatures, work.signature)
 		default:
-			o.mempool.scheduleVote(o.now, o.config.getReleaseDelay())
-			o.mempool.urgent.pushItem(work.vote)
+			o.mempool.AddVote(o.now, o.config.getReleaseDelay(), work.vote)
 		}
 	}
-	o.mempool.urgent.pushReport(state.report)
+	o.mempool.AddReport(state.report)
 
 	previous := o.execution
 	o.execution = state
@@ -105,8 +104,8 @@ func (o *orderer) applyCommitResult(result *commitResult) {
 	commit := o.unexecuted[0]
 	o.unexecuted = slices.Delete(o.unexecuted, 0, 1)
 	o.dag.core.AddRefunds(result.refunds)
-	o.mempool.removeAnsweredBatches(result.receipts)
-	o.mempool.queueAccusations(result.accusations)
+	o.mempool.RemoveAnsweredBatches(result.receipts)
+	o.mempool.AddAccusations(result.accusations)
 	o.recovery.recordCommit(epochRound{o.execution.membership.Epoch, commit.Round})
 	o.proposer.hasExecutedBlock = o.proposer.hasExecutedBlock || slices.ContainsFunc(commit.Blocks, o.proposer.hasSigned)
 	if o.proposer.hasExecutedBlock && !o.recovery.isReady() {
@@ -161,7 +160,7 @@ func (o *orderer) buildState() orderingState {
 			hasRecovered: o.recovery.hasRecovered(), isReady: o.recovery.isReady(), hasLostBlocks: o.recovery.hasLostBlocks,
 			isCaughtUp: o.dag.isRunning() && !o.dag.isStalled(o.now) && !o.catchUp.isFarBehind(o.now) && o.recovery.hasRecovered(),
 		},
-		liveUntil: o.computeLivenessEnd(), round: o.dag.getRound(), queuedVoteBytes: o.mempool.urgent.byteCount, counters: o.counters,
+		liveUntil: o.computeLivenessEnd(), round: o.dag.getRound(), queuedVoteBytes: o.mempool.GetVoteBytes(), counters: o.counters,
 	}
 	state.isLive = o.now <= state.liveUntil
 	state.counters.LeaderTimeouts, state.counters.SkippedSlots = o.dag.countEvents()

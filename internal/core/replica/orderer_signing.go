@@ -78,6 +78,6 @@ func (o *orderer) applyConsensusEffects() {
 		o.sendMessage(mismatch.Peer, &wire.PeerMessage{Kind: &wire.PeerMessage_ConflictingHeader{ConflictingHeader: mismatch.Header}})
 	}
 	accusations, incarnationConflictCount := o.accuser.buildAccusations(o.now, effects.Conflicts, o.execution.excluded)
-	o.mempool.queueAccusations(accusations)
+	o.mempool.AddAccusations(accusations)
 	o.counters.IncarnationConflicts += incarnationConflictCount
 }

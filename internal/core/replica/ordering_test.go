@@ -118,9 +118,9 @@ func TestItemsOfACollectedBlockAreProposedAgain(t *testing.T) {
 	item := wire.Encode(&wire.Item{Kind: &wire.Item_Submissions{Submissions: &wire.SubmissionBatch{Session: 7}}})
 	f.proposer.undelivered = []*block.Block{{Reference: block.Reference{Round: 1}, Items: [][]byte{item}}}
 	f.completeRounds(f.orderer.config.Consensus.GarbageDepth + 1)
-	require.Equal(t, consensus.NoDeadline, f.mempool.getReleaseTime())
+	require.Equal(t, consensus.NoDeadline, f.mempool.GetReleaseTime())
 	f.completeRounds(f.orderer.config.Consensus.GarbageDepth + 2)
-	require.Equal(t, [][]byte{item}, f.mempool.takePayload(0, f.orderer.config.Consensus, f.orderer.config.Consensus.BurstCost))
+	require.Equal(t, [][]byte{item}, f.mempool.TakePayload(0, f.orderer.config.Consensus, f.orderer.config.Consensus.BurstCost))
 }
 
 func TestUnansweredRequestDelaysNoOtherAndIsNotRepeated(t *testing.T) {

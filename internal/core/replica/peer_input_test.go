@@ -145,20 +145,3 @@ func TestAlternatingStatusesStayWithinThePeerBudget(t *testing.T) {
 	require.NotEmpty(t, r.orderer.output.Messages)
 	require.LessOrEqual(t, len(r.orderer.output.Messages), servedBurstBytes/block.MaxPayloadBytes+1)
 }
-
-// The ledger skips the rest of a block after too many forged batches, so a flood of them could
-// otherwise keep out the command that revokes their sender's key.
-func TestAdminCommandPrecedesQueuedBatches(t *testing.T) {
-	r, _ := openReplica(t)
-	r.recovery.state = recoveryReady
-	for _, size := range []int{block.MaxItemBytes / 2, 1000, 1} {
-		batch := &wire.Item{Kind: &wire.Item_Submissions{Submissions: &wire.SubmissionBatch{Signature: make([]byte, size)}}}
-		for err := error(nil); err == nil; {
-			err = r.Submit(batch)
-		}
-	}
-	require.Greater(t, r.mempool.client.keys[0].byteCount, maxClientQueueBytes-100)
-	command := &wire.Item{Kind: &wire.Item_Admin{Admin: &wire.SignedAdminCommand{Command: make([]byte, 100)}}}
-	require.NoError(t, r.Submit(command))
-	require.Equal(t, wire.Encode(command), r.mempool.takePayload(0, r.orderer.config.Consensus, r.orderer.config.Consensus.MaxBlockCost)[0])
-}

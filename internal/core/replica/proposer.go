@@ -6,12 +6,9 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/internal/core/consensus"
+	"github.com/lorvane/quorate/internal/core/replica/mempool"
 	"github.com/lorvane/quorate/internal/protocol/block"
-	"github.com/lorvane/quorate/internal/protocol/wire"
 )
-
-// reservedCost is the part of a block's budget that is left for its report and one empty item.
-const reservedCost = 512
 
 // voteRateInterval is long enough that one burst at peak load does not lengthen the rounds.
 const voteRateInterval = 2 * time.Second
@@ -22,7 +19,7 @@ type proposer struct {
 	self      int
 	execution *executionState
 	dag       *dag
-	mempool   *mempool
+	mempool   *mempool.Pool
 
 	lastBlockTime time.Duration
 	// undelivered holds the blocks with payload that no commit has delivered, in round order.
@@ -37,7 +34,7 @@ type proposer struct {
 }
 
 func (p *proposer) sampleVoteRate(now time.Duration) {
-	if elapsed, voteCount := now-p.sampleTime, p.mempool.urgent.poppedCount; elapsed >= voteRateInterval {
+	if elapsed, voteCount := now-p.sampleTime, p.mempool.GetTakenVoteCount(); elapsed >= voteRateInterval {
 		p.dag.core.SetVoteRate(float64(voteCount-p.sampledVoteCount) / elapsed.Seconds())
 		p.sampledVoteCount, p.sampleTime = voteCount, now
 	}
@@ -48,27 +45,27 @@ func (p *proposer) signNextBlock(now time.Duration, isReady bool) *block.Block {
 	// A replica becomes ready by commits, so until then it keeps an idle cluster at the fast pace.
 	isUrgent := !isReady || p.urgentReportCount != p.execution.urgentReportCount
 	isExcluded := p.execution.excluded.Contains(p.self)
-	proposal, found := p.dag.core.NextProposal(now, !isExcluded && (isUrgent || p.mempool.getReleaseTime() <= now || len(p.undelivered) > 0))
+	proposal, found := p.dag.core.NextProposal(now, !isExcluded && (isUrgent || p.mempool.GetReleaseTime() <= now || len(p.undelivered) > 0))
 	if !found {
 		return nil
 	}
 	p.sampleVoteRate(now)
 	draft := block.Draft{Round: proposal.Round, Author: p.self, Incarnation: p.config.Incarnation, Parents: proposal.Parents}
 	if !proposal.IsBackfill {
-		p.mempool.window.startBlock(p.dag.core.GetQuorumTime() - p.lastBlockTime)
-		draft.Items = p.mempool.takePayload(now, p.dag.core.GetConfig(), proposal.Budget-reservedCost)
+		p.mempool.StartBlock(p.dag.core.GetQuorumTime() - p.lastBlockTime)
+		draft.Items = p.mempool.TakePayload(now, p.dag.core.GetConfig(), proposal.Budget-mempool.ReservedCost)
 		if isUrgent && len(draft.Items) == 0 {
 			// The ledger ignores an empty item, but it makes the block count as work.
 			draft.Items = append(draft.Items, []byte{})
 		}
-		report := p.mempool.urgent.getReport()
-		draft.Items, draft.Watermark = append(draft.Items, report.item), report.expiryWatermark
-		if len(p.mempool.urgent.items) == 0 {
+		report := p.mempool.GetReport()
+		draft.Items, draft.Watermark = append(draft.Items, report.Item), report.ExpiryWatermark
+		if !p.mempool.HasVotes() {
 			p.urgentReportCount = p.execution.urgentReportCount
 		}
 	}
 	if isExcluded {
-		draft.Items, *p.mempool = nil, mempool{}
+		draft.Items, *p.mempool = nil, mempool.Pool{}
 	}
 	signed := block.Sign(draft, p.execution.membership, p.config.Key)
 	p.lastBlockTime = now
@@ -102,34 +99,10 @@ func (p *proposer) revokeDeliveries(unexecuted []*block.Block) {
 	p.hasExecutedBlock = false
 }
 
-// requeueBlock queues again the items of an own block that will never be delivered, except for the
-// votes, which it returns.
-func (p *proposer) requeueBlock(own *block.Block) (votes [][]byte) {
-	for _, encoded := range own.Items {
-		var item wire.Item
-		if item.UnmarshalVTUnsafe(encoded) != nil {
-			continue
-		}
-		switch content := item.Kind.(type) {
-		case *wire.Item_Vote:
-			votes = append(votes, slices.Clone(encoded))
-		case *wire.Item_Accusation:
-			p.mempool.accusations.pushItem(encoded)
-		case *wire.Item_Admin:
-			p.mempool.admin.pushItem(encoded)
-		case *wire.Item_Submissions:
-			p.mempool.queueBatch(content.Submissions, encoded)
-		case *wire.Item_Revocation:
-			p.mempool.queueRevocation(content.Revocation, encoded)
-		}
-	}
-	return votes
-}
-
-// requeueUndelivered calls requeueBlock for the undelivered own blocks up to lastRound.
+// requeueUndelivered calls RequeueBlock for the undelivered own blocks up to lastRound.
 func (p *proposer) requeueUndelivered(lastRound uint64) (votes [][]byte) {
 	for len(p.undelivered) > 0 && p.undelivered[0].Round <= lastRound {
-		votes = append(votes, p.requeueBlock(p.undelivered[0])...)
+		votes = append(votes, p.mempool.RequeueBlock(p.undelivered[0])...)
 		p.undelivered = slices.Delete(p.undelivered, 0, 1)
 	}
 	return votes

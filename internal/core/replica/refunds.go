@@ -6,6 +6,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/core/replica/mempool"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 )
 
@@ -23,7 +24,7 @@ const (
 // Its state is not replicated. Replicas that disagree only acknowledge a block at different times.
 type refundPolicy struct {
 	factor  int
-	batches *simplelru.LRU[batchID, refundedBatch]
+	batches *simplelru.LRU[mempool.BatchID, refundedBatch]
 	// A batch that is signed for a log below minLogSize may have been refunded and forgotten.
 	minLogSize uint64
 }
@@ -36,7 +37,7 @@ type refundedBatch struct {
 func newRefundPolicy(factor int, logSize uint64) *refundPolicy {
 	p := &refundPolicy{factor: factor, minLogSize: logSize}
 	// NewLRU fails only on a size below 1.
-	p.batches, _ = simplelru.NewLRU(rememberedBatchCount, func(_ batchID, evicted refundedBatch) {
+	p.batches, _ = simplelru.NewLRU(rememberedBatchCount, func(_ mempool.BatchID, evicted refundedBatch) {
 		p.minLogSize = max(p.minLogSize, evicted.signedLogSize)
 	})
 	return p
@@ -58,7 +59,7 @@ func (p *refundPolicy) computeRefunds(effects ledger.Effects, logSize uint64) []
 
 // recordBatch returns the multiple of its cost that the batch of receipt is refunded.
 func (p *refundPolicy) recordBatch(receipt ledger.ClientReceipt, logSize uint64) int {
-	id := batchID{string(receipt.ClientKey), receipt.Session, receipt.BatchNumber}
+	id := mempool.GetBatchID(receipt)
 	hasAdmission := slices.ContainsFunc(receipt.Receipts, ledger.IsAccepted)
 	multiple := p.factor
 	refunded, isKnown := p.batches.Peek(id)

@@ -56,7 +56,7 @@ type Config struct {
 	ObserveCommit func(consensus.Commit)
 	// Wake, unless it is nil, asks the host for an Advance of a stage. Another stage calls it, so it must not block.
 	Wake func(StageID)
-	// GetReleaseDelay, unless it is nil, returns the time until the next release (release.go), at most
+	// GetReleaseDelay, unless it is nil, returns the time until the next release (package mempool), at most
 	// timing.ReleaseInterval, or 0 if new items must not wait. The orderer calls it.
 	GetReleaseDelay func() time.Duration
 }
@@ -134,4 +134,11 @@ func Open(config Config, store kv.LoggedStore, now time.Duration) (r *Replica, e
 // GetStages returns the state machines that the host must run.
 func (r *Replica) GetStages() [StageCount]Stage {
 	return [...]Stage{OrdererStage: r.orderer, ExecutorStage: r.executor, ServerStage: r.server}
+}
+
+func (c *Config) getReleaseDelay() time.Duration {
+	if c.GetReleaseDelay == nil {
+		return 0
+	}
+	return c.GetReleaseDelay()
 }

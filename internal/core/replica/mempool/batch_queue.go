@@ -1,21 +1,28 @@
-package replica
+package mempool
 
 import (
 	"cmp"
 	"slices"
+
+	"github.com/lorvane/quorate/internal/core/ledger"
 )
 
 // A key may add a batch while the whole queue is within these bounds, or the key within its equal share of them.
 const maxClientQueueBytes, maxClientQueueLength = 16 << 20, 16384
 
-// batchID is what a receipt names of its batch.
-type batchID struct {
+// BatchID is what a receipt names of its batch.
+type BatchID struct {
 	clientKey            string
 	session, batchNumber uint64
 }
 
+// GetBatchID returns the ID of the batch that receipt answers.
+func GetBatchID(receipt ledger.ClientReceipt) BatchID {
+	return BatchID{string(receipt.ClientKey), receipt.Session, receipt.BatchNumber}
+}
+
 type queuedBatch struct {
-	id      batchID
+	id      BatchID
 	encoded []byte
 }
 
@@ -57,7 +64,7 @@ func (q *batchQueue) hasCapacity(clientKey string, addedBytes int) bool {
 		min(batchCount, len(own.batches)*len(q.keys)) < maxClientQueueLength
 }
 
-func (q *batchQueue) pushBatch(id batchID, encoded []byte) {
+func (q *batchQueue) pushBatch(id BatchID, encoded []byte) {
 	own := q.findKey(id.clientKey)
 	if own == nil {
 		// A new key waits for the front, so it gains nothing by keeping its queue short.
@@ -90,7 +97,7 @@ func (q *batchQueue) popItem(cost int) {
 	q.sortKeys()
 }
 
-func (q *batchQueue) removeBatches(isRemoved map[batchID]bool) {
+func (q *batchQueue) removeBatches(isRemoved map[BatchID]bool) {
 	q.keys = slices.DeleteFunc(q.keys, func(key *keyQueue) bool {
 		key.batches = slices.DeleteFunc(key.batches, func(batch queuedBatch) bool {
 			if isRemoved[batch.id] {

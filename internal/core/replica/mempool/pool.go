@@ -1,8 +1,9 @@
-package replica
+package mempool
 
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lorvane/quorate/internal/core/consensus"
@@ -15,14 +16,17 @@ import (
 // effect, and would then leave no budget for the votes of the next blocks.
 const voteReserveCost = 32 << 10
 
-// Errors of Submit. The item was not queued.
+// ReservedCost is the part of a block's budget that is left for its report and one empty item.
+const ReservedCost = 512
+
+// Errors of AddClientItem. The item was not queued.
 var (
 	ErrUnavailable = errors.New("the replica is recovering or excluded")
 	ErrQueueFull   = errors.New("the replica's submission queue is full")
 )
 
-// mempool holds the items that wait for this replica's next blocks.
-type mempool struct {
+// Pool holds the items that wait for this replica's next blocks. The zero value is empty.
+type Pool struct {
 	// urgent holds votes.
 	urgent             voteQueue
 	admin, accusations itemQueue
@@ -40,12 +44,12 @@ type itemSource interface {
 
 // listQueues returns the queues by priority. Admitted work goes before new work. Accusations are last,
 // because Byzantine replicas choose their number and only the first against each has an effect.
-func (m *mempool) listQueues() [4]itemSource {
+func (m *Pool) listQueues() [4]itemSource {
 	return [...]itemSource{&m.urgent, &m.admin, &m.client, &m.accusations}
 }
 
-// takePayload removes and returns the items of one block, which cost at most budget.
-func (m *mempool) takePayload(now time.Duration, config consensus.Config, budget int) [][]byte {
+// TakePayload removes and returns the items of one block, which cost at most budget.
+func (m *Pool) TakePayload(now time.Duration, config consensus.Config, budget int) [][]byte {
 	var payload [][]byte
 	byteCount := 0
 	for _, queue := range m.listQueues() {
@@ -95,36 +99,37 @@ func (q *itemQueue) popItem(int) {
 	q.items[0], q.items = nil, q.items[1:]
 }
 
-func (m *mempool) queueBatch(batch *wire.SubmissionBatch, encoded []byte) {
-	m.client.pushBatch(batchID{string(batch.GetClientKey()), batch.GetSession(), batch.GetBatchNumber()}, encoded)
+func (m *Pool) queueBatch(batch *wire.SubmissionBatch, encoded []byte) {
+	m.client.pushBatch(BatchID{string(batch.GetClientKey()), batch.GetSession(), batch.GetBatchNumber()}, encoded)
 }
 
 // queueRevocation uses the client's share of the queue, as a batch does.
-func (m *mempool) queueRevocation(revocation *wire.SignedRevocation, encoded []byte) {
-	m.client.pushBatch(batchID{clientKey: string(revocation.GetClientKey())}, encoded)
+func (m *Pool) queueRevocation(revocation *wire.SignedRevocation, encoded []byte) {
+	m.client.pushBatch(BatchID{clientKey: string(revocation.GetClientKey())}, encoded)
 }
 
-// removeAnsweredBatches drops the queued copies of the batches of receipts. A client resends a batch
+// RemoveAnsweredBatches drops the queued copies of the batches of receipts. A client resends a batch
 // to several replicas during an outage, and the copies would be ordered at the rate of the token bucket.
-func (m *mempool) removeAnsweredBatches(receipts []ledger.ClientReceipt) {
+func (m *Pool) RemoveAnsweredBatches(receipts []ledger.ClientReceipt) {
 	if len(receipts) == 0 || len(m.client.keys) == 0 {
 		return
 	}
-	isAnswered := make(map[batchID]bool, len(receipts))
+	isAnswered := make(map[BatchID]bool, len(receipts))
 	for _, receipt := range receipts {
-		isAnswered[batchID{string(receipt.ClientKey), receipt.Session, receipt.BatchNumber}] = true
+		isAnswered[GetBatchID(receipt)] = true
 	}
 	m.client.removeBatches(isAnswered)
 }
 
-func (m *mempool) queueAccusations(accusations [][]byte) {
+// AddAccusations queues encoded evidence.
+func (m *Pool) AddAccusations(accusations [][]byte) {
 	for _, evidence := range accusations {
 		m.accusations.pushItem(wire.Encode(&wire.Item{Kind: &wire.Item_Accusation{Accusation: evidence}}))
 	}
 }
 
-// queueClientItem checks an item of Submit, and queues it if isAvailable is set.
-func (m *mempool) queueClientItem(item *wire.Item, isAvailable bool) error {
+// AddClientItem checks an item of a client or an admin, and queues it if isAvailable is set.
+func (m *Pool) AddClientItem(item *wire.Item, isAvailable bool) error {
 	// Only the known fields are copied: this replica signs the block, so a vote or an unknown
 	// field that a client included would count as the replica's own statement.
 	var checked wire.Item
@@ -151,4 +156,37 @@ func (m *mempool) queueClientItem(item *wire.Item, isAvailable bool) error {
 	m.releases.hasNewBatch = m.releases.hasNewBatch || len(m.client.keys) == 0
 	m.queueBatch(item.GetSubmissions(), wire.Encode(&checked))
 	return nil
+}
+
+// RequeueBlock queues again the items of an own block that will never be delivered, except for the
+// votes, which it returns.
+func (m *Pool) RequeueBlock(own *block.Block) (votes [][]byte) {
+	for _, encoded := range own.Items {
+		var item wire.Item
+		if item.UnmarshalVTUnsafe(encoded) != nil {
+			continue
+		}
+		switch content := item.Kind.(type) {
+		case *wire.Item_Vote:
+			votes = append(votes, slices.Clone(encoded))
+		case *wire.Item_Accusation:
+			m.accusations.pushItem(encoded)
+		case *wire.Item_Admin:
+			m.admin.pushItem(encoded)
+		case *wire.Item_Submissions:
+			m.queueBatch(content.Submissions, encoded)
+		case *wire.Item_Revocation:
+			m.queueRevocation(content.Revocation, encoded)
+		}
+	}
+	return votes
+}
+
+// StartBlock precedes each TakePayload. roundDelay is the time from the previous proposal to the quorum of its round.
+func (m *Pool) StartBlock(roundDelay time.Duration) { m.window.startBlock(roundDelay) }
+
+// GetBatchBytes returns the size of the queued batches.
+func (m *Pool) GetBatchBytes() int {
+	byteCount, _ := m.client.measureBacklog()
+	return byteCount
 }

@@ -1,4 +1,4 @@
-package replica
+package mempool
 
 import (
 	"time"
@@ -13,41 +13,35 @@ import (
 type releaseTimes struct {
 	// votes and batches are the releases of the oldest queued item of each kind.
 	votes, batches time.Duration
-	// hasNewBatch is set by Submit, which does not know the time.
+	// hasNewBatch is set by AddClientItem, which does not know the time.
 	hasNewBatch bool
 }
 
-func (c *Config) getReleaseDelay() time.Duration {
-	if c.GetReleaseDelay == nil {
-		return 0
-	}
-	return c.GetReleaseDelay()
-}
-
-// scheduleVote must precede the push of a vote. One that comes over timing.MaxReleaseLead before a release has
+// AddVote queues an encoded vote. One that comes over timing.MaxReleaseLead before a release has
 // missed the previous one, and does not wait again.
-func (m *mempool) scheduleVote(now, releaseDelay time.Duration) {
+func (m *Pool) AddVote(now, releaseDelay time.Duration, encoded []byte) {
 	if len(m.urgent.items) == 0 {
 		if m.releases.votes = now; releaseDelay <= timing.MaxReleaseLead {
 			m.releases.votes += releaseDelay
 		}
 	}
+	m.urgent.pushItem(encoded)
 }
 
-// scheduleBatches sets the release of the batches that have entered an empty queue since the last call.
-func (m *mempool) scheduleBatches(now, releaseDelay time.Duration) {
+// ScheduleBatches sets the release of the batches that have entered an empty queue since the last call.
+func (m *Pool) ScheduleBatches(now, releaseDelay time.Duration) {
 	if m.releases.hasNewBatch {
 		m.releases.batches, m.releases.hasNewBatch = now+releaseDelay, false
 	}
 }
 
 // mayTakeBatches keeps new batches out of the second block of a release, where they would need a third round.
-func (m *mempool) mayTakeBatches(now time.Duration) bool {
+func (m *Pool) mayTakeBatches(now time.Duration) bool {
 	return m.releases.batches-now <= timing.MaxReleaseLead
 }
 
-// getReleaseTime returns the time from which the queued items start a round, or consensus.NoDeadline if there are none.
-func (m *mempool) getReleaseTime() time.Duration {
+// GetReleaseTime returns the time from which the queued items start a round, or consensus.NoDeadline if there are none.
+func (m *Pool) GetReleaseTime() time.Duration {
 	if len(m.admin.items)+len(m.accusations.items) > 0 {
 		return 0
 	}

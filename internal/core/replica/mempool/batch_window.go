@@ -1,4 +1,4 @@
-package replica
+package mempool
 
 import (
 	"time"
@@ -24,7 +24,7 @@ type batchWindow struct {
 
 func (w *batchWindow) isFull() bool { return w.byteLimit > 0 && w.usedBytes >= w.byteLimit }
 
-// startBlock takes the time from the proposal of the previous block to the quorum of its round. That
+// StartBlock takes the time from the proposal of the previous block to the quorum of its round. That
 // roundDelay is not positive if the round was already complete.
 func (w *batchWindow) startBlock(roundDelay time.Duration) {
 	if roundDelay > 0 {

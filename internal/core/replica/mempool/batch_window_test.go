@@ -1,4 +1,4 @@
-package replica
+package mempool
 
 import (
 	"testing"
@@ -11,8 +11,8 @@ import (
 
 func TestBatchWindowFollowsTheRoundDelayAndLimitsNoVote(t *testing.T) {
 	const itemBytes, voteCount, queuedCount = 1 << 10, 100, 200
-	var pool mempool
-	config := consensus.NewConfig(replicaCount, 0)
+	var pool Pool
+	config := consensus.NewConfig(4, 0)
 	for _, step := range []struct {
 		roundDelay    time.Duration
 		expectedCount int
@@ -26,12 +26,12 @@ func TestBatchWindowFollowsTheRoundDelayAndLimitsNoVote(t *testing.T) {
 	} {
 		pool.client = batchQueue{}
 		for range queuedCount {
-			pool.client.pushBatch(batchID{}, make([]byte, itemBytes))
+			pool.client.pushBatch(BatchID{}, make([]byte, itemBytes))
 		}
 		for range voteCount {
 			pool.urgent.pushItem(make([]byte, itemBytes))
 		}
 		pool.window.startBlock(step.roundDelay)
-		require.Equal(t, voteCount+step.expectedCount, len(pool.takePayload(0, config, config.MaxBlockCost)), "%+v", step)
+		require.Equal(t, voteCount+step.expectedCount, len(pool.TakePayload(0, config, config.MaxBlockCost)), "%+v", step)
 	}
 }

@@ -1,0 +1,9 @@
+// Package mempool holds the items that wait for one replica's next blocks, and selects the payload of each block.
+//
+// # Invariants
+//
+//   - Votes go first, then admin commands, client batches and accusations. Only votes may use the last part of the budget.
+//   - A report never overtakes a vote that was added before it.
+//   - The client keys that have queued batches get equal shares of the budget and of the queue.
+//   - Only the known fields of a client's item reach a block, because the replica signs that block.
+package mempool
