@@ -87,10 +87,10 @@ expect_violation quorum-of-8 agreement 13
 replace_text internal/core/replica/stage.go 'if o.UnsyncedStore != nil {' 'if false {'
 expect_violation no-fsync durability 4
 
-replace_text internal/core/replica/orderer_signing.go $'o.requestSync()\n\to.sendMessage(Broadcast, wrapBlock(' 'o.sendMessage(Broadcast, wrapBlock('
+replace_text internal/core/replica/orderer_signing.go $'o.requestSync()\n\to.sendMessage(peering.Broadcast, peering.WrapBlock(' 'o.sendMessage(peering.Broadcast, peering.WrapBlock('
 expect_violation block-before-fsync durability 4
 
-replace_text internal/core/replica/orderer_signing.go $'o.requestSync()\n\to.sendMessage(Broadcast, wrapAcknowledgement(' 'o.sendMessage(Broadcast, wrapAcknowledgement('
+replace_text internal/core/replica/orderer_signing.go $'o.requestSync()\n\to.sendMessage(peering.Broadcast, peering.WrapAcknowledgement(' 'o.sendMessage(peering.Broadcast, peering.WrapAcknowledgement('
 expect_violation acknowledgement-before-fsync durability 4
 
 replace_text internal/core/consensus/acknowledge.go 'max(c.ownRound, ownRound)' 'c.ownRound'
@@ -254,7 +254,7 @@ expect_failure revocations-without-quorum ./client TestFaultyAndLaggingNodesCann
 replace_text internal/gateway/authorization.go 'waitForRead(ctx, maxAge); err != nil' 'waitForRead(ctx, maxAge); err != nil && false'
 expect_failure unconfirmed-token ./internal/gateway TestGatewayNeedsAQuorumAtItsStartAndRepeatsALostRevocation
 
-replace_text internal/core/replica/orderer_signing.go $'o.requestSync()\n\t\to.sendMessage(Broadcast, wrapSignature(' 'o.sendMessage(Broadcast, wrapSignature('
+replace_text internal/core/replica/orderer_signing.go $'o.requestSync()\n\t\to.sendMessage(peering.Broadcast, wrapSignature(' 'o.sendMessage(peering.Broadcast, wrapSignature('
 expect_violation checkpoint-before-fsync durability 4
 
 replace_text internal/core/replica/executor_handoff.go 'work.commit.dagNumber == e.dagNumber' 'true'

@@ -17,7 +17,7 @@ type certifier struct {
 	membership *cluster.Membership
 	self       int
 	key        ed25519.PrivateKey
-	latest     replica.Certified
+	latest     checkpoint.Certified
 	// pending holds the checkpoints after latest, by commit index.
 	pending map[uint64]*pendingCheckpoint
 }
@@ -71,7 +71,7 @@ func (c *certifier) verifySignatures(pending *pendingCheckpoint) {
 			pending.verified[peer] = signature
 		}
 		if len(pending.verified) >= c.membership.GetQuorum() {
-			c.latest = replica.Certified{Checkpoint: pending.Checkpoint, Note: checkpoint.Assemble(pending.Checkpoint, c.membership, pending.verified)}
+			c.latest = checkpoint.Certified{Checkpoint: pending.Checkpoint, Note: checkpoint.Assemble(pending.Checkpoint, c.membership, pending.verified)}
 			maps.DeleteFunc(c.pending, func(commitIndex uint64, _ *pendingCheckpoint) bool { return commitIndex <= pending.CommitIndex })
 			return
 		}

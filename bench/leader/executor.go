@@ -156,7 +156,7 @@ func (e *executor) HasLostState() bool                 { return false }
 func (e *executor) GetStatus() record.Status           { return e.ledger.GetStatus() }
 func (e *executor) GetLedger() *ledger.Ledger          { return e.ledger }
 func (e *executor) GetMembership() *cluster.Membership { return e.orderer.membership }
-func (e *executor) GetCertified() replica.Certified    { return e.certifier.latest }
+func (e *executor) GetCertified() checkpoint.Certified { return e.certifier.latest }
 func (e *executor) GetEpochCertificates() [][]byte     { return nil }
 func (e *executor) GetRound() uint64                   { return e.orderer.sequence.Load() }
 

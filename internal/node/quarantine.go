@@ -6,7 +6,7 @@ import (
 
 	"github.com/lorvane/quorate/internal/core/kv"
 	"github.com/lorvane/quorate/internal/core/ledger/recordlog"
-	"github.com/lorvane/quorate/internal/core/replica"
+	"github.com/lorvane/quorate/internal/core/replica/replicastore"
 	"github.com/lorvane/quorate/internal/node/storage"
 )
 
@@ -18,7 +18,7 @@ func closeDirectory(directory *storage.Directory, logger *slog.Logger, runErr er
 	if !errors.Is(runErr, kv.ErrUnreadableValue) {
 		return errors.Join(runErr, directory.Close())
 	}
-	if err := directory.CloseAndQuarantine(replica.CopySafetyRows); err != nil {
+	if err := directory.CloseAndQuarantine(replicastore.CopySafetyRows); err != nil {
 		return errors.Join(runErr, err)
 	}
 	logger.Error("moved the corrupt store to store.corrupt; recovering from the peers, which needs no action", "error", runErr)

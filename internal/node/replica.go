@@ -32,7 +32,7 @@ type Replica interface {
 	GetStatus() record.Status
 	GetLedger() *ledger.Ledger
 	GetMembership() *cluster.Membership
-	GetCertified() replica.Certified
+	GetCertified() checkpoint.Certified
 	GetEpochCertificates() [][]byte
 	GetLossAcceptance() []byte
 	GetRound() uint64

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 
 	"github.com/lorvane/quorate/internal/core/kv"
+	"github.com/lorvane/quorate/internal/core/replica/replicastore"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
@@ -14,11 +15,11 @@ import (
 // staged records for a loss acceptance, and appends them when that generation starts.
 
 func buildArchivedRecordKey(recordIndex uint64) []byte {
-	return binary.BigEndian.AppendUint64([]byte{prefixArchivedRecord}, recordIndex)
+	return binary.BigEndian.AppendUint64([]byte{replicastore.PrefixArchivedRecord}, recordIndex)
 }
 
 func deleteArchivedRecords(batch kv.Batch) {
-	batch.DeleteRange([]byte{prefixArchivedRecord}, []byte{prefixArchivedRecord + 1})
+	batch.DeleteRange([]byte{replicastore.PrefixArchivedRecord}, []byte{replicastore.PrefixArchivedRecord + 1})
 }
 
 // readArchivedRecords returns the staged records that extend the log to size records with root, or nil.
@@ -30,7 +31,7 @@ func (d *forkDetector) readArchivedRecords(size uint64, root [32]byte) (records 
 		records = append(records, bytes.Clone(value))
 		return true
 	})
-	if !d.store.checkError(err) || d.ledger.ComputeExtendedRoot(records) != root {
+	if !d.store.CheckError(err) || d.ledger.ComputeExtendedRoot(records) != root {
 		return nil
 	}
 	return records
@@ -38,7 +39,7 @@ func (d *forkDetector) readArchivedRecords(size uint64, root [32]byte) (records 
 
 // includeArchivedRecords extends the log in state by the staged records, unless an accepted loss has voided them.
 func (d *forkDetector) includeArchivedRecords(state *wire.HistoryState) {
-	archived, isValid := d.epochs.verifyNote(d.store.getValue(prefixArchivedRecord))
+	archived, isValid := d.epochs.verifyNote(d.store.GetValue(replicastore.PrefixArchivedRecord))
 	if isValid && d.readArchivedRecords(archived.Size, archived.Root) != nil {
 		state.LogSize, state.LogRoot = archived.Size, archived.Root[:]
 	}
@@ -46,10 +47,10 @@ func (d *forkDetector) includeArchivedRecords(state *wire.HistoryState) {
 
 // deleteObsoleteArchivedRecords deletes the staged records once the last snapshot has them, or is of a later generation.
 func (e *executor) deleteObsoleteArchivedRecords() {
-	archived, err := checkpoint.ParseUnverified(e.store.getValue(prefixArchivedRecord))
+	archived, err := checkpoint.ParseUnverified(e.store.GetValue(replicastore.PrefixArchivedRecord))
 	if err == nil && (archived.Size <= e.ledger.GetLogSize() || archived.Generation < e.ledger.GetGeneration()) {
 		batch := e.store.NewBatch()
 		deleteArchivedRecords(batch)
-		e.store.checkError(batch.Commit())
+		e.store.CheckError(batch.Commit())
 	}
 }

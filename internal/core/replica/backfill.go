@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/core/replica/peering"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -23,7 +24,7 @@ type incompleteArchive interface {
 // while the replica is ready, halted or stalled, and starts with the newest, because ballots await the claims of open attempts.
 type archiveBackfill struct {
 	archive incompleteArchive
-	peers   peerTable
+	peers   peering.Table
 	fetch   fetcher
 	search  gapSearch
 	fetchBackoff
@@ -35,7 +36,7 @@ type archiveBackfill struct {
 }
 
 // advanceFetch returns the request that is due, if there is one.
-func (b *archiveBackfill) advanceFetch(now time.Duration, voterCount int) []Message {
+func (b *archiveBackfill) advanceFetch(now time.Duration, voterCount int) []peering.Message {
 	if now < b.fetch.deadline {
 		return nil
 	}
@@ -49,7 +50,7 @@ func (b *archiveBackfill) advanceFetch(now time.Duration, voterCount int) []Mess
 	request := b.search.startFetchAttempt(b.archive, voterCount-1, faultLimit)
 	b.owedCounts[b.fetch.peer]++
 	b.isAttemptOpen, b.requestTime, b.fetch.deadline = true, now, now+fetchTimeout<<b.timeoutDoublings
-	return []Message{{Peer: b.fetch.peer, Content: &wire.PeerMessage{Kind: &wire.PeerMessage_ArchiveRequest{ArchiveRequest: request}}}}
+	return []peering.Message{{Peer: b.fetch.peer, Content: &wire.PeerMessage{Kind: &wire.PeerMessage_ArchiveRequest{ArchiveRequest: request}}}}
 }
 
 // addResponse pauses after the response that ends a turn, which leaves most of the replica's time to live claims,

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/internal/core/replica/peering"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -47,15 +48,15 @@ func TestBackfillCompletesOnAnyLinkWithFewDuplicates(t *testing.T) {
 	const entryCount = 100
 	entries := [][]byte{make([]byte, fullArchiveResponseBytes)}
 	for _, responseTime := range []time.Duration{100 * time.Millisecond, 2400 * time.Millisecond, 9 * time.Second, time.Minute} {
-		archive, peers := &countingArchive{missingCount: entryCount}, newPeerTable(0, transferPeerCount+1, 0)
+		archive, peers := &countingArchive{missingCount: entryCount}, peering.NewTable(0, transferPeerCount+1, 0)
 		backfill := &archiveBackfill{archive: archive, peers: peers}
 		var now, arrivalTime time.Duration
-		var requests []Message
+		var requests []peering.Message
 		for ; archive.missingCount > 0; now += 100 * time.Millisecond {
-			require.True(t, now < entryCount*(responseTime*3/2+tickInterval), "%d entries are missing with responseTime %v", archive.missingCount, responseTime)
+			require.True(t, now < entryCount*(responseTime*3/2+peering.TickInterval), "%d entries are missing with responseTime %v", archive.missingCount, responseTime)
 			for peer := 1; peer < len(peers); peer++ {
-				peers.setConnected(peer, true)
-				peers.replaceStatus(now, peer, &wire.PeerStatus{})
+				peers.SetConnected(peer, true)
+				peers.ReplaceStatus(now, peer, &wire.PeerStatus{})
 			}
 			if len(requests) > 0 && now >= arrivalTime {
 				response := &wire.ArchiveResponse{EndIndex: requests[0].Content.GetArchiveRequest().EndIndex, Entries: entries}

@@ -8,33 +8,20 @@ import (
 	"math"
 
 	"github.com/lorvane/quorate/internal/core/kv"
+	"github.com/lorvane/quorate/internal/core/replica/replicastore"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-// epochRound orders rounds across epochs, each of which starts again at the first round of the log generation.
-type epochRound struct {
-	epoch uint32
-	round uint64
-}
-
 const epochRoundKeyLength = 1 + 4 + 8
 
-func getHeaderRound(header *wire.BlockHeader) epochRound {
-	return epochRound{header.GetEpoch(), header.GetRound()}
+// buildRoundKey returns the lower bound of the keys of the round's blocks.
+func buildRoundKey(e block.EpochRound) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32([]byte{replicastore.PrefixBlock}, e.Epoch), e.Round)
 }
 
-func (e epochRound) isBefore(other epochRound) bool {
-	return cmp.Or(cmp.Compare(e.epoch, other.epoch), cmp.Compare(e.round, other.round)) < 0
-}
-
-// toKey returns the lower bound of the keys of the round's blocks.
-func (e epochRound) toKey() []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32([]byte{prefixBlock}, e.epoch), e.round)
-}
-
-func parseEpochRound(key []byte) epochRound {
-	return epochRound{binary.BigEndian.Uint32(key[1:]), binary.BigEndian.Uint64(key[5:])}
+func parseEpochRound(key []byte) block.EpochRound {
+	return block.EpochRound{Epoch: binary.BigEndian.Uint32(key[1:]), Round: binary.BigEndian.Uint64(key[5:])}
 }
 
 // blockStore holds the blocks that the replica has signed, acknowledged or accepted, and their
@@ -46,9 +33,9 @@ type blockStore struct {
 	highest []*wire.BlockHeader
 	// headerRows holds the rounds of the stored copies of highest. That of a peer may lag by less than
 	// maxHeaderLag rounds while its highest block is not pruned.
-	headerRows []epochRound
+	headerRows []block.EpochRound
 	self       int
-	retained   epochRound
+	retained   block.EpochRound
 	// certificateCount numbers the rows of acknowledgements, so that a round is read in the order in
 	// which it was written. After a loss of more than f disks, the acknowledgements that certify one slot
 	// may include a second certificate of another. A replay and a peer must then choose the first one.
@@ -59,9 +46,9 @@ type blockStore struct {
 const maxHeaderLag = 32
 
 func openBlockStore(store kv.Store, replicaCount, self int) (*blockStore, error) {
-	s := &blockStore{store: store, self: self, highest: make([]*wire.BlockHeader, replicaCount), headerRows: make([]epochRound, replicaCount)}
+	s := &blockStore{store: store, self: self, highest: make([]*wire.BlockHeader, replicaCount), headerRows: make([]block.EpochRound, replicaCount)}
 	for author := range s.highest {
-		encoded, err := store.Get([]byte{prefixHeader, byte(author)})
+		encoded, err := store.Get([]byte{replicastore.PrefixHeader, byte(author)})
 		if err != nil {
 			return nil, err
 		}
@@ -70,13 +57,13 @@ func openBlockStore(store kv.Store, replicaCount, self int) (*blockStore, error)
 			if err := s.highest[author].UnmarshalVT(encoded); err != nil {
 				return nil, fmt.Errorf("stored header of replica %d is corrupt: %w", author, err)
 			}
-			s.headerRows[author] = getHeaderRound(s.highest[author])
+			s.headerRows[author] = block.GetHeaderRound(s.highest[author])
 			if err := s.loadNewerHeader(author); err != nil {
 				return nil, err
 			}
 		}
 	}
-	retained, err := store.Get([]byte{keyRetained})
+	retained, err := store.Get([]byte{replicastore.KeyRetained})
 	if len(retained) == epochRoundKeyLength {
 		s.retained = parseEpochRound(retained)
 	}
@@ -86,9 +73,9 @@ func openBlockStore(store kv.Store, replicaCount, self int) (*blockStore, error)
 // loadNewerHeader raises highest to the author's last block within maxHeaderLag of its header row.
 func (s *blockStore) loadNewerHeader(author int) error {
 	row := s.headerRows[author]
-	for round := row.round + maxHeaderLag - 1; round > row.round && getHeaderRound(s.highest[author]) == row; round-- {
-		lower := buildBlockKey(row.epoch, block.Reference{Round: round, Author: author})
-		upper := buildBlockKey(row.epoch, block.Reference{Round: round, Author: author + 1})
+	for round := row.Round + maxHeaderLag - 1; round > row.Round && block.GetHeaderRound(s.highest[author]) == row; round-- {
+		lower := buildBlockKey(row.Epoch, block.Reference{Round: round, Author: author})
+		upper := buildBlockKey(row.Epoch, block.Reference{Round: round, Author: author + 1})
 		if err := s.scanRows(lower, upper, func(_ block.RoundCertificate, blocks []*block.Block) {
 			if len(blocks) > 0 {
 				s.highest[author] = blocks[0].Header
@@ -101,20 +88,20 @@ func (s *blockStore) loadNewerHeader(author int) error {
 }
 
 func (s *blockStore) putHeader(batch kv.Batch, author int) {
-	batch.Put([]byte{prefixHeader, byte(author)}, wire.Encode(s.highest[author]))
-	s.headerRows[author] = getHeaderRound(s.highest[author])
+	batch.Put([]byte{replicastore.PrefixHeader, byte(author)}, wire.Encode(s.highest[author]))
+	s.headerRows[author] = block.GetHeaderRound(s.highest[author])
 }
 
 func buildBlockKey(epoch uint32, reference block.Reference) []byte {
-	return append([]byte{prefixBlock}, block.BuildID(epoch, reference)...)
+	return append([]byte{replicastore.PrefixBlock}, block.BuildID(epoch, reference)...)
 }
 
 // certificateMarker follows the round in the key of a row of acknowledgements. The key of a block
 // has the high byte of its author there, which is 0.
 const certificateMarker = 0xff
 
-func buildCertificateKey(round epochRound, rowNumber uint64) []byte {
-	return binary.BigEndian.AppendUint64(append(round.toKey(), certificateMarker), rowNumber)
+func buildCertificateKey(round block.EpochRound, rowNumber uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(buildRoundKey(round), certificateMarker), rowNumber)
 }
 
 func (s *blockStore) addBlocks(certificates []block.RoundCertificate, blocks []*block.Block) error {
@@ -123,14 +110,14 @@ func (s *blockStore) addBlocks(certificates []block.RoundCertificate, blocks []*
 	}
 	batch := s.store.NewBatch()
 	for _, certificate := range certificates {
-		batch.Put(buildCertificateKey(epochRound{certificate[0].Epoch, certificate[0].Round}, s.certificateCount), wire.Encode(certificate.ToWire()))
+		batch.Put(buildCertificateKey(block.EpochRound{Epoch: certificate[0].Epoch, Round: certificate[0].Round}, s.certificateCount), wire.Encode(certificate.ToWire()))
 		s.certificateCount++
 	}
 	for _, added := range blocks {
 		batch.Put(buildBlockKey(added.Epoch, added.Reference), added.Encoded)
-		if getHeaderRound(s.highest[added.Author]).isBefore(getHeaderRound(added.Header)) {
+		if block.GetHeaderRound(s.highest[added.Author]).IsBefore(block.GetHeaderRound(added.Header)) {
 			s.highest[added.Author] = added.Header
-			if row := s.headerRows[added.Author]; added.Author == s.self || row.round == 0 || row.epoch != added.Epoch || added.Round >= row.round+maxHeaderLag {
+			if row := s.headerRows[added.Author]; added.Author == s.self || row.Round == 0 || row.Epoch != added.Epoch || added.Round >= row.Round+maxHeaderLag {
 				s.putHeader(batch, added.Author)
 			}
 		}
@@ -143,15 +130,15 @@ func (s *blockStore) getBlock(epoch uint32, reference block.Reference) ([]byte, 
 }
 
 // readCertificate returns all stored acknowledgements of a round, or nil.
-func (s *blockStore) readCertificate(round epochRound) (result block.RoundCertificate, err error) {
+func (s *blockStore) readCertificate(round block.EpochRound) (result block.RoundCertificate, err error) {
 	lower, upper := buildCertificateKey(round, 0), buildCertificateKey(round, math.MaxUint64)
 	err = s.scanRows(lower, upper, func(certificate block.RoundCertificate, _ []*block.Block) { result = certificate })
 	return result, err
 }
 
 // scanRounds visits the stored rounds of one DAG from first, in order. visit may keep its arguments.
-func (s *blockStore) scanRounds(first epochRound, visit func(block.RoundCertificate, []*block.Block)) error {
-	return s.scanRows(first.toKey(), epochRound{first.epoch, first.round + maxStoredRounds}.toKey(), visit)
+func (s *blockStore) scanRounds(first block.EpochRound, visit func(block.RoundCertificate, []*block.Block)) error {
+	return s.scanRows(buildRoundKey(first), buildRoundKey(block.EpochRound{Epoch: first.Epoch, Round: first.Round + maxStoredRounds}), visit)
 }
 
 // maxStoredRounds exceeds the rounds that a DAG keeps, and is below the distance between the DAGs of
@@ -162,7 +149,7 @@ func (s *blockStore) scanRows(lower, upper []byte, visit func(block.RoundCertifi
 	var current storedRound
 	var rowError error
 	err := s.store.Scan(lower, upper, func(key, value []byte) bool {
-		if round := parseEpochRound(key).round; round != current.round {
+		if round := parseEpochRound(key).Round; round != current.round {
 			visit(current.certificate, current.blocks)
 			current = storedRound{round: round}
 		}
@@ -201,18 +188,18 @@ func (s *blockStore) decodeRow(target *storedRound, key, value []byte) error {
 }
 
 // pruneRounds deletes all blocks before firstRetained.
-func (s *blockStore) pruneRounds(firstRetained epochRound) error {
-	if !s.retained.isBefore(firstRetained) {
+func (s *blockStore) pruneRounds(firstRetained block.EpochRound) error {
+	if !s.retained.IsBefore(firstRetained) {
 		return nil
 	}
 	batch := s.store.NewBatch()
 	for author, header := range s.highest {
-		if getHeaderRound(header) != s.headerRows[author] {
+		if block.GetHeaderRound(header) != s.headerRows[author] {
 			s.putHeader(batch, author)
 		}
 	}
-	batch.DeleteRange(s.retained.toKey(), firstRetained.toKey())
-	batch.Put([]byte{keyRetained}, firstRetained.toKey())
+	batch.DeleteRange(buildRoundKey(s.retained), buildRoundKey(firstRetained))
+	batch.Put([]byte{replicastore.KeyRetained}, buildRoundKey(firstRetained))
 	s.retained = firstRetained
 	return batch.Commit()
 }

@@ -16,11 +16,11 @@ func TestCertificatesAreReadInWriteOrderAcrossRestarts(t *testing.T) {
 	for index := range byte(20) {
 		reopened, err := openBlockStore(r.orderer.store, len(r.orderer.peers), 0)
 		require.NoError(t, err)
-		require.NoError(t, reopened.scanRounds(epochRound{0, 1}, func(block.RoundCertificate, []*block.Block) {}))
+		require.NoError(t, reopened.scanRounds(block.EpochRound{Epoch: 0, Round: 1}, func(block.RoundCertificate, []*block.Block) {}))
 		expected = append(expected, &block.Acknowledgement{Round: 1, Authors: 1, Digests: []byte{31: index}, Signature: make([]byte, 64)})
 		require.NoError(t, reopened.addBlocks([]block.RoundCertificate{expected[index:]}, nil))
 	}
-	actual, err := r.blocks.readCertificate(epochRound{0, 1})
+	actual, err := r.blocks.readCertificate(block.EpochRound{Epoch: 0, Round: 1})
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
 }
@@ -57,7 +57,7 @@ func TestHighestHeadersSurviveARestartAndPruning(t *testing.T) {
 		}
 		requireSameAfterRestart()
 	}
-	require.Less(t, blocks.headerRows[1].round, blocks.highest[1].Round)
-	require.NoError(t, blocks.pruneRounds(epochRound{0, lastRound + 1}))
+	require.Less(t, blocks.headerRows[1].Round, blocks.highest[1].Round)
+	require.NoError(t, blocks.pruneRounds(block.EpochRound{Epoch: 0, Round: lastRound + 1}))
 	requireSameAfterRestart()
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/core/consensus"
+	"github.com/lorvane/quorate/internal/core/replica/peering"
 	"github.com/lorvane/quorate/internal/core/timing"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
@@ -66,7 +67,7 @@ const (
 type catchUp struct {
 	execution          *executionState
 	dag                *dag
-	peers              peerTable
+	peers              peering.Table
 	transferLagRecords uint64
 
 	state    catchUpState
@@ -110,10 +111,10 @@ type syncChannel struct {
 	matchingProbeCount int
 }
 
-func newCatchUp(config Config, execution *executionState, dag *dag, peers peerTable) *catchUp {
+func newCatchUp(config Config, execution *executionState, dag *dag, peers peering.Table) *catchUp {
 	channels := make([]syncChannel, len(peers))
 	for peer := range channels {
-		channels[peer] = syncChannel{maxBytes: initialSyncBytes, requestTime: -tickInterval, minRoundTrip: timing.MaxRoundTrip}
+		channels[peer] = syncChannel{maxBytes: initialSyncBytes, requestTime: -peering.TickInterval, minRoundTrip: timing.MaxRoundTrip}
 	}
 	return &catchUp{
 		execution: execution, dag: dag, peers: peers, transferLagRecords: cmp.Or(config.TransferLagRecords, defaultTransferLagRecords),
@@ -201,14 +202,14 @@ func (c *catchUp) isCongested(now time.Duration) bool {
 	return lateCount > c.getPeerMembership().GetFaultLimit()
 }
 
-func getStatusRound(status *wire.PeerStatus) epochRound {
-	return epochRound{status.Epoch, status.HighestRound}
+func getStatusRound(status *wire.PeerStatus) block.EpochRound {
+	return block.EpochRound{Epoch: status.Epoch, Round: status.HighestRound}
 }
 
 // isFarBehind reports whether an honest peer is more than maxLagRounds ahead.
 func (c *catchUp) isFarBehind(now time.Duration) bool {
-	limit := epochRound{c.execution.membership.Epoch, c.dag.core.GetQuorumRound() + maxLagRounds}
-	return c.isTrueOfHonestPeer(now, func(status *wire.PeerStatus) bool { return limit.isBefore(getStatusRound(status)) })
+	limit := block.EpochRound{Epoch: c.execution.membership.Epoch, Round: c.dag.core.GetQuorumRound() + maxLagRounds}
+	return c.isTrueOfHonestPeer(now, func(status *wire.PeerStatus) bool { return limit.IsBefore(getStatusRound(status)) })
 }
 
 // countLagRounds returns by how many rounds of the running DAG more than f peers, and hence an honest one, are ahead.
@@ -216,7 +217,7 @@ func (c *catchUp) isFarBehind(now time.Duration) bool {
 func (c *catchUp) countLagRounds() uint64 {
 	var lags []uint64
 	for peer := range c.getPeerMembership().GetVoters().All() {
-		status, quorumRound := c.peers.getLastStatus(peer), c.dag.getQuorumRound()
+		status, quorumRound := c.peers.GetLastStatus(peer), c.dag.getQuorumRound()
 		if c.dag.isRunningEpoch(status.GetEpoch()) && status.GetHighestRound() > quorumRound+maxLagRounds {
 			lags = append(lags, status.HighestRound-quorumRound)
 		}
@@ -230,15 +231,15 @@ func (c *catchUp) countLagRounds() uint64 {
 
 // hasPruned reports whether the peer of status has deleted rounds that the DAG may need.
 func (c *catchUp) hasPruned(now time.Duration, status *wire.PeerStatus) bool {
-	needed := epochRound{c.execution.membership.Epoch, c.dag.core.GetCommittedRound() + 1}
+	needed := block.EpochRound{Epoch: c.execution.membership.Epoch, Round: c.dag.core.GetCommittedRound() + 1}
 	if c.dag.isStalled(now) {
-		needed.round = c.dag.core.GetGarbageRound() + 1
+		needed.Round = c.dag.core.GetGarbageRound() + 1
 	}
-	return needed.isBefore(epochRound{status.RetainedEpoch, status.RetainedRound})
+	return needed.IsBefore(block.EpochRound{Epoch: status.RetainedEpoch, Round: status.RetainedRound})
 }
 
 // advanceState selects the state, and returns the requests that are due in it.
-func (c *catchUp) advanceState(now time.Duration, hasRecovered, isLogCurrent bool) []Message {
+func (c *catchUp) advanceState(now time.Duration, hasRecovered, isLogCurrent bool) []peering.Message {
 	c.deadline = consensus.NoDeadline
 	if c.hasReceivedBytes {
 		c.lastReceiveTime, c.hasReceivedBytes = now, false
@@ -291,7 +292,7 @@ func (c *catchUp) needsTransfer(now time.Duration, isReady, allowsOptionalTransf
 	hasPruned := func(status *wire.PeerStatus) bool { return c.hasPruned(now, status) }
 	// A replica that starts after a key change may accept no more than one of the peers that are ahead, so one is
 	// enough during a stall. A ready replica needs an honest peer, because a transfer interrupts its voting.
-	return c.isTrueOfHonestPeer(now, hasPruned) || !isReady && c.dag.isStalled(now) && c.peers.countStatuses(now, hasPruned) > 0 ||
+	return c.isTrueOfHonestPeer(now, hasPruned) || !isReady && c.dag.isStalled(now) && c.peers.CountStatuses(now, hasPruned) > 0 ||
 		allowsOptionalTransfer && c.prefersSnapshot(now)
 }
 
@@ -305,7 +306,7 @@ func (c *catchUp) prefersSnapshot(now time.Duration) bool {
 }
 
 // requestFromEachPeer takes the peers in rotation, so that none is starved on a congested link.
-func (c *catchUp) requestFromEachPeer(now time.Duration) (requests []Message) {
+func (c *catchUp) requestFromEachPeer(now time.Duration) (requests []peering.Message) {
 	firstPeer, unaccepted := c.lastPeer+1, c.dag.core.ListUnacceptedAuthors()
 	indexCount := c.getPeerMembership().GetSize()
 	for offset := range indexCount {
@@ -323,7 +324,7 @@ func (c *catchUp) requestFromEachPeer(now time.Duration) (requests []Message) {
 // findNeededRound returns the last round of the request that is due to peer, or 0.
 func (c *catchUp) findNeededRound(now time.Duration, peer int, hasUnacceptedBlock bool) uint64 {
 	channel := &c.channels[peer]
-	if !c.peers.isVoter(peer) || !c.peers[peer].connected.Load() {
+	if !c.peers.IsVoter(peer) || !c.peers.IsConnected(peer) {
 		return 0
 	}
 	if !channel.isOutstanding && (channel.hasMore || c.state == catchUpStalled && c.isDue(now, channel.requestTime+syncTimeout)) {
@@ -355,7 +356,7 @@ func (c *catchUp) getResponseTimeout() time.Duration {
 	return syncTimeout + c.longRoundTrip - c.stableRoundTrip
 }
 
-func (c *catchUp) requestFromNextPeer(now time.Duration, isLogCurrent bool) []Message {
+func (c *catchUp) requestFromNextPeer(now time.Duration, isLogCurrent bool) []peering.Message {
 	last := &c.channels[c.lastPeer]
 	if last.isOutstanding && !c.isDue(now, last.requestTime+c.getResponseTimeout()) || !last.hasMore && !c.isDue(now, last.requestTime+timing.FetchDelay) {
 		return nil
@@ -363,14 +364,14 @@ func (c *catchUp) requestFromNextPeer(now time.Duration, isLogCurrent bool) []Me
 	for peer := range c.channels {
 		c.channels[peer].hasMore = false
 	}
-	local := epochRound{c.execution.membership.Epoch, c.dag.core.GetQuorumRound()}
+	local := block.EpochRound{Epoch: c.execution.membership.Epoch, Round: c.dag.core.GetQuorumRound()}
 	// A peer in the same round may hold the block that the commit of a certified checkpoint needs.
-	peer, found := c.selectPeer(now, c.peers.listPeers(now, func(status *wire.PeerStatus) bool { return local.isBefore(getStatusRound(status)) || !isLogCurrent }))
+	peer, found := c.selectPeer(now, c.peers.ListPeers(now, func(status *wire.PeerStatus) bool { return local.IsBefore(getStatusRound(status)) || !isLogCurrent }))
 	if !found {
 		return nil
 	}
 	c.deadline = now + c.getResponseTimeout()
-	return []Message{c.requestSync(now, peer, math.MaxUint64)}
+	return []peering.Message{c.requestSync(now, peer, math.MaxUint64)}
 }
 
 // selectPeer ends the turn of the last peer, and returns the candidate whose turns have taken the least
@@ -395,7 +396,7 @@ func (c *catchUp) selectPeer(now time.Duration, candidates replicaset.Set) (sele
 	return selected, true
 }
 
-func (c *catchUp) requestSync(now time.Duration, peer int, lastRound uint64) Message {
+func (c *catchUp) requestSync(now time.Duration, peer int, lastRound uint64) peering.Message {
 	channel, request := &c.channels[peer], c.dag.core.BuildSyncRequest(lastRound)
 	request.MaxBytes, request.RequestNumber, request.IsPipelined = channel.maxBytes, channel.requestNumber+1, channel.isOutstanding
 	if channel.coveredRound = 0; lastRound != math.MaxUint64 && c.lacksWithheldBlocks(now, peer) {
@@ -406,17 +407,17 @@ func (c *catchUp) requestSync(now time.Duration, peer int, lastRound uint64) Mes
 	}
 	c.lastPeer, channel.requestNumber = peer, request.RequestNumber
 	channel.isOutstanding, channel.hasMore, channel.requestTime, channel.requestRound = true, false, now, c.dag.core.GetQuorumRound()
-	return Message{Peer: peer, Content: &wire.PeerMessage{Kind: &wire.PeerMessage_SyncRequest{SyncRequest: request}}}
+	return peering.Message{Peer: peer, Content: &wire.PeerMessage{Kind: &wire.PeerMessage_SyncRequest{SyncRequest: request}}}
 }
 
 // probeChannels asks for an empty response where a response is overdue. A connection delivers
 // in order, so the empty response shows that the first one was lost and is not merely queued. A
 // repeated request would instead add a duplicate to a link that is already congested.
-func (c *catchUp) probeChannels(now time.Duration) (probes []Message) {
+func (c *catchUp) probeChannels(now time.Duration) (probes []peering.Message) {
 	for peer, channel := range c.channels {
 		if channel.isOutstanding && now-channel.requestTime >= syncTimeout {
 			probe := &wire.SyncRequest{RequestNumber: channel.requestNumber}
-			probes = append(probes, Message{Peer: peer, Content: &wire.PeerMessage{Kind: &wire.PeerMessage_SyncRequest{SyncRequest: probe}}})
+			probes = append(probes, peering.Message{Peer: peer, Content: &wire.PeerMessage{Kind: &wire.PeerMessage_SyncRequest{SyncRequest: probe}}})
 		}
 	}
 	return probes
@@ -438,7 +439,7 @@ func (c *catchUp) addCertificate(now time.Duration, peer int, message *wire.Roun
 
 // isTrueOfHonestPeer reports whether more than f recent statuses satisfy predicate.
 func (c *catchUp) isTrueOfHonestPeer(now time.Duration, predicate func(*wire.PeerStatus) bool) bool {
-	return c.peers.countStatuses(now, predicate) > c.getPeerMembership().GetFaultLimit()
+	return c.peers.CountStatuses(now, predicate) > c.getPeerMembership().GetFaultLimit()
 }
 
 func (c *catchUp) countReceivedBytes(peer, byteCount int) {
@@ -468,7 +469,7 @@ func (c *catchUp) addResponse(now time.Duration, peer int, response *wire.SyncRe
 // cancelRequest follows a change of the connection to peer, which loses any outstanding response.
 func (c *catchUp) cancelRequest(peer int) {
 	channel := &c.channels[peer]
-	channel.isOutstanding, channel.isProbeOutstanding, channel.needsProbe, channel.baseRoundTrip = false, false, c.peers[peer].connected.Load(), 0
+	channel.isOutstanding, channel.isProbeOutstanding, channel.needsProbe, channel.baseRoundTrip = false, false, c.peers.IsConnected(peer), 0
 }
 
 // discardOutdatedRoundTrips measures baseRoundTrip again where even the smallest responses are late, because it may have risen.
@@ -482,13 +483,13 @@ func (c *catchUp) discardOutdatedRoundTrips() {
 
 // probeRoundTrips returns an empty request with number 0 for each new connection, and repeats it while longRoundTrip is set,
 // which may be due to a queue. It must precede advanceState, so that no other response delays the measurement of baseRoundTrip.
-func (c *catchUp) probeRoundTrips(now time.Duration) (probes []Message) {
+func (c *catchUp) probeRoundTrips(now time.Duration) (probes []peering.Message) {
 	for peer := range c.getPeerMembership().GetVoters().All() {
 		channel := &c.channels[peer]
 		needsRepetition := c.longRoundTrip > 0 && channel.baseRoundTrip > timing.MaxRoundTrip && !channel.isProbeOutstanding
 		if (channel.needsProbe || needsRepetition) && c.dag.isRunning() {
 			channel.needsProbe, channel.isProbeOutstanding, channel.probeTime = false, true, now
-			probes = append(probes, Message{Peer: peer, Content: &wire.PeerMessage{Kind: &wire.PeerMessage_SyncRequest{SyncRequest: &wire.SyncRequest{}}}})
+			probes = append(probes, peering.Message{Peer: peer, Content: &wire.PeerMessage{Kind: &wire.PeerMessage_SyncRequest{SyncRequest: &wire.SyncRequest{}}}})
 		}
 	}
 	return probes

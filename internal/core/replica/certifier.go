@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lorvane/quorate/internal/core/replica/peering"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/signing"
@@ -19,12 +20,6 @@ const (
 	maxEarlySignatures = 256
 )
 
-// Certified is a checkpoint with its quorum-signed note. The zero value means none.
-type Certified struct {
-	checkpoint.Checkpoint
-	Note []byte
-}
-
 // certifier gathers signatures on checkpoints. Every replica makes a checkpoint after the same
 // commits, namely those that extend the log, take a snapshot or begin an epoch, so the
 // signatures match. It neither stores nor sends: its methods return what the replica must do.
@@ -37,11 +32,11 @@ type certifier struct {
 	// early holds each peer's signatures of commits that this replica has not executed.
 	early [][]*wire.CheckpointSignature
 	// latest is the newest certified checkpoint, and snapshot the newest that covers a snapshot.
-	latest, snapshot Certified
+	latest, snapshot checkpoint.Certified
 	// latestAtTick and agedLatest are latest as of the last tick and of the tick before it.
-	latestAtTick, agedLatest Certified
+	latestAtTick, agedLatest checkpoint.Certified
 	// adopted holds the checkpoints that have become latest or snapshot since takeAdopted.
-	adopted []Certified
+	adopted []checkpoint.Certified
 }
 
 // signatureState is the progress of this replica's own signature on one checkpoint.
@@ -126,7 +121,7 @@ func (c *certifier) countOwnSignature(signature *wire.CheckpointSignature) {
 func (c *certifier) advanceTick(now time.Duration) (overdue []*wire.CheckpointSignature) {
 	c.agedLatest, c.latestAtTick = c.latestAtTick, c.latest
 	for _, pending := range slices.Compact([]*pendingCheckpoint{c.findLastPending(true), c.findLastPending(false)}) {
-		if pending != nil && pending.isOverdue(now, tickInterval) {
+		if pending != nil && pending.isOverdue(now, peering.TickInterval) {
 			overdue = append(overdue, pending.ownSignature)
 		}
 	}
@@ -160,12 +155,12 @@ func (c *certifier) addPeerSignature(peer int, message *wire.CheckpointSignature
 func (c *certifier) addSignature(pending *pendingCheckpoint, signer int, signature []byte) {
 	pending.signatures[signer] = signature
 	if membership := c.epochs.findMembership(pending.Epoch); len(pending.signatures) >= membership.GetQuorum() {
-		c.adoptCertified(Certified{pending.Checkpoint, checkpoint.Assemble(pending.Checkpoint, membership, pending.signatures)})
+		c.adoptCertified(checkpoint.Certified{Checkpoint: pending.Checkpoint, Note: checkpoint.Assemble(pending.Checkpoint, membership, pending.signatures)})
 	}
 }
 
 // adoptCertified takes a verified checkpoint of the executed log, and drops the pending ones that it covers.
-func (c *certifier) adoptCertified(certified Certified) {
+func (c *certifier) adoptCertified(certified checkpoint.Certified) {
 	isLatest := certified.CommitIndex > c.latest.CommitIndex && certified.Generation == c.epochs.getChain().GetGeneration()
 	isSnapshot := certified.StateLength > 0 && certified.CommitIndex > c.snapshot.CommitIndex
 	if isLatest {
@@ -185,7 +180,7 @@ func (c *certifier) adoptCertified(certified Certified) {
 	})
 }
 
-func (c *certifier) takeAdopted() []Certified {
+func (c *certifier) takeAdopted() []checkpoint.Certified {
 	adopted := c.adopted
 	c.adopted = nil
 	return adopted
@@ -211,7 +206,7 @@ func (c *certifier) startGeneration(generation uint32) {
 func (c *certifier) addNote(now time.Duration, note []byte) *Conflict {
 	claimed, err := checkpoint.ParseUnverified(note)
 	pending := c.findPending(claimed.CommitIndex)
-	if err != nil || pending == nil || pending.Checkpoint != claimed && !pending.isOverdue(now, 2*tickInterval) {
+	if err != nil || pending == nil || pending.Checkpoint != claimed && !pending.isOverdue(now, 2*peering.TickInterval) {
 		return nil //nolint:nilerr // A malformed note is no evidence of a conflict.
 	}
 	switch certified, isValid := c.epochs.verifyNote(note); {

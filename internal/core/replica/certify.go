@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/lorvane/quorate/internal/core/replica/replicastore"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
@@ -50,7 +51,7 @@ func (e *executor) storeCertified() {
 		if certified.StateLength > 0 {
 			e.storeSnapshotNote(certified)
 			if encoded := e.epochs.buildNextCertificate(certified); encoded != nil {
-				e.store.checkError(e.forkDetector.extendChain(append(slices.Clip(e.GetEpochCertificates()), encoded)))
+				e.store.CheckError(e.forkDetector.extendChain(append(slices.Clip(e.GetEpochCertificates()), encoded)))
 			}
 		}
 		e.forkDetector.raiseLargestCertified(certified)
@@ -59,9 +60,9 @@ func (e *executor) storeCertified() {
 
 // storeSnapshotNote syncs the first note of each generation. Without it, an empty peer could not enter that generation
 // after a later one has started, and a committee that lacks records cannot certify the snapshot again.
-func (e *executor) storeSnapshotNote(certified Certified) {
-	stored, _ := checkpoint.ParseUnverified(e.store.getValue(keySnapshotNote)) // An absent note counts as generation 0.
-	e.store.putValue([]byte{keySnapshotNote}, certified.Note)
+func (e *executor) storeSnapshotNote(certified checkpoint.Certified) {
+	stored, _ := checkpoint.ParseUnverified(e.store.GetValue(replicastore.KeySnapshotNote)) // An absent note counts as generation 0.
+	e.store.PutValue([]byte{replicastore.KeySnapshotNote}, certified.Note)
 	if stored.Generation != certified.Generation {
 		e.requestSync()
 	}

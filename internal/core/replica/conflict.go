@@ -8,6 +8,7 @@ import (
 
 	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/core/ledger/recordlog"
+	"github.com/lorvane/quorate/internal/core/replica/replicastore"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 )
 
@@ -37,7 +38,7 @@ type Conflict struct {
 
 func (c *Conflict) Error() string { return c.Description }
 
-func newCheckpointConflict(local checkpoint.Checkpoint, certified Certified) *Conflict {
+func newCheckpointConflict(local checkpoint.Checkpoint, certified checkpoint.Certified) *Conflict {
 	return &Conflict{
 		Description: fmt.Sprintf("a quorum has certified commit %d with %d records, which contradicts this node's commit %d with %d records; %s",
 			certified.CommitIndex, certified.Size, local.CommitIndex, local.Size, conflictInstruction),
@@ -50,7 +51,7 @@ func newCheckpointConflict(local checkpoint.Checkpoint, certified Certified) *Co
 func (d *forkDetector) haltOnConflict(conflict *Conflict) {
 	if d.guard.conflict == nil {
 		d.guard.conflict, d.needsSync = conflict, true
-		d.store.putValue([]byte{keyConflict}, conflict.encodeJSON())
+		d.store.PutValue([]byte{replicastore.KeyConflict}, conflict.encodeJSON())
 	}
 }
 
@@ -65,7 +66,7 @@ func (c *Conflict) encodeJSON() []byte {
 // failReplay ends this incarnation. Unlike haltOnConflict it leaves no mark, because the stored
 // data is intact and the previous binary can replay it.
 func (d *forkDetector) failReplay(signed checkpoint.Checkpoint) {
-	d.store.checkError(&Conflict{
+	d.store.CheckError(&Conflict{
 		Description:     fmt.Sprintf("the replay contradicts commit %d with %d records, which this node has signed: %s", signed.CommitIndex, signed.Size, replayInstruction),
 		LocalCheckpoint: string(d.epochs.buildCheckpoint().FormatText()), SignedCheckpoint: string(signed.FormatText()),
 	})
@@ -73,7 +74,7 @@ func (d *forkDetector) failReplay(signed checkpoint.Checkpoint) {
 
 // describeFailure returns the error that has ended this incarnation.
 func (d *forkDetector) describeFailure() error {
-	if overwrite, found := errors.AsType[*recordlog.RecordOverwriteError](d.store.err); found {
+	if overwrite, found := errors.AsType[*recordlog.RecordOverwriteError](d.store.GetError()); found {
 		conflict := &Conflict{
 			Description: fmt.Sprintf("%v: %s", overwrite, replayInstruction), LocalCheckpoint: string(d.epochs.buildCheckpoint().FormatText()),
 			StoredRecord: overwrite.Stored, ReplayedRecord: overwrite.Replayed,
@@ -83,10 +84,10 @@ func (d *forkDetector) describeFailure() error {
 		}
 		return conflict
 	}
-	if _, found := errors.AsType[*Conflict](d.store.err); found || errors.Is(d.store.err, ledger.ErrUnsupportedRules) {
-		return d.store.err
+	if _, found := errors.AsType[*Conflict](d.store.GetError()); found || errors.Is(d.store.GetError(), ledger.ErrUnsupportedRules) {
+		return d.store.GetError()
 	}
-	return fmt.Errorf("storage failed: %w", d.store.err)
+	return fmt.Errorf("storage failed: %w", d.store.GetError())
 }
 
 // getProblem returns the reason for which the replica is halted, or nil.
@@ -98,9 +99,9 @@ func (d *forkDetector) getProblem() error {
 		return errLossEndorsed
 	case !d.hasCompletedColdStart() && d.outdatedPeers.Count() > d.epochs.getChain().GetMembership().GetFaultLimit():
 		return errEpochOmitted
-	case d.logProgress.isStalled && d.confirmationProgress.isStalled:
+	case d.logProgress.IsStalled() && d.confirmationProgress.IsStalled():
 		return errLogDiverged
-	case d.logProgress.isStalled:
+	case d.logProgress.IsStalled():
 		return errLogIncomplete
 	case d.coldStart.isQuorumBlockedByPeers(d.epochs.getChain().GetMembership()):
 		return errPeersHalted

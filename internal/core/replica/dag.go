@@ -36,7 +36,7 @@ func (d *dag) isRunning() bool { return d.state == dagRunning }
 func (d *dag) startCore(now time.Duration, position *wire.ConsensusPosition) error {
 	membership := d.execution.membership
 	d.state, d.core = dagRunning, consensus.New(now, d.config, membership, position)
-	first := epochRound{membership.Epoch, d.core.GetGarbageRound() + 1}
+	first := block.EpochRound{Epoch: membership.Epoch, Round: d.core.GetGarbageRound() + 1}
 	return d.blocks.scanRounds(first, func(certificate block.RoundCertificate, blocks []*block.Block) {
 		d.core.RestoreRound(now, certificate, blocks)
 	})
@@ -66,8 +66,8 @@ func (d *dag) getQuorumRound() uint64 {
 // getRound returns the highest round that the replica has completed in its current epoch. Recovery
 // relies on it being at least the round before the last own block, also while there is no DAG.
 func (d *dag) getRound() (round uint64) {
-	if own := getHeaderRound(d.blocks.highest[d.config.Self]); own.epoch == d.execution.membership.Epoch && own.round > 0 {
-		round = own.round - 1
+	if own := block.GetHeaderRound(d.blocks.highest[d.config.Self]); own.Epoch == d.execution.membership.Epoch && own.Round > 0 {
+		round = own.Round - 1
 	}
 	return max(round, d.getQuorumRound())
 }

@@ -42,7 +42,7 @@ func (d *forkDetector) describeHaltedLog(state *wire.HistoryState) {
 	state.StateDigest, state.EpochCertificates = d.ledger.ComputeStateDigest(), d.epochs.getChain().EncodedCertificates
 	if accepted := d.epochs.getChain().Acceptance; accepted != nil && accepted.Size <= d.ledger.GetLogSize() {
 		root, err := d.ledger.ComputeLogRoot(accepted.Size)
-		state.IncludesAcceptedLog = d.store.checkError(err) && root == accepted.Root
+		state.IncludesAcceptedLog = d.store.CheckError(err) && root == accepted.Root
 	}
 	if endorsed := d.endorsement.acceptance; endorsed != nil {
 		state.EndorsedGeneration, state.EndorsedDigest = endorsed.Generation, endorsed.ComputeDigest()
@@ -54,13 +54,13 @@ func (d *forkDetector) areEpochsOfThisLog() bool {
 	chain := d.epochs.getChain()
 	for epoch := uint32(1); epoch <= d.ledger.GetMembership().Epoch; epoch++ {
 		executed, err := d.ledger.ReadKeyChange(epoch)
-		if !d.store.checkError(err) || executed.ComputeDigest() != chain.GetKeyChange(epoch).ComputeDigest() {
+		if !d.store.CheckError(err) || executed.ComputeDigest() != chain.GetKeyChange(epoch).ComputeDigest() {
 			return false
 		}
 		// An accepted loss may have repeated the record of an earlier generation in another log.
 		signed, _ := checkpoint.ParseUnverified([]byte(chain.Certificates[epoch-1].Checkpoint)) // The chain has verified it.
 		if signed.Generation == chain.GetGeneration() {
-			if state, err := d.guard.compareLog(signed); !d.store.checkError(err) || state != logConsistent {
+			if state, err := d.guard.compareLog(signed); !d.store.CheckError(err) || state != logConsistent {
 				return false
 			}
 		}

@@ -11,6 +11,8 @@ import (
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/core/kv"
 	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/core/replica/peering"
+	"github.com/lorvane/quorate/internal/core/replica/replicastore"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/epochchain"
 	"github.com/lorvane/quorate/internal/protocol/merklelog"
@@ -21,9 +23,9 @@ import (
 // or the operator has supplied certificates, and one epoch behind it between an epoch's last commit
 // and the certificate of that commit.
 type epochStore struct {
-	store  *failStopStore
+	store  *replicastore.FailStop
 	ledger *ledger.Ledger
-	peers  peerTable
+	peers  peering.Table
 	// chain is atomic because Decode reads it without the host's lock.
 	chain atomic.Pointer[epochchain.Chain]
 	// changeCount counts the changes of chain.
@@ -33,13 +35,13 @@ type epochStore struct {
 }
 
 // openEpochStore restores the stored epochs and generation.
-func openEpochStore(config Config, store *failStopStore, state *ledger.Ledger, peers peerTable) (*epochStore, error) {
+func openEpochStore(config Config, store *replicastore.FailStop, state *ledger.Ledger, peers peering.Table) (*epochStore, error) {
 	chain, err := epochchain.New(config.Cluster, config.Committee)
 	if err != nil {
 		return nil, err
 	}
 	var stored [][]byte
-	scanErr := store.Scan([]byte{prefixEpoch}, []byte{prefixEpoch + 1}, func(_, value []byte) bool {
+	scanErr := store.Scan([]byte{replicastore.PrefixEpoch}, []byte{replicastore.PrefixEpoch + 1}, func(_, value []byte) bool {
 		stored = append(stored, slices.Clone(value))
 		return true
 	})
@@ -48,7 +50,7 @@ func openEpochStore(config Config, store *failStopStore, state *ledger.Ledger, p
 		keptCount = min(keptCount, int(state.GetMembership().Epoch))
 	}
 	chain, epochsErr := chain.Extend(0, stored[:keptCount])
-	chain, acceptanceErr := chain.RestoreAcceptance(store.getValue(keyLossAcceptance), state.GetMembership().Epoch)
+	chain, acceptanceErr := chain.RestoreAcceptance(store.GetValue(replicastore.KeyLossAcceptance), state.GetMembership().Epoch)
 	if err := errors.Join(scanErr, epochsErr, acceptanceErr); err != nil {
 		return nil, err
 	}
@@ -67,7 +69,7 @@ func openEpochStore(config Config, store *failStopStore, state *ledger.Ledger, p
 
 func (e *epochStore) setChain(chain *epochchain.Chain) {
 	e.chain.Store(chain)
-	e.peers.setVoters(chain.GetMembership().GetVoters())
+	e.peers.SetVoters(chain.GetMembership().GetVoters())
 }
 
 func (e *epochStore) getChain() *epochchain.Chain { return e.chain.Load() }
@@ -89,36 +91,36 @@ func (e *epochStore) getActiveMembership() *cluster.Membership {
 
 // commitChain adopts next, and commits batch with the certificates of next in place of the stored ones.
 func (e *epochStore) commitChain(batch kv.Batch, next *epochchain.Chain) {
-	batch.DeleteRange([]byte{prefixEpoch}, []byte{prefixEpoch + 1})
+	batch.DeleteRange([]byte{replicastore.PrefixEpoch}, []byte{replicastore.PrefixEpoch + 1})
 	for index, encoded := range next.EncodedCertificates {
-		batch.Put(binary.BigEndian.AppendUint32([]byte{prefixEpoch}, uint32(index+1)), encoded)
+		batch.Put(binary.BigEndian.AppendUint32([]byte{replicastore.PrefixEpoch}, uint32(index+1)), encoded)
 	}
-	e.store.checkError(batch.Commit())
+	e.store.CheckError(batch.Commit())
 	e.setChain(next)
 	e.changeCount++
 }
 
 // buildNextCertificate returns the JSON certificate of the record that ended the chain's last epoch,
 // or nil if certified covers no such record.
-func (e *epochStore) buildNextCertificate(certified Certified) []byte {
+func (e *epochStore) buildNextCertificate(certified checkpoint.Certified) []byte {
 	known, indexes := e.getChain().EncodedCertificates, e.ledger.ListEpochRecords()
 	if len(indexes) <= len(known) || certified.Size <= indexes[len(known)] {
 		return nil
 	}
 	index := indexes[len(known)]
 	logRange, err := e.ledger.ReadRange(index, 1, certified.Size)
-	if !e.store.checkError(err) {
+	if !e.store.CheckError(err) {
 		return nil
 	}
 	verified, err := merklelog.VerifyRange(logRange, certified.Size, certified.Root)
-	if !e.store.checkError(err) {
+	if !e.store.CheckError(err) {
 		return nil
 	}
 	encoded, err := json.Marshal(verify.Certificate{
 		Version: verify.CertificateVersion, Record: logRange.Records[0], Index: index,
 		InclusionProof: verified.ProveInclusion(index), Checkpoint: string(certified.Note),
 	})
-	if !e.store.checkError(err) {
+	if !e.store.CheckError(err) {
 		return nil
 	}
 	return encoded
@@ -133,15 +135,15 @@ func (e *epochStore) buildCheckpoint() checkpoint.Checkpoint {
 	}
 }
 
-func (e *epochStore) verifyNote(note []byte) (Certified, bool) {
+func (e *epochStore) verifyNote(note []byte) (checkpoint.Certified, bool) {
 	verified, err := e.getChain().VerifyNote(note)
-	return Certified{verified, note}, err == nil
+	return checkpoint.Certified{Checkpoint: verified, Note: note}, err == nil
 }
 
 // verifySnapshotNote is verifyNote that also accepts a snapshot from before the accepted commit.
-func (e *epochStore) verifySnapshotNote(note []byte) (Certified, bool) {
+func (e *epochStore) verifySnapshotNote(note []byte) (checkpoint.Certified, bool) {
 	verified, err := e.getChain().VerifySnapshotNote(note)
-	return Certified{verified, note}, err == nil
+	return checkpoint.Certified{Checkpoint: verified, Note: note}, err == nil
 }
 
 // isBeforeGeneration reports whether the ledger has yet to enter the generation that the replica has adopted.

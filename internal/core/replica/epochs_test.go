@@ -6,6 +6,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/internal/core/replica/replicastore"
 	"github.com/lorvane/quorate/internal/protocol/epochchain"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/memstore"
@@ -33,7 +34,7 @@ func TestUnexecutedEpochsAreDroppedDurablyOnRequest(t *testing.T) {
 		require.False(t, opened.forkDetector.isLogCurrent(), "start %d has forgotten the certified record", start)
 		// A note of the dropped epoch no longer verifies.
 		if start == 1 {
-			opened.forkDetector.putLogValue(keyLargestNote, []byte("unverifiable"))
+			opened.forkDetector.putLogValue(replicastore.KeyLargestNote, []byte("unverifiable"))
 		}
 		config.EpochCertificates = nil
 	}

@@ -36,5 +36,5 @@ func (e *executor) evictVerifiedEntries() {
 	}
 	slices.Sort(sizes)
 	e.counters.VerifiedAuditLogSize = sizes[len(sizes)-1-e.GetMembership().GetFaultLimit()]
-	e.store.checkError(e.ledger.GetAuditLog().EvictEntries(e.counters.VerifiedAuditLogSize))
+	e.store.CheckError(e.ledger.GetAuditLog().EvictEntries(e.counters.VerifiedAuditLogSize))
 }

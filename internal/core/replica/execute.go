@@ -12,7 +12,7 @@ import (
 const maxItemsPerAdvance = 4000
 
 func (e *executor) executeCommits() {
-	for itemCount := 0; len(e.commits) > 0 && e.store.err == nil && itemCount < maxItemsPerAdvance; {
+	for itemCount := 0; len(e.commits) > 0 && e.store.GetError() == nil && itemCount < maxItemsPerAdvance; {
 		commit := e.commits[0]
 		e.commits, e.lag = slices.Delete(e.commits, 0, 1), max(0, e.now-commit.commitTime)
 		e.executeCommit(commit)
@@ -30,7 +30,7 @@ func (e *executor) executeCommit(commit *orderedCommit) {
 	logSize := e.ledger.GetLogSize()
 	e.ledger.SetListsClosedTallies(e.voting.IsLearner())
 	effects, err := e.ledger.Execute(commit.Blocks)
-	if !e.store.checkError(err) {
+	if !e.store.CheckError(err) {
 		return
 	}
 	e.applyLedgerEffects(effects)
@@ -60,7 +60,7 @@ func (e *executor) applyLedgerEffects(effects ledger.Effects) {
 // saveSnapshot stores the ledger's state. position is nil at the end of an epoch. The orderer learns of the
 // next DAG only once that is durable. The server syncs any other snapshot, which on a slow disk takes seconds.
 func (e *executor) saveSnapshot(position *wire.ConsensusPosition) {
-	if _, err := e.ledger.SaveSnapshot(position); e.store.checkError(err) {
+	if _, err := e.ledger.SaveSnapshot(position); e.store.CheckError(err) {
 		if position == nil {
 			e.requestSync()
 		}

@@ -6,6 +6,9 @@ import (
 
 	"github.com/lorvane/quorate/internal/core/kv"
 	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/core/replica/peering"
+	"github.com/lorvane/quorate/internal/core/replica/replicastore"
+	"github.com/lorvane/quorate/internal/core/timing"
 	"github.com/lorvane/quorate/internal/core/voting"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
@@ -39,7 +42,7 @@ type executor struct {
 	hostState        HostState
 	verifiedPrefixes verifiedPrefixes
 	// recoveryProgress watches the commit index while the replica neither votes nor downloads a snapshot.
-	recoveryProgress stallDetector
+	recoveryProgress timing.StallDetector
 	// lag is the time for which the last executed commit had waited.
 	lag time.Duration
 	// learnerReport is immutable, and as of the last tick.
@@ -65,7 +68,7 @@ func openExecutor(base stage, log kv.Store) (e *executor, err error) {
 	e.voting = voting.NewParticipant(voting.Config{
 		Self: e.self, Expiry: config.Expiry,
 		QueueItem:          func(item []byte) { e.work = append(e.work, ordererWork{vote: item}) },
-		GetSilenceDuration: func(peer int) time.Duration { return e.peers.getSilenceDuration(e.now, peer) },
+		GetSilenceDuration: func(peer int) time.Duration { return e.peers.GetSilenceDuration(e.now, peer) },
 	}, e.ledger)
 
 	if err := errors.Join(e.forkDetector.loadState(), e.forkDetector.adoptConfiguredEpochs(config)); err != nil {
@@ -77,12 +80,12 @@ func openExecutor(base stage, log kv.Store) (e *executor, err error) {
 		e.resumeTransfer()
 	} else {
 		e.adoptSnapshot()
-		if certified, isValid := e.epochs.verifySnapshotNote(e.store.getValue(keySnapshotNote)); isValid {
+		if certified, isValid := e.epochs.verifySnapshotNote(e.store.GetValue(replicastore.KeySnapshotNote)); isValid {
 			e.certifier.adoptCertified(certified)
 		}
 	}
 	e.toOrderer.addWork(e.buildState(), nil, false)
-	return e, e.store.err
+	return e, e.store.GetError()
 }
 
 // AcceptsMessage implements Stage.
@@ -98,13 +101,13 @@ func (*executor) AcceptsMessage(message Inbound) bool {
 // Receive implements Stage.
 func (e *executor) Receive(now time.Duration, peer int, message Inbound) {
 	e.now = now
-	if peer == e.self || e.store.err != nil {
+	if peer == e.self || e.store.GetError() != nil {
 		return
 	}
-	e.peers.recordMessage(now, peer)
+	e.peers.RecordMessage(now, peer)
 	switch content := message.Content.GetKind().(type) {
 	case *wire.PeerMessage_Status:
-		if content.Status != nil && e.peers.chargeRequest(now, peer) {
+		if content.Status != nil && e.peers.ChargeRequest(now, peer) {
 			for _, note := range e.certifier.listMissingNotes(content.Status) {
 				e.sendResponse(peer, &wire.PeerMessage{Kind: &wire.PeerMessage_CertifiedCheckpoint{CertifiedCheckpoint: note}})
 			}
@@ -112,7 +115,7 @@ func (e *executor) Receive(now time.Duration, peer int, message Inbound) {
 	case *wire.PeerMessage_CheckpointSignature:
 		e.certifier.addPeerSignature(peer, content.CheckpointSignature, e.ledger.GetCommitIndex())
 	case *wire.PeerMessage_CertifiedCheckpoint:
-		if e.peers.chargeRequest(now, peer) {
+		if e.peers.ChargeRequest(now, peer) {
 			if conflict := e.certifier.addNote(now, content.CertifiedCheckpoint); conflict != nil {
 				e.forkDetector.haltOnConflict(conflict)
 			}
@@ -122,7 +125,7 @@ func (e *executor) Receive(now time.Duration, peer int, message Inbound) {
 	case *wire.PeerMessage_ArchiveResponse:
 		e.handleArchiveResponse(peer, content.ArchiveResponse)
 	default:
-		if e.peers.isVoter(peer) {
+		if e.peers.IsVoter(peer) {
 			e.handleTransferResponse(peer, message)
 		}
 	}
@@ -130,7 +133,7 @@ func (e *executor) Receive(now time.Duration, peer int, message Inbound) {
 
 // mayBackfill includes a halted or stalled replica, whose store the operator may copy over those that hold the archive.
 func (e *executor) mayBackfill() bool {
-	return e.isVoting || e.IsFollowing() || (e.forkDetector.getProblem() != nil || e.recoveryProgress.isStalled) && !e.ledger.IsImporting()
+	return e.isVoting || e.IsFollowing() || (e.forkDetector.getProblem() != nil || e.recoveryProgress.IsStalled()) && !e.ledger.IsImporting()
 }
 
 func (e *executor) handleArchiveResponse(peer int, response *wire.ArchiveResponse) {
@@ -139,7 +142,7 @@ func (e *executor) handleArchiveResponse(peer int, response *wire.ArchiveRespons
 	}
 	gap := e.ledger.GetAuditLog().GetNextRequest()
 	isRejected, err := e.backfill.addResponse(e.now, peer, response)
-	e.countRejection(e.store.checkError(err) && isRejected)
+	e.countRejection(e.store.CheckError(err) && isRejected)
 	remainingGap := e.ledger.GetAuditLog().GetNextRequest()
 	if gap != nil && remainingGap == nil {
 		// The operator may replace the next disk once this archive is reported as complete.
@@ -178,7 +181,7 @@ func (e *executor) Advance(now time.Duration) (Output, error) {
 	e.startEpoch()
 	e.advanceHistory()
 	e.signCheckpoints()
-	e.recoveryProgress.observeSize(now, e.ledger.GetCommitIndex(), !e.isVoting && e.transfer.state <= transferAwaitingOffer)
+	e.recoveryProgress.ObserveSize(now, e.ledger.GetCommitIndex(), !e.isVoting && e.transfer.state <= transferAwaitingOffer, stallTimeout)
 	if e.mayBackfill() {
 		e.backfill.search.isDisabled = !e.isVoting && !e.IsFollowing()
 		e.sendMessages(e.backfill.advanceFetch(now, e.GetMembership().GetVoterCount()))
@@ -186,7 +189,7 @@ func (e *executor) Advance(now time.Duration) (Output, error) {
 	if e.tryStartTick() {
 		e.runTick()
 	}
-	if e.store.err != nil {
+	if e.store.GetError() != nil {
 		return Output{}, e.forkDetector.describeFailure()
 	}
 
@@ -209,10 +212,10 @@ func (e *executor) runTick() {
 	e.evictVerifiedEntries()
 	e.learnerReport = e.voting.BuildLearnerReport()
 	if e.forkDetector.advanceTick(e.now, e.maySign()) {
-		e.sendHistoryReport(Broadcast)
+		e.sendHistoryReport(peering.Broadcast)
 	}
 	for _, signature := range e.certifier.advanceTick(e.now) {
-		e.sendMessage(Broadcast, wrapSignature(signature))
+		e.sendMessage(peering.Broadcast, wrapSignature(signature))
 	}
 	e.sendMessages(e.transfer.requestOffers())
 }

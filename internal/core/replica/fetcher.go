@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/lorvane/quorate/internal/core/replica/peering"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
@@ -19,11 +20,11 @@ const fetchTimeout = 2 * time.Second
 
 // selectPeer moves f to the next peer with a recent status, if the previous turn has ended. It
 // reports whether the caller should start a turn.
-func (f *fetcher) selectPeer(now time.Duration, peers peerTable) bool {
+func (f *fetcher) selectPeer(now time.Duration, peers peering.Table) bool {
 	if now < f.deadline {
 		return false
 	}
-	ranked := peers.listPeers(now, func(*wire.PeerStatus) bool { return true }).RankMembers(f.peer, func(int) time.Duration { return 0 })
+	ranked := peers.ListPeers(now, func(*wire.PeerStatus) bool { return true }).RankMembers(f.peer, func(int) time.Duration { return 0 })
 	if len(ranked) > 0 {
 		f.peer = ranked[0]
 	}
@@ -36,7 +37,9 @@ func (f *fetcher) isAwaiting(peer int, now time.Duration) bool {
 }
 
 // skipPeer ends the turn after a pause, in case every peer gives the same answer.
-func (f *fetcher) skipPeer(now time.Duration) { f.deadline = min(f.deadline, now+tickInterval/10) }
+func (f *fetcher) skipPeer(now time.Duration) {
+	f.deadline = min(f.deadline, now+peering.TickInterval/10)
+}
 
 // maxTimeoutDoublings lets a turn grow to a few minutes, which covers a link of 1 Mbit/s.
 const maxTimeoutDoublings = 6

@@ -10,6 +10,9 @@ import (
 
 	"github.com/lorvane/quorate/internal/core/kv"
 	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/core/replica/peering"
+	"github.com/lorvane/quorate/internal/core/replica/replicastore"
+	"github.com/lorvane/quorate/internal/core/timing"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/epochchain"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
@@ -18,15 +21,15 @@ import (
 
 const (
 	// historyReportInterval separates the reports of a replica that is neither starting nor halted.
-	historyReportInterval = 4 * tickInterval
+	historyReportInterval = 4 * peering.TickInterval
 	// minHistoryReportInterval and maxReportedCheckpoints bound the signature checks that one peer causes.
-	minHistoryReportInterval = tickInterval / 10
+	minHistoryReportInterval = peering.TickInterval / 10
 	maxReportedCheckpoints   = 2
 )
 
 // forkDetector keeps the committee on one log, whichever disks the operator has restored.
 type forkDetector struct {
-	store *failStopStore
+	store *replicastore.FailStop
 	// log is the block log, which is synced far more often than store.
 	log    kv.Store
 	ledger *ledger.Ledger
@@ -43,9 +46,9 @@ type forkDetector struct {
 	reachablePeers replicaset.Set
 	// logProgress watches the executed size while it is below a certified one, and
 	// certificationProgress watches the certified size while it is below the executed one.
-	logProgress, certificationProgress stallDetector
+	logProgress, certificationProgress timing.StallDetector
 	// confirmationProgress watches the executed size while more than f peers have further records, and too few of them confirm the log.
-	confirmationProgress stallDetector
+	confirmationProgress timing.StallDetector
 	// lastRunTime is the last argument of skipPause.
 	lastRunTime time.Duration
 	// noteCheckChain is the last chain against which coldStart.unprovenNote was checked.
@@ -63,7 +66,7 @@ type historyReporter struct {
 	nextReceiveTimes map[int]time.Duration
 }
 
-func newForkDetector(config Config, store *failStopStore, log kv.Store, state *ledger.Ledger, epochs *epochStore) *forkDetector {
+func newForkDetector(config Config, store *replicastore.FailStop, log kv.Store, state *ledger.Ledger, epochs *epochStore) *forkDetector {
 	return &forkDetector{
 		store: store, log: log, ledger: state, epochs: epochs, guard: logGuard{ledger: state},
 		peerLogs:  peerLogs{uncompared: map[int]*wire.HistoryReport{}},
@@ -81,37 +84,37 @@ func (d *forkDetector) takeSyncRequest() bool {
 
 // storeSignedCheckpoint records the checkpoint text that the replay of the next incarnation must reproduce.
 func (d *forkDetector) storeSignedCheckpoint(text []byte) {
-	d.putLogValue(keySignedCheckpoint, text)
+	d.putLogValue(replicastore.KeySignedCheckpoint, text)
 }
 
 func (d *forkDetector) getLogValue(key byte) []byte {
 	value, err := d.log.Get([]byte{key})
-	d.store.checkError(err)
+	d.store.CheckError(err)
 	return value
 }
 
 // putLogValue writes nothing after a failure, because value may follow from a write that has failed.
 func (d *forkDetector) putLogValue(key byte, value []byte) {
-	if d.store.err == nil {
+	if d.store.GetError() == nil {
 		batch := d.log.NewBatch()
 		batch.Put([]byte{key}, value)
-		d.store.checkError(batch.Commit())
+		d.store.CheckError(batch.Commit())
 	}
 }
 
 // loadState restores the checkpoints that bind this replica, and a conflict that has halted it.
 func (d *forkDetector) loadState() error {
-	if text := d.getLogValue(keySignedCheckpoint); text != nil {
+	if text := d.getLogValue(replicastore.KeySignedCheckpoint); text != nil {
 		signed, err := checkpoint.ParseText(text)
 		if err != nil {
 			return fmt.Errorf("the stored signed checkpoint is corrupt: %w", err)
 		}
 		d.guard.unreplayed = &signed
 	}
-	if certified, isValid := d.epochs.verifyNote(d.getLogValue(keyLargestNote)); isValid {
+	if certified, isValid := d.epochs.verifyNote(d.getLogValue(replicastore.KeyLargestNote)); isValid {
 		d.guard.raiseLargest(certified)
 	}
-	if encoded := d.store.getValue(keyConflict); encoded != nil {
+	if encoded := d.store.GetValue(replicastore.KeyConflict); encoded != nil {
 		if err := json.Unmarshal(encoded, &d.guard.conflict); err != nil {
 			return fmt.Errorf("the stored conflict is corrupt: %w", err)
 		}
@@ -130,20 +133,20 @@ func (d *forkDetector) isLogCurrent() bool {
 
 // skipPause keeps the time for which the executor has not run, beyond two ticks, from counting as a stall of the log.
 func (d *forkDetector) skipPause(now time.Duration) {
-	pause := max(0, now-d.lastRunTime-2*tickInterval)
+	pause := max(0, now-d.lastRunTime-2*peering.TickInterval)
 	d.lastRunTime = now
-	d.logProgress.startTime += pause
-	d.confirmationProgress.startTime += pause
+	d.logProgress.SkipPause(pause)
+	d.confirmationProgress.SkipPause(pause)
 }
 
 // checkLog checks the commits that have been executed since its last call. recoveryReporters holds
 // the peers that have reported their highest round. holders have further records. If more than f of them
 // confirm this replica's log, it only lags and must not report a loss.
 func (d *forkDetector) checkLog(now time.Duration, certifiedSize uint64, recoveryReporters, holders replicaset.Set) {
-	if signed, err := d.guard.checkReplay(); d.store.checkError(err) && signed != nil {
+	if signed, err := d.guard.checkReplay(); d.store.CheckError(err) && signed != nil {
 		d.handleContradictedSignature(*signed)
 	}
-	if isContradicted, err := d.guard.checkLargest(); d.store.checkError(err) && isContradicted {
+	if isContradicted, err := d.guard.checkLargest(); d.store.CheckError(err) && isContradicted {
 		d.haltOnConflict(newCheckpointConflict(d.epochs.buildCheckpoint(), d.guard.largest))
 	}
 	d.checkUnprovenNote()
@@ -155,11 +158,10 @@ func (d *forkDetector) checkLog(now time.Duration, certifiedSize uint64, recover
 	confirmedHolders := holders &^ d.listUnconfirmedPeers()
 	hasHonestHolder := confirmedHolders.Count() > faultLimit
 	logSize := d.ledger.GetLogSize()
-	d.confirmationProgress.observeSize(now, logSize, !hasHonestHolder && holders.Count() > faultLimit)
-	d.confirmationProgress.isStalled = d.confirmationProgress.hasWaited(now, confirmationTimeout)
+	d.confirmationProgress.ObserveSize(now, logSize, !hasHonestHolder && holders.Count() > faultLimit, confirmationTimeout)
 	hasCaughtUp := d.isLogCurrent()
-	d.logProgress.observeSize(now, logSize, !hasCaughtUp && !hasHonestHolder && !d.mayQuorumHoldRecords(confirmedHolders))
-	d.certificationProgress.observeSize(now, certifiedSize, certifiedSize < logSize)
+	d.logProgress.ObserveSize(now, logSize, !hasCaughtUp && !hasHonestHolder && !d.mayQuorumHoldRecords(confirmedHolders), stallTimeout)
+	d.certificationProgress.ObserveSize(now, certifiedSize, certifiedSize < logSize, stallTimeout)
 	if !d.hasCompletedColdStart() {
 		d.coldStart.advanceState(now, d.epochs.getChain().GetMembership(), d.ledger.GetClients(), recoveryReporters, hasCaughtUp)
 	}
@@ -181,9 +183,9 @@ func (d *forkDetector) checkUnprovenNote() {
 	}
 }
 
-func (d *forkDetector) raiseLargestCertified(certified Certified) {
+func (d *forkDetector) raiseLargestCertified(certified checkpoint.Certified) {
 	if certified.Generation == d.epochs.getChain().GetGeneration() && d.guard.raiseLargest(certified) {
-		d.putLogValue(keyLargestNote, certified.Note)
+		d.putLogValue(replicastore.KeyLargestNote, certified.Note)
 	}
 }
 
@@ -268,7 +270,7 @@ func (d *forkDetector) checkShownNote(note []byte) (logState, error) {
 		return logConsistent, err
 	}
 	state, err := d.guard.compareLog(asserted)
-	if !d.store.checkError(err) {
+	if !d.store.CheckError(err) {
 		return state, err
 	}
 	isNewConflict := state == logConflicting && d.guard.conflict == nil && d.guard.unreplayed == nil
@@ -279,9 +281,9 @@ func (d *forkDetector) checkShownNote(note []byte) (logState, error) {
 		return state, err
 	}
 	if isNewConflict {
-		d.haltOnConflict(newCheckpointConflict(d.epochs.buildCheckpoint(), Certified{asserted, note}))
+		d.haltOnConflict(newCheckpointConflict(d.epochs.buildCheckpoint(), checkpoint.Certified{Checkpoint: asserted, Note: note}))
 	} else if d.guard.conflict == nil {
-		d.raiseLargestCertified(Certified{asserted, note})
+		d.raiseLargestCertified(checkpoint.Certified{Checkpoint: asserted, Note: note})
 	}
 	return state, nil
 }

@@ -4,24 +4,25 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/lorvane/quorate/internal/core/replica/peering"
 	"github.com/lorvane/quorate/internal/protocol/epochchain"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 func (e *executor) advanceHistory() {
-	if e.store.err != nil {
+	if e.store.GetError() != nil {
 		return
 	}
-	holders := e.peers.listPeers(e.now, func(status *wire.PeerStatus) bool { return status.CertifiedLogSize > e.ledger.GetLogSize() })
+	holders := e.peers.ListPeers(e.now, func(status *wire.PeerStatus) bool { return status.CertifiedLogSize > e.ledger.GetLogSize() })
 	e.forkDetector.skipPause(e.now)
-	e.forkDetector.reachablePeers = e.peers.listPeers(e.now, func(*wire.PeerStatus) bool { return true })
+	e.forkDetector.reachablePeers = e.peers.ListPeers(e.now, func(*wire.PeerStatus) bool { return true })
 	e.forkDetector.checkLog(e.now, e.certifier.latest.Size, e.getProgress().reportedPeers, holders)
 	// Blocks may not lead to the generation's first commit: this replica's DAG may be from the other
 	// side of a fork, or end at an earlier generation, whose acceptance nobody keeps.
 	if e.epochs.isBeforeGeneration() && !e.transfer.isRunning() {
 		// The replay must first reach any void record, which then halts the replica. An import would fail on it.
-		if isReplaying, err := e.ledger.HasUnreplayedRecords(e.ledger.GetLogSize()); e.store.checkError(err) && !isReplaying {
+		if isReplaying, err := e.ledger.HasUnreplayedRecords(e.ledger.GetLogSize()); e.store.CheckError(err) && !isReplaying {
 			e.startTransfer()
 		}
 	}
@@ -37,19 +38,19 @@ func (e *executor) handleHistoryReport(peer int, message Inbound) {
 	report := message.Content.GetHistoryReport()
 	e.verifiedPrefixes[peer] = VerifiedPrefix{Generation: report.GetLogGeneration(), Size: report.GetVerifiedAuditLogSize()}
 	e.forkDetector.peerLogs.confirmingPeers.SetMember(peer, replicaset.Set(report.GetPrefixPeers()).Contains(e.self))
-	e.forkDetector.coldStart.haltedPeers.SetMember(peer, report.GetIsAwaitingLossAcceptance() && e.peers.isVoter(peer))
+	e.forkDetector.coldStart.haltedPeers.SetMember(peer, report.GetIsAwaitingLossAcceptance() && e.peers.IsVoter(peer))
 	if !e.forkDetector.chargeReport(e.now, peer) {
 		return
 	}
 	e.forkDetector.addPeerLog(peer, report)
 	// A report that cannot be verified does not count, because it may describe the newest data.
-	if _, err := e.applyHistoryReport(report); err == nil && message.ProofError == nil && e.peers.isVoter(peer) {
+	if _, err := e.applyHistoryReport(report); err == nil && message.ProofError == nil && e.peers.IsVoter(peer) {
 		e.forkDetector.coldStart.addReport(peer, report)
 		if delete(e.forkDetector.coldStart.inheritedGenerations, peer); e.forkDetector.hasOnlyAcceptedRecords(report) {
 			e.forkDetector.coldStart.inheritedGenerations[peer] = report.GetSignedGeneration()
 		}
 	}
-	e.forkDetector.outdatedPeers.SetMember(peer, errors.Is(message.ProofError, epochchain.ErrRetiredSigners) && e.peers.isVoter(peer))
+	e.forkDetector.outdatedPeers.SetMember(peer, errors.Is(message.ProofError, epochchain.ErrRetiredSigners) && e.peers.IsVoter(peer))
 	switch reply := e.forkDetector.buildReport(e.certifier.latest.Note, e.IsReady()); {
 	case report.GetEpoch() < reply.Epoch:
 		reply.EpochCertificates = e.GetEpochCertificates()
@@ -63,7 +64,7 @@ func (e *executor) handleHistoryReport(peer int, message Inbound) {
 // this replica's log. It works in every state of the replica. The host must pass an untrusted report
 // through Decode first, and call Advance afterwards.
 func (e *executor) ExchangeHistory(report *wire.HistoryReport) (*wire.HistoryState, error) {
-	if e.store.err != nil {
+	if e.store.GetError() != nil {
 		return nil, e.forkDetector.describeFailure()
 	}
 	includesCheckpoints, err := e.applyHistoryReport(report)
@@ -112,7 +113,7 @@ func (e *executor) acceptLoss(encoded []byte) error {
 	e.transfer.startGeneration()
 	e.forkDetector.startGeneration(next)
 	e.certifier.startGeneration(next.GetGeneration())
-	e.sendHistoryReport(Broadcast)
+	e.sendHistoryReport(peering.Broadcast)
 	return nil
 }
 
@@ -126,7 +127,7 @@ func (e *executor) enterGeneration() {
 	}
 	e.leaveConsensus()
 	if keptRecords != nil {
-		if !e.store.checkError(e.ledger.AppendKeptRecords(keptRecords)) {
+		if !e.store.CheckError(e.ledger.AppendKeptRecords(keptRecords)) {
 			return
 		}
 		e.addBallotRequests(e.voting.AdoptSnapshot())
@@ -136,7 +137,7 @@ func (e *executor) enterGeneration() {
 	for epoch := int(e.ledger.GetMembership().Epoch); epoch < len(chain.Acceptance.EpochDigests); epoch++ {
 		lostEpochRecords = append(lostEpochRecords, chain.Certificates[epoch].Record)
 	}
-	if e.store.checkError(e.ledger.EnterGeneration(chain.GetGeneration(), lostEpochRecords, chain.Acceptance.RevokedClientKeys)) {
+	if e.store.CheckError(e.ledger.EnterGeneration(chain.GetGeneration(), lostEpochRecords, chain.Acceptance.RevokedClientKeys)) {
 		e.saveSnapshot(position)
 	}
 }

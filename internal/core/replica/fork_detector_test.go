@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/internal/core/replica/peering"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
@@ -17,8 +18,8 @@ func TestLaggingReplicaReportsALossOnlyWithoutAnHonestHolder(t *testing.T) {
 		expected     error
 	}{{nil, nil}, {[]uint64{5}, nil}, {[]uint64{0}, errLogIncomplete}, {[]uint64{5, 0}, errLogIncomplete}, {[]uint64{5, 5, 0}, nil}} {
 		r, _ := openReplica(t)
-		r.forkDetector.raiseLargestCertified(Certified{Checkpoint: checkpoint.Checkpoint{Size: 5, CommitIndex: 9}})
-		for now := time.Duration(0); now <= 2*stallTimeout; now += tickInterval {
+		r.forkDetector.raiseLargestCertified(checkpoint.Certified{Checkpoint: checkpoint.Checkpoint{Size: 5, CommitIndex: 9}})
+		for now := time.Duration(0); now <= 2*stallTimeout; now += peering.TickInterval {
 			for index, logSize := range test.peerLogSizes {
 				r.orderer.SetConnected(index+1, true)
 				deliverMessage(r, now, index+1, &wire.PeerMessage{Kind: &wire.PeerMessage_Status{Status: &wire.PeerStatus{CertifiedLogSize: logSize}}})
@@ -32,8 +33,8 @@ func TestLaggingReplicaReportsALossOnlyWithoutAnHonestHolder(t *testing.T) {
 // All peers are connected and hold the records, but the statuses of two of them are delayed beyond statusLifetime.
 func TestReplicaOnCongestedLinksReportsNoLoss(t *testing.T) {
 	r, _ := openReplica(t)
-	r.forkDetector.raiseLargestCertified(Certified{Checkpoint: checkpoint.Checkpoint{Size: 5, CommitIndex: 9}})
-	for now := time.Duration(0); now <= statusLifetime+2*stallTimeout; now += tickInterval {
+	r.forkDetector.raiseLargestCertified(checkpoint.Certified{Checkpoint: checkpoint.Checkpoint{Size: 5, CommitIndex: 9}})
+	for now := time.Duration(0); now <= peering.StatusLifetime+2*stallTimeout; now += peering.TickInterval {
 		for peer := 1; peer <= 3; peer++ {
 			if peer == 1 || now == 0 {
 				r.orderer.SetConnected(peer, true)
@@ -50,7 +51,7 @@ func TestHoldersHaveTimeToConfirmAStalledLog(t *testing.T) {
 	const holders = 0b1110
 	detector := r.forkDetector
 	detector.coldStart.state, detector.coldStart.reportedPeers = coldStartComplete, holders
-	detector.raiseLargestCertified(Certified{Checkpoint: checkpoint.Checkpoint{Size: 5, CommitIndex: 9}})
+	detector.raiseLargestCertified(checkpoint.Certified{Checkpoint: checkpoint.Checkpoint{Size: 5, CommitIndex: 9}})
 	detector.reachablePeers = holders
 	detector.checkLog(0, 0, 0, 0)
 	detector.checkLog(2*stallTimeout, 0, 0, holders)
@@ -64,7 +65,7 @@ func TestHoldersHaveTimeToConfirmAStalledLog(t *testing.T) {
 
 func TestOwnPauseIsNoStallOfTheLog(t *testing.T) {
 	r, _ := openReplica(t)
-	r.forkDetector.raiseLargestCertified(Certified{Checkpoint: checkpoint.Checkpoint{Size: 5, CommitIndex: 9}})
+	r.forkDetector.raiseLargestCertified(checkpoint.Certified{Checkpoint: checkpoint.Checkpoint{Size: 5, CommitIndex: 9}})
 	r.orderer.SetConnected(1, true)
 	advanceBesidePeer := func(now time.Duration) {
 		deliverMessage(r, now, 1, &wire.PeerMessage{Kind: &wire.PeerMessage_Status{Status: &wire.PeerStatus{}}})
@@ -74,7 +75,7 @@ func TestOwnPauseIsNoStallOfTheLog(t *testing.T) {
 	advanceBesidePeer(time.Minute)
 	require.NoError(t, r.GetLogProblem())
 	// A replica that is paused before every step must still report the loss.
-	for step := range stallTimeout / tickInterval {
+	for step := range stallTimeout / peering.TickInterval {
 		advanceBesidePeer((step + 2) * time.Minute)
 	}
 	require.Equal(t, errLogIncomplete, r.GetLogProblem())

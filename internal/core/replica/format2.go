@@ -5,13 +5,14 @@ import (
 
 	"github.com/lorvane/quorate/internal/core/kv"
 	"github.com/lorvane/quorate/internal/core/ledger/auditlog"
+	"github.com/lorvane/quorate/internal/core/replica/replicastore"
 )
 
 // moveFormat2Rows moves the rows that format 2 kept in the ledger's store to the log. It deletes them
 // atomically and before the replica runs, so after a crash it only writes the same rows again.
 func moveFormat2Rows(store kv.LoggedStore) error {
 	deletion, rowCount := store.NewBatch(), 0
-	for _, prefix := range []byte(logKeyPrefixes) {
+	for _, prefix := range []byte(replicastore.LogKeyPrefixes) {
 		var copyErr error
 		err := store.Scan([]byte{prefix}, []byte{prefix + 1}, func(key, value []byte) bool {
 			rowCount++
@@ -33,7 +34,7 @@ func moveFormat2Rows(store kv.LoggedStore) error {
 }
 
 func copyFormat2Row(store kv.LoggedStore, key, value []byte) (err error) {
-	if key[0] == prefixBlock && len(value) == 0 {
+	if key[0] == replicastore.PrefixBlock && len(value) == 0 {
 		if value, err = auditlog.ReadSharedBlock(store, key[1:]); err != nil {
 			return err
 		}

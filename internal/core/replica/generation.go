@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/lorvane/quorate/internal/core/replica/replicastore"
+	"github.com/lorvane/quorate/internal/core/timing"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/epochchain"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -14,17 +16,17 @@ import (
 // seen. It halts the replica if its own log or signature is beyond the accepted commit.
 func (d *forkDetector) startGeneration(next *epochchain.Chain) {
 	d.guard = logGuard{ledger: d.ledger, unreplayed: d.guard.unreplayed}
-	d.logProgress, d.reporter.notes = stallDetector{}, [2][]byte{}
+	d.logProgress, d.reporter.notes = timing.StallDetector{}, [2][]byte{}
 	d.coldStart.problem = nil
 	clear(d.coldStart.inheritedGenerations)
 	d.coldStart.isLossAccepted = d.endorsement.isOfThisIncarnation && d.endorsement.getGeneration() == next.GetGeneration()
 
 	batch := d.store.NewBatch()
-	batch.Put([]byte{keyLossAcceptance}, next.EncodedAcceptance)
-	batch.Delete([]byte{keyConflict})
+	batch.Put([]byte{replicastore.KeyLossAcceptance}, next.EncodedAcceptance)
+	batch.Delete([]byte{replicastore.KeyConflict})
 	if signed, last := d.guard.unreplayed, next.Acceptance.CommitIndex; d.ledger.GetCommitIndex() > last || signed != nil && signed.CommitIndex > last {
 		d.guard.conflict = d.buildVoidLogConflict(next.Acceptance)
-		batch.Put([]byte{keyConflict}, d.guard.conflict.encodeJSON())
+		batch.Put([]byte{replicastore.KeyConflict}, d.guard.conflict.encodeJSON())
 	}
 	d.epochs.commitChain(batch, next)
 	d.needsSync = true
@@ -52,7 +54,7 @@ func (d *forkDetector) checkGenerationStart() (position *wire.ConsensusPosition,
 		return nil, nil
 	}
 	hasLaterRecords, err := d.ledger.HasUnreplayedRecords(acceptance.Size)
-	if !d.store.checkError(err) {
+	if !d.store.CheckError(err) {
 		return nil, nil
 	}
 	epochDigests := d.epochs.getChain().ListEpochDigests(uint32(len(acceptance.EpochDigests)))
@@ -94,7 +96,7 @@ func (d *forkDetector) hasOnlyAcceptedRecords(report *wire.HistoryReport) bool {
 
 // getSignedGeneration returns the generation of the last checkpoint that this replica has signed, or 0 if there is none.
 func (d *forkDetector) getSignedGeneration() uint32 {
-	signed, _ := checkpoint.ParseText(d.getLogValue(keySignedCheckpoint)) // loadState has rejected a corrupt text.
+	signed, _ := checkpoint.ParseText(d.getLogValue(replicastore.KeySignedCheckpoint)) // loadState has rejected a corrupt text.
 	return signed.Generation
 }
 
@@ -106,7 +108,7 @@ func (d *forkDetector) mayFetchSnapshot(note []byte) bool {
 
 // verifyOfferedNote accepts a snapshot of an earlier generation only while a quorum is starting. A running
 // committee has a snapshot of its own generation, and a Byzantine peer could offer one of a discarded fork.
-func (d *forkDetector) verifyOfferedNote(note []byte) (Certified, bool) {
+func (d *forkDetector) verifyOfferedNote(note []byte) (checkpoint.Certified, bool) {
 	if d.coldStart.isQuorumStarting(d.epochs.getChain().GetMembership()) {
 		return d.epochs.verifySnapshotNote(note)
 	}

@@ -9,6 +9,8 @@ import (
 	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/core/replica/mempool"
 	"github.com/lorvane/quorate/internal/core/rules"
+	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/epochchain"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -113,7 +115,7 @@ type executionState struct {
 	time                 time.Duration
 	commitIndex, logSize uint64
 	certifiedSize        uint64
-	snapshot             Certified
+	snapshot             checkpoint.Certified
 	// needsOperator is set while the replica is halted for a reason that further rounds cannot remove.
 	needsOperator bool
 	// mayFetchRounds is forkDetector.mayFetchGeneration for the generation of the DAG.
@@ -142,7 +144,7 @@ type executionControl struct {
 	rules         *rules.Definition
 	excluded      replicaset.Set
 	ledgerEpoch   uint32
-	firstRetained epochRound
+	firstRetained block.EpochRound
 	// unconfirmedPeers may be on the other side of a fork.
 	unconfirmedPeers replicaset.Set
 	// urgentReportCount counts the reports that must not wait for the heartbeat of an idle committee.

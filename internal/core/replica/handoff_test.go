@@ -7,12 +7,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/core/replica/peering"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/simkeys"
 )
 
-func containsBlock(messages []Message) bool {
-	return slices.ContainsFunc(messages, func(m Message) bool { return m.Content.GetBlock() != nil })
+func containsBlock(messages []peering.Message) bool {
+	return slices.ContainsFunc(messages, func(m peering.Message) bool { return m.Content.GetBlock() != nil })
 }
 
 func TestOrdererSignsWhileTheExecutorIsStalledAndItsQueueIsBounded(t *testing.T) {
@@ -34,11 +35,11 @@ func TestOrdererSignsWhileTheExecutorIsStalledAndItsQueueIsBounded(t *testing.T)
 
 func TestReplicaWithAStalledExecutorSendsNoStatus(t *testing.T) {
 	f := newOrderingFixture(t)
-	isStatus := func(m Message) bool { return m.Content.GetStatus() != nil }
-	require.True(t, slices.ContainsFunc(advanceStage(t, f.orderer, tickInterval), isStatus))
-	require.False(t, slices.ContainsFunc(advanceStage(t, f.orderer, 6*tickInterval), isStatus))
-	advanceStage(t, f.executor, 6*tickInterval)
-	require.True(t, slices.ContainsFunc(advanceStage(t, f.orderer, 7*tickInterval), isStatus))
+	isStatus := func(m peering.Message) bool { return m.Content.GetStatus() != nil }
+	require.True(t, slices.ContainsFunc(advanceStage(t, f.orderer, peering.TickInterval), isStatus))
+	require.False(t, slices.ContainsFunc(advanceStage(t, f.orderer, 6*peering.TickInterval), isStatus))
+	advanceStage(t, f.executor, 6*peering.TickInterval)
+	require.True(t, slices.ContainsFunc(advanceStage(t, f.orderer, 7*peering.TickInterval), isStatus))
 }
 
 func TestCommitsAfterTheEndOfADAGAreDiscardedAndTheirOwnItemsProposedAgain(t *testing.T) {

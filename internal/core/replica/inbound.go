@@ -73,7 +73,3 @@ func selectValidProofs(chain *epochchain.Chain, acceptance []byte, certificates 
 	}
 	return validAcceptance, validCertificates, errors.Join(acceptanceErr, certificateErr)
 }
-
-func wrapBlock(encoded []byte) *wire.PeerMessage {
-	return &wire.PeerMessage{Kind: &wire.PeerMessage_Block{Block: encoded}}
-}

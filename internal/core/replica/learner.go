@@ -13,7 +13,7 @@ func (e *executor) IsFollowing() bool {
 // describeLearner completes the status of a learner from its last message. Every member is present whatever that says,
 // so that a faulty learner cannot keep the statuses of the voters from merging.
 func (e *executor) describeLearner(learner *record.ReplicaStatus) {
-	status := e.peers.getMemberStatus(e.now, learner.Index)
+	status := e.peers.GetMemberStatus(e.now, learner.Index)
 	report, membership := status.GetLearnerReport(), e.ledger.GetMembership()
 	learner.Responsive, learner.ModelAvailable, learner.MaxRulesVersion = status != nil, !report.GetModelUnavailable(), report.GetMaxRulesVersion()
 	learner.ScoredCount, learner.DivergentCount = uint64(report.GetScoredCount()), uint64(min(report.GetDivergentCount(), report.GetScoredCount()))

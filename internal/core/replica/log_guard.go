@@ -31,7 +31,7 @@ type logGuard struct {
 	ledger *ledger.Ledger
 	// unreplayed is the last checkpoint that an earlier incarnation signed, until the log includes it.
 	unreplayed *checkpoint.Checkpoint
-	largest    Certified
+	largest    checkpoint.Certified
 	// lacksLargest holds until the log has been found to include largest.
 	lacksLargest bool
 	// conflict halts the replica until the next log generation.
@@ -63,7 +63,7 @@ func (g *logGuard) compareLog(other checkpoint.Checkpoint) (logState, error) {
 }
 
 // raiseLargest reports whether certified has become the largest certified checkpoint.
-func (g *logGuard) raiseLargest(certified Certified) bool {
+func (g *logGuard) raiseLargest(certified checkpoint.Certified) bool {
 	if certified.Size <= g.largest.Size {
 		return false
 	}
@@ -95,23 +95,4 @@ func (g *logGuard) checkLargest() (isContradicted bool, err error) {
 	state, err := g.compareLog(g.largest.Checkpoint)
 	g.lacksLargest = state != logConsistent
 	return state == logConflicting, err
-}
-
-// stallDetector detects a size that should grow and has not for stallTimeout.
-type stallDetector struct {
-	isWaiting, isStalled bool
-	size                 uint64
-	startTime            time.Duration
-}
-
-func (d *stallDetector) hasWaited(now, timeout time.Duration) bool {
-	return d.isWaiting && now-d.startTime >= timeout
-}
-
-func (d *stallDetector) observeSize(now time.Duration, size uint64, shouldGrow bool) {
-	if !d.isWaiting || size != d.size {
-		d.size, d.startTime = size, now
-	}
-	d.isWaiting = shouldGrow
-	d.isStalled = d.hasWaited(now, stallTimeout)
 }

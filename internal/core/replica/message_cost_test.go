@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/internal/core/replica/peering"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/testutil/costfuzz"
@@ -32,7 +33,7 @@ func TestCostliestMessages(t *testing.T) {
 		if _, err := wire.Decode(encoded, &unsigned); err == nil && unsigned.GetBlock() != nil {
 			if _, err := wire.Decode(unsigned.GetBlock(), &payload); err == nil {
 				draft := block.Draft{Round: 1, Author: faultyPeer, Items: payload.Items}
-				encoded = wire.Encode(wrapBlock(block.Sign(draft, r.GetMembership(), committee.Keys[faultyPeer]).Encoded))
+				encoded = wire.Encode(peering.WrapBlock(block.Sign(draft, r.GetMembership(), committee.Keys[faultyPeer]).Encoded))
 			}
 		}
 		return costfuzz.Processing{

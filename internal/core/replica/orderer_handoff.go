@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lorvane/quorate/internal/core/replica/peering"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
@@ -15,7 +16,7 @@ const (
 	// commits of maxSyncDuration, or a replica with a slow disk would fall further behind with each fsync.
 	minCommitCost, maxCommitCost, maxUnexecutedCost = 128 << 10, 1 << 20, 8 << 20
 	// maxSyncDuration is the duration of one fsync from which ordering counts as interrupted.
-	maxSyncDuration = 3 * tickInterval
+	maxSyncDuration = 3 * peering.TickInterval
 )
 
 // takeCommits stores the accepted blocks, and queues commits for the executor while it has room. The
@@ -90,7 +91,7 @@ func (o *orderer) applyExecution(state executionState, queue []ordererWork) (sig
 	if state.resetCount != previous.resetCount {
 		o.recovery.revokeReadiness()
 	}
-	o.store.checkError(o.blocks.pruneRounds(state.firstRetained))
+	o.store.CheckError(o.blocks.pruneRounds(state.firstRetained))
 	if state.dagNumber != previous.dagNumber {
 		o.replaceDAG()
 	}
@@ -106,7 +107,7 @@ func (o *orderer) applyCommitResult(result *commitResult) {
 	o.dag.core.AddRefunds(result.refunds)
 	o.mempool.RemoveAnsweredBatches(result.receipts)
 	o.mempool.AddAccusations(result.accusations)
-	o.recovery.recordCommit(epochRound{o.execution.membership.Epoch, commit.Round})
+	o.recovery.recordCommit(block.EpochRound{Epoch: o.execution.membership.Epoch, Round: commit.Round})
 	o.proposer.hasExecutedBlock = o.proposer.hasExecutedBlock || slices.ContainsFunc(commit.Blocks, o.proposer.hasSigned)
 	if o.proposer.hasExecutedBlock && !o.recovery.isReady() {
 		o.recovery.tryBecomeReady(append(o.listUnexecutedOwnBlocks(), o.dag.core.ListOwnBlocks()...))
@@ -133,10 +134,10 @@ func (o *orderer) replaceDAG() {
 	if o.execution.startPosition == nil {
 		return
 	}
-	o.store.checkError(o.dag.startCore(o.now, o.execution.startPosition))
+	o.store.CheckError(o.dag.startCore(o.now, o.execution.startPosition))
 	for peer := range o.peers {
 		if peer != o.self {
-			o.dag.core.SetConnected(peer, o.peers[peer].connected.Load())
+			o.dag.core.SetConnected(peer, o.peers.IsConnected(peer))
 		}
 	}
 	o.requeueUndelivered(math.MaxUint64)
@@ -149,7 +150,7 @@ func (o *orderer) applyLedgerState() {
 	for peer := range o.execution.membership.GetSize() {
 		isExcluded := o.execution.excluded.Contains(peer)
 		o.dag.core.SetExcluded(peer, isExcluded)
-		o.peers.setExcluded(o.now, peer, isExcluded)
+		o.peers.SetExcluded(o.now, peer, isExcluded)
 	}
 }
 

@@ -1,6 +1,9 @@
 package replica
 
-import "github.com/lorvane/quorate/internal/protocol/wire"
+import (
+	"github.com/lorvane/quorate/internal/core/replica/peering"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
 
 // maxBackloggedRounds is the distance from the last commit up to which a replica signs while its executor
 // is behind. A slow replica under load never catches up, and every tally would wait for its votes.
@@ -32,7 +35,7 @@ func (o *orderer) acknowledgeBlocks() bool {
 	o.dag.core.AddAcknowledgement(o.now, acknowledgement)
 	o.applyConsensusEffects()
 	o.requestSync()
-	o.sendMessage(Broadcast, wrapAcknowledgement(acknowledgement))
+	o.sendMessage(peering.Broadcast, peering.WrapAcknowledgement(acknowledgement))
 	return true
 }
 
@@ -48,9 +51,9 @@ func (o *orderer) proposeBlock() bool {
 	o.dag.core.AddBlock(o.now, o.self, signed)
 	o.applyConsensusEffects()
 	o.requestSync()
-	o.sendMessage(Broadcast, wrapBlock(signed.Encoded))
+	o.sendMessage(peering.Broadcast, peering.WrapBlock(signed.Encoded))
 	// A status that shares the block's envelope costs the peers no wakeup of its own.
-	if o.now-o.lastStatusTime >= tickInterval {
+	if o.now-o.lastStatusTime >= peering.TickInterval {
 		o.broadcastStatus()
 	}
 	return true
@@ -61,7 +64,7 @@ func (o *orderer) proposeBlock() bool {
 func (o *orderer) sendSignatures(signatures []*wire.CheckpointSignature) {
 	for _, signature := range signatures {
 		o.requestSync()
-		o.sendMessage(Broadcast, wrapSignature(signature))
+		o.sendMessage(peering.Broadcast, wrapSignature(signature))
 		o.work = append(o.work, executorWork{syncedSignature: signature})
 	}
 }
@@ -73,7 +76,7 @@ func (o *orderer) applyConsensusEffects() {
 			o.recovery.recordOwnHeader(accepted.Header)
 		}
 	}
-	o.store.checkError(o.blocks.addBlocks(effects.Certificates, effects.Blocks))
+	o.store.CheckError(o.blocks.addBlocks(effects.Certificates, effects.Blocks))
 	for _, mismatch := range effects.Mismatches {
 		o.sendMessage(mismatch.Peer, &wire.PeerMessage{Kind: &wire.PeerMessage_ConflictingHeader{ConflictingHeader: mismatch.Header}})
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/internal/core/consensus"
+	"github.com/lorvane/quorate/internal/core/replica/peering"
 	"github.com/lorvane/quorate/internal/core/timing"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
@@ -97,18 +98,18 @@ func (f orderingFixture) takeSyncRequests(elapsed time.Duration) map[int]*wire.S
 }
 
 func TestRecoveryIgnoresAnInflatedReportAndSettlesAfterItsRounds(t *testing.T) {
-	s := recovery{reports: []peerReport{{}, {isPresent: true, round: epochRound{0, math.MaxUint64}}, {isPresent: true, round: epochRound{0, 8}}, {}}}
+	s := recovery{reports: []peerReport{{}, {isPresent: true, round: block.EpochRound{Epoch: 0, Round: math.MaxUint64}}, {isPresent: true, round: block.EpochRound{Epoch: 0, Round: 8}}, {}}}
 	membership := simkeys.NewCommittee("test", 4).Membership
-	require.False(t, s.tryEndCollection(epochRound{0, 10}, membership))
-	s.reports[3] = peerReport{isPresent: true, round: epochRound{0, 10}}
-	require.False(t, s.tryEndCollection(epochRound{0, 9}, membership))
-	require.True(t, s.tryEndCollection(epochRound{0, 10}, membership))
+	require.False(t, s.tryEndCollection(block.EpochRound{Epoch: 0, Round: 10}, membership))
+	s.reports[3] = peerReport{isPresent: true, round: block.EpochRound{Epoch: 0, Round: 10}}
+	require.False(t, s.tryEndCollection(block.EpochRound{Epoch: 0, Round: 9}, membership))
+	require.True(t, s.tryEndCollection(block.EpochRound{Epoch: 0, Round: 10}, membership))
 
 	// An earlier incarnation may have acknowledged round 11. A replica that starts after a commit
 	// reaches at least the round of that commit.
 	for committedRound := uint64(10); committedRound <= 14; committedRound++ {
-		s.recordCommit(epochRound{0, committedRound})
-		_, firstAcknowledgedRound := (&recovery{reached: epochRound{0, committedRound}}).computeSigningLimits(0)
+		s.recordCommit(block.EpochRound{Epoch: 0, Round: committedRound})
+		_, firstAcknowledgedRound := (&recovery{reached: block.EpochRound{Epoch: 0, Round: committedRound}}).computeSigningLimits(0)
 		require.Equal(t, firstAcknowledgedRound > 11, s.state == recoverySettled, "committed round %d", committedRound)
 	}
 }
@@ -183,9 +184,9 @@ func TestResponseThatKeepsItsSizeCausesNoDuplicateRequest(t *testing.T) {
 	for responseTime := syncTimeout / 4; responseTime < 4*queueDelay; responseTime += syncTimeout / 2 {
 		f := newOrderingFixture(t)
 		f.answerProbes(queueDelay)
-		requestRounds := func() []Message {
+		requestRounds := func() []peering.Message {
 			for peer := range peerSet.All() {
-				f.orderer.peers.replaceStatus(f.orderer.now, peer, &wire.PeerStatus{HighestRound: 100})
+				f.orderer.peers.ReplaceStatus(f.orderer.now, peer, &wire.PeerStatus{HighestRound: 100})
 			}
 			return f.catchUp.requestFromNextPeer(f.orderer.now, true)
 		}
@@ -239,14 +240,14 @@ func TestSyncSendsEachMissingBlockOnce(t *testing.T) {
 	source, f := newOrderingFixture(t), newOrderingFixture(t)
 	source.completeRounds(lastRound)
 	f.completeRounds(initialRound)
-	f.orderer.peers.replaceStatus(0, faultyPeer, source.buildStatus().GetStatus())
+	f.orderer.peers.ReplaceStatus(0, faultyPeer, source.buildStatus().GetStatus())
 	blockCount, requestCount := 0, 0
 	for request := f.takeSyncRequests(0)[faultyPeer]; request != nil; request = f.takeSyncRequests(0)[faultyPeer] {
 		requestCount++
 		request.MaxBytes = minSyncBytes
-		w := &responseWriter{peers: source.orderer.peers, peer: faultyPeer}
+		w := source.orderer.peers.NewResponseWriter(0, faultyPeer)
 		source.syncServer.serveSync(w, request)
-		for _, response := range w.messages {
+		for _, response := range w.Messages {
 			if receiveMessage(f.Replica, response.Content); response.Content.GetBlock() != nil {
 				blockCount++
 			}
@@ -264,10 +265,10 @@ func TestOneResponseReplacesASubstitutedBlock(t *testing.T) {
 	source.completeRounds(1)
 	f.dag.core.AddBlock(f.orderer.now, 2, f.signBlock(1, 2))
 	f.dag.core.AddBlock(f.orderer.now, 3, block.Sign(block.Draft{Round: 1, Author: 3, Incarnation: 1}, f.GetMembership(), f.committee.Keys[3]))
-	f.orderer.peers.replaceStatus(0, faultyPeer, source.buildStatus().GetStatus())
-	w := &responseWriter{peers: source.orderer.peers, peer: faultyPeer}
+	f.orderer.peers.ReplaceStatus(0, faultyPeer, source.buildStatus().GetStatus())
+	w := source.orderer.peers.NewResponseWriter(0, faultyPeer)
 	source.syncServer.serveSync(w, f.takeSyncRequests(0)[faultyPeer])
-	for _, response := range w.messages {
+	for _, response := range w.Messages {
 		require.NotEqual(t, f.signBlock(1, 2).Encoded, response.Content.GetBlock())
 		receiveMessage(f.Replica, response.Content)
 	}
@@ -277,12 +278,12 @@ func TestOneResponseReplacesASubstitutedBlock(t *testing.T) {
 func TestOnlyNewRoundsAreServedBeyondTheBudgetForRepetitions(t *testing.T) {
 	f := newOrderingFixture(t)
 	countServedBlocks := func(firstRound uint64) int {
-		w := &responseWriter{peers: f.orderer.peers, peer: faultyPeer, now: f.orderer.now}
+		w := f.orderer.peers.NewResponseWriter(f.orderer.now, faultyPeer)
 		f.syncServer.serveSync(w, &wire.SyncRequest{FirstRound: firstRound, LastRound: math.MaxUint64, MaxBytes: math.MaxUint64})
-		return len(slices.DeleteFunc(w.messages, func(m Message) bool { return m.Content.GetBlock() == nil }))
+		return len(slices.DeleteFunc(w.Messages, func(m peering.Message) bool { return m.Content.GetBlock() == nil }))
 	}
 	f.completeRounds(10)
-	require.True(t, f.orderer.peers[faultyPeer].served.repeatBudget.AllowN(toLimiterTime(f.orderer.now), repeatedBurstBytes))
+	require.True(t, f.syncServer.served[faultyPeer].repeatBudget.AllowN(peering.ToLimiterTime(f.orderer.now), repeatedBurstBytes))
 	require.Equal(t, 30, countServedBlocks(1))
 	require.Zero(t, countServedBlocks(1))
 	f.completeRounds(12)
@@ -295,7 +296,7 @@ func TestOnlyNewRoundsAreServedBeyondTheBudgetForRepetitions(t *testing.T) {
 func TestMissedRoundsAreFetchedDuringAReplay(t *testing.T) {
 	f := newOrderingFixture(t)
 	f.receiveRounds(10)
-	f.orderer.peers.replaceStatus(0, faultyPeer, &wire.PeerStatus{HighestRound: 50})
+	f.orderer.peers.ReplaceStatus(0, faultyPeer, &wire.PeerStatus{HighestRound: 50})
 	require.True(t, f.dag.core.HasCommit())
 	require.Positive(t, f.takeSyncRequests(0)[faultyPeer].GetMaxBytes())
 }
@@ -321,7 +322,7 @@ func TestRepeatedRequestsStayWithinThePeerBudget(t *testing.T) {
 	require.NoError(t, err)
 	f.orderer.output.Messages = nil
 	request := &wire.SyncRequest{FirstRound: 1, LastRound: math.MaxUint64, MaxBytes: math.MaxUint64}
-	for range requestsPerSecond / 2 {
+	for range peering.RequestsPerSecond / 2 {
 		receiveMessage(f.Replica, &wire.PeerMessage{Kind: &wire.PeerMessage_SyncRequest{SyncRequest: request}})
 	}
 	roundCount := 0
@@ -330,23 +331,23 @@ func TestRepeatedRequestsStayWithinThePeerBudget(t *testing.T) {
 			roundCount++
 		}
 	}
-	require.LessOrEqual(t, roundCount, servedBurstBytes/roundReadBytes)
+	require.LessOrEqual(t, roundCount, peering.ServedBurstBytes/roundReadBytes)
 	require.True(t, f.orderer.output.Messages[len(f.orderer.output.Messages)-1].Content.GetSyncResponse().GetIsTruncated(), "the refusal needs no timeout")
 
 	f.orderer.output.Messages = nil
 	chunkRequest := &wire.SnapshotChunkRequest{CommitIndex: info.CommitIndex}
 	receiveMessage(f.Replica, &wire.PeerMessage{Kind: &wire.PeerMessage_SnapshotChunkRequest{SnapshotChunkRequest: chunkRequest}})
 	require.Empty(t, advanceStage(t, f.server, 0))
-	require.True(t, slices.ContainsFunc(advanceStage(t, f.server, tickInterval), func(m Message) bool { return len(m.Content.GetSnapshotChunk().GetData()) > 0 }))
+	require.True(t, slices.ContainsFunc(advanceStage(t, f.server, peering.TickInterval), func(m peering.Message) bool { return len(m.Content.GetSnapshotChunk().GetData()) > 0 }))
 }
 
 func TestOwnBlockIsRepeatedOnlyAfterItMustHaveArrived(t *testing.T) {
 	f := newOrderingFixture(t)
 	f.dag.core.AddBlock(f.orderer.now, f.orderer.self, f.signBlock(1, f.orderer.self))
 	isRepeated := func() bool {
-		w := &responseWriter{peers: f.orderer.peers, peer: faultyPeer}
+		w := f.orderer.peers.NewResponseWriter(0, faultyPeer)
 		f.syncServer.serveSync(w, &wire.SyncRequest{FirstRound: 1, LastRound: 1, MaxBytes: minSyncBytes})
-		return w.messages[0].Content.GetBlock() != nil
+		return w.Messages[0].Content.GetBlock() != nil
 	}
 	require.False(t, isRepeated(), "the request may have crossed the broadcast")
 	require.True(t, isRepeated())
@@ -359,7 +360,7 @@ func TestPipelinedRequestBringsWithheldBlocksOnce(t *testing.T) {
 	source.peerItems = [][]byte{make([]byte, initialSyncBytes)}
 	f.peerItems = source.peerItems
 	source.completeRounds(2)
-	w := &responseWriter{peers: source.orderer.peers, peer: f.syncServer.self}
+	w := source.orderer.peers.NewResponseWriter(0, f.syncServer.self)
 	for round := uint64(1); round <= 3; round++ {
 		for _, author := range []int{1, 2} {
 			f.dag.core.AddBlock(f.orderer.now, author, f.signBlock(round, author))
@@ -370,7 +371,7 @@ func TestPipelinedRequestBringsWithheldBlocksOnce(t *testing.T) {
 		}
 		require.Empty(t, f.takeSyncRequests(timing.FetchDelay))
 	}
-	require.Len(t, slices.DeleteFunc(w.messages, func(m Message) bool { return m.Content.GetBlock() == nil }), 2)
+	require.Len(t, slices.DeleteFunc(w.Messages, func(m peering.Message) bool { return m.Content.GetBlock() == nil }), 2)
 }
 
 // timing.MaxPropagation needs a replica to keep following, and one response to suffice.
@@ -378,7 +379,7 @@ func TestFetchLimitsCoverOnePropagation(t *testing.T) {
 	config := newOrderingFixture(t).orderer.config.Consensus
 	lagRounds := uint64(timing.MaxPropagation/(config.MinRoundInterval/2)) + 1
 	require.Less(t, lagRounds, min(maxLagRounds, config.GarbageDepth/4))
-	require.Less(t, int(time.Second/timing.FetchDelay), requestsPerSecond)
+	require.Less(t, int(time.Second/timing.FetchDelay), peering.RequestsPerSecond)
 	// A certificate needs five of the nine honest replicas, so four authors can each use 9/5 of a ceiling.
 	ceilingBytes := float64(config.CeilingBurstCost)*5/4 + float64(config.CeilingCostPerSecond)*timing.MaxPropagation.Seconds()
 	require.Less(t, 4*ceilingBytes*9/5, float64(maxSyncResponseBytes))
@@ -444,7 +445,7 @@ func TestQueuedStatusesDoNotEndTheLag(t *testing.T) {
 	for peer := range peerSet.All() {
 		f.handleStatus(peer, &wire.PeerStatus{HighestRound: 1000})
 	}
-	for _, now := range []time.Duration{0, 2 * statusLifetime, lagPeriod} {
+	for _, now := range []time.Duration{0, 2 * peering.StatusLifetime, lagPeriod} {
 		f.catchUp.advanceState(now, false, true)
 	}
 	require.True(t, f.buildStatus().GetStatus().NeedsThrottling)

@@ -16,6 +16,7 @@ import (
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/core/consensus"
+	"github.com/lorvane/quorate/internal/core/replica/peering"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/signing"
@@ -63,10 +64,10 @@ func deliverMessage(r *Replica, now time.Duration, peer int, message *wire.PeerM
 }
 
 // advanceStage carries out one Advance, and returns its messages.
-func advanceStage(t *testing.T, stage Stage, now time.Duration) []Message {
+func advanceStage(t *testing.T, stage Stage, now time.Duration) []peering.Message {
 	output, err := stage.Advance(now)
 	require.NoError(t, err)
-	require.NoError(t, output.SyncAndSend(func(Message) {}))
+	require.NoError(t, output.SyncAndSend(func(peering.Message) {}))
 	return output.Messages
 }
 
@@ -143,5 +144,5 @@ func TestAlternatingStatusesStayWithinThePeerBudget(t *testing.T) {
 		receiveMessage(r, &wire.PeerMessage{Kind: &wire.PeerMessage_Status{Status: &wire.PeerStatus{Epoch: index % 2}}})
 	}
 	require.NotEmpty(t, r.orderer.output.Messages)
-	require.LessOrEqual(t, len(r.orderer.output.Messages), servedBurstBytes/block.MaxPayloadBytes+1)
+	require.LessOrEqual(t, len(r.orderer.output.Messages), peering.ServedBurstBytes/block.MaxPayloadBytes+1)
 }

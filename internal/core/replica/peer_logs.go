@@ -47,7 +47,7 @@ func (d *forkDetector) comparePeerLogs() {
 	for peer := range d.epochs.getChain().GetMembership().GetSize() {
 		if report := d.peerLogs.uncompared[peer]; report != nil && report.LogSize <= d.ledger.GetLogSize() {
 			root, err := d.ledger.ComputeLogRoot(report.LogSize)
-			d.peerLogs.prefixPeers.SetMember(peer, d.store.checkError(err) && bytes.Equal(root[:], report.LogRoot))
+			d.peerLogs.prefixPeers.SetMember(peer, d.store.CheckError(err) && bytes.Equal(root[:], report.LogRoot))
 			delete(d.peerLogs.uncompared, peer)
 		}
 	}
@@ -73,5 +73,5 @@ func (d *forkDetector) listUnconfirmedPeers() (unconfirmed replicaset.Set) {
 // isHaltedBehindPeer reports whether the cold start has halted while a peer has executed more records, which may be
 // uncertified. The replica must fetch them, because a loss acceptance needs a quorum at one commit.
 func (d *forkDetector) isHaltedBehindPeer() bool {
-	return d.coldStart.problem != nil && slices.ContainsFunc(slices.Collect(maps.Keys(d.peerLogs.uncompared)), d.epochs.peers.isVoter)
+	return d.coldStart.problem != nil && slices.ContainsFunc(slices.Collect(maps.Keys(d.peerLogs.uncompared)), d.epochs.peers.IsVoter)
 }

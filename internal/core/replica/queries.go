@@ -5,13 +5,14 @@ import (
 
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/record"
 )
 
 // IsReady reports whether the ledger is recent enough to answer clients. A replica whose records
 // remain uncertified is not ready, because its peers may be on another ledger.
 func (e *executor) IsReady() bool {
-	return e.isVoting && e.forkDetector.getProblem() == nil && !e.forkDetector.certificationProgress.isStalled && e.peers.isVoter(e.self)
+	return e.isVoting && e.forkDetector.getProblem() == nil && !e.forkDetector.certificationProgress.IsStalled() && e.peers.IsVoter(e.self)
 }
 
 // GetLedger returns the ledger for queries, which are meaningful only while IsReady.
@@ -27,7 +28,7 @@ func (e *executor) GetCounters() Counters {
 }
 
 // GetCertified returns the newest certified checkpoint of the executed log.
-func (e *executor) GetCertified() Certified { return e.certifier.latest }
+func (e *executor) GetCertified() checkpoint.Certified { return e.certifier.latest }
 
 // GetMembership returns the newest certified membership, whose keys the host must accept.
 func (e *executor) GetMembership() *cluster.Membership { return e.epochs.getChain().GetMembership() }
@@ -49,7 +50,7 @@ func (e *executor) IsInColdStartWait() bool {
 func (e *executor) GetStatus() record.Status {
 	status := e.ledger.GetStatus()
 	for peer := range status.Replicas {
-		if !e.peers.isHeard(e.now, peer) {
+		if !e.peers.IsHeard(e.now, peer) {
 			status.Replicas[peer].Responsive = false
 		}
 		if status.Replicas[peer].Role == cluster.Learner {

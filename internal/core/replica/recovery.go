@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/core/replica/peering"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -44,14 +45,14 @@ type recovery struct {
 	config    Config
 	self      int
 	execution *executionState
-	peers     peerTable
+	peers     peering.Table
 
 	state   recoveryState
 	reports []peerReport
 	// reached is the highest round among the reports that ended recoveryCollecting.
-	reached epochRound
+	reached block.EpochRound
 	// ownHighest is the highest round in which this replica is known to have signed a block.
-	ownHighest epochRound
+	ownHighest block.EpochRound
 	// signingEpoch is the last epoch for which signing limits were computed.
 	signingEpoch uint32
 	// hasLostBlocks holds from the discovery of an own block that the disk lacked until the replica is ready.
@@ -63,21 +64,21 @@ type peerReport struct {
 	isPresent bool
 	// round is the lowest reported round. Any report made after this start is sufficient, and a
 	// later one is lower if the peer has itself restarted from an older disk.
-	round epochRound
+	round block.EpochRound
 	// provenRound follows from the first certificate that the peer has shown. Later ones are
 	// ignored, so that the peer cannot keep the target moving.
-	provenRound         epochRound
+	provenRound         block.EpochRound
 	hasShownCertificate bool
 	ownHeader           *wire.BlockHeader
 }
 
 // tryEndCollection moves to recoverySettling if local has reached the reports of a quorum of membership, this replica included.
-func (s *recovery) tryEndCollection(local epochRound, membership *cluster.Membership) bool {
-	reportCount, reached := 0, epochRound{}
+func (s *recovery) tryEndCollection(local block.EpochRound, membership *cluster.Membership) bool {
+	reportCount, reached := 0, block.EpochRound{}
 	for peer := range membership.GetVoters().All() {
-		if report := &s.reports[peer]; peer == s.self || report.isPresent && !local.isBefore(report.round) {
+		if report := &s.reports[peer]; peer == s.self || report.isPresent && !local.IsBefore(report.round) {
 			reportCount++
-			if reached.isBefore(report.round) {
+			if reached.IsBefore(report.round) {
 				reached = report.round
 			}
 		}
@@ -100,12 +101,12 @@ func (s *recovery) reopenCollection() {
 // discardProvenRounds follows an accepted loss, which may have voided those rounds.
 func (s *recovery) discardProvenRounds() {
 	for peer := range s.reports {
-		s.reports[peer].provenRound, s.reports[peer].hasShownCertificate = epochRound{}, false
+		s.reports[peer].provenRound, s.reports[peer].hasShownCertificate = block.EpochRound{}, false
 	}
 }
 
-func (s *recovery) recordCommit(committed epochRound) {
-	if s.state == recoverySettling && !committed.isBefore(epochRound{s.reached.epoch, s.reached.round + settlingRounds}) {
+func (s *recovery) recordCommit(committed block.EpochRound) {
+	if s.state == recoverySettling && !committed.IsBefore(block.EpochRound{Epoch: s.reached.Epoch, Round: s.reached.Round + settlingRounds}) {
 		s.state = recoverySettled
 	}
 }
@@ -117,11 +118,11 @@ func (s *recovery) computeSigningLimits(epoch uint32) (ownRound, firstAcknowledg
 		s.signingEpoch = epoch
 		s.checkReportedHeaders()
 	}
-	if s.ownHighest.epoch == epoch {
-		ownRound = s.ownHighest.round
+	if s.ownHighest.Epoch == epoch {
+		ownRound = s.ownHighest.Round
 	}
-	if s.reached.epoch == epoch {
-		firstAcknowledgedRound = s.reached.round - min(s.reached.round, reopenedRounds)
+	if s.reached.Epoch == epoch {
+		firstAcknowledgedRound = s.reached.Round - min(s.reached.Round, reopenedRounds)
 	}
 	return ownRound, firstAcknowledgedRound
 }
@@ -139,25 +140,21 @@ func (s *recovery) listReportedPeers() (peers replicaset.Set) {
 	return peers
 }
 
-func (s *recovery) requestReport(peer int) []Message {
-	if peer != s.self && s.peers[peer].connected.Load() && !s.hasRecovered() {
+func (s *recovery) requestReport(peer int) []peering.Message {
+	if peer != s.self && s.peers.IsConnected(peer) && !s.hasRecovered() {
 		request := &wire.RecoveryRequest{Incarnation: s.config.Incarnation}
-		return []Message{{Peer: peer, Content: &wire.PeerMessage{Kind: &wire.PeerMessage_RecoveryRequest{RecoveryRequest: request}}}}
+		return []peering.Message{{Peer: peer, Content: &wire.PeerMessage{Kind: &wire.PeerMessage_RecoveryRequest{RecoveryRequest: request}}}}
 	}
 	return nil
 }
 
-func getReportRound(report *wire.RecoveryReport) epochRound {
-	return epochRound{report.GetEpoch(), report.GetHighestRound()}
-}
-
 func (s *recovery) addReport(now time.Duration, peer int, message *wire.RecoveryReport) {
-	if s.isReady() || message.GetIncarnation() != s.config.Incarnation || !s.peers.chargeRequest(now, peer) {
+	if s.isReady() || message.GetIncarnation() != s.config.Incarnation || !s.peers.ChargeRequest(now, peer) {
 		return
 	}
 	report := &s.reports[peer]
-	if !report.isPresent || getReportRound(message).isBefore(report.round) {
-		report.isPresent, report.round, report.ownHeader = true, getReportRound(message), message.GetRequesterHeader()
+	if !report.isPresent || block.GetReportRound(message).IsBefore(report.round) {
+		report.isPresent, report.round, report.ownHeader = true, block.GetReportRound(message), message.GetRequesterHeader()
 	}
 	s.checkReportedHeader(message.GetRequesterHeader())
 
@@ -170,7 +167,7 @@ func (s *recovery) addReport(now time.Duration, peer int, message *wire.Recovery
 		valid := slices.DeleteFunc(certificate, func(a *block.Acknowledgement) bool { return !a.HasValidSignature(membership) })
 		// A certified block proves that honest replicas have completed the round before it.
 		if certified := valid.ListCertified(membership.GetQuorum()); len(certified) > 0 {
-			report.provenRound = epochRound{membership.Epoch, certified[0].Round - 1}
+			report.provenRound = block.EpochRound{Epoch: membership.Epoch, Round: certified[0].Round - 1}
 		}
 	}
 }
@@ -187,7 +184,7 @@ func (s *recovery) discardReplacedReports(previous, next *cluster.Membership) {
 
 func (s *recovery) checkReportedHeader(header *wire.BlockHeader) {
 	membership := s.execution.chain.FindMembership(header.GetEpoch())
-	if header == nil || membership == nil || int(header.Author) != s.self || !s.ownHighest.isBefore(getHeaderRound(header)) {
+	if header == nil || membership == nil || int(header.Author) != s.self || !s.ownHighest.IsBefore(block.GetHeaderRound(header)) {
 		return
 	}
 	if _, err := block.VerifyHeader(header, membership); err == nil {
@@ -197,20 +194,20 @@ func (s *recovery) checkReportedHeader(header *wire.BlockHeader) {
 
 // recordOwnHeader records a verified header of this replica's index, from any source.
 func (s *recovery) recordOwnHeader(header *wire.BlockHeader) {
-	if !s.ownHighest.isBefore(getHeaderRound(header)) {
+	if !s.ownHighest.IsBefore(block.GetHeaderRound(header)) {
 		return
 	}
-	s.ownHighest = getHeaderRound(header)
+	s.ownHighest = block.GetHeaderRound(header)
 	if header.Incarnation != s.config.Incarnation && !s.isReady() && s.config.isVoter(s.execution.chain.FindMembership(header.Epoch)) {
 		s.hasLostBlocks = true
 	}
 }
 
 // advanceCollection ends recoveryCollecting if the round local has reached what the peers report.
-func (s *recovery) advanceCollection(now time.Duration, local epochRound) {
+func (s *recovery) advanceCollection(now time.Duration, local block.EpochRound) {
 	// After a loss of more than f disks, a single peer may hold the newest rounds.
 	for peer, report := range s.reports {
-		if local.isBefore(report.provenRound) && s.peers.getStatus(now, peer) != nil {
+		if local.IsBefore(report.provenRound) && s.peers.GetStatus(now, peer) != nil {
 			return
 		}
 	}

@@ -10,15 +10,10 @@ import (
 	"github.com/lorvane/quorate/internal/core/kv"
 	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/core/ledger/recordlog"
+	"github.com/lorvane/quorate/internal/core/replica/peering"
+	"github.com/lorvane/quorate/internal/core/replica/replicastore"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/wire"
-)
-
-const (
-	// tickInterval is the period of all retransmissions, and the shortest of status messages.
-	tickInterval = 500 * time.Millisecond
-	// Broadcast as Message.Peer addresses every other voter and learner.
-	Broadcast = -1
 )
 
 // Config is fixed for the lifetime of a Replica.
@@ -72,12 +67,6 @@ func (c *Config) isVoter(membership *cluster.Membership) bool {
 	return membership.GetVoterKey(c.Consensus.Self).Equal(c.Key.Public())
 }
 
-// Message is a message to one peer or to Broadcast.
-type Message struct {
-	Peer    int
-	Content *wire.PeerMessage
-}
-
 // Counters count events since Open.
 type Counters struct {
 	LeaderTimeouts uint64
@@ -106,26 +95,26 @@ func Open(config Config, store kv.LoggedStore, now time.Duration) (r *Replica, e
 	}
 	base := stage{
 		config: config, self: config.Consensus.Self, now: now, nextTick: now,
-		peers:      newPeerTable(now, 0, config.Consensus.Self),
+		peers:      peering.NewTable(now, 0, config.Consensus.Self),
 		toExecutor: &handoff[orderingState, executorWork]{wakeReceiver: func() { config.wakeStage(ExecutorStage) }},
 		toOrderer:  &handoff[executionState, ordererWork]{wakeReceiver: func() { config.wakeStage(OrdererStage) }},
 	}
 	r = &Replica{}
-	signedText, err := store.GetLog().Get([]byte{keySignedCheckpoint})
+	signedText, err := store.GetLog().Get([]byte{replicastore.KeySignedCheckpoint})
 	if err != nil {
 		return nil, err
 	}
 	signed, _ := checkpoint.ParseText(signedText) // openExecutor refuses a corrupt one.
-	base.store = &failStopStore{Store: recordlog.ProtectRecords(store, signed.Size)}
+	base.store = &replicastore.FailStop{Store: recordlog.ProtectRecords(store, signed.Size)}
 	if r.executor, err = openExecutor(base, store.GetLog()); err != nil {
 		return nil, err
 	}
-	base.store = &failStopStore{Store: store.GetLog()}
+	base.store = &replicastore.FailStop{Store: store.GetLog()}
 	if r.orderer, err = openOrderer(base, base.toOrderer.getState()); err != nil {
 		return nil, err
 	}
 	r.server = &server{
-		self: base.self, ledger: r.ledger, peers: base.peers, getExecution: base.toOrderer.getState, store: &failStopStore{Store: store},
+		self: base.self, ledger: r.ledger, peers: base.peers, getExecution: base.toOrderer.getState, store: &replicastore.FailStop{Store: store},
 		requestedChunks: make([][]*wire.SnapshotChunk, len(base.peers)), durability: &r.snapshots.durability,
 	}
 	return r, nil

@@ -8,6 +8,8 @@ import (
 	"github.com/lorvane/quorate/internal/core/kv"
 	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/core/ledger/recordlog"
+	"github.com/lorvane/quorate/internal/core/replica/peering"
+	"github.com/lorvane/quorate/internal/core/replica/replicastore"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/epochchain"
 )
@@ -15,9 +17,9 @@ import (
 // ArchivedLog is a certified log in an archive. All its content is verified.
 type ArchivedLog struct {
 	Chain      *epochchain.Chain
-	Checkpoint Certified
+	Checkpoint checkpoint.Certified
 	// Snapshot covers a prefix of the log, and is of its generation. It is zero if the archive has none.
-	Snapshot     Certified
+	Snapshot     checkpoint.Certified
 	SnapshotBody []byte
 	// ComputeRoot returns the root of the first size records.
 	ComputeRoot func(size uint64) ([32]byte, error)
@@ -26,17 +28,19 @@ type ArchivedLog struct {
 }
 
 // ReadSnapshotNote returns the note of the newest certified snapshot in store, or nil. It may run beside a Replica.
-func ReadSnapshotNote(store kv.Store) ([]byte, error) { return store.Get([]byte{keySnapshotNote}) }
+func ReadSnapshotNote(store kv.Store) ([]byte, error) {
+	return store.Get([]byte{replicastore.KeySnapshotNote})
+}
 
 // Restore brings the store of a stopped replica to the snapshot of archived, unless it is further, and stages the
 // remaining records. The log of store must be a prefix of archived or extend it. Another call resumes an interrupted one.
 func Restore(config *cluster.Config, committee int, store kv.LoggedStore, archived ArchivedLog) error {
-	protected := &failStopStore{Store: recordlog.ProtectRecords(store, 0)}
+	protected := &replicastore.FailStop{Store: recordlog.ProtectRecords(store, 0)}
 	state, err := ledger.Open(config, committee, protected)
 	if err != nil {
 		return err
 	}
-	epochs, err := openEpochStore(Config{Cluster: config, Committee: committee}, protected, state, newPeerTable(0, 0, 0))
+	epochs, err := openEpochStore(Config{Cluster: config, Committee: committee}, protected, state, peering.NewTable(0, 0, 0))
 	if err != nil {
 		return err
 	}
@@ -46,7 +50,7 @@ func Restore(config *cluster.Config, committee int, store kv.LoggedStore, archiv
 	if chain := epochs.getChain(); chain.GetGeneration() < archived.Chain.GetGeneration() || chain.GetMembership().Epoch < archived.Chain.GetMembership().Epoch {
 		batch := protected.NewBatch()
 		if archived.Chain.Acceptance != nil {
-			batch.Put([]byte{keyLossAcceptance}, archived.Chain.EncodedAcceptance)
+			batch.Put([]byte{replicastore.KeyLossAcceptance}, archived.Chain.EncodedAcceptance)
 		}
 		epochs.commitChain(batch, archived.Chain)
 	}
@@ -62,9 +66,9 @@ func Restore(config *cluster.Config, committee int, store kv.LoggedStore, archiv
 		if err := state.InstallSnapshot(archived.SnapshotBody); err != nil {
 			return err
 		}
-		protected.putValue([]byte{keySnapshotNote}, archived.Snapshot.Note)
+		protected.PutValue([]byte{replicastore.KeySnapshotNote}, archived.Snapshot.Note)
 	}
-	return errors.Join(stageArchivedRecords(store, state.GetLogSize(), archived), protected.err, store.GetLog().Sync(), store.Sync())
+	return errors.Join(stageArchivedRecords(store, state.GetLogSize(), archived), protected.GetError(), store.GetLog().Sync(), store.Sync())
 }
 
 func checkRestorable(state *ledger.Ledger, chain *epochchain.Chain, archived ArchivedLog) error {
@@ -95,7 +99,7 @@ func checkRestorable(state *ledger.Ledger, chain *epochchain.Chain, archived Arc
 
 // stageArchivedRecords writes the note last, so that it never names missing records.
 func stageArchivedRecords(store kv.Store, firstIndex uint64, archived ArchivedLog) error {
-	if staged, err := store.Get([]byte{prefixArchivedRecord}); err != nil {
+	if staged, err := store.Get([]byte{replicastore.PrefixArchivedRecord}); err != nil {
 		return err
 	} else if earlier, _ := checkpoint.ParseUnverified(staged); earlier.Generation == archived.Checkpoint.Generation && earlier.Size >= archived.Checkpoint.Size {
 		return nil
@@ -112,6 +116,6 @@ func stageArchivedRecords(store kv.Store, firstIndex uint64, archived ArchivedLo
 		return err
 	}
 	batch := store.NewBatch()
-	batch.Put([]byte{prefixArchivedRecord}, archived.Checkpoint.Note)
+	batch.Put([]byte{replicastore.PrefixArchivedRecord}, archived.Checkpoint.Note)
 	return batch.Commit()
 }

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/core/replica/peering"
+	"github.com/lorvane/quorate/internal/core/replica/replicastore"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -21,15 +23,15 @@ const (
 type server struct {
 	self int
 	// store is the ledger's. The server never writes to it.
-	store        *failStopStore
+	store        *replicastore.FailStop
 	ledger       *ledger.Ledger
 	durability   *snapshotDurability
-	peers        peerTable
+	peers        peering.Table
 	getExecution func() executionState
 
 	// requestedChunks holds each peer's responses, still without data, that wait for its budget.
 	requestedChunks [][]*wire.SnapshotChunk
-	responses       []Message
+	responses       []peering.Message
 }
 
 // AcceptsMessage implements Stage.
@@ -43,7 +45,7 @@ func (*server) AcceptsMessage(message Inbound) bool {
 
 // Receive implements Stage.
 func (s *server) Receive(now time.Duration, peer int, message Inbound) {
-	if peer != s.self && s.store.err == nil && s.peers.chargeRequest(now, peer) {
+	if peer != s.self && s.store.GetError() == nil && s.peers.ChargeRequest(now, peer) {
 		s.responses = append(s.responses, s.serveRequest(now, peer, message.Content)...)
 	}
 }
@@ -63,36 +65,22 @@ func (s *server) Advance(now time.Duration) (Output, error) {
 			continue
 		}
 		if output.Messages = append(output.Messages, s.serveSnapshotChunks(now, peer)...); len(s.requestedChunks[peer]) > 0 {
-			output.Deadline = now + tickInterval/4
+			output.Deadline = now + peering.TickInterval/4
 		}
 	}
-	if s.store.err != nil {
-		return Output{}, fmt.Errorf("storage failed: %w", s.store.err)
+	if s.store.GetError() != nil {
+		return Output{}, fmt.Errorf("storage failed: %w", s.store.GetError())
 	}
 	return output, nil
 }
 
-// responseWriter collects the responses to one peer, and charges each to that peer's budget.
-type responseWriter struct {
-	peers    peerTable
-	peer     int
-	now      time.Duration
-	messages []Message
-}
-
-func (w *responseWriter) addResponse(response *wire.PeerMessage) {
-	w.messages = append(w.messages, w.peers.chargeResponse(w.now, w.peer, response))
-}
-
-func (w *responseWriter) hasBudget() bool { return w.peers.hasBudget(w.now, w.peer) }
-
-func (s *server) serveRequest(now time.Duration, peer int, request *wire.PeerMessage) []Message {
-	w := &responseWriter{peers: s.peers, peer: peer, now: now}
+func (s *server) serveRequest(now time.Duration, peer int, request *wire.PeerMessage) []peering.Message {
+	w := s.peers.NewResponseWriter(now, peer)
 	switch content := request.GetKind().(type) {
 	case *wire.PeerMessage_SnapshotOfferRequest:
-		if execution := s.getExecution(); execution.snapshot.Note != nil && w.hasBudget() {
+		if execution := s.getExecution(); execution.snapshot.Note != nil && w.HasBudget() {
 			offer := &wire.SnapshotOffer{Checkpoint: execution.snapshot.Note, EpochCertificates: execution.chain.EncodedCertificates}
-			w.addResponse(&wire.PeerMessage{Kind: &wire.PeerMessage_SnapshotOffer{SnapshotOffer: offer}})
+			w.AddResponse(&wire.PeerMessage{Kind: &wire.PeerMessage_SnapshotOffer{SnapshotOffer: offer}})
 		}
 	case *wire.PeerMessage_SnapshotChunkRequest:
 		if requested := content.SnapshotChunkRequest; len(s.requestedChunks[peer]) < maxRequestedChunks {
@@ -102,47 +90,47 @@ func (s *server) serveRequest(now time.Duration, peer int, request *wire.PeerMes
 	case *wire.PeerMessage_LogRequest:
 		s.serveLog(w, content.LogRequest)
 	case *wire.PeerMessage_ArchiveRequest:
-		if !w.hasBudget() {
+		if !w.HasBudget() {
 			return nil
 		}
-		if response, err := s.ledger.GetAuditLog().ServeEntries(content.ArchiveRequest); s.store.checkError(err) && response != nil {
-			w.addResponse(&wire.PeerMessage{Kind: &wire.PeerMessage_ArchiveResponse{ArchiveResponse: response}})
+		if response, err := s.ledger.GetAuditLog().ServeEntries(content.ArchiveRequest); s.store.CheckError(err) && response != nil {
+			w.AddResponse(&wire.PeerMessage{Kind: &wire.PeerMessage_ArchiveResponse{ArchiveResponse: response}})
 		}
 	}
-	return w.messages
+	return w.Messages
 }
 
 // serveSnapshotChunks answers with empty data for a snapshot that it lacks, which moves the
 // requester to the next peer without a timeout. Requests over the budget wait for a later Advance,
 // because the requester may need the whole snapshot from one peer.
-func (s *server) serveSnapshotChunks(now time.Duration, peer int) []Message {
-	w := &responseWriter{peers: s.peers, peer: peer, now: now}
-	for ; len(s.requestedChunks[peer]) > 0 && w.hasBudget(); s.requestedChunks[peer] = s.requestedChunks[peer][1:] {
+func (s *server) serveSnapshotChunks(now time.Duration, peer int) []peering.Message {
+	w := s.peers.NewResponseWriter(now, peer)
+	for ; len(s.requestedChunks[peer]) > 0 && w.HasBudget(); s.requestedChunks[peer] = s.requestedChunks[peer][1:] {
 		chunk := s.requestedChunks[peer][0]
 		var err error
-		if chunk.Data, err = s.ledger.ReadSnapshot(chunk.CommitIndex, chunk.Offset); s.store.checkError(err) {
-			w.addResponse(&wire.PeerMessage{Kind: &wire.PeerMessage_SnapshotChunk{SnapshotChunk: chunk}})
+		if chunk.Data, err = s.ledger.ReadSnapshot(chunk.CommitIndex, chunk.Offset); s.store.CheckError(err) {
+			w.AddResponse(&wire.PeerMessage{Kind: &wire.PeerMessage_SnapshotChunk{SnapshotChunk: chunk}})
 		}
 	}
-	return w.messages
+	return w.Messages
 }
 
 // serveLog answers with an empty range if it lacks the records or the budget, which moves the
 // requester to the next peer.
-func (s *server) serveLog(w *responseWriter, request *wire.LogRequest) {
+func (s *server) serveLog(w *peering.ResponseWriter, request *wire.LogRequest) {
 	first, treeSize := request.GetFirstIndex(), request.GetTreeSize()
 	sendRange := func(logRange *wire.LogRange) {
 		response := &wire.LogResponse{TreeSize: treeSize, Range: logRange}
-		w.addResponse(&wire.PeerMessage{Kind: &wire.PeerMessage_LogResponse{LogResponse: response}})
+		w.AddResponse(&wire.PeerMessage{Kind: &wire.PeerMessage_LogResponse{LogResponse: response}})
 	}
-	if first >= treeSize || treeSize > s.getExecution().logSize || !w.hasBudget() {
+	if first >= treeSize || treeSize > s.getExecution().logSize || !w.HasBudget() {
 		sendRange(nil)
 		return
 	}
 	end := min(treeSize, computeSegmentEnd(first))
 	for responseCount := 0; first < end && responseCount < maxLogResponsesPerRequest; responseCount++ {
 		logRange, err := s.ledger.ReadRange(first, end-first, treeSize)
-		if !s.store.checkError(err) {
+		if !s.store.CheckError(err) {
 			return
 		}
 		first += uint64(len(logRange.Records))

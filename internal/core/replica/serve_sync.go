@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/internal/core/consensus"
+	"github.com/lorvane/quorate/internal/core/replica/peering"
+	"github.com/lorvane/quorate/internal/core/replica/replicastore"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -27,61 +29,70 @@ const (
 // returns the responses, which it has charged to the requester's budget.
 type syncServer struct {
 	self      int
-	store     *failStopStore
+	store     *replicastore.FailStop
 	execution *executionState
 	blocks    *blockStore
 	dag       *dag
-	peers     peerTable
+	peers     peering.Table
+	served    []*servedSlots
+}
+
+func newSyncServer(self int, store *replicastore.FailStop, execution *executionState, blocks *blockStore, graph *dag, peers peering.Table) *syncServer {
+	s := &syncServer{self: self, store: store, execution: execution, blocks: blocks, dag: graph, peers: peers}
+	for range peers {
+		s.served = append(s.served, newServedSlots())
+	}
+	return s
 }
 
 // serveRequest answers in every step of the replica's own recovery, so that a full restart cannot deadlock.
-func (s *syncServer) serveRequest(now time.Duration, peer int, request *wire.PeerMessage) []Message {
-	if !s.peers.chargeRequest(now, peer) {
+func (s *syncServer) serveRequest(now time.Duration, peer int, request *wire.PeerMessage) []peering.Message {
+	if !s.peers.ChargeRequest(now, peer) {
 		return nil
 	}
-	w := &responseWriter{peers: s.peers, peer: peer, now: now}
+	w := s.peers.NewResponseWriter(now, peer)
 	switch content := request.GetKind().(type) {
 	case *wire.PeerMessage_RecoveryRequest:
-		w.addResponse(s.buildRecoveryReport(peer, content.RecoveryRequest))
+		w.AddResponse(s.buildRecoveryReport(peer, content.RecoveryRequest))
 	case *wire.PeerMessage_SyncRequest:
 		s.serveSync(w, content.SyncRequest)
 	}
-	return w.messages
+	return w.Messages
 }
 
 // serveSync sends what the requester lacks in round order, each certificate before its blocks, so
 // that the requester can accept every block on arrival.
-func (s *syncServer) serveSync(w *responseWriter, request *wire.SyncRequest) {
+func (s *syncServer) serveSync(w *peering.ResponseWriter, request *wire.SyncRequest) {
 	response := &wire.SyncResponse{RequestNumber: request.GetRequestNumber()}
 	if request.GetMaxBytes() > 0 {
 		response.IsTruncated = s.sendCertifiedBlocks(w, request)
 		if !response.IsTruncated && !request.IsPipelined {
-			s.sendUncertifiedMessages(w, request, s.peers[w.peer].answeredOwnRound)
+			s.sendUncertifiedMessages(w, request, s.served[w.Peer].answeredOwnRound)
 			s.returnLostBlocks(w, request)
 		}
 	}
 	if s.dag.isRunning() {
-		s.peers[w.peer].answeredOwnRound = s.dag.core.GetOwnRound()
+		s.served[w.Peer].answeredOwnRound = s.dag.core.GetOwnRound()
 	}
-	w.addResponse(&wire.PeerMessage{Kind: &wire.PeerMessage_SyncResponse{SyncResponse: response}})
+	w.AddResponse(&wire.PeerMessage{Kind: &wire.PeerMessage_SyncResponse{SyncResponse: response}})
 }
 
-func (s *syncServer) sendCertifiedBlocks(w *responseWriter, request *wire.SyncRequest) (isTruncated bool) {
-	remainingBytes, usedBytes, served := int(min(request.MaxBytes, maxSyncResponseBytes)), 0, s.peers[w.peer].served
+func (s *syncServer) sendCertifiedBlocks(w *peering.ResponseWriter, request *wire.SyncRequest) (isTruncated bool) {
+	remainingBytes, usedBytes, served := int(min(request.MaxBytes, maxSyncResponseBytes)), 0, s.served[w.Peer]
 	trySend := func(sent *replicaset.Set, authors replicaset.Set, message *wire.PeerMessage, isInDAG bool) bool {
 		isNew := authors&^*sent != 0
 		if request.IsPipelined && !isNew {
 			return true
 		}
-		if remainingBytes <= 0 || !served.admitMessage(w.now, sent, authors, message.SizeVT()) {
+		if remainingBytes <= 0 || !served.admitMessage(w.Now, sent, authors, message.SizeVT()) {
 			return false
 		}
 		remainingBytes, usedBytes = remainingBytes-message.SizeVT(), usedBytes+message.SizeVT()
 		// The authors' budgets bound the first copies of recent slots, and an honest peer may need all of them.
 		if isNew && isInDAG {
-			w.messages = append(w.messages, Message{Peer: w.peer, Content: message})
+			w.Messages = append(w.Messages, peering.Message{Peer: w.Peer, Content: message})
 		} else {
-			w.addResponse(message)
+			w.AddResponse(message)
 		}
 		return true
 	}
@@ -89,7 +100,7 @@ func (s *syncServer) sendCertifiedBlocks(w *responseWriter, request *wire.SyncRe
 	if membership == nil {
 		return false
 	}
-	hadBudget := w.hasBudget()
+	hadBudget := w.HasBudget()
 	describedCount, lastRound := len(request.CertifiedAuthors), request.LastRound
 	if s.dag.isRunningEpoch(request.Epoch) {
 		lastRound = min(lastRound, s.dag.core.GetQuorumRound()+1)
@@ -104,16 +115,16 @@ func (s *syncServer) sendCertifiedBlocks(w *responseWriter, request *wire.SyncRe
 		if isInDAG && s.dag.core.GetAcceptedAuthors(round)&^(certified&held) == 0 {
 			continue
 		}
-		if !w.hasBudget() && (!hadBudget || usedBytes >= overdraftBytes) {
+		if !w.HasBudget() && (!hadBudget || usedBytes >= overdraftBytes) {
 			return true
 		}
 		usedBytes += roundReadBytes
-		s.peers.chargeBytes(w.now, w.peer, roundReadBytes)
-		certificate, err := s.blocks.readCertificate(epochRound{request.Epoch, round})
-		if !s.store.checkError(err) || certificate == nil && index >= describedCount {
+		s.peers.ChargeBytes(w.Now, w.Peer, roundReadBytes)
+		certificate, err := s.blocks.readCertificate(block.EpochRound{Epoch: request.Epoch, Round: round})
+		if !s.store.CheckError(err) || certificate == nil && index >= describedCount {
 			return false
 		}
-		references, record := certificate.ListCertified(membership.GetQuorum()), served.getRound(epochRound{request.Epoch, round})
+		references, record := certificate.ListCertified(membership.GetQuorum()), served.getRound(block.EpochRound{Epoch: request.Epoch, Round: round})
 		var authors replicaset.Set
 		for _, reference := range references {
 			authors.Add(reference.Author)
@@ -127,10 +138,10 @@ func (s *syncServer) sendCertifiedBlocks(w *responseWriter, request *wire.SyncRe
 				continue
 			}
 			encoded, err := s.blocks.getBlock(request.Epoch, reference)
-			if len(encoded) > maxRepeatedBlockBytes && isAcknowledgedSinceRequest(w.peer, request, certificate, reference) {
+			if len(encoded) > maxRepeatedBlockBytes && isAcknowledgedSinceRequest(w.Peer, request, certificate, reference) {
 				continue
 			}
-			if s.store.checkError(err) && encoded != nil && !trySend(&record.blocks, 1<<reference.Author, wrapBlock(encoded), isInDAG) {
+			if s.store.CheckError(err) && encoded != nil && !trySend(&record.blocks, 1<<reference.Author, peering.WrapBlock(encoded), isInDAG) {
 				return true
 			}
 		}
@@ -153,51 +164,47 @@ func isAcknowledgedSinceRequest(peer int, request *wire.SyncRequest, certificate
 
 // sendUncertifiedMessages repeats the own blocks and acknowledgements of the slots for which the
 // requester has no certificate, the blocks only up to lastBlockRound. No other replica may hold them.
-func (s *syncServer) sendUncertifiedMessages(w *responseWriter, request *wire.SyncRequest, lastBlockRound uint64) {
+func (s *syncServer) sendUncertifiedMessages(w *peering.ResponseWriter, request *wire.SyncRequest, lastBlockRound uint64) {
 	if !s.dag.isRunningEpoch(request.Epoch) {
 		return
 	}
 	for _, own := range s.dag.core.ListOwnBlocks() {
 		_, held := consensus.GetRequesterSlots(request, own.Round)
-		if own.Round <= min(request.LastRound, lastBlockRound) && !(held | s.dag.core.GetAcceptedAuthors(own.Round)).Contains(s.self) && w.admitUncertified(own) {
-			w.addResponse(wrapBlock(own.Encoded))
+		if own.Round <= min(request.LastRound, lastBlockRound) && !(held | s.dag.core.GetAcceptedAuthors(own.Round)).Contains(s.self) && s.admitUncertified(w, own) {
+			w.AddResponse(peering.WrapBlock(own.Encoded))
 		}
 	}
 	for _, own := range s.dag.core.ListOwnAcknowledgements() {
 		if certified, _ := consensus.GetRequesterSlots(request, own.Round); own.Round <= request.LastRound && own.Authors&^certified != 0 {
-			w.addResponse(wrapAcknowledgement(own))
+			w.AddResponse(peering.WrapAcknowledgement(own))
 		}
 	}
 }
 
 // returnLostBlocks sends the requester its own uncertified blocks that it lacks. It signs no second
 // block in their rounds, so after a restore of more than f disks those rounds could not complete.
-func (s *syncServer) returnLostBlocks(w *responseWriter, request *wire.SyncRequest) {
+func (s *syncServer) returnLostBlocks(w *peering.ResponseWriter, request *wire.SyncRequest) {
 	if !s.dag.isRunningEpoch(request.Epoch) {
 		return
 	}
-	for _, lost := range s.dag.core.ListHeldBlocks(w.peer) {
+	for _, lost := range s.dag.core.ListHeldBlocks(w.Peer) {
 		_, held := consensus.GetRequesterSlots(request, lost.Round)
-		if lost.Round <= request.LastRound && !(held | s.dag.core.GetAcceptedAuthors(lost.Round)).Contains(w.peer) && w.admitUncertified(lost) {
-			w.addResponse(wrapBlock(lost.Encoded))
+		if lost.Round <= request.LastRound && !(held | s.dag.core.GetAcceptedAuthors(lost.Round)).Contains(w.Peer) && s.admitUncertified(w, lost) {
+			w.AddResponse(peering.WrapBlock(lost.Encoded))
 		}
 	}
 }
 
 // admitUncertified counts b as a repetition, because its author has broadcast it.
-func (w *responseWriter) admitUncertified(b *block.Block) bool {
-	return w.hasBudget() && w.peers[w.peer].served.repeatBudget.AllowN(toLimiterTime(w.now), len(b.Encoded))
+func (s *syncServer) admitUncertified(w *peering.ResponseWriter, b *block.Block) bool {
+	return w.HasBudget() && s.served[w.Peer].repeatBudget.AllowN(peering.ToLimiterTime(w.Now), len(b.Encoded))
 }
 
 // repeatUncertifiedMessages is for a peer that could not receive this replica's broadcasts.
-func (s *syncServer) repeatUncertifiedMessages(now time.Duration, peer int) []Message {
-	w := &responseWriter{peers: s.peers, peer: peer, now: now}
+func (s *syncServer) repeatUncertifiedMessages(now time.Duration, peer int) []peering.Message {
+	w := s.peers.NewResponseWriter(now, peer)
 	s.sendUncertifiedMessages(w, &wire.SyncRequest{Epoch: s.execution.membership.Epoch, LastRound: ^uint64(0)}, ^uint64(0))
-	return w.messages
-}
-
-func wrapAcknowledgement(acknowledgement *block.Acknowledgement) *wire.PeerMessage {
-	return &wire.PeerMessage{Kind: &wire.PeerMessage_Acknowledgement{Acknowledgement: acknowledgement.ToWire()}}
+	return w.Messages
 }
 
 func (s *syncServer) buildRecoveryReport(peer int, request *wire.RecoveryRequest) *wire.PeerMessage {
@@ -210,12 +217,12 @@ func (s *syncServer) buildRecoveryReport(peer int, request *wire.RecoveryRequest
 	// A block is stored only once a quorum has proposed in its round. A second block there would split the acknowledgements.
 	if s.dag.isRunning() {
 		for _, held := range s.dag.core.ListHeldBlocks(peer) {
-			if getHeaderRound(report.RequesterHeader).isBefore(getHeaderRound(held.Header)) {
+			if block.GetHeaderRound(report.RequesterHeader).IsBefore(block.GetHeaderRound(held.Header)) {
 				report.RequesterHeader = held.Header
 			}
 		}
 	}
-	if certificate, err := s.blocks.readCertificate(getReportRound(report)); s.store.checkError(err) && certificate != nil {
+	if certificate, err := s.blocks.readCertificate(block.GetReportRound(report)); s.store.CheckError(err) && certificate != nil {
 		report.Certificate = certificate.ToWire()
 	}
 	return &wire.PeerMessage{Kind: &wire.PeerMessage_RecoveryReport{RecoveryReport: report}}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/internal/core/replica/peering"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -17,7 +18,7 @@ func TestAnyRemainingBudgetServesNewRounds(t *testing.T) {
 	for round := uint64(50); round <= 150; round += 50 {
 		f.completeRounds(round)
 	}
-	f.orderer.peers.chargeBytes(0, faultyPeer, servedBurstBytes-1)
+	f.orderer.peers.ChargeBytes(0, faultyPeer, peering.ServedBurstBytes-1)
 	described := slices.Repeat([]uint64{uint64(peerSet)}, describedCount)
 	request := &wire.PeerMessage{Kind: &wire.PeerMessage_SyncRequest{SyncRequest: &wire.SyncRequest{
 		FirstRound: 1, LastRound: math.MaxUint64, MaxBytes: initialSyncBytes, CertifiedAuthors: described, HeldAuthors: described,
@@ -32,11 +33,11 @@ func TestAcknowledgedBlocksAreSentOnlyIfTheRequesterHasLostThem(t *testing.T) {
 	f := newOrderingFixture(t)
 	f.completeRounds(1)
 	countServedBlocks := func(certifiedAuthors, heldAuthors uint64) int {
-		w := &responseWriter{peers: f.orderer.peers, peer: faultyPeer}
+		w := f.orderer.peers.NewResponseWriter(0, faultyPeer)
 		f.syncServer.serveSync(w, &wire.SyncRequest{
 			FirstRound: 1, LastRound: math.MaxUint64, MaxBytes: initialSyncBytes, CertifiedAuthors: []uint64{certifiedAuthors}, HeldAuthors: []uint64{heldAuthors},
 		})
-		return len(slices.DeleteFunc(w.messages, func(m Message) bool { return m.Content.GetBlock() == nil }))
+		return len(slices.DeleteFunc(w.Messages, func(m peering.Message) bool { return m.Content.GetBlock() == nil }))
 	}
 	require.Zero(t, countServedBlocks(0, 1<<faultyPeer), "the request precedes the acknowledgement")
 	require.Equal(t, peerSet.Count()-1, countServedBlocks(uint64(peerSet), 1<<faultyPeer), "the request lists the certificate")

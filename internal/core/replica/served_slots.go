@@ -5,6 +5,8 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/lorvane/quorate/internal/core/replica/peering"
+	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 )
 
@@ -21,10 +23,13 @@ type servedSlots struct {
 	// rounds is indexed by the round modulo servedRoundCount.
 	rounds       [servedRoundCount]servedRound
 	repeatBudget *rate.Limiter
+	// answeredOwnRound is the round of the last own block before the last sync response to the peer. The
+	// peer may have sent its next request before a later block arrived, so that block is not repeated.
+	answeredOwnRound uint64
 }
 
 type servedRound struct {
-	round                epochRound
+	round                block.EpochRound
 	certificates, blocks replicaset.Set
 }
 
@@ -33,9 +38,9 @@ func newServedSlots() *servedSlots {
 }
 
 // getRound returns the record of round. All slots of a round that a later one has displaced count as sent.
-func (s *servedSlots) getRound(round epochRound) *servedRound {
-	record := &s.rounds[round.round%servedRoundCount]
-	if round.isBefore(record.round) {
+func (s *servedSlots) getRound(round block.EpochRound) *servedRound {
+	record := &s.rounds[round.Round%servedRoundCount]
+	if round.IsBefore(record.round) {
 		return &servedRound{certificates: ^replicaset.Set(0), blocks: ^replicaset.Set(0)}
 	}
 	if record.round != round {
@@ -49,5 +54,5 @@ func (s *servedSlots) getRound(round epochRound) *servedRound {
 func (s *servedSlots) admitMessage(now time.Duration, sent *replicaset.Set, authors replicaset.Set, byteCount int) bool {
 	isNew := authors&^*sent != 0
 	*sent |= authors
-	return isNew || s.repeatBudget.AllowN(toLimiterTime(now), byteCount)
+	return isNew || s.repeatBudget.AllowN(peering.ToLimiterTime(now), byteCount)
 }

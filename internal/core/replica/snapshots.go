@@ -5,6 +5,8 @@ import (
 
 	"github.com/lorvane/quorate/internal/core/consensus"
 	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/core/replica/replicastore"
+	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 )
 
@@ -14,7 +16,7 @@ const retainedSnapshotCount = 4
 // retainedSnapshot is a snapshot on disk, with the first round that a replay from it needs.
 type retainedSnapshot struct {
 	commitIndex uint64
-	firstRound  epochRound
+	firstRound  block.EpochRound
 }
 
 // snapshotDurability holds the commit indexes of the last snapshot that the executor has saved, and of
@@ -24,7 +26,7 @@ type snapshotDurability struct{ savedIndex, syncedIndex atomic.Uint64 }
 // snapshotRetention tracks the stored snapshots, and prunes the old ones with their blocks.
 type snapshotRetention struct {
 	config consensus.Config
-	store  *failStopStore
+	store  *replicastore.FailStop
 	ledger *ledger.Ledger
 	epochs *epochStore
 
@@ -33,7 +35,7 @@ type snapshotRetention struct {
 	// inheritedIndex is the commit index of the last snapshot that loadRetained has found, which is durable.
 	inheritedIndex uint64
 	// firstRetained is the round before which the orderer may prune its blocks.
-	firstRetained epochRound
+	firstRetained block.EpochRound
 }
 
 // registerSnapshot retains the ledger's current snapshot, and returns the checkpoint that covers it.
@@ -44,7 +46,7 @@ func (s *snapshotRetention) registerSnapshot() (covering checkpoint.Checkpoint, 
 	if len(s.retained) == 0 {
 		s.loadRetained(info.CommitIndex)
 	}
-	s.retained = append(s.retained, retainedSnapshot{info.CommitIndex, epochRound{s.ledger.GetMembership().Epoch, firstRound}})
+	s.retained = append(s.retained, retainedSnapshot{info.CommitIndex, block.EpochRound{Epoch: s.ledger.GetMembership().Epoch, Round: firstRound}})
 	if info.CommitIndex == 0 {
 		return covering, false
 	}
@@ -79,7 +81,7 @@ func (s *snapshotRetention) pruneReplacedSnapshots() {
 func (s *snapshotRetention) dropOldest(dropCount int) {
 	s.retained = s.retained[dropCount:]
 	oldest := s.retained[0]
-	s.store.checkError(s.ledger.PruneSnapshots(oldest.commitIndex))
+	s.store.CheckError(s.ledger.PruneSnapshots(oldest.commitIndex))
 	s.firstRetained = oldest.firstRound
-	s.store.checkError(s.ledger.GetAuditLog().PruneSharedBlocks(oldest.firstRound.epoch, oldest.firstRound.round))
+	s.store.CheckError(s.ledger.GetAuditLog().PruneSharedBlocks(oldest.firstRound.Epoch, oldest.firstRound.Round))
 }

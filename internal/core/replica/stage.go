@@ -6,9 +6,17 @@ import (
 
 	"github.com/lorvane/quorate/internal/core/kv"
 	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/core/replica/peering"
+	"github.com/lorvane/quorate/internal/core/replica/replicastore"
 	"github.com/lorvane/quorate/internal/core/voting"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
+
+// Message is an entry of Output.Messages.
+type Message = peering.Message
+
+// Broadcast as Message.Peer addresses every other voter and learner.
+const Broadcast = peering.Broadcast
 
 // StageID is an index into the result of GetStages.
 type StageID int
@@ -40,7 +48,7 @@ type Stage interface {
 type Output struct {
 	// UnsyncedStore, unless it is nil, must be synced before Messages are sent.
 	UnsyncedStore kv.Store
-	Messages      []Message
+	Messages      []peering.Message
 	// An incarnation lists an attempt at most once in Requests.Attempts.
 	voting.Requests
 	Receipts []ledger.ClientReceipt
@@ -57,7 +65,7 @@ type Output struct {
 //
 // After an error nothing has been sent, and the host must stop: once an fsync has failed, the page
 // cache no longer tells what is on disk.
-func (o Output) SyncAndSend(send func(Message)) error {
+func (o Output) SyncAndSend(send func(peering.Message)) error {
 	if o.UnsyncedStore != nil {
 		if err := o.UnsyncedStore.Sync(); err != nil {
 			return fmt.Errorf("fsync failed: %w", err)
@@ -77,11 +85,11 @@ type stage struct {
 	config Config
 	self   int
 
-	peers      peerTable
+	peers      peering.Table
 	toExecutor *handoff[orderingState, executorWork]
 	toOrderer  *handoff[executionState, ordererWork]
 
-	store         *failStopStore
+	store         *replicastore.FailStop
 	now, nextTick time.Duration
 	counters      Counters
 	output        Output
@@ -92,7 +100,7 @@ func (s *stage) tryStartTick() bool {
 	if s.now < s.nextTick {
 		return false
 	}
-	s.nextTick = s.now + tickInterval
+	s.nextTick = s.now + peering.TickInterval
 	return true
 }
 
@@ -106,16 +114,16 @@ func (s *stage) takeOutput() Output {
 }
 
 func (s *stage) sendMessage(peer int, content *wire.PeerMessage) {
-	s.output.Messages = append(s.output.Messages, Message{Peer: peer, Content: content})
+	s.output.Messages = append(s.output.Messages, peering.Message{Peer: peer, Content: content})
 }
 
-func (s *stage) sendMessages(messages []Message) {
+func (s *stage) sendMessages(messages []peering.Message) {
 	s.output.Messages = append(s.output.Messages, messages...)
 }
 
 // sendResponse sends a message that peer has caused, and charges it to the budget of peer.
 func (s *stage) sendResponse(peer int, response *wire.PeerMessage) {
-	s.output.Messages = append(s.output.Messages, s.peers.chargeResponse(s.now, peer, response))
+	s.output.Messages = append(s.output.Messages, s.peers.ChargeResponse(s.now, peer, response))
 }
 
 func (s *stage) countRejection(isRejected bool) {

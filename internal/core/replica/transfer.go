@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/core/replica/peering"
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/merklelog"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -45,7 +47,7 @@ const (
 type transfer struct {
 	self   int
 	ledger *ledger.Ledger
-	peers  peerTable
+	peers  peering.Table
 	// hasUnextendableLog is set once the log has turned out to be no prefix of the target's. No further
 	// transfer starts in the same log generation.
 	hasUnextendableLog bool
@@ -56,7 +58,7 @@ type transfer struct {
 	initialSnapshotIndex uint64
 	// offered is the newest certified snapshot that a peer has offered. It becomes the target at the
 	// start of the next turn that begins without a body.
-	offered, target Certified
+	offered, target checkpoint.Certified
 	body            []byte
 	// needsSingleSource is set once a body has failed verification.
 	needsSingleSource bool

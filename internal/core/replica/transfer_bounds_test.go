@@ -71,7 +71,7 @@ func (s *transferSource) listResponses(t *testing.T, request *wire.PeerMessage) 
 // the first f peers sends one correct response every faultyInterval, unless that is 0.
 func (s *transferSource) measureTransfer(t *testing.T, bitsPerSecond int, faultyInterval time.Duration) time.Duration {
 	target := checkpoint.Checkpoint{Size: s.log.GetSize(), Root: s.log.GetRoot(), StateLength: uint64(len(s.body)), StateDigest: sha256.Sum256(s.body)}
-	download := &transfer{faultLimit: transferFaultLimit, offered: Certified{Checkpoint: target}, fetch: fetcher{peer: -1}}
+	download := &transfer{faultLimit: transferFaultLimit, offered: checkpoint.Certified{Checkpoint: target}, fetch: fetcher{peer: -1}}
 	var (
 		now, linkIdleTime time.Duration
 		faultyIdleTimes   [transferFaultLimit]time.Duration
@@ -131,7 +131,7 @@ func TestTransferFinishesOnASlowLink(t *testing.T) {
 func TestFirstChunkCountsAfterTheTurnOfItsSource(t *testing.T) {
 	body := []byte("snapshot")
 	target := checkpoint.Checkpoint{CommitIndex: 1, StateLength: uint64(len(body)), StateDigest: sha256.Sum256(body)}
-	download := &transfer{faultLimit: transferFaultLimit, offered: Certified{Checkpoint: target}}
+	download := &transfer{faultLimit: transferFaultLimit, offered: checkpoint.Certified{Checkpoint: target}}
 	download.startFetchAttempt(0, 0)
 	download.expireFetchAttempt(fetchTimeout)
 	download.fetch.peer = 1

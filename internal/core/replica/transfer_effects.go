@@ -50,7 +50,7 @@ func (e *executor) importRecords(verified *merklelog.Range) {
 	if root, _ := verified.FindPrefixRoot(logSize); e.checkTransferRoot(root) {
 		e.leaveConsensus()
 		e.storeTransferTarget()
-		e.store.checkError(e.ledger.ImportRecords(verified.Records[logSize-verified.FirstIndex:]))
+		e.store.CheckError(e.ledger.ImportRecords(verified.Records[logSize-verified.FirstIndex:]))
 	}
 }
 
@@ -70,7 +70,7 @@ func (e *executor) installSnapshot() {
 	}
 	e.transfer.stopDownload()
 	e.leaveConsensus()
-	if !e.store.checkError(e.ledger.InstallSnapshot(body)) {
+	if !e.store.CheckError(e.ledger.InstallSnapshot(body)) {
 		return
 	}
 	e.requestSync()

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lorvane/quorate/internal/core/replica/peering"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
@@ -11,7 +12,7 @@ import (
 func (t *transfer) isRunning() bool { return t.state != transferIdle }
 
 // startDownload leaves transferIdle, and returns the request for offers.
-func (t *transfer) startDownload(now time.Duration, faultLimit int) []Message {
+func (t *transfer) startDownload(now time.Duration, faultLimit int) []peering.Message {
 	if !t.hasUnextendableLog {
 		t.state, t.faultLimit, t.fetch, t.offerTimes = transferAwaitingOffer, faultLimit, fetcher{peer: t.self}, map[int]time.Duration{}
 		t.initialSnapshotIndex = t.findHonestSnapshotIndex(now)
@@ -31,12 +32,12 @@ func (t *transfer) startGeneration() {
 }
 
 // requestOffers returns a request to all peers while the snapshot's body is still missing.
-func (t *transfer) requestOffers() []Message {
+func (t *transfer) requestOffers() []peering.Message {
 	if t.state != transferAwaitingOffer && t.state != transferFetchingSnapshot {
 		return nil
 	}
 	request := &wire.PeerMessage_SnapshotOfferRequest{SnapshotOfferRequest: &wire.SnapshotOfferRequest{}}
-	return []Message{{Peer: Broadcast, Content: &wire.PeerMessage{Kind: request}}}
+	return []peering.Message{{Peer: peering.Broadcast, Content: &wire.PeerMessage{Kind: request}}}
 }
 
 // findHonestSnapshotIndex returns the highest commit index for which more than f peers, and hence an honest one,
@@ -44,7 +45,7 @@ func (t *transfer) requestOffers() []Message {
 func (t *transfer) findHonestSnapshotIndex(now time.Duration) uint64 {
 	commitIndexes := make([]uint64, len(t.peers))
 	for peer := range t.peers {
-		commitIndexes[peer] = t.peers.getStatus(now, peer).GetSnapshotCommitIndex()
+		commitIndexes[peer] = t.peers.GetStatus(now, peer).GetSnapshotCommitIndex()
 	}
 	slices.Sort(commitIndexes)
 	return commitIndexes[len(commitIndexes)-1-t.faultLimit]
@@ -62,7 +63,7 @@ func (t *transfer) screenOffer(now time.Duration, peer int, note []byte) bool {
 	if claimed.CommitIndex < min(t.initialSnapshotIndex, t.findHonestSnapshotIndex(now)) {
 		return false
 	}
-	if last, found := t.offerTimes[peer]; found && now-last < tickInterval/2 {
+	if last, found := t.offerTimes[peer]; found && now-last < peering.TickInterval/2 {
 		return false
 	}
 	t.offerTimes[peer] = now
@@ -70,7 +71,7 @@ func (t *transfer) screenOffer(now time.Duration, peer int, note []byte) bool {
 }
 
 // addOffer takes the result of verifying a note that has passed screenOffer.
-func (t *transfer) addOffer(offered Certified, isValid bool) transferEffects {
+func (t *transfer) addOffer(offered checkpoint.Certified, isValid bool) transferEffects {
 	if isValid {
 		t.offered = offered
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/core/replica/peering"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/preload"
@@ -15,7 +16,7 @@ import (
 )
 
 // countRoundTrips delivers the requests of r to serve, and the responses to r, until none is left.
-func countRoundTrips(r *Replica, serve func(*wire.PeerMessage) []Message) (roundTripCount int) {
+func countRoundTrips(r *Replica, serve func(*wire.PeerMessage) []peering.Message) (roundTripCount int) {
 	for ; len(r.executor.output.Messages) > 0; roundTripCount++ {
 		requests := r.executor.output.Messages
 		r.executor.output.Messages = nil
@@ -42,10 +43,10 @@ func TestTransferPipelinesRecords(t *testing.T) {
 	require.NoError(t, r.ledger.ImportRecords(records[:initialCount]))
 
 	target := checkpoint.Checkpoint{Size: recordCount, Root: source.ledger.GetLogRoot(), CommitIndex: 1, StateLength: 1}
-	r.transfer = &transfer{ledger: r.ledger, target: Certified{Checkpoint: target}, state: transferFetchingRecords, fetch: fetcher{peer: faultyPeer}}
+	r.transfer = &transfer{ledger: r.ledger, target: checkpoint.Certified{Checkpoint: target}, state: transferFetchingRecords, fetch: fetcher{peer: faultyPeer}}
 	r.applyTransferEffects(r.transfer.startFetchAttempt(0, initialCount))
 	servedCount := 0
-	roundTripCount := countRoundTrips(r, func(request *wire.PeerMessage) []Message {
+	roundTripCount := countRoundTrips(r, func(request *wire.PeerMessage) []peering.Message {
 		receiveMessage(source, request)
 		responses := advanceStage(t, source.server, 0)
 		for _, response := range responses {
@@ -82,12 +83,12 @@ func TestTransferPipelinesSnapshotChunks(t *testing.T) {
 	body := make([]byte, (maxRequestedChunks+2)*ledger.SnapshotChunkBytes+7)
 	target := checkpoint.Checkpoint{CommitIndex: 1, StateLength: uint64(len(body)), StateDigest: sha256.Sum256(body)}
 	r, _ := openReplica(t)
-	r.transfer = &transfer{offered: Certified{Checkpoint: target}, fetch: fetcher{peer: faultyPeer}}
+	r.transfer = &transfer{offered: checkpoint.Certified{Checkpoint: target}, fetch: fetcher{peer: faultyPeer}}
 	r.applyTransferEffects(r.transfer.startFetchAttempt(0, 0))
-	roundTripCount := countRoundTrips(r, func(request *wire.PeerMessage) []Message {
+	roundTripCount := countRoundTrips(r, func(request *wire.PeerMessage) []peering.Message {
 		offset := request.GetSnapshotChunkRequest().Offset
 		chunk := &wire.SnapshotChunk{CommitIndex: 1, Offset: offset, Data: body[offset:min(offset+ledger.SnapshotChunkBytes, target.StateLength)]}
-		return []Message{{Content: &wire.PeerMessage{Kind: &wire.PeerMessage_SnapshotChunk{SnapshotChunk: chunk}}}}
+		return []peering.Message{{Content: &wire.PeerMessage{Kind: &wire.PeerMessage_SnapshotChunk{SnapshotChunk: chunk}}}}
 	})
 	require.Equal(t, transferFetchingRecords, r.transfer.state)
 	require.Equal(t, 2, roundTripCount)

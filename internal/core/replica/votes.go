@@ -16,7 +16,7 @@ func (e *executor) AddVote(vote *wire.Vote) { e.voting.AddVote(vote) }
 
 func (e *executor) advanceTimers() {
 	e.voting.AdvanceTimers(e.now, voting.State{
-		HostState: e.hostState, CanOrder: e.isVoting && e.isOrderingLive(), IsCertificationStalled: e.forkDetector.certificationProgress.isStalled,
+		HostState: e.hostState, CanOrder: e.isVoting && e.isOrderingLive(), IsCertificationStalled: e.forkDetector.certificationProgress.IsStalled(),
 		IsFollowing: e.IsFollowing(),
 	})
 }
@@ -31,6 +31,6 @@ func (e *executor) requestLateBallots() {
 }
 
 func (e *executor) addBallotRequests(requests voting.Requests, err error) {
-	e.store.checkError(err)
+	e.store.CheckError(err)
 	e.output.AddRequests(requests)
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/core/replica"
 	"github.com/lorvane/quorate/internal/node/storage"
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/epochchain"
 	"github.com/lorvane/quorate/internal/protocol/signing"
 )
@@ -78,7 +79,7 @@ func openArchivedLog(ctx context.Context, config *deployment.NodeConfig, buckets
 	})
 	copies := newReplicatedView(view, buckets)
 	archived = replica.ArchivedLog{
-		Checkpoint: replica.Certified{Checkpoint: view.Checkpoint, Note: view.GetNote()},
+		Checkpoint: checkpoint.Certified{Checkpoint: view.Checkpoint, Note: view.GetNote()},
 		ComputeRoot: func(size uint64) ([32]byte, error) {
 			return readAny(copies, func(view *archive.View) ([32]byte, error) { return view.ComputeRoot(ctx, size) })
 		},
@@ -91,7 +92,7 @@ func openArchivedLog(ctx context.Context, config *deployment.NodeConfig, buckets
 		return archived, err
 	}
 	if snapshot != nil {
-		archived.Snapshot, archived.SnapshotBody = replica.Certified{Checkpoint: snapshot.Checkpoint, Note: snapshot.Note}, snapshot.Body
+		archived.Snapshot, archived.SnapshotBody = checkpoint.Certified{Checkpoint: snapshot.Checkpoint, Note: snapshot.Note}, snapshot.Body
 	}
 	archived.Chain, err = readAny(copies, func(view *archive.View) (*epochchain.Chain, error) { return readChain(ctx, view) })
 	return archived, err

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lorvane/quorate/internal/core/replica"
+	"github.com/lorvane/quorate/internal/core/replica/replicastore"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/epochchain"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -135,7 +135,7 @@ func TestQuarantinedReplicaKeepsItsCheckpointAndItsHalt(t *testing.T) {
 	t.Parallel()
 	quarantineStore := func(corrupt *memstore.Store) *memstore.Store {
 		successor := memstore.New()
-		require.NoError(t, replica.CopySafetyRows(corrupt, successor))
+		require.NoError(t, replicastore.CopySafetyRows(corrupt, successor))
 		return successor
 	}
 	runRestore(t, 1, 4, 600, func(r *restore) {

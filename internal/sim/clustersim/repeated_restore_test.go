@@ -10,7 +10,7 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/ledger/auditlog"
-	"github.com/lorvane/quorate/internal/core/replica"
+	"github.com/lorvane/quorate/internal/core/replica/replicastore"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/memstore"
 )
@@ -85,7 +85,7 @@ func TestBackupThatAnEarlierLossHasVoidedRejoinsWithTheCertifiedArchive(t *testi
 		r.runFor(3 * time.Second)
 		withVoidClaim := r.backUpDisks()[3]
 		r.runFor(5 * time.Second)
-		require.NoError(t, replica.CopySafetyRows(r.machines[3].store, withVoidCheckpoint))
+		require.NoError(t, replicastore.CopySafetyRows(r.machines[3].store, withVoidCheckpoint))
 		r.isGatewayRunning = true
 		for range 2 {
 			r.restoreDisks(old, nil)

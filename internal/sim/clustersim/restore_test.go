@@ -15,6 +15,7 @@ import (
 	"github.com/lorvane/quorate/internal/core/consensus"
 	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/core/replica"
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/memstore"
 	"github.com/lorvane/quorate/internal/testutil/selection"
@@ -39,7 +40,7 @@ type restore struct {
 	generation uint32
 	isForked   bool
 	// trusted is the largest checkpoint of records. A gateway shows it while isGatewayRunning.
-	trusted           replica.Certified
+	trusted           checkpoint.Certified
 	trustedAcceptance []byte
 	isGatewayRunning  bool
 }

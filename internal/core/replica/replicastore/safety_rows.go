@@ -1,4 +1,4 @@
-package replica
+package replicastore
 
 import (
 	"bytes"
@@ -11,8 +11,8 @@ import (
 // log generation and halt. The host calls it when it replaces a corrupt store by an empty one.
 func CopySafetyRows(source, destination kv.LoggedStore) error {
 	return errors.Join(
-		copyRows(source, destination, prefixEpoch, keyLossAcceptance, keyConflict),
-		copyRows(source.GetLog(), destination.GetLog(), keyLargestNote, keySignedCheckpoint))
+		copyRows(source, destination, PrefixEpoch, KeyLossAcceptance, KeyConflict),
+		copyRows(source.GetLog(), destination.GetLog(), KeyLargestNote, KeySignedCheckpoint))
 }
 
 func copyRows(source, destination kv.Store, prefixes ...byte) (err error) {
