@@ -26,6 +26,7 @@ import (
 	"github.com/lorvane/quorate/internal/core/consensus"
 	"github.com/lorvane/quorate/internal/core/kv"
 	"github.com/lorvane/quorate/internal/core/replica"
+	"github.com/lorvane/quorate/internal/migration/format2"
 	"github.com/lorvane/quorate/internal/node/eviction"
 	"github.com/lorvane/quorate/internal/node/model"
 	"github.com/lorvane/quorate/internal/node/rationale"
@@ -224,6 +225,9 @@ func (n *node) openReplica(open ReplicaOpener, directory *storage.Directory) (er
 	}
 	if n.storeID, err = directory.LoadStoreID(isRestored); err != nil {
 		return err
+	}
+	if err := format2.MoveLogRows(n.store); err != nil {
+		return fmt.Errorf("move the blocks of format 2 to the block log: %w", err)
 	}
 	var incarnation [8]byte
 	rand.Read(incarnation[:])

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"crypto/ed25519"
-	"fmt"
 	"time"
 
 	"github.com/lorvane/quorate/cluster"
@@ -90,9 +89,6 @@ type Replica struct {
 
 // Open loads the replica's last snapshot and blocks from store. Its stages replay the blocks.
 func Open(config Config, store kv.LoggedStore, now time.Duration) (r *Replica, err error) {
-	if err := moveFormat2Rows(store); err != nil {
-		return nil, fmt.Errorf("move the blocks of format 2 to the block log: %w", err)
-	}
 	base := stage{
 		config: config, self: config.Consensus.Self, now: now, nextTick: now,
 		peers:      peering.NewTable(now, 0, config.Consensus.Self),

@@ -1,4 +1,5 @@
-package replica
+// Package format2 converts a store of format 2, which had no block log.
+package format2
 
 import (
 	"cmp"
@@ -8,15 +9,15 @@ import (
 	"github.com/lorvane/quorate/internal/core/replica/replicastore"
 )
 
-// moveFormat2Rows moves the rows that format 2 kept in the ledger's store to the log. It deletes them
+// MoveLogRows moves the rows that format 2 kept in the ledger's store to the log. It deletes them
 // atomically and before the replica runs, so after a crash it only writes the same rows again.
-func moveFormat2Rows(store kv.LoggedStore) error {
+func MoveLogRows(store kv.LoggedStore) error {
 	deletion, rowCount := store.NewBatch(), 0
 	for _, prefix := range []byte(replicastore.LogKeyPrefixes) {
 		var copyErr error
 		err := store.Scan([]byte{prefix}, []byte{prefix + 1}, func(key, value []byte) bool {
 			rowCount++
-			copyErr = copyFormat2Row(store, key, value)
+			copyErr = copyRow(store, key, value)
 			return copyErr == nil
 		})
 		if err = cmp.Or(err, copyErr); err != nil {
@@ -33,7 +34,7 @@ func moveFormat2Rows(store kv.LoggedStore) error {
 	return store.Sync()
 }
 
-func copyFormat2Row(store kv.LoggedStore, key, value []byte) (err error) {
+func copyRow(store kv.LoggedStore, key, value []byte) (err error) {
 	if key[0] == replicastore.PrefixBlock && len(value) == 0 {
 		if value, err = auditlog.ReadSharedBlock(store, key[1:]); err != nil {
 			return err
