@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/internal/core/consensus"
+	"github.com/lorvane/quorate/internal/core/replica/blockstore"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
@@ -21,7 +22,7 @@ const (
 type dag struct {
 	config    consensus.Config
 	execution *executionState
-	blocks    *blockStore
+	blocks    *blockstore.Store
 
 	state dagState
 	// core is valid only in dagRunning.
@@ -37,7 +38,7 @@ func (d *dag) startCore(now time.Duration, position *wire.ConsensusPosition) err
 	membership := d.execution.membership
 	d.state, d.core = dagRunning, consensus.New(now, d.config, membership, position)
 	first := block.EpochRound{Epoch: membership.Epoch, Round: d.core.GetGarbageRound() + 1}
-	return d.blocks.scanRounds(first, func(certificate block.RoundCertificate, blocks []*block.Block) {
+	return d.blocks.ScanRounds(first, func(certificate block.RoundCertificate, blocks []*block.Block) {
 		d.core.RestoreRound(now, certificate, blocks)
 	})
 }
@@ -66,7 +67,7 @@ func (d *dag) getQuorumRound() uint64 {
 // getRound returns the highest round that the replica has completed in its current epoch. Recovery
 // relies on it being at least the round before the last own block, also while there is no DAG.
 func (d *dag) getRound() (round uint64) {
-	if own := block.GetHeaderRound(d.blocks.highest[d.config.Self]); own.Epoch == d.execution.membership.Epoch && own.Round > 0 {
+	if own := block.GetHeaderRound(d.blocks.GetHighestHeader(d.config.Self)); own.Epoch == d.execution.membership.Epoch && own.Round > 0 {
 		round = own.Round - 1
 	}
 	return max(round, d.getQuorumRound())

@@ -91,7 +91,7 @@ func (o *orderer) applyExecution(state executionState, queue []ordererWork) (sig
 	if state.resetCount != previous.resetCount {
 		o.recovery.revokeReadiness()
 	}
-	o.store.CheckError(o.blocks.pruneRounds(state.firstRetained))
+	o.store.CheckError(o.blocks.PruneRounds(state.firstRetained))
 	if state.dagNumber != previous.dagNumber {
 		o.replaceDAG()
 	}

@@ -76,7 +76,7 @@ func (o *orderer) applyConsensusEffects() {
 			o.recovery.recordOwnHeader(accepted.Header)
 		}
 	}
-	o.store.CheckError(o.blocks.addBlocks(effects.Certificates, effects.Blocks))
+	o.store.CheckError(o.blocks.AddBlocks(effects.Certificates, effects.Blocks))
 	for _, mismatch := range effects.Mismatches {
 		o.sendMessage(mismatch.Peer, &wire.PeerMessage{Kind: &wire.PeerMessage_ConflictingHeader{ConflictingHeader: mismatch.Header}})
 	}

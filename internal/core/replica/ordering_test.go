@@ -453,3 +453,15 @@ func TestQueuedStatusesDoNotEndTheLag(t *testing.T) {
 	f.execution.needsOperator = f.executor.buildState().needsOperator
 	require.False(t, f.buildStatus().GetStatus().NeedsThrottling, "a halted replica never catches up")
 }
+
+func TestRestartedReplicaRequestsNoStoredRound(t *testing.T) {
+	const highestRound = 100
+	f := newOrderingFixture(t)
+	f.completeRounds(highestRound)
+	reopened, err := Open(f.orderer.config, f.disk, 0)
+	require.NoError(t, err)
+	runExecutor(t, reopened)
+	request, expected := reopened.dag.core.BuildSyncRequest(highestRound), slices.Repeat([]uint64{uint64(peerSet)}, highestRound)
+	require.Equal(t, expected, request.CertifiedAuthors)
+	require.Equal(t, expected, request.HeldAuthors)
+}

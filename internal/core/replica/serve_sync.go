@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/internal/core/consensus"
+	"github.com/lorvane/quorate/internal/core/replica/blockstore"
 	"github.com/lorvane/quorate/internal/core/replica/peering"
 	"github.com/lorvane/quorate/internal/core/replica/replicastore"
 	"github.com/lorvane/quorate/internal/protocol/block"
@@ -31,13 +32,13 @@ type syncServer struct {
 	self      int
 	store     *replicastore.FailStop
 	execution *executionState
-	blocks    *blockStore
+	blocks    *blockstore.Store
 	dag       *dag
 	peers     peering.Table
 	served    []*servedSlots
 }
 
-func newSyncServer(self int, store *replicastore.FailStop, execution *executionState, blocks *blockStore, graph *dag, peers peering.Table) *syncServer {
+func newSyncServer(self int, store *replicastore.FailStop, execution *executionState, blocks *blockstore.Store, graph *dag, peers peering.Table) *syncServer {
 	s := &syncServer{self: self, store: store, execution: execution, blocks: blocks, dag: graph, peers: peers}
 	for range peers {
 		s.served = append(s.served, newServedSlots())
@@ -120,7 +121,7 @@ func (s *syncServer) sendCertifiedBlocks(w *peering.ResponseWriter, request *wir
 		}
 		usedBytes += roundReadBytes
 		s.peers.ChargeBytes(w.Now, w.Peer, roundReadBytes)
-		certificate, err := s.blocks.readCertificate(block.EpochRound{Epoch: request.Epoch, Round: round})
+		certificate, err := s.blocks.ReadCertificate(block.EpochRound{Epoch: request.Epoch, Round: round})
 		if !s.store.CheckError(err) || certificate == nil && index >= describedCount {
 			return false
 		}
@@ -137,7 +138,7 @@ func (s *syncServer) sendCertifiedBlocks(w *peering.ResponseWriter, request *wir
 			if consensus.RequesterHasBlock(request, reference) {
 				continue
 			}
-			encoded, err := s.blocks.getBlock(request.Epoch, reference)
+			encoded, err := s.blocks.GetBlock(request.Epoch, reference)
 			if len(encoded) > maxRepeatedBlockBytes && isAcknowledgedSinceRequest(w.Peer, request, certificate, reference) {
 				continue
 			}
@@ -212,7 +213,7 @@ func (s *syncServer) buildRecoveryReport(peer int, request *wire.RecoveryRequest
 		Incarnation:     request.GetIncarnation(),
 		Epoch:           s.execution.membership.Epoch,
 		HighestRound:    s.dag.getRound(),
-		RequesterHeader: s.blocks.highest[peer],
+		RequesterHeader: s.blocks.GetHighestHeader(peer),
 	}
 	// A block is stored only once a quorum has proposed in its round. A second block there would split the acknowledgements.
 	if s.dag.isRunning() {
@@ -222,7 +223,7 @@ func (s *syncServer) buildRecoveryReport(peer int, request *wire.RecoveryRequest
 			}
 		}
 	}
-	if certificate, err := s.blocks.readCertificate(block.GetReportRound(report)); s.store.CheckError(err) && certificate != nil {
+	if certificate, err := s.blocks.ReadCertificate(block.GetReportRound(report)); s.store.CheckError(err) && certificate != nil {
 		report.Certificate = certificate.ToWire()
 	}
 	return &wire.PeerMessage{Kind: &wire.PeerMessage_RecoveryReport{RecoveryReport: report}}

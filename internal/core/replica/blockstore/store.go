@@ -1,4 +1,4 @@
-package replica
+package blockstore
 
 import (
 	"bytes"
@@ -24,10 +24,8 @@ func parseEpochRound(key []byte) block.EpochRound {
 	return block.EpochRound{Epoch: binary.BigEndian.Uint32(key[1:]), Round: binary.BigEndian.Uint64(key[5:])}
 }
 
-// blockStore holds the blocks that the replica has signed, acknowledged or accepted, and their
-// certificates. It is the write-ahead log of the ledger, which a restart replays from the last
-// snapshot, and the source from which peers catch up.
-type blockStore struct {
+// Store is the block log of one replica. It is not goroutine-safe.
+type Store struct {
 	store kv.Store
 	// highest holds the header of each author's highest block, or nil.
 	highest []*wire.BlockHeader
@@ -45,8 +43,9 @@ type blockStore struct {
 // maxHeaderLag spares most blocks a second copy of their header, which is half the size of a block without payload.
 const maxHeaderLag = 32
 
-func openBlockStore(store kv.Store, replicaCount, self int) (*blockStore, error) {
-	s := &blockStore{store: store, self: self, highest: make([]*wire.BlockHeader, replicaCount), headerRows: make([]block.EpochRound, replicaCount)}
+// Open loads the highest headers and the pruning point from store. self is the index of the replica that owns it.
+func Open(store kv.Store, replicaCount, self int) (*Store, error) {
+	s := &Store{store: store, self: self, highest: make([]*wire.BlockHeader, replicaCount), headerRows: make([]block.EpochRound, replicaCount)}
 	for author := range s.highest {
 		encoded, err := store.Get([]byte{replicastore.PrefixHeader, byte(author)})
 		if err != nil {
@@ -71,7 +70,7 @@ func openBlockStore(store kv.Store, replicaCount, self int) (*blockStore, error)
 }
 
 // loadNewerHeader raises highest to the author's last block within maxHeaderLag of its header row.
-func (s *blockStore) loadNewerHeader(author int) error {
+func (s *Store) loadNewerHeader(author int) error {
 	row := s.headerRows[author]
 	for round := row.Round + maxHeaderLag - 1; round > row.Round && block.GetHeaderRound(s.highest[author]) == row; round-- {
 		lower := buildBlockKey(row.Epoch, block.Reference{Round: round, Author: author})
@@ -87,7 +86,7 @@ func (s *blockStore) loadNewerHeader(author int) error {
 	return nil
 }
 
-func (s *blockStore) putHeader(batch kv.Batch, author int) {
+func (s *Store) putHeader(batch kv.Batch, author int) {
 	batch.Put([]byte{replicastore.PrefixHeader, byte(author)}, wire.Encode(s.highest[author]))
 	s.headerRows[author] = block.GetHeaderRound(s.highest[author])
 }
@@ -104,7 +103,8 @@ func buildCertificateKey(round block.EpochRound, rowNumber uint64) []byte {
 	return binary.BigEndian.AppendUint64(append(buildRoundKey(round), certificateMarker), rowNumber)
 }
 
-func (s *blockStore) addBlocks(certificates []block.RoundCertificate, blocks []*block.Block) error {
+// AddBlocks stores certificates and blocks atomically, without a sync.
+func (s *Store) AddBlocks(certificates []block.RoundCertificate, blocks []*block.Block) error {
 	if len(certificates)+len(blocks) == 0 {
 		return nil
 	}
@@ -125,19 +125,20 @@ func (s *blockStore) addBlocks(certificates []block.RoundCertificate, blocks []*
 	return batch.Commit()
 }
 
-func (s *blockStore) getBlock(epoch uint32, reference block.Reference) ([]byte, error) {
+// GetBlock returns an encoded block, or nil if it is not stored.
+func (s *Store) GetBlock(epoch uint32, reference block.Reference) ([]byte, error) {
 	return s.store.Get(buildBlockKey(epoch, reference))
 }
 
-// readCertificate returns all stored acknowledgements of a round, or nil.
-func (s *blockStore) readCertificate(round block.EpochRound) (result block.RoundCertificate, err error) {
+// ReadCertificate returns all stored acknowledgements of a round, or nil.
+func (s *Store) ReadCertificate(round block.EpochRound) (result block.RoundCertificate, err error) {
 	lower, upper := buildCertificateKey(round, 0), buildCertificateKey(round, math.MaxUint64)
 	err = s.scanRows(lower, upper, func(certificate block.RoundCertificate, _ []*block.Block) { result = certificate })
 	return result, err
 }
 
-// scanRounds visits the stored rounds of one DAG from first, in order. visit may keep its arguments.
-func (s *blockStore) scanRounds(first block.EpochRound, visit func(block.RoundCertificate, []*block.Block)) error {
+// ScanRounds visits the stored rounds of one DAG from first, in order. visit may keep its arguments.
+func (s *Store) ScanRounds(first block.EpochRound, visit func(block.RoundCertificate, []*block.Block)) error {
 	return s.scanRows(buildRoundKey(first), buildRoundKey(block.EpochRound{Epoch: first.Epoch, Round: first.Round + maxStoredRounds}), visit)
 }
 
@@ -145,7 +146,7 @@ func (s *blockStore) scanRounds(first block.EpochRound, visit func(block.RoundCe
 // two log generations.
 const maxStoredRounds = 1 << 24
 
-func (s *blockStore) scanRows(lower, upper []byte, visit func(block.RoundCertificate, []*block.Block)) error {
+func (s *Store) scanRows(lower, upper []byte, visit func(block.RoundCertificate, []*block.Block)) error {
 	var current storedRound
 	var rowError error
 	err := s.store.Scan(lower, upper, func(key, value []byte) bool {
@@ -170,7 +171,7 @@ type storedRound struct {
 	blocks      []*block.Block
 }
 
-func (s *blockStore) decodeRow(target *storedRound, key, value []byte) error {
+func (s *Store) decodeRow(target *storedRound, key, value []byte) error {
 	if key[epochRoundKeyLength] == certificateMarker {
 		// A DAG is scanned before any row is added to it.
 		s.certificateCount = max(s.certificateCount, binary.BigEndian.Uint64(key[epochRoundKeyLength+1:])+1)
@@ -187,8 +188,8 @@ func (s *blockStore) decodeRow(target *storedRound, key, value []byte) error {
 	return err
 }
 
-// pruneRounds deletes all blocks before firstRetained.
-func (s *blockStore) pruneRounds(firstRetained block.EpochRound) error {
+// PruneRounds deletes all blocks before firstRetained.
+func (s *Store) PruneRounds(firstRetained block.EpochRound) error {
 	if !s.retained.IsBefore(firstRetained) {
 		return nil
 	}
@@ -203,3 +204,9 @@ func (s *blockStore) pruneRounds(firstRetained block.EpochRound) error {
 	s.retained = firstRetained
 	return batch.Commit()
 }
+
+// GetHighestHeader returns the header of the highest block of author that was ever stored, or nil.
+func (s *Store) GetHighestHeader(author int) *wire.BlockHeader { return s.highest[author] }
+
+// GetFirstRetained returns the round before which all blocks are pruned.
+func (s *Store) GetFirstRetained() block.EpochRound { return s.retained }
