@@ -149,7 +149,7 @@ expect_failure cold-start-with-a-quorum "$simulation_package" TestNineOldDisksCo
 replace_text internal/core/replica/cold_start.go '(known &^ c.restoredReplicas).Count()' 'known.Count()'
 expect_failure restored-quorum-continues "$simulation_package" TestRestoredQuorumWaitsForEveryReplicaAndClientKey
 
-replace_text internal/core/replica/conflict.go 'd.endorsement.getGeneration() > d.epochs.getChain().GetGeneration()' 'false'
+replace_text internal/core/replica/conflict.go 'd.endorsement.getGeneration() > d.epochs.GetChain().GetGeneration()' 'false'
 expect_failure endorser-continues-old-generation "$simulation_package" TestWithheldAcceptanceVoidsNoLaterCertificate
 
 replace_text internal/core/replica/cold_start.go '&& hasCaughtUp {' '{'

@@ -39,7 +39,7 @@ func (d *forkDetector) readArchivedRecords(size uint64, root [32]byte) (records 
 
 // includeArchivedRecords extends the log in state by the staged records, unless an accepted loss has voided them.
 func (d *forkDetector) includeArchivedRecords(state *wire.HistoryState) {
-	archived, isValid := d.epochs.verifyNote(d.store.GetValue(replicastore.PrefixArchivedRecord))
+	archived, isValid := d.epochs.VerifyNote(d.store.GetValue(replicastore.PrefixArchivedRecord))
 	if isValid && d.readArchivedRecords(archived.Size, archived.Root) != nil {
 		state.LogSize, state.LogRoot = archived.Size, archived.Root[:]
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lorvane/quorate/internal/core/replica/epochstore"
 	"github.com/lorvane/quorate/internal/core/replica/peering"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
@@ -26,7 +27,7 @@ const (
 type certifier struct {
 	self   int
 	key    ed25519.PrivateKey
-	epochs *epochStore
+	epochs *epochstore.Store
 
 	pending []*pendingCheckpoint
 	// early holds each peer's signatures of commits that this replica has not executed.
@@ -99,7 +100,7 @@ func (c *certifier) findLastPending(requireSnapshot bool) *pendingCheckpoint {
 // signPending signs and returns the checkpoints that lack this replica's signature, oldest first.
 func (c *certifier) signPending(now time.Duration) (signed []*pendingCheckpoint) {
 	for _, pending := range c.pending {
-		if pending.ownState == signatureAbsent && c.epochs.findMembership(pending.Epoch).GetVoterKey(c.self).Equal(c.key.Public()) {
+		if pending.ownState == signatureAbsent && c.epochs.FindMembership(pending.Epoch).GetVoterKey(c.self).Equal(c.key.Public()) {
 			pending.ownState, pending.signedAt = signatureUnsynced, now
 			pending.ownSignature = &wire.CheckpointSignature{CommitIndex: pending.CommitIndex, Signature: signing.SignMessage(c.key, pending.text)}
 			signed = append(signed, pending)
@@ -147,21 +148,21 @@ func (c *certifier) addPeerSignature(peer int, message *wire.CheckpointSignature
 		return
 	}
 	pending.checkedPeers.Add(peer)
-	if signing.VerifyReplicaMessage(c.epochs.findMembership(pending.Epoch).GetVoterKey(peer), pending.text, message.Signature) {
+	if signing.VerifyReplicaMessage(c.epochs.FindMembership(pending.Epoch).GetVoterKey(peer), pending.text, message.Signature) {
 		c.addSignature(pending, peer, message.Signature)
 	}
 }
 
 func (c *certifier) addSignature(pending *pendingCheckpoint, signer int, signature []byte) {
 	pending.signatures[signer] = signature
-	if membership := c.epochs.findMembership(pending.Epoch); len(pending.signatures) >= membership.GetQuorum() {
+	if membership := c.epochs.FindMembership(pending.Epoch); len(pending.signatures) >= membership.GetQuorum() {
 		c.adoptCertified(checkpoint.Certified{Checkpoint: pending.Checkpoint, Note: checkpoint.Assemble(pending.Checkpoint, membership, pending.signatures)})
 	}
 }
 
 // adoptCertified takes a verified checkpoint of the executed log, and drops the pending ones that it covers.
 func (c *certifier) adoptCertified(certified checkpoint.Certified) {
-	isLatest := certified.CommitIndex > c.latest.CommitIndex && certified.Generation == c.epochs.getChain().GetGeneration()
+	isLatest := certified.CommitIndex > c.latest.CommitIndex && certified.Generation == c.epochs.GetChain().GetGeneration()
 	isSnapshot := certified.StateLength > 0 && certified.CommitIndex > c.snapshot.CommitIndex
 	if isLatest {
 		c.latest = certified
@@ -191,7 +192,7 @@ func (c *certifier) takeAdopted() []checkpoint.Certified {
 func (c *certifier) startGeneration(generation uint32) {
 	previous, snapshot := c.pending, c.snapshot
 	*c = certifier{self: c.self, key: c.key, epochs: c.epochs, early: make([][]*wire.CheckpointSignature, len(c.early))}
-	if c.epochs.getChain().PrecedesGeneration(snapshot.Checkpoint) {
+	if c.epochs.GetChain().PrecedesGeneration(snapshot.Checkpoint) {
 		c.snapshot = snapshot
 	}
 	for _, pending := range previous {
@@ -209,7 +210,7 @@ func (c *certifier) addNote(now time.Duration, note []byte) *Conflict {
 	if err != nil || pending == nil || pending.Checkpoint != claimed && !pending.isOverdue(now, 2*peering.TickInterval) {
 		return nil //nolint:nilerr // A malformed note is no evidence of a conflict.
 	}
-	switch certified, isValid := c.epochs.verifyNote(note); {
+	switch certified, isValid := c.epochs.VerifyNote(note); {
 	case !isValid:
 	case pending.Checkpoint == claimed:
 		c.adoptCertified(certified)
@@ -222,7 +223,7 @@ func (c *certifier) addNote(now time.Duration, note []byte) *Conflict {
 // listMissingNotes returns the notes that the peer of status lacks. That peer has missed signatures,
 // which nobody resends once the checkpoint is certified.
 func (c *certifier) listMissingNotes(status *wire.PeerStatus) (notes [][]byte) {
-	if certificates := c.epochs.getChain().Certificates; int(status.Epoch) < len(certificates) {
+	if certificates := c.epochs.GetChain().Certificates; int(status.Epoch) < len(certificates) {
 		notes = append(notes, []byte(certificates[status.Epoch].Checkpoint))
 	}
 	if status.SnapshotCommitIndex < c.snapshot.CommitIndex {

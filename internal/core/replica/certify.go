@@ -32,7 +32,7 @@ func (e *executor) signCheckpoints() {
 //
 // The same applies if the generation has no certified snapshot, which an empty peer needs once the next one has started.
 func (e *executor) mayCertifyEpochEnd() bool {
-	if e.epochs.isLedgerEpochCertified() && e.certifier.snapshot.Generation == e.epochs.getChain().GetGeneration() {
+	if e.epochs.IsLedgerEpochCertified() && e.certifier.snapshot.Generation == e.epochs.GetChain().GetGeneration() {
 		return false
 	}
 	problem := e.forkDetector.getProblem()
@@ -50,7 +50,7 @@ func (e *executor) storeCertified() {
 	for _, certified := range e.certifier.takeAdopted() {
 		if certified.StateLength > 0 {
 			e.storeSnapshotNote(certified)
-			if encoded := e.epochs.buildNextCertificate(certified); encoded != nil {
+			if encoded := e.epochs.BuildNextCertificate(certified); encoded != nil {
 				e.store.CheckError(e.forkDetector.extendChain(append(slices.Clip(e.GetEpochCertificates()), encoded)))
 			}
 		}

@@ -68,7 +68,7 @@ func (c *Conflict) encodeJSON() []byte {
 func (d *forkDetector) failReplay(signed checkpoint.Checkpoint) {
 	d.store.CheckError(&Conflict{
 		Description:     fmt.Sprintf("the replay contradicts commit %d with %d records, which this node has signed: %s", signed.CommitIndex, signed.Size, replayInstruction),
-		LocalCheckpoint: string(d.epochs.buildCheckpoint().FormatText()), SignedCheckpoint: string(signed.FormatText()),
+		LocalCheckpoint: string(d.epochs.BuildCheckpoint().FormatText()), SignedCheckpoint: string(signed.FormatText()),
 	})
 }
 
@@ -76,7 +76,7 @@ func (d *forkDetector) failReplay(signed checkpoint.Checkpoint) {
 func (d *forkDetector) describeFailure() error {
 	if overwrite, found := errors.AsType[*recordlog.RecordOverwriteError](d.store.GetError()); found {
 		conflict := &Conflict{
-			Description: fmt.Sprintf("%v: %s", overwrite, replayInstruction), LocalCheckpoint: string(d.epochs.buildCheckpoint().FormatText()),
+			Description: fmt.Sprintf("%v: %s", overwrite, replayInstruction), LocalCheckpoint: string(d.epochs.BuildCheckpoint().FormatText()),
 			StoredRecord: overwrite.Stored, ReplayedRecord: overwrite.Replayed,
 		}
 		if signed := d.guard.unreplayed; signed != nil {
@@ -95,15 +95,15 @@ func (d *forkDetector) getProblem() error {
 	switch {
 	case d.guard.conflict != nil:
 		return d.guard.conflict
-	case d.endorsement.getGeneration() > d.epochs.getChain().GetGeneration():
+	case d.endorsement.getGeneration() > d.epochs.GetChain().GetGeneration():
 		return errLossEndorsed
-	case !d.hasCompletedColdStart() && d.outdatedPeers.Count() > d.epochs.getChain().GetMembership().GetFaultLimit():
+	case !d.hasCompletedColdStart() && d.outdatedPeers.Count() > d.epochs.GetChain().GetMembership().GetFaultLimit():
 		return errEpochOmitted
 	case d.logProgress.IsStalled() && d.confirmationProgress.IsStalled():
 		return errLogDiverged
 	case d.logProgress.IsStalled():
 		return errLogIncomplete
-	case d.coldStart.isQuorumBlockedByPeers(d.epochs.getChain().GetMembership()):
+	case d.coldStart.isQuorumBlockedByPeers(d.epochs.GetChain().GetMembership()):
 		return errPeersHalted
 	}
 	return d.coldStart.problem

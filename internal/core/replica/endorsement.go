@@ -31,7 +31,7 @@ func (e endorsement) getGeneration() uint32 {
 
 // describeHaltedLog adds to state what a loss acceptance must state. It adds nothing if no generation could start here.
 func (d *forkDetector) describeHaltedLog(state *wire.HistoryState) {
-	if d.getProblem() == nil || d.ledger.IsImporting() || !d.epochs.isLedgerEpochCertified() {
+	if d.getProblem() == nil || d.ledger.IsImporting() || !d.epochs.IsLedgerEpochCertified() {
 		return
 	}
 	if !d.areEpochsOfThisLog() {
@@ -39,8 +39,8 @@ func (d *forkDetector) describeHaltedLog(state *wire.HistoryState) {
 		return
 	}
 	d.includeArchivedRecords(state)
-	state.StateDigest, state.EpochCertificates = d.ledger.ComputeStateDigest(), d.epochs.getChain().EncodedCertificates
-	if accepted := d.epochs.getChain().Acceptance; accepted != nil && accepted.Size <= d.ledger.GetLogSize() {
+	state.StateDigest, state.EpochCertificates = d.ledger.ComputeStateDigest(), d.epochs.GetChain().EncodedCertificates
+	if accepted := d.epochs.GetChain().Acceptance; accepted != nil && accepted.Size <= d.ledger.GetLogSize() {
 		root, err := d.ledger.ComputeLogRoot(accepted.Size)
 		state.IncludesAcceptedLog = d.store.CheckError(err) && root == accepted.Root
 	}
@@ -51,7 +51,7 @@ func (d *forkDetector) describeHaltedLog(state *wire.HistoryState) {
 
 // areEpochsOfThisLog reports whether the chain, which must reach the ledger's epoch, proves the log's own epoch records.
 func (d *forkDetector) areEpochsOfThisLog() bool {
-	chain := d.epochs.getChain()
+	chain := d.epochs.GetChain()
 	for epoch := uint32(1); epoch <= d.ledger.GetMembership().Epoch; epoch++ {
 		executed, err := d.ledger.ReadKeyChange(epoch)
 		if !d.store.CheckError(err) || executed.ComputeDigest() != chain.GetKeyChange(epoch).ComputeDigest() {
@@ -72,7 +72,7 @@ func (d *forkDetector) areEpochsOfThisLog() bool {
 // names, and the replica has endorsed no other for the same or a later generation. It returns nil otherwise.
 // The host must save acceptance durably for Config.EndorsedLoss before it reveals the signature.
 func (e *executor) EndorseLoss(acceptance *checkpoint.LossAcceptance) []byte {
-	chain, state := e.epochs.getChain(), e.forkDetector.describeLog(false)
+	chain, state := e.epochs.GetChain(), e.forkDetector.describeLog(false)
 	if acceptance.Generation <= chain.GetGeneration() || acceptance.VerifyAdminSignatures(chain.GetMembership()) != nil {
 		return nil
 	}

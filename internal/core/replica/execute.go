@@ -43,7 +43,7 @@ func (e *executor) executeCommit(commit *orderedCommit) {
 		e.saveSnapshot(commit.position)
 	case e.ledger.GetLogSize() > logSize || commit.isFirstOfDAG:
 		// An audit bundle with a late vote of this epoch needs a certificate of this epoch.
-		e.certifier.addCheckpoint(e.epochs.buildCheckpoint())
+		e.certifier.addCheckpoint(e.epochs.BuildCheckpoint())
 	}
 }
 

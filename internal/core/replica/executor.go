@@ -6,6 +6,7 @@ import (
 
 	"github.com/lorvane/quorate/internal/core/kv"
 	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/core/replica/epochstore"
 	"github.com/lorvane/quorate/internal/core/replica/peering"
 	"github.com/lorvane/quorate/internal/core/replica/replicastore"
 	"github.com/lorvane/quorate/internal/core/timing"
@@ -21,7 +22,7 @@ type executor struct {
 	ordering orderingState
 
 	ledger       *ledger.Ledger
-	epochs       *epochStore
+	epochs       *epochstore.Store
 	forkDetector *forkDetector
 	transfer     *transfer
 	backfill     *archiveBackfill
@@ -56,7 +57,8 @@ func openExecutor(base stage, log kv.Store) (e *executor, err error) {
 	if e.ledger, err = config.Ledger.Open(config.Cluster, config.Committee, e.store); err != nil {
 		return nil, err
 	}
-	if e.epochs, err = openEpochStore(config, e.store, e.ledger, e.peers); err != nil {
+	epochsConfig := epochstore.Config{Cluster: config.Cluster, Committee: config.Committee, DropsUnexecutedEpochs: config.DropsUnexecutedEpochs}
+	if e.epochs, err = epochstore.Open(epochsConfig, e.store, e.ledger, e.peers); err != nil {
 		return nil, err
 	}
 	e.forkDetector = newForkDetector(config, e.store, log, e.ledger, e.epochs)
@@ -75,12 +77,12 @@ func openExecutor(base stage, log kv.Store) (e *executor, err error) {
 		return nil, err
 	}
 	// The records of a dropped epoch stay certified until a loss is accepted. The call fails only without such a note.
-	_, _ = e.forkDetector.checkShownNote(e.epochs.droppedNote)
+	_, _ = e.forkDetector.checkShownNote(e.epochs.GetDroppedNote())
 	if e.ledger.IsImporting() {
 		e.resumeTransfer()
 	} else {
 		e.adoptSnapshot()
-		if certified, isValid := e.epochs.verifySnapshotNote(e.store.GetValue(replicastore.KeySnapshotNote)); isValid {
+		if certified, isValid := e.epochs.VerifySnapshotNote(e.store.GetValue(replicastore.KeySnapshotNote)); isValid {
 			e.certifier.adoptCertified(certified)
 		}
 	}
@@ -171,7 +173,7 @@ func (e *executor) Advance(now time.Duration) (Output, error) {
 	e.storeCertified()
 	e.enterGeneration()
 	if e.transfer.isRunning() {
-		e.applyTransferEffects(e.transfer.advanceState(now, e.getProgress().isCaughtUp && !e.epochs.isBeforeGeneration()))
+		e.applyTransferEffects(e.transfer.advanceState(now, e.getProgress().isCaughtUp && !e.epochs.IsBeforeGeneration()))
 	}
 	e.advanceHistory()
 	e.requestLateBallots()

@@ -32,7 +32,9 @@ func (e *executor) applyOrdering(state orderingState, queue []executorWork) {
 	}
 }
 
-func (e *executor) getRevision() uint64 { return 1 + e.dagNumber + e.resetCount + e.epochs.changeCount }
+func (e *executor) getRevision() uint64 {
+	return 1 + e.dagNumber + e.resetCount + e.epochs.GetChangeCount()
+}
 
 // getProgress returns the orderer's progress, or none while that has yet to see the current revision.
 func (e *executor) getProgress() orderingProgress {
@@ -48,7 +50,7 @@ func (e *executor) isOrderingLive() bool {
 }
 
 func (e *executor) allowsSigning() bool {
-	return e.forkDetector.hasCompletedColdStart() && e.forkDetector.getProblem() == nil && !e.epochs.isBeforeGeneration()
+	return e.forkDetector.hasCompletedColdStart() && e.forkDetector.getProblem() == nil && !e.epochs.IsBeforeGeneration()
 }
 
 func (e *executor) maySign() bool { return e.allowsSigning() && e.getProgress().hasRecovered }
@@ -57,7 +59,7 @@ func (e *executor) maySign() bool { return e.allowsSigning() && e.getProgress().
 // epoch is certified. Waiting for the certificate means that every certificate of the new epoch
 // can be traced to cluster.json.
 func (e *executor) startEpoch() {
-	if e.startPosition == nil && !e.ledger.IsImporting() && e.epochs.isLedgerEpochCertified() {
+	if e.startPosition == nil && !e.ledger.IsImporting() && e.epochs.IsLedgerEpochCertified() {
 		e.dagNumber, e.startPosition = e.dagNumber+1, e.ledger.GetStartPosition()
 	}
 }
@@ -79,7 +81,7 @@ func (e *executor) buildState() executionState {
 	}
 	state := executionState{
 		executionControl: executionControl{
-			revision: e.getRevision(), chain: e.epochs.getChain(), membership: e.epochs.getActiveMembership(),
+			revision: e.getRevision(), chain: e.epochs.GetChain(), membership: e.epochs.GetActiveMembership(),
 			dagNumber: e.dagNumber, startPosition: e.startPosition, resetCount: e.resetCount,
 			rules: e.ledger.GetRules(), ledgerEpoch: e.ledger.GetMembership().Epoch,
 			firstRetained: e.snapshots.firstRetained, urgentReportCount: e.urgentReportCount,

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lorvane/quorate/internal/core/kv"
 	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/core/replica/epochstore"
 	"github.com/lorvane/quorate/internal/core/replica/peering"
 	"github.com/lorvane/quorate/internal/core/replica/replicastore"
 	"github.com/lorvane/quorate/internal/core/timing"
@@ -33,7 +34,7 @@ type forkDetector struct {
 	// log is the block log, which is synced far more often than store.
 	log    kv.Store
 	ledger *ledger.Ledger
-	epochs *epochStore
+	epochs *epochstore.Store
 
 	guard       logGuard
 	coldStart   coldStart
@@ -66,7 +67,7 @@ type historyReporter struct {
 	nextReceiveTimes map[int]time.Duration
 }
 
-func newForkDetector(config Config, store *replicastore.FailStop, log kv.Store, state *ledger.Ledger, epochs *epochStore) *forkDetector {
+func newForkDetector(config Config, store *replicastore.FailStop, log kv.Store, state *ledger.Ledger, epochs *epochstore.Store) *forkDetector {
 	return &forkDetector{
 		store: store, log: log, ledger: state, epochs: epochs, guard: logGuard{ledger: state},
 		peerLogs:  peerLogs{uncompared: map[int]*wire.HistoryReport{}},
@@ -111,7 +112,7 @@ func (d *forkDetector) loadState() error {
 		}
 		d.guard.unreplayed = &signed
 	}
-	if certified, isValid := d.epochs.verifyNote(d.getLogValue(replicastore.KeyLargestNote)); isValid {
+	if certified, isValid := d.epochs.VerifyNote(d.getLogValue(replicastore.KeyLargestNote)); isValid {
 		d.guard.raiseLargest(certified)
 	}
 	if encoded := d.store.GetValue(replicastore.KeyConflict); encoded != nil {
@@ -128,7 +129,7 @@ func (d *forkDetector) hasCompletedColdStart() bool { return d.coldStart.state =
 
 // isLogCurrent reports whether the log includes everything that is known to be signed.
 func (d *forkDetector) isLogCurrent() bool {
-	return d.guard.getState() == logConsistent && !d.epochs.isBeforeGeneration()
+	return d.guard.getState() == logConsistent && !d.epochs.IsBeforeGeneration()
 }
 
 // skipPause keeps the time for which the executor has not run, beyond two ticks, from counting as a stall of the log.
@@ -147,14 +148,14 @@ func (d *forkDetector) checkLog(now time.Duration, certifiedSize uint64, recover
 		d.handleContradictedSignature(*signed)
 	}
 	if isContradicted, err := d.guard.checkLargest(); d.store.CheckError(err) && isContradicted {
-		d.haltOnConflict(newCheckpointConflict(d.epochs.buildCheckpoint(), d.guard.largest))
+		d.haltOnConflict(newCheckpointConflict(d.epochs.BuildCheckpoint(), d.guard.largest))
 	}
 	d.checkUnprovenNote()
 	d.comparePeerLogs()
-	voters := d.epochs.getChain().GetMembership().GetVoters()
+	voters := d.epochs.GetChain().GetMembership().GetVoters()
 	d.coldStart.retainVoters(voters)
 	d.outdatedPeers &= voters
-	faultLimit := d.epochs.getChain().GetMembership().GetFaultLimit()
+	faultLimit := d.epochs.GetChain().GetMembership().GetFaultLimit()
 	confirmedHolders := holders &^ d.listUnconfirmedPeers()
 	hasHonestHolder := confirmedHolders.Count() > faultLimit
 	logSize := d.ledger.GetLogSize()
@@ -163,19 +164,19 @@ func (d *forkDetector) checkLog(now time.Duration, certifiedSize uint64, recover
 	d.logProgress.ObserveSize(now, logSize, !hasCaughtUp && !hasHonestHolder && !d.mayQuorumHoldRecords(confirmedHolders), stallTimeout)
 	d.certificationProgress.ObserveSize(now, certifiedSize, certifiedSize < logSize, stallTimeout)
 	if !d.hasCompletedColdStart() {
-		d.coldStart.advanceState(now, d.epochs.getChain().GetMembership(), d.ledger.GetClients(), recoveryReporters, hasCaughtUp)
+		d.coldStart.advanceState(now, d.epochs.GetChain().GetMembership(), d.ledger.GetClients(), recoveryReporters, hasCaughtUp)
 	}
 }
 
 // mayQuorumHoldRecords reports whether all signers of a checkpoint may be among holders and the unreachable peers. Missing
 // records then indicate no loss.
 func (d *forkDetector) mayQuorumHoldRecords(holders replicaset.Set) bool {
-	membership := d.epochs.getChain().GetMembership()
+	membership := d.epochs.GetChain().GetMembership()
 	return (membership.GetVoters() &^ (d.reachablePeers &^ holders).With(d.coldStart.self)).Count() >= membership.GetQuorum()
 }
 
 func (d *forkDetector) checkUnprovenNote() {
-	if chain := d.epochs.getChain(); chain != d.noteCheckChain && len(d.coldStart.unprovenNote) > 0 && !d.hasCompletedColdStart() {
+	if chain := d.epochs.GetChain(); chain != d.noteCheckChain && len(d.coldStart.unprovenNote) > 0 && !d.hasCompletedColdStart() {
 		d.noteCheckChain = chain
 		if _, err := d.checkShownNote(d.coldStart.unprovenNote); err == nil {
 			d.coldStart.unprovenNote = nil
@@ -184,7 +185,7 @@ func (d *forkDetector) checkUnprovenNote() {
 }
 
 func (d *forkDetector) raiseLargestCertified(certified checkpoint.Certified) {
-	if certified.Generation == d.epochs.getChain().GetGeneration() && d.guard.raiseLargest(certified) {
+	if certified.Generation == d.epochs.GetChain().GetGeneration() && d.guard.raiseLargest(certified) {
 		d.putLogValue(replicastore.KeyLargestNote, certified.Note)
 	}
 }
@@ -217,7 +218,7 @@ func wrapHistoryReport(report *wire.HistoryReport) *wire.PeerMessage {
 func (d *forkDetector) buildReport(latestNote []byte, isReady bool) *wire.HistoryReport {
 	own := d.getOwnLog()
 	report := &wire.HistoryReport{
-		LossAcceptance: d.epochs.getChain().EncodedAcceptance, Epoch: d.epochs.getChain().GetMembership().Epoch, IsStarting: !d.hasCompletedColdStart(),
+		LossAcceptance: d.epochs.GetChain().EncodedAcceptance, Epoch: d.epochs.GetChain().GetMembership().Epoch, IsStarting: !d.hasCompletedColdStart(),
 		IsDiskRestored: d.coldStart.isDiskRestored(), LogSize: own.Size, LogRoot: own.Root[:], PrefixPeers: uint64(d.peerLogs.prefixPeers),
 		IsAwaitingLossAcceptance: d.coldStart.problem != nil || errors.Is(d.getProblem(), errLossEndorsed), LogGeneration: d.ledger.GetGeneration(),
 		SignedGeneration: d.getSignedGeneration(),
@@ -238,7 +239,7 @@ func (d *forkDetector) buildReport(latestNote []byte, isReady bool) *wire.Histor
 
 // describeLog builds the answer to a client's report.
 func (d *forkDetector) describeLog(includesCheckpoints bool) *wire.HistoryState {
-	chain := d.epochs.getChain()
+	chain := d.epochs.GetChain()
 	state := &wire.HistoryState{LossAcceptance: chain.EncodedAcceptance, IncludesCheckpoints: includesCheckpoints, LogSize: d.ledger.GetLogSize()}
 	if root := d.ledger.GetLogRoot(); !d.ledger.IsImporting() {
 		state.CommitIndex, state.LogRoot, state.LogGeneration = d.ledger.GetCommitIndex(), root[:], d.ledger.GetGeneration()
@@ -264,7 +265,7 @@ func (d *forkDetector) checkShownNotes(notes [][]byte) (includesCheckpoints bool
 
 // checkShownNote verifies the signatures of note only if it says something new, which is rare.
 func (d *forkDetector) checkShownNote(note []byte) (logState, error) {
-	chain := d.epochs.getChain()
+	chain := d.epochs.GetChain()
 	asserted, err := checkpoint.ParseUnverified(note)
 	if err != nil || asserted.Generation < chain.GetGeneration() {
 		return logConsistent, err
@@ -281,7 +282,7 @@ func (d *forkDetector) checkShownNote(note []byte) (logState, error) {
 		return state, err
 	}
 	if isNewConflict {
-		d.haltOnConflict(newCheckpointConflict(d.epochs.buildCheckpoint(), checkpoint.Certified{Checkpoint: asserted, Note: note}))
+		d.haltOnConflict(newCheckpointConflict(d.epochs.BuildCheckpoint(), checkpoint.Certified{Checkpoint: asserted, Note: note}))
 	} else if d.guard.conflict == nil {
 		d.raiseLargestCertified(checkpoint.Certified{Checkpoint: asserted, Note: note})
 	}
@@ -303,10 +304,10 @@ func (d *forkDetector) adoptConfiguredEpochs(config Config) error {
 
 // extendChain verifies and stores the certificates, from epoch 1, that the chain lacks.
 func (d *forkDetector) extendChain(encodedCertificates [][]byte) error {
-	previous := d.epochs.getChain()
+	previous := d.epochs.GetChain()
 	next, err := previous.Extend(0, encodedCertificates)
 	if next != previous {
-		d.epochs.commitChain(d.store.NewBatch(), next)
+		d.epochs.CommitChain(d.store.NewBatch(), next)
 		d.needsSync = true
 		// The certificate holds a checkpoint too. It fails only if it is of a later generation.
 		_, _ = d.checkShownNote([]byte(next.Certificates[len(next.Certificates)-1].Checkpoint))

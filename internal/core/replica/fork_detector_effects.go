@@ -20,7 +20,7 @@ func (e *executor) advanceHistory() {
 	e.forkDetector.checkLog(e.now, e.certifier.latest.Size, e.getProgress().reportedPeers, holders)
 	// Blocks may not lead to the generation's first commit: this replica's DAG may be from the other
 	// side of a fork, or end at an earlier generation, whose acceptance nobody keeps.
-	if e.epochs.isBeforeGeneration() && !e.transfer.isRunning() {
+	if e.epochs.IsBeforeGeneration() && !e.transfer.isRunning() {
 		// The replay must first reach any void record, which then halts the replica. An import would fail on it.
 		if isReplaying, err := e.ledger.HasUnreplayedRecords(e.ledger.GetLogSize()); e.store.CheckError(err) && !isReplaying {
 			e.startTransfer()
@@ -86,7 +86,7 @@ func (e *executor) ConfirmClient(clientKey []byte) {
 }
 
 // GetLossAcceptance returns the JSON loss acceptance that started the log generation, or nil in generation 0.
-func (e *executor) GetLossAcceptance() []byte { return e.epochs.getChain().EncodedAcceptance }
+func (e *executor) GetLossAcceptance() []byte { return e.epochs.GetChain().EncodedAcceptance }
 
 // applyHistoryReport reports whether the log includes every checkpoint of report that is not void.
 func (e *executor) applyHistoryReport(report *wire.HistoryReport) (includesCheckpoints bool, err error) {
@@ -102,7 +102,7 @@ func (e *executor) applyHistoryReport(report *wire.HistoryReport) (includesCheck
 // acceptLoss adopts the generation that an encoded loss acceptance starts, if it is a new one. That
 // voids every certified checkpoint that the replica has seen, and so releases a halted replica.
 func (e *executor) acceptLoss(encoded []byte) error {
-	previous := e.epochs.getChain()
+	previous := e.epochs.GetChain()
 	next, err := previous.AcceptLoss(encoded, e.ledger.GetMembership().Epoch)
 	if next == previous {
 		return err
@@ -132,7 +132,7 @@ func (e *executor) enterGeneration() {
 		}
 		e.addBallotRequests(e.voting.AdoptSnapshot())
 	}
-	chain := e.epochs.getChain()
+	chain := e.epochs.GetChain()
 	var lostEpochRecords [][]byte
 	for epoch := int(e.ledger.GetMembership().Epoch); epoch < len(chain.Acceptance.EpochDigests); epoch++ {
 		lostEpochRecords = append(lostEpochRecords, chain.Certificates[epoch].Record)

@@ -28,12 +28,12 @@ func (d *forkDetector) startGeneration(next *epochchain.Chain) {
 		d.guard.conflict = d.buildVoidLogConflict(next.Acceptance)
 		batch.Put([]byte{replicastore.KeyConflict}, d.guard.conflict.encodeJSON())
 	}
-	d.epochs.commitChain(batch, next)
+	d.epochs.CommitChain(batch, next)
 	d.needsSync = true
 }
 
 func (d *forkDetector) buildVoidLogConflict(acceptance *checkpoint.LossAcceptance) *Conflict {
-	local := d.epochs.buildCheckpoint()
+	local := d.epochs.BuildCheckpoint()
 	if signed := d.guard.unreplayed; signed != nil && signed.CommitIndex > local.CommitIndex {
 		local = *signed
 	}
@@ -48,16 +48,16 @@ func (d *forkDetector) buildVoidLogConflict(acceptance *checkpoint.LossAcceptanc
 // that the admin has accepted, and otherwise nil. It halts the replica if that commit has another log.
 // keptRecords are the staged records that the acceptance keeps beyond that commit.
 func (d *forkDetector) checkGenerationStart() (position *wire.ConsensusPosition, keptRecords [][]byte) {
-	acceptance := d.epochs.getChain().Acceptance
+	acceptance := d.epochs.GetChain().Acceptance
 	if acceptance == nil || d.ledger.GetCommitIndex() != acceptance.CommitIndex || d.ledger.IsImporting() ||
-		d.guard.conflict != nil || !d.epochs.isLedgerEpochCertified() {
+		d.guard.conflict != nil || !d.epochs.IsLedgerEpochCertified() {
 		return nil, nil
 	}
 	hasLaterRecords, err := d.ledger.HasUnreplayedRecords(acceptance.Size)
 	if !d.store.CheckError(err) {
 		return nil, nil
 	}
-	epochDigests := d.epochs.getChain().ListEpochDigests(uint32(len(acceptance.EpochDigests)))
+	epochDigests := d.epochs.GetChain().ListEpochDigests(uint32(len(acceptance.EpochDigests)))
 	keptRecords = d.readArchivedRecords(acceptance.Size, acceptance.Root)
 	if hasLaterRecords || d.ledger.ComputeExtendedRoot(keptRecords) != acceptance.Root || !slices.EqualFunc(epochDigests, acceptance.EpochDigests, bytes.Equal) ||
 		len(acceptance.StateDigest) > 0 && !bytes.Equal(d.ledger.ComputeStateDigest(), acceptance.StateDigest) {
@@ -74,7 +74,7 @@ func (d *forkDetector) checkGenerationStart() (position *wire.ConsensusPosition,
 // Another generation is fetched only if no peer has a later one. The committee then cannot serve, and a further
 // acceptance needs a quorum on one log.
 func (d *forkDetector) mayFetchGeneration(generation uint32) bool {
-	switch chain := d.epochs.getChain(); {
+	switch chain := d.epochs.GetChain(); {
 	case !d.coldStart.hasQuorumReported(chain.GetMembership()):
 		return false
 	case generation >= chain.GetGeneration():
@@ -89,7 +89,7 @@ func (d *forkDetector) mayFetchGeneration(generation uint32) bool {
 // hasOnlyAcceptedRecords reports whether report is of a starting peer with exactly the records of an acceptance that does not
 // state its inherited generation, because it predates rules version 4. That peer may hold the only copy of those records.
 func (d *forkDetector) hasOnlyAcceptedRecords(report *wire.HistoryReport) bool {
-	acceptance := d.epochs.getChain().Acceptance
+	acceptance := d.epochs.GetChain().Acceptance
 	return acceptance != nil && acceptance.Generation > 1 && len(acceptance.StateDigest) == 0 &&
 		report.GetIsStarting() && bytes.Equal(report.GetLogRoot(), acceptance.Root[:])
 }
@@ -109,15 +109,15 @@ func (d *forkDetector) mayFetchSnapshot(note []byte) bool {
 // verifyOfferedNote accepts a snapshot of an earlier generation only while a quorum is starting. A running
 // committee has a snapshot of its own generation, and a Byzantine peer could offer one of a discarded fork.
 func (d *forkDetector) verifyOfferedNote(note []byte) (checkpoint.Certified, bool) {
-	if d.coldStart.isQuorumStarting(d.epochs.getChain().GetMembership()) {
-		return d.epochs.verifySnapshotNote(note)
+	if d.coldStart.isQuorumStarting(d.epochs.GetChain().GetMembership()) {
+		return d.epochs.VerifySnapshotNote(note)
 	}
-	return d.epochs.verifyNote(note)
+	return d.epochs.VerifyNote(note)
 }
 
 // handleContradictedSignature fails the replay, unless a state transfer has replaced the void log that signed describes.
 func (d *forkDetector) handleContradictedSignature(signed checkpoint.Checkpoint) {
-	if signed.Generation < d.epochs.getChain().GetGeneration() && d.guard.conflict == nil && (d.ledger.IsImporting() || !d.epochs.isBeforeGeneration()) {
+	if signed.Generation < d.epochs.GetChain().GetGeneration() && d.guard.conflict == nil && (d.ledger.IsImporting() || !d.epochs.IsBeforeGeneration()) {
 		d.guard.unreplayed = nil
 	} else {
 		d.failReplay(signed)

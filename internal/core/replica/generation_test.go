@@ -17,7 +17,7 @@ import (
 func TestStoreWithAVoidEpochOpensBesideNewerEpochCertificates(t *testing.T) {
 	r, committee := openReplica(t)
 	certifyEpochs := func(keyNames ...string) [][]byte {
-		chain, keys := r.epochs.getChain(), slices.Clone(committee.Keys[:replicaCount])
+		chain, keys := r.epochs.GetChain(), slices.Clone(committee.Keys[:replicaCount])
 		for _, keyName := range keyNames {
 			epochRecord, note := certifyReplacement(t, chain.GetMembership(), keys, simkeys.DeriveKey(keyName))
 			encoded, err := json.Marshal(verify.Certificate{Version: verify.CertificateVersion, Record: epochRecord, Checkpoint: string(note)})

@@ -23,7 +23,7 @@ type Inbound struct {
 // Decode hashes and verifies a message that has passed wire.CheckBounds, and reports false if it must be dropped.
 // It may run concurrently with every other method, which keeps this work outside the host's lock.
 func (r *Replica) Decode(content *wire.PeerMessage) (Inbound, bool) {
-	chain := r.epochs.getChain()
+	chain := r.epochs.GetChain()
 	switch kind := content.GetKind().(type) {
 	case *wire.PeerMessage_ConflictingHeader:
 		membership := chain.FindMembership(kind.ConflictingHeader.GetEpoch())

@@ -34,7 +34,7 @@ func (d *forkDetector) getOwnLog() checkpoint.Checkpoint {
 	if signed := d.guard.unreplayed; signed != nil && signed.Size > d.ledger.GetLogSize() {
 		return *signed
 	}
-	return d.epochs.buildCheckpoint()
+	return d.epochs.BuildCheckpoint()
 }
 
 func (d *forkDetector) addPeerLog(peer int, report *wire.HistoryReport) {
@@ -44,7 +44,7 @@ func (d *forkDetector) addPeerLog(peer int, report *wire.HistoryReport) {
 }
 
 func (d *forkDetector) comparePeerLogs() {
-	for peer := range d.epochs.getChain().GetMembership().GetSize() {
+	for peer := range d.epochs.GetChain().GetMembership().GetSize() {
 		if report := d.peerLogs.uncompared[peer]; report != nil && report.LogSize <= d.ledger.GetLogSize() {
 			root, err := d.ledger.ComputeLogRoot(report.LogSize)
 			d.peerLogs.prefixPeers.SetMember(peer, d.store.CheckError(err) && bytes.Equal(root[:], report.LogRoot))
@@ -64,7 +64,7 @@ func (d *forkDetector) listUnconfirmedPeers() (unconfirmed replicaset.Set) {
 	}
 	unconfirmed &^= d.peerLogs.prefixPeers | d.peerLogs.confirmingPeers
 	// A peer that cannot complete its cold start may hold the side of a fork that the acceptance has discarded.
-	if d.epochs.isBeforeGeneration() && !d.coldStart.isQuorumStarting(d.epochs.getChain().GetMembership()) {
+	if d.epochs.IsBeforeGeneration() && !d.coldStart.isQuorumStarting(d.epochs.GetChain().GetMembership()) {
 		unconfirmed |= ^d.coldStart.runningPeers
 	}
 	return unconfirmed
@@ -73,5 +73,5 @@ func (d *forkDetector) listUnconfirmedPeers() (unconfirmed replicaset.Set) {
 // isHaltedBehindPeer reports whether the cold start has halted while a peer has executed more records, which may be
 // uncertified. The replica must fetch them, because a loss acceptance needs a quorum at one commit.
 func (d *forkDetector) isHaltedBehindPeer() bool {
-	return d.coldStart.problem != nil && slices.ContainsFunc(slices.Collect(maps.Keys(d.peerLogs.uncompared)), d.epochs.peers.IsVoter)
+	return d.coldStart.problem != nil && slices.ContainsFunc(slices.Collect(maps.Keys(d.peerLogs.uncompared)), d.epochs.GetChain().GetMembership().GetVoters().Contains)
 }

@@ -31,10 +31,10 @@ func (e *executor) GetCounters() Counters {
 func (e *executor) GetCertified() checkpoint.Certified { return e.certifier.latest }
 
 // GetMembership returns the newest certified membership, whose keys the host must accept.
-func (e *executor) GetMembership() *cluster.Membership { return e.epochs.getChain().GetMembership() }
+func (e *executor) GetMembership() *cluster.Membership { return e.epochs.GetChain().GetMembership() }
 
 // GetEpochCertificates returns the JSON certificates of the epoch records, from epoch 1.
-func (e *executor) GetEpochCertificates() [][]byte { return e.epochs.getChain().EncodedCertificates }
+func (e *executor) GetEpochCertificates() [][]byte { return e.epochs.GetChain().EncodedCertificates }
 
 // HasLostState reports whether the replica has found its disk to be behind its own signatures
 // and is not yet ready.

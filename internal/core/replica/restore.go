@@ -8,6 +8,7 @@ import (
 	"github.com/lorvane/quorate/internal/core/kv"
 	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/core/ledger/recordlog"
+	"github.com/lorvane/quorate/internal/core/replica/epochstore"
 	"github.com/lorvane/quorate/internal/core/replica/peering"
 	"github.com/lorvane/quorate/internal/core/replica/replicastore"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
@@ -40,19 +41,19 @@ func Restore(config *cluster.Config, committee int, store kv.LoggedStore, archiv
 	if err != nil {
 		return err
 	}
-	epochs, err := openEpochStore(Config{Cluster: config, Committee: committee}, protected, state, peering.NewTable(0, 0, 0))
+	epochs, err := epochstore.Open(epochstore.Config{Cluster: config, Committee: committee}, protected, state, peering.NewTable(0, 0, 0))
 	if err != nil {
 		return err
 	}
-	if err := checkRestorable(state, epochs.getChain(), archived); err != nil {
+	if err := checkRestorable(state, epochs.GetChain(), archived); err != nil {
 		return err
 	}
-	if chain := epochs.getChain(); chain.GetGeneration() < archived.Chain.GetGeneration() || chain.GetMembership().Epoch < archived.Chain.GetMembership().Epoch {
+	if chain := epochs.GetChain(); chain.GetGeneration() < archived.Chain.GetGeneration() || chain.GetMembership().Epoch < archived.Chain.GetMembership().Epoch {
 		batch := protected.NewBatch()
 		if archived.Chain.Acceptance != nil {
 			batch.Put([]byte{replicastore.KeyLossAcceptance}, archived.Chain.EncodedAcceptance)
 		}
-		epochs.commitChain(batch, archived.Chain)
+		epochs.CommitChain(batch, archived.Chain)
 	}
 	detector := newForkDetector(Config{}, protected, store.GetLog(), state, epochs)
 	if err := detector.loadState(); err != nil {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lorvane/quorate/internal/core/consensus"
 	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/core/replica/epochstore"
 	"github.com/lorvane/quorate/internal/core/replica/replicastore"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
@@ -28,7 +29,7 @@ type snapshotRetention struct {
 	config consensus.Config
 	store  *replicastore.FailStop
 	ledger *ledger.Ledger
-	epochs *epochStore
+	epochs *epochstore.Store
 
 	durability snapshotDurability
 	retained   []retainedSnapshot
@@ -50,7 +51,7 @@ func (s *snapshotRetention) registerSnapshot() (covering checkpoint.Checkpoint, 
 	if info.CommitIndex == 0 {
 		return covering, false
 	}
-	covering = s.epochs.buildCheckpoint()
+	covering = s.epochs.BuildCheckpoint()
 	covering.StateDigest, covering.StateLength = info.Digest, info.Length
 	if position == nil {
 		// The last commit of an epoch is signed with the keys of that epoch.

@@ -8,7 +8,7 @@ func (e *executor) buildTimerAges() *wire.TimerAges {
 	if ages == nil || !e.isVoting || !e.allowsSigning() {
 		return nil
 	}
-	ages.Generation = e.epochs.getChain().GetGeneration()
+	ages.Generation = e.epochs.GetChain().GetGeneration()
 	return ages
 }
 
@@ -16,7 +16,7 @@ func (e *executor) buildTimerAges() *wire.TimerAges {
 func (e *executor) adoptTimerAges() {
 	peerAges := make([]*wire.TimerAges, len(e.peers))
 	for peer := range e.peers {
-		if ages := e.peers.GetStatus(e.now, peer).GetTimerAges(); ages != nil && ages.Generation == e.epochs.getChain().GetGeneration() {
+		if ages := e.peers.GetStatus(e.now, peer).GetTimerAges(); ages != nil && ages.Generation == e.epochs.GetChain().GetGeneration() {
 			peerAges[peer] = ages
 		}
 	}

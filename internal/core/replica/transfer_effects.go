@@ -58,7 +58,7 @@ func (e *executor) importRecords(verified *merklelog.Range) {
 func (e *executor) checkTransferRoot(expectedRoot [32]byte) bool {
 	isPrefix := e.transfer.checkLogRoot(expectedRoot)
 	if !isPrefix {
-		e.forkDetector.haltOnConflict(newCheckpointConflict(e.epochs.buildCheckpoint(), e.transfer.target))
+		e.forkDetector.haltOnConflict(newCheckpointConflict(e.epochs.BuildCheckpoint(), e.transfer.target))
 	}
 	return isPrefix
 }

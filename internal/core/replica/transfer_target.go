@@ -20,7 +20,7 @@ func (e *executor) storeTransferTarget() {
 // the import, the transfer awaits an offer.
 func (e *executor) resumeTransfer() {
 	e.startTransfer()
-	target, isValid := e.epochs.verifyNote(e.store.GetValue(replicastore.KeyTransferNote))
+	target, isValid := e.epochs.VerifyNote(e.store.GetValue(replicastore.KeyTransferNote))
 	if !isValid || !e.transfer.isAhead(target.Checkpoint) {
 		return
 	}

@@ -1,4 +1,4 @@
-package replica
+package epochstore
 
 import (
 	"encoding/binary"
@@ -19,23 +19,29 @@ import (
 	"github.com/lorvane/quorate/verify"
 )
 
-// epochStore holds the certified epochs and the log generation. It is ahead of the ledger when a peer
+// Store holds the certified epochs and the log generation. It is ahead of the ledger when a peer
 // or the operator has supplied certificates, and one epoch behind it between an epoch's last commit
 // and the certificate of that commit.
-type epochStore struct {
+type Store struct {
 	store  *replicastore.FailStop
 	ledger *ledger.Ledger
 	peers  peering.Table
-	// chain is atomic because Decode reads it without the host's lock.
-	chain atomic.Pointer[epochchain.Chain]
-	// changeCount counts the changes of chain.
+	// chain is atomic because the verification of messages reads it without the host's lock.
+	chain       atomic.Pointer[epochchain.Chain]
 	changeCount uint64
-	// droppedNote is the checkpoint of the first certificate that Config.DropsUnexecutedEpochs has dropped, or nil.
 	droppedNote []byte
 }
 
-// openEpochStore restores the stored epochs and generation.
-func openEpochStore(config Config, store *replicastore.FailStop, state *ledger.Ledger, peers peering.Table) (*epochStore, error) {
+// Config selects the committee whose epochs a Store holds.
+type Config struct {
+	Cluster   *cluster.Config
+	Committee int
+	// DropsUnexecutedEpochs deletes the stored certificates of the epochs that the log does not hold.
+	DropsUnexecutedEpochs bool
+}
+
+// Open restores the stored epochs and generation.
+func Open(config Config, store *replicastore.FailStop, state *ledger.Ledger, peers peering.Table) (*Store, error) {
 	chain, err := epochchain.New(config.Cluster, config.Committee)
 	if err != nil {
 		return nil, err
@@ -54,7 +60,7 @@ func openEpochStore(config Config, store *replicastore.FailStop, state *ledger.L
 	if err := errors.Join(scanErr, epochsErr, acceptanceErr); err != nil {
 		return nil, err
 	}
-	e := &epochStore{store: store, ledger: state, peers: peers}
+	e := &Store{store: store, ledger: state, peers: peers}
 	e.setChain(chain)
 	if keptCount < len(stored) {
 		var dropped verify.Certificate
@@ -62,35 +68,42 @@ func openEpochStore(config Config, store *replicastore.FailStop, state *ledger.L
 			return nil, err
 		}
 		e.droppedNote = []byte(dropped.Checkpoint)
-		e.commitChain(store.NewBatch(), chain)
+		e.CommitChain(store.NewBatch(), chain)
 	}
 	return e, nil
 }
 
-func (e *epochStore) setChain(chain *epochchain.Chain) {
+func (e *Store) setChain(chain *epochchain.Chain) {
 	e.chain.Store(chain)
 	e.peers.SetVoters(chain.GetMembership().GetVoters())
 }
 
-func (e *epochStore) getChain() *epochchain.Chain { return e.chain.Load() }
+// GetChain returns the certified epochs. It is goroutine-safe.
+func (e *Store) GetChain() *epochchain.Chain { return e.chain.Load() }
 
-// isLedgerEpochCertified reports whether the chain has reached the epoch that the ledger is in.
-func (e *epochStore) isLedgerEpochCertified() bool {
-	return e.findMembership(e.ledger.GetMembership().Epoch) != nil
+// GetChangeCount returns the number of calls of CommitChain.
+func (e *Store) GetChangeCount() uint64 { return e.changeCount }
+
+// GetDroppedNote returns the checkpoint of the first certificate that Config.DropsUnexecutedEpochs has dropped, or nil.
+func (e *Store) GetDroppedNote() []byte { return e.droppedNote }
+
+// IsLedgerEpochCertified reports whether the chain has reached the epoch that the ledger is in.
+func (e *Store) IsLedgerEpochCertified() bool {
+	return e.FindMembership(e.ledger.GetMembership().Epoch) != nil
 }
 
-// findMembership returns the membership of a certified epoch, or nil. It is goroutine-safe.
-func (e *epochStore) findMembership(epoch uint32) *cluster.Membership {
-	return e.getChain().FindMembership(epoch)
+// FindMembership returns the membership of a certified epoch, or nil. It is goroutine-safe.
+func (e *Store) FindMembership(epoch uint32) *cluster.Membership {
+	return e.GetChain().FindMembership(epoch)
 }
 
-// getActiveMembership returns the membership of the DAG that the replica is in or has just ended.
-func (e *epochStore) getActiveMembership() *cluster.Membership {
-	return e.findMembership(min(e.ledger.GetMembership().Epoch, e.getChain().GetMembership().Epoch))
+// GetActiveMembership returns the membership of the DAG that the replica is in or has just ended.
+func (e *Store) GetActiveMembership() *cluster.Membership {
+	return e.FindMembership(min(e.ledger.GetMembership().Epoch, e.GetChain().GetMembership().Epoch))
 }
 
-// commitChain adopts next, and commits batch with the certificates of next in place of the stored ones.
-func (e *epochStore) commitChain(batch kv.Batch, next *epochchain.Chain) {
+// CommitChain adopts next, and commits batch with the certificates of next in place of the stored ones.
+func (e *Store) CommitChain(batch kv.Batch, next *epochchain.Chain) {
 	batch.DeleteRange([]byte{replicastore.PrefixEpoch}, []byte{replicastore.PrefixEpoch + 1})
 	for index, encoded := range next.EncodedCertificates {
 		batch.Put(binary.BigEndian.AppendUint32([]byte{replicastore.PrefixEpoch}, uint32(index+1)), encoded)
@@ -100,10 +113,10 @@ func (e *epochStore) commitChain(batch kv.Batch, next *epochchain.Chain) {
 	e.changeCount++
 }
 
-// buildNextCertificate returns the JSON certificate of the record that ended the chain's last epoch,
+// BuildNextCertificate returns the JSON certificate of the record that ended the chain's last epoch,
 // or nil if certified covers no such record.
-func (e *epochStore) buildNextCertificate(certified checkpoint.Certified) []byte {
-	known, indexes := e.getChain().EncodedCertificates, e.ledger.ListEpochRecords()
+func (e *Store) BuildNextCertificate(certified checkpoint.Certified) []byte {
+	known, indexes := e.GetChain().EncodedCertificates, e.ledger.ListEpochRecords()
 	if len(indexes) <= len(known) || certified.Size <= indexes[len(known)] {
 		return nil
 	}
@@ -126,28 +139,29 @@ func (e *epochStore) buildNextCertificate(certified checkpoint.Certified) []byte
 	return encoded
 }
 
-// buildCheckpoint describes the ledger after its last commit.
-func (e *epochStore) buildCheckpoint() checkpoint.Checkpoint {
+// BuildCheckpoint describes the ledger after its last commit.
+func (e *Store) BuildCheckpoint() checkpoint.Checkpoint {
 	membership := e.ledger.GetMembership()
 	return checkpoint.Checkpoint{
-		Origin: membership.Origin, Epoch: membership.Epoch, Generation: e.getChain().GetGeneration(),
+		Origin: membership.Origin, Epoch: membership.Epoch, Generation: e.GetChain().GetGeneration(),
 		CommitIndex: e.ledger.GetCommitIndex(), Size: e.ledger.GetLogSize(), Root: e.ledger.GetLogRoot(),
 	}
 }
 
-func (e *epochStore) verifyNote(note []byte) (checkpoint.Certified, bool) {
-	verified, err := e.getChain().VerifyNote(note)
+// VerifyNote reports whether a quorum of a certified epoch has signed note in the current log generation.
+func (e *Store) VerifyNote(note []byte) (checkpoint.Certified, bool) {
+	verified, err := e.GetChain().VerifyNote(note)
 	return checkpoint.Certified{Checkpoint: verified, Note: note}, err == nil
 }
 
-// verifySnapshotNote is verifyNote that also accepts a snapshot from before the accepted commit.
-func (e *epochStore) verifySnapshotNote(note []byte) (checkpoint.Certified, bool) {
-	verified, err := e.getChain().VerifySnapshotNote(note)
+// VerifySnapshotNote is VerifyNote that also accepts a snapshot from before the accepted commit.
+func (e *Store) VerifySnapshotNote(note []byte) (checkpoint.Certified, bool) {
+	verified, err := e.GetChain().VerifySnapshotNote(note)
 	return checkpoint.Certified{Checkpoint: verified, Note: note}, err == nil
 }
 
-// isBeforeGeneration reports whether the ledger has yet to enter the generation that the replica has adopted.
-func (e *epochStore) isBeforeGeneration() bool {
-	acceptance := e.getChain().Acceptance
+// IsBeforeGeneration reports whether the ledger has yet to enter the generation that the replica has adopted.
+func (e *Store) IsBeforeGeneration() bool {
+	acceptance := e.GetChain().Acceptance
 	return acceptance != nil && e.ledger.GetCommitIndex() <= acceptance.CommitIndex
 }
