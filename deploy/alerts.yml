@@ -118,6 +118,20 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations: {summary: "The data volume of {{ $labels.instance }} is nearly full. All nodes fill at the same rate."}
+      - alert: QuorateEvictionBlocked
+        expr: quorate_eviction_blocked == 1
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} keeps all claims from one record on, so its disk grows. Its log names the record and the cause."}
+      - alert: QuorateErasurePending
+        expr: quorate_pending_erasures > 0
+        for: 3h
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} may still hold the text of an erased history. Its log names the cause."}
+      - alert: QuorateLegalHoldStopsRetention
+        expr: quorate_retention_headroom_seconds < 31 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "A legal hold lets the retention horizon advance by less than a month, for all histories. quorate admin set-retention names it."}
       - alert: QuoratePaymentsAwaitArchive
         expr: max without (archive) (quorate_archived_log_size) < quorate_certified_log_size offset 1m
         labels: {severity: page}

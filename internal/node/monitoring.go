@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"net"
 	"net/http"
 	"net/http/pprof"
@@ -58,6 +59,12 @@ func newMetrics(n *node) *metrics {
 		func(*view) bool { return n.evictionVerifier.IsBlocked() })
 	addGauge("quorate_evicted_time_seconds", "The Unix time before which only the archive holds claims, votes and rationales, or 0.",
 		func(v *view) float64 { return float64(max(0, v.evictedTime.Unix())) })
+	addGauge("quorate_retention_headroom_seconds", "The time by which the oldest legal hold lets the retention horizon advance; +Inf without either.", func(v *view) float64 {
+		if oldest, hasHold := v.ledger.GetOldestLegalHoldTime(); hasHold && !v.status.RetentionHorizon.IsZero() {
+			return oldest.Sub(v.status.RetentionHorizon).Seconds()
+		}
+		return math.Inf(1)
+	})
 	addGauge("quorate_shard_rebuild_progress", "The share of its rationale shards that the node has verified or rebuilt; 1 means that redundancy is verified.",
 		func(*view) float64 { return float64(n.rationales.GetHealth().Progress) })
 	addGauge("quorate_pending_erasures", "Erased histories whose text the node has yet to remove from its files, up to 256.", n.countPendingErasures)

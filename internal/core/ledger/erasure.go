@@ -1,11 +1,13 @@
 package ledger
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/ledger/auditlog"
@@ -125,6 +127,16 @@ func (v *View) FindHeldBefore(horizonMs int64) (*uint64, error) {
 		}
 	}
 	return nil, nil
+}
+
+// GetOldestLegalHoldTime returns the time of the oldest decision under a legal hold, which no retention horizon can pass.
+func (v *View) GetOldestLegalHoldTime() (oldest time.Time, hasHold bool) {
+	if len(v.legalHolds) == 0 {
+		return oldest, false
+	}
+	return time.UnixMilli(slices.MinFunc(v.legalHolds, func(left, right *wire.LegalHold) int {
+		return cmp.Compare(left.FirstTimeMs, right.FirstTimeMs)
+	}).FirstTimeMs), true
 }
 
 // checkErasure returns auditlog.ErrErased if entry belongs to an erased history.

@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"crypto/sha256"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,6 +11,7 @@ import (
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/ledger/auditlog"
 	"github.com/lorvane/quorate/internal/core/ledger/claimindex"
+	"github.com/lorvane/quorate/internal/core/timing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
 )
@@ -260,8 +262,69 @@ func TestLegalHoldStopsTheRetentionHorizon(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, found, horizonMs)
 	}
+	oldest, hasHold := f.GetView().GetOldestLegalHoldTime()
+	require.Equal(t, []any{int64(2000), true}, []any{oldest.UnixMilli(), hasHold})
 	require.Equal(t, "A has a legal hold and is older than the horizon", setHorizon(2001))
 	require.Empty(t, setHorizon(1000))
 	require.Empty(t, f.executeHistoryCommand(record.ActionRemoveLegalHold, "A"))
 	require.Empty(t, setHorizon(2001))
+}
+
+func TestErasureLocatesEveryRationaleThatAnEvictionHasLeft(t *testing.T) {
+	const claimCount, intervalMs = 20, 1000
+	f := newFixture(t, Options{})
+	everyone := listRange(0, replicaCount)
+	segmentTimesMs := map[string]int64{}
+	for index := range int64(claimCount) {
+		claimID, timeMs := fmt.Sprint("claim-", index), (index+1)*intervalMs
+		f.executeRound(everyone, encodeReportItem(&wire.Report{UnixMilliseconds: timeMs}))
+		f.decideClaim(claimID, 1, approval)
+		segmentTimesMs[claimID] = timeMs + timing.MaxSegmentLead.Milliseconds()
+	}
+	f.evictAllEntries()
+	evictedCount := 0
+	for claimID, segmentTimeMs := range segmentTimesMs {
+		texts, err := f.GetView().LocateTexts(claimID)
+		require.NoError(t, err)
+		if segmentTimeMs >= f.GetAuditLog().GetEvictedTime().UnixMilli() {
+			require.Len(t, texts.Rationales, replicaCount, claimID)
+		} else if len(texts.Rationales) == 0 {
+			evictedCount++
+		}
+	}
+	require.Greater(t, evictedCount, claimCount/4)
+}
+
+func (f *fixture) evictAllEntries() {
+	_, err := f.SaveSnapshot(nil)
+	require.NoError(f.t, err)
+	require.NoError(f.t, f.GetAuditLog().EvictEntries(f.GetAuditLog().GetSize()))
+}
+
+func TestErasureRemovesALateVoteOnAnEvictedClaim(t *testing.T) {
+	f := newFixture(t, Options{})
+	f.executeCommand(record.AdminCommand{Action: record.ActionSetPolicy, Policy: editDefaultPolicy(`"tiers":`, `"facts":[{"name":"insured","type":"string"}],"tiers":`)})
+	reportTime := func(unixMilliseconds int64) {
+		f.executeRound(listRange(0, replicaCount), encodeReportItem(&wire.Report{UnixMilliseconds: unixMilliseconds}))
+	}
+	reportTime(1000)
+	secret := newClaim("A", 1)
+	secret.DeclaredFacts = `{"insured":"` + secretText + `"}`
+	f.castBallots(f.executeSubmissions(f.newSubmission(secret)).Admitted[0].Subject, nineApprove)
+	f.decideWithoutTally("B", nineApprove)
+	recordIndex := f.getState("A").GetLatestRecordIndex()
+	vote := newLateVote(f.getLateAttempt(recordIndex), recordIndex, approval)
+	vote.RationaleDigest, vote.RationaleSegment = make([]byte, sha256.Size), 77
+	startMs := f.GetTime().UnixMilli()
+	reportTime(startMs + 20_000)
+	f.executeRound([]int{0, 4}, encodeVoteItem(vote))
+	reportTime(startMs + 40_000)
+	f.executeRound([]int{7, 10}, encodeVoteItem(vote))
+	f.admitClaim("C", 1)
+	f.decideClaim("D", 1, approval)
+	f.evictAllEntries()
+	require.Equal(t, 2, f.countSecretRows(), "only the last two late votes remain")
+
+	require.Len(t, f.eraseHistory("A").Rationales, 2)
+	require.Zero(t, f.countSecretRows())
 }

@@ -59,16 +59,18 @@ func (v *View) locateRecordTexts(texts *HistoryTexts, recordIndex uint64) error 
 	if err != nil || entry.Decision == nil && !entry.Resolution.HasText() {
 		return err
 	}
+	// Late votes can outlive a tally that eviction or retention has deleted.
 	stored, err := v.auditLog.ReadTally(recordIndex)
-	if err != nil {
+	if err == nil {
+		texts.EntryIndexes = append(texts.EntryIndexes, stored.ClaimLocation.GetArchiveIndex())
+	} else if err = texts.checkReadError(err); err != nil {
 		return err
 	}
-	texts.EntryIndexes = append(texts.EntryIndexes, stored.ClaimLocation.GetArchiveIndex())
 	var lateVotes []*wire.TallyVote
 	if entry.Decision != nil {
 		lateVotes, err = v.auditLog.ReadLateVotes(v.auditHead, entry.Decision, recordIndex)
 	}
-	for _, location := range slices.Concat(stored.Votes, lateVotes) {
+	for _, location := range slices.Concat(stored.GetVotes(), lateVotes) {
 		if slices.Contains(lateVotes, location) {
 			texts.EntryIndexes = append(texts.EntryIndexes, location.ArchiveIndex)
 		}

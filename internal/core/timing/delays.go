@@ -8,6 +8,10 @@ import "time"
 // with a round trip of 80 ms leave 20 ms of it for the fsync or the transfer.
 const MaxDelay = 60 * time.Millisecond
 
+// MaxSegmentLead bounds the time by which the number of a rationale segment exceeds the ledger's time at its author. A clock
+// that is ahead thus keeps a segment at most that long past a retention horizon or an eviction.
+const MaxSegmentLead = 10 * time.Second
+
 // These are the fixed waits on the path of a vote.
 const (
 	// FetchDelay is how long a block may lack a parent before its author is asked, and the least time

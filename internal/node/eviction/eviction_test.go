@@ -27,6 +27,7 @@ import (
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/core/kv"
 	"github.com/lorvane/quorate/internal/core/replica"
+	"github.com/lorvane/quorate/internal/core/timing"
 	"github.com/lorvane/quorate/internal/node"
 	"github.com/lorvane/quorate/internal/node/restore"
 	"github.com/lorvane/quorate/internal/sim/scenario"
@@ -140,7 +141,7 @@ func (c *evictingCluster) waitForMetric(name string, expected float64, nodeIndex
 
 // waitUntilEvicted decides further claims until no node holds the current ones.
 func (c *evictingCluster) waitUntilEvicted() {
-	evictedTime := float64(time.Now().Unix() + 1)
+	evictedTime := float64(time.Now().Add(timing.MaxSegmentLead).Unix() + 1)
 	for nodeIndex, deadline := 0, time.Now().Add(testTimeout); nodeIndex < len(c.Nodes); time.Sleep(200 * time.Millisecond) {
 		require.True(c.t, time.Now().Before(deadline), "node %d has not evicted the claims", nodeIndex)
 		if c.decideClaims(1); c.readMetric(nodeIndex, "quorate_evicted_time_seconds") > evictedTime {

@@ -15,9 +15,11 @@ import (
 const (
 	// maxRetainedBatchBytes lets Pebble reuse the buffer of a batch that holds a whole commit.
 	maxRetainedBatchBytes = 4 << 20
-	// minLoggedValueBytes is below the size of any value with a claim or a note. Those must not reach Pebble's
-	// files, from which only a pass over the whole store erases them.
+	// minLoggedValueBytes is below the size of any audit log entry with a text, whose four digests and signature
+	// alone have that size. No text must reach Pebble's files, from which only a pass over the whole store erases it.
 	minLoggedValueBytes = 192
+	// snapshotPrefix has values that are logged at any size, because the last chunk of a snapshot can end with declared facts.
+	snapshotPrefix = 's'
 )
 
 // minConcurrentValueBytes is the size from which a value is compressed while the caller fills its batch.
@@ -55,7 +57,8 @@ func (d *Database) usesValueLog(key []byte) bool {
 func (b *databaseBatch) Put(key, value []byte) {
 	b.addChangedKey(key)
 	// A value that has the form of a reference is logged too, so that no read mistakes it for one.
-	isLogged := len(value) >= minLoggedValueBytes && len(value) <= minlz.MaxBlockSize || isValueReference(value)
+	mayHoldText := len(value) >= minLoggedValueBytes || len(value) > 0 && key[0] == snapshotPrefix
+	isLogged := mayHoldText && len(value) <= minlz.MaxBlockSize || isValueReference(value)
 	if !isLogged || !b.database.usesValueLog(key) {
 		_ = b.batch.Set(key, value, nil)
 		return

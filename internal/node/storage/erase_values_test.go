@@ -56,9 +56,13 @@ func putUntrackedRows(t *testing.T, disk vfs.FS, numbers []int) *Directory {
 }
 
 func listFilesWithRow(t *testing.T, disk *vfs.MemFS, number int) []string {
+	_, value := generateArchiveRow(number)
+	return listFilesWithValue(t, disk, value)
+}
+
+func listFilesWithValue(t *testing.T, disk *vfs.MemFS, value []byte) []string {
 	// The copy keeps its files while Pebble unlinks the originals.
 	copied := disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
-	_, value := generateArchiveRow(number)
 	return slices.DeleteFunc(listStoreFiles(t, copied, ""), func(path string) (lacksRow bool) {
 		if information, err := disk.Stat(path); err != nil || information.IsDir() {
 			return true
@@ -219,4 +223,20 @@ func TestQuarantinedStoreIsKeptUntilItIsRedundant(t *testing.T) {
 	}))
 	require.NoDirExists(t, directory.database.path+quarantineSuffix)
 	require.NoDirExists(t, directory.database.path+removalSuffix)
+}
+
+func TestShortLastChunkOfASnapshotIsErased(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	directory := openTestDirectory(t, disk)
+	defer directory.Close()
+	_, value := generateArchiveRow(0)
+	value = value[:minLoggedValueBytes-1]
+	batch := directory.Store.NewBatch()
+	batch.Put([]byte("s1"), value)
+	require.NoError(t, errors.Join(batch.Commit(), directory.Store.Sync()))
+	require.NotEmpty(t, listFilesWithValue(t, disk, value))
+	batch = directory.Store.NewBatch()
+	batch.DeleteRange([]byte("s"), []byte("s2"))
+	require.NoError(t, errors.Join(batch.Commit(), directory.EraseDeletedValues(t.Context())))
+	require.Empty(t, listFilesWithValue(t, disk, value))
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/internal/core/ledger/rowstore"
+	"github.com/lorvane/quorate/internal/core/timing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -62,8 +63,9 @@ func (r Reader) CheckStored(index uint64) error {
 // MarkSnapshot must follow each snapshot. A replay from it writes the later entries again, so EvictEntries keeps them.
 func (l *Log) MarkSnapshot() { l.snapshotSize = l.state.ArchiveSize }
 
-// EvictEntries deletes the entries that only the tallies before entry verifiedIndex need. An honest node must have found
-// the final audit bundles of those tallies in the archive. It does nothing while the entries at the boundary are missing.
+// EvictEntries gives up the shards and, up to timing.MaxSegmentLead earlier, the entries that only the tallies before entry verifiedIndex need.
+// An honest node must have found the final audit bundles of those tallies in the archive.
+// It does nothing while the entries at the boundary are missing.
 func (l *Log) EvictEntries(verifiedIndex uint64) error {
 	verifiedIndex = min(verifiedIndex, l.snapshotSize)
 	if verifiedIndex == l.appliedVerifiedIndex || verifiedIndex <= l.rows.Manifest.FirstRetainedIndex {
@@ -79,11 +81,19 @@ func (l *Log) EvictEntries(verifiedIndex uint64) error {
 	if err != nil {
 		return ignoreUnreadableEntry(ignoreDropped(err))
 	}
-	if err := l.deleteTallyRows(endIndex); err != nil {
-		return err
+	// The shards from evictedTimeMs on remain, and an erasure finds them only through their tallies and votes.
+	evictedTimeMs := firstKept.PreviousTimeMs
+	locatingIndex, neededCount, err := l.findFirstEntryFrom(evictedTimeMs - timing.MaxSegmentLead.Milliseconds() - 1)
+	if err != nil {
+		return ignoreUnreadableEntry(err)
 	}
-	l.dropArchivePrefix(endIndex)
-	l.rows.Manifest.EvictedTimeMs, l.appliedVerifiedIndex = firstKept.PreviousTimeMs, verifiedIndex
+	if endIndex = min(endIndex, locatingIndex-neededCount); endIndex > l.rows.Manifest.FirstRetainedIndex {
+		if err := l.deleteTallyRows(endIndex); err != nil {
+			return err
+		}
+		l.dropArchivePrefix(endIndex)
+	}
+	l.rows.Manifest.EvictedTimeMs, l.appliedVerifiedIndex = max(l.rows.Manifest.EvictedTimeMs, evictedTimeMs), verifiedIndex
 	return l.rows.CommitWithManifest()
 }
 

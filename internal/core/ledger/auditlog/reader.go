@@ -121,6 +121,7 @@ func buildLateVoteKey(decisionIndex uint64, replica int) []byte {
 }
 
 // ReadLateVotes returns the locations of the votes with decision.LateOrdinal on decided, the decision at recordIndex.
+// It omits deleted entries, which follow the deletion of the tally.
 // A row can be from a commit that an accepted loss has voided, so only the audit log entry that it names is trusted.
 func (r Reader) ReadLateVotes(head Head, decided *claim.Decision, recordIndex uint64) (locations []*wire.TallyVote, err error) {
 	if !decided.IsOpen() {
@@ -136,7 +137,7 @@ func (r Reader) ReadLateVotes(head Head, decided *claim.Decision, recordIndex ui
 		if err == nil && entryIndex < head.Size {
 			entry, err = r.readStoredEntry(entryIndex)
 		}
-		if err != nil {
+		if ignoreDropped(err) != nil {
 			return nil, err
 		}
 		for _, late := range entry.GetLateVotes().GetVotes() {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/internal/concurrency/wakeup"
+	"github.com/lorvane/quorate/internal/core/timing"
 	"github.com/lorvane/quorate/internal/node/rationale/codec"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
@@ -172,20 +173,16 @@ func (s *Disperser) runBatcher() {
 	}
 }
 
-// maxClockLead bounds the time by which a segment's number exceeds the ledger's time, and so the time by which
-// a clock that is ahead keeps the segment past a retention horizon.
-const maxClockLead = 10 * time.Second
-
 // computeMinSegmentNumber follows the clock, because a counter would repeat after a lost disk. If a number
 // does repeat, the holders refuse it and Disperse retries. Retention compares the number with certified
-// times, so it is at least the ledger's time and at most maxClockLead later.
+// times, so it is at least the ledger's time and at most timing.MaxSegmentLead later.
 func (s *Disperser) computeMinSegmentNumber() uint64 {
 	clockNumber, ledgerNumber := codec.ConvertToSegmentNumber(s.ReadClock()), codec.ConvertToSegmentNumber(s.GetLedgerState().Time)
 	if ledgerNumber == 0 {
 		return clockNumber
 	}
 	// The clock's fraction of a second separates the processes that see the same ledger time.
-	return max(ledgerNumber, min(clockNumber, ledgerNumber+uint64(maxClockLead)-clockNumber%uint64(time.Second)))
+	return max(ledgerNumber, min(clockNumber, ledgerNumber+uint64(timing.MaxSegmentLead)-clockNumber%uint64(time.Second)))
 }
 
 // sealSegments queues the shards of all segments together, so that each holder gets them in one batch.
