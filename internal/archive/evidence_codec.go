@@ -33,7 +33,6 @@ var zeroNonce = make([]byte, 12)
 
 var (
 	zstdEncoder, _ = zstd.NewWriter(nil, zstd.WithEncoderCRC(false), zstd.WithWindowSize(512<<10)) // The options are valid.
-	zstdDecoder, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxExtentBytes), zstd.WithDecoderConcurrency(0))
 	contentBuffers = sync.Pool{New: func() any { return new([]byte) }}
 )
 
@@ -126,7 +125,7 @@ func openExtent(sealed, key, dictionary []byte) (*verify.AuditBundle, error) {
 
 func decompressContent(compressed, dictionary []byte) ([]byte, error) {
 	if dictionary == nil {
-		return zstdDecoder.DecodeAll(compressed, nil)
+		return codec.DecompressFrames(compressed, maxExtentBytes)
 	}
 	texts, err := codec.ListTexts(compressed, func(codec.Locator) ([]byte, error) { return dictionary, nil })
 	if len(texts) != 1 {

@@ -7,7 +7,8 @@
 //     f+1 data shards, so the segment then survives any f of them. At least f+1 of them hold its dictionary too.
 //   - Authenticity. A holder accepts a shard only from its author, and never replaces it with one of
 //     another root. A reader needs at least f+1 shards under one root, so one of them comes from an
-//     honest holder. That rule needs no key of the author, so it outlives key replacements.
+//     honest holder. That rule needs no key of the author, so it outlives key replacements. A single reply is
+//     also proved by the digest in its vote.
 //   - Isolation. Every queue, quota and concurrency limit belongs to one peer, so a Byzantine peer can
 //     exhaust only its own. An excluded replica is neither served nor sent anything.
 //   - Bounded repair. A holder rebuilds the shards that its peers list and that it lacks. When too
@@ -43,16 +44,22 @@
 // later, so it outlives the segments that use it. Earlier releases of formats 2 and 3 also wrote a high-rate
 // code with n-f-1 data shards, which holders still accept, read and rebuild.
 //
+// A segment of 64 KiB or more has an index, unless an earlier release or an erasure wrote it. Each of its chunks is a run of
+// replies that decodes alone. A reader tries those ranges of the data shards first, and accepts only the digest of the vote.
+//
 // An erasure rewrites a segment with k = 1. Its replies are then sorted, and a tombstone replaces each erased one.
 //
 // Shards 0 to k-1 are consecutive equal parts of the zero-padded segment. The code is Reed-Solomon over
 // GF(2^8) modulo 0x11d: at each offset, the byte of shard i is p(i), for one polynomial p of degree below k.
 // Fixed-size integers are big-endian, sizes are in bytes, and a varint is unsigned LEB128.
 //
-//	segment:      version 1 (1) | body length (4) | dictionary segment (8) | dictionary SHA-256 (32) | body
+//	segment:      version 1 (1) | body length (4) | dictionary segment (8) | dictionary SHA-256 (32) | body | index, if any
 //	content:      the replies, each after its length as a varint
-//	body:         the content as a zstd frame if the dictionary fields are zero, and otherwise
-//	              varint length, symbols as raw DEFLATE | varint length, offsets | literals as a zstd frame
+//	body:         the content as zstd frames if the dictionary fields are zero, and otherwise
+//	              varint length, symbols as raw DEFLATE | varint length, offsets | literals as zstd frames
+//	index:        the dictionary fields again (40) | chunks | length of those two (2) | version 1 (1)
+//	chunk:        reply count (2) | offset in the segment (4) and length (4) of its symbols, of its offsets and of
+//	              its zstd frame | the first 3 bytes of each reply's SHA-256
 //	dictionary:   up to 30,848 entries of 8 bytes: a token of 1 to 8 bytes, padded with zeros.
 //	              Only its first byte can be zero.
 //	shard:        Shard of rationale.proto: author, segment number, RFC 6962 root over the SHA-256 of

@@ -317,8 +317,12 @@ func (x *ShardSummary) GetByteCount() uint32 {
 }
 
 type FetchShardsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Segments      []*ShardSummary        `protobuf:"bytes,1,rep,name=segments,proto3" json:"segments,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Segments []*ShardSummary        `protobuf:"bytes,1,rep,name=segments,proto3" json:"segments,omitempty"`
+	// If range_bytes is set, the reply is one Shard with only that part of the first segment's data, which no
+	// proof covers. Earlier releases ignore both fields.
+	RangeOffset   uint32 `protobuf:"varint,2,opt,name=range_offset,json=rangeOffset,proto3" json:"range_offset,omitempty"`
+	RangeBytes    uint32 `protobuf:"varint,3,opt,name=range_bytes,json=rangeBytes,proto3" json:"range_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -358,6 +362,20 @@ func (x *FetchShardsRequest) GetSegments() []*ShardSummary {
 		return x.Segments
 	}
 	return nil
+}
+
+func (x *FetchShardsRequest) GetRangeOffset() uint32 {
+	if x != nil {
+		return x.RangeOffset
+	}
+	return 0
+}
+
+func (x *FetchShardsRequest) GetRangeBytes() uint32 {
+	if x != nil {
+		return x.RangeBytes
+	}
+	return 0
 }
 
 type ListShardsRequest struct {
@@ -494,9 +512,12 @@ const file_quorate_v1_rationale_proto_rawDesc = "" +
 	"\x06author\x18\x01 \x01(\rR\x06author\x12\x18\n" +
 	"\asegment\x18\x02 \x01(\x06R\asegment\x12\x1d\n" +
 	"\n" +
-	"byte_count\x18\x03 \x01(\rR\tbyteCount\"R\n" +
+	"byte_count\x18\x03 \x01(\rR\tbyteCount\"\x96\x01\n" +
 	"\x12FetchShardsRequest\x12<\n" +
-	"\bsegments\x18\x01 \x03(\v2\x18.quorate.v1.ShardSummaryB\x06\x90\xb5\x18\x80\x80\x01R\bsegments\"1\n" +
+	"\bsegments\x18\x01 \x03(\v2\x18.quorate.v1.ShardSummaryB\x06\x90\xb5\x18\x80\x80\x01R\bsegments\x12!\n" +
+	"\frange_offset\x18\x02 \x01(\rR\vrangeOffset\x12\x1f\n" +
+	"\vrange_bytes\x18\x03 \x01(\rR\n" +
+	"rangeBytes\"1\n" +
 	"\x11ListShardsRequest\x12\x1c\n" +
 	"\x06cursor\x18\x01 \x01(\fB\x04\x88\xb5\x18@R\x06cursor\"\x93\x01\n" +
 	"\x12ListShardsResponse\x12<\n" +

@@ -8,10 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"sync"
 
 	"github.com/klauspost/compress/flate"
-	"github.com/klauspost/compress/zstd"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/lorvane/quorate/claim"
@@ -24,8 +22,6 @@ const (
 	MaxSegmentTexts = 4096
 	// MaxSegmentBytes bounds a segment before and after compression, with its framing. It is part of the stored format.
 	MaxSegmentBytes = 6<<20 + 64<<10
-	// windowBytes keeps the matches in the CPU cache. A window of 2 MiB saves 1.4% of the bytes.
-	windowBytes = 128 << 10
 )
 
 // A segment is a header and a body. Integers in the header are big-endian.
@@ -34,49 +30,13 @@ const (
 //
 // The last two fields locate a dictionary among the author's replies, or are zero. The content is
 // the replies, each after its length as a varint. Without a dictionary, the body is the content
-// as a zstd frame. With one, it is the content's tokenStreams:
+// as zstd frames. With one, it is the content's tokenStreams:
 //
-//	varint length | symbols, DEFLATE | varint length | offsets | literals, zstd frame
+//	varint length | symbols, DEFLATE | varint length | offsets | literals, zstd frames
 const (
 	segmentVersion     = 1
 	SegmentHeaderBytes = 45
 )
-
-// packer holds the state and the buffers that compress one segment.
-type packer struct {
-	zstdEncoder     *zstd.Encoder
-	huffmanEncoder  *flate.Writer
-	streams         tokenStreams
-	symbols         bytes.Buffer
-	content, packed []byte
-}
-
-var packers = sync.Pool{New: func() any {
-	// The shard hashes make the frame checksum redundant.
-	zstdEncoder, zstdErr := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
-		zstd.WithWindowSize(windowBytes), zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true))
-	huffmanEncoder, huffmanErr := flate.NewWriter(nil, flate.HuffmanOnly)
-	if err := errors.Join(zstdErr, huffmanErr); err != nil {
-		panic(err) // The options are constants.
-	}
-	return &packer{zstdEncoder: zstdEncoder, huffmanEncoder: huffmanEncoder}
-}}
-
-// PackSegment calls use with the segment that holds texts. The bytes are valid during the call.
-// dictionary may be nil.
-func PackSegment(texts [][]byte, dictionary *Dictionary, use func(segment []byte)) {
-	p := packers.Get().(*packer)
-	defer packers.Put(p)
-	if dictionary == nil || !p.packTokens(texts, dictionary) {
-		p.content = p.content[:0]
-		for _, text := range texts {
-			p.content = protowire.AppendBytes(p.content, text)
-		}
-		p.packed = p.zstdEncoder.EncodeAll(p.content, appendHeader(p.packed[:0], Locator{}))
-	}
-	binary.BigEndian.PutUint32(p.packed[1:], uint32(len(p.packed)-SegmentHeaderBytes))
-	use(p.packed)
-}
 
 func appendHeader(segment []byte, dictionary Locator) []byte {
 	segment = binary.BigEndian.AppendUint64(append(segment, segmentVersion, 0, 0, 0, 0), dictionary.Segment)
@@ -93,32 +53,6 @@ func parseDictionaryNumber(parts ...[]byte) uint64 {
 		return 0
 	}
 	return binary.BigEndian.Uint64(header[5:])
-}
-
-// packTokens sets p.packed and returns true, unless dictionary does not fit texts.
-func (p *packer) packTokens(texts [][]byte, dictionary *Dictionary) bool {
-	streams := &p.streams
-	*streams = tokenStreams{streams.symbols[:0], streams.offsets[:0], streams.literals[:0]}
-	byteCount := 0
-	for _, text := range texts {
-		var length [binary.MaxVarintLen64]byte
-		dictionary.encodeText(streams, binary.AppendUvarint(length[:0], uint64(len(text))))
-		dictionary.encodeText(streams, text)
-		byteCount += len(text)
-	}
-	// Beyond the first limit zstd alone is smaller. The second keeps within MaxSegmentBytes.
-	if len(streams.literals) > byteCount/4 || len(streams.symbols)+len(streams.offsets)+len(streams.literals) > byteCount {
-		return false
-	}
-	p.symbols.Reset()
-	p.huffmanEncoder.Reset(&p.symbols)
-	_, err := p.huffmanEncoder.Write(streams.symbols)
-	if err := errors.Join(err, p.huffmanEncoder.Close()); err != nil {
-		panic(err) // A write to a bytes.Buffer does not fail.
-	}
-	p.packed = protowire.AppendBytes(appendHeader(p.packed[:0], dictionary.Locator), p.symbols.Bytes())
-	p.packed = p.zstdEncoder.EncodeAll(streams.literals, protowire.AppendBytes(p.packed, streams.offsets))
-	return true
 }
 
 // DictionaryLoader returns the stored form of the author's dictionary at a locator.
@@ -139,7 +73,7 @@ func readContent(segment []byte, loadDictionary DictionaryLoader, consume func(c
 	}
 	locator := Locator{Segment: binary.BigEndian.Uint64(segment[5:]), Digest: [32]byte(segment[13:])}
 	if locator == (Locator{}) {
-		content, err := decompressFrame(body[:bodyBytes])
+		content, err := DecompressFrames(body[:bodyBytes], MaxSegmentBytes)
 		if err == nil {
 			consume(content)
 		}
@@ -186,14 +120,9 @@ func unpackTokens(body []byte) (streams tokenStreams, err error) {
 		}
 		body = body[consumed:]
 	}
-	streams.literals, err = decompressFrame(body)
+	streams.literals, err = DecompressFrames(body, MaxSegmentBytes)
 	return streams, err
 }
-
-// zstdDecoder has valid options, and runs one call for each processor at a time.
-var zstdDecoder, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(MaxSegmentBytes), zstd.WithDecoderConcurrency(0))
-
-func decompressFrame(frame []byte) ([]byte, error) { return zstdDecoder.DecodeAll(frame, nil) }
 
 // visitTexts passes the replies of segment to visit, up to the first malformed one or until it returns false.
 // A text is valid only during the call.

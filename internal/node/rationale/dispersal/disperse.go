@@ -69,7 +69,7 @@ func (b *batcher) computeByteLimit() int {
 }
 
 // addText adds a reply that must be sealed at sealTime, or a dictionary.
-func (b *batcher) addText(text []byte, isDictionary bool, sealTime time.Time) *pendingSegment {
+func (b *batcher) addText(text []byte, digest [32]byte, isDictionary bool, sealTime time.Time) *pendingSegment {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if isDictionary {
@@ -84,7 +84,7 @@ func (b *batcher) addText(text []byte, isDictionary bool, sealTime time.Time) *p
 		b.unsealed = append(b.unsealed, &pendingSegment{byteLimit: b.computeByteLimit(), sealTime: sealTime, done: make(chan struct{})})
 	}
 	open := b.unsealed[len(b.unsealed)-1]
-	open.texts = append(open.texts, text)
+	open.texts, open.digests = append(open.texts, text), append(open.digests, digest)
 	open.byteCount += len(text)
 	open.waiterCount.Add(1)
 	if len(open.texts) == 1 || open.isFull() {
@@ -127,7 +127,7 @@ func (s *Disperser) disperseText(ctx context.Context, text []byte, isDictionary 
 	digest := sha256.Sum256(text)
 	for {
 		holders := s.GetHolders()
-		segment := s.batcher.addText(text, isDictionary, s.schedule.addReply(time.Now()))
+		segment := s.batcher.addText(text, digest, isDictionary, s.schedule.addReply(time.Now()))
 		if err := s.waitForResult(ctx, segment, holders); err == nil {
 			s.batcher.recordSavedText(len(text))
 			// The vote of a segment that was sealed early would otherwise count as late for the previous release.
@@ -190,10 +190,10 @@ func (s *Disperser) sealSegments(segments []*pendingSegment) {
 	shards := make([][]*wire.Shard, len(segments))
 	for index, segment := range segments {
 		segment.usedDictionary, segment.holders = s.selectDictionary(segment), s.GetHolders()
-		codec.PackSegment(segment.texts, segment.usedDictionary, func(packed []byte) {
+		codec.PackIndexedSegment(segment.texts, segment.digests, segment.usedDictionary, func(packed []byte) {
 			shards[index] = segment.holders.Coder.EncodeSegment(codec.SegmentID{Number: segment.number, Author: uint32(s.Self)}, packed)
 		})
-		segment.texts = nil
+		segment.texts, segment.digests = nil, nil
 	}
 	for index, segment := range segments {
 		s.queueShards(segment, shards[index])

@@ -24,7 +24,9 @@ var errVotersChanged = errors.New("the voters have changed")
 // pendingSegment is one segment, from its first reply until enough holders have stored it.
 type pendingSegment struct {
 	// These fields belong to the batcher, and then to the sealer.
-	texts     [][]byte
+	texts [][]byte
+	// digests holds the hash of each reply, and none for a dictionary.
+	digests   [][32]byte
 	byteCount int
 	byteLimit int
 	number    uint64

@@ -214,6 +214,10 @@ func (s *Collector) fetchBatch(ctx context.Context, holder int, segments []*wire
 	if holder == s.Self {
 		return s.store.ReadBatch(segments, s.GetRetentionCutoff())
 	}
+	return s.callHolder(ctx, holder, &wire.FetchShardsRequest{Segments: segments})
+}
+
+func (s *Collector) callHolder(ctx context.Context, holder int, request *wire.FetchShardsRequest) (*wire.ShardBatch, error) {
 	fetches := s.holders[holder].fetches
 	if err := fetches.Acquire(ctx, 1); err != nil {
 		return nil, err
@@ -225,7 +229,7 @@ func (s *Collector) fetchBatch(ctx context.Context, holder int, segments []*wire
 	if link == nil {
 		return nil, fmt.Errorf("replica %d has been removed", holder)
 	}
-	stream, err := rpc.NewShardServiceClient(link.Connection).FetchShards(ctx, &wire.FetchShardsRequest{Segments: segments})
+	stream, err := rpc.NewShardServiceClient(link.Connection).FetchShards(ctx, request)
 	if err != nil {
 		return nil, err
 	}

@@ -23,6 +23,12 @@ func (p *holderState) recordFetch(start time.Time) {
 	p.lastFetch.Store(&fetchRecord{duration, time.Now().Add(fetchBackoffFactor * duration)})
 }
 
+// wasSlow reports whether the latest fetch took at least maxDuration, until its backoff ends.
+func (p *holderState) wasSlow(maxDuration time.Duration) bool {
+	last := p.lastFetch.Load()
+	return last.duration >= maxDuration && time.Now().Before(last.backoffEnd)
+}
+
 // RankHolders returns all holders in the order in which to ask them: the node itself, the peers by
 // the end of their backoff, and last the relayed and the excluded replicas.
 func (s *Collector) RankHolders() []int {
@@ -53,7 +59,7 @@ func (s *Collector) RankResponsiveHolders(maxDuration time.Duration) []int {
 	omittedCount, faultLimit := 0, s.GetFaultLimit()
 	holders := s.RankHolders()
 	for index := len(holders) - 1; index > 0 && omittedCount < faultLimit; index-- {
-		if last := s.holders[holders[index]].lastFetch.Load(); last.duration >= maxDuration && time.Now().Before(last.backoffEnd) {
+		if s.holders[holders[index]].wasSlow(maxDuration) {
 			holders = slices.Delete(holders, index, index+1)
 			omittedCount++
 		}

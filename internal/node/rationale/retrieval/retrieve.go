@@ -89,9 +89,13 @@ func (s *Retriever) Retrieve(ctx context.Context, author int, locator codec.Loca
 		return nil, err
 	}
 	defer release()
-	return s.rebuildText(ctx, deadline, author, locator, func(dictionary codec.Locator) ([]byte, error) {
+	loadDictionary := func(dictionary codec.Locator) ([]byte, error) {
 		return s.loadDictionary(ctx, deadline, author, dictionary)
-	})
+	}
+	if text, err := s.readFromChunk(ctx, author, locator, loadDictionary); err == nil {
+		return text, nil
+	}
+	return s.rebuildText(ctx, deadline, author, locator, loadDictionary)
 }
 
 // loadDictionary caches its result, because a dictionary is about 15 times as large as a compressed reply.

@@ -12,6 +12,7 @@ import (
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/internal/node/rationale/clusterview"
+	"github.com/lorvane/quorate/internal/node/rationale/codec"
 	"github.com/lorvane/quorate/internal/node/rationale/shardstore"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/rpc"
@@ -20,6 +21,8 @@ import (
 // Store is the part of shardstore.Store that reads shards.
 type Store interface {
 	ReadBatch(segments []*wire.ShardSummary, cutoff uint64) (*wire.ShardBatch, error)
+	ReadLayout(id codec.SegmentID) (header *wire.Shard, dataBytes int)
+	ReadRange(id codec.SegmentID, span codec.Range) []byte
 	ListArrivals(cursor []byte) (*wire.ListShardsResponse, error)
 	SumStoredBytes() uint64
 }
@@ -73,7 +76,7 @@ func (s *Server) FetchShards(peer int, request *wire.FetchShardsRequest, stream 
 		return err
 	}
 	defer caller.servedReads.Release(1)
-	batch, err := s.store.ReadBatch(request.GetSegments(), s.GetRetentionCutoff())
+	batch, err := s.readBatch(request)
 	if err != nil {
 		return status.Error(codes.Unavailable, shardstore.ErrClosed.Error())
 	}
@@ -85,6 +88,17 @@ func (s *Server) FetchShards(peer int, request *wire.FetchShardsRequest, stream 
 	// This Send blocks until the batch has left. gRPC would buffer a unary response after the call
 	// has ended, so a peer that never reads could accumulate them.
 	return stream.Send(&wire.ShardBatch{})
+}
+
+func (s *Server) readBatch(request *wire.FetchShardsRequest) (*wire.ShardBatch, error) {
+	if request.GetRangeBytes() == 0 || len(request.GetSegments()) == 0 {
+		return s.store.ReadBatch(request.GetSegments(), s.GetRetentionCutoff())
+	}
+	part := &wire.Shard{}
+	if id := codec.GetSegmentID(request.GetSegments()[0]); id.Number >= s.GetRetentionCutoff() {
+		part.Data = s.store.ReadRange(id, codec.Range{Offset: int(request.GetRangeOffset()), Length: int(request.GetRangeBytes())})
+	}
+	return &wire.ShardBatch{Shards: []*wire.Shard{part}}, nil
 }
 
 // ListShards answers a call of the authenticated peer.
