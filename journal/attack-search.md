@@ -97,3 +97,42 @@ one uncertified block of a slot, and no two blocks of a slot can get a certifica
 The mutants showed three weak tests. Forged blocks differed for each receiver, so none was certified and
 no false accusation was executed. No test had honest blocks that always arrived late. A test of false
 reports expected an abort, which a premature expiry also produces.
+
+## Bounds and results in version 5
+
+A timed run has 13 replicas with the production parameters, 1 Gbit/s each, and four Byzantine
+replicas that share their keys. It fails if it exceeds one of these bounds.
+
+| Quantity | Bound |
+|---|---|
+| The wait for the decision of a claim on which 9 honest models reply within 8 s | 12 s |
+| The wait for any other claim | 30 s |
+| The time without a commit at an honest replica, while a claim waits to be ordered | 2 s |
+| Aborts that the honest replies within 8 s would have made commits | 0 |
+| Disputed claims that become owed, and commits that still await a running honest replica after a minute | 0 |
+
+### The search
+
+A plan holds a workload, the Byzantine ballots, and rules by which Byzantine replicas drop, delay, replay or falsify messages.
+The search mutates plans, and keeps in its corpus those that come closest to each of the bounds above.
+It also keeps those with the most commits that honest models dispute.
+Six minutes on 4 cores ran 341 plans that began from the worst known ones. None paid a disputed claim, and the longest wait for a decision was 11.1 s.
+In that plan the liars withhold their ballots and falsely ask for throttled rounds. Without that request the wait is 8.7 s.
+
+### Bursts under attack
+
+The tests that match `-run TestBurstBeside` send 2,000 claims through the waiting line, with room for 150 a second, while four Byzantine replicas withhold their votes.
+Every admitted claim must commit within 28 s of its arrival at a modeled gateway, and needs an honest ballot that takes 8 s. `-plan 'DIRECTORY/*wait*.json'` takes the attacks from a corpus.
+
+| Further attack | Longest wait within a site (s) | Across sites |
+|---|---|---|
+| None | 17.1 | 18.0 |
+| Throttled rounds | 20.1 | 20.1 |
+| Split leader slots | 17.5 | 20.0 |
+| Both | 22.7 | 22.9 |
+| Both, from the timeout of the line on | | 19.9 |
+
+### Overload
+
+`go test ./client -run TestOverload -v` runs the production client, ledger, voter and admission controller together on a virtual
+clock, with fixed rounds in place of consensus. `-overload-seed` and `-overload-replicas` vary the runs, and `-overload-full` adds the largest.

@@ -63,3 +63,21 @@ A forecast from the rate of ordering was rejected, because after 2 s of the wind
 | 4 | 3,436, 3,038 and 3,318 responses of `429`; 19.9 to 20.3 s | none; 18.4 to 19.3 s |
 
 Thirteen nodes need 48 ms of CPU time for each such claim, with a flat profile. Four cores thus decide about 80 a second and must refuse. That case was not run on enough cores.
+
+## Exact behavior in version 5
+
+Each node measures how fast it finishes claims, and reports how many more it can finish in time. That one
+measure covers its model endpoint, processors, disk and links, and needs no setting. A claim is admitted as soon as a
+quorum has room for it. Otherwise it waits in a line that all nodes share, in which the client keys take turns.
+So that one key's slow claims cannot hold all room, the other keys may exceed it by a quarter of that key's undecided claims.
+
+A claim that has waited for 8 s (two fifths of the expiry) gets `429`, and so do the amendments that wait behind it.
+A refused request can never be admitted later, it leaves no record, and a read does not find the claim. A load that clearly exceeds both a burst and the nodes' capacity
+gets its `429` sooner. Each key then keeps only a short line, and its gateways refuse the rest at once, so that the accepted claims do not wait long. Retry after `Retry-After`
+with a growing, random delay, as `quorate submit` does. Once the cause has ended, the full capacity is back within 30 s.
+
+Every claim in the line is copied to every node. A gateway therefore limits the bytes that it has sent and that are not yet ordered,
+and raises that limit only while ordering takes less than about a second. A claim that it cannot send within 2 s gets `429` too, or within 7 s for a burst of large claims on fast links.
+
+Nodes report a second, smaller room for bulk claims, which are admitted only while no live claim waits. A gateway keeps about 2 s of them in the line, and queues
+the rest itself. They have their own memory in the gateway, and use at most half of its unordered bytes and of the ledger's limits.

@@ -24,3 +24,12 @@ then refuses to bound a period by a record from the future.
 
 Nine wrong clocks at a start look exactly like an outage, and the four right ones could be Byzantine. Only a trusted time could settle that: a client would sign its clock into
 each batch, and a step of over a minute would need it. That was not built. It changes the signed batch, stops the time after an outage until a client submits, and fails if the gateway shares the time server.
+
+## Exact behavior in version 5
+
+A clock that is over a minute ahead of that time does not count while five running replicas contradict it. A running node refuses a forward
+jump of its own clock, and a starting node reports such a clock only once that of a gateway or another client confirms it. Each case raises
+`QuorateClockOffset`. Nodes and a client that all *start* with wrong clocks cannot be told from an outage. While
+their records lie in the future, gateways refuse a period that such a record would bound.
+
+If the time lags by over 4 s, as after a stall of ordering, a node holds a resolution, a revocation or an admin command until the time has caught up.

@@ -31,3 +31,22 @@ A narrative of 30 bytes committed, and those of 2,500, 9,000 and 60,000 bytes, w
 - A wrong `context_tokens`, or a context that shrinks, goes unnoticed by the node. `model check` finds the first.
 - A node without `context_tokens` spends 120,000 prompt tokens at each start.
 - An endpoint that refuses every filler needs `context_tokens`. Its long claims get no ballot until then, and the log says so.
+
+## Exact behavior in version 5
+
+Some servers truncate a prompt that exceeds their context, and answer without an error. A reply therefore votes only if its prompt must have fit, and the node otherwise
+abstains with `prompt_truncated`. A prompt fits in either of two cases:
+
+- Its length in bytes, plus 256, is within the context.
+- The server counts less than half the context for it, and at least a token for every 8 bytes. A server that truncates keeps at least half.
+
+A declared context, or one that the server was seen to truncate, must hold the reply too. Give the server twice your longest prompt, and room for the reply.
+
+**Set `context_tokens` for a hosted model.** The node trusts that value, so confirm it with `quorate model check`.
+
+Without it, the node measures the context at each start and after each change of `model.json`, except one of the limits. It sends fillers of 8,000, 32,000 and 80,000 tokens in the background,
+or up to six in all if the server refuses one, and logs the result. If an error that names no length has ended the measurement, a longer prompt resumes it. These requests use the provider's quota outside the node's limits, and are retried while the endpoint fails.
+A prompt of up to 3,840 bytes and under 1,024 tokens votes meanwhile. The reply to a longer one waits until the measurement covers it.
+
+The result can be too low if the server reports no usage, or if the model misses some of the markers in a filler. Declare the context then.
+If you change a server's context, change `model.json` or restart the node. A server that shrinks its context unannounced is a faulty replica.

@@ -42,3 +42,54 @@ Three scenarios ran again, once each, on 32 cores that other work kept at a load
 | `jump-unannounced` | 98.5% | recalibrated after 11 s; baseline 25.3% after 33 s |
 | `flip-reform` | 99.8% | only the liar was ever abstaining |
 | `poison` | 84.0% | one liar became abstaining, and no honest replica |
+
+## The frontier of rules version 5
+
+The command is `quorate sim frontier --seed 7 --claims 200000`.
+
+The command runs simulated answers through the production ledger, in their order of arrival at 11.1 claims a second, until no commit waits.
+The other rules decide the same ballots all at once. `--scenario FILE` measures your own committee, rates or recorded answers.
+
+A claim is **settled** if a commit or its finalization sets the total without a person. That is **wrong** if it differs in meaning from the
+reference answer. Liars know that answer, every honest ballot and the rule in force.
+
+| in a case's name | meaning |
+|---|---|
+| `hard` | All families err together on hard claims, as in `scenarios/hard-claims/`. In the other cases they err independently. |
+| `drift` | The largest family diverges on 25% of claims. |
+| `shared` | Two families give one wrong answer on 1% of claims. |
+| `silent`, or a behavior | Four replicas are dead or have that behavior, one in each family. |
+| `pairs`, `family` | The four are two pairs, or a whole family and one more. |
+| `tier` | A payout above $5,000 needs 12 supporters. |
+| `copy` | The liars also copy honest replicas' errors. |
+| `waived` | Once a minute, the admin waives the ballots of dead replicas and the dissent of marked liars. |
+
+Each rule's cell is its **share of settled claims; wrong ones per million claims**. The last two
+columns are Quorate's. The command prints further cases and rules.
+
+| case | plain 9 | Quorate | aborts | overpaid per million claims |
+|---|---|---|---|---|
+| `hard-healthy` | 97.8%; 15,720 | 95.6%; 10,180 | 1.6% | $1.9M |
+| `hard-drift` | 96.9%; 13,700 | 94.3%; 9,285 | 2.4% | $1.2M |
+| `hard-silent`, waived or not | 86.8%; 4,440 | 86.8%; 4,440 | 4.6% | $820k |
+| `hard-collude` | 100.0%; 26,065 | 96.4%; 12,125 | 1.2% | $2.5M |
+| `hard-flip` | 87.2%; 5,485 | 4.9%; 5 | 4.1% | $0 |
+| `hard-flip-waived` | 87.2%; 5,485 | 87.1%; 5,060 | 4.1% | $1.2M |
+| `hard-poison` | 83.9%; 4,220 | 74.9%; 4,170 | 6.4% | $759k |
+| `hard-poison-waived` | 83.9%; 4,220 | 83.8%; 4,220 | 5.8% | $759k |
+| `hard-poison-copy-pairs` | 85.4%; 9,180 | 77.6%; 9,180 | 4.9% | $2.0M |
+| `healthy` | 99.7%; 0 | 99.5%; 0 | 0.2% | $0 |
+| `drift` | 97.9%; 0 | 96.9%; 0 | 1.0% | $0 |
+| `collude-drift-pairs` | 98.7%; 3,010 | 97.7%; 85 | 0.7% | $8k |
+| `collude-shared-pairs` | 99.8%; 5,430 | 98.8%; 355 | 0.4% | $68k |
+| `collude-shared-family` | 99.8%; 5,425 | 99.7%; 5,180 | 0.1% | $1.3M |
+| `collude-shared-family-tier` | 99.8%; 5,425 | 98.6%; 4,525 | 0.1% | $506k |
+| `poison-pairs` | 83.4%; 0 | 74.4%; 0 | 7.5% | $0 |
+
+Without a waiver, the payments of `hard-silent` wait four hours for the release timeout, and those of `hard-flip` wait for adjusters.
+`collude-shared-family` is the worst placement of colluders that is known, because only one honest family remains to dissent.
+In the two `poison` cases with `pairs`, the liars are the majority of two families. They raise their own baselines and with them the tolerance for blocking,
+so the admin sees no mark on them.
+
+In none of these cases was an honest replica excluded or abstaining, or a pair of honest replicas correlated.
+The scenarios in `scenarios/divergence/` and `scenarios/hard-claims/` run such cases on real processes, with `quorate bench FILE`.

@@ -72,3 +72,18 @@ On one machine without a flood it committed on 0 of 97, and on 97 of 97 once the
 
 With 200 concurrent readers of 600 full pages, on a busy machine, the released gateway reached 6.8 GiB and answered 480 with 503. With reservations it reached 571 MiB and
 answered all. Streaming the JSON was rejected, since it leaves the records unbounded. Fixed slots were rejected, since they would also limit the many small reads of histories.
+
+## Floods on separate machines, before version 5
+
+Four `exhaust` adversaries attacked a cluster at 11 claims a second, for 45 s in each run. Each node had a virtual machine in one site, with 4 cores for an honest
+node and 8 for an adversary. Every sampled audit verified, and an admin command was answered within 1.2 s.
+
+| Four replicas that cast no votes | Wait p99 (s) | Honest vote delay (s) | Largest honest node (MiB, cores) | Gateway (MiB) |
+|---|---|---|---|---|
+| without `exhaust`, two runs | 10.92, 10.80 | 0.10 | 159, 0.5 | 57 |
+| with `exhaust`, three runs | 10.98, 11.04, 11.19 | 0.19 | 796, 1.1 | 88 |
+
+Adversaries that vote can delay their own votes by flooding, and a decision may then wait for them until its expiry.
+In `scenarios/adversaries/exhaust-contested.yaml`, the loss of one slow honest vote would commit a wrong answer. None of its 157 contested claims did so in two runs.
+
+A gateway peaked at 571 MiB while 200 concurrent readers fetched 600 pages of `/v1/decisions?limit=2000`.

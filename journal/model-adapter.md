@@ -72,3 +72,28 @@ A cut prompt is detected from the reported token count, since no tokenizer is av
 model. A lower bound of one token per word catches a cut of about a third or more of English prose.
 A count next to a power of two catches smaller cuts to a default context, at the price of a needless
 abstention at 9 exact lengths around each. `context_tokens` makes the check exact.
+
+## Exact behavior in version 5
+
+Key order, letter case, the spelling of the amount, a code fence and leading `<think>` or `<reasoning>` blocks do not affect the vote.
+Any other text around the object makes the reply ambiguous, because the object may be a quotation or a draft. So does a block of
+reasoning without its opening tag, if the claim contains the closing one.
+An ambiguous reply is a signed abstention, which is neither dissent nor evidence.
+
+A reply must end with a normal `finish_reason`, such as `stop`. A call is retried if that value is unknown. A stream is also retried if it lacks one, reports an error, or has anything but chunks and keep-alives. Under a
+`response_format`, a bare object also counts if at least 64 bytes of whitespace follow it up to the token limit, or if an unstreamed response gives no `finish_reason`.
+A response from Ollama without one is retried, because Ollama has aborted that generation.
+
+| abstention reason | cause |
+|---|---|
+| `model_failed` | an HTTP error that the claim causes, a refusal, no content, an oversized reply, or a reply that was cut off or filtered |
+| `prompt_truncated` | The model may not have read the whole claim. |
+| `revote_declined` | Rules before version 4 asked for a second ballot. |
+| `model_timeout`, `model_unavailable`, `stopped_at_decision`, `state_lost`, `dispersal_failed` | Only earlier releases give these. |
+| `empty_reply`, `truncated_json`, `invalid_json`, `trailing_data` | not exactly one object |
+| `unclosed_reasoning` | The only object is a draft inside a block of reasoning. |
+| `duplicate_key`, `unknown_key` | `verdict` and `VERDICT`; `currency` |
+| `invalid_verdict`, `missing_payout` | another verdict; an approval without an amount |
+| `invalid_payout` | `"2,34"`, `1.234`, `"USD 4325"`, `"4325 USD"`, a negative amount or another currency |
+| `invalid_reason_codes`, `unknown_reason_code` | no material code; a code that the policy lacks |
+| `failed_check` | The answer violates the policy. The vote and the log name the rule, and its error if it failed to evaluate. |

@@ -21,3 +21,11 @@ The ledger then judges it. Under rules version 4 the client makes the same check
 | 250 ms apart, in a pause of 1 s | all 48 got `503` | none reordered |
 
 Every request with a predecessor got `200`. One with an unknown predecessor got its `409` after 5.1 s.
+
+## Exact behavior in version 5
+
+Without `predecessor`, wait for each `200` or `202` before you send the next amendment. A gateway takes overlapping requests in the order in which it reads them,
+and those of one HTTP/2 connection in the order of their streams. In two cases it cannot keep the order, and the request gets `503` without effect:
+
+- Several requests of one history arrive while its process is paused for 0.3 s or more, or up to 1 s later. An original is refused only beside a different one.
+- An upload takes over 0.1 s, and a later request of its history passes it, even a repeat. This never refuses an original, but an amendment that passes one gets `409 unknown_original`.

@@ -105,3 +105,92 @@ send it every block, which is about as much traffic as before.
 The hand-written Merkle root took 40, 56 and 49 µs for 100 items of 150 bytes, and the library takes 76, 98
 and 86 µs (alternating runs on a loaded machine). At 169 hashed votes a claim, that is 0.06 ms of about
 8 ms, so the library replaced it.
+
+## Exact behavior in version 5
+
+A network is *timely* if honest nodes are directly linked, and Δ = 60 ms bounds both the delay of a message between them,
+with its fsync and transfer, and the lag of their executors. That covers sites with a round trip of 80 ms.
+
+The 30 s assume such delays among nine honest replicas, which beside four faulty ones means all of them. Each round takes the round trip of the slowest
+replica that its quorum needs. Beside four withholders, a claim waits for the answer window and up to 7 rounds, or about 22 if they also split their slots.
+Rounds of over 2 s also stop the timers for the excess. Longer delays thus cost time, but every claim is still decided:
+
+| One-way delay of the ninth honest replica (s) | 0.1 | 0.25 | 0.75 | 0.9 | 1.6 |
+|---|---|---|---|---|---|
+| Longest simulated wait without a burst, if four replicas send only statuses (s) | 21.1 | 22.8 | 29.4 | 30.7 | 58.0 |
+| If they also split their slots | 23.1 | 30.3 | 35.0 | 39.0 | 70.5 |
+
+These bounds follow from Δ:
+
+| Bound | Terms | ms |
+|---|---|---|
+| Propagation | block 60 + fetch delay 10 + round trip 120 | 190 |
+| Certification | block 60 + acknowledgement delay 10 + acknowledgement 60 | 130 |
+
+### Ordering takes a bounded number of message delays
+
+1. *Every honest replica accepts the parents of an honest block within one propagation.* It asks the block's author, who holds
+   their whole history, and one response brings all that is missing. The request waits for no other response.
+2. *An honest block is certified within one certification* once all honest replicas have proposed in its round or above. They
+   acknowledge it without waiting for its parents or for another author's budget.
+3. *The slot of an honest anchor commits directly* once the leader timeout covers steps 1 and 2 twice. The timeout doubles until commits resume.
+4. *A round commits within 2f + 3 = 11 further rounds.* Each Byzantine leader moves an anchor by at
+   most two rounds, and the first honest anchor decides all slots before it.
+5. *Every honest block that is certified within 60 rounds is ordered,* because each honest block references all undelivered blocks that its author has accepted.
+   Throttling stretches those rounds to a round trip of 10 s. The author of a dropped block proposes its items again.
+
+The budgets bound what four authors can withhold in one propagation to 9 MiB, or 2.6 MiB without refunds.
+Eight copies of that fit into Δ at 10 or 3 Gbit/s within a site, and at three times those rates across sites.
+
+Consensus never waits for a model, and a quorum's timers end the wait for a ballot. Every ordered claim is therefore decided.
+
+### Lagging replicas
+
+At full speed, 64 rounds take 2.56 s. So that the blocks of a replica with a longer round trip are still delivered, its peers *throttle* their rounds
+from 40 to 350 ms while its highest block is more than 32 rounds old. The remaining rounds then cover a round trip of 10 s.
+Under rules version 5, a late ballot still counts, and a payment may wait for it, so its block must be delivered. Throttling changes only when a replica proposes, and no commit depends on it.
+
+| Rounds are not throttled | Reason |
+|---|---|
+| For an excluded or disconnected peer, or one whose last block was timely and arrived over 1.2 s ago | A crash must not slow the others. |
+| For a late block whose round completed over 11.2 s ago | Even throttled rounds would drop such a block. |
+| While a slot is undecided after its first anchor | Byzantine leaders could otherwise stretch a commit to 11 throttled rounds. |
+
+Blocks can still be dropped during the first round trip after a delay rises suddenly.
+A replica that is catching up proposes nothing. If 10 s do not reduce its lag by a quarter, it asks its peers to throttle until it has caught up. An ordinary restart is faster. A replica that has halted, or imports a snapshot's records, does not ask.
+One slow or Byzantine replica can keep the rounds throttled without a time limit, by asking for it or by delaying its blocks.
+In simulation, a permanent request made rounds take 330 instead of 40 ms, and each claim about 1 s longer. Throttling adds up to about 2.5 s to a claim.
+
+### Budgets
+
+Each replica keeps a budget for each author, and acknowledges a block only when the budget covers it and
+the author's earlier blocks that are not accepted yet. An item costs its bytes, and more if it needs a signature check.
+An honest author leaves what exceeds its budget in its queue, with votes first. An excluded author has no budget.
+
+| Part of the budget | Size | Purpose |
+|---|---|---|
+| Token bucket | 256 KiB a second | It bounds forged, replayed and padded bytes. |
+| Refunds | Twice the cost of each counted vote and of each new batch of an authorized client | The budget of a busy author doubles with each commit. |
+| Ceiling on their sum | 3 MiB a second, and 640 KiB at once | It bounds what Byzantine entry nodes can withhold, even if clients give them large claims. |
+
+A certificate needs 5 of the 9 honest replicas, so a Byzantine author that addresses them in turn can withhold 9/5 of its budget.
+
+After a round of over 0.5 s, an author also limits its client batches to what the last round's speed orders in 1 s, or 16 KiB if that is more.
+Rounds thus continue on a link that is slower than the load. Votes have no such limit.
+
+### Catching up
+
+A fetch lists the slots that the replica has, and the response holds the certificates and blocks that it lacks.
+For a missing parent, a replica asks the author of the block that references it. It asks every peer when a round is overdue: after 0.5 s, or after up to 2 s while messages still arrive on a congested link. The response omits the blocks of that round that the requester has acknowledged meanwhile.
+When it is far behind, it asks one peer at a time for an equal period, so a Byzantine peer wastes only its own share.
+Responses are sized to take about 0.5 s, beyond the least round trip of a connection if that is long on more than f of them. Once that round trip is confirmed, a response may take four more, so that the TCP window grows. A distant replica that lags also keeps 1,024 more rounds ahead of its own.
+A queue on a slow link can look like a long round trip, so empty requests repeat the measurement. Until three of them agree, the replica waits for that round trip as well before it asks another peer for the same rounds.
+It measures anew if its lag stays and even the smallest responses are late.
+
+If the peers have pruned the rounds that a replica needs, or it starts far behind, it
+fetches a snapshot and the log records instead. It checks both against a quorum-signed checkpoint. A ready replica does so only
+if more than f peers report the pruning, and no replica accepts a snapshot that is older than those of more than f peers. The snapshot
+is stored before the first record, so after a crash the transfer needs only the remaining records, which peers keep for ever.
+
+A node serves each peer up to 8 MiB a second. While its own votes take over 3 s although rounds complete, it serves snapshots, records and the
+archive at 1 Mbit/s, which the requesting peers share equally.

@@ -65,3 +65,34 @@ version 2, at `fb2dd38` and `529d31d`. `scenarios/bridged-partition.yaml` and `t
 | Nodes 0–5 cut from 7–12, the first 10 s | 8.3, 8.8 | 5.9, 6.3 | 0.8, 1.6 |
 | Two sites cut from each other, the first 10 s | 4.4, 3.9 | 5.4, 5.5 | 0.5, 0.7 |
 | Links of 10 Mbit/s, after a burst of 2,000 of which a sixth was admitted | 3.8, 4.8 | 13.1, 12.6 | 6.4, 2.1 |
+
+## Exact behavior in version 5
+
+A node that misses a peer's heartbeats for about 1.25 s reaches it through their common neighbors, and logs `peer is reachable only through another node`.
+A link that drops only large packets still carries heartbeats, so the relay then starts after up to 13 s, once the receiver has closed the connection.
+Two nodes without a common neighbor do not communicate. `quorate_sent_bytes_total{channel="relay"}` counts this traffic, which is limited for each origin.
+A receiver checks relayed packets in a separate queue and budget for each origin and forwarder, so they do not delay the forwarder's own messages.
+A new shard crosses the relay only if a quorum needs it. A holder rebuilds the others from its direct peers once they are 30 s old, if it has at most
+three relayed peers, or six neighbors in common with the author. Otherwise it waits for the end of the partition, and its redundancy stays unverified.
+While four nodes are unreachable, such a segment may have no spare shard. The holder then counts it as at risk, and rebuilds it through the relay at up to 32 KiB a second.
+So it does with a damaged shard that its direct peers cannot supply.
+
+The origin signs and numbers each relayed packet, so other nodes can neither forge, reorder nor replay it.
+An unacknowledged packet is sent again through f+1 neighbors. **Two honest nodes with an honest common neighbor therefore
+exchange a message within 750 ms plus two link delays** once they relay, whatever Byzantine replicas do. The bound does not cover the change of route:
+a failed link first costs 1.25 s of detection and a round trip through the neighbor, and the messages of that time are sent or fetched again. Just after one of the two has restarted, a replayed
+greeting can delay their session once, by up to 7 s.
+
+### Long round trips
+
+A direct link is *slow* if its round trip is 2 s or more when it connects, until a later measurement is shorter. A link that slows down while it is connected keeps its traffic.
+A slow link carries nothing for other nodes, and its ends use the relay for as long as that acknowledges each packet within the link's one-way delay.
+Otherwise they use the link for 4 s, and four times as long after each further failure, until the relay has lasted an hour or the link reconnects.
+Each change of route loses the messages in flight and reopens the connection for shards. Byzantine replicas can force one only if no honest neighbor has fast links to both ends.
+
+An author limits its unacknowledged shards to what a link carries in 0.5 s. If a quorum of holders takes longer, it may also send the shards of 11 replies of 20 KB a second,
+for a round trip of up to 8 s. A distant author thus keeps up with that load, and a burst queues.
+Only a holder's shortest round trip of the last 2 minutes counts, so the queue that a burst builds on a slow link does not raise the limit.
+After a round trip has risen, distant authors can fall behind for 2 minutes or more.
+
+A client's call to a node times out after 3 s. Calls that read have 8 s while more than f nodes are that slow. A read of a decision needs two round trips within its own timeout of 8 s.

@@ -38,3 +38,18 @@ calling the reply missing is false. The audit therefore completes and marks the 
 
 A retrieval's timeout now starts at its arrival, so the waits of queued calls overlap. With eight slots and at
 least 500 ms for each turn, one author's retrievals drain at 16 a second instead of 0.7. None of the 80 audits times out.
+
+## Exact behavior in version 5
+
+A node acknowledges a shard only after it has fsynced it and read it back through the file's path. If that read fails, it continues in a new file.
+
+| check | when |
+|---|---|
+| Read all shards | At each start, and every 24 hours. A pass reads for a fifth of its time, so it takes longer than that only if the node needs over 4.8 hours to read its data |
+| Read all shards of one file | After any read of the file has failed, and within 30 s of its removal or truncation |
+| Compare the shards with the votes and with the peers' lists | At each start, and every 30 s |
+
+The node rebuilds each missing or corrupt shard from k others. A vote *requires* the segment that it names, and the segment with that one's
+compression dictionary. `quorate_shard_rebuild_progress` is 1 only while the node has read its shard of every required segment and has seen no
+damage since. It does not wait for lost segments, for those that a Byzantine author has coded wrongly, or for shards of the last minute that it has never held.
+Below 1 it is the mean of two shares, the shards stored and the votes compared with them, and at most the share of shards read since the start. If it stays there, the log names the authors of the pending shards. Shards that earlier releases wrote do not name their dictionary, so only the peers' lists cover it.

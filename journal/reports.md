@@ -63,3 +63,18 @@ A restore from the archive first counted one minute twice, from the snapshot and
 The first version summed the errors of all wrong commits. A payout is the total of its history, so an original and an amendment that were both $1,500 too high counted as $3,000, and an error that an amendment had corrected
 still counted. The dollars now omit a commit that the next commit has replaced, and the rate keeps it. Omitting every superseded commit was rejected: a review leads to an overturn, which would then remove just the errors
 that were found. Remembering each history's last commit raised the index from 143 to 152 bytes a claim. The figure of a past period can fall when an amendment arrives, because the error moves to the amendment's period.
+
+## Exact behavior in version 5
+
+The population is the commits that took effect without a person. They are sorted by their *draw*: the first 8 bytes, big-endian, of the SHA-256 of
+`quorate review draw v1`, a line feed and the certified decision. Neither the sampler nor the submitter can choose it, though the replica with the last ballot can influence it.
+`review sample --export FILE` recomputes a sample from a verified export that reaches the present.
+
+A `review` record is certified, holds no free text, and changes no total, hold or standing. A commit gets only one, and its payout cannot exceed the claimed amount.
+The commit is *wrong* if its verdict differs, or its payout is outside the policy's tolerance. `quorate claims --review differs` lists those, so that you can overturn them.
+
+The report has 95% intervals for the rate and for the dollars over- and underpaid in the whole period. The dollars omit a commit whose total an amendment's commit has replaced, but not one that a person has overturned.
+A family's row judges the median of its members' answers, and omits commits whose votes are dropped or `unread`.
+The sample is the prefix of the draws in which reviewed commits outnumber the others by most. Reviews outside it are `unused`.
+Commits inside it without a review are `skipped`: they count as right in each lower bound, and as wrong in each upper bound.
+At a rate of 1%, 2,000 reviews give that rate to within half a point, and the dollars to within a factor of two or three.

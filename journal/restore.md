@@ -58,3 +58,38 @@ One run on a shared machine, with 11 decisions in the old backup and 61 in the n
 | 12 empty, and 1 newest that starts 10 s later | All ready 4.3 s later, with all 61 records |
 | 9 old, and 4 newest that start after the wait | The 9 halt, and the gateway answers 503. |
 | 13 old, and the gateway | All halt after 5.9 s. `accept-loss` takes 0.5 s. |
+
+## Exact behavior in version 5
+
+A node counts as restored if it cannot write `witness.json` at a start, or if it stopped while the save of a new checkpoint was failing repeatedly.
+A repair of its directory and a restart do not undo that.
+
+| Restore | How the node detects it |
+|---|---|
+| An empty or quarantined store | The store has no valid marker, and `first-start` is gone. |
+| A copy of the files | The marker holds the inode number and birth time of another file. If the copy is a hard link, the original's next start or save invalidates it. |
+| A copy of a store of an earlier release, which has no marker | No file was written for longer than 1 s plus 1 s per MB and created after every file whose modification time precedes its birth. This needs a file system with birth times, and misses a slower copy that does not preserve modification times. |
+| A snapshot of the data volume | `witness.json` beside the key is missing, cannot be written at the start, or has a higher or lower `sequence` than the store has recorded. That file is saved up to 1 s after a new checkpoint, so a snapshot from after its last save goes undetected. |
+| A snapshot of the whole machine, a volume snapshot with the `witness.json` of the same time, or an empty store in a node directory as `init` wrote it | Only by the archived checkpoint, if it can read a bucket. Its state equals that after a power loss or of a new cluster. |
+| Any other restore under a release before rules version 4 | It cannot. Up to 4 undetected restores are safe. |
+
+After an undetected restore, the cluster continues from the newest data if one holder starts within `cold_start_wait` of the ninth node.
+Otherwise the nodes halt as soon as anyone shows them a newer checkpoint. Until then, a gateway that has not seen the lost records
+can be given new certificates for their claims. The same holds if no node knows of the lost records, and their only holder is a stopped
+gateway that shares its key with a running one, or whose key is newer than the backups.
+
+These cases need an operator, because no node can tell the truth from a lie:
+
+| Case | Effect |
+|---|---|
+| More than f undetected restores have forked the log. | A node can follow the other side if it has no record of its own side, or if a faulty peer misleads it. Repair the fork with copies from before the sides met. |
+| An archive entry is lost on every node. | Its audits are gone, and no node reports verified redundancy. New disks copy only those older entries that more than f nodes hold. |
+| The nodes of format 1 stopped at different records, and one is faulty. | The migration stops without changing data. |
+
+A migration or a new log generation starts a new DAG above every round that the same
+keys may have signed, so older blocks cannot conflict with new ones. Each later epoch starts its DAG at that same round, or at round 1 if neither has occurred.
+
+Peers may still store the rounds that an accepted loss has voided. A replica therefore takes blocks and snapshots only after a quorum has reported,
+and only of the current generation or of the one that ends at the accepted commit. The acceptance identifies that one by `skipped_generation_count`.
+The replica copies another generation only if no peer has reported a later one when its cold-start wait ends, so that a further loss can be accepted.
+An acceptance from before rules version 4 lacks that count. The starting peers that have exactly its records then name the generation, as that of their last signature.

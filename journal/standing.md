@@ -127,3 +127,10 @@ replicas do. Commit rates then rise slightly (97.1% against 96.4%, 90.8% against
 was not the guess: ignoring honest dissent removes contests. That is the damage. With five
 replicas unable to contest, the rule is close to a plain 9, and wrong commits were 100 per million
 against 50 (5 in 50,000 claims, and 5 in 100,000; too few to be precise).
+
+## Exact behavior in version 5
+
+No score counts a replica on a claim whose committed form it agrees with. Nor does one count nine honest replicas that agree with each other, whatever
+outcome four liars cause. Ballots after the decision can cause an exception if the honest amounts exceed one window.
+A claim does not count if no form has most of the answers, or if five replicas agree on another form, because honest replicas disagree on such a claim.
+Claims in flight count in the replica's favor, because a liar can choose which ones those are.

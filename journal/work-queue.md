@@ -53,3 +53,45 @@ Early calls let the old voter measure an endpoint before it admitted claims. Wit
 An [undeclared limit](bugs/undeclared-limit-delays-claims.md) therefore makes claims late where it used to refuse them.
 An endpoint that hangs is noticed by a timeout: after about 50 s instead of 10 s, or 3 to 5 minutes if it has never replied.
 Its unlimited room meanwhile let 1,787 of 2,246 claims abort beside one small endpoint. A node now loses its room once 16 calls in a row have outlasted their claims, and about 150 abort.
+
+## Exact behavior in version 5
+
+A node calls its model for live claims first, then for bulk claims, and then for claims that were decided without its ballot. The oldest of each kind goes first.
+It also reports how many more claims it has room for, and a quorum's room admits a claim.
+
+| Endpoint | Room for live claims | Room for bulk claims |
+|---|---|---|
+| With declared limits | the calls that can start within 4 s | up to 95% of each limit, less what live claims use |
+| Without limits, however slow | as many as the node can process | 16 at first, and then about twice the calls that the endpoint serves at once |
+| Unavailable | none | none |
+
+The calls are spread evenly over the minute, and use at most 98% of a quota. What bulk claims leave lets a node catch up on missed claims.
+
+A node is *behind* while its ballots on undecided claims queue for longer than the answer window. The others then decide without it, and a payment that
+its ballot could dispute waits for that ballot. If more than four of 13 nodes are behind, the claims in flight wait instead of expiring.
+
+### Undeclared limits
+
+A node learns an undeclared limit from `429` responses that a health check or a successful retry confirms, or when the replies become late and its open calls keep growing. It forgets that limit 20 s after it last reached it.
+It cannot learn a limit before it has exceeded it, so a burst of live claims is admitted in full. Those claims wait instead of expiring, which can take minutes. They can still abort if the nodes have had no reply since their start.
+
+### Failures and outages
+
+A fault of the endpoint never becomes a ballot, because an abstention would let a disputed claim be paid. The node repeats the call for as long as the ballot is needed.
+
+| Event | What the node does |
+|---|---|
+| An error or a rate limit | It retries after 0.5 s, and doubles that delay up to 16 s. A claim that fails while others succeed waits up to about 4 minutes. It honors the provider's own delay of up to 65 s, and replaces a longer one with 16 s. |
+| No reply | It cancels and repeats the call after `request_timeout_ms`. The default is 150 s until the first reply, and then five mean latencies, from 25 s to 10 minutes. That default doubles for a claim that times out while others are answered, and waits while the server's own queue drains. Once 16 calls in a row have outlasted their claims, the node has no room until the next reply. |
+| Two consecutive failures | It makes a *health check*, which is a call with a fixed claim. An idle node makes one after its start or a change of settings, and then every 5 minutes. It also requests the list of models every 18 s, and makes a check if the HTTP status changes. |
+| Three failed checks, or one that times out | The model is *unavailable*. Rate limits count only after 70 s without a reply, or if they ask for over 65 s. |
+
+While its model is unavailable, a node fails `/readyz`, counts against the fault budget in `quorate status`, and makes only one check every 5 s.
+It resumes once a check has succeeded, or has lasted clearly longer than the errors did. While fewer than a quorum of models are available,
+gateways fail `/readyz` and answer new claims with `503`, and the claims in flight abort at their expiry. If the endpoints hang under load, that takes about a minute.
+
+A node abstains only for a cause in the claim. That includes a `400` or `422` with a JSON body that one claim gets eight times while the endpoint reliably serves other calls.
+Twice suffices if the error names the context or a content filter. Timeouts and other errors never lead to an abstention, so a payment can wait
+for a node whose proxy blocks that claim with `403` or `413`.
+
+An unusable reply is an abstention even if the settings cause it, as a low `max_completion_tokens` does. Run `quorate model check` before each change.

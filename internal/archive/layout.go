@@ -1,5 +1,5 @@
 // Package archive defines the format of a cluster's archive in object storage, and reads and verifies it
-// with nothing but cluster.json. docs/guides/archive.md describes the objects.
+// with nothing but cluster.json. docs/internals/stored-formats.md lists the objects.
 //
 // A reader trusts no object. Records are checked against a certified checkpoint, and evidence against its record.
 package archive

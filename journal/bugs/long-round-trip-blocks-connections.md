@@ -11,7 +11,7 @@ disputed ones were paid. With models that take 8 s, the handshake also used up t
 
 **Fix.** That change, with three additions.
 
-- A node [prefers the relay to a slow link](../../docs/internals/network.md#long-round-trips) while its acknowledgements are faster. The peer signs them, so an intermediate node cannot fake speed.
+- A node [prefers the relay to a slow link](../../docs/internals/network.md#slow-links-and-long-round-trips) while its acknowledgements are faster. The peer signs them, so an intermediate node cannot fake speed.
 - Connections for shards stay open, and reopen without waiting for a shard.
 - Every handshake adds its round trip to the silence timeout. An idle connection is silent for a round trip and 1.25 s, so it would otherwise keep closing above 1.75 s.
 

@@ -1,6 +1,6 @@
 // Package consensus orders blocks on a certified DAG. It has no I/O, clock, goroutine or private
 // key, and it produces the same outputs for the same sequence of calls. Every now parameter is a
-// monotonic time. docs/internals/ordering.md describes the protocol, and docs/reference/guarantees.md has the arguments.
+// monotonic time. docs/internals/ordering.md describes the protocol, and argues its safety and liveness.
 //
 // # Invariants
 //
