@@ -88,6 +88,7 @@ func (n *node) listVotedSegments(cursor uint64) (repair.VotedSegments, error) {
 	page, err := auditlog.ReadPage(n.store, cursor)
 	return repair.VotedSegments{
 		Segments: page.Segments, Cursor: page.EndIndex, IsLast: page.IsLast || page.Gap != nil || page.Corrupt != nil, IsComplete: page.IsLast,
-		GapEndCursor: page.Gap.GetEndIndex(), FirstCursor: page.FirstRetainedIndex, EndCursor: n.view.Load().archiveSize,
+		GapEndCursor: page.Gap.GetEndIndex(), IsGapPermanent: n.hasPermanentGap(n.view.Load()),
+		FirstCursor: page.FirstRetainedIndex, EndCursor: n.view.Load().archiveSize,
 	}, err
 }

@@ -53,7 +53,7 @@ func (n *node) newEvictionVerifier() (*eviction.Verifier, error) {
 			return eviction.State{
 				CertifiedLog: current.getCertifiedLog(), IsReady: current.ready && rank >= 0 && current.certifiedNote != nil, Generation: current.ledgerGeneration,
 				Time: current.rationaleState.Time, StandbyRank: max(0, rank-current.membership.GetFaultLimit()), AgreedSize: current.counters.VerifiedAuditLogSize,
-				FaultLimit: current.membership.GetFaultLimit(),
+				FaultLimit: current.membership.GetFaultLimit(), HasPermanentGap: n.hasPermanentGap(current),
 			}
 		},
 	}, err

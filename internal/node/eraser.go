@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/internal/core/kv"
 	"github.com/lorvane/quorate/internal/core/ledger"
@@ -30,9 +32,10 @@ var errErasurePostponed = errors.New("the erasure needs data from the peers")
 // node's files. It returns when ctx ends or the store fails.
 func (n *node) runEraser(ctx context.Context, directory *storage.Directory) error {
 	var erasedIndex uint64
+	warnings := &rate.Sometimes{Interval: time.Minute}
 	for pause := erasurePollInterval; delay.Sleep(ctx, pause); {
 		start := time.Now()
-		err := n.eraseHistories(ctx, directory)
+		err := n.eraseHistories(ctx, directory, warnings)
 		if err == nil && !n.view.Load().status.RetentionHorizon.IsZero() {
 			erasedIndex, err = n.eraseExpiredEntries(ctx, directory, erasedIndex)
 		}
@@ -61,7 +64,7 @@ func (n *node) eraseExpiredEntries(ctx context.Context, directory *storage.Direc
 }
 
 // eraseHistories makes one attempt at each pending erasure.
-func (n *node) eraseHistories(ctx context.Context, directory *storage.Directory) error {
+func (n *node) eraseHistories(ctx context.Context, directory *storage.Directory, warnings *rate.Sometimes) error {
 	for firstRecordIndex := uint64(0); n.view.Load().isCaughtUp(); {
 		pending, err := claimindex.ListPendingErasures(n.store, firstRecordIndex, maxErasuresPerPage)
 		if len(pending) == 0 || err != nil {
@@ -71,7 +74,9 @@ func (n *node) eraseHistories(ctx context.Context, directory *storage.Directory)
 		for _, erasure := range pending {
 			if err := n.removeTexts(ctx, erasure.OriginalID); err == nil {
 				finished = append(finished, erasure)
-			} else if !errors.Is(err, errErasurePostponed) {
+			} else if errors.Is(err, errErasurePostponed) {
+				warnings.Do(func() { n.logger.Warn("an erasure is incomplete", "record_index", erasure.RecordIndex, "error", err) })
+			} else {
 				return err
 			}
 		}
@@ -98,24 +103,28 @@ func (n *node) removeTexts(ctx context.Context, originalID string) error {
 	} else if err != nil {
 		return err
 	}
-	isComplete := texts.IsComplete && !current.hasArchiveGap
+	var cause error
+	// No node can locate the rationales that the votes in a permanent gap have named, so only retention or eviction drops those.
+	if !texts.IsComplete || current.hasArchiveGap && !n.hasPermanentGap(current) {
+		cause = errors.New("the audit log has missing or corrupt entries, which may locate further texts")
+	}
 	for _, index := range texts.EntryIndexes {
-		if err := n.removeErasedTexts(index); errors.Is(err, auditlog.ErrNotStored) {
-			// The import of a missing entry omits the erased texts.
-			isComplete = isComplete && !errors.Is(err, kv.ErrUnreadableValue)
-		} else if err != nil {
+		// The import of a missing entry omits the erased texts.
+		if err := n.removeErasedTexts(index); errors.Is(err, kv.ErrUnreadableValue) && errors.Is(err, auditlog.ErrNotStored) {
+			cause = err
+		} else if err != nil && !errors.Is(err, auditlog.ErrNotStored) {
 			return err
 		}
 	}
 	for id, replies := range groupBySegment(texts.Rationales) {
 		if err := n.rationales.EraseReplies(ctx, id, replies); errors.Is(err, retrieval.ErrNoQuorum) {
-			isComplete = false
+			cause = fmt.Errorf("segment %d of replica %d: %w", id.Number, id.Author, err)
 		} else if err != nil {
 			return err
 		}
 	}
-	if !isComplete {
-		return errErasurePostponed
+	if cause != nil {
+		return fmt.Errorf("%w: %w", errErasurePostponed, cause)
 	}
 	return nil
 }

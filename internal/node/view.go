@@ -52,6 +52,9 @@ type view struct {
 	commitTime  time.Time
 	// roundTime is when round or ready last changed.
 	roundTime time.Time
+	// backfillTime is when missingEntryCount, the length of the audit log's gaps, or isCaughtUp last changed.
+	missingEntryCount uint64
+	backfillTime      time.Time
 	// certifiedNote is the checkpoint of certifiedSize, and epochCertificates prove its keys.
 	certifiedNote     []byte
 	epochCertificates [][]byte
@@ -112,6 +115,10 @@ func (n *node) captureView(previous *view) *view {
 	if current.roundTime = previous.roundTime; current.round != previous.round || current.ready != previous.ready {
 		current.roundTime = time.Now()
 	}
+	current.missingEntryCount, current.backfillTime = state.GetAuditLog().CountMissingEntries(), previous.backfillTime
+	if current.missingEntryCount != previous.missingEntryCount || current.isCaughtUp() != previous.isCaughtUp() {
+		current.backfillTime = time.Now()
+	}
 	if previous.certifiedChanged == nil || current.certifiedSize != previous.certifiedSize || current.ready != previous.ready {
 		current.certifiedChanged = make(chan struct{})
 	}
@@ -120,6 +127,11 @@ func (n *node) captureView(previous *view) *view {
 
 // isCaughtUp is ready for a voter, and its equivalent for a learner, which is never ready.
 func (v *view) isCaughtUp() bool { return v.ready || v.isFollowing }
+
+// hasPermanentGap reports whether no peer has supplied any missing audit log entry for eviction_delay.
+func (n *node) hasPermanentGap(current *view) bool {
+	return current.hasArchiveGap && current.isCaughtUp() && time.Since(current.backfillTime) >= n.config.EvictionDelay
+}
 
 // publishView makes current visible and reacts to what changed since the previous view. An error ends the incarnation.
 func (n *node) publishView(current *view) error {

@@ -323,6 +323,16 @@ func TestRestoredClusterReadsTheArchiveAndEvictsAgain(t *testing.T) {
 	}, testTimeout, 50*time.Millisecond)
 	c.decideClaims(5)
 	c.waitUntilArchived()
+	c.restoreFromBucket(objects)
+
+	c.requireAudits(10, 0)
+	c.waitUntilEvicted()
+	c.requireAudits(11, 0)
+}
+
+// restoreFromBucket destroys all disks, follows the runbook, and waits for verified redundancy.
+func (c *evictingCluster) restoreFromBucket(objects bucket.Reader) {
+	t := c.t
 	for nodeIndex := range c.Nodes {
 		c.StopNode(nodeIndex)
 		c.WipeNode(nodeIndex)
@@ -343,9 +353,6 @@ func TestRestoredClusterReadsTheArchiveAndEvictsAgain(t *testing.T) {
 	c.waitForMetric("quorate_archive_incomplete", 0, 0, 1, 2, 3)
 	c.waitForMetric("quorate_shard_rebuild_progress", 1, 0, 1, 2, 3)
 	c.client = c.NewClient()
-	c.requireAudits(10, 0)
-	c.waitUntilEvicted()
-	c.requireAudits(11, 0)
 }
 
 func TestOneVersionedBucketAllowsEviction(t *testing.T) {

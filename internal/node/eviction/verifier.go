@@ -50,6 +50,8 @@ type State struct {
 	FaultLimit  int
 	// AgreedSize is the prefix of the audit log that more than f voters have verified.
 	AgreedSize uint64
+	// HasPermanentGap means that no peer supplies the audit log entries that the node lacks.
+	HasPermanentGap bool
 }
 
 // Verifier finds the prefix of the audit log whose final bundles every bucket holds.
@@ -67,8 +69,6 @@ type Verifier struct {
 	isBlocked atomic.Bool
 
 	urls []string
-	// leadingGap watches the gap before all stored entries, and nextGap the one at the end of the prefix.
-	leadingGap, nextGap gapTimer
 	// hasSkippedGap is set once a gap has turned out to be permanent. Later tallies may have their claims in it.
 	hasSkippedGap bool
 }
@@ -101,17 +101,18 @@ func (v *Verifier) Run(ctx context.Context) {
 // runPass starts no page after deadline.
 func (v *Verifier) runPass(ctx context.Context, deadline time.Time) error {
 	state, prefix := v.GetState(), v.GetPrefix()
+	if state.HasPermanentGap && len(state.Ledger.GetArchiveURLs()) > 0 {
+		if err := v.abandonLeadingGap(state); err != nil {
+			return err
+		}
+	}
 	if !state.IsReady {
-		v.leadingGap, v.nextGap = gapTimer{}, gapTimer{}
 		return nil
 	}
 	if urls := state.Ledger.GetArchiveURLs(); prefix.Generation != state.Generation || !slices.Equal(urls, v.urls) {
 		prefix, v.urls = replica.VerifiedPrefix{Generation: state.Generation}, urls
 	}
 	defer func() { v.prefix.Store(&prefix) }()
-	if err := v.abandonLeadingGap(state); err != nil {
-		return err
-	}
 	if hasSecondCopy, err := v.Buckets.hasSecondCopy(ctx, v.urls); !hasSecondCopy {
 		return err
 	}
@@ -130,7 +131,7 @@ func (v *Verifier) runPass(ctx context.Context, deadline time.Time) error {
 		switch {
 		case err != nil:
 			return err
-		case page.Gap != nil && !v.nextGap.isStalled(page.Gap, v.Delay):
+		case page.Gap != nil && !state.HasPermanentGap:
 			return nil
 		case page.Gap != nil:
 			v.reportPermanentGap(page.Gap)
@@ -145,7 +146,7 @@ func (v *Verifier) runPass(ctx context.Context, deadline time.Time) error {
 // abandonLeadingGap lets a node complete its recovery after the loss of all disks. It deletes nothing.
 func (v *Verifier) abandonLeadingGap(state State) error {
 	gap, err := state.Ledger.FindLeadingGap()
-	if gap == nil || len(v.urls) == 0 || !v.leadingGap.isStalled(gap, v.Delay) {
+	if gap == nil {
 		return err
 	}
 	v.reportPermanentGap(gap)
@@ -154,19 +155,6 @@ func (v *Verifier) abandonLeadingGap(state State) error {
 
 func (v *Verifier) reportPermanentGap(gap *wire.ArchiveGap) {
 	v.Logger.Warn("no peer has supplied these claims and votes, so only the archive may have them", "first_index", gap.FirstIndex, "end_index", gap.EndIndex)
-}
-
-// gapTimer holds the end of a gap, which every progress of the back-fill lowers, and when it was first seen.
-type gapTimer struct {
-	endIndex  uint64
-	startTime time.Time
-}
-
-func (t *gapTimer) isStalled(gap *wire.ArchiveGap, timeout time.Duration) bool {
-	if gap.EndIndex != t.endIndex {
-		*t = gapTimer{gap.EndIndex, time.Now()}
-	}
-	return time.Since(t.startTime) >= timeout
 }
 
 // pageCheck holds what the checks of one page share.

@@ -20,6 +20,14 @@ func (l *Log) FindGapBelow(endIndex uint64) *wire.ArchiveGap {
 	return nil
 }
 
+// CountMissingEntries returns the total length of the gaps.
+func (l *Log) CountMissingEntries() (entryCount uint64) {
+	for _, gap := range l.rows.Manifest.Gaps {
+		entryCount += gap.EndIndex - gap.FirstIndex
+	}
+	return entryCount
+}
+
 // TrustEntry takes entry endIndex-1 as an honest peer has encoded it. ImportEntries then accepts its erasures, and follows
 // the hash chain from it even if endIndex is inside a gap, unless there are too many gaps.
 func (l *Log) TrustEntry(endIndex uint64, encoded []byte) error {

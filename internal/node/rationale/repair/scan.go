@@ -31,6 +31,8 @@ type VotedSegments struct {
 	IsLast, IsComplete bool
 	// GapEndCursor, if it exceeds Cursor, requests the page after the votes that the node lacks.
 	GapEndCursor uint64
+	// IsGapPermanent means that no peer supplies those votes. The peers' lists then stand in for them.
+	IsGapPermanent bool
 	// FirstCursor and EndCursor bound all retained votes, including those that the node lacks. Both are 0 if unknown.
 	FirstCursor, EndCursor uint64
 }
@@ -60,6 +62,8 @@ type scanner struct {
 	scannedCount uint64
 	// skippedVotes holds the ranges before voteCursor that were gaps of the archive, which may be permanent.
 	skippedVotes []cursorRange
+	// awaitsVotes is set if the node may still receive any of skippedVotes.
+	awaitsVotes  bool
 	batchTimeout time.Duration
 	relayBudget  relayBudget
 
@@ -116,22 +120,22 @@ func (s *Repairer) runScans() {
 	}
 }
 
-// findMissingShards looks up the segments of the new votes, and reports whether it has seen all votes.
+// findMissingShards looks up the segments of the new votes, and reports whether it has seen all that any node has.
 func (s *scanner) findMissingShards() bool {
 	if s.config.ListVotedSegments == nil {
 		return true
 	}
 	ranges := slices.Concat(s.skippedVotes, []cursorRange{{s.voteCursor, math.MaxUint64}})
-	s.skippedVotes = nil
+	s.skippedVotes, s.awaitsVotes = nil, false
 	isComplete := false
 	for _, unread := range ranges {
 		if unread.first, isComplete = s.scanVotes(unread); unread.end == math.MaxUint64 {
 			s.voteCursor = unread.first
 		} else if unread.first < unread.end && !isComplete {
-			s.skippedVotes = append(s.skippedVotes, unread)
+			s.skippedVotes, s.awaitsVotes = append(s.skippedVotes, unread), true
 		}
 	}
-	return isComplete && len(s.skippedVotes) == 0
+	return isComplete && !s.awaitsVotes
 }
 
 // scanVotes looks up the segments of the votes in unread, and adds each gap to s.skippedVotes. It returns the cursor
@@ -149,7 +153,7 @@ func (s *scanner) scanVotes(unread cursorRange) (cursor uint64, isComplete bool)
 		}
 		if cursor = page.Cursor; cursor < min(page.GapEndCursor, unread.end) {
 			cursor = min(page.GapEndCursor, unread.end)
-			s.skippedVotes = append(s.skippedVotes, cursorRange{page.Cursor, cursor})
+			s.skippedVotes, s.awaitsVotes = append(s.skippedVotes, cursorRange{page.Cursor, cursor}), s.awaitsVotes || !page.IsGapPermanent
 		} else if page.IsLast || !delay.Sleep(s.ctx, idlePageBackoffFactor*time.Since(start)) {
 			return cursor, page.IsComplete
 		}
@@ -209,8 +213,8 @@ func (s *scanner) scanBatch(segments []*wire.ShardSummary) (last *codec.SegmentI
 		return nil
 	}
 	for index, result := range collections {
-		// The peers may have dropped the segment during the download.
-		isCounted := missing[index].isRequired && missing[index].segment.GetSegment() >= s.GetRetentionCutoff()
+		// This node's cutoff may have risen during the download, or may lag behind that of its peers.
+		isCounted := missing[index].isRequired && missing[index].segment.GetSegment() >= s.GetRetentionCutoff() && !result.IsDropped()
 		switch {
 		case isStored[index], result.IsComplete:
 		case !result.IsSettled() && !missing[index].needsRelay && result.AnswerCount+relayed.Count() < s.GetQuorum():

@@ -32,3 +32,25 @@ func TestScanReadsEachVoteOnceAroundAShrinkingArchiveGap(t *testing.T) {
 		require.Equal(t, step.expectedIndexes, readIndexes)
 	}
 }
+
+func TestPermanentGapLetsTheScanFinishAndIsReadIfItCloses(t *testing.T) {
+	const gapIndex, auditLogSize = 1, 3
+	hasGap, isPermanent, readCounts := true, false, [auditLogSize]int{}
+	s := &scanner{Repairer: &Repairer{ctx: t.Context(), store: &shardstore.Store{}}}
+	s.config.ListVotedSegments = func(cursor uint64) (VotedSegments, error) {
+		switch {
+		case cursor == auditLogSize:
+			return VotedSegments{Cursor: cursor, IsLast: true, IsComplete: true}, nil
+		case cursor == gapIndex && hasGap:
+			return VotedSegments{Cursor: cursor, IsLast: true, GapEndCursor: gapIndex + 1, IsGapPermanent: isPermanent}, nil
+		}
+		readCounts[cursor]++
+		return VotedSegments{Cursor: cursor + 1}, nil
+	}
+	require.False(t, s.findMissingShards())
+	isPermanent = true
+	require.True(t, s.findMissingShards())
+	hasGap = false
+	require.True(t, s.findMissingShards())
+	require.Equal(t, [auditLogSize]int{1, 1, 1}, readCounts)
+}

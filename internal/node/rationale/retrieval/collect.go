@@ -76,14 +76,17 @@ type CollectRequest struct {
 type holderAnswer struct {
 	holder int
 	shards []*wire.Shard
+	// cutoff is the segment number below which the holder says that it has deleted all shards.
+	cutoff uint64
 }
 
 // Collection gathers the shards of one segment.
 type Collection struct {
 	// Shards is indexed by holder.
-	Shards      []*wire.Shard
-	AnswerCount int
-	holders     *clusterview.Holders
+	Shards       []*wire.Shard
+	AnswerCount  int
+	droppedCount int
+	holders      *clusterview.Holders
 	// LargestSet is the largest shard set, which comes from LargestSetSize holders.
 	LargestSet     []*wire.Shard
 	LargestSetSize int
@@ -106,6 +109,10 @@ func newCollection(holders *clusterview.Holders) Collection {
 func (c *Collection) IsSettled() bool {
 	return c.IsComplete || c.holders.Voters.Count()-c.AnswerCount < c.MissingCount
 }
+
+// IsDropped reports whether more than f holders, and so an honest one, have deleted the segment by retention or eviction.
+// This node may not have reached that cutoff yet.
+func (c *Collection) IsDropped() bool { return c.droppedCount > c.holders.FaultLimit }
 
 // addShard returns the shard set to which shard belongs, and the number of further shards that it needs. The holders
 // of a set must be more than the current f, so that faulty ones cannot forge a set in the layout of a smaller committee.
@@ -147,7 +154,7 @@ func (s *Collector) CollectShards(ctx context.Context, request CollectRequest) [
 			unasked = unasked[1:]
 			go func() {
 				if delay.Sleep(ctx, pauses[holder]) {
-					answers <- holderAnswer{holder, s.fetchShards(ctx, holders, holder, request.Segments)}
+					answers <- s.fetchShards(ctx, holders, holder, request.Segments)
 				}
 			}()
 		}
@@ -177,7 +184,9 @@ func (s *Collector) applyAnswer(collections []Collection, answer holderAnswer, r
 	for index := range collections {
 		current := &collections[index]
 		if index < len(answer.shards) && !current.IsComplete {
-			current.AnswerCount++
+			if current.AnswerCount++; request.Segments[index].GetSegment() < answer.cutoff {
+				current.droppedCount++
+			}
 			if shard := answer.shards[index]; shard != nil {
 				set, missingCount := current.addShard(answer.holder, shard)
 				current.MissingCount = min(current.MissingCount, missingCount)
@@ -191,23 +200,24 @@ func (s *Collector) applyAnswer(collections []Collection, answer holderAnswer, r
 	return neededCount
 }
 
-// fetchShards returns the shards of a holderAnswer.
-func (s *Collector) fetchShards(ctx context.Context, holders *clusterview.Holders, holder int, segments []*wire.ShardSummary) (shards []*wire.Shard) {
+func (s *Collector) fetchShards(ctx context.Context, holders *clusterview.Holders, holder int, segments []*wire.ShardSummary) holderAnswer {
+	answer := holderAnswer{holder: holder}
 	defer s.holders[holder].recordFetch(time.Now())
-	for byteCount := 0; len(shards) < len(segments) && byteCount < maxFetchBytes; {
-		batch, err := s.fetchBatch(ctx, holder, segments[len(shards):])
-		if err != nil || len(batch.GetShards()) == 0 || len(batch.GetShards()) > len(segments)-len(shards) {
+	for byteCount := 0; len(answer.shards) < len(segments) && byteCount < maxFetchBytes; {
+		batch, err := s.fetchBatch(ctx, holder, segments[len(answer.shards):])
+		if err != nil || len(batch.GetShards()) == 0 || len(batch.GetShards()) > len(segments)-len(answer.shards) {
 			break
 		}
+		answer.cutoff = batch.GetRetentionCutoff()
 		for _, shard := range batch.GetShards() {
 			byteCount += shard.SizeVT()
-			if codec.GetSegmentID(shard) != codec.GetSegmentID(segments[len(shards)]) || holders.CheckShard(shard, holder) != nil {
+			if codec.GetSegmentID(shard) != codec.GetSegmentID(segments[len(answer.shards)]) || holders.CheckShard(shard, holder) != nil {
 				shard = nil
 			}
-			shards = append(shards, shard)
+			answer.shards = append(answer.shards, shard)
 		}
 	}
-	return shards
+	return answer
 }
 
 func (s *Collector) fetchBatch(ctx context.Context, holder int, segments []*wire.ShardSummary) (*wire.ShardBatch, error) {

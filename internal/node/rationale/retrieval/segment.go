@@ -71,7 +71,7 @@ func (s *Retriever) IsSegmentLost(ctx context.Context, id codec.SegmentID) bool 
 	holders := s.GetHolders()
 	collection, isComplete := newCollection(holders), false
 	for holder := range holders.Voters.All() {
-		shards := s.collector.fetchShards(ctx, holders, holder, []*wire.ShardSummary{{Author: id.Author, Segment: id.Number}})
+		shards := s.collector.fetchShards(ctx, holders, holder, []*wire.ShardSummary{{Author: id.Author, Segment: id.Number}}).shards
 		if len(shards) == 0 || codec.IsRewritten(shards[0]) {
 			return false
 		}

@@ -162,7 +162,7 @@ func (s *Store) ReadBatch(segments []*wire.ShardSummary, cutoff uint64) (*wire.S
 	if err != nil {
 		return nil, err
 	}
-	batch := &wire.ShardBatch{}
+	batch := &wire.ShardBatch{RetentionCutoff: cutoff}
 	for _, segment := range segments[:answerCount] {
 		batch.Shards = append(batch.Shards, cmp.Or(shards[codec.GetSegmentID(segment)], &wire.Shard{}))
 	}
