@@ -438,6 +438,19 @@ func TestRefusingASupplementDoesNotCancelAWaitingPayout(t *testing.T) {
 	f.requireWaitingCount(0)
 }
 
+// The missing ballots complete the verdict commit, so without the outage its payout would already be the total.
+func TestRefusingASupplementDoesNotCancelAWaitingVerdictCommit(t *testing.T) {
+	f := newFixture(t, Options{})
+	index := f.decideWithoutTally("A", ".AAA.AA.AA.AL")
+	supplement := f.verifyAudit(f.decideWithoutTally("A~1", evenSplit))
+	keep := record.ResolutionRequest{ClaimID: "A~1", Action: record.KeepTotal}
+	f.requireResolution("PAYOUT_DECREASE", keep)
+	require.EqualValues(t, 400_000, supplement.History.OwedCents)
+	f.castLateBallots(index, fourApprove)
+	f.requireResolution("ADMITTED", keep)
+	f.requireHistory("A", 400_000, "")
+}
+
 func TestWaitingDenialTakesNoOwnApproval(t *testing.T) {
 	f := newFixture(t, Options{})
 	f.decideWithoutTally("A", ".DDD.DD.DD.DD")

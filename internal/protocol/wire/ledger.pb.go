@@ -1079,7 +1079,7 @@ type ClaimRow struct {
 	// The number of waiting commits, which are the newest commits of the history, and the first of them.
 	WaitingCount            uint64 `protobuf:"varint,18,opt,name=waiting_count,json=waitingCount,proto3" json:"waiting_count,omitempty"`
 	FirstWaitingRecordIndex uint64 `protobuf:"varint,21,opt,name=first_waiting_record_index,json=firstWaitingRecordIndex,proto3" json:"first_waiting_record_index,omitempty"`
-	// The highest payout of the commits that have waited since waiting_count was 0.
+	// The highest payout, or else suggested payout, of the commits that have waited since waiting_count was 0.
 	WaitingCents int64 `protobuf:"varint,22,opt,name=waiting_cents,json=waitingCents,proto3" json:"waiting_cents,omitempty"`
 	// The sequence of the first commit since the last resolution that has been open, or 0.
 	FirstOpenSequence uint64 `protobuf:"varint,19,opt,name=first_open_sequence,json=firstOpenSequence,proto3" json:"first_open_sequence,omitempty"`

@@ -97,11 +97,11 @@ func (x *Index) indexOpenCommits(entry record.Entry, recordIndex uint64, row, hi
 }
 
 func (x *Index) indexDecision(decided *claim.Decision, recordIndex uint64, history *wire.ClaimRow) {
-	isWaiting := decided.Hold == claim.AwaitingBallots
+	isWaiting, cents := decided.Hold == claim.AwaitingBallots, *cmp.Or(decided.PayoutCents, decided.SuggestedCents, new(int64))
 	if ballots := decided.Ballots; decided.IsOpen() {
 		x.insertOpenCommit(recordIndex, &wire.OpenCommitRow{
 			IsWaiting: isWaiting, MissingMask: uint64(replicaset.New(ballots.Missing...)), DissenterMask: uint64(replicaset.New(ballots.Dissenters...)),
-			Cents: *cmp.Or(decided.PayoutCents, decided.SuggestedCents, new(int64)), ReleaseDeadlineMs: ballots.ReleaseDeadlineMilliseconds,
+			Cents: cents, ReleaseDeadlineMs: ballots.ReleaseDeadlineMilliseconds,
 			Subject: ballots.Subject[:], PolicyDigest: decided.PolicyDigest[:], RulesVersion: decided.RulesVersion,
 		})
 		history.FirstOpenSequence = cmp.Or(history.FirstOpenSequence, decided.Sequence)
@@ -110,7 +110,7 @@ func (x *Index) indexDecision(decided *claim.Decision, recordIndex uint64, histo
 		if history.WaitingCount++; history.WaitingCount == 1 {
 			history.FirstWaitingRecordIndex = recordIndex
 		}
-		history.WaitingCents = max(history.WaitingCents, decided.GetForm().PayoutCents)
+		history.WaitingCents = max(history.WaitingCents, cents)
 		x.reviewQueueJournal.addChange(waitingCause, recordIndex, recordIndex)
 	} else if history.FirstOpenSequence != 0 {
 		history.QueueSequence = decided.Sequence
