@@ -87,6 +87,10 @@ func (l *Ledger) readPredecessors(decided *claim.Decision, repeatedAttempts int,
 // readDissent searches the records before decided, back to the previous commit or resolution. It returns the
 // aborts with Ballots that decided repeats, and whether there is other dissent, which only a person can close.
 func (l *Ledger) readDissent(decided *claim.Decision, repeatedAttempts int, history *wire.ClaimRow) (closable []*claim.Decision, isLasting bool, err error) {
+	// Late dissent of rules version 3 can follow any later decision.
+	if history.GetLatestLateDissentRecordIndex() > history.GetLatestResolutionRecordIndex() {
+		return nil, true, nil
+	}
 	hasQueuedFinalization := false
 	for sequence := decided.Sequence - 1; sequence > 0; sequence-- {
 		entry, err := l.readHistoryEntry(claim.GetOriginalID(decided.ClaimID), sequence)
@@ -96,14 +100,13 @@ func (l *Ledger) readDissent(decided *claim.Decision, repeatedAttempts int, hist
 			hasQueuedFinalization = hasQueuedFinalization || entry.Finalization.GetOwnQueueCause() != ""
 			continue
 		case earlier == nil:
-			return closable, entry.LateDissent != nil, err
+			return closable, false, err
 		case earlier.IsCommit():
 			row, err := l.index.ReadRow(earlier.ClaimID)
 			if err == nil {
 				earlier, err = l.applyFinalization(earlier, row)
 			}
-			return closable, err == nil && (record.Entry{Decision: earlier}.NeedsResolution() || row.LateDissentRecordIndex != nil ||
-				earlier.Hold == claim.AwaitingBallots && hasQueuedFinalization), err
+			return closable, err == nil && (record.Entry{Decision: earlier}.NeedsResolution() || earlier.Hold == claim.AwaitingBallots && hasQueuedFinalization), err
 		}
 		isRepeated := earlier.ClaimID == decided.ClaimID && earlier.Attempt >= decided.Attempt-repeatedAttempts
 		if entry.HasUnrecordedDissent() || earlier.Ballots == nil && earlier.IsDisagreement() || earlier.Ballots != nil && !isRepeated {

@@ -97,3 +97,16 @@ func TestLateDissentBetweenTheAttemptsOfAnAmendment(t *testing.T) {
 	require.Equal(t, []uint64{0, 1, 2, 3, 4, 5}, indexes)
 	f.requireHistory("A", 400_000, "earlier_dissent")
 }
+
+func TestLateDissentOfRulesVersion3HoldsEveryLaterCommit(t *testing.T) {
+	f := newFixtureWithRules(t, 3)
+	contested := f.decideWithoutSlowReplicas("A", nineApprove)
+	f.activateLatestRules()
+	f.decidePattern("A~1", allApprove)
+	waiting := f.decidePattern("A~2", ".HHH.HH.HH.HH")
+	require.Equal(t, claim.AwaitingBallots, waiting.Hold)
+	f.castBallots(contested, fourDeny)
+	f.requireHistory("A", 400_000, "late_dissent")
+	f.castBallots(waiting.Ballots.Subject, "H...H..H..H..")
+	f.requireHistory("A", 400_000, "earlier_dissent")
+}
