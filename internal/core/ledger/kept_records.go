@@ -50,7 +50,6 @@ func (l *Ledger) AppendKeptRecords(records [][]byte) error {
 		return fmt.Errorf("applying %d archived records has changed one of them", len(records))
 	}
 	l.scheduleReviews(0)
-	l.conditions = l.computeConditions()
 	return nil
 }
 

@@ -34,6 +34,7 @@ func TestKeptRecordsHaveTheEffectOfTheirLostCommits(t *testing.T) {
 	logRange, err := lost.ReadRange(0, lost.GetLogSize(), lost.GetLogSize())
 	require.NoError(t, err)
 	require.NoError(t, restored.AppendKeptRecords(logRange.Records))
+	require.Equal(t, lost.state.WaivedMask, restored.state.WaivedMask)
 	require.NoError(t, restored.EnterGeneration(1, nil, nil))
 	_, err = restored.SaveSnapshot(nil)
 	require.NoError(t, err)
@@ -42,7 +43,7 @@ func TestKeptRecordsHaveTheEffectOfTheirLostCommits(t *testing.T) {
 	describeState := func(f *fixture) []any {
 		status := f.GetStatus()
 		return []any{
-			f.GetLogRoot(), f.GetMembership().Replicas, f.ListEpochRecords(), status.ExclusionRecords, f.IsExcluded(5), f.state.WaivedMask, status.Archives,
+			f.GetLogRoot(), f.GetMembership().Replicas, f.ListEpochRecords(), status.ExclusionRecords, f.IsExcluded(5), status.Archives,
 			status.ClientKeys, status.LegalHoldCount, status.ErasedHistoryCount, f.GetView().GetRevokedTokens().ListRecordIndexes(0, 10),
 			f.getState("decided").String(), f.getState("erased").String(),
 		}
