@@ -177,3 +177,20 @@ func TestRulesVersion4IgnoresAMembershipChange(t *testing.T) {
 	f.executeCommand(record.AdminCommand{Action: record.ActionChangeMembership, Changes: newChanges(cluster.RemoveReplica, 0)})
 	require.Zero(t, f.GetLogSize())
 }
+
+// With 12 voters a commit can lack f+1 ballots. One replica contests nothing, so f waivers release it, and a removal adds nothing.
+func TestRemovalReleasesNothingThatFaultLimitWaiversWouldHold(t *testing.T) {
+	for _, waived := range [][]int{{4, 7}, {4, 7, 10}} {
+		for _, isRemoved := range []bool{false, true} {
+			f := newMembershipFixture(t)
+			f.applyChanges(newChanges(cluster.RemoveReplica, 3)...)
+			f.decideWithoutTally("A", ".AA..AA.AA.AA")
+			f.requireWaitingCount(1)
+			if isRemoved {
+				f.applyChanges(slices.Concat(newChanges(cluster.PromoteLearner, 13), newChanges(cluster.RemoveReplica, 0))...)
+			}
+			f.setWaivers(record.ActionAddWaiver, waived...)
+			require.Equal(t, isRemoved || len(waived) == 3, f.getFinalization("A") != nil)
+		}
+	}
+}
