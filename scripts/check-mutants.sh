@@ -312,7 +312,7 @@ expect_violation quorum-includes-learners liveness 4 -only-membership
 replace_text internal/core/consensus/core.go 'quorum: membership.GetQuorum(),' 'quorum: min(membership.GetQuorum(), 3),'
 expect_violation consensus-keeps-its-quorum liveness 4 -only-membership
 
-replace_text internal/core/replica/orderer_handoff.go 'o.recovery.reopenCollection()' ''
+replace_text internal/core/replica/orderer_handoff.go 'o.recovery.ReopenCollection()' ''
 expect_failure recovery-with-former-voters ./internal/core/replica TestUnfinishedRecoveryCollectsItsReportsAgainFromNewVoters
 
 replace_text internal/core/ledger/membership.go 'rulesByEpoch, rulesByEpoch[membership.MembershipEpoch]' 'rulesByEpoch, rulesByEpoch[0]'

@@ -8,6 +8,8 @@ import (
 
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/core/consensus"
+	"github.com/lorvane/quorate/internal/core/replica/dag"
+	"github.com/lorvane/quorate/internal/core/replica/epochstore"
 	"github.com/lorvane/quorate/internal/core/replica/peering"
 	"github.com/lorvane/quorate/internal/core/timing"
 	"github.com/lorvane/quorate/internal/protocol/block"
@@ -65,8 +67,8 @@ const (
 // own, so nothing that one peer sends or withholds can delay a request to another while the
 // replica follows.
 type catchUp struct {
-	execution          *executionState
-	dag                *dag
+	epochs             epochstore.View
+	dag                *dag.DAG
 	peers              peering.Table
 	transferLagRecords uint64
 
@@ -111,19 +113,19 @@ type syncChannel struct {
 	matchingProbeCount int
 }
 
-func newCatchUp(config Config, execution *executionState, dag *dag, peers peering.Table) *catchUp {
+func newCatchUp(config Config, epochs epochstore.View, dag *dag.DAG, peers peering.Table) *catchUp {
 	channels := make([]syncChannel, len(peers))
 	for peer := range channels {
 		channels[peer] = syncChannel{maxBytes: initialSyncBytes, requestTime: -peering.TickInterval, minRoundTrip: timing.MaxRoundTrip}
 	}
 	return &catchUp{
-		execution: execution, dag: dag, peers: peers, transferLagRecords: cmp.Or(config.TransferLagRecords, defaultTransferLagRecords),
+		epochs: epochs, dag: dag, peers: peers, transferLagRecords: cmp.Or(config.TransferLagRecords, defaultTransferLagRecords),
 		channels: channels, lastPeer: config.Consensus.Self, deadline: consensus.NoDeadline,
 	}
 }
 
 // getPeerMembership returns the membership whose voters the replica fetches from. The DAG may be of an earlier epoch.
-func (c *catchUp) getPeerMembership() *cluster.Membership { return c.execution.chain.GetMembership() }
+func (c *catchUp) getPeerMembership() *cluster.Membership { return c.epochs.GetChain().GetMembership() }
 
 // isDue reports whether dueTime has come, and otherwise schedules an Advance for it.
 func (c *catchUp) isDue(now, dueTime time.Duration) bool {
@@ -208,7 +210,7 @@ func getStatusRound(status *wire.PeerStatus) block.EpochRound {
 
 // isFarBehind reports whether an honest peer is more than maxLagRounds ahead.
 func (c *catchUp) isFarBehind(now time.Duration) bool {
-	limit := block.EpochRound{Epoch: c.execution.membership.Epoch, Round: c.dag.core.GetQuorumRound() + maxLagRounds}
+	limit := block.EpochRound{Epoch: c.epochs.GetActiveMembership().Epoch, Round: c.dag.Core.GetQuorumRound() + maxLagRounds}
 	return c.isTrueOfHonestPeer(now, func(status *wire.PeerStatus) bool { return limit.IsBefore(getStatusRound(status)) })
 }
 
@@ -217,8 +219,8 @@ func (c *catchUp) isFarBehind(now time.Duration) bool {
 func (c *catchUp) countLagRounds() uint64 {
 	var lags []uint64
 	for peer := range c.getPeerMembership().GetVoters().All() {
-		status, quorumRound := c.peers.GetLastStatus(peer), c.dag.getQuorumRound()
-		if c.dag.isRunningEpoch(status.GetEpoch()) && status.GetHighestRound() > quorumRound+maxLagRounds {
+		status, quorumRound := c.peers.GetLastStatus(peer), c.dag.GetQuorumRound()
+		if c.dag.IsRunningEpoch(status.GetEpoch()) && status.GetHighestRound() > quorumRound+maxLagRounds {
 			lags = append(lags, status.HighestRound-quorumRound)
 		}
 	}
@@ -231,9 +233,9 @@ func (c *catchUp) countLagRounds() uint64 {
 
 // hasPruned reports whether the peer of status has deleted rounds that the DAG may need.
 func (c *catchUp) hasPruned(now time.Duration, status *wire.PeerStatus) bool {
-	needed := block.EpochRound{Epoch: c.execution.membership.Epoch, Round: c.dag.core.GetCommittedRound() + 1}
-	if c.dag.isStalled(now) {
-		needed.Round = c.dag.core.GetGarbageRound() + 1
+	needed := block.EpochRound{Epoch: c.epochs.GetActiveMembership().Epoch, Round: c.dag.Core.GetCommittedRound() + 1}
+	if c.dag.IsStalled(now) {
+		needed.Round = c.dag.Core.GetGarbageRound() + 1
 	}
 	return needed.IsBefore(block.EpochRound{Epoch: status.RetainedEpoch, Round: status.RetainedRound})
 }
@@ -244,26 +246,26 @@ func (c *catchUp) advanceState(now time.Duration, hasRecovered, isLogCurrent boo
 	if c.hasReceivedBytes {
 		c.lastReceiveTime, c.hasReceivedBytes = now, false
 	}
-	if c.dag.isRunning() {
-		c.dag.core.SetExtraRoundsAhead(0)
+	if c.dag.IsRunning() {
+		c.dag.Core.SetExtraRoundsAhead(0)
 	}
 	if c.lag.observeLag(now, c.countLagRounds()) {
 		c.discardOutdatedRoundTrips()
 	}
 	switch {
-	case !c.dag.isRunning():
+	case !c.dag.IsRunning():
 		c.state = catchUpPaused
 		return nil
-	case c.dag.hasCommit() && c.dag.core.ComputeBacklogBytes() > maxBacklogBytes:
+	case c.dag.HasCommit() && c.dag.Core.ComputeBacklogBytes() > maxBacklogBytes:
 		c.state = catchUpBacklogged
 		return nil
 	case !hasRecovered || c.isFarBehind(now):
 		c.state = catchUpLagging
 		if c.longRoundTrip > 0 {
-			c.dag.core.SetExtraRoundsAhead(distantRoundsAhead)
+			c.dag.Core.SetExtraRoundsAhead(distantRoundsAhead)
 		}
 		return c.requestFromNextPeer(now, isLogCurrent)
-	case c.isDue(now, c.dag.core.GetRoundStartTime()+syncTimeout) && !c.deferStall(now):
+	case c.isDue(now, c.dag.Core.GetRoundStartTime()+syncTimeout) && !c.deferStall(now):
 		c.state = catchUpStalled
 	default:
 		c.state = catchUpFollowing
@@ -276,38 +278,45 @@ func (c *catchUp) advanceState(now time.Duration, hasRecovered, isLogCurrent boo
 // show the congestion, so it extends congestedUntil itself.
 func (c *catchUp) deferStall(now time.Duration) bool {
 	if c.longRoundTrip > 0 || now >= c.congestedUntil && !c.isCongested(now) ||
-		c.isDue(now, min(c.lastReceiveTime+syncTimeout, c.dag.core.GetRoundStartTime()+maxStallTimeout)) {
+		c.isDue(now, min(c.lastReceiveTime+syncTimeout, c.dag.Core.GetRoundStartTime()+maxStallTimeout)) {
 		return false
 	}
 	c.congestedUntil = now + maxStallTimeout
 	return true
 }
 
-// needsTransfer reports whether peers have pruned the missing rounds or, with allowsOptionalTransfer,
+// transferConditions is the state of the replica on which the need for a state transfer depends.
+type transferConditions struct {
+	IsReady, AllowsOptionalTransfer bool
+	// CommitIndex and LogSize describe the executed log.
+	CommitIndex, LogSize uint64
+}
+
+// needsTransfer reports whether peers have pruned the missing rounds or, with AllowsOptionalTransfer,
 // whether a snapshot would be faster than those rounds. It must follow advanceState.
-func (c *catchUp) needsTransfer(now time.Duration, isReady, allowsOptionalTransfer bool) bool {
-	if c.state != catchUpStalled && c.state != catchUpLagging || c.dag.core.HasCommit() {
+func (c *catchUp) needsTransfer(now time.Duration, conditions transferConditions) bool {
+	if c.state != catchUpStalled && c.state != catchUpLagging || c.dag.Core.HasCommit() {
 		return false
 	}
 	hasPruned := func(status *wire.PeerStatus) bool { return c.hasPruned(now, status) }
 	// A replica that starts after a key change may accept no more than one of the peers that are ahead, so one is
 	// enough during a stall. A ready replica needs an honest peer, because a transfer interrupts its voting.
-	return c.isTrueOfHonestPeer(now, hasPruned) || !isReady && c.dag.isStalled(now) && c.peers.CountStatuses(now, hasPruned) > 0 ||
-		allowsOptionalTransfer && c.prefersSnapshot(now)
+	return c.isTrueOfHonestPeer(now, hasPruned) || !conditions.IsReady && c.dag.IsStalled(now) && c.peers.CountStatuses(now, hasPruned) > 0 ||
+		conditions.AllowsOptionalTransfer && c.prefersSnapshot(now, conditions)
 }
 
 // prefersSnapshot reports whether the replica is so far behind that a snapshot is faster
 // than the blocks, although peers still hold them.
-func (c *catchUp) prefersSnapshot(now time.Duration) bool {
-	minLogSize := c.execution.logSize + c.transferLagRecords
+func (c *catchUp) prefersSnapshot(now time.Duration, conditions transferConditions) bool {
+	minLogSize := conditions.LogSize + c.transferLagRecords
 	return c.isTrueOfHonestPeer(now, func(status *wire.PeerStatus) bool {
-		return status.SnapshotCommitIndex > c.execution.commitIndex && status.CertifiedLogSize >= minLogSize
+		return status.SnapshotCommitIndex > conditions.CommitIndex && status.CertifiedLogSize >= minLogSize
 	})
 }
 
 // requestFromEachPeer takes the peers in rotation, so that none is starved on a congested link.
 func (c *catchUp) requestFromEachPeer(now time.Duration) (requests []peering.Message) {
-	firstPeer, unaccepted := c.lastPeer+1, c.dag.core.ListUnacceptedAuthors()
+	firstPeer, unaccepted := c.lastPeer+1, c.dag.Core.ListUnacceptedAuthors()
 	indexCount := c.getPeerMembership().GetSize()
 	for offset := range indexCount {
 		peer := (firstPeer + offset) % indexCount
@@ -333,7 +342,7 @@ func (c *catchUp) findNeededRound(now time.Duration, peer int, hasUnacceptedBloc
 	if !hasUnacceptedBlock {
 		return 0
 	}
-	blockedRound, deadline := c.dag.core.FindBlockedRound(now, peer)
+	blockedRound, deadline := c.dag.Core.FindBlockedRound(now, peer)
 	c.deadline = min(c.deadline, deadline)
 	if blockedRound == 0 || channel.isOutstanding && (blockedRound-1 <= channel.coveredRound || !c.lacksWithheldBlocks(now, peer)) ||
 		!c.isDue(now, channel.requestTime+timing.FetchDelay) {
@@ -346,7 +355,7 @@ func (c *catchUp) findNeededRound(now time.Duration, peer int, hasUnacceptedBloc
 // timing.MaxPropagation then allows for one round trip, so the request has no adaptive size limit and does
 // not wait for an earlier one.
 func (c *catchUp) lacksWithheldBlocks(now time.Duration, peer int) bool {
-	return !c.channels[peer].isLate(now) && !c.isCongested(now) && c.dag.core.MayLackOnlyWithheldParents(peer)
+	return !c.channels[peer].isLate(now) && !c.isCongested(now) && c.dag.Core.MayLackOnlyWithheldParents(peer)
 }
 
 // getResponseTimeout returns how long a lagging replica waits before it asks another peer for the same rounds. Without a
@@ -364,7 +373,7 @@ func (c *catchUp) requestFromNextPeer(now time.Duration, isLogCurrent bool) []pe
 	for peer := range c.channels {
 		c.channels[peer].hasMore = false
 	}
-	local := block.EpochRound{Epoch: c.execution.membership.Epoch, Round: c.dag.core.GetQuorumRound()}
+	local := block.EpochRound{Epoch: c.epochs.GetActiveMembership().Epoch, Round: c.dag.Core.GetQuorumRound()}
 	// A peer in the same round may hold the block that the commit of a certified checkpoint needs.
 	peer, found := c.selectPeer(now, c.peers.ListPeers(now, func(status *wire.PeerStatus) bool { return local.IsBefore(getStatusRound(status)) || !isLogCurrent }))
 	if !found {
@@ -397,7 +406,7 @@ func (c *catchUp) selectPeer(now time.Duration, candidates replicaset.Set) (sele
 }
 
 func (c *catchUp) requestSync(now time.Duration, peer int, lastRound uint64) peering.Message {
-	channel, request := &c.channels[peer], c.dag.core.BuildSyncRequest(lastRound)
+	channel, request := &c.channels[peer], c.dag.Core.BuildSyncRequest(lastRound)
 	request.MaxBytes, request.RequestNumber, request.IsPipelined = channel.maxBytes, channel.requestNumber+1, channel.isOutstanding
 	if channel.coveredRound = 0; lastRound != math.MaxUint64 && c.lacksWithheldBlocks(now, peer) {
 		request.MaxBytes, channel.coveredRound = maxSyncResponseBytes, lastRound
@@ -406,7 +415,7 @@ func (c *catchUp) requestSync(now time.Duration, peer int, lastRound uint64) pee
 		channel.waitStartTime, channel.receivedBytes = now, 0
 	}
 	c.lastPeer, channel.requestNumber = peer, request.RequestNumber
-	channel.isOutstanding, channel.hasMore, channel.requestTime, channel.requestRound = true, false, now, c.dag.core.GetQuorumRound()
+	channel.isOutstanding, channel.hasMore, channel.requestTime, channel.requestRound = true, false, now, c.dag.Core.GetQuorumRound()
 	return peering.Message{Peer: peer, Content: &wire.PeerMessage{Kind: &wire.PeerMessage_SyncRequest{SyncRequest: request}}}
 }
 
@@ -430,7 +439,7 @@ func (c *catchUp) addCertificate(now time.Duration, peer int, message *wire.Roun
 	if !channel.isOutstanding {
 		return false
 	}
-	if certificate, err := block.ParseRoundCertificate(message, c.execution.membership.GetSize()); err != nil || !c.dag.core.AddCertificate(now, certificate) {
+	if certificate, err := block.ParseRoundCertificate(message, c.epochs.GetActiveMembership().GetSize()); err != nil || !c.dag.Core.AddCertificate(now, certificate) {
 		channel.isOutstanding = false
 		return true
 	}
@@ -456,11 +465,11 @@ func (c *catchUp) addResponse(now time.Duration, peer int, response *wire.SyncRe
 		channel.recordProbeResponse(now)
 		return
 	}
-	if !c.dag.isRunning() {
+	if !c.dag.IsRunning() {
 		return
 	}
 	maxTransferTime := syncTimeout + slowStartRoundTripCount*c.stableRoundTrip
-	provenBytes := min(channel.recordResponse(now, response, c.dag.core.GetQuorumRound(), c.longRoundTrip, maxTransferTime), maxSyncBytes)
+	provenBytes := min(channel.recordResponse(now, response, c.dag.Core.GetQuorumRound(), c.longRoundTrip, maxTransferTime), maxSyncBytes)
 	for other := range c.channels {
 		c.channels[other].maxBytes = max(c.channels[other].maxBytes, provenBytes)
 	}
@@ -487,7 +496,7 @@ func (c *catchUp) probeRoundTrips(now time.Duration) (probes []peering.Message) 
 	for peer := range c.getPeerMembership().GetVoters().All() {
 		channel := &c.channels[peer]
 		needsRepetition := c.longRoundTrip > 0 && channel.baseRoundTrip > timing.MaxRoundTrip && !channel.isProbeOutstanding
-		if (channel.needsProbe || needsRepetition) && c.dag.isRunning() {
+		if (channel.needsProbe || needsRepetition) && c.dag.IsRunning() {
 			channel.needsProbe, channel.isProbeOutstanding, channel.probeTime = false, true, now
 			probes = append(probes, peering.Message{Peer: peer, Content: &wire.PeerMessage{Kind: &wire.PeerMessage_SyncRequest{SyncRequest: &wire.SyncRequest{}}}})
 		}

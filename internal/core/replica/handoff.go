@@ -152,3 +152,9 @@ type executionControl struct {
 
 	allowsRecovery, allowsSigning, isLogCurrent, allowsOptionalTransfer, isTransferring bool
 }
+
+// GetChain implements epochstore.View.
+func (s *executionState) GetChain() *epochchain.Chain { return s.chain }
+
+// GetActiveMembership implements epochstore.View.
+func (s *executionState) GetActiveMembership() *cluster.Membership { return s.membership }

@@ -52,13 +52,15 @@ func TestCommitsAfterTheEndOfADAGAreDiscardedAndTheirOwnItemsProposedAgain(t *te
 	f.stopOrdering()
 	runExecutor(t, f.Replica)
 	require.Zero(t, f.ledger.GetCommitIndex())
-	require.Equal(t, [][]byte{item}, f.mempool.TakePayload(0, f.dag.config, f.dag.config.BurstCost))
+	require.Equal(t, [][]byte{item}, f.mempool.TakePayload(0, f.orderer.config.Consensus, f.orderer.config.Consensus.BurstCost))
 }
 
 func TestUnfinishedRecoveryCollectsItsReportsAgainFromNewVoters(t *testing.T) {
-	for before, expected := range map[recoveryState]recoveryState{recoverySettled: recoveryCollecting, recoveryReady: recoveryReady} {
+	for _, isReady := range []bool{false, true} {
 		f := newOrderingFixture(t)
-		f.recovery.state = before
+		if f.settleRecovery(); isReady {
+			f.recovery.TryBecomeReady(nil)
+		}
 		state := f.execution
 		added := cluster.Replica{Index: state.membership.GetSize(), Family: "e", Address: "127.0.0.1:1"}
 		added.VerifierKey = simkeys.FormatVerifierKey(added.Index, simkeys.DeriveKey("added"))
@@ -66,6 +68,7 @@ func TestUnfinishedRecoveryCollectsItsReportsAgainFromNewVoters(t *testing.T) {
 		state.membership, err = state.membership.WithReplicas(append(slices.Clone(state.membership.Replicas), added))
 		require.NoError(t, err)
 		f.applyExecution(state, nil)
-		require.Equal(t, expected, f.recovery.state)
+		require.Equal(t, isReady, f.recovery.HasRecovered())
+		require.Equal(t, isReady, f.recovery.IsReady())
 	}
 }

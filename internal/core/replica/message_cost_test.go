@@ -22,7 +22,7 @@ func TestCostliestMessages(t *testing.T) {
 				advanceStage(t, stage, 0)
 			}
 		}
-		require.True(t, r.dag.isRunning())
+		require.True(t, r.dag.IsRunning())
 		r.startTransfer()
 		var (
 			unsigned wire.PeerMessage

@@ -19,13 +19,13 @@ const (
 	maxSyncDuration = 3 * peering.TickInterval
 )
 
-// takeCommits stores the accepted blocks, and queues commits for the executor while it has room. The
+// takeCommits stores the accepted blocks, and queues commits for the executor while its queue has capacity. The
 // blocks are thus in the log before the ledger rows and signatures that follow from them.
 func (o *orderer) takeCommits() {
-	if !o.dag.isRunning() {
+	if !o.dag.IsRunning() {
 		return
 	}
-	core := o.dag.core
+	core := o.dag.Core
 	// NextCommit moves the garbage-collection round, which can release buffered blocks.
 	for o.applyConsensusEffects(); o.sumUnexecutedCost() < maxUnexecutedCost; o.applyConsensusEffects() {
 		isFirstOfDAG := core.GetCommittedRound() == core.GetGarbageRound()
@@ -79,23 +79,23 @@ func (o *orderer) applyExecution(state executionState, queue []ordererWork) (sig
 	previous := o.execution
 	o.execution = state
 	if state.chain.GetGeneration() != previous.chain.GetGeneration() {
-		o.recovery.discardProvenRounds()
+		o.recovery.DiscardProvenRounds()
 	}
 	if state.chain != previous.chain {
-		o.recovery.discardReplacedReports(previous.chain.GetMembership(), state.chain.GetMembership())
+		o.recovery.DiscardReplacedReports(previous.chain.GetMembership(), state.chain.GetMembership())
 	}
 	if state.membership.GetVoters() != previous.membership.GetVoters() {
-		o.recovery.reopenCollection()
+		o.recovery.ReopenCollection()
 		o.requestReports()
 	}
 	if state.resetCount != previous.resetCount {
-		o.recovery.revokeReadiness()
+		o.recovery.RevokeReadiness()
 	}
 	o.store.CheckError(o.blocks.PruneRounds(state.firstRetained))
 	if state.dagNumber != previous.dagNumber {
 		o.replaceDAG()
 	}
-	if o.dag.isRunning() && state.executionControl != previous.executionControl {
+	if o.dag.IsRunning() && state.executionControl != previous.executionControl {
 		o.applyLedgerState()
 	}
 	return signatures
@@ -104,13 +104,13 @@ func (o *orderer) applyExecution(state executionState, queue []ordererWork) (sig
 func (o *orderer) applyCommitResult(result *commitResult) {
 	commit := o.unexecuted[0]
 	o.unexecuted = slices.Delete(o.unexecuted, 0, 1)
-	o.dag.core.AddRefunds(result.refunds)
+	o.dag.Core.AddRefunds(result.refunds)
 	o.mempool.RemoveAnsweredBatches(result.receipts)
 	o.mempool.AddAccusations(result.accusations)
-	o.recovery.recordCommit(block.EpochRound{Epoch: o.execution.membership.Epoch, Round: commit.Round})
+	o.recovery.RecordCommit(block.EpochRound{Epoch: o.execution.membership.Epoch, Round: commit.Round})
 	o.proposer.hasExecutedBlock = o.proposer.hasExecutedBlock || slices.ContainsFunc(commit.Blocks, o.proposer.hasSigned)
-	if o.proposer.hasExecutedBlock && !o.recovery.isReady() {
-		o.recovery.tryBecomeReady(append(o.listUnexecutedOwnBlocks(), o.dag.core.ListOwnBlocks()...))
+	if o.proposer.hasExecutedBlock && !o.recovery.IsReady() {
+		o.recovery.TryBecomeReady(append(o.listUnexecutedOwnBlocks(), o.dag.Core.ListOwnBlocks()...))
 	}
 }
 
@@ -130,14 +130,14 @@ func (o *orderer) listUnexecutedOwnBlocks() (own []*block.Block) {
 func (o *orderer) replaceDAG() {
 	o.proposer.revokeDeliveries(o.listUnexecutedOwnBlocks())
 	o.unexecuted = nil
-	o.dag.stopCore()
+	o.dag.StopCore()
 	if o.execution.startPosition == nil {
 		return
 	}
-	o.store.CheckError(o.dag.startCore(o.now, o.execution.startPosition))
+	o.store.CheckError(o.dag.StartCore(o.now, o.execution.startPosition))
 	for peer := range o.peers {
 		if peer != o.self {
-			o.dag.core.SetConnected(peer, o.peers.IsConnected(peer))
+			o.dag.Core.SetConnected(peer, o.peers.IsConnected(peer))
 		}
 	}
 	o.requeueUndelivered(math.MaxUint64)
@@ -146,10 +146,10 @@ func (o *orderer) replaceDAG() {
 
 // applyLedgerState gives consensus the active rules and the exclusions.
 func (o *orderer) applyLedgerState() {
-	o.dag.core.SetOrdering(o.execution.rules.Ordering)
+	o.dag.Core.SetOrdering(o.execution.rules.Ordering)
 	for peer := range o.execution.membership.GetSize() {
 		isExcluded := o.execution.excluded.Contains(peer)
-		o.dag.core.SetExcluded(peer, isExcluded)
+		o.dag.Core.SetExcluded(peer, isExcluded)
 		o.peers.SetExcluded(o.now, peer, isExcluded)
 	}
 }
@@ -157,14 +157,14 @@ func (o *orderer) applyLedgerState() {
 func (o *orderer) buildState() orderingState {
 	state := orderingState{
 		orderingProgress: orderingProgress{
-			revision: o.execution.revision, reportedPeers: o.recovery.listReportedPeers(),
-			hasRecovered: o.recovery.hasRecovered(), isReady: o.recovery.isReady(), hasLostBlocks: o.recovery.hasLostBlocks,
-			isCaughtUp: o.dag.isRunning() && !o.dag.isStalled(o.now) && !o.catchUp.isFarBehind(o.now) && o.recovery.hasRecovered(),
+			revision: o.execution.revision, reportedPeers: o.recovery.ListReportedPeers(),
+			hasRecovered: o.recovery.HasRecovered(), isReady: o.recovery.IsReady(), hasLostBlocks: o.recovery.HasLostBlocks(),
+			isCaughtUp: o.dag.IsRunning() && !o.dag.IsStalled(o.now) && !o.catchUp.isFarBehind(o.now) && o.recovery.HasRecovered(),
 		},
-		liveUntil: o.computeLivenessEnd(), round: o.dag.getRound(), queuedVoteBytes: o.mempool.GetVoteBytes(), counters: o.counters,
+		liveUntil: o.computeLivenessEnd(), round: o.dag.GetRound(), queuedVoteBytes: o.mempool.GetVoteBytes(), counters: o.counters,
 	}
 	state.isLive = o.now <= state.liveUntil
-	state.counters.LeaderTimeouts, state.counters.SkippedSlots = o.dag.countEvents()
+	state.counters.LeaderTimeouts, state.counters.SkippedSlots = o.dag.CountEvents()
 	return state
 }
 
@@ -174,5 +174,5 @@ func (o *orderer) computeLivenessEnd() time.Duration {
 	if !o.canAcknowledge() {
 		return math.MinInt64
 	}
-	return min(o.dag.computeDueTime(min(o.dag.core.GetQuorumTime(), o.proposer.lastBlockTime)), o.now+maxSyncDuration)
+	return min(o.dag.ComputeDueTime(min(o.dag.Core.GetQuorumTime(), o.proposer.lastBlockTime)), o.now+maxSyncDuration)
 }

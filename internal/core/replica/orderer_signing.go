@@ -10,29 +10,29 @@ import (
 const maxBackloggedRounds = 32
 
 func (o *orderer) canAcknowledge() bool {
-	return o.dag.isRunning() && o.execution.allowsSigning && o.recovery.hasRecovered() && o.config.isVoter(o.execution.membership)
+	return o.dag.IsRunning() && o.execution.allowsSigning && o.recovery.HasRecovered() && o.config.isVoter(o.execution.membership)
 }
 
 // signNextMessage signs a block or an acknowledgement if one is due, and reports whether it did. A replica
 // that is not ready takes its commits first, which spares it the blocks of the committed rounds.
 func (o *orderer) signNextMessage() bool {
 	if !o.canAcknowledge() ||
-		o.dag.hasCommit() && (!o.recovery.isReady() || o.dag.core.GetQuorumRound() > o.dag.core.GetCommittedRound()+maxBackloggedRounds) {
+		o.dag.HasCommit() && (!o.recovery.IsReady() || o.dag.Core.GetQuorumRound() > o.dag.Core.GetCommittedRound()+maxBackloggedRounds) {
 		return false
 	}
-	o.dag.core.RestrictSigning(o.recovery.computeSigningLimits(o.execution.membership.Epoch))
+	o.dag.Core.RestrictSigning(o.recovery.ComputeSigningLimits(o.execution.membership.Epoch))
 	return o.proposeBlock() || o.acknowledgeBlocks()
 }
 
 // acknowledgeBlocks signs the next acknowledgement if consensus calls for one, and reports whether
 // it did. The stored blocks are the durable record of it.
 func (o *orderer) acknowledgeBlocks() bool {
-	acknowledgement := o.dag.core.NextAcknowledgement(o.now)
+	acknowledgement := o.dag.Core.NextAcknowledgement(o.now)
 	if acknowledgement == nil {
 		return false
 	}
 	acknowledgement.Sign(o.execution.membership, o.config.Key)
-	o.dag.core.AddAcknowledgement(o.now, acknowledgement)
+	o.dag.Core.AddAcknowledgement(o.now, acknowledgement)
 	o.applyConsensusEffects()
 	o.requestSync()
 	o.sendMessage(peering.Broadcast, peering.WrapAcknowledgement(acknowledgement))
@@ -44,11 +44,11 @@ func (o *orderer) proposeBlock() bool {
 	if o.catchUp.isFarBehind(o.now) {
 		return false
 	}
-	signed := o.proposer.signNextBlock(o.now, o.recovery.isReady())
+	signed := o.proposer.signNextBlock(o.now, o.recovery.IsReady())
 	if signed == nil {
 		return false
 	}
-	o.dag.core.AddBlock(o.now, o.self, signed)
+	o.dag.Core.AddBlock(o.now, o.self, signed)
 	o.applyConsensusEffects()
 	o.requestSync()
 	o.sendMessage(peering.Broadcast, peering.WrapBlock(signed.Encoded))
@@ -70,10 +70,10 @@ func (o *orderer) sendSignatures(signatures []*wire.CheckpointSignature) {
 }
 
 func (o *orderer) applyConsensusEffects() {
-	effects := o.dag.core.TakeEffects()
+	effects := o.dag.Core.TakeEffects()
 	for _, accepted := range effects.Blocks {
 		if accepted.Author == o.self {
-			o.recovery.recordOwnHeader(accepted.Header)
+			o.recovery.RecordOwnHeader(accepted.Header)
 		}
 	}
 	o.store.CheckError(o.blocks.AddBlocks(effects.Certificates, effects.Blocks))

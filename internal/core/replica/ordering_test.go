@@ -63,22 +63,34 @@ func (f orderingFixture) executeAllCommits() {
 
 // skipRecovery lets the replica sign and vote.
 func (f orderingFixture) skipRecovery() {
-	f.forkDetector.coldStart.state, f.recovery.state = coldStartComplete, recoveryReady
+	f.forkDetector.coldStart.state = coldStartComplete
+	f.settleRecovery()
+	f.recovery.TryBecomeReady(nil)
 	runExecutor(f.t, f.Replica)
 }
 
+// settleRecovery lets the replica sign.
+func (f orderingFixture) settleRecovery() {
+	for peer := range peerSet.All() {
+		f.recovery.AddReport(0, peer, &wire.RecoveryReport{})
+	}
+	f.recovery.AdvanceCollection(0, block.EpochRound{})
+	f.recovery.RecordCommit(block.EpochRound{Round: math.MaxUint64})
+	require.True(f.t, f.recovery.HasRecovered())
+}
+
 func (f orderingFixture) receiveRounds(lastRound uint64) {
-	for round := f.dag.core.GetQuorumRound() + 1; round <= lastRound; round++ {
+	for round := f.dag.Core.GetQuorumRound() + 1; round <= lastRound; round++ {
 		var digests []byte
 		for author := range peerSet.All() {
 			signed := f.signBlock(round, author)
 			digests = append(digests, signed.Digest[:]...)
-			f.dag.core.AddBlock(f.orderer.now, author, signed)
+			f.dag.Core.AddBlock(f.orderer.now, author, signed)
 		}
 		for signer := range peerSet.All() {
 			acknowledgement := &block.Acknowledgement{Round: round, Signer: signer, Authors: peerSet, Digests: digests}
 			acknowledgement.Sign(f.GetMembership(), f.committee.Keys[signer])
-			f.dag.core.AddAcknowledgement(f.orderer.now, acknowledgement)
+			f.dag.Core.AddAcknowledgement(f.orderer.now, acknowledgement)
 		}
 	}
 }
@@ -97,23 +109,6 @@ func (f orderingFixture) takeSyncRequests(elapsed time.Duration) map[int]*wire.S
 	return requests
 }
 
-func TestRecoveryIgnoresAnInflatedReportAndSettlesAfterItsRounds(t *testing.T) {
-	s := recovery{reports: []peerReport{{}, {isPresent: true, round: block.EpochRound{Epoch: 0, Round: math.MaxUint64}}, {isPresent: true, round: block.EpochRound{Epoch: 0, Round: 8}}, {}}}
-	membership := simkeys.NewCommittee("test", 4).Membership
-	require.False(t, s.tryEndCollection(block.EpochRound{Epoch: 0, Round: 10}, membership))
-	s.reports[3] = peerReport{isPresent: true, round: block.EpochRound{Epoch: 0, Round: 10}}
-	require.False(t, s.tryEndCollection(block.EpochRound{Epoch: 0, Round: 9}, membership))
-	require.True(t, s.tryEndCollection(block.EpochRound{Epoch: 0, Round: 10}, membership))
-
-	// An earlier incarnation may have acknowledged round 11. A replica that starts after a commit
-	// reaches at least the round of that commit.
-	for committedRound := uint64(10); committedRound <= 14; committedRound++ {
-		s.recordCommit(block.EpochRound{Epoch: 0, Round: committedRound})
-		_, firstAcknowledgedRound := (&recovery{reached: block.EpochRound{Epoch: 0, Round: committedRound}}).computeSigningLimits(0)
-		require.Equal(t, firstAcknowledgedRound > 11, s.state == recoverySettled, "committed round %d", committedRound)
-	}
-}
-
 func TestItemsOfACollectedBlockAreProposedAgain(t *testing.T) {
 	f := newOrderingFixture(t)
 	item := wire.Encode(&wire.Item{Kind: &wire.Item_Submissions{Submissions: &wire.SubmissionBatch{Session: 7}}})
@@ -126,12 +121,12 @@ func TestItemsOfACollectedBlockAreProposedAgain(t *testing.T) {
 
 func TestUnansweredRequestDelaysNoOtherAndIsNotRepeated(t *testing.T) {
 	f := newOrderingFixture(t)
-	f.recovery.state = recoverySettled
-	f.dag.core.AddBlock(f.orderer.now, faultyPeer, f.signBlock(2, faultyPeer))
+	f.settleRecovery()
+	f.dag.Core.AddBlock(f.orderer.now, faultyPeer, f.signBlock(2, faultyPeer))
 	first := f.takeSyncRequests(timing.FetchDelay)[faultyPeer]
 	require.Positive(t, first.GetMaxBytes())
 
-	f.dag.core.AddBlock(f.orderer.now, 2, f.signBlock(2, 2))
+	f.dag.Core.AddBlock(f.orderer.now, 2, f.signBlock(2, 2))
 	requests := f.takeSyncRequests(timing.FetchDelay)
 	require.Len(t, requests, 1)
 	require.Positive(t, requests[2].GetMaxBytes())
@@ -223,12 +218,12 @@ func TestProbeResponseCountsWhileTheDAGIsStopped(t *testing.T) {
 	const roundTrip = 2 * time.Second
 	f := newOrderingFixture(t)
 	probes := f.catchUp.probeRoundTrips(0)
-	core := f.dag.core
-	f.dag.state, f.dag.core = dagStopped, nil
+	core := f.dag.Core
+	f.dag.Core = nil
 	for _, probe := range append(probes, probes...) {
 		f.orderer.Receive(roundTrip, probe.Peer, Inbound{Content: &wire.PeerMessage{Kind: &wire.PeerMessage_SyncResponse{SyncResponse: &wire.SyncResponse{}}}})
 	}
-	f.dag.state, f.dag.core = dagRunning, core
+	f.dag.Core = core
 	require.Equal(t, roundTrip, f.catchUp.longRoundTrip)
 	require.Equal(t, peerSet.Count(), f.answerProbes(time.Millisecond))
 	require.Zero(t, f.catchUp.longRoundTrip)
@@ -254,7 +249,7 @@ func TestSyncSendsEachMissingBlockOnce(t *testing.T) {
 		}
 		f.executeAllCommits()
 	}
-	require.EqualValues(t, lastRound-1, f.dag.core.GetCommittedRound())
+	require.EqualValues(t, lastRound-1, f.dag.Core.GetCommittedRound())
 	require.Equal(t, (lastRound-initialRound)*peerSet.Count(), blockCount)
 	require.Greater(t, requestCount, 2)
 }
@@ -263,8 +258,8 @@ func TestSyncSendsEachMissingBlockOnce(t *testing.T) {
 func TestOneResponseReplacesASubstitutedBlock(t *testing.T) {
 	source, f := newOrderingFixture(t), newOrderingFixture(t)
 	source.completeRounds(1)
-	f.dag.core.AddBlock(f.orderer.now, 2, f.signBlock(1, 2))
-	f.dag.core.AddBlock(f.orderer.now, 3, block.Sign(block.Draft{Round: 1, Author: 3, Incarnation: 1}, f.GetMembership(), f.committee.Keys[3]))
+	f.dag.Core.AddBlock(f.orderer.now, 2, f.signBlock(1, 2))
+	f.dag.Core.AddBlock(f.orderer.now, 3, block.Sign(block.Draft{Round: 1, Author: 3, Incarnation: 1}, f.GetMembership(), f.committee.Keys[3]))
 	f.orderer.peers.ReplaceStatus(0, faultyPeer, source.buildStatus().GetStatus())
 	w := source.orderer.peers.NewResponseWriter(0, faultyPeer)
 	source.syncServer.serveSync(w, f.takeSyncRequests(0)[faultyPeer])
@@ -272,7 +267,7 @@ func TestOneResponseReplacesASubstitutedBlock(t *testing.T) {
 		require.NotEqual(t, f.signBlock(1, 2).Encoded, response.Content.GetBlock())
 		receiveMessage(f.Replica, response.Content)
 	}
-	require.Equal(t, peerSet, f.dag.core.GetAcceptedAuthors(1))
+	require.Equal(t, peerSet, f.dag.Core.GetAcceptedAuthors(1))
 }
 
 func TestOnlyNewRoundsAreServedBeyondTheBudgetForRepetitions(t *testing.T) {
@@ -297,7 +292,7 @@ func TestMissedRoundsAreFetchedDuringAReplay(t *testing.T) {
 	f := newOrderingFixture(t)
 	f.receiveRounds(10)
 	f.orderer.peers.ReplaceStatus(0, faultyPeer, &wire.PeerStatus{HighestRound: 50})
-	require.True(t, f.dag.core.HasCommit())
+	require.True(t, f.dag.Core.HasCommit())
 	require.Positive(t, f.takeSyncRequests(0)[faultyPeer].GetMaxBytes())
 }
 
@@ -318,7 +313,7 @@ func TestOnlyAFullAndFastResponseRaisesTheLimitOfEveryPeer(t *testing.T) {
 func TestRepeatedRequestsStayWithinThePeerBudget(t *testing.T) {
 	f := newOrderingFixture(t)
 	f.completeRounds(30)
-	info, err := f.ledger.SaveSnapshot(f.dag.core.GetPosition())
+	info, err := f.ledger.SaveSnapshot(f.dag.Core.GetPosition())
 	require.NoError(t, err)
 	f.orderer.output.Messages = nil
 	request := &wire.SyncRequest{FirstRound: 1, LastRound: math.MaxUint64, MaxBytes: math.MaxUint64}
@@ -343,7 +338,7 @@ func TestRepeatedRequestsStayWithinThePeerBudget(t *testing.T) {
 
 func TestOwnBlockIsRepeatedOnlyAfterItMustHaveArrived(t *testing.T) {
 	f := newOrderingFixture(t)
-	f.dag.core.AddBlock(f.orderer.now, f.orderer.self, f.signBlock(1, f.orderer.self))
+	f.dag.Core.AddBlock(f.orderer.now, f.orderer.self, f.signBlock(1, f.orderer.self))
 	isRepeated := func() bool {
 		w := f.orderer.peers.NewResponseWriter(0, faultyPeer)
 		f.syncServer.serveSync(w, &wire.SyncRequest{FirstRound: 1, LastRound: 1, MaxBytes: minSyncBytes})
@@ -356,14 +351,14 @@ func TestOwnBlockIsRepeatedOnlyAfterItMustHaveArrived(t *testing.T) {
 // Replica 3 withholds its blocks. The second block of replica 1 arrives before the response for its first.
 func TestPipelinedRequestBringsWithheldBlocksOnce(t *testing.T) {
 	source, f := newOrderingFixture(t), newOrderingFixture(t)
-	f.recovery.state = recoverySettled
+	f.settleRecovery()
 	source.peerItems = [][]byte{make([]byte, initialSyncBytes)}
 	f.peerItems = source.peerItems
 	source.completeRounds(2)
 	w := source.orderer.peers.NewResponseWriter(0, f.syncServer.self)
 	for round := uint64(1); round <= 3; round++ {
 		for _, author := range []int{1, 2} {
-			f.dag.core.AddBlock(f.orderer.now, author, f.signBlock(round, author))
+			f.dag.Core.AddBlock(f.orderer.now, author, f.signBlock(round, author))
 		}
 		if request := f.takeSyncRequests(timing.FetchDelay)[1]; round > 1 {
 			require.Equal(t, round == 3, request.IsPipelined)
@@ -396,7 +391,7 @@ func TestOnlyArrivalsOnACongestedLinkDeferAStall(t *testing.T) {
 		"arrivals continue": {true, time.Minute, maxStallTimeout},
 	} {
 		c := newOrderingFixture(t).catchUp
-		startTime := c.dag.core.GetRoundStartTime()
+		startTime := c.dag.Core.GetRoundStartTime()
 		for peer := range peerSet.All() {
 			if test.isCongested {
 				c.channels[peer].lateUntil = startTime + time.Second
@@ -461,7 +456,7 @@ func TestRestartedReplicaRequestsNoStoredRound(t *testing.T) {
 	reopened, err := Open(f.orderer.config, f.disk, 0)
 	require.NoError(t, err)
 	runExecutor(t, reopened)
-	request, expected := reopened.dag.core.BuildSyncRequest(highestRound), slices.Repeat([]uint64{uint64(peerSet)}, highestRound)
+	request, expected := reopened.dag.Core.BuildSyncRequest(highestRound), slices.Repeat([]uint64{uint64(peerSet)}, highestRound)
 	require.Equal(t, expected, request.CertifiedAuthors)
 	require.Equal(t, expected, request.HeldAuthors)
 }

@@ -138,7 +138,7 @@ func TestSnapshotIsServedInWholeChunks(t *testing.T) {
 func TestAlternatingStatusesStayWithinThePeerBudget(t *testing.T) {
 	r, _ := openReplica(t)
 	runExecutor(t, r)
-	r.dag.core.AddBlock(0, r.orderer.self, block.Sign(block.Draft{Round: 1, Items: [][]byte{make([]byte, block.MaxPayloadBytes)}}, r.GetMembership(), r.orderer.config.Key))
+	r.dag.Core.AddBlock(0, r.orderer.self, block.Sign(block.Draft{Round: 1, Items: [][]byte{make([]byte, block.MaxPayloadBytes)}}, r.GetMembership(), r.orderer.config.Key))
 	r.orderer.output.Messages = nil
 	for index := range uint32(1000) {
 		receiveMessage(r, &wire.PeerMessage{Kind: &wire.PeerMessage_Status{Status: &wire.PeerStatus{Epoch: index % 2}}})

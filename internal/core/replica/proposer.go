@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/internal/core/consensus"
+	"github.com/lorvane/quorate/internal/core/replica/dag"
 	"github.com/lorvane/quorate/internal/core/replica/mempool"
 	"github.com/lorvane/quorate/internal/protocol/block"
 )
@@ -18,7 +19,7 @@ type proposer struct {
 	config    Config
 	self      int
 	execution *executionState
-	dag       *dag
+	dag       *dag.DAG
 	mempool   *mempool.Pool
 
 	lastBlockTime time.Duration
@@ -35,7 +36,7 @@ type proposer struct {
 
 func (p *proposer) sampleVoteRate(now time.Duration) {
 	if elapsed, voteCount := now-p.sampleTime, p.mempool.GetTakenVoteCount(); elapsed >= voteRateInterval {
-		p.dag.core.SetVoteRate(float64(voteCount-p.sampledVoteCount) / elapsed.Seconds())
+		p.dag.Core.SetVoteRate(float64(voteCount-p.sampledVoteCount) / elapsed.Seconds())
 		p.sampledVoteCount, p.sampleTime = voteCount, now
 	}
 }
@@ -45,15 +46,15 @@ func (p *proposer) signNextBlock(now time.Duration, isReady bool) *block.Block {
 	// A replica becomes ready by commits, so until then it keeps an idle cluster at the fast pace.
 	isUrgent := !isReady || p.urgentReportCount != p.execution.urgentReportCount
 	isExcluded := p.execution.excluded.Contains(p.self)
-	proposal, found := p.dag.core.NextProposal(now, !isExcluded && (isUrgent || p.mempool.GetReleaseTime() <= now || len(p.undelivered) > 0))
+	proposal, found := p.dag.Core.NextProposal(now, !isExcluded && (isUrgent || p.mempool.GetReleaseTime() <= now || len(p.undelivered) > 0))
 	if !found {
 		return nil
 	}
 	p.sampleVoteRate(now)
 	draft := block.Draft{Round: proposal.Round, Author: p.self, Incarnation: p.config.Incarnation, Parents: proposal.Parents}
 	if !proposal.IsBackfill {
-		p.mempool.StartBlock(p.dag.core.GetQuorumTime() - p.lastBlockTime)
-		draft.Items = p.mempool.TakePayload(now, p.dag.core.GetConfig(), proposal.Budget-mempool.ReservedCost)
+		p.mempool.StartBlock(p.dag.Core.GetQuorumTime() - p.lastBlockTime)
+		draft.Items = p.mempool.TakePayload(now, p.dag.Core.GetConfig(), proposal.Budget-mempool.ReservedCost)
 		if isUrgent && len(draft.Items) == 0 {
 			// The ledger ignores an empty item, but it makes the block count as work.
 			draft.Items = append(draft.Items, []byte{})

@@ -6,6 +6,8 @@ import (
 
 	"github.com/lorvane/quorate/internal/core/consensus"
 	"github.com/lorvane/quorate/internal/core/replica/blockstore"
+	"github.com/lorvane/quorate/internal/core/replica/dag"
+	"github.com/lorvane/quorate/internal/core/replica/epochstore"
 	"github.com/lorvane/quorate/internal/core/replica/peering"
 	"github.com/lorvane/quorate/internal/core/replica/replicastore"
 	"github.com/lorvane/quorate/internal/protocol/block"
@@ -29,17 +31,17 @@ const (
 // syncServer answers the requests for the DAG and the block log. It only reads the orderer's state, and
 // returns the responses, which it has charged to the requester's budget.
 type syncServer struct {
-	self      int
-	store     *replicastore.FailStop
-	execution *executionState
-	blocks    *blockstore.Store
-	dag       *dag
-	peers     peering.Table
-	served    []*servedSlots
+	self   int
+	store  *replicastore.FailStop
+	epochs epochstore.View
+	blocks *blockstore.Store
+	dag    *dag.DAG
+	peers  peering.Table
+	served []*servedSlots
 }
 
-func newSyncServer(self int, store *replicastore.FailStop, execution *executionState, blocks *blockstore.Store, graph *dag, peers peering.Table) *syncServer {
-	s := &syncServer{self: self, store: store, execution: execution, blocks: blocks, dag: graph, peers: peers}
+func newSyncServer(self int, store *replicastore.FailStop, epochs epochstore.View, blocks *blockstore.Store, graph *dag.DAG, peers peering.Table) *syncServer {
+	s := &syncServer{self: self, store: store, epochs: epochs, blocks: blocks, dag: graph, peers: peers}
 	for range peers {
 		s.served = append(s.served, newServedSlots())
 	}
@@ -72,8 +74,8 @@ func (s *syncServer) serveSync(w *peering.ResponseWriter, request *wire.SyncRequ
 			s.returnLostBlocks(w, request)
 		}
 	}
-	if s.dag.isRunning() {
-		s.served[w.Peer].answeredOwnRound = s.dag.core.GetOwnRound()
+	if s.dag.IsRunning() {
+		s.served[w.Peer].answeredOwnRound = s.dag.Core.GetOwnRound()
 	}
 	w.AddResponse(&wire.PeerMessage{Kind: &wire.PeerMessage_SyncResponse{SyncResponse: response}})
 }
@@ -97,14 +99,14 @@ func (s *syncServer) sendCertifiedBlocks(w *peering.ResponseWriter, request *wir
 		}
 		return true
 	}
-	membership := s.execution.chain.FindMembership(request.Epoch)
+	membership := s.epochs.GetChain().FindMembership(request.Epoch)
 	if membership == nil {
 		return false
 	}
 	hadBudget := w.HasBudget()
 	describedCount, lastRound := len(request.CertifiedAuthors), request.LastRound
-	if s.dag.isRunningEpoch(request.Epoch) {
-		lastRound = min(lastRound, s.dag.core.GetQuorumRound()+1)
+	if s.dag.IsRunningEpoch(request.Epoch) {
+		lastRound = min(lastRound, s.dag.Core.GetQuorumRound()+1)
 	}
 	for index := range describedCount + maxSyncRounds {
 		round := request.FirstRound + uint64(index)
@@ -112,8 +114,8 @@ func (s *syncServer) sendCertifiedBlocks(w *peering.ResponseWriter, request *wir
 			return false
 		}
 		certified, held := consensus.GetRequesterSlots(request, round)
-		isInDAG := s.dag.isRunningEpoch(request.Epoch) && round > s.dag.core.GetGarbageRound()
-		if isInDAG && s.dag.core.GetAcceptedAuthors(round)&^(certified&held) == 0 {
+		isInDAG := s.dag.IsRunningEpoch(request.Epoch) && round > s.dag.Core.GetGarbageRound()
+		if isInDAG && s.dag.Core.GetAcceptedAuthors(round)&^(certified&held) == 0 {
 			continue
 		}
 		if !w.HasBudget() && (!hadBudget || usedBytes >= overdraftBytes) {
@@ -166,16 +168,16 @@ func isAcknowledgedSinceRequest(peer int, request *wire.SyncRequest, certificate
 // sendUncertifiedMessages repeats the own blocks and acknowledgements of the slots for which the
 // requester has no certificate, the blocks only up to lastBlockRound. No other replica may hold them.
 func (s *syncServer) sendUncertifiedMessages(w *peering.ResponseWriter, request *wire.SyncRequest, lastBlockRound uint64) {
-	if !s.dag.isRunningEpoch(request.Epoch) {
+	if !s.dag.IsRunningEpoch(request.Epoch) {
 		return
 	}
-	for _, own := range s.dag.core.ListOwnBlocks() {
+	for _, own := range s.dag.Core.ListOwnBlocks() {
 		_, held := consensus.GetRequesterSlots(request, own.Round)
-		if own.Round <= min(request.LastRound, lastBlockRound) && !(held | s.dag.core.GetAcceptedAuthors(own.Round)).Contains(s.self) && s.admitUncertified(w, own) {
+		if own.Round <= min(request.LastRound, lastBlockRound) && !(held | s.dag.Core.GetAcceptedAuthors(own.Round)).Contains(s.self) && s.admitUncertified(w, own) {
 			w.AddResponse(peering.WrapBlock(own.Encoded))
 		}
 	}
-	for _, own := range s.dag.core.ListOwnAcknowledgements() {
+	for _, own := range s.dag.Core.ListOwnAcknowledgements() {
 		if certified, _ := consensus.GetRequesterSlots(request, own.Round); own.Round <= request.LastRound && own.Authors&^certified != 0 {
 			w.AddResponse(peering.WrapAcknowledgement(own))
 		}
@@ -185,12 +187,12 @@ func (s *syncServer) sendUncertifiedMessages(w *peering.ResponseWriter, request 
 // returnLostBlocks sends the requester its own uncertified blocks that it lacks. It signs no second
 // block in their rounds, so after a restore of more than f disks those rounds could not complete.
 func (s *syncServer) returnLostBlocks(w *peering.ResponseWriter, request *wire.SyncRequest) {
-	if !s.dag.isRunningEpoch(request.Epoch) {
+	if !s.dag.IsRunningEpoch(request.Epoch) {
 		return
 	}
-	for _, lost := range s.dag.core.ListHeldBlocks(w.Peer) {
+	for _, lost := range s.dag.Core.ListHeldBlocks(w.Peer) {
 		_, held := consensus.GetRequesterSlots(request, lost.Round)
-		if lost.Round <= request.LastRound && !(held | s.dag.core.GetAcceptedAuthors(lost.Round)).Contains(w.Peer) && s.admitUncertified(w, lost) {
+		if lost.Round <= request.LastRound && !(held | s.dag.Core.GetAcceptedAuthors(lost.Round)).Contains(w.Peer) && s.admitUncertified(w, lost) {
 			w.AddResponse(peering.WrapBlock(lost.Encoded))
 		}
 	}
@@ -204,20 +206,20 @@ func (s *syncServer) admitUncertified(w *peering.ResponseWriter, b *block.Block)
 // repeatUncertifiedMessages is for a peer that could not receive this replica's broadcasts.
 func (s *syncServer) repeatUncertifiedMessages(now time.Duration, peer int) []peering.Message {
 	w := s.peers.NewResponseWriter(now, peer)
-	s.sendUncertifiedMessages(w, &wire.SyncRequest{Epoch: s.execution.membership.Epoch, LastRound: ^uint64(0)}, ^uint64(0))
+	s.sendUncertifiedMessages(w, &wire.SyncRequest{Epoch: s.epochs.GetActiveMembership().Epoch, LastRound: ^uint64(0)}, ^uint64(0))
 	return w.Messages
 }
 
 func (s *syncServer) buildRecoveryReport(peer int, request *wire.RecoveryRequest) *wire.PeerMessage {
 	report := &wire.RecoveryReport{
 		Incarnation:     request.GetIncarnation(),
-		Epoch:           s.execution.membership.Epoch,
-		HighestRound:    s.dag.getRound(),
+		Epoch:           s.epochs.GetActiveMembership().Epoch,
+		HighestRound:    s.dag.GetRound(),
 		RequesterHeader: s.blocks.GetHighestHeader(peer),
 	}
 	// A block is stored only once a quorum has proposed in its round. A second block there would split the acknowledgements.
-	if s.dag.isRunning() {
-		for _, held := range s.dag.core.ListHeldBlocks(peer) {
+	if s.dag.IsRunning() {
+		for _, held := range s.dag.Core.ListHeldBlocks(peer) {
 			if block.GetHeaderRound(report.RequesterHeader).IsBefore(block.GetHeaderRound(held.Header)) {
 				report.RequesterHeader = held.Header
 			}

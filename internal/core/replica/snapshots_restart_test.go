@@ -11,7 +11,7 @@ func TestPruningCountsTheSnapshotsOfEarlierProcesses(t *testing.T) {
 	var commitIndexes []uint64
 	for round := uint64(4); len(commitIndexes) < 2*retainedSnapshotCount; round++ {
 		f.completeRounds(round)
-		f.saveSnapshot(f.dag.core.GetPosition())
+		f.saveSnapshot(f.dag.Core.GetPosition())
 		f.snapshots.pruneSnapshots(f.ledger.GetCommitIndex())
 		commitIndexes = append(commitIndexes, f.ledger.GetCommitIndex())
 		// A restart keeps only the store, and registers the snapshot that it has loaded.

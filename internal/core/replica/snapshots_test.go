@@ -11,7 +11,7 @@ func TestSnapshotDelaysNoVoteAndPrunesNothingBeforeTheServerHasSyncedIt(t *testi
 	const lastRound = 2 * retainedSnapshotCount
 	for round := uint64(2); round <= lastRound; round++ {
 		f.completeRounds(round)
-		f.saveSnapshot(f.dag.core.GetPosition())
+		f.saveSnapshot(f.dag.Core.GetPosition())
 		require.Nil(t, f.executor.output.UnsyncedStore)
 	}
 	f.snapshots.pruneSnapshots(f.ledger.GetCommitIndex())

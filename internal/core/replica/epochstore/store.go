@@ -165,3 +165,9 @@ func (e *Store) IsBeforeGeneration() bool {
 	acceptance := e.GetChain().Acceptance
 	return acceptance != nil && e.ledger.GetCommitIndex() <= acceptance.CommitIndex
 }
+
+// View is the state of a Store as another stage knows it.
+type View interface {
+	GetChain() *epochchain.Chain
+	GetActiveMembership() *cluster.Membership
+}
