@@ -11,12 +11,13 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/memstore"
 	"github.com/lorvane/quorate/internal/sim/simkeys"
+	"github.com/lorvane/quorate/internal/testutil/replicatest"
 	"github.com/lorvane/quorate/verify"
 )
 
 func buildConfigWithEpoch(t *testing.T) Config {
 	r, committee := openReplica(t)
-	epochRecord, note := certifyReplacement(t, r.GetMembership(), committee.Keys[:replicaCount], simkeys.DeriveKey("new"))
+	epochRecord, note := replicatest.CertifyReplacement(t, r.GetMembership(), committee.Keys, simkeys.DeriveKey("new"))
 	encoded, err := json.Marshal(verify.Certificate{Version: verify.CertificateVersion, Record: epochRecord, Checkpoint: string(note)})
 	require.NoError(t, err)
 	config := r.executor.config

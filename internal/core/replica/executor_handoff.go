@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 
+	"github.com/lorvane/quorate/internal/core/replica/blocksync"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -88,7 +89,7 @@ func (e *executor) buildState() executionState {
 			allowsRecovery: e.forkDetector.hasCompletedColdStart() && !e.ledger.IsImporting(), allowsSigning: e.allowsSigning(),
 			isLogCurrent:   e.forkDetector.isLogCurrent() && !e.forkDetector.isHaltedBehindPeer(),
 			isTransferring: e.transfer.isRunning(), unconfirmedPeers: e.forkDetector.listUnconfirmedPeers(),
-			allowsOptionalTransfer: !e.isVoting && e.counters.StateTransfers < maxOptionalTransfers,
+			allowsOptionalTransfer: !e.isVoting && e.counters.StateTransfers < blocksync.MaxOptionalTransfers,
 		},
 		time: e.now, commitIndex: e.ledger.GetCommitIndex(), logSize: e.ledger.GetLogSize(),
 		certifiedSize: e.certifier.latest.Size, snapshot: e.certifier.snapshot, timerAges: e.buildTimerAges(),

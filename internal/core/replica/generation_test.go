@@ -11,15 +11,16 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/memstore"
 	"github.com/lorvane/quorate/internal/sim/simkeys"
+	"github.com/lorvane/quorate/internal/testutil/replicatest"
 	"github.com/lorvane/quorate/verify"
 )
 
 func TestStoreWithAVoidEpochOpensBesideNewerEpochCertificates(t *testing.T) {
 	r, committee := openReplica(t)
 	certifyEpochs := func(keyNames ...string) [][]byte {
-		chain, keys := r.epochs.GetChain(), slices.Clone(committee.Keys[:replicaCount])
+		chain, keys := r.epochs.GetChain(), slices.Clone(committee.Keys)
 		for _, keyName := range keyNames {
-			epochRecord, note := certifyReplacement(t, chain.GetMembership(), keys, simkeys.DeriveKey(keyName))
+			epochRecord, note := replicatest.CertifyReplacement(t, chain.GetMembership(), keys, simkeys.DeriveKey(keyName))
 			encoded, err := json.Marshal(verify.Certificate{Version: verify.CertificateVersion, Record: epochRecord, Checkpoint: string(note)})
 			require.NoError(t, err)
 			chain, err = chain.Extend(chain.GetMembership().Epoch, [][]byte{encoded})

@@ -47,8 +47,8 @@ func TestCommitsAfterTheEndOfADAGAreDiscardedAndTheirOwnItemsProposedAgain(t *te
 	f.receiveRounds(3)
 	advanceStage(t, f.orderer, 0)
 	item := wire.Encode(&wire.Item{Kind: &wire.Item_Submissions{Submissions: &wire.SubmissionBatch{Session: 7}}})
-	f.peerItems = [][]byte{item, {}}
-	f.unexecuted[0].Blocks = append(f.unexecuted[0].Blocks, f.signBlock(1, 0))
+	f.committee.BlockItems = [][]byte{item, {}}
+	f.unexecuted[0].Blocks = append(f.unexecuted[0].Blocks, f.committee.SignBlock(1, 0))
 	f.stopOrdering()
 	runExecutor(t, f.Replica)
 	require.Zero(t, f.ledger.GetCommitIndex())

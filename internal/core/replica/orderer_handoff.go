@@ -159,7 +159,7 @@ func (o *orderer) buildState() orderingState {
 		orderingProgress: orderingProgress{
 			revision: o.execution.revision, reportedPeers: o.recovery.ListReportedPeers(),
 			hasRecovered: o.recovery.HasRecovered(), isReady: o.recovery.IsReady(), hasLostBlocks: o.recovery.HasLostBlocks(),
-			isCaughtUp: o.dag.IsRunning() && !o.dag.IsStalled(o.now) && !o.catchUp.isFarBehind(o.now) && o.recovery.HasRecovered(),
+			isCaughtUp: o.dag.IsRunning() && !o.dag.IsStalled(o.now) && !o.catchUp.IsFarBehind(o.now) && o.recovery.HasRecovered(),
 		},
 		liveUntil: o.computeLivenessEnd(), round: o.dag.GetRound(), queuedVoteBytes: o.mempool.GetVoteBytes(), counters: o.counters,
 	}

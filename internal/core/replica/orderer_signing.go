@@ -41,7 +41,7 @@ func (o *orderer) acknowledgeBlocks() bool {
 
 // proposeBlock signs the next block if consensus calls for one, and reports whether it did.
 func (o *orderer) proposeBlock() bool {
-	if o.catchUp.isFarBehind(o.now) {
+	if o.catchUp.IsFarBehind(o.now) {
 		return false
 	}
 	signed := o.proposer.signNextBlock(o.now, o.recovery.IsReady())

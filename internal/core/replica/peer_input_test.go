@@ -3,48 +3,37 @@ package replica
 import (
 	"bytes"
 	"crypto/ed25519"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/stretchr/testify/require"
-	"github.com/transparency-dev/merkle/rfc6962"
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/lorvane/quorate/checker"
-	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/core/consensus"
 	"github.com/lorvane/quorate/internal/core/replica/peering"
 	"github.com/lorvane/quorate/internal/protocol/block"
-	"github.com/lorvane/quorate/internal/protocol/checkpoint"
-	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/memstore"
 	"github.com/lorvane/quorate/internal/sim/simkeys"
-	"github.com/lorvane/quorate/record"
+	"github.com/lorvane/quorate/internal/testutil/replicatest"
 	"github.com/lorvane/quorate/verify"
 )
 
 const (
-	replicaCount = 4
+	replicaCount = replicatest.ReplicaCount
 	faultyPeer   = 1
 )
 
-// openReplica returns replica 0 with an empty store, and the keys of its committee followed by a spare one.
-func openReplica(t *testing.T) (*Replica, *simkeys.Committee) {
+// openReplica returns replica 0 with an empty store, and its committee.
+func openReplica(t *testing.T) (*Replica, *replicatest.Committee) {
 	return openReplicaOnDisk(t, memstore.New())
 }
 
-func openReplicaOnDisk(t *testing.T, disk *memstore.Store) (*Replica, *simkeys.Committee) {
-	committee := simkeys.NewCommittee("", replicaCount+1)
-	replicas := slices.Clone(committee.Membership.Replicas[:replicaCount])
-	for index := range replicas {
-		replicas[index].Family = string(rune('a' + index))
-	}
-	config := &cluster.Config{ID: "test", Committees: []cluster.Committee{{Replicas: replicas}}, Policy: checker.GetDefaultPolicy().GetDocument()}
-	r, err := Open(Config{Cluster: config, Key: committee.Keys[0], Consensus: consensus.NewConfig(replicaCount, 0)}, disk, 0)
+func openReplicaOnDisk(t *testing.T, disk *memstore.Store) (*Replica, *replicatest.Committee) {
+	committee := replicatest.NewCommittee(t)
+	r, err := Open(Config{Cluster: committee.Config, Key: committee.Keys[0], Consensus: consensus.NewConfig(replicaCount, 0)}, disk, 0)
 	require.NoError(t, err)
 	return r, committee
 }
@@ -77,25 +66,10 @@ func runExecutor(t *testing.T, r *Replica) {
 	r.applyExecution(r.orderer.toOrderer.takeWork())
 }
 
-// certifyReplacement returns the record that gives replica 1 newKey, and the note of a log with only that record.
-func certifyReplacement(t *testing.T, membership *cluster.Membership, keys []ed25519.PrivateKey, newKey ed25519.PrivateKey) (_, note []byte) {
-	verifierKey, err := cluster.FormatVerifierKey(1, signing.GetPublicKey(newKey))
-	require.NoError(t, err)
-	epochRecord := record.Encode(record.Entry{Kind: record.KindEpoch, Epoch: &record.Epoch{Epoch: membership.Epoch + 1, Replica: 1, VerifierKey: verifierKey}})
-	head := checkpoint.Checkpoint{
-		Origin: membership.Origin, Epoch: membership.Epoch, Size: 1, Root: [32]byte(rfc6962.DefaultHasher.HashLeaf(epochRecord)), CommitIndex: 1, StateLength: 1,
-	}
-	signatures := map[int][]byte{}
-	for index, key := range keys {
-		signatures[index] = ed25519.Sign(key, head.FormatText())
-	}
-	return epochRecord, checkpoint.Assemble(head, membership, signatures)
-}
-
 // The host writes epoch certificates one to a line, reads them at every start and sends them to clients.
 func TestOfferedEpochCertificateIsNormalized(t *testing.T) {
 	r, committee := openReplica(t)
-	epochRecord, note := certifyReplacement(t, r.GetMembership(), committee.Keys[:replicaCount], committee.Keys[replicaCount])
+	epochRecord, note := replicatest.CertifyReplacement(t, r.GetMembership(), committee.Keys, simkeys.DeriveKey("new"))
 	padded, err := json.Marshal(verify.Certificate{
 		Version: verify.CertificateVersion, Record: epochRecord, Checkpoint: string(note),
 		Epochs: []verify.Certificate{{Record: make([]byte, 32<<10)}},

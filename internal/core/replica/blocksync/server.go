@@ -1,4 +1,4 @@
-package replica
+package blocksync
 
 import (
 	"slices"
@@ -28,9 +28,9 @@ const (
 	maxSyncRounds = 512
 )
 
-// syncServer answers the requests for the DAG and the block log. It only reads the orderer's state, and
+// Server answers the requests for the DAG and the block log. It only reads the orderer's state, and
 // returns the responses, which it has charged to the requester's budget.
-type syncServer struct {
+type Server struct {
 	self   int
 	store  *replicastore.FailStop
 	epochs epochstore.View
@@ -40,16 +40,17 @@ type syncServer struct {
 	served []*servedSlots
 }
 
-func newSyncServer(self int, store *replicastore.FailStop, epochs epochstore.View, blocks *blockstore.Store, graph *dag.DAG, peers peering.Table) *syncServer {
-	s := &syncServer{self: self, store: store, epochs: epochs, blocks: blocks, dag: graph, peers: peers}
+// NewServer returns the server of replica self. It records a failure of blocks in store.
+func NewServer(self int, store *replicastore.FailStop, epochs epochstore.View, blocks *blockstore.Store, graph *dag.DAG, peers peering.Table) *Server {
+	s := &Server{self: self, store: store, epochs: epochs, blocks: blocks, dag: graph, peers: peers}
 	for range peers {
 		s.served = append(s.served, newServedSlots())
 	}
 	return s
 }
 
-// serveRequest answers in every step of the replica's own recovery, so that a full restart cannot deadlock.
-func (s *syncServer) serveRequest(now time.Duration, peer int, request *wire.PeerMessage) []peering.Message {
+// ServeRequest answers in every step of the replica's own recovery, so that a full restart cannot deadlock.
+func (s *Server) ServeRequest(now time.Duration, peer int, request *wire.PeerMessage) []peering.Message {
 	if !s.peers.ChargeRequest(now, peer) {
 		return nil
 	}
@@ -65,7 +66,7 @@ func (s *syncServer) serveRequest(now time.Duration, peer int, request *wire.Pee
 
 // serveSync sends what the requester lacks in round order, each certificate before its blocks, so
 // that the requester can accept every block on arrival.
-func (s *syncServer) serveSync(w *peering.ResponseWriter, request *wire.SyncRequest) {
+func (s *Server) serveSync(w *peering.ResponseWriter, request *wire.SyncRequest) {
 	response := &wire.SyncResponse{RequestNumber: request.GetRequestNumber()}
 	if request.GetMaxBytes() > 0 {
 		response.IsTruncated = s.sendCertifiedBlocks(w, request)
@@ -80,7 +81,7 @@ func (s *syncServer) serveSync(w *peering.ResponseWriter, request *wire.SyncRequ
 	w.AddResponse(&wire.PeerMessage{Kind: &wire.PeerMessage_SyncResponse{SyncResponse: response}})
 }
 
-func (s *syncServer) sendCertifiedBlocks(w *peering.ResponseWriter, request *wire.SyncRequest) (isTruncated bool) {
+func (s *Server) sendCertifiedBlocks(w *peering.ResponseWriter, request *wire.SyncRequest) (isTruncated bool) {
 	remainingBytes, usedBytes, served := int(min(request.MaxBytes, maxSyncResponseBytes)), 0, s.served[w.Peer]
 	trySend := func(sent *replicaset.Set, authors replicaset.Set, message *wire.PeerMessage, isInDAG bool) bool {
 		isNew := authors&^*sent != 0
@@ -167,7 +168,7 @@ func isAcknowledgedSinceRequest(peer int, request *wire.SyncRequest, certificate
 
 // sendUncertifiedMessages repeats the own blocks and acknowledgements of the slots for which the
 // requester has no certificate, the blocks only up to lastBlockRound. No other replica may hold them.
-func (s *syncServer) sendUncertifiedMessages(w *peering.ResponseWriter, request *wire.SyncRequest, lastBlockRound uint64) {
+func (s *Server) sendUncertifiedMessages(w *peering.ResponseWriter, request *wire.SyncRequest, lastBlockRound uint64) {
 	if !s.dag.IsRunningEpoch(request.Epoch) {
 		return
 	}
@@ -186,7 +187,7 @@ func (s *syncServer) sendUncertifiedMessages(w *peering.ResponseWriter, request 
 
 // returnLostBlocks sends the requester its own uncertified blocks that it lacks. It signs no second
 // block in their rounds, so after a restore of more than f disks those rounds could not complete.
-func (s *syncServer) returnLostBlocks(w *peering.ResponseWriter, request *wire.SyncRequest) {
+func (s *Server) returnLostBlocks(w *peering.ResponseWriter, request *wire.SyncRequest) {
 	if !s.dag.IsRunningEpoch(request.Epoch) {
 		return
 	}
@@ -199,18 +200,18 @@ func (s *syncServer) returnLostBlocks(w *peering.ResponseWriter, request *wire.S
 }
 
 // admitUncertified counts b as a repetition, because its author has broadcast it.
-func (s *syncServer) admitUncertified(w *peering.ResponseWriter, b *block.Block) bool {
+func (s *Server) admitUncertified(w *peering.ResponseWriter, b *block.Block) bool {
 	return w.HasBudget() && s.served[w.Peer].repeatBudget.AllowN(peering.ToLimiterTime(w.Now), len(b.Encoded))
 }
 
-// repeatUncertifiedMessages is for a peer that could not receive this replica's broadcasts.
-func (s *syncServer) repeatUncertifiedMessages(now time.Duration, peer int) []peering.Message {
+// RepeatUncertifiedMessages is for a peer that could not receive this replica's broadcasts.
+func (s *Server) RepeatUncertifiedMessages(now time.Duration, peer int) []peering.Message {
 	w := s.peers.NewResponseWriter(now, peer)
 	s.sendUncertifiedMessages(w, &wire.SyncRequest{Epoch: s.epochs.GetActiveMembership().Epoch, LastRound: ^uint64(0)}, ^uint64(0))
 	return w.Messages
 }
 
-func (s *syncServer) buildRecoveryReport(peer int, request *wire.RecoveryRequest) *wire.PeerMessage {
+func (s *Server) buildRecoveryReport(peer int, request *wire.RecoveryRequest) *wire.PeerMessage {
 	report := &wire.RecoveryReport{
 		Incarnation:     request.GetIncarnation(),
 		Epoch:           s.epochs.GetActiveMembership().Epoch,
