@@ -158,10 +158,10 @@ expect_failure sign-below-shown-checkpoint "$simulation_package" TestShownCheckp
 replace_text internal/core/replica/replica.go 'recordlog.ProtectRecords(store, signed.Size)}' 'store}; _, _ = signed, recordlog.ProtectRecords'
 expect_failure replay-overwrites-records "$simulation_package" TestReplayUnderOtherRulesChangesNoRecord
 
-replace_text internal/core/replica/transfer.go 'VerifyRange(logRange, t.target.Size, t.target.Root); err != nil' 'VerifyRange(logRange, t.target.Size, t.target.Root); err != nil && false'
+replace_text internal/core/replica/statesync/transfer.go 'VerifyRange(logRange, t.target.Size, t.target.Root); err != nil' 'VerifyRange(logRange, t.target.Size, t.target.Root); err != nil && false'
 expect_failure unverified-records "$simulation_package" TestStateTransferRejectsFalseData
 
-replace_text internal/core/replica/transfer.go 'sha256.Sum256(t.body) == t.target.StateDigest' 'len(sha256.Sum256(t.body)) > 0'
+replace_text internal/core/replica/statesync/transfer.go 'sha256.Sum256(t.body) == t.target.StateDigest' 'len(sha256.Sum256(t.body)) > 0'
 expect_failure unverified-snapshot "$simulation_package" TestStateTransferRejectsFalseData
 
 replace_text internal/protocol/evidence/check.go 'evidence.Headers[0].Incarnation != evidence.Headers[1].Incarnation' 'false'

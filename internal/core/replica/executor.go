@@ -9,6 +9,7 @@ import (
 	"github.com/lorvane/quorate/internal/core/replica/epochstore"
 	"github.com/lorvane/quorate/internal/core/replica/peering"
 	"github.com/lorvane/quorate/internal/core/replica/replicastore"
+	"github.com/lorvane/quorate/internal/core/replica/statesync"
 	"github.com/lorvane/quorate/internal/core/timing"
 	"github.com/lorvane/quorate/internal/core/voting"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -24,8 +25,8 @@ type executor struct {
 	ledger       *ledger.Ledger
 	epochs       *epochstore.Store
 	forkDetector *forkDetector
-	transfer     *transfer
-	backfill     *archiveBackfill
+	transfer     *statesync.Transfer
+	backfill     *statesync.Backfill
 	certifier    *certifier
 	snapshots    *snapshotRetention
 	voting       *voting.Participant
@@ -62,8 +63,8 @@ func openExecutor(base stage, log kv.Store) (e *executor, err error) {
 		return nil, err
 	}
 	e.forkDetector = newForkDetector(config, e.store, log, e.ledger, e.epochs)
-	e.transfer = &transfer{self: e.self, ledger: e.ledger, peers: e.peers}
-	e.backfill = &archiveBackfill{archive: e.ledger.GetAuditLog(), peers: e.peers, fetch: fetcher{peer: e.self}}
+	e.transfer = statesync.NewTransfer(e.self, e.ledger, e.peers)
+	e.backfill = statesync.NewBackfill(e.self, e.ledger.GetAuditLog(), e.peers)
 	e.certifier = &certifier{self: e.self, key: config.Key, epochs: e.epochs, early: make([][]*wire.CheckpointSignature, len(e.peers))}
 	e.snapshots = &snapshotRetention{config: config.Consensus, store: e.store, ledger: e.ledger, epochs: e.epochs}
 	e.refunds = newRefundPolicy(config.Consensus.RefundFactor, e.ledger.GetLogSize())
@@ -143,7 +144,7 @@ func (e *executor) handleArchiveResponse(peer int, response *wire.ArchiveRespons
 		return
 	}
 	gap := e.ledger.GetAuditLog().GetNextRequest()
-	isRejected, err := e.backfill.addResponse(e.now, peer, response)
+	isRejected, err := e.backfill.AddResponse(e.now, peer, response)
 	e.countRejection(e.store.CheckError(err) && isRejected)
 	remainingGap := e.ledger.GetAuditLog().GetNextRequest()
 	if gap != nil && remainingGap == nil {
@@ -172,8 +173,8 @@ func (e *executor) Advance(now time.Duration) (Output, error) {
 	e.advanceTimers()
 	e.storeCertified()
 	e.enterGeneration()
-	if e.transfer.isRunning() {
-		e.applyTransferEffects(e.transfer.advanceState(now, e.getProgress().isCaughtUp && !e.epochs.IsBeforeGeneration()))
+	if e.transfer.IsRunning() {
+		e.applyTransferEffects(e.transfer.AdvanceState(now, e.getProgress().isCaughtUp && !e.epochs.IsBeforeGeneration()))
 	}
 	e.advanceHistory()
 	e.requestLateBallots()
@@ -183,10 +184,10 @@ func (e *executor) Advance(now time.Duration) (Output, error) {
 	e.startEpoch()
 	e.advanceHistory()
 	e.signCheckpoints()
-	e.recoveryProgress.ObserveSize(now, e.ledger.GetCommitIndex(), !e.isVoting && e.transfer.state <= transferAwaitingOffer, stallTimeout)
+	e.recoveryProgress.ObserveSize(now, e.ledger.GetCommitIndex(), !e.isVoting && !e.transfer.IsDownloading(), stallTimeout)
 	if e.mayBackfill() {
-		e.backfill.search.isDisabled = !e.isVoting && !e.IsFollowing()
-		e.sendMessages(e.backfill.advanceFetch(now, e.GetMembership().GetVoterCount()))
+		e.backfill.SetGapSearch(e.isVoting || e.IsFollowing())
+		e.sendMessages(e.backfill.AdvanceFetch(now, e.GetMembership().GetVoterCount()))
 	}
 	if e.tryStartTick() {
 		e.runTick()
@@ -219,5 +220,5 @@ func (e *executor) runTick() {
 	for _, signature := range e.certifier.advanceTick(e.now) {
 		e.sendMessage(peering.Broadcast, wrapSignature(signature))
 	}
-	e.sendMessages(e.transfer.requestOffers())
+	e.sendMessages(e.transfer.RequestOffers())
 }

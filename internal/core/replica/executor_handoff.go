@@ -23,7 +23,7 @@ func (e *executor) applyOrdering(state orderingState, queue []executorWork) {
 			if item.UnmarshalVTUnsafe(work.undeliveredVote) == nil {
 				e.voting.RequeueVote(item.GetVote(), work.undeliveredVote)
 			}
-		case work.transferRevision == e.getRevision() && !e.transfer.isRunning():
+		case work.transferRevision == e.getRevision() && !e.transfer.IsRunning():
 			e.startTransfer()
 		}
 	}
@@ -88,7 +88,7 @@ func (e *executor) buildState() executionState {
 			firstRetained: e.snapshots.firstRetained, urgentReportCount: e.urgentReportCount,
 			allowsRecovery: e.forkDetector.hasCompletedColdStart() && !e.ledger.IsImporting(), allowsSigning: e.allowsSigning(),
 			isLogCurrent:   e.forkDetector.isLogCurrent() && !e.forkDetector.isHaltedBehindPeer(),
-			isTransferring: e.transfer.isRunning(), unconfirmedPeers: e.forkDetector.listUnconfirmedPeers(),
+			isTransferring: e.transfer.IsRunning(), unconfirmedPeers: e.forkDetector.listUnconfirmedPeers(),
 			allowsOptionalTransfer: !e.isVoting && e.counters.StateTransfers < blocksync.MaxOptionalTransfers,
 		},
 		time: e.now, commitIndex: e.ledger.GetCommitIndex(), logSize: e.ledger.GetLogSize(),

@@ -20,7 +20,7 @@ func (e *executor) advanceHistory() {
 	e.forkDetector.checkLog(e.now, e.certifier.latest.Size, e.getProgress().reportedPeers, holders)
 	// Blocks may not lead to the generation's first commit: this replica's DAG may be from the other
 	// side of a fork, or end at an earlier generation, whose acceptance nobody keeps.
-	if e.epochs.IsBeforeGeneration() && !e.transfer.isRunning() {
+	if e.epochs.IsBeforeGeneration() && !e.transfer.IsRunning() {
 		// The replay must first reach any void record, which then halts the replica. An import would fail on it.
 		if isReplaying, err := e.ledger.HasUnreplayedRecords(e.ledger.GetLogSize()); e.store.CheckError(err) && !isReplaying {
 			e.startTransfer()
@@ -110,7 +110,7 @@ func (e *executor) acceptLoss(encoded []byte) error {
 	if err := epochchain.CheckAcceptanceForm(next.Acceptance, e.ledger.GetRules().Version); err != nil {
 		return err
 	}
-	e.transfer.startGeneration()
+	e.transfer.StartGeneration()
 	e.forkDetector.startGeneration(next)
 	e.certifier.startGeneration(next.GetGeneration())
 	e.sendHistoryReport(peering.Broadcast)

@@ -12,7 +12,6 @@ import (
 	"github.com/lorvane/quorate/internal/core/replica/peering"
 	"github.com/lorvane/quorate/internal/core/replica/replicastore"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
-	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 // Config is fixed for the lifetime of a Replica.
@@ -109,10 +108,7 @@ func Open(config Config, store kv.LoggedStore, now time.Duration) (r *Replica, e
 	if r.orderer, err = openOrderer(base, base.toOrderer.getState()); err != nil {
 		return nil, err
 	}
-	r.server = &server{
-		self: base.self, ledger: r.ledger, peers: base.peers, getExecution: base.toOrderer.getState, store: &replicastore.FailStop{Store: store},
-		requestedChunks: make([][]*wire.SnapshotChunk, len(base.peers)), durability: &r.snapshots.durability,
-	}
+	r.server = newServer(base, store, r.ledger, &r.snapshots.durability)
 	return r, nil
 }
 

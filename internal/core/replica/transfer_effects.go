@@ -1,46 +1,48 @@
 package replica
 
 import (
+	"bytes"
+
+	"github.com/lorvane/quorate/internal/core/replica/replicastore"
+	"github.com/lorvane/quorate/internal/core/replica/statesync"
 	"github.com/lorvane/quorate/internal/protocol/merklelog"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 // startTransfer also works in a halted replica, because a loss acceptance needs a quorum on one log.
 func (e *executor) startTransfer() {
-	e.sendMessages(e.transfer.startDownload(e.now, e.GetMembership().GetFaultLimit()))
+	e.sendMessages(e.transfer.StartDownload(e.now, e.GetMembership().GetFaultLimit()))
 }
 
 // handleTransferResponse passes a peer's response to the transfer, if it is running.
 func (e *executor) handleTransferResponse(peer int, response Inbound) {
-	if !e.transfer.isRunning() {
+	if !e.transfer.IsRunning() {
 		return
 	}
 	switch content := response.Content.GetKind().(type) {
 	case *wire.PeerMessage_SnapshotOffer:
 		switch offer := content.SnapshotOffer; {
-		case !e.transfer.screenOffer(e.now, peer, offer.GetCheckpoint()):
+		case !e.transfer.ScreenOffer(e.now, peer, offer.GetCheckpoint()):
 		case e.forkDetector.extendChain(offer.EpochCertificates) != nil || response.ProofError != nil:
 			e.counters.RejectedResponses++
 		case !e.forkDetector.mayFetchSnapshot(offer.Checkpoint):
 		default:
-			e.applyTransferEffects(e.transfer.addOffer(e.forkDetector.verifyOfferedNote(offer.Checkpoint)))
+			e.applyTransferEffects(e.transfer.AddOffer(e.forkDetector.verifyOfferedNote(offer.Checkpoint)))
 		}
 	case *wire.PeerMessage_SnapshotChunk:
-		e.applyTransferEffects(e.transfer.addChunk(e.now, peer, content.SnapshotChunk))
+		e.applyTransferEffects(e.transfer.AddChunk(e.now, peer, content.SnapshotChunk))
 	case *wire.PeerMessage_LogResponse:
-		e.applyTransferEffects(e.transfer.addLogResponse(e.now, peer, content.LogResponse))
+		e.applyTransferEffects(e.transfer.AddLogResponse(e.now, peer, content.LogResponse))
 	}
 }
 
-func (e *executor) applyTransferEffects(effects transferEffects) {
-	e.countRejection(effects.isRejected)
-	if effects.records != nil {
-		e.importRecords(effects.records)
+func (e *executor) applyTransferEffects(effects statesync.Effects) {
+	e.countRejection(effects.IsRejected)
+	if effects.Records != nil {
+		e.importRecords(effects.Records)
 	}
-	for _, request := range effects.requests {
-		e.sendMessage(e.transfer.fetch.peer, request)
-	}
-	if effects.isComplete {
+	e.sendMessages(effects.Requests)
+	if effects.IsComplete {
 		e.installSnapshot()
 	}
 }
@@ -56,19 +58,20 @@ func (e *executor) importRecords(verified *merklelog.Range) {
 
 // checkTransferRoot halts the replica unless its log has expectedRoot, and so is a prefix of the target's.
 func (e *executor) checkTransferRoot(expectedRoot [32]byte) bool {
-	isPrefix := e.transfer.checkLogRoot(expectedRoot)
+	isPrefix := e.transfer.CheckLogRoot(expectedRoot)
 	if !isPrefix {
-		e.forkDetector.haltOnConflict(newCheckpointConflict(e.epochs.BuildCheckpoint(), e.transfer.target))
+		target, _ := e.transfer.GetTarget()
+		e.forkDetector.haltOnConflict(newCheckpointConflict(e.epochs.BuildCheckpoint(), target))
 	}
 	return isPrefix
 }
 
 func (e *executor) installSnapshot() {
-	target, body := e.transfer.target, e.transfer.body
+	target, body := e.transfer.GetTarget()
 	if !e.checkTransferRoot(target.Root) {
 		return
 	}
-	e.transfer.stopDownload()
+	e.transfer.StopDownload()
 	e.leaveConsensus()
 	if !e.store.CheckError(e.ledger.InstallSnapshot(body)) {
 		return
@@ -81,4 +84,26 @@ func (e *executor) installSnapshot() {
 	e.storeCertified()
 	e.snapshots.pruneReplacedSnapshots()
 	e.startEpoch()
+}
+
+// storeTransferTarget must precede the import of records. An importing replica signs nothing, so its peers may be
+// unable to certify another snapshot. With the stored target it needs only their records, which they keep for ever.
+func (e *executor) storeTransferTarget() {
+	if target, body := e.transfer.GetTarget(); !bytes.Equal(e.store.GetValue(replicastore.KeyTransferNote), target.Note) {
+		e.store.CheckError(e.ledger.StageSnapshot(target.CommitIndex, body))
+		e.store.PutValue([]byte{replicastore.KeyTransferNote}, target.Note)
+	}
+}
+
+// resumeTransfer continues the import of an earlier incarnation. If its target is void, or a migration has begun
+// the import, the transfer awaits an offer.
+func (e *executor) resumeTransfer() {
+	e.startTransfer()
+	target, isValid := e.epochs.VerifyNote(e.store.GetValue(replicastore.KeyTransferNote))
+	if !isValid {
+		return
+	}
+	if isResumed, err := e.transfer.ResumeDownload(target); e.store.CheckError(err) && isResumed {
+		e.forkDetector.raiseLargestCertified(target)
+	}
 }

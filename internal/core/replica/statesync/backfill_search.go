@@ -1,4 +1,4 @@
-package replica
+package statesync
 
 import (
 	"crypto/sha256"
@@ -15,10 +15,9 @@ type gapSearch struct {
 	// newestEndIndex is the end of the newest gap. limitIndex, unless it is 0, bounds the end of the request.
 	newestEndIndex, limitIndex uint64
 	faultLimit                 int
-	// isDisabled is set during a restore, in which more than f honest peers may hold void entries.
-	isDisabled bool
+	isDisabled                 bool
 
-	// The remaining fields describe the turns for the entry before endIndex.
+	// The remaining fields describe the attempts for the entry before endIndex.
 	endIndex     uint64
 	attemptCount int
 	// digests holds the entry's digest by peer, and firstMissingIndexes the answers of the peers that lack it.
@@ -27,7 +26,7 @@ type gapSearch struct {
 }
 
 // buildRequest returns nil if archive is complete.
-func (s *gapSearch) buildRequest(archive incompleteArchive) *wire.ArchiveRequest {
+func (s *gapSearch) buildRequest(archive IncompleteArchive) *wire.ArchiveRequest {
 	newest := archive.GetNextRequest()
 	if s.limitIndex == 0 || newest.GetEndIndex() != s.newestEndIndex {
 		s.newestEndIndex, s.limitIndex = newest.GetEndIndex(), 0
@@ -44,7 +43,7 @@ func (s *gapSearch) buildRequest(archive incompleteArchive) *wire.ArchiveRequest
 }
 
 // startFetchAttempt returns the request for the next peer. archive must be incomplete.
-func (s *gapSearch) startFetchAttempt(archive incompleteArchive, peerCount, faultLimit int) *wire.ArchiveRequest {
+func (s *gapSearch) startFetchAttempt(archive IncompleteArchive, peerCount, faultLimit int) *wire.ArchiveRequest {
 	s.faultLimit = faultLimit
 	request := s.buildRequest(archive)
 	isExhausted := request.EndIndex == s.endIndex && s.attemptCount >= peerCount
@@ -60,7 +59,7 @@ func (s *gapSearch) startFetchAttempt(archive incompleteArchive, peerCount, faul
 }
 
 // selectLimit returns the highest index in the gap below which more than f peers may hold an entry, or else the gap's start.
-func (s *gapSearch) selectLimit(archive incompleteArchive) uint64 {
+func (s *gapSearch) selectLimit(archive IncompleteArchive) uint64 {
 	indexes := slices.Sorted(maps.Values(s.firstMissingIndexes))
 	if len(indexes) <= s.faultLimit {
 		return 0
@@ -69,8 +68,8 @@ func (s *gapSearch) selectLimit(archive incompleteArchive) uint64 {
 	return max(indexes[len(indexes)-neededCount], archive.FindGapBelow(s.endIndex).GetFirstIndex())
 }
 
-// addResponse trusts the first entry of response once more than f peers have sent it.
-func (s *gapSearch) addResponse(archive incompleteArchive, peer int, response *wire.ArchiveResponse) error {
+// AddResponse trusts the first entry of response once more than f peers have sent it.
+func (s *gapSearch) addResponse(archive IncompleteArchive, peer int, response *wire.ArchiveResponse) error {
 	if s.isDisabled || response.EndIndex != s.endIndex {
 		return nil
 	}
@@ -92,7 +91,7 @@ func (s *gapSearch) addResponse(archive incompleteArchive, peer int, response *w
 }
 
 // skipDeletedEntries waits for more than f peers that lack the entry before s.endIndex and name no gap below it.
-func (s *gapSearch) skipDeletedEntries(archive incompleteArchive) error {
+func (s *gapSearch) skipDeletedEntries(archive IncompleteArchive) error {
 	peerCount := 0
 	for _, index := range s.firstMissingIndexes {
 		if index == s.endIndex-1 {

@@ -1,4 +1,4 @@
-package replica
+package statesync
 
 import (
 	"time"
@@ -11,15 +11,15 @@ import (
 // fetcher asks one peer at a time, in rotation, so a faulty peer only causes delay.
 type fetcher struct {
 	peer int
-	// deadline ends the turn of peer.
+	// deadline ends the attempt with peer.
 	deadline time.Duration
 }
 
 // fetchTimeout covers one response of a few MiB.
 const fetchTimeout = 2 * time.Second
 
-// selectPeer moves f to the next peer with a recent status, if the previous turn has ended. It
-// reports whether the caller should start a turn.
+// selectPeer moves f to the next peer with a recent status, if the previous attempt has ended. It
+// reports whether the caller should start an attempt.
 func (f *fetcher) selectPeer(now time.Duration, peers peering.Table) bool {
 	if now < f.deadline {
 		return false
@@ -31,21 +31,21 @@ func (f *fetcher) selectPeer(now time.Duration, peers peering.Table) bool {
 	return len(ranked) > 0
 }
 
-// isAwaiting reports whether it is the turn of peer.
+// isAwaiting reports whether the current attempt asks peer.
 func (f *fetcher) isAwaiting(peer int, now time.Duration) bool {
 	return peer == f.peer && now < f.deadline
 }
 
-// skipPeer ends the turn after a pause, in case every peer gives the same answer.
+// skipPeer ends the attempt after a pause, in case every peer gives the same answer.
 func (f *fetcher) skipPeer(now time.Duration) {
 	f.deadline = min(f.deadline, now+peering.TickInterval/10)
 }
 
-// maxTimeoutDoublings lets a turn grow to a few minutes, which covers a link of 1 Mbit/s.
+// maxTimeoutDoublings lets an attempt grow to a few minutes, which covers a link of 1 Mbit/s.
 const maxTimeoutDoublings = 6
 
-// fetchBackoff doubles the length of turns whenever more than f peers, and hence an honest one, have been too slow.
-// Turns therefore adapt to a slow link, and f peers cannot inflate them.
+// fetchBackoff doubles the length of attempts whenever more than f peers, and hence an honest one, have been too slow.
+// Attempts therefore adapt to a slow link, and f peers cannot inflate them.
 type fetchBackoff struct {
 	// slowPeers holds the peers that have missed a deadline since the last of timeoutDoublings.
 	slowPeers        replicaset.Set
@@ -56,4 +56,8 @@ func (s *fetchBackoff) recordSlowPeer(peer, faultLimit int) {
 	if s.slowPeers.Add(peer); s.slowPeers.Count() > faultLimit {
 		s.slowPeers, s.timeoutDoublings = 0, min(s.timeoutDoublings+1, maxTimeoutDoublings)
 	}
+}
+
+func (f *fetcher) addressRequest(request *wire.PeerMessage) peering.Message {
+	return peering.Message{Peer: f.peer, Content: request}
 }

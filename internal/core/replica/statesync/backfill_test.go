@@ -1,4 +1,4 @@
-package replica
+package statesync
 
 import (
 	"testing"
@@ -49,7 +49,7 @@ func TestBackfillCompletesOnAnyLinkWithFewDuplicates(t *testing.T) {
 	entries := [][]byte{make([]byte, fullArchiveResponseBytes)}
 	for _, responseTime := range []time.Duration{100 * time.Millisecond, 2400 * time.Millisecond, 9 * time.Second, time.Minute} {
 		archive, peers := &countingArchive{missingCount: entryCount}, peering.NewTable(0, transferPeerCount+1, 0)
-		backfill := &archiveBackfill{archive: archive, peers: peers}
+		backfill := &Backfill{archive: archive, peers: peers}
 		var now, arrivalTime time.Duration
 		var requests []peering.Message
 		for ; archive.missingCount > 0; now += 100 * time.Millisecond {
@@ -60,7 +60,7 @@ func TestBackfillCompletesOnAnyLinkWithFewDuplicates(t *testing.T) {
 			}
 			if len(requests) > 0 && now >= arrivalTime {
 				response := &wire.ArchiveResponse{EndIndex: requests[0].Content.GetArchiveRequest().EndIndex, Entries: entries}
-				isRejected, err := backfill.addResponse(now, requests[0].Peer, response)
+				isRejected, err := backfill.AddResponse(now, requests[0].Peer, response)
 				require.NoError(t, err)
 				require.False(t, isRejected)
 				requests, arrivalTime = requests[1:], now+responseTime
@@ -68,7 +68,7 @@ func TestBackfillCompletesOnAnyLinkWithFewDuplicates(t *testing.T) {
 			if len(requests) == 0 {
 				arrivalTime = now + responseTime
 			}
-			requests = append(requests, backfill.advanceFetch(now, transferFaultLimit)...)
+			requests = append(requests, backfill.AdvanceFetch(now, transferFaultLimit)...)
 		}
 	}
 }

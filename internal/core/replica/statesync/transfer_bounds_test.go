@@ -1,4 +1,4 @@
-package replica
+package statesync
 
 import (
 	"cmp"
@@ -71,20 +71,20 @@ func (s *transferSource) listResponses(t *testing.T, request *wire.PeerMessage) 
 // the first f peers sends one correct response every faultyInterval, unless that is 0.
 func (s *transferSource) measureTransfer(t *testing.T, bitsPerSecond int, faultyInterval time.Duration) time.Duration {
 	target := checkpoint.Checkpoint{Size: s.log.GetSize(), Root: s.log.GetRoot(), StateLength: uint64(len(s.body)), StateDigest: sha256.Sum256(s.body)}
-	download := &transfer{faultLimit: transferFaultLimit, offered: checkpoint.Certified{Checkpoint: target}, fetch: fetcher{peer: -1}}
+	download := &Transfer{faultLimit: transferFaultLimit, offered: checkpoint.Certified{Checkpoint: target}, fetch: fetcher{peer: -1}}
 	var (
 		now, linkIdleTime time.Duration
 		faultyIdleTimes   [transferFaultLimit]time.Duration
 		logSize           uint64
 		inFlight          []delayedResponse
 	)
-	applyEffects := func(effects transferEffects) {
-		require.False(t, effects.isRejected)
-		if effects.records != nil {
-			logSize = effects.records.FirstIndex + uint64(len(effects.records.Records))
+	applyEffects := func(effects Effects) {
+		require.False(t, effects.IsRejected)
+		if effects.Records != nil {
+			logSize = effects.Records.FirstIndex + uint64(len(effects.Records.Records))
 		}
-		for _, request := range effects.requests {
-			for _, response := range s.listResponses(t, request) {
+		for _, request := range effects.Requests {
+			for _, response := range s.listResponses(t, request.Content) {
 				idleTime, duration := &linkIdleTime, time.Duration(8*response.byteCount)*time.Second/time.Duration(bitsPerSecond)
 				if response.peer = download.fetch.peer; faultyInterval > 0 && response.peer < transferFaultLimit {
 					idleTime, duration = &faultyIdleTimes[response.peer], faultyInterval
@@ -101,7 +101,7 @@ func (s *transferSource) measureTransfer(t *testing.T, bitsPerSecond int, faulty
 		for len(inFlight) > 0 && inFlight[0].arrivalTime <= now {
 			response := inFlight[0]
 			if inFlight = inFlight[1:]; response.chunk != nil {
-				applyEffects(download.addChunk(now, response.peer, response.chunk))
+				applyEffects(download.AddChunk(now, response.peer, response.chunk))
 			} else {
 				applyEffects(download.addRecords(now, response.peer, response.logRange, logSize))
 			}
@@ -128,14 +128,14 @@ func TestTransferFinishesOnASlowLink(t *testing.T) {
 	require.Less(t, newTransferSource(t).measureTransfer(t, 10e6, 0), 90*time.Second)
 }
 
-func TestFirstChunkCountsAfterTheTurnOfItsSource(t *testing.T) {
+func TestFirstChunkCountsAfterTheFetchAttemptOfItsSource(t *testing.T) {
 	body := []byte("snapshot")
 	target := checkpoint.Checkpoint{CommitIndex: 1, StateLength: uint64(len(body)), StateDigest: sha256.Sum256(body)}
-	download := &transfer{faultLimit: transferFaultLimit, offered: checkpoint.Certified{Checkpoint: target}}
+	download := &Transfer{faultLimit: transferFaultLimit, offered: checkpoint.Certified{Checkpoint: target}}
 	download.startFetchAttempt(0, 0)
 	download.expireFetchAttempt(fetchTimeout)
 	download.fetch.peer = 1
 	download.startFetchAttempt(fetchTimeout, 0)
-	download.addChunk(fetchTimeout+time.Second, 0, &wire.SnapshotChunk{CommitIndex: 1, Data: body})
+	download.AddChunk(fetchTimeout+time.Second, 0, &wire.SnapshotChunk{CommitIndex: 1, Data: body})
 	require.Equal(t, transferFetchingRecords, download.state)
 }

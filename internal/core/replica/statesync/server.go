@@ -1,7 +1,6 @@
-package replica
+package statesync
 
 import (
-	"fmt"
 	"time"
 
 	"github.com/lorvane/quorate/internal/core/ledger"
@@ -17,69 +16,48 @@ const (
 	maxLogResponsesPerRequest = 8
 )
 
-// server is the stage that serves snapshots, records and the archive to peers that catch up. It reads only
-// rows that never change, so its disk reads delay neither ordering nor execution. It answers in every
-// step of the replica's own recovery, so that a full restart cannot deadlock. It also syncs the snapshots.
-type server struct {
-	self int
-	// store is the ledger's. The server never writes to it.
-	store        *replicastore.FailStop
-	ledger       *ledger.Ledger
-	durability   *snapshotDurability
-	peers        peering.Table
-	getExecution func() executionState
+// ServedState is what the executor has last published of the ledger.
+type ServedState struct {
+	LogSize uint64
+	// SnapshotNote is the note of the newest certified snapshot, or nil.
+	SnapshotNote      []byte
+	EpochCertificates [][]byte
+}
 
+// Server answers the requests of a Transfer and a Backfill. It reads only rows that never change, so it may run
+// concurrently with the executor.
+type Server struct {
+	store          *replicastore.FailStop
+	ledger         *ledger.Ledger
+	peers          peering.Table
+	getServedState func() ServedState
 	// requestedChunks holds each peer's responses, still without data, that wait for its budget.
 	requestedChunks [][]*wire.SnapshotChunk
-	responses       []peering.Message
 }
 
-// AcceptsMessage implements Stage.
-func (*server) AcceptsMessage(message Inbound) bool {
-	switch message.Content.GetKind().(type) {
-	case *wire.PeerMessage_SnapshotOfferRequest, *wire.PeerMessage_SnapshotChunkRequest, *wire.PeerMessage_LogRequest, *wire.PeerMessage_ArchiveRequest:
-		return true
-	}
-	return false
+// NewServer returns a server that records a failed read of state in store.
+func NewServer(store *replicastore.FailStop, state *ledger.Ledger, peers peering.Table, getServedState func() ServedState) *Server {
+	return &Server{store: store, ledger: state, peers: peers, getServedState: getServedState, requestedChunks: make([][]*wire.SnapshotChunk, len(peers))}
 }
 
-// Receive implements Stage.
-func (s *server) Receive(now time.Duration, peer int, message Inbound) {
-	if peer != s.self && s.store.GetError() == nil && s.peers.ChargeRequest(now, peer) {
-		s.responses = append(s.responses, s.serveRequest(now, peer, message.Content)...)
-	}
-}
-
-// SetConnected implements Stage.
-func (*server) SetConnected(int, bool) {}
-
-// Advance implements Stage.
-func (s *server) Advance(now time.Duration) (Output, error) {
-	output := Output{Messages: s.responses, Deadline: now + time.Hour}
-	s.responses = nil
-	if savedIndex := s.durability.savedIndex.Load(); savedIndex != s.durability.syncedIndex.Load() {
-		output.UnsyncedStore, output.handOver = s.store, func() { s.durability.syncedIndex.Store(savedIndex) }
-	}
+// ServeWaitingChunks returns the responses for which their peers now have the budget, and reports whether others still wait.
+func (s *Server) ServeWaitingChunks(now time.Duration) (responses []peering.Message, hasMore bool) {
 	for peer := range s.peers {
-		if len(s.requestedChunks[peer]) == 0 {
-			continue
-		}
-		if output.Messages = append(output.Messages, s.serveSnapshotChunks(now, peer)...); len(s.requestedChunks[peer]) > 0 {
-			output.Deadline = now + peering.TickInterval/4
+		if len(s.requestedChunks[peer]) > 0 {
+			responses = append(responses, s.serveSnapshotChunks(now, peer)...)
+			hasMore = hasMore || len(s.requestedChunks[peer]) > 0
 		}
 	}
-	if s.store.GetError() != nil {
-		return Output{}, fmt.Errorf("storage failed: %w", s.store.GetError())
-	}
-	return output, nil
+	return responses, hasMore
 }
 
-func (s *server) serveRequest(now time.Duration, peer int, request *wire.PeerMessage) []peering.Message {
+// ServeRequest returns the responses to request, which it has charged to the budget of peer.
+func (s *Server) ServeRequest(now time.Duration, peer int, request *wire.PeerMessage) []peering.Message {
 	w := s.peers.NewResponseWriter(now, peer)
 	switch content := request.GetKind().(type) {
 	case *wire.PeerMessage_SnapshotOfferRequest:
-		if execution := s.getExecution(); execution.snapshot.Note != nil && w.HasBudget() {
-			offer := &wire.SnapshotOffer{Checkpoint: execution.snapshot.Note, EpochCertificates: execution.chain.EncodedCertificates}
+		if served := s.getServedState(); served.SnapshotNote != nil && w.HasBudget() {
+			offer := &wire.SnapshotOffer{Checkpoint: served.SnapshotNote, EpochCertificates: served.EpochCertificates}
 			w.AddResponse(&wire.PeerMessage{Kind: &wire.PeerMessage_SnapshotOffer{SnapshotOffer: offer}})
 		}
 	case *wire.PeerMessage_SnapshotChunkRequest:
@@ -103,7 +81,7 @@ func (s *server) serveRequest(now time.Duration, peer int, request *wire.PeerMes
 // serveSnapshotChunks answers with empty data for a snapshot that it lacks, which moves the
 // requester to the next peer without a timeout. Requests over the budget wait for a later Advance,
 // because the requester may need the whole snapshot from one peer.
-func (s *server) serveSnapshotChunks(now time.Duration, peer int) []peering.Message {
+func (s *Server) serveSnapshotChunks(now time.Duration, peer int) []peering.Message {
 	w := s.peers.NewResponseWriter(now, peer)
 	for ; len(s.requestedChunks[peer]) > 0 && w.HasBudget(); s.requestedChunks[peer] = s.requestedChunks[peer][1:] {
 		chunk := s.requestedChunks[peer][0]
@@ -117,13 +95,13 @@ func (s *server) serveSnapshotChunks(now time.Duration, peer int) []peering.Mess
 
 // serveLog answers with an empty range if it lacks the records or the budget, which moves the
 // requester to the next peer.
-func (s *server) serveLog(w *peering.ResponseWriter, request *wire.LogRequest) {
+func (s *Server) serveLog(w *peering.ResponseWriter, request *wire.LogRequest) {
 	first, treeSize := request.GetFirstIndex(), request.GetTreeSize()
 	sendRange := func(logRange *wire.LogRange) {
 		response := &wire.LogResponse{TreeSize: treeSize, Range: logRange}
 		w.AddResponse(&wire.PeerMessage{Kind: &wire.PeerMessage_LogResponse{LogResponse: response}})
 	}
-	if first >= treeSize || treeSize > s.getExecution().logSize || !w.HasBudget() {
+	if first >= treeSize || treeSize > s.getServedState().LogSize || !w.HasBudget() {
 		sendRange(nil)
 		return
 	}

@@ -1,4 +1,4 @@
-package replica
+package statesync
 
 import (
 	"time"
@@ -11,8 +11,8 @@ import (
 // fullArchiveResponseBytes is the size from which a response shows the speed of the link.
 const fullArchiveResponseBytes = 1 << 20
 
-// incompleteArchive is the part of the ledger that the back-fill uses.
-type incompleteArchive interface {
+// IncompleteArchive is the part of the ledger that the back-fill uses.
+type IncompleteArchive interface {
 	GetNextRequest() *wire.ArchiveRequest
 	ImportEntries(response *wire.ArchiveResponse) (isAccepted bool, err error)
 	FindGapBelow(endIndex uint64) *wire.ArchiveGap
@@ -20,23 +20,32 @@ type incompleteArchive interface {
 	SkipDeletedEntries(endIndex uint64) error
 }
 
-// archiveBackfill fetches the claims and votes of the commits that a snapshot skipped. It runs
+// Backfill fetches the claims and votes of the commits that a snapshot skipped. It runs
 // while the replica is ready, halted or stalled, and starts with the newest, because ballots await the claims of open attempts.
-type archiveBackfill struct {
-	archive incompleteArchive
+type Backfill struct {
+	archive IncompleteArchive
 	peers   peering.Table
 	fetch   fetcher
 	search  gapSearch
 	fetchBackoff
 	requestTime   time.Duration
 	isAttemptOpen bool
-	// owedCounts holds each peer's unanswered requests. A response counts even after its turn, because a slow link has
+	// owedCounts holds each peer's unanswered requests. A response counts even after its attempt, because a slow link has
 	// already carried it.
 	owedCounts [cluster.MaxReplicaCount]int
 }
 
-// advanceFetch returns the request that is due, if there is one.
-func (b *archiveBackfill) advanceFetch(now time.Duration, voterCount int) []peering.Message {
+// NewBackfill returns the back-fill of replica self.
+func NewBackfill(self int, archive IncompleteArchive, peers peering.Table) *Backfill {
+	return &Backfill{archive: archive, peers: peers, fetch: fetcher{peer: self}}
+}
+
+// SetGapSearch allows the back-fill to continue below an entry that its peers have lost. isEnabled must be false during a
+// restore, in which more than f honest peers may hold void entries.
+func (b *Backfill) SetGapSearch(isEnabled bool) { b.search.isDisabled = !isEnabled }
+
+// AdvanceFetch returns the request that is due, if there is one.
+func (b *Backfill) AdvanceFetch(now time.Duration, voterCount int) []peering.Message {
 	if now < b.fetch.deadline {
 		return nil
 	}
@@ -53,9 +62,9 @@ func (b *archiveBackfill) advanceFetch(now time.Duration, voterCount int) []peer
 	return []peering.Message{{Peer: b.fetch.peer, Content: &wire.PeerMessage{Kind: &wire.PeerMessage_ArchiveRequest{ArchiveRequest: request}}}}
 }
 
-// addResponse pauses after the response that ends a turn, which leaves most of the replica's time to live claims,
+// AddResponse pauses after the response that ends an attempt, which leaves most of the replica's time to live claims,
 // and then moves to the next peer, which spreads the reads.
-func (b *archiveBackfill) addResponse(now time.Duration, peer int, response *wire.ArchiveResponse) (isRejected bool, err error) {
+func (b *Backfill) AddResponse(now time.Duration, peer int, response *wire.ArchiveResponse) (isRejected bool, err error) {
 	if response == nil || b.owedCounts[peer] == 0 {
 		return false, nil
 	}
@@ -72,7 +81,7 @@ func (b *archiveBackfill) addResponse(now time.Duration, peer int, response *wir
 		b.isAttemptOpen = false
 		b.fetch.skipPeer(now)
 	} else if b.isAttemptOpen {
-		// The response of this turn has waited behind an earlier one. A further request would lengthen that queue.
+		// The response of this attempt has waited behind an earlier one. A further request would lengthen that queue.
 		b.fetch.deadline = now + fetchTimeout<<b.timeoutDoublings
 	}
 	return isCurrent && !isAccepted, err
