@@ -15,13 +15,13 @@ func (e *executor) signCheckpoints() {
 	if !e.maySign() && !e.mayCertifyEpochEnd() || !e.forkDetector.isLogCurrent() {
 		return
 	}
-	signed := e.certifier.signPending(e.now)
-	if len(signed) == 0 {
+	signatures, lastText := e.certifier.SignPending(e.now)
+	if len(signatures) == 0 {
 		return
 	}
-	e.forkDetector.storeSignedCheckpoint(signed[len(signed)-1].text)
-	for _, pending := range signed {
-		e.work = append(e.work, ordererWork{signature: pending.ownSignature})
+	e.forkDetector.storeSignedCheckpoint(lastText)
+	for _, signature := range signatures {
+		e.work = append(e.work, ordererWork{signature: signature})
 	}
 }
 
@@ -32,7 +32,7 @@ func (e *executor) signCheckpoints() {
 //
 // The same applies if the generation has no certified snapshot, which an empty peer needs once the next one has started.
 func (e *executor) mayCertifyEpochEnd() bool {
-	if e.epochs.IsLedgerEpochCertified() && e.certifier.snapshot.Generation == e.epochs.GetChain().GetGeneration() {
+	if e.epochs.IsLedgerEpochCertified() && e.certifier.GetSnapshot().Generation == e.epochs.GetChain().GetGeneration() {
 		return false
 	}
 	problem := e.forkDetector.getProblem()
@@ -47,7 +47,7 @@ func wrapSignature(signature *wire.CheckpointSignature) *wire.PeerMessage {
 // storeCertified stores the checkpoints that the certifier has adopted, and ends an epoch that
 // one of them closes.
 func (e *executor) storeCertified() {
-	for _, certified := range e.certifier.takeAdopted() {
+	for _, certified := range e.certifier.TakeAdopted() {
 		if certified.StateLength > 0 {
 			e.storeSnapshotNote(certified)
 			if encoded := e.epochs.BuildNextCertificate(certified); encoded != nil {

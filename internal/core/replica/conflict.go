@@ -38,12 +38,13 @@ type Conflict struct {
 
 func (c *Conflict) Error() string { return c.Description }
 
-func newCheckpointConflict(local checkpoint.Checkpoint, certified checkpoint.Certified) *Conflict {
-	return &Conflict{
+// haltOnCheckpoint halts the replica, whose checkpoint local contradicts certified.
+func (d *forkDetector) haltOnCheckpoint(local checkpoint.Checkpoint, certified checkpoint.Certified) {
+	d.haltOnConflict(&Conflict{
 		Description: fmt.Sprintf("a quorum has certified commit %d with %d records, which contradicts this node's commit %d with %d records; %s",
 			certified.CommitIndex, certified.Size, local.CommitIndex, local.Size, conflictInstruction),
 		LocalCheckpoint: string(local.FormatText()), CertifiedCheckpoint: string(certified.Note),
-	}
+	})
 }
 
 // haltOnConflict keeps the replica from signing and from answering clients, also after a restart.

@@ -43,7 +43,7 @@ func (e *executor) executeCommit(commit *orderedCommit) {
 		e.saveSnapshot(commit.position)
 	case e.ledger.GetLogSize() > logSize || commit.isFirstOfDAG:
 		// An audit bundle with a late vote of this epoch needs a certificate of this epoch.
-		e.certifier.addCheckpoint(e.epochs.BuildCheckpoint())
+		e.certifier.AddCheckpoint(e.epochs.BuildCheckpoint())
 	}
 }
 
@@ -65,7 +65,7 @@ func (e *executor) saveSnapshot(position *wire.ConsensusPosition) {
 			e.requestSync()
 		}
 		e.adoptSnapshot()
-		e.snapshots.pruneSnapshots(e.certifier.snapshot.CommitIndex)
+		e.snapshots.pruneSnapshots(e.certifier.GetSnapshot().CommitIndex)
 		e.snapshots.durability.savedIndex.Store(e.ledger.GetCommitIndex())
 		e.config.wakeStage(ServerStage)
 	}
@@ -75,6 +75,6 @@ func (e *executor) saveSnapshot(position *wire.ConsensusPosition) {
 func (e *executor) adoptSnapshot() {
 	e.deleteObsoleteArchivedRecords()
 	if covering, hasCheckpoint := e.snapshots.registerSnapshot(); hasCheckpoint {
-		e.certifier.addCheckpoint(covering)
+		e.certifier.AddCheckpoint(covering)
 	}
 }

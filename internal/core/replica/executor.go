@@ -6,6 +6,7 @@ import (
 
 	"github.com/lorvane/quorate/internal/core/kv"
 	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/core/replica/certifier"
 	"github.com/lorvane/quorate/internal/core/replica/epochstore"
 	"github.com/lorvane/quorate/internal/core/replica/peering"
 	"github.com/lorvane/quorate/internal/core/replica/replicastore"
@@ -27,7 +28,7 @@ type executor struct {
 	forkDetector *forkDetector
 	transfer     *statesync.Transfer
 	backfill     *statesync.Backfill
-	certifier    *certifier
+	certifier    *certifier.Certifier
 	snapshots    *snapshotRetention
 	voting       *voting.Participant
 	refunds      *refundPolicy
@@ -65,7 +66,7 @@ func openExecutor(base stage, log kv.Store) (e *executor, err error) {
 	e.forkDetector = newForkDetector(config, e.store, log, e.ledger, e.epochs)
 	e.transfer = statesync.NewTransfer(e.self, e.ledger, e.peers)
 	e.backfill = statesync.NewBackfill(e.self, e.ledger.GetAuditLog(), e.peers)
-	e.certifier = &certifier{self: e.self, key: config.Key, epochs: e.epochs, early: make([][]*wire.CheckpointSignature, len(e.peers))}
+	e.certifier = certifier.New(e.self, config.Key, e.epochs)
 	e.snapshots = &snapshotRetention{config: config.Consensus, store: e.store, ledger: e.ledger, epochs: e.epochs}
 	e.refunds = newRefundPolicy(config.Consensus.RefundFactor, e.ledger.GetLogSize())
 	e.voting = voting.NewParticipant(voting.Config{
@@ -84,7 +85,7 @@ func openExecutor(base stage, log kv.Store) (e *executor, err error) {
 	} else {
 		e.adoptSnapshot()
 		if certified, isValid := e.epochs.VerifySnapshotNote(e.store.GetValue(replicastore.KeySnapshotNote)); isValid {
-			e.certifier.adoptCertified(certified)
+			e.certifier.AdoptCertified(certified)
 		}
 	}
 	e.toOrderer.addWork(e.buildState(), nil, false)
@@ -111,16 +112,16 @@ func (e *executor) Receive(now time.Duration, peer int, message Inbound) {
 	switch content := message.Content.GetKind().(type) {
 	case *wire.PeerMessage_Status:
 		if content.Status != nil && e.peers.ChargeRequest(now, peer) {
-			for _, note := range e.certifier.listMissingNotes(content.Status) {
+			for _, note := range e.certifier.ListMissingNotes(content.Status) {
 				e.sendResponse(peer, &wire.PeerMessage{Kind: &wire.PeerMessage_CertifiedCheckpoint{CertifiedCheckpoint: note}})
 			}
 		}
 	case *wire.PeerMessage_CheckpointSignature:
-		e.certifier.addPeerSignature(peer, content.CheckpointSignature, e.ledger.GetCommitIndex())
+		e.certifier.AddPeerSignature(peer, content.CheckpointSignature, e.ledger.GetCommitIndex())
 	case *wire.PeerMessage_CertifiedCheckpoint:
 		if e.peers.ChargeRequest(now, peer) {
-			if conflict := e.certifier.addNote(now, content.CertifiedCheckpoint); conflict != nil {
-				e.forkDetector.haltOnConflict(conflict)
+			if divergence := e.certifier.AddNote(now, content.CertifiedCheckpoint); divergence != nil {
+				e.forkDetector.haltOnCheckpoint(divergence.Local, divergence.Certified)
 			}
 		}
 	case *wire.PeerMessage_HistoryReport:
@@ -217,7 +218,7 @@ func (e *executor) runTick() {
 	if e.forkDetector.advanceTick(e.now, e.maySign()) {
 		e.sendHistoryReport(peering.Broadcast)
 	}
-	for _, signature := range e.certifier.advanceTick(e.now) {
+	for _, signature := range e.certifier.AdvanceTick(e.now) {
 		e.sendMessage(peering.Broadcast, wrapSignature(signature))
 	}
 	e.sendMessages(e.transfer.RequestOffers())

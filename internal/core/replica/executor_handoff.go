@@ -17,7 +17,7 @@ func (e *executor) applyOrdering(state orderingState, queue []executorWork) {
 				e.commits = append(e.commits, work.commit)
 			}
 		case work.syncedSignature != nil:
-			e.certifier.countOwnSignature(work.syncedSignature)
+			e.certifier.CountOwnSignature(work.syncedSignature)
 		case work.undeliveredVote != nil:
 			var item wire.Item
 			if item.UnmarshalVTUnsafe(work.undeliveredVote) == nil {
@@ -72,7 +72,7 @@ func (e *executor) stopOrdering() { e.dagNumber, e.startPosition, e.commits = e.
 func (e *executor) leaveConsensus() {
 	e.stopOrdering()
 	e.resetCount, e.isVoting = e.resetCount+1, false
-	e.certifier.discardPending()
+	e.certifier.DiscardPending()
 }
 
 // buildState takes the next report, so its result must be handed over.
@@ -92,7 +92,7 @@ func (e *executor) buildState() executionState {
 			allowsOptionalTransfer: !e.isVoting && e.counters.StateTransfers < blocksync.MaxOptionalTransfers,
 		},
 		time: e.now, commitIndex: e.ledger.GetCommitIndex(), logSize: e.ledger.GetLogSize(),
-		certifiedSize: e.certifier.latest.Size, snapshot: e.certifier.snapshot, timerAges: e.buildTimerAges(),
+		certifiedSize: e.certifier.GetLatest().Size, snapshot: e.certifier.GetSnapshot(), timerAges: e.buildTimerAges(),
 		learnerReport:  e.learnerReport,
 		mayFetchRounds: e.forkDetector.mayFetchGeneration(e.ledger.GetGeneration()),
 	}

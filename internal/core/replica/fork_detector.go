@@ -148,7 +148,7 @@ func (d *forkDetector) checkLog(now time.Duration, certifiedSize uint64, recover
 		d.handleContradictedSignature(*signed)
 	}
 	if isContradicted, err := d.guard.checkLargest(); d.store.CheckError(err) && isContradicted {
-		d.haltOnConflict(newCheckpointConflict(d.epochs.BuildCheckpoint(), d.guard.largest))
+		d.haltOnCheckpoint(d.epochs.BuildCheckpoint(), d.guard.largest)
 	}
 	d.checkUnprovenNote()
 	d.comparePeerLogs()
@@ -282,7 +282,7 @@ func (d *forkDetector) checkShownNote(note []byte) (logState, error) {
 		return state, err
 	}
 	if isNewConflict {
-		d.haltOnConflict(newCheckpointConflict(d.epochs.BuildCheckpoint(), checkpoint.Certified{Checkpoint: asserted, Note: note}))
+		d.haltOnCheckpoint(d.epochs.BuildCheckpoint(), checkpoint.Certified{Checkpoint: asserted, Note: note})
 	} else if d.guard.conflict == nil {
 		d.raiseLargestCertified(checkpoint.Certified{Checkpoint: asserted, Note: note})
 	}

@@ -17,7 +17,7 @@ func (e *executor) advanceHistory() {
 	holders := e.peers.ListPeers(e.now, func(status *wire.PeerStatus) bool { return status.CertifiedLogSize > e.ledger.GetLogSize() })
 	e.forkDetector.skipPause(e.now)
 	e.forkDetector.reachablePeers = e.peers.ListPeers(e.now, func(*wire.PeerStatus) bool { return true })
-	e.forkDetector.checkLog(e.now, e.certifier.latest.Size, e.getProgress().reportedPeers, holders)
+	e.forkDetector.checkLog(e.now, e.certifier.GetLatest().Size, e.getProgress().reportedPeers, holders)
 	// Blocks may not lead to the generation's first commit: this replica's DAG may be from the other
 	// side of a fork, or end at an earlier generation, whose acceptance nobody keeps.
 	if e.epochs.IsBeforeGeneration() && !e.transfer.IsRunning() {
@@ -29,7 +29,7 @@ func (e *executor) advanceHistory() {
 }
 
 func (e *executor) sendHistoryReport(peer int) {
-	report := e.forkDetector.buildReport(e.certifier.latest.Note, e.IsReady())
+	report := e.forkDetector.buildReport(e.certifier.GetLatest().Note, e.IsReady())
 	report.VerifiedAuditLogSize = e.getVerifiedSize(e.self)
 	e.sendMessage(peer, wrapHistoryReport(report))
 }
@@ -51,7 +51,7 @@ func (e *executor) handleHistoryReport(peer int, message Inbound) {
 		}
 	}
 	e.forkDetector.outdatedPeers.SetMember(peer, errors.Is(message.ProofError, epochchain.ErrRetiredSigners) && e.peers.IsVoter(peer))
-	switch reply := e.forkDetector.buildReport(e.certifier.latest.Note, e.IsReady()); {
+	switch reply := e.forkDetector.buildReport(e.certifier.GetLatest().Note, e.IsReady()); {
 	case report.GetEpoch() < reply.Epoch:
 		reply.EpochCertificates = e.GetEpochCertificates()
 		e.sendResponse(peer, wrapHistoryReport(reply))
@@ -112,7 +112,7 @@ func (e *executor) acceptLoss(encoded []byte) error {
 	}
 	e.transfer.StartGeneration()
 	e.forkDetector.startGeneration(next)
-	e.certifier.startGeneration(next.GetGeneration())
+	e.certifier.StartGeneration(next.GetGeneration())
 	e.sendHistoryReport(peering.Broadcast)
 	return nil
 }

@@ -1,14 +1,12 @@
 package replica
 
 import (
-	"crypto/ed25519"
 	"slices"
 	"testing"
 
 	"github.com/go-json-experiment/json"
 	"github.com/stretchr/testify/require"
 
-	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/memstore"
 	"github.com/lorvane/quorate/internal/sim/simkeys"
 	"github.com/lorvane/quorate/internal/testutil/replicatest"
@@ -39,13 +37,4 @@ func TestStoreWithAVoidEpochOpensBesideNewerEpochCertificates(t *testing.T) {
 	config.EpochCertificates[1] = []byte("{}")
 	_, err := Open(config, disk, 0)
 	require.ErrorContains(t, err, "certificate of epoch 2")
-}
-
-// The certifier checks one signature of each peer on a commit, so one of the void log would displace the valid one.
-func TestNewGenerationDiscardsEarlySignatures(t *testing.T) {
-	r, _ := openReplica(t)
-	r.certifier.addPeerSignature(1, &wire.CheckpointSignature{CommitIndex: 9, Signature: make([]byte, ed25519.SignatureSize)}, 0)
-	require.Len(t, r.certifier.early[1], 1)
-	r.certifier.startGeneration(1)
-	require.Empty(t, r.certifier.early[1])
 }

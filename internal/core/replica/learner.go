@@ -20,7 +20,7 @@ func (e *executor) describeLearner(learner *record.ReplicaStatus) {
 	learner.Divergence = float64(learner.DivergentCount) / float64(max(1, learner.ScoredCount))
 	learner.Learner = &record.LearnerStatus{
 		CaughtUp:    report != nil && status.Epoch == membership.Epoch,
-		LagRecords:  e.certifier.latest.Size - min(e.certifier.latest.Size, status.GetCertifiedLogSize()),
+		LagRecords:  e.certifier.GetLatest().Size - min(e.certifier.GetLatest().Size, status.GetCertifiedLogSize()),
 		AnswerCount: report.GetAnswerCount(), AbstentionCount: report.GetAbstentionCount(), MissedCount: report.GetMissedCount(),
 		MedianLatencyMilliseconds: report.GetMedianLatencyMs(), P99LatencyMilliseconds: report.GetP99LatencyMs(),
 		SharedErrorCounts: map[string]uint32{},

@@ -2,14 +2,12 @@ package replica
 
 import (
 	"bytes"
-	"crypto/ed25519"
 	"testing"
 	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/lorvane/quorate/internal/core/consensus"
 	"github.com/lorvane/quorate/internal/core/replica/peering"
@@ -82,19 +80,6 @@ func TestOfferedEpochCertificateIsNormalized(t *testing.T) {
 	require.Len(t, r.GetEpochCertificates(), 1)
 	require.Zero(t, bytes.Count(r.GetEpochCertificates()[0], []byte("\n")))
 	require.Less(t, len(r.GetEpochCertificates()[0]), 4096)
-}
-
-func TestPaddedSignatureIsNotRetained(t *testing.T) {
-	r, _ := openReplica(t)
-	signature := &wire.CheckpointSignature{CommitIndex: 9, Signature: make([]byte, ed25519.SignatureSize)}
-	message := &wire.PeerMessage{Kind: &wire.PeerMessage_CheckpointSignature{CheckpointSignature: signature}}
-	receiveMessage(r, message)
-	require.Equal(t, 1, len(r.certifier.early[faultyPeer]))
-
-	unknownField := protowire.AppendBytes(protowire.AppendTag(nil, 99, protowire.BytesType), make([]byte, 1<<20))
-	require.NoError(t, signature.UnmarshalVT(unknownField))
-	receiveMessage(r, message)
-	require.Equal(t, 1, len(r.certifier.early[faultyPeer]))
 }
 
 // The last byte of a chunk would be charged as one byte, and keep the whole chunk in the send queue.

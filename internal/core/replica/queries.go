@@ -28,7 +28,7 @@ func (e *executor) GetCounters() Counters {
 }
 
 // GetCertified returns the newest certified checkpoint of the executed log.
-func (e *executor) GetCertified() checkpoint.Certified { return e.certifier.latest }
+func (e *executor) GetCertified() checkpoint.Certified { return e.certifier.GetLatest() }
 
 // GetMembership returns the newest certified membership, whose keys the host must accept.
 func (e *executor) GetMembership() *cluster.Membership { return e.epochs.GetChain().GetMembership() }

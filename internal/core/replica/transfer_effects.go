@@ -61,7 +61,7 @@ func (e *executor) checkTransferRoot(expectedRoot [32]byte) bool {
 	isPrefix := e.transfer.CheckLogRoot(expectedRoot)
 	if !isPrefix {
 		target, _ := e.transfer.GetTarget()
-		e.forkDetector.haltOnConflict(newCheckpointConflict(e.epochs.BuildCheckpoint(), target))
+		e.forkDetector.haltOnCheckpoint(e.epochs.BuildCheckpoint(), target)
 	}
 	return isPrefix
 }
@@ -80,7 +80,7 @@ func (e *executor) installSnapshot() {
 	e.counters.StateTransfers++
 	e.addBallotRequests(e.voting.AdoptSnapshot())
 	e.adoptSnapshot()
-	e.certifier.adoptCertified(target)
+	e.certifier.AdoptCertified(target)
 	e.storeCertified()
 	e.snapshots.pruneReplacedSnapshots()
 	e.startEpoch()

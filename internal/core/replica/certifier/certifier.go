@@ -1,10 +1,11 @@
-package replica
+package certifier
 
 import (
 	"crypto/ed25519"
 	"slices"
 	"time"
 
+	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/core/replica/epochstore"
 	"github.com/lorvane/quorate/internal/core/replica/peering"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
@@ -21,23 +22,19 @@ const (
 	maxEarlySignatures = 256
 )
 
-// certifier gathers signatures on checkpoints. Every replica makes a checkpoint after the same
-// commits, namely those that extend the log, take a snapshot or begin an epoch, so the
-// signatures match. It neither stores nor sends: its methods return what the replica must do.
-type certifier struct {
+// Certifier holds the checkpoints of one replica that await their quorum.
+type Certifier struct {
 	self   int
 	key    ed25519.PrivateKey
-	epochs *epochstore.Store
+	epochs epochstore.View
 
 	pending []*pendingCheckpoint
 	// early holds each peer's signatures of commits that this replica has not executed.
-	early [][]*wire.CheckpointSignature
-	// latest is the newest certified checkpoint, and snapshot the newest that covers a snapshot.
+	early            [][]*wire.CheckpointSignature
 	latest, snapshot checkpoint.Certified
 	// latestAtTick and agedLatest are latest as of the last tick and of the tick before it.
 	latestAtTick, agedLatest checkpoint.Certified
-	// adopted holds the checkpoints that have become latest or snapshot since takeAdopted.
-	adopted []checkpoint.Certified
+	adopted                  []checkpoint.Certified
 }
 
 // signatureState is the progress of this replica's own signature on one checkpoint.
@@ -61,7 +58,19 @@ type pendingCheckpoint struct {
 	signedAt     time.Duration
 }
 
-func (c *certifier) addCheckpoint(added checkpoint.Checkpoint) {
+// New returns the certifier of replica self, which has no checkpoint yet.
+func New(self int, key ed25519.PrivateKey, epochs epochstore.View) *Certifier {
+	return &Certifier{self: self, key: key, epochs: epochs, early: make([][]*wire.CheckpointSignature, cluster.MaxReplicaCount)}
+}
+
+// GetLatest returns the newest certified checkpoint of the executed log.
+func (c *Certifier) GetLatest() checkpoint.Certified { return c.latest }
+
+// GetSnapshot returns the newest certified checkpoint that covers a snapshot.
+func (c *Certifier) GetSnapshot() checkpoint.Certified { return c.snapshot }
+
+// AddCheckpoint starts to gather the signatures on a checkpoint that the replica has computed.
+func (c *Certifier) AddCheckpoint(added checkpoint.Checkpoint) {
 	c.pending = append(c.pending, &pendingCheckpoint{Checkpoint: added, text: added.FormatText(), signatures: map[int][]byte{}})
 	if len(c.pending) > maxPendingCheckpoints {
 		dropped := 0
@@ -74,12 +83,12 @@ func (c *certifier) addCheckpoint(added checkpoint.Checkpoint) {
 		for len(c.early[peer]) > 0 && c.early[peer][0].CommitIndex <= added.CommitIndex {
 			signature := c.early[peer][0]
 			c.early[peer] = c.early[peer][1:]
-			c.addPeerSignature(peer, signature, added.CommitIndex)
+			c.AddPeerSignature(peer, signature, added.CommitIndex)
 		}
 	}
 }
 
-func (c *certifier) findPending(commitIndex uint64) *pendingCheckpoint {
+func (c *Certifier) findPending(commitIndex uint64) *pendingCheckpoint {
 	for _, pending := range slices.Backward(c.pending) {
 		if pending.CommitIndex == commitIndex {
 			return pending
@@ -88,7 +97,7 @@ func (c *certifier) findPending(commitIndex uint64) *pendingCheckpoint {
 	return nil
 }
 
-func (c *certifier) findLastPending(requireSnapshot bool) *pendingCheckpoint {
+func (c *Certifier) findLastPending(requireSnapshot bool) *pendingCheckpoint {
 	for _, pending := range slices.Backward(c.pending) {
 		if !requireSnapshot || pending.StateLength > 0 {
 			return pending
@@ -97,29 +106,29 @@ func (c *certifier) findLastPending(requireSnapshot bool) *pendingCheckpoint {
 	return nil
 }
 
-// signPending signs and returns the checkpoints that lack this replica's signature, oldest first.
-func (c *certifier) signPending(now time.Duration) (signed []*pendingCheckpoint) {
+// SignPending signs the checkpoints that lack this replica's signature, oldest first. lastText is the text of the newest.
+func (c *Certifier) SignPending(now time.Duration) (signatures []*wire.CheckpointSignature, lastText []byte) {
 	for _, pending := range c.pending {
-		if pending.ownState == signatureAbsent && c.epochs.FindMembership(pending.Epoch).GetVoterKey(c.self).Equal(c.key.Public()) {
+		if pending.ownState == signatureAbsent && c.epochs.GetChain().FindMembership(pending.Epoch).GetVoterKey(c.self).Equal(c.key.Public()) {
 			pending.ownState, pending.signedAt = signatureUnsynced, now
 			pending.ownSignature = &wire.CheckpointSignature{CommitIndex: pending.CommitIndex, Signature: signing.SignMessage(c.key, pending.text)}
-			signed = append(signed, pending)
+			signatures, lastText = append(signatures, pending.ownSignature), pending.text
 		}
 	}
-	return signed
+	return signatures, lastText
 }
 
-// countOwnSignature must follow the sync that makes a result of signPending durable.
-func (c *certifier) countOwnSignature(signature *wire.CheckpointSignature) {
+// CountOwnSignature must follow the sync that makes a result of SignPending durable.
+func (c *Certifier) CountOwnSignature(signature *wire.CheckpointSignature) {
 	if index := slices.IndexFunc(c.pending, func(pending *pendingCheckpoint) bool { return pending.ownSignature == signature }); index >= 0 {
 		c.pending[index].ownState = signatureCounted
 		c.addSignature(c.pending[index], c.self, signature.Signature)
 	}
 }
 
-// advanceTick returns the own signatures to send again: those of the newest pending snapshot and
+// AdvanceTick returns the own signatures to send again: those of the newest pending snapshot and
 // of the newest pending checkpoint, once they have waited for a whole tick.
-func (c *certifier) advanceTick(now time.Duration) (overdue []*wire.CheckpointSignature) {
+func (c *Certifier) AdvanceTick(now time.Duration) (overdue []*wire.CheckpointSignature) {
 	c.agedLatest, c.latestAtTick = c.latestAtTick, c.latest
 	for _, pending := range slices.Compact([]*pendingCheckpoint{c.findLastPending(true), c.findLastPending(false)}) {
 		if pending != nil && pending.isOverdue(now, peering.TickInterval) {
@@ -133,9 +142,9 @@ func (p *pendingCheckpoint) isOverdue(now, timeout time.Duration) bool {
 	return p.ownState == signatureCounted && now-p.signedAt >= timeout
 }
 
-// addPeerSignature verifies at most one signature of each peer on each checkpoint. It keeps a
+// AddPeerSignature verifies at most one signature of each peer on each checkpoint. It keeps a
 // signature for later if its commit is beyond executedCommitIndex.
-func (c *certifier) addPeerSignature(peer int, message *wire.CheckpointSignature, executedCommitIndex uint64) {
+func (c *Certifier) AddPeerSignature(peer int, message *wire.CheckpointSignature, executedCommitIndex uint64) {
 	if len(message.GetSignature()) != ed25519.SignatureSize {
 		return
 	}
@@ -148,20 +157,20 @@ func (c *certifier) addPeerSignature(peer int, message *wire.CheckpointSignature
 		return
 	}
 	pending.checkedPeers.Add(peer)
-	if signing.VerifyReplicaMessage(c.epochs.FindMembership(pending.Epoch).GetVoterKey(peer), pending.text, message.Signature) {
+	if signing.VerifyReplicaMessage(c.epochs.GetChain().FindMembership(pending.Epoch).GetVoterKey(peer), pending.text, message.Signature) {
 		c.addSignature(pending, peer, message.Signature)
 	}
 }
 
-func (c *certifier) addSignature(pending *pendingCheckpoint, signer int, signature []byte) {
+func (c *Certifier) addSignature(pending *pendingCheckpoint, signer int, signature []byte) {
 	pending.signatures[signer] = signature
-	if membership := c.epochs.FindMembership(pending.Epoch); len(pending.signatures) >= membership.GetQuorum() {
-		c.adoptCertified(checkpoint.Certified{Checkpoint: pending.Checkpoint, Note: checkpoint.Assemble(pending.Checkpoint, membership, pending.signatures)})
+	if membership := c.epochs.GetChain().FindMembership(pending.Epoch); len(pending.signatures) >= membership.GetQuorum() {
+		c.AdoptCertified(checkpoint.Certified{Checkpoint: pending.Checkpoint, Note: checkpoint.Assemble(pending.Checkpoint, membership, pending.signatures)})
 	}
 }
 
-// adoptCertified takes a verified checkpoint of the executed log, and drops the pending ones that it covers.
-func (c *certifier) adoptCertified(certified checkpoint.Certified) {
+// AdoptCertified takes a verified checkpoint of the executed log, and drops the pending ones that it covers.
+func (c *Certifier) AdoptCertified(certified checkpoint.Certified) {
 	isLatest := certified.CommitIndex > c.latest.CommitIndex && certified.Generation == c.epochs.GetChain().GetGeneration()
 	isSnapshot := certified.StateLength > 0 && certified.CommitIndex > c.snapshot.CommitIndex
 	if isLatest {
@@ -181,48 +190,55 @@ func (c *certifier) adoptCertified(certified checkpoint.Certified) {
 	})
 }
 
-func (c *certifier) takeAdopted() []checkpoint.Certified {
+// TakeAdopted returns the checkpoints that have become the latest or the snapshot since its last call.
+func (c *Certifier) TakeAdopted() []checkpoint.Certified {
 	adopted := c.adopted
 	c.adopted = nil
 	return adopted
 }
 
-// startGeneration discards all certificates and signatures, which name an earlier generation. It keeps
+// StartGeneration discards all certificates and signatures, which name an earlier generation. It keeps
 // the certificate of an inherited snapshot, which may be the only one that a peer without data can get.
-func (c *certifier) startGeneration(generation uint32) {
+func (c *Certifier) StartGeneration(generation uint32) {
 	previous, snapshot := c.pending, c.snapshot
-	*c = certifier{self: c.self, key: c.key, epochs: c.epochs, early: make([][]*wire.CheckpointSignature, len(c.early))}
+	*c = *New(c.self, c.key, c.epochs)
 	if c.epochs.GetChain().PrecedesGeneration(snapshot.Checkpoint) {
 		c.snapshot = snapshot
 	}
 	for _, pending := range previous {
 		pending.Generation = generation
-		c.addCheckpoint(pending.Checkpoint)
+		c.AddCheckpoint(pending.Checkpoint)
 	}
 }
 
-// addNote adopts a note for a checkpoint that this replica computed too. If the
+// Divergence is a checkpoint that this replica has signed, and another one that a quorum has certified for the same commit.
+type Divergence struct {
+	Local     checkpoint.Checkpoint
+	Certified checkpoint.Certified
+}
+
+// AddNote adopts a note for a checkpoint that this replica computed too. If the
 // replica has computed and signed another one for that commit, its state has diverged, even though
-// its log may still be the same, and addNote returns the conflict.
-func (c *certifier) addNote(now time.Duration, note []byte) *Conflict {
+// its log may still be the same, and AddNote returns both.
+func (c *Certifier) AddNote(now time.Duration, note []byte) *Divergence {
 	claimed, err := checkpoint.ParseUnverified(note)
 	pending := c.findPending(claimed.CommitIndex)
 	if err != nil || pending == nil || pending.Checkpoint != claimed && !pending.isOverdue(now, 2*peering.TickInterval) {
 		return nil //nolint:nilerr // A malformed note is no evidence of a conflict.
 	}
-	switch certified, isValid := c.epochs.VerifyNote(note); {
-	case !isValid:
+	switch verified, err := c.epochs.GetChain().VerifyNote(note); {
+	case err != nil:
 	case pending.Checkpoint == claimed:
-		c.adoptCertified(certified)
+		c.AdoptCertified(checkpoint.Certified{Checkpoint: verified, Note: note})
 	default:
-		return newCheckpointConflict(pending.Checkpoint, certified)
+		return &Divergence{Local: pending.Checkpoint, Certified: checkpoint.Certified{Checkpoint: verified, Note: note}}
 	}
 	return nil
 }
 
-// listMissingNotes returns the notes that the peer of status lacks. That peer has missed signatures,
+// ListMissingNotes returns the notes that the peer of status lacks. That peer has missed signatures,
 // which nobody resends once the checkpoint is certified.
-func (c *certifier) listMissingNotes(status *wire.PeerStatus) (notes [][]byte) {
+func (c *Certifier) ListMissingNotes(status *wire.PeerStatus) (notes [][]byte) {
 	if certificates := c.epochs.GetChain().Certificates; int(status.Epoch) < len(certificates) {
 		notes = append(notes, []byte(certificates[status.Epoch].Checkpoint))
 	}
@@ -235,5 +251,5 @@ func (c *certifier) listMissingNotes(status *wire.PeerStatus) (notes [][]byte) {
 	return notes
 }
 
-// discardPending drops the checkpoints of a ledger state that is about to be replaced.
-func (c *certifier) discardPending() { c.pending = nil }
+// DiscardPending drops the checkpoints of a ledger state that is about to be replaced.
+func (c *Certifier) DiscardPending() { c.pending = nil }
