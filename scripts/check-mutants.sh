@@ -143,16 +143,16 @@ expect_failure revote-erases-dissent ./internal/core/ledger TestRevoteNeverErase
 replace_text internal/core/ledger/evaluate.go 'open.AdmissionIndex >= e.watermarks.revote' 'true'
 expect_failure revote-awaits-withheld-votes ./internal/core/ledger TestCommitOnFirstBallotsAwaitsNoSecondBallot
 
-replace_text internal/core/replica/cold_start.go 'now >= c.deadline' 'true'
+replace_text internal/core/replica/forkdetection/cold_start.go 'now >= c.deadline' 'true'
 expect_failure cold-start-with-a-quorum "$simulation_package" TestNineOldDisksContinueFromFourCurrentOnes
 
-replace_text internal/core/replica/cold_start.go '(known &^ c.restoredReplicas).Count()' 'known.Count()'
+replace_text internal/core/replica/forkdetection/cold_start.go '(known &^ c.restoredReplicas).Count()' 'known.Count()'
 expect_failure restored-quorum-continues "$simulation_package" TestRestoredQuorumWaitsForEveryReplicaAndClientKey
 
-replace_text internal/core/replica/conflict.go 'd.endorsement.getGeneration() > d.epochs.GetChain().GetGeneration()' 'false'
+replace_text internal/core/replica/forkdetection/conflict.go 'd.endorsement.getGeneration() > d.epochs.GetChain().GetGeneration()' 'false'
 expect_failure endorser-continues-old-generation "$simulation_package" TestWithheldAcceptanceVoidsNoLaterCertificate
 
-replace_text internal/core/replica/cold_start.go '&& hasCaughtUp {' '{'
+replace_text internal/core/replica/forkdetection/cold_start.go '&& hasCaughtUp {' '{'
 expect_failure sign-below-shown-checkpoint "$simulation_package" TestShownCheckpointKeepsRestoredReplicasFromSigning
 
 replace_text internal/core/replica/replica.go 'recordlog.ProtectRecords(store, signed.Size)}' 'store}; _, _ = signed, recordlog.ProtectRecords'

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"slices"
 
 	"github.com/lorvane/quorate/internal/core/replica/replicastore"
@@ -12,14 +11,14 @@ import (
 // signCheckpoints signs nothing while the log lacks a checkpoint that is known to be certified,
 // because the log may yet turn out to contradict it.
 func (e *executor) signCheckpoints() {
-	if !e.maySign() && !e.mayCertifyEpochEnd() || !e.forkDetector.isLogCurrent() {
+	if !e.maySign() && !e.mayCertifyEpochEnd() || !e.forkDetector.IsLogCurrent() {
 		return
 	}
 	signatures, lastText := e.certifier.SignPending(e.now)
 	if len(signatures) == 0 {
 		return
 	}
-	e.forkDetector.storeSignedCheckpoint(lastText)
+	e.forkDetector.StoreSignedCheckpoint(lastText)
 	for _, signature := range signatures {
 		e.work = append(e.work, ordererWork{signature: signature})
 	}
@@ -35,9 +34,7 @@ func (e *executor) mayCertifyEpochEnd() bool {
 	if e.epochs.IsLedgerEpochCertified() && e.certifier.GetSnapshot().Generation == e.epochs.GetChain().GetGeneration() {
 		return false
 	}
-	problem := e.forkDetector.getProblem()
-	_, isAwaitingAbsentParties := errors.AsType[absenceError](problem)
-	return isAwaitingAbsentParties || errors.Is(problem, errPeersHalted)
+	return e.forkDetector.IsAwaitingOtherParties()
 }
 
 func wrapSignature(signature *wire.CheckpointSignature) *wire.PeerMessage {
@@ -51,10 +48,10 @@ func (e *executor) storeCertified() {
 		if certified.StateLength > 0 {
 			e.storeSnapshotNote(certified)
 			if encoded := e.epochs.BuildNextCertificate(certified); encoded != nil {
-				e.store.CheckError(e.forkDetector.extendChain(append(slices.Clip(e.GetEpochCertificates()), encoded)))
+				e.store.CheckError(e.forkDetector.ExtendChain(append(slices.Clip(e.GetEpochCertificates()), encoded)))
 			}
 		}
-		e.forkDetector.raiseLargestCertified(certified)
+		e.forkDetector.RaiseLargestCertified(certified)
 	}
 }
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/go-json-experiment/json"
@@ -32,10 +33,10 @@ func TestUnexecutedEpochsAreDroppedDurablyOnRequest(t *testing.T) {
 		opened, err := Open(config, disk, 0)
 		require.NoError(t, err)
 		require.Len(t, opened.GetEpochCertificates(), expectedCount, "start %d", start)
-		require.False(t, opened.forkDetector.isLogCurrent(), "start %d has forgotten the certified record", start)
+		require.False(t, opened.forkDetector.IsLogCurrent(), "start %d has forgotten the certified record", start)
 		// A note of the dropped epoch no longer verifies.
 		if start == 1 {
-			opened.forkDetector.putLogValue(replicastore.KeyLargestNote, []byte("unverifiable"))
+			opened.orderer.store.PutValue([]byte{replicastore.KeyLargestNote}, []byte("unverifiable"))
 		}
 		config.EpochCertificates = nil
 	}
@@ -48,5 +49,31 @@ func TestReplicaHaltsIfMoreThanFPeersOmitItsEpoch(t *testing.T) {
 		require.NoError(t, r.GetLogProblem())
 		r.executor.Receive(0, peer, Inbound{Content: wrapHistoryReport(&wire.HistoryReport{}), ProofError: epochchain.ErrRetiredSigners})
 	}
-	require.ErrorIs(t, r.GetLogProblem(), errEpochOmitted)
+	require.ErrorContains(t, r.GetLogProblem(), "omits a key change")
+}
+
+func TestStoreWithAVoidEpochOpensBesideNewerEpochCertificates(t *testing.T) {
+	r, committee := openReplica(t)
+	certifyEpochs := func(keyNames ...string) [][]byte {
+		chain, keys := r.epochs.GetChain(), slices.Clone(committee.Keys)
+		for _, keyName := range keyNames {
+			epochRecord, note := replicatest.CertifyReplacement(t, chain.GetMembership(), keys, simkeys.DeriveKey(keyName))
+			encoded, err := json.Marshal(verify.Certificate{Version: verify.CertificateVersion, Record: epochRecord, Checkpoint: string(note)})
+			require.NoError(t, err)
+			chain, err = chain.Extend(chain.GetMembership().Epoch, [][]byte{encoded})
+			require.NoError(t, err)
+			keys[1] = simkeys.DeriveKey(keyName)
+		}
+		return chain.EncodedCertificates
+	}
+	disk, config := memstore.New(), r.executor.config
+	for _, config.EpochCertificates = range [][][]byte{certifyEpochs("void"), certifyEpochs("repeated", "later")} {
+		opened, err := Open(config, disk, 0)
+		require.NoError(t, err)
+		require.Equal(t, certifyEpochs("void"), opened.GetEpochCertificates())
+	}
+	config.EpochCertificates = certifyEpochs("repeated", "later")
+	config.EpochCertificates[1] = []byte("{}")
+	_, err := Open(config, disk, 0)
+	require.ErrorContains(t, err, "certificate of epoch 2")
 }

@@ -73,7 +73,7 @@ func (e *executor) saveSnapshot(position *wire.ConsensusPosition) {
 
 // adoptSnapshot registers the snapshot that the ledger has just saved, loaded or installed.
 func (e *executor) adoptSnapshot() {
-	e.deleteObsoleteArchivedRecords()
+	e.forkDetector.DeleteObsoleteArchivedRecords()
 	if covering, hasCheckpoint := e.snapshots.registerSnapshot(); hasCheckpoint {
 		e.certifier.AddCheckpoint(covering)
 	}

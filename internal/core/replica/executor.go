@@ -8,6 +8,7 @@ import (
 	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/core/replica/certifier"
 	"github.com/lorvane/quorate/internal/core/replica/epochstore"
+	"github.com/lorvane/quorate/internal/core/replica/forkdetection"
 	"github.com/lorvane/quorate/internal/core/replica/peering"
 	"github.com/lorvane/quorate/internal/core/replica/replicastore"
 	"github.com/lorvane/quorate/internal/core/replica/statesync"
@@ -25,7 +26,7 @@ type executor struct {
 
 	ledger       *ledger.Ledger
 	epochs       *epochstore.Store
-	forkDetector *forkDetector
+	forkDetector *forkdetection.Detector
 	transfer     *statesync.Transfer
 	backfill     *statesync.Backfill
 	certifier    *certifier.Certifier
@@ -63,7 +64,9 @@ func openExecutor(base stage, log kv.Store) (e *executor, err error) {
 	if e.epochs, err = epochstore.Open(epochsConfig, e.store, e.ledger, e.peers); err != nil {
 		return nil, err
 	}
-	e.forkDetector = newForkDetector(config, e.store, log, e.ledger, e.epochs)
+	e.forkDetector = forkdetection.NewDetector(forkdetection.Config{
+		Self: e.self, ColdStartWait: config.ColdStartWait, IsDiskRestored: config.IsDiskRestored, TrustedNote: config.TrustedNote, EndorsedLoss: config.EndorsedLoss,
+	}, e.store, log, e.ledger, e.epochs, e.peers)
 	e.transfer = statesync.NewTransfer(e.self, e.ledger, e.peers)
 	e.backfill = statesync.NewBackfill(e.self, e.ledger.GetAuditLog(), e.peers)
 	e.certifier = certifier.New(e.self, config.Key, e.epochs)
@@ -75,11 +78,11 @@ func openExecutor(base stage, log kv.Store) (e *executor, err error) {
 		GetSilenceDuration: func(peer int) time.Duration { return e.peers.GetSilenceDuration(e.now, peer) },
 	}, e.ledger)
 
-	if err := errors.Join(e.forkDetector.loadState(), e.forkDetector.adoptConfiguredEpochs(config)); err != nil {
+	if err := errors.Join(e.forkDetector.LoadState(), e.forkDetector.AdoptConfiguredEpochs(config.Cluster, config.Committee, config.EpochCertificates)); err != nil {
 		return nil, err
 	}
 	// The records of a dropped epoch stay certified until a loss is accepted. The call fails only without such a note.
-	_, _ = e.forkDetector.checkShownNote(e.epochs.GetDroppedNote())
+	_, _ = e.forkDetector.CheckShownNotes([][]byte{e.epochs.GetDroppedNote()})
 	if e.ledger.IsImporting() {
 		e.resumeTransfer()
 	} else {
@@ -121,7 +124,7 @@ func (e *executor) Receive(now time.Duration, peer int, message Inbound) {
 	case *wire.PeerMessage_CertifiedCheckpoint:
 		if e.peers.ChargeRequest(now, peer) {
 			if divergence := e.certifier.AddNote(now, content.CertifiedCheckpoint); divergence != nil {
-				e.forkDetector.haltOnCheckpoint(divergence.Local, divergence.Certified)
+				e.forkDetector.HaltOnCheckpoint(divergence.Local, divergence.Certified)
 			}
 		}
 	case *wire.PeerMessage_HistoryReport:
@@ -137,7 +140,7 @@ func (e *executor) Receive(now time.Duration, peer int, message Inbound) {
 
 // mayBackfill includes a halted or stalled replica, whose store the operator may copy over those that hold the archive.
 func (e *executor) mayBackfill() bool {
-	return e.isVoting || e.IsFollowing() || (e.forkDetector.getProblem() != nil || e.recoveryProgress.IsStalled()) && !e.ledger.IsImporting()
+	return e.isVoting || e.IsFollowing() || (e.forkDetector.GetProblem() != nil || e.recoveryProgress.IsStalled()) && !e.ledger.IsImporting()
 }
 
 func (e *executor) handleArchiveResponse(peer int, response *wire.ArchiveResponse) {
@@ -162,8 +165,7 @@ func (e *executor) SetConnected(peer int, connected bool) {
 	if connected {
 		e.sendHistoryReport(peer)
 	} else {
-		e.forkDetector.peerLogs.removePeer(peer)
-		e.forkDetector.coldStart.haltedPeers.Remove(peer)
+		e.forkDetector.RemovePeer(peer)
 	}
 }
 
@@ -185,7 +187,7 @@ func (e *executor) Advance(now time.Duration) (Output, error) {
 	e.startEpoch()
 	e.advanceHistory()
 	e.signCheckpoints()
-	e.recoveryProgress.ObserveSize(now, e.ledger.GetCommitIndex(), !e.isVoting && !e.transfer.IsDownloading(), stallTimeout)
+	e.recoveryProgress.ObserveSize(now, e.ledger.GetCommitIndex(), !e.isVoting && !e.transfer.IsDownloading(), forkdetection.StallTimeout)
 	if e.mayBackfill() {
 		e.backfill.SetGapSearch(e.isVoting || e.IsFollowing())
 		e.sendMessages(e.backfill.AdvanceFetch(now, e.GetMembership().GetVoterCount()))
@@ -194,10 +196,10 @@ func (e *executor) Advance(now time.Duration) (Output, error) {
 		e.runTick()
 	}
 	if e.store.GetError() != nil {
-		return Output{}, e.forkDetector.describeFailure()
+		return Output{}, e.forkDetector.DescribeFailure()
 	}
 
-	if e.forkDetector.takeSyncRequest() {
+	if e.forkDetector.TakeSyncRequest() {
 		e.requestSync()
 	}
 	state, output, work := e.buildState(), e.takeOutput(), e.work
@@ -215,7 +217,7 @@ func (e *executor) runTick() {
 	e.adoptTimerAges()
 	e.evictVerifiedEntries()
 	e.learnerReport = e.voting.BuildLearnerReport()
-	if e.forkDetector.advanceTick(e.now, e.maySign()) {
+	if e.forkDetector.AdvanceTick(e.now, e.maySign()) {
 		e.sendHistoryReport(peering.Broadcast)
 	}
 	for _, signature := range e.certifier.AdvanceTick(e.now) {

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"errors"
-
 	"github.com/lorvane/quorate/internal/core/replica/blocksync"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
@@ -51,7 +49,7 @@ func (e *executor) isOrderingLive() bool {
 }
 
 func (e *executor) allowsSigning() bool {
-	return e.forkDetector.hasCompletedColdStart() && e.forkDetector.getProblem() == nil && !e.epochs.IsBeforeGeneration()
+	return e.forkDetector.HasCompletedColdStart() && e.forkDetector.GetProblem() == nil && !e.epochs.IsBeforeGeneration()
 }
 
 func (e *executor) maySign() bool { return e.allowsSigning() && e.getProgress().hasRecovered }
@@ -86,18 +84,17 @@ func (e *executor) buildState() executionState {
 			dagNumber: e.dagNumber, startPosition: e.startPosition, resetCount: e.resetCount,
 			rules: e.ledger.GetRules(), ledgerEpoch: e.ledger.GetMembership().Epoch,
 			firstRetained: e.snapshots.firstRetained, urgentReportCount: e.urgentReportCount,
-			allowsRecovery: e.forkDetector.hasCompletedColdStart() && !e.ledger.IsImporting(), allowsSigning: e.allowsSigning(),
-			isLogCurrent:   e.forkDetector.isLogCurrent() && !e.forkDetector.isHaltedBehindPeer(),
-			isTransferring: e.transfer.IsRunning(), unconfirmedPeers: e.forkDetector.listUnconfirmedPeers(),
+			allowsRecovery: e.forkDetector.HasCompletedColdStart() && !e.ledger.IsImporting(), allowsSigning: e.allowsSigning(),
+			isLogCurrent:   e.forkDetector.IsLogCurrent() && !e.forkDetector.IsHaltedBehindPeer(),
+			isTransferring: e.transfer.IsRunning(), unconfirmedPeers: e.forkDetector.ListUnconfirmedPeers(),
 			allowsOptionalTransfer: !e.isVoting && e.counters.StateTransfers < blocksync.MaxOptionalTransfers,
 		},
 		time: e.now, commitIndex: e.ledger.GetCommitIndex(), logSize: e.ledger.GetLogSize(),
 		certifiedSize: e.certifier.GetLatest().Size, snapshot: e.certifier.GetSnapshot(), timerAges: e.buildTimerAges(),
 		learnerReport:  e.learnerReport,
-		mayFetchRounds: e.forkDetector.mayFetchGeneration(e.ledger.GetGeneration()),
+		needsOperator:  e.forkDetector.NeedsOperator(),
+		mayFetchRounds: e.forkDetector.MayFetchGeneration(e.ledger.GetGeneration()),
 	}
-	problem := e.forkDetector.getProblem()
-	state.needsOperator = problem != nil && !errors.Is(problem, errLogIncomplete)
 	for replica := range e.ledger.GetMembership().GetSize() {
 		state.excluded.SetMember(replica, e.ledger.IsExcluded(replica))
 	}

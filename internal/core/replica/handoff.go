@@ -118,7 +118,7 @@ type executionState struct {
 	snapshot             checkpoint.Certified
 	// needsOperator is set while the replica is halted for a reason that further rounds cannot remove.
 	needsOperator bool
-	// mayFetchRounds is forkDetector.mayFetchGeneration for the generation of the DAG.
+	// mayFetchRounds is MayFetchGeneration for the generation of the DAG.
 	mayFetchRounds bool
 	// report follows all votes that have been handed over.
 	report mempool.Report

@@ -73,3 +73,7 @@ func selectValidProofs(chain *epochchain.Chain, acceptance []byte, certificates 
 	}
 	return validAcceptance, validCertificates, errors.Join(acceptanceErr, certificateErr)
 }
+
+func wrapHistoryReport(report *wire.HistoryReport) *wire.PeerMessage {
+	return &wire.PeerMessage{Kind: &wire.PeerMessage_HistoryReport{HistoryReport: report}}
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/lorvane/quorate/internal/core/consensus"
 	"github.com/lorvane/quorate/internal/core/replica/peering"
 	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/memstore"
 	"github.com/lorvane/quorate/internal/testutil/replicatest"
@@ -29,13 +30,19 @@ type orderingFixture struct {
 func newOrderingFixture(t *testing.T) orderingFixture {
 	disk := memstore.New()
 	r, committee := openReplicaOnDisk(t, disk)
-	r.forkDetector.coldStart.reportedPeers = peerSet
+	addHistoryReports(r, true)
 	runExecutor(t, r)
 	for peer := range peerSet.All() {
 		r.orderer.SetConnected(peer, true)
 	}
 	r.orderer.output.Messages = nil
 	return orderingFixture{Replica: r, t: t, disk: disk, committee: committee}
+}
+
+func addHistoryReports(r *Replica, isStarting bool) {
+	for peer := range peerSet.All() {
+		r.forkDetector.RecordReport(peer, &wire.HistoryReport{IsStarting: isStarting, LogRoot: make([]byte, 32)}, nil, true)
+	}
 }
 
 // completeRounds lets the peers complete all rounds up to lastRound without replica 0.
@@ -54,7 +61,9 @@ func (f orderingFixture) executeAllCommits() {
 
 // skipRecovery lets the replica sign and vote.
 func (f orderingFixture) skipRecovery() {
-	f.forkDetector.coldStart.state = coldStartComplete
+	addHistoryReports(f.Replica, false)
+	f.forkDetector.AdvanceState(f.orderer.now, 0, peerSet)
+	require.True(f.t, f.forkDetector.HasCompletedColdStart())
 	f.settleRecovery()
 	f.recovery.TryBecomeReady(nil)
 	runExecutor(f.t, f.Replica)
@@ -201,7 +210,7 @@ func TestQueuedStatusesDoNotEndTheLag(t *testing.T) {
 		f.catchUp.AdvanceState(now, false, true)
 	}
 	require.True(t, f.buildStatus().GetStatus().NeedsThrottling)
-	f.forkDetector.haltOnConflict(&Conflict{})
+	f.forkDetector.HaltOnCheckpoint(checkpoint.Checkpoint{}, checkpoint.Certified{})
 	f.execution.needsOperator = f.executor.buildState().needsOperator
 	require.False(t, f.buildStatus().GetStatus().NeedsThrottling, "a halted replica never catches up")
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/core/replica/forkdetection"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/record"
 )
@@ -12,7 +13,7 @@ import (
 // IsReady reports whether the ledger is recent enough to answer clients. A replica whose records
 // remain uncertified is not ready, because its peers may be on another ledger.
 func (e *executor) IsReady() bool {
-	return e.isVoting && e.forkDetector.getProblem() == nil && !e.forkDetector.certificationProgress.IsStalled() && e.peers.IsVoter(e.self)
+	return e.isVoting && e.forkDetector.GetProblem() == nil && !e.forkDetector.IsCertificationStalled() && e.peers.IsVoter(e.self)
 }
 
 // GetLedger returns the ledger for queries, which are meaningful only while IsReady.
@@ -41,9 +42,7 @@ func (e *executor) GetEpochCertificates() [][]byte { return e.epochs.GetChain().
 func (e *executor) HasLostState() bool { return e.toExecutor.getState().hasLostBlocks }
 
 // IsInColdStartWait reports whether a quorum is running and the replica waits for the remaining peers.
-func (e *executor) IsInColdStartWait() bool {
-	return e.forkDetector.coldStart.state == coldStartAwaitingAll
-}
+func (e *executor) IsInColdStartWait() bool { return e.forkDetector.IsInColdStartWait() }
 
 // GetStatus returns the ledger's status, in which the peers that this replica does not hear are unresponsive.
 // While ordering is slow or stalled, no report of that reaches the ledger.
@@ -64,10 +63,13 @@ func (e *executor) GetStatus() record.Status {
 // GetRound returns the highest round that the replica has completed in its current epoch.
 func (e *executor) GetRound() uint64 { return e.toExecutor.getState().round }
 
+// Conflict is the evidence that the log contradicts a signed statement.
+type Conflict = forkdetection.Conflict
+
 // GetLogProblem returns nil unless the replica is halted because of its log. The error tells the
 // operator what to do. It is a *Conflict if the log contradicts a signed statement; otherwise the log
 // lacks certified records that no peer has supplied.
-func (e *executor) GetLogProblem() error { return e.forkDetector.getProblem() }
+func (e *executor) GetLogProblem() error { return e.forkDetector.GetProblem() }
 
 // GetQueuedBytes returns the size of the votes that wait for a block. It omits the batches, because
 // the backlog of one client key must not count as load for the others.

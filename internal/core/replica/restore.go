@@ -9,6 +9,7 @@ import (
 	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/core/ledger/recordlog"
 	"github.com/lorvane/quorate/internal/core/replica/epochstore"
+	"github.com/lorvane/quorate/internal/core/replica/forkdetection"
 	"github.com/lorvane/quorate/internal/core/replica/peering"
 	"github.com/lorvane/quorate/internal/core/replica/replicastore"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
@@ -41,7 +42,8 @@ func Restore(config *cluster.Config, committee int, store kv.LoggedStore, archiv
 	if err != nil {
 		return err
 	}
-	epochs, err := epochstore.Open(epochstore.Config{Cluster: config, Committee: committee}, protected, state, peering.NewTable(0, 0, 0))
+	peers := peering.NewTable(0, 0, 0)
+	epochs, err := epochstore.Open(epochstore.Config{Cluster: config, Committee: committee}, protected, state, peers)
 	if err != nil {
 		return err
 	}
@@ -55,11 +57,11 @@ func Restore(config *cluster.Config, committee int, store kv.LoggedStore, archiv
 		}
 		epochs.CommitChain(batch, archived.Chain)
 	}
-	detector := newForkDetector(Config{}, protected, store.GetLog(), state, epochs)
-	if err := detector.loadState(); err != nil {
+	detector := forkdetection.NewDetector(forkdetection.Config{}, protected, store.GetLog(), state, epochs, peers)
+	if err := detector.LoadState(); err != nil {
 		return err
 	}
-	detector.raiseLargestCertified(archived.Checkpoint)
+	detector.RaiseLargestCertified(archived.Checkpoint)
 	if archived.Snapshot.CommitIndex > state.GetCommitIndex() {
 		if err := archived.VisitRecords(state.GetLogSize(), archived.Snapshot.Size, state.ImportRecords); err != nil {
 			return err
@@ -69,7 +71,7 @@ func Restore(config *cluster.Config, committee int, store kv.LoggedStore, archiv
 		}
 		protected.PutValue([]byte{replicastore.KeySnapshotNote}, archived.Snapshot.Note)
 	}
-	return errors.Join(stageArchivedRecords(store, state.GetLogSize(), archived), protected.GetError(), store.GetLog().Sync(), store.Sync())
+	return errors.Join(forkdetection.StageArchivedRecords(store, state.GetLogSize(), archived.Checkpoint, archived.VisitRecords), protected.GetError(), store.GetLog().Sync(), store.Sync())
 }
 
 func checkRestorable(state *ledger.Ledger, chain *epochchain.Chain, archived ArchivedLog) error {
@@ -96,27 +98,4 @@ func checkRestorable(state *ledger.Ledger, chain *epochchain.Chain, archived Arc
 		return fmt.Errorf("the first %d records of the data directory differ from the archived ones, which proves a fork; %s", size, instruction)
 	}
 	return err
-}
-
-// stageArchivedRecords writes the note last, so that it never names missing records.
-func stageArchivedRecords(store kv.Store, firstIndex uint64, archived ArchivedLog) error {
-	if staged, err := store.Get([]byte{replicastore.PrefixArchivedRecord}); err != nil {
-		return err
-	} else if earlier, _ := checkpoint.ParseUnverified(staged); earlier.Generation == archived.Checkpoint.Generation && earlier.Size >= archived.Checkpoint.Size {
-		return nil
-	}
-	err := archived.VisitRecords(firstIndex, archived.Checkpoint.Size, func(records [][]byte) error {
-		batch := store.NewBatch()
-		for _, encoded := range records {
-			batch.Put(buildArchivedRecordKey(firstIndex), encoded)
-			firstIndex++
-		}
-		return batch.Commit()
-	})
-	if err != nil {
-		return err
-	}
-	batch := store.NewBatch()
-	batch.Put([]byte{replicastore.PrefixArchivedRecord}, archived.Checkpoint.Note)
-	return batch.Commit()
 }

@@ -23,11 +23,11 @@ func (e *executor) handleTransferResponse(peer int, response Inbound) {
 	case *wire.PeerMessage_SnapshotOffer:
 		switch offer := content.SnapshotOffer; {
 		case !e.transfer.ScreenOffer(e.now, peer, offer.GetCheckpoint()):
-		case e.forkDetector.extendChain(offer.EpochCertificates) != nil || response.ProofError != nil:
+		case e.forkDetector.ExtendChain(offer.EpochCertificates) != nil || response.ProofError != nil:
 			e.counters.RejectedResponses++
-		case !e.forkDetector.mayFetchSnapshot(offer.Checkpoint):
+		case !e.forkDetector.MayFetchSnapshot(offer.Checkpoint):
 		default:
-			e.applyTransferEffects(e.transfer.AddOffer(e.forkDetector.verifyOfferedNote(offer.Checkpoint)))
+			e.applyTransferEffects(e.transfer.AddOffer(e.forkDetector.VerifyOfferedNote(offer.Checkpoint)))
 		}
 	case *wire.PeerMessage_SnapshotChunk:
 		e.applyTransferEffects(e.transfer.AddChunk(e.now, peer, content.SnapshotChunk))
@@ -61,7 +61,7 @@ func (e *executor) checkTransferRoot(expectedRoot [32]byte) bool {
 	isPrefix := e.transfer.CheckLogRoot(expectedRoot)
 	if !isPrefix {
 		target, _ := e.transfer.GetTarget()
-		e.forkDetector.haltOnCheckpoint(e.epochs.BuildCheckpoint(), target)
+		e.forkDetector.HaltOnCheckpoint(e.epochs.BuildCheckpoint(), target)
 	}
 	return isPrefix
 }
@@ -104,6 +104,6 @@ func (e *executor) resumeTransfer() {
 		return
 	}
 	if isResumed, err := e.transfer.ResumeDownload(target); e.store.CheckError(err) && isResumed {
-		e.forkDetector.raiseLargestCertified(target)
+		e.forkDetector.RaiseLargestCertified(target)
 	}
 }

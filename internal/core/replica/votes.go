@@ -16,7 +16,7 @@ func (e *executor) AddVote(vote *wire.Vote) { e.voting.AddVote(vote) }
 
 func (e *executor) advanceTimers() {
 	e.voting.AdvanceTimers(e.now, voting.State{
-		HostState: e.hostState, CanOrder: e.isVoting && e.isOrderingLive(), IsCertificationStalled: e.forkDetector.certificationProgress.IsStalled(),
+		HostState: e.hostState, CanOrder: e.isVoting && e.isOrderingLive(), IsCertificationStalled: e.forkDetector.IsCertificationStalled(),
 		IsFollowing: e.IsFollowing(),
 	})
 }

@@ -1,4 +1,4 @@
-package replica
+package forkdetection
 
 import (
 	"errors"
@@ -38,8 +38,8 @@ type Conflict struct {
 
 func (c *Conflict) Error() string { return c.Description }
 
-// haltOnCheckpoint halts the replica, whose checkpoint local contradicts certified.
-func (d *forkDetector) haltOnCheckpoint(local checkpoint.Checkpoint, certified checkpoint.Certified) {
+// HaltOnCheckpoint halts the replica, whose checkpoint local contradicts certified.
+func (d *Detector) HaltOnCheckpoint(local checkpoint.Checkpoint, certified checkpoint.Certified) {
 	d.haltOnConflict(&Conflict{
 		Description: fmt.Sprintf("a quorum has certified commit %d with %d records, which contradicts this node's commit %d with %d records; %s",
 			certified.CommitIndex, certified.Size, local.CommitIndex, local.Size, conflictInstruction),
@@ -49,7 +49,7 @@ func (d *forkDetector) haltOnCheckpoint(local checkpoint.Checkpoint, certified c
 
 // haltOnConflict keeps the replica from signing and from answering clients, also after a restart.
 // It keeps running, so that it can show the evidence to its peers and receive a loss acceptance.
-func (d *forkDetector) haltOnConflict(conflict *Conflict) {
+func (d *Detector) haltOnConflict(conflict *Conflict) {
 	if d.guard.conflict == nil {
 		d.guard.conflict, d.needsSync = conflict, true
 		d.store.PutValue([]byte{replicastore.KeyConflict}, conflict.encodeJSON())
@@ -66,15 +66,15 @@ func (c *Conflict) encodeJSON() []byte {
 
 // failReplay ends this incarnation. Unlike haltOnConflict it leaves no mark, because the stored
 // data is intact and the previous binary can replay it.
-func (d *forkDetector) failReplay(signed checkpoint.Checkpoint) {
+func (d *Detector) failReplay(signed checkpoint.Checkpoint) {
 	d.store.CheckError(&Conflict{
 		Description:     fmt.Sprintf("the replay contradicts commit %d with %d records, which this node has signed: %s", signed.CommitIndex, signed.Size, replayInstruction),
 		LocalCheckpoint: string(d.epochs.BuildCheckpoint().FormatText()), SignedCheckpoint: string(signed.FormatText()),
 	})
 }
 
-// describeFailure returns the error that has ended this incarnation.
-func (d *forkDetector) describeFailure() error {
+// DescribeFailure returns the error that has ended this incarnation.
+func (d *Detector) DescribeFailure() error {
 	if overwrite, found := errors.AsType[*recordlog.RecordOverwriteError](d.store.GetError()); found {
 		conflict := &Conflict{
 			Description: fmt.Sprintf("%v: %s", overwrite, replayInstruction), LocalCheckpoint: string(d.epochs.BuildCheckpoint().FormatText()),
@@ -91,14 +91,14 @@ func (d *forkDetector) describeFailure() error {
 	return fmt.Errorf("storage failed: %w", d.store.GetError())
 }
 
-// getProblem returns the reason for which the replica is halted, or nil.
-func (d *forkDetector) getProblem() error {
+// GetProblem returns the reason for which the replica is halted, or nil.
+func (d *Detector) GetProblem() error {
 	switch {
 	case d.guard.conflict != nil:
 		return d.guard.conflict
 	case d.endorsement.getGeneration() > d.epochs.GetChain().GetGeneration():
 		return errLossEndorsed
-	case !d.hasCompletedColdStart() && d.outdatedPeers.Count() > d.epochs.GetChain().GetMembership().GetFaultLimit():
+	case !d.HasCompletedColdStart() && d.outdatedPeers.Count() > d.epochs.GetChain().GetMembership().GetFaultLimit():
 		return errEpochOmitted
 	case d.logProgress.IsStalled() && d.confirmationProgress.IsStalled():
 		return errLogDiverged

@@ -1,4 +1,4 @@
-package replica
+package forkdetection
 
 import (
 	"time"
@@ -7,8 +7,8 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 )
 
-// stallTimeout is how long a log size may stand still while it is known to be too small.
-const stallTimeout = 5 * time.Second
+// StallTimeout is how long a log size may stand still while it is known to be too small.
+const StallTimeout = 5 * time.Second
 
 // confirmationTimeout exceeds two of the longest round trips on which a connection opens, which are 8 s.
 const confirmationTimeout = 20 * time.Second

@@ -1,4 +1,4 @@
-package replica
+package forkdetection
 
 import (
 	"errors"
@@ -75,7 +75,7 @@ var errPeersHalted = errors.New("too many peers have halted for a quorum to rema
 
 func newColdStart(config Config) coldStart {
 	c := coldStart{
-		self: config.Consensus.Self, wait: config.ColdStartWait, unprovenNote: config.TrustedNote,
+		self: config.Self, wait: config.ColdStartWait, unprovenNote: config.TrustedNote,
 		confirmedClientKeys: map[string]bool{}, logGenerations: map[int]uint32{}, inheritedGenerations: map[int]uint32{},
 	}
 	c.restoredReplicas.SetMember(c.self, config.IsDiskRestored)
@@ -106,7 +106,7 @@ func (c *coldStart) isDiskRestored() bool {
 	return c.state != coldStartComplete && c.restoredReplicas.Contains(c.self)
 }
 
-// advanceState counts the peers whose checkpoints and rounds are both known. recoveryReporters holds
+// AdvanceState counts the peers whose checkpoints and rounds are both known. recoveryReporters holds
 // those whose rounds are known.
 func (c *coldStart) advanceState(
 	now time.Duration, membership *cluster.Membership, clients ledger.ClientSet, recoveryReporters replicaset.Set, hasCaughtUp bool,

@@ -1,4 +1,4 @@
-package replica
+package forkdetection
 
 import (
 	"bytes"
@@ -23,7 +23,7 @@ func deleteArchivedRecords(batch kv.Batch) {
 }
 
 // readArchivedRecords returns the staged records that extend the log to size records with root, or nil.
-func (d *forkDetector) readArchivedRecords(size uint64, root [32]byte) (records [][]byte) {
+func (d *Detector) readArchivedRecords(size uint64, root [32]byte) (records [][]byte) {
 	if size <= d.ledger.GetLogSize() {
 		return nil
 	}
@@ -38,19 +38,45 @@ func (d *forkDetector) readArchivedRecords(size uint64, root [32]byte) (records 
 }
 
 // includeArchivedRecords extends the log in state by the staged records, unless an accepted loss has voided them.
-func (d *forkDetector) includeArchivedRecords(state *wire.HistoryState) {
+func (d *Detector) includeArchivedRecords(state *wire.HistoryState) {
 	archived, isValid := d.epochs.VerifyNote(d.store.GetValue(replicastore.PrefixArchivedRecord))
 	if isValid && d.readArchivedRecords(archived.Size, archived.Root) != nil {
 		state.LogSize, state.LogRoot = archived.Size, archived.Root[:]
 	}
 }
 
-// deleteObsoleteArchivedRecords deletes the staged records once the last snapshot has them, or is of a later generation.
-func (e *executor) deleteObsoleteArchivedRecords() {
-	archived, err := checkpoint.ParseUnverified(e.store.GetValue(replicastore.PrefixArchivedRecord))
-	if err == nil && (archived.Size <= e.ledger.GetLogSize() || archived.Generation < e.ledger.GetGeneration()) {
-		batch := e.store.NewBatch()
+// DeleteObsoleteArchivedRecords deletes the staged records once the last snapshot has them, or is of a later generation.
+func (d *Detector) DeleteObsoleteArchivedRecords() {
+	archived, err := checkpoint.ParseUnverified(d.store.GetValue(replicastore.PrefixArchivedRecord))
+	if err == nil && (archived.Size <= d.ledger.GetLogSize() || archived.Generation < d.ledger.GetGeneration()) {
+		batch := d.store.NewBatch()
 		deleteArchivedRecords(batch)
-		e.store.CheckError(batch.Commit())
+		d.store.CheckError(batch.Commit())
 	}
+}
+
+// RecordVisitor passes the records [firstIndex, endIndex) to visit, in order, until that fails.
+type RecordVisitor func(firstIndex, endIndex uint64, visit func(records [][]byte) error) error
+
+// StageArchivedRecords stages the records of archived from firstIndex. It writes the note last, so that it never names missing records.
+func StageArchivedRecords(store kv.Store, firstIndex uint64, archived checkpoint.Certified, visitRecords RecordVisitor) error {
+	if staged, err := store.Get([]byte{replicastore.PrefixArchivedRecord}); err != nil {
+		return err
+	} else if earlier, _ := checkpoint.ParseUnverified(staged); earlier.Generation == archived.Generation && earlier.Size >= archived.Size {
+		return nil
+	}
+	err := visitRecords(firstIndex, archived.Size, func(records [][]byte) error {
+		batch := store.NewBatch()
+		for _, encoded := range records {
+			batch.Put(buildArchivedRecordKey(firstIndex), encoded)
+			firstIndex++
+		}
+		return batch.Commit()
+	})
+	if err != nil {
+		return err
+	}
+	batch := store.NewBatch()
+	batch.Put([]byte{replicastore.PrefixArchivedRecord}, archived.Note)
+	return batch.Commit()
 }

@@ -1,4 +1,4 @@
-package replica
+package forkdetection
 
 import (
 	"bytes"
@@ -12,9 +12,9 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-// startGeneration stores next, whose loss acceptance voids the certified checkpoints that the replica has
+// StartGeneration stores next, whose loss acceptance voids the certified checkpoints that the replica has
 // seen. It halts the replica if its own log or signature is beyond the accepted commit.
-func (d *forkDetector) startGeneration(next *epochchain.Chain) {
+func (d *Detector) StartGeneration(next *epochchain.Chain) {
 	d.guard = logGuard{ledger: d.ledger, unreplayed: d.guard.unreplayed}
 	d.logProgress, d.reporter.notes = timing.StallDetector{}, [2][]byte{}
 	d.coldStart.problem = nil
@@ -32,7 +32,7 @@ func (d *forkDetector) startGeneration(next *epochchain.Chain) {
 	d.needsSync = true
 }
 
-func (d *forkDetector) buildVoidLogConflict(acceptance *checkpoint.LossAcceptance) *Conflict {
+func (d *Detector) buildVoidLogConflict(acceptance *checkpoint.LossAcceptance) *Conflict {
 	local := d.epochs.BuildCheckpoint()
 	if signed := d.guard.unreplayed; signed != nil && signed.CommitIndex > local.CommitIndex {
 		local = *signed
@@ -44,10 +44,10 @@ func (d *forkDetector) buildVoidLogConflict(acceptance *checkpoint.LossAcceptanc
 	}
 }
 
-// checkGenerationStart returns the position from which the next DAG starts if the ledger is at the commit
+// CheckGenerationStart returns the position from which the next DAG starts if the ledger is at the commit
 // that the admin has accepted, and otherwise nil. It halts the replica if that commit has another log.
 // keptRecords are the staged records that the acceptance keeps beyond that commit.
-func (d *forkDetector) checkGenerationStart() (position *wire.ConsensusPosition, keptRecords [][]byte) {
+func (d *Detector) CheckGenerationStart() (position *wire.ConsensusPosition, keptRecords [][]byte) {
 	acceptance := d.epochs.GetChain().Acceptance
 	if acceptance == nil || d.ledger.GetCommitIndex() != acceptance.CommitIndex || d.ledger.IsImporting() ||
 		d.guard.conflict != nil || !d.epochs.IsLedgerEpochCertified() {
@@ -67,13 +67,13 @@ func (d *forkDetector) checkGenerationStart() (position *wire.ConsensusPosition,
 	return &wire.ConsensusPosition{GenesisRound: uint64(acceptance.Generation+1) * checkpoint.RoundsPerGeneration}, keptRecords
 }
 
-// mayFetchGeneration reports whether the replica may take blocks or a snapshot of generation from its peers. Any peer
+// MayFetchGeneration reports whether the replica may take blocks or a snapshot of generation from its peers. Any peer
 // may store rounds beyond the commit at which a loss has ended their generation, and their signatures remain valid.
 // The reports of a quorum show the last acceptance, which states the end of only one generation.
 //
 // Another generation is fetched only if no peer has a later one. The committee then cannot serve, and a further
 // acceptance needs a quorum on one log.
-func (d *forkDetector) mayFetchGeneration(generation uint32) bool {
+func (d *Detector) MayFetchGeneration(generation uint32) bool {
 	switch chain := d.epochs.GetChain(); {
 	case !d.coldStart.hasQuorumReported(chain.GetMembership()):
 		return false
@@ -88,27 +88,27 @@ func (d *forkDetector) mayFetchGeneration(generation uint32) bool {
 
 // hasOnlyAcceptedRecords reports whether report is of a starting peer with exactly the records of an acceptance that does not
 // state its inherited generation, because it predates rules version 4. That peer may hold the only copy of those records.
-func (d *forkDetector) hasOnlyAcceptedRecords(report *wire.HistoryReport) bool {
+func (d *Detector) hasOnlyAcceptedRecords(report *wire.HistoryReport) bool {
 	acceptance := d.epochs.GetChain().Acceptance
 	return acceptance != nil && acceptance.Generation > 1 && len(acceptance.StateDigest) == 0 &&
 		report.GetIsStarting() && bytes.Equal(report.GetLogRoot(), acceptance.Root[:])
 }
 
 // getSignedGeneration returns the generation of the last checkpoint that this replica has signed, or 0 if there is none.
-func (d *forkDetector) getSignedGeneration() uint32 {
-	signed, _ := checkpoint.ParseText(d.getLogValue(replicastore.KeySignedCheckpoint)) // loadState has rejected a corrupt text.
+func (d *Detector) getSignedGeneration() uint32 {
+	signed, _ := checkpoint.ParseText(d.getLogValue(replicastore.KeySignedCheckpoint)) // LoadState has rejected a corrupt text.
 	return signed.Generation
 }
 
-// mayFetchSnapshot applies mayFetchGeneration to an unverified note.
-func (d *forkDetector) mayFetchSnapshot(note []byte) bool {
+// MayFetchSnapshot applies MayFetchGeneration to an unverified note.
+func (d *Detector) MayFetchSnapshot(note []byte) bool {
 	asserted, err := checkpoint.ParseUnverified(note)
-	return err == nil && d.mayFetchGeneration(asserted.Generation)
+	return err == nil && d.MayFetchGeneration(asserted.Generation)
 }
 
-// verifyOfferedNote accepts a snapshot of an earlier generation only while a quorum is starting. A running
+// VerifyOfferedNote accepts a snapshot of an earlier generation only while a quorum is starting. A running
 // committee has a snapshot of its own generation, and a Byzantine peer could offer one of a discarded fork.
-func (d *forkDetector) verifyOfferedNote(note []byte) (checkpoint.Certified, bool) {
+func (d *Detector) VerifyOfferedNote(note []byte) (checkpoint.Certified, bool) {
 	if d.coldStart.isQuorumStarting(d.epochs.GetChain().GetMembership()) {
 		return d.epochs.VerifySnapshotNote(note)
 	}
@@ -116,7 +116,7 @@ func (d *forkDetector) verifyOfferedNote(note []byte) (checkpoint.Certified, boo
 }
 
 // handleContradictedSignature fails the replay, unless a state transfer has replaced the void log that signed describes.
-func (d *forkDetector) handleContradictedSignature(signed checkpoint.Checkpoint) {
+func (d *Detector) handleContradictedSignature(signed checkpoint.Checkpoint) {
 	if signed.Generation < d.epochs.GetChain().GetGeneration() && d.guard.conflict == nil && (d.ledger.IsImporting() || !d.epochs.IsBeforeGeneration()) {
 		d.guard.unreplayed = nil
 	} else {

@@ -1,4 +1,4 @@
-package replica
+package forkdetection
 
 import (
 	"bytes"
@@ -30,20 +30,20 @@ func (p *peerLogs) removePeer(peer int) {
 }
 
 // getOwnLog returns the executed log, or the one that the replay has yet to reach.
-func (d *forkDetector) getOwnLog() checkpoint.Checkpoint {
+func (d *Detector) getOwnLog() checkpoint.Checkpoint {
 	if signed := d.guard.unreplayed; signed != nil && signed.Size > d.ledger.GetLogSize() {
 		return *signed
 	}
 	return d.epochs.BuildCheckpoint()
 }
 
-func (d *forkDetector) addPeerLog(peer int, report *wire.HistoryReport) {
+func (d *Detector) addPeerLog(peer int, report *wire.HistoryReport) {
 	d.peerLogs.prefixPeers.Remove(peer)
 	d.peerLogs.uncompared[peer] = &wire.HistoryReport{LogSize: report.GetLogSize(), LogRoot: report.GetLogRoot()}
 	d.comparePeerLogs()
 }
 
-func (d *forkDetector) comparePeerLogs() {
+func (d *Detector) comparePeerLogs() {
 	for peer := range d.epochs.GetChain().GetMembership().GetSize() {
 		if report := d.peerLogs.uncompared[peer]; report != nil && report.LogSize <= d.ledger.GetLogSize() {
 			root, err := d.ledger.ComputeLogRoot(report.LogSize)
@@ -53,13 +53,13 @@ func (d *forkDetector) comparePeerLogs() {
 	}
 }
 
-// listUnconfirmedPeers returns the peers whose certificates the orderer must ignore. Two replicas that have both
+// ListUnconfirmedPeers returns the peers whose certificates the orderer must ignore. Two replicas that have both
 // completed their cold start need no confirmation, so that it never delays a running committee.
-func (d *forkDetector) listUnconfirmedPeers() (unconfirmed replicaset.Set) {
+func (d *Detector) ListUnconfirmedPeers() (unconfirmed replicaset.Set) {
 	switch {
-	case !d.hasCompletedColdStart() && d.getOwnLog().Size > 0:
+	case !d.HasCompletedColdStart() && d.getOwnLog().Size > 0:
 		unconfirmed = ^replicaset.Set(0)
-	case d.hasCompletedColdStart() && !d.isLogCurrent():
+	case d.HasCompletedColdStart() && !d.IsLogCurrent():
 		unconfirmed = d.coldStart.reportedPeers &^ d.coldStart.runningPeers
 	}
 	unconfirmed &^= d.peerLogs.prefixPeers | d.peerLogs.confirmingPeers
@@ -70,8 +70,8 @@ func (d *forkDetector) listUnconfirmedPeers() (unconfirmed replicaset.Set) {
 	return unconfirmed
 }
 
-// isHaltedBehindPeer reports whether the cold start has halted while a peer has executed more records, which may be
+// IsHaltedBehindPeer reports whether the cold start has halted while a peer has executed more records, which may be
 // uncertified. The replica must fetch them, because a loss acceptance needs a quorum at one commit.
-func (d *forkDetector) isHaltedBehindPeer() bool {
-	return d.coldStart.problem != nil && slices.ContainsFunc(slices.Collect(maps.Keys(d.peerLogs.uncompared)), d.epochs.GetChain().GetMembership().GetVoters().Contains)
+func (d *Detector) IsHaltedBehindPeer() bool {
+	return d.coldStart.problem != nil && slices.ContainsFunc(slices.Collect(maps.Keys(d.peerLogs.uncompared)), d.peers.IsVoter)
 }

@@ -1,7 +1,8 @@
-package replica
+package forkdetection
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"errors"
 
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
@@ -29,9 +30,9 @@ func (e endorsement) getGeneration() uint32 {
 	return e.acceptance.Generation
 }
 
-// describeHaltedLog adds to state what a loss acceptance must state. It adds nothing if no generation could start here.
-func (d *forkDetector) describeHaltedLog(state *wire.HistoryState) {
-	if d.getProblem() == nil || d.ledger.IsImporting() || !d.epochs.IsLedgerEpochCertified() {
+// DescribeHaltedLog adds to state what a loss acceptance must state. It adds nothing if no generation could start here.
+func (d *Detector) DescribeHaltedLog(state *wire.HistoryState) {
+	if d.GetProblem() == nil || d.ledger.IsImporting() || !d.epochs.IsLedgerEpochCertified() {
 		return
 	}
 	if !d.areEpochsOfThisLog() {
@@ -50,7 +51,7 @@ func (d *forkDetector) describeHaltedLog(state *wire.HistoryState) {
 }
 
 // areEpochsOfThisLog reports whether the chain, which must reach the ledger's epoch, proves the log's own epoch records.
-func (d *forkDetector) areEpochsOfThisLog() bool {
+func (d *Detector) areEpochsOfThisLog() bool {
 	chain := d.epochs.GetChain()
 	for epoch := uint32(1); epoch <= d.ledger.GetMembership().Epoch; epoch++ {
 		executed, err := d.ledger.ReadKeyChange(epoch)
@@ -68,15 +69,14 @@ func (d *forkDetector) areEpochsOfThisLog() bool {
 	return true
 }
 
-// EndorseLoss signs acceptance if the current admins have signed it, the replica has halted in the state that it
+// EndorseLoss signs acceptance with key if the current admins have signed it, the replica has halted in the state that it
 // names, and the replica has endorsed no other for the same or a later generation. It returns nil otherwise.
-// The host must save acceptance durably for Config.EndorsedLoss before it reveals the signature.
-func (e *executor) EndorseLoss(acceptance *checkpoint.LossAcceptance) []byte {
-	chain, state := e.epochs.GetChain(), e.forkDetector.describeLog(false)
+func (d *Detector) EndorseLoss(acceptance *checkpoint.LossAcceptance, key ed25519.PrivateKey) []byte {
+	chain, state := d.epochs.GetChain(), d.DescribeLog(false)
 	if acceptance.Generation <= chain.GetGeneration() || acceptance.VerifyAdminSignatures(chain.GetMembership()) != nil {
 		return nil
 	}
-	e.forkDetector.describeHaltedLog(state)
+	d.DescribeHaltedLog(state)
 	expected := chain.DraftAcceptance(state)
 	if expected == nil {
 		return nil
@@ -86,6 +86,6 @@ func (e *executor) EndorseLoss(acceptance *checkpoint.LossAcceptance) []byte {
 	if !bytes.Equal(expected.ComputeDigest(), acceptance.ComputeDigest()) || !epochchain.MayEndorse(state, acceptance) {
 		return nil
 	}
-	e.forkDetector.endorsement = endorsement{acceptance, true}
-	return acceptance.SignEndorsement(e.config.Key)
+	d.endorsement = endorsement{acceptance, true}
+	return acceptance.SignEndorsement(key)
 }

@@ -4,9 +4,10 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/lorvane/quorate/internal/core/replica/forkdetection"
 	"github.com/lorvane/quorate/internal/core/replica/peering"
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/epochchain"
-	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -14,10 +15,7 @@ func (e *executor) advanceHistory() {
 	if e.store.GetError() != nil {
 		return
 	}
-	holders := e.peers.ListPeers(e.now, func(status *wire.PeerStatus) bool { return status.CertifiedLogSize > e.ledger.GetLogSize() })
-	e.forkDetector.skipPause(e.now)
-	e.forkDetector.reachablePeers = e.peers.ListPeers(e.now, func(*wire.PeerStatus) bool { return true })
-	e.forkDetector.checkLog(e.now, e.certifier.GetLatest().Size, e.getProgress().reportedPeers, holders)
+	e.forkDetector.AdvanceState(e.now, e.certifier.GetLatest().Size, e.getProgress().reportedPeers)
 	// Blocks may not lead to the generation's first commit: this replica's DAG may be from the other
 	// side of a fork, or end at an earlier generation, whose acceptance nobody keeps.
 	if e.epochs.IsBeforeGeneration() && !e.transfer.IsRunning() {
@@ -29,7 +27,7 @@ func (e *executor) advanceHistory() {
 }
 
 func (e *executor) sendHistoryReport(peer int) {
-	report := e.forkDetector.buildReport(e.certifier.GetLatest().Note, e.IsReady())
+	report := e.forkDetector.BuildReport(e.certifier.GetLatest().Note, e.IsReady())
 	report.VerifiedAuditLogSize = e.getVerifiedSize(e.self)
 	e.sendMessage(peer, wrapHistoryReport(report))
 }
@@ -37,21 +35,12 @@ func (e *executor) sendHistoryReport(peer int) {
 func (e *executor) handleHistoryReport(peer int, message Inbound) {
 	report := message.Content.GetHistoryReport()
 	e.verifiedPrefixes[peer] = VerifiedPrefix{Generation: report.GetLogGeneration(), Size: report.GetVerifiedAuditLogSize()}
-	e.forkDetector.peerLogs.confirmingPeers.SetMember(peer, replicaset.Set(report.GetPrefixPeers()).Contains(e.self))
-	e.forkDetector.coldStart.haltedPeers.SetMember(peer, report.GetIsAwaitingLossAcceptance() && e.peers.IsVoter(peer))
-	if !e.forkDetector.chargeReport(e.now, peer) {
+	if !e.forkDetector.AdmitReport(e.now, peer, report) {
 		return
 	}
-	e.forkDetector.addPeerLog(peer, report)
-	// A report that cannot be verified does not count, because it may describe the newest data.
-	if _, err := e.applyHistoryReport(report); err == nil && message.ProofError == nil && e.peers.IsVoter(peer) {
-		e.forkDetector.coldStart.addReport(peer, report)
-		if delete(e.forkDetector.coldStart.inheritedGenerations, peer); e.forkDetector.hasOnlyAcceptedRecords(report) {
-			e.forkDetector.coldStart.inheritedGenerations[peer] = report.GetSignedGeneration()
-		}
-	}
-	e.forkDetector.outdatedPeers.SetMember(peer, errors.Is(message.ProofError, epochchain.ErrRetiredSigners) && e.peers.IsVoter(peer))
-	switch reply := e.forkDetector.buildReport(e.certifier.GetLatest().Note, e.IsReady()); {
+	_, err := e.applyHistoryReport(report)
+	e.forkDetector.RecordReport(peer, report, message.ProofError, err == nil)
+	switch reply := e.forkDetector.BuildReport(e.certifier.GetLatest().Note, e.IsReady()); {
 	case report.GetEpoch() < reply.Epoch:
 		reply.EpochCertificates = e.GetEpochCertificates()
 		e.sendResponse(peer, wrapHistoryReport(reply))
@@ -65,24 +54,26 @@ func (e *executor) handleHistoryReport(peer int, message Inbound) {
 // through Decode first, and call Advance afterwards.
 func (e *executor) ExchangeHistory(report *wire.HistoryReport) (*wire.HistoryState, error) {
 	if e.store.GetError() != nil {
-		return nil, e.forkDetector.describeFailure()
+		return nil, e.forkDetector.DescribeFailure()
 	}
 	includesCheckpoints, err := e.applyHistoryReport(report)
 	if err != nil {
 		return nil, err
 	}
-	state := e.forkDetector.describeLog(includesCheckpoints)
+	state := e.forkDetector.DescribeLog(includesCheckpoints)
 	if report.GetIsDrafting() {
-		e.forkDetector.describeHaltedLog(state)
+		e.forkDetector.DescribeHaltedLog(state)
 	}
 	return state, nil
 }
 
 // ConfirmClient tells the cold start that ExchangeHistory has found the checkpoints of clientKey in the log.
-func (e *executor) ConfirmClient(clientKey []byte) {
-	if !e.forkDetector.hasCompletedColdStart() {
-		e.forkDetector.coldStart.confirmedClientKeys[string(clientKey)] = true
-	}
+func (e *executor) ConfirmClient(clientKey []byte) { e.forkDetector.ConfirmClient(clientKey) }
+
+// EndorseLoss returns the replica's signature on acceptance, or nil; see forkdetection.Detector.EndorseLoss.
+// The host must save acceptance durably for Config.EndorsedLoss before it reveals the signature.
+func (e *executor) EndorseLoss(acceptance *checkpoint.LossAcceptance) []byte {
+	return e.forkDetector.EndorseLoss(acceptance, e.config.Key)
 }
 
 // GetLossAcceptance returns the JSON loss acceptance that started the log generation, or nil in generation 0.
@@ -90,13 +81,13 @@ func (e *executor) GetLossAcceptance() []byte { return e.epochs.GetChain().Encod
 
 // applyHistoryReport reports whether the log includes every checkpoint of report that is not void.
 func (e *executor) applyHistoryReport(report *wire.HistoryReport) (includesCheckpoints bool, err error) {
-	if count := len(report.GetCheckpoints()); count > maxReportedCheckpoints {
-		return false, fmt.Errorf("checkpoints has %d entries; the limit is %d", count, maxReportedCheckpoints)
+	if count := len(report.GetCheckpoints()); count > forkdetection.MaxReportedCheckpoints {
+		return false, fmt.Errorf("checkpoints has %d entries; the limit is %d", count, forkdetection.MaxReportedCheckpoints)
 	}
-	if err := errors.Join(e.acceptLoss(report.GetLossAcceptance()), e.forkDetector.extendChain(report.GetEpochCertificates())); err != nil {
+	if err := errors.Join(e.acceptLoss(report.GetLossAcceptance()), e.forkDetector.ExtendChain(report.GetEpochCertificates())); err != nil {
 		return false, err
 	}
-	return e.forkDetector.checkShownNotes(report.GetCheckpoints())
+	return e.forkDetector.CheckShownNotes(report.GetCheckpoints())
 }
 
 // acceptLoss adopts the generation that an encoded loss acceptance starts, if it is a new one. That
@@ -111,7 +102,7 @@ func (e *executor) acceptLoss(encoded []byte) error {
 		return err
 	}
 	e.transfer.StartGeneration()
-	e.forkDetector.startGeneration(next)
+	e.forkDetector.StartGeneration(next)
 	e.certifier.StartGeneration(next.GetGeneration())
 	e.sendHistoryReport(peering.Broadcast)
 	return nil
@@ -121,7 +112,7 @@ func (e *executor) acceptLoss(encoded []byte) error {
 // the snapshot from which the next DAG starts. It must follow every commit. A replica that is far
 // behind instead gets a later snapshot by state transfer.
 func (e *executor) enterGeneration() {
-	position, keptRecords := e.forkDetector.checkGenerationStart()
+	position, keptRecords := e.forkDetector.CheckGenerationStart()
 	if position == nil {
 		return
 	}

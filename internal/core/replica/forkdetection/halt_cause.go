@@ -1,4 +1,4 @@
-package replica
+package forkdetection
 
 import (
 	"errors"
@@ -6,7 +6,7 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-// classifyProblem returns the cause of a result of forkDetector.getProblem.
+// classifyProblem returns the cause of a result of GetProblem.
 func classifyProblem(problem error) wire.HaltCause {
 	conflict, isConflict := errors.AsType[*Conflict](problem)
 	switch _, isAbsence := errors.AsType[absenceError](problem); {
@@ -22,4 +22,17 @@ func classifyProblem(problem error) wire.HaltCause {
 		return wire.HaltCause_HALT_CAUSE_EPOCH_OMITTED
 	}
 	return wire.HaltCause_HALT_CAUSE_UNSPECIFIED
+}
+
+// NeedsOperator reports whether the replica is halted for a reason that further rounds cannot remove.
+func (d *Detector) NeedsOperator() bool {
+	problem := d.GetProblem()
+	return problem != nil && !errors.Is(problem, errLogIncomplete)
+}
+
+// IsAwaitingOtherParties reports whether only absent parties or halted peers halt the replica.
+func (d *Detector) IsAwaitingOtherParties() bool {
+	problem := d.GetProblem()
+	_, isAwaitingAbsentParties := errors.AsType[absenceError](problem)
+	return isAwaitingAbsentParties || errors.Is(problem, errPeersHalted)
 }

@@ -1,4 +1,4 @@
-package replica
+package forkdetection
 
 import (
 	"testing"
@@ -7,10 +7,11 @@ import (
 
 	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/testutil/replicatest"
 )
 
 func TestRunningPeerOfAnEarlierReleaseMayBeRestored(t *testing.T) {
-	r, _ := openReplica(t)
+	membership := replicatest.NewCommittee(t).GetActiveMembership()
 	outdated, running := &wire.HistoryReport{}, &wire.HistoryReport{LogRoot: make([]byte, 32)}
 	starting := &wire.HistoryReport{IsStarting: true, LogRoot: make([]byte, 32)}
 	for name, test := range map[string]struct {
@@ -30,7 +31,7 @@ func TestRunningPeerOfAnEarlierReleaseMayBeRestored(t *testing.T) {
 			for index, report := range test.reports {
 				start.addReport(1+index, report)
 			}
-			start.advanceState(0, r.GetMembership(), ledger.ClientSet{{Name: "absent"}}, start.reportedPeers, true)
+			start.advanceState(0, membership, ledger.ClientSet{{Name: "absent"}}, start.reportedPeers, true)
 			require.Equal(t, test.isComplete, start.state == coldStartComplete)
 		})
 	}
