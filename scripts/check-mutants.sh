@@ -117,7 +117,7 @@ expect_failure late-blocks-unreferenced "$simulation_package" TestDistantReplica
 replace_text internal/core/voting/timers.go 'canVote && !wasPaused' '!wasPaused'
 expect_failure timers-run-during-outage "$simulation_package" TestDispersalOutageAbortsNothing
 
-replace_text internal/core/ledger/timeliness.go 'open.AdmissionIndex < l.watermarks.window' 'false'
+replace_text internal/core/ledger/legacy/timeliness.go 'open.AdmissionIndex < e.state.Watermarks.Window' 'false'
 expect_failure late-vote-ends-slowness ./internal/core/ledger TestSlowReplicaKeepsVotingAndIsAwaitedFromItsFirstTimelyVote
 
 replace_text client/internal/quorumclient/query.go 'hasQuorum := q.replyCount >= voters.Quorum' 'hasQuorum := q.replyCount >= 1'
@@ -128,19 +128,19 @@ expect_failure read-from-one-node ./client TestReadDoesNotTrustFewerThanAQuorum
 replace_text internal/protocol/decision/rule.go 'threshold: threshold' 'threshold: replicaCount/2 + 1'
 expect_violation support-threshold-of-7 validity 13
 
-replace_text internal/core/ledger/admission.go 'bytes.Equal(source.Predecessor, state.HeadDigest)' '!bytes.Equal(nil, []byte{0})'
+replace_text internal/core/ledger/admission/admission.go 'bytes.Equal(source.Predecessor, state.HeadDigest)' '!bytes.Equal(nil, []byte{0})'
 expect_violation no-predecessor-check order 4
 
-replace_text internal/core/ledger/conditions.go 'values[len(values)-l.membership.GetQuorum()]' 'values[len(values)-l.membership.GetFaultLimit()]'
+replace_text internal/core/ledger/replicated/conditions.go 'values[len(values)-s.Membership.GetQuorum()]' 'values[len(values)-s.Membership.GetFaultLimit()]'
 expect_failure window-ended-by-f-replicas "$simulation_package" TestFalseReportsChangeNoOutcome
 
-replace_text internal/core/ledger/conditions.go 'reportCount >= l.membership.GetQuorum()' 'reportCount >= l.membership.GetFaultLimit()'
+replace_text internal/core/ledger/replicated/conditions.go 'reportCount >= s.Membership.GetQuorum()' 'reportCount >= s.Membership.GetFaultLimit()'
 expect_failure unreachable-to-f-replicas "$simulation_package" TestFalseReportsChangeNoOutcome
 
 replace_text internal/protocol/decision/candidate.go 'candidate.dissenters[ballotIndex].SetMember' 'candidate.dissenters[0].SetMember'
 expect_failure revote-erases-dissent ./internal/core/ledger TestRevoteNeverErasesDissent
 
-replace_text internal/core/ledger/evaluate.go 'open.AdmissionIndex >= e.watermarks.revote' 'true'
+replace_text internal/core/ledger/legacy/evaluate.go 'open.AdmissionIndex >= e.state.Watermarks.Revote' 'true'
 expect_failure revote-awaits-withheld-votes ./internal/core/ledger TestCommitOnFirstBallotsAwaitsNoSecondBallot
 
 replace_text internal/core/replica/forkdetection/cold_start.go 'now >= c.deadline' 'true'
@@ -176,25 +176,25 @@ expect_failure retry-erases-dissent ./internal/core/ledger TestHoldsOfAHistory
 replace_text record/history.go ' && decided.Ballots == nil' ''
 expect_failure retry-erases-too-few-answers ./internal/core/ledger TestHoldsOfAHistory
 
-replace_text internal/core/ledger/commit_review.go 'closable = append(closable, earlier)' ''
+replace_text internal/core/ledger/finalization/commit_review.go 'closable = append(closable, earlier)' ''
 expect_failure retry-ignores-aborted-ballots ./internal/core/ledger TestHoldsOfAHistory
 
-replace_text internal/core/ledger/hold.go 't.facts.Attempt > 1' 'false'
+replace_text internal/core/ledger/legacy/hold.go 't.Facts.Attempt > 1' 'false'
 expect_failure retry-ignores-missing-replicas ./internal/core/ledger TestRetryWaitsForTheReplicasThatCanCloseTheDissent
 
-replace_text internal/core/ledger/evaluate_all_ballots.go 'open.facts.Attempt > 1' 'false'
+replace_text internal/core/ledger/legacy/evaluate_all_ballots.go 'open.Facts.Attempt > 1' 'false'
 expect_failure retry-commits-early ./internal/core/ledger TestRetryWaitsForTheReplicasThatCanCloseTheDissent
 
-replace_text internal/core/ledger/evaluate_all_ballots.go 'e.conditions.getPresentMask()' 'e.conditions.reachableMask'
+replace_text internal/core/ledger/legacy/evaluate_all_ballots.go 'e.state.Conditions.GetPresentMask()' 'e.state.Conditions.ReachableMask'
 expect_failure unreachable-dissent-is-lost ./internal/core/ledger TestLastBallotsCount
 
-replace_text internal/core/ledger/evaluate_all_ballots.go 'legacy.IsPayoutFinal(input, result)' '(legacy.IsPayoutFinal(input, result) || true)'
+replace_text internal/core/ledger/legacy/evaluate_all_ballots.go 'legacydecision.IsPayoutFinal(input, result)' '(legacydecision.IsPayoutFinal(input, result) || true)'
 expect_failure early-commit-skips-a-tier ./internal/core/ledger TestLastBallotsCount
 
-replace_text internal/core/ledger/evaluate_all_ballots.go 'e.conditions.reachableMargin' 'e.conditions.supportMargin'
+replace_text internal/core/ledger/legacy/evaluate_all_ballots.go 'e.state.Conditions.ReachableMargin' 'e.state.Conditions.SupportMargin'
 expect_failure early-commit-ignores-support-margin ./internal/core/ledger TestBallotOrderDoesNotDecideHowManyDisputedClaimsArePaid
 
-replace_text internal/core/ledger/late_dissent.go 'lateMask&^closing.Input.AwaitedMask == 0' 'true'
+replace_text internal/core/ledger/legacy/late_dissent.go 'lateMask&^closing.Input.AwaitedMask == 0' 'true'
 expect_failure late-dissent-is-dropped ./internal/core/ledger TestLateBallotsOpenDissentOnlyIfTheyContestTheCommit
 
 replace_text internal/protocol/decision/assessment.go 'CountRepresented(a.outstanding|rivals)' 'CountRepresented(a.outstanding)'
@@ -215,31 +215,31 @@ expect_failure marked-dissent-is-ignored ./internal/core/ledger TestDissentOfMar
 replace_text internal/protocol/decision/review.go 'return lowestGrade == conclusive' 'return true'
 expect_violation retry-closes-contest hold 7
 
-replace_text internal/core/ledger/waivers.go 'l.state.WaivedMask &^= bit' ''
+replace_text internal/core/ledger/admin/waivers.go 'e.state.WaivedMask &^= bit' ''
 expect_violation removed-waiver-stays payment 7
 
-replace_text internal/core/ledger/waivers.go 'l.scheduleReviews(0)' ''
+replace_text internal/core/ledger/admin/waivers.go 'e.state.ScheduleReviews(0)' ''
 expect_failure waiver-finalizes-nothing "$simulation_package" TestWithheldBallotsDelayThePaymentUntilTheyAreWaived
 
-replace_text internal/core/ledger/late_vote.go 'e.indexRecord(entry, e.appendRecord(entry))' 'e.indexRecord(entry, 0)'
+replace_text internal/core/ledger/finalization/late_ballots.go 'f.records.IndexRecord(entry, f.records.AppendRecord(entry))' 'f.records.IndexRecord(entry, 0)'
 expect_violation late-ballots-not-logged payment 7
 
-replace_text internal/core/ledger/late_vote.go 'policy.Check(&facts, form) != nil' 'false'
+replace_text internal/core/ledger/counting/late_vote.go 'policy.Check(&facts, form) != nil' 'false'
 expect_failure unchecked-late-vote ./internal/core/ledger TestLateVoteIsCheckedLikeATimelyOne
 
-replace_text internal/core/ledger/late_vote.go 'e.late.votersByDecision[context.DecisionIndex].Contains(author)' 'false'
+replace_text internal/core/ledger/counting/late_vote.go 'c.Late.VotersByDecision[context.DecisionIndex].Contains(author)' 'false'
 expect_failure repeated-late-vote-counts ./internal/core/ledger TestOnlyTheFirstLateVoteOfAReplicaCounts
 
-replace_text internal/core/ledger/commit_review.go 'hasWaitingCommit: history.WaitingCount > 0' 'hasWaitingCommit: false'
+replace_text internal/core/ledger/finalization/commit_review.go 'HasWaitingCommit: history.WaitingCount > 0' 'HasWaitingCommit: false'
 expect_violation successor-does-not-wait payment 7
 
-replace_text internal/core/ledger/commit_review.go 'l.state.OrderingMs + timeout.Milliseconds()' 'timeout.Milliseconds()'
+replace_text internal/core/ledger/finalization/commit_review.go 'f.state.OrderingMs + timeout.Milliseconds()' 'timeout.Milliseconds()'
 expect_violation timeout-starts-at-genesis payment 7
 
-replace_text internal/core/ledger/activation.go 'min(l.state.TimeMs-previousTimeMs, rules.MaxRecordTimeLagMilliseconds)' 'l.state.TimeMs - previousTimeMs'
+replace_text internal/core/ledger/execute.go 'min(e.state.TimeMs-previousTimeMs, rules.MaxRecordTimeLagMilliseconds)' 'e.state.TimeMs - previousTimeMs'
 expect_failure timeout-counts-outages ./internal/core/ledger TestReleaseTimeoutCountsOrderingTimeAndNeedsUnanimity
 
-replace_text internal/core/ledger/finalization.go 'input.Waivers.ByExclusion.SetMember(replica, l.IsExcluded(replica))' 'if l.IsExcluded(replica) { input.Ballots[replica].Status = decision.Excluded }'
+replace_text internal/core/ledger/finalization/finalization.go 'input.Waivers.ByExclusion.SetMember(replica, f.state.IsExcluded(replica))' 'if f.state.IsExcluded(replica) { input.Ballots[replica].Status = decision.Excluded }'
 expect_failure exclusion-removes-support ./internal/core/ledger TestExclusionTakesBackNoSupport
 
 replace_text internal/core/voting/ballots.go 'p.late.needsFullSearch = false, true' 'p.late.needsFullSearch = false, false'
@@ -315,13 +315,13 @@ expect_violation consensus-keeps-its-quorum liveness 4 -only-membership
 replace_text internal/core/replica/orderer_handoff.go 'o.recovery.ReopenCollection()' ''
 expect_failure recovery-with-former-voters ./internal/core/replica TestUnfinishedRecoveryCollectsItsReportsAgainFromNewVoters
 
-replace_text internal/core/ledger/membership.go 'rulesByEpoch, rulesByEpoch[membership.MembershipEpoch]' 'rulesByEpoch, rulesByEpoch[0]'
+replace_text internal/core/ledger/replicated/membership.go 'rulesByEpoch, rulesByEpoch[membership.MembershipEpoch]' 'rulesByEpoch, rulesByEpoch[0]'
 expect_failure threshold-of-cluster-json ./internal/core/ledger TestUndecidedAttemptFollowsTheNewMembership
 
-replace_text internal/core/ledger/commit_review.go 'l.rulesByEpoch[decided.MembershipEpoch]' 'l.rule'
+replace_text internal/core/ledger/finalization/commit_review.go 'f.state.RulesByEpoch[decided.MembershipEpoch]' 'f.state.Rule'
 expect_failure finalization-under-new-membership ./internal/core/ledger TestLateDissentIsJudgedByTheFamiliesOfTheDecision
 
-replace_text internal/core/ledger/membership.go 'l.listEpochReplicas(aborted.MembershipEpoch)' 'l.listEpochReplicas(commitEpoch)'
+replace_text internal/core/ledger/finalization/commit_review.go 'f.state.ListEpochReplicas(aborted.MembershipEpoch)' 'f.state.ListEpochReplicas(commitEpoch)'
 expect_failure retry-under-new-membership ./internal/core/ledger TestRetryJudgesAnAbortByTheMembershipOfThatAbort
 
 replace_text client/internal/quorumclient/voters.go 'replyEpoch != v.MembershipEpoch' 'false'

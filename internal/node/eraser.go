@@ -10,9 +10,9 @@ import (
 
 	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/internal/core/kv"
-	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/core/ledger/auditlog"
 	"github.com/lorvane/quorate/internal/core/ledger/claimindex"
+	"github.com/lorvane/quorate/internal/core/ledger/query"
 	"github.com/lorvane/quorate/internal/node/rationale/codec"
 	"github.com/lorvane/quorate/internal/node/rationale/retrieval"
 	"github.com/lorvane/quorate/internal/node/storage"
@@ -135,7 +135,7 @@ func (n *node) removeErasedTexts(entryIndex uint64) error {
 	return n.replica.GetLedger().GetAuditLog().RemoveErasedTexts(entryIndex)
 }
 
-func groupBySegment(rationales []ledger.RationaleLocation) map[codec.SegmentID][]codec.ErasedReply {
+func groupBySegment(rationales []query.RationaleLocation) map[codec.SegmentID][]codec.ErasedReply {
 	groups := map[codec.SegmentID][]codec.ErasedReply{}
 	for _, rationale := range rationales {
 		id := codec.SegmentID{Number: rationale.Segment, Author: uint32(rationale.Author)}

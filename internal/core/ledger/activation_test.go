@@ -57,7 +57,7 @@ func (f *fixture) requireStop(blocks ...*block.Block) {
 
 func TestRulesDoNotActivateWithoutTheAdmin(t *testing.T) {
 	f := newFixture(t, Options{})
-	f.config.RulesVersion = 0
+	f.state.Config.RulesVersion = 0
 	f.restartLedger()
 	f.reportClocks(listRange(0, replicaCount), startTime)
 	require.Empty(t, f.listEntries())
@@ -73,8 +73,8 @@ func TestRulesDoNotActivateWithoutTheAdmin(t *testing.T) {
 
 func TestClusterOfANewerRulesVersionIsRefused(t *testing.T) {
 	f := newFixture(t, Options{})
-	f.config.RulesVersion = nextRulesVersion
-	_, err := Open(f.config, 0, f.store)
+	f.state.Config.RulesVersion = nextRulesVersion
+	_, err := Open(f.state.Config, 0, f.store)
 	require.ErrorIs(t, err, ErrUnsupportedRules)
 }
 

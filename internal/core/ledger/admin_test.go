@@ -43,7 +43,7 @@ func TestAdminCommandNeedsSignatureAndSequence(t *testing.T) {
 func TestAdminCommandNeedsTheThresholdOfDistinctKeys(t *testing.T) {
 	f := newFixture(t, Options{})
 	second, third := simkeys.DeriveKey("second admin"), simkeys.DeriveKey("third admin")
-	f.config.AdditionalAdminKeys, f.config.AdminThreshold = []ed25519.PublicKey{signing.GetPublicKey(second), signing.GetPublicKey(third)}, 2
+	f.state.Config.AdditionalAdminKeys, f.state.Config.AdminThreshold = []ed25519.PublicKey{signing.GetPublicKey(second), signing.GetPublicKey(third)}, 2
 	executeSigned := func(keys ...ed25519.PrivateKey) {
 		signed := &wire.SignedAdminCommand{Command: []byte(`{"sequence":1,"action":"revoke_client_key","name":"gateway"}`)}
 		for _, key := range keys {

@@ -12,7 +12,7 @@ import (
 // newFixtureWithRules returns a committee whose log starts with rules version.
 func newFixtureWithRules(t testing.TB, version uint32) *fixture {
 	f := newFixture(t, Options{})
-	f.config.RulesVersion = version
+	f.state.Config.RulesVersion = version
 	f.restartLedger()
 	return f
 }

@@ -71,7 +71,7 @@ func TestOnlyAQuorumMovesTheAdmissionQueue(t *testing.T) {
 	effects := f.executeSubmissions(buildChain("A", "B", "C")...)
 	require.Equal(t, []string{"ADMITTED", "WAITING", "WAITING"}, listReceiptStatuses(effects), "a claim with capacity starts in the commit that orders it")
 	require.True(t, f.getState("B").EqualVT(&wire.ClaimState{}))
-	subject := f.admissionQueue.byClaimID["B"].subject
+	subject := f.queue.ByClaimID["B"].Subject
 	f.executeRound(listRange(0, replicaCount), encodeVote(subject, denial))
 
 	require.Empty(t, f.reportCapacity(8, 100, math.MaxUint64).Receipts)
@@ -148,7 +148,7 @@ func TestKeysAlternateWithinTheOrderOfEachHistory(t *testing.T) {
 	f.restartLedger()
 	effects := f.reportCapacity(replicaCount, 100, 0)
 	require.Equal(t, listAdmittedIDs(peer.reportCapacity(replicaCount, 100, 0)), listAdmittedIDs(effects))
-	require.True(t, peer.state.EqualVT(f.state))
+	require.True(t, peer.state.EqualVT(f.state.LedgerState))
 
 	// The subject covers the context of the history, which must not depend on whether a claim has waited.
 	var subjects, expectedSubjects []claim.Digest
@@ -170,7 +170,7 @@ func TestAmendmentOfAnotherKeysWaitingClaimKeepsTheTurnsOfItsKey(t *testing.T) {
 	f.executeSubmissions(chain[:7]...)
 	f.executeBatch(f.signBatch(secondKey, chain[7:]...))
 	require.ElementsMatch(t, []string{"A", "B", "C", "G", "G~1", "H"}, listAdmittedIDs(f.reportCapacity(replicaCount, 6, 0))[:6])
-	require.Less(t, f.pendingByClaimID["G"].AdmissionIndex, f.pendingByClaimID["G~1"].AdmissionIndex)
+	require.Less(t, f.tallies.FindPending("G").AdmissionIndex, f.tallies.FindPending("G~1").AdmissionIndex)
 	f.restartFromSnapshot()
 	require.Equal(t, []string{"D", "E", "F"}, listAdmittedIDs(f.reportCapacity(replicaCount, 6, 0)))
 }

@@ -136,10 +136,10 @@ func TestBatchAuthentication(t *testing.T) {
 
 func TestWrongCommittee(t *testing.T) {
 	f := newFixture(t, Options{})
-	f.config.Committees = append(f.config.Committees, f.config.Committees[0])
+	f.state.Config.Committees = append(f.state.Config.Committees, f.state.Config.Committees[0])
 	statuses := map[int]string{}
 	for _, claimID := range []string{"A", "B", "C", "D", "E", "F"} {
-		statuses[f.config.FindCommittee(claimID)] = getStatusName(t, f.executeSubmissions(f.newSubmission(newClaim(claimID, 1))))
+		statuses[f.state.Config.FindCommittee(claimID)] = getStatusName(t, f.executeSubmissions(f.newSubmission(newClaim(claimID, 1))))
 	}
 	require.Equal(t, map[int]string{0: "ADMITTED", 1: "WRONG_COMMITTEE"}, statuses)
 }

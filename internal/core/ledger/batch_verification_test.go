@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/internal/core/ledger/tasks"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/sim/simkeys"
@@ -17,7 +18,7 @@ func TestConcurrentVerificationKeepsOrderAndRejectsForgeries(t *testing.T) {
 	f := newFixture(t, Options{})
 	var items [][]byte
 	var expectedIDs, admittedIDs []string
-	for index := range elementsPerTask {
+	for index := range tasks.ElementsPerTask {
 		claimID := fmt.Sprint("A", index)
 		batch := f.signBatch(clientKey, f.newSubmission(newClaim(claimID, 1)))
 		if index%3 == 0 {
@@ -39,11 +40,13 @@ func TestOnlyExecutedBatchesAreVerifiedInAdvance(t *testing.T) {
 	f.executeCommit(f.signBlock(0, replayed))
 	const batchCount = 500
 	flood := f.signBlock(1, slices.Repeat([][]byte{replayed}, batchCount)...)
-	verificationCount := len(f.selectVerifications([]*block.Block{flood}))
+	verifications, _ := f.newExecution().batches.PlanVerifications([]*block.Block{flood})
+	verificationCount := len(verifications)
 	require.Positive(t, verificationCount)
 	require.Less(t, verificationCount, batchCount)
 	require.Len(t, f.executeCommit(flood).Receipts, verificationCount)
-	require.Empty(t, f.selectVerifications([]*block.Block{flood}))
+	verifications, _ = f.newExecution().batches.PlanVerifications([]*block.Block{flood})
+	require.Empty(t, verifications)
 }
 
 func TestBatchIsJudgedByTheClientsAtItsPositionInTheCommit(t *testing.T) {

@@ -29,7 +29,7 @@ func TestBlindReviewIsRecordedOnceAndLeavesItsHistory(t *testing.T) {
 	receipt := f.submitBlindReview("A", claim.Deny, 0)
 	require.Equal(t, wire.AdmissionStatus_ADMISSION_STATUS_ADMITTED, receipt.Status)
 	review := f.getLastEntry().Review
-	require.Equal(t, record.Review{ClaimID: "A", Attempt: 1, ReviewAnswer: record.ReviewAnswer{Verdict: claim.Deny}, Simulated: f.config.Simulated, Submitter: review.Submitter}, *review)
+	require.Equal(t, record.Review{ClaimID: "A", Attempt: 1, ReviewAnswer: record.ReviewAnswer{Verdict: claim.Deny}, Simulated: f.state.Config.Simulated, Submitter: review.Submitter}, *review)
 	require.Equal(t, "reviewer", review.Submitter.TokenName)
 	require.Equal(t, wire.Encode(stateBefore), wire.Encode(f.getState("A")))
 	f.requireHistory("A", approval.PayoutCents, "")

@@ -31,16 +31,16 @@ func TestCapacityOfAReplicaThatSupportsNoCommitCoversOnlyTrialAttempts(t *testin
 		f.executeRound(listRange(dissenterCount, replicaCount), f.encodePinnedVote(subject, approval))
 	}
 	for range 3 {
-		require.EqualValues(t, 1000, f.computeAdmissionLimits().live)
+		require.EqualValues(t, 1000, f.newExecution().admitter.ComputeLimits().Live)
 		decideClaim(1)
 	}
 	f.reportCapacity(9, 1000, 0)
 	_, err := f.SaveSnapshot(nil)
 	require.NoError(t, err)
 	f.restartLedger()
-	require.EqualValues(t, 3+4, f.computeAdmissionLimits().live)
+	require.EqualValues(t, 3+4, f.newExecution().admitter.ComputeLimits().Live)
 	decideClaim(0)
-	require.EqualValues(t, 1003, f.computeAdmissionLimits().live)
+	require.EqualValues(t, 1003, f.newExecution().admitter.ComputeLimits().Live)
 }
 
 func TestAmendmentGivesAnotherKeysHistoryNoReservedCapacity(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/internal/core/ledger/admission"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -20,13 +21,13 @@ func TestCapacityOfAnUnreachableReplicaDoesNotCount(t *testing.T) {
 }
 
 func TestLiarsKeepTheLimitsWithinThoseOfHonestReplicas(t *testing.T) {
-	for falseLimit, expected := range map[uint64]admissionLimits{0: {100, 10}, math.MaxUint64: {104, 14}} {
+	for falseLimit, expected := range map[uint64]admission.Limits{0: {Live: 100, Bulk: 10}, math.MaxUint64: {Live: 104, Bulk: 14}} {
 		f := newFixtureWithoutCapacity(t, Options{})
 		for replica := range 9 {
 			f.executeRound([]int{replica}, encodeReportItem(&wire.Report{AdmissionLimit: new(uint64(100 + replica)), BulkAdmissionLimit: uint64(10 + replica)}))
 		}
 		f.executeRound(listRange(9, replicaCount), encodeReportItem(&wire.Report{AdmissionLimit: &falseLimit, BulkAdmissionLimit: falseLimit}))
-		require.Equal(t, expected, f.computeAdmissionLimits())
+		require.Equal(t, expected, f.newExecution().admitter.ComputeLimits())
 	}
 }
 
@@ -38,5 +39,5 @@ func TestDissentDoesNotReduceTheCapacityOfAReplica(t *testing.T) {
 		f.executeRound([]int{0}, f.encodePinnedVote(subject, denial))
 		f.executeRound(listRange(1, replicaCount), f.encodePinnedVote(subject, approval))
 	}
-	require.EqualValues(t, 1000, f.computeAdmissionLimits().live)
+	require.EqualValues(t, 1000, f.newExecution().admitter.ComputeLimits().Live)
 }

@@ -17,14 +17,14 @@ func newFixtureWithFrequentBlockers(t *testing.T) *fixture {
 	f := newFixtureWithRules(t, 4)
 	// The two replicas have already used the allowance for a run of similar claims.
 	var stored wire.CalibrationState
-	require.NoError(t, stored.UnmarshalVT(f.calibration.Encode()))
+	require.NoError(t, stored.UnmarshalVT(f.state.Calibration.Encode()))
 	for _, replica := range []int{0, 4} {
 		stored.Replicas[replica].DetectorSums[2] = f.GetRules().Calibration.VerdictBlockingDetector.Limit - 20*rules.OneVote
 	}
-	restored, err := calibration.Restore(f.membership, wire.Encode(&stored))
+	restored, err := calibration.Restore(f.state.Membership, wire.Encode(&stored))
 	require.NoError(t, err)
-	*f.calibration = *restored
-	f.calibration.SetParameters(&f.GetRules().Calibration)
+	*f.state.Calibration = *restored
+	f.state.Calibration.SetParameters(&f.GetRules().Calibration)
 	return f
 }
 
@@ -60,7 +60,7 @@ func TestPairThatOftenBlocksFormsNoContest(t *testing.T) {
 	require.Equal(t, claim.SemanticCommit, bundle.Result.Decision.Outcome)
 	require.Equal(t, [][2]int{{0, 4}}, bundle.Inputs.CorrelatedPairs)
 
-	verifier, err := verify.New(f.config)
+	verifier, err := verify.New(f.state.Config)
 	require.NoError(t, err)
 	for expected, pairs := range map[string][][2]int{"certified votes_digest": {{0, 4}, {1, 5}}, "distinct pairs": {{0, 4}, {0, 4}}, "replicas 0 to 12": {{0, 13}}} {
 		bundle.Inputs.CorrelatedPairs = pairs

@@ -11,6 +11,8 @@ import (
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/ledger/auditlog"
 	"github.com/lorvane/quorate/internal/core/ledger/claimindex"
+	"github.com/lorvane/quorate/internal/core/ledger/query"
+	"github.com/lorvane/quorate/internal/core/ledger/replicated"
 	"github.com/lorvane/quorate/internal/core/timing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
@@ -31,7 +33,7 @@ func (f *fixture) executeHistoryCommand(action, claimID string) string {
 }
 
 // eraseHistory executes the command, and then does the work of a node's eraser on the audit log.
-func (f *fixture) eraseHistory(originalID string) *HistoryTexts {
+func (f *fixture) eraseHistory(originalID string) *query.HistoryTexts {
 	require.Empty(f.t, f.executeHistoryCommand(record.ActionEraseHistory, originalID))
 	pending, err := claimindex.ListPendingErasures(f.store, f.GetLogSize()-1, 2)
 	require.NoError(f.t, err)
@@ -75,7 +77,7 @@ func (f *fixture) startEmptyPeer() *fixture {
 	logRange, err := f.ReadRange(0, f.GetLogSize(), f.GetLogSize())
 	require.NoError(f.t, err)
 	node := newFixture(f.t, f.options)
-	node.Ledger, err = f.options.Open(f.config, 0, node.store)
+	node.Ledger, err = f.options.Open(f.state.Config, 0, node.store)
 	require.NoError(f.t, err)
 	require.NoError(f.t, node.ImportRecords(logRange.Records))
 	require.NoError(f.t, node.InstallSnapshot(body))
@@ -248,7 +250,7 @@ func TestLegalHoldStopsTheRetentionHorizon(t *testing.T) {
 		f.executeRound(listRange(0, replicaCount), encodeReportItem(&wire.Report{UnixMilliseconds: unixMilliseconds}))
 	}
 	setHorizon := func(unixMilliseconds int64) string {
-		f.executeCommand(record.AdminCommand{Action: record.ActionSetRetention, Horizon: convertMilliseconds(unixMilliseconds)})
+		f.executeCommand(record.AdminCommand{Action: record.ActionSetRetention, Horizon: replicated.ConvertMilliseconds(unixMilliseconds)})
 		return f.getLastEntry().Admin.Error
 	}
 	reportTime(1000)

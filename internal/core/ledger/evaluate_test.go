@@ -10,6 +10,7 @@ import (
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/decision"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
 )
@@ -193,7 +194,7 @@ func TestEarlyDecisionMatchesTheRuleAppliedToAllBallots(t *testing.T) {
 			return []claim.Form{denial, smallApproval, abstention, approval}[min(random.IntN(10), 3)]
 		}
 		subject := f.admitClaim("A", 1)
-		open, ballots := f.talliesBySubject[subject], make([]decision.Ballot, replicaCount)
+		open, ballots := f.tallies.FindBySubject(subject), make([]decision.Ballot, replicaCount)
 		for replica := range ballots {
 			ballots[replica] = decision.Ballot{Cast: true, Form: drawForm(), SecondCast: true, SecondForm: drawForm()}
 		}
@@ -205,15 +206,15 @@ func TestEarlyDecisionMatchesTheRuleAppliedToAllBallots(t *testing.T) {
 				f.executeRound([]int{replica}, f.encodeSecondBallot(subject, replica, ballots[replica].SecondForm))
 				revoteCount++
 			default:
-				require.NotZero(t, open.getOutstandingMask()&(1<<replicaCount-1), "seed %d: the tally has all ballots and no decision", seed)
+				require.NotZero(t, open.GetOutstandingMask()&(1<<replicaCount-1), "seed %d: the tally has all ballots and no decision", seed)
 			}
 		}
 		for replica := range ballots {
-			if !hasReplica(open.RevoteMask, replica) {
+			if !replicaset.Set(open.RevoteMask).Contains(replica) {
 				ballots[replica].SecondCast, ballots[replica].SecondForm = false, claim.Form{}
 			}
 		}
-		expected, _ := f.getLegacyRule(open).Evaluate(decision.Input{Ballots: ballots}, open.policy, &open.facts)
+		expected, _ := f.newExecution().legacy.GetLegacyRule(open).Evaluate(decision.Input{Ballots: ballots}, open.Policy, &open.Facts)
 		decided := f.listEntries()[0].Decision
 		require.Equal(t, expected.Outcome, decided.Outcome, "seed %d", seed)
 		require.Equal(t, expected.Form.Verdict, decided.Verdict, "seed %d", seed)

@@ -6,9 +6,19 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
-	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/core/ledger/admin"
+	"github.com/lorvane/quorate/internal/core/ledger/admission"
+	"github.com/lorvane/quorate/internal/core/ledger/batches"
+	"github.com/lorvane/quorate/internal/core/ledger/counting"
+	"github.com/lorvane/quorate/internal/core/ledger/exclusion"
+	"github.com/lorvane/quorate/internal/core/ledger/finalization"
+	"github.com/lorvane/quorate/internal/core/ledger/histories"
+	"github.com/lorvane/quorate/internal/core/ledger/legacy"
+	"github.com/lorvane/quorate/internal/core/ledger/replicated"
+	"github.com/lorvane/quorate/internal/core/ledger/resolution"
+	"github.com/lorvane/quorate/internal/core/ledger/settlement"
+	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/decision"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -43,61 +53,56 @@ type Effects struct {
 	EpochEnded bool
 }
 
-// Attempt is an admitted attempt with the policy that it pins.
-type Attempt struct {
-	Subject        claim.Digest
-	AdmissionIndex uint64
-	Claim          *claim.Claim
-	// IsBulk is true if the ballots on live attempts take priority over this one.
-	IsBulk bool
-	// Facts is set even if Claim is not. It must not be modified.
-	Facts  *claim.Facts
-	Policy *checker.Policy
-	// Ordinal is 1 if the attempt needs a first ballot, and 2 if it needs a second one.
-	Ordinal      uint32
-	RulesVersion uint32
-	// These describe the first ballot that the ledger has counted, if Ordinal is 2.
-	FirstBallotDigest      []byte
-	FirstBallotIncarnation uint64
-	// IsTrial is true if a learner only scores the answer, so that its rationale is not stored.
-	IsTrial bool
-	// IsDecided is true if the attempt already has its decision, so that the ballot is a late one.
-	IsDecided bool
-}
-
-// ClientReceipt is the receipt of one batch, for the client that signed it.
-type ClientReceipt struct {
-	ClientKey []byte
-	*wire.BatchReceipt
-	// Author has ordered the batch. Cost is its refundable cost, or 0 if the client is not authorized.
-	Author, Cost int
-	// SignedLogSize is the size of the log that the client knew when it signed the batch.
-	SignedLogSize uint64
-}
-
-// execution is the scratch state of one Execute.
+// execution holds the components that execute one commit, with their scratch state.
 type execution struct {
 	*Ledger
-	preparation
-	effects Effects
-	decoder wire.ItemDecoder
-	// admissionLimits are those of the reports before this commit.
-	admissionLimits admissionLimits
-	// touched lists the tallies that got a vote.
-	touched   []*tally
-	conflicts []voteConflict
-	late      lateVotes
-	// successors lists the tallies that await an evaluation because they have become the first of their histories.
-	successors []*tally
-	// isReevaluationDue is set by a change to all tallies that the conditions may not show.
-	isReevaluationDue bool
-	// chargedPacks holds the numbers of the packs for which chargePackRead has recently charged.
-	chargedPacks map[uint64]bool
-	// hasErased asks for a snapshot, after which no replay writes the erased text again.
-	hasErased bool
-	// nextMembership and replacedReplica are set by the command that ends the epoch.
-	nextMembership  *cluster.Membership
-	replacedReplica int
+	decoder   wire.ItemDecoder
+	legacy    *legacy.Executor
+	admitter  *admission.Admitter
+	batches   *batches.Executor
+	admin     *admin.Executor
+	excluder  *exclusion.Excluder
+	counter   *counting.Counter
+	finalizer *finalization.Finalizer
+	settler   *settlement.Settler
+}
+
+func (l *Ledger) newHistoryReader() *histories.Reader {
+	return histories.NewReader(l.state, l.tallies, l.rows, l.log, l.index)
+}
+
+func (l *Ledger) newExecution() *execution {
+	e, reader := &execution{Ledger: l}, l.newHistoryReader()
+	bounds := admission.Bounds{MaxOpenTallies: l.options.MaxOpenTallies, MaxOpenClaimBytes: l.options.MaxOpenClaimBytes}
+	e.legacy = legacy.NewExecutor(l.state, l.tallies, reader, l.records, l.log, l.index)
+	e.admitter = admission.NewAdmitter(bounds, l.state, l.tallies, l.queue, l.policies, reader, l.rows, l.log, l.index, l.auditLog, e.legacy)
+	resolver := resolution.NewResolver(l.state, l.queue, l.policies, reader, l.records, l.log, l.index, l.auditLog, e.admitter, e.legacy)
+	e.batches = batches.NewExecutor(l.state, l.index, e.admitter, resolver)
+	e.admin = admin.NewExecutor(l.state, l.tallies, l.queue, l.policies, reader, l.records, l.log, l.index, e.admitter, e.legacy)
+	e.excluder = exclusion.NewExcluder(l.state, l.policies, l.records, l.auditLog, e.legacy)
+	e.counter = counting.NewCounter(l.state, l.tallies, l.policies, l.records, l.index, l.auditLog, e.excluder, e.legacy)
+	e.finalizer = finalization.NewFinalizer(l.state, l.policies, reader, l.records, l.log, l.index, l.auditLog)
+	e.settler = settlement.NewSettler(l.state, l.tallies, l.records, l.log, l.index, l.auditLog, e.finalizer, e.legacy, l.tasks, &l.buffers)
+	e.settler.ListsClosedTallies = l.listsClosedTallies
+	return e
+}
+
+// prepareCommit runs the checks that only read the state, concurrently.
+func (e *execution) prepareCommit(blocks []*block.Block) {
+	verifications, submissionCount := e.batches.PlanVerifications(blocks)
+	checks, itemCount := e.counter.PlanChecks(blocks)
+	e.tasks.Run(append(verifications, checks...), submissionCount+itemCount)
+	e.admitter.BeginCommit()
+}
+
+// collectEffects leaves ChangedCommits and SnapshotDue to the caller.
+func (e *execution) collectEffects() Effects {
+	settled := &e.settler.Effects
+	return Effects{
+		Admitted: e.admitter.Admitted, Receipts: append(e.batches.Receipts, e.admitter.Receipts...), VoteCosts: e.counter.VoteCosts,
+		Revotes: settled.Revotes, Decided: settled.Decided, Closed: settled.Closed, ClosedTallies: settled.ClosedTallies, OpenCommits: settled.OpenCommits,
+		Accusations: e.excluder.Accusations, ConflictCount: e.excluder.ConflictCount, EpochEnded: e.admin.EpochEnded,
+	}
 }
 
 // Execute applies the blocks of one commit, in delivery order. No content of a block causes an
@@ -106,12 +111,12 @@ func (l *Ledger) Execute(blocks []*block.Block) (Effects, error) {
 	if l.IsImporting() {
 		return Effects{}, errors.New("the ledger cannot execute a commit during a state transfer")
 	}
-	e := &execution{Ledger: l, preparation: l.prepareCommit(blocks), admissionLimits: l.computeAdmissionLimits()}
-	e.effects.VoteCosts = make([]int, len(l.state.Replicas))
-	e.isReevaluationDue, l.state.IsReevaluationDue = l.state.IsReevaluationDue, false
+	e := l.newExecution()
+	e.prepareCommit(blocks)
+	e.state.NeedsReevaluation, l.state.IsReevaluationDue = l.state.IsReevaluationDue, false
 	l.state.CommitIndex++
 	l.auditLog.BeginCommit()
-	e.appendUsage()
+	e.counter.AppendUsage()
 	for _, replica := range l.state.Replicas {
 		for _, wasted := range [...]*uint64{&replica.WastedMicroseconds, &replica.WastedDocumentMicroseconds} {
 			*wasted -= min(*wasted, l.GetRules().Voting.WastedMicrosecondsPerCommit)
@@ -129,67 +134,66 @@ func (l *Ledger) Execute(blocks []*block.Block) (Effects, error) {
 	if err := l.rows.CommitBatch(); err != nil {
 		return Effects{}, err
 	}
-	if e.nextMembership != nil && !e.isMembershipChanging() {
-		e.startEpoch()
-	}
-	if err := l.applyReports(); err != nil {
+	e.admin.StartEpoch()
+	if err := e.applyReports(); err != nil {
 		return Effects{}, err
 	}
-	l.extendOverturns()
+	resolution.ExtendOverturns(l.state)
 	l.auditLog.CloseOverturns()
-	if err := e.advanceAdmissionQueue(); err != nil {
+	if err := e.admitter.AdvanceQueue(); err != nil {
 		return Effects{}, err
 	}
 	l.auditLog.AppendRejectedClaims()
-	e.stampTallies()
-	if err := e.finalizeCommits(); err != nil {
+	e.settler.StampTallies(e.admitter.Admitted)
+	if err := e.finalizer.FinalizeCommits(e.counter.Late); err != nil {
 		return Effects{}, err
 	}
-	e.effects.ChangedCommits = l.index.TakeChangedCommits()
-	if err := e.settleTallies(); err != nil {
+	changedCommits := l.index.TakeChangedCommits()
+	if err := e.settler.SettleTallies(); err != nil {
 		return Effects{}, err
 	}
-	if e.isMembershipChanging() {
-		if err := e.adoptMembership(); err != nil {
+	if e.admin.IsMembershipChanging() {
+		if err := e.admin.AdoptMembership(); err != nil {
 			return Effects{}, err
 		}
 	}
 	if err := l.rows.CommitBatch(); err != nil {
 		return Effects{}, err
 	}
-	l.publisher.finishCommit()
-	if err := e.assembleAccusations(); err != nil {
+	l.publisher.FinishCommit()
+	if err := e.excluder.AssembleAccusations(); err != nil {
 		return Effects{}, err
 	}
+	effects := e.collectEffects()
+	effects.ChangedCommits = changedCommits
 	l.state.ReplayCommitCount++
-	replayLimit := l.GetRules().Ledger.ComputeReplayLimit(l.openTallies.Len()+l.GetWaitingCount(), l.GetUndecidedCount())
+	replayLimit := l.GetRules().Ledger.ComputeReplayLimit(l.tallies.GetOpenCount()+l.GetWaitingCount(), l.GetUndecidedCount())
 	snapshotInterval := cmp.Or(l.options.SnapshotInterval, l.GetRules().Ledger.SnapshotInterval)
-	if e.effects.EpochEnded || e.hasErased || l.state.ReplayCommitCount >= snapshotInterval || l.state.ReplayMicroseconds >= replayLimit {
-		e.effects.SnapshotDue = true
+	if effects.EpochEnded || e.admin.HasErased || l.state.ReplayCommitCount >= snapshotInterval || l.state.ReplayMicroseconds >= replayLimit {
+		effects.SnapshotDue = true
 		l.state.ReplayCommitCount, l.state.ReplayMicroseconds = 0, 0
 	}
-	return e.effects, nil
+	return effects, nil
 }
 
 func (e *execution) executeBlock(delivered *block.Block) error {
 	author, limits := e.state.Replicas[delivered.Author], &e.GetRules().Ledger
 	e.state.ReplayMicroseconds += limits.BlockMicroseconds
 	var retainedIndexes []uint32
-	checkedVotes := e.checkedVotes[delivered]
-	prefetchTallies(checkedVotes)
+	checkedVotes := e.counter.LoadCheckedVotes(delivered)
 	for index, encoded := range delivered.Items {
 		if author.Excluded {
 			break
 		}
 		e.state.ReplayMicroseconds += limits.ItemMicroseconds + uint64(len(encoded))/limits.PayloadBytesPerMicrosecond
-		retained, err := e.executeItem(itemPosition{delivered, index}, &checkedVotes[index])
+		retained, err := e.executeItem(replicated.ItemPosition{Block: delivered, Index: index}, &checkedVotes[index])
 		if err != nil {
 			return err
 		}
 		if retained {
 			retainedIndexes = append(retainedIndexes, uint32(index))
 			if number, _, _ := protowire.ConsumeTag(encoded); number == wire.VoteFieldNumber {
-				e.effects.VoteCosts[delivered.Author] += e.GetRules().Ordering.ComputeRefundableCost(encoded, 0, 0)
+				e.counter.VoteCosts[delivered.Author] += e.GetRules().Ordering.ComputeRefundableCost(encoded, 0, 0)
 			}
 		}
 	}
@@ -201,15 +205,15 @@ func (e *execution) executeBlock(delivered *block.Block) error {
 }
 
 // executeItem reports whether the item had an effect for which the audit log must keep it.
-func (e *execution) executeItem(position itemPosition, checked *checkedVote) (retained bool, err error) {
-	if e.executeCheckedVote(checked) {
+func (e *execution) executeItem(position replicated.ItemPosition, checked *counting.CheckedVote) (retained bool, err error) {
+	if e.counter.ExecuteCheckedVote(checked) {
 		return true, nil
 	}
-	encoded := position.block.Items[position.index]
-	if !e.isItemDecodable(encoded) {
+	encoded := position.Block.Items[position.Index]
+	if !e.state.IsItemDecodable(encoded) {
 		return false, nil
 	}
-	item := e.decoder.DecodeItem(e.removeUnsupportedFields(encoded))
+	item := e.decoder.DecodeItem(e.legacy.RemoveUnsupportedFields(encoded))
 	if item.GetRevocation() != nil && e.GetRules().Ledger.MaxRevocationsPerClient == 0 {
 		return false, nil
 	}
@@ -217,13 +221,13 @@ func (e *execution) executeItem(position itemPosition, checked *checkedVote) (re
 	case nil:
 	case *wire.Item_Vote:
 		if kind.Vote.GetOrdinal() == decision.LateOrdinal {
-			return e.executeLateVote(position, kind.Vote)
+			return e.counter.ExecuteLateVote(position, kind.Vote)
 		}
-		retained = e.executeVote(position.block, position.index, kind.Vote)
+		retained = e.counter.ExecuteVote(position.Block, position.Index, kind.Vote)
 	case *wire.Item_Report:
-		e.executeReport(position.block, kind.Report)
+		e.counter.ExecuteReport(position.Block, kind.Report)
 	default:
-		return e.executeSignedItem(e.state.Replicas[position.block.Author], position, item, len(encoded))
+		return e.executeSignedItem(e.state.Replicas[position.Block.Author], position, item, len(encoded))
 	}
 	return retained, nil
 }
@@ -232,11 +236,11 @@ func (e *execution) executeItem(position itemPosition, checked *checkedVote) (re
 // the share of the estimated time that had no effect. An author could otherwise fill every block with
 // forged or replayed signatures. A client resends a batch that gets no receipt. Batches have a budget of
 // their own, so that a client that uses it up cannot block the command that revokes its key.
-func (e *execution) executeSignedItem(author *wire.ReplicaState, position itemPosition, item *wire.Item, byteCount int) (retained bool, err error) {
+func (e *execution) executeSignedItem(author *wire.ReplicaState, position replicated.ItemPosition, item *wire.Item, byteCount int) (retained bool, err error) {
 	wasted := &author.WastedDocumentMicroseconds
 	if item.GetSubmissions() != nil || item.GetRevocation() != nil {
 		wasted = &author.WastedMicroseconds
-	} else if e.exceedsDocumentBudget(*wasted, byteCount) {
+	} else if e.state.ExceedsDocumentBudget(*wasted, byteCount) {
 		return false, nil
 	}
 	if *wasted > e.GetRules().Voting.MaxWastedMicroseconds {
@@ -247,20 +251,37 @@ func (e *execution) executeSignedItem(author *wire.ReplicaState, position itemPo
 	switch kind := item.Kind.(type) {
 	case *wire.Item_Submissions:
 		requestCount = max(1, uint64(len(kind.Submissions.GetSubmissions())))
-		retained, err = e.executeSubmissions(position, kind.Submissions)
+		retained, err = e.batches.ExecuteSubmissions(position, kind.Submissions)
 	case *wire.Item_Accusation:
-		e.executeAccusation(kind.Accusation)
+		e.excluder.ExecuteAccusation(kind.Accusation)
 	case *wire.Item_Admin:
-		previousPolicy := e.policy
-		if err = e.executeAdminCommand(kind.Admin); err == nil && e.policy != previousPolicy {
-			err = e.storePolicy(e.policy, e.GetLogSize()-1)
+		previousPolicy := e.policies.Current
+		if err = e.admin.ExecuteCommand(kind.Admin); err == nil && e.policies.Current != previousPolicy {
+			err = e.policies.Save(e.policies.Current, e.GetLogSize()-1)
 		}
 	case *wire.Item_Revocation:
-		e.executeRevocation(kind.Revocation)
+		e.admin.ExecuteRevocation(kind.Revocation)
 	}
 	limits := &e.GetRules().Ledger
 	microseconds := e.state.ReplayMicroseconds - startMicroseconds + limits.ItemMicroseconds + uint64(byteCount)/limits.PayloadBytesPerMicrosecond
 	wastedCount := requestCount - min(requestCount, countEffects()-startEffectCount)
 	*wasted += microseconds * wastedCount / requestCount
 	return retained, err
+}
+
+// applyReports derives the time from the newest report of each replica. It runs once for each commit, after
+// its blocks. A node that lacks the rules version that the commit has activated gets an error, and saves no
+// snapshot of this commit, so a newer release replays it.
+func (e *execution) applyReports() error {
+	previousTimeMs := e.state.TimeMs
+	e.state.AdvanceTime()
+	if e.GetRules().Histories.HasFinalization && previousTimeMs != 0 {
+		// A longer step is an outage or a jump of the clocks, in which no late ballot could have been ordered.
+		e.state.OrderingMs += min(e.state.TimeMs-previousTimeMs, rules.MaxRecordTimeLagMilliseconds)
+	}
+	if e.state.RulesVersion == 1 {
+		// A migrated log cannot continue under version 1, so it waits for no admin command.
+		e.admin.ActivateRules(rules.InitialVersion)
+	}
+	return replicated.CheckRulesVersion(e.state.RulesVersion)
 }

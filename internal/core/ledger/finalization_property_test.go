@@ -190,7 +190,7 @@ func (r *paymentRun) checkNewRecords() {
 			r.follower.executeCommit(r.commits[r.followedCount]...)
 		}
 		require.Equal(r.t, r.GetLogRoot(), r.follower.GetLogRoot())
-		require.True(r.t, r.state.EqualVT(r.follower.state) && r.index.GetOpenCommitTotals().EqualVT(r.follower.index.GetOpenCommitTotals()))
+		require.True(r.t, r.state.EqualVT(r.follower.state.LedgerState) && r.index.GetOpenCommitTotals().EqualVT(r.follower.index.GetOpenCommitTotals()))
 	}
 }
 

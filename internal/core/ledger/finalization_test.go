@@ -74,7 +74,7 @@ func (f *fixture) advanceOrderingTime(duration time.Duration) {
 func (f *fixture) getFinalization(claimID string) *record.Finalization {
 	row, err := f.index.ReadRow(claimID)
 	require.NoError(f.t, err)
-	finalized, err := f.readFinalization(row)
+	finalized, err := f.newHistoryReader().ReadFinalization(row)
 	require.NoError(f.t, err)
 	return finalized
 }
@@ -178,7 +178,7 @@ func TestModelsThatAreSlowerThanTheWindowCauseNoAbort(t *testing.T) {
 func TestBulkClaimAbortsOnlyOnceEveryReachableReplicaHasVoted(t *testing.T) {
 	f := newFixture(t, Options{})
 	subject := f.admitClaim("A", 1)
-	f.talliesBySubject[subject].IsBulk = true
+	f.tallies.FindBySubject(subject).IsBulk = true
 	f.executeReports([]int{0, 4, 7, 10}, &wire.Report{Behind: true})
 	f.castBallots(subject, ".AAA.AA.AA.AD")
 	f.executeReports([]int{1, 2, 3, 5, 6, 8, 9, 11, 12}, &wire.Report{WindowWatermark: 1})
@@ -285,7 +285,7 @@ func TestRetryUnderAnotherPolicyDoesNotCloseTheDissent(t *testing.T) {
 func TestLateOrdinalGivesNoSecondVoteOnATallyInMemory(t *testing.T) {
 	f := newFixture(t, Options{})
 	subject := f.decidePattern("A", "DAAA.AAAAAAAA").Ballots.Subject
-	late := newLateVote(f.talliesBySubject[subject].buildAttempt(nil), 0, approval)
+	late := newLateVote(f.tallies.FindBySubject(subject).BuildAttempt(nil), 0, approval)
 	f.executeRound([]int{4}, encodeVote(subject, denial), encodeVoteItem(late))
 	f.requireHistory("A", 0, "late_dissent")
 }

@@ -183,15 +183,15 @@ func encodeVote(subject claim.Digest, form claim.Form) []byte {
 // encodePinnedVote is encodeVote with the rules version that the open attempt of subject pins.
 func (f *fixture) encodePinnedVote(subject claim.Digest, form claim.Form) []byte {
 	vote := newVote(subject, form)
-	vote.RulesVersion = f.talliesBySubject[subject].RulesVersion
+	vote.RulesVersion = f.tallies.FindBySubject(subject).RulesVersion
 	return encodeVoteItem(vote)
 }
 
 // encodeSecondBallot returns a second ballot that names the counted first ballot of replica.
 func (f *fixture) encodeSecondBallot(subject claim.Digest, replica int, form claim.Form) []byte {
 	vote := newVote(subject, form)
-	vote.RulesVersion = f.talliesBySubject[subject].RulesVersion
-	vote.Ordinal, vote.Context = decision.SecondOrdinal, f.talliesBySubject[subject].findVote(replica, false).itemDigest[:]
+	vote.RulesVersion = f.tallies.FindBySubject(subject).RulesVersion
+	vote.Ordinal, vote.Context = decision.SecondOrdinal, f.tallies.FindBySubject(subject).FindVote(replica, false).ItemDigest[:]
 	return encodeVoteItem(vote)
 }
 
@@ -271,7 +271,7 @@ func (f *fixture) verifyAudit(recordIndex uint64, epochs ...verify.Certificate) 
 	bundle.Result.Certificate.Epochs = epochs
 	document, err := json.Marshal(bundle)
 	require.NoError(f.t, err)
-	verifier, err := verify.New(f.config)
+	verifier, err := verify.New(f.state.Config)
 	require.NoError(f.t, err)
 	_, err = verifier.VerifyDocument(document)
 	require.NoError(f.t, err)
@@ -281,7 +281,7 @@ func (f *fixture) verifyAudit(recordIndex uint64, epochs ...verify.Certificate) 
 // restartLedger reopens the ledger from its store.
 func (f *fixture) restartLedger() {
 	var err error
-	f.Ledger, err = f.options.Open(f.config, 0, f.store)
+	f.Ledger, err = f.options.Open(f.state.Config, 0, f.store)
 	require.NoError(f.t, err)
 }
 

@@ -3,7 +3,7 @@ package ledger
 import (
 	"fmt"
 
-	"github.com/lorvane/quorate/record"
+	"github.com/lorvane/quorate/internal/core/ledger/replicated"
 )
 
 // EnterGeneration skips a commit index, so that the snapshot that starts the log generation has an index
@@ -16,48 +16,20 @@ import (
 // ledger's next epoch, and revokedClientKeys the public keys that it has revoked.
 func (l *Ledger) EnterGeneration(generation uint32, lostEpochRecords, revokedClientKeys [][]byte) error {
 	l.state.CommitIndex++
-	l.state.AdminSequence = uint64(generation) * adminSequencesPerGeneration
+	l.state.AdminSequence = uint64(generation) * replicated.AdminSequencesPerGeneration
 	l.state.WaivedMask, l.state.DissentWaivedMask = 0, 0
 	for _, key := range revokedClientKeys {
 		// The void log may also have added the key. Each call fails, without effect, if it is not needed.
-		_ = l.addClientKey(fmt.Sprintf("lost-%.8x", key), key)
-		_ = l.revokeClientKey("", key)
+		_ = l.newExecution().admin.AddClientKey(fmt.Sprintf("lost-%.8x", key), key)
+		_ = l.newExecution().admin.RevokeClientKey("", key)
 	}
 	for _, encoded := range lostEpochRecords {
-		if err := (&execution{Ledger: l}).repeatEpoch(encoded); err != nil {
-			return fmt.Errorf("repeat the record of epoch %d in log generation %d: %w", l.membership.Epoch+1, generation, err)
+		if err := l.newExecution().admin.RepeatEpoch(encoded); err != nil {
+			return fmt.Errorf("repeat the record of epoch %d in log generation %d: %w", l.state.Membership.Epoch+1, generation, err)
 		}
 	}
 	// A snapshot follows, and restoreSnapshot derives the same values.
-	l.conditions, l.watermarks = l.computeConditions(), l.computeWatermarks()
-	defer l.publisher.finishCommit()
+	l.state.Conditions, l.state.Watermarks = l.state.ComputeConditions(), l.state.ComputeWatermarks()
+	defer l.publisher.FinishCommit()
 	return l.rows.CommitBatch()
-}
-
-func (e *execution) repeatEpoch(encoded []byte) error {
-	entry, err := record.Decode(encoded)
-	if err != nil {
-		return err
-	}
-	epoch := entry.Epoch
-	if epoch.Admins != nil {
-		err = e.setAdmins(&record.AdminCommand{Admins: epoch.Admins})
-	} else {
-		e.nextMembership, err = epoch.ApplyTo(e.membership)
-	}
-	if err != nil {
-		return err
-	}
-	if e.appendEpochRecord(epoch); e.isMembershipChanging() {
-		return e.adoptMembership()
-	}
-	e.startEpoch()
-	return nil
-}
-
-const adminSequencesPerGeneration = 1_000_000_000
-
-// GetGeneration returns the argument of the last EnterGeneration that led to this state, or 0.
-func (l *Ledger) GetGeneration() uint32 {
-	return uint32(l.state.AdminSequence / adminSequencesPerGeneration)
 }

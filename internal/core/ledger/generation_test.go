@@ -37,7 +37,7 @@ func TestSnapshotOfAnAcceptedLossYieldsTheSameConditions(t *testing.T) {
 		epochRecords = append(epochRecords, record.Encode(lost.getLastEntry()))
 	}
 	require.NoError(t, f.EnterGeneration(1, epochRecords, nil))
-	conditions, watermarks := f.conditions, f.watermarks
+	conditions, watermarks := f.state.Conditions, f.state.Watermarks
 	f.restartFromSnapshot()
-	require.Equal(t, []any{conditions, watermarks}, []any{f.conditions, f.watermarks})
+	require.Equal(t, []any{conditions, watermarks}, []any{f.state.Conditions, f.state.Watermarks})
 }

@@ -99,7 +99,7 @@ func splitTranscript(transcript string) (constants []string, commits string) {
 // replayGoldenInput returns the constants of version, and one line for each snapshot.
 func replayGoldenInput(t *testing.T, version uint32, input goldenInput) string {
 	f := newFixture(t, Options{SnapshotInterval: goldenSnapshotInterval})
-	f.config = input.Config
+	f.state.Config = input.Config
 	f.restartLedger()
 	var transcript strings.Builder
 	fmt.Fprintln(&transcript, strings.ReplaceAll(fmt.Sprintf("%+v", *rules.GetDefinition(version)), " ", "\n"))
@@ -238,7 +238,7 @@ func recordGoldenInput(t *testing.T) goldenInput {
 	} {
 		require.Contains(t, kinds, kind)
 	}
-	input := goldenInput{Config: f.config}
+	input := goldenInput{Config: f.state.Config}
 	for _, blocks := range f.commits {
 		var commit []goldenBlock
 		for _, signed := range blocks {

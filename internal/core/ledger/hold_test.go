@@ -194,13 +194,13 @@ func TestRetryWithOtherContentDoesNotCloseTheDissent(t *testing.T) {
 func TestRetriesOfDisputedClaimsAreNotScored(t *testing.T) {
 	f := newFixture(t, Options{})
 	f.decidePattern("A", evenSplit)
-	expected := f.calibration.Encode()
+	expected := f.state.Calibration.Encode()
 	for index := range 25 {
 		f.decidePattern(fmt.Sprint("A~", index), "DAAAAAAAAAAAA")
 	}
-	require.Equal(t, expected, f.calibration.Encode())
+	require.Equal(t, expected, f.state.Calibration.Encode())
 	f.decidePattern("B", "DAAAAAAAAAAAA")
-	require.NotEqual(t, expected, f.calibration.Encode())
+	require.NotEqual(t, expected, f.state.Calibration.Encode())
 }
 
 func TestModelsDoNotOverrideAResolution(t *testing.T) {
@@ -307,7 +307,7 @@ func TestFixedTermsRepeatAClaimOfTheHistory(t *testing.T) {
 
 func newVersion2Fixture(t *testing.T) *fixture {
 	f := newFixture(t, Options{})
-	f.config.RulesVersion = 0
+	f.state.Config.RulesVersion = 0
 	f.restartLedger()
 	return f
 }

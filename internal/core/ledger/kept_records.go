@@ -2,11 +2,7 @@ package ledger
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
-
-	"github.com/lorvane/quorate/internal/protocol/wire"
-	"github.com/lorvane/quorate/record"
 )
 
 // ComputeExtendedRoot returns the root that the log would have after records.
@@ -29,7 +25,7 @@ func (l *Ledger) AppendKeptRecords(records [][]byte) error {
 		return err
 	}
 	snapshot.Tallies, snapshot.State.OpenClaimBytes = nil, 0
-	l.publisher.invalidateRows()
+	l.publisher.InvalidateRows()
 	if err := l.restoreSnapshot(snapshot); err != nil {
 		return err
 	}
@@ -42,47 +38,13 @@ func (l *Ledger) AppendKeptRecords(records [][]byte) error {
 		// Such a command has its effect through the next record.
 		isFollowedByEffect := position+1 < len(entries) && (entries[position+1].Epoch != nil || entries[position+1].Rules != nil)
 		recordIndex := l.GetLogSize()
-		if err := (&execution{Ledger: l}).appendKeptRecord(entry, records[position], isFollowedByEffect); err != nil {
+		if err := l.newExecution().admin.AppendKeptRecord(entry, records[position], isFollowedByEffect); err != nil {
 			return fmt.Errorf("apply archived record %d: %w", recordIndex, err)
 		}
 	}
 	if l.GetLogRoot() != expectedRoot {
 		return fmt.Errorf("applying %d archived records has changed one of them", len(records))
 	}
-	l.scheduleReviews(0)
+	l.state.ScheduleReviews(0)
 	return nil
-}
-
-func (e *execution) appendKeptRecord(entry record.Entry, encoded []byte, isFollowedByEffect bool) error {
-	if recordTime := entry.GetTime(); !recordTime.IsZero() {
-		e.state.TimeMs = max(e.state.TimeMs, recordTime.UnixMilli())
-		e.state.FirstTimeMs = cmp.Or(e.state.FirstTimeMs, e.state.TimeMs)
-	}
-	recordIndex := e.GetLogSize()
-	switch {
-	case entry.Epoch != nil:
-		return e.repeatEpoch(encoded)
-	case entry.Rules != nil:
-		e.activateRules(entry.Rules.Version)
-		return checkRulesVersion(entry.Rules.Version)
-	case entry.Admin != nil && entry.Admin.Applied && entry.Admin.Command.IsHistoryCommand():
-		if rejection, err := e.applyHistoryCommand(&entry.Admin.Command); rejection != nil || err != nil {
-			return cmp.Or(err, rejection)
-		}
-	case entry.Admin != nil && entry.Admin.Applied && !isFollowedByEffect:
-		if err := e.applyAdminCommand(&entry.Admin.Command); err != nil {
-			return err
-		}
-	case entry.Exclusion != nil:
-		e.state.Replicas[entry.Exclusion.Replica].Excluded = true
-		e.state.ExclusionRecords = append(e.state.ExclusionRecords, recordIndex)
-	case entry.Usage != nil:
-		// The first such record holds the sums of the snapshot.
-		e.state.Usage, e.state.UsageStartMs = nil, 0
-	case entry.Revocation != nil:
-		e.state.RevokedTokens = append(e.state.RevokedTokens, &wire.RevokedToken{
-			TokenDigest: entry.Revocation.TokenDigest[:], ClientKey: entry.Revocation.ClientKey, RecordIndex: recordIndex,
-		})
-	}
-	return e.indexRecord(entry, e.log.AppendRecord(encoded))
 }

@@ -51,7 +51,7 @@ func TestAuditProvesLateDissent(t *testing.T) {
 	require.Equal(t, fourReplicas, f.getLastEntry().LateDissent.LateVoters)
 	bundle := f.verifyAudit(0)
 	bundle.Result.LateDissent = &verify.Event{Record: f.getLastEntry(), Certificate: f.certifyRecord(*f.getState("A").LateDissentRecordIndex, f.GetMembership())}
-	verifier, err := verify.New(f.config)
+	verifier, err := verify.New(f.state.Config)
 	require.NoError(t, err)
 	require.NoError(t, verifier.VerifyAudit(bundle))
 	bundle.Votes = bundle.Votes[1:]

@@ -33,7 +33,7 @@ func TestKeyThatAVoidLogAddedAndRevokedCannotBeAddedAgain(t *testing.T) {
 		require.NoError(t, f.EnterGeneration(generation+1, nil, [][]byte{leakedKey}))
 		require.Len(t, f.GetStatus().RevokedClientKeys, 1)
 	}
-	require.ErrorContains(t, f.addClientKey("leaked", leakedKey), "a revocation is final")
+	require.ErrorContains(t, f.newExecution().admin.AddClientKey("leaked", leakedKey), "a revocation is final")
 }
 
 func TestReplayReplacesOnlyTheRecordsAfterAnUnsignedActivation(t *testing.T) {

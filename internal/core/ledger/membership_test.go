@@ -53,9 +53,9 @@ func (f *membershipFixture) applyChanges(changes ...cluster.Change) {
 	f.executeCommand(record.AdminCommand{Action: record.ActionChangeMembership, Changes: changes})
 	require.Equal(f.t, previous.Epoch+1, f.GetMembership().Epoch, "%+v", f.getLastEntry().Admin)
 	f.epochs = append(f.epochs, f.certifyRecord(f.ListEpochRecords()[previous.Epoch], previous))
-	status, conditions, watermarks := f.GetStatus(), f.conditions, f.watermarks
+	status, conditions, watermarks := f.GetStatus(), f.state.Conditions, f.state.Watermarks
 	f.restartLedger()
-	require.Equal(f.t, []any{status, conditions, watermarks}, []any{f.GetStatus(), f.conditions, f.watermarks})
+	require.Equal(f.t, []any{status, conditions, watermarks}, []any{f.GetStatus(), f.state.Conditions, f.state.Watermarks})
 }
 
 func (f *membershipFixture) readDecision() *claim.Decision {
@@ -169,7 +169,7 @@ func TestAcceptedLossRepeatsAMembershipChange(t *testing.T) {
 	restored := newFixture(t, Options{})
 	require.NoError(t, restored.EnterGeneration(1, [][]byte{f.epochs[0].Record, f.epochs[1].Record}, nil))
 	require.Equal(t, f.GetStatus().Replicas, restored.GetStatus().Replicas)
-	require.Equal(t, 11, restored.rule.GetThreshold())
+	require.Equal(t, 11, restored.state.Rule.GetThreshold())
 }
 
 func TestRulesVersion4IgnoresAMembershipChange(t *testing.T) {

@@ -20,7 +20,7 @@ func TestCalibrationLearnsWhichBallotsAgreeWithTheCommit(t *testing.T) {
 			f.castBallots(subject, test.timely)
 			f.castBallots(subject, test.late)
 			var agreeing []int
-			for replica, observed := range f.observations {
+			for replica, observed := range f.buffers.Observations {
 				require.True(t, observed.Cast)
 				if observed.AgreesWithCommit {
 					agreeing = append(agreeing, replica)

@@ -15,7 +15,7 @@ func TestRepeatedOldClaimsCostOneDecodingForEachPack(t *testing.T) {
 	f := newFixture(t, Options{})
 	appendRecords := func(count uint64) {
 		for range count {
-			f.appendRecord(record.Entry{Kind: record.KindRules, Rules: &record.RulesActivation{Version: f.GetRules().Version}})
+			f.records.AppendRecord(record.Entry{Kind: record.KindRules, Rules: &record.RulesActivation{Version: f.GetRules().Version}})
 		}
 	}
 	var submissions []*wire.Submission

@@ -12,10 +12,10 @@ import (
 // cluster.json nor in the log, and the command that adopts that policy again.
 func newFixtureWithLostPolicy(t *testing.T, rulesVersion uint32) (*fixture, record.AdminCommand) {
 	f := newFixtureWithRules(t, rulesVersion)
-	adoption := record.AdminCommand{Action: record.ActionSetPolicy, Policy: f.config.Policy}
+	adoption := record.AdminCommand{Action: record.ActionSetPolicy, Policy: f.state.Config.Policy}
 	f.decidePattern("A", evenSplit)
-	f.config.Policy = editDefaultPolicy(`"max_attempts":3`, `"max_attempts":2`)
-	f.executeCommand(record.AdminCommand{Action: record.ActionSetPolicy, Policy: f.config.Policy})
+	f.state.Config.Policy = editDefaultPolicy(`"max_attempts":3`, `"max_attempts":2`)
+	f.executeCommand(record.AdminCommand{Action: record.ActionSetPolicy, Policy: f.state.Config.Policy})
 	f.restartFromSnapshot()
 	return f, adoption
 }
@@ -24,7 +24,7 @@ func TestAnswerIsNotCheckedUnderAnotherPolicyThanThePinnedOne(t *testing.T) {
 	f, adoption := newFixtureWithLostPolicy(t, 4)
 	f.requireResolution("FAILED_CHECK", newAnswer("A", approval))
 	f.executeCommand(adoption)
-	f.executeCommand(record.AdminCommand{Action: record.ActionSetPolicy, Policy: f.config.Policy})
+	f.executeCommand(record.AdminCommand{Action: record.ActionSetPolicy, Policy: f.state.Config.Policy})
 	f.requireResolution("ADMITTED", newAnswer("A", approval))
 
 	f, _ = newFixtureWithLostPolicy(t, 4)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/lorvane/quorate/internal/core/ledger/recordlog"
+	"github.com/lorvane/quorate/internal/core/ledger/tasks"
 	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/record"
 )
@@ -30,7 +31,7 @@ func (l *Ledger) ImportRecords(records [][]byte) error {
 		return entry.Decision != nil && rules.GetNearestDefinition(entry.Decision.RulesVersion).Ledger.PacksRecords
 	})
 	if packsRecords {
-		err = l.log.AppendPacked(records, l.runTasks)
+		err = l.log.AppendPacked(records, l.tasks.Run)
 	} else {
 		for _, encoded := range records {
 			l.log.AppendRecord(encoded)
@@ -38,7 +39,7 @@ func (l *Ledger) ImportRecords(records [][]byte) error {
 	}
 	err = errors.Join(err, l.indexRecords(entries, firstIndex))
 	if err == nil && packsRecords {
-		err = l.log.PackRecords(maxPacksPerSnapshot+len(records)/recordlog.PackSize, l.runTasks)
+		err = l.log.PackRecords(maxPacksPerSnapshot+len(records)/recordlog.PackSize, l.tasks.Run)
 	}
 	if err != nil {
 		return err
@@ -48,28 +49,56 @@ func (l *Ledger) ImportRecords(records [][]byte) error {
 }
 
 func (l *Ledger) decodeRecords(records [][]byte, firstIndex uint64) ([]record.Entry, error) {
-	entries, taskErrors := make([]record.Entry, len(records)), make([]error, len(records)/elementsPerTask+1)
-	var tasks []func()
-	for start := 0; start < len(records); start += elementsPerTask {
-		tasks = append(tasks, func() {
-			for position := start; position < min(start+elementsPerTask, len(records)); position++ {
+	entries, taskErrors := make([]record.Entry, len(records)), make([]error, len(records)/tasks.ElementsPerTask+1)
+	var planned []func()
+	for start := 0; start < len(records); start += tasks.ElementsPerTask {
+		planned = append(planned, func() {
+			for position := start; position < min(start+tasks.ElementsPerTask, len(records)); position++ {
 				var err error
 				if entries[position], err = record.Decode(records[position]); err != nil {
-					taskErrors[start/elementsPerTask] = fmt.Errorf("record %d: %w", firstIndex+uint64(position), err)
+					taskErrors[start/tasks.ElementsPerTask] = fmt.Errorf("record %d: %w", firstIndex+uint64(position), err)
 					return
 				}
 			}
 		})
 	}
-	l.runTasks(tasks, len(records))
+	l.tasks.Run(planned, len(records))
 	return entries, errors.Join(taskErrors...)
 }
 
 func (l *Ledger) indexRecords(entries []record.Entry, firstIndex uint64) error {
 	for position, entry := range entries {
-		if err := l.indexRecord(entry, firstIndex+uint64(position)); err != nil {
+		if err := l.records.IndexRecord(entry, firstIndex+uint64(position)); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// RebuildRows deletes the rows of the claims, sequences, queue and open commits, and derives them again from the log. It
+// does not sync. After an interruption the store is usable only once RebuildRows has run again.
+func (l *Ledger) RebuildRows() error {
+	l.index.DeleteAllRows()
+	for recordIndex := uint64(0); ; {
+		if err := l.commitChangedRows(); err != nil || recordIndex == l.GetLogSize() {
+			return err
+		}
+		records, err := l.log.GetReader().ReadRecords(recordIndex, l.GetLogSize()-recordIndex)
+		if err != nil {
+			return err
+		}
+		entries, err := l.decodeRecords(records, recordIndex)
+		if err != nil {
+			return err
+		}
+		if err := l.indexRecords(entries, recordIndex); err != nil {
+			return err
+		}
+		recordIndex += uint64(len(records))
+	}
+}
+
+func (l *Ledger) commitChangedRows() error {
+	l.publisher.InvalidateRows()
+	return l.index.CommitChanges()
 }

@@ -200,8 +200,8 @@ func TestDecisionWhosePolicyIsLostCanBeResolved(t *testing.T) {
 	f.decidePattern("A", allAbstain)
 	edited := editDefaultPolicy(`"payout_cents == 0"`, `"0 == payout_cents"`)
 	f.executeCommand(record.AdminCommand{Action: record.ActionSetPolicy, Policy: edited})
-	f.config = new(*f.config)
-	f.config.Policy = edited
+	f.state.Config = new(*f.state.Config)
+	f.state.Config.Policy = edited
 	f.restartLedger()
 	require.Equal(t, "ADMITTED", getStatusName(t, f.executeSubmissions(f.newResolution("A", 1, approval, nil))))
 	require.Equal(t, f.GetPolicy().GetDigest(), f.getLastEntry().Resolution.PolicyDigest)

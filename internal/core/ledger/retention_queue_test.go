@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/internal/core/ledger/auditlog"
+	"github.com/lorvane/quorate/internal/core/ledger/resolution"
 	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/testutil/selection"
 )
@@ -295,7 +296,7 @@ func TestRetentionDeletesAnOverturnBeforeAStallExactlyIfItIsReportedAsDropped(t 
 			f.decideNarratedClaim("A", false)
 			overturnIndex := f.state.ArchiveSize
 			require.Equal(t, "ADMITTED", getStatusName(t, f.executeSubmissions(f.newResolution("A~1", 1, lowerApproval, newClaim("A~1", 1)))))
-			for range descendantRoundDistance {
+			for range resolution.DescendantRoundDistance {
 				f.reportClocks(all, startTime)
 			}
 			items := [][]byte{encodeClockReport(startTime.Add(20*time.Second), rules.LatestVersion)}

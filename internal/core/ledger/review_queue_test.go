@@ -46,7 +46,7 @@ func (f *fixture) appendRandomRecord(random *rand.Rand, historyCount int) record
 	if sequence > 1 && random.IntN(4) == 0 {
 		entry = record.Entry{Resolution: &record.Resolution{ClaimID: claimID, Sequence: sequence, Verdict: claim.Deny}}
 	}
-	require.NoError(f.t, f.indexRecord(entry, f.appendRecord(entry)))
+	require.NoError(f.t, f.records.IndexRecord(entry, f.records.AppendRecord(entry)))
 	require.NoError(f.t, f.rows.CommitBatch())
 	return entry
 }

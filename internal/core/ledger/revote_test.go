@@ -61,7 +61,7 @@ func TestSecondBallotCompletesACommitAndIsAudited(t *testing.T) {
 	restarted := f.signDraft(block.Draft{Round: f.round, Author: revoter, Incarnation: 1, Items: [][]byte{item}})
 	restartedVote, err := evidence.NewAuditVote(evidence.NewVoteProof(restarted.Header, restarted.Items, 0), false)
 	require.NoError(t, err)
-	verifier, err := verify.New(f.config)
+	verifier, err := verify.New(f.state.Config)
 	require.NoError(t, err)
 	for _, testCase := range []struct {
 		falsify  func(*verify.AuditBundle)

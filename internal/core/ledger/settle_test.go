@@ -92,7 +92,7 @@ func TestVoteFieldsAreBounded(t *testing.T) {
 	f.executeRound([]int{0}, encodeAbstention(strings.Repeat("v", f.GetRules().Voting.MaxVoteBytes)))
 	require.True(t, f.NeedsVote(subject, 0))
 	f.executeRound([]int{0}, encodeAbstention(strings.Repeat("v\xff", 1000)))
-	require.Equal(t, strings.Repeat("v?", f.GetRules().Calibration.MaxPromptVersionBytes/2), f.talliesBySubject[subject].votes[0].labels.promptVersion)
+	require.Equal(t, strings.Repeat("v?", f.GetRules().Calibration.MaxPromptVersionBytes/2), f.tallies.FindBySubject(subject).CountedVotes[0].Labels.PromptVersion)
 	f.executeRound(listRange(1, replicaCount), encodeVote(subject, approval))
 	f.verifyAudit(0)
 }

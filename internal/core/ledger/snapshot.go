@@ -8,13 +8,14 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/lorvane/quorate/internal/core/kv"
+	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/internal/core/ledger/replicated"
 	"github.com/lorvane/quorate/internal/core/ledger/rowstore"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 // SnapshotChunkBytes is the size of every chunk of a snapshot except the last.
-const SnapshotChunkBytes = 1 << 20
+const SnapshotChunkBytes = rowstore.SnapshotChunkBytes
 
 // SnapshotInfo identifies a snapshot body. It is zero before the first snapshot.
 type SnapshotInfo struct {
@@ -77,7 +78,7 @@ func (l *Ledger) writeSnapshot(parts iter.Seq[[]byte]) error {
 		return err
 	}
 	if l.GetRules().Ledger.PacksRecords {
-		if err := l.log.PackRecords(maxPacksPerSnapshot, l.runTasks); err != nil {
+		if err := l.log.PackRecords(maxPacksPerSnapshot, l.tasks.Run); err != nil {
 			return err
 		}
 	}
@@ -90,19 +91,7 @@ func (l *Ledger) writeSnapshot(parts iter.Seq[[]byte]) error {
 // ReadSnapshot returns the chunk of up to 1 MiB that starts at offset in the snapshot of
 // commitIndex, or nil if the node has no such chunk.
 func (l *Ledger) ReadSnapshot(commitIndex, offset uint64) ([]byte, error) {
-	return readSnapshotChunk(l.store, commitIndex, offset)
-}
-
-// ReadSnapshot is Ledger.ReadSnapshot.
-func (v *View) ReadSnapshot(commitIndex, offset uint64) ([]byte, error) {
-	return readSnapshotChunk(v.store, commitIndex, offset)
-}
-
-func readSnapshotChunk(store kv.Store, commitIndex, offset uint64) ([]byte, error) {
-	if offset%SnapshotChunkBytes != 0 {
-		return nil, nil
-	}
-	return store.Get(rowstore.BuildChunkKey(commitIndex, offset/SnapshotChunkBytes))
+	return rowstore.ReadSnapshotChunk(l.store, commitIndex, offset)
 }
 
 // ReadSnapshotBody returns the chunks of the snapshot of commitIndex, up to length bytes or to the first missing one.
@@ -130,10 +119,10 @@ func (l *Ledger) PruneSnapshots(belowCommitIndex uint64) error {
 }
 
 // loadSnapshot returns the snapshot that the manifest names.
-func (l *Ledger) loadSnapshot() (*wire.LedgerSnapshot, error) {
+func (l *Ledger) loadSnapshot(genesisPolicy *checker.Policy) (*wire.LedgerSnapshot, error) {
 	info := l.GetSnapshotInfo()
 	if info.Length == 0 {
-		return l.buildGenesis(), nil
+		return l.buildGenesis(genesisPolicy), nil
 	}
 	body, err := l.ReadSnapshotBody(info.CommitIndex, info.Length)
 	if err != nil {
@@ -146,7 +135,7 @@ func (l *Ledger) loadSnapshot() (*wire.LedgerSnapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	return snapshot, checkRulesVersion(snapshot.State.RulesVersion)
+	return snapshot, replicated.CheckRulesVersion(snapshot.State.RulesVersion)
 }
 
 // InstallSnapshot replaces the state with a body that the caller has checked against a certified

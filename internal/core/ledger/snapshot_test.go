@@ -169,6 +169,6 @@ func TestLargeSnapshotSpansChunks(t *testing.T) {
 
 	f.rows.GetBatch().Delete(rowstore.BuildChunkKey(info.CommitIndex, 1))
 	require.NoError(t, f.rows.CommitBatch())
-	_, err = Open(f.config, 0, f.store)
+	_, err = Open(f.state.Config, 0, f.store)
 	require.ErrorContains(t, err, "does not match its digest")
 }

@@ -1,10 +1,12 @@
 package ledger
 
 import (
-	"math/bits"
 	"slices"
 
+	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/core/ledger/replicated"
+	"github.com/lorvane/quorate/internal/core/ledger/tally"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
@@ -17,41 +19,30 @@ const reasonEvidence = "evidence"
 // reachable replica before the status shows it as unresponsive. No decision depends on it.
 const maxMissedExpiries = 2
 
-func (l *Ledger) observeVote(replica int) { l.state.Replicas[replica].MissedExpiryCount = 0 }
-
-// observeMissingVotes ignores a tally without a quorum of votes, which says nothing about any one replica.
-func (l *Ledger) observeMissingVotes(closed *tally) {
-	if bits.OnesCount64(closed.votedMask) >= l.membership.GetQuorum() {
-		for replica := range replicaset.Set(closed.getMissingMask() & l.conditions.reachableMask).All() {
-			l.state.Replicas[replica].MissedExpiryCount++
-		}
-	}
-}
-
 // GetStatus describes the committee as of the last commit executed.
 func (l *Ledger) GetStatus() record.Status {
 	status := record.Status{
-		Committee: l.committee, Epoch: l.membership.Epoch, Simulated: l.config.Simulated,
+		Committee: l.state.Committee, Epoch: l.state.Membership.Epoch, Simulated: l.state.Config.Simulated,
 		CommitIndex: l.state.CommitIndex, LogSize: l.GetLogSize(), AdminSequence: l.state.AdminSequence,
-		UndecidedCount: l.GetUndecidedCount(), PolicyDigest: l.policy.GetDigest(),
-		RulesVersion: l.GetRules().Version, Time: l.GetTime(), RetentionHorizon: convertMilliseconds(l.state.RetentionHorizonMs),
-		ExclusionRecords: slices.Clone(l.state.ExclusionRecords), Archives: slices.Clone(l.getArchiveURLs()),
+		UndecidedCount: l.GetUndecidedCount(), PolicyDigest: l.policies.Current.GetDigest(),
+		RulesVersion: l.GetRules().Version, Time: l.GetTime(), RetentionHorizon: replicated.ConvertMilliseconds(l.state.RetentionHorizonMs),
+		ExclusionRecords: slices.Clone(l.state.ExclusionRecords), Archives: slices.Clone(l.state.GetArchiveURLs()),
 		LegalHoldCount: len(l.state.LegalHolds), ErasedHistoryCount: l.state.ErasedHistoryCount,
 	}
-	report, current, totals := l.calibration.GetReport(), l.conditions, l.index.GetOpenCommitTotals()
+	report, current, totals := l.state.Calibration.GetReport(), l.state.Conditions, l.index.GetOpenCommitTotals()
 	status.Cautious, status.Waiting, status.OrderingMilliseconds = report.HasSupportMargin, convertTotal(totals.Waiting), l.state.OrderingMs
-	for index, replica := range l.membership.Replicas {
+	for index, replica := range l.state.Membership.Replicas {
 		scores, newest := report.Replicas[index], l.state.Replicas[index].Report
 		if l.IsExcluded(index) {
 			scores.Reason = reasonEvidence
 		}
-		isReachable := replica.Role == cluster.Voter && !l.IsExcluded(index) && !l.isReportedByQuorum(index, (*wire.Report).GetUnreachableMask)
+		isReachable := replica.Role == cluster.Voter && !l.IsExcluded(index) && !l.state.IsReportedByQuorum(index, (*wire.Report).GetUnreachableMask)
 		status.Replicas = append(status.Replicas, record.ReplicaStatus{
 			Index: index, Family: replica.Family, Temperature: replica.Temperature,
 			Role: replica.Role, Address: replica.Address, VerifierKey: replica.VerifierKey,
-			Standing: getReplicaStatus(current.excludedMask, current.abstainingMask, index), Reason: scores.Reason, CorrelatedWith: scores.CorrelatedWith,
+			Standing: tally.GetReplicaStatus(current.ExcludedMask, current.AbstainingMask, index), Reason: scores.Reason, CorrelatedWith: scores.CorrelatedWith,
 			Responsive: isReachable && l.state.Replicas[index].MissedExpiryCount < maxMissedExpiries,
-			Slow:       isReachable && (l.state.Replicas[index].Timeliness.GetSlow() || newest.GetBehind() && !hasReplica(current.expectedMask, index)),
+			Slow:       isReachable && (l.state.Replicas[index].Timeliness.GetSlow() || newest.GetBehind() && !replicaset.Set(current.ExpectedMask).Contains(index)),
 			Stalled:    newest.GetCertificationStalled(),
 			Divergence: scores.Divergence, ScoredCount: scores.ScoredCount, DivergentCount: scores.DivergentCount,
 			PromptVersion: scores.PromptVersion, ModelAvailable: !newest.GetModelUnavailable(),
@@ -73,11 +64,11 @@ func (l *Ledger) GetStatus() record.Status {
 	}
 	// Under earlier rules the nodes can run different releases, whose reports must agree.
 	if l.GetRules().Ledger.MaxClientKeys > 0 {
-		for _, client := range l.listRevokedClients() {
+		for _, client := range l.state.ListRevokedClients() {
 			status.RevokedClientKeys = append(status.RevokedClientKeys, cluster.ClientKey{Name: client.Name, PublicKey: client.PublicKey})
 		}
 	}
-	status.Admins = l.getAdmins()
+	status.Admins = l.state.GetAdmins()
 	status.FaultBudget = record.NewFaultBudget(status.Replicas)
 	return status
 }
@@ -92,4 +83,15 @@ func findTotal(totals []*wire.CommitTotal, replica int) record.CommitTotal {
 
 func convertTotal(total *wire.CommitTotal) record.CommitTotal {
 	return record.CommitTotal{Count: total.Count, Cents: total.Cents}
+}
+
+// getWaiver returns the empty string for a replica that the admin has not waived.
+func (l *Ledger) getWaiver(replica int) claim.WaiverCause {
+	switch {
+	case replicaset.Set(l.state.DissentWaivedMask).Contains(replica):
+		return claim.WaivedWithDissent
+	case replicaset.Set(l.state.WaivedMask).Contains(replica):
+		return claim.WaivedByAdmin
+	}
+	return ""
 }

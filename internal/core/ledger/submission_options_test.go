@@ -105,5 +105,5 @@ func TestRulesVersion4HasNoSubmissionOptions(t *testing.T) {
 	// The release skips the unknown field bulk_admission_limit, whatever its wire type.
 	report := protowire.AppendBytes(protowire.AppendTag(wire.Encode(&wire.Report{AdmissionLimit: new(uint64(math.MaxUint32))}), 22, protowire.BytesType), nil)
 	f.executeRound(listRange(0, replicaCount), protowire.AppendBytes(protowire.AppendTag(nil, wire.ReportFieldNumber, protowire.BytesType), report))
-	require.EqualValues(t, math.MaxUint32, f.computeAdmissionLimits().live)
+	require.EqualValues(t, math.MaxUint32, f.newExecution().admitter.ComputeLimits().Live)
 }

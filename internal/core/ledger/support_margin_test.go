@@ -91,7 +91,7 @@ func TestCanceledCallsThatCouldHaveContestedCauseASupportMargin(t *testing.T) {
 			f.executeRound(test.slowReplicas, encodeVoteItem(vote))
 		}
 		require.Equal(t, test.expectedAbortCount, f.countAborts(), name)
-		require.Equal(t, test.expectedAbortCount > 0, f.calibration.GetSupportMargin() > 0, name)
+		require.Equal(t, test.expectedAbortCount > 0, f.state.Calibration.GetSupportMargin() > 0, name)
 	}
 }
 
@@ -103,7 +103,7 @@ func TestRetriesAfterAnOutageCauseASupportMargin(t *testing.T) {
 		}
 	}
 	require.Equal(t, 2*disputedClaimCount-paidBeforeMargin, f.countAborts())
-	require.Zero(t, f.calibration.GetReport().Replicas[7].DivergentCount, "a retry affects no replica status")
+	require.Zero(t, f.state.Calibration.GetReport().Replicas[7].DivergentCount, "a retry affects no replica status")
 }
 
 // Liars of several families report canceled calls before any other ballot, which keeps the support margin.
@@ -126,7 +126,7 @@ func TestFalseCancellationsBlockNoFurtherPayments(t *testing.T) {
 			f.executeRound(test.cancelingLiars, encodeVoteItem(vote))
 			f.castBallots(subject, test.pattern)
 		}
-		require.NotZero(t, f.calibration.GetSupportMargin())
+		require.NotZero(t, f.state.Calibration.GetSupportMargin())
 		require.Equal(t, test.expectedAbortCount, f.countAborts(), test.pattern)
 		f.requireHistory(fmt.Sprint("C", claimCount-1), approval.PayoutCents, "")
 	}

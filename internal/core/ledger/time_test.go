@@ -12,7 +12,7 @@ import (
 func TestTimeJumpsOnlyWithAQuorumOfClocks(t *testing.T) {
 	f, future := newFixture(t, Options{}), startTime.Add(3*time.Hour)
 	f.reportClocks(listRange(0, replicaCount), startTime)
-	for wrongCount := 1; wrongCount < f.membership.GetQuorum(); wrongCount++ {
+	for wrongCount := 1; wrongCount < f.state.Membership.GetQuorum(); wrongCount++ {
 		now := startTime.Add(time.Duration(wrongCount) * time.Second)
 		f.reportClocks(listRange(0, wrongCount), future)
 		f.reportClocks(listRange(wrongCount, replicaCount), now)
@@ -20,7 +20,7 @@ func TestTimeJumpsOnlyWithAQuorumOfClocks(t *testing.T) {
 	}
 	// After an outage of three hours, a quorum returns with four wrong clocks among it.
 	f.reportClocks(listRange(0, 4), future.Add(time.Hour))
-	f.reportClocks(listRange(4, f.membership.GetQuorum()), future)
+	f.reportClocks(listRange(4, f.state.Membership.GetQuorum()), future)
 	require.Equal(t, future, f.GetTime())
 }
 

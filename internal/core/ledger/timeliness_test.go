@@ -175,8 +175,8 @@ func TestIdleCommitteeAwaitsOnlyTheSlowReplicasThatHadATimelyBallot(t *testing.T
 	f.endWindows(nineReplicas, 12, false)
 	require.Equal(t, 4, f.GetStatus().FaultBudget.Slow)
 	f.executeReports(nineReplicas, &wire.Report{WindowWatermark: f.GetAdmissionCount()})
-	for _, open := range slices.Collect(f.iterateTallies) {
-		f.executeRound(fourReplicas, f.encodePinnedVote(open.subject, approval))
+	for _, open := range slices.Collect(f.tallies.Iterate) {
+		f.executeRound(fourReplicas, f.encodePinnedVote(open.Subject, approval))
 	}
 	f.executeReports(nineReplicas, &wire.Report{})
 	require.Equal(t, 3, f.GetStatus().FaultBudget.Slow)

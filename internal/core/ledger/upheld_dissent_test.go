@@ -71,9 +71,9 @@ func TestResolutionRefundsOnlyTheDissentThatItUpholds(t *testing.T) {
 		}
 		f.verifyAudit(f.getState("A").Attempts[0].GetRecordIndex())
 		var before, after wire.CalibrationState
-		require.NoError(t, before.UnmarshalVT(f.calibration.Encode()))
+		require.NoError(t, before.UnmarshalVT(f.state.Calibration.Encode()))
 		f.resolveClaim("A", test.resolution)
-		require.NoError(t, after.UnmarshalVT(f.calibration.Encode()))
+		require.NoError(t, after.UnmarshalVT(f.state.Calibration.Encode()))
 		for index, expected := range test.expectedRefunds {
 			require.Equal(t, expected*rules.OneVote, before.Replicas[0].DetectorSums[index]-after.Replicas[0].DetectorSums[index], "%s, detector %d", name, index)
 		}
@@ -88,9 +88,9 @@ func TestResolutionThatAgreesWithTheMajorityRefundsNoNearbyAmount(t *testing.T) 
 	f.executeRound([]int{0, 4}, f.encodePinnedVote(subject, nearby))
 	f.castBallots(subject, ".AAA.AA-HH-HH")
 	require.Len(t, f.verifyAudit(0).Result.Decision.Explanation.Dissents, 2)
-	before := f.calibration.Encode()
+	before := f.state.Calibration.Encode()
 	f.resolveClaim("A", higherApproval)
-	require.Equal(t, before, f.calibration.Encode())
+	require.Equal(t, before, f.state.Calibration.Encode())
 }
 
 func TestResolutionOfAnAmendmentRefundsTheDissentOnItsOriginalOnce(t *testing.T) {
@@ -98,12 +98,12 @@ func TestResolutionOfAnAmendmentRefundsTheDissentOnItsOriginalOnce(t *testing.T)
 	f.decidePattern("B", twoDeny)
 	f.decidePattern("A", twoDeny)
 	f.decidePattern("A~1", twoDeny)
-	unresolved := f.calibration.Encode()
+	unresolved := f.state.Calibration.Encode()
 	f.resolveClaim("A~1", denial)
-	resolved := f.calibration.Encode()
+	resolved := f.state.Calibration.Encode()
 	require.NotEqual(t, unresolved, resolved)
 	require.Equal(t, "ADMITTED", getStatusName(t, f.executeSubmissions(f.newResolution("A~2", 3, denial, newClaim("A~2", 1)))))
-	require.Equal(t, resolved, f.calibration.Encode())
+	require.Equal(t, resolved, f.state.Calibration.Encode())
 }
 
 func TestKeptTotalRefundsOnlyDissentWithThatAmount(t *testing.T) {
@@ -111,9 +111,9 @@ func TestKeptTotalRefundsOnlyDissentWithThatAmount(t *testing.T) {
 		f := newFixtureWithRules(t, 4)
 		f.decideClaim("A", 1, lowerApproval)
 		require.Len(t, f.decidePattern("A~1", pattern).Explanation.Dissents, 2, pattern)
-		unresolved := string(f.calibration.Encode())
+		unresolved := string(f.state.Calibration.Encode())
 		f.requireResolution("ADMITTED", record.ResolutionRequest{ClaimID: "A~1", Action: record.KeepTotal})
-		require.Equal(t, isRefundExpected, unresolved != string(f.calibration.Encode()), pattern)
+		require.Equal(t, isRefundExpected, unresolved != string(f.state.Calibration.Encode()), pattern)
 	}
 }
 
@@ -141,9 +141,9 @@ func TestUpheldDissentOnAnAmendmentRefundsTheScoredDissentOnce(t *testing.T) {
 			f.decidePattern(claimID, pattern)
 		}
 		var before, after wire.CalibrationState
-		require.NoError(t, before.UnmarshalVT(f.calibration.Encode()))
+		require.NoError(t, before.UnmarshalVT(f.state.Calibration.Encode()))
 		f.resolveClaim(claimID, lowerApproval)
-		require.NoError(t, after.UnmarshalVT(f.calibration.Encode()))
+		require.NoError(t, after.UnmarshalVT(f.state.Calibration.Encode()))
 		for index, sum := range before.Replicas[0].DetectorSums[:4] {
 			require.Equal(t, test.expectedRefund*rules.OneVote, sum-after.Replicas[0].DetectorSums[index], "%s, detector %d", name, index)
 		}

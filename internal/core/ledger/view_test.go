@@ -2,8 +2,6 @@ package ledger
 
 import (
 	"fmt"
-	"maps"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,26 +14,6 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
 )
-
-func TestEveryVersionOfALayeredMapStaysUnchanged(t *testing.T) {
-	const keyCount = 300
-	random := rand.New(rand.NewPCG(1, 1))
-	versions, expected := []layeredMap[int, int]{nil}, []map[int]int{{}}
-	for version := 1; version < 200; version++ {
-		changes, model := map[int]int{}, maps.Clone(expected[version-1])
-		for range random.IntN(8) {
-			changes[random.IntN(keyCount)] = version
-		}
-		maps.Copy(model, changes)
-		versions, expected = append(versions, versions[version-1].addLayer(changes)), append(expected, model)
-	}
-	for version, layered := range versions {
-		require.LessOrEqual(t, len(layered), 9)
-		for key := range keyCount {
-			require.Equal(t, expected[version][key], layered.getValue(key))
-		}
-	}
-}
 
 // admitAndEncodeVote admits a claim, and returns an approving vote on it.
 func (f *fixture) admitAndEncodeVote(claimID string) []byte {
@@ -50,7 +28,7 @@ func TestViewAnswersAsOfItsCommitUntilASnapshotReplacesItsRows(t *testing.T) {
 	recordView := func() {
 		view := f.GetView()
 		for _, claimID := range claimIDs {
-			state, err := f.readClaimState(claimID)
+			state, err := f.newHistoryReader().ReadClaimState(claimID)
 			require.NoError(t, err)
 			expected[view] = append(expected[view], proto.CloneOf(state.ClaimState))
 		}

@@ -33,9 +33,9 @@ func (f *fixture) executeRandomCommits(seed uint64, commitCount int) {
 		if item := f.drawRareItem(random, commit); item != nil {
 			items[0] = append(items[0], item)
 		}
-		for open := range f.iterateTallies {
+		for open := range f.tallies.Iterate {
 			for replica := range mute {
-				ordinal := f.GetNeededOrdinal(open.subject, replica)
+				ordinal := f.GetNeededOrdinal(open.Subject, replica)
 				if ordinal == 0 || random.IntN(3) != 0 {
 					continue
 				}
@@ -47,9 +47,9 @@ func (f *fixture) executeRandomCommits(seed uint64, commitCount int) {
 				if replica == 7 && random.IntN(60) == 0 {
 					form = overpayment
 				}
-				item := f.encodePinnedVote(open.subject, form)
+				item := f.encodePinnedVote(open.Subject, form)
 				if ordinal == decision.SecondOrdinal {
-					item = f.encodeSecondBallot(open.subject, replica, form)
+					item = f.encodeSecondBallot(open.Subject, replica, form)
 				}
 				items[replica] = append(items[replica], item)
 			}

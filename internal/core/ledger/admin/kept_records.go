@@ -1,0 +1,45 @@
+package admin
+
+import (
+	"cmp"
+
+	"github.com/lorvane/quorate/internal/core/ledger/replicated"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/record"
+)
+
+// AppendKeptRecord appends a certified record whose commit is lost, and gives it its effect on the state.
+// isFollowedByEffect is true if the next record applies the command of entry.
+func (e *Executor) AppendKeptRecord(entry record.Entry, encoded []byte, isFollowedByEffect bool) error {
+	if recordTime := entry.GetTime(); !recordTime.IsZero() {
+		e.state.TimeMs = max(e.state.TimeMs, recordTime.UnixMilli())
+		e.state.FirstTimeMs = cmp.Or(e.state.FirstTimeMs, e.state.TimeMs)
+	}
+	recordIndex := e.log.GetSize()
+	switch {
+	case entry.Epoch != nil:
+		return e.RepeatEpoch(encoded)
+	case entry.Rules != nil:
+		e.ActivateRules(entry.Rules.Version)
+		return replicated.CheckRulesVersion(entry.Rules.Version)
+	case entry.Admin != nil && entry.Admin.Applied && entry.Admin.Command.IsHistoryCommand():
+		if rejection, err := e.applyHistoryCommand(&entry.Admin.Command); rejection != nil || err != nil {
+			return cmp.Or(err, rejection)
+		}
+	case entry.Admin != nil && entry.Admin.Applied && !isFollowedByEffect:
+		if err := e.applyAdminCommand(&entry.Admin.Command); err != nil {
+			return err
+		}
+	case entry.Exclusion != nil:
+		e.state.Replicas[entry.Exclusion.Replica].Excluded = true
+		e.state.ExclusionRecords = append(e.state.ExclusionRecords, recordIndex)
+	case entry.Usage != nil:
+		// The first such record holds the sums of the snapshot.
+		e.state.Usage, e.state.UsageStartMs = nil, 0
+	case entry.Revocation != nil:
+		e.state.RevokedTokens = append(e.state.RevokedTokens, &wire.RevokedToken{
+			TokenDigest: entry.Revocation.TokenDigest[:], ClientKey: entry.Revocation.ClientKey, RecordIndex: recordIndex,
+		})
+	}
+	return e.records.IndexRecord(entry, e.log.AppendRecord(encoded))
+}

@@ -1,0 +1,75 @@
+package attempts
+
+import (
+	"errors"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/ledger/auditlog"
+	"github.com/lorvane/quorate/internal/core/ledger/tally"
+	"github.com/lorvane/quorate/internal/protocol/decision"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+// NeedsLateBallot reports whether the decision at recordIndex is an open commit of subject that lacks the ballot of replica.
+func (r *Reader) NeedsLateBallot(recordIndex uint64, subject claim.Digest, replica int) (bool, error) {
+	row, err := r.index.ReadOpenCommit(recordIndex)
+	return replicaset.Set(row.GetMissingMask()).Contains(replica) && claim.Digest(row.Subject) == subject, err
+}
+
+// ListOwedBallots examines up to maxCount open commits from firstIndex on. It returns those that lack the ballot of replica
+// and whose tallies have left memory. nextIndex continues the search, and is nil at its end.
+func (r *Reader) ListOwedBallots(replica int, firstIndex uint64, maxCount int) (recordIndexes []uint64, nextIndex *uint64, err error) {
+	openIndexes, err := r.index.ListOpenCommits(firstIndex, maxCount+1)
+	if len(openIndexes) > maxCount {
+		openIndexes, nextIndex = openIndexes[:maxCount], new(openIndexes[maxCount])
+	}
+	for position := 0; position < len(openIndexes) && err == nil; position++ {
+		var row *wire.OpenCommitRow
+		recordIndex := openIndexes[position]
+		if row, err = r.index.ReadOpenCommit(recordIndex); replicaset.Set(row.GetMissingMask()).Contains(replica) && r.tallies.FindByRecordIndex(recordIndex) == nil {
+			recordIndexes = append(recordIndexes, recordIndex)
+		}
+	}
+	return recordIndexes, nextIndex, err
+}
+
+// ReadLateAttempts returns the attempt of each of the open commits at recordIndexes. An element is nil if the audit log
+// lacks the claim, and isAwaitingClaims is then true unless retention has dropped it.
+func (r *Reader) ReadLateAttempts(recordIndexes []uint64) (attempts []*tally.Attempt, isAwaitingClaims bool, err error) {
+	reader := r.auditLog.NewClaimReader()
+	for _, recordIndex := range recordIndexes {
+		attempt, err := r.readLateAttempt(reader, recordIndex)
+		if err != nil && !errors.Is(err, auditlog.ErrNotStored) {
+			return nil, false, err
+		}
+		attempts, isAwaitingClaims = append(attempts, attempt), isAwaitingClaims || err != nil && !errors.Is(err, auditlog.ErrDropped)
+	}
+	return attempts, isAwaitingClaims, nil
+}
+
+func (r *Reader) readLateAttempt(reader *auditlog.ClaimReader, recordIndex uint64) (*tally.Attempt, error) {
+	stored, err := r.auditLog.ReadTally(recordIndex)
+	if err != nil {
+		return nil, err
+	}
+	decided, err := r.log.ReadDecision(recordIndex)
+	if err != nil {
+		return nil, err
+	}
+	attempt := &tally.Attempt{
+		Subject: decided.Ballots.Subject, AdmissionIndex: stored.AdmissionIndex, Ordinal: decision.FirstOrdinal, RulesVersion: decided.RulesVersion, IsDecided: true,
+	}
+	if attempt.Claim, err = reader.ReadClaim(stored, decided.ClaimDigest); err != nil {
+		return nil, err
+	}
+	if attempt.Claim.History, err = tally.DecodeHistoryContext(stored); err != nil {
+		return nil, err
+	}
+	if attempt.Facts = new(attempt.Claim.GetFacts()); attempt.Facts.ComputeSubject(decided.PolicyDigest) != attempt.Subject {
+		// The tally is from a commit that an accepted loss has voided.
+		return nil, auditlog.ErrNotStored
+	}
+	attempt.Policy, err = r.policies.Load(decided.PolicyDigest)
+	return attempt, err
+}

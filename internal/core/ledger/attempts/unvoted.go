@@ -1,0 +1,56 @@
+package attempts
+
+import (
+	"math/bits"
+	"time"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/ledger/tally"
+	"github.com/lorvane/quorate/internal/protocol/decision"
+)
+
+// ListUnvoted returns, in admission order, the open attempts that need a first or a second ballot of
+// replica. Claim is nil if the node has not back-filled it.
+func (r *Reader) ListUnvoted(replica int) ([]*tally.Attempt, error) {
+	var attempts []*tally.Attempt
+	reader := r.auditLog.NewClaimReader()
+	for open := range r.tallies.Iterate {
+		if r.GetNeededOrdinal(open.Subject, replica) == 0 {
+			continue
+		}
+		attempt, err := tally.ReadAttempt(reader, open, replica)
+		if err != nil {
+			return nil, err
+		}
+		attempts = append(attempts, attempt)
+	}
+	return attempts, nil
+}
+
+// FindLongestOpenWindow returns the longest answer window that an open attempt pins.
+func (r *Reader) FindLongestOpenWindow() (window time.Duration) {
+	for open := range r.tallies.Iterate {
+		window = max(window, open.Policy.GetAnswerWindow())
+	}
+	return window
+}
+
+// IsMinorityAnswer reports whether the attempt of subject is undecided, and so many of its answers differ
+// from form that form cannot reach the support threshold.
+func (r *Reader) IsMinorityAnswer(subject claim.Digest, form claim.Form) bool {
+	open := r.tallies.FindBySubject(subject)
+	if open == nil || open.Input != nil || form.Verdict == claim.NoVerdict {
+		return false
+	}
+	differingCount := bits.OnesCount64(open.ApprovingMask|open.DenyingMask) - open.CountAgreeingBallots(form)
+	return differingCount > r.state.Membership.GetVoterCount()-r.state.Rule.GetThreshold()
+}
+
+// FindRevote returns the attempt of subject if it needs a second ballot of replica, and otherwise
+// nil. Claim is nil if the node has not back-filled it.
+func (r *Reader) FindRevote(subject claim.Digest, replica int) (*tally.Attempt, error) {
+	if r.GetNeededOrdinal(subject, replica) != decision.SecondOrdinal {
+		return nil, nil
+	}
+	return tally.ReadAttempt(r.auditLog.NewClaimReader(), r.tallies.FindBySubject(subject), replica)
+}

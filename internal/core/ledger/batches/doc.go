@@ -1,0 +1,2 @@
+// Package batches authenticates the submission batches of clients, and passes each submission to package admission or resolution.
+package batches

@@ -1,0 +1,103 @@
+package query
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/ledger/auditlog"
+	"github.com/lorvane/quorate/internal/core/ledger/recordlog"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/record"
+)
+
+// FindSubmittedBefore returns the first of the queue's recordIndexes whose claim a retention horizon of
+// horizonMs may drop, or nil.
+func (v *View) FindSubmittedBefore(recordIndexes []uint64, horizonMs int64) (found *uint64, err error) {
+	for _, recordIndex := range recordIndexes {
+		timeMs, err := v.readSubmissionTime(recordIndex)
+		if err != nil && !errors.Is(err, auditlog.ErrDropped) {
+			return nil, err
+		}
+		if err != nil || timeMs < horizonMs {
+			found = &recordIndex
+			break
+		}
+	}
+	return found, nil
+}
+
+// readSubmissionTime returns the time, in Unix milliseconds, that retention compares with its horizon for the
+// claim of the decision, finalization or late dissent at recordIndex.
+func (v *View) readSubmissionTime(recordIndex uint64) (timeMs int64, err error) {
+	entry, err := v.log.ReadEntry(recordIndex)
+	if err != nil {
+		return 0, err
+	}
+	if entry.Decision == nil {
+		claimID, sequence, _ := entry.GetHistoryPosition()
+		if entry.LateDissent != nil {
+			sequence = entry.LateDissent.ContestedSequence
+		} else if entry.Finalization != nil {
+			sequence = entry.Finalization.DecisionSequence
+		}
+		decisionIndexes, err := v.ListHistory(claim.GetOriginalID(claimID), sequence, 1)
+		if len(decisionIndexes) == 0 || err != nil {
+			return 0, errors.Join(recordlog.ErrNoDecision, err)
+		}
+		recordIndex = decisionIndexes[0]
+	}
+	stored, err := v.findTally(recordIndex)
+	if err == nil {
+		timeMs, err = v.auditLog.ReadClaimTime(stored.ClaimLocation)
+	}
+	if !errors.Is(err, auditlog.ErrNotStored) || len(v.archiveURLs) == 0 {
+		return timeMs, err
+	}
+	// The archive drops an evicted claim by the time of its decision.
+	if entry, err = v.log.ReadEntry(recordIndex); err != nil {
+		return 0, err
+	}
+	return entry.GetTime().UnixMilli(), nil
+}
+
+// FindHeldBefore returns the index of the first decision of a held history that a retention horizon of horizonMs may drop, or nil.
+func (v *View) FindHeldBefore(horizonMs int64) (*uint64, error) {
+	for _, hold := range v.legalHolds {
+		timeMs, err := v.readSubmissionTime(hold.FirstRecordIndex)
+		if errors.Is(err, auditlog.ErrDropped) {
+			timeMs = hold.FirstTimeMs
+		} else if err != nil {
+			return nil, err
+		}
+		if timeMs < horizonMs {
+			return new(hold.FirstRecordIndex), nil
+		}
+	}
+	return nil, nil
+}
+
+// checkErasure returns auditlog.ErrErased if entry belongs to an erased history.
+func (v *View) checkErasure(entry record.Entry) error {
+	claimID, _, isInHistory := entry.GetHistoryPosition()
+	if !isInHistory || v.erasedHistoryCount == 0 {
+		return nil
+	}
+	history, err := v.readClaim(claim.GetOriginalID(claimID))
+	if err == nil && history.row != nil && history.row.ErasureRecordIndex != nil {
+		return auditlog.ErrErased
+	}
+	return err
+}
+
+// GetOldestLegalHoldTime returns the time of the oldest decision under a legal hold, which no retention horizon can pass.
+func (v *View) GetOldestLegalHoldTime() (oldest time.Time, hasHold bool) {
+	if len(v.legalHolds) == 0 {
+		return oldest, false
+	}
+	return time.UnixMilli(slices.MinFunc(v.legalHolds, func(left, right *wire.LegalHold) int {
+		return cmp.Compare(left.FirstTimeMs, right.FirstTimeMs)
+	}).FirstTimeMs), true
+}
