@@ -315,6 +315,9 @@ expect_violation consensus-keeps-its-quorum liveness 4 -only-membership
 replace_text internal/core/replica/orderer_handoff.go 'o.recovery.ReopenCollection()' ''
 expect_failure recovery-with-former-voters ./internal/core/replica TestUnfinishedRecoveryCollectsItsReportsAgainFromNewVoters
 
+replace_text internal/core/replica/epochstore/store.go 'GetMembership().GetVoters()' 'GetMembership().GetMembers()'
+expect_failure peer-table-counts-learners ./internal/core/replica TestLearnersCountInNoThresholdOfPeers
+
 replace_text internal/core/ledger/replicated/membership.go 'rulesByEpoch, rulesByEpoch[membership.MembershipEpoch]' 'rulesByEpoch, rulesByEpoch[0]'
 expect_failure threshold-of-cluster-json ./internal/core/ledger TestUndecidedAttemptFollowsTheNewMembership
 

@@ -84,7 +84,12 @@ func (c *Committee) SendRounds(core *consensus.Core, now time.Duration, lastRoun
 func CertifyReplacement(t *testing.T, membership *cluster.Membership, keys []ed25519.PrivateKey, newKey ed25519.PrivateKey) (_, note []byte) {
 	verifierKey, err := cluster.FormatVerifierKey(1, signing.GetPublicKey(newKey))
 	require.NoError(t, err)
-	epochRecord := record.Encode(record.Entry{Kind: record.KindEpoch, Epoch: &record.Epoch{Epoch: membership.Epoch + 1, Replica: 1, VerifierKey: verifierKey}})
+	return CertifyEpoch(membership, keys, &record.Epoch{Epoch: membership.Epoch + 1, Replica: 1, VerifierKey: verifierKey})
+}
+
+// CertifyEpoch returns the record of epoch, and the note of a log with only that record.
+func CertifyEpoch(membership *cluster.Membership, keys []ed25519.PrivateKey, epoch *record.Epoch) (_, note []byte) {
+	epochRecord := record.Encode(record.Entry{Kind: record.KindEpoch, Epoch: epoch})
 	head := checkpoint.Checkpoint{
 		Origin: membership.Origin, Epoch: membership.Epoch, Size: 1, Root: [32]byte(rfc6962.DefaultHasher.HashLeaf(epochRecord)), CommitIndex: 1, StateLength: 1,
 	}
