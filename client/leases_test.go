@@ -18,33 +18,46 @@ func reportOtherHolder(leasedIndexes ...uint64) script {
 	})
 }
 
+// listAsLeased reports that the first item is leased, but grants it to the caller.
+var listAsLeased = interceptMethod("UpdateLeases", func(call scriptedCall) (any, error) {
+	request := call.request.(*wire.LeaseRequest)
+	return &wire.LeaseResponse{Holders: slices.Repeat([]string{"ada"}, len(request.QueriedIndexes)), LeasedIndexes: make([]uint64, replicaCount)}, nil
+})
+
+// answerOnlyLeasesSlowly lets a node complete the majority of a lease, and join no other quorum.
+func answerOnlyLeasesSlowly(call scriptedCall) (any, error) {
+	if call.method != "UpdateLeases" {
+		return call.stallCall()
+	}
+	select {
+	case <-time.After(time.Second):
+	case <-call.ctx.Done():
+	}
+	return call.serve()
+}
+
 // The other nodes of the fixture lack UpdateLeases, like those of an earlier release, and so grant every lease.
 func TestOnlyAnHonestNodeCanWithholdAnItem(t *testing.T) {
-	for name, withholding := range map[string]script{
-		"listed":  reportOtherHolder(0),
-		"refused": reportOtherHolder(),
-		"pending": editReplies(func(reply *wire.LookupResponse) { reply.States[0].AdmittedCount++ }),
+	for name, test := range map[string]struct {
+		withholding script
+		// Every quorum has all the faulty nodes. If those refuse the lease, its majority needs two of the slowest nodes.
+		interceptSlowest func(scriptedCall) (any, error)
+	}{
+		"listed":             {listAsLeased, scriptedCall.stallCall},
+		"pending":            {editReplies(func(reply *wire.LookupResponse) { reply.States[0].AdmittedCount++ }), scriptedCall.stallCall},
+		"refused":            {reportOtherHolder(), answerOnlyLeasesSlowly},
+		"listed and refused": {reportOtherHolder(0), answerOnlyLeasesSlowly},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runInVirtualTime(t, func(t *testing.T) {
 				f := newFixture(t)
 				c := f.newClient(clientKey, Options{})
 				f.decideClaim(c, newAbortingClaim("a", 1))
-				// Every quorum has all the faulty nodes. The slowest nodes answer only requests for leases, which need a majority.
-				f.setScript(quorum, replicaCount, script{intercept: func(call scriptedCall) (any, error) {
-					if call.method != "UpdateLeases" {
-						return call.stallCall()
-					}
-					select {
-					case <-time.After(time.Second):
-					case <-call.ctx.Done():
-					}
-					return call.serve()
-				}})
-				f.setScript(0, faultLimit, withholding)
+				f.setScript(quorum, replicaCount, script{intercept: test.interceptSlowest})
+				f.setScript(0, faultLimit, test.withholding)
 				require.Equal(t, "a", mustGet(c.LeaseNext(f.ctx, "ada", "")).ClaimID)
 
-				f.setScript(0, faultLimit+1, withholding)
+				f.setScript(0, faultLimit+1, test.withholding)
 				_, err := c.LeaseNext(f.ctx, "ada", "")
 				require.ErrorIs(t, err, ErrQueueEmpty)
 			})
