@@ -14,8 +14,15 @@ It counts only the peers whose last status is at most 3 s old. The logs show con
 
 **Effect.** A false error and `quorate_halted` of 1. The report is not stored, and ends when the log grows.
 
-**Test.** `TestReplicaOnCongestedLinksReportsNoLoss` in `internal/core/replica` failed before the fix.
+**Test.** `TestReplicaOnCongestedLinksReportsNoLoss` in `internal/core/replica/forkdetection` failed before the fix.
 
 **Fix.** The report rested on the absence of holders, which silence also produces. It now needs evidence: 5 nodes, the reporting one included, that lack the
 records, so that one of them is a signer. A reachable holder no longer counts toward that number. The 9 nodes that an acceptance needs still see each other.
-The run at 300 kbit/s was not repeated. A node that is starting counts a holder only once their logs are compared, so it can still report a halt on such links, as can 5 nodes that all lag.
+The run at 300 kbit/s was not repeated.
+
+**A starting node.** It counted a holder only once that had confirmed its log. Delayed confirmations thus caused the same report after 5 s, and after 20 s the claim
+that its log had diverged. Again silence counted as evidence. A history report now also names the peers whose logs have failed the comparison, and a holder counts
+until it says so. The timer of 20 s is gone, so a real divergence is named after 5 s. `TestStartingReplicaHaltsOnlyOnceItsHoldersHaveComparedTheLogs` failed before this fix.
+
+**What remains.** Five nodes that all lag, and hear no status from the others, cannot tell that from a loss. Holders of the release `11656d35` never report a failed comparison,
+so during a rolling upgrade a node of a forked log stays unready without naming the cause.

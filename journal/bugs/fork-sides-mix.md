@@ -12,7 +12,7 @@ A block names its parents by author, so the other side's later rounds attached t
 
 A history report now has the size and root of the sender's log, and names the peers whose logs are prefixes of it. A starting
 node takes acknowledgements and certificates only from a peer whose log is a prefix of its own, or that confirms the reverse.
-A running node that lacks a checkpoint treats starting peers alike. A node that no holder confirms halts, and says so.
+A running node that lacks a checkpoint treats starting peers alike. A node that its holders refute halts, and says so.
 
 A consistency proof would also bind a lying peer, but costs a request to each peer at every start. A fork already needs an
 undetected loss of more than f disks.

@@ -10,4 +10,4 @@
 
 **Cost.** A node whose steps each take over 1 s reports a real loss after five steps.
 
-**Test.** `TestOwnPauseIsNoStallOfTheLog` in `internal/core/replica`.
+**Test.** `TestOwnPauseIsNoStallOfTheLog` in `internal/core/replica/forkdetection`.

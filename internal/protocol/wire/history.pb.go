@@ -125,6 +125,8 @@ type HistoryReport struct {
 	LogGeneration uint32 `protobuf:"varint,13,opt,name=log_generation,json=logGeneration,proto3" json:"log_generation,omitempty"`
 	// The generation of the last checkpoint that the replica has signed.
 	SignedGeneration uint32 `protobuf:"varint,14,opt,name=signed_generation,json=signedGeneration,proto3" json:"signed_generation,omitempty"`
+	// A bit for each peer whose last reported log the replica has compared with its own, and found to be no prefix.
+	DivergedPeers uint64 `protobuf:"varint,15,opt,name=diverged_peers,json=divergedPeers,proto3" json:"diverged_peers,omitempty"`
 	// The sender has read back from the archive every tally in this many entries of its audit log.
 	VerifiedAuditLogSize uint64 `protobuf:"varint,30,opt,name=verified_audit_log_size,json=verifiedAuditLogSize,proto3" json:"verified_audit_log_size,omitempty"`
 	unknownFields        protoimpl.UnknownFields
@@ -255,6 +257,13 @@ func (x *HistoryReport) GetLogGeneration() uint32 {
 func (x *HistoryReport) GetSignedGeneration() uint32 {
 	if x != nil {
 		return x.SignedGeneration
+	}
+	return 0
+}
+
+func (x *HistoryReport) GetDivergedPeers() uint64 {
+	if x != nil {
+		return x.DivergedPeers
 	}
 	return 0
 }
@@ -467,7 +476,7 @@ var File_quorate_v1_history_proto protoreflect.FileDescriptor
 const file_quorate_v1_history_proto_rawDesc = "" +
 	"\n" +
 	"\x18quorate/v1/history.proto\x12\n" +
-	"quorate.v1\x1a\x17quorate/v1/bounds.proto\"\xb0\x05\n" +
+	"quorate.v1\x1a\x17quorate/v1/bounds.proto\"\xd7\x05\n" +
 	"\rHistoryReport\x12,\n" +
 	"\vcheckpoints\x18\x01 \x03(\fB\n" +
 	"\x88\xb5\x18\x80\x80\x02\x90\xb5\x18\x02R\vcheckpoints\x125\n" +
@@ -486,7 +495,8 @@ const file_quorate_v1_history_proto_rawDesc = "" +
 	"\fprefix_peers\x18\v \x01(\x04R\vprefixPeers\x12=\n" +
 	"\x1bis_awaiting_loss_acceptance\x18\f \x01(\bR\x18isAwaitingLossAcceptance\x12%\n" +
 	"\x0elog_generation\x18\r \x01(\rR\rlogGeneration\x12+\n" +
-	"\x11signed_generation\x18\x0e \x01(\rR\x10signedGeneration\x125\n" +
+	"\x11signed_generation\x18\x0e \x01(\rR\x10signedGeneration\x12%\n" +
+	"\x0ediverged_peers\x18\x0f \x01(\x04R\rdivergedPeers\x125\n" +
 	"\x17verified_audit_log_size\x18\x1e \x01(\x04R\x14verifiedAuditLogSize:\x06\xb0\xb5\x18\x80\x80@\"\xc7\x06\n" +
 	"\fHistoryState\x125\n" +
 	"\x0floss_acceptance\x18\x01 \x01(\fB\f\x88\xb5\x18\x80\x80 \x98\xb5\x18\x80\x80\x01R\x0elossAcceptance\x121\n" +

@@ -80,6 +80,9 @@ func (this *HistoryReport) EqualVT(that *HistoryReport) bool {
 	if this.SignedGeneration != that.SignedGeneration {
 		return false
 	}
+	if this.DivergedPeers != that.DivergedPeers {
+		return false
+	}
 	if this.VerifiedAuditLogSize != that.VerifiedAuditLogSize {
 		return false
 	}
@@ -217,6 +220,11 @@ func (m *HistoryReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.DivergedPeers != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DivergedPeers))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.SignedGeneration != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SignedGeneration))
@@ -549,6 +557,9 @@ func (m *HistoryReport) SizeVT() (n int) {
 	}
 	if m.SignedGeneration != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SignedGeneration))
+	}
+	if m.DivergedPeers != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DivergedPeers))
 	}
 	if m.VerifiedAuditLogSize != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.VerifiedAuditLogSize))
@@ -1002,6 +1013,25 @@ func (m *HistoryReport) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SignedGeneration |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DivergedPeers", wireType)
+			}
+			m.DivergedPeers = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DivergedPeers |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1925,6 +1955,25 @@ func (m *HistoryReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SignedGeneration |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DivergedPeers", wireType)
+			}
+			m.DivergedPeers = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DivergedPeers |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -100,7 +100,7 @@ func (d *Detector) GetProblem() error {
 		return errLossEndorsed
 	case !d.HasCompletedColdStart() && d.outdatedPeers.Count() > d.epochs.GetChain().GetMembership().GetFaultLimit():
 		return errEpochOmitted
-	case d.logProgress.IsStalled() && d.confirmationProgress.IsStalled():
+	case d.logProgress.IsStalled() && d.isLogRefuted:
 		return errLogDiverged
 	case d.logProgress.IsStalled():
 		return errLogIncomplete

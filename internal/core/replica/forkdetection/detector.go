@@ -35,13 +35,11 @@ type Detector struct {
 	peerLogs    peerLogs
 	// outdatedPeers holds the peers whose last report failed with epochchain.ErrRetiredSigners.
 	outdatedPeers replicaset.Set
-	// reachablePeers holds the peers with a recent status.
-	reachablePeers replicaset.Set
 	// logProgress watches the executed size while it is below a certified one, and
 	// certificationProgress watches the certified size while it is below the executed one.
 	logProgress, certificationProgress timing.StallDetector
-	// confirmationProgress watches the executed size while more than f peers have further records, and too few of them confirm the log.
-	confirmationProgress timing.StallDetector
+	// isLogRefuted holds while more than f peers have further records, and report that their log does not extend this one.
+	isLogRefuted bool
 	// lastRunTime is the last argument of skipPause.
 	lastRunTime time.Duration
 	// noteCheckChain is the last chain against which coldStart.unprovenNote was checked.
@@ -138,21 +136,12 @@ func (d *Detector) skipPause(now time.Duration) {
 	pause := max(0, now-d.lastRunTime-2*peering.TickInterval)
 	d.lastRunTime = now
 	d.logProgress.SkipPause(pause)
-	d.confirmationProgress.SkipPause(pause)
 }
 
 // AdvanceState checks the commits that have been executed since its last call. certifiedSize is that of the newest
 // certificate of the executed log. recoveryReporters holds the peers that have reported their highest round.
 func (d *Detector) AdvanceState(now time.Duration, certifiedSize uint64, recoveryReporters replicaset.Set) {
-	holders := d.peers.ListPeers(now, func(status *wire.PeerStatus) bool { return status.CertifiedLogSize > d.ledger.GetLogSize() })
 	d.skipPause(now)
-	d.reachablePeers = d.peers.ListPeers(now, func(*wire.PeerStatus) bool { return true })
-	d.checkLog(now, certifiedSize, recoveryReporters, holders)
-}
-
-// checkLog takes the peers that have further records as holders. If more than f of them
-// confirm this replica's log, it only lags and must not report a loss.
-func (d *Detector) checkLog(now time.Duration, certifiedSize uint64, recoveryReporters, holders replicaset.Set) {
 	if signed, err := d.guard.checkReplay(); d.store.CheckError(err) && signed != nil {
 		d.handleContradictedSignature(*signed)
 	}
@@ -164,24 +153,28 @@ func (d *Detector) checkLog(now time.Duration, certifiedSize uint64, recoveryRep
 	voters := d.epochs.GetChain().GetMembership().GetVoters()
 	d.coldStart.retainVoters(voters)
 	d.outdatedPeers &= voters
-	faultLimit := d.epochs.GetChain().GetMembership().GetFaultLimit()
-	confirmedHolders := holders &^ d.ListUnconfirmedPeers()
-	hasHonestHolder := confirmedHolders.Count() > faultLimit
-	logSize := d.ledger.GetLogSize()
-	d.confirmationProgress.ObserveSize(now, logSize, !hasHonestHolder && holders.Count() > faultLimit, confirmationTimeout)
-	hasCaughtUp := d.IsLogCurrent()
-	d.logProgress.ObserveSize(now, logSize, !hasCaughtUp && !hasHonestHolder && !d.mayQuorumHoldRecords(confirmedHolders), StallTimeout)
-	d.certificationProgress.ObserveSize(now, certifiedSize, certifiedSize < logSize, StallTimeout)
+	d.checkMissingRecords(now)
+	d.certificationProgress.ObserveSize(now, certifiedSize, certifiedSize < d.ledger.GetLogSize(), StallTimeout)
 	if !d.HasCompletedColdStart() {
-		d.coldStart.advanceState(now, d.epochs.GetChain().GetMembership(), d.ledger.GetClients(), recoveryReporters, hasCaughtUp)
+		d.coldStart.advanceState(now, d.epochs.GetChain().GetMembership(), d.ledger.GetClients(), recoveryReporters, d.IsLogCurrent())
 	}
 }
 
-// mayQuorumHoldRecords reports whether all signers of a checkpoint may be among holders and the unreachable peers. Missing
-// records then indicate no loss.
-func (d *Detector) mayQuorumHoldRecords(holders replicaset.Set) bool {
-	membership := d.epochs.GetChain().GetMembership()
-	return (membership.GetVoters() &^ (d.reachablePeers &^ holders).With(d.coldStart.self)).Count() >= membership.GetQuorum()
+// checkMissingRecords lets logProgress stall only on evidence that the missing records will not arrive. A message that
+// has yet to arrive is no evidence, so a peer counts as a possible supplier until its status or its report rules that out.
+func (d *Detector) checkMissingRecords(now time.Duration) {
+	membership, logSize, ownSize := d.epochs.GetChain().GetMembership(), d.ledger.GetLogSize(), d.getOwnLog().Size
+	reachable := d.peers.ListPeers(now, func(*wire.PeerStatus) bool { return true })
+	holders := d.peers.ListPeers(now, func(status *wire.PeerStatus) bool { return status.CertifiedLogSize > logSize })
+	// A peer compares the logs only if its own is at least as long.
+	comparing := d.peers.ListPeers(now, func(status *wire.PeerStatus) bool { return status.CertifiedLogSize >= ownSize })
+	suppliers := holders &^ d.listUnconfirmedPeersExcept(comparing&^d.peerLogs.refutingPeers)
+
+	hasHonestSupplier := suppliers.Count() > membership.GetFaultLimit()
+	// All signers of the checkpoint may be among the suppliers and the unreachable peers.
+	mayQuorumHoldRecords := (membership.GetVoters() &^ (reachable &^ suppliers).With(d.coldStart.self)).Count() >= membership.GetQuorum()
+	d.logProgress.ObserveSize(now, logSize, !d.IsLogCurrent() && !hasHonestSupplier && !mayQuorumHoldRecords, StallTimeout)
+	d.isLogRefuted = (holders & d.peerLogs.refutingPeers).Count() > membership.GetFaultLimit()
 }
 
 func (d *Detector) checkUnprovenNote() {

@@ -13,6 +13,7 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/memstore"
+	"github.com/lorvane/quorate/internal/sim/preload"
 	"github.com/lorvane/quorate/internal/testutil/replicatest"
 )
 
@@ -65,21 +66,6 @@ func TestReplicaOnCongestedLinksReportsNoLoss(t *testing.T) {
 	require.NoError(t, detector.GetProblem())
 }
 
-func TestHoldersHaveTimeToConfirmAStalledLog(t *testing.T) {
-	detector := openDetector(t)
-	const holders = 0b1110
-	detector.coldStart.state, detector.coldStart.reportedPeers = coldStartComplete, holders
-	detector.reachablePeers = holders
-	detector.checkLog(0, 0, 0, 0)
-	detector.checkLog(2*StallTimeout, 0, 0, holders)
-	require.Equal(t, errLogIncomplete, detector.GetProblem())
-	// On a round trip of 3.2 s, the confirmations have taken up to 11 s.
-	detector.checkLog(2*StallTimeout+16*time.Second, 0, 0, holders)
-	require.Equal(t, errLogIncomplete, detector.GetProblem())
-	detector.checkLog(2*StallTimeout+20*time.Second, 0, 0, holders)
-	require.Equal(t, errLogDiverged, detector.GetProblem())
-}
-
 func TestOwnPauseIsNoStallOfTheLog(t *testing.T) {
 	detector := openDetector(t)
 	advanceBesidePeer := func(now time.Duration) {
@@ -95,4 +81,52 @@ func TestOwnPauseIsNoStallOfTheLog(t *testing.T) {
 	}
 	require.Equal(t, errLogIncomplete, detector.GetProblem())
 	require.Regexp(t, "check its connections to the other nodes.*accept-loss", detector.GetProblem())
+}
+
+// The replica starts with 2 of the 5 records. Its peers' statuses arrive, and their comparisons of the logs are delayed.
+func TestStartingReplicaHaltsOnlyOnceItsHoldersHaveComparedTheLogs(t *testing.T) {
+	for name, test := range map[string]struct {
+		reports    []*wire.HistoryReport
+		signedSize uint64
+		expected   error
+	}{
+		"no report":                       {},
+		"reports precede the comparison":  {reports: []*wire.HistoryReport{{}, {}, {}}},
+		"f holders have another log":      {reports: []*wire.HistoryReport{{DivergedPeers: 1}}},
+		"another replica has diverged":    {reports: []*wire.HistoryReport{{DivergedPeers: 0b100}, {DivergedPeers: 0b10}, {DivergedPeers: 0b10}}},
+		"f+1 holders have another log":    {reports: []*wire.HistoryReport{{DivergedPeers: 1}, {DivergedPeers: 1}}, expected: errLogDiverged},
+		"no holder has the signed record": {signedSize: 6, expected: errLogIncomplete},
+	} {
+		detector := openDetector(t)
+		require.NoError(t, detector.ledger.ImportRecords([][]byte{preload.GenerateRecord(0), preload.GenerateRecord(1)}))
+		if test.signedSize > 0 {
+			detector.guard.unreplayed = &checkpoint.Checkpoint{Size: test.signedSize, CommitIndex: 10}
+		}
+		for index, report := range test.reports {
+			report.LogSize = 5
+			require.True(t, detector.AdmitReport(0, 1+index, report))
+		}
+		for now := time.Duration(0); now <= time.Minute; now += peering.TickInterval {
+			for peer := range replicatest.Peers.All() {
+				receiveStatus(detector, now, peer, &wire.PeerStatus{CertifiedLogSize: 5})
+			}
+			detector.AdvanceState(now, 0, 0)
+			if now >= StallTimeout {
+				require.Equal(t, test.expected, detector.GetProblem(), "%s after %v", name, now)
+			}
+		}
+	}
+}
+
+func TestReportNamesOnlyComparedPeersAsDiverged(t *testing.T) {
+	detector := openDetector(t)
+	require.NoError(t, detector.ledger.ImportRecords([][]byte{preload.GenerateRecord(0)}))
+	root := detector.ledger.GetLogRoot()
+	for index, report := range []*wire.HistoryReport{{LogSize: 1, LogRoot: root[:]}, {LogSize: 1, LogRoot: make([]byte, 32)}, {LogSize: 2, LogRoot: root[:]}} {
+		require.True(t, detector.AdmitReport(0, 1+index, report))
+	}
+	require.EqualValues(t, 1<<1, detector.BuildReport(nil, false).PrefixPeers)
+	require.EqualValues(t, 1<<2, detector.BuildReport(nil, false).DivergedPeers)
+	detector.RemovePeer(2)
+	require.Zero(t, detector.BuildReport(nil, false).DivergedPeers)
 }

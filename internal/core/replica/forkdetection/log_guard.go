@@ -10,9 +10,6 @@ import (
 // StallTimeout is how long a log size may stand still while it is known to be too small.
 const StallTimeout = 5 * time.Second
 
-// confirmationTimeout exceeds two of the longest round trips on which a connection opens, which are 8 s.
-const confirmationTimeout = 20 * time.Second
-
 // logState is the relation of the executed log to one or more checkpoints.
 type logState int
 

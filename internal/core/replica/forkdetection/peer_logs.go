@@ -21,12 +21,16 @@ type peerLogs struct {
 	// prefixPeers holds the peers whose log is a prefix of this replica's, and confirmingPeers those that
 	// report the reverse. The claim of a faulty peer is harmless unless the log has already forked.
 	prefixPeers, confirmingPeers replicaset.Set
+	// divergedPeers holds the peers whose log has turned out to be no prefix, and refutingPeers those that report the reverse.
+	divergedPeers, refutingPeers replicaset.Set
 }
 
 func (p *peerLogs) removePeer(peer int) {
 	delete(p.uncompared, peer)
 	p.prefixPeers.Remove(peer)
 	p.confirmingPeers.Remove(peer)
+	p.divergedPeers.Remove(peer)
+	p.refutingPeers.Remove(peer)
 }
 
 // getOwnLog returns the executed log, or the one that the replay has yet to reach.
@@ -39,6 +43,7 @@ func (d *Detector) getOwnLog() checkpoint.Checkpoint {
 
 func (d *Detector) addPeerLog(peer int, report *wire.HistoryReport) {
 	d.peerLogs.prefixPeers.Remove(peer)
+	d.peerLogs.divergedPeers.Remove(peer)
 	d.peerLogs.uncompared[peer] = &wire.HistoryReport{LogSize: report.GetLogSize(), LogRoot: report.GetLogRoot()}
 	d.comparePeerLogs()
 }
@@ -48,6 +53,7 @@ func (d *Detector) comparePeerLogs() {
 		if report := d.peerLogs.uncompared[peer]; report != nil && report.LogSize <= d.ledger.GetLogSize() {
 			root, err := d.ledger.ComputeLogRoot(report.LogSize)
 			d.peerLogs.prefixPeers.SetMember(peer, d.store.CheckError(err) && bytes.Equal(root[:], report.LogRoot))
+			d.peerLogs.divergedPeers.SetMember(peer, !d.peerLogs.prefixPeers.Contains(peer))
 			delete(d.peerLogs.uncompared, peer)
 		}
 	}
@@ -55,14 +61,17 @@ func (d *Detector) comparePeerLogs() {
 
 // ListUnconfirmedPeers returns the peers whose certificates the orderer must ignore. Two replicas that have both
 // completed their cold start need no confirmation, so that it never delays a running committee.
-func (d *Detector) ListUnconfirmedPeers() (unconfirmed replicaset.Set) {
+func (d *Detector) ListUnconfirmedPeers() replicaset.Set { return d.listUnconfirmedPeersExcept(0) }
+
+// listUnconfirmedPeersExcept returns the result of ListUnconfirmedPeers once expectedPeers have confirmed the log.
+func (d *Detector) listUnconfirmedPeersExcept(expectedPeers replicaset.Set) (unconfirmed replicaset.Set) {
 	switch {
 	case !d.HasCompletedColdStart() && d.getOwnLog().Size > 0:
 		unconfirmed = ^replicaset.Set(0)
 	case d.HasCompletedColdStart() && !d.IsLogCurrent():
 		unconfirmed = d.coldStart.reportedPeers &^ d.coldStart.runningPeers
 	}
-	unconfirmed &^= d.peerLogs.prefixPeers | d.peerLogs.confirmingPeers
+	unconfirmed &^= d.peerLogs.prefixPeers | d.peerLogs.confirmingPeers | expectedPeers
 	// A peer that cannot complete its cold start may hold the side of a fork that the acceptance has discarded.
 	if d.epochs.IsBeforeGeneration() && !d.coldStart.isQuorumStarting(d.epochs.GetChain().GetMembership()) {
 		unconfirmed |= ^d.coldStart.runningPeers

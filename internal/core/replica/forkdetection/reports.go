@@ -52,6 +52,7 @@ func (d *Detector) chargeReport(now time.Duration, peer int) bool {
 // apply the proofs and checkpoints of report, and then call RecordReport.
 func (d *Detector) AdmitReport(now time.Duration, peer int, report *wire.HistoryReport) bool {
 	d.peerLogs.confirmingPeers.SetMember(peer, replicaset.Set(report.GetPrefixPeers()).Contains(d.coldStart.self))
+	d.peerLogs.refutingPeers.SetMember(peer, replicaset.Set(report.GetDivergedPeers()).Contains(d.coldStart.self))
 	d.coldStart.haltedPeers.SetMember(peer, report.GetIsAwaitingLossAcceptance() && d.peers.IsVoter(peer))
 	if !d.chargeReport(now, peer) {
 		return false
@@ -92,7 +93,7 @@ func (d *Detector) BuildReport(latestNote []byte, isReady bool) *wire.HistoryRep
 		LossAcceptance: d.epochs.GetChain().EncodedAcceptance, Epoch: d.epochs.GetChain().GetMembership().Epoch, IsStarting: !d.HasCompletedColdStart(),
 		IsDiskRestored: d.coldStart.isDiskRestored(), LogSize: own.Size, LogRoot: own.Root[:], PrefixPeers: uint64(d.peerLogs.prefixPeers),
 		IsAwaitingLossAcceptance: d.coldStart.problem != nil || errors.Is(d.GetProblem(), errLossEndorsed), LogGeneration: d.ledger.GetGeneration(),
-		SignedGeneration: d.getSignedGeneration(),
+		SignedGeneration: d.getSignedGeneration(), DivergedPeers: uint64(d.peerLogs.divergedPeers),
 	}
 	switch conflict := d.guard.conflict; {
 	case conflict != nil && conflict.CertifiedCheckpoint == string(d.guard.largest.Note):
