@@ -11,6 +11,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [leader-based-peer](leader-based-peer.md): The same node over SmartBFT, compared with the DAG.
 - [recovery](recovery.md): Why every start is a recovery. **Partly replaced** by [the stages and the block log](../docs/internals/architecture.md#inside-a-node).
 - [stages](stages.md): Splitting ordering, execution and reads, and rounds on a slow disk.
+- [replica-packages](replica-packages.md): Splitting the replica into packages, and the proof that its behavior stayed the same.
 - [full-restart](full-restart.md): The timer that delayed decisions after a restart of all nodes.
 - [restart-under-load](restart-under-load.md): Where the time of a restart goes at 3,000 claims a second.
 - [transfer-turns](transfer-turns.md): Bounding a slow peer's effect on a state transfer.

@@ -11,4 +11,4 @@ and a late response restarts the current turn, so that duplicates drain. A fast,
 
 **Cost.** A faulty peer that answers late can use two turns' time in each rotation instead of one.
 
-**Test.** `TestBackfillCompletesOnAnyLinkWithFewDuplicates` in `internal/core/replica`.
+**Test.** `TestBackfillCompletesOnAnyLinkWithFewDuplicates` in `internal/core/replica/statesync`.

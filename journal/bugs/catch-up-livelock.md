@@ -11,4 +11,4 @@ The requester asked again after 10 ms, so each refill went to those rounds.
 
 **Cost.** A peer's burst is 18 MiB instead of 16.
 
-**Test.** `TestAnyRemainingBudgetServesNewRounds` in `internal/core/replica`.
+**Test.** `TestAnyRemainingBudgetServesNewRounds` in `internal/core/replica/blocksync`.

@@ -15,7 +15,7 @@
 **Fix left to try.** None. Take a quorum of running nodes, of which f+1 run the earlier release, and f absent nodes. In one history, a power loss stopped all nodes at log L. In the other, those f+1 and the absent nodes certified a further record, and the f+1 were restored to L.
 The earlier release records no restore, so each running node has the same state and gets the same messages in both, as long as no holder of that certificate connects. The nodes must continue unattended in the first history, and so also continue in the second.
 
-**Tests.** `TestRunningPeerOfAnEarlierReleaseMayBeRestored` in `internal/core/replica`.
+**Tests.** `TestRunningPeerOfAnEarlierReleaseMayBeRestored` in `internal/core/replica/forkdetection`.
 
 ## Closed in version 5
 
