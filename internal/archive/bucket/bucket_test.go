@@ -3,7 +3,9 @@ package bucket_test
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"crypto/rand"
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -47,12 +49,17 @@ func TestOneOfConcurrentWritesSucceeds(t *testing.T) {
 	objects, version := testbucket.Open(t), bucket.Absent
 	for round := range byte(5) {
 		var writers sync.WaitGroup
-		var successCount atomic.Int32
-		// SeaweedFS admits one waiting writer of a key every second or two, and a request has a timeout of 10 s.
-		for index := range byte(3) {
+		var successCount, winner atomic.Int32
+		for index := range byte(8) {
 			writers.Go(func() {
-				if err := objects.Put(t.Context(), "key", []byte{round, index}, version); err == nil {
+				// SeaweedFS admits one waiting writer of a key every second or two, so the last ones exceed the request timeout.
+				err := context.DeadlineExceeded
+				for attempt := 0; attempt < 3 && errors.Is(err, context.DeadlineExceeded); attempt++ {
+					err = objects.Put(t.Context(), "key", []byte{round, index}, version)
+				}
+				if err == nil {
 					successCount.Add(1)
+					winner.Store(int32(index))
 				} else {
 					assert.ErrorIs(t, err, bucket.ErrConflict)
 				}
@@ -60,9 +67,10 @@ func TestOneOfConcurrentWritesSucceeds(t *testing.T) {
 		}
 		writers.Wait()
 		require.EqualValues(t, 1, successCount.Load())
-		var err error
-		_, version, err = objects.Get(t.Context(), "key", 2)
+		content, storedVersion, err := objects.Get(t.Context(), "key", 2)
 		require.NoError(t, err)
+		require.Equal(t, []byte{round, byte(winner.Load())}, content, "a write that has failed or timed out must have no effect")
+		version = storedVersion
 	}
 }
 
