@@ -162,6 +162,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [Admitted claims miss 30 s on saturated processors](bugs/saturated-processors-delay-claims.md)
 - [A partition stops ordering if its only bridge is slow](bugs/slow-bridge-stops-ordering.md)
 - [Claims in flight miss 30 s during a lasting slowdown](bugs/slowdown-delays-admitted-claims.md)
+- [Some texts survive an erasure (partly open)](bugs/texts-survive-an-erasure.md)
 - [A burst beyond an undeclared limit is late (open)](bugs/undeclared-limit-delays-claims.md)
 
 ### Fixed, unless the entry says otherwise
@@ -266,6 +267,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [Equal key changes on both sides of a fork passed the guard](bugs/equal-key-changes-pass-the-fork-guard.md)
 - [The three hours of retention were never measured](bugs/erasure-time-unmeasured.md)
 - [An error with a usage member passed as a chunk](bugs/error-with-usage-passes-as-chunk.md)
+- [A node counted evicted segments as lost, and waited for lost entries for ever](bugs/evicted-segments-count-as-lost.md)
 - [The JavaScript example changed a claim that was not UTF-8](bugs/example-replaces-invalid-utf8.md)
 - [An exhausted quota was not an outage under load](bugs/exhausted-quota-not-detected.md)
 - [One token's expiry failed and reordered the submissions of other tokens](bugs/expired-token-fails-other-tokens.md)
@@ -385,6 +387,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [One pass refused more claims under faults than the pass before](bugs/refusals-under-faults.md)
 - [Claims that the endpoint refused held their room](bugs/refused-claims-hold-room.md)
 - [An amendment that was refused for its terms could be replayed](bugs/refused-terms-replayed.md)
+- [A rehearsal of a restore could supersede the real archive](bugs/rehearsal-supersedes-the-archive.md)
 - [Ten claims that always got 429 lowered the concurrency limit to 1](bugs/rejected-claims-lower-concurrency.md)
 - [The stated delay of a relay omitted the detection of a failed link](bugs/relay-bound-omits-detection.md)
 - [Relay frames of faulty replicas throttled the links between honest nodes](bugs/relay-frames-throttle-forwarder.md)

@@ -80,6 +80,11 @@ The run of 54 s had a load average of 145, like the failures. A whole bucket has
 No payment appeared while the bucket was down. With two paused and two withholding replicas at 100 claims a second, records lagged by at most 2.4 s and claims by 16 s.
 A cluster with 1,969 claims of the last release had them archived within about 10 s of `set-archive`.
 
+## Eight writers of one key
+
+`TestOneOfConcurrentWritesSucceeds` had been cut from 8 writers to 3. The cause was real: with 8, the last writers on SeaweedFS exceeded the request timeout in both of two runs.
+But the cut also weakened the test of the directory bucket. It has 8 writers again. One that times out repeats its write, which must conflict, and the stored content must be the winner's.
+
 ## Limits
 
 - The cache holds replies from their first use to their decision. Models that take 100 s exceed it at high rates, and segments are then downloaded again.

@@ -75,6 +75,13 @@ A first run, before decisions had the times of their ballots, took 16 minutes an
 An empty node misses the goal of 5 minutes. It must index every record before it can execute, at about 20 µs of CPU time each: JSON 5.5, packing 4, hashing 2.5, compactions 2.5, and the rest in allocation and the index.
 Four cores thus need at least 8 minutes. Meeting the goal needs the index itself in the archive, and a certified digest of it, which snapshots do not have.
 
+A second profile, of 2 million records on four busy cores, gave 27 µs: JSON 9.5, packing 8, hashing 3 and compactions 2.7. Reading, verifying, decoding and packing already run in parallel,
+and five minutes on four cores allow 12 µs. Ingesting sorted index runs would save only the compactions. So the node must not touch each record:
+
+1. Every 2²⁰ records, each node builds the packs and the sorted index rows of that range, and the next snapshot certifies their digests. This needs an encoding that no compression library can change.
+2. The archiver uploads both. A restore ingests the index, 2.5 GB at 100 million, and the node votes.
+3. The packs follow in the background. Until then, execution reads an old record from a peer or a bucket.
+
 On paper, at 11 billion decisions:
 
 | | |
@@ -92,7 +99,7 @@ The report travels in an existing message and is not ordered, because which entr
 Verifying adds half to a node's CPU time: 13 nodes used 84 s each if they verified, and 55 s if not. So the voters after the first f+1 wait longer, and find the work done unless one of those has failed.
 
 An open commit that lacks a ballot stops the prefix, because a late voter needs its claim. Merging later votes into an evicted bundle would avoid that, but would make a vote depend on the bucket.
-The price is that one old item in the queue, together with a dead replica, holds all later claims on the disks.
+The price is that one old item in the queue, together with a dead replica, holds all later claims on the disks. `QuorateEvictionBlocked` fires after 30 minutes, and the log names the record and the replicas.
 
 The first version also stopped at any rationale that the nodes had and the archive lacked. A faulty author could cause that for good, by dispersing after the archiver had asked. Up to f absent rationales in a bundle now pass.
 

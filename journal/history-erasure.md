@@ -74,30 +74,9 @@ A directory bucket wrote through temporary files with random names, so a killed 
 The audit log can only lose a prefix, because a back-fill follows the chain backward. A hold therefore limits the horizon. Erasing the histories after a held one
 singly would lift that limit, at the price of rewriting every segment that they share.
 
+`set-retention` names the hold, and an alert fires once it leaves the horizon less than a month. The horizon could pass a held history that only the buckets hold, because an archiver drops
+single slots. That is not built: eviction is not replicated state, so the ledger cannot know that no node has the only copy.
+
 ## Not solved
 
-A reply that was dispersed and whose vote was never counted has no pointer from the history. Finding it needs a tag for each reply in every shard.
-
-## Exact behavior in version 5
-
-While the committee runs, no file of a node holds the dropped data three hours after the command, or after the last earlier commit has stopped waiting. Under load the
-narratives are gone within minutes, and the node logs `erased the claims`. Dropping data
-from before version 5 reads the whole store, which adds to that time. Backups, and blocks that the file system has freed, are not erased.
-Rationales are dropped by the time at which they were stored, so a claim that was in flight at the horizon loses those from before it. Later ones, and those from up to 10 s before it if a node's clock was ahead, remain until a later horizon.
-So do the compression dictionaries of the last 6 hours before it, which later rationales need.
-
-The narrative and votes of a claim that was in flight at the horizon remain until a later horizon, because it may have been sent after it during a stall of ordering. The votes and overturns that were ordered after it stay on disk with it. It is dropped, however, if it or a later claim was decided before the horizon.
-An overturn or a note counts as in flight for 4 s after the time of its record, which can lag, and until nine replicas have reported newer clocks.
-Under rules version 3, four liars can date an abort before its submission, so a horizon within a stall of that time can drop its claim.
-If any claim was in flight, or the horizon precedes the first decision under rules version 4, nodes keep all votes that were ordered after the last dropped claim.
-
-The horizon must lie between the first and the current certified time. Any horizon drops all data from before
-the upgrade to format 2, which has no time. The command refuses a horizon that follows the submission of a claim in the queue, unless it has
-`--drop-queued`, which the signatures of a proposal do not cover. It does not check claims that are still undecided. If the policy declares facts, or the decision predates the upgrade, a resolution of a dropped claim must include that claim.
-
-Data from before rules version 5 keeps more:
-
-- **A resolution of that time holds its note for ever,** because the note is part of the certified record.
-- A refused copy of a claim, or one that came with a resolution other than an overturn, remains until retention drops it.
-- Compression dictionaries hold words of up to 8 bytes from any reply, without their order or claim. Newer ones hold only words that four replies share.
-- Erasing such data makes a node read its whole store once, and a node that refills its disk needs five peers that hold each rewritten block.
+[Three kinds of text](bugs/texts-survive-an-erasure.md#open) survive an erasure.

@@ -53,7 +53,5 @@ stalled on a late vote from a later epoch than the cached certificate of its dec
 ## Open after an independent test
 
 - Swapping four running voters while a fifth was down gave a p99 of 12.3 s in that epoch, at 40 claims a second on a heavily loaded machine. The likely cause is that undecided claims lose the removed voters' ballots. Nothing was tried.
-- With eviction, a restarted or promoted node reported up to 401 lost segments for under a minute. `archive verify` found none.
 - From reading: with 12 or 15 voters, f waivers and a removal can waive f+1 missing ballots of one commit. The record names each of them.
-- From reading: an audit log entry without an intact copy could block changes of the voters indefinitely.
 - The 20,000 seeds ran before the fix that keeps a certified contest across a change. They had not caught that bug; 1,100 seeds and a new mutant ran after it.

@@ -15,6 +15,7 @@ import (
 	"github.com/lorvane/quorate/internal/core/ledger/replicated"
 	"github.com/lorvane/quorate/internal/core/timing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
 	"github.com/lorvane/quorate/record"
 )
 
@@ -329,4 +330,30 @@ func TestErasureRemovesALateVoteOnAnEvictedClaim(t *testing.T) {
 
 	require.Len(t, f.eraseHistory("A").Rationales, 2)
 	require.Zero(t, f.countSecretRows())
+}
+
+func TestErasureRemovesTheFactsInTheEvidenceOfAFailedCheck(t *testing.T) {
+	f := newFixture(t, Options{})
+	f.executeCommand(record.AdminCommand{Action: record.ActionSetPolicy, Policy: editDefaultPolicy(`"tiers":`, `"facts":[{"name":"insured","type":"string"}],"tiers":`)})
+	secret := newClaim("A", 1)
+	secret.DeclaredFacts = `{"insured":"` + secretText + `"}`
+	subject := f.executeSubmissions(f.newSubmission(secret)).Admitted[0].Subject
+	f.executeRound([]int{0}, f.encodePinnedVote(subject, overpayment))
+	f.requireExclusion(0, record.EvidenceFailedCheck)
+	f.executeRound(listRange(1, replicaCount), f.encodePinnedVote(subject, approval))
+	f.eraseHistory("A")
+	rowCount := f.countSecretRows()
+	knownissue.ExpectFailure(t, "texts-survive-an-erasure.md", func(t testing.TB) { require.Zero(t, rowCount) })
+}
+
+func TestErasureLocatesAReplyWhoseVoteWasNotCounted(t *testing.T) {
+	f := newFixture(t, Options{})
+	subject := f.admitClaim("A", 1)
+	vote := f.encodePinnedVote(subject, approval)
+	f.executeRound(listRange(1, replicaCount), vote)
+	require.Equal(t, []claim.Digest{subject}, f.executeWatermarks(listRange(0, replicaCount), 1).Closed)
+	f.executeRound([]int{0}, vote)
+	rationales := f.eraseHistory("A").Rationales
+	require.GreaterOrEqual(t, len(rationales), replicaCount-1)
+	knownissue.ExpectFailure(t, "texts-survive-an-erasure.md", func(t testing.TB) { require.Len(t, rationales, replicaCount) })
 }
