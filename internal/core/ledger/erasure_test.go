@@ -338,9 +338,9 @@ func TestErasureRemovesTheFactsInTheEvidenceOfAFailedCheck(t *testing.T) {
 	secret := newClaim("A", 1)
 	secret.DeclaredFacts = `{"insured":"` + secretText + `"}`
 	subject := f.executeSubmissions(f.newSubmission(secret)).Admitted[0].Subject
-	f.executeRound([]int{0}, f.encodePinnedVote(subject, overpayment))
-	f.requireExclusion(0, record.EvidenceFailedCheck)
-	f.executeRound(listRange(1, replicaCount), f.encodePinnedVote(subject, approval))
+	f.executeRound([]int{replicaCount - 1}, f.encodePinnedVote(subject, overpayment))
+	f.requireExclusion(replicaCount-1, record.EvidenceFailedCheck)
+	f.executeRound(listRange(0, replicaCount-1), f.encodePinnedVote(subject, approval))
 	f.eraseHistory("A")
 	rowCount := f.countSecretRows()
 	knownissue.ExpectFailure(t, "texts-survive-an-erasure.md", func(t testing.TB) { require.Zero(t, rowCount) })
