@@ -81,6 +81,5 @@ func TestOverloadOfAnIdleBatchingEndpointAbortsNoClaim(t *testing.T) {
 }
 
 func TestOverloadOfABatchingEndpointBeforeItsFirstReplyAbortsNoClaim(t *testing.T) {
-	abortCount := countAbortsOfFirstBurst(t, 0)
-	knownissue.ExpectFailure(t, "undeclared-limit-delays-claims.md", func(t testing.TB) { require.Zero(t, abortCount) })
+	require.Zero(t, countAbortsOfFirstBurst(t, 0))
 }

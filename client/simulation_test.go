@@ -194,7 +194,8 @@ func (s *simulation) startReplica(t *testing.T, index int, source model.Model, o
 		endpoint = remoteModel{r}
 	}
 	r.Voter = voter.New(voter.Config{
-		Model: endpoint, Evaluator: voter.ModelEvaluator{Model: r}, Disperser: r, GetPolicy: checker.GetDefaultPolicy, Seed: uint64(index), Logger: slog.New(slog.DiscardHandler),
+		Model: endpoint, Evaluator: voter.ModelEvaluator{Model: r}, Disperser: r, GetPolicy: checker.GetDefaultPolicy,
+		Seed: uint64(index), Expiry: simulatedExpiry, Logger: slog.New(slog.DiscardHandler),
 		Deliver: func(vote *wire.Vote) {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()

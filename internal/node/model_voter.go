@@ -17,6 +17,6 @@ func newModelVoter(n *node, options Options) *voter.Voter {
 		Evaluator: applyHook(options.Hooks.WrapEvaluator, voter.Evaluator(voter.ModelEvaluator{Model: options.Model})),
 		Disperser: applyHook(options.Hooks.WrapDisperser, voter.Disperser(n.rationales)),
 		GetPolicy: func() *checker.Policy { return n.view.Load().ledger.GetPolicy() },
-		Deliver:   n.deliverVote, Seed: rand.Uint64(), Logger: n.logger, Registerer: n.metrics.registry,
+		Deliver:   n.deliverVote, Seed: rand.Uint64(), Expiry: n.config.Expiry, Logger: n.logger, Registerer: n.metrics.registry,
 	})
 }

@@ -2,64 +2,67 @@ package model
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/go-json-experiment/json/jsontext"
 )
 
-// stringSpan locates the content of a JSON string in its document. It is zero for any other value.
-type stringSpan struct{ start, end int }
-
-// UnmarshalJSONFrom implements json.UnmarshalerFrom.
-func (s *stringSpan) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
-	value, err := decoder.ReadValue()
-	if value.Kind() == '"' {
-		*s = locateLastString(decoder, len(value)-2)
-	}
-	return err
-}
-
-func locateLastString(decoder *jsontext.Decoder, contentBytes int) stringSpan {
-	end := int(decoder.InputOffset()) - 1
-	return stringSpan{end - contentBytes, end}
-}
-
-// chunkTemplate is a decoded event that added only text. An event that differs from it only in that string,
-// and in a later string of padding, has the same structure, and so needs no decoder.
+// chunkTemplate is a decoded event, split at its string of text or reasoning and at a later string of padding. An event
+// that differs from it only in those strings has the same structure, and so needs no decoder. Its zero value matches none.
 type chunkTemplate struct {
-	data          []byte
-	text, padding stringSpan
+	parts       [][]byte
+	isReasoning bool
 }
 
-// matchEvent returns the text of data if it fits the template.
-func (t *chunkTemplate) matchEvent(data []byte) (text textBytes, isMatch bool) {
-	if len(t.data) == 0 {
-		return nil, false
+func newChunkTemplate(data []byte, decoded *chunk) chunkTemplate {
+	if len(decoded.Choices) == 0 || decoded.Choices[0].FinishReason != "" || decoded.Choices[0].Delta.Refusal != "" {
+		return chunkTemplate{}
 	}
-	text, data, isMatch = cutString(data, t.data[:t.text.start])
-	offset := t.text.end
-	if isMatch && t.padding.start > offset {
-		_, data, isMatch = cutString(data, t.data[offset:t.padding.start])
-		offset = t.padding.end
+	delta := &decoded.Choices[0].Delta
+	text, isReasoning := delta.Content, !isPresent(delta.Content) || string(delta.Content) == `""`
+	if isReasoning {
+		text = slices.MaxFunc([]jsontext.Value{delta.Reasoning, delta.ReasoningContent}, func(left, right jsontext.Value) int { return len(left) - len(right) })
 	}
-	return text, isMatch && bytes.Equal(data, t.data[offset:])
+	// A string is at its member only if it occurs nowhere else. Occurrences may overlap at a quotation mark.
+	isUnique := func(value jsontext.Value) bool {
+		return value.Kind() == '"' && bytes.Index(data, value) == bytes.LastIndex(data, value)
+	}
+	if !isUnique(text) {
+		return chunkTemplate{}
+	}
+	prefix, suffix, _ := bytes.Cut(bytes.Clone(data), text)
+	parts := [][]byte{prefix, suffix}
+	if isUnique(decoded.Obfuscation) {
+		parts = append(parts[:1], bytes.Split(suffix, decoded.Obfuscation)...)
+	}
+	return chunkTemplate{parts, isReasoning}
 }
 
-// cutString requires that data starts with prefix, whose last byte opens a valid string. remainder starts with the closing quotation mark.
-func cutString(data, prefix []byte) (content, remainder []byte, isValid bool) {
-	if !bytes.HasPrefix(data, prefix) {
-		return nil, nil, false
-	}
-	isPlain := true
-	for end := len(prefix); end < len(data); end++ {
-		switch {
-		case data[end] == '"':
-			return data[len(prefix):end], data[end:], isPlain || jsontext.Value(data[len(prefix)-1:end+1]).IsValid()
-		case data[end] == '\\':
-			isPlain = false
-			end++
-		case data[end] < ' ':
-			isPlain = false
+// matchEvent returns the content of data if it fits the template.
+func (t *chunkTemplate) matchEvent(data []byte) (content jsontext.Value, isMatch bool) {
+	for index, part := range t.parts {
+		if data, isMatch = bytes.CutPrefix(data, part); !isMatch || index == len(t.parts)-1 {
+			break
+		}
+		value := findLeadingString(data)
+		if data = data[len(value):]; !value.IsValid() {
+			return nil, false
+		} else if index == 0 && !t.isReasoning {
+			content = value
 		}
 	}
-	return nil, nil, false
+	return content, isMatch && len(data) == 0
+}
+
+// findLeadingString returns the string at the start of data without checking its escapes, or nil.
+func findLeadingString(data []byte) jsontext.Value {
+	for end := 1; end < len(data) && data[0] == '"'; end++ {
+		switch data[end] {
+		case '"':
+			return data[:end+1]
+		case '\\':
+			end++
+		}
+	}
+	return nil
 }

@@ -14,36 +14,28 @@ const (
 	initialPaddingTimeout, maxPaddingTimeout = 20 * time.Second, 20 * time.Minute
 )
 
-// contextMeasurement runs one contextSearch in the background. It has no goroutine between a failure and the next call of resumeSearch.
+// contextMeasurement runs one contextSearch in the background, with a goroutine only for the duration of a request.
 type contextMeasurement struct {
-	mutex sync.Mutex
-	// endpoint has the latest key, and is nil once other settings have replaced the measured ones.
-	endpoint         *endpoint
+	mutex            sync.Mutex
 	search           contextSearch
 	isRunning        bool
 	retryTime        time.Time
 	backOff, timeout time.Duration
-	// progress is closed and replaced after each request.
-	progress chan struct{}
 }
 
-func newContextMeasurement() *contextMeasurement {
-	return &contextMeasurement{timeout: initialPaddingTimeout, progress: make(chan struct{})}
+// newContextMeasurement returns a finished measurement unless declaredTokens is 0.
+func newContextMeasurement(declaredTokens int) *contextMeasurement {
+	search := contextSearch{size: ContextSize{TokenCount: declaredTokens, IsLimit: declaredTokens > 0}, isDone: declaredTokens > 0}
+	return &contextMeasurement{search: search, timeout: initialPaddingTimeout}
 }
 
-func (m *contextMeasurement) setEndpoint(e *endpoint) {
+// resumeSearch starts the next request to e if one is due.
+func (m *contextMeasurement) resumeSearch(e *endpoint) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.endpoint, m.retryTime = e, time.Time{}
-}
-
-// resumeSearch starts the next request if one is due.
-func (m *contextMeasurement) resumeSearch() {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if m.endpoint != nil && m.endpoint.config.ContextTokens == 0 && !m.isRunning && !m.search.isDone && !time.Now().Before(m.retryTime) {
+	if !m.isRunning && !m.search.isDone && !time.Now().Before(m.retryTime) {
 		m.isRunning = true
-		go m.advanceSearch(m.endpoint, m.search, m.timeout)
+		go m.advanceSearch(e, m.search, m.timeout)
 	}
 }
 
@@ -51,12 +43,12 @@ func (m *contextMeasurement) advanceSearch(e *endpoint, search contextSearch, ti
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	err := search.sendNextPadding(ctx, e)
-	defer m.resumeSearch()
+	if err == nil {
+		defer m.resumeSearch(e)
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	close(m.progress)
-	m.search, m.isRunning, m.progress = search, false, make(chan struct{})
-	if search.isDone {
+	if m.search, m.isRunning = search, false; search.isDone {
 		slog.Info("model context measured", "context_tokens", search.size.TokenCount, "server_truncates", search.size.IsLimit)
 	}
 	if err == nil {
@@ -74,28 +66,12 @@ func (m *contextMeasurement) advanceSearch(e *endpoint, search contextSearch, ti
 	}
 }
 
-// checkFit waits until the measurement shows that a prompt fits, or has ended.
-func (m *contextMeasurement) checkFit(ctx context.Context, promptBytes int, reply Reply) error {
-	for {
-		m.mutex.Lock()
-		err := m.search.size.checkFit(promptBytes, reply)
-		if err != nil && m.search.isProvisional() {
-			m.search = contextSearch{size: m.search.size}
-		}
-		isDone, progress, isObsolete := m.search.isDone, m.progress, m.endpoint == nil || m.endpoint.config.ContextTokens > 0
-		m.mutex.Unlock()
-		switch {
-		case err == nil || isDone && !isObsolete:
-			return err
-		case isObsolete:
-			return &EndpointError{Cause: errors.New("model settings changed before the context was measured"), IsTransient: true}
-		}
-		m.resumeSearch()
-		select {
-		case <-progress:
-		case <-time.After(minMeasurementBackOff):
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+// checkFit returns an error unless the measurement shows that a prompt fits. That error can end unless isFinal.
+func (m *contextMeasurement) checkFit(promptBytes int, reply Reply) (isFinal bool, err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if err = m.search.size.checkFit(promptBytes, reply); err != nil && m.search.isProvisional() {
+		m.search = contextSearch{size: m.search.size}
 	}
+	return m.search.isDone, err
 }

@@ -73,20 +73,19 @@ func (e *endpoint) sendPadding(ctx context.Context, wordCount int) (keptCount in
 	if err != nil {
 		return 0, err
 	}
-	text, _ := response.Choices[0].Message.joinParts()
 	repeatedCount := 0
 	for _, code := range codes {
-		if bytes.Contains(text, []byte(code)) {
+		if bytes.Contains(response.text, []byte(code)) {
 			repeatedCount++
 		}
 	}
-	switch reportedCount, _ := response.Usage.countTokens(); {
+	switch reportedCount, _ := response.usage.countTokens(); {
 	case reportedCount > 0 && reportedCount < wordCount:
 		return reportedCount, nil
 	case repeatedCount == markerCount || reportedCount > 0 && repeatedCount == 0:
 		return wordCount, nil
-	case len(bytes.TrimSpace(text.decodeEscapes())) == 0:
-		return 0, &EndpointError{Cause: ErrEmptyResponse, IsTransient: true}
+	case len(bytes.TrimSpace(response.text)) == 0:
+		return 0, newTransientError(ErrEmptyResponse)
 	}
 	return 0, errMarkersLost
 }

@@ -1,7 +1,6 @@
 package model
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -19,6 +18,9 @@ import (
 	"github.com/lorvane/quorate/internal/config/descriptors"
 )
 
+// An HTTP/2 connection gets a ping after a silence of pingTimeout, and is closed after another.
+const pingTimeout = 5 * time.Second
+
 type object = map[string]any
 
 // endpoint calls a chat-completions endpoint with one immutable configuration.
@@ -27,8 +29,6 @@ type endpoint struct {
 	template       *template.Template
 	client         *http.Client
 	allowSimulator bool
-	baseURL        *url.URL
-	header         http.Header
 	// lastPrompt caches the prompt of the policy that the last call used.
 	lastPrompt atomic.Pointer[prompt]
 	// usage and measurement pass to the next endpoint if only the key or the limits change.
@@ -41,41 +41,20 @@ type endpoint struct {
 
 func newEndpoint(config *configuration, client *http.Client, allowSimulator bool) (*endpoint, error) {
 	parsed, err := template.New("prompt_file").Parse(config.promptTemplate)
-	if err != nil {
-		return nil, err
-	}
-	address, err := url.Parse(config.BaseURL)
-	if err != nil {
-		return nil, err
-	}
-	query := url.Values{}
-	for name, value := range config.Query {
-		query.Set(name, value)
-	}
-	address.RawQuery = query.Encode()
-	header := http.Header{"Content-Type": {"application/json"}, "Accept": {"application/json"}, "Cache-Control": {"no-cache, no-store"}}
-	for name, value := range config.Headers {
-		header.Set(name, value)
-	}
-	if config.Stream {
-		header.Add("Accept", "text/event-stream")
-	}
-	if config.APIKeyHeader != "" {
-		header.Set(config.APIKeyHeader, config.apiKey)
-	} else if config.apiKey != "" {
-		header.Set("Authorization", "Bearer "+config.apiKey)
-	}
 	return &endpoint{
 		config: config, template: parsed, client: client, allowSimulator: allowSimulator,
-		baseURL: address, header: header, usage: &usageAverage{}, measurement: newContextMeasurement(),
-		connectionResets: rate.Sometimes{Interval: pingTimeout},
-	}, nil
+		usage: &usageAverage{}, measurement: newContextMeasurement(config.ContextTokens), connectionResets: rate.Sometimes{Interval: pingTimeout},
+	}, err
 }
 
 // requestCompletion makes one request. Beside an error, the reply holds any refusal or partial
 // text, which is stored for the audit.
 func (e *endpoint) requestCompletion(ctx context.Context, call Call) (reply Reply, promptBytes int, err error) {
 	reply = Reply{PromptVersion: e.config.PromptVersion, ModelName: e.config.Model}
+	if call.IsBrief {
+		_, err = e.postRequest(ctx, chatRequest{instructions: briefInstruction, userText: insertNonce(briefInstruction + " {}")})
+		return reply, 0, err
+	}
 	instructions, err := e.getPrompt(call.Policy)
 	if err != nil {
 		return reply, 0, &EndpointError{Cause: err}
@@ -86,23 +65,11 @@ func (e *endpoint) requestCompletion(ctx context.Context, call Call) (reply Repl
 	if err != nil {
 		return reply, 0, err
 	}
-	reply.ModelName = cmp.Or(response.Model, reply.ModelName)
-	reply.PromptTokenCount, reply.CompletionTokenCount = response.Usage.countTokens()
+	reply.ModelName = cmp.Or(response.model, reply.ModelName)
+	reply.PromptTokenCount, reply.CompletionTokenCount = response.usage.countTokens()
 	e.usage.recordReply(request.getByteCount(), reply)
-	reply.Text, err = response.extractText(e.allowSimulator, e.config.ResponseFormat != formatNone)
+	reply.Text, err = response.extractText(e.allowSimulator)
 	return reply, request.getByteCount(), err
-}
-
-// askModel is requestCompletion for a reply that may vote, which requires that the prompt fits.
-func (e *endpoint) askModel(ctx context.Context, call Call) (Reply, error) {
-	switch reply, promptBytes, err := e.requestCompletion(ctx, call); {
-	case err != nil:
-		return reply, err
-	case e.config.ContextTokens > 0:
-		return reply, ContextSize{TokenCount: e.config.ContextTokens, IsLimit: true}.checkFit(promptBytes, reply)
-	default:
-		return reply, e.measurement.checkFit(ctx, promptBytes, reply)
-	}
 }
 
 func (e *endpoint) getPrompt(policy *checker.Policy) (*prompt, error) {
@@ -114,7 +81,7 @@ func (e *endpoint) getPrompt(policy *checker.Policy) (*prompt, error) {
 	return rendered, err
 }
 
-// postRequest returns a completion with at least one choice, or an error, which is that of ctx if it is done.
+// postRequest returns the error of ctx if that has ended the request.
 func (e *endpoint) postRequest(ctx context.Context, chat chatRequest) (*completion, error) {
 	startTime := time.Now()
 	decoded, err := e.exchangeMessages(ctx, chat)
@@ -129,19 +96,21 @@ func (e *endpoint) postRequest(ctx context.Context, chat chatRequest) (*completi
 }
 
 func (e *endpoint) exchangeMessages(ctx context.Context, chat chatRequest) (*completion, error) {
-	body, err := e.encodeRequest(chat)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	request, err := e.buildRequest(ctx, chat)
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	response, err := e.sendRequest(ctx, http.MethodPost, "chat/completions", body)
+	response, err := e.client.Do(request)
 	if err != nil {
 		return nil, newTransportError(err)
 	}
 	defer response.Body.Close()
-	decoded, err := e.decodeResponse(chat, response)
-	if err == nil && e.config.Stream {
+	decoded, err := readCompletion(response, e.config)
+	if body, isReported := errors.AsType[errorBody](err); isReported {
+		return nil, e.newStatusError(chat, response, body)
+	} else if err == nil && e.config.Stream {
 		// An HTTP/1.1 connection is reused only if its body has been read past the last event.
 		const drainTimeout = 50 * time.Millisecond
 		defer time.AfterFunc(drainTimeout, cancel).Stop()
@@ -150,22 +119,12 @@ func (e *endpoint) exchangeMessages(ctx context.Context, chat chatRequest) (*com
 	return decoded, err
 }
 
-func (e *endpoint) sendRequest(ctx context.Context, method, path string, body []byte) (*http.Response, error) {
-	request, err := http.NewRequestWithContext(ctx, method, e.baseURL.JoinPath(path).String(), bytes.NewReader(body))
-	if err != nil {
-		return nil, err
-	}
-	request.Header = e.header.Clone()
-	request.Host = cmp.Or(e.header.Get("Host"), request.Host) // net/http ignores that entry of Header.
-	return e.client.Do(request)
-}
-
 // newTransportError omits the URL, because a query parameter may be a credential.
 func newTransportError(err error) error {
 	if withURL, ok := errors.AsType[*url.Error](err); ok {
 		err = withURL.Err
 	}
-	return &EndpointError{Cause: fmt.Errorf("model request failed: %w", redactedError{err}), IsTransient: true}
+	return newTransientError(fmt.Errorf("model request failed: %w", redactedError{err}))
 }
 
 func newHTTPClient() *http.Client {

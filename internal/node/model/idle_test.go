@@ -1,9 +1,9 @@
 package model_test
 
 import (
-	"cmp"
 	"log/slog"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -16,37 +16,28 @@ import (
 	"github.com/lorvane/quorate/internal/node/voter"
 )
 
-// failingServer answers every request with failureStatus, unless that is 0.
-type failingServer struct {
-	listStatus               int
-	failureStatus, callCount atomic.Int32
-}
-
-func (s *failingServer) RoundTrip(request *http.Request) (*http.Response, error) {
-	failureStatus := int(s.failureStatus.Load())
-	if request.Method == http.MethodPost {
-		s.callCount.Add(1)
-	}
-	if failureStatus != 0 || request.Method == http.MethodGet && request.URL.Path == "/v1/models" {
-		return &http.Response{StatusCode: cmp.Or(failureStatus, s.listStatus), Body: http.NoBody}, nil
-	}
-	return serveInOrder(buildReply(denial)).RoundTrip(request)
-}
-
-func TestIdleNodeNoticesAFailedServerWithin30SecondsWithoutFurtherCalls(t *testing.T) {
-	for _, listStatus := range []int{http.StatusOK, http.StatusNotFound} {
-		for _, failureStatus := range []int32{http.StatusBadGateway, http.StatusUnauthorized} {
-			synctest.Test(t, func(t *testing.T) {
-				source, server := openSettings(t, addSetting(`"context_tokens": 100000`)), &failingServer{listStatus: listStatus}
-				model.SetTransport(source, server)
-				running := voter.New(voter.Config{Model: source, GetPolicy: checker.GetDefaultPolicy, Logger: slog.New(slog.DiscardHandler)})
-				defer running.Close()
-				time.Sleep(time.Hour + time.Minute)
-				require.LessOrEqual(t, server.callCount.Swap(0), int32(14))
-				server.failureStatus.Store(failureStatus)
-				time.Sleep(30 * time.Second)
-				require.GreaterOrEqual(t, server.callCount.Load(), int32(3), "three failed health checks open the circuit")
+func TestIdleNodeNoticesAFailedServerWithin30SecondsByBriefCalls(t *testing.T) {
+	for _, status := range []int32{http.StatusBadGateway, http.StatusUnauthorized} {
+		synctest.Test(t, func(t *testing.T) {
+			var failureStatus, claimCount, briefCount atomic.Int32
+			source := openModel(t, addSetting(`"context_tokens": 100000`), func(_ *http.Request, body string) response {
+				if strings.Contains(body, model.ProbeClaim.Narrative) {
+					claimCount.Add(1)
+					return response{status: int(failureStatus.Load()), body: buildReply(denial).body}
+				}
+				briefCount.Add(1)
+				require.Less(t, len(body), 400)
+				// A reasoning model may use up its reply limit, and some servers give no finish_reason.
+				return response{status: int(failureStatus.Load()), body: buildCompletion("", []any{"length", nil}[briefCount.Load()%2], 20).body}
 			})
-		}
+			running := voter.New(voter.Config{Model: source, GetPolicy: checker.GetDefaultPolicy, Logger: slog.New(slog.DiscardHandler)})
+			defer running.Close()
+			time.Sleep(time.Hour + 6*time.Second)
+			require.EqualValues(t, 1, claimCount.Swap(0))
+			require.LessOrEqual(t, briefCount.Swap(0), int32(144))
+			failureStatus.Store(status)
+			time.Sleep(30 * time.Second)
+			require.GreaterOrEqual(t, briefCount.Load()+claimCount.Load(), int32(3), "three failed health checks open the circuit")
+		})
 	}
 }

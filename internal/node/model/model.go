@@ -20,6 +20,8 @@ type Call struct {
 	// Index distinguishes the calls that one replica makes for one attempt; the first has 0. An
 	// endpoint never sees it, and a simulated model derives its random draws from it.
 	Index int
+	// IsBrief replaces the prompt with one whose reply takes a few tokens. Only the error of such a call has a meaning.
+	IsBrief bool
 }
 
 // ProbeClaim is the claim of every call that only tests the endpoint.
@@ -70,6 +72,8 @@ type EndpointError struct {
 
 func (e *EndpointError) Error() string { return e.Cause.Error() }
 func (e *EndpointError) Unwrap() error { return e.Cause }
+
+func newTransientError(cause error) error { return &EndpointError{Cause: cause, IsTransient: true} }
 
 // BlamesClaim reports whether the server names the length or the content of the prompt. A faulty server does so for every prompt.
 func (e *EndpointError) BlamesClaim() bool {
@@ -130,7 +134,7 @@ type Metered interface {
 
 // Remote is implemented by a Model that calls a server, which can fail while the node is idle.
 type Remote interface {
-	// RefreshSettings applies changed settings if their prompt renders under policy. It returns the number of changes so far, of
-	// the settings or of the status of an idle server, and an error if the prompt of the current settings does not render.
+	// RefreshSettings applies changed settings if their prompt renders under policy. It returns the number of
+	// changes so far, and an error if the prompt of the current settings does not render.
 	RefreshSettings(policy *checker.Policy) (changeCount int, err error)
 }

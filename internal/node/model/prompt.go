@@ -20,6 +20,9 @@ import (
 //go:embed default_prompt.tmpl
 var defaultPromptTemplate string
 
+// briefInstruction is the prompt of a Call with IsBrief.
+const briefInstruction = "This is a health check. Reply with OK, and with nothing else."
+
 // promptData is the input of a prompt template. It omits the claim on purpose:
 // the claim reaches the model only as the JSON of the user message, so no
 // template can place a claimant's text among the instructions.

@@ -3,6 +3,7 @@ package model
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -12,14 +13,13 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/internal/concurrency/delay"
 )
 
 const (
 	reloadInterval = time.Second
-	// An HTTP/2 connection gets a ping after a silence of pingTimeout, and is closed after another.
-	pingTimeout = 5 * time.Second
-	// After listInterval without a request, a node asks for the list of models, which needs no quota.
-	listInterval = 18 * time.Second
+	// A reply that waits for the measurement of the context checks it every measurementPollInterval.
+	measurementPollInterval = 250 * time.Millisecond
 )
 
 type reloadable struct {
@@ -33,9 +33,6 @@ type reloadable struct {
 	// lastLoadError is empty after a successful load.
 	lastLoadError string
 	changeCount   int
-	// listStatus is the HTTP status of the last list of models, or 0 if its request failed.
-	listStatus      int
-	lastRequestTime time.Time
 	// policy is the one in force, or nil if it is unknown.
 	policy atomic.Pointer[checker.Policy]
 }
@@ -45,18 +42,34 @@ type reloadable struct {
 // are invalid then, it logs the error and keeps the previous configuration.
 // Unless allowSimulator is set, a reply from `quorate sim serve` is an error.
 func OpenReloadable(path string, allowSimulator bool) (Model, error) {
-	model := &reloadable{path: path, allowSimulator: allowSimulator, client: newHTTPClient(), listStatus: http.StatusOK, lastRequestTime: time.Now()}
+	model := &reloadable{path: path, allowSimulator: allowSimulator, client: newHTTPClient()}
 	if _, err := model.loadEndpointLocked(); err != nil {
 		return nil, fmt.Errorf("model settings %s: %w", path, err)
 	}
 	return model, nil
 }
 
+// Ask returns a reply only once the measurement shows that its prompt fits, or has ended.
 func (r *reloadable) Ask(ctx context.Context, call Call) (Reply, error) {
-	r.mutex.Lock()
-	r.lastRequestTime = time.Now()
-	r.mutex.Unlock()
-	return r.getEndpoint().askModel(ctx, call)
+	asked := r.getEndpoint()
+	reply, promptBytes, err := asked.requestCompletion(ctx, call)
+	for err == nil {
+		isFinal, fitError := asked.measurement.checkFit(promptBytes, reply)
+		if fitError == nil {
+			break
+		}
+		switch current := r.getEndpoint(); {
+		case current.measurement != asked.measurement:
+			err = newTransientError(errors.New("model settings changed during a call whose prompt may not fit"))
+		case isFinal:
+			err = fitError
+		default:
+			current.measurement.resumeSearch(current)
+			delay.Sleep(ctx, measurementPollInterval)
+			err = ctx.Err()
+		}
+	}
+	return reply, err
 }
 
 func (r *reloadable) GetCallSettings() CallSettings { return r.getEndpoint().config.CallSettings }
@@ -66,33 +79,13 @@ func (r *reloadable) EstimateTokenCount(call Call) int { return r.getEndpoint().
 func (r *reloadable) RefreshSettings(policy *checker.Policy) (changeCount int, err error) {
 	r.policy.Store(policy)
 	current := r.getEndpoint()
-	current.measurement.resumeSearch()
+	current.measurement.resumeSearch(current)
 	if policy != nil {
 		_, err = current.getPrompt(policy)
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if time.Since(r.lastRequestTime) >= listInterval {
-		r.lastRequestTime = time.Now()
-		go r.checkModelList(current)
-	}
 	return r.changeCount, err
-}
-
-// checkModelList counts only a change of the status, because some healthy servers have no such list.
-func (r *reloadable) checkModelList(e *endpoint) {
-	ctx, cancel := context.WithTimeout(context.Background(), pingTimeout)
-	defer cancel()
-	status := 0
-	if response, err := e.sendRequest(ctx, http.MethodGet, "models", nil); err == nil {
-		status = response.StatusCode
-		_ = response.Body.Close() // Only the status matters.
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if status != r.listStatus {
-		r.listStatus, r.changeCount = status, r.changeCount+1
-	}
 }
 
 func (r *reloadable) getEndpoint() *endpoint {
@@ -131,16 +124,14 @@ func (r *reloadable) loadEndpointLocked() (hasChanged bool, err error) {
 	}
 	if previous := r.current; previous != nil && hasSameServer(previous.config.Settings, config.Settings) {
 		loaded.usage, loaded.measurement = previous.usage, previous.measurement
-	} else if previous != nil {
-		previous.measurement.setEndpoint(nil)
 	}
-	loaded.measurement.setEndpoint(loaded)
 	r.current = loaded
 	return true, nil
 }
 
-// hasSameServer reports whether two settings differ at most in their limits.
+// hasSameServer reports whether two settings differ at most in their limits on calls.
 func hasSameServer(previous, next Settings) bool {
+	hasSameContext := previous.ContextTokens == next.ContextTokens
 	previous.CallSettings = next.CallSettings
-	return reflect.DeepEqual(previous, next)
+	return hasSameContext && reflect.DeepEqual(previous, next)
 }

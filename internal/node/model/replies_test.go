@@ -39,9 +39,6 @@ type response struct {
 type endpointFunc func(request *http.Request, body string) response
 
 func (serve endpointFunc) RoundTrip(request *http.Request) (*http.Response, error) {
-	if request.Method == http.MethodGet {
-		return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
-	}
 	body, err := io.ReadAll(request.Body)
 	scripted := serve(request, string(body))
 	return &http.Response{StatusCode: cmp.Or(scripted.status, http.StatusOK), Header: scripted.header, Body: io.NopCloser(strings.NewReader(scripted.body))}, err

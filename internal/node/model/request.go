@@ -1,6 +1,12 @@
 package model
 
 import (
+	"bytes"
+	"cmp"
+	"context"
+	"net/http"
+	"net/url"
+
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 )
@@ -13,6 +19,36 @@ type chatRequest struct {
 }
 
 func (r chatRequest) getByteCount() int { return len(r.instructions) + len(r.userText) }
+
+func (e *endpoint) buildRequest(ctx context.Context, chat chatRequest) (*http.Request, error) {
+	body, err := e.encodeRequest(chat)
+	if err != nil {
+		return nil, err
+	}
+	address, _ := url.JoinPath(e.config.BaseURL, "chat/completions") // ParseSettings has checked the URL.
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, address, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	query, header := url.Values{}, http.Header{"Content-Type": {"application/json"}, "Accept": {"application/json"}, "Cache-Control": {"no-cache, no-store"}}
+	for name, value := range e.config.Query {
+		query.Set(name, value)
+	}
+	for name, value := range e.config.Headers {
+		header.Set(name, value)
+	}
+	if e.config.Stream {
+		header.Add("Accept", "text/event-stream")
+	}
+	if e.config.APIKeyHeader != "" {
+		header.Set(e.config.APIKeyHeader, e.config.apiKey)
+	} else if e.config.apiKey != "" {
+		header.Set("Authorization", "Bearer "+e.config.apiKey)
+	}
+	request.URL.RawQuery, request.Header = query.Encode(), header
+	request.Host = cmp.Or(header.Get("Host"), request.Host) // net/http ignores that entry of Header.
+	return request, nil
+}
 
 func (e *endpoint) encodeRequest(request chatRequest) ([]byte, error) {
 	messages := []object{{"role": e.config.SystemRole, "content": request.instructions}, {"role": roleUser, "content": request.userText}}

@@ -2,6 +2,7 @@ package model
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -11,9 +12,7 @@ import (
 	"strings"
 	"sync"
 	"unicode"
-	"unicode/utf8"
 
-	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/lorvane/quorate/claim"
@@ -53,53 +52,35 @@ var (
 	unusableFinishPattern = regexp.MustCompile(`length|max_\w*tokens|context|filter|refusal|safety|sensitive|recitation|prohibited|guardrail|tool_|function_call`)
 )
 
-// completion is the body of a response.
-type completion struct {
-	Error             any      `json:"error"`
-	SystemFingerprint string   `json:"system_fingerprint"`
-	Choices           []choice `json:"choices"`
-	Usage             *usage   `json:"usage"`
-	Model             string   `json:"model"`
-	// Obfuscation is random padding, which OpenAI adds to every chunk.
-	Obfuscation stringSpan `json:"obfuscation"`
-	// Object and Type identify an event of a stream that has neither Choices nor Usage.
-	Object any `json:"object"`
-	Type   any `json:"type"`
-}
-
-type choice struct {
-	Index        int     `json:"index"`
-	Error        any     `json:"error"`
-	FinishReason string  `json:"finish_reason"`
-	Message      message `json:"message"`
-	// Delta replaces Message in a chunk of a stream.
-	Delta message `json:"delta"`
+// chunk is one event of a stream, or the whole body of any other response.
+type chunk struct {
+	Error             jsontext.Value `json:"error"`
+	Model             string         `json:"model"`
+	SystemFingerprint string         `json:"system_fingerprint"`
+	Usage             *usage         `json:"usage"`
+	Choices           []struct {
+		Index        int            `json:"index"`
+		Error        jsontext.Value `json:"error"`
+		FinishReason string         `json:"finish_reason"`
+		Message      message        `json:"message"`
+		Delta        message        `json:"delta"`
+	} `json:"choices"`
+	// Obfuscation is random padding, which OpenAI adds to every event.
+	Obfuscation jsontext.Value `json:"obfuscation"`
+	// Object and Type identify an event that has neither Choices nor Usage.
+	Object string `json:"object"`
+	Type   string `json:"type"`
 }
 
 type message struct {
-	Content contentParts `json:"content"`
-	Refusal string       `json:"refusal"`
+	// Content is a string, or an array of parts that have the members below.
+	Content jsontext.Value `json:"content"`
+	Type    string         `json:"type"`
+	Text    jsontext.Value `json:"text"`
+	Refusal string         `json:"refusal"`
 	// Servers send reasoning in one of these members. It is no part of the reply.
-	Reasoning        stringSpan `json:"reasoning"`
-	ReasoningContent stringSpan `json:"reasoning_content"`
-}
-
-// joinParts skips the parts that hold reasoning.
-func (m *message) joinParts() (text textBytes, refusal string) {
-	refusal = m.Refusal
-	for _, part := range m.Content {
-		switch part.Type {
-		case "text", "output_text":
-			if text == nil {
-				text = part.Text
-			} else {
-				text = append(text, part.Text...)
-			}
-		case "refusal":
-			refusal = part.Refusal
-		}
-	}
-	return text, refusal
+	Reasoning        jsontext.Value `json:"reasoning"`
+	ReasoningContent jsontext.Value `json:"reasoning_content"`
 }
 
 // usage has 32-bit counts, so that no sum of them overflows.
@@ -112,11 +93,8 @@ type usage struct {
 	PromptDetails *struct{} `json:"prompt_tokens_details"`
 }
 
-// countTokens includes the cached part of the prompt, which some proxies report separately. It accepts a nil receiver.
-func (u *usage) countTokens() (promptCount, completionCount int) {
-	if u == nil {
-		return 0, 0
-	}
+// countTokens includes the cached part of the prompt, which some proxies report separately.
+func (u usage) countTokens() (promptCount, completionCount int) {
 	promptCount = int(max(0, u.PromptTokens))
 	if cachedCount := int(max(0, u.CacheReadTokens)) + int(max(0, u.CacheCreationTokens)); u.PromptDetails == nil || cachedCount > promptCount {
 		promptCount += cachedCount
@@ -124,137 +102,139 @@ func (u *usage) countTokens() (promptCount, completionCount int) {
 	return promptCount, int(max(0, u.CompletionTokens))
 }
 
-type contentPart struct {
-	Type    string    `json:"type"`
-	Text    textBytes `json:"text"`
-	Refusal string    `json:"refusal"`
-	// span is zero unless the whole content is this string.
-	span stringSpan
-}
-
-// textBytes is the content of a JSON string with its escapes, because two chunks may divide a surrogate pair.
-type textBytes []byte
-
-// UnmarshalJSON implements json.Unmarshaler.
-func (t *textBytes) UnmarshalJSON(value []byte) error {
-	if value[0] != '"' {
-		return json.Unmarshal(value, new(string))
-	}
-	*t = bytes.Clone(value[1 : len(value)-1])
-	return nil
-}
-
-func (t *textBytes) decodeEscapes() []byte {
-	if bytes.IndexByte(*t, '\\') < 0 && utf8.Valid(*t) {
-		return *t
-	}
-	// The decoder has checked the syntax, so an error only reports the replacement of invalid UTF-8.
-	text, _ := jsontext.AppendUnquote(nil, slices.Concat([]byte(`"`), []byte(*t), []byte(`"`)))
-	return text
-}
-
-// contentParts is the content of a message, which is either a string or an array of parts.
-type contentParts []contentPart
-
-// UnmarshalJSONFrom implements json.UnmarshalerFrom.
-func (c *contentParts) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
-	if decoder.PeekKind() == '"' {
-		var text textBytes
-		err := json.UnmarshalDecode(decoder, &text)
-		*c = contentParts{{Type: "text", Text: text, span: locateLastString(decoder, len(text))}}
-		return err
-	}
-	return json.UnmarshalDecode(decoder, (*[]contentPart)(c))
+// completion joins the chunks of one response.
+type completion struct {
+	config                           *configuration
+	model, fingerprint, finishReason string
+	usage                            usage
+	// text is an open JSON string until the last chunk, because two chunks may divide a surrogate pair.
+	text, refusal []byte
 }
 
 // bodyBuffers recycles the bodies of responses. No decoded value refers to one.
 var bodyBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
-// readCompletion decodes a body of JSON, or of server-sent events if config requests them. It ignores the
-// Content-Type, which some proxies set wrongly.
-func readCompletion(body io.Reader, config *configuration) (*completion, error) {
-	limited := &io.LimitedReader{R: body, N: maxResponseBytes}
-	decoder := jsontext.NewDecoder(limited)
-	isJSON := decoder.PeekKind() == '{'
-	consumed := bytes.NewReader(decoder.UnreadBuffer())
-	if config.Stream && !isJSON {
-		return readStream(io.MultiReader(consumed, body), config.checkModelName)
+// readCompletion returns an errorBody if the server reports a failure. A proxy that has sent the status 200 to keep the
+// connection open does so in the body, or sends none. The Content-Type is ignored, because some proxies set it wrongly.
+func readCompletion(response *http.Response, config *configuration) (c *completion, err error) {
+	if response.StatusCode >= http.StatusMultipleChoices {
+		body, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes)) // The status suffices without a body.
+		return nil, errorBody(body)
 	}
+	c, decoder := &completion{config: config, text: []byte(`"`)}, jsontext.NewDecoder(io.LimitReader(response.Body, maxResponseBytes))
+	isStream := config.Stream && decoder.PeekKind() != '{'
+	if body := io.MultiReader(bytes.NewReader(decoder.UnreadBuffer()), response.Body); isStream {
+		err = c.readStream(body)
+	} else {
+		err = c.readDocument(body)
+	}
+	// The decoder has checked the syntax, so an error only reports the replacement of invalid UTF-8.
+	c.text, _ = jsontext.AppendUnquote(make([]byte, 0, len(c.text)), append(c.text, '"'))
+	// Bedrock puts these tags around every chunk of reasoning, which would multiply its size.
+	if bytes.HasPrefix(c.text, []byte("<reasoning>")) {
+		c.text = bytes.ReplaceAll(c.text, []byte("</reasoning><reasoning>"), nil)
+	}
+	if max(len(c.text), len(c.refusal)) > claim.MaxReplyBytes {
+		return nil, claim.ErrReplyTooLarge
+	} else if err == nil && c.finishReason != "" && !slices.Contains(completeFinishReasons, c.finishReason) && !unusableFinishPattern.MatchString(c.finishReason) {
+		return nil, newTransientError(fmt.Errorf("%w: %.32q", ErrIncomplete, c.finishReason))
+	}
+	return c, err
+}
+
+func (c *completion) readDocument(body io.Reader) error {
 	content := bodyBuffers.Get().(*bytes.Buffer)
 	defer bodyBuffers.Put(content)
 	content.Reset()
-	if _, err := content.ReadFrom(io.MultiReader(consumed, limited)); err != nil {
-		return nil, newTransportError(err)
+	if byteCount, err := content.ReadFrom(io.LimitReader(body, maxResponseBytes)); err != nil {
+		return newTransportError(err)
+	} else if byteCount == maxResponseBytes {
+		return ErrInvalidResponse
 	}
-	if limited.N == 0 {
-		return nil, ErrInvalidResponse
+	decoded, err := c.addChunk(content.Bytes(), false)
+	if err == nil && len(decoded.Choices) == 0 {
+		return newTransientError(ErrEmptyResponse)
 	}
-	var decoded completion
-	if jsonbound.Unmarshal(content.Bytes(), &decoded, jsontext.AllowInvalidUTF8(true)) != nil && decoded.Error == nil {
-		return nil, &EndpointError{Cause: ErrInvalidResponse, IsTransient: true}
-	}
-	return &decoded, nil
+	return err
 }
 
-// decodeResponse returns a completion with at least one choice. A proxy that has sent the status 200 to
-// keep the connection open reports a later failure in the body, or sends no body.
-func (e *endpoint) decodeResponse(request chatRequest, response *http.Response) (*completion, error) {
-	if response.StatusCode >= http.StatusMultipleChoices {
-		body, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes)) // The status suffices without a body.
-		return nil, e.newStatusError(request, response, decodeFailure(body).Error)
-	}
-	decoded, err := readCompletion(response.Body, e.config)
-	switch {
-	case err == nil && decoded.Error != nil:
-		return nil, e.newStatusError(request, response, decoded.Error)
+func isPresent(value jsontext.Value) bool { return len(value) > 0 && value.Kind() != 'n' }
+
+func (c *completion) addChunk(data []byte, isEvent bool) (decoded chunk, err error) {
+	switch err = jsonbound.Unmarshal(data, &decoded, jsontext.AllowInvalidUTF8(true)); {
+	case isPresent(decoded.Error):
+		return decoded, errorBody(decoded.Error)
 	case err != nil:
-		return nil, err
-	case len(decoded.Choices) == 0:
-		return nil, &EndpointError{Cause: ErrEmptyResponse, IsTransient: true}
-	case decoded.Choices[0].Error != nil:
-		return nil, e.newStatusError(request, response, decoded.Choices[0].Error)
+		return decoded, newTransientError(ErrInvalidResponse)
+	case decoded.Model != "" && decoded.Model != c.model: // A gateway may fall back to another model in the middle of a stream.
+		c.model, err = decoded.Model, c.config.checkModelName(decoded.Model)
 	}
-	if reason := strings.ToLower(decoded.Choices[0].FinishReason); reason != "" && !slices.Contains(completeFinishReasons, reason) && !unusableFinishPattern.MatchString(reason) {
-		return nil, &EndpointError{Cause: fmt.Errorf("%w: %.32q", ErrIncomplete, reason), IsTransient: true}
+	if c.fingerprint = cmp.Or(c.fingerprint, decoded.SystemFingerprint); decoded.Usage != nil {
+		c.usage = cmp.Or(*decoded.Usage, c.usage)
 	}
-	return decoded, e.config.checkModelName(decoded.Model)
-}
-
-// decodeFailure returns a failed completion, whatever data holds.
-func decodeFailure(data []byte) *completion {
-	var details any
-	_ = jsonbound.Unmarshal(data, &details, jsontext.AllowInvalidUTF8(true)) // The details are optional.
-	return &completion{Error: []any{details}}
-}
-
-// extractText returns the text of the only choice. isConstrained is true if the request had a response_format.
-func (c *completion) extractText(allowSimulator, isConstrained bool) ([]byte, error) {
-	choice := &c.Choices[0]
-	escapedText, refusal := choice.Message.joinParts()
-	text := escapedText.decodeEscapes()
-	finishReason := strings.ToLower(choice.FinishReason)
-	paddingBytes := len(text) - len(bytes.TrimRightFunc(text, unicode.IsSpace))
-	// Under a response_format, the end of the object is the end of the answer, and the parser requires it.
-	isSelfDelimiting := isConstrained && bytes.HasPrefix(bytes.TrimSpace(text), []byte("{"))
-	isComplete := slices.Contains(completeFinishReasons, finishReason) ||
-		isSelfDelimiting && (finishReason == "" && c.SystemFingerprint != ollamaFingerprint || finishReason == "length" && paddingBytes >= minPaddingBytes)
 	switch {
-	case c.SystemFingerprint == SimulatorFingerprint && !allowSimulator:
-		return nil, &EndpointError{Cause: ErrSimulator}
-	case len(c.Choices) > 1:
-		return nil, &EndpointError{Cause: ErrMultipleChoices}
-	case max(len(text), len(refusal)) > claim.MaxReplyBytes:
-		return nil, claim.ErrReplyTooLarge
-	case refusal != "":
-		return []byte(refusal), ErrRefused
-	case !isComplete && finishReason == "":
-		return text, &EndpointError{Cause: fmt.Errorf("%w: none", ErrIncomplete), IsTransient: true}
-	case !isComplete && finishReason == "length":
-		return text, fmt.Errorf(`%w: "length" (the reply limit and the context must hold the reasoning and the reply)`, ErrIncomplete)
-	case !isComplete:
-		return text, fmt.Errorf("%w: %.16q", ErrIncomplete, choice.FinishReason)
-	case paddingBytes == len(text):
-		return nil, &EndpointError{Cause: ErrEmptyResponse, IsTransient: true}
+	case err != nil || len(decoded.Choices) == 0:
+		return decoded, err
+	case isPresent(decoded.Choices[0].Error):
+		return decoded, errorBody(decoded.Choices[0].Error)
+	case len(decoded.Choices) > 1 || decoded.Choices[0].Index > 0:
+		return decoded, &EndpointError{Cause: ErrMultipleChoices}
+	case isEvent:
+		return decoded, c.addMessage(&decoded.Choices[0].Delta, decoded.Choices[0].FinishReason)
 	}
-	return text, nil
+	return decoded, c.addMessage(&decoded.Choices[0].Message, decoded.Choices[0].FinishReason)
+}
+
+func (c *completion) addMessage(added *message, finishReason string) error {
+	textBytes := len(c.text)
+	if c.refusal = append(c.refusal, added.Refusal...); !c.addContent(added.Content) {
+		return newTransientError(ErrInvalidResponse)
+	}
+	// An abnormal finish_reason is final. A normal one applies only to the text up to it.
+	if (len(c.text) > textBytes || finishReason != "") && (c.finishReason == "" || slices.Contains(completeFinishReasons, c.finishReason)) {
+		c.finishReason = strings.ToLower(finishReason)
+	}
+	return nil
+}
+
+// addContent takes a string, or an array of parts of which it skips those with reasoning.
+func (c *completion) addContent(content jsontext.Value) (isValid bool) {
+	if content.Kind() == '"' {
+		c.text = append(c.text, content[1:len(content)-1]...)
+		return true
+	} else if content.Kind() != '[' {
+		return !isPresent(content)
+	}
+	var parts []message
+	isValid = jsonbound.Unmarshal(content, &parts, jsontext.AllowInvalidUTF8(true)) == nil
+	for _, part := range parts {
+		if c.refusal = append(c.refusal, part.Refusal...); part.Type == "text" || part.Type == "output_text" {
+			isValid = isValid && part.Text.Kind() != '[' && c.addContent(part.Text)
+		}
+	}
+	return isValid
+}
+
+// extractText returns the reply, or the refusal or partial text beside an error.
+func (c *completion) extractText(allowSimulator bool) ([]byte, error) {
+	paddingBytes := len(c.text) - len(bytes.TrimRightFunc(c.text, unicode.IsSpace))
+	// Under a response_format, the end of the object is the end of the answer, and the parser requires it.
+	isSelfDelimiting := c.config.ResponseFormat != formatNone && bytes.HasPrefix(bytes.TrimSpace(c.text), []byte("{"))
+	isComplete := slices.Contains(completeFinishReasons, c.finishReason) ||
+		isSelfDelimiting && (c.finishReason == "" && c.fingerprint != ollamaFingerprint || c.finishReason == "length" && paddingBytes >= minPaddingBytes)
+	switch {
+	case c.fingerprint == SimulatorFingerprint && !allowSimulator:
+		return nil, &EndpointError{Cause: ErrSimulator}
+	case len(c.refusal) > 0:
+		return c.refusal, ErrRefused
+	case !isComplete && c.finishReason == "":
+		return c.text, newTransientError(fmt.Errorf("%w: none", ErrIncomplete))
+	case !isComplete && c.finishReason == "length":
+		return c.text, fmt.Errorf(`%w: "length" (the reply limit and the context must hold the reasoning and the reply)`, ErrIncomplete)
+	case !isComplete:
+		return c.text, fmt.Errorf("%w: %.16q", ErrIncomplete, c.finishReason)
+	case paddingBytes == len(c.text):
+		return nil, newTransientError(ErrEmptyResponse)
+	}
+	return c.text, nil
 }

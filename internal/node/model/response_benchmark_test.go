@@ -3,6 +3,8 @@ package model
 import (
 	"bytes"
 	"fmt"
+	"io"
+	"net/http"
 	"strings"
 	"testing"
 
@@ -19,8 +21,8 @@ func BenchmarkDecodeReply(b *testing.B) {
 	b.ReportAllocs()
 	var extracted []byte
 	for b.Loop() {
-		decoded, _ := readCompletion(bytes.NewReader(body), &configuration{})
-		extracted, _ = decoded.extractText(false, true)
+		decoded, _ := readCompletion(&http.Response{Body: io.NopCloser(bytes.NewReader(body))}, &configuration{})
+		extracted, _ = decoded.extractText(false)
 	}
 	require.Equal(b, text, string(extracted))
 }
@@ -41,8 +43,8 @@ func BenchmarkDecodeStream(b *testing.B) {
 			b.ReportAllocs()
 			var extracted []byte
 			for b.Loop() {
-				decoded, _ := readCompletion(bytes.NewReader(events.Bytes()), &configuration{Settings: Settings{Model: "m", Stream: true}})
-				extracted, _ = decoded.extractText(false, true)
+				decoded, _ := readCompletion(&http.Response{Body: io.NopCloser(bytes.NewReader(events.Bytes()))}, &configuration{Settings: Settings{Model: "m", Stream: true}})
+				extracted, _ = decoded.extractText(false)
 			}
 			require.Equal(b, text.String(), string(extracted))
 		})

@@ -8,6 +8,10 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/lorvane/quorate/internal/protocol/jsonbound"
 )
 
 // errorIdentifierPattern matches values such as context_length_exceeded and messages[0].role, and no
@@ -49,6 +53,11 @@ var (
 	refusalStatuses = []int{http.StatusBadRequest, http.StatusNotFound, http.StatusRequestEntityTooLarge, http.StatusUnprocessableEntity}
 )
 
+// errorBody is the part of a response that describes a failure. It may repeat the key or the claim, so Error omits it.
+type errorBody string
+
+func (errorBody) Error() string { return "model endpoint reported an error" }
+
 // providerError is the content of an error body, whatever its envelope.
 type providerError struct {
 	// identifiers may be logged. text also has the messages, in lower case, which may repeat the key or the claim.
@@ -85,9 +94,11 @@ func (p *providerError) addValue(name string, value any) {
 	}
 }
 
-// newStatusError classifies a failed response to request, whose body decoded to details.
-func (e *endpoint) newStatusError(request chatRequest, response *http.Response, details any) error {
+// newStatusError classifies a failed response to request.
+func (e *endpoint) newStatusError(request chatRequest, response *http.Response, body errorBody) error {
 	var parsed providerError
+	var details any
+	_ = jsonbound.Unmarshal([]byte(body), &details, jsontext.AllowInvalidUTF8(true)) // The details are optional.
 	parsed.addValue("", details)
 	status, text := response.StatusCode, parsed.text.String()
 	summary := fmt.Sprintf("model endpoint returned HTTP %d %s", status, http.StatusText(status))

@@ -12,8 +12,8 @@ const (
 	minFailureStreak, minFailedCheckCount = 2, 3
 	minAbandonedCount                     = 16
 	maxCheckInterval                      = 5 * time.Second
-	// idleCheckInterval is long because each check costs a whole reply.
-	idleCheckInterval = 5 * time.Minute
+	// An idle endpoint gets a brief check every idleCheckInterval, unless those would use over idleCheckShare of a declared quota.
+	idleCheckInterval, idleCheckShare = 25 * time.Second, 0.1
 	// A rate limit is an outage once it has outlasted a quota by the minute.
 	maxRateLimitDuration = 70 * time.Second
 	// A check passes once it has lasted minPassingDuration longer than twice the last error took. The
@@ -37,8 +37,9 @@ type circuitBreaker struct {
 	checks           []*task
 	nextCheckTime    time.Duration
 	isCheckRequested bool
-	// idleCheckTime is 0 if an idle endpoint needs no check.
+	// idleCheckTime is 0 if an idle endpoint needs no check. That check is brief if the current settings have had a reply.
 	idleCheckTime time.Duration
+	hasReply      bool
 }
 
 func (b *circuitBreaker) isOpen() bool {
@@ -48,9 +49,9 @@ func (b *circuitBreaker) isOpen() bool {
 // isUnresponsive reports whether the endpoint hangs or is slower than the expiry, which a timeout can take minutes to show.
 func (b *circuitBreaker) isUnresponsive() bool { return b.abandonedCount >= minAbandonedCount }
 
-func (b *circuitBreaker) isCheckDue(now time.Duration, isIdle bool) bool {
-	shouldCheck := b.failureStreak >= minFailureStreak || isIdle && b.idleCheckTime != 0 && now >= b.idleCheckTime
-	return now >= b.nextCheckTime && (b.failedCheckCount > 0 || b.isCheckRequested || b.isUnresponsive() || shouldCheck && len(b.checks) == 0)
+// needsCheck reports whether the endpoint is suspect, so that only the reply to a whole claim proves its health.
+func (b *circuitBreaker) needsCheck(isStalled bool) bool {
+	return b.failedCheckCount > 0 || b.isCheckRequested || b.isUnresponsive() || (isStalled || b.failureStreak >= minFailureStreak) && len(b.checks) == 0
 }
 
 func (b *circuitBreaker) addCheck(now time.Duration, check *task) {
@@ -78,10 +79,11 @@ func (b *circuitBreaker) closeCircuit(startTime time.Duration) {
 	}
 }
 
-func (b *circuitBreaker) recordReply(now, startTime time.Duration) {
+// recordReply takes the calls per second that the declared quotas allow.
+func (b *circuitBreaker) recordReply(now, startTime time.Duration, quotaRate float64) {
 	b.closeCircuit(startTime)
-	if b.failureStreak, b.streakStartTime, b.abandonedCount = 0, 0, 0; b.idleCheckTime != 0 {
-		b.idleCheckTime = now + idleCheckInterval
+	if b.failureStreak, b.streakStartTime, b.abandonedCount, b.hasReply = 0, 0, 0, true; b.idleCheckTime != 0 {
+		b.idleCheckTime = now + max(idleCheckInterval, convertSeconds(1/(idleCheckShare*quotaRate)))
 	}
 }
 

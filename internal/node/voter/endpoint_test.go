@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	second = time.Second
-	minute = time.Minute
+	second        = time.Second
+	minute        = time.Minute
+	defaultExpiry = 20 * second
 	// never is the latency of a request that hangs.
 	never = 1000 * time.Hour
 	// reportInterval is the time between two admissions of bulk claims.
@@ -51,15 +52,15 @@ type queueFixture struct {
 	// serveCall returns the latency and the error of a call that arrives now.
 	serveCall func(Call) (time.Duration, error)
 	// ballots is indexed by the admission index.
-	ballots                             []*ballot
-	callCount, checkCount, refusedCount int
+	ballots                                         []*ballot
+	callCount, checkCount, briefCount, refusedCount int
 
 	events     *btree.BTreeG[event]
 	eventCount int
 }
 
 func newQueueFixture(settings model.CallSettings, latency time.Duration) *queueFixture {
-	f := &queueFixture{Queue: NewQueue(1), random: rand.New(rand.NewPCG(1, 2)), events: btree.NewG(8, func(left, right event) bool {
+	f := &queueFixture{Queue: NewQueue(1, max(defaultExpiry, 2*latency)), random: rand.New(rand.NewPCG(1, 2)), events: btree.NewG(8, func(left, right event) bool {
 		return left.time < right.time || left.time == right.time && left.sequence < right.sequence
 	})}
 	f.serveCall = func(Call) (time.Duration, error) {
@@ -138,7 +139,9 @@ func (f *queueFixture) runFor(duration time.Duration) {
 }
 
 func (f *queueFixture) startRequest(call Call) {
-	if f.callCount++; call.Attempt == nil {
+	if f.callCount++; call.IsBrief {
+		f.briefCount++
+	} else if call.Attempt == nil {
 		f.checkCount++
 	} else if !call.IsRetry {
 		f.ballots[call.Attempt.AdmissionIndex].startTime = f.now

@@ -33,11 +33,14 @@ type Evaluator interface {
 }
 
 // ModelEvaluator is the honest Evaluator.
-type ModelEvaluator struct{ Model model.Model }
+type ModelEvaluator struct {
+	Model   model.Model
+	isBrief bool
+}
 
 // EvaluateAttempt implements Evaluator.
 func (e ModelEvaluator) EvaluateAttempt(ctx context.Context, attempt *Attempt) Evaluation {
-	call := model.Call{Claim: attempt.Claim, Policy: attempt.Policy}
+	call := model.Call{Claim: attempt.Claim, Policy: attempt.Policy, IsBrief: e.isBrief}
 	reply, err := e.Model.Ask(ctx, call)
 	return EvaluateReply(call, reply, err)
 }

@@ -17,12 +17,13 @@ const (
 	// Bulk claims fill a quota only up to bulkShare, so that a node with late ballots catches up. Calls that are not
 	// live hold at most that share of max_concurrency, so that a live one need not wait for a reply.
 	bulkShare = 0.95
-	// These apply until the first claim and the first reply.
-	assumedTokenCount, assumedLatencySeconds = 6000, 2.0
-	meanSampleCount                          = 8
+	// These apply until the first claim and the first reply. assumedExpiryShare gives the latency without a queue, so that a
+	// node is behind before a first burst expires, but not if an endpoint that hangs lets a steady load expire.
+	assumedTokenCount, assumedLatencySeconds, assumedExpiryShare = 6000, 2.0, 0.25
+	meanSampleCount                                              = 8
 )
 
-// movingMean is an exponentially weighted mean of about meanSampleCount samples. Its value is 0 without any.
+// movingMean is an exponentially weighted mean of about meanSampleCount samples. The first replaces its initial value.
 type movingMean struct {
 	value       float64
 	sampleCount int
@@ -79,6 +80,7 @@ type permit struct {
 
 // limiter combines the declared limits of an endpoint with the two that a node learns.
 type limiter struct {
+	expiry           time.Duration
 	settings         model.CallSettings
 	requests, tokens bucket
 	// bulkAdmissions refills at bulkShare of the quota, and every admission charges it.
@@ -93,9 +95,9 @@ type limiter struct {
 	startSecondsSum float64
 }
 
-func newLimiter() limiter {
-	window := congestionWindow{replies: backpressure.Meter{Horizon: minReplyHorizon}}
-	return limiter{requests: newQuotaBucket(0), tokens: newQuotaBucket(0), bulkAdmissions: newQuotaBucket(0), throttle: newThrottle(), window: window}
+func newLimiter(expiry time.Duration) limiter {
+	window := congestionWindow{replies: backpressure.Meter{Horizon: minReplyHorizon}, baseLatency: movingMean{value: assumedExpiryShare * expiry.Seconds()}}
+	return limiter{expiry: expiry, requests: newQuotaBucket(0), tokens: newQuotaBucket(0), bulkAdmissions: newQuotaBucket(0), throttle: newThrottle(), window: window}
 }
 
 func (l *limiter) setSettings(settings model.CallSettings) {
@@ -115,7 +117,7 @@ func (l *limiter) computeSlotCount(now time.Duration, level priority) int {
 		slotCount = int(math.Round(bulkShare * float64(slotCount)))
 	}
 	isDeclared := max(l.settings.MaxConcurrency, l.settings.RequestsPerMinute, l.settings.TokensPerMinute) > 0
-	if !isDeclared && level != livePriority || l.window.isCongested(now) {
+	if !isDeclared && level != livePriority || l.window.isCongested(now) || l.isStalled(now) {
 		return min(slotCount, l.window.computeSize(now))
 	}
 	return slotCount
@@ -158,6 +160,11 @@ func (l *limiter) computeMeanAge(now time.Duration) float64 {
 	return (float64(l.callCount)*now.Seconds() - l.startSecondsSum) / float64(max(1, l.callCount, l.settings.MaxConcurrency))
 }
 
+// isStalled reports whether many calls have outlasted the expiry without any reply. That needs no measured latency.
+func (l *limiter) isStalled(now time.Duration) bool {
+	return l.callCount > minWindowSize && min(convertSeconds(l.computeMeanAge(now)), now-l.window.lastReplyTime) > l.expiry
+}
+
 // estimateQueueSeconds returns the time for which calls wait at the endpoint. Old calls that later ones have passed are slow, and not queued.
 func (l *limiter) estimateQueueSeconds(now time.Duration) float64 {
 	w := &l.window
@@ -166,7 +173,7 @@ func (l *limiter) estimateQueueSeconds(now time.Duration) float64 {
 		// Little's law predicts the latency of calls that are still new.
 		latency = max(latency, min(maxReplyGap.Seconds(), float64(l.callCount)/w.replies.GetRate(now)))
 	}
-	if latency <= w.computeTargetLatency() || w.replyCount == 0 || l.callCount <= minBaselineCount && !w.isDraining(now) {
+	if latency <= w.computeTargetLatency() || l.callCount <= minBaselineCount && !w.isDraining(now) {
 		return 0
 	}
 	return latency - w.baseLatency.value

@@ -40,6 +40,8 @@ type Call struct {
 	// Attempt is nil for a health check, which asks about model.ProbeClaim.
 	Attempt *ledger.Attempt
 	IsRetry bool
+	// IsBrief is the value for model.Call.
+	IsBrief bool
 }
 
 // Effects is the work that a Queue hands to its host.
@@ -55,6 +57,7 @@ type task struct {
 	attempt    *ledger.Attempt
 	sequence   uint64
 	tokenCount int
+	isBrief    bool
 	priority   priority
 	// callID is 0 unless a call is in flight.
 	callID CallID
@@ -83,11 +86,12 @@ type Queue struct {
 	random  *rand.Rand
 }
 
-// NewQueue returns a Queue without declared limits. seed determines the jitter of its backoff.
-func NewQueue(seed uint64) *Queue {
+// NewQueue returns a Queue without declared limits. seed determines the jitter of its backoff,
+// and expiry is that of the node's claims, which the operator keeps above the latency of a healthy model.
+func NewQueue(seed uint64, expiry time.Duration) *Queue {
 	const treeDegree = 32
 	q := &Queue{
-		tasks: map[claim.Digest]*task{}, calls: map[CallID]*task{}, limiter: newLimiter(), random: rand.New(rand.NewPCG(seed, 0)),
+		tasks: map[claim.Digest]*task{}, calls: map[CallID]*task{}, limiter: newLimiter(expiry), random: rand.New(rand.NewPCG(seed, 0)),
 		timers: btree.NewG(treeDegree, func(left, right *task) bool {
 			return cmp.Or(cmp.Compare(left.dueTime, right.dueTime), cmp.Compare(left.sequence, right.sequence)) < 0
 		}),
@@ -103,8 +107,10 @@ func NewQueue(seed uint64) *Queue {
 // SetSettings replaces the declared limits.
 func (q *Queue) SetSettings(settings model.CallSettings) { q.limiter.setSettings(settings) }
 
-// EnableIdleChecks makes the Queue check an idle endpoint soon, and then every idleCheckInterval.
-func (q *Queue) EnableIdleChecks(now time.Duration) { q.breaker.idleCheckTime = now + maxCheckInterval }
+// EnableIdleChecks makes the Queue check an idle endpoint soon with a whole claim, and from then on briefly.
+func (q *Queue) EnableIdleChecks(now time.Duration) {
+	q.breaker.idleCheckTime, q.breaker.hasReply = now+maxCheckInterval, false
+}
 
 // AddAttempt queues the ballot on attempt, unless it is already owed. Each of its calls charges tokenCount to the quota.
 func (q *Queue) AddAttempt(now time.Duration, attempt *ledger.Attempt, tokenCount int) {
@@ -169,8 +175,10 @@ func (q *Queue) FinishCall(now time.Duration, id CallID, callError error) (isBal
 		if q.history.recordReply(finished); finished.retries.failureCount > 0 {
 			q.limiter.throttle.confirmLimit(now)
 		}
-		q.limiter.window.recordReply(now, finished.permit, q.limiter.callCount, q.limiter.backgroundCount)
-		q.breaker.recordReply(now, finished.permit.startTime)
+		if !finished.isBrief {
+			q.limiter.window.recordReply(now, finished.permit, q.limiter.callCount, q.limiter.backgroundCount)
+		}
+		q.breaker.recordReply(now, finished.permit.startTime, q.limiter.computeQuotaRate())
 	} else if !q.handleFailure(now, finished, failure) {
 		return false
 	}
@@ -248,9 +256,10 @@ func (q *Queue) advanceHealthChecks(now time.Duration) {
 	for _, obsolete := range q.breaker.advanceChecks(now) {
 		q.cancelCall(obsolete)
 	}
-	if q.breaker.isCheckDue(now, len(q.calls) == 0) && now >= q.limiter.throttle.pauseEndTime {
+	needsCheck, isIdle := q.breaker.needsCheck(q.limiter.isStalled(now)), q.breaker.idleCheckTime != 0 && len(q.calls) == 0 && now >= q.breaker.idleCheckTime
+	if (needsCheck || isIdle) && now >= max(q.breaker.nextCheckTime, q.limiter.throttle.pauseEndTime) {
 		q.lastID++
-		check := &task{sequence: q.lastID, tokenCount: int(q.limiter.meanTokenCount.value), retries: retryState{timeoutCount: q.breaker.timeoutCount}}
+		check := &task{sequence: q.lastID, tokenCount: int(q.limiter.meanTokenCount.value), isBrief: !needsCheck && q.breaker.hasReply, retries: retryState{timeoutCount: q.breaker.timeoutCount}}
 		q.startCall(now, check)
 		q.breaker.addCheck(now, check)
 	}
@@ -290,7 +299,7 @@ func (q *Queue) startCall(now time.Duration, started *task) {
 	started.dueTime = now + cmp.Or(q.limiter.settings.GetRequestTimeout(), started.retries.computeTimeout(q.limiter.window.latency))
 	q.calls[started.callID] = started
 	q.timers.ReplaceOrInsert(started)
-	q.effects.Started = append(q.effects.Started, Call{started.callID, started.attempt, started.retries.failureCount > 0})
+	q.effects.Started = append(q.effects.Started, Call{started.callID, started.attempt, started.retries.failureCount > 0, started.isBrief})
 }
 
 func (q *Queue) endCall(ended *task) {

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/internal/node/model"
-	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
 
 // endpointFaults maps each kind of fault to the latency and the error of its calls.
@@ -61,7 +60,7 @@ func TestHealthyModelsOf25To100SecondsCauseNoRefusalDelayOrRetry(t *testing.T) {
 
 func TestLongTailOfAColdModelCausesNoRefusal(t *testing.T) {
 	for seed := range uint64(10) {
-		f := newQueueFixture(model.CallSettings{}, second)
+		f := newQueueFixture(model.CallSettings{}, 50*second)
 		f.random = rand.New(rand.NewPCG(seed, 5))
 		f.serveCall = func(Call) (time.Duration, error) {
 			return convertSeconds(50 * math.Exp(0.4*f.random.NormFloat64())), nil
@@ -113,11 +112,45 @@ func TestQueueIsNoticedIfTheFirstCallsOfABurstArriveLast(t *testing.T) {
 }
 
 func TestIdleNodeNoticesFailingCallsWithin30Seconds(t *testing.T) {
-	f := newQueueFixture(model.CallSettings{}, 2*second)
+	for onset := minute; onset < 2*minute; onset += second {
+		f := newQueueFixture(model.CallSettings{}, 2*second)
+		f.EnableIdleChecks(0)
+		f.failCalls(100*time.Millisecond, nil, func(call Call) bool { return call.IsBrief })
+		f.failCalls(second, errOutage, func(Call) bool { return f.now >= onset })
+		f.runFor(onset + 30*second)
+		require.Error(t, f.GetState(f.now).Outage, onset)
+	}
+}
+
+func TestIdleChecksUseAtMostATenthOfADeclaredQuota(t *testing.T) {
+	f := newQueueFixture(model.CallSettings{RequestsPerMinute: 2}, 2*second)
 	f.EnableIdleChecks(0)
-	f.failCalls(second, errOutage, func(Call) bool { return f.now >= minute })
-	f.runFor(minute + 30*second)
-	knownissue.ExpectFailure(t, "idle-node-misses-outage.md", func(t testing.TB) { require.Error(t, f.GetState(f.now).Outage) })
+	f.runFor(10 * time.Hour)
+	require.InDelta(t, 115, f.callCount, 5)
+}
+
+func TestBriefChecksDoNotLowerTheLatency(t *testing.T) {
+	f := newQueueFixture(model.CallSettings{}, minute)
+	f.EnableIdleChecks(0)
+	f.failCalls(100*time.Millisecond, nil, func(call Call) bool { return call.IsBrief })
+	f.runFor(time.Hour)
+	f.offerLiveLoad(10, 2*minute)
+	f.runFor(4 * minute)
+	require.Equal(t, len(f.ballots)+1+f.briefCount, f.callCount, "no call may time out")
+}
+
+func TestSilenceFromTheStartHoldsABurstAndThenEndsTheCapacity(t *testing.T) {
+	f := newQueueFixture(model.CallSettings{}, 2*second)
+	f.failCalls(never, nil, func(Call) bool { return true })
+	for range 200 {
+		f.addBallot(Attempt{})
+	}
+	f.offerLiveLoad(4, 4*minute)
+	f.runFor(defaultExpiry - 2*second)
+	require.Greater(t, f.GetState(f.now).QueueDelay, 8500*time.Millisecond)
+	f.runFor(3 * minute)
+	require.Less(t, len(f.ballots), 200+4*30)
+	require.Error(t, f.GetState(f.now).Outage)
 }
 
 func TestSlowdownOfAnUnlimitedEndpointCausesNoRefusal(t *testing.T) {
@@ -291,7 +324,8 @@ func TestIdleNodeNoticesAnOutageAndItsEndAfterAnyTime(t *testing.T) {
 	f.EnableIdleChecks(0)
 	f.failCalls(second, errRefusal, func(Call) bool { return f.now >= onset && f.now < onset+6*minute })
 	f.runFor(onset)
-	require.LessOrEqual(t, f.callCount, 144)
+	require.Equal(t, 1, f.checkCount)
+	require.LessOrEqual(t, f.briefCount, int(onset/idleCheckInterval))
 	f.runFor(6 * minute)
 	require.ErrorIs(t, f.GetState(f.now).Outage, errRefusal)
 	f.runFor(10 * second)

@@ -60,7 +60,7 @@ func newFixture(t *testing.T, reply string) *fixture {
 	}}}
 	f := &fixture{reply: reply, votes: make(chan *wire.Vote, 2), attempt: &Attempt{Claim: subject, Policy: checker.GetDefaultPolicy()}}
 	f.voter = New(Config{
-		Model: f, Evaluator: ModelEvaluator{f}, Disperser: f, GetPolicy: checker.GetDefaultPolicy, Logger: slog.New(slog.NewTextHandler(&f.log, nil)),
+		Model: f, Evaluator: ModelEvaluator{Model: f}, Disperser: f, GetPolicy: checker.GetDefaultPolicy, Logger: slog.New(slog.NewTextHandler(&f.log, nil)),
 		Deliver: func(vote *wire.Vote) { f.votes <- vote },
 	})
 	t.Cleanup(f.voter.Close)

@@ -55,7 +55,7 @@ type pendingReply struct {
 
 func (s *simulation) getModelHost(p *process) *modelHost {
 	if p.modelHost == nil {
-		p.modelHost = &modelHost{queue: voter.NewQueue(s.random.Uint64()), replies: map[claim.Digest]pendingReply{}}
+		p.modelHost = &modelHost{queue: voter.NewQueue(s.random.Uint64(), s.parameters.expiry), replies: map[claim.Digest]pendingReply{}}
 	}
 	return p.modelHost
 }
