@@ -56,3 +56,25 @@ func TestKeptRecordsHaveTheEffectOfTheirLostCommits(t *testing.T) {
 	require.Empty(t, restored.executeSubmissions(restored.newSubmission(newClaim("decided", 1))).Admitted)
 	require.Equal(t, undecidedSubject, restored.admitClaim("undecided", 1))
 }
+
+// The ballots of an excluded replica are waived, so a liar must not pass its exclusion on to its successor.
+func TestKeptExclusionEndsWithTheKeyThatItsCommitHasRetired(t *testing.T) {
+	lost := newFixture(t, Options{})
+	for step, command := range []record.AdminCommand{
+		lost.newReplacement(5, simkeys.DeriveKey("replacement")),
+		{Action: record.ActionChangeMembership, Changes: []cluster.Change{{Action: cluster.RemoveReplica, Replica: 0}}},
+	} {
+		command.Sequence = uint64(step + 1)
+		retired, other := []int{5, 0}[step], 7+step
+		lost.executeRound([]int{1}, lost.encodeCommand(adminKey, command),
+			encodeAccusation(lost.newBlockEquivocation(retired, 1, 0)), encodeAccusation(lost.newBlockEquivocation(other, 1, 0)))
+	}
+	require.Len(t, lost.state.ExclusionRecords, 4)
+	logRange, err := lost.ReadRange(0, lost.GetLogSize(), lost.GetLogSize())
+	require.NoError(t, err)
+	restored := newFixture(t, Options{})
+	require.NoError(t, restored.AppendKeptRecords(logRange.Records))
+	for _, f := range []*fixture{lost, restored} {
+		require.Equal(t, []bool{false, false, true, true}, []bool{f.IsExcluded(5), f.IsExcluded(0), f.IsExcluded(7), f.IsExcluded(8)})
+	}
+}

@@ -31,7 +31,7 @@ func (e *Executor) AppendKeptRecord(entry record.Entry, encoded []byte, isFollow
 			return err
 		}
 	case entry.Exclusion != nil:
-		e.state.Replicas[entry.Exclusion.Replica].Excluded = true
+		e.state.Replicas[entry.Exclusion.Replica].Excluded = !e.hasRetiredKey(entry.Exclusion)
 		e.state.ExclusionRecords = append(e.state.ExclusionRecords, recordIndex)
 	case entry.Usage != nil:
 		// The first such record holds the sums of the snapshot.
@@ -42,4 +42,12 @@ func (e *Executor) AppendKeptRecord(entry record.Entry, encoded []byte, isFollow
 		})
 	}
 	return e.records.IndexRecord(entry, e.log.AppendRecord(encoded))
+}
+
+// hasRetiredKey reports whether an epoch record of the same commit has replaced or removed the key that exclusion
+// accuses. The execution starts an epoch only at the end of its commit, and so ends that exclusion.
+func (e *Executor) hasRetiredKey(exclusion *record.Exclusion) bool {
+	membership := e.state.Membership
+	return exclusion.Evidence.GetEpoch() < membership.Epoch &&
+		!membership.Previous.GetVoterKey(exclusion.Replica).Equal(membership.GetVoterKey(exclusion.Replica))
 }
