@@ -66,7 +66,7 @@ type Requests struct {
 // Participant holds one replica's own ballots and timers. It is not safe for concurrent use.
 type Participant struct {
 	config Config
-	ledger *ledger.Ledger
+	ledger Ledger
 	state  State
 
 	// ballots has an entry for each open tally or open commit on which this incarnation has requested or signed a ballot.
@@ -89,7 +89,7 @@ type Participant struct {
 }
 
 // NewParticipant returns a Participant that reads state and never changes it.
-func NewParticipant(config Config, state *ledger.Ledger) *Participant {
+func NewParticipant(config Config, state Ledger) *Participant {
 	return &Participant{
 		config: config, ledger: state, ballots: map[claim.Digest]*ownBallot{}, late: lateBallots{subjects: map[uint64]claim.Digest{}},
 	}

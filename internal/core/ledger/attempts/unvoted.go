@@ -1,7 +1,6 @@
 package attempts
 
 import (
-	"math/bits"
 	"time"
 
 	"github.com/lorvane/quorate/claim"
@@ -33,17 +32,6 @@ func (r *Reader) FindLongestOpenWindow() (window time.Duration) {
 		window = max(window, open.Policy.GetAnswerWindow())
 	}
 	return window
-}
-
-// IsMinorityAnswer reports whether the attempt of subject is undecided, and so many of its answers differ
-// from form that form cannot reach the support threshold.
-func (r *Reader) IsMinorityAnswer(subject claim.Digest, form claim.Form) bool {
-	open := r.tallies.FindBySubject(subject)
-	if open == nil || open.Input != nil || form.Verdict == claim.NoVerdict {
-		return false
-	}
-	differingCount := bits.OnesCount64(open.ApprovingMask|open.DenyingMask) - open.CountAgreeingBallots(form)
-	return differingCount > r.state.Membership.GetVoterCount()-r.state.Rule.GetThreshold()
 }
 
 // FindRevote returns the attempt of subject if it needs a second ballot of replica, and otherwise

@@ -27,7 +27,6 @@ type View struct {
 	index claimindex.Reader
 
 	rulesByEpoch          replicated.MembershipRules
-	conditions            replicated.Conditions
 	policy, genesisPolicy *checker.Policy
 	revokedTokens         replicated.RevokedTokens
 	archiveURLs           []string

@@ -22,7 +22,7 @@ func (s *State) IsItemDecodable(encoded []byte) bool {
 		return len(encoded) <= limits.MaxVoteBytes
 	case number == wire.SubmissionsFieldNumber:
 		return wire.HasAtMostFields(content, limits.BatchFieldCount+len(content)/limits.MinSubmissionBytes)
-	case limits.ChecksItemBounds && number != wire.AccusationFieldNumber: // decodeDocument checks and charges an accusation.
+	case limits.ChecksItemBounds && number != wire.AccusationFieldNumber: // DecodeDocument checks and charges an accusation.
 		_, err := wire.CheckBounds(encoded, (*wire.Item)(nil))
 		return err == nil
 	}

@@ -23,9 +23,8 @@ type Attempt struct {
 	// Ordinal is 1 if the attempt needs a first ballot, and 2 if it needs a second one.
 	Ordinal      uint32
 	RulesVersion uint32
-	// These describe the first ballot that the ledger has counted, if Ordinal is 2.
-	FirstBallotDigest      []byte
-	FirstBallotIncarnation uint64
+	// FirstBallotDigest identifies the first ballot that the ledger has counted, if Ordinal is 2.
+	FirstBallotDigest []byte
 	// IsTrial is true if a learner only scores the answer, so that its rationale is not stored.
 	IsTrial bool
 	// IsDecided is true if the attempt already has its decision, so that the ballot is a late one.
@@ -53,7 +52,7 @@ func ReadAttempt(reader *auditlog.ClaimReader, open *Tally, replica int) (*Attem
 	}
 	if first := open.FindVote(replica, false); first != nil {
 		attempt.Ordinal = decision.SecondOrdinal
-		attempt.FirstBallotDigest, attempt.FirstBallotIncarnation = slices.Clone(first.ItemDigest[:]), first.Incarnation
+		attempt.FirstBallotDigest = slices.Clone(first.ItemDigest[:])
 	}
 	return attempt, nil
 }

@@ -3,7 +3,6 @@ package tally
 import (
 	"sync/atomic"
 
-	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -12,19 +11,17 @@ type Published struct {
 	ClaimLocation   *wire.ItemLocation
 	SubmissionIndex uint32
 	HistoryContext  []byte
-	policy          *checker.Policy
 	// Ballots is nil once the store has the tally's audit log entry.
 	Ballots atomic.Pointer[publishedBallots]
 }
 
 type publishedBallots struct {
 	// Votes shares its array with the tally, which only appends to it.
-	Votes                                 []Vote
-	castMask, secondCastMask, missingMask uint64
-	Input                                 *wire.DecisionInput
+	Votes []Vote
+	Input *wire.DecisionInput
 }
 
 // PublishBallots requires that the store has the audit log entries of all votes.
 func (t *Tally) PublishBallots() {
-	t.Published.Ballots.Store(&publishedBallots{t.CountedVotes, t.GetCastMask(), t.RevotedMask &^ t.DiscardedMask, t.GetMissingMask(), t.Input})
+	t.Published.Ballots.Store(&publishedBallots{t.CountedVotes, t.Input})
 }

@@ -99,7 +99,7 @@ func (s *Set) Add(opened *Tally) {
 	opened.element = s.openTallies.PushBack(opened)
 	s.bySubject[opened.Subject] = opened
 	opened.Published = &Published{
-		ClaimLocation: opened.ClaimLocation, SubmissionIndex: opened.SubmissionIndex, HistoryContext: opened.HistoryContext, policy: opened.Policy,
+		ClaimLocation: opened.ClaimLocation, SubmissionIndex: opened.SubmissionIndex, HistoryContext: opened.HistoryContext,
 	}
 	opened.PublishBallots()
 	s.observer.RecordOpenedTally(opened)

@@ -17,7 +17,7 @@ import (
 // Tally is an open attempt. It is undecided while Input is nil, then pending until its history
 // has emitted the earlier decisions, and then takes late votes until it closes.
 type Tally struct {
-	// Tally and votes are the replicated part; all other fields follow from them. Tally.Votes is nil.
+	// Tally and CountedVotes are the replicated part; all other fields follow from them. Tally.Votes is nil.
 	*wire.Tally
 	CountedVotes []Vote
 	// The masks include the discarded votes. ApprovingMask and DenyingMask cover both ballots.

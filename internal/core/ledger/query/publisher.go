@@ -3,7 +3,6 @@ package query
 import (
 	"bytes"
 
-	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/ledger/auditlog"
 	"github.com/lorvane/quorate/internal/core/ledger/claimindex"
 	"github.com/lorvane/quorate/internal/core/ledger/policystore"
@@ -18,7 +17,6 @@ import (
 // publishedState is the immutable form of the state that the store does not hold yet.
 type publishedState struct {
 	claims               layeredMap[string, *publishedClaim]
-	talliesBySubject     layeredMap[claim.Digest, *tally.Published]
 	talliesByRecordIndex layeredMap[uint64, *tally.Published]
 }
 
@@ -49,9 +47,9 @@ type Publisher struct {
 	// view is the last View, or nil once the ledger has changed.
 	view *View
 	// published is the state of the last View. It is nil after a snapshot, and no changes are collected then.
-	published                     *publishedState
-	changedClaimIDs               []string
-	openedTallies, emittedTallies []*tally.Tally
+	published       *publishedState
+	changedClaimIDs []string
+	emittedTallies  []*tally.Tally
 	// closedTallies holds the tallies that the running commit has closed.
 	closedTallies []*tally.Published
 }
@@ -66,7 +64,6 @@ func (p *Publisher) RecordChangedClaim(claimID string) {
 // RecordOpenedTally implements tally.Observer.
 func (p *Publisher) RecordOpenedTally(opened *tally.Tally) {
 	if p.published != nil {
-		p.openedTallies = append(p.openedTallies, opened)
 		p.changedClaimIDs = append(p.changedClaimIDs, opened.Facts.ID, opened.GetOriginalID())
 	}
 }
@@ -98,7 +95,7 @@ func (p *Publisher) InvalidateRows() {
 }
 
 func (p *Publisher) discardChanges() {
-	p.changedClaimIDs, p.openedTallies, p.emittedTallies = nil, nil, nil
+	p.changedClaimIDs, p.emittedTallies = nil, nil
 }
 
 // GetView returns the view of the last commit. During a state transfer only its log may be read.
@@ -108,7 +105,7 @@ func (p *Publisher) GetView() *View {
 		p.view = &View{
 			store: p.Rows.Store, log: p.Log.GetReader(), auditLog: p.AuditLog.WithBlockCache(), publishedState: *p.published,
 			index:        p.Index.GetReader(p.Log.GetSize()),
-			rulesByEpoch: p.State.RulesByEpoch, conditions: p.State.Conditions, policy: p.Policies.Current, genesisPolicy: p.Policies.Genesis,
+			rulesByEpoch: p.State.RulesByEpoch, policy: p.Policies.Current, genesisPolicy: p.Policies.Genesis,
 			revokedTokens: p.State.RevokedTokens, retentionHorizon: p.State.GetRetentionHorizon(), archiveURLs: p.State.GetArchiveURLs(),
 			erasedHistoryCount: p.State.ErasedHistoryCount, legalHolds: p.State.LegalHolds,
 			auditHead: auditlog.Head{Size: p.State.ArchiveSize, TimeMs: p.State.ArchiveTimeMs},
@@ -137,19 +134,14 @@ func (p *Publisher) publishChanges() {
 	p.Tasks.Run([]func(){
 		func() { p.published.claims = p.published.claims.addLayer(p.buildPublishedClaims(p.changedClaimIDs)) },
 		func() {
-			p.published.talliesBySubject = p.published.talliesBySubject.addLayer(indexTallies(p.openedTallies, func(t *tally.Tally) claim.Digest { return t.Subject }))
-			p.published.talliesByRecordIndex = p.published.talliesByRecordIndex.addLayer(indexTallies(p.emittedTallies, (*tally.Tally).GetRecordIndex))
+			emitted := make(map[uint64]*tally.Published, len(p.emittedTallies))
+			for _, open := range p.emittedTallies {
+				emitted[open.GetRecordIndex()] = open.Published
+			}
+			p.published.talliesByRecordIndex = p.published.talliesByRecordIndex.addLayer(emitted)
 		},
 	}, len(p.changedClaimIDs))
 	p.discardChanges()
-}
-
-func indexTallies[Key comparable](tallies []*tally.Tally, getKey func(*tally.Tally) Key) map[Key]*tally.Published {
-	index := make(map[Key]*tally.Published, len(tallies))
-	for _, open := range tallies {
-		index[getKey(open)] = open.Published
-	}
-	return index
 }
 
 // buildPublishedClaims copies the digests, which would otherwise keep closed tallies in memory.

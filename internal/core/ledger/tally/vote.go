@@ -61,7 +61,7 @@ func (t *Tally) FindVote(replica int, isSecond bool) *Vote {
 	return nil
 }
 
-// RestoreVotes moves the votes of a decoded tally into restored.votes.
+// RestoreVotes moves the votes of a decoded tally into restored.CountedVotes.
 func (s *Set) RestoreVotes(restored *Tally, replicaCount int) {
 	for _, stored := range restored.Votes {
 		labels := s.interner.internLabels(&wire.Vote{
