@@ -60,7 +60,7 @@ func (l disputedLoad) newEndpoint(index int, disputedIDs *sync.Map, ask askFunct
 			latency = cmp.Or(l.denialLatency, latency)
 		}
 		idHash.Write([]byte(call.Claim.ID))
-		factor := math.Exp(0.3 * rand.New(rand.NewPCG(idHash.Sum64(), uint64(index<<8+call.Index))).NormFloat64())
+		factor := math.Exp(0.3 * rand.New(rand.NewPCG(idHash.Sum64(), uint64(index<<8))).NormFloat64())
 		if !delay.Sleep(ctx, min(8*time.Second, time.Duration(factor*float64(latency)))) {
 			return model.Reply{}, ctx.Err()
 		}

@@ -17,9 +17,6 @@ import (
 type Call struct {
 	Claim  *claim.Claim
 	Policy *checker.Policy
-	// Index distinguishes the calls that one replica makes for one attempt; the first has 0. An
-	// endpoint never sees it, and a simulated model derives its random draws from it.
-	Index int
 	// IsBrief replaces the prompt with one whose reply takes a few tokens. Only the error of such a call has a meaning.
 	IsBrief bool
 }

@@ -156,7 +156,7 @@ func TestRepeatedCallsMissAResponseCache(t *testing.T) {
 		return buildReply(approval)
 	})
 	subject := buildClaim("Dent.")
-	for index, call := range []model.Call{{Claim: subject}, {Claim: subject}, {Claim: subject, Index: 100}} {
+	for index, call := range []model.Call{{Claim: subject}, {Claim: subject}, {Claim: subject}} {
 		call.Policy = checker.GetDefaultPolicy()
 		_, err := source.Ask(t.Context(), call)
 		require.NoError(t, err)

@@ -23,8 +23,8 @@ type simulatedModel struct {
 	quota minuteQuota
 }
 
-// NewModel returns the model of replica. Each call waits for DrawCallLatency and
-// returns raw text with the meaning of DrawCallAnswer. The wording
+// NewModel returns the model of replica. Each call waits for DrawLatency and
+// returns raw text with the meaning of DrawAnswer. The wording
 // differs between calls, as it does with a real model.
 func (w *Sampler) NewModel(replica int, clock Clock) model.Model {
 	simulated := &simulatedModel{sampler: w, replica: replica, clock: clock}
@@ -36,7 +36,7 @@ func (w *Sampler) NewModel(replica int, clock Clock) model.Model {
 
 func (m *simulatedModel) Ask(ctx context.Context, call model.Call) (model.Reply, error) {
 	facts, elapsed, variant := call.Claim.GetFacts(), m.clock(), rand.Uint64()
-	answer := m.sampler.DrawCallAnswer(&facts, m.replica, elapsed, call.Index)
+	answer := m.sampler.DrawAnswer(&facts, m.replica, elapsed)
 	reply := model.Reply{PromptVersion: answer.PromptVersion, ModelName: "simulated"}
 	current, tokenCount := m.sampler.replicas[m.replica].timeline.getParameters(elapsed), m.EstimateTokenCount(call)
 	if contextTokens := m.sampler.callSettings.ContextTokens; contextTokens > 0 && tokenCount > contextTokens {
@@ -54,7 +54,7 @@ func (m *simulatedModel) Ask(ctx context.Context, call model.Call) (model.Reply,
 		}
 		defer m.slots.Release(1)
 	}
-	if !delay.Sleep(ctx, m.sampler.DrawCallLatency(&facts, m.replica, elapsed, call.Index)) {
+	if !delay.Sleep(ctx, m.sampler.DrawLatency(&facts, m.replica, elapsed)) {
 		return reply, ctx.Err()
 	}
 	// Rendering follows the wait, so a call in flight holds no rationale in memory.

@@ -9,12 +9,10 @@ import (
 	"net"
 	"net/http"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
@@ -24,10 +22,7 @@ import (
 	"github.com/lorvane/quorate/internal/transport/httpserver"
 )
 
-const (
-	maxRequestBytes     = 1 << 20
-	rememberedCallCount = 1 << 17
-)
+const maxRequestBytes = 1 << 20
 
 type message struct {
 	Role    string `json:"role"`
@@ -45,23 +40,13 @@ type object = map[string]any
 type server struct {
 	models  map[string]model.Model
 	listing []object
-
-	mutex sync.Mutex
-	// callCounts numbers the repeated requests for one attempt, so that a hedge gets its own draws.
-	callCounts *simplelru.LRU[callKey, int]
-}
-
-type callKey struct {
-	modelName, claimID string
-	attempt            int
 }
 
 // NewHandler serves /v1/chat/completions and /v1/models. The model "replica-N"
 // answers as replica N of s, and reads the claim from the last message.
 func NewHandler(s *scenario.Scenario, clock simmodel.Clock) http.Handler {
 	sampler := simmodel.NewSampler(s)
-	callCounts, _ := simplelru.NewLRU[callKey, int](rememberedCallCount, nil) // It fails only on a size below 1.
-	handler := &server{models: make(map[string]model.Model), callCounts: callCounts}
+	handler := &server{models: make(map[string]model.Model)}
 	for replica := range s.ListReplicas() {
 		name := fmt.Sprintf("replica-%d", replica)
 		handler.models[name] = sampler.NewModel(replica, clock)
@@ -120,8 +105,7 @@ func (s *server) serveCompletion(writer http.ResponseWriter, httpRequest *http.R
 		writeError(writer, http.StatusBadRequest, "invalid_claim", "the content of the last message must be a claim as JSON: "+err.Error())
 		return
 	}
-	callIndex := s.countCall(callKey{request.Model, subject.ID, subject.Attempt})
-	reply, err := replicaModel.Ask(httpRequest.Context(), model.Call{Claim: subject, Policy: checker.GetDefaultPolicy(), Index: callIndex})
+	reply, err := replicaModel.Ask(httpRequest.Context(), model.Call{Claim: subject, Policy: checker.GetDefaultPolicy()})
 	if err != nil {
 		writeModelError(writer, err)
 		return
@@ -141,13 +125,4 @@ func parseQuotedClaim(content string) (*claim.Claim, error) {
 		return nil, err
 	}
 	return claim.Parse(encoded)
-}
-
-// countCall returns the number of earlier calls with the same key.
-func (s *server) countCall(key callKey) int {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	count, _ := s.callCounts.Get(key)
-	s.callCounts.Add(key, count+1)
-	return count
 }
