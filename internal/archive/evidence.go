@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -67,6 +68,8 @@ type Pack struct {
 	reader    *EvidenceReader
 	directory string
 	parts     map[string][]byte
+	// dictionaryMutex makes concurrent reads download a dictionary once.
+	dictionaryMutex sync.Mutex
 }
 
 // OpenPack reads the index that covers recordIndex.
@@ -175,6 +178,8 @@ func (p *Pack) readExtent(ctx context.Context, extent Extent) (_ *verify.AuditBu
 
 // readDictionary returns nil if name is empty.
 func (p *Pack) readDictionary(ctx context.Context, name string) (stored []byte, err error) {
+	p.dictionaryMutex.Lock()
+	defer p.dictionaryMutex.Unlock()
 	key := p.GetPartKey(name)
 	stored, isCached := p.reader.dictionaries.Get(key)
 	if isCached || name == "" {

@@ -38,8 +38,15 @@ func openS3(location cluster.ArchiveLocation) (Bucket, error) {
 	case err != nil || value.AccessKeyID == "":
 		return nil, errors.Join(fmt.Errorf("profile %q has no keys in AWS_SHARED_CREDENTIALS_FILE or ~/.aws/credentials", location.Profile), err)
 	}
+	isSecure := location.Endpoint.Scheme == "https"
+	transport, err := minio.DefaultTransport(isSecure)
+	if err != nil {
+		return nil, err
+	}
+	// A node reads back many claims at once, and must not reconnect for each.
+	transport.MaxIdleConnsPerHost = transport.MaxIdleConns
 	client, err := minio.NewCore(location.Endpoint.Host, &minio.Options{
-		Creds: keys, Secure: location.Endpoint.Scheme == "https", Region: location.Region, MaxRetries: maxAttemptCount,
+		Creds: keys, Secure: isSecure, Region: location.Region, MaxRetries: maxAttemptCount, Transport: transport,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("endpoint %q: %w", location.Endpoint, err)

@@ -62,20 +62,21 @@ func (b *Buckets) openPack(ctx context.Context, url string, recordIndex uint64) 
 	return opened.evidence.OpenPack(ctx, recordIndex)
 }
 
-// readVerifiedBundle checks the rationales of the bundle too.
-func (b *Buckets) readVerifiedBundle(ctx context.Context, pack *archive.Pack, event *verify.Event) (*verify.AuditBundle, error) {
+// readFinalBundle does not verify the bundle.
+func readFinalBundle(ctx context.Context, pack *archive.Pack, event *verify.Event) (*verify.AuditBundle, error) {
 	index, encoded := event.Certificate.Index, event.Certificate.Record
 	if slot := pack.FindSlot(index, encoded); slot != nil && slot.IsOpen {
 		return nil, fmt.Errorf("%s: record %d: %w", pack.GetIndexKey(), index, errOpenTally)
 	}
-	bundle, err := pack.ReadAudit(ctx, index, encoded)
-	if err != nil {
-		return nil, err
-	}
+	return pack.ReadAudit(ctx, index, encoded)
+}
+
+// verifyBundle checks the rationales of the bundle too.
+func (b *Buckets) verifyBundle(pack *archive.Pack, event *verify.Event, bundle *verify.AuditBundle) error {
 	if err := b.verifier.VerifyRecordAudit(event, bundle); err != nil {
-		return nil, fmt.Errorf("%s: record %d: %w: %w", pack.GetIndexKey(), index, archive.ErrCorrupt, err)
+		return fmt.Errorf("%s: record %d: %w: %w", pack.GetIndexKey(), event.Certificate.Index, archive.ErrCorrupt, err)
 	}
-	return bundle, nil
+	return nil
 }
 
 // ReadAudit returns the verified bundle of event, with its rationales, from the first of urls to supply it. It asks
@@ -94,7 +95,10 @@ func (b *Buckets) ReadAudit(ctx context.Context, urls []string, event *verify.Ev
 				pack, err := b.openPack(ctx, url, event.Certificate.Index)
 				var bundle *verify.AuditBundle
 				if err == nil {
-					bundle, err = b.readVerifiedBundle(ctx, pack, event)
+					bundle, err = readFinalBundle(ctx, pack, event)
+				}
+				if err == nil {
+					err = b.verifyBundle(pack, event, bundle)
 				}
 				outcomes <- outcome{bundle, err}
 			}(urls[startedCount])

@@ -32,9 +32,10 @@ const (
 	maxPassInterval = time.Minute
 	// A replica waits standbyPassCount passes longer than the voter before it, except for the first f+1. It then finds
 	// the work done, unless one of those has failed.
-	standbyPassCount    = 2
-	maxConcurrentAudits = 8
-	pageTallyCount      = 256
+	standbyPassCount = 2
+	// maxConcurrentAudits covers a bucket's latency: with reads of 100 ms, it allows 1,280 a second.
+	maxConcurrentAudits = 128
+	pageTallyCount      = 1024
 	staleViewDelay      = 2 * time.Millisecond
 )
 
@@ -163,6 +164,8 @@ type pageCheck struct {
 	state State
 	// packs maps a packKey to a function that opens the pack once, and absentSegments holds each segmentKey that nobody can rebuild.
 	packs, absentSegments sync.Map
+	// verification confines the checks of signatures to one processor, so that they delay no decision.
+	verification sync.Mutex
 }
 
 type packKey struct {
@@ -186,7 +189,9 @@ func (v *Verifier) verifyTallies(ctx context.Context, state State, tallies []aud
 	audits.SetLimit(maxConcurrentAudits)
 	for position := 0; position < len(tallies) && !hasFailed.Load(); position++ {
 		audits.Go(func() error {
-			if failures[position] = check.verifyRecord(ctx, tallies[position].RecordIndex); failures[position] != nil {
+			// The node may evict a claim during its check, once other nodes have verified it.
+			if err := check.verifyRecord(ctx, tallies[position].RecordIndex); err != nil && tallies[position].EntryIndex >= v.GetState().AgreedSize {
+				failures[position] = err
 				hasFailed.Store(true)
 			}
 			return nil
@@ -255,7 +260,13 @@ func (c *pageCheck) verifyCopy(ctx context.Context, url string, event *verify.Ev
 	if err != nil {
 		return err
 	}
-	bundle, err := c.Buckets.readVerifiedBundle(ctx, pack, event)
+	bundle, err := readFinalBundle(ctx, pack, event)
+	if err != nil {
+		return err
+	}
+	c.verification.Lock()
+	err = c.Buckets.verifyBundle(pack, event, bundle)
+	c.verification.Unlock()
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/internal/archive"
+	"github.com/lorvane/quorate/internal/core/ledger/auditlog"
 	"github.com/lorvane/quorate/internal/node/rationale/codec"
 	"github.com/lorvane/quorate/internal/node/rationale/retrieval"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -43,4 +44,13 @@ func TestOnlyRationalesThatFaultyAuthorsCanWithholdMayBeAbsent(t *testing.T) {
 		pack := &archive.Pack{Index: archive.Index{Slots: map[uint64]*archive.Slot{0: {UnreachableVoters: test.unreachableVoters}}}}
 		require.Equal(t, test.isAccepted, check.checkAbsentRationales(t.Context(), pack, 0, bundle) == nil, name)
 	}
+}
+
+func TestAFailedCheckBlocksOnlyClaimsThatOtherNodesHaveNotVerified(t *testing.T) {
+	// Every check fails, because the node is not ready.
+	verifier := &Verifier{GetState: func() State { return State{AgreedSize: 12} }}
+	tallies := []auditlog.ClosedTally{{EntryIndex: 10, RecordIndex: 0}, {EntryIndex: 11, RecordIndex: 1}, {EntryIndex: 12, RecordIndex: 2}}
+	verifiedCount, err := verifier.verifyTallies(t.Context(), State{}, tallies)
+	require.Equal(t, 2, verifiedCount)
+	require.ErrorContains(t, err, "record 2")
 }
