@@ -142,6 +142,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [protocol-review](protocol-review.md): A review of ordering and voting.
 - [format-2-review](format-2-review.md): A review of restores, the migration and resolutions.
 - [budget-and-loss-review](budget-and-loss-review.md): A review of budgets, windows and accepted losses.
+- [version-5-review](version-5-review.md): A review of finalization, waivers, membership, sign-in and blind reviews.
 - [version-3-review](version-3-review.md): A review of rules version 3, and of the changed fault tests.
 - [limits-without-a-fix](limits-without-a-fix.md): The limits that no design can remove, and how far each argument holds.
 - [intermittent-tests](intermittent-tests.md): The causes of intermittent failures, and the cost of the default test run.

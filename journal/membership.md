@@ -45,7 +45,7 @@ They pass with the corrected checks.
 
 Mutants with the quorum of `cluster.json`, a quorum that counts learners, and a consensus core that keeps its quorum fail within four seeds.
 Two mutants survive 600 seeds. A recovery that does not collect its reports again after the voters change has a unit test instead.
-A peer table that takes learners for voters has no test, and recovery filters by the membership again.
+So has a peer table that takes learners for voters.
 
 The conformance checker found no violation of a certificate, audit, order or finalization in a run with all four changes and a liar. That run showed that the archiver
 stalled on a late vote from a later epoch than the cached certificate of its decision. The client now fetches a newer certificate.
@@ -53,5 +53,5 @@ stalled on a late vote from a later epoch than the cached certificate of its dec
 ## Open after an independent test
 
 - Swapping four running voters while a fifth was down gave a p99 of 12.3 s in that epoch, at 40 claims a second on a heavily loaded machine. The likely cause is that undecided claims lose the removed voters' ballots. Nothing was tried.
-- From reading: with 12 or 15 voters, f waivers and a removal can waive f+1 missing ballots of one commit. The record names each of them.
+- With 12 or 15 voters, f waivers and a removal can waive f+1 missing ballots of one commit. That [pays nothing more](version-5-review.md#suspicions-that-were-no-bugs).
 - The 20,000 seeds ran before the fix that keeps a certified contest across a change. They had not caught that bug; 1,100 seeds and a new mutant ran after it.

@@ -242,6 +242,9 @@ expect_failure timeout-counts-outages ./internal/core/ledger TestReleaseTimeoutC
 replace_text internal/core/ledger/finalization/finalization.go 'input.Waivers.ByExclusion.SetMember(replica, f.state.IsExcluded(replica))' 'if f.state.IsExcluded(replica) { input.Ballots[replica].Status = decision.Excluded }'
 expect_failure exclusion-removes-support ./internal/core/ledger TestExclusionTakesBackNoSupport
 
+replace_text internal/core/ledger/generation.go 'l.state.WaivedMask, l.state.DissentWaivedMask = 0, 0' ''
+expect_failure loss-revives-waivers ./internal/core/ledger TestAcceptedLossEndsEveryWaiver
+
 replace_text internal/core/voting/ballots.go 'p.late.needsFullSearch = false, true' 'p.late.needsFullSearch = false, false'
 expect_violation no-search-for-owed-ballots liveness 7
 
