@@ -37,7 +37,7 @@ type circuitBreaker struct {
 	checks           []*task
 	nextCheckTime    time.Duration
 	isCheckRequested bool
-	// idleCheckTime is 0 if an idle endpoint needs no check. That check is brief if the current settings have had a reply.
+	// idleCheckTime is 0 if an idle endpoint needs no check. That check is brief if the last call under the current settings had a reply.
 	idleCheckTime time.Duration
 	hasReply      bool
 }
@@ -88,7 +88,7 @@ func (b *circuitBreaker) recordReply(now, startTime time.Duration, quotaRate flo
 }
 
 func (b *circuitBreaker) recordFailure(now time.Duration, failed *task, failure *model.EndpointError) {
-	if b.failureStreak++; b.streakStartTime == 0 {
+	if b.failureStreak, b.hasReply = b.failureStreak+1, false; b.streakStartTime == 0 {
 		b.streakStartTime = now
 	}
 	if failed.attempt != nil {

@@ -380,3 +380,15 @@ func TestTimeoutGrowsForAReplyThatTakesMuchLongerThanTheOthers(t *testing.T) {
 		require.Equal(t, expectedRetryCount, f.callCount-len(f.ballots))
 	}
 }
+
+func TestIdleChecksDoNotPreventTheAbstentionOnARefusedClaim(t *testing.T) {
+	for seed := range uint64(10) {
+		f := newQueueFixture(model.CallSettings{}, 2*second)
+		f.Queue.random = rand.New(rand.NewPCG(seed, 0))
+		f.EnableIdleChecks(0)
+		refused := f.addBallot(Attempt{})
+		f.failCalls(time.Millisecond, errRefusal, func(call Call) bool { return call.Attempt != nil })
+		f.runFor(6 * minute)
+		require.True(t, refused.isAbstention, "seed %d", seed)
+	}
+}
