@@ -12,6 +12,7 @@ import (
 	"github.com/lorvane/quorate/internal/node/model"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/simmodel"
+	"github.com/lorvane/quorate/internal/testutil/selection"
 )
 
 func TestOverloadLeavesNoBacklogAfterTheCapacityReturns(t *testing.T) {
@@ -36,6 +37,7 @@ func TestOverloadLeavesNoBacklogAfterTheCapacityReturns(t *testing.T) {
 }
 
 func TestOverloadThatPersistsKeepsTheWaitShort(t *testing.T) {
+	selection.SkipUnlessSelectedOrRace(t)
 	runInVirtualTime(t, func(t *testing.T) {
 		const voteRate = 500
 		s, duration := startSimulation(t, simulationOptions{voteRate: voteRate}), 5*time.Second
@@ -52,6 +54,7 @@ func TestOverloadThatPersistsKeepsTheWaitShort(t *testing.T) {
 }
 
 func TestOverloadByABrownoutDuringABurstSparesTheAdmittedClaims(t *testing.T) {
+	selection.SkipUnlessSelectedOrRace(t)
 	runInVirtualTime(t, func(t *testing.T) {
 		var isSlow atomic.Bool
 		modelCount := 0

@@ -15,6 +15,7 @@ import (
 
 	"github.com/lorvane/quorate/internal/node/model"
 	"github.com/lorvane/quorate/internal/sim/simmodel"
+	"github.com/lorvane/quorate/internal/testutil/selection"
 )
 
 var (
@@ -88,6 +89,7 @@ func TestOverloadIsNotAssumedForAFirstBurstAcrossSites(t *testing.T) {
 }
 
 func TestOverloadOfASmallEndpointReachesNoAdjuster(t *testing.T) {
+	selection.SkipUnlessSelectedOrRace(t)
 	for name, test := range map[string]struct {
 		simulationOptions
 		claimCount     int

@@ -27,6 +27,7 @@ func delayBeyondWindow(ask askFunction) askFunction {
 const lateBallotWaitLimit = simulatedExpiry*5/4 + 9*200*time.Millisecond + submission.SendQueueTimeout
 
 func TestOverloadedMinorityDelaysClaimsOnlyUntilTheExpiry(t *testing.T) {
+	selection.SkipUnlessSelectedOrRace(t)
 	for name, impairModel := range map[string]func(askFunction) askFunction{
 		"2 calls a second":  limitCallRate(2),
 		"12 s on 100 slots": delayBeyondWindow,

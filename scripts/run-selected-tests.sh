@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs every test that calls selection.SkipUnlessSelected, and fails unless each one has passed.
+# Runs every test that calls selection.SkipUnlessSelected or its variant, and fails unless each one has passed.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -7,7 +7,7 @@ cd "$(dirname "$0")/.."
 list_selected_tests() {
   git ls-files -z '*_test.go' | xargs -0 awk '
     /^func / { name = $2; sub(/\(.*/, "", name) }
-    /^[[:space:]]*selection\.SkipUnlessSelected\(/ { directory = FILENAME; sub(/\/[^\/]*$/, "", directory); names[directory] = names[directory] " " name }
+    /^[[:space:]]*selection\.SkipUnlessSelected(OrRace)?\(/ { directory = FILENAME; sub(/\/[^\/]*$/, "", directory); names[directory] = names[directory] " " name }
     END { for (directory in names) print directory names[directory] }' | sort
 }
 

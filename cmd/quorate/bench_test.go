@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/internal/bench"
+	"github.com/lorvane/quorate/internal/testutil/selection"
 )
 
 // extendSmallScenario returns the path of the small scenario with further keys.
@@ -26,6 +27,7 @@ func parseReport(t *testing.T, output string) (report bench.Report) {
 
 // The wipe and the restore hit one node, because the rationales of 4 nodes survive the loss of one disk.
 func TestBenchPlaysEveryEvent(t *testing.T) {
+	selection.SkipUnlessSelectedOrRace(t)
 	t.Parallel()
 	scenarioPath, dataDirectory := extendSmallScenario(t, `
 duration: 6s
@@ -68,6 +70,7 @@ events:
 }
 
 func TestBenchChecksEvidenceThroughTheGateway(t *testing.T) {
+	selection.SkipUnlessSelectedOrRace(t)
 	t.Parallel()
 	scenarioPath := extendSmallScenario(t, "adversaries: [{replicas: [2], behavior: invalid}]\n")
 	report := parseReport(t, requireProcessSuccess(t, "bench", scenarioPath, "--json", "--via", "http", "--rate", "30", "--duration", "2s", "--seed", "5",
@@ -79,6 +82,7 @@ func TestBenchChecksEvidenceThroughTheGateway(t *testing.T) {
 }
 
 func TestBenchDrivesARunningClusterAndFailsOnAViolation(t *testing.T) {
+	selection.SkipUnlessSelectedOrRace(t)
 	t.Parallel()
 	local := newLocalCluster(t)
 	local.scenarioPath = extendSmallScenario(t, "adversaries: [{replicas: [2], behavior: invalid}]\n")

@@ -12,6 +12,7 @@ import (
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/internal/node"
 	"github.com/lorvane/quorate/internal/node/model"
+	"github.com/lorvane/quorate/internal/testutil/selection"
 	"github.com/lorvane/quorate/internal/testutil/testcluster"
 )
 
@@ -26,6 +27,7 @@ func (m firstAttemptRefuser) Ask(ctx context.Context, call model.Call) (model.Re
 }
 
 func TestTokensQueueResolveAndPayments(t *testing.T) {
+	selection.SkipUnlessSelectedOrRace(t)
 	// Under a policy with facts, the gateway must fetch the claim of a resolution from the nodes.
 	policy, err := checker.ParsePolicy(append([]byte(`{"facts":[{"name":"vehicle_count","type":"int"}],`), checker.GetDefaultPolicy().GetDocument()[1:]...))
 	require.NoError(t, err)

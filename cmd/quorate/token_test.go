@@ -16,6 +16,7 @@ import (
 )
 
 func TestTokenCommands(t *testing.T) {
+	selection.SkipUnlessSelectedOrRace(t)
 	running := testcluster.Start(t, testcluster.Options{})
 	running.StopGateway()
 	runCommand := func(arguments string) (string, error) {

@@ -24,6 +24,7 @@ import (
 	"github.com/lorvane/quorate/internal/gateway/api"
 	"github.com/lorvane/quorate/internal/localcluster/portlease"
 	"github.com/lorvane/quorate/internal/sim/scenario"
+	"github.com/lorvane/quorate/internal/testutil/selection"
 	"github.com/lorvane/quorate/internal/testutil/testcluster"
 	"github.com/lorvane/quorate/record"
 )
@@ -71,6 +72,7 @@ func (f *fixture) launchGateway(options gateway.Options, httpClient *http.Client
 }
 
 func TestOverloadOutageShutdownAndLogs(t *testing.T) {
+	selection.SkipUnlessSelectedOrRace(t)
 	f := newFixture(t, testcluster.Options{})
 	var log bytes.Buffer
 	logger := slog.New(slog.NewTextHandler(&log, &slog.HandlerOptions{Level: slog.LevelDebug}))
@@ -195,6 +197,7 @@ func TestListenerRequirements(t *testing.T) {
 }
 
 func TestModelOutageRefusesOnlyNewClaims(t *testing.T) {
+	selection.SkipUnlessSelectedOrRace(t)
 	f := newFixture(t, testcluster.Options{})
 	decided := f.decideClaim(newClaim("decided", 1, "text"))
 	f.decideClaim(newClaim("aborted", 1, abortNarrative))

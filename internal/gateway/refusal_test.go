@@ -9,11 +9,13 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/gateway/api"
+	"github.com/lorvane/quorate/internal/testutil/selection"
 	"github.com/lorvane/quorate/internal/testutil/testcluster"
 	"github.com/lorvane/quorate/internal/testutil/uploadtest"
 )
 
 func TestRefusalReachesAClientThatIsStillUploading(t *testing.T) {
+	selection.SkipUnlessSelectedOrRace(t)
 	f := newFixture(t, testcluster.Options{})
 	for _, test := range []struct {
 		method, target, token string

@@ -18,6 +18,7 @@ import (
 	"github.com/lorvane/quorate/internal/gateway"
 	"github.com/lorvane/quorate/internal/gateway/api"
 	"github.com/lorvane/quorate/internal/sim/scenario"
+	"github.com/lorvane/quorate/internal/testutil/selection"
 	"github.com/lorvane/quorate/internal/testutil/testcluster"
 	"github.com/lorvane/quorate/record"
 )
@@ -86,6 +87,7 @@ func (f *fixture) waitForRevocations(expectedCount int) {
 }
 
 func TestRevocationReachesEveryGateway(t *testing.T) {
+	selection.SkipUnlessSelectedOrRace(t)
 	t.Parallel()
 	f := newFixture(t, testcluster.Options{ConfigureScenario: func(s *scenario.Scenario) { s.Committees = 2 }})
 	revokedSecret, keptSecret := f.addToken("ada", deployment.ScopeRead), f.addToken("bob", deployment.ScopeRead)
@@ -116,6 +118,7 @@ func TestRevocationReachesEveryGateway(t *testing.T) {
 }
 
 func TestGatewayThatLosesItsQuorumShowsNoClaimData(t *testing.T) {
+	selection.SkipUnlessSelectedOrRace(t)
 	t.Parallel()
 	f := newFixture(t, testcluster.Options{})
 	f.addToken("ada", deployment.ScopeRead)

@@ -30,6 +30,7 @@ import (
 	"github.com/lorvane/quorate/internal/gateway/accesslog"
 	"github.com/lorvane/quorate/internal/gateway/api"
 	"github.com/lorvane/quorate/internal/gateway/signin"
+	"github.com/lorvane/quorate/internal/testutil/selection"
 	"github.com/lorvane/quorate/internal/testutil/testcluster"
 )
 
@@ -193,6 +194,7 @@ func TestCodeIsBoundToItsVerifierOnAnyGateway(t *testing.T) {
 }
 
 func TestStalledProviderStopsNoStaticToken(t *testing.T) {
+	selection.SkipUnlessSelectedOrRace(t)
 	t.Parallel()
 	f := newFixture(t, testcluster.Options{})
 	p := startMockProvider(f)

@@ -23,6 +23,7 @@ import (
 	"github.com/lorvane/quorate/internal/core/replica"
 	"github.com/lorvane/quorate/internal/node"
 	"github.com/lorvane/quorate/internal/sim/faultfs"
+	"github.com/lorvane/quorate/internal/testutil/selection"
 	"github.com/lorvane/quorate/internal/testutil/testcluster"
 	"github.com/lorvane/quorate/record"
 )
@@ -88,6 +89,7 @@ func findNarratives(t require.TestingT, directory string, claimIDs map[string]st
 }
 
 func TestCorruptValueFilesOfEveryNodeAreRepairedInTurn(t *testing.T) {
+	selection.SkipUnlessSelectedOrRace(t)
 	c := startLoadedCluster(t)
 	c.decideRandomClaim(10_000)
 	c.waitForMoreResults()
@@ -150,6 +152,7 @@ func TestNodesCountTheSegmentsThatARestoreHasLost(t *testing.T) {
 }
 
 func TestRetentionLeavesNoNarrativeInAnyFile(t *testing.T) {
+	selection.SkipUnlessSelectedOrRace(t)
 	c := startLoadedCluster(t)
 	defer c.stopLoad()
 	dropped := []*claim.Claim{c.decideRandomClaim(500), c.decideRandomClaim(10_000)}

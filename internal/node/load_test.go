@@ -80,6 +80,7 @@ func (gate gatedModel) Ask(ctx context.Context, _ model.Call) (model.Reply, erro
 }
 
 func TestCongestedClusterAdmitsABurstAndKeepsTheExcessWaiting(t *testing.T) {
+	selection.SkipUnlessSelectedOrRace(t)
 	gate := make(gatedModel)
 	cluster, unblocked := startBlockedCluster(t, gate)
 	ctx, cancel := context.WithTimeout(t.Context(), overloadTimeout)

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/internal/node"
+	"github.com/lorvane/quorate/internal/testutil/selection"
 	"github.com/lorvane/quorate/internal/testutil/testcluster"
 )
 
@@ -27,6 +28,7 @@ func waitUntilUnready(t *testing.T, c *testcluster.Cluster, nodeIndex int, expec
 }
 
 func TestNodeWithAStalledDiskIsNotReady(t *testing.T) {
+	selection.SkipUnlessSelectedOrRace(t)
 	t.Parallel()
 	var stall sync.RWMutex
 	c := testcluster.Start(t, testcluster.Options{ConfigureNode: func(index int, options *node.Options) {

@@ -13,10 +13,12 @@ import (
 	"github.com/lorvane/quorate/internal/core/ledger/auditlog"
 	"github.com/lorvane/quorate/internal/node/storage"
 	"github.com/lorvane/quorate/internal/protocol/signing"
+	"github.com/lorvane/quorate/internal/testutil/selection"
 	"github.com/lorvane/quorate/record"
 )
 
 func TestReplacedDiskIsRefilledOnlyBackToTheRetentionHorizon(t *testing.T) {
+	selection.SkipUnlessSelectedOrRace(t)
 	c := startLoadedCluster(t)
 	c.waitForMoreResults()
 	c.waitForMoreResults()

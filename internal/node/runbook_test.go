@@ -21,6 +21,7 @@ import (
 	"github.com/lorvane/quorate/internal/node"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/scenario"
+	"github.com/lorvane/quorate/internal/testutil/selection"
 	"github.com/lorvane/quorate/internal/testutil/testcluster"
 	"github.com/lorvane/quorate/verify"
 )
@@ -146,6 +147,7 @@ func TestRollingUpgradeKeepsDeciding(t *testing.T) {
 }
 
 func TestReplacedDiskIsRefilledFromASnapshot(t *testing.T) {
+	selection.SkipUnlessSelectedOrRace(t)
 	c := startLoadedCluster(t)
 	c.waitForMoreResults()
 	c.StopNode(0)
@@ -168,6 +170,7 @@ func TestReplacedDiskIsRefilledFromASnapshot(t *testing.T) {
 }
 
 func TestRestoringEveryNodeFromBackupsOfDifferentAges(t *testing.T) {
+	selection.SkipUnlessSelectedOrRace(t)
 	c := startLoadedCluster(t)
 	backupDirectory := t.TempDir()
 	getBackupPath := func(index int) string { return filepath.Join(backupDirectory, strconv.Itoa(index)) }

@@ -20,6 +20,7 @@ import (
 	"github.com/lorvane/quorate/internal/node"
 	"github.com/lorvane/quorate/internal/node/model"
 	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/testutil/selection"
 	"github.com/lorvane/quorate/internal/testutil/testcluster"
 )
 
@@ -100,6 +101,7 @@ func (r *observedReplica) waitForSignal(t *testing.T, name string) {
 
 // The endpoint of node 0 has a small quota and then fails. Its next reply finds no quorum of holders.
 func TestEverySignalOfTheHostReachesTheReplica(t *testing.T) {
+	selection.SkipUnlessSelectedOrRace(t)
 	t.Parallel()
 	var isFailing atomic.Bool
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {

@@ -14,11 +14,13 @@ import (
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/cli/admin"
 	"github.com/lorvane/quorate/internal/config/deployment"
+	"github.com/lorvane/quorate/internal/testutil/selection"
 	"github.com/lorvane/quorate/internal/testutil/testcluster"
 	"github.com/lorvane/quorate/verify"
 )
 
 func TestRetiredAdminKeyStaysRetiredThroughAnAcceptedLoss(t *testing.T) {
+	selection.SkipUnlessSelectedOrRace(t)
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{})
 	trusted, proposalPath := c.NewClient(), filepath.Join(t.TempDir(), "proposal.json")

@@ -97,6 +97,7 @@ func acceptLoss(t *testing.T, adminDirectory string) (losses []admin.AcceptedLos
 
 // More than f keys of the restored log no longer exist, so the committee can run only with their replacements.
 func TestAcceptedLossKeepsLostReplacements(t *testing.T) {
+	selection.SkipUnlessSelectedOrRace(t)
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{})
 	trusted, adminDirectory := c.NewClient(), deployment.GetAdminDirectory(c.Directory)
@@ -320,6 +321,7 @@ func TestAcceptedLossNeedsTheAdminThreshold(t *testing.T) {
 }
 
 func TestNodesEndorseOnlyACurrentLossAcceptance(t *testing.T) {
+	selection.SkipUnlessSelectedOrRace(t)
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{})
 	trusted := c.NewClient()
@@ -349,6 +351,7 @@ func TestNodesEndorseOnlyACurrentLossAcceptance(t *testing.T) {
 }
 
 func TestAcceptedLossEndsEveryWaitWithoutAVoidCertificate(t *testing.T) {
+	selection.SkipUnlessSelectedOrRace(t)
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{ConfigureNode: func(_ int, options *node.Options) {
 		options.Config.Expiry = time.Hour

@@ -111,6 +111,7 @@ func waitForAdmittedClaims(t *testing.T, service *client.Client) map[string]veri
 
 // A node of format 1 takes no part in the cold start, so the empty nodes could begin a second log.
 func TestEmptyNodesHaltBesideANodeOfFormat1(t *testing.T) {
+	selection.SkipUnlessSelectedOrRace(t)
 	t.Parallel()
 	c := loadStoredCluster(t, loadedFixture)
 	genesis, err := c.Config.NewMembership(0)

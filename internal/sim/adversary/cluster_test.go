@@ -10,6 +10,7 @@ import (
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/internal/sim/scenario"
+	"github.com/lorvane/quorate/internal/testutil/selection"
 	"github.com/lorvane/quorate/internal/testutil/testcluster"
 )
 
@@ -18,6 +19,7 @@ const adversaryIndex = 3
 // Three honest replicas of four are a quorum and reach the support threshold, so every claim must
 // commit, whatever the fourth does.
 func TestClaimsCommitBesideAdversary(t *testing.T) {
+	selection.SkipUnlessSelectedOrRace(t)
 	t.Parallel()
 	for behavior, expectedExclusions := range map[string][]int{
 		"equivocate": {adversaryIndex}, "invalid": {adversaryIndex}, "stall": nil, "withhold": nil, "forge": nil, "rush": nil, "disrupt": nil,

@@ -63,6 +63,7 @@ func (r *timedRun) cutLinks(first, second replicaset.Set) {
 }
 
 func TestPartitionAbortsNothing(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	t.Parallel()
 	for name, sides := range map[string][2]replicaset.Set{
 		"one replica reaches both halves": {0b0_0000_0011_1111, 0b1_1111_1000_0000},
@@ -110,6 +111,7 @@ func TestDispersalOutageAbortsNothing(t *testing.T) {
 }
 
 func TestPauseOfFiveReplicasAbortsNothing(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	t.Parallel()
 	requireOnlyCommits(t, 40*time.Millisecond, func(r *timedRun) {
 		r.runLoad(peakClaimInterval, 4*time.Second, r.drawApproval)

@@ -36,6 +36,7 @@ func (r *timedRun) measureRoundTime(duration time.Duration) time.Duration {
 }
 
 func TestFaultyLeadersSlowOrderingLittle(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	t.Parallel()
 	honest := allReplicas &^ chainedLeaders
 	const half, fiveReceivers = 0b1010_1010_1010, 0b1_1111_0000_0000

@@ -124,6 +124,7 @@ func TestDecoysDoNotHideDissent(t *testing.T) {
 // The Byzantine replicas only choose when to answer, and keep the rounds at full speed. Four honest
 // models need 6 s, and the others 1 s.
 func TestByzantineTimingDoesNotExcludeSlowModels(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	t.Parallel()
 	for name, profile := range map[string]claimProfile{
 		"never vote":      buildProfile(0, claim.NoVerdict, infiniteLatency),
@@ -179,6 +180,7 @@ func TestCollectedParentDoesNotHaltOrdering(t *testing.T) {
 // One replica signs 30 MiB of items that fail only after a costly check, in many versions of all
 // uncollected rounds, and withholds their certificates so that one commit delivers them together.
 func TestOneCommitHasBoundedCost(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	t.Parallel()
 	// Each block is as large as the budget allows, because a larger one is never certified.
 	// The CPU model charges an accusation for its signature alone, which is a 25th of its cost.

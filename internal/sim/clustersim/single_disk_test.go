@@ -11,6 +11,7 @@ import (
 
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/memstore"
+	"github.com/lorvane/quorate/internal/testutil/selection"
 )
 
 var singleDiskSeedCount = flag.Uint64("single-disk-seeds", 12, "number of seeds of TestRestoreFromOneCurrentDisk")
@@ -19,6 +20,7 @@ var singleDiskSeedCount = flag.Uint64("single-disk-seeds", 12, "number of seeds 
 // epochs and policies, and of the middle of recoveries and state transfers. It then keeps one current
 // disk. The committee must continue from it under all checks of the simulation.
 func TestRestoreFromOneCurrentDisk(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*singleDiskSeedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

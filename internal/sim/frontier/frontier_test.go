@@ -8,6 +8,7 @@ import (
 
 	"github.com/lorvane/quorate/internal/sim/frontier"
 	"github.com/lorvane/quorate/internal/sim/scenario"
+	"github.com/lorvane/quorate/internal/testutil/selection"
 )
 
 func runCase(t testing.TB, name string, claimCount int) *frontier.Report {
@@ -23,6 +24,7 @@ func findRule(report *frontier.Report, name string) frontier.RuleReport {
 }
 
 func TestEveryCaseDecidesAllClaimsWithTheHonestMajority(t *testing.T) {
+	selection.SkipUnlessSelectedOrRace(t)
 	const claimCount = 1000
 	for _, measured := range frontier.ListCases(1) {
 		t.Run(measured.Scenario.Name, func(t *testing.T) {
@@ -43,6 +45,7 @@ func TestEveryCaseDecidesAllClaimsWithTheHonestMajority(t *testing.T) {
 }
 
 func TestSilentReplicasDelayPaymentsUntilTheirWaiver(t *testing.T) {
+	selection.SkipUnlessSelectedOrRace(t)
 	t.Parallel()
 	unwaived, waived := runCase(t, "silent", 2000), runCase(t, "silent-waived", 2000)
 	require.Greater(t, unwaived.PaymentP99Seconds, 4*3600.0)
@@ -55,6 +58,7 @@ func TestSilentReplicasDelayPaymentsUntilTheirWaiver(t *testing.T) {
 }
 
 func TestMarkedLiarsHoldClaimsUntilTheirDissentIsWaived(t *testing.T) {
+	selection.SkipUnlessSelectedOrRace(t)
 	t.Parallel()
 	unwaived, waived := runCase(t, "flip", 5000), runCase(t, "flip-waived", 5000)
 	require.ElementsMatch(t, []int{3, 6, 9, 12}, waived.Waived)

@@ -14,6 +14,7 @@ import (
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/protocol/decision"
 	"github.com/lorvane/quorate/internal/protocol/decision/legacy"
+	"github.com/lorvane/quorate/internal/testutil/selection"
 )
 
 // The first three amounts form two overlapping windows. No drawn tally has the last two forms.
@@ -93,6 +94,7 @@ func drawPartialInput(random *rand.Rand, replicaCount int) (input decision.Input
 }
 
 func TestWeakerOutcomeIsCertainExactlyIfEveryCompletionYieldsIt(t *testing.T) {
+	selection.SkipUnlessSelectedOrRace(t)
 	policies := []*checker.Policy{checker.GetDefaultPolicy(), newTieredPolicy(t, 120_000, 12)}
 	earlyOutcomes := map[string]bool{}
 	for seed := range uint64(500) {
