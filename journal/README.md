@@ -12,6 +12,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [recovery](recovery.md): Why every start is a recovery. **Partly replaced** by [the stages and the block log](../docs/internals/architecture.md#inside-a-node).
 - [stages](stages.md): Splitting ordering, execution and reads, and rounds on a slow disk.
 - [replica-packages](replica-packages.md): Splitting the replica into packages, and the proof that its behavior stayed the same.
+- [ledger-packages](ledger-packages.md): Splitting the ledger by job, where earlier rules versions live, and the proof that no result changed.
 - [full-restart](full-restart.md): The timer that delayed decisions after a restart of all nodes.
 - [restart-under-load](restart-under-load.md): Where the time of a restart goes at 3,000 claims a second.
 - [transfer-turns](transfer-turns.md): Bounding a slow peer's effect on a state transfer.
