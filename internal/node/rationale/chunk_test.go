@@ -2,11 +2,13 @@ package rationale
 
 import (
 	"crypto/sha256"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/internal/node/rationale/codec"
@@ -40,13 +42,13 @@ func (c *testCommittee) storeIndexedSegment() (saved []savedText, segmentBytes i
 	return saved, segmentBytes
 }
 
-// startEditedCommittee starts 4 replicas, of which holders pass each shard that they serve to editShard.
-func startEditedCommittee(t *testing.T, editShard func(*wire.Shard), holders ...int) *testCommittee {
+// startEditedCommittee starts 4 replicas, of which holders pass each batch with data that they serve to editBatch.
+func startEditedCommittee(t *testing.T, editBatch func(*wire.ShardBatch), holders ...int) *testCommittee {
 	committee := newTestCommittee(t, 4)
 	for _, holder := range holders {
 		committee.replicas[holder].serverOptions = editResponses(func(response any) {
 			if batch, isBatch := response.(*wire.ShardBatch); isBatch && len(batch.Shards) > 0 && len(batch.Shards[0].Data) > 0 {
-				editShard(batch.Shards[0])
+				editBatch(batch)
 			}
 		})
 	}
@@ -62,7 +64,7 @@ func TestRetrieveDownloadsOnlyTheChunkOfTheReply(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		var servedBytes atomic.Int64
-		committee := startEditedCommittee(t, func(shard *wire.Shard) { servedBytes.Add(int64(len(shard.Data))) }, 0, 1, 2)
+		committee := startEditedCommittee(t, func(batch *wire.ShardBatch) { servedBytes.Add(int64(batch.SizeVT())) }, 0, 1, 2)
 		saved, segmentBytes := committee.storeIndexedSegment()
 		committee.requireRetrievable(chunkReader, saved[:1]) // This caches the dictionary.
 		for index := range saved {
@@ -71,6 +73,31 @@ func TestRetrieveDownloadsOnlyTheChunkOfTheReply(t *testing.T) {
 			require.Less(t, servedBytes.Load(), int64(segmentBytes/6))
 		}
 		committee.requireRetrievable(1, saved)
+	})
+}
+
+func TestConcurrentRetrievalsShareTheirCalls(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var callCount atomic.Int64
+		committee := startEditedCommittee(t, func(*wire.ShardBatch) {
+			callCount.Add(1)
+			time.Sleep(time.Millisecond)
+		}, 0, 1, 2)
+		saved, _ := committee.storeIndexedSegment()
+		committee.requireRetrievable(chunkReader, saved[:1]) // This caches the dictionary.
+		callCount.Store(0)
+		ctx := committee.newContext()
+		var readers sync.WaitGroup
+		for _, expected := range saved {
+			readers.Go(func() {
+				text, err := committee.replicas[chunkReader].Retrieve(ctx, chunkAuthor, expected.locator)
+				assert.NoError(t, err)
+				assert.Equal(t, expected.text, text)
+			})
+		}
+		readers.Wait()
+		require.Less(t, callCount.Load(), int64(2*len(saved)), "separate reads take at least 3 calls each")
 	})
 }
 
@@ -85,7 +112,7 @@ func TestFaultyHolderOfARangeCostsAtMostOneDelay(t *testing.T) {
 	} {
 		for holder := range 2 {
 			synctest.Test(t, func(t *testing.T) {
-				committee := startEditedCommittee(t, editShard, holder)
+				committee := startEditedCommittee(t, func(batch *wire.ShardBatch) { editShard(batch.Shards[0]) }, holder)
 				saved, _ := committee.storeIndexedSegment()
 				start := time.Now()
 				committee.requireRetrievable(chunkReader, saved)
@@ -106,7 +133,7 @@ func TestRangeBeyondTheShardIsEmpty(t *testing.T) {
 		require.NoError(t, err)
 		readRange := func(client rpc.ShardServiceClient, offset, byteCount uint32) []byte {
 			stream, err := client.FetchShards(committee.newContext(), &wire.FetchShardsRequest{
-				Segments: []*wire.ShardSummary{{Author: chunkAuthor, Segment: 1}}, RangeOffset: offset, RangeBytes: byteCount,
+				Ranges: []*wire.ShardRange{{Author: chunkAuthor, Segment: 1, Offset: offset, ByteCount: byteCount}},
 			})
 			require.NoError(t, err)
 			batch, err := stream.Recv()

@@ -319,10 +319,9 @@ func (x *ShardSummary) GetByteCount() uint32 {
 type FetchShardsRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Segments []*ShardSummary        `protobuf:"bytes,1,rep,name=segments,proto3" json:"segments,omitempty"`
-	// If range_bytes is set, the reply is one Shard with only that part of the first segment's data, which no
-	// proof covers. Earlier releases ignore both fields.
-	RangeOffset   uint32 `protobuf:"varint,2,opt,name=range_offset,json=rangeOffset,proto3" json:"range_offset,omitempty"`
-	RangeBytes    uint32 `protobuf:"varint,3,opt,name=range_bytes,json=rangeBytes,proto3" json:"range_bytes,omitempty"`
+	// With ranges, segments is ignored. The reply has a Shard for each range of a prefix, with only that part of
+	// the data, which no proof covers.
+	Ranges        []*ShardRange `protobuf:"bytes,2,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -364,16 +363,78 @@ func (x *FetchShardsRequest) GetSegments() []*ShardSummary {
 	return nil
 }
 
-func (x *FetchShardsRequest) GetRangeOffset() uint32 {
+func (x *FetchShardsRequest) GetRanges() []*ShardRange {
 	if x != nil {
-		return x.RangeOffset
+		return x.Ranges
+	}
+	return nil
+}
+
+// ShardRange names a part of the data of the callee's shard.
+type ShardRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Author        uint32                 `protobuf:"varint,1,opt,name=author,proto3" json:"author,omitempty"`
+	Segment       uint64                 `protobuf:"fixed64,2,opt,name=segment,proto3" json:"segment,omitempty"`
+	Offset        uint32                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	ByteCount     uint32                 `protobuf:"varint,4,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardRange) Reset() {
+	*x = ShardRange{}
+	mi := &file_quorate_v1_rationale_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardRange) ProtoMessage() {}
+
+func (x *ShardRange) ProtoReflect() protoreflect.Message {
+	mi := &file_quorate_v1_rationale_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardRange.ProtoReflect.Descriptor instead.
+func (*ShardRange) Descriptor() ([]byte, []int) {
+	return file_quorate_v1_rationale_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ShardRange) GetAuthor() uint32 {
+	if x != nil {
+		return x.Author
 	}
 	return 0
 }
 
-func (x *FetchShardsRequest) GetRangeBytes() uint32 {
+func (x *ShardRange) GetSegment() uint64 {
 	if x != nil {
-		return x.RangeBytes
+		return x.Segment
+	}
+	return 0
+}
+
+func (x *ShardRange) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *ShardRange) GetByteCount() uint32 {
+	if x != nil {
+		return x.ByteCount
 	}
 	return 0
 }
@@ -388,7 +449,7 @@ type ListShardsRequest struct {
 
 func (x *ListShardsRequest) Reset() {
 	*x = ListShardsRequest{}
-	mi := &file_quorate_v1_rationale_proto_msgTypes[5]
+	mi := &file_quorate_v1_rationale_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -400,7 +461,7 @@ func (x *ListShardsRequest) String() string {
 func (*ListShardsRequest) ProtoMessage() {}
 
 func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_rationale_proto_msgTypes[5]
+	mi := &file_quorate_v1_rationale_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -413,7 +474,7 @@ func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardsRequest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_rationale_proto_rawDescGZIP(), []int{5}
+	return file_quorate_v1_rationale_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListShardsRequest) GetCursor() []byte {
@@ -435,7 +496,7 @@ type ListShardsResponse struct {
 
 func (x *ListShardsResponse) Reset() {
 	*x = ListShardsResponse{}
-	mi := &file_quorate_v1_rationale_proto_msgTypes[6]
+	mi := &file_quorate_v1_rationale_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -447,7 +508,7 @@ func (x *ListShardsResponse) String() string {
 func (*ListShardsResponse) ProtoMessage() {}
 
 func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_rationale_proto_msgTypes[6]
+	mi := &file_quorate_v1_rationale_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -460,7 +521,7 @@ func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsResponse.ProtoReflect.Descriptor instead.
 func (*ListShardsResponse) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_rationale_proto_rawDescGZIP(), []int{6}
+	return file_quorate_v1_rationale_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListShardsResponse) GetSegments() []*ShardSummary {
@@ -512,12 +573,17 @@ const file_quorate_v1_rationale_proto_rawDesc = "" +
 	"\x06author\x18\x01 \x01(\rR\x06author\x12\x18\n" +
 	"\asegment\x18\x02 \x01(\x06R\asegment\x12\x1d\n" +
 	"\n" +
-	"byte_count\x18\x03 \x01(\rR\tbyteCount\"\x96\x01\n" +
+	"byte_count\x18\x03 \x01(\rR\tbyteCount\"\x89\x01\n" +
 	"\x12FetchShardsRequest\x12<\n" +
-	"\bsegments\x18\x01 \x03(\v2\x18.quorate.v1.ShardSummaryB\x06\x90\xb5\x18\x80\x80\x01R\bsegments\x12!\n" +
-	"\frange_offset\x18\x02 \x01(\rR\vrangeOffset\x12\x1f\n" +
-	"\vrange_bytes\x18\x03 \x01(\rR\n" +
-	"rangeBytes\"1\n" +
+	"\bsegments\x18\x01 \x03(\v2\x18.quorate.v1.ShardSummaryB\x06\x90\xb5\x18\x80\x80\x01R\bsegments\x125\n" +
+	"\x06ranges\x18\x02 \x03(\v2\x16.quorate.v1.ShardRangeB\x05\x90\xb5\x18\x80\x02R\x06ranges\"u\n" +
+	"\n" +
+	"ShardRange\x12\x16\n" +
+	"\x06author\x18\x01 \x01(\rR\x06author\x12\x18\n" +
+	"\asegment\x18\x02 \x01(\x06R\asegment\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\rR\x06offset\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x04 \x01(\rR\tbyteCount\"1\n" +
 	"\x11ListShardsRequest\x12\x1c\n" +
 	"\x06cursor\x18\x01 \x01(\fB\x04\x88\xb5\x18@R\x06cursor\"\x93\x01\n" +
 	"\x12ListShardsResponse\x12<\n" +
@@ -537,25 +603,27 @@ func file_quorate_v1_rationale_proto_rawDescGZIP() []byte {
 	return file_quorate_v1_rationale_proto_rawDescData
 }
 
-var file_quorate_v1_rationale_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_quorate_v1_rationale_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_quorate_v1_rationale_proto_goTypes = []any{
 	(*Shard)(nil),                // 0: quorate.v1.Shard
 	(*ShardBatch)(nil),           // 1: quorate.v1.ShardBatch
 	(*ShardAcknowledgement)(nil), // 2: quorate.v1.ShardAcknowledgement
 	(*ShardSummary)(nil),         // 3: quorate.v1.ShardSummary
 	(*FetchShardsRequest)(nil),   // 4: quorate.v1.FetchShardsRequest
-	(*ListShardsRequest)(nil),    // 5: quorate.v1.ListShardsRequest
-	(*ListShardsResponse)(nil),   // 6: quorate.v1.ListShardsResponse
+	(*ShardRange)(nil),           // 5: quorate.v1.ShardRange
+	(*ListShardsRequest)(nil),    // 6: quorate.v1.ListShardsRequest
+	(*ListShardsResponse)(nil),   // 7: quorate.v1.ListShardsResponse
 }
 var file_quorate_v1_rationale_proto_depIdxs = []int32{
 	0, // 0: quorate.v1.ShardBatch.shards:type_name -> quorate.v1.Shard
 	3, // 1: quorate.v1.FetchShardsRequest.segments:type_name -> quorate.v1.ShardSummary
-	3, // 2: quorate.v1.ListShardsResponse.segments:type_name -> quorate.v1.ShardSummary
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	5, // 2: quorate.v1.FetchShardsRequest.ranges:type_name -> quorate.v1.ShardRange
+	3, // 3: quorate.v1.ListShardsResponse.segments:type_name -> quorate.v1.ShardSummary
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_quorate_v1_rationale_proto_init() }
@@ -570,7 +638,7 @@ func file_quorate_v1_rationale_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorate_v1_rationale_proto_rawDesc), len(file_quorate_v1_rationale_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -204,7 +204,7 @@ func (s *Collector) fetchShards(ctx context.Context, holders *clusterview.Holder
 	answer := holderAnswer{holder: holder}
 	defer s.holders[holder].recordFetch(time.Now())
 	for byteCount := 0; len(answer.shards) < len(segments) && byteCount < maxFetchBytes; {
-		batch, err := s.fetchBatch(ctx, holder, segments[len(answer.shards):])
+		batch, err := s.fetchBatch(ctx, holder, &wire.FetchShardsRequest{Segments: segments[len(answer.shards):]})
 		if err != nil || len(batch.GetShards()) == 0 || len(batch.GetShards()) > len(segments)-len(answer.shards) {
 			break
 		}
@@ -220,14 +220,10 @@ func (s *Collector) fetchShards(ctx context.Context, holders *clusterview.Holder
 	return answer
 }
 
-func (s *Collector) fetchBatch(ctx context.Context, holder int, segments []*wire.ShardSummary) (*wire.ShardBatch, error) {
+func (s *Collector) fetchBatch(ctx context.Context, holder int, request *wire.FetchShardsRequest) (*wire.ShardBatch, error) {
 	if holder == s.Self {
-		return s.store.ReadBatch(segments, s.GetRetentionCutoff())
+		return readRequested(s.store, request, s.GetRetentionCutoff())
 	}
-	return s.callHolder(ctx, holder, &wire.FetchShardsRequest{Segments: segments})
-}
-
-func (s *Collector) callHolder(ctx context.Context, holder int, request *wire.FetchShardsRequest) (*wire.ShardBatch, error) {
 	fetches := s.holders[holder].fetches
 	if err := fetches.Acquire(ctx, 1); err != nil {
 		return nil, err

@@ -12,6 +12,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/concurrency/combiner"
 	"github.com/lorvane/quorate/internal/node/rationale/clusterview"
 	"github.com/lorvane/quorate/internal/node/rationale/codec"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -49,10 +50,11 @@ var (
 // Retriever rebuilds replies for audits. It is safe for concurrent use.
 type Retriever struct {
 	*clusterview.View
-	ctx       context.Context
-	collector *Collector
-	downloads *downloadLimiter
-	authors   []*authorState
+	ctx        context.Context
+	collector  *Collector
+	downloads  *downloadLimiter
+	authors    []*authorState
+	chunkReads *combiner.Combiner[*chunkRead, struct{}]
 }
 
 type authorState struct {
@@ -64,6 +66,7 @@ type authorState struct {
 // NewRetriever returns a retriever whose downloads end with ctx.
 func NewRetriever(ctx context.Context, collector *Collector) *Retriever {
 	s := &Retriever{View: collector.View, ctx: ctx, collector: collector, downloads: newDownloadLimiter()}
+	s.chunkReads = combiner.New(maxCombinedChunks, 0, s.downloadChunks)
 	for range cluster.MaxReplicaCount {
 		dictionaries, _ := lru.New[codec.Locator, []byte](maxCachedDictionaries) // Only a size below 1 fails.
 		s.authors = append(s.authors, &authorState{transport.NewFairSemaphore(maxAuthorRetrievals), dictionaries})

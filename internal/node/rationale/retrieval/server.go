@@ -22,7 +22,7 @@ import (
 type Store interface {
 	ReadBatch(segments []*wire.ShardSummary, cutoff uint64) (*wire.ShardBatch, error)
 	ReadLayout(id codec.SegmentID) (header *wire.Shard, dataBytes int)
-	ReadRange(id codec.SegmentID, span codec.Range) []byte
+	ReadRanges(ranges []*wire.ShardRange, cutoff uint64) *wire.ShardBatch
 	ListArrivals(cursor []byte) (*wire.ListShardsResponse, error)
 	SumStoredBytes() uint64
 }
@@ -71,12 +71,12 @@ func (s *Server) admitRead(ctx context.Context, peer, lookupCount int) (caller *
 
 // FetchShards answers a call of the authenticated peer.
 func (s *Server) FetchShards(peer int, request *wire.FetchShardsRequest, stream rpc.ShardService_FetchShardsServer) error {
-	caller, err := s.admitRead(stream.Context(), peer, min(len(request.GetSegments()), shardstore.MaxBatchShards))
+	caller, err := s.admitRead(stream.Context(), peer, min(len(request.GetSegments())+len(request.GetRanges()), shardstore.MaxBatchShards))
 	if err != nil {
 		return err
 	}
 	defer caller.servedReads.Release(1)
-	batch, err := s.readBatch(request)
+	batch, err := readRequested(s.store, request, s.GetRetentionCutoff())
 	if err != nil {
 		return status.Error(codes.Unavailable, shardstore.ErrClosed.Error())
 	}
@@ -90,15 +90,11 @@ func (s *Server) FetchShards(peer int, request *wire.FetchShardsRequest, stream 
 	return stream.Send(&wire.ShardBatch{})
 }
 
-func (s *Server) readBatch(request *wire.FetchShardsRequest) (*wire.ShardBatch, error) {
-	if request.GetRangeBytes() == 0 || len(request.GetSegments()) == 0 {
-		return s.store.ReadBatch(request.GetSegments(), s.GetRetentionCutoff())
+func readRequested(store Store, request *wire.FetchShardsRequest, cutoff uint64) (*wire.ShardBatch, error) {
+	if len(request.GetRanges()) > 0 {
+		return store.ReadRanges(request.GetRanges(), cutoff), nil
 	}
-	part := &wire.Shard{}
-	if id := codec.GetSegmentID(request.GetSegments()[0]); id.Number >= s.GetRetentionCutoff() {
-		part.Data = s.store.ReadRange(id, codec.Range{Offset: int(request.GetRangeOffset()), Length: int(request.GetRangeBytes())})
-	}
-	return &wire.ShardBatch{Shards: []*wire.Shard{part}}, nil
+	return store.ReadBatch(request.GetSegments(), cutoff)
 }
 
 // ListShards answers a call of the authenticated peer.

@@ -74,12 +74,22 @@ func (s *Store) ReadLayout(id codec.SegmentID) (header *wire.Shard, dataBytes in
 	return header, dataBytes
 }
 
-// ReadRange returns a part of the data of id's shard, or nil. The result is not verified.
-func (s *Store) ReadRange(id codec.SegmentID, span codec.Range) (data []byte) {
-	s.readParts(id, func(parts recordParts) {
-		if span.Offset >= 0 && span.Length >= 0 && span.Length <= parts.data.Length-span.Offset {
-			data = parts.readBytes(codec.Range{Offset: parts.data.Offset + span.Offset, Length: span.Length})
+// ReadRanges returns one batch that answers a prefix of ranges. A shard has no data if its range is not within the stored one, or
+// its segment is below cutoff. The results are not verified.
+func (s *Store) ReadRanges(ranges []*wire.ShardRange, cutoff uint64) *wire.ShardBatch {
+	batch, byteCount := &wire.ShardBatch{}, 0
+	for _, requested := range ranges[:min(len(ranges), MaxBatchShards)] {
+		part, id := &wire.Shard{}, codec.GetSegmentID(requested)
+		if byteCount >= BatchBytes {
+			break
+		} else if id.Number >= cutoff {
+			s.readParts(id, func(parts recordParts) {
+				if uint64(requested.GetOffset())+uint64(requested.GetByteCount()) <= uint64(parts.data.Length) {
+					part.Data = parts.readBytes(codec.Range{Offset: parts.data.Offset + int(requested.GetOffset()), Length: int(requested.GetByteCount())})
+				}
+			})
 		}
-	})
-	return data
+		batch.Shards, byteCount = append(batch.Shards, part), byteCount+len(part.Data)
+	}
+	return batch
 }
