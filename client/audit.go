@@ -83,7 +83,8 @@ func fetchFullAudit(ctx context.Context, c *quorumclient.Committee, result *veri
 // fetchAuditBundle returns the verified bundle of result, without rationales.
 func fetchAuditBundle(ctx context.Context, c *quorumclient.Committee, result *verify.Result) (*verify.AuditBundle, error) {
 	bundle, err := quorumclient.HedgedCall[*verify.AuditBundle]{
-		Ranking: c.ReadRanking, FinalCode: codes.OutOfRange, FinalCount: c.GetVoters().WeakQuorumSize,
+		// The budget for one node's replies covers about 140 bundles a second.
+		Ranking: c.ReadRanking, IsSpread: true, FinalCode: codes.OutOfRange, FinalCount: c.GetVoters().WeakQuorumSize,
 		Call: func(ctx context.Context, n *quorumclient.Node) (*verify.AuditBundle, error) {
 			return readAuditBundle(ctx, n, *result)
 		},
@@ -104,20 +105,31 @@ func readAuditBundle(ctx context.Context, n *quorumclient.Node, result verify.Re
 	if err != nil {
 		return nil, n.ReportInvalidReply(err)
 	}
-	// A late vote can be of a later epoch than the cached certificate, so take a current one.
-	records, err := n.GetRecords(ctx, []uint64{index})
-	if err != nil {
+	if result.Certificate, err = prepareBundle(ctx, n, bundle, result.Certificate); err != nil {
 		return nil, err
 	}
-	result.Certificate = records[0].Certificate
 	bundle.Result = result
-	for _, vote := range bundle.ListBallots() {
-		vote.RationaleUnreachable = false
-	}
 	if err := n.Committee.Runtime.Verifier.VerifyAudit(bundle); err != nil {
 		return nil, n.ReportInvalidReply(err)
 	}
 	return bundle, nil
+}
+
+// prepareBundle clears what only the client may set in bundle. It returns certificate, or a current one if a late vote is of a later epoch.
+func prepareBundle(ctx context.Context, n *quorumclient.Node, bundle *verify.AuditBundle, certificate verify.Certificate) (verify.Certificate, error) {
+	hasLaterEpoch := false
+	for _, vote := range bundle.ListBallots() {
+		vote.RationaleUnreachable = false
+		hasLaterEpoch = hasLaterEpoch || int(vote.Proof.Header.Epoch) > len(certificate.Epochs)
+	}
+	if !hasLaterEpoch {
+		return certificate, nil
+	}
+	records, err := n.GetRecords(ctx, []uint64{certificate.Index})
+	if err != nil {
+		return certificate, err
+	}
+	return records[0].Certificate, nil
 }
 
 // decodeBundle skips the result, which the client has from the log. The caller verifies the decoded values and

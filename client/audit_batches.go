@@ -202,16 +202,11 @@ func (r AuditRequest) checkBundle(ctx context.Context, n *quorumclient.Node, bun
 	if omitted := required.Subtract(record.NewBallotSet(bundle.Votes, bundle.SecondVotes)); omitted != (record.BallotSet{}) {
 		return fmt.Errorf("the bundle omits the ballots %+v", omitted)
 	}
-	for _, vote := range bundle.ListBallots() {
-		vote.RationaleUnreachable = false
-		// A late vote can be of a later epoch than the certificate.
-		if int(vote.Proof.Header.Epoch) > len(r.Event.Certificate.Epochs) {
-			records, err := n.GetRecords(ctx, []uint64{r.Event.Certificate.Index})
-			if err != nil {
-				return err
-			}
-			r.Event = new(records[0].BuildEvent())
-		}
+	certificate, err := prepareBundle(ctx, n, bundle, r.Event.Certificate)
+	if err != nil {
+		return err
 	}
-	return n.Committee.Runtime.Verifier.VerifyRecordAudit(r.Event, bundle)
+	event := *r.Event
+	event.Certificate = certificate
+	return n.Committee.Runtime.Verifier.VerifyRecordAudit(&event, bundle)
 }

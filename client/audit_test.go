@@ -1,6 +1,7 @@
 package client
 
 import (
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -147,5 +148,27 @@ func TestSlowRationalesAreNotRequestedFromAllNodes(t *testing.T) {
 			require.NoError(t, audits.Wait())
 		}
 		require.Less(t, int(callCount.Load()), auditCount*replicaCount*(replicaCount-faultLimit))
+	})
+}
+
+// The budget for the replies of one node would limit the rate of audits.
+func TestAuditsReadTheirBundlesFromSeveralNodes(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		c := f.newClient(clientKey, Options{})
+		f.decideClaim(c, newClaim("A"))
+		var askedNodes sync.Map
+		var askedCount atomic.Int32
+		f.setScript(0, replicaCount, interceptMethod("GetAudit", func(call scriptedCall) (any, error) {
+			if _, wasAsked := askedNodes.LoadOrStore(call.node, true); !wasAsked {
+				askedCount.Add(1)
+			}
+			return call.serve()
+		}))
+		for range 40 {
+			_, err := c.GetAudit(f.ctx, "A")
+			require.NoError(t, err)
+		}
+		require.Greater(t, int(askedCount.Load()), 2)
 	})
 }
