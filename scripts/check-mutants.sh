@@ -345,6 +345,15 @@ expect_failure dictionary-of-one-history ./internal/archive TestDictionaryHoldsN
 replace_text internal/archive/archiver/evidence_reconcile.go 'admin.Command.Action != record.ActionEraseHistory' 'admin.Command.Action != record.ActionAddLegalHold'
 expect_failure erasure-keeps-archived-keys ./internal/archive/archiver TestErasureDeletesTheKeysOfOneHistory
 
+replace_text internal/archive/archiver/owner.go 'return w.checkOwner(stored)' 'return ignoreError(w.checkOwner(stored), errNotOwner)'
+expect_failure copy-writes-the-bucket ./internal/node/restore TestRestoredClusterWritesNothingBeforeATakeover
+
+replace_text internal/archive/archiver/takeover.go 'stored.Challenge != t.challenge' 'stored.Challenge != t.challenge && false'
+expect_failure takeover-of-a-running-owner ./internal/archive/archiver TestTakeoverFailsWhileAnArchiverOfTheOwnerRuns
+
+replace_text internal/node/rationale/retrieval/collect.go 'c.droppedCount > c.holders.FaultLimit' 'c.droppedCount > 0'
+expect_failure one-holder-hides-a-lost-segment ./internal/node/rationale TestSegmentThatThePeersHaveEvictedIsNotLost
+
 wait
 caught_count=$(cat "$work_directory"/*.result | grep -c '^caught ')
 echo "$caught_count of $mutant_count mutants caught"
