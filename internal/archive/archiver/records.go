@@ -21,6 +21,7 @@ import (
 const (
 	maxConcurrentRequests  = 16
 	publishFailoverTimeout = time.Second
+	maxClientLag           = 5 * time.Second
 	// stepRecordCount is the number of records that one step of the backfill or of the scrub covers.
 	stepRecordCount = archive.BundleSize * archive.BundleSize
 )
@@ -81,9 +82,15 @@ func (w *writer) publishCheckpoint(ctx context.Context) error {
 
 // checkConsistency fails unless the cluster's log extends that of view.
 func (w *writer) checkConsistency(ctx context.Context, view *archive.View) error {
-	// Another archiver can be ahead of this one's client, whose size is at most 250 ms old.
-	if size, _ := w.Source.GetLogSize(ctx, w.committee); size < view.Checkpoint.Size {
-		delay.Sleep(ctx, 2*publishInterval)
+	// Another archiver's client can be ahead of this one's.
+	size, err := w.Source.GetLogSize(ctx, w.committee)
+	for start := time.Now(); err == nil && size < view.Checkpoint.Size; size, err = w.Source.GetLogSize(ctx, w.committee) {
+		if time.Since(start) > maxClientLag || !delay.Sleep(ctx, publishInterval/5) {
+			return fmt.Errorf("the bucket has %d records, and the cluster has %d", view.Checkpoint.Size, size)
+		}
+	}
+	if err != nil {
+		return err
 	}
 	root, err := w.computeRoot(ctx, view.Checkpoint.Size)
 	if err != nil {

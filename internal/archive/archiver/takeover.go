@@ -118,13 +118,7 @@ func (t *takeover) checkKeepsRecords(ctx context.Context) error {
 	case view.Generation < t.generation && t.DiscardsArchivedRecords:
 		return nil
 	}
-	size, err := t.Source.GetLogSize(ctx, t.committee)
-	if err != nil {
-		return err
-	}
-	if size < view.Checkpoint.Size {
-		err = fmt.Errorf("it has %d records, and the cluster has %d", view.Checkpoint.Size, size)
-	} else if err = t.checkConsistency(ctx, view); err == nil {
+	if err = t.checkConsistency(ctx, view); err == nil {
 		return nil
 	}
 	return fmt.Errorf("%w; another instance of this cluster may have written them and made their payments; "+

@@ -118,7 +118,7 @@ func TestTakeoverKeepsTheRecordsThatTheOriginalHasArchivedSince(t *testing.T) {
 	require.NoError(t, os.Rename(directory, earlier))
 	require.NoError(t, os.Rename(later, directory))
 
-	require.ErrorContains(t, c.takeOverBucket(false), "it has 10 records, and the cluster has 5")
+	require.ErrorContains(t, c.takeOverBucket(false), "the bucket has 10 records, and the cluster has 5")
 	c.decideClaims(10)
 	require.ErrorContains(t, c.takeOverBucket(false), "first 10 records differ")
 	c.requireArchiverRefuses()
