@@ -9,10 +9,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/internal/node/model"
+	"github.com/lorvane/quorate/internal/testutil/selection"
 )
 
 // Of four replicas, the last gives no answers. Every decision then needs replica 0, whose endpoint serves 4 calls a second.
 func TestCapacityOfAReplicaWithoutAnswersAdmitsNoClaim(t *testing.T) {
+	selection.SkipUnlessSelectedOrRace(t)
 	for name, lastModel := range map[string]askFunction{
 		"node is dead": nil,
 		"endpoint fails": func(context.Context, model.Call) (model.Reply, error) {

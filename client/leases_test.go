@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/testutil/selection"
 )
 
 // reportOtherHolder answers that another holder has every queried item. It also repeats each of leasedIndexes.
@@ -67,6 +68,7 @@ func TestOnlyAnHonestNodeCanWithholdAnItem(t *testing.T) {
 
 // The silent nodes and those that refuse may have granted the item to a caller that does not hear from the rest.
 func TestALeaseNeedsAMajority(t *testing.T) {
+	selection.SkipUnlessSelectedOrRace(t)
 	runInVirtualTime(t, func(t *testing.T) {
 		f := newFixture(t)
 		c := f.newClient(clientKey, Options{})
@@ -83,6 +85,7 @@ func TestALeaseNeedsAMajority(t *testing.T) {
 
 // While the slowest honest nodes are silent, the faulty ones can prevent a majority, but cannot make the review queue look empty.
 func TestFaultyNodesCannotReportAnEmptyQueue(t *testing.T) {
+	selection.SkipUnlessSelectedOrRace(t)
 	runInVirtualTime(t, func(t *testing.T) {
 		f := newFixture(t)
 		c := f.newClient(clientKey, Options{})

@@ -10,11 +10,14 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/testutil/selection"
 )
 
 // TestSeparateKeysAndTwoOfThreeAdmins follows docs/guides/deployment.md. Each directory under machines
 // stands for the machine of one role.
 func TestSeparateKeysAndTwoOfThreeAdmins(t *testing.T) {
+	selection.SkipUnlessSelectedOrRace(t)
 	t.Parallel()
 	machines, public := newLocalCluster(t), t.TempDir()
 	generateKeys := func(role string, names ...string) string {

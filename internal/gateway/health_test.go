@@ -22,6 +22,7 @@ import (
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/gateway"
 	"github.com/lorvane/quorate/internal/gateway/api"
+	"github.com/lorvane/quorate/internal/testutil/selection"
 	"github.com/lorvane/quorate/internal/testutil/testcluster"
 )
 
@@ -38,6 +39,7 @@ func (f *fixture) requireDirectoryFailure() {
 }
 
 func TestGatewayWithoutItsDirectoryIsNotReady(t *testing.T) {
+	selection.SkipUnlessSelectedOrRace(t)
 	t.Parallel()
 	f := newFixture(t, testcluster.Options{})
 	f.requireProblem(f.sendRequest(http.MethodGet, "/readyz?for=read", ""), http.StatusBadRequest, api.CodeInvalidParameter)

@@ -140,6 +140,7 @@ func TestGatewayThatLosesItsQuorumShowsNoClaimData(t *testing.T) {
 }
 
 func TestGatewayNeedsAQuorumAtItsStartAndRepeatsALostRevocation(t *testing.T) {
+	selection.SkipUnlessSelectedOrRace(t)
 	t.Parallel()
 	f := newFixture(t, testcluster.Options{})
 	secret := f.addToken("ada", deployment.ScopeRead)

@@ -102,6 +102,7 @@ func (f *fixture) postWithToken(secret, target, body string) reply {
 }
 
 func TestProviderTokensAreVerifiedAndLimited(t *testing.T) {
+	selection.SkipUnlessSelectedOrRace(t)
 	t.Parallel()
 	f := newFixture(t, testcluster.Options{})
 	f.requireProblem(f.sendRequest(http.MethodGet, "/sign-in", ""), http.StatusNotFound, api.CodeNotFound)

@@ -135,6 +135,7 @@ func (c *loadedCluster) startAllNodes() {
 }
 
 func TestRollingUpgradeKeepsDeciding(t *testing.T) {
+	selection.SkipUnlessSelectedOrRace(t)
 	c := startLoadedCluster(t)
 	for index := range c.Nodes {
 		c.StopNode(index)

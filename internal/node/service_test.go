@@ -12,6 +12,7 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/rpc"
+	"github.com/lorvane/quorate/internal/testutil/selection"
 	"github.com/lorvane/quorate/internal/testutil/testcluster"
 	"github.com/lorvane/quorate/internal/transport"
 )
@@ -80,6 +81,7 @@ func TestRestartedNodeRefusesReadsUntilItHasRecovered(t *testing.T) {
 }
 
 func TestRationaleIsNotFoundOnlyIfItsHoldersAnswer(t *testing.T) {
+	selection.SkipUnlessSelectedOrRace(t)
 	c := testcluster.Start(t, testcluster.Options{})
 	service, request := dialFirstNode(t, c, c.Gateway.Key), &wire.RationaleRequest{Author: 1, Segment: 1, Digest: make([]byte, 32)}
 	_, err := service.GetRationale(t.Context(), request)

@@ -29,6 +29,7 @@ import (
 	"github.com/lorvane/quorate/internal/rpc"
 	"github.com/lorvane/quorate/internal/sim/scenario"
 	"github.com/lorvane/quorate/internal/sim/simkeys"
+	"github.com/lorvane/quorate/internal/testutil/selection"
 	"github.com/lorvane/quorate/internal/testutil/testcluster"
 	"github.com/lorvane/quorate/internal/transport"
 	"github.com/lorvane/quorate/record"
@@ -175,6 +176,7 @@ func (f *fixture) startReplacement(replacement admin.Replacement) {
 }
 
 func TestReplaceReplicasUnderLoad(t *testing.T) {
+	selection.SkipUnlessSelectedOrRace(t)
 	f := newFixture(t, testcluster.Options{})
 	newReplacement := func(replica int) admin.Replacement {
 		return admin.Replacement{Replica: replica, OutputDirectory: filepath.Join(t.TempDir(), "node")}

@@ -277,6 +277,7 @@ func TestNodeThatHasVotedStartsAnotherIncarnationInTheNextGeneration(t *testing.
 }
 
 func TestAcceptedLossNeedsTheAdminThreshold(t *testing.T) {
+	selection.SkipUnlessSelectedOrRace(t)
 	t.Parallel()
 	secondDirectory, proposalPath := filepath.Join(t.TempDir(), "admin"), filepath.Join(t.TempDir(), "proposal.json")
 	require.NoError(t, deployment.GenerateRoleKey(secondDirectory, "admin"))

@@ -15,6 +15,7 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/decision"
 	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/testutil/selection"
 	"github.com/lorvane/quorate/record"
 )
 
@@ -72,6 +73,7 @@ func TestBallotOutlivesItsTally(t *testing.T) {
 }
 
 func TestReplicaVotesOnEveryWaitingCommitAndHoldsABoundedNumber(t *testing.T) {
+	selection.SkipUnlessSelectedOrRace(t)
 	const claimCount = 1500
 	for _, isRestarted := range []bool{false, true} {
 		f := newFixtureWithFamilies(t, rules.LatestVersion, "abcdefg")

@@ -35,6 +35,7 @@ const loadedFixture = "testdata/v1-loaded"
 // TestMigrationKeepsEverythingThatClientsSaw starts without node 3, so the quorum needs the signature
 // of the node that is behind. Node 3 then migrates after its peers.
 func TestMigrationKeepsEverythingThatClientsSaw(t *testing.T) {
+	selection.SkipUnlessSelectedOrRace(t)
 	t.Parallel()
 	c := loadStoredCluster(t, loadedFixture)
 	startNodes(c, 0, 1, 2)

@@ -20,6 +20,7 @@ import (
 	"github.com/lorvane/quorate/internal/sim/faultfs"
 	"github.com/lorvane/quorate/internal/sim/simkeys"
 	"github.com/lorvane/quorate/internal/testutil/rationaletest"
+	"github.com/lorvane/quorate/internal/testutil/selection"
 )
 
 func TestRepairRestoresWipedDisks(t *testing.T) {
@@ -41,6 +42,7 @@ func TestRepairRestoresWipedDisks(t *testing.T) {
 }
 
 func TestRepairCoversSeveralPages(t *testing.T) {
+	selection.SkipUnlessSelectedOrRace(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		committee := newTestCommittee(t, 4)

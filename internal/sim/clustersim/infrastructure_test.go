@@ -95,6 +95,7 @@ func TestReturningSiteAbortsNothing(t *testing.T) {
 
 // Blocks are ordered while shards are not stored, everywhere or everywhere but in one site.
 func TestDispersalOutageAbortsNothing(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	t.Parallel()
 	for name, replicas := range map[string]replicaset.Set{"twelve replicas": allReplicas &^ (1 << 6), "five replicas": firstSite} {
 		t.Run(name, func(t *testing.T) {

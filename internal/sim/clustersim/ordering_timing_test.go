@@ -92,6 +92,7 @@ func TestIdleCommitteeWakesForOneClaimAndReturnsToItsHeartbeat(t *testing.T) {
 }
 
 func TestLeaderTimeoutFollowsTheNetworkDelay(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	t.Parallel()
 	requireOnlyCommits(t, 300*time.Millisecond, func(r *timedRun) {
 		r.runLoad(lightClaimInterval, 10*time.Second, approveQuickly)

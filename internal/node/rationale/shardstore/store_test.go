@@ -21,6 +21,7 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/faultfs"
 	"github.com/lorvane/quorate/internal/testutil/rationaletest"
+	"github.com/lorvane/quorate/internal/testutil/selection"
 )
 
 const testDirectory = "/data/rationales"
@@ -84,6 +85,7 @@ func requireRecovery(t *testing.T, disk vfs.FS, confirmedCount int) {
 
 // The crashes include torn writes, and files whose directory entry was not synced.
 func TestStoreCrashAtEveryOperation(t *testing.T) {
+	selection.SkipUnlessSelectedOrRace(t)
 	t.Parallel()
 	crashes := faultfs.ListCrashes(vfs.NewCrashableMem(), func(fileSystem vfs.FS, confirm func()) {
 		store := openTestStore(t, fileSystem)
