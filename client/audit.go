@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"math/bits"
@@ -66,13 +67,15 @@ func (c *Client) getAttemptResult(ctx context.Context, claimID string, attempt i
 // fetchFullAudit returns the verified bundle of result with its rationales.
 func fetchFullAudit(ctx context.Context, c *quorumclient.Committee, result *verify.Result) (*verify.AuditBundle, error) {
 	result.Resolution = nil // A bundle covers one attempt.
-	bundle, err := fetchAuditBundle(ctx, c, result)
+	bundle, err := fetchRequestedBundle(ctx, c, result, &wire.AuditRequest{RecordIndex: result.Certificate.Index, AcceptsRationales: true})
 	if err != nil {
 		return nil, err
 	}
 	fetches, ctx := errgroup.WithContext(ctx)
 	for _, vote := range bundle.ListBallots() {
-		fetches.Go(func() error { return fetchRationale(ctx, c, vote, result.Certificate.Index) })
+		if vote.Rationale == nil && vote.RationaleBytes == nil {
+			fetches.Go(func() error { return fetchRationale(ctx, c, vote, result.Certificate.Index) })
+		}
 	}
 	if err := fetches.Wait(); err != nil {
 		return nil, err
@@ -82,11 +85,15 @@ func fetchFullAudit(ctx context.Context, c *quorumclient.Committee, result *veri
 
 // fetchAuditBundle returns the verified bundle of result, without rationales.
 func fetchAuditBundle(ctx context.Context, c *quorumclient.Committee, result *verify.Result) (*verify.AuditBundle, error) {
+	return fetchRequestedBundle(ctx, c, result, &wire.AuditRequest{RecordIndex: result.Certificate.Index})
+}
+
+func fetchRequestedBundle(ctx context.Context, c *quorumclient.Committee, result *verify.Result, request *wire.AuditRequest) (*verify.AuditBundle, error) {
 	bundle, err := quorumclient.HedgedCall[*verify.AuditBundle]{
 		// The budget for one node's replies covers about 140 bundles a second.
 		Ranking: c.ReadRanking, IsSpread: true, FinalCode: codes.OutOfRange, FinalCount: c.GetVoters().WeakQuorumSize,
 		Call: func(ctx context.Context, n *quorumclient.Node) (*verify.AuditBundle, error) {
-			return readAuditBundle(ctx, n, *result)
+			return readAuditBundle(ctx, n, *result, request)
 		},
 	}.CallNodes(ctx, c)
 	if status.Code(err) == codes.OutOfRange {
@@ -95,9 +102,8 @@ func fetchAuditBundle(ctx context.Context, c *quorumclient.Committee, result *ve
 	return bundle, err
 }
 
-func readAuditBundle(ctx context.Context, n *quorumclient.Node, result verify.Result) (*verify.AuditBundle, error) {
-	index := result.Certificate.Index
-	response, err := n.GetService().GetAudit(ctx, &wire.AuditRequest{RecordIndex: index})
+func readAuditBundle(ctx context.Context, n *quorumclient.Node, result verify.Result, request *wire.AuditRequest) (*verify.AuditBundle, error) {
+	response, err := n.GetService().GetAudit(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -111,6 +117,9 @@ func readAuditBundle(ctx context.Context, n *quorumclient.Node, result verify.Re
 	bundle.Result = result
 	if err := n.Committee.Runtime.Verifier.VerifyAudit(bundle); err != nil {
 		return nil, n.ReportInvalidReply(err)
+	}
+	if request.AcceptsRationales {
+		attachRationales(bundle, response.Rationales)
 	}
 	return bundle, nil
 }
@@ -130,6 +139,20 @@ func prepareBundle(ctx context.Context, n *quorumclient.Node, bundle *verify.Aud
 		return certificate, err
 	}
 	return records[0].Certificate, nil
+}
+
+// attachRationales stores each of texts in the verified votes that have signed its digest.
+func attachRationales(bundle *verify.AuditBundle, texts [][]byte) {
+	textsByDigest := map[string][]byte{}
+	for _, text := range texts {
+		digest := sha256.Sum256(text)
+		textsByDigest[hex.EncodeToString(digest[:])] = text
+	}
+	for _, vote := range bundle.ListBallots() {
+		if text, found := textsByDigest[vote.Answer.RationaleDigest]; found {
+			vote.SetRationale(text)
+		}
+	}
 }
 
 // decodeBundle skips the result, which the client has from the log. The caller verifies the decoded values and

@@ -6,12 +6,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/lorvane/quorate/client/internal/quorumclient"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 func TestWithheldRationaleIsRequestedOnceFromEachNodeInTwoRoundTrips(t *testing.T) {
@@ -33,6 +36,34 @@ func TestWithheldRationaleIsRequestedOnceFromEachNodeInTwoRoundTrips(t *testing.
 		time.Sleep(roundTrip)
 		require.Len(t, bundle.ListMissingRationales(), len(bundle.Votes))
 		require.LessOrEqual(t, int(callCount.Load()), len(bundle.Votes)*replicaCount)
+	})
+}
+
+func TestAuditFetchesOnlyTheRationalesThatItsBundleLacks(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		c := f.newClient(clientKey, Options{})
+		f.decideClaim(c, newClaim("A"))
+		expected := mustGet(c.GetAudit(f.ctx, "A"))
+		forgedAuthor := expected.Votes[0].Replica
+		var requestedAuthors replicaset.Set
+		f.setScript(0, replicaCount, script{intercept: func(call scriptedCall) (any, error) {
+			reply, err := call.serve()
+			switch request := call.request.(type) {
+			case *wire.AuditRequest:
+				response := reply.(*wire.AuditResponse)
+				assert.True(t, request.AcceptsRationales)
+				for author := range replicaCount {
+					response.Rationales = append(response.Rationales, getRationale(author))
+				}
+				response.Rationales[forgedAuthor] = []byte("forged")
+			case *wire.RationaleRequest:
+				requestedAuthors.Add(int(request.Author))
+			}
+			return reply, err
+		}})
+		require.Equal(t, expected.Votes, mustGet(c.GetAudit(f.ctx, "A")).Votes)
+		require.Equal(t, []int{forgedAuthor}, requestedAuthors.ListReplicas())
 	})
 }
 

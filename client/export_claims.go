@@ -17,12 +17,8 @@ import (
 	"github.com/lorvane/quorate/verify"
 )
 
-const (
-	// A page reads its claims in rounds, each of which is at most maxRoundGrowth times as large as the one before it.
-	maxRoundClaimCount, maxRoundGrowth = 16 * auditbatch.MaxAuditCount, 16
-	// maxConcurrentClaimReads bounds the reads of single claims, whose replies can be much larger than a batch.
-	maxConcurrentClaimReads = 16
-)
+// maxConcurrentClaimReads bounds the reads of single claims, whose replies can be much larger than a batch.
+const maxConcurrentClaimReads = 16
 
 // exportedClaim is a line of an export whose record has a claim or a note.
 type exportedClaim struct {
@@ -37,7 +33,8 @@ type exportedClaim struct {
 func addExportClaims(ctx context.Context, c *quorumclient.Committee, lines []verify.ExportLine, records []*quorumclient.ProvenRecord, maxPageBytes int) (completeCount int, _ error) {
 	deadline, _ := ctx.Deadline()
 	lastStartTime := time.Now().Add(time.Until(deadline) / 2)
-	for roundSize, pageBytes, claimCount := 1, 0, 0; ; {
+	for pageBytes := 0; ; {
+		roundSize := c.ExportRoundLimit.GetLimit(maxPageBytes - pageBytes)
 		var claims []*exportedClaim
 		start, end := time.Now(), completeCount
 		for ; end < len(lines) && len(claims) < roundSize; end++ {
@@ -46,21 +43,23 @@ func addExportClaims(ctx context.Context, c *quorumclient.Committee, lines []ver
 			}
 		}
 		if err := fetchExportClaims(ctx, c, claims); err != nil {
+			c.ExportRoundLimit.ResetLimit()
 			if completeCount > 0 && errors.Is(ctx.Err(), context.DeadlineExceeded) {
 				return completeCount, nil
 			}
 			return 0, err
 		}
-		for claimCount += len(claims); completeCount < end && pageBytes < maxPageBytes; completeCount++ {
-			pageBytes += estimateLineBytes(&lines[completeCount])
+		roundBytes := 0
+		for index := completeCount; index < end; index++ {
+			if pageBytes+roundBytes < maxPageBytes {
+				completeCount++
+			}
+			roundBytes += estimateLineBytes(&lines[index])
 		}
-		if end == len(lines) || pageBytes >= maxPageBytes || time.Now().After(lastStartTime) {
+		c.ExportRoundLimit.ObserveRound(len(claims), roundBytes, time.Since(start))
+		if pageBytes += roundBytes; end == len(lines) || pageBytes >= maxPageBytes || time.Now().After(lastStartTime) {
 			return completeCount, nil
 		}
-		// Concurrent reads share the link, so on a slow one none of many would finish.
-		growth := min(maxRoundGrowth, quorumclient.FastReadDuration.Seconds()/time.Since(start).Seconds())
-		remainingCount := 1 + (maxPageBytes-pageBytes)*claimCount/pageBytes
-		roundSize = max(1, min(int(growth*float64(roundSize)), remainingCount, maxRoundClaimCount))
 	}
 }
 
@@ -166,7 +165,7 @@ func fetchAuditBatches(ctx context.Context, c *quorumclient.Committee, decisions
 
 // readAuditBatch returns the verified bundles of a non-empty prefix of decisions. An element is nil if its audit needs a read of its own.
 func readAuditBatch(ctx context.Context, n *quorumclient.Node, decisions []*exportedClaim) ([]*verify.AuditBundle, error) {
-	request := &wire.CompactAuditsRequest{}
+	request := &wire.CompactAuditsRequest{ReadsArchive: true}
 	for _, exported := range decisions {
 		request.RecordIndexes = append(request.RecordIndexes, exported.result.Certificate.Index)
 	}

@@ -3,12 +3,15 @@ package client
 import (
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/go-json-experiment/json"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/lorvane/quorate/internal/protocol/auditbatch"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -58,5 +61,29 @@ func TestExportHasTheSameClaimsWhateverNodesDoToTheirBatches(t *testing.T) {
 			f.setScript(0, replicaCount-1, editReplies(editBatch))
 			require.Equal(t, expected, string(readExport()), name)
 		}
+	})
+}
+
+func TestLaterPagesOfEvictedClaimsTakeOneRound(t *testing.T) {
+	const pageLimit, archiveLatency = 40, 200 * time.Millisecond
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		c := f.newClient(clientKey, Options{})
+		for _, pending := range f.enqueueBurst(c, "A", 2*pageLimit, 10) {
+			mustGet(pending.Wait(f.ctx))
+		}
+		var callCount atomic.Int32
+		f.setScript(0, replicaCount, interceptMethod("GetCompactAudits", func(call scriptedCall) (any, error) {
+			assert.True(t, call.request.(*wire.CompactAuditsRequest).ReadsArchive)
+			callCount.Add(1)
+			time.Sleep(archiveLatency)
+			return call.serve()
+		}))
+		request := ExportRequest{Claims: true, Limit: pageLimit}
+		cursor := mustGet(c.ReadExport(f.ctx, request, "")).Cursor
+		callCount.Store(0)
+		page := mustGet(c.ReadExport(f.ctx, request, cursor))
+		require.NotNil(t, page.Lines[pageLimit-1].Audit)
+		require.EqualValues(t, 1+pageLimit/auditbatch.MaxAuditCount, callCount.Load())
 	})
 }

@@ -32,7 +32,7 @@ func TestCostliestMessages(t *testing.T) {
 	for reply, readReply := range map[wire.Message]func(context.Context){
 		&wire.HistoryState{}:   func(ctx context.Context) { _, _ = n.ExchangeHistory(ctx, &wire.HistoryReport{}) },
 		&wire.StatusResponse{}: func(ctx context.Context) { _, _, _ = readStatusReport(ctx, n) },
-		&wire.AuditResponse{}:  func(ctx context.Context) { _, _ = readAuditBundle(ctx, n, verify.Result{}) },
+		&wire.AuditResponse{}:  func(ctx context.Context) { _, _ = readAuditBundle(ctx, n, verify.Result{}, &wire.AuditRequest{}) },
 		&wire.CertifiedRecords{}: func(ctx context.Context) {
 			if response, err := n.GetService().GetRecords(ctx, nil); err == nil {
 				_, _ = n.VerifyRecords(ctx, 0, response)

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/archive/bucket"
@@ -21,6 +22,8 @@ const (
 	// MaxPartBytes limits a part.
 	MaxPartBytes = 96 << 20
 	cacheSize    = 32
+	// maxAuditDownloads covers a dictionary, a policy, a claim and its late votes.
+	maxAuditDownloads = 4
 )
 
 // EvidenceReader reads the claims, votes and rationales of one committee. It is safe for concurrent use.
@@ -43,22 +46,6 @@ func GetPolicyKey(committee int, digest claim.Digest) string {
 	return fmt.Sprintf("committee-%d/policies/%x.json", committee, digest[:])
 }
 
-func (r *EvidenceReader) readPolicy(ctx context.Context, digest claim.Digest) ([]byte, error) {
-	if document, found := r.policies.Get(digest); found {
-		return document, nil
-	}
-	key := GetPolicyKey(r.committee, digest)
-	document, _, err := r.objects.Get(ctx, key, MaxMetadataBytes)
-	if err != nil {
-		return nil, err
-	}
-	if actual, err := evidence.HashPolicy(document); err != nil || actual != digest {
-		return nil, newCorruptError(key, errors.New("it does not have the digest in its name"))
-	}
-	r.policies.Add(digest, document)
-	return document, nil
-}
-
 // Pack is the evidence of the records of one bundle, as of one version of its Index.
 type Pack struct {
 	Index
@@ -68,8 +55,8 @@ type Pack struct {
 	reader    *EvidenceReader
 	directory string
 	parts     map[string][]byte
-	// dictionaryMutex makes concurrent reads download a dictionary once.
-	dictionaryMutex sync.Mutex
+	// The mutexes make concurrent reads download a dictionary or a policy once.
+	dictionaryMutex, policyMutex sync.Mutex
 }
 
 // OpenPack reads the index that covers recordIndex.
@@ -82,7 +69,7 @@ func (r *EvidenceReader) OpenPack(ctx context.Context, recordIndex uint64) (*Pac
 	for _, slot := range pack.Slots {
 		if slot == nil || (slot.Absence == "") == (len(slot.Extents) == 0) || slices.ContainsFunc(slot.Extents, func(extent Extent) bool {
 			return extent.Offset < 0 || extent.Offset > MaxPartBytes || extent.Length <= 0 || extent.Length > maxExtentBytes
-		}) {
+		}) || slot.CountBytes() > MaxPartBytes {
 			return nil, newCorruptError(pack.GetIndexKey(), errors.New("a slot has invalid extents"))
 		}
 	}
@@ -123,9 +110,27 @@ func (p *Pack) Prefetch(ctx context.Context) (err error) {
 	return nil
 }
 
-// ReadAudit returns the bundle of the encoded record at recordIndex, with its rationales but without a certificate.
-// The bundle of a resolution has only its claim and its note. The caller must verify the bundle.
-func (p *Pack) ReadAudit(ctx context.Context, recordIndex uint64, encoded []byte) (bundle *verify.AuditBundle, err error) {
+// ReadAudit is DownloadAudit and SealedAudit.OpenBundle with rationales.
+func (p *Pack) ReadAudit(ctx context.Context, recordIndex uint64, encoded []byte) (*verify.AuditBundle, error) {
+	sealed, err := p.DownloadAudit(ctx, recordIndex, encoded)
+	if err != nil {
+		return nil, err
+	}
+	return sealed.OpenBundle(WithRationales)
+}
+
+// SealedAudit is the downloaded evidence of a record, which is still encrypted and compressed.
+type SealedAudit struct {
+	pack               *Pack
+	recordIndex        uint64
+	slot               *Slot
+	decided            *claim.Decision
+	extents            [][]byte
+	dictionary, policy []byte
+}
+
+// DownloadAudit concurrently reads all that the bundle of the encoded record at recordIndex needs.
+func (p *Pack) DownloadAudit(ctx context.Context, recordIndex uint64, encoded []byte) (*SealedAudit, error) {
 	slot := p.FindSlot(recordIndex, encoded)
 	if slot == nil {
 		return nil, fmt.Errorf("%s: the evidence of record %d: %w", p.GetIndexKey(), recordIndex, bucket.ErrNotFound)
@@ -134,10 +139,46 @@ func (p *Pack) ReadAudit(ctx context.Context, recordIndex uint64, encoded []byte
 		cause := map[Absence]error{Erased: ErrErased, Dropped: ErrDropped, Lost: ErrLost, NotApplicable: bucket.ErrNotFound}[slot.Absence]
 		return nil, fmt.Errorf("%s: record %d: %w", p.GetIndexKey(), recordIndex, cmp.Or(cause, ErrCorrupt))
 	}
-	for _, extent := range slot.Extents {
-		opened, err := p.readExtent(ctx, extent)
+	entry, err := record.Decode(encoded)
+	if err != nil {
+		return nil, err
+	}
+	sealed := &SealedAudit{pack: p, recordIndex: recordIndex, slot: slot, decided: entry.Decision, extents: make([][]byte, len(slot.Extents))}
+	downloads, ctx := errgroup.WithContext(ctx)
+	downloads.SetLimit(maxAuditDownloads)
+	downloads.Go(func() (err error) {
+		sealed.dictionary, err = p.readDictionary(ctx, slot.Extents[0].Dictionary)
+		return err
+	})
+	if entry.Decision != nil {
+		downloads.Go(func() (err error) {
+			sealed.policy, err = p.readPolicy(ctx, entry.Decision.PolicyDigest)
+			return err
+		})
+	}
+	for position, extent := range slot.Extents {
+		downloads.Go(func() (err error) {
+			sealed.extents[position], err = p.readExtent(ctx, extent)
+			return err
+		})
+	}
+	if err := downloads.Wait(); err != nil {
+		return nil, fmt.Errorf("record %d: %w", recordIndex, err)
+	}
+	return sealed, nil
+}
+
+// OpenBundle returns the bundle without a certificate, and sends no request.
+// The bundle of a resolution has only its claim and its note. The caller must verify the bundle.
+func (s *SealedAudit) OpenBundle(selection Selection) (bundle *verify.AuditBundle, _ error) {
+	for position, extent := range s.slot.Extents {
+		var dictionary []byte
+		if extent.Dictionary != "" {
+			dictionary = s.dictionary
+		}
+		opened, err := openExtent(s.extents[position], extent.Key, dictionary, selection)
 		if err != nil {
-			return nil, fmt.Errorf("record %d: %w", recordIndex, err)
+			return nil, fmt.Errorf("record %d: %w", s.recordIndex, newCorruptError(s.pack.GetPartKey(extent.Part), err))
 		}
 		if bundle == nil {
 			bundle = opened
@@ -146,34 +187,39 @@ func (p *Pack) ReadAudit(ctx context.Context, recordIndex uint64, encoded []byte
 		}
 	}
 	for _, vote := range bundle.ListBallots() {
-		vote.RationaleUnreachable = slot.UnreachableVoters>>uint(vote.Replica)&1 != 0 && vote.Rationale == nil && vote.RationaleBytes == nil
+		vote.RationaleUnreachable = s.slot.UnreachableVoters>>uint(vote.Replica)&1 != 0 && vote.Rationale == nil && vote.RationaleBytes == nil
 	}
-	entry, err := record.Decode(encoded)
-	if err == nil && entry.Decision != nil {
-		bundle.Result.Decision = *entry.Decision
-		bundle.Policy, err = p.reader.readPolicy(ctx, entry.Decision.PolicyDigest)
-	}
-	return bundle, err
-}
-
-func (p *Pack) readExtent(ctx context.Context, extent Extent) (_ *verify.AuditBundle, err error) {
-	key := p.GetPartKey(extent.Part)
-	sealed, isPrefetched := p.parts[extent.Part]
-	if isPrefetched {
-		size := int64(len(sealed))
-		sealed = sealed[min(extent.Offset, size):min(extent.Offset+extent.Length, size)]
-	} else if sealed, err = p.reader.objects.GetRange(ctx, key, extent.Offset, extent.Length); err != nil {
-		return nil, err
-	}
-	dictionary, err := p.readDictionary(ctx, extent.Dictionary)
-	if err != nil {
-		return nil, err
-	}
-	bundle, err := openExtent(sealed, extent.Key, dictionary)
-	if err != nil {
-		return nil, newCorruptError(key, err)
+	if s.decided != nil {
+		bundle.Result.Decision, bundle.Policy = *s.decided, s.policy
 	}
 	return bundle, nil
+}
+
+func (p *Pack) readExtent(ctx context.Context, extent Extent) ([]byte, error) {
+	part, isPrefetched := p.parts[extent.Part]
+	if !isPrefetched {
+		return p.reader.objects.GetRange(ctx, p.GetPartKey(extent.Part), extent.Offset, extent.Length)
+	}
+	size := int64(len(part))
+	return part[min(extent.Offset, size):min(extent.Offset+extent.Length, size)], nil
+}
+
+func (p *Pack) readPolicy(ctx context.Context, digest claim.Digest) ([]byte, error) {
+	p.policyMutex.Lock()
+	defer p.policyMutex.Unlock()
+	if document, found := p.reader.policies.Get(digest); found {
+		return document, nil
+	}
+	key := GetPolicyKey(p.reader.committee, digest)
+	document, _, err := p.reader.objects.Get(ctx, key, MaxMetadataBytes)
+	if err != nil {
+		return nil, err
+	}
+	if actual, err := evidence.HashPolicy(document); err != nil || actual != digest {
+		return nil, newCorruptError(key, errors.New("it does not have the digest in its name"))
+	}
+	p.reader.policies.Add(digest, document)
+	return document, nil
 }
 
 // readDictionary returns nil if name is empty.

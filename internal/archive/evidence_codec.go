@@ -88,8 +88,17 @@ func (c *Compressor) AppendExtent(part []byte, bundle *verify.AuditBundle) (_, k
 	return part, key, dictionary, nil
 }
 
+// Selection says how much of a bundle to decode.
+type Selection int
+
+// The rationales take three quarters of the time to decode a bundle.
+const (
+	WithRationales Selection = iota
+	WithoutRationales
+)
+
 // openExtent is the inverse of AppendExtent. dictionary is the stored form, or nil.
-func openExtent(sealed, key, dictionary []byte) (*verify.AuditBundle, error) {
+func openExtent(sealed, key, dictionary []byte, selection Selection) (*verify.AuditBundle, error) {
 	aead, err := newCipher(key)
 	if err != nil {
 		return nil, err
@@ -98,7 +107,7 @@ func openExtent(sealed, key, dictionary []byte) (*verify.AuditBundle, error) {
 	if err != nil {
 		return nil, err
 	}
-	content, err := decompressContent(compressed, dictionary)
+	content, err := decompressContent(compressed, dictionary, selection)
 	if err != nil {
 		return nil, err
 	}
@@ -110,6 +119,9 @@ func openExtent(sealed, key, dictionary []byte) (*verify.AuditBundle, error) {
 	bundle, err := auditbatch.DecodeBundle(&wire.CompactAudits{Audits: []*wire.CompactAudit{&audit}}, 0)
 	if bundle == nil || err != nil {
 		return nil, cmp.Or(err, errors.New("the extent has no bundle"))
+	}
+	if selection == WithoutRationales {
+		return bundle, nil
 	}
 	for _, vote := range bundle.ListBallots() {
 		content = content[consumed:]
@@ -123,13 +135,13 @@ func openExtent(sealed, key, dictionary []byte) (*verify.AuditBundle, error) {
 	return bundle, nil
 }
 
-func decompressContent(compressed, dictionary []byte) ([]byte, error) {
+// decompressContent may omit the fields that selection does not need.
+func decompressContent(compressed, dictionary []byte, selection Selection) ([]byte, error) {
 	if dictionary == nil {
 		return codec.DecompressFrames(compressed, maxExtentBytes)
 	}
-	texts, err := codec.ListTexts(compressed, func(codec.Locator) ([]byte, error) { return dictionary, nil })
-	if len(texts) != 1 {
-		return nil, cmp.Or(err, errors.New("the segment does not hold one text"))
-	}
-	return texts[0], nil
+	return codec.ReadTextPrefix(compressed, func(codec.Locator) ([]byte, error) { return dictionary, nil }, func(prefix []byte) bool {
+		_, auditBytes := protowire.ConsumeBytes(prefix)
+		return selection == WithoutRationales && auditBytes > 0
+	})
 }

@@ -2,12 +2,15 @@ package archive
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/node/rationale/codec"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/verify"
 )
@@ -30,7 +33,7 @@ func TestExtentRoundTripsOnlyWithItsKey(t *testing.T) {
 	sealed, key, _, err := compressor.AppendExtent(nil, bundle)
 	require.NoError(t, err)
 	require.Less(t, len(sealed), 1000)
-	opened, err := openExtent(sealed, key, nil)
+	opened, err := openExtent(sealed, key, nil, WithRationales)
 	require.NoError(t, err)
 	require.Empty(t, opened.Policy)
 	for index, vote := range bundle.Votes {
@@ -39,8 +42,36 @@ func TestExtentRoundTripsOnlyWithItsKey(t *testing.T) {
 	}
 	_, otherKey, _, err := compressor.AppendExtent(nil, bundle)
 	require.NoError(t, err)
-	_, err = openExtent(sealed, otherKey, nil)
+	_, err = openExtent(sealed, otherKey, nil, WithRationales)
 	require.Error(t, err)
+}
+
+func TestExtentWithoutRationalesDecodesOnlyItsStart(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	generateText := func(wordCount int) (text []byte) {
+		for range wordCount {
+			text = fmt.Appendf(text, " w%x", random.IntN(2000)*7919)
+		}
+		return text
+	}
+	encoder, stored := codec.BuildDictionary(generateText(20_000))
+	encoder.Locator.Segment, encoder.SegmentByteLimit = 1, math.MaxInt
+	for _, narrativeWordCount := range []int{10, 7000} {
+		bundle := newBundle("A", generateText(30_000), generateText(30_000))
+		bundle.Claim = &claim.Claim{Narrative: string(generateText(narrativeWordCount))}
+		content, err := appendContent(nil, bundle)
+		require.NoError(t, err)
+		compressContent(content, &Dictionary{encoder: encoder}, func(compressed []byte) {
+			whole, err := decompressContent(compressed, stored, WithRationales)
+			require.NoError(t, err)
+			require.Equal(t, content, whole)
+			prefix, err := decompressContent(compressed, stored, WithoutRationales)
+			require.NoError(t, err)
+			require.Equal(t, content[:len(prefix)], prefix)
+			require.Greater(t, len(prefix), len(bundle.Claim.Narrative))
+			require.Less(t, len(prefix), len(content)/3)
+		})
+	}
 }
 
 func TestDictionaryHoldsNoWordOfASingleHistory(t *testing.T) {
@@ -64,7 +95,7 @@ func TestDictionaryHoldsNoWordOfASingleHistory(t *testing.T) {
 		if dictionary != nil {
 			require.Contains(t, string(dictionary.Stored), "Common")
 			require.NotContains(t, string(dictionary.Stored), "Zelda")
-			opened, err := openExtent(sealed, key, dictionary.Stored)
+			opened, err := openExtent(sealed, key, dictionary.Stored, WithRationales)
 			require.NoError(t, err)
 			require.Equal(t, bundle.Votes[0].Rationale, opened.Votes[0].Rationale)
 			return

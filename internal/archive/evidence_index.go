@@ -59,7 +59,7 @@ type Extent struct {
 	Offset int64  `json:"offset"`
 	Length int64  `json:"length"`
 	Key    []byte `json:"key"`
-	// Dictionary names the part with the Dictionary of the extent, if it has one.
+	// Dictionary names the part with the Dictionary of the extent, if it has one. Only the first extent of a slot can.
 	Dictionary string `json:"dictionary,omitzero"`
 }
 
@@ -86,6 +86,14 @@ func (i *Index) FindSlot(recordIndex uint64, encoded []byte) *Slot {
 
 // IsDeleted reports whether the slot, which may be nil, must never hold evidence again.
 func (s *Slot) IsDeleted() bool { return s != nil && (s.Absence == Erased || s.Absence == Dropped) }
+
+// CountBytes returns the size of the extents.
+func (s *Slot) CountBytes() (byteCount int64) {
+	for _, extent := range s.Extents {
+		byteCount += extent.Length
+	}
+	return byteCount
+}
 
 // HasEvidence reports whether nodes keep more about entry than the record itself.
 func HasEvidence(entry record.Entry) bool {

@@ -24,17 +24,22 @@ import (
 )
 
 const (
-	// maxConcurrentArchiveReads bounds the memory of the bundles that a node reads for its clients.
+	// maxConcurrentArchiveReads bounds the calls of clients that read the archive. A batch is one call.
 	maxConcurrentArchiveReads  = 16
 	optionalArchiveReadTimeout = time.Second
+	// maxAttachedRationaleBytes is four times the typical size of an audit's rationales. GetRationale supplies any further ones.
+	maxAttachedRationaleBytes = 1 << 20
 )
 
 func (v *view) getCertifiedLog() eviction.CertifiedLog {
 	return eviction.CertifiedLog{Ledger: v.ledger, Note: v.certifiedNote, EpochCertificates: v.epochCertificates}
 }
 
-func (n *node) newEvictionVerifier() (*eviction.Verifier, error) {
-	buckets, err := eviction.NewBuckets(n.config.Cluster, n.config.Committee)
+func (n *node) newEvictionVerifier(openBucket bucket.Opener) (*eviction.Verifier, error) {
+	if openBucket == nil {
+		openBucket = bucket.Open
+	}
+	buckets, err := eviction.NewBuckets(n.config.Cluster, n.config.Committee, openBucket)
 	return &eviction.Verifier{
 		Buckets: buckets, Delay: n.config.EvictionDelay, Logger: n.logger,
 		RetrieveRationale: func(ctx context.Context, author int, locator codec.Locator) ([]byte, error) {
@@ -59,6 +64,22 @@ func (n *node) newEvictionVerifier() (*eviction.Verifier, error) {
 	}, err
 }
 
+// readArchivableEvent returns nil unless an archive may supply the evidence of the record at recordIndex. It fails with
+// auditlog.ErrDropped if the evidence is erased or dropped, because the archiver may not have deleted its copy yet.
+func (v *view) readArchivableEvent(recordIndex uint64) (*verify.Event, error) {
+	if len(v.ledger.GetArchiveURLs()) == 0 || recordIndex >= v.certifiedSize {
+		return nil, nil
+	}
+	if err := v.ledger.CheckRetention(recordIndex); errors.Is(err, auditlog.ErrDropped) || err != nil && !errors.Is(err, auditlog.ErrNotStored) {
+		return nil, err
+	}
+	event, err := v.getCertifiedLog().ReadEvent(recordIndex)
+	if err != nil || !archive.HasEvidence(event.Record) {
+		return nil, err
+	}
+	return event, nil
+}
+
 // readArchivedAudit returns the bundle of a record with its rationales. It returns nil if the record or the cluster has none in
 // an archive. Only a failure of the archive is an *archiveError.
 func (s *clientService) readArchivedAudit(ctx context.Context, recordIndex uint64) (*verify.AuditBundle, error) {
@@ -67,19 +88,13 @@ func (s *clientService) readArchivedAudit(ctx context.Context, recordIndex uint6
 		urls  []string
 	)
 	err := s.queryLedger(ctx, func(current *view) (err error) {
-		if urls = current.ledger.GetArchiveURLs(); len(urls) == 0 || recordIndex >= current.certifiedSize {
-			return nil
-		}
-		// The archiver may not have deleted its copy yet.
-		if err := current.ledger.CheckRetention(recordIndex); errors.Is(err, auditlog.ErrDropped) {
-			return status.Error(codes.OutOfRange, err.Error())
-		} else if err != nil && !errors.Is(err, auditlog.ErrNotStored) {
-			return err
-		}
-		event, err = current.getCertifiedLog().ReadEvent(recordIndex)
+		urls = current.ledger.GetArchiveURLs()
+		event, err = current.readArchivableEvent(recordIndex)
 		return err
 	})
-	if err != nil || event == nil || !archive.HasEvidence(event.Record) {
+	if errors.Is(err, auditlog.ErrDropped) {
+		return nil, status.Error(codes.OutOfRange, err.Error())
+	} else if err != nil || event == nil {
 		return nil, err
 	}
 	release, err := s.archiveReads.Acquire(ctx)
@@ -102,8 +117,8 @@ func (e *archiveError) GRPCStatus() *status.Status {
 }
 
 // getArchivedAudit answers a GetAudit that has failed locally with localErr.
-func (s *clientService) getArchivedAudit(ctx context.Context, recordIndex uint64, localErr error) (*wire.AuditResponse, error) {
-	bundle, err := s.readArchivedAudit(ctx, recordIndex)
+func (s *clientService) getArchivedAudit(ctx context.Context, request *wire.AuditRequest, localErr error) (*wire.AuditResponse, error) {
+	bundle, err := s.readArchivedAudit(ctx, request.RecordIndex)
 	if bundle == nil {
 		return nil, cmp.Or(err, localErr)
 	}
@@ -111,12 +126,25 @@ func (s *clientService) getArchivedAudit(ctx context.Context, recordIndex uint64
 	if note := bundle.Note; note != nil {
 		response.Note, response.NoteSalt, bundle.Note = note.Text, note.Salt[:], nil
 	}
+	if request.AcceptsRationales {
+		response.Rationales = listRationales(bundle, maxAttachedRationaleBytes)
+	}
 	bundle.Result.Certificate = verify.Certificate{}
 	for _, vote := range bundle.ListBallots() {
 		vote.Rationale, vote.RationaleBytes, vote.RationaleUnreachable = nil, nil, false
 	}
 	response.Bundle, err = json.Marshal(bundle, jsontext.AllowInvalidUTF8(true))
 	return response, err
+}
+
+// listRationales returns rationales of bundle with at most maxBytes in all.
+func listRationales(bundle *verify.AuditBundle, maxBytes int) (texts [][]byte) {
+	for _, vote := range bundle.ListBallots() {
+		if text, isPresent := vote.GetRationale(); isPresent && len(text) <= maxBytes {
+			texts, maxBytes = append(texts, text), maxBytes-len(text)
+		}
+	}
+	return texts
 }
 
 // getArchivedRationale answers a GetRationale that has failed locally with localErr.
@@ -142,11 +170,8 @@ func (s *clientService) getArchivedRationale(ctx context.Context, request *wire.
 		return nil, err
 	}
 	for _, vote := range bundle.ListBallots() {
-		text := vote.RationaleBytes
-		if vote.Rationale != nil {
-			text = []byte(*vote.Rationale)
-		}
-		if digest := sha256.Sum256(text); text != nil && bytes.Equal(digest[:], request.Digest) {
+		text, isPresent := vote.GetRationale()
+		if digest := sha256.Sum256(text); isPresent && bytes.Equal(digest[:], request.Digest) {
 			return &wire.RationaleResponse{Text: text}, nil
 		}
 	}

@@ -22,6 +22,7 @@ import (
 
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/archive"
+	"github.com/lorvane/quorate/internal/archive/bucket"
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/core/consensus"
 	"github.com/lorvane/quorate/internal/core/kv"
@@ -49,6 +50,8 @@ type Options struct {
 	Hooks         Hooks
 	// OpenReplica is optional; the default is replica.Open.
 	OpenReplica ReplicaOpener
+	// OpenEvidenceBucket is optional; the default is bucket.Open.
+	OpenEvidenceBucket bucket.Opener
 	// RegisterMigrationService, unless it is nil, adds the service for peers whose data is of format 1. It
 	// must pass the checkpoint that such a peer shows to observePeer.
 	RegisterMigrationService func(server *grpc.Server, store kv.Store, observePeer MigratingPeerObserver)
@@ -154,7 +157,7 @@ func runIncarnation(ctx context.Context, options Options) (err error) {
 	n.dataDirectory, n.archivedSizes = options.DataDirectory, map[uint32]uint64{}
 	n.metrics, n.archiveWatcher = newMetrics(n), n.newArchiveWatcher()
 	n.metrics.registry.MustRegister(n.archiveWatcher)
-	if n.evictionVerifier, err = n.newEvictionVerifier(); err != nil {
+	if n.evictionVerifier, err = n.newEvictionVerifier(options.OpenEvidenceBucket); err != nil {
 		return err
 	}
 	if err := n.openReplica(options.OpenReplica, directory); err != nil {

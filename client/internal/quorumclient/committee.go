@@ -51,7 +51,8 @@ type Committee struct {
 
 	EntryRanking, LogRanking, ReadRanking, RationaleRanking *Ranking
 
-	LogPageLimit logPageLimit
+	LogPageLimit     logPageLimit
+	ExportRoundLimit exportRoundLimit
 
 	lookups *batcher[*Query]
 	// lookupLatency is a moving average of the nanoseconds until a quorum answers a lookup.

@@ -52,6 +52,9 @@ type Bucket interface {
 	DeleteEarlierVersions(ctx context.Context, key string, maxBytes int64, isNeeded func(versionID string, content []byte) bool) error
 }
 
+// Opener is the type of Open.
+type Opener = func(rawURL string) (Bucket, error)
+
 // Open returns the bucket at file:///DIRECTORY or s3://BUCKET[/PREFIX][?endpoint=URL&region=NAME&profile=NAME]. It sends no request.
 func Open(rawURL string) (Bucket, error) {
 	location, err := cluster.ParseArchiveURL(rawURL)

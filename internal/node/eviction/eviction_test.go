@@ -55,6 +55,8 @@ type evictingCluster struct {
 	directories   []string
 	evictionDelay time.Duration
 	results       []*verify.Result
+	// clientReads counts what the nodes read from the first bucket for clients.
+	clientReads readCounter
 }
 
 func startEvictingCluster(t *testing.T, bucketCount int, evictionDelay time.Duration, options testcluster.Options) *evictingCluster {
@@ -76,6 +78,7 @@ func startClusterWithBuckets(t *testing.T, urls []string, evictionDelay time.Dur
 		ConfigureCluster: func(config *cluster.Config) { config.Archives = urls },
 		ConfigureNode: func(nodeIndex int, options *node.Options) {
 			options.Config.EvictionDelay = c.evictionDelay
+			options.OpenEvidenceBucket = c.clientReads.newOpener(urls[0])
 			options.OpenReplica = func(config replica.Config, store kv.LoggedStore) (node.Replica, error) {
 				config.Ledger.SnapshotInterval, config.Consensus.GarbageDepth = 5, 12
 				opened, err := replica.Open(config, store, 0)

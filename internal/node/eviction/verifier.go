@@ -162,15 +162,11 @@ func (v *Verifier) reportPermanentGap(gap *wire.ArchiveGap) {
 type pageCheck struct {
 	*Verifier
 	state State
-	// packs maps a packKey to a function that opens the pack once, and absentSegments holds each segmentKey that nobody can rebuild.
-	packs, absentSegments sync.Map
+	packs packSet
+	// absentSegments holds each segmentKey that nobody can rebuild.
+	absentSegments sync.Map
 	// verification confines the checks of signatures to one processor, so that they delay no decision.
 	verification sync.Mutex
-}
-
-type packKey struct {
-	url        string
-	firstIndex uint64
 }
 
 type segmentKey struct {
@@ -181,7 +177,7 @@ type segmentKey struct {
 
 // verifyTallies returns the number of tallies before the first failure, and that failure.
 func (v *Verifier) verifyTallies(ctx context.Context, state State, tallies []auditlog.ClosedTally) (verifiedCount int, err error) {
-	check, failures := &pageCheck{Verifier: v, state: state}, make([]error, len(tallies))
+	check, failures := &pageCheck{Verifier: v, state: state, packs: packSet{buckets: v.Buckets, ctx: ctx}}, make([]error, len(tallies))
 	var (
 		audits    errgroup.Group
 		hasFailed atomic.Bool
@@ -253,14 +249,11 @@ func (c *pageCheck) verifyRecord(ctx context.Context, recordIndex uint64) error 
 
 func (c *pageCheck) verifyCopy(ctx context.Context, url string, event *verify.Event, expected record.BallotSet) error {
 	index := event.Certificate.Index
-	openPack, _ := c.packs.LoadOrStore(packKey{url, archive.GetBundleStart(index)}, sync.OnceValues(func() (*archive.Pack, error) {
-		return c.Buckets.openPack(ctx, url, index)
-	}))
-	pack, err := openPack.(func() (*archive.Pack, error))()
+	pack, _, err := c.packs.openFinalPack(url, event)
 	if err != nil {
 		return err
 	}
-	bundle, err := readFinalBundle(ctx, pack, event)
+	bundle, err := pack.ReadAudit(ctx, index, event.Certificate.Record)
 	if err != nil {
 		return err
 	}

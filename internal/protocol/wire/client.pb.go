@@ -1576,9 +1576,11 @@ type AuditRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	RecordIndex uint64                 `protobuf:"varint,1,opt,name=record_index,json=recordIndex,proto3" json:"record_index,omitempty"`
 	// The node does not read the archive. An archiver asks for what the nodes themselves hold.
-	IsLocal       bool `protobuf:"varint,2,opt,name=is_local,json=isLocal,proto3" json:"is_local,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsLocal bool `protobuf:"varint,2,opt,name=is_local,json=isLocal,proto3" json:"is_local,omitempty"`
+	// Allows AuditResponse.rationales.
+	AcceptsRationales bool `protobuf:"varint,3,opt,name=accepts_rationales,json=acceptsRationales,proto3" json:"accepts_rationales,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *AuditRequest) Reset() {
@@ -1625,13 +1627,22 @@ func (x *AuditRequest) GetIsLocal() bool {
 	return false
 }
 
+func (x *AuditRequest) GetAcceptsRationales() bool {
+	if x != nil {
+		return x.AcceptsRationales
+	}
+	return false
+}
+
 type AuditResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The JSON encoding of the bundle.
 	Bundle []byte `protobuf:"bytes,1,opt,name=bundle,proto3" json:"bundle,omitempty"`
 	// Set for a resolution that has a note_digest. The bound is record.MaxNoteBytes.
-	Note          string `protobuf:"bytes,10,opt,name=note,proto3" json:"note,omitempty"`
-	NoteSalt      []byte `protobuf:"bytes,11,opt,name=note_salt,json=noteSalt,proto3" json:"note_salt,omitempty"`
+	Note     string `protobuf:"bytes,10,opt,name=note,proto3" json:"note,omitempty"`
+	NoteSalt []byte `protobuf:"bytes,11,opt,name=note_salt,json=noteSalt,proto3" json:"note_salt,omitempty"`
+	// Replies that the node has read from the archive with the bundle. The bound is claim.MaxReplyBytes.
+	Rationales    [][]byte `protobuf:"bytes,12,rep,name=rationales,proto3" json:"rationales,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1683,6 +1694,13 @@ func (x *AuditResponse) GetNote() string {
 func (x *AuditResponse) GetNoteSalt() []byte {
 	if x != nil {
 		return x.NoteSalt
+	}
+	return nil
+}
+
+func (x *AuditResponse) GetRationales() [][]byte {
+	if x != nil {
+		return x.Rationales
 	}
 	return nil
 }
@@ -2037,15 +2055,19 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"\x10membership_epoch\x18\x02 \x01(\rR\x0fmembershipEpoch\"\x0f\n" +
 	"\rPolicyRequest\":\n" +
 	"\x0ePolicyResponse\x12(\n" +
-	"\bdocument\x18\x01 \x01(\fB\f\x88\xb5\x18\x80\x80\b\x98\xb5\x18\x80\x80\x02R\bdocument\"L\n" +
+	"\bdocument\x18\x01 \x01(\fB\f\x88\xb5\x18\x80\x80\b\x98\xb5\x18\x80\x80\x02R\bdocument\"{\n" +
 	"\fAuditRequest\x12!\n" +
 	"\frecord_index\x18\x01 \x01(\x04R\vrecordIndex\x12\x19\n" +
-	"\bis_local\x18\x02 \x01(\bR\aisLocal\"t\n" +
+	"\bis_local\x18\x02 \x01(\bR\aisLocal\x12-\n" +
+	"\x12accepts_rationales\x18\x03 \x01(\bR\x11acceptsRationales\"\xaa\x01\n" +
 	"\rAuditResponse\x12%\n" +
 	"\x06bundle\x18\x01 \x01(\fB\r\x88\xb5\x18\x80\x80\x80\x02\x98\xb5\x18\x80\x80\bR\x06bundle\x12\x19\n" +
 	"\x04note\x18\n" +
 	" \x01(\tB\x05\x88\xb5\x18\x80 R\x04note\x12!\n" +
-	"\tnote_salt\x18\v \x01(\fB\x04\x88\xb5\x18 R\bnoteSalt\"L\n" +
+	"\tnote_salt\x18\v \x01(\fB\x04\x88\xb5\x18 R\bnoteSalt\x12+\n" +
+	"\n" +
+	"rationales\x18\f \x03(\fB\v\x88\xb5\x18\x80\x80\x10\x90\xb5\x18\x80\x01R\n" +
+	"rationales:\a\xb0\xb5\x18\x80\x80\xc4\x02\"L\n" +
 	"\x0fSnapshotRequest\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\"R\n" +

@@ -729,6 +729,9 @@ func (this *AuditRequest) EqualVT(that *AuditRequest) bool {
 	if this.IsLocal != that.IsLocal {
 		return false
 	}
+	if this.AcceptsRationales != that.AcceptsRationales {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -753,6 +756,15 @@ func (this *AuditResponse) EqualVT(that *AuditResponse) bool {
 	}
 	if string(this.NoteSalt) != string(that.NoteSalt) {
 		return false
+	}
+	if len(this.Rationales) != len(that.Rationales) {
+		return false
+	}
+	for i, vx := range this.Rationales {
+		vy := that.Rationales[i]
+		if string(vx) != string(vy) {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2180,6 +2192,16 @@ func (m *AuditRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcceptsRationales {
+		i--
+		if m.AcceptsRationales {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.IsLocal {
 		i--
 		if m.IsLocal {
@@ -2227,6 +2249,15 @@ func (m *AuditResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Rationales) > 0 {
+		for iNdEx := len(m.Rationales) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Rationales[iNdEx])
+			copy(dAtA[i:], m.Rationales[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Rationales[iNdEx])))
+			i--
+			dAtA[i] = 0x62
+		}
 	}
 	if len(m.NoteSalt) > 0 {
 		i -= len(m.NoteSalt)
@@ -2946,6 +2977,9 @@ func (m *AuditRequest) SizeVT() (n int) {
 	if m.IsLocal {
 		n += 2
 	}
+	if m.AcceptsRationales {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2967,6 +3001,12 @@ func (m *AuditResponse) SizeVT() (n int) {
 	l = len(m.NoteSalt)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Rationales) > 0 {
+		for _, b := range m.Rationales {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6191,6 +6231,26 @@ func (m *AuditRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLocal = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsRationales", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsRationales = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6341,6 +6401,38 @@ func (m *AuditResponse) UnmarshalVT(dAtA []byte) error {
 			if m.NoteSalt == nil {
 				m.NoteSalt = []byte{}
 			}
+			iNdEx = postIndex
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rationales", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Rationales = append(m.Rationales, make([]byte, postIndex-iNdEx))
+			copy(m.Rationales[len(m.Rationales)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -9940,6 +10032,26 @@ func (m *AuditRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsLocal = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsRationales", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsRationales = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10088,6 +10200,37 @@ func (m *AuditResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.NoteSalt = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rationales", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Rationales = append(m.Rationales, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -24,6 +24,8 @@ const (
 type CompactAuditsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RecordIndexes []uint64               `protobuf:"varint,1,rep,packed,name=record_indexes,json=recordIndexes,proto3" json:"record_indexes,omitempty"`
+	// The node reads the decisions that it has evicted from the archive. An archiver asks for what the nodes themselves hold.
+	ReadsArchive  bool `protobuf:"varint,2,opt,name=reads_archive,json=readsArchive,proto3" json:"reads_archive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -63,6 +65,13 @@ func (x *CompactAuditsRequest) GetRecordIndexes() []uint64 {
 		return x.RecordIndexes
 	}
 	return nil
+}
+
+func (x *CompactAuditsRequest) GetReadsArchive() bool {
+	if x != nil {
+		return x.ReadsArchive
+	}
+	return false
 }
 
 // CompactAudits holds the audits of a non-empty prefix of the requested records.
@@ -263,9 +272,10 @@ var File_quorate_v1_compact_audits_proto protoreflect.FileDescriptor
 const file_quorate_v1_compact_audits_proto_rawDesc = "" +
 	"\n" +
 	"\x1fquorate/v1/compact_audits.proto\x12\n" +
-	"quorate.v1\x1a\x16quorate/v1/block.proto\x1a\x17quorate/v1/bounds.proto\"C\n" +
+	"quorate.v1\x1a\x16quorate/v1/block.proto\x1a\x17quorate/v1/bounds.proto\"h\n" +
 	"\x14CompactAuditsRequest\x12+\n" +
-	"\x0erecord_indexes\x18\x01 \x03(\x04B\x04\x90\xb5\x18\x10R\rrecordIndexes\"O\n" +
+	"\x0erecord_indexes\x18\x01 \x03(\x04B\x04\x90\xb5\x18\x10R\rrecordIndexes\x12#\n" +
+	"\rreads_archive\x18\x02 \x01(\bR\freadsArchive\"O\n" +
 	"\rCompactAudits\x126\n" +
 	"\x06audits\x18\x01 \x03(\v2\x18.quorate.v1.CompactAuditB\x04\x90\xb5\x18\x10R\x06audits:\x06\xb0\xb5\x18\x80\x80@\"\xd0\x01\n" +
 	"\fCompactAudit\x12#\n" +

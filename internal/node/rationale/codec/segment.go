@@ -158,6 +158,17 @@ func ListTexts(segment []byte, loadDictionary DictionaryLoader) (texts [][]byte,
 	return texts, nil
 }
 
+// ReadTextPrefix returns a prefix of the first reply of segment. It stops decoding once isComplete accepts the prefix.
+func ReadTextPrefix(segment []byte, loadDictionary DictionaryLoader, isComplete func(prefix []byte) bool) (prefix []byte, err error) {
+	err = readContent(segment, loadDictionary, func(content []byte) ([]byte, bool) {
+		if length, consumed := protowire.ConsumeVarint(content); consumed > 0 {
+			prefix = content[consumed:][:min(length, uint64(len(content)-consumed))]
+		}
+		return content, !isComplete(prefix)
+	})
+	return prefix, err
+}
+
 // extractText returns the reply with digest from segment, and decodes nothing after it.
 func extractText(segment []byte, digest [32]byte, loadDictionary DictionaryLoader) (found []byte, err error) {
 	err = visitTexts(segment, loadDictionary, func(text []byte) bool {
