@@ -308,7 +308,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A configured `Host` header was not sent](bugs/host-header-not-sent.md)
 - [Amendments on one HTTP/2 connection committed out of order](bugs/http2-streams-reorder.md)
 - [Filler probes that hang delay a denial beyond the expiry](bugs/hung-filler-probe-drops-dissent.md)
-- [An idle node reports ready during a model outage (open)](bugs/idle-node-misses-outage.md)
+- [An idle node reports ready during a model outage](bugs/idle-node-misses-outage.md)
 - [Faults of an endpoint erased denials](bugs/endpoint-fault-becomes-abstention.md)
 - [Idle probes used up a rate limit](bugs/idle-probes-spend-rate-limit.md)
 - [A crash during a state transfer deadlocked a quorum with intact disks](bugs/interrupted-transfer-deadlock.md)

@@ -18,3 +18,17 @@ on random events, including invalid escapes and injected members. A hand-written
 
 A server that changes a number in every event misses the goal. The benchmark reads from memory, so it omits TLS and the system call for each event that arrives alone.
 Streams stay off by default.
+
+## One decoder for both kinds of response
+
+A whole response is now decoded as a stream of one chunk. The text keeps its escapes until the end, which removes the handling of split surrogate pairs, and a template
+locates its strings by their single occurrence instead of by offsets from the decoder. The three files have 424 lines instead of 563.
+A chunk with two choices is now an error even if both have the index 0.
+
+| Version, one run each beside the earlier one | Whole reply of 20 KB | OpenAI's stream | A running usage |
+|---|---|---|---|
+| Earlier | 0.09 to 0.11 ms | 3.9 to 4.2 ms | 43 to 53 ms |
+| Paths of `tidwall/gjson` instead of structs | 0.48 ms | 6.4 ms | 52 ms |
+| Structs, kept | 0.10 ms | 2.7 ms | 41 ms |
+
+`gjson` saved about 50 more lines, but it scans the reply again for each path.

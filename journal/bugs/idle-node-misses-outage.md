@@ -1,4 +1,4 @@
-# An idle node reports ready during a model outage (open)
+# An idle node reports ready during a model outage
 
 **Found by** a model's review of the design.
 
@@ -24,3 +24,22 @@ Its test is `TestIdleNodeNoticesAnOutageAndItsEndAfterAnyTime`.
 **The list of models** is now requested every 18 s while a node is idle, and a change of its status starts a health check. That reveals a dead server, a failed proxy and a revoked key
 within 30 s, at no cost in quota. `TestIdleNodeNoticesAFailedServerWithin30SecondsWithoutFurtherCalls` checks it.
 The symptom remains if only the calls fail. A brief call every 25 s was rejected again, because four nodes on one account would make 14,000 a day. Expected to fail: `TestIdleNodeNoticesFailingCallsWithin30Seconds`.
+
+## Fixed by brief calls
+
+An idle node now sends a prompt that asks for one word after every 25 s without a reply. That replaces both the list of models and the whole claim every 5 minutes.
+
+| | Before | Now |
+|---|---|---|
+| Failing calls are noticed within | 5 minutes | 30 s |
+| Requests on an idle day | 288 whole claims and 4,800 lists | at most 3,456 brief calls |
+| Share of a declared quota | unbounded | at most a tenth |
+
+The earlier objection stands for an account with a small daily cap, which `model.json` cannot declare. A low `requests_per_minute` lengthens the interval there.
+A fault that spares brief prompts, such as nearly exhausted credit, now shows only at the next claim.
+
+A brief reply is no sample of the latency. The first version also let it end a streak of failures, and an idle node then did not abstain on a refused claim
+within an hour in 9 of 14 seeds. The check after any failure now has a whole claim, and the abstention takes 180 to 302 s.
+
+**Tests.** `TestIdleNodeNoticesFailingCallsWithin30Seconds`, `TestIdleNodeNoticesAFailedServerWithin30SecondsByBriefCalls`, `TestIdleChecksUseAtMostATenthOfADeclaredQuota` and
+`TestIdleChecksDoNotPreventTheAbstentionOnARefusedClaim`. They replace the limit of 144 calls in 12 idle hours with one whole claim and 1,728 brief calls.

@@ -32,7 +32,7 @@ the later ones looked late while the backlog still grew. With the last step, no 
 raised the base latency to half a minute, which hid the queue. A call now gives the base latency only if few replies preceded its own. None of 60 repetitions aborts a claim.
 
 **A shared server.** A silence of 20 s no longer resumes the expiry; only the open circuit does. A timeout that no later call has passed starts a congestion, as in TCP, and a timely reply beside many calls ends it.
-Twelve seeds of the four bursts abort nothing, and neither does the burst from idle once the node has seen one reply. Its first health check starts 5 s after the node. All 200 claims of an earlier burst still abort.
+Twelve seeds of the four bursts abort nothing, and neither does the burst from idle once the node has seen one reply.
 The cost is that claims at more than f hanging endpoints abort only after the circuit has opened.
 
 | Attempt | Aborts on the shared server |
@@ -41,6 +41,14 @@ The cost is that claims at more than f hanging endpoints abort only after the ci
 | The rate of replies over a horizon of one latency | 173 in one of six seeds |
 | A window from the calls in flight divided by the latency | 47 or 199 of 200 from idle, and a bulk load exceeded its wait |
 
+**A burst before the first reply.** All 200 claims aborted, because a node without a base latency reported no queue. It now starts from a quarter of the expiry.
+On four real nodes, all 200 commit after 35 s. If the endpoint hangs instead, the node has no capacity once its calls average the expiry, and the burst aborts after about 3 minutes.
+
+| Attempt | Result |
+|---|---|
+| A base latency of 0 | No abort. But a node that hung from its start held a steady load too, and beside one small endpoint claims took 78 s. |
+| The first health check at the start, instead of 5 s later | It took a declared slot from the first claims, and a burst can still precede its reply. |
+
 ## The wait is open
 
 Bounding it needs the capacity before the admission. Two designs were worked out and not built:
@@ -48,6 +56,21 @@ Bounding it needs the capacity before the admission. Two designs were worked out
 - A first window that doubles. It must start at about 12 for one slot, and [credits from 6](../admission.md) took 16 s instead of 5.6 s for a burst on a large endpoint.
 - Calls for waiting claims, as in the last release. They refuse claims on any model that is slower than the waiting line, and fill a shared server with calls that are then canceled.
 
+A third was built and measured. Without declared limits, and with a base latency of at most 4 s, `computeAvailableCapacity` admitted only
+`max(64, budget * replies.GetRate(now)) - queuedCount - callCount` claims. Each cell is one run of the simulated committee.
+
+| Budget | Longest wait on the shared server | Unlimited endpoint: p99 of 2,000 claims from idle | The same beside 11 a second |
+|---|---|---|---|
+| None | 76 s | 7.2 s | 6.5 s |
+| 12 s | 19 s | 13.5 s | 10.5 s |
+| 18 s | 22 s | 12.3 s | 9.1 s |
+
+It bounds the wait down to about 3 calls a second, but failed `TestSlowdownOfAnUnlimitedEndpointCausesNoRefusal`. It was not kept: it slows every burst on a healthy
+endpoint, and a claim that it refuses is decided no sooner.
+
+The eightfold slowdown has no such solution. A call takes 16 s after it, so any call that waits for a slot needs 32 s. A node could only admit no claim before a slot is free,
+which leaves that slot idle for an admission's round trip, or abort the claim.
+
 **Remedy.** With `max_concurrency` or `requests_per_minute`, each endpoint of the first table refuses its excess and aborts nothing.
 
-**Tests.** `TestQueueIsNoticedIfTheFirstCallsOfABurstArriveLast` and `TestOverloadOfAnIdleBatchingEndpointAbortsNoClaim`. Expected to fail: `TestOverloadOfABatchingEndpointBeforeItsFirstReplyAbortsNoClaim`, and the checks of the wait in `TestOverloadOfAnUndeclaredLimitDelaysAndAbortsNoClaim` and `TestOverloadByAnEightfoldSlowdownReachesNoAdjuster`.
+**Tests.** `TestQueueIsNoticedIfTheFirstCallsOfABurstArriveLast`, `TestOverloadOfAnIdleBatchingEndpointAbortsNoClaim` and `TestOverloadOfABatchingEndpointBeforeItsFirstReplyAbortsNoClaim`. Expected to fail: the checks of the wait in `TestOverloadOfAnUndeclaredLimitDelaysAndAbortsNoClaim` and `TestOverloadByAnEightfoldSlowdownReachesNoAdjuster`.
