@@ -95,3 +95,35 @@ Twice suffices if the error names the context or a content filter. Timeouts and 
 for a node whose proxy blocks that claim with `403` or `413`.
 
 An unusable reply is an abstention even if the settings cause it, as a low `max_completion_tokens` does. Run `quorate model check` before each change.
+
+## Check by a second reader
+
+A model that had not written the queue ran these on four shared cores, once each, after the fixes to [idle checks](bugs/idle-node-misses-outage.md) and to a [first burst](bugs/undeclared-limit-delays-claims.md).
+The first two rows use `quorate bench`. The others use four nodes, one gateway and a mock endpoint that takes 1 to 3 s.
+
+| Run | Result |
+|---|---|
+| 13 nodes, a median of 14 s, 15 claims a second from idle | 0 of 1,327 refused; 13.0 calls a claim; 22 expired at the default of 20 s |
+| 4 nodes, 25 to 100 s, 320 claims a second, no declared limit | 0 of 46,765 refused; 25,920 in flight; 4.0 calls a claim; each semantic commit within 0.74 s of its last needed reply; 1.7 GB a node |
+| A file of 20,000 claims, a declared quota of 6,000 calls a minute, 4 live claims a second | 226 s; 92.4% of the quota, 88.5% by the file; no `429` and no abort; a live p99 of 3.26 s, against 3.17 s alone |
+| 550 narratives of 100 bytes to 60 KB | 1.006 requests a replica and claim, with the measurement of the context |
+| The same beside five claims that always hang, or get `400`, `403`, `429` or `500` | a p99 of 3.2 s, against 3.4 s without them |
+| Outages of 30 to 70 s: `503`, reset connections, a hang, and `429` with a delay of 60 s | ready at most 5.1 s after the end; a burst of 500 commits within 4.8 s, 30 s after it |
+| A mock that truncates to 4,096 tokens as Ollama does | narratives of up to 6 KB vote, and none of 12 to 60 KB does |
+
+The hang aborted 115 of its 350 claims before the circuit opened, and the `503`s 9 of 300. In the second row, calibration reported six increases of divergence without a drift. They changed no replica's status, and their cause was not examined.
+
+## Size
+
+The goal for `voter`, `model` and `backpressure` was 3,120 lines, half of the last release's. They had 3,654, and now have 3,517, so the goal is missed by 397.
+[One decoder](stream-decoding.md) and a simpler measurement of the context removed 160, and the two fixes added 23. These further deletions were estimated and not made:
+
+| Deletion | Lines | Cost |
+|---|---|---|
+| The congestion window | 140 | A server that queues in silence aborts claims, and bulk claims need a declared limit. |
+| The template of a stream's events | 70 | A stream takes 41 ms to decode instead of 3 ms. |
+| Paths of `gjson` for the structs of a response, which was built | 50 | Every reply takes 0.48 ms instead of 0.10 ms. |
+| Tags of a validation library for the checks of the settings | 30 | Errors no longer say what to do. |
+| Merging `backpressure` into `voter`, and the three optional interfaces of a model into one | 60 | None in behavior. |
+
+All five together would still miss the goal. The rest handles documented behavior of providers, or keeps a fault from becoming an abstention.
