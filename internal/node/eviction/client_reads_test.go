@@ -3,6 +3,7 @@ package eviction_test
 import (
 	"context"
 	"crypto/ed25519"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -25,10 +26,11 @@ import (
 // readCounter counts the reads of indexes and of extents that clients' calls cause.
 type readCounter struct{ indexCount, extentCount atomic.Int32 }
 
-func (c *readCounter) newOpener(countedURL string) bucket.Opener {
+// newOpener counts the reads of the first of urls.
+func (c *readCounter) newOpener(urls []string) bucket.Opener {
 	return func(url string) (bucket.Bucket, error) {
 		objects, err := bucket.Open(url)
-		if url == countedURL {
+		if slices.Index(urls, url) == 0 {
 			objects = countedBucket{objects, c}
 		}
 		return objects, err

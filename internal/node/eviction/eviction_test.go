@@ -78,7 +78,7 @@ func startClusterWithBuckets(t *testing.T, urls []string, evictionDelay time.Dur
 		ConfigureCluster: func(config *cluster.Config) { config.Archives = urls },
 		ConfigureNode: func(nodeIndex int, options *node.Options) {
 			options.Config.EvictionDelay = c.evictionDelay
-			options.OpenEvidenceBucket = c.clientReads.newOpener(urls[0])
+			options.OpenEvidenceBucket = c.clientReads.newOpener(urls)
 			options.OpenReplica = func(config replica.Config, store kv.LoggedStore) (node.Replica, error) {
 				config.Ledger.SnapshotInterval, config.Consensus.GarbageDepth = 5, 12
 				opened, err := replica.Open(config, store, 0)
