@@ -99,6 +99,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [history-erasure](history-erasure.md): Erasing one history from shared blocks and segments, salted notes and legal holds.
 - [rationales](rationales.md): Dispersing replies as erasure-coded shards.
 - [high-rate-code](high-rate-code.md): Fewer shard bytes while nearly all nodes run.
+- [evicted-reads](evicted-reads.md): Exports and audits of claims that only a distant bucket holds.
 - [bulk-reads](bulk-reads.md): Batched exports, parallel verification, and why audits stay slow.
 - [audit-retrieval](audit-retrieval.md): Keeping audits fast beside a replica that withholds its replies.
 - [rationale-redundancy](rationale-redundancy.md): Knowing whether the rationales still exist.
