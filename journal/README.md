@@ -153,6 +153,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 
 ### Open, wholly or in part
 
+- [An archiver that had missed a takeover published its checkpoint](bugs/archiver-writes-after-takeover.md)
 - [Distant replicas lose every vote](bugs/distant-replicas-lose-votes.md)
 - [An acceptance of an earlier release kept empty nodes from copying a backup](bugs/earlier-acceptance-blocks-empty-nodes.md)
 - [On a slow gateway link, certified decisions reach their callers late (partly open)](bugs/hedged-log-reads-congest-slow-link.md)

@@ -345,8 +345,11 @@ expect_failure dictionary-of-one-history ./internal/archive TestDictionaryHoldsN
 replace_text internal/archive/archiver/evidence_reconcile.go 'admin.Command.Action != record.ActionEraseHistory' 'admin.Command.Action != record.ActionAddLegalHold'
 expect_failure erasure-keeps-archived-keys ./internal/archive/archiver TestErasureDeletesTheKeysOfOneHistory
 
-replace_text internal/archive/archiver/owner.go 'return w.checkOwner(stored)' 'return ignoreError(w.checkOwner(stored), errNotOwner)'
+replace_text internal/archive/archiver/owner.go 'case stored.Generation != w.generation,' 'case true: return nil; case stored.Generation != w.generation,'
 expect_failure copy-writes-the-bucket ./internal/node/restore TestRestoredClusterWritesNothingBeforeATakeover
+
+replace_text internal/archive/archiver/fence.go 'leaseEnd == nil || time.Now().After(*leaseEnd)' 'leaseEnd == nil'
+expect_failure write-after-a-takeover ./internal/archive/archiver TestArchiverThatWasCutOffDuringATakeoverWritesNothing
 
 replace_text internal/archive/archiver/takeover.go 'stored.Challenge != t.challenge' 'stored.Challenge != t.challenge && false'
 expect_failure takeover-of-a-running-owner ./internal/archive/archiver TestTakeoverFailsWhileAnArchiverOfTheOwnerRuns

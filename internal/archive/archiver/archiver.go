@@ -71,6 +71,7 @@ type writer struct {
 	log           *archive.Log
 	subtreeRoots  *lru.Cache[[2]uint64, [32]byte]
 	publisher     role
+	fence         *fencedBucket
 	evidence      *archive.EvidenceReader
 }
 
@@ -137,7 +138,9 @@ func (w *writer) archiveGeneration(ctx context.Context) error {
 		return ignoreError(err, errLogChanged)
 	}
 	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.Go(func() error { return w.repeatStep(ctx, "owner", ownerInterval, w.keepOwnership) })
+	tasks.Go(func() error {
+		return w.repeatStep(ctx, "owner", ownerInterval, func(ctx context.Context) error { return ignoreError(w.fence.renewLease(ctx), errTooFewNodes) })
+	})
 	tasks.Go(func() error { return w.repeatStep(ctx, "publish", publishInterval, w.publishCheckpoint) })
 	tasks.Go(func() error { return w.repeatStep(ctx, "snapshot", snapshotInterval, w.archiveSnapshot) })
 	tasks.Go(func() error { return w.repeatStep(ctx, "backfill", backfillInterval, w.backfillRecords) })
@@ -159,6 +162,8 @@ func (w *writer) openGeneration(ctx context.Context) error {
 	if err := w.acquireOwnership(ctx); err != nil {
 		return err
 	}
+	w.fence = &fencedBucket{Bucket: w.objects, writer: w}
+	w.objects = w.fence
 	if err := createJSON(ctx, w.objects, archive.GetManifestKey(w.committee, w.generation), manifest); err != nil {
 		return err
 	}

@@ -48,8 +48,12 @@ func startArchiver(t *testing.T, c *testcluster.Cluster) (stop func()) {
 }
 
 func startArchiverOf(t *testing.T, c *testcluster.Cluster, source archiver.Source) (stop func()) {
+	return startArchiverWith(t, archiver.Options{Config: c.Config, Source: source})
+}
+
+func startArchiverWith(t *testing.T, options archiver.Options) (stop func()) {
 	ctx, cancel := context.WithCancel(t.Context())
-	options := archiver.Options{Config: c.Config, Source: source, EvidenceDelay: 200 * time.Millisecond, Logger: slog.New(slog.NewTextHandler(t.Output(), nil))}
+	options.EvidenceDelay, options.Logger = 200*time.Millisecond, slog.New(slog.NewTextHandler(t.Output(), nil))
 	var running sync.WaitGroup
 	running.Go(func() { archiver.Run(ctx, options) })
 	stop = func() { cancel(); running.Wait() }

@@ -103,8 +103,8 @@ func (w *writer) writeOwner(ctx context.Context, previous map[int]uint64, versio
 	return putJSON(ctx, w.objects, w.getOwnerKey(), instance, version)
 }
 
-// keepOwnership follows the replacement of single stores and voters, answers a challenge, and rewrites a missing or corrupt object.
-func (w *writer) keepOwnership(ctx context.Context) error {
+// confirmOwnership follows the replacement of single stores and voters, answers a challenge, and rewrites a missing or corrupt object.
+func (w *writer) confirmOwnership(ctx context.Context) error {
 	stored, version, err := w.readOwner(ctx)
 	if err == nil {
 		err = w.checkOwner(stored)
@@ -113,7 +113,7 @@ func (w *writer) keepOwnership(ctx context.Context) error {
 	case errors.Is(err, errNotOwner):
 		return errLogChanged
 	case err != nil && !isMissingOrCorrupt(err):
-		return ignoreError(err, errTooFewNodes)
+		return err
 	}
 	if instance, _ := w.describeInstance(stored.StoreIDs); err == nil && stored.Challenge == "" && maps.Equal(instance.StoreIDs, stored.StoreIDs) {
 		return nil

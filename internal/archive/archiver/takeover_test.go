@@ -1,6 +1,9 @@
 package archiver_test
 
 import (
+	"context"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -8,6 +11,7 @@ import (
 
 	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/internal/archive/archiver"
+	"github.com/lorvane/quorate/internal/archive/bucket"
 	"github.com/lorvane/quorate/internal/testutil/selection"
 	"github.com/lorvane/quorate/internal/testutil/testcluster"
 )
@@ -41,5 +45,67 @@ func TestTakeoverFailsWhileAnArchiverOfTheOwnerRuns(t *testing.T) {
 		replacedCount, err := archiver.TakeOver(t.Context(), copied, archiver.TakeoverOptions{ChallengeTimeout: time.Second})
 		require.NoError(t, err)
 		require.Equal(t, expectedCount, replacedCount)
+	}
+}
+
+// partitionedBucket fails while isCutOff holds. Afterwards, the periodic read of the owner is still waiting for its timeout.
+type partitionedBucket struct {
+	bucket.Bucket
+	isCutOff, hasStalledRead *atomic.Bool
+	// outcomes then gets true for each write, and false for each read of the owner.
+	outcomes chan bool
+}
+
+func (b partitionedBucket) reportOutcome(isWrite bool) {
+	if b.hasStalledRead.Load() {
+		select {
+		case b.outcomes <- isWrite:
+		default:
+		}
+	}
+}
+
+func (b partitionedBucket) Get(ctx context.Context, key string, maxBytes int64) ([]byte, bucket.Version, error) {
+	isOwner := strings.HasSuffix(key, "owner.json")
+	if b.isCutOff.Load() {
+		if isOwner && b.hasStalledRead.CompareAndSwap(false, true) {
+			<-ctx.Done()
+		}
+		return nil, bucket.Absent, context.DeadlineExceeded
+	}
+	if isOwner {
+		b.reportOutcome(false)
+	}
+	return b.Bucket.Get(ctx, key, maxBytes)
+}
+
+func (b partitionedBucket) Put(ctx context.Context, key string, content []byte, expected bucket.Version) error {
+	if b.isCutOff.Load() {
+		return context.DeadlineExceeded
+	}
+	b.reportOutcome(true)
+	return b.Bucket.Put(ctx, key, content, expected)
+}
+
+func TestArchiverThatWasCutOffDuringATakeoverWritesNothing(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	t.Parallel()
+	c, objects := startCluster(t, testcluster.Options{})
+	partitioned := partitionedBucket{objects, new(atomic.Bool), new(atomic.Bool), make(chan bool, 256)}
+	startArchiverWith(t, archiver.Options{Config: c.Config, Source: c.NewClient(), OpenBucket: func(string) (bucket.Bucket, error) { return partitioned, nil }})
+	submitClaims(t, c, 0, 5)
+	waitUntilArchived(t, c, objects, 5)
+
+	partitioned.isCutOff.Store(true)
+	require.Eventually(t, partitioned.hasStalledRead.Load, time.Minute, 50*time.Millisecond)
+	submitClaims(t, c, 5, 5)
+	copied := archiver.Options{Config: c.Config, Source: copiedSource{c.NewClient()}}
+	_, err := archiver.TakeOver(t.Context(), copied, archiver.TakeoverOptions{ChallengeTimeout: archiver.ChallengeTimeout})
+	require.NoError(t, err)
+
+	partitioned.isCutOff.Store(false)
+	// The later reads of the owner are the attempts to open the bucket again.
+	for range 10 {
+		require.False(t, <-partitioned.outcomes, "a checkpoint would release payments that the new owner makes again")
 	}
 }
