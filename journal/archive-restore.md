@@ -111,3 +111,15 @@ The first version also stopped at any rationale that the nodes had and the archi
 | 200 audits of evicted claims through a gateway | median 10 ms, at most 40 ms | not run |
 
 From the third of their six minutes, the 13 nodes stayed between 0.39 and 0.58 GB. Four cores were too few for 300,000 claims on them.
+
+A longer run on 13 nodes, at 50 claims a second with the same settings, decided 78,180 claims in 26 minutes on four cores. Other work kept the machine's load average at 90 to 170 on 32 vCPUs, and the run was
+stopped when the machine ran out of memory, so the benchmark's final checks did not run.
+
+| | |
+|---|---|
+| Largest data directory, sampled every 15 s | 1.03 GB, where keeping every claim takes about 2.1 GB |
+| Claims in the buckets at the end | 63,488 records, at about 102 KB each. The archiver fell behind on the saturated cores, and the directories grew with its lag, from 0.65 GB in the seventh minute. |
+| 60 audits of claims among the first 39,000 records, under that load | median 0.2 s, at most 1.3 s |
+
+In its last minute, eviction waited for a ballot that a running replica had owed for about 7 minutes, since a stall of the whole machine. Late ballots have the lowest priority, which may explain it, but that was not confirmed.
+A run of 4 minutes that paused six nodes for 30 s, and one of them for 65 s, did not repeat it: that node had cast its late ballots within 20 s, eviction resumed after 60 s, and all 8,252 archived claims verified.
