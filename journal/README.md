@@ -148,6 +148,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [version-3-review](version-3-review.md): A review of rules version 3, and of the changed fault tests.
 - [limits-without-a-fix](limits-without-a-fix.md): The limits that no design can remove, and how far each argument holds.
 - [intermittent-tests](intermittent-tests.md): The causes of intermittent failures, and the cost of the default test run.
+- [test-duration](test-duration.md): Keeping the plain test command under 10 minutes on two cores.
 
 ## Bugs
 
