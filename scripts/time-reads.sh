@@ -40,8 +40,8 @@ for command in status queue waiting 'report payments' 'report tokens' 'report er
 done
 mv output export
 time_command verify export --complete --cluster "$cluster/cluster.json"
-# Generated decisions have no votes, so this takes the newest claim of the queue.
-claim_id=$("$quorate" queue --json | tail -n 1 | grep -o '"claim_id":"[^"]*' | sed -n '1s/.*"//p')
+# Generated decisions have no votes, so this takes the newest commit.
+claim_id=$(tail -n 500 export | grep '"outcome":"semantic_commit"' | grep -o '"claim_id":"[^"]*' | sed -n '$s/.*"//p')
 for command in get explain audit; do time_command $command "$claim_id"; done
 for suffix in '' /latest /history /progress /timeline /blind /audit; do time_route "/v1/claims/$claim_id$suffix"; done
 for path in /v1/{decisions,trial/payments,queue,waiting,reports/claims,sample}?limit=2000 /v1/{export,status,policy,evidence,activity,token} \
