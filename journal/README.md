@@ -100,7 +100,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [rationales](rationales.md): Dispersing replies as erasure-coded shards.
 - [high-rate-code](high-rate-code.md): Fewer shard bytes while nearly all nodes run.
 - [evicted-reads](evicted-reads.md): Exports and audits of claims that only a distant bucket holds.
-- [bulk-reads](bulk-reads.md): Batched exports, parallel verification, and why audits stay slow.
+- [bulk-reads](bulk-reads.md): Batched exports, parallel verification, and the cost of audits. **Partly replaced** by [speed-goals](speed-goals.md).
 - [audit-retrieval](audit-retrieval.md): Keeping audits fast beside a replica that withholds its replies.
 - [rationale-redundancy](rationale-redundancy.md): Knowing whether the rationales still exist.
 
@@ -118,6 +118,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [staged-capacity](staged-capacity.md): Capacity, overload and large committees after that split. **Partly replaced** by [remaining-costs](remaining-costs.md).
 - [rationale-cost](rationale-cost.md): Compressing replies with a vocabulary.
 - [cpu-per-claim](cpu-per-claim.md): The vector tokenizer, huge pages, and the costs that remain. **Partly replaced** by [remaining-costs](remaining-costs.md).
+- [speed-goals](speed-goals.md): For each speed goal, the designs that were tried and what remains. Range reads for audits, and a gateway without free connections.
 - [releases](releases.md): Shared instants for segments and rounds, and a scheduler that fits the load.
 - [remaining-costs](remaining-costs.md): The profile at capacity, a node that catches up, restarts and faster signatures.
 - [shard-write-costs](shard-write-costs.md): Decoding replies, and writing shards to a slow disk.

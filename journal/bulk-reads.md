@@ -43,4 +43,4 @@ The export now spends most of its time in the gateway, which encodes each page o
 |---|---|
 | Segments of at most 512 or 256 KiB | `BenchmarkDisperse` at 4,000 a second took 260 to 316 and 257 to 329 µs for each reply, against 225 to 252. That is about 0.7 ms for every claim, audited or not, so it was dropped. |
 | A cache of decoded segments | Not built. It cannot help audits in random order, and it would keep erased replies. |
-| An index of the replies after a segment's body, and reads of byte ranges from the data shards | Not built. It is what separates the two floors above, and it needs a new call between nodes. |
+| An index of the replies after a segment's body, and reads of byte ranges from the data shards | **[Built later](speed-goals.md#audits-in-random-order).** It is what separates the two floors above. |
