@@ -51,6 +51,7 @@ func computeQuorum(keys []string) int { return countVoters(keys) - computeFaultL
 type checkpoint struct {
 	treeSize int
 	root     digest
+	epoch    int
 	// hasGeneration is true if the checkpoint follows an accepted loss.
 	hasGeneration bool
 }
@@ -63,6 +64,8 @@ type verifier struct {
 	initialMembers []member
 	// checkpoints caches verified notes by keys and text.
 	checkpoints sync.Map
+	// epochChains caches verified chains by their number in the recording.
+	epochChains sync.Map
 }
 
 func newVerifier(cluster *clusterFile, committee int) (*verifier, error) {
@@ -89,15 +92,20 @@ func (v *verifier) getMembers(e *entry) []member {
 // computeThreshold returns the number of supporters that the decision of e needs outside the tiers.
 func (v *verifier) computeThreshold(e *entry) int {
 	members := v.getMembers(e)
-	keys, familySizes, maxFamilySize := listVoterKeys(members), map[string]int{}, 0
+	keys := listVoterKeys(members)
+	faultLimit := computeFaultLimit(keys)
+	return min(computeQuorum(keys), max((countVoters(keys)+faultLimit)/2+1, faultLimit+computeMaxFamilySize(members)+1))
+}
+
+func computeMaxFamilySize(members []member) (maxFamilySize int) {
+	familySizes := map[string]int{}
 	for _, m := range members {
 		if m.Role == "" {
 			familySizes[m.Family]++
 			maxFamilySize = max(maxFamilySize, familySizes[m.Family])
 		}
 	}
-	faultLimit := computeFaultLimit(keys)
-	return min(computeQuorum(keys), max((countVoters(keys)+faultLimit)/2+1, faultLimit+maxFamilySize+1))
+	return maxFamilySize
 }
 
 func verifySignature(verifierKey string, message, signature []byte) bool {
@@ -136,7 +144,7 @@ func (v *verifier) verifyCheckpoint(note string, keys []string, epoch int) (chec
 	if len(signers) < computeQuorum(keys) {
 		return checkpoint{}, fmt.Errorf("checkpoint has %d signatures, expected at least %d", len(signers), computeQuorum(keys))
 	}
-	verified := checkpoint{treeSize, digest(root), strings.Contains(text, "\ngeneration ")}
+	verified := checkpoint{treeSize, digest(root), epoch, strings.Contains(text, "\ngeneration ")}
 	v.checkpoints.Store(cacheKey, verified)
 	return verified, nil
 }
@@ -148,6 +156,8 @@ type entry struct {
 	leaf        []byte
 	checkpoint  checkpoint
 	keysByEpoch [][]string
+	// epochEnds holds the size of the checkpoint with which the certificate ends each earlier epoch.
+	epochEnds []int
 	// members is set if the record has a membership_epoch, or finalizes a decision that has one.
 	members      []member
 	supersededBy string
@@ -171,33 +181,16 @@ func (v *verifier) verifyLeaf(c *certificate, keysByEpoch [][]string) (*entry, e
 	return e, json.Unmarshal(c.Record, &e.record)
 }
 
-func (v *verifier) verifyDocument(d *document) (*entry, error) {
-	keysByEpoch, membersByEpoch := [][]string{listVoterKeys(v.initialMembers)}, map[int][]member{}
-	for epoch := range d.Certificate.Epochs {
-		change, err := v.verifyLeaf(&d.Certificate.Epochs[epoch], keysByEpoch)
-		if err != nil {
-			return nil, fmt.Errorf("epochs[%d]: %w", epoch, err)
-		}
-		if change.Kind != "epoch" || change.Epoch != epoch+1 || change.Replica < 0 || change.Replica >= len(keysByEpoch[epoch]) {
-			return nil, fmt.Errorf("epochs[%d] holds the record %s", epoch, change.leaf)
-		}
-		keys := slices.Clone(keysByEpoch[epoch])
-		var membership struct{ Replicas []member }
-		if err := json.Unmarshal(change.leaf, &membership); err != nil {
-			return nil, fmt.Errorf("epochs[%d]: %w", epoch, err)
-		}
-		if membership.Replicas != nil {
-			keys, membersByEpoch[change.Epoch] = listVoterKeys(membership.Replicas), membership.Replicas
-		} else if keys[change.Replica] != "" {
-			keys[change.Replica] = change.VerifierKey
-		}
-		keysByEpoch = append(keysByEpoch, keys)
-	}
-	e, err := v.verifyLeaf(&d.Certificate, keysByEpoch)
+func (v *verifier) verifyDocument(d *document, epochChains []json.RawMessage) (*entry, error) {
+	chain, err := v.loadEpochChain(&d.Certificate, epochChains)
 	if err != nil {
 		return nil, err
 	}
-	if e.members = membersByEpoch[e.MembershipEpoch]; e.members == nil && e.MembershipEpoch != 0 {
+	e, err := v.verifyLeaf(&d.Certificate, chain.keysByEpoch)
+	if err != nil {
+		return nil, err
+	}
+	if e.members = chain.membersByEpoch[e.MembershipEpoch]; e.members == nil && e.MembershipEpoch != 0 {
 		return nil, fmt.Errorf("membership_epoch %d is not the epoch of a membership change", e.MembershipEpoch)
 	}
 	if e.ClaimID != "" && !v.ownsClaim(e.ClaimID) {
@@ -220,6 +213,6 @@ func (v *verifier) verifyDocument(d *document) (*entry, error) {
 		}
 		e.noteText = d.Note.Text
 	}
-	e.supersededBy = d.SupersededBy
+	e.supersededBy, e.epochEnds = d.SupersededBy, chain.epochEnds
 	return e, nil
 }

@@ -21,21 +21,10 @@ type openCommit struct {
 type waiverState map[waiver]bool
 
 func (s waiverState) applyRecord(e *entry) {
-	var command struct {
-		Action  string
-		Replica int
-		Changes []struct {
-			Action  string
-			Replica int
-		}
-	}
 	if e.Kind == "exclusion" {
 		s[waiver{e.Replica, waivedByExclusion}] = true
 	}
-	if !e.Applied || json.Unmarshal(e.Command, &command) != nil {
-		return
-	}
-	switch command.Action {
+	switch command := e.getAppliedCommand(); command.Action {
 	case "add_waiver", "add_dissent_waiver", "remove_waiver":
 		s[waiver{command.Replica, waivedByAdmin}] = command.Action == "add_waiver"
 		s[waiver{command.Replica, waivedWithDissent}] = command.Action == "add_dissent_waiver"

@@ -20,8 +20,9 @@ type replicaStatus struct {
 func (r replicaStatus) isWorking() bool { return r.Responsive && !r.Stalled && r.ModelAvailable }
 
 type committeeStatus struct {
-	Replicas    []replicaStatus `json:"replicas"`
-	FaultBudget struct {
+	ArchivedLogSize int             `json:"archived_log_size"`
+	Replicas        []replicaStatus `json:"replicas"`
+	FaultBudget     struct {
 		Remaining int `json:"remaining"`
 	} `json:"fault_budget"`
 }

@@ -16,6 +16,7 @@ type listItem struct {
 	PreviousOwedCents int64  `json:"previous_owed_cents"`
 	Cause             string `json:"cause"`
 	SuggestedCents    int64  `json:"suggested_cents"`
+	Cents             int64  `json:"cents"`
 }
 
 // responseSummary holds the members of a response that follow from the log but are not certified.
@@ -24,6 +25,8 @@ type responseSummary struct {
 	Sequence  int        `json:"sequence"`
 	Payments  []listItem `json:"payments"`
 	Items     []listItem `json:"items"`
+	Claims    []listItem `json:"claims"`
+	Complete  bool       `json:"complete"`
 	Total     int        `json:"total"`
 	Cursor    string     `json:"cursor"`
 }
@@ -150,18 +153,28 @@ func (c *checker) checkQueueCauses() {
 	}
 }
 
-// checkQueue checks that each page is ordered and holds no record whose successor the same gateway
-// had returned, and that the final pages hold every history that needs a person.
-func (c *checker) checkQueue() {
-	type observation struct{ gateway, index int }
+// observation is a gateway's return of the record at a log index.
+type observation struct{ gateway, index int }
+
+// computeReturnTimes returns the time of each first observation.
+func (c *checker) computeReturnTimes() map[observation]time.Duration {
 	returnTimes := map[observation]time.Duration{}
-	var firstFinalPage *operation
-	finalCounts, finalItemCount := map[int]int{}, 0
 	for _, o := range c.operations {
 		for _, e := range o.entries {
 			key := observation{o.Gateway, e.index}
 			returnTimes[key] = cmp.Or(returnTimes[key], o.End)
 		}
+	}
+	return returnTimes
+}
+
+// checkQueue checks that each page is ordered and holds no record whose successor the same gateway
+// had returned, and that the final pages hold every history that needs a person.
+func (c *checker) checkQueue() {
+	returnTimes := c.computeReturnTimes()
+	var firstFinalPage *operation
+	finalCounts, finalItemCount := map[int]int{}, 0
+	for _, o := range c.operations {
 		if o.Kind != kindQueue || o.Status != http.StatusOK || o.verificationErr != nil {
 			continue
 		}
@@ -171,8 +184,13 @@ func (c *checker) checkQueue() {
 			isStale := slices.ContainsFunc(c.histories[getOriginalID(e.ClaimID)], func(later *entry) bool {
 				return later.index > e.index && cmp.Or(returnTimes[observation{o.Gateway, later.index}], never) < o.Start
 			})
+			// The finalization of an earlier claim suggests nothing for the claim of the item.
+			suggestedCents := e.SuggestedCents
+			if e.ClaimID != newest.ClaimID {
+				suggestedCents = 0
+			}
 			c.assertTrue(promiseQueue, e.needsPerson() && !isStale && item.ClaimID == newest.ClaimID && item.Sequence == e.Sequence &&
-				item.Cause == e.getQueueCause() && item.SuggestedCents == e.SuggestedCents &&
+				item.Cause == e.getQueueCause() && item.SuggestedCents == suggestedCents &&
 				(index == 0 || o.entries[index-1].index < e.index),
 				"%v: item %s is stale, out of order or differs from its record", o, item.ClaimID)
 			if o.IsFinal {

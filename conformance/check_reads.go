@@ -131,22 +131,28 @@ func haveSameIndexes(first, second []*entry) bool {
 	return slices.EqualFunc(first, second, func(a, b *entry) bool { return a.index == b.index })
 }
 
-// checkAudits verifies every bundle, which must hold the rationale of every honest vote. After the
-// faults have ended, each bundle must also be available.
-func (c *checker) checkAudits() {
+// listKeysByEpoch returns the voters' keys in each epoch that a certificate of the log proves.
+func (c *checker) listKeysByEpoch() [][]string {
 	keysByEpoch := [][]string{listVoterKeys(c.initialMembers)}
 	for _, e := range c.log {
 		if len(e.keysByEpoch) > len(keysByEpoch) {
 			keysByEpoch = e.keysByEpoch
 		}
 	}
+	return keysByEpoch
+}
+
+// checkAudits verifies every bundle, which must hold the rationale of every honest vote. After the
+// faults have ended, each bundle must also be available.
+func (c *checker) checkAudits() {
+	keysByEpoch := c.listKeysByEpoch()
 	for _, o := range c.operations {
 		if o.Kind != kindAudit {
 			continue
 		}
 		if o.Status != http.StatusOK {
 			if o.IsFinal {
-				c.assertTrue(promiseRationales, c.getAdmissionTime(o.ClaimID) == never, "%v returned no bundle", o)
+				c.assertTrue(promiseRationales, c.getAdmissionTime(o.ClaimID) == never || c.isRefusedForErasure(o), "%v returned no bundle", o)
 			}
 			continue
 		}

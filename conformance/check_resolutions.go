@@ -75,6 +75,8 @@ func (c *checker) checkResolutions() {
 				isJustified = c.isUnconfirmedDecrease(o) || c.mayCancelWaitingPayout(o)
 			}
 			c.assertTrue(promiseResolutions, recorded == nil && isJustified, "%v took effect, or was refused without that cause", o)
+		case http.StatusBadRequest, http.StatusGone:
+			c.assertTrue(promiseResolutions, recorded == nil, "%v took effect", o)
 		case http.StatusUnprocessableEntity:
 			c.assertTrue(promiseResolutions, recorded == nil && slices.ContainsFunc(c.policies, func(p *policy) bool {
 				_, err := c.checkResolutionAnswer(o, p, 0)

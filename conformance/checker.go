@@ -27,6 +27,8 @@ type checkOptions struct {
 	gatewayOutages map[int][]interval
 	// replicaOutages holds the periods in which a replica was stopped, isolated or without its model, by replica index.
 	replicaOutages map[int][]interval
+	// archiveOutages are the periods without a working bucket and archiver.
+	archiveOutages []interval
 	// overloads are the periods in which a burst or a slowed resource can have made the load exceed the capacity.
 	overloads []interval
 	// revocation is the period in which `token revoke` ran for the second token.
@@ -56,7 +58,7 @@ type content struct {
 	predecessorID string
 	// mayTakeEffect is false if every submission got a status from 400 to 499.
 	mayTakeEffect bool
-	// isRefused is true after a 409, and isAbandoned after a 429 or 503 that was not retried.
+	// isRefused is true after a 400, 409 or 410, and isAbandoned after a 429 or 503 that was not retried.
 	isRefused, isAbandoned bool
 	decision               *entry
 }
@@ -75,8 +77,10 @@ type checker struct {
 	histories        map[string][]*entry
 	decisions        map[attemptKey]*entry
 	openCommits      map[int]*openCommit // by log index
-	contents         map[string]*content
-	contentsByID     map[string][]*content
+	// erasures holds the first applied erase_history command of each original ID.
+	erasures     map[string]*entry
+	contents     map[string]*content
+	contentsByID map[string][]*content
 }
 
 func newChecker(options checkOptions) (*checker, error) {
@@ -86,7 +90,7 @@ func newChecker(options checkOptions) (*checker, error) {
 	}
 	c := &checker{checkOptions: options, verifier: v, observationTimes: map[int]time.Duration{},
 		histories: map[string][]*entry{}, decisions: map[attemptKey]*entry{}, contents: map[string]*content{},
-		contentsByID: map[string][]*content{}, openCommits: map[int]*openCommit{},
+		contentsByID: map[string][]*content{}, openCommits: map[int]*openCommit{}, erasures: map[string]*entry{},
 		report: &report{counts: map[string]int{}, assertionCounts: map[string]int{}, violations: map[string][]string{}}}
 	for _, text := range append([][]byte{options.cluster.Policy}, options.laterPolicies...) {
 		p, err := parsePolicy(text)
@@ -104,7 +108,10 @@ func (c *checker) verifyResponse(o *operation) {
 	if o.Kind == kindReadiness {
 		o.Error += string(o.Body)
 	}
-	if o.Status == 0 || o.Kind == kindReadiness || c.isOtherCommitteeOperation(o) {
+	if o.readsBucket() && o.Status != 0 {
+		o.verificationErr = json.Unmarshal(o.Body, &o.content)
+	}
+	if o.Status == 0 || o.Kind == kindReadiness || o.readsBucket() || c.isOtherCommitteeOperation(o) {
 		o.Body = nil
 		return
 	}
@@ -114,7 +121,7 @@ func (c *checker) verifyResponse(o *operation) {
 		responseSummary
 		committeeStatus
 		Results, Events, Evidence, Resolutions, Finalizations []document
-		Result, Standing, Resolution, Finalization            *document
+		Result, Standing, Resolution, Finalization, Erasure   *document
 		LateDissents                                          []document `json:"late_dissents"`
 		LateDissent                                           *document  `json:"late_dissent"`
 		Code                                                  string
@@ -123,7 +130,7 @@ func (c *checker) verifyResponse(o *operation) {
 	o.code, o.batchResult = cmp.Or(body.Code, body.Problem.Code), body.batchResult
 	documents := slices.DeleteFunc(slices.Concat(body.Results, body.Events, body.Evidence, body.Resolutions, body.LateDissents, body.Finalizations), c.isOtherCommitteeDocument)
 	o.summary, o.queueItemCount = body.responseSummary, len(body.Items)
-	for _, items := range []*[]listItem{&o.summary.Payments, &o.summary.Items} {
+	for _, items := range []*[]listItem{&o.summary.Payments, &o.summary.Items, &o.summary.Claims} {
 		*items = slices.DeleteFunc(*items, func(item listItem) bool { return c.isOtherCommitteeDocument(item.document) })
 		for index, item := range *items {
 			documents = append(documents, item.document)
@@ -139,16 +146,16 @@ func (c *checker) verifyResponse(o *operation) {
 		}
 	}
 	for index := range documents {
-		if e, err := c.verifyDocument(&documents[index]); err != nil {
+		if e, err := c.verifyDocument(&documents[index], o.epochChains); err != nil {
 			o.verificationErr = errors.Join(o.verificationErr, err)
 		} else {
 			o.entries = append(o.entries, e)
 		}
 	}
-	for destination, attached := range map[**entry]*document{&o.lateDissent: body.LateDissent, &o.finalization: body.Finalization} {
+	for destination, attached := range map[**entry]*document{&o.lateDissent: body.LateDissent, &o.finalization: body.Finalization, &o.erasure: body.Erasure} {
 		if attached != nil {
 			var err error
-			*destination, err = c.verifyDocument(attached)
+			*destination, err = c.verifyDocument(attached, o.epochChains)
 			o.verificationErr = errors.Join(o.verificationErr, err)
 		}
 	}
@@ -170,11 +177,18 @@ func (c *checker) checkOperations(operations []*operation) *report {
 	c.buildLog()
 	c.checkFeeds()
 	c.checkDecisions()
+	c.checkMembership()
+	c.indexErasures()
+	c.checkErasedReads()
 	c.checkResolutions()
 	c.checkReviews()
 	c.checkHolds()
 	c.checkFinalizations()
 	c.checkPayments()
+	c.checkPaymentPages()
+	c.checkArchive()
+	c.checkEvictedAudits()
+	c.checkWaitingList()
 	c.checkQueueCauses()
 	c.checkQueue()
 	c.checkTimes()
@@ -187,6 +201,7 @@ func (c *checker) checkOperations(operations []*operation) *report {
 	c.checkAudits()
 	c.checkErrors()
 	c.checkLiveness()
+	c.checkArchiveOutages()
 	c.checkRefusals()
 	c.checkHealth()
 	c.checkRevocation()
@@ -197,6 +212,9 @@ func (c *checker) checkOperations(operations []*operation) *report {
 func (c *checker) indexOperations() {
 	for _, o := range c.operations {
 		c.counts[fmt.Sprintf("operation %s %d %s", o.Kind, o.Status, o.code)]++
+		if o.Kind == kindAdmin && o.Status == http.StatusOK {
+			c.counts["admin command "+o.Purpose]++
+		}
 		switch o.Kind {
 		case kindSubmit:
 			c.submissions = append(c.submissions, o)
@@ -228,7 +246,7 @@ func (c *checker) indexOperations() {
 			sent.lastEnd = never
 		case http.StatusOK, http.StatusAccepted:
 			sent.admissionTime = min(sent.admissionTime, o.End)
-		case http.StatusConflict:
+		case http.StatusBadRequest, http.StatusConflict, http.StatusGone:
 			sent.isRefused = true
 		}
 		sent.isAbandoned = sent.isAbandoned || o.IsAbandoned && o.isRetryable()
@@ -240,7 +258,7 @@ func (c *checker) checkErrors() {
 	for _, o := range c.operations {
 		expectedStatuses := []int{http.StatusOK, http.StatusTooManyRequests, http.StatusServiceUnavailable}
 		switch o.Kind {
-		case kindReadiness:
+		case kindReadiness, kindAdmin, kindEviction, kindArchivedCheckpoint, kindArchivedBundle, kindArchivedIndex:
 			continue
 		case kindSecondToken:
 			expectedStatuses = append(expectedStatuses, http.StatusUnauthorized)
@@ -262,7 +280,7 @@ func (c *checker) checkErrors() {
 			expectedStatuses = append(expectedStatuses, http.StatusAccepted, http.StatusNotFound)
 			c.assertTrue(promiseReadTimeout, o.End-o.Start <= readTimeout, "%v took %v", o, o.End-o.Start)
 		}
-		if o.Kind == kindTransfers || o.isVoid || o.code == "unknown_route" && o.Start < c.upgradeTime ||
+		if o.Kind == kindTransfers || o.isVoid || c.isRefusedForErasure(o) || o.code == "unknown_route" && o.Start < c.upgradeTime ||
 			o.code == codeInvalidCursor && o.hasVoidCursor {
 			continue
 		}

@@ -15,8 +15,10 @@ func TestValidHistoryPassesEveryCheck(t *testing.T) {
 	f := newFixture(t)
 	f.createOperations()
 	r := f.runChecks()
+	// Other tests have valid histories for these.
+	otherPromises := slices.Concat(finalizationPromises, archivePromises, []string{promiseReviews, promiseWaiting, promiseMembership, promiseErasure})
 	for _, promise := range promises {
-		if r.assertionCounts[promise] == 0 && promise != promiseReviews && !slices.Contains(finalizationPromises, promise) || len(r.violations[promise]) > 0 {
+		if r.assertionCounts[promise] == 0 && !slices.Contains(otherPromises, promise) || len(r.violations[promise]) > 0 {
 			t.Errorf("%s: %d assertions, violations %v", promise, r.assertionCounts[promise], r.violations[promise])
 		}
 	}
@@ -266,15 +268,18 @@ func TestReplacedKeyCannotSignInTheNextEpoch(t *testing.T) {
 	for signer, isValid := range map[int]bool{4: true, byzantineReplica: false} {
 		result := f.certifyRecord(0, 4, 1, 0, 1, signer)
 		result.Certificate.Epochs = []certificate{f.certifyRecord(3, 4, 0, 0, 1, 2).Certificate}
-		if _, err := v.verifyDocument(&result); (err == nil) != isValid {
+		if _, err := v.verifyDocument(&result, nil); (err == nil) != isValid {
 			t.Errorf("signer %d: error %v", signer, err)
 		}
 	}
 }
 
-func TestRecordingPreservesOperations(t *testing.T) {
-	operations := make(chan *operation, 1)
-	operations <- &operation{Version: recordingVersion, End: never, Body: []byte(`{"a":"<"}`)}
+func writeAndReadRecording(t *testing.T, prepare func(*operation), written ...*operation) []*operation {
+	operations := make(chan *operation, len(written))
+	for _, o := range written {
+		o.Version = recordingVersion
+		operations <- o
+	}
 	close(operations)
 	var compressed bytes.Buffer
 	if err := writeRecording(&compressed, operations); err != nil {
@@ -284,8 +289,35 @@ func TestRecordingPreservesOperations(t *testing.T) {
 	if err := os.WriteFile(path, compressed.Bytes(), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	actual, err := readRecording(path, func(*operation) {})
-	if err != nil || len(actual) != 1 || actual[0].End != never || string(actual[0].Body) != `{"a":"<"}` {
-		t.Errorf("read %v, error %v", actual, err)
+	actual, err := readRecording(path, prepare)
+	if err != nil || len(actual) != len(written) {
+		t.Fatalf("read %v, error %v", actual, err)
+	}
+	return actual
+}
+
+func TestRecordingPreservesOperations(t *testing.T) {
+	actual := writeAndReadRecording(t, func(*operation) {}, &operation{End: never, Body: []byte(`{"a":"<"}`)})[0]
+	if actual.End != never || string(actual.Body) != `{"a":"<"}` {
+		t.Errorf("read %v with the body %s", actual, actual.Body)
+	}
+}
+
+func TestRecordingVerifiesEachDistinctEpochChain(t *testing.T) {
+	f := newFixture(t)
+	c, err := newChecker(f.options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var written []*operation
+	for _, signers := range [][]int{{0, 1, 2}, {0, 1}, {0, 1, 2}} {
+		result := f.certifyRecord(0, 4, 1, 0, 1, 4)
+		result.Certificate.Epochs = []certificate{f.certifyRecord(3, 4, 0, signers...).Certificate}
+		written = append(written, &operation{Kind: kindFeed, Status: http.StatusOK, Body: encodeJSON(t, map[string]any{"results": []document{result, result}})})
+	}
+	for index, o := range writeAndReadRecording(t, c.verifyResponse, written...) {
+		if len(o.entries) != []int{2, 0, 2}[index] || len(o.NewEpochChains) != []int{1, 1, 0}[index] {
+			t.Errorf("response %d has %d records, %d new chains and the error %v", index, len(o.entries), len(o.NewEpochChains), o.verificationErr)
+		}
 	}
 }

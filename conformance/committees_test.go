@@ -15,7 +15,7 @@ func TestCommitteeCertifiesOnlyItsOwnClaims(t *testing.T) {
 	// The SHA-256 of A starts with 0x55, and that of B with 0xdf.
 	for claimID, isOwned := range map[string]bool{"A": true, "A~B": true, "B": false, "B~A": false} {
 		f.records[0].ClaimID = claimID
-		if _, err := v.verifyDocument(new(f.certifyRecord(0, 1, 0, 0, 1, 2))); (err == nil) != isOwned {
+		if _, err := v.verifyDocument(new(f.certifyRecord(0, 1, 0, 0, 1, 2)), nil); (err == nil) != isOwned {
 			t.Errorf("claim %s: error %v", claimID, err)
 		}
 	}

@@ -72,6 +72,8 @@ type certificate struct {
 	InclusionProof [][]byte      `json:"inclusion_proof"`
 	Checkpoint     string        `json:"checkpoint"`
 	Epochs         []certificate `json:"epochs,omitempty"`
+	// EpochChain replaces Epochs in a recording.
+	EpochChain int `json:"epoch_chain,omitempty"`
 }
 
 // document is a result (Decision is set) or an event (Record is set).
@@ -125,7 +127,8 @@ type record struct {
 	NoteDigest   string          `json:"note_digest,omitempty"`
 	Applied      bool            `json:"applied,omitempty"`
 
-	MembershipEpoch int `json:"membership_epoch,omitempty"`
+	MembershipEpoch int      `json:"membership_epoch,omitempty"`
+	Replicas        []member `json:"replicas,omitempty"`
 
 	Hold              string `json:"hold,omitempty"`
 	SuggestedCents    int64  `json:"suggested_cents,omitempty"`

@@ -23,6 +23,11 @@ type gatewayClient struct {
 	operations  chan<- *operation
 }
 
+func newGatewayClient(urls []string, operations chan<- *operation) *gatewayClient {
+	return &gatewayClient{urls: urls, startTime: time.Now(), operations: operations,
+		httpClient: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 1 << 14, IdleConnTimeout: 20 * time.Second}}}
+}
+
 func (g *gatewayClient) readClock() time.Duration {
 	return time.Duration(g.startTime.UnixNano()) + time.Since(g.startTime)
 }

@@ -7,8 +7,6 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"math/rand/v2"
-	"net/http"
 	"os"
 	"strconv"
 	"strings"
@@ -16,8 +14,8 @@ import (
 )
 
 func main() {
-	commands := map[string]func([]string) error{"record": runRecord, "check": runCheck, "replay": runReplay, "model": runModel}
-	err := errors.New("usage: conformance record|check|replay|model [flags]")
+	commands := map[string]func([]string) error{"record": runRecord, "check": runCheck, "replay": runReplay, "model": runModel, "run": runDriver}
+	err := errors.New("usage: conformance record|check|replay|model|run [flags]")
 	if len(os.Args) > 1 && commands[os.Args[1]] != nil {
 		err = commands[os.Args[1]](os.Args[2:])
 	}
@@ -66,10 +64,8 @@ func runRecord(arguments []string) error {
 		return fmt.Errorf("-output: %w", err)
 	}
 	operations := make(chan *operation, 1<<16)
-	w := &workload{seed: *seed, hasFacts: *hasFacts, originals: map[string]claim{}, random: rand.New(rand.NewPCG(*seed, 0)), client: &gatewayClient{
-		urls: strings.Split(*gateways, ","), token: strings.TrimSpace(string(token)), startTime: time.Now(), operations: operations,
-		httpClient: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 1 << 14, IdleConnTimeout: 20 * time.Second}},
-	}}
+	w := newWorkload(newGatewayClient(strings.Split(*gateways, ","), operations), *seed)
+	w.hasFacts, w.client.token = *hasFacts, strings.TrimSpace(string(token))
 	w.burstCount, w.burstOffsets, w.client.secondToken = *burstCount, burstOffsets, strings.TrimSpace(string(secondToken))
 	go func() {
 		defer close(operations)
@@ -80,9 +76,10 @@ func runRecord(arguments []string) error {
 
 // parseInterval parses START-END in Unix seconds.
 func parseInterval(value string) (interval, error) {
-	var start, end time.Duration
-	_, err := fmt.Sscanf(value, "%d-%d", &start, &end)
-	return interval{start * time.Second, end * time.Second}, err
+	startText, endText, _ := strings.Cut(value, "-")
+	start, startErr := time.ParseDuration(startText + "s")
+	end, endErr := time.ParseDuration(endText + "s")
+	return interval{start, end}, errors.Join(startErr, endErr)
 }
 
 func newIntervalAppender(intervals *[]interval) func(string) error {
@@ -105,6 +102,15 @@ func newIndexedIntervalAppender(intervals map[int][]interval) func(string) error
 }
 
 func runCheck(arguments []string) error {
+	c, operations, err := loadRecording(arguments)
+	if err != nil {
+		return err
+	}
+	return c.checkOperations(operations).writeText(os.Stdout)
+}
+
+// loadRecording takes the flags of `check`, and returns operations on which verifyResponse has been called.
+func loadRecording(arguments []string) (*checker, []*operation, error) {
 	options := checkOptions{gatewayOutages: map[int][]interval{}, replicaOutages: map[int][]interval{}}
 	flags := flag.NewFlagSet("check", flag.ExitOnError)
 	clusterPath := flags.String("cluster", "", "cluster.json `file` (required)")
@@ -136,12 +142,13 @@ func runCheck(arguments []string) error {
 	})
 	flags.Func("outage", "`START-END` in Unix seconds of a period without a connected quorum that has models; repeatable", newIntervalAppender(&options.outages))
 	flags.Func("overload", "`START-END` in Unix seconds of a burst, or of a slowdown of every quorum; repeatable", newIntervalAppender(&options.overloads))
+	flags.Func("archive-outage", "`START-END` in Unix seconds of a period without a working bucket and archiver; repeatable", newIntervalAppender(&options.archiveOutages))
 	flags.Func("gateway-outage", "`INDEX:START-END` in Unix seconds of a period in which that gateway was stopped; repeatable",
 		newIndexedIntervalAppender(options.gatewayOutages))
 	flags.Func("replica-outage", "`INDEX:START-END` in Unix seconds of a period in which that replica could not vote; repeatable",
 		newIndexedIntervalAppender(options.replicaOutages))
 	if err := flags.Parse(arguments); err != nil {
-		return err
+		return nil, nil, err
 	}
 	options.upgradeTime = time.Duration(*upgradeSeconds) * time.Second
 	clusterText, err := os.ReadFile(*clusterPath)
@@ -149,15 +156,15 @@ func runCheck(arguments []string) error {
 		err = json.Unmarshal(clusterText, &options.cluster)
 	}
 	if err != nil {
-		return fmt.Errorf("-cluster: %w", err)
+		return nil, nil, fmt.Errorf("-cluster: %w", err)
 	}
 	c, err := newChecker(options)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	operations, err := readRecording(*recordingPath, c.verifyResponse)
 	if err != nil {
-		return fmt.Errorf("-recording: %w", err)
+		return nil, nil, fmt.Errorf("-recording: %w", err)
 	}
-	return c.checkOperations(operations).writeText(os.Stdout)
+	return c, operations, nil
 }

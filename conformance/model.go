@@ -87,6 +87,14 @@ func drawReply(c *claim, family string, callRandom *rand.Rand) (drawn answer, la
 	return drawAnswer(c, divergence), min(8, max(0.5, 2*math.Exp(0.6*latencyScore)))
 }
 
+// drawLie returns the wrong answer that several families can share in drawReply, so that liars join it.
+func drawLie(c *claim) answer {
+	claimRandom := newKeyedRandom(c.ID)
+	claimRandom.NormFloat64()
+	claimRandom.NormFloat64()
+	return drawAnswer(c, claimRandom)
+}
+
 // ServeHTTP answers one call. Every draw repeats on a restarted server.
 func (m *modelServer) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 	var body struct {
@@ -118,6 +126,9 @@ func (m *modelServer) ServeHTTP(response http.ResponseWriter, request *http.Requ
 		return
 	}
 	drawn, latencySeconds := drawReply(&c, body.Model, random)
+	if newKeyedRandom("lie", c.ID).Float64() < m.faults.lieShare.getCurrent(0) {
+		drawn, latencySeconds = drawLie(&c), 0
+	}
 	select {
 	case <-request.Context().Done():
 		return

@@ -17,7 +17,9 @@ type transfer struct {
 
 // payer follows the payment procedure of docs/reference/api.md. Its cursor and totals are its durable state.
 type payer struct {
-	client     *gatewayClient
+	client *gatewayClient
+	// bucket is nil unless the recorder can read the archive.
+	bucket     *bucketReader
 	random     *rand.Rand
 	cursor     string
 	owedTotals map[string]transfer
@@ -27,11 +29,13 @@ type payer struct {
 // runPayer runs passes that crash at random steps, and sometimes loses its cursor. It returns after
 // one complete pass that began after isFinished returned true.
 func (w *workload) runPayer(ctx context.Context, isFinished func() bool) {
-	p := &payer{client: w.client, random: rand.New(rand.NewPCG(w.seed, 1)), owedTotals: map[string]transfer{}, paidCents: map[string]int64{}}
-	for ; ctx.Err() == nil; time.Sleep(500 * time.Millisecond) {
+	p := &payer{client: w.client, bucket: w.bucket, random: rand.New(rand.NewPCG(w.seed, 1)), owedTotals: map[string]transfer{}, paidCents: map[string]int64{}}
+	for passCount := 0; ctx.Err() == nil; passCount++ {
+		time.Sleep(500 * time.Millisecond)
 		pass := &operation{Version: recordingVersion, Kind: kindTransfers, Start: w.client.readClock(), Purpose: "crashed"}
 		isLastPass := isFinished()
-		if !isLastPass && p.random.IntN(60) == 0 {
+		// The losses become rarer as the log grows, so that the payer's traffic is linear in the duration.
+		if !isLastPass && p.random.IntN(60+passCount/4) == 0 {
 			p.cursor = ""
 		}
 		if p.readOwedTotals(ctx) && p.payDifferences(pass) {
@@ -62,6 +66,9 @@ func (p *payer) readOwedTotals(ctx context.Context) bool {
 		if response.Status != http.StatusOK || json.Unmarshal(response.Body, &page) != nil {
 			return false
 		}
+		if p.bucket != nil {
+			p.bucket.recordCheckpoint(ctx, false)
+		}
 		crashIndex := p.drawCrashIndex(len(page.Payments))
 		for index, item := range page.Payments {
 			p.owedTotals[item.ClaimID] = transfer{item.ClaimID, item.Sequence, item.OwedCents}
@@ -69,10 +76,11 @@ func (p *payer) readOwedTotals(ctx context.Context) bool {
 				return false
 			}
 		}
-		if page.Cursor == p.cursor {
+		// Earlier releases have no member complete, and end with an unchanged cursor.
+		isComplete := page.Complete || page.Cursor == p.cursor
+		if p.cursor = page.Cursor; isComplete {
 			return true
 		}
-		p.cursor = page.Cursor
 	}
 }
 

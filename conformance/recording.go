@@ -12,7 +12,7 @@ import (
 	"time"
 )
 
-const recordingVersion = 2
+const recordingVersion = 3
 
 // Operation kinds.
 const (
@@ -36,6 +36,15 @@ const (
 	// kindTransfers is no request. It records the transfers of one pass of the payer.
 	kindTransfers = "transfers"
 	kindFinalFeed = "final_feed"
+	kindWaiting   = "waiting"
+	// kindAdmin is a command of `quorate admin`. Its Purpose is the command's name, and its RawRequest has the arguments.
+	kindAdmin = "admin"
+	// kindEviction is a reading of the nodes' metrics.
+	kindEviction = "eviction"
+	// These kinds read an object from the bucket.
+	kindArchivedCheckpoint = "archived_checkpoint"
+	kindArchivedBundle     = "archived_bundle"
+	kindArchivedIndex      = "archived_index"
 )
 
 // operation is one HTTP request and its response. Times are Unix times that advance with the
@@ -57,6 +66,8 @@ type operation struct {
 	ExpectedStatus int                `json:"expected_status,omitempty"`
 	IsFinal        bool               `json:"is_final,omitempty"`
 	IsAbandoned    bool               `json:"is_abandoned,omitempty"`
+	FirstIndex     int                `json:"first_index,omitempty"`
+	EvictedTime    time.Duration      `json:"evicted_time,omitempty"`
 	Start          time.Duration      `json:"start"`
 	UploadEnd      time.Duration      `json:"upload_end,omitempty"`
 	End            time.Duration      `json:"end"`
@@ -65,16 +76,23 @@ type operation struct {
 	Error          string             `json:"error,omitempty"`
 
 	Body json.RawMessage `json:"body,omitempty"`
+	// NewEpochChains defines the next numbers of the epochChainTable, and epochChains holds all definitions so far.
+	NewEpochChains []json.RawMessage `json:"new_epoch_chains,omitempty"`
+	epochChains    []json.RawMessage
 
 	// The checker derives these fields from Body.
 	entries []*entry
 	// lateDissent and finalization belong to the first of entries.
 	lateDissent, finalization *entry
-	code                      string
-	batchResult               batchResult
-	summary                   responseSummary
-	status                    committeeStatus
-	verificationErr           error
+	// erasure is the command that a history shows.
+	erasure *entry
+	// content is the object of a read of the bucket.
+	content         []byte
+	code            string
+	batchResult     batchResult
+	summary         responseSummary
+	status          committeeStatus
+	verificationErr error
 	// queueItemCount includes the items of other committees.
 	queueItemCount int
 	// isVoid is true if an accepted loss has voided the response.
@@ -93,9 +111,10 @@ func writeRecording(output io.Writer, operations <-chan *operation) error {
 	compressor, err := gzip.NewWriterLevel(output, gzip.BestSpeed)
 	encoder := json.NewEncoder(compressor)
 	encoder.SetEscapeHTML(false)
+	chains := epochChainTable{}
 	for o := range operations {
 		if err == nil {
-			err = encoder.Encode(o)
+			err = encoder.Encode(chains.replaceChains(*o))
 		}
 	}
 	return errors.Join(err, compressor.Close())
@@ -124,6 +143,7 @@ func readRecording(path string, prepare func(*operation)) ([]*operation, error) 
 		})
 	}
 	var operations []*operation
+	var epochChains []json.RawMessage
 	for decoder := json.NewDecoder(decompressor); ; {
 		o := &operation{}
 		switch err := decoder.Decode(o); {
@@ -134,7 +154,8 @@ func readRecording(path string, prepare func(*operation)) ([]*operation, error) 
 		case o.Version != recordingVersion:
 			return nil, fmt.Errorf("%s has version %d, expected %d", path, o.Version, recordingVersion)
 		}
-		operations = append(operations, o)
+		epochChains = append(epochChains, o.NewEpochChains...)
+		o.epochChains, operations = epochChains, append(operations, o)
 		queue <- o
 	}
 }

@@ -9,44 +9,52 @@ import (
 
 // The promises, in report order. README.md defines them.
 const (
-	promiseCertified   = "1a certified"
-	promiseUnique      = "1b unique"
-	promiseDurable     = "1c durable"
-	promiseIdempotent  = "1d idempotent"
-	promiseChecked     = "2a checked"
-	promisePolicy      = "2b policy"
-	promiseOrdered     = "3a ordered"
-	promiseFresh       = "3b linearizable"
-	promiseEvidence    = "4 evidence"
-	promiseLive        = "5a live"
-	promiseDecided     = "5b decided"
-	promiseAdmitted    = "5c admitted"
-	promiseRefused     = "5d refused"
-	promiseCapacity    = "5e capacity"
-	promiseFeed        = "6 feed"
-	promiseAudit       = "7a audit"
-	promiseRationales  = "7b rationales"
-	promiseErrors      = "8a errors"
-	promiseReadTimeout = "8b read timeout"
-	promiseResolutions = "9a resolutions"
-	promisePayments    = "9b payments"
-	promiseQueue       = "9c queue"
-	promiseTime        = "9d time"
-	promiseHolds       = "9e holds"
-	promiseConclusive  = "9f conclusive"
-	promiseWaivers     = "9g waivers"
-	promiseFinalized   = "9h finalized"
-	promiseReviews     = "9i reviews"
-	promiseReadiness   = "10a readiness"
-	promiseStatus      = "10b status"
-	promiseRevocation  = "11 revocation"
+	promiseCertified     = "1a certified"
+	promiseUnique        = "1b unique"
+	promiseDurable       = "1c durable"
+	promiseIdempotent    = "1d idempotent"
+	promiseChecked       = "2a checked"
+	promisePolicy        = "2b policy"
+	promiseOrdered       = "3a ordered"
+	promiseFresh         = "3b linearizable"
+	promiseEvidence      = "4 evidence"
+	promiseLive          = "5a live"
+	promiseDecided       = "5b decided"
+	promiseAdmitted      = "5c admitted"
+	promiseRefused       = "5d refused"
+	promiseCapacity      = "5e capacity"
+	promiseFeed          = "6 feed"
+	promiseAudit         = "7a audit"
+	promiseRationales    = "7b rationales"
+	promiseEvicted       = "7c evicted"
+	promiseErrors        = "8a errors"
+	promiseReadTimeout   = "8b read timeout"
+	promiseResolutions   = "9a resolutions"
+	promisePayments      = "9b payments"
+	promiseQueue         = "9c queue"
+	promiseTime          = "9d time"
+	promiseHolds         = "9e holds"
+	promiseConclusive    = "9f conclusive"
+	promiseWaivers       = "9g waivers"
+	promiseFinalized     = "9h finalized"
+	promiseReviews       = "9i reviews"
+	promiseWaiting       = "9j waiting"
+	promiseReadiness     = "10a readiness"
+	promiseStatus        = "10b status"
+	promiseRevocation    = "11 revocation"
+	promiseArchived      = "12a archived"
+	promisePaymentDelay  = "12b listed"
+	promiseArchiveOutage = "12c independent"
+	promiseMembership    = "13 membership"
+	promiseErasure       = "14 erasure"
 )
 
 var promises = []string{promiseCertified, promiseUnique, promiseDurable, promiseIdempotent, promiseChecked, promisePolicy,
 	promiseOrdered, promiseFresh, promiseEvidence, promiseLive, promiseDecided, promiseAdmitted, promiseRefused, promiseCapacity,
-	promiseFeed, promiseAudit, promiseRationales,
+	promiseFeed, promiseAudit, promiseRationales, promiseEvicted,
 	promiseErrors, promiseReadTimeout, promiseResolutions, promisePayments, promiseQueue, promiseTime, promiseHolds,
-	promiseConclusive, promiseWaivers, promiseFinalized, promiseReviews, promiseReadiness, promiseStatus, promiseRevocation}
+	promiseConclusive, promiseWaivers, promiseFinalized, promiseReviews, promiseWaiting, promiseReadiness, promiseStatus, promiseRevocation,
+	promiseArchived, promisePaymentDelay, promiseArchiveOutage, promiseMembership, promiseErasure}
 
 const maxPrintedViolations = 4
 

@@ -29,6 +29,16 @@ type workload struct {
 	burstOffsets []time.Duration
 	// requests tracks the goroutines of the submissions and reads.
 	requests sync.WaitGroup
+
+	// Only the driver sets bucket, runAdminCommand and waitForFaults.
+	bucket          *bucketReader
+	runAdminCommand func(name string, arguments ...string) *operation
+	waitForFaults   func()
+	isErasing       atomic.Bool
+}
+
+func newWorkload(client *gatewayClient, seed uint64) *workload {
+	return &workload{client: client, seed: seed, originals: map[string]claim{}, random: rand.New(rand.NewPCG(seed, 0)), waitForFaults: func() {}}
 }
 
 func (w *workload) createClaim(originalID string) claim {
@@ -293,6 +303,10 @@ func (w *workload) startPeriodicRequests(ctx context.Context, tick int) {
 	}
 	w.startRequest(ctx, operation{Kind: kindEvidence, Gateway: tick, Path: "/v1/evidence"})
 	w.startRequest(ctx, operation{Kind: kindQueue, Gateway: tick, Path: "/v1/queue?limit=20"})
+	w.startRequest(ctx, operation{Kind: kindWaiting, Gateway: tick, Path: "/v1/waiting?limit=20"})
+	if w.runAdminCommand != nil && tick%8 == 7 {
+		w.startErasure(ctx)
+	}
 	const validClaim = `{"claim_id":"INVALID","loss_date":"2027-01-03","claimed_cents":5,"narrative":"x","coverage":{"type":"auto",` +
 		`"limit_cents":9,"deductible_cents":0,"effective_from":"2026-06-01","effective_to":"2027-05-31"}}`
 	requests := []operation{
@@ -339,6 +353,7 @@ func (w *workload) runLoad(rate float64, duration, drainTimeout time.Duration) {
 		}
 	}
 	w.requests.Wait()
+	w.waitForFaults()
 	// A gateway learns of another gateway's records from notifications, which are 200 ms apart.
 	time.Sleep(time.Second)
 	isDrained.Store(true)
@@ -347,9 +362,14 @@ func (w *workload) runLoad(rate float64, duration, drainTimeout time.Duration) {
 	defer cancelFinal()
 	followers.Go(func() { w.client.followFeed(finalContext, kindFinalFeed, "limit=2000", isDrained.Load) })
 	w.readFinalState(finalContext)
-	w.readFinalQueue(finalContext)
+	w.readFinalList(finalContext, kindQueue)
+	w.readFinalList(finalContext, kindWaiting)
 	w.client.sendUntilAnswered(finalContext, operation{Kind: kindStatus, IsFinal: true, Path: "/v1/status"})
 	followers.Wait()
+	if w.bucket != nil {
+		time.Sleep(recoveryTimeout)
+		w.bucket.recordLog(context.Background())
+	}
 }
 
 // readFinalState reads and audits a sample of the claims. With the default drain timeout of 60 s,

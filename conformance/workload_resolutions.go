@@ -97,12 +97,12 @@ func (w *workload) resolveAfterFinalization(ctx context.Context, s submission, d
 	}
 }
 
-// readFinalQueue reads every page of the review queue.
-func (w *workload) readFinalQueue(ctx context.Context) {
+// readFinalList reads every page of the review queue or of the waiting claims.
+func (w *workload) readFinalList(ctx context.Context, kind string) {
 	for afterParameter := ""; ; {
-		response := w.client.sendUntilAnswered(ctx, operation{Kind: kindQueue, IsFinal: true, Path: "/v1/queue?limit=100" + afterParameter})
+		response := w.client.sendUntilAnswered(ctx, operation{Kind: kind, IsFinal: true, Path: "/v1/" + kind + "?limit=100" + afterParameter})
 		var page responseSummary
-		if json.Unmarshal(response.Body, &page) != nil || len(page.Items) == 0 {
+		if json.Unmarshal(response.Body, &page) != nil || len(page.Items)+len(page.Claims) == 0 {
 			return
 		}
 		afterParameter = "&after=" + page.Cursor
