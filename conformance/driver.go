@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"flag"
@@ -114,15 +115,16 @@ func (d *driver) recordAndCheck(rate float64, episodes []episode, s3Endpoint str
 	if err := <-writeResult; err != nil {
 		return err
 	}
-	verification, err := d.runQuorate("archive", "verify", "--archive", d.getArchiveURL(), "--cluster", d.getPath("cluster/cluster.json"))
-	if fmt.Print(string(verification)); err != nil {
-		d.reportFailure("%v", err)
-	}
-	d.stopProcesses()
-
 	checkArguments := append([]string{"-cluster", d.getPath("cluster/cluster.json"), "-recording", output.Name()}, d.checkArguments...)
-	err = os.WriteFile(d.getPath("check-arguments"), []byte(strings.Join(checkArguments, "\n")+"\n"), 0o600)
-	return errors.Join(append(d.failures, err, runCheck(checkArguments))...)
+	d.reportError(os.WriteFile(d.getPath("check-arguments"), []byte(strings.Join(checkArguments, "\n")+"\n"), 0o600))
+	checkResult := make(chan error, 1)
+	go func() { checkResult <- runCheck(checkArguments) }()
+	verification, err := d.runQuorate("archive", "verify", "--archive", d.getArchiveURL(), "--cluster", d.getPath("cluster/cluster.json"))
+	d.logEvent("archive verify: %s", bytes.TrimSpace(verification))
+	d.reportError(err)
+	d.reportError(d.checkLossOfAllDisks())
+	d.stopProcesses()
+	return errors.Join(append(d.failures, <-checkResult)...)
 }
 
 func (d *driver) stopProcesses() {

@@ -15,6 +15,9 @@ import (
 // faultLimit is the f of the 13 voters that the cluster has between two episodes.
 const faultLimit = 4
 
+// maxEpisodeDelay bounds the time between two episodes.
+const maxEpisodeDelay = 20 * time.Second
+
 // episode is a fault of replicas with its repair. Episodes run one at a time, so each may use the whole fault budget.
 type episode struct {
 	name string
@@ -70,7 +73,7 @@ func selectEpisodes(names string, random *rand.Rand) (episodes []episode, err er
 func (d *driver) injectReplicaFaults(episodes []episode) {
 	for position, e := range episodes {
 		random := d.newRandom(fmt.Sprint("episode ", position))
-		if delay := drawSeconds(random, 5, 20); d.hasTimeFor(delay + e.duration) {
+		if delay := time.Duration(random.Int64N(int64(maxEpisodeDelay))); d.hasTimeFor(delay + e.duration) {
 			time.Sleep(delay)
 			d.logEvent("episode %s starts", e.name)
 			e.injectFault(d, random)

@@ -20,7 +20,7 @@ func (t epochChainTable) replaceChains(o operation) *operation {
 		before, after, hasStart := bytes.Cut(remaining, []byte(start))
 		chain, rest, hasEnd := bytes.Cut(after, []byte(end))
 		if !hasStart || !hasEnd {
-			o.Body = append(body, remaining...)
+			o.Body = slices.Concat(body, remaining)
 			return &o
 		}
 		if t[string(chain)] == 0 {
