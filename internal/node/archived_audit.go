@@ -58,7 +58,7 @@ func (n *node) newEvictionVerifier(openBucket bucket.Opener) (*eviction.Verifier
 			return eviction.State{
 				CertifiedLog: current.getCertifiedLog(), IsReady: current.ready && rank >= 0 && current.certifiedNote != nil, Generation: current.ledgerGeneration,
 				Time: current.rationaleState.Time, StandbyRank: max(0, rank-current.membership.GetFaultLimit()), AgreedSize: current.counters.VerifiedAuditLogSize,
-				FaultLimit: current.membership.GetFaultLimit(), HasPermanentGap: n.hasPermanentGap(current),
+				FaultLimit: current.membership.GetFaultLimit(), Voters: voters, HasPermanentGap: n.hasPermanentGap(current),
 			}
 		},
 	}, err

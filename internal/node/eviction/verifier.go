@@ -49,6 +49,8 @@ type State struct {
 	// StandbyRank is 0 for the first f+1 voters, and rises by 1 for each further one.
 	StandbyRank int
 	FaultLimit  int
+	// Voters are the replicas that can still cast a late ballot.
+	Voters replicaset.Set
 	// AgreedSize is the prefix of the audit log that more than f voters have verified.
 	AgreedSize uint64
 	// HasPermanentGap means that no peer supplies the audit log entries that the node lacks.
@@ -208,6 +210,7 @@ func (c *pageCheck) describeFinalEvidence(ctx context.Context, recordIndex uint6
 			return nil, errors.New("the node is recovering")
 		}
 		missing, err := state.Ledger.ReadMissingReplicas(recordIndex)
+		missing &= state.Voters
 		var local *wire.EvidenceState
 		if err == nil {
 			local, err = state.Ledger.DescribeEvidence(recordIndex)
