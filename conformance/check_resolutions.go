@@ -92,11 +92,12 @@ func (c *checker) isUnconfirmedDecrease(o *operation) bool {
 	return request.Action == "" && !request.AllowDecrease && request.PayoutCents < computeAwardedCents(c.getPrefix(o.ClaimID, request.ExpectedSequence))
 }
 
-// mayCancelWaitingPayout reports whether o lacks allow_decrease, and a higher payout than its own awaits ballots.
+// mayCancelWaitingPayout reports whether o lacks allow_decrease, and a higher payout or suggested payout than its own awaits ballots.
 func (c *checker) mayCancelWaitingPayout(o *operation) bool {
 	request := o.Resolution
 	return !request.AllowDecrease && slices.ContainsFunc(applyFinalizations(c.getPrefix(o.ClaimID, request.ExpectedSequence)), func(e *entry) bool {
-		return e.Hold == awaitingBallots && e.PayoutCents != nil && *e.PayoutCents > request.PayoutCents
+		cents, _ := e.getProposedCents()
+		return e.Hold == awaitingBallots && max(cents, e.SuggestedCents) > request.PayoutCents
 	})
 }
 
