@@ -64,34 +64,41 @@ func addNotes(ctx context.Context, c *quorumclient.Committee, events ...*verify.
 		if event == nil || !event.Record.Resolution.HasNoteDigest() {
 			continue
 		}
-		reads.Go(func() (err error) {
+		reads.Go(func() error {
 			ctx, cancel := context.WithDeadline(ctx, deadline)
 			defer cancel()
-			switch event.Note, err = fetchNote(ctx, c, event.Record.Resolution, event.Certificate.Index); {
-			case errors.Is(err, ErrErased):
-				event.NoteAbsence = verify.NoteErased
-			case errors.Is(err, ErrDropped):
-				event.NoteAbsence = verify.NoteDropped
-			case err != nil:
-				event.NoteAbsence = verify.NoteUnavailable
-			}
-			return nil
+			return addNote(ctx, c, event)
 		})
 	}
 	_ = reads.Wait()
 }
 
+// addNote sets Note or NoteAbsence in event. It returns an error only if the note is unavailable.
+func addNote(ctx context.Context, c *quorumclient.Committee, event *verify.Event) (err error) {
+	switch event.Note, err = fetchNote(ctx, c, event.Record.Resolution, event.Certificate.Index); {
+	case errors.Is(err, ErrErased):
+		event.NoteAbsence = verify.NoteErased
+	case errors.Is(err, ErrDropped):
+		event.NoteAbsence = verify.NoteDropped
+	case err != nil:
+		event.NoteAbsence = verify.NoteUnavailable
+		return err
+	}
+	return nil
+}
+
 // confirmNote adds its note to the resolution that answers a request with requestedText. The committee takes a
-// request that differs only in that text for a repetition, because it keeps no salt.
-func confirmNote(ctx context.Context, c *quorumclient.Committee, event *verify.Event, requestedText string) (err error) {
+// request that differs only in that text for a repetition, because it keeps no salt. Once the note is deleted the client
+// does so too, because a refusal would state that a resolution which has set the total had no effect.
+func confirmNote(ctx context.Context, c *quorumclient.Committee, event *verify.Event, requestedText string) error {
 	if !event.Record.Resolution.HasNoteDigest() {
 		return nil
 	}
-	event.Note, err = fetchNote(ctx, c, event.Record.Resolution, event.Certificate.Index)
-	if errors.Is(err, ErrDropped) || err == nil && event.Note.Text != requestedText {
-		return &ConflictError{Code: CodeStaleSequence}
-	} else if err != nil {
+	if err := addNote(ctx, c, event); err != nil {
 		return quorumclient.NewUnknownOutcomeError(err)
+	}
+	if event.Note != nil && event.Note.Text != requestedText {
+		return &ConflictError{Code: CodeStaleSequence}
 	}
 	return nil
 }

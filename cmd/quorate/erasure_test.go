@@ -222,8 +222,9 @@ func checkErasure(t *testing.T, bucketDirectories []string) {
 		return !before.Results[0].IsWaiting()
 	}, time.Minute, 50*time.Millisecond)
 	var resolution verify.Event
-	c.requestJSON("/v1/claims/"+overturn.ID+"/resolution", fmt.Sprintf(`{"expected_sequence": %d, "verdict": "approve", "payout_cents": 100,
-		"reason_codes": ["COVERED_LOSS"], "allow_decrease": true, "note": %q, "claim": %s}`, before.Sequence, c.addSecret(), overturn.Encode()), &resolution)
+	resolutionRequest := fmt.Sprintf(`{"expected_sequence": %d, "verdict": "approve", "payout_cents": 100,
+		"reason_codes": ["COVERED_LOSS"], "allow_decrease": true, "note": %q, "claim": %s}`, before.Sequence, c.addSecret(), overturn.Encode())
+	c.requestJSON("/v1/claims/"+overturn.ID+"/resolution", resolutionRequest, &resolution)
 	require.Equal(t, c.secrets[3], resolution.Note.Text)
 
 	adminDirectory := c.getPath("admin")
@@ -285,6 +286,9 @@ func checkErasure(t *testing.T, bucketDirectories []string) {
 	c.requestJSON("/v1/claims/"+erasedID+"/history", "", &after)
 	require.Equal(t, []any{before.Results[0].Certificate.Record, before.Sequence, verify.NoteErased, erasedID},
 		[]any{after.Results[0].Certificate.Record, after.Sequence, after.Resolutions[0].NoteAbsence, after.Erasure.Record.Admin.Command.ClaimID})
+	var repeated verify.Event
+	c.requestJSON("/v1/claims/"+overturn.ID+"/resolution", resolutionRequest, &repeated)
+	require.Equal(t, []any{resolution.Certificate.Record, verify.NoteErased}, []any{repeated.Certificate.Record, repeated.NoteAbsence})
 	_, body := c.sendRequest("/v1/claims/"+erasedID+"/history", "")
 	requireProcessSuccess(t, "verify", writeTemporaryFile(t, body), "--cluster", c.getPath("cluster.json"))
 	c.killProcess(nodeNames[2])
