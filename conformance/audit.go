@@ -16,6 +16,7 @@ type auditVote struct {
 	Proof           voteProof `json:"proof"`
 	Rationale       *string   `json:"rationale"`
 	RationaleBase64 []byte    `json:"rationale_base64"`
+	IsUnreachable   bool      `json:"rationale_unreachable"`
 }
 
 type auditBundle struct {

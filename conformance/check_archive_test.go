@@ -118,6 +118,20 @@ func TestPaymentsMayWaitDuringAnArchiveOutage(t *testing.T) {
 	assertPassed(t, f.runChecks(), promisePayments)
 }
 
+func TestOnlyAnArchiveOutageExplainsAnUnreachableRationale(t *testing.T) {
+	for _, test := range []struct {
+		auditName              string
+		isUnreachable, isValid bool
+	}{{"audit", true, true}, {"audit", false, false}, {"evicted audit", true, false}} {
+		f := newArchivedFixture(t)
+		f.bundle.Votes[0].Rationale, f.bundle.Votes[0].IsUnreachable = nil, test.isUnreachable
+		f.operations[test.auditName].Body = f.encodeBundle()
+		if violations := f.runChecks().violations[promiseRationales]; (len(violations) == 0) != test.isValid {
+			t.Errorf("%+v: violations %v", test, violations)
+		}
+	}
+}
+
 func TestTileNumbersFollowC2SP(t *testing.T) {
 	for number, expected := range map[int]string{0: "000", 999: "999", 1000: "x001/000", 1234067: "x001/x234/067"} {
 		if actual := formatTileNumber(number); actual != expected {

@@ -169,6 +169,12 @@ func (c *checker) checkAudits() {
 		c.checkPayoutRange(o, &bundle)
 		c.counts["audited second ballot"] += len(bundle.SecondVotes)
 		missingRationales = slices.DeleteFunc(missingRationales, func(replica int) bool { return slices.Contains(c.byzantineReplicas, replica) })
+		if slices.ContainsFunc(c.archiveOutages, func(outage interval) bool { return outage.start <= o.End && o.Start <= outage.end }) {
+			// The bundle must then tell the caller to repeat the audit.
+			missingRationales = slices.DeleteFunc(missingRationales, func(replica int) bool {
+				return slices.ContainsFunc(bundle.Votes, func(listed auditVote) bool { return listed.Replica == replica && listed.IsUnreachable })
+			})
+		}
 		c.assertTrue(promiseRationales, len(missingRationales) == 0, "%v lacks the rationales of replicas %v", o, missingRationales)
 	}
 }

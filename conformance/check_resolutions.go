@@ -17,11 +17,16 @@ func (c *checker) attachHistory(submitted *claim) *claim {
 	return &extended
 }
 
+// hasErasedNote reports whether o has returned a resolution without the note that tells it from an otherwise equal request.
+func (c *checker) hasErasedNote(o *operation) bool {
+	return len(o.entries) == 1 && o.entries[0].NoteDigest != "" && o.entries[0].noteText == "" && c.erasures[getOriginalID(o.ClaimID)] != nil
+}
+
 // findUnansweredNote returns the note of a request that has never had a final answer and that explains the resolution e.
 func (c *checker) findUnansweredNote(e *entry) string {
 	isAnswered := map[string]bool{}
 	for _, o := range c.operations {
-		if o.Kind == kindResolve && slices.Contains([]int{http.StatusOK, http.StatusConflict, http.StatusUnprocessableEntity}, o.Status) {
+		if o.Kind == kindResolve && slices.Contains([]int{http.StatusOK, http.StatusConflict, http.StatusUnprocessableEntity}, o.Status) && !c.hasErasedNote(o) {
 			isAnswered[o.Resolution.Note] = true
 		}
 	}
@@ -66,7 +71,8 @@ func (c *checker) checkResolutions() {
 		recorded := records[o.Resolution.Note]
 		switch o.Status {
 		case http.StatusOK:
-			c.assertTrue(promiseResolutions, recorded != nil && haveSameIndexes(o.entries, []*entry{recorded}), "%v returned another record", o)
+			c.assertTrue(promiseResolutions, recorded != nil && haveSameIndexes(o.entries, []*entry{recorded}) ||
+				recorded == nil && c.hasErasedNote(o) && c.verifyResolution(o.entries[0], o) == nil, "%v returned another record", o)
 		case http.StatusConflict:
 			history := c.histories[getOriginalID(o.ClaimID)]
 			// The newest record can be the finalization of a claim that an amendment has followed.

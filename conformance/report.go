@@ -56,7 +56,7 @@ var promises = []string{promiseCertified, promiseUnique, promiseDurable, promise
 	promiseConclusive, promiseWaivers, promiseFinalized, promiseReviews, promiseWaiting, promiseReadiness, promiseStatus, promiseRevocation,
 	promiseArchived, promisePaymentDelay, promiseArchiveOutage, promiseMembership, promiseErasure}
 
-const maxPrintedViolations = 4
+const maxPrintedViolations = 10
 
 type report struct {
 	counts          map[string]int
@@ -88,8 +88,10 @@ func (r *report) writeText(output io.Writer) error {
 			verdict = "UNTESTED"
 		}
 		fmt.Fprintf(output, "%-8s %-16s %d assertions, %d violations\n", verdict, promise, r.assertionCounts[promise], len(violations))
-		for _, violation := range violations[:min(len(violations), maxPrintedViolations)] {
-			fmt.Fprintf(output, "    %.400s\n", violation)
+		// The sample includes the first and the last violation.
+		printedCount := min(len(violations), maxPrintedViolations)
+		for position := range printedCount {
+			fmt.Fprintf(output, "    %.400s\n", violations[position*(len(violations)-1)/max(1, printedCount-1)])
 		}
 	}
 	if len(r.violations) > 0 {
