@@ -14,15 +14,51 @@ A claim or a note can be shorter than 192 bytes, but its audit log entry cannot.
 
 ## Open
 
-**The facts in an exclusion record.** The evidence of a failed check has the claim's declared facts and the digest of its narrative. So has that of an equivocation with a late vote.
-A verifier needs them to run the checker or to check the signature. Moving them to an erasable text would leave an exclusion that no certificate proves, and changes every verifier.
-It takes a faulty replica, and affects one claim for each exclusion. Expected to fail: `TestErasureRemovesTheFactsInTheEvidenceOfAFailedCheck`.
+The designs below are on paper. None is built or measured.
 
-**A reply whose vote was not counted.** Its author crashed after the dispersal, or the vote followed the end of a final tally. Nothing links the reply to the history.
+### The text in an exclusion record
+
+The evidence of a failed check has the claim's declared facts and the digest of its narrative. A verifier needs them to run the checker.
+All evidence with a vote also has the signed item, because the signature covers its hash. A late vote repeats the facts there, and its author can copy any text into a member such as `model_name`.
+It takes a faulty replica. Expected to fail: `TestErasureRemovesTheFactsInTheEvidenceOfAFailedCheck` and `TestErasureRemovesTheTextInTheSignedVoteOfAnExclusion`.
+
+| Option | Result |
+|---|---|
+| Keep only the facts that the failed rule reads | Unverifiable. The subject covers the facts as one string at the end of a SHA-256 input, so without all of them not even the terms are proved. |
+| The same, with a salted Merkle root of the facts in the subject | Changes the subject, and so the decision record and every verifier. The facts that the rule reads and the signed item remain. |
+| Discard the vote of a claim with facts, and exclude nobody | A deployment that declares facts would never exclude for a failed check. An equivocation still holds the items. |
+| Keep the evidence in an erasable text | The only option that removes all of it. The exclusion is then provable only until the erasure. |
+
+In the last design, the record has the replica, the kind, the claim ID, the block headers and a salted digest of the evidence. The evidence is a text of an audit log entry, as a note is, and the archive
+stores it under the history's key. A node attaches it to the event, and a verifier reports an event without it as certified but not proved. An accusation names only a subject, so the ledger must first find its history, and may find none.
+
+That conflicts with the promise that every exclusion has evidence that verifies offline: an admin could erase the proof, and only the certificate would remain.
+The evidence therefore stays in the record until the owner ranks the two requirements.
+
+### A reply whose vote was not counted
+
+Its author crashed after the dispersal, or the attempt closed during the dispersal or before the vote was ordered. Nothing links the reply to the history.
 It stays until eviction or retention passes it, which takes about `eviction_delay` with two buckets and new claims. It never reaches a bucket.
-Erasing every reply that no vote names was rejected: a node with a gap in its audit log would destroy voted ones. A fix needs a tag for each reply in its segment.
 The same holds for a reply whose vote no node has an intact copy of. Expected to fail: `TestErasureLocatesAReplyWhoseVoteWasNotCounted`.
 
-**The claim digest has no salt.** It covers the ID, the attempt, the terms, the narrative's digest and the declared facts. Records publish all but the last two, so one guess costs two hashes.
+| Option | Result |
+|---|---|
+| Erase every reply that no vote names | A node with a gap in its audit log would destroy voted ones. |
+| Keep uncounted votes in the audit log | Passes that test, but misses a crash and a canceled dispersal, which leave no vote. A faulty replica could add rows for any subject. |
+| The author logs each reply and asks the holders to erase it | Costs an fsync before each dispersal, and fails with the author's disk or its removal. |
+| Tag each reply inside its segment | Every node downloads all segments from the history's open time, which lasts days for a claim in the review queue. |
+| Also copy the tags to each shard | A holder finds the segments in its own index. This is the design to build. |
+
+1. A segment gets one more element, with the subject and the digest of each reply. Readers find a reply by its digest, so they ignore it. Only this element, which the root covers, may cause a removal.
+2. A shard gets a short prefix of each subject, and the index keeps them in the segment's one row. A row for each reply would be 58,000 writes a second on every node at 4,500 claims a second.
+   Repair and a rewrite derive the prefixes from the segment. Authors send them only under rules version 5, because an earlier release refuses a shard with over 512 bytes of metadata.
+3. The eraser scans the rows from the history's submission to `timing.MaxSegmentLead` after its last attempt closed, and passes the matches to `EraseReplies`.
+4. A holder that lacked a shard at that time has not seen its tags. So each later delivery or repair must be compared with the erased subjects, also one from an author that returns from a partition.
+
+Steps 2 and 4 change the stored format and the path of every vote, so they need the throughput and fault runs again. The test must then move to a node, because the ledger will still not locate the reply.
+
+### The claim digest has no salt
+
+It covers the ID, the attempt, the terms, the narrative's digest and the declared facts. Records publish all but the last two, so one guess costs two hashes.
 Free text cannot be recovered. A narrative from a template can, together with its facts, if few parts vary: a name from a list of a million and a day of one year are 4 × 10⁸ guesses.
 A salt that the nodes choose would change the documented digest, and the holder of a claim could no longer match it to a certificate. A submitter can salt a claim today, with 128 random bits in its narrative, and must keep them for a resubmission.

@@ -346,6 +346,34 @@ func TestErasureRemovesTheFactsInTheEvidenceOfAFailedCheck(t *testing.T) {
 	knownissue.ExpectFailure(t, "texts-survive-an-erasure.md", func(t testing.TB) { require.Zero(t, rowCount) })
 }
 
+// A record holds the signed item in base64, which countSecretRows does not decode.
+func TestErasureRemovesTheTextInTheSignedVoteOfAnExclusion(t *testing.T) {
+	for name, testCase := range map[string]struct{ insured, modelName string }{
+		"facts of a late vote":    {insured: secretText},
+		"narrative in model_name": {modelName: secretText},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, Options{})
+			f.executeCommand(record.AdminCommand{Action: record.ActionSetPolicy, Policy: editDefaultPolicy(`"tiers":`, `"facts":[{"name":"insured","type":"string"}],"tiers":`)})
+			secret := newSecretClaim("A")
+			secret.DeclaredFacts = claim.DeclaredFacts(`{"insured":"` + testCase.insured + `"}`)
+			f.castBallots(f.executeSubmissions(f.newSubmission(secret)).Admitted[0].Subject, nineApprove)
+			f.decideWithoutTally("B", nineApprove)
+			recordIndex := f.getState("A").GetLatestRecordIndex()
+			attempt := f.getLateAttempt(recordIndex)
+			invalidVote := newLateVote(attempt, recordIndex, overpayment)
+			invalidVote.ModelName = testCase.modelName
+			f.executeRound([]int{10}, encodeVoteItem(invalidVote))
+			exclusionIndex := f.GetStatus().ExclusionRecords[0]
+			f.executeRound([]int{0, 4, 7}, encodeVoteItem(newLateVote(attempt, recordIndex, approval)))
+			f.eraseHistory("A")
+
+			item := string(f.listEntries()[exclusionIndex].Exclusion.Evidence.Votes[0].Item)
+			knownissue.ExpectFailure(t, "texts-survive-an-erasure.md", func(t testing.TB) { require.NotContains(t, item, secretText) })
+		})
+	}
+}
+
 func TestErasureLocatesAReplyWhoseVoteWasNotCounted(t *testing.T) {
 	f := newFixture(t, Options{})
 	subject := f.admitClaim("A", 1)
