@@ -28,7 +28,7 @@ const (
 	priorityCount
 )
 
-// While bulk and late ballots both wait, a late one takes every lateDispatchInterval-th call.
+// A ready late ballot takes every lateDispatchInterval-th call, under the limits of a live one, so no load starves it.
 const lateDispatchInterval = 20
 
 // CallID identifies one request to the model.
@@ -76,9 +76,9 @@ type Queue struct {
 	// queuedCounts counts the ballots that are ready or in a backoff.
 	queuedCounts [priorityCount]int
 	// lastID numbers both tasks and calls.
-	lastID            uint64
-	bulkDispatchCount int
-	effects           Effects
+	lastID        uint64
+	dispatchCount int
+	effects       Effects
 
 	limiter limiter
 	breaker circuitBreaker
@@ -266,31 +266,29 @@ func (q *Queue) advanceHealthChecks(now time.Duration) {
 }
 
 func (q *Queue) startReadyCalls(now time.Duration) {
-	for next := q.findNextTask(); next != nil && !q.breaker.isOpen() && len(q.calls) < q.limiter.computeSlotCount(now, next.priority); next = q.findNextTask() {
+	for next, level := q.findNextTask(); next != nil && !q.breaker.isOpen() && len(q.calls) < q.limiter.computeSlotCount(now, level); next, level = q.findNextTask() {
 		if delay := q.limiter.computeDelay(now, next.tokenCount); delay > 0 {
 			q.effects.WakeTime = min(q.effects.WakeTime, now+delay)
 			return
 		}
-		if next.priority != livePriority {
-			q.bulkDispatchCount++
-		}
+		q.dispatchCount++
 		q.ready[next.priority].Delete(next)
 		q.queuedCounts[next.priority]--
 		q.startCall(now, next)
 	}
 }
 
-func (q *Queue) findNextTask() *task {
-	order := [...]priority{livePriority, bulkPriority, latePriority}
-	if q.bulkDispatchCount%lateDispatchInterval == lateDispatchInterval-1 {
-		order[1], order[2] = latePriority, bulkPriority
+// findNextTask also returns the priority whose slot count applies to the task.
+func (q *Queue) findNextTask() (*task, priority) {
+	if late, found := q.ready[latePriority].Min(); found && q.dispatchCount%lateDispatchInterval == lateDispatchInterval-1 {
+		return late, livePriority
 	}
-	for _, level := range order {
+	for level := range priorityCount {
 		if next, found := q.ready[level].Min(); found {
-			return next
+			return next, level
 		}
 	}
-	return nil
+	return nil, livePriority
 }
 
 func (q *Queue) startCall(now time.Duration, started *task) {

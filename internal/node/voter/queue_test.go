@@ -205,6 +205,21 @@ func TestLateBallotProgressesAtAReplicaThatIsTooSmallForTheBulkLoad(t *testing.T
 	require.True(t, late.isCast)
 }
 
+func TestLateBallotsProgressWhileLiveClaimsUseAllCapacity(t *testing.T) {
+	const lateCount = 10
+	for _, settings := range []model.CallSettings{{RequestsPerMinute: 300}, {MaxConcurrency: 10}} {
+		f := newQueueFixture(settings, 2*second)
+		f.offerLiveLoad(20, 10*minute)
+		f.runFor(minute)
+		require.Positive(t, f.refusedCount)
+		for range lateCount {
+			f.addBallot(Attempt{IsDecided: true})
+		}
+		f.runFor(minute)
+		require.Zero(t, f.countBallots(func(b *ballot) bool { return b.IsDecided && !b.isCast }), "%+v", settings)
+	}
+}
+
 func TestBulkLoadLeavesSlotsForLiveClaims(t *testing.T) {
 	f := newQueueFixture(model.CallSettings{MaxConcurrency: 40}, minute)
 	f.offerBulkLoad(20 * minute)
