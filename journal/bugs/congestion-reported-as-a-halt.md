@@ -24,5 +24,5 @@ The run at 300 kbit/s was not repeated.
 that its log had diverged. Again silence counted as evidence. A history report now also names the peers whose logs have failed the comparison, and a holder counts
 until it says so. The timer of 20 s is gone, so a real divergence is named after 5 s. `TestStartingReplicaHaltsOnlyOnceItsHoldersHaveComparedTheLogs` failed before this fix.
 
-**What remains.** Five nodes that all lag, and hear no status from the others, cannot tell that from a loss. Holders of the release `11656d35` never report a failed comparison,
+**What remains.** Five nodes that all lag, and hear no status from the others, cannot tell that from a loss. `TestLaggingReplicasThatHearOnlyEachOtherReportNoLoss` is its expected failure. Holders of the release `11656d35` never report a failed comparison,
 so during a rolling upgrade a node of a forked log stays unready without naming the cause.

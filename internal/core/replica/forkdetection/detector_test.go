@@ -14,6 +14,7 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/memstore"
 	"github.com/lorvane/quorate/internal/sim/preload"
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
 	"github.com/lorvane/quorate/internal/testutil/replicatest"
 )
 
@@ -64,6 +65,26 @@ func TestReplicaOnCongestedLinksReportsNoLoss(t *testing.T) {
 		detector.AdvanceState(now, 0, 0)
 	}
 	require.NoError(t, detector.GetProblem())
+}
+
+// The replicas 0 and 1 are f+1 that lag. The other two are connected and hold the records, but their statuses are delayed.
+func TestLaggingReplicasThatHearOnlyEachOtherReportNoLoss(t *testing.T) {
+	detector := openDetector(t)
+	now := time.Duration(0)
+	for ; now <= peering.StatusLifetime+2*StallTimeout; now += peering.TickInterval {
+		if receiveStatus(detector, now, 1, &wire.PeerStatus{}); now == 0 {
+			receiveStatus(detector, now, 2, &wire.PeerStatus{CertifiedLogSize: 5})
+			receiveStatus(detector, now, 3, &wire.PeerStatus{CertifiedLogSize: 5})
+		}
+		detector.AdvanceState(now, 0, 0)
+	}
+	knownissue.ExpectFailure(t, "congestion-reported-as-a-halt.md", func(t testing.TB) { require.NoError(t, detector.GetProblem()) })
+
+	for peer := 2; peer <= 3; peer++ {
+		receiveStatus(detector, now, peer, &wire.PeerStatus{CertifiedLogSize: 5})
+	}
+	detector.AdvanceState(now, 0, 0)
+	require.NoError(t, detector.GetProblem(), "the report must end once the statuses of the holders arrive")
 }
 
 func TestOwnPauseIsNoStallOfTheLog(t *testing.T) {
