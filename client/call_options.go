@@ -49,7 +49,8 @@ func WithAuthorization(ctx context.Context, check func(context.Context) (expiry 
 	return submission.WithAuthorization(ctx, check)
 }
 
-// WithElapsedTime returns a context whose reads have already used elapsed of Options.ReadTimeout.
+// WithElapsedTime returns a context whose reads share one deadline, which is Options.ReadTimeout minus elapsed from now.
+// A negative elapsed postpones it, but no single read gets more than Options.ReadTimeout.
 func WithElapsedTime(ctx context.Context, elapsed time.Duration) context.Context {
 	return quorumclient.WithElapsedTime(ctx, elapsed)
 }

@@ -73,6 +73,7 @@ func estimateLineBytes(line *verify.ExportLine) int {
 	subject := line.Claim
 	if audit := line.Audit; audit != nil {
 		subject, byteCount = audit.Claim, byteCount+2*len(line.Record)+len(audit.Policy)+len(audit.Result.Certificate.Checkpoint)+2*memberBytes
+		byteCount += estimateEpochBytes(audit.Result.Certificate.Epochs)
 		for _, vote := range audit.ListBallots() {
 			// The item appears in base64, and again as the answer.
 			byteCount += memberBytes + 3*len(vote.Proof.Item) + hashBytes*len(vote.Proof.Proof)

@@ -113,7 +113,7 @@ func (c *Client) readInitialOwedCents(ctx context.Context, records []*quorumclie
 		case isSet && totals[originalID] == nil:
 			totals[originalID] = total
 			reads.Go(func() error {
-				err := c.visitEarlierRecords(ctx, proven, time.Until(deadline), func(earlier *quorumclient.ProvenRecord) (isDone bool) {
+				_, err := c.visitEarlierRecords(ctx, proven, deadline, func(earlier *quorumclient.ProvenRecord) (isDone bool) {
 					total.cents, isDone = getTotal(earlier.Entry)
 					return isDone
 				})

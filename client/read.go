@@ -126,7 +126,8 @@ func (c *Client) GetLatestState(ctx context.Context, claimID string) (_ *LatestS
 		return isOwedKnown && hasCommit()
 	}
 	if !visitRecord(newest[0]) {
-		if err := c.visitEarlierRecords(ctx, newest[0], c.runtime.GetReadTimeout(ctx), visitRecord); err != nil {
+		deadline, _ := ctx.Deadline()
+		if _, err := c.visitEarlierRecords(ctx, newest[0], deadline, visitRecord); err != nil {
 			return nil, err
 		}
 	}
@@ -154,14 +155,14 @@ func (c *Client) GetHistory(ctx context.Context, claimID string) ([]verify.Resul
 // GetFullHistory is GetHistory with the history's other records and the amount that is owed.
 func (c *Client) GetFullHistory(ctx context.Context, claimID string) (_ *History, err error) {
 	defer c.guardGeneration()(&err)
-	start := time.Now()
-	newest, err := c.readNewest(ctx, claimID, quorumclient.SelectWithRetentionState(claimID)...)
+	readContext, cancel := c.runtime.LimitRead(ctx)
+	defer cancel()
+	newest, err := c.readNewest(readContext, claimID, quorumclient.SelectWithRetentionState(claimID)...)
 	if err != nil {
 		return nil, err
 	}
 	_, recordCount := newest[0].GetHistoryPosition()
-	remainingTime := c.runtime.GetReadTimeout(ctx) - time.Since(start)
-	if err := reservation.Resize(ctx, int(recordCount)); err != nil {
+	if err := reservation.Resize(readContext, int(recordCount)); err != nil {
 		return nil, err
 	}
 	var (
@@ -197,7 +198,8 @@ func (c *Client) GetFullHistory(ctx context.Context, claimID string) (_ *History
 		return false
 	}
 	visitRecord(newest[0])
-	if err := c.visitEarlierRecords(ctx, newest[0], remainingTime, visitRecord); err != nil {
+	deadline, _ := readContext.Deadline()
+	if deadline, err = c.visitEarlierRecords(ctx, newest[0], deadline, visitRecord); err != nil {
 		return nil, err
 	}
 	slices.Reverse(full.Results)
@@ -209,7 +211,9 @@ func (c *Client) GetFullHistory(ctx context.Context, claimID string) (_ *History
 	for index := range resolutions {
 		resolutions[index] = &full.Resolutions[index]
 	}
-	addNotes(ctx, c.findCommittee(claimID), resolutions...)
+	notesContext, cancelNotes := context.WithDeadline(ctx, deadline)
+	defer cancelNotes()
+	addNotes(notesContext, c.findCommittee(claimID), resolutions...)
 	full.QueueCause = newest[0].Entry.GetQueueCause()
 	return &full, nil
 }
@@ -218,11 +222,12 @@ func (c *Client) GetFullHistory(ctx context.Context, claimID string) (_ *History
 // returns true. Records carry their sequence numbers, so last proves how many precede it, and any one
 // node can supply them. The pages grow, because most callers need only the first record.
 //
-// Each verified page extends timeout in proportion to its size, a full one by Options.ReadTimeout. At most twice
-// that remains, which tolerates one slow page and bounds a stall.
-func (c *Client) visitEarlierRecords(ctx context.Context, last *quorumclient.ProvenRecord, timeout time.Duration, visit func(*quorumclient.ProvenRecord) (isDone bool)) error {
+// Each verified page extends deadline in proportion to its size, a full one by Options.ReadTimeout. At most twice
+// that remains, which tolerates one slow page and bounds a stall. It returns the extended deadline.
+func (c *Client) visitEarlierRecords(
+	ctx context.Context, last *quorumclient.ProvenRecord, deadline time.Time, visit func(*quorumclient.ProvenRecord) (isDone bool),
+) (time.Time, error) {
 	originalID, sequence := last.GetHistoryPosition()
-	deadline := time.Now().Add(timeout)
 	for pageSize := uint64(2); sequence > 1; pageSize = min(16*pageSize, quorumclient.MaxRecordCount) {
 		count := min(pageSize, sequence-1)
 		sequence -= count
@@ -230,17 +235,17 @@ func (c *Client) visitEarlierRecords(ctx context.Context, last *quorumclient.Pro
 		page, err := c.findCommittee(originalID).ReadHistoryPage(pageContext, originalID, sequence, int(count))
 		cancel()
 		if err != nil {
-			return err
+			return deadline, err
 		}
 		extension := c.runtime.ReadTimeout / quorumclient.MaxRecordCount * time.Duration(count)
 		deadline = time.Now().Add(min(time.Until(deadline)+extension, 2*c.runtime.ReadTimeout))
 		for _, proven := range slices.Backward(page) {
 			if visit(proven) {
-				return nil
+				return deadline, nil
 			}
 		}
 	}
-	return nil
+	return deadline, nil
 }
 
 func (c *Client) readNewest(ctx context.Context, claimID string, selectors ...quorumclient.Selector) ([]*quorumclient.ProvenRecord, error) {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"fmt"
 	"sync/atomic"
 	"testing"
@@ -10,6 +11,8 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/record"
+	"github.com/lorvane/quorate/verify"
 )
 
 func TestStepsOfAHistoryReadShareTheReadTimeout(t *testing.T) {
@@ -24,6 +27,39 @@ func TestStepsOfAHistoryReadShareTheReadTimeout(t *testing.T) {
 		_, err := c.GetFullHistory(f.ctx, "A")
 		require.ErrorIs(t, err, ErrUnavailable)
 		require.InDelta(t, DefaultReadTimeout.Seconds(), time.Since(start).Seconds(), 0.01)
+	})
+}
+
+func TestReadsOfOneContextShareItsDeadline(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		c := f.newClient(clientKey, Options{})
+		f.decideClaim(c, newClaim("A"))
+		f.setScript(0, replicaCount, interceptMethod("Lookup", scriptedCall.stallCall))
+		for elapsed, expectedDuration := range map[time.Duration]time.Duration{time.Second: DefaultReadTimeout - time.Second, -time.Minute: 3*time.Second + DefaultReadTimeout} {
+			ctx, start := WithElapsedTime(t.Context(), elapsed), time.Now()
+			time.Sleep(3 * time.Second)
+			_, err := c.GetAudit(ctx, "A")
+			require.ErrorIs(t, err, ErrUnavailable)
+			require.InDelta(t, expectedDuration.Seconds(), time.Since(start).Seconds(), 0.01)
+		}
+	})
+}
+
+func TestNotesOfAHistoryShareItsDeadline(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		c := f.newClient(clientKey, Options{})
+		f.decideClaim(c, newAbortingClaim("A", 1))
+		f.setScript(0, replicaCount, interceptMethod("GetAudit", scriptedCall.stallCall))
+		ctx, cancel := context.WithTimeout(f.ctx, time.Second)
+		defer cancel()
+		_, err := c.Resolve(ctx, record.ResolutionRequest{ClaimID: "A", ExpectedSequence: 1, Verdict: claim.Deny, ReasonCodes: []string{"EXCLUDED_PERIL"}, Note: "text"}, nil)
+		require.ErrorIs(t, err, ErrUnavailable, "the resolution is recorded, but its note cannot be confirmed")
+		start := time.Now()
+		full := mustGet(c.GetFullHistory(WithElapsedTime(f.ctx, DefaultReadTimeout-time.Second), "A"))
+		require.Equal(t, verify.NoteUnavailable, full.Resolutions[0].NoteAbsence)
+		require.InDelta(t, 1, time.Since(start).Seconds(), 0.1)
 	})
 }
 

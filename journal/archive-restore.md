@@ -121,5 +121,5 @@ stopped when the machine ran out of memory, so the benchmark's final checks did 
 | Claims in the buckets at the end | 63,488 records, at about 102 KB each. The archiver fell behind on the saturated cores, and the directories grew with its lag, from 0.65 GB in the seventh minute. |
 | 60 audits of claims among the first 39,000 records, under that load | median 0.2 s, at most 1.3 s |
 
-In its last minute, eviction waited for a ballot that a running replica had owed for about 7 minutes, since a stall of the whole machine. Late ballots have the lowest priority, which may explain it, but that was not confirmed.
+In its last minute, eviction waited for a ballot that a running replica had owed for about 7 minutes, since a stall of the whole machine. Live claims could [starve late ballots](bugs/live-claims-starve-late-ballots.md), which may explain it, but that was not confirmed.
 A run of 4 minutes that paused six nodes for 30 s, and one of them for 65 s, did not repeat it: that node had cast its late ballots within 20 s, eviction resumed after 60 s, and all 8,252 archived claims verified.

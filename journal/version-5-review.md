@@ -52,5 +52,5 @@ with state transfers and an audit of every decision. It passed 150 seeds, and it
 ## Open
 
 - Each certificate repeats all epoch certificates. The conformance run measured about 4 KB for each membership epoch, and so about 45 MB for a page of 2,000 payments after five.
-  A gateway buffers a page, and reserves only 7 KB for each record. Sending the epochs once for each page needs another format.
+  A gateway [bounds its pages and buffers](bugs/epochs-exceed-the-read-reservation.md). Sending the epochs once for each page needs another format.
 - After a restore, no replica has the claim of a waiting commit. The release timeout then pays its unanimous answers without the missing ballots, as the docs say.

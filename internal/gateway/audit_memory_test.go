@@ -30,7 +30,7 @@ func TestLargestAuditFitsItsReservation(t *testing.T) {
 		vote.SetRationale(make([]byte, claim.MaxReplyBytes))
 	}
 	recorder := &writeSizeRecorder{ResponseWriter: httptest.NewRecorder()}
-	require.Equal(t, http.StatusOK, writeResponse(recorder, bundle, nil))
+	require.Equal(t, http.StatusOK, writeResponse(recorder, bundle, nil, auditReadSize*readUnitBytes))
 	require.Equal(t, strconv.Itoa(recorder.totalBytes), recorder.Header().Get("Content-Length"))
 	require.LessOrEqual(t, len(bundle.ListBallots())*claim.MaxReplyBytes+2*recorder.maxWriteBytes, auditReadSize*readUnitBytes)
 }

@@ -17,14 +17,14 @@ import (
 	"github.com/lorvane/quorate/verify"
 )
 
-// authenticateCaller returns the token that the value of an Authorization header holds.
-func (h *handler) authenticateCaller(authorization string) (deployment.Token, error) {
+// authenticateCaller returns the token that the value of an Authorization header holds. timeout bounds the read of the directory.
+func (h *handler) authenticateCaller(authorization string, timeout time.Duration) (deployment.Token, error) {
 	scheme, secret, _ := strings.Cut(authorization, " ")
 	if !strings.EqualFold(scheme, "Bearer") {
 		return deployment.Token{}, api.ErrUnauthorized
 	}
 	secret = strings.TrimSpace(secret)
-	token, err := h.findToken(secret)
+	token, err := h.findToken(secret, timeout)
 	if errors.Is(err, deployment.ErrUnknownToken) && h.provider != nil {
 		token, err = h.provider.AuthenticateToken(secret)
 		return token, convertSignInError(err)
@@ -43,8 +43,8 @@ func (h *handler) authenticateCaller(authorization string) (deployment.Token, er
 	return deployment.Token{}, h.reportDirectoryFailure(err)
 }
 
-func (h *handler) findToken(secret string) (deployment.Token, error) {
-	return stallguard.RunWithTimeout(&h.directoryGuard, h.readTimeout, func() (deployment.Token, error) { return h.tokens.FindToken(secret) })
+func (h *handler) findToken(secret string, timeout time.Duration) (deployment.Token, error) {
+	return stallguard.RunWithTimeout(&h.directoryGuard, timeout, func() (deployment.Token, error) { return h.tokens.FindToken(secret) })
 }
 
 // reportDirectoryFailure logs cause, which names files of the gateway, and returns the error for an unknown caller.
@@ -58,17 +58,13 @@ func newTokenProblem(cause error) error {
 }
 
 // confirmToken returns nil if a recent quorum read shows no revocation of the caller's token. That read
-// usually exists. Otherwise the request waits for it as long as it would wait for the nodes, and at least minTimeout.
-func (h *handler) confirmToken(r *request, current route, minTimeout time.Duration) error {
+// usually exists. Otherwise the request waits for it for up to timeout.
+func (h *handler) confirmToken(r *request, current route, timeout time.Duration) error {
 	maxAge := RevocationDelay
 	if current.isLocal {
 		maxAge = math.MaxInt64
 	}
-	timeout := h.readTimeout
-	if current.isSubmission {
-		timeout = max(h.readTimeout, r.wait)
-	}
-	ctx, cancel := context.WithTimeout(r.Context(), max(timeout-time.Since(r.receiveTime), minTimeout))
+	ctx, cancel := context.WithTimeout(r.Context(), timeout)
 	defer cancel()
 	if err := h.revocations.waitForRead(ctx, maxAge); err != nil {
 		return err
@@ -93,7 +89,7 @@ func (h *handler) newTokenCheck(r *request) func(context.Context) (time.Time, er
 			return time.Time{}, err
 		}
 		expiry := h.revocations.getSigningExpiry()
-		token, err := h.authenticateCaller(authorization)
+		token, err := h.authenticateCaller(authorization, h.readTimeout)
 		if !token.Expires.IsZero() && token.Expires.Before(expiry) {
 			expiry = token.Expires
 		}
@@ -107,13 +103,13 @@ func (h *handler) confirmResponse(r *request, current route, body any, err error
 	if !r.needsConfirmation || err != nil && api.ConvertError(err).Status >= http.StatusInternalServerError || err == nil && current.isSubmission && isAdmissionReport(body) {
 		return body, err
 	}
-	var minTimeout time.Duration
-	if !current.isSubmission {
-		minTimeout = h.readTimeout // A read that makes progress can outlast the timeout that began at r.receiveTime.
+	timeout := h.getFinalStepTimeout(r)
+	if current.isSubmission {
+		timeout = max(h.readTimeout, r.wait) - time.Since(r.receiveTime)
 	}
-	tokenErr := h.confirmToken(r, current, minTimeout)
+	tokenErr := h.confirmToken(r, current, timeout)
 	if tokenErr == nil {
-		_, tokenErr = h.authenticateCaller(r.Header.Get("Authorization"))
+		_, tokenErr = h.authenticateCaller(r.Header.Get("Authorization"), h.getFinalStepTimeout(r))
 	}
 	if tokenErr == nil {
 		return body, err

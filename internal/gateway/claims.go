@@ -8,7 +8,6 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
-	"github.com/lorvane/quorate/internal/concurrency/reservation"
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/gateway/api"
 	"github.com/lorvane/quorate/verify"
@@ -79,6 +78,7 @@ func (h *handler) readClaimRecord(r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	h.setReadDeadline(r, r.receiveTime.Add(wait))
 	return serveClaimRead(func(ctx context.Context, claimID string) (any, error) {
 		if wait > 0 {
 			if err := h.acquireWaitSlot(r); err != nil {
@@ -109,7 +109,7 @@ func (h *handler) readAudit(r *request) (any, error) {
 		return nil, err
 	}
 	return serveClaimRead(func(ctx context.Context, claimID string) (bundle *verify.AuditBundle, err error) {
-		if err := reservation.Resize(ctx, auditReadSize); err != nil {
+		if err := r.reserveReadCapacity(auditReadSize); err != nil {
 			return nil, err
 		}
 		if attempt == 0 {

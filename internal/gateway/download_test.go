@@ -16,7 +16,7 @@ func TestFailedDownloadDoesNotEndLikeAWholeOne(t *testing.T) {
 		writeResponse(writer, csvDownload{"claims", func(output io.Writer) error {
 			_, _ = output.Write(bytes.Repeat([]byte("row\r\n"), 10_000))
 			return errors.New("the next page has failed")
-		}}, nil)
+		}}, nil, 0)
 	}))
 	defer server.Close()
 	response, err := http.Get(server.URL)

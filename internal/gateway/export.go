@@ -7,7 +7,6 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
-	"github.com/lorvane/quorate/internal/concurrency/reservation"
 	"github.com/lorvane/quorate/internal/config/deployment"
 )
 
@@ -38,7 +37,7 @@ func (h *handler) readExport(r *request) (_ any, err error) {
 			export.CheckpointSizes = append(export.CheckpointSizes, size)
 		}
 	}
-	if err := reservation.Resize(r.Context(), readSize); err != nil {
+	if err := r.reserveReadCapacity(readSize); err != nil {
 		return nil, err
 	}
 	page, err := h.client.ReadExport(r.Context(), export, r.query.Get("after"))

@@ -72,28 +72,23 @@ func (h *handler) pollLog(r *request, period client.Period, readPage pageReader)
 	if err != nil {
 		return err
 	}
+	h.setReadDeadline(r, r.receiveTime.Add(wait))
 	cursor := r.query.Get("after")
 	if cursor == api.CursorNow {
-		start := time.Now()
 		if cursor, err = h.client.GetTailCursor(r.Context(), 0); err != nil {
 			return err
 		}
-		r.addElapsedTime(start)
 	}
 	start := time.Now()
 	waitContext, cancel := h.limitWait(r.Context(), start.Add(wait))
 	defer cancel()
 	for {
-		if err := reservation.Resize(r.Context(), limit); err != nil {
+		if err := r.reserveReadCapacity(limit); err != nil {
 			return err
 		}
 		var isUseful bool
-		pageStart := time.Now()
-		if cursor, isUseful, err = readPage(cursor, limit); err != nil {
+		if cursor, isUseful, err = readPage(cursor, h.client.CapPageLimit(limit)); err != nil {
 			return err
-		}
-		if wait < minScanDuration {
-			r.addElapsedTime(pageStart)
 		}
 		if !isUseful {
 			reservation.Release(r.Context())

@@ -15,11 +15,11 @@ import (
 func TestSkippedPagesShareTheReadTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const pageDuration = 400 * time.Millisecond
-		h := &handler{serving: t.Context(), client: &client.Client{}}
-		r := &request{Request: httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil)}
+		h := &handler{serving: t.Context(), client: &client.Client{}, readTimeout: client.DefaultReadTimeout}
+		r := &request{Request: httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil), receiveTime: time.Now()}
 		var elapsedTimes []time.Duration
 		require.NoError(t, h.pollLog(r, client.Period{}, func(string, int) (string, bool, error) {
-			elapsedTimes = append(elapsedTimes, r.elapsedTime)
+			elapsedTimes = append(elapsedTimes, h.readTimeout-time.Until(r.readDeadline))
 			time.Sleep(pageDuration)
 			return "", false, nil
 		}))

@@ -18,7 +18,7 @@ func (h *handler) logNarrativeReads(r *request, current route) error {
 		return nil
 	}
 	entry := accesslog.Entry{Time: time.Now().UTC(), Reader: r.token.Name, Address: r.RemoteAddr, Route: current.path, ClaimIDs: r.narrativeIDs}
-	_, err := stallguard.RunWithTimeout(&h.accessLogGuard, h.readTimeout, func() (struct{}, error) {
+	_, err := stallguard.RunWithTimeout(&h.accessLogGuard, h.getFinalStepTimeout(r), func() (struct{}, error) {
 		return struct{}{}, accesslog.AppendEntry(h.directory, entry)
 	})
 	if err != nil {

@@ -41,7 +41,7 @@ func (h *handler) checkReads(ctx context.Context) error {
 		return api.NewProblem(http.StatusServiceUnavailable, api.CodeUnavailable, "the gateway is shutting down")
 	}
 	// The lookup of a secret that no token has reads everything that a request needs.
-	if _, err := h.findToken(""); !errors.Is(err, deployment.ErrUnknownToken) {
+	if _, err := h.findToken("", h.readTimeout); !errors.Is(err, deployment.ErrUnknownToken) {
 		return h.reportDirectoryFailure(err)
 	}
 	if err := h.client.CheckReadable(); err != nil {

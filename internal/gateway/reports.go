@@ -9,10 +9,10 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client/report"
-	"github.com/lorvane/quorate/internal/concurrency/reservation"
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/gateway/api"
 )
@@ -138,7 +138,7 @@ func (h *handler) listClaims(r *request) (any, error) {
 	} else if isCSV {
 		limit = api.MaxFeedLimit
 	}
-	if err := reservation.Resize(r.Context(), 1+limit/rowsPerReadUnit); err != nil {
+	if err := r.reserveReadCapacity(1 + limit/rowsPerReadUnit); err != nil {
 		return nil, err
 	}
 	page, err := h.index.ListClaims(r.Context(), filter, r.query.Get("after"), limit)
@@ -155,6 +155,7 @@ func (h *handler) writeClaimTable(r *request, filter report.Filter, page report.
 		if err := table.WriteRows(page.Claims); err != nil || page.Complete {
 			return err
 		}
+		h.setReadDeadline(r, time.Now())
 		page, err = h.index.ListClaims(r.Context(), filter, page.Cursor, api.MaxFeedLimit)
 		if _, err = h.confirmResponse(r, route{method: r.Method}, nil, err); err != nil {
 			return err

@@ -38,8 +38,8 @@ type request struct {
 	options client.SubmitOptions
 	// receiveTime is when the request, with its body if it has one, was received. Its timeouts start then.
 	receiveTime time.Time
-	// elapsedTime is the part of the read timeout that the earlier steps of the request have used.
-	elapsedTime time.Duration
+	// readDeadline ends all steps of the route. It is zero for a submission.
+	readDeadline time.Time
 	// wait is the value that getWait has returned.
 	wait        time.Duration
 	hasWaitSlot bool
@@ -68,12 +68,6 @@ func (r *request) parseQuery(knownNames []string) (err error) {
 		}
 	}
 	return nil
-}
-
-// addElapsedTime subtracts the time since start from the timeout of the request's later reads.
-func (r *request) addElapsedTime(start time.Time) {
-	r.elapsedTime += time.Since(start)
-	r.Request = r.WithContext(client.WithElapsedTime(r.Context(), r.elapsedTime))
 }
 
 func (r *request) getWait(defaultWait time.Duration) (time.Duration, error) {

@@ -1,11 +1,12 @@
 package gateway
 
 import (
+	"context"
 	"fmt"
 	"net/http"
-	"time"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/internal/concurrency/reservation"
 	"github.com/lorvane/quorate/internal/gateway/api"
 )
@@ -20,10 +21,18 @@ const (
 	auditReadSize = (2*13+2*6)*claim.MaxReplyBytes/readUnitBytes + 100
 	// A page of an export with claims holds over a hundred audits without their replies.
 	exportReadSize, claimExportReadSize = 1000, 8000
-	readQueueTimeout                    = 20 * time.Second
+	// readQueueTimeout leaves a read a quarter of its timeout. The front of a long queue would otherwise have none left.
+	readQueueTimeout = client.DefaultReadTimeout * 3 / 4
+	// minBufferBytes of a response are buffered without a reservation.
+	minBufferBytes = 64 << 10
 )
 
 func newReadPool() *reservation.Pool { return reservation.NewPool(readCapacity, readQueueTimeout) }
+
+// getBufferLimit returns the bytes of the response that may be buffered under the read reservation of ctx.
+func getBufferLimit(ctx context.Context) int {
+	return max(minBufferBytes, reservation.GetSize(ctx)*readUnitBytes)
+}
 
 // A request reserves the bytes of its body from before they are read until its response is written.
 // One token's half of bodyCapacity holds 2,048 claims of the largest size.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"io"
+	"net"
 	"net/http"
 	"slices"
 	"strconv"
@@ -17,8 +18,8 @@ import (
 // noContent is the body of a 204 response.
 type noContent struct{}
 
-// writeResponse writes the problem for err, or else body, and returns the status.
-func writeResponse(writer http.ResponseWriter, body any, err error) int {
+// writeResponse writes the problem for err, or else body, and returns the status. It buffers at most bufferLimit bytes.
+func writeResponse(writer http.ResponseWriter, body any, err error, bufferLimit int) int {
 	header := writer.Header()
 	if _, isEmpty := body.(noContent); isEmpty {
 		writer.WriteHeader(http.StatusNoContent)
@@ -43,9 +44,9 @@ func writeResponse(writer http.ResponseWriter, body any, err error) int {
 			header.Set("WWW-Authenticate", "Bearer")
 		}
 	}
-	byteCount, writeBody, err := prepareBody(body)
+	byteCount, writeBody, err := prepareBody(body, bufferLimit)
 	if err != nil {
-		return writeResponse(writer, nil, err)
+		return writeResponse(writer, nil, err, bufferLimit)
 	}
 	header.Set("Content-Type", contentType)
 	header.Set("Content-Length", strconv.Itoa(byteCount+1))
@@ -75,24 +76,42 @@ func (w deadlineWriter) Write(data []byte) (byteCount int, err error) {
 	return byteCount, nil
 }
 
-// prepareBody returns the size of the JSON encoding of body, and the function that writes it. An audit bundle is
-// encoded twice instead of buffered, because faulty replicas choose replies whose encoding is 6 times their size.
-func prepareBody(body any) (byteCount int, writeBody func(io.Writer) error, err error) {
+// prepareBody returns the size of the JSON encoding of body, and the function that writes it. An encoding above bufferLimit
+// bytes is made twice instead of buffered. No reservation can cover it, because each certificate repeats all epochs,
+// and faulty replicas choose replies whose encoding is 6 times their size.
+func prepareBody(body any, bufferLimit int) (byteCount int, writeBody func(io.Writer) error, err error) {
 	// A problem can quote input that is not UTF-8.
 	options := jsontext.AllowInvalidUTF8(true)
 	if _, isAudit := body.(*verify.AuditBundle); isAudit {
-		var counter byteCounter
-		err := json.MarshalWrite(&counter, body, options)
-		return int(counter), func(writer io.Writer) error { return json.MarshalWrite(writer, body, options) }, err
+		bufferLimit = 0 // The replies use the reservation.
 	}
-	encoded, err := json.Marshal(body, options)
-	return len(encoded), func(writer io.Writer) error { _, err := writer.Write(encoded); return err }, err
+	buffer := boundedBuffer{limit: bufferLimit}
+	err = json.MarshalWrite(&buffer, body, options)
+	return buffer.byteCount, func(writer io.Writer) error {
+		if buffer.byteCount > buffer.limit {
+			return json.MarshalWrite(writer, body, options)
+		}
+		_, err := buffer.chunks.WriteTo(writer)
+		return err
+	}, err
 }
 
-// byteCounter is a writer that only counts.
-type byteCounter int
+// boundedBuffer counts the bytes that are written to it. It holds them as long as they do not exceed limit.
+type boundedBuffer struct {
+	limit, byteCount int
+	chunks           net.Buffers
+}
 
-func (c *byteCounter) Write(data []byte) (int, error) {
-	*c += byteCounter(len(data))
+func (b *boundedBuffer) Write(data []byte) (int, error) {
+	if b.byteCount += len(data); b.byteCount > b.limit {
+		b.chunks = nil
+		return len(data), nil
+	}
+	// The encoder writes about 4 KB at a time, and each chunk costs a system call.
+	if last := len(b.chunks) - 1; last >= 0 && len(b.chunks[last])+len(data) <= cap(b.chunks[last]) {
+		b.chunks[last] = append(b.chunks[last], data...)
+	} else {
+		b.chunks = append(b.chunks, append(make([]byte, 0, max(len(data), min(b.byteCount, responseChunkBytes))), data...))
+	}
 	return len(data), nil
 }

@@ -3,7 +3,6 @@ package gateway
 import (
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
-	"github.com/lorvane/quorate/internal/concurrency/reservation"
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/gateway/api"
 )
@@ -21,9 +20,10 @@ func (h *handler) retryAborts(r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := reservation.Resize(r.Context(), limit*retryReadSize); err != nil {
+	if err := r.reserveReadCapacity(limit * retryReadSize); err != nil {
 		return nil, err
 	}
+	h.setReadDeadline(r, r.receiveTime.Add(api.MaxEffectiveWait))
 	ctx, cancel := h.limitWait(client.WithAuthorization(r.Context(), h.newTokenCheck(r)), r.receiveTime.Add(api.MaxEffectiveWait))
 	defer cancel()
 	return h.client.RetryAborts(ctx, r.query.Get("after"), limit)

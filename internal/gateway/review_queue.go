@@ -7,7 +7,6 @@ import (
 	"fmt"
 
 	"github.com/lorvane/quorate/client"
-	"github.com/lorvane/quorate/internal/concurrency/reservation"
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/record"
 )
@@ -40,14 +39,14 @@ func (h *handler) readReviewQueue(r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := reservation.Resize(r.Context(), limit); err != nil {
+	if err := r.reserveReadCapacity(limit); err != nil {
 		return nil, err
 	}
 	// Every adjuster's console asks for the same first page.
-	ctx, cancel := context.WithTimeout(r.Context(), h.readTimeout-r.elapsedTime)
+	ctx, cancel := context.WithDeadline(r.Context(), r.readDeadline)
 	defer cancel()
 	page, err := h.queueReads.Read(ctx, fmt.Sprint(r.query.Encode(), queue.ListMissingCommittees()), func(ctx context.Context) (client.QueuePage, error) {
-		page, err := queue.ReadQueue(ctx, r.query.Get("after"), limit, causes...)
+		page, err := queue.ReadQueue(ctx, r.query.Get("after"), h.client.CapPageLimit(limit), causes...)
 		if err == nil && includesProgress {
 			err = queue.AddProgress(ctx, page.Items)
 		}
@@ -68,10 +67,10 @@ func (h *handler) readWaiting(r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := reservation.Resize(r.Context(), limit); err != nil {
+	if err := r.reserveReadCapacity(limit); err != nil {
 		return nil, err
 	}
-	return view.ReadWaiting(r.Context(), r.query.Get("after"), limit)
+	return view.ReadWaiting(r.Context(), r.query.Get("after"), h.client.CapPageLimit(limit))
 }
 
 func (h *handler) leaseNextItem(r *request) (any, error) {

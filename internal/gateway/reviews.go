@@ -8,7 +8,6 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
-	"github.com/lorvane/quorate/internal/concurrency/reservation"
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/gateway/api"
 	"github.com/lorvane/quorate/verify"
@@ -24,7 +23,7 @@ var errReviewTooLarge = &claim.FieldError{Field: "review", Problem: "must have a
 
 func (h *handler) readBlindClaim(r *request) (any, error) {
 	return serveClaimRead(func(ctx context.Context, claimID string) (*client.BlindClaim, error) {
-		if err := reservation.Resize(ctx, bundleReadSize); err != nil {
+		if err := r.reserveReadCapacity(bundleReadSize); err != nil {
 			return nil, err
 		}
 		r.narrativeIDs = []string{claimID}
@@ -67,7 +66,7 @@ func (h *handler) readTimeline(r *request) (any, error) {
 		return nil, err
 	}
 	return serveClaimRead(func(ctx context.Context, claimID string) (*client.Timeline, error) {
-		if err := reservation.Resize(ctx, bundleReadSize); err != nil {
+		if err := r.reserveReadCapacity(bundleReadSize); err != nil {
 			return nil, err
 		}
 		return h.client.GetTimeline(ctx, claimID, attempt)

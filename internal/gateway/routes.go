@@ -141,7 +141,7 @@ func (h *handler) serveRoute(current route) http.HandlerFunc {
 			h.releaseWaitSlot(r)
 		}()
 		body, err := h.callRoute(current, r)
-		status := writeResponse(writer, body, err)
+		status := writeResponse(writer, body, err, getBufferLimit(r.Context()))
 		duration := time.Since(start)
 		if status >= http.StatusInternalServerError && httpRequest.Context().Err() != nil {
 			status = statusClientClosedRequest
@@ -160,6 +160,7 @@ func (h *handler) callRoute(current route, r *request) (any, error) {
 		return current.serve(r)
 	}
 	body, err := h.serveCaller(current, r)
+	h.renewExpiredDeadline(r)
 	if err == nil {
 		err = h.logNarrativeReads(r, current)
 	}
@@ -195,14 +196,16 @@ func (h *handler) serveCaller(current route, r *request) (_ any, err error) {
 		}
 		ctx = client.WithSubmitOptions(client.WithAuthorization(ctx, h.newSigningCheck(r)), r.options)
 	} else {
-		if err := h.confirmToken(r, current, 0); err != nil {
+		if err := h.confirmToken(r, current, time.Until(r.receiveTime.Add(h.readTimeout))); err != nil {
 			return nil, err
 		}
-		r.needsConfirmation, r.elapsedTime = true, time.Since(r.receiveTime)
-		ctx = client.WithElapsedTime(ctx, r.elapsedTime)
+		r.needsConfirmation = true
 	}
 	r.bodyReservation = bodyPool.NewContext(ctx, r.token.Name)
 	r.Request = r.WithContext(h.readPool.NewContext(ctx, r.token.Name))
+	if !current.isSubmission {
+		h.setReadDeadline(r, r.receiveTime)
+	}
 	return current.serve(r)
 }
 

@@ -37,7 +37,7 @@ func (h *handler) startProvider(ctx context.Context, gatewayDirectory string) er
 // authenticateRequest is authenticateCaller, but downloads the provider's keys if the token has an unknown one.
 func (h *handler) authenticateRequest(r *request) (deployment.Token, error) {
 	authorization := r.Header.Get("Authorization")
-	token, err := h.authenticateCaller(authorization)
+	token, err := h.authenticateCaller(authorization, h.readTimeout)
 	if !errors.Is(err, signin.ErrUnknownKey) {
 		return token, err
 	}
@@ -47,7 +47,7 @@ func (h *handler) authenticateRequest(r *request) (deployment.Token, error) {
 	if err := h.provider.WaitForRefresh(r.Context()); err != nil {
 		return deployment.Token{}, convertSignInError(err)
 	}
-	if token, err = h.authenticateCaller(authorization); err == nil && r.ticket != nil {
+	if token, err = h.authenticateCaller(authorization, h.readTimeout); err == nil && r.ticket != nil {
 		return deployment.Token{}, errNewKey
 	}
 	return token, err

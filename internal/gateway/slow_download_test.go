@@ -33,7 +33,7 @@ func TestExportPageNeedsOnlyAMinimumDownloadRate(t *testing.T) {
 			t.Cleanup(func() { time.Sleep(time.Minute) }) // The last read ends.
 			listener, gateway := bufconn.Listen(1<<12), api.NewClient("http://gateway.test", "token")
 			server := &http.Server{Handler: http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-				writeResponse(writer, map[string]string{"cursor": strings.Repeat("a", 600_000)}, nil)
+				writeResponse(writer, map[string]string{"cursor": strings.Repeat("a", 600_000)}, nil, 1<<20)
 			})}
 			defer server.Close()
 			go func() { _ = server.Serve(listener) }()

@@ -68,11 +68,11 @@ func (r *Runtime) SleepUnlessClosed(ctx context.Context, duration time.Duration)
 	}
 }
 
-type elapsedTimeKey struct{}
+type readStartKey struct{}
 
-// WithElapsedTime subtracts elapsed from the timeout of the reads of ctx.
+// WithElapsedTime gives all reads of ctx one deadline, which is ReadTimeout minus elapsed from now.
 func WithElapsedTime(ctx context.Context, elapsed time.Duration) context.Context {
-	return context.WithValue(ctx, elapsedTimeKey{}, elapsed)
+	return context.WithValue(ctx, readStartKey{}, time.Now().Add(-elapsed))
 }
 
 // LimitRead returns a context that ends with the remaining read timeout.
@@ -80,8 +80,10 @@ func (r *Runtime) LimitRead(ctx context.Context) (context.Context, context.Cance
 	return context.WithTimeout(ctx, r.GetReadTimeout(ctx))
 }
 
-// GetReadTimeout returns the part of ReadTimeout that the reads of ctx have not used.
+// GetReadTimeout returns ReadTimeout, or the time until the deadline of WithElapsedTime if that is shorter.
 func (r *Runtime) GetReadTimeout(ctx context.Context) time.Duration {
-	elapsed, _ := ctx.Value(elapsedTimeKey{}).(time.Duration)
-	return r.ReadTimeout - elapsed
+	if start, isSet := ctx.Value(readStartKey{}).(time.Time); isSet {
+		return r.ReadTimeout - max(0, time.Since(start))
+	}
+	return r.ReadTimeout
 }

@@ -83,6 +83,14 @@ func TryResize(ctx context.Context, size int) bool {
 	return true
 }
 
+// GetSize returns the size of the reservation of ctx, or 0 if it has none.
+func GetSize(ctx context.Context) int {
+	if r, exists := ctx.Value(contextKey{}).(*reservation); exists {
+		return int(r.size)
+	}
+	return 0
+}
+
 // Shrink lowers the reservation of ctx, if it has one, to at most size. It never waits.
 func Shrink(ctx context.Context, size int) {
 	if r, exists := ctx.Value(contextKey{}).(*reservation); exists && r.size > int64(size) {
