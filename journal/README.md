@@ -156,6 +156,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 ### Open, wholly or in part
 
 - [An archiver that had missed a takeover published its checkpoint](bugs/archiver-writes-after-takeover.md)
+- [A node on congested links reported a halt](bugs/congestion-reported-as-a-halt.md)
 - [Distant replicas lose every vote](bugs/distant-replicas-lose-votes.md)
 - [An acceptance of an earlier release kept empty nodes from copying a backup](bugs/earlier-acceptance-blocks-empty-nodes.md)
 - [On a slow gateway link, certified decisions reach their callers late (partly open)](bugs/hedged-log-reads-congest-slow-link.md)
@@ -270,6 +271,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [An empty node refused the corrected cluster.json](bugs/empty-node-refuses-corrected-cluster-file.md)
 - [An empty node of a halted quorum stopped at an earlier generation](bugs/empty-node-stops-at-an-earlier-generation.md)
 - [The repair of a fork installed the discarded side's admins](bugs/epoch-chain-mixes-sides-of-a-fork.md)
+- [Epoch certificates exceeded the memory reservation of a page](bugs/epochs-exceed-the-read-reservation.md)
 - [Equal key changes on both sides of a fork passed the guard](bugs/equal-key-changes-pass-the-fork-guard.md)
 - [The three hours of retention were never measured](bugs/erasure-time-unmeasured.md)
 - [An error with a usage member passed as a chunk](bugs/error-with-usage-passes-as-chunk.md)
@@ -331,6 +333,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [Five kinds of unquoted line break still cut a narrative](bugs/line-break-check-has-gaps.md)
 - [An unquoted line break in the last column cut a narrative](bugs/line-break-cuts-narrative.md)
 - [A list of dates in a narrative stopped a batch](bugs/list-of-dates-stops-submit.md)
+- [Live claims starved late ballots](bugs/live-claims-starve-late-ballots.md)
 - [Reads of a long history timed out on a slow link](bugs/long-history-read-times-out.md)
 - [No connection opened on a round trip of over 3 s](bugs/long-round-trip-blocks-connections.md)
 - [A gateway signed nothing while its round trip exceeded 3 s](bugs/long-round-trip-blocks-signing.md)
@@ -367,7 +370,6 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A paused gateway reordered originals, overturns and batches](bugs/pause-guard-misses-submissions.md)
 - [After a gateway pause, an amendment overtook its original](bugs/pause-guard-uses-parsing-order.md)
 - [A gateway pause let the later of two different requests for one claim ID win](bugs/pause-reorders-one-claim-id.md)
-- [A node on congested links reported a halt](bugs/congestion-reported-as-a-halt.md)
 - [A paused node reported a loss](bugs/pause-reported-as-a-halt.md)
 - [A paused gateway reordered amendments](bugs/paused-gateway-reorders.md)
 - [`quorate payments` repeated a page that the gateway had truncated](bugs/payments-repeats-a-truncated-page.md)
@@ -386,6 +388,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A denial that quoted an object was counted as that object](bugs/quoted-object-counted-as-answer.md)
 - [Random 429s after an outage starved the paced calls](bugs/random-rejections-starve-pacer.md)
 - [Rationales could outlive the retention horizon](bugs/rationales-outlive-retention.md)
+- [The steps of a read request restarted its timeout](bugs/read-steps-restart-the-timeout.md)
 - [A gateway was ready while no claim could commit](bugs/readiness-with-mixed-faults.md)
 - [`/readyz` stayed 200 while the model hung or gave only unusable replies](bugs/ready-without-usable-replies.md)
 - [A resolution was dated before its request](bugs/record-dated-before-request.md)

@@ -15,7 +15,7 @@ const (
 	maxBackoffExponent, maxIsolatedBackoffExponent = 5, 9
 	// maxRetryAfter is the longest delay of a quota by the minute, with a margin for rounding.
 	maxRetryAfter = 65 * time.Second
-	// After maxPromptFailureCount failures, a ballot neither precedes others nor uses their capacity.
+	// After maxPromptFailureCount failures, a ballot gets only the calls of a late one.
 	maxPromptFailureCount = 6
 	// A failure is isolated if a later call has succeeded since the previous one, and the endpoint has meanwhile
 	// had fewer than one spurious failure in minRepliesPerFailure replies.
