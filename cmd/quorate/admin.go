@@ -7,7 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
+	"slices"
 	"strconv"
 	"time"
 
@@ -48,17 +50,16 @@ func newAdminSubcommand(use, short string, argumentCount int, operation adminOpe
 	command.Flags().BoolVar(&isJSON, "json", false, "print each committee's certified record as one line of JSON")
 	setSessionHandler(command, func(ctx context.Context, session *admin.Session, arguments []string) (err error) {
 		outcomes, operationError := operation(ctx, session, arguments)
+		logUnchangedCommittees(slog.Default(), outcomes)
 		for _, outcome := range outcomes {
 			switch {
-			case outcome.IsProposed:
-				slog.Info("the proposal needs quorate admin approve from other admins, and then quorate admin apply", "committee", outcome.Committee)
 			case outcome.Event == nil:
-				slog.Info("no change is needed", "committee", outcome.Committee)
 			case isJSON:
 				err = display.WriteJSON(command.OutOrStdout(), outcome.Event)
 			default:
-				_, err = fmt.Fprintf(command.OutOrStdout(), "committee %d: %s is certified at log index %d\n",
-					outcome.Committee, outcome.Event.Record.Admin.Command.Action, outcome.Event.Certificate.Index)
+				executed := outcome.Event.Record.Admin.Command
+				_, err = fmt.Fprintf(command.OutOrStdout(), "committee %d: %s is certified at log index %d%s\n",
+					outcome.Committee, executed.Action, outcome.Event.Certificate.Index, formatReplicaSuffix(executed))
 			}
 			if err != nil {
 				return err
@@ -67,6 +68,23 @@ func newAdminSubcommand(use, short string, argumentCount int, operation adminOpe
 		return operationError
 	})
 	return command
+}
+
+// logUnchangedCommittees logs one line for each committee of outcomes that has executed no command.
+func logUnchangedCommittees(logger *slog.Logger, outcomes []admin.Outcome) {
+	byCommittee := map[int]admin.Outcome{}
+	for _, outcome := range outcomes {
+		if _, isKnown := byCommittee[outcome.Committee]; !isKnown || outcome.IsProposed || outcome.Event != nil {
+			byCommittee[outcome.Committee] = outcome
+		}
+	}
+	for _, committee := range slices.Sorted(maps.Keys(byCommittee)) {
+		if outcome := byCommittee[committee]; outcome.IsProposed {
+			logger.Info("the proposal needs quorate admin approve from other admins, and then quorate admin apply", "committee", committee)
+		} else if outcome.Event == nil {
+			logger.Info("no change is needed", "committee", committee)
+		}
+	}
 }
 
 // setSessionHandler makes command call handle with a session of the admin directory in its first

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lorvane/quorate/internal/cli/admin"
+	"github.com/lorvane/quorate/record"
 )
 
 // dryRunFlag makes a command that has it sign nothing, so one admin key is enough.
@@ -21,12 +22,20 @@ func newApproveCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, arguments []string) error {
 			commands, err := admin.ApproveProposal(arguments[0], arguments[1])
 			for index := 0; err == nil && index < len(commands); index++ {
-				_, err = fmt.Fprintf(command.OutOrStdout(), "committee %d: %q has %d signatures\n",
-					commands[index].Committee, commands[index].Command.Action, len(commands[index].Signatures))
+				_, err = fmt.Fprintf(command.OutOrStdout(), "committee %d: %q%s has %d signatures\n",
+					commands[index].Committee, commands[index].Command.Action, formatReplicaSuffix(commands[index].Command), len(commands[index].Signatures))
 			}
 			return err
 		},
 	}
+}
+
+// formatReplicaSuffix returns the text that follows the action of command in the output.
+func formatReplicaSuffix(command record.AdminCommand) string {
+	if !admin.HasReplicaIndex(command) {
+		return ""
+	}
+	return fmt.Sprint(" for replica ", command.Replica)
 }
 
 func newApplyCommand() *cobra.Command {

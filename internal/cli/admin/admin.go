@@ -194,8 +194,13 @@ func (s *Session) proposeCommand(ctx context.Context, committee int, command rec
 
 // isReplicaCommand reports whether command concerns the replicas of one committee, and so need not be applied to every committee.
 func isReplicaCommand(command record.AdminCommand) bool {
+	return HasReplicaIndex(command) || command.Action == record.ActionChangeMembership
+}
+
+// HasReplicaIndex reports whether the action of command applies to command.Replica.
+func HasReplicaIndex(command record.AdminCommand) bool {
 	_, isWaiver := waiversByAction[command.Action]
-	return isWaiver || slices.Contains([]string{record.ActionReplaceReplica, record.ActionReinstateReplica, record.ActionChangeMembership}, command.Action)
+	return isWaiver || command.Action == record.ActionReplaceReplica || command.Action == record.ActionReinstateReplica
 }
 
 func isApplied(command record.AdminCommand, status record.Status) bool {

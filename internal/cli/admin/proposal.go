@@ -169,9 +169,21 @@ func readProposal(path string, config *cluster.Config) (*proposal, error) {
 }
 
 func (p *proposal) writeFile(path string) error {
-	content, err := json.Marshal(p, jsontext.WithIndent("  "))
+	content, err := json.Marshal(p, jsontext.WithIndent("  "), json.WithMarshalers(json.MarshalToFunc(encodeProposedCommand)))
 	if err != nil {
 		return err
 	}
 	return renameio.WriteFile(path, append(content, '\n'), 0o644)
+}
+
+// encodeProposedCommand also writes a replica index of 0, which the signed encoding omits. Both decode to the same command.
+func encodeProposedCommand(encoder *jsontext.Encoder, command record.AdminCommand) error {
+	explicit := struct {
+		record.AdminCommand
+		Replica *int `json:"replica,omitzero"`
+	}{AdminCommand: command}
+	if command.Replica != 0 || HasReplicaIndex(command) {
+		explicit.Replica = &command.Replica
+	}
+	return json.MarshalEncode(encoder, explicit)
 }
