@@ -13,6 +13,7 @@ import (
 
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/cli/admin"
+	"github.com/lorvane/quorate/internal/node/model"
 )
 
 func newAddReplicaCommand() *cobra.Command {
@@ -20,10 +21,14 @@ func newAddReplicaCommand() *cobra.Command {
 		node              admin.Replacement
 		family, modelPath string
 		temperature       float64
+		command           *cobra.Command
 	)
-	command := newProposingSubcommand("add-replica DIR/admin --family NAME --address HOST:PORT --output NODE_DIR", "Add a learner and write its node directory", 1,
+	command = newProposingSubcommand("add-replica DIR/admin --family NAME --address HOST:PORT --output NODE_DIR", "Add a learner and write its node directory", 1,
 		func(ctx context.Context, session *admin.Session, _ []string) (_ []admin.Outcome, err error) {
 			if node.ModelSettings, err = readModelFlag(modelPath); err != nil {
+				return nil, err
+			}
+			if temperature, err = selectTemperature(node.ModelSettings, temperature, command.Flags().Changed("temperature")); err != nil {
 				return nil, err
 			}
 			replica, outcomes, err := session.AddReplica(ctx, node, family, temperature)
@@ -37,11 +42,28 @@ func newAddReplicaCommand() *cobra.Command {
 about every claim, but counts toward no quorum, and its answers affect no decision.`
 	command.Flags().IntVar(&node.Committee, "committee", 0, "`index` of the committee")
 	command.Flags().StringVar(&family, "family", "", "`name` of its model family, which may be new (required)")
-	command.Flags().Float64Var(&temperature, "temperature", 0.2, "temperature of its model, as in its model.json")
+	command.Flags().Float64Var(&temperature, "temperature", 0.2, "temperature of its simulated model; with --model, the default is the temperature in that file, or 1 if it has none")
 	command.Flags().StringVar(&node.Address, "address", "", "`HOST:PORT` at which peers reach the new node (required)")
 	addNewNodeFlags(command, &node, &modelPath)
 	cobra.CheckErr(errors.Join(command.MarkFlagRequired("family"), command.MarkFlagRequired("address")))
 	return command
+}
+
+// selectTemperature returns the temperature to record for a node with modelSettings, which is nil for a simulated model.
+func selectTemperature(modelSettings []byte, flagValue float64, isFlagSet bool) (float64, error) {
+	if modelSettings == nil {
+		return flagValue, nil
+	}
+	switch settings, err := model.ParseSettings(modelSettings); {
+	case err != nil:
+		return 0, fmt.Errorf("--model: %w", err)
+	case isFlagSet && settings.Temperature != nil && *settings.Temperature != flagValue:
+		return 0, fmt.Errorf("--temperature is %g, but the --model file has temperature %g; omit --temperature", flagValue, *settings.Temperature)
+	case isFlagSet:
+		return flagValue, nil
+	default:
+		return settings.GetEffectiveTemperature(), nil
+	}
 }
 
 func newPromoteReplicaCommand() *cobra.Command {

@@ -88,9 +88,8 @@ func (f *modelFamily) listReplicas() ([]deployment.ReplicaOptions, error) {
 		if _, err := model.ParseSettings(content); err != nil {
 			return nil, fmt.Errorf("settings: %w", err)
 		}
-		// An endpoint that takes no temperature samples at 1.
 		replicas = append(replicas, deployment.ReplicaOptions{
-			Family: f.Name, Temperature: *cmp.Or(temperature, new(1.0)), ModelSettings: append(content, '\n'),
+			Family: f.Name, Temperature: settings.GetEffectiveTemperature(), ModelSettings: append(content, '\n'),
 		})
 	}
 	return replicas, nil

@@ -112,6 +112,9 @@ func ParseSettings(data []byte) (Settings, error) {
 	return settings, cmp.Or(err, settings.validateFields())
 }
 
+// GetEffectiveTemperature returns Temperature or, if that is nil, 1, at which an endpoint samples by default.
+func (s *Settings) GetEffectiveTemperature() float64 { return *cmp.Or(s.Temperature, new(1.0)) }
+
 // retiredSettings has the keys of earlier releases. They have no effect, and must not stop an upgraded node.
 type retiredSettings struct {
 	Hedging               string  `json:"hedging,omitzero"`
