@@ -39,7 +39,7 @@ const (
 	RetrySuperseded RetryStatus = "superseded"
 	// RetryDisputed means that the abort has dissent that is not waived, and that would hold any commit.
 	RetryDisputed RetryStatus = "disputed"
-	// RetryAbstained means that every replica has voted, and too few have answered.
+	// RetryAbstained means that too few replicas have answered, and that missing ballots are not the cause.
 	RetryAbstained RetryStatus = "abstained"
 	// RetryPolicyChanged means that the current policy refuses the claim, or that its commit could not close the abort's dissent.
 	RetryPolicyChanged RetryStatus = "policy_changed"
@@ -268,10 +268,19 @@ func (f *retryFilter) findObstacle(decided *claim.Decision) RetryStatus {
 	case hasBallots && decided.PolicyDigest != f.policyDigest:
 		return RetryPolicyChanged
 	}
-	// Before rules version 5, a replica abstained when its endpoint failed.
-	lacksBallots := decided.Explanation.Missing > 0 || !decided.SupportsFinalization() && decided.Explanation.Abstentions > 0
-	if hasWaivedDissent := hasBallots && !f.rulesByEpoch[decided.MembershipEpoch].CanRetryCloseDissent(decided, 0); !lacksBallots && !hasWaivedDissent {
+	if hasWaivedDissent := hasBallots && !f.rulesByEpoch[decided.MembershipEpoch].CanRetryCloseDissent(decided, 0); !lacksBallots(decided) && !hasWaivedDissent {
 		return RetryAbstained
 	}
 	return ""
+}
+
+// lacksBallots reports whether the missing ballots of aborted could have raised its answer count to the threshold.
+func lacksBallots(aborted *claim.Decision) bool {
+	tally := aborted.Explanation
+	missingCount := tally.Missing
+	if !aborted.SupportsFinalization() {
+		// Before rules version 5, a replica abstained when its endpoint failed.
+		missingCount += tally.Abstentions
+	}
+	return missingCount > 0 && tally.Approvals+tally.Denials+missingCount >= tally.Threshold
 }

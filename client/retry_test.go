@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/protocol/decision"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
 )
@@ -102,4 +103,22 @@ func TestRetryCursorPrecedesAFailedAbort(t *testing.T) {
 
 func TestRetrySkipsAnAbortThatAPersonMayHaveSettledBeforeTheMigration(t *testing.T) {
 	require.Equal(t, RetryPredatesMigration, new(retryFilter).findObstacle(&claim.Decision{Outcome: claim.Abort, AbortReason: claim.Expired}))
+}
+
+func TestRetrySkipsAnAbortThatItsMissingBallotsCouldNotCommit(t *testing.T) {
+	filter := &retryFilter{rulesByEpoch: make([]*decision.Rule, 1)}
+	for _, test := range []struct {
+		rulesVersion uint32
+		tally        claim.Explanation
+		expected     RetryStatus
+	}{
+		{5, claim.Explanation{Abstentions: 9, Missing: 4}, RetryAbstained},
+		{5, claim.Explanation{Approvals: 4, Abstentions: 5, Missing: 4}, RetryAbstained},
+		{5, claim.Explanation{Approvals: 5, Abstentions: 4, Missing: 4}, ""},
+		{4, claim.Explanation{Abstentions: 9, Missing: 4}, ""},
+	} {
+		test.tally.Threshold = 9
+		aborted := &claim.Decision{Outcome: claim.Abort, AbortReason: claim.InsufficientVotes, RulesVersion: test.rulesVersion, Explanation: &test.tally}
+		require.Equal(t, test.expected, filter.findObstacle(aborted), "%+v", test)
+	}
 }
