@@ -57,7 +57,7 @@ func Run(ctx context.Context, executable string, output io.Writer) error {
 
 	fmt.Fprint(output, introduction)
 	fmt.Fprintf(output, rowFormat, "TIME", "CLAIM", "OUTCOME", "VERDICT", "PAYOUT", "SUPPORTERS", "LATENCY", "REASON")
-	table := &decisionTable{output: output, waitingArrivals: map[string]time.Duration{}}
+	table := newDecisionTable(output)
 	report, err := bench.Run(ctx, bench.Options{
 		Scenario: s, ScenarioPath: scenarioPath, Executable: executable, Via: bench.ViaHTTP, DataDirectory: directory,
 		Logger: slog.New(slog.DiscardHandler), ObserveDecision: table.writeDecision, ObserveFinalization: table.writeFinalization,
@@ -79,12 +79,22 @@ type decisionTable struct {
 	nextSampleAt time.Duration
 	// waitingArrivals holds the arrival of the first printed approvals that await ballots, by claim ID.
 	waitingArrivals map[string]time.Duration
+	// decidedAttempts holds the newest decided attempt of each claim ID. A duplicate submission returns that decision again.
+	decidedAttempts map[string]int
+}
+
+func newDecisionTable(output io.Writer) *decisionTable {
+	return &decisionTable{output: output, waitingArrivals: map[string]time.Duration{}, decidedAttempts: map[string]int{}}
 }
 
 func (t *decisionTable) writeDecision(submission *history.Submission) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	decision := submission.Decision
+	if decision.Attempt <= t.decidedAttempts[decision.ClaimID] {
+		return
+	}
+	t.decidedAttempts[decision.ClaimID] = decision.Attempt
 	if decision.Outcome == claim.SemanticCommit && submission.EndedAt < t.nextSampleAt {
 		return
 	}
