@@ -189,6 +189,8 @@ func checkPromotions(status record.Status, next *cluster.Membership) error {
 		switch learner := status.Replicas[index]; {
 		case learner.Learner == nil || !learner.Responsive:
 			return fmt.Errorf("learner %d has not caught up, because the voters do not hear from it; start its node, and check its address %s", index, learner.Address)
+		case !learner.Learner.CaughtUp && learner.Learner.LagRecords == 0:
+			return fmt.Errorf("learner %d has not caught up, because it does not yet follow the rounds of the voters; wait until quorate status shows it as caught up", index)
 		case !learner.Learner.CaughtUp:
 			return fmt.Errorf("learner %d has not caught up, and lacks %d records; wait until quorate status shows it as caught up", index, learner.Learner.LagRecords)
 		case learner.MaxRulesVersion < status.RulesVersion:

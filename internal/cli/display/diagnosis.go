@@ -3,6 +3,7 @@ package display
 import (
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/lorvane/quorate/client"
 )
@@ -26,8 +27,16 @@ func WriteDiagnosis(output io.Writer, report client.Diagnosis) error {
 	}
 	fmt.Fprintln(table)
 	for _, problem := range problems {
-		fmt.Fprintf(table, "replicas %v: %s\n", replicasByProblem[problem], escapeText(problem))
+		fmt.Fprintf(table, "replicas %v: %s\n", replicasByProblem[problem], escapeText(trimDiagnoseReferral(problem)))
 	}
 	fmt.Fprintf(table, "next step: %s\n", report.NextStep)
 	return table.Flush()
+}
+
+// trimDiagnoseReferral removes the last clause of problem if that refers the operator to quorate admin diagnose.
+func trimDiagnoseReferral(problem string) string {
+	if index := strings.LastIndex(problem, "; "); index >= 0 && strings.Contains(problem[index:], "`quorate admin diagnose`") {
+		return problem[:index]
+	}
+	return problem
 }

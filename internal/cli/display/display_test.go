@@ -75,3 +75,22 @@ func TestStatusNamesEachImpairedNode(t *testing.T) {
 	require.Regexp(t, `node 3 +finds 2 rationale segments lost, and 5 one disk from loss`, output.String())
 	require.Contains(t, output.String(), "v2.0.1")
 }
+
+func TestListKeepsItsColumnWidthsOnALaterPage(t *testing.T) {
+	var output strings.Builder
+	writer := newListWriter(&output, false, "CLAIM\tSEQUENCE\tOWED\n", func(claimID *string) string { return *claimID + "\t3\t$1\n" })
+	require.NoError(t, writer.WritePage([]string{"CLM-1000"}))
+	require.NoError(t, writer.WritePage([]string{"CLM-1"}))
+	require.Equal(t, "CLAIM     SEQUENCE  OWED\nCLM-1000  3         $1\nCLM-1     3         $1\n", output.String())
+}
+
+func TestDiagnosisOmitsTheReferralToItself(t *testing.T) {
+	const cause = "the log lacks records; check the connections"
+	require.Equal(t, cause, trimDiagnoseReferral(cause+"; if they work, ask `quorate admin diagnose` for the next step"))
+	require.Equal(t, cause, trimDiagnoseReferral(cause))
+}
+
+func TestLearnerWithoutLagIsNotShownAsBehind(t *testing.T) {
+	require.Equal(t, "joining", describeLearnerState(record.ReplicaStatus{Responsive: true, Learner: &record.LearnerStatus{}}))
+	require.Equal(t, "3 records behind", describeLearnerState(record.ReplicaStatus{Responsive: true, Learner: &record.LearnerStatus{LagRecords: 3}}))
+}

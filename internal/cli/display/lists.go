@@ -6,27 +6,34 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/record"
 )
 
-// ListWriter writes a list page by page, so that its length is not limited by memory. The columns of
-// a table are aligned within each page.
+// ListWriter writes a list page by page, so that its length is not limited by memory. A column of
+// a table keeps its width from page to page, unless a later cell is wider.
 type ListWriter[Item any] struct {
 	output io.Writer
 	isJSON bool
 	// heading is empty once it has been written.
 	heading   string
 	formatRow func(*Item) string
+	// columnWidths holds the rune count of the widest cell so far in each column.
+	columnWidths map[int]int
+}
+
+func newListWriter[Item any](output io.Writer, isJSON bool, heading string, formatRow func(*Item) string) *ListWriter[Item] {
+	return &ListWriter[Item]{output: output, isJSON: isJSON, heading: heading, formatRow: formatRow, columnWidths: map[int]int{}}
 }
 
 // NewQueueWriter returns a writer of a table, or of JSON Lines if isJSON is set.
 func NewQueueWriter(output io.Writer, isJSON bool) *ListWriter[client.QueueItem] {
-	return &ListWriter[client.QueueItem]{output, isJSON, "CLAIM\tSEQUENCE\tTIME\tCAUSE\tDETAIL\n", func(item *client.QueueItem) string {
+	return newListWriter(output, isJSON, "CLAIM\tSEQUENCE\tTIME\tCAUSE\tDETAIL\n", func(item *client.QueueItem) string {
 		return fmt.Sprintf("%s\t%d\t%s\t%s\t%s\n", item.ClaimID, item.Sequence, formatTime(item.Record.GetTime()), item.Cause, describeQueueItem(item))
-	}}
+	})
 }
 
 func describeQueueItem(item *client.QueueItem) string {
@@ -83,26 +90,26 @@ func describeHeldTotal(cents int64) string {
 
 // NewWaitingWriter returns a writer of a table, or of JSON Lines if isJSON is set.
 func NewWaitingWriter(output io.Writer, isJSON bool) *ListWriter[client.WaitingClaim] {
-	return &ListWriter[client.WaitingClaim]{output, isJSON, "CLAIM\tWAITING SINCE\tVERDICT\tNOT YET OWED\tMISSING REPLICAS\n", func(waiting *client.WaitingClaim) string {
+	return newListWriter(output, isJSON, "CLAIM\tWAITING SINCE\tVERDICT\tNOT YET OWED\tMISSING REPLICAS\n", func(waiting *client.WaitingClaim) string {
 		return fmt.Sprintf("%s\t%s\t%s\t%s\t%s\n", waiting.ClaimID, formatTime(waiting.Record.GetTime()), waiting.Record.Decision.Verdict,
 			formatDollars(waiting.Cents), formatReplicas(waiting.MissingReplicas))
-	}}
+	})
 }
 
 // NewPaymentWriter returns a writer of a table, or of JSON Lines if isJSON is set.
 func NewPaymentWriter(output io.Writer, isJSON bool) *ListWriter[client.Payment] {
-	return &ListWriter[client.Payment]{output, isJSON, "CLAIM\tSEQUENCE\tTIME\tRECORD\tOWED\tPREVIOUSLY OWED\n", func(payment *client.Payment) string {
+	return newListWriter(output, isJSON, "CLAIM\tSEQUENCE\tTIME\tRECORD\tOWED\tPREVIOUSLY OWED\n", func(payment *client.Payment) string {
 		return fmt.Sprintf("%s\t%d\t%s\t%s\t%s\t%s\n", payment.ClaimID, payment.Sequence, formatTime(payment.Record.GetTime()),
 			payment.Record.Kind, formatDollars(payment.OwedCents), formatDollars(payment.PreviousOwedCents))
-	}}
+	})
 }
 
 // NewTrialPaymentWriter returns a writer of trial payments.
 func NewTrialPaymentWriter(output io.Writer, isJSON bool) *ListWriter[client.TrialPayment] {
-	return &ListWriter[client.TrialPayment]{output, isJSON, "CLAIM\tSEQUENCE\tTIME\tRECORD\tTRIAL TOTAL (NOT OWED)\tPREVIOUS TRIAL TOTAL\n", func(payment *client.TrialPayment) string {
+	return newListWriter(output, isJSON, "CLAIM\tSEQUENCE\tTIME\tRECORD\tTRIAL TOTAL (NOT OWED)\tPREVIOUS TRIAL TOTAL\n", func(payment *client.TrialPayment) string {
 		return fmt.Sprintf("%s\t%d\t%s\t%s\t%s\t%s\n", payment.ClaimID, payment.Sequence, formatTime(payment.Record.GetTime()),
 			payment.Record.Kind, formatDollars(payment.TrialCents), formatDollars(payment.PreviousTrialCents))
-	}}
+	})
 }
 
 // WritePage writes the next items of the list.
@@ -111,11 +118,27 @@ func (w *ListWriter[Item]) WritePage(items []Item) error {
 	if w.isJSON {
 		return cmp.Or(WriteJSONLines(buffered, items), buffered.Flush())
 	}
-	table := newTable(buffered)
-	fmt.Fprint(table, w.heading)
-	w.heading = ""
-	for index := range items {
-		fmt.Fprint(table, w.formatRow(&items[index]))
+	var rows [][]string
+	if w.heading != "" {
+		rows, w.heading = append(rows, w.measureRow(w.heading)), ""
 	}
-	return cmp.Or(table.Flush(), buffered.Flush())
+	for index := range items {
+		rows = append(rows, w.measureRow(w.formatRow(&items[index])))
+	}
+	for _, cells := range rows {
+		for column, cell := range cells[:len(cells)-1] {
+			fmt.Fprintf(buffered, "%-*s  ", w.columnWidths[column], cell)
+		}
+		fmt.Fprint(buffered, cells[len(cells)-1])
+	}
+	return buffered.Flush()
+}
+
+// measureRow returns the tab-separated cells of row, and widens the columns to fit them.
+func (w *ListWriter[Item]) measureRow(row string) []string {
+	cells := strings.Split(row, "\t")
+	for column, cell := range cells {
+		w.columnWidths[column] = max(w.columnWidths[column], utf8.RuneCountInString(cell))
+	}
+	return cells
 }

@@ -81,6 +81,8 @@ func describeLearnerState(replica record.ReplicaStatus) string {
 	switch {
 	case !replica.Responsive:
 		return "unreachable"
+	case !replica.Learner.CaughtUp && replica.Learner.LagRecords == 0:
+		return "joining"
 	case !replica.Learner.CaughtUp:
 		return fmt.Sprintf("%d records behind", replica.Learner.LagRecords)
 	case !replica.ModelAvailable:

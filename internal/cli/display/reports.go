@@ -21,7 +21,7 @@ func WriteSimulationWarning(output io.Writer, isSimulated bool) {
 
 // NewClaimWriter returns a writer of a table, or of JSON Lines if isJSON is set.
 func NewClaimWriter(output io.Writer, isJSON bool) *ListWriter[report.Claim] {
-	return &ListWriter[report.Claim]{output, isJSON, "TIME\tCLAIM\tOUTCOME\tVERDICT\tCLAIMED\tPAYOUT\tHOLD\tFOLLOWED BY\tREVIEW\tMISSING REPLICAS\n", func(listed *report.Claim) string {
+	return newListWriter(output, isJSON, "TIME\tCLAIM\tOUTCOME\tVERDICT\tCLAIMED\tPAYOUT\tHOLD\tFOLLOWED BY\tREVIEW\tMISSING REPLICAS\n", func(listed *report.Claim) string {
 		payout := "-"
 		if listed.PayoutCents != nil {
 			payout = formatDollars(*listed.PayoutCents)
@@ -30,14 +30,14 @@ func NewClaimWriter(output io.Writer, isJSON bool) *ListWriter[report.Claim] {
 			formatTime(listed.Time), listed.ClaimID, listed.Outcome, cmp.Or(listed.Verdict.String(), "-"), formatDollars(listed.ClaimedCents), payout,
 			escapeText(string(listed.Hold)), escapeText(listed.FollowedBy), escapeText(listed.Review), formatReplicas(listed.MissingReplicas),
 		}, "\t") + "\n"
-	}}
+	})
 }
 
 // NewSampleWriter returns a writer of a table, or of JSON Lines if isJSON is set.
 func NewSampleWriter(output io.Writer, isJSON bool) *ListWriter[report.SampledClaim] {
-	return &ListWriter[report.SampledClaim]{output, isJSON, "CLAIM\tDRAW\tREVIEWED\n", func(sampled *report.SampledClaim) string {
+	return newListWriter(output, isJSON, "CLAIM\tDRAW\tREVIEWED\n", func(sampled *report.SampledClaim) string {
 		return fmt.Sprintf("%s\t%.9f\t%t\n", sampled.ClaimID, sampled.Draw, sampled.Reviewed)
-	}}
+	})
 }
 
 // WritePaymentReport writes a table.

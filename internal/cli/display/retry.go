@@ -14,7 +14,7 @@ var skipDescriptions = map[client.RetryStatus]string{
 	client.RetryLeased:            "an adjuster works on the claim",
 	client.RetrySuperseded:        "a commit, a resolution or another submission follows the abort",
 	client.RetryDisputed:          "dissent that is not waived would hold any commit",
-	client.RetryAbstained:         "every replica voted, and too many abstained; quorate get shows why",
+	client.RetryAbstained:         "too many replicas abstained; quorate get shows why",
 	client.RetryPolicyChanged:     "the policy has changed, so a person must decide",
 	client.RetryAttemptLimit:      "the claim ID takes no further attempt",
 	client.RetryDropped:           "the claim is older than the retention horizon",
@@ -36,7 +36,7 @@ func NewRetryReport(output io.Writer, isJSON bool) *RetryReport {
 		}
 		return fmt.Sprintf("%s\tskipped: %s\n", outcome.ClaimID, outcome.Status)
 	}
-	return &RetryReport{ListWriter[client.RetryOutcome]{output, isJSON, "CLAIM\tACTION\n", formatRow}, map[string]bool{}, map[client.RetryStatus]int{}}
+	return &RetryReport{*newListWriter(output, isJSON, "CLAIM\tACTION\n", formatRow), map[string]bool{}, map[client.RetryStatus]int{}}
 }
 
 // WritePage omits the claims that an earlier page has submitted, which reappear if its cursor preceded them.

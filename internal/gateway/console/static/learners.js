@@ -6,7 +6,7 @@ import { formatDuration, formatNumber, formatPercent } from "./format.js";
 /** @type {(replica: ReplicaStatus, learner: LearnerStatus) => string} */
 const describeState = ({ responsive, model_available: hasModel }, { caught_up: isCaughtUp, lag_records: lagRecords }) => {
   if (!responsive) return "Unreachable";
-  if (!isCaughtUp) return `${formatNumber(lagRecords)} records behind`;
+  if (!isCaughtUp) return lagRecords ? `${formatNumber(lagRecords)} records behind` : "joining";
   return hasModel ? "Caught up" : "Caught up, model down";
 };
 
