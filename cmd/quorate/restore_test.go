@@ -67,7 +67,10 @@ func (c *restoredCluster) startProcesses(names ...string) {
 			arguments = []string{"gateway", c.getPath(name), "--listen", c.getGatewayAddress()}
 		}
 		c.processes[name] = newProcess(c.t, arguments...)
-		c.processes[name].Stderr = c.t.Output()
+		logFile, err := os.Create(c.getPath(name + ".log"))
+		require.NoError(c.t, err)
+		c.t.Cleanup(func() { logFile.Close() })
+		c.processes[name].Stderr = io.MultiWriter(c.t.Output(), logFile)
 		require.NoError(c.t, c.processes[name].Start())
 	}
 }
@@ -276,9 +279,13 @@ func TestRestoreOfOldBackupsNeedsAnAcceptedLoss(t *testing.T) {
 	c.requireProblem(lostPath, "", "log_conflict")
 	c.requireProblem("/v1/claims", string(testcluster.NewClaim(1).Encode()), "log_conflict")
 
-	c.requireNextStep("Certified records are missing.* keeps 1 records")
+	c.requireNextStep("Newer certified records may exist.* keeps 1 records")
 	require.Equal(t, "committee 0: log generation 1 keeps the first 1 records and has started\n", requireProcessSuccess(t, c.getAcceptLossArguments()...))
 	c.waitUntilReady(append(nodeNames, gatewayName)...)
+	nodeLog, err := os.ReadFile(c.getPath(nodeNames[0] + ".log"))
+	require.NoError(t, err)
+	require.Contains(t, string(nodeLog), "the node is halted")
+	require.NotContains(t, string(nodeLog), "delete endorsed-loss.json")
 	c.requireProblem(lostPath, "", "not_found")
 	c.requireProblem("/v1/decisions?after="+c.newCursor, "", "invalid_cursor")
 	require.Equal(t, c.results[0].Certificate.Record, c.decideClaim(0).Certificate.Record)

@@ -85,6 +85,11 @@ func (n *node) reportLogProblem(current *view) {
 		n.logger.Info("the node is no longer halted", "log_size", current.logSize)
 		return
 	}
+	if replica.IsLossEndorsement(current.logProblem) {
+		// Every successful accept-loss passes through this state.
+		n.logger.Warn("the node has endorsed a loss acceptance, and stays halted until that takes effect; run `quorate admin diagnose` only if accept-loss has failed")
+		return
+	}
 	n.logger.Error("the node is halted", "log_size", current.logSize, "error", current.logProblem)
 	n.saveConflict(current.logProblem)
 }

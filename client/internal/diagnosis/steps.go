@@ -15,7 +15,7 @@ var isolatedRepairs = []struct {
 	step  string
 }{
 	{wire.HaltCause_HALT_CAUSE_CONTRADICTED, "Replicas %v are on another log. Move their data directories away, and restart them."},
-	{wire.HaltCause_HALT_CAUSE_VOID_COMMITS, "Replicas %v hold commits that an accepted loss has voided. Move their data directories away, and restart them."},
+	{wire.HaltCause_HALT_CAUSE_VOID_COMMITS, "Replicas %v hold commits that an accepted loss has voided, or lack archived records that it has kept. Move their data directories away, and restart them."},
 	{wire.HaltCause_HALT_CAUSE_LOSS_ENDORSED, "Replicas %v have endorsed a loss that was never accepted. Delete their endorsed-loss.json, and restart them."},
 	{wire.HaltCause_HALT_CAUSE_EPOCH_OMITTED, "Replicas %v hold a key change that an accepted loss has omitted. Repeat that change. " +
 		"Then move their data directories, witness.json and epochs-N.jsonl away, and restart them."},
@@ -96,7 +96,7 @@ func (o *observation) selectHaltRepair() string {
 	case !isAllHalted && o.draft == nil:
 		return "Only some nodes have halted. Repair any partition between them. If that does not end the halt, stop all nodes and start them again."
 	}
-	return o.selectLossStep(source, "Certified records are missing. Start any node on a newer backup. If there is none, run")
+	return o.selectLossStep(source, "Newer certified records may exist. Start any node on a newer backup. If there is none, run")
 }
 
 // findArchivedSize returns the number of archived records for which an honest node vouches.
@@ -142,5 +142,5 @@ func (o *observation) selectLossStep(source Node, introduction string) string {
 		return fmt.Sprintf("Too many disks were restored to rule out newer records. Start the nodes, and a gateway for each client key, that the nodes name. "+
 			"If one is lost, run `quorate admin accept-loss`, which keeps %d records.", o.draft.Size)
 	}
-	return fmt.Sprintf("%s `quorate admin accept-loss`, which keeps %d records and voids the others for good.", introduction, o.draft.Size)
+	return fmt.Sprintf("%s `quorate admin accept-loss`, which keeps %d records and permanently voids any later ones.", introduction, o.draft.Size)
 }

@@ -122,5 +122,5 @@ func (t *takeover) checkKeepsRecords(ctx context.Context) error {
 		return nil
 	}
 	return fmt.Errorf("%w; another instance of this cluster may have written them and made their payments; "+
-		"if accept-loss has voided them on purpose, pass --discard-archived-records", err)
+		"do not run take-over on a rehearsal copy; on the only instance, if accept-loss has voided them on purpose, pass --discard-archived-records", err)
 }

@@ -66,6 +66,9 @@ func (e *executor) GetRound() uint64 { return e.toExecutor.getState().round }
 // Conflict is the evidence that the log contradicts a signed statement.
 type Conflict = forkdetection.Conflict
 
+// IsLossEndorsement reports whether problem, a result of GetLogProblem, is an endorsed loss acceptance that has not yet taken effect.
+func IsLossEndorsement(problem error) bool { return forkdetection.IsLossEndorsement(problem) }
+
 // GetLogProblem returns nil unless the replica is halted because of its log. The error tells the
 // operator what to do. It is a *Conflict if the log contradicts a signed statement; otherwise the log
 // lacks certified records that no peer has supplied.

@@ -37,9 +37,13 @@ func (d *Detector) buildVoidLogConflict(acceptance *checkpoint.LossAcceptance) *
 	if signed := d.guard.unreplayed; signed != nil && signed.CommitIndex > local.CommitIndex {
 		local = *signed
 	}
+	instruction := conflictInstruction
+	if local.CommitIndex == acceptance.CommitIndex && local.Size < acceptance.Size {
+		instruction = "it may only lack records that reached the archive after it was restored; " + instruction
+	}
 	return &Conflict{
 		Description: fmt.Sprintf("this node's commit %d with %d records is not part of log generation %d, which starts from commit %d with %d records; %s",
-			local.CommitIndex, local.Size, acceptance.Generation, acceptance.CommitIndex, acceptance.Size, conflictInstruction),
+			local.CommitIndex, local.Size, acceptance.Generation, acceptance.CommitIndex, acceptance.Size, instruction),
 		LocalCheckpoint: string(local.FormatText()), LossAcceptance: acceptance,
 	}
 }

@@ -24,6 +24,9 @@ func classifyProblem(problem error) wire.HaltCause {
 	return wire.HaltCause_HALT_CAUSE_UNSPECIFIED
 }
 
+// IsLossEndorsement reports whether problem, a result of GetProblem, is an endorsed loss acceptance that has not yet taken effect.
+func IsLossEndorsement(problem error) bool { return errors.Is(problem, errLossEndorsed) }
+
 // NeedsOperator reports whether the replica is halted for a reason that further rounds cannot remove.
 func (d *Detector) NeedsOperator() bool {
 	problem := d.GetProblem()
