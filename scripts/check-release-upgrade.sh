@@ -65,7 +65,8 @@ submit_load() {
 
 # list_audits prints the bundles of the first claims, and fails if one lacks a rationale.
 list_audits() {
-  head -n 20 "$cluster/claims.jsonl" | jq -r .claim_id | xargs -n 1 "$quorate" audit | jq -ce 'if all(.votes[]; .rationale) then . else error("a vote lacks its rationale") end'
+  head -n 20 "$cluster/claims.jsonl" | jq -r .claim_id | xargs -n 1 "$quorate" audit |
+    jq -cs 'if length == 20 and all(.[].votes[]; .rationale) then .[] else error("a bundle or a rationale is missing") end'
 }
 
 # Members that a later release adds to its output do not count.
