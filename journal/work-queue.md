@@ -115,8 +115,8 @@ The hang aborted 115 of its 350 claims before the circuit opened, and the `503`s
 
 ## Size
 
-The goal for `voter`, `model` and `backpressure` was 3,120 lines, half of the last release's. They had 3,654, and now have 3,525, so the goal is missed by 405.
-[One decoder](stream-decoding.md) and a simpler measurement of the context removed 160, and the two fixes and the split of the ledger added 31. These further deletions were estimated and not made:
+The goal for `voter`, `model` and `backpressure` was 3,120 lines, half of the last release's. They had 3,654, and now have 3,526, so the goal is missed by 406.
+[One decoder](stream-decoding.md) and a simpler measurement of the context removed 160, and later fixes added 32. These further deletions were estimated and not made:
 
 | Deletion | Lines | Cost |
 |---|---|---|
