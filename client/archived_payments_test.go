@@ -24,9 +24,30 @@ func TestLiarsNeitherAdvanceNorDelayTheArchivedPayments(t *testing.T) {
 				f.setScript(0, faultLimit, reportSize(falseSize))
 				reader := f.newClient(clientKey, Options{})
 				time.Sleep(time.Second)
-				require.Len(t, mustGet(reader.ReadPayments(f.ctx, "", 10)).Payments, honest.paymentCount)
+				page, err := reader.ReadPayments(f.ctx, "", 10)
+				require.Len(t, page.Payments, honest.paymentCount)
+				require.Equal(t, honest.paymentCount > 0, err == nil, err)
 				require.Len(t, mustGet(reader.ReadFeed(f.ctx, "", 10)).Results, 3)
 			}
 		}
+	})
+}
+
+func TestPaymentsFailWhileTheNodesReportNoArchivedRecord(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixtureWithLog(t, "", "a", "b", "c")
+		earlierReader := f.newClient(clientKey, Options{})
+		time.Sleep(time.Second)
+		middleCursor, endCursor := mustGet(earlierReader.ReadPayments(f.ctx, "", 1)).Cursor, mustGet(earlierReader.ReadPayments(f.ctx, "", 10)).Cursor
+
+		f.setScript(0, replicaCount, script{editNotification: func(notification *wire.Notification) { notification.ArchivedLogSize = new(uint64(0)) }})
+		reader := f.newClient(clientKey, Options{})
+		time.Sleep(time.Second)
+		for _, cursor := range []string{"", middleCursor} {
+			_, err := reader.ReadPayments(f.ctx, cursor, 10)
+			require.ErrorIs(t, err, ErrUnavailable)
+			require.ErrorContains(t, err, "quorate archiver take-over")
+		}
+		require.Equal(t, PaymentPage{Cursor: endCursor, Complete: true}, mustGet(reader.ReadPayments(f.ctx, endCursor, 10)))
 	})
 }

@@ -76,7 +76,7 @@ func checkLimit(limit int) error {
 }
 
 // readLogPage calls limitSpans, unless that is nil, to shorten the unread span of each committee.
-func (c *Client) readLogPage(ctx context.Context, period Period, cursor string, limit int, limitSpans func(context.Context, []logSpan)) (logPage, error) {
+func (c *Client) readLogPage(ctx context.Context, period Period, cursor string, limit int, limitSpans func(context.Context, []logSpan) error) (logPage, error) {
 	if err := checkLimit(limit); err != nil {
 		return logPage{}, err
 	}
@@ -93,7 +93,9 @@ func (c *Client) readLogPage(ctx context.Context, period Period, cursor string, 
 		return logPage{}, err
 	}
 	if limitSpans != nil {
-		limitSpans(ctx, spans)
+		if err := limitSpans(ctx, spans); err != nil {
+			return logPage{}, err
+		}
 	}
 	counts, cursorPositions := divideLimit(spans, limit), slices.Clone(positions)
 	records, err := mapCommittees(c, func(committee *quorumclient.Committee) (records []*quorumclient.ProvenRecord, err error) {

@@ -41,6 +41,7 @@ type PaymentPage struct {
 // They are derived from consecutive certified records, so no node can omit one. After a page
 // that is Complete, WaitFeed waits for more. If the cluster has an archive, the log
 // ends with the last archived record, and the call waits up to 2 s for a certified record to be archived.
+// It returns ErrUnavailable while the archive may end before a payment that was already shown, as between a restore and the takeover.
 func (c *Client) ReadPayments(ctx context.Context, cursor string, limit int) (PaymentPage, error) {
 	return c.readTotalChanges(ctx, cursor, limit, record.Entry.GetOwedCents)
 }

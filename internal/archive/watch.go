@@ -29,6 +29,7 @@ const (
 type WatchTarget struct {
 	URLs          []string
 	Generation    uint32
+	LogSize       uint64
 	CertifiedSize uint64
 	// ComputeRoot returns the root of the node's first size records. It fails if the node has fewer.
 	ComputeRoot func(size uint64) ([32]byte, error)
@@ -43,6 +44,10 @@ type Watcher struct {
 
 	// readings is indexed like WatchTarget.URLs.
 	readings [cluster.MaxArchiveCount]atomic.Pointer[reading]
+
+	mutex sync.Mutex
+	// baseline is the first target of this process with the current URLs and generation.
+	baseline *WatchTarget
 }
 
 type reading struct {
@@ -79,9 +84,17 @@ func (w *Watcher) findReading(target WatchTarget, position int) reading {
 }
 
 // GetArchivedSize returns the size of the largest checkpoint in any bucket, up to the certified size,
-// or nil if the cluster has no archive.
+// or nil if the cluster has no archive. Only a ready node may call it.
+//
+// A start, a loss acceptance and a change of the buckets discard the readings, and any record from before may have been
+// released as a payment. The size is 0 until a bucket has all those records, so that no reader takes an outdated total for the last.
 func (w *Watcher) GetArchivedSize() *uint64 {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	target := w.GetTarget()
+	if w.baseline == nil || w.baseline.Generation != target.Generation || !slices.Equal(w.baseline.URLs, target.URLs) {
+		w.baseline = &WatchTarget{URLs: target.URLs, Generation: target.Generation, LogSize: target.LogSize}
+	}
 	var sizes []uint64
 	for position := range target.URLs {
 		sizes = append(sizes, w.findReading(target, position).size)
@@ -89,7 +102,10 @@ func (w *Watcher) GetArchivedSize() *uint64 {
 	if sizes == nil {
 		return nil
 	}
-	return new(min(slices.Max(sizes), target.CertifiedSize))
+	if size := min(slices.Max(sizes), target.CertifiedSize); size >= w.baseline.LogSize {
+		return &size
+	}
+	return new(uint64(0))
 }
 
 // Run polls the buckets until ctx ends. No bucket waits for another.

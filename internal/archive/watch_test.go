@@ -16,3 +16,30 @@ func TestOnlyAPrefixOfTheNodesLogReleasesPayments(t *testing.T) {
 	require.NoError(t, current.raiseSize(target, checkpoint.Checkpoint{Size: 20, Root: [32]byte{1}}))
 	require.EqualValues(t, 5, current.size)
 }
+
+func TestArchivedSizeIsZeroUntilItCoversEveryRecordThatMayHaveBeenReleased(t *testing.T) {
+	var target WatchTarget
+	getTarget := func() WatchTarget { return target }
+	watcher := &Watcher{GetTarget: getTarget}
+	requireReportedSize := func(bucketSize, expected uint64) {
+		t.Helper()
+		position := len(target.URLs) - 1
+		watcher.readings[position].Store(&reading{url: target.URLs[position], generation: target.Generation, size: bucketSize})
+		require.Equal(t, expected, *watcher.GetArchivedSize())
+	}
+	require.Nil(t, watcher.GetArchivedSize())
+	for _, discardReadings := range []func(){
+		func() { target.URLs = []string{"first"} },
+		func() { target.URLs = []string{"second", "third"} },
+		func() { target.Generation++ },
+		func() { watcher = &Watcher{GetTarget: getTarget} },
+	} {
+		initialSize := target.LogSize + 10
+		target.LogSize, target.CertifiedSize = initialSize, initialSize
+		discardReadings()
+		requireReportedSize(initialSize-1, 0)
+		target.LogSize, target.CertifiedSize = initialSize+5, initialSize+5
+		requireReportedSize(initialSize, initialSize)
+		requireReportedSize(initialSize+2, initialSize+2)
+	}
+}

@@ -113,10 +113,15 @@ func TestPaymentsWaitForTheArchiveThatTheAdminHasSet(t *testing.T) {
 	require.NoError(t, err)
 	_, err = session.SetArchive(t.Context(), []string{testbucket.NewURL(t)}, false)
 	require.ErrorContains(t, err, "--abandon-current")
-	require.Eventually(t, func() bool { return countPayments() == 0 }, time.Minute, 50*time.Millisecond)
+	readError := func() error {
+		_, err := reader.ReadPayments(t.Context(), "", 1000)
+		return err
+	}
+	require.Eventually(t, func() bool { return readError() != nil }, time.Minute, 50*time.Millisecond)
+	require.ErrorContains(t, readError(), "check that an archiver runs")
 
 	stop := startArchiver(t, c)
-	require.Eventually(t, func() bool { return countPayments() > 0 }, time.Minute, 50*time.Millisecond)
+	require.Eventually(t, func() bool { return readError() == nil }, time.Minute, 50*time.Millisecond)
 	stop()
 	archivedCount := countPayments()
 	submitClaims(t, c, 20, 20)
