@@ -7,14 +7,21 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/archive"
 	"github.com/lorvane/quorate/internal/archive/archiver"
 	"github.com/lorvane/quorate/internal/archive/bucket"
+	"github.com/lorvane/quorate/internal/config/deployment"
+	"github.com/lorvane/quorate/internal/localcluster/portlease"
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
 	"github.com/lorvane/quorate/internal/testutil/selection"
 )
 
@@ -118,7 +125,9 @@ func TestTakeoverKeepsTheRecordsThatTheOriginalHasArchivedSince(t *testing.T) {
 	require.NoError(t, os.Rename(directory, earlier))
 	require.NoError(t, os.Rename(later, directory))
 
-	require.ErrorContains(t, c.takeOverBucket(false), "the bucket has 10 records, and the cluster has 5")
+	err := c.takeOverBucket(false)
+	require.ErrorContains(t, err, "the bucket has 10 records, and the cluster has 5")
+	require.ErrorContains(t, err, "do not run take-over on a rehearsal copy")
 	c.decideClaims(10)
 	require.ErrorContains(t, c.takeOverBucket(false), "first 10 records differ")
 	c.requireArchiverRefuses()
@@ -128,4 +137,34 @@ func TestTakeoverKeepsTheRecordsThatTheOriginalHasArchivedSince(t *testing.T) {
 
 	require.NoError(t, c.takeOverBucket(true))
 	require.EqualValues(t, 1, c.archiveLog(1).Generation)
+}
+
+func TestCopyWithEditedAddressesReachesNoAddedNodeOfTheOriginal(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	c := startArchivedCluster(t)
+	session := c.openSession()
+	c.StartNode(c.AddLearner(session, "e"))
+	c.ChangeMembership(session, cluster.Change{Action: cluster.PromoteLearner, Replica: 4}, cluster.Change{Action: cluster.RemoveReplica, Replica: 0})
+	require.NoError(t, session.Close())
+
+	copyDirectory := t.TempDir()
+	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(deployment.GetAdminDirectory(c.Directory))))
+	config, err := cluster.Load(deployment.GetClusterPath(copyDirectory))
+	require.NoError(t, err)
+	replicas := config.Committees[0].Replicas
+	unusedPorts, err := portlease.Acquire(len(replicas))
+	require.NoError(t, err)
+	defer unusedPorts.Release()
+	for index := range replicas {
+		replicas[index].Address = unusedPorts.GetAddress(index)
+	}
+	copied, err := client.New(config, c.Gateway.Key, client.Options{EpochDirectory: copyDirectory, Logger: c.logger})
+	require.NoError(t, err)
+	defer copied.Close()
+
+	knownissue.ExpectFailure(t, "copy-reaches-added-nodes.md", func(t testing.TB) {
+		require.Never(t, func() bool {
+			return slices.ContainsFunc(copied.ListNodeHealth()[0], func(node client.NodeHealth) bool { return node.StoreID != 0 })
+		}, 20*time.Second, 50*time.Millisecond)
+	})
 }
