@@ -15,7 +15,7 @@ var isolatedRepairs = []struct {
 	step  string
 }{
 	{wire.HaltCause_HALT_CAUSE_CONTRADICTED, "Replicas %v are on another log. Move their data directories away, and restart them."},
-	{wire.HaltCause_HALT_CAUSE_VOID_COMMITS, "Replicas %v hold commits that an accepted loss has voided, or lack archived records that it has kept. Move their data directories away, and restart them."},
+	{wire.HaltCause_HALT_CAUSE_VOID_COMMITS, "Replicas %v hold commits that an accepted loss has voided. Move their data directories away, and restart them."},
 	{wire.HaltCause_HALT_CAUSE_LOSS_ENDORSED, "Replicas %v have endorsed a loss that was never accepted. Delete their endorsed-loss.json, and restart them."},
 	{wire.HaltCause_HALT_CAUSE_EPOCH_OMITTED, "Replicas %v hold a key change that an accepted loss has omitted. Repeat that change. " +
 		"Then move their data directories, witness.json and epochs-N.jsonl away, and restart them."},

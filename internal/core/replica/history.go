@@ -112,7 +112,10 @@ func (e *executor) acceptLoss(encoded []byte) error {
 // the snapshot from which the next DAG starts. It must follow every commit. A replica that is far
 // behind instead gets a later snapshot by state transfer.
 func (e *executor) enterGeneration() {
-	position, keptRecords := e.forkDetector.CheckGenerationStart()
+	position, keptRecords, needsTransfer := e.forkDetector.CheckGenerationStart()
+	if needsTransfer && len(e.commits) > 0 {
+		e.leaveConsensus()
+	}
 	if position == nil {
 		return
 	}

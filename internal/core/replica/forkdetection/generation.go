@@ -37,13 +37,9 @@ func (d *Detector) buildVoidLogConflict(acceptance *checkpoint.LossAcceptance) *
 	if signed := d.guard.unreplayed; signed != nil && signed.CommitIndex > local.CommitIndex {
 		local = *signed
 	}
-	instruction := conflictInstruction
-	if local.CommitIndex == acceptance.CommitIndex && local.Size < acceptance.Size {
-		instruction = "it may only lack records that reached the archive after it was restored; " + instruction
-	}
 	return &Conflict{
 		Description: fmt.Sprintf("this node's commit %d with %d records is not part of log generation %d, which starts from commit %d with %d records; %s",
-			local.CommitIndex, local.Size, acceptance.Generation, acceptance.CommitIndex, acceptance.Size, instruction),
+			local.CommitIndex, local.Size, acceptance.Generation, acceptance.CommitIndex, acceptance.Size, conflictInstruction),
 		LocalCheckpoint: string(local.FormatText()), LossAcceptance: acceptance,
 	}
 }
@@ -51,24 +47,32 @@ func (d *Detector) buildVoidLogConflict(acceptance *checkpoint.LossAcceptance) *
 // CheckGenerationStart returns the position from which the next DAG starts if the ledger is at the commit
 // that the admin has accepted, and otherwise nil. It halts the replica if that commit has another log.
 // keptRecords are the staged records that the acceptance keeps beyond that commit.
-func (d *Detector) CheckGenerationStart() (position *wire.ConsensusPosition, keptRecords [][]byte) {
+//
+// needsTransfer means that the log is shorter than the accepted one, as after a restore from an earlier archived checkpoint.
+// The replica must then execute no commit. Its state transfer halts it unless the log is a prefix.
+func (d *Detector) CheckGenerationStart() (position *wire.ConsensusPosition, keptRecords [][]byte, needsTransfer bool) {
 	acceptance := d.epochs.GetChain().Acceptance
 	if acceptance == nil || d.ledger.GetCommitIndex() != acceptance.CommitIndex || d.ledger.IsImporting() ||
 		d.guard.conflict != nil || !d.epochs.IsLedgerEpochCertified() {
-		return nil, nil
+		return nil, nil, false
 	}
-	hasLaterRecords, err := d.ledger.HasUnreplayedRecords(acceptance.Size)
+	keptRecords = d.readArchivedRecords(acceptance.Size, acceptance.Root)
+	size := d.ledger.GetLogSize() + uint64(len(keptRecords))
+	hasLaterRecords, err := d.ledger.HasUnreplayedRecords(min(size, acceptance.Size))
 	if !d.store.CheckError(err) {
-		return nil, nil
+		return nil, nil, false
 	}
 	epochDigests := d.epochs.GetChain().ListEpochDigests(uint32(len(acceptance.EpochDigests)))
-	keptRecords = d.readArchivedRecords(acceptance.Size, acceptance.Root)
-	if hasLaterRecords || d.ledger.ComputeExtendedRoot(keptRecords) != acceptance.Root || !slices.EqualFunc(epochDigests, acceptance.EpochDigests, bytes.Equal) ||
+	isVoid := hasLaterRecords || !slices.EqualFunc(epochDigests, acceptance.EpochDigests, bytes.Equal)
+	if !isVoid && size < acceptance.Size {
+		return nil, nil, true
+	}
+	if isVoid || d.ledger.ComputeExtendedRoot(keptRecords) != acceptance.Root ||
 		len(acceptance.StateDigest) > 0 && !bytes.Equal(d.ledger.ComputeStateDigest(), acceptance.StateDigest) {
 		d.haltOnConflict(d.buildVoidLogConflict(acceptance))
-		return nil, nil
+		return nil, nil, false
 	}
-	return &wire.ConsensusPosition{GenesisRound: uint64(acceptance.Generation+1) * checkpoint.RoundsPerGeneration}, keptRecords
+	return &wire.ConsensusPosition{GenesisRound: uint64(acceptance.Generation+1) * checkpoint.RoundsPerGeneration}, keptRecords, false
 }
 
 // MayFetchGeneration reports whether the replica may take blocks or a snapshot of generation from its peers. Any peer
