@@ -2,6 +2,8 @@ package client
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/go-json-experiment/json"
@@ -10,6 +12,7 @@ import (
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/sim/simkeys"
 	"github.com/lorvane/quorate/record"
+	"github.com/lorvane/quorate/verify"
 )
 
 func TestPagesShrinkWithTheEpochsAndOmitNoRecord(t *testing.T) {
@@ -52,4 +55,12 @@ func TestPagesShrinkWithTheEpochsAndOmitNoRecord(t *testing.T) {
 			require.Equal(t, claimCount, totalCount, name)
 		}
 	})
+}
+
+// The console requests 50 items of the queue or the waiting list, and links to the next page only if it receives all 50.
+func TestEpochsDoNotShortenAPageOfTheDefaultLimit(t *testing.T) {
+	for _, epochCount := range []int{0, 10, 21, 1000} {
+		epochs := slices.Repeat([]verify.Certificate{{Checkpoint: strings.Repeat("a", 4<<10)}}, epochCount)
+		require.GreaterOrEqual(t, computeMaxPageLimit(epochs), 100, "%d epochs", epochCount)
+	}
 }

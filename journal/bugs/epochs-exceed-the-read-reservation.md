@@ -8,6 +8,7 @@
 That also covers a history, which has no pages. A page of 2,000 records without epochs encodes in 15.0 ms, against 14.6 ms before (one run each).
 
 The gateway also lowers the `limit` of the feed, the payments, the queue and the waiting list, so that a page has at most 4 MiB of epochs. An export counts them toward its page size.
+A `limit` of up to 100 is never lowered, because the console's pagers [rely on full pages](../version-5-review.md#a-second-reading-of-the-last-changes).
 The client library keeps full pages, because the report index reads the whole log and encodes nothing.
 
 **Tests.** `TestResponseWithManyEpochsFitsItsReservation` in `internal/gateway`, and `TestPagesShrinkWithTheEpochsAndOmitNoRecord` in `client`.
