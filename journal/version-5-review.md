@@ -49,6 +49,22 @@ Two adjusters can still get one item if a node lies or restarts, and `expected_s
 The simulation combines membership changes with neither an activation nor a restore. `TestHistoriesStayConsistentAcrossActivationsMembershipsAndRestores` does, on the ledger alone,
 with state transfers and an audit of every decision. It passed 150 seeds, and its draft 450. Without the fix of the kept exclusion, 2 of 60 seeds fail.
 
+## A second reading of the last changes
+
+Another model read the changes after `1897ed28` to the voter, the decoder of replies, the gateway's reads and connections, the range reads, and the reads of evicted claims. It ran no cluster.
+
+| Finding | Result |
+|---|---|
+| The console links to the next page of the queue and the waiting list only after a full page of 50. The cap on epochs would shorten that page from about 21 epochs on, and hide all later items. | The cap no longer goes below 100. A page can then exceed 4 MiB, and is streamed. Linking after every page was rejected, because the last one would lead to an empty page. `TestEpochsDoNotShortenAPageOfTheDefaultLimit` checks the cap, and not the browser. |
+| The replacements of `TestHoldersHaveTimeToConfirmAStalledLog` covered only a starting replica, and the old test a running one. | The code was right. Only the new `TestRunningReplicaReportsAForkOnlyOnceItsStartingHoldersRefuteItsLog` in that package catches a mutant that reports no fork after the cold start. |
+| The 30 s in which an idle node notices an outage hold only for an endpoint that returns errors. | One that hangs took up to 51 s on the virtual clock with replies of 2 s, and 7 minutes with replies of 60 s. A brief call also accepts a `200` without text. Neither yields a ballot, so both remain. |
+
+No path was found on which a fault of the endpoint or a truncated prompt becomes a ballot, or a late ballot starves. A streamed response has a `Content-Length`, and follows the access log and the check of the token.
+The command line, the report index and the reference payer do not take a short page for the end. A range read returns only text with the digest of its vote, and both node and client verify a batch, whose records are first checked for erasure.
+
+`TestSkippedPagesShareTheReadTimeout` is as strict as before. The test of kept records compares the waivers before the new generation, which now ends them. The tests of idle checks are stricter
+on detection and on whole claims, and deliberately allow 145 calls an hour instead of 14.
+
 ## Open
 
 - Each certificate repeats all epoch certificates. The conformance run measured about 4 KB for each membership epoch, and so about 45 MB for a page of 2,000 payments after five.

@@ -151,3 +151,24 @@ func TestReportNamesOnlyComparedPeersAsDiverged(t *testing.T) {
 	detector.RemovePeer(2)
 	require.Zero(t, detector.BuildReport(nil, false).DivergedPeers)
 }
+
+// The replica has completed its cold start, and the holders of its missing records have not.
+func TestRunningReplicaReportsAForkOnlyOnceItsStartingHoldersRefuteItsLog(t *testing.T) {
+	for refutingCount, expected := range []error{nil, nil, errLogDiverged, errLogDiverged} {
+		detector := openDetector(t)
+		require.NoError(t, detector.ledger.ImportRecords([][]byte{preload.GenerateRecord(0), preload.GenerateRecord(1)}))
+		detector.coldStart.state, detector.coldStart.reportedPeers = coldStartComplete, replicatest.Peers
+		for index := range refutingCount {
+			require.True(t, detector.AdmitReport(0, 1+index, &wire.HistoryReport{LogSize: 5, DivergedPeers: 1}))
+		}
+		for now := time.Duration(0); now <= time.Minute; now += peering.TickInterval {
+			for peer := range replicatest.Peers.All() {
+				receiveStatus(detector, now, peer, &wire.PeerStatus{CertifiedLogSize: 5})
+			}
+			detector.AdvanceState(now, 0, 0)
+			if now >= StallTimeout {
+				require.Equal(t, expected, detector.GetProblem(), "%d refuting peers after %v", refutingCount, now)
+			}
+		}
+	}
+}
