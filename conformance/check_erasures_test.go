@@ -67,3 +67,22 @@ func TestErasedReadViolationsAreDetected(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyAnErasureExplainsAResolutionWithoutItsNote(t *testing.T) {
+	for _, test := range []struct {
+		erasedID    string
+		repeatCents int64
+		isValid     bool
+	}{{"RESOLVED", 70, true}, {"RESOLVED", 71, false}, {"A", 70, false}} {
+		f := newFixture(t)
+		f.records[6].Note, f.records[6].NoteDigest = "", "00"
+		f.records = append(f.records, newHistoryCommand("erase_history", test.erasedID))
+		f.createOperations()
+		f.appendOperation("erasure", kindAdmin, &claim{}, http.StatusOK, f.encodeList(7))
+		f.resolution.Note, f.resolution.PayoutCents = "other", test.repeatCents
+		f.appendResolution("repeat", *f.resolution, http.StatusOK, f.encodeResult(6))
+		if violations := f.runChecks().violations[promiseResolutions]; (len(violations) == 0) != test.isValid {
+			t.Errorf("%+v: violations %v", test, violations)
+		}
+	}
+}
