@@ -89,6 +89,9 @@ func fetchAuditBundle(ctx context.Context, c *quorumclient.Committee, result *ve
 }
 
 func fetchRequestedBundle(ctx context.Context, c *quorumclient.Committee, result *verify.Result, request *wire.AuditRequest) (*verify.AuditBundle, error) {
+	if err := checkErasure(ctx, c, result.Decision.ClaimID); err != nil {
+		return nil, err
+	}
 	bundle, err := quorumclient.HedgedCall[*verify.AuditBundle]{
 		// The budget for one node's replies covers about 140 bundles a second.
 		Ranking: c.ReadRanking, IsSpread: true, FinalCode: codes.OutOfRange, FinalCount: c.GetVoters().WeakQuorumSize,

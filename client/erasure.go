@@ -47,14 +47,17 @@ func (c *Client) GetRetentionState(ctx context.Context, claimID string) (_ Reten
 
 // explainDrop returns ErrErased or ErrDropped for a claim whose text an honest node has declared gone.
 func explainDrop(ctx context.Context, c *quorumclient.Committee, claimID string) error {
+	return cmp.Or(checkErasure(ctx, c, claimID), ErrDropped)
+}
+
+// checkErasure returns ErrErased if a quorum read shows an erasure of the history of claimID. A text comes from
+// one node, and a lagging or faulty one still supplies it after the erasure.
+func checkErasure(ctx context.Context, c *quorumclient.Committee, claimID string) error {
 	newest, err := c.ReadNewest(ctx, claimID, quorumclient.SelectWithRetentionState(claimID)...)
-	switch {
-	case err != nil:
-		return err
-	case newRetentionState(newest).Erasure != nil:
+	if err == nil && newRetentionState(newest).Erasure != nil {
 		return ErrErased
 	}
-	return ErrDropped
+	return err
 }
 
 // FindHeldBefore returns the ID of a history under a legal hold that was submitted before horizon, so that retention

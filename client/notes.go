@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -31,7 +32,11 @@ func (c *Client) GetNote(ctx context.Context, event *verify.Event) (_ *record.No
 	}
 	ctx, cancel := c.runtime.LimitRead(ctx)
 	defer cancel()
-	return fetchNote(ctx, c.findCommittee(resolution.ClaimID), resolution, event.Certificate.Index)
+	committee := c.findCommittee(resolution.ClaimID)
+	if err := checkErasure(ctx, committee, resolution.ClaimID); err != nil {
+		return nil, err
+	}
+	return fetchNote(ctx, committee, resolution, event.Certificate.Index)
 }
 
 func fetchNote(ctx context.Context, c *quorumclient.Committee, resolution *record.Resolution, recordIndex uint64) (*record.Note, error) {
@@ -55,27 +60,31 @@ func fetchNote(ctx context.Context, c *quorumclient.Committee, resolution *recor
 	return note, err
 }
 
-// addNotes sets Note or NoteAbsence in each of events that has a note digest. An event may be nil.
+// addNotes sets Note or NoteAbsence in each of events that has a note digest. The events are of one history, and may be nil.
 func addNotes(ctx context.Context, c *quorumclient.Committee, events ...*verify.Event) {
 	var reads errgroup.Group
 	reads.SetLimit(maxConcurrentNoteReads)
-	deadline := time.Now().Add(notesTimeout)
+	ctx, cancel := context.WithTimeout(ctx, notesTimeout)
+	defer cancel()
+	var checkOnce func() error
 	for _, event := range events {
 		if event == nil || !event.Record.Resolution.HasNoteDigest() {
 			continue
 		}
-		reads.Go(func() error {
-			ctx, cancel := context.WithDeadline(ctx, deadline)
-			defer cancel()
-			return addNote(ctx, c, event)
-		})
+		if checkOnce == nil {
+			checkOnce = sync.OnceValue(func() error { return checkErasure(ctx, c, event.Record.Resolution.ClaimID) })
+		}
+		reads.Go(func() error { return addNote(ctx, c, event, checkOnce()) })
 	}
 	_ = reads.Wait()
 }
 
-// addNote sets Note or NoteAbsence in event. It returns an error only if the note is unavailable.
-func addNote(ctx context.Context, c *quorumclient.Committee, event *verify.Event) (err error) {
-	switch event.Note, err = fetchNote(ctx, c, event.Record.Resolution, event.Certificate.Index); {
+// addNote sets Note or NoteAbsence in event, given the result of checkErasure. It returns an error only if the note is unavailable.
+func addNote(ctx context.Context, c *quorumclient.Committee, event *verify.Event, err error) error {
+	if err == nil {
+		event.Note, err = fetchNote(ctx, c, event.Record.Resolution, event.Certificate.Index)
+	}
+	switch {
 	case errors.Is(err, ErrErased):
 		event.NoteAbsence = verify.NoteErased
 	case errors.Is(err, ErrDropped):
@@ -94,7 +103,7 @@ func confirmNote(ctx context.Context, c *quorumclient.Committee, event *verify.E
 	if !event.Record.Resolution.HasNoteDigest() {
 		return nil
 	}
-	if err := addNote(ctx, c, event); err != nil {
+	if err := addNote(ctx, c, event, checkErasure(ctx, c, event.Record.Resolution.ClaimID)); err != nil {
 		return quorumclient.NewUnknownOutcomeError(err)
 	}
 	if event.Note != nil && event.Note.Text != requestedText {
