@@ -92,12 +92,7 @@ func (d *driver) checkLossOfAllDisks() error {
 	if err := d.restoreCluster(voters); err != nil {
 		return err
 	}
-	// All payments wait until the archiver has written a checkpoint of the new generation.
-	var restored []shownPayment
-	d.waitUntil("the first payment after the restore", recoveryTimeout, func() bool {
-		restored, _, err = d.client.readPayments("")
-		return err != nil || len(restored) > 0
-	})
+	restored, _, err := d.client.readPayments("")
 	afterCursor, _, cursorErr := d.client.readPayments(cursor)
 	if err := errors.Join(err, cursorErr); err != nil {
 		return err
