@@ -38,10 +38,9 @@ func (p *plantedRun) findOperation(kind string, isMatch func(*operation) bool) *
 func (p *plantedRun) alterRecord(isMatch func(*entry) bool, alter func(*entry)) {
 	index := findMiddle(p.t, p.original.log, isMatch).index
 	for _, o := range p.operations {
-		for position, e := range o.entries {
+		for _, e := range o.entries {
 			if e.index == index {
-				o.entries[position] = new(*e)
-				alter(o.entries[position])
+				alter(e)
 			}
 		}
 	}
@@ -68,9 +67,7 @@ var plantedViolations = []struct {
 		p.original.verifyResponse(o)
 	}},
 	{"second record at an index", promiseUnique, func(p *plantedRun) {
-		o := p.findOperation(kindGet, hasEntries)
-		o.entries[0] = new(*o.entries[0])
-		o.entries[0].leaf = []byte("{}")
+		p.findOperation(kindGet, hasEntries).entries[0].leaf = []byte("{}")
 	}},
 	{"lost record", promiseDurable, func(p *plantedRun) {
 		o := p.findOperation(kindFinalFeed, hasEntries)
@@ -192,10 +189,14 @@ func TestViolationsPlantedInARecordingAreDetected(t *testing.T) {
 	}
 	for _, violation := range plantedViolations {
 		t.Run(violation.name, func(t *testing.T) {
+			t.Parallel()
 			p := &plantedRun{t: t, original: original}
 			for _, o := range original.operations {
 				copied := *o
-				copied.entries = slices.Clone(o.entries)
+				copied.entries = nil
+				for _, e := range o.entries {
+					copied.entries = append(copied.entries, new(*e))
+				}
 				p.operations = append(p.operations, &copied)
 			}
 			violation.plant(p)
