@@ -217,7 +217,7 @@ func TestPayerFollowsEpochsAndRefusesForgeries(t *testing.T) {
 	_, _, err = f.writeHistory(0, 7000, 5000)
 	require.NoError(t, err)
 	// The feed can trail the result of the last resolution.
-	var page *client.PaymentPage
+	var page client.PaymentPage
 	require.Eventually(t, func() bool {
 		page, err = f.client.ReadPayments(t.Context(), "", 100)
 		return err == nil && len(page.Payments) > 1 && page.Payments[len(page.Payments)-1].OwedCents == 5000
