@@ -167,7 +167,7 @@ type pageCheck struct {
 	packs packSet
 	// absentSegments holds each segmentKey that nobody can rebuild.
 	absentSegments sync.Map
-	// verification confines the checks of signatures to one processor, so that they delay no decision.
+	// verification confines the decoding and the checks of bundles to one processor, which leaves the others to decisions.
 	verification sync.Mutex
 }
 
@@ -256,12 +256,15 @@ func (c *pageCheck) verifyCopy(ctx context.Context, url string, event *verify.Ev
 	if err != nil {
 		return err
 	}
-	bundle, err := pack.ReadAudit(ctx, index, event.Certificate.Record)
+	sealed, err := pack.DownloadAudit(ctx, index, event.Certificate.Record)
 	if err != nil {
 		return err
 	}
 	c.verification.Lock()
-	err = c.Buckets.verifyBundle(pack, event, bundle)
+	bundle, err := sealed.OpenBundle(archive.WithRationales)
+	if err == nil {
+		err = c.Buckets.verifyBundle(pack, event, bundle)
+	}
 	c.verification.Unlock()
 	if err != nil {
 		return err
