@@ -57,6 +57,11 @@ The same holds for a reply whose vote no node has an intact copy of. Expected to
 
 Steps 2 and 4 change the stored format and the path of every vote, so they need the throughput and fault runs again. The test must then move to a node, because the ledger will still not locate the reply.
 
+### A vote in an entry that is corrupt on every node
+
+The erasure of that vote's history stays pending, with its alert, because the unreadable bytes may hold or locate its text. Other histories are unaffected.
+A test that erased a claim from just before the damaged one met this in 1 of 36 runs.
+
 ### The claim digest has no salt
 
 It covers the ID, the attempt, the terms, the narrative's digest and the declared facts. Records publish all but the last two, so one guess costs two hashes.

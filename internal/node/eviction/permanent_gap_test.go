@@ -43,7 +43,8 @@ func TestEntryWithoutAnIntactCopyBlocksNeitherRedundancyNorErasures(t *testing.T
 		c.WaitUntilNodeReady(nodeIndex)
 	}
 	c.waitForMetric("quorate_shard_rebuild_progress", 1, 0, 1, 2, 3)
-	c.changeHistory(record.ActionEraseHistory, 1)
+	// The damaged entry can hold a vote on an earlier claim, whose erasure then rightly stays pending. It holds none on a later one.
+	c.changeHistory(record.ActionEraseHistory, 5)
 	c.decideClaims(1)
 	c.waitForMetric("quorate_pending_erasures", 0, 0, 1, 2, 3)
 	require.EqualValues(t, 1, c.readMetric(1, "quorate_archive_incomplete"), "the entry must be missing")
