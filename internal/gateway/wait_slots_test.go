@@ -28,8 +28,8 @@ func (f *fixture) startWaitingClaims(claimCount int) (finishClaims func()) {
 			_, err := f.api.Decide(f.t.Context(), newClaim(fmt.Sprint("WAITING-", index), 1, delayNarrative))
 			assert.NoError(f.t, err)
 		})
-		f.waitForMetric(fmt.Sprint("quorate_gateway_waiting_submissions ", index+1))
 	}
+	f.waitForMetric(fmt.Sprint("quorate_gateway_waiting_submissions ", claimCount))
 	return func() {
 		f.releaseModels()
 		group.Wait()
@@ -38,7 +38,7 @@ func (f *fixture) startWaitingClaims(claimCount int) (finishClaims func()) {
 
 func TestWaitingSubmissionsLeaveConnectionsForRefusalsAndReads(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, testcluster.Options{})
+	f := newFixture(t, testcluster.Options{Expiry: 10 * time.Minute})
 	transport := &http.Transport{MaxIdleConnsPerHost: smallConnectionLimit}
 	defer f.startSecondGateway(gateway.Options{MaxConnectionCount: smallConnectionLimit, Logger: slog.New(slog.DiscardHandler)}, &http.Client{Transport: transport})()
 	finishClaims := f.startWaitingClaims(smallWaitSlotCount)
@@ -58,7 +58,7 @@ func TestWaitingSubmissionsLeaveConnectionsForRefusalsAndReads(t *testing.T) {
 
 func TestHTTP2RequestsNeedNoWaitSlot(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, testcluster.Options{})
+	f := newFixture(t, testcluster.Options{Expiry: 10 * time.Minute})
 	options := gateway.Options{
 		TLSCertificateFile: filepath.Join(t.TempDir(), "tls.crt"), TLSKeyFile: filepath.Join(t.TempDir(), "tls.key"),
 		MaxConnectionCount: 4, Logger: slog.New(slog.DiscardHandler),
