@@ -108,6 +108,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 
 - [version-4-figures](version-4-figures.md): The waits, payable shares and capacity of rules version 4, against the release before it.
 - [version-5-figures](version-5-figures.md): Waits, processor time, exports and the archive of version 5, against the last release.
+- [target-load](target-load.md): The target load on one machine and in four sites, and real power losses.
 - [final-waits](final-waits.md): The same for rules version 3. **Replaced** by [version-4-figures](version-4-figures.md).
 - [version-2-figures](version-2-figures.md): The published figures of rules version 2. **Partly replaced** by [final-waits](final-waits.md).
 - [baseline](baseline.md): The figures of the first complete build.
