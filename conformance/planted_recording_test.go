@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-var checkArgumentsPath = flag.String("check-arguments", "", "the `file` of that name from a run that has passed, in whose recording to plant violations")
+var checkArgumentsPath = flag.String("check-arguments", "", "the `file` of that name from a fault run, in whose recording to plant violations")
 
 // plantedRun is a copy of a recording whose certificates have been verified. A record that is altered
 // afterwards stands for one that a quorum has wrongly certified.
@@ -184,9 +184,7 @@ func TestViolationsPlantedInARecordingAreDetected(t *testing.T) {
 		}
 		return o.Kind == kindAudit && auditCount%20 > 0
 	})
-	if violations := original.checkOperations(operations).violations; len(violations) > 0 {
-		t.Fatalf("the recording already violates %d promises", len(violations))
-	}
+	knownViolations := original.checkOperations(operations).violations
 	for _, violation := range plantedViolations {
 		t.Run(violation.name, func(t *testing.T) {
 			t.Parallel()
@@ -204,8 +202,9 @@ func TestViolationsPlantedInARecordingAreDetected(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			if len(c.checkOperations(p.operations).violations[violation.promise]) == 0 {
-				t.Errorf("expected a violation of %s", violation.promise)
+			isNew := func(message string) bool { return !slices.Contains(knownViolations[violation.promise], message) }
+			if !slices.ContainsFunc(c.checkOperations(p.operations).violations[violation.promise], isNew) {
+				t.Errorf("expected a new violation of %s", violation.promise)
 			}
 		})
 	}
