@@ -9,6 +9,7 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
 	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
 )
@@ -42,5 +43,24 @@ func TestErasureTakesEffectWhateverSingleNodesSupply(t *testing.T) {
 		require.Equal(t, verify.NoteErased, resolution.NoteAbsence)
 		_, err = c.GetNote(f.ctx, &resolution)
 		require.ErrorIs(t, err, ErrErased)
+	})
+}
+
+func TestExportOmitsAnErasedClaimThatANodeStillSupplies(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		c := f.newClient(clientKey, Options{})
+		f.decideClaim(c, newClaim("A"))
+		decisionIndex := mustGet(c.Get(f.ctx, "A")).Certificate.Index
+		staleReply := mustGet(f.nodes[0].GetCompactAudits(f.ctx, &wire.CompactAuditsRequest{RecordIndexes: []uint64{decisionIndex}}))
+		f.setScript(0, replicaCount, interceptMethod("GetCompactAudits", func(scriptedCall) (any, error) { return staleReply, nil }))
+		mustGet(f.newClient(adminKey, Options{}).Administer(f.ctx, 0, record.AdminCommand{Action: record.ActionEraseHistory, ClaimID: "A"}))
+		lines := mustGet(c.ReadExport(f.ctx, ExportRequest{Claims: true}, "")).Lines
+		require.NotEmpty(t, lines)
+		knownissue.ExpectFailure(t, "texts-survive-an-erasure.md", func(t testing.TB) {
+			for _, line := range lines {
+				require.Nil(t, line.Audit)
+			}
+		})
 	})
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/sim/simkeys"
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
 	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
 )
@@ -37,6 +38,12 @@ func TestPagesShrinkWithTheEpochsAndOmitNoRecord(t *testing.T) {
 		}
 		epochBytes := len(mustGet(json.Marshal(mustGet(c.Get(f.ctx, "A0")).Certificate.Epochs)))
 		require.Greater(t, claimCount*epochBytes, maxPageEpochBytes*5/4)
+		firstPage := mustGet(c.ReadFeed(f.ctx, "", 100))
+		require.Greater(t, len(firstPage.Results), 10)
+		pageBytes := len(mustGet(json.Marshal(firstPage)))
+		knownissue.ExpectFailure(t, "epochs-slow-the-feed.md", func(t testing.TB) {
+			require.Less(t, pageBytes, len(firstPage.Results)*epochBytes, "a page must not repeat the epochs for each record")
+		})
 		for name, readPage := range map[string]func(cursor string) (recordCount int, nextCursor string){
 			"feed": func(cursor string) (int, string) {
 				page := mustGet(c.ReadFeed(f.ctx, cursor, c.CapPageLimit(claimCount)))

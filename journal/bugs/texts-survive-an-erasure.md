@@ -57,6 +57,12 @@ The same holds for a reply whose vote no node has an intact copy of. Expected to
 
 Steps 2 and 4 change the stored format and the path of every vote, so they need the throughput and fault runs again. The test must then move to a node, because the ledger will still not locate the reply.
 
+### An export from one node
+
+An audit or a note is read only after a quorum read has shown no erasure. An export takes its batches from single nodes without that read, so a lagging or faulty node can supply an erased claim.
+A quorum read for each claim would cost most of the export's speed. The export should instead read the erasure records up to a quorum's log size, and omit those histories.
+Expected to fail: `TestExportOmitsAnErasedClaimThatANodeStillSupplies`.
+
 ### A vote in an entry that is corrupt on every node
 
 The erasure of that vote's history stays pending, with its alert, because the unreadable bytes may hold or locate its text. Other histories are unaffected.
