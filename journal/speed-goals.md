@@ -9,7 +9,7 @@ At 11 and 100 claims a second, a trial and the unchanged build ran side by side 
 
 ## CPU time at 11 claims a second
 
-The release took 327 ms, this version takes 151, and the goal is 82. The [floor of this design](releases.md#roofline) is 30.
+The release took 333 ms, this version takes 135, and the goal is 83. The [floor of this design](releases.md#roofline) is 30.
 
 | Design | Gain by itself | Choice |
 |---|---|---|
@@ -27,7 +27,7 @@ A run of 45 s also includes the start and the first dictionary, so it reports up
 
 ## CPU time at 100 claims a second
 
-The release took 54 ms, this version takes 30, and the goal is 18. The floor is 7.8.
+The release took 62 ms, this version takes 28, and the goal is 21. The floor is 7.8.
 
 | Design | Gain by itself | Choice |
 |---|---|---|
@@ -40,7 +40,7 @@ The periods cost as much as at 11 claims a second, which is over half of the tot
 
 ## CPU time at 700 claims a second
 
-The release took 19 ms, this version takes 12, and the goal is 9.5. The floor is 5.4. The trials ran at 500 a second, which fits on eight cores.
+The release took 19.7 ms, this version takes 12.7, and the goal is 9.9. The floor is 5.4. The trials ran at 500 a second, which fits on eight cores.
 
 | Design | Gain by itself | Choice |
 |---|---|---|
@@ -53,11 +53,11 @@ The release took 19 ms, this version takes 12, and the goal is 9.5. The floor is
 
 **Votes in batches and blocks stored once were not built.** A profile [bounds them](releases.md#designs-that-were-not-kept-or-not-built) at 2.9% and 1%.
 The profile at 550 a second is flat: the executor has 22%, the voter 13% with 6% for the simulated model, compression and coding 11%, the network about 12%, shard storage 5% and signatures 5%.
-The goal needs 21% less, and [no single cost can lose 5%](remaining-costs.md#the-final-profile).
+The goal needs 22% less, and [no single cost can lose 5%](remaining-costs.md#the-final-profile).
 
 ## Bytes written at 11 claims a second
 
-The release wrote 1,780 KB, this version writes 820, and the goal is 600. That is also the [floor of this design](releases.md#roofline).
+The release wrote 1,760 KB, this version writes 780, and the goal is 600. That is also the [floor of this design](releases.md#roofline).
 In the trials the unchanged build wrote 879 to 898 KB over a run of 40 s, and 687 to 781 in its steady part.
 
 | Design | Gain by itself | Choice |
@@ -86,6 +86,9 @@ Offered 4,500 a second, the release decided 2,760 and `ed8b8fb6` only 1,610 to 1
 | `429` once 7/8 of the connections wait for claims (kept) | 226 | 8.4 | 52% | 0 | 2.0 |
 | The same with `--via https`, which uses HTTP/2 (kept) | 424 | 9.1 | 0 | 0 | 0.9 |
 
+On the idle machine, the kept design [decides 1,970 to 2,270 of 4,500 a second](version-5-figures.md#offered-4500-claims-a-second), and refuses 35% to 41% with HTTP/1.1 or 15% to 16% with HTTP/2.
+**The goal is missed,** and the release's better runs still decide more.
+
 An early `202` was not built, because its callers poll, which adds requests to an overload. HTTP/2 without TLS was not built either: a client cannot know whether a proxy speaks it, and only a loopback gateway lacks TLS.
 
 A claim waits about 4.9 s, so the 15,708 waiting requests that 20,000 descriptors allow carry at most 3,200 claims a second. HTTP/2 has no such limit, and then the CPU time does:
@@ -105,7 +108,9 @@ The claims were stored at 900 a second. The rows of a pair ran alternately on th
 | One call to a holder for the ranges of all waiting reads | 29.7, 30.5 to 22.5, 25.5 | 125, 128 to 129, 124 | Kept |
 | Bundles from the best f+1 nodes, and no second read of the certificate (not alternated) | to 21.2, 20.1, 20.6, 17.4 | to 232, 239, 238, 272 | Kept |
 
-Those last rates fill the eight cores, with 7 ms more in the gateway. The floor is 5 ms. What remains is about 35 calls for an audit, of which 13 are its quorum read and 13 its replies, and 285 KB of JSON that the gateway
+On the idle machine, the final build reads 509, 484 and 495 a second, at 36 ms of CPU time in all processes together. **Two of the three runs miss the goal.**
+
+The last rates of the table fill the eight cores, with 7 ms more in the gateway. The floor is 5 ms. What remains is about 35 calls for an audit, of which 13 are its quorum read and 13 its replies, and 285 KB of JSON that the gateway
 encodes twice to bound its memory. The budgets of five nodes allow about 430 to 700 a second, depending on whether the same five serve the replies.
 
 The digest that a vote signs is the only check of a range, and it is as strong as before. Any failure falls back to the whole segment, which alone can prove a reply absent. With the holder of the indexes
@@ -123,7 +128,7 @@ The bold sizes were chosen, and the time to compress did not change. Reading the
 
 ## The other goals
 
-[Streamed replies](stream-decoding.md) meet theirs, except from a server that changes a number in every event, for which no second design was tried. [Exports and their verification](bulk-reads.md) met theirs in two of three runs.
+[Streamed replies](stream-decoding.md) meet theirs, except from a server that changes a number in every event, for which no second design was tried. [Exports and their verification](bulk-reads.md) meet theirs in all three final runs.
 [The burst of large claims](bulk-admission.md#a-burst-of-large-claims) has no refusal.
 
 ## Commands and routes at size
@@ -148,7 +153,18 @@ The bold sizes were chosen, and the time to compress did not change. Reading the
 
 ## SmartBFT with dead and lying replicas
 
-Each row is one run at 50 claims a second with models of 500 ms, so it shows only that the comparison works.
+One run of each scenario for 12 s, with `cebd5b02` on the idle machine. The models take 500 ms. `leaderbench` does not report the time until payment.
+
+| Scenario | p99 (s), Quorate and SmartBFT | Decided a second | Submissions refused | CPU ms per claim | Violations |
+|---|---|---|---|---|---|
+| `overhead.yaml`, 11 a second | 0.81, 0.74 | 10, 10 | 0, 0 | 123, 194 | 0, 0 |
+| `four-liars.yaml`, 50 a second | 0.83, 0.78 | 48, 48 | 0, 0 | 44, 102 | 0, 0 |
+| `four-killed.yaml`, 50 a second | 2.6, 0.77 | 48, 8 | 0, 134 | 32, 249 | 0, 1 |
+
+SmartBFT answers 50 to 70 ms sooner while its leader lives. In the last row it stopped deciding at the fault, so its p99 covers only the claims before it. That run completed no view change,
+and the cause was not examined. Quorate paused for 2.1 s.
+
+The earlier runs below are single runs at 50 claims a second on the busy machine.
 
 | Case | Quorate's p99, s | SmartBFT's p99, s |
 |---|---|---|

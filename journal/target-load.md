@@ -3,6 +3,41 @@
 The target is 250 live claims, 500 bulk claims and 1,000 reads a second, through a gateway, with models behind HTTPS and the archive on.
 `scenarios/target/` has it, and `quorate bench --https-models` serves the models from another process.
 
+## One machine
+
+All processes shared 32 AMD EPYC vCPUs of an otherwise idle machine, with their data in memory. Each row is one run with `--via http --https-models` and an `eviction_delay` of 30 s.
+The p99 is that of live claims, and counts from the onset of a fault. No run refused a live claim or broke a promise.
+
+| Build | Condition | Buckets, duration | p99 (s) | Median (s) | p99 until payment (s) | Bulk claims a second | CPU ms per claim: nodes, archiver |
+|---|---|---|---|---|---|---|---|
+| `cebd5b02` | Healthy, on a disturbed host | 1, 70 s | 12.5 | 7.7 | 14.5 | 462 | 27, 6.4 |
+| `fba09264` | Healthy | 1, 70 s | 10.9 | 7.2 | 12.8 | 545 | 28, 6.1 |
+| `cebd5b02` | Four killed | 1, 70 s | 8.8 | 4.9 | 64 | 517 | 41, 5.4 |
+| The same | A provider's outage | 1, 70 s | 8.6 | 4.7 | 43 | 509 | 23, 3.6 |
+| The same | Four liars | 1, 70 s | 9.0 | 4.9 | 19 | 520 | 39, 3.8 |
+
+**The healthy runs miss the target's 8.5 s,** while the killed nodes and the outage meet its 11 and 10 s. The second healthy run shows that the host was not the cause.
+In both, 12% to 13% of the live claims awaited ballots, so some replies were late, and the archive's rationales lagged by up to 52 s. The likely cause is a lack of processor time once all 13 replicas
+call the one model server while eviction runs. No run has isolated it, and [separate machines](#separate-machines) were faster.
+
+With two buckets and 90 s, `2b4d7c4e` or `c3923db6` saturated the machine: the nodes took 43 to 59 ms a claim and the archiver 12 to 28. The healthy p99 was 11.2 s, with 423 bulk claims a second.
+Four killed nodes gave 12.6 s, and 97 s until payment. Four liars gave 9.1 s. None of these refused a live claim or broke a promise; the other two times until payment were not recorded.
+The read-back costs about 2.5 ms for each claim and bucket on each of at least five nodes, and two thirds of that is decompression.
+
+### Eviction at 520 claims a second
+
+The goal is 3 GB on each node after 300,000 claims with rationales of 20 KB. **It is missed at this rate.** One run of `fba09264` had in-process models, no reads, two buckets and an `eviction_delay` of 20 s.
+
+| Seconds | 87 | 178 | 268 | 359 | 449 | 495 |
+|---|---|---|---|---|---|---|
+| Largest data directory, GB | 1.2 | 1.9 | 2.5 | 3.4 | 4.0 | 4.4 |
+
+The run was stopped after 258,000 claims, because the buckets and the nodes had filled the machine's 128 GB of memory, so it has no report. The claims in flight stayed near 2,350, so decisions kept up.
+The 13 directories peaked at 4.26 to 4.47 GB. They grew by 7.5 MB a second, where 27 KB a claim would add 14, so about 250 claims a second were evicted.
+That is near the limit of a read-back that decodes on one processor, which is the likely cause. The archiver's lag was not sampled.
+
+An earlier build decided 78,000 claims at 50 a second with no directory above 1.1 GB.
+
 ## Questions that one machine cannot answer
 
 1. Do nodes with 4 vCPUs in four sites, 80 ms apart, carry that load through the loss of a site and of a provider?
