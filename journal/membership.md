@@ -55,3 +55,16 @@ stalled on a late vote from a later epoch than the cached certificate of its dec
 - Swapping four running voters while a fifth was down gave a p99 of 12.3 s in that epoch, at 40 claims a second on a heavily loaded machine. The likely cause is that undecided claims lose the removed voters' ballots. Nothing was tried.
 - With 12 or 15 voters, f waivers and a removal can waive f+1 missing ballots of one commit. That [pays nothing more](version-5-review.md#suspicions-that-were-no-bugs).
 - The 20,000 seeds ran before the fix that keeps a certified contest across a change. They had not caught that bug; 1,100 seeds and a new mutant ran after it.
+
+## A seed that fails the liveness check
+
+Of two runs of 20,000 fresh seeds, the one from 72000000 on `cebd5b02` passed. In the one from 83000000 on `6ee383b7`, seed 83016785 fails, on both builds:
+
+```sh
+go test ./internal/sim/clustersim -run TestSeeds -first-seed 83016785 -seeds 1 -only-membership -trace-events
+```
+
+After seven epochs, the last two honest replicas with keys from `cluster.json` are wiped, and so is a later one. They restart in epoch 0, where they accept no other running replica's key, and never recover.
+The other five continue, and no safety check fails. `replica.Config.EpochCertificates` exists for this case, and a real node fills it from `epochs-N.jsonl` beside its key, which outlives its data.
+The simulation does not keep that file for a machine. Supplying the certificates made the seed pass, but also changed its later faults, so that does not prove the cause.
+The simulation is unchanged. It should model the file, and a review should confirm that this weakens no check.

@@ -93,3 +93,20 @@ On `19164824`, all 38,028 attempts were decided within 30 s, the payer made 25,9
 
 An earlier run lost nothing either, and failed two checks. Eleven reads took 10.2 to 10.4 s, which led to one deadline for each request. Four readiness probes succeeded within an outage that
 had been declared to last beyond the recovery. The bucket's machine kept its power in both runs, so a `file://` bucket has not met a real power loss.
+
+## An hour
+
+`scenarios/target/hour.yaml` ran on `cebd5b02`, on six cores of a busy machine: 11 live claims, 14 bulk claims and 44 reads a second, with HTTPS models, two buckets and eviction after 120 s.
+None of the 38,686 live claims was refused. The p99 was 8.6 s, and 8.5 s until payment. No promise was broken, and the first bucket verified with 89,086 claims.
+
+| Minute | Mean node memory (MiB) | Gateway (MiB) | Archiver (MiB) | One node's disk (MiB) | Mean wait in the last 2 minutes (s) |
+|---|---|---|---|---|---|
+| 10 | 853 | 211 | 342 | 442 | 4.6 |
+| 20 | 1,262 | 359 | 423 | 423 | 4.9 |
+| 30 | 1,344 | 393 | 493 | 425 | 4.5 |
+| 40 | 1,390 | 421 | 594 | 431 | 4.5 |
+| 50 | 1,409 | 437 | 540 | 430 | 4.5 |
+| 60 | 1,391 | 411 | 430 | 437 | 4.6 |
+
+Memory rises for half an hour and then stays level. The largest node reached 1,803 MiB, near its `GOMEMLIMIT` of 1,750 MiB.
+An earlier hour on `3a742a48` had the same disks and memory, and 508 decisions of over 30 s. Other programs had exhausted the machine's memory for some minutes of it.
