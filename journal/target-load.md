@@ -6,7 +6,7 @@ The target is 250 live claims, 500 bulk claims and 1,000 reads a second, through
 ## One machine
 
 All processes shared 32 AMD EPYC vCPUs of an otherwise idle machine, with their data in memory. Each row is one run with `--via http --https-models` and an `eviction_delay` of 30 s.
-The p99 is that of live claims, and counts from the onset of a fault. No run refused a live claim or broke a promise.
+The p99 is that of live claims, and counts from the onset of a fault. No run refused a live claim or broke a promise. One unversioned bucket does not allow eviction.
 
 | Build | Condition | Buckets, duration | p99 (s) | Median (s) | p99 until payment (s) | Bulk claims a second | CPU ms per claim: nodes, archiver |
 |---|---|---|---|---|---|---|---|
@@ -18,7 +18,7 @@ The p99 is that of live claims, and counts from the onset of a fault. No run ref
 
 **The healthy runs miss the target's 8.5 s,** while the killed nodes and the outage meet its 11 and 10 s. The second healthy run shows that the host was not the cause.
 In both, 12% to 13% of the live claims awaited ballots, so some replies were late, and the archive's rationales lagged by up to 52 s. The likely cause is a lack of processor time once all 13 replicas
-call the one model server while eviction runs. No run has isolated it, and [separate machines](#separate-machines) were faster.
+call the one model server. No run has isolated it, and [separate machines](#separate-machines) were faster.
 
 With two buckets and 90 s, `2b4d7c4e` or `c3923db6` saturated the machine: the nodes took 43 to 59 ms a claim and the archiver 12 to 28. The healthy p99 was 11.2 s, with 423 bulk claims a second.
 Four killed nodes gave 12.6 s, and 97 s until payment. Four liars gave 9.1 s. None of these refused a live claim or broke a promise; the other two times until payment were not recorded.
@@ -33,8 +33,11 @@ The goal is 3 GB on each node after 300,000 claims with rationales of 20 KB. **I
 | Largest data directory, GB | 1.2 | 1.9 | 2.5 | 3.4 | 4.0 | 4.4 |
 
 The run was stopped after 258,000 claims, because the buckets and the nodes had filled the machine's 128 GB of memory, so it has no report. The claims in flight stayed near 2,350, so decisions kept up.
-The 13 directories peaked at 4.26 to 4.47 GB. They grew by 7.5 MB a second, where 27 KB a claim would add 14, so about 250 claims a second were evicted.
-That is near the limit of a read-back that decodes on one processor, which is the likely cause. The archiver's lag was not sampled.
+The 13 directories peaked at 4.26 to 4.47 GB. They grew by 7.9 MB a second.
+
+A second run had one unversioned bucket, and thus no eviction. Its directories grew by 11.3 MB a second, to 5.99 GB after 253,000 claims, when the memory was full again. Its archiver kept up.
+The difference between the runs means that about 160 claims a second were evicted. A read-back that takes 2.5 ms for each of two buckets on one processor allows at most 200, so that is the likely cause.
+No run has isolated it, and the first run did not sample the archiver's lag.
 
 An earlier build decided 78,000 claims at 50 a second with no directory above 1.1 GB.
 
