@@ -175,6 +175,11 @@ func newCalibrationVersion5() Calibration {
 	return version5
 }
 
+func newCalibrationVersion6() Calibration {
+	version6 := newCalibrationVersion5()
+	return version6
+}
+
 // newCalibrationWithRunLength returns parameters under which no run of toleratedRunLength events raises an alarm.
 func newCalibrationWithRunLength(toleratedRunLength int64) Calibration {
 	created := newCalibrationVersion3()

@@ -59,3 +59,8 @@ func newHistoriesVersion5() Histories {
 	version5.HasBlindReviews = true
 	return version5
 }
+
+func newHistoriesVersion6() Histories {
+	version6 := newHistoriesVersion5()
+	return version6
+}

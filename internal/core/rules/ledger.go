@@ -151,6 +151,11 @@ func newLedgerVersion5() Ledger {
 	return version5
 }
 
+func newLedgerVersion6() Ledger {
+	version6 := newLedgerVersion5()
+	return version6
+}
+
 // MaxRecordTimeLagMilliseconds is the lag of the certified time beyond which a node delays a resolution. It is part of
 // rules version 4, and exceeds the lag of an idle committee, which commits once a second.
 const MaxRecordTimeLagMilliseconds = 4000

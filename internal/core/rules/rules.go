@@ -15,7 +15,7 @@ const (
 	// InitialVersion is the version with which a cluster starts if its cluster.json names none.
 	InitialVersion = 2
 	// LatestVersion is the highest version that this release supports.
-	LatestVersion = 5
+	LatestVersion = 6
 )
 
 // Definition holds the replicated constants of one version. It is immutable.
@@ -33,6 +33,7 @@ var definitions = [LatestVersion + 1]*Definition{
 	3: {Version: 3, Ledger: newLedgerVersion3(), Voting: newVotingVersion3(), Ordering: newOrderingVersion3(), Calibration: newCalibrationVersion3(), Histories: historiesVersion3},
 	4: {Version: 4, Ledger: newLedgerVersion4(), Voting: newVotingVersion4(), Ordering: newOrderingVersion3(), Calibration: newCalibrationVersion4(), Histories: newHistoriesVersion4()},
 	5: {Version: 5, Ledger: newLedgerVersion5(), Voting: newVotingVersion5(), Ordering: newOrderingVersion3(), Calibration: newCalibrationVersion5(), Histories: newHistoriesVersion5()},
+	6: {Version: 6, Ledger: newLedgerVersion6(), Voting: newVotingVersion6(), Ordering: newOrderingVersion3(), Calibration: newCalibrationVersion6(), Histories: newHistoriesVersion6()},
 }
 
 // GetDefinition returns the definition of version, or nil if this release cannot execute it.

@@ -77,3 +77,8 @@ func newVotingVersion5() Voting {
 	version5.AwaitsAllBallots, version5.SlowWindowCount, version5.ClearsMissesOnce = false, 0, false
 	return version5
 }
+
+func newVotingVersion6() Voting {
+	version6 := newVotingVersion5()
+	return version6
+}

@@ -6,7 +6,6 @@ import (
 	"github.com/planetscale/vtprotobuf/protohelpers"
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -48,7 +47,7 @@ var reportFieldVersions = map[int32]uint32{
 // earlier release skips them, whereas the decoder would refuse the whole report if one has another wire type.
 func (e *Executor) RemoveUnsupportedFields(encoded []byte) []byte {
 	number, _, tagLength := protowire.ConsumeTag(encoded)
-	if number != wire.ReportFieldNumber || e.state.GetRules().Version == rules.LatestVersion {
+	if number != wire.ReportFieldNumber || e.state.GetRules().Version >= 5 {
 		return encoded
 	}
 	var supported []byte
