@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -77,4 +78,19 @@ func TestKeptExclusionEndsWithTheKeyThatItsCommitHasRetired(t *testing.T) {
 	for _, f := range []*fixture{lost, restored} {
 		require.Equal(t, []bool{false, false, true, true}, []bool{f.IsExcluded(5), f.IsExcluded(0), f.IsExcluded(7), f.IsExcluded(8)})
 	}
+}
+
+// No record states the first certified time, so the restored ledger takes that of its first record.
+func TestKeptHorizonMayPrecedeTheFirstRecord(t *testing.T) {
+	lost, all := newFixture(t, Options{}), listRange(0, replicaCount)
+	lost.reportClocks(all, startTime)
+	lost.reportClocks(all, startTime.Add(2*time.Hour))
+	lost.decideClaim("A", 1, approval)
+	require.Empty(t, lost.setHorizon(startTime.Add(time.Hour)))
+	logRange, err := lost.ReadRange(0, lost.GetLogSize(), lost.GetLogSize())
+	require.NoError(t, err)
+
+	restored := newFixture(t, Options{})
+	require.NoError(t, restored.AppendKeptRecords(logRange.Records))
+	require.Equal(t, startTime.Add(time.Hour).UnixMilli(), restored.state.RetentionHorizonMs)
 }

@@ -26,7 +26,13 @@ func (e *Executor) setRetentionHorizon(horizon time.Time) error {
 		if err := e.checkLegalHolds(horizonMs); err != nil {
 			return err
 		}
-		e.state.RetentionHorizonMs, e.state.RetentionCommitIndex = horizonMs, e.state.CommitIndex
+		e.raiseRetentionHorizon(horizonMs)
 	}
 	return nil
+}
+
+func (e *Executor) raiseRetentionHorizon(horizonMs int64) {
+	if horizonMs > e.state.RetentionHorizonMs {
+		e.state.RetentionHorizonMs, e.state.RetentionCommitIndex = horizonMs, e.state.CommitIndex
+	}
 }
