@@ -197,7 +197,7 @@ func (w *writer) openBucket(ctx context.Context) (manifest archive.Manifest, err
 	}
 	// This refuses the archive of another cluster.
 	_, err = archive.OpenNewestView(ctx, w.objects, w.Config, w.committee)
-	return manifest, ignoreError(err, bucket.ErrNotFound)
+	return manifest, ignoreError(ignoreError(err, bucket.ErrNotFound), bucket.ErrUnavailable)
 }
 
 // repeatStep runs step until ctx ends or the generation changes. A conflict means that another archiver has made progress.

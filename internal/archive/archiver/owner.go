@@ -80,6 +80,9 @@ func (w *writer) acquireOwnership(ctx context.Context) error {
 	stored, version, err := w.readOwner(ctx)
 	if err == nil {
 		return w.checkOwner(stored)
+	} else if errors.Is(err, bucket.ErrUnavailable) {
+		// This write creates the directory of a new bucket.
+		return w.writeOwner(ctx, nil, bucket.Absent)
 	} else if !isMissingOrCorrupt(err) {
 		return err
 	}
@@ -110,7 +113,7 @@ func (w *writer) confirmOwnership(ctx context.Context) error {
 		err = w.checkOwner(stored)
 	}
 	switch {
-	case errors.Is(err, errNotOwner):
+	case errors.Is(err, errNotOwner), errors.Is(err, bucket.ErrUnavailable):
 		return errLogChanged
 	case err != nil && !isMissingOrCorrupt(err):
 		return err

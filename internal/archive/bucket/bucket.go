@@ -14,6 +14,9 @@ import (
 var (
 	// ErrNotFound means that no object has the key.
 	ErrNotFound = errors.New("the object is missing")
+	// ErrUnavailable means that the directory of a file:// bucket does not exist. It may be unmounted, so it
+	// says nothing about any object. Only Put creates that directory.
+	ErrUnavailable = errors.New("the bucket's directory does not exist")
 	// ErrConflict means that the object does not have the version that Put expects.
 	ErrConflict = errors.New("another writer has changed the object")
 )

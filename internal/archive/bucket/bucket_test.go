@@ -161,3 +161,21 @@ func TestOpenRejectsInvalidURLs(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 }
+
+func TestMissingDirectoryIsNoEmptyBucket(t *testing.T) {
+	objects, err := bucket.Open("file://" + filepath.Join(t.TempDir(), "unmounted"))
+	require.NoError(t, err)
+	ctx := t.Context()
+	_, _, getErr := objects.Get(ctx, "d/a", 1)
+	_, rangeErr := objects.GetRange(ctx, "d/a", 0, 1)
+	_, statErr := objects.HasObject(ctx, "d/a")
+	_, listErr := objects.List(ctx, "d", "", 1)
+	for _, err := range []error{getErr, rangeErr, statErr, listErr, objects.Delete(ctx, "d/a"), objects.DeleteAllVersions(ctx, "d/a")} {
+		require.ErrorIs(t, err, bucket.ErrUnavailable)
+		require.NotErrorIs(t, err, bucket.ErrNotFound)
+	}
+
+	require.NoError(t, objects.Put(ctx, "other", nil, bucket.Absent))
+	_, _, err = objects.Get(ctx, "d/a", 1)
+	require.ErrorIs(t, err, bucket.ErrNotFound)
+}

@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -30,9 +31,20 @@ func (b directoryBucket) openFile(ctx context.Context, key string) (*os.File, er
 	}
 	file, err := os.Open(b.getPath(key))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, ErrNotFound
+		return nil, cmp.Or(b.confirmAbsence(err), ErrNotFound)
 	}
 	return file, err
+}
+
+// confirmAbsence returns nil if err is fs.ErrNotExist and the root exists. It returns any other err unchanged.
+func (b directoryBucket) confirmAbsence(err error) error {
+	if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if _, err = os.Stat(b.root); errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: %s", ErrUnavailable, b.root)
+	}
+	return err
 }
 
 func computeVersion(content []byte) Version {
@@ -73,7 +85,7 @@ func (directoryBucket) DeleteEarlierVersions(context.Context, string, int64, fun
 func (b directoryBucket) DeleteAllVersions(ctx context.Context, key string) error {
 	directory, err := lockDirectory(filepath.Dir(b.getPath(key)))
 	if err != nil {
-		return ignoreNotExist(err)
+		return b.confirmAbsence(err)
 	}
 	defer directory.Close()
 	return errors.Join(ignoreNotExist(os.Remove(filepath.Join(directory.Name(), pendingName))), b.Delete(ctx, key))
@@ -81,7 +93,7 @@ func (b directoryBucket) DeleteAllVersions(ctx context.Context, key string) erro
 
 func (b directoryBucket) HasObject(_ context.Context, key string) (bool, error) {
 	_, err := os.Stat(b.getPath(key))
-	return err == nil, ignoreNotExist(err)
+	return err == nil, b.confirmAbsence(err)
 }
 
 func (b directoryBucket) List(_ context.Context, directory, startAfter string, maxCount int) (names []string, err error) {
@@ -91,7 +103,7 @@ func (b directoryBucket) List(_ context.Context, directory, startAfter string, m
 			names = append(names, name)
 		}
 	}
-	return names, ignoreNotExist(err)
+	return names, b.confirmAbsence(err)
 }
 
 func (b directoryBucket) Put(ctx context.Context, key string, content []byte, expected Version) (err error) {
@@ -177,7 +189,7 @@ func (b directoryBucket) Delete(_ context.Context, key string) error {
 	if directory := filepath.Dir(path); directory != b.root {
 		_ = os.Remove(directory) // This fails unless the directory is empty.
 	}
-	return ignoreNotExist(err)
+	return b.confirmAbsence(err)
 }
 
 func ignoreNotExist(err error) error {
