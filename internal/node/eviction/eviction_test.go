@@ -263,7 +263,7 @@ func TestNodesEvictOnlyWhatBothBucketsHoldIntact(t *testing.T) {
 		require.NoError(t, os.RemoveAll(directory))
 	}
 	_, err = c.client.GetAudit(t.Context(), c.results[0].Decision.ClaimID)
-	require.ErrorContains(t, err, bucket.ErrNotFound.Error())
+	require.ErrorContains(t, err, bucket.ErrUnavailable.Error())
 	amendment := testcluster.NewClaim(0)
 	amendment.ID += "~1"
 	result, err := c.client.Decide(t.Context(), amendment)
