@@ -44,7 +44,7 @@ type Status struct {
 	// LegalHoldCount is the number of histories under a legal hold, and ErasedHistoryCount that of the erased ones.
 	LegalHoldCount     int    `json:"legal_hold_count,omitzero"`
 	ErasedHistoryCount uint64 `json:"erased_history_count,omitzero"`
-	// ArchivedLogSize is the number of records that f+1 nodes have found in a bucket, or 0 while payments are unavailable. A client sets it, and no node.
+	// ArchivedLogSize is the number of records that a quorum has found in a bucket. Payments end there. A client sets it, and no node.
 	ArchivedLogSize *uint64 `json:"archived_log_size,omitzero"`
 	// Waiting describes the commits that have the hold claim.AwaitingBallots and no finalization.
 	Waiting CommitTotal `json:"waiting,omitzero"`

@@ -333,8 +333,11 @@ expect_failure retry-under-new-membership ./internal/core/ledger TestRetryJudges
 replace_text client/internal/quorumclient/voters.go 'replyEpoch != v.MembershipEpoch' 'false'
 expect_failure read-from-former-voters ./client TestReadCountsOnlyVotersInTheClientsMembershipEpoch
 
-replace_text client/internal/quorumclient/archived_size.go 'sizes[len(sizes)-weakQuorumSize]' 'sizes[len(sizes)-1]'
+replace_text client/internal/quorumclient/archived_size.go 'sizes[len(sizes)-voters.Quorum]' 'sizes[len(sizes)-1]'
 expect_failure archived-size-of-one-node ./client TestLiarsNeitherAdvanceNorDelayTheArchivedPayments
+
+replace_text client/internal/quorumclient/archived_size.go 'sizes[len(sizes)-voters.Quorum]' 'sizes[len(sizes)-voters.WeakQuorumSize]'
+expect_failure archived-size-without-a-quorum ./client TestNoReaderOmitsAShownPaymentFromACompletePage
 
 replace_text client/audit_batches.go 'counts[reply[position]] >= weakQuorumSize &&' 'counts[reply[position]] >= weakQuorumSize-1 &&'
 expect_failure audit-state-of-f-nodes ./client TestFourLiarsDetermineNoAuditState

@@ -17,6 +17,7 @@ import (
 	"github.com/lorvane/quorate/internal/archive/bucket"
 	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 const (
@@ -53,7 +54,7 @@ type Watcher struct {
 type reading struct {
 	url        string
 	generation uint32
-	// size is that of the largest checkpoint that is certified and is a prefix of the node's log. It outlives a failure.
+	// size is that of the largest backfilled checkpoint that is certified and is a prefix of the node's log. It outlives a failure.
 	size      uint64
 	hasFailed bool
 }
@@ -83,29 +84,28 @@ func (w *Watcher) findReading(target WatchTarget, position int) reading {
 	return reading{url: target.URLs[position], generation: target.Generation}
 }
 
-// GetArchivedSize returns the size of the largest checkpoint in any bucket, up to the certified size,
-// or nil if the cluster has no archive. Only a ready node may call it.
+// GetWatermark returns the size of the largest backfilled checkpoint in any bucket, up to the certified size. Only a ready node may call it.
 //
 // A start, a loss acceptance and a change of the buckets discard the readings, and any record from before may have been
-// released as a payment. The size is 0 until a bucket has all those records, so that no reader takes an outdated total for the last.
-func (w *Watcher) GetArchivedSize() *uint64 {
+// released as a payment. The size is 0 until a bucket has all those records.
+func (w *Watcher) GetWatermark() *wire.ArchiveWatermark {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	target := w.GetTarget()
 	if w.baseline == nil || w.baseline.Generation != target.Generation || !slices.Equal(w.baseline.URLs, target.URLs) {
 		w.baseline = &WatchTarget{URLs: target.URLs, Generation: target.Generation, LogSize: target.LogSize}
 	}
-	var sizes []uint64
+	if len(target.URLs) == 0 {
+		return &wire.ArchiveWatermark{Generation: target.Generation, RequiredSize: target.LogSize}
+	}
+	var size uint64
 	for position := range target.URLs {
-		sizes = append(sizes, w.findReading(target, position).size)
+		size = max(size, min(w.findReading(target, position).size, target.CertifiedSize))
 	}
-	if sizes == nil {
-		return nil
+	if size < w.baseline.LogSize {
+		size = 0
 	}
-	if size := min(slices.Max(sizes), target.CertifiedSize); size >= w.baseline.LogSize {
-		return &size
-	}
-	return new(uint64(0))
+	return &wire.ArchiveWatermark{Generation: target.Generation, Size: &size, RequiredSize: max(size, w.baseline.LogSize)}
 }
 
 // Run polls the buckets until ctx ends. No bucket waits for another.
@@ -151,6 +151,9 @@ func (w *Watcher) pollBucket(ctx context.Context, position int) {
 		if err == nil {
 			view, err = log.ReadView(ctx)
 		}
+		if err == nil && view.Checkpoint.Size > current.size {
+			err = view.CheckBackfill(ctx)
+		}
 		if err == nil {
 			target = w.GetTarget()
 			err = errors.Join(current.raiseSize(target, pending), current.raiseSize(target, view.Checkpoint))
@@ -158,7 +161,7 @@ func (w *Watcher) pollBucket(ctx context.Context, position int) {
 				pending = view.Checkpoint
 			}
 		}
-		// A bucket has no checkpoint until the archiver has written the first record.
+		// A bucket lacks its checkpoint, and then the backfill, until the archiver has filled it.
 		if current.hasFailed = err != nil && !errors.Is(err, bucket.ErrNotFound); current.hasFailed && ctx.Err() == nil {
 			warnings.Do(func() { w.Logger.Warn("cannot read the archive", "archive", current.url, "error", err) })
 		}
@@ -168,7 +171,7 @@ func (w *Watcher) pollBucket(ctx context.Context, position int) {
 }
 
 var (
-	archivedSizeMetric = prometheus.NewDesc("quorate_archived_log_size", "Records under the checkpoint in the bucket.", []string{"archive"}, nil)
+	archivedSizeMetric = prometheus.NewDesc("quorate_archived_log_size", "Records that the bucket holds without a gap.", []string{"archive"}, nil)
 	readableMetric     = prometheus.NewDesc("quorate_bucket_readable", "1 unless the node's last read of the bucket's checkpoint has failed.", []string{"archive"}, nil)
 )
 

@@ -21,13 +21,14 @@ func TestArchivedSizeIsZeroUntilItCoversEveryRecordThatMayHaveBeenReleased(t *te
 	var target WatchTarget
 	getTarget := func() WatchTarget { return target }
 	watcher := &Watcher{GetTarget: getTarget}
-	requireReportedSize := func(bucketSize, expected uint64) {
+	requireReportedSize := func(bucketSize, expected, expectedRequiredSize uint64) {
 		t.Helper()
 		position := len(target.URLs) - 1
 		watcher.readings[position].Store(&reading{url: target.URLs[position], generation: target.Generation, size: bucketSize})
-		require.Equal(t, expected, *watcher.GetArchivedSize())
+		watermark := watcher.GetWatermark()
+		require.Equal(t, []any{target.Generation, expected, expectedRequiredSize}, []any{watermark.Generation, *watermark.Size, watermark.RequiredSize})
 	}
-	require.Nil(t, watcher.GetArchivedSize())
+	require.Nil(t, watcher.GetWatermark().Size)
 	for _, discardReadings := range []func(){
 		func() { target.URLs = []string{"first"} },
 		func() { target.URLs = []string{"second", "third"} },
@@ -37,9 +38,9 @@ func TestArchivedSizeIsZeroUntilItCoversEveryRecordThatMayHaveBeenReleased(t *te
 		initialSize := target.LogSize + 10
 		target.LogSize, target.CertifiedSize = initialSize, initialSize
 		discardReadings()
-		requireReportedSize(initialSize-1, 0)
+		requireReportedSize(initialSize-1, 0, initialSize)
 		target.LogSize, target.CertifiedSize = initialSize+5, initialSize+5
-		requireReportedSize(initialSize, initialSize)
-		requireReportedSize(initialSize+2, initialSize+2)
+		requireReportedSize(initialSize, initialSize, initialSize)
+		requireReportedSize(initialSize+2, initialSize+2, initialSize+2)
 	}
 }

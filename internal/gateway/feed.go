@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -29,7 +30,7 @@ func (h *handler) readFeed(r *request) (any, error) {
 		return nil, err
 	}
 	var page client.Page
-	err = h.pollLog(r, period, func(cursor string, limit int) (_ string, _ bool, err error) {
+	err = h.pollLog(r, period, h.getFeedEndCursor, func(cursor string, limit int) (_ string, _ bool, err error) {
 		page, err = h.client.ReadPeriod(r.Context(), period, cursor, limit)
 		if len(outcomes) > 0 {
 			page.Events = nil
@@ -45,7 +46,7 @@ func (h *handler) readFeed(r *request) (any, error) {
 
 func (h *handler) readPayments(r *request) (any, error) {
 	var page client.PaymentPage
-	err := h.pollLog(r, client.Period{}, func(cursor string, limit int) (_ string, _ bool, err error) {
+	err := h.pollLog(r, client.Period{}, h.client.GetPaymentsEndCursor, func(cursor string, limit int) (_ string, _ bool, err error) {
 		page, err = h.client.ReadPayments(r.Context(), cursor, limit)
 		return page.Cursor, len(page.Payments) > 0, err
 	})
@@ -54,16 +55,20 @@ func (h *handler) readPayments(r *request) (any, error) {
 
 func (h *handler) readTrialPayments(r *request) (any, error) {
 	var page client.TrialPaymentPage
-	err := h.pollLog(r, client.Period{}, func(cursor string, limit int) (_ string, _ bool, err error) {
+	err := h.pollLog(r, client.Period{}, h.client.GetPaymentsEndCursor, func(cursor string, limit int) (_ string, _ bool, err error) {
 		page, err = h.client.ReadTrialPayments(r.Context(), cursor, limit)
 		return page.Cursor, len(page.TrialPayments) > 0, err
 	})
 	return page, err
 }
 
+func (h *handler) getFeedEndCursor(ctx context.Context) (string, error) {
+	return h.client.GetTailCursor(ctx, 0)
+}
+
 // pollLog applies the parameters after, limit and wait. It calls readPage until a page is useful, or
-// the wait is over.
-func (h *handler) pollLog(r *request, period client.Period, readPage pageReader) error {
+// the wait is over. getEndCursor supplies the value of after=now.
+func (h *handler) pollLog(r *request, period client.Period, getEndCursor func(context.Context) (string, error), readPage pageReader) error {
 	limit, err := r.getLimit()
 	if err != nil {
 		return err
@@ -75,7 +80,7 @@ func (h *handler) pollLog(r *request, period client.Period, readPage pageReader)
 	h.setReadDeadline(r, r.receiveTime.Add(wait))
 	cursor := r.query.Get("after")
 	if cursor == api.CursorNow {
-		if cursor, err = h.client.GetTailCursor(r.Context(), 0); err != nil {
+		if cursor, err = getEndCursor(r.Context()); err != nil {
 			return err
 		}
 	}

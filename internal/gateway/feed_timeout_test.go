@@ -18,7 +18,7 @@ func TestSkippedPagesShareTheReadTimeout(t *testing.T) {
 		h := &handler{serving: t.Context(), client: &client.Client{}, readTimeout: client.DefaultReadTimeout}
 		r := &request{Request: httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil), receiveTime: time.Now()}
 		var elapsedTimes []time.Duration
-		require.NoError(t, h.pollLog(r, client.Period{}, func(string, int) (string, bool, error) {
+		require.NoError(t, h.pollLog(r, client.Period{}, nil, func(string, int) (string, bool, error) {
 			elapsedTimes = append(elapsedTimes, h.readTimeout-time.Until(r.readDeadline))
 			time.Sleep(pageDuration)
 			return "", false, nil

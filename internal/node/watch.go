@@ -119,12 +119,12 @@ func (s *clientService) Watch(request *wire.WatchRequest, stream grpc.ServerStre
 	defer timer.Stop()
 	var receipts []*wire.BatchReceipt
 	for {
-		current := s.node.view.Load()
+		current, watermark := s.node.view.Load(), s.node.getArchiveWatermark()
 		notification := &wire.Notification{
 			Receipts: receipts, CertifiedLogSize: current.certifiedSize, Epoch: current.membership.Epoch, MembershipEpoch: current.ledgerMembershipEpoch,
 			Headroom: new(s.node.voter.GetAdmission().GetHeadroom(clientKey)), ModelUnavailable: s.node.voter.GetAdmission().IsModelUnavailable(),
 			ExcludedReplicas: uint64(current.rationaleState.Excluded), OrderingStalled: time.Since(current.roundTime) >= orderingStallTimeout,
-			AcceptsSubmissionOptions: current.acceptsSubmissionOptions, ArchivedLogSize: s.node.archiveWatcher.GetArchivedSize(),
+			AcceptsSubmissionOptions: current.acceptsSubmissionOptions, ArchivedLogSize: watermark.Size, ArchiveWatermark: watermark,
 			EvictedTimeMs: max(0, current.evictedTime.UnixMilli()), StoreId: s.node.storeID,
 		}
 		shards := s.node.rationales.GetHealth()

@@ -26,8 +26,7 @@ var File_quorate_v1_client_service_proto protoreflect.FileDescriptor
 const file_quorate_v1_client_service_proto_rawDesc = "" +
 	"\n" +
 	"\x1fquorate/v1/client_service.proto\x12\n" +
-	"quorate.v1\x1a\x17quorate/v1/client.proto\x1a\x1fquorate/v1/compact_audits.proto\x1a\x19quorate/v1/evidence.proto\x1a\x18quorate/v1/history.proto\x1a\x15quorate/v1/item.proto\x1a\x16quorate/v1/lease.proto\x1a\x1bquorate/v1/revocation.proto2\xd9\n" +
-	"\n" +
+	"quorate.v1\x1a\x17quorate/v1/client.proto\x1a\x1fquorate/v1/compact_audits.proto\x1a\x19quorate/v1/evidence.proto\x1a\x18quorate/v1/history.proto\x1a\x15quorate/v1/item.proto\x1a\x16quorate/v1/lease.proto\x1a\x1bquorate/v1/revocation.proto2\xb3\v\n" +
 	"\rClientService\x126\n" +
 	"\x06Submit\x12\x10.quorate.v1.Item\x1a\x1a.quorate.v1.SubmitResponse\x12=\n" +
 	"\x05Watch\x12\x18.quorate.v1.WatchRequest\x1a\x18.quorate.v1.Notification0\x01\x12?\n" +
@@ -36,7 +35,8 @@ const file_quorate_v1_client_service_proto_rawDesc = "" +
 	"\tListQueue\x12\x18.quorate.v1.QueueRequest\x1a\x19.quorate.v1.QueueResponse\x12^\n" +
 	"\x13ListMissingReplicas\x12\".quorate.v1.MissingReplicasRequest\x1a#.quorate.v1.MissingReplicasResponse\x12C\n" +
 	"\fUpdateLeases\x12\x18.quorate.v1.LeaseRequest\x1a\x19.quorate.v1.LeaseResponse\x12R\n" +
-	"\x0fListRevocations\x12\x1e.quorate.v1.RevocationsRequest\x1a\x1f.quorate.v1.RevocationsResponse\x12C\n" +
+	"\x0fListRevocations\x12\x1e.quorate.v1.RevocationsRequest\x1a\x1f.quorate.v1.RevocationsResponse\x12X\n" +
+	"\x13GetArchiveWatermark\x12#.quorate.v1.ArchiveWatermarkRequest\x1a\x1c.quorate.v1.ArchiveWatermark\x12C\n" +
 	"\aReadLog\x12\x1a.quorate.v1.ReadLogRequest\x1a\x1c.quorate.v1.CertifiedRecords\x12F\n" +
 	"\n" +
 	"GetRecords\x12\x1a.quorate.v1.RecordsRequest\x1a\x1c.quorate.v1.CertifiedRecords\x12F\n" +
@@ -59,35 +59,37 @@ var file_quorate_v1_client_service_proto_goTypes = []any{
 	(*wire.MissingReplicasRequest)(nil),  // 5: quorate.v1.MissingReplicasRequest
 	(*wire.LeaseRequest)(nil),            // 6: quorate.v1.LeaseRequest
 	(*wire.RevocationsRequest)(nil),      // 7: quorate.v1.RevocationsRequest
-	(*wire.ReadLogRequest)(nil),          // 8: quorate.v1.ReadLogRequest
-	(*wire.RecordsRequest)(nil),          // 9: quorate.v1.RecordsRequest
-	(*wire.HistoryReport)(nil),           // 10: quorate.v1.HistoryReport
-	(*wire.StatusRequest)(nil),           // 11: quorate.v1.StatusRequest
-	(*wire.PolicyRequest)(nil),           // 12: quorate.v1.PolicyRequest
-	(*wire.AuditRequest)(nil),            // 13: quorate.v1.AuditRequest
-	(*wire.SnapshotRequest)(nil),         // 14: quorate.v1.SnapshotRequest
-	(*wire.CompactAuditsRequest)(nil),    // 15: quorate.v1.CompactAuditsRequest
-	(*wire.RationaleRequest)(nil),        // 16: quorate.v1.RationaleRequest
-	(*wire.EvidenceRequest)(nil),         // 17: quorate.v1.EvidenceRequest
-	(*wire.SegmentsRequest)(nil),         // 18: quorate.v1.SegmentsRequest
-	(*wire.SubmitResponse)(nil),          // 19: quorate.v1.SubmitResponse
-	(*wire.Notification)(nil),            // 20: quorate.v1.Notification
-	(*wire.LookupResponse)(nil),          // 21: quorate.v1.LookupResponse
-	(*wire.HistoryResponse)(nil),         // 22: quorate.v1.HistoryResponse
-	(*wire.QueueResponse)(nil),           // 23: quorate.v1.QueueResponse
-	(*wire.MissingReplicasResponse)(nil), // 24: quorate.v1.MissingReplicasResponse
-	(*wire.LeaseResponse)(nil),           // 25: quorate.v1.LeaseResponse
-	(*wire.RevocationsResponse)(nil),     // 26: quorate.v1.RevocationsResponse
-	(*wire.CertifiedRecords)(nil),        // 27: quorate.v1.CertifiedRecords
-	(*wire.HistoryState)(nil),            // 28: quorate.v1.HistoryState
-	(*wire.StatusResponse)(nil),          // 29: quorate.v1.StatusResponse
-	(*wire.PolicyResponse)(nil),          // 30: quorate.v1.PolicyResponse
-	(*wire.AuditResponse)(nil),           // 31: quorate.v1.AuditResponse
-	(*wire.SnapshotPart)(nil),            // 32: quorate.v1.SnapshotPart
-	(*wire.CompactAudits)(nil),           // 33: quorate.v1.CompactAudits
-	(*wire.RationaleResponse)(nil),       // 34: quorate.v1.RationaleResponse
-	(*wire.EvidenceList)(nil),            // 35: quorate.v1.EvidenceList
-	(*wire.SegmentBatch)(nil),            // 36: quorate.v1.SegmentBatch
+	(*wire.ArchiveWatermarkRequest)(nil), // 8: quorate.v1.ArchiveWatermarkRequest
+	(*wire.ReadLogRequest)(nil),          // 9: quorate.v1.ReadLogRequest
+	(*wire.RecordsRequest)(nil),          // 10: quorate.v1.RecordsRequest
+	(*wire.HistoryReport)(nil),           // 11: quorate.v1.HistoryReport
+	(*wire.StatusRequest)(nil),           // 12: quorate.v1.StatusRequest
+	(*wire.PolicyRequest)(nil),           // 13: quorate.v1.PolicyRequest
+	(*wire.AuditRequest)(nil),            // 14: quorate.v1.AuditRequest
+	(*wire.SnapshotRequest)(nil),         // 15: quorate.v1.SnapshotRequest
+	(*wire.CompactAuditsRequest)(nil),    // 16: quorate.v1.CompactAuditsRequest
+	(*wire.RationaleRequest)(nil),        // 17: quorate.v1.RationaleRequest
+	(*wire.EvidenceRequest)(nil),         // 18: quorate.v1.EvidenceRequest
+	(*wire.SegmentsRequest)(nil),         // 19: quorate.v1.SegmentsRequest
+	(*wire.SubmitResponse)(nil),          // 20: quorate.v1.SubmitResponse
+	(*wire.Notification)(nil),            // 21: quorate.v1.Notification
+	(*wire.LookupResponse)(nil),          // 22: quorate.v1.LookupResponse
+	(*wire.HistoryResponse)(nil),         // 23: quorate.v1.HistoryResponse
+	(*wire.QueueResponse)(nil),           // 24: quorate.v1.QueueResponse
+	(*wire.MissingReplicasResponse)(nil), // 25: quorate.v1.MissingReplicasResponse
+	(*wire.LeaseResponse)(nil),           // 26: quorate.v1.LeaseResponse
+	(*wire.RevocationsResponse)(nil),     // 27: quorate.v1.RevocationsResponse
+	(*wire.ArchiveWatermark)(nil),        // 28: quorate.v1.ArchiveWatermark
+	(*wire.CertifiedRecords)(nil),        // 29: quorate.v1.CertifiedRecords
+	(*wire.HistoryState)(nil),            // 30: quorate.v1.HistoryState
+	(*wire.StatusResponse)(nil),          // 31: quorate.v1.StatusResponse
+	(*wire.PolicyResponse)(nil),          // 32: quorate.v1.PolicyResponse
+	(*wire.AuditResponse)(nil),           // 33: quorate.v1.AuditResponse
+	(*wire.SnapshotPart)(nil),            // 34: quorate.v1.SnapshotPart
+	(*wire.CompactAudits)(nil),           // 35: quorate.v1.CompactAudits
+	(*wire.RationaleResponse)(nil),       // 36: quorate.v1.RationaleResponse
+	(*wire.EvidenceList)(nil),            // 37: quorate.v1.EvidenceList
+	(*wire.SegmentBatch)(nil),            // 38: quorate.v1.SegmentBatch
 }
 var file_quorate_v1_client_service_proto_depIdxs = []int32{
 	0,  // 0: quorate.v1.ClientService.Submit:input_type -> quorate.v1.Item
@@ -98,38 +100,40 @@ var file_quorate_v1_client_service_proto_depIdxs = []int32{
 	5,  // 5: quorate.v1.ClientService.ListMissingReplicas:input_type -> quorate.v1.MissingReplicasRequest
 	6,  // 6: quorate.v1.ClientService.UpdateLeases:input_type -> quorate.v1.LeaseRequest
 	7,  // 7: quorate.v1.ClientService.ListRevocations:input_type -> quorate.v1.RevocationsRequest
-	8,  // 8: quorate.v1.ClientService.ReadLog:input_type -> quorate.v1.ReadLogRequest
-	9,  // 9: quorate.v1.ClientService.GetRecords:input_type -> quorate.v1.RecordsRequest
-	10, // 10: quorate.v1.ClientService.ExchangeHistory:input_type -> quorate.v1.HistoryReport
-	11, // 11: quorate.v1.ClientService.GetStatus:input_type -> quorate.v1.StatusRequest
-	12, // 12: quorate.v1.ClientService.GetPolicy:input_type -> quorate.v1.PolicyRequest
-	13, // 13: quorate.v1.ClientService.GetAudit:input_type -> quorate.v1.AuditRequest
-	14, // 14: quorate.v1.ClientService.GetSnapshot:input_type -> quorate.v1.SnapshotRequest
-	15, // 15: quorate.v1.ClientService.GetCompactAudits:input_type -> quorate.v1.CompactAuditsRequest
-	16, // 16: quorate.v1.ClientService.GetRationale:input_type -> quorate.v1.RationaleRequest
-	17, // 17: quorate.v1.ClientService.ListEvidence:input_type -> quorate.v1.EvidenceRequest
-	18, // 18: quorate.v1.ClientService.GetSegments:input_type -> quorate.v1.SegmentsRequest
-	19, // 19: quorate.v1.ClientService.Submit:output_type -> quorate.v1.SubmitResponse
-	20, // 20: quorate.v1.ClientService.Watch:output_type -> quorate.v1.Notification
-	21, // 21: quorate.v1.ClientService.Lookup:output_type -> quorate.v1.LookupResponse
-	22, // 22: quorate.v1.ClientService.ListHistory:output_type -> quorate.v1.HistoryResponse
-	23, // 23: quorate.v1.ClientService.ListQueue:output_type -> quorate.v1.QueueResponse
-	24, // 24: quorate.v1.ClientService.ListMissingReplicas:output_type -> quorate.v1.MissingReplicasResponse
-	25, // 25: quorate.v1.ClientService.UpdateLeases:output_type -> quorate.v1.LeaseResponse
-	26, // 26: quorate.v1.ClientService.ListRevocations:output_type -> quorate.v1.RevocationsResponse
-	27, // 27: quorate.v1.ClientService.ReadLog:output_type -> quorate.v1.CertifiedRecords
-	27, // 28: quorate.v1.ClientService.GetRecords:output_type -> quorate.v1.CertifiedRecords
-	28, // 29: quorate.v1.ClientService.ExchangeHistory:output_type -> quorate.v1.HistoryState
-	29, // 30: quorate.v1.ClientService.GetStatus:output_type -> quorate.v1.StatusResponse
-	30, // 31: quorate.v1.ClientService.GetPolicy:output_type -> quorate.v1.PolicyResponse
-	31, // 32: quorate.v1.ClientService.GetAudit:output_type -> quorate.v1.AuditResponse
-	32, // 33: quorate.v1.ClientService.GetSnapshot:output_type -> quorate.v1.SnapshotPart
-	33, // 34: quorate.v1.ClientService.GetCompactAudits:output_type -> quorate.v1.CompactAudits
-	34, // 35: quorate.v1.ClientService.GetRationale:output_type -> quorate.v1.RationaleResponse
-	35, // 36: quorate.v1.ClientService.ListEvidence:output_type -> quorate.v1.EvidenceList
-	36, // 37: quorate.v1.ClientService.GetSegments:output_type -> quorate.v1.SegmentBatch
-	19, // [19:38] is the sub-list for method output_type
-	0,  // [0:19] is the sub-list for method input_type
+	8,  // 8: quorate.v1.ClientService.GetArchiveWatermark:input_type -> quorate.v1.ArchiveWatermarkRequest
+	9,  // 9: quorate.v1.ClientService.ReadLog:input_type -> quorate.v1.ReadLogRequest
+	10, // 10: quorate.v1.ClientService.GetRecords:input_type -> quorate.v1.RecordsRequest
+	11, // 11: quorate.v1.ClientService.ExchangeHistory:input_type -> quorate.v1.HistoryReport
+	12, // 12: quorate.v1.ClientService.GetStatus:input_type -> quorate.v1.StatusRequest
+	13, // 13: quorate.v1.ClientService.GetPolicy:input_type -> quorate.v1.PolicyRequest
+	14, // 14: quorate.v1.ClientService.GetAudit:input_type -> quorate.v1.AuditRequest
+	15, // 15: quorate.v1.ClientService.GetSnapshot:input_type -> quorate.v1.SnapshotRequest
+	16, // 16: quorate.v1.ClientService.GetCompactAudits:input_type -> quorate.v1.CompactAuditsRequest
+	17, // 17: quorate.v1.ClientService.GetRationale:input_type -> quorate.v1.RationaleRequest
+	18, // 18: quorate.v1.ClientService.ListEvidence:input_type -> quorate.v1.EvidenceRequest
+	19, // 19: quorate.v1.ClientService.GetSegments:input_type -> quorate.v1.SegmentsRequest
+	20, // 20: quorate.v1.ClientService.Submit:output_type -> quorate.v1.SubmitResponse
+	21, // 21: quorate.v1.ClientService.Watch:output_type -> quorate.v1.Notification
+	22, // 22: quorate.v1.ClientService.Lookup:output_type -> quorate.v1.LookupResponse
+	23, // 23: quorate.v1.ClientService.ListHistory:output_type -> quorate.v1.HistoryResponse
+	24, // 24: quorate.v1.ClientService.ListQueue:output_type -> quorate.v1.QueueResponse
+	25, // 25: quorate.v1.ClientService.ListMissingReplicas:output_type -> quorate.v1.MissingReplicasResponse
+	26, // 26: quorate.v1.ClientService.UpdateLeases:output_type -> quorate.v1.LeaseResponse
+	27, // 27: quorate.v1.ClientService.ListRevocations:output_type -> quorate.v1.RevocationsResponse
+	28, // 28: quorate.v1.ClientService.GetArchiveWatermark:output_type -> quorate.v1.ArchiveWatermark
+	29, // 29: quorate.v1.ClientService.ReadLog:output_type -> quorate.v1.CertifiedRecords
+	29, // 30: quorate.v1.ClientService.GetRecords:output_type -> quorate.v1.CertifiedRecords
+	30, // 31: quorate.v1.ClientService.ExchangeHistory:output_type -> quorate.v1.HistoryState
+	31, // 32: quorate.v1.ClientService.GetStatus:output_type -> quorate.v1.StatusResponse
+	32, // 33: quorate.v1.ClientService.GetPolicy:output_type -> quorate.v1.PolicyResponse
+	33, // 34: quorate.v1.ClientService.GetAudit:output_type -> quorate.v1.AuditResponse
+	34, // 35: quorate.v1.ClientService.GetSnapshot:output_type -> quorate.v1.SnapshotPart
+	35, // 36: quorate.v1.ClientService.GetCompactAudits:output_type -> quorate.v1.CompactAudits
+	36, // 37: quorate.v1.ClientService.GetRationale:output_type -> quorate.v1.RationaleResponse
+	37, // 38: quorate.v1.ClientService.ListEvidence:output_type -> quorate.v1.EvidenceList
+	38, // 39: quorate.v1.ClientService.GetSegments:output_type -> quorate.v1.SegmentBatch
+	20, // [20:40] is the sub-list for method output_type
+	0,  // [0:20] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

@@ -28,6 +28,7 @@ const (
 	ClientService_ListMissingReplicas_FullMethodName = "/quorate.v1.ClientService/ListMissingReplicas"
 	ClientService_UpdateLeases_FullMethodName        = "/quorate.v1.ClientService/UpdateLeases"
 	ClientService_ListRevocations_FullMethodName     = "/quorate.v1.ClientService/ListRevocations"
+	ClientService_GetArchiveWatermark_FullMethodName = "/quorate.v1.ClientService/GetArchiveWatermark"
 	ClientService_ReadLog_FullMethodName             = "/quorate.v1.ClientService/ReadLog"
 	ClientService_GetRecords_FullMethodName          = "/quorate.v1.ClientService/GetRecords"
 	ClientService_ExchangeHistory_FullMethodName     = "/quorate.v1.ClientService/ExchangeHistory"
@@ -66,6 +67,8 @@ type ClientServiceClient interface {
 	UpdateLeases(ctx context.Context, in *wire.LeaseRequest, opts ...grpc.CallOption) (*wire.LeaseResponse, error)
 	// ListRevocations reports the executed revocations of bearer tokens, certified or not.
 	ListRevocations(ctx context.Context, in *wire.RevocationsRequest, opts ...grpc.CallOption) (*wire.RevocationsResponse, error)
+	// GetArchiveWatermark returns the current value of Notification.archive_watermark. It reads no bucket.
+	GetArchiveWatermark(ctx context.Context, in *wire.ArchiveWatermarkRequest, opts ...grpc.CallOption) (*wire.ArchiveWatermark, error)
 	// ReadLog waits until first_index is certified and returns records from it.
 	ReadLog(ctx context.Context, in *wire.ReadLogRequest, opts ...grpc.CallOption) (*wire.CertifiedRecords, error)
 	// GetRecords waits until all the indexes are certified and returns one range for each.
@@ -183,6 +186,16 @@ func (c *clientServiceClient) ListRevocations(ctx context.Context, in *wire.Revo
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(wire.RevocationsResponse)
 	err := c.cc.Invoke(ctx, ClientService_ListRevocations_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clientServiceClient) GetArchiveWatermark(ctx context.Context, in *wire.ArchiveWatermarkRequest, opts ...grpc.CallOption) (*wire.ArchiveWatermark, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(wire.ArchiveWatermark)
+	err := c.cc.Invoke(ctx, ClientService_GetArchiveWatermark_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -324,6 +337,8 @@ type ClientServiceServer interface {
 	UpdateLeases(context.Context, *wire.LeaseRequest) (*wire.LeaseResponse, error)
 	// ListRevocations reports the executed revocations of bearer tokens, certified or not.
 	ListRevocations(context.Context, *wire.RevocationsRequest) (*wire.RevocationsResponse, error)
+	// GetArchiveWatermark returns the current value of Notification.archive_watermark. It reads no bucket.
+	GetArchiveWatermark(context.Context, *wire.ArchiveWatermarkRequest) (*wire.ArchiveWatermark, error)
 	// ReadLog waits until first_index is certified and returns records from it.
 	ReadLog(context.Context, *wire.ReadLogRequest) (*wire.CertifiedRecords, error)
 	// GetRecords waits until all the indexes are certified and returns one range for each.
@@ -381,6 +396,9 @@ func (UnimplementedClientServiceServer) UpdateLeases(context.Context, *wire.Leas
 }
 func (UnimplementedClientServiceServer) ListRevocations(context.Context, *wire.RevocationsRequest) (*wire.RevocationsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListRevocations not implemented")
+}
+func (UnimplementedClientServiceServer) GetArchiveWatermark(context.Context, *wire.ArchiveWatermarkRequest) (*wire.ArchiveWatermark, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetArchiveWatermark not implemented")
 }
 func (UnimplementedClientServiceServer) ReadLog(context.Context, *wire.ReadLogRequest) (*wire.CertifiedRecords, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadLog not implemented")
@@ -569,6 +587,24 @@ func _ClientService_ListRevocations_Handler(srv interface{}, ctx context.Context
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ClientServiceServer).ListRevocations(ctx, req.(*wire.RevocationsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _ClientService_GetArchiveWatermark_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(wire.ArchiveWatermarkRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClientServiceServer).GetArchiveWatermark(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClientService_GetArchiveWatermark_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClientServiceServer).GetArchiveWatermark(ctx, req.(*wire.ArchiveWatermarkRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -805,6 +841,10 @@ var ClientService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListRevocations",
 			Handler:    _ClientService_ListRevocations_Handler,
+		},
+		{
+			MethodName: "GetArchiveWatermark",
+			Handler:    _ClientService_GetArchiveWatermark_Handler,
 		},
 		{
 			MethodName: "ReadLog",

@@ -61,6 +61,7 @@ type Committee struct {
 	Follower     *follower
 	countReceipt func(*Node, *wire.BatchReceipt)
 	revocations  revocationList
+	archivedSize archivedSize
 
 	// wasServed is set by the first notification or record. logVersion changes with each later generation.
 	wasServed  atomic.Bool

@@ -46,7 +46,6 @@ func (c *Committee) startGenerationLocked(next *epochchain.Chain) error {
 	c.records.Purge()
 	for _, n := range c.nodes {
 		n.certifiedSize.Store(0)
-		n.archiveReport.Store(nil)
 	}
 	c.Follower.restartAt(next.Acceptance.Size)
 	return nil

@@ -40,8 +40,8 @@ type Node struct {
 	failureCode        atomic.Uint32
 	// certifiedSize is that of the last report, and outlives the stream.
 	certifiedSize atomic.Uint64
-	// archiveReport is likewise that of the last report, and nil before the first.
-	archiveReport atomic.Pointer[archiveReport]
+	// archiveWatermark is likewise that of the last report, and nil before the first.
+	archiveWatermark atomic.Pointer[wire.ArchiveWatermark]
 
 	// hasConfirmedLog holds from the success of confirmLog until the Watch stream ends. unconfirmed is
 	// the checkpoint that the node has seen and not yet reached.
@@ -128,7 +128,7 @@ func (n *Node) receiveNotifications(ctx context.Context, service rpc.ClientServi
 		if n.certifiedSize.Swap(notification.CertifiedLogSize) != notification.CertifiedLogSize {
 			c.Follower.updateTarget()
 		}
-		n.archiveReport.Store(&archiveReport{notification.ArchivedLogSize != nil, notification.GetArchivedLogSize()})
+		n.archiveWatermark.Store(getArchiveWatermark(notification, c.GetGeneration()))
 		n.proveReportedSize(notification.CertifiedLogSize)
 		if notification.Epoch > c.GetEpoch() {
 			n.fetchEpochs()

@@ -2,6 +2,7 @@ package archiver
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,11 +36,7 @@ func (w *writer) publishCheckpoint(ctx context.Context) error {
 	}
 	w.setGauge("certified", size)
 	view, err := w.log.ReadView(ctx)
-	firstIndex, version := archive.GetBundleStart(size-1), bucket.Absent
-	if w.inheritedSize > 0 {
-		// Readers find the earlier tiles in the generation that has ended there.
-		firstIndex = min(firstIndex, archive.GetBundleStart(w.inheritedSize))
-	}
+	firstIndex, version := uint64(0), bucket.Absent
 	if err == nil {
 		firstIndex, version = view.Checkpoint.Size, view.Version
 		if err := w.checkConsistency(ctx, view); err != nil {
@@ -63,13 +60,14 @@ func (w *writer) publishCheckpoint(ctx context.Context) error {
 			return err
 		}
 	}
-	tiles := archive.ListNewTiles(firstIndex, target.Size)
+	var tiles []tlog.Tile
 	if view == nil {
-		if err := w.requestBackfill(ctx, firstIndex); err != nil {
+		if firstIndex, err = w.prepareFirstCheckpoint(ctx, size); err != nil {
 			return err
 		}
-		tiles = append(tiles, archive.ListPartialTiles(target.Size)...)
+		tiles = archive.ListPartialTiles(target.Size)
 	}
+	tiles = append(tiles, archive.ListNewTiles(firstIndex, target.Size)...)
 	if err := runConcurrently(ctx, tiles, w.createTile); err != nil {
 		return err
 	}
@@ -78,6 +76,23 @@ func (w *writer) publishCheckpoint(ctx context.Context) error {
 	}
 	w.setGauge("checkpoint", target.Size)
 	return runConcurrently(ctx, tiles, w.deletePartialTiles)
+}
+
+// prepareFirstCheckpoint writes what a restore needs besides the tiles, because the bucket may have been emptied since the
+// writer has opened it. It returns the index up to which the backfill uploads a log of size records.
+func (w *writer) prepareFirstCheckpoint(ctx context.Context, size uint64) (backfillEndIndex uint64, err error) {
+	if err := createJSON(ctx, w.objects, archive.GetManifestKey(w.committee, w.generation), w.log.Manifest); err != nil {
+		return 0, err
+	}
+	if err := w.uploadFirstSnapshot(ctx); err != nil {
+		return 0, err
+	}
+	backfillEndIndex = archive.GetBundleStart(size - 1)
+	if w.inheritedSize > 0 {
+		// Payments need not wait for the backfill of the tiles that readers find in the previous generation.
+		backfillEndIndex = min(backfillEndIndex, archive.GetBundleStart(min(w.inheritedSize, cmp.Or(w.findKeptSize(ctx), w.inheritedSize))))
+	}
+	return backfillEndIndex, w.requestBackfill(ctx, backfillEndIndex)
 }
 
 // checkConsistency fails unless the cluster's log extends that of view.

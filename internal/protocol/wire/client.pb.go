@@ -262,8 +262,10 @@ type Notification struct {
 	OrderingStalled bool `protobuf:"varint,22,opt,name=ordering_stalled,json=orderingStalled,proto3" json:"ordering_stalled,omitempty"`
 	// The active rules take a token_name with wire.SubmissionOptions.
 	AcceptsSubmissionOptions bool `protobuf:"varint,40,opt,name=accepts_submission_options,json=acceptsSubmissionOptions,proto3" json:"accepts_submission_options,omitempty"`
-	// The size of the newest checkpoint that the node has read from a bucket and verified. Absent: the cluster has no archive.
+	// The size of archive_watermark, for clients of earlier releases.
 	ArchivedLogSize *uint64 `protobuf:"varint,50,opt,name=archived_log_size,json=archivedLogSize,proto3,oneof" json:"archived_log_size,omitempty"`
+	// Earlier releases omit it.
+	ArchiveWatermark *ArchiveWatermark `protobuf:"bytes,55,opt,name=archive_watermark,json=archiveWatermark,proto3" json:"archive_watermark,omitempty"`
 	// The node has left the claims, votes and rationales from before this time to the archive.
 	EvictedTimeMs int64 `protobuf:"varint,51,opt,name=evicted_time_ms,json=evictedTimeMs,proto3" json:"evicted_time_ms,omitempty"`
 	// A random number that a restart keeps, and that an empty, restored or copied data directory replaces.
@@ -393,6 +395,13 @@ func (x *Notification) GetArchivedLogSize() uint64 {
 	return 0
 }
 
+func (x *Notification) GetArchiveWatermark() *ArchiveWatermark {
+	if x != nil {
+		return x.ArchiveWatermark
+	}
+	return nil
+}
+
 func (x *Notification) GetEvictedTimeMs() int64 {
 	if x != nil {
 		return x.EvictedTimeMs
@@ -403,6 +412,114 @@ func (x *Notification) GetEvictedTimeMs() int64 {
 func (x *Notification) GetStoreId() uint64 {
 	if x != nil {
 		return x.StoreId
+	}
+	return 0
+}
+
+type ArchiveWatermarkRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveWatermarkRequest) Reset() {
+	*x = ArchiveWatermarkRequest{}
+	mi := &file_quorate_v1_client_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveWatermarkRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveWatermarkRequest) ProtoMessage() {}
+
+func (x *ArchiveWatermarkRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quorate_v1_client_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveWatermarkRequest.ProtoReflect.Descriptor instead.
+func (*ArchiveWatermarkRequest) Descriptor() ([]byte, []int) {
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{3}
+}
+
+// ArchiveWatermark tells how far the payments of one log generation reach.
+type ArchiveWatermark struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Generation uint32                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The number of records that one of the buckets holds, or 0 if that is below required_size. Absent: the cluster has no archive.
+	Size *uint64 `protobuf:"varint,2,opt,name=size,proto3,oneof" json:"size,omitempty"`
+	// No earlier report of the node has released more records, whether or not the cluster had an archive then.
+	RequiredSize uint64 `protobuf:"varint,3,opt,name=required_size,json=requiredSize,proto3" json:"required_size,omitempty"`
+	// As in Notification.
+	MembershipEpoch uint32 `protobuf:"varint,4,opt,name=membership_epoch,json=membershipEpoch,proto3" json:"membership_epoch,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ArchiveWatermark) Reset() {
+	*x = ArchiveWatermark{}
+	mi := &file_quorate_v1_client_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveWatermark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveWatermark) ProtoMessage() {}
+
+func (x *ArchiveWatermark) ProtoReflect() protoreflect.Message {
+	mi := &file_quorate_v1_client_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveWatermark.ProtoReflect.Descriptor instead.
+func (*ArchiveWatermark) Descriptor() ([]byte, []int) {
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ArchiveWatermark) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *ArchiveWatermark) GetSize() uint64 {
+	if x != nil && x.Size != nil {
+		return *x.Size
+	}
+	return 0
+}
+
+func (x *ArchiveWatermark) GetRequiredSize() uint64 {
+	if x != nil {
+		return x.RequiredSize
+	}
+	return 0
+}
+
+func (x *ArchiveWatermark) GetMembershipEpoch() uint32 {
+	if x != nil {
+		return x.MembershipEpoch
 	}
 	return 0
 }
@@ -424,7 +541,7 @@ type BatchReceipt struct {
 
 func (x *BatchReceipt) Reset() {
 	*x = BatchReceipt{}
-	mi := &file_quorate_v1_client_proto_msgTypes[3]
+	mi := &file_quorate_v1_client_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -436,7 +553,7 @@ func (x *BatchReceipt) String() string {
 func (*BatchReceipt) ProtoMessage() {}
 
 func (x *BatchReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_client_proto_msgTypes[3]
+	mi := &file_quorate_v1_client_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -449,7 +566,7 @@ func (x *BatchReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchReceipt.ProtoReflect.Descriptor instead.
 func (*BatchReceipt) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_client_proto_rawDescGZIP(), []int{3}
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BatchReceipt) GetSession() uint64 {
@@ -503,7 +620,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_quorate_v1_client_proto_msgTypes[4]
+	mi := &file_quorate_v1_client_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -515,7 +632,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_client_proto_msgTypes[4]
+	mi := &file_quorate_v1_client_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -528,7 +645,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_client_proto_rawDescGZIP(), []int{4}
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Receipt) GetStatus() AdmissionStatus {
@@ -575,7 +692,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_quorate_v1_client_proto_msgTypes[5]
+	mi := &file_quorate_v1_client_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +704,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_client_proto_msgTypes[5]
+	mi := &file_quorate_v1_client_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +717,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_client_proto_rawDescGZIP(), []int{5}
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LookupRequest) GetClaimIds() []string {
@@ -622,7 +739,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_quorate_v1_client_proto_msgTypes[6]
+	mi := &file_quorate_v1_client_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +751,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_client_proto_msgTypes[6]
+	mi := &file_quorate_v1_client_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +764,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_client_proto_rawDescGZIP(), []int{6}
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LookupResponse) GetStates() []*ClaimState {
@@ -695,7 +812,7 @@ type ClaimState struct {
 
 func (x *ClaimState) Reset() {
 	*x = ClaimState{}
-	mi := &file_quorate_v1_client_proto_msgTypes[7]
+	mi := &file_quorate_v1_client_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -707,7 +824,7 @@ func (x *ClaimState) String() string {
 func (*ClaimState) ProtoMessage() {}
 
 func (x *ClaimState) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_client_proto_msgTypes[7]
+	mi := &file_quorate_v1_client_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -720,7 +837,7 @@ func (x *ClaimState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimState.ProtoReflect.Descriptor instead.
 func (*ClaimState) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_client_proto_rawDescGZIP(), []int{7}
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ClaimState) GetAttempts() []*AttemptState {
@@ -833,7 +950,7 @@ type AttemptState struct {
 
 func (x *AttemptState) Reset() {
 	*x = AttemptState{}
-	mi := &file_quorate_v1_client_proto_msgTypes[8]
+	mi := &file_quorate_v1_client_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -845,7 +962,7 @@ func (x *AttemptState) String() string {
 func (*AttemptState) ProtoMessage() {}
 
 func (x *AttemptState) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_client_proto_msgTypes[8]
+	mi := &file_quorate_v1_client_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -858,7 +975,7 @@ func (x *AttemptState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttemptState.ProtoReflect.Descriptor instead.
 func (*AttemptState) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_client_proto_rawDescGZIP(), []int{8}
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AttemptState) GetClaimDigest() []byte {
@@ -893,7 +1010,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_quorate_v1_client_proto_msgTypes[9]
+	mi := &file_quorate_v1_client_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +1022,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_client_proto_msgTypes[9]
+	mi := &file_quorate_v1_client_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +1035,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_client_proto_rawDescGZIP(), []int{9}
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HistoryRequest) GetOriginalId() string {
@@ -951,7 +1068,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_quorate_v1_client_proto_msgTypes[10]
+	mi := &file_quorate_v1_client_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -963,7 +1080,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_client_proto_msgTypes[10]
+	mi := &file_quorate_v1_client_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -976,7 +1093,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_client_proto_rawDescGZIP(), []int{10}
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HistoryResponse) GetRecordIndexes() []uint64 {
@@ -1005,7 +1122,7 @@ type QueueRequest struct {
 
 func (x *QueueRequest) Reset() {
 	*x = QueueRequest{}
-	mi := &file_quorate_v1_client_proto_msgTypes[11]
+	mi := &file_quorate_v1_client_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1134,7 @@ func (x *QueueRequest) String() string {
 func (*QueueRequest) ProtoMessage() {}
 
 func (x *QueueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_client_proto_msgTypes[11]
+	mi := &file_quorate_v1_client_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1147,7 @@ func (x *QueueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueueRequest.ProtoReflect.Descriptor instead.
 func (*QueueRequest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_client_proto_rawDescGZIP(), []int{11}
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *QueueRequest) GetLogSize() uint64 {
@@ -1089,7 +1206,7 @@ type QueueResponse struct {
 
 func (x *QueueResponse) Reset() {
 	*x = QueueResponse{}
-	mi := &file_quorate_v1_client_proto_msgTypes[12]
+	mi := &file_quorate_v1_client_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1101,7 +1218,7 @@ func (x *QueueResponse) String() string {
 func (*QueueResponse) ProtoMessage() {}
 
 func (x *QueueResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_client_proto_msgTypes[12]
+	mi := &file_quorate_v1_client_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1114,7 +1231,7 @@ func (x *QueueResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueueResponse.ProtoReflect.Descriptor instead.
 func (*QueueResponse) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_client_proto_rawDescGZIP(), []int{12}
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *QueueResponse) GetRecordIndexes() []uint64 {
@@ -1147,7 +1264,7 @@ type MissingReplicasRequest struct {
 
 func (x *MissingReplicasRequest) Reset() {
 	*x = MissingReplicasRequest{}
-	mi := &file_quorate_v1_client_proto_msgTypes[13]
+	mi := &file_quorate_v1_client_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1159,7 +1276,7 @@ func (x *MissingReplicasRequest) String() string {
 func (*MissingReplicasRequest) ProtoMessage() {}
 
 func (x *MissingReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_client_proto_msgTypes[13]
+	mi := &file_quorate_v1_client_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1172,7 +1289,7 @@ func (x *MissingReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissingReplicasRequest.ProtoReflect.Descriptor instead.
 func (*MissingReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_client_proto_rawDescGZIP(), []int{13}
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MissingReplicasRequest) GetRecordIndexes() []uint64 {
@@ -1192,7 +1309,7 @@ type MissingReplicasResponse struct {
 
 func (x *MissingReplicasResponse) Reset() {
 	*x = MissingReplicasResponse{}
-	mi := &file_quorate_v1_client_proto_msgTypes[14]
+	mi := &file_quorate_v1_client_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1204,7 +1321,7 @@ func (x *MissingReplicasResponse) String() string {
 func (*MissingReplicasResponse) ProtoMessage() {}
 
 func (x *MissingReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_client_proto_msgTypes[14]
+	mi := &file_quorate_v1_client_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1217,7 +1334,7 @@ func (x *MissingReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissingReplicasResponse.ProtoReflect.Descriptor instead.
 func (*MissingReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_client_proto_rawDescGZIP(), []int{14}
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MissingReplicasResponse) GetMasks() []uint64 {
@@ -1238,7 +1355,7 @@ type ReadLogRequest struct {
 
 func (x *ReadLogRequest) Reset() {
 	*x = ReadLogRequest{}
-	mi := &file_quorate_v1_client_proto_msgTypes[15]
+	mi := &file_quorate_v1_client_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1367,7 @@ func (x *ReadLogRequest) String() string {
 func (*ReadLogRequest) ProtoMessage() {}
 
 func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_client_proto_msgTypes[15]
+	mi := &file_quorate_v1_client_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1380,7 @@ func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogRequest.ProtoReflect.Descriptor instead.
 func (*ReadLogRequest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_client_proto_rawDescGZIP(), []int{15}
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReadLogRequest) GetFirstIndex() uint64 {
@@ -1297,7 +1414,7 @@ type RecordsRequest struct {
 
 func (x *RecordsRequest) Reset() {
 	*x = RecordsRequest{}
-	mi := &file_quorate_v1_client_proto_msgTypes[16]
+	mi := &file_quorate_v1_client_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1309,7 +1426,7 @@ func (x *RecordsRequest) String() string {
 func (*RecordsRequest) ProtoMessage() {}
 
 func (x *RecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_client_proto_msgTypes[16]
+	mi := &file_quorate_v1_client_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1322,7 +1439,7 @@ func (x *RecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordsRequest.ProtoReflect.Descriptor instead.
 func (*RecordsRequest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_client_proto_rawDescGZIP(), []int{16}
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RecordsRequest) GetIndexes() []uint64 {
@@ -1352,7 +1469,7 @@ type CertifiedRecords struct {
 
 func (x *CertifiedRecords) Reset() {
 	*x = CertifiedRecords{}
-	mi := &file_quorate_v1_client_proto_msgTypes[17]
+	mi := &file_quorate_v1_client_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1364,7 +1481,7 @@ func (x *CertifiedRecords) String() string {
 func (*CertifiedRecords) ProtoMessage() {}
 
 func (x *CertifiedRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_client_proto_msgTypes[17]
+	mi := &file_quorate_v1_client_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1377,7 +1494,7 @@ func (x *CertifiedRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertifiedRecords.ProtoReflect.Descriptor instead.
 func (*CertifiedRecords) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_client_proto_rawDescGZIP(), []int{17}
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CertifiedRecords) GetCheckpoint() []byte {
@@ -1409,7 +1526,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_quorate_v1_client_proto_msgTypes[18]
+	mi := &file_quorate_v1_client_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1421,7 +1538,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_client_proto_msgTypes[18]
+	mi := &file_quorate_v1_client_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1434,7 +1551,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_client_proto_rawDescGZIP(), []int{18}
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{20}
 }
 
 type StatusResponse struct {
@@ -1449,7 +1566,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_quorate_v1_client_proto_msgTypes[19]
+	mi := &file_quorate_v1_client_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1461,7 +1578,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_client_proto_msgTypes[19]
+	mi := &file_quorate_v1_client_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1474,7 +1591,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_client_proto_rawDescGZIP(), []int{19}
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StatusResponse) GetStatus() []byte {
@@ -1499,7 +1616,7 @@ type PolicyRequest struct {
 
 func (x *PolicyRequest) Reset() {
 	*x = PolicyRequest{}
-	mi := &file_quorate_v1_client_proto_msgTypes[20]
+	mi := &file_quorate_v1_client_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1511,7 +1628,7 @@ func (x *PolicyRequest) String() string {
 func (*PolicyRequest) ProtoMessage() {}
 
 func (x *PolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_client_proto_msgTypes[20]
+	mi := &file_quorate_v1_client_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1524,7 +1641,7 @@ func (x *PolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyRequest.ProtoReflect.Descriptor instead.
 func (*PolicyRequest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_client_proto_rawDescGZIP(), []int{20}
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{22}
 }
 
 type PolicyResponse struct {
@@ -1537,7 +1654,7 @@ type PolicyResponse struct {
 
 func (x *PolicyResponse) Reset() {
 	*x = PolicyResponse{}
-	mi := &file_quorate_v1_client_proto_msgTypes[21]
+	mi := &file_quorate_v1_client_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1666,7 @@ func (x *PolicyResponse) String() string {
 func (*PolicyResponse) ProtoMessage() {}
 
 func (x *PolicyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_client_proto_msgTypes[21]
+	mi := &file_quorate_v1_client_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1679,7 @@ func (x *PolicyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyResponse.ProtoReflect.Descriptor instead.
 func (*PolicyResponse) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_client_proto_rawDescGZIP(), []int{21}
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PolicyResponse) GetDocument() []byte {
@@ -1585,7 +1702,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_quorate_v1_client_proto_msgTypes[22]
+	mi := &file_quorate_v1_client_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1597,7 +1714,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_client_proto_msgTypes[22]
+	mi := &file_quorate_v1_client_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1610,7 +1727,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_client_proto_rawDescGZIP(), []int{22}
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AuditRequest) GetRecordIndex() uint64 {
@@ -1649,7 +1766,7 @@ type AuditResponse struct {
 
 func (x *AuditResponse) Reset() {
 	*x = AuditResponse{}
-	mi := &file_quorate_v1_client_proto_msgTypes[23]
+	mi := &file_quorate_v1_client_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1661,7 +1778,7 @@ func (x *AuditResponse) String() string {
 func (*AuditResponse) ProtoMessage() {}
 
 func (x *AuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_client_proto_msgTypes[23]
+	mi := &file_quorate_v1_client_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1674,7 +1791,7 @@ func (x *AuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditResponse.ProtoReflect.Descriptor instead.
 func (*AuditResponse) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_client_proto_rawDescGZIP(), []int{23}
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AuditResponse) GetBundle() []byte {
@@ -1717,7 +1834,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_quorate_v1_client_proto_msgTypes[24]
+	mi := &file_quorate_v1_client_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1729,7 +1846,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_client_proto_msgTypes[24]
+	mi := &file_quorate_v1_client_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1742,7 +1859,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_client_proto_rawDescGZIP(), []int{24}
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SnapshotRequest) GetCommitIndex() uint64 {
@@ -1769,7 +1886,7 @@ type SnapshotPart struct {
 
 func (x *SnapshotPart) Reset() {
 	*x = SnapshotPart{}
-	mi := &file_quorate_v1_client_proto_msgTypes[25]
+	mi := &file_quorate_v1_client_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1898,7 @@ func (x *SnapshotPart) String() string {
 func (*SnapshotPart) ProtoMessage() {}
 
 func (x *SnapshotPart) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_client_proto_msgTypes[25]
+	mi := &file_quorate_v1_client_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1911,7 @@ func (x *SnapshotPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPart.ProtoReflect.Descriptor instead.
 func (*SnapshotPart) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_client_proto_rawDescGZIP(), []int{25}
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SnapshotPart) GetCheckpoint() []byte {
@@ -1824,7 +1941,7 @@ type RationaleRequest struct {
 
 func (x *RationaleRequest) Reset() {
 	*x = RationaleRequest{}
-	mi := &file_quorate_v1_client_proto_msgTypes[26]
+	mi := &file_quorate_v1_client_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1836,7 +1953,7 @@ func (x *RationaleRequest) String() string {
 func (*RationaleRequest) ProtoMessage() {}
 
 func (x *RationaleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_client_proto_msgTypes[26]
+	mi := &file_quorate_v1_client_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1849,7 +1966,7 @@ func (x *RationaleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RationaleRequest.ProtoReflect.Descriptor instead.
 func (*RationaleRequest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_client_proto_rawDescGZIP(), []int{26}
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RationaleRequest) GetAuthor() uint32 {
@@ -1890,7 +2007,7 @@ type RationaleResponse struct {
 
 func (x *RationaleResponse) Reset() {
 	*x = RationaleResponse{}
-	mi := &file_quorate_v1_client_proto_msgTypes[27]
+	mi := &file_quorate_v1_client_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1902,7 +2019,7 @@ func (x *RationaleResponse) String() string {
 func (*RationaleResponse) ProtoMessage() {}
 
 func (x *RationaleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_client_proto_msgTypes[27]
+	mi := &file_quorate_v1_client_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1915,7 +2032,7 @@ func (x *RationaleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RationaleResponse.ProtoReflect.Descriptor instead.
 func (*RationaleResponse) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_client_proto_rawDescGZIP(), []int{27}
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RationaleResponse) GetText() []byte {
@@ -1934,7 +2051,7 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"\x0eSubmitResponse\"U\n" +
 	"\fWatchRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12+\n" +
-	"\x11unix_milliseconds\x18\x02 \x01(\x03R\x10unixMilliseconds\"\xff\x05\n" +
+	"\x11unix_milliseconds\x18\x02 \x01(\x03R\x10unixMilliseconds\"\xca\x06\n" +
 	"\fNotification\x12;\n" +
 	"\breceipts\x18\x01 \x03(\v2\x18.quorate.v1.BatchReceiptB\x05\x90\xb5\x18\x80@R\breceipts\x12,\n" +
 	"\x12certified_log_size\x18\x02 \x01(\x04R\x10certifiedLogSize\x12\x14\n" +
@@ -1948,12 +2065,22 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"\x11excluded_replicas\x18\a \x01(\x04R\x10excludedReplicas\x12)\n" +
 	"\x10ordering_stalled\x18\x16 \x01(\bR\x0forderingStalled\x12<\n" +
 	"\x1aaccepts_submission_options\x18( \x01(\bR\x18acceptsSubmissionOptions\x12/\n" +
-	"\x11archived_log_size\x182 \x01(\x04H\x02R\x0farchivedLogSize\x88\x01\x01\x12&\n" +
+	"\x11archived_log_size\x182 \x01(\x04H\x02R\x0farchivedLogSize\x88\x01\x01\x12I\n" +
+	"\x11archive_watermark\x187 \x01(\v2\x1c.quorate.v1.ArchiveWatermarkR\x10archiveWatermark\x12&\n" +
 	"\x0fevicted_time_ms\x183 \x01(\x03R\revictedTimeMs\x12\x19\n" +
 	"\bstore_id\x184 \x01(\x06R\astoreIdB\v\n" +
 	"\t_headroomB\x19\n" +
 	"\x17_shard_rebuild_progressB\x14\n" +
-	"\x12_archived_log_sizeJ\x04\b\b\x10\t\"\xde\x01\n" +
+	"\x12_archived_log_sizeJ\x04\b\b\x10\t\"\x1f\n" +
+	"\x17ArchiveWatermarkRequest:\x04\xb0\xb5\x18@\"\xab\x01\n" +
+	"\x10ArchiveWatermark\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\rR\n" +
+	"generation\x12\x17\n" +
+	"\x04size\x18\x02 \x01(\x04H\x00R\x04size\x88\x01\x01\x12#\n" +
+	"\rrequired_size\x18\x03 \x01(\x04R\frequiredSize\x12)\n" +
+	"\x10membership_epoch\x18\x04 \x01(\rR\x0fmembershipEpoch:\x05\xb0\xb5\x18\x80\x02B\a\n" +
+	"\x05_size\"\xde\x01\n" +
 	"\fBatchReceipt\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12!\n" +
 	"\fbatch_number\x18\x02 \x01(\x04R\vbatchNumber\x12!\n" +
@@ -2125,51 +2252,54 @@ func file_quorate_v1_client_proto_rawDescGZIP() []byte {
 }
 
 var file_quorate_v1_client_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_quorate_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_quorate_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_quorate_v1_client_proto_goTypes = []any{
 	(AdmissionStatus)(0),            // 0: quorate.v1.AdmissionStatus
 	(*SubmitResponse)(nil),          // 1: quorate.v1.SubmitResponse
 	(*WatchRequest)(nil),            // 2: quorate.v1.WatchRequest
 	(*Notification)(nil),            // 3: quorate.v1.Notification
-	(*BatchReceipt)(nil),            // 4: quorate.v1.BatchReceipt
-	(*Receipt)(nil),                 // 5: quorate.v1.Receipt
-	(*LookupRequest)(nil),           // 6: quorate.v1.LookupRequest
-	(*LookupResponse)(nil),          // 7: quorate.v1.LookupResponse
-	(*ClaimState)(nil),              // 8: quorate.v1.ClaimState
-	(*AttemptState)(nil),            // 9: quorate.v1.AttemptState
-	(*HistoryRequest)(nil),          // 10: quorate.v1.HistoryRequest
-	(*HistoryResponse)(nil),         // 11: quorate.v1.HistoryResponse
-	(*QueueRequest)(nil),            // 12: quorate.v1.QueueRequest
-	(*QueueResponse)(nil),           // 13: quorate.v1.QueueResponse
-	(*MissingReplicasRequest)(nil),  // 14: quorate.v1.MissingReplicasRequest
-	(*MissingReplicasResponse)(nil), // 15: quorate.v1.MissingReplicasResponse
-	(*ReadLogRequest)(nil),          // 16: quorate.v1.ReadLogRequest
-	(*RecordsRequest)(nil),          // 17: quorate.v1.RecordsRequest
-	(*CertifiedRecords)(nil),        // 18: quorate.v1.CertifiedRecords
-	(*StatusRequest)(nil),           // 19: quorate.v1.StatusRequest
-	(*StatusResponse)(nil),          // 20: quorate.v1.StatusResponse
-	(*PolicyRequest)(nil),           // 21: quorate.v1.PolicyRequest
-	(*PolicyResponse)(nil),          // 22: quorate.v1.PolicyResponse
-	(*AuditRequest)(nil),            // 23: quorate.v1.AuditRequest
-	(*AuditResponse)(nil),           // 24: quorate.v1.AuditResponse
-	(*SnapshotRequest)(nil),         // 25: quorate.v1.SnapshotRequest
-	(*SnapshotPart)(nil),            // 26: quorate.v1.SnapshotPart
-	(*RationaleRequest)(nil),        // 27: quorate.v1.RationaleRequest
-	(*RationaleResponse)(nil),       // 28: quorate.v1.RationaleResponse
-	(*LogRange)(nil),                // 29: quorate.v1.LogRange
+	(*ArchiveWatermarkRequest)(nil), // 4: quorate.v1.ArchiveWatermarkRequest
+	(*ArchiveWatermark)(nil),        // 5: quorate.v1.ArchiveWatermark
+	(*BatchReceipt)(nil),            // 6: quorate.v1.BatchReceipt
+	(*Receipt)(nil),                 // 7: quorate.v1.Receipt
+	(*LookupRequest)(nil),           // 8: quorate.v1.LookupRequest
+	(*LookupResponse)(nil),          // 9: quorate.v1.LookupResponse
+	(*ClaimState)(nil),              // 10: quorate.v1.ClaimState
+	(*AttemptState)(nil),            // 11: quorate.v1.AttemptState
+	(*HistoryRequest)(nil),          // 12: quorate.v1.HistoryRequest
+	(*HistoryResponse)(nil),         // 13: quorate.v1.HistoryResponse
+	(*QueueRequest)(nil),            // 14: quorate.v1.QueueRequest
+	(*QueueResponse)(nil),           // 15: quorate.v1.QueueResponse
+	(*MissingReplicasRequest)(nil),  // 16: quorate.v1.MissingReplicasRequest
+	(*MissingReplicasResponse)(nil), // 17: quorate.v1.MissingReplicasResponse
+	(*ReadLogRequest)(nil),          // 18: quorate.v1.ReadLogRequest
+	(*RecordsRequest)(nil),          // 19: quorate.v1.RecordsRequest
+	(*CertifiedRecords)(nil),        // 20: quorate.v1.CertifiedRecords
+	(*StatusRequest)(nil),           // 21: quorate.v1.StatusRequest
+	(*StatusResponse)(nil),          // 22: quorate.v1.StatusResponse
+	(*PolicyRequest)(nil),           // 23: quorate.v1.PolicyRequest
+	(*PolicyResponse)(nil),          // 24: quorate.v1.PolicyResponse
+	(*AuditRequest)(nil),            // 25: quorate.v1.AuditRequest
+	(*AuditResponse)(nil),           // 26: quorate.v1.AuditResponse
+	(*SnapshotRequest)(nil),         // 27: quorate.v1.SnapshotRequest
+	(*SnapshotPart)(nil),            // 28: quorate.v1.SnapshotPart
+	(*RationaleRequest)(nil),        // 29: quorate.v1.RationaleRequest
+	(*RationaleResponse)(nil),       // 30: quorate.v1.RationaleResponse
+	(*LogRange)(nil),                // 31: quorate.v1.LogRange
 }
 var file_quorate_v1_client_proto_depIdxs = []int32{
-	4,  // 0: quorate.v1.Notification.receipts:type_name -> quorate.v1.BatchReceipt
-	5,  // 1: quorate.v1.BatchReceipt.receipts:type_name -> quorate.v1.Receipt
-	0,  // 2: quorate.v1.Receipt.status:type_name -> quorate.v1.AdmissionStatus
-	8,  // 3: quorate.v1.LookupResponse.states:type_name -> quorate.v1.ClaimState
-	9,  // 4: quorate.v1.ClaimState.attempts:type_name -> quorate.v1.AttemptState
-	29, // 5: quorate.v1.CertifiedRecords.ranges:type_name -> quorate.v1.LogRange
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	6,  // 0: quorate.v1.Notification.receipts:type_name -> quorate.v1.BatchReceipt
+	5,  // 1: quorate.v1.Notification.archive_watermark:type_name -> quorate.v1.ArchiveWatermark
+	7,  // 2: quorate.v1.BatchReceipt.receipts:type_name -> quorate.v1.Receipt
+	0,  // 3: quorate.v1.Receipt.status:type_name -> quorate.v1.AdmissionStatus
+	10, // 4: quorate.v1.LookupResponse.states:type_name -> quorate.v1.ClaimState
+	11, // 5: quorate.v1.ClaimState.attempts:type_name -> quorate.v1.AttemptState
+	31, // 6: quorate.v1.CertifiedRecords.ranges:type_name -> quorate.v1.LogRange
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_quorate_v1_client_proto_init() }
@@ -2181,17 +2311,18 @@ func file_quorate_v1_client_proto_init() {
 	file_quorate_v1_log_proto_init()
 	file_quorate_v1_client_proto_msgTypes[2].OneofWrappers = []any{}
 	file_quorate_v1_client_proto_msgTypes[4].OneofWrappers = []any{}
-	file_quorate_v1_client_proto_msgTypes[7].OneofWrappers = []any{}
-	file_quorate_v1_client_proto_msgTypes[8].OneofWrappers = []any{}
-	file_quorate_v1_client_proto_msgTypes[12].OneofWrappers = []any{}
-	file_quorate_v1_client_proto_msgTypes[26].OneofWrappers = []any{}
+	file_quorate_v1_client_proto_msgTypes[6].OneofWrappers = []any{}
+	file_quorate_v1_client_proto_msgTypes[9].OneofWrappers = []any{}
+	file_quorate_v1_client_proto_msgTypes[10].OneofWrappers = []any{}
+	file_quorate_v1_client_proto_msgTypes[14].OneofWrappers = []any{}
+	file_quorate_v1_client_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorate_v1_client_proto_rawDesc), len(file_quorate_v1_client_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

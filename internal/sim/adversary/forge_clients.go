@@ -107,6 +107,7 @@ func (f *clientForger) falsifyNotification(message any) any {
 	notification := proto.CloneOf(original)
 	notification.Headroom, notification.CertifiedLogSize = new(uint32(0)), math.MaxUint64
 	notification.ArchivedLogSize = new(uint64(math.MaxUint64))
+	notification.ArchiveWatermark = &wire.ArchiveWatermark{Generation: original.ArchiveWatermark.GetGeneration(), Size: notification.ArchivedLogSize, RequiredSize: math.MaxUint64}
 	for _, batch := range notification.Receipts {
 		for index := range batch.Receipts {
 			batch.Receipts[index] = &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_CONTENT_CONFLICT, RecordIndex: new(batch.GetBatchNumber())}
