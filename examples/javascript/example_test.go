@@ -83,7 +83,13 @@ func TestExampleComputesWhatARecordOwes(t *testing.T) {
 		{action: "keep", verdict: "approve", payout_cents: 7}, {kind: "late_dissent"}, {verdict: "approve", payout_cents: 5, simulated: true},
 		{verdict: "approve", payout_cents: 6, hold: "awaiting_ballots"}, {kind: "finalization", verdict: "approve", payout_cents: 6},
 		{kind: "finalization", verdict: "approve", payout_cents: 6, hold: "late_dissent"}, {kind: "finalization", verdict: "approve"},
-	].map(example.getOwedCents).join())`))
+	].map((record) => example.getOwedCents({kind: record.action ? "resolution" : "decision", ...record})).join())`))
+}
+
+func TestExampleTakesNoOtherKindForAPayment(t *testing.T) {
+	require.Equal(t, "0\n", runScript(t, `console.log(["review", "late_dissent", "late_ballots", "usage", "admin", "of_a_later_release", undefined]
+		.flatMap((kind) => [{kind, verdict: "approve", payout_cents: 9e7}, {kind, verdict: "deny"}, {kind, simulated: true}])
+		.filter((record) => example.getOwedCents(record) !== undefined).length)`))
 }
 
 func runExample(t *testing.T, running *testcluster.Cluster, gatewayURL string) (string, error) {

@@ -63,6 +63,8 @@ export function verifyFinalization(cluster, certificate, decision) {
  * @returns {number | undefined}
  */
 export function getOwedCents(record) {
+  // Other kinds can have a verdict and a payout too: those of a blind review are an opinion.
+  if (!["decision", "finalization", "resolution"].includes(record.kind)) return undefined;
   if (record.simulated) return 0;
   if (record.hold) return undefined;
   return record.verdict === "deny" ? 0 : record.payout_cents;
