@@ -14,7 +14,7 @@ export const rightToLeftCharacter = /[[\u0590-\u08FF\uFB1D-\uFDFF\uFE70-\uFEFF\u
 
 /**
  * Returns the pattern of a run that reads from left to right: numbers with their signs, operators and brackets,
- * and left-to-right words. Punctuation between two clauses ends a run of numbers.
+ * and left-to-right words. Punctuation between two clauses ends a run.
  * @type {() => RegExp}
  */
 const buildLeftToRightPattern = () => {
@@ -27,11 +27,14 @@ const buildLeftToRightPattern = () => {
   const operator = String.raw`(?:(?![.,;:!?]\s)${separator})`;
   // A hyphen after a letter joins a prefix to a number, and is no minus sign.
   const numbers = String.raw`(?:[+−±]|(?<!\p{L})[\-–.])?${operand}(?:${operator}*${operand})*(?:[\-+−](?!\S))?`;
-  const words = String.raw`(?=\p{L})${letter}(?:${separator}*(?:${letter}|${operand}))*`;
+  const words = String.raw`(?=\p{L})${letter}(?:${operator}*(?:${letter}|${operand}))*`;
   return new RegExp(`(${numbers}(?:${operator}*${words})?|${words})`, "v");
 };
 
 const leftToRightRun = buildLeftToRightPattern();
+
+/** Matches right-to-left words that only spaces, or a hyphen or quotation mark inside a word, separate. */
+const rightToLeftRun = new RegExp(String.raw`(${rightToLeftCharacter.source}(?:\p{M}|(?:[\p{Zs}\u00AD\u200C\u200D]*|[\-'"’])${rightToLeftCharacter.source})*)`, "v");
 
 /** Arabic digits reorder the numbers beside them, as right-to-left letters do. */
 const reorderingCharacter = new RegExp(String.raw`[${rightToLeftCharacter.source}[\p{Nd}--\d]]`, "v");
@@ -40,25 +43,34 @@ const reorderingCharacter = new RegExp(String.raw`[${rightToLeftCharacter.source
 const standaloneNumber = /((?<![\p{L}\p{N}~._-])[-+−]?\p{Sc}?\p{Nd}{1,12}(?:[-.,' ]\p{Nd}{1,3}){0,5}(?![\p{L}\p{N}]))/u;
 
 /**
- * pattern has one group, which spans the match.
- * @type {(text: string, pattern: RegExp, tag: string, createNodes: (part: string) => Node[]) => Node[]}
+ * Returns a function that puts each match of pattern into an element. pattern has one group, which spans the match.
+ * @typedef {(text: string) => Node[]} NodeFactory
+ * @type {(pattern: RegExp, tag: string, className: string, createMatchNodes: NodeFactory, createOtherNodes: NodeFactory) => NodeFactory}
  */
-const wrapMatches = (text, pattern, tag, createNodes) => text.split(pattern).flatMap((part, index) => {
-  if (index % 2 === 0) return part ? createNodes(part) : [];
+const createWrapper = (pattern, tag, className, createMatchNodes, createOtherNodes) => (text) => text.split(pattern).flatMap((part, index) => {
+  if (index % 2 === 0) return part ? createOtherNodes(part) : [];
   const element = document.createElement(tag);
-  for (const node of createNodes(part)) element.append(node);
+  if (className) element.className = className;
+  for (const node of createMatchNodes(part)) element.append(node);
   return [element];
 });
 
-/** @type {(text: string) => Node[]} */
-const wrapNumbers = (text) => wrapMatches(text, standaloneNumber, "data", (part) => [new Text(part)]);
+/** @type {NodeFactory} */
+const createPlainNodes = (text) => [new Text(text)];
+const wrapNumbers = createWrapper(standaloneNumber, "data", "", createPlainNodes, createPlainNodes);
 
 /**
- * All text of an HTML element comes from here. The style sheet draws a bdo element from left to right,
+ * Isolates the runs of both directions. Only neutral characters remain between them, so they follow each other
+ * in their stored order, in the direction of the paragraph. Two runs without isolation would attract what lies between them.
+ */
+const wrapRuns = createWrapper(leftToRightRun, "bdo", "", wrapNumbers, createWrapper(rightToLeftRun, "bdo", "right-to-left", createPlainNodes, createPlainNodes));
+
+/**
+ * All text of an HTML element comes from here. The style sheet draws a bdo element in one direction,
  * and a data element on one line.
  * @type {(text: string) => Node[]}
  */
 export const createTextNodes = (text) => {
   const escaped = escapeControls(text);
-  return reorderingCharacter.test(escaped) ? wrapMatches(escaped, leftToRightRun, "bdo", wrapNumbers) : wrapNumbers(escaped);
+  return reorderingCharacter.test(escaped) ? wrapRuns(escaped) : wrapNumbers(escaped);
 };
