@@ -156,6 +156,12 @@ func (h *handler) serveRoute(current route) http.HandlerFunc {
 }
 
 func (h *handler) callRoute(current route, r *request) (any, error) {
+	if current.isSubmission {
+		r.ticket = h.arrivals.takeTicket()
+		httpserver.SetBodyEndCallback(r.Context(), r.ticket.endUpload)
+	}
+	// Every POST passes here. Until this call, its HTTP/2 connection delivers neither its body nor a later request.
+	httpserver.ReleaseNextRequest(r.Context())
 	if current.isPublic {
 		return current.serve(r)
 	}
@@ -169,11 +175,8 @@ func (h *handler) callRoute(current route, r *request) (any, error) {
 
 func (h *handler) serveCaller(current route, r *request) (_ any, err error) {
 	if current.isSubmission {
-		r.ticket = h.arrivals.takeTicket()
 		defer r.ticket.leaveQueue()
-		httpserver.SetBodyEndCallback(r.Context(), r.ticket.endUpload)
 	}
-	httpserver.ReleaseNextRequest(r.Context())
 	if r.token, err = h.authenticateRequest(r); err != nil {
 		return nil, err
 	}

@@ -45,6 +45,8 @@ type mockProvider struct {
 	keyID   string
 	// redeemedAudience, if set, is the aud claim of the token endpoint's ID tokens.
 	redeemedAudience atomic.Pointer[string]
+	// tokenHandler, if set, replaces the token endpoint.
+	tokenHandler atomic.Pointer[http.HandlerFunc]
 	// While isStalled is set, the provider answers no request.
 	isStalled    atomic.Bool
 	stalledCount atomic.Int32
@@ -58,6 +60,8 @@ func startMockProvider(f *fixture) *mockProvider {
 		case p.isStalled.Load():
 			p.stalledCount.Add(1)
 			<-request.Context().Done()
+		case request.URL.Path == "/token" && p.tokenHandler.Load() != nil:
+			p.tokenHandler.Load().ServeHTTP(writer, request)
 		case request.URL.Path == "/token":
 			writer.Header().Set("Content-Type", "application/json")
 			fmt.Fprintf(writer, `{"access_token": "opaque", "id_token": %q}`, p.issueToken(tokenClaims{
@@ -111,6 +115,7 @@ func TestProviderTokensAreVerifiedAndLimited(t *testing.T) {
 	for _, secret := range []string{
 		valid, f.Token, p.issueToken(tokenClaims{"aud": []string{"other", "api://quorate"}, "azp": "intake-service"}),
 		p.issueToken(tokenClaims{"aud": []string{"other", "quorate"}, "azp": "quorate"}),
+		p.issueToken(tokenClaims{"scp": "read", "appid": "quorate"}), p.issueToken(tokenClaims{"scope": "openid", "nonce": "of an ID token"}),
 	} {
 		require.Equal(t, http.StatusOK, f.readWithToken(secret).status)
 	}
@@ -121,19 +126,25 @@ func TestProviderTokensAreVerifiedAndLimited(t *testing.T) {
 	unknownKeyToken := forger.issueToken(nil)
 	forger.keyID = p.keyID
 	for secret, expectedDetail := range map[string]string{
-		p.issueToken(tokenClaims{"exp": time.Now().Unix() - 1}):          "expired",
-		p.issueToken(tokenClaims{"exp": nil}):                            "expired",
-		p.issueToken(tokenClaims{"nbf": time.Now().Unix() + 1800}):       "nbf",
-		p.issueToken(tokenClaims{"aud": "payroll"}):                      "audience",
-		p.issueToken(tokenClaims{"azp": "payroll"}):                      `to the client "payroll"`,
-		p.issueToken(tokenClaims{"client_id": "payroll"}):                `to the client "payroll"`,
-		p.issueToken(tokenClaims{"azp": 7}):                              "azp",
-		p.issueToken(tokenClaims{"aud": []string{"payroll", "quorate"}}): "no azp claim",
-		p.issueToken(tokenClaims{"aud": nil}):                            "audience",
-		p.issueToken(tokenClaims{"iss": p.url + "/other"}):               "different provider",
-		p.issueToken(tokenClaims{"sub": nil}):                            "no sub claim",
-		forger.issueToken(nil):                                           "signature",
-		unknownKeyToken:                                                  "does not publish the key",
+		p.issueToken(tokenClaims{"exp": time.Now().Unix() - 1}):                                                "expired",
+		p.issueToken(tokenClaims{"exp": nil}):                                                                  "expired",
+		p.issueToken(tokenClaims{"nbf": time.Now().Unix() + 1800}):                                             "nbf",
+		p.issueToken(tokenClaims{"aud": "payroll"}):                                                            "audience",
+		p.issueToken(tokenClaims{"azp": "payroll"}):                                                            `to the client "payroll"`,
+		p.issueToken(tokenClaims{"client_id": "payroll"}):                                                      `to the client "payroll"`,
+		p.issueToken(tokenClaims{"appid": "payroll"}):                                                          `to the client "payroll"`,
+		p.issueToken(tokenClaims{"cid": "payroll"}):                                                            `to the client "payroll"`,
+		p.issueToken(tokenClaims{"azp": "quorate", "cid": "payroll"}):                                          `to the client "payroll"`,
+		p.issueToken(tokenClaims{"scp": "read", "app": "payroll"}):                                             "names its client in none",
+		p.issueToken(tokenClaims{"scope": "read"}):                                                             "names its client in none",
+		p.issueToken(tokenClaims{"azp": []string{"quorate"}}):                                                  "azp",
+		p.issueToken(tokenClaims{"azp": 7}):                                                                    "azp",
+		p.issueToken(tokenClaims{"aud": []string{"payroll", "quorate"}}):                                       "no azp claim",
+		p.issueToken(tokenClaims{"aud": nil}):                                                                  "audience",
+		p.issueToken(tokenClaims{"iss": p.url + "/other"}):                                                     "different provider",
+		p.issueToken(tokenClaims{"sub": nil}):                                                                  "no sub claim",
+		forger.issueToken(nil):                                                                                 "signature",
+		unknownKeyToken:                                                                                        "does not publish the key",
 		parts[0] + "." + strings.Split(p.issueToken(tokenClaims{"groups": "intake"}), ".")[1] + "." + parts[2]: "signature",
 		encode([]byte(`{"alg":"none"}`)) + "." + parts[1] + ".":                                                "does not hold a bearer token",
 		encode([]byte(`{"alg":"HS256"}`)) + "." + parts[1] + "." + parts[2]:                                    "does not hold a bearer token",

@@ -48,6 +48,7 @@ func startBrowser(t *testing.T) *browser {
 		chromedp.Flag("no-sandbox", os.Geteuid() == 0),
 		chromedp.Flag("disable-background-networking", true), chromedp.Flag("disable-component-update", true),
 		chromedp.Flag("disable-sync", true), chromedp.Flag("disable-quic", true), chromedp.NoFirstRun,
+		chromedp.Flag("allow-insecure-localhost", true),
 	)...)
 	t.Cleanup(stopAllocator)
 	ctx, closeTab := chromedp.NewContext(allocatorContext)

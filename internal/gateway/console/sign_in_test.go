@@ -2,6 +2,8 @@ package console_test
 
 import (
 	"context"
+	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -12,6 +14,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -30,8 +33,8 @@ import (
 	"github.com/lorvane/quorate/internal/testutil/selection"
 )
 
-// startSecondGateway runs a gateway on a copy of the first one's directory.
-func (s *session) startSecondGateway(address string) (directory string) {
+// startSecondGateway runs a gateway on a copy of the first one's directory, with the TLS certificate of certificateSource.
+func (s *session) startSecondGateway(address string, certificateSource *httptest.Server) (directory string) {
 	config := *s.cluster.Gateway
 	config.Directory = s.t.TempDir()
 	for _, name := range []string{"token", signin.ConfigFileName, signin.SecretFileName} {
@@ -39,14 +42,21 @@ func (s *session) startSecondGateway(address string) (directory string) {
 		require.NoError(s.t, err)
 		require.NoError(s.t, os.WriteFile(filepath.Join(config.Directory, name), content, 0o600))
 	}
+	certificate, certificatePath := certificateSource.TLS.Certificates[0], filepath.Join(s.t.TempDir(), "tls.pem")
+	key, err := x509.MarshalPKCS8PrivateKey(certificate.PrivateKey)
+	require.NoError(s.t, err)
+	require.NoError(s.t, os.WriteFile(certificatePath, slices.Concat(
+		pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Certificate[0]}), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})), 0o600))
 	var running sync.WaitGroup
 	s.t.Cleanup(running.Wait)
 	running.Go(func() {
-		assert.NoError(s.t, gateway.Run(s.t.Context(), &config, gateway.Options{ListenAddress: address, Logger: slog.New(slog.NewTextHandler(s.t.Output(), nil))}))
+		assert.NoError(s.t, gateway.Run(s.t.Context(), &config, gateway.Options{
+			ListenAddress: address, TLSCertificateFile: certificatePath, TLSKeyFile: certificatePath, Logger: slog.New(slog.NewTextHandler(s.t.Output(), nil)),
+		}))
 	})
 	require.Eventually(s.t, func() bool {
-		response, err := http.Get("http://" + address + "/readyz")
-		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+		response, err := certificateSource.Client().Get("https://" + address + "/readyz")
+		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK && response.ProtoMajor == 2
 	}, waitTimeout, pollInterval)
 	return config.Directory
 }
@@ -72,31 +82,36 @@ func (s *session) waitForPage(condition string) {
 func TestBrowserSignsInAtARealProviderThroughTwoGateways(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	s := startSession(t, 1)
-	ports, err := portlease.Acquire(2)
+	ports, err := portlease.Acquire(3)
 	require.NoError(t, err)
 	t.Cleanup(ports.Release)
-	firstURL, err := url.Parse(s.cluster.GatewayURL)
-	require.NoError(t, err)
-	gatewayURLs := []*url.URL{firstURL, {Scheme: "http", Host: ports.GetAddress(0)}}
+	gatewayURLs := []*url.URL{{Scheme: "https", Host: ports.GetAddress(0)}, {Scheme: "https", Host: ports.GetAddress(2)}}
 	var requestCount atomic.Int64
-	balancer := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) {
+	proxy := &httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) {
 		// A sign-in always ends on another gateway than it began on.
 		index, isFixed := map[string]int64{"/sign-in/start": 0, "/sign-in/token": 1}[request.In.URL.Path]
 		if !isFixed {
 			index = requestCount.Add(1) % 2
 		}
 		request.SetURL(gatewayURLs[index])
-	}})
+	}}
+	balancer := httptest.NewUnstartedServer(proxy)
+	balancer.EnableHTTP2 = true
+	balancer.StartTLS()
 	t.Cleanup(balancer.Close)
-	consoleURL := balancer.URL + "/console/"
-	issuer, stopProvider := startRealProvider(t, consoleURL+" http://"+ports.GetAddress(1)+"/", 12)
+	proxy.Transport = balancer.Client().Transport
+	newClient := func(url, token string) *api.Client {
+		created := api.NewClient(url, token)
+		created.HTTPClient.Transport = proxy.Transport
+		return created
+	}
+	consoleURL, directConsoleURL := balancer.URL+"/console/", gatewayURLs[0].String()+"/console/"
+	issuer, stopProvider := startRealProvider(t, consoleURL+" "+directConsoleURL+" http://"+ports.GetAddress(1)+"/", 12)
 	require.NoError(t, os.WriteFile(filepath.Join(s.cluster.Gateway.Directory, signin.SecretFileName), []byte(clientSecret+"\n"), 0o600))
 	require.NoError(t, os.WriteFile(filepath.Join(s.cluster.Gateway.Directory, signin.ConfigFileName), fmt.Appendf(nil, `{
 		"issuer": %q, "client_id": "quorate", "requested_scopes": ["email", "groups"],
 		"groups": {"timelords": {"scopes": ["read", "resolve", "audit"], "max_payout_cents": 500000}}}`, issuer), 0o600))
-	s.cluster.StopGateway()
-	s.cluster.StartGateway()
-	directories := []string{s.cluster.Gateway.Directory, s.startSecondGateway(ports.GetAddress(0))}
+	directories := []string{s.startSecondGateway(gatewayURLs[0].Host, balancer), s.startSecondGateway(gatewayURLs[1].Host, balancer)}
 	_, err = s.submitClaim("SPLIT", 1)
 	require.NoError(t, err)
 	clickSignIn := func() { s.runActions(chromedp.Click(chromedp.CSS("#provider-sign-in:not([hidden])"))) }
@@ -119,7 +134,7 @@ func TestBrowserSignsInAtARealProviderThroughTwoGateways(t *testing.T) {
 	require.Equal(t, consoleURL+"#/claims/SPLIT", s.evaluateScript("location.href"))
 	firstToken := s.evaluateScript(`sessionStorage.getItem("quorate-token")`).(string)
 	require.Eventually(t, func() bool {
-		_, err := api.NewClient(balancer.URL, firstToken).ReadQueue(t.Context(), "", 1)
+		_, err := newClient(balancer.URL, firstToken).ReadQueue(t.Context(), "", 1)
 		return errors.Is(err, api.ErrUnauthorized)
 	}, waitTimeout, pollInterval, "the first token expires")
 	s.clickElement(`[value="deny"]`)
@@ -140,15 +155,19 @@ func TestBrowserSignsInAtARealProviderThroughTwoGateways(t *testing.T) {
 	s.clickElement("#sign-out")
 	require.EqualValues(t, 0, s.evaluateScript("sessionStorage.length"))
 
+	s.runActions(chromedp.Navigate(directConsoleURL + "#/claims/SPLIT"))
+	clickSignIn()
+	s.waitForPage(`document.querySelector("main").textContent.includes("oidc.dwho@badwolf.org")`)
+
 	listener, err := net.Listen("tcp", ports.GetAddress(1))
 	require.NoError(t, err)
 	defer listener.Close()
-	commandSession, err := login.SignIn(t.Context(), api.NewClient(balancer.URL, ""), listener, func(url string) { s.runActions(chromedp.Navigate(url)) })
+	commandSession, err := login.SignIn(t.Context(), newClient(gatewayURLs[1].String(), ""), listener, func(url string) { s.runActions(chromedp.Navigate(url)) })
 	require.NoError(t, err)
 	commandSession.Token, commandSession.RefreshInSeconds = firstToken, -1
-	path, commandClient := filepath.Join(t.TempDir(), "session"), api.NewClient(balancer.URL, "")
+	path, commandClient := filepath.Join(t.TempDir(), "session"), newClient(balancer.URL, "")
 	require.NoError(t, login.SaveSession(path, commandSession))
-	tokenFile, err := login.OpenTokenFile(path, api.NewClient(balancer.URL, ""))
+	tokenFile, err := login.OpenTokenFile(path, newClient(balancer.URL, ""))
 	require.NoError(t, err)
 	commandClient.GetToken = tokenFile.GetToken
 	_, err = commandClient.Get(t.Context(), "SPLIT")

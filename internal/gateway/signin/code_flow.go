@@ -1,20 +1,31 @@
 package signin
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
 	"time"
 
 	"github.com/coreos/go-oidc/v3/oidc"
 	"golang.org/x/oauth2"
+	"golang.org/x/oauth2/clientcredentials"
 
 	"github.com/lorvane/quorate/internal/gateway/api"
 )
 
 // maxRefreshMargin exceeds api.MaxEffectiveWait, so that a token does not expire during a request.
 const maxRefreshMargin = time.Minute
+
+var (
+	// grantErrorCodes mean that the user must sign in again.
+	grantErrorCodes = []string{"invalid_grant", "invalid_request", "interaction_required", "login_required", "consent_required"}
+	otherAuthStyles = map[oauth2.AuthStyle]oauth2.AuthStyle{oauth2.AuthStyleInHeader: oauth2.AuthStyleInParams, oauth2.AuthStyleInParams: oauth2.AuthStyleInHeader}
+)
 
 // StartSignIn returns the provider's URL for an authorization code flow with PKCE. The caller keeps its state and verifier.
 func (p *Provider) StartSignIn(ctx context.Context, redirectURI string) (*api.SignInStart, error) {
@@ -65,22 +76,55 @@ func (p *Provider) RedeemGrant(ctx context.Context, grant api.SignInGrant) (*api
 	}, nil
 }
 
-func (p *Provider) requestToken(ctx context.Context, grant api.SignInGrant) (issued *oauth2.Token, _ error) {
+func (p *Provider) requestToken(ctx context.Context, grant api.SignInGrant) (*oauth2.Token, error) {
 	client, err := p.getClientConfig(ctx, grant.RedirectURI)
 	if err != nil {
 		return nil, err
 	}
-	if ctx := oidc.ClientContext(ctx, p.exchangeClient); grant.RefreshToken != "" {
-		issued, err = client.TokenSource(ctx, &oauth2.Token{RefreshToken: grant.RefreshToken}).Token()
-	} else {
-		issued, err = client.Exchange(ctx, grant.Code, oauth2.VerifierOption(grant.CodeVerifier))
+	// The discovery document lists the provider's methods of client authentication, but not the one that the client is registered with.
+	client.Endpoint.AuthStyle = cmp.Or(oauth2.AuthStyle(p.correctedAuthStyle.Load()), client.Endpoint.AuthStyle)
+	issued, err := p.sendGrant(ctx, client, grant)
+	if getErrorCode(err) == "invalid_client" && client.ClientSecret != "" {
+		client.Endpoint.AuthStyle = otherAuthStyles[client.Endpoint.AuthStyle]
+		p.correctedAuthStyle.Store(int64(client.Endpoint.AuthStyle))
+		issued, err = p.sendGrant(ctx, client, grant)
 	}
-	if refusal, isRefusal := errors.AsType[*oauth2.RetrieveError](err); isRefusal && (refusal.ErrorCode == "invalid_grant" || refusal.ErrorCode == "invalid_request") {
-		return nil, fmt.Errorf("%w: the identity provider answered %s, so the code or the refresh token is wrong, used or expired", ErrRefused, refusal.ErrorCode)
+	// A refresh must not ask for a scope that the provider left out of the original grant.
+	if getErrorCode(err) == "invalid_scope" && grant.RefreshToken != "" {
+		client.Scopes = nil
+		issued, err = p.sendGrant(ctx, client, grant)
+	}
+	if code := getErrorCode(err); slices.Contains(grantErrorCodes, code) {
+		return nil, fmt.Errorf("%w: the identity provider answered %s, so the code or the refresh token is wrong, used or expired", ErrRefused, code)
 	} else if err != nil {
 		return nil, p.reportFailure(ctx, err)
 	}
 	return issued, nil
+}
+
+func (p *Provider) sendGrant(ctx context.Context, client *oauth2.Config, grant api.SignInGrant) (*oauth2.Token, error) {
+	ctx = oidc.ClientContext(ctx, p.exchangeClient)
+	if grant.RefreshToken == "" {
+		return client.Exchange(ctx, grant.Code, oauth2.VerifierOption(grant.CodeVerifier))
+	}
+	// A provider may renew the ID token only if the refresh names the scope openid, and client.TokenSource sends no scope.
+	refresh := clientcredentials.Config{
+		ClientID: client.ClientID, ClientSecret: client.ClientSecret, TokenURL: client.Endpoint.TokenURL, AuthStyle: client.Endpoint.AuthStyle, Scopes: client.Scopes,
+		EndpointParams: url.Values{"grant_type": {"refresh_token"}, "refresh_token": {grant.RefreshToken}},
+	}
+	return refresh.Token(ctx)
+}
+
+// getErrorCode returns the OAuth error code in err, or "". RFC 6749 reserves the status 401 for a failed client authentication.
+func getErrorCode(err error) string {
+	refusal, isRefusal := errors.AsType[*oauth2.RetrieveError](err)
+	switch {
+	case !isRefusal:
+		return ""
+	case refusal.Response.StatusCode == http.StatusUnauthorized && !slices.Contains(grantErrorCodes, refusal.ErrorCode):
+		return "invalid_client"
+	}
+	return refusal.ErrorCode
 }
 
 func (p *Provider) getClientConfig(ctx context.Context, redirectURI string) (*oauth2.Config, error) {

@@ -1,7 +1,6 @@
 package signin
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -28,6 +27,8 @@ var (
 	ErrNoGroup = errors.New("none of your groups has access to this service")
 
 	signatureAlgorithms = []jose.SignatureAlgorithm{jose.RS256, jose.RS384, jose.RS512, jose.PS256, jose.PS384, jose.PS512, jose.ES256, jose.ES384, jose.ES512, jose.EdDSA}
+	// clientClaims name the client that a token was issued to: in OpenID Connect, RFC 9068, Entra ID's v1.0 tokens and Okta's access tokens.
+	clientClaims = []string{"azp", "client_id", "appid", "cid"}
 	// payingScopes can change what is owed.
 	payingScopes = []deployment.Scope{deployment.ScopeSubmit, deployment.ScopeResolve}
 
@@ -83,22 +84,30 @@ func (p *Provider) verifyToken(secret string, apiAudiences []string) (*oidc.IDTo
 }
 
 // checkClient returns nil if verified was issued to c.ClientID. Some providers let any client add that ID to the audience of its own tokens.
+// Only an ID token is implicitly issued to its single audience, so any other token must name its client.
 func (c *Config) checkClient(verified *oidc.IDToken) error {
-	// An ID token names its client in azp, and an access token of RFC 9068 in client_id.
-	var parties struct {
-		AuthorizedParty string `json:"azp"`
-		ClientID        string `json:"client_id"`
-	}
-	err := verified.Claims(&parties)
-	switch party := cmp.Or(parties.AuthorizedParty, parties.ClientID); {
-	case err != nil:
+	var claims map[string]any
+	if err := verified.Claims(&claims); err != nil {
 		return fmt.Errorf("%w: %w", ErrRefused, err)
-	case !slices.Contains(verified.Audience, c.ClientID):
+	}
+	if !slices.Contains(verified.Audience, c.ClientID) {
 		return fmt.Errorf("%w: the token is for the audience %q, and client_id in %s is %q", ErrRefused, verified.Audience, ConfigFileName, c.ClientID)
-	case party == "" && len(verified.Audience) > 1:
+	}
+	namesClient := false
+	for _, name := range clientClaims {
+		if party := claims[name]; party == c.ClientID {
+			namesClient = true
+		} else if party != nil && party != "" {
+			return fmt.Errorf("%w: by its %s claim the token was issued to the client %q, and audiences in %s lists none of %q", ErrRefused, name, fmt.Sprint(party), ConfigFileName, verified.Audience)
+		}
+	}
+	switch isAccessToken := verified.Nonce == "" && (claims["scope"] != nil || claims["scp"] != nil); {
+	case namesClient:
+		return nil
+	case len(verified.Audience) > 1:
 		return fmt.Errorf("%w: the token has the audiences %q and no azp claim", ErrRefused, verified.Audience)
-	case party != "" && party != c.ClientID:
-		return fmt.Errorf("%w: the token was issued to the client %q, and audiences in %s lists none of %q", ErrRefused, party, ConfigFileName, verified.Audience)
+	case isAccessToken:
+		return fmt.Errorf("%w: the access token names its client in none of the claims %q, and audiences in %s lists none of %q", ErrRefused, clientClaims, ConfigFileName, verified.Audience)
 	}
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/coreos/go-oidc/v3/oidc"
@@ -45,6 +46,8 @@ type Provider struct {
 	failureLog                rate.Sometimes
 	keyClient, exchangeClient *http.Client
 	refreshRequests           chan struct{}
+	// correctedAuthStyle is 0, or the oauth2.AuthStyle other than the one that the provider refused last.
+	correctedAuthStyle atomic.Int64
 
 	mutex sync.Mutex
 	// metadata is nil until the first successful refresh, and outlasts every later failure.
