@@ -131,7 +131,7 @@ func readAuditBundle(ctx context.Context, n *quorumclient.Node, result verify.Re
 func prepareBundle(ctx context.Context, n *quorumclient.Node, bundle *verify.AuditBundle, certificate verify.Certificate) (verify.Certificate, error) {
 	hasLaterEpoch := false
 	for _, vote := range bundle.ListBallots() {
-		vote.RationaleUnreachable = false
+		vote.Rationale, vote.RationaleBytes, vote.RationaleUnreachable = nil, nil, false
 		hasLaterEpoch = hasLaterEpoch || int(vote.Proof.Header.Epoch) > len(certificate.Epochs)
 	}
 	if !hasLaterEpoch {

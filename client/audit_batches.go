@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -10,8 +12,10 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client/internal/quorumclient"
 	"github.com/lorvane/quorate/internal/protocol/auditbatch"
+	"github.com/lorvane/quorate/internal/protocol/evidence"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
@@ -35,10 +39,12 @@ const (
 	AuditErased  = AuditStatus(wire.EvidenceStatus_EVIDENCE_STATUS_ERASED)
 )
 
-// AuditState is what f+1 nodes report about one record. Ballots is set only for a closed tally.
+// AuditState is what f+1 nodes report about one record. The other fields are set only for a closed tally.
 type AuditState struct {
 	Status  AuditStatus
 	Ballots record.BallotSet
+	// LateVotesDigest identifies the signed late votes. It is zero if the nodes are of a release that does not report it.
+	LateVotesDigest claim.Digest
 }
 
 // ListAuditStates returns the states of certified records, as of the first logSize records or later. No certificate
@@ -95,7 +101,9 @@ func readEvidenceStates(ctx context.Context, n *quorumclient.Node, request *wire
 		return nil, n.ReportInvalidReply(fmt.Errorf("%d states answer %d records", len(response.States), len(request.RecordIndexes)))
 	}
 	for _, state := range response.States {
-		states = append(states, AuditState{AuditStatus(state.Status), record.BallotSet{First: state.FirstMask, Second: state.SecondMask, AfterClose: state.AfterCloseMask}})
+		reported := AuditState{Status: AuditStatus(state.Status), Ballots: record.BallotSet{First: state.FirstMask, Second: state.SecondMask, AfterClose: state.AfterCloseMask}}
+		copy(reported.LateVotesDigest[:], state.LateVotesDigest)
+		states = append(states, reported)
 	}
 	return states, nil
 }
@@ -122,6 +130,8 @@ func findAgreedStates(replies [][]AuditState, weakQuorumSize, quorum int) []Audi
 type AuditRequest struct {
 	Event   *verify.Event
 	Ballots record.BallotSet
+	// LateVotesDigest, unless it is zero, is that of an AuditState. The bundle then has exactly the votes of that state.
+	LateVotesDigest claim.Digest
 }
 
 // FetchAudits returns verified bundles without rationales, and nil for each that a quorum of nodes lacks. Unlike GetAudit,
@@ -196,11 +206,23 @@ func readSingleAudit(ctx context.Context, n *quorumclient.Node, recordIndex uint
 	return bundle, err
 }
 
-// checkBundle can also fail on the bundle of an honest node that is behind the request.
+// checkBundle removes from bundle what neither a certificate nor the request covers, except the signed late votes of a request without
+// LateVotesDigest. It can also fail on the bundle of an honest node that is behind the request.
 func (r AuditRequest) checkBundle(ctx context.Context, n *quorumclient.Node, bundle *verify.AuditBundle) error {
 	required := record.BallotSet{First: r.Ballots.First | r.Ballots.AfterClose, Second: r.Ballots.Second}
 	if omitted := required.Subtract(record.NewBallotSet(bundle.Votes, bundle.SecondVotes)); omitted != (record.BallotSet{}) {
 		return fmt.Errorf("the bundle omits the ballots %+v", omitted)
+	}
+	if r.LateVotesDigest != (claim.Digest{}) && r.Event.Record.Decision != nil {
+		bundle.Votes, bundle.SecondVotes = selectVotes(bundle.Votes, required.First), selectVotes(bundle.SecondVotes, required.Second)
+		if evidence.HashLateVotes(bundle.Votes, bundle.SecondVotes, required) != r.LateVotesDigest {
+			return errors.New("the late votes of the bundle do not have the digest on which f+1 nodes agree")
+		}
+	}
+	for _, vote := range bundle.ListBallots() {
+		if auditbatch.IsOversized(*vote) {
+			return fmt.Errorf("the late vote of replica %d has %d bytes, so the ledger has not ordered it", vote.Replica, len(vote.Proof.Item))
+		}
 	}
 	certificate, err := prepareBundle(ctx, n, bundle, r.Event.Certificate)
 	if err != nil {
@@ -209,4 +231,8 @@ func (r AuditRequest) checkBundle(ctx context.Context, n *quorumclient.Node, bun
 	event := *r.Event
 	event.Certificate = certificate
 	return n.Committee.Runtime.Verifier.VerifyRecordAudit(&event, bundle)
+}
+
+func selectVotes(votes []verify.AuditVote, replicaMask uint64) []verify.AuditVote {
+	return slices.DeleteFunc(votes, func(vote verify.AuditVote) bool { return replicaMask>>uint(vote.Replica)&1 == 0 })
 }

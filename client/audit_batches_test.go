@@ -12,8 +12,8 @@ import (
 
 func TestFourLiarsDetermineNoAuditState(t *testing.T) {
 	repeat := func(state AuditState, count int) [][]AuditState { return slices.Repeat([][]AuditState{{state}}, count) }
-	closed := AuditState{AuditClosed, record.BallotSet{First: 1<<13 - 1}}
-	for _, lie := range []AuditState{{Status: AuditDropped}, {Status: AuditErased}, {Status: AuditOpen}, {}, {AuditClosed, record.BallotSet{First: 1<<9 - 1}}} {
+	closed := AuditState{Status: AuditClosed, Ballots: record.BallotSet{First: 1<<13 - 1}}
+	for _, lie := range []AuditState{{Status: AuditDropped}, {Status: AuditErased}, {Status: AuditOpen}, {}, {Status: AuditClosed, Ballots: record.BallotSet{First: 1<<9 - 1}}} {
 		require.Nil(t, findAgreedStates(slices.Concat(repeat(lie, 4), repeat(closed, 4)), 5, 9))
 		require.Equal(t, []AuditState{closed}, findAgreedStates(slices.Concat(repeat(closed, 5), repeat(lie, 4)), 5, 9))
 	}

@@ -37,7 +37,10 @@ var (
 	// ErrForbidden means that the terms or the payout exceed the authority of WithAuthority.
 	ErrForbidden = submission.ErrForbidden
 	// ErrDropped means that the claim and the votes of a decision are older than the retention horizon.
-	ErrDropped = errors.New("the claim and its votes were dropped at the retention horizon; only the certified record remains")
+	ErrDropped = quorumclient.ErrDropped
+	// ErrLost means that neither the nodes nor the archive have the text or a vote of a record, as after the loss of all
+	// disks. It also matches ErrDropped.
+	ErrLost = quorumclient.ErrEvidenceLost
 	// ErrErased means that the admin has erased the history of a claim. It also matches ErrDropped.
 	ErrErased error = erasedError{}
 	// ErrLogConflict means that the nodes have halted, because their log lacks or contradicts certified

@@ -113,7 +113,7 @@ func (e *exportedClaim) completeLine(ctx context.Context, c *quorumclient.Commit
 		line.Note, err = fetchNote(ctx, c, entry.Resolution, recordIndex)
 	}
 	if line.Dropped = errors.Is(err, ErrDropped); line.Dropped {
-		line.Claim = nil
+		line.Claim, line.Lost = nil, errors.Is(err, ErrLost)
 		return nil
 	}
 	return err

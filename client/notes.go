@@ -23,7 +23,7 @@ const (
 )
 
 // GetNote returns the verified text behind the note_digest of a resolution, such as one from the feed. It returns
-// nil if the event has no such digest, and ErrErased or ErrDropped if the text is gone.
+// nil if the event has no such digest, and ErrErased, ErrLost or ErrDropped if the text is gone.
 func (c *Client) GetNote(ctx context.Context, event *verify.Event) (_ *record.Note, err error) {
 	defer c.guardGeneration()(&err)
 	resolution := event.Record.Resolution
@@ -87,6 +87,8 @@ func addNote(ctx context.Context, c *quorumclient.Committee, event *verify.Event
 	switch {
 	case errors.Is(err, ErrErased):
 		event.NoteAbsence = verify.NoteErased
+	case errors.Is(err, ErrLost):
+		event.NoteAbsence = verify.NoteLost
 	case errors.Is(err, ErrDropped):
 		event.NoteAbsence = verify.NoteDropped
 	case err != nil:

@@ -47,6 +47,8 @@ const (
 	RetryAttemptLimit RetryStatus = "attempt_limit"
 	// RetryDropped means that the claim is older than the retention horizon.
 	RetryDropped RetryStatus = "dropped"
+	// RetryLost means that the claim was lost before it was archived.
+	RetryLost RetryStatus = "lost"
 	// RetryPredatesMigration means that a person may have settled the claim outside the log.
 	RetryPredatesMigration RetryStatus = "predates_migration"
 )
@@ -186,7 +188,9 @@ func prepareRetry(ctx context.Context, c *quorumclient.Committee, item *QueueIte
 		return nil, status, nil
 	}
 	subject, err := fetchClaim(ctx, c, recordIndex)
-	if errors.Is(err, ErrDropped) {
+	if errors.Is(err, ErrLost) {
+		return nil, RetryLost, nil
+	} else if errors.Is(err, ErrDropped) {
 		return nil, RetryDropped, nil
 	} else if err != nil {
 		return nil, "", err

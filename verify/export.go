@@ -27,12 +27,13 @@ type ExportLine struct {
 	// Record holds the exact bytes of the record.
 	Record jsontext.Value `json:"record,omitzero"`
 	// If the header has Claims, a decision has Audit, without rationales, and an overturning resolution
-	// has Claim. A resolution with a note digest has Note. Dropped replaces them if the history is erased, or the
-	// claim is older than the retention horizon.
+	// has Claim. A resolution with a note digest has Note. Dropped replaces them if the history is erased, the
+	// claim is older than the retention horizon, or the text is lost. Lost accompanies Dropped in the last case.
 	Audit   *AuditBundle `json:"audit,omitzero"`
 	Claim   *claim.Claim `json:"claim,omitzero"`
 	Note    *record.Note `json:"note,omitzero"`
 	Dropped bool         `json:"dropped,omitzero"`
+	Lost    bool         `json:"lost,omitzero"`
 }
 
 // ExportHeader describes a whole export.

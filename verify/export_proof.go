@@ -78,8 +78,8 @@ type exportSection struct {
 	prefix   merklelog.Prefix
 	lastTime time.Time
 	// earlierRoot is this log's root at the size of the earlier checkpoint, once that is known.
-	earlierRoot                                 *[32]byte
-	auditCount, finalizationCount, droppedCount int
+	earlierRoot                                            *[32]byte
+	auditCount, finalizationCount, droppedCount, lostCount int
 }
 
 func (p *exportProof) addLine(line *decodedLine) error {
@@ -87,6 +87,7 @@ func (p *exportProof) addLine(line *decodedLine) error {
 	attachmentCount := countTrue(line.Audit != nil, line.Claim != nil || line.Note != nil, line.Dropped)
 	switch {
 	case countTrue(line.Export != nil, line.Start != nil, line.End != nil, line.Record != nil || line.Index != nil || attachmentCount > 0) != 1 || attachmentCount > 1:
+	case line.Lost && !line.Dropped:
 	case line.Export != nil && p.header == nil:
 		p.header = line.Export
 		return nil
@@ -192,6 +193,8 @@ func (p *exportProof) addRecord(line *decodedLine) error {
 		if facts := line.Claim.GetFacts(); entry.Resolution == nil || facts.ComputeDigest() != entry.Resolution.ClaimDigest {
 			return errors.New("claim does not match the claim_digest of a resolution")
 		}
+	case line.Lost:
+		section.lostCount++
 	case line.Dropped:
 		section.droppedCount++
 	case p.header.Claims && entry.HasOwnClaim():
@@ -285,6 +288,9 @@ func (p *exportProof) describeSection(end *ExportEnd) string {
 	}
 	if section.finalizationCount > 0 {
 		summary += fmt.Sprintf(", %d of them with a finalization", section.finalizationCount)
+	}
+	if section.lostCount > 0 {
+		summary += fmt.Sprintf("; %d claims are absent, and that they were lost is not certified", section.lostCount)
 	}
 	if section.droppedCount > 0 {
 		summary += fmt.Sprintf("; %d claims are absent, and that retention dropped them is not certified", section.droppedCount)

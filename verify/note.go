@@ -14,6 +14,8 @@ const (
 	NoteErased NoteAbsence = "erased"
 	// NoteDropped means that the resolution is older than the retention horizon.
 	NoteDropped NoteAbsence = "dropped"
+	// NoteLost means that the text was lost before it was archived.
+	NoteLost NoteAbsence = "lost"
 	// NoteUnavailable means that no node has supplied the text in time, so a later read may have it.
 	NoteUnavailable NoteAbsence = "unavailable"
 )

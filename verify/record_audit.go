@@ -5,13 +5,13 @@ import (
 )
 
 // VerifyRecordAudit checks that bundle belongs to the verified decision or resolution in event. It makes a decision
-// the bundle's result, and then calls VerifyAudit.
+// the bundle's result, and then calls VerifyAudit. It leaves in the bundle of a resolution only the claim and the note.
 func (v *Verifier) VerifyRecordAudit(event *Event, bundle *AuditBundle) error {
 	if decided := event.Record.Decision; decided != nil {
 		bundle.Result = Result{Decision: *decided, Certificate: event.Certificate}
+		bundle.Version = getAuditVersion(decided)
 		return v.VerifyAudit(bundle)
 	}
-	bundle.Policy = nil
 	resolution := event.Record.Resolution
 	switch {
 	case !resolution.HasText() || len(bundle.ListBallots()) > 0:
@@ -23,5 +23,6 @@ func (v *Verifier) VerifyRecordAudit(event *Event, bundle *AuditBundle) error {
 	case resolution.Overturns && new(bundle.Claim.GetFacts()).ComputeDigest() != resolution.ClaimDigest:
 		return errors.New("claim does not match the certified claim_digest")
 	}
+	*bundle = AuditBundle{Claim: bundle.Claim, Note: bundle.Note}
 	return nil
 }

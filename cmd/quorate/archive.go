@@ -35,9 +35,9 @@ func (f *archiveFlags) openArchive() (bucket.Reader, *cluster.Config, error) {
 }
 
 func newArchiveVerifyCommand(flags *archiveFlags) *cobra.Command {
-	command := &cobra.Command{Use: "verify", Short: "Check every record, claim, vote and rationale up to the archived checkpoints", Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "verify", Short: "Check every record, snapshot, claim, vote and rationale up to the archived checkpoints", Args: cobra.NoArgs}
 	checkpointPath := command.Flags().String("extends", "", "require the archive to extend the checkpoints in this `file`: a checkpoint, a result or an export")
-	allowsLost := command.Flags().Bool("allow-lost", false, "accept claims that no node had when they were archived, as after the loss of all disks")
+	allowsLost := command.Flags().Bool("allow-lost", false, "accept claims, votes and rationales that no node had when they were archived, as after the loss of all disks")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		objects, config, openErr := flags.openArchive()
 		notes, err := readCheckpointFile(*checkpointPath)
@@ -64,6 +64,9 @@ func newArchiveVerifyCommand(flags *archiveFlags) *cobra.Command {
 				return err
 			}
 			fmt.Fprintf(command.OutOrStdout(), "committee %d, generation %d: all %d records are intact\n", view.Committee, view.Generation, view.Checkpoint.Size)
+			if _, err := view.VerifySnapshots(command.Context()); err != nil {
+				return err
+			}
 			summary, err := view.VerifyEvidence(command.Context())
 			if err != nil {
 				return err
@@ -71,7 +74,8 @@ func newArchiveVerifyCommand(flags *archiveFlags) *cobra.Command {
 			fmt.Fprintf(command.OutOrStdout(), "  claims: %d intact, %d not archived yet, %d erased, %d dropped by retention, %d lost; %d votes lack their rationale\n",
 				summary.IntactCount, summary.PendingCount, summary.ErasedCount, summary.DroppedCount, summary.LostCount, summary.MissingRationaleCount)
 			if summary.LostCount > 0 && !*allowsLost {
-				return fmt.Errorf("the archive lists %d claims of committee %d as lost; if a restore explains that, pass --allow-lost", summary.LostCount, view.Committee)
+				return fmt.Errorf("%d claims of committee %d are lost, or lack a vote or an honest replica's rationale; "+
+					"the archiver repairs them if a node or the other bucket has the data, and if a restore explains the loss, pass --allow-lost", summary.LostCount, view.Committee)
 			}
 		}
 		return nil

@@ -59,22 +59,27 @@ type Pack struct {
 	dictionaryMutex, policyMutex sync.Mutex
 }
 
-// OpenPack reads the index that covers recordIndex.
+// OpenPack reads the index that covers recordIndex. With ErrCorrupt, it also returns a pack without slots, which can replace that index.
 func (r *EvidenceReader) OpenPack(ctx context.Context, recordIndex uint64) (*Pack, error) {
-	pack := &Pack{reader: r, directory: getPackDirectory(r.committee, recordIndex)}
-	var err error
-	if pack.Index, pack.Version, err = ReadJSON[Index](ctx, r.objects, pack.GetIndexKey()); err != nil && !errors.Is(err, bucket.ErrNotFound) {
+	pack := &Pack{Index: Index{Slots: map[uint64]*Slot{}}, reader: r, directory: getPackDirectory(r.committee, recordIndex)}
+	index, version, err := ReadJSON[Index](ctx, r.objects, pack.GetIndexKey())
+	switch pack.Version = version; {
+	case errors.Is(err, bucket.ErrNotFound):
+		return pack, nil
+	case errors.Is(err, ErrCorrupt):
+		return pack, err
+	case err != nil:
 		return nil, err
 	}
-	for _, slot := range pack.Slots {
-		if slot == nil || (slot.Absence == "") == (len(slot.Extents) == 0) || slices.ContainsFunc(slot.Extents, func(extent Extent) bool {
+	for _, slot := range index.Slots {
+		if slot == nil || (slot.Absence == "") == (len(slot.Extents) == 0) || slices.ContainsFunc(slot.ListAllExtents(), func(extent Extent) bool {
 			return extent.Offset < 0 || extent.Offset > MaxPartBytes || extent.Length <= 0 || extent.Length > maxExtentBytes
-		}) || slot.CountBytes() > MaxPartBytes {
-			return nil, newCorruptError(pack.GetIndexKey(), errors.New("a slot has invalid extents"))
+		}) {
+			return pack, newCorruptError(pack.GetIndexKey(), errors.New("a slot has invalid extents"))
 		}
 	}
-	if pack.Slots == nil {
-		pack.Slots = map[uint64]*Slot{}
+	if index.Slots != nil {
+		pack.Index = index
 	}
 	return pack, nil
 }
@@ -88,7 +93,7 @@ func (p *Pack) GetPartKey(name string) string { return p.directory + "/" + name 
 // ListParts returns the names of the parts that the slots refer to, in ascending order.
 func (p *Pack) ListParts() (names []string) {
 	for _, slot := range p.Slots {
-		for _, extent := range slot.Extents {
+		for _, extent := range slot.ListAllExtents() {
 			if names = append(names, extent.Part); extent.Dictionary != "" {
 				names = append(names, extent.Dictionary)
 			}
@@ -98,11 +103,13 @@ func (p *Pack) ListParts() (names []string) {
 	return slices.Compact(names)
 }
 
-// Prefetch downloads all parts, so that ReadAudit sends no request for them. It must not run concurrently with ReadAudit.
-func (p *Pack) Prefetch(ctx context.Context) (err error) {
+// Prefetch downloads the parts that exist, so that ReadAudit sends no request for them. It must not run concurrently with ReadAudit.
+func (p *Pack) Prefetch(ctx context.Context) error {
 	parts := map[string][]byte{}
 	for _, name := range p.ListParts() {
-		if parts[name], _, err = p.reader.objects.Get(ctx, p.GetPartKey(name), MaxPartBytes); err != nil {
+		if part, _, err := p.reader.objects.Get(ctx, p.GetPartKey(name), MaxPartBytes); err == nil {
+			parts[name] = part
+		} else if !errors.Is(err, bucket.ErrNotFound) {
 			return err
 		}
 	}
@@ -129,6 +136,9 @@ type SealedAudit struct {
 	dictionary, policy []byte
 }
 
+// GetSlot returns the slot that describes the evidence.
+func (s *SealedAudit) GetSlot() *Slot { return s.slot }
+
 // DownloadAudit concurrently reads all that the bundle of the encoded record at recordIndex needs.
 func (p *Pack) DownloadAudit(ctx context.Context, recordIndex uint64, encoded []byte) (*SealedAudit, error) {
 	slot := p.FindSlot(recordIndex, encoded)
@@ -138,6 +148,9 @@ func (p *Pack) DownloadAudit(ctx context.Context, recordIndex uint64, encoded []
 	if slot.Absence != "" {
 		cause := map[Absence]error{Erased: ErrErased, Dropped: ErrDropped, Lost: ErrLost, NotApplicable: bucket.ErrNotFound}[slot.Absence]
 		return nil, fmt.Errorf("%s: record %d: %w", p.GetIndexKey(), recordIndex, cmp.Or(cause, ErrCorrupt))
+	}
+	if byteCount := slot.CountBytes(); byteCount > MaxPartBytes {
+		return nil, newCorruptError(p.GetIndexKey(), fmt.Errorf("the extents of record %d have %d bytes, and the limit is %d", recordIndex, byteCount, MaxPartBytes))
 	}
 	entry, err := record.Decode(encoded)
 	if err != nil {
@@ -180,15 +193,9 @@ func (s *SealedAudit) OpenBundle(selection Selection) (bundle *verify.AuditBundl
 		if err != nil {
 			return nil, fmt.Errorf("record %d: %w", s.recordIndex, newCorruptError(s.pack.GetPartKey(extent.Part), err))
 		}
-		if bundle == nil {
-			bundle = opened
-		} else {
-			bundle.Votes, bundle.SecondVotes = mergeVotes(bundle.Votes, opened.Votes), mergeVotes(bundle.SecondVotes, opened.SecondVotes)
-		}
+		bundle = overlayBundle(bundle, opened)
 	}
-	for _, vote := range bundle.ListBallots() {
-		vote.RationaleUnreachable = s.slot.UnreachableVoters>>uint(vote.Replica)&1 != 0 && vote.Rationale == nil && vote.RationaleBytes == nil
-	}
+	s.slot.markUnreachable(bundle)
 	if s.decided != nil {
 		bundle.Result.Decision, bundle.Policy = *s.decided, s.policy
 	}
@@ -200,8 +207,7 @@ func (p *Pack) readExtent(ctx context.Context, extent Extent) ([]byte, error) {
 	if !isPrefetched {
 		return p.reader.objects.GetRange(ctx, p.GetPartKey(extent.Part), extent.Offset, extent.Length)
 	}
-	size := int64(len(part))
-	return part[min(extent.Offset, size):min(extent.Offset+extent.Length, size)], nil
+	return extent.slicePart(part), nil
 }
 
 func (p *Pack) readPolicy(ctx context.Context, digest claim.Digest) ([]byte, error) {
@@ -241,11 +247,4 @@ func (p *Pack) readDictionary(ctx context.Context, name string) (stored []byte, 
 	}
 	p.reader.dictionaries.Add(key, stored)
 	return stored, nil
-}
-
-// mergeVotes returns the union of the votes in replica order. A later vote replaces an earlier one of its replica.
-func mergeVotes(earlier, later []verify.AuditVote) []verify.AuditVote {
-	merged := slices.Concat(later, earlier)
-	slices.SortStableFunc(merged, func(left, right verify.AuditVote) int { return cmp.Compare(left.Replica, right.Replica) })
-	return slices.CompactFunc(merged, func(left, right verify.AuditVote) bool { return left.Replica == right.Replica })
 }

@@ -6,11 +6,13 @@ import (
 	"crypto/cipher"
 	"crypto/rand"
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/node/rationale/codec"
 	"github.com/lorvane/quorate/internal/protocol/auditbatch"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -97,7 +99,7 @@ const (
 	WithoutRationales
 )
 
-// openExtent is the inverse of AppendExtent. dictionary is the stored form, or nil.
+// openExtent is the inverse of AppendExtent, but omits what exceeds the bounds of a reply. dictionary is the stored form, or nil.
 func openExtent(sealed, key, dictionary []byte, selection Selection) (*verify.AuditBundle, error) {
 	aead, err := newCipher(key)
 	if err != nil {
@@ -121,18 +123,24 @@ func openExtent(sealed, key, dictionary []byte, selection Selection) (*verify.Au
 		return nil, cmp.Or(err, errors.New("the extent has no bundle"))
 	}
 	if selection == WithoutRationales {
-		return bundle, nil
+		return omitOversizedVotes(bundle), nil
 	}
 	for _, vote := range bundle.ListBallots() {
 		content = content[consumed:]
 		if field, consumed = protowire.ConsumeBytes(content); consumed < 0 {
 			return nil, errors.New("the extent has fewer rationale fields than ballots")
 		}
-		if len(field) > 0 {
+		if len(field) > 0 && len(field)-1 <= claim.MaxReplyBytes {
 			vote.SetRationale(field[1:])
 		}
 	}
-	return bundle, nil
+	return omitOversizedVotes(bundle), nil
+}
+
+// omitOversizedVotes removes the late votes that the ledger cannot have ordered, and that no reply to a client could hold.
+func omitOversizedVotes(bundle *verify.AuditBundle) *verify.AuditBundle {
+	bundle.Votes, bundle.SecondVotes = slices.DeleteFunc(bundle.Votes, auditbatch.IsOversized), slices.DeleteFunc(bundle.SecondVotes, auditbatch.IsOversized)
+	return bundle
 }
 
 // decompressContent may omit the fields that selection does not need.

@@ -2,9 +2,11 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -12,6 +14,7 @@ import (
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/archive/bucket"
 	"github.com/lorvane/quorate/record"
+	"github.com/lorvane/quorate/verify"
 )
 
 // Index lists the evidence of the records of one bundle. It is the only object that holds their keys.
@@ -35,10 +38,17 @@ type Slot struct {
 	IsOpen bool `json:"open,omitzero"`
 	// UnreachableVoters is a mask of the replicas with a rationale that unreachable nodes may hold.
 	UnreachableVoters uint64 `json:"unreachable_voters,omitzero"`
-	// LostVoters is a mask of the replicas whose late ballot is in the log, but whose signed vote no node had.
+	// LostVoters is a mask of the replicas whose late ballot is in the log, but whose signed vote no source had.
 	LostVoters uint64 `json:"lost_voters,omitzero"`
+	// MissingRationales holds the ballots that name a rationale which the extents lack. An archiver of the first
+	// release with an archive omits it, and then only the content shows them.
+	MissingRationales *record.BallotSet `json:"missing_rationales,omitzero"`
+	// LateVotesDigest is set if f+1 nodes have stated this digest of the late votes in the extents.
+	LateVotesDigest claim.Digest `json:"late_votes_digest,omitzero"`
 	// Extents holds the claim with its first votes, and then any later votes.
 	Extents []Extent `json:"extents,omitempty"`
+	// UnreadableExtents keeps the keys of damaged extents that no source could replace in full, in case their part is restored.
+	UnreadableExtents []Extent `json:"unreadable_extents,omitempty"`
 }
 
 // Absence is the reason why a record has no evidence.
@@ -87,6 +97,69 @@ func (i *Index) FindSlot(recordIndex uint64, encoded []byte) *Slot {
 // IsDeleted reports whether the slot, which may be nil, must never hold evidence again.
 func (s *Slot) IsDeleted() bool { return s != nil && (s.Absence == Erased || s.Absence == Dropped) }
 
+// HasExtents reports whether the slot, which may be nil, holds evidence.
+func (s *Slot) HasExtents() bool { return s != nil && len(s.Extents) > 0 }
+
+// ListAllExtents returns every extent whose key the slot holds.
+func (s *Slot) ListAllExtents() []Extent { return slices.Concat(s.Extents, s.UnreadableExtents) }
+
+// GetLostVoters returns LostVoters, in which an archiver that omits MissingRationales does not clear a regained vote.
+func (s *Slot) GetLostVoters() uint64 {
+	if s.MissingRationales == nil {
+		return s.LostVoters &^ s.Ballots.First
+	}
+	return s.LostVoters
+}
+
+func (s *Slot) getMissingRationales() record.BallotSet {
+	return *cmp.Or(s.MissingRationales, &record.BallotSet{})
+}
+
+// omitUnknown returns a copy that states no rationale unless the slot does.
+func (s *Slot) omitUnknown() *Slot {
+	stated := *s
+	stated.LostVoters, stated.MissingRationales = s.GetLostVoters(), cmp.Or(s.MissingRationales, &s.Ballots)
+	return &stated
+}
+
+// HasGaps reports whether the slot, which may be nil, lacks anything that a source could have, or does not state otherwise.
+func (s *Slot) HasGaps() bool {
+	if s == nil || s.Absence != "" {
+		return s == nil || s.Absence == Lost
+	}
+	return s.IsOpen || s.MissingRationales == nil || *s.MissingRationales != record.BallotSet{} || s.LostVoters != 0 || len(s.UnreadableExtents) > 0
+}
+
+// LacksEvidenceOf reports whether other states a claim, a vote or a rationale that s does not state. Either may be nil, and
+// one without MissingRationales counts as having all of them.
+func (s *Slot) LacksEvidenceOf(other *Slot) bool {
+	if other == nil || other.Absence != "" || s.IsDeleted() {
+		return false
+	}
+	if s == nil || s.Absence != "" {
+		return true
+	}
+	listVotes := func(slot *Slot) record.BallotSet {
+		return slot.Ballots.Subtract(record.BallotSet{First: slot.GetLostVoters(), AfterClose: slot.GetLostVoters()})
+	}
+	held, offered := listVotes(s), listVotes(other)
+	return offered.Subtract(held) != record.BallotSet{} ||
+		offered.Subtract(other.getMissingRationales()).Subtract(held.Subtract(s.getMissingRationales())) != record.BallotSet{}
+}
+
+// markUnreachable sets RationaleUnreachable in the votes of bundle, which holds the slot's extents.
+func (s *Slot) markUnreachable(bundle *verify.AuditBundle) {
+	for _, vote := range bundle.ListBallots() {
+		vote.RationaleUnreachable = s.UnreachableVoters>>uint(vote.Replica)&1 != 0 && lacksRationale(vote)
+	}
+}
+
+// slicePart returns the bytes of the extent that part has.
+func (e Extent) slicePart(part []byte) []byte {
+	size := int64(len(part))
+	return part[min(e.Offset, size):min(e.Offset+e.Length, size)]
+}
+
 // CountBytes returns the size of the extents.
 func (s *Slot) CountBytes() (byteCount int64) {
 	for _, extent := range s.Extents {
@@ -110,6 +183,8 @@ const (
 	RetentionCursor = "retention"
 	// ScrubCursor is the next record whose objects the archiver checks.
 	ScrubCursor = "scrub"
+	// ReadBackCursor is the next record whose content the archiver verifies.
+	ReadBackCursor = "read-back"
 )
 
 // GetCursorKey returns the key of the cursor that has name.

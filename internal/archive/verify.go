@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/lorvane/quorate/internal/archive/bucket"
 )
@@ -16,13 +19,61 @@ var ErrStale = errors.New("the archive is stale")
 
 // VerifyRecords reads every bundle and tile of the checkpoint, and fails at the first that is missing or corrupt.
 func (v *View) VerifyRecords(ctx context.Context) error {
-	err := v.visitBundles(ctx, maxConcurrentBundles, func(context.Context, *Bundle) error { return nil })
+	err := v.visitBundles(ctx, 0, maxConcurrentBundles, func(context.Context, *Bundle) error { return nil })
 	if errors.Is(err, bucket.ErrNotFound) {
 		if gap, _, _ := ReadJSON[Backfill](ctx, v.objects, v.GetKey(BackfillName)); gap.NextIndex < gap.EndIndex {
 			return fmt.Errorf("%w; the archiver has yet to backfill the records [%d, %d)", err, gap.NextIndex, gap.EndIndex)
 		}
 	}
 	return err
+}
+
+// visitBundles calls visit with every verified bundle from the one that holds firstIndex on, in any order.
+func (v *View) visitBundles(ctx context.Context, firstIndex uint64, concurrency int, visit func(context.Context, *Bundle) error) error {
+	reads, readContext := errgroup.WithContext(ctx)
+	reads.SetLimit(concurrency)
+	for index := GetBundleStart(firstIndex); index < v.Checkpoint.Size && readContext.Err() == nil; index += BundleSize {
+		reads.Go(func() error {
+			bundle, err := v.ReadBundle(readContext, index)
+			if err != nil {
+				return err
+			}
+			return visit(readContext, bundle)
+		})
+	}
+	return errors.Join(reads.Wait(), ctx.Err())
+}
+
+// VerifySnapshots reads every snapshot that the bucket's current checkpoint covers, and returns their number.
+// It requires one after an accepted loss, because a restore cannot start that generation from genesis.
+func (v *View) VerifySnapshots(ctx context.Context) (intactCount int, _ error) {
+	names, err := v.ListSnapshots(ctx)
+	if err != nil {
+		return 0, err
+	}
+	current, err := v.ReadView(ctx)
+	if err != nil {
+		return 0, err
+	}
+	for _, name := range names {
+		if name.LogSize > current.Checkpoint.Size {
+			continue
+		}
+		// An archiver deletes a snapshot only after it has written a newer one.
+		if _, err := current.readNamedSnapshot(ctx, name); errors.Is(err, bucket.ErrNotFound) {
+			if listed, listErr := v.ListSnapshots(ctx); listErr != nil || slices.Contains(listed, name) {
+				return 0, errors.Join(err, listErr)
+			}
+			return v.VerifySnapshots(ctx)
+		} else if err != nil {
+			return 0, err
+		}
+		intactCount++
+	}
+	if intactCount == 0 && v.Generation > 0 {
+		return 0, fmt.Errorf("%s: %w: a restore of generation %d needs a snapshot that the checkpoint covers", v.GetKey("snapshots"), ErrIncomplete, v.Generation)
+	}
+	return intactCount, nil
 }
 
 // CheckExtends fails unless the archived log extends the checkpoint in signedNote, which must be of the same committee.

@@ -8,166 +8,198 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/lorvane/quorate/claim"
-	"github.com/lorvane/quorate/record"
+	"github.com/lorvane/quorate/internal/archive/bucket"
 	"github.com/lorvane/quorate/verify"
 )
 
 const (
 	// maxPendingAge is how long before the newest record a claim must be archived. It exceeds the archiver's promise of 60 s.
 	maxPendingAge = 5 * time.Minute
-	// maxInFlightTime is how long after the retention horizon a claim can be decided and still be dropped.
-	maxInFlightTime = time.Hour
+	// maxPackReadCount bounds the reads of a pack whose index changes during each of them.
+	maxPackReadCount = 5
 )
 
 // EvidenceSummary counts the records that have a claim.
 type EvidenceSummary struct {
 	IntactCount, ErasedCount, DroppedCount uint64
-	// PendingCount is the number of the newest records, whose evidence is not archived or not complete yet.
+	// PendingCount is the number of the newest records, whose evidence is not archived yet.
 	PendingCount uint64
-	// LostCount is the number of records that the index lists as Lost, or with LostVoters. Nothing certifies that.
+	// LostCount is the number of records that lack their claim, a vote that the log names, the content of a damaged extent, or
+	// the rationales of more than f authors. Nothing certifies a loss.
 	LostCount uint64
 	// MissingRationaleCount is the number of votes without their rationale, which a Byzantine author can withhold.
 	MissingRationaleCount uint64
 }
 
-// evidenceCheck is one call of VerifyEvidence.
+func (s *EvidenceSummary) addCounts(other EvidenceSummary) {
+	s.IntactCount += other.IntactCount
+	s.ErasedCount += other.ErasedCount
+	s.DroppedCount += other.DroppedCount
+	s.PendingCount += other.PendingCount
+	s.LostCount += other.LostCount
+	s.MissingRationaleCount += other.MissingRationaleCount
+}
+
+// evidenceCheck is one reading of all evidence of a bucket.
 type evidenceCheck struct {
-	view   *View
-	reader *EvidenceReader
+	view    *View
+	reader  *EvidenceReader
+	changes *logChanges
 	// completeIndex is the value of CompleteCursor.
 	completeIndex uint64
+	// checkFurther, if set, is called for each pack that has passed.
+	checkFurther func(context.Context, []checkedRecord) error
 
-	// mutex guards the following fields.
-	mutex      sync.Mutex
-	summary    EvidenceSummary
-	newestTime time.Time
-	horizon    time.Time
-	// erasureIndexes holds the index of each erase_history record by its claim ID.
-	erasureIndexes map[string]uint64
-	// lateVoters holds, by decision index, a mask of the replicas whose ballots a late_ballots record names.
-	lateVoters map[uint64]uint64
+	mutex   sync.Mutex
+	summary EvidenceSummary
+}
+
+// checkedRecord holds the verified bundle of a record, or nil, and a slot that describes it.
+type checkedRecord struct {
+	event *verify.Event
+	Copy
+	isLost bool
 }
 
 // VerifyEvidence recomputes every decision from its archived claim and votes, and checks every rationale. It accepts
 // an absence only for a reason in the log. It fails at the first object that is missing, corrupt or stale.
-func (v *View) VerifyEvidence(ctx context.Context) (_ EvidenceSummary, err error) {
-	check := &evidenceCheck{view: v, reader: NewEvidenceReader(v.objects, v.Committee), erasureIndexes: map[string]uint64{}, lateVoters: map[uint64]uint64{}}
+func (v *View) VerifyEvidence(ctx context.Context) (EvidenceSummary, error) {
+	return v.verifyEvidence(ctx, nil)
+}
+
+func (v *View) verifyEvidence(ctx context.Context, checkFurther func(context.Context, []checkedRecord) error) (_ EvidenceSummary, err error) {
+	check := &evidenceCheck{view: v, reader: NewEvidenceReader(v.objects, v.Committee), checkFurther: checkFurther}
 	if check.completeIndex, err = ReadCursor(ctx, v.objects, v.Committee, v.Generation, CompleteCursor); err != nil {
 		return EvidenceSummary{}, err
 	}
-	if err = v.visitBundles(ctx, maxConcurrentBundles, check.collectChanges); err == nil {
-		err = v.visitBundles(ctx, runtime.GOMAXPROCS(0), check.checkPack)
+	if check.changes, err = readLogChanges(ctx, v, check.completeIndex); err == nil {
+		err = v.visitBundles(ctx, 0, runtime.GOMAXPROCS(0), check.checkCurrentPack)
 	}
 	return check.summary, err
 }
 
-// visitBundles calls visit with every verified bundle, in any order.
-func (v *View) visitBundles(ctx context.Context, concurrency int, visit func(context.Context, *Bundle) error) error {
-	reads, readContext := errgroup.WithContext(ctx)
-	reads.SetLimit(concurrency)
-	for index := uint64(0); index < v.Checkpoint.Size && readContext.Err() == nil; index += BundleSize {
-		reads.Go(func() error {
-			bundle, err := v.ReadBundle(readContext, index)
-			if err != nil {
-				return err
-			}
-			return visit(readContext, bundle)
-		})
+// checkCurrentPack repeats a failed check if an archiver has replaced the index, and may thus have deleted parts, meanwhile.
+func (c *evidenceCheck) checkCurrentPack(ctx context.Context, bundle *Bundle) (failure error) {
+	var failedVersion bucket.Version
+	for range maxPackReadCount {
+		pack, err := c.reader.OpenPack(ctx, bundle.FirstIndex)
+		if err != nil {
+			return err
+		}
+		if failure != nil && pack.Version == failedVersion {
+			break
+		}
+		if failure, failedVersion = c.checkPack(ctx, pack, bundle), pack.Version; failure == nil {
+			break
+		}
 	}
-	return errors.Join(reads.Wait(), ctx.Err())
+	return failure
 }
 
-// collectChanges notes the records that add to or delete the evidence of earlier ones.
-func (c *evidenceCheck) collectChanges(_ context.Context, bundle *Bundle) error {
-	entries := make([]record.Entry, len(bundle.Records))
-	for offset, encoded := range bundle.Records {
-		if err := entries[offset].UnmarshalJSON(encoded); err != nil {
-			return fmt.Errorf("record %d: %w", bundle.FirstIndex+uint64(offset), err)
+func (c *evidenceCheck) checkPack(ctx context.Context, pack *Pack, bundle *Bundle) error {
+	if err := pack.Prefetch(ctx); err != nil {
+		return err
+	}
+	var (
+		summary EvidenceSummary
+		records []checkedRecord
+	)
+	for offset := range bundle.Records {
+		event, err := bundle.ProveRecord(bundle.FirstIndex + uint64(offset))
+		if err != nil {
+			return err
+		}
+		if !HasEvidence(event.Record) {
+			continue
+		}
+		checked, err := c.checkRecord(ctx, pack, event, &summary)
+		if err != nil {
+			return err
+		}
+		if c.checkFurther != nil {
+			records = append(records, checked)
+		}
+	}
+	if c.checkFurther != nil {
+		if err := c.checkFurther(ctx, records); err != nil {
+			return err
 		}
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for offset, entry := range entries {
-		if entry.GetTime().After(c.newestTime) {
-			c.newestTime = entry.GetTime()
-		}
-		switch admin := entry.Admin; {
-		case entry.LateBallots != nil && bundle.FirstIndex+uint64(offset) < c.completeIndex:
-			for _, ballot := range entry.LateBallots.Ballots {
-				c.lateVoters[ballot.DecisionIndex] |= 1 << ballot.Replica
-			}
-		case admin == nil || !admin.Applied:
-		case admin.Command.Action == record.ActionEraseHistory:
-			c.erasureIndexes[admin.Command.ClaimID] = bundle.FirstIndex + uint64(offset)
-		case admin.Command.Action == record.ActionSetRetention && admin.Command.Horizon.After(c.horizon):
-			c.horizon = admin.Command.Horizon
-		}
-	}
+	c.summary.addCounts(summary)
 	return nil
 }
 
-func (c *evidenceCheck) checkPack(ctx context.Context, bundle *Bundle) error {
-	pack, err := c.reader.OpenPack(ctx, bundle.FirstIndex)
-	if err == nil {
-		err = pack.Prefetch(ctx)
-	}
-	for offset := 0; offset < len(bundle.Records) && err == nil; offset++ {
-		var event *verify.Event
-		if event, err = bundle.ProveRecord(bundle.FirstIndex + uint64(offset)); err == nil && HasEvidence(event.Record) {
-			err = c.checkRecord(ctx, pack, event)
-		}
-	}
-	return err
-}
-
-func (c *evidenceCheck) checkRecord(ctx context.Context, pack *Pack, event *verify.Event) error {
-	index, recordTime := event.Certificate.Index, event.Record.GetTime()
+// checkRecord counts event in summary.
+func (c *evidenceCheck) checkRecord(ctx context.Context, pack *Pack, event *verify.Event, summary *EvidenceSummary) (checkedRecord, error) {
+	index, slot := event.Certificate.Index, pack.FindSlot(event.Certificate.Index, event.Certificate.Record)
 	claimID, _, _ := event.Record.GetHistoryPosition()
-	slot := pack.FindSlot(index, event.Certificate.Record)
-	erasureIndex, isErased := c.erasureIndexes[claim.GetOriginalID(claimID)]
-	counter, missingCount := &c.summary.IntactCount, 0
-	audit, err := pack.ReadAudit(ctx, index, event.Certificate.Record)
+	checked := checkedRecord{event: event, Copy: Copy{Slot: slot}}
 	switch {
 	case (slot == nil || slot.IsOpen) && index < c.completeIndex:
-		return fmt.Errorf("%s: it is missing or stale, because it lacks claim %s of record %d", pack.GetIndexKey(), claimID, index)
-	case slot == nil && c.newestTime.Sub(recordTime) > maxPendingAge:
-		return fmt.Errorf("%w; the archiver has completed only the first %d records", err, c.completeIndex)
+		return checked, fmt.Errorf("%s: it is missing or stale, because it lacks claim %s of record %d", pack.GetIndexKey(), claimID, index)
+	case slot == nil && c.changes.getNewestTime().Sub(event.Record.GetTime()) > maxPendingAge:
+		return checked, fmt.Errorf("%s: record %d: %w; the archiver has completed only the first %d records", pack.GetIndexKey(), index, ErrIncomplete, c.completeIndex)
 	case slot == nil:
-		counter = &c.summary.PendingCount
-	case slot.Absence != "" && isErased:
-		counter = &c.summary.ErasedCount
-	case isErased && erasureIndex < c.completeIndex:
-		return fmt.Errorf("%s: it is stale, because it holds the keys of claim %s, which record %d erases", pack.GetIndexKey(), claimID, erasureIndex)
-	case slot.Absence != "" && !c.horizon.IsZero() && recordTime.Before(c.horizon.Add(maxInFlightTime)):
-		counter = &c.summary.DroppedCount
-	case errors.Is(err, ErrLost):
-		counter = &c.summary.LostCount
+		summary.PendingCount++
+		return checked, nil
 	case slot.Absence != "":
-		return newCorruptError(pack.GetIndexKey(), fmt.Errorf("it lists record %d as %q, but no record up to the checkpoint deletes claim %s", index, slot.Absence, claimID))
-	case err != nil:
-		return err
-	default:
-		if err := c.checkAudit(event, slot, audit); err != nil {
-			return newCorruptError(pack.GetIndexKey(), fmt.Errorf("claim %s of record %d: %w", claimID, index, err))
-		}
-		if missingCount = len(audit.ListMissingRationales()); slot.LostVoters&^record.NewBallotSet(audit.Votes, nil).First != 0 {
-			counter = &c.summary.LostCount
-		}
+		return c.checkAbsence(ctx, pack, checked, summary)
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	*counter++
-	c.summary.MissingRationaleCount += uint64(missingCount)
-	return nil
+	if deletion, erasureIndex := c.changes.findDeletion(event); deletion == Erased && erasureIndex < c.completeIndex {
+		return checked, fmt.Errorf("%s: it is stale, because it holds the keys of claim %s, which record %d erases", pack.GetIndexKey(), claimID, erasureIndex)
+	}
+	sealed, err := pack.DownloadAudit(ctx, index, event.Certificate.Record)
+	if err != nil {
+		return checked, err
+	}
+	expected := c.changes.getExpectedEvidence(index)
+	if checked.Bundle, err = sealed.CheckEvidence(c.view.verifier, event, expected); err != nil && (!slot.IsOpen || !errors.Is(err, ErrIncomplete)) {
+		return checked, fmt.Errorf("claim %s: %w", claimID, err)
+	}
+	checked.Slot = DescribeBundle(checked.Bundle, slot, expected)
+	missingCount := len(checked.Bundle.ListMissingRationales())
+	checked.isLost = checked.Slot.LostVoters != 0 || len(slot.UnreadableExtents) > 0 || index < c.completeIndex && missingCount > c.getFaultLimit(event)
+	if summary.MissingRationaleCount += uint64(missingCount); checked.isLost {
+		summary.LostCount++
+	} else {
+		summary.IntactCount++
+	}
+	return checked, nil
 }
 
-func (c *evidenceCheck) checkAudit(event *verify.Event, slot *Slot, audit *verify.AuditBundle) error {
-	required := record.BallotSet{First: slot.Ballots.First | slot.Ballots.AfterClose | c.lateVoters[event.Certificate.Index]&^slot.LostVoters, Second: slot.Ballots.Second}
-	if omitted := required.Subtract(record.NewBallotSet(audit.Votes, audit.SecondVotes)); omitted != (record.BallotSet{}) {
-		return fmt.Errorf("the index is stale, because it lacks the ballots in the masks %+v", omitted)
+func (c *evidenceCheck) getFaultLimit(event *verify.Event) int {
+	if decided := event.Record.Decision; decided != nil {
+		return c.view.GetChain().FindMembership(decided.MembershipEpoch).GetFaultLimit()
 	}
-	return c.view.verifier.VerifyRecordAudit(event, audit)
+	return 0
+}
+
+// checkAbsence is checkRecord for a slot without extents.
+func (c *evidenceCheck) checkAbsence(ctx context.Context, pack *Pack, checked checkedRecord, summary *EvidenceSummary) (checkedRecord, error) {
+	absence := checked.Slot.Absence
+	deletion, _ := c.changes.findDeletion(checked.event)
+	if deletion == "" && checked.Slot.IsDeleted() {
+		var err error
+		if deletion, err = c.changes.waitForDeletion(ctx, checked.event); err != nil {
+			return checked, err
+		}
+	}
+	switch {
+	case deletion == Erased:
+		summary.ErasedCount++
+	case deletion == Dropped:
+		summary.DroppedCount++
+	case absence == Lost:
+		summary.LostCount++
+		checked.isLost = true
+		return checked, nil
+	default:
+		claimID, _, _ := checked.event.Record.GetHistoryPosition()
+		return checked, newCorruptError(pack.GetIndexKey(),
+			fmt.Errorf("it lists record %d as %q, but no record up to the checkpoint deletes claim %s", checked.event.Certificate.Index, absence, claimID))
+	}
+	checked.Slot = &Slot{Absence: deletion}
+	return checked, nil
 }

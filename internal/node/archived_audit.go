@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"slices"
 	"time"
@@ -81,8 +82,8 @@ func (v *view) readArchivableEvent(recordIndex uint64) (*verify.Event, error) {
 }
 
 // readArchivedAudit returns the bundle of a record with its rationales. It returns nil if the record or the cluster has none in
-// an archive. Only a failure of the archive is an *archiveError.
-func (s *clientService) readArchivedAudit(ctx context.Context, recordIndex uint64) (*verify.AuditBundle, error) {
+// an archive. Only a failure of the archive is an *archiveError. lostVoters is that of eviction.Buckets.ReadAudit.
+func (s *clientService) readArchivedAudit(ctx context.Context, recordIndex uint64) (_ *verify.AuditBundle, lostVoters uint64, _ error) {
 	var (
 		event *verify.Event
 		urls  []string
@@ -93,32 +94,35 @@ func (s *clientService) readArchivedAudit(ctx context.Context, recordIndex uint6
 		return err
 	})
 	if errors.Is(err, auditlog.ErrDropped) {
-		return nil, status.Error(codes.OutOfRange, err.Error())
+		return nil, 0, status.Error(codes.OutOfRange, err.Error())
 	} else if err != nil || event == nil {
-		return nil, err
+		return nil, 0, err
 	}
 	release, err := s.archiveReads.Acquire(ctx)
 	if err != nil {
-		return nil, status.FromContextError(err).Err()
+		return nil, 0, status.FromContextError(err).Err()
 	}
 	defer release()
-	bundle, err := s.node.evictionVerifier.Buckets.ReadAudit(ctx, urls, event)
+	bundle, lostVoters, err := s.node.evictionVerifier.Buckets.ReadAudit(ctx, urls, event)
 	if err != nil {
-		return nil, &archiveError{err}
+		return nil, 0, &archiveError{err}
 	}
-	return bundle, nil
+	return bundle, lostVoters, nil
 }
 
 type archiveError struct{ error }
 
 // GRPCStatus gives the error its code.
 func (e *archiveError) GRPCStatus() *status.Status {
+	if errors.Is(e.error, eviction.ErrLost) {
+		return status.New(codes.DataLoss, wire.EvidenceLostMessage)
+	}
 	return status.Newf(codes.DataLoss, "the node has no copy, and the archive does not supply one: %v", e.error)
 }
 
 // getArchivedAudit answers a GetAudit that has failed locally with localErr.
 func (s *clientService) getArchivedAudit(ctx context.Context, request *wire.AuditRequest, localErr error) (*wire.AuditResponse, error) {
-	bundle, err := s.readArchivedAudit(ctx, request.RecordIndex)
+	bundle, _, err := s.readArchivedAudit(ctx, request.RecordIndex)
 	if bundle == nil {
 		return nil, cmp.Or(err, localErr)
 	}
@@ -156,12 +160,14 @@ func (s *clientService) getArchivedRationale(ctx context.Context, request *wire.
 		ctx, cancel = context.WithTimeout(ctx, optionalArchiveReadTimeout)
 		defer cancel()
 	}
-	bundle, err := s.readArchivedAudit(ctx, *request.RecordIndex)
+	bundle, _, err := s.readArchivedAudit(ctx, *request.RecordIndex)
 	failure, hasFailed := errors.AsType[*archiveError](err)
 	switch {
+	case hasFailed && errors.Is(failure.error, eviction.ErrLost):
+		return nil, localErr
 	case hasFailed && isDeleted:
 		return nil, err
-	case hasFailed && !errors.Is(failure.error, bucket.ErrNotFound) && !errors.Is(failure.error, archive.ErrLost):
+	case hasFailed && !errors.Is(failure.error, bucket.ErrNotFound):
 		// Like an unreachable holder, the bucket may supply it later.
 		return nil, status.Error(codes.Aborted, failure.Error())
 	case bundle == nil && (err == nil || hasFailed):
@@ -173,6 +179,9 @@ func (s *clientService) getArchivedRationale(ctx context.Context, request *wire.
 		text, isPresent := vote.GetRationale()
 		if digest := sha256.Sum256(text); isPresent && bytes.Equal(digest[:], request.Digest) {
 			return &wire.RationaleResponse{Text: text}, nil
+		}
+		if vote.RationaleUnreachable && isDeleted && vote.Answer.RationaleDigest == hex.EncodeToString(request.Digest) {
+			localErr = status.Error(codes.Aborted, "a bucket or a holder that has not answered may have the rationale")
 		}
 	}
 	return nil, localErr

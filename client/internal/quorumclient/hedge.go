@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 const (
@@ -40,6 +41,7 @@ type HedgedCall[Reply any] struct {
 
 // CallNodes asks the best node, and adds the next one whenever the last has failed or is overdue. It
 // returns the first verified reply, and keeps retrying until ctx ends or a quorum has answered with codes.DataLoss.
+// The error is then ErrEvidenceLost if f+1 of those nodes have found the loss recorded in every bucket.
 func (h HedgedCall[Reply]) CallNodes(ctx context.Context, c *Committee) (Reply, error) {
 	type outcome struct {
 		node  *Node
@@ -52,6 +54,7 @@ func (h HedgedCall[Reply]) CallNodes(ctx context.Context, c *Committee) (Reply, 
 		outcomes           = make(chan outcome)
 		tried, outstanding replicaset.Set
 		final, lacking     replicaset.Set
+		lost               replicaset.Set
 		newest             *Node
 		newestStart        time.Time
 		isNewestOverdue    bool
@@ -102,7 +105,13 @@ func (h HedgedCall[Reply]) CallNodes(ctx context.Context, c *Committee) (Reply, 
 				continue
 			}
 			if status.Code(finished.err) == codes.DataLoss {
-				if lacking.Add(finished.node.Index); lacking.Count() >= c.GetVoters().Quorum {
+				if lacking.Add(finished.node.Index); status.Convert(finished.err).Message() == wire.EvidenceLostMessage {
+					lost.Add(finished.node.Index)
+				}
+				if lacking.Count() >= c.GetVoters().Quorum && lost.Count() >= c.GetVoters().WeakQuorumSize {
+					return noReply, ErrEvidenceLost
+				}
+				if lacking.Count() >= c.GetVoters().Quorum {
 					return noReply, NewUnavailableError(fmt.Errorf("%d nodes lack the data; replica %d reports %.500q",
 						lacking.Count(), finished.node.Index, status.Convert(finished.err).Message()))
 				}

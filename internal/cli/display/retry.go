@@ -17,6 +17,7 @@ var skipDescriptions = map[client.RetryStatus]string{
 	client.RetryAbstained:         "too many replicas abstained; quorate get shows why",
 	client.RetryPolicyChanged:     "the policy has changed, so a person must decide",
 	client.RetryAttemptLimit:      "the claim ID takes no further attempt",
+	client.RetryLost:              "the claim was lost before it was archived",
 	client.RetryDropped:           "the claim is older than the retention horizon",
 	client.RetryPredatesMigration: "a person may have settled the claim before the migration",
 }

@@ -25,6 +25,7 @@ const (
 	CodeClientKeyRevoked  = "client_key_revoked"
 	CodeDropped           = "dropped"
 	CodeErased            = "erased"
+	CodeLost              = "lost"
 	CodeFailedCheck       = "failed_check"
 	CodeNotFound          = "not_found"
 	CodeUnknownRoute      = "unknown_route"
@@ -72,6 +73,7 @@ var sentinelProblems = []struct {
 	{ErrForbidden, http.StatusForbidden, CodeForbidden},
 	{client.ErrKeyRevoked, http.StatusForbidden, CodeClientKeyRevoked},
 	{client.ErrErased, http.StatusGone, CodeErased},
+	{client.ErrLost, http.StatusGone, CodeLost},
 	{client.ErrDropped, http.StatusGone, CodeDropped},
 	{client.ErrFailedCheck, http.StatusUnprocessableEntity, CodeFailedCheck},
 	{client.ErrNotFound, http.StatusNotFound, CodeNotFound},

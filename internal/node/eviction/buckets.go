@@ -4,7 +4,6 @@ package eviction
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -106,82 +105,6 @@ func (b *Buckets) verifyBundle(pack *archive.Pack, event *verify.Event, bundle *
 		return fmt.Errorf("%s: record %d: %w: %w", pack.GetIndexKey(), event.Certificate.Index, archive.ErrCorrupt, err)
 	}
 	return nil
-}
-
-// ReadAudit returns the verified bundle of event, with its rationales, from the first of urls to supply it.
-func (b *Buckets) ReadAudit(ctx context.Context, urls []string, event *verify.Event) (*verify.AuditBundle, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	return (&packSet{buckets: b, ctx: ctx}).readAudit(urls, event, archive.WithRationales)
-}
-
-// ReadAudits concurrently reads the verified bundles of events, and omits their rationales. An element is nil if no bucket supplies it.
-func (b *Buckets) ReadAudits(ctx context.Context, urls []string, events []*verify.Event) []*verify.AuditBundle {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	packs, bundles := &packSet{buckets: b, ctx: ctx}, make([]*verify.AuditBundle, len(events))
-	var reads sync.WaitGroup
-	for position, event := range events {
-		reads.Go(func() { bundles[position], _ = packs.readAudit(urls, event, archive.WithoutRationales) })
-	}
-	reads.Wait()
-	return bundles
-}
-
-// readAudit asks the next bucket when one fails, or has not answered within hedgeDelay.
-func (s *packSet) readAudit(urls []string, event *verify.Event, selection archive.Selection) (*verify.AuditBundle, error) {
-	type outcome struct {
-		bundle *verify.AuditBundle
-		err    error
-	}
-	ctx, cancel := context.WithCancel(s.ctx)
-	defer cancel()
-	outcomes, failures := make(chan outcome, len(urls)), []error(nil)
-	for startedCount := 0; len(failures) < len(urls); {
-		if startedCount < len(urls) {
-			go func(url string) {
-				bundle, err := s.readCopy(ctx, url, event, selection)
-				outcomes <- outcome{bundle, err}
-			}(urls[startedCount])
-			startedCount++
-		}
-		select {
-		case finished := <-outcomes:
-			if finished.err == nil {
-				return finished.bundle, nil
-			}
-			failures = append(failures, finished.err)
-		case <-time.After(hedgeDelay):
-		}
-	}
-	return nil, errors.Join(failures...)
-}
-
-func (s *packSet) readCopy(ctx context.Context, url string, event *verify.Event, selection archive.Selection) (*verify.AuditBundle, error) {
-	pack, opened, err := s.openFinalPack(url, event)
-	if err != nil {
-		return nil, err
-	}
-	if slot := pack.Slots[event.Certificate.Index]; slot != nil {
-		byteCount := min(slot.CountBytes(), maxSealedBytes)
-		if err := opened.sealedBytes.Acquire(ctx, byteCount); err != nil {
-			return nil, err
-		}
-		defer opened.sealedBytes.Release(byteCount)
-	}
-	sealed, err := pack.DownloadAudit(ctx, event.Certificate.Index, event.Certificate.Record)
-	if err != nil {
-		return nil, err
-	}
-	if err := s.buckets.decodings.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer s.buckets.decodings.Release(1)
-	bundle, err := sealed.OpenBundle(selection)
-	if err != nil {
-		return nil, err
-	}
-	return bundle, s.buckets.verifyBundle(pack, event, bundle)
 }
 
 // hasSecondCopy reports whether the loss of one object or credential leaves a copy.

@@ -22,7 +22,12 @@ const (
 	MaxAuditCount = 16
 	// A batch ends once it has targetBytes. With one more audit of maxAuditBytes, it is within the bound of wire.CompactAudits.
 	targetBytes, maxAuditBytes = 256 << 10, 512 << 10
+	// maxItemBytes is the bound of wire.CompactVote.Item.
+	maxItemBytes = 32 << 10
 )
+
+// IsOversized reports whether vote is late and larger than any that the ledger orders. Only its author's signature covers it.
+func IsOversized(vote verify.AuditVote) bool { return vote.Late && len(vote.Proof.Item) > maxItemBytes }
 
 // bundleDocument is a bundle without the members that have a binary form, or that the client has from the log.
 type bundleDocument struct {

@@ -139,8 +139,10 @@ type EvidenceState struct {
 	FirstMask      uint64 `protobuf:"varint,2,opt,name=first_mask,json=firstMask,proto3" json:"first_mask,omitempty"`
 	SecondMask     uint64 `protobuf:"varint,3,opt,name=second_mask,json=secondMask,proto3" json:"second_mask,omitempty"`
 	AfterCloseMask uint64 `protobuf:"varint,4,opt,name=after_close_mask,json=afterCloseMask,proto3" json:"after_close_mask,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The result of evidence.ComputeLateVotesDigest for a closed tally. A node before rules version 6 omits it.
+	LateVotesDigest []byte `protobuf:"bytes,5,opt,name=late_votes_digest,json=lateVotesDigest,proto3" json:"late_votes_digest,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *EvidenceState) Reset() {
@@ -199,6 +201,13 @@ func (x *EvidenceState) GetAfterCloseMask() uint64 {
 		return x.AfterCloseMask
 	}
 	return 0
+}
+
+func (x *EvidenceState) GetLateVotesDigest() []byte {
+	if x != nil {
+		return x.LateVotesDigest
+	}
+	return nil
 }
 
 type EvidenceList struct {
@@ -397,14 +406,15 @@ const file_quorate_v1_evidence_proto_rawDesc = "" +
 	"quorate.v1\x1a\x17quorate/v1/bounds.proto\x1a\x1aquorate/v1/rationale.proto\"Z\n" +
 	"\x0fEvidenceRequest\x12,\n" +
 	"\x0erecord_indexes\x18\x01 \x03(\x04B\x05\x90\xb5\x18\x80\x02R\rrecordIndexes\x12\x19\n" +
-	"\blog_size\x18\x02 \x01(\x04R\alogSize\"\xad\x01\n" +
+	"\blog_size\x18\x02 \x01(\x04R\alogSize\"\xdf\x01\n" +
 	"\rEvidenceState\x122\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1a.quorate.v1.EvidenceStatusR\x06status\x12\x1d\n" +
 	"\n" +
 	"first_mask\x18\x02 \x01(\x04R\tfirstMask\x12\x1f\n" +
 	"\vsecond_mask\x18\x03 \x01(\x04R\n" +
 	"secondMask\x12(\n" +
-	"\x10after_close_mask\x18\x04 \x01(\x04R\x0eafterCloseMask\"H\n" +
+	"\x10after_close_mask\x18\x04 \x01(\x04R\x0eafterCloseMask\x120\n" +
+	"\x11late_votes_digest\x18\x05 \x01(\fB\x04\x88\xb5\x18 R\x0flateVotesDigest\"H\n" +
 	"\fEvidenceList\x128\n" +
 	"\x06states\x18\x01 \x03(\v2\x19.quorate.v1.EvidenceStateB\x05\x90\xb5\x18\x80\x02R\x06states\"N\n" +
 	"\x0fSegmentsRequest\x12;\n" +

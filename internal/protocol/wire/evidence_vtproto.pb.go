@@ -65,6 +65,9 @@ func (this *EvidenceState) EqualVT(that *EvidenceState) bool {
 	if this.AfterCloseMask != that.AfterCloseMask {
 		return false
 	}
+	if string(this.LateVotesDigest) != string(that.LateVotesDigest) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -283,6 +286,13 @@ func (m *EvidenceState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.LateVotesDigest) > 0 {
+		i -= len(m.LateVotesDigest)
+		copy(dAtA[i:], m.LateVotesDigest)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LateVotesDigest)))
+		i--
+		dAtA[i] = 0x2a
 	}
 	if m.AfterCloseMask != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfterCloseMask))
@@ -529,6 +539,10 @@ func (m *EvidenceState) SizeVT() (n int) {
 	}
 	if m.AfterCloseMask != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AfterCloseMask))
+	}
+	l = len(m.LateVotesDigest)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -850,6 +864,40 @@ func (m *EvidenceState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LateVotesDigest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LateVotesDigest = append(m.LateVotesDigest[:0], dAtA[iNdEx:postIndex]...)
+			if m.LateVotesDigest == nil {
+				m.LateVotesDigest = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1483,6 +1531,37 @@ func (m *EvidenceState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LateVotesDigest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LateVotesDigest = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

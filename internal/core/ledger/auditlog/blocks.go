@@ -159,6 +159,15 @@ func (r Reader) ProveVote(vote *wire.TallyVote) (record.VoteProof, error) {
 	return opened.proveItem(vote.ItemIndex)
 }
 
+// ReadVoteItem returns the signed item of vote, without the cost of a proof.
+func (r Reader) ReadVoteItem(vote *wire.TallyVote) ([]byte, error) {
+	opened, err := r.openArchivedBlock(vote.ArchiveIndex)
+	if err != nil {
+		return nil, err
+	}
+	return opened.findSignedItem(vote.ItemIndex)
+}
+
 func (b *openedBlock) proveItem(itemIndex uint32) (record.VoteProof, error) {
 	item, err := b.findSignedItem(itemIndex)
 	if err != nil {

@@ -43,29 +43,43 @@ func (v *View) ReadAudit(recordIndex uint64) (*record.Audit, error) {
 	if err != nil {
 		return nil, err
 	}
-	votes := slices.SortedStableFunc(slices.Values(slices.Concat(lateVotes, stored.Votes)), func(left, right *wire.TallyVote) int { return cmp.Compare(left.Replica, right.Replica) })
-	// A voter that was removed before the decision has no ballot in it.
-	votes = slices.DeleteFunc(votes, func(vote *wire.TallyVote) bool { return !rule.GetVoters().Contains(int(vote.Replica)) })
-	// The late vote of a reinstated replica replaces the vote that its exclusion has discarded.
-	votes = slices.CompactFunc(votes, func(left, right *wire.TallyVote) bool {
-		return left.Replica == right.Replica && left.IsSecond == right.IsSecond
-	})
-	for _, vote := range votes {
+	for _, vote := range v.listAuditVotes(decided, stored, lateVotes) {
 		proof, err := v.auditLog.ProveVote(vote)
 		if err != nil {
 			return nil, err
 		}
-		ballots, castMask := &audit.Votes, stored.Input.CastMask
+		ballots := &audit.Votes
 		if vote.IsSecond {
-			ballots, castMask = &audit.SecondVotes, stored.Input.SecondCastMask
+			ballots = &audit.SecondVotes
 		}
-		auditVote, err := evidence.NewAuditVote(proof, !replicaset.Set(castMask).Contains(int(vote.Replica)))
+		auditVote, err := evidence.NewAuditVote(proof, isLateVote(stored, vote))
 		if err != nil {
 			return nil, err
 		}
 		*ballots = append(*ballots, auditVote)
 	}
 	return audit, nil
+}
+
+// listAuditVotes returns the votes of an audit in replica order. lateVotes holds those that followed the close of stored.
+func (v *View) listAuditVotes(decided *claim.Decision, stored *wire.Tally, lateVotes []*wire.TallyVote) []*wire.TallyVote {
+	rule := v.rulesByEpoch[decided.MembershipEpoch]
+	votes := slices.SortedStableFunc(slices.Values(slices.Concat(lateVotes, stored.Votes)), func(left, right *wire.TallyVote) int { return cmp.Compare(left.Replica, right.Replica) })
+	// A voter that was removed before the decision has no ballot in it.
+	votes = slices.DeleteFunc(votes, func(vote *wire.TallyVote) bool { return !rule.GetVoters().Contains(int(vote.Replica)) })
+	// The late vote of a reinstated replica replaces the vote that its exclusion has discarded.
+	return slices.CompactFunc(votes, func(left, right *wire.TallyVote) bool {
+		return left.Replica == right.Replica && left.IsSecond == right.IsSecond
+	})
+}
+
+// isLateVote reports whether the decision of stored has not counted vote.
+func isLateVote(stored *wire.Tally, vote *wire.TallyVote) bool {
+	castMask := stored.Input.CastMask
+	if vote.IsSecond {
+		castMask = stored.Input.SecondCastMask
+	}
+	return !replicaset.Set(castMask).Contains(int(vote.Replica))
 }
 
 // ListClosedTallies is auditlog.Reader.ListClosedTallies up to the view's last entry.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lorvane/quorate/internal/core/ledger/auditlog"
 	"github.com/lorvane/quorate/internal/core/ledger/recordlog"
+	"github.com/lorvane/quorate/internal/protocol/evidence"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -44,6 +45,9 @@ func (v *View) addClosedBallots(recordIndex uint64, state *wire.EvidenceState) e
 		return err
 	}
 	lateVotes, err := v.auditLog.ReadLateVotes(v.auditHead, decided, recordIndex)
+	if err != nil {
+		return err
+	}
 	voters := uint64(v.rulesByEpoch[decided.MembershipEpoch].GetVoters())
 	for _, vote := range lateVotes {
 		state.AfterCloseMask |= 1 << vote.Replica & voters
@@ -55,5 +59,17 @@ func (v *View) addClosedBallots(recordIndex uint64, state *wire.EvidenceState) e
 			state.FirstMask |= 1 << vote.Replica & voters
 		}
 	}
-	return err
+	lateItems := map[int][][]byte{}
+	for _, vote := range v.listAuditVotes(decided, stored, lateVotes) {
+		if isLateVote(stored, vote) {
+			item, err := v.auditLog.ReadVoteItem(vote)
+			if err != nil {
+				return err
+			}
+			lateItems[int(vote.Replica)] = append(lateItems[int(vote.Replica)], item)
+		}
+	}
+	digest := evidence.ComputeLateVotesDigest(lateItems)
+	state.LateVotesDigest = digest[:]
+	return nil
 }
