@@ -11,6 +11,11 @@ type Histories struct {
 	RequiresPinnedPolicy bool
 	// With AllowsDenialOfVerdictCommit, an own answer may deny a claim that has an approving verdict commit.
 	AllowsDenialOfVerdictCommit bool
+	// With GuardsEveryWaitingCommit, a resolution treats each waiting commit like one that has taken effect: it can be overturned,
+	// and its payout is guarded also in a queued history, whose commit may close the dissent.
+	GuardsEveryWaitingCommit bool
+	// With OverturnsUnderRepeatedPolicy, an overturn that repeats a claim whose facts the current policy refuses has the policy of that claim.
+	OverturnsUnderRepeatedPolicy bool
 	// MaxClaimIDLength is the length of the longest claim ID that is admitted.
 	MaxClaimIDLength int
 	// RepeatableRecordCount is the number of a history's newest records whose claims a token with
@@ -62,5 +67,6 @@ func newHistoriesVersion5() Histories {
 
 func newHistoriesVersion6() Histories {
 	version6 := newHistoriesVersion5()
+	version6.GuardsEveryWaitingCommit, version6.OverturnsUnderRepeatedPolicy = true, true
 	return version6
 }

@@ -12,6 +12,15 @@ func (a *Admitter) CheckTerms(authority claim.Authority, facts *claim.Facts, his
 	if !authority.FixedTerms {
 		return nil, nil
 	}
+	if policyDigest, err := a.FindRepeatedPolicy(facts, history); policyDigest != nil || err != nil {
+		return nil, err
+	}
+	return NewAuthorityRefusal("a token that cannot submit must repeat loss_date, claimed_cents and coverage of a claim in the history, " +
+		"and also its facts and narrative if the policy declares facts"), nil
+}
+
+// FindRepeatedPolicy returns the digest of the policy of the first claim that facts repeats, among those that CheckTerms allows, or nil.
+func (a *Admitter) FindRepeatedPolicy(facts *claim.Facts, history *wire.ClaimRow) (*claim.Digest, error) {
 	var indexes []uint64
 	if history != nil {
 		if err := a.rows.CommitBatch(); err != nil {
@@ -30,12 +39,16 @@ func (a *Admitter) CheckTerms(authority claim.Authority, facts *claim.Facts, his
 		if err != nil {
 			return nil, err
 		}
-		if isRepeated, err := a.repeatsClaim(*facts, entry); isRepeated || err != nil {
+		switch isRepeated, err := a.repeatsClaim(*facts, entry); {
+		case err != nil:
 			return nil, err
+		case isRepeated && entry.Decision != nil:
+			return &entry.Decision.PolicyDigest, nil
+		case isRepeated:
+			return &entry.Resolution.PolicyDigest, nil
 		}
 	}
-	return NewAuthorityRefusal("a token that cannot submit must repeat loss_date, claimed_cents and coverage of a claim in the history, " +
-		"and also its facts and narrative if the policy declares facts"), nil
+	return nil, nil
 }
 
 // repeatsClaim reports whether facts has the terms and the declared facts of the claim of entry. A record
