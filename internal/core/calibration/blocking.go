@@ -5,6 +5,7 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/protocol/decision"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -35,17 +36,21 @@ func (s *State) findPartners(blocker int, scores *claimScores) (partners replica
 
 func (s *State) updatePairs(scores *claimScores) {
 	for index := range scores.scored.All() {
-		replica, partners := s.stored.Replicas[index], s.findPartners(index, scores)
-		if partners != 0 && replica.PartnerSums == nil {
-			replica.PartnerSums = make([]int64, len(s.familyOf))
-		}
-		frequentPartners := replicaset.Set(replica.FrequentPartnerMask)
-		for partner := range replica.PartnerSums {
-			isFrequent := s.parameters.PairDetector.AddSample(&replica.PartnerSums[partner], partners.Contains(partner), frequentPartners.Contains(partner))
-			frequentPartners.SetMember(partner, isFrequent)
-		}
-		replica.FrequentPartnerMask = uint64(frequentPartners)
+		s.updatePartners(index, scores, s.parameters.PairDetector)
 	}
+}
+
+func (s *State) updatePartners(index int, scores *claimScores, detector rules.Detector) {
+	replica, partners := s.stored.Replicas[index], s.findPartners(index, scores)
+	if partners != 0 && replica.PartnerSums == nil {
+		replica.PartnerSums = make([]int64, len(s.familyOf))
+	}
+	frequentPartners := replicaset.Set(replica.FrequentPartnerMask)
+	for partner := range replica.PartnerSums {
+		isFrequent := detector.AddSample(&replica.PartnerSums[partner], partners.Contains(partner), frequentPartners.Contains(partner))
+		frequentPartners.SetMember(partner, isFrequent)
+	}
+	replica.FrequentPartnerMask = uint64(frequentPartners)
 }
 
 func (s *State) deriveCorrelatedPairs() {

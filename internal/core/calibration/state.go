@@ -157,6 +157,7 @@ func (s *State) Observe(votes []Observation, policy *checker.Policy, open OpenTa
 	scores := new(s.scoreVotes(votes, policy))
 	s.updateCodivergence(votes, scores)
 	s.updatePairs(scores)
+	s.countMissedTallies(votes, scores)
 	for family, members := range s.families {
 		if members&scores.firstScored == 0 {
 			continue

@@ -70,6 +70,8 @@ type Calibration struct {
 	ExemptsAgreeing bool
 	// With UsesCertifiedForm, the form that can commit is the certified one. Otherwise it is recomputed with the late ballots.
 	UsesCertifiedForm bool
+	// With ScoresLateBlockers, the detectors of blocking and of pairs also see the ballots that follow the close of their tally.
+	ScoresLateBlockers bool
 	// A replica whose last SuspectStreak votes diverge is likely to become abstaining.
 	SuspectStreak int
 
@@ -98,6 +100,12 @@ func (d Detector) AddSample(sum *int64, isEvent, hadAlarm bool) (hasAlarm bool) 
 	}
 	*sum = min(max(*sum-d.ToleratedRate, 0), d.Limit)
 	return *sum == d.Limit || hadAlarm && *sum > d.Release
+}
+
+// ScaleSample returns a detector for which one sample stands for sampleCount, of which at most one is an event.
+func (d Detector) ScaleSample(sampleCount int64) Detector {
+	d.ToleratedRate *= sampleCount
+	return d
 }
 
 // AddReorderedSample is AddSample for a sample that may have overtaken, or been overtaken by, pendingCount others.
@@ -177,6 +185,7 @@ func newCalibrationVersion5() Calibration {
 
 func newCalibrationVersion6() Calibration {
 	version6 := newCalibrationVersion5()
+	version6.ScoresLateBlockers = true
 	return version6
 }
 

@@ -204,8 +204,10 @@ type ReplicaCalibration struct {
 	PartnerSums []int64 `protobuf:"varint,15,rep,packed,name=partner_sums,json=partnerSums,proto3" json:"partner_sums,omitempty"`
 	// The replicas whose sum has reached its limit and is not yet released.
 	FrequentPartnerMask uint64 `protobuf:"varint,16,opt,name=frequent_partner_mask,json=frequentPartnerMask,proto3" json:"frequent_partner_mask,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// From rules version 6: the scored tallies that closed without the replica's vote, and that no late ballot has stood for yet.
+	MissedTallyCount uint64 `protobuf:"varint,20,opt,name=missed_tally_count,json=missedTallyCount,proto3" json:"missed_tally_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReplicaCalibration) Reset() {
@@ -350,6 +352,13 @@ func (x *ReplicaCalibration) GetFrequentPartnerMask() uint64 {
 	return 0
 }
 
+func (x *ReplicaCalibration) GetMissedTallyCount() uint64 {
+	if x != nil {
+		return x.MissedTallyCount
+	}
+	return 0
+}
+
 var File_quorate_v1_calibration_proto protoreflect.FileDescriptor
 
 const file_quorate_v1_calibration_proto_rawDesc = "" +
@@ -366,7 +375,7 @@ const file_quorate_v1_calibration_proto_rawDesc = "" +
 	"\bbaseline\x18\x01 \x01(\x03R\bbaseline\x12%\n" +
 	"\x0eprompt_version\x18\x02 \x01(\tR\rpromptVersion\x12.\n" +
 	"\x13claims_since_change\x18\x03 \x01(\x03R\x11claimsSinceChange\x12.\n" +
-	"\x13claims_since_record\x18\x04 \x01(\x03R\x11claimsSinceRecord\"\x90\x05\n" +
+	"\x13claims_since_record\x18\x04 \x01(\x03R\x11claimsSinceRecord\"\xbe\x05\n" +
 	"\x12ReplicaCalibration\x12!\n" +
 	"\fscored_count\x18\x01 \x01(\x04R\vscoredCount\x12'\n" +
 	"\x0fdivergent_count\x18\x02 \x01(\x04R\x0edivergentCount\x12\x12\n" +
@@ -384,7 +393,8 @@ const file_quorate_v1_calibration_proto_rawDesc = "" +
 	"\fnewest_votes\x18\r \x03(\x04R\vnewestVotes\x12)\n" +
 	"\x10frequent_blocker\x18\x0e \x01(\bR\x0ffrequentBlocker\x12!\n" +
 	"\fpartner_sums\x18\x0f \x03(\x03R\vpartnerSums\x122\n" +
-	"\x15frequent_partner_mask\x18\x10 \x01(\x04R\x13frequentPartnerMaskB3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
+	"\x15frequent_partner_mask\x18\x10 \x01(\x04R\x13frequentPartnerMask\x12,\n" +
+	"\x12missed_tally_count\x18\x14 \x01(\x04R\x10missedTallyCountB3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
 
 var (
 	file_quorate_v1_calibration_proto_rawDescOnce sync.Once

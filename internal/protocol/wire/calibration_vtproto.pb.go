@@ -180,6 +180,9 @@ func (this *ReplicaCalibration) EqualVT(that *ReplicaCalibration) bool {
 	if this.FrequentPartnerMask != that.FrequentPartnerMask {
 		return false
 	}
+	if this.MissedTallyCount != that.MissedTallyCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -351,6 +354,13 @@ func (m *ReplicaCalibration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MissedTallyCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MissedTallyCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.FrequentPartnerMask != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FrequentPartnerMask))
@@ -618,6 +628,9 @@ func (m *ReplicaCalibration) SizeVT() (n int) {
 	}
 	if m.FrequentPartnerMask != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FrequentPartnerMask))
+	}
+	if m.MissedTallyCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MissedTallyCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1471,6 +1484,25 @@ func (m *ReplicaCalibration) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FrequentPartnerMask |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissedTallyCount", wireType)
+			}
+			m.MissedTallyCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MissedTallyCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2361,6 +2393,25 @@ func (m *ReplicaCalibration) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FrequentPartnerMask |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissedTallyCount", wireType)
+			}
+			m.MissedTallyCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MissedTallyCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
