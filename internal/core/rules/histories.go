@@ -12,7 +12,7 @@ type Histories struct {
 	// With AllowsDenialOfVerdictCommit, an own answer may deny a claim that has an approving verdict commit.
 	AllowsDenialOfVerdictCommit bool
 	// With GuardsEveryWaitingCommit, a resolution treats each waiting commit like one that has taken effect: it can be overturned,
-	// and its payout is guarded also in a queued history, whose commit may close the dissent.
+	// and its payout is guarded also if an abort has queued the history, because the commit may close that dissent.
 	GuardsEveryWaitingCommit bool
 	// With OverturnsUnderRepeatedPolicy, an overturn that repeats a claim whose facts the current policy refuses has the policy of that claim.
 	OverturnsUnderRepeatedPolicy bool
