@@ -112,19 +112,6 @@ func (c *Client) RetryAborts(ctx context.Context, cursor string, limit int) (_ R
 	return page, nil
 }
 
-// readQueuedAborts returns the items with their Progress.
-func (c *Client) readQueuedAborts(ctx context.Context, queueCursor, endCursor string, limit int) (_ []QueueItem, err error) {
-	view := c.SelectWholeQueue()
-	if view.endPositions, err = c.parseCursor(feedCursorFormat, endCursor); err != nil || endCursor == "" {
-		return nil, ErrInvalidCursor
-	}
-	page, err := view.ReadQueue(ctx, queueCursor, limit, abortCauses...)
-	if err != nil {
-		return nil, err
-	}
-	return page.Items, view.AddProgress(ctx, page.Items)
-}
-
 // retryTask has either a Status or an error once it is finished.
 type retryTask struct {
 	RetryOutcome

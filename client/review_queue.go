@@ -112,12 +112,7 @@ func (v QueueView) readItems(ctx context.Context, cursor string, limit int, caus
 		page    QueuePage
 		records []*quorumclient.ProvenRecord
 	)
-	for index, part := range parts {
-		if v.endPositions != nil {
-			part.records = slices.DeleteFunc(part.records, func(proven *quorumclient.ProvenRecord) bool {
-				return proven.Certificate.Index >= v.endPositions[index].size
-			})
-		}
+	for _, part := range parts {
 		records, page.Total = append(records, part.records...), page.Total+part.total
 	}
 	// Times never decrease along a log, so the stable sort keeps each committee's records in log order.

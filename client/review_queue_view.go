@@ -12,8 +12,6 @@ import (
 type QueueView struct {
 	client            *Client
 	missingCommittees []int
-	// endPositions, unless nil, holds for each committee the position after which items are omitted.
-	endPositions []logPosition
 }
 
 // SelectAvailableQueue returns a view without the committees that now lack a responsive quorum. If all
