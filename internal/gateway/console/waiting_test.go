@@ -55,6 +55,7 @@ func TestWaitingClaimsInBrowser(t *testing.T) {
 		"Awaiting ballots: Approve $4,000.00. An earlier record of this history needed a person, and nobody has resolved it.")
 	s.clickElement("#queue [data-key^=DISPUTED] a")
 	s.waitForTexts(choices, heldChoices...)
+	s.waitForScript(`document.querySelector("input[name=cancellation]") !== null`)
 	s.evaluateScript(`location.hash = "#/claims/PAID-LATE~BULK"`)
 	s.waitForTexts("#earlier-wait a", "PAID-LATE")
 	s.evaluateScript(`location.hash = "#/claims/CANCELED-LATE~BULK"`)

@@ -81,7 +81,7 @@ export const renderResolutionFields = (context) => {
         createElement("input", { name: `${verdict}-other-codes`, autocomplete: "off", spellcheck: false })))),
     totalCents > 0 && createElement("fieldset", { class: "own-answer" }, renderChoice("checkbox", "reduction", "confirmed",
       createElement("span", { "data-current": true }, `Reduce the ${totalText} that is already owed`))),
-    waiting && renderChoice("checkbox", "cancellation", "confirmed", "Allow a total below the payout that awaits ballots"),
+    history.results.some(isWaiting) && renderChoice("checkbox", "cancellation", "confirmed", "Allow a total below the payout that awaits ballots"),
     createElement("label", {}, "Note, whose digest stays on the certified record", createElement("textarea", { name: "note", rows: 2, dir: "auto" })),
   ];
 };
