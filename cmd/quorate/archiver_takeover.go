@@ -18,7 +18,7 @@ func newTakeOverCommand() *cobra.Command {
 		Short: "Let a restored or moved cluster write its buckets",
 		Long: `Archivers write a bucket only for the data directories and the log generation that have written it before, so a copy
 of the cluster cannot change it. Run this command after a restore of the whole cluster and after accept-loss, with
-the archiver's credentials. It refuses if an archiver of the previous owner answers within 10 s, or if the cluster
+the archiver's user and credentials. It refuses if an archiver of the previous owner answers within 10 s, or if the cluster
 lacks archived records.`,
 		Args: cobra.ExactArgs(1),
 	}
@@ -28,6 +28,9 @@ lacks archived records.`,
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		gateway, err := deployment.LoadGateway(arguments[0])
 		if err != nil {
+			return err
+		}
+		if err := deployment.CheckServiceUser(arguments[0]); err != nil {
 			return err
 		}
 		source, err := client.Open(arguments[0], client.Options{})
