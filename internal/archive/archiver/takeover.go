@@ -7,12 +7,15 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/lorvane/quorate/internal/archive"
 	"github.com/lorvane/quorate/internal/archive/bucket"
 	"github.com/lorvane/quorate/internal/concurrency/delay"
 )
 
 // ChallengeTimeout gives an archiver of a bucket's owner ten attempts to answer a challenge.
 const ChallengeTimeout = 10 * ownerInterval
+
+const dropInstruction = "drop it with `quorate admin set-archive DIR/admin KEPT_URL --abandon-current`"
 
 // ErrOwnerRunning means that an archiver of another instance of the cluster has answered a challenge.
 var ErrOwnerRunning = errors.New("another instance of this cluster is running and writes the bucket")
@@ -33,26 +36,52 @@ type takeover struct {
 
 // TakeOver makes the cluster of options.Source the owner of its buckets, and returns the number of owners that it has replaced.
 // It replaces none if an archiver of any of them is running, or if a bucket has records that the cluster lacks.
+//
+// An unreadable bucket is an error. The other one is still taken over if the cluster has accepted a loss since its owner,
+// because the admins have then either seen the unreadable one or given it up.
 func TakeOver(ctx context.Context, options Options, settings TakeoverOptions) (replacedCount int, err error) {
 	if options.OpenBucket == nil {
 		options.OpenBucket = bucket.Open
 	}
-	var takeovers []*takeover
+	var (
+		takeovers []*takeover
+		unreadErr error
+	)
 	for committee := range options.Config.Committees {
 		status, err := options.Source.GetAdminStatus(ctx, committee)
 		if err != nil {
 			return 0, err
 		}
+		var readable []*takeover
 		for _, url := range status.Archives {
 			t := &takeover{writer: &writer{Options: options, committee: committee, bucketName: url}, TakeoverOptions: settings}
-			if err := t.challengeOwner(ctx); err != nil {
-				return 0, t.annotateError(err)
+			if err := t.checkReadable(ctx); err != nil {
+				unreadErr = errors.Join(unreadErr, t.annotateError(err))
+			} else {
+				readable = append(readable, t)
+			}
+		}
+		if len(readable) == 0 && len(status.Archives) > 0 {
+			return 0, unreadErr
+		}
+		for _, t := range readable {
+			if err := t.challengeOwner(ctx, len(readable) < len(status.Archives)); err != nil {
+				return 0, errors.Join(unreadErr, t.annotateError(err))
 			} else if t.challenge != "" {
 				takeovers = append(takeovers, t)
 			}
 		}
 	}
-	if len(takeovers) == 0 || !delay.Sleep(ctx, settings.ChallengeTimeout) {
+	if replacedCount, err = replaceOwners(ctx, takeovers, settings.ChallengeTimeout); err == nil && unreadErr != nil {
+		err = fmt.Errorf("%w; the cluster owns its other bucket, so payments resume; repeat the command once that one is readable, or, if it is lost, %s",
+			unreadErr, dropInstruction)
+	}
+	return replacedCount, err
+}
+
+// replaceOwners finishes takeovers unless one of their challenges is answered within challengeTimeout.
+func replaceOwners(ctx context.Context, takeovers []*takeover, challengeTimeout time.Duration) (replacedCount int, err error) {
+	if len(takeovers) == 0 || !delay.Sleep(ctx, challengeTimeout) {
 		return 0, ctx.Err()
 	}
 	versions := make([]bucket.Version, len(takeovers))
@@ -73,8 +102,16 @@ func (t *takeover) annotateError(err error) error {
 	return fmt.Errorf("committee %d cannot take over %s: %w", t.committee, t.bucketName, err)
 }
 
+func (t *takeover) checkReadable(ctx context.Context) error {
+	objects, err := t.OpenBucket(t.bucketName)
+	if err == nil {
+		_, err = archive.ListGenerations(ctx, objects, t.committee)
+	}
+	return err
+}
+
 // challengeOwner sets t.challenge unless the cluster owns the bucket.
-func (t *takeover) challengeOwner(ctx context.Context) error {
+func (t *takeover) challengeOwner(ctx context.Context, isOtherBucketUnread bool) error {
 	if _, err := t.openBucket(ctx); err != nil {
 		return err
 	}
@@ -87,6 +124,9 @@ func (t *takeover) challengeOwner(ctx context.Context) error {
 	}
 	if !errors.Is(err, errNotOwner) {
 		return err
+	}
+	if isOtherBucketUnread && stored.Generation >= t.generation {
+		return errors.New("its owner may still release payments through the unreadable bucket; make that readable, or, if it is lost, " + dropInstruction)
 	}
 	if err := t.checkKeepsRecords(ctx); err != nil {
 		return err
