@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -53,7 +54,7 @@ func (c *Client) limitToArchived(ctx context.Context, spans []logSpan) error {
 		}
 		if hasArchived && err == nil || !hasCertified || c.runtime.SleepUnlessClosed(waitContext, quorumclient.PollInterval) != nil {
 			for index := range spans {
-				spans[index].end = ends[index]
+				spans[index].end, err = ends[index], cmp.Or(err, c.committees[index].SaveShownLog())
 			}
 			return err
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/lorvane/quorate/client/internal/lossacceptance"
 	"github.com/lorvane/quorate/client/internal/quorumclient"
 	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 )
 
 // GetAdmins returns the admin keys of the newest epoch that the client has verified. Unlike a status, it
@@ -38,13 +39,19 @@ func (c *Client) DraftLossAcceptance(ctx context.Context, committee int) ([]byte
 	return lossacceptance.CreateDraft(ctx, c.committees[committee])
 }
 
-// GetArchivedLogSize returns the number of records that, according to more than f halted nodes, the archive holds of the
-// current log generation. It fails if that many cannot read a bucket.
-func (c *Client) GetArchivedLogSize(ctx context.Context, committee int) (uint64, error) {
+// LossAssessment tells what a loss acceptance would void.
+type LossAssessment = lossacceptance.Assessment
+
+// AssessLossAcceptance has the halted nodes read their buckets, and compares those with encoded, a result of DraftLossAcceptance.
+func (c *Client) AssessLossAcceptance(ctx context.Context, committee int, encoded []byte) (*LossAssessment, error) {
 	if err := c.checkCommittee(committee); err != nil {
-		return 0, err
+		return nil, err
 	}
-	return lossacceptance.ReadArchivedLogSize(ctx, c.committees[committee])
+	draft, err := checkpoint.ParseLossAcceptance(encoded)
+	if err != nil {
+		return nil, err
+	}
+	return lossacceptance.AssessDraft(ctx, c.committees[committee], draft)
 }
 
 // CheckLossAcceptance returns nil if encoded, apart from its signatures and expiry, is the current result

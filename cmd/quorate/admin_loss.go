@@ -20,6 +20,7 @@ func newAcceptLossCommand() *cobra.Command {
 		Long: `Start a new log generation from the log at which a quorum of nodes has halted. This cannot be undone:
 the certificates and cursors beyond that log become void, and their claims can be decided again.
 Run it only if quorate admin diagnose says so. A committee that is serving is not changed.
+It refuses while the archive may hold further records, and logs how many records it is known to void before it signs.
 
 If several admins must sign, each runs this command with the same --proposal file, within 24 hours.`,
 		Args: cobra.ExactArgs(1),
@@ -27,7 +28,9 @@ If several admins must sign, each runs this command with the same --proposal fil
 	command.Flags().StringVar(&proposalPath, "proposal", "", "`file` that collects the signatures, if several admins must sign")
 	command.Flags().BoolVar(&keepsVoidRecords, "keep-void-records", false, "keep the restored records that an earlier accepted loss may have voided")
 	command.Flags().BoolVar(&discardsArchivedRecords, "discard-archived-records", false, "void the archived records that the nodes lack, although their payments may have been made")
+	lostBuckets := command.Flags().StringArray("lost-bucket", nil, "`URL` of a bucket that is lost for good; the others are still checked (repeatable)")
 	setSessionHandler(command, func(ctx context.Context, session *admin.Session, _ []string) error {
+		session.AllowLostBuckets(*lostBuckets)
 		if keepsVoidRecords {
 			session.AllowVoidRecords()
 		}

@@ -2,12 +2,10 @@ package main
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
 
-	"github.com/lorvane/quorate/internal/archive/bucket"
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/node"
 	"github.com/lorvane/quorate/internal/node/restore"
@@ -18,7 +16,8 @@ func newRestoreCommand() *cobra.Command {
 		Use:   "restore DIR/node-N",
 		Short: "Fill the data directory of a stopped node from the archive",
 		Long: `Give a stopped node the archived records and the newest certified snapshot. It keeps the records that the
-node has, and resumes after an interruption. Start the node afterwards, and it fetches the rest from its peers.
+node has, and resumes after an interruption. It follows the archive to the buckets that set-archive has named since.
+Start the node afterwards, and it fetches the rest from its peers.
 If they have lost their data too, follow "Restore the whole cluster" in docs/guides/runbooks.md.`,
 		Args: cobra.ExactArgs(1),
 	}
@@ -29,23 +28,14 @@ If they have lost their data too, follow "Restore the whole cluster" in docs/gui
 		if err != nil {
 			return err
 		}
-		if len(*urls) == 0 {
-			trusted, err := deployment.ReadNodeState[deployment.NodeTrustedCheckpoint](config.Directory, deployment.NodeTrustedCheckpointFileName)
-			if err != nil {
-				return err
-			}
-			*urls = trusted.GetArchives(config.Cluster.Archives)
-		}
-		if len(*urls) == 0 {
-			return errors.New("the node directory names no archive; pass --archive URL")
-		}
-		buckets := make([]bucket.Reader, len(*urls))
-		for index, url := range *urls {
-			if buckets[index], err = bucket.Open(url); err != nil {
-				return err
-			}
+		if err := deployment.CheckServiceUser(config.Directory); err != nil {
+			return err
 		}
 		node.ConfigureRuntime()
+		buckets, err := restore.FindBuckets(command.Context(), config, *urls)
+		if err != nil {
+			return err
+		}
 		result, err := restore.FillNode(command.Context(), config, cmp.Or(*dataDirectory, deployment.GetDataDirectory(config.Directory)), buckets)
 		if err != nil {
 			return err

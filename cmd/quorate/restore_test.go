@@ -279,7 +279,7 @@ func TestRestoreOfOldBackupsNeedsAnAcceptedLoss(t *testing.T) {
 	c.requireProblem(lostPath, "", "log_conflict")
 	c.requireProblem("/v1/claims", string(testcluster.NewClaim(1).Encode()), "log_conflict")
 
-	c.requireNextStep("Newer certified records may exist.* keeps 1 records")
+	c.requireNextStep("Newer records were certified.* keeps 1 records.*of which 2 are known")
 	require.Equal(t, "committee 0: log generation 1 keeps the first 1 records and has started\n", requireProcessSuccess(t, c.getAcceptLossArguments()...))
 	c.waitUntilReady(append(nodeNames, gatewayName)...)
 	nodeLog, err := os.ReadFile(c.getPath(nodeNames[0] + ".log"))

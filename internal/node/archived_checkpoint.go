@@ -2,7 +2,9 @@ package node
 
 import (
 	"context"
-	"errors"
+	"fmt"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -14,65 +16,158 @@ import (
 )
 
 const (
-	// archivedCheckpointTimeout is how long a start waits for the buckets. No decision may depend on them.
+	// archivedCheckpointTimeout is how long a start or a drafting client waits for the buckets. No decision may depend on them.
 	archivedCheckpointTimeout       = 2 * time.Second
 	archivedCheckpointRetryInterval = 10 * time.Second
+	// maxBucketReadAge limits the use of an earlier successful read while a slow one is running.
+	maxBucketReadAge = 10 * time.Second
 )
 
-// showArchivedCheckpoints gives the replica the checkpoint of each bucket once, which reveals a rollback of all machines.
-// It returns after archivedCheckpointTimeout at the latest, and leaves the remaining buckets to tasks.
-func (n *node) showArchivedCheckpoints(ctx context.Context, tasks *sync.WaitGroup) {
-	var firstAttempts sync.WaitGroup
-	for _, url := range n.trustedCheckpoint.latest.Load().GetArchives(n.view.Load().ledger.GetArchiveURLs()) {
-		firstAttempts.Add(1)
-		n.unreadBucketCount.Add(1)
-		finishAttempt := sync.OnceFunc(firstAttempts.Done)
-		timeout := time.AfterFunc(archivedCheckpointTimeout, finishAttempt)
-		tasks.Go(func() {
-			defer timeout.Stop()
-			// The archive watcher reports a bucket that stays unreadable.
-			for isDone := false; !isDone; {
-				err := n.showArchivedCheckpoint(ctx, url)
-				if isDone = err == nil || errors.Is(err, bucket.ErrNotFound); isDone {
-					n.unreadBucketCount.Add(-1)
-				}
-				finishAttempt()
-				isDone = isDone || !delay.Sleep(ctx, archivedCheckpointRetryInterval)
-			}
-		})
-	}
-	firstAttempts.Wait()
+// bucketRead is one attempt to read the checkpoint of a bucket. result and endTime are set before done is closed.
+type bucketRead struct {
+	done               chan struct{}
+	startTime, endTime time.Time
+	result             *wire.BucketState
 }
 
-func (n *node) showArchivedCheckpoint(ctx context.Context, url string) error {
+// bucketInspector reads the checkpoints of buckets, with at most one read of each at a time.
+type bucketInspector struct {
+	ctx   context.Context
+	tasks *sync.WaitGroup
+	read  func(ctx context.Context, url string) (*wire.BucketState, error)
+
+	mutex             sync.Mutex
+	running, finished map[string]*bucketRead
+}
+
+// wasRead reports whether the last read of url has succeeded. It otherwise repeats that read in the background.
+func (i *bucketInspector) wasRead(url string) bool {
+	last := i.getFinishedRead(url)
+	if last == nil || last.result.Error != "" && time.Since(last.endTime) > archivedCheckpointTimeout {
+		i.startRead(url)
+	}
+	return last != nil && last.result.Error == ""
+}
+
+func (i *bucketInspector) getFinishedRead(url string) *bucketRead {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	return i.finished[url]
+}
+
+func (i *bucketInspector) startRead(url string) *bucketRead {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if i.running[url] == nil {
+		current := &bucketRead{done: make(chan struct{}), startTime: time.Now()}
+		i.running[url] = current
+		i.tasks.Go(func() {
+			defer close(current.done)
+			result, err := i.read(i.ctx, url)
+			if err != nil {
+				result = &wire.BucketState{Error: strings.ToValidUTF8(fmt.Sprintf("%.250s", err), "?")}
+			}
+			i.mutex.Lock()
+			defer i.mutex.Unlock()
+			current.result, current.endTime = result, time.Now()
+			i.running[url], i.finished[url] = nil, current
+		})
+	}
+	return i.running[url]
+}
+
+// inspectBuckets completes each of buckets, which has its URL. It returns after archivedCheckpointTimeout at the latest.
+func (i *bucketInspector) inspectBuckets(buckets []*wire.BucketState) {
+	var reads []*bucketRead
+	for _, state := range buckets {
+		reads = append(reads, i.startRead(state.Url))
+	}
+	for position, state := range buckets {
+		select {
+		case <-reads[position].done:
+		case <-time.After(time.Until(reads[position].startTime.Add(archivedCheckpointTimeout))):
+		}
+		last := i.getFinishedRead(state.Url)
+		if state.IsPending = last == nil || last.result.Error == "" && time.Since(last.endTime) > maxBucketReadAge; !state.IsPending {
+			state.LogSize, state.IsContradicting, state.Error = last.result.LogSize, last.result.IsContradicting, last.result.Error
+		}
+	}
+}
+
+// showArchivedCheckpoints gives the replica the checkpoint of each bucket, which reveals a rollback of all machines.
+// It returns after archivedCheckpointTimeout at the latest, and leaves the remaining buckets to tasks.
+func (n *node) showArchivedCheckpoints(ctx context.Context, tasks *sync.WaitGroup) {
+	n.bucketInspector = &bucketInspector{
+		ctx: ctx, tasks: tasks, read: n.showArchivedCheckpoint, running: map[string]*bucketRead{}, finished: map[string]*bucketRead{},
+	}
+	listUnread := func() []string {
+		n.executor.mutex.Lock()
+		defer n.executor.mutex.Unlock()
+		return n.listUnreadBuckets()
+	}
+	var buckets []*wire.BucketState
+	for _, url := range listUnread() {
+		buckets = append(buckets, &wire.BucketState{Url: url})
+	}
+	n.bucketInspector.inspectBuckets(buckets)
+	// The archive watcher reports a bucket that stays unreadable.
+	tasks.Go(func() {
+		for len(listUnread()) > 0 && delay.Sleep(ctx, archivedCheckpointRetryInterval) {
+		}
+	})
+}
+
+// listUnreadBuckets returns the current buckets whose checkpoint the replica has not seen, and starts their reads.
+// It requires n.executor.mutex.
+func (n *node) listUnreadBuckets() []string {
+	state := n.replica.GetLedger()
+	laterURLs, _ := n.trustedCheckpoint.latest.Load().ListLaterArchives(state.GetGeneration(), state.GetLogSize())
+	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(slices.Concat(state.GetArchiveURLs(), laterURLs)))), n.bucketInspector.wasRead)
+}
+
+func (n *node) showArchivedCheckpoint(ctx context.Context, url string) (*wire.BucketState, error) {
 	objects, err := bucket.Open(url)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	archived, err := archive.OpenNewestView(ctx, objects, n.config.Cluster, n.config.Committee)
-	if err != nil {
-		return err
+	archived, err := archive.FindPublishedView(ctx, objects, n.config.Cluster, n.config.Committee)
+	if archived == nil {
+		return &wire.BucketState{}, err
 	}
 	chain := archived.GetChain()
 	defer n.executor.requestAdvance()
 	n.executor.mutex.Lock()
 	defer n.executor.mutex.Unlock()
-	n.archivedSizes[archived.Generation] = max(n.archivedSizes[archived.Generation], archived.Checkpoint.Size)
-	_, err = n.replica.ExchangeHistory(&wire.HistoryReport{
+	state, err := n.replica.ExchangeHistory(&wire.HistoryReport{
 		Checkpoints: [][]byte{archived.GetNote()}, LossAcceptance: chain.EncodedAcceptance, EpochCertificates: chain.EncodedCertificates,
 	})
 	if err != nil {
 		n.logger.Warn("the node's epochs do not verify the archived checkpoint", "archive", url, "error", err)
 	}
-	return nil
+	return &wire.BucketState{
+		LogSize:         n.countUnvoidedRecords(archived.Generation, archived.Checkpoint.Size),
+		IsContradicting: err != nil || !state.IncludesCheckpoints && state.LogSize >= archived.Checkpoint.Size,
+	}, nil
 }
 
-// getArchivedSize returns the size of the largest archived checkpoint of the current generation at the node's start.
+// countUnvoidedRecords returns how many of the first size records of generation the last accepted loss may have kept.
 // It requires n.executor.mutex.
-func (n *node) getArchivedSize() uint64 {
-	var generation uint32
-	if acceptance, err := checkpoint.ParseLossAcceptance(n.replica.GetLossAcceptance()); err == nil {
-		generation = acceptance.Generation
+func (n *node) countUnvoidedRecords(generation uint32, size uint64) uint64 {
+	if acceptance, err := checkpoint.ParseLossAcceptance(n.replica.GetLossAcceptance()); err == nil && generation < acceptance.Generation {
+		return min(size, acceptance.Size)
 	}
-	return n.archivedSizes[generation]
+	return size
+}
+
+// describeArchive completes the buckets in the state of a halted replica, and adds those that the node has used after that log.
+func (n *node) describeArchive(state *wire.HistoryState) {
+	laterURLs, listedLogSize := n.trustedCheckpoint.latest.Load().ListLaterArchives(state.LogGeneration, state.LogSize)
+	for _, url := range laterURLs {
+		state.Buckets = append(state.Buckets, &wire.BucketState{Url: url, ListedLogSize: listedLogSize})
+	}
+	n.bucketInspector.inspectBuckets(state.Buckets)
+	for _, inspected := range state.Buckets {
+		state.ArchivedLogSize = max(state.ArchivedLogSize, inspected.LogSize)
+		state.HasUnreadBucket = state.HasUnreadBucket || inspected.IsPending || inspected.Error != ""
+	}
 }

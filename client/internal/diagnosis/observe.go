@@ -42,9 +42,8 @@ type Node struct {
 	cause       wire.HaltCause
 	commitIndex uint64
 	// validCount omits the records that an accepted loss may have voided.
-	validCount   uint64
-	archivedSize uint64
-	isImporting  bool
+	validCount  uint64
+	isImporting bool
 }
 
 // observation holds everything from which selectStep derives the next step.
@@ -54,6 +53,8 @@ type observation struct {
 	// draft is the acceptance of the log at which a quorum has halted, or nil. holderErr names a node that may hold more.
 	draft     *checkpoint.LossAcceptance
 	holderErr error
+	// states is indexed by replica.
+	states []*wire.HistoryState
 }
 
 // Report describes one committee.
@@ -76,7 +77,7 @@ func DiagnoseCommittee(ctx context.Context, c *quorumclient.Committee) (Report, 
 	report.IsDrafting = true
 	voters := c.GetVoters()
 	states, callErrors := lossacceptance.CollectStates(ctx, c, report)
-	o := observation{quorum: voters.Quorum, weakQuorumSize: voters.WeakQuorumSize, draft: lossacceptance.FindHaltedLog(c, states)}
+	o := observation{quorum: voters.Quorum, weakQuorumSize: voters.WeakQuorumSize, draft: lossacceptance.FindHaltedLog(c, states), states: states}
 	for _, n := range voters.Nodes {
 		if n.Index < len(states) {
 			o.nodes = append(o.nodes, describeNode(n, states[n.Index], callErrors[n.Index]))
@@ -92,7 +93,7 @@ func describeNode(n *quorumclient.Node, state *wire.HistoryState, callErr error)
 	described := Node{
 		Replica: n.Index, State: Recovering, LogSize: state.GetLogSize(), Generation: state.GetLogGeneration(), Problem: state.GetProblem(),
 		cause: state.GetHaltCause(), commitIndex: state.GetCommitIndex(), validCount: n.Committee.GetChain().CountValidRecords(state),
-		archivedSize: state.GetArchivedLogSize(), isImporting: len(state.GetLogRoot()) == 0,
+		isImporting: len(state.GetLogRoot()) == 0,
 	}
 	switch {
 	case status.Code(callErr) == codes.InvalidArgument:

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/lorvane/quorate/client/internal/lossacceptance"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -81,7 +82,7 @@ func (o *observation) selectIsolatedRepair() string {
 func (o *observation) selectHaltRepair() string {
 	contradicted, source := o.listByCause(wire.HaltCause_HALT_CAUSE_CONTRADICTED), o.selectSource()
 	isAllHalted := len(o.listByState(Halted))+len(o.listByState(Unreachable)) == len(o.nodes)
-	switch archivedSize := o.findArchivedSize(); {
+	switch archiveErr := o.assessLoss(source.LogSize).CheckArchive(nil); {
 	case o.listByCause(wire.HaltCause_HALT_CAUSE_FORMAT_1) != nil:
 		return `The logs are empty, and a running node has data of format 1. Restore that data as in "Upgrade from format 1" in docs/old-versions.md. ` +
 			"To discard it, stop the replica that the nodes name."
@@ -91,18 +92,20 @@ func (o *observation) selectHaltRepair() string {
 	case contradicted != nil:
 		return fmt.Sprintf("Replicas %v have run on old backups before the newest data started. If that lasts, stop all nodes, keep a copy of their data, "+
 			"give each the data with which you began the restore, and start them all at once.", contradicted)
-	case archivedSize > source.LogSize:
-		return fmt.Sprintf("The archive holds %d records, and no node has more than %d. Stop the nodes, run `quorate restore` for each, and start them.", archivedSize, source.LogSize)
+	case archiveErr != nil:
+		return fmt.Sprintf("Paid records may be missing: %v.", archiveErr)
 	case !isAllHalted && o.draft == nil:
 		return "Only some nodes have halted. Repair any partition between them. If that does not end the halt, stop all nodes and start them again."
 	}
-	return o.selectLossStep(source, "Newer certified records may exist. Start any node on a newer backup. If there is none, run")
+	const advice = " Start any node on a newer backup. If there is none, run"
+	if o.assessLoss(source.LogSize).CountVoidedRecords() > 0 {
+		return o.selectLossStep(source, "Newer records were certified."+advice)
+	}
+	return o.selectLossStep(source, "Newer certified records may exist."+advice)
 }
 
-// findArchivedSize returns the number of archived records for which an honest node vouches.
-func (o *observation) findArchivedSize() uint64 {
-	sorted := slices.SortedFunc(slices.Values(o.nodes), func(a, b Node) int { return cmp.Compare(b.archivedSize, a.archivedSize) })
-	return sorted[o.weakQuorumSize-1].archivedSize
+func (o *observation) assessLoss(keptSize uint64) *lossacceptance.Assessment {
+	return lossacceptance.NewAssessment(o.states, o.weakQuorumSize, keptSize)
 }
 
 // selectSource returns the node from whose store a new generation would keep the most valid records.
@@ -142,5 +145,6 @@ func (o *observation) selectLossStep(source Node, introduction string) string {
 		return fmt.Sprintf("Too many disks were restored to rule out newer records. Start the nodes, and a gateway for each client key, that the nodes name. "+
 			"If one is lost, run `quorate admin accept-loss`, which keeps %d records.", o.draft.Size)
 	}
-	return fmt.Sprintf("%s `quorate admin accept-loss`, which keeps %d records and permanently voids any later ones.", introduction, o.draft.Size)
+	return fmt.Sprintf("%s `quorate admin accept-loss`, which keeps %d records and permanently voids any later ones, of which %d are known.",
+		introduction, o.draft.Size, o.assessLoss(o.draft.Size).CountVoidedRecords())
 }

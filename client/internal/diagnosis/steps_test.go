@@ -22,7 +22,7 @@ func TestSelectStep(t *testing.T) {
 		endorsed          = newHalted(wire.HaltCause_HALT_CAUSE_LOSS_ENDORSED, 5)
 		void              = Node{State: Halted, cause: wire.HaltCause_HALT_CAUSE_VOID_COMMITS, LogSize: 20, validCount: 5}
 		importing         = Node{State: Halted, LogSize: 30, isImporting: true}
-		archived          = Node{State: Halted, archivedSize: 7}
+		archived          = Node{State: Halted, Problem: "archived"}
 		draft             = &checkpoint.LossAcceptance{CommitIndex: 5, Size: 5}
 		holderErr         = errors.New("a retired node holds more")
 	)
@@ -43,7 +43,7 @@ func TestSelectStep(t *testing.T) {
 		{[]Node{contradicted, contradicted, recovering, recovering}, nil, nil, `^Replicas \[0 1\] have run on old backups`},
 		{[]Node{contradicted, contradicted, contradicted, long}, draft, holderErr, `^The log has forked`},
 		{[]Node{short, short, recovering, recovering}, nil, nil, `^Only some nodes have halted`},
-		{[]Node{archived, archived, short, short}, nil, nil, "^The archive holds 7 records.*`quorate restore`"},
+		{[]Node{archived, archived, archived, short}, nil, nil, "^Paid records may be missing.*the archive has 7.*`quorate restore`"},
 		{[]Node{archived, short, short, short}, draft, nil, `^Newer certified records may exist`},
 		{[]Node{short, short, short, importing}, draft, holderErr, `^Replicas \[3\] hold an unfinished state transfer`},
 		{[]Node{short, long, short, short}, draft, holderErr, `that of replica 1 is the best`},
@@ -54,10 +54,15 @@ func TestSelectStep(t *testing.T) {
 		{[]Node{endorsed, endorsed, short, short}, draft, nil, `was interrupted`},
 		{[]Node{short, short, short, newHalted(wire.HaltCause_HALT_CAUSE_FORMAT_1, 0)}, draft, nil, `Upgrade from format 1`},
 	} {
+		var states []*wire.HistoryState
 		for index := range test.nodes {
-			test.nodes[index].Replica = index
+			inspected := &wire.BucketState{Url: "file:///archive", ListedLogSize: 5}
+			if test.nodes[index] == archived {
+				inspected.LogSize = 7
+			}
+			test.nodes[index].Replica, states = index, append(states, &wire.HistoryState{Buckets: []*wire.BucketState{inspected}})
 		}
-		o := observation{nodes: test.nodes, quorum: 3, weakQuorumSize: 2, draft: test.draft, holderErr: test.holderErr}
+		o := observation{nodes: test.nodes, quorum: 3, weakQuorumSize: 2, draft: test.draft, holderErr: test.holderErr, states: states}
 		require.Regexp(t, test.expected, o.selectStep())
 	}
 }

@@ -48,6 +48,7 @@ type Committee struct {
 	checkpoints *lru.Cache[string, checkpoint.Checkpoint]
 	records     *lru.Cache[uint64, *ProvenRecord]
 	trusted     atomic.Pointer[trustedCheckpoint]
+	shown       shownLog
 
 	EntryRanking, LogRanking, ReadRanking, RationaleRanking *Ranking
 

@@ -67,6 +67,8 @@ func (c *Committee) BuildTrustedReport() *wire.HistoryReport {
 func (c *Committee) buildHistoryReport(shown *trustedCheckpoint) *wire.HistoryReport {
 	chain := c.GetChain()
 	report := &wire.HistoryReport{LossAcceptance: chain.EncodedAcceptance, EpochCertificates: chain.EncodedCertificates}
+	paid := c.shown.getLatest()
+	report.ShownGeneration, report.ShownLogSize = paid.Generation, paid.Size
 	if shown.note != "" {
 		report.Checkpoints = [][]byte{[]byte(shown.note)}
 	}

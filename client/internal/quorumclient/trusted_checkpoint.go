@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"time"
 
@@ -41,6 +42,9 @@ func (c *Committee) loadTrustedCheckpoint(directory string) error {
 		return nil
 	}
 	saved, readErr := deployment.ReadTrustedCheckpoint(directory, c.Index)
+	if errors.Is(readErr, fs.ErrPermission) {
+		return fmt.Errorf("%w; another user has written that file, so give it to this user with chown, and do not delete it", readErr)
+	}
 	chain, acceptanceErr := c.GetChain().AcceptLoss(saved.LossAcceptance, 0)
 	c.epochs.Store(chain)
 	c.loadEpochs(directory)
@@ -59,7 +63,10 @@ func (c *Committee) loadTrustedCheckpoint(directory string) error {
 		return fmt.Errorf("%w: %w", ErrCheckpointNotSaved, err)
 	}
 	// A directory that is not writable is reported before any claim is admitted.
-	return c.writeTrustedCheckpoint(c.GetChain(), c.trusted.Load())
+	if err := c.writeTrustedCheckpoint(c.GetChain(), c.trusted.Load()); err != nil {
+		return err
+	}
+	return c.loadShownLog(directory)
 }
 
 func (c *Committee) parseSavedCheckpoint(note string) (_ *trustedCheckpoint, err error) {
@@ -83,9 +90,13 @@ func (c *Committee) writeTrustedCheckpoint(chain *epochchain.Chain, trusted *tru
 		return struct{}{}, deployment.WriteTrustedCheckpoint(directory, c.Index, chain.GetGeneration(), previousSize, trusted.Size, saved)
 	})
 	if err != nil && !errors.Is(err, deployment.ErrNewerTrustedCheckpoint) {
-		return fmt.Errorf("%w; make %s writable, or free space on its disk: %w", ErrCheckpointNotSaved, deployment.GetTrustedCheckpointDirectory(directory, c.Index), err)
+		return c.wrapSaveError(err)
 	}
 	return err
+}
+
+func (c *Committee) wrapSaveError(err error) error {
+	return fmt.Errorf("%w; make %s writable, or free space on its disk: %w", ErrCheckpointNotSaved, deployment.GetTrustedCheckpointDirectory(c.Runtime.EpochDirectory, c.Index), err)
 }
 
 // saveTrustedCheckpointLocked requires epochsMutex. After an error the client refuses all calls until the

@@ -4,6 +4,7 @@ package admin
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -45,6 +46,9 @@ type Session struct {
 	allowsVoidRecords bool
 	reportPlan        func(display.MembershipEffect) error
 	allowsArchiveLoss bool
+	// lostBuckets is the argument of AllowLostBuckets.
+	lostBuckets []string
+	logger      *slog.Logger
 }
 
 // Open connects to the cluster of the admin directory.
@@ -57,7 +61,7 @@ func Open(directory string, logger *slog.Logger) (*Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Session{config: config, client: clusterClient}, nil
+	return &Session{config: config, client: clusterClient, logger: cmp.Or(logger, slog.Default())}, nil
 }
 
 // Close closes the connections.

@@ -34,6 +34,9 @@ func (s *Session) AllowVoidRecords() { s.allowsVoidRecords = true }
 // AllowArchiveLoss lets AcceptLoss void records that the archive holds.
 func (s *Session) AllowArchiveLoss() { s.allowsArchiveLoss = true }
 
+// AllowLostBuckets lets AcceptLoss proceed although the nodes cannot read the buckets at urls.
+func (s *Session) AllowLostBuckets(urls []string) { s.lostBuckets = urls }
+
 // AcceptLoss signs a loss acceptance for each halted committee, and delivers them once they have
 // enough signatures. If the cluster requires several admins, the acceptances pass between them in
 // the file at proposalPath: the first call creates it, and each call adds one signature.
@@ -73,21 +76,18 @@ func (s *Session) AcceptLoss(ctx context.Context, proposalPath string) (losses [
 	return losses, true, nil
 }
 
+// checkKeepsArchive also reports how many records loss voids.
 func (s *Session) checkKeepsArchive(ctx context.Context, loss AcceptedLoss) error {
-	if s.allowsArchiveLoss {
-		return nil
+	assessment, err := s.client.AssessLossAcceptance(ctx, loss.Committee, loss.Acceptance.Encode())
+	if err == nil && !s.allowsArchiveLoss {
+		err = assessment.CheckArchive(s.lostBuckets)
 	}
-	archivedSize, err := s.client.GetArchivedLogSize(ctx, loss.Committee)
 	if err != nil {
-		return fmt.Errorf("committee %d: %w; nothing was signed, because the archive may hold further payments; repair what the nodes' logs name; "+
-			"if the bucket is lost, --discard-archived-records voids any records that only it holds", loss.Committee, err)
+		return fmt.Errorf("committee %d: nothing was signed: %w", loss.Committee, err)
 	}
-	if archivedSize <= loss.Acceptance.Size {
-		return nil
-	}
-	return fmt.Errorf("committee %d: the nodes hold %d records and the archive has %d, whose payments may have been made, so nothing was signed; "+
-		"stop the nodes, run `quorate restore` for each, and start them; if that cannot succeed, --discard-archived-records voids the remaining records",
-		loss.Committee, loss.Acceptance.Size, archivedSize)
+	s.logger.Warn(fmt.Sprintf("the loss is known to void %d certified records", assessment.CountVoidedRecords()),
+		"committee", loss.Committee, "kept_record_count", loss.Acceptance.Size)
+	return nil
 }
 
 func newVoidRecordsError(loss AcceptedLoss) error {

@@ -4,11 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 
 	"github.com/go-json-experiment/json"
 	"github.com/google/renameio/v2"
+
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 )
 
 // A node keeps these files beside its key, so that they outlast a restore of its data directory.
@@ -38,6 +41,26 @@ func (w *NodeTrustedCheckpoint) GetArchives(defaultURLs []string) []string {
 		return defaultURLs
 	}
 	return w.Archives
+}
+
+// ListLaterArchives returns Archives if w is beyond the log of logSize records in generation, whose own buckets are
+// otherwise the newer ones. listedLogSize is the size of w's log, or math.MaxUint64 if that is of a later generation.
+func (w *NodeTrustedCheckpoint) ListLaterArchives(generation uint32, logSize uint64) (urls []string, listedLogSize uint64) {
+	if w == nil {
+		return nil, 0
+	}
+	// Neither result is verified, and each only adds a bucket that must be read.
+	trusted, _ := checkpoint.ParseUnverified([]byte(w.Checkpoint))
+	if acceptance, err := checkpoint.ParseLossAcceptance(w.LossAcceptance); err == nil {
+		trusted.Generation = acceptance.Generation
+	}
+	switch {
+	case trusted.Generation > generation:
+		return w.Archives, math.MaxUint64
+	case trusted.Generation == generation && trusted.Size > logSize:
+		return w.Archives, trusted.Size
+	}
+	return nil, 0
 }
 
 // ConsumeFirstStart reports whether it has durably deleted FirstStartFileName. A file that cannot be

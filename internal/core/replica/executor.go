@@ -66,6 +66,7 @@ func openExecutor(base stage, log kv.Store) (e *executor, err error) {
 	}
 	e.forkDetector = forkdetection.NewDetector(forkdetection.Config{
 		Self: e.self, ColdStartWait: config.ColdStartWait, IsDiskRestored: config.IsDiskRestored, TrustedNote: config.TrustedNote, EndorsedLoss: config.EndorsedLoss,
+		ListUnreadBuckets: config.ListUnreadBuckets,
 	}, e.store, log, e.ledger, e.epochs, e.peers)
 	e.transfer = statesync.NewTransfer(e.self, e.ledger, e.peers)
 	e.backfill = statesync.NewBackfill(e.self, e.ledger.GetAuditLog(), e.peers)

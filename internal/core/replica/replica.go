@@ -52,6 +52,9 @@ type Config struct {
 	// GetReleaseDelay, unless it is nil, returns the time until the next release (package mempool), at most
 	// timing.ReleaseInterval, or 0 if new items must not wait. The orderer calls it.
 	GetReleaseDelay func() time.Duration
+	// ListUnreadBuckets, unless it is nil, returns the current buckets whose checkpoint the host has not yet shown with
+	// ExchangeHistory. The executor calls it during the cold start, so it must not block.
+	ListUnreadBuckets func() []string
 }
 
 func (c *Config) wakeStage(id StageID) {

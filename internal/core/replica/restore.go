@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -50,7 +51,9 @@ func Restore(config *cluster.Config, committee int, store kv.LoggedStore, archiv
 	if err := checkRestorable(state, epochs.GetChain(), archived); err != nil {
 		return err
 	}
-	if chain := epochs.GetChain(); chain.GetGeneration() < archived.Chain.GetGeneration() || chain.GetMembership().Epoch < archived.Chain.GetMembership().Epoch {
+	if chain := epochs.GetChain(); cmp.Or(
+		cmp.Compare(chain.GetGeneration(), archived.Chain.GetGeneration()), cmp.Compare(chain.GetMembership().Epoch, archived.Chain.GetMembership().Epoch),
+	) < 0 {
 		batch := protected.NewBatch()
 		if archived.Chain.Acceptance != nil {
 			batch.Put([]byte{replicastore.KeyLossAcceptance}, archived.Chain.EncodedAcceptance)
@@ -80,8 +83,10 @@ func checkRestorable(state *ledger.Ledger, chain *epochchain.Chain, archived Arc
 	switch {
 	case archived.Snapshot.Generation != generation:
 		return fmt.Errorf("the archive has no snapshot of log generation %d", generation)
-	case chain.GetGeneration() > generation:
-		return fmt.Errorf("the archive is stale: it has log generation %d, and the data directory has generation %d", generation, chain.GetGeneration())
+	case state.GetGeneration() > generation:
+		return fmt.Errorf("the archive is stale: it has log generation %d, and the data directory has generation %d", generation, state.GetGeneration())
+	case chain.GetGeneration() > generation && !chain.PrecedesGeneration(archived.Snapshot.Checkpoint):
+		return fmt.Errorf("log generation %d has voided the archived snapshot of generation %d; %s", chain.GetGeneration(), generation, instruction)
 	case state.GetCommitIndex() > 0 && state.GetGeneration() != generation:
 		return fmt.Errorf("the data directory has log generation %d, and the archive has generation %d; %s", state.GetGeneration(), generation, instruction)
 	case state.IsImporting() && state.GetLogSize() > archived.Snapshot.Size:

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"slices"
 	"time"
@@ -66,17 +65,18 @@ func FillNode(ctx context.Context, config *deployment.NodeConfig, dataDirectory 
 }
 
 func openArchivedLog(ctx context.Context, config *deployment.NodeConfig, buckets []bucket.Reader) (archived replica.ArchivedLog, err error) {
-	views := make([]*archive.View, len(buckets))
-	for index, objects := range buckets {
-		if views[index], err = openNewestCheckpoint(ctx, objects, config); err != nil && len(buckets) == 1 {
+	var views []*archive.View
+	for _, objects := range buckets {
+		if view, err := archive.FindPublishedView(ctx, objects, config.Cluster, config.Committee); err != nil {
 			return archived, err
-		} else if err != nil {
-			return archived, fmt.Errorf("bucket %d of %d: %w; if it is lost, name only the other with --archive", index+1, len(buckets), err)
+		} else if view != nil {
+			views = append(views, view)
 		}
 	}
-	view := slices.MaxFunc(views, func(left, right *archive.View) int {
-		return cmp.Or(cmp.Compare(left.Generation, right.Generation), cmp.Compare(left.Checkpoint.Size, right.Checkpoint.Size))
-	})
+	view := selectNewestView(views)
+	if view == nil {
+		return archived, errors.New("the archive has no record yet, so start the node with its backup or with an empty data directory")
+	}
 	copies := newReplicatedView(view, buckets)
 	archived = replica.ArchivedLog{
 		Checkpoint: checkpoint.Certified{Checkpoint: view.Checkpoint, Note: view.GetNote()},
@@ -98,25 +98,14 @@ func openArchivedLog(ctx context.Context, config *deployment.NodeConfig, buckets
 	return archived, err
 }
 
-// openNewestCheckpoint skips a generation whose archiver has stopped before its first checkpoint.
-func openNewestCheckpoint(ctx context.Context, objects bucket.Reader, config *deployment.NodeConfig) (*archive.View, error) {
-	view, newestErr := archive.OpenNewestView(ctx, objects, config.Cluster, config.Committee)
-	if !errors.Is(newestErr, bucket.ErrNotFound) {
-		return view, newestErr
+// selectNewestView returns the first of views that has the most records of the last generation, or nil.
+func selectNewestView(views []*archive.View) *archive.View {
+	if len(views) == 0 {
+		return nil
 	}
-	generations, err := archive.ListGenerations(ctx, objects, config.Committee)
-	if err != nil || len(generations) < 2 {
-		return nil, errors.Join(newestErr, err)
-	}
-	log, err := archive.OpenLog(ctx, objects, config.Cluster, config.Committee, generations[len(generations)-2])
-	if err != nil {
-		return nil, err
-	}
-	// The archiver deletes these snapshots after that first checkpoint, which the bucket must then have lost.
-	if names, err := log.ListSnapshots(ctx); len(names) == 0 {
-		return nil, errors.Join(newestErr, err)
-	}
-	return log.ReadView(ctx)
+	return slices.MaxFunc(views, func(left, right *archive.View) int {
+		return cmp.Or(cmp.Compare(left.Generation, right.Generation), cmp.Compare(left.Checkpoint.Size, right.Checkpoint.Size))
+	})
 }
 
 // readChain includes an epoch that begins with the end of the log. No checkpoint has needed its keys yet.

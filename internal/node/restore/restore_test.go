@@ -114,8 +114,12 @@ func (c *archivedCluster) archiveLog(minSnapshotSize uint64) (view *archive.View
 	return view
 }
 
-func (c *archivedCluster) restoreNode(nodeIndex int) (restore.Result, error) {
-	return restore.FillNode(c.ctx, c.Nodes[nodeIndex], c.GetDataDirectory(nodeIndex), []bucket.Reader{c.objects})
+func (c *archivedCluster) restoreNode(nodeIndex int, namedURLs ...string) (restore.Result, error) {
+	buckets, err := restore.FindBuckets(c.ctx, c.Nodes[nodeIndex], namedURLs)
+	if err != nil {
+		return restore.Result{}, err
+	}
+	return restore.FillNode(c.ctx, c.Nodes[nodeIndex], c.GetDataDirectory(nodeIndex), buckets)
 }
 
 // destroyAllNodes leaves each node only what `init` has written.

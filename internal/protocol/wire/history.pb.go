@@ -129,8 +129,11 @@ type HistoryReport struct {
 	DivergedPeers uint64 `protobuf:"varint,15,opt,name=diverged_peers,json=divergedPeers,proto3" json:"diverged_peers,omitempty"`
 	// The sender has read back from the archive every tally in this many entries of its audit log.
 	VerifiedAuditLogSize uint64 `protobuf:"varint,30,opt,name=verified_audit_log_size,json=verifiedAuditLogSize,proto3" json:"verified_audit_log_size,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The sender is a client whose payments feed has covered this many records of the log of shown_generation.
+	ShownLogSize    uint64 `protobuf:"varint,40,opt,name=shown_log_size,json=shownLogSize,proto3" json:"shown_log_size,omitempty"`
+	ShownGeneration uint32 `protobuf:"varint,41,opt,name=shown_generation,json=shownGeneration,proto3" json:"shown_generation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *HistoryReport) Reset() {
@@ -275,6 +278,20 @@ func (x *HistoryReport) GetVerifiedAuditLogSize() uint64 {
 	return 0
 }
 
+func (x *HistoryReport) GetShownLogSize() uint64 {
+	if x != nil {
+		return x.ShownLogSize
+	}
+	return 0
+}
+
+func (x *HistoryReport) GetShownGeneration() uint32 {
+	if x != nil {
+		return x.ShownGeneration
+	}
+	return 0
+}
+
 // HistoryState is a node's answer to a client's HistoryReport.
 type HistoryState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -305,10 +322,15 @@ type HistoryState struct {
 	RevokedClientKeys [][]byte `protobuf:"bytes,13,rep,name=revoked_client_keys,json=revokedClientKeys,proto3" json:"revoked_client_keys,omitempty"`
 	// The log begins with all the records that loss_acceptance has kept.
 	IncludesAcceptedLog bool `protobuf:"varint,15,opt,name=includes_accepted_log,json=includesAcceptedLog,proto3" json:"includes_accepted_log,omitempty"`
-	// The size of the largest checkpoint of the current generation that the node has found in a bucket at its start.
+	// The largest log_size of buckets, and whether one is unread, for the clients of earlier releases.
 	ArchivedLogSize uint64 `protobuf:"varint,16,opt,name=archived_log_size,json=archivedLogSize,proto3" json:"archived_log_size,omitempty"`
-	// A bucket has been unreadable since then, so it may hold more records.
-	HasUnreadBucket bool `protobuf:"varint,17,opt,name=has_unread_bucket,json=hasUnreadBucket,proto3" json:"has_unread_bucket,omitempty"`
+	HasUnreadBucket bool   `protobuf:"varint,17,opt,name=has_unread_bucket,json=hasUnreadBucket,proto3" json:"has_unread_bucket,omitempty"`
+	// The buckets at the end of the log, and those of witness.json if that is newer.
+	Buckets []*BucketState `protobuf:"bytes,40,rep,name=buckets,proto3" json:"buckets,omitempty"`
+	// The largest shown_log_size of a client, without the records that an accepted loss has voided.
+	ShownLogSize uint64 `protobuf:"varint,41,opt,name=shown_log_size,json=shownLogSize,proto3" json:"shown_log_size,omitempty"`
+	// The size of the largest certified checkpoint of the current generation that the node has seen.
+	CertifiedLogSize uint64 `protobuf:"varint,42,opt,name=certified_log_size,json=certifiedLogSize,proto3" json:"certified_log_size,omitempty"`
 	// Classifies problem. A halted node sets it with or without is_drafting.
 	HaltCause     HaltCause `protobuf:"varint,20,opt,name=halt_cause,json=haltCause,proto3,enum=quorate.v1.HaltCause" json:"halt_cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -464,6 +486,27 @@ func (x *HistoryState) GetHasUnreadBucket() bool {
 	return false
 }
 
+func (x *HistoryState) GetBuckets() []*BucketState {
+	if x != nil {
+		return x.Buckets
+	}
+	return nil
+}
+
+func (x *HistoryState) GetShownLogSize() uint64 {
+	if x != nil {
+		return x.ShownLogSize
+	}
+	return 0
+}
+
+func (x *HistoryState) GetCertifiedLogSize() uint64 {
+	if x != nil {
+		return x.CertifiedLogSize
+	}
+	return 0
+}
+
 func (x *HistoryState) GetHaltCause() HaltCause {
 	if x != nil {
 		return x.HaltCause
@@ -471,12 +514,101 @@ func (x *HistoryState) GetHaltCause() HaltCause {
 	return HaltCause_HALT_CAUSE_UNSPECIFIED
 }
 
+// BucketState is what a halted node has just read in a bucket.
+type BucketState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Url   string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	// The bucket belonged to the archive when the log had this size.
+	ListedLogSize uint64 `protobuf:"varint,2,opt,name=listed_log_size,json=listedLogSize,proto3" json:"listed_log_size,omitempty"`
+	// The size of its newest checkpoint, without the records that an accepted loss has voided.
+	LogSize uint64 `protobuf:"varint,3,opt,name=log_size,json=logSize,proto3" json:"log_size,omitempty"`
+	// The node's log or epochs contradict that checkpoint.
+	IsContradicting bool `protobuf:"varint,4,opt,name=is_contradicting,json=isContradicting,proto3" json:"is_contradicting,omitempty"`
+	// The read has failed, or has not finished.
+	Error         string `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
+	IsPending     bool   `protobuf:"varint,6,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BucketState) Reset() {
+	*x = BucketState{}
+	mi := &file_quorate_v1_history_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BucketState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BucketState) ProtoMessage() {}
+
+func (x *BucketState) ProtoReflect() protoreflect.Message {
+	mi := &file_quorate_v1_history_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BucketState.ProtoReflect.Descriptor instead.
+func (*BucketState) Descriptor() ([]byte, []int) {
+	return file_quorate_v1_history_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *BucketState) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *BucketState) GetListedLogSize() uint64 {
+	if x != nil {
+		return x.ListedLogSize
+	}
+	return 0
+}
+
+func (x *BucketState) GetLogSize() uint64 {
+	if x != nil {
+		return x.LogSize
+	}
+	return 0
+}
+
+func (x *BucketState) GetIsContradicting() bool {
+	if x != nil {
+		return x.IsContradicting
+	}
+	return false
+}
+
+func (x *BucketState) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+func (x *BucketState) GetIsPending() bool {
+	if x != nil {
+		return x.IsPending
+	}
+	return false
+}
+
 var File_quorate_v1_history_proto protoreflect.FileDescriptor
 
 const file_quorate_v1_history_proto_rawDesc = "" +
 	"\n" +
 	"\x18quorate/v1/history.proto\x12\n" +
-	"quorate.v1\x1a\x17quorate/v1/bounds.proto\"\xd7\x05\n" +
+	"quorate.v1\x1a\x17quorate/v1/bounds.proto\"\xa8\x06\n" +
 	"\rHistoryReport\x12,\n" +
 	"\vcheckpoints\x18\x01 \x03(\fB\n" +
 	"\x88\xb5\x18\x80\x80\x02\x90\xb5\x18\x02R\vcheckpoints\x125\n" +
@@ -497,7 +629,9 @@ const file_quorate_v1_history_proto_rawDesc = "" +
 	"\x0elog_generation\x18\r \x01(\rR\rlogGeneration\x12+\n" +
 	"\x11signed_generation\x18\x0e \x01(\rR\x10signedGeneration\x12%\n" +
 	"\x0ediverged_peers\x18\x0f \x01(\x04R\rdivergedPeers\x125\n" +
-	"\x17verified_audit_log_size\x18\x1e \x01(\x04R\x14verifiedAuditLogSize:\x06\xb0\xb5\x18\x80\x80@\"\xc7\x06\n" +
+	"\x17verified_audit_log_size\x18\x1e \x01(\x04R\x14verifiedAuditLogSize\x12$\n" +
+	"\x0eshown_log_size\x18( \x01(\x04R\fshownLogSize\x12)\n" +
+	"\x10shown_generation\x18) \x01(\rR\x0fshownGeneration:\x06\xb0\xb5\x18\x80\x80@\"\xd4\a\n" +
 	"\fHistoryState\x125\n" +
 	"\x0floss_acceptance\x18\x01 \x01(\fB\f\x88\xb5\x18\x80\x80 \x98\xb5\x18\x80\x80\x01R\x0elossAcceptance\x121\n" +
 	"\x14includes_checkpoints\x18\x02 \x01(\bR\x13includesCheckpoints\x12!\n" +
@@ -516,9 +650,20 @@ const file_quorate_v1_history_proto_rawDesc = "" +
 	"\x13revoked_client_keys\x18\r \x03(\fB\t\x88\xb5\x18 \x90\xb5\x18\x80\bR\x11revokedClientKeys\x122\n" +
 	"\x15includes_accepted_log\x18\x0f \x01(\bR\x13includesAcceptedLog\x12*\n" +
 	"\x11archived_log_size\x18\x10 \x01(\x04R\x0farchivedLogSize\x12*\n" +
-	"\x11has_unread_bucket\x18\x11 \x01(\bR\x0fhasUnreadBucket\x124\n" +
+	"\x11has_unread_bucket\x18\x11 \x01(\bR\x0fhasUnreadBucket\x127\n" +
+	"\abuckets\x18( \x03(\v2\x17.quorate.v1.BucketStateB\x04\x90\xb5\x18\x04R\abuckets\x12$\n" +
+	"\x0eshown_log_size\x18) \x01(\x04R\fshownLogSize\x12,\n" +
+	"\x12certified_log_size\x18* \x01(\x04R\x10certifiedLogSize\x124\n" +
 	"\n" +
-	"halt_cause\x18\x14 \x01(\x0e2\x15.quorate.v1.HaltCauseR\thaltCause:\a\xb0\xb5\x18\x80\x80\x80\x01*\xf5\x01\n" +
+	"halt_cause\x18\x14 \x01(\x0e2\x15.quorate.v1.HaltCauseR\thaltCause:\a\xb0\xb5\x18\x80\x80\x80\x01\"\xd0\x01\n" +
+	"\vBucketState\x12\x17\n" +
+	"\x03url\x18\x01 \x01(\tB\x05\x88\xb5\x18\x80\bR\x03url\x12&\n" +
+	"\x0flisted_log_size\x18\x02 \x01(\x04R\rlistedLogSize\x12\x19\n" +
+	"\blog_size\x18\x03 \x01(\x04R\alogSize\x12)\n" +
+	"\x10is_contradicting\x18\x04 \x01(\bR\x0fisContradicting\x12\x1b\n" +
+	"\x05error\x18\x05 \x01(\tB\x05\x88\xb5\x18\x80\bR\x05error\x12\x1d\n" +
+	"\n" +
+	"is_pending\x18\x06 \x01(\bR\tisPending*\xf5\x01\n" +
 	"\tHaltCause\x12\x1a\n" +
 	"\x16HALT_CAUSE_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17HALT_CAUSE_CONTRADICTED\x10\x01\x12\x1b\n" +
@@ -542,19 +687,21 @@ func file_quorate_v1_history_proto_rawDescGZIP() []byte {
 }
 
 var file_quorate_v1_history_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_quorate_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_quorate_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_quorate_v1_history_proto_goTypes = []any{
 	(HaltCause)(0),        // 0: quorate.v1.HaltCause
 	(*HistoryReport)(nil), // 1: quorate.v1.HistoryReport
 	(*HistoryState)(nil),  // 2: quorate.v1.HistoryState
+	(*BucketState)(nil),   // 3: quorate.v1.BucketState
 }
 var file_quorate_v1_history_proto_depIdxs = []int32{
-	0, // 0: quorate.v1.HistoryState.halt_cause:type_name -> quorate.v1.HaltCause
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 0: quorate.v1.HistoryState.buckets:type_name -> quorate.v1.BucketState
+	0, // 1: quorate.v1.HistoryState.halt_cause:type_name -> quorate.v1.HaltCause
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_quorate_v1_history_proto_init() }
@@ -569,7 +716,7 @@ func file_quorate_v1_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorate_v1_history_proto_rawDesc), len(file_quorate_v1_history_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 
 	"github.com/lorvane/quorate/internal/core/kv"
+	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/core/replica/replicastore"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -37,11 +38,26 @@ func (d *Detector) readArchivedRecords(size uint64, root [32]byte) (records [][]
 	return records
 }
 
-// includeArchivedRecords extends the log in state by the staged records, unless an accepted loss has voided them.
+// includeArchivedRecords extends the log in state by the staged records that no accepted loss is known to have voided,
+// and names the buckets at the end of the result.
 func (d *Detector) includeArchivedRecords(state *wire.HistoryState) {
-	archived, isValid := d.epochs.VerifyNote(d.store.GetValue(replicastore.PrefixArchivedRecord))
-	if isValid && d.readArchivedRecords(archived.Size, archived.Root) != nil {
+	note, acceptance := d.store.GetValue(replicastore.PrefixArchivedRecord), d.epochs.GetChain().Acceptance
+	archived, isValid := d.epochs.VerifySnapshotNote(note)
+	if !isValid && note != nil && acceptance != nil {
+		// The staged records may continue beyond the accepted log. Its root proves them.
+		archived.Size, archived.Root, isValid = acceptance.Size, acceptance.Root, true
+	}
+	var records [][]byte
+	if isValid {
+		records = d.readArchivedRecords(archived.Size, archived.Root)
+	}
+	if records != nil {
 		state.LogSize, state.LogRoot = archived.Size, archived.Root[:]
+	}
+	urls, err := ledger.FollowArchiveURLs(d.ledger.GetArchiveURLs(), records)
+	d.store.CheckError(err)
+	for _, url := range urls {
+		state.Buckets = append(state.Buckets, &wire.BucketState{Url: url, ListedLogSize: state.LogSize})
 	}
 }
 

@@ -31,7 +31,7 @@ const (
 //
 //   - A quorum reports no restored disk. It includes an honest signer of every certificate.
 //   - More than f peers are running. They include an honest one, which has had one of these proofs.
-//   - All replicas have reported, and every client key has shown its checkpoint.
+//   - All replicas have reported, and every client key and every bucket has shown its checkpoint.
 //   - The admin has accepted the loss of any newer data.
 //
 // No timeout replaces them. The wait for the last peers is in addition, for a rollback that left no trace on the machines.
@@ -55,6 +55,8 @@ type coldStart struct {
 	haltedPeers replicaset.Set
 	// confirmedClientKeys holds the keys that have shown a checkpoint which the log includes.
 	confirmedClientKeys map[string]bool
+	// listUnreadBuckets may be nil.
+	listUnreadBuckets func() []string
 	// isLossAccepted is set once a loss acceptance that this incarnation has endorsed has taken effect.
 	isLossAccepted bool
 	// problem names the absent parties once the deadline has passed.
@@ -75,7 +77,7 @@ var errPeersHalted = errors.New("too many peers have halted for a quorum to rema
 
 func newColdStart(config Config) coldStart {
 	c := coldStart{
-		self: config.Self, wait: config.ColdStartWait, unprovenNote: config.TrustedNote,
+		self: config.Self, wait: config.ColdStartWait, unprovenNote: config.TrustedNote, listUnreadBuckets: config.ListUnreadBuckets,
 		confirmedClientKeys: map[string]bool{}, logGenerations: map[int]uint32{}, inheritedGenerations: map[int]uint32{},
 	}
 	c.restoredReplicas.SetMember(c.self, config.IsDiskRestored)
@@ -142,6 +144,11 @@ func (c *coldStart) listAbsentParties(membership *cluster.Membership, clients le
 	for _, client := range clients {
 		if !c.confirmedClientKeys[string(client.PublicKey)] {
 			absent = append(absent, fmt.Sprintf("client key %q", client.Name))
+		}
+	}
+	if c.listUnreadBuckets != nil {
+		for _, url := range c.listUnreadBuckets() {
+			absent = append(absent, fmt.Sprintf("the unreadable bucket %q", url))
 		}
 	}
 	return absent

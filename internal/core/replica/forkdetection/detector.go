@@ -50,11 +50,12 @@ type Detector struct {
 
 // Config holds the fields of the same names in replica.Config.
 type Config struct {
-	Self           int
-	ColdStartWait  time.Duration
-	IsDiskRestored bool
-	TrustedNote    []byte
-	EndorsedLoss   *checkpoint.LossAcceptance
+	Self              int
+	ColdStartWait     time.Duration
+	IsDiskRestored    bool
+	TrustedNote       []byte
+	EndorsedLoss      *checkpoint.LossAcceptance
+	ListUnreadBuckets func() []string
 }
 
 // NewDetector returns a detector at the beginning of its cold start. log is the block log. LoadState must follow.

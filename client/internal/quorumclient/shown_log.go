@@ -1,0 +1,57 @@
+package quorumclient
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/lorvane/quorate/internal/concurrency/stallguard"
+	"github.com/lorvane/quorate/internal/config/deployment"
+)
+
+// shownLog remembers how far the payments feed has read. A bucket cannot prove that it is current, so after the loss
+// of all disks only this shows that an outdated or dropped one lacks payments.
+type shownLog struct {
+	// mutex serializes the writes of latest and of its file.
+	mutex     sync.Mutex
+	saveGuard stallguard.Guard
+	latest    atomic.Pointer[deployment.ShownLog]
+}
+
+func (s *shownLog) getLatest() deployment.ShownLog {
+	if latest := s.latest.Load(); latest != nil {
+		return *latest
+	}
+	return deployment.ShownLog{}
+}
+
+func (c *Committee) loadShownLog(directory string) error {
+	shown, err := deployment.ReadShownLog(directory, c.Index)
+	c.shown.latest.Store(&shown)
+	return err
+}
+
+// SaveShownLog must precede the return of payments up to a result of GetArchivedSize.
+func (c *Committee) SaveShownLog() error {
+	c.archivedSize.mutex.Lock()
+	shown := deployment.ShownLog{Generation: c.archivedSize.generation, Size: c.archivedSize.size}
+	c.archivedSize.mutex.Unlock()
+	// A generation without an archived record must not replace what its predecessor has shown.
+	if shown.Size == 0 || !shown.Exceeds(c.shown.getLatest()) {
+		return nil
+	}
+	c.shown.mutex.Lock()
+	defer c.shown.mutex.Unlock()
+	if !shown.Exceeds(c.shown.getLatest()) {
+		return nil
+	}
+	if directory := c.Runtime.EpochDirectory; directory != "" {
+		_, err := stallguard.RunWithTimeout(&c.shown.saveGuard, saveTimeout, func() (struct{}, error) {
+			return struct{}{}, deployment.WriteShownLog(directory, c.Index, shown)
+		})
+		if err != nil {
+			return c.wrapSaveError(err)
+		}
+	}
+	c.shown.latest.Store(&shown)
+	return nil
+}

@@ -1,0 +1,258 @@
+package restore_test
+
+import (
+	"bytes"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/internal/archive/bucket"
+	"github.com/lorvane/quorate/internal/cli/admin"
+	"github.com/lorvane/quorate/internal/config/deployment"
+	"github.com/lorvane/quorate/internal/node/restore"
+	"github.com/lorvane/quorate/internal/testutil/selection"
+)
+
+// getFirstDirectory returns the directory of the bucket in cluster.json.
+func (c *archivedCluster) getFirstDirectory() string {
+	directory, isDirectory := strings.CutPrefix(c.Config.Archives[0], "file://")
+	if !isDirectory {
+		c.t.Skip("the test renames a directory bucket")
+	}
+	return directory
+}
+
+// setArchive makes urls the buckets, and the last of them that of archiveLog.
+func (c *archivedCluster) setArchive(urls ...string) {
+	session := c.openSession()
+	defer session.Close()
+	_, err := session.SetArchive(c.ctx, urls, true)
+	require.NoError(c.t, err)
+	c.objects, err = bucket.Open(urls[len(urls)-1])
+	require.NoError(c.t, err)
+}
+
+// renameDirectory hides directory until the result is called.
+func renameDirectory(t *testing.T, directory string) (undo func()) {
+	hidden := filepath.Join(t.TempDir(), "hidden")
+	require.NoError(t, os.Rename(directory, hidden))
+	return func() { require.NoError(t, os.Rename(hidden, directory)) }
+}
+
+func (c *archivedCluster) startNodes() {
+	for nodeIndex := range c.Nodes {
+		c.StartNode(nodeIndex)
+	}
+}
+
+func (c *archivedCluster) stopNodes() {
+	for nodeIndex := range c.Nodes {
+		c.StopNode(nodeIndex)
+	}
+}
+
+// wipeDataDirectories leaves each node its witness.json.
+func (c *archivedCluster) wipeDataDirectories() {
+	c.stopNodes()
+	for nodeIndex := range c.Nodes {
+		c.WipeNode(nodeIndex)
+	}
+}
+
+// requireRefusal checks that diagnose and accept-loss both name the expected pattern.
+func (c *archivedCluster) requireRefusal(expected string) {
+	session := c.openSession()
+	defer session.Close()
+	_, _, err := session.AcceptLoss(c.ctx, "")
+	require.Error(c.t, err)
+	require.Regexp(c.t, expected, err.Error())
+	reports, err := session.Diagnose(c.ctx)
+	require.NoError(c.t, err)
+	require.Regexp(c.t, expected, reports[0].NextStep)
+}
+
+func TestRestoreFollowsTheArchiveFromADroppedBucket(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	c := startArchivedCluster(t)
+	dropped, secondURL, thirdDirectory := c.objects, "file://"+t.TempDir(), t.TempDir()
+	c.decideClaims(20)
+	c.setArchive(secondURL, c.Config.Archives[0])
+	c.decideClaims(20)
+	// The first move is in a snapshot, and the second only in the records.
+	c.archiveLog(41)
+	c.setArchive("file://"+thirdDirectory, secondURL)
+	c.archiveLog(0)
+	c.setArchive("file://" + thirdDirectory)
+	c.decideClaims(5)
+	archived := c.archiveLog(0)
+	c.destroyAllNodes()
+
+	mountThird := renameDirectory(t, thirdDirectory)
+	_, err := c.restoreNode(0)
+	require.ErrorIs(t, err, bucket.ErrUnavailable)
+	require.ErrorContains(t, err, thirdDirectory)
+	mountThird()
+
+	// An earlier release restores only from the dropped bucket.
+	for nodeIndex, config := range c.Nodes {
+		_, err := restore.FillNode(c.ctx, config, c.GetDataDirectory(nodeIndex), []bucket.Reader{dropped})
+		require.NoError(t, err)
+	}
+	c.startNodes()
+	c.requireRefusal("hold 41 records and the archive has 42, in \"" + secondURL)
+	c.stopNodes()
+
+	require.Equal(t, archived.Checkpoint.Size, c.restoreCluster())
+	c.requireSameResults()
+}
+
+func TestAcceptLossTakesNoAbsentOrEmptyDirectoryForAnEmptyArchive(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	c := startArchivedCluster(t)
+	directory := c.getFirstDirectory()
+	c.decideClaims(5)
+	c.archiveLog(0)
+	c.destroyAllNodes()
+	mount := renameDirectory(t, directory)
+	c.startNodes()
+	c.requireRefusal("cannot read a bucket.*does not exist")
+	require.NoError(t, os.Mkdir(directory, 0o700))
+	c.requireRefusal("cannot read a bucket.*holds no archive")
+	require.NoError(t, os.Remove(directory))
+	mount()
+	c.requireRefusal("hold 0 records and the archive has 5")
+}
+
+func TestSecondLossBeforeTheTakeoverKeepsTheArchivedRecords(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	c := startArchivedCluster(t)
+	c.decideClaims(5)
+	c.archiveLog(0)
+	c.destroyAllNodes()
+	c.restoreAndAcceptLoss()
+	c.wipeDataDirectories()
+	c.startNodes()
+	c.requireRefusal("hold 0 records and the archive has 5")
+	c.stopNodes()
+
+	// The nodes enter the generation that they have accepted before.
+	for nodeIndex := range c.Nodes {
+		_, err := c.restoreNode(nodeIndex)
+		require.NoError(t, err)
+		c.StartNode(nodeIndex)
+	}
+	for nodeIndex := range c.Nodes {
+		c.WaitUntilNodeReady(nodeIndex)
+	}
+	require.NoError(t, c.takeOverBucket(false))
+	c.requireSameResults()
+}
+
+func TestArchivedRecordsOutliveAGenerationThatBeganAtALaterCommit(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	c := startArchivedCluster(t)
+	c.decideClaims(5)
+	c.archiveLog(0)
+	c.stopNodes()
+	backups := t.TempDir()
+	getBackup := func(nodeIndex int) string { return filepath.Join(backups, strconv.Itoa(nodeIndex)) }
+	for nodeIndex := range c.Nodes {
+		require.NoError(t, os.CopyFS(getBackup(nodeIndex), os.DirFS(c.GetDataDirectory(nodeIndex))))
+	}
+	c.startNodes()
+	c.decideClaims(1)
+	c.results = c.results[:5]
+	c.wipeDataDirectories()
+	for nodeIndex := range c.Nodes {
+		require.NoError(t, os.CopyFS(c.GetDataDirectory(nodeIndex), os.DirFS(getBackup(nodeIndex))))
+	}
+	require.EqualValues(t, 5, c.restoreAndAcceptLoss())
+
+	c.wipeDataDirectories()
+	require.EqualValues(t, 5, c.restoreCluster())
+	c.requireSameResults()
+}
+
+func TestGatewayRevealsAMoveThatTheDroppedBucketLacks(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	c := startArchivedCluster(t)
+	c.decideClaims(5)
+	c.archiveLog(0)
+	currentURL := "file://" + t.TempDir()
+	c.setArchive(currentURL)
+	c.decideClaims(5)
+	archived := c.archiveLog(0)
+	options := client.Options{EpochDirectory: t.TempDir(), Logger: c.logger}
+	payer, err := client.New(c.Config, c.Gateway.Key, options)
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		_, err := payer.ReadTrialPayments(c.ctx, "", 100)
+		shown, _ := deployment.ReadShownLog(options.EpochDirectory, 0)
+		return err == nil && shown.Size == archived.Checkpoint.Size
+	}, testTimeout, 50*time.Millisecond)
+	require.NoError(t, payer.Close())
+	c.destroyAllNodes()
+
+	for nodeIndex := range c.Nodes {
+		_, err := c.restoreNode(nodeIndex)
+		require.NoError(t, err)
+	}
+	c.startNodes()
+	payer, err = client.New(c.Config, c.Gateway.Key, options)
+	require.NoError(t, err)
+	defer payer.Close()
+	_, err = payer.Diagnose(c.ctx)
+	require.NoError(t, err)
+	c.requireRefusal("has shown the payments of 11 records.*hold 5")
+	c.stopNodes()
+
+	for nodeIndex := range c.Nodes {
+		_, err := c.restoreNode(nodeIndex, currentURL)
+		require.NoError(t, err)
+	}
+	require.Equal(t, archived.Checkpoint.Size, c.restoreCluster())
+	c.requireSameResults()
+}
+
+func TestRestoreFinishesWithoutOneOfTwoBuckets(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	c := startArchivedCluster(t)
+	lostDirectory := t.TempDir()
+	lostURL, keptURL := "file://"+lostDirectory, c.Config.Archives[0]
+	c.setArchive(lostURL, keptURL)
+	c.decideClaims(5)
+	c.archiveLog(0)
+	c.decideClaims(3)
+	c.results = c.results[:5]
+	c.wipeDataDirectories()
+	require.NoError(t, os.RemoveAll(lostDirectory))
+
+	_, err := c.restoreNode(0)
+	require.ErrorContains(t, err, lostURL)
+	for nodeIndex := range c.Nodes {
+		_, err := c.restoreNode(nodeIndex, keptURL)
+		require.NoError(t, err)
+	}
+	c.startNodes()
+	c.requireRefusal("cannot read a bucket, \"" + lostURL)
+	var output bytes.Buffer
+	session, err := admin.Open(deployment.GetAdminDirectory(c.Directory), slog.New(slog.NewTextHandler(&output, nil)))
+	require.NoError(t, err)
+	session.AllowLostBuckets([]string{lostURL})
+	_, isDelivered, err := session.AcceptLoss(c.ctx, "")
+	require.NoError(t, errors.Join(err, session.Close()))
+	require.True(t, isDelivered)
+	require.Contains(t, output.String(), "known to void 3 certified records")
+
+	require.ErrorContains(t, c.takeOverBucket(false), "owns its other bucket")
+	require.EqualValues(t, 1, c.archiveLog(1).Generation)
+	c.requireSameResults()
+}
