@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
+	"net"
 	"os"
 	"regexp"
 	"strings"
@@ -53,6 +54,10 @@ type ClientKey struct {
 // Committee is one independent replica group.
 type Committee struct {
 	Replicas []Replica `json:"replicas"`
+	// AddedAddresses holds, by index, a further address of replicas that the log has added to Replicas.
+	AddedAddresses map[int]string `json:"added_addresses,omitempty"`
+	// IgnoresCertifiedAddresses confines a copy of a cluster to the addresses in this file. Those in its log are the original's.
+	IgnoresCertifiedAddresses bool `json:"ignores_certified_addresses,omitzero"`
 }
 
 // Replica is the public description of one node.
@@ -169,7 +174,14 @@ func (c *Config) NewMembership(committee int) (*Membership, error) {
 	if membership.GetVoterCount() != membership.GetSize() {
 		return nil, errors.New("a replica has a role; only an epoch record can set one")
 	}
-	membership.Admins, membership.configuredReplicas = c.GetAdmins(), membership.Replicas
+	for index, address := range c.Committees[committee].AddedAddresses {
+		if index < membership.GetSize() || index >= MaxReplicaCount {
+			return nil, fmt.Errorf("added_addresses names replica %d; an added replica has an index from %d to %d", index, membership.GetSize(), MaxReplicaCount-1)
+		} else if _, _, err := net.SplitHostPort(address); err != nil {
+			return nil, fmt.Errorf("added_addresses[%d] %q is not HOST:PORT", index, address)
+		}
+	}
+	membership.Admins, membership.configured = c.GetAdmins(), c.Committees[committee]
 	if membership.GenesisDigest, err = c.ComputeGenesisDigest(); err != nil {
 		return nil, err
 	}

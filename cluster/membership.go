@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"encoding/base64"
 	"fmt"
@@ -34,8 +35,8 @@ type Membership struct {
 	GenesisDigest string
 	// Admins holds the admin keys of the epoch, under the same condition.
 	Admins Admins
-	// configuredReplicas are those of cluster.json, under the same condition.
-	configuredReplicas []Replica
+	// configured is the committee in cluster.json, under the same condition.
+	configured Committee
 
 	voters, learners replicaset.Set
 	// memberKeys is Keys with those of the learners.
@@ -131,14 +132,20 @@ func (m *Membership) FindReplica(key ed25519.PublicKey) (int, bool) {
 	return index, index >= 0
 }
 
+// unlistedAddress refuses every connection.
+const unlistedAddress = "127.0.0.1:0"
+
 // ListAddresses returns the address of replica index in this epoch, and then the one in cluster.json if that
-// differs. Either can be the newer one, because the file may have been edited after a replacement.
+// differs. Either can be the newer one, because the file may have been edited after a replacement. The result is never empty.
 func (m *Membership) ListAddresses(index int) []string {
-	addresses := []string{m.Replicas[index].Address}
-	if index < len(m.configuredReplicas) {
-		addresses = append(addresses, m.configuredReplicas[index].Address)
+	configuredAddress := m.configured.AddedAddresses[index]
+	if index < len(m.configured.Replicas) {
+		configuredAddress = m.configured.Replicas[index].Address
 	}
-	return slices.Compact(addresses)
+	if m.configured.IgnoresCertifiedAddresses {
+		return []string{cmp.Or(configuredAddress, unlistedAddress)}
+	}
+	return slices.Compact([]string{m.Replicas[index].Address, cmp.Or(configuredAddress, m.Replicas[index].Address)})
 }
 
 // GetFamilyNames returns the distinct families of the voters in order of first appearance.
@@ -201,7 +208,7 @@ func (m *Membership) deriveEpoch(replicas []Replica) (*Membership, error) {
 	if err != nil {
 		return nil, err
 	}
-	next.GenesisDigest, next.Admins, next.configuredReplicas = m.GenesisDigest, m.Admins, m.configuredReplicas
+	next.GenesisDigest, next.Admins, next.configured = m.GenesisDigest, m.Admins, m.configured
 	next.MembershipEpoch, next.Previous = m.MembershipEpoch, m
 	return next, nil
 }

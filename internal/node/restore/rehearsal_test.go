@@ -3,6 +3,7 @@ package restore_test
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"os"
@@ -10,7 +11,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -21,7 +21,6 @@ import (
 	"github.com/lorvane/quorate/internal/archive/bucket"
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/localcluster/portlease"
-	"github.com/lorvane/quorate/internal/testutil/knownissue"
 	"github.com/lorvane/quorate/internal/testutil/selection"
 )
 
@@ -158,13 +157,19 @@ func TestCopyWithEditedAddressesReachesNoAddedNodeOfTheOriginal(t *testing.T) {
 	for index := range replicas {
 		replicas[index].Address = unusedPorts.GetAddress(index)
 	}
-	copied, err := client.New(config, c.Gateway.Key, client.Options{EpochDirectory: copyDirectory, Logger: c.logger})
-	require.NoError(t, err)
-	defer copied.Close()
+	reachesNode := func() bool {
+		copied, err := client.New(config, c.Gateway.Key, client.Options{EpochDirectory: copyDirectory, Logger: c.logger})
+		require.NoError(t, err)
+		defer copied.Close()
+		reports, err := copied.Diagnose(c.ctx)
+		require.NoError(t, err)
+		return slices.ContainsFunc(copied.ListNodeHealth()[0], func(node client.NodeHealth) bool { return node.StoreID != 0 }) ||
+			strings.Contains(fmt.Sprint(reports[0].Nodes), "ready")
+	}
+	config.Committees[0].IgnoresCertifiedAddresses = true
+	require.False(t, reachesNode())
 
-	knownissue.ExpectFailure(t, "copy-reaches-added-nodes.md", func(t testing.TB) {
-		require.Never(t, func() bool {
-			return slices.ContainsFunc(copied.ListNodeHealth()[0], func(node client.NodeHealth) bool { return node.StoreID != 0 })
-		}, 20*time.Second, 50*time.Millisecond)
-	})
+	// The copy's file can give the added replica any address.
+	config.Committees[0].AddedAddresses = map[int]string{4: c.Nodes[4].ListenAddress}
+	require.True(t, reachesNode())
 }

@@ -1,0 +1,20 @@
+package cluster
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestClusterFileAddsOrReplacesCertifiedAddresses(t *testing.T) {
+	membership := Membership{
+		Replicas:   []Replica{{Address: "old:0"}, {Address: "old:1"}, {Address: "old:2"}},
+		configured: Committee{Replicas: []Replica{{Address: "new:0"}}, AddedAddresses: map[int]string{1: "new:1"}},
+	}
+	listAll := func() [][]string {
+		return [][]string{membership.ListAddresses(0), membership.ListAddresses(1), membership.ListAddresses(2)}
+	}
+	require.Equal(t, [][]string{{"old:0", "new:0"}, {"old:1", "new:1"}, {"old:2"}}, listAll())
+	membership.configured.IgnoresCertifiedAddresses = true
+	require.Equal(t, [][]string{{"new:0"}, {"new:1"}, {unlistedAddress}}, listAll())
+}
