@@ -48,7 +48,8 @@ type Node struct {
 
 // observation holds everything from which selectStep derives the next step.
 type observation struct {
-	nodes                  []Node
+	// nodes holds the voters. A learner signs nothing, but may hold the newest records.
+	nodes, learners        []Node
 	quorum, weakQuorumSize int
 	// draft is the acceptance of the log at which a quorum has halted, or nil. holderErr names a node that may hold more.
 	draft     *checkpoint.LossAcceptance
@@ -81,6 +82,13 @@ func DiagnoseCommittee(ctx context.Context, c *quorumclient.Committee) (Report, 
 	for _, n := range voters.Nodes {
 		if n.Index < len(states) {
 			o.nodes = append(o.nodes, describeNode(n, states[n.Index], callErrors[n.Index]))
+		}
+	}
+	if !o.isServing() {
+		for index := range c.GetMembership().GetLearners().All() {
+			if state := lossacceptance.FetchLearnerState(ctx, c, index); state != nil {
+				o.learners = append(o.learners, describeNode(c.GetNode(index), state, nil))
+			}
 		}
 	}
 	if o.draft != nil {

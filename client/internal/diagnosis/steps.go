@@ -117,7 +117,7 @@ func (o *observation) selectSource() Node {
 		return 0
 	}
 	const voidCause = wire.HaltCause_HALT_CAUSE_VOID_COMMITS
-	return slices.MaxFunc(o.nodes, func(a, b Node) int {
+	return slices.MaxFunc(slices.Concat(o.nodes, o.learners), func(a, b Node) int {
 		return cmp.Or(rank(!a.isImporting)-rank(!b.isImporting), cmp.Compare(a.validCount, b.validCount), rank(a.cause != voidCause)-rank(b.cause != voidCause),
 			cmp.Compare(a.Generation, b.Generation), cmp.Compare(a.LogSize, b.LogSize), cmp.Compare(a.commitIndex, b.commitIndex))
 	})

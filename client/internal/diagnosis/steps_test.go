@@ -66,3 +66,12 @@ func TestSelectStep(t *testing.T) {
 		require.Regexp(t, test.expected, o.selectStep())
 	}
 }
+
+func TestLearnerWithTheNewestDataIsTheSource(t *testing.T) {
+	voter, learner := Node{State: Halted, LogSize: 5, validCount: 5}, Node{Replica: 4, State: Recovering, LogSize: 9, validCount: 9}
+	o := observation{
+		nodes: []Node{voter, voter, voter, voter}, learners: []Node{learner}, quorum: 3, weakQuorumSize: 2,
+		draft: &checkpoint.LossAcceptance{Size: 5}, holderErr: errors.New("replica 4 holds more"),
+	}
+	require.Contains(t, o.selectStep(), "that of replica 4 is the best, with 9 records")
+}

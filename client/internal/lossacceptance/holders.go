@@ -30,7 +30,7 @@ func CheckNoLongerLog(ctx context.Context, c *quorumclient.Committee, draft *che
 	var checks errgroup.Group
 	for replica, state := range states {
 		if err := checkNodeLog(c.GetChain(), state, draft); err != nil {
-			return describeHolder(draft, logGeneration, replica, chain.GetMembership().Replicas[replica].Address, err)
+			return describeHolder(draft, logGeneration, replica, chain.GetMembership().ListAddresses(replica)[0], err)
 		}
 	}
 	for replica := range chain.GetMembership().GetSize() {
@@ -46,7 +46,7 @@ func CheckNoLongerLog(ctx context.Context, c *quorumclient.Committee, draft *che
 			// A former address may now belong to another committee.
 			isReplicaKey := func(key ed25519.PublicKey) bool {
 				current := chain.GetMembership()
-				return replicaKeys[string(key)] || current.GetMembers().Contains(replica) && address == current.Replicas[replica].Address
+				return replicaKeys[string(key)] || current.GetMembers().Contains(replica) && address == current.ListAddresses(replica)[0]
 			}
 			checks.Go(func() error {
 				if err := checkLogAtAddress(ctx, c, address, isReplicaKey, draft); err != nil {
@@ -78,6 +78,26 @@ func findLogGeneration(c *quorumclient.Committee, draft *checkpoint.LossAcceptan
 // checkLogAtAddress returns nil if no server with a replica key runs at address, or if it holds no more than draft.
 // It awaits a slow node until ctx ends. The transport fails a connection that is silent.
 func checkLogAtAddress(ctx context.Context, c *quorumclient.Committee, address string, isReplicaKey func(ed25519.PublicKey) bool, draft *checkpoint.LossAcceptance) error {
+	state, err := fetchStateAtAddress(ctx, c, address, isReplicaKey)
+	if err != nil {
+		return err
+	}
+	return checkNodeLog(c.GetChain(), state, draft)
+}
+
+// FetchLearnerState returns the state of the learner at index, or nil if it does not answer.
+func FetchLearnerState(ctx context.Context, c *quorumclient.Committee, index int) *wire.HistoryState {
+	membership := c.GetMembership()
+	for _, address := range membership.ListAddresses(index) {
+		if state, _ := fetchStateAtAddress(ctx, c, address, func(key ed25519.PublicKey) bool { return key.Equal(membership.GetMemberKey(index)) }); state != nil {
+			return state
+		}
+	}
+	return nil
+}
+
+// fetchStateAtAddress returns neither a state nor an error if no server with a replica key runs at address.
+func fetchStateAtAddress(ctx context.Context, c *quorumclient.Committee, address string, isReplicaKey func(ed25519.PublicKey) bool) (*wire.HistoryState, error) {
 	var isRunning atomic.Bool
 	channel, err := transport.DialWithKeyCheck(address, c.Runtime.Key, func(key ed25519.PublicKey) error {
 		if !isReplicaKey(key) {
@@ -87,15 +107,15 @@ func checkLogAtAddress(ctx context.Context, c *quorumclient.Committee, address s
 		return nil
 	}, append([]grpc.DialOption{transport.WithGenesis(c.GetMembership().GenesisDigest)}, c.Runtime.DialOptions...)...)
 	if err != nil {
-		return fmt.Errorf("cannot be dialed: %w", err)
+		return nil, fmt.Errorf("cannot be dialed: %w", err)
 	}
 	defer channel.Close()
 	// The report has no checkpoint and no epochs, which a node on another side of a fork would reject.
 	state, err := rpc.NewClientServiceClient(channel).ExchangeHistory(ctx, &wire.HistoryReport{IsDrafting: true})
 	if err != nil && isRunning.Load() {
-		return describeSilentHolder(err)
+		return nil, describeSilentHolder(err)
 	}
-	return checkNodeLog(c.GetChain(), state, draft)
+	return state, nil
 }
 
 // checkNodeLog also fails on a shorter log if the void records of draft may replace valid ones of it.
