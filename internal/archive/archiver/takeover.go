@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/lorvane/quorate/internal/archive"
@@ -32,6 +33,8 @@ type takeover struct {
 	*writer
 	TakeoverOptions
 	challenge string
+	// checkedView is the bucket's log as of the last checkKeepsRecords, or nil.
+	checkedView *archive.View
 }
 
 // TakeOver makes the cluster of options.Source the owner of its buckets, and returns the number of owners that it has replaced.
@@ -91,7 +94,11 @@ func replaceOwners(ctx context.Context, takeovers []*takeover, challengeTimeout 
 		}
 	}
 	for position, t := range takeovers {
-		if err := t.writeOwner(ctx, nil, versions[position]); err != nil {
+		err := t.fenceCheckpoint(ctx)
+		if err == nil {
+			err = t.writeOwner(ctx, nil, versions[position])
+		}
+		if err != nil {
 			return position, t.annotateError(err)
 		}
 	}
@@ -148,9 +155,21 @@ func (t *takeover) checkUnanswered(ctx context.Context) (bucket.Version, error) 
 	return version, t.checkKeepsRecords(ctx)
 }
 
+// fenceCheckpoint gives the checked checkpoint another version, by moving its first signature to the end. A write of the
+// previous owner that is still in flight expects the old version, and so can release no payment however late it arrives.
+func (t *takeover) fenceCheckpoint(ctx context.Context) error {
+	view := t.checkedView
+	if view == nil {
+		return nil
+	}
+	text, signatures, _ := strings.Cut(string(view.GetNote()), "\n\n")
+	first, others, _ := strings.Cut(signatures, "\n")
+	return t.objects.Put(ctx, view.GetKey(archive.CheckpointName), []byte(text+"\n\n"+others+first+"\n"), view.Version)
+}
+
 func (t *takeover) checkKeepsRecords(ctx context.Context) error {
 	view, err := t.findArchivedLog(ctx)
-	switch {
+	switch t.checkedView = view; {
 	case view == nil:
 		return err
 	case view.Generation > t.generation:

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/internal/archive"
 	"github.com/lorvane/quorate/internal/archive/archiver"
 	"github.com/lorvane/quorate/internal/archive/bucket"
 	"github.com/lorvane/quorate/internal/testutil/selection"
@@ -108,4 +109,25 @@ func TestArchiverThatWasCutOffDuringATakeoverWritesNothing(t *testing.T) {
 	for range 10 {
 		require.False(t, <-partitioned.outcomes, "a checkpoint would release payments that the new owner makes again")
 	}
+}
+
+func TestCheckpointThatWasInFlightDuringATakeoverIsRefused(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	t.Parallel()
+	c, objects := startCluster(t, testcluster.Options{})
+	stop := startArchiver(t, c)
+	submitClaims(t, c, 0, 5)
+	waitUntilArchived(t, c, objects, 5)
+	stop()
+	before, err := archive.OpenNewestView(t.Context(), objects, c.Config, 0)
+	require.NoError(t, err)
+
+	_, err = archiver.TakeOver(t.Context(), archiver.Options{Config: c.Config, Source: copiedSource{c.NewClient()}}, archiver.TakeoverOptions{})
+	require.NoError(t, err)
+	require.ErrorIs(t, objects.Put(t.Context(), before.GetKey(archive.CheckpointName), []byte("a later checkpoint"), before.Version), bucket.ErrConflict)
+	after, err := archive.OpenNewestView(t.Context(), objects, c.Config, 0)
+	require.NoError(t, err)
+	require.Equal(t, before.Checkpoint, after.Checkpoint)
+	_, err = after.ReadRecord(t.Context(), 0)
+	require.NoError(t, err)
 }
