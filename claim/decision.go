@@ -65,7 +65,7 @@ type Decision struct {
 	FollowsDissent bool `json:"follows_dissent,omitzero"`
 	// SuggestedCents is the median payout of the approvals of an approving verdict commit. It authorizes no payment.
 	SuggestedCents *int64 `json:"suggested_cents,omitzero"`
-	// Ballots is set on an abort whose dissent a later attempt can close, and on an open commit.
+	// Ballots is set on an abort and on an open commit. Before rules version 6, an abort with fewer than two answers lacks it.
 	Ballots *Ballots `json:"ballots,omitzero"`
 	// Waived lists, in replica order, the waivers that applied to the decision. It exists from rules version 5.
 	Waived []Waiver `json:"waived,omitempty"`

@@ -14,6 +14,8 @@ const (
 	LateDissent Hold = "late_dissent"
 	// DiscountedDissent means that the commit is contested, but only with the help of a marked replica or pair.
 	DiscountedDissent Hold = "discounted_dissent"
+	// Abstentions means that the commit would be contested if replicas that abstained had dissented.
+	Abstentions Hold = "abstentions"
 	// EarlierDissent means that the history has open dissent.
 	EarlierDissent Hold = "earlier_dissent"
 	// PayoutDecrease means that the commit would lower the total.
@@ -24,14 +26,31 @@ const (
 	PayoutLimit Hold = "payout_limit"
 )
 
+// AllBallotsRulesVersion is the first rules version for which Decision.KeepsAllBallots holds.
+const AllBallotsRulesVersion = 6
+
 // SupportsHolds reports whether the rules version of d has holds and late dissent.
 func (d Decision) SupportsHolds() bool { return d.RulesVersion >= 3 }
 
 // SupportsFinalization reports whether the rules version of d has open commits, waivers and finalizations.
 func (d Decision) SupportsFinalization() bool { return d.RulesVersion >= 5 }
 
+// KeepsAllBallots reports whether the rules version of d treats an abstention as a possible dissent, and judges a retry
+// by every ballot of the attempts that it repeats.
+func (d Decision) KeepsAllBallots() bool { return d.RulesVersion >= AllBallotsRulesVersion }
+
 // IsOpen reports whether d is a commit that late ballots or waivers can finalize.
 func (d Decision) IsOpen() bool { return d.IsCommit() && d.Ballots != nil }
+
+// AcceptsLateBallots reports whether late_ballots records can name d: it is an open commit, or an abort whose missing ballots stay owed.
+func (d Decision) AcceptsLateBallots() bool {
+	return d.IsOpen() || d.Ballots != nil && len(d.Ballots.Missing) > 0
+}
+
+// OpensDissent reports whether d is an abort that has, or can still get, the two answers that a contest needs.
+func (d Decision) OpensDissent() bool {
+	return d.Outcome == Abort && (d.IsDisagreement() || d.Ballots != nil && len(d.Ballots.Answers)+len(d.Ballots.Missing) >= 2)
+}
 
 // GetForm returns the committed answer. That of a verdict commit has only the verdict.
 func (d Decision) GetForm() Form {
@@ -62,12 +81,16 @@ type Ballots struct {
 	// Answers is in replica order, and omits the replicas that abstained or did not vote.
 	Answers []ReplicaAnswer `json:"answers"`
 
-	// The remaining members are set only on an open commit.
+	// The remaining members are set only on an open commit and, from rules version 6, on an abort.
 
 	// Missing lists the replicas that had not voted, and were not excluded.
 	Missing []int `json:"missing,omitempty"`
 	// Dissenters lists the replicas whose contest holds the commit, or keeps it from having an amount.
 	Dissenters []int `json:"dissenters,omitempty"`
+	// Abstainers lists the replicas whose abstentions hold the commit.
+	Abstainers []int `json:"abstainers,omitempty"`
+	// MissingEarlier lists the replicas whose ballots on the repeated attempts were still owed.
+	MissingEarlier []int `json:"missing_earlier,omitempty"`
 	// Marked and MarkedPairs list the replicas and the pairs whose contests are discounted.
 	Marked      []int    `json:"marked,omitempty"`
 	MarkedPairs [][2]int `json:"marked_pairs,omitempty"`
@@ -75,6 +98,10 @@ type Ballots struct {
 	Subject Digest `json:"subject,omitzero"`
 	// RepeatedAttempts is the number of directly preceding attempts that have the same claim and policy.
 	RepeatedAttempts int `json:"repeated_attempts,omitzero"`
+	// FollowsLastingDissent is true if the history has dissent that only a resolution can close. OpenPredecessorIndex is the log
+	// index of the history's previous commit, unless that had closed. The two summarize all earlier records for later reviews.
+	FollowsLastingDissent bool    `json:"follows_lasting_dissent,omitzero"`
+	OpenPredecessorIndex  *uint64 `json:"open_predecessor_index,omitzero"`
 	// ReleaseDeadlineMilliseconds is the committee's ordering time at which the release timeout passes, or 0 if it never does.
 	ReleaseDeadlineMilliseconds int64 `json:"release_deadline_ms,omitzero"`
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/lorvane/quorate/client/internal/quorumclient"
 	"github.com/lorvane/quorate/client/internal/submission"
 	"github.com/lorvane/quorate/internal/protocol/decision"
-	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/record"
 )
 
@@ -39,7 +38,7 @@ const (
 	RetrySuperseded RetryStatus = "superseded"
 	// RetryDisputed means that the abort has dissent that is not waived, and that would hold any commit.
 	RetryDisputed RetryStatus = "disputed"
-	// RetryAbstained means that too few replicas have answered, and that missing ballots are not the cause.
+	// RetryAbstained means that abstentions, and not missing ballots, have caused the abort or would hold its retry.
 	RetryAbstained RetryStatus = "abstained"
 	// RetryPolicyChanged means that the current policy refuses the claim, or that its commit could not close the abort's dissent.
 	RetryPolicyChanged RetryStatus = "policy_changed"
@@ -209,9 +208,11 @@ func (c *Client) submitRetry(ctx context.Context, next *nextAttempt) (RetryStatu
 // retryFilter selects the aborts of one committee whose next attempt can take effect without a person.
 type retryFilter struct {
 	// rulesByEpoch holds the rule of each epoch, by which the aborts of that epoch are judged.
-	rulesByEpoch     []*decision.Rule
-	policyDigest     claim.Digest
-	waivedDissenters replicaset.Set
+	rulesByEpoch []*decision.Rule
+	policyDigest claim.Digest
+	waivers      decision.Waivers
+	// keepsAllBallots is true if the next attempt would pin rules version 6 or later.
+	keepsAllBallots bool
 }
 
 // readRetryFilter reflects every waiver that was certified before the call.
@@ -222,9 +223,11 @@ func (c *Client) readRetryFilter(ctx context.Context, committee *quorumclient.Co
 	if err != nil {
 		return nil, err
 	}
-	filter := &retryFilter{policyDigest: status.PolicyDigest}
+	filter := &retryFilter{policyDigest: status.PolicyDigest, keepsAllBallots: status.RulesVersion >= claim.AllBallotsRulesVersion}
 	for _, replica := range status.Replicas {
-		filter.waivedDissenters.SetMember(replica.Index, replica.Waiver == claim.WaivedWithDissent || replica.Standing == record.Excluded)
+		filter.waivers.WithDissent.SetMember(replica.Index, replica.Waiver == claim.WaivedWithDissent || replica.Standing == record.Excluded)
+		filter.waivers.ByAdmin.SetMember(replica.Index, replica.Waiver != "")
+		filter.waivers.ByRemoval.SetMember(replica.Index, !replica.IsVoter())
 	}
 	memberships, err := c.ListMemberships(ctx, committee.Index, status.Epoch)
 	if err != nil {
@@ -242,7 +245,6 @@ func (c *Client) readRetryFilter(ctx context.Context, committee *quorumclient.Co
 
 // findObstacle returns the empty string if decided, the newest decision of its history, should be retried.
 func (f *retryFilter) findObstacle(decided *claim.Decision) RetryStatus {
-	hasBallots := decided.Ballots != nil
 	switch {
 	case decided.IsCommit():
 		return RetrySuperseded
@@ -253,16 +255,21 @@ func (f *retryFilter) findObstacle(decided *claim.Decision) RetryStatus {
 	case int(decided.MembershipEpoch) >= len(f.rulesByEpoch):
 		// The abort is newer than the filter, and so than the scan of the review queue.
 		return RetrySuperseded
-	case record.Entry{Decision: decided}.HasUnrecordedDissent(), !hasBallots && decided.IsDisagreement(),
-		hasBallots && !f.rulesByEpoch[decided.MembershipEpoch].CanRetryCloseDissent(decided, f.waivedDissenters):
+	}
+	rule, entry := f.rulesByEpoch[decided.MembershipEpoch], record.Entry{Decision: decided}
+	hold, isRepeated := rule.ForecastRetry(decided, f.waivers), decided.PolicyDigest == f.policyDigest
+	switch {
+	case entry.HasUnrecordedDissent(), decided.Ballots == nil && decided.IsDisagreement(), decided.OpensDissent() && hold == claim.EarlierDissent,
+		f.keepsAllBallots && isRepeated && entry.HasAnonymousAnswer():
 		return RetryDisputed
-	case hasBallots && decided.PolicyDigest != f.policyDigest:
+	case decided.OpensDissent() && !isRepeated:
 		return RetryPolicyChanged
-	}
-	if hasWaivedDissent := hasBallots && !f.rulesByEpoch[decided.MembershipEpoch].CanRetryCloseDissent(decided, 0); !lacksBallots(decided) && !hasWaivedDissent {
+	case f.keepsAllBallots && isRepeated && hold == claim.Abstentions:
 		return RetryAbstained
+	case lacksBallots(decided), decided.OpensDissent() && rule.ForecastRetry(decided, decision.Waivers{}) == claim.EarlierDissent:
+		return ""
 	}
-	return ""
+	return RetryAbstained
 }
 
 // lacksBallots reports whether the missing ballots of aborted could have raised its answer count to the threshold.

@@ -30,11 +30,11 @@ func TestRetrySelectsTheAbortsThatACommitCanClose(t *testing.T) {
 		f.decideClaim(c, newUnansweredClaim("ABSTAINED"))
 		f.decideWithBallots(f.ctx, c, "SPLIT", "aaaaddd")
 		f.decideWithBallots(f.ctx, c, "CONTESTED", "aaaaadd")
-		f.decideWithBallots(f.ctx, c, "EXPIRED", "aaaad--")
+		expired := f.decideWithBallots(f.ctx, c, "EXPIRED", "aaaad--")
 		f.decideWithBallots(f.ctx, c, "AMENDED", "aaaad--")
 		f.decideWithBallots(f.ctx, c, "AMENDED~1", "aaaaa--")
 		original := f.decideWithBallots(f.ctx, c, "FINALIZED", "aaaaa--")
-		f.decideWithBallots(f.ctx, c, "FINALIZED~1", "aaaad--")
+		amendment := f.decideWithBallots(f.ctx, c, "FINALIZED~1", "aaaad--")
 		f.castBallots(original, "-----aa")
 		f.waitForLog(c)
 		expected := map[string]RetryStatus{
@@ -47,6 +47,8 @@ func TestRetrySelectsTheAbortsThatACommitCanClose(t *testing.T) {
 		delete(expected, "AMENDED~1") // The waiver finalizes it, and its cause becomes earlier_dissent.
 		expected["CONTESTED"], expected["EXPIRED"], expected["FINALIZED~1"] = RetrySubmitted, RetryPending, RetryPending
 		require.Equal(t, expected, retryAllAborts(f.ctx, c, func() {}))
+		f.castBallots(expired, "-----aa")
+		f.castBallots(amendment, "-----aa")
 		f.releaseVotes()
 		for _, claimID := range []string{"CONTESTED", "EXPIRED", "FINALIZED~1"} {
 			decided := mustGet(c.Get(f.ctx, claimID)).Decision
@@ -106,7 +108,9 @@ func TestRetrySkipsAnAbortThatAPersonMayHaveSettledBeforeTheMigration(t *testing
 }
 
 func TestRetrySkipsAnAbortThatItsMissingBallotsCouldNotCommit(t *testing.T) {
-	filter := &retryFilter{rulesByEpoch: make([]*decision.Rule, 1)}
+	rule, err := decision.NewRule([]int{0, 0, 0, 0, 1, 1, 1, 2, 2, 2, 3, 3, 3})
+	require.NoError(t, err)
+	filter := &retryFilter{rulesByEpoch: []*decision.Rule{rule}}
 	for _, test := range []struct {
 		rulesVersion uint32
 		tally        claim.Explanation

@@ -2,7 +2,7 @@ package record
 
 import "github.com/lorvane/quorate/claim"
 
-// LateBallots records ballots on open commits, so that the state of every open commit follows from the log.
+// LateBallots records ballots on open commits and on aborts, so that the state of each follows from the log.
 type LateBallots struct {
 	Ballots []LateBallot `json:"ballots"`
 }
@@ -16,7 +16,7 @@ type LateBallot struct {
 }
 
 // Finalization records the effect of an open commit. It changes no decision. A commit that it leaves open,
-// and thus in the review queue, gets another if further replicas contest it, or if ballots or waivers confirm it, before a person resolves it.
+// and thus in the review queue, gets another if further replicas contest it or abstain, or if ballots or waivers confirm it, before a person resolves it.
 type Finalization struct {
 	ClaimID string `json:"claim_id"`
 	// Sequence is the position of this record in the history, and DecisionSequence that of the commit.
@@ -36,13 +36,16 @@ type Finalization struct {
 	LateVoters []int `json:"late_voters,omitempty"`
 	// Dissents lists the answers whose contest holds the commit, or keeps it from having an amount.
 	Dissents []claim.Dissent `json:"dissents,omitempty"`
+	// Abstainers lists the replicas whose abstentions hold the commit.
+	Abstainers []int `json:"abstainers,omitempty"`
 	// Waived lists, in replica order, the waivers that applied.
 	Waived []claim.Waiver `json:"waived,omitempty"`
 	// QueueCause is why the history needs a person after this record, which may be due to a later decision.
 	QueueCause string `json:"queue_cause,omitzero"`
 	// NewestClaimID is the claim ID of the history's newest decision, unless that is ClaimID.
 	NewestClaimID string `json:"newest_claim_id,omitzero"`
-	RulesVersion  uint32 `json:"rules_version"`
+	// RulesVersion is that of the rules that have judged the commit. A commit of version 5 is judged by the active rules.
+	RulesVersion uint32 `json:"rules_version"`
 	// Simulated marks a record of a cluster of simulated models, which authorizes no payment.
 	Simulated bool `json:"simulated,omitzero"`
 	// Terms belongs to ClaimID.

@@ -85,7 +85,7 @@ func ListQueueCauses() []string {
 	return []string{
 		string(claim.VerdictCommit), string(claim.SplitVerdict), string(claim.Contested), string(claim.InsufficientVotes), string(claim.Expired),
 		string(claim.EarlierDissent), string(claim.PayoutDecrease), string(claim.FollowsResolution), string(claim.PayoutLimit), KindLateDissent,
-		string(claim.DiscountedDissent), string(claim.MissingBallots),
+		string(claim.DiscountedDissent), string(claim.MissingBallots), string(claim.Abstentions),
 	}
 }
 
@@ -117,11 +117,11 @@ func (e Entry) NeedsResolution() bool { return e.GetQueueCause() != "" }
 // GetOpenDissent reports whether the history has open dissent after this record. If isKnown is false,
 // the answer is that of the previous record. A history starts without dissent.
 //
-// Every record that needs a person opens dissent, except an abort with fewer than two answers and a
+// Every record that needs a person opens dissent, except an abort without Decision.OpensDissent and a
 // finalization that takes effect, which leave it.
 // Every other record closes it.
 func (e Entry) GetOpenDissent() (isOpen, isKnown bool) {
-	if decided := e.Decision; decided != nil && decided.Outcome == claim.Abort && !decided.IsDisagreement() && decided.Ballots == nil {
+	if decided := e.Decision; decided != nil && decided.Outcome == claim.Abort && !decided.OpensDissent() {
 		return decided.FollowsDissent, decided.SupportsHolds()
 	}
 	if e.Finalization != nil && e.Finalization.GetOwnQueueCause() == "" && e.NeedsResolution() {
@@ -140,6 +140,14 @@ func (e Entry) HasUnrecordedDissent() bool {
 	}
 	return decided.Explanation.Missing > 0 && decided.AbortReason != claim.Expired ||
 		!decided.SupportsHolds() && !decided.IsDisagreement() && decided.Explanation.Approvals+decided.Explanation.Denials >= 2
+}
+
+// HasAnonymousAnswer reports whether e is an abort before rules version 5 with one answer, of which it names neither the
+// replica nor the form. From version 6, no retry of it takes effect.
+func (e Entry) HasAnonymousAnswer() bool {
+	decided := e.Decision
+	return decided != nil && decided.Outcome == claim.Abort && !decided.SupportsFinalization() &&
+		decided.Explanation != nil && decided.Explanation.Approvals+decided.Explanation.Denials == 1
 }
 
 // GetSuggestedCents returns the median payout of the approvals of an approving verdict commit, or nil.

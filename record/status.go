@@ -52,7 +52,7 @@ type Status struct {
 	OrderingMilliseconds int64 `json:"ordering_ms,omitzero"`
 }
 
-// CommitTotal is a number of open commits, with the sum of their payouts or suggested payouts.
+// CommitTotal is a number of open commits, with the sum by which their payouts or suggested payouts would raise the totals owed.
 type CommitTotal struct {
 	Count int64 `json:"count"`
 	Cents int64 `json:"cents"`
@@ -126,6 +126,8 @@ type ReplicaStatus struct {
 	// Awaited describes the waiting commits that lack its ballot, and Held the open commits that it contests.
 	Awaited CommitTotal `json:"awaited,omitzero"`
 	Held    CommitTotal `json:"held,omitzero"`
+	// Abstained describes the open commits that its abstention holds.
+	Abstained CommitTotal `json:"abstained,omitzero"`
 	// ResolvedContestCount is the number of its contests that a person has resolved, and UpheldContestCount
 	// the number of those in which that person took its side.
 	ResolvedContestCount uint64 `json:"resolved_contest_count,omitzero"`

@@ -72,7 +72,11 @@ func (v *Verifier) VerifyAudit(bundle *AuditBundle) error {
 		return fmt.Errorf("the votes yield the explanation %+v, which differs from the certified one", explanation)
 	}
 	isReviewed := decided.SupportsFinalization() && decided.IsCommit()
-	if decided.SupportsHolds() && (!isReviewed && !reflect.DeepEqual(evaluator.ExtractBallots(input, decided), decided.Ballots) ||
+	ballots := evaluator.ExtractBallots(input, decided)
+	if ballots != nil && decided.KeepsAllBallots() {
+		completeBallots(ballots, decided, &facts)
+	}
+	if decided.SupportsHolds() && (!isReviewed && !haveEqualJSON(ballots, decided.Ballots) ||
 		!reflect.DeepEqual(decision.ComputeSuggestedCents(input, decided.Outcome, decided.Verdict), decided.SuggestedCents)) {
 		return errors.New("the certified ballots or suggested_cents do not follow from the votes")
 	}
@@ -127,6 +131,7 @@ func (v *Verifier) rebuildInput(bundle *AuditBundle, membership *cluster.Members
 		return decision.Input{}, fmt.Errorf("inputs.standings and inputs.awaited must each have %d elements", replicaCount)
 	}
 	input := decision.Input{Ballots: make([]decision.Ballot, replicaCount), Expired: inputs.Expired, SupportMargin: decision.SupportMargin(inputs.Caution)}
+	input.KeepsAllBallots = decided.KeepsAllBallots()
 	for replica := range input.Ballots {
 		if (inputs.Standings[replica] == decision.NonVoting) == membership.GetVoters().Contains(replica) {
 			return decision.Input{}, fmt.Errorf("inputs.standings[%d] contradicts the membership of epoch %d", replica, membership.Epoch)
@@ -154,8 +159,8 @@ func (v *Verifier) rebuildInput(bundle *AuditBundle, membership *cluster.Members
 	incarnations := make([]uint64, replicaCount)
 	for index, vote := range firstVotes {
 		first := &bundle.Votes[index]
-		isOnOpenCommit := vote.Ordinal == decision.LateOrdinal && first.Late && decided.IsOpen()
-		if decided.RulesVersion != 0 && vote.Ordinal > decision.FirstOrdinal && !isOnOpenCommit {
+		isOwedLate := vote.Ordinal == decision.LateOrdinal && first.Late && decided.AcceptsLateBallots()
+		if decided.RulesVersion != 0 && vote.Ordinal > decision.FirstOrdinal && !isOwedLate {
 			return decision.Input{}, fmt.Errorf("votes[%d] has ordinal %d, so it is not a first ballot", index, vote.Ordinal)
 		}
 		digests[first.Replica].First, incarnations[first.Replica] = sha256.Sum256(first.Proof.Item), first.Proof.Header.Incarnation
@@ -179,7 +184,7 @@ func (v *Verifier) rebuildInput(bundle *AuditBundle, membership *cluster.Members
 		return decision.Input{}, errors.New("the votes that are not late and the inputs do not match the certified votes_digest")
 	}
 	if decided.SupportsFinalization() {
-		err = input.SetWaivers(decided.Waived)
+		err = setWaivers(&input, decided, decided.Waived)
 	}
 	return input, err
 }

@@ -34,7 +34,7 @@ func DescribeEntry(entry record.Entry) string {
 	case entry.Finalization != nil:
 		return fmt.Sprintf("claim %s: %s%s", entry.Finalization.ClaimID, describeFinalization(entry.Finalization), describeSimulation(entry.Finalization.Simulated))
 	case entry.LateBallots != nil:
-		return fmt.Sprintf("late ballots on open commits: %d", len(entry.LateBallots.Ballots))
+		return fmt.Sprintf("late ballots: %d", len(entry.LateBallots.Ballots))
 	case entry.Review != nil:
 		return describeReview(entry.Review)
 	case entry.Usage != nil:

@@ -35,7 +35,7 @@ func ListOutcomes() []string {
 // ListHolds returns every value of Claim.Hold, with None for the empty one.
 func ListHolds() []string {
 	return []string{
-		None, string(claim.AwaitingBallots), string(claim.MissingBallots), string(claim.LateDissent), string(claim.DiscountedDissent),
+		None, string(claim.AwaitingBallots), string(claim.MissingBallots), string(claim.LateDissent), string(claim.DiscountedDissent), string(claim.Abstentions),
 		string(claim.EarlierDissent), string(claim.PayoutDecrease), string(claim.FollowsResolution), string(claim.PayoutLimit),
 	}
 }

@@ -73,7 +73,7 @@ func (r *Recorder) checkHolds(history *claimHistory) {
 }
 
 // ballotHolds lists the holds that follow from a commit's own ballots. checkBallots reports a commit that lacks one.
-var ballotHolds = []claim.Hold{claim.AwaitingBallots, claim.MissingBallots, claim.LateDissent, claim.DiscountedDissent}
+var ballotHolds = []claim.Hold{claim.AwaitingBallots, claim.MissingBallots, claim.LateDissent, claim.DiscountedDissent, claim.Abstentions}
 
 // hasOpenDissent reports whether dissent precedes the commit of current, as of that record. With closesOwnAborts,
 // it ignores the aborts of the same claim ID whose dissent a retry can close.
@@ -84,7 +84,8 @@ func (h *claimHistory) hasOpenDissent(current historyRecord, closesOwnAborts boo
 		switch {
 		case earlier.IsCommit():
 			return record.Entry{Decision: earlier.getEffectAt(current.sequence)}.NeedsResolution() || h.countLateDissents(earlier.Sequence, commit.Sequence) > 0
-		case earlier.Ballots == nil && earlier.IsDisagreement(), earlier.Ballots != nil && (!closesOwnAborts || earlier.ClaimID != commit.ClaimID):
+		case earlier.Ballots == nil && earlier.IsDisagreement(), earlier.OpensDissent() && earlier.ClaimID != commit.ClaimID,
+			earlier.Ballots != nil && earlier.ClaimID == commit.ClaimID && !closesOwnAborts:
 			return true
 		}
 	}

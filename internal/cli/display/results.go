@@ -19,6 +19,7 @@ var holdDescriptions = map[claim.Hold]string{
 	claim.MissingBallots:    "ballots were still missing at the release timeout, and the others are not unanimous",
 	claim.LateDissent:       "ballots that arrived after the decision contest it",
 	claim.DiscountedDissent: "marked replicas contest it",
+	claim.Abstentions:       "replicas that abstained might have disputed it",
 	claim.EarlierDissent:    "the history has dissent that no person has resolved",
 	claim.PayoutDecrease:    "the decision would lower the total",
 	claim.FollowsResolution: "the decision would change a total that a person has set",

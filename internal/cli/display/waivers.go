@@ -19,7 +19,7 @@ func WriteWaiverEffect(output io.Writer, status *record.Status, action string, r
 		fmt.Fprintf(output, "payments wait for the ballots of replicas %s, and their contests count. What is already owed stays owed.\n", formatReplicas(replicas))
 		return
 	}
-	fmt.Fprintf(output, "a claim is paid without the missing ballots of replicas %s, even if they would dispute it.", formatReplicas(replicas))
+	fmt.Fprintf(output, "a claim is paid despite the missing ballots and the abstentions of replicas %s, even if they would dispute it.", formatReplicas(replicas))
 	if action == record.ActionAddDissentWaiver {
 		fmt.Fprintln(output, " Their contests are ignored too; run quorate retry for the claims that they have aborted.")
 	} else {
@@ -28,6 +28,9 @@ func WriteWaiverEffect(output io.Writer, status *record.Status, action string, r
 	for _, index := range replicas {
 		replica := &status.Replicas[index]
 		fmt.Fprintf(output, "  before the waiver, replica %d is awaited by %s and holds %s\n", index, formatTotal(replica.Awaited), formatTotal(replica.Held))
+		if replica.Abstained.Count > 0 {
+			fmt.Fprintf(output, "  its abstentions hold %s\n", formatTotal(replica.Abstained))
+		}
 	}
 	fmt.Fprintf(output, "  to end the waiver: %s\n", formatWaiverCommand("remove-waiver", status, replicas))
 }
@@ -55,8 +58,23 @@ func addWaitingRows(table io.Writer, status *record.Status) {
 	}
 }
 
-// addWaiverRows describes the replicas that are marked or waived.
+// addAbstentionRows describes the replicas whose abstentions hold claims.
+func addAbstentionRows(table io.Writer, status *record.Status) {
+	var abstainers []int
+	for _, replica := range status.Replicas {
+		if replica.Abstained.Count > 0 && replica.Waiver == "" && replica.IsVoter() && replica.Standing != record.Excluded {
+			fmt.Fprintf(table, "abstained\tthe abstentions of replica %d hold %s\n", replica.Index, formatTotal(replica.Abstained))
+			abstainers = append(abstainers, replica.Index)
+		}
+	}
+	if len(abstainers) > 0 {
+		fmt.Fprintf(table, "\tresolve quorate queue --cause %s, or pay without those answers: %s\n", claim.Abstentions, suggestWaiver(status, abstainers, ""))
+	}
+}
+
+// addWaiverRows describes the replicas that abstain, are marked or are waived.
 func addWaiverRows(table io.Writer, status *record.Status) {
+	addAbstentionRows(table, status)
 	var dissenting, returned []int
 	for _, replica := range status.Replicas {
 		if replica.Role == cluster.Removed && replica.Held.Count > 0 && replica.Waiver == "" {

@@ -59,6 +59,7 @@ func (a attemptReplay) finalizeCommit(committed Outcome, input decision.Input) O
 		}
 		finalized := event.Record.Finalization
 		a.castLateVotes(input, func(replica int) bool { return slices.Contains(finalized.LateVoters, replica) })
+		input.KeepsAllBallots = finalized.RulesVersion >= claim.AllBallotsRulesVersion
 		hasTimedOut := input.Waivers.HasTimedOut
 		input.Waivers = a.convertWaivers(finalized.Waived)
 		input.Waivers.HasTimedOut = input.Waivers.HasTimedOut || hasTimedOut

@@ -44,7 +44,7 @@ func findCandidateHold(prior record.HistoryState, recorded *claim.Decision, resu
 	if !recorded.SupportsHolds() {
 		return ""
 	}
-	hasBallotHold := slices.Contains([]claim.Hold{claim.AwaitingBallots, claim.MissingBallots, claim.LateDissent, claim.DiscountedDissent}, recorded.Hold)
+	hasBallotHold := slices.Contains([]claim.Hold{claim.AwaitingBallots, claim.MissingBallots, claim.LateDissent, claim.DiscountedDissent, claim.Abstentions}, recorded.Hold)
 	// prior is only an estimate for a history that began before the export, while the recorded hold is exact.
 	if !hasBallotHold && result.Outcome == recorded.Outcome && result.Verdict == recorded.Verdict && (recorded.PayoutCents == nil || *recorded.PayoutCents == result.PayoutCents) {
 		return recorded.Hold

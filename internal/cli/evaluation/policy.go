@@ -179,6 +179,7 @@ func resolveCodes(candidate *checker.Policy, recorded []string) (codes []string)
 // buildInput returns the recorded input of the decision rule, in which a vote that is not in forms abstains.
 func buildInput(audit *verify.AuditBundle, forms map[*verify.AuditVote]claim.Form, includesLateVotes bool) decision.Input {
 	input := decision.Input{Expired: audit.Inputs.Expired, SupportMargin: decision.SupportMargin(audit.Inputs.Caution)}
+	input.KeepsAllBallots = audit.Result.Decision.KeepsAllBallots()
 	for replica, replicaStatus := range audit.Inputs.Standings {
 		input.Ballots = append(input.Ballots, decision.Ballot{Status: replicaStatus, Awaited: audit.Inputs.Awaited[replica] && !includesLateVotes})
 	}

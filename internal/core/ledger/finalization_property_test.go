@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -22,6 +23,8 @@ var paymentSeedCount = flag.Uint64("payment-seeds", 12, "the number of seeds of 
 const (
 	familyOfReplica       = "aaaabbbcccddd"
 	paymentReleaseTimeout = 25 * time.Second
+	// excludedLetter stands for the ballot of a replica that was excluded at the decision.
+	excludedLetter = 'x'
 )
 
 // modelAttempt is what the test knows of an attempt without reading the ledger's state.
@@ -33,6 +36,8 @@ type modelAttempt struct {
 	decisionTime  time.Duration
 	decided       *claim.Decision
 	isWaiting     bool
+	// opensDissent is true if two of its ballots were answers or missing at the decision.
+	opensDissent bool
 }
 
 // paymentRun drives a ledger at random, and judges each new record by its own knowledge of the ballots and waivers.
@@ -77,7 +82,7 @@ func TestNothingBecomesOwedWhileAMissingBallotCouldDisputeIt(t *testing.T) {
 	}
 	for _, point := range []string{
 		"decision", "finalization", "completion", "second finalization", "closed dissent", "behind a waiting commit", "resolved wait", "epoch", "transfer",
-		"waiver", "dissent_waiver", "exclusion", "timeout", "late_dissent", "missing_ballots", "earlier_dissent", "undisputed",
+		"waiver", "dissent_waiver", "exclusion", "timeout", "late_dissent", "missing_ballots", "earlier_dissent", "abstentions", "undisputed",
 	} {
 		require.NotZero(t, coverage[point], point)
 	}
@@ -168,10 +173,7 @@ func (r *paymentRun) castRandomBallots(silent []int, probability float64) {
 			default:
 				items = append(items, encodeVoteItem(newLateVote(attempt.Attempt, *attempt.recordIndex, form)))
 			}
-			// An abort takes no late ballot.
-			if attempt.sent[replica] = attempt.answers[replica]; attempt.decided != nil && !attempt.decided.IsCommit() {
-				attempt.sent[replica] = '-'
-			}
+			attempt.sent[replica] = attempt.answers[replica]
 		}
 		blocks = append(blocks, r.signBlock(replica, items...))
 	}
@@ -232,9 +234,10 @@ func (r *paymentRun) applyRecord(entry record.Entry, index uint64) {
 		attempt.isWaiting = entry.Decision.Hold == claim.AwaitingBallots
 		for replica, isExcluded := range r.isExcluded {
 			if isExcluded {
-				attempt.sent[replica] = '-'
+				attempt.sent[replica] = excludedLetter
 			}
 		}
+		attempt.opensDissent = replicaCount-strings.Count(string(attempt.sent[:]), "-")-strings.Count(string(attempt.sent[:]), string(excludedLetter)) >= 2
 		r.unresolved[originalID] = append(r.unresolved[originalID], attempt)
 		if attempt.isWaiting && !slices.Contains(attempt.sent[:], 0) {
 			r.coverage["behind a waiting commit"]++
@@ -268,31 +271,25 @@ func (r *paymentRun) checkEffect(entry record.Entry, effective claim.Decision, h
 	}
 	r.coverage[entry.Kind]++
 	attempt := history[len(history)-1]
-	r.requireUndisputable(effective, attempt, attempt.sent)
+	r.requireUndisputable(effective, attempt, attempt)
+	repeated := []*modelAttempt{attempt}
 	for _, earlier := range slices.Backward(history[:len(history)-1]) {
 		if earlier.decided.IsCommit() {
 			require.Empty(r.t, earlier.decided.Hold, "%s takes effect before %s", attempt.Claim.ID, earlier.Claim.ID)
-			return
-		}
-		combined, answerCount := attempt.sent, 0
-		for replica, letter := range earlier.sent {
-			if letter != 0 && letter != '-' {
-				answerCount++
-				if !slices.Contains(attempt.decided.Waived, claim.Waiver{Replica: replica, Cause: claim.WaivedByExclusion}) {
-					combined[replica] = letter
-				}
-			}
-		}
-		if answerCount >= 2 {
-			require.Equal(r.t, attempt.Claim.ID, earlier.Claim.ID, "an amendment has closed the dissent of another claim")
-			r.requireUndisputable(effective, attempt, combined)
+			break
+		} else if earlier.Claim.ID == attempt.Claim.ID {
+			repeated = append(repeated, earlier)
 			r.coverage["closed dissent"]++
+		} else {
+			require.False(r.t, earlier.opensDissent, "an amendment has closed the dissent of another claim")
 		}
 	}
+	r.requireUndisputable(effective, attempt, repeated...)
 }
 
-// requireUndisputable tries every pair of answers that two replicas of different families have given or can still give.
-func (r *paymentRun) requireUndisputable(effective claim.Decision, attempt *modelAttempt, sent [replicaCount]rune) {
+// requireUndisputable tries every pair of answers that two replicas of different families have given in attempts, can still
+// give, or may have hidden by an abstention. committed is the last of them.
+func (r *paymentRun) requireUndisputable(effective claim.Decision, committed *modelAttempt, attempts ...*modelAttempt) {
 	// Rivals of one class agree with each other. The class of an answer that is no rival is empty.
 	classifyAnswer := func(letter rune) string {
 		switch form := formsByLetter[letter]; {
@@ -303,25 +300,34 @@ func (r *paymentRun) requireUndisputable(effective claim.Decision, attempt *mode
 		}
 		return ""
 	}
+	var lettersByReplica [replicaCount][]rune
+	for _, attempt := range attempts {
+		for replica, letter := range attempt.sent {
+			if letter != excludedLetter && committed.sent[replica] != excludedLetter {
+				lettersByReplica[replica] = append(lettersByReplica[replica], letter)
+			}
+		}
+	}
 	supporterCount, isUnanimous := 0, true
-	for replica, letter := range sent {
-		if classifyAnswer(letter) != "" {
-			isUnanimous = isUnanimous && r.waivers[replica] == record.ActionAddDissentWaiver
-		} else if letter != 0 && letter != '-' {
+	for replica, letters := range lettersByReplica {
+		isRival := slices.ContainsFunc(letters, func(letter rune) bool { return classifyAnswer(letter) != "" })
+		isWaived := r.waivers[replica] != "" || r.isExcluded[replica]
+		isUnanimous = isUnanimous && (!isRival || r.waivers[replica] == record.ActionAddDissentWaiver) && (isWaived || !slices.Contains(letters, '-'))
+		if !isRival && strings.Trim(string(letters), "\x00-") != "" && (isWaived || !strings.ContainsAny(string(letters), "\x00-")) {
 			supporterCount++
 		}
 	}
 	require.GreaterOrEqual(r.t, supporterCount, 9)
-	hasTimedOut := isUnanimous && r.elapsed-attempt.decisionTime >= paymentReleaseTimeout
+	hasTimedOut := isUnanimous && r.elapsed-committed.decisionTime >= paymentReleaseTimeout
 	familyByClass := map[string]byte{}
-	for replica, letter := range sent {
-		possibleLetters := string(letter)
-		if letter == 0 && r.waivers[replica] == "" && !r.isExcluded[replica] && !hasTimedOut {
-			possibleLetters = "ALD"
+	for replica, letters := range lettersByReplica {
+		isUnknown := slices.Contains(letters, '-') || slices.Contains(letters, 0) && !hasTimedOut
+		if isUnknown && r.waivers[replica] == "" && !r.isExcluded[replica] {
+			letters = []rune("ALD")
 		}
-		for _, possible := range possibleLetters {
+		for _, possible := range letters {
 			if class := classifyAnswer(possible); class != "" && r.waivers[replica] != record.ActionAddDissentWaiver {
-				require.Contains(r.t, []byte{0, familyOfReplica[replica]}, familyByClass[class], "%s is owed on the ballots %q", attempt.Claim.ID, string(sent[:]))
+				require.Contains(r.t, []byte{0, familyOfReplica[replica]}, familyByClass[class], "%s is owed on the ballots %q", committed.Claim.ID, lettersByReplica)
 				familyByClass[class] = familyOfReplica[replica]
 			}
 		}

@@ -97,7 +97,10 @@ func TestLateBallotsEndAWait(t *testing.T) {
 		"one family still missing":        {nineApprove, "A...A..A.....", 400_000, "", 0},
 		"two families still missing":      {nineApprove, "A...A........", 0, "", 1},
 		"a missing ballot beside a rival": {nineApprove, "A...A..D.....", 0, "", 1},
-		"abstentions":                     {nineApprove, "-...-..-..-..", 400_000, "", 0},
+		"abstentions":                     {nineApprove, "-...-..-..-..", 0, "abstentions", 0},
+		"abstentions of one family":       {"AAAA...AAA.AA", "....---...A", 400_000, "", 0},
+		"an abstention beside a rival":    {nineApprove, "A...-..D..A..", 0, "abstentions", 0},
+		"an abstention and a missing one": {nineApprove, "A...-..A.....", 0, "", 1},
 		"one late rival":                  {nineApprove, "A...A..A..D..", 400_000, "", 0},
 		"late rivals that differ":         {nineApprove, "A...A..L..D..", 400_000, "", 0},
 		"a moved median":                  {".AAA.AA.HH.HH", "H...H..H..H..", 400_000, "", 0},
@@ -108,7 +111,7 @@ func TestLateBallotsEndAWait(t *testing.T) {
 		"approvals against a denial":      {".DDD.DD.DD.DD", "A...L", 0, "late_dissent", 0},
 		"a completed verdict commit":      {".AAA.AA.AA.AL", fourApprove, 400_000, "", 0},
 		"an inconclusive completion":      {".AAA.AA.AA.AL", "A", 0, "", 1},
-		"an incomplete verdict commit":    {".AAA.AA.AA.AL", "-...-..-..-..", 0, "verdict_commit", 0},
+		"an incomplete verdict commit":    {"AAAA...AAA.LL", "....---...A", 0, "verdict_commit", 0},
 		"a contested amount":              {".AAA.AA.AA.AL", "L...A..A..A..", 0, "verdict_commit", 0},
 		"a contested verdict commit":      {".AAA.AA.AA.AL", "D...D", 0, "late_dissent", 0},
 	} {
@@ -234,6 +237,7 @@ func TestExclusionTakesBackNoSupport(t *testing.T) {
 		f.executeRound([]int{0}, encodeAccusation(f.newBlockEquivocation(1, f.round, 0)))
 		require.True(t, f.IsExcluded(1))
 		f.castLateBallots(index, latePattern)
+		f.setWaivers(record.ActionAddWaiver, 0, 4, 7, 10)
 		f.requireHistory("A", expected.cents, expected.cause)
 	}
 }
@@ -473,7 +477,7 @@ func TestRetryWaitsForABallotThatCouldJoinTheDissentOfItsAbort(t *testing.T) {
 		cause string
 	}{"....A": {400_000, ""}, "....D": {0, "earlier_dissent"}} {
 		f := newFixture(t, Options{})
-		f.decideWithoutTally("A", ".AAA.AA.AA.AD")
+		f.castLateBallots(f.decideWithoutTally("A", ".AAA.AA.AA.AD"), fourApprove)
 		index := f.decideWithoutTally("A", "AAAA.AAAAAAAA")
 		f.requireHistory("A", 0, "expired")
 		f.castLateBallots(index, late)

@@ -122,6 +122,11 @@ func (f *fixture) requireHistory(originalID string, expectedCents int64, expecte
 }
 
 func TestHoldsOfAHistory(t *testing.T) {
+	// From rules version 6, a retry does not replace an abstention.
+	heldByAbstentions := map[string]int64{
+		"outage after a dispute": 0, "retry after an outage": 0, "missing replicas confirm": 0, "missing replicas confirm denial": 0,
+		"earlier ballots commit otherwise": 0, "retries during a long outage": 0, "confirmed decrease": 400_000,
+	}
 	for name, test := range map[string]struct {
 		// Each step is a claim ID and the ballot pattern of its next attempt.
 		steps         []string
@@ -165,7 +170,11 @@ func TestHoldsOfAHistory(t *testing.T) {
 					f.verifyAudit(f.GetLogSize() - 1)
 					f.restartFromSnapshot()
 				}
-				f.requireHistory("A", test.expectedCents, test.expectedCause)
+				if cents, isHeld := heldByAbstentions[name]; isHeld && f.GetRules().Histories.KeepsAllBallots {
+					f.requireHistory("A", cents, "abstentions")
+				} else {
+					f.requireHistory("A", test.expectedCents, test.expectedCause)
+				}
 			}
 		})
 	}
@@ -174,7 +183,11 @@ func TestHoldsOfAHistory(t *testing.T) {
 func TestRetryWaitsForTheReplicasThatCanCloseTheDissent(t *testing.T) {
 	for version := uint32(3); version <= rules.LatestVersion; version++ {
 		f := newFixtureWithRules(t, version)
-		f.decidePattern("A", "---ADDAAAAAAA")
+		if f.GetRules().Histories.KeepsAllBallots {
+			f.castLateBallots(f.decideWithoutTally("A", "...ADDAAAAAAA"), "AAA")
+		} else {
+			f.decidePattern("A", "---ADDAAAAAAA")
+		}
 		subject := f.admitClaim("A", 2)
 		f.castBallots(subject, "...AAAAAAAAAA")
 		f.castBallots(subject, "AAA")
@@ -418,7 +431,7 @@ func TestEarlyAbortOfRulesVersion3HoldsARetry(t *testing.T) {
 func TestAbortOfRulesVersion2WithTooFewAnswersOpensDissent(t *testing.T) {
 	// The abort of rules version 3 in between does not know of the dissent.
 	for _, patternOfVersion3 := range []string{"", allAbstain, "---------AAAA"} {
-		for pattern, expected := range map[string]claim.Hold{"---------DDDD": claim.EarlierDissent, "------------D": ""} {
+		for pattern, expected := range map[string]claim.Hold{"---------DDDD": claim.EarlierDissent, "------------D": claim.EarlierDissent, allAbstain: ""} {
 			f := newFixtureWithRules(t, 2)
 			f.decidePattern("A", pattern)
 			if patternOfVersion3 != "" {
@@ -435,7 +448,7 @@ func TestAbortOfRulesVersion2WithTooFewAnswersOpensDissent(t *testing.T) {
 			}
 			retried := f.decidePattern("A", allApprove)
 			require.Equal(t, expected, retried.Hold, "%s, then %q", pattern, patternOfVersion3)
-			if expected != "" {
+			if strings.Count(pattern, "D") > 1 {
 				require.Equal(t, expected, state.FindHold(retried))
 			}
 		}

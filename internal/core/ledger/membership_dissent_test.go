@@ -30,8 +30,11 @@ func TestRetryJudgesAnAbortByTheMembershipOfThatAbort(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newMembershipFixture(t)
-			f.decideWithoutTally("A", test.abortBallots)
+			abortIndex := f.decideWithoutTally("A", test.abortBallots)
 			require.Equal(t, claim.Abort, f.readDecision().Outcome)
+			if test.abortBallots == loneRivalAbort {
+				f.castLateBallots(abortIndex, "A......A.A..A")
+			}
 			f.applyChanges(test.changes...)
 			f.setWaivers(record.ActionAddDissentWaiver, test.waivedDissenters...)
 			f.decideWithoutTally("A", test.retryBallots)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -25,7 +26,11 @@ type membershipFixture struct {
 
 // newMembershipFixture has three learners of family e, with the indexes 13 to 15.
 func newMembershipFixture(t *testing.T) *membershipFixture {
-	f := &membershipFixture{fixture: newFixture(t, Options{})}
+	return newMembershipFixtureWithRules(t, rules.LatestVersion)
+}
+
+func newMembershipFixtureWithRules(t *testing.T, version uint32) *membershipFixture {
+	f := &membershipFixture{fixture: newFixtureWithRules(t, version)}
 	var changes []cluster.Change
 	for index := replicaCount; index < replicaCount+3; index++ {
 		f.keys = append(f.keys, simkeys.DeriveKey(fmt.Sprint("replica ", index)))
@@ -72,8 +77,8 @@ func TestLearnersChangeNoDecision(t *testing.T) {
 	require.Equal(t, record.FaultBudget{Limit: 4, Remaining: 4}, f.GetStatus().FaultBudget)
 }
 
-func TestUndecidedAttemptFollowsTheNewMembership(t *testing.T) {
-	f := newMembershipFixture(t)
+func TestUndecidedAttemptOfRulesVersion5FollowsTheNewMembership(t *testing.T) {
+	f := newMembershipFixtureWithRules(t, 5)
 	subject := f.admitClaim("A", 1)
 	f.castBallots(subject, "AAAAAAAA..DD.")
 	f.applyChanges(slices.Concat(newChanges(cluster.PromoteLearner, 13, 14, 15), newChanges(cluster.RemoveReplica, 10, 11, 12))...)
@@ -83,8 +88,8 @@ func TestUndecidedAttemptFollowsTheNewMembership(t *testing.T) {
 	require.Equal(t, []int{0, 1, 2, 3, 4, 5, 6, 7, 13, 14, 15}, decided.Supporters)
 }
 
-func TestAbortWaitsForPromotedReplicasBeyondTheAnswerWindow(t *testing.T) {
-	f := newMembershipFixture(t)
+func TestAbortOfRulesVersion5WaitsForPromotedReplicasBeyondTheAnswerWindow(t *testing.T) {
+	f := newMembershipFixtureWithRules(t, 5)
 	subject := f.admitClaim("A", 1)
 	f.castBallots(subject, "AAAAAAAA----.")
 	f.applyChanges(newChanges(cluster.PromoteLearner, 13, 14, 15)...)

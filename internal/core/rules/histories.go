@@ -41,6 +41,9 @@ type Histories struct {
 	// holds each accepted submission apart from its batch. MaxLegalHolds bounds the holds, which snapshots list.
 	HasErasure    bool
 	MaxLegalHolds int
+	// With KeepsAllBallots, an abstention is a possible dissent, the missing ballots of an abort stay owed, a retry is
+	// judged by the ballots of all its attempts, and an attempt keeps the voters of its admission.
+	KeepsAllBallots bool
 }
 
 var (
@@ -68,5 +71,6 @@ func newHistoriesVersion5() Histories {
 func newHistoriesVersion6() Histories {
 	version6 := newHistoriesVersion5()
 	version6.GuardsEveryWaitingCommit, version6.OverturnsUnderRepeatedPolicy = true, true
+	version6.KeepsAllBallots = true
 	return version6
 }

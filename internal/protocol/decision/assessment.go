@@ -16,6 +16,8 @@ const (
 	contested
 	// discounted means that every such pair is marked, or has a marked member.
 	discounted
+	// abstained means that it would be contested if replicas that abstained had dissented.
+	abstained
 	// inconclusive means that the outstanding ballots could contest it, or that it needs their support.
 	inconclusive
 	// conclusive means that it has its supporters, and that no values of the outstanding ballots contest it.
@@ -41,8 +43,9 @@ type assessor struct {
 	*Rule
 	Input
 	policy *checker.Policy
-	// Excluded replicas are in none of these sets. outstanding holds the missing ballots that are not waived.
-	answered, missing, outstanding replicaset.Set
+	// Excluded replicas are in none of these sets. outstanding holds the missing ballots that are not waived, and
+	// abstainers the abstentions that are not.
+	answered, missing, outstanding, abstainers replicaset.Set
 }
 
 func (r *Rule) newAssessor(input Input, policy *checker.Policy) *assessor {
@@ -51,9 +54,10 @@ func (r *Rule) newAssessor(input Input, policy *checker.Policy) *assessor {
 		if ballot := &input.Ballots[replica]; ballot.Status != Excluded {
 			a.answered.SetMember(replica, ballot.Cast && ballot.Form.Verdict != claim.NoVerdict)
 			a.missing.SetMember(replica, !ballot.Cast)
+			a.abstainers.SetMember(replica, input.KeepsAllBallots && ballot.isAbstention())
 		}
 	}
-	a.outstanding = a.missing &^ (input.Waivers.ByAdmin | input.Waivers.ByExclusion | input.Waivers.ByRemoval | input.Waivers.WithDissent)
+	a.outstanding, a.abstainers = a.missing&^input.Waivers.getReplicas(), a.abstainers&^input.Waivers.getReplicas()
 	return a
 }
 
@@ -68,7 +72,8 @@ func (a *assessor) findAgreeing(candidate *assessment) (agreeing replicaset.Set)
 // gradeCandidate completes a candidate that has its form and its supporters.
 //
 // An outstanding ballot can repeat any rival answer, and two of them can give the other verdict. They can thus
-// contest the candidate exactly if they and the rivals belong to more than one family.
+// contest the candidate exactly if they and the rivals belong to more than one family. The same holds for the answer
+// that an abstention hides, which no later ballot and no timeout reveals.
 func (a *assessor) gradeCandidate(candidate assessment) assessment {
 	requiredCount := a.GetRequiredSupport(a.policy, candidate.form.PayoutCents)
 	candidate.hasSupport = candidate.supporters.Count() >= requiredCount
@@ -77,10 +82,14 @@ func (a *assessor) gradeCandidate(candidate assessment) assessment {
 		return candidate
 	}
 	rivals := a.answered &^ a.findAgreeing(&candidate) &^ a.Waivers.WithDissent
-	canBeContested := a.outstanding != 0 && a.families.CountRepresented(a.outstanding|rivals) > 1
-	candidate.grade = inconclusive
-	if candidate.hasSupport && (!canBeContested || a.Waivers.HasTimedOut && rivals == 0) {
+	canBeContested := a.outstanding != 0 && a.families.CountRepresented(a.outstanding|a.abstainers|rivals) > 1
+	switch {
+	case a.abstainers != 0 && a.families.CountRepresented(a.abstainers|rivals) > 1:
+		candidate.grade = abstained
+	case candidate.hasSupport && (!canBeContested || a.Waivers.HasTimedOut && a.abstainers|rivals == 0):
 		candidate.grade = conclusive
+	default:
+		candidate.grade = inconclusive
 	}
 	for _, members := range a.families {
 		for replica := range (rivals & members).All() {
@@ -98,13 +107,18 @@ func (a *assessor) gradeCandidate(candidate assessment) assessment {
 // gradeRivalPair returns the highest grade that two rivals of different families leave a candidate with verdict.
 func (a *assessor) gradeRivalPair(replica, other int, verdict claim.Verdict) grade {
 	first, second := &a.Ballots[replica], &a.Ballots[other]
-	switch haveOtherVerdict := first.Form.Verdict != verdict && second.Form.Verdict != verdict; {
-	case !haveOtherVerdict && !Agree(&first.Form, &second.Form, a.policy):
+	switch {
+	case !isContestingPair(&first.Form, &second.Form, verdict, a.policy):
 		return conclusive
 	case first.Status != Active || second.Status != Active || AreCorrelated(a.Ballots, replica, other):
 		return discounted
 	}
 	return contested
+}
+
+// isContestingPair reports whether two rival answers contest an answer with verdict, if their families differ.
+func isContestingPair(first, second *claim.Form, verdict claim.Verdict, policy *checker.Policy) bool {
+	return first.Verdict != verdict && second.Verdict != verdict || Agree(first, second, policy)
 }
 
 // gradeAnswer grades an answer that is given, so that every ballot which agrees with it is a supporter.

@@ -43,6 +43,8 @@ func (b *Ballot) GetLastForm() *claim.Form {
 	return &b.Form
 }
 
+func (b *Ballot) isAbstention() bool { return b.Cast && b.GetLastForm().Verdict == claim.NoVerdict }
+
 // Abstention is the cause of an abstention, in its author's words.
 type Abstention struct{ Reason, FailedRule, FailedRuleError string }
 

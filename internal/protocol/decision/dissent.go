@@ -23,14 +23,16 @@ func ComputeSuggestedCents(input Input, outcome claim.Outcome, verdict claim.Ver
 	return &payouts[(len(payouts)-1)/2]
 }
 
-// ExtractBallots returns the member Ballots of an abort, whose input is given. It is nil unless the abort has the two
-// answers that a contest needs.
+// ExtractBallots returns the member Ballots of an abort, whose input is given, without what only the log determines.
+// Before rules version 6, it is nil unless the abort has the two answers that a contest needs.
 func (r *Rule) ExtractBallots(input Input, decided *claim.Decision) *claim.Ballots {
 	if decided.Outcome != claim.Abort {
 		return nil
 	}
 	answers := listAnswers(input)
-	if len(answers) < 2 {
+	if decided.KeepsAllBallots() {
+		return &claim.Ballots{Answers: answers, Missing: r.newAssessor(input, nil).missing.ListReplicas()}
+	} else if len(answers) < 2 {
 		return nil
 	}
 	return &claim.Ballots{Caution: uint64(input.SupportMargin), Answers: answers}

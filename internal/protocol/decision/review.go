@@ -22,10 +22,20 @@ type Review struct {
 	Missing replicaset.Set
 	// Dissents holds the answers whose contest keeps the commit from being confirmed.
 	Dissents []claim.Dissent
+	// Abstainers is set with the hold claim.Abstentions.
+	Abstainers replicaset.Set
+	// MissingEarlier holds the missing ballots of Input.Aborts, including those that are waived.
+	MissingEarlier replicaset.Set
+	// IsDisputedEarlier is true if the commit's own ballots confirm it, and those of Input.Aborts contest it.
+	IsDisputedEarlier bool
+	// awaitsAborts is true if only MissingEarlier keeps the commit from being confirmed.
+	awaitsAborts bool
 }
 
 // IsOpen reports whether a late ballot or a waiver may still confirm the commit.
-func (r *Review) IsOpen() bool { return !r.IsConfirmed && (r.Missing != 0 || r.Dissents != nil) }
+func (r *Review) IsOpen() bool {
+	return !r.IsConfirmed && (r.Missing|r.Abstainers != 0 || r.Dissents != nil || r.awaitsAborts)
+}
 
 // ReviewCommit judges decided, a commit of rules version 5 or later, by the ballots of input.
 //
@@ -44,18 +54,26 @@ func (r *Rule) ReviewCommit(decided *claim.Decision, input Input, policy *checke
 			candidate.dissenters |= potential.dissenters
 		}
 	}
-	review.Hold, review.Dissents = a.selectHold(candidate.grade), a.listDissents(candidate.dissenters)
+	review.Hold, review.Dissents = input.Waivers.selectHold(candidate.grade), a.listDissents(candidate.dissenters)
 	review.IsConfirmed = candidate.grade == conclusive && (review.IsComplete || decided.Verdict == claim.Deny)
+	if candidate.grade == abstained {
+		review.Abstainers = a.abstainers
+	}
+	if input.Aborts != nil {
+		r.reviewAborts(&review, input, policy)
+	}
 	return review
 }
 
-func (a *assessor) selectHold(candidateGrade grade) claim.Hold {
+func (w Waivers) selectHold(candidateGrade grade) claim.Hold {
 	switch {
 	case candidateGrade == contested:
 		return claim.LateDissent
 	case candidateGrade == discounted:
 		return claim.DiscountedDissent
-	case candidateGrade == unsupported, candidateGrade == inconclusive && a.Waivers.HasTimedOut:
+	case candidateGrade == abstained:
+		return claim.Abstentions
+	case candidateGrade == unsupported, candidateGrade == inconclusive && w.HasTimedOut:
 		return claim.MissingBallots
 	case candidateGrade == inconclusive:
 		return claim.AwaitingBallots
@@ -70,7 +88,7 @@ type RepeatedAbort struct {
 	Families Families
 }
 
-// ReviewRetry judges a confirmed commit together with the ballots of the aborted attempts that it repeats. Each abort
+// ReviewRetry judges a confirmed commit under rules version 5, together with the ballots of the aborted attempts that it repeats. Each abort
 // keeps its answers, and takes the ballots of input for the other replicas. The commit closes their dissent if every such
 // tally confirms it. If one can only tell with the missing ballots, the review is no longer confirmed.
 func (r *Rule) ReviewRetry(review *Review, aborts []RepeatedAbort, input Input, policy *checker.Policy) (closesDissent bool) {
@@ -90,23 +108,17 @@ func (r *Rule) ReviewRetry(review *Review, aborts []RepeatedAbort, input Input, 
 		lowestGrade = min(lowestGrade, merged.newAssessor(input, policy).gradeAnswer(review.Form, review.Form.Verdict == claim.Deny).grade)
 	}
 	if lowestGrade == inconclusive {
-		review.IsConfirmed, review.Hold = false, r.newAssessor(input, policy).selectHold(inconclusive)
+		review.IsConfirmed, review.Hold = false, input.Waivers.selectHold(inconclusive)
 	}
 	return lowestGrade == conclusive
 }
 
-// CanRetryCloseDissent reports whether a commit of the next attempt can close the dissent of aborted, an abort
-// with Ballots, while the contests of waivedDissenters are waived.
-func (r *Rule) CanRetryCloseDissent(aborted *claim.Decision, waivedDissenters replicaset.Set) bool {
-	// A verdict has no tier, and its rivals need no tolerance.
-	a := r.newAssessor(r.RestoreInput(aborted), &checker.Policy{})
-	a.Waivers.WithDissent, a.outstanding = waivedDissenters, r.voters&^a.answered
-	return a.gradeLeadingVerdict().grade >= inconclusive
-}
-
 // ExtractOpenBallots returns the members of Decision.Ballots that follow from the input of an open commit and its review.
 func ExtractOpenBallots(input Input, review Review) *claim.Ballots {
-	extracted := &claim.Ballots{Answers: listAnswers(input), Missing: review.Missing.ListReplicas(), MarkedPairs: input.ListCorrelatedPairs()}
+	extracted := &claim.Ballots{
+		Answers: listAnswers(input), Missing: review.Missing.ListReplicas(), MarkedPairs: input.ListCorrelatedPairs(),
+		Abstainers: review.Abstainers.ListReplicas(), MissingEarlier: review.MissingEarlier.ListReplicas(),
+	}
 	for replica := range input.Ballots {
 		if input.Ballots[replica].Status == Abstaining {
 			extracted.Marked = append(extracted.Marked, replica)
@@ -121,7 +133,7 @@ func ExtractOpenBallots(input Input, review Review) *claim.Ballots {
 // RestoreInput is the inverse of ExtractOpenBallots, for a certified decision that has Ballots. The result has no waivers.
 func (r *Rule) RestoreInput(decided *claim.Decision) Input {
 	replicas, ballots := r.voters, decided.Ballots
-	input := Input{Ballots: make([]Ballot, r.size)}
+	input := Input{Ballots: make([]Ballot, r.size), KeepsAllBallots: decided.KeepsAllBallots()}
 	for replica := range ((1<<r.size - 1) &^ replicas).All() {
 		input.Ballots[replica].Status = NonVoting
 	}

@@ -20,6 +20,10 @@ type Input struct {
 	Expired       bool
 	SupportMargin SupportMargin
 	Waivers       Waivers
+	// KeepsAllBallots is true from rules version 6. An abstention is then a possible dissent.
+	KeepsAllBallots bool
+	// Aborts holds the attempts that a commit repeats, oldest first. It needs KeepsAllBallots, and does not affect Evaluate.
+	Aborts []AbortedAttempt
 }
 
 // Result is the outcome of one attempt.

@@ -10,24 +10,37 @@ import (
 
 // Waivers holds the replicas whose missing ballots a commit does not wait for. No waiver removes a supporter.
 type Waivers struct {
-	// ByAdmin, ByExclusion and ByRemoval waive only missing ballots. WithDissent also waives contests.
+	// ByAdmin, ByExclusion and ByRemoval waive missing ballots and abstentions. WithDissent also waives contests.
 	ByAdmin, ByExclusion, ByRemoval, WithDissent replicaset.Set
-	// HasTimedOut waives every missing ballot of a tally whose answers are unanimous.
+	// HasTimedOut waives every missing ballot of a tally whose cast ballots are unanimous.
 	HasTimedOut bool
+}
+
+// getReplicas returns the replicas that have any waiver but the timeout.
+func (w Waivers) getReplicas() replicaset.Set {
+	return w.ByAdmin | w.ByExclusion | w.ByRemoval | w.WithDissent
 }
 
 // ListWaivers returns the waivers that can affect input, as a record names them.
 func (input Input) ListWaivers() (waivers []claim.Waiver) {
+	var voters, missing, abstainers replicaset.Set
+	input.visitBallots(func(_, replica int, ballot *Ballot) {
+		if voters.Add(replica); !ballot.Cast {
+			missing.Add(replica)
+		} else if input.KeepsAllBallots && ballot.isAbstention() {
+			abstainers.Add(replica)
+		}
+	})
 	for replica := range input.Ballots {
 		var cause claim.WaiverCause
-		switch ballot := &input.Ballots[replica]; {
-		case ballot.Status == NonVoting:
-			continue
-		case ballot.Status == Excluded:
+		switch {
+		case input.Ballots[replica].Status == Excluded:
 			cause = claim.WaivedByExclusion
+		case !voters.Contains(replica):
+			continue
 		case input.Waivers.WithDissent.Contains(replica):
 			cause = claim.WaivedWithDissent
-		case ballot.Cast:
+		case !(missing | abstainers).Contains(replica):
 			continue
 		case input.Waivers.ByRemoval.Contains(replica):
 			cause = claim.WaivedByRemoval
@@ -35,7 +48,7 @@ func (input Input) ListWaivers() (waivers []claim.Waiver) {
 			cause = claim.WaivedByExclusion
 		case input.Waivers.ByAdmin.Contains(replica):
 			cause = claim.WaivedByAdmin
-		case input.Waivers.HasTimedOut:
+		case input.Waivers.HasTimedOut && missing.Contains(replica):
 			cause = claim.WaivedByTimeout
 		default:
 			continue
@@ -63,6 +76,24 @@ func (input *Input) SetWaivers(waivers []claim.Waiver) error {
 	input.Waivers = ParseWaivers(waivers)
 	if !slices.Equal(waivers, input.ListWaivers()) {
 		return fmt.Errorf("waived is %v, which does not fit the ballots; expected %v", waivers, input.ListWaivers())
+	}
+	return nil
+}
+
+// SetRetryWaivers is SetWaivers for a commit that repeats aborts, which input lacks. Any further waiver may apply to those.
+func (input *Input) SetRetryWaivers(waivers []claim.Waiver) error {
+	input.Waivers = ParseWaivers(waivers)
+	previousReplica := -1
+	for _, waiver := range waivers {
+		if waiver.Replica <= previousReplica || waiver.Replica >= len(input.Ballots) {
+			return fmt.Errorf("waived is %v, which is not an ascending list of the replicas 0 to %d", waivers, len(input.Ballots)-1)
+		}
+		previousReplica = waiver.Replica
+	}
+	for _, expected := range input.ListWaivers() {
+		if !slices.Contains(waivers, expected) {
+			return fmt.Errorf("waived is %v, which does not fit the ballots; expected it to include %v", waivers, expected)
+		}
 	}
 	return nil
 }

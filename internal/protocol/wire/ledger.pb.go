@@ -1079,12 +1079,15 @@ type ClaimRow struct {
 	// The number of waiting commits, which are the newest commits of the history, and the first of them.
 	WaitingCount            uint64 `protobuf:"varint,18,opt,name=waiting_count,json=waitingCount,proto3" json:"waiting_count,omitempty"`
 	FirstWaitingRecordIndex uint64 `protobuf:"varint,21,opt,name=first_waiting_record_index,json=firstWaitingRecordIndex,proto3" json:"first_waiting_record_index,omitempty"`
-	// The highest payout, or else suggested payout, of the commits that have waited since waiting_count was 0.
+	// The highest payout, or else suggested payout, of the waiting commits. While one of rules version 5 is among them, it
+	// covers all that have waited since waiting_count was 0.
 	WaitingCents int64 `protobuf:"varint,22,opt,name=waiting_cents,json=waitingCents,proto3" json:"waiting_cents,omitempty"`
 	// The sequence of the first commit since the last resolution that has been open, or 0.
 	FirstOpenSequence uint64 `protobuf:"varint,19,opt,name=first_open_sequence,json=firstOpenSequence,proto3" json:"first_open_sequence,omitempty"`
 	// While that is set, the sequence of the decision to which queue_cause is due, or 0 for an earlier one.
 	QueueSequence uint64 `protobuf:"varint,20,opt,name=queue_sequence,json=queueSequence,proto3" json:"queue_sequence,omitempty"`
+	// The aborts with an OpenCommitRow that the next attempt would repeat.
+	OpenAbortRecordIndexes []uint64 `protobuf:"varint,23,rep,packed,name=open_abort_record_indexes,json=openAbortRecordIndexes,proto3" json:"open_abort_record_indexes,omitempty"`
 	// The admin record that has erased the history, and the newest one that has added or removed its legal hold.
 	ErasureRecordIndex   *uint64 `protobuf:"varint,30,opt,name=erasure_record_index,json=erasureRecordIndex,proto3,oneof" json:"erasure_record_index,omitempty"`
 	LegalHoldRecordIndex *uint64 `protobuf:"varint,31,opt,name=legal_hold_record_index,json=legalHoldRecordIndex,proto3,oneof" json:"legal_hold_record_index,omitempty"`
@@ -1281,6 +1284,13 @@ func (x *ClaimRow) GetQueueSequence() uint64 {
 		return x.QueueSequence
 	}
 	return 0
+}
+
+func (x *ClaimRow) GetOpenAbortRecordIndexes() []uint64 {
+	if x != nil {
+		return x.OpenAbortRecordIndexes
+	}
+	return nil
 }
 
 func (x *ClaimRow) GetErasureRecordIndex() uint64 {
@@ -1643,7 +1653,7 @@ const file_quorate_v1_ledger_proto_rawDesc = "" +
 	"\x10AuthorizedClient\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x02 \x01(\fR\tpublicKey\"\xc4\f\n" +
+	"public_key\x18\x02 \x01(\fR\tpublicKey\"\xff\f\n" +
 	"\bClaimRow\x126\n" +
 	"\battempts\x18\x01 \x03(\v2\x1a.quorate.v1.DecidedAttemptR\battempts\x12\x1c\n" +
 	"\tcommitted\x18\x02 \x01(\bR\tcommitted\x12;\n" +
@@ -1669,7 +1679,8 @@ const file_quorate_v1_ledger_proto_rawDesc = "" +
 	"\x1afirst_waiting_record_index\x18\x15 \x01(\x04R\x17firstWaitingRecordIndex\x12#\n" +
 	"\rwaiting_cents\x18\x16 \x01(\x03R\fwaitingCents\x12.\n" +
 	"\x13first_open_sequence\x18\x13 \x01(\x04R\x11firstOpenSequence\x12%\n" +
-	"\x0equeue_sequence\x18\x14 \x01(\x04R\rqueueSequence\x125\n" +
+	"\x0equeue_sequence\x18\x14 \x01(\x04R\rqueueSequence\x129\n" +
+	"\x19open_abort_record_indexes\x18\x17 \x03(\x04R\x16openAbortRecordIndexes\x125\n" +
 	"\x14erasure_record_index\x18\x1e \x01(\x04H\bR\x12erasureRecordIndex\x88\x01\x01\x12:\n" +
 	"\x17legal_hold_record_index\x18\x1f \x01(\x04H\tR\x14legalHoldRecordIndex\x88\x01\x01B\x1a\n" +
 	"\x18_resolution_record_indexB\x1c\n" +

@@ -83,7 +83,8 @@ func (x *LateVoteContext) GetHistoryContext() []byte {
 	return nil
 }
 
-// OpenCommitRow indexes a commit that late ballots or waivers can finalize. It follows from the records alone.
+// OpenCommitRow indexes a commit that late ballots or waivers can finalize, or an abort whose late ballots a retry needs.
+// It follows from the records alone.
 type OpenCommitRow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The commit has no finalization and is not in the review queue.
@@ -98,8 +99,17 @@ type OpenCommitRow struct {
 	// Only the replica and the form are set.
 	LateBallots   []*TallyVote `protobuf:"bytes,8,rep,name=late_ballots,json=lateBallots,proto3" json:"late_ballots,omitempty"`
 	RulesVersion  uint32       `protobuf:"varint,9,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AbstainerMask uint64       `protobuf:"varint,10,opt,name=abstainer_mask,json=abstainerMask,proto3" json:"abstainer_mask,omitempty"`
+	// What was owed or waiting in the history before the commit, from rules version 6. Totals count only the rest of cents.
+	PriorCents int64 `protobuf:"varint,11,opt,name=prior_cents,json=priorCents,proto3" json:"prior_cents,omitempty"`
+	// The rows of the aborts that the commit repeats, and the union of their missing_mask.
+	AbortRecordIndexes []uint64 `protobuf:"varint,12,rep,packed,name=abort_record_indexes,json=abortRecordIndexes,proto3" json:"abort_record_indexes,omitempty"`
+	MissingEarlierMask uint64   `protobuf:"varint,13,opt,name=missing_earlier_mask,json=missingEarlierMask,proto3" json:"missing_earlier_mask,omitempty"`
+	IsAbort            bool     `protobuf:"varint,14,opt,name=is_abort,json=isAbort,proto3" json:"is_abort,omitempty"`
+	// The open commit that repeats the abort.
+	RetryRecordIndex *uint64 `protobuf:"varint,15,opt,name=retry_record_index,json=retryRecordIndex,proto3,oneof" json:"retry_record_index,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *OpenCommitRow) Reset() {
@@ -195,12 +205,55 @@ func (x *OpenCommitRow) GetRulesVersion() uint32 {
 	return 0
 }
 
+func (x *OpenCommitRow) GetAbstainerMask() uint64 {
+	if x != nil {
+		return x.AbstainerMask
+	}
+	return 0
+}
+
+func (x *OpenCommitRow) GetPriorCents() int64 {
+	if x != nil {
+		return x.PriorCents
+	}
+	return 0
+}
+
+func (x *OpenCommitRow) GetAbortRecordIndexes() []uint64 {
+	if x != nil {
+		return x.AbortRecordIndexes
+	}
+	return nil
+}
+
+func (x *OpenCommitRow) GetMissingEarlierMask() uint64 {
+	if x != nil {
+		return x.MissingEarlierMask
+	}
+	return 0
+}
+
+func (x *OpenCommitRow) GetIsAbort() bool {
+	if x != nil {
+		return x.IsAbort
+	}
+	return false
+}
+
+func (x *OpenCommitRow) GetRetryRecordIndex() uint64 {
+	if x != nil && x.RetryRecordIndex != nil {
+		return *x.RetryRecordIndex
+	}
+	return 0
+}
+
 // OpenCommitTotals sums the rows of the open commits. The lists are indexed by replica.
 type OpenCommitTotals struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Waiting       *CommitTotal           `protobuf:"bytes,1,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	Awaited       []*CommitTotal         `protobuf:"bytes,2,rep,name=awaited,proto3" json:"awaited,omitempty"`
 	Held          []*CommitTotal         `protobuf:"bytes,3,rep,name=held,proto3" json:"held,omitempty"`
+	Abstained     []*CommitTotal         `protobuf:"bytes,4,rep,name=abstained,proto3" json:"abstained,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -252,6 +305,13 @@ func (x *OpenCommitTotals) GetAwaited() []*CommitTotal {
 func (x *OpenCommitTotals) GetHeld() []*CommitTotal {
 	if x != nil {
 		return x.Held
+	}
+	return nil
+}
+
+func (x *OpenCommitTotals) GetAbstained() []*CommitTotal {
+	if x != nil {
+		return x.Abstained
 	}
 	return nil
 }
@@ -415,7 +475,7 @@ const file_quorate_v1_open_commit_proto_rawDesc = "" +
 	"\x0fLateVoteContext\x12%\n" +
 	"\x0edecision_index\x18\x01 \x01(\x04R\rdecisionIndex\x12,\n" +
 	"\x05facts\x18\x02 \x01(\v2\x16.quorate.v1.ClaimFactsR\x05facts\x12'\n" +
-	"\x0fhistory_context\x18\x03 \x01(\fR\x0ehistoryContext\"\xdc\x02\n" +
+	"\x0fhistory_context\x18\x03 \x01(\fR\x0ehistoryContext\"\xed\x04\n" +
 	"\rOpenCommitRow\x12\x1d\n" +
 	"\n" +
 	"is_waiting\x18\x01 \x01(\bR\tisWaiting\x12!\n" +
@@ -426,11 +486,21 @@ const file_quorate_v1_open_commit_proto_rawDesc = "" +
 	"\asubject\x18\x06 \x01(\fR\asubject\x12#\n" +
 	"\rpolicy_digest\x18\a \x01(\fR\fpolicyDigest\x128\n" +
 	"\flate_ballots\x18\b \x03(\v2\x15.quorate.v1.TallyVoteR\vlateBallots\x12#\n" +
-	"\rrules_version\x18\t \x01(\rR\frulesVersion\"\xa5\x01\n" +
+	"\rrules_version\x18\t \x01(\rR\frulesVersion\x12%\n" +
+	"\x0eabstainer_mask\x18\n" +
+	" \x01(\x04R\rabstainerMask\x12\x1f\n" +
+	"\vprior_cents\x18\v \x01(\x03R\n" +
+	"priorCents\x120\n" +
+	"\x14abort_record_indexes\x18\f \x03(\x04R\x12abortRecordIndexes\x120\n" +
+	"\x14missing_earlier_mask\x18\r \x01(\x04R\x12missingEarlierMask\x12\x19\n" +
+	"\bis_abort\x18\x0e \x01(\bR\aisAbort\x121\n" +
+	"\x12retry_record_index\x18\x0f \x01(\x04H\x00R\x10retryRecordIndex\x88\x01\x01B\x15\n" +
+	"\x13_retry_record_index\"\xdc\x01\n" +
 	"\x10OpenCommitTotals\x121\n" +
 	"\awaiting\x18\x01 \x01(\v2\x17.quorate.v1.CommitTotalR\awaiting\x121\n" +
 	"\aawaited\x18\x02 \x03(\v2\x17.quorate.v1.CommitTotalR\aawaited\x12+\n" +
-	"\x04held\x18\x03 \x03(\v2\x17.quorate.v1.CommitTotalR\x04held\"9\n" +
+	"\x04held\x18\x03 \x03(\v2\x17.quorate.v1.CommitTotalR\x04held\x125\n" +
+	"\tabstained\x18\x04 \x03(\v2\x17.quorate.v1.CommitTotalR\tabstained\"9\n" +
 	"\vCommitTotal\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x03R\x05count\x12\x14\n" +
 	"\x05cents\x18\x02 \x01(\x03R\x05cents\"G\n" +
@@ -469,13 +539,14 @@ var file_quorate_v1_open_commit_proto_depIdxs = []int32{
 	3, // 2: quorate.v1.OpenCommitTotals.waiting:type_name -> quorate.v1.CommitTotal
 	3, // 3: quorate.v1.OpenCommitTotals.awaited:type_name -> quorate.v1.CommitTotal
 	3, // 4: quorate.v1.OpenCommitTotals.held:type_name -> quorate.v1.CommitTotal
-	5, // 5: quorate.v1.LateVoteLocations.votes:type_name -> quorate.v1.LateVoteLocation
-	7, // 6: quorate.v1.LateVoteLocation.vote:type_name -> quorate.v1.TallyVote
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	3, // 5: quorate.v1.OpenCommitTotals.abstained:type_name -> quorate.v1.CommitTotal
+	5, // 6: quorate.v1.LateVoteLocations.votes:type_name -> quorate.v1.LateVoteLocation
+	7, // 7: quorate.v1.LateVoteLocation.vote:type_name -> quorate.v1.TallyVote
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_quorate_v1_open_commit_proto_init() }
@@ -484,6 +555,7 @@ func file_quorate_v1_open_commit_proto_init() {
 		return
 	}
 	file_quorate_v1_tally_proto_init()
+	file_quorate_v1_open_commit_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

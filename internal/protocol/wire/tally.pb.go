@@ -461,8 +461,10 @@ type Tally struct {
 	FollowsDissent bool `protobuf:"varint,30,opt,name=follows_dissent,json=followsDissent,proto3" json:"follows_dissent,omitempty"`
 	// The tally had fewer ballots than the threshold at the end of its answer window, or has got further voters.
 	IsOverdue bool `protobuf:"varint,31,opt,name=is_overdue,json=isOverdue,proto3" json:"is_overdue,omitempty"`
-	// Its record is an open commit, so further votes are late ballots.
+	// Its record is an open commit or an abort whose ballots stay owed, so further votes are late ballots.
 	IsOpenCommit bool `protobuf:"varint,32,opt,name=is_open_commit,json=isOpenCommit,proto3" json:"is_open_commit,omitempty"`
+	// From rules version 6, the membership epoch of the admission, once the voters have changed before the decision.
+	PinnedMembershipEpoch *uint32 `protobuf:"varint,33,opt,name=pinned_membership_epoch,json=pinnedMembershipEpoch,proto3,oneof" json:"pinned_membership_epoch,omitempty"`
 	// Present while the claim is in the admission queue. It then has no admission index and no votes.
 	AdmissionQueueEntry *AdmissionQueueEntry `protobuf:"bytes,40,opt,name=admission_queue_entry,json=admissionQueueEntry,proto3" json:"admission_queue_entry,omitempty"`
 	// The claim uses only the capacity that live claims leave.
@@ -648,6 +650,13 @@ func (x *Tally) GetIsOpenCommit() bool {
 		return x.IsOpenCommit
 	}
 	return false
+}
+
+func (x *Tally) GetPinnedMembershipEpoch() uint32 {
+	if x != nil && x.PinnedMembershipEpoch != nil {
+		return *x.PinnedMembershipEpoch
+	}
+	return 0
 }
 
 func (x *Tally) GetAdmissionQueueEntry() *AdmissionQueueEntry {
@@ -1084,6 +1093,10 @@ type DecisionInput struct {
 	// The waivers of the admin that applied.
 	WaivedMask        uint64 `protobuf:"varint,9,opt,name=waived_mask,json=waivedMask,proto3" json:"waived_mask,omitempty"`
 	DissentWaivedMask uint64 `protobuf:"varint,10,opt,name=dissent_waived_mask,json=dissentWaivedMask,proto3" json:"dissent_waived_mask,omitempty"`
+	// From rules version 6, the replicas that had been removed.
+	RemovedMask uint64 `protobuf:"varint,11,opt,name=removed_mask,json=removedMask,proto3" json:"removed_mask,omitempty"`
+	// True from rules version 6.
+	KeepsAllBallots bool `protobuf:"varint,12,opt,name=keeps_all_ballots,json=keepsAllBallots,proto3" json:"keeps_all_ballots,omitempty"`
 	// The epoch whose voters and families apply.
 	MembershipEpoch uint32 `protobuf:"varint,20,opt,name=membership_epoch,json=membershipEpoch,proto3" json:"membership_epoch,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -1188,6 +1201,20 @@ func (x *DecisionInput) GetDissentWaivedMask() uint64 {
 		return x.DissentWaivedMask
 	}
 	return 0
+}
+
+func (x *DecisionInput) GetRemovedMask() uint64 {
+	if x != nil {
+		return x.RemovedMask
+	}
+	return 0
+}
+
+func (x *DecisionInput) GetKeepsAllBallots() bool {
+	if x != nil {
+		return x.KeepsAllBallots
+	}
+	return false
 }
 
 func (x *DecisionInput) GetMembershipEpoch() uint32 {
@@ -1373,7 +1400,7 @@ const file_quorate_v1_tally_proto_rawDesc = "" +
 	"\vqueue_index\x18\x01 \x01(\x04R\n" +
 	"queueIndex\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12!\n" +
-	"\fbatch_number\x18\x03 \x01(\x04R\vbatchNumber\"\x92\b\n" +
+	"\fbatch_number\x18\x03 \x01(\x04R\vbatchNumber\"\xeb\b\n" +
 	"\x05Tally\x12'\n" +
 	"\x0fadmission_index\x18\x01 \x01(\x04R\x0eadmissionIndex\x12?\n" +
 	"\x0eclaim_location\x18\x02 \x01(\v2\x18.quorate.v1.ItemLocationR\rclaimLocation\x12)\n" +
@@ -1401,11 +1428,13 @@ const file_quorate_v1_tally_proto_rawDesc = "" +
 	"\x0ffollows_dissent\x18\x1e \x01(\bR\x0efollowsDissent\x12\x1d\n" +
 	"\n" +
 	"is_overdue\x18\x1f \x01(\bR\tisOverdue\x12$\n" +
-	"\x0eis_open_commit\x18  \x01(\bR\fisOpenCommit\x12S\n" +
+	"\x0eis_open_commit\x18  \x01(\bR\fisOpenCommit\x12;\n" +
+	"\x17pinned_membership_epoch\x18! \x01(\rH\x01R\x15pinnedMembershipEpoch\x88\x01\x01\x12S\n" +
 	"\x15admission_queue_entry\x18( \x01(\v2\x1f.quorate.v1.AdmissionQueueEntryR\x13admissionQueueEntry\x12\x17\n" +
 	"\ais_bulk\x18) \x01(\bR\x06isBulk\x12/\n" +
 	"\x06timing\x187 \x01(\v2\x17.quorate.v1.TallyTimingR\x06timingB\x0f\n" +
-	"\r_record_index\"\xca\x01\n" +
+	"\r_record_indexB\x1a\n" +
+	"\x18_pinned_membership_epoch\"\xca\x01\n" +
 	"\vTallyTiming\x125\n" +
 	"\x17admission_queue_time_ms\x18\x01 \x01(\x03R\x14admissionQueueTimeMs\x12*\n" +
 	"\x11admission_time_ms\x18\x02 \x01(\x03R\x0fadmissionTimeMs\x12\x1b\n" +
@@ -1448,7 +1477,7 @@ const file_quorate_v1_tally_proto_rawDesc = "" +
 	"\x11abstention_reason\x18\v \x01(\tR\x10abstentionReason\x12\x1f\n" +
 	"\vfailed_rule\x18\f \x01(\tR\n" +
 	"failedRule\x12*\n" +
-	"\x11failed_rule_error\x18\r \x01(\tR\x0ffailedRuleError\"\xcc\x03\n" +
+	"\x11failed_rule_error\x18\r \x01(\tR\x0ffailedRuleError\"\x9b\x04\n" +
 	"\rDecisionInput\x12\x1b\n" +
 	"\tcast_mask\x18\x01 \x01(\x04R\bcastMask\x12!\n" +
 	"\fawaited_mask\x18\x02 \x01(\x04R\vawaitedMask\x12'\n" +
@@ -1461,7 +1490,9 @@ const file_quorate_v1_tally_proto_rawDesc = "" +
 	"\vwaived_mask\x18\t \x01(\x04R\n" +
 	"waivedMask\x12.\n" +
 	"\x13dissent_waived_mask\x18\n" +
-	" \x01(\x04R\x11dissentWaivedMask\x12)\n" +
+	" \x01(\x04R\x11dissentWaivedMask\x12!\n" +
+	"\fremoved_mask\x18\v \x01(\x04R\vremovedMask\x12*\n" +
+	"\x11keeps_all_ballots\x18\f \x01(\bR\x0fkeepsAllBallots\x12)\n" +
 	"\x10membership_epoch\x18\x14 \x01(\rR\x0fmembershipEpoch\"'\n" +
 	"\x0fCorrelatedPairs\x12\x14\n" +
 	"\x05masks\x18\x01 \x03(\x04R\x05masks\"\xce\x01\n" +

@@ -264,6 +264,9 @@ func (this *Tally) EqualVT(that *Tally) bool {
 	if this.IsOpenCommit != that.IsOpenCommit {
 		return false
 	}
+	if p, q := this.PinnedMembershipEpoch, that.PinnedMembershipEpoch; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	if !this.AdmissionQueueEntry.EqualVT(that.AdmissionQueueEntry) {
 		return false
 	}
@@ -486,6 +489,12 @@ func (this *DecisionInput) EqualVT(that *DecisionInput) bool {
 		return false
 	}
 	if this.DissentWaivedMask != that.DissentWaivedMask {
+		return false
+	}
+	if this.RemovedMask != that.RemovedMask {
+		return false
+	}
+	if this.KeepsAllBallots != that.KeepsAllBallots {
 		return false
 	}
 	if this.MembershipEpoch != that.MembershipEpoch {
@@ -985,6 +994,13 @@ func (m *Tally) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc2
+	}
+	if m.PinnedMembershipEpoch != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.PinnedMembershipEpoch))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.IsOpenCommit {
 		i--
@@ -1534,6 +1550,21 @@ func (m *DecisionInput) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.KeepsAllBallots {
+		i--
+		if m.KeepsAllBallots {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.RemovedMask != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemovedMask))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.DissentWaivedMask != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DissentWaivedMask))
 		i--
@@ -1956,6 +1987,9 @@ func (m *Tally) SizeVT() (n int) {
 	if m.IsOpenCommit {
 		n += 3
 	}
+	if m.PinnedMembershipEpoch != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.PinnedMembershipEpoch))
+	}
 	if m.AdmissionQueueEntry != nil {
 		l = m.AdmissionQueueEntry.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2160,6 +2194,12 @@ func (m *DecisionInput) SizeVT() (n int) {
 	}
 	if m.DissentWaivedMask != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DissentWaivedMask))
+	}
+	if m.RemovedMask != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RemovedMask))
+	}
+	if m.KeepsAllBallots {
+		n += 2
 	}
 	if m.MembershipEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MembershipEpoch))
@@ -3704,6 +3744,26 @@ func (m *Tally) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsOpenCommit = bool(v != 0)
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PinnedMembershipEpoch", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PinnedMembershipEpoch = &v
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AdmissionQueueEntry", wireType)
@@ -5083,6 +5143,45 @@ func (m *DecisionInput) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovedMask", wireType)
+			}
+			m.RemovedMask = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemovedMask |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsAllBallots", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsAllBallots = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MembershipEpoch", wireType)
@@ -6994,6 +7093,26 @@ func (m *Tally) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsOpenCommit = bool(v != 0)
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PinnedMembershipEpoch", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PinnedMembershipEpoch = &v
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AdmissionQueueEntry", wireType)
@@ -8415,6 +8534,45 @@ func (m *DecisionInput) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovedMask", wireType)
+			}
+			m.RemovedMask = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemovedMask |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsAllBallots", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsAllBallots = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MembershipEpoch", wireType)

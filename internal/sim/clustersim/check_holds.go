@@ -23,7 +23,7 @@ func (state holdState) addDecision(decided *submission) holdState {
 	case decided.isOwed():
 		next.totalCents, _ = decision.GetProposedCents()
 		next.hasDissent = false
-	case !decision.IsCommit() && decision.Explanation.Approvals+decision.Explanation.Denials < 2:
+	case !decision.IsCommit() && decision.Explanation.Approvals+decision.Explanation.Denials < 2 && !decision.OpensDissent():
 		next.hasDissent = state.hasDissent
 	}
 	if decided.precedesLateDissent {
@@ -65,6 +65,10 @@ func (s *simulation) checkHold(decided *submission) {
 	decision := &decided.effective
 	cents, isSet := decision.GetProposedCents()
 	var allowed []claim.Hold
+	if _, _, earlierRivals := s.mergeAborts(decided); decision.IsCommit() && !state.hasDissent && earlierRivals != 0 {
+		// A lone answer opens no dissent, but counts against a retry.
+		state.hasDissent, state.closableClaimID = true, decision.ClaimID
+	}
 	if decision.IsCommit() && state.hasDissent {
 		allowed = append(allowed, claim.EarlierDissent)
 	}
@@ -76,7 +80,7 @@ func (s *simulation) checkHold(decided *submission) {
 		allowed = append(allowed, "")
 	}
 	if decided.decision.IsOpen() {
-		allowed = append(allowed, claim.AwaitingBallots, claim.MissingBallots, claim.LateDissent, claim.DiscountedDissent)
+		allowed = append(allowed, claim.AwaitingBallots, claim.MissingBallots, claim.LateDissent, claim.DiscountedDissent, claim.Abstentions)
 	}
 	if decision.SupportsHolds() && !slices.Contains(allowed, decision.Hold) {
 		s.failCheck(CheckHold, "%s, attempt %d, has the hold %q; expected one of %q", decision.ClaimID, decision.Attempt, decision.Hold, allowed)

@@ -32,7 +32,9 @@ type canonicalLog struct {
 	// histories is indexed by original claim ID.
 	histories map[string]*history
 	// openCommits is in log order.
-	openCommits  []*commitTally
+	openCommits []*commitTally
+	// aborts holds those from rules version 5.
+	aborts       []*commitTally
 	waivers      waiverState
 	everExcluded replicaset.Set
 }

@@ -1,6 +1,7 @@
 package clustersim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -21,6 +22,9 @@ type commitTally struct {
 	// A commit that embeds no ballots has its rivals in missing.
 	missing, rivals replicaset.Set
 	isOpen          bool
+	// abstainers and verdicts cover the ballots that the log has.
+	abstainers replicaset.Set
+	verdicts   [cluster.MaxReplicaCount]claim.Verdict
 }
 
 // waiverState holds the waivers that the canonical log has put in force.
@@ -52,10 +56,7 @@ func (s *simulation) findHonestRivals(decided *submission) (rivals replicaset.Se
 func (s *simulation) addCommitTally(decided *submission, decisionTime time.Time) {
 	added := &commitTally{submission: decided, recordIndex: uint64(len(s.log.records) - 1), decisionTime: decisionTime, isOpen: decided.decision.IsOpen()}
 	if added.isOpen {
-		added.missing = replicaset.New(decided.decision.Ballots.Missing...)
-		for _, answer := range decided.decision.Ballots.Answers {
-			s.countBallot(added, answer.Replica, answer.First.Verdict)
-		}
+		s.countRecordedBallots(added)
 		s.log.openCommits = append(s.log.openCommits, added)
 	} else {
 		committee := s.getVoters(decided.decision.MembershipEpoch)
@@ -64,21 +65,55 @@ func (s *simulation) addCommitTally(decided *submission, decisionTime time.Time)
 	s.checkPayment(added, decided.decision.Waived, decisionTime)
 }
 
+func (s *simulation) addAbortTally(decided *submission) {
+	added := &commitTally{submission: decided, recordIndex: uint64(len(s.log.records) - 1)}
+	s.countRecordedBallots(added)
+	s.log.aborts = append(s.log.aborts, added)
+}
+
+func (s *simulation) countRecordedBallots(tally *commitTally) {
+	ballots := cmp.Or(tally.decision.Ballots, &claim.Ballots{})
+	tally.missing = replicaset.New(ballots.Missing...)
+	tally.abstainers = s.getVoters(tally.decision.MembershipEpoch) &^ tally.missing
+	for _, waiver := range tally.decision.Waived {
+		tally.abstainers.SetMember(waiver.Replica, tally.abstainers.Contains(waiver.Replica) && waiver.Cause != claim.WaivedByExclusion)
+	}
+	for _, answer := range ballots.Answers {
+		s.countBallot(tally, answer.Replica, answer.First.Verdict)
+	}
+}
+
+// mergeAborts returns the replicas that owe a ballot, have abstained or have given the other verdict in an earlier attempt of retry.
+func (s *simulation) mergeAborts(retry *submission) (missing, abstainers, rivals replicaset.Set) {
+	for _, aborted := range s.log.aborts {
+		if aborted.claim.ID == retry.claim.ID {
+			missing, abstainers = missing|aborted.missing, abstainers|aborted.abstainers
+			for replica, verdict := range aborted.verdicts {
+				rivals.SetMember(replica, rivals.Contains(replica) || verdict != claim.NoVerdict && verdict != retry.decision.Verdict)
+			}
+		}
+	}
+	return missing, abstainers, rivals
+}
+
 func (s *simulation) countBallot(tally *commitTally, replica int, verdict claim.Verdict) {
 	if !s.isByzantine(replica) && verdict != tally.replies[replica][0].Verdict &&
 		(verdict != claim.NoVerdict || !s.signed.abstainers[tally.subject].Contains(replica)) {
 		s.failCheck(CheckPayment, "%s has the verdict %v of replica %d, whose model gives %v", tally.claim.ID, verdict, replica, tally.replies[replica][0].Verdict)
 	}
 	tally.missing.Remove(replica)
+	tally.abstainers.SetMember(replica, verdict == claim.NoVerdict)
+	tally.verdicts[replica] = verdict
 	tally.rivals.SetMember(replica, verdict != claim.NoVerdict && verdict != tally.decision.Verdict)
 }
 
 func (s *simulation) findOpenCommit(matches func(*commitTally) bool, source any) *commitTally {
-	index := slices.IndexFunc(s.log.openCommits, matches)
+	candidates := slices.Concat(s.log.openCommits, s.log.aborts)
+	index := slices.IndexFunc(candidates, matches)
 	if index < 0 {
 		s.failCheck(CheckPayment, "%+v names no open commit", source)
 	}
-	return s.log.openCommits[index]
+	return candidates[index]
 }
 
 func (s *simulation) checkLateBallots(late *record.LateBallots) {
@@ -135,10 +170,13 @@ func (s *simulation) checkPayment(tally *commitTally, waivers []claim.Waiver, re
 	}
 	rivals, outstanding := tally.rivals&^waivedDissenters, tally.missing&^waived
 	// The tally of a retry also has the rivals of its aborts.
-	mayBeDisputed := s.spansFamilies(epoch, rivals|outstanding) || tally.claim.Attempt > 1 && tally.missing != 0
+	missingEarlier, abstainedEarlier, _ := s.mergeAborts(tally.submission)
+	mayBeDisputed := s.spansFamilies(epoch, rivals|outstanding|tally.abstainers&^waived) || tally.claim.Attempt > 1 && tally.missing|missingEarlier != 0
 	isJustified, hasOwnHold := map[claim.Hold]bool{
-		claim.AwaitingBallots:   tally.isOpen && (mayBeDisputed || tally.followsWaitingCommit()),
-		claim.MissingBallots:    mayBeDisputed && hasTimedOut,
+		claim.AwaitingBallots: tally.isOpen && (mayBeDisputed || tally.followsWaitingCommit()),
+		claim.MissingBallots:  (mayBeDisputed || tally.missing != 0 && tally.abstainers != 0) && hasTimedOut,
+		claim.Abstentions: tally.abstainers&^waived != 0 && s.spansFamilies(epoch, rivals|tally.abstainers&^waived) || abstainedEarlier != 0 ||
+			tally.claim.Attempt > 1 && tally.abstainers != 0,
 		claim.LateDissent:       s.spansFamilies(epoch, rivals),
 		claim.DiscountedDissent: s.spansFamilies(epoch, rivals),
 	}[tally.effective.Hold]
@@ -182,8 +220,10 @@ func (s *simulation) findWaitingDefect(voters []*machine) string {
 				return fmt.Sprintf("the open commit of %s lacks the ballot of %v", tally.claim.ID, m)
 			}
 		}
-		outstanding := tally.missing &^ (inForce.byAdmin | inForce.withDissent | inForce.excluded | removed)
-		mayBeDisputed := outstanding != 0 && (tally.claim.Attempt > 1 || s.spansFamilies(epoch, tally.rivals&^inForce.withDissent|outstanding))
+		missingEarlier, _, _ := s.mergeAborts(tally.submission)
+		waived := inForce.byAdmin | inForce.withDissent | inForce.excluded | removed
+		outstanding := (tally.missing | missingEarlier) &^ waived
+		mayBeDisputed := outstanding != 0 && (tally.claim.Attempt > 1 || s.spansFamilies(epoch, tally.rivals&^inForce.withDissent|outstanding|tally.abstainers&^waived))
 		if tally.isWaiting() && !tally.followsWaitingCommit() && (!mayBeDisputed || s.parameters.releaseTimeout != 0) {
 			return fmt.Sprintf("%s still waits with the rivals %b and the outstanding ballots %b", tally.claim.ID, tally.rivals, outstanding)
 		}

@@ -32,6 +32,8 @@ func (s *simulation) checkDecision(decision *claim.Decision, recordTime time.Tim
 		if decision.SupportsFinalization() {
 			s.addCommitTally(decided, recordTime)
 		}
+	} else if decision.SupportsFinalization() {
+		s.addAbortTally(decided)
 	}
 	s.checkHold(decided)
 	s.countReached(map[CoveragePoint]bool{

@@ -203,7 +203,8 @@ func (s *simulation) checkSupporters(decided *claim.Decision) {
 	threshold := max((voters.Count()+computeFaultLimit(voters))/2, computeFaultLimit(voters)+largestFamilySize) + 1
 	supporters := replicaset.New(decided.Supporters...)
 	// The rest of the commit of an epoch record follows that record.
-	isCurrent := decided.MembershipEpoch == last.MembershipEpoch || decided.MembershipEpoch == cmp.Or(last.Previous, last).MembershipEpoch
+	isCurrent := decided.MembershipEpoch == last.MembershipEpoch || decided.MembershipEpoch == cmp.Or(last.Previous, last).MembershipEpoch ||
+		decided.KeepsAllBallots()
 	if !isCurrent || supporters&^voters != 0 || supporters.Count() < threshold {
 		s.failCheck(CheckValidity, "%s commits in epoch %d under that of epoch %d, with the supporters %v", decided.ClaimID, last.Epoch, decided.MembershipEpoch, decided.Supporters)
 	}

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/ledger/claimindex"
 	"github.com/lorvane/quorate/internal/core/ledger/histories"
 	"github.com/lorvane/quorate/internal/core/ledger/tally"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -126,7 +127,7 @@ func (q *Queue) extendClaimState(claimID string, state *histories.ClaimState) *t
 // deriveHistoryContext returns the context of the amendment that follows the waiting claim previous.
 func deriveHistoryContext(previous *tally.Tally, state histories.ClaimState) claim.HistoryContext {
 	pinned := previous.Facts.History
-	pinned.OwedCents, pinned.Previous = histories.GetExpectedCents(state.History), previous.Facts.GetSummary()
+	pinned.OwedCents, pinned.Previous = claimindex.GetExpectedCents(state.History), previous.Facts.GetSummary()
 	if !previous.Facts.IsAmendment() {
 		pinned.Original = pinned.Previous
 	}

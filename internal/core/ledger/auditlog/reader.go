@@ -124,7 +124,7 @@ func buildLateVoteKey(decisionIndex uint64, replica int) []byte {
 // It omits deleted entries, which follow the deletion of the tally.
 // A row can be from a commit that an accepted loss has voided, so only the audit log entry that it names is trusted.
 func (r Reader) ReadLateVotes(head Head, decided *claim.Decision, recordIndex uint64) (locations []*wire.TallyVote, err error) {
-	if !decided.IsOpen() {
+	if !decided.AcceptsLateBallots() {
 		return nil, nil
 	}
 	for _, replica := range decided.Ballots.Missing {

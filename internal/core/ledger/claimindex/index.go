@@ -27,7 +27,7 @@ type Index struct {
 	// changedRows holds the claim rows that have changed since the last CommitChanges.
 	changedRows        map[string]*wire.ClaimRow
 	reviewQueueJournal reviewQueueJournal
-	// openCommits holds the rows of the open commits and of their deadlines, and openCommitTotals sums them.
+	// openCommits holds the rows of the open commits and aborts, of their deadlines and of the waiting payouts, and openCommitTotals sums them.
 	openCommits      rowOverlay
 	openCommitTotals *wire.OpenCommitTotals
 	changedCommits   []uint64
@@ -50,7 +50,7 @@ func Open(rows *rowstore.Store, log recordlog.Reader, replicaCount int, onRowCha
 
 // DeleteAllRows empties the index as of the next CommitChanges.
 func (x *Index) DeleteAllRows() {
-	for _, prefix := range []byte{rowstore.PrefixClaim, rowstore.PrefixSequence, rowstore.PrefixReviewQueue, rowstore.PrefixOpenCommit, rowstore.PrefixDeadline} {
+	for _, prefix := range []byte{rowstore.PrefixClaim, rowstore.PrefixSequence, rowstore.PrefixReviewQueue, rowstore.PrefixOpenCommit, rowstore.PrefixDeadline, rowstore.PrefixWaitingPayout} {
 		x.rows.GetBatch().DeleteRange([]byte{prefix}, []byte{prefix + 1})
 	}
 	clear(x.changedRows)

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
-
-	"math/bits"
 	"slices"
 
 	"github.com/lorvane/quorate/claim"
@@ -22,7 +20,7 @@ func buildDeadlineKey(deadlineMs int64, recordIndex uint64) []byte {
 	return binary.BigEndian.AppendUint64(rowstore.BuildIndexKey(rowstore.PrefixDeadline, uint64(deadlineMs)), recordIndex)
 }
 
-// readOpenCommit returns nil unless the decision at recordIndex is an open commit.
+// readOpenCommit returns nil unless the decision at recordIndex is an open commit or an open abort.
 func readOpenCommit(rows rowOverlay, recordIndex uint64) (*wire.OpenCommitRow, error) {
 	value, err := rows.getRow(rowstore.BuildIndexKey(rowstore.PrefixOpenCommit, recordIndex))
 	if err != nil || value == nil {
@@ -58,66 +56,53 @@ func (x *Index) removeOpenCommit(recordIndex uint64) (*wire.OpenCommitRow, error
 	return row, nil
 }
 
-func (x *Index) addToTotals(row *wire.OpenCommitRow, sign int64) {
-	totals := x.openCommitTotals
-	for len(totals.Held) < bits.Len64(row.MissingMask|row.DissenterMask) {
-		totals.Awaited, totals.Held = append(totals.Awaited, &wire.CommitTotal{}), append(totals.Held, &wire.CommitTotal{})
-	}
-	addTo := func(total *wire.CommitTotal) { total.Count, total.Cents = total.Count+sign, total.Cents+sign*row.Cents }
-	if row.IsWaiting {
-		addTo(totals.Waiting)
-		for replica := range replicaset.Set(row.MissingMask).All() {
-			addTo(totals.Awaited[replica])
-		}
-	}
-	for replica := range replicaset.Set(row.DissenterMask).All() {
-		addTo(totals.Held[replica])
-	}
-}
-
-func newOpenCommitTotals(replicaCount int) *wire.OpenCommitTotals {
-	totals := &wire.OpenCommitTotals{Waiting: &wire.CommitTotal{}}
-	for range replicaCount {
-		totals.Awaited, totals.Held = append(totals.Awaited, &wire.CommitTotal{}), append(totals.Held, &wire.CommitTotal{})
-	}
-	return totals
-}
-
 // indexOpenCommits applies a record of history to the open commits. It must precede the other changes of that row.
 func (x *Index) indexOpenCommits(entry record.Entry, recordIndex uint64, row, history *wire.ClaimRow) error {
 	switch {
 	case entry.Finalization != nil:
 		return x.indexFinalization(entry.Finalization, recordIndex, row, history)
-	case entry.Resolution != nil && history.FirstOpenSequence != 0:
+	case entry.Resolution != nil:
 		return x.closeOpenCommits(claim.GetOriginalID(entry.Resolution.ClaimID), recordIndex, history)
 	case entry.Decision != nil:
-		x.indexDecision(entry.Decision, recordIndex, history)
+		return x.indexDecision(entry.Decision, recordIndex, history)
 	}
 	return nil
 }
 
-func (x *Index) indexDecision(decided *claim.Decision, recordIndex uint64, history *wire.ClaimRow) {
-	isWaiting, cents := decided.Hold == claim.AwaitingBallots, *cmp.Or(decided.PayoutCents, decided.SuggestedCents, new(int64))
-	if ballots := decided.Ballots; decided.IsOpen() {
-		x.insertOpenCommit(recordIndex, &wire.OpenCommitRow{
-			IsWaiting: isWaiting, MissingMask: uint64(replicaset.New(ballots.Missing...)), DissenterMask: uint64(replicaset.New(ballots.Dissenters...)),
-			Cents: cents, ReleaseDeadlineMs: ballots.ReleaseDeadlineMilliseconds,
-			Subject: ballots.Subject[:], PolicyDigest: decided.PolicyDigest[:], RulesVersion: decided.RulesVersion,
-		})
-		history.FirstOpenSequence = cmp.Or(history.FirstOpenSequence, decided.Sequence)
-	}
-	if isWaiting {
-		if history.WaitingCount++; history.WaitingCount == 1 {
-			history.FirstWaitingRecordIndex = recordIndex
-		}
-		history.WaitingCents = max(history.WaitingCents, cents)
-		x.reviewQueueJournal.addChange(waitingCause, recordIndex, recordIndex)
-	} else if history.FirstOpenSequence != 0 {
-		history.QueueSequence = decided.Sequence
+// newOpenRow returns the part of the row of decided that commits and aborts have in common.
+func newOpenRow(decided *claim.Decision) *wire.OpenCommitRow {
+	return &wire.OpenCommitRow{
+		MissingMask: uint64(replicaset.New(decided.Ballots.Missing...)),
+		Subject:     decided.Ballots.Subject[:], PolicyDigest: decided.PolicyDigest[:], RulesVersion: decided.RulesVersion,
 	}
 }
 
-// IndexLateBallots adds ballots to the rows of their open commits.
+func (x *Index) indexDecision(decided *claim.Decision, recordIndex uint64, history *wire.ClaimRow) error {
+	abortIndexes, err := x.indexOpenAborts(decided, recordIndex, history)
+	if err != nil {
+		return err
+	}
+	if ballots := decided.Ballots; decided.IsOpen() {
+		row := newOpenRow(decided)
+		row.IsWaiting, row.ReleaseDeadlineMs = decided.Hold == claim.AwaitingBallots, ballots.ReleaseDeadlineMilliseconds
+		row.DissenterMask, row.AbstainerMask = uint64(replicaset.New(ballots.Dissenters...)), uint64(replicaset.New(ballots.Abstainers...))
+		row.AbortRecordIndexes, row.MissingEarlierMask = abortIndexes, uint64(replicaset.New(ballots.MissingEarlier...))
+		if row.Cents = *cmp.Or(decided.PayoutCents, decided.SuggestedCents, new(int64)); decided.KeepsAllBallots() {
+			row.PriorCents = GetExpectedCents(history)
+		}
+		x.insertOpenCommit(recordIndex, row)
+		if history.FirstOpenSequence = cmp.Or(history.FirstOpenSequence, decided.Sequence); row.IsWaiting {
+			x.startWait(claim.GetOriginalID(decided.ClaimID), recordIndex, row, history)
+			return nil
+		}
+	}
+	if history.FirstOpenSequence != 0 {
+		history.QueueSequence = decided.Sequence
+	}
+	return nil
+}
+
+// IndexLateBallots adds ballots to the rows of their open commits and aborts.
 func (x *Index) IndexLateBallots(ballots []record.LateBallot) error {
 	for _, ballot := range ballots {
 		row, err := x.removeOpenCommit(ballot.DecisionIndex)
@@ -128,7 +113,11 @@ func (x *Index) IndexLateBallots(ballots []record.LateBallot) error {
 		row.LateBallots = append(row.LateBallots, &wire.TallyVote{
 			Replica: uint32(ballot.Replica), Verdict: uint32(ballot.Answer.Verdict), PayoutCents: ballot.Answer.PayoutCents, ReasonCodes: ballot.Answer.ReasonCodes,
 		})
-		x.insertOpenCommit(ballot.DecisionIndex, row)
+		if x.insertOpenCommit(ballot.DecisionIndex, row); row.RetryRecordIndex != nil {
+			if err := x.updateMissingEarlier(*row.RetryRecordIndex); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }
@@ -142,27 +131,20 @@ func (x *Index) indexFinalization(finalized *record.Finalization, recordIndex ui
 	if !HasLaterQueueCause(history, finalized.DecisionSequence) {
 		history.QueueSequence = finalized.DecisionSequence
 	}
-	wasWaiting := open.IsWaiting
-	if finalized.Open {
-		open.IsWaiting, open.DissenterMask = false, 0
-		for _, dissent := range finalized.Dissents {
-			open.DissenterMask |= 1 << dissent.Replica
+	if open.IsWaiting {
+		if err := x.advanceWait(finalized, recordIndex, decisionIndex, open, history); err != nil {
+			return err
 		}
-		x.insertOpenCommit(decisionIndex, open)
 	}
-	if !wasWaiting {
-		return nil
+	if !finalized.Open {
+		return x.closeAborts(open.AbortRecordIndexes)
 	}
-	x.reviewQueueJournal.addChange(waitingCause, decisionIndex, recordIndex)
-	if history.WaitingCount, history.FirstWaitingRecordIndex = history.WaitingCount-1, 0; history.WaitingCount == 0 {
-		history.WaitingCents = 0
-		return nil
+	open.IsWaiting, open.DissenterMask, open.AbstainerMask = false, 0, uint64(replicaset.New(finalized.Abstainers...))
+	for _, dissent := range finalized.Dissents {
+		open.DissenterMask |= 1 << dissent.Replica
 	}
-	nextIndex, err := x.FindNextOpenCommit(finalized, history)
-	if nextIndex != nil {
-		history.FirstWaitingRecordIndex = *nextIndex
-	}
-	return err
+	x.insertOpenCommit(decisionIndex, open)
+	return nil
 }
 
 // FindNextOpenCommit returns the record index of the first open commit of history after the finalized one, or nil.
@@ -176,14 +158,21 @@ func (x *Index) FindNextOpenCommit(finalized *record.Finalization, history *wire
 
 // closeOpenCommits applies the resolution at recordIndex, which ends every wait of its history.
 func (x *Index) closeOpenCommits(originalID string, recordIndex uint64, history *wire.ClaimRow) error {
-	firstSequence := history.FirstOpenSequence
+	firstSequence, abortIndexes := history.FirstOpenSequence, history.OpenAbortRecordIndexes
+	history.OpenAbortRecordIndexes = nil
+	if err := x.closeAborts(abortIndexes); err != nil || firstSequence == 0 {
+		return err
+	}
 	history.FirstOpenSequence, history.QueueSequence, history.WaitingCount, history.FirstWaitingRecordIndex, history.WaitingCents = 0, 0, 0, 0, 0
 	return x.visitOpenCommits(originalID, history, firstSequence, func(decisionIndex uint64) (isDone bool, err error) {
 		closed, err := x.removeOpenCommit(decisionIndex)
-		if closed.GetIsWaiting() {
-			x.reviewQueueJournal.addChange(waitingCause, decisionIndex, recordIndex)
+		if err != nil {
+			return false, err
 		}
-		return false, err
+		if closed.IsWaiting {
+			x.endWait(originalID, recordIndex, decisionIndex, closed)
+		}
+		return false, x.closeAborts(closed.AbortRecordIndexes)
 	})
 }
 
@@ -201,7 +190,7 @@ func (x *Index) visitOpenCommits(originalID string, history *wire.ClaimRow, firs
 		for _, recordIndex := range indexes {
 			row, err := readOpenCommit(x.openCommits, recordIndex)
 			isDone := false
-			if row != nil {
+			if row != nil && !row.IsAbort {
 				isDone, err = visit(recordIndex)
 			}
 			if isDone || err != nil {
@@ -217,12 +206,12 @@ func HasLaterQueueCause(history *wire.ClaimRow, decisionSequence uint64) bool {
 	return history.QueueCause != "" && history.QueueSequence > decisionSequence
 }
 
-// ReadOpenCommit returns nil unless the decision at recordIndex is an open commit.
+// ReadOpenCommit returns nil unless the decision at recordIndex is an open commit or an open abort.
 func (x *Index) ReadOpenCommit(recordIndex uint64) (*wire.OpenCommitRow, error) {
 	return readOpenCommit(x.openCommits, recordIndex)
 }
 
-// ListOpenCommits returns the record indexes of up to maxCount open commits from firstIndex on.
+// ListOpenCommits returns the record indexes of up to maxCount open commits and aborts from firstIndex on.
 func (x *Index) ListOpenCommits(firstIndex uint64, maxCount int) ([]uint64, error) {
 	keys, err := x.openCommits.listKeys(rowstore.BuildIndexKey(rowstore.PrefixOpenCommit, firstIndex), []byte{rowstore.PrefixOpenCommit + 1}, maxCount)
 	return parseRecordIndexes(keys), err
@@ -254,9 +243,6 @@ func parseRecordIndexes(keys [][]byte) (recordIndexes []uint64) {
 	}
 	return recordIndexes
 }
-
-// GetOpenCommitTotals returns the sums over all open commits. The caller must not change them.
-func (x *Index) GetOpenCommitTotals() *wire.OpenCommitTotals { return x.openCommitTotals }
 
 // TakeChangedCommits returns the record indexes of the open commits that have changed or closed since its last call.
 func (x *Index) TakeChangedCommits() (recordIndexes []uint64) {

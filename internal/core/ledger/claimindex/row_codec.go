@@ -18,7 +18,7 @@ const shortRowMarker = 0
 // hasShortRow reports whether entry alone determines the row of its claim ID, in a log whose readers know short rows.
 func hasShortRow(entry record.Entry) bool {
 	decided := entry.Decision
-	return decided != nil && decided.Sequence == 1 && !decided.IsOpen() && rules.GetNearestDefinition(decided.RulesVersion).Ledger.PacksRecords
+	return decided != nil && decided.Sequence == 1 && !decided.AcceptsLateBallots() && rules.GetNearestDefinition(decided.RulesVersion).Ledger.PacksRecords
 }
 
 func (x *Index) encodeRow(row *wire.ClaimRow) []byte {

@@ -2,6 +2,7 @@ package histories
 
 import (
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/protocol/decision"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
 )
@@ -31,4 +32,15 @@ type Prior struct {
 	HasWaitingCommit bool
 	QueueCause       string
 	RepeatedAttempts int
+	// HasLastingDissent is the part of HasOpenDissent that the decision cannot close.
+	HasLastingDissent bool
+	// These are set from rules version 6, and replace ClosableAborts.
+	Predecessors
+	RepeatedAborts []decision.AbortedAttempt
+}
+
+// Predecessors holds the members of claim.Ballots that summarize the earlier records of a history.
+type Predecessors struct {
+	FollowsLastingDissent bool
+	OpenPredecessorIndex  *uint64
 }

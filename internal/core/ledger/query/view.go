@@ -86,10 +86,11 @@ func (v *View) ReadRange(first, count, treeSize uint64) (*wire.LogRange, error) 
 	return v.log.ReadRange(first, count, treeSize)
 }
 
-// ReadMissingReplicas returns the replicas whose ballots the open commit at recordIndex lacks. It is empty for any other record.
+// ReadMissingReplicas returns the replicas whose ballots the open commit at recordIndex lacks, also on the aborts
+// that it repeats, or that the abort at recordIndex is still owed. It is empty for any other record.
 func (v *View) ReadMissingReplicas(recordIndex uint64) (replicaset.Set, error) {
 	row, err := v.index.ReadOpenCommit(recordIndex)
-	return replicaset.Set(row.GetMissingMask()), err
+	return replicaset.Set(row.GetMissingMask() | row.GetMissingEarlierMask()), err
 }
 
 // ListReviewQueue is claimindex.Reader.ListReviewQueue.

@@ -11,7 +11,8 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-// A tally follows the membership until its decision, and then keeps the voters and families of that decision.
+// A tally keeps the voters and families of its admission, so that no change discards a ballot or ends a contest. Before
+// rules version 6, it follows the membership until its decision.
 
 // MembershipRules holds the decision rule of each cluster.Membership.MembershipEpoch. It is immutable, so views share it.
 type MembershipRules map[uint32]*decision.Rule
@@ -21,12 +22,23 @@ func (s *State) SetMembership(membership *cluster.Membership, rulesByEpoch Membe
 	s.Membership, s.RulesByEpoch, s.Rule = membership, rulesByEpoch, rulesByEpoch[membership.MembershipEpoch]
 }
 
-// FindRule returns the rule of the decision of open, or the current one if it is undecided.
+// FindMembershipEpoch returns the epoch whose voters and families decide open.
+func (s *State) FindMembershipEpoch(open *tally.Tally) uint32 {
+	switch {
+	case open.Input != nil:
+		return open.Input.MembershipEpoch
+	case open.PinnedMembershipEpoch != nil:
+		return *open.PinnedMembershipEpoch
+	}
+	return s.Membership.MembershipEpoch
+}
+
+// FindRule returns the rule of FindMembershipEpoch.
 func (s *State) FindRule(open *tally.Tally) *decision.Rule {
-	if open.Input == nil {
+	if open.Input == nil && open.PinnedMembershipEpoch == nil {
 		return s.Rule
 	}
-	return s.RulesByEpoch[open.Input.MembershipEpoch]
+	return s.RulesByEpoch[s.FindMembershipEpoch(open)]
 }
 
 // BuildMembershipRules returns the decision rule of each membership of state.

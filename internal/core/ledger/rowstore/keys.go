@@ -23,6 +23,9 @@ const (
 	PrefixDeadline = 'd'
 	// PrefixErasure + record index holds the original ID of an erased history, until this node has removed its text.
 	PrefixErasure = 'e'
+	// PrefixWaitingPayout + original ID + 0 + complement of the cents + record index is empty, and exists while that commit
+	// of rules version 6 or later is waiting. These rows are written and derived like those of PrefixOpenCommit.
+	PrefixWaitingPayout = 'h'
 	// PrefixPackNode + record index holds the row of PrefixTreeNode for the last record of a pack.
 	PrefixPackNode = 'j'
 	// PrefixPack + index of the first record holds a pack of records, which replaces their rows and their tree rows.

@@ -29,6 +29,10 @@ func FillRuleInput(rule *decision.Rule, input *wire.DecisionInput, votes []Vote,
 		if masks := input.CorrelatedPairs.GetMasks(); replica < len(masks) {
 			ballots[replica].CorrelatedWith = replicaset.Set(masks[replica])
 		}
+		if input.KeepsAllBallots {
+			// The pairs are those of the current voters, which can be newer than rule.
+			ballots[replica].CorrelatedWith &= rule.GetVoters()
+		}
 	}
 	for index := range votes {
 		switch vote, ballot := &votes[index], &ballots[votes[index].Replica]; {
@@ -40,7 +44,10 @@ func FillRuleInput(rule *decision.Rule, input *wire.DecisionInput, votes []Vote,
 	}
 	return decision.Input{
 		Ballots: ballots, Expired: input.Expired, SupportMargin: decision.SupportMargin(input.SupportMargin),
-		Waivers: decision.Waivers{ByAdmin: replicaset.Set(input.WaivedMask), WithDissent: replicaset.Set(input.DissentWaivedMask)},
+		KeepsAllBallots: input.KeepsAllBallots,
+		Waivers: decision.Waivers{
+			ByAdmin: replicaset.Set(input.WaivedMask), WithDissent: replicaset.Set(input.DissentWaivedMask), ByRemoval: replicaset.Set(input.RemovedMask),
+		},
 	}
 }
 

@@ -120,6 +120,11 @@ func (t *Tally) HasFinalization() bool {
 	return rules.GetNearestDefinition(t.RulesVersion).Histories.HasFinalization
 }
 
+// KeepsAllBallots reports whether the tally pins rules version 6 or later.
+func (t *Tally) KeepsAllBallots() bool {
+	return rules.GetNearestDefinition(t.RulesVersion).Histories.KeepsAllBallots
+}
+
 // HasHolds reports whether the tally pins rules version 3 or later.
 func (t *Tally) HasHolds() bool { return rules.GetNearestDefinition(t.RulesVersion).Histories.HasHolds }
 

@@ -23,11 +23,12 @@ export const disputeExplanations = {
   payout_limit: "The decision exceeds the payout limit of the token that submitted it.",
   late_dissent: "Ballots that arrived after the decision would have contested it.",
   discounted_dissent: "Replicas of two families contest the decision, but only with a replica or a pair that is marked for blocking most claims.",
+  abstentions: "Replicas abstained, and their answers might have contested the decision.",
   missing_ballots: "Ballots were still missing at the release timeout, and the other answers are not unanimous.",
 };
 
 /** The holds that a commit's own ballots cause, and that need a person. @type {(string | undefined)[]} */
-const ballotHolds = ["late_dissent", "discounted_dissent", "missing_ballots"];
+const ballotHolds = ["late_dissent", "discounted_dissent", "abstentions", "missing_ballots"];
 
 /** @type {(decision: Decision) => string} */
 export const explainDecision = (decision) => ({

@@ -16,7 +16,7 @@ const causeLabels = {
   "": "All", verdict_commit: "Amount not agreed", split_verdict: "Split verdict", contested: "Contested",
   insufficient_votes: "Insufficient votes", expired: "Expired", earlier_dissent: "Earlier dissent", payout_decrease: "Payout decrease",
   follows_resolution: "Follows a resolution", payout_limit: "Above a payout limit", late_dissent: "Late dissent",
-  discounted_dissent: "Discounted dissent", missing_ballots: "Missing ballots",
+  discounted_dissent: "Discounted dissent", missing_ballots: "Missing ballots", abstentions: "Abstentions",
 };
 
 /**

@@ -10,7 +10,7 @@ const pageSize = 100;
 const downloadTimeoutMilliseconds = 600_000;
 const outcomes = ["semantic_commit", "verdict_commit", "abort", "resolution"];
 const holds = [
-  "none", "awaiting_ballots", "missing_ballots", "late_dissent", "discounted_dissent", "earlier_dissent", "payout_decrease", "follows_resolution", "payout_limit",
+  "none", "awaiting_ballots", "missing_ballots", "late_dissent", "discounted_dissent", "abstentions", "earlier_dissent", "payout_decrease", "follows_resolution", "payout_limit",
 ];
 const amountLabels = { min_payout: "Payout from", max_payout: "Payout to", min_claimed: "Claimed from", max_claimed: "Claimed to" };
 

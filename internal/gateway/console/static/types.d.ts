@@ -55,7 +55,7 @@ interface ExclusionEvent { record: { replica: number; evidence: { kind: string }
 interface ReplicaStatus {
   index: number; family: string; temperature: number; standing: Standing; reason?: string; divergence: number;
   responsive: boolean; stalled: boolean; slow: boolean; correlated_with?: number[]; frequent_blocker?: boolean; model_available: boolean; version: string;
-  waiver?: string; awaited?: CommitTotal; held?: CommitTotal; resolved_contest_count?: number; upheld_contest_count?: number;
+  waiver?: string; awaited?: CommitTotal; held?: CommitTotal; abstained?: CommitTotal; resolved_contest_count?: number; upheld_contest_count?: number;
   role?: "learner" | "removed"; learner?: LearnerStatus; scored_count: number;
 }
 interface LearnerStatus {

@@ -18,18 +18,20 @@ const selectAdvice = (replica) => {
   if (waiver === "dissent_waiver") return { label: "Ballots and dissent waived", condition: "Once it is repaired", command: "remove-waiver" };
   if (isMarked(replica)) return { label: waiver ? "Marked, ballots waived" : "Marked", condition: "If its dissent is wrong", command: "add-waiver", flags: " --dissent" };
   if (waiver) return { label: "Ballots waived", condition: "Once it votes again", command: "remove-waiver" };
+  if (replica.abstained?.count) return { label: "Abstained", condition: "To pay without its answers", command: "add-waiver" };
   return awaited?.count && (!responsive || stalled || slow || !hasModel) ? { label: "Awaited", condition: "If it will not vote soon", command: "add-waiver" } : undefined;
 };
 
 /** @type {(replica: ReplicaStatus, committeeFlag: string) => Child} */
 const renderReplica = (replica, committeeFlag) => {
-  const { index, awaited, held, resolved_contest_count: resolvedCount, upheld_contest_count: upheldCount = 0 } = replica;
+  const { index, awaited, held, abstained, resolved_contest_count: resolvedCount, upheld_contest_count: upheldCount = 0 } = replica;
   const advice = selectAdvice(replica);
   return advice && createElement("div", { "data-key": index },
     createElement("h3", {}, `Replica ${index} `, createBadge(replica.waiver ? "accent" : "warning", advice.label)),
     createDefinitions([
       ["Awaiting it", awaited && formatCommitTotal(awaited)],
       ["Held by its dissent", held && formatCommitTotal(held)],
+      ["Held by its abstentions", abstained && formatCommitTotal(abstained)],
       ["Upheld by adjusters", resolvedCount ? `${formatNumber(upheldCount)} of ${formatNumber(resolvedCount)} resolved contests` : isMarked(replica) && "No contest is resolved yet"],
       [advice.condition, createElement("code", { class: "command" }, `quorate admin ${advice.command} DIR/admin${committeeFlag} --replica ${index}${advice.flags ?? ""}`)],
     ]));
