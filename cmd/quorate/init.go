@@ -3,6 +3,7 @@ package main
 import (
 	"crypto/ed25519"
 	"fmt"
+	"log/slog"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -37,6 +38,9 @@ Without --models the cluster runs simulated models and marks its decisions as si
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if err := flags.createCluster(arguments[0]); err != nil {
 				return err
+			}
+			if flags.modelsPath != "" && len(flags.archives) == 0 {
+				slog.Warn("without --archive, the loss of the nodes' disks loses paid decisions; quorate admin set-archive adds a bucket later")
 			}
 			_, err := fmt.Fprintln(command.OutOrStdout(), deployment.GetClusterPath(arguments[0]))
 			return err

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"log/slog"
 
 	"github.com/spf13/cobra"
 
@@ -36,7 +37,9 @@ If they have lost their data too, follow "Restore the whole cluster" in docs/gui
 		if err != nil {
 			return err
 		}
-		result, err := restore.FillNode(command.Context(), config, cmp.Or(*dataDirectory, deployment.GetDataDirectory(config.Directory)), buckets)
+		path := cmp.Or(*dataDirectory, deployment.GetDataDirectory(config.Directory))
+		slog.Info("restoring; the node must run with the same --data", "data", path)
+		result, err := restore.FillNode(command.Context(), config, path, buckets)
 		if err != nil {
 			return err
 		}
