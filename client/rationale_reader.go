@@ -180,7 +180,7 @@ func (r *RationaleReader) unpackSegment(ctx context.Context, author uint32, pack
 			return dictionary, nil
 		}
 		dictionary, mayExist, err := fetchText(ctx, r.committee, &wire.RationaleRequest{Author: author, Segment: segmentNumber, Digest: digest[:]})
-		if isUnreachable = mayExist || err != nil; dictionary == nil {
+		if isUnreachable = isUnreachable || mayExist || err != nil; dictionary == nil {
 			return nil, cmp.Or(err, errors.New("the dictionary is absent"))
 		}
 		r.dictionaries.Add(digest, dictionary)

@@ -160,6 +160,9 @@ func (e *executor) GetCertified() checkpoint.Certified { return e.certifier.late
 func (e *executor) GetEpochCertificates() [][]byte     { return nil }
 func (e *executor) GetRound() uint64                   { return e.orderer.sequence.Load() }
 
+// ListVerifiedRanges returns none, because this protocol does not evict.
+func (*executor) ListVerifiedRanges() replica.VerifiedRanges { return nil }
+
 // GetCounters reports each view change as a leader timeout.
 func (e *executor) GetCounters() replica.Counters {
 	return replica.Counters{LeaderTimeouts: e.orderer.viewNumber.Load()}

@@ -51,6 +51,7 @@ func newAdminSubcommand(use, short string, argumentCount int, operation adminOpe
 	setSessionHandler(command, func(ctx context.Context, session *admin.Session, arguments []string) (err error) {
 		outcomes, operationError := operation(ctx, session, arguments)
 		logUnchangedCommittees(slog.Default(), outcomes)
+		logArchiveChange(slog.Default(), outcomes)
 		for _, outcome := range outcomes {
 			switch {
 			case outcome.Event == nil:

@@ -19,7 +19,9 @@ type Salvage struct {
 }
 
 // IsDamage reports whether err means that an object is missing or corrupt, rather than that a request has failed.
-func IsDamage(err error) bool { return errors.Is(err, bucket.ErrNotFound) || errors.Is(err, ErrCorrupt) }
+func IsDamage(err error) bool {
+	return errors.Is(err, bucket.ErrNotFound) || errors.Is(err, ErrCorrupt)
+}
 
 // SalvageExtents reads extents of the slot of event one at a time, so that a damaged one costs only its own content. It fails
 // only if a request does.

@@ -22,7 +22,7 @@ const archivePollInterval = 50 * time.Millisecond
 func (n *node) runArchiveScrubber(ctx context.Context, directory *storage.Directory) error {
 	for {
 		nextPass := time.After(storage.ScrubInterval)
-		if err := n.scrubArchive(ctx); err != nil {
+		if err := n.scrubArchive(ctx, directory); err != nil {
 			return fmt.Errorf("verify the archive: %w", err)
 		}
 		n.removeQuarantine(directory)
@@ -41,8 +41,10 @@ func (n *node) runArchiveScrubber(ctx context.Context, directory *storage.Direct
 }
 
 // scrubArchive returns once it has read every entry, which includes those that it has had fetched again.
-func (n *node) scrubArchive(ctx context.Context) error {
-	warnings := rate.Sometimes{Interval: time.Minute}
+// While a gap keeps it from returning, it starts again on the occasions of runArchiveScrubber.
+func (n *node) scrubArchive(ctx context.Context, directory *storage.Directory) error {
+	warnings, nextPass := rate.Sometimes{Interval: time.Minute}, time.NewTicker(storage.ScrubInterval)
+	defer nextPass.Stop()
 	var firstSkippedIndex *uint64
 	for index, pause := uint64(0), time.Duration(0); delay.Sleep(ctx, pause); {
 		if pause = archivePollInterval; !n.view.Load().isCaughtUp() {
@@ -68,6 +70,14 @@ func (n *node) scrubArchive(ctx context.Context) error {
 			return nil
 		case !n.view.Load().hasArchiveGap:
 			index, firstSkippedIndex = *firstSkippedIndex, nil
+		default:
+			select {
+			case <-directory.GetCorruptionSignal():
+				index, firstSkippedIndex = 0, nil
+			case <-nextPass.C:
+				index, firstSkippedIndex = 0, nil
+			default:
+			}
 		}
 	}
 	return ctx.Err()

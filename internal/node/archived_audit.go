@@ -56,10 +56,14 @@ func (n *node) newEvictionVerifier(openBucket bucket.Opener) (*eviction.Verifier
 			current := n.view.Load()
 			voters := current.membership.GetVoters()
 			rank := slices.Index(voters.ListReplicas(), n.config.Replica)
+			if rank < 0 {
+				rank = voters.Count()
+			}
 			return eviction.State{
-				CertifiedLog: current.getCertifiedLog(), IsReady: current.ready && rank >= 0 && current.certifiedNote != nil, Generation: current.ledgerGeneration,
-				Time: current.rationaleState.Time, StandbyRank: max(0, rank-current.membership.GetFaultLimit()), AgreedSize: current.counters.VerifiedAuditLogSize,
-				FaultLimit: current.membership.GetFaultLimit(), Voters: voters, HasPermanentGap: n.hasPermanentGap(current),
+				CertifiedLog: current.getCertifiedLog(), CertifiedSize: current.certifiedSize, IsReady: current.isCaughtUp() && current.certifiedNote != nil,
+				IsVoter: current.ready, Scope: current.evictionScope, Time: current.rationaleState.Time, PeerRanges: current.verifiedRanges,
+				StandbyRank: max(0, rank-current.membership.GetFaultLimit()), FaultLimit: current.membership.GetFaultLimit(), Voters: voters,
+				HasPermanentGap: n.hasPermanentGap(current),
 			}
 		},
 	}, err

@@ -38,6 +38,7 @@ type Replica interface {
 	GetRound() uint64
 	GetExecutionLag() time.Duration
 	GetCounters() replica.Counters
+	ListVerifiedRanges() replica.VerifiedRanges
 }
 
 // ReplicaOpener opens the Replica of a node.

@@ -142,6 +142,9 @@ func (w *writer) archiveGeneration(ctx context.Context) error {
 		return w.repeatStep(ctx, "owner", ownerInterval, func(ctx context.Context) error { return ignoreError(w.fence.renewLease(ctx), errTooFewNodes) })
 	})
 	tasks.Go(func() error { return w.repeatStep(ctx, "publish", publishInterval, w.publishCheckpoint) })
+	tasks.Go(func() error {
+		return w.repeatStep(ctx, "identity", identityInterval, (&identityTask{writer: w}).ensureIdentity)
+	})
 	tasks.Go(func() error { return w.repeatStep(ctx, "snapshot", snapshotInterval, w.archiveSnapshot) })
 	tasks.Go(func() error { return w.repeatStep(ctx, "backfill", backfillInterval, w.backfillRecords) })
 	tasks.Go(func() error { return w.repeatStep(ctx, "scrub", scrubInterval, w.scrubRecords) })

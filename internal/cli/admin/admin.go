@@ -42,6 +42,8 @@ type Session struct {
 	dropsQueued bool
 	// stopsOldNodes is the argument of the last ActivateRules.
 	stopsOldNodes bool
+	// archiveOptions are those of the last SetArchive.
+	archiveOptions archiveOptions
 	// allowsVoidRecords is set by AllowVoidRecords.
 	allowsVoidRecords bool
 	reportPlan        func(display.MembershipEffect) error

@@ -1,11 +1,14 @@
 package admin
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/archive"
 	"github.com/lorvane/quorate/internal/archive/bucket"
@@ -14,10 +17,20 @@ import (
 	"github.com/lorvane/quorate/record"
 )
 
-const bucketPollInterval = time.Second
+// The pause between two reads of the kept bucket is at least minBucketPollInterval, and as long as the last read.
+const minBucketPollInterval = time.Second
+
+// archiveOptions holds the options of a set_archive command.
+type archiveOptions struct {
+	AbandonsCurrent  bool `json:"abandon_current,omitzero"`
+	AllowsSingleCopy bool `json:"allow_single_copy,omitzero"`
+}
+
+// AllowSingleCopy lets SetArchive leave evicted claims in one bucket without versioning.
+func (s *Session) AllowSingleCopy() { s.archiveOptions.AllowsSingleCopy = true }
 
 // SetArchive makes urls the buckets of every committee. Unless abandonsCurrent is set, it drops a current bucket, which may hold
-// the only copy of old claims, only if it keeps a full one. It waits for that until ctx ends.
+// the only copy of old claims, only once it has read them back from the other. It waits for the archiver until ctx ends.
 func (s *Session) SetArchive(ctx context.Context, urls []string, abandonsCurrent bool) ([]Outcome, error) {
 	if err := cluster.ValidateArchives(urls); err != nil {
 		return nil, err
@@ -30,55 +43,137 @@ func (s *Session) SetArchive(ctx context.Context, urls []string, abandonsCurrent
 		if !rules.GetNearestDefinition(status.RulesVersion).Ledger.HasArchiveSettings {
 			return nil, fmt.Errorf("committee %d has rules version %d; run quorate admin activate-rules first", status.Committee, status.RulesVersion)
 		}
-		if abandonsCurrent {
-			continue
-		}
-		if err := s.checkKeptBucket(ctx, status, urls); err != nil {
-			return nil, err
-		}
+	}
+	s.archiveOptions.AbandonsCurrent = abandonsCurrent
+	if err := s.checkDroppedBuckets(ctx, urls, s.archiveOptions); err != nil {
+		return nil, err
 	}
 	return s.applyToAll(ctx, record.AdminCommand{Action: record.ActionSetArchive, Archives: urls})
 }
 
-// checkKeptBucket returns nil if urls drops no bucket of status, or once the one that it keeps holds the whole log.
-func (s *Session) checkKeptBucket(ctx context.Context, status record.Status, urls []string) error {
-	kept := slices.DeleteFunc(slices.Clone(status.Archives), func(url string) bool { return !slices.Contains(urls, url) })
-	switch len(kept) {
-	case len(status.Archives):
+// checkDroppedBuckets returns nil if no committee loses evidence, or the second copy of evicted claims, when urls replaces its buckets.
+func (s *Session) checkDroppedBuckets(ctx context.Context, urls []string, options archiveOptions) error {
+	if options.AbandonsCurrent {
 		return nil
-	case 0:
-		return fmt.Errorf("the new list keeps none of %q, which may hold the only copy of old claims; "+
-			"keep one until the new bucket is full, or pass --abandon-current", status.Archives)
 	}
-	objects, err := bucket.Open(kept[0])
-	if err == nil {
-		for err = s.checkBucketFull(ctx, objects, status); err != nil && delay.Sleep(ctx, bucketPollInterval); {
-			err = s.checkBucketFull(ctx, objects, status)
+	statuses, err := s.readStatuses(ctx)
+	for _, status := range statuses {
+		droppedIndex := slices.IndexFunc(status.Archives, func(url string) bool { return !slices.Contains(urls, url) })
+		keptIndex := slices.IndexFunc(status.Archives, func(url string) bool { return slices.Contains(urls, url) })
+		switch {
+		case droppedIndex < 0:
+			continue
+		case keptIndex < 0:
+			return fmt.Errorf("the new list keeps none of %q, which may hold the only copy of old claims; "+
+				"keep one until the new bucket is full, or pass --abandon-current", status.Archives)
+		}
+		if err := s.checkSecondCopy(ctx, status.Committee, urls, options); err != nil {
+			return err
+		}
+		if err := s.waitForKeptBucket(ctx, status, status.Archives[keptIndex], status.Archives[droppedIndex]); err != nil {
+			return err
+		}
+		// The first eviction may have occurred during the wait.
+		if err := s.checkSecondCopy(ctx, status.Committee, urls, options); err != nil {
+			return err
 		}
 	}
-	if err != nil {
-		return fmt.Errorf("the dropped bucket may hold the only copy of old claims, because %s is not known to be full: %w; "+
-			"repeat the command when the archiver has filled it, or pass --abandon-current", kept[0], err)
+	return err
+}
+
+// checkSecondCopy fails if a node has evicted claims that urls would hold only once. A bucket that has yet to be filled counts as a copy.
+func (s *Session) checkSecondCopy(ctx context.Context, committee int, urls []string, options archiveOptions) error {
+	hasEvicted := slices.ContainsFunc(s.client.ListNodeHealth()[committee], func(node client.NodeHealth) bool { return node.EvictedTimeMs > 0 })
+	if options.AllowsSingleCopy || !hasEvicted {
+		return nil
+	}
+	var buckets []bucket.Reader
+	for _, url := range urls {
+		objects, err := bucket.Open(url)
+		if err != nil {
+			return err
+		}
+		buckets = append(buckets, objects)
+	}
+	if _, err := archive.CheckSecondCopy(ctx, committee, buckets); errors.Is(err, archive.ErrSingleCopy) || len(urls) == 1 && err != nil && !errors.Is(err, bucket.ErrNotFound) {
+		return fmt.Errorf("the nodes have evicted claims, and the new list may hold only one copy of them: %w; name a second bucket, or pass --allow-single-copy", err)
 	}
 	return nil
 }
 
-// checkBucketFull trusts the archiver's cursors.
-func (s *Session) checkBucketFull(ctx context.Context, objects bucket.Reader, status record.Status) error {
-	view, err := archive.OpenNewestView(ctx, objects, s.config.Cluster, status.Committee)
+// waitForKeptBucket returns nil once it has read back from keptURL the whole log of status, and all evidence that droppedURL has.
+func (s *Session) waitForKeptBucket(ctx context.Context, status record.Status, keptURL, droppedURL string) error {
+	kept, keptErr := bucket.Open(keptURL)
+	dropped, droppedErr := bucket.Open(droppedURL)
+	if err := errors.Join(keptErr, droppedErr); err != nil {
+		return err
+	}
+	var cause error
+	for pause := time.Duration(0); cause == nil || delay.Sleep(ctx, pause); {
+		start := time.Now()
+		err := s.verifyKeptBucket(ctx, status, kept, dropped)
+		if err == nil {
+			return nil
+		}
+		if pause = max(minBucketPollInterval, time.Since(start)); cause == nil || ctx.Err() == nil {
+			cause = err
+		}
+	}
+	return fmt.Errorf("the dropped bucket may hold the only copy of old claims, because %s is not known to be full: %w; "+
+		"repeat the command when the archiver has filled it, with a --timeout that suffices to read it, or pass --abandon-current", keptURL, cause)
+}
+
+func (s *Session) verifyKeptBucket(ctx context.Context, status record.Status, kept, dropped bucket.Reader) error {
+	view, err := archive.OpenNewestView(ctx, kept, s.config.Cluster, status.Committee)
 	if err != nil {
 		return err
 	}
-	gap, _, err := archive.ReadJSON[archive.Backfill](ctx, objects, view.GetKey(archive.BackfillName))
+	// A bucket of an earlier generation, or of a rehearsal's original, holds other records.
+	if view.Checkpoint.Size >= status.LogSize && status.LogSize > 0 {
+		if err := s.checkLastRecord(ctx, view, status); err != nil {
+			return err
+		}
+	}
+	if err := view.VerifyCovers(ctx, status.LogSize, dropped); err != nil {
+		return err
+	}
+	return s.checkDroppedBucketLeadsOn(ctx, view, dropped, status.LogSize)
+}
+
+// checkLastRecord fails unless view has the last record of status.
+func (s *Session) checkLastRecord(ctx context.Context, view *archive.View, status record.Status) error {
+	events, err := s.client.ReadLog(ctx, status.Committee, status.LogSize-1, 1)
 	if err != nil {
 		return err
 	}
-	completeCount, err := archive.ReadCursor(ctx, objects, status.Committee, view.Generation, archive.CompleteCursor)
-	if gap.NextIndex < gap.EndIndex {
-		completeCount = min(completeCount, gap.NextIndex)
-	}
-	if completeCount = min(completeCount, view.Checkpoint.Size); err == nil && completeCount < status.LogSize {
-		return fmt.Errorf("it has %d of %d records with their claims", completeCount, status.LogSize)
+	archived, err := view.ReadRecord(ctx, status.LogSize-1)
+	if err == nil && !bytes.Equal(archived.Certificate.Record, events[0].Certificate.Record) {
+		return fmt.Errorf("its record %d is from another log", status.LogSize-1)
 	}
 	return err
+}
+
+// checkDroppedBucketLeadsOn fails while dropped lacks a set_archive record among the first recordCount of kept. A restore from an old
+// backup follows those records to the current buckets. A bucket that cannot be read misleads no restore.
+func (s *Session) checkDroppedBucketLeadsOn(ctx context.Context, kept *archive.View, dropped bucket.Reader, recordCount uint64) error {
+	view, err := archive.OpenNewestView(ctx, dropped, s.config.Cluster, kept.Committee)
+	if err != nil || view.Generation != kept.Generation {
+		return ctx.Err()
+	}
+	for index := view.Checkpoint.Size; index < recordCount; {
+		bundle, err := kept.ReadBundle(ctx, index)
+		if err != nil {
+			return err
+		}
+		for ; index < min(recordCount, bundle.FirstIndex+archive.BundleSize); index++ {
+			entry, err := record.Decode(bundle.Records[index-bundle.FirstIndex])
+			if err != nil {
+				return err
+			}
+			if admin := entry.Admin; admin != nil && admin.Applied && admin.Command.Action == record.ActionSetArchive {
+				return fmt.Errorf("the dropped bucket lacks record %d, which names the other one for a restore", index)
+			}
+		}
+	}
+	return nil
 }

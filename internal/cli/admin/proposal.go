@@ -31,6 +31,8 @@ type proposal struct {
 	DropsQueued bool `json:"drop_queued,omitzero"`
 	// StopsOldNodes is the option of an activate_rules command.
 	StopsOldNodes bool `json:"stop_old_nodes,omitzero"`
+	// ArchiveOptions are those of a set_archive command.
+	ArchiveOptions archiveOptions `json:"archive_options,omitzero"`
 }
 
 // CheckSingleAdmin returns nil if one admin's signature is enough on every committee.
@@ -54,7 +56,10 @@ func (s *Session) StartProposal() { s.isProposing = true }
 
 // WriteProposal saves the commands that the session's operations have signed.
 func (s *Session) WriteProposal(path string) error {
-	return (&proposal{Version: proposalVersion, ClusterID: s.config.Cluster.ID, Commands: s.proposed, DropsQueued: s.dropsQueued, StopsOldNodes: s.stopsOldNodes}).writeFile(path)
+	return (&proposal{
+		Version: proposalVersion, ClusterID: s.config.Cluster.ID, Commands: s.proposed,
+		DropsQueued: s.dropsQueued, StopsOldNodes: s.stopsOldNodes, ArchiveOptions: s.archiveOptions,
+	}).writeFile(path)
 }
 
 // ApproveProposal adds the signature of the admin in directory to each command in the file at path,
@@ -128,6 +133,9 @@ func (s *Session) checkProposal(ctx context.Context, proposed *proposal) (needed
 	}
 	if len(needed) > 0 && needed[0].Command.Action == record.ActionSetRetention && !proposed.DropsQueued {
 		err = s.checkQueue(ctx, needed[0].Command.Horizon)
+	}
+	if len(needed) > 0 && needed[0].Command.Action == record.ActionSetArchive {
+		err = s.checkDroppedBuckets(ctx, needed[0].Command.Archives, proposed.ArchiveOptions)
 	}
 	return needed, applied, err
 }

@@ -42,9 +42,9 @@ type executor struct {
 	startPosition                            *wire.ConsensusPosition
 
 	// isVoting holds while the ledger is recent enough to vote.
-	isVoting         bool
-	hostState        HostState
-	verifiedPrefixes verifiedPrefixes
+	isVoting   bool
+	hostState  HostState
+	peerRanges peerRanges
 	// recoveryProgress watches the commit index while the replica neither votes nor downloads a snapshot.
 	recoveryProgress timing.StallDetector
 	// lag is the time for which the last executed commit had waited.

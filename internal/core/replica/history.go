@@ -28,13 +28,13 @@ func (e *executor) advanceHistory() {
 
 func (e *executor) sendHistoryReport(peer int) {
 	report := e.forkDetector.BuildReport(e.certifier.GetLatest().Note, e.IsReady())
-	report.VerifiedAuditLogSize = e.getVerifiedSize(e.self)
+	report.VerifiedRange = encodeVerifiedRange(e.getOwnVerifiedRange())
 	e.sendMessage(peer, wrapHistoryReport(report))
 }
 
 func (e *executor) handleHistoryReport(peer int, message Inbound) {
 	report := message.Content.GetHistoryReport()
-	e.verifiedPrefixes[peer] = VerifiedPrefix{Generation: report.GetLogGeneration(), Size: report.GetVerifiedAuditLogSize()}
+	e.peerRanges.byReplica[peer] = decodeVerifiedRange(report.GetVerifiedRange())
 	if !e.forkDetector.AdmitReport(e.now, peer, report) {
 		return
 	}

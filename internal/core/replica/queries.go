@@ -24,7 +24,7 @@ func (e *executor) GetCounters() Counters {
 	counters := e.toExecutor.getState().counters
 	counters.IncarnationConflicts += e.counters.IncarnationConflicts
 	counters.RejectedResponses += e.counters.RejectedResponses
-	counters.StateTransfers, counters.VerifiedAuditLogSize = e.counters.StateTransfers, e.counters.VerifiedAuditLogSize
+	counters.StateTransfers = e.counters.StateTransfers
 	return counters
 }
 

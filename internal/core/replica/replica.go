@@ -78,8 +78,6 @@ type Counters struct {
 	StateTransfers       uint64
 	// RejectedResponses are responses to fetches that failed verification.
 	RejectedResponses uint64
-	// VerifiedAuditLogSize is the number of entries whose tallies more than f voters have read back from the archive.
-	VerifiedAuditLogSize uint64
 }
 
 // Replica is one committee member. See the package documentation for the calling rules.

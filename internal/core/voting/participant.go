@@ -1,6 +1,7 @@
 package voting
 
 import (
+	"crypto/sha256"
 	"time"
 
 	"github.com/lorvane/quorate/claim"
@@ -38,11 +39,26 @@ type HostState struct {
 	VerifiedPrefix VerifiedPrefix
 }
 
-// VerifiedPrefix states that the archive holds the final audit bundle of every tally in the first Size entries of the
-// audit log of Generation.
+// VerifiedRange states that the buckets hold all evidence of the records [FirstIndex, Size), as an honest node stores it.
+// Its author has no further use for its own copies of the records before FirstIndex, but does not vouch for them.
+type VerifiedRange struct {
+	// BucketDigest covers the log generation and the IDs of the buckets.
+	BucketDigest     [sha256.Size]byte
+	FirstIndex, Size uint64
+}
+
+// VerifiedPrefix lets a replica delete its evidence of the first Size records, as long as its ledger has Scope.
 type VerifiedPrefix struct {
-	Generation uint32
-	Size       uint64
+	VerifiedRange
+	Scope EvictionScope
+}
+
+// EvictionScope holds the facts of a ledger whose change voids a VerifiedPrefix.
+type EvictionScope struct {
+	Generation  uint32
+	ArchiveURLs [cluster.MaxArchiveCount]string
+	// MissingEntryCount falls when the node gains evidence that no check has covered.
+	MissingEntryCount uint64
 }
 
 // State adds what the replica knows to the state of its host.

@@ -98,23 +98,3 @@ func (s *packSet) openFinalPack(url string, event *verify.Event) (*archive.Pack,
 	}
 	return pack, opened, nil
 }
-
-// verifyBundle checks the rationales of the bundle too.
-func (b *Buckets) verifyBundle(pack *archive.Pack, event *verify.Event, bundle *verify.AuditBundle) error {
-	if err := b.verifier.VerifyRecordAudit(event, bundle); err != nil {
-		return fmt.Errorf("%s: record %d: %w: %w", pack.GetIndexKey(), event.Certificate.Index, archive.ErrCorrupt, err)
-	}
-	return nil
-}
-
-// hasSecondCopy reports whether the loss of one object or credential leaves a copy.
-func (b *Buckets) hasSecondCopy(ctx context.Context, urls []string) (bool, error) {
-	if len(urls) != 1 {
-		return len(urls) > 1, nil
-	}
-	opened, err := b.openSource(urls[0])
-	if err != nil {
-		return false, err
-	}
-	return opened.objects.IsVersioned(ctx)
-}

@@ -12,6 +12,7 @@ import (
 	"regexp"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -39,15 +40,18 @@ import (
 
 const testTimeout = 2 * time.Minute
 
-// lyingReplica reports that it has verified everything.
-type lyingReplica struct{ *replica.Replica }
+// lyingReplica reports another range than it has verified.
+type lyingReplica struct {
+	*replica.Replica
+	editRange func(*replica.VerifiedRange)
+}
 
 func (r lyingReplica) SetHostState(state replica.HostState) {
-	state.VerifiedPrefix.Size = math.MaxUint64
+	r.editRange(&state.VerifiedPrefix.VerifiedRange)
 	r.Replica.SetHostState(state)
 }
 
-// evictingCluster has a node 0 that lies about its verification.
+// evictingCluster has a node 0 that reports that it has verified everything.
 type evictingCluster struct {
 	*testcluster.Cluster
 	t             *testing.T
@@ -57,6 +61,8 @@ type evictingCluster struct {
 	results       []*verify.Result
 	// clientReads counts what the nodes read from the first bucket for clients.
 	clientReads readCounter
+	// editRanges, if set, replaces that lie with one of the nodes 0 and 1.
+	editRanges atomic.Pointer[func(*replica.VerifiedRange)]
 }
 
 func startEvictingCluster(t *testing.T, bucketCount int, evictionDelay time.Duration, options testcluster.Options) *evictingCluster {
@@ -82,10 +88,13 @@ func startClusterWithBuckets(t *testing.T, urls []string, evictionDelay time.Dur
 			options.OpenReplica = func(config replica.Config, store kv.LoggedStore) (node.Replica, error) {
 				config.Ledger.SnapshotInterval, config.Consensus.GarbageDepth = 5, 12
 				opened, err := replica.Open(config, store, 0)
-				if nodeIndex == 0 {
-					return lyingReplica{opened}, err
-				}
-				return opened, err
+				return lyingReplica{opened, func(verified *replica.VerifiedRange) {
+					if editRange := c.editRanges.Load(); editRange != nil && nodeIndex <= 1 {
+						(*editRange)(verified)
+					} else if nodeIndex == 0 {
+						verified.FirstIndex, verified.Size = 0, math.MaxUint64
+					}
+				}}, err
 			}
 		},
 	})
@@ -96,8 +105,12 @@ func startClusterWithBuckets(t *testing.T, urls []string, evictionDelay time.Dur
 func (c *evictingCluster) startArchiver() (stop func()) { return c.startArchiverOf(c.NewClient()) }
 
 func (c *evictingCluster) startArchiverOf(source archiver.Source) (stop func()) {
+	return c.startArchiverWith(archiver.Options{Source: source})
+}
+
+func (c *evictingCluster) startArchiverWith(options archiver.Options) (stop func()) {
 	ctx, cancel := context.WithCancel(c.t.Context())
-	options := archiver.Options{Config: c.Config, Source: source, Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)), EvidenceDelay: time.Millisecond}
+	options.Config, options.Logger, options.EvidenceDelay = c.Config, slog.New(slog.NewTextHandler(c.t.Output(), nil)), time.Millisecond
 	var running sync.WaitGroup
 	running.Go(func() { archiver.Run(ctx, options) })
 	stop = func() { cancel(); running.Wait() }

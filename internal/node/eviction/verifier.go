@@ -5,26 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
-	"sync"
+	"math"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
-	"github.com/lorvane/quorate/internal/archive"
 	"github.com/lorvane/quorate/internal/concurrency/delay"
-	"github.com/lorvane/quorate/internal/core/ledger/auditlog"
-	"github.com/lorvane/quorate/internal/core/ledger/claimindex"
 	"github.com/lorvane/quorate/internal/core/replica"
 	"github.com/lorvane/quorate/internal/node/rationale/codec"
-	"github.com/lorvane/quorate/internal/node/rationale/retrieval"
-	"github.com/lorvane/quorate/internal/protocol/evidence"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
-	"github.com/lorvane/quorate/internal/protocol/wire"
-	"github.com/lorvane/quorate/record"
-	"github.com/lorvane/quorate/verify"
 )
 
 const (
@@ -33,31 +23,35 @@ const (
 	// A replica waits standbyPassCount passes longer than the voter before it, except for the first f+1. It then finds
 	// the work done, unless one of those has failed.
 	standbyPassCount = 2
-	// maxConcurrentAudits covers a bucket's latency: with reads of 100 ms, it allows 1,280 a second.
-	maxConcurrentAudits = 128
-	pageTallyCount      = 1024
-	staleViewDelay      = 2 * time.Millisecond
+	pageRecordCount  = 1024
 )
 
 // State is what a Verifier needs to know of its node.
 type State struct {
 	CertifiedLog
-	IsReady    bool
-	Generation uint32
+	CertifiedSize    uint64
+	IsReady, IsVoter bool
+	Scope            replica.EvictionScope
 	// Time is the ledger's.
 	Time time.Time
 	// StandbyRank is 0 for the first f+1 voters, and rises by 1 for each further one.
 	StandbyRank int
 	FaultLimit  int
 	// Voters are the replicas that can still cast a late ballot.
-	Voters replicaset.Set
-	// AgreedSize is the prefix of the audit log that more than f voters have verified.
-	AgreedSize uint64
+	Voters     replicaset.Set
+	PeerRanges replica.VerifiedRanges
 	// HasPermanentGap means that no peer supplies the audit log entries that the node lacks.
 	HasPermanentGap bool
 }
 
-// Verifier finds the prefix of the audit log whose final bundles every bucket holds.
+// Verifier finds the prefix of the log whose evidence the node may delete. It maintains these invariants:
+//
+//   - A record whose evidence the node holds enters the prefix only once every bucket is proved to hold it too. The proof is
+//     the node's own read, or the ranges of more than f peers that cover the record in the same buckets.
+//   - The node's range covers only such records, so by induction an honest holder has read each of them there.
+//   - For any other record, the node can hold only shards. It enters the prefix once the node has found it complete or lost
+//     in every bucket, or once more than f peers have passed it.
+//   - Nothing is reported unless the last pass has found a second copy, with the same IDs and no rollback.
 type Verifier struct {
 	Buckets *Buckets
 	// Delay is the age from which a claim is read back.
@@ -68,17 +62,16 @@ type Verifier struct {
 	AbandonGap func(endIndex uint64) error
 	Logger     *slog.Logger
 
-	prefix    atomic.Pointer[replica.VerifiedPrefix]
+	reported  atomic.Pointer[replica.VerifiedPrefix]
 	isBlocked atomic.Bool
 
-	urls []string
-	// hasSkippedGap is set once a gap has turned out to be permanent. Later tallies may have their claims in it.
-	hasSkippedGap bool
+	// prefix outlasts a pass that cannot read the buckets.
+	prefix replica.VerifiedPrefix
 }
 
 // GetPrefix returns the result so far. It is safe for concurrent use.
 func (v *Verifier) GetPrefix() replica.VerifiedPrefix {
-	if prefix := v.prefix.Load(); prefix != nil {
+	if prefix := v.reported.Load(); prefix != nil {
 		return *prefix
 	}
 	return replica.VerifiedPrefix{}
@@ -103,44 +96,96 @@ func (v *Verifier) Run(ctx context.Context) {
 
 // runPass starts no page after deadline.
 func (v *Verifier) runPass(ctx context.Context, deadline time.Time) error {
-	state, prefix := v.GetState(), v.GetPrefix()
-	if state.HasPermanentGap && len(state.Ledger.GetArchiveURLs()) > 0 {
+	state := v.GetState()
+	urls := state.Ledger.GetArchiveURLs()
+	if state.HasPermanentGap && len(urls) > 0 {
 		if err := v.abandonLeadingGap(state); err != nil {
 			return err
 		}
 	}
-	if !state.IsReady {
+	if !state.IsReady || len(urls) == 0 {
+		v.reported.Store(nil)
 		return nil
 	}
-	if urls := state.Ledger.GetArchiveURLs(); prefix.Generation != state.Generation || !slices.Equal(urls, v.urls) {
-		prefix, v.urls = replica.VerifiedPrefix{Generation: state.Generation}, urls
-	}
-	defer func() { v.prefix.Store(&prefix) }()
-	if hasSecondCopy, err := v.Buckets.hasSecondCopy(ctx, v.urls); !hasSecondCopy {
+	maxTime := state.Time.Add(-v.Delay - time.Duration(state.StandbyRank*standbyPassCount)*v.getPassInterval())
+	dueCount, err := state.Ledger.CountRecordsBefore(maxTime)
+	if err != nil {
 		return err
 	}
-	maxTime := state.Time.Add(-v.Delay - time.Duration(state.StandbyRank*standbyPassCount)*v.getPassInterval())
-	for ; state.IsReady && state.Generation == prefix.Generation && time.Now().Before(deadline); state = v.GetState() {
-		prefix.Size = max(prefix.Size, state.AgreedSize)
-		page, err := state.Ledger.ListClosedTallies(prefix.Size, maxTime, pageTallyCount)
+	dueCount = min(dueCount, state.CertifiedSize)
+	copies, err := v.Buckets.inspectCopies(ctx, urls, state.Scope.Generation)
+	if copies == nil {
+		if v.reported.Store(nil); dueCount == 0 {
+			return nil
+		}
+		return err
+	}
+	if v.prefix.Scope != state.Scope || v.prefix.BucketDigest != copies.digest {
+		v.prefix = replica.VerifiedPrefix{Scope: state.Scope, VerifiedRange: replica.VerifiedRange{BucketDigest: copies.digest}}
+	}
+	// A bucket that has returned to an earlier state keeps its ID.
+	v.prefix.Size = min(v.prefix.Size, copies.recordCount)
+	v.prefix.FirstIndex = min(v.prefix.FirstIndex, v.prefix.Size)
+	v.reportPrefix(state)
+	defer v.reportPrefix(state)
+	return v.extendPrefix(ctx, deadline, dueCount, copies.recordCount)
+}
+
+func (v *Verifier) reportPrefix(state State) {
+	reported := v.prefix
+	if !state.IsVoter {
+		// A learner cannot ask for an absent rationale, so its checks must not count once it is promoted.
+		v.prefix.FirstIndex, reported.FirstIndex = reported.Size, reported.Size
+	}
+	v.reported.Store(&reported)
+}
+
+// extendPrefix reads the first dueCount records back, unless peers have. It passes none from archivedCount on.
+func (v *Verifier) extendPrefix(ctx context.Context, deadline time.Time, dueCount, archivedCount uint64) error {
+	for state := v.GetState(); state.IsReady && state.Scope == v.prefix.Scope && time.Now().Before(deadline); state = v.GetState() {
+		firstStoredIndex, isAfterGap, err := state.Ledger.FindFirstStoredRecord()
 		if err != nil {
 			return err
 		}
-		verifiedCount, err := v.verifyTallies(ctx, state, page.Tallies)
-		// Only the entry of a closed tally is certain to count the predecessors that later tallies need.
-		if verifiedCount > 0 {
-			prefix.Size = page.Tallies[verifiedCount-1].EntryIndex + 1
+		skippedCount := min(firstStoredIndex, archivedCount)
+		if isAfterGap {
+			skippedCount = min(skippedCount, v.findAgreedSize(state, math.MaxUint64))
 		}
+		if skippedCount > v.prefix.Size {
+			v.prefix.FirstIndex, v.prefix.Size = skippedCount, skippedCount
+		}
+		v.prefix.Size = max(v.prefix.Size, min(v.findAgreedSize(state, v.prefix.Size), archivedCount))
 		switch {
-		case err != nil:
+		case v.prefix.Size >= dueCount, isAfterGap && v.prefix.Size < firstStoredIndex:
+			return nil
+		case v.prefix.Size >= archivedCount:
+			return fmt.Errorf("a bucket has the claims of only %d records; check that an archiver runs", archivedCount)
+		}
+		outcomes := newPageCheck(ctx, v, state).verifyRecords(ctx, v.prefix.Size, min(dueCount, archivedCount, v.prefix.Size+pageRecordCount))
+		if err := v.applyOutcomes(outcomes); err != nil {
 			return err
-		case page.Gap != nil && !state.HasPermanentGap:
-			return nil
-		case page.Gap != nil:
-			v.reportPermanentGap(page.Gap)
-			prefix.Size, v.hasSkippedGap = page.Gap.EndIndex, true
-		case verifiedCount < pageTallyCount:
-			return nil
+		}
+	}
+	return nil
+}
+
+// findAgreedSize returns the size that more than f peers have reached in the same buckets, from maxFirstIndex or earlier.
+func (v *Verifier) findAgreedSize(state State, maxFirstIndex uint64) uint64 {
+	return state.PeerRanges.FindAgreedSize(v.prefix.BucketDigest, maxFirstIndex, state.FaultLimit)
+}
+
+// applyOutcomes extends the prefix by the records that follow it, up to the first that has failed.
+func (v *Verifier) applyOutcomes(outcomes []recordOutcome) error {
+	for _, outcome := range outcomes {
+		// The peers may have passed the record during its check, and deleted the shards that it needed.
+		if outcome.err != nil && v.prefix.Size >= v.findAgreedSize(v.GetState(), v.prefix.Size) {
+			if errors.Is(outcome.err, errScopeChanged) {
+				return nil
+			}
+			return fmt.Errorf("record %d: %w", v.prefix.Size, outcome.err)
+		}
+		if v.prefix.Size++; outcome.isLacking {
+			v.prefix.FirstIndex = v.prefix.Size
 		}
 	}
 	return nil
@@ -152,171 +197,6 @@ func (v *Verifier) abandonLeadingGap(state State) error {
 	if gap == nil {
 		return err
 	}
-	v.reportPermanentGap(gap)
-	return v.AbandonGap(gap.EndIndex)
-}
-
-func (v *Verifier) reportPermanentGap(gap *wire.ArchiveGap) {
 	v.Logger.Warn("no peer has supplied these claims and votes, so only the archive may have them", "first_index", gap.FirstIndex, "end_index", gap.EndIndex)
-}
-
-// pageCheck holds what the checks of one page share.
-type pageCheck struct {
-	*Verifier
-	state State
-	packs packSet
-	// absentSegments holds each segmentKey that nobody can rebuild.
-	absentSegments sync.Map
-	// verification confines the decoding and the checks of bundles to one processor, which leaves the others to decisions.
-	verification sync.Mutex
-}
-
-type segmentKey struct {
-	author      uint32
-	segment     uint64
-	mayBeFaulty bool
-}
-
-// verifyTallies returns the number of tallies before the first failure, and that failure.
-func (v *Verifier) verifyTallies(ctx context.Context, state State, tallies []auditlog.ClosedTally) (verifiedCount int, err error) {
-	check, failures := &pageCheck{Verifier: v, state: state, packs: packSet{buckets: v.Buckets, ctx: ctx}}, make([]error, len(tallies))
-	var (
-		audits    errgroup.Group
-		hasFailed atomic.Bool
-	)
-	audits.SetLimit(maxConcurrentAudits)
-	for position := 0; position < len(tallies) && !hasFailed.Load(); position++ {
-		audits.Go(func() error {
-			// The node may evict a claim during its check, once other nodes have verified it.
-			if err := check.verifyRecord(ctx, tallies[position].RecordIndex); err != nil && tallies[position].EntryIndex >= v.GetState().AgreedSize {
-				failures[position] = err
-				hasFailed.Store(true)
-			}
-			return nil
-		})
-	}
-	_ = audits.Wait()
-	if position := slices.IndexFunc(failures, func(err error) bool { return err != nil }); position >= 0 {
-		return position, fmt.Errorf("record %d: %w", tallies[position].RecordIndex, failures[position])
-	}
-	return len(tallies), nil
-}
-
-// describeFinalEvidence fails while a replica may still vote on the record, because it must be able to read the claim.
-func (c *pageCheck) describeFinalEvidence(ctx context.Context, recordIndex uint64) (*wire.EvidenceState, error) {
-	for {
-		state := c.GetState()
-		if !state.IsReady || state.Generation != c.state.Generation {
-			return nil, errors.New("the node is recovering")
-		}
-		missing, err := state.Ledger.ReadMissingReplicas(recordIndex)
-		missing &= state.Voters
-		var local *wire.EvidenceState
-		if err == nil {
-			local, err = state.Ledger.DescribeEvidence(recordIndex)
-		}
-		switch {
-		case errors.Is(err, claimindex.ErrStaleReader) && delay.Sleep(ctx, staleViewDelay):
-		case err == nil && missing != 0 && local.Status == wire.EvidenceStatus_EVIDENCE_STATUS_CLOSED:
-			return nil, fmt.Errorf("the commit is open and lacks the ballots of replicas %v; start them, or resolve the claim", missing.ListReplicas())
-		default:
-			return local, err
-		}
-	}
-}
-
-func (c *pageCheck) verifyRecord(ctx context.Context, recordIndex uint64) error {
-	local, err := c.describeFinalEvidence(ctx, recordIndex)
-	switch {
-	case err != nil, local.Status == wire.EvidenceStatus_EVIDENCE_STATUS_ERASED, local.Status == wire.EvidenceStatus_EVIDENCE_STATUS_DROPPED:
-		return err
-	case local.Status == wire.EvidenceStatus_EVIDENCE_STATUS_OPEN:
-		return errors.New("its tally is still in memory")
-	case local.Status != wire.EvidenceStatus_EVIDENCE_STATUS_CLOSED && c.hasSkippedGap:
-		return nil
-	case local.Status != wire.EvidenceStatus_EVIDENCE_STATUS_CLOSED:
-		return errors.New("the node lacks its claim or its votes")
-	}
-	event, err := c.state.ReadEvent(recordIndex)
-	if err != nil {
-		return err
-	}
-	expected := record.BallotSet{First: local.FirstMask, Second: local.SecondMask, AfterClose: local.AfterCloseMask}
-	for _, url := range c.urls {
-		if err := c.verifyCopy(ctx, url, event, expected); err != nil {
-			return fmt.Errorf("%s: %w", url, err)
-		}
-	}
-	return nil
-}
-
-func (c *pageCheck) verifyCopy(ctx context.Context, url string, event *verify.Event, expected record.BallotSet) error {
-	index := event.Certificate.Index
-	pack, _, err := c.packs.openFinalPack(url, event)
-	if err != nil {
-		return err
-	}
-	sealed, err := pack.DownloadAudit(ctx, index, event.Certificate.Record)
-	if err != nil {
-		return err
-	}
-	c.verification.Lock()
-	bundle, err := sealed.OpenBundle(archive.WithRationales)
-	if err == nil {
-		err = c.Buckets.verifyBundle(pack, event, bundle)
-	}
-	c.verification.Unlock()
-	if err != nil {
-		return err
-	}
-	archived := record.NewBallotSet(bundle.Votes, bundle.SecondVotes)
-	archived.AfterClose = pack.Slots[index].Ballots.AfterClose & archived.First
-	if absent := expected.Subtract(archived); absent != (record.BallotSet{}) {
-		return fmt.Errorf("%s lacks the ballots %+v", pack.GetIndexKey(), absent)
-	}
-	return c.checkAbsentRationales(ctx, pack, index, bundle)
-}
-
-// checkAbsentRationales lets up to f authors lack a rationale. A faulty one can withhold it from the archiver and supply
-// it to the nodes, and would otherwise stop the eviction for good. If more lack one, the nodes must lack those too.
-func (c *pageCheck) checkAbsentRationales(ctx context.Context, pack *archive.Pack, recordIndex uint64, bundle *verify.AuditBundle) error {
-	var (
-		requests []*wire.RationaleRequest
-		authors  replicaset.Set
-	)
-	for _, vote := range bundle.ListBallots() {
-		if request := evidence.NewRationaleRequest(vote); request != nil && vote.Rationale == nil && vote.RationaleBytes == nil {
-			requests = append(requests, request)
-			authors.Add(vote.Replica)
-		}
-	}
-	mayBeFaulty := authors.Count() <= c.state.FaultLimit
-	for _, request := range requests {
-		// The archiver asks again for a rationale whose holders were unreachable.
-		if mayBeFaulty && !replicaset.Set(pack.Slots[recordIndex].UnreachableVoters).Contains(int(request.Author)) {
-			continue
-		}
-		if err := c.checkAbsence(ctx, request, mayBeFaulty); err != nil {
-			return fmt.Errorf("%s lacks the rationale of replica %d: %w", pack.GetIndexKey(), request.Author, err)
-		}
-	}
-	return nil
-}
-
-// checkAbsence fails unless the nodes cannot rebuild the rationale. A faulty author may be its own silent holder.
-func (c *pageCheck) checkAbsence(ctx context.Context, request *wire.RationaleRequest, mayBeFaulty bool) error {
-	key := segmentKey{request.Author, request.Segment, mayBeFaulty}
-	if _, isAbsent := c.absentSegments.Load(key); isAbsent {
-		return nil
-	}
-	switch _, err := c.RetrieveRationale(ctx, int(request.Author), codec.Locator{Segment: request.Segment, Digest: [32]byte(request.Digest)}); {
-	case err == nil:
-		return errors.New("the nodes have it")
-	case errors.Is(err, retrieval.ErrDropped), errors.Is(err, retrieval.ErrUnavailable) && !errors.Is(err, retrieval.ErrNoQuorum),
-		mayBeFaulty && errors.Is(err, retrieval.ErrHoldersUnreachable):
-		c.absentSegments.Store(key, true)
-		return nil
-	default:
-		return err
-	}
+	return v.AbandonGap(gap.EndIndex)
 }

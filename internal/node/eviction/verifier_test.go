@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/internal/archive"
-	"github.com/lorvane/quorate/internal/core/ledger/auditlog"
+	"github.com/lorvane/quorate/internal/core/replica"
 	"github.com/lorvane/quorate/internal/node/rationale/codec"
 	"github.com/lorvane/quorate/internal/node/rationale/retrieval"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -29,7 +29,8 @@ func TestOnlyRationalesThatFaultyAuthorsCanWithholdMayBeAbsent(t *testing.T) {
 		"too many, and lost":                    {absentCount: faultLimit + 1, retrievalErr: retrieval.ErrUnavailable, isAccepted: true},
 		"too many, with silent holders":         {absentCount: faultLimit + 1, retrievalErr: silentHolders},
 		"the archiver will ask again":           {absentCount: 1, unreachableVoters: 1},
-		"the author is its own silent holder":   {absentCount: 1, unreachableVoters: 1, retrievalErr: silentHolders, isAccepted: true},
+		"a silent holder may be honest":         {absentCount: 1, unreachableVoters: 1, retrievalErr: silentHolders},
+		"the silent holder has answered since":  {absentCount: 1, unreachableVoters: 1, retrievalErr: retrieval.ErrUnavailable, isAccepted: true},
 		"no quorum answers":                     {absentCount: 1, unreachableVoters: 1, retrievalErr: errors.Join(retrieval.ErrUnavailable, retrieval.ErrNoQuorum)},
 	} {
 		bundle := &verify.AuditBundle{Votes: make([]verify.AuditVote, test.absentCount)}
@@ -47,10 +48,16 @@ func TestOnlyRationalesThatFaultyAuthorsCanWithholdMayBeAbsent(t *testing.T) {
 }
 
 func TestAFailedCheckBlocksOnlyClaimsThatOtherNodesHaveNotVerified(t *testing.T) {
-	// Every check fails, because the node is not ready.
-	verifier := &Verifier{GetState: func() State { return State{AgreedSize: 12} }}
-	tallies := []auditlog.ClosedTally{{EntryIndex: 10, RecordIndex: 0}, {EntryIndex: 11, RecordIndex: 1}, {EntryIndex: 12, RecordIndex: 2}}
-	verifiedCount, err := verifier.verifyTallies(t.Context(), State{}, tallies)
-	require.Equal(t, 2, verifiedCount)
-	require.ErrorContains(t, err, "record 2")
+	peerRanges := replica.VerifiedRanges{{FirstIndex: 10, Size: 12}, {Size: 100}, {FirstIndex: 13, Size: 100}, {BucketDigest: [32]byte{1}, Size: 100}}
+	verifier := &Verifier{GetState: func() State { return State{PeerRanges: peerRanges, FaultLimit: 1} }}
+	verifier.prefix.Size = 10
+	failure := recordOutcome{err: errors.New("the check has failed")}
+	require.ErrorContains(t, verifier.applyOutcomes([]recordOutcome{failure, failure, failure}), "record 12")
+	require.Equal(t, replica.VerifiedRange{Size: 12}, verifier.prefix.VerifiedRange)
+}
+
+func TestNodeVouchesForNoRecordThatItLacks(t *testing.T) {
+	verifier := &Verifier{}
+	require.NoError(t, verifier.applyOutcomes([]recordOutcome{{}, {isLacking: true}, {}}))
+	require.Equal(t, replica.VerifiedRange{FirstIndex: 2, Size: 3}, verifier.prefix.VerifiedRange)
 }

@@ -127,3 +127,20 @@ func TestErasureKeepsAShardWhileAnotherVersionMayExist(t *testing.T) {
 		})
 	})
 }
+
+func TestSegmentsForTheArchiveIncludeARewrittenShardThatAReadAccepts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCommittee(t, 13)
+		c.hideShardLists()
+		c.startReplicas(rationaletest.ListRange(0, 13)...)
+		saved, _ := c.storeSharedSegment(0, 2, 3, 4)
+		_, err := c.replicas[1].store.AppendShards([]*wire.Shard{c.replicas[0].view.GetCoder().EncodeRewritten(sharedSegmentID, [][]byte{saved[2].text}, 1)})
+		require.NoError(t, err)
+		packed, err := c.replicas[5].RetrieveSegments(c.newContext(), []*wire.ShardSummary{{Author: sharedSegmentID.Author, Segment: sharedSegmentID.Number}})
+		require.NoError(t, err)
+		texts, err := codec.ListTexts(packed[0].Data, nil)
+		require.NoError(t, err)
+		require.Equal(t, [][]byte{saved[2].text}, texts)
+		require.True(t, packed[0].IsUnreachable, "one holder cannot prove that the other replies are absent")
+	})
+}

@@ -126,9 +126,8 @@ type HistoryReport struct {
 	// The generation of the last checkpoint that the replica has signed.
 	SignedGeneration uint32 `protobuf:"varint,14,opt,name=signed_generation,json=signedGeneration,proto3" json:"signed_generation,omitempty"`
 	// A bit for each peer whose last reported log the replica has compared with its own, and found to be no prefix.
-	DivergedPeers uint64 `protobuf:"varint,15,opt,name=diverged_peers,json=divergedPeers,proto3" json:"diverged_peers,omitempty"`
-	// The sender has read back from the archive every tally in this many entries of its audit log.
-	VerifiedAuditLogSize uint64 `protobuf:"varint,30,opt,name=verified_audit_log_size,json=verifiedAuditLogSize,proto3" json:"verified_audit_log_size,omitempty"`
+	DivergedPeers uint64         `protobuf:"varint,15,opt,name=diverged_peers,json=divergedPeers,proto3" json:"diverged_peers,omitempty"`
+	VerifiedRange *VerifiedRange `protobuf:"bytes,31,opt,name=verified_range,json=verifiedRange,proto3" json:"verified_range,omitempty"`
 	// The sender is a client whose payments feed has covered this many records of the log of shown_generation.
 	ShownLogSize    uint64 `protobuf:"varint,40,opt,name=shown_log_size,json=shownLogSize,proto3" json:"shown_log_size,omitempty"`
 	ShownGeneration uint32 `protobuf:"varint,41,opt,name=shown_generation,json=shownGeneration,proto3" json:"shown_generation,omitempty"`
@@ -271,11 +270,11 @@ func (x *HistoryReport) GetDivergedPeers() uint64 {
 	return 0
 }
 
-func (x *HistoryReport) GetVerifiedAuditLogSize() uint64 {
+func (x *HistoryReport) GetVerifiedRange() *VerifiedRange {
 	if x != nil {
-		return x.VerifiedAuditLogSize
+		return x.VerifiedRange
 	}
-	return 0
+	return nil
 }
 
 func (x *HistoryReport) GetShownLogSize() uint64 {
@@ -288,6 +287,68 @@ func (x *HistoryReport) GetShownLogSize() uint64 {
 func (x *HistoryReport) GetShownGeneration() uint32 {
 	if x != nil {
 		return x.ShownGeneration
+	}
+	return 0
+}
+
+// VerifiedRange states that the buckets hold all evidence of the records [first_index, size), and that the sender needs no copy of earlier ones.
+type VerifiedRange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Covers the log generation and the IDs of the buckets.
+	BucketDigest  []byte `protobuf:"bytes,1,opt,name=bucket_digest,json=bucketDigest,proto3" json:"bucket_digest,omitempty"`
+	FirstIndex    uint64 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	Size          uint64 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerifiedRange) Reset() {
+	*x = VerifiedRange{}
+	mi := &file_quorate_v1_history_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerifiedRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerifiedRange) ProtoMessage() {}
+
+func (x *VerifiedRange) ProtoReflect() protoreflect.Message {
+	mi := &file_quorate_v1_history_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerifiedRange.ProtoReflect.Descriptor instead.
+func (*VerifiedRange) Descriptor() ([]byte, []int) {
+	return file_quorate_v1_history_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *VerifiedRange) GetBucketDigest() []byte {
+	if x != nil {
+		return x.BucketDigest
+	}
+	return nil
+}
+
+func (x *VerifiedRange) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
+func (x *VerifiedRange) GetSize() uint64 {
+	if x != nil {
+		return x.Size
 	}
 	return 0
 }
@@ -339,7 +400,7 @@ type HistoryState struct {
 
 func (x *HistoryState) Reset() {
 	*x = HistoryState{}
-	mi := &file_quorate_v1_history_proto_msgTypes[1]
+	mi := &file_quorate_v1_history_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -351,7 +412,7 @@ func (x *HistoryState) String() string {
 func (*HistoryState) ProtoMessage() {}
 
 func (x *HistoryState) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_history_proto_msgTypes[1]
+	mi := &file_quorate_v1_history_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -364,7 +425,7 @@ func (x *HistoryState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryState.ProtoReflect.Descriptor instead.
 func (*HistoryState) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_history_proto_rawDescGZIP(), []int{1}
+	return file_quorate_v1_history_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *HistoryState) GetLossAcceptance() []byte {
@@ -533,7 +594,7 @@ type BucketState struct {
 
 func (x *BucketState) Reset() {
 	*x = BucketState{}
-	mi := &file_quorate_v1_history_proto_msgTypes[2]
+	mi := &file_quorate_v1_history_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -545,7 +606,7 @@ func (x *BucketState) String() string {
 func (*BucketState) ProtoMessage() {}
 
 func (x *BucketState) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_history_proto_msgTypes[2]
+	mi := &file_quorate_v1_history_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -558,7 +619,7 @@ func (x *BucketState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketState.ProtoReflect.Descriptor instead.
 func (*BucketState) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_history_proto_rawDescGZIP(), []int{2}
+	return file_quorate_v1_history_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *BucketState) GetUrl() string {
@@ -608,7 +669,7 @@ var File_quorate_v1_history_proto protoreflect.FileDescriptor
 const file_quorate_v1_history_proto_rawDesc = "" +
 	"\n" +
 	"\x18quorate/v1/history.proto\x12\n" +
-	"quorate.v1\x1a\x17quorate/v1/bounds.proto\"\xa8\x06\n" +
+	"quorate.v1\x1a\x17quorate/v1/bounds.proto\"\xb9\x06\n" +
 	"\rHistoryReport\x12,\n" +
 	"\vcheckpoints\x18\x01 \x03(\fB\n" +
 	"\x88\xb5\x18\x80\x80\x02\x90\xb5\x18\x02R\vcheckpoints\x125\n" +
@@ -628,10 +689,15 @@ const file_quorate_v1_history_proto_rawDesc = "" +
 	"\x1bis_awaiting_loss_acceptance\x18\f \x01(\bR\x18isAwaitingLossAcceptance\x12%\n" +
 	"\x0elog_generation\x18\r \x01(\rR\rlogGeneration\x12+\n" +
 	"\x11signed_generation\x18\x0e \x01(\rR\x10signedGeneration\x12%\n" +
-	"\x0ediverged_peers\x18\x0f \x01(\x04R\rdivergedPeers\x125\n" +
-	"\x17verified_audit_log_size\x18\x1e \x01(\x04R\x14verifiedAuditLogSize\x12$\n" +
+	"\x0ediverged_peers\x18\x0f \x01(\x04R\rdivergedPeers\x12@\n" +
+	"\x0everified_range\x18\x1f \x01(\v2\x19.quorate.v1.VerifiedRangeR\rverifiedRange\x12$\n" +
 	"\x0eshown_log_size\x18( \x01(\x04R\fshownLogSize\x12)\n" +
-	"\x10shown_generation\x18) \x01(\rR\x0fshownGeneration:\x06\xb0\xb5\x18\x80\x80@\"\xd4\a\n" +
+	"\x10shown_generation\x18) \x01(\rR\x0fshownGeneration:\x06\xb0\xb5\x18\x80\x80@J\x04\b\x1e\x10\x1f\"o\n" +
+	"\rVerifiedRange\x12)\n" +
+	"\rbucket_digest\x18\x01 \x01(\fB\x04\x88\xb5\x18 R\fbucketDigest\x12\x1f\n" +
+	"\vfirst_index\x18\x02 \x01(\x04R\n" +
+	"firstIndex\x12\x12\n" +
+	"\x04size\x18\x03 \x01(\x04R\x04size\"\xd4\a\n" +
 	"\fHistoryState\x125\n" +
 	"\x0floss_acceptance\x18\x01 \x01(\fB\f\x88\xb5\x18\x80\x80 \x98\xb5\x18\x80\x80\x01R\x0elossAcceptance\x121\n" +
 	"\x14includes_checkpoints\x18\x02 \x01(\bR\x13includesCheckpoints\x12!\n" +
@@ -687,21 +753,23 @@ func file_quorate_v1_history_proto_rawDescGZIP() []byte {
 }
 
 var file_quorate_v1_history_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_quorate_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_quorate_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_quorate_v1_history_proto_goTypes = []any{
 	(HaltCause)(0),        // 0: quorate.v1.HaltCause
 	(*HistoryReport)(nil), // 1: quorate.v1.HistoryReport
-	(*HistoryState)(nil),  // 2: quorate.v1.HistoryState
-	(*BucketState)(nil),   // 3: quorate.v1.BucketState
+	(*VerifiedRange)(nil), // 2: quorate.v1.VerifiedRange
+	(*HistoryState)(nil),  // 3: quorate.v1.HistoryState
+	(*BucketState)(nil),   // 4: quorate.v1.BucketState
 }
 var file_quorate_v1_history_proto_depIdxs = []int32{
-	3, // 0: quorate.v1.HistoryState.buckets:type_name -> quorate.v1.BucketState
-	0, // 1: quorate.v1.HistoryState.halt_cause:type_name -> quorate.v1.HaltCause
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2, // 0: quorate.v1.HistoryReport.verified_range:type_name -> quorate.v1.VerifiedRange
+	4, // 1: quorate.v1.HistoryState.buckets:type_name -> quorate.v1.BucketState
+	0, // 2: quorate.v1.HistoryState.halt_cause:type_name -> quorate.v1.HaltCause
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_quorate_v1_history_proto_init() }
@@ -716,7 +784,7 @@ func file_quorate_v1_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorate_v1_history_proto_rawDesc), len(file_quorate_v1_history_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

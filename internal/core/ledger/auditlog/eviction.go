@@ -13,39 +13,22 @@ import (
 // maxEvictedTallyRows bounds the scan of one eviction. The next one continues it.
 const maxEvictedTallyRows = 1 << 18
 
-// ClosedTally locates the entry that closes the tally of a record.
-type ClosedTally struct{ EntryIndex, RecordIndex uint64 }
-
-// TallyPage lists the closed tallies in consecutive entries.
-type TallyPage struct {
-	Tallies []ClosedTally
-	// EndIndex follows the last entry of the page.
-	EndIndex uint64
-	// Gap, unless it is nil, holds the entries from EndIndex, which the node lacks.
-	Gap *wire.ArchiveGap
-}
-
-// ListClosedTallies returns up to maxCount tallies from the entries in [firstIndex, endIndex) that are older than maxTime.
-// It omits those whose claims are deleted.
-func (r Reader) ListClosedTallies(firstIndex, endIndex uint64, maxTime time.Time, maxCount int) (page TallyPage, err error) {
-	for page.EndIndex = max(firstIndex, r.firstIndex.Load()); page.EndIndex < endIndex && len(page.Tallies) < maxCount; page.EndIndex++ {
-		entry, err := r.readStoredEntry(page.EndIndex)
-		switch {
-		case errors.Is(err, ErrDropped):
-			page.EndIndex = r.firstIndex.Load() - 1
-		case errors.Is(err, ErrNotStored):
-			stored, err := openReadOnly(r.store)
-			if err == nil {
-				page.Gap = stored.findGap(page.EndIndex)
-			}
-			return page, err
-		case err != nil || entry.PreviousTimeMs >= maxTime.UnixMilli():
-			return page, err
-		case entry.GetTally() != nil && entry.GetTally().ClaimLocation.GetArchiveIndex() >= r.firstIndex.Load():
-			page.Tallies = append(page.Tallies, ClosedTally{page.EndIndex, entry.GetTally().GetRecordIndex()})
-		}
+// FindFirstStoredTime returns a time in Unix milliseconds before which no record has its claim on the node, or 0 if the node
+// stores the start of the log. isAfterGap means that it is still fetching earlier entries.
+func (r Reader) FindFirstStoredTime(head Head) (timeMs int64, isAfterGap bool, err error) {
+	firstIndex := r.firstIndex.Load()
+	gap, err := r.FindLeadingGap()
+	switch firstIndex = max(firstIndex, gap.GetEndIndex()); {
+	case err != nil || firstIndex == 0:
+		return 0, false, err
+	case firstIndex >= head.Size:
+		return head.TimeMs, gap != nil, nil
 	}
-	return page, nil
+	first, err := r.readStoredEntry(firstIndex)
+	if errors.Is(err, ErrDropped) {
+		return r.FindFirstStoredTime(head)
+	}
+	return first.GetPreviousTimeMs(), gap != nil, err
 }
 
 // CheckStored returns the error that a read of an intact entry at index would return, without that read.
@@ -62,6 +45,26 @@ func (r Reader) CheckStored(index uint64) error {
 
 // MarkSnapshot must follow each snapshot. A replay from it writes the later entries again, so EvictEntries keeps them.
 func (l *Log) MarkSnapshot() { l.snapshotSize = l.state.ArchiveSize }
+
+// EvictRecords is EvictEntries for the tallies and late votes of the first recordCount records.
+func (l *Log) EvictRecords(recordCount uint64) error {
+	if recordCount == 0 || recordCount > l.log.GetSize() {
+		return nil
+	}
+	if located := &l.verifiedRecords; located.recordCount != recordCount || located.snapshotSize != l.snapshotSize {
+		last, err := l.log.ReadEntry(recordCount - 1)
+		if err != nil {
+			return err
+		}
+		// No entry precedes the record that it belongs to, so those before the time of last belong to earlier records.
+		entryIndex, err := l.searchEntryTime(last.GetTime().UnixMilli())
+		if err != nil {
+			return ignoreUnreadableEntry(err)
+		}
+		located.recordCount, located.snapshotSize, located.entryIndex = recordCount, l.snapshotSize, entryIndex
+	}
+	return l.EvictEntries(l.verifiedRecords.entryIndex)
+}
 
 // EvictEntries gives up the shards and, up to timing.MaxSegmentLead earlier, the entries that only the tallies before entry verifiedIndex need.
 // An honest node must have found the final audit bundles of those tallies in the archive.

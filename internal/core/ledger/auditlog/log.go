@@ -54,7 +54,9 @@ type Log struct {
 	sweptIndex uint64
 	// snapshotSize is the size of the log in the last snapshot, and appliedVerifiedIndex that of the last eviction's verified prefix.
 	snapshotSize, appliedVerifiedIndex uint64
-	entryBuffer                        []byte
+	// verifiedRecords caches the entry index that EvictRecords has found.
+	verifiedRecords struct{ recordCount, snapshotSize, entryIndex uint64 }
+	entryBuffer     []byte
 }
 
 // Open returns the audit log in rows. RestoreState must precede any other call.

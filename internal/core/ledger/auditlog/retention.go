@@ -90,7 +90,7 @@ func (l *Log) findFirstNeededIndex() (uint64, error) {
 	if openIndex < end {
 		return minIndex, nil
 	}
-	recordCount, err := l.countExpiredRecords()
+	recordCount, err := l.log.GetReader().CountRecordsBefore(l.state.RetentionHorizonMs)
 	if err != nil {
 		return 0, err
 	}

@@ -1,9 +1,7 @@
 package auditlog
 
 import (
-	"cmp"
 	"errors"
-	"sort"
 
 	"github.com/lorvane/quorate/internal/core/rules"
 )
@@ -39,17 +37,6 @@ func (l *Log) findDecidedSize(minSize, expiredRecordCount uint64) (uint64, error
 		}
 	}
 	return size, nil
-}
-
-// countExpiredRecords returns the number of records whose time precedes the horizon.
-func (l *Log) countExpiredRecords() (count uint64, err error) {
-	log := l.log.GetReader()
-	count = uint64(sort.Search(int(log.GetLogSize()), func(index int) bool {
-		entry, readErr := log.ReadEntry(uint64(index))
-		err = cmp.Or(err, readErr)
-		return err != nil || entry.GetTime().UnixMilli() >= l.state.RetentionHorizonMs
-	}))
-	return count, err
 }
 
 // hasPredecessorCounts reports whether the last decision or activation among the first recordCount records

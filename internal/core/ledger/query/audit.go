@@ -3,7 +3,6 @@ package query
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/ledger/auditlog"
@@ -81,14 +80,6 @@ func isLateVote(stored *wire.Tally, vote *wire.TallyVote) bool {
 	}
 	return !replicaset.Set(castMask).Contains(int(vote.Replica))
 }
-
-// ListClosedTallies is auditlog.Reader.ListClosedTallies up to the view's last entry.
-func (v *View) ListClosedTallies(firstIndex uint64, maxTime time.Time, maxCount int) (auditlog.TallyPage, error) {
-	return v.auditLog.ListClosedTallies(firstIndex, v.auditHead.Size, maxTime, maxCount)
-}
-
-// FindLeadingGap is auditlog.Reader.FindLeadingGap.
-func (v *View) FindLeadingGap() (*wire.ArchiveGap, error) { return v.auditLog.FindLeadingGap() }
 
 func (v *View) findTally(recordIndex uint64) (*wire.Tally, error) {
 	if open := v.talliesByRecordIndex.getValue(recordIndex); open != nil {

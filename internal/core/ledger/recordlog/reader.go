@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sort"
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/ledger/rowstore"
@@ -109,3 +110,13 @@ func (r Reader) ReadDecision(recordIndex uint64) (*claim.Decision, error) {
 
 // GetLogSize returns the number of records.
 func (r Reader) GetLogSize() uint64 { return r.logSize }
+
+// CountRecordsBefore returns the number of records whose time precedes timeMs. A record of format 1 precedes every time.
+func (r Reader) CountRecordsBefore(timeMs int64) (count uint64, err error) {
+	count = uint64(sort.Search(int(r.logSize), func(index int) bool {
+		entry, readErr := r.ReadEntry(uint64(index))
+		err = cmp.Or(err, readErr)
+		return err != nil || entry.GetTime().UnixMilli() >= timeMs
+	}))
+	return count, err
+}

@@ -2,6 +2,7 @@ package retrieval
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -47,7 +48,8 @@ func (s *Retriever) RetrieveSegments(ctx context.Context, segments []*wire.Shard
 		if collected.IsComplete {
 			segment.Data, _ = s.DecodeSegment(collected.LargestSet) // Only the shards of a Byzantine author fail.
 		} else if slices.ContainsFunc(collected.Shards, codec.IsRewritten) {
-			segment.IsUnreachable = true // During an erasure, no version of the segment may have enough holders.
+			// During an erasure, no version of the segment may have enough holders. One holder's version proves no absence.
+			segment.Data, segment.IsUnreachable = s.decodeAnyRewritten(collected.Shards), true
 		}
 		packed, byteCount = append(packed, segment), byteCount+len(segment.Data)
 	}
@@ -55,4 +57,17 @@ func (s *Retriever) RetrieveSegments(ctx context.Context, segments []*wire.Shard
 		return nil, ErrNoQuorum
 	}
 	return packed, nil
+}
+
+// decodeAnyRewritten returns the segment in one of the rewritten shards, which are indexed by holder. The caller checks the digests of
+// its replies, as Retrieve does. The choice is random, so that a faulty holder cannot hide the others from a repeated call.
+func (s *Retriever) decodeAnyRewritten(shards []*wire.Shard) []byte {
+	for _, holder := range rand.Perm(len(shards)) {
+		if set := s.buildRewrittenSet(shards[holder], holder); set != nil {
+			if data, err := s.DecodeSegment(set); err == nil {
+				return data
+			}
+		}
+	}
+	return nil
 }
