@@ -118,7 +118,9 @@ func readAuditBundle(ctx context.Context, n *quorumclient.Node, result verify.Re
 		return nil, err
 	}
 	bundle.Result = result
-	if err := n.Committee.Runtime.Verifier.VerifyAudit(bundle); err != nil {
+	if err := n.Committee.Runtime.Verifier.VerifyAudit(bundle); err != nil && response.HasLostVotes {
+		return nil, status.Error(codes.DataLoss, wire.EvidenceLostMessage)
+	} else if err != nil {
 		return nil, n.ReportInvalidReply(err)
 	}
 	if request.AcceptsRationales {

@@ -39,7 +39,8 @@ const (
 	AuditErased  = AuditStatus(wire.EvidenceStatus_EVIDENCE_STATUS_ERASED)
 )
 
-// AuditState is what f+1 nodes report about one record. The other fields are set only for a closed tally.
+// AuditState is what f+1 nodes report about one record. The other fields describe a closed tally, or with AuditMissing the votes
+// that have followed the eviction.
 type AuditState struct {
 	Status  AuditStatus
 	Ballots record.BallotSet
@@ -114,17 +115,37 @@ func findAgreedStates(replies [][]AuditState, weakQuorumSize, quorum int) []Audi
 	agreed := make([]AuditState, len(replies[0]))
 	for position := range agreed {
 		counts := map[AuditState]int{}
+		missingCount := 0
 		for _, reply := range replies {
-			if counts[reply[position]]++; counts[reply[position]] >= weakQuorumSize && reply[position].Status != AuditMissing {
-				agreed[position] = reply[position]
+			state := reply[position]
+			if state.Status == AuditMissing {
+				missingCount++
+			}
+			// Nodes that have evicted a claim list only the votes that have arrived since.
+			if counts[state]++; counts[reply[position]] >= weakQuorumSize && state != (AuditState{}) && (state.Status != AuditMissing || agreed[position].Status == AuditMissing) {
+				agreed[position] = state
 			}
 		}
-		if agreed[position].Status == AuditMissing && (len(replies) < quorum || counts[AuditState{}] < weakQuorumSize) {
+		if agreed[position].Status == AuditMissing && (len(replies) < quorum || missingCount < weakQuorumSize) {
 			return nil
 		}
 	}
 	return agreed
 }
+
+// AuditScope selects where FetchAudits looks for a bundle.
+type AuditScope int
+
+const (
+	// ScopeQuorum asks nodes for their own copies until a quorum lacks the bundle.
+	ScopeQuorum AuditScope = iota
+	// ScopeEveryNode finds a copy that only one node has. It waits everyNodeTimeout for the nodes that do not answer.
+	ScopeEveryNode
+	// ScopeArchive is ScopeQuorum for a vote that has followed the eviction of its claim. A node adds it to the archived bundle.
+	ScopeArchive
+)
+
+const everyNodeTimeout = 5 * time.Second
 
 // AuditRequest asks for the bundle of a decision or resolution from ReadLog, with at least Ballots.
 type AuditRequest struct {
@@ -132,9 +153,10 @@ type AuditRequest struct {
 	Ballots record.BallotSet
 	// LateVotesDigest, unless it is zero, is that of an AuditState. The bundle then has exactly the votes of that state.
 	LateVotesDigest claim.Digest
+	Scope           AuditScope
 }
 
-// FetchAudits returns verified bundles without rationales, and nil for each that a quorum of nodes lacks. Unlike GetAudit,
+// FetchAudits returns verified bundles without rationales, and nil for each that the nodes of its Scope lack. Unlike GetAudit,
 // it adds no later record.
 func (c *Client) FetchAudits(ctx context.Context, committee int, requests []AuditRequest) (_ []*verify.AuditBundle, err error) {
 	defer c.guardGeneration()(&err)
@@ -144,27 +166,51 @@ func (c *Client) FetchAudits(ctx context.Context, committee int, requests []Audi
 	target, bundles := c.committees[committee], make([]*verify.AuditBundle, len(requests))
 	fetches, ctx := errgroup.WithContext(ctx)
 	fetches.SetLimit(maxConcurrentAuditBatches)
-	for first := 0; first < len(requests); first += auditbatch.MaxAuditCount {
-		fetches.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, batchTimeout)
-			defer cancel()
-			batch := requests[first:min(len(requests), first+auditbatch.MaxAuditCount)]
-			received, err := quorumclient.BatchCall[verify.AuditBundle]{
-				Ranking: target.ReadRanking, Count: len(batch), FinalCount: target.GetVoters().Quorum,
-				Call: func(ctx context.Context, n *quorumclient.Node, positions []int) ([]*verify.AuditBundle, error) {
-					return readRequestedAudits(ctx, n, batch, positions)
-				},
-			}.CallNodes(ctx, target)
-			copy(bundles[first:], received)
-			return err
-		})
+	positionsByScope := map[AuditScope][]int{}
+	for position, request := range requests {
+		positionsByScope[request.Scope] = append(positionsByScope[request.Scope], position)
+	}
+	for _, scopePositions := range positionsByScope {
+		for positions := range slices.Chunk(scopePositions, auditbatch.MaxAuditCount) {
+			fetches.Go(func() error {
+				var batch []AuditRequest
+				for _, position := range positions {
+					batch = append(batch, requests[position])
+				}
+				received, err := fetchAuditBatch(ctx, target, batch)
+				for offset, bundle := range received {
+					bundles[positions[offset]] = bundle
+				}
+				return err
+			})
+		}
 	}
 	return bundles, fetches.Wait()
 }
 
+// fetchAuditBatch is FetchAudits for at most auditbatch.MaxAuditCount requests of one scope.
+func fetchAuditBatch(ctx context.Context, c *quorumclient.Committee, batch []AuditRequest) ([]*verify.AuditBundle, error) {
+	timeout, finalCount := batchTimeout, c.GetVoters().Quorum
+	if batch[0].Scope == ScopeEveryNode {
+		timeout, finalCount = everyNodeTimeout, len(c.GetVoters().Nodes)
+	}
+	callContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	bundles, err := quorumclient.BatchCall[verify.AuditBundle]{
+		Ranking: c.ReadRanking, Count: len(batch), FinalCount: finalCount,
+		Call: func(ctx context.Context, n *quorumclient.Node, positions []int) ([]*verify.AuditBundle, error) {
+			return readRequestedAudits(ctx, n, batch, positions)
+		},
+	}.CallNodes(callContext, c)
+	if batch[0].Scope == ScopeEveryNode && callContext.Err() != nil {
+		err = ctx.Err()
+	}
+	return bundles, err
+}
+
 // readRequestedAudits is the BatchCall.Call of FetchAudits.
 func readRequestedAudits(ctx context.Context, n *quorumclient.Node, requests []AuditRequest, positions []int) ([]*verify.AuditBundle, error) {
-	request := &wire.CompactAuditsRequest{}
+	request := &wire.CompactAuditsRequest{ReadsArchive: requests[0].Scope == ScopeArchive}
 	for _, position := range positions {
 		request.RecordIndexes = append(request.RecordIndexes, requests[position].Event.Certificate.Index)
 	}
@@ -177,7 +223,7 @@ func readRequestedAudits(ctx context.Context, n *quorumclient.Node, requests []A
 		requested := requests[positions[offset]]
 		bundle, err := auditbatch.DecodeBundle(batch, offset)
 		if err == nil && (bundle == nil || requested.Event.Record.Decision == nil) {
-			bundle, err = readSingleAudit(ctx, n, requested.Event.Certificate.Index)
+			bundle, err = readSingleAudit(ctx, n, &wire.AuditRequest{RecordIndex: requested.Event.Certificate.Index, IsLocal: !request.ReadsArchive})
 		}
 		if err == nil && bundle != nil {
 			err = requested.checkBundle(ctx, n, bundle)
@@ -191,9 +237,9 @@ func readRequestedAudits(ctx context.Context, n *quorumclient.Node, requests []A
 }
 
 // readSingleAudit returns the unverified bundle with its note, or nil if the node lacks it.
-func readSingleAudit(ctx context.Context, n *quorumclient.Node, recordIndex uint64) (*verify.AuditBundle, error) {
-	response, err := n.GetService().GetAudit(ctx, &wire.AuditRequest{RecordIndex: recordIndex, IsLocal: true})
-	if code := status.Code(err); code == codes.NotFound || code == codes.OutOfRange {
+func readSingleAudit(ctx context.Context, n *quorumclient.Node, request *wire.AuditRequest) (*verify.AuditBundle, error) {
+	response, err := n.GetService().GetAudit(ctx, request)
+	if code := status.Code(err); code == codes.NotFound || code == codes.OutOfRange || code == codes.DataLoss {
 		return nil, nil
 	} else if err != nil {
 		return nil, err

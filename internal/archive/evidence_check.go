@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -96,6 +97,13 @@ func DescribeBundle(bundle *verify.AuditBundle, stated *Slot, expected ExpectedE
 	return slot
 }
 
+// IsOverstated reports whether the slot lists a vote or a rationale that bundle, its content, lacks.
+func (s *Slot) IsOverstated(bundle *verify.AuditBundle) bool {
+	stated := *s
+	stated.LostVoters, stated.MissingRationales = s.GetLostVoters(), cmp.Or(s.MissingRationales, &s.Ballots)
+	return DescribeBundle(bundle, s, ExpectedEvidence{}).LacksEvidenceOf(&stated)
+}
+
 func lacksRationale(vote *verify.AuditVote) bool {
 	return vote.Rationale == nil && vote.RationaleBytes == nil && evidence.NewRationaleRequest(vote) != nil
 }
@@ -107,7 +115,7 @@ func (s *SealedAudit) CheckEvidence(verifier *verify.Verifier, event *verify.Eve
 	if err != nil {
 		return nil, err
 	}
-	if DescribeBundle(bundle, s.slot, ExpectedEvidence{}).LacksEvidenceOf(s.slot.omitUnknown()) {
+	if s.slot.IsOverstated(bundle) {
 		return nil, newCorruptError(s.pack.GetIndexKey(), fmt.Errorf("the extents of record %d lack a vote or a rationale that its slot lists", s.recordIndex))
 	}
 	if err := DescribeBundle(bundle, s.slot, expected).CheckComplete(expected); err != nil {

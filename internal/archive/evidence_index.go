@@ -115,13 +115,6 @@ func (s *Slot) getMissingRationales() record.BallotSet {
 	return *cmp.Or(s.MissingRationales, &record.BallotSet{})
 }
 
-// omitUnknown returns a copy that states no rationale unless the slot does.
-func (s *Slot) omitUnknown() *Slot {
-	stated := *s
-	stated.LostVoters, stated.MissingRationales = s.GetLostVoters(), cmp.Or(s.MissingRationales, &s.Ballots)
-	return &stated
-}
-
 // HasGaps reports whether the slot, which may be nil, lacks anything that a source could have, or does not state otherwise.
 func (s *Slot) HasGaps() bool {
 	if s == nil || s.Absence != "" {

@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"slices"
 
+	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
 )
@@ -18,9 +19,20 @@ type Copy struct {
 	Slot *Slot
 }
 
+// Clone returns a copy whose votes can be changed. The Bundle may be nil.
+func (c Copy) Clone() Copy {
+	if c.Bundle != nil {
+		c.Bundle = new(*c.Bundle)
+		c.Bundle.Votes, c.Bundle.SecondVotes = slices.Clone(c.Bundle.Votes), slices.Clone(c.Bundle.SecondVotes)
+	}
+	return c
+}
+
 // rankVote orders the different first votes that one replica has signed for a tally.
 func (c Copy) rankVote(vote *verify.AuditVote, expected ExpectedEvidence) int {
 	switch bit := uint64(1) << uint(vote.Replica); {
+	case expected.LateVotesDigest != claim.Digest{} && c.Slot.LateVotesDigest == expected.LateVotesDigest:
+		return 4
 	case expected.IsContradictedBy(vote) || c.Slot.GetLostVoters()&bit != 0:
 		return 0
 	case c.Slot.Ballots.AfterClose&bit != 0:
@@ -34,8 +46,7 @@ func (c Copy) rankVote(vote *verify.AuditVote, expected ExpectedEvidence) int {
 // MergeCopies returns the verified union of first, which must be verified, and second, which need not be. It changes neither.
 // Of two different votes of one replica it keeps that of first, unless the other has a higher rank.
 func MergeCopies(verifier *verify.Verifier, event *verify.Event, expected ExpectedEvidence, first, second Copy) Copy {
-	merged, stated := *first.Bundle, *first.Slot
-	merged.Votes, merged.SecondVotes = slices.Clone(merged.Votes), slices.Clone(merged.SecondVotes)
+	merged, stated := *first.Clone().Bundle, *first.Slot
 	stated.IsOpen, stated.LostVoters = stated.IsOpen && second.Slot.IsOpen, stated.GetLostVoters()
 	stated.MissingRationales = new(first.Slot.getMissingRationales())
 	isChanged := false
@@ -61,11 +72,11 @@ func MergeCopies(verifier *verify.Verifier, event *verify.Event, expected Expect
 		}
 	}
 	if isChanged && verifier.VerifyRecordAudit(event, &merged) != nil {
-		merged, stated.Ballots, stated.LostVoters = *first.Bundle, first.Slot.Ballots, first.Slot.GetLostVoters()
-		merged.Votes, merged.SecondVotes = slices.Clone(merged.Votes), slices.Clone(merged.SecondVotes)
+		merged, stated.Ballots, stated.LostVoters = *first.Clone().Bundle, first.Slot.Ballots, first.Slot.GetLostVoters()
 	}
+	sourceVotes := slices.Concat(first.Bundle.ListBallots(), second.Bundle.ListBallots())
 	for _, vote := range merged.ListBallots() {
-		for _, other := range slices.Concat(first.Bundle.ListBallots(), second.Bundle.ListBallots()) {
+		for _, other := range sourceVotes {
 			copyRationale(vote, other)
 		}
 	}

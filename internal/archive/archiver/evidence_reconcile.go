@@ -1,14 +1,16 @@
 package archiver
 
 import (
+	"cmp"
 	"context"
-	"fmt"
+	"errors"
 	"maps"
 	"slices"
+	"sync"
 
-	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/internal/archive"
+	"github.com/lorvane/quorate/internal/archive/bucket"
 	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
 )
@@ -45,12 +47,13 @@ func (w *writer) listChangedIndexes(ctx context.Context, event *verify.Event) (i
 }
 
 // reconcileFollowUps adds late ballots to the slots of their decisions, and deletes the keys of erased histories.
-func (w *writer) reconcileFollowUps(ctx context.Context, later followUps, concurrency int) error {
-	indexesByPack, lateVoters := map[uint64][]uint64{}, map[uint64]uint64{}
+// The failure of one pack does not stop the others.
+func (w *writer) reconcileFollowUps(ctx context.Context, later followUps, depth editDepth, concurrency int) error {
+	indexesByPack, lateBallots := map[uint64][]uint64{}, map[uint64][]record.LateBallot{}
 	for _, event := range later {
 		if late := event.Record.LateBallots; late != nil {
 			for _, ballot := range late.Ballots {
-				lateVoters[ballot.DecisionIndex] |= 1 << ballot.Replica
+				lateBallots[ballot.DecisionIndex] = append(lateBallots[ballot.DecisionIndex], ballot)
 			}
 		}
 		indexes, err := w.listChangedIndexes(ctx, event)
@@ -61,38 +64,65 @@ func (w *writer) reconcileFollowUps(ctx context.Context, later followUps, concur
 			indexesByPack[archive.GetBundleStart(index)] = append(indexesByPack[archive.GetBundleStart(index)], index)
 		}
 	}
-	return runLimited(ctx, concurrency, slices.Collect(maps.Values(indexesByPack)), func(ctx context.Context, indexes []uint64) error {
-		_, _, err := w.editRange(ctx, slices.Min(indexes), slices.Max(indexes)+1, func(edit *packEdit, events []*verify.Event) error {
-			events = slices.DeleteFunc(events, func(event *verify.Event) bool { return !slices.Contains(indexes, event.Certificate.Index) })
-			err := edit.updateSlots(ctx, slices.Clone(events))
-			for _, event := range events {
-				if slot := edit.findReadableSlot(event); slot != nil && !slot.IsOpen {
-					lost := lateVoters[event.Certificate.Index] &^ (slot.Ballots.First | slot.Ballots.AfterClose | slot.LostVoters)
-					slot.LostVoters, edit.isChanged = slot.LostVoters|lost, edit.isChanged || lost != 0
-				}
-			}
-			return err
+	var failure stepFailure
+	err := runLimited(ctx, concurrency, slices.Collect(maps.Values(indexesByPack)), func(ctx context.Context, indexes []uint64) error {
+		_, _, err := w.editRange(ctx, slices.Min(indexes), slices.Max(indexes)+1, depth, func(edit *packEdit, events []*verify.Event) error {
+			edit.lateBallots = lateBallots
+			return edit.updateSlots(ctx, slices.DeleteFunc(events, func(event *verify.Event) bool { return !slices.Contains(indexes, event.Certificate.Index) }))
 		})
-		return err
+		failure.addError(w.skipCorruptIndex(err))
+		return nil
 	})
+	return cmp.Or(failure.err, err)
 }
 
-// editRange passes change a copy of the records [first, end) of one pack, and stores the result.
-func (w *writer) editRange(ctx context.Context, first, end uint64, change func(*packEdit, []*verify.Event) error) (*packEdit, []*verify.Event, error) {
-	var events []*verify.Event
+// stepFailure keeps the first error of concurrent edits, and prefers any other to a conflict.
+type stepFailure struct {
+	mutex sync.Mutex
+	err   error
+}
+
+func (f *stepFailure) addError(err error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.err == nil || errors.Is(f.err, bucket.ErrConflict) && err != nil {
+		f.err = err
+	}
+}
+
+// readEvents returns the records [first, end).
+func (w *writer) readEvents(ctx context.Context, first, end uint64) (events []*verify.Event, _ error) {
 	for next := first; next < end; next = first + uint64(len(events)) {
 		page, _, err := w.readRecords(ctx, next, int(end-next))
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		for position := range page {
 			events = append(events, &page[position])
 		}
 	}
+	return events, nil
+}
+
+// editRange passes change a copy of the records [first, end) of one pack, and stores the result.
+func (w *writer) editRange(ctx context.Context, first, end uint64, depth editDepth, change func(*packEdit, []*verify.Event) error) (*packEdit, []*verify.Event, error) {
+	events, err := w.readEvents(ctx, first, end)
+	if err != nil {
+		return nil, nil, err
+	}
 	lock := &w.packLocks[first/archive.BundleSize%uint64(len(w.packLocks))]
 	lock.Lock()
 	defer lock.Unlock()
-	edit, err := w.startEdit(ctx, first)
+	edit, err := w.startEdit(ctx, first, depth)
+	if errors.Is(err, archive.ErrCorrupt) {
+		// change may read the rebuilt slots, whose parts must then exist.
+		if err = edit.rebuildIndex(ctx, err); err == nil {
+			err = edit.commitIndex(ctx)
+		}
+		if err == nil {
+			edit, err = w.startEdit(ctx, first, depth)
+		}
+	}
 	if err == nil {
 		err = change(edit, slices.Clone(events))
 	}
@@ -104,25 +134,22 @@ func (w *writer) editRange(ctx context.Context, first, end uint64, change func(*
 
 // reconcileRecent archives the records that have no slot, with the votes that they have so far.
 func (w *writer) reconcileRecent(ctx context.Context, first, end uint64) (uint64, followUps, error) {
-	_, events, err := w.editRange(ctx, first, end, func(edit *packEdit, events []*verify.Event) error {
+	_, events, err := w.editRange(ctx, first, end, depthRecent, func(edit *packEdit, events []*verify.Event) error {
 		return edit.updateSlots(ctx, slices.DeleteFunc(events, func(event *verify.Event) bool { return edit.findSlot(event) != nil }))
 	})
-	return end, listFollowUps(events), err
+	return end, listFollowUps(events), w.skipCorruptIndex(err)
 }
 
 // reconcileComplete archives what the recent cursor has left, and stops at the first open tally.
 func (w *writer) reconcileComplete(ctx context.Context, first, end uint64) (uint64, followUps, error) {
-	edit, events, err := w.editRange(ctx, first, end, func(edit *packEdit, events []*verify.Event) error {
-		edit.prefersOtherBuckets = true
-		return edit.updateSlots(ctx, slices.DeleteFunc(events, func(event *verify.Event) bool {
-			slot := edit.findSlot(event)
-			return slot != nil && !slot.IsOpen
-		}))
+	edit, events, err := w.editRange(ctx, first, end, depthComplete, func(edit *packEdit, events []*verify.Event) error {
+		return edit.updateSlots(ctx, slices.DeleteFunc(events, func(event *verify.Event) bool { return !edit.findSlot(event).HasGaps() }))
 	})
 	if err != nil {
-		return first, nil, err
-	}
-	if position := slices.IndexFunc(events, func(event *verify.Event) bool { return edit.findSlot(event).IsOpen }); position >= 0 {
+		if err = w.skipCorruptIndex(err); err != nil {
+			return first, nil, err
+		}
+	} else if position := slices.IndexFunc(events, func(event *verify.Event) bool { return edit.findSlot(event).IsOpen }); position >= 0 {
 		events = events[:position]
 	}
 	return first + uint64(len(events)), listFollowUps(events), nil
@@ -134,7 +161,7 @@ func (w *writer) reconcileRetention(ctx context.Context, first, end uint64) (nex
 	if states, err := w.Source.ListAuditStates(ctx, w.committee, []uint64{first}, first+1); err != nil || states[0].Status != client.AuditDropped && states[0].Status != client.AuditErased {
 		return first, nil, err
 	}
-	_, _, err = w.editRange(ctx, first, end, func(edit *packEdit, events []*verify.Event) error {
+	_, _, err = w.editRange(ctx, first, end, depthComplete, func(edit *packEdit, events []*verify.Event) error {
 		states, err := edit.listStates(ctx, events)
 		for next = first; next < end && err == nil; next++ {
 			event, status := events[next-first], states[next-first].Status
@@ -146,54 +173,4 @@ func (w *writer) reconcileRetention(ctx context.Context, first, end uint64) (nex
 		return err
 	})
 	return next, nil, err
-}
-
-// repairPack reads the records [first, end) from the cluster only if their index or its objects lack anything.
-func (w *writer) repairPack(ctx context.Context, first, end uint64) (wasDamaged bool, _ error) {
-	pack, err := w.evidence.OpenPack(ctx, first)
-	if err != nil {
-		return false, err
-	}
-	missingParts, missingPolicies := map[string]bool{}, map[claim.Digest]bool{}
-	for _, name := range pack.ListParts() {
-		if exists, err := w.objects.HasObject(ctx, pack.GetPartKey(name)); err != nil {
-			return false, err
-		} else if !exists {
-			missingParts[name] = true
-		}
-	}
-	for _, digest := range pack.Policies {
-		if exists, err := w.objects.HasObject(ctx, archive.GetPolicyKey(w.committee, digest)); err != nil {
-			return false, err
-		} else if !exists {
-			missingPolicies[digest] = true
-		}
-	}
-	isIncomplete := func(slot *archive.Slot) bool {
-		return slot == nil || slot.IsOpen || slot.Absence == archive.Lost || slot.UnreachableVoters != 0
-	}
-	wasDamaged = len(missingParts)+len(missingPolicies) > 0
-	for index := first; index < end; index++ {
-		wasDamaged = wasDamaged || isIncomplete(pack.Slots[index])
-	}
-	if !wasDamaged {
-		return false, nil
-	}
-	edit, _, err := w.editRange(ctx, first, end, func(edit *packEdit, events []*verify.Event) error {
-		edit.prefersOtherBuckets, edit.missingParts = true, missingParts
-		return edit.updateSlots(ctx, slices.DeleteFunc(events, func(event *verify.Event) bool {
-			slot, decided := edit.findSlot(event), event.Record.Decision
-			if slot != nil && slices.ContainsFunc(slot.Extents, func(extent archive.Extent) bool {
-				return missingParts[extent.Part] || missingParts[extent.Dictionary] || decided != nil && missingPolicies[decided.PolicyDigest]
-			}) {
-				edit.unreadable[event.Certificate.Index] = true
-				return false
-			}
-			return !isIncomplete(slot)
-		}))
-	})
-	if err == nil && len(edit.unreadable) > 0 {
-		err = fmt.Errorf("%s: an object with the evidence of %d records is missing, and neither the nodes nor another bucket have them", pack.GetIndexKey(), len(edit.unreadable))
-	}
-	return true, err
 }

@@ -32,6 +32,8 @@ type evidenceTask struct {
 	role
 	cursorName string
 	window     packWindow
+	// depth is that of the follow-ups.
+	depth editDepth
 	// getLimit returns the index that the cursor must not pass.
 	getLimit func(context.Context) (uint64, error)
 	// reconcile processes the records [first, end) of one pack, and returns the first that it must see again, or end.
@@ -46,7 +48,7 @@ func (w *writer) newEvidenceTasks() []*evidenceTask {
 	}
 	return []*evidenceTask{
 		{writer: w, cursorName: archive.RecentCursor, window: newPackWindow(maxConcurrentPacks), getLimit: w.newDelayedSize(), reconcile: w.reconcileRecent},
-		{writer: w, cursorName: archive.CompleteCursor, window: newPackWindow(backgroundPackCount), getLimit: followCursor(archive.RecentCursor), reconcile: w.reconcileComplete},
+		{writer: w, cursorName: archive.CompleteCursor, depth: depthComplete, window: newPackWindow(backgroundPackCount), getLimit: followCursor(archive.RecentCursor), reconcile: w.reconcileComplete},
 		{writer: w, cursorName: archive.RetentionCursor, window: newPackWindow(1), getLimit: followCursor(archive.CompleteCursor), reconcile: w.reconcileRetention},
 	}
 }
@@ -147,6 +149,7 @@ func (w *writer) findKeptSize(ctx context.Context) uint64 {
 func (t *evidenceTask) reconcileRange(ctx context.Context, first, end uint64) (next uint64, err error) {
 	var (
 		packs     errgroup.Group
+		failure   stepFailure
 		mutex     sync.Mutex
 		all       followUps
 		durations []time.Duration
@@ -162,44 +165,22 @@ func (t *evidenceTask) reconcileRange(ctx context.Context, first, end uint64) (n
 			if durations = append(durations, time.Since(startTime)); packNext < packEnd {
 				next = min(next, packNext)
 			}
-			if all = slices.Concat(all, later); err == nil || errors.Is(err, bucket.ErrConflict) && packErr != nil {
-				err = packErr
-			}
+			all = slices.Concat(all, later)
+			failure.addError(packErr)
 			return nil
 		})
 	}
-	if _ = packs.Wait(); err == nil {
-		err = t.reconcileFollowUps(ctx, all, t.window.size)
+	_ = packs.Wait()
+	if err = failure.err; err == nil {
+		err = t.reconcileFollowUps(ctx, all, t.depth, t.window.size)
+		// The complete cursor repeats the follow-ups, so a failure in an old pack need not delay new claims.
+		if t.depth == depthRecent && err != nil && !errors.Is(err, errLogChanged) && ctx.Err() == nil {
+			if !errors.Is(err, bucket.ErrConflict) {
+				t.reportFailure(t.cursorName, err)
+			}
+			err = nil
+		}
 	}
 	t.window.recordStep(len(durations), slices.Max(durations), ignoreError(err, bucket.ErrConflict) != nil)
 	return next, err
-}
-
-// scrubEvidence checks that the objects of the next packs exist, and uploads again what they lack.
-func (w *writer) scrubEvidence(ctx context.Context) error {
-	limit, err := archive.ReadCursor(ctx, w.objects, w.committee, w.generation, archive.CompleteCursor)
-	if err != nil {
-		return err
-	}
-	key := archive.GetCursorKey(w.committee, w.generation, archive.ScrubCursor)
-	cursor, version, err := archive.ReadJSON[archive.Cursor](ctx, w.objects, key)
-	if ignoreError(err, bucket.ErrNotFound) != nil {
-		return err
-	}
-	// A pack that cannot be repaired does not keep the scrub from the later ones.
-	var packErrors []error
-	next := archive.GetBundleStart(cursor.NextIndex)
-	for end, repairCount := min(limit, next+stepRecordCount), 0; next < end && repairCount < backgroundPackCount; next += archive.BundleSize {
-		wasDamaged, err := w.repairPack(ctx, next, min(limit, next+archive.BundleSize))
-		if packErrors = append(packErrors, ignoreError(err, bucket.ErrConflict)); wasDamaged || err != nil {
-			repairCount++
-		}
-	}
-	if next >= limit {
-		next = 0
-	}
-	if next != cursor.NextIndex {
-		packErrors = append(packErrors, ignoreError(putJSON(ctx, w.objects, key, archive.Cursor{NextIndex: next}, version), bucket.ErrConflict))
-	}
-	return errors.Join(packErrors...)
 }

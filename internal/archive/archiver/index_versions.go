@@ -37,8 +37,20 @@ func (e *packEdit) deleteEarlierIndexes(ctx context.Context) error {
 	})
 }
 
-// hasOnlyKeys reports whether earlier holds evidence that current has neither replaced nor deleted. Either may be nil.
+// hasOnlyKeys reports whether earlier may hold evidence that current has neither replaced nor deleted. Either may be nil.
 func hasOnlyKeys(earlier, current *archive.Slot) bool {
-	return earlier != nil && len(earlier.Extents) > 0 &&
-		(current == nil || current.Absence == archive.Lost && bytes.Equal(current.RecordHash, earlier.RecordHash))
+	switch {
+	case !earlier.HasExtents():
+		return false
+	case current == nil:
+		return true
+	case !bytes.Equal(current.RecordHash, earlier.RecordHash) || current.IsDeleted():
+		return false
+	}
+	isUnlisted := func(extent archive.Extent) bool {
+		return !slices.ContainsFunc(current.ListAllExtents(), func(listed archive.Extent) bool { return bytes.Equal(listed.Key, extent.Key) })
+	}
+	// A slot without MissingRationales may lack any rationale.
+	return slices.ContainsFunc(earlier.Extents, isUnlisted) && (current.LacksEvidenceOf(earlier) || current.MissingRationales == nil) ||
+		slices.ContainsFunc(earlier.UnreadableExtents, isUnlisted) && current.HasGaps()
 }

@@ -4,12 +4,15 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/internal/archive"
 	"github.com/lorvane/quorate/internal/archive/bucket"
+	"github.com/lorvane/quorate/internal/protocol/evidence"
+	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
 )
 
@@ -19,45 +22,76 @@ const partBytes = 32 << 20
 // typicalExtentBytes is the size of a claim with 13 rationales of 20 KB.
 const typicalExtentBytes = 110 << 10
 
+// editDepth selects the sources that an edit reads, and when. Each depth includes the ones before it.
+type editDepth int
+
+const (
+	// depthRecent reads only the nodes, so that no bucket waits for another. It therefore records no loss.
+	depthRecent editDepth = iota
+	// depthComplete reads the other buckets for whatever a slot lacks.
+	depthComplete
+	// depthScrub asks the nodes again for what they have lacked before.
+	depthScrub
+	// depthReadBack verifies the content of each slot, instead of trusting the index.
+	depthReadBack
+)
+
 // packEdit changes one pack. Parts are written before the index that refers to them, and the index only if
 // nobody else has changed it. Until then their keys are only in memory, so an abandoned part reveals nothing.
 type packEdit struct {
 	*writer
-	pack *archive.Pack
+	pack   *archive.Pack
+	others otherPacks
+	depth  editDepth
 	// firstIndex is that of any record of the pack.
 	firstIndex uint64
 	// logSize includes every record that the edit knows of.
-	logSize             uint64
-	prefersOtherBuckets bool
-	// unreadable holds the record indexes whose slots refer to a missing object.
-	unreadable   map[uint64]bool
-	missingParts map[string]bool
+	logSize uint64
+	// lateBallots holds, by decision index, the ballots of the late_ballots records that the edit knows of.
+	lateBallots map[uint64][]record.LateBallot
+	// missingKeys holds the keys of the parts and policies that are known not to exist.
+	missingKeys map[string]bool
 
-	initialParts, writtenParts []string
-	partName                   string
-	part                       []byte
-	checkedPolicies            map[string]bool
-	isChanged, deletesKeys     bool
-	// lostCount is the number of slots that the edit has set to archive.Lost.
-	lostCount int
+	initialParts, writtenParts             []string
+	partName                               string
+	part                                   []byte
+	checkedPolicies                        map[string]bool
+	isChanged, deletesKeys, hasDamagedSlot bool
+	// lostCount is the number of slots in which the edit has recorded a loss, and unrepairedCount that of slots that remain unreadable.
+	lostCount, unrepairedCount int
 }
 
-func (w *writer) startEdit(ctx context.Context, recordIndex uint64) (*packEdit, error) {
+// openPack uses a new reader, because a cached policy or dictionary would hide the damage of its object.
+func (w *writer) openPack(ctx context.Context, recordIndex uint64) (*archive.Pack, error) {
+	return archive.NewEvidenceReader(w.objects, w.committee).OpenPack(ctx, recordIndex)
+}
+
+// startEdit returns the edit of an empty pack together with archive.ErrCorrupt.
+func (w *writer) startEdit(ctx context.Context, recordIndex uint64, depth editDepth) (*packEdit, error) {
 	logSize, err := w.Source.GetLogSize(ctx, w.committee)
 	if err != nil {
 		return nil, err
 	}
-	pack, err := w.evidence.OpenPack(ctx, recordIndex)
-	if err != nil {
+	pack, err := w.openPack(ctx, recordIndex)
+	if pack == nil {
 		return nil, err
 	}
 	if pack.Generation > w.generation {
 		return nil, errors.New(pack.GetIndexKey() + " was written in a later log generation than the cluster's")
 	}
 	return &packEdit{
-		writer: w, pack: pack, firstIndex: recordIndex, logSize: logSize, initialParts: pack.ListParts(), partName: rand.Text(),
-		unreadable: map[uint64]bool{}, checkedPolicies: map[string]bool{},
-	}, nil
+		writer: w, pack: pack, others: otherPacks{writer: w, recordIndex: recordIndex}, depth: depth, firstIndex: recordIndex, logSize: logSize,
+		initialParts: pack.ListParts(), partName: rand.Text(), checkedPolicies: map[string]bool{},
+	}, err
+}
+
+// refersToMissingObject reports whether the slot of event needs an object of missingKeys.
+func (e *packEdit) refersToMissingObject(event *verify.Event) bool {
+	slot, decided := e.findSlot(event), event.Record.Decision
+	return len(e.missingKeys) > 0 && slot.HasExtents() && (decided != nil && e.missingKeys[archive.GetPolicyKey(e.committee, decided.PolicyDigest)] ||
+		slices.ContainsFunc(slot.Extents, func(extent archive.Extent) bool {
+			return e.missingKeys[e.pack.GetPartKey(extent.Part)] || e.missingKeys[e.pack.GetPartKey(extent.Dictionary)]
+		}))
 }
 
 func (e *packEdit) findSlot(event *verify.Event) *archive.Slot {
@@ -65,12 +99,10 @@ func (e *packEdit) findSlot(event *verify.Event) *archive.Slot {
 }
 
 // resetSlot replaces the slot of event with one that has only absence.
-func (e *packEdit) resetSlot(event *verify.Event, absence archive.Absence) *archive.Slot {
+func (e *packEdit) resetSlot(event *verify.Event, absence archive.Absence) {
 	slot := archive.NewSlot(event.Certificate.Record)
 	slot.Absence = absence
 	e.pack.Slots[event.Certificate.Index], e.isChanged = slot, true
-	delete(e.unreadable, event.Certificate.Index)
-	return slot
 }
 
 // deleteSlot deletes the keys of event. status is client.AuditErased or client.AuditDropped.
@@ -82,6 +114,13 @@ func (e *packEdit) deleteSlot(event *verify.Event, status client.AuditStatus) {
 		e.resetSlot(event, archive.Erased)
 	default:
 		e.resetSlot(event, archive.Dropped)
+	}
+}
+
+// reservePart avoids repeated copies of a part that is about to get extentCount whole bundles.
+func (e *packEdit) reservePart(extentCount int) {
+	if cap(e.part) == 0 {
+		e.part = make([]byte, 0, extentCount*typicalExtentBytes)
 	}
 }
 
@@ -107,8 +146,12 @@ func (e *packEdit) addExtent(ctx context.Context, slot *archive.Slot, bundle *ve
 
 // createDictionary returns the name of the pack's copy of dictionary.
 func (e *packEdit) createDictionary(ctx context.Context, dictionary *archive.Dictionary) (string, error) {
-	for _, name := range slices.Concat(e.writtenParts, e.initialParts) {
-		if strings.HasPrefix(name, dictionary.NamePrefix) && !e.missingParts[name] {
+	intactParts := e.writtenParts
+	if !e.hasDamagedSlot && len(e.missingKeys) == 0 {
+		intactParts = slices.Concat(intactParts, e.initialParts)
+	}
+	for _, name := range intactParts {
+		if strings.HasPrefix(name, dictionary.NamePrefix) {
 			return name, nil
 		}
 	}
@@ -116,6 +159,7 @@ func (e *packEdit) createDictionary(ctx context.Context, dictionary *archive.Dic
 	return name, e.writePart(ctx, name, dictionary.Stored)
 }
 
+// createPolicy stores the verified policy of bundle, unless the bucket has an intact copy.
 func (e *packEdit) createPolicy(ctx context.Context, bundle *verify.AuditBundle) error {
 	digest := bundle.Result.Decision.PolicyDigest
 	key := archive.GetPolicyKey(e.committee, digest)
@@ -125,7 +169,14 @@ func (e *packEdit) createPolicy(ctx context.Context, bundle *verify.AuditBundle)
 	if e.checkedPolicies[key] = true; !slices.Contains(e.pack.Policies, digest) {
 		e.pack.Policies = append(e.pack.Policies, digest)
 	}
-	return createJSON(ctx, e.objects, key, bundle.Policy)
+	stored, version, err := e.objects.Get(ctx, key, archive.MaxMetadataBytes)
+	if ignoreError(err, bucket.ErrNotFound) != nil {
+		return err
+	}
+	if storedDigest, err := evidence.HashPolicy(stored); err == nil && storedDigest == digest {
+		return nil
+	}
+	return e.confirmConflict(ctx, key, putJSON(ctx, e.objects, key, bundle.Policy, version))
 }
 
 func (e *packEdit) flushPart(ctx context.Context) error {
@@ -140,7 +191,20 @@ func (e *packEdit) flushPart(ctx context.Context) error {
 func (e *packEdit) writePart(ctx context.Context, name string, content []byte) error {
 	e.writtenParts = append(e.writtenParts, name)
 	// The name is random, so a conflict is the library's retry of a write that has succeeded.
-	return ignoreError(e.objects.Put(ctx, e.pack.GetPartKey(name), content, bucket.Absent), bucket.ErrConflict)
+	key := e.pack.GetPartKey(name)
+	return e.confirmConflict(ctx, key, e.objects.Put(ctx, key, content, bucket.Absent))
+}
+
+// confirmConflict takes the result of the write of an object that has only one valid content. A conflict is a success if the object exists.
+func (e *packEdit) confirmConflict(ctx context.Context, key string, writeErr error) error {
+	if !errors.Is(writeErr, bucket.ErrConflict) {
+		return writeErr
+	}
+	exists, err := e.objects.HasObject(ctx, key)
+	if err == nil && !exists {
+		return fmt.Errorf("%s: the bucket has reported a conflicting write, but has no such object", key)
+	}
+	return err
 }
 
 // commitIndex stores the changes, and deletes the parts to which the stored index does not refer.
@@ -153,8 +217,8 @@ func (e *packEdit) commitIndex(ctx context.Context) error {
 		err := putJSON(ctx, e.objects, e.pack.GetIndexKey(), e.pack.Index, e.pack.Version)
 		if errors.Is(err, bucket.ErrConflict) {
 			// The conflict may be with the library's own earlier attempt.
-			if stored, readErr := e.evidence.OpenPack(ctx, e.firstIndex); readErr == nil {
-				_ = e.deleteUnusedParts(ctx, e.writtenParts, stored) // A remaining part is only a waste of space.
+			if stored, readErr := e.openPack(ctx, e.firstIndex); readErr == nil {
+				_ = e.deleteUnusedParts(ctx, e.writtenParts, stored.ListParts()) // A remaining part is only a waste of space.
 			}
 		}
 		if err != nil {
@@ -163,18 +227,14 @@ func (e *packEdit) commitIndex(ctx context.Context) error {
 	}
 	if e.lostCount > 0 {
 		e.getErrorCounter(lostEvidenceTask).Add(float64(e.lostCount))
-		e.Logger.Error("no node or other bucket has these claims; unless all disks were lost, restore an earlier version of the index",
+		e.Logger.Error("no node or other bucket has these claims, or one of their votes; unless all disks were lost, restore an earlier version of the index",
 			"archive", e.bucketName, "key", e.pack.GetIndexKey(), "record_count", e.lostCount)
 	}
-	if err := e.deleteEarlierIndexes(ctx); err != nil {
-		return err
-	}
-	return e.deleteUnusedParts(ctx, e.initialParts, e.pack)
+	return errors.Join(e.deleteEarlierIndexes(ctx), e.deleteUnusedParts(ctx, e.initialParts, e.pack.ListParts()))
 }
 
-func (e *packEdit) deleteUnusedParts(ctx context.Context, names []string, stored *archive.Pack) error {
-	used := stored.ListParts()
+func (e *packEdit) deleteUnusedParts(ctx context.Context, names, used []string) error {
 	return runConcurrently(ctx, slices.DeleteFunc(names, func(name string) bool { return slices.Contains(used, name) }), func(ctx context.Context, name string) error {
-		return e.objects.Delete(ctx, stored.GetPartKey(name))
+		return e.objects.Delete(ctx, e.pack.GetPartKey(name))
 	})
 }

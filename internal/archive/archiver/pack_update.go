@@ -2,219 +2,268 @@ package archiver
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 
+	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/internal/archive"
-	"github.com/lorvane/quorate/internal/archive/bucket"
 	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
 )
 
-// slotUpdate is a record for which the nodes may have something that its slot lacks.
+// maxAppendedBytes is the size of a slot from which an update rewrites it as one extent. It keeps a slot within archive.MaxPartBytes.
+const maxAppendedBytes = archive.MaxPartBytes / 2
+
+// slotUpdate forms the union of a record's slot, the other buckets and the nodes.
 type slotUpdate struct {
-	event  *verify.Event
-	state  client.AuditState
-	bundle *verify.AuditBundle
+	event    *verify.Event
+	state    client.AuditState
+	expected archive.ExpectedEvidence
+	// slot is the stored one, or nil.
+	slot *archive.Slot
+
+	// own is the content of slot.Extents. isDamaged means that it is not all that slot states.
+	own       archive.Salvage
+	isDamaged bool
+	// stillUnreadable holds the elements of slot.UnreadableExtents that remain so.
+	stillUnreadable []archive.Extent
+	// union is verified. Its Bundle is nil until a source supplies the claim.
+	union archive.Copy
+	// fragments holds the copies that are not valid by themselves.
+	fragments           []archive.Copy
+	hasReadOtherBuckets bool
+	isHeldByNode        bool
 }
 
 func (e *packEdit) listStates(ctx context.Context, events []*verify.Event) ([]client.AuditState, error) {
-	if len(events) == 0 {
-		return nil, nil
-	}
 	indexes := make([]uint64, len(events))
 	for position, event := range events {
 		indexes[position] = event.Certificate.Index
 	}
-	states, err := e.Source.ListAuditStates(ctx, e.committee, indexes, e.logSize)
+	return e.listAuditStates(ctx, indexes, e.logSize)
+}
+
+func (w *writer) listAuditStates(ctx context.Context, indexes []uint64, logSize uint64) ([]client.AuditState, error) {
+	if len(indexes) == 0 {
+		return nil, nil
+	}
+	states, err := w.Source.ListAuditStates(ctx, w.committee, indexes, logSize)
 	if err != nil {
 		return nil, fmt.Errorf("list the ballots from record %d on: %w", indexes[0], err)
 	}
 	return states, nil
 }
 
-// findReadableSlot returns nil unless event has a slot with evidence.
-func (e *packEdit) findReadableSlot(event *verify.Event) *archive.Slot {
-	if slot := e.findSlot(event); slot != nil && slot.Absence == "" && !e.unreadable[event.Certificate.Index] {
-		return slot
+// updateSlots adds to the slot of each of events what the sources of the edit's depth have. It removes evidence only
+// for an erasure or a horizon that f+1 nodes report. It is idempotent.
+func (e *packEdit) updateSlots(ctx context.Context, events []*verify.Event) error {
+	updates, err := e.planUpdates(ctx, events)
+	if err != nil || len(updates) == 0 {
+		return err
+	}
+	if err := e.readOwnCopies(ctx, updates); err != nil {
+		return err
+	}
+	if e.depth == depthRecent {
+		updates = slices.DeleteFunc(updates, func(update *slotUpdate) bool { return update.isDamaged })
+	}
+	// Filling a bucket from the other one spares the nodes.
+	e.readOtherCopies(ctx, updates, func(update *slotUpdate) bool { return update.union.Bundle == nil })
+	if err := e.fetchBundles(ctx, updates); err != nil {
+		return err
+	}
+	e.mergeFragments(updates)
+	if err := e.fetchRationales(ctx, updates); err != nil {
+		return err
+	}
+	e.readOtherCopies(ctx, updates, func(update *slotUpdate) bool {
+		described := update.describeUnion()
+		return e.depth == depthReadBack || update.isDamaged || described.HasGaps() || described.CheckComplete(update.expected) != nil ||
+			update.state.Status == client.AuditMissing
+	})
+	e.mergeFragments(updates)
+	for position, update := range updates {
+		if err := e.applyUpdate(ctx, update, len(updates)-position); err != nil {
+			return err
+		}
+		*update = slotUpdate{}
 	}
 	return nil
 }
 
-// updateSlots gives each of events a slot with everything that the nodes or the other buckets have. It is idempotent.
-func (e *packEdit) updateSlots(ctx context.Context, events []*verify.Event) error {
+// planUpdates applies the deletions, and returns the updates of the other records whose slots may gain something.
+func (e *packEdit) planUpdates(ctx context.Context, events []*verify.Event) (updates []*slotUpdate, _ error) {
 	events = slices.DeleteFunc(events, func(event *verify.Event) bool {
+		slot := e.findSlot(event)
 		if !archive.HasEvidence(event.Record) {
-			e.resetSlot(event, archive.NotApplicable)
+			if slot == nil || slot.Absence != archive.NotApplicable {
+				e.resetSlot(event, archive.NotApplicable)
+			}
 			return true
 		}
 		// An earlier edit may have stopped between the deletion of the keys and that of the index's earlier versions.
-		e.deletesKeys = e.deletesKeys || e.findSlot(event).IsDeleted()
-		return e.findSlot(event).IsDeleted()
+		e.deletesKeys = e.deletesKeys || slot.IsDeleted()
+		return slot.IsDeleted()
 	})
 	states, err := e.listStates(ctx, events)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	var (
-		updates []*slotUpdate
-		others  = otherPacks{edit: e}
-	)
 	for position, event := range events {
 		state := states[position]
 		if state.Status == client.AuditDropped || state.Status == client.AuditErased {
 			e.deleteSlot(event, state.Status)
 			continue
 		}
-		if isMissing := state.Status == client.AuditMissing; e.findReadableSlot(event) == nil && (isMissing || e.prefersOtherBuckets) {
-			// A failure of another bucket matters only if the evidence would otherwise count as lost.
-			if err := others.copyEvidence(ctx, event); err != nil && (isMissing || !errors.Is(err, errOtherBucket)) {
-				return err
-			}
+		update := &slotUpdate{event: event, state: state, slot: e.findSlot(event), expected: archive.ExpectedEvidence{
+			Ballots: state.Ballots, LateVotesDigest: state.LateVotesDigest, LateBallots: slices.Clone(e.lateBallots[event.Certificate.Index]),
+		}}
+		if state.LateVotesDigest != (claim.Digest{}) {
+			// The digest identifies the newest vote of each replica, which a ballot in an earlier record need not be.
+			update.expected.LateBallots = slices.DeleteFunc(update.expected.LateBallots, func(ballot record.LateBallot) bool {
+				return (state.Ballots.First|state.Ballots.AfterClose)>>uint(ballot.Replica)&1 != 0
+			})
 		}
-		slot := e.findReadableSlot(event)
-		if slot == nil || slot.UnreachableVoters != 0 || state.Ballots.Subtract(slot.Ballots) != (record.BallotSet{}) {
-			updates = append(updates, &slotUpdate{event: event, state: state})
-		} else if slot.IsOpen && state.Status != client.AuditOpen {
-			slot.IsOpen, e.isChanged = false, true
+		if e.mayGainEvidence(ctx, update) {
+			updates = append(updates, update)
 		}
 	}
-	if len(updates) == 0 {
+	return updates, nil
+}
+
+// mayGainEvidence reads no extent.
+func (e *packEdit) mayGainEvidence(ctx context.Context, update *slotUpdate) bool {
+	slot, status := update.slot, update.state.Status
+	switch {
+	case e.depth == depthRecent && update.state == client.AuditState{}:
+		return false
+	case !slot.HasExtents(), e.depth == depthReadBack, e.refersToMissingObject(update.event), e.depth > depthRecent && slot.MissingRationales == nil:
+		return true
+	case slot.IsOpen && status == client.AuditOpen:
+		return false
+	case slot.CheckComplete(update.expected) != nil, len(update.expected.LateBallots) > 0 && slot.LateVotesDigest == claim.Digest{}:
+		return true
+	case e.depth == depthRecent || !slot.HasGaps():
+		return false
+	case e.depth == depthScrub && (status != client.AuditMissing || !lacksOnlyAbsentRationales(slot)):
+		return true
+	}
+	return e.others.listsMoreEvidence(ctx, update.event.Certificate.Index, slot)
+}
+
+// lacksOnlyAbsentRationales reports whether the only gaps of slot are rationales that f+1 nodes could not rebuild.
+func lacksOnlyAbsentRationales(slot *archive.Slot) bool {
+	return slot.HasExtents() && !slot.IsOpen && slot.MissingRationales != nil && slot.UnreachableVoters|slot.LostVoters == 0 && len(slot.UnreadableExtents) == 0
+}
+
+// describeUnion returns the slot that would hold the union, or nil if there is none.
+func (u *slotUpdate) describeUnion() *archive.Slot {
+	if u.union.Bundle == nil {
 		return nil
 	}
-	if err := e.fetchBundles(ctx, updates); err != nil {
-		return err
+	described := archive.DescribeBundle(u.union.Bundle, u.union.Slot, u.expected)
+	described.IsOpen = described.IsOpen && u.state.Status == client.AuditOpen
+	described.LostVoters &^= u.expected.GetLateVoters() & described.Ballots.First
+	if described.LateVotesDigest != (claim.Digest{}) {
+		described.LostVoters &^= u.state.Ballots.First | u.state.Ballots.AfterClose
 	}
-	e.part = slices.Grow(e.part, len(updates)*typicalExtentBytes)
-	for _, update := range updates {
-		if err := e.applyUpdate(ctx, update); err != nil {
+	return described
+}
+
+// applyUpdate stores the union. remainingCount is the number of updates from this one on.
+func (e *packEdit) applyUpdate(ctx context.Context, update *slotUpdate, remainingCount int) error {
+	described, stored := update.describeUnion(), update.slot
+	isEvicted := update.state.Status == client.AuditMissing
+	if described == nil && isEvicted {
+		return e.recordAbsence(update)
+	}
+	if described != nil && update.state.Status != client.AuditOpen {
+		if e.depth == depthRecent {
+			if isEvicted && update.union.Slot.IsOpen || described.CheckComplete(update.expected) != nil {
+				return nil
+			}
+		} else if err := e.recordLostVoters(update, described); err != nil {
 			return err
 		}
-		update.bundle = nil
 	}
-	return nil
-}
-
-// fetchBundles sets the bundle of each update that the nodes have. It leaves out what the slot already holds.
-func (e *packEdit) fetchBundles(ctx context.Context, updates []*slotUpdate) error {
-	requests := make([]client.AuditRequest, len(updates))
-	for position, update := range updates {
-		requests[position] = client.AuditRequest{Event: update.event, Ballots: update.state.Ballots}
+	// The nodes cannot supply a vote that has followed the eviction unless they can read the slot.
+	if err := described.CheckComplete(update.expected); err != nil && (described == nil || !described.IsOpen && (!isEvicted || !update.isDamaged)) {
+		return fmt.Errorf("the nodes list the evidence of record %d, but do not supply it: %w", update.event.Certificate.Index, err)
 	}
-	bundles, err := e.Source.FetchAudits(ctx, e.committee, requests)
-	if err != nil {
-		return fmt.Errorf("fetch the votes from record %d on: %w", updates[0].event.Certificate.Index, err)
-	}
-	var votes []*verify.AuditVote
-	for position, bundle := range bundles {
-		update := updates[position]
-		if bundle == nil {
-			continue
+	described.RecordHash = archive.NewSlot(update.event.Certificate.Record).RecordHash
+	extent := update.planExtents(described)
+	if extent != nil {
+		if len(described.Extents) == 0 {
+			e.reservePart(remainingCount)
 		}
-		if slot := e.findReadableSlot(update.event); slot != nil {
-			replaced := update.state.Ballots.Subtract(slot.Ballots).AfterClose | slot.UnreachableVoters
-			bundle = &verify.AuditBundle{
-				Votes: removeVotes(bundle.Votes, (slot.Ballots.First|slot.Ballots.AfterClose)&^replaced), SecondVotes: removeVotes(bundle.SecondVotes, slot.Ballots.Second&^slot.UnreachableVoters),
-			}
+		if err := e.addExtent(ctx, described, extent); err != nil {
+			return err
 		}
-		update.bundle, votes = bundle, append(votes, bundle.ListBallots()...)
 	}
-	if err := e.rationales.FillRationales(ctx, votes); err != nil {
-		return fmt.Errorf("fetch the rationales from record %d on: %w", updates[0].event.Certificate.Index, err)
-	}
-	return nil
-}
-
-func removeVotes(votes []verify.AuditVote, replicaMask uint64) []verify.AuditVote {
-	return slices.DeleteFunc(votes, func(vote verify.AuditVote) bool { return replicaMask>>vote.Replica&1 != 0 })
-}
-
-func (e *packEdit) applyUpdate(ctx context.Context, update *slotUpdate) error {
-	event, bundle, slot := update.event, update.bundle, e.findReadableSlot(update.event)
-	switch {
-	case bundle == nil && update.state.Status != client.AuditMissing:
-		return fmt.Errorf("the nodes list the evidence of record %d, but do not supply it", event.Certificate.Index)
-	case bundle == nil && slot != nil:
-		slot.IsOpen, slot.UnreachableVoters, e.isChanged = false, 0, true
-		return nil
-	case bundle == nil:
-		// An unreadable slot keeps its keys, because the operator may restore the missing object.
-		if e.findSlot(event) == nil {
-			e.resetSlot(event, archive.Lost)
+	if !reflect.DeepEqual(described, stored) {
+		if described.LostVoters != 0 && (stored == nil || described.LostVoters&^stored.LostVoters != 0) {
 			e.lostCount++
 		}
-		return nil
-	case slot == nil:
-		slot = e.resetSlot(event, "")
-	}
-	previous := *slot
-	slot.Ballots = slot.Ballots.Merge(update.state.Ballots).Merge(record.NewBallotSet(bundle.Votes, bundle.SecondVotes))
-	slot.IsOpen, slot.UnreachableVoters = update.state.Status == client.AuditOpen, 0
-	isNeeded := len(slot.Extents) == 0 || slot.Ballots != previous.Ballots
-	for _, vote := range bundle.ListBallots() {
-		if vote.RationaleUnreachable {
-			slot.UnreachableVoters |= 1 << vote.Replica
-		}
-		isNeeded = isNeeded || vote.Rationale != nil || vote.RationaleBytes != nil
-	}
-	if e.isChanged = e.isChanged || slot.IsOpen != previous.IsOpen || slot.UnreachableVoters != previous.UnreachableVoters; !isNeeded {
-		return nil
-	}
-	return e.addExtent(ctx, slot, bundle)
-}
-
-var errOtherBucket = errors.New("another bucket has failed")
-
-// otherPacks opens the edit's pack in the other buckets when it is first needed.
-type otherPacks struct {
-	edit     *packEdit
-	packs    []*archive.Pack
-	isOpened bool
-	err      error
-}
-
-func (o *otherPacks) openPacks(ctx context.Context) error {
-	for _, url := range o.edit.otherURLs {
-		objects, err := o.edit.OpenBucket(url)
-		if err != nil {
-			return err
-		}
-		pack, err := archive.NewEvidenceReader(objects, o.edit.committee).OpenPack(ctx, o.edit.firstIndex)
-		if err != nil {
-			return err
-		}
-		o.packs = append(o.packs, pack)
+		e.pack.Slots[update.event.Certificate.Index], e.isChanged = described, true
 	}
 	return nil
 }
 
-// copyEvidence replaces the slot of event with a verified copy from another bucket, if one has the evidence.
-func (o *otherPacks) copyEvidence(ctx context.Context, event *verify.Event) error {
-	if !o.isOpened {
-		o.isOpened, o.err = true, o.openPacks(ctx)
+// recordLostVoters lists in described the votes that the log or a damaged slot names, and that no source has supplied.
+func (e *packEdit) recordLostVoters(update *slotUpdate, described *archive.Slot) error {
+	named := update.expected.GetLateVoters()
+	if update.isDamaged {
+		named |= update.slot.Ballots.First
 	}
-	for _, pack := range o.packs {
-		source := pack.FindSlot(event.Certificate.Index, event.Certificate.Record)
-		if source == nil || source.Absence != "" || o.err != nil {
-			continue
-		}
-		bundle, err := pack.ReadAudit(ctx, event.Certificate.Index, event.Certificate.Record)
-		if err == nil {
-			if err = o.edit.log.GetVerifier().VerifyRecordAudit(event, bundle); err != nil {
-				return fmt.Errorf("%w: record %d: %w", errOtherBucket, event.Certificate.Index, err)
-			}
-			slot := o.edit.resetSlot(event, "")
-			slot.Ballots, slot.IsOpen, slot.UnreachableVoters = source.Ballots, source.IsOpen, source.UnreachableVoters
-			return o.edit.addExtent(ctx, slot, bundle)
-		}
-		if !errors.Is(err, bucket.ErrNotFound) && !errors.Is(err, archive.ErrCorrupt) {
-			o.err = err
-		}
+	lost := named &^ described.Ballots.First &^ described.LostVoters
+	// A tally that is closed without the nodes' description may lack votes that nothing names.
+	if e.others.err != nil && (lost != 0 || update.state.Status == client.AuditMissing && update.union.Slot.IsOpen) {
+		return e.others.err
 	}
-	if o.err != nil {
-		return fmt.Errorf("%w: %w", errOtherBucket, o.err)
+	described.LostVoters |= lost
+	return nil
+}
+
+// planExtents gives described the stored extents that it keeps, and returns the content of a further one, or nil.
+func (u *slotUpdate) planExtents(described *archive.Slot) *verify.AuditBundle {
+	if described.LostVoters != 0 || *described.MissingRationales != (record.BallotSet{}) {
+		described.UnreadableExtents = u.stillUnreadable
+	}
+	if u.isDamaged && described.LacksEvidenceOf(u.slot) {
+		replaced := u.own.UnreadableExtents
+		if !u.own.IsVerified {
+			replaced = u.slot.Extents
+		}
+		described.UnreadableExtents = slices.Concat(described.UnreadableExtents, replaced)
+	}
+	if !u.own.IsVerified || u.isDamaged {
+		return u.union.Bundle
+	}
+	added, isSuperset := archive.SubtractBundle(u.union.Bundle, u.own.Bundle)
+	if !isSuperset || u.slot.CountBytes() > maxAppendedBytes {
+		return u.union.Bundle
+	}
+	if described.Extents = slices.Clone(u.slot.Extents); added == nil && u.expected.LateVotesDigest == (claim.Digest{}) {
+		described.LateVotesDigest = u.slot.LateVotesDigest
+	}
+	return added
+}
+
+// recordAbsence handles a record whose claim no source has supplied.
+func (e *packEdit) recordAbsence(update *slotUpdate) error {
+	switch slot := update.slot; {
+	case e.depth == depthRecent, slot != nil && slot.Absence == archive.Lost:
+	case e.others.err != nil:
+		return e.others.err
+	case slot.HasExtents():
+		// The slot keeps its keys, because the operator may restore the object.
+		e.isChanged, slot.IsOpen = e.isChanged || slot.IsOpen, false
+		e.unrepairedCount++
+	default:
+		e.resetSlot(update.event, archive.Lost)
+		e.lostCount++
 	}
 	return nil
 }

@@ -12,13 +12,15 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
 	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/concurrency/delay"
 )
 
 const (
 	// A request may take requestTimeout, plus the transfer time of its largest allowed body at minBytesPerSecond.
-	requestTimeout    = 10 * time.Second
-	minBytesPerSecond = 1 << 20
-	maxAttemptCount   = 3
+	requestTimeout     = 10 * time.Second
+	minBytesPerSecond  = 1 << 20
+	maxAttemptCount    = 3
+	conflictRetryDelay = 200 * time.Millisecond
 )
 
 // s3Bucket uses ETags as versions. The server must support If-Match and If-None-Match on PUT.
@@ -62,7 +64,7 @@ func startRequest(ctx context.Context, key string, byteCount int64) (_ context.C
 		switch minio.ToErrorResponse(*err).Code {
 		case minio.NoSuchKey:
 			*err = ErrNotFound
-		case minio.PreconditionFailed, "ConditionalRequestConflict":
+		case minio.PreconditionFailed:
 			*err = ErrConflict
 		}
 		annotateError(key, err)
@@ -112,28 +114,59 @@ func (b *s3Bucket) DeleteAllVersions(ctx context.Context, key string) error {
 	return b.Delete(ctx, key)
 }
 
-// deleteVersions stops without an error at the first request that the bucket's policy denies.
-func (b *s3Bucket) deleteVersions(ctx context.Context, key string, isKept func(minio.ObjectInfo) (bool, error)) (err error) {
+// deleteVersions stops without an error at the first deletion that the bucket's policy denies.
+func (b *s3Bucket) deleteVersions(ctx context.Context, key string, isKept func(minio.ObjectInfo) (bool, error)) error {
+	versions, err := b.listVersions(ctx, key)
+	if err != nil {
+		return fmt.Errorf("list the versions, which needs s3:ListBucketVersions: %w", err)
+	}
+	for _, version := range versions {
+		isSkipped, err := isKept(version)
+		if err != nil {
+			err = fmt.Errorf("read version %s, which needs s3:GetObjectVersion: %w", version.VersionID, err)
+		} else if !isSkipped {
+			if err = b.deleteVersion(ctx, key, version.VersionID); hasCode(err, minio.AccessDenied) {
+				return nil
+			}
+		}
+		// Another archiver may have removed the version.
+		if err != nil && !hasCode(err, minio.NoSuchVersion) && !errors.Is(err, ErrNotFound) {
+			return err
+		}
+	}
+	return nil
+}
+
+func hasCode(err error, code string) bool {
+	response, _ := errors.AsType[minio.ErrorResponse](err)
+	return response.Code == code
+}
+
+// listVersions needs no permission to list versions if the bucket has never had any.
+func (b *s3Bucket) listVersions(ctx context.Context, key string) (versions []minio.ObjectInfo, err error) {
 	ctx, finish := startRequest(ctx, key, 0)
 	defer finish(&err)
 	name := path.Join(b.prefix, key)
 	for version := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: name, WithVersions: true}) {
-		isSkipped, err := true, version.Err
-		if err == nil && version.Key == name {
-			isSkipped, err = isKept(version)
+		if hasCode(version.Err, minio.AccessDenied) {
+			if versioning, err := b.client.GetBucketVersioning(ctx, b.name); err == nil && versioning.Status == "" {
+				return nil, nil
+			}
 		}
-		if err == nil && !isSkipped {
-			err = b.client.RemoveObject(ctx, b.name, name, minio.RemoveObjectOptions{VersionID: version.VersionID})
+		if version.Err != nil {
+			return nil, version.Err
 		}
-		switch response, _ := errors.AsType[minio.ErrorResponse](err); {
-		case response.Code == minio.AccessDenied:
-			return nil
-		case response.Code == minio.NoSuchVersion, errors.Is(err, ErrNotFound): // Another archiver has removed it.
-		case err != nil:
-			return err
+		if version.Key == name {
+			versions = append(versions, version)
 		}
 	}
-	return ctx.Err()
+	return versions, ctx.Err()
+}
+
+func (b *s3Bucket) deleteVersion(ctx context.Context, key, versionID string) (err error) {
+	ctx, finish := startRequest(ctx, key, 0)
+	defer finish(&err)
+	return b.client.RemoveObject(ctx, b.name, path.Join(b.prefix, key), minio.RemoveObjectOptions{VersionID: versionID})
 }
 
 func (b *s3Bucket) getObject(ctx context.Context, key string, maxBytes int64, options minio.GetObjectOptions) (_ []byte, _ Version, err error) {
@@ -185,8 +218,14 @@ func (b *s3Bucket) Put(ctx context.Context, key string, content []byte, expected
 	} else {
 		options.SetMatchETag(string(expected))
 	}
-	_, err = b.client.Client.PutObject(ctx, b.name, path.Join(b.prefix, key), bytes.NewReader(content), int64(len(content)), options)
-	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+	// A ConditionalRequestConflict means only that another request for the key was in progress. Either may have failed.
+	for range maxAttemptCount {
+		_, err = b.client.Client.PutObject(ctx, b.name, path.Join(b.prefix, key), bytes.NewReader(content), int64(len(content)), options)
+		if minio.ToErrorResponse(err).Code != "ConditionalRequestConflict" || !delay.Sleep(ctx, conflictRetryDelay) {
+			break
+		}
+	}
+	if expected != Absent && minio.ToErrorResponse(err).Code == minio.NoSuchKey {
 		return ErrConflict
 	}
 	return err

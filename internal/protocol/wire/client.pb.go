@@ -1759,7 +1759,9 @@ type AuditResponse struct {
 	Note     string `protobuf:"bytes,10,opt,name=note,proto3" json:"note,omitempty"`
 	NoteSalt []byte `protobuf:"bytes,11,opt,name=note_salt,json=noteSalt,proto3" json:"note_salt,omitempty"`
 	// Replies that the node has read from the archive with the bundle. The bound is claim.MaxReplyBytes.
-	Rationales    [][]byte `protobuf:"bytes,12,rep,name=rationales,proto3" json:"rationales,omitempty"`
+	Rationales [][]byte `protobuf:"bytes,12,rep,name=rationales,proto3" json:"rationales,omitempty"`
+	// The log names a late vote that the bundle lacks, and every bucket of the archive lists it as lost.
+	HasLostVotes  bool `protobuf:"varint,13,opt,name=has_lost_votes,json=hasLostVotes,proto3" json:"has_lost_votes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1820,6 +1822,13 @@ func (x *AuditResponse) GetRationales() [][]byte {
 		return x.Rationales
 	}
 	return nil
+}
+
+func (x *AuditResponse) GetHasLostVotes() bool {
+	if x != nil {
+		return x.HasLostVotes
+	}
+	return false
 }
 
 type SnapshotRequest struct {
@@ -2186,7 +2195,7 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"\fAuditRequest\x12!\n" +
 	"\frecord_index\x18\x01 \x01(\x04R\vrecordIndex\x12\x19\n" +
 	"\bis_local\x18\x02 \x01(\bR\aisLocal\x12-\n" +
-	"\x12accepts_rationales\x18\x03 \x01(\bR\x11acceptsRationales\"\xaa\x01\n" +
+	"\x12accepts_rationales\x18\x03 \x01(\bR\x11acceptsRationales\"\xd0\x01\n" +
 	"\rAuditResponse\x12%\n" +
 	"\x06bundle\x18\x01 \x01(\fB\r\x88\xb5\x18\x80\x80\x80\x02\x98\xb5\x18\x80\x80\bR\x06bundle\x12\x19\n" +
 	"\x04note\x18\n" +
@@ -2194,7 +2203,8 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"\tnote_salt\x18\v \x01(\fB\x04\x88\xb5\x18 R\bnoteSalt\x12+\n" +
 	"\n" +
 	"rationales\x18\f \x03(\fB\v\x88\xb5\x18\x80\x80\x10\x90\xb5\x18\x80\x01R\n" +
-	"rationales:\a\xb0\xb5\x18\x80\x80\xc4\x02\"L\n" +
+	"rationales\x12$\n" +
+	"\x0ehas_lost_votes\x18\r \x01(\bR\fhasLostVotes:\a\xb0\xb5\x18\x80\x80\xc4\x02\"L\n" +
 	"\x0fSnapshotRequest\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\"R\n" +

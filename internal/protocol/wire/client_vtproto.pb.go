@@ -813,6 +813,9 @@ func (this *AuditResponse) EqualVT(that *AuditResponse) bool {
 			return false
 		}
 	}
+	if this.HasLostVotes != that.HasLostVotes {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2395,6 +2398,16 @@ func (m *AuditResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasLostVotes {
+		i--
+		if m.HasLostVotes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
 	if len(m.Rationales) > 0 {
 		for iNdEx := len(m.Rationales) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Rationales[iNdEx])
@@ -3188,6 +3201,9 @@ func (m *AuditResponse) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.HasLostVotes {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6830,6 +6846,26 @@ func (m *AuditResponse) UnmarshalVT(dAtA []byte) error {
 			m.Rationales = append(m.Rationales, make([]byte, postIndex-iNdEx))
 			copy(m.Rationales[len(m.Rationales)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLostVotes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLostVotes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10843,6 +10879,26 @@ func (m *AuditResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Rationales = append(m.Rationales, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLostVotes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLostVotes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,139 @@
+package archiver
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/internal/archive"
+	"github.com/lorvane/quorate/internal/archive/bucket"
+	"github.com/lorvane/quorate/verify"
+)
+
+// readBackPackCount is the number of packs whose content a step of the scrub verifies. Each has about 27 MB.
+const readBackPackCount = 1
+
+// scrubEvidence checks the indexes of many packs and the content of few, and repairs what they lack.
+func (w *writer) scrubEvidence(ctx context.Context) error {
+	limit, err := archive.ReadCursor(ctx, w.objects, w.committee, w.generation, archive.CompleteCursor)
+	if err != nil {
+		return err
+	}
+	return errors.Join(
+		w.scrubPacks(ctx, archive.ScrubCursor, limit, backgroundPackCount, w.repairPack),
+		w.scrubPacks(ctx, archive.ReadBackCursor, limit, readBackPackCount, w.readPackBack),
+	)
+}
+
+// scrubPacks moves a cursor that returns to 0 at limit, until scrub has read or failed on maxReadCount packs.
+func (w *writer) scrubPacks(
+	ctx context.Context, cursorName string, limit uint64, maxReadCount int, scrub func(ctx context.Context, first, end uint64) (hasRead bool, _ error),
+) error {
+	key := archive.GetCursorKey(w.committee, w.generation, cursorName)
+	cursor, version, err := archive.ReadJSON[archive.Cursor](ctx, w.objects, key)
+	if ignoreError(err, bucket.ErrNotFound) != nil {
+		return err
+	}
+	// A pack that cannot be repaired does not keep the scrub from the later ones.
+	var packErrors []error
+	next := archive.GetBundleStart(cursor.NextIndex)
+	for end, readCount := min(limit, next+stepRecordCount), 0; next < end && readCount < maxReadCount; next += archive.BundleSize {
+		hasRead, err := scrub(ctx, next, min(limit, next+archive.BundleSize))
+		if packErrors = append(packErrors, ignoreError(err, bucket.ErrConflict)); hasRead || err != nil {
+			readCount++
+		}
+	}
+	if next >= limit {
+		next = 0
+	}
+	if next != cursor.NextIndex {
+		packErrors = append(packErrors, ignoreError(putJSON(ctx, w.objects, key, archive.Cursor{NextIndex: next}, version), bucket.ErrConflict))
+	}
+	return errors.Join(packErrors...)
+}
+
+// readPackBack verifies the content of the records [first, end), and compares it with the nodes, the other buckets and the log.
+func (w *writer) readPackBack(ctx context.Context, first, end uint64) (hasRead bool, _ error) {
+	events, err := w.mergePack(ctx, first, end, depthReadBack, nil)
+	return true, errors.Join(err, ignoreError(w.reconcileFollowUps(ctx, listFollowUps(events), depthScrub, backgroundPackCount), bucket.ErrConflict))
+}
+
+// repairPack reads the records [first, end) from the cluster only if their objects are missing, or a source may fill a gap.
+func (w *writer) repairPack(ctx context.Context, first, end uint64) (hasRead bool, _ error) {
+	var missingKeys map[string]bool
+	pack, err := w.openPack(ctx, first)
+	if needsRepair := errors.Is(err, archive.ErrCorrupt); !needsRepair {
+		if err == nil {
+			missingKeys, err = w.findMissingKeys(ctx, pack)
+		}
+		if needsRepair = len(missingKeys) > 0; err == nil && !needsRepair {
+			needsRepair, err = w.hasFillableGap(ctx, pack, first, end)
+		}
+		if err != nil || !needsRepair {
+			return false, err
+		}
+	}
+	_, err = w.mergePack(ctx, first, end, depthScrub, missingKeys)
+	return true, err
+}
+
+// findMissingKeys returns the keys of the parts and policies to which pack refers, and which do not exist.
+func (w *writer) findMissingKeys(ctx context.Context, pack *archive.Pack) (map[string]bool, error) {
+	var keys []string
+	for _, name := range pack.ListParts() {
+		keys = append(keys, pack.GetPartKey(name))
+	}
+	for _, digest := range pack.Policies {
+		keys = append(keys, archive.GetPolicyKey(w.committee, digest))
+	}
+	missingKeys := map[string]bool{}
+	for _, key := range keys {
+		if exists, err := w.objects.HasObject(ctx, key); err != nil {
+			return nil, err
+		} else if !exists {
+			missingKeys[key] = true
+		}
+	}
+	return missingKeys, nil
+}
+
+// hasFillableGap is cheap for the evicted claims of a replica that withholds its rationales, which can be all of the log.
+func (w *writer) hasFillableGap(ctx context.Context, pack *archive.Pack, first, end uint64) (bool, error) {
+	var indexes []uint64
+	for index := first; index < end; index++ {
+		if slot := pack.Slots[index]; slot.HasGaps() {
+			if !lacksOnlyAbsentRationales(slot) {
+				return true, nil
+			}
+			indexes = append(indexes, index)
+		}
+	}
+	states, err := w.listAuditStates(ctx, indexes, end)
+	if err != nil || slices.ContainsFunc(states, func(state client.AuditState) bool { return state.Status != client.AuditMissing }) {
+		return err == nil, err
+	}
+	others := otherPacks{writer: w, recordIndex: first}
+	hasMore := slices.ContainsFunc(indexes, func(index uint64) bool { return others.listsMoreEvidence(ctx, index, pack.Slots[index]) })
+	return hasMore, others.err
+}
+
+// mergePack updates the slots of the records [first, end), and reports the damage that remains.
+func (w *writer) mergePack(ctx context.Context, first, end uint64, depth editDepth, missingKeys map[string]bool) ([]*verify.Event, error) {
+	edit, events, err := w.editRange(ctx, first, end, depth, func(edit *packEdit, events []*verify.Event) error {
+		edit.missingKeys = missingKeys
+		return edit.updateSlots(ctx, slices.DeleteFunc(events, func(event *verify.Event) bool {
+			return depth < depthReadBack && !edit.findSlot(event).HasGaps() && !edit.refersToMissingObject(event)
+		}))
+	})
+	if err == nil && edit.unrepairedCount > 0 {
+		err = fmt.Errorf("%s: an object with the evidence of %d records is missing or corrupt, and neither the nodes nor another bucket have them",
+			edit.pack.GetIndexKey(), edit.unrepairedCount)
+	}
+	if edit != nil {
+		err = cmp.Or(err, edit.others.err)
+	}
+	return events, err
+}
