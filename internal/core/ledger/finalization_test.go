@@ -27,6 +27,7 @@ func (f *fixture) decideWithoutTally(claimID, pattern string) uint64 {
 
 func newLateVote(attempt *Attempt, recordIndex uint64, form claim.Form) *wire.Vote {
 	vote := newVote(attempt.Subject, form)
+	vote.RulesVersion = attempt.RulesVersion
 	vote.Ordinal, vote.Context = decision.LateOrdinal, EncodeLateVoteContext(recordIndex, attempt.Facts)
 	return vote
 }

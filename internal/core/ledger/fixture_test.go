@@ -269,6 +269,12 @@ func (f *fixture) verifyAudit(recordIndex uint64, epochs ...verify.Certificate) 
 	bundle := verify.NewAuditBundle(audit)
 	bundle.Result.Certificate = f.certifyRecord(recordIndex, f.GetMembership())
 	bundle.Result.Certificate.Epochs = epochs
+	if index := f.getState(audit.Decision.ClaimID).FinalizationRecordIndex; index != nil && audit.Decision.IsCommit() {
+		bundle.Result.Finalization = &verify.Event{Certificate: f.certifyRecord(*index, f.GetMembership())}
+		bundle.Result.Finalization.Certificate.Epochs = epochs
+		bundle.Result.Finalization.Record, err = f.log.ReadEntry(*index)
+		require.NoError(f.t, err)
+	}
 	document, err := json.Marshal(bundle)
 	require.NoError(f.t, err)
 	verifier, err := verify.New(f.state.Config)

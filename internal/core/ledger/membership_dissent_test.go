@@ -9,6 +9,7 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/record"
 )
 
@@ -28,19 +29,21 @@ func TestRetryJudgesAnAbortByTheMembershipOfThatAbort(t *testing.T) {
 		"removed rival and a later rival": {loneRivalAbort, "AAAA.AADAAAAA", removeRival, nil, claim.EarlierDissent},
 		"removed rival, missing ballot":   {loneRivalAbort, "AAAA.AA.AAAAA", removeRival, nil, claim.AwaitingBallots},
 	} {
-		t.Run(name, func(t *testing.T) {
-			f := newMembershipFixture(t)
-			abortIndex := f.decideWithoutTally("A", test.abortBallots)
-			require.Equal(t, claim.Abort, f.readDecision().Outcome)
-			if test.abortBallots == loneRivalAbort {
-				f.castLateBallots(abortIndex, "A......A.A..A")
-			}
-			f.applyChanges(test.changes...)
-			f.setWaivers(record.ActionAddDissentWaiver, test.waivedDissenters...)
-			f.decideWithoutTally("A", test.retryBallots)
-			retried := f.readDecision()
-			require.Equal(t, []any{claim.SemanticCommit, test.expectedHold}, []any{retried.Outcome, retried.Hold})
-		})
+		for version := uint32(5); version <= rules.LatestVersion; version++ {
+			t.Run(fmt.Sprint(name, ", rules version ", version), func(t *testing.T) {
+				f := newMembershipFixtureWithRules(t, version)
+				abortIndex := f.decideWithoutTally("A", test.abortBallots)
+				require.Equal(t, claim.Abort, f.readDecision().Outcome)
+				if test.abortBallots == loneRivalAbort && version > 5 {
+					f.castLateBallots(abortIndex, "A......A.A..A")
+				}
+				f.applyChanges(test.changes...)
+				f.setWaivers(record.ActionAddDissentWaiver, test.waivedDissenters...)
+				f.decideWithoutTally("A", test.retryBallots)
+				retried := f.readDecision()
+				require.Equal(t, []any{claim.SemanticCommit, test.expectedHold}, []any{retried.Outcome, retried.Hold})
+			})
+		}
 	}
 }
 
