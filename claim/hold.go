@@ -1,5 +1,7 @@
 package claim
 
+import "slices"
+
 // Hold is the reason why a commit leaves the total of its history unchanged.
 type Hold string
 
@@ -8,7 +10,7 @@ const (
 	// AwaitingBallots means that missing ballots could still dispute or complete the commit, or that an earlier
 	// commit of its history waits for that reason. It is the only hold that needs no person: a finalization ends it.
 	AwaitingBallots Hold = "awaiting_ballots"
-	// MissingBallots means that the release timeout has passed, and that the cast answers are not unanimous.
+	// MissingBallots means that the release timeout has passed, and that the commit has a rival answer or an abstention, or needs the support of a missing ballot.
 	MissingBallots Hold = "missing_ballots"
 	// LateDissent means that ballots which arrived after the commit contest it.
 	LateDissent Hold = "late_dissent"
@@ -104,6 +106,11 @@ type Ballots struct {
 	OpenPredecessorIndex  *uint64 `json:"open_predecessor_index,omitzero"`
 	// ReleaseDeadlineMilliseconds is the committee's ordering time at which the release timeout passes, or 0 if it never does.
 	ReleaseDeadlineMilliseconds int64 `json:"release_deadline_ms,omitzero"`
+}
+
+// ListOwedReplicas returns, in ascending order, the replicas of Missing and of MissingEarlier.
+func (b *Ballots) ListOwedReplicas() []int {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(b.Missing, b.MissingEarlier))))
 }
 
 // ReplicaAnswer holds the forms of one replica's two ballots, of which at least one is set.

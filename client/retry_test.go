@@ -126,3 +126,31 @@ func TestRetrySkipsAnAbortThatItsMissingBallotsCouldNotCommit(t *testing.T) {
 		require.Equal(t, test.expected, filter.findObstacle(aborted), "%+v", test)
 	}
 }
+
+func TestRetryAwaitsTheBallotsOfItsAbort(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		c := f.newClient(clientKey, Options{})
+		aborted := f.decideWithBallots(f.ctx, c, "EXPIRED", "aaaad--")
+		f.releaseVotes()
+		require.Equal(t, map[string]RetryStatus{"EXPIRED": RetrySubmitted}, retryAllAborts(f.ctx, c, func() {}))
+		f.waitUntil(func() bool { return len(mustGet(c.ReadWaiting(f.ctx, "", 10)).Claims) == 1 })
+		require.Equal(t, []int{5, 6}, mustGet(c.ReadWaiting(f.ctx, "", 10)).Claims[0].MissingReplicas)
+		f.castBallots(aborted, "-----aa")
+		require.Empty(t, mustGet(c.WaitFinalized(f.ctx, "EXPIRED")).GetEffectiveDecision().Hold)
+	})
+}
+
+func TestRetrySkipsAnAbortWhoseAbstentionsWouldHoldIt(t *testing.T) {
+	rule, err := decision.NewRule([]int{0, 0, 1, 1, 2, 2, 3})
+	require.NoError(t, err)
+	// The replicas 4 and 6, of two families, have abstained.
+	aborted := &claim.Decision{
+		Outcome: claim.Abort, AbortReason: claim.Expired, RulesVersion: claim.AllBallotsRulesVersion,
+		Ballots: &claim.Ballots{Missing: []int{0, 1, 2, 3, 5}}, Explanation: &claim.Explanation{Abstentions: 2, Missing: 5, Threshold: 5},
+	}
+	filter := &retryFilter{rulesByEpoch: []*decision.Rule{rule}, keepsAllBallots: true}
+	require.Equal(t, RetryAbstained, filter.findObstacle(aborted))
+	filter.waivers.ByAdmin.Add(6)
+	require.Empty(t, filter.findObstacle(aborted))
+}

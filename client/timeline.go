@@ -176,13 +176,15 @@ func describePaymentWait(result *verify.Result) (description string, effectTime 
 			cause = "the late ballots of " + describeReplicas(finalized.LateVoters)
 		} else if len(finalized.Waived) > len(decided.Waived) {
 			cause = "a waiver"
+		} else if len(decided.Ballots.MissingEarlier) > 0 {
+			cause = "the late ballots of its earlier attempts"
 		}
 		return fmt.Sprintf("The payment waited for %s.%s", cause, describeWaivers(finalized.Waived)), result.Finalization.Record.Time
-	case result.IsWaiting() && len(decided.Ballots.Missing) == 0:
+	case result.IsWaiting() && len(decided.Ballots.ListOwedReplicas()) == 0:
 		return "The payment waits for an earlier claim of its history.", time.Time{}
 	case result.IsWaiting():
 		return fmt.Sprintf("The payment waits for ballots that could dispute it, or for an earlier claim of its history. The decision lacks those of %s.",
-			describeReplicas(decided.Ballots.Missing)), time.Time{}
+			describeReplicas(decided.Ballots.ListOwedReplicas())), time.Time{}
 	}
 	cause := cmp.Or(string(effective.Decision.Hold), effective.GetQueueCause())
 	switch {

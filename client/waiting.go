@@ -89,7 +89,7 @@ func setMissingReplicas(ctx context.Context, c *quorumclient.Committee, claims [
 			return false
 		}
 		for position, waiting := range claims {
-			for _, replica := range waiting.Record.Decision.Ballots.Missing {
+			for _, replica := range waiting.Record.Decision.Ballots.ListOwedReplicas() {
 				reportCount := 0
 				for _, masks := range replies {
 					if replicaset.Set(masks[position]).Contains(replica) {

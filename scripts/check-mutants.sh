@@ -173,10 +173,10 @@ expect_failure read-before-ready "$simulation_package" TestRestoredQuorumAnswers
 replace_text record/hold.go 'case s.HasOpenDissent:' 'case false:'
 expect_failure retry-erases-dissent ./internal/core/ledger TestHoldsOfAHistory
 
-replace_text record/history.go ' && decided.Ballots == nil' ''
+replace_text record/history.go '!decided.OpensDissent()' '!decided.IsDisagreement()'
 expect_failure retry-erases-too-few-answers ./internal/core/ledger TestHoldsOfAHistory
 
-replace_text internal/core/ledger/finalization/commit_review.go 'closable = append(closable, earlier)' ''
+replace_text internal/core/ledger/finalization/dissent_search.go 'found.closable = append(found.closable, earlier)' ''
 expect_failure retry-ignores-aborted-ballots ./internal/core/ledger TestHoldsOfAHistory
 
 replace_text internal/core/ledger/legacy/hold.go 't.Facts.Attempt > 1' 'false'
@@ -197,13 +197,13 @@ expect_failure early-commit-ignores-support-margin ./internal/core/ledger TestBa
 replace_text internal/core/ledger/legacy/late_dissent.go 'lateMask&^closing.Input.AwaitedMask == 0' 'true'
 expect_failure late-dissent-is-dropped ./internal/core/ledger TestLateBallotsOpenDissentOnlyIfTheyContestTheCommit
 
-replace_text internal/protocol/decision/assessment.go 'CountRepresented(a.outstanding|rivals)' 'CountRepresented(a.outstanding)'
+replace_text internal/protocol/decision/assessment.go 'CountRepresented(a.outstanding|a.abstainers|rivals)' 'CountRepresented(a.outstanding|a.abstainers)'
 expect_violation conclusive-despite-rivals payment 7
 
 replace_text internal/protocol/decision/assessment.go 'a.outstanding != 0 &&' 'false &&'
 expect_violation missing-ballot-consents payment 7
 
-replace_text internal/protocol/decision/assessment.go 'a.Waivers.HasTimedOut && rivals == 0' 'a.Waivers.HasTimedOut'
+replace_text internal/protocol/decision/assessment.go 'a.Waivers.HasTimedOut && a.abstainers|rivals == 0' 'a.Waivers.HasTimedOut && a.abstainers == 0'
 expect_violation timeout-ignores-rivals payment 7
 
 replace_text internal/protocol/decision/assessment.go '&^ a.Waivers.WithDissent' '&^ a.Waivers.WithDissent &^ a.Waivers.ByAdmin'
@@ -213,6 +213,9 @@ replace_text internal/protocol/decision/assessment.go 'return discounted' 'retur
 expect_failure marked-dissent-is-ignored ./internal/core/ledger TestDissentOfMarkedReplicasIsHeldUntilTheAdminWaivesIt
 
 replace_text internal/protocol/decision/review.go 'return lowestGrade == conclusive' 'return true'
+expect_failure retry-of-version-5-closes-contest ./internal/core/ledger TestHoldsOfAHistory
+
+replace_text internal/protocol/decision/retry.go 'review.IsDisputedEarlier = true' ''
 expect_violation retry-closes-contest hold 7
 
 replace_text internal/core/ledger/admin/waivers.go 'e.state.WaivedMask &^= bit' ''
@@ -230,7 +233,7 @@ expect_failure unchecked-late-vote ./internal/core/ledger TestLateVoteIsCheckedL
 replace_text internal/core/ledger/counting/late_vote.go 'c.Late.VotersByDecision[context.DecisionIndex].Contains(author)' 'false'
 expect_failure repeated-late-vote-counts ./internal/core/ledger TestOnlyTheFirstLateVoteOfAReplicaCounts
 
-replace_text internal/core/ledger/finalization/commit_review.go 'HasWaitingCommit: history.WaitingCount > 0' 'HasWaitingCommit: false'
+replace_text internal/core/ledger/finalization/predecessors.go 'HasWaitingCommit: history.WaitingCount > 0' 'HasWaitingCommit: false'
 expect_violation successor-does-not-wait payment 7
 
 replace_text internal/core/ledger/finalization/commit_review.go 'f.state.OrderingMs + timeout.Milliseconds()' 'timeout.Milliseconds()'
@@ -322,12 +325,15 @@ replace_text internal/core/replica/epochstore/store.go 'GetMembership().GetVoter
 expect_failure peer-table-counts-learners ./internal/core/replica TestLearnersCountInNoThresholdOfPeers
 
 replace_text internal/core/ledger/replicated/membership.go 'rulesByEpoch, rulesByEpoch[membership.MembershipEpoch]' 'rulesByEpoch, rulesByEpoch[0]'
-expect_failure threshold-of-cluster-json ./internal/core/ledger TestUndecidedAttemptFollowsTheNewMembership
+expect_failure threshold-of-cluster-json ./internal/core/ledger TestUndecidedAttemptOfRulesVersion5FollowsTheNewMembership
 
 replace_text internal/core/ledger/finalization/commit_review.go 'f.state.RulesByEpoch[decided.MembershipEpoch]' 'f.state.Rule'
 expect_failure finalization-under-new-membership ./internal/core/ledger TestLateDissentIsJudgedByTheFamiliesOfTheDecision
 
 replace_text internal/core/ledger/finalization/commit_review.go 'f.state.ListEpochReplicas(aborted.MembershipEpoch)' 'f.state.ListEpochReplicas(commitEpoch)'
+expect_failure retry-of-version-5-under-new-membership ./internal/core/ledger TestRetryJudgesAnAbortByTheMembershipOfThatAbort
+
+replace_text internal/core/ledger/finalization/predecessors.go 'f.state.ListEpochReplicas(aborted.MembershipEpoch)' 'f.state.ListEpochReplicas(decided.MembershipEpoch)'
 expect_failure retry-under-new-membership ./internal/core/ledger TestRetryJudgesAnAbortByTheMembershipOfThatAbort
 
 replace_text client/internal/quorumclient/voters.go 'replyEpoch != v.MembershipEpoch' 'false'

@@ -93,7 +93,7 @@ func (a commitAudit) checkCommit(input decision.Input) error {
 		expected = decision.ExtractOpenBallots(input, review)
 		completeBallots(expected, decided, a.facts)
 	}
-	if stated := decided.Ballots; stated != nil && expected != nil && a.policy.GetReleaseTimeout() != 0 && len(expected.Missing)+len(expected.MissingEarlier) > 0 {
+	if stated := decided.Ballots; stated != nil && expected != nil && a.policy.GetReleaseTimeout() != 0 && len(expected.ListOwedReplicas()) > 0 {
 		// Only the log determines the exact value.
 		expected.ReleaseDeadlineMilliseconds = max(stated.ReleaseDeadlineMilliseconds, a.policy.GetReleaseTimeout().Milliseconds())
 	}

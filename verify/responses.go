@@ -106,9 +106,7 @@ func (v documentVerifier) verifyWaitingItem(item *waitingItem) (string, error) {
 	}
 	decided := item.Record.Decision
 	if decided == nil || decided.Hold != claim.AwaitingBallots || !decided.IsOpen() || item.ClaimID != decided.ClaimID || item.Sequence != decided.Sequence ||
-		slices.ContainsFunc(item.MissingReplicas, func(replica int) bool {
-			return !slices.Contains(decided.Ballots.Missing, replica) && !slices.Contains(decided.Ballots.MissingEarlier, replica)
-		}) {
+		slices.ContainsFunc(item.MissingReplicas, func(replica int) bool { return !slices.Contains(decided.Ballots.ListOwedReplicas(), replica) }) {
 		return "", errors.New("claim_id, sequence or missing_replicas does not follow from a certified commit that awaits ballots")
 	}
 	return description + "; cents, missing_replicas and that it still waits are not certified", nil

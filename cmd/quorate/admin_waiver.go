@@ -19,7 +19,7 @@ func newAddWaiverCommand() *cobra.Command {
 		return record.ActionAddWaiver
 	})
 	command.Long = `Stop payments from waiting for the ballots of up to f replicas, until remove-waiver. The claims that wait only
-for them are paid, even if their ballots would have disputed them. The replicas still order, sign and vote.
+for them, or that only their abstentions hold, are paid even if they would have disputed them. The replicas still order, sign and vote.
 The command replaces an earlier waiver of the same replica.`
 	command.Flags().BoolVar(&waivesDissent, "dissent", false, "also ignore their contests, which pays the claims that only they hold in the queue")
 	return command

@@ -36,7 +36,7 @@ var (
 	replicaResponsiveGauge = describeCommitteeGauge("quorate_replica_responsive", "0 if the replica is excluded, or its recent blocks or votes are missing.", "replica", "family")
 	replicaVotingGauge     = describeCommitteeGauge("quorate_replica_voting", "0 if the replica is unresponsive, stalled or behind, or its model is unavailable.", "replica", "family")
 	waitingClaimsGauge     = describeCommitteeGauge("quorate_waiting_claims", "Commits that await ballots.")
-	waitingCentsGauge      = describeCommitteeGauge("quorate_waiting_cents", "Sum of the payouts or suggested payouts of the commits that await ballots.")
+	waitingCentsGauge      = describeCommitteeGauge("quorate_waiting_cents", "Sum by which the commits that await ballots would raise the totals owed.")
 	awaitedClaimsGauge     = describeCommitteeGauge("quorate_replica_awaited_claims", "Waiting commits that lack the replica's ballot, unless that is waived.", "replica", "family")
 	awaitedCentsGauge      = describeCommitteeGauge("quorate_replica_awaited_cents", "Sum of the amounts of the commits that await the replica.", "replica", "family")
 	heldClaimsGauge        = describeCommitteeGauge("quorate_replica_held_claims", "Open commits that the replica contests.", "replica", "family")

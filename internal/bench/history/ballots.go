@@ -1,6 +1,7 @@
 package history
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
@@ -70,6 +71,7 @@ func (r *Recorder) addLateBallots(committee int, late *record.LateBallots) {
 }
 
 // checkBallots reports a commit that has set a total although its ballots contest it, or its missing ones could.
+// From rules version 6, an abstention counts as missing.
 // The log has the ballots of an open commit. Those of any other are known only after RecordVotes.
 func (r *Recorder) checkBallots(commit *Decision, facts *claim.Facts, policy *checker.Policy) {
 	recorded := r.ballots[commit.Position]
@@ -98,6 +100,9 @@ func (r *Recorder) checkBallots(commit *Decision, facts *claim.Facts, policy *ch
 	}
 	if finalized := commit.GetLastFinalization(); finalized != nil {
 		waivers = finalized.Waived
+	}
+	if commit.KeepsAllBallots() {
+		maps.DeleteFunc(answers, func(_ int, answer claim.Form) bool { return answer.Verdict == claim.NoVerdict })
 	}
 	for _, waiver := range waivers {
 		answers[waiver.Replica] = claim.Form{}

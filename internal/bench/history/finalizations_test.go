@@ -92,6 +92,11 @@ func TestCheckOfFinalizations(t *testing.T) {
 		{"payment without the ballots", "owed_without_ballots", func(f *fixture, commit *Decision) {
 			f.finalizeCommit(commit, record.Finalization{Sequence: 2})
 		}},
+		{"payment despite abstentions", "owed_without_ballots", func(f *fixture, commit *Decision) {
+			commit.RulesVersion = claim.AllBallotsRulesVersion
+			f.voteLate(commit, claim.Form{}, 2, 3)
+			f.finalizeCommit(commit, record.Finalization{Sequence: 2})
+		}},
 		{"another payout", "wrong_finalization", func(f *fixture, commit *Decision) {
 			f.finalizeCommit(commit, record.Finalization{Sequence: 2, PayoutCents: &rival.PayoutCents})
 		}},

@@ -16,7 +16,7 @@ import (
 
 var holdDescriptions = map[claim.Hold]string{
 	claim.AwaitingBallots:   "missing ballots could dispute or complete it or an earlier commit of its history",
-	claim.MissingBallots:    "ballots were still missing at the release timeout, and the others are not unanimous",
+	claim.MissingBallots:    "ballots were still missing at the release timeout, and the others are not unanimous or are too few",
 	claim.LateDissent:       "ballots that arrived after the decision contest it",
 	claim.DiscountedDissent: "marked replicas contest it",
 	claim.Abstentions:       "replicas that abstained might have disputed it",
@@ -119,13 +119,16 @@ func addResultRows(table io.Writer, result *verify.Result) {
 	switch {
 	case result.IsWaiting():
 		fmt.Fprintf(table, "waiting\t%s: %s; it is not owed yet, and needs no person\n", decision.Hold, holdDescriptions[decision.Hold])
-		fmt.Fprintf(table, "missing at the decision\t%s\n", formatReplicas(decision.Ballots.Missing))
+		fmt.Fprintf(table, "missing at the decision\t%s\n", formatReplicas(decision.Ballots.ListOwedReplicas()))
 	case result.Finalization != nil:
 		fmt.Fprintf(table, "finalized\tby record %d of its history\n", result.Finalization.Record.Finalization.Sequence)
 	case decision.Hold == claim.AwaitingBallots:
 		fmt.Fprintf(table, "held\t%s, until a person resolved the history\n", decision.Hold)
 	case decision.Hold != "":
 		addHoldRow(table, decision.Hold)
+	}
+	if decision.IsOpen() {
+		addAbstainerRow(table, decision.Ballots.Abstainers)
 	}
 	addWaivedRow(table, decision.Waived)
 	if decision.Explanation != nil {
@@ -142,6 +145,12 @@ func addResultRows(table io.Writer, result *verify.Result) {
 
 func addHoldRow(table io.Writer, hold claim.Hold) {
 	fmt.Fprintf(table, "held\t%s: %s, so what is owed is unchanged\n", hold, holdDescriptions[hold])
+}
+
+func addAbstainerRow(table io.Writer, abstainers []int) {
+	if len(abstainers) > 0 {
+		fmt.Fprintf(table, "abstainers\t%s\n", formatReplicas(abstainers))
+	}
 }
 
 func addWaivedRow(table io.Writer, waivers []claim.Waiver) {
@@ -187,6 +196,7 @@ func addFinalizationRows(table io.Writer, event *verify.Event) {
 	for _, dissent := range finalized.Dissents {
 		fmt.Fprintf(table, "dissent\t%s\n", describeDissent(dissent))
 	}
+	addAbstainerRow(table, finalized.Abstainers)
 	addWaivedRow(table, finalized.Waived)
 	addOriginRows(table, claim.Submitter{}, event.Record.GetTime(), event.Certificate.Index, finalized.Simulated)
 }

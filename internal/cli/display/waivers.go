@@ -96,7 +96,7 @@ func addWaiverRows(table io.Writer, status *record.Status) {
 		case claim.WaivedWithDissent:
 			fmt.Fprintf(table, "waiver\tthe missing ballots and the contests of replica %d are waived\n", replica.Index)
 		case claim.WaivedByAdmin:
-			fmt.Fprintf(table, "waiver\tthe missing ballots of replica %d are waived\n", replica.Index)
+			fmt.Fprintf(table, "waiver\tthe missing ballots and the abstentions of replica %d are waived\n", replica.Index)
 			if replica.IsVoting() {
 				returned = append(returned, replica.Index)
 			}

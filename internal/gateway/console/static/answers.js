@@ -47,9 +47,10 @@ export const renderAnswers = (participants, bundle) => {
       renderUsedRow("Failed rule", ({ answer }) => renderClipped(answer.failed_rule)));
   };
   const hasLateVote = participants.some(({ ballots }) => ballots.some(({ late }) => late));
-  const takesLateBallots = bundle.result.decision.outcome !== "abort" && bundle.result.decision.ballots !== undefined;
+  const { outcome, ballots: recorded } = bundle.result.decision;
+  const lateEffect = outcome === "abort" ? recorded?.missing && "counts toward a retry" : recorded && "counts toward its finalization";
 
-  return createPanel("answers", "Answers", hasLateVote && `A late ballot was ordered after the decision and ${takesLateBallots ? "counts toward its finalization" : "did not count"}.`,
+  return createPanel("answers", "Answers", hasLateVote && `A late ballot was ordered after the decision and ${lateEffect ?? "did not count"}.`,
     renderDifferences(participants),
     createElement("div", { class: "scroll" }, createElement("table", { class: "answers" },
       createElement("thead", {}, createElement("tr", {}, createElement("th", {}, "Replica"), participants.map(({ replica }) =>

@@ -22,9 +22,10 @@ const renderByReplica = (entries, describeEntry) =>
  * @type {(decision: Decision, status: CommitteeStatus, bundle: AuditBundle | undefined) => string}
  */
 const describeWait = (decision, status, bundle) => {
-  const missing = (decision.ballots?.missing ?? []).filter((index) =>
-    !status.replicas[index].waiver && !status.replicas[index].role && status.replicas[index].standing !== "excluded" && !bundle?.votes.some(({ replica }) => replica === index));
-  return missing.length > 0 ? formatSentence(`${bundle ? "" : "at most "}${formatReplicas(missing)}`) : "An earlier claim of its history, or its finalization.";
+  const { missing: ownMissing = [], missing_earlier: missingEarlier = [] } = decision.ballots ?? {};
+  const missing = status.replicas.filter(({ index, waiver, role, standing }) => !waiver && !role && standing !== "excluded" &&
+    (missingEarlier.includes(index) || ownMissing.includes(index) && !bundle?.votes.some(({ replica }) => replica === index))).map(({ index }) => index);
+  return missing.length > 0 ? formatSentence(`${bundle && missingEarlier.length === 0 ? "" : "at most "}${formatReplicas(missing)}`) : "An earlier claim of its history, or its finalization.";
 };
 
 /** @type {(result: Result, history: ClaimHistory, status: CommitteeStatus, bundle: AuditBundle | undefined) => Child} */
@@ -34,12 +35,15 @@ export const renderFinalization = (result, history, status, bundle) => {
   const isStillWaiting = isWaiting(result);
   const finalizations = (history.finalizations ?? []).filter(({ record }) => record.decision_sequence === decision.sequence);
   const dissenters = finalization ? finalization.record.dissents?.map(({ replica }) => replica) : decision.ballots?.dissenters;
+  const abstainers = (finalization?.record ?? decision.ballots)?.abstainers;
   return createPanel("finalization", isStillWaiting ? "Awaiting ballots" : "Ballots and waivers", isStillWaiting && "It is not owed yet.", createDefinitions([
     ["Waits for", isStillWaiting && createElement("strong", { "data-current": true }, describeWait(decision, status, bundle))],
     ["Missing when decided", decision.ballots?.missing && formatSentence(formatReplicas(decision.ballots.missing))],
+    ["Missing in earlier attempts", decision.ballots?.missing_earlier && formatSentence(formatReplicas(decision.ballots.missing_earlier))],
     ["Late ballots", renderByReplica(bundle?.votes.filter(({ late }) => late) ?? [], ({ answer }) => summarizeAnswer(answer))
       || (finalization?.record.late_voters && formatSentence(formatReplicas(finalization.record.late_voters)))],
     ["Contested by", dissenters && formatSentence(formatReplicas(dissenters))],
+    ["Held by abstentions of", abstainers && formatSentence(formatReplicas(abstainers))],
     ["Waived", renderByReplica((finalization?.record ?? decision).waived ?? [], ({ cause }) => waiverDescriptions[cause])],
     ["Finalized", renderLines(finalizations.map(({ record }) => `${formatDateTime(record.time)}: ${summarizeDecision(record)}`))],
     ["End of the wait", decision.hold === "awaiting_ballots" && !finalization && resolution && "A person resolved the history."],
