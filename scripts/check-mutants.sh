@@ -239,8 +239,14 @@ expect_violation successor-does-not-wait payment 7
 replace_text internal/core/ledger/finalization/commit_review.go 'f.state.OrderingMs + timeout.Milliseconds()' 'timeout.Milliseconds()'
 expect_violation timeout-starts-at-genesis payment 7
 
-replace_text internal/core/ledger/execute.go 'min(e.state.TimeMs-previousTimeMs, rules.MaxRecordTimeLagMilliseconds)' 'e.state.TimeMs - previousTimeMs'
+replace_text internal/core/ledger/replicated/ordering_time.go 'min(clockMs-previousMs, rules.MaxRecordTimeLagMilliseconds)' 'max(clockMs-previousMs, 0*rules.MaxRecordTimeLagMilliseconds)'
 expect_failure timeout-counts-outages ./internal/core/ledger TestReleaseTimeoutCountsOrderingTimeAndNeedsUnanimity
+
+replace_text internal/core/rules/histories.go 'version6.CountsRunningTimes = true' ''
+expect_failure timeout-follows-record-time ./internal/core/ledger TestReleaseTimeoutRunsWhileTheRecordTimeIsInTheFuture
+
+replace_text internal/core/ledger/resolution/checks.go 'return !c.guardsEveryWaitingCommit' 'return true'
+expect_failure resolution-cancels-waiting-retry ./internal/core/ledger TestResolutionDoesNotCancelAWaitingRetry
 
 replace_text internal/core/ledger/finalization/finalization.go 'input.Waivers.ByExclusion.SetMember(replica, f.state.IsExcluded(replica))' 'if f.state.IsExcluded(replica) { input.Ballots[replica].Status = decision.Excluded }'
 expect_failure exclusion-removes-support ./internal/core/ledger TestExclusionTakesBackNoSupport

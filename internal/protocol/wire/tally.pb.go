@@ -48,8 +48,10 @@ type ReplicaState struct {
 	// The replica's contests that a person has resolved, and those of them that the person has upheld.
 	ResolvedContestCount uint64 `protobuf:"varint,30,opt,name=resolved_contest_count,json=resolvedContestCount,proto3" json:"resolved_contest_count,omitempty"`
 	UpheldContestCount   uint64 `protobuf:"varint,31,opt,name=upheld_contest_count,json=upheldContestCount,proto3" json:"upheld_contest_count,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// From rules version 6: the time that has passed between the replica's reports, on the scale of ordering_ms.
+	RunningMs     int64 `protobuf:"varint,32,opt,name=running_ms,json=runningMs,proto3" json:"running_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaState) Reset() {
@@ -190,6 +192,13 @@ func (x *ReplicaState) GetResolvedContestCount() uint64 {
 func (x *ReplicaState) GetUpheldContestCount() uint64 {
 	if x != nil {
 		return x.UpheldContestCount
+	}
+	return 0
+}
+
+func (x *ReplicaState) GetRunningMs() int64 {
+	if x != nil {
+		return x.RunningMs
 	}
 	return 0
 }
@@ -1359,7 +1368,7 @@ var File_quorate_v1_tally_proto protoreflect.FileDescriptor
 const file_quorate_v1_tally_proto_rawDesc = "" +
 	"\n" +
 	"\x16quorate/v1/tally.proto\x12\n" +
-	"quorate.v1\x1a\x15quorate/v1/vote.proto\"\x88\x06\n" +
+	"quorate.v1\x1a\x15quorate/v1/vote.proto\"\xa7\x06\n" +
 	"\fReplicaState\x12!\n" +
 	"\fverifier_key\x18\x01 \x01(\tR\vverifierKey\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1c\n" +
@@ -1379,7 +1388,9 @@ const file_quorate_v1_tally_proto_rawDesc = "" +
 	"timeliness\x12J\n" +
 	"\x12available_capacity\x18\x14 \x01(\v2\x1b.quorate.v1.ReplicaCapacityR\x11availableCapacity\x124\n" +
 	"\x16resolved_contest_count\x18\x1e \x01(\x04R\x14resolvedContestCount\x120\n" +
-	"\x14upheld_contest_count\x18\x1f \x01(\x04R\x12upheldContestCountJ\x04\b\x04\x10\aJ\x04\b\v\x10\f\"\x97\x02\n" +
+	"\x14upheld_contest_count\x18\x1f \x01(\x04R\x12upheldContestCount\x12\x1d\n" +
+	"\n" +
+	"running_ms\x18  \x01(\x03R\trunningMsJ\x04\b\x04\x10\aJ\x04\b\v\x10\f\"\x97\x02\n" +
 	"\n" +
 	"Timeliness\x120\n" +
 	"\x14first_missable_index\x18\x01 \x01(\x04R\x12firstMissableIndex\x12\x1f\n" +

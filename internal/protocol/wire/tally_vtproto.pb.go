@@ -81,6 +81,9 @@ func (this *ReplicaState) EqualVT(that *ReplicaState) bool {
 	if this.UpheldContestCount != that.UpheldContestCount {
 		return false
 	}
+	if this.RunningMs != that.RunningMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -610,6 +613,13 @@ func (m *ReplicaState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RunningMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RunningMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.UpheldContestCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UpheldContestCount))
@@ -1830,6 +1840,9 @@ func (m *ReplicaState) SizeVT() (n int) {
 	if m.UpheldContestCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UpheldContestCount))
 	}
+	if m.RunningMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RunningMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2717,6 +2730,25 @@ func (m *ReplicaState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UpheldContestCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunningMs", wireType)
+			}
+			m.RunningMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RunningMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6074,6 +6106,25 @@ func (m *ReplicaState) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UpheldContestCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunningMs", wireType)
+			}
+			m.RunningMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RunningMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
