@@ -55,7 +55,7 @@ func Build(request *wire.CompactAuditsRequest, readBundle func(recordIndex uint6
 			if !bytes.Equal(bundle.Policy, lastPolicy) {
 				audit.Policy = bundle.Policy
 			}
-			if audit.SizeVT() > maxAuditBytes {
+			if !isWithinBounds(audit) {
 				audit = &wire.CompactAudit{}
 			} else {
 				lastPolicy = bundle.Policy
@@ -66,6 +66,15 @@ func Build(request *wire.CompactAuditsRequest, readBundle func(recordIndex uint6
 		}
 	}
 	return batch, nil
+}
+
+// isWithinBounds reports whether a client accepts audit in a batch. It refuses the whole batch otherwise.
+func isWithinBounds(audit *wire.CompactAudit) bool {
+	if audit.SizeVT() > maxAuditBytes {
+		return false
+	}
+	_, err := wire.CheckBounds(wire.Encode(audit), audit)
+	return err == nil
 }
 
 // EncodeAudit returns bundle without its policy, result and rationales. The archive stores this form.
