@@ -12,6 +12,8 @@ const (
 	minMeasurementBackOff, maxMeasurementBackOff = time.Second, 16 * time.Second
 	// A lost padded prompt is repeated within 30 s. The timeout quadruples whenever it expires, because a server without a GPU takes minutes.
 	initialPaddingTimeout, maxPaddingTimeout = 20 * time.Second, 20 * time.Minute
+	// A server can change, so a result that is older than resultLifetime is tested again before it decides a doubtful case.
+	resultLifetime = 10 * time.Minute
 )
 
 // contextMeasurement runs one contextSearch in the background, with a goroutine only for the duration of a request.
@@ -21,19 +23,22 @@ type contextMeasurement struct {
 	isRunning        bool
 	retryTime        time.Time
 	backOff, timeout time.Duration
+	// endTime is that of the search, and zero for a declared context.
+	endTime time.Time
+	recheck *contextRecheck
 }
 
 // newContextMeasurement returns a finished measurement unless declaredTokens is 0.
 func newContextMeasurement(declaredTokens int) *contextMeasurement {
 	search := contextSearch{size: ContextSize{TokenCount: declaredTokens, IsLimit: declaredTokens > 0}, isDone: declaredTokens > 0}
-	return &contextMeasurement{search: search, timeout: initialPaddingTimeout}
+	return &contextMeasurement{search: search, timeout: initialPaddingTimeout, recheck: newContextRecheck()}
 }
 
-// resumeSearch starts the next request to e if one is due.
-func (m *contextMeasurement) resumeSearch(e *endpoint) {
+// resumeSearch starts the next request to e if one is due. isAwaited is true if a reply waits for the result.
+func (m *contextMeasurement) resumeSearch(e *endpoint, isAwaited bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if !m.isRunning && !m.search.isDone && !time.Now().Before(m.retryTime) {
+	if !m.isRunning && !m.search.isDone && (isAwaited || m.search.errorCount < maxErrorCount) && !time.Now().Before(m.retryTime) {
 		m.isRunning = true
 		go m.advanceSearch(e, m.search, m.timeout)
 	}
@@ -44,11 +49,12 @@ func (m *contextMeasurement) advanceSearch(e *endpoint, search contextSearch, ti
 	defer cancel()
 	err := search.sendNextPadding(ctx, e)
 	if err == nil {
-		defer m.resumeSearch(e)
+		defer m.resumeSearch(e, false)
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.search, m.isRunning = search, false; search.isDone {
+		m.endTime = time.Now()
 		slog.Info("model context measured", "context_tokens", search.size.TokenCount, "server_truncates", search.size.IsLimit)
 	}
 	if err == nil {
@@ -67,11 +73,12 @@ func (m *contextMeasurement) advanceSearch(e *endpoint, search contextSearch, ti
 }
 
 // checkFit returns an error unless the measurement shows that a prompt fits. That error can end unless isFinal.
-func (m *contextMeasurement) checkFit(promptBytes int, reply Reply) (isFinal bool, err error) {
+func (m *contextMeasurement) checkFit(promptBytes int, reply Reply) (size ContextSize, isFinal bool, err error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if err = m.search.size.checkFit(promptBytes, reply); err != nil && m.search.isProvisional() {
+	isOld := m.search.isDone && !m.endTime.IsZero() && time.Since(m.endTime) >= resultLifetime
+	if err = m.search.size.checkFit(promptBytes, reply); err != nil && (isOld || m.search.isProvisional()) {
 		m.search = contextSearch{size: m.search.size}
 	}
-	return m.search.isDone, err
+	return m.search.size, m.search.isDone, err
 }

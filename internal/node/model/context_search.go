@@ -16,7 +16,10 @@ const (
 	// The padded prompts grow, so that a quota or a slow server delays only the longest prompts.
 	firstPaddingWords, paddingGrowthFactor = 8000, 4
 	// maxPaddingCount bounds the bisection after a refusal.
-	maxPaddingCount    = 6
+	maxPaddingCount = 6
+	// After maxErrorCount consecutive errors above a length that the server has read, only a waiting reply
+	// continues the search, and each further error bounds it as a refusal does.
+	maxErrorCount      = 3
 	markerCount        = 5
 	paddingInstruction = "This is a test of your context. Reply with every code that follows the word CODE, and with nothing else."
 )
@@ -29,14 +32,16 @@ type contextSearch struct {
 	// minFailedWords is the shortest padded prompt that the server has not provably read, or 0.
 	minFailedWords int
 	paddingCount   int
-	isDone         bool
+	// errorCount consecutive requests have failed, and markerFailureCount replies have lacked markers.
+	errorCount, markerFailureCount int
+	isDone                         bool
 	// hasGrown is true if this search has raised size, and hasVagueRefusal if an error that names no length has bounded it.
 	hasGrown, hasVagueRefusal bool
 }
 
-// isProvisional reports whether the result may come from an outage. It is final once a further search has not raised it.
+// isProvisional reports whether the result may come from an outage, or from one faulty reply. It is final once a further search has not raised it.
 func (s *contextSearch) isProvisional() bool {
-	return s.isDone && s.hasVagueRefusal && s.hasGrown && !s.size.IsLimit
+	return s.isDone && (s.hasVagueRefusal || s.markerFailureCount == 1) && s.hasGrown && !s.size.IsLimit
 }
 
 // sendNextPadding makes one request. After an error, which says nothing about the context, the search can continue.
@@ -46,10 +51,18 @@ func (s *contextSearch) sendNextPadding(ctx context.Context, e *endpoint) error 
 		wordCount = (s.size.TokenCount + s.minFailedWords) / 2
 	}
 	keptCount, err := e.sendPadding(ctx, wordCount)
-	switch failure, isFailure := errors.AsType[*EndpointError](err); {
+	failure, isFailure := errors.AsType[*EndpointError](err)
+	if isFailure && !failure.IsRateLimited && s.size.TokenCount > 0 {
+		s.errorCount++
+	}
+	if errors.Is(err, errMarkersLost) {
+		s.markerFailureCount++
+	}
+	switch {
 	case err == nil:
 		s.size, s.hasGrown = ContextSize{TokenCount: max(keptCount, s.size.TokenCount), IsLimit: keptCount < wordCount}, true
-	case errors.Is(err, errMarkersLost) || errors.Is(err, ErrPromptTruncated) || isFailure && failure.mayConcernLength:
+		s.errorCount = 0
+	case errors.Is(err, errMarkersLost) || errors.Is(err, ErrPromptTruncated) || isFailure && (failure.mayConcernLength || s.errorCount > maxErrorCount):
 		// A refusal is no evidence for shorter prompts, because it may come from a proxy whose server truncates them.
 		s.minFailedWords, s.hasVagueRefusal = wordCount, s.hasVagueRefusal || isFailure && !failure.BlamesClaim()
 	default:
@@ -86,6 +99,8 @@ func (e *endpoint) sendPadding(ctx context.Context, wordCount int) (keptCount in
 		return wordCount, nil
 	case len(bytes.TrimSpace(response.text)) == 0:
 		return 0, newTransientError(ErrEmptyResponse)
+	case response.finishReason == "" && repeatedCount > 0:
+		return 0, newTransientError(fmt.Errorf("%w: none", ErrIncomplete))
 	}
 	return 0, errMarkersLost
 }

@@ -226,3 +226,96 @@ func TestCachedTokensCountOnce(t *testing.T) {
 		require.Equal(t, 900, reply.PromptTokenCount, usage)
 	}
 }
+
+func TestReducedContextIsDetected(t *testing.T) {
+	captureStandardLog(t)
+	for _, settings := range []string{defaultSettings, addSetting(`"context_tokens": 80000`)} {
+		for name, truncate := range truncations {
+			synctest.Test(t, func(t *testing.T) {
+				server := &contextServer{truncate: truncate}
+				source := openModel(t, settings, server.serveRequest)
+				require.NoError(t, askWithWords(source, 14_500))
+				time.Sleep(time.Minute)
+				server.contextTokens = 4096
+				require.ErrorIs(t, askWithWords(source, 14_500), model.ErrPromptTruncated, "%s: the count is implausible for the text", name)
+				time.Sleep(9 * time.Minute)
+				require.ErrorIs(t, askWithWords(source, 4097), model.ErrPromptTruncated, name)
+				require.NoError(t, askWithWords(source, 10))
+				server.contextTokens = 0
+				time.Sleep(10 * time.Minute)
+				require.NoError(t, askWithWords(source, 14_500), "%s: the server is repaired", name)
+			})
+		}
+	}
+}
+
+func TestSlightTruncationAtAUsualContextSizeIsDetectedOnceTheResultIsOld(t *testing.T) {
+	captureStandardLog(t)
+	synctest.Test(t, func(t *testing.T) {
+		server := &contextServer{truncate: truncations["end"]}
+		source := openModel(t, addSetting(`"context_tokens": 32768`), server.serveRequest)
+		time.Sleep(10 * time.Minute)
+		require.NoError(t, askWithWords(source, 5000))
+		require.Zero(t, server.paddingCount.Load())
+		server.contextTokens = 4096
+		require.ErrorIs(t, askWithWords(source, 4097), model.ErrPromptTruncated)
+	})
+}
+
+func TestCountThatOmitsCachedTokensVotesAfterOnePaddedPrompt(t *testing.T) {
+	server := &contextServer{}
+	synctest.Test(t, func(t *testing.T) {
+		source := openModel(t, addSetting(`"context_tokens": 80000`), func(request *http.Request, body string) response {
+			if markerPattern.MatchString(body) {
+				return server.serveRequest(request, body)
+			}
+			return buildCompletion(denial, "stop", 1500)
+		})
+		require.NoError(t, askWithWords(source, 10_000))
+		require.EqualValues(t, 1, server.paddingCount.Load())
+	})
+}
+
+func TestFaultyRepliesToPaddedPromptsLeaveNoLowContext(t *testing.T) {
+	captureStandardLog(t)
+	for name, test := range map[string]struct {
+		faultCount   int32
+		markerCount  int
+		finishReason any
+		delay        time.Duration
+	}{"cut": {1, 2, nil, 0}, "miscopied marker": {1, 4, "stop", 0}, "error text in a whole search": {6, 0, "stop", 10 * time.Minute}} {
+		synctest.Test(t, func(t *testing.T) {
+			var paddingCount atomic.Int32
+			source := openModel(t, defaultSettings, func(_ *http.Request, body string) response {
+				markers := markerPattern.FindAllString(body, -1)
+				if markers != nil && paddingCount.Add(1) <= test.faultCount {
+					return buildCompletion(fmt.Sprint(markers[:test.markerCount]), test.finishReason, 0)
+				}
+				return buildCompletion(denial+fmt.Sprint(markers), "stop", 0)
+			})
+			refreshSettings(t, source, 5*time.Second+test.delay)
+			require.NoError(t, askWithWords(source, 6000), name)
+		})
+	}
+}
+
+func TestMeasurementEndsAtAServerThatFailsOnLongPrompts(t *testing.T) {
+	captureStandardLog(t)
+	synctest.Test(t, func(t *testing.T) {
+		var paddingCount atomic.Int32
+		source := openModel(t, defaultSettings, func(_ *http.Request, body string) response {
+			markers, wordCount := markerPattern.FindAllString(body, -1), len(strings.Fields(body))
+			if markers != nil {
+				paddingCount.Add(1)
+			}
+			if wordCount > 40_000 {
+				return response{status: http.StatusInternalServerError}
+			}
+			return buildCompletion(denial+fmt.Sprint(markers), "stop", wordCount)
+		})
+		refreshSettings(t, source, time.Hour)
+		require.LessOrEqual(t, paddingCount.Load(), int32(5))
+		require.NoError(t, askWithWords(source, 16_000), "a waiting reply continues the search")
+		require.ErrorIs(t, askWithWords(source, 30_000), model.ErrPromptTruncated)
+	})
+}

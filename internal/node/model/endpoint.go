@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"sync/atomic"
 	"text/template"
 	"time"
@@ -52,8 +53,7 @@ func newEndpoint(config *configuration, client *http.Client, allowSimulator bool
 func (e *endpoint) requestCompletion(ctx context.Context, call Call) (reply Reply, promptBytes int, err error) {
 	reply = Reply{PromptVersion: e.config.PromptVersion, ModelName: e.config.Model}
 	if call.IsBrief {
-		_, err = e.postRequest(ctx, chatRequest{instructions: briefInstruction, userText: insertNonce(briefInstruction + " {}")})
-		return reply, 0, err
+		return reply, 0, e.requestBriefReply(ctx)
 	}
 	instructions, err := e.getPrompt(call.Policy)
 	if err != nil {
@@ -70,6 +70,15 @@ func (e *endpoint) requestCompletion(ctx context.Context, call Call) (reply Repl
 	e.usage.recordReply(request.getByteCount(), reply)
 	reply.Text, err = response.extractText(e.allowSimulator)
 	return reply, request.getByteCount(), err
+}
+
+// requestBriefReply accepts a reply that a limit has ended, because a reasoning model may use up its reply limit.
+func (e *endpoint) requestBriefReply(ctx context.Context) error {
+	response, err := e.postRequest(ctx, chatRequest{instructions: briefInstruction, userText: insertNonce(briefInstruction + " {}")})
+	if err == nil && slices.Contains(completeFinishReasons, response.finishReason) && !briefReplyPattern.Match(response.text) {
+		return errUnexpectedBriefReply
+	}
+	return err
 }
 
 func (e *endpoint) getPrompt(policy *checker.Policy) (*prompt, error) {
@@ -109,7 +118,11 @@ func (e *endpoint) exchangeMessages(ctx context.Context, chat chatRequest) (*com
 	defer response.Body.Close()
 	decoded, err := readCompletion(response, e.config)
 	if body, isReported := errors.AsType[errorBody](err); isReported {
-		return nil, e.newStatusError(chat, response, body)
+		err = e.newStatusError(chat, response, body)
+	}
+	if failure, isFailure := errors.AsType[*EndpointError](err); isFailure {
+		failure.HasPartialReply = failure.HasPartialReply || decoded != nil && len(decoded.text)+len(decoded.refusal) > 0
+		return nil, err
 	} else if err == nil && e.config.Stream {
 		// An HTTP/1.1 connection is reused only if its body has been read past the last event.
 		const drainTimeout = 50 * time.Millisecond

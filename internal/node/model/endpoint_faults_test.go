@@ -3,6 +3,7 @@ package model_test
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -38,10 +39,14 @@ func (discardingDisperser) Disperse(context.Context, []byte) (codec.Locator, err
 // voteDuringFault runs a Voter on one long claim, which its model denies, beside a short one every 2 s. For faultDuration, the endpoint
 // answers each request that contains trigger with fault.
 func voteDuringFault(t *testing.T, trigger string, fault response) (vote *wire.Vote, elapsed time.Duration) {
+	return voteDuringFaults(t, func(body string) bool { return strings.Contains(body, trigger) }, fault)
+}
+
+func voteDuringFaults(t *testing.T, isFailing func(body string) bool, fault response) (vote *wire.Vote, elapsed time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		startTime, votes := time.Now(), make(chan *wire.Vote, 4096)
 		source := openModel(t, addSetting(`"context_tokens": 100000`), func(_ *http.Request, body string) response {
-			if time.Since(startTime) < faultDuration && strings.Contains(body, trigger) {
+			if time.Since(startTime) < faultDuration && isFailing(body) {
 				return fault
 			}
 			return buildReply(denial)
@@ -157,4 +162,67 @@ func TestDeclaredContextEndsTheWaitForAFailingMeasurement(t *testing.T) {
 		require.Len(t, results, 1)
 		require.ErrorAs(t, <-results, new(*model.EndpointError))
 	})
+}
+
+// unusableResponses have the status 200, and no answer.
+var unusableResponses = map[string]response{
+	"error text": buildReply("Upstream request failed."), "synthetic stop": buildReply(denial[:30]), "no finish_reason": buildCompletion(denial[:30], nil, 900),
+	"reply limit": buildCompletion("{", "length", 900), "filter": buildCompletion("", "content_filter", 900), "empty": buildReply(""),
+	"cut body": {body: buildReply(denial).body[:50]}, "unknown finish_reason": buildCompletion("{", "abort", 900),
+}
+
+func TestUnusableRepliesToEveryRequestOnlyDelayADenial(t *testing.T) {
+	for name, fault := range unusableResponses {
+		vote, elapsed := voteDuringFault(t, "", fault)
+		require.EqualValues(t, claim.Deny, vote.GetVerdict(), "%s: %s", name, vote.GetAbstentionReason())
+		require.Less(t, elapsed, faultDuration+30*time.Second, name)
+	}
+}
+
+// voteAfterOneFault runs a Voter on one claim, whose first call gets fault and whose later ones get answer.
+func voteAfterOneFault(t *testing.T, fault response, answer string) (vote *wire.Vote) {
+	synctest.Test(t, func(t *testing.T) {
+		var hasFailed atomic.Bool
+		votes := make(chan *wire.Vote, 1)
+		source := openModel(t, addSetting(`"context_tokens": 100000`), func(_ *http.Request, body string) response {
+			if strings.Contains(body, "Dent.") && !hasFailed.Swap(true) {
+				return fault
+			}
+			return buildReply(answer)
+		})
+		running := voter.New(voter.Config{
+			Model: source, Evaluator: voter.ModelEvaluator{Model: source}, Disperser: discardingDisperser{}, GetPolicy: checker.GetDefaultPolicy,
+			Deliver: func(vote *wire.Vote) { votes <- vote }, Logger: slog.New(slog.DiscardHandler),
+		})
+		defer running.Close()
+		running.ApplyRequests(voting.Requests{Attempts: []*voter.Attempt{{Claim: buildClaim("Dent."), Policy: checker.GetDefaultPolicy()}}})
+		vote = <-votes
+	})
+	return vote
+}
+
+func TestReplyThatReplacesALostSampleMayOnlyDeny(t *testing.T) {
+	faults := maps.Clone(unusableResponses)
+	faults["filter error"] = filterError
+	for name, fault := range faults {
+		require.EqualValues(t, claim.Deny, voteAfterOneFault(t, fault, denial).Verdict, name)
+		vote := voteAfterOneFault(t, fault, approval)
+		require.Equal(t, []any{voter.ReasonSampleLost, uint32(claim.NoVerdict), int64(0)}, []any{vote.AbstentionReason, vote.Verdict, vote.PayoutCents}, name)
+	}
+}
+
+func TestFailureBeforeAnySampleCostsNoApproval(t *testing.T) {
+	for name, fault := range map[string]response{
+		"503": {status: 503}, "429": {status: 429}, "400": requestError, "page": {body: "<html>"},
+		"error text without tokens": {body: `{"choices":[{"finish_reason":"stop","message":{"content":"Upstream request failed."}}],"usage":{"prompt_tokens":0,"completion_tokens":0}}`},
+	} {
+		require.EqualValues(t, claim.Approve, voteAfterOneFault(t, fault, approval).Verdict, name)
+	}
+}
+
+func TestRefusalOfASettingOrOfEveryLongPromptIsNoAbstention(t *testing.T) {
+	vote, _ := voteDuringFault(t, "Dent. Dent.", response{400, nil, `{"error":{"message":"Invalid schema.","param":"response_format"}}`})
+	require.EqualValues(t, claim.Deny, vote.GetVerdict(), vote.GetAbstentionReason())
+	vote, _ = voteDuringFaults(t, func(body string) bool { return len(body) > 8000 }, requestError)
+	require.EqualValues(t, claim.Deny, vote.GetVerdict(), vote.GetAbstentionReason())
 }

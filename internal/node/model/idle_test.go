@@ -3,6 +3,7 @@ package model_test
 import (
 	"log/slog"
 	"net/http"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -12,8 +13,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/rules"
+	"github.com/lorvane/quorate/internal/core/voting"
 	"github.com/lorvane/quorate/internal/node/model"
 	"github.com/lorvane/quorate/internal/node/voter"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 func TestIdleNodeNoticesAFailedServerWithin30SecondsByBriefCalls(t *testing.T) {
@@ -40,4 +45,109 @@ func TestIdleNodeNoticesAFailedServerWithin30SecondsByBriefCalls(t *testing.T) {
 			require.GreaterOrEqual(t, briefCount.Load()+claimCount.Load(), int32(3), "three failed health checks open the circuit")
 		})
 	}
+}
+
+// idleLedger has no open tally.
+type idleLedger struct{ voter.LedgerReader }
+
+func (idleLedger) NeedsVote(claim.Digest, int) bool   { return false }
+func (idleLedger) GetOpenCount() int                  { return 0 }
+func (idleLedger) CountWaitingClaims() map[string]int { return nil }
+func (idleLedger) GetPolicy() *checker.Policy         { return checker.GetDefaultPolicy() }
+func (idleLedger) GetRules() *rules.Definition        { return rules.GetNearestDefinition(5) }
+
+// runningNode is a Voter on a scripted endpoint.
+type runningNode struct {
+	*voter.Voter
+	t           *testing.T
+	policy      atomic.Pointer[checker.Policy]
+	votes       chan *wire.Vote
+	ballotCount int
+}
+
+func startNode(t *testing.T, endpoint endpointFunc) *runningNode {
+	n, source := &runningNode{t: t, votes: make(chan *wire.Vote, 1)}, openModel(t, addSetting(`"context_tokens": 100000`), endpoint)
+	n.policy.Store(checker.GetDefaultPolicy())
+	n.Voter = voter.New(voter.Config{
+		Model: source, Evaluator: voter.ModelEvaluator{Model: source}, Disperser: discardingDisperser{}, GetPolicy: n.policy.Load,
+		Deliver: func(vote *wire.Vote) { n.votes <- vote }, Logger: slog.New(slog.DiscardHandler),
+	})
+	t.Cleanup(n.Close)
+	return n
+}
+
+func (n *runningNode) requestBallot() {
+	n.ballotCount++
+	n.ApplyRequests(voting.Requests{Attempts: []*voter.Attempt{{Subject: claim.Digest{byte(n.ballotCount)}, Claim: buildClaim("Dent."), Policy: n.policy.Load()}}})
+}
+
+func (n *runningNode) requireAvailability(delay time.Duration, isExpected bool) {
+	n.t.Helper()
+	time.Sleep(delay)
+	require.Equal(n.t, isExpected, !n.UpdateAdmission(idleLedger{}, 0).IsModelUnavailable())
+}
+
+func TestEndpointIsUnavailableWhileAllRepliesAreUnusable(t *testing.T) {
+	for _, unusable := range []response{buildCompletion("Service notice.", "stop", 100), buildCompletion("{", "length", 100)} {
+		synctest.Test(t, func(t *testing.T) {
+			var isBroken atomic.Bool
+			n := startNode(t, func(_ *http.Request, body string) response {
+				if !strings.Contains(body, "Dent.") && !isBroken.Load() {
+					return buildReply(approval)
+				}
+				return unusable
+			})
+			for range 40 {
+				n.requestBallot()
+				require.NotEmpty(t, (<-n.votes).AbstentionReason)
+				n.requireAvailability(time.Second, true)
+			}
+			isBroken.Store(true)
+			n.requestBallot()
+			time.Sleep(maxDetectionTime)
+			for range 30 {
+				n.requireAvailability(2*time.Second, false)
+			}
+			require.Empty(t, n.votes)
+			isBroken.Store(false)
+			n.requireAvailability(11*time.Second, true)
+			<-n.votes
+		})
+	}
+}
+
+// maxDetectionTime covers the interval between two health checks, and three failed ones.
+const maxDetectionTime = 7 * time.Second
+
+func TestIdleNodeNoticesErrorTextInPlaceOfReplies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isBroken atomic.Bool
+		n := startNode(t, func(*http.Request, string) response {
+			return buildReply(map[bool]string{false: approval, true: "Service notice."}[isBroken.Load()])
+		})
+		n.requireAvailability(time.Hour, true)
+		isBroken.Store(true)
+		n.requireAvailability(30*time.Second, false)
+	})
+}
+
+func TestOutageEndsWithThePolicyThatCausedIt(t *testing.T) {
+	refusedPolicy, err := checker.ParsePolicy(regexp.MustCompile(`"rules":\s*\[`).ReplaceAll(checker.GetDefaultPolicy().GetDocument(), []byte(`"rules":[{"name":"local_rule","expression":"payout_cents != 4217"},`)))
+	require.NoError(t, err)
+	synctest.Test(t, func(t *testing.T) {
+		n := startNode(t, func(_ *http.Request, body string) response {
+			if strings.Contains(body, "!= 4217") {
+				return requestError
+			}
+			return buildReply(approval)
+		})
+		n.requireAvailability(time.Minute, true)
+		n.policy.Store(refusedPolicy)
+		n.requireAvailability(10*time.Second, false)
+		n.requestBallot()
+		n.policy.Store(checker.GetDefaultPolicy())
+		n.requireAvailability(time.Second, true)
+		time.Sleep(time.Hour)
+		require.Empty(t, n.votes, "a ballot under the refused policy stays owed")
+	})
 }

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/lorvane/quorate/checker"
@@ -29,6 +30,13 @@ var ProbeClaim = &claim.Claim{
 	Narrative: "Hail dented the hood of the parked car.",
 }
 
+// PadProbeClaim returns ProbeClaim with a narrative that makes its encoding about byteCount long.
+func PadProbeClaim(byteCount int) *claim.Claim {
+	padded := *ProbeClaim
+	padded.Narrative += strings.Repeat(" "+ProbeClaim.Narrative, max(0, byteCount-len(ProbeClaim.Encode()))/len(ProbeClaim.Narrative))
+	return &padded
+}
+
 // Reply is a model's raw answer to one claim.
 type Reply struct {
 	// Text is the input of claim.Canonicalize, and is stored as the rationale.
@@ -49,8 +57,8 @@ type Model interface {
 	Ask(ctx context.Context, call Call) (Reply, error)
 }
 
-// EndpointError is a call that the model has not answered: an HTTP error, a cut stream or the reply of another model. One is never
-// a reason to abstain. Any other error of Model.Ask, except that of ctx, describes a reply: a refusal, an unusable one, or one whose prompt may not fit.
+// EndpointError is a call that the model has not answered: an HTTP error, a cut stream or the reply of another model.
+// Any other error of Model.Ask, except that of ctx, describes a reply: a refusal, an unusable one, or one whose prompt may not fit.
 type EndpointError struct {
 	Cause error
 	// IsTransient is false if the fault probably lasts until an operator acts.
@@ -63,6 +71,8 @@ type EndpointError struct {
 	Setting string
 	// MayConcernClaim is true if the model's server has refused the content of the request.
 	MayConcernClaim bool
+	// HasPartialReply is true if the model had begun its reply, or has ended it without any text.
+	HasPartialReply bool
 	// mayConcernLength is true if a shorter prompt may be served.
 	mayConcernLength bool
 }
@@ -71,6 +81,10 @@ func (e *EndpointError) Error() string { return e.Cause.Error() }
 func (e *EndpointError) Unwrap() error { return e.Cause }
 
 func newTransientError(cause error) error { return &EndpointError{Cause: cause, IsTransient: true} }
+
+func newPartialReplyError(cause error) error {
+	return &EndpointError{Cause: cause, IsTransient: true, HasPartialReply: true}
+}
 
 // BlamesClaim reports whether the server names the length or the content of the prompt. A faulty server does so for every prompt.
 func (e *EndpointError) BlamesClaim() bool {

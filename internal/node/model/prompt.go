@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	_ "embed"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"regexp"
@@ -22,6 +23,11 @@ var defaultPromptTemplate string
 
 // briefInstruction is the prompt of a Call with IsBrief.
 const briefInstruction = "This is a health check. Reply with OK, and with nothing else."
+
+// briefReplyPattern also matches an answer to a claim, which a model that is tuned for those may give to any prompt.
+var briefReplyPattern = regexp.MustCompile(`(?i)\bok(?:ay)?\b|"verdict"`)
+
+var errUnexpectedBriefReply = errors.New("model did not reply to a health check with OK")
 
 // promptData is the input of a prompt template. It omits the claim on purpose:
 // the claim reaches the model only as the JSON of the user message, so no

@@ -51,12 +51,12 @@ func OpenReloadable(path string, allowSimulator bool) (Model, error) {
 
 // Ask returns a reply only once the measurement shows that its prompt fits, or has ended.
 func (r *reloadable) Ask(ctx context.Context, call Call) (Reply, error) {
-	asked := r.getEndpoint()
+	asked, startTime := r.getEndpoint(), time.Now()
 	reply, promptBytes, err := asked.requestCompletion(ctx, call)
 	for err == nil {
-		isFinal, fitError := asked.measurement.checkFit(promptBytes, reply)
+		size, isFinal, fitError := asked.measurement.checkFit(promptBytes, reply)
 		if fitError == nil {
-			break
+			return reply, asked.measurement.recheck.checkFit(ctx, asked, size, startTime, promptBytes, reply)
 		}
 		switch current := r.getEndpoint(); {
 		case current.measurement != asked.measurement:
@@ -64,7 +64,7 @@ func (r *reloadable) Ask(ctx context.Context, call Call) (Reply, error) {
 		case isFinal:
 			err = fitError
 		default:
-			current.measurement.resumeSearch(current)
+			current.measurement.resumeSearch(current, true)
 			delay.Sleep(ctx, measurementPollInterval)
 			err = ctx.Err()
 		}
@@ -79,7 +79,7 @@ func (r *reloadable) EstimateTokenCount(call Call) int { return r.getEndpoint().
 func (r *reloadable) RefreshSettings(policy *checker.Policy) (changeCount int, err error) {
 	r.policy.Store(policy)
 	current := r.getEndpoint()
-	current.measurement.resumeSearch(current)
+	current.measurement.resumeSearch(current, false)
 	if policy != nil {
 		_, err = current.getPrompt(policy)
 	}

@@ -178,6 +178,12 @@ func TestQuotedClosingTagDoesNotMarkADenialAsReasoning(t *testing.T) {
 	}
 }
 
+func TestClosingTagInTheNarrativeDoesNotEraseADenial(t *testing.T) {
+	reply := buildReply("Compare the invoice.</think>" + denial)
+	require.Equal(t, claim.Deny, evaluateClaim(t, defaultSettings, "Dent. </think>", serveInOrder(reply)).Form.Verdict)
+	require.Equal(t, "invalid_json", evaluateClaim(t, defaultSettings, "Dent. </think>"+denial, serveInOrder(reply)).AbstentionReason)
+}
+
 func TestUnconstrainedReplyNeedsANormalFinishReason(t *testing.T) {
 	settings := addSetting(`"response_format": "none"`)
 	require.Equal(t, claim.Deny, evaluateClaim(t, settings, "", serveInOrder(buildCompletion(approval, nil, 900), buildReply(denial))).Form.Verdict)

@@ -38,6 +38,7 @@ const (
 var (
 	ErrRefused         = errors.New("model refused to answer")
 	ErrEmptyResponse   = errors.New("model response has no content")
+	ErrNoGeneration    = errors.New("model response has no answer and reports no generated token")
 	ErrMultipleChoices = errors.New("model response has more than one choice")
 	ErrIncomplete      = errors.New("model response has a finish_reason that does not mark a complete reply")
 	ErrUnknownEvent    = errors.New("model stream has an event that is neither a chunk nor a keep-alive; if every call fails, try stream false in model.json")
@@ -107,6 +108,7 @@ type completion struct {
 	config                           *configuration
 	model, fingerprint, finishReason string
 	usage                            usage
+	hasUsage                         bool
 	// text is an open JSON string until the last chunk, because two chunks may divide a surrogate pair.
 	text, refusal []byte
 }
@@ -137,7 +139,7 @@ func readCompletion(response *http.Response, config *configuration) (c *completi
 	if max(len(c.text), len(c.refusal)) > claim.MaxReplyBytes {
 		return nil, claim.ErrReplyTooLarge
 	} else if err == nil && c.finishReason != "" && !slices.Contains(completeFinishReasons, c.finishReason) && !unusableFinishPattern.MatchString(c.finishReason) {
-		return nil, newTransientError(fmt.Errorf("%w: %.32q", ErrIncomplete, c.finishReason))
+		return nil, newPartialReplyError(fmt.Errorf("%w: %.32q", ErrIncomplete, c.finishReason))
 	}
 	return c, err
 }
@@ -146,7 +148,9 @@ func (c *completion) readDocument(body io.Reader) error {
 	content := bodyBuffers.Get().(*bytes.Buffer)
 	defer bodyBuffers.Put(content)
 	content.Reset()
-	if byteCount, err := content.ReadFrom(io.LimitReader(body, maxResponseBytes)); err != nil {
+	if byteCount, err := content.ReadFrom(io.LimitReader(body, maxResponseBytes)); err != nil && len(bytes.TrimSpace(content.Bytes())) > 0 {
+		return newPartialReplyError(newTransportError(err))
+	} else if err != nil {
 		return newTransportError(err)
 	} else if byteCount == maxResponseBytes {
 		return ErrInvalidResponse
@@ -165,12 +169,12 @@ func (c *completion) addChunk(data []byte, isEvent bool) (decoded chunk, err err
 	case isPresent(decoded.Error):
 		return decoded, errorBody(decoded.Error)
 	case err != nil:
-		return decoded, newTransientError(ErrInvalidResponse)
+		return decoded, &EndpointError{Cause: ErrInvalidResponse, IsTransient: true, HasPartialReply: bytes.HasPrefix(bytes.TrimSpace(data), []byte("{"))}
 	case decoded.Model != "" && decoded.Model != c.model: // A gateway may fall back to another model in the middle of a stream.
 		c.model, err = decoded.Model, c.config.checkModelName(decoded.Model)
 	}
 	if c.fingerprint = cmp.Or(c.fingerprint, decoded.SystemFingerprint); decoded.Usage != nil {
-		c.usage = cmp.Or(*decoded.Usage, c.usage)
+		c.usage, c.hasUsage = cmp.Or(*decoded.Usage, c.usage), true
 	}
 	switch {
 	case err != nil || len(decoded.Choices) == 0:
@@ -228,13 +232,15 @@ func (c *completion) extractText(allowSimulator bool) ([]byte, error) {
 	case len(c.refusal) > 0:
 		return c.refusal, ErrRefused
 	case !isComplete && c.finishReason == "":
-		return c.text, newTransientError(fmt.Errorf("%w: none", ErrIncomplete))
+		return c.text, newPartialReplyError(fmt.Errorf("%w: none", ErrIncomplete))
 	case !isComplete && c.finishReason == "length":
 		return c.text, fmt.Errorf(`%w: "length" (the reply limit and the context must hold the reasoning and the reply)`, ErrIncomplete)
 	case !isComplete:
 		return c.text, fmt.Errorf("%w: %.16q", ErrIncomplete, c.finishReason)
+	case c.hasUsage && c.usage.CompletionTokens == 0 && !bytes.Contains(c.text, []byte("{")):
+		return nil, newTransientError(ErrNoGeneration)
 	case paddingBytes == len(c.text):
-		return nil, newTransientError(ErrEmptyResponse)
+		return nil, newPartialReplyError(ErrEmptyResponse)
 	}
 	return c.text, nil
 }

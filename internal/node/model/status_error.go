@@ -177,7 +177,7 @@ func (e *EndpointError) classifyRefusal(status int, text string) (hint string) {
 	}
 	for _, candidate := range settingHints {
 		if candidate.pattern.MatchString(text) {
-			e.Setting = candidate.setting
+			e.Setting, e.MayConcernClaim = candidate.setting, false
 			return candidate.hint
 		}
 	}

@@ -16,8 +16,8 @@ const (
 	idleCheckInterval, idleCheckShare = 25 * time.Second, 0.1
 	// A rate limit is an outage once it has outlasted a quota by the minute.
 	maxRateLimitDuration = 70 * time.Second
-	// A check passes once it has lasted minPassingDuration longer than twice the last error took. The
-	// recovery of a slow model thus needs no whole reply.
+	// A check passes once it has lasted minPassingDuration longer than twice the slowest error of the outage took. The
+	// recovery of a slow model thus needs no whole reply, unless needsReply is set.
 	minPassingDuration = 3 * time.Second
 )
 
@@ -29,10 +29,15 @@ type circuitBreaker struct {
 	// abandonedCount of those calls were still open when their subject closed.
 	abandonedCount int
 	// failedCheckCount checks have failed since the start of the last successful call, timeoutCount of them by a timeout.
-	failedCheckCount, timeoutCount       int
-	lastFailure                          *model.EndpointError
-	lastFailureStart, lastFailureLatency time.Duration
-	lastSuccessStart                     time.Duration
+	failedCheckCount, timeoutCount int
+	lastFailure                    *model.EndpointError
+	lastFailureStart               time.Duration
+	lastFailureKind                lossKind
+	// maxFailureLatency is that of the failureStreak.
+	maxFailureLatency time.Duration
+	// needsReply holds from a timeout, an unusable reply or a check that has passed without a reply, until the next reply.
+	needsReply       bool
+	lastSuccessStart time.Duration
 	// checks are in the order of their start. They overlap after a failure, so that a hung one does not delay the recovery.
 	checks           []*task
 	nextCheckTime    time.Duration
@@ -62,8 +67,9 @@ func (b *circuitBreaker) addCheck(now time.Duration, check *task) {
 func (b *circuitBreaker) advanceChecks(now time.Duration) (obsolete []*task) {
 	b.checks = slices.DeleteFunc(b.checks, func(check *task) bool { return check.callID == 0 })
 	for _, check := range b.checks {
-		if startTime := check.permit.startTime; b.failedCheckCount > 0 && b.lastFailure != errTimeout && now-startTime >= minPassingDuration+2*b.lastFailureLatency {
+		if startTime := check.permit.startTime; b.failedCheckCount > 0 && !b.needsReply && now-startTime >= minPassingDuration+2*b.maxFailureLatency {
 			b.closeCircuit(startTime)
+			b.needsReply = b.failedCheckCount == 0
 		}
 	}
 	for len(b.checks) > 0 && b.checks[0].permit.startTime < b.lastSuccessStart {
@@ -81,26 +87,31 @@ func (b *circuitBreaker) closeCircuit(startTime time.Duration) {
 
 // recordReply takes the calls per second that the declared quotas allow.
 func (b *circuitBreaker) recordReply(now, startTime time.Duration, quotaRate float64) {
-	b.closeCircuit(startTime)
+	if b.closeCircuit(startTime); b.failedCheckCount == 0 {
+		b.maxFailureLatency, b.needsReply = 0, false
+	}
 	if b.failureStreak, b.streakStartTime, b.abandonedCount, b.hasReply = 0, 0, 0, true; b.idleCheckTime != 0 {
 		b.idleCheckTime = now + max(idleCheckInterval, convertSeconds(1/(idleCheckShare*quotaRate)))
 	}
 }
 
-func (b *circuitBreaker) recordFailure(now time.Duration, failed *task, failure *model.EndpointError) {
+func (b *circuitBreaker) recordFailure(now time.Duration, failed *task, failure *model.EndpointError, kind lossKind) {
 	if b.failureStreak, b.hasReply = b.failureStreak+1, false; b.streakStartTime == 0 {
 		b.streakStartTime = now
 	}
-	if failed.attempt != nil {
+	if b.maxFailureLatency = max(b.maxFailureLatency, now-failed.permit.startTime); !failed.isHealthCheck() {
 		return
 	}
 	if !failure.IsRateLimited || failure.RetryAfter > maxRetryAfter || now-b.streakStartTime >= maxRateLimitDuration {
-		b.lastFailure, b.lastFailureStart, b.lastFailureLatency = failure, failed.permit.startTime, now-failed.permit.startTime
+		b.lastFailure, b.lastFailureKind, b.lastFailureStart = failure, kind, failed.permit.startTime
+		b.needsReply = b.needsReply || failure == errTimeout || kind == unusableReply
 		if b.failedCheckCount++; failure == errTimeout {
 			b.timeoutCount++
 		}
 		if !b.isOpen() {
+			// The node keeps sending new claims until the circuit opens, so a provider gains nothing by delaying these checks.
 			b.nextCheckTime = now + minBackoff*time.Duration(b.failedCheckCount)
+			return
 		}
 	}
 	b.nextCheckTime = max(b.nextCheckTime, now+computeRetryDelay(failure))

@@ -9,6 +9,7 @@ import (
 
 	"github.com/google/btree"
 
+	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/node/model"
 )
 
@@ -42,6 +43,7 @@ type ballot struct {
 	*Attempt
 	addTime, startTime, endTime time.Duration
 	isCast, isAbstention        bool
+	verdict                     claim.Verdict
 }
 
 // queueFixture runs a Queue against a scripted endpoint, on a virtual clock.
@@ -148,11 +150,23 @@ func (f *queueFixture) startRequest(call Call) {
 	}
 	latency, err := f.serveCall(call)
 	f.scheduleEvent(latency, func() {
-		if f.FinishCall(f.now, call.ID, err) {
+		if result := buildResult(err); f.FinishCall(f.now, call.ID, result) {
 			cast := f.ballots[call.Attempt.AdmissionIndex]
-			cast.endTime, cast.isCast, cast.isAbstention = f.now, true, err != nil
+			cast.endTime, cast.isCast, cast.isAbstention, cast.verdict = f.now, true, result.Cause != nil, result.Form.Verdict
 		}
 	})
+}
+
+// errDenial makes a scripted call return a denial. A call without an error returns an approval.
+var errDenial = errors.New("denial")
+
+func buildResult(err error) *Evaluation {
+	if err == nil {
+		return &Evaluation{Form: claim.Form{Verdict: claim.Approve}}
+	} else if errors.Is(err, errDenial) {
+		return &Evaluation{Form: claim.Form{Verdict: claim.Deny}}
+	}
+	return &Evaluation{Cause: err}
 }
 
 const tokensPerCall = 5000

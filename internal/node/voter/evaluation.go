@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"strings"
 
 	"github.com/lorvane/quorate/checker"
@@ -19,6 +20,7 @@ const (
 	ReasonModelFailed     = "model_failed"
 	ReasonPromptTruncated = "prompt_truncated"
 	ReasonFailedCheck     = "failed_check"
+	ReasonSampleLost      = "sample_lost"
 )
 
 // maxRuleErrorBytes bounds the text that an abstention carries.
@@ -42,12 +44,15 @@ type ModelEvaluator struct {
 func (e ModelEvaluator) EvaluateAttempt(ctx context.Context, attempt *Attempt) Evaluation {
 	call := model.Call{Claim: attempt.Claim, Policy: attempt.Policy, IsBrief: e.isBrief}
 	reply, err := e.Model.Ask(ctx, call)
+	if e.isBrief {
+		return Evaluation{Cause: err}
+	}
 	return EvaluateReply(call, reply, err)
 }
 
 // ListAbstentionReasons returns every reason that an abstention of this package can give.
 func ListAbstentionReasons() []string {
-	reasons := []string{ReasonModelFailed, ReasonPromptTruncated, ReasonFailedCheck}
+	reasons := []string{ReasonModelFailed, ReasonPromptTruncated, ReasonFailedCheck, ReasonSampleLost}
 	for _, reason := range claim.ListReplyErrors() {
 		reasons = append(reasons, string(reason))
 	}
@@ -59,7 +64,7 @@ type Evaluation struct {
 	// Form is the zero value for an abstention.
 	Form             claim.Form
 	AbstentionReason string
-	// Cause explains an abstention. With a *model.EndpointError, the call is repeated instead.
+	// Cause explains an abstention. Queue.FinishCall decides whether the call is repeated instead.
 	Cause         error
 	PromptVersion string
 	ModelName     string
@@ -86,7 +91,7 @@ func EvaluateReply(call model.Call, reply model.Reply, callError error) Evaluati
 		return buildAbstention(ReasonModelFailed, callError)
 	}
 	form, err := claim.Canonicalize(reply.Text, call.Policy)
-	if err == nil && claim.HasAmbiguousReasoning(reply.Text, call.Claim) {
+	if err == nil && claim.HasAmbiguousReasoning(reply.Text, call.Claim) && (form.Verdict == claim.Approve || mayContainAnswer(call.Claim)) {
 		err = claim.ErrInvalidJSON
 	}
 	if err != nil {
@@ -97,6 +102,18 @@ func EvaluateReply(call model.Call, reply model.Reply, callError error) Evaluati
 	}
 	evaluation.Form = form
 	return evaluation
+}
+
+// mayContainAnswer reports whether a reply may have quoted its object from subject. A claimant can encode
+// an object, so this only decides whether a denial counts.
+func mayContainAnswer(subject *claim.Claim) bool {
+	return bytes.Contains(bytes.ToLower(subject.Encode()), []byte("verdict"))
+}
+
+// isAnswer reports whether the model has given a verdict, even one that cannot vote. Only that shows a healthy endpoint.
+func (e *Evaluation) isAnswer() bool {
+	invalidAnswers := []claim.ReplyError{claim.ErrMissingPayout, claim.ErrInvalidPayout, claim.ErrInvalidCodes, claim.ErrUnknownCode}
+	return e.Cause == nil || e.AbstentionReason == ReasonFailedCheck || slices.Contains(invalidAnswers, claim.ReplyError(e.AbstentionReason))
 }
 
 // newVote returns the vote on attempt, without a rationale.

@@ -111,13 +111,16 @@ func (l *limiter) computeQuotaRate() float64 {
 	return min(backpressure.Unlimited, float64(l.requests.Limit()), float64(l.tokens.Limit())/cmp.Or(l.meanTokenCount.value, assumedTokenCount))
 }
 
+func (l *limiter) hasDeclaredLimit() bool {
+	return max(l.settings.MaxConcurrency, l.settings.RequestsPerMinute, l.settings.TokensPerMinute) > 0
+}
+
 func (l *limiter) computeSlotCount(now time.Duration, level priority) int {
 	slotCount := cmp.Or(l.settings.MaxConcurrency, backpressure.Unlimited)
 	if level != livePriority {
 		slotCount = int(math.Round(bulkShare * float64(slotCount)))
 	}
-	isDeclared := max(l.settings.MaxConcurrency, l.settings.RequestsPerMinute, l.settings.TokensPerMinute) > 0
-	if !isDeclared && level != livePriority || l.window.isCongested(now) || l.isStalled(now) {
+	if !l.hasDeclaredLimit() && level != livePriority || l.window.isCongested(now) || l.isStalled(now) {
 		return min(slotCount, l.window.computeSize(now))
 	}
 	return slotCount
@@ -125,7 +128,11 @@ func (l *limiter) computeSlotCount(now time.Duration, level priority) int {
 
 // computeDelay returns the time until the rates allow a call. It is not positive if they do now.
 func (l *limiter) computeDelay(now time.Duration, tokenCount int) time.Duration {
-	return max(l.requests.computeDelay(now, 1), l.tokens.computeDelay(now, tokenCount), l.throttle.computeDelay(now))
+	return max(l.computeQuotaDelay(now, tokenCount), l.throttle.computeDelay(now))
+}
+
+func (l *limiter) computeQuotaDelay(now time.Duration, tokenCount int) time.Duration {
+	return max(l.requests.computeDelay(now, 1), l.tokens.computeDelay(now, tokenCount))
 }
 
 func (l *limiter) acquirePermit(now time.Duration, level priority, tokenCount int) permit {
@@ -163,6 +170,12 @@ func (l *limiter) computeMeanAge(now time.Duration) float64 {
 // isStalled reports whether many calls have outlasted the expiry without any reply. That needs no measured latency.
 func (l *limiter) isStalled(now time.Duration) bool {
 	return l.callCount > minWindowSize && min(convertSeconds(l.computeMeanAge(now)), now-l.window.lastReplyTime) > l.expiry
+}
+
+// isSilent reports whether many calls are open, and none has replied for longer than a reply usually takes.
+func (l *limiter) isSilent(now time.Duration) bool {
+	meanAge := now - convertSeconds(l.startSecondsSum/float64(max(1, l.callCount)))
+	return l.callCount > minWindowSize && l.window.replyCount > 0 && min(meanAge, now-l.window.lastReplyTime) > minSampleDuration+convertSeconds(l.window.latency.value)
 }
 
 // estimateQueueSeconds returns the time for which calls wait at the endpoint. Old calls that later ones have passed are slow, and not queued.

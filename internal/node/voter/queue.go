@@ -2,7 +2,6 @@ package voter
 
 import (
 	"cmp"
-	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -37,9 +36,11 @@ type CallID uint64
 // Call is a request that the host must make, and then report to Queue.FinishCall.
 type Call struct {
 	ID CallID
-	// Attempt is nil for a health check, which asks about model.ProbeClaim.
+	// Attempt is nil for a health check or a control call, which ask about model.ProbeClaim.
 	Attempt *ledger.Attempt
-	IsRetry bool
+	// Template, unless it is nil, has the policy and the length of the narrative for such a call.
+	Template *ledger.Attempt
+	IsRetry  bool
 	// IsBrief is the value for model.Call.
 	IsBrief bool
 }
@@ -52,19 +53,35 @@ type Effects struct {
 	WakeTime time.Duration
 }
 
-// task is an owed ballot or a health check. It is in Queue.ready, or else in Queue.timers during a call or a backoff.
+// task is an owed ballot, a control call or a health check. Unless isWaiting, it is in Queue.ready, or else in Queue.timers during a call or a backoff.
 type task struct {
 	attempt    *ledger.Attempt
 	sequence   uint64
 	tokenCount int
 	isBrief    bool
-	priority   priority
+	isControl  bool
+	// isMatchedControl replaces the next call of a ballot with a control call of its policy and length.
+	isMatchedControl bool
+	// isWaiting holds until the control calls have judged loss.interrupted.
+	isWaiting bool
+	priority  priority
 	// callID is 0 unless a call is in flight.
 	callID CallID
 	permit permit
 	// dueTime ends the call or the backoff.
 	dueTime time.Duration
 	retries retryState
+	loss    lossState
+}
+
+func (t *task) isHealthCheck() bool { return t.attempt == nil && !t.isControl }
+
+// getAdmissionIndex puts a control call before every ballot.
+func (t *task) getAdmissionIndex() uint64 {
+	if t.attempt == nil {
+		return 0
+	}
+	return t.attempt.AdmissionIndex
 }
 
 // Queue holds the ballots that a replica owes. It is not safe for concurrent use, and all its times are monotonic.
@@ -83,6 +100,7 @@ type Queue struct {
 	limiter limiter
 	breaker circuitBreaker
 	history endpointHistory
+	losses  lossTracker
 	random  *rand.Rand
 }
 
@@ -91,14 +109,14 @@ type Queue struct {
 func NewQueue(seed uint64, expiry time.Duration) *Queue {
 	const treeDegree = 32
 	q := &Queue{
-		tasks: map[claim.Digest]*task{}, calls: map[CallID]*task{}, limiter: newLimiter(expiry), random: rand.New(rand.NewPCG(seed, 0)),
+		tasks: map[claim.Digest]*task{}, calls: map[CallID]*task{}, limiter: newLimiter(expiry), losses: newLossTracker(), random: rand.New(rand.NewPCG(seed, 0)),
 		timers: btree.NewG(treeDegree, func(left, right *task) bool {
 			return cmp.Or(cmp.Compare(left.dueTime, right.dueTime), cmp.Compare(left.sequence, right.sequence)) < 0
 		}),
 	}
 	for index := range q.ready {
 		q.ready[index] = btree.NewG(treeDegree, func(left, right *task) bool {
-			return cmp.Or(cmp.Compare(left.attempt.AdmissionIndex, right.attempt.AdmissionIndex), cmp.Compare(left.sequence, right.sequence)) < 0
+			return cmp.Or(cmp.Compare(left.getAdmissionIndex(), right.getAdmissionIndex()), cmp.Compare(left.sequence, right.sequence)) < 0
 		})
 	}
 	return q
@@ -107,9 +125,10 @@ func NewQueue(seed uint64, expiry time.Duration) *Queue {
 // SetSettings replaces the declared limits.
 func (q *Queue) SetSettings(settings model.CallSettings) { q.limiter.setSettings(settings) }
 
-// EnableIdleChecks makes the Queue check an idle endpoint soon with a whole claim, and from then on briefly.
+// EnableIdleChecks makes the Queue check an idle endpoint soon with a whole claim, and from then on briefly. It checks a failing one at once.
 func (q *Queue) EnableIdleChecks(now time.Duration) {
 	q.breaker.idleCheckTime, q.breaker.hasReply = now+maxCheckInterval, false
+	q.breaker.nextCheckTime = min(q.breaker.nextCheckTime, now)
 }
 
 // AddAttempt queues the ballot on attempt, unless it is already owed. Each of its calls charges tokenCount to the quota.
@@ -151,7 +170,7 @@ func (q *Queue) RemoveSubject(subject claim.Digest) {
 	if removed == nil {
 		return
 	}
-	delete(q.tasks, subject)
+	q.deleteBallot(removed)
 	if removed.callID == 0 {
 		q.ready[removed.priority].Delete(removed)
 		q.timers.Delete(removed)
@@ -164,54 +183,16 @@ func (q *Queue) RemoveSubject(subject claim.Digest) {
 	q.breaker.abandonedCount++
 }
 
-// FinishCall takes the error of model.Model.Ask for a call. It reports whether the result of that call is the ballot.
-func (q *Queue) FinishCall(now time.Duration, id CallID, callError error) (isBallot bool) {
-	finished := q.calls[id]
-	if finished == nil {
-		return false
-	}
-	q.endCall(finished)
-	if failure, isFailure := errors.AsType[*model.EndpointError](callError); !isFailure {
-		if q.history.recordReply(finished); finished.retries.failureCount > 0 {
-			q.limiter.throttle.confirmLimit(now)
-		}
-		if !finished.isBrief {
-			q.limiter.window.recordReply(now, finished.permit, q.limiter.callCount, q.limiter.backgroundCount)
-		}
-		q.breaker.recordReply(now, finished.permit.startTime, q.limiter.computeQuotaRate())
-	} else if !q.handleFailure(now, finished, failure) {
-		return false
-	}
-	if finished.attempt != nil {
-		delete(q.tasks, finished.attempt.Subject)
-	}
-	return finished.attempt != nil
+func (q *Queue) deleteBallot(deleted *task) {
+	delete(q.tasks, deleted.attempt.Subject)
+	q.losses.removeBallot(deleted)
 }
 
-// handleFailure schedules the retry of failed, unless its claim is the cause of failure.
-func (q *Queue) handleFailure(now time.Duration, failed *task, failure *model.EndpointError) (isCausedByClaim bool) {
-	q.breaker.recordFailure(now, failed, failure)
-	if failure.IsRateLimited {
-		if failed.attempt == nil {
-			q.limiter.throttle.confirmLimit(now)
-		}
-		if q.limiter.throttle.recordRejection(now, computeRetryDelay(failure), failed.retries.failureCount) {
-			q.breaker.isCheckRequested = true
-		}
+// addQueuedCount ignores a control call, which is no ballot.
+func (q *Queue) addQueuedCount(queued *task, count int) {
+	if !queued.isControl {
+		q.queuedCounts[queued.priority] += count
 	}
-	if failed.attempt == nil {
-		return false
-	}
-	if failed.retries.recordFailure(failed.permit.startTime, q.limiter.window.lastReplyStartTime, failure, q.history) {
-		return true
-	}
-	if failed.retries.failureCount >= maxPromptFailureCount {
-		failed.priority = latePriority
-	}
-	failed.dueTime = now + max(failed.retries.drawBackoff(q.random), computeRetryDelay(failure))
-	q.timers.ReplaceOrInsert(failed)
-	q.queuedCounts[failed.priority]++
-	return false
 }
 
 // Advance ends the timeouts and backoffs that are due at now, and starts the calls that the limits allow.
@@ -225,6 +206,7 @@ func (q *Queue) Advance(now time.Duration) Effects {
 	}
 	q.effects.WakeTime = now + maxAdvanceInterval
 	q.advanceHealthChecks(now)
+	q.startControlRound(now)
 	q.startReadyCalls(now)
 	if next, found := q.timers.Min(); found {
 		q.effects.WakeTime = min(q.effects.WakeTime, next.dueTime)
@@ -247,17 +229,20 @@ func (q *Queue) handleTimeout(now time.Duration, due *task) {
 		q.timers.ReplaceOrInsert(due)
 	} else {
 		q.cancelCall(due)
-		q.handleFailure(now, due, errTimeout)
+		q.scheduleNextCall(now, due, false, q.recordFailure(now, due, errTimeout))
 	}
 }
 
 // advanceHealthChecks ignores the limit on concurrency, because hung calls may hold every slot.
 func (q *Queue) advanceHealthChecks(now time.Duration) {
+	if q.breaker.isOpen() {
+		q.losses.extendOutage(now, q.breaker.lastFailureKind)
+	}
 	for _, obsolete := range q.breaker.advanceChecks(now) {
 		q.cancelCall(obsolete)
 	}
 	needsCheck, isIdle := q.breaker.needsCheck(q.limiter.isStalled(now)), q.breaker.idleCheckTime != 0 && len(q.calls) == 0 && now >= q.breaker.idleCheckTime
-	if (needsCheck || isIdle) && now >= max(q.breaker.nextCheckTime, q.limiter.throttle.pauseEndTime) {
+	if (needsCheck || isIdle) && now >= max(q.breaker.nextCheckTime, q.limiter.throttle.pauseEndTime) && q.limiter.computeQuotaDelay(now, int(q.limiter.meanTokenCount.value)) <= 0 {
 		q.lastID++
 		check := &task{sequence: q.lastID, tokenCount: int(q.limiter.meanTokenCount.value), isBrief: !needsCheck && q.breaker.hasReply, retries: retryState{timeoutCount: q.breaker.timeoutCount}}
 		q.startCall(now, check)
@@ -273,7 +258,7 @@ func (q *Queue) startReadyCalls(now time.Duration) {
 		}
 		q.dispatchCount++
 		q.ready[next.priority].Delete(next)
-		q.queuedCounts[next.priority]--
+		q.addQueuedCount(next, -1)
 		q.startCall(now, next)
 	}
 }
@@ -294,10 +279,14 @@ func (q *Queue) findNextTask() (*task, priority) {
 func (q *Queue) startCall(now time.Duration, started *task) {
 	q.lastID++
 	started.callID, started.permit = CallID(q.lastID), q.limiter.acquirePermit(now, started.priority, started.tokenCount)
-	started.dueTime = now + cmp.Or(q.limiter.settings.GetRequestTimeout(), started.retries.computeTimeout(q.limiter.window.latency))
+	started.dueTime = now + cmp.Or(q.limiter.settings.GetRequestTimeout(), started.retries.computeTimeout(q.limiter.window.latency, q.limiter.expiry))
 	q.calls[started.callID] = started
 	q.timers.ReplaceOrInsert(started)
-	q.effects.Started = append(q.effects.Started, Call{started.callID, started.attempt, started.retries.failureCount > 0, started.isBrief})
+	call := Call{ID: started.callID, Attempt: started.attempt, IsRetry: started.retries.failureCount > 0, IsBrief: started.isBrief}
+	if started.isMatchedControl {
+		call.Attempt, call.Template = nil, started.attempt
+	}
+	q.effects.Started = append(q.effects.Started, call)
 }
 
 func (q *Queue) endCall(ended *task) {

@@ -44,8 +44,8 @@ func TestWithdrawnBallotIgnoresItsCallAndCanBeRequestedAgain(t *testing.T) {
 	f.AddAttempt(0, attempt, 0)
 	effects := f.Advance(0)
 	require.Equal(t, []CallID{first}, effects.Canceled)
-	require.False(t, f.FinishCall(second, first, nil))
-	require.True(t, f.FinishCall(second, effects.Started[0].ID, model.ErrPromptTruncated))
+	require.False(t, f.FinishCall(second, first, buildResult(nil)))
+	require.True(t, f.FinishCall(second, effects.Started[0].ID, buildResult(nil)))
 }
 
 func TestHealthyModelsOf25To100SecondsCauseNoRefusalDelayOrRetry(t *testing.T) {
@@ -389,10 +389,11 @@ func TestTimeoutGrowsForAReplyThatTakesMuchLongerThanTheOthers(t *testing.T) {
 		f.offerLiveLoad(1, 4*minute)
 		f.runFor(10 * second)
 		denial := f.addBallot(Attempt{})
-		f.failCalls(80*second, nil, func(call Call) bool { return call.Attempt == denial.Attempt })
+		f.failCalls(80*second, errDenial, func(call Call) bool { return call.Attempt == denial.Attempt })
 		f.runFor(4 * minute)
 		require.Zero(t, f.countBallots(isOwed)+f.countBallots(isAbstention))
-		require.Equal(t, expectedRetryCount, f.callCount-len(f.ballots))
+		require.Equal(t, expectedRetryCount, f.callCount-f.checkCount-len(f.ballots))
+		require.LessOrEqual(t, f.checkCount, controlRoundCount*controlRoundSize)
 	}
 }
 

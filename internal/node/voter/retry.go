@@ -20,10 +20,10 @@ const (
 	// A failure is isolated if a later call has succeeded since the previous one, and the endpoint has meanwhile
 	// had fewer than one spurious failure in minRepliesPerFailure replies.
 	minRepliesPerFailure = 20
-	// The claim counts as the cause of maxRefusalCount isolated refusals, or of maxBlameCount if the server names it.
-	maxRefusalCount, maxBlameCount = 8, 2
+	// The claim counts as the cause of maxRefusalCount isolated refusals, if a control call of its policy and length passes before the last.
+	maxRefusalCount = 8
 
-	// Without request_timeout_ms, a call may take timeoutFactor mean latencies, or initialTimeout before the first reply.
+	// Without request_timeout_ms, a call may take timeoutFactor mean latencies, or initialTimeout before the first reply, and at least the expiry.
 	timeoutFactor                          = 5
 	minTimeout, initialTimeout, maxTimeout = 25 * time.Second, 150 * time.Second, 10 * time.Minute
 	maxTimeoutExponent                     = 5
@@ -58,11 +58,13 @@ type retryState struct {
 	// firstHistory is that at the first failure, and lastStartTime the start of the last failed call.
 	firstHistory  endpointHistory
 	lastStartTime time.Duration
+	lastFailure   *model.EndpointError
+	// hasPassedControl is true once the control call that maxRefusalCount requires was answered.
+	hasPassedControl bool
 }
 
-// recordFailure reports whether the claim is the cause. Only a refusal shows that: a denial can take longer
-// than an approval, so a proxy's timeout or a flapping endpoint can fail exactly the calls that would stop a payment.
-func (r *retryState) recordFailure(startTime, lastReplyStartTime time.Duration, failure *model.EndpointError, history endpointHistory) (isCausedByClaim bool) {
+func (r *retryState) recordFailure(startTime, lastReplyStartTime time.Duration, failure *model.EndpointError, history endpointHistory) {
+	r.lastFailure = failure
 	if r.failureCount++; r.failureCount == 1 {
 		r.firstHistory, r.lastStartTime = history, startTime
 	}
@@ -73,13 +75,12 @@ func (r *retryState) recordFailure(startTime, lastReplyStartTime time.Duration, 
 	spuriousCount := history.spuriousFailureCount - r.firstHistory.spuriousFailureCount
 	switch {
 	case spuriousCount*minRepliesPerFailure > history.replyCount-r.firstHistory.replyCount:
-		r.isolatedCount, r.refusalCount = 0, 0
+		r.isolatedCount, r.refusalCount, r.hasPassedControl = 0, 0, false
 	case hasLaterReply:
 		if r.isolatedCount++; failure.MayConcernClaim {
 			r.refusalCount++
 		}
 	}
-	return r.refusalCount >= maxRefusalCount || r.refusalCount >= maxBlameCount && failure.BlamesClaim()
 }
 
 func (r *retryState) drawBackoff(random *rand.Rand) time.Duration {
@@ -88,10 +89,10 @@ func (r *retryState) drawBackoff(random *rand.Rand) time.Duration {
 }
 
 // computeTimeout takes the latency of the recent replies in seconds.
-func (r *retryState) computeTimeout(latency movingMean) time.Duration {
+func (r *retryState) computeTimeout(latency movingMean, expiry time.Duration) time.Duration {
 	timeout := initialTimeout
 	if latency.sampleCount > 0 {
 		timeout = max(minTimeout, convertSeconds(timeoutFactor*latency.value))
 	}
-	return min(maxTimeout, timeout<<min(r.timeoutCount, maxTimeoutExponent))
+	return min(maxTimeout, max(timeout, expiry)<<min(r.timeoutCount, maxTimeoutExponent))
 }

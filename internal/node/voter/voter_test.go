@@ -36,12 +36,15 @@ type fixture struct {
 	votes         chan *wire.Vote
 }
 
-func (f *fixture) Ask(ctx context.Context, _ model.Call) (model.Reply, error) {
+func (f *fixture) Ask(ctx context.Context, call model.Call) (model.Reply, error) {
 	if f.callCount.Add(1); time.Now().Before(f.outageEndTime) {
 		return model.Reply{}, errOutage
 	}
 	select {
 	case <-time.After(time.Second):
+		if call.Claim == model.ProbeClaim {
+			return model.Reply{Text: []byte(validReply)}, nil
+		}
 		return model.Reply{Text: []byte(f.reply), ModelName: "m", PromptDigest: []byte{9}}, f.modelError
 	case <-ctx.Done():
 		return model.Reply{}, ctx.Err()

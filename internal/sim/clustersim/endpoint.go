@@ -118,7 +118,7 @@ func (s *simulation) serveCall(p *process, call voter.Call) {
 		}
 	}
 	s.scheduleOnProcess(p, reply.latency, func() {
-		if isBallot := host.queue.FinishCall(s.getClock(p), call.ID, err); isBallot && err != nil {
+		if isBallot := host.queue.FinishCall(s.getClock(p), call.ID, &voter.Evaluation{Cause: err}); isBallot && err != nil {
 			s.failCheck(CheckValidity, "%v abstains on %s because of a fault of its endpoint", p.machine, call.Attempt.Claim.ID)
 		} else if isBallot {
 			reply.castVote()

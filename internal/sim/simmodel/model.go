@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"strconv"
 
 	"golang.org/x/sync/semaphore"
 
@@ -36,6 +37,10 @@ func (w *Sampler) NewModel(replica int, clock Clock) model.Model {
 
 func (m *simulatedModel) Ask(ctx context.Context, call model.Call) (model.Reply, error) {
 	facts, elapsed, variant := call.Claim.GetFacts(), m.clock(), rand.Uint64()
+	if facts.ID == model.ProbeClaim.ID {
+		// The ID determines the draws, and a health check that was always malformed would be an outage without an end.
+		facts.ID += strconv.FormatUint(variant, 10)
+	}
 	answer := m.sampler.DrawAnswer(&facts, m.replica, elapsed)
 	reply := model.Reply{PromptVersion: answer.PromptVersion, ModelName: "simulated"}
 	current, tokenCount := m.sampler.replicas[m.replica].timeline.getParameters(elapsed), m.EstimateTokenCount(call)

@@ -1,0 +1,142 @@
+package voter
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/node/model"
+)
+
+// FinishCall takes the result of a call, and reports whether that is the ballot. It first makes result an
+// abstention if that approves a claim whose earlier sample is lost.
+func (q *Queue) FinishCall(now time.Duration, id CallID, result *Evaluation) (isBallot bool) {
+	finished := q.calls[id]
+	if finished == nil {
+		return false
+	}
+	q.endCall(finished)
+	kind := noLoss
+	if result.isAnswer() {
+		q.recordAnswer(now, finished)
+	} else {
+		kind = q.recordFailure(now, finished, result.Cause)
+	}
+	if finished.attempt == nil || finished.isMatchedControl || !result.isAnswer() && !q.isFailureFinal(finished, kind) {
+		q.scheduleNextCall(now, finished, result.isAnswer(), kind)
+		return false
+	}
+	if q.losses.hasLostSample(finished) && result.Form.Verdict == claim.Approve {
+		result.Form, result.AbstentionReason = claim.Form{}, ReasonSampleLost
+		result.Cause = fmt.Errorf("an earlier call may have lost the model's first answer: %w", finished.retries.lastFailure)
+	}
+	q.deleteBallot(finished)
+	return true
+}
+
+// isFailureFinal reports whether the latest failure of a ballot, which has kind, is an abstention. That
+// needs evidence that the endpoint serves other calls, and the failure must have repeated since.
+func (q *Queue) isFailureFinal(failed *task, kind lossKind) bool {
+	if failed.retries.refusalCount >= maxRefusalCount && failed.retries.lastFailure.MayConcernClaim {
+		return true
+	}
+	return q.losses.hasLostSample(failed) && kind != noLoss && (kind != lateError || failed.retries.isolatedCount >= maxRefusalCount)
+}
+
+func (q *Queue) recordAnswer(now time.Duration, answered *task) {
+	if !answered.isMatchedControl {
+		if q.history.recordReply(answered); answered.retries.failureCount > 0 {
+			q.limiter.throttle.confirmLimit(now)
+		}
+	}
+	if !answered.isBrief {
+		q.limiter.window.recordReply(now, answered.permit, q.limiter.callCount, q.limiter.backgroundCount)
+		q.losses.lastAnswerStart = max(q.losses.lastAnswerStart, answered.permit.startTime)
+	}
+	q.breaker.recordReply(now, answered.permit.startTime, q.limiter.computeQuotaRate())
+}
+
+func (q *Queue) recordFailure(now time.Duration, failed *task, cause error) lossKind {
+	kind := classifyLoss(cause, now-failed.permit.startTime)
+	failure, isFailure := errors.AsType[*model.EndpointError](cause)
+	if !isFailure {
+		failure = &model.EndpointError{Cause: fmt.Errorf("model endpoint gave no usable reply: %w", cause)}
+	}
+	q.breaker.recordFailure(now, failed, failure, kind)
+	if failure.IsRateLimited {
+		if failed.attempt == nil {
+			q.limiter.throttle.confirmLimit(now)
+		}
+		if q.limiter.throttle.recordRejection(now, computeRetryDelay(failure), failed.retries.failureCount) {
+			q.breaker.isCheckRequested = true
+		}
+	}
+	failed.retries.recordFailure(failed.permit.startTime, q.limiter.window.lastReplyStartTime, failure, q.history)
+	if failed.attempt == nil && !failed.isBrief {
+		q.losses.recordFixedClaimLoss(now, kind)
+	} else if failed.attempt != nil && !failed.isMatchedControl {
+		q.losses.recordFailure(now, failed, kind)
+	}
+	if failed.isHealthCheck() && q.breaker.isOpen() {
+		q.losses.excuseUnansweredFailures()
+	}
+	q.resumeBallots()
+	return kind
+}
+
+// scheduleNextCall takes a task whose call has not produced a ballot. kind is that of its failure.
+func (q *Queue) scheduleNextCall(now time.Duration, ended *task, isAnswered bool, kind lossKind) {
+	switch {
+	case ended.isHealthCheck():
+		return
+	case ended.isControl && (isAnswered || kind != noLoss || q.losses.interruptedCount == 0):
+		q.losses.finishControl()
+		q.resumeBallots()
+		return
+	case ended.isMatchedControl:
+		if ended.isMatchedControl, ended.retries.hasPassedControl = false, isAnswered; !isAnswered {
+			ended.retries.refusalCount = 0
+		}
+	default:
+		ended.isMatchedControl = ended.attempt != nil && ended.retries.refusalCount == maxRefusalCount-1 && !ended.retries.hasPassedControl
+	}
+	if ended.retries.failureCount >= maxPromptFailureCount {
+		ended.priority = latePriority
+	}
+	if ended.dueTime = now; !isAnswered {
+		ended.dueTime += max(ended.retries.drawBackoff(q.random), computeRetryDelay(ended.retries.lastFailure))
+	}
+	if ended.loss.interrupted.kind == noLoss {
+		q.timers.ReplaceOrInsert(ended)
+	}
+	ended.isWaiting = ended.loss.interrupted.kind != noLoss
+	q.addQueuedCount(ended, 1)
+}
+
+// resumeBallots continues the backoff of the ballots whose interrupted calls have been judged.
+func (q *Queue) resumeBallots() {
+	for _, resumed := range q.losses.resumed {
+		if resumed.isWaiting {
+			resumed.isWaiting = false
+			q.timers.ReplaceOrInsert(resumed)
+		}
+	}
+	q.losses.resumed = nil
+}
+
+// startControlRound also starts a round while all calls are silent, because a hang may end before their timeouts.
+func (q *Queue) startControlRound(now time.Duration) {
+	if q.losses.controlCount > 0 || q.breaker.isOpen() || q.losses.interruptedCount == 0 && !q.limiter.isSilent(now) {
+		return
+	}
+	for range controlRoundSize {
+		q.lastID++
+		control := &task{sequence: q.lastID, tokenCount: int(q.limiter.meanTokenCount.value), isControl: true}
+		if q.limiter.hasDeclaredLimit() {
+			control.priority = latePriority
+		}
+		q.ready[control.priority].ReplaceOrInsert(control)
+	}
+	q.losses.controlCount = controlRoundSize
+}
