@@ -297,10 +297,17 @@ replace_text internal/node/service.go 'case !s.node.isClientKey(transport.GetCal
 expect_failure replica-key-reads-claims ./internal/node TestClientServiceRefusesInvalidCalls
 
 replace_text internal/node/voter/retry.go 'failure.MayConcernClaim' 'true'
+replace_text internal/node/voter/results.go ' && failed.retries.lastFailure.MayConcernClaim' ''
 expect_failure timeout-becomes-abstention ./internal/node/voter TestClaimThatAlwaysFailsDelaysNoOther
 
 replace_text internal/node/voter/retry.go 'h.spuriousFailureCount += answered.retries.failureCount' ''
 expect_failure partial-outage-becomes-abstention ./internal/node/voter TestUnreliableEndpointCausesNoAbstention
+
+replace_text internal/node/voter/results.go 'q.losses.hasLostSample(finished) && result.Form' 'false && result.Form'
+expect_failure approval-replaces-lost-sample ./internal/node/voter TestFailureThatSelectsDenialsYieldsNoApproval
+
+replace_text internal/node/voter/evaluation.go 'return e.Cause == nil ||' 'return e.Cause == nil || len(e.Reply) > 0 ||'
+expect_failure unusable-reply-shows-health ./internal/node/model TestEndpointIsUnavailableWhileAllRepliesAreUnusable
 
 replace_text internal/transport/tls.go 'return checkKey(remoteKey)' 'return nil'
 expect_failure unpinned-keys ./internal/transport TestBothKeysArePinned
