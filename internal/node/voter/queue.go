@@ -101,7 +101,9 @@ type Queue struct {
 	breaker circuitBreaker
 	history endpointHistory
 	losses  lossTracker
-	random  *rand.Rand
+	// silenceControl is the control call that tests a silent endpoint, or nil.
+	silenceControl *task
+	random         *rand.Rand
 }
 
 // NewQueue returns a Queue without declared limits. seed determines the jitter of its backoff,
@@ -206,7 +208,7 @@ func (q *Queue) Advance(now time.Duration) Effects {
 	}
 	q.effects.WakeTime = now + maxAdvanceInterval
 	q.advanceHealthChecks(now)
-	q.startControlRound(now)
+	q.startControls(now)
 	q.startReadyCalls(now)
 	if next, found := q.timers.Min(); found {
 		q.effects.WakeTime = min(q.effects.WakeTime, next.dueTime)
@@ -228,6 +230,7 @@ func (q *Queue) handleTimeout(now time.Duration, due *task) {
 		due.dueTime = now + maxReplyGap
 		q.timers.ReplaceOrInsert(due)
 	} else {
+		q.excuseCommonTimeout(now, due)
 		q.cancelCall(due)
 		q.scheduleNextCall(now, due, false, q.recordFailure(now, due, errTimeout))
 	}

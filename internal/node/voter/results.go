@@ -90,6 +90,9 @@ func (q *Queue) scheduleNextCall(now time.Duration, ended *task, isAnswered bool
 	switch {
 	case ended.isHealthCheck():
 		return
+	case ended == q.silenceControl:
+		q.silenceControl = nil
+		return
 	case ended.isControl && (isAnswered || kind != noLoss || q.losses.interruptedCount == 0):
 		q.losses.finishControl()
 		q.resumeBallots()
@@ -125,18 +128,36 @@ func (q *Queue) resumeBallots() {
 	q.losses.resumed = nil
 }
 
-// startControlRound also starts a round while all calls are silent, because a hang may end before their timeouts.
-func (q *Queue) startControlRound(now time.Duration) {
-	if q.losses.controlCount > 0 || q.breaker.isOpen() || q.losses.interruptedCount == 0 && !q.limiter.isSilent(now) {
+// startControls also makes one control call while all calls are silent, because a hang may end before their timeouts.
+func (q *Queue) startControls(now time.Duration) {
+	if q.losses.controlCount > 0 || q.breaker.isOpen() {
 		return
 	}
-	for range controlRoundSize {
-		q.lastID++
-		control := &task{sequence: q.lastID, tokenCount: int(q.limiter.meanTokenCount.value), isControl: true}
-		if q.limiter.hasDeclaredLimit() {
-			control.priority = latePriority
+	if q.losses.interruptedCount > 0 {
+		for range controlRoundSize {
+			q.addControl()
 		}
-		q.ready[control.priority].ReplaceOrInsert(control)
+		q.losses.controlCount = controlRoundSize
+	} else if q.silenceControl == nil && q.limiter.isSilent(now) && len(q.calls) < q.limiter.computeSlotCount(now, livePriority) {
+		q.silenceControl = q.addControl()
 	}
-	q.losses.controlCount = controlRoundSize
+}
+
+func (q *Queue) addControl() *task {
+	q.lastID++
+	control := &task{sequence: q.lastID, tokenCount: int(q.limiter.meanTokenCount.value), isControl: true}
+	if q.limiter.hasDeclaredLimit() {
+		control.priority = latePriority
+	}
+	q.ready[control.priority].ReplaceOrInsert(control)
+	return control
+}
+
+// excuseCommonTimeout precedes the timeout of due. The endpoint is slow for every claim if a control call has
+// been open for most of that time, and no later call has been answered.
+func (q *Queue) excuseCommonTimeout(now time.Duration, due *task) {
+	if control := q.silenceControl; control != nil && control.callID != 0 && q.losses.lastAnswerStart < control.permit.startTime &&
+		2*(now-control.permit.startTime) > now-due.permit.startTime {
+		q.losses.recordFixedClaimLoss(now, lateError)
+	}
 }
