@@ -9,6 +9,7 @@ import (
 	"github.com/lorvane/quorate/internal/core/kv"
 	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/core/replica"
+	"github.com/lorvane/quorate/internal/core/voting"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -130,6 +131,11 @@ func (e *executor) Submit(item *wire.Item) error {
 }
 
 func (e *executor) AddVote(vote *wire.Vote) { e.proposer.participant.AddVote(vote) }
+
+// AddHostResults implements node.Replica.
+func (e *executor) AddHostResults(results voting.HostResults) {
+	e.proposer.participant.AddHostResults(results)
+}
 
 func (e *executor) SetHostState(state replica.HostState) { e.host = state }
 

@@ -192,7 +192,10 @@ func waitForWaitingClaims(t *testing.T, cluster *testcluster.Cluster, expectedCo
 // constantModel shares one reply among all calls, so that a large backlog takes no memory.
 type constantModel []byte
 
-func (m constantModel) Ask(context.Context, model.Call) (model.Reply, error) {
+func (m constantModel) Ask(_ context.Context, call model.Call) (model.Reply, error) {
+	if call.Claim == model.ProbeClaim {
+		return model.Reply{Text: []byte(`{"verdict":"deny","reason_codes":["EXCLUDED_PERIL"]}`)}, nil
+	}
 	return model.Reply{Text: m}, nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lorvane/quorate/internal/core/replica"
+	"github.com/lorvane/quorate/internal/core/voting"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -17,10 +18,10 @@ const maxUndispatchedOutputs = 2
 func (n *node) runStages(ctx context.Context) error {
 	outputs := make(chan replica.Output, maxUndispatchedOutputs)
 	var dispatcher sync.WaitGroup
-	dispatcher.Go(func() { n.dispatchOutputs(outputs) })
+	stages, ctx := errgroup.WithContext(ctx)
+	dispatcher.Go(func() { n.dispatchOutputs(ctx, outputs) })
 	defer dispatcher.Wait()
 	defer close(outputs)
-	stages, ctx := errgroup.WithContext(ctx)
 	stages.Go(func() error { return n.orderer.runStage(ctx, n.advanceOrderer, n.sendMessage) })
 	stages.Go(func() error { return n.server.runStage(ctx, n.server.advanceStage, n.sendMessage) })
 	stages.Go(func() error {
@@ -61,7 +62,7 @@ func (n *node) advanceAndPublish(outputs chan<- replica.Output) (replica.Output,
 		return output, err
 	}
 	// Every change of the admission queue has a receipt.
-	if len(output.Attempts)+len(output.Decided)+len(output.Closed)+len(output.Receipts) > 0 {
+	if output.HasWork() || len(output.Receipts) > 0 {
 		outputs <- output
 	}
 	return output, nil
@@ -69,8 +70,13 @@ func (n *node) advanceAndPublish(outputs chan<- replica.Output) (replica.Output,
 
 // dispatchOutputs starts and ends the ballots of each output, and then delivers its receipts. A commit can
 // start and wake thousands of goroutines, which would delay the executor and its messages.
-func (n *node) dispatchOutputs(outputs <-chan replica.Output) {
+func (n *node) dispatchOutputs(ctx context.Context, outputs <-chan replica.Output) {
+	var archiveReads sync.WaitGroup
+	defer archiveReads.Wait()
 	for output := range outputs {
+		if len(output.MissingClaims) > 0 {
+			archiveReads.Go(func() { n.supplyArchivedClaims(ctx, output.MissingClaims) })
+		}
 		n.voter.ApplyRequests(output.Requests)
 		n.sessions.deliverReceipts(output.Receipts)
 	}
@@ -78,8 +84,8 @@ func (n *node) dispatchOutputs(outputs <-chan replica.Output) {
 
 func (n *node) advanceExecutor() (replica.Output, *view, error) {
 	n.votesMutex.Lock()
-	votes := n.finishedVotes
-	n.finishedVotes = nil
+	votes, hostResults := n.finishedVotes, n.hostResults
+	n.finishedVotes, n.hostResults = nil, voting.HostResults{}
 	n.votesMutex.Unlock()
 
 	n.executor.mutex.Lock()
@@ -88,6 +94,7 @@ func (n *node) advanceExecutor() (replica.Output, *view, error) {
 	for _, vote := range votes {
 		n.replica.AddVote(vote)
 	}
+	n.replica.AddHostResults(hostResults)
 	hostState := n.getHostState()
 	hostState.WallClock = n.clock.filterReading(hostState.WallClock, n.getTime(), n.replica.GetLedger().GetTime())
 	n.replica.SetHostState(hostState)

@@ -1,11 +1,21 @@
 package node
 
 import (
+	"cmp"
+	"context"
 	"math/rand/v2"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/voting"
 	"github.com/lorvane/quorate/internal/node/voter"
 )
+
+// The claims of one request are read from the archive within archivedClaimsTimeout, archivedClaimConcurrency at a time.
+const archivedClaimsTimeout, archivedClaimConcurrency = 30 * time.Second, 16
 
 // newModelVoter connects the ledger's requests for ballots to the node's model.
 func newModelVoter(n *node, options Options) *voter.Voter {
@@ -17,6 +27,51 @@ func newModelVoter(n *node, options Options) *voter.Voter {
 		Evaluator: applyHook(options.Hooks.WrapEvaluator, voter.Evaluator(voter.ModelEvaluator{Model: options.Model})),
 		Disperser: applyHook(options.Hooks.WrapDisperser, voter.Disperser(n.rationales)),
 		GetPolicy: func() *checker.Policy { return n.view.Load().ledger.GetPolicy() },
-		Deliver:   n.deliverVote, Seed: rand.Uint64(), Expiry: n.config.Expiry, Logger: n.logger, Registerer: n.metrics.registry,
+		Deliver:   n.deliverVote, Release: n.releaseBallot, Seed: rand.Uint64(), Expiry: n.config.Expiry, Logger: n.logger, Registerer: n.metrics.registry,
 	})
+}
+
+// releaseBallot leaves subject to the next Advance of the executor, which the timers of the replica bring.
+func (n *node) releaseBallot(subject claim.Digest) {
+	n.votesMutex.Lock()
+	defer n.votesMutex.Unlock()
+	n.hostResults.Released = append(n.hostResults.Released, subject)
+}
+
+// supplyArchivedClaims reads the claims of late ballots that a restore or an eviction has removed from the node.
+func (n *node) supplyArchivedClaims(ctx context.Context, recordIndexes []uint64) {
+	readContext, cancel := context.WithTimeout(ctx, archivedClaimsTimeout)
+	defer cancel()
+	claims := make([]voting.ArchivedClaim, len(recordIndexes))
+	var reads errgroup.Group
+	reads.SetLimit(archivedClaimConcurrency)
+	for position, recordIndex := range recordIndexes {
+		reads.Go(func() (err error) {
+			claims[position].RecordIndex = recordIndex
+			claims[position].Claim, err = n.readArchivedClaim(readContext, recordIndex)
+			return err
+		})
+	}
+	if err := reads.Wait(); err != nil && ctx.Err() == nil {
+		n.logger.Warn("the archive has not supplied a claim that awaits the ballot of this replica; the node will read it again", "error", err)
+	}
+	n.votesMutex.Lock()
+	n.hostResults.Claims = append(n.hostResults.Claims, claims...)
+	n.votesMutex.Unlock()
+	n.executor.requestAdvance()
+}
+
+// readArchivedClaim returns nil if the record at recordIndex is not certified yet.
+func (n *node) readArchivedClaim(ctx context.Context, recordIndex uint64) (*claim.Claim, error) {
+	current := n.view.Load()
+	event, err := current.readArchivableEvent(recordIndex)
+	if event == nil || ctx.Err() != nil {
+		return nil, cmp.Or(err, ctx.Err())
+	}
+	bundle, _, err := n.evictionVerifier.Buckets.ReadAudit(ctx, current.ledger.GetArchiveURLs(), event)
+	if err != nil {
+		return nil, err
+	}
+	bundle.Claim.History = bundle.History
+	return bundle.Claim, nil
 }

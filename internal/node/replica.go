@@ -7,6 +7,7 @@ import (
 	"github.com/lorvane/quorate/internal/core/kv"
 	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/core/replica"
+	"github.com/lorvane/quorate/internal/core/voting"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
@@ -19,6 +20,7 @@ type Replica interface {
 	GetStages() [replica.StageCount]replica.Stage
 	Submit(item *wire.Item) error
 	AddVote(vote *wire.Vote)
+	AddHostResults(results voting.HostResults)
 	ExchangeHistory(report *wire.HistoryReport) (*wire.HistoryState, error)
 	ConfirmClient(clientKey []byte)
 	EndorseLoss(acceptance *checkpoint.LossAcceptance) []byte

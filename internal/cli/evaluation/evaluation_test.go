@@ -137,7 +137,7 @@ func TestResolutionsAreTheGroundTruthOfAnEvaluation(t *testing.T) {
 		candidate := report.Candidate
 		require.Equal(t, []int{4, 3, 2, 1}, []int{candidate.AskedCount, candidate.AnswerCount, candidate.DivergentCount, len(candidate.Abstentions)})
 		require.Equal(t, []int{2, 1, 0}, []int{candidate.Overlaps["q"].SameAnswerCount, candidate.Overlaps["r"].SameAnswerCount, candidate.Overlaps["s"].BothWrongCount})
-		require.Equal(t, []int{4, 400, 40}, []int{candidate.CallCount, candidate.PromptTokenCount, candidate.CompletionTokenCount})
+		require.Equal(t, []int{5, 500, 50}, []int{candidate.CallCount, candidate.PromptTokenCount, candidate.CompletionTokenCount})
 		require.EqualValues(t, 1000, candidate.MedianLatencyMs)
 	})
 }

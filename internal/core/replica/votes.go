@@ -14,6 +14,9 @@ func (e *executor) SetHostState(state HostState) { e.hostState = state }
 // AddVote queues the ballot for an attempt from Output.Attempts; see voting.Participant.AddVote.
 func (e *executor) AddVote(vote *wire.Vote) { e.voting.AddVote(vote) }
 
+// AddHostResults implements voting.Participant.AddHostResults.
+func (e *executor) AddHostResults(results voting.HostResults) { e.voting.AddHostResults(results) }
+
 func (e *executor) advanceTimers() {
 	e.voting.AdvanceTimers(e.now, voting.State{
 		HostState: e.hostState, CanOrder: e.isVoting && e.isOrderingLive(), IsCertificationStalled: e.forkDetector.IsCertificationStalled(),

@@ -3,15 +3,22 @@ package voting
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 // Any number of open commits can await the replica. The host holds a bounded part of them, and the rest stay on disk.
 const (
-	maxLateBallotCount    = 4096
-	maxLateNarrativeBytes = 64 << 20
+	MaxLateBallotCount    = 4096
+	MaxLateNarrativeBytes = 64 << 20
+)
+
+const (
+	// A ballot that keeps failing, or whose claim is missing, is requested again by a search after searchRepeatInterval.
+	searchRepeatInterval = 2 * time.Minute
 	// searchStepCount is the number of open commits that one RequestLateBallots examines.
 	searchStepCount = 256
 )
@@ -25,12 +32,17 @@ type lateBallots struct {
 	searchIndex *uint64
 	// needsFullSearch starts a search from index 0 after the running one.
 	needsFullSearch bool
+	// repeatTime is when needsFullSearch is set again, or 0.
+	repeatTime time.Duration
+	// The search pauses while the host owes missingClaimCount claims. archivedClaims holds those that it has returned.
+	missingClaimCount int
+	archivedClaims    []ArchivedClaim
 	// wasExcluded is the status of the replica at the previous RequestLateBallots.
 	wasExcluded bool
 }
 
 func (l *lateBallots) isFull() bool {
-	return len(l.subjects) >= maxLateBallotCount || l.narrativeBytes >= maxLateNarrativeBytes
+	return len(l.subjects) >= MaxLateBallotCount || l.narrativeBytes >= MaxLateNarrativeBytes
 }
 
 func (l *lateBallots) addBallot(ballot *ownBallot, recordIndex uint64) {
@@ -38,17 +50,59 @@ func (l *lateBallots) addBallot(ballot *ownBallot, recordIndex uint64) {
 	l.narrativeBytes += ballot.narrativeBytes
 }
 
+func (l *lateBallots) removeBallot(ballot *ownBallot) {
+	delete(l.subjects, *ballot.recordIndex)
+	l.narrativeBytes -= ballot.narrativeBytes
+}
+
+func (l *lateBallots) extendSearch(recordIndex uint64) {
+	if l.searchIndex == nil || recordIndex < *l.searchIndex {
+		l.searchIndex = &recordIndex
+	}
+}
+
+func (p *Participant) scheduleRepeatedSearch() {
+	if p.late.repeatTime == 0 {
+		p.late.repeatTime = p.clock.GetLastReading() + searchRepeatInterval
+	}
+}
+
+// AddHostResults takes the released ballots and the archived claims. The next RequestLateBallots acts on them.
+func (p *Participant) AddHostResults(results HostResults) {
+	p.late.missingClaimCount -= len(results.Claims)
+	p.late.archivedClaims = append(p.late.archivedClaims, results.Claims...)
+	for _, subject := range results.Released {
+		ballot := p.ballots[subject]
+		if !ballot.isRequested() {
+			continue
+		}
+		// deferBallot finds a ballot whose tally is still in memory.
+		if delete(p.ballots, subject); ballot.recordIndex == nil {
+			continue
+		}
+		if p.late.removeBallot(ballot); ballot.isSurplus {
+			p.late.extendSearch(*ballot.recordIndex)
+		} else {
+			p.scheduleRepeatedSearch()
+		}
+	}
+}
+
 // deferBallot takes a subject whose tally has closed, and whose commit was open. If that commit still needs the
 // ballot, a running model call continues, and a vote that missed the tally is repeated as a late vote.
 func (p *Participant) deferBallot(subject claim.Digest, recordIndex uint64, requests *Requests) error {
 	isNeeded, err := p.ledger.NeedsLateBallot(recordIndex, subject, p.config.Self)
 	ballot := p.ballots[subject]
-	if !isNeeded || ballot == nil || ballot.attempt == nil || ballot.isAwaitingClaim || p.late.isFull() {
-		if isNeeded && (p.late.searchIndex == nil || recordIndex < *p.late.searchIndex) {
-			p.late.searchIndex = &recordIndex
+	if !isNeeded || ballot == nil || ballot.attempt == nil || ballot.isAwaitingClaim {
+		if isNeeded {
+			p.late.extendSearch(recordIndex)
 		}
 		p.closeSubject(subject, requests)
 		return err
+	}
+	// To cancel a call, or to drop a vote, would replace the model's first answer.
+	if ballot.isSurplus = ballot.item == nil && p.late.isFull(); ballot.isSurplus {
+		requests.Surplus = append(requests.Surplus, subject)
 	}
 	if p.late.addBallot(ballot, recordIndex); ballot.item == nil {
 		return nil
@@ -72,8 +126,7 @@ func (p *Participant) closeLateBallots(recordIndexes []uint64, requests *Request
 		if isNeeded, err := p.ledger.NeedsLateBallot(recordIndex, subject, p.config.Self); err != nil {
 			return err
 		} else if !isNeeded {
-			delete(p.late.subjects, recordIndex)
-			p.late.narrativeBytes -= p.ballots[subject].narrativeBytes
+			p.late.removeBallot(p.ballots[subject])
 			p.closeSubject(subject, requests)
 		}
 	}
@@ -97,10 +150,16 @@ func (p *Participant) RequestLateBallots() (requests Requests, err error) {
 		p.requeueLateVotes()
 	}
 	p.late.wasExcluded = isExcluded
+	if p.late.repeatTime != 0 && p.clock.GetLastReading() >= p.late.repeatTime {
+		p.late.repeatTime, p.late.needsFullSearch = 0, true
+	}
+	if err := p.requestArchivedBallots(&requests); err != nil {
+		return requests, err
+	}
 	if p.late.searchIndex == nil && p.late.needsFullSearch {
 		p.late.searchIndex, p.late.needsFullSearch = new(uint64), false
 	}
-	if p.late.searchIndex == nil || p.late.isFull() || isExcluded {
+	if p.late.searchIndex == nil || p.late.isFull() || p.late.missingClaimCount > 0 || isExcluded {
 		return requests, nil
 	}
 	recordIndexes, nextIndex, err := p.ledger.ListOwedBallots(p.config.Self, *p.late.searchIndex, searchStepCount)
@@ -111,11 +170,48 @@ func (p *Participant) RequestLateBallots() (requests Requests, err error) {
 	attempts, isAwaitingClaims, err := p.ledger.ReadLateAttempts(recordIndexes)
 	p.late.searchIndex, p.isAwaitingClaims = nextIndex, p.isAwaitingClaims || isAwaitingClaims
 	for position, attempt := range attempts {
-		if attempt != nil {
-			ballot := p.getOrAddBallot(attempt.Subject)
-			p.askHost(ballot, attempt, &requests)
-			p.late.addBallot(ballot, recordIndexes[position])
+		switch {
+		case attempt != nil:
+			p.requestLateBallot(attempt, recordIndexes[position], &requests)
+		case p.state.HasArchive:
+			requests.MissingClaims = append(requests.MissingClaims, recordIndexes[position])
+		default:
+			p.scheduleRepeatedSearch()
 		}
 	}
+	p.late.missingClaimCount += len(requests.MissingClaims)
 	return requests, err
+}
+
+func (p *Participant) requestLateBallot(attempt *ledger.Attempt, recordIndex uint64, requests *Requests) {
+	ballot := p.getOrAddBallot(attempt.Subject)
+	p.askHost(ballot, attempt, requests)
+	p.late.addBallot(ballot, recordIndex)
+}
+
+// requestArchivedBallots requests the ballots on the claims that the host has read, if they are still owed.
+func (p *Participant) requestArchivedBallots(requests *Requests) error {
+	archivedClaims := p.late.archivedClaims
+	p.late.archivedClaims = nil
+	for _, archived := range archivedClaims {
+		owedIndexes, _, err := p.ledger.ListOwedBallots(p.config.Self, archived.RecordIndex, 1)
+		if err != nil {
+			return err
+		}
+		if _, isRequested := p.late.subjects[archived.RecordIndex]; isRequested || !slices.Contains(owedIndexes, archived.RecordIndex) {
+			continue
+		}
+		var attempt *ledger.Attempt
+		if archived.Claim != nil {
+			if attempt, err = p.ledger.BuildLateAttempt(archived.RecordIndex, archived.Claim); err != nil {
+				return err
+			}
+		}
+		if attempt == nil {
+			p.scheduleRepeatedSearch()
+		} else {
+			p.requestLateBallot(attempt, archived.RecordIndex, requests)
+		}
+	}
+	return nil
 }

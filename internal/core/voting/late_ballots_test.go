@@ -4,10 +4,12 @@ import (
 	"crypto/sha256"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/core/voting"
@@ -79,7 +81,10 @@ func TestReplicaVotesOnEveryWaitingCommitAndHoldsABoundedNumber(t *testing.T) {
 		f := newFixtureWithFamilies(t, rules.LatestVersion, "abcdefg")
 		var owed []*ledger.Attempt
 		for range claimCount {
-			if attempt := f.admitNarrative(strings.Repeat("x", 60_000)); len(f.expireWithoutOwnBallot(attempt).Closed) == 0 {
+			attempt := f.admitNarrative(strings.Repeat("x", 60_000))
+			requests := f.expireWithoutOwnBallot(attempt)
+			require.Empty(t, requests.Closed, "a full window cancels no call")
+			if f.AddHostResults(voting.HostResults{Released: requests.Surplus}); len(requests.Surplus) == 0 {
 				owed = append(owed, attempt)
 			}
 		}
@@ -99,6 +104,22 @@ func TestReplicaVotesOnEveryWaitingCommitAndHoldsABoundedNumber(t *testing.T) {
 		require.Len(t, owed, claimCount)
 		require.Zero(t, f.ledger.GetStatus().Waiting.Count)
 	}
+}
+
+func TestReleasedBallotIsRequestedAgainAfterAnInterval(t *testing.T) {
+	f := newFixtureWithFamilies(t, rules.LatestVersion, "abcdefg")
+	attempt := f.admitClaim()
+	f.expireWithoutOwnBallot(attempt)
+	for range 2 {
+		f.AddHostResults(voting.HostResults{Released: []claim.Digest{attempt.Subject}})
+		f.advanceTime(time.Minute)
+		require.Empty(t, f.requestAllLateBallots())
+		f.advanceTime(time.Minute + tick)
+		require.Len(t, f.requestAllLateBallots(), 1)
+	}
+	f.AddVote(newDenial(attempt, "SUSPECTED_FRAUD"))
+	f.executeItem(0, f.items[len(f.items)-1])
+	require.Zero(t, f.ledger.GetStatus().Waiting.Count)
 }
 
 func TestReinstatedReplicaRepeatsItsIgnoredLateVote(t *testing.T) {

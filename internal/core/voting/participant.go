@@ -33,6 +33,8 @@ type HostState struct {
 	IsBehind bool
 	// IsModelUnavailable is true while the circuit breaker of the host's model endpoint is open.
 	IsModelUnavailable bool
+	// HasArchive is true if the host answers Requests.MissingClaims.
+	HasArchive bool
 	// AvailableCapacity is nil if the host does not limit admissions. All hosts of a committee must then omit it.
 	AvailableCapacity *AvailableCapacity
 	// VerifiedPrefix is for the replica, and affects no ballot.
@@ -77,6 +79,24 @@ type Requests struct {
 	Attempts []*ledger.Attempt
 	// Decided lists the subjects whose ballots are still owed at a lower priority, and Closed those that need no ballot.
 	Decided, Closed []claim.Digest
+	// Surplus lists the late ballots beyond the bound. The host releases each, but never during its call.
+	Surplus []claim.Digest
+	// MissingClaims lists the record indexes of the open commits whose claims the host should read from the archive.
+	MissingClaims []uint64
+}
+
+// HostResults is what the host returns besides votes.
+type HostResults struct {
+	// Released lists the ballots that the host has dropped unanswered. The Participant requests them again later.
+	Released []claim.Digest
+	// Claims has an element for each of Requests.MissingClaims.
+	Claims []ArchivedClaim
+}
+
+// ArchivedClaim has a nil Claim if the archive has not supplied it.
+type ArchivedClaim struct {
+	RecordIndex uint64
+	Claim       *claim.Claim
 }
 
 // Participant holds one replica's own ballots and timers. It is not safe for concurrent use.

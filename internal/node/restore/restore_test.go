@@ -47,6 +47,10 @@ type archivedCluster struct {
 }
 
 func startArchivedCluster(t *testing.T) *archivedCluster {
+	return startConfiguredCluster(t, testcluster.Options{}, func(int, *node.Options) {})
+}
+
+func startConfiguredCluster(t *testing.T, clusterOptions testcluster.Options, configureNode func(int, *node.Options)) *archivedCluster {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
@@ -54,12 +58,15 @@ func startArchivedCluster(t *testing.T) *archivedCluster {
 	objects, err := bucket.Open(url)
 	require.NoError(t, err)
 	c := &archivedCluster{t: t, ctx: ctx, objects: objects, logger: slog.New(slog.NewTextHandler(t.Output(), nil))}
-	c.Cluster = testcluster.Start(t, testcluster.Options{ConfigureCluster: func(config *cluster.Config) { config.Archives = []string{url} }, ConfigureNode: func(_ int, options *node.Options) {
+	clusterOptions.ConfigureCluster = func(config *cluster.Config) { config.Archives = []string{url} }
+	clusterOptions.ConfigureNode = func(nodeIndex int, options *node.Options) {
+		configureNode(nodeIndex, options)
 		options.OpenReplica = func(config replica.Config, store kv.LoggedStore) (node.Replica, error) {
 			config.Ledger.SnapshotInterval, config.Consensus.GarbageDepth = 10, 12
 			return replica.Open(config, store, 0)
 		}
-	}})
+	}
+	c.Cluster = testcluster.Start(t, clusterOptions)
 	return c
 }
 

@@ -57,6 +57,8 @@ type queueFixture struct {
 	ballots                                         []*ballot
 	callCount, checkCount, briefCount, refusedCount int
 
+	released []claim.Digest
+
 	events     *btree.BTreeG[event]
 	eventCount int
 }
@@ -125,6 +127,7 @@ func (f *queueFixture) scheduleEvent(delay time.Duration, run func()) {
 func (f *queueFixture) runFor(duration time.Duration) {
 	for endTime := f.now + duration; ; {
 		effects := f.Advance(f.now)
+		f.released = append(f.released, effects.Released...)
 		for _, call := range effects.Started {
 			f.startRequest(call)
 		}

@@ -49,6 +49,8 @@ type Call struct {
 type Effects struct {
 	Started  []Call
 	Canceled []CallID
+	// Released is the value for voting.HostResults.
+	Released []claim.Digest
 	// WakeTime is when the host must call Advance again. It must also do so after any other input.
 	WakeTime time.Duration
 }
@@ -64,7 +66,9 @@ type task struct {
 	isMatchedControl bool
 	// isWaiting holds until the control calls have judged loss.interrupted.
 	isWaiting bool
-	priority  priority
+	// hasFailingSlot is true if releaseState counts the ballot.
+	isDecided, isSurplus, hasFailingSlot bool
+	priority                             priority
 	// callID is 0 unless a call is in flight.
 	callID CallID
 	permit permit
@@ -97,10 +101,11 @@ type Queue struct {
 	dispatchCount int
 	effects       Effects
 
-	limiter limiter
-	breaker circuitBreaker
-	history endpointHistory
-	losses  lossTracker
+	limiter  limiter
+	breaker  circuitBreaker
+	history  endpointHistory
+	losses   lossTracker
+	releases releaseState
 	// silenceControl is the control call that tests a silent endpoint, or nil.
 	silenceControl *task
 	random         *rand.Rand
@@ -112,6 +117,7 @@ func NewQueue(seed uint64, expiry time.Duration) *Queue {
 	const treeDegree = 32
 	q := &Queue{
 		tasks: map[claim.Digest]*task{}, calls: map[CallID]*task{}, limiter: newLimiter(expiry), losses: newLossTracker(), random: rand.New(rand.NewPCG(seed, 0)),
+		releases: releaseState{lostSubjects: map[claim.Digest]struct{}{}},
 		timers: btree.NewG(treeDegree, func(left, right *task) bool {
 			return cmp.Or(cmp.Compare(left.dueTime, right.dueTime), cmp.Compare(left.sequence, right.sequence)) < 0
 		}),
@@ -139,7 +145,9 @@ func (q *Queue) AddAttempt(now time.Duration, attempt *ledger.Attempt, tokenCoun
 		return
 	}
 	q.lastID++
-	added := &task{attempt: attempt, sequence: q.lastID, tokenCount: tokenCount}
+	added := &task{attempt: attempt, sequence: q.lastID, tokenCount: tokenCount, isDecided: attempt.IsDecided}
+	_, added.loss.isConfirmed = q.releases.lostSubjects[attempt.Subject]
+	delete(q.releases.lostSubjects, attempt.Subject)
 	if attempt.IsDecided {
 		added.priority = latePriority
 	} else if q.limiter.recordAdmission(now, tokenCount); attempt.IsBulk {
@@ -163,7 +171,7 @@ func (q *Queue) MarkDecided(subject claim.Digest) {
 			q.ready[latePriority].ReplaceOrInsert(decided)
 		}
 	}
-	decided.priority = latePriority
+	decided.priority, decided.isDecided = latePriority, true
 }
 
 // RemoveSubject ends the ballot on subject, and cancels its call.
@@ -174,9 +182,7 @@ func (q *Queue) RemoveSubject(subject claim.Digest) {
 	}
 	q.deleteBallot(removed)
 	if removed.callID == 0 {
-		q.ready[removed.priority].Delete(removed)
-		q.timers.Delete(removed)
-		q.queuedCounts[removed.priority]--
+		q.dequeueBallot(removed)
 		return
 	}
 	// The endpoint may hang, and the subjects may all close before their timeouts.
@@ -187,7 +193,16 @@ func (q *Queue) RemoveSubject(subject claim.Digest) {
 
 func (q *Queue) deleteBallot(deleted *task) {
 	delete(q.tasks, deleted.attempt.Subject)
-	q.losses.removeBallot(deleted)
+	if q.losses.removeBallot(deleted); deleted.hasFailingSlot {
+		q.releases.addFailing(deleted, -1)
+	}
+}
+
+// dequeueBallot takes a ballot that awaits its call.
+func (q *Queue) dequeueBallot(queued *task) {
+	q.ready[queued.priority].Delete(queued)
+	q.timers.Delete(queued)
+	q.queuedCounts[queued.priority]--
 }
 
 // addQueuedCount ignores a control call, which is no ballot.

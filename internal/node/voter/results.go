@@ -104,6 +104,9 @@ func (q *Queue) scheduleNextCall(now time.Duration, ended *task, isAnswered bool
 	default:
 		ended.isMatchedControl = ended.attempt != nil && ended.retries.refusalCount == maxRefusalCount-1 && !ended.retries.hasPassedControl
 	}
+	if ended.attempt != nil && q.releaseBallot(ended) {
+		return
+	}
 	if ended.retries.failureCount >= maxPromptFailureCount {
 		ended.priority = latePriority
 	}

@@ -1,6 +1,7 @@
 package attempts
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/lorvane/quorate/claim"
@@ -48,28 +49,61 @@ func (r *Reader) ReadLateAttempts(recordIndexes []uint64) (attempts []*tally.Att
 	return attempts, isAwaitingClaims, nil
 }
 
+// readLateAttempt takes the claim of an abort from its retry if a restore has lost the abort's own copy.
 func (r *Reader) readLateAttempt(reader *auditlog.ClaimReader, recordIndex uint64) (*tally.Attempt, error) {
-	stored, err := r.auditLog.ReadTally(recordIndex)
+	submitted, admissionIndex, err := r.readDecidedClaim(reader, recordIndex)
+	if errors.Is(err, auditlog.ErrNotStored) {
+		row, rowError := r.index.ReadOpenCommit(recordIndex)
+		if rowError != nil || row == nil || row.RetryRecordIndex == nil {
+			return nil, cmp.Or(rowError, err)
+		}
+		submitted, admissionIndex, err = r.readDecidedClaim(reader, *row.RetryRecordIndex)
+	}
 	if err != nil {
 		return nil, err
 	}
+	attempt, err := r.BuildLateAttempt(recordIndex, submitted)
+	if attempt == nil {
+		// The tally is from a commit that an accepted loss has voided.
+		return nil, cmp.Or(err, auditlog.ErrNotStored)
+	}
+	attempt.AdmissionIndex = admissionIndex
+	return attempt, nil
+}
+
+func (r *Reader) readDecidedClaim(reader *auditlog.ClaimReader, recordIndex uint64) (_ *claim.Claim, admissionIndex uint64, _ error) {
+	stored, err := r.auditLog.ReadTally(recordIndex)
+	if err != nil {
+		return nil, 0, err
+	}
+	decided, err := r.log.ReadDecision(recordIndex)
+	if err != nil {
+		return nil, 0, err
+	}
+	submitted, err := reader.ReadClaim(stored, decided.ClaimDigest)
+	if err != nil {
+		return nil, 0, err
+	}
+	submitted.History, err = tally.DecodeHistoryContext(stored)
+	return submitted, stored.AdmissionIndex, err
+}
+
+// BuildLateAttempt returns the attempt of the open commit at recordIndex, or nil unless submitted has the content and
+// the history context of its subject. It sets the attempt number of submitted, and leaves AdmissionIndex 0.
+func (r *Reader) BuildLateAttempt(recordIndex uint64, submitted *claim.Claim) (*tally.Attempt, error) {
 	decided, err := r.log.ReadDecision(recordIndex)
 	if err != nil {
 		return nil, err
 	}
+	submitted.Attempt = decided.Attempt
 	attempt := &tally.Attempt{
-		Subject: decided.Ballots.Subject, AdmissionIndex: stored.AdmissionIndex, Ordinal: decision.FirstOrdinal, RulesVersion: decided.RulesVersion, IsDecided: true,
+		Subject: decided.Ballots.Subject, Claim: submitted, Facts: new(submitted.GetFacts()), Ordinal: decision.FirstOrdinal, RulesVersion: decided.RulesVersion, IsDecided: true,
 	}
-	if attempt.Claim, err = reader.ReadClaim(stored, decided.ClaimDigest); err != nil {
+	if attempt.Facts.ComputeSubject(decided.PolicyDigest) != attempt.Subject {
+		return nil, nil
+	}
+	if attempt.Policy, err = r.policies.Load(decided.PolicyDigest); err != nil {
 		return nil, err
 	}
-	if attempt.Claim.History, err = tally.DecodeHistoryContext(stored); err != nil {
-		return nil, err
-	}
-	if attempt.Facts = new(attempt.Claim.GetFacts()); attempt.Facts.ComputeSubject(decided.PolicyDigest) != attempt.Subject {
-		// The tally is from a commit that an accepted loss has voided.
-		return nil, auditlog.ErrNotStored
-	}
-	attempt.Policy, err = r.policies.Load(decided.PolicyDigest)
-	return attempt, err
+	return attempt, nil
 }

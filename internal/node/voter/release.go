@@ -1,0 +1,53 @@
+package voter
+
+import (
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/voting"
+)
+
+// The ballots that keep failing hold at most half of the bound on late ballots, so that the others find a slot.
+const maxFailingCount, maxFailingBytes = voting.MaxLateBallotCount / 2, voting.MaxLateNarrativeBytes / 2
+
+// releaseState decides which late ballots return to the ledger's disk.
+type releaseState struct {
+	failingCount, failingBytes int
+	// lostSubjects holds the released ballots that have lost a sample.
+	lostSubjects map[claim.Digest]struct{}
+}
+
+func (r *releaseState) addFailing(failing *task, count int) {
+	r.failingCount += count
+	if failing.attempt.Claim != nil {
+		r.failingBytes += count * len(failing.attempt.Claim.Narrative)
+	}
+}
+
+// MarkSurplus releases the ballot on subject as soon as that cannot replace a sample.
+func (q *Queue) MarkSurplus(subject claim.Digest) {
+	surplus := q.tasks[subject]
+	if surplus == nil {
+		return
+	}
+	if surplus.isSurplus = true; surplus.callID == 0 && q.releaseBallot(surplus) {
+		q.dequeueBallot(surplus)
+	}
+}
+
+// releaseBallot takes a ballot without a call, and reports whether it has released it.
+func (q *Queue) releaseBallot(ballot *task) bool {
+	isFailing := ballot.isDecided && ballot.retries.failureCount >= maxPromptFailureCount
+	if isFailing && !ballot.hasFailingSlot && q.releases.failingCount < maxFailingCount && q.releases.failingBytes < maxFailingBytes {
+		ballot.hasFailingSlot = true
+		q.releases.addFailing(ballot, 1)
+	}
+	hasLostSample := q.losses.hasLostSample(ballot)
+	isSuspect := ballot.loss.interrupted.kind != noLoss || ballot.loss.unusable.kind != noLoss && !hasLostSample
+	if isSuspect || !ballot.isSurplus && (!isFailing || ballot.hasFailingSlot) {
+		return false
+	}
+	if q.deleteBallot(ballot); hasLostSample {
+		q.releases.lostSubjects[ballot.attempt.Subject] = struct{}{}
+	}
+	q.effects.Released = append(q.effects.Released, ballot.attempt.Subject)
+	return true
+}
