@@ -20,7 +20,11 @@ stop_all() {
 trap stop_all EXIT
 
 fail() { echo "$1" >&2; exit 1; }
-get_bucket_url() { echo "s3://quorate-test/$prefix/$1?endpoint=$QUORATE_TEST_S3_ENDPOINT"; }
+# get_bucket_url MOVE_COUNT alternates between the server's two buckets, because set-archive refuses two prefixes of one.
+get_bucket_url() {
+  local bucket_names=(quorate-test quorate-versioned)
+  echo "s3://${bucket_names[$1 % 2]}/$prefix/$1?endpoint=$QUORATE_TEST_S3_ENDPOINT"
+}
 # wait_until TIMEOUT_SECONDS COMMAND...
 wait_until() {
   local deadline=$((SECONDS + $1))
@@ -54,7 +58,7 @@ is_ready() { curl --silent --fail --output /dev/null "$QUORATE_GATEWAY/readyz"; 
 submit_claims() {
   for ((seed = 1; ; seed++)); do
     "$quorate" sim claims --seed $seed --count 200 >claims.jsonl
-    until "$quorate" submit claims.jsonl --bulk=false --concurrency 20 --retry-timeout 5s >/dev/null 2>>submit.log; do
+    until "$quorate" submit claims.jsonl --bulk=false --concurrency 40 --retry-timeout 5s >/dev/null 2>>submit.log; do
       [[ -e stopping ]] && return
       sleep 1
     done
@@ -136,7 +140,7 @@ follow_payments &
 
 for ((loss = 1; loss <= loss_count; loss++)); do
   round_start=$(date --utc +%FT%TZ) description="all disks"
-  if ((loss % 4 == 0)); then move_archive $loss; fi
+  if ((loss % 4 == 0)); then move_archive $((loss / 4)); fi
   wait_until 120 has_shown_more_than "$(wc -l <shown)"
   sleep $((RANDOM % 15)).$((RANDOM % 10))
   start=$SECONDS
@@ -154,9 +158,9 @@ for ((loss = 1; loss <= loss_count; loss++)); do
   outage_seconds=$((SECONDS - start))
   check_shown_payments
   check_export --since "$round_start"
-  "$quorate" retry >retried 2>>retry.log
+  "$quorate" retry >>retried 2>retry.log
   echo "loss $loss, $description: $(grep -o 'keeps the first [0-9]* records' accepted), $(grep -o 'known to void [0-9]*' accepted);" \
-    "paid again after $outage_seconds s; $(wc -l <reread) payments intact; $(wc -l <export.jsonl) lines exported; retry: $(tail -n 1 retry.log)"
+    "paid again after $outage_seconds s; $(wc -l <reread) payments intact; $(wc -l <export.jsonl) lines exported; retry: $(cut -d '(' -f 1 retry.log | xargs)"
 done
 
 touch stopping

@@ -1,7 +1,8 @@
-# The models of scripts/check-total-loss.sh. Their malformed replies abort a few claims, which quorate retry repeats.
+# The models of scripts/check-total-loss.sh. Their answers after the expiry abort a few claims, which quorate retry repeats.
 name: total-loss
 seed: 977
 duration: 60s
+expiry: 1s
 models:
   rationale_bytes: 200
-  defaults: {malformed_rate: 0.12, latency: {min: 200ms, median: 400ms, p99: 900ms, max: 1s}}
+  defaults: {latency: {min: 100ms, median: 400ms, p99: 5s, max: 6s}}
