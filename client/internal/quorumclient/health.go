@@ -53,6 +53,8 @@ type NodeHealth struct {
 	EvictedTimeMs int64 `json:"-"`
 	// StoreID tells the node's data directory from its copies and replacements.
 	StoreID uint64 `json:"-"`
+	// StartTimeNs tells the node's process from earlier ones, and from that of a clone of its machine.
+	StartTimeNs uint64 `json:"-"`
 }
 
 func (n *Node) storeReport(notification *wire.Notification) {
@@ -121,7 +123,7 @@ func (n *Node) GetHealth() NodeHealth {
 	}
 	health := NodeHealth{
 		Index: n.Index, Reachable: true, CertifiedSize: report.CertifiedLogSize,
-		EvictedTimeMs: report.EvictedTimeMs, StoreID: report.StoreId,
+		EvictedTimeMs: report.EvictedTimeMs, StoreID: report.StoreId, StartTimeNs: report.StartTimeNs,
 		LostSegments: report.LostSegmentCount, AtRiskSegments: report.AtRiskSegmentCount,
 		Stalled: report.receiveTime.Sub(report.progressTime) >= StallTimeout, ModelAvailable: !report.ModelUnavailable,
 	}

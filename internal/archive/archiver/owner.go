@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,7 +22,9 @@ type owner struct {
 	Generation uint32 `json:"generation"`
 	// StoreIDs is keyed by the index of a voter.
 	StoreIDs map[int]uint64 `json:"store_ids"`
-	// Challenge is set by TakeOver. An archiver of the owner removes it, which proves that the owner is running.
+	// StartTimes holds the start of each voter's process. Earlier releases omit it.
+	StartTimes map[int]uint64 `json:"start_times,omitempty"`
+	// Challenge is set by an instance that wants the bucket. An archiver of the owner removes it, which proves that the owner is running.
 	Challenge string `json:"challenge,omitzero"`
 }
 
@@ -38,14 +41,19 @@ func (w *writer) readOwner(ctx context.Context) (owner, bucket.Version, error) {
 	return archive.ReadJSON[owner](ctx, w.objects, w.getOwnerKey())
 }
 
-// describeInstance returns the writer's cluster as an owner. It takes the store of a voter that does not respond from previous.
-func (w *writer) describeInstance(previous map[int]uint64) (owner, error) {
-	nodes, instance := w.Source.ListNodeHealth()[w.committee], owner{Generation: w.generation, StoreIDs: map[int]uint64{}}
+// describeInstance returns the writer's cluster as an owner. It takes a voter that does not respond from previous.
+func (w *writer) describeInstance(previous owner) (owner, error) {
+	nodes := w.Source.ListNodeHealth()[w.committee]
+	instance := owner{Generation: w.generation, StoreIDs: map[int]uint64{}, StartTimes: map[int]uint64{}}
 	for _, node := range nodes {
+		if node.StoreID == 0 {
+			node.StoreID, node.StartTimeNs = previous.StoreIDs[node.Index], previous.StartTimes[node.Index]
+		}
 		if node.StoreID != 0 {
 			instance.StoreIDs[node.Index] = node.StoreID
-		} else if previous[node.Index] != 0 {
-			instance.StoreIDs[node.Index] = previous[node.Index]
+		}
+		if node.StartTimeNs != 0 {
+			instance.StartTimes[node.Index] = node.StartTimeNs
 		}
 	}
 	if len(instance.StoreIDs) < len(nodes)-cluster.ComputeFaultLimit(len(nodes)) {
@@ -74,15 +82,56 @@ func (w *writer) checkOwner(stored owner) error {
 	return nil
 }
 
+// hasOwnerProcesses reports whether more than f voters still run the process that stored names. The cluster is otherwise
+// the owner after a restart, or a clone of its machines.
+func (w *writer) hasOwnerProcesses(stored owner) bool {
+	nodes, matchCount := w.Source.ListNodeHealth()[w.committee], 0
+	for _, node := range nodes {
+		if node.StartTimeNs != 0 && node.StartTimeNs == stored.StartTimes[node.Index] {
+			matchCount++
+		}
+	}
+	faultLimit := cluster.ComputeFaultLimit(len(nodes))
+	return matchCount > faultLimit || len(stored.StartTimes) <= faultLimit
+}
+
+// resumeOwnership takes the bucket from stored, which has the cluster's stores and other processes, unless an archiver
+// of those answers a challenge. After an answer, only TakeOver or a restart of the archiver repeats that.
+func (w *writer) resumeOwnership(ctx context.Context, stored owner, version bucket.Version) error {
+	// The cluster's other archiver may have set the challenge.
+	t := &takeover{writer: w, challenge: stored.Challenge}
+	if t.challenge == "" {
+		if err := t.writeChallenge(ctx, stored, version); err != nil {
+			return err
+		}
+	}
+	w.Logger.Info("most nodes have restarted without an archiver, so waiting for any other instance to answer", "archive", w.bucketName, "timeout", ChallengeTimeout)
+	if _, err := replaceOwners(ctx, []*takeover{t}, ChallengeTimeout); !errors.Is(err, ErrOwnerRunning) {
+		return err
+	}
+	_ = w.repeatStep(ctx, "open", retryDelay, func(ctx context.Context) error {
+		stored, _, err := w.readOwner(ctx)
+		if err == nil && (stored.Generation != w.generation || t.isOwner(stored)) {
+			return errLogChanged
+		}
+		return cmp.Or(err, errNotOwner)
+	})
+	return errors.New("the owner of the bucket has changed, so it is opened again")
+}
+
 // acquireOwnership must precede every write to the bucket. It takes a bucket without an owner only if that is empty
 // or has a prefix of the cluster's log.
 func (w *writer) acquireOwnership(ctx context.Context) error {
 	stored, version, err := w.readOwner(ctx)
 	if err == nil {
-		return w.checkOwner(stored)
+		// A writer that has had the bucket has watched its nodes restart.
+		if err := w.checkOwner(stored); err != nil || w.fence != nil || w.hasOwnerProcesses(stored) {
+			return err
+		}
+		return w.resumeOwnership(ctx, stored, version)
 	} else if errors.Is(err, bucket.ErrUnavailable) {
 		// This write creates the directory of a new bucket.
-		return w.writeOwner(ctx, nil, bucket.Absent)
+		return w.writeOwner(ctx, owner{}, bucket.Absent)
 	} else if !isMissingOrCorrupt(err) {
 		return err
 	}
@@ -95,10 +144,10 @@ func (w *writer) acquireOwnership(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return w.writeOwner(ctx, nil, version)
+	return w.writeOwner(ctx, owner{}, version)
 }
 
-func (w *writer) writeOwner(ctx context.Context, previous map[int]uint64, version bucket.Version) error {
+func (w *writer) writeOwner(ctx context.Context, previous owner, version bucket.Version) error {
 	instance, err := w.describeInstance(previous)
 	if err != nil {
 		return err
@@ -118,10 +167,11 @@ func (w *writer) confirmOwnership(ctx context.Context) error {
 	case err != nil && !isMissingOrCorrupt(err):
 		return err
 	}
-	if instance, _ := w.describeInstance(stored.StoreIDs); err == nil && stored.Challenge == "" && maps.Equal(instance.StoreIDs, stored.StoreIDs) {
+	instance, _ := w.describeInstance(stored)
+	if err == nil && stored.Challenge == "" && maps.Equal(instance.StoreIDs, stored.StoreIDs) && maps.Equal(instance.StartTimes, stored.StartTimes) {
 		return nil
 	}
-	return w.writeOwner(ctx, stored.StoreIDs, version)
+	return w.writeOwner(ctx, stored, version)
 }
 
 func isMissingOrCorrupt(err error) bool {

@@ -87,22 +87,31 @@ func replaceOwners(ctx context.Context, takeovers []*takeover, challengeTimeout 
 	if len(takeovers) == 0 || !delay.Sleep(ctx, challengeTimeout) {
 		return 0, ctx.Err()
 	}
-	versions := make([]bucket.Version, len(takeovers))
+	owners, versions := make([]owner, len(takeovers)), make([]bucket.Version, len(takeovers))
 	for position, t := range takeovers {
-		if versions[position], err = t.checkUnanswered(ctx); err != nil {
+		if owners[position], versions[position], err = t.readOwner(ctx); err == nil {
+			err = t.checkUnanswered(ctx, owners[position])
+		}
+		if err != nil {
 			return 0, t.annotateError(err)
 		}
 	}
 	for position, t := range takeovers {
-		err := t.fenceCheckpoint(ctx)
-		if err == nil {
-			err = t.writeOwner(ctx, nil, versions[position])
+		if t.isOwner(owners[position]) {
+			continue
+		}
+		if err = t.fenceCheckpoint(ctx); err == nil {
+			err = t.writeOwner(ctx, owner{}, versions[position])
 		}
 		if err != nil {
 			return position, t.annotateError(err)
 		}
 	}
 	return len(takeovers), nil
+}
+
+func (t *takeover) isOwner(stored owner) bool {
+	return t.checkOwner(stored) == nil && t.hasOwnerProcesses(stored)
 }
 
 func (t *takeover) annotateError(err error) error {
@@ -129,7 +138,7 @@ func (t *takeover) challengeOwner(ctx context.Context, isOtherBucketUnread bool)
 	for err = t.checkOwner(stored); errors.Is(err, errTooFewNodes) && delay.Sleep(ctx, publishInterval); {
 		err = t.checkOwner(stored)
 	}
-	if !errors.Is(err, errNotOwner) {
+	if !errors.Is(err, errNotOwner) && (err != nil || t.hasOwnerProcesses(stored)) {
 		return err
 	}
 	if isOtherBucketUnread && stored.Generation >= t.generation {
@@ -138,21 +147,26 @@ func (t *takeover) challengeOwner(ctx context.Context, isOtherBucketUnread bool)
 	if err := t.checkKeepsRecords(ctx); err != nil {
 		return err
 	}
+	return t.writeChallenge(ctx, stored, version)
+}
+
+func (t *takeover) writeChallenge(ctx context.Context, stored owner, version bucket.Version) error {
 	t.challenge = rand.Text()
 	stored.Challenge = t.challenge
 	return putJSON(ctx, t.objects, t.getOwnerKey(), stored, version)
 }
 
-// checkUnanswered returns the version of the owner's object if that still has the challenge.
-func (t *takeover) checkUnanswered(ctx context.Context) (bucket.Version, error) {
-	stored, version, err := t.readOwner(ctx)
-	if err != nil {
-		return version, err
+// checkUnanswered returns nil if stored still has the challenge, or if an archiver of this cluster has removed it.
+func (t *takeover) checkUnanswered(ctx context.Context, stored owner) error {
+	switch {
+	case t.isOwner(stored):
+		return nil
+	case stored.Challenge == "":
+		return fmt.Errorf("%w; if this cluster is a rehearsal, give it a bucket of its own with `quorate admin set-archive --abandon-current`", ErrOwnerRunning)
+	case stored.Challenge != t.challenge:
+		return errors.New("another takeover has begun meanwhile; repeat this one")
 	}
-	if stored.Challenge != t.challenge {
-		return version, fmt.Errorf("%w; if this cluster is a rehearsal, give it a bucket of its own with `quorate admin set-archive --abandon-current`", ErrOwnerRunning)
-	}
-	return version, t.checkKeepsRecords(ctx)
+	return t.checkKeepsRecords(ctx)
 }
 
 // fenceCheckpoint gives the checked checkpoint another version, by moving its first signature to the end. A write of the

@@ -2,7 +2,9 @@ package archiver_test
 
 import (
 	"context"
+	"log/slog"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -130,4 +132,77 @@ func TestCheckpointThatWasInFlightDuringATakeoverIsRefused(t *testing.T) {
 	require.Equal(t, before.Checkpoint, after.Checkpoint)
 	_, err = after.ReadRecord(t.Context(), 0)
 	require.NoError(t, err)
+}
+
+// clonedSource has the stores of the original, in other processes.
+type clonedSource struct{ *client.Client }
+
+func (s clonedSource) ListNodeHealth() [][]client.NodeHealth {
+	health := s.Client.ListNodeHealth()
+	for position := range health[0] {
+		health[0][position].StartTimeNs /= 2
+	}
+	return health
+}
+
+// observedBucket sends the key of each write.
+type observedBucket struct {
+	bucket.Bucket
+	keys chan<- string
+}
+
+func (b observedBucket) Put(ctx context.Context, key string, content []byte, expected bucket.Version) error {
+	select {
+	case b.keys <- key:
+	default:
+	}
+	return b.Bucket.Put(ctx, key, content, expected)
+}
+
+// refusalLog sends a value whenever the archiver logs that it is not the owner.
+type refusalLog chan struct{}
+
+func (l refusalLog) Write(line []byte) (int, error) {
+	if strings.Contains(string(line), "belongs to another instance") {
+		select {
+		case l <- struct{}{}:
+		default:
+		}
+	}
+	return len(line), nil
+}
+
+func TestCloneOfAllMachinesWritesOnlyAChallengeBesideTheOriginal(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	t.Parallel()
+	c, objects := startCluster(t, testcluster.Options{})
+	stopOriginal := startArchiver(t, c)
+	submitClaims(t, c, 0, 5)
+	waitUntilArchived(t, c, objects, 5)
+
+	keys, refusals := make(chan string, 256), make(refusalLog, 1)
+	ctx, stopClone := context.WithTimeout(t.Context(), time.Minute)
+	var running sync.WaitGroup
+	source := clonedSource{c.NewClient()}
+	running.Go(func() {
+		archiver.Run(ctx, archiver.Options{
+			Config: c.Config, Source: source, Logger: slog.New(slog.NewTextHandler(refusals, nil)),
+			OpenBucket: func(string) (bucket.Bucket, error) { return observedBucket{objects, keys}, nil },
+		})
+	})
+	select {
+	case <-refusals:
+	case <-ctx.Done():
+		t.Error("the clone's archiver has not refused")
+	}
+	stopClone()
+	running.Wait()
+	require.Len(t, keys, 1)
+	require.Equal(t, "committee-0/owner.json", <-keys)
+
+	// Without an answer, the processes are those of a restart.
+	stopOriginal()
+	submitClaims(t, c, 5, 5)
+	startArchiverWith(t, archiver.Options{Config: c.Config, Source: source})
+	waitUntilArchived(t, c, objects, 10)
 }

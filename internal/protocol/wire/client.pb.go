@@ -269,7 +269,9 @@ type Notification struct {
 	// The node has left the claims, votes and rationales from before this time to the archive.
 	EvictedTimeMs int64 `protobuf:"varint,51,opt,name=evicted_time_ms,json=evictedTimeMs,proto3" json:"evicted_time_ms,omitempty"`
 	// A random number that a restart keeps, and that an empty, restored or copied data directory replaces.
-	StoreId       uint64 `protobuf:"fixed64,52,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	StoreId uint64 `protobuf:"fixed64,52,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	// The start of the node's process. It tells the node from a clone of its whole machine, which has the same store_id.
+	StartTimeNs   uint64 `protobuf:"fixed64,54,opt,name=start_time_ns,json=startTimeNs,proto3" json:"start_time_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -412,6 +414,13 @@ func (x *Notification) GetEvictedTimeMs() int64 {
 func (x *Notification) GetStoreId() uint64 {
 	if x != nil {
 		return x.StoreId
+	}
+	return 0
+}
+
+func (x *Notification) GetStartTimeNs() uint64 {
+	if x != nil {
+		return x.StartTimeNs
 	}
 	return 0
 }
@@ -2060,7 +2069,7 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"\x0eSubmitResponse\"U\n" +
 	"\fWatchRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12+\n" +
-	"\x11unix_milliseconds\x18\x02 \x01(\x03R\x10unixMilliseconds\"\xca\x06\n" +
+	"\x11unix_milliseconds\x18\x02 \x01(\x03R\x10unixMilliseconds\"\xee\x06\n" +
 	"\fNotification\x12;\n" +
 	"\breceipts\x18\x01 \x03(\v2\x18.quorate.v1.BatchReceiptB\x05\x90\xb5\x18\x80@R\breceipts\x12,\n" +
 	"\x12certified_log_size\x18\x02 \x01(\x04R\x10certifiedLogSize\x12\x14\n" +
@@ -2077,7 +2086,8 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"\x11archived_log_size\x182 \x01(\x04H\x02R\x0farchivedLogSize\x88\x01\x01\x12I\n" +
 	"\x11archive_watermark\x187 \x01(\v2\x1c.quorate.v1.ArchiveWatermarkR\x10archiveWatermark\x12&\n" +
 	"\x0fevicted_time_ms\x183 \x01(\x03R\revictedTimeMs\x12\x19\n" +
-	"\bstore_id\x184 \x01(\x06R\astoreIdB\v\n" +
+	"\bstore_id\x184 \x01(\x06R\astoreId\x12\"\n" +
+	"\rstart_time_ns\x186 \x01(\x06R\vstartTimeNsB\v\n" +
 	"\t_headroomB\x19\n" +
 	"\x17_shard_rebuild_progressB\x14\n" +
 	"\x12_archived_log_sizeJ\x04\b\b\x10\t\"\x1f\n" +

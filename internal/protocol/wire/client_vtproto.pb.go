@@ -122,6 +122,9 @@ func (this *Notification) EqualVT(that *Notification) bool {
 	if this.StoreId != that.StoreId {
 		return false
 	}
+	if this.StartTimeNs != that.StartTimeNs {
+		return false
+	}
 	if !this.ArchiveWatermark.EqualVT(that.ArchiveWatermark) {
 		return false
 	}
@@ -1042,6 +1045,14 @@ func (m *Notification) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xba
+	}
+	if m.StartTimeNs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.StartTimeNs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xb1
 	}
 	if m.StoreId != 0 {
 		i -= 8
@@ -2704,6 +2715,9 @@ func (m *Notification) SizeVT() (n int) {
 	if m.StoreId != 0 {
 		n += 10
 	}
+	if m.StartTimeNs != 0 {
+		n += 10
+	}
 	if m.ArchiveWatermark != nil {
 		l = m.ArchiveWatermark.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -3709,6 +3723,16 @@ func (m *Notification) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.StoreId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 54:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartTimeNs", wireType)
+			}
+			m.StartTimeNs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StartTimeNs = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 55:
 			if wireType != 2 {
@@ -7744,6 +7768,16 @@ func (m *Notification) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.StoreId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 54:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartTimeNs", wireType)
+			}
+			m.StartTimeNs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StartTimeNs = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 55:
 			if wireType != 2 {
