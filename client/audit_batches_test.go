@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/protocol/evidence"
 	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
 )
@@ -27,4 +29,32 @@ func TestBundleMustHoldTheAgreedBallots(t *testing.T) {
 	for _, ballots := range []record.BallotSet{{First: 3}, {Second: 1}, {AfterClose: 2}} {
 		require.ErrorContains(t, AuditRequest{Ballots: ballots}.checkBundle(t.Context(), nil, bundle), "omits")
 	}
+}
+
+func TestBundleMustHoldTheAgreedLateVotes(t *testing.T) {
+	newVotes := func(item []byte) []verify.AuditVote {
+		return []verify.AuditVote{{Replica: 0}, {Replica: 1, Late: true, Proof: record.VoteProof{Item: item}}}
+	}
+	request := AuditRequest{Event: &verify.Event{Record: record.Entry{Decision: &claim.Decision{}}}, Ballots: record.BallotSet{First: 1, AfterClose: 2}}
+	require.ErrorContains(t, request.checkBundle(t.Context(), nil, &verify.AuditBundle{Votes: newVotes(make([]byte, 1<<20))}), "has not ordered it")
+	request.LateVotesDigest = evidence.ComputeLateVotesDigest(map[int][][]byte{1: {[]byte("ordered")}})
+	require.Equal(t, request.LateVotesDigest, evidence.HashLateVotes(newVotes([]byte("ordered")), nil, request.Ballots))
+	require.ErrorContains(t, request.checkBundle(t.Context(), nil, &verify.AuditBundle{Votes: newVotes([]byte("forged"))}), "digest")
+}
+
+func TestBundleKeepsNoRationaleThatANodeHasAttached(t *testing.T) {
+	bundle := &verify.AuditBundle{Votes: []verify.AuditVote{{Rationale: new("text")}}, SecondVotes: []verify.AuditVote{{RationaleBytes: []byte{0xff}}}}
+	_, err := prepareBundle(t.Context(), nil, bundle, verify.Certificate{})
+	require.NoError(t, err)
+	require.Equal(t, &verify.AuditBundle{Votes: make([]verify.AuditVote, 1), SecondVotes: make([]verify.AuditVote, 1)}, bundle)
+}
+
+func TestFourLiarsInventNoVoteAfterAnEviction(t *testing.T) {
+	evicted := AuditState{Ballots: record.BallotSet{AfterClose: 2}}
+	buildReplies := func(evictedCount, emptyCount int) [][]AuditState {
+		return slices.Concat(slices.Repeat([][]AuditState{{evicted}}, evictedCount), slices.Repeat([][]AuditState{{{}}}, emptyCount))
+	}
+	require.Nil(t, findAgreedStates(buildReplies(5, 3), 5, 9))
+	require.Equal(t, []AuditState{evicted}, findAgreedStates(buildReplies(5, 4), 5, 9))
+	require.Equal(t, []AuditState{{}}, findAgreedStates(buildReplies(4, 5), 5, 9))
 }

@@ -45,7 +45,7 @@ func (v *Verifier) VerifyAudit(bundle *AuditBundle) error {
 	if err != nil {
 		return err
 	}
-	if len(bundle.Votes) == 0 && bundle.History != (claim.HistoryContext{}) {
+	if !bundle.provesHistory() && bundle.History != (claim.HistoryContext{}) {
 		return errors.New("history is present, but the bundle has no vote that signs it")
 	}
 	membership, err := selectEpoch(proven.memberships, decided.MembershipEpoch)

@@ -45,11 +45,15 @@ func NewAuditBundle(audit *record.Audit) *AuditBundle {
 		Version: getAuditVersion(&audit.Decision), Claim: audit.Claim, Policy: audit.Policy,
 		Votes: audit.Votes, SecondVotes: audit.SecondVotes, Inputs: audit.Inputs, Result: Result{Decision: audit.Decision},
 	}
-	// Only votes prove the history context.
-	if len(audit.Votes) > 0 {
+	if bundle.provesHistory() {
 		bundle.History = audit.Claim.History
 	}
 	return bundle
+}
+
+// provesHistory reports whether the bundle has a subject, which covers the history context: in a vote, or in the ballots of the decision.
+func (b *AuditBundle) provesHistory() bool {
+	return len(b.Votes) > 0 || b.Result.Decision.KeepsAllBallots() && b.Result.Decision.Ballots != nil
 }
 
 // getAuditVersion keeps the bundle of a decision of rules version 1 readable by the release that made it.

@@ -102,3 +102,16 @@ func TestDictionaryHoldsNoWordOfASingleHistory(t *testing.T) {
 		}
 	}
 }
+
+func TestExtentYieldsNothingThatExceedsTheBoundsOfAReply(t *testing.T) {
+	bundle := newBundle("A", make([]byte, claim.MaxReplyBytes), make([]byte, claim.MaxReplyBytes+1), []byte("reply"))
+	bundle.Votes[2].Late = true
+	bundle.Votes[2].Proof.Item = wire.Encode(&wire.Item{Kind: &wire.Item_Vote{Vote: &wire.Vote{ModelName: strings.Repeat("x", 1<<20)}}})
+	sealed, key, _, err := new(Compressor).AppendExtent(nil, bundle)
+	require.NoError(t, err)
+	opened, err := openExtent(sealed, key, nil, WithRationales)
+	require.NoError(t, err)
+	require.Len(t, opened.Votes, 2)
+	require.NotNil(t, opened.Votes[0].Rationale)
+	require.Nil(t, opened.Votes[1].Rationale)
+}

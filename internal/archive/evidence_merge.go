@@ -71,6 +71,10 @@ func MergeCopies(verifier *verify.Verifier, event *verify.Event, expected Expect
 			merged.SecondVotes, isChanged = slices.Insert(merged.SecondVotes, position, vote), true
 		}
 	}
+	// A bundle without votes has no history context, because only a vote signs it.
+	if isChanged && len(first.Bundle.Votes) == 0 {
+		merged.History = second.Bundle.History
+	}
 	if isChanged && verifier.VerifyRecordAudit(event, &merged) != nil {
 		merged, stated.Ballots, stated.LostVoters = *first.Clone().Bundle, first.Slot.Ballots, first.Slot.GetLostVoters()
 	}
@@ -139,5 +143,5 @@ func SubtractBundle(merged, stored *verify.AuditBundle) (added *verify.AuditBund
 		added = nil
 	}
 	omitted := record.NewBallotSet(stored.Votes, stored.SecondVotes).Subtract(record.NewBallotSet(merged.Votes, merged.SecondVotes))
-	return added, omitted == record.BallotSet{}
+	return added, omitted == record.BallotSet{} && (len(stored.Votes) > 0 || merged.History == claim.HistoryContext{})
 }

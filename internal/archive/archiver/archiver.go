@@ -52,9 +52,9 @@ type Options struct {
 // writer archives one committee in one bucket.
 type writer struct {
 	Options
-	// bucketName is the URL of objects, and otherURLs holds those of the committee's other buckets.
+	// bucketName is the URL of objects.
 	bucketName   string
-	otherURLs    []string
+	otherBuckets []*otherBucket
 	objects      bucket.Bucket
 	committee    int
 	recordCounts *prometheus.GaugeVec
@@ -72,7 +72,6 @@ type writer struct {
 	subtreeRoots  *lru.Cache[[2]uint64, [32]byte]
 	publisher     role
 	fence         *fencedBucket
-	evidence      *archive.EvidenceReader
 }
 
 // Run archives to the buckets that each committee's status names, until ctx ends. It logs, counts and retries every failure.
@@ -117,7 +116,10 @@ func followBuckets(ctx context.Context, template writer) {
 		ctx, cancel = context.WithCancel(ctx)
 		for position, url := range urls {
 			w := template
-			w.bucketName, w.otherURLs = url, slices.Delete(slices.Clone(urls), position, position+1)
+			w.bucketName = url
+			for _, otherURL := range slices.Delete(slices.Clone(urls), position, position+1) {
+				w.otherBuckets = append(w.otherBuckets, &otherBucket{url: otherURL})
+			}
 			w.getErrorCounter(lostEvidenceTask) // An alert sees an increase only after a sample of 0.
 			w.compressor = new(archive.Compressor)
 			w.rationales, w.packLocks = w.Source.NewRationaleReader(w.committee, replyCacheBytes, decodeSegment), make([]sync.Mutex, packLockCount)
@@ -181,7 +183,6 @@ func (w *writer) openBucket(ctx context.Context) (manifest archive.Manifest, err
 	if w.objects, err = w.OpenBucket(w.bucketName); err != nil {
 		return manifest, err
 	}
-	w.evidence = archive.NewEvidenceReader(w.objects, w.committee)
 	// The source knows the generation only once a quorum has served it.
 	if _, err := w.Source.GetLogSize(ctx, w.committee); err != nil {
 		return manifest, err
@@ -205,7 +206,7 @@ func (w *writer) openBucket(ctx context.Context) (manifest archive.Manifest, err
 
 // repeatStep runs step until ctx ends or the generation changes. A conflict means that another archiver has made progress.
 func (w *writer) repeatStep(ctx context.Context, task string, interval time.Duration, step func(context.Context) error) error {
-	errorCount := w.getErrorCounter(task)
+	w.getErrorCounter(task) // An alert sees an increase only after a sample of 0.
 	for ctx.Err() == nil {
 		next := time.After(interval)
 		err := ignoreError(step(ctx), bucket.ErrConflict)
@@ -213,8 +214,7 @@ func (w *writer) repeatStep(ctx context.Context, task string, interval time.Dura
 			return err
 		}
 		if err != nil && ctx.Err() == nil {
-			errorCount.Inc()
-			w.Logger.Error("cannot archive, and will retry", "archive", w.bucketName, "committee", w.committee, "task", task, "error", err)
+			w.reportFailure(task, err)
 			next = time.After(max(interval, retryDelay))
 		}
 		select {
@@ -223,6 +223,11 @@ func (w *writer) repeatStep(ctx context.Context, task string, interval time.Dura
 		}
 	}
 	return nil
+}
+
+func (w *writer) reportFailure(task string, err error) {
+	w.getErrorCounter(task).Inc()
+	w.Logger.Error("cannot archive, and will retry", "archive", w.bucketName, "committee", w.committee, "task", task, "error", err)
 }
 
 func (w *writer) getErrorCounter(task string) prometheus.Counter {

@@ -27,10 +27,10 @@ func (t *identityTask) ensureIdentity(ctx context.Context) error {
 		return t.writeRandomID(ctx, version)
 	}
 	// One of the two writers suffices.
-	if err != nil || len(t.otherURLs) == 0 || t.otherURLs[0] > t.bucketName {
+	if err != nil || len(t.otherBuckets) == 0 || t.otherBuckets[0].url > t.bucketName {
 		return err
 	}
-	other, err := t.OpenBucket(t.otherURLs[0])
+	other, err := t.otherBuckets[0].openObjects(t.OpenBucket)
 	if err != nil {
 		return err
 	}
@@ -40,7 +40,7 @@ func (t *identityTask) ensureIdentity(ctx context.Context) error {
 		return nil
 	}
 	if t.hasReplacedID {
-		return fmt.Errorf("%s: %w", t.otherURLs[0], archive.ErrSameBucket)
+		return fmt.Errorf("%s: %w", t.otherBuckets[0].url, archive.ErrSameBucket)
 	}
 	err = t.writeRandomID(ctx, version)
 	t.hasReplacedID = err == nil

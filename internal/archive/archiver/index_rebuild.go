@@ -53,9 +53,3 @@ func (w *writer) skipCorruptIndex(err error) error {
 	w.reportFailure(corruptIndexTask, err)
 	return nil
 }
-
-// reportFailure logs and counts a failure that does not fail the step.
-func (w *writer) reportFailure(task string, err error) {
-	w.getErrorCounter(task).Inc()
-	w.Logger.Error("cannot archive, and will retry", "archive", w.bucketName, "committee", w.committee, "task", task, "error", err)
-}

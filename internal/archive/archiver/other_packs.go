@@ -7,9 +7,31 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/lorvane/quorate/internal/archive"
+	"github.com/lorvane/quorate/internal/archive/bucket"
 )
+
+// otherBucket keeps the connections to a bucket that a writer only reads.
+type otherBucket struct {
+	url     string
+	mutex   sync.Mutex
+	objects bucket.Reader
+}
+
+func (b *otherBucket) openObjects(open bucket.Opener) (bucket.Reader, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.objects == nil {
+		opened, err := open(b.url)
+		if err != nil {
+			return nil, err
+		}
+		b.objects = opened
+	}
+	return b.objects, nil
+}
 
 // otherPacks opens one pack in the committee's other buckets when it is first needed.
 type otherPacks struct {
@@ -28,8 +50,8 @@ func (o *otherPacks) listPacks(ctx context.Context) []*archive.Pack {
 		return o.packs
 	}
 	o.isOpened = true
-	for _, url := range o.writer.otherURLs {
-		objects, err := o.writer.OpenBucket(url)
+	for _, other := range o.writer.otherBuckets {
+		objects, err := other.openObjects(o.writer.OpenBucket)
 		var pack *archive.Pack
 		if err == nil {
 			pack, err = archive.NewEvidenceReader(objects, o.writer.committee).OpenPack(ctx, o.recordIndex)

@@ -74,6 +74,9 @@ func (e *packEdit) updateSlots(ctx context.Context, events []*verify.Event) erro
 	if err := e.fetchBundles(ctx, updates); err != nil {
 		return err
 	}
+	if err := e.restorePolicies(ctx, updates); err != nil {
+		return err
+	}
 	e.mergeFragments(updates)
 	if err := e.fetchRationales(ctx, updates); err != nil {
 		return err

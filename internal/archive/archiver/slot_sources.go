@@ -54,8 +54,7 @@ func (e *packEdit) readOwnCopies(ctx context.Context, updates []*slotUpdate) err
 		if update.own, err = e.pack.SalvageExtents(ctx, e.log.GetVerifier(), update.event, update.slot.Extents); err != nil {
 			return err
 		}
-		update.isDamaged = !update.own.IsVerified || len(update.own.UnreadableExtents) > 0 || update.slot.IsOverstated(update.own.Bundle)
-		e.mergeCopy(update, update.own.Clone(), update.own.IsVerified)
+		e.mergeOwnCopy(update)
 		restored, err := e.pack.SalvageExtents(ctx, e.log.GetVerifier(), update.event, update.slot.UnreadableExtents)
 		update.stillUnreadable = restored.UnreadableExtents
 		e.mergeCopy(update, restored.Copy, restored.IsVerified)
@@ -63,6 +62,34 @@ func (e *packEdit) readOwnCopies(ctx context.Context, updates []*slotUpdate) err
 	})
 	e.hasDamagedSlot = e.hasDamagedSlot || slices.ContainsFunc(updates, func(update *slotUpdate) bool { return update.isDamaged })
 	return err
+}
+
+func (e *packEdit) mergeOwnCopy(update *slotUpdate) {
+	update.isDamaged = !update.own.IsVerified || len(update.own.UnreadableExtents) > 0 || update.slot.IsOverstated(update.own.Bundle)
+	e.mergeCopy(update, update.own.Clone(), update.own.IsVerified)
+}
+
+// restorePolicies stores each damaged policy that any union has. The extents of its decisions then need no rewrite.
+func (e *packEdit) restorePolicies(ctx context.Context, updates []*slotUpdate) error {
+	sources := map[claim.Digest]*verify.AuditBundle{}
+	for _, update := range updates {
+		if decided := update.event.Record.Decision; decided != nil && update.union.Bundle != nil {
+			sources[decided.PolicyDigest] = update.union.Bundle
+		}
+	}
+	for _, update := range updates {
+		decided, own := update.event.Record.Decision, update.own.Bundle
+		if decided == nil || own == nil || len(own.Policy) > 0 || sources[decided.PolicyDigest] == nil {
+			continue
+		}
+		if err := e.createPolicy(ctx, sources[decided.PolicyDigest]); err != nil {
+			return err
+		}
+		own.Policy = sources[decided.PolicyDigest].Policy
+		update.own.IsVerified = e.log.GetVerifier().VerifyRecordAudit(update.event, own) == nil
+		e.mergeOwnCopy(update)
+	}
+	return nil
 }
 
 // readOtherCopies adds to the selected unions what the other buckets list beyond them. It leaves a failure in e.others.err.

@@ -119,7 +119,7 @@ const fetchAudit = async ({ claim_id: claimID, attempt }, history, signal) => {
   } catch (error) {
     if (!hasStatus(error, 403, 410)) throw error;
     const isDropped = error.status === 410;
-    return { isDropped, absenceReason: `The narrative, the votes and the rationales ${isDropped ? "were dropped by retention" : "need a token with the audit scope"}.` };
+    return { isDropped, absenceReason: `The narrative, the votes and the rationales ${isDropped ? "were dropped by retention, or lost" : "need a token with the audit scope"}.` };
   }
 };
 

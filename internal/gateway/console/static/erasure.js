@@ -7,6 +7,7 @@ import { formatDateTime } from "./format.js";
 const noteAbsences = {
   erased: "The note was erased.",
   dropped: "The note was dropped by retention.",
+  lost: "The note was lost before it was archived.",
   unavailable: "No node has supplied the note. Reload the page to try again.",
 };
 

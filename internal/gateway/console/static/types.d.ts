@@ -35,7 +35,7 @@ interface LateDissent {
 type HistoryRecord = Decision | Resolution | LateDissent | Finalization;
 interface Certificate { index: number; checkpoint: string }
 interface Result { decision: Decision; certificate: Certificate; finalization?: { record: Finalization }; resolution?: ResolutionEvent }
-interface ResolutionEvent { record: Resolution; certificate: Certificate; note?: { text: string }; note_absence?: "erased" | "dropped" | "unavailable" }
+interface ResolutionEvent { record: Resolution; certificate: Certificate; note?: { text: string }; note_absence?: "erased" | "dropped" | "lost" | "unavailable" }
 interface ClaimHistory {
   results: Result[]; resolutions: ResolutionEvent[]; late_dissents?: { record: LateDissent }[]; finalizations?: { record: Finalization }[];
   owed_cents: number; sequence: number; queue_cause?: string; erasure?: { record: { time: string } }; legal_hold?: { record: { time: string } };
