@@ -239,10 +239,10 @@ expect_violation successor-does-not-wait payment 7
 replace_text internal/core/ledger/finalization/commit_review.go 'f.state.OrderingMs + timeout.Milliseconds()' 'timeout.Milliseconds()'
 expect_violation timeout-starts-at-genesis payment 7
 
-replace_text internal/core/ledger/replicated/ordering_time.go 'min(clockMs-previousMs, rules.MaxRecordTimeLagMilliseconds)' 'max(clockMs-previousMs, 0*rules.MaxRecordTimeLagMilliseconds)'
+replace_text internal/core/ledger/replicated/ordering_time.go 'min(s.TimeMs-previousTimeMs, maxOrderingStepMilliseconds)' 's.TimeMs - previousTimeMs'
 expect_failure timeout-counts-outages ./internal/core/ledger TestReleaseTimeoutCountsOrderingTimeAndNeedsUnanimity
 
-replace_text internal/core/rules/histories.go 'version6.CountsRunningTimes = true' ''
+replace_text internal/core/rules/histories.go 'version6.CountsStalledTime = true' ''
 expect_failure timeout-follows-record-time ./internal/core/ledger TestReleaseTimeoutRunsWhileTheRecordTimeIsInTheFuture
 
 replace_text internal/core/ledger/resolution/checks.go 'return !c.guardsEveryWaitingCommit' 'return true'

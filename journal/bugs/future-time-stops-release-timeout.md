@@ -6,9 +6,10 @@
 
 **Cause.** The timeout counted the steps of the record time, which never moves back.
 
-**Fix.** Under rules version 6, each replica has a running time: the sum of the steps between its own reports, each at most 5 s. The timeout follows the fifth highest, which an honest replica has really run for.
-Two simpler designs were rejected on paper. Liars can swing an unclamped fifth highest clock between two honest ones and gain 5 s at each swing. Lifting a lagging replica fully to the committee's time lets delayed reports ratchet it forward, so it is lifted only to 30 s below.
+**Fix.** Under rules version 6, each replica sums the steps of its own clock while the record time stands still. Beyond 8 s, the fifth highest sum advances the timeout. The step that ends such a stall is at most 4 s, so no time counts twice.
 
-**Cost.** A timeout can take up to 30 s longer if the replicas that have run the longest stop, and once at the activation.
+**Tried.** Counting only the replicas' own steps, all the time, is one mechanism instead of two. It released a commit shortly before its records showed the timeout, which the simulation's payment check rejected. An unclamped fifth highest clock was rejected on paper: liars can swing it between two honest clocks and gain 4 s at each swing.
 
-**Tests.** `TestReleaseTimeoutRunsWhileTheRecordTimeIsInTheFuture` and `TestFaultyClocksNeitherShortenNorStopTheReleaseTimeout`.
+**Cost.** While the record time is in the future, the records cannot show that a timeout has passed.
+
+**Tests.** `TestReleaseTimeoutRunsWhileTheRecordTimeIsInTheFuture` and `TestFaultyClocksDoNotShortenTheReleaseTimeout`.

@@ -33,8 +33,8 @@ type Histories struct {
 	// waiver, a release timeout, and the finalization of a predecessor. Each costs an estimated ReviewMicroseconds.
 	MaxReviewsPerCommit int
 	ReviewMicroseconds  uint64
-	// With CountsRunningTimes, the release timeout follows the progress of the replicas' clocks instead of the record time.
-	CountsRunningTimes bool
+	// With CountsStalledTime, the release timeout follows the replicas' clocks while the record time is ahead of them.
+	CountsStalledTime bool
 	// HasBlindReviews enables review records.
 	HasBlindReviews bool
 	// MaxLateBallotsPerRecord keeps a record of late ballots below 512 KiB.
@@ -74,6 +74,6 @@ func newHistoriesVersion6() Histories {
 	version6 := newHistoriesVersion5()
 	version6.GuardsEveryWaitingCommit, version6.OverturnsUnderRepeatedPolicy = true, true
 	version6.KeepsAllBallots = true
-	version6.CountsRunningTimes = true
+	version6.CountsStalledTime = true
 	return version6
 }

@@ -48,8 +48,8 @@ type ReplicaState struct {
 	// The replica's contests that a person has resolved, and those of them that the person has upheld.
 	ResolvedContestCount uint64 `protobuf:"varint,30,opt,name=resolved_contest_count,json=resolvedContestCount,proto3" json:"resolved_contest_count,omitempty"`
 	UpheldContestCount   uint64 `protobuf:"varint,31,opt,name=upheld_contest_count,json=upheldContestCount,proto3" json:"upheld_contest_count,omitempty"`
-	// From rules version 6: the time that has passed between the replica's reports, on the scale of ordering_ms.
-	RunningMs     int64 `protobuf:"varint,32,opt,name=running_ms,json=runningMs,proto3" json:"running_ms,omitempty"`
+	// From rules version 6: the steps of the replica's clock since the record time has last advanced, less what ordering_ms has counted.
+	StalledMs     int64 `protobuf:"varint,32,opt,name=stalled_ms,json=stalledMs,proto3" json:"stalled_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -196,9 +196,9 @@ func (x *ReplicaState) GetUpheldContestCount() uint64 {
 	return 0
 }
 
-func (x *ReplicaState) GetRunningMs() int64 {
+func (x *ReplicaState) GetStalledMs() int64 {
 	if x != nil {
-		return x.RunningMs
+		return x.StalledMs
 	}
 	return 0
 }
@@ -1390,7 +1390,7 @@ const file_quorate_v1_tally_proto_rawDesc = "" +
 	"\x16resolved_contest_count\x18\x1e \x01(\x04R\x14resolvedContestCount\x120\n" +
 	"\x14upheld_contest_count\x18\x1f \x01(\x04R\x12upheldContestCount\x12\x1d\n" +
 	"\n" +
-	"running_ms\x18  \x01(\x03R\trunningMsJ\x04\b\x04\x10\aJ\x04\b\v\x10\f\"\x97\x02\n" +
+	"stalled_ms\x18  \x01(\x03R\tstalledMsJ\x04\b\x04\x10\aJ\x04\b\v\x10\f\"\x97\x02\n" +
 	"\n" +
 	"Timeliness\x120\n" +
 	"\x14first_missable_index\x18\x01 \x01(\x04R\x12firstMissableIndex\x12\x1f\n" +

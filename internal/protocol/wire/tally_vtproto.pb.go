@@ -81,7 +81,7 @@ func (this *ReplicaState) EqualVT(that *ReplicaState) bool {
 	if this.UpheldContestCount != that.UpheldContestCount {
 		return false
 	}
-	if this.RunningMs != that.RunningMs {
+	if this.StalledMs != that.StalledMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -614,8 +614,8 @@ func (m *ReplicaState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.RunningMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RunningMs))
+	if m.StalledMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StalledMs))
 		i--
 		dAtA[i] = 0x2
 		i--
@@ -1840,8 +1840,8 @@ func (m *ReplicaState) SizeVT() (n int) {
 	if m.UpheldContestCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UpheldContestCount))
 	}
-	if m.RunningMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.RunningMs))
+	if m.StalledMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StalledMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2736,9 +2736,9 @@ func (m *ReplicaState) UnmarshalVT(dAtA []byte) error {
 			}
 		case 32:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RunningMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field StalledMs", wireType)
 			}
-			m.RunningMs = 0
+			m.StalledMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2748,7 +2748,7 @@ func (m *ReplicaState) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.RunningMs |= int64(b&0x7F) << shift
+				m.StalledMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6112,9 +6112,9 @@ func (m *ReplicaState) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 32:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RunningMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field StalledMs", wireType)
 			}
-			m.RunningMs = 0
+			m.StalledMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6124,7 +6124,7 @@ func (m *ReplicaState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.RunningMs |= int64(b&0x7F) << shift
+				m.StalledMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
