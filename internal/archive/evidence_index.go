@@ -178,6 +178,8 @@ const (
 	ScrubCursor = "scrub"
 	// ReadBackCursor is the next record whose content the archiver verifies.
 	ReadBackCursor = "read-back"
+	// RecordReadBackCursor is its counterpart for the records themselves.
+	RecordReadBackCursor = "record-read-back"
 )
 
 // GetCursorKey returns the key of the cursor that has name.

@@ -53,3 +53,26 @@ func TestPaymentsWaitForTheBackfill(t *testing.T) {
 		return err == nil && len(page.Payments) > 0
 	}, time.Minute, 50*time.Millisecond)
 }
+
+func TestScrubReplacesAlteredTilesAndBackfillState(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	t.Parallel()
+	c, objects := startCluster(t, testcluster.Options{})
+	submitClaims(t, c, 0, 300)
+	stop := startArchiver(t, c)
+	view := waitUntilArchived(t, c, objects, 300)
+	stop()
+	keys := []string{view.GetKey(archive.BackfillName)}
+	for _, tile := range archive.ListNewTiles(0, view.Checkpoint.Size) {
+		keys = append(keys, view.GetTileKey(tile))
+	}
+	for _, key := range keys {
+		content, version, err := objects.Get(t.Context(), key, archive.MaxObjectBytes)
+		require.NoError(t, err)
+		content[0] ^= 1
+		require.NoError(t, objects.Put(t.Context(), key, content, version))
+	}
+	startArchiver(t, c)
+	view = waitUntilArchived(t, c, objects, 300)
+	require.Eventually(t, func() bool { return view.CheckBackfill(t.Context()) == nil }, time.Minute, 50*time.Millisecond)
+}

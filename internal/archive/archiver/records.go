@@ -36,9 +36,9 @@ func (w *writer) publishCheckpoint(ctx context.Context) error {
 	}
 	w.setGauge("certified", size)
 	view, err := w.log.ReadView(ctx)
-	firstIndex, version := uint64(0), bucket.Absent
+	firstIndex, archivedEpoch, version := uint64(0), uint32(0), bucket.Absent
 	if err == nil {
-		firstIndex, version = view.Checkpoint.Size, view.Version
+		firstIndex, archivedEpoch, version = view.Checkpoint.Size, view.Checkpoint.Epoch, view.Version
 		if err := w.checkConsistency(ctx, view); err != nil {
 			return err
 		}
@@ -55,10 +55,8 @@ func (w *writer) publishCheckpoint(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if view == nil || view.Checkpoint.Epoch != target.Epoch {
-		if err := w.createEpochs(ctx, last.Epochs); err != nil {
-			return err
-		}
+	if err := w.createEpochs(ctx, last.Epochs, archivedEpoch); err != nil {
+		return err
 	}
 	var tiles []tlog.Tile
 	if view == nil {
@@ -87,8 +85,12 @@ func (w *writer) prepareFirstCheckpoint(ctx context.Context, size uint64) (backf
 	if err := w.uploadFirstSnapshot(ctx); err != nil {
 		return 0, err
 	}
+	generations, err := archive.ListGenerations(ctx, w.objects, w.committee)
+	if err != nil {
+		return 0, err
+	}
 	backfillEndIndex = archive.GetBundleStart(size - 1)
-	if w.inheritedSize > 0 {
+	if w.inheritedSize > 0 && len(generations) > 1 {
 		// Payments need not wait for the backfill of the tiles that readers find in the previous generation.
 		backfillEndIndex = min(backfillEndIndex, archive.GetBundleStart(min(w.inheritedSize, cmp.Or(w.findKeptSize(ctx), w.inheritedSize))))
 	}
@@ -129,19 +131,21 @@ func (w *writer) readConsistentView(ctx context.Context) (*archive.View, error) 
 	return view, nil
 }
 
-func (w *writer) createEpochs(ctx context.Context, certificates []verify.Certificate) error {
-	for index, certificate := range certificates {
-		if err := createJSON(ctx, w.objects, w.log.GetEpochKey(uint32(index+1)), certificate); err != nil {
-			return err
-		}
+// createEpochs writes the missing ones of the certificates after archivedEpoch. certificates begins with that of epoch 1.
+func (w *writer) createEpochs(ctx context.Context, certificates []verify.Certificate, archivedEpoch uint32) error {
+	var epochs []uint32
+	for epoch := archivedEpoch + 1; int(epoch) <= len(certificates); epoch++ {
+		epochs = append(epochs, epoch)
 	}
-	return nil
+	return runConcurrently(ctx, epochs, func(ctx context.Context, epoch uint32) error {
+		return createJSON(ctx, w.objects, w.log.GetEpochKey(epoch), certificates[epoch-1])
+	})
 }
 
 func (w *writer) requestBackfill(ctx context.Context, endIndex uint64) error {
 	key := w.log.GetKey(archive.BackfillName)
 	stored, version, err := archive.ReadJSON[archive.Backfill](ctx, w.objects, key)
-	if ignoreError(err, bucket.ErrNotFound) != nil {
+	if err != nil && !archive.IsDamage(err) {
 		return err
 	}
 	return putJSON(ctx, w.objects, key, archive.Backfill{EndIndex: max(stored.EndIndex, endIndex)}, version)
@@ -155,7 +159,7 @@ func (w *writer) backfillRecords(ctx context.Context) error {
 	}
 	key := w.log.GetKey(archive.BackfillName)
 	gap, version, err := archive.ReadJSON[archive.Backfill](ctx, w.objects, key)
-	if errors.Is(err, bucket.ErrNotFound) {
+	if archive.IsDamage(err) {
 		return w.requestBackfill(ctx, archive.GetBundleStart(view.Checkpoint.Size))
 	} else if err != nil {
 		return err
@@ -168,40 +172,6 @@ func (w *writer) backfillRecords(ctx context.Context) error {
 		return err
 	}
 	return putJSON(ctx, w.objects, key, archive.Backfill{NextIndex: end, EndIndex: gap.EndIndex}, version)
-}
-
-// scrubRecords uploads again what the bucket has lost of the manifest, the epochs, the partial tiles and the next part of the log.
-func (w *writer) scrubRecords(ctx context.Context) error {
-	if err := createJSON(ctx, w.objects, archive.GetManifestKey(w.committee, w.generation), w.log.Manifest); err != nil {
-		return err
-	}
-	view, err := w.readConsistentView(ctx)
-	if view == nil {
-		return err
-	}
-	last, _, err := w.readCertificate(ctx, view.Checkpoint.Size-1)
-	if err == nil {
-		err = w.createEpochs(ctx, last.Epochs)
-	}
-	if err != nil {
-		return err
-	}
-	key, size := w.log.GetKey(archive.ScrubName), view.Checkpoint.Size
-	cursor, version, err := archive.ReadJSON[archive.Cursor](ctx, w.objects, key)
-	if ignoreError(err, bucket.ErrNotFound) != nil {
-		return err
-	}
-	end := min(cursor.NextIndex+stepRecordCount, size)
-	if err := runConcurrently(ctx, append(archive.ListPartialTiles(size), listFullTiles(min(cursor.NextIndex, end), end)...), w.createMissingTile); err != nil {
-		return err
-	}
-	if end == size {
-		end = 0
-	}
-	if end == cursor.NextIndex {
-		return nil
-	}
-	return putJSON(ctx, w.objects, key, archive.Cursor{NextIndex: end}, version)
 }
 
 func listFullTiles(oldSize, newSize uint64) (tiles []tlog.Tile) {
