@@ -12,11 +12,14 @@ import (
 )
 
 func newSetArchiveCommand() *cobra.Command {
-	var abandonsCurrent, allowsSingleCopy bool
+	var abandonsCurrent, allowsSingleCopy, allowsLost bool
 	command := newProposingSubcommand("set-archive DIR/admin [URL [URL]]", "Name the buckets of the archive", 1,
 		func(ctx context.Context, session *admin.Session, urls []string) ([]admin.Outcome, error) {
 			if allowsSingleCopy {
 				session.AllowSingleCopy()
+			}
+			if allowsLost {
+				session.AllowLostEvidence()
 			}
 			return session.SetArchive(ctx, urls, abandonsCurrent)
 		})
@@ -25,6 +28,7 @@ func newSetArchiveCommand() *cobra.Command {
 appears only once quorate archiver has written its record to one of them and the nodes have read it there.
 
 Before it drops a bucket, the command reads all of the other one back, so give a large archive a long --timeout.`
+	command.Flags().BoolVar(&allowsLost, "allow-lost", false, "accept that both buckets list the same evidence as lost")
 	command.Flags().BoolVar(&allowsSingleCopy, "allow-single-copy", false, "leave evicted claims in one bucket without versioning")
 	command.Flags().BoolVar(&abandonsCurrent, "abandon-current", false, "drop a bucket without keeping a full one, although the nodes may have deleted claims that only it holds")
 	return command

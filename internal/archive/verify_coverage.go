@@ -2,14 +2,19 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/lorvane/quorate/internal/archive/bucket"
 )
 
+// ErrListsLosses means that a bucket covers the dropped ones, but lacks evidence. A dropped bucket that lacks it too proves nothing:
+// the archiver may have filled an empty mount point in its place.
+var ErrListsLosses = errors.New("the bucket lists claims, votes or rationales as lost")
+
 // VerifyCovers reads the whole bucket back, and returns nil only if the deletion of the dropped buckets would lose nothing of
-// the first recordCount records. It fails with ErrIncomplete if a running archiver may yet change that.
+// the first recordCount records. It fails with ErrIncomplete if a running archiver may yet change that, and with ErrListsLosses only if nothing else fails.
 func (v *View) VerifyCovers(ctx context.Context, recordCount uint64, dropped ...bucket.Reader) error {
 	completeCount, err := ReadCursor(ctx, v.objects, v.Committee, v.Generation, CompleteCursor)
 	if err != nil {
@@ -28,7 +33,7 @@ func (v *View) VerifyCovers(ctx context.Context, recordCount uint64, dropped ...
 	if _, err := v.VerifySnapshots(ctx); err != nil {
 		return err
 	}
-	_, err = v.verifyEvidence(ctx, func(ctx context.Context, records []checkedRecord) error {
+	summary, err := v.verifyEvidence(ctx, func(ctx context.Context, records []checkedRecord) error {
 		records = slices.DeleteFunc(records, func(checked checkedRecord) bool { return checked.event.Certificate.Index >= recordCount })
 		for _, objects := range dropped {
 			if err := v.comparePack(ctx, records, objects); err != nil {
@@ -37,6 +42,9 @@ func (v *View) VerifyCovers(ctx context.Context, recordCount uint64, dropped ...
 		}
 		return nil
 	})
+	if err == nil && summary.LostCount > 0 {
+		return fmt.Errorf("%w in %d records", ErrListsLosses, summary.LostCount)
+	}
 	return err
 }
 

@@ -24,10 +24,14 @@ const minBucketPollInterval = time.Second
 type archiveOptions struct {
 	AbandonsCurrent  bool `json:"abandon_current,omitzero"`
 	AllowsSingleCopy bool `json:"allow_single_copy,omitzero"`
+	AllowsLost       bool `json:"allow_lost,omitzero"`
 }
 
 // AllowSingleCopy lets SetArchive leave evicted claims in one bucket without versioning.
 func (s *Session) AllowSingleCopy() { s.archiveOptions.AllowsSingleCopy = true }
+
+// AllowLostEvidence lets SetArchive keep a bucket that lists evidence as lost, if the dropped one lacks that too.
+func (s *Session) AllowLostEvidence() { s.archiveOptions.AllowsLost = true }
 
 // SetArchive makes urls the buckets of every committee. Unless abandonsCurrent is set, it drops a current bucket, which may hold
 // the only copy of old claims, only once it has read them back from the other. It waits for the archiver until ctx ends.
@@ -70,7 +74,7 @@ func (s *Session) checkDroppedBuckets(ctx context.Context, urls []string, option
 		if err := s.checkSecondCopy(ctx, status.Committee, urls, options); err != nil {
 			return err
 		}
-		if err := s.waitForKeptBucket(ctx, status, status.Archives[keptIndex], status.Archives[droppedIndex]); err != nil {
+		if err := s.waitForKeptBucket(ctx, status, status.Archives[keptIndex], status.Archives[droppedIndex], options); err != nil {
 			return err
 		}
 		// The first eviction may have occurred during the wait.
@@ -102,7 +106,7 @@ func (s *Session) checkSecondCopy(ctx context.Context, committee int, urls []str
 }
 
 // waitForKeptBucket returns nil once it has read back from keptURL the whole log of status, and all evidence that droppedURL has.
-func (s *Session) waitForKeptBucket(ctx context.Context, status record.Status, keptURL, droppedURL string) error {
+func (s *Session) waitForKeptBucket(ctx context.Context, status record.Status, keptURL, droppedURL string, options archiveOptions) error {
 	kept, keptErr := bucket.Open(keptURL)
 	dropped, droppedErr := bucket.Open(droppedURL)
 	if err := errors.Join(keptErr, droppedErr); err != nil {
@@ -111,7 +115,7 @@ func (s *Session) waitForKeptBucket(ctx context.Context, status record.Status, k
 	var cause error
 	for pause := time.Duration(0); cause == nil || delay.Sleep(ctx, pause); {
 		start := time.Now()
-		err := s.verifyKeptBucket(ctx, status, kept, dropped)
+		err := s.verifyKeptBucket(ctx, status, kept, dropped, options)
 		if err == nil {
 			return nil
 		}
@@ -123,7 +127,7 @@ func (s *Session) waitForKeptBucket(ctx context.Context, status record.Status, k
 		"repeat the command when the archiver has filled it, with a --timeout that suffices to read it, or pass --abandon-current", keptURL, cause)
 }
 
-func (s *Session) verifyKeptBucket(ctx context.Context, status record.Status, kept, dropped bucket.Reader) error {
+func (s *Session) verifyKeptBucket(ctx context.Context, status record.Status, kept, dropped bucket.Reader, options archiveOptions) error {
 	view, err := archive.OpenNewestView(ctx, kept, s.config.Cluster, status.Committee)
 	if err != nil {
 		return err
@@ -134,7 +138,10 @@ func (s *Session) verifyKeptBucket(ctx context.Context, status record.Status, ke
 			return err
 		}
 	}
-	if err := view.VerifyCovers(ctx, status.LogSize, dropped); err != nil {
+	switch err := view.VerifyCovers(ctx, status.LogSize, dropped); {
+	case errors.Is(err, archive.ErrListsLosses) && !options.AllowsLost:
+		return fmt.Errorf("%w; check that the dropped one is mounted, and pass --allow-lost if a restore explains the loss", err)
+	case err != nil && !errors.Is(err, archive.ErrListsLosses):
 		return err
 	}
 	return s.checkDroppedBucketLeadsOn(ctx, view, dropped, status.LogSize)
