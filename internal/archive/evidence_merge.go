@@ -109,6 +109,11 @@ func copyRationale(target, source *verify.AuditVote) {
 	}
 }
 
+// AddLateVotes adds to an archived bundle the votes that a ledger has counted after the close of its tally, which the archiver may not have copied yet.
+func AddLateVotes(bundle *verify.AuditBundle, lateVotes []verify.AuditVote) {
+	bundle.Votes = overlayVotes(bundle.Votes, lateVotes)
+}
+
 // overlayBundle adds the votes of a later extent to bundle, which is nil before the first one.
 func overlayBundle(bundle, later *verify.AuditBundle) *verify.AuditBundle {
 	if bundle == nil {

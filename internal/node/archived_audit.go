@@ -21,6 +21,7 @@ import (
 	"github.com/lorvane/quorate/internal/node/eviction"
 	"github.com/lorvane/quorate/internal/node/rationale/codec"
 	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
 )
 
@@ -89,12 +90,15 @@ func (v *view) readArchivableEvent(recordIndex uint64) (*verify.Event, error) {
 // an archive. Only a failure of the archive is an *archiveError. lostVoters is that of eviction.Buckets.ReadAudit.
 func (s *clientService) readArchivedAudit(ctx context.Context, recordIndex uint64) (_ *verify.AuditBundle, lostVoters uint64, _ error) {
 	var (
-		event *verify.Event
-		urls  []string
+		event     *verify.Event
+		lateVotes []verify.AuditVote
+		urls      []string
 	)
 	err := s.queryLedger(ctx, func(current *view) (err error) {
 		urls = current.ledger.GetArchiveURLs()
-		event, err = current.readArchivableEvent(recordIndex)
+		if event, err = current.readArchivableEvent(recordIndex); event != nil {
+			lateVotes, err = current.ledger.ReadAfterCloseVotes(recordIndex)
+		}
 		return err
 	})
 	if errors.Is(err, auditlog.ErrDropped) {
@@ -111,7 +115,8 @@ func (s *clientService) readArchivedAudit(ctx context.Context, recordIndex uint6
 	if err != nil {
 		return nil, 0, &archiveError{err}
 	}
-	return bundle, lostVoters, nil
+	archive.AddLateVotes(bundle, lateVotes)
+	return bundle, lostVoters &^ record.NewBallotSet(lateVotes, nil).First, nil
 }
 
 type archiveError struct{ error }
@@ -126,11 +131,11 @@ func (e *archiveError) GRPCStatus() *status.Status {
 
 // getArchivedAudit answers a GetAudit that has failed locally with localErr.
 func (s *clientService) getArchivedAudit(ctx context.Context, request *wire.AuditRequest, localErr error) (*wire.AuditResponse, error) {
-	bundle, _, err := s.readArchivedAudit(ctx, request.RecordIndex)
+	bundle, lostVoters, err := s.readArchivedAudit(ctx, request.RecordIndex)
 	if bundle == nil {
 		return nil, cmp.Or(err, localErr)
 	}
-	response := &wire.AuditResponse{}
+	response := &wire.AuditResponse{HasLostVotes: lostVoters != 0}
 	if note := bundle.Note; note != nil {
 		response.Note, response.NoteSalt, bundle.Note = note.Text, note.Salt[:], nil
 	}

@@ -125,7 +125,8 @@ func (s *clientService) Watch(request *wire.WatchRequest, stream grpc.ServerStre
 			Headroom: new(s.node.voter.GetAdmission().GetHeadroom(clientKey)), ModelUnavailable: s.node.voter.GetAdmission().IsModelUnavailable(),
 			ExcludedReplicas: uint64(current.rationaleState.Excluded), OrderingStalled: time.Since(current.roundTime) >= orderingStallTimeout,
 			AcceptsSubmissionOptions: current.acceptsSubmissionOptions, ArchivedLogSize: watermark.Size, ArchiveWatermark: watermark,
-			EvictedTimeMs: max(0, current.evictedTime.UnixMilli()), StoreId: s.node.storeID, StartTimeNs: uint64(s.node.startTime.UnixNano()),
+			EvictionBlockedIndex: s.node.evictionVerifier.GetFailedIndex(),
+			EvictedTimeMs:        max(0, current.evictedTime.UnixMilli()), StoreId: s.node.storeID, StartTimeNs: uint64(s.node.startTime.UnixNano()),
 		}
 		shards := s.node.rationales.GetHealth()
 		notification.LostSegmentCount, notification.AtRiskSegmentCount = shards.LostCount, shards.AtRiskCount

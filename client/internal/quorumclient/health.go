@@ -51,6 +51,8 @@ type NodeHealth struct {
 	AtRiskSegments uint64 `json:"at_risk_segments,omitzero"`
 	// EvictedTimeMs is the Unix time before which the node has left claims, votes and rationales to the archive.
 	EvictedTimeMs int64 `json:"-"`
+	// EvictionBlockedIndex is the record whose copy in a bucket keeps the node from evicting, or nil.
+	EvictionBlockedIndex *uint64 `json:"-"`
 	// StoreID tells the node's data directory from its copies and replacements.
 	StoreID uint64 `json:"-"`
 	// StartTimeNs tells the node's process from earlier ones, and from that of a clone of its machine.
@@ -123,7 +125,7 @@ func (n *Node) GetHealth() NodeHealth {
 	}
 	health := NodeHealth{
 		Index: n.Index, Reachable: true, CertifiedSize: report.CertifiedLogSize,
-		EvictedTimeMs: report.EvictedTimeMs, StoreID: report.StoreId, StartTimeNs: report.StartTimeNs,
+		EvictedTimeMs: report.EvictedTimeMs, EvictionBlockedIndex: report.EvictionBlockedIndex, StoreID: report.StoreId, StartTimeNs: report.StartTimeNs,
 		LostSegments: report.LostSegmentCount, AtRiskSegments: report.AtRiskSegmentCount,
 		Stalled: report.receiveTime.Sub(report.progressTime) >= StallTimeout, ModelAvailable: !report.ModelUnavailable,
 	}

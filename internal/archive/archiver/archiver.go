@@ -156,6 +156,9 @@ func (w *writer) archiveGeneration(ctx context.Context) error {
 		})
 	}
 	tasks.Go(func() error { return w.repeatStep(ctx, "scrub_evidence", scrubInterval, w.scrubEvidence) })
+	tasks.Go(func() error {
+		return w.repeatStep(ctx, "repair_for_eviction", scrubInterval, (&evictionRepair{writer: w}).repairBlockedPacks)
+	})
 	return ignoreError(tasks.Wait(), errLogChanged)
 }
 

@@ -28,31 +28,37 @@ func (w *writer) scrubEvidence(ctx context.Context) error {
 	)
 }
 
+// packScrubber checks and repairs the records [first, end) of one pack.
+type packScrubber func(ctx context.Context, first, end uint64) (hasRead bool, _ error)
+
 // scrubPacks moves a cursor that returns to 0 at limit, until scrub has read or failed on maxReadCount packs.
-func (w *writer) scrubPacks(
-	ctx context.Context, cursorName string, limit uint64, maxReadCount int, scrub func(ctx context.Context, first, end uint64) (hasRead bool, _ error),
-) error {
+func (w *writer) scrubPacks(ctx context.Context, cursorName string, limit uint64, maxReadCount int, scrub packScrubber) error {
 	key := archive.GetCursorKey(w.committee, w.generation, cursorName)
 	cursor, version, err := archive.ReadJSON[archive.Cursor](ctx, w.objects, key)
 	if ignoreError(err, bucket.ErrNotFound) != nil {
 		return err
 	}
+	next, err := w.scrubRange(ctx, archive.GetBundleStart(cursor.NextIndex), limit, maxReadCount, scrub)
+	if next >= limit {
+		next = 0
+	}
+	if next == cursor.NextIndex {
+		return err
+	}
+	return errors.Join(err, ignoreError(putJSON(ctx, w.objects, key, archive.Cursor{NextIndex: next}, version), bucket.ErrConflict))
+}
+
+// scrubRange scrubs the packs from the one that starts at next, and returns the start of the first that it has left.
+func (w *writer) scrubRange(ctx context.Context, next, limit uint64, maxReadCount int, scrub packScrubber) (uint64, error) {
 	// A pack that cannot be repaired does not keep the scrub from the later ones.
 	var packErrors []error
-	next := archive.GetBundleStart(cursor.NextIndex)
 	for end, readCount := min(limit, next+stepRecordCount), 0; next < end && readCount < maxReadCount; next += archive.BundleSize {
 		hasRead, err := scrub(ctx, next, min(limit, next+archive.BundleSize))
 		if packErrors = append(packErrors, ignoreError(err, bucket.ErrConflict)); hasRead || err != nil {
 			readCount++
 		}
 	}
-	if next >= limit {
-		next = 0
-	}
-	if next != cursor.NextIndex {
-		packErrors = append(packErrors, ignoreError(putJSON(ctx, w.objects, key, archive.Cursor{NextIndex: next}, version), bucket.ErrConflict))
-	}
-	return errors.Join(packErrors...)
+	return next, errors.Join(packErrors...)
 }
 
 // readPackBack verifies the content of the records [first, end), and compares it with the nodes, the other buckets and the log.

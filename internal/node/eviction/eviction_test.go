@@ -32,6 +32,7 @@ import (
 	"github.com/lorvane/quorate/internal/node"
 	"github.com/lorvane/quorate/internal/node/restore"
 	"github.com/lorvane/quorate/internal/sim/scenario"
+	"github.com/lorvane/quorate/internal/testutil/rationaletest"
 	"github.com/lorvane/quorate/internal/testutil/selection"
 	"github.com/lorvane/quorate/internal/testutil/testcluster"
 	"github.com/lorvane/quorate/record"
@@ -157,11 +158,15 @@ func (c *evictingCluster) waitForMetric(name string, expected float64, nodeIndex
 
 // waitUntilEvicted decides further claims until no node holds the current ones.
 func (c *evictingCluster) waitUntilEvicted() {
+	c.waitUntilEvictedOn(rationaletest.ListRange(0, len(c.Nodes))...)
+}
+
+func (c *evictingCluster) waitUntilEvictedOn(nodeIndexes ...int) {
 	evictedTime := float64(time.Now().Add(timing.MaxSegmentLead).Unix() + 1)
-	for nodeIndex, deadline := 0, time.Now().Add(testTimeout); nodeIndex < len(c.Nodes); time.Sleep(200 * time.Millisecond) {
-		require.True(c.t, time.Now().Before(deadline), "node %d has not evicted the claims", nodeIndex)
-		if c.decideClaims(1); c.readMetric(nodeIndex, "quorate_evicted_time_seconds") > evictedTime {
-			nodeIndex++
+	for deadline := time.Now().Add(testTimeout); len(nodeIndexes) > 0; time.Sleep(200 * time.Millisecond) {
+		require.True(c.t, time.Now().Before(deadline), "node %d has not evicted the claims", nodeIndexes[0])
+		if c.decideClaims(1); c.readMetric(nodeIndexes[0], "quorate_evicted_time_seconds") > evictedTime {
+			nodeIndexes = nodeIndexes[1:]
 		}
 	}
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/cli/admin"
 	"github.com/lorvane/quorate/internal/config/deployment"
-	"github.com/lorvane/quorate/internal/sim/scenario"
 	"github.com/lorvane/quorate/internal/testutil/selection"
 	"github.com/lorvane/quorate/internal/testutil/testcluster"
 )
@@ -49,36 +48,11 @@ func TestReplicaJoinsAfterAnEvictionAndEvictsToo(t *testing.T) {
 
 func TestOpenCommitThatLacksOnlyARemovedReplicaIsEvicted(t *testing.T) {
 	selection.SkipUnlessSelected(t)
-	const removedReplica = 12
-	dissenters := []int{3, 6}
-	c := startEvictingCluster(t, 2, time.Second, testcluster.Options{NodeCount: 13, ConfigureScenario: func(s *scenario.Scenario) {
-		s.Adversaries = []scenario.Adversary{{Replicas: dissenters, Behavior: "flip"}}
-	}})
+	c := startClusterWithQueuedCommits(t)
+	_, err := c.openSession().ChangeMembership(t.Context(), 0, []cluster.Change{{Action: cluster.RemoveReplica, Replica: absentReplica}})
+	require.NoError(t, err)
 	c.startArchiver()
-	for _, nodeIndex := range append(dissenters, removedReplica) {
-		c.StopNode(nodeIndex)
-	}
-	c.decideClaims(3)
-	for _, nodeIndex := range dissenters {
-		c.StartNode(nodeIndex)
-		c.WaitUntilNodeReady(nodeIndex)
-	}
-	require.Eventually(t, func() bool {
-		result, err := c.client.Get(t.Context(), c.results[0].Decision.ClaimID)
-		return err == nil && result.Finalization != nil && result.GetEffectiveDecision().Hold != ""
-	}, testTimeout, 50*time.Millisecond)
-	c.waitForMetric("quorate_eviction_blocked", 1, 1, 2)
-
-	session, err := admin.Open(deployment.GetAdminDirectory(c.Directory), slog.New(slog.DiscardHandler))
-	require.NoError(t, err)
-	defer session.Close()
-	evictedTime := float64(time.Now().Unix())
-	_, err = session.ChangeMembership(t.Context(), 0, []cluster.Change{{Action: cluster.RemoveReplica, Replica: removedReplica}})
-	require.NoError(t, err)
-	require.Eventually(t, func() bool {
-		c.decideClaims(1)
-		return c.readMetric(1, "quorate_evicted_time_seconds") > evictedTime
-	}, testTimeout, 200*time.Millisecond)
+	c.waitUntilEvictedOn(1)
 	_, err = c.client.GetAudit(t.Context(), c.results[0].Decision.ClaimID)
 	require.NoError(t, err)
 }

@@ -2,6 +2,7 @@ package eviction_test
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math"
 	"os"
@@ -20,6 +21,7 @@ import (
 	"github.com/lorvane/quorate/internal/cli/admin"
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/core/replica"
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
 	"github.com/lorvane/quorate/internal/testutil/selection"
 	"github.com/lorvane/quorate/internal/testutil/testcluster"
 )
@@ -147,5 +149,80 @@ func TestSetArchiveAndApplyDropABucketOnlyAfterReadingTheOtherBack(t *testing.T)
 	c.startArchiver()
 	_, err = c.openSession().ApplyProposal(t.Context(), proposalPath)
 	require.NoError(t, err)
+	c.requireAudits(5, 0)
+}
+
+func TestSetArchiveKeepsABucketWhoseMountPointTheArchiverHasRefilled(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	c := startEvictingCluster(t, 2, time.Second, testcluster.Options{})
+	stopArchiver := c.startArchiver()
+	c.decideClaims(5)
+	c.waitUntilEvicted()
+	stopArchiver()
+	for _, directory := range c.directories {
+		require.NoError(t, os.RemoveAll(filepath.Join(directory, "committee-0")))
+	}
+	c.startArchiver()
+	c.waitUntilArchived()
+	session := c.openSession()
+	session.AllowSingleCopy()
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	_, err := session.SetArchive(ctx, c.Config.Archives[:1], false)
+	require.ErrorContains(t, err, "--allow-lost")
+	session.AllowLostEvidence()
+	_, err = session.SetArchive(t.Context(), c.Config.Archives[:1], false)
+	require.NoError(t, err)
+}
+
+func TestEvictionWaitsForASilentHolderOfARationale(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	c := startEvictingCluster(t, 2, time.Second, testcluster.Options{})
+	c.StopNode(2)
+	c.decideClaims(3)
+	decisionTime := float64(time.Now().Unix())
+	c.StopNode(1)
+	c.StopNode(3)
+	require.NoError(t, os.RemoveAll(filepath.Join(c.GetDataDirectory(3), "rationales")))
+	c.StartNode(2)
+	c.StartNode(3)
+	c.WaitUntilNodeReady(2)
+	c.WaitUntilNodeReady(3)
+	c.startArchiver()
+	c.waitForMetric("quorate_eviction_blocked", 1, 2, 3)
+	c.requireNoEviction(2, 3)
+	knownissue.ExpectFailure(t, "silent-holder-stops-eviction.md", func(t testing.TB) {
+		require.Greater(t, c.readMetric(2, "quorate_evicted_time_seconds"), decisionTime, "later claims need no silent holder")
+	})
+
+	c.StartNode(1)
+	c.waitUntilEvicted()
+	bundle, err := c.client.GetAudit(t.Context(), c.results[0].Decision.ClaimID)
+	require.NoError(t, err)
+	require.Empty(t, bundle.ListMissingRationales())
+}
+
+// cursorRefuser stops the cyclic scrubs, which a long history would keep from the newest records for days.
+type cursorRefuser struct{ bucket.Bucket }
+
+func (b cursorRefuser) Get(ctx context.Context, key string, maxBytes int64) ([]byte, bucket.Version, error) {
+	if slices.Contains([]string{archive.GetCursorKey(0, 0, archive.ScrubCursor), archive.GetCursorKey(0, 0, archive.ReadBackCursor)}, key) {
+		return nil, bucket.Absent, errors.New("the cursor is unreadable")
+	}
+	return b.Bucket.Get(ctx, key, maxBytes)
+}
+
+func TestArchiverRepairsTheRecordThatBlocksEvictionAheadOfItsScrubs(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	c := startEvictingCluster(t, 2, time.Second, testcluster.Options{})
+	stopArchiver := c.startDamagingArchiver()
+	c.decideClaims(5)
+	c.waitUntilArchived()
+	stopArchiver()
+	c.startArchiverWith(archiver.Options{Source: c.NewClient(), OpenBucket: func(url string) (bucket.Bucket, error) {
+		objects, err := bucket.Open(url)
+		return cursorRefuser{objects}, err
+	}})
+	c.waitUntilEvicted()
 	c.requireAudits(5, 0)
 }

@@ -31,6 +31,12 @@ const (
 
 var errScopeChanged = errors.New("the node is recovering, or its buckets have changed")
 
+// copyError means that a bucket's copy of the evidence of a record has failed its check.
+type copyError struct {
+	error
+	recordIndex uint64
+}
+
 // pageCheck holds what the checks of consecutive records share.
 type pageCheck struct {
 	*Verifier
@@ -38,8 +44,6 @@ type pageCheck struct {
 	packs packSet
 	// passedCount is the number of records that more than f peers have passed, whether or not they vouch for them.
 	passedCount uint64
-	// lateVoteChecks maps the index of a decision to a function that checks its late votes once.
-	lateVoteChecks sync.Map
 	// absentSegments holds each segmentKey that nobody can rebuild.
 	absentSegments sync.Map
 	// verification confines the decoding and the checks of bundles to one processor, which leaves the others to decisions.
@@ -100,7 +104,7 @@ func (c *pageCheck) verifyRecord(ctx context.Context, recordIndex uint64) record
 	if isLacking && recordIndex < c.passedCount {
 		return recordOutcome{isLacking: true}
 	}
-	return recordOutcome{isLacking, c.verifyCopies(ctx, recordIndex, local)}
+	return recordOutcome{isLacking, c.verifyCopies(ctx, recordIndex, local, nil)}
 }
 
 // verifyLateBallots checks the decisions with a vote that followed the close of their tallies. Such a vote can also follow the check of its decision.
@@ -114,11 +118,11 @@ func (c *pageCheck) verifyLateBallots(ctx context.Context, recordIndex uint64, b
 		if local == nil || local.Status == wire.EvidenceStatus_EVIDENCE_STATUS_CLOSED && !isAfterClose {
 			continue
 		}
-		if outcome.isLacking = outcome.isLacking || !isAfterClose; !isAfterClose && recordIndex < c.passedCount {
+		checkedVoters, _ := c.checkedLateVoters.Peek(ballot.DecisionIndex)
+		if outcome.isLacking = outcome.isLacking || !isAfterClose; checkedVoters.Contains(ballot.Replica) || !isAfterClose && recordIndex < c.passedCount {
 			continue
 		}
-		verifyOnce, _ := c.lateVoteChecks.LoadOrStore(ballot.DecisionIndex, sync.OnceValue(func() error { return c.verifyCopies(ctx, ballot.DecisionIndex, local) }))
-		if err := verifyOnce.(func() error)(); err != nil {
+		if err := c.verifyCopies(ctx, ballot.DecisionIndex, local, []record.LateBallot{ballot}); err != nil {
 			return recordOutcome{err: fmt.Errorf("its decision %d: %w", ballot.DecisionIndex, err)}
 		}
 	}
@@ -126,14 +130,14 @@ func (c *pageCheck) verifyLateBallots(ctx context.Context, recordIndex uint64, b
 }
 
 // describeFinalEvidence returns nil for evidence that is erased or dropped. It fails while a payment waits for a
-// replica's ballot, because that replica must be able to read the claim.
+// replica's ballot, so that neither that ballot nor its rationale depends on a bucket. Other ballots may follow the eviction.
 func (c *pageCheck) describeFinalEvidence(ctx context.Context, recordIndex uint64) (*wire.EvidenceState, error) {
 	for {
 		state := c.GetState()
 		if !state.IsReady || state.Scope != c.state.Scope {
 			return nil, errScopeChanged
 		}
-		missing, err := state.Ledger.ReadMissingReplicas(recordIndex)
+		missing, err := state.Ledger.ReadAwaitedReplicas(recordIndex)
 		missing &= state.Voters
 		var local *wire.EvidenceState
 		if err == nil {
@@ -146,25 +150,30 @@ func (c *pageCheck) describeFinalEvidence(ctx context.Context, recordIndex uint6
 		case local.Status == wire.EvidenceStatus_EVIDENCE_STATUS_OPEN:
 			return nil, errors.New("its tally is still in memory")
 		case missing != 0 && local.Status == wire.EvidenceStatus_EVIDENCE_STATUS_CLOSED:
-			return nil, fmt.Errorf("the commit is open and lacks the ballots of replicas %v; start them, or resolve the claim", missing.ListReplicas())
+			return nil, fmt.Errorf("its payment waits for the ballots of replicas %v; start or waive them", missing.ListReplicas())
 		default:
 			return local, nil
 		}
 	}
 }
 
-// verifyCopies fails unless every bucket has the complete evidence of the record, with all that local describes.
-func (c *pageCheck) verifyCopies(ctx context.Context, recordIndex uint64, local *wire.EvidenceState) error {
+// verifyCopies fails unless every bucket has the complete evidence of the record, with all that local and lateBallots describe.
+func (c *pageCheck) verifyCopies(ctx context.Context, recordIndex uint64, local *wire.EvidenceState, lateBallots []record.LateBallot) error {
 	event, err := c.state.ReadEvent(recordIndex)
 	if err != nil {
 		return err
 	}
+	expected, hasClaim := archive.NewExpectedEvidence(local), local.Status == wire.EvidenceStatus_EVIDENCE_STATUS_CLOSED
+	expected.LateBallots = lateBallots
 	// A loss is final for a claim that the node neither has nor is about to fetch.
-	mayBeLost := local.Status != wire.EvidenceStatus_EVIDENCE_STATUS_CLOSED && (c.state.Scope.MissingEntryCount == 0 || c.state.HasPermanentGap)
+	mayBeLost := !hasClaim && (c.state.Scope.MissingEntryCount == 0 || c.state.HasPermanentGap)
 	for _, url := range c.state.Ledger.GetArchiveURLs() {
-		if err := c.verifyCopy(ctx, url, event, archive.NewExpectedEvidence(local)); err != nil && (!mayBeLost || !errors.Is(err, archive.ErrLost)) {
-			return fmt.Errorf("%s: %w", url, err)
+		if err := c.verifyCopy(ctx, url, event, expected); err != nil && (!mayBeLost || !errors.Is(err, archive.ErrLost)) {
+			return &copyError{fmt.Errorf("%s: %w", url, err), recordIndex}
 		}
+	}
+	if hasClaim && local.AfterCloseMask != 0 {
+		c.checkedLateVoters.Add(recordIndex, replicaset.Set(local.AfterCloseMask))
 	}
 	return nil
 }
@@ -227,6 +236,6 @@ func (c *pageCheck) checkAbsence(ctx context.Context, request *wire.RationaleReq
 		c.absentSegments.Store(key, true)
 		return nil
 	default:
-		return fmt.Errorf("%w; start the voters that are down, or remove them", err)
+		return fmt.Errorf("%w; start, replace or remove the voters that do not answer", err)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/time/rate"
 
 	"github.com/lorvane/quorate/internal/concurrency/delay"
@@ -24,6 +25,8 @@ const (
 	// the work done, unless one of those has failed.
 	standbyPassCount = 2
 	pageRecordCount  = 1024
+	// maxCheckedDecisionCount covers a backlog of late ballots in about 30 MB.
+	maxCheckedDecisionCount = 1 << 18
 )
 
 // State is what a Verifier needs to know of its node.
@@ -62,11 +65,14 @@ type Verifier struct {
 	AbandonGap func(endIndex uint64) error
 	Logger     *slog.Logger
 
-	reported  atomic.Pointer[replica.VerifiedPrefix]
-	isBlocked atomic.Bool
+	reported    atomic.Pointer[replica.VerifiedPrefix]
+	isBlocked   atomic.Bool
+	failedIndex atomic.Pointer[uint64]
 
 	// prefix outlasts a pass that cannot read the buckets.
 	prefix replica.VerifiedPrefix
+	// checkedLateVoters holds, by the index of a decision, the replicas whose votes after its close a check for prefix has covered.
+	checkedLateVoters *lru.Cache[uint64, replicaset.Set]
 }
 
 // GetPrefix returns the result so far. It is safe for concurrent use.
@@ -80,6 +86,9 @@ func (v *Verifier) GetPrefix() replica.VerifiedPrefix {
 // IsBlocked reports whether the last pass has stopped at a claim that is old enough. It is safe for concurrent use.
 func (v *Verifier) IsBlocked() bool { return v.isBlocked.Load() }
 
+// GetFailedIndex returns the record whose copy in a bucket has stopped the last pass, or nil. It is safe for concurrent use.
+func (v *Verifier) GetFailedIndex() *uint64 { return v.failedIndex.Load() }
+
 func (v *Verifier) getPassInterval() time.Duration { return min(maxPassInterval, v.Delay/2) }
 
 // Run verifies until ctx ends.
@@ -88,6 +97,11 @@ func (v *Verifier) Run(ctx context.Context) {
 	for next := time.Now().Add(v.getPassInterval()); delay.Sleep(ctx, time.Until(next)); {
 		next = time.Now().Add(v.getPassInterval())
 		err := v.runPass(ctx, next)
+		var failedIndex *uint64
+		if failure, isOfCopy := errors.AsType[*copyError](err); isOfCopy {
+			failedIndex = &failure.recordIndex
+		}
+		v.failedIndex.Store(failedIndex)
 		if v.isBlocked.Store(err != nil); err != nil && ctx.Err() == nil {
 			warnings.Do(func() { v.Logger.Warn("keeping the local copies of old claims", "error", err) })
 		}
@@ -120,12 +134,11 @@ func (v *Verifier) runPass(ctx context.Context, deadline time.Time) error {
 		}
 		return err
 	}
-	if v.prefix.Scope != state.Scope || v.prefix.BucketDigest != copies.digest {
-		v.prefix = replica.VerifiedPrefix{Scope: state.Scope, VerifiedRange: replica.VerifiedRange{BucketDigest: copies.digest}}
-	}
 	// A bucket that has returned to an earlier state keeps its ID.
-	v.prefix.Size = min(v.prefix.Size, copies.recordCount)
-	v.prefix.FirstIndex = min(v.prefix.FirstIndex, v.prefix.Size)
+	if v.prefix.Scope != state.Scope || v.prefix.BucketDigest != copies.digest || v.prefix.Size > copies.recordCount {
+		v.prefix = replica.VerifiedPrefix{Scope: state.Scope, VerifiedRange: replica.VerifiedRange{BucketDigest: copies.digest}}
+		v.checkedLateVoters, _ = lru.New[uint64, replicaset.Set](maxCheckedDecisionCount) // Only a size below 1 fails.
+	}
 	v.reportPrefix(state)
 	defer v.reportPrefix(state)
 	return v.extendPrefix(ctx, deadline, dueCount, copies.recordCount)

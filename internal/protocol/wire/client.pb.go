@@ -268,6 +268,8 @@ type Notification struct {
 	ArchiveWatermark *ArchiveWatermark `protobuf:"bytes,55,opt,name=archive_watermark,json=archiveWatermark,proto3" json:"archive_watermark,omitempty"`
 	// The node has left the claims, votes and rationales from before this time to the archive.
 	EvictedTimeMs int64 `protobuf:"varint,51,opt,name=evicted_time_ms,json=evictedTimeMs,proto3" json:"evicted_time_ms,omitempty"`
+	// The record whose copy in a bucket has failed the node's last read-back, which stops its eviction.
+	EvictionBlockedIndex *uint64 `protobuf:"varint,56,opt,name=eviction_blocked_index,json=evictionBlockedIndex,proto3,oneof" json:"eviction_blocked_index,omitempty"`
 	// A random number that a restart keeps, and that an empty, restored or copied data directory replaces.
 	StoreId uint64 `protobuf:"fixed64,52,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	// The start of the node's process. It tells the node from a clone of its whole machine, which has the same store_id.
@@ -407,6 +409,13 @@ func (x *Notification) GetArchiveWatermark() *ArchiveWatermark {
 func (x *Notification) GetEvictedTimeMs() int64 {
 	if x != nil {
 		return x.EvictedTimeMs
+	}
+	return 0
+}
+
+func (x *Notification) GetEvictionBlockedIndex() uint64 {
+	if x != nil && x.EvictionBlockedIndex != nil {
+		return *x.EvictionBlockedIndex
 	}
 	return 0
 }
@@ -2069,7 +2078,7 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"\x0eSubmitResponse\"U\n" +
 	"\fWatchRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12+\n" +
-	"\x11unix_milliseconds\x18\x02 \x01(\x03R\x10unixMilliseconds\"\xee\x06\n" +
+	"\x11unix_milliseconds\x18\x02 \x01(\x03R\x10unixMilliseconds\"\xc4\a\n" +
 	"\fNotification\x12;\n" +
 	"\breceipts\x18\x01 \x03(\v2\x18.quorate.v1.BatchReceiptB\x05\x90\xb5\x18\x80@R\breceipts\x12,\n" +
 	"\x12certified_log_size\x18\x02 \x01(\x04R\x10certifiedLogSize\x12\x14\n" +
@@ -2085,12 +2094,14 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"\x1aaccepts_submission_options\x18( \x01(\bR\x18acceptsSubmissionOptions\x12/\n" +
 	"\x11archived_log_size\x182 \x01(\x04H\x02R\x0farchivedLogSize\x88\x01\x01\x12I\n" +
 	"\x11archive_watermark\x187 \x01(\v2\x1c.quorate.v1.ArchiveWatermarkR\x10archiveWatermark\x12&\n" +
-	"\x0fevicted_time_ms\x183 \x01(\x03R\revictedTimeMs\x12\x19\n" +
+	"\x0fevicted_time_ms\x183 \x01(\x03R\revictedTimeMs\x129\n" +
+	"\x16eviction_blocked_index\x188 \x01(\x04H\x03R\x14evictionBlockedIndex\x88\x01\x01\x12\x19\n" +
 	"\bstore_id\x184 \x01(\x06R\astoreId\x12\"\n" +
 	"\rstart_time_ns\x186 \x01(\x06R\vstartTimeNsB\v\n" +
 	"\t_headroomB\x19\n" +
 	"\x17_shard_rebuild_progressB\x14\n" +
-	"\x12_archived_log_sizeJ\x04\b\b\x10\t\"\x1f\n" +
+	"\x12_archived_log_sizeB\x19\n" +
+	"\x17_eviction_blocked_indexJ\x04\b\b\x10\t\"\x1f\n" +
 	"\x17ArchiveWatermarkRequest:\x04\xb0\xb5\x18@\"\xab\x01\n" +
 	"\x10ArchiveWatermark\x12\x1e\n" +
 	"\n" +

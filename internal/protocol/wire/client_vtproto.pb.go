@@ -128,6 +128,9 @@ func (this *Notification) EqualVT(that *Notification) bool {
 	if !this.ArchiveWatermark.EqualVT(that.ArchiveWatermark) {
 		return false
 	}
+	if p, q := this.EvictionBlockedIndex, that.EvictionBlockedIndex; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	if this.MembershipEpoch != that.MembershipEpoch {
 		return false
 	}
@@ -1033,6 +1036,13 @@ func (m *Notification) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.EvictionBlockedIndex != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.EvictionBlockedIndex))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.ArchiveWatermark != nil {
 		size, err := m.ArchiveWatermark.MarshalToSizedBufferVT(dAtA[:i])
@@ -2722,6 +2732,9 @@ func (m *Notification) SizeVT() (n int) {
 		l = m.ArchiveWatermark.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.EvictionBlockedIndex != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.EvictionBlockedIndex))
+	}
 	if m.MembershipEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MembershipEpoch))
 	}
@@ -3770,6 +3783,26 @@ func (m *Notification) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 56:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EvictionBlockedIndex", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.EvictionBlockedIndex = &v
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MembershipEpoch", wireType)
@@ -7815,6 +7848,26 @@ func (m *Notification) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 56:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EvictionBlockedIndex", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.EvictionBlockedIndex = &v
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MembershipEpoch", wireType)

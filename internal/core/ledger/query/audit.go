@@ -63,7 +63,7 @@ func (v *View) ReadAudit(recordIndex uint64) (*record.Audit, error) {
 // listAuditVotes returns the votes of an audit in replica order. lateVotes holds those that followed the close of stored.
 func (v *View) listAuditVotes(decided *claim.Decision, stored *wire.Tally, lateVotes []*wire.TallyVote) []*wire.TallyVote {
 	rule := v.rulesByEpoch[decided.MembershipEpoch]
-	votes := slices.SortedStableFunc(slices.Values(slices.Concat(lateVotes, stored.Votes)), func(left, right *wire.TallyVote) int { return cmp.Compare(left.Replica, right.Replica) })
+	votes := slices.SortedStableFunc(slices.Values(slices.Concat(lateVotes, stored.GetVotes())), func(left, right *wire.TallyVote) int { return cmp.Compare(left.Replica, right.Replica) })
 	// A voter that was removed before the decision has no ballot in it.
 	votes = slices.DeleteFunc(votes, func(vote *wire.TallyVote) bool { return !rule.GetVoters().Contains(int(vote.Replica)) })
 	// The late vote of a reinstated replica replaces the vote that its exclusion has discarded.

@@ -10,7 +10,7 @@ import (
 )
 
 // DescribeEvidence reports the ballots that ReadAudit would return for recordIndex. Only the retention horizon makes it
-// report a dropped claim, because the archiver then deletes its copy.
+// report a dropped claim, because the archiver then deletes its copy. Without the claim, it reports only the votes of ReadAfterCloseVotes.
 func (v *View) DescribeEvidence(recordIndex uint64) (*wire.EvidenceState, error) {
 	err := v.CheckRetention(recordIndex)
 	if errors.Is(err, auditlog.ErrErased) {
@@ -25,7 +25,12 @@ func (v *View) DescribeEvidence(recordIndex uint64) (*wire.EvidenceState, error)
 		err = v.addClosedBallots(recordIndex, state)
 	}
 	if errors.Is(err, auditlog.ErrNotStored) || errors.Is(err, auditlog.ErrDropped) {
-		return &wire.EvidenceState{}, nil
+		locations, err := v.locateAfterCloseVotes(recordIndex)
+		state = &wire.EvidenceState{}
+		for _, vote := range locations {
+			state.AfterCloseMask |= 1 << vote.Replica
+		}
+		return state, err
 	}
 	return state, err
 }

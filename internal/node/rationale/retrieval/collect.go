@@ -83,10 +83,11 @@ type holderAnswer struct {
 // Collection gathers the shards of one segment.
 type Collection struct {
 	// Shards is indexed by holder.
-	Shards       []*wire.Shard
-	AnswerCount  int
-	droppedCount int
-	holders      *clusterview.Holders
+	Shards          []*wire.Shard
+	AnswerCount     int
+	answeredHolders replicaset.Set
+	droppedCount    int
+	holders         *clusterview.Holders
 	// LargestSet is the largest shard set, which comes from LargestSetSize holders.
 	LargestSet     []*wire.Shard
 	LargestSetSize int
@@ -184,6 +185,7 @@ func (s *Collector) applyAnswer(collections []Collection, answer holderAnswer, r
 	for index := range collections {
 		current := &collections[index]
 		if index < len(answer.shards) && !current.IsComplete {
+			current.answeredHolders.Add(answer.holder)
 			if current.AnswerCount++; request.Segments[index].GetSegment() < answer.cutoff {
 				current.droppedCount++
 			}
