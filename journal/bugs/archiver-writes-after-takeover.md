@@ -15,6 +15,7 @@ This was found by reading the code, and a test reproduced the write.
 **Fix.** A write starts only within 5 s of a read that has found the archiver's cluster as the owner, and has answered any challenge. A takeover waits 10 s after its challenge, and then compares the checkpoint again.
 The periodic read renews that lease, so a healthy archiver sends no further request. After an expiry the write itself renews it, so a slow bucket still makes progress.
 
-**Limit.** A request that has passed the check and then stays in flight for over 5 s can still arrive after a takeover. A checkpoint in it covers only records from before that delay.
+**A write in flight** (KB15) could still land after the takeover, however long the wait. The takeover now rewrites the checkpoint with its signatures in another order.
+That changes its version and nothing else, so the late conditional write fails. It costs one PUT.
 
-**Test.** `TestArchiverThatWasCutOffDuringATakeoverWritesNothing`.
+**Tests.** `TestArchiverThatWasCutOffDuringATakeoverWritesNothing` and `TestCheckpointThatWasInFlightDuringATakeoverIsRefused`.

@@ -1,13 +1,16 @@
-# Open: a copy of a cluster connects to the original's added nodes
+# The addresses of added replicas could not be changed
 
-**Symptom.** A rehearsal edited every address in `cluster.json`. Its `diagnose` still reached the four nodes that `add-replica` had added to the original, and advised moving their stores away. Its `accept-loss` refused.
-The original did not change. Nobody has tried it with more than f added nodes.
+**Found by** a rehearsal (KB22), and by a model tester of membership changes (membership-7).
 
-**Cause.** The address of an added replica is in a certified epoch record, and the copy has the original's keys. Only a node can override it, with `peer_addresses`. A gateway, an archiver and an admin cannot.
+**Symptom.** A copy that had edited every address in `cluster.json` still reached the original's added nodes, and `diagnose` advised moving their stores away.
+A cluster with more than f added replicas could not move at all.
 
-**Workaround.** Rehearse on a network that reaches no node of the original.
+**Cause.** The address of an added replica is in a certified epoch record. Only a node could override it.
 
-**Possible fix.** Read one file of address overrides in every directory, and apply it wherever the client dials, including the former addresses that `accept-loss` checks.
-An operator could still omit a replica, so the client should dial no address that such a file lacks.
+**Fix.** `added_addresses` in `cluster.json` gives such a replica a further address, for every role. With `ignores_certified_addresses`, nothing is dialed that the file does not list,
+so an omitted replica is unreachable instead of the original's. One setting for both was rejected: after a move it would hide each replica that is added later.
+Addresses that nodes pass on were rejected, because they fail once every first replica has been replaced.
 
-**Test.** `TestCopyWithEditedAddressesReachesNoAddedNodeOfTheOriginal` is an expected failure.
+**Cost.** Earlier releases refuse a file with either member. The genesis digest omits both. A copy that does not set the second still dials the original, because nothing tells it from a move.
+
+**Tests.** `TestCopyWithEditedAddressesReachesNoAddedNodeOfTheOriginal` and `TestClusterFileAddsOrReplacesCertifiedAddresses`.

@@ -22,6 +22,11 @@ undetected loss of more than f disks.
 A node that had executed no record of its own side can still follow the other one, and so can a node that a faulty peer
 confirms. Two nodes that both kept running are not compared. The runbook therefore also says to use the copies from before the sides met.
 
+`TestFalseConfirmationAddsNoRecordsToTheShorterSideOfAFork` shows the faulty peer (KB3), as an expected failure: the kept side grows from 2 to 16 records. A consistency proof
+does not close it. One against the peer's own root can be made up, and one against a certified checkpoint is never due if the peer hides that checkpoint and claims uncertified records,
+which a halted node must fetch. Requiring f+1 confirmations would break the restore from one surviving disk. The fix is for a block to name its parents by digest, which changes the block format and its size, and was not tried.
+If the cluster has an archive, `accept-loss` now refuses a log that contradicts a bucket, so a mixed log cannot void archived payments without `--discard-archived-records`.
+
 ## Cost and test
 
 A starting node catches up from a peer only after one exchange of reports. `TestShorterSideOfAForkGainsNoRecords` covers it.

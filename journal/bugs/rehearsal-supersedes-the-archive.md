@@ -19,7 +19,12 @@ A node had also counted any certified checkpoint in a bucket for payments, up to
 
 **Cost.** One GET a second for each archiver, bucket and committee, and one more step of 10 s in a restore.
 
-**Limits.** Clones of whole machines keep their inodes, so f+1 of them count as the original until they accept a loss. A takeover succeeds if the original's archivers are all down and it has archived nothing that the copy lacks.
+**Clones** of whole machines keep their store IDs (KB15). `owner.json` therefore also names the start time of each node's process. A new archiver that finds at most f of those sets a challenge
+first, and writes nothing more if it is answered. Payments thus resume 10 s later after a restart of most nodes together with all archivers. A hardware ID was rejected, because that of a container changes at each start.
+`TestCloneOfAllMachinesWritesOnlyAChallengeBesideTheOriginal` covers it.
+
+**Limits.** A copy or clone gets the bucket if the original's archivers are all down and it has archived nothing that the copy lacks. The bucket and the copy then see exactly what they would after a real loss,
+so no check can refuse one and allow the other. The same holds for a clone of the machines' memory.
 
 **Tests.** `TestRestoredClusterWritesNothingBeforeATakeover`, `TestCopiedClusterWritesNothingInTheSameGeneration`, `TestTakeoverKeepsTheRecordsThatTheOriginalHasArchivedSince`,
 `TestTakeoverFailsWhileAnArchiverOfTheOwnerRuns` and `TestOnlyAPrefixOfTheNodesLogReleasesPayments`.
