@@ -69,6 +69,8 @@ func TestTokensQueueResolveAndPayments(t *testing.T) {
 	newSecret := requireOutput("", "token add adjuster --scope read,resolve --rotate")
 	require.Regexp(t, `^NAME.*\ndefault.*\n(adjuster.*read resolve .*\n){2}intake.*submit audit .*\n$`, requireOutput("", "token list"))
 	t.Setenv("QUORATE_TOKEN", oldSecret)
+	require.Regexp(t, `\nB +2 .*abstentions `, requireOutput("", "queue"))
+	requireOutput("", "resolve B --expected-sequence 2 --action accept")
 	require.Regexp(t, `^CLAIM.*\nA +1 .*insufficient_votes +0 approve, 0 deny, \d abstain.*\n$`, requireOutput("", "queue"))
 	requireOutput("", "token revoke adjuster --keep-newest")
 	requireError("HTTP 401", "queue")

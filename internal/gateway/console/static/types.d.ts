@@ -8,12 +8,12 @@ interface Decision {
   verdict?: string; payout_cents?: number; reason_codes?: string[]; abort_reason?: string; supporters?: number[];
   claim_digest: string; votes_digest: string; policy_digest: string; simulated?: boolean;
   time?: string; explanation?: Explanation; terms?: Terms; submitter?: Submitter; hold?: string; suggested_cents?: number;
-  ballots?: { missing?: number[]; dissenters?: number[] }; waived?: Waiver[];
+  ballots?: { missing?: number[]; missing_earlier?: number[]; dissenters?: number[]; abstainers?: number[] }; waived?: Waiver[];
 }
 interface Waiver { replica: number; cause: string }
 interface Finalization {
   kind: "finalization"; claim_id: string; sequence: number; decision_sequence: number; verdict: string; payout_cents?: number; reason_codes?: string[];
-  suggested_cents?: number; hold?: string; late_voters?: number[]; dissents?: { replica: number }[]; waived?: Waiver[]; terms: Terms; time: string;
+  suggested_cents?: number; hold?: string; late_voters?: number[]; abstainers?: number[]; dissents?: { replica: number }[]; waived?: Waiver[]; terms: Terms; time: string;
 }
 interface CommitTotal { count: number; cents: number }
 interface WaitingClaim { cents: number; missing_replicas: number[]; record: Decision; certificate: Certificate }
