@@ -127,7 +127,8 @@ func parsePolicy(document []byte, checks policyChecks) (*Policy, error) {
 }
 
 func (p *Policy) loadDocument(document []byte, checks policyChecks) error {
-	if len(document) > MaxPolicyBytes {
+	// The file around an adopted policy may have been indented since, so only its canonical size counts.
+	if isAdopted := checks == (policyChecks{}); !isAdopted && len(document) > MaxPolicyBytes {
 		return fmt.Errorf("document has %d bytes; the limit is %d", len(document), MaxPolicyBytes)
 	}
 	if err := json.Unmarshal(document, &p.definition, json.RejectUnknownMembers(true)); err != nil {
