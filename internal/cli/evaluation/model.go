@@ -226,6 +226,7 @@ func (t *candidateTrial) requestVote(ctx context.Context, attempt *voter.Attempt
 // askCandidate starts the calls for one claim, once fewer than the concurrency limit are in flight.
 func (t *candidateTrial) askCandidate(ctx context.Context, scored *scoredClaim, subject *claim.Claim) {
 	t.askedCount++
+	t.policy.Store(scored.policy) // The voter's checks of the endpoint use it.
 	attempt := &voter.Attempt{AdmissionIndex: t.askedCount, Claim: subject, Policy: scored.policy}
 	binary.BigEndian.PutUint64(attempt.Subject[:], t.askedCount)
 	t.calls.Go(func() error {
