@@ -85,9 +85,19 @@ func CreateNode(directory string, config *cluster.Config, options NodeOptions) (
 	if err != nil {
 		return "", err
 	}
+	// An interrupted call leaves no directory, so that the command can be repeated.
+	parent, name := filepath.Split(filepath.Clean(directory))
+	partialDirectory := filepath.Join(parent, "."+name+".partial")
 	var writer treeWriter
-	writer.createNodeDirectory(directory, config, key.private, options)
-	return verifierKey, writer.finishTree()
+	writer.recordError(os.RemoveAll(partialDirectory))
+	writer.createNodeDirectory(partialDirectory, config, key.private, options)
+	if err := writer.finishTree(); err != nil {
+		return "", err
+	}
+	if err := os.Rename(partialDirectory, directory); err != nil {
+		return "", errors.Join(err, os.RemoveAll(partialDirectory))
+	}
+	return verifierKey, syncDirectory(filepath.Dir(partialDirectory))
 }
 
 func (w *treeWriter) createNodeDirectory(directory string, config *cluster.Config, key ed25519.PrivateKey, options NodeOptions) {
