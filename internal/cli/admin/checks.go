@@ -94,8 +94,8 @@ func (s *Session) checkQueue(ctx context.Context, horizon time.Time) error {
 	if err != nil || claimID == "" {
 		return err
 	}
-	return fmt.Errorf("claim %s is older than the horizon and still needs a person, who would lose its narrative and votes; "+
-		"resolve the old items of quorate queue, or pass --drop-queued to set-retention", claimID)
+	return fmt.Errorf("claim %s needs a person or awaits ballots, and the horizon would drop a narrative or votes that it rests on; "+
+		"resolve the old items of quorate queue and end the old waits, or pass --drop-queued to set-retention", claimID)
 }
 
 // readStatuses returns the current status of every committee.

@@ -13,11 +13,15 @@ import (
 	"github.com/lorvane/quorate/record"
 )
 
-// FindSubmittedBefore returns the first of the queue's recordIndexes whose claim a retention horizon of
+// FindSubmittedBefore returns the first of the queue's recordIndexes that rests on a claim which a retention horizon of
 // horizonMs may drop, or nil.
 func (v *View) FindSubmittedBefore(recordIndexes []uint64, horizonMs int64) (found *uint64, err error) {
 	for _, recordIndex := range recordIndexes {
-		timeMs, err := v.readSubmissionTime(recordIndex)
+		firstIndex, err := v.findFirstUnsettled(recordIndex)
+		if err != nil {
+			return nil, err
+		}
+		timeMs, err := v.readSubmissionTime(firstIndex)
 		if err != nil && !errors.Is(err, auditlog.ErrDropped) {
 			return nil, err
 		}
@@ -29,6 +33,45 @@ func (v *View) FindSubmittedBefore(recordIndexes []uint64, horizonMs int64) (fou
 	return found, nil
 }
 
+// findFirstUnsettled returns, of the records since the history of recordIndex last needed no person, the one about the oldest decision.
+// The dissent that holds a commit can be that of any of them.
+func (v *View) findFirstUnsettled(recordIndex uint64) (firstIndex uint64, err error) {
+	entry, err := v.log.ReadEntry(recordIndex)
+	if err != nil {
+		return 0, err
+	}
+	claimID, sequence, _ := entry.GetHistoryPosition()
+	firstIndex, firstSequence := recordIndex, getDecisionSequence(entry)
+	for ; sequence > 1; sequence-- {
+		indexes, err := v.ListHistory(claim.GetOriginalID(claimID), sequence-1, 1)
+		if len(indexes) == 0 || err != nil {
+			return 0, errors.Join(recordlog.ErrNoDecision, err)
+		}
+		if entry, err = v.log.ReadEntry(indexes[0]); err != nil {
+			return 0, err
+		}
+		if entry.GetQueueCause() == "" && (entry.Decision == nil || entry.Decision.Hold != claim.AwaitingBallots) {
+			break
+		}
+		if decisionSequence := getDecisionSequence(entry); entry.GetQueueCause() != "" && decisionSequence < firstSequence {
+			firstIndex, firstSequence = indexes[0], decisionSequence
+		}
+	}
+	return firstIndex, nil
+}
+
+// getDecisionSequence returns the sequence of the decision that a record of a history is about.
+func getDecisionSequence(entry record.Entry) uint64 {
+	switch {
+	case entry.LateDissent != nil:
+		return entry.LateDissent.ContestedSequence
+	case entry.Finalization != nil:
+		return entry.Finalization.DecisionSequence
+	}
+	_, sequence, _ := entry.GetHistoryPosition()
+	return sequence
+}
+
 // readSubmissionTime returns the time, in Unix milliseconds, that retention compares with its horizon for the
 // claim of the decision, finalization or late dissent at recordIndex.
 func (v *View) readSubmissionTime(recordIndex uint64) (timeMs int64, err error) {
@@ -37,13 +80,8 @@ func (v *View) readSubmissionTime(recordIndex uint64) (timeMs int64, err error) 
 		return 0, err
 	}
 	if entry.Decision == nil {
-		claimID, sequence, _ := entry.GetHistoryPosition()
-		if entry.LateDissent != nil {
-			sequence = entry.LateDissent.ContestedSequence
-		} else if entry.Finalization != nil {
-			sequence = entry.Finalization.DecisionSequence
-		}
-		decisionIndexes, err := v.ListHistory(claim.GetOriginalID(claimID), sequence, 1)
+		claimID, _, _ := entry.GetHistoryPosition()
+		decisionIndexes, err := v.ListHistory(claim.GetOriginalID(claimID), getDecisionSequence(entry), 1)
 		if len(decisionIndexes) == 0 || err != nil {
 			return 0, errors.Join(recordlog.ErrNoDecision, err)
 		}
