@@ -75,12 +75,14 @@ func TestNoReaderOmitsAShownPaymentFromACompletePage(t *testing.T) {
 				requiredSizes [replicaCount]uint64
 				shownCount    int
 			)
-			for range 5 {
+			for range 8 {
 				falseSize := random.Uint64N(2) * 1000
 				f.setScript(0, faultLimit, reportWatermark(falseSize, falseSize, random.Uint64N(2)*1000))
 				for index := faultLimit; index < replicaCount; index++ {
 					streamedSize := requiredSizes[index]
-					requiredSizes[index] = min(recordCount, max(1, streamedSize+random.Uint64N(2)))
+					if requiredSizes[index] = max(1, streamedSize); random.IntN(5) == 0 {
+						requiredSizes[index] += random.Uint64N(recordCount - requiredSizes[index] + 1)
+					}
 					behavior := reportWatermark(streamedSize, requiredSizes[index], requiredSizes[index])
 					if random.IntN(20) == 0 {
 						behavior = reportWatermark(0, 0, requiredSizes[index])

@@ -3,6 +3,8 @@ package eviction_test
 import (
 	"bytes"
 	"crypto/rand"
+	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"testing"
@@ -10,10 +12,24 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/testutil/selection"
 	"github.com/lorvane/quorate/internal/testutil/testcluster"
 	"github.com/lorvane/quorate/record"
 )
+
+// damageNarrative overwrites a part of a random narrative in the node's audit log.
+func (c *evictingCluster) damageNarrative(nodeIndex int, narrative string) {
+	paths, _ := filepath.Glob(filepath.Join(c.GetDataDirectory(nodeIndex), "store", "61-*.values"))
+	for _, path := range paths {
+		file, err := os.OpenFile(path, os.O_RDWR, 0)
+		require.NoError(c.t, err)
+		content, err := io.ReadAll(file)
+		require.NoError(c.t, err)
+		_, err = file.WriteAt(bytes.ReplaceAll(content, []byte(narrative[5:18]), make([]byte, 13)), 0)
+		require.NoError(c.t, errors.Join(err, file.Close()))
+	}
+}
 
 // A change of the voters requires verified redundancy.
 func TestEntryWithoutAnIntactCopyBlocksNeitherRedundancyNorErasures(t *testing.T) {
@@ -26,17 +42,17 @@ func TestEntryWithoutAnIntactCopyBlocksNeitherRedundancyNorErasures(t *testing.T
 	require.NoError(t, err)
 	// An erasure takes a snapshot, so no replay writes the entry again.
 	c.changeHistory(record.ActionEraseHistory, 0)
-	c.decideClaims(10)
+	c.decideClaims(5)
+	later := testcluster.NewClaim(1001)
+	later.Narrative = rand.Text()
+	laterResult, err := c.client.Decide(t.Context(), later)
+	require.NoError(t, err)
+	c.decideClaims(5)
 	for nodeIndex := range c.Nodes {
 		c.StopNode(nodeIndex)
 	}
 	for nodeIndex := range c.Nodes {
-		paths, _ := filepath.Glob(filepath.Join(c.GetDataDirectory(nodeIndex), "store", "61-*.values"))
-		for _, path := range paths {
-			content, err := os.ReadFile(path)
-			require.NoError(t, err)
-			require.NoError(t, os.WriteFile(path, bytes.ReplaceAll(content, []byte(damaged.Narrative[5:18]), make([]byte, 13)), 0o600))
-		}
+		c.damageNarrative(nodeIndex, damaged.Narrative)
 		c.StartNode(nodeIndex)
 	}
 	for nodeIndex := range c.Nodes {
@@ -48,4 +64,14 @@ func TestEntryWithoutAnIntactCopyBlocksNeitherRedundancyNorErasures(t *testing.T
 	c.decideClaims(1)
 	c.waitForMetric("quorate_pending_erasures", 0, 0, 1, 2, 3)
 	require.EqualValues(t, 1, c.readMetric(1, "quorate_archive_incomplete"), "the entry must be missing")
+
+	// The gap does not keep the scrub from an entry that is damaged later.
+	c.damageNarrative(1, later.Narrative)
+	service, request := c.dialNode(1), &wire.AuditRequest{RecordIndex: laterResult.Certificate.Index, IsLocal: true}
+	_, err = service.GetAudit(t.Context(), request)
+	require.Error(t, err)
+	require.Eventually(t, func() bool {
+		_, err := service.GetAudit(t.Context(), request)
+		return err == nil
+	}, testTimeout, 100*time.Millisecond)
 }

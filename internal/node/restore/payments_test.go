@@ -1,14 +1,19 @@
 package restore_test
 
 import (
+	"context"
+	"errors"
 	"os"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/internal/archive/archiver"
+	"github.com/lorvane/quorate/internal/archive/bucket"
 	"github.com/lorvane/quorate/internal/testutil/selection"
 )
 
@@ -70,4 +75,38 @@ func TestShownPaymentsAreNeverOmittedFromACompletePage(t *testing.T) {
 	c.requirePaymentsUnavailable()
 	require.NoError(t, os.Rename(directory+".unmounted", directory))
 	require.Len(t, c.waitForPayments().TrialPayments, shownCount)
+}
+
+// backfillRefuser fails the upload of the first bundle of generation 1.
+type backfillRefuser struct{ bucket.Bucket }
+
+func (b backfillRefuser) Put(ctx context.Context, key string, content []byte, expected bucket.Version) error {
+	if strings.HasSuffix(key, "generation-1/tile/entries/000") {
+		return errors.New("the upload has failed")
+	}
+	return b.Bucket.Put(ctx, key, content, expected)
+}
+
+func TestPaymentsResumeBeforeTheBackfillOfInheritedRecords(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	c := startArchivedCluster(t)
+	c.decideClaims(300)
+	c.archiveLog(0)
+	c.destroyAllNodes()
+	c.restoreCluster()
+
+	ctx, cancel := context.WithCancel(c.ctx)
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer cancel()
+	running.Go(func() {
+		archiver.Run(ctx, archiver.Options{Config: c.Config, Source: c.NewClient(), Logger: c.logger, OpenBucket: func(string) (bucket.Bucket, error) {
+			return backfillRefuser{c.objects}, nil
+		}})
+	})
+	reader := c.NewClient()
+	require.Eventually(t, func() bool {
+		page, err := reader.ReadTrialPayments(c.ctx, "", 10)
+		return err == nil && len(page.TrialPayments) > 0
+	}, time.Minute, 50*time.Millisecond)
 }
