@@ -2,12 +2,11 @@ package main
 
 import (
 	"encoding/json"
-	"maps"
 	"reflect"
 	"slices"
 )
 
-// openCommit is a commit that embeds its ballots, with the late ones so far.
+// openCommit is a commit that embeds its ballots, or an abort from version 6, with the late ballots so far.
 type openCommit struct {
 	*entry
 	tally
@@ -49,25 +48,33 @@ func (c *checker) checkFinalizations() {
 		case e.Kind == recordFinalization:
 			c.checkFinalization(e, commits, waivers)
 		case e.Kind == recordResolution:
-			for _, commit := range commits {
-				commit.isWaiting, commit.isClosed = false, true
+			for _, earlier := range c.getPrefix(e.ClaimID, e.Sequence) {
+				if open := c.openCommits[earlier.index]; open != nil {
+					open.isClosed = true
+				}
 			}
 			delete(commitsByHistory, originalID)
 		case e.Kind == recordDecision && e.RulesVersion >= 5 && p != nil:
 			c.checkWaivers(e, func(w waiver) bool { return waivers[w] })
+			if e.Ballots != nil && (e.isCommit() || e.RulesVersion >= 6) {
+				parsed, err := parseTally(e)
+				c.assertTrue(promiseFinalized, err == nil, "index %d: %v", e.index, err)
+				c.openCommits[e.index] = &openCommit{entry: e, tally: parsed, policy: p, isWaiting: e.Hold == awaitingBallots}
+			}
 			if !e.isCommit() {
+				c.assertTrue(promiseFinalized, e.Ballots != nil || e.RulesVersion < 6, "the abort at index %d embeds no ballots", e.index)
 				continue
 			}
 			c.checkAbortedAnswers(e, e, p)
+			c.earlierBallots[e.index] = c.listEarlierBallots(e)
 			isWaiting := e.Hold == awaitingBallots
 			c.assertTrue(promiseFinalized, isWaiting && e.Ballots != nil || !isWaiting && !slices.ContainsFunc(commits, isWaitingCommit),
 				"index %d waits without ballots, or overtakes a waiting commit", e.index)
-			if e.Ballots != nil {
-				parsed, err := parseTally(e)
-				c.assertTrue(promiseFinalized, err == nil, "index %d: %v", e.index, err)
-				c.openCommits[e.index] = &openCommit{entry: e, tally: parsed, policy: p, isWaiting: isWaiting}
-				commitsByHistory[originalID] = append(commits, c.openCommits[e.index])
-				c.checkEffect(e, parsed, p)
+			if open := c.openCommits[e.index]; open != nil {
+				commitsByHistory[originalID] = append(commits, open)
+				c.checkBallots(e, open, parseAbstainers(e))
+			} else if e.Hold == "" {
+				c.checkRetry(e, e, c.inferOwnBallots(e), c.earlierBallots[e.index], p)
 			}
 		}
 	}
@@ -76,6 +83,14 @@ func (c *checker) checkFinalizations() {
 			c.checkRemainingWait(commits[index])
 		}
 	}
+}
+
+// checkBallots checks e, which is commit or its finalization and names abstainers, against the ballots that the log has so far.
+func (c *checker) checkBallots(e *entry, commit *openCommit, abstainers []int) {
+	own, earlier := c.listBallots(commit.entry, commit.tally), c.listEarlierBallots(commit.entry)
+	c.checkEffect(e, own, commit.policy)
+	c.checkRetry(e, commit.entry, own, earlier, commit.policy)
+	c.checkAbstainers(e, abstainers, own, earlier)
 }
 
 func isWaitingCommit(commit *openCommit) bool { return commit.isWaiting }
@@ -111,7 +126,8 @@ func (c *checker) addLateBallots(e *entry) {
 		commit := c.openCommits[late.DecisionIndex]
 		isAwaited := commit != nil && !commit.isClosed && slices.Contains(commit.missing, late.Replica)
 		c.assertTrue(promiseFinalized, isAwaited, "index %d has a ballot of replica %d, which index %d does not lack", e.index, late.Replica, late.DecisionIndex)
-		if c.counts["late ballot"]++; isAwaited {
+		if isAwaited {
+			c.counts["late ballot after a "+commit.Outcome]++
 			commit.addBallot(late.Replica, late.Answer)
 			commit.lateVoters = append(commit.lateVoters, late.Replica)
 		}
@@ -137,36 +153,16 @@ func (c *checker) checkFinalization(e *entry, commits []*openCommit, waivers wai
 		return waivers[w] || w.Cause == waivedByExclusion && slices.Contains(commit.Waived, w) ||
 			w.Cause == waivedByTimeout && e.Time.Sub(commit.Time) >= commit.policy.getReleaseTimeout()
 	})
-	c.checkEffect(e, commit.tally, commit.policy)
+	c.checkBallots(e, commit, e.Abstainers)
 	c.checkAbortedAnswers(e, commit.entry, commit.policy)
 	if e.Hold == recordLateDissent || e.Hold == discountedDissent {
-		c.assertTrue(promiseFinalized, c.canBeContested(e, tally{answers: commit.applyWaivers(e.Waived).answers}, commit.policy),
+		answers := selectBallots(c.listBallots(commit.entry, commit.tally), ballot.isAnswer)
+		c.assertTrue(promiseFinalized, commit.policy.canBeContested(e, removeWaivedBallots(answers, e)),
 			"index %d is held for %s without a contest", e.index, e.Hold)
 	}
 	if sent := c.contents[commit.ClaimDigest]; sent != nil && e.PayoutCents != nil {
 		err := commit.policy.checkAnswer(c.attachHistory(sent.claim), answer{e.Verdict, *e.PayoutCents, e.ReasonCodes}, false)
 		c.assertTrue(promiseChecked, err == nil, "finalization at index %d: %v", e.index, err)
-	}
-}
-
-// checkAbortedAnswers checks that e, which is commit or its finalization, takes no effect against a contest in an earlier attempt.
-func (c *checker) checkAbortedAnswers(e, commit *entry, p *policy) {
-	if _, isSet := e.getProposedCents(); !isSet || e.Hold != "" {
-		return
-	}
-	for attempt := range commit.Attempt {
-		if aborted := c.decisions[attemptKey{commit.ClaimID, attempt}]; aborted != nil && aborted.Ballots != nil {
-			parsed, err := parseTally(aborted)
-			for _, w := range commit.Waived {
-				if w.Cause == waivedByExclusion {
-					delete(parsed.answers, w.Replica)
-				}
-			}
-			// A retry is judged by the voters of its own decision.
-			maps.DeleteFunc(parsed.answers, func(replica int, _ answer) bool { return c.getMembers(commit)[replica].Role != "" })
-			c.assertTrue(promiseConclusive, err == nil && !c.canBeContested(e, parsed.applyWaivers(e.Waived), p),
-				"index %d takes effect, but the answers of attempt %d contest it", e.index, attempt)
-		}
 	}
 }
 
@@ -176,16 +172,17 @@ func (c *checker) checkRemainingWait(commit *openCommit) {
 	c.counts["history that waits at the end"]++
 	endTime := c.observationTimes[c.log[len(c.log)-1].index]
 	end := &operation{Start: endTime, End: endTime}
+	missing := selectBallots(slices.Concat(c.listBallots(commit.entry, commit.tally), c.listEarlierBallots(commit.entry)), func(b ballot) bool { return b.isMissing })
 	c.assertTrue(promiseFinalized, endTime-c.observationTimes[commit.index] < decisionTimeout || end.isAffectedBy(slices.Concat(c.outages, c.overloads)) ||
-		slices.ContainsFunc(commit.missing, func(replica int) bool {
-			return slices.Contains(c.byzantineReplicas, replica) || end.isAffectedBy(c.replicaOutages[replica])
-		}), "index %d still waits for the working replicas %v", commit.index, commit.missing)
+		slices.ContainsFunc(missing, func(b ballot) bool {
+			return slices.Contains(c.byzantineReplicas, b.replica) || end.isAffectedBy(c.replicaOutages[b.replica])
+		}), "index %d still waits for the working replicas of %v", commit.index, missing)
 }
 
-// checkAuditedBallots checks a commit of rules version 5 against the signed votes of its verified bundle.
+// checkAuditedBallots checks a decision from rules version 5 against the signed votes of its verified bundle.
 func (c *checker) checkAuditedBallots(commit *entry, bundle *auditBundle) {
 	p := c.findPolicy(commit.PolicyDigest)
-	if !commit.isCommit() || commit.RulesVersion < 5 || p == nil {
+	if !commit.isCommit() && commit.RulesVersion < 6 || commit.RulesVersion < 5 || p == nil {
 		return
 	}
 	signed := tally{answers: map[int]answer{}}
@@ -201,7 +198,8 @@ func (c *checker) checkAuditedBallots(commit *entry, bundle *auditBundle) {
 			signed.addBallot(replica, bundle.getLastAnswer(replica))
 		}
 	}
-	c.checkEffect(commit, signed, p)
+	c.checkEffect(commit, c.listBallots(commit, signed), p)
+	c.checkRetry(commit, commit, c.listBallots(commit, signed), c.earlierBallots[commit.index], p)
 	if open := c.openCommits[commit.index]; open != nil {
 		embedded, _ := parseTally(commit) // checkFinalizations has reported any error.
 		c.assertTrue(promiseAudit, reflect.DeepEqual(embedded, signed) && !slices.ContainsFunc(bundle.Votes, func(listed auditVote) bool {

@@ -15,13 +15,13 @@ var (
 	finalizationPromises = []string{promiseConclusive, promiseWaivers, promiseFinalized}
 )
 
-// newTally takes one letter for each replica: a approves, h approves a higher amount, d denies, and a dot is missing.
+// newTally takes one letter for each replica: a approves, h approves a higher amount, d denies, x abstains, and a dot is missing.
 func newTally(ballots string) tally {
 	parsed := tally{answers: map[int]answer{}}
 	for replica, letter := range ballots {
 		if cast, isCast := map[rune]answer{'a': testApproval, 'd': testDenial, 'h': {"approve", 500, testApproval.ReasonCodes}}[letter]; isCast {
 			parsed.answers[replica] = cast
-		} else {
+		} else if letter != 'x' {
 			parsed.missing = append(parsed.missing, replica)
 		}
 	}
@@ -141,16 +141,24 @@ func TestAlteredFinalizationsViolateTheirPromise(t *testing.T) {
 	}
 }
 
+// newBundle takes ballots as newTally does.
+func newBundle(ballots string) *auditBundle {
+	bundle, parsed := &auditBundle{}, newTally(ballots)
+	bundle.Inputs.Standings = slices.Repeat([]string{"active"}, len(ballots))
+	for replica := range len(ballots) {
+		if !slices.Contains(parsed.missing, replica) {
+			bundle.Votes = append(bundle.Votes, auditVote{Replica: replica, Answer: parsed.answers[replica]})
+		}
+	}
+	return bundle
+}
+
 func TestAuditShowsThatACommitWithoutBallotsIsInconclusive(t *testing.T) {
 	for ballots, isConclusive := range map[string]bool{"aaaa..a": true, "aaaadda": true, "aaaaa..": false, "aaaaad.": false} {
 		commit := newWaitingCommit(t, "A", 1, "")
 		commit.Hold, commit.Ballots = "", nil
-		c, bundle := checkRecords(t, []record{commit}), &auditBundle{}
-		bundle.Inputs.Standings = slices.Repeat([]string{"active"}, len(ballots))
-		for replica, cast := range newTally(ballots).answers {
-			bundle.Votes = append(bundle.Votes, auditVote{Replica: replica, Answer: cast})
-		}
-		if c.checkAuditedBallots(c.log[0], bundle); (len(c.violations[promiseConclusive]) == 0) != isConclusive {
+		c := checkRecords(t, []record{commit})
+		if c.checkAuditedBallots(c.log[0], newBundle(ballots)); (len(c.violations[promiseConclusive]) == 0) != isConclusive {
 			t.Errorf("%s: violations %v", ballots, c.violations)
 		}
 	}

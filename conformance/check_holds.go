@@ -9,6 +9,7 @@ const (
 	awaitingBallots   = "awaiting_ballots"
 	discountedDissent = "discounted_dissent"
 	earlierDissent    = "earlier_dissent"
+	heldByAbstentions = "abstentions"
 )
 
 // checkHolds checks that each commit and finalization has the hold that its history requires, and that late dissent
@@ -24,8 +25,10 @@ func (c *checker) checkHolds() {
 					!slices.ContainsFunc(prefix[index:], isResolution), "late dissent at index %d contests no commit, or follows a resolution", e.index)
 			case !e.isCommit() && e.Kind != recordFinalization || e.RulesVersion < 3:
 				c.assertTrue(promiseHolds, e.Hold == "", "index %d cannot be held", e.index)
-			case e.RulesVersion >= 5 && slices.Contains([]string{awaitingBallots, "missing_ballots", recordLateDissent, discountedDissent}, e.Hold):
+			case e.RulesVersion >= 5 && slices.Contains([]string{awaitingBallots, "missing_ballots", recordLateDissent, discountedDissent, heldByAbstentions}, e.Hold):
 				// These holds follow from the ballots, and precede those of the history.
+			case e.RulesVersion >= 6 && e.Hold == earlierDissent && c.isRetryOrItsFinalization(e):
+				// checkRetry judges this hold, which even a lone answer of an abort can cause.
 			default:
 				effective := applyFinalizations(history[:position+1])
 				if index := slices.IndexFunc(effective, func(commit *entry) bool { return commit.Sequence == cmp.Or(e.DecisionSequence, e.Sequence) }); index >= 0 {
@@ -70,11 +73,20 @@ func findOpenDissent(history []*entry) (dissent []*entry, hasOldDissent bool) {
 		hasOldDissent = hasOldDissent && e.needsPerson() || mayOmitAnswers(e)
 		if !e.needsPerson() {
 			dissent = nil
-		} else if dissent != nil || e.Outcome != abort || e.isDisagreement() || e.RulesVersion >= 3 && e.Explanation.Approvals+e.Explanation.Denials > 1 {
+		} else if dissent != nil || e.Outcome != abort || e.opensDissent() {
 			dissent = append(dissent, e)
 		}
 	}
 	return dissent, hasOldDissent
+}
+
+// opensDissent takes an abort.
+func (e *entry) opensDissent() bool {
+	if e.RulesVersion >= 6 {
+		embedded, _ := parseTally(e) // checkFinalizations reports malformed ballots.
+		return len(embedded.answers)+len(embedded.missing) > 1
+	}
+	return e.isDisagreement() || e.RulesVersion >= 3 && e.Explanation.Approvals+e.Explanation.Denials > 1
 }
 
 func findHistoryHold(prefix []*entry, commit *entry) string {

@@ -66,7 +66,7 @@ func applyChanges(previous []member, changes []memberChange) ([]member, error) {
 }
 
 // checkMembership checks that each epoch follows from an admin's command, that an old quorum certifies nothing after
-// the checkpoint that ends its epoch, and that each decision counts only the voters of its time.
+// the checkpoint that ends its epoch, and that each decision counts only the voters of its membership_epoch.
 func (c *checker) checkMembership() {
 	// An epoch ends with the first checkpoint that covers the next epoch's record.
 	epochEnds, maxSizes := map[int]int{}, map[int]int{}
@@ -100,13 +100,18 @@ func (c *checker) checkMembership() {
 			}
 			epoch, command = e.Epoch, adminCommand{}
 		case e.Kind == recordDecision && len(changes) > 0:
-			expectedEpoch := 0
+			// From version 6 the admission sets the voters. It follows each change that had taken effect before the first submission.
+			oldestEpoch, newestEpoch, isOfAChange := 0, 0, e.MembershipEpoch == 0
 			for _, change := range changes {
 				if end, hasEnded := epochEnds[change.Epoch-1]; hasEnded && end <= e.index {
-					expectedEpoch = change.Epoch
+					newestEpoch, isOfAChange = change.Epoch, isOfAChange || e.MembershipEpoch == change.Epoch
+					if sent := c.contents[e.ClaimDigest]; e.RulesVersion < 6 || sent != nil && cmp.Or(c.observationTimes[end], never) < sent.firstStart {
+						oldestEpoch = change.Epoch
+					}
 				}
 			}
-			c.assertTrue(promiseMembership, e.MembershipEpoch == expectedEpoch, "index %d has membership_epoch %d, expected %d", e.index, e.MembershipEpoch, expectedEpoch)
+			c.assertTrue(promiseMembership, isOfAChange && e.MembershipEpoch >= oldestEpoch,
+				"index %d has membership_epoch %d, expected %d to %d", e.index, e.MembershipEpoch, oldestEpoch, newestEpoch)
 			c.checkVoters(e)
 		}
 	}

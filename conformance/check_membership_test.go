@@ -3,6 +3,7 @@ package main
 import (
 	"slices"
 	"testing"
+	"time"
 )
 
 // newMembershipLog returns a checker whose log adds replica 7, and then swaps it for replica 0. A decision follows each change.
@@ -51,6 +52,16 @@ func TestMembershipViolationsAreDetected(t *testing.T) {
 		if c.checkMembership(); len(c.violations[promiseMembership]) == 0 {
 			t.Errorf("%s: expected a violation of %s", name, promiseMembership)
 		}
+	}
+}
+
+func TestDecisionOfVersion6HasTheVotersOfItsAdmission(t *testing.T) {
+	for firstStart, promise := range map[time.Duration]string{time.Second: "", 3 * time.Second: promiseMembership} {
+		c := newMembershipLog(t)
+		c.log[5].RulesVersion, c.log[5].MembershipEpoch, c.log[5].ClaimDigest = 6, 1, "late"
+		c.observationTimes[5], c.contents["late"] = 2*time.Second, &content{firstStart: firstStart}
+		c.checkMembership()
+		assertOnlyViolation(t, firstStart.String(), c, promise)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 )
@@ -107,6 +108,38 @@ func (c *checker) mayCancelWaitingPayout(o *operation) bool {
 	})
 }
 
+// cancelsWaitingPayout reports whether the own answer of o lacks allow_decrease, and is below the payout of the history's newest commit,
+// which only awaits ballots: each commit before it has taken effect or waits too, and each abort with dissent is one that it repeats.
+func (c *checker) cancelsWaitingPayout(o *operation) bool {
+	request := o.Resolution
+	for _, e := range slices.Backward(applyFinalizations(c.getPrefix(o.ClaimID, request.ExpectedSequence))) {
+		if e.Outcome != abort {
+			cents, _ := e.getProposedCents()
+			return request.Action == "" && !request.AllowDecrease && e.Hold == awaitingBallots && cents > request.PayoutCents &&
+				!c.followsLastingDissent(e, request.ExpectedSequence)
+		}
+	}
+	return false
+}
+
+// isOverturnPolicy reports whether the overturn e has the current policy. From version 6 it may have that of an earlier decision
+// with its terms and facts, if the current policy declares other facts.
+func (c *checker) isOverturnPolicy(e *entry, overturn *claim) bool {
+	changeCount := 0
+	for _, earlier := range c.log {
+		if earlier.index < e.index && earlier.getAppliedCommand().Action == "set_policy" {
+			changeCount++
+		}
+	}
+	current := c.policies[min(changeCount, len(c.policies)-1)]
+	return e.PolicyDigest == current.digest || e.RulesVersion >= 6 && !current.acceptsFacts(overturn.Facts) &&
+		slices.ContainsFunc(c.getPrefix(e.ClaimID, e.Sequence-1), func(repeated *entry) bool {
+			sent := c.contents[repeated.ClaimDigest]
+			return repeated.PolicyDigest == e.PolicyDigest && (repeated.Kind == recordResolution && repeated.Terms == overturn.getTerms() ||
+				sent != nil && sent.claim.getTerms() == overturn.getTerms() && maps.Equal(sent.claim.Facts, overturn.Facts))
+		})
+}
+
 // findNewestClaim returns the last record of prefix that is a decision, as finalized, or a resolution.
 func findNewestClaim(prefix []*entry) *entry {
 	for _, e := range slices.Backward(applyFinalizations(prefix)) {
@@ -157,9 +190,12 @@ func (c *checker) verifyResolution(e *entry, o *operation) error {
 	}
 	if request := o.Resolution; e.ClaimID != o.ClaimID || e.Sequence != request.ExpectedSequence+1 || e.Action != request.Action ||
 		e.PayoutCents == nil || !hasRequestedAnswer(e, request, c.getPrefix(o.ClaimID, request.ExpectedSequence)) ||
-		e.RulesVersion >= 3 && c.isUnconfirmedDecrease(o) ||
+		e.RulesVersion >= 3 && c.isUnconfirmedDecrease(o) || e.RulesVersion >= 6 && c.cancelsWaitingPayout(o) ||
 		e.ClaimDigest != resolved.computeDigest() || e.Submitter.TokenName == "" {
 		return fmt.Errorf("record %s differs from its request or names no token", e.leaf)
+	}
+	if o.Resolution.Claim != nil && !c.isOverturnPolicy(e, resolved) {
+		return fmt.Errorf("the overturn has the outdated policy %s", e.PolicyDigest)
 	}
 	return nil
 }

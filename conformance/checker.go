@@ -77,6 +77,8 @@ type checker struct {
 	histories        map[string][]*entry
 	decisions        map[attemptKey]*entry
 	openCommits      map[int]*openCommit // by log index
+	// earlierBallots holds, by the log index of a commit, the ballots that the attempts which it repeats had at that index.
+	earlierBallots map[int][]ballot
 	// erasures holds the first applied erase_history command of each original ID.
 	erasures     map[string]*entry
 	contents     map[string]*content
@@ -90,7 +92,7 @@ func newChecker(options checkOptions) (*checker, error) {
 	}
 	c := &checker{checkOptions: options, verifier: v, observationTimes: map[int]time.Duration{},
 		histories: map[string][]*entry{}, decisions: map[attemptKey]*entry{}, contents: map[string]*content{},
-		contentsByID: map[string][]*content{}, openCommits: map[int]*openCommit{}, erasures: map[string]*entry{},
+		contentsByID: map[string][]*content{}, openCommits: map[int]*openCommit{}, earlierBallots: map[int][]ballot{}, erasures: map[string]*entry{},
 		report: &report{counts: map[string]int{}, assertionCounts: map[string]int{}, violations: map[string][]string{}}}
 	for _, text := range append([][]byte{options.cluster.Policy}, options.laterPolicies...) {
 		p, err := parsePolicy(text)

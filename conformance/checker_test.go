@@ -16,7 +16,7 @@ func TestValidHistoryPassesEveryCheck(t *testing.T) {
 	f.createOperations()
 	r := f.runChecks()
 	// Other tests have valid histories for these.
-	otherPromises := slices.Concat(finalizationPromises, archivePromises, []string{promiseReviews, promiseWaiting, promiseMembership, promiseErasure})
+	otherPromises := slices.Concat(finalizationPromises, archivePromises, []string{promiseReviews, promiseWaiting, promiseFirstAnswers, promiseMembership, promiseErasure})
 	for _, promise := range promises {
 		if r.assertionCounts[promise] == 0 && !slices.Contains(otherPromises, promise) || len(r.violations[promise]) > 0 {
 			t.Errorf("%s: %d assertions, violations %v", promise, r.assertionCounts[promise], r.violations[promise])

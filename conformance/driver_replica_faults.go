@@ -234,11 +234,13 @@ func (d *driver) stopProviders(random *rand.Rand, count int) {
 	}
 }
 
-// degradeProvider makes one provider fail some calls, refuse some claims, and answer slowly.
+// degradeProvider makes one provider fail some calls, refuse some claims, and answer slowly. It garbles its replies on
+// some claims, and a second provider does so on half of those.
 func (d *driver) degradeProvider(random *rand.Rand) {
-	family, duration := d.drawFamilies(random)[0], drawSeconds(random, 30, 45)
-	d.logEvent("degrading the provider of family %s", family)
-	d.providers[family].restartProgram(d.getProviderArguments(family,
+	families, duration := d.drawFamilies(random), drawSeconds(random, 30, 45)
+	d.logEvent("degrading the providers of families %v", families[:2])
+	d.providers[families[1]].restartProgram(d.getProviderArguments(families[1], "-garble", formatTimedValue(duration, 0.05))...)
+	d.providers[families[0]].restartProgram(d.getProviderArguments(families[0], "-garble", formatTimedValue(duration, 0.1),
 		"-fail", formatTimedValue(duration, 0.3), "-refuse", formatTimedValue(duration, 0.1), "-brownout", formatTimedValue(duration, 3))...)
 	time.Sleep(duration)
 }

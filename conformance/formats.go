@@ -123,6 +123,7 @@ type record struct {
 	Terms        terms           `json:"terms,omitzero"`
 	Submitter    submitter       `json:"submitter,omitzero"`
 	Explanation  *explanation    `json:"explanation,omitempty"`
+	Timing       timing          `json:"timing,omitzero"`
 	Note         string          `json:"note,omitempty"`
 	NoteDigest   string          `json:"note_digest,omitempty"`
 	Applied      bool            `json:"applied,omitempty"`
@@ -144,8 +145,13 @@ type record struct {
 	Waived           []waiver        `json:"waived,omitempty"`
 	DecisionSequence int             `json:"decision_sequence,omitempty"`
 	LateVoters       []int           `json:"late_voters,omitempty"`
+	Abstainers       []int           `json:"abstainers,omitempty"`
 	Open             bool            `json:"open,omitempty"`
 	QueueCause       string          `json:"queue_cause,omitempty"`
+}
+
+type timing struct {
+	Trigger string `json:"trigger"`
 }
 
 type submitter struct {

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -123,6 +124,10 @@ func (m *modelServer) ServeHTTP(response http.ResponseWriter, request *http.Requ
 	}
 	if random.Float64() < m.faults.failedShare.getCurrent(0) {
 		http.Error(response, "the model is unavailable", http.StatusServiceUnavailable)
+		return
+	}
+	if strings.HasPrefix(c.ID, claimIDPrefix) && newKeyedRandom("garbling", c.ID).Float64() < m.faults.garbledShare.getCurrent(0) {
+		fmt.Fprint(response, `{"choices":[{"finish_reason":"stop","message":{"content":"I cannot assess this claim."}}]}`)
 		return
 	}
 	drawn, latencySeconds := drawReply(&c, body.Model, random)

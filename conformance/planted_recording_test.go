@@ -118,6 +118,30 @@ var plantedViolations = []struct {
 	{"finalization against late dissent", promiseConclusive, func(p *plantedRun) {
 		p.alterRecord(func(e *entry) bool { return e.Hold == recordLateDissent && e.PayoutCents != nil }, func(e *entry) { e.Hold = "" })
 	}},
+	{"payment despite abstentions", promiseConclusive, func(p *plantedRun) {
+		p.alterRecord(func(e *entry) bool { return e.Hold == heldByAbstentions && e.PayoutCents != nil && e.Attempt == 1 }, func(e *entry) { e.Hold = "" })
+	}},
+	{"retry that replaces the answers of its abort", promiseFirstAnswers, func(p *plantedRun) {
+		p.alterRecord(func(e *entry) bool {
+			return e.Hold == earlierDissent && e.PayoutCents != nil && e.Attempt > 1 && !p.original.followsLastingDissent(e, e.Sequence)
+		}, func(e *entry) { e.Hold = "" })
+	}},
+	{"unconfirmed cancellation of a waiting payout", promiseResolutions, func(p *plantedRun) {
+		omitConfirmation := func(o *operation) *operation {
+			altered := *o
+			altered.Resolution = new(*o.Resolution)
+			altered.Resolution.AllowDecrease = false
+			return &altered
+		}
+		note := p.findOperation(kindResolve, func(o *operation) bool {
+			return p.original.cancelsWaitingPayout(omitConfirmation(o)) && !p.original.isUnconfirmedDecrease(omitConfirmation(o))
+		}).Resolution.Note
+		for index, o := range p.operations {
+			if o.Kind == kindResolve && o.Resolution.Note == note {
+				p.operations[index] = omitConfirmation(o)
+			}
+		}
+	}},
 	{"waiver without a command", promiseWaivers, func(p *plantedRun) {
 		p.alterRecord(func(e *entry) bool { return e.getAppliedCommand().Action == "add_dissent_waiver" }, func(e *entry) { e.Applied = false })
 	}},

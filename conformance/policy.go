@@ -39,6 +39,23 @@ type policy struct {
 		Expression string `json:"expression"`
 	} `json:"rules"`
 	Codes []reasonCode `json:"codes"`
+	Facts []struct {
+		Name     string `json:"name"`
+		Required bool   `json:"required"`
+	} `json:"facts"`
+}
+
+// acceptsFacts reports whether p declares each of facts, and requires no other.
+func (p *policy) acceptsFacts(facts map[string]string) bool {
+	declaredCount := 0
+	for _, declared := range p.Facts {
+		if _, isSet := facts[declared.Name]; isSet {
+			declaredCount++
+		} else if declared.Required {
+			return false
+		}
+	}
+	return declaredCount == len(facts)
 }
 
 type predicate struct {

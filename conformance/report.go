@@ -39,6 +39,7 @@ const (
 	promiseFinalized     = "9h finalized"
 	promiseReviews       = "9i reviews"
 	promiseWaiting       = "9j waiting"
+	promiseFirstAnswers  = "9k first answers"
 	promiseReadiness     = "10a readiness"
 	promiseStatus        = "10b status"
 	promiseRevocation    = "11 revocation"
@@ -53,7 +54,7 @@ var promises = []string{promiseCertified, promiseUnique, promiseDurable, promise
 	promiseOrdered, promiseFresh, promiseEvidence, promiseLive, promiseDecided, promiseAdmitted, promiseRefused, promiseCapacity,
 	promiseFeed, promiseAudit, promiseRationales, promiseEvicted,
 	promiseErrors, promiseReadTimeout, promiseResolutions, promisePayments, promiseQueue, promiseTime, promiseHolds,
-	promiseConclusive, promiseWaivers, promiseFinalized, promiseReviews, promiseWaiting, promiseReadiness, promiseStatus, promiseRevocation,
+	promiseConclusive, promiseWaivers, promiseFinalized, promiseReviews, promiseWaiting, promiseFirstAnswers, promiseReadiness, promiseStatus, promiseRevocation,
 	promiseArchived, promisePaymentDelay, promiseArchiveOutage, promiseMembership, promiseErasure}
 
 const maxPrintedViolations = 10

@@ -2,7 +2,6 @@ package main
 
 import (
 	"encoding/json"
-	"maps"
 	"slices"
 )
 
@@ -43,6 +42,13 @@ func parseTally(decision *entry) (tally, error) {
 	return parsed, err
 }
 
+// parseAbstainers returns the abstainers that a decision names. Its caller has reported any error of parseTally.
+func parseAbstainers(decision *entry) []int {
+	var embedded struct{ Abstainers []int }
+	_ = json.Unmarshal(decision.Ballots, &embedded)
+	return embedded.Abstainers
+}
+
 func (t *tally) addBallot(replica int, cast answer) {
 	t.missing = slices.DeleteFunc(t.missing, func(other int) bool { return other == replica })
 	if cast.Verdict != "" {
@@ -50,15 +56,47 @@ func (t *tally) addBallot(replica int, cast answer) {
 	}
 }
 
-// applyWaivers returns a copy of t without the waived missing ballots, and without the answers whose dissent is waived.
-func (t *tally) applyWaivers(waivers []waiver) tally {
-	remaining := tally{maps.Clone(t.answers), slices.Clone(t.missing)}
-	for _, w := range waivers {
-		if remaining.addBallot(w.Replica, answer{}); w.Cause == waivedWithDissent {
-			delete(remaining.answers, w.Replica)
+// ballot is the part of one voter in one attempt, with its family in that attempt.
+type ballot struct {
+	answer
+	replica   int
+	family    string
+	isMissing bool
+}
+
+func (b ballot) isCast() bool { return !b.isMissing }
+
+func (b ballot) isAnswer() bool { return b.Verdict != "" }
+
+func (b ballot) isAbstention() bool { return b.isCast() && !b.isAnswer() }
+
+func selectBallots(ballots []ballot, isSelected func(ballot) bool) []ballot {
+	return slices.DeleteFunc(slices.Clone(ballots), func(b ballot) bool { return !isSelected(b) })
+}
+
+// listBallots returns the ballots of t for each voter of decision that was not excluded.
+func (c *checker) listBallots(decision *entry, t tally) (ballots []ballot) {
+	for replica, m := range c.getMembers(decision) {
+		if m.Role == "" && !slices.Contains(decision.Waived, waiver{replica, waivedByExclusion}) {
+			ballots = append(ballots, ballot{t.answers[replica], replica, m.Family, slices.Contains(t.missing, replica)})
 		}
 	}
-	return remaining
+	return ballots
+}
+
+// hasLastingWaiver reports whether r names a waiver of replica other than the timeout.
+func (r *record) hasLastingWaiver(replica int) bool {
+	return slices.ContainsFunc(r.Waived, func(w waiver) bool { return w.Replica == replica && w.Cause != waivedByTimeout })
+}
+
+// removeWaivedBallots omits what the waivers of e cover, except its timeout. Before version 6 an abstention needs no waiver.
+func removeWaivedBallots(ballots []ballot, e *entry) []ballot {
+	return selectBallots(ballots, func(b ballot) bool {
+		if b.isAnswer() {
+			return !slices.Contains(e.Waived, waiver{b.replica, waivedWithDissent})
+		}
+		return !e.hasLastingWaiver(b.replica) && (b.isMissing || e.RulesVersion >= 6)
+	})
 }
 
 func (p *policy) areInAgreement(first, second answer) bool {
@@ -75,51 +113,71 @@ func (p *policy) isSupporter(cast answer, commit *entry) bool {
 	return p.areInAgreement(cast, answer{commit.Verdict, *commit.PayoutCents, commit.ReasonCodes})
 }
 
-// canBeContested reports whether some values of the missing ballots of t let replicas of two families contest commit.
+func (p *policy) isRival(b ballot, commit *entry) bool {
+	return b.isAnswer() && !p.isSupporter(b.answer, commit)
+}
+
+// canBeContested reports whether some answers in place of the ballots that have none let replicas of two families contest commit.
 // It tries both verdicts and every cast answer for each of them.
-func (c *checker) canBeContested(commit *entry, t tally, p *policy) bool {
-	values := map[int][]answer{}
-	for replica, cast := range t.answers {
-		values[replica] = []answer{cast}
+func (p *policy) canBeContested(commit *entry, ballots []ballot) bool {
+	candidates := []answer{{Verdict: "approve"}, {Verdict: "deny"}}
+	for _, b := range selectBallots(ballots, ballot.isAnswer) {
+		candidates = append(candidates, b.answer)
 	}
-	for _, replica := range t.missing {
-		values[replica] = slices.AppendSeq([]answer{{Verdict: "approve"}, {Verdict: "deny"}}, maps.Values(t.answers))
-	}
-	type rival struct {
-		answer
-		family string
-	}
-	var rivals []rival
-	for replica, member := range c.getMembers(commit) {
-		for _, value := range values[replica] {
-			if p.isSupporter(value, commit) {
+	var rivals []ballot
+	for _, b := range ballots {
+		values := candidates
+		if b.isAnswer() {
+			values = []answer{b.answer}
+		}
+		for _, b.answer = range values {
+			if !p.isRival(b, commit) {
 				continue
 			}
 			for _, other := range rivals {
-				if other.family != member.Family && (value.Verdict != commit.Verdict && other.Verdict != commit.Verdict || p.areInAgreement(value, other.answer)) {
+				if other.family != b.family && other.replica != b.replica &&
+					(b.Verdict != commit.Verdict && other.Verdict != commit.Verdict || p.areInAgreement(b.answer, other.answer)) {
 					return true
 				}
 			}
-			rivals = append(rivals, rival{value, member.Family})
+			rivals = append(rivals, b)
 		}
 	}
 	return false
 }
 
-// checkEffect checks a commit or a finalization that sets a total against t, the ballots that it has counted.
-func (c *checker) checkEffect(e *entry, t tally, p *policy) {
+// isConclusive takes the result of removeWaivedBallots. The timeout waives the missing ballots only if all others support e.
+func (p *policy) isConclusive(e *entry, ballots []ballot) bool {
+	return !p.canBeContested(e, ballots) || !slices.ContainsFunc(ballots, func(b ballot) bool {
+		return !p.isSupporter(b.answer, e) && (b.isCast() || !slices.Contains(e.Waived, waiver{b.replica, waivedByTimeout}))
+	})
+}
+
+// checkEffect checks a commit or a finalization that sets a total against the ballots of its attempt.
+func (c *checker) checkEffect(e *entry, ballots []ballot, p *policy) {
 	cents, isSet := e.getProposedCents()
 	if !isSet || e.Hold != "" {
 		return
 	}
-	countSupporters := func(counted tally) int {
-		return len(slices.DeleteFunc(slices.Collect(maps.Values(counted.answers)), func(cast answer) bool { return !p.isSupporter(cast, e) }))
-	}
-	remaining := t.applyWaivers(e.Waived)
-	c.assertTrue(promiseConclusive, !c.canBeContested(e, remaining, p) && countSupporters(t) >= p.getThreshold(cents, c.computeThreshold(e)),
+	supporters := selectBallots(ballots, func(b ballot) bool { return p.isSupporter(b.answer, e) })
+	remaining := removeWaivedBallots(ballots, e)
+	c.assertTrue(promiseConclusive, p.isConclusive(e, remaining) && len(supporters) >= p.getThreshold(cents, c.computeThreshold(e)),
 		"index %d takes effect, but the ballots %v lack supporters or can contest it", e.index, remaining)
-	if slices.ContainsFunc(e.Waived, func(w waiver) bool { return w.Cause == waivedByTimeout }) && c.canBeContested(e, t.applyWaivers(
-		slices.DeleteFunc(slices.Clone(e.Waived), func(w waiver) bool { return w.Cause == waivedByTimeout })), p) {
-		c.assertTrue(promiseConclusive, countSupporters(remaining) == len(remaining.answers), "a timeout released index %d, whose answers are not unanimous", e.index)
+}
+
+// checkAbstainers checks that a record with the hold abstentions names exactly the unwaived abstainers of its attempt, or of all its attempts.
+func (c *checker) checkAbstainers(e *entry, named []int, own, earlier []ballot) {
+	if e.Hold != heldByAbstentions {
+		return
 	}
+	namesAbstainersOf := func(ballots []ballot) bool {
+		var abstainers []int
+		for _, b := range selectBallots(removeWaivedBallots(ballots, e), ballot.isAbstention) {
+			abstainers = append(abstainers, b.replica)
+		}
+		slices.Sort(abstainers)
+		return slices.Equal(named, slices.Compact(abstainers))
+	}
+	c.assertTrue(promiseHolds, e.RulesVersion >= 6 && len(named) > 0 && (namesAbstainersOf(own) || namesAbstainersOf(slices.Concat(own, earlier))),
+		"index %d is held for the abstentions of %v, but has the ballots %v after %v", e.index, named, own, earlier)
 }

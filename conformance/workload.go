@@ -13,6 +13,9 @@ import (
 	"time"
 )
 
+// claimIDPrefix tells the claims of the workload from the health checks of a node.
+const claimIDPrefix = "CONF-"
+
 // workload generates open-loop load. Only the goroutine of runLoad uses random, claims
 // and originals.
 type workload struct {
@@ -43,7 +46,7 @@ func newWorkload(client *gatewayClient, seed uint64) *workload {
 
 func (w *workload) createClaim(originalID string) claim {
 	c := claim{
-		ID: fmt.Sprintf("CONF-%d-%d", w.seed, len(w.claims)), Attempt: 1,
+		ID: fmt.Sprintf("%s%d-%d", claimIDPrefix, w.seed, len(w.claims)), Attempt: 1,
 		LossDate:     time.Date(2026, 5, 20+w.random.IntN(390), 0, 0, 0, 0, time.UTC).Format(time.DateOnly),
 		ClaimedCents: 20000 + int64(w.random.ExpFloat64()*900000),
 		Coverage: coverage{[]string{"auto", "home", "renters"}[w.random.IntN(3)], []int64{1000000, 2500000, 9000000}[w.random.IntN(3)],
@@ -117,6 +120,10 @@ func (w *workload) decideClaim(ctx context.Context, s submission) {
 		}
 		if result.Decision.Outcome == abort || s.purpose != "new" || s.claim.ClaimedCents%4 == 0 {
 			w.client.sendRequest(ctx, createRead(kindGet, s.claim.ID, response.Gateway+1))
+		}
+		if s.claim.Attempt > 1 && result.Decision.isCommit() {
+			// Only the audit has the ballots of a retry that takes effect at once.
+			w.startRequest(ctx, createRead(kindAudit, s.claim.ID, response.Gateway))
 		}
 		if reviewed := s; result.Decision.RulesVersion >= 5 && s.claim.ClaimedCents%7 == 0 {
 			w.requests.Go(func() { w.reviewCommit(ctx, reviewed) })

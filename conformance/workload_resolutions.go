@@ -21,12 +21,14 @@ type resolutionRequest struct {
 // startResolutionRace follows half of the aborts, verdict commits and holds, and 2% of the other commits,
 // with two different resolutions, each sent through two gateways. They race each other, the caller's
 // retry of an abort and, in a third of the cases, an amendment. Some of them fail the policy.
+// A third of the races on a waiting commit are overturns.
 func (w *workload) startResolutionRace(ctx context.Context, decided claim, decision *record) {
 	random := rand.New(rand.NewChaCha8(hashParts(encodeUint64(w.seed), []byte(decision.ClaimDigest))))
 	isOverturn := decision.Outcome == semanticCommit && decision.Hold == ""
 	if random.IntN(2) > 0 || isOverturn && random.IntN(25) > 0 {
 		return
 	}
+	isOverturn = isOverturn || decision.RulesVersion >= 6 && decision.Hold == awaitingBallots && random.IntN(3) == 0
 	startAfterDelay := func(send func()) {
 		delay := time.Duration(random.IntN(2)*random.IntN(150)) * time.Millisecond
 		w.requests.Go(func() {
