@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -157,7 +158,7 @@ type AuditRequest struct {
 }
 
 // FetchAudits returns verified bundles without rationales, and nil for each that the nodes of its Scope lack. Unlike GetAudit,
-// it adds no later record.
+// it adds no later record. With an error, it returns the bundles so far.
 func (c *Client) FetchAudits(ctx context.Context, committee int, requests []AuditRequest) (_ []*verify.AuditBundle, err error) {
 	defer c.guardGeneration()(&err)
 	if err := c.checkCommittee(committee); err != nil {
@@ -196,44 +197,64 @@ func fetchAuditBatch(ctx context.Context, c *quorumclient.Committee, batch []Aud
 	}
 	callContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	bundles, err := quorumclient.BatchCall[verify.AuditBundle]{
-		Ranking: c.ReadRanking, Count: len(batch), FinalCount: finalCount,
-		Call: func(ctx context.Context, n *quorumclient.Node, positions []int) ([]*verify.AuditBundle, error) {
-			return readRequestedAudits(ctx, n, batch, positions)
-		},
-	}.CallNodes(callContext, c)
+	reads := &auditBatch{requests: batch, rejections: make([]atomic.Pointer[error], len(batch))}
+	bundles, err := quorumclient.BatchCall[verify.AuditBundle]{Ranking: c.ReadRanking, Count: len(batch), FinalCount: finalCount, Call: reads.readAudits}.CallNodes(callContext, c)
+	for position, bundle := range bundles {
+		if rejection := reads.rejections[position].Load(); bundle == nil && rejection != nil {
+			c.Runtime.Logger.Warn("no node has supplied a valid audit", "committee", c.Index, "record_index", batch[position].Event.Certificate.Index, "error", *rejection)
+		}
+	}
 	if batch[0].Scope == ScopeEveryNode && callContext.Err() != nil {
 		err = ctx.Err()
 	}
 	return bundles, err
 }
 
-// readRequestedAudits is the BatchCall.Call of FetchAudits.
-func readRequestedAudits(ctx context.Context, n *quorumclient.Node, requests []AuditRequest, positions []int) ([]*verify.AuditBundle, error) {
-	request := &wire.CompactAuditsRequest{ReadsArchive: requests[0].Scope == ScopeArchive}
+// auditBatch is one call of fetchAuditBatch.
+type auditBatch struct {
+	requests []AuditRequest
+	// rejections holds, for each request, the last reason for which a node's reply was unusable.
+	rejections []atomic.Pointer[error]
+}
+
+// readAudits is the BatchCall.Call of FetchAudits. A node lacks a bundle whose reply is unusable, so that one record fails no other.
+func (b *auditBatch) readAudits(ctx context.Context, n *quorumclient.Node, positions []int) ([]*verify.AuditBundle, error) {
+	request := &wire.CompactAuditsRequest{ReadsArchive: b.requests[0].Scope == ScopeArchive}
 	for _, position := range positions {
-		request.RecordIndexes = append(request.RecordIndexes, requests[position].Event.Certificate.Index)
+		request.RecordIndexes = append(request.RecordIndexes, b.requests[position].Event.Certificate.Index)
 	}
 	batch, err := n.GetService().GetCompactAudits(ctx, request)
-	if err != nil {
+	if isNodeFailure(ctx, err) {
 		return nil, err
+	} else if err != nil {
+		// Any record may be the cause, so the first is read by itself.
+		batch = &wire.CompactAudits{Audits: []*wire.CompactAudit{{}}}
 	}
 	bundles := make([]*verify.AuditBundle, min(len(batch.Audits), len(positions)))
 	for offset := range bundles {
-		requested := requests[positions[offset]]
+		requested := b.requests[positions[offset]]
 		bundle, err := auditbatch.DecodeBundle(batch, offset)
-		if err == nil && (bundle == nil || requested.Event.Record.Decision == nil) {
+		if err != nil || bundle == nil || requested.Event.Record.Decision == nil {
 			bundle, err = readSingleAudit(ctx, n, &wire.AuditRequest{RecordIndex: requested.Event.Certificate.Index, IsLocal: !request.ReadsArchive})
 		}
 		if err == nil && bundle != nil {
 			err = requested.checkBundle(ctx, n, bundle)
 		}
-		if err != nil {
+		switch {
+		case isNodeFailure(ctx, err):
 			return nil, err
+		case err != nil:
+			b.rejections[positions[offset]].Store(&err)
+		default:
+			bundles[offset] = bundle
 		}
-		bundles[offset] = bundle
 	}
 	return bundles, nil
+}
+
+// isNodeFailure reports whether err concerns the node or its link, and not the record.
+func isNodeFailure(ctx context.Context, err error) bool {
+	return err != nil && (ctx.Err() != nil || slices.Contains([]codes.Code{codes.Unavailable, codes.ResourceExhausted, codes.DeadlineExceeded, codes.Canceled}, status.Code(err)))
 }
 
 // readSingleAudit returns the unverified bundle with its note, or nil if the node lacks it.

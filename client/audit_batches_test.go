@@ -5,9 +5,12 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/evidence"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
 )
@@ -57,4 +60,26 @@ func TestFourLiarsInventNoVoteAfterAnEviction(t *testing.T) {
 	require.Nil(t, findAgreedStates(buildReplies(5, 3), 5, 9))
 	require.Equal(t, []AuditState{evicted}, findAgreedStates(buildReplies(5, 4), 5, 9))
 	require.Equal(t, []AuditState{{}}, findAgreedStates(buildReplies(4, 5), 5, 9))
+}
+
+func TestARecordWithoutAUsableReplyFailsNoOtherOfItsBatch(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		c := f.newClient(clientKey, Options{})
+		var requests []AuditRequest
+		for _, claimID := range []string{"A", "B", "C"} {
+			result := f.decideClaim(c, newClaim(claimID))
+			requests = append(requests, AuditRequest{Event: &verify.Event{Record: record.Entry{Decision: &result.Decision}, Certificate: result.Certificate}})
+		}
+		failingIndex := requests[1].Event.Certificate.Index
+		f.setScript(0, replicaCount, script{intercept: func(call scriptedCall) (any, error) {
+			batch, _ := call.request.(*wire.CompactAuditsRequest)
+			if single, isSingle := call.request.(*wire.AuditRequest); isSingle && single.RecordIndex == failingIndex || slices.Contains(batch.GetRecordIndexes(), failingIndex) {
+				return nil, status.Error(codes.Internal, "the reply exceeds a bound")
+			}
+			return call.serve()
+		}})
+		bundles := mustGet(c.FetchAudits(f.ctx, 0, requests))
+		require.Equal(t, []bool{true, false, true}, []bool{bundles[0] != nil, bundles[1] != nil, bundles[2] != nil})
+	})
 }

@@ -66,3 +66,22 @@ func TestFeedReadsCachedRecordsFromNoNode(t *testing.T) {
 		require.Equal(t, "A", records[0].Entry.Decision.ClaimID)
 	})
 }
+
+func TestSilentNodesCannotLengthenTheHedgeDelayOfABatch(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		c := newFixture(t).newClient(clientKey, Options{}).committees[0]
+		time.Sleep(time.Second) // Only responsive nodes are ranked.
+		for _, honest := range c.GetVoters().Nodes[faultLimit:] {
+			c.ReadRanking.DemoteNode(honest)
+		}
+		start := time.Now()
+		_, err := quorumclient.BatchCall[bool]{Ranking: c.ReadRanking, Count: 1, Call: func(ctx context.Context, n *quorumclient.Node, _ []int) ([]*bool, error) {
+			if n.Index < faultLimit {
+				<-ctx.Done()
+			}
+			return []*bool{new(true)}, ctx.Err()
+		}}.CallNodes(t.Context(), c)
+		require.NoError(t, err)
+		require.Equal(t, faultLimit*2*time.Second, time.Since(start))
+	})
+}

@@ -43,7 +43,7 @@ type Slot struct {
 	// MissingRationales holds the ballots that name a rationale which the extents lack. An archiver of the first
 	// release with an archive omits it, and then only the content shows them.
 	MissingRationales *record.BallotSet `json:"missing_rationales,omitzero"`
-	// LateVotesDigest is set if f+1 nodes have stated this digest of the late votes in the extents.
+	// LateVotesDigest is that of the late votes in the extents. A closed slot has it only if f+1 nodes have stated it.
 	LateVotesDigest claim.Digest `json:"late_votes_digest,omitzero"`
 	// Extents holds the claim with its first votes, and then any later votes.
 	Extents []Extent `json:"extents,omitempty"`

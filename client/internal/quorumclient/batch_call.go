@@ -10,8 +10,8 @@ import (
 	"google.golang.org/grpc/status"
 )
 
-// batchHedgeDelay replaces HedgeDelay for a batch, which an honest node needs longer to serve. It doubles with each
-// outstanding call, because congestion delays all of them.
+// batchHedgeDelay replaces HedgeDelay for a batch, which an honest node needs longer to serve. Once f+1 nodes were overdue, it
+// doubles with each outstanding call, because congestion delays all of them.
 const batchHedgeDelay = 2 * time.Second
 
 // BatchCall gets Count replies that the client can verify by itself. Each may come from another node.
@@ -41,7 +41,11 @@ func (b BatchCall[Reply]) CallNodes(ctx context.Context, c *Committee) ([]*Reply
 	_, err := HedgedCall[struct{}]{
 		Ranking: b.Ranking, IsSpread: b.IsSpread, FinalCode: codes.NotFound, FinalCount: b.FinalCount,
 		isOverdue: func() bool {
-			return time.Since(*lastCallTime.Load()) >= batchHedgeDelay<<min(max(outstandingCount.Load()-1, 0), 4)
+			hedgeDelay := batchHedgeDelay
+			if b.Ranking.countOverdueNodes() >= c.GetVoters().WeakQuorumSize {
+				hedgeDelay <<= min(max(outstandingCount.Load()-1, 0), 4)
+			}
+			return time.Since(*lastCallTime.Load()) >= hedgeDelay
 		},
 		Call: func(ctx context.Context, n *Node) (none struct{}, err error) {
 			start := time.Now()

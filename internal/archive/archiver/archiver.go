@@ -61,6 +61,8 @@ type writer struct {
 	errorCounts  *prometheus.CounterVec
 	rationales   *client.RationaleReader
 	compressor   *archive.Compressor
+	// cancelled is closed once another writer may own the gauges.
+	cancelled <-chan struct{}
 	// packLocks keeps the tasks from conflicting on an index. Packs share its elements.
 	packLocks []sync.Mutex
 
@@ -108,15 +110,15 @@ func followBuckets(ctx context.Context, template writer) {
 		if err != nil || slices.Equal(status.Archives, urls) {
 			return err
 		}
+		// A cancelled writer may be blocked on its bucket. It is as harmless as a second archiver.
 		cancel()
-		writers.Wait()
 		template.recordCounts.DeletePartialMatch(prometheus.Labels{"committee": strconv.Itoa(template.committee)})
 		urls = status.Archives
 		template.Logger.Info("archiving", "committee", template.committee, "archives", urls)
 		ctx, cancel = context.WithCancel(ctx)
 		for position, url := range urls {
 			w := template
-			w.bucketName = url
+			w.bucketName, w.cancelled = url, ctx.Done()
 			for _, otherURL := range slices.Delete(slices.Clone(urls), position, position+1) {
 				w.otherBuckets = append(w.otherBuckets, &otherBucket{url: otherURL})
 			}
@@ -155,7 +157,9 @@ func (w *writer) archiveGeneration(ctx context.Context) error {
 			return w.repeatStep(ctx, task.cursorName, min(evidenceInterval, w.EvidenceDelay), task.advanceCursor)
 		})
 	}
-	tasks.Go(func() error { return w.repeatStep(ctx, "scrub_evidence", scrubInterval, w.scrubEvidence) })
+	tasks.Go(func() error {
+		return w.repeatStep(ctx, "scrub_evidence", scrubInterval, (&evidenceScrub{writer: w}).scrubEvidence)
+	})
 	tasks.Go(func() error {
 		return w.repeatStep(ctx, "repair_for_eviction", scrubInterval, (&evictionRepair{writer: w}).repairBlockedPacks)
 	})
@@ -238,5 +242,9 @@ func (w *writer) getErrorCounter(task string) prometheus.Counter {
 }
 
 func (w *writer) setGauge(state string, recordCount uint64) {
-	w.recordCounts.WithLabelValues(w.bucketName, strconv.Itoa(w.committee), state).Set(float64(recordCount))
+	select {
+	case <-w.cancelled:
+	default:
+		w.recordCounts.WithLabelValues(w.bucketName, strconv.Itoa(w.committee), state).Set(float64(recordCount))
+	}
 }

@@ -110,17 +110,22 @@ func (w *writer) editRange(ctx context.Context, first, end uint64, depth editDep
 	if err != nil {
 		return nil, nil, err
 	}
+	others := &otherPacks{writer: w, recordIndex: first}
+	if depth >= depthScrub {
+		// A bucket that hangs must not keep the lock from the recent cursor.
+		others.listPacks(ctx)
+	}
 	lock := &w.packLocks[first/archive.BundleSize%uint64(len(w.packLocks))]
 	lock.Lock()
 	defer lock.Unlock()
-	edit, err := w.startEdit(ctx, first, depth)
+	edit, err := w.startEdit(ctx, first, depth, others)
 	if errors.Is(err, archive.ErrCorrupt) {
 		// change may read the rebuilt slots, whose parts must then exist.
 		if err = edit.rebuildIndex(ctx, err); err == nil {
 			err = edit.commitIndex(ctx)
 		}
 		if err == nil {
-			edit, err = w.startEdit(ctx, first, depth)
+			edit, err = w.startEdit(ctx, first, depth, others)
 		}
 	}
 	if err == nil {

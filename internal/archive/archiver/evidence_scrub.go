@@ -16,15 +16,29 @@ import (
 // readBackPackCount is the number of packs whose content a step of the scrub verifies. Each has about 27 MB.
 const readBackPackCount = 1
 
-// scrubEvidence checks the indexes of many packs and the content of few, and repairs what they lack.
-func (w *writer) scrubEvidence(ctx context.Context) error {
-	limit, err := archive.ReadCursor(ctx, w.objects, w.committee, w.generation, archive.CompleteCursor)
+// evidenceScrub checks the indexes of many packs and the content of few, and repairs what they lack.
+type evidenceScrub struct {
+	*writer
+	// lastCompleteIndex is the value of the complete cursor in the last step, or nil.
+	lastCompleteIndex *uint64
+}
+
+// scrubEvidence also does the work of the complete cursor for the later records, while one record stops that cursor.
+func (s *evidenceScrub) scrubEvidence(ctx context.Context) error {
+	completeIndex, err := archive.ReadCursor(ctx, s.objects, s.committee, s.generation, archive.CompleteCursor)
 	if err != nil {
 		return err
 	}
+	limit := completeIndex
+	if s.lastCompleteIndex != nil && *s.lastCompleteIndex == completeIndex {
+		if limit, err = archive.ReadCursor(ctx, s.objects, s.committee, s.generation, archive.RecentCursor); err != nil {
+			return err
+		}
+	}
+	s.lastCompleteIndex = &completeIndex
 	return errors.Join(
-		w.scrubPacks(ctx, archive.ScrubCursor, limit, backgroundPackCount, w.repairPack),
-		w.scrubPacks(ctx, archive.ReadBackCursor, limit, readBackPackCount, w.readPackBack),
+		s.scrubPacks(ctx, archive.ScrubCursor, limit, backgroundPackCount, s.repairPack),
+		s.scrubPacks(ctx, archive.ReadBackCursor, completeIndex, readBackPackCount, s.readPackBack),
 	)
 }
 

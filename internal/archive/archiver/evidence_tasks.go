@@ -24,6 +24,8 @@ const (
 	backgroundPackCount = 4
 	// windowsPerStep is the length of a step, after which the cursor is stored.
 	windowsPerStep = 2
+	// maxRecentFailureCount is the number of failed steps after which the recent cursor passes a pack that fails again.
+	maxRecentFailureCount = 3
 )
 
 // evidenceTask moves one cursor along the log, and reconciles the packs that it passes.
@@ -34,6 +36,8 @@ type evidenceTask struct {
 	window     packWindow
 	// depth is that of the follow-ups.
 	depth editDepth
+	// failureCount is the number of consecutive steps that have failed.
+	failureCount int
 	// getLimit returns the index that the cursor must not pass.
 	getLimit func(context.Context) (uint64, error)
 	// reconcile processes the records [first, end) of one pack, and returns the first that it must see again, or end.
@@ -166,21 +170,35 @@ func (t *evidenceTask) reconcileRange(ctx context.Context, first, end uint64) (n
 				next = min(next, packNext)
 			}
 			all = slices.Concat(all, later)
-			failure.addError(packErr)
+			if !errors.Is(packErr, errNotSupplied) && t.failureCount < maxRecentFailureCount || !t.leaveToCompleteCursor(ctx, packErr) {
+				failure.addError(packErr)
+			}
 			return nil
 		})
 	}
 	_ = packs.Wait()
 	if err = failure.err; err == nil {
-		err = t.reconcileFollowUps(ctx, all, t.depth, t.window.size)
-		// The complete cursor repeats the follow-ups, so a failure in an old pack need not delay new claims.
-		if t.depth == depthRecent && err != nil && !errors.Is(err, errLogChanged) && ctx.Err() == nil {
-			if !errors.Is(err, bucket.ErrConflict) {
-				t.reportFailure(t.cursorName, err)
-			}
+		if err = t.reconcileFollowUps(ctx, all, t.depth, t.window.size); t.leaveToCompleteCursor(ctx, err) {
 			err = nil
 		}
 	}
+	if err == nil {
+		t.failureCount = 0
+	} else if !errors.Is(err, bucket.ErrConflict) {
+		t.failureCount++
+	}
 	t.window.recordStep(len(durations), slices.Max(durations), ignoreError(err, bucket.ErrConflict) != nil)
 	return next, err
+}
+
+// leaveToCompleteCursor reports err, and whether the cursor may pass the records that have caused it. The recent cursor may,
+// because the complete cursor repeats its work, and so no old record delays new claims.
+func (t *evidenceTask) leaveToCompleteCursor(ctx context.Context, err error) bool {
+	if err == nil || t.cursorName != archive.RecentCursor || errors.Is(err, errLogChanged) || ctx.Err() != nil {
+		return false
+	}
+	if !errors.Is(err, bucket.ErrConflict) {
+		t.reportFailure(t.cursorName, err)
+	}
+	return true
 }

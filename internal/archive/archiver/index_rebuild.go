@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,6 +27,7 @@ func (e *packEdit) rebuildIndex(ctx context.Context, corruption error) error {
 	events, err := e.readEvents(ctx, first, min(first+archive.BundleSize, e.logSize))
 	if err == nil {
 		err = e.updateSlots(ctx, slices.Clone(events))
+		err = cmp.Or(err, e.postponement)
 	}
 	if err == nil && slices.ContainsFunc(events, func(event *verify.Event) bool { return e.mayLackStoredEvidence(ctx, event) }) {
 		err = fmt.Errorf("%w; neither the nodes nor another bucket have all of its evidence, so %w", corruption, errCorruptIndex)

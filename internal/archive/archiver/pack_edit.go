@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -41,7 +42,7 @@ const (
 type packEdit struct {
 	*writer
 	pack   *archive.Pack
-	others otherPacks
+	others *otherPacks
 	depth  editDepth
 	// firstIndex is that of any record of the pack.
 	firstIndex uint64
@@ -59,6 +60,8 @@ type packEdit struct {
 	isChanged, deletesKeys, hasDamagedSlot bool
 	// lostCount is the number of slots in which the edit has recorded a loss, and unrepairedCount that of slots that remain unreadable.
 	lostCount, unrepairedCount int
+	// postponement is the reason why a slot has not been updated.
+	postponement error
 }
 
 // openPack uses a new reader, because a cached policy or dictionary would hide the damage of its object.
@@ -67,7 +70,7 @@ func (w *writer) openPack(ctx context.Context, recordIndex uint64) (*archive.Pac
 }
 
 // startEdit returns the edit of an empty pack together with archive.ErrCorrupt.
-func (w *writer) startEdit(ctx context.Context, recordIndex uint64, depth editDepth) (*packEdit, error) {
+func (w *writer) startEdit(ctx context.Context, recordIndex uint64, depth editDepth, others *otherPacks) (*packEdit, error) {
 	logSize, err := w.Source.GetLogSize(ctx, w.committee)
 	if err != nil {
 		return nil, err
@@ -80,7 +83,7 @@ func (w *writer) startEdit(ctx context.Context, recordIndex uint64, depth editDe
 		return nil, errors.New(pack.GetIndexKey() + " was written in a later log generation than the cluster's")
 	}
 	return &packEdit{
-		writer: w, pack: pack, others: otherPacks{writer: w, recordIndex: recordIndex}, depth: depth, firstIndex: recordIndex, logSize: logSize,
+		writer: w, pack: pack, others: others, depth: depth, firstIndex: recordIndex, logSize: logSize,
 		initialParts: pack.ListParts(), partName: rand.Text(), checkedPolicies: map[string]bool{},
 	}, err
 }
@@ -230,7 +233,8 @@ func (e *packEdit) commitIndex(ctx context.Context) error {
 		e.Logger.Error("no node or other bucket has these claims, or one of their votes; unless all disks were lost, restore an earlier version of the index",
 			"archive", e.bucketName, "key", e.pack.GetIndexKey(), "record_count", e.lostCount)
 	}
-	return errors.Join(e.deleteEarlierIndexes(ctx), e.deleteUnusedParts(ctx, e.initialParts, e.pack.ListParts()))
+	err := errors.Join(e.deleteEarlierIndexes(ctx), e.deleteUnusedParts(ctx, e.initialParts, e.pack.ListParts()))
+	return cmp.Or(err, e.postponement)
 }
 
 func (e *packEdit) deleteUnusedParts(ctx context.Context, names, used []string) error {

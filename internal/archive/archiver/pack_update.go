@@ -2,6 +2,7 @@ package archiver
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"reflect"
 	"slices"
@@ -9,12 +10,16 @@ import (
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/internal/archive"
+	"github.com/lorvane/quorate/internal/protocol/evidence"
 	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
 )
 
 // maxAppendedBytes is the size of a slot from which an update rewrites it as one extent. It keeps a slot within archive.MaxPartBytes.
 const maxAppendedBytes = archive.MaxPartBytes / 2
+
+// errNotSupplied means that a quorum of nodes has answered, so the failure concerns only one record.
+var errNotSupplied = errors.New("the nodes list the evidence, but do not supply it")
 
 // slotUpdate forms the union of a record's slot, the other buckets and the nodes.
 type slotUpdate struct {
@@ -35,6 +40,7 @@ type slotUpdate struct {
 	fragments           []archive.Copy
 	hasReadOtherBuckets bool
 	isHeldByNode        bool
+	isPostponed         bool
 }
 
 func (e *packEdit) listStates(ctx context.Context, events []*verify.Event) ([]client.AuditState, error) {
@@ -71,8 +77,9 @@ func (e *packEdit) updateSlots(ctx context.Context, events []*verify.Event) erro
 	}
 	// Filling a bucket from the other one spares the nodes.
 	e.readOtherCopies(ctx, updates, func(update *slotUpdate) bool { return update.union.Bundle == nil })
-	if err := e.fetchBundles(ctx, updates); err != nil {
-		return err
+	e.fetchBundles(ctx, updates)
+	if updates = slices.DeleteFunc(updates, func(update *slotUpdate) bool { return update.isPostponed }); len(updates) == 0 {
+		return nil
 	}
 	if err := e.restorePolicies(ctx, updates); err != nil {
 		return err
@@ -129,11 +136,20 @@ func (e *packEdit) planUpdates(ctx context.Context, events []*verify.Event) (upd
 				return (state.Ballots.First|state.Ballots.AfterClose)>>uint(ballot.Replica)&1 != 0
 			})
 		}
-		if e.mayGainEvidence(ctx, update) {
+		if e.closeUnchangedTally(update); e.mayGainEvidence(ctx, update) {
 			updates = append(updates, update)
 		}
 	}
 	return updates, nil
+}
+
+// closeUnchangedTally spares the read of an open slot whose tally has closed with the same votes.
+func (e *packEdit) closeUnchangedTally(update *slotUpdate) {
+	if slot := update.slot; slot.HasExtents() && slot.IsOpen && update.expected.LateVotesDigest != (claim.Digest{}) {
+		slot.IsOpen = false
+		slot.IsOpen = slot.CheckComplete(update.expected) != nil
+		e.isChanged = e.isChanged || !slot.IsOpen
+	}
 }
 
 // mayGainEvidence reads no extent.
@@ -180,7 +196,8 @@ func (e *packEdit) applyUpdate(ctx context.Context, update *slotUpdate, remainin
 	described, stored := update.describeUnion(), update.slot
 	isEvicted := update.state.Status == client.AuditMissing
 	if described == nil && isEvicted {
-		return e.recordAbsence(update)
+		e.recordAbsence(update)
+		return nil
 	}
 	if described != nil && update.state.Status != client.AuditOpen {
 		if e.depth == depthRecent {
@@ -188,15 +205,21 @@ func (e *packEdit) applyUpdate(ctx context.Context, update *slotUpdate, remainin
 				return nil
 			}
 		} else if err := e.recordLostVoters(update, described); err != nil {
-			return err
+			e.postponeUpdate(err)
+			return nil
 		}
 	}
 	// The nodes cannot supply a vote that has followed the eviction unless they can read the slot.
 	if err := described.CheckComplete(update.expected); err != nil && (described == nil || !described.IsOpen && (!isEvicted || !update.isDamaged)) {
-		return fmt.Errorf("the nodes list the evidence of record %d, but do not supply it: %w", update.event.Certificate.Index, err)
+		claimID, _, _ := update.event.Record.GetHistoryPosition()
+		e.postponeUpdate(fmt.Errorf("claim %s of record %d: %w: %w", claimID, update.event.Certificate.Index, errNotSupplied, err))
+		return nil
 	}
 	described.RecordHash = archive.NewSlot(update.event.Certificate.Record).RecordHash
 	extent := update.planExtents(described)
+	if bundle := update.union.Bundle; described.IsOpen {
+		described.LateVotesDigest = evidence.HashLateVotes(bundle.Votes, bundle.SecondVotes, described.Ballots)
+	}
 	if extent != nil {
 		if len(described.Extents) == 0 {
 			e.reservePart(remainingCount)
@@ -248,25 +271,33 @@ func (u *slotUpdate) planExtents(described *archive.Slot) *verify.AuditBundle {
 	if !isSuperset || u.slot.CountBytes() > maxAppendedBytes {
 		return u.union.Bundle
 	}
-	if described.Extents = slices.Clone(u.slot.Extents); added == nil && u.expected.LateVotesDigest == (claim.Digest{}) {
+	if described.Extents = slices.Clone(u.slot.Extents); added == nil && !u.slot.IsOpen && u.expected.LateVotesDigest == (claim.Digest{}) {
 		described.LateVotesDigest = u.slot.LateVotesDigest
 	}
 	return added
 }
 
 // recordAbsence handles a record whose claim no source has supplied.
-func (e *packEdit) recordAbsence(update *slotUpdate) error {
+func (e *packEdit) recordAbsence(update *slotUpdate) {
 	switch slot := update.slot; {
 	case e.depth == depthRecent, slot != nil && slot.Absence == archive.Lost:
 	case e.others.err != nil:
-		return e.others.err
+		e.postponeUpdate(e.others.err)
 	case slot.HasExtents():
 		// The slot keeps its keys, because the operator may restore the object.
-		e.isChanged, slot.IsOpen = e.isChanged || slot.IsOpen, false
+		if slot.IsOpen {
+			slot.IsOpen, slot.LateVotesDigest, e.isChanged = false, claim.Digest{}, true
+		}
 		e.unrepairedCount++
 	default:
 		e.resetSlot(update.event, archive.Lost)
 		e.lostCount++
 	}
-	return nil
+}
+
+// postponeUpdate leaves one slot as it is. The edit stores the others, and then fails.
+func (e *packEdit) postponeUpdate(cause error) {
+	if e.postponement == nil || errors.Is(e.postponement, errNotSupplied) {
+		e.postponement = cause
+	}
 }

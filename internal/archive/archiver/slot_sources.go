@@ -122,8 +122,8 @@ func (e *packEdit) readOtherCopies(ctx context.Context, updates []*slotUpdate, i
 	}
 }
 
-// fetchBundles adds the nodes' claim and votes to each union that lacks one of those.
-func (e *packEdit) fetchBundles(ctx context.Context, updates []*slotUpdate) error {
+// fetchBundles adds the nodes' claim and votes to each union that lacks one of those. It postpones the updates for which that fails.
+func (e *packEdit) fetchBundles(ctx context.Context, updates []*slotUpdate) {
 	var requests []client.AuditRequest
 	updates = slices.DeleteFunc(slices.Clone(updates), func(update *slotUpdate) bool {
 		described := update.describeUnion()
@@ -141,15 +141,18 @@ func (e *packEdit) fetchBundles(ctx context.Context, updates []*slotUpdate) erro
 		requests = append(requests, request)
 	}
 	if len(requests) == 0 {
-		return nil
+		return
 	}
 	bundles, err := e.Source.FetchAudits(ctx, e.committee, requests)
-	if err != nil {
-		return fmt.Errorf("fetch the votes from record %d on: %w", updates[0].event.Certificate.Index, err)
-	}
-	for position, bundle := range bundles {
-		update := updates[position]
+	for position, update := range updates {
+		var bundle *verify.AuditBundle
+		if position < len(bundles) {
+			bundle = bundles[position]
+		}
 		if update.isHeldByNode = bundle != nil; bundle == nil {
+			if update.isPostponed = err != nil; update.isPostponed {
+				e.postponeUpdate(fmt.Errorf("fetch the votes of record %d: %w", update.event.Certificate.Index, err))
+			}
 			continue
 		}
 		state, earlier := update.state, update.union
@@ -162,7 +165,6 @@ func (e *packEdit) fetchBundles(ctx context.Context, updates []*slotUpdate) erro
 		update.union = fetched
 		e.mergeCopy(update, earlier, true)
 	}
-	return nil
 }
 
 // fetchRationales asks the nodes for the rationales that the unions lack, unless they have evicted the claim and disproved those before.

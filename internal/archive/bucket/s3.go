@@ -90,8 +90,17 @@ func (b *s3Bucket) GetRange(ctx context.Context, key string, offset, length int6
 func (b *s3Bucket) IsVersioned(ctx context.Context) (_ bool, err error) {
 	ctx, finish := startRequest(ctx, b.name, 0)
 	defer finish(&err)
-	versioning, err := b.client.GetBucketVersioning(ctx, b.name)
+	versioning, err := b.readVersioning(ctx)
 	return versioning.Enabled(), err
+}
+
+// readVersioning returns an empty status if the server has no versioning.
+func (b *s3Bucket) readVersioning(ctx context.Context) (minio.BucketVersioningConfiguration, error) {
+	versioning, err := b.client.GetBucketVersioning(ctx, b.name)
+	if hasCode(err, minio.NotImplemented) {
+		return minio.BucketVersioningConfiguration{}, nil
+	}
+	return versioning, err
 }
 
 func (b *s3Bucket) DeleteEarlierVersions(ctx context.Context, key string, maxBytes int64, isNeeded func(string, []byte) bool) error {
@@ -142,18 +151,16 @@ func hasCode(err error, code string) bool {
 	return response.Code == code
 }
 
-// listVersions needs no permission to list versions if the bucket has never had any.
+// listVersions needs neither the permission nor the server's ability to list versions if the bucket has never had any.
 func (b *s3Bucket) listVersions(ctx context.Context, key string) (versions []minio.ObjectInfo, err error) {
 	ctx, finish := startRequest(ctx, key, 0)
 	defer finish(&err)
 	name := path.Join(b.prefix, key)
 	for version := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: name, WithVersions: true}) {
-		if hasCode(version.Err, minio.AccessDenied) {
-			if versioning, err := b.client.GetBucketVersioning(ctx, b.name); err == nil && versioning.Status == "" {
+		if version.Err != nil {
+			if versioning, err := b.readVersioning(ctx); err == nil && versioning.Status == "" {
 				return nil, nil
 			}
-		}
-		if version.Err != nil {
 			return nil, version.Err
 		}
 		if version.Key == name {

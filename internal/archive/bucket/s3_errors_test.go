@@ -68,3 +68,10 @@ func TestOnlyADeniedDeletionLeavesVersionsWithoutAnError(t *testing.T) {
 		}
 	}
 }
+
+func TestAServerWithoutVersioningHasNoVersionsToDelete(t *testing.T) {
+	objects := openMockBucket(t, func(response http.ResponseWriter, _ *http.Request) {
+		writeS3Error(response, http.StatusNotImplemented, "NotImplemented")
+	})
+	require.NoError(t, objects.DeleteEarlierVersions(t.Context(), "key", 100, func(string, []byte) bool { return false }))
+}

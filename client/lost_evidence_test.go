@@ -1,0 +1,34 @@
+package client
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+func TestALossNeedsAQuorumThatIncludesAnHonestWitness(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		c := f.newClient(clientKey, Options{})
+		f.decideClaim(c, newClaim("A"))
+		failAudits := func(message string) script {
+			return interceptMethod("GetAudit", func(scriptedCall) (any, error) { return nil, status.Error(codes.DataLoss, message) })
+		}
+		f.setScript(0, replicaCount, failAudits("the bucket is down"))
+		f.setScript(0, faultLimit, failAudits(wire.EvidenceLostMessage))
+		_, err := c.GetAudit(f.ctx, "A")
+		require.ErrorIs(t, err, ErrUnavailable)
+
+		f.setScript(0, replicaCount, failAudits(wire.EvidenceLostMessage))
+		_, err = c.GetAudit(f.ctx, "A")
+		require.ErrorIs(t, err, ErrLost)
+
+		f.setScript(0, replicaCount, editReplies(func(reply *wire.AuditResponse) { reply.Bundle, reply.HasLostVotes = []byte("{}"), true }))
+		_, err = c.GetAudit(f.ctx, "A")
+		require.ErrorIs(t, err, ErrLost)
+	})
+}
