@@ -127,12 +127,18 @@ func TestLearnerReplacesAVoterUnderLoad(t *testing.T) {
 	require.NoError(t, err)
 	_, err = verifier.VerifyExport(bytes.NewReader(export))
 	require.NoError(t, err)
-	var families [][]string
+	// An attempt keeps the voters of its admission, so the decisions of two epochs can alternate.
+	var familiesByEpoch [][][]string
 	for exported, err := range verify.ReadExport(bytes.NewReader(export)) {
 		if require.NoError(t, err); exported.Audit != nil {
-			families = append(families, exported.Families)
+			epoch := int(exported.Entry.Decision.MembershipEpoch)
+			for len(familiesByEpoch) <= epoch {
+				familiesByEpoch = append(familiesByEpoch, nil)
+			}
+			familiesByEpoch[epoch] = append(familiesByEpoch[epoch], exported.Families)
 		}
 	}
+	families := slices.Concat(familiesByEpoch...)
 	require.Equal(t, [][]string{{"a", "b", "c", "d"}, {"a", "b", "c", "d", ""}, {"", "b", "c", "d", "e"}}, slices.CompactFunc(families, slices.Equal))
 	report, err := evaluation.ReplayPolicy(checker.GetDefaultPolicy(), bytes.NewReader(export))
 	require.NoError(t, err)
