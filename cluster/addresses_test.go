@@ -15,6 +15,6 @@ func TestClusterFileAddsOrReplacesCertifiedAddresses(t *testing.T) {
 		return [][]string{membership.ListAddresses(0), membership.ListAddresses(1), membership.ListAddresses(2)}
 	}
 	require.Equal(t, [][]string{{"old:0", "new:0"}, {"old:1", "new:1"}, {"old:2"}}, listAll())
-	membership.configured.IgnoresCertifiedAddresses = true
+	membership.IsRehearsal = true
 	require.Equal(t, [][]string{{"new:0"}, {"new:1"}, {unlistedAddress}}, listAll())
 }

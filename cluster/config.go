@@ -43,6 +43,9 @@ type Config struct {
 	Policy         jsontext.Value `json:"policy"`
 	// Archives holds the URLs of the buckets with which the log starts.
 	Archives []string `json:"archives,omitempty"`
+	// IsRehearsal marks a copy that has the keys of a cluster and must not affect it. The copy dials only the addresses in
+	// this file, writes no bucket of the original, and signs loss acceptances that the original rejects.
+	IsRehearsal bool `json:"rehearsal,omitzero"`
 }
 
 // ClientKey authorizes its holder to submit and read claims.
@@ -56,8 +59,6 @@ type Committee struct {
 	Replicas []Replica `json:"replicas"`
 	// AddedAddresses holds, by index, a further address of replicas that the log has added to Replicas.
 	AddedAddresses map[int]string `json:"added_addresses,omitempty"`
-	// IgnoresCertifiedAddresses confines a copy of a cluster to the addresses in this file. Those in its log are the original's.
-	IgnoresCertifiedAddresses bool `json:"ignores_certified_addresses,omitzero"`
 }
 
 // Replica is the public description of one node.
@@ -181,7 +182,7 @@ func (c *Config) NewMembership(committee int) (*Membership, error) {
 			return nil, fmt.Errorf("added_addresses[%d] %q is not HOST:PORT", index, address)
 		}
 	}
-	membership.Admins, membership.configured = c.GetAdmins(), c.Committees[committee]
+	membership.Admins, membership.configured, membership.IsRehearsal = c.GetAdmins(), c.Committees[committee], c.IsRehearsal
 	if membership.GenesisDigest, err = c.ComputeGenesisDigest(); err != nil {
 		return nil, err
 	}

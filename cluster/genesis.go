@@ -15,10 +15,10 @@ import (
 //
 // The digest covers the canonical JSON (RFC 8785) of the configuration, so white space, member
 // order and the spelling of numbers do not change it. It omits the replicas' addresses, so that a
-// cluster can move to other machines.
+// cluster can move to other machines, and IsRehearsal, so that a copy can read its archive.
 func (c *Config) ComputeGenesisDigest() (string, error) {
 	normalized := *c
-	normalized.AdminThreshold, normalized.Committees = c.GetAdmins().Threshold, nil
+	normalized.AdminThreshold, normalized.Committees, normalized.IsRehearsal = c.GetAdmins().Threshold, nil, false
 	for _, committee := range c.Committees {
 		replicas := slices.Clone(committee.Replicas)
 		for index := range replicas {

@@ -35,6 +35,8 @@ type Membership struct {
 	GenesisDigest string
 	// Admins holds the admin keys of the epoch, under the same condition.
 	Admins Admins
+	// IsRehearsal is that of the Config, under the same condition.
+	IsRehearsal bool
 	// configured is the committee in cluster.json, under the same condition.
 	configured Committee
 
@@ -142,7 +144,8 @@ func (m *Membership) ListAddresses(index int) []string {
 	if index < len(m.configured.Replicas) {
 		configuredAddress = m.configured.Replicas[index].Address
 	}
-	if m.configured.IgnoresCertifiedAddresses {
+	// The certified addresses of a rehearsal are the original's.
+	if m.IsRehearsal {
 		return []string{cmp.Or(configuredAddress, unlistedAddress)}
 	}
 	return slices.Compact([]string{m.Replicas[index].Address, cmp.Or(configuredAddress, m.Replicas[index].Address)})
@@ -208,7 +211,7 @@ func (m *Membership) deriveEpoch(replicas []Replica) (*Membership, error) {
 	if err != nil {
 		return nil, err
 	}
-	next.GenesisDigest, next.Admins, next.configured = m.GenesisDigest, m.Admins, m.configured
+	next.GenesisDigest, next.Admins, next.IsRehearsal, next.configured = m.GenesisDigest, m.Admins, m.IsRehearsal, m.configured
 	next.MembershipEpoch, next.Previous = m.MembershipEpoch, m
 	return next, nil
 }

@@ -32,6 +32,8 @@ type Manifest struct {
 	GenesisDigest string `json:"genesis_digest"`
 	// LossAcceptance has started the generation. Generation 0 has none.
 	LossAcceptance jsontext.Value `json:"loss_acceptance,omitzero"`
+	// IsRehearsal is that of the writer's cluster.json.
+	IsRehearsal bool `json:"rehearsal,omitzero"`
 }
 
 // Backfill states that the records in [NextIndex, EndIndex) may not be archived yet, although the checkpoint covers them.

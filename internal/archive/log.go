@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,9 @@ import (
 
 // ErrCorrupt means that an object exists but fails verification.
 var ErrCorrupt = errors.New("the object is corrupt")
+
+// ErrOtherInstance means that a bucket has the cluster's keys, and a log generation that the reader's cluster has not accepted.
+var ErrOtherInstance = errors.New("the bucket has the log of another instance of this cluster")
 
 func newCorruptError(key string, cause error) error {
 	return fmt.Errorf("%s: %w: %w", key, ErrCorrupt, cause)
@@ -79,6 +83,8 @@ func OpenLog(ctx context.Context, objects bucket.Reader, config *cluster.Config,
 		return nil, fmt.Errorf("%s: format_version is %d; this release reads version %d", key, manifest.FormatVersion, FormatVersion)
 	case manifest.GenesisDigest != chain.GetMembership().GenesisDigest:
 		return nil, fmt.Errorf("%s: genesis_digest is not that of cluster %s, so the archive belongs to another cluster", key, config.ID)
+	case manifest.IsRehearsal && !config.IsRehearsal:
+		return nil, fmt.Errorf("%s: %w, which is a rehearsal", key, ErrOtherInstance)
 	}
 	if chain, err = chain.AcceptLoss(manifest.LossAcceptance, 0); err != nil || chain.GetGeneration() != generation {
 		return nil, newCorruptError(key, errors.Join(fmt.Errorf("loss_acceptance does not start generation %d", generation), err))
@@ -87,6 +93,17 @@ func OpenLog(ctx context.Context, objects bucket.Reader, config *cluster.Config,
 	log.chain.Store(chain)
 	log.verifier, err = verify.New(config)
 	return log, err
+}
+
+// CheckGenerationKnown returns ErrOtherInstance unless the generation is the one that the JSON knownAcceptance has started,
+// or an earlier one. A copy of the cluster can sign any other, so no node may learn a generation from a bucket.
+func (l *Log) CheckGenerationKnown(knownAcceptance []byte) error {
+	archived := l.chain.Load().Acceptance
+	known, _ := checkpoint.ParseLossAcceptance(knownAcceptance) // It is nil in generation 0.
+	if archived == nil || known != nil && (archived.Generation < known.Generation || bytes.Equal(archived.ComputeDigest(), known.ComputeDigest())) {
+		return nil
+	}
+	return fmt.Errorf("%w, in generation %d", ErrOtherInstance, l.Generation)
 }
 
 // GetVerifier returns a verifier of the log's cluster.

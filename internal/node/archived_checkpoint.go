@@ -112,7 +112,8 @@ func (n *node) showArchivedCheckpoints(ctx context.Context, tasks *sync.WaitGrou
 	n.bucketInspector.inspectBuckets(buckets)
 	// The archive watcher reports a bucket that stays unreadable.
 	tasks.Go(func() {
-		for len(listUnread()) > 0 && delay.Sleep(ctx, archivedCheckpointRetryInterval) {
+		for isDone := false; !isDone; {
+			isDone = len(listUnread()) == 0 || !delay.Sleep(ctx, archivedCheckpointRetryInterval)
 		}
 	})
 }
@@ -134,20 +135,32 @@ func (n *node) showArchivedCheckpoint(ctx context.Context, url string) (*wire.Bu
 	if archived == nil {
 		return &wire.BucketState{}, err
 	}
-	chain := archived.GetChain()
+	knownAcceptance := n.view.Load().lossAcceptance
+	foreignErr := archived.CheckGenerationKnown(knownAcceptance)
+	if foreignErr == nil {
+		return n.showArchivedView(url, archived), nil
+	}
+	// If the node's machine was rolled back, the bucket also has the end of the node's own generation.
+	if log, err := archive.OpenLog(ctx, objects, n.config.Cluster, n.config.Committee, n.view.Load().generation); err == nil && log.CheckGenerationKnown(knownAcceptance) == nil {
+		if earlier, err := log.ReadView(ctx); err == nil {
+			n.showArchivedView(url, earlier)
+		}
+	}
+	return nil, fmt.Errorf("%w; if this cluster has accepted that loss, run quorate restore into empty data directories", foreignErr)
+}
+
+func (n *node) showArchivedView(url string, archived *archive.View) *wire.BucketState {
 	defer n.executor.requestAdvance()
 	n.executor.mutex.Lock()
 	defer n.executor.mutex.Unlock()
-	state, err := n.replica.ExchangeHistory(&wire.HistoryReport{
-		Checkpoints: [][]byte{archived.GetNote()}, LossAcceptance: chain.EncodedAcceptance, EpochCertificates: chain.EncodedCertificates,
-	})
+	state, err := n.replica.ExchangeHistory(&wire.HistoryReport{Checkpoints: [][]byte{archived.GetNote()}, EpochCertificates: archived.GetChain().EncodedCertificates})
 	if err != nil {
 		n.logger.Warn("the node's epochs do not verify the archived checkpoint", "archive", url, "error", err)
 	}
 	return &wire.BucketState{
 		LogSize:         n.countUnvoidedRecords(archived.Generation, archived.Checkpoint.Size),
 		IsContradicting: err != nil || !state.IncludesCheckpoints && state.LogSize >= archived.Checkpoint.Size,
-	}, nil
+	}
 }
 
 // countUnvoidedRecords returns how many of the first size records of generation the last accepted loss may have kept.

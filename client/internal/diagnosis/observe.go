@@ -55,7 +55,8 @@ type observation struct {
 	draft     *checkpoint.LossAcceptance
 	holderErr error
 	// states is indexed by replica.
-	states []*wire.HistoryState
+	states      []*wire.HistoryState
+	isRehearsal bool
 }
 
 // Report describes one committee.
@@ -79,6 +80,7 @@ func DiagnoseCommittee(ctx context.Context, c *quorumclient.Committee) (Report, 
 	voters := c.GetVoters()
 	states, callErrors := lossacceptance.CollectStates(ctx, c, report)
 	o := observation{quorum: voters.Quorum, weakQuorumSize: voters.WeakQuorumSize, draft: lossacceptance.FindHaltedLog(c, states), states: states}
+	o.isRehearsal = c.GetMembership().IsRehearsal
 	for _, n := range voters.Nodes {
 		if n.Index < len(states) {
 			o.nodes = append(o.nodes, describeNode(n, states[n.Index], callErrors[n.Index]))

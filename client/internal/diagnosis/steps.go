@@ -92,7 +92,7 @@ func (o *observation) selectHaltRepair() string {
 	case contradicted != nil:
 		return fmt.Sprintf("Replicas %v have run on old backups before the newest data started. If that lasts, stop all nodes, keep a copy of their data, "+
 			"give each the data with which you began the restore, and start them all at once.", contradicted)
-	case archiveErr != nil:
+	case archiveErr != nil && (!o.isRehearsal || source.LogSize == 0):
 		return fmt.Sprintf("Paid records may be missing: %v.", archiveErr)
 	case !isAllHalted && o.draft == nil:
 		return "Only some nodes have halted. Repair any partition between them. If that does not end the halt, stop all nodes and start them again."

@@ -136,8 +136,8 @@ func collectEndorsements(ctx context.Context, c *quorumclient.Committee, accepta
 			break
 		}
 		if c.Runtime.SleepUnlessClosed(ctx, quorumclient.WatchRetryInterval) != nil {
-			return fmt.Errorf("%w; check that the nodes are still halted, that their directories are writable and that their clocks are right, "+
-				"and repeat the command", err)
+			return fmt.Errorf("%w; check that the nodes are still halted, that their directories are writable, that their clocks are right "+
+				"and that every cluster.json agrees on rehearsal, and repeat the command", err)
 		}
 	}
 	return nil

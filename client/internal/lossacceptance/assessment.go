@@ -136,11 +136,12 @@ func (a *Assessment) CheckArchive(lostURLs []string) error {
 				"restore from it into empty data directories, or void its further records with `accept-loss --discard-archived-records`", url, replicas)
 		case size > a.keptSize:
 			return fmt.Errorf("the nodes hold %d records and the archive has %d, in %q according to replicas %v, whose payments may have been made; "+
-				"stop the nodes, run `quorate restore` for each, with the node's --data, and start them; in a rehearsal beside the running original, "+
-				"or if the restore cannot succeed, void the remaining records with `accept-loss --discard-archived-records`", a.keptSize, size, url, replicas)
+				"stop the nodes, run `quorate restore` for each, with the node's --data, and start them; "+
+				"if that cannot succeed, void the remaining records with `accept-loss --discard-archived-records`; "+
+				`a rehearsal needs "rehearsal": true in every cluster.json instead`, a.keptSize, size, url, replicas)
 		case !isRead && unreadErr == nil && !slices.Contains(lostURLs, url):
 			unreadErr = fmt.Errorf("replicas %v cannot read a bucket, %q, which may hold further payments: %#q; make it readable; "+
-				"only if it is lost, give it up with `accept-loss --lost-bucket URL`", replicas, url, cmp.Or(reports.findReadError(), "it has not answered yet"))
+				"only if it is lost or a rehearsal's, give it up with `accept-loss --lost-bucket URL`", replicas, url, cmp.Or(reports.findReadError(), "it has not answered yet"))
 		}
 	}
 	if unreadErr == nil && a.shownSize > a.keptSize {

@@ -199,7 +199,7 @@ func (w *writer) openBucket(ctx context.Context) (manifest archive.Manifest, err
 		return manifest, err
 	}
 	manifest = archive.Manifest{FormatVersion: archive.FormatVersion, GenesisDigest: membership.GenesisDigest, LossAcceptance: w.Source.GetLossAcceptance(w.committee)}
-	if manifest.LossAcceptance != nil {
+	if manifest.IsRehearsal = w.Config.IsRehearsal; manifest.LossAcceptance != nil {
 		acceptance, err := checkpoint.ParseLossAcceptance(manifest.LossAcceptance)
 		if err != nil {
 			return manifest, err

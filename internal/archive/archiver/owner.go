@@ -82,6 +82,22 @@ func (w *writer) checkOwner(stored owner) error {
 	return nil
 }
 
+// checkRehearsal keeps a rehearsal from a bucket that the original has written. archive.OpenLog does the reverse.
+func (w *writer) checkRehearsal(ctx context.Context) error {
+	if !w.Config.IsRehearsal {
+		return nil
+	}
+	generations, err := archive.ListGenerations(ctx, w.objects, w.committee)
+	if len(generations) == 0 {
+		return ignoreError(err, bucket.ErrUnavailable)
+	}
+	manifest, _, err := archive.ReadJSON[archive.Manifest](ctx, w.objects, archive.GetManifestKey(w.committee, generations[0]))
+	if err == nil && !manifest.IsRehearsal {
+		return errors.New("the bucket belongs to the original of this rehearsal; give the rehearsal an empty one with `quorate admin set-archive --abandon-current`")
+	}
+	return err
+}
+
 // hasOwnerProcesses reports whether more than f voters still run the process that stored names. The cluster is otherwise
 // the owner after a restart, or a clone of its machines.
 func (w *writer) hasOwnerProcesses(stored owner) bool {
@@ -122,6 +138,9 @@ func (w *writer) resumeOwnership(ctx context.Context, stored owner, version buck
 // acquireOwnership must precede every write to the bucket. It takes a bucket without an owner only if that is empty
 // or has a prefix of the cluster's log.
 func (w *writer) acquireOwnership(ctx context.Context) error {
+	if err := w.checkRehearsal(ctx); err != nil {
+		return err
+	}
 	stored, version, err := w.readOwner(ctx)
 	if err == nil {
 		// A writer that has had the bucket has watched its nodes restart.

@@ -131,6 +131,9 @@ func (t *takeover) challengeOwner(ctx context.Context, isOtherBucketUnread bool)
 	if _, err := t.openBucket(ctx); err != nil {
 		return err
 	}
+	if err := t.checkRehearsal(ctx); err != nil {
+		return err
+	}
 	stored, version, err := t.readOwner(ctx)
 	if err != nil && !isMissingOrCorrupt(err) {
 		return err

@@ -55,10 +55,10 @@ func (s *Session) SetArchive(ctx context.Context, urls []string, abandonsCurrent
 	return s.applyToAll(ctx, record.AdminCommand{Action: record.ActionSetArchive, Archives: urls})
 }
 
-// checkDroppedBuckets returns nil if no committee loses evidence, or the second copy of evicted claims, when urls replaces its buckets.
+// checkDroppedBuckets returns nil if no committee gets a foreign bucket, and none loses evidence, or the second copy of evicted claims, when urls replaces its buckets.
 func (s *Session) checkDroppedBuckets(ctx context.Context, urls []string, options archiveOptions) error {
-	if options.AbandonsCurrent {
-		return nil
+	if err := s.checkAddedBuckets(ctx, urls); err != nil || options.AbandonsCurrent {
+		return err
 	}
 	statuses, err := s.readStatuses(ctx)
 	for _, status := range statuses {

@@ -79,7 +79,8 @@ func (s *Session) AcceptLoss(ctx context.Context, proposalPath string) (losses [
 // checkKeepsArchive also reports how many records loss voids.
 func (s *Session) checkKeepsArchive(ctx context.Context, loss AcceptedLoss) error {
 	assessment, err := s.client.AssessLossAcceptance(ctx, loss.Committee, loss.Acceptance.Encode())
-	if err == nil && !s.allowsArchiveLoss {
+	// The acceptance of a rehearsal voids nothing of the original, whose archive keeps growing.
+	if err == nil && !s.allowsArchiveLoss && !loss.Acceptance.IsRehearsal {
 		err = assessment.CheckArchive(s.lostBuckets)
 	}
 	if err != nil {

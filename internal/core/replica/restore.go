@@ -48,7 +48,12 @@ func Restore(config *cluster.Config, committee int, store kv.LoggedStore, archiv
 	if err != nil {
 		return err
 	}
-	if err := checkRestorable(state, epochs.GetChain(), archived); err != nil {
+	signedText, err := store.GetLog().Get([]byte{replicastore.KeySignedCheckpoint})
+	if err != nil {
+		return err
+	}
+	signed, _ := checkpoint.ParseText(signedText) // LoadState rejects a corrupt text.
+	if err := checkRestorable(state, signed, epochs.GetChain(), archived); err != nil {
 		return err
 	}
 	if chain := epochs.GetChain(); cmp.Or(
@@ -77,7 +82,8 @@ func Restore(config *cluster.Config, committee int, store kv.LoggedStore, archiv
 	return errors.Join(forkdetection.StageArchivedRecords(store, state.GetLogSize(), archived.Checkpoint, archived.VisitRecords), protected.GetError(), store.GetLog().Sync(), store.Sync())
 }
 
-func checkRestorable(state *ledger.Ledger, chain *epochchain.Chain, archived ArchivedLog) error {
+// checkRestorable takes the last checkpoint that the replica has signed, because state ends at its last snapshot.
+func checkRestorable(state *ledger.Ledger, signed checkpoint.Checkpoint, chain *epochchain.Chain, archived ArchivedLog) error {
 	const instruction = "keep a copy, and restore into an empty data directory"
 	generation := archived.Chain.GetGeneration()
 	switch {
@@ -89,9 +95,16 @@ func checkRestorable(state *ledger.Ledger, chain *epochchain.Chain, archived Arc
 		return fmt.Errorf("log generation %d has voided the archived snapshot of generation %d; %s", chain.GetGeneration(), generation, instruction)
 	case state.GetCommitIndex() > 0 && state.GetGeneration() != generation:
 		return fmt.Errorf("the data directory has log generation %d, and the archive has generation %d; %s", state.GetGeneration(), generation, instruction)
+	case signed.Size > 0 && signed.Generation != generation:
+		return fmt.Errorf("the data directory has %d records of log generation %d, and the archive has generation %d; %s", signed.Size, signed.Generation, generation, instruction)
 	case state.IsImporting() && state.GetLogSize() > archived.Snapshot.Size:
 		return fmt.Errorf("the data directory has %d records of an unfinished state transfer, and the archived snapshot covers %d; %s",
 			state.GetLogSize(), archived.Snapshot.Size, instruction)
+	}
+	if signed.Size > 0 && signed.Size <= archived.Checkpoint.Size {
+		if root, err := archived.ComputeRoot(signed.Size); err != nil || root != signed.Root {
+			return cmp.Or(err, fmt.Errorf("the %d records that the node has signed differ from the archived ones, which proves a fork; %s", signed.Size, instruction))
+		}
 	}
 	size := min(state.GetLogSize(), archived.Checkpoint.Size)
 	if size == 0 {

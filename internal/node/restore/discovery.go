@@ -16,16 +16,21 @@ import (
 
 // discovery holds the buckets that FindBuckets has opened. It opens each URL once.
 type discovery struct {
-	config   *deployment.NodeConfig
+	config *deployment.NodeConfig
+	// urls, buckets and views describe the buckets that have records.
+	urls     []string
 	buckets  []bucket.Reader
 	views    []*archive.View
 	failures map[string]error
+	// conflicts holds the failures of the buckets whose log differs from that of an earlier one.
+	conflicts []error
 }
 
 // FindBuckets returns the buckets for FillNode. It starts from namedURLs, or else from the node directory, and follows
 // the set_archive records of the newest log that it has found, because a backup can name a bucket that was dropped since.
 //
-// It fails if a bucket that may hold newer records is unreadable. With namedURLs, only those must be readable.
+// It fails if a bucket that may hold newer records is unreadable, or if two hold different logs. With namedURLs,
+// it leaves out such a bucket unless it is one of those.
 func FindBuckets(ctx context.Context, config *deployment.NodeConfig, namedURLs []string) ([]bucket.Reader, error) {
 	trusted, err := deployment.ReadNodeState[deployment.NodeTrustedCheckpoint](config.Directory, deployment.NodeTrustedCheckpointFileName)
 	if err != nil {
@@ -46,9 +51,15 @@ func FindBuckets(ctx context.Context, config *deployment.NodeConfig, namedURLs [
 		laterURLs, _ := trusted.ListLaterArchives(newest.Generation, newest.Checkpoint.Size)
 		currentURLs = slices.Concat(currentURLs, laterURLs)
 		d.openBuckets(ctx, laterURLs)
+		if err := d.openInheritedBuckets(ctx, newest, trusted); err != nil {
+			return nil, err
+		}
 	}
 	if err := d.joinFailures(namedURLs); err != nil {
 		return nil, err
+	}
+	if err := errors.Join(d.conflicts...); err != nil && len(namedURLs) == 0 {
+		return nil, fmt.Errorf("%w; one may be a rehearsal's, or have records that an accepted loss has discarded; name the right one with --archive", err)
 	}
 	switch err := d.joinFailures(currentURLs); {
 	case err != nil && len(namedURLs) == 0:
@@ -84,11 +95,59 @@ func (d *discovery) openBuckets(ctx context.Context, urls []string) {
 		if err == nil {
 			view, err = archive.FindPublishedView(ctx, objects, d.config.Cluster, d.config.Committee)
 		}
-		if d.failures[url] = err; view != nil {
+		if view != nil {
+			err = d.checkSameLog(ctx, url, objects, view)
+		}
+		if d.failures[url] = err; view != nil && err == nil {
 			slog.Info("found an archive", "archive", url, "generation", view.Generation, "record_count", view.Checkpoint.Size)
-			d.buckets, d.views = append(d.buckets, objects), append(d.views, view)
+			d.urls, d.buckets, d.views = append(d.urls, url), append(d.buckets, objects), append(d.views, view)
 		}
 	}
+}
+
+// checkSameLog fails if neither view nor an earlier bucket extends the other. A later generation does not outrank
+// records that it lacks, because a rehearsal can sign one.
+func (d *discovery) checkSameLog(ctx context.Context, url string, objects bucket.Reader, view *archive.View) error {
+	for position, other := range d.views {
+		newer, older := selectNewestView([]*archive.View{other, view}), view
+		if newer == view {
+			older = other
+		}
+		if size := older.Checkpoint.Size; size <= newer.Checkpoint.Size {
+			readers := slices.Concat(d.buckets, []bucket.Reader{objects})
+			root, err := readAny(newReplicatedView(newer, readers), func(view *archive.View) ([32]byte, error) { return view.ComputeRoot(ctx, size) })
+			if err != nil {
+				return err
+			} else if root == older.Checkpoint.Root {
+				continue
+			}
+		}
+		d.conflicts = append(d.conflicts, fmt.Errorf("%s has %d records of generation %d, and %s has another log, with %d records of generation %d",
+			d.urls[position], other.Checkpoint.Size, other.Generation, url, view.Checkpoint.Size, view.Generation))
+		return d.conflicts[len(d.conflicts)-1]
+	}
+	return nil
+}
+
+// openInheritedBuckets opens the buckets that the log had at its last accepted loss, if neither trusted nor an open bucket
+// knows the time before. A rehearsal has left those to the original, which has continued there.
+func (d *discovery) openInheritedBuckets(ctx context.Context, newest *archive.View, trusted *deployment.NodeTrustedCheckpoint) error {
+	acceptance := newest.GetChain().Acceptance
+	if acceptance == nil || trusted != nil && newest.CheckGenerationKnown(trusted.LossAcceptance) == nil {
+		return nil
+	}
+	for _, objects := range d.buckets {
+		if isPresent, err := objects.HasObject(ctx, archive.GetManifestKey(newest.Committee, acceptance.GetInheritedGeneration())); isPresent || err != nil {
+			return err
+		}
+	}
+	urls := d.config.Cluster.Archives
+	err := visitRecords(ctx, newReplicatedView(newest, d.buckets), 0, acceptance.Size, func(records [][]byte) (err error) {
+		urls, err = ledger.FollowArchiveURLs(urls, records)
+		return err
+	})
+	d.openBuckets(ctx, urls)
+	return err
 }
 
 func (d *discovery) joinFailures(urls []string) (joined error) {

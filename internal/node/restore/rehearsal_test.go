@@ -3,10 +3,12 @@ package restore_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -21,6 +23,7 @@ import (
 	"github.com/lorvane/quorate/internal/archive/bucket"
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/localcluster/portlease"
+	"github.com/lorvane/quorate/internal/protocol/epochchain"
 	"github.com/lorvane/quorate/internal/testutil/selection"
 )
 
@@ -166,10 +169,109 @@ func TestCopyWithEditedAddressesReachesNoAddedNodeOfTheOriginal(t *testing.T) {
 		return slices.ContainsFunc(copied.ListNodeHealth()[0], func(node client.NodeHealth) bool { return node.StoreID != 0 }) ||
 			strings.Contains(fmt.Sprint(reports[0].Nodes), "ready")
 	}
-	config.Committees[0].IgnoresCertifiedAddresses = true
+	config.IsRehearsal = true
 	require.False(t, reachesNode())
 
 	// The copy's file can give the added replica any address.
 	config.Committees[0].AddedAddresses = map[int]string{4: c.Nodes[4].ListenAddress}
 	require.True(t, reachesNode())
+}
+
+// rehearseRestore stops the cluster, runs a copy of it until that has filled the bucket at url, and puts the original back.
+func (c *archivedCluster) rehearseRestore(url string, isMarked bool) (acceptance []byte) {
+	c.StopGateway()
+	c.stopNodes()
+	originalObjects, originalResults := c.objects, c.results
+	paths := []string{c.Directory}
+	for nodeIndex := range c.Nodes {
+		if !strings.HasPrefix(c.GetDataDirectory(nodeIndex), c.Directory) {
+			paths = append(paths, c.GetDataDirectory(nodeIndex))
+		}
+	}
+	var undos []func()
+	for _, path := range paths {
+		original := filepath.Join(c.t.TempDir(), "original")
+		require.NoError(c.t, os.Rename(path, original))
+		require.NoError(c.t, exec.CommandContext(c.ctx, "cp", "-a", original, path).Run())
+		undos = append(undos, func() { require.NoError(c.t, errors.Join(os.RemoveAll(path), os.Rename(original, path))) })
+	}
+	setMark := func(isRehearsal bool) {
+		c.Config.IsRehearsal = isRehearsal
+		for _, config := range c.Nodes {
+			config.Cluster.IsRehearsal = isRehearsal
+		}
+	}
+	setMark(isMarked)
+	content, err := c.Config.Encode()
+	require.NoError(c.t, err)
+	require.NoError(c.t, os.WriteFile(deployment.GetClusterPath(deployment.GetAdminDirectory(c.Directory)), content, 0o600))
+
+	c.wipeDataDirectories()
+	c.restoreAndAcceptLoss()
+	if isMarked {
+		require.ErrorContains(c.t, c.takeOverBucket(true), "belongs to the original of this rehearsal")
+	}
+	c.setArchive(url)
+	acceptance = c.archiveLog(1).Manifest.LossAcceptance
+
+	c.stopNodes()
+	setMark(false)
+	for _, undo := range undos {
+		undo()
+	}
+	c.objects, c.results = originalObjects, originalResults
+	c.startNodes()
+	return acceptance
+}
+
+func TestOriginalRejectsTheAcceptanceAndTheBucketOfAMarkedRehearsal(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	c := startArchivedCluster(t)
+	c.decideClaims(5)
+	c.archiveLog(0)
+	url := "file://" + t.TempDir()
+	acceptance := c.rehearseRestore(url, true)
+
+	chain, err := epochchain.New(c.Config, 0)
+	require.NoError(t, err)
+	_, err = chain.AcceptLoss(acceptance, 0)
+	require.ErrorContains(t, err, "that of a rehearsal")
+	_, err = chain.AcceptLoss(bytes.Replace(acceptance, []byte(`"rehearsal":true,`), nil, 1), 0)
+	require.ErrorContains(t, err, "loss acceptance of generation 1")
+	_, err = c.openSession().SetArchive(c.ctx, []string{url}, true)
+	require.ErrorIs(t, err, archive.ErrOtherInstance)
+	c.destroyAllNodes()
+	_, err = c.restoreNode(0, url)
+	require.ErrorIs(t, err, archive.ErrOtherInstance)
+}
+
+func TestUnmarkedRehearsalInADroppedBucketHaltsAndVoidsNothing(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	c := startArchivedCluster(t)
+	droppedURL, currentURL := "file://"+c.getFirstDirectory(), "file://"+t.TempDir()
+	c.decideClaims(5)
+	c.setArchive(currentURL)
+	c.archiveLog(0)
+	c.rehearseRestore(droppedURL, false)
+	c.decideClaims(5)
+	_, err := c.openSession().SetArchive(c.ctx, []string{currentURL, droppedURL}, false)
+	require.ErrorIs(t, err, archive.ErrOtherInstance)
+
+	// The node's cluster.json names the dropped bucket.
+	c.StopNode(0)
+	c.WipeNode(0)
+	require.NoError(t, os.Remove(filepath.Join(c.Nodes[0].Directory, deployment.NodeTrustedCheckpointFileName)))
+	c.StartNode(0)
+	c.WaitUntilNodeReady(0)
+	c.requireSameResults()
+
+	archived := c.archiveLog(0)
+	c.destroyAllNodes()
+	_, err = c.restoreNode(0)
+	require.ErrorContains(t, err, currentURL+" has another log")
+	for nodeIndex := range c.Nodes {
+		result, err := c.restoreNode(nodeIndex, currentURL)
+		require.NoError(t, err)
+		require.Equal(t, archived.Checkpoint.Size, result.RecordCount)
+	}
 }

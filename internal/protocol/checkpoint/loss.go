@@ -43,6 +43,8 @@ const (
 type LossAcceptance struct {
 	Origin     string `json:"origin"`
 	Generation uint32 `json:"generation"`
+	// IsRehearsal means that a copy of the cluster has signed it, for which alone it is valid.
+	IsRehearsal bool `json:"rehearsal,omitzero"`
 	// SkippedGenerationCount is the number of generations between that of the commit at CommitIndex and Generation.
 	SkippedGenerationCount uint32 `json:"skipped_generation_count,omitzero"`
 	// CommitIndex is the last commit that the generation inherits. Size and Root describe its log.
@@ -181,6 +183,9 @@ func (a *LossAcceptance) buildMessage(role string) []byte {
 	}
 	if a.SkippedGenerationCount > 0 {
 		text = fmt.Appendf(text, "skipped %d\n", a.SkippedGenerationCount)
+	}
+	if a.IsRehearsal {
+		text = append(text, "rehearsal\n"...)
 	}
 	return signing.BuildMessage(signing.DomainLoss, a.Origin, sha256.Sum256(text))
 }

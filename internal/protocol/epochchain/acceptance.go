@@ -60,6 +60,9 @@ func (c *Chain) deriveGeneration(encoded []byte, minEpoch uint32) (next, proven 
 	if err != nil || acceptance.Generation <= c.GetGeneration() {
 		return c, nil, err
 	}
+	if acceptance.IsRehearsal && !c.GetMembership().IsRehearsal {
+		return c, nil, errors.New(`the loss acceptance is that of a rehearsal, and cluster.json lacks "rehearsal": true`)
+	}
 	if err := CheckAcceptanceForm(acceptance, c.initialRulesVersion); err != nil {
 		return c, nil, err
 	}
@@ -101,6 +104,7 @@ func (c *Chain) DraftAcceptance(state *wire.HistoryState) *checkpoint.LossAccept
 	}
 	draft := &checkpoint.LossAcceptance{
 		Origin: c.GetMembership().Origin, CommitIndex: state.CommitIndex, Size: state.LogSize, Root: [32]byte(state.LogRoot), StateDigest: state.StateDigest,
+		IsRehearsal: c.GetMembership().IsRehearsal,
 	}
 	for _, certificate := range state.EpochCertificates {
 		draft.EpochCertificates = append(draft.EpochCertificates, certificate)
