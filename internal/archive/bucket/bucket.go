@@ -1,5 +1,5 @@
 // Package bucket stores objects in an S3-compatible bucket or in a directory. Every read has a size limit,
-// every write is conditional, and every network request has a timeout.
+// every write is conditional, and every request has a timeout.
 package bucket
 
 import (
@@ -65,7 +65,7 @@ func Open(rawURL string) (Bucket, error) {
 		return nil, err
 	}
 	if location.Directory != "" {
-		return directoryBucket{location.Directory}, nil
+		return timedDirectory{directoryBucket{location.Directory}}, nil
 	}
 	return openS3(location)
 }

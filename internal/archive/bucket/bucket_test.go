@@ -130,7 +130,7 @@ func TestKilledWriterLeavesNoContentAfterTheNextPut(t *testing.T) {
 		putContent(bytes.Repeat([]byte("erased key"), 1<<20))
 	}
 	countTemporaryFiles := func() int {
-		paths, _ := filepath.Glob(filepath.Join(directory, ".*"))
+		paths, _ := filepath.Glob(filepath.Join(directory, ".*", "*", "*"))
 		return len(paths)
 	}
 	for countTemporaryFiles() == 0 {

@@ -11,12 +11,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"syscall"
+	"time"
 )
-
-// pendingName is the one temporary file of a directory. The next Put there replaces what a killed process has left in it,
-// which may be keys or facts that an erasure must remove.
-const pendingName = ".pending"
 
 // directoryBucket keeps each object in a file. A version is the digest of the content.
 type directoryBucket struct{ root string }
@@ -83,12 +79,12 @@ func (directoryBucket) DeleteEarlierVersions(context.Context, string, int64, fun
 }
 
 func (b directoryBucket) DeleteAllVersions(ctx context.Context, key string) error {
-	directory, err := lockDirectory(filepath.Dir(b.getPath(key)))
+	directory, err := excludeLegacyWriters(ctx, filepath.Dir(b.getPath(key)))
 	if err != nil {
 		return b.confirmAbsence(err)
 	}
 	defer directory.Close()
-	return errors.Join(ignoreNotExist(os.Remove(filepath.Join(directory.Name(), pendingName))), b.Delete(ctx, key))
+	return errors.Join(b.deleteStagedFiles(key, time.Time{}), b.Delete(ctx, key))
 }
 
 func (b directoryBucket) HasObject(_ context.Context, key string) (bool, error) {
@@ -104,64 +100,6 @@ func (b directoryBucket) List(_ context.Context, directory, startAfter string, m
 		}
 	}
 	return names, b.confirmAbsence(err)
-}
-
-func (b directoryBucket) Put(ctx context.Context, key string, content []byte, expected Version) (err error) {
-	defer annotateError(key, &err)
-	if err := ctx.Err(); err != nil {
-		return err
-	}
-	path := b.getPath(key)
-	if err := createDirectory(filepath.Dir(path)); err != nil {
-		return err
-	}
-	directory, err := lockDirectory(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	defer directory.Close()
-	actual := Absent
-	if stored, err := os.ReadFile(path); err == nil {
-		actual = computeVersion(stored)
-	} else if ignoreNotExist(err) != nil {
-		return err
-	}
-	if actual != expected {
-		return ErrConflict
-	}
-	pendingPath := filepath.Join(directory.Name(), pendingName)
-	if err := writeNewFile(pendingPath, content); err != nil {
-		return err
-	}
-	if err := os.Rename(pendingPath, path); err != nil {
-		return err
-	}
-	return directory.Sync()
-}
-
-// lockDirectory excludes the other writers of path, in any process, until the result is closed.
-func lockDirectory(path string) (*os.File, error) {
-	directory, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	if err := syscall.Flock(int(directory.Fd()), syscall.LOCK_EX); err != nil {
-		return nil, errors.Join(err, directory.Close())
-	}
-	return directory, nil
-}
-
-// writeNewFile replaces any file at path with a synced one.
-func writeNewFile(path string, content []byte) error {
-	if err := ignoreNotExist(os.Remove(path)); err != nil {
-		return err
-	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o640)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(content)
-	return errors.Join(err, file.Sync(), file.Close())
 }
 
 // createDirectory is os.MkdirAll that makes each new directory entry durable.

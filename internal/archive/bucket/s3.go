@@ -56,9 +56,13 @@ func openS3(location cluster.ArchiveLocation) (Bucket, error) {
 	return &s3Bucket{client: client, name: location.Bucket, prefix: location.Prefix}, nil
 }
 
+func computeRequestTimeout(byteCount int64) time.Duration {
+	return requestTimeout + time.Duration(byteCount/minBytesPerSecond)*time.Second
+}
+
 // startRequest applies the timeout. The caller defers finish, which translates the error.
 func startRequest(ctx context.Context, key string, byteCount int64) (_ context.Context, finish func(*error)) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout+time.Duration(byteCount/minBytesPerSecond)*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, computeRequestTimeout(byteCount))
 	return ctx, func(err *error) {
 		cancel()
 		switch minio.ToErrorResponse(*err).Code {
