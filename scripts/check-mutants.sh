@@ -379,7 +379,7 @@ expect_failure copy-writes-the-bucket ./internal/node/restore TestRestoredCluste
 replace_text internal/archive/archiver/fence.go 'leaseEnd == nil || time.Now().After(*leaseEnd)' 'leaseEnd == nil'
 expect_failure write-after-a-takeover ./internal/archive/archiver TestArchiverThatWasCutOffDuringATakeoverWritesNothing
 
-replace_text internal/archive/archiver/takeover.go 'stored.Challenge != t.challenge' 'stored.Challenge != t.challenge && false'
+replace_text internal/archive/archiver/takeover.go 'case t.isOwner(stored):' 'case true:'
 expect_failure takeover-of-a-running-owner ./internal/archive/archiver TestTakeoverFailsWhileAnArchiverOfTheOwnerRuns
 
 replace_text internal/node/rationale/retrieval/collect.go 'c.droppedCount > c.holders.FaultLimit' 'c.droppedCount > 0'

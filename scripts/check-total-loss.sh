@@ -58,7 +58,7 @@ is_ready() { curl --silent --fail --output /dev/null "$QUORATE_GATEWAY/readyz"; 
 submit_claims() {
   for ((seed = 1; ; seed++)); do
     "$quorate" sim claims --seed $seed --count 200 >claims.jsonl
-    until "$quorate" submit claims.jsonl --bulk=false --concurrency 40 --retry-timeout 5s >/dev/null 2>>submit.log; do
+    until "$quorate" submit claims.jsonl --bulk=false --concurrency 16 --retry-timeout 5s >/dev/null 2>>submit.log; do
       [[ -e stopping ]] && return
       sleep 1
     done

@@ -7,7 +7,7 @@ A cluster with more than f added replicas could not move at all.
 
 **Cause.** The address of an added replica is in a certified epoch record. Only a node could override it.
 
-**Fix.** `added_addresses` in `cluster.json` gives such a replica a further address, for every role. With `ignores_certified_addresses`, nothing is dialed that the file does not list,
+**Fix.** `added_addresses` in `cluster.json` gives such a replica a further address, for every role. With `"rehearsal": true`, nothing is dialed that the file does not list,
 so an omitted replica is unreachable instead of the original's. One setting for both was rejected: after a move it would hide each replica that is added later.
 Addresses that nodes pass on were rejected, because they fail once every first replica has been replaced.
 

@@ -23,7 +23,7 @@ A node had also counted any certified checkpoint in a bucket for payments, up to
 first, and writes nothing more if it is answered. Payments thus resume 10 s later after a restart of most nodes together with all archivers. A hardware ID was rejected, because that of a container changes at each start.
 `TestCloneOfAllMachinesWritesOnlyAChallengeBesideTheOriginal` covers it.
 
-**Limits.** A copy or clone gets the bucket if the original's archivers are all down and it has archived nothing that the copy lacks. The bucket and the copy then see exactly what they would after a real loss,
+**Limits.** A copy that is [marked as a rehearsal](rehearsal-bucket-halts-the-original.md) never gets the bucket. An unmarked copy or clone gets the bucket if the original's archivers are all down and it has archived nothing that the copy lacks. The bucket and the copy then see exactly what they would after a real loss,
 so no check can refuse one and allow the other. The same holds for a clone of the machines' memory.
 
 **Tests.** `TestRestoredClusterWritesNothingBeforeATakeover`, `TestCopiedClusterWritesNothingInTheSameGeneration`, `TestTakeoverKeepsTheRecordsThatTheOriginalHasArchivedSince`,
