@@ -13,6 +13,7 @@ import (
 	"github.com/lorvane/quorate/internal/core/ledger/auditlog"
 	"github.com/lorvane/quorate/internal/core/ledger/claimindex"
 	"github.com/lorvane/quorate/internal/core/ledger/query"
+	"github.com/lorvane/quorate/internal/node/rationale"
 	"github.com/lorvane/quorate/internal/node/rationale/codec"
 	"github.com/lorvane/quorate/internal/node/rationale/retrieval"
 	"github.com/lorvane/quorate/internal/node/storage"
@@ -35,7 +36,7 @@ func (n *node) runEraser(ctx context.Context, directory *storage.Directory) erro
 	warnings := &rate.Sometimes{Interval: time.Minute}
 	for pause := erasurePollInterval; delay.Sleep(ctx, pause); {
 		start := time.Now()
-		err := n.eraseHistories(ctx, directory, warnings)
+		waitDuration, err := n.eraseHistories(ctx, directory, warnings)
 		if err == nil && !n.view.Load().status.RetentionHorizon.IsZero() {
 			erasedIndex, err = n.eraseExpiredEntries(ctx, directory, erasedIndex)
 		}
@@ -45,7 +46,7 @@ func (n *node) runEraser(ctx context.Context, directory *storage.Directory) erro
 		} else if err != nil {
 			return fmt.Errorf("erase texts: %w", err)
 		}
-		pause = max(erasurePollInterval, storage.ScrubPauseFactor*time.Since(start))
+		pause = max(erasurePollInterval, storage.ScrubPauseFactor*(time.Since(start)-waitDuration))
 	}
 	return ctx.Err()
 }
@@ -63,35 +64,40 @@ func (n *node) eraseExpiredEntries(ctx context.Context, directory *storage.Direc
 	return index, nil
 }
 
-// eraseHistories makes one attempt at each pending erasure.
-func (n *node) eraseHistories(ctx context.Context, directory *storage.Directory, warnings *rate.Sometimes) error {
-	for firstRecordIndex := uint64(0); n.view.Load().isCaughtUp(); {
-		pending, err := claimindex.ListPendingErasures(n.store, firstRecordIndex, maxErasuresPerPage)
-		if len(pending) == 0 || err != nil {
-			return err
-		}
-		var finished []claimindex.Erasure
-		for _, erasure := range pending {
-			if err := n.removeTexts(ctx, erasure.OriginalID); err == nil {
-				finished = append(finished, erasure)
-			} else if errors.Is(err, errErasurePostponed) {
-				warnings.Do(func() { n.logger.Warn("an erasure is incomplete", "record_index", erasure.RecordIndex, "error", err) })
-			} else {
-				return err
-			}
-		}
-		if err := directory.EraseDeletedValues(ctx); err != nil {
-			return err
-		}
-		for _, erasure := range finished {
-			if err := claimindex.CompleteErasure(n.store, erasure); err != nil {
-				return err
-			}
-			n.logger.Info("erased a history", "record_index", erasure.RecordIndex)
-		}
-		firstRecordIndex = pending[len(pending)-1].RecordIndex + 1
+// eraseHistories attempts a page of the pending erasures, and ends it with the first repetition that fails. Those that wait for a
+// peer thus delay a new one by a single attempt. It returns the time that it has spent on postponed erasures.
+func (n *node) eraseHistories(ctx context.Context, directory *storage.Directory, warnings *rate.Sometimes) (waitDuration time.Duration, err error) {
+	isVoter := n.rationales.IsHolder()
+	pending, err := n.erasures.listPending(n.store, isVoter)
+	if len(pending) == 0 || err != nil || !n.view.Load().isCaughtUp() {
+		return 0, err
 	}
-	return nil
+	var finished []claimindex.Erasure
+	for _, erasure := range pending[:min(len(pending), maxErasuresPerPage)] {
+		start := time.Now()
+		err := n.removeTexts(ctx, erasure.OriginalID)
+		if err == nil {
+			finished = append(finished, erasure.Erasure)
+			continue
+		} else if !errors.Is(err, errErasurePostponed) {
+			return waitDuration, err
+		}
+		n.erasures.recordAttempt(erasure.Erasure, err)
+		warnings.Do(func() { n.logger.Warn("an erasure is incomplete", "record_index", erasure.RecordIndex, "error", err) })
+		if waitDuration += time.Since(start); erasure.err != nil {
+			break
+		}
+	}
+	if err := directory.EraseDeletedValues(ctx); err != nil {
+		return waitDuration, err
+	}
+	for _, erasure := range finished {
+		if err := n.erasures.completeErasure(n.store, erasure, isVoter); err != nil {
+			return waitDuration, err
+		}
+		n.logger.Info("erased a history", "record_index", erasure.RecordIndex)
+	}
+	return waitDuration, nil
 }
 
 // removeTexts removes all texts of a history that it can, and returns errErasurePostponed if others may remain.
@@ -116,8 +122,13 @@ func (n *node) removeTexts(ctx context.Context, originalID string) error {
 			return err
 		}
 	}
+	var stalled stalledErasureError
 	for id, replies := range groupBySegment(texts.Rationales) {
-		if err := n.rationales.EraseReplies(ctx, id, replies); errors.Is(err, retrieval.ErrNoQuorum) {
+		err := n.rationales.EraseReplies(ctx, id, replies)
+		if stall, isStalled := errors.AsType[rationale.StalledErasureError](err); isStalled {
+			stalled.error = fmt.Errorf("%w: segment %d of replica %d: %w", errErasurePostponed, id.Number, id.Author, err)
+			stalled.Merge(stall.Unresolved)
+		} else if errors.Is(err, retrieval.ErrNoQuorum) {
 			cause = fmt.Errorf("segment %d of replica %d: %w", id.Number, id.Author, err)
 		} else if err != nil {
 			return err
@@ -125,6 +136,8 @@ func (n *node) removeTexts(ctx context.Context, originalID string) error {
 	}
 	if cause != nil {
 		return fmt.Errorf("%w: %w", errErasurePostponed, cause)
+	} else if stalled.error != nil {
+		return stalled
 	}
 	return nil
 }
@@ -137,15 +150,15 @@ func (n *node) removeErasedTexts(entryIndex uint64) error {
 
 func groupBySegment(rationales []query.RationaleLocation) map[codec.SegmentID][]codec.ErasedReply {
 	groups := map[codec.SegmentID][]codec.ErasedReply{}
-	for _, rationale := range rationales {
-		id := codec.SegmentID{Number: rationale.Segment, Author: uint32(rationale.Author)}
-		groups[id] = append(groups[id], codec.ErasedReply{Digest: rationale.Digest, Subject: rationale.Subject})
+	for _, location := range rationales {
+		id := codec.SegmentID{Number: location.Segment, Author: uint32(location.Author)}
+		groups[id] = append(groups[id], codec.ErasedReply{Digest: location.Digest, Subject: location.Subject})
 	}
 	return groups
 }
 
 // countPendingErasures returns the number of erased histories whose text the node may still hold, up to maxErasuresPerPage.
 func (n *node) countPendingErasures(*view) float64 {
-	pending, _ := claimindex.ListPendingErasures(n.store, 0, maxErasuresPerPage) // runEraser reports the error.
-	return float64(len(pending))
+	pending, _ := n.erasures.listPending(n.store, n.rationales.IsHolder()) // runEraser reports the error.
+	return float64(min(len(pending), maxErasuresPerPage))
 }

@@ -26,7 +26,7 @@ var File_quorate_v1_client_service_proto protoreflect.FileDescriptor
 const file_quorate_v1_client_service_proto_rawDesc = "" +
 	"\n" +
 	"\x1fquorate/v1/client_service.proto\x12\n" +
-	"quorate.v1\x1a\x17quorate/v1/client.proto\x1a\x1fquorate/v1/compact_audits.proto\x1a\x19quorate/v1/evidence.proto\x1a\x18quorate/v1/history.proto\x1a\x15quorate/v1/item.proto\x1a\x16quorate/v1/lease.proto\x1a\x1bquorate/v1/revocation.proto2\xb3\v\n" +
+	"quorate.v1\x1a\x17quorate/v1/client.proto\x1a\x1fquorate/v1/compact_audits.proto\x1a\x19quorate/v1/evidence.proto\x1a\x18quorate/v1/history.proto\x1a\x15quorate/v1/item.proto\x1a\x16quorate/v1/lease.proto\x1a\x1bquorate/v1/revocation.proto\x1a#quorate/v1/shard_verification.proto2\x88\f\n" +
 	"\rClientService\x126\n" +
 	"\x06Submit\x12\x10.quorate.v1.Item\x1a\x1a.quorate.v1.SubmitResponse\x12=\n" +
 	"\x05Watch\x12\x18.quorate.v1.WatchRequest\x1a\x18.quorate.v1.Notification0\x01\x12?\n" +
@@ -48,48 +48,51 @@ const file_quorate_v1_client_service_proto_rawDesc = "" +
 	"\x10GetCompactAudits\x12 .quorate.v1.CompactAuditsRequest\x1a\x19.quorate.v1.CompactAudits\x12K\n" +
 	"\fGetRationale\x12\x1c.quorate.v1.RationaleRequest\x1a\x1d.quorate.v1.RationaleResponse\x12E\n" +
 	"\fListEvidence\x12\x1b.quorate.v1.EvidenceRequest\x1a\x18.quorate.v1.EvidenceList\x12D\n" +
-	"\vGetSegments\x12\x1b.quorate.v1.SegmentsRequest\x1a\x18.quorate.v1.SegmentBatchB)Z'github.com/lorvane/quorate/internal/rpcb\x06proto3"
+	"\vGetSegments\x12\x1b.quorate.v1.SegmentsRequest\x1a\x18.quorate.v1.SegmentBatch\x12S\n" +
+	"\fVerifyShards\x12$.quorate.v1.ShardVerificationRequest\x1a\x1d.quorate.v1.ShardVerificationB)Z'github.com/lorvane/quorate/internal/rpcb\x06proto3"
 
 var file_quorate_v1_client_service_proto_goTypes = []any{
-	(*wire.Item)(nil),                    // 0: quorate.v1.Item
-	(*wire.WatchRequest)(nil),            // 1: quorate.v1.WatchRequest
-	(*wire.LookupRequest)(nil),           // 2: quorate.v1.LookupRequest
-	(*wire.HistoryRequest)(nil),          // 3: quorate.v1.HistoryRequest
-	(*wire.QueueRequest)(nil),            // 4: quorate.v1.QueueRequest
-	(*wire.MissingReplicasRequest)(nil),  // 5: quorate.v1.MissingReplicasRequest
-	(*wire.LeaseRequest)(nil),            // 6: quorate.v1.LeaseRequest
-	(*wire.RevocationsRequest)(nil),      // 7: quorate.v1.RevocationsRequest
-	(*wire.ArchiveWatermarkRequest)(nil), // 8: quorate.v1.ArchiveWatermarkRequest
-	(*wire.ReadLogRequest)(nil),          // 9: quorate.v1.ReadLogRequest
-	(*wire.RecordsRequest)(nil),          // 10: quorate.v1.RecordsRequest
-	(*wire.HistoryReport)(nil),           // 11: quorate.v1.HistoryReport
-	(*wire.StatusRequest)(nil),           // 12: quorate.v1.StatusRequest
-	(*wire.PolicyRequest)(nil),           // 13: quorate.v1.PolicyRequest
-	(*wire.AuditRequest)(nil),            // 14: quorate.v1.AuditRequest
-	(*wire.SnapshotRequest)(nil),         // 15: quorate.v1.SnapshotRequest
-	(*wire.CompactAuditsRequest)(nil),    // 16: quorate.v1.CompactAuditsRequest
-	(*wire.RationaleRequest)(nil),        // 17: quorate.v1.RationaleRequest
-	(*wire.EvidenceRequest)(nil),         // 18: quorate.v1.EvidenceRequest
-	(*wire.SegmentsRequest)(nil),         // 19: quorate.v1.SegmentsRequest
-	(*wire.SubmitResponse)(nil),          // 20: quorate.v1.SubmitResponse
-	(*wire.Notification)(nil),            // 21: quorate.v1.Notification
-	(*wire.LookupResponse)(nil),          // 22: quorate.v1.LookupResponse
-	(*wire.HistoryResponse)(nil),         // 23: quorate.v1.HistoryResponse
-	(*wire.QueueResponse)(nil),           // 24: quorate.v1.QueueResponse
-	(*wire.MissingReplicasResponse)(nil), // 25: quorate.v1.MissingReplicasResponse
-	(*wire.LeaseResponse)(nil),           // 26: quorate.v1.LeaseResponse
-	(*wire.RevocationsResponse)(nil),     // 27: quorate.v1.RevocationsResponse
-	(*wire.ArchiveWatermark)(nil),        // 28: quorate.v1.ArchiveWatermark
-	(*wire.CertifiedRecords)(nil),        // 29: quorate.v1.CertifiedRecords
-	(*wire.HistoryState)(nil),            // 30: quorate.v1.HistoryState
-	(*wire.StatusResponse)(nil),          // 31: quorate.v1.StatusResponse
-	(*wire.PolicyResponse)(nil),          // 32: quorate.v1.PolicyResponse
-	(*wire.AuditResponse)(nil),           // 33: quorate.v1.AuditResponse
-	(*wire.SnapshotPart)(nil),            // 34: quorate.v1.SnapshotPart
-	(*wire.CompactAudits)(nil),           // 35: quorate.v1.CompactAudits
-	(*wire.RationaleResponse)(nil),       // 36: quorate.v1.RationaleResponse
-	(*wire.EvidenceList)(nil),            // 37: quorate.v1.EvidenceList
-	(*wire.SegmentBatch)(nil),            // 38: quorate.v1.SegmentBatch
+	(*wire.Item)(nil),                     // 0: quorate.v1.Item
+	(*wire.WatchRequest)(nil),             // 1: quorate.v1.WatchRequest
+	(*wire.LookupRequest)(nil),            // 2: quorate.v1.LookupRequest
+	(*wire.HistoryRequest)(nil),           // 3: quorate.v1.HistoryRequest
+	(*wire.QueueRequest)(nil),             // 4: quorate.v1.QueueRequest
+	(*wire.MissingReplicasRequest)(nil),   // 5: quorate.v1.MissingReplicasRequest
+	(*wire.LeaseRequest)(nil),             // 6: quorate.v1.LeaseRequest
+	(*wire.RevocationsRequest)(nil),       // 7: quorate.v1.RevocationsRequest
+	(*wire.ArchiveWatermarkRequest)(nil),  // 8: quorate.v1.ArchiveWatermarkRequest
+	(*wire.ReadLogRequest)(nil),           // 9: quorate.v1.ReadLogRequest
+	(*wire.RecordsRequest)(nil),           // 10: quorate.v1.RecordsRequest
+	(*wire.HistoryReport)(nil),            // 11: quorate.v1.HistoryReport
+	(*wire.StatusRequest)(nil),            // 12: quorate.v1.StatusRequest
+	(*wire.PolicyRequest)(nil),            // 13: quorate.v1.PolicyRequest
+	(*wire.AuditRequest)(nil),             // 14: quorate.v1.AuditRequest
+	(*wire.SnapshotRequest)(nil),          // 15: quorate.v1.SnapshotRequest
+	(*wire.CompactAuditsRequest)(nil),     // 16: quorate.v1.CompactAuditsRequest
+	(*wire.RationaleRequest)(nil),         // 17: quorate.v1.RationaleRequest
+	(*wire.EvidenceRequest)(nil),          // 18: quorate.v1.EvidenceRequest
+	(*wire.SegmentsRequest)(nil),          // 19: quorate.v1.SegmentsRequest
+	(*wire.ShardVerificationRequest)(nil), // 20: quorate.v1.ShardVerificationRequest
+	(*wire.SubmitResponse)(nil),           // 21: quorate.v1.SubmitResponse
+	(*wire.Notification)(nil),             // 22: quorate.v1.Notification
+	(*wire.LookupResponse)(nil),           // 23: quorate.v1.LookupResponse
+	(*wire.HistoryResponse)(nil),          // 24: quorate.v1.HistoryResponse
+	(*wire.QueueResponse)(nil),            // 25: quorate.v1.QueueResponse
+	(*wire.MissingReplicasResponse)(nil),  // 26: quorate.v1.MissingReplicasResponse
+	(*wire.LeaseResponse)(nil),            // 27: quorate.v1.LeaseResponse
+	(*wire.RevocationsResponse)(nil),      // 28: quorate.v1.RevocationsResponse
+	(*wire.ArchiveWatermark)(nil),         // 29: quorate.v1.ArchiveWatermark
+	(*wire.CertifiedRecords)(nil),         // 30: quorate.v1.CertifiedRecords
+	(*wire.HistoryState)(nil),             // 31: quorate.v1.HistoryState
+	(*wire.StatusResponse)(nil),           // 32: quorate.v1.StatusResponse
+	(*wire.PolicyResponse)(nil),           // 33: quorate.v1.PolicyResponse
+	(*wire.AuditResponse)(nil),            // 34: quorate.v1.AuditResponse
+	(*wire.SnapshotPart)(nil),             // 35: quorate.v1.SnapshotPart
+	(*wire.CompactAudits)(nil),            // 36: quorate.v1.CompactAudits
+	(*wire.RationaleResponse)(nil),        // 37: quorate.v1.RationaleResponse
+	(*wire.EvidenceList)(nil),             // 38: quorate.v1.EvidenceList
+	(*wire.SegmentBatch)(nil),             // 39: quorate.v1.SegmentBatch
+	(*wire.ShardVerification)(nil),        // 40: quorate.v1.ShardVerification
 }
 var file_quorate_v1_client_service_proto_depIdxs = []int32{
 	0,  // 0: quorate.v1.ClientService.Submit:input_type -> quorate.v1.Item
@@ -112,28 +115,30 @@ var file_quorate_v1_client_service_proto_depIdxs = []int32{
 	17, // 17: quorate.v1.ClientService.GetRationale:input_type -> quorate.v1.RationaleRequest
 	18, // 18: quorate.v1.ClientService.ListEvidence:input_type -> quorate.v1.EvidenceRequest
 	19, // 19: quorate.v1.ClientService.GetSegments:input_type -> quorate.v1.SegmentsRequest
-	20, // 20: quorate.v1.ClientService.Submit:output_type -> quorate.v1.SubmitResponse
-	21, // 21: quorate.v1.ClientService.Watch:output_type -> quorate.v1.Notification
-	22, // 22: quorate.v1.ClientService.Lookup:output_type -> quorate.v1.LookupResponse
-	23, // 23: quorate.v1.ClientService.ListHistory:output_type -> quorate.v1.HistoryResponse
-	24, // 24: quorate.v1.ClientService.ListQueue:output_type -> quorate.v1.QueueResponse
-	25, // 25: quorate.v1.ClientService.ListMissingReplicas:output_type -> quorate.v1.MissingReplicasResponse
-	26, // 26: quorate.v1.ClientService.UpdateLeases:output_type -> quorate.v1.LeaseResponse
-	27, // 27: quorate.v1.ClientService.ListRevocations:output_type -> quorate.v1.RevocationsResponse
-	28, // 28: quorate.v1.ClientService.GetArchiveWatermark:output_type -> quorate.v1.ArchiveWatermark
-	29, // 29: quorate.v1.ClientService.ReadLog:output_type -> quorate.v1.CertifiedRecords
-	29, // 30: quorate.v1.ClientService.GetRecords:output_type -> quorate.v1.CertifiedRecords
-	30, // 31: quorate.v1.ClientService.ExchangeHistory:output_type -> quorate.v1.HistoryState
-	31, // 32: quorate.v1.ClientService.GetStatus:output_type -> quorate.v1.StatusResponse
-	32, // 33: quorate.v1.ClientService.GetPolicy:output_type -> quorate.v1.PolicyResponse
-	33, // 34: quorate.v1.ClientService.GetAudit:output_type -> quorate.v1.AuditResponse
-	34, // 35: quorate.v1.ClientService.GetSnapshot:output_type -> quorate.v1.SnapshotPart
-	35, // 36: quorate.v1.ClientService.GetCompactAudits:output_type -> quorate.v1.CompactAudits
-	36, // 37: quorate.v1.ClientService.GetRationale:output_type -> quorate.v1.RationaleResponse
-	37, // 38: quorate.v1.ClientService.ListEvidence:output_type -> quorate.v1.EvidenceList
-	38, // 39: quorate.v1.ClientService.GetSegments:output_type -> quorate.v1.SegmentBatch
-	20, // [20:40] is the sub-list for method output_type
-	0,  // [0:20] is the sub-list for method input_type
+	20, // 20: quorate.v1.ClientService.VerifyShards:input_type -> quorate.v1.ShardVerificationRequest
+	21, // 21: quorate.v1.ClientService.Submit:output_type -> quorate.v1.SubmitResponse
+	22, // 22: quorate.v1.ClientService.Watch:output_type -> quorate.v1.Notification
+	23, // 23: quorate.v1.ClientService.Lookup:output_type -> quorate.v1.LookupResponse
+	24, // 24: quorate.v1.ClientService.ListHistory:output_type -> quorate.v1.HistoryResponse
+	25, // 25: quorate.v1.ClientService.ListQueue:output_type -> quorate.v1.QueueResponse
+	26, // 26: quorate.v1.ClientService.ListMissingReplicas:output_type -> quorate.v1.MissingReplicasResponse
+	27, // 27: quorate.v1.ClientService.UpdateLeases:output_type -> quorate.v1.LeaseResponse
+	28, // 28: quorate.v1.ClientService.ListRevocations:output_type -> quorate.v1.RevocationsResponse
+	29, // 29: quorate.v1.ClientService.GetArchiveWatermark:output_type -> quorate.v1.ArchiveWatermark
+	30, // 30: quorate.v1.ClientService.ReadLog:output_type -> quorate.v1.CertifiedRecords
+	30, // 31: quorate.v1.ClientService.GetRecords:output_type -> quorate.v1.CertifiedRecords
+	31, // 32: quorate.v1.ClientService.ExchangeHistory:output_type -> quorate.v1.HistoryState
+	32, // 33: quorate.v1.ClientService.GetStatus:output_type -> quorate.v1.StatusResponse
+	33, // 34: quorate.v1.ClientService.GetPolicy:output_type -> quorate.v1.PolicyResponse
+	34, // 35: quorate.v1.ClientService.GetAudit:output_type -> quorate.v1.AuditResponse
+	35, // 36: quorate.v1.ClientService.GetSnapshot:output_type -> quorate.v1.SnapshotPart
+	36, // 37: quorate.v1.ClientService.GetCompactAudits:output_type -> quorate.v1.CompactAudits
+	37, // 38: quorate.v1.ClientService.GetRationale:output_type -> quorate.v1.RationaleResponse
+	38, // 39: quorate.v1.ClientService.ListEvidence:output_type -> quorate.v1.EvidenceList
+	39, // 40: quorate.v1.ClientService.GetSegments:output_type -> quorate.v1.SegmentBatch
+	40, // 41: quorate.v1.ClientService.VerifyShards:output_type -> quorate.v1.ShardVerification
+	21, // [21:42] is the sub-list for method output_type
+	0,  // [0:21] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

@@ -40,6 +40,7 @@ const (
 	ClientService_GetRationale_FullMethodName        = "/quorate.v1.ClientService/GetRationale"
 	ClientService_ListEvidence_FullMethodName        = "/quorate.v1.ClientService/ListEvidence"
 	ClientService_GetSegments_FullMethodName         = "/quorate.v1.ClientService/GetSegments"
+	ClientService_VerifyShards_FullMethodName        = "/quorate.v1.ClientService/VerifyShards"
 )
 
 // ClientServiceClient is the client API for ClientService service.
@@ -93,6 +94,8 @@ type ClientServiceClient interface {
 	ListEvidence(ctx context.Context, in *wire.EvidenceRequest, opts ...grpc.CallOption) (*wire.EvidenceList, error)
 	// GetSegments rebuilds whole segments of replies from the committee's shards, and does not decompress them.
 	GetSegments(ctx context.Context, in *wire.SegmentsRequest, opts ...grpc.CallOption) (*wire.SegmentBatch, error)
+	// VerifyShards compares the node's shards with the votes, before a change of the voters. It needs an admin key.
+	VerifyShards(ctx context.Context, in *wire.ShardVerificationRequest, opts ...grpc.CallOption) (*wire.ShardVerification, error)
 }
 
 type clientServiceClient struct {
@@ -312,6 +315,16 @@ func (c *clientServiceClient) GetSegments(ctx context.Context, in *wire.Segments
 	return out, nil
 }
 
+func (c *clientServiceClient) VerifyShards(ctx context.Context, in *wire.ShardVerificationRequest, opts ...grpc.CallOption) (*wire.ShardVerification, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(wire.ShardVerification)
+	err := c.cc.Invoke(ctx, ClientService_VerifyShards_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ClientServiceServer is the server API for ClientService service.
 // All implementations must embed UnimplementedClientServiceServer
 // for forward compatibility.
@@ -363,6 +376,8 @@ type ClientServiceServer interface {
 	ListEvidence(context.Context, *wire.EvidenceRequest) (*wire.EvidenceList, error)
 	// GetSegments rebuilds whole segments of replies from the committee's shards, and does not decompress them.
 	GetSegments(context.Context, *wire.SegmentsRequest) (*wire.SegmentBatch, error)
+	// VerifyShards compares the node's shards with the votes, before a change of the voters. It needs an admin key.
+	VerifyShards(context.Context, *wire.ShardVerificationRequest) (*wire.ShardVerification, error)
 	mustEmbedUnimplementedClientServiceServer()
 }
 
@@ -432,6 +447,9 @@ func (UnimplementedClientServiceServer) ListEvidence(context.Context, *wire.Evid
 }
 func (UnimplementedClientServiceServer) GetSegments(context.Context, *wire.SegmentsRequest) (*wire.SegmentBatch, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetSegments not implemented")
+}
+func (UnimplementedClientServiceServer) VerifyShards(context.Context, *wire.ShardVerificationRequest) (*wire.ShardVerification, error) {
+	return nil, status.Error(codes.Unimplemented, "method VerifyShards not implemented")
 }
 func (UnimplementedClientServiceServer) mustEmbedUnimplementedClientServiceServer() {}
 func (UnimplementedClientServiceServer) testEmbeddedByValue()                       {}
@@ -807,6 +825,24 @@ func _ClientService_GetSegments_Handler(srv interface{}, ctx context.Context, de
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ClientService_VerifyShards_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(wire.ShardVerificationRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClientServiceServer).VerifyShards(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClientService_VerifyShards_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClientServiceServer).VerifyShards(ctx, req.(*wire.ShardVerificationRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // ClientService_ServiceDesc is the grpc.ServiceDesc for ClientService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -889,6 +925,10 @@ var ClientService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetSegments",
 			Handler:    _ClientService_GetSegments_Handler,
+		},
+		{
+			MethodName: "VerifyShards",
+			Handler:    _ClientService_VerifyShards_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

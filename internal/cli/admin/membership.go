@@ -14,10 +14,7 @@ import (
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/cli/display"
 	"github.com/lorvane/quorate/internal/config/deployment"
-	"github.com/lorvane/quorate/internal/node/rationale/dispersal"
 	"github.com/lorvane/quorate/internal/protocol/decision"
-	"github.com/lorvane/quorate/internal/protocol/replicaset"
-	"github.com/lorvane/quorate/internal/protocol/shardlayout"
 	"github.com/lorvane/quorate/record"
 )
 
@@ -53,7 +50,7 @@ func (s *Session) AddReplica(ctx context.Context, node Replacement, family strin
 // checkAddition finds the causes of a refusal before the node directory exists.
 func (s *Session) checkAddition(ctx context.Context, status record.Status, change cluster.Change, node Replacement) (err error) {
 	if change.Replica < len(status.Replicas) {
-		return nil
+		return checkRepeatedAddition(status.Replicas[change.Replica], change, node.OutputDirectory)
 	}
 	// The ledger cannot check this, because the addresses in cluster.json may differ between nodes.
 	for _, replica := range status.Replicas {
@@ -73,6 +70,16 @@ func (s *Session) checkAddition(ctx context.Context, status record.Status, chang
 		return err
 	}
 	return s.checkKeyRoles(ctx, command, status)
+}
+
+// checkRepeatedAddition refuses values that differ from those in force, because a repetition cannot change them.
+func checkRepeatedAddition(replica record.ReplicaStatus, change cluster.Change, outputDirectory string) error {
+	if replica.Role == cluster.Removed || replica.Address == change.Address && replica.Family == change.Family && replica.Temperature == *change.Temperature {
+		return nil
+	}
+	return fmt.Errorf("%s is the directory of replica %d, which already has address %s, family %s and temperature %v; "+
+		"change those with replace-replica and set-family, or name another output directory",
+		outputDirectory, replica.Index, replica.Address, replica.Family, replica.Temperature)
 }
 
 // ChangeMembership applies those of changes that have not yet taken effect, in one epoch.
@@ -167,7 +174,10 @@ func (s *Session) checkMembershipChange(ctx context.Context, status record.Statu
 		if err := checkPromotions(status, next); err != nil {
 			return err
 		}
-		if err := retryWhileConnecting(func() error { return cmp.Or(s.checkRunningQuorum(status, next), s.checkShards(status, next)) }); err != nil {
+		if err := retryWhileConnecting(func() error { return s.checkRunningQuorum(status, next) }); err != nil {
+			return err
+		}
+		if err := s.checkShards(ctx, status, next); err != nil {
 			return err
 		}
 	}
@@ -214,36 +224,6 @@ func (s *Session) checkRunningQuorum(status record.Status, next *cluster.Members
 			next.GetVoterCount(), running.ListReplicas(), next.GetQuorum())
 	}
 	return nil
-}
-
-// checkShards covers the rationales that the nodes still store.
-func (s *Session) checkShards(status record.Status, next *cluster.Membership) error {
-	var completeHolders replicaset.Set
-	for _, node := range s.client.ListNodeHealth()[status.Committee] {
-		completeHolders.SetMember(node.Index, node.Reachable && node.ShardRebuildProgress == nil)
-	}
-	for _, layout := range shardlayout.ListLayouts(next) {
-		if layout.Epoch == next.Epoch || s.isLayoutDropped(status, layout.EndEpoch) {
-			continue
-		}
-		if err := layout.CheckChange(next, completeHolders); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// isLayoutDropped reports whether no stored rationale needs a segment from before endEpoch, even as its dictionary.
-func (s *Session) isLayoutDropped(status record.Status, endEpoch uint32) bool {
-	endTime, isCertified := s.client.GetEpochTime(status.Committee, endEpoch)
-	endTime = endTime.Add(dispersal.DictionaryLifetime)
-	evictionCount := 0
-	for _, node := range s.client.ListNodeHealth()[status.Committee] {
-		if node.EvictedTimeMs > endTime.UnixMilli() {
-			evictionCount++
-		}
-	}
-	return isCertified && (status.RetentionHorizon.After(endTime) || evictionCount > cluster.ComputeFaultLimit(len(status.ListVoters())))
 }
 
 // retryWhileConnecting repeats check until it passes or a new session has had the time to reach every running node.

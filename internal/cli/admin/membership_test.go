@@ -198,3 +198,41 @@ func TestInvalidLearnerUsesNoIndex(t *testing.T) {
 	require.Len(t, f.getStatus().Replicas, 4)
 	f.finishLoad()
 }
+
+func TestRepeatedAdditionRefusesOtherValues(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	f := newFixture(t, testcluster.Options{})
+	directory := filepath.Join(t.TempDir(), "node")
+	addReplica := func(address, family string, temperature float64) error {
+		_, _, err := f.session.AddReplica(f.ctx, admin.Replacement{OutputDirectory: directory, Address: address}, family, temperature)
+		return err
+	}
+	for range 2 {
+		require.NoError(t, addReplica("127.0.0.2:1", "e", 0.2))
+	}
+	for _, err := range []error{addReplica("127.0.0.3:1", "e", 0.2), addReplica("127.0.0.2:1", "f", 0.2), addReplica("127.0.0.2:1", "e", 1)} {
+		require.ErrorContains(t, err, "replica 4, which already has address 127.0.0.2:1, family e and temperature 0.2")
+	}
+	f.finishLoad()
+}
+
+func TestProposedSwapIsRefusedOnceItWouldLeaveNoSpareShard(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	f := newFixture(t, testcluster.Options{})
+	f.StartNode(f.AddLearner(f.session, "e"))
+	f.waitForScoredLearner(4)
+	f.session.StartProposal()
+	f.ChangeMembership(f.session, newPromotion(4), newRemoval(0))
+	proposalPath := filepath.Join(t.TempDir(), "proposal.json")
+	require.NoError(t, f.session.WriteProposal(proposalPath))
+	require.NoError(t, f.session.Close())
+	f.StopNode(3)
+	f.openSession()
+	_, err := f.session.ApplyProposal(f.ctx, proposalPath)
+	require.ErrorContains(t, err, "replicas [1 2] have, and 3 are required; replica 3 is unreachable")
+	f.StartNode(3)
+	f.WaitUntilNodeReady(3)
+	_, err = f.session.ApplyProposal(f.ctx, proposalPath)
+	require.NoError(t, err)
+	f.finishLoad()
+}

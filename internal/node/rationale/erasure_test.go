@@ -14,6 +14,7 @@ import (
 	"github.com/lorvane/quorate/internal/node/rationale/shardstore"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/faultfs"
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
 	"github.com/lorvane/quorate/internal/testutil/rationaletest"
 )
 
@@ -142,5 +143,53 @@ func TestSegmentsForTheArchiveIncludeARewrittenShardThatAReadAccepts(t *testing.
 		require.NoError(t, err)
 		require.Equal(t, [][]byte{saved[2].text}, texts)
 		require.True(t, packed[0].IsUnreachable, "one holder cannot prove that the other replies are absent")
+	})
+}
+
+func TestErasureWaitsForEveryStoppedHolderExceptTheAuthor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTestCommittee(t, 7)
+		saved, shards := c.storeSharedSegment(0, 2)
+		c.stopReplicas(1, 6)
+		for _, holder := range []int{0, 3} {
+			require.ErrorAs(t, c.eraseReply(holder, saved[0]), new(StalledErasureError))
+		}
+		c.startReplicas(6)
+		for _, holder := range []int{3, 0, 2} {
+			waitUntil(t, "the erasure", func() bool { return c.eraseReply(holder, saved[0]) == nil })
+			require.False(t, c.hasBytes(t, holder, shards[holder].Data))
+		}
+	})
+}
+
+// startWithMinimalShardSet stores a segment on f+1 of the running replicas, so that one rewrite leaves too few of either version.
+func startWithMinimalShardSet(t *testing.T) (*testCommittee, []savedText) {
+	c := newTestCommittee(t, 4)
+	c.hideShardLists()
+	c.startReplicas(0, 1, 2, 3)
+	saved, _ := c.storeSharedSegment(0, 1, 3)
+	return c, saved
+}
+
+func TestErasureBeginsWithTheVotersThatLackTheirShards(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, saved := startWithMinimalShardSet(t)
+		c.stopReplicas(3)
+		require.ErrorIs(t, c.eraseReply(0, saved[0]), retrieval.ErrNoQuorum)
+		for _, holder := range []int{2, 0, 1} {
+			require.NoError(t, c.eraseReply(holder, saved[0]))
+		}
+	})
+}
+
+func TestErasureOutlastsADiskThatIsLostDuringIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, saved := startWithMinimalShardSet(t)
+		require.NoError(t, c.eraseReply(0, saved[0]))
+		c.wipeReplicas(3)
+		c.requireRetrievable(2, saved[1:])
+		knownissue.ExpectFailure(t, "bugs/erasure-stalls-between-two-versions.md", func(t testing.TB) {
+			require.NoError(t, c.eraseReply(1, saved[0]))
+		})
 	})
 }

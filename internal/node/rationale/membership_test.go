@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -79,5 +80,66 @@ func TestLearnerNeitherStoresNorReadsShards(t *testing.T) {
 		_, err = committee.replicas[4].Retrieve(committee.newContext(), 0, saved[0].locator)
 		require.Error(t, err)
 		require.Zero(t, committee.replicas[0].store.GetStoredBytes(4)+committee.replicas[4].store.SumStoredBytes())
+	})
+}
+
+func TestVotersThatDuplicateShardsMoveToThoseOfRemovedVoters(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		committee, replicas := startWithLearners(t, "vvvvvvvll")
+		saved := committee.disperseTexts(2, 0, 1)
+		committee.setRoles("vvvvvvvvv", replicas)
+		committee.waitForShards(saved, rationaletest.ListRange(0, 9)...)
+		// Replica 7 learns of its move at a start, and replica 8 while it runs.
+		committee.stopReplicas(5, 6, 7)
+		committee.setRoles("vvvvvrrvv", replicas)
+		committee.startReplicas(7)
+		committee.waitForShards(saved, 7, 8)
+		committee.wipeReplicas(1, 2, 3, 4)
+		committee.requireRetrievable(1, saved)
+	})
+}
+
+func TestShardFromBeforeAMoveIsUsable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		committee, replicas := startWithLearners(t, "vvvvl")
+		saved := committee.disperseTexts(1, 0)
+		committee.setRoles("vvvvv", replicas)
+		committee.waitForShards(saved, 0, 1, 4)
+		// Only replica 1 has the other shard that replica 4 needs.
+		committee.stopReplicas(0, 1, 2, 3)
+		committee.setRoles("vvvrv", replicas)
+		committee.wipeReplicas(0, 2)
+		committee.startReplicas(1)
+		committee.waitForShards(saved, 0, 2, 4)
+	})
+}
+
+func TestPromotedVoterRebuildsTheNewestSegmentsAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		committee, replicas := startWithLearners(t, "vvvvl")
+		committee.stopReplicas(4)
+		committee.replicas[4].settings.pollInterval = newDefaultSettings().pollInterval
+		committee.startReplicas(4)
+		time.Sleep(time.Minute)
+		saved := committee.disperseTexts(1, 0, 1)
+		committee.setRoles("rvvvv", replicas)
+		time.Sleep(time.Second)
+		require.True(t, committee.hasShards(4, saved))
+	})
+}
+
+func TestErasureContinuesAfterAPromotionRaisesTheFaultLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		committee, replicas := startWithLearners(t, "vvvvlll")
+		saved, _ := committee.storeSharedSegment(0, 1, 2, 3)
+		for holder := range 4 {
+			if holder == 2 {
+				committee.setRoles("vvvvvvv", replicas)
+			}
+			require.NoError(t, committee.eraseReply(holder, saved[0]))
+		}
+		committee.waitForShards(saved, 4, 5, 6)
+		committee.wipeReplicas(0, 1, 2, 3)
+		committee.requireRetrievable(0, saved[1:])
 	})
 }

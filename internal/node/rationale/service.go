@@ -162,6 +162,27 @@ func (s *Service) RetrieveSegments(ctx context.Context, segments []*wire.ShardSu
 // GetHealth is [repair.Repairer.GetHealth].
 func (s *Service) GetHealth() repair.Health { return s.repairer.GetHealth() }
 
+// IsHolder reports whether the node is a voter, and so holds shards.
+func (s *Service) IsHolder() bool { return s.view.IsVoter(s.view.Self) }
+
+// VerifyShards returns the evidence on which a change of the voters may count this node as a holder. The caller must have
+// completed its erasures, except those that stalledErasures describes.
+func (s *Service) VerifyShards(ctx context.Context, stalledErasures repair.Unresolved) (*wire.ShardVerification, error) {
+	verification, err := s.repairer.Verify(ctx)
+	if err != nil {
+		return nil, err
+	}
+	verification.Merge(stalledErasures)
+	// The segments of f faulty authors must not prevent their removal.
+	if holders := s.view.GetHolders(); (verification.Authors & holders.Voters).Count() > holders.FaultLimit {
+		verification.State = wire.ShardVerification_STATE_NEEDS_HOLDERS
+	}
+	return &wire.ShardVerification{
+		State: verification.State, UnreplicatedHolders: uint64(verification.UnreplicatedHolders),
+		HasHighRateSegments: s.store.HasHighRateShards(s.view.GetRetentionCutoff()),
+	}, nil
+}
+
 // SetMembership follows changes of keys, addresses and voters. It does not block.
 func (s *Service) SetMembership(membership *cluster.Membership) {
 	s.links.SetMembership(membership)

@@ -2,10 +2,10 @@
 //
 // A segment is coded for the voters of its time, and is never coded again. Every later voter rebuilds and keeps one of its
 // shards: the one that the fewest voters hold when it is promoted. A successor thus takes over the shard of a removed voter.
+// If a removal leaves a shard without a holder, a voter that duplicates another shard moves to it.
 package shardlayout
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/lorvane/quorate/cluster"
@@ -17,8 +17,10 @@ type Layout struct {
 	// Epoch is the first epoch with those voters, and EndEpoch the first with others, or 0.
 	Epoch, EndEpoch uint32
 	// ShardCount is their number.
-	ShardCount   int
-	shardIndexes [cluster.MaxReplicaCount]uint8
+	ShardCount int
+	// HasMovedShards is set if a voter has ever moved to another shard. A voter may then still hold an earlier one.
+	HasMovedShards bool
+	shardIndexes   [cluster.MaxReplicaCount]uint8
 }
 
 // ListLayouts returns the layouts of all epochs up to that of membership, oldest first.
@@ -42,25 +44,36 @@ func ListLayouts(membership *cluster.Membership) []Layout {
 	return append(layouts, newest)
 }
 
+// assignShards leaves no shard without a holder while another has two.
 func (l *Layout) assignShards(holders, added replicaset.Set) {
 	holderCounts := make([]int, l.ShardCount)
 	for holder := range holders.All() {
 		holderCounts[l.shardIndexes[holder]]++
 	}
-	for holder := range added.All() {
+	assignRarestShard := func(holder int) {
 		index := slices.Index(holderCounts, slices.Min(holderCounts))
 		l.shardIndexes[holder] = uint8(index)
 		holderCounts[index]++
+	}
+	for holder := range added.All() {
+		assignRarestShard(holder)
+	}
+	for _, holder := range slices.Backward(holders.ListReplicas()) {
+		if index := l.shardIndexes[holder]; holderCounts[index] > 1 && slices.Contains(holderCounts, 0) {
+			holderCounts[index]--
+			assignRarestShard(holder)
+			l.HasMovedShards = true
+		}
 	}
 }
 
 // GetShardIndex returns the shard of a voter of the membership that ListLayouts was called with.
 func (l *Layout) GetShardIndex(voter int) int { return int(l.shardIndexes[voter]) }
 
-// GetDataShardCount returns the number of distinct shards that rebuild a segment.
+// GetDataShardCount returns the number of distinct shards that rebuild a segment in the base code.
 func (l *Layout) GetDataShardCount() int { return cluster.ComputeFaultLimit(l.ShardCount) + 1 }
 
-// CountShards returns the number of distinct shards that voters hold.
+// CountShards returns the number of distinct shards that are assigned to voters.
 func (l *Layout) CountShards(voters replicaset.Set) int {
 	var indexes replicaset.Set
 	for voter := range voters.All() {
@@ -69,20 +82,8 @@ func (l *Layout) CountShards(voters replicaset.Set) int {
 	return indexes.Count()
 }
 
-// CheckChange returns an error if the segments of l, a layout of next, could be lost with the change that begins next.
-// completeHolders are the running voters of the epoch before that have all of their shards.
-//
-// Those that stay must be able to rebuild a segment for the new voters, and be more than f, which authenticates its
-// shards. After that rebuild, the segment must survive as many faults as both memberships tolerate.
-func (l *Layout) CheckChange(next *cluster.Membership, completeHolders replicaset.Set) error {
-	dataShardCount, staying := l.GetDataShardCount(), completeHolders&next.GetVoters()
-	if count, required := l.CountShards(next.GetVoters()), dataShardCount+min(dataShardCount-1, next.GetFaultLimit()); count < required {
-		return fmt.Errorf("the new voters would hold %d distinct shards of the rationales that were stored from epoch %d, and %d are required; "+
-			"promote a learner in the same change, or wait until those rationales are archived", count, l.Epoch, required)
-	}
-	if count, required := l.CountShards(staying), max(dataShardCount, next.GetFaultLimit()+1); count < dataShardCount || staying.Count() < required {
-		return fmt.Errorf("of the voters that stay, %v have verified their shards, which are %d distinct ones of the rationales that were stored from epoch %d, "+
-			"and %d are required; wait until quorate_shard_rebuild_progress is 1 on further nodes", staying.ListReplicas(), count, l.Epoch, required)
-	}
-	return nil
+// ComputeHighRateDataShardCount returns the number of shards that rebuild a segment in the code of formats 2 and 3.
+func ComputeHighRateDataShardCount(shardCount int) int {
+	faultLimit := cluster.ComputeFaultLimit(shardCount)
+	return max(faultLimit+1, shardCount-faultLimit-1)
 }

@@ -34,24 +34,48 @@ func TestSuccessorTakesOverTheShardOfARemovedVoter(t *testing.T) {
 	require.Equal(t, []int{2, 3, 0, 4}, []int{layouts[0].GetShardIndex(4), layouts[1].GetShardIndex(4), layouts[0].GetShardIndex(5), layouts[2].GetShardIndex(5)})
 }
 
+func TestDuplicateHolderMovesToAShardWithoutAHolder(t *testing.T) {
+	patterns := []string{"vvvvvvvvvvvvv", "vvvvvvvvvvvvvvvv", "vvvvvvvvvvrrrvvv", "rvvvvvvvvvrrrvvvv"}
+	require.False(t, ListLayouts(buildEpochs(t, patterns[:2]...))[0].HasMovedShards)
+	for _, epochCount := range []int{3, 4} {
+		membership := buildEpochs(t, patterns[:epochCount]...)
+		layout := ListLayouts(membership)[0]
+		require.True(t, layout.HasMovedShards)
+		require.Equal(t, 13, layout.CountShards(membership.GetVoters()))
+		require.Equal(t, []int{9, 12, 11, 10}, []int{layout.GetShardIndex(9), layout.GetShardIndex(13), layout.GetShardIndex(14), layout.GetShardIndex(15)})
+	}
+}
+
 func TestChangeThatCouldLoseShardsIsRefused(t *testing.T) {
-	all := ^replicaset.Set(0)
-	for _, test := range []struct {
+	all, lostSite := ^replicaset.Set(0), replicaset.New(0, 1, 2, 3)
+	swap := []string{"vvvvvvvvvvvvvllll", "rrrrvvvvvvvvvvvvv"}
+	shrunkSwap := []string{"vvvvvvvvvvvvvl", "vvvvvvvvvvrrrl", "vvvvvvvrrrrrrl", "vvvvvvrrrrrrrv"}
+	for name, test := range map[string]struct {
 		patterns []string
-		complete replicaset.Set
+		change   Change
 		expected string
 	}{
-		{[]string{"vvvvvvvvvvvvv", "vvvvvvvvvvvvvvvv", "vvvvvvvvvvrrrvvv"}, all, ""},
-		{[]string{"vvvvvvvvvvvvvllll", "rrrrvvvvvvvvvvvvv"}, replicaset.New(4, 5, 6, 7, 8), ""},
-		{[]string{"vvvvvvvvvvvvvllll", "rrrrvvvvvvvvvvvvv"}, replicaset.New(0, 1, 2, 3, 4, 5, 6, 7), "[4 5 6 7] have verified"},
-		{[]string{"vvvvvvv", "vvvvvvvvvv", "vvvvrrrvvv"}, all, "would hold 4 distinct shards"},
-		{[]string{"vvvvlllllllll", "vvvvvvvvvvvvv"}, replicaset.New(0, 1, 2, 3), "and 5 are required"},
+		"a family after another": {[]string{"vvvvvvvvvvvvv", "vvvvvvvvvvvvvvvv", "vvvvvvvvvvrrrvvv"}, Change{Verified: all}, ""},
+		"a swap":                 {swap, Change{Verified: all}, ""},
+		"no report":              {swap, Change{Stopped: lostSite}, "replicas [] have, and 9 are required"},
+		"no spare shard":         {swap, Change{Verified: replicaset.New(4, 5, 6, 7, 8), Stopped: lostSite}, "[4 5 6 7 8] have, and 9 are required"},
+		"removed holders":        {swap, Change{Verified: replicaset.New(0, 1, 2, 3, 4, 5, 6, 7)}, "[4 5 6 7] have"},
+		"duplicate shards":       {[]string{"vvvvvvv", "vvvvvvvvvv", "vvvvrrrvvv"}, Change{Verified: all}, "hold 4 distinct shards"},
+		"too many new voters":    {[]string{"vvvvlllllllll", "vvvvvvvvvvvvv"}, Change{Verified: all}, "4 voters stay, and 6 are required"},
+		"too few voters":         {[]string{"vvvvvvvvvvvvv", "vvvvvvvvvvrrr", "vvvvvvvrrrrrr", "vvvvvrrrrrrrr"}, Change{Verified: all}, "would hold 5 distinct shards"},
+		"shrunk, running":        {shrunkSwap, Change{Verified: all}, "hold 6 distinct shards"},
+		"shrunk, stopped":        {shrunkSwap, Change{Verified: all, Stopped: replicaset.New(6)}, ""},
+		"high rate, 11 voters":   {[]string{"vvvvvvvvvvvvv", "vvvvvvvvvvvrr"}, Change{Verified: all, HighRateHolders: all}, ""},
+		"high rate, 10 voters":   {[]string{"vvvvvvvvvvvvv", "vvvvvvvvvvrrr"}, Change{Verified: all, HighRateHolders: all}, "and 11 are required"},
+		"high rate of liars":     {[]string{"vvvvvvvvvvvvv", "vvvvvvvvvvrrr"}, Change{Verified: all, HighRateHolders: replicaset.New(0, 1, 2)}, ""},
+		"high rate, running":     {swap, Change{Verified: all, HighRateHolders: all}, "and 12 are required"},
+		"high rate, lost site":   {swap, Change{Verified: all, HighRateHolders: all, Stopped: lostSite}, ""},
 	} {
-		next := buildEpochs(t, test.patterns...)
-		if err := ListLayouts(next)[0].CheckChange(next, test.complete); test.expected == "" {
-			require.NoError(t, err)
+		test.change.Next = buildEpochs(t, test.patterns...)
+		if err := test.change.CheckLayout(ListLayouts(test.change.Next.Previous)[0]); test.expected == "" {
+			require.NoError(t, err, name)
 		} else {
-			require.ErrorContains(t, err, test.expected)
+			require.ErrorContains(t, err, test.expected, name)
 		}
 	}
 }

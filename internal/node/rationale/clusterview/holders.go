@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/node/rationale/codec"
@@ -18,6 +19,8 @@ type Holders struct {
 	Quorum, FaultLimit int
 	// Coder is that of new segments. Shard i belongs to the voter with the i-th lowest index.
 	Coder *codec.Coder
+	// StartTime is when the view got these voters.
+	StartTime time.Time
 	// Replaced is closed once the view has other voters.
 	Replaced chan struct{}
 	layouts  []Layout
@@ -29,8 +32,11 @@ type Layout struct {
 	*codec.Coder
 }
 
-func newHolders(membership *cluster.Membership) *Holders {
-	h := &Holders{Voters: membership.GetVoters(), Quorum: membership.GetQuorum(), FaultLimit: membership.GetFaultLimit(), Replaced: make(chan struct{})}
+func newHolders(membership *cluster.Membership, startTime time.Time) *Holders {
+	h := &Holders{
+		Voters: membership.GetVoters(), Quorum: membership.GetQuorum(), FaultLimit: membership.GetFaultLimit(),
+		StartTime: startTime, Replaced: make(chan struct{}),
+	}
 	for _, layout := range shardlayout.ListLayouts(membership) {
 		h.Coder = codec.NewCoder(layout.ShardCount, false)
 		h.Coder.LayoutEpoch = layout.Epoch
@@ -58,6 +64,38 @@ func (h *Holders) CheckShard(shard *wire.Shard, holder int) error {
 		return fmt.Errorf("replica %d is no voter", holder)
 	}
 	return layout.CheckShard(shard, layout.GetShardIndex(holder))
+}
+
+// LocateShard verifies that holder may have shard, and returns its index in the code.
+func (h *Holders) LocateShard(shard *wire.Shard, holder int) (index int, err error) {
+	layout := h.FindLayout(shard)
+	if layout == nil || !h.Voters.Contains(holder) {
+		return 0, h.CheckShard(shard, holder)
+	}
+	if index = layout.GetShardIndex(holder); layout.HasMovedShards {
+		index = layout.FindShardIndex(shard, index)
+	}
+	return index, layout.CheckShard(shard, index)
+}
+
+// IsMisplaced reports whether holder must replace shard, because it has moved to another one. All shards of a rewritten segment are equivalent.
+func (h *Holders) IsMisplaced(shard *wire.Shard, holder int) bool {
+	layout := h.FindLayout(shard)
+	return layout != nil && layout.HasMovedShards && h.Voters.Contains(holder) && !codec.IsRewritten(shard) &&
+		layout.FindShardIndex(shard, layout.GetShardIndex(holder)) != layout.GetShardIndex(holder)
+}
+
+// HasMoved reports whether a shard that holder has stored under previous can be misplaced.
+func (h *Holders) HasMoved(previous *Holders, holder int) bool {
+	if !(h.Voters & previous.Voters).Contains(holder) {
+		return false
+	}
+	for index, layout := range previous.layouts[:min(len(previous.layouts), len(h.layouts))] {
+		if layout.GetShardIndex(holder) != h.layouts[index].GetShardIndex(holder) {
+			return true
+		}
+	}
+	return false
 }
 
 // Rebuilder rebuilds the shards of one holder. It caches matrix inversions, and so must be short-lived.

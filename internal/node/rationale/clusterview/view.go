@@ -51,13 +51,13 @@ type View struct {
 func New(config Config, membership *cluster.Membership) *View {
 	v := &View{Config: config, StartTime: config.ReadClock()}
 	v.ledgerState.Store(&LedgerState{})
-	v.holders.Store(newHolders(membership))
+	v.holders.Store(newHolders(membership, v.StartTime))
 	return v
 }
 
 // SetMembership follows a change of the voters. Calls must not overlap.
 func (v *View) SetMembership(membership *cluster.Membership) {
-	if next, previous := newHolders(membership), v.GetHolders(); next.Voters != previous.Voters || next.Coder.LayoutEpoch != previous.Coder.LayoutEpoch {
+	if next, previous := newHolders(membership, v.ReadClock()), v.GetHolders(); next.Voters != previous.Voters || next.Coder.LayoutEpoch != previous.Coder.LayoutEpoch {
 		v.holders.Store(next)
 		close(previous.Replaced)
 	}

@@ -17,6 +17,7 @@ import (
 
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/shardlayout"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -57,7 +58,7 @@ func NewCoder(replicaCount int, cachesInversions bool) *Coder {
 		return ErasureCode{encoder, DataShardCount}
 	}
 	faultLimit := cluster.ComputeFaultLimit(replicaCount)
-	return &Coder{0, replicaCount, newCode(faultLimit + 1), newCode(max(faultLimit+1, replicaCount-faultLimit-1)),
+	return &Coder{0, replicaCount, newCode(faultLimit + 1), newCode(shardlayout.ComputeHighRateDataShardCount(replicaCount)),
 		sync.OnceValue(func() ErasureCode { return newCode(1) })}
 }
 
@@ -154,12 +155,26 @@ func (c *Coder) CheckShard(shard *wire.Shard, holder int) error {
 	if dataBytes == 0 || dataBytes > c.GetCode(shard).ComputeShardBytes(MaxSegmentBytes) || shard.SizeVT() > dataBytes+maxMetadataBytes {
 		return fmt.Errorf("the shard has an invalid size: %d bytes, of which %d are data", shard.SizeVT(), dataBytes)
 	}
-	hash := sha256.Sum256(shard.GetData())
-	root, err := computeRoot(holder, c.shardCount, hash[:], shard.GetProof())
-	if err != nil || !bytes.Equal(root, shard.GetRoot()) {
+	if !c.provesIndex(shard, sha256.Sum256(shard.GetData()), holder) {
 		return fmt.Errorf("the data is not shard %d under the root", holder)
 	}
 	return nil
+}
+
+func (c *Coder) provesIndex(shard *wire.Shard, dataHash [32]byte, index int) bool {
+	root, err := computeRoot(index, c.shardCount, dataHash[:], shard.GetProof())
+	return err == nil && bytes.Equal(root, shard.GetRoot())
+}
+
+// FindShardIndex returns the index that the proof of shard is for, or expectedIndex if there is none. It tries that one first.
+func (c *Coder) FindShardIndex(shard *wire.Shard, expectedIndex int) int {
+	dataHash := sha256.Sum256(shard.GetData())
+	for offset := range c.shardCount {
+		if index := (expectedIndex + offset) % c.shardCount; c.provesIndex(shard, dataHash, index) {
+			return index
+		}
+	}
+	return expectedIndex
 }
 
 // DecodeText returns the reply with digest from a shard set.

@@ -16,16 +16,8 @@ func (s *Repairer) GetHealth() Health {
 	if !s.IsVoter(s.Self) {
 		return Health{Progress: 1}
 	}
-	uncomparedCount := 0
-	for index := range s.GetHolders().Voters.All() {
-		if index != s.Self && !s.sources[index].isCompared.Load() {
-			uncomparedCount++
-		}
-	}
 	// The checks publish their results before their completion, so the completion is read first.
-	scannedCount := s.scannedDamageCount.Load()
-	isChecked := scannedCount != nil && *scannedCount == s.store.GetDamageCount() &&
-		uncomparedCount <= s.GetFaultLimit()
+	isChecked := s.hasComparedLists() && s.isCurrent(s.coverage.Load())
 	progress, _ := s.GetRebuildProgress()
 	if !isChecked {
 		// Either step may take most of the time, and their mean moves with both.
@@ -35,4 +27,15 @@ func (s *Repairer) GetHealth() Health {
 		progress = min(progress, float32(s.store.GetScrubbedBytes())/float32(max(1, s.store.SumStoredBytes())))
 	}
 	return Health{progress, *s.redundancy.Load()}
+}
+
+// hasComparedLists reports whether this process has held all the shards that a quorum of voters lists.
+func (s *Repairer) hasComparedLists() bool {
+	uncomparedCount := 0
+	for index := range s.GetHolders().Voters.All() {
+		if index != s.Self && !s.sources[index].isCompared.Load() {
+			uncomparedCount++
+		}
+	}
+	return uncomparedCount <= s.GetFaultLimit()
 }

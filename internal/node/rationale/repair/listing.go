@@ -45,11 +45,16 @@ func (s *Repairer) FollowPeer(ctx context.Context, source int, client rpc.ShardS
 	// Verified redundancy waits for the first comparison, so its retries start early.
 	retryPause := s.config.PollInterval / firstRetryDivisor
 	for pause := firstPause; ; pause = s.config.PollInterval {
+		holders := s.GetHolders()
 		r.repairQueue(ctx, r.followListing(ctx))
 		if !s.sources[source].isCompared.Load() {
 			pause, retryPause = retryPause, min(2*retryPause, s.config.PollInterval)
 		}
-		if !delay.Sleep(ctx, pause) {
+		select {
+		case <-time.After(pause):
+		case <-holders.Replaced:
+			retryPause = s.config.PollInterval / firstRetryDivisor
+		case <-ctx.Done():
 			return
 		}
 	}

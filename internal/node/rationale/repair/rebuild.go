@@ -78,10 +78,11 @@ func (s *Repairer) isInTransit(segment *wire.ShardSummary) bool {
 	return s.isSealedWithin(segment, s.config.PollInterval) || backlogStart != 0 && number >= backlogStart || s.isDeferredByAuthor(segment)
 }
 
-// isSealedWithin reports whether segment was sealed after the start of this process, and less than maxAge from now.
+// isSealedWithin reports whether segment was sealed after the start of this process and the last change of the voters, and less
+// than maxAge from now. An author sends an earlier segment to no promoted voter, and a removed author sends nothing.
 func (s *Repairer) isSealedWithin(segment *wire.ShardSummary, maxAge time.Duration) bool {
 	sealTime := time.Unix(0, int64(segment.GetSegment()))
-	return sealTime.After(s.StartTime) && s.ReadClock().Sub(sealTime).Abs() < maxAge
+	return sealTime.After(s.GetHolders().StartTime) && s.ReadClock().Sub(sealTime).Abs() < maxAge
 }
 
 // rebuildWindow rebuilds the first segments under rebuildLock, and returns the others.

@@ -59,9 +59,14 @@ type Repairer struct {
 	// scannedVotePercent is the share of the votes whose segments the scan has looked up. A new disk must fetch them first.
 	scannedVotePercent atomic.Uint64
 	redundancy         atomic.Pointer[Redundancy]
-	// scannedDamageCount is the shardstore.Store.GetDamageCount that the last scan has covered. It is nil unless
-	// that scan was complete and left no required shard to rebuild.
-	scannedDamageCount atomic.Pointer[uint64]
+	// coverage is nil unless the last scan was complete and left no required shard to rebuild.
+	coverage atomic.Pointer[scanCoverage]
+	// verifications passes to the next scan the channel for its result.
+	verifications chan chan<- Verification
+
+	// scrubbedHolders are those for which the scrubber has marked every misplaced shard. scrubSignal follows each change.
+	scrubbedHolders atomic.Pointer[clusterview.Holders]
+	scrubSignal     chan struct{}
 }
 
 // sourceState is kept for each replica index, the node's own included.
@@ -82,6 +87,8 @@ func New(ctx context.Context, store *shardstore.Store, collector *retrieval.Coll
 		View: collector.View, ctx: ctx, config: config, store: store, collector: collector, deliveries: deliveries,
 		rebuildLock:       semaphore.NewWeighted(1),
 		rebuildCongestion: congestion.NewWindow(maxRebuildWindowBytes),
+		verifications:     make(chan chan<- Verification),
+		scrubSignal:       make(chan struct{}, 1),
 		rebuildReports:    rate.Sometimes{Interval: 5 * time.Second},
 	}
 	s.redundancy.Store(&Redundancy{})

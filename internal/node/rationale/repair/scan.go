@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/internal/concurrency/delay"
+	"github.com/lorvane/quorate/internal/node/rationale/clusterview"
 	"github.com/lorvane/quorate/internal/node/rationale/codec"
 	"github.com/lorvane/quorate/internal/node/rationale/congestion"
 	"github.com/lorvane/quorate/internal/node/rationale/retrieval"
@@ -52,6 +53,18 @@ const (
 	maxBacklogPolls = 10
 )
 
+// scanCoverage is the state in which a scan has begun.
+type scanCoverage struct {
+	holders *clusterview.Holders
+	// damageCount is the value of shardstore.Store.GetDamageCount.
+	damageCount uint64
+}
+
+// isCurrent reports whether the node has seen no damage and no move to other shards since the scan began.
+func (s *Repairer) isCurrent(coverage *scanCoverage) bool {
+	return coverage != nil && coverage.damageCount == s.store.GetDamageCount() && !s.GetHolders().HasMoved(coverage.holders, s.Self)
+}
+
 type cursorRange struct{ first, end uint64 }
 
 // scanner holds the state of runScans.
@@ -68,9 +81,12 @@ type scanner struct {
 	relayBudget  relayBudget
 
 	// The remaining fields describe the current scan.
-	counts Redundancy
-	// pendingAuthors have a required segment that is not lost, and whose shard the node may still lack.
+	// verification receives the result if Verify has started the scan, which then leaves no segment to its author.
+	verification chan<- Verification
+	counts       Redundancy
+	// pendingAuthors have a required segment that is neither lost nor unresolved, and whose shard the node may still lack.
 	pendingAuthors replicaset.Set
+	unresolved     Unresolved
 	// indirectAuthors have no direct path, and a segment that the direct peers have not completed.
 	indirectAuthors replicaset.Set
 	hasRebuilt      bool
@@ -87,9 +103,10 @@ func (s *Repairer) runScans() {
 	v := &scanner{Repairer: s, batchTimeout: minScanTimeout}
 	minPause := s.config.PollInterval / firstRetryDivisor
 	for retryPause := minPause; ; {
-		isScrubbed := s.store.IsScrubbed()
-		damageCount, err := s.store.VerifyDamagedFiles(s.ctx)
-		if err != nil {
+		coverage := &scanCoverage{holders: s.GetHolders()}
+		isScrubbed := s.isScrubbed(coverage.holders)
+		var err error
+		if coverage.damageCount, err = s.store.VerifyDamagedFiles(s.ctx); err != nil {
 			return
 		}
 		hasAllVotes := v.findMissingShards()
@@ -97,23 +114,31 @@ func (s *Repairer) runScans() {
 			s.scannedVotePercent.Store(100)
 		}
 		start, pause := time.Now(), minPause
-		var scannedCount *uint64
-		switch {
-		case !v.scanMissingShards() || !hasAllVotes || !isScrubbed:
-		case v.pendingAuthors == 0:
-			scannedCount, pause, retryPause = &damageCount, s.config.PollInterval, minPause
+		isComplete := v.scanMissingShards() && hasAllVotes && isScrubbed
+		if v.verification != nil {
+			v.verification <- v.buildVerification(coverage, hasAllVotes, isComplete)
+		}
+		switch incompleteAuthors := v.pendingAuthors | v.unresolved.Authors; {
+		case !isComplete:
+			coverage = nil
+		case incompleteAuthors == 0:
+			pause, retryPause = s.config.PollInterval, minPause
 		default:
-			if pause, retryPause = retryPause, min(2*retryPause, s.config.PollInterval); pause == retryPause {
-				s.Logger.Warn("shards that votes require cannot be rebuilt yet", "authors", slices.Collect(v.pendingAuthors.All()))
+			if coverage, pause, retryPause = nil, retryPause, min(2*retryPause, s.config.PollInterval); pause == retryPause {
+				s.Logger.Warn("shards that votes require cannot be rebuilt yet", "authors", incompleteAuthors.ListReplicas())
 			}
 		}
-		s.scannedDamageCount.Store(scannedCount)
+		s.coverage.Store(coverage)
 		if !v.hasRebuilt {
 			pause = max(pause, idlePageBackoffFactor*time.Since(start))
 		}
+		v.verification = nil
 		select {
 		case <-time.After(pause):
 		case <-s.store.GetDamageSignal():
+		case <-s.scrubSignal:
+			retryPause = minPause
+		case v.verification = <-s.verifications:
 		case <-s.ctx.Done():
 			return
 		}
@@ -163,7 +188,7 @@ func (s *scanner) scanVotes(unread cursorRange) (cursor uint64, isComplete bool)
 
 // scanMissingShards updates s.redundancy. It returns false if it stopped because no quorum answered.
 func (s *scanner) scanMissingShards() bool {
-	s.counts, s.pendingAuthors, s.indirectAuthors, s.hasRebuilt = Redundancy{}, 0, 0, false
+	s.counts, s.unresolved, s.pendingAuthors, s.indirectAuthors, s.hasRebuilt = Redundancy{}, Unresolved{}, 0, 0, false
 	s.relayBudget.startScan(s.config.PollInterval)
 	defer s.relayBudget.finishScan()
 	var cursor *codec.SegmentID

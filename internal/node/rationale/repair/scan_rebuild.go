@@ -11,7 +11,7 @@ import (
 type missingShard struct {
 	segment    *wire.ShardSummary
 	isRequired bool
-	// unreadable is nil if the shard has no entry.
+	// unreadable is the entry of an unreadable or a misplaced shard, and nil if the shard has none.
 	unreadable *shardstore.Entry
 	// needsRelay is set if the direct holders are not expected to complete the segment.
 	needsRelay bool
@@ -20,7 +20,13 @@ type missingShard struct {
 // markPending keeps the redundancy unverified until a later scan.
 func (s *scanner) markPending(author uint32) {
 	s.pendingAuthors.Add(int(author))
-	s.scannedDamageCount.Store(nil)
+	s.coverage.Store(nil)
+}
+
+// markUnresolved is markPending for a segment whose shard a repeated scan would not rebuild.
+func (s *scanner) markUnresolved(author uint32) {
+	s.unresolved.Authors.Add(int(author))
+	s.coverage.Store(nil)
 }
 
 // selectMissing reads the shards of segments, and returns those to download. It deletes the rows of those
@@ -43,7 +49,7 @@ func (s *scanner) selectMissing(segments []*wire.ShardSummary) (missing []missin
 			if candidate.isRequired, err = s.store.IsRequired(id); err != nil {
 				return nil, err
 			}
-			if len(shard.GetData()) > 0 || id.Number < s.GetRetentionCutoff() {
+			if len(shard.GetData()) > 0 && !s.GetHolders().IsMisplaced(shard, s.Self) || id.Number < s.GetRetentionCutoff() {
 				if resolved, err = append(resolved, id), s.requireDictionary(candidate, shard); err != nil {
 					return nil, err
 				}
@@ -58,9 +64,9 @@ func (s *scanner) selectMissing(segments []*wire.ShardSummary) (missing []missin
 // deferToAuthor reports whether the author is expected to deliver missing, which is then not downloaded.
 func (s *scanner) deferToAuthor(missing missingShard) bool {
 	switch segment := missing.segment; {
-	case missing.unreadable != nil:
+	case missing.unreadable != nil, s.verification != nil && !missing.needsRelay:
 		return false
-	case s.isSealedWithin(segment, s.config.PollInterval):
+	case s.verification == nil && s.isSealedWithin(segment, s.config.PollInterval):
 		// Under load some shard is always in transit. This process has never held it, so a quorum of other holders does.
 		return true
 	case missing.needsRelay && !s.hasSpareHolder():
@@ -85,7 +91,7 @@ func (s *scanner) requireDictionary(resolved missingShard, shard *wire.Shard) er
 }
 
 // rebuildMissing stores each missing shard that its collection yields. It marks the author of any other
-// required one as pending, unless the segment is lost or the author has coded it wrongly.
+// required one as pending or unresolved, unless the segment is lost or the author has coded it wrongly.
 func (s *scanner) rebuildMissing(missing []missingShard, collections []retrieval.Collection) (isStored []bool, err error) {
 	segments := make([]*wire.ShardSummary, len(missing))
 	for index := range missing {
@@ -102,13 +108,20 @@ func (s *scanner) rebuildMissing(missing []missingShard, collections []retrieval
 		result, author, current := &collections[index], candidate.segment.GetAuthor(), entries[index]
 		isStored[index] = current != nil && (candidate.unreadable == nil || *current != *candidate.unreadable)
 		isDecodable := result.MissingCount <= 0
+		if !isStored[index] && !isDecodable && candidate.isRequired {
+			s.unresolved.UnreplicatedHolders |= result.ListRewrittenHolders()
+		}
 		if !isStored[index] && !isDecodable && result.IsSettled() {
 			continue
 		}
 		// An unreadable shard is already charged to its author's quota.
 		if isStored[index] || !isDecodable || current == nil && !s.hasRepairQuota(s.Self, author) {
-			if candidate.isRequired {
+			switch {
+			case !candidate.isRequired:
+			case isStored[index] || !isDecodable && result.AnswerCount < s.GetQuorum():
 				s.markPending(author)
+			default:
+				s.markUnresolved(author)
 			}
 		} else if shard, err := rebuilder.RebuildShard(result.LargestSet); err == nil {
 			if err := s.requireDictionary(candidate, shard); err != nil {
@@ -121,7 +134,7 @@ func (s *scanner) rebuildMissing(missing []missingShard, collections []retrieval
 		return isStored, nil
 	}
 	// Later batches may lack shards too.
-	s.scannedDamageCount.Store(nil)
+	s.coverage.Store(nil)
 	if _, err := s.store.AppendShards(rebuilt); err != nil {
 		return nil, err
 	}

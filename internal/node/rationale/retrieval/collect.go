@@ -76,6 +76,8 @@ type CollectRequest struct {
 type holderAnswer struct {
 	holder int
 	shards []*wire.Shard
+	// indexes holds the index of each of shards in its code.
+	indexes []int
 	// cutoff is the segment number below which the holder says that it has deleted all shards.
 	cutoff uint64
 }
@@ -83,12 +85,15 @@ type holderAnswer struct {
 // Collection gathers the shards of one segment.
 type Collection struct {
 	// Shards is indexed by holder.
-	Shards          []*wire.Shard
+	Shards []*wire.Shard
+	// indexes holds the index of each of Shards in its code.
+	indexes         [cluster.MaxReplicaCount]uint8
 	AnswerCount     int
 	answeredHolders replicaset.Set
 	droppedCount    int
+	self            int
 	holders         *clusterview.Holders
-	// LargestSet is the largest shard set, which comes from LargestSetSize holders.
+	// LargestSet is a shard set that rebuilds the segment, or else the largest one. It comes from LargestSetSize holders.
 	LargestSet     []*wire.Shard
 	LargestSetSize int
 	// MissingCount is the smallest number of further shards that could complete a set, also a new one.
@@ -99,11 +104,11 @@ type Collection struct {
 
 // NewCollection returns an empty collection.
 func (s *Collector) NewCollection() Collection {
-	return newCollection(s.GetHolders())
+	return s.newCollection(s.GetHolders())
 }
 
-func newCollection(holders *clusterview.Holders) Collection {
-	return Collection{Shards: make([]*wire.Shard, bits.Len64(uint64(holders.Voters))), holders: holders, MissingCount: holders.FaultLimit + 1}
+func (s *Collector) newCollection(holders *clusterview.Holders) Collection {
+	return Collection{Shards: make([]*wire.Shard, bits.Len64(uint64(holders.Voters))), self: s.Self, holders: holders, MissingCount: holders.FaultLimit + 1}
 }
 
 // IsSettled reports whether the holders that did not answer could not change the result.
@@ -115,24 +120,54 @@ func (c *Collection) IsSettled() bool {
 // This node may not have reached that cutoff yet.
 func (c *Collection) IsDropped() bool { return c.droppedCount > c.holders.FaultLimit }
 
-// addShard returns the shard set to which shard belongs, and the number of further shards that it needs. The holders
-// of a set must be more than the current f, so that faulty ones cannot forge a set in the layout of a smaller committee.
-func (c *Collection) addShard(holder int, shard *wire.Shard) (set []*wire.Shard, missingCount int) {
-	c.Shards[holder] = shard
-	layout := c.holders.FindLayout(shard)
-	set = make([]*wire.Shard, layout.ShardCount)
-	var setHolders replicaset.Set
-	for index, other := range c.Shards {
-		if other != nil && other.GetLayoutEpoch() == shard.GetLayoutEpoch() && other.GetDataShardCount() == shard.GetDataShardCount() &&
-			bytes.Equal(other.GetRoot(), shard.GetRoot()) {
-			set[layout.GetShardIndex(index)] = other
-			setHolders.Add(index)
+// CountHolders returns the number of voters that hold a shard of any version of the segment, or have dropped it.
+func (c *Collection) CountHolders() int {
+	count := c.droppedCount
+	for _, shard := range c.Shards {
+		if shard != nil {
+			count++
 		}
 	}
-	if setHolders.Count() > c.LargestSetSize {
+	return count
+}
+
+// ListSilentHolders returns the voters that have not answered.
+func (c *Collection) ListSilentHolders() replicaset.Set { return c.holders.Voters &^ c.answeredHolders }
+
+// ListRewrittenHolders returns the holders that have answered with a rewritten shard.
+func (c *Collection) ListRewrittenHolders() (holders replicaset.Set) {
+	for holder, shard := range c.Shards {
+		holders.SetMember(holder, codec.IsRewritten(shard))
+	}
+	return holders
+}
+
+// addShard returns the shard set to which shard belongs, and the number of further shards that it needs. The holders
+// of a set must be more than the current f, so that faulty ones cannot forge a set in the layout of a smaller committee.
+// The root of this node's own shard needs no other witness, unless an erasure has rewritten it.
+func (c *Collection) addShard(holder int, shard *wire.Shard, shardIndex int) (set []*wire.Shard, missingCount int) {
+	c.Shards[holder], c.indexes[holder] = shard, uint8(shardIndex)
+	layout := c.holders.FindLayout(shard)
+	set = make([]*wire.Shard, layout.ShardCount)
+	var setHolders, setIndexes replicaset.Set
+	for otherHolder, other := range c.Shards {
+		if other != nil && other.GetLayoutEpoch() == shard.GetLayoutEpoch() && other.GetDataShardCount() == shard.GetDataShardCount() &&
+			bytes.Equal(other.GetRoot(), shard.GetRoot()) {
+			set[c.indexes[otherHolder]] = other
+			setHolders.Add(otherHolder)
+			setIndexes.Add(int(c.indexes[otherHolder]))
+		}
+	}
+	missingCount = layout.GetCode(shard).DataShardCount - setIndexes.Count()
+	if !setHolders.Contains(c.self) || codec.IsRewritten(shard) {
+		missingCount = max(missingCount, c.holders.FaultLimit+1-setHolders.Count())
+	}
+	// A larger set must not replace one that rebuilds the segment.
+	if missingCount <= 0 || c.MissingCount > 0 && setHolders.Count() > c.LargestSetSize {
 		c.LargestSet, c.LargestSetSize = set, setHolders.Count()
 	}
-	return set, max(layout.GetCode(shard).DataShardCount-layout.CountShards(setHolders), c.holders.FaultLimit+1-setHolders.Count())
+	c.MissingCount = min(c.MissingCount, missingCount)
+	return set, missingCount
 }
 
 // CollectShards asks further holders as answers fail or are late, until
@@ -142,7 +177,7 @@ func (s *Collector) CollectShards(ctx context.Context, request CollectRequest) [
 	defer cancel()
 	collections, holders := make([]Collection, len(request.Segments)), s.GetHolders()
 	for index := range collections {
-		collections[index] = newCollection(holders)
+		collections[index] = s.newCollection(holders)
 	}
 	unasked := slices.DeleteFunc(slices.Clone(request.Holders), func(holder int) bool { return !holders.Voters.Contains(holder) })
 	answers := make(chan holderAnswer, len(unasked))
@@ -190,8 +225,7 @@ func (s *Collector) applyAnswer(collections []Collection, answer holderAnswer, r
 				current.droppedCount++
 			}
 			if shard := answer.shards[index]; shard != nil {
-				set, missingCount := current.addShard(answer.holder, shard)
-				current.MissingCount = min(current.MissingCount, missingCount)
+				set, missingCount := current.addShard(answer.holder, shard, answer.indexes[index])
 				current.IsComplete = missingCount == -request.SpareCount && request.Decode(set)
 			}
 		}
@@ -213,10 +247,11 @@ func (s *Collector) fetchShards(ctx context.Context, holders *clusterview.Holder
 		answer.cutoff = batch.GetRetentionCutoff()
 		for _, shard := range batch.GetShards() {
 			byteCount += shard.SizeVT()
-			if codec.GetSegmentID(shard) != codec.GetSegmentID(segments[len(answer.shards)]) || holders.CheckShard(shard, holder) != nil {
+			index, err := holders.LocateShard(shard, holder)
+			if err != nil || codec.GetSegmentID(shard) != codec.GetSegmentID(segments[len(answer.shards)]) {
 				shard = nil
 			}
-			answer.shards = append(answer.shards, shard)
+			answer.shards, answer.indexes = append(answer.shards, shard), append(answer.indexes, index)
 		}
 	}
 	return answer

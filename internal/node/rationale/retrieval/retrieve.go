@@ -168,7 +168,7 @@ func (s *Retriever) collectSegment(ctx context.Context, deadline time.Time, id c
 	case err == nil && !result.IsSettled() && result.AnswerCount < quorum:
 		err = ErrNoQuorum
 	case err == nil && !result.IsSettled():
-		err = fmt.Errorf("replicas %v do not answer, and %w", (result.holders.Voters &^ result.answeredHolders).ListReplicas(), ErrHoldersUnreachable)
+		err = fmt.Errorf("replicas %v do not answer, and %w", result.ListSilentHolders().ListReplicas(), ErrHoldersUnreachable)
 	case err == nil:
 		err = fmt.Errorf("%d replicas answered with %d matching shards, and at least %d more are needed",
 			result.AnswerCount, result.LargestSetSize, result.MissingCount)

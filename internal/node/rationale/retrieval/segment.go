@@ -54,31 +54,32 @@ func (s *Retriever) RetrieveSegment(ctx context.Context, id codec.SegmentID) (se
 // buildRewrittenSet returns the shard set that consists of the shard of holder, or nil unless that holds a whole segment.
 func (s *Retriever) buildRewrittenSet(shard *wire.Shard, holder int) []*wire.Shard {
 	holders := s.GetHolders()
-	if !codec.IsRewritten(shard) || holders.CheckShard(shard, holder) != nil {
+	if !codec.IsRewritten(shard) {
 		return nil
 	}
-	layout := holders.FindLayout(shard)
-	set := make([]*wire.Shard, layout.ShardCount)
-	set[layout.GetShardIndex(holder)] = shard
+	index, err := holders.LocateShard(shard, holder)
+	if err != nil {
+		return nil
+	}
+	set := make([]*wire.Shard, holders.FindLayout(shard).ShardCount)
+	set[index] = shard
 	return set
 }
 
-// IsSegmentLost reports whether every voter has answered, none with a rewritten shard, and their shards do not rebuild the
-// segment. An ErrUnavailable proves less: during an erasure, stopped or faulty holders can hide each version for a time.
-func (s *Retriever) IsSegmentLost(ctx context.Context, id codec.SegmentID) bool {
+// SurveySegment asks every voter for its shard of a segment, and returns the answers once all calls have ended or Collection.CountHolders
+// has reached maxHolderCount.
+func (s *Retriever) SurveySegment(ctx context.Context, id codec.SegmentID, maxHolderCount int) Collection {
 	ctx, cancel := context.WithTimeout(ctx, Timeout)
 	defer cancel()
 	holders := s.GetHolders()
-	collection, isComplete := newCollection(holders), false
+	request := &CollectRequest{Segments: []*wire.ShardSummary{{Author: id.Author, Segment: id.Number}}, Decode: func([]*wire.Shard) bool { return false }}
+	answers := make(chan holderAnswer, holders.Voters.Count())
 	for holder := range holders.Voters.All() {
-		shards := s.collector.fetchShards(ctx, holders, holder, []*wire.ShardSummary{{Author: id.Author, Segment: id.Number}}).shards
-		if len(shards) == 0 || codec.IsRewritten(shards[0]) {
-			return false
-		}
-		if shards[0] != nil {
-			_, missingCount := collection.addShard(holder, shards[0])
-			isComplete = isComplete || missingCount <= 0
-		}
+		go func() { answers <- s.collector.fetchShards(ctx, holders, holder, request.Segments) }()
 	}
-	return !isComplete
+	collections := []Collection{s.collector.newCollection(holders)}
+	for count := 0; count < holders.Voters.Count() && collections[0].CountHolders() < maxHolderCount; count++ {
+		s.collector.applyAnswer(collections, <-answers, request)
+	}
+	return collections[0]
 }

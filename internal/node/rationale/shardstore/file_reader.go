@@ -100,8 +100,8 @@ func (s *Store) readEntries(entries []Entry) (map[codec.SegmentID]*wire.Shard, e
 	for index, stored := range entries {
 		shard, err := reader.readRecord(stored, entries[index+1:]...)
 		if err != nil {
-			// An erasure may have replaced the record since the lookup.
-			switch current, exists, lookupErr := s.findEntry(stored.id); {
+			// An erasure or retention may have replaced or deleted the record since the lookup.
+			switch current, exists, lookupErr := s.findRetainedEntry(stored); {
 			case lookupErr != nil:
 				return nil, lookupErr
 			case !exists:
@@ -114,7 +114,7 @@ func (s *Store) readEntries(entries []Entry) (map[codec.SegmentID]*wire.Shard, e
 		}
 		if err == nil {
 			shards[stored.id] = shard
-			s.damage.recordVerified(stored)
+			s.recordIntact(stored, shard)
 			continue
 		}
 		if isNew, markErr := s.markUnreadable(stored); markErr != nil {
@@ -136,12 +136,29 @@ func (s *Store) verifyWrittenRecords(entries []Entry) error {
 	reader := s.files.newReader()
 	defer reader.closeFile()
 	for index, written := range entries {
-		if _, err := reader.readRecord(written, entries[index+1:]...); err != nil {
+		shard, err := reader.readRecord(written, entries[index+1:]...)
+		if err != nil {
 			return fmt.Errorf("read back %s at offset %d: %w", s.files.getPath(written.file), written.offset, err)
 		}
-		s.damage.recordVerified(written)
+		s.recordIntact(written, shard)
 	}
 	return nil
+}
+
+func (s *Store) recordIntact(stored Entry, shard *wire.Shard) {
+	s.damage.recordVerified(stored)
+	if shard.GetDataShardCount() > 1 && shard.GetLayoutEpoch() == 0 {
+		s.highRateMutex.Lock()
+		defer s.highRateMutex.Unlock()
+		s.highRateEnd = max(s.highRateEnd, stored.id.Number+1)
+	}
+}
+
+// HasHighRateShards reports whether this process has read a shard of layout 0 in the high-rate code, of a segment from cutoff.
+func (s *Store) HasHighRateShards(cutoff uint64) bool {
+	s.highRateMutex.Lock()
+	defer s.highRateMutex.Unlock()
+	return s.highRateEnd > cutoff
 }
 
 // ReadBatch returns one batch that answers a prefix of segments, and treats those below cutoff as

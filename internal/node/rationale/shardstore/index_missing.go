@@ -30,6 +30,18 @@ func (x *index) markUnreadable(unreadable Entry) (isNew bool, err error) {
 	return true, x.writeRows(func(batch kv.Batch) { batch.Put(newMissingKey(unreadable.id), encoded) })
 }
 
+// markMisplaced records that other shards of segments must replace the stored ones.
+func (x *index) markMisplaced(segments []codec.SegmentID) error {
+	if len(segments) == 0 {
+		return nil
+	}
+	return x.writeRows(func(batch kv.Batch) {
+		for _, id := range segments {
+			batch.Put(newMissingKey(id), nil)
+		}
+	})
+}
+
 // AddMissing marks segments and their dictionaries as required, and those without an entry as missing.
 func (x *index) AddMissing(segments []*wire.ShardSummary) error {
 	dictionaries, err := x.markRequired(segments)

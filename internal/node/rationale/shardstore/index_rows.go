@@ -27,11 +27,13 @@ const (
 	prefixPeerCursor = 'c'
 	// no key -> the last segment number (8) and author (4) that the scrubber verified
 	prefixScrubCursor = 'v'
-	// segment number (8), author (4) -> nothing if the shard is required and absent, or the file (8) and
+	// segment number (8), author (4) -> nothing if the shard is required and absent or is misplaced, or the file (8) and
 	// offset (4) of its unreadable record
 	prefixMissing = 'm'
 	// segment number (8), author (4) -> 1. A vote names the segment, or one that has it as its dictionary.
 	prefixRequired = 'n'
+	// file (8) -> the cutoff (8) below which retention is deleting the records of that file
+	prefixDrop = 'x'
 	// no key -> a cursor (8) of the votes, which only earlier releases store
 	prefixVoteCursor = 'w'
 	// no key -> random bytes (8), which distinguish this index from one that it has replaced
@@ -105,6 +107,8 @@ func newKey(prefix ...byte) []byte { return append(make([]byte, 0, 16), prefix..
 func newShardKey(id codec.SegmentID) []byte { return id.AppendTo(newKey(prefixShard)) }
 
 func newMissingKey(id codec.SegmentID) []byte { return id.AppendTo(newKey(prefixMissing)) }
+
+func newDropKey(file uint64) []byte { return binary.BigEndian.AppendUint64(newKey(prefixDrop), file) }
 
 func newRequiredKey(id codec.SegmentID) []byte { return id.AppendTo(newKey(prefixRequired)) }
 

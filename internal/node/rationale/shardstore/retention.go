@@ -2,6 +2,7 @@ package shardstore
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -70,6 +71,9 @@ func (s *Store) compactFile(number, cutoff uint64) error {
 		return err
 	}
 	kept, err := s.selectIndexed(records)
+	if err == nil {
+		err = s.markDropping(number, cutoff)
+	}
 	if err != nil {
 		return err
 	}
@@ -91,7 +95,25 @@ func (s *Store) compactFile(number, cutoff uint64) error {
 			return err
 		}
 	}
-	return nil
+	return s.writeRows(func(batch kv.Batch) { batch.Delete(newDropKey(number)) })
+}
+
+// markDropping durably records that the rows of the file's segments below cutoff may outlive their records.
+func (x *index) markDropping(file, cutoff uint64) error {
+	if err := x.writeRows(func(batch kv.Batch) { batch.Put(newDropKey(file), binary.BigEndian.AppendUint64(nil, cutoff)) }); err != nil {
+		return err
+	}
+	return x.syncRows()
+}
+
+// findRetainedEntry is findEntry for the segment of unreadable, and treats a record that retention is deleting as absent.
+func (x *index) findRetainedEntry(unreadable Entry) (current Entry, exists bool, err error) {
+	// Retention deletes this row after the entry, so it is read first.
+	cutoff, err := x.getValue(newDropKey(unreadable.file))
+	if err != nil || cutoff != nil && unreadable.id.Number < binary.BigEndian.Uint64(cutoff) {
+		return Entry{}, false, err
+	}
+	return x.findEntry(unreadable.id)
 }
 
 // eraseRecords overwrites records of one finished file with zeros, which a replay skips.

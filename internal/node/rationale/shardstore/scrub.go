@@ -2,23 +2,25 @@ package shardstore
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/internal/node/rationale/codec"
 	"github.com/lorvane/quorate/internal/node/storage"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 // ScrubShards reads every shard. It starts where the previous process stopped and wraps around, so
-// that frequent restarts cannot keep a shard from being read.
-func (s *Store) ScrubShards(ctx context.Context) error {
+// that frequent restarts cannot keep a shard from being read. It marks the shards that satisfy isMisplaced as missing.
+func (s *Store) ScrubShards(ctx context.Context, isMisplaced func(*wire.Shard) bool) error {
 	start, err := s.getScrubCursor()
 	if err == nil {
-		err = s.scrubRange(ctx, start, nil)
+		err = s.scrubRange(ctx, start, nil, isMisplaced)
 	}
 	if err == nil && start != nil {
-		err = s.scrubRange(ctx, nil, start)
+		err = s.scrubRange(ctx, nil, start, isMisplaced)
 	}
 	if err == nil {
 		s.isScrubbed.Store(true)
@@ -27,7 +29,7 @@ func (s *Store) ScrubShards(ctx context.Context) error {
 }
 
 // scrubRange reads the shards that follow cursor, at least up to last. Either bound may be nil.
-func (s *Store) scrubRange(ctx context.Context, cursor, last *codec.SegmentID) error {
+func (s *Store) scrubRange(ctx context.Context, cursor, last *codec.SegmentID, isMisplaced func(*wire.Shard) bool) error {
 	isFirstPass := !s.isScrubbed.Load()
 	for cursor == nil || last == nil || cursor.CompareTo(*last) < 0 {
 		start := time.Now()
@@ -42,7 +44,12 @@ func (s *Store) scrubRange(ctx context.Context, cursor, last *codec.SegmentID) e
 		if isFirstPass {
 			entries = slices.DeleteFunc(entries, func(stored Entry) bool { return stored.file >= s.firstOwnNumber })
 		}
-		if _, err := s.readEntries(entries); err != nil {
+		shards, err := s.readEntries(entries)
+		if err != nil {
+			return err
+		}
+		maps.DeleteFunc(shards, func(_ codec.SegmentID, shard *wire.Shard) bool { return !isMisplaced(shard) })
+		if err := s.markMisplaced(slices.Collect(maps.Keys(shards))); err != nil {
 			return err
 		}
 		pause := storage.ScrubPauseFactor * time.Since(start)

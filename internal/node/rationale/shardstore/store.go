@@ -65,6 +65,10 @@ type Store struct {
 	scrubbedBytes atomic.Uint64
 	isScrubbed    atomic.Bool
 
+	highRateMutex sync.Mutex
+	// highRateEnd exceeds the segment numbers that HasHighRateShards covers.
+	highRateEnd uint64
+
 	// ctx ends at close or at the first storage failure, and stopped is closed after that.
 	ctx     context.Context
 	cancel  context.CancelFunc

@@ -283,6 +283,9 @@ func TestRetentionCrashAtEveryOperation(t *testing.T) {
 	const shardCount, cutoff = 7, 4
 	DropSegments := func(fileSystem vfs.FS) {
 		store := openTestStore(t, fileSystem)
+		// A node scrubs before it knows the cutoff.
+		require.NoError(t, store.ScrubShards(t.Context(), func(*wire.Shard) bool { return false }))
+		require.Zero(t, store.GetDamageCount(), "a record that retention has deleted is no damage")
 		require.NoError(t, store.DropSegments(t.Context(), cutoff))
 		require.Equal(t, rationaletest.ListRange(cutoff, shardCount), listStoredNumbers(t, store, shardCount))
 		require.NoError(t, store.Close())
