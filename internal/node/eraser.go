@@ -35,8 +35,13 @@ func (n *node) runEraser(ctx context.Context, directory *storage.Directory) erro
 	var erasedIndex uint64
 	warnings := &rate.Sometimes{Interval: time.Minute}
 	for pause := erasurePollInterval; delay.Sleep(ctx, pause); {
+		isVoter := n.rationales.IsHolder()
+		finished, wasAttempted, err := n.attemptErasures(ctx, isVoter, warnings)
+		// The pause follows the use of the disk, and the attempts mostly wait for peers.
 		start := time.Now()
-		waitDuration, err := n.eraseHistories(ctx, directory, warnings)
+		if wasAttempted {
+			err = n.completeErasures(ctx, directory, finished, isVoter)
+		}
 		if err == nil && !n.view.Load().status.RetentionHorizon.IsZero() {
 			erasedIndex, err = n.eraseExpiredEntries(ctx, directory, erasedIndex)
 		}
@@ -46,7 +51,7 @@ func (n *node) runEraser(ctx context.Context, directory *storage.Directory) erro
 		} else if err != nil {
 			return fmt.Errorf("erase texts: %w", err)
 		}
-		pause = max(erasurePollInterval, storage.ScrubPauseFactor*(time.Since(start)-waitDuration))
+		pause = max(erasurePollInterval, storage.ScrubPauseFactor*time.Since(start))
 	}
 	return ctx.Err()
 }
@@ -64,40 +69,42 @@ func (n *node) eraseExpiredEntries(ctx context.Context, directory *storage.Direc
 	return index, nil
 }
 
-// eraseHistories attempts a page of the pending erasures, and ends it with the first repetition that fails. Those that wait for a
-// peer thus delay a new one by a single attempt. It returns the time that it has spent on postponed erasures.
-func (n *node) eraseHistories(ctx context.Context, directory *storage.Directory, warnings *rate.Sometimes) (waitDuration time.Duration, err error) {
-	isVoter := n.rationales.IsHolder()
+// attemptErasures removes the texts of a page of the pending erasures, and returns those that lack only completeErasures. It ends with
+// the first repetition that fails, so those that wait for a peer delay a new one by a single attempt.
+func (n *node) attemptErasures(ctx context.Context, isVoter bool, warnings *rate.Sometimes) (finished []claimindex.Erasure, wasAttempted bool, err error) {
 	pending, err := n.erasures.listPending(n.store, isVoter)
 	if len(pending) == 0 || err != nil || !n.view.Load().isCaughtUp() {
-		return 0, err
+		return nil, false, err
 	}
-	var finished []claimindex.Erasure
 	for _, erasure := range pending[:min(len(pending), maxErasuresPerPage)] {
-		start := time.Now()
 		err := n.removeTexts(ctx, erasure.OriginalID)
 		if err == nil {
 			finished = append(finished, erasure.Erasure)
 			continue
 		} else if !errors.Is(err, errErasurePostponed) {
-			return waitDuration, err
+			return nil, false, err
 		}
 		n.erasures.recordAttempt(erasure.Erasure, err)
 		warnings.Do(func() { n.logger.Warn("an erasure is incomplete", "record_index", erasure.RecordIndex, "error", err) })
-		if waitDuration += time.Since(start); erasure.err != nil {
+		if erasure.err != nil {
 			break
 		}
 	}
+	return finished, true, nil
+}
+
+// completeErasures overwrites the values that attemptErasures has deleted, also those of postponed erasures.
+func (n *node) completeErasures(ctx context.Context, directory *storage.Directory, finished []claimindex.Erasure, wasVoter bool) error {
 	if err := directory.EraseDeletedValues(ctx); err != nil {
-		return waitDuration, err
+		return err
 	}
 	for _, erasure := range finished {
-		if err := n.erasures.completeErasure(n.store, erasure, isVoter); err != nil {
-			return waitDuration, err
+		if err := n.erasures.completeErasure(n.store, erasure, wasVoter); err != nil {
+			return err
 		}
 		n.logger.Info("erased a history", "record_index", erasure.RecordIndex)
 	}
-	return waitDuration, nil
+	return nil
 }
 
 // removeTexts removes all texts of a history that it can, and returns errErasurePostponed if others may remain.
