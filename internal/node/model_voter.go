@@ -23,11 +23,12 @@ func newModelVoter(n *node, options Options) *voter.Voter {
 		n.metrics.votes.WithLabelValues(reason)
 	}
 	return voter.New(voter.Config{
-		Model:     options.Model,
-		Evaluator: applyHook(options.Hooks.WrapEvaluator, voter.Evaluator(voter.ModelEvaluator{Model: options.Model})),
-		Disperser: applyHook(options.Hooks.WrapDisperser, voter.Disperser(n.rationales)),
-		GetPolicy: func() *checker.Policy { return n.view.Load().ledger.GetPolicy() },
-		Deliver:   n.deliverVote, Release: n.releaseBallot, Seed: rand.Uint64(), Expiry: n.config.Expiry, Logger: n.logger, Registerer: n.metrics.registry,
+		Model:       options.Model,
+		Evaluator:   applyHook(options.Hooks.WrapEvaluator, voter.Evaluator(voter.ModelEvaluator{Model: options.Model})),
+		Disperser:   applyHook(options.Hooks.WrapDisperser, voter.Disperser(n.rationales)),
+		OfferSample: n.rationales.OfferSample,
+		GetPolicy:   func() *checker.Policy { return n.view.Load().ledger.GetPolicy() },
+		Deliver:     n.deliverVote, Release: n.releaseBallot, Seed: rand.Uint64(), Expiry: n.config.Expiry, Logger: n.logger, Registerer: n.metrics.registry,
 	})
 }
 

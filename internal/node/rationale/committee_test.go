@@ -102,6 +102,13 @@ func startTestCommittee(t testing.TB, replicaCount int) *testCommittee {
 	return committee
 }
 
+// Disperse treats text as the only reply on its history.
+func (r *testReplica) Disperse(ctx context.Context, text []byte) (codec.Locator, error) {
+	digest := sha256.Sum256(text)
+	r.OfferSample(string(digest[:]), text)
+	return r.Service.Disperse(ctx, text)
+}
+
 func (r *testReplica) setDisk(disk *vfs.MemFS) {
 	r.disk, r.settings.environment.FileSystem = disk, disk
 }

@@ -7,7 +7,7 @@
 //     f+1 data shards, so the segment then survives any f of them. At least f+1 of them hold its dictionary too.
 //   - Authenticity. A holder accepts a shard only from its author, and never replaces it with one of
 //     another root. A reader needs at least f+1 shards under one root, so one of them comes from an
-//     honest holder. That rule needs no key of the author, so it outlives key replacements. A single reply is
+//     honest holder, unless one is its own. That rule needs no key of the author, so it outlives key replacements. A single reply is
 //     also proved by the digest in its vote.
 //   - Isolation. Every queue, quota and concurrency limit belongs to one peer, so a Byzantine peer can
 //     exhaust only its own. An excluded replica is neither served nor sent anything.
@@ -19,8 +19,11 @@
 //   - Verified redundancy. Health.Progress is 1 only while this process has read, through the path of its file, its
 //     shard of every segment that a vote requires, directly or as a dictionary. Exempt are the segments that
 //     nobody can rebuild, and new ones that this node has never held. Any sign of damage withdraws it.
+//   - Changes of the voters. Only VerifyShards counts as evidence for one, because it covers the newest votes too. A holder whose
+//     shard index changes keeps serving the earlier shard until it has rebuilt the new one.
 //   - Erasure. A holder replaces its shard only with one that holds all remaining replies of the segment, so they stay
-//     readable however far the other holders are. A dictionary has only tokens that several replies share.
+//     readable however far the other holders are. It replaces the original only once so many voters have a shard that one
+//     version keeps enough holders. A dictionary has only tokens that several histories share.
 //   - Retention. A segment's number is a time that is not before the admission of any attempt that
 //     needs the segment, directly or as its dictionary. Dropping the segments below a number
 //     therefore loses nothing that a later attempt needs.

@@ -3,6 +3,7 @@ package rationale
 import (
 	"bytes"
 	"crypto/sha256"
+	"fmt"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -191,5 +192,25 @@ func TestErasureOutlastsADiskThatIsLostDuringIt(t *testing.T) {
 		knownissue.ExpectFailure(t, "bugs/erasure-stalls-between-two-versions.md", func(t testing.TB) {
 			require.NoError(t, c.eraseReply(1, saved[0]))
 		})
+	})
+}
+
+func TestDictionaryHasNoWordOfASingleHistory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCommittee(t, 4)
+		author := c.replicas[0]
+		author.settings.sampleBytes = 1 << 10
+		c.startReplicas(0, 1, 2, 3)
+		for range 2 * codec.MinTokenReplyCount {
+			author.OfferSample("PRIVATE", []byte("The file of Zbrozek was reviewed in full."))
+		}
+		for index := 0; author.disperser.GetDictionary() == nil; index++ {
+			_, err := author.Disperse(c.newContext(), fmt.Appendf(nil, "The file of %d was reviewed in full.", index))
+			require.NoError(t, err)
+		}
+		dictionary, err := author.Retrieve(c.newContext(), 0, author.disperser.GetDictionary().Locator)
+		require.NoError(t, err)
+		require.Contains(t, string(dictionary), "file")
+		require.NotContains(t, string(dictionary), "Zbrozek")
 	})
 }

@@ -143,6 +143,11 @@ func (s *Service) Disperse(ctx context.Context, text []byte) (codec.Locator, err
 	return s.disperser.Disperse(ctx, text)
 }
 
+// OfferSample is [dispersal.Disperser.OfferSample].
+func (s *Service) OfferSample(originalID string, reply []byte) {
+	s.disperser.OfferSample(originalID, reply)
+}
+
 // CanDisperse is [dispersal.Disperser.CanDisperse].
 func (s *Service) CanDisperse() bool { return s.disperser.CanDisperse() }
 

@@ -89,6 +89,17 @@ func TestVoteFollowsDispersal(t *testing.T) {
 	})
 }
 
+func TestReplyToAnAmendmentIsASampleOfItsHistory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, samples := newFixture(t, validReply), map[string]string{}
+		f.voter.config.OfferSample = func(originalID string, reply []byte) { samples[originalID] = string(reply) }
+		f.attempt.Claim.ID = "A~A1"
+		f.startBallot(f.attempt)
+		<-f.votes
+		require.Equal(t, map[string]string{"A": validReply}, samples)
+	})
+}
+
 func TestDoubtfulAnswersBecomeAbstentions(t *testing.T) {
 	for _, test := range []struct {
 		reply, expectedReason string

@@ -58,7 +58,7 @@ func (v *Dictionary) findCode(token uint64) uint64 {
 }
 
 // MinTokenReplyCount is the number of replies that must share a token of a dictionary. An erasure leaves
-// dictionaries as they are, so they must hold no name or number from the replies to a single claim.
+// dictionaries as they are, so they must hold no name or number of a single history.
 const MinTokenReplyCount = 4
 
 // countSharedTokens counts the tokens that occur in MinTokenReplyCount of replies, or in all if there are fewer.

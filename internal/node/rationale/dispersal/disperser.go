@@ -36,7 +36,7 @@ type Disperser struct {
 	schedule schedule
 	// dictionary is nil until the first one has been built from samples.
 	dictionary atomic.Pointer[codec.Dictionary]
-	samples    chan [][]byte
+	samples    chan sampledReply
 	// skippedSampleCount is the number of segments that precede the next sample.
 	skippedSampleCount atomic.Int64
 }
@@ -50,7 +50,7 @@ type holderState struct {
 
 // NewDisperser returns a disperser that appends its own shards to store, and stops when ctx ends.
 func NewDisperser(ctx context.Context, view *clusterview.View, store Store, config Config) *Disperser {
-	s := &Disperser{View: view, ctx: ctx, config: config, store: store, batcher: newBatcher(), samples: make(chan [][]byte, sealerCount)}
+	s := &Disperser{View: view, ctx: ctx, config: config, store: store, batcher: newBatcher(), samples: make(chan sampledReply, maxQueuedSamples)}
 	for range cluster.MaxReplicaCount {
 		s.holders = append(s.holders, &holderState{outbox: newOutbox(config.BacklogBytes)})
 	}
