@@ -10,17 +10,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/node"
 	"github.com/lorvane/quorate/internal/node/model"
 	"github.com/lorvane/quorate/internal/testutil/selection"
 	"github.com/lorvane/quorate/internal/testutil/testcluster"
 )
 
-// firstAttemptRefuser is a model that answers only from the second attempt on.
+// firstAttemptRefuser is a model that answers an original claim only from the second attempt on.
 type firstAttemptRefuser struct{ model.Model }
 
 func (m firstAttemptRefuser) Ask(ctx context.Context, call model.Call) (model.Reply, error) {
-	if call.Claim.Attempt == 1 {
+	if call.Claim.Attempt == 1 && claim.GetOriginalID(call.Claim.ID) == call.Claim.ID && call.Claim.ID != model.ProbeClaim.ID {
 		return model.Reply{Text: []byte("I cannot decide this claim."), PromptVersion: "v1"}, nil
 	}
 	return m.Model.Ask(ctx, call)
@@ -87,10 +88,10 @@ func TestTokensQueueResolveAndPayments(t *testing.T) {
 	require.Regexp(t, `(?s)abort.*approve.*A~fraud.*owed +\$0\.00, as of sequence 3`, requireOutput("", "get A --history"))
 	t.Setenv("QUORATE_TOKEN", running.Token)
 	require.Contains(t, requireOutput(strings.Replace(subject, `"A"`, `"A~again"`, 1), "submit - --retry-aborted"), `"hold":"follows_resolution"`)
-	require.Regexp(t, `\nA~again +5 .*follows_resolution +the held decision would set the total to \$`, requireOutput("", "queue"))
+	require.Regexp(t, `\nA~again +4 .*follows_resolution +the held decision would set the total to \$`, requireOutput("", "queue"))
 	require.Regexp(t, `\nheld +follows_resolution`, requireOutput("", "get A~again"))
-	requireError(`must be "accept" or "keep"`, "resolve A~again --expected-sequence 5 --action pay")
-	require.Regexp(t, `kept the total\ntotal +\$0\.00`, requireOutput("", "resolve A~again --expected-sequence 5 --action keep"))
+	requireError(`must be "accept" or "keep"`, "resolve A~again --expected-sequence 4 --action pay")
+	require.Regexp(t, `kept the total\ntotal +\$0\.00`, requireOutput("", "resolve A~again --expected-sequence 4 --action keep"))
 	require.Regexp(t, `\nA +2 .*resolution +\$1,000\.00 +\$0\.00\nA +3 .*resolution +\$0\.00 +\$1,000\.00\n$`, requireOutput("", "payments"))
 	for _, commandLine := range []string{"payments --json", "get A --latest --json", "get A --history --json"} {
 		requireOutput(requireOutput("", commandLine), "verify - --cluster", running.ClusterPath)

@@ -277,3 +277,9 @@ func TestClosedAbortEndsItsOwedBallotsInTheSameCommit(t *testing.T) {
 	f.executeReports(listRange(0, replicaCount), &wire.Report{})
 	require.Contains(t, f.executeRound(listRange(0, replicaCount), encodeVote(subject, approval)).ChangedCommits, uint64(0))
 }
+
+func TestAuditOfAnAmendmentWithoutVotesProvesItsHistoryContext(t *testing.T) {
+	f := newFixture(t, Options{})
+	f.decidePattern("A", allApprove)
+	require.EqualValues(t, 400_000, f.verifyAudit(f.decideWithoutTally("A~1", noBallots)).History.OwedCents)
+}
