@@ -77,6 +77,7 @@ func TestKeptExclusionEndsWithTheKeyThatItsCommitHasRetired(t *testing.T) {
 	require.NoError(t, restored.AppendKeptRecords(logRange.Records))
 	for _, f := range []*fixture{lost, restored} {
 		require.Equal(t, []bool{false, false, true, true}, []bool{f.IsExcluded(5), f.IsExcluded(0), f.IsExcluded(7), f.IsExcluded(8)})
+		require.True(t, f.state.Replicas[0].WasExcludedAtRemoval)
 	}
 }
 

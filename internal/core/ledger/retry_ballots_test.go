@@ -283,3 +283,20 @@ func TestAuditOfAnAmendmentWithoutVotesProvesItsHistoryContext(t *testing.T) {
 	f.decidePattern("A", allApprove)
 	require.EqualValues(t, 400_000, f.verifyAudit(f.decideWithoutTally("A~1", noBallots)).History.OwedCents)
 }
+
+func TestExclusionOutlastsARemoval(t *testing.T) {
+	f := newMembershipFixture(t)
+	f.decideWithoutTally("retried", "AAAADAADAAAAA")
+	subject := f.admitClaim("undecided", 1)
+	f.castBallots(subject, "....D..D")
+	f.executeRound([]int{0}, encodeAccusation(f.newBlockEquivocation(4, f.round, 0)))
+	f.applyChanges(newChanges(cluster.RemoveReplica, 4)...)
+	f.castBallots(subject, "AAAA.AA.AAAAA")
+	f.castLateBallots(f.decideWithoutTally("retried", "AAAA.AAAAA.AA"), "..........A")
+	expected := []claim.Waiver{{Replica: 4, Cause: claim.WaivedByExclusion}}
+	for _, claimID := range []string{"undecided", "retried"} {
+		f.requireHistory(claimID, 400_000, "")
+		require.Equal(t, expected, f.verifyAudit(f.getState(claimID).GetLatestRecordIndex(), f.epochs...).Result.Decision.Waived)
+	}
+	require.Equal(t, expected, f.getFinalization("retried").Waived)
+}

@@ -63,6 +63,20 @@ func (input Input) visitBallots(visit func(attemptIndex, replica int, ballot *Ba
 	}
 }
 
+// ExcludeFormerVoters gives the status Excluded to the members of excluded that have a part only in the aborts of input.
+// ListWaivers then names them, and RestoreInput derives the same status from that list.
+func (input *Input) ExcludeFormerVoters(excluded replicaset.Set) {
+	if input.Aborts == nil {
+		return
+	}
+	input.Ballots = slices.Clone(input.Ballots)
+	input.visitBallots(func(_, replica int, _ *Ballot) {
+		if excluded.Contains(replica) {
+			input.Ballots[replica].Status = Excluded
+		}
+	})
+}
+
 // castAnswer is an answer with the family that its author had in that attempt.
 type castAnswer struct {
 	replica, familyIndex int

@@ -49,9 +49,11 @@ type ReplicaState struct {
 	ResolvedContestCount uint64 `protobuf:"varint,30,opt,name=resolved_contest_count,json=resolvedContestCount,proto3" json:"resolved_contest_count,omitempty"`
 	UpheldContestCount   uint64 `protobuf:"varint,31,opt,name=upheld_contest_count,json=upheldContestCount,proto3" json:"upheld_contest_count,omitempty"`
 	// From rules version 6: the steps of the replica's clock since the record time has last advanced, less what ordering_ms has counted.
-	StalledMs     int64 `protobuf:"varint,32,opt,name=stalled_ms,json=stalledMs,proto3" json:"stalled_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StalledMs int64 `protobuf:"varint,32,opt,name=stalled_ms,json=stalledMs,proto3" json:"stalled_ms,omitempty"`
+	// From rules version 6, the replica was excluded at its removal, so its earlier ballots stay void.
+	WasExcludedAtRemoval bool `protobuf:"varint,60,opt,name=was_excluded_at_removal,json=wasExcludedAtRemoval,proto3" json:"was_excluded_at_removal,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ReplicaState) Reset() {
@@ -201,6 +203,13 @@ func (x *ReplicaState) GetStalledMs() int64 {
 		return x.StalledMs
 	}
 	return 0
+}
+
+func (x *ReplicaState) GetWasExcludedAtRemoval() bool {
+	if x != nil {
+		return x.WasExcludedAtRemoval
+	}
+	return false
 }
 
 // Timeliness describes the answer windows that a replica has missed in a row.
@@ -1368,7 +1377,7 @@ var File_quorate_v1_tally_proto protoreflect.FileDescriptor
 const file_quorate_v1_tally_proto_rawDesc = "" +
 	"\n" +
 	"\x16quorate/v1/tally.proto\x12\n" +
-	"quorate.v1\x1a\x15quorate/v1/vote.proto\"\xa7\x06\n" +
+	"quorate.v1\x1a\x15quorate/v1/vote.proto\"\xde\x06\n" +
 	"\fReplicaState\x12!\n" +
 	"\fverifier_key\x18\x01 \x01(\tR\vverifierKey\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1c\n" +
@@ -1390,7 +1399,8 @@ const file_quorate_v1_tally_proto_rawDesc = "" +
 	"\x16resolved_contest_count\x18\x1e \x01(\x04R\x14resolvedContestCount\x120\n" +
 	"\x14upheld_contest_count\x18\x1f \x01(\x04R\x12upheldContestCount\x12\x1d\n" +
 	"\n" +
-	"stalled_ms\x18  \x01(\x03R\tstalledMsJ\x04\b\x04\x10\aJ\x04\b\v\x10\f\"\x97\x02\n" +
+	"stalled_ms\x18  \x01(\x03R\tstalledMs\x125\n" +
+	"\x17was_excluded_at_removal\x18< \x01(\bR\x14wasExcludedAtRemovalJ\x04\b\x04\x10\aJ\x04\b\v\x10\f\"\x97\x02\n" +
 	"\n" +
 	"Timeliness\x120\n" +
 	"\x14first_missable_index\x18\x01 \x01(\x04R\x12firstMissableIndex\x12\x1f\n" +

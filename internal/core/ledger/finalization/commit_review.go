@@ -9,6 +9,7 @@ import (
 	"github.com/lorvane/quorate/internal/core/ledger/histories"
 	"github.com/lorvane/quorate/internal/core/ledger/tally"
 	"github.com/lorvane/quorate/internal/protocol/decision"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
 )
 
 // From rules version 5, the commits of a history take effect in the order of their decisions. The hold of each
@@ -41,6 +42,7 @@ func (f *Finalizer) ApplyReview(decided *claim.Decision, open *tally.Tally, inpu
 		return
 	}
 	input.Aborts = prior.RepeatedAborts
+	input.ExcludeFormerVoters(replicaset.Set(open.Input.ExcludedMask))
 	decided.Waived = input.ListWaivers()
 	review := f.reviewCommit(decided, input, open.Policy, prior)
 	if decided.Hold = review.Hold; prior.HasWaitingCommit {
