@@ -385,6 +385,21 @@ expect_failure takeover-of-a-running-owner ./internal/archive/archiver TestTakeo
 replace_text internal/node/rationale/retrieval/collect.go 'c.droppedCount > c.holders.FaultLimit' 'c.droppedCount > 0'
 expect_failure one-holder-hides-a-lost-segment ./internal/node/rationale TestSegmentThatThePeersHaveEvictedIsNotLost
 
+replace_text internal/protocol/shardlayout/change.go 'faultLimit + 1 + sharedFaultLimit' 'faultLimit + 1'
+expect_failure change-without-a-spare-holder ./internal/protocol/shardlayout TestChangeThatCouldLoseShardsIsRefused
+
+replace_text internal/node/rationale/repair/scan_rebuild.go 'case missing.unreadable != nil,' 'case missing.unreadable == nil && s.verification != nil: return true; case missing.unreadable != nil,'
+expect_failure verification-omits-new-votes ./internal/node/rationale TestVerificationCoversTheNewestVotes
+
+replace_text internal/node/rationale/repair/scrub.go 'return holders.IsMisplaced(shard, s.Self)' 'return false'
+expect_failure duplicate-holder-keeps-its-shard ./internal/node/rationale TestVotersThatDuplicateShardsMoveToThoseOfRemovedVoters
+
+replace_text internal/node/erasure_queue.go 'if !wasVoter {' 'if false {'
+expect_failure learner-forgets-its-erasures ./internal/node TestPromotionReopensTheErasuresOfALearner
+
+replace_text internal/node/rationale/dispersal/dictionary_builder.go 'if !isSampled[reply.originalID] {' 'if true {'
+expect_failure node-dictionary-of-one-history ./internal/node/rationale TestDictionaryHasNoWordOfASingleHistory
+
 wait
 caught_count=$(cat "$work_directory"/*.result | grep -c '^caught ')
 echo "$caught_count of $mutant_count mutants caught"

@@ -1,0 +1,21 @@
+# An erasure stalls between two versions of a segment
+
+**Found by** a lead of an independent model tester, and reproduced in a test of the package.
+
+**Symptom.** One holder rewrites a segment, and then neither version has f+1 holders. The erasure stays pending on the others, which keep their shards.
+The other replies stay readable from the rewritten shard, but are not replicated further.
+
+**Cause.** Only f+1 reachable honest voters had a shard, because the rest were down, denied theirs or had never received one.
+
+**Fix.** A holder replaces its original shard only once 2f+1 voters have shown one of either version. The voters without a shard store the rewritten one first.
+A change of the voters does not remove the holders of such a rewritten shard.
+
+**Cost.** One further read of the shards for each erased segment.
+
+**Test.** `TestErasureBeginsWithTheVotersThatLackTheirShards`.
+
+## Open
+
+It still happens if an honest voter lacks its shard, and holders that have shown theirs lose or deny them during the erasure. `TestErasureOutlastsADiskThatIsLostDuringIt` shows that.
+It ends when those holders answer again, or when eviction or retention passes the segment.
+A holder would have to keep and serve its original shard until a quorum has rewritten theirs. That was not built.
