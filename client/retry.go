@@ -174,11 +174,12 @@ func prepareRetry(ctx context.Context, c *quorumclient.Committee, item *QueueIte
 		return nil, status, nil
 	}
 	subject, err := fetchClaim(ctx, c, recordIndex)
-	if errors.Is(err, ErrLost) {
+	switch {
+	case errors.Is(err, ErrLost):
 		return nil, RetryLost, nil
-	} else if errors.Is(err, ErrDropped) {
+	case errors.Is(err, ErrDropped):
 		return nil, RetryDropped, nil
-	} else if err != nil {
+	case err != nil:
 		return nil, "", err
 	}
 	subject.Attempt = aborted.Attempt + 1

@@ -28,12 +28,12 @@ func IsDamage(err error) bool {
 func (p *Pack) SalvageExtents(ctx context.Context, verifier *verify.Verifier, event *verify.Event, extents []Extent) (salvage Salvage, err error) {
 	salvage.Slot = p.FindSlot(event.Certificate.Index, event.Certificate.Record)
 	for _, extent := range extents {
-		opened, err := p.salvageExtent(ctx, extent)
-		if IsDamage(err) {
+		switch opened, err := p.salvageExtent(ctx, extent); {
+		case IsDamage(err):
 			salvage.UnreadableExtents = append(salvage.UnreadableExtents, extent)
-		} else if err != nil {
+		case err != nil:
 			return salvage, err
-		} else {
+		default:
 			salvage.Bundle = overlayBundle(salvage.Bundle, opened)
 		}
 	}

@@ -139,11 +139,8 @@ func (c *evidenceCheck) checkRecord(ctx context.Context, pack *Pack, event *veri
 	switch {
 	case (slot == nil || slot.IsOpen) && index < c.completeIndex:
 		return checked, fmt.Errorf("%s: it is missing or stale, because it lacks claim %s of record %d", pack.GetIndexKey(), claimID, index)
-	case slot == nil && c.changes.getNewestTime().Sub(event.Record.GetTime()) > maxPendingAge:
-		return checked, fmt.Errorf("%s: record %d: %w; the archiver has completed only the first %d records", pack.GetIndexKey(), index, ErrIncomplete, c.completeIndex)
 	case slot == nil:
-		summary.PendingCount++
-		return checked, nil
+		return checked, c.countPending(pack, event, summary)
 	case slot.Absence != "":
 		return c.checkAbsence(ctx, pack, checked, summary)
 	}
@@ -160,13 +157,27 @@ func (c *evidenceCheck) checkRecord(ctx context.Context, pack *Pack, event *veri
 	}
 	checked.Slot = DescribeBundle(checked.Bundle, slot, expected)
 	missingCount := len(checked.Bundle.ListMissingRationales())
-	checked.isLost = checked.Slot.LostVoters != 0 || len(slot.UnreadableExtents) > 0 || index < c.completeIndex && missingCount > c.getFaultLimit(event)
+	lacksHonestRationale := missingCount > c.getFaultLimit(event)
+	if lacksHonestRationale && index >= c.completeIndex {
+		// The complete cursor has yet to look in the other bucket.
+		return checked, c.countPending(pack, event, summary)
+	}
+	checked.isLost = checked.Slot.LostVoters != 0 || len(slot.UnreadableExtents) > 0 || lacksHonestRationale
 	if summary.MissingRationaleCount += uint64(missingCount); checked.isLost {
 		summary.LostCount++
 	} else {
 		summary.IntactCount++
 	}
 	return checked, nil
+}
+
+// countPending fails if the evidence of event is overdue.
+func (c *evidenceCheck) countPending(pack *Pack, event *verify.Event, summary *EvidenceSummary) error {
+	if c.changes.getNewestTime().Sub(event.Record.GetTime()) > maxPendingAge {
+		return fmt.Errorf("%s: record %d: %w; the archiver has completed only the first %d records", pack.GetIndexKey(), event.Certificate.Index, ErrIncomplete, c.completeIndex)
+	}
+	summary.PendingCount++
+	return nil
 }
 
 func (c *evidenceCheck) getFaultLimit(event *verify.Event) int {

@@ -201,7 +201,7 @@ func (e *packEdit) applyUpdate(ctx context.Context, update *slotUpdate, remainin
 	}
 	if described != nil && update.state.Status != client.AuditOpen {
 		if e.depth == depthRecent {
-			if isEvicted && update.union.Slot.IsOpen || described.CheckComplete(update.expected) != nil {
+			if isComplete := described.CheckComplete(update.expected) == nil; !isComplete || isEvicted && update.union.Slot.IsOpen {
 				return nil
 			}
 		} else if err := e.recordLostVoters(update, described); err != nil {

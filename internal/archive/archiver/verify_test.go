@@ -45,3 +45,13 @@ func TestVerifyNamesACorruptSnapshot(t *testing.T) {
 	require.ErrorContains(t, err, key)
 	require.ErrorIs(t, view.VerifyCovers(t.Context(), claimCount), archive.ErrCorrupt)
 }
+
+func TestVerifyNeverCountsAClaimWithoutHonestRationalesAsIntact(t *testing.T) {
+	c := startDirectoryCluster(t, 1, 4)
+	submitClaims(t, c.Cluster, 0, claimCount)
+	c.runArchiver(shardlessSource{c.NewClient()}, withoutRationales)
+	require.NoError(t, c.buckets[0].Delete(t.Context(), archive.GetCursorKey(0, 0, archive.CompleteCursor)))
+	summary, err := verifyEvidence(t, c.Cluster, c.buckets[0])
+	require.NoError(t, err)
+	require.Equal(t, archive.EvidenceSummary{PendingCount: claimCount}, summary)
+}
