@@ -166,9 +166,13 @@ func TestSetArchiveKeepsABucketWhoseMountPointTheArchiverHasRefilled(t *testing.
 	c.waitUntilArchived()
 	session := c.openSession()
 	session.AllowSingleCopy()
-	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-	defer cancel()
-	_, err := session.SetArchive(ctx, c.Config.Archives[:1], false)
+	// If the nodes have evicted a claim after only the second bucket got it, the refusal names that claim until the next scrub.
+	err := archive.ErrIncomplete
+	for deadline := time.Now().Add(testTimeout); err != nil && !errors.Is(err, archive.ErrListsLosses) && time.Now().Before(deadline); {
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		_, err = session.SetArchive(ctx, c.Config.Archives[:1], false)
+		cancel()
+	}
 	require.ErrorContains(t, err, "--allow-lost")
 	session.AllowLostEvidence()
 	_, err = session.SetArchive(t.Context(), c.Config.Archives[:1], false)
