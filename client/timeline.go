@@ -172,11 +172,12 @@ func describePaymentWait(result *verify.Result) (description string, effectTime 
 	case hasTakenEffect:
 		finalized := result.Finalization.Record.Finalization
 		cause := "an earlier claim of its history"
-		if len(finalized.LateVoters) > 0 {
+		switch {
+		case len(finalized.LateVoters) > 0:
 			cause = "the late ballots of " + describeReplicas(finalized.LateVoters)
-		} else if len(finalized.Waived) > len(decided.Waived) {
+		case len(finalized.Waived) > len(decided.Waived):
 			cause = "a waiver"
-		} else if len(decided.Ballots.MissingEarlier) > 0 {
+		case len(decided.Ballots.MissingEarlier) > 0:
 			cause = "the late ballots of its earlier attempts"
 		}
 		return fmt.Sprintf("The payment waited for %s.%s", cause, describeWaivers(finalized.Waived)), result.Finalization.Record.Time

@@ -277,7 +277,8 @@ func (r *paymentRun) checkEffect(entry record.Entry, effective claim.Decision, h
 		if earlier.decided.IsCommit() {
 			require.Empty(r.t, earlier.decided.Hold, "%s takes effect before %s", attempt.Claim.ID, earlier.Claim.ID)
 			break
-		} else if earlier.Claim.ID == attempt.Claim.ID {
+		}
+		if earlier.Claim.ID == attempt.Claim.ID {
 			repeated = append(repeated, earlier)
 			r.coverage["closed dissent"]++
 		} else {

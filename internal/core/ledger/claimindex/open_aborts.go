@@ -20,7 +20,8 @@ func (x *Index) indexOpenAborts(decided *claim.Decision, recordIndex uint64, his
 	if !decided.IsCommit() {
 		if history.OpenAbortRecordIndexes = abortIndexes; decided.AcceptsLateBallots() {
 			row := newOpenRow(decided)
-			row.IsAbort, history.OpenAbortRecordIndexes = true, append(abortIndexes, recordIndex)
+			row.IsAbort = true
+			history.OpenAbortRecordIndexes = append(history.OpenAbortRecordIndexes, recordIndex)
 			x.insertOpenCommit(recordIndex, row)
 		}
 		return nil, nil
