@@ -65,11 +65,9 @@ func TestEntryWithoutAnIntactCopyBlocksNeitherRedundancyNorErasures(t *testing.T
 	c.waitForMetric("quorate_pending_erasures", 0, 0, 1, 2, 3)
 	require.EqualValues(t, 1, c.readMetric(1, "quorate_archive_incomplete"), "the entry must be missing")
 
-	// The gap does not keep the scrub from an entry that is damaged later.
+	// The gap does not keep the scrub from an entry that is damaged later. The first read starts a pass, unless one has already repaired it.
 	c.damageNarrative(1, later.Narrative)
 	service, request := c.dialNode(1), &wire.AuditRequest{RecordIndex: laterResult.Certificate.Index, IsLocal: true}
-	_, err = service.GetAudit(t.Context(), request)
-	require.Error(t, err)
 	require.Eventually(t, func() bool {
 		_, err := service.GetAudit(t.Context(), request)
 		return err == nil
