@@ -86,7 +86,7 @@ func (n *node) attemptErasures(ctx context.Context, isVoter bool, warnings *rate
 		}
 		n.erasures.recordAttempt(erasure.Erasure, err)
 		warnings.Do(func() { n.logger.Warn("an erasure is incomplete", "record_index", erasure.RecordIndex, "error", err) })
-		if erasure.err != nil {
+		if isRepetition := erasure.sequence > 0; isRepetition {
 			break
 		}
 	}
