@@ -245,9 +245,16 @@ func TestErasureDeletesTheKeysOfOneHistory(t *testing.T) {
 	defer administrator.Close()
 	_, err = administrator.Administer(t.Context(), 0, record.AdminCommand{Action: record.ActionEraseHistory, ClaimID: erasedID})
 	require.NoError(t, err)
-	waitUntilComplete(t, c, objects, archive.EvidenceSummary{IntactCount: 9, ErasedCount: 2})
+	// The keys are gone once the cursor has passed the erasure, and not only after the next scrub.
+	logSize, err := administrator.GetLogSize(t.Context(), 0)
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		next, _ := archive.ReadCursor(t.Context(), objects, 0, 0, archive.CompleteCursor)
+		return next >= logSize
+	}, time.Minute, 10*time.Millisecond)
 	_, err = readResolution()
 	require.ErrorIs(t, err, archive.ErrErased)
+	waitUntilComplete(t, c, objects, archive.EvidenceSummary{IntactCount: 9, ErasedCount: 2})
 
 	replaceObject(t, objects, "committee-0/evidence/000.json", changeIndex(t, func(slots map[uint64]*archive.Slot) {
 		erased := slots[resolved.Certificate.Index]
