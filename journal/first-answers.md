@@ -60,6 +60,7 @@ Liars gain no new power, because `flip` already leaves 4.7%. A waiver releases w
 - 10,000 aborted amendments behind a waiting commit, on 7 nodes and 6 shared cores: all were decided in 11 s, and the slowest of 23 other claims took 6.9 s. Version 5 stopped for 49 s with 2,000.
 - 13 nodes at 11 claims a second, with a partial and a total model outage, node kills, retries and a swap. Of 391 admitted claims, 79 were disputed by timely, late,
   slow or garbled first samples, and none of those was paid. 24 undisputed aborts were paid after their retries. The export and the archive verified.
+  A second run on the final code paid none of 170 disputed claims among 844. Five undisputed originals stayed aborted, and five retried amendments were held as `earlier_dissent`.
 
 ## Limits
 
