@@ -96,6 +96,11 @@ func (f *submitFlags) submitInput(command *cobra.Command, input io.Reader) error
 			return fmt.Errorf("--retry-aborted reads the whole input first, so nothing was submitted: %w", err)
 		}
 	}
+	if rows := batch.PreviewRows(input, f.read); rows != nil {
+		if f.submit.OvertakenAmendments, err = batch.FindOvertakenAmendments(command.Context(), gateway.GetHistory, rows, f.submit.RetryTimeout); err != nil {
+			return fmt.Errorf("read the histories that have several amendments in the file, before any submission: %w", err)
+		}
+	}
 	rowCount := batch.CountRows(input, f.read)
 	if !command.Flags().Changed("bulk") {
 		// The row count of a pipe is unknown, so its first rows are live.

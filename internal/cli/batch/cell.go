@@ -15,6 +15,9 @@ var (
 	groupedPattern = regexp.MustCompile(`^[1-9][0-9]{0,2}(?:(?:,[0-9]{3})+|(?:\.[0-9]{3})+|(?:[\p{Zs}'’][0-9]{3})+)$`)
 	nonDigits      = regexp.MustCompile(`[^0-9]`)
 
+	// errorValuePattern matches #NAME?, #DIV/0!, #N/A and Err:510 in any language.
+	errorValuePattern = regexp.MustCompile(`^\s*(?:#[¿¡]?\p{Lu}[\p{Lu}0-9./_]*[!?]|#\p{Lu}[./]\p{Lu}\.?|#NV|(?:Err|Fehler) ?:[0-9]{3})\s*$`)
+
 	// timeSuffixPattern matches a time of day without a zone, or midnight UTC.
 	// Any other zone could change the date.
 	timeSuffixPattern = regexp.MustCompile(`(?i)[T ](?:00:00:00(?:\.0+)?(?:Z|\+00:00)|[0-9]{1,2}:[0-9]{2}(?::[0-9]{2}(?:\.[0-9]+)?)?(?: ?[AP]M)?)$`)
@@ -30,7 +33,12 @@ var (
 	}
 )
 
-func parseText(cell string, _ *ReadOptions) (string, error) { return cell, nil }
+func parseText(cell string, _ *ReadOptions) (string, error) {
+	if errorValuePattern.MatchString(cell) {
+		return "", fmt.Errorf("%.32q is a spreadsheet's error value; a text that starts with =, +, - or @ is taken for a formula, so restore it and save its column as text", cell)
+	}
+	return cell, nil
+}
 
 func parseAttempt(cell string, _ *ReadOptions) (int, error) {
 	if cell == "" {

@@ -95,7 +95,7 @@ func parseFact(fact checker.Fact, cell string, options *ReadOptions) (any, error
 	case fact.Type == checker.FactBool:
 		return parseBool(cell)
 	}
-	return cell, nil
+	return parseText(cell, options)
 }
 
 func parseBool(cell string) (bool, error) {

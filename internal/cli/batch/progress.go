@@ -21,21 +21,30 @@ const (
 // CountRows returns the number of rows in input without consuming it, or -1
 // unless input is a regular file.
 func CountRows(input io.Reader, options ReadOptions) int {
-	file, isFile := input.(*os.File)
-	if !isFile {
-		return unknownRowCount
-	}
-	info, err := file.Stat()
-	if err != nil || !info.Mode().IsRegular() {
+	rows := PreviewRows(input, options)
+	if rows == nil {
 		return unknownRowCount
 	}
 	rowCount := 0
-	for _, err := range ReadRows(io.NewSectionReader(file, 0, info.Size()), options) {
+	for _, err := range rows {
 		if err == nil {
 			rowCount++
 		}
 	}
 	return rowCount
+}
+
+// PreviewRows returns the rows of a regular file without moving its offset, and nil for any other input.
+func PreviewRows(input io.Reader, options ReadOptions) iter.Seq2[Row, error] {
+	file, isFile := input.(*os.File)
+	if !isFile {
+		return nil
+	}
+	info, err := file.Stat()
+	if err != nil || !info.Mode().IsRegular() {
+		return nil
+	}
+	return ReadRows(io.NewSectionReader(file, 0, info.Size()), options)
 }
 
 // Progress shows a progress bar, the row errors and a summary.

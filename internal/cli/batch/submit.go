@@ -41,6 +41,8 @@ type SubmitOptions struct {
 	RetriesAborted bool
 	// LastAttempts is the result of FindLastAttempts for the same input. Only RetriesAborted needs it.
 	LastAttempts map[string]int
+	// OvertakenAmendments is the result of FindOvertakenAmendments for the same input, or nil.
+	OvertakenAmendments map[string]string
 }
 
 // Outcome is a row with either its result or Row.Err.
@@ -81,6 +83,7 @@ type submitter struct {
 	history        historyTable
 	retriesAborted bool
 	lastAttempts   map[string]int
+	laterIDs       map[string]string
 	startTime      time.Time
 }
 
@@ -105,8 +108,10 @@ func Submit(ctx context.Context, gateway Gateway, rows iter.Seq2[Row, error], op
 		retriesAborted: options.RetriesAborted,
 		history:        historyTable{tails: make(map[string]*task), attempts: make(map[attemptKey]*task)},
 		lastAttempts:   options.LastAttempts,
+		laterIDs:       options.OvertakenAmendments,
 		startTime:      time.Now(),
 	}
+	order := orderCheck{isChecked: make(map[string]bool), newest: make(map[string]amendmentPosition)}
 	window := make(chan *task, windowFactor*options.Concurrency)
 	var readErr error
 	// Submit does not wait for this goroutine, because a read of standard input cannot be interrupted.
@@ -126,6 +131,7 @@ func Submit(ctx context.Context, gateway Gateway, rows iter.Seq2[Row, error], op
 				return context.Cause(ctx)
 			}
 			s.history.releaseTask(next)
+			order.checkOutcome(&next.Outcome)
 			if err := report(next.Outcome); err != nil {
 				return err
 			}
@@ -136,17 +142,24 @@ func Submit(ctx context.Context, gateway Gateway, rows iter.Seq2[Row, error], op
 func (s *submitter) startTasks(ctx context.Context, rows iter.Seq2[Row, error], window chan<- *task) error {
 	// invalidLocations maps an original ID to the first invalid row that may belong to its history.
 	invalidLocations := make(map[string]string)
-	rowCount := 0
+	// unattributedLocation is that of the first invalid row that names no history, and so may belong to any.
+	unattributedLocation, rowCount := "", 0
 	for row, err := range rows {
 		if err != nil {
 			return err
 		}
 		if row.Err != nil {
+			namesHistory := false
 			for _, id := range row.possibleIDs {
-				if originalID := strings.TrimSpace(claim.GetOriginalID(id)); claim.ValidateID(originalID) == nil && invalidLocations[originalID] == "" {
-					invalidLocations[strings.Clone(originalID)] = row.Location
+				if originalID := strings.TrimSpace(claim.GetOriginalID(id)); claim.ValidateID(originalID) == nil {
+					invalidLocations[strings.Clone(originalID)], namesHistory = cmp.Or(invalidLocations[originalID], row.Location), true
 				}
 			}
+			if !namesHistory {
+				unattributedLocation = cmp.Or(unattributedLocation, row.Location)
+			}
+		} else if laterID := s.laterIDs[row.ClaimID]; laterID != "" {
+			row.Claim, row.Err = nil, newOvertakenError(laterID)
 		}
 		row.possibleIDs = nil
 		// Acquiring in input order guarantees that a task's predecessor is running.
@@ -157,6 +170,9 @@ func (s *submitter) startTasks(ctx context.Context, rows iter.Seq2[Row, error], 
 		rowCount++
 		next.options.IsBulk = s.isBulk && rowCount > s.liveRowCount
 		next.skipAfterFailure(invalidLocations[claim.GetOriginalID(row.ClaimID)])
+		if next.isAmendment() {
+			next.skipAfterFailure(unattributedLocation)
+		}
 		predecessor, previousAttempt := s.history.appendTask(next)
 		go s.runTask(client.WithSubmitOptions(ctx, next.options), next, predecessor, previousAttempt)
 		select {

@@ -1,0 +1,80 @@
+package batch
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/verify"
+)
+
+func TestRowWithAnUnreadableIDStopsAllLaterAmendments(t *testing.T) {
+	for _, invalidID := range []string{"A\u20131~1", "\u200bA-1~1", ""} {
+		synctest.Test(t, func(t *testing.T) {
+			gateway := newFakeGateway(injectNothing)
+			_, err := collectOutcomes(t.Context(), gateway, readLines(csvHeader+formatCSVRow("A-1")+formatCSVRow(invalidID)+formatCSVRow("A-1~2")+formatCSVRow("B")))
+			require.NoError(t, err)
+			require.ElementsMatch(t, []string{"A-1#1", "B#1"}, gateway.admissions, invalidID)
+		})
+	}
+}
+
+func TestAmendmentIsNotAdmittedAfterALaterRow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var lines []string
+		for id := range strings.FieldsSeq("A A~1 A~2 A~3 B~1 B~2 B~1 C~1 C~2") {
+			lines = append(lines, formatJSON(id))
+		}
+		readHistory := func(_ context.Context, claimID string) (results []verify.Result, err error) {
+			for _, id := range map[string][]string{"A": {"A", "A~3"}, "B": {"B", "B~1"}}[claimID] {
+				results = append(results, verify.Result{Decision: claim.Decision{ClaimID: id}})
+			}
+			if results == nil {
+				return nil, client.ErrNotFound
+			}
+			return results, nil
+		}
+		overtaken, err := FindOvertakenAmendments(t.Context(), readHistory, readLines(lines...), time.Minute)
+		require.NoError(t, err)
+		require.Equal(t, map[string]string{"A~1": "A~3", "A~2": "A~3"}, overtaken)
+		gateway := newFakeGateway(injectNothing)
+		options := SubmitOptions{Concurrency: 5, RetryTimeout: time.Minute, OvertakenAmendments: overtaken}
+		require.NoError(t, Submit(t.Context(), gateway, readLines(lines...), options, func(Outcome) error { return nil }))
+		require.ElementsMatch(t, []string{"A#1", "B~1#1", "B~2#1", "C~1#1", "C~2#1"}, gateway.admissions)
+
+		_, err = FindOvertakenAmendments(t.Context(), func(context.Context, string) ([]verify.Result, error) { return nil, client.ErrForbidden }, readLines(lines...), time.Minute)
+		require.NoError(t, err)
+	})
+}
+
+func TestAmendmentsThatWereDecidedInAnotherOrderAreReported(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gateway := newFakeGateway(injectNothing)
+		gateway.editDecision = func(decision *claim.Decision) {
+			decision.Sequence = map[string]uint64{"A~1": 3, "A~2": 2, "B~1": 2, "B~2": 3}[decision.ClaimID]
+		}
+		outcomes, err := collectOutcomes(t.Context(), gateway, readLines(formatJSON("A~1"), formatJSON("B~1"), formatJSON("B~2"), formatJSON("B~1"), formatJSON("A~2")))
+		require.NoError(t, err)
+		for _, outcome := range outcomes[:4] {
+			require.NoError(t, outcome.Err)
+		}
+		require.ErrorContains(t, outcomes[4].Err, "decided before A~1")
+	})
+}
+
+func TestErrorValueOfASpreadsheetIsNoText(t *testing.T) {
+	for _, cell := range []string{"#NAME?", "#DIV/0!", "#N/A", "#¿NOMBRE?", "#WERT!", "#NV", "#ИМЯ?", "#N/D", "Err:510"} {
+		_, err := parseText(cell, nil)
+		require.ErrorContains(t, err, "error value", cell)
+	}
+	for _, cell := range []string{"#12", "#A17", "#NAME? was printed on the invoice.", "#TAG", "N/A"} {
+		_, err := parseText(cell, nil)
+		require.NoError(t, err, cell)
+	}
+}

@@ -1,0 +1,18 @@
+# A corrected row was admitted after the amendment that follows it
+
+**Found by** an independent model tester of the clients.
+
+**Symptom.** A file had `X`, `X~1` with a mistyped ID, and `X~2`. The first run admitted `X~2`. After the correction, the documented second run admitted `X~1` last and exited with 0, so its $9,000 stood instead of $3,000.
+
+**Cause.** An invalid row stopped only the history that its ID named. The ledger orders an amendment after a named predecessor, but nothing can require it to precede one that is already admitted.
+
+**Fix.**
+- An invalid row that names no history stops all later amendments.
+- Before it submits a regular file, `submit` reads each history with several amendments in it, and fails a new row that precedes a decided one. That also covers a forgotten row, and a typing error that gives another valid ID.
+- With a pipe, or a token without `read`, it cannot look ahead. It then reports an inversion from the results' sequences, and exits with 1.
+
+**Limit.** In that last case the wrong amount is owed until a person acts. Preventing it needs a condition on successors in the ledger.
+
+**Cost.** One more pass over the file, and one read for each history with several amendments.
+
+**Tests.** `TestRowWithAnUnreadableIDStopsAllLaterAmendments`, `TestAmendmentIsNotAdmittedAfterALaterRow` and `TestAmendmentsThatWereDecidedInAnotherOrderAreReported`.
