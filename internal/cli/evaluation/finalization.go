@@ -22,6 +22,9 @@ type attemptReplay struct {
 
 // replayVotes returns the outcome that the votes lead to, without the holds that follow from the history.
 func (a attemptReplay) replayVotes(facts *claim.Facts) (Outcome, error) {
+	if outcome, isReleased := a.replayShorterWindow(facts); isReleased {
+		return outcome, nil
+	}
 	// Without a certain result, the ledger would have waited for the votes that were late under the recorded policy.
 	for includesLateVotes := false; ; includesLateVotes = true {
 		input := buildInput(a.audit, a.forms, includesLateVotes)
@@ -39,6 +42,42 @@ func (a attemptReplay) replayVotes(facts *claim.Facts) (Outcome, error) {
 			return outcome, nil
 		}
 	}
+}
+
+// replayShorterWindow returns the commit that the release timeout would have paid before the last ballot that the recorded
+// decision has counted. Only a shorter answer window starts the timeout that early.
+func (a attemptReplay) replayShorterWindow(facts *claim.Facts) (_ Outcome, isReleased bool) {
+	timing, windowMs, timeoutMs := a.audit.Result.Decision.Timing, a.policy.GetAnswerWindow().Milliseconds(), a.policy.GetReleaseTimeout().Milliseconds()
+	if timing == nil || timeoutMs == 0 || a.policy.GetAnswerWindow() >= a.recordedPolicy.GetAnswerWindow() {
+		return Outcome{}, false
+	}
+	buildInputAt := func(timeMs int64) decision.Input {
+		input := buildInput(a.audit, a.forms, false)
+		_ = input.SetCorrelatedPairs(a.audit.Inputs.CorrelatedPairs) // replayVotes reports this error.
+		input.Expired, input.Waivers = false, a.convertWaivers(a.audit.Result.Decision.Waived)
+		for replica := range input.Ballots {
+			ballot := &input.Ballots[replica]
+			if ballot.Awaited = false; replica < len(timing.BallotMilliseconds) && timing.BallotMilliseconds[replica] > timeMs {
+				ballot.Cast, ballot.Form = false, claim.Form{}
+			}
+		}
+		return input
+	}
+	times := slices.Sorted(slices.Values(timing.BallotMilliseconds))
+	for _, ballotMs := range times {
+		decisionMs := max(ballotMs, windowMs)
+		if decisionMs+timeoutMs >= times[len(times)-1] {
+			break
+		}
+		if result, _ := a.rule.Evaluate(buildInputAt(decisionMs), a.policy, facts); result.Outcome == claim.SemanticCommit {
+			outcome, input := Outcome{Outcome: result.Outcome, Form: result.Form}, buildInputAt(decisionMs+timeoutMs)
+			input.Waivers.HasTimedOut = true
+			if a.rule.ReviewCommit(outcome.buildDecision(), input, a.policy).Hold == "" {
+				return outcome, true
+			}
+		}
+	}
+	return Outcome{}, false
 }
 
 // finalizeCommit reviews a commit after each recorded event until it is confirmed: the decision, a timeout that
