@@ -8,6 +8,7 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/concurrency/delay"
+	"github.com/lorvane/quorate/internal/concurrency/ticketlock"
 	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
 )
@@ -24,7 +25,7 @@ type logChanges struct {
 	lateBallotsEnd uint64
 
 	// viewMutex guards view, which covers the records that have been read.
-	viewMutex sync.Mutex
+	viewMutex ticketlock.Mutex
 	view      *View
 
 	// mutex guards the following fields.

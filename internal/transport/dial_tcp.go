@@ -11,11 +11,22 @@ import (
 // so a new attempt is sooner.
 const connectInterval = 2 * time.Second
 
-func newTCPDialer() Dialer {
-	return overlapAttempts(func(ctx context.Context, address string) (net.Conn, error) {
+var (
+	listenTCP        = func(address string) (net.Listener, error) { return net.Listen("tcp", address) }
+	dialTCP   Dialer = func(ctx context.Context, address string) (net.Conn, error) {
 		return new(net.Dialer).DialContext(ctx, "tcp", address)
-	})
+	}
+)
+
+// ReplaceTCP gives the whole process a simulated network. Only a test may call it, while no node or client runs.
+func ReplaceTCP(listen func(address string) (net.Listener, error), dial Dialer) {
+	listenTCP, dialTCP = listen, dial
 }
+
+// Listen returns the listener of a server at address.
+func Listen(address string) (net.Listener, error) { return listenTCP(address) }
+
+func newTCPDialer() Dialer { return overlapAttempts(dialTCP) }
 
 // overlapAttempts returns a Dialer that times out after connectInterval, so that calls to an unreachable server
 // fail early. If the previous dial took that long, the timeout is maxRoundTrip.

@@ -21,6 +21,7 @@ import (
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/archive"
 	"github.com/lorvane/quorate/internal/archive/bucket"
+	"github.com/lorvane/quorate/internal/concurrency/ticketlock"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 )
 
@@ -64,7 +65,7 @@ type writer struct {
 	// cancelled is closed once another writer may own the gauges.
 	cancelled <-chan struct{}
 	// packLocks keeps the tasks from conflicting on an index. Packs share its elements.
-	packLocks []sync.Mutex
+	packLocks []ticketlock.Mutex
 
 	// openGeneration sets the following fields while no task runs.
 	generation uint32
@@ -124,7 +125,7 @@ func followBuckets(ctx context.Context, template writer) {
 			}
 			w.getErrorCounter(lostEvidenceTask) // An alert sees an increase only after a sample of 0.
 			w.compressor = new(archive.Compressor)
-			w.rationales, w.packLocks = w.Source.NewRationaleReader(w.committee, replyCacheBytes, decodeSegment), make([]sync.Mutex, packLockCount)
+			w.rationales, w.packLocks = w.Source.NewRationaleReader(w.committee, replyCacheBytes, decodeSegment), make([]ticketlock.Mutex, packLockCount)
 			writers.Go(func() { _ = w.repeatStep(ctx, "open", retryDelay, w.archiveGeneration) })
 		}
 		return nil

@@ -59,7 +59,14 @@ type Bucket interface {
 type Opener = func(rawURL string) (Bucket, error)
 
 // Open returns the bucket at file:///DIRECTORY or s3://BUCKET[/PREFIX][?endpoint=URL&region=NAME&profile=NAME]. It sends no request.
-func Open(rawURL string) (Bucket, error) {
+func Open(rawURL string) (Bucket, error) { return openBucket(rawURL) }
+
+var openBucket = openLocation
+
+// ReplaceOpener gives the whole process simulated buckets. Only a test may call it, while nothing opens a bucket.
+func ReplaceOpener(open Opener) { openBucket = open }
+
+func openLocation(rawURL string) (Bucket, error) {
 	location, err := cluster.ParseArchiveURL(rawURL)
 	if err != nil {
 		return nil, err

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 
+	"github.com/lorvane/quorate/internal/concurrency/ticketlock"
 	"github.com/lorvane/quorate/internal/concurrency/wakeup"
 	"github.com/lorvane/quorate/internal/config/descriptors"
 )
@@ -60,7 +61,7 @@ type Database struct {
 	fileCollector     sync.WaitGroup
 	stopFileCollector context.CancelFunc
 	// removalMutex is held while a value file is removed or erased.
-	removalMutex sync.Mutex
+	removalMutex ticketlock.Mutex
 	// isErasing makes Pebble rewrite every blob file that holds a deleted value.
 	isErasing atomic.Bool
 	// valueCorrupted signals a read that failed with kv.ErrUnreadableValue.
