@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -68,7 +69,7 @@ func TakeOver(ctx context.Context, options Options, settings TakeoverOptions) (r
 			return 0, unreadErr
 		}
 		for _, t := range readable {
-			if err := t.challengeOwner(ctx, len(readable) < len(status.Archives)); err != nil {
+			if err := t.challengeOwner(ctx, takeovers, len(readable) < len(status.Archives)); err != nil {
 				return 0, errors.Join(unreadErr, t.annotateError(err))
 			} else if t.challenge != "" {
 				takeovers = append(takeovers, t)
@@ -126,8 +127,8 @@ func (t *takeover) checkReadable(ctx context.Context) error {
 	return err
 }
 
-// challengeOwner sets t.challenge unless the cluster owns the bucket.
-func (t *takeover) challengeOwner(ctx context.Context, isOtherBucketUnread bool) error {
+// challengeOwner sets t.challenge unless the cluster owns the bucket, or one of earlier has challenged it through another URL.
+func (t *takeover) challengeOwner(ctx context.Context, earlier []*takeover, isOtherBucketUnread bool) error {
 	if _, err := t.openBucket(ctx); err != nil {
 		return err
 	}
@@ -137,6 +138,9 @@ func (t *takeover) challengeOwner(ctx context.Context, isOtherBucketUnread bool)
 	stored, version, err := t.readOwner(ctx)
 	if err != nil && !isMissingOrCorrupt(err) {
 		return err
+	}
+	if slices.ContainsFunc(earlier, func(other *takeover) bool { return other.challenge == stored.Challenge }) {
+		return nil
 	}
 	for err = t.checkOwner(stored); errors.Is(err, errTooFewNodes) && delay.Sleep(ctx, publishInterval); {
 		err = t.checkOwner(stored)
