@@ -71,26 +71,34 @@ func (s *Session) checkDroppedBuckets(ctx context.Context, urls []string, option
 			return fmt.Errorf("the new list keeps none of %q, which may hold the only copy of old claims; "+
 				"keep one until the new bucket is full, or pass --abandon-current", status.Archives)
 		}
-		if err := s.checkSecondCopy(ctx, status.Committee, urls, options); err != nil {
+		if err := s.checkSecondCopy(ctx, status.Committee, urls, status.Archives[keptIndex], options); err != nil {
 			return err
 		}
 		if err := s.waitForKeptBucket(ctx, status, status.Archives[keptIndex], status.Archives[droppedIndex], options); err != nil {
 			return err
 		}
 		// The first eviction may have occurred during the wait.
-		if err := s.checkSecondCopy(ctx, status.Committee, urls, options); err != nil {
+		if err := s.checkSecondCopy(ctx, status.Committee, urls, status.Archives[keptIndex], options); err != nil {
 			return err
 		}
 	}
 	return err
 }
 
-// checkSecondCopy fails if a node has evicted claims that urls would hold only once. A bucket that has yet to be filled counts as a copy.
-func (s *Session) checkSecondCopy(ctx context.Context, committee int, urls []string, options archiveOptions) error {
+// checkSecondCopy fails if a node has evicted claims that urls, which includes keptURL, may hold only once.
+func (s *Session) checkSecondCopy(ctx context.Context, committee int, urls []string, keptURL string, options archiveOptions) error {
 	hasEvicted := slices.ContainsFunc(s.client.ListNodeHealth()[committee], func(node client.NodeHealth) bool { return node.EvictedTimeMs > 0 })
 	if options.AllowsSingleCopy || !hasEvicted {
 		return nil
 	}
+	if err := proveSecondCopy(ctx, committee, urls, keptURL); err != nil {
+		return fmt.Errorf("the nodes have evicted claims, and the new list may hold only one copy of them: %w; name a second bucket, or pass --allow-single-copy", err)
+	}
+	return nil
+}
+
+// proveSecondCopy counts a bucket that has yet to be filled as a copy. That bucket is another one only if keptURL has an ID, which it lacks.
+func proveSecondCopy(ctx context.Context, committee int, urls []string, keptURL string) error {
 	var buckets []bucket.Reader
 	for _, url := range urls {
 		objects, err := bucket.Open(url)
@@ -99,10 +107,12 @@ func (s *Session) checkSecondCopy(ctx context.Context, committee int, urls []str
 		}
 		buckets = append(buckets, objects)
 	}
-	if _, err := archive.CheckSecondCopy(ctx, committee, buckets); errors.Is(err, archive.ErrSingleCopy) || len(urls) == 1 && err != nil && !errors.Is(err, bucket.ErrNotFound) {
-		return fmt.Errorf("the nodes have evicted claims, and the new list may hold only one copy of them: %w; name a second bucket, or pass --allow-single-copy", err)
+	_, _, keptErr := archive.ReadBucketID(ctx, buckets[slices.Index(urls, keptURL)], committee)
+	_, err := archive.CheckSecondCopy(ctx, committee, buckets)
+	if keptErr == nil && len(urls) > 1 && (errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrUnavailable)) {
+		return nil
 	}
-	return nil
+	return err
 }
 
 // waitForKeptBucket returns nil once it has read back from keptURL the whole log of status, and all evidence that droppedURL has.
