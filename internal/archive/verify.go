@@ -7,9 +7,11 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/go-json-experiment/json"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lorvane/quorate/internal/archive/bucket"
+	"github.com/lorvane/quorate/internal/protocol/epochchain"
 )
 
 const maxConcurrentBundles = 16
@@ -79,7 +81,11 @@ func (v *View) VerifySnapshots(ctx context.Context) (intactCount int, _ error) {
 // CheckExtends fails unless the archived log extends the checkpoint in signedNote, which must be of the same committee.
 func (v *View) CheckExtends(ctx context.Context, signedNote string) error {
 	key := v.GetKey(CheckpointName)
-	known, err := v.chain.Load().VerifyNote([]byte(signedNote))
+	chain, err := v.ReadFinalChain(ctx)
+	if err != nil {
+		return err
+	}
+	known, err := chain.VerifyNote([]byte(signedNote))
 	switch {
 	case err != nil:
 		return fmt.Errorf("the given checkpoint is invalid, or %s is stale: %w", key, err)
@@ -93,6 +99,20 @@ func (v *View) CheckExtends(ctx context.Context, signedNote string) error {
 		return fmt.Errorf("%s: the first %d records differ from those of the given checkpoint, which proves a fork", key, known.Size)
 	}
 	return err
+}
+
+// ReadFinalChain includes an epoch that begins with the end of the log. No archived checkpoint has needed its keys yet.
+func (v *View) ReadFinalChain(ctx context.Context) (*epochchain.Chain, error) {
+	last, err := v.ReadRecord(ctx, v.Checkpoint.Size-1)
+	if err != nil || last.Record.Epoch == nil {
+		return v.GetChain(), err
+	}
+	last.Certificate.Epochs = nil
+	encoded, err := json.Marshal(last.Certificate)
+	if err != nil {
+		return nil, err
+	}
+	return v.GetChain().Extend(last.Record.Epoch.Epoch-1, [][]byte{encoded})
 }
 
 // HasOrigin reports whether signedNote asserts a checkpoint of the view's committee.

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/go-json-experiment/json"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
@@ -94,7 +93,7 @@ func openArchivedLog(ctx context.Context, config *deployment.NodeConfig, buckets
 	if snapshot != nil {
 		archived.Snapshot, archived.SnapshotBody = checkpoint.Certified{Checkpoint: snapshot.Checkpoint, Note: snapshot.Note}, snapshot.Body
 	}
-	archived.Chain, err = readAny(copies, func(view *archive.View) (*epochchain.Chain, error) { return readChain(ctx, view) })
+	archived.Chain, err = readAny(copies, func(view *archive.View) (*epochchain.Chain, error) { return view.ReadFinalChain(ctx) })
 	return archived, err
 }
 
@@ -106,20 +105,6 @@ func selectNewestView(views []*archive.View) *archive.View {
 	return slices.MaxFunc(views, func(left, right *archive.View) int {
 		return cmp.Or(cmp.Compare(left.Generation, right.Generation), cmp.Compare(left.Checkpoint.Size, right.Checkpoint.Size))
 	})
-}
-
-// readChain includes an epoch that begins with the end of the log. No checkpoint has needed its keys yet.
-func readChain(ctx context.Context, view *archive.View) (*epochchain.Chain, error) {
-	last, err := view.ReadRecord(ctx, view.Checkpoint.Size-1)
-	if err != nil || last.Record.Epoch == nil {
-		return view.GetChain(), err
-	}
-	last.Certificate.Epochs = nil
-	encoded, err := json.Marshal(last.Certificate)
-	if err != nil {
-		return nil, err
-	}
-	return view.GetChain().Extend(last.Record.Epoch.Epoch-1, [][]byte{encoded})
 }
 
 func visitRecords(ctx context.Context, copies replicatedView, firstIndex, endIndex uint64, visit func([][]byte) error) error {
