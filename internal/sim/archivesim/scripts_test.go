@@ -1,0 +1,58 @@
+package archivesim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/archive"
+	"github.com/lorvane/quorate/internal/testutil/selection"
+)
+
+// runScript runs fixed operations on 4 honest nodes with two URLs, and then the final checks.
+func runScript(t *testing.T, storeCount int, script func(*simulation)) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startSimulation(t, layout{nodeCount: 4, archiverCount: 1, urlCount: 2, storeCount: storeCount}, rand.New(rand.NewPCG(0, 0)), map[string]int{})
+		script(s)
+		s.checkFinalState()
+	})
+}
+
+func TestTakeoverOfOneBucketWithTwoURLs(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	runScript(t, 1, func(s *simulation) { s.loseAllDisks(false, false) })
+}
+
+func TestAliasOfABucketWithoutAnIDIsNoSecondCopy(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	runScript(t, 2, func(s *simulation) {
+		s.waitUntilEvicted()
+		s.waitUntilWhole()
+		s.stopArchivers()
+		s.stores[0].editObjects(func(objects objectMap) { delete(objects, archive.GetIdentityKey(0)) })
+		require.ErrorContains(s.t, s.setArchives([]string{s.urls[0], s.addURL(s.stores[0])}, false), "only one copy")
+	})
+}
+
+func TestArchiveExtendsTheCheckpointOfAnEpochWithoutRecords(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	runScript(t, 2, func(s *simulation) {
+		s.replaceVoter()
+		objects := s.waitUntilWhole()
+		last := s.log[len(s.log)-1]
+		require.NotNil(s.t, last.Record.Epoch)
+		time.Sleep(5 * time.Second)
+		events, err := s.client.ReadLog(s.t.Context(), 0, last.Certificate.Index, 1)
+		require.NoError(s.t, err)
+		require.Len(s.t, events[0].Certificate.Epochs, int(last.Record.Epoch.Epoch))
+		// The bucket keeps the checkpoint that the previous epoch has signed.
+		objects["committee-0/generation-0/checkpoint"] = []byte(events[0].Certificate.Epochs[last.Record.Epoch.Epoch-1].Checkpoint)
+		delete(objects, fmt.Sprintf("committee-0/generation-0/epochs/%d.json", last.Record.Epoch.Epoch))
+		_, err = verifyArchive(s.t.Context(), newMemoryStore(objects, 0), s.config, events[0].Certificate.Checkpoint)
+		require.NoError(s.t, err)
+	})
+}
