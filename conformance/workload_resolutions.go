@@ -52,7 +52,7 @@ func (w *workload) startResolutionRace(ctx context.Context, decided claim, decis
 		case decision.RulesVersion < 3:
 		case choice == 0 && !isOverturn:
 			body.answer, body.Action = answer{}, actionKeep
-		case choice == 1 && decision.Hold != "" && hasAmount:
+		case choice == 1 && !isOverturn && decision.Hold != "" && hasAmount:
 			body.answer, body.Action = answer{}, actionAccept
 		default:
 			body.AllowDecrease = choice < 3
