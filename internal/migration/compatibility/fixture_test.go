@@ -38,7 +38,7 @@ func readFile(t *testing.T, path string) []byte {
 }
 
 func TestStoredDocumentsVerify(t *testing.T) {
-	for _, fixture := range append(listFiles(t, "testdata", "v*"), rules4Fixture) {
+	for _, fixture := range append(listFiles(t, "testdata", "v*"), rules4Fixture, rules5Fixture) {
 		config, err := cluster.Load(deployment.GetClusterPath(filepath.Join(fixture, deploymentName)))
 		require.NoError(t, err)
 		verifier, err := verify.New(config)
