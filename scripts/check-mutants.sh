@@ -216,7 +216,36 @@ replace_text internal/protocol/decision/review.go 'return lowestGrade == conclus
 expect_failure retry-of-version-5-closes-contest ./internal/core/ledger TestHoldsOfAHistory
 
 replace_text internal/protocol/decision/retry.go 'review.IsDisputedEarlier = true' ''
-expect_violation retry-closes-contest hold 7
+expect_violation retry-closes-contest payment 7 -only-disputes
+
+replace_text internal/protocol/decision/assessment.go 'input.KeepsAllBallots && ballot.isAbstention()' 'false'
+expect_violation abstention-consents payment 7 -only-disputes
+
+replace_text internal/protocol/decision/assessment.go 'a.Waivers.HasTimedOut && a.abstainers|rivals == 0' 'a.Waivers.HasTimedOut && rivals == 0'
+expect_violation timeout-ignores-abstentions payment 7 -only-disputes
+
+replace_text internal/protocol/decision/retry.go 'case ballot.isAbstention():' 'case false:'
+expect_violation retry-replaces-abstention payment 7 -only-disputes
+
+replace_text internal/protocol/decision/retry.go 'case !ballot.Cast:' 'case !ballot.Cast && attemptIndex == len(input.Aborts):'
+expect_violation retry-replaces-missing-ballot payment 7 -only-disputes
+
+replace_text internal/core/ledger/finalization/predecessors.go 'addLateBallots(attempt.Ballots, row)' \
+  'addLateBallots(attempt.Ballots, row); for _, late := range row.GetLateBallots() { attempt.Ballots[late.Replica].Status = decision.NonVoting }'
+expect_violation retry-ignores-late-answers payment 7 -only-disputes
+
+replace_text internal/core/ledger/finalization/predecessors.go 'append(prior.RepeatedAborts, attempt)' '[]decision.AbortedAttempt{attempt}'
+expect_violation retry-reads-one-abort payment 7 -only-disputes
+
+replace_text internal/protocol/decision/dissent.go 'answers := listAnswers(input)' 'answers := listAnswers(input); if len(answers) == 1 { answers = nil }'
+expect_violation abort-omits-lone-answer payment 7 -only-disputes
+
+replace_text internal/protocol/decision/retry.go 'for replica := range ballots {' \
+  'for replica := range ballots { if input.Waivers.ByRemoval.Contains(replica) { continue }'
+expect_violation removal-erases-dissent payment 7 -only-disputes -only-membership
+
+replace_text internal/core/ledger/admin/admin.go 'replica.Excluded = false' ''
+expect_violation waiver-outlasts-exclusion payment 7
 
 replace_text internal/core/ledger/admin/waivers.go 'e.state.WaivedMask &^= bit' ''
 expect_violation removed-waiver-stays payment 7

@@ -68,7 +68,7 @@ func (s *simulation) requestWaiverChange() {
 	if s.random.IntN(s.getFaultLimit()+1) >= candidates.Count() {
 		action, candidates = record.ActionAddWaiver, replicaset.New(s.random.IntN(s.parameters.replicaCount))
 		for _, tally := range s.log.openCommits {
-			candidates |= tally.missing | tally.rivals
+			candidates |= tally.missing | tally.findRivals()
 		}
 		if s.drawChance(0.4) {
 			action = record.ActionAddDissentWaiver

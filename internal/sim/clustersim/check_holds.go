@@ -4,57 +4,47 @@ import (
 	"slices"
 
 	"github.com/lorvane/quorate/claim"
-	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/record"
 )
 
 // holdState restates the holds that follow from a history of the canonical log, which has no resolution.
 type holdState struct {
 	totalCents int64
-	hasDissent bool
-	// closableClaimID is set if the dissent consists of aborts of that ID which a retry may close.
-	closableClaimID string
+	// dissent holds the decisions that have opened dissent since the last one that was owed.
+	dissent []*submission
 }
 
 func (state holdState) addDecision(decided *submission) holdState {
 	decision := &decided.effective
-	next := holdState{totalCents: state.totalCents, hasDissent: true}
+	opensDissent := decision.IsCommit()
 	switch {
 	case decided.isOwed():
-		next.totalCents, _ = decision.GetProposedCents()
-		next.hasDissent = false
-	case !decision.IsCommit() && decision.Explanation.Approvals+decision.Explanation.Denials < 2 && !decision.OpensDissent():
-		next.hasDissent = state.hasDissent
+		state.totalCents, _ = decision.GetProposedCents()
+		state.dissent, opensDissent = nil, false
+	case opensDissent:
+	case decided.tally != nil:
+		opensDissent = decided.tally.opensDissent
+	default:
+		opensDissent = decision.Explanation.Approvals+decision.Explanation.Denials >= 2
 	}
-	if decided.precedesLateDissent {
-		next.hasDissent = true
-	} else if !decision.IsCommit() && (!state.hasDissent || state.closableClaimID == decision.ClaimID) &&
-		(decision.Explanation.Missing+decision.Explanation.Abstentions > 0 || decision.SupportsFinalization()) {
-		next.closableClaimID = decision.ClaimID
+	if opensDissent || decided.precedesLateDissent {
+		state.dissent = append(state.dissent, decided)
 	}
-	return next
+	return state
 }
 
-// followsContestedAbort reports whether an abort of the same claim ID has unwaived answers that contest decided.
-func (s *simulation) followsContestedAbort(decided *submission) bool {
-	return slices.ContainsFunc(decided.history.submissions[:decided.order], func(earlier *submission) bool {
-		if earlier.claim.ID != decided.claim.ID || earlier.effective.Ballots == nil {
-			return false
+// hasLastingDissent reports whether state has dissent that retry cannot close.
+func (state holdState) hasLastingDissent(retry *submission) bool {
+	return slices.ContainsFunc(state.dissent, func(earlier *submission) bool {
+		if retry.tally != nil {
+			return !slices.Contains(listRepeatedAborts(retry), earlier)
 		}
-		var rivals replicaset.Set
-		for _, answer := range earlier.effective.Ballots.Answers {
-			rivals.SetMember(answer.Replica, answer.First.Verdict != decided.decision.Verdict)
-		}
-		for _, waiver := range decided.effective.Waived {
-			if waiver.Cause == claim.WaivedByExclusion {
-				rivals.Remove(waiver.Replica)
-			}
-		}
-		return s.spansFamilies(earlier.effective.MembershipEpoch, rivals&^s.log.waivers.withDissent)
+		explanation := earlier.decision.Explanation
+		return earlier.claim.ID != retry.claim.ID || earlier.precedesLateDissent || explanation.Missing+explanation.Abstentions == 0
 	})
 }
 
-// checkHold leaves the holds that follow from a commit's own ballots to checkPayment.
+// checkHold leaves it to checkPayment whether the ballots allow the hold, or none.
 func (s *simulation) checkHold(decided *submission) {
 	var state holdState
 	for _, earlier := range decided.history.submissions[:decided.order] {
@@ -65,22 +55,19 @@ func (s *simulation) checkHold(decided *submission) {
 	decision := &decided.effective
 	cents, isSet := decision.GetProposedCents()
 	var allowed []claim.Hold
-	if _, _, earlierRivals := s.mergeAborts(decided); decision.IsCommit() && !state.hasDissent && earlierRivals != 0 {
-		// A lone answer opens no dissent, but counts against a retry.
-		state.hasDissent, state.closableClaimID = true, decision.ClaimID
+	switch {
+	case decision.IsCommit() && state.hasLastingDissent(decided):
+		allowed = []claim.Hold{claim.EarlierDissent}
+	case isSet && cents < state.totalCents:
+		allowed = []claim.Hold{claim.PayoutDecrease}
+	default:
+		allowed = []claim.Hold{""}
 	}
-	if decision.IsCommit() && state.hasDissent {
+	if tally := decided.tally; decision.IsCommit() && (tally == nil && state.dissent != nil || tally != nil && tally.mayHaveEarlierDissent) {
 		allowed = append(allowed, claim.EarlierDissent)
 	}
-	switch {
-	case allowed != nil && (state.closableClaimID != decision.ClaimID || decision.SupportsFinalization() && s.followsContestedAbort(decided)):
-	case isSet && cents < state.totalCents:
-		allowed = append(allowed, claim.PayoutDecrease)
-	default:
-		allowed = append(allowed, "")
-	}
-	if decided.decision.IsOpen() {
-		allowed = append(allowed, claim.AwaitingBallots, claim.MissingBallots, claim.LateDissent, claim.DiscountedDissent, claim.Abstentions)
+	if decision.IsCommit() && decided.tally != nil {
+		allowed = append(allowed, ballotHolds...)
 	}
 	if decision.SupportsHolds() && !slices.Contains(allowed, decision.Hold) {
 		s.failCheck(CheckHold, "%s, attempt %d, has the hold %q; expected one of %q", decision.ClaimID, decision.Attempt, decision.Hold, allowed)

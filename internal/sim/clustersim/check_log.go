@@ -8,7 +8,6 @@ import (
 	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/merklelog"
-	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/record"
 )
 
@@ -32,11 +31,14 @@ type canonicalLog struct {
 	// histories is indexed by original claim ID.
 	histories map[string]*history
 	// openCommits is in log order.
-	openCommits []*commitTally
-	// aborts holds those from rules version 5.
-	aborts       []*commitTally
-	waivers      waiverState
-	everExcluded replicaset.Set
+	openCommits []*attemptTally
+	// tallies is indexed by the decision's record index.
+	tallies map[uint64]*attemptTally
+	// votes is indexed by subject, and holds those of indexedCommits.
+	votes          map[string][]orderedVote
+	indexedCommits map[uint64]bool
+	waivers        waiverState
+	rulesVersion   uint32
 }
 
 type commitState struct {
@@ -65,7 +67,8 @@ func newCanonicalLog(config *cluster.Config) canonicalLog {
 		tree: tree, roots: [][32]byte{tree.GetRoot()},
 		commits: map[uint64]commitState{}, snapshots: map[uint64]ledger.SnapshotInfo{},
 		memberships:  []*cluster.Membership{requireValue(config.NewMembership(0))},
-		committedIDs: map[string]bool{}, histories: map[string]*history{},
+		committedIDs: map[string]bool{}, histories: map[string]*history{}, rulesVersion: config.RulesVersion,
+		tallies: map[uint64]*attemptTally{}, votes: map[string][]orderedVote{}, indexedCommits: map[uint64]bool{},
 	}
 }
 
@@ -73,9 +76,11 @@ func newCanonicalLog(config *cluster.Config) canonicalLog {
 // on an own block that a crash erases.
 func (s *simulation) observeProcess(p *process) {
 	if s.observeFork != nil {
+		p.executedCommits = nil
 		s.observeFork(p)
 		return
 	}
+	s.indexVotes(p)
 	m, state, previous := p.machine, p.GetLedger(), p.observed
 	p.observed = observation{
 		commitIndex: state.GetCommitIndex(), logSize: state.GetLogSize(), certifiedIndex: p.GetCertified().CommitIndex,
@@ -138,6 +143,7 @@ func (s *simulation) appendRecord(encoded []byte) {
 		s.checkFinalization(entry.Finalization, entry.GetTime())
 	case entry.Admin != nil && entry.Admin.Applied:
 		l.waivers.applyCommand(entry.Admin.Command)
+		l.rulesVersion = max(l.rulesVersion, entry.Admin.Command.RulesVersion)
 	case entry.LateDissent != nil:
 		s.checkLateDissent(entry.LateDissent)
 	case entry.Standing != nil && entry.Standing.Standing == record.Abstaining:

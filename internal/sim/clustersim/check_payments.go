@@ -1,7 +1,6 @@
 package clustersim
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -11,21 +10,6 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/record"
 )
-
-// This file restates when a commit may be owed, for simulated ballots, which agree whenever their verdicts do.
-
-// commitTally follows the ballots of one commit through the canonical log.
-type commitTally struct {
-	*submission
-	recordIndex  uint64
-	decisionTime time.Time
-	// A commit that embeds no ballots has its rivals in missing.
-	missing, rivals replicaset.Set
-	isOpen          bool
-	// abstainers and verdicts cover the ballots that the log has.
-	abstainers replicaset.Set
-	verdicts   [cluster.MaxReplicaCount]claim.Verdict
-}
 
 // waiverState holds the waivers that the canonical log has put in force.
 type waiverState struct {
@@ -53,149 +37,144 @@ func (s *simulation) findHonestRivals(decided *submission) (rivals replicaset.Se
 	return rivals
 }
 
-func (s *simulation) addCommitTally(decided *submission, decisionTime time.Time) {
-	added := &commitTally{submission: decided, recordIndex: uint64(len(s.log.records) - 1), decisionTime: decisionTime, isOpen: decided.decision.IsOpen()}
-	if added.isOpen {
-		s.countRecordedBallots(added)
-		s.log.openCommits = append(s.log.openCommits, added)
-	} else {
-		committee := s.getVoters(decided.decision.MembershipEpoch)
-		added.missing = committee &^ replicaset.New(decided.decision.Supporters...) &^ s.signed.abstainers[decided.subject]
-	}
-	s.checkPayment(added, decided.decision.Waived, decisionTime)
-}
-
-func (s *simulation) addAbortTally(decided *submission) {
-	added := &commitTally{submission: decided, recordIndex: uint64(len(s.log.records) - 1)}
-	s.countRecordedBallots(added)
-	s.log.aborts = append(s.log.aborts, added)
-}
-
-func (s *simulation) countRecordedBallots(tally *commitTally) {
-	ballots := cmp.Or(tally.decision.Ballots, &claim.Ballots{})
-	tally.missing = replicaset.New(ballots.Missing...)
-	tally.abstainers = s.getVoters(tally.decision.MembershipEpoch) &^ tally.missing
-	for _, waiver := range tally.decision.Waived {
-		tally.abstainers.SetMember(waiver.Replica, tally.abstainers.Contains(waiver.Replica) && waiver.Cause != claim.WaivedByExclusion)
-	}
-	for _, answer := range ballots.Answers {
-		s.countBallot(tally, answer.Replica, answer.First.Verdict)
-	}
-}
-
-// mergeAborts returns the replicas that owe a ballot, have abstained or have given the other verdict in an earlier attempt of retry.
-func (s *simulation) mergeAborts(retry *submission) (missing, abstainers, rivals replicaset.Set) {
-	for _, aborted := range s.log.aborts {
-		if aborted.claim.ID == retry.claim.ID {
-			missing, abstainers = missing|aborted.missing, abstainers|aborted.abstainers
-			for replica, verdict := range aborted.verdicts {
-				rivals.SetMember(replica, rivals.Contains(replica) || verdict != claim.NoVerdict && verdict != retry.decision.Verdict)
-			}
-		}
-	}
-	return missing, abstainers, rivals
-}
-
-func (s *simulation) countBallot(tally *commitTally, replica int, verdict claim.Verdict) {
-	if !s.isByzantine(replica) && verdict != tally.replies[replica][0].Verdict &&
-		(verdict != claim.NoVerdict || !s.signed.abstainers[tally.subject].Contains(replica)) {
-		s.failCheck(CheckPayment, "%s has the verdict %v of replica %d, whose model gives %v", tally.claim.ID, verdict, replica, tally.replies[replica][0].Verdict)
-	}
-	tally.missing.Remove(replica)
-	tally.abstainers.SetMember(replica, verdict == claim.NoVerdict)
-	tally.verdicts[replica] = verdict
-	tally.rivals.SetMember(replica, verdict != claim.NoVerdict && verdict != tally.decision.Verdict)
-}
-
-func (s *simulation) findOpenCommit(matches func(*commitTally) bool, source any) *commitTally {
-	candidates := slices.Concat(s.log.openCommits, s.log.aborts)
-	index := slices.IndexFunc(candidates, matches)
-	if index < 0 {
-		s.failCheck(CheckPayment, "%+v names no open commit", source)
-	}
-	return candidates[index]
-}
-
-func (s *simulation) checkLateBallots(late *record.LateBallots) {
-	for _, ballot := range late.Ballots {
-		tally := s.findOpenCommit(func(t *commitTally) bool { return t.recordIndex == ballot.DecisionIndex }, ballot)
-		if !tally.missing.Contains(ballot.Replica) {
-			s.failCheck(CheckPayment, "%s gets a late ballot of replica %d, which is not missing", tally.claim.ID, ballot.Replica)
-		}
-		if ballot.Answer.Verdict != claim.NoVerdict {
-			if err := s.admin.policies[tally.decision.PolicyDigest].Check(new(tally.claim.GetFacts()), ballot.Answer); err != nil {
-				s.failCheck(CheckPayment, "the late ballot of replica %d on %s fails the checker: %v", ballot.Replica, tally.claim.ID, err)
-			}
-		}
-		s.countBallot(tally, ballot.Replica, ballot.Answer.Verdict)
-		s.countReached(map[CoveragePoint]bool{CoverageLateBallot: true, CoverageByzantineLateBallot: s.isByzantine(ballot.Replica)})
-	}
-}
-
 func (s *simulation) checkFinalization(finalized *record.Finalization, recordTime time.Time) {
-	tally := s.findOpenCommit(func(t *commitTally) bool {
+	index := slices.IndexFunc(s.log.openCommits, func(t *attemptTally) bool {
 		return t.claim.ID == finalized.ClaimID && t.decision.Sequence == finalized.DecisionSequence
-	}, *finalized)
+	})
+	if index < 0 {
+		s.failCheck(CheckPayment, "%+v names no open commit", *finalized)
+	}
+	tally := s.log.openCommits[index]
 	if tally.history.decidedCount++; finalized.Sequence != tally.history.decidedCount {
 		s.failCheck(CheckOrder, "the finalization of %s has sequence %d; expected %d", finalized.ClaimID, finalized.Sequence, tally.history.decidedCount)
 	}
-	s.countReached(map[CoveragePoint]bool{CoverageFinalization: true, CoverageQueuedFinalization: !tally.isWaiting()})
+	s.countReached(map[CoveragePoint]bool{
+		CoverageFinalization: true, CoverageQueuedFinalization: !tally.isWaiting(),
+		CoverageFinalizationAcrossVersions: finalized.RulesVersion > tally.decision.RulesVersion,
+	})
 	tally.effective = finalized.ApplyTo(*tally.decision)
 	certified, final := tally.decision.GetForm(), tally.effective.GetForm()
 	if tally.isWaiting() || final.Verdict != certified.Verdict || tally.decision.PayoutCents != nil && final.PayoutCents != certified.PayoutCents {
 		s.failCheck(CheckPayment, "the finalization of %s has %+v and the hold %q; the commit has %+v", finalized.ClaimID, final, finalized.Hold, certified)
 	}
 	if !finalized.Open {
-		s.log.openCommits = slices.DeleteFunc(s.log.openCommits, func(t *commitTally) bool { return t == tally })
+		s.log.openCommits = slices.Delete(s.log.openCommits, index, index+1)
 	}
-	s.checkPayment(tally, finalized.Waived, recordTime)
+	s.checkPayment(tally, finalized.Waived, finalized.RulesVersion, recordTime)
 	s.checkHold(tally.submission)
 }
 
-// checkPayment judges the hold that a decision or finalization with waivers has given tally at recordTime.
-func (s *simulation) checkPayment(tally *commitTally, waivers []claim.Waiver, recordTime time.Time) {
-	timeout, inForce, epoch := s.parameters.releaseTimeout, s.log.waivers, tally.decision.MembershipEpoch
-	hasTimedOut := timeout != 0 && recordTime.Sub(tally.decisionTime) >= timeout
-	var waived, waivedDissenters replicaset.Set
+// buildRuleInForce returns the rule for tally with the waivers of the canonical log and the removals of membership, and without the timeout.
+func (s *simulation) buildRuleInForce(tally *attemptTally, rulesVersion uint32, membership *cluster.Membership) paymentRule {
+	inForce := s.log.waivers
+	return paymentRule{
+		waived:            inForce.byAdmin | inForce.withDissent | inForce.excluded | membership.GetRemoved(),
+		waivedWithDissent: inForce.withDissent, ignoresAbstentions: rulesVersion < 6, threshold: s.computeThreshold(tally.decision.MembershipEpoch),
+	}
+}
+
+// buildNamedRule returns the rule for tally with only the waivers that its record names, each of which must be in force.
+func (s *simulation) buildNamedRule(tally *attemptTally, waivers []claim.Waiver, rulesVersion uint32, mayHaveTimedOut bool) paymentRule {
+	rule, inForce := s.buildRuleInForce(tally, rulesVersion, s.getMembership()), s.log.waivers
+	rule.waived, rule.waivedWithDissent = 0, 0
 	for _, waiver := range waivers {
 		if !map[claim.WaiverCause]bool{
 			claim.WaivedByAdmin: inForce.byAdmin.Contains(waiver.Replica), claim.WaivedWithDissent: inForce.withDissent.Contains(waiver.Replica),
-			claim.WaivedByExclusion: s.log.everExcluded.Contains(waiver.Replica), claim.WaivedByTimeout: hasTimedOut,
+			claim.WaivedByExclusion: (inForce.excluded | tally.excluded).Contains(waiver.Replica), claim.WaivedByTimeout: mayHaveTimedOut,
 			claim.WaivedByRemoval: s.getMembership().Replicas[waiver.Replica].Role == cluster.Removed,
 		}[waiver.Cause] {
 			s.failCheck(CheckPayment, "%s names the waiver %+v, which is not in force", tally.claim.ID, waiver)
 		}
-		waived.SetMember(waiver.Replica, waiver.Cause != claim.WaivedByTimeout || tally.rivals&^inForce.withDissent == 0)
-		waivedDissenters.SetMember(waiver.Replica, waiver.Cause == claim.WaivedWithDissent)
+		rule.waived.SetMember(waiver.Replica, waiver.Cause != claim.WaivedByTimeout)
+		rule.waivedWithDissent.SetMember(waiver.Replica, waiver.Cause == claim.WaivedWithDissent)
+		rule.hasTimedOut = rule.hasTimedOut || waiver.Cause == claim.WaivedByTimeout
 	}
-	rivals, outstanding := tally.rivals&^waivedDissenters, tally.missing&^waived
-	// The tally of a retry also has the rivals of its aborts.
-	missingEarlier, abstainedEarlier, _ := s.mergeAborts(tally.submission)
-	mayBeDisputed := s.spansFamilies(epoch, rivals|outstanding|tally.abstainers&^waived) || tally.claim.Attempt > 1 && tally.missing|missingEarlier != 0
-	isJustified, hasOwnHold := map[claim.Hold]bool{
-		claim.AwaitingBallots: tally.isOpen && (mayBeDisputed || tally.followsWaitingCommit()),
-		claim.MissingBallots:  (mayBeDisputed || tally.missing != 0 && tally.abstainers != 0) && hasTimedOut,
-		claim.Abstentions: tally.abstainers&^waived != 0 && s.spansFamilies(epoch, rivals|tally.abstainers&^waived) || abstainedEarlier != 0 ||
-			tally.claim.Attempt > 1 && tally.abstainers != 0,
-		claim.LateDissent:       s.spansFamilies(epoch, rivals),
-		claim.DiscountedDissent: s.spansFamilies(epoch, rivals),
-	}[tally.effective.Hold]
-	switch {
-	case hasOwnHold && !isJustified:
-		s.failCheck(CheckPayment, "%s has the hold %q with the rivals %b and the outstanding ballots %b", tally.claim.ID, tally.effective.Hold, rivals, outstanding)
-	case !tally.isWaiting() && tally.followsWaitingCommit():
+	return rule
+}
+
+// checkPayment judges the hold that a decision or finalization of rulesVersion, with waivers, has given tally at recordTime.
+func (s *simulation) checkPayment(tally *attemptTally, waivers []claim.Waiver, rulesVersion uint32, recordTime time.Time) {
+	// The timeout counts no more than the record time does.
+	mayHaveTimedOut := s.parameters.releaseTimeout != 0 && recordTime.Sub(tally.decisionTime) >= s.parameters.releaseTimeout
+	named := s.buildNamedRule(tally, waivers, rulesVersion, mayHaveTimedOut)
+	inForce := s.buildRuleInForce(tally, rulesVersion, s.getMembership())
+	justifiedHolds := s.listJustifiedHolds(tally, inForce, mayHaveTimedOut)
+	if epochCount := len(s.log.memberships); epochCount > 1 {
+		// A removal takes effect only after the commit of its epoch record.
+		inForce = s.buildRuleInForce(tally, rulesVersion, s.log.memberships[epochCount-2])
+		justifiedHolds = append(justifiedHolds, s.listJustifiedHolds(tally, inForce, mayHaveTimedOut)...)
+	}
+	tally.mayHaveEarlierDissent = slices.Contains(justifiedHolds, claim.EarlierDissent)
+	switch hold := tally.effective.Hold; {
+	case tally.followsWaitingCommit() && !tally.isWaiting():
 		s.failCheck(CheckPayment, "%s does not wait for an earlier commit of its history", tally.claim.ID)
-	case hasOwnHold:
-		s.countCoverage(CoveragePoint(tally.effective.Hold), 1)
-	case s.spansFamilies(epoch, rivals|outstanding):
-		s.failCheck(CheckPayment, "%s is released with the rivals %b and the outstanding ballots %b", tally.claim.ID, rivals, outstanding)
-	case s.spansFamilies(epoch, s.findHonestRivals(tally.submission)&^waived&^s.signed.abstainers[tally.subject]):
-		s.failCheck(CheckPayment, "%s is released although the honest replicas %b dispute it", tally.claim.ID, s.findHonestRivals(tally.submission))
-	case tally.isOpen && s.spansFamilies(epoch, tally.rivals|tally.missing):
+	case tally.followsWaitingCommit():
+	case slices.Contains(ballotHolds, hold):
+		if own, earlier := s.listBallots(tally, s.getLoggedKind); !tally.hasBallots || !slices.Contains(justifiedHolds, hold) {
+			s.failCheck(CheckPayment, "%s has the hold %q, expected one of %q for the ballots %v after %v", tally.claim.ID, hold, justifiedHolds, own, earlier)
+		}
+		s.countCoverage(CoveragePoint(hold), 1)
+	default:
+		s.checkRelease(tally, named, waivers)
+	}
+}
+
+// ballotHolds follow from the ballots alone.
+var ballotHolds = []claim.Hold{claim.AwaitingBallots, claim.MissingBallots, claim.LateDissent, claim.DiscountedDissent, claim.Abstentions}
+
+// listJustifiedHolds returns the holds that the logged ballots of tally can have.
+func (s *simulation) listJustifiedHolds(tally *attemptTally, rule paymentRule, mayHaveTimedOut bool) (holds []claim.Hold) {
+	own, earlier := s.listBallots(tally, s.getLoggedKind)
+	for _, rule.hasTimedOut = range []bool{false, mayHaveTimedOut} {
+		if !rule.ignoresAbstentions || len(earlier) == 0 {
+			holds = append(holds, rule.findHold(own, earlier))
+		} else {
+			holds = append(holds, rule.findHold(own, nil), claim.EarlierDissent, rule.getWaitingHold())
+		}
+	}
+	if slices.Contains(holds, claim.LateDissent) {
+		holds = append(holds, claim.DiscountedDissent)
+	}
+	return holds
+}
+
+// checkRelease fails unless the signed votes, the models' replies and the waivers of rule allow tally the hold of its history, or none.
+func (s *simulation) checkRelease(tally *attemptTally, rule paymentRule, waivers []claim.Waiver) {
+	own, earlier := s.listBallots(tally, s.getSignedKind)
+	if tally.effective.Hold == claim.EarlierDissent {
+		s.countRetryCoverage(tally, earlier)
+		earlier = nil
+	}
+	if rule.ignoresAbstentions {
+		// Version 5 only tests the answers of each abort.
+		for _, aborted := range listRepeatedAborts(tally.submission) {
+			if ballots, _ := s.listBallots(aborted.tally, func(attempt *attemptTally, replica int, _ claim.Verdict) ballotKind {
+				return s.getSignedKind(attempt, replica, tally.decision.Verdict)
+			}); earlier != nil && rule.canContest(ballots, rivalBallot) {
+				s.failCheck(CheckPayment, "%s is released after an abort with the ballots %v", tally.claim.ID, ballots)
+			}
+		}
+		earlier = nil
+	}
+	if hold := rule.findHold(own, earlier); hold != "" {
+		s.failCheck(CheckPayment, "%s is released, expected the hold %q for the signed ballots %v after %v and the waivers %v", tally.claim.ID, hold, own, earlier, waivers)
+	}
+	s.countReached(map[CoveragePoint]bool{CoverageReleasedRetry: earlier != nil})
+	if unwaived := (paymentRule{threshold: rule.threshold}); tally.hasBallots && unwaived.findHold(own, earlier) != "" {
 		for _, waiver := range waivers {
 			s.countCoverage(releasePrefix+CoveragePoint(waiver.Cause), 1)
 		}
 	}
+}
+
+// countRetryCoverage takes a commit that is held for earlier dissent, with the ballots of the attempts that it repeats.
+func (s *simulation) countRetryCoverage(tally *attemptTally, earlier []ballot) {
+	aborts := listRepeatedAborts(tally.submission)
+	s.countReached(map[CoveragePoint]bool{
+		CoverageDisputedRetry:        tally.mayHaveEarlierDissent,
+		CoverageRetryOfSeveralAborts: tally.mayHaveEarlierDissent && len(aborts) > 1,
+		CoverageRemovedDissenter:     collectAuthors(earlier, rivalBallot)&s.getMembership().GetRemoved() != 0,
+	})
 }
 
 func (w *waiverState) applyCommand(command record.AdminCommand) {
@@ -212,20 +191,19 @@ func (w *waiverState) applyCommand(command record.AdminCommand) {
 // findWaitingDefect describes an open commit that lacks the ballot of one of voters, or that waits without
 // a cause. It returns "" if there is none.
 func (s *simulation) findWaitingDefect(voters []*machine) string {
-	inForce, removed := s.log.waivers, s.getMembership().GetRemoved()
 	for _, tally := range s.log.openCommits {
-		epoch := tally.decision.MembershipEpoch
-		for _, m := range voters {
-			if tally.missing.Contains(m.index) && tally.replies[m.index][0].Latency != infiniteLatency {
-				return fmt.Sprintf("the open commit of %s lacks the ballot of %v", tally.claim.ID, m)
+		for _, attempt := range append(listRepeatedAborts(tally.submission), tally.submission) {
+			for _, m := range voters {
+				if attempt.tally.missing.Contains(m.index) && attempt.replies[m.index][0].Latency != infiniteLatency {
+					return fmt.Sprintf("attempt %d of the open commit of %s lacks the ballot of %v", attempt.claim.Attempt, tally.claim.ID, m)
+				}
 			}
 		}
-		missingEarlier, _, _ := s.mergeAborts(tally.submission)
-		waived := inForce.byAdmin | inForce.withDissent | inForce.excluded | removed
-		outstanding := (tally.missing | missingEarlier) &^ waived
-		mayBeDisputed := outstanding != 0 && (tally.claim.Attempt > 1 || s.spansFamilies(epoch, tally.rivals&^inForce.withDissent|outstanding|tally.abstainers&^waived))
-		if tally.isWaiting() && !tally.followsWaitingCommit() && (!mayBeDisputed || s.parameters.releaseTimeout != 0) {
-			return fmt.Sprintf("%s still waits with the rivals %b and the outstanding ballots %b", tally.claim.ID, tally.rivals, outstanding)
+		rule := s.buildRuleInForce(tally, s.log.rulesVersion, s.getMembership())
+		if tally.isWaiting() && !tally.followsWaitingCommit() &&
+			(s.parameters.releaseTimeout != 0 || !slices.Contains(s.listJustifiedHolds(tally, rule, false), claim.AwaitingBallots)) {
+			own, earlier := s.listBallots(tally, s.getLoggedKind)
+			return fmt.Sprintf("%s still waits with the ballots %v after %v", tally.claim.ID, own, earlier)
 		}
 	}
 	return ""

@@ -29,11 +29,9 @@ func (s *simulation) checkDecision(decision *claim.Decision, recordTime time.Tim
 	if decision.IsCommit() {
 		s.log.committedIDs[decision.ClaimID] = true
 		s.checkCommitValidity(decided, decision)
-		if decision.SupportsFinalization() {
-			s.addCommitTally(decided, recordTime)
-		}
-	} else if decision.SupportsFinalization() {
-		s.addAbortTally(decided)
+	}
+	if decision.SupportsFinalization() {
+		s.addTally(decided, recordTime)
 	}
 	s.checkHold(decided)
 	s.countReached(map[CoveragePoint]bool{
@@ -73,7 +71,6 @@ func (s *simulation) checkExclusion(exclusion *record.Exclusion) {
 	s.traceEvent("replica %d is excluded for %s", exclusion.Replica, exclusion.Evidence.Kind)
 	s.countCoverage(CoverageExclusion, 1)
 	s.log.waivers.excluded.Add(exclusion.Replica)
-	s.log.everExcluded.Add(exclusion.Replica)
 	membership := s.log.memberships[exclusion.Evidence.GetEpoch()]
 	if _, err := verify.CheckEvidence(&exclusion.Evidence, membership); err != nil {
 		s.failCheck(CheckExclusion, "the evidence against replica %d is invalid: %v", exclusion.Replica, err)

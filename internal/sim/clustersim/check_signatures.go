@@ -6,11 +6,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/consensus"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/decision"
-	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -38,8 +36,6 @@ type signatureHistory struct {
 	votePositions map[signedVote]votePosition
 	// conflicts holds the pairs of honest blocks of one round, which are no evidence.
 	conflicts [][2]*wire.BlockHeader
-	// abstainers holds, by subject, the replicas that have abstained, and the Byzantine ones that have failed the checker.
-	abstainers map[claim.Digest]replicaset.Set
 	// repeatedVote is the last honest late vote whose process has also signed a timely one, with that one. They are no evidence.
 	repeatedVote [2]votePosition
 	// observeBlock is called with each new block.
@@ -103,7 +99,7 @@ func (h *signatureHistory) recordCommit(commit consensus.Commit) {
 func newSignatureHistory() signatureHistory {
 	return signatureHistory{
 		blocks: map[[32]byte]*signedBlock{}, lastBySlot: map[signedSlot]*signedBlock{}, checkpoints: map[signedCheckpoint]bool{},
-		acknowledged: map[slotKey][]*acknowledgedBlock{}, votePositions: map[signedVote]votePosition{}, abstainers: map[claim.Digest]replicaset.Set{},
+		acknowledged: map[slotKey][]*acknowledgedBlock{}, votePositions: map[signedVote]votePosition{},
 		answers: map[modelAnswer]bool{}, votes: map[signedVote]string{}, observeBlock: func(*block.Block) {},
 	}
 }
@@ -133,10 +129,6 @@ func (s *simulation) observeMessage(p *process, content *wire.PeerMessage) {
 		if s.isByzantine(sent.Author) {
 			s.countCoverage(CoverageRelayedByzantineBlock, 1)
 		}
-		// A crash can precede the first send of a block, which the next incarnation then makes.
-		if sent.Author == p.machine.index && s.signed.blocks[sent.Digest] == nil {
-			s.recordAbstentions(sent)
-		}
 		if sent.Author == p.machine.index && sent.Incarnation == p.incarnation && s.signed.blocks[sent.Digest] == nil {
 			s.checkDurability(p, "block")
 			s.checkVotes(p, sent)
@@ -149,15 +141,6 @@ func (s *simulation) observeMessage(p *process, content *wire.PeerMessage) {
 func (s *simulation) checkDurability(p *process, kind string) {
 	if count := p.machine.store.GetUnsyncedLogCount(); count > 0 {
 		s.failCheck(CheckDurability, "%v sends its %s while a crash would lose %d batches", p.machine, kind, count)
-	}
-}
-
-func (s *simulation) recordAbstentions(sent *block.Block) {
-	for _, encoded := range sent.Items {
-		var item wire.Item
-		if item.UnmarshalVT(encoded) == nil && item.GetVote() != nil && item.GetVote().Verdict == 0 && item.GetVote().Ordinal != decision.SecondOrdinal {
-			s.signed.abstainers[claim.Digest(item.GetVote().Subject)] |= 1 << sent.Author
-		}
 	}
 }
 

@@ -46,6 +46,8 @@ type submission struct {
 	order   int
 	subject claim.Digest
 	facts   *claim.Facts
+	// membershipEpoch was in force when the client created the submission.
+	membershipEpoch uint32
 	// replies and requestTimes are indexed by replica and ballot.
 	replies      []ballotReplies
 	requestTimes [productionReplicaCount + maxAddedCount][2]time.Duration
@@ -56,6 +58,8 @@ type submission struct {
 	isCertified bool
 	// effective is decision as its newest finalization has left it, or zero.
 	effective claim.Decision
+	// tally is set from rules version 5.
+	tally *attemptTally
 	// precedesLateDissent is set if a record of late dissent follows decision directly.
 	precedesLateDissent bool
 }
@@ -101,6 +105,10 @@ func (s *simulation) addSubmission(h *history, claimID string, attempt int) *sub
 		// A long narrative makes its block large enough for the ledger to share it.
 		Narrative: cmp.Or(s.client.narrative, strings.Repeat("Water damage.", 1+len(s.client.submissions)%2*400)),
 	}}
+	if s.options.HasDisputes {
+		s.prepareDispute(added)
+	}
+	added.membershipEpoch = s.log.memberships[s.log.certifiedEpoch].MembershipEpoch
 	facts := added.claim.GetFacts()
 	h.submissions, s.client.submissions[facts.ComputeDigest()] = append(h.submissions, added), added
 	return added
@@ -131,7 +139,7 @@ func (s *simulation) deliverBatch(b *batch) {
 func (s *simulation) reviewBatch(b *batch) {
 	current := b.submission
 	switch {
-	case current.isCertified || current.isAdmitted && s.drawChance(0.3):
+	case current.isCertified || current.isAdmitted && !s.options.HasDisputes && s.drawChance(0.3):
 		s.extendHistory(current)
 	case current.isAdmitted:
 		s.scheduleAfter(4*s.parameters.minRoundInterval, func() { s.reviewBatch(b) })
@@ -149,7 +157,7 @@ func (s *simulation) extendHistory(previous *submission) {
 	switch {
 	case s.client.isStopping:
 		s.client.activeCount--
-	case len(h.submissions) >= maxSubmissionsPerHistory:
+	case len(h.submissions) >= maxSubmissionsPerHistory || s.options.HasDisputes && previous.isCertified && previous.decision.IsCommit() && s.drawChance(0.8):
 		s.client.activeCount--
 		s.startHistory()
 	case previous.isCertified && !previous.decision.IsCommit() && previous.claim.Attempt < 3:

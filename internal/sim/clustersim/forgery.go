@@ -55,7 +55,7 @@ func (s *simulation) forgeBlock(m *machine, encoded []byte) *wire.PeerMessage {
 }
 
 // forgeLateVote returns a late vote on target, whether or not its author has voted. Most have one defect.
-func (s *simulation) forgeLateVote(target *commitTally) []byte {
+func (s *simulation) forgeLateVote(target *attemptTally) []byte {
 	s.countCoverage(CoverageForgedLateVote, 1)
 	attempt := &ledger.Attempt{Subject: target.subject, Ordinal: decision.LateOrdinal, RulesVersion: target.decision.RulesVersion}
 	verdict := drawElement(s.random, []claim.Verdict{claim.Approve, claim.Deny, claim.NoVerdict})

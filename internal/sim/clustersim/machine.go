@@ -70,7 +70,9 @@ type process struct {
 	// hasFailedWrite is set by an injected failure, which the next Advance reports.
 	hasFailedWrite bool
 	observed       observation
-	modelHost      *modelHost
+	// executedCommits holds those since the last observation.
+	executedCommits []executedCommit
+	modelHost       *modelHost
 }
 
 func (m *machine) String() string { return fmt.Sprintf("replica %d (machine %d)", m.index, m.id) }
@@ -131,6 +133,7 @@ func (s *simulation) startMachine(m *machine) {
 		GetReleaseDelay: func() time.Duration { return s.getReleaseDelay(p) },
 		ObserveCommit: func(commit consensus.Commit) {
 			s.signed.recordCommit(commit)
+			p.executedCommits = append(p.executedCommits, executedCommit{p.GetLedger().GetCommitIndex(), p.GetLedger().GetLogSize(), commit.Blocks})
 			for _, delivered := range commit.Blocks {
 				p.stages[replica.ExecutorStage].inputCost += time.Duration(len(delivered.Items)) * executedItemCost
 			}

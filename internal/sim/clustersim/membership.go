@@ -115,7 +115,7 @@ func (s *simulation) requestMembershipChange() {
 		}
 	}
 	for range drawElement(s.random, []int{0, 0, 1, len(changes), computeFaultLimit(listVoters(current)) + 1}) {
-		index := drawElement(s.random, current.GetMembers().ListReplicas())
+		index := drawElement(s.random, cmp.Or(s.findRecentDeniers()&current.GetMembers()&^removed, current.GetMembers()).ListReplicas())
 		changes, removed = append(changes, cluster.Change{Action: cluster.RemoveReplica, Replica: index}), removed.With(index)
 	}
 	if s.drawChance(0.25) {
@@ -193,19 +193,24 @@ func (s *simulation) checkSigners(note []byte, epoch uint32) {
 	}
 }
 
-// checkSupporters fails unless a commit has the threshold of the membership that was in force for its commit of consensus.
-func (s *simulation) checkSupporters(decided *claim.Decision) {
-	membership, last := s.log.memberships[decided.MembershipEpoch], s.getMembership()
-	voters, largestFamilySize := listVoters(membership), 0
+func (s *simulation) computeThreshold(epoch uint32) int {
+	voters, largestFamilySize := s.getVoters(epoch), 0
 	for voter := range voters.All() {
-		largestFamilySize = max(largestFamilySize, listFamily(membership, voter).Count())
+		largestFamilySize = max(largestFamilySize, listFamily(s.log.memberships[epoch], voter).Count())
 	}
-	threshold := max((voters.Count()+computeFaultLimit(voters))/2, computeFaultLimit(voters)+largestFamilySize) + 1
-	supporters := replicaset.New(decided.Supporters...)
+	return max((voters.Count()+computeFaultLimit(voters))/2, computeFaultLimit(voters)+largestFamilySize) + 1
+}
+
+// checkSupporters fails unless a commit has the threshold of the membership that was in force for its commit of consensus or,
+// from rules version 6, at its admission.
+func (s *simulation) checkSupporters(decided *claim.Decision) {
+	last, supporters := s.getMembership(), replicaset.New(decided.Supporters...)
 	// The rest of the commit of an epoch record follows that record.
-	isCurrent := decided.MembershipEpoch == last.MembershipEpoch || decided.MembershipEpoch == cmp.Or(last.Previous, last).MembershipEpoch ||
-		decided.KeepsAllBallots()
-	if !isCurrent || supporters&^voters != 0 || supporters.Count() < threshold {
+	isCurrent := decided.MembershipEpoch == last.MembershipEpoch || decided.MembershipEpoch == cmp.Or(last.Previous, last).MembershipEpoch
+	if decided.RulesVersion >= 6 {
+		isCurrent = decided.MembershipEpoch >= s.client.submissions[decided.ClaimDigest].membershipEpoch
+	}
+	if !isCurrent || supporters&^s.getVoters(decided.MembershipEpoch) != 0 || supporters.Count() < s.computeThreshold(decided.MembershipEpoch) {
 		s.failCheck(CheckValidity, "%s commits in epoch %d under that of epoch %d, with the supporters %v", decided.ClaimID, last.Epoch, decided.MembershipEpoch, decided.Supporters)
 	}
 }

@@ -22,6 +22,7 @@ var (
 	replicaCount   = flag.Int("replicas", 0, "committee size of TestSeeds; 0 derives it from each seed")
 	maxFailures    = flag.Int("max-failures", 1, "number of failed seeds after which TestSeeds stops")
 	onlyMembership = flag.Bool("only-membership", false, "make TestSeeds run each seed only with membership changes")
+	onlyDisputes   = flag.Bool("only-disputes", false, "make TestSeeds run each seed only with disputes and their retries")
 	onlyCheck      = flag.String("only-check", "", "if set, TestSeeds ignores the violations of other checks")
 	isTracing      = flag.Bool("trace-events", false, "print the faults and stages of each run")
 	usesEd25519    = flag.Bool("ed25519", false, "make real signatures, which is several times slower and turns off their part of the CPU model")
@@ -58,11 +59,19 @@ func TestSeeds(t *testing.T) {
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	var runs []Options
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		if *onlyMembership || seed%3 == 2 {
+		if !*onlyDisputes && (*onlyMembership || seed%3 == 2) {
 			runs = append(runs, buildOptions(seed, *replicaCount))
 			runs[len(runs)-1].ChangesMembership = true
 		}
-		if *onlyMembership {
+		if seed%3 == 1 || *onlyDisputes {
+			disputes := buildOptions(seed, *replicaCount)
+			disputes.HasDisputes, disputes.ChangesMembership = true, *onlyMembership || seed%2 == 0
+			if seed%5 < 2 {
+				disputes.RulesVersion = 5
+			}
+			runs = append(runs, disputes)
+		}
+		if *onlyMembership || *onlyDisputes {
 			continue
 		}
 		runs = append(runs, buildOptions(seed, *replicaCount))
@@ -73,7 +82,7 @@ func TestSeeds(t *testing.T) {
 		}
 	}
 	// Few runs change a replica status, so further seeds follow until both kinds of replica have become abstaining.
-	requiredCount, checksCoverage := len(runs), *seedCount >= 300 && *onlyCheck == ""
+	requiredCount, checksCoverage := len(runs), *seedCount >= 300 && *onlyCheck == "" && !*onlyDisputes
 	for offset := *seedCount; checksCoverage && !*onlyMembership && offset < 5**seedCount; offset++ {
 		runs = append(runs, Options{Seed: 3 * (*firstSeed + offset), ReplicaCount: *replicaCount, RulesVersion: 3})
 	}
@@ -92,7 +101,8 @@ func TestSeeds(t *testing.T) {
 			defer mutex.Unlock()
 			if violation, isViolation := errors.AsType[*Violation](err); isViolation && (*onlyCheck == "" || violation.Check == Check(*onlyCheck)) {
 				failureCount++
-				t.Errorf("seed %d, %d replicas: %v (rules version option %d, membership changes: %v)", seed, report.ReplicaCount, err, options.RulesVersion, options.ChangesMembership)
+				t.Errorf("seed %d, %d replicas: %v (rules version option %d, membership changes: %v, disputes: %v)",
+					seed, report.ReplicaCount, err, options.RulesVersion, options.ChangesMembership, options.HasDisputes)
 			} else if report.RecoveryTime > livenessTimeout/2 {
 				t.Logf("seed %d, %d replicas: recovery took %v", seed, report.ReplicaCount, report.RecoveryTime)
 			}
@@ -115,7 +125,9 @@ func TestSeeds(t *testing.T) {
 	}
 	if checksCoverage {
 		requireReached(t, counts, CoverageTrial, CoverageByzantineLearner, CoveragePromotion, CoverageRemoval, CoverageSwap,
-			CoverageHigherFaultLimit, CoverageLowerFaultLimit, CoverageChangeWithOpenCommit, CoverageReleaseByRemoval)
+			CoverageHigherFaultLimit, CoverageLowerFaultLimit, CoverageChangeWithOpenCommit, CoverageReleaseByRemoval,
+			CoverageAbstentions, CoverageLoneAnswer, CoverageAnswerAfterAbort, CoverageAnswerAfterExpiry, CoverageReleasedRetry, CoverageDisputedRetry,
+			CoverageRetryOfSeveralAborts, CoverageRemovedDissenter, CoverageRetryAcrossVersions, CoverageFinalizationAcrossVersions)
 	}
 	if checksCoverage && !*onlyMembership {
 		requireReached(t, counts,

@@ -28,7 +28,7 @@ func TestWithheldBallotsDelayThePaymentUntilTheyAreWaived(t *testing.T) {
 		}},
 		claim.WaivedByExclusion: {waiveBallots: func(r *timedRun) {
 			startAttack(newCoalition(r), completeRules(attackRule{Action: actionForge, Count: 2, Receivers: 1 << 5, blockEdit: blockEdit{KeepsIncarnation: true}}))
-			r.runUntil(func() bool { return r.log.everExcluded == r.byzantine }, pollInterval, livenessTimeout)
+			r.runUntil(func() bool { return r.log.waivers.excluded == r.byzantine }, pollInterval, livenessTimeout)
 		}},
 		claim.WaivedByTimeout: {releaseTimeout: 45 * time.Second, waiveBallots: func(*timedRun) {}, expectedHold: claim.MissingBallots},
 	} {
