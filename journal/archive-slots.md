@@ -53,6 +53,28 @@ An old archiver that rewrites an index drops the members, which only causes anot
 A wrong guess: closed tallies do not store the digests of their items, so a node opens the blocks of the late votes for each state. They are in its block cache, because neighbors share them.
 The first repair of a policy rewrote every slot of the pack and reported the evicted ones as unrepairable until the next scrub; a policy is now stored by itself.
 
+## Measurements
+
+`quorate bench scenarios/capacity.yaml --rate 100 --duration 30s` with two temporary buckets on four vCPUs of a shared machine, in three alternating pairs.
+The new build has the round's other changes too.
+
+| | `61b2c117` | New |
+|---|---|---|
+| Archiver, CPU ms a claim | 8.5, 7.4, 7.0 | 8.7, 8.6, 8.7 |
+| Nodes, CPU ms a claim | 36.6, 35.4, 34.5 | 36.7, 35.3, 36.4 |
+| p99 of the claims' lag in the archive, s | 19.7, 15.1, 16.2 | 22.4, 17.8, 20.9 |
+
+The cause of the longer lag was not isolated. A guess is the read-back scrub, which holds the lock of its pack and does a fixed amount of work at any load.
+
+Archives that `61b2c117` had damaged, after an upgrade of the real processes, one run each:
+
+| Damage | Result |
+|---|---|
+| A returning bucket lacks 136 rationales | Repaired from the other bucket within 25 s |
+| A slot of 52 extents makes both indexes unreadable | Rewritten; all 8 audits work |
+| Oversized rationales, and a padded resolution | The audits and the note are readable |
+| Forged late votes, whose originals are evicted | `archive verify` reports 8 lost claims, their audits answer `410`, and the export works |
+
 ## Limits
 
 - With one bucket, whoever can write it can still remove up to f rationales of an evicted claim, or a late vote that no record names. Only the earlier versions undo that.
