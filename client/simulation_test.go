@@ -109,6 +109,8 @@ type remoteModel struct{ *simulatedReplica }
 
 func (remoteModel) RefreshSettings(*checker.Policy) (changeCount int, _ error) { return 1, nil }
 
+func (remoteModel) GetBaseURL() string { return "" }
+
 func (r *simulatedReplica) Disperse(ctx context.Context, text []byte) (codec.Locator, error) {
 	if r.dispersalNanoseconds.Load() > 0 {
 		r.dispersalSlot <- struct{}{}

@@ -29,6 +29,7 @@ func newModelVoter(n *node, options Options) *voter.Voter {
 		OfferSample: n.rationales.OfferSample,
 		GetPolicy:   func() *checker.Policy { return n.view.Load().ledger.GetPolicy() },
 		Deliver:     n.deliverVote, Release: n.releaseBallot, Seed: rand.Uint64(), Expiry: n.config.Expiry, Logger: n.logger, Registerer: n.metrics.registry,
+		IsLearner: !n.replica.GetMembership().GetVoters().Contains(n.config.Replica),
 	})
 }
 

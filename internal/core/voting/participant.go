@@ -33,6 +33,8 @@ type HostState struct {
 	IsBehind bool
 	// IsModelUnavailable is true while the circuit breaker of the host's model endpoint is open.
 	IsModelUnavailable bool
+	// IsModelUntested is true until the model has answered a call. A learner then reports it as unavailable.
+	IsModelUntested bool
 	// HasArchive is true if the host answers Requests.MissingClaims.
 	HasArchive bool
 	// AvailableCapacity is nil if the host does not limit admissions. All hosts of a committee must then omit it.

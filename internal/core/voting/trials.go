@@ -34,6 +34,6 @@ func (p *Participant) BuildLearnerReport() *wire.LearnerReport {
 		return nil
 	}
 	report := p.trials.BuildReport(p.ledger.GetMembership())
-	report.MaxRulesVersion, report.ModelUnavailable = rules.LatestVersion, p.state.IsModelUnavailable
+	report.MaxRulesVersion, report.ModelUnavailable = rules.LatestVersion, p.state.IsModelUnavailable || p.state.IsModelUntested
 	return report
 }

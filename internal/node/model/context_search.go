@@ -14,7 +14,8 @@ const MaxMeasuredTokens = 80_000
 
 const (
 	// The padded prompts grow, so that a quota or a slow server delays only the longest prompts.
-	firstPaddingWords, paddingGrowthFactor = 8000, 4
+	// The first covers a claim of about 40 KB, whose reply would otherwise wait for two calls.
+	firstPaddingWords, paddingGrowthFactor = 20_000, 4
 	// maxPaddingCount bounds the bisection after a refusal.
 	maxPaddingCount = 6
 	// After maxErrorCount consecutive errors above a length that the server has read, only a waiting reply

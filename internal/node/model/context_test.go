@@ -140,13 +140,28 @@ func TestContextIsMeasuredOnceForEachServer(t *testing.T) {
 		writeFile(t, directory, "model.json", addSetting(`"api_key_file": "api-key", "max_concurrency": 5`))
 		refreshSettings(t, source, 5*time.Minute)
 		requireUndelayedVote(16_000)
-		require.EqualValues(t, 4, server.paddingCount.Load(), "the first padded prompt times out")
+		require.EqualValues(t, 3, server.paddingCount.Load(), "the first padded prompt times out")
 
 		server.contextTokens = 4096
 		writeFile(t, directory, "model.json", strings.Replace(defaultSettings, `"m"`, `"small"`, 1))
 		refreshSettings(t, source, 2*time.Second)
 		require.ErrorIs(t, askWithWords(source, 5000), model.ErrPromptTruncated)
-		require.EqualValues(t, 6, server.paddingCount.Load())
+		require.EqualValues(t, 5, server.paddingCount.Load())
+	})
+}
+
+func TestFirstPaddedPromptCoversAClaimOf20KB(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const latency = 17 * time.Second
+		source := openModel(t, defaultSettings, func(request *http.Request, body string) response {
+			delay.Sleep(request.Context(), latency)
+			return buildCompletion(denial+fmt.Sprint(markerPattern.FindAllString(body, -1)), "stop", len(strings.Fields(body)))
+		})
+		refreshSettings(t, source, time.Second)
+		startTime := time.Now()
+		require.NoError(t, askWithWords(source, 5000))
+		require.Equal(t, latency, time.Since(startTime))
+		time.Sleep(time.Minute)
 	})
 }
 

@@ -148,4 +148,5 @@ type Remote interface {
 	// RefreshSettings applies changed settings if their prompt renders under policy. It returns the number of
 	// changes so far, and an error if the prompt of the current settings does not render.
 	RefreshSettings(policy *checker.Policy) (changeCount int, err error)
+	GetBaseURL() string
 }

@@ -74,6 +74,8 @@ func (r *reloadable) Ask(ctx context.Context, call Call) (Reply, error) {
 
 func (r *reloadable) GetCallSettings() CallSettings { return r.getEndpoint().config.CallSettings }
 
+func (r *reloadable) GetBaseURL() string { return r.getEndpoint().config.BaseURL }
+
 func (r *reloadable) EstimateTokenCount(call Call) int { return r.getEndpoint().estimateCharge(call) }
 
 func (r *reloadable) RefreshSettings(policy *checker.Policy) (changeCount int, err error) {

@@ -17,6 +17,9 @@ const (
 	minSlowdownDuration = 2 * time.Minute
 	// An endpoint that has not replied for maxReplyGap hangs, and has no queue that drains.
 	maxReplyGap = 20 * time.Second
+	// The latency of a queue is proportional to the calls in flight. If they have fallen to drainedCallShare of
+	// their peak, and the latency is minSlowdownFactor above that proportion, the model has become slower.
+	drainedCallShare, minSlowdownFactor = 1.0 / 3, 2.0
 )
 
 // congestionWindow bounds the calls at a server that queues them and rejects none. By Little's law, the rate of replies times the
@@ -36,6 +39,10 @@ type congestionWindow struct {
 	timelyCallCount int
 	timelyRate      float64
 	lateStartTime   time.Duration
+	// concurrency is the number of calls in flight at the start of the recent replies. It had its peak in
+	// this congestion at peakConcurrency, with a latency of peakLatency.
+	concurrency                  movingMean
+	peakConcurrency, peakLatency float64
 }
 
 // computeTargetLatency returns the seconds from which a reply is late.
@@ -66,6 +73,15 @@ func (w *congestionWindow) isBaseline(now time.Duration, call permit) bool {
 	return w.replyCount == 0 || call.callCount < maxCallCount && w.replyCount-call.replyCount < call.callCount+minBaselineCount
 }
 
+// detectSlowdown ends a congestion in which a smaller window has not lowered the latency.
+func (w *congestionWindow) detectSlowdown(now time.Duration) {
+	if !w.isCongested(now) || w.concurrency.value > w.peakConcurrency {
+		w.peakConcurrency, w.peakLatency = w.concurrency.value, w.latency.value
+	} else if share := w.concurrency.value / w.peakConcurrency; w.isLate() && share < drainedCallShare && w.latency.value > minSlowdownFactor*share*w.peakLatency {
+		w.baseLatency, w.congestionEndTime = w.latency, 0
+	}
+}
+
 // recordReply takes the number of other calls in flight, and of those that are not live.
 func (w *congestionWindow) recordReply(now time.Duration, call permit, callCount, backgroundCount int) {
 	wasLate := w.isLate()
@@ -77,6 +93,8 @@ func (w *congestionWindow) recordReply(now time.Duration, call permit, callCount
 	w.replies.AddEvents(now, 1)
 	w.replyCount++
 	w.lastReplyStartTime = max(w.lastReplyStartTime, call.startTime)
+	w.concurrency.addSample(float64(call.callCount))
+	w.detectSlowdown(now)
 	isLate := w.isLate()
 	if !wasLate {
 		w.timelyCallCount, w.timelyRate = callCount, w.replies.GetRate(now)

@@ -20,7 +20,9 @@ const (
 	// These apply until the first claim and the first reply. assumedExpiryShare gives the latency without a queue, so that a
 	// node is behind before a first burst expires, but not if an endpoint that hangs lets a steady load expire.
 	assumedTokenCount, assumedLatencySeconds, assumedExpiryShare = 6000, 2.0, 0.25
-	meanSampleCount                                              = 8
+	// A large charge delays the next call. That reduces the capacity once it exceeds maxQuotaDelay.
+	maxQuotaDelay   = 16 * time.Second
+	meanSampleCount = 8
 )
 
 // movingMean is an exponentially weighted mean of about meanSampleCount samples. The first replaces its initial value.
@@ -76,6 +78,8 @@ type permit struct {
 	// callCount others were in flight at the start, and the endpoint had given replyCount replies.
 	callCount, replyCount int
 	isLive                bool
+	// serverIndex is that of the limiter at the start.
+	serverIndex int
 }
 
 // limiter combines the declared limits of an endpoint with the two that a node learns.
@@ -93,6 +97,8 @@ type limiter struct {
 	callCount, backgroundCount int
 	// startSecondsSum is the sum of the start times of the calls in flight.
 	startSecondsSum float64
+	// serverIndex counts the changes of the server. The calls to an earlier one count toward no limit.
+	serverIndex int
 }
 
 func newLimiter(expiry time.Duration) limiter {
@@ -139,7 +145,7 @@ func (l *limiter) acquirePermit(now time.Duration, level priority, tokenCount in
 	l.requests.chargeTokens(now, 1)
 	l.tokens.chargeTokens(now, tokenCount)
 	l.throttle.recordCall(now)
-	acquired := permit{startTime: now, callCount: l.callCount, replyCount: l.window.replyCount, isLive: level == livePriority}
+	acquired := permit{startTime: now, callCount: l.callCount, replyCount: l.window.replyCount, isLive: level == livePriority, serverIndex: l.serverIndex}
 	if l.callCount++; !acquired.isLive {
 		l.backgroundCount++
 	}
@@ -148,6 +154,9 @@ func (l *limiter) acquirePermit(now time.Duration, level priority, tokenCount in
 }
 
 func (l *limiter) releasePermit(released permit) {
+	if released.serverIndex != l.serverIndex {
+		return
+	}
 	if l.callCount--; !released.isLive {
 		l.backgroundCount--
 	}
@@ -197,10 +206,11 @@ func (l *limiter) computeAvailableCapacity(now time.Duration, queuedCount int) (
 	// The age of the calls in flight shows a slowdown before their replies do.
 	latency := max(cmp.Or(l.window.latency.value, assumedLatencySeconds), l.computeMeanAge(now))
 	pauseSeconds := max(0, l.throttle.pauseEndTime-now).Seconds()
+	debtSeconds := max(0, l.computeQuotaDelay(now, 1)-maxQuotaDelay).Seconds()
 	callRate := min(l.computeQuotaRate(), l.throttle.computeRate(now))
 	countAvailableCapacity := func(level priority, queueSeconds float64) int {
 		slotCount := float64(l.computeSlotCount(now, level))
-		startCount := min(callRate*(queueSeconds-pauseSeconds), slotCount-float64(l.callCount)+slotCount/latency*queueSeconds)
+		startCount := min(callRate*(queueSeconds-max(pauseSeconds, debtSeconds)), slotCount-float64(l.callCount)+slotCount/latency*queueSeconds)
 		return int(max(0, min(backpressure.Unlimited, math.Ceil(startCount)-float64(queuedCount))))
 	}
 	l.bulkAdmissions.setRate(now, bulkShare*l.computeQuotaRate())

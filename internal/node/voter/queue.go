@@ -139,6 +139,29 @@ func (q *Queue) EnableIdleChecks(now time.Duration) {
 	q.breaker.nextCheckTime = min(q.breaker.nextCheckTime, now)
 }
 
+// ResumeCalls ends the delays that failures have caused, because new settings may have removed their cause. With
+// isNewServer, it also forgets the limits of the previous server. The calls to that continue, because each may hold a first answer.
+func (q *Queue) ResumeCalls(now time.Duration, isNewServer bool) {
+	if q.limiter.throttle = newThrottle(); isNewServer {
+		fresh := newLimiter(q.limiter.expiry)
+		fresh.setSettings(q.limiter.settings)
+		fresh.serverIndex, fresh.meanTokenCount = q.limiter.serverIndex+1, q.limiter.meanTokenCount
+		q.limiter = fresh
+	}
+	for _, owed := range q.tasks {
+		if owed.callID != 0 {
+			continue
+		}
+		if _, isInBackoff := q.timers.Delete(owed); isInBackoff {
+			owed.dueTime = now
+			q.timers.ReplaceOrInsert(owed)
+		}
+	}
+}
+
+// RequestHealthCheck makes the Queue check the endpoint with a whole claim, whether or not it is idle.
+func (q *Queue) RequestHealthCheck() { q.breaker.isCheckRequested = true }
+
 // AddAttempt queues the ballot on attempt, unless it is already owed. Each of its calls charges tokenCount to the quota.
 func (q *Queue) AddAttempt(now time.Duration, attempt *ledger.Attempt, tokenCount int) {
 	if q.tasks[attempt.Subject] != nil {
@@ -269,7 +292,7 @@ func (q *Queue) advanceHealthChecks(now time.Duration) {
 }
 
 func (q *Queue) startReadyCalls(now time.Duration) {
-	for next, level := q.findNextTask(); next != nil && !q.breaker.isOpen() && len(q.calls) < q.limiter.computeSlotCount(now, level); next, level = q.findNextTask() {
+	for next, level := q.findNextTask(); next != nil && !q.breaker.isOpen() && q.limiter.callCount < q.limiter.computeSlotCount(now, level); next, level = q.findNextTask() {
 		if delay := q.limiter.computeDelay(now, next.tokenCount); delay > 0 {
 			q.effects.WakeTime = min(q.effects.WakeTime, now+delay)
 			return
@@ -324,6 +347,8 @@ type ModelState struct {
 	backpressure.ModelCapacity
 	// Outage is the last failure of a health check while the circuit is open, and otherwise nil.
 	Outage error
+	// HasAnswered is true once any call has had an answer.
+	HasAnswered bool
 	// QueueDelay is the expected wait of the last undecided ballot for the endpoint. It is 0 during an outage.
 	QueueDelay time.Duration
 	// CallCount calls are in flight. QueuedCount ballots on undecided claims await a call, and so do LateCount others.
@@ -333,7 +358,7 @@ type ModelState struct {
 // GetState returns the state at the time now.
 func (q *Queue) GetState(now time.Duration) ModelState {
 	liveCount, bulkCount := q.queuedCounts[livePriority], q.queuedCounts[bulkPriority]
-	state := ModelState{CallCount: len(q.calls), QueuedCount: liveCount + bulkCount, LateCount: q.queuedCounts[latePriority]}
+	state := ModelState{CallCount: len(q.calls), QueuedCount: liveCount + bulkCount, LateCount: q.queuedCounts[latePriority], HasAnswered: q.losses.lastAnswerStart >= 0}
 	if q.breaker.isOpen() {
 		state.Outage = q.breaker.lastFailure
 	} else if !q.breaker.isUnresponsive() {

@@ -408,3 +408,74 @@ func TestIdleChecksDoNotPreventTheAbstentionOnARefusedClaim(t *testing.T) {
 		require.True(t, refused.isAbstention, "seed %d", seed)
 	}
 }
+
+func TestGradualSlowdownOfAnUnlimitedEndpointEndsItsRefusals(t *testing.T) {
+	for _, finalLatency := range []time.Duration{14 * second, 8 * second} {
+		f := newQueueFixture(model.CallSettings{}, second)
+		f.serveCall = func(Call) (time.Duration, error) {
+			if f.now > 65*second {
+				return finalLatency, nil
+			}
+			return second + min(40*second, max(0, f.now-15*second))*13/40, nil
+		}
+		f.offerLiveLoad(11, 7*minute)
+		f.runFor(150 * second)
+		earlierCount := f.refusedCount
+		f.runFor(5 * minute)
+		require.Equal(t, earlierCount, f.refusedCount, finalLatency)
+	}
+}
+
+func TestHealthChecksOfAnOutageLeaveNoDebtOfTokens(t *testing.T) {
+	f := newQueueFixture(model.CallSettings{TokensPerMinute: 3 * tokensPerCall}, second)
+	f.failCalls(time.Millisecond, errOutage, func(Call) bool { return f.now < 10*minute })
+	owed := f.addBallot(Attempt{})
+	f.runFor(11 * minute)
+	require.True(t, owed.isCast)
+}
+
+func TestChargeAboveTheQuotaEndsTheCapacityUntilItIsRepaid(t *testing.T) {
+	f := newQueueFixture(model.CallSettings{TokensPerMinute: tokensPerCall / 2}, second)
+	f.addBallot(Attempt{})
+	f.runFor(90 * second)
+	require.Zero(t, f.GetState(f.now).AttemptCount)
+	f.runFor(30 * second)
+	require.Positive(t, f.GetState(f.now).AttemptCount)
+}
+
+func TestRetryAfterDoesNotDelayTheDetectionOfAnOutage(t *testing.T) {
+	f := newQueueFixture(model.CallSettings{}, second)
+	f.failCalls(time.Millisecond, &model.EndpointError{Cause: errOutage, IsTransient: true, RetryAfter: minute}, func(Call) bool { return true })
+	f.offerLiveLoad(2, minute)
+	f.runFor(10 * second)
+	require.Error(t, f.GetState(f.now).Outage)
+	f.runFor(45 * second)
+	require.Equal(t, minFailedCheckCount, f.checkCount)
+}
+
+func TestErrorsOfMixedLatencyKeepTheCircuitOpen(t *testing.T) {
+	f := newQueueFixture(model.CallSettings{}, second)
+	f.serveCall = func(Call) (time.Duration, error) {
+		return time.Millisecond + time.Duration(f.random.IntN(2))*6*second, errOutage
+	}
+	f.offerLiveLoad(2, 10*minute)
+	f.runFor(30 * second)
+	for range 500 {
+		f.runFor(second)
+		require.Error(t, f.GetState(f.now).Outage)
+	}
+}
+
+func TestNewServerInheritsNoPauseAndNoHungSlot(t *testing.T) {
+	for _, fault := range []error{newRejection(minute), nil} {
+		f := newQueueFixture(model.CallSettings{MaxConcurrency: 4, RequestTimeoutMs: 120_000}, second)
+		f.failCalls(map[bool]time.Duration{false: time.Millisecond, true: never}[fault == nil], fault, func(Call) bool { return f.now < 10*second })
+		f.offerLiveLoad(4, 5*second)
+		f.runFor(10 * second)
+		require.NotZero(t, f.countBallots(isOwed))
+		f.ResumeCalls(f.now, true)
+		added := f.addBallot(Attempt{})
+		f.runFor(10 * second)
+		require.True(t, added.isCast, fault)
+	}
+}

@@ -51,7 +51,9 @@ func (q *Queue) recordAnswer(now time.Duration, answered *task) {
 		}
 	}
 	if !answered.isBrief {
-		q.limiter.window.recordReply(now, answered.permit, q.limiter.callCount, q.limiter.backgroundCount)
+		if answered.permit.serverIndex == q.limiter.serverIndex {
+			q.limiter.window.recordReply(now, answered.permit, q.limiter.callCount, q.limiter.backgroundCount)
+		}
 		q.losses.lastAnswerStart = max(q.losses.lastAnswerStart, answered.permit.startTime)
 	}
 	q.breaker.recordReply(now, answered.permit.startTime, q.limiter.computeQuotaRate())
@@ -141,7 +143,7 @@ func (q *Queue) startControls(now time.Duration) {
 			q.addControl()
 		}
 		q.losses.controlCount = controlRoundSize
-	} else if q.silenceControl == nil && q.limiter.isSilent(now) && len(q.calls) < q.limiter.computeSlotCount(now, livePriority) {
+	} else if q.silenceControl == nil && q.limiter.isSilent(now) && q.limiter.callCount < q.limiter.computeSlotCount(now, livePriority) {
 		q.silenceControl = q.addControl()
 	}
 }
