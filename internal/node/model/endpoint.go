@@ -121,7 +121,7 @@ func (e *endpoint) exchangeMessages(ctx context.Context, chat chatRequest) (*com
 		err = e.newStatusError(chat, response, body)
 	}
 	if failure, isFailure := errors.AsType[*EndpointError](err); isFailure {
-		failure.HasPartialReply = failure.HasPartialReply || decoded != nil && len(decoded.text)+len(decoded.refusal) > 0
+		failure.HasPartialReply = failure.HasPartialReply || decoded != nil && decoded.hasBegun
 		return nil, err
 	} else if err == nil && e.config.Stream {
 		// An HTTP/1.1 connection is reused only if its body has been read past the last event.

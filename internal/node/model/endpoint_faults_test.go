@@ -2,12 +2,15 @@ package model_test
 
 import (
 	"context"
+	"errors"
+	"io"
 	"log/slog"
 	"maps"
 	"net/http"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/iotest"
 	"testing/synctest"
 	"time"
 
@@ -225,4 +228,29 @@ func TestRefusalOfASettingOrOfEveryLongPromptIsNoAbstention(t *testing.T) {
 	require.EqualValues(t, claim.Deny, vote.GetVerdict(), vote.GetAbstentionReason())
 	vote, _ = voteDuringFaults(t, func(body string) bool { return len(body) > 8000 }, requestError)
 	require.EqualValues(t, claim.Deny, vote.GetVerdict(), vote.GetAbstentionReason())
+}
+
+// cutTransport sends body, and then ends the response with err.
+type cutTransport struct {
+	body string
+	err  error
+}
+
+func (c cutTransport) RoundTrip(*http.Request) (*http.Response, error) {
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(io.MultiReader(strings.NewReader(c.body), iotest.ErrReader(c.err)))}, nil
+}
+
+func TestResponseThatIsCutAnywhereIsAPartialReply(t *testing.T) {
+	reasoning := strings.ReplaceAll(buildEvents("No hail."), `"content"`, `"reasoning"`)
+	for settings, body := range map[string]string{defaultSettings: buildReply(denial).body, enableStream(defaultSettings): reasoning + buildEvents(denial)} {
+		source := openSettings(t, settings)
+		for length := len("data: {"); length < len(body); length++ {
+			for _, readError := range []error{io.EOF, io.ErrUnexpectedEOF} {
+				model.SetTransport(source, cutTransport{body[:length], readError})
+				_, err := askWithNarrative(source, "Dent.")
+				failure, isFailure := errors.AsType[*model.EndpointError](err)
+				require.True(t, isFailure && failure.HasPartialReply, "%q: %v", body[:length], err)
+			}
+		}
+	}
 }

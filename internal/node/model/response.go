@@ -108,7 +108,8 @@ type completion struct {
 	config                           *configuration
 	model, fingerprint, finishReason string
 	usage                            usage
-	hasUsage                         bool
+	// hasBegun is true once any part of a choice has arrived, which may be only reasoning.
+	hasBegun, hasUsage bool
 	// text is an open JSON string until the last chunk, because two chunks may divide a surrogate pair.
 	text, refusal []byte
 }
@@ -191,6 +192,7 @@ func (c *completion) addChunk(data []byte, isEvent bool) (decoded chunk, err err
 
 func (c *completion) addMessage(added *message, finishReason string) error {
 	textBytes := len(c.text)
+	c.hasBegun = true
 	if c.refusal = append(c.refusal, added.Refusal...); !c.addContent(added.Content) {
 		return newTransientError(ErrInvalidResponse)
 	}

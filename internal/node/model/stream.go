@@ -53,6 +53,7 @@ func (c *completion) readStream(body io.Reader) (err error) {
 	case limited.N == 0 || errors.Is(lines.Err(), bufio.ErrTooLong):
 		return ErrInvalidResponse
 	case err == nil && lines.Err() != nil || c.finishReason == "":
+		c.hasBegun = c.hasBegun || len(reader.data) > 0
 		return newTransportError(cmp.Or(lines.Err(), io.ErrUnexpectedEOF))
 	}
 	return nil

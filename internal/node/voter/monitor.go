@@ -67,7 +67,7 @@ func (m *monitor) recordResult(ctx context.Context, attempt *Attempt, evaluation
 	m.promptTokens.Add(float64(evaluation.PromptTokenCount))
 	m.completionTokens.Add(float64(evaluation.CompletionTokenCount))
 	switch {
-	case evaluation.Cause == nil || ctx.Err() != nil:
+	case evaluation.Cause == nil || ctx.Err() != nil || !isBallot && evaluation.isAnswer():
 	case isBallot:
 		m.abstentionLog.Do(func() {
 			m.logger.Warn("the replica abstains", "claim_id", attempt.Claim.ID, "reason", evaluation.AbstentionReason, "error", evaluation.Cause)
