@@ -39,3 +39,15 @@ Expected to fail: `TestTruncationBehindACountingProxyIsDetectedWithoutMarkers`, 
 ## Version 5
 
 The [context is measured once](../context-measured-once.md), and the probes and their tests are gone. A context that shrinks unannounced, and a counting proxy whose model ignores the markers, still let a truncated prompt vote. Such a server now counts as a faulty replica, within the fault budget.
+
+## Version 6
+
+The tester of the known bugs showed the regression again (context-1): a server shrank to 4,096 tokens, and a narrative of 58 KB voted. The node ignored a count that was too low for the text, as one that omits cached tokens.
+
+Such a reply now waits for one padded prompt of twice its count, also under a declared context. So does a count within 16 of a power of two, at most every 10 minutes.
+If the server truncates the padding, the lower size applies until a later one passes. A server that omits cached tokens pays one padded prompt for each such reply.
+
+**Still open.** A context that shrinks is missed if the prompt has under 8 bytes for each reported token, and the new size is no power of two or the last test is under 10 minutes old. The counting proxy is unchanged.
+
+**Test.** `TestReducedContextIsDetected`, `TestSlightTruncationAtAUsualContextSizeIsDetectedOnceTheResultIsOld`, `TestCountThatOmitsCachedTokensVotesAfterOnePaddedPrompt`.
+Expected to fail: `TestSlightlyReducedContextIsDetectedAtOnce`.

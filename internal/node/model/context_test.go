@@ -18,6 +18,7 @@ import (
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/internal/node/model"
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
 
 var markerPattern = regexp.MustCompile(`CODE \w{8}`)
@@ -332,5 +333,17 @@ func TestMeasurementEndsAtAServerThatFailsOnLongPrompts(t *testing.T) {
 		require.LessOrEqual(t, paddingCount.Load(), int32(5))
 		require.NoError(t, askWithWords(source, 16_000), "a waiting reply continues the search")
 		require.ErrorIs(t, askWithWords(source, 30_000), model.ErrPromptTruncated)
+	})
+}
+
+func TestSlightlyReducedContextIsDetectedAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := &contextServer{truncate: truncations["end"]}
+		source := openModel(t, addSetting(`"context_tokens": 32768`), server.serveRequest)
+		require.NoError(t, askWithWords(source, 5000))
+		server.contextTokens = 5000
+		err := askWithWords(source, 5000)
+		require.Greater(t, server.claimTokenCount, server.contextTokens)
+		knownissue.ExpectFailure(t, "truncated-prompt-votes.md", func(t testing.TB) { require.ErrorIs(t, err, model.ErrPromptTruncated) })
 	})
 }

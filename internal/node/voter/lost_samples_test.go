@@ -9,6 +9,7 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/node/model"
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
 
 // sampleFaults lists the failures that can depend on the sample, with the latency and the error of their calls.
@@ -112,4 +113,13 @@ func TestClaimsThatFailCannotCauseAnOutage(t *testing.T) {
 		}
 		require.Equal(t, 300, f.countBallots(isAbstention), failure)
 	}
+}
+
+func TestDenialThatIsLostBesideAFaultOfTheSameKindYieldsNoApproval(t *testing.T) {
+	f := newQueueFixture(model.CallSettings{}, 2*second)
+	denial := f.addBallot(Attempt{})
+	f.failCalls(time.Millisecond, sampleFaults["cut"].err, func(call Call) bool { return call.Attempt != nil && !call.IsRetry || call.Attempt == nil && f.checkCount == 1 })
+	f.runFor(minute)
+	require.True(t, denial.isCast)
+	knownissue.ExpectFailure(t, "repeated-call-replaces-denial.md", func(t testing.TB) { require.NotEqual(t, claim.Approve, denial.verdict) })
 }

@@ -1,0 +1,13 @@
+# A gradual slowdown locked the congestion window
+
+**Found by** an independent tester of model endpoints, a model (endpoints-15).
+
+**Symptom.** An unlimited endpoint slowed from 1 s to 14 s, and 70% to 85% of the claims got `429` for good.
+
+**Cause.** A full window renewed the congestion, in which the base latency was never learned again.
+
+**Fix.** The latency of a queue is proportional to its calls. Once those are a third of their peak and the latency is twice that proportion, it becomes the base latency. A first version required 80% of the peak latency, and stayed locked after a partial recovery to 8 s.
+
+**Cost.** Claims are still refused while the window shrinks, for a few latencies.
+
+**Test.** `TestGradualSlowdownOfAnUnlimitedEndpointEndsItsRefusals`.
