@@ -10,7 +10,7 @@ func TestAbortWhoseClaimIsLostTakesItFromItsRetry(t *testing.T) {
 	f := newFixture(t, Options{})
 	abortIndex := f.decideWithoutTally("A", fourApprove)
 	subject := f.getLateAttempt(abortIndex).Subject
-	f.evictAllEntries()
+	f = f.startEmptyPeer()
 	require.Nil(t, f.getLateAttempt(abortIndex))
 	f.decideWithoutTally("A", "AAAAAAAAAAAAA")
 	require.Equal(t, subject, f.getLateAttempt(abortIndex).Subject)

@@ -118,7 +118,9 @@ func TestClaimsThatFailCannotCauseAnOutage(t *testing.T) {
 func TestDenialThatIsLostBesideAFaultOfTheSameKindYieldsNoApproval(t *testing.T) {
 	f := newQueueFixture(model.CallSettings{}, 2*second)
 	denial := f.addBallot(Attempt{})
-	f.failCalls(time.Millisecond, sampleFaults["cut"].err, func(call Call) bool { return call.Attempt != nil && !call.IsRetry || call.Attempt == nil && f.checkCount == 1 })
+	f.failCalls(time.Millisecond, sampleFaults["cut"].err, func(call Call) bool {
+		return call.Attempt != nil && !call.IsRetry || call.Attempt == nil && f.checkCount == 1
+	})
 	f.runFor(minute)
 	require.True(t, denial.isCast)
 	knownissue.ExpectFailure(t, "repeated-call-replaces-denial.md", func(t testing.TB) { require.NotEqual(t, claim.Approve, denial.verdict) })

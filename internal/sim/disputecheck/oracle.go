@@ -108,11 +108,12 @@ func (o oracle) checkPayment(script *claimScript, paying record.Entry) string {
 }
 
 func readNamedReplicas(entry record.Entry) (abstainers []int, waivers []claim.Waiver) {
-	if entry.Finalization != nil {
+	switch {
+	case entry.Finalization != nil:
 		return entry.Finalization.Abstainers, entry.Finalization.Waived
-	} else if entry.Decision == nil {
+	case entry.Decision == nil:
 		return nil, nil
-	} else if entry.Decision.Ballots != nil {
+	case entry.Decision.Ballots != nil:
 		abstainers = entry.Decision.Ballots.Abstainers
 	}
 	return abstainers, entry.Decision.Waived
