@@ -17,8 +17,8 @@ const (
 	minSlowdownDuration = 2 * time.Minute
 	// An endpoint that has not replied for maxReplyGap hangs, and has no queue that drains.
 	maxReplyGap = 20 * time.Second
-	// The latency of a queue is proportional to the calls in flight. If they have fallen to drainedCallShare of
-	// their peak, and the latency is minSlowdownFactor above that proportion, the model has become slower.
+	// The latency of a queue is proportional to the calls in flight, and its throughput is constant. The model has become
+	// slower if the calls have fallen to drainedCallShare of their peak, and both are off by minSlowdownFactor.
 	drainedCallShare, minSlowdownFactor = 1.0 / 3, 2.0
 )
 
@@ -77,7 +77,11 @@ func (w *congestionWindow) isBaseline(now time.Duration, call permit) bool {
 func (w *congestionWindow) detectSlowdown(now time.Duration) {
 	if !w.isCongested(now) || w.concurrency.value > w.peakConcurrency {
 		w.peakConcurrency, w.peakLatency = w.concurrency.value, w.latency.value
-	} else if share := w.concurrency.value / w.peakConcurrency; w.isLate() && share < drainedCallShare && w.latency.value > minSlowdownFactor*share*w.peakLatency {
+		return
+	}
+	share := w.concurrency.value / w.peakConcurrency
+	hasThroughputFallen := minSlowdownFactor*w.replies.GetRate(now) < w.timelyRate
+	if w.isLate() && hasThroughputFallen && share < drainedCallShare && w.latency.value > minSlowdownFactor*share*w.peakLatency {
 		w.baseLatency, w.congestionEndTime = w.latency, 0
 	}
 }
