@@ -6,7 +6,7 @@
 
 **Cause.** A full window renewed the congestion, in which the base latency was never learned again.
 
-**Fix.** The latency of a queue is proportional to its calls, and its throughput is constant. Once the calls are a third of their peak, the throughput has halved and the latency is twice that proportion, it becomes the base latency. A first version required 80% of the peak latency, and stayed locked after a partial recovery to 8 s. A second ignored the throughput, and aborted 148 of a burst of 200 at a server that divides it among its calls.
+**Fix.** A queue keeps its throughput while it drains. Once 24 late replies show that both the calls in flight and the throughput have halved, their latency becomes the base latency. A first version required 80% of the peak latency, and stayed locked after a partial recovery to 8 s. A second compared moving means, and aborted 148 of a burst of 200 at a server that divides it among its calls.
 
 **Cost.** Claims are still refused while the window shrinks, for a few latencies.
 

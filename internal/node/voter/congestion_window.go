@@ -17,9 +17,9 @@ const (
 	minSlowdownDuration = 2 * time.Minute
 	// An endpoint that has not replied for maxReplyGap hangs, and has no queue that drains.
 	maxReplyGap = 20 * time.Second
-	// The latency of a queue is proportional to the calls in flight, and its throughput is constant. The model has become
-	// slower if the calls have fallen to drainedCallShare of their peak, and both are off by minSlowdownFactor.
-	drainedCallShare, minSlowdownFactor = 1.0 / 3, 2.0
+	// A queue keeps its throughput while it drains. If both the calls in flight and the throughput have
+	// fallen by slowdownFactor for minSlowReplyCount late replies, the model has become slower.
+	slowdownFactor, minSlowReplyCount = 2, 24
 )
 
 // congestionWindow bounds the calls at a server that queues them and rejects none. By Little's law, the rate of replies times the
@@ -39,10 +39,10 @@ type congestionWindow struct {
 	timelyCallCount int
 	timelyRate      float64
 	lateStartTime   time.Duration
-	// concurrency is the number of calls in flight at the start of the recent replies. It had its peak in
-	// this congestion at peakConcurrency, with a latency of peakLatency.
-	concurrency                  movingMean
-	peakConcurrency, peakLatency float64
+	// The calls in flight had their peak in this congestion at peakCallCount, with a latency of peakLatency.
+	// slowReplyCount is the excess of the recent replies that suggest a slower model over the others.
+	peakCallCount, slowReplyCount int
+	peakLatency                   float64
 }
 
 // computeTargetLatency returns the seconds from which a reply is late.
@@ -74,15 +74,20 @@ func (w *congestionWindow) isBaseline(now time.Duration, call permit) bool {
 }
 
 // detectSlowdown ends a congestion in which a smaller window has not lowered the latency.
-func (w *congestionWindow) detectSlowdown(now time.Duration) {
-	if !w.isCongested(now) || w.concurrency.value > w.peakConcurrency {
-		w.peakConcurrency, w.peakLatency = w.concurrency.value, w.latency.value
-		return
+// It takes the latency of a reply, and the larger number of calls in flight at its start and its end.
+func (w *congestionWindow) detectSlowdown(now time.Duration, seconds float64, callCount int) {
+	if !w.isCongested(now) || callCount >= w.peakCallCount {
+		w.peakCallCount, w.peakLatency = callCount, seconds
 	}
-	share := w.concurrency.value / w.peakConcurrency
-	hasThroughputFallen := minSlowdownFactor*w.replies.GetRate(now) < w.timelyRate
-	if w.isLate() && hasThroughputFallen && share < drainedCallShare && w.latency.value > minSlowdownFactor*share*w.peakLatency {
-		w.baseLatency, w.congestionEndTime = w.latency, 0
+	// Little's law gives a throughput that the bunching of replies does not distort.
+	isSlow := slowdownFactor*callCount < w.peakCallCount && slowdownFactor*float64(callCount)/seconds < min(w.timelyRate, float64(w.peakCallCount)/w.peakLatency)
+	if isSlow && w.isCongested(now) && w.isLate() {
+		w.slowReplyCount++
+	} else {
+		w.slowReplyCount = max(0, w.slowReplyCount-1)
+	}
+	if w.slowReplyCount > minSlowReplyCount {
+		w.baseLatency, w.congestionEndTime, w.slowReplyCount = w.latency, 0, 0
 	}
 }
 
@@ -97,8 +102,7 @@ func (w *congestionWindow) recordReply(now time.Duration, call permit, callCount
 	w.replies.AddEvents(now, 1)
 	w.replyCount++
 	w.lastReplyStartTime = max(w.lastReplyStartTime, call.startTime)
-	w.concurrency.addSample(float64(call.callCount))
-	w.detectSlowdown(now)
+	w.detectSlowdown(now, seconds, max(call.callCount, callCount))
 	isLate := w.isLate()
 	if !wasLate {
 		w.timelyCallCount, w.timelyRate = callCount, w.replies.GetRate(now)

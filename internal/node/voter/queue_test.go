@@ -410,11 +410,11 @@ func TestIdleChecksDoNotPreventTheAbstentionOnARefusedClaim(t *testing.T) {
 }
 
 func TestGradualSlowdownOfAnUnlimitedEndpointEndsItsRefusals(t *testing.T) {
-	for _, finalLatency := range []time.Duration{14 * second, 8 * second} {
-		f := newQueueFixture(model.CallSettings{}, second)
+	for _, test := range [][2]time.Duration{{14 * second, 1}, {8 * second, 1}, {10 * second, 8 * second}} {
+		f, finalLatency := newQueueFixture(model.CallSettings{}, second), test[0]
 		f.serveCall = func(Call) (time.Duration, error) {
 			if f.now > 65*second {
-				return finalLatency, nil
+				return finalLatency + time.Duration(f.random.Int64N(int64(test[1]))), nil
 			}
 			return second + min(40*second, max(0, f.now-15*second))*13/40, nil
 		}
