@@ -22,6 +22,8 @@ const (
 	NodeTrustedCheckpointFileName = "witness.json"
 	// EndorsedLossFileName holds the last loss acceptance that the node has endorsed.
 	EndorsedLossFileName = "endorsed-loss.json"
+	// LostSamplesFileName maps the subjects on which the node must not approve after a restart to the time of that entry.
+	LostSamplesFileName = "lost-samples.json"
 )
 
 // NodeTrustedCheckpoint is what a node knows to be certified, whatever its data directory holds.

@@ -66,6 +66,7 @@ type lossState struct {
 
 // lossTracker excuses or confirms the suspected losses. No submitted claim can produce the evidence for an excuse.
 type lossTracker struct {
+	// suspects includes the ballots whose loss is confirmed.
 	suspects map[*task]struct{}
 	// excuseTimes holds, by kind, the latest start of a call whose failure is excused, or -1.
 	excuseTimes [lossKindCount]time.Duration
@@ -121,7 +122,7 @@ func (t *lossTracker) extendOutage(now time.Duration, checkKind lossKind) {
 func (t *lossTracker) excuseUnansweredFailures() {
 	t.reviewSuspects(func(suspect *task) (isJudged bool) { return t.lastAnswerStart < suspect.loss.interrupted.endTime })
 	for suspect := range t.suspects {
-		if t.hasLostSample(suspect); suspect.loss.interrupted.kind == noLoss {
+		if !t.hasLostSample(suspect) && suspect.loss.interrupted.kind == noLoss {
 			delete(t.suspects, suspect)
 		}
 		suspect.loss.unusable = suspectedLoss{}

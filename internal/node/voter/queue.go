@@ -169,8 +169,10 @@ func (q *Queue) AddAttempt(now time.Duration, attempt *ledger.Attempt, tokenCoun
 	}
 	q.lastID++
 	added := &task{attempt: attempt, sequence: q.lastID, tokenCount: tokenCount, isDecided: attempt.IsDecided}
-	_, added.loss.isConfirmed = q.releases.lostSubjects[attempt.Subject]
-	delete(q.releases.lostSubjects, attempt.Subject)
+	if _, added.loss.isConfirmed = q.releases.lostSubjects[attempt.Subject]; added.loss.isConfirmed {
+		delete(q.releases.lostSubjects, attempt.Subject)
+		q.losses.suspects[added] = struct{}{}
+	}
 	if attempt.IsDecided {
 		added.priority = latePriority
 	} else if q.limiter.recordAdmission(now, tokenCount); attempt.IsBulk {

@@ -11,7 +11,7 @@ const maxFailingCount, maxFailingBytes = voting.MaxLateBallotCount / 2, voting.M
 // releaseState decides which late ballots return to the ledger's disk.
 type releaseState struct {
 	failingCount, failingBytes int
-	// lostSubjects holds the released ballots that have lost a sample.
+	// lostSubjects holds the ballots that have lost a sample, and that were released or belong to an earlier process.
 	lostSubjects map[claim.Digest]struct{}
 }
 

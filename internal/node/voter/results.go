@@ -9,6 +9,8 @@ import (
 	"github.com/lorvane/quorate/internal/node/model"
 )
 
+var errSampleLost = errors.New("an earlier call may have lost the model's first answer")
+
 // FinishCall takes the result of a call, and reports whether that is the ballot. It first makes result an
 // abstention if that approves a claim whose earlier sample is lost.
 func (q *Queue) FinishCall(now time.Duration, id CallID, result *Evaluation) (isBallot bool) {
@@ -28,8 +30,11 @@ func (q *Queue) FinishCall(now time.Duration, id CallID, result *Evaluation) (is
 		return false
 	}
 	if q.losses.hasLostSample(finished) && result.Form.Verdict == claim.Approve {
-		result.Form, result.AbstentionReason = claim.Form{}, ReasonSampleLost
-		result.Cause = fmt.Errorf("an earlier call may have lost the model's first answer: %w", finished.retries.lastFailure)
+		result.Form, result.AbstentionReason, result.Cause = claim.Form{}, ReasonSampleLost, errSampleLost
+		// A ballot has no failure of its own after a release or a restart.
+		if failure := finished.retries.lastFailure; failure != nil {
+			result.Cause = fmt.Errorf("%w: %w", errSampleLost, failure)
+		}
 	}
 	q.deleteBallot(finished)
 	return true

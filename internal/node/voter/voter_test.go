@@ -34,6 +34,7 @@ type fixture struct {
 	dispersedText atomic.Value
 	log           strings.Builder
 	votes         chan *wire.Vote
+	lostSubjects  []claim.Digest
 }
 
 func (f *fixture) Ask(ctx context.Context, call model.Call) (model.Reply, error) {
@@ -62,12 +63,17 @@ func newFixture(t *testing.T, reply string) *fixture {
 		Type: "auto", LimitCents: 2500000, DeductibleCents: 50000, EffectiveFrom: "2026-06-01", EffectiveTo: "2027-05-31",
 	}}}
 	f := &fixture{reply: reply, votes: make(chan *wire.Vote, 2), attempt: &Attempt{Claim: subject, Policy: checker.GetDefaultPolicy()}}
+	f.startVoter(t)
+	return f
+}
+
+func (f *fixture) startVoter(t *testing.T) {
 	f.voter = New(Config{
+		LostSubjects: f.lostSubjects, SaveLostSubjects: func(subjects []claim.Digest) error { f.lostSubjects = subjects; return nil },
 		Model: f, Evaluator: ModelEvaluator{Model: f}, Disperser: f, GetPolicy: checker.GetDefaultPolicy, Logger: slog.New(slog.NewTextHandler(&f.log, nil)),
 		Deliver: func(vote *wire.Vote) { f.votes <- vote },
 	})
 	t.Cleanup(f.voter.Close)
-	return f
 }
 
 func (f *fixture) startBallot(attempt *Attempt) {
@@ -150,6 +156,25 @@ func TestDecidedClaimGetsItsVoteAfterAnOutageOfHours(t *testing.T) {
 		synctest.Wait()
 		require.Contains(t, f.log.String(), errOutage.Error())
 	})
+}
+
+func TestRestartReplacesNoLostSampleOrUnorderedDenialWithAnApproval(t *testing.T) {
+	for reply, expectedReason := range map[string]string{
+		validReply[:30]: ReasonSampleLost, `{"verdict":"deny","reason_codes":["EXCLUDED_PERIL"]}`: ReasonSampleLost, validReply: "",
+	} {
+		for _, uptime := range []time.Duration{2300 * time.Millisecond, time.Minute} {
+			synctest.Test(t, func(t *testing.T) {
+				f := newFixture(t, reply)
+				f.startBallot(f.attempt)
+				time.Sleep(uptime)
+				f.voter.Close()
+				f.reply, f.votes = validReply, make(chan *wire.Vote, 1)
+				f.startVoter(t)
+				f.startBallot(f.attempt)
+				require.Equal(t, expectedReason, (<-f.votes).AbstentionReason)
+			})
+		}
+	}
 }
 
 func TestAbandonedAttemptsEndAtOnceWithoutVote(t *testing.T) {

@@ -154,11 +154,11 @@ func (c *runningCluster) injectNodeFaults(ctx context.Context, endTime time.Time
 
 func (c *runningCluster) restartNode(ctx context.Context, node int, downtime time.Duration) error {
 	slog.Info("restart", "node", node, "downtime", downtime)
+	c.models.recordKill(node)
 	if err := c.processes.KillNode(node); err != nil {
 		return err
 	}
 	delay.Sleep(ctx, downtime)
-	c.models.recordRestart(node)
 	c.restartCount++
 	return c.processes.StartNode(node)
 }

@@ -25,6 +25,8 @@ const (
 	maxDissentFaultDuration = 2 * time.Minute
 	// episodeMargin is the time after an episode in which a node may still attribute a failure to it.
 	episodeMargin = 70 * time.Second
+	// saveMargin is the time that a node gets to save a failure to its disk.
+	saveMargin = time.Second
 )
 
 const claimCallsName, fixedCallsName = "calls for claims", "calls with a fixed claim"
@@ -51,6 +53,8 @@ type claimScript struct {
 	dissents map[int]dissent
 	// firstCallTimes holds the first call of each dissenting replica that has reached its script.
 	firstCallTimes map[int]time.Time
+	// firstEndTimes holds the end of that call.
+	firstEndTimes map[int]time.Time
 	// faultedModels holds the models whose endpoints have failed a call for the claim.
 	faultedModels map[int]bool
 }
@@ -63,9 +67,9 @@ type episode struct {
 }
 
 type mockReplica struct {
-	model       int
-	episode     episode
-	restartTime time.Time
+	model     int
+	episode   episode
+	killTimes []time.Time
 }
 
 // mockModels serves replica N under /N/. A model approves whenever a node lets it draw a new sample: in
@@ -88,7 +92,7 @@ func newMockModels(o options) *mockModels {
 		m.replicas = append(m.replicas, &mockReplica{model: model})
 	}
 	for index := range max(1, int(o.claimsPerSecond*o.duration.Seconds())) {
-		script := &claimScript{firstCallTimes: map[int]time.Time{}, faultedModels: map[int]bool{}}
+		script := &claimScript{firstCallTimes: map[int]time.Time{}, firstEndTimes: map[int]time.Time{}, faultedModels: map[int]bool{}}
 		if m.scripts[formatClaimID(index)] = script; index%disputeInterval == 0 {
 			script.dissents = m.drawDissents()
 		}
@@ -143,6 +147,7 @@ func (m *mockModels) ServeHTTP(writer http.ResponseWriter, request *http.Request
 	}
 	_ = json.Unmarshal([]byte(body.Messages[len(body.Messages)-1].Content), &subject) // A brief health check has no claim.
 	text, failure, latency := m.planResponse(replica, subject.ID, subject.Attempt)
+	defer m.recordCallEnd(replica, subject.ID)
 	current := &exchange{writer: writer, request: request, isStream: body.Stream, text: text}
 	if failure == nil || !failure.isBeforeSample && !failure.isHarmless {
 		delay.Sleep(request.Context(), latency)
@@ -181,19 +186,22 @@ func (m *mockModels) planResponse(replica int, claimID string, attempt int) (tex
 	return text, failure, latency
 }
 
-// applyDissent repeats the denial where a new sample would be no selection: a restart and an episode hit every sample alike.
+// applyDissent repeats the denial where a new sample would be no selection: an episode, and a kill during the first call, hit every sample alike.
 func (m *mockModels) applyDissent(now time.Time, replica int, script *claimScript, planned dissent) (text string, failure *fault) {
 	served := m.replicas[replica]
 	firstCallTime, isRepeated := script.firstCallTimes[replica]
 	if !isRepeated {
 		script.firstCallTimes[replica], firstCallTime = now, now
 	}
+	isDuringFirstCall := func(killTime time.Time) bool {
+		return killTime.After(firstCallTime) && killTime.Before(script.firstEndTimes[replica].Add(saveMargin))
+	}
 	switch {
 	case planned.fault == nil || now.Sub(firstCallTime) <= planned.duration:
 		return denial, planned.fault
 	case planned.fault.isBeforeSample || planned.fault.isHarmless:
 		return denial, nil
-	case !m.resamplesAlways && (served.restartTime.After(firstCallTime) || served.episode.endTime.Add(episodeMargin).After(firstCallTime)):
+	case !m.resamplesAlways && (slices.ContainsFunc(served.killTimes, isDuringFirstCall) || served.episode.endTime.Add(episodeMargin).After(firstCallTime)):
 		m.counts["lost denials that were repeated"]++
 		return denial, nil
 	}
@@ -234,8 +242,16 @@ func (m *mockModels) addReplica(replaced int) (replica, model int) {
 	return len(m.replicas) - 1, m.replicas[replaced].model
 }
 
-func (m *mockModels) recordRestart(replica int) {
+func (m *mockModels) recordCallEnd(replica int, claimID string) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.replicas[replica].restartTime = time.Now()
+	if script := m.scripts[claimID]; script != nil && !script.firstCallTimes[replica].IsZero() && script.firstEndTimes[replica].IsZero() {
+		script.firstEndTimes[replica] = time.Now()
+	}
+}
+
+func (m *mockModels) recordKill(replica int) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.replicas[replica].killTimes = append(m.replicas[replica].killTimes, time.Now())
 }
