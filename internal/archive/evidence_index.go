@@ -49,6 +49,8 @@ type Slot struct {
 	Extents []Extent `json:"extents,omitempty"`
 	// UnreadableExtents keeps the keys of damaged extents that no source could replace in full, in case their part is restored.
 	UnreadableExtents []Extent `json:"unreadable_extents,omitempty"`
+	// UnreadableRationales holds the ballots whose rationale UnreadableExtents may have. Any other was absent before the damage.
+	UnreadableRationales record.BallotSet `json:"unreadable_rationales,omitzero"`
 }
 
 // Absence is the reason why a record has no evidence.
@@ -114,6 +116,9 @@ func (s *Slot) GetLostVoters() uint64 {
 func (s *Slot) getMissingRationales() record.BallotSet {
 	return *cmp.Or(s.MissingRationales, &record.BallotSet{})
 }
+
+// ListRationales returns the ballots for which the slot states no missing rationale.
+func (s *Slot) ListRationales() record.BallotSet { return s.Ballots.Subtract(s.getMissingRationales()) }
 
 // HasGaps reports whether the slot, which may be nil, lacks anything that a source could have, or does not state otherwise.
 func (s *Slot) HasGaps() bool {

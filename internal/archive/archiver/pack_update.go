@@ -254,8 +254,8 @@ func (e *packEdit) recordLostVoters(update *slotUpdate, described *archive.Slot)
 
 // planExtents gives described the stored extents that it keeps, and returns the content of a further one, or nil.
 func (u *slotUpdate) planExtents(described *archive.Slot) *verify.AuditBundle {
-	if described.LostVoters != 0 || *described.MissingRationales != (record.BallotSet{}) {
-		described.UnreadableExtents = u.stillUnreadable
+	if missing := *described.MissingRationales; len(u.stillUnreadable) > 0 && (described.LostVoters != 0 || missing.Subtract(u.slot.UnreadableRationales) != missing) {
+		described.UnreadableExtents, described.UnreadableRationales = u.stillUnreadable, u.slot.UnreadableRationales
 	}
 	if u.isDamaged && described.LacksEvidenceOf(u.slot) {
 		replaced := u.own.UnreadableExtents
@@ -263,6 +263,7 @@ func (u *slotUpdate) planExtents(described *archive.Slot) *verify.AuditBundle {
 			replaced = u.slot.Extents
 		}
 		described.UnreadableExtents = slices.Concat(described.UnreadableExtents, replaced)
+		described.UnreadableRationales = described.UnreadableRationales.Merge(u.slot.ListRationales())
 	}
 	if !u.own.IsVerified || u.isDamaged {
 		return u.union.Bundle

@@ -13,10 +13,10 @@ import (
 	"github.com/lorvane/quorate/internal/testutil/selection"
 )
 
-// runScript runs fixed operations on 4 honest nodes with two URLs, and then the final checks.
-func runScript(t *testing.T, storeCount int, script func(*simulation)) {
+// runScript runs fixed operations on 4 nodes with two URLs, and then the final checks.
+func runScript(t *testing.T, storeCount int, script func(*simulation), liarBehaviors ...string) {
 	synctest.Test(t, func(t *testing.T) {
-		s := startSimulation(t, layout{nodeCount: 4, archiverCount: 1, urlCount: 2, storeCount: storeCount}, rand.New(rand.NewPCG(0, 0)), map[string]int{})
+		s := startSimulation(t, layout{nodeCount: 4, archiverCount: 1, urlCount: 2, storeCount: storeCount, liarBehaviors: liarBehaviors}, rand.New(rand.NewPCG(0, 0)), map[string]int{})
 		script(s)
 		s.checkFinalState()
 	})
@@ -55,4 +55,22 @@ func TestArchiveExtendsTheCheckpointOfAnEpochWithoutRecords(t *testing.T) {
 		_, err = verifyArchive(s.t.Context(), newMemoryStore(objects, 0), s.config, events[0].Certificate.Checkpoint)
 		require.NoError(s.t, err)
 	})
+}
+
+func TestRepairedSlotWithAWithheldRationaleIsNotLost(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	runScript(t, 2, func(s *simulation) {
+		// The nodes delete the shards of a claim before its votes, so the first repair lacks the rationales.
+		s.waitUntilEvicted()
+		s.waitUntilWhole()
+		s.stores[1].setRates(outageRates)
+		s.stores[0].editObjects(func(objects objectMap) {
+			for _, key := range objects.listKeys("/evidence/000/") {
+				delete(objects, key)
+			}
+		})
+		s.stores[0].excusedBefore = s.getReadBackTime()
+		time.Sleep(25 * time.Second)
+		require.Contains(s.t, string(s.stores[0].copyObjects()["committee-0/evidence/000.json"]), "unreadable_extents")
+	}, "withhold")
 }

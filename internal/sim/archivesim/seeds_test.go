@@ -122,7 +122,8 @@ func TestMain(m *testing.M) {
 // layout is the state in which a run starts.
 type layout struct {
 	nodeCount, archiverCount int
-	hasLiars                 bool
+	// liarBehaviors holds those from which each of f liars draws. It is empty without liars.
+	liarBehaviors []string
 	// With two URLs and one store, the second URL is an alias.
 	urlCount, storeCount int
 	// fillsFirstPack starts so near the end of the first pack that the operations pass it.
@@ -130,7 +131,10 @@ type layout struct {
 }
 
 func drawLayout(seed uint64, random *rand.Rand) layout {
-	drawn := layout{nodeCount: 4, archiverCount: 1 + random.IntN(4)/3, hasLiars: random.IntN(2) == 0, urlCount: 2, storeCount: 2, fillsFirstPack: seed%20 == 10}
+	drawn := layout{nodeCount: 4, archiverCount: 1 + random.IntN(4)/3, urlCount: 2, storeCount: 2, fillsFirstPack: seed%20 == 10}
+	if random.IntN(2) == 0 {
+		drawn.liarBehaviors = []string{"forge", "withhold"}
+	}
 	// Such a run costs as much as ten others.
 	if seed%200 == 39 {
 		drawn.nodeCount = 13
@@ -147,11 +151,11 @@ func startSimulation(t *testing.T, start layout, random *rand.Rand, eventCounts 
 	s.t, s.logger = t, slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
 	slog.SetDefault(s.logger)
 	var liars []scenario.Adversary
-	if s.hasLiars {
+	if len(s.liarBehaviors) > 0 {
 		s.liarReplicas = s.random.Perm(s.nodeCount)[:s.getFaultLimit()]
 	}
 	for _, replica := range s.liarReplicas {
-		behavior := drawElement(s, []string{"forge", "withhold"})
+		behavior := drawElement(s, s.liarBehaviors)
 		liars = append(liars, scenario.Adversary{Replicas: []int{replica}, Behavior: behavior})
 		s.countEvent("liar: " + behavior)
 	}
