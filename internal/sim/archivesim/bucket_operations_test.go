@@ -97,6 +97,7 @@ func (s *simulation) damageObjects() {
 }
 
 // changeArchives keeps one URL and adds those of listAdded. The command runs during the current faults, and may refuse.
+// Half of the dropped stores are deleted.
 func (s *simulation) changeArchives(listAdded func(kept *bucketModel) []string) {
 	keptURL := drawElement(s, s.urls)
 	urls := append(listAdded(s.findStore(keptURL)), keptURL)
@@ -104,11 +105,25 @@ func (s *simulation) changeArchives(listAdded func(kept *bucketModel) []string) 
 	if s.findStore(keptURL).isDeleted {
 		return
 	}
+	previousStores, deletesDropped := s.listStores(), s.random.IntN(2) == 0
 	if err := s.setArchives(urls, false); err == nil {
 		s.countEvent("accepted set-archive")
 	} else {
 		s.t.Logf("set-archive has refused: %v", err)
 		s.countEvent("refused set-archive")
+	}
+	for _, store := range previousStores {
+		if deletesDropped && !slices.Contains(s.listStores(), store) {
+			store.deleteStore()
+		}
+	}
+}
+
+// moveArchive replaces both buckets, which stay readable and become stale.
+func (s *simulation) moveArchive() {
+	s.endFaults()
+	for range 2 {
+		s.requireArchives([]string{s.urls[len(s.urls)-1], s.addStore()}, false)
 	}
 }
 
@@ -116,7 +131,7 @@ func (s *simulation) requireArchives(urls []string, abandonsCurrent bool) {
 	s.waitUntil("set-archive", func() error { return s.setArchives(urls, abandonsCurrent) })
 }
 
-// setArchives requires that the command drops no last copy. Half of the dropped stores are then deleted.
+// setArchives requires that the command drops no last copy.
 func (s *simulation) setArchives(urls []string, abandonsCurrent bool) error {
 	s.observeCluster()
 	previousStores, hadEvicted, decisions := s.listStores(), s.hasEvicted, s.decisions
@@ -144,9 +159,6 @@ func (s *simulation) setArchives(urls []string, abandonsCurrent bool) error {
 			if err := held.checkIncluded(keptContent.items[d.index]); err != nil && !d.mayBeDeleted {
 				s.failCheck("set-archive", fmt.Errorf("only the dropped %s has %v: %w", dropped.name, d, err))
 			}
-		}
-		if s.random.IntN(2) == 0 {
-			dropped.deleteStore()
 		}
 	}
 	return err

@@ -92,6 +92,7 @@ var operations = []operation{
 	{"crash the archivers", 2, (*simulation).crashArchivers},
 	{"lose all disks", 1, func(s *simulation) { s.loseAllDisks(false, false) }},
 	{"lose all disks with old backups", 2, func(s *simulation) { s.loseAllDisks(true, false) }},
+	{"move the archive and lose all disks", 1, func(s *simulation) { s.moveArchive(); s.loseAllDisks(true, false) }},
 	{"lose all disks and a bucket", 1, func(s *simulation) { s.loseAllDisks(s.random.IntN(2) == 0, true) }},
 }
 
