@@ -38,15 +38,7 @@ Two more bugs came from deriving a history's state by search or by an incrementa
 
 ## Costs
 
-Settled share in `quorate sim frontier --claims 5000`, seed 1, one run of each build. The p99 of the decision is unchanged in every case, at 8.26 s in most.
-
-| Cases | Version 5 | Version 6 |
-|---|---|---|
-| All without abstentions, such as `healthy`, `drift`, `collude` and `silent` | | equal |
-| `collude-drift-malformed` | 98.7% | 85.0% |
-| `rush`, in which four liars abstain on half of the claims | 93.5% | 50.0% |
-| The `poison` cases | | 0.3 to 8.0 points lower |
-
+The recorded answers lose 0.6 points of settled claims, and [first-answers-cost.md](first-answers-cost.md) has every case of `quorate sim frontier`.
 Liars gain no new power, because `flip` already leaves 4.7%. A waiver releases what their abstentions hold.
 
 - A retried claim costs up to twice the model calls, because the abort's missing ballots are cast too. Two samples of each replica also contest more often than one.

@@ -91,3 +91,11 @@ func TestLiarsThatStartInABurstAbortLittleMoreThanTheClaimsInFlight(t *testing.T
 }
 
 func BenchmarkClaim(b *testing.B) { runCase(b, "collude-drift", b.N) }
+
+// Every model of this case gives a malformed reply on 5% of its calls, so two families abstain on about a tenth of the claims.
+func TestAbstentionsOfTwoFamiliesSettleNothing(t *testing.T) {
+	t.Parallel()
+	const claimCount = 1000
+	ledger := findRule(runCase(t, "collude-drift-malformed", claimCount), frontier.ProductionRule)
+	require.Greater(t, ledger.SemanticCommits-ledger.Settled, claimCount/20)
+}
