@@ -429,6 +429,18 @@ expect_failure learner-forgets-its-erasures ./internal/node TestPromotionReopens
 replace_text internal/node/rationale/dispersal/dictionary_builder.go 'if !isSampled[reply.originalID] {' 'if true {'
 expect_failure node-dictionary-of-one-history ./internal/node/rationale TestDictionaryHasNoWordOfASingleHistory
 
+replace_text internal/node/eviction/read_back.go 'range c.state.Ledger.GetArchiveURLs() {' 'range c.state.Ledger.GetArchiveURLs()[len(c.state.Ledger.GetArchiveURLs())-1:] {'
+expect_failure eviction-reads-one-bucket ./internal/sim/archivesim TestNodesKeepAClaimThatEitherBucketLacks
+
+replace_text internal/archive/archiver/takeover.go 'other.challenge == stored.Challenge' 'false'
+expect_failure takeover-challenges-an-alias ./internal/sim/archivesim TestTakeoverOfOneBucketWithTwoURLs
+
+replace_text internal/cli/admin/archive.go 'keptErr == nil && len(urls) > 1' '(keptErr == nil || true) && len(urls) > 1'
+expect_failure alias-passes-for-a-new-bucket ./internal/sim/archivesim TestAliasOfABucketWithoutAnIDIsNoSecondCopy
+
+replace_text internal/archive/archiver/pack_update.go 'missing.Subtract(u.slot.UnreadableRationales) != missing' 'missing != record.BallotSet{}'
+expect_failure repaired-slot-stays-lost ./internal/sim/archivesim TestRepairedSlotWithAWithheldRationaleIsNotLost
+
 wait
 caught_count=$(cat "$work_directory"/*.result | grep -c '^caught ')
 echo "$caught_count of $mutant_count mutants caught"

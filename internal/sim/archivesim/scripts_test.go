@@ -2,7 +2,9 @@ package archivesim
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -73,4 +75,26 @@ func TestRepairedSlotWithAWithheldRationaleIsNotLost(t *testing.T) {
 		time.Sleep(25 * time.Second)
 		require.Contains(s.t, string(s.stores[0].copyObjects()["committee-0/evidence/000.json"]), "unreadable_extents")
 	}, "withhold")
+}
+
+func TestNodesKeepAClaimThatEitherBucketLacks(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	for storeIndex := range 2 {
+		runScript(t, 2, func(s *simulation) {
+			store := s.stores[storeIndex]
+			earlier := store.copyObjects()
+			start := time.Now()
+			// Eviction trails the newest archived claims, and no node may read a claim back before the damage.
+			for range 5 {
+				s.decideClaims(1)
+			}
+			time.Sleep(time.Until(start.Add(evictionDelay - evidenceDelay/2)))
+			s.stopArchivers()
+			require.NotEqual(s.t, earlier.listKeys("/evidence/000/"), store.copyObjects().listKeys("/evidence/000/"))
+			store.editObjects(func(objects objectMap) {
+				maps.DeleteFunc(objects, func(key string, _ []byte) bool { return strings.Contains(key, "/evidence/000/") && earlier[key] == nil })
+			})
+			s.runLoad()
+		})
+	}
 }
