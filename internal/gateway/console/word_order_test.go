@@ -42,7 +42,7 @@ func generateMixedText(random *rand.Rand, lineCount int) (text []rune, lines []m
 		}
 		addWords := func(separator string) {
 			if line.IsRightToLeft {
-				addPhrase(pick("שילמנו את הסכום עבור", "لقد دفعنا المبلغ إلى"), true, separator)
+				addPhrase(pick("יש לשלם לדוד", "שילמנו את הסכום עבור", "لقد دفعنا المبلغ إلى"), true, separator)
 			} else {
 				addPhrase(pick("hit", "and", "was paid by"), false, separator)
 			}
@@ -64,7 +64,11 @@ func generateMixedText(random *rand.Rand, lineCount int) (text []rune, lines []m
 				addPhrase(pick("$100.00", "-$7.50", "15%"), false, ", ")
 			}
 		}
-		addName(".\n")
+		if line.IsRightToLeft && random.IntN(2) == 0 {
+			addPhrase(pick("paypal", "km"), false, ".\n")
+		} else {
+			addName(".\n")
+		}
 		lines = append(lines, line)
 	}
 	return text, lines
