@@ -53,3 +53,21 @@ Reading the buckets in the admin's process was rejected too: an admin need not h
 ## Tests
 
 `moved_archive_test.go` in `internal/node/restore`, `TestArchiveCheckNeedsMoreThanFReaders`, `TestMissingDirectoryIsNoEmptyBucket`, and `scripts/check-total-loss.sh`.
+
+## 20 losses of all disks on real processes
+
+`scripts/with-s3-server.sh scripts/check-total-loss.sh QUORATE` ran once in full, at da23a4e2, as the user `nobody`. It had 13 nodes with simulated models, a gateway, an archiver and SeaweedFS on 4 cores,
+which other tests shared for the first half. 16 claims were in flight throughout. Ten losses also replaced the node directories by the backup of their first start. Five of those followed a move of the archive,
+so the last restore went through six buckets. No `restore`, `accept-loss` or `take-over` had a flag.
+
+| | Result |
+|---|---|
+| Shown payments | All 8,551 up to the last loss were unchanged, none was paid twice, and the payer's one cursor stayed valid. |
+| From the kill to the next payment | 22 to 44 s, of which `take-over` waits 10 |
+| Records known to be void | 0 to 22 in each loss |
+| `export --claims` and `verify --complete` | They passed after each loss, and on all 30,654 records at the end. |
+| `retry` | It passed after each loss, submitted 1824 attempts, and at the end skipped 722 aborts whose claims were lost. |
+| `archive verify --allow-lost` | It passed: 10,235 claims are intact and 4,110 lost. Each loss takes the last 10 s, and the losses were close together. |
+
+The export lacked 4,109 claims, one fewer than the bucket lists as lost. That difference was not traced.
+An earlier run, with older code and 40 claims in flight, was stopped after 5 passing losses. The script was not run on `61b2c117`; the testers' scripts show those failures.
