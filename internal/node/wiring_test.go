@@ -15,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/core/kv"
 	"github.com/lorvane/quorate/internal/core/replica"
 	"github.com/lorvane/quorate/internal/node"
@@ -115,7 +116,9 @@ func TestEverySignalOfTheHostReachesTheReplica(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "model.json")
 	require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, `{"version":1,"base_url":%q,"model":"m","prompt_version":"v1","requests_per_minute":60}`, server.URL), 0o600))
 	observed := &observedReplica{}
-	c := testcluster.Start(t, testcluster.Options{Expiry: overloadTimeout, ConfigureNode: func(nodeIndex int, options *node.Options) {
+	archiveURL := "file://" + t.TempDir()
+	addArchive := func(config *cluster.Config) { config.Archives = []string{archiveURL} }
+	c := testcluster.Start(t, testcluster.Options{Expiry: overloadTimeout, ConfigureCluster: addArchive, ConfigureNode: func(nodeIndex int, options *node.Options) {
 		if nodeIndex == 0 {
 			var err error
 			options.Model, err = model.OpenReloadable(path, false)

@@ -121,8 +121,31 @@ func (f *fixture) requireHistory(originalID string, expectedCents int64, expecte
 	require.Equal(f.t, []any{expectedCents, expectedCause}, []any{owedCents, cause})
 }
 
+// decideStepsWithoutAbstentions replaces each abstention of an earlier step with a late ballot that equals the replica's
+// ballot in the last step, and waives the replicas that abstain in that step.
+func (f *fixture) decideStepsWithoutAbstentions(steps []string) {
+	lastID, lastPattern, _ := strings.Cut(steps[len(steps)-1], " ")
+	for _, step := range steps[:len(steps)-1] {
+		claimID, pattern, _ := strings.Cut(step, " ")
+		latePattern := []byte(lastPattern)
+		for replica, letter := range pattern {
+			if letter != '-' {
+				latePattern[replica] = '.'
+			}
+		}
+		f.castLateBallots(f.decideWithoutTally(claimID, strings.ReplaceAll(pattern, "-", ".")), string(latePattern))
+		f.restartFromSnapshot()
+	}
+	for replica, letter := range lastPattern {
+		if letter == '-' {
+			f.setWaivers(record.ActionAddWaiver, replica)
+		}
+	}
+	f.decidePattern(lastID, lastPattern)
+}
+
 func TestHoldsOfAHistory(t *testing.T) {
-	// From rules version 6, a retry does not replace an abstention.
+	// From rules version 6, a retry does not replace an abstention. These rows have their expected result only if those ballots are late instead.
 	heldByAbstentions := map[string]int64{
 		"outage after a dispute": 0, "retry after an outage": 0, "missing replicas confirm": 0, "missing replicas confirm denial": 0,
 		"earlier ballots commit otherwise": 0, "retries during a long outage": 0, "confirmed decrease": 400_000,
@@ -172,9 +195,10 @@ func TestHoldsOfAHistory(t *testing.T) {
 				}
 				if cents, isHeld := heldByAbstentions[name]; isHeld && f.GetRules().Histories.KeepsAllBallots {
 					f.requireHistory("A", cents, "abstentions")
-				} else {
-					f.requireHistory("A", test.expectedCents, test.expectedCause)
+					f = newFixtureWithRules(t, version)
+					f.decideStepsWithoutAbstentions(test.steps)
 				}
+				f.requireHistory("A", test.expectedCents, test.expectedCause)
 			}
 		})
 	}

@@ -1,12 +1,12 @@
 package eviction_test
 
 import (
-	"bytes"
 	"crypto/rand"
-	"errors"
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -18,7 +18,7 @@ import (
 	"github.com/lorvane/quorate/record"
 )
 
-// damageNarrative overwrites a part of a random narrative in the node's audit log.
+// damageNarrative overwrites a part of a random narrative in the node's audit log. It writes no other byte, because the node may be running.
 func (c *evictingCluster) damageNarrative(nodeIndex int, narrative string) {
 	paths, _ := filepath.Glob(filepath.Join(c.GetDataDirectory(nodeIndex), "store", "61-*.values"))
 	for _, path := range paths {
@@ -26,8 +26,11 @@ func (c *evictingCluster) damageNarrative(nodeIndex int, narrative string) {
 		require.NoError(c.t, err)
 		content, err := io.ReadAll(file)
 		require.NoError(c.t, err)
-		_, err = file.WriteAt(bytes.ReplaceAll(content, []byte(narrative[5:18]), make([]byte, 13)), 0)
-		require.NoError(c.t, errors.Join(err, file.Close()))
+		for _, match := range regexp.MustCompile(narrative[5:18]).FindAllIndex(content, -1) {
+			_, err = file.WriteAt(make([]byte, match[1]-match[0]), int64(match[0]))
+			require.NoError(c.t, err)
+		}
+		require.NoError(c.t, file.Close())
 	}
 }
 
@@ -65,9 +68,14 @@ func TestEntryWithoutAnIntactCopyBlocksNeitherRedundancyNorErasures(t *testing.T
 	c.waitForMetric("quorate_pending_erasures", 0, 0, 1, 2, 3)
 	require.EqualValues(t, 1, c.readMetric(1, "quorate_archive_incomplete"), "the entry must be missing")
 
-	// The gap does not keep the scrub from an entry that is damaged later. The first read starts a pass, unless one has already repaired it.
-	c.damageNarrative(1, later.Narrative)
+	// The gap does not keep the scrub from an entry that is damaged later.
 	service, request := c.dialNode(1), &wire.AuditRequest{RecordIndex: laterResult.Certificate.Index, IsLocal: true}
+	// The damage is repeated until a read finds it, because the node can write the entry again before that.
+	require.Eventually(t, func() bool {
+		c.damageNarrative(1, later.Narrative)
+		_, err := service.GetAudit(t.Context(), request)
+		return err != nil && strings.Contains(err.Error(), "unreadable")
+	}, testTimeout, 100*time.Millisecond)
 	require.Eventually(t, func() bool {
 		_, err := service.GetAudit(t.Context(), request)
 		return err == nil
