@@ -22,6 +22,7 @@ further buckets. The check thus needs no history: it is the last step of an indu
   The buckets of `witness.json` count too, but only if that file is beyond the log. A deleted bucket in an old backup thus blocks nothing.
 - A halted node reads the buckets at each request of `diagnose` or `accept-loss`, and reports each one. `lossacceptance.Assessment` gives both commands the same verdict and text.
   It takes the (f+1)-th smallest size among the readers, so f liars cannot hide records, and with 2f+1 readers they cannot invent any. The old rule took the (f+1)-th largest, which f liars beside unreadable honest nodes could lower.
+  The larger of the two now applies: [the smallest alone](bugs/outdated-readers-hide-archived-records.md) let outdated readers hide records.
 - The cold start counts an unread bucket as an absent party. That matters only when more than f disks are restored, so no ordinary start depends on a bucket.
 - `--lost-bucket URL` gives up one bucket, and the rest is still checked. Before, the only way past a lost bucket was `--discard-archived-records`, which checks nothing.
 

@@ -43,7 +43,7 @@ func TestSelectStep(t *testing.T) {
 		{[]Node{contradicted, contradicted, recovering, recovering}, nil, nil, `^Replicas \[0 1\] have run on old backups`},
 		{[]Node{contradicted, contradicted, contradicted, long}, draft, holderErr, `^The log has forked`},
 		{[]Node{short, short, recovering, recovering}, nil, nil, `^Only some nodes have halted`},
-		{[]Node{archived, archived, archived, short}, nil, nil, "^Paid records may be missing.*the archive has 7.*`quorate restore`"},
+		{[]Node{archived, archived, short, short}, nil, nil, "^Paid records may be missing.*the archive has 7.*`quorate restore`"},
 		{[]Node{archived, short, short, short}, draft, nil, `^Newer certified records may exist`},
 		{[]Node{short, short, short, importing}, draft, holderErr, `^Replicas \[3\] hold an unfinished state transfer`},
 		{[]Node{short, long, short, short}, draft, holderErr, `that of replica 1 is the best`},

@@ -80,7 +80,8 @@ func AssessDraft(ctx context.Context, c *quorumclient.Committee, draft *checkpoi
 	return &Assessment{}, nil
 }
 
-// findSize returns a size that no bucket exceeds according to more than f readers, and so an honest one. A bucket
+// findSize returns a size that the bucket does not exceed according to more than f readers, and so an honest one. It is
+// at least the size that more than f readers have seen, because the others may read an outdated mount. A bucket
 // that fewer nodes name, as when only their witness.json has survived, needs all of them.
 func (a *Assessment) findSize(reports bucketReports) (size uint64, isRead bool) {
 	var sizes []uint64
@@ -96,7 +97,7 @@ func (a *Assessment) findSize(reports bucketReports) (size uint64, isRead bool) 
 		return 0, false
 	}
 	slices.Sort(sizes)
-	return sizes[requiredCount-1], true
+	return max(sizes[requiredCount-1], sizes[len(sizes)-requiredCount]), true
 }
 
 // findReadError returns the error of the first replica that has one.

@@ -35,6 +35,8 @@ func TestArchiveCheckNeedsMoreThanFReaders(t *testing.T) {
 		"another bucket is lost":            {[]*wire.HistoryState{failed, failed, failed, nil}, []string{"b"}, "denied"},
 		"a bucket that is named lost works": {[]*wire.HistoryState{longer, longer, longer, nil}, []string{"a"}, "the archive has 9"},
 		"a liar beside a failed node":       {[]*wire.HistoryState{equal, failed, longer, nil}, nil, "the archive has 9"},
+		"two nodes read an outdated mount":  {[]*wire.HistoryState{equal, equal, longer, longer}, nil, "the archive has 9"},
+		"two nodes read a fork":             {[]*wire.HistoryState{equal, equal, contradicting, contradicting}, nil, "another log"},
 		"one reader":                        {[]*wire.HistoryState{equal, pending, pending, nil}, nil, "has not answered"},
 		"one witness.json has survived":     {[]*wire.HistoryState{equal, equal, equal, witnessed}, nil, `the archive has 8, in "b" according to replicas [3]`},
 		"the bucket has a fork":             {[]*wire.HistoryState{contradicting, contradicting, equal, nil}, nil, "another log"},
