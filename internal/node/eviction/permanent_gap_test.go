@@ -2,11 +2,9 @@ package eviction_test
 
 import (
 	"crypto/rand"
-	"io"
 	"os"
 	"path/filepath"
 	"regexp"
-	"strings"
 	"testing"
 	"time"
 
@@ -18,15 +16,27 @@ import (
 	"github.com/lorvane/quorate/record"
 )
 
-// damageNarrative overwrites a part of a random narrative in the node's audit log. It writes no other byte, because the node may be running.
-func (c *evictingCluster) damageNarrative(nodeIndex int, narrative string) {
+// findNarrative returns, by path, the byte ranges of a part of a random narrative in the node's audit log.
+func (c *evictingCluster) findNarrative(nodeIndex int, narrative string) map[string][][]int {
+	rangesByPath := map[string][][]int{}
 	paths, _ := filepath.Glob(filepath.Join(c.GetDataDirectory(nodeIndex), "store", "61-*.values"))
 	for _, path := range paths {
-		file, err := os.OpenFile(path, os.O_RDWR, 0)
+		content, _ := os.ReadFile(path) // A running node can remove an obsolete file.
+		if ranges := regexp.MustCompile(narrative[5:18]).FindAllIndex(content, -1); ranges != nil {
+			rangesByPath[path] = ranges
+		}
+	}
+	return rangesByPath
+}
+
+// damageNarrative overwrites every match of findNarrative, and no other byte, because the node may be running.
+func (c *evictingCluster) damageNarrative(nodeIndex int, narrative string) {
+	rangesByPath := c.findNarrative(nodeIndex, narrative)
+	require.NotEmpty(c.t, rangesByPath, "the audit log of node %d lacks the narrative %q", nodeIndex, narrative)
+	for path, ranges := range rangesByPath {
+		file, err := os.OpenFile(path, os.O_WRONLY, 0)
 		require.NoError(c.t, err)
-		content, err := io.ReadAll(file)
-		require.NoError(c.t, err)
-		for _, match := range regexp.MustCompile(narrative[5:18]).FindAllIndex(content, -1) {
+		for _, match := range ranges {
 			_, err = file.WriteAt(make([]byte, match[1]-match[0]), int64(match[0]))
 			require.NoError(c.t, err)
 		}
@@ -68,16 +78,12 @@ func TestEntryWithoutAnIntactCopyBlocksNeitherRedundancyNorErasures(t *testing.T
 	c.waitForMetric("quorate_pending_erasures", 0, 0, 1, 2, 3)
 	require.EqualValues(t, 1, c.readMetric(1, "quorate_archive_incomplete"), "the entry must be missing")
 
-	// The gap does not keep the scrub from an entry that is damaged later.
+	// The gap does not keep the scrub from an entry that is damaged later. A failed read starts a pass.
+	// The block cache can serve the audit despite the damage, so only the file shows the repair.
+	c.damageNarrative(1, later.Narrative)
 	service, request := c.dialNode(1), &wire.AuditRequest{RecordIndex: laterResult.Certificate.Index, IsLocal: true}
-	// The damage is repeated until a read finds it, because the node can write the entry again before that.
-	require.Eventually(t, func() bool {
-		c.damageNarrative(1, later.Narrative)
-		_, err := service.GetAudit(t.Context(), request)
-		return err != nil && strings.Contains(err.Error(), "unreadable")
-	}, testTimeout, 100*time.Millisecond)
 	require.Eventually(t, func() bool {
 		_, err := service.GetAudit(t.Context(), request)
-		return err == nil
+		return err == nil && len(c.findNarrative(1, later.Narrative)) > 0
 	}, testTimeout, 100*time.Millisecond)
 }
