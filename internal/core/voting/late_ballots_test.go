@@ -23,6 +23,12 @@ import (
 
 // expireWithoutOwnBallot leaves a commit that awaits the replicas 0 and 1.
 func (f *fixture) expireWithoutOwnBallot(attempt *ledger.Attempt) voting.Requests {
+	requests, err := f.ApplyEffects(f.executeExpiry(attempt), true)
+	require.NoError(f.t, err)
+	return requests
+}
+
+func (f *fixture) executeExpiry(attempt *ledger.Attempt) ledger.Effects {
 	var blocks []*block.Block
 	for author := 1; author < f.ledger.GetMembership().GetSize(); author++ {
 		vote := newDenial(attempt, "SUSPECTED_FRAUD")
@@ -35,9 +41,7 @@ func (f *fixture) expireWithoutOwnBallot(attempt *ledger.Attempt) voting.Request
 	}
 	effects, err := f.ledger.Execute(blocks)
 	require.NoError(f.t, err)
-	requests, err := f.ApplyEffects(effects, true)
-	require.NoError(f.t, err)
-	return requests
+	return effects
 }
 
 func (f *fixture) requestAllLateBallots() (attempts []*ledger.Attempt) {
@@ -102,6 +106,26 @@ func TestReplicaVotesOnEveryWaitingCommitAndHoldsABoundedNumber(t *testing.T) {
 			owed = append(owed, f.requestAllLateBallots()...)
 		}
 		require.Len(t, owed, claimCount)
+		require.Zero(t, f.ledger.GetStatus().Waiting.Count)
+	}
+}
+
+func TestSnapshotKeepsTheFirstAnswerOfABallotThatIsStillOwed(t *testing.T) {
+	for _, hasVoted := range []bool{false, true} {
+		f := newFixtureWithFamilies(t, rules.LatestVersion, "abcdefg")
+		attempt := f.admitClaim()
+		if hasVoted {
+			f.AddVote(newDenial(attempt, "SUSPECTED_FRAUD"))
+		}
+		f.executeExpiry(attempt)
+		requests, err := f.AdoptSnapshot()
+		require.NoError(t, err)
+		require.Empty(t, requests.Closed)
+		_, err = f.Resume()
+		require.NoError(t, err)
+		require.Empty(t, f.requestAllLateBallots(), "the model is asked once")
+		f.AddVote(newDenial(attempt, "SUSPECTED_FRAUD"))
+		f.executeItem(0, f.items[len(f.items)-1])
 		require.Zero(t, f.ledger.GetStatus().Waiting.Count)
 	}
 }

@@ -78,6 +78,8 @@ type permit struct {
 	// callCount others were in flight at the start, and the endpoint had given replyCount replies.
 	callCount, replyCount int
 	isLive                bool
+	// isKept is true once keepBlockingCall has postponed the timeout. The latency of such a call is no sample.
+	isKept bool
 	// serverIndex is that of the limiter at the start.
 	serverIndex int
 }
@@ -97,6 +99,8 @@ type limiter struct {
 	callCount, backgroundCount int
 	// startSecondsSum is the sum of the start times of the calls in flight.
 	startSecondsSum float64
+	// minLatency is that of the fastest answer, or 0.
+	minLatency time.Duration
 	// serverIndex counts the changes of the server. The calls to an earlier one count toward no limit.
 	serverIndex int
 }
@@ -181,10 +185,14 @@ func (l *limiter) isStalled(now time.Duration) bool {
 	return l.callCount > minWindowSize && min(convertSeconds(l.computeMeanAge(now)), now-l.window.lastReplyTime) > l.expiry
 }
 
+func (l *limiter) getMinSampleDuration() time.Duration {
+	return min(max(l.minLatency/2, minSampleDuration), maxSampleDuration)
+}
+
 // isSilent reports whether many calls are open, and none has replied for longer than a reply usually takes.
 func (l *limiter) isSilent(now time.Duration) bool {
 	meanAge := now - convertSeconds(l.startSecondsSum/float64(max(1, l.callCount)))
-	return l.callCount > minWindowSize && l.window.replyCount > 0 && min(meanAge, now-l.window.lastReplyTime) > minSampleDuration+convertSeconds(l.window.latency.value)
+	return l.callCount > minWindowSize && l.window.replyCount > 0 && min(meanAge, now-l.window.lastReplyTime) > maxSampleDuration+convertSeconds(l.window.latency.value)
 }
 
 // estimateQueueSeconds returns the time for which calls wait at the endpoint. Old calls that later ones have passed are slow, and not queued.

@@ -12,8 +12,8 @@ import (
 // Otherwise the ballot has lost its sample, and a later one may deny the claim but not approve it.
 
 const (
-	// An error that comes sooner than minSampleDuration, without any part of a reply, precedes the model's sample.
-	minSampleDuration = time.Second
+	// An error without any part of a reply precedes the model's sample if it takes less than half of the fastest answer, within these bounds.
+	minSampleDuration, maxSampleDuration = 250 * time.Millisecond, time.Second
 	// A loss is confirmed once controlRoundCount rounds of controlRoundSize control calls have not had its kind of failure.
 	controlRoundCount, controlRoundSize = 3, 4
 	// An intermittent fault may continue for faultLifetime after a fixed claim last had it.
@@ -35,8 +35,8 @@ const (
 	lossKindCount
 )
 
-// classifyLoss takes the cause and the duration of a call that has no answer.
-func classifyLoss(cause error, latency time.Duration) lossKind {
+// classifyLoss takes the cause of a call that has no answer, and whether it has lasted long enough for a sample.
+func classifyLoss(cause error, isLate bool) lossKind {
 	switch failure, isFailure := errors.AsType[*model.EndpointError](cause); {
 	case !isFailure:
 		return unusableReply
@@ -44,7 +44,7 @@ func classifyLoss(cause error, latency time.Duration) lossKind {
 		return partialReply
 	case failure.BlamesClaim():
 		return refusedContent
-	case failure == errTimeout || latency >= minSampleDuration && !failure.IsRateLimited:
+	case failure == errTimeout || isLate && !failure.IsRateLimited:
 		return lateError
 	}
 	return noLoss
@@ -118,7 +118,7 @@ func (t *lossTracker) extendOutage(now time.Duration, checkKind lossKind) {
 	}
 }
 
-// excuseUnansweredFailures follows a failed check while the circuit is open. It excuses the failures that no answer has followed.
+// excuseUnansweredFailures follows evidence of an outage. It excuses the failures that no answer has followed.
 func (t *lossTracker) excuseUnansweredFailures() {
 	t.reviewSuspects(func(suspect *task) (isJudged bool) { return t.lastAnswerStart < suspect.loss.interrupted.endTime })
 	for suspect := range t.suspects {

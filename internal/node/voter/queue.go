@@ -106,6 +106,10 @@ type Queue struct {
 	history  endpointHistory
 	losses   lossTracker
 	releases releaseState
+	// fixedFailureCount calls with the fixed claim have failed since the last answer, and keptCount permits have isKept.
+	fixedFailureCount, keptCount int
+	burst                        failureBurst
+	lastInputTime, pauseEndTime  time.Duration
 	// silenceControl is the control call that tests a silent endpoint, or nil.
 	silenceControl *task
 	random         *rand.Rand
@@ -239,6 +243,7 @@ func (q *Queue) addQueuedCount(queued *task, count int) {
 
 // Advance ends the timeouts and backoffs that are due at now, and starts the calls that the limits allow.
 func (q *Queue) Advance(now time.Duration) Effects {
+	q.detectPause(now)
 	for due, found := q.timers.Min(); found && due.dueTime <= now; due, found = q.timers.Min() {
 		if q.timers.Delete(due); due.callID == 0 {
 			q.ready[due.priority].ReplaceOrInsert(due)
@@ -267,9 +272,8 @@ func (q *Queue) handleTimeout(now time.Duration, due *task) {
 	}
 	if isDraining {
 		// A retry would enter at the end of the endpoint's queue.
-		due.dueTime = now + maxReplyGap
-		q.timers.ReplaceOrInsert(due)
-	} else {
+		q.postponeTimeout(due, now+maxReplyGap)
+	} else if !q.keepBlockingCall(now, due) {
 		q.excuseCommonTimeout(now, due)
 		q.cancelCall(due)
 		q.scheduleNextCall(now, due, false, q.recordFailure(now, due, errTimeout))
@@ -336,6 +340,9 @@ func (q *Queue) endCall(ended *task) {
 	delete(q.calls, ended.callID)
 	q.timers.Delete(ended)
 	q.limiter.releasePermit(ended.permit)
+	if ended.permit.isKept {
+		q.keptCount--
+	}
 	ended.callID = 0
 }
 

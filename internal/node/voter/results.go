@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -18,6 +19,7 @@ func (q *Queue) FinishCall(now time.Duration, id CallID, result *Evaluation) (is
 	if finished == nil {
 		return false
 	}
+	q.detectPause(now)
 	q.endCall(finished)
 	kind := noLoss
 	if result.isAnswer() {
@@ -50,14 +52,15 @@ func (q *Queue) isFailureFinal(failed *task, kind lossKind) bool {
 }
 
 func (q *Queue) recordAnswer(now time.Duration, answered *task) {
-	if !answered.isMatchedControl {
+	if q.fixedFailureCount = 0; !answered.isMatchedControl {
 		if q.history.recordReply(answered); answered.retries.failureCount > 0 {
 			q.limiter.throttle.confirmLimit(now)
 		}
 	}
 	if !answered.isBrief {
-		if answered.permit.serverIndex == q.limiter.serverIndex {
+		if answered.permit.serverIndex == q.limiter.serverIndex && !answered.permit.isKept {
 			q.limiter.window.recordReply(now, answered.permit, q.limiter.callCount, q.limiter.backgroundCount)
+			q.limiter.minLatency = min(cmp.Or(q.limiter.minLatency, maxTimeout), max(1, now-answered.permit.startTime))
 		}
 		q.losses.lastAnswerStart = max(q.losses.lastAnswerStart, answered.permit.startTime)
 	}
@@ -65,7 +68,10 @@ func (q *Queue) recordAnswer(now time.Duration, answered *task) {
 }
 
 func (q *Queue) recordFailure(now time.Duration, failed *task, cause error) lossKind {
-	kind := classifyLoss(cause, now-failed.permit.startTime)
+	kind := classifyLoss(cause, now-failed.permit.startTime >= q.limiter.getMinSampleDuration())
+	if q.isCausedByPause(now, failed, kind) {
+		kind = noLoss
+	}
 	failure, isFailure := errors.AsType[*model.EndpointError](cause)
 	if !isFailure {
 		failure = &model.EndpointError{Cause: fmt.Errorf("model endpoint gave no usable reply: %w", cause)}
@@ -85,7 +91,13 @@ func (q *Queue) recordFailure(now time.Duration, failed *task, cause error) loss
 	} else if failed.attempt != nil && !failed.isMatchedControl {
 		q.losses.recordFailure(now, failed, kind)
 	}
-	if failed.isHealthCheck() && q.breaker.isOpen() {
+	if failed.attempt == nil && isFailure && !failure.IsRateLimited {
+		q.fixedFailureCount++
+	}
+	// The control calls start at the first loss, so they notice a restart of the server that is too brief to open the circuit.
+	isBriefOutage := failed.isControl && q.fixedFailureCount >= minFailedCheckCount
+	if isBriefOutage || failed.isHealthCheck() && q.breaker.isOpen() || isFailure && !failure.IsRateLimited && failure != errTimeout && q.isCommonReset(now, failed) {
+		q.losses.extendOutage(now, noLoss)
 		q.losses.excuseUnansweredFailures()
 	}
 	q.resumeBallots()
@@ -140,7 +152,8 @@ func (q *Queue) resumeBallots() {
 
 // startControls also makes one control call while all calls are silent, because a hang may end before their timeouts.
 func (q *Queue) startControls(now time.Duration) {
-	if q.losses.controlCount > 0 || q.breaker.isOpen() {
+	// The timeout of the silence control may still excuse every loss.
+	if q.losses.controlCount > 0 || q.silenceControl != nil || q.breaker.isOpen() {
 		return
 	}
 	if q.losses.interruptedCount > 0 {
@@ -148,7 +161,7 @@ func (q *Queue) startControls(now time.Duration) {
 			q.addControl()
 		}
 		q.losses.controlCount = controlRoundSize
-	} else if q.silenceControl == nil && q.limiter.isSilent(now) && q.limiter.callCount < q.limiter.computeSlotCount(now, livePriority) {
+	} else if q.limiter.isSilent(now) && q.limiter.callCount < q.limiter.computeSlotCount(now, livePriority) {
 		q.silenceControl = q.addControl()
 	}
 }
@@ -161,13 +174,4 @@ func (q *Queue) addControl() *task {
 	}
 	q.ready[control.priority].ReplaceOrInsert(control)
 	return control
-}
-
-// excuseCommonTimeout precedes the timeout of due. The endpoint is slow for every claim if a control call has
-// been open for most of that time, and no later call has been answered.
-func (q *Queue) excuseCommonTimeout(now time.Duration, due *task) {
-	if control := q.silenceControl; control != nil && control.callID != 0 && q.losses.lastAnswerStart < control.permit.startTime &&
-		2*(now-control.permit.startTime) > now-due.permit.startTime {
-		q.losses.recordFixedClaimLoss(now, lateError)
-	}
 }

@@ -35,6 +35,32 @@ func (r *Reader) ListOwedBallots(replica int, firstIndex uint64, maxCount int) (
 	return recordIndexes, nextIndex, err
 }
 
+// FindOpenCommits returns the record indexes of those subjects that have an open commit. It reads every open commit.
+func (r *Reader) FindOpenCommits(subjects []claim.Digest) (map[claim.Digest]uint64, error) {
+	const pageSize = 1024
+	recordIndexes, isRequested := map[claim.Digest]uint64{}, map[claim.Digest]bool{}
+	for _, subject := range subjects {
+		isRequested[subject] = true
+	}
+	for firstIndex := uint64(0); len(recordIndexes) < len(isRequested); {
+		openIndexes, err := r.index.ListOpenCommits(firstIndex, pageSize)
+		if err != nil || len(openIndexes) == 0 {
+			return recordIndexes, err
+		}
+		for _, recordIndex := range openIndexes {
+			row, err := r.index.ReadOpenCommit(recordIndex)
+			if err != nil {
+				return nil, err
+			}
+			if len(row.GetSubject()) == len(claim.Digest{}) && isRequested[claim.Digest(row.Subject)] {
+				recordIndexes[claim.Digest(row.Subject)] = recordIndex
+			}
+			firstIndex = recordIndex + 1
+		}
+	}
+	return recordIndexes, nil
+}
+
 // ReadLateAttempts returns the attempt of each of the open commits at recordIndexes. An element is nil if the audit log
 // lacks the claim, and isAwaitingClaims is then true unless retention has dropped it.
 func (r *Reader) ReadLateAttempts(recordIndexes []uint64) (attempts []*tally.Attempt, isAwaitingClaims bool, err error) {
