@@ -62,6 +62,7 @@ func TestRetryIsJudgedByTheBallotsOfAllAttempts(t *testing.T) {
 		"denials in two aborts":             {[]string{"DAAA.....AAAA ....AAAAA", "AAAADAAA..... ........AAAAA", allApprove}, 0, "earlier_dissent"},
 		"rivals that exchange answers":      {[]string{"LAAAD.......A .....AAAAAAA", "DAAALAAAAAAAA"}, 0, "earlier_dissent"},
 		"approvals against a denial":        {[]string{"DDDD..D..D.DD ....AD.LD.D", allDeny}, 0, "earlier_dissent"},
+		"rivals that owe another ballot":    {[]string{"DDDDL.....AAA .....AAAAA", "........AAAAA", allApprove}, 0, "earlier_dissent"},
 	} {
 		for _, followsRetry := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, ", late ballots follow the retry: ", followsRetry), func(t *testing.T) {

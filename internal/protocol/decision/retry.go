@@ -85,16 +85,15 @@ type castAnswer struct {
 
 // retryTally holds the ballots of all attempts of a retry, as they bear on its committed form.
 type retryTally struct {
-	// supporters omits every replica that has a rival answer. The other members omit what is waived.
-	supporters, outstanding, abstainers replicaset.Set
-	rivals                              []castAnswer
+	// opponents holds every replica that has a rival answer, and supporters omits them. The other members omit what is waived.
+	supporters, opponents, outstanding, abstainers replicaset.Set
+	rivals                                         []castAnswer
 	// finalFamilies holds the families of the rivals and the abstainers, and allFamilies also those of outstanding.
 	finalFamilies, allFamilies map[int]bool
 }
 
 func (r *Rule) newRetryTally(form *claim.Form, input Input, policy *checker.Policy) *retryTally {
 	t := &retryTally{finalFamilies: map[int]bool{}, allFamilies: map[int]bool{}}
-	var opponents replicaset.Set
 	input.visitBallots(func(attemptIndex, replica int, ballot *Ballot) {
 		familyIndex := slices.IndexFunc(r.families, func(members replicaset.Set) bool { return members.Contains(replica) })
 		if attemptIndex < len(input.Aborts) {
@@ -113,14 +112,14 @@ func (r *Rule) newRetryTally(form *claim.Form, input Input, policy *checker.Poli
 			case answer.Verdict == form.Verdict && (form.Verdict == claim.Deny || Agree(answer, form, policy)):
 				t.supporters.Add(replica)
 			default:
-				if opponents.Add(replica); !input.Waivers.WithDissent.Contains(replica) {
+				if t.opponents.Add(replica); !input.Waivers.WithDissent.Contains(replica) {
 					t.rivals, t.finalFamilies[familyIndex] = append(t.rivals, castAnswer{replica, familyIndex, answer}), true
 				}
 			}
 		}
 	})
 	maps.Copy(t.allFamilies, t.finalFamilies)
-	t.supporters &^= opponents
+	t.supporters &^= t.opponents
 	return t
 }
 
@@ -150,7 +149,7 @@ func (r *Rule) reviewAborts(review *Review, input Input, policy *checker.Policy)
 	}
 	t, requiredCount := r.newRetryTally(&review.Form, input, policy), r.GetRequiredSupport(policy, review.Form.PayoutCents)
 	canBeContested := t.outstanding != 0 && len(t.allFamilies) > 1 && (!input.Waivers.HasTimedOut || len(t.finalFamilies) > 0)
-	switch possibleSupporters := t.supporters | t.outstanding; {
+	switch possibleSupporters := t.supporters | t.outstanding&^t.opponents; {
 	case t.isContested(review.Form.Verdict, policy) || possibleSupporters.Count() < requiredCount:
 		review.IsDisputedEarlier = true
 	case t.abstainers != 0 && len(t.finalFamilies) > 1 || (possibleSupporters&^t.abstainers).Count() < requiredCount:
