@@ -37,8 +37,10 @@ type canonicalLog struct {
 	// votes is indexed by subject, and holds those of indexedCommits.
 	votes          map[string][]orderedVote
 	indexedCommits map[uint64]bool
-	waivers        waiverState
-	rulesVersion   uint32
+	// commitStarts holds the log size before each of indexedCommits.
+	commitStarts map[uint64]bool
+	waivers      waiverState
+	rulesVersion uint32
 }
 
 type commitState struct {
@@ -68,7 +70,7 @@ func newCanonicalLog(config *cluster.Config) canonicalLog {
 		commits: map[uint64]commitState{}, snapshots: map[uint64]ledger.SnapshotInfo{},
 		memberships:  []*cluster.Membership{requireValue(config.NewMembership(0))},
 		committedIDs: map[string]bool{}, histories: map[string]*history{}, rulesVersion: config.RulesVersion,
-		tallies: map[uint64]*attemptTally{}, votes: map[string][]orderedVote{}, indexedCommits: map[uint64]bool{},
+		tallies: map[uint64]*attemptTally{}, votes: map[string][]orderedVote{}, indexedCommits: map[uint64]bool{}, commitStarts: map[uint64]bool{},
 	}
 }
 
@@ -76,11 +78,11 @@ func newCanonicalLog(config *cluster.Config) canonicalLog {
 // on an own block that a crash erases.
 func (s *simulation) observeProcess(p *process) {
 	if s.observeFork != nil {
-		p.executedCommits = nil
+		p.machine.executedCommits = nil
 		s.observeFork(p)
 		return
 	}
-	s.indexVotes(p)
+	s.indexVotes(p.machine)
 	m, state, previous := p.machine, p.GetLedger(), p.observed
 	p.observed = observation{
 		commitIndex: state.GetCommitIndex(), logSize: state.GetLogSize(), certifiedIndex: p.GetCertified().CommitIndex,
@@ -130,6 +132,7 @@ func (s *simulation) checkRecords(p *process, firstIndex uint64) {
 
 func (s *simulation) appendRecord(encoded []byte) {
 	l := &s.log
+	s.applyEndedEpoch()
 	entry := requireValue(record.Decode(encoded))
 	l.tree.Append(encoded)
 	l.lastRoot = l.tree.GetRoot()

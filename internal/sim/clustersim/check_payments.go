@@ -6,14 +6,22 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/claim"
-	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/record"
 )
 
 // waiverState holds the waivers that the canonical log has put in force.
 type waiverState struct {
-	byAdmin, withDissent, excluded replicaset.Set
+	byAdmin, withDissent, excluded, removed replicaset.Set
+	// replaced holds the replicas whose keys the current commit replaces.
+	replaced replicaset.Set
+}
+
+// applyEndedEpoch follows the last record. A removal or the replacement of a key takes effect only after its commit.
+func (s *simulation) applyEndedEpoch() {
+	if w := &s.log.waivers; s.log.commitStarts[uint64(len(s.log.records))] {
+		w.excluded, w.replaced, w.removed = w.excluded&^w.replaced, 0, s.getMembership().GetRemoved()
+	}
 }
 
 func (s *submission) isWaiting() bool { return s.effective.Hold == claim.AwaitingBallots }
@@ -64,24 +72,24 @@ func (s *simulation) checkFinalization(finalized *record.Finalization, recordTim
 	s.checkHold(tally.submission)
 }
 
-// buildRuleInForce returns the rule for tally with the waivers of the canonical log and the removals of membership, and without the timeout.
-func (s *simulation) buildRuleInForce(tally *attemptTally, rulesVersion uint32, membership *cluster.Membership) paymentRule {
+// buildRuleInForce returns the rule for tally with every waiver that the canonical log has put in force, and without the timeout.
+func (s *simulation) buildRuleInForce(tally *attemptTally, rulesVersion uint32) paymentRule {
 	inForce := s.log.waivers
 	return paymentRule{
-		waived:            inForce.byAdmin | inForce.withDissent | inForce.excluded | membership.GetRemoved(),
+		waived:            inForce.byAdmin | inForce.withDissent | inForce.excluded | inForce.removed,
 		waivedWithDissent: inForce.withDissent, ignoresAbstentions: rulesVersion < 6, threshold: s.computeThreshold(tally.decision.MembershipEpoch),
 	}
 }
 
 // buildNamedRule returns the rule for tally with only the waivers that its record names, each of which must be in force.
 func (s *simulation) buildNamedRule(tally *attemptTally, waivers []claim.Waiver, rulesVersion uint32, mayHaveTimedOut bool) paymentRule {
-	rule, inForce := s.buildRuleInForce(tally, rulesVersion, s.getMembership()), s.log.waivers
+	rule, inForce := s.buildRuleInForce(tally, rulesVersion), s.log.waivers
 	rule.waived, rule.waivedWithDissent = 0, 0
 	for _, waiver := range waivers {
 		if !map[claim.WaiverCause]bool{
 			claim.WaivedByAdmin: inForce.byAdmin.Contains(waiver.Replica), claim.WaivedWithDissent: inForce.withDissent.Contains(waiver.Replica),
 			claim.WaivedByExclusion: (inForce.excluded | tally.excluded).Contains(waiver.Replica), claim.WaivedByTimeout: mayHaveTimedOut,
-			claim.WaivedByRemoval: s.getMembership().Replicas[waiver.Replica].Role == cluster.Removed,
+			claim.WaivedByRemoval: inForce.removed.Contains(waiver.Replica),
 		}[waiver.Cause] {
 			s.failCheck(CheckPayment, "%s names the waiver %+v, which is not in force", tally.claim.ID, waiver)
 		}
@@ -97,13 +105,7 @@ func (s *simulation) checkPayment(tally *attemptTally, waivers []claim.Waiver, r
 	// The timeout counts no more than the record time does.
 	mayHaveTimedOut := s.parameters.releaseTimeout != 0 && recordTime.Sub(tally.decisionTime) >= s.parameters.releaseTimeout
 	named := s.buildNamedRule(tally, waivers, rulesVersion, mayHaveTimedOut)
-	inForce := s.buildRuleInForce(tally, rulesVersion, s.getMembership())
-	justifiedHolds := s.listJustifiedHolds(tally, inForce, mayHaveTimedOut)
-	if epochCount := len(s.log.memberships); epochCount > 1 {
-		// A removal takes effect only after the commit of its epoch record.
-		inForce = s.buildRuleInForce(tally, rulesVersion, s.log.memberships[epochCount-2])
-		justifiedHolds = append(justifiedHolds, s.listJustifiedHolds(tally, inForce, mayHaveTimedOut)...)
-	}
+	justifiedHolds := s.listJustifiedHolds(tally, s.buildRuleInForce(tally, rulesVersion), mayHaveTimedOut)
 	tally.mayHaveEarlierDissent = slices.Contains(justifiedHolds, claim.EarlierDissent)
 	switch hold := tally.effective.Hold; {
 	case tally.followsWaitingCommit() && !tally.isWaiting():
@@ -182,7 +184,9 @@ func (w *waiverState) applyCommand(command record.AdminCommand) {
 	case record.ActionAddWaiver, record.ActionAddDissentWaiver, record.ActionRemoveWaiver:
 		w.byAdmin.SetMember(command.Replica, action == record.ActionAddWaiver)
 		w.withDissent.SetMember(command.Replica, action == record.ActionAddDissentWaiver)
-	case record.ActionReinstateReplica, record.ActionReplaceReplica:
+	case record.ActionReplaceReplica:
+		w.replaced.Add(command.Replica)
+	case record.ActionReinstateReplica:
 		w.excluded.Remove(command.Replica)
 	default:
 	}
@@ -191,6 +195,7 @@ func (w *waiverState) applyCommand(command record.AdminCommand) {
 // findWaitingDefect describes an open commit that lacks the ballot of one of voters, or that waits without
 // a cause. It returns "" if there is none.
 func (s *simulation) findWaitingDefect(voters []*machine) string {
+	s.applyEndedEpoch()
 	for _, tally := range s.log.openCommits {
 		for _, attempt := range append(listRepeatedAborts(tally.submission), tally.submission) {
 			for _, m := range voters {
@@ -199,7 +204,7 @@ func (s *simulation) findWaitingDefect(voters []*machine) string {
 				}
 			}
 		}
-		rule := s.buildRuleInForce(tally, s.log.rulesVersion, s.getMembership())
+		rule := s.buildRuleInForce(tally, s.log.rulesVersion)
 		if tally.isWaiting() && !tally.followsWaitingCommit() &&
 			(s.parameters.releaseTimeout != 0 || !slices.Contains(s.listJustifiedHolds(tally, rule, false), claim.AwaitingBallots)) {
 			own, earlier := s.listBallots(tally, s.getLoggedKind)

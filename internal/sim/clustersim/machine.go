@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lorvane/quorate/internal/core/consensus"
@@ -28,6 +29,9 @@ type machine struct {
 	epochCertificates [][]byte
 	// isDiskRestored is the input to Config.IsDiskRestored. Without it, a restore is one that the host cannot detect.
 	isDiskRestored bool
+
+	// executedCommits holds those since the last observation, which a crash does not erase if they are on the disk.
+	executedCommits []executedCommit
 
 	// isUnrecovered holds from a disk loss until the machine is ready, has its archive, and has
 	// signed a round above every round that it signed before.
@@ -70,9 +74,7 @@ type process struct {
 	// hasFailedWrite is set by an injected failure, which the next Advance reports.
 	hasFailedWrite bool
 	observed       observation
-	// executedCommits holds those since the last observation.
-	executedCommits []executedCommit
-	modelHost       *modelHost
+	modelHost      *modelHost
 }
 
 func (m *machine) String() string { return fmt.Sprintf("replica %d (machine %d)", m.index, m.id) }
@@ -133,7 +135,7 @@ func (s *simulation) startMachine(m *machine) {
 		GetReleaseDelay: func() time.Duration { return s.getReleaseDelay(p) },
 		ObserveCommit: func(commit consensus.Commit) {
 			s.signed.recordCommit(commit)
-			p.executedCommits = append(p.executedCommits, executedCommit{p.GetLedger().GetCommitIndex(), p.GetLedger().GetLogSize(), commit.Blocks})
+			m.executedCommits = append(m.executedCommits, executedCommit{p.GetLedger().GetCommitIndex(), p.GetLedger().GetLogSize(), commit.Blocks})
 			for _, delivered := range commit.Blocks {
 				p.stages[replica.ExecutorStage].inputCost += time.Duration(len(delivered.Items)) * executedItemCost
 			}
@@ -143,6 +145,7 @@ func (s *simulation) startMachine(m *machine) {
 	if err != nil {
 		s.failCheck(CheckNoPanic, "%v cannot open its store: %v", m, err)
 	}
+	m.executedCommits = slices.DeleteFunc(m.executedCommits, func(commit executedCommit) bool { return commit.commitIndex >= p.GetLedger().GetCommitIndex() })
 	s.traceEvent("%v starts at commit %d", m, p.GetLedger().GetCommitIndex())
 	if p.GetLedger().IsImporting() {
 		s.countCoverage(CoverageCrashInTransfer, 1)

@@ -25,13 +25,13 @@ type orderedVote struct {
 	logSize uint64
 }
 
-// indexVotes follows the executions of p once they are durable.
-func (s *simulation) indexVotes(p *process) {
-	for _, commit := range p.executedCommits {
+// indexVotes follows the executions of m once they are durable.
+func (s *simulation) indexVotes(m *machine) {
+	for _, commit := range m.executedCommits {
 		if s.log.indexedCommits[commit.commitIndex] {
 			continue
 		}
-		s.log.indexedCommits[commit.commitIndex] = true
+		s.log.indexedCommits[commit.commitIndex], s.log.commitStarts[commit.logSize] = true, true
 		for _, delivered := range commit.blocks {
 			for _, encoded := range delivered.Items {
 				var item wire.Item
@@ -43,7 +43,7 @@ func (s *simulation) indexVotes(p *process) {
 			}
 		}
 	}
-	p.executedCommits = nil
+	m.executedCommits = nil
 }
 
 // listVotes returns the votes of replica on submitted that consensus has ordered up to the commit of the record at recordIndex.

@@ -55,11 +55,14 @@ func (r paymentRule) selectUnwaived(ballots []ballot, kinds ...ballotKind) []bal
 	})
 }
 
-// canContest reports whether two replicas of different families have unwaived ballots of kinds.
+// canContest reports whether the unwaived ballots of kinds are of several families. Two rival answers must also be of different replicas.
 func (r paymentRule) canContest(ballots []ballot, kinds ...ballotKind) bool {
 	selected := r.selectUnwaived(ballots, kinds...)
+	hasOnlyRivals := len(selected) == len(r.selectUnwaived(selected, rivalBallot))
 	return slices.ContainsFunc(selected, func(first ballot) bool {
-		return slices.ContainsFunc(selected, func(second ballot) bool { return first.replica != second.replica && first.family != second.family })
+		return slices.ContainsFunc(selected, func(second ballot) bool {
+			return first.family != second.family && (first.replica != second.replica || !hasOnlyRivals)
+		})
 	})
 }
 
