@@ -14,6 +14,11 @@ A change of the voters does not remove the holders of such a rewritten shard.
 
 **Test.** `TestErasureBeginsWithTheVotersThatLackTheirShards`.
 
+## After a shrink
+
+A tester of that fix found that 2f+1 is too few after 7 voters have shrunk to 4, and for the high-rate code of format 3. With one lost disk the erasure stalled, the swap of the lost node was refused, and a second loss left 42 of 105 other rationales.
+A rewrite now needs f more holders than the segment's own number of data shards. Until then the original stays whole, and the erasure does not block a change of the voters. `TestErasureAfterAShrinkWaitsWithTheOriginalIntact` shows it.
+
 ## Open
 
 It still happens if an honest voter lacks its shard, and holders that have shown theirs lose or deny them during the erasure. `TestErasureOutlastsADiskThatIsLostDuringIt` shows that.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/lorvane/quorate/internal/node/rationale/clusterview"
 	"github.com/lorvane/quorate/internal/node/rationale/codec"
 	"github.com/lorvane/quorate/internal/node/rationale/repair"
 	"github.com/lorvane/quorate/internal/node/rationale/retrieval"
@@ -21,7 +20,7 @@ type StalledErasureError struct {
 }
 
 func (e StalledErasureError) Error() string {
-	return fmt.Sprintf("no version of the segment has enough holders; replicas %v do not answer, and replicas %v have rewritten it",
+	return fmt.Sprintf("the segment has too few holders for its rewrite; replicas %v do not answer, and replicas %v have rewritten it",
 		e.silentHolders.ListReplicas(), e.UnreplicatedHolders.ListReplicas())
 }
 
@@ -52,7 +51,7 @@ func (s *Service) EraseReplies(ctx context.Context, id codec.SegmentID, replies 
 	shard := segment.Layout.EncodeRewritten(id, remaining, segment.Layout.GetShardIndex(s.view.Self))
 	if shard != nil {
 		if hasShard && !segment.IsRewritten {
-			if err := s.checkVersionSurvives(ctx, id, segment.Layout); err != nil {
+			if err := s.checkVersionSurvives(ctx, id, segment.DataShardCount); err != nil {
 				return err
 			}
 		}
@@ -65,12 +64,19 @@ func (s *Service) EraseReplies(ctx context.Context, id codec.SegmentID, replies 
 
 // checkVersionSurvives returns nil if the segment has so many holders that the original or the rewritten version has enough of them at
 // every step. The voters without a shard store the rewritten one first, and so supply the others.
-func (s *Service) checkVersionSurvives(ctx context.Context, id codec.SegmentID, layout *clusterview.Layout) error {
-	requiredCount := min(s.view.GetQuorum(), layout.GetDataShardCount()+s.view.GetFaultLimit())
-	if survey := s.retriever.SurveySegment(ctx, id, requiredCount); survey.CountHolders() < requiredCount {
+//
+// After a shrink, or in the high-rate code, that takes more than a quorum. Such an erasure waits with the original
+// intact, and does not prevent the change of the voters that replaces the missing holders.
+func (s *Service) checkVersionSurvives(ctx context.Context, id codec.SegmentID, dataShardCount int) error {
+	requiredCount := dataShardCount + s.view.GetFaultLimit()
+	switch survey := s.retriever.SurveySegment(ctx, id, requiredCount); {
+	case survey.CountHolders() >= requiredCount:
+		return nil
+	case survey.CountHolders() >= s.view.GetQuorum():
+		return StalledErasureError{silentHolders: survey.ListSilentHolders()}
+	default:
 		return fmt.Errorf("%d voters have shown a shard, and a rewrite requires %d: %w", survey.CountHolders(), requiredCount, retrieval.ErrNoQuorum)
 	}
-	return nil
 }
 
 // eraseUnreadableSegment removes this node's shard, which still holds a part of the segment, once it can be of no use to the other replies.

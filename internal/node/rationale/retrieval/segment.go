@@ -16,6 +16,8 @@ type Segment struct {
 	Texts       [][]byte
 	Layout      *clusterview.Layout
 	IsRewritten bool
+	// DataShardCount is the number of shards that rebuild this version of the segment.
+	DataShardCount int
 	// UnavailableID accompanies ErrUnavailable. It names the segment or its dictionary if that has too few shards, and is
 	// nil if the author has coded the segment wrongly.
 	UnavailableID *codec.SegmentID
@@ -30,6 +32,7 @@ func (s *Retriever) RetrieveSegment(ctx context.Context, id codec.SegmentID) (se
 		if segment = (Segment{Layout: s.GetHolders().FindLayout(shard), IsRewritten: codec.IsRewritten(shard)}); segment.Layout == nil {
 			return errors.New("the shard set has no known layout")
 		}
+		segment.DataShardCount = segment.Layout.GetCode(shard).DataShardCount
 		segment.Texts, err = segment.Layout.DecodeTexts(set, func(dictionary codec.Locator) ([]byte, error) {
 			stored, err := s.loadDictionary(ctx, deadline, int(id.Author), dictionary)
 			if err != nil {
