@@ -97,7 +97,7 @@ func (f *submitFlags) submitInput(command *cobra.Command, input io.Reader) error
 		}
 	}
 	if rows := batch.PreviewRows(input, f.read); rows != nil {
-		if f.submit.OvertakenAmendments, err = batch.FindOvertakenAmendments(command.Context(), gateway.GetHistory, rows, f.submit.RetryTimeout); err != nil {
+		if f.submit.OvertakenAmendments, err = batch.FindOvertakenAmendments(command.Context(), gateway.GetDecidedHistory, rows, f.submit.RetryTimeout); err != nil {
 			return fmt.Errorf("read the histories that have several amendments in the file, before any submission: %w", err)
 		}
 	}

@@ -22,7 +22,7 @@ import (
 
 const maxConcurrentHistoryReads = 32
 
-// HistoryReader is the GetHistory of api.Client.
+// HistoryReader is the GetDecidedHistory of api.Client. It is repeated after client.ErrPending.
 type HistoryReader func(ctx context.Context, claimID string) ([]verify.Result, error)
 
 // FindOvertakenAmendments maps each amendment of rows that its history lacks to a later amendment of rows that the history has.
@@ -51,7 +51,7 @@ func FindOvertakenAmendments(ctx context.Context, readHistory HistoryReader, row
 				for _, result := range results {
 					isAdmitted[result.Decision.ClaimID] = true
 				}
-				if errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrPending) {
+				if errors.Is(err, client.ErrNotFound) {
 					return nil
 				}
 				return err

@@ -31,7 +31,11 @@ func TestAmendmentIsNotAdmittedAfterALaterRow(t *testing.T) {
 		for id := range strings.FieldsSeq("A A~1 A~2 A~3 B~1 B~2 B~1 C~1 C~2") {
 			lines = append(lines, formatJSON(id))
 		}
+		decisionTime := time.Now().Add(decisionLatency)
 		readHistory := func(_ context.Context, claimID string) (results []verify.Result, err error) {
+			if claimID == "A" && time.Now().Before(decisionTime) {
+				return nil, client.ErrPending
+			}
 			for _, id := range map[string][]string{"A": {"A", "A~3"}, "B": {"B", "B~1"}}[claimID] {
 				results = append(results, verify.Result{Decision: claim.Decision{ClaimID: id}})
 			}

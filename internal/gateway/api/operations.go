@@ -186,6 +186,16 @@ func (c *Client) GetHistory(ctx context.Context, claimID string) ([]verify.Resul
 	return response.Results, nil
 }
 
+// GetDecidedHistory is GetHistory, but returns client.ErrPending while the history has an undecided attempt.
+func (c *Client) GetDecidedHistory(ctx context.Context, claimID string) ([]verify.Result, error) {
+	if progress, err := readClaim[client.HistoryProgress](ctx, c, claimID, "/progress", 0); err != nil {
+		return nil, err
+	} else if progress.Pending {
+		return nil, client.ErrPending
+	}
+	return c.GetHistory(ctx, claimID)
+}
+
 // GetAudit returns the audit bundle of the result that Get returns.
 func (c *Client) GetAudit(ctx context.Context, claimID string) (*verify.AuditBundle, error) {
 	return readClaim[verify.AuditBundle](ctx, c, claimID, "/audit", 0)
