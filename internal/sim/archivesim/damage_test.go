@@ -95,7 +95,10 @@ func (s *simulation) checkVerification(whole objectMap) {
 		)
 		switch evidenceKeys := slices.Concat(whole.listKeys("/evidence/"), whole.listKeys("/policies/")); s.random.IntN(5) {
 		case 0:
-			damage, loss = s.damageObject(objects, drawElement(s, s.listTileKeys(whole)), isDeletion), errors.New("a tile is damaged")
+			key := drawElement(s, s.listTileKeys(whole))
+			// An earlier generation can supply a deleted tile.
+			isOnlyCopy := len(whole.listKeys(key[strings.Index(key, "/tile/"):])) == 1
+			damage, loss = s.damageObject(objects, key, isDeletion && isOnlyCopy), errors.New("a tile is damaged")
 		case 1, 2:
 			key := drawElement(s, evidenceKeys)
 			damage = s.damageObject(objects, key, isDeletion || isIndexKey(key))
