@@ -52,6 +52,9 @@ func newAdminSubcommand(use, short string, argumentCount int, operation adminOpe
 		outcomes, operationError := operation(ctx, session, arguments)
 		logUnchangedCommittees(slog.Default(), outcomes)
 		logArchiveChange(slog.Default(), outcomes)
+		for _, url := range session.ListOutdatedBuckets(ctx, outcomes) {
+			slog.Warn("the abandoned bucket may lack this record, and a restore from an older backup would then end there; rename it, or revoke the nodes' access", "archive", url)
+		}
 		for _, outcome := range outcomes {
 			switch {
 			case outcome.Event == nil:

@@ -102,9 +102,10 @@ func Run(ctx context.Context, options Options) {
 // followBuckets runs a copy of template for each bucket of its committee. No bucket waits for another.
 func followBuckets(ctx context.Context, template writer) {
 	var (
-		urls    []string
-		writers sync.WaitGroup
-		cancel  = func() {}
+		urls      []string
+		writers   sync.WaitGroup
+		cancel    = func() {}
+		cancelled <-chan struct{}
 	)
 	_ = template.repeatStep(ctx, "settings", settingsInterval, func(ctx context.Context) error {
 		status, err := template.Source.GetAdminStatus(ctx, template.committee)
@@ -114,19 +115,27 @@ func followBuckets(ctx context.Context, template writer) {
 		// A cancelled writer may be blocked on its bucket. It is as harmless as a second archiver.
 		cancel()
 		template.recordCounts.DeletePartialMatch(prometheus.Labels{"committee": strconv.Itoa(template.committee)})
+		for _, url := range urls {
+			if w := template; !slices.Contains(status.Archives, url) {
+				w.bucketName, w.cancelled = url, cancelled
+				writers.Go(func() { w.finishDroppedBucket(ctx, status.LogSize) })
+			}
+		}
 		urls = status.Archives
 		template.Logger.Info("archiving", "committee", template.committee, "archives", urls)
-		ctx, cancel = context.WithCancel(ctx)
+		var writerContext context.Context
+		writerContext, cancel = context.WithCancel(ctx)
+		cancelled = writerContext.Done()
 		for position, url := range urls {
 			w := template
-			w.bucketName, w.cancelled = url, ctx.Done()
+			w.bucketName, w.cancelled = url, cancelled
 			for _, otherURL := range slices.Delete(slices.Clone(urls), position, position+1) {
 				w.otherBuckets = append(w.otherBuckets, &otherBucket{url: otherURL})
 			}
 			w.getErrorCounter(lostEvidenceTask) // An alert sees an increase only after a sample of 0.
 			w.compressor = new(archive.Compressor)
 			w.rationales, w.packLocks = w.Source.NewRationaleReader(w.committee, replyCacheBytes, decodeSegment), make([]ticketlock.Mutex, packLockCount)
-			writers.Go(func() { _ = w.repeatStep(ctx, "open", retryDelay, w.archiveGeneration) })
+			writers.Go(func() { _ = w.repeatStep(writerContext, "open", retryDelay, w.archiveGeneration) })
 		}
 		return nil
 	})

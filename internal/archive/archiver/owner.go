@@ -12,6 +12,8 @@ import (
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/archive"
 	"github.com/lorvane/quorate/internal/archive/bucket"
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+	"github.com/lorvane/quorate/verify"
 )
 
 const ownerInterval = time.Second
@@ -82,20 +84,47 @@ func (w *writer) checkOwner(stored owner) error {
 	return nil
 }
 
-// checkRehearsal keeps a rehearsal from a bucket that the original has written. archive.OpenLog does the reverse.
+// checkRehearsal gives a rehearsal only a bucket that it has written before, or an empty one that its own set_archive names.
+// archive.OpenLog keeps the original from such a bucket.
 func (w *writer) checkRehearsal(ctx context.Context) error {
 	if !w.Config.IsRehearsal {
 		return nil
 	}
 	generations, err := archive.ListGenerations(ctx, w.objects, w.committee)
-	if len(generations) == 0 {
-		return ignoreError(err, bucket.ErrUnavailable)
+	if err = ignoreError(err, bucket.ErrUnavailable); err != nil {
+		return err
 	}
-	manifest, _, err := archive.ReadJSON[archive.Manifest](ctx, w.objects, archive.GetManifestKey(w.committee, generations[0]))
-	if err == nil && !manifest.IsRehearsal {
+	var isOwn bool
+	if len(generations) == 0 {
+		isOwn, err = w.isNamedByRehearsal(ctx)
+	} else {
+		var manifest archive.Manifest
+		manifest, _, err = archive.ReadJSON[archive.Manifest](ctx, w.objects, archive.GetManifestKey(w.committee, generations[0]))
+		isOwn = manifest.IsRehearsal
+	}
+	if err == nil && !isOwn {
 		return errors.New("the bucket belongs to the original of this rehearsal; give the rehearsal an empty one with `quorate admin set-archive --abandon-current`")
 	}
 	return err
+}
+
+// isNamedByRehearsal reports whether a record after the rehearsal's accepted loss names the bucket.
+func (w *writer) isNamedByRehearsal(ctx context.Context) (bool, error) {
+	if acceptance, _ := checkpoint.ParseLossAcceptance(w.Source.GetLossAcceptance(w.committee)); acceptance == nil || !acceptance.IsRehearsal {
+		return false, nil
+	}
+	size, err := w.Source.GetLogSize(ctx, w.committee)
+	for index := w.inheritedSize; err == nil && index < size; {
+		var events []verify.Event
+		events, _, err = w.readRecords(ctx, index, archive.BundleSize)
+		for _, event := range events {
+			if admin := event.Record.Admin; admin != nil && admin.Applied && slices.Contains(admin.Command.Archives, w.bucketName) {
+				return true, err
+			}
+		}
+		index += uint64(len(events))
+	}
+	return false, err
 }
 
 // hasOwnerProcesses reports whether more than f voters still run the process that stored names. The cluster is otherwise
@@ -142,16 +171,17 @@ func (w *writer) acquireOwnership(ctx context.Context) error {
 		return err
 	}
 	stored, version, err := w.readOwner(ctx)
-	if err == nil {
+	switch {
+	case err == nil:
 		// A writer that has had the bucket has watched its nodes restart.
 		if err := w.checkOwner(stored); err != nil || w.fence != nil || w.hasOwnerProcesses(stored) {
 			return err
 		}
 		return w.resumeOwnership(ctx, stored, version)
-	} else if errors.Is(err, bucket.ErrUnavailable) {
+	case errors.Is(err, bucket.ErrUnavailable):
 		// This write creates the directory of a new bucket.
 		return w.writeOwner(ctx, owner{}, bucket.Absent)
-	} else if !isMissingOrCorrupt(err) {
+	case !isMissingOrCorrupt(err):
 		return err
 	}
 	view, err := w.findArchivedLog(ctx)

@@ -42,6 +42,8 @@ type Session struct {
 	dropsQueued bool
 	// stopsOldNodes is the argument of the last ActivateRules.
 	stopsOldNodes bool
+	// abandonedURLs holds, by committee, the buckets that the last checked set_archive command drops without a check.
+	abandonedURLs map[int][]string
 	// archiveOptions are those of the last SetArchive.
 	archiveOptions archiveOptions
 	// allowsVoidRecords is set by AllowVoidRecords.

@@ -57,11 +57,16 @@ func (s *Session) SetArchive(ctx context.Context, urls []string, abandonsCurrent
 
 // checkDroppedBuckets returns nil if no committee gets a foreign bucket, and none loses evidence, or the second copy of evicted claims, when urls replaces its buckets.
 func (s *Session) checkDroppedBuckets(ctx context.Context, urls []string, options archiveOptions) error {
-	if err := s.checkAddedBuckets(ctx, urls); err != nil || options.AbandonsCurrent {
+	if err := s.checkAddedBuckets(ctx, urls); err != nil {
 		return err
 	}
 	statuses, err := s.readStatuses(ctx)
+	s.abandonedURLs = map[int][]string{}
 	for _, status := range statuses {
+		if options.AbandonsCurrent {
+			s.abandonedURLs[status.Committee] = slices.DeleteFunc(slices.Clone(status.Archives), func(url string) bool { return slices.Contains(urls, url) })
+			continue
+		}
 		droppedIndex := slices.IndexFunc(status.Archives, func(url string) bool { return !slices.Contains(urls, url) })
 		keptIndex := slices.IndexFunc(status.Archives, func(url string) bool { return slices.Contains(urls, url) })
 		switch {

@@ -25,6 +25,7 @@ import (
 	"github.com/lorvane/quorate/internal/localcluster/portlease"
 	"github.com/lorvane/quorate/internal/protocol/epochchain"
 	"github.com/lorvane/quorate/internal/testutil/selection"
+	"github.com/lorvane/quorate/internal/testutil/testbucket"
 )
 
 // readOnlyBucket fails the test and calls stop at a write.
@@ -40,11 +41,11 @@ func (b readOnlyBucket) Put(_ context.Context, key string, _ []byte, _ bucket.Ve
 	return fs.ErrPermission
 }
 
-// refusalWatcher is a log that calls stop when the archiver asks for a takeover.
+// refusalWatcher is a log that calls stop when the archiver refuses the bucket of another instance.
 type refusalWatcher struct{ stop func() }
 
 func (w refusalWatcher) Write(line []byte) (int, error) {
-	if bytes.Contains(line, []byte("quorate archiver take-over")) {
+	if bytes.Contains(line, []byte("the bucket belongs to")) {
 		w.stop()
 	}
 	return len(line), nil
@@ -177,6 +178,16 @@ func TestCopyWithEditedAddressesReachesNoAddedNodeOfTheOriginal(t *testing.T) {
 	require.True(t, reachesNode())
 }
 
+func (c *archivedCluster) markRehearsal(isRehearsal bool) {
+	c.Config.IsRehearsal = isRehearsal
+	for _, config := range c.Nodes {
+		config.Cluster.IsRehearsal = isRehearsal
+	}
+	content, err := c.Config.Encode()
+	require.NoError(c.t, err)
+	require.NoError(c.t, os.WriteFile(deployment.GetClusterPath(deployment.GetAdminDirectory(c.Directory)), content, 0o600))
+}
+
 // rehearseRestore stops the cluster, runs a copy of it until that has filled the bucket at url, and puts the original back.
 func (c *archivedCluster) rehearseRestore(url string, isMarked bool) (acceptance []byte) {
 	c.StopGateway()
@@ -195,16 +206,7 @@ func (c *archivedCluster) rehearseRestore(url string, isMarked bool) (acceptance
 		require.NoError(c.t, exec.CommandContext(c.ctx, "cp", "-a", original, path).Run())
 		undos = append(undos, func() { require.NoError(c.t, errors.Join(os.RemoveAll(path), os.Rename(original, path))) })
 	}
-	setMark := func(isRehearsal bool) {
-		c.Config.IsRehearsal = isRehearsal
-		for _, config := range c.Nodes {
-			config.Cluster.IsRehearsal = isRehearsal
-		}
-	}
-	setMark(isMarked)
-	content, err := c.Config.Encode()
-	require.NoError(c.t, err)
-	require.NoError(c.t, os.WriteFile(deployment.GetClusterPath(deployment.GetAdminDirectory(c.Directory)), content, 0o600))
+	c.markRehearsal(isMarked)
 
 	c.wipeDataDirectories()
 	c.restoreAndAcceptLoss()
@@ -215,7 +217,7 @@ func (c *archivedCluster) rehearseRestore(url string, isMarked bool) (acceptance
 	acceptance = c.archiveLog(1).Manifest.LossAcceptance
 
 	c.stopNodes()
-	setMark(false)
+	c.markRehearsal(false)
 	for _, undo := range undos {
 		undo()
 	}
@@ -274,4 +276,25 @@ func TestUnmarkedRehearsalInADroppedBucketHaltsAndVoidsNothing(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, archived.Checkpoint.Size, result.RecordCount)
 	}
+}
+
+func TestMarkedRehearsalWritesNoEmptyBucketOfTheOriginal(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	c := startArchivedCluster(t)
+	c.decideClaims(1)
+	c.archiveLog(0)
+	c.destroyAllNodes()
+	c.markRehearsal(true)
+	c.restoreAndAcceptLoss()
+
+	source := c.NewClient()
+	defer source.Close()
+	ctx, cancel := context.WithCancel(c.ctx)
+	defer cancel()
+	empty := testbucket.Open(t)
+	archiver.Run(ctx, archiver.Options{
+		Config: c.Config, Source: source, Logger: slog.New(slog.NewTextHandler(refusalWatcher{cancel}, nil)),
+		OpenBucket: func(string) (bucket.Bucket, error) { return readOnlyBucket{empty, t, cancel}, nil },
+	})
+	require.NoError(t, c.ctx.Err())
 }
