@@ -28,22 +28,26 @@ func FindPublishedView(ctx context.Context, objects bucket.Reader, config *clust
 		if !errors.Is(viewErr, bucket.ErrNotFound) {
 			return view, viewErr
 		}
-		if isUnpublished, err := log.isUnpublished(ctx, generations[:position]); !isUnpublished {
-			return nil, errors.Join(viewErr, err)
+		if err := log.checkUnpublished(ctx, generations[:position], viewErr); err != nil {
+			return nil, err
 		}
 	}
 	return nil, nil
 }
 
-// isUnpublished tells a generation whose archiver has stopped before its first checkpoint from one that has lost it.
-// The archiver writes BackfillName before that checkpoint, and deletes the snapshots of earlierGenerations after it.
-func (l *Log) isUnpublished(ctx context.Context, earlierGenerations []uint32) (bool, error) {
+// checkUnpublished returns nil if the generation's archiver has provably stopped before its first checkpoint, and otherwise
+// viewErr. The archiver writes BackfillName before that checkpoint, and deletes the snapshots of earlierGenerations after it.
+func (l *Log) checkUnpublished(ctx context.Context, earlierGenerations []uint32, viewErr error) error {
 	if hasCheckpoint, err := l.objects.HasObject(ctx, l.GetKey(CheckpointName)); hasCheckpoint || err != nil {
-		return false, err
+		return errors.Join(viewErr, err)
 	}
-	if hasBackfill, err := l.objects.HasObject(ctx, l.GetKey(BackfillName)); !hasBackfill || len(earlierGenerations) == 0 {
-		return !hasBackfill && err == nil, err
+	if hasBackfill, err := l.objects.HasObject(ctx, l.GetKey(BackfillName)); !hasBackfill {
+		return err
 	}
-	names, err := l.GetEarlierLog(slices.Max(earlierGenerations)).ListSnapshots(ctx)
-	return len(names) > 0 && err == nil, err
+	if len(earlierGenerations) > 0 {
+		if names, err := l.GetEarlierLog(slices.Max(earlierGenerations)).ListSnapshots(ctx); len(names) > 0 || err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("%w; restore an earlier version of it, or, if it was never written, delete %s", viewErr, l.GetKey(BackfillName))
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lorvane/quorate/internal/archive"
 	"github.com/lorvane/quorate/internal/archive/bucket"
+	"github.com/lorvane/quorate/internal/node/restore"
 	"github.com/lorvane/quorate/internal/testutil/selection"
 )
 
@@ -34,4 +35,23 @@ func TestAcceptLossVoidsNoArchivedRecordWhileABucketIsUnreadable(t *testing.T) {
 	_, isDelivered, err := session.AcceptLoss(c.ctx, "")
 	require.NoError(t, err)
 	require.True(t, isDelivered)
+}
+
+func TestRestoreNamesTheStepPastAnInterruptedFirstCheckpoint(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	c := startArchivedCluster(t)
+	c.decideClaims(5)
+	first := c.archiveLog(0)
+	c.destroyAllNodes()
+	c.restoreCluster()
+	second := c.archiveLog(1)
+	c.destroyAllNodes()
+	require.NoError(t, c.objects.Delete(c.ctx, second.GetKey(archive.CheckpointName)))
+
+	_, err := c.restoreNode(0)
+	require.ErrorContains(t, err, "delete "+second.GetKey(archive.BackfillName))
+	require.NoError(t, c.objects.Delete(c.ctx, second.GetKey(archive.BackfillName)))
+	result, err := c.restoreNode(0)
+	require.NoError(t, err)
+	require.Equal(t, restore.Result{RecordCount: first.Checkpoint.Size}, result)
 }
