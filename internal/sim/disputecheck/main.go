@@ -45,7 +45,7 @@ func main() {
 	flag.DurationVar(&o.duration, "duration", 5*time.Minute, "duration of the load and the faults")
 	flag.DurationVar(&o.drainTimeout, "drain-timeout", 8*time.Minute, "time after the load in which every claim must be paid or queued")
 	flag.BoolVar(&o.hasFaults, "faults", true, "inject faults; without them, the run measures the calls of a healthy cluster")
-	flag.BoolVar(&o.resamplesAlways, "resample-always", false, "replace a lost denial with an approval even after a kill during its call or near an outage, which a node cannot detect")
+	flag.BoolVar(&o.resamplesAlways, "resample-always", false, "replace a lost denial with an approval even after a kill during its call or near an outage, where a node cannot tell that it was selected")
 	flag.Parse()
 	supervisor.RunMain("disputecheck", func(ctx context.Context) error { return runCheck(ctx, o) })
 }
