@@ -16,6 +16,8 @@ type attemptTally struct {
 	*submission
 	recordIndex  uint64
 	decisionTime time.Time
+	// activeRulesVersion is that at the decision, which keeps the version of its admission.
+	activeRulesVersion uint32
 	// excluded holds the replicas that were excluded at the decision, and voters omits them.
 	voters, excluded replicaset.Set
 	// missing and verdicts are known only if hasBallots is set. A voter in neither has abstained.
@@ -31,7 +33,7 @@ type attemptTally struct {
 func (s *simulation) addTally(decided *submission, decisionTime time.Time) {
 	decision, voters := decided.decision, s.getVoters(decided.decision.MembershipEpoch)
 	tally := &attemptTally{
-		submission: decided, recordIndex: s.getLastRecordIndex(), decisionTime: decisionTime,
+		submission: decided, recordIndex: s.getLastRecordIndex(), decisionTime: decisionTime, activeRulesVersion: s.log.rulesVersion,
 		voters: voters &^ s.log.waivers.excluded, excluded: s.log.waivers.excluded,
 		hasBallots: decision.Ballots != nil && (decision.IsCommit() || decision.RulesVersion >= 6),
 	}

@@ -17,7 +17,7 @@ type waiverState struct {
 	replaced replicaset.Set
 }
 
-// applyEndedEpoch follows the last record. A removal or the replacement of a key takes effect only after its commit.
+// applyEndedEpoch follows the last record. A removal takes effect after its commit, and the exclusion of a key that the commit has replaced ends there.
 func (s *simulation) applyEndedEpoch() {
 	if w := &s.log.waivers; s.log.commitStarts[uint64(len(s.log.records))] {
 		w.excluded, w.replaced, w.removed = w.excluded&^w.replaced, 0, s.getMembership().GetRemoved()
@@ -185,6 +185,7 @@ func (w *waiverState) applyCommand(command record.AdminCommand) {
 		w.byAdmin.SetMember(command.Replica, action == record.ActionAddWaiver)
 		w.withDissent.SetMember(command.Replica, action == record.ActionAddDissentWaiver)
 	case record.ActionReplaceReplica:
+		w.excluded.Remove(command.Replica)
 		w.replaced.Add(command.Replica)
 	case record.ActionReinstateReplica:
 		w.excluded.Remove(command.Replica)
@@ -204,9 +205,12 @@ func (s *simulation) findWaitingDefect(voters []*machine) string {
 				}
 			}
 		}
-		rule := s.buildRuleInForce(tally, s.log.rulesVersion)
-		if tally.isWaiting() && !tally.followsWaitingCommit() &&
-			(s.parameters.releaseTimeout != 0 || !slices.Contains(s.listJustifiedHolds(tally, rule, false), claim.AwaitingBallots)) {
+		holds := s.listJustifiedHolds(tally, s.buildRuleInForce(tally, s.log.rulesVersion), false)
+		if tally.activeRulesVersion > tally.decision.RulesVersion {
+			// The active rules first judge such a commit at its next ballot or waiver.
+			holds = append(holds, s.listJustifiedHolds(tally, s.buildRuleInForce(tally, tally.decision.RulesVersion), false)...)
+		}
+		if tally.isWaiting() && !tally.followsWaitingCommit() && (s.parameters.releaseTimeout != 0 || !slices.Contains(holds, claim.AwaitingBallots)) {
 			own, earlier := s.listBallots(tally, s.getLoggedKind)
 			return fmt.Sprintf("%s still waits with the ballots %v after %v", tally.claim.ID, own, earlier)
 		}
