@@ -94,7 +94,7 @@ func (s *Session) checkQueue(ctx context.Context, horizon time.Time) error {
 	if err != nil || claimID == "" {
 		return err
 	}
-	return fmt.Errorf("claim %s needs a person or awaits ballots, and the horizon would drop a narrative or votes that it rests on; "+
+	return fmt.Errorf("claim %s is older than the horizon, or rests on a decision that is, and still needs a person or awaits ballots; "+
 		"resolve the old items of quorate queue and end the old waits, or pass --drop-queued to set-retention", claimID)
 }
 
