@@ -65,7 +65,9 @@ func newSubmitCommand() *cobra.Command {
 	set.StringVar(&flags.read.DateOrder, "date-order", "", "order of CSV dates such as 01/02/2027: dmy or mdy")
 	set.StringVar(&flags.read.ThousandsSeparator, "thousands-separator", "", `thousands separator of CSV amounts: "," or "."`)
 	set.BoolVar(&flags.read.IgnoreUnknownColumns, "ignore-unknown-columns", false, "skip CSV columns that are not claim fields")
-	set.BoolVar(&flags.read.HasTextIDs, "text-ids", false, "take CSV claim IDs as written, unless the same content exists under another spelling; a converted ID can then be paid twice")
+	set.Bool("text-ids", false, "")
+	set.Lookup("text-ids").Deprecated = `it has no effect; write "id:" before each CSV claim ID that looks like a number or a date`
+	set.Lookup("text-ids").Hidden = true
 	set.StringVar(&flags.policyPath, "policy", "", "policy `file` that gives the types of the CSV columns facts.NAME (default: the gateway's policy)")
 	command.MarkFlagsMutuallyExclusive("json", "csv")
 	command.MarkFlagsMutuallyExclusive("dry-run", "csv")

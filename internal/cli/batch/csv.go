@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"unicode/utf8"
@@ -155,12 +154,13 @@ func (r *csvReader) newRow(line int, cells []string) Row {
 	r.rowNumber = line + r.rowOffset
 	row := Row{Location: fmt.Sprintf("row %d", r.rowNumber)}
 	if index := r.findColumn("claim_id"); index < len(cells) {
-		id := strings.Clone(strings.TrimSpace(cells[index])) // A substring would retain the whole record.
+		var id string
+		id, row.hasTextID = strings.CutPrefix(strings.Clone(strings.TrimSpace(cells[index])), textIDPrefix) // A substring would retain the whole record.
 		if row.possibleIDs = []string{strings.TrimPrefix(id, byteOrderMark)}; claim.ValidateID(id) == nil {
 			row.ClaimID = id
 		}
-		if number, err := strconv.ParseFloat(claim.GetOriginalID(id), 64); err == nil && convertedIDPattern.MatchString(id) {
-			row.possibleIDs = append(row.possibleIDs, strconv.FormatFloat(number, 'f', -1, 64))
+		if normalizedID := normalizeID(claim.GetOriginalID(id)); normalizedID != "" {
+			row.possibleIDs = append(row.possibleIDs, normalizedID)
 		}
 	}
 	return row

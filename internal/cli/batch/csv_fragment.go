@@ -19,6 +19,9 @@ func (r *csvReader) readWholeRow() (Row, error) {
 		readRow, r.lookahead = r.lookahead, nil
 	}
 	row, err := readRow()
+	for index, id := range row.possibleIDs {
+		row.possibleIDs[index] = strings.TrimPrefix(strings.TrimSpace(id), textIDPrefix)
+	}
 	if err != nil || row.Err != nil {
 		return row, err
 	}

@@ -30,7 +30,7 @@ func TestClaimIDThatWasConvertedToANumberIsRefused(t *testing.T) {
 		input += formatCSVRow(id)
 	}
 	requirePrefixes(t, describeRows(input, ReadOptions{}), "row 2 9000123: <nil>", "row 3 9000123.0: column A", "row 4 9000123.00: column A",
-		"row 5 9.000123E6: column A", "row 6 9000123.0~1: column A", "row 7 2027.15: <nil>", "row 8 12E45: <nil>")
+		"row 5 9.000123E6: column A", "row 6 9000123.0~1: column A", "row 7 2027.15: column A", "row 8 12E45: column A")
 }
 
 func TestEachHeaderOfJoinedExportsAppliesToItsRows(t *testing.T) {

@@ -36,8 +36,6 @@ type ReadOptions struct {
 	ThousandsSeparator string
 	// IgnoreUnknownColumns skips CSV columns that are not claim fields.
 	IgnoreUnknownColumns bool
-	// HasTextIDs declares that no spreadsheet has converted the claim IDs of a CSV file.
-	HasTextIDs bool
 	// LoadPolicy returns the policy that declares the facts. Only a CSV column of a fact calls it.
 	LoadPolicy func() (*checker.Policy, error)
 }
@@ -55,7 +53,7 @@ type Row struct {
 	possibleIDs []string
 	// aliases holds the IDs under which the claim of a CSV row may already exist.
 	aliases []string
-	// hasTextID is ReadOptions.HasTextIDs.
+	// hasTextID is set if the CSV cell of ClaimID has textIDPrefix.
 	hasTextID bool
 }
 
