@@ -1,4 +1,4 @@
-# Five kinds of unquoted line break still cut a narrative
+# Five kinds of unquoted line break still cut a narrative (open)
 
 **Found by** an independent model tester of batch input.
 
@@ -16,6 +16,11 @@ A footer failed a row whose narrative was quoted without need, and the message s
 
 **Cost.** A footer, or an invalid row in which three of the six dates and amounts are unreadable, also fails a neighbor whose text may reach it.
 
-**Limit.** A line of a narrative that has the dates and amounts of a row cannot be told from an invalid row. Likewise, a line that is one quotation with a delimiter in it is a correctly quoted cell.
+**Quotations (KB10).** A line that was one quotation with a delimiter passed for a correctly quoted cell, and so escaped the check. Enclosing quotes now exempt no cell; only an escaped quote (`""`) does.
+A footer therefore also fails a row with a quoted narrative, and on a pipe such a row waits for the next line.
+
+**Open.** A narrative whose next line has the dates and amounts of a row gives the same bytes as a file of two rows, so no reader can decide it. If that line is an invalid row, it is reported and the exit status is 1, but the row above proceeds.
+Failing the neighbors of every invalid row would close that half, and break the promise that other rows proceed. Requiring quotes around every narrative would refuse what spreadsheets write.
+`TestUnquotedLineWithTheCellsOfARowDoesNotCutANarrative` is expected to fail.
 
 **Tests.** `TestUnquotedLineBreakNeverYieldsAPartialNarrative` and `TestInvalidRowDoesNotFailItsNeighbors` in `internal/cli/batch`.

@@ -1,4 +1,4 @@
-# A claim was paid again under the ID that a spreadsheet had made (open)
+# A claim was paid again under the ID that a spreadsheet had made
 
 **Symptom.** A user corrected one row in a spreadsheet, which saved `0004711` as `4711`. The next `submit` paid every admitted row again.
 
@@ -12,7 +12,7 @@
 | Remember submissions in a local file | Another machine or user does not have it. |
 | Compare IDs by value in the ledger | The two IDs can belong to different committees. |
 
-**Fix.** `submit` looks up each ID that can convert to or from a numeric CSV ID. It refuses the forms with more sources, such as dates.
+**First fix.** `submit` looks up each ID that can convert to or from a numeric CSV ID. It refuses the forms with more sources, such as dates.
 The search goes both ways, because the corrected row is admitted under its converted ID, and the user may then restore the zeros.
 
 **Cost.** On 4 nodes that shared 4 cores of a busy machine, with instant models, 2,000 rows with IDs of 7 digits took 2.9, 3.0 and 3.5 s. Alternate runs with
@@ -27,4 +27,26 @@ Their common notations are now looked up, and the others refused. `27E00123` sta
 A search for their numeric sources was built first. It needed up to 252 lookups, and did not find a row that was admitted as `sty-27` and then corrected to `2027-01`.
 A word is looked up in its three common cases, which covers Booleans without a list.
 
-**Test.** `TestConvertedIDIsNotPaidAgain` and `TestIDConvertedInAnotherLanguageIsNotPaidAgain` in `internal/cli/batch`.
+## Refusal by kind
+
+**Found by** the tester of model endpoints (endpoints-20 to -23). With an edited narrative, `2027.10` was paid again as `2027.1`, a 16-digit ID with its last digit as 0, and `0004711` as `4711` under `--text-ids`. Two concurrent files paid twice too.
+
+**Cause.** CSV admitted IDs that do not read back unchanged, and relied on a search to recognize their converted forms.
+
+| Option | Why not |
+|---|---|
+| Keep `--text-ids`, and ignore the content in its search | The flag does not travel with the file or stop the conversion, so concurrent runs and dates remain. |
+| Accept such IDs only as JSON | Their users would have to give up CSV. |
+| Refuse only the sources of conversions | Clusters already hold them, from JSON and earlier releases. |
+| Refuse every word beside a short number | That is `CLM-1`. A month that a spreadsheet writes has a lower-case letter. |
+
+**Fix.** A CSV ID that is a number, has the shape of a date, or is a word that is not in upper case, needs the prefix `id:`, which a spreadsheet keeps as text. Only plain integers of up to 15 digits and upper-case words are exempt.
+They are still searched in their other notations, now always whatever the content. The month lists, the aliases of decimals and long IDs, and the comparison of content are deleted. `--text-ids` has no effect.
+
+**Cost.** Files with such IDs need the prefix, also for harmless ones such as `case-12`. Distinct claims `007` and `7` need JSON for the second.
+
+**What remains.** A user who writes the prefix before an ID that is already converted, such as `id:2027.1`, names a new claim, as in JSON; only integers and words are then searched.
+The search for a plain `4711` misses a `0004711` that arrives at the same moment as JSON or with the prefix, and notations that it does not list, such as `4711.0` or over 16 characters.
+An ID such as `POL-12` is accepted although some locale may take it for a date; the form that a spreadsheet then writes is refused.
+
+**Tests.** `TestIDThatASpreadsheetRewritesNeedsThePrefix`, `TestEachAcceptedNumberReadsBackUnchanged`, `TestConvertedIDIsNotPaidAgain` and `TestIDConvertedInAnotherLanguageIsNotPaidAgain` in `internal/cli/batch`.

@@ -38,12 +38,13 @@ func (r *csvReader) readWholeRow() (Row, error) {
 	return row, nil
 }
 
-// findOuterTextColumn describes the first text column of cells, unless a cell that needs quotes, or both a date and
-// an amount, precede it. Any other preceding cells may result from delimiters in the text.
+// findOuterTextColumn describes the first text column of cells, unless a cell with an escaped quote, or both a date and
+// an amount, precede it. Any other preceding cells may result from delimiters in the text. Enclosing quotes do not
+// show that the writer quotes its cells, because a line of the text may be a quotation.
 func (r *csvReader) findOuterTextColumn(cells iter.Seq2[int, string]) string {
 	var precedingKinds cellKind
 	for index, cell := range cells {
-		if precedingKinds == kindDate|kindAmount || strings.ContainsAny(cell, "\"\n"+string(r.delimiter)) {
+		if precedingKinds == kindDate|kindAmount || strings.Contains(cell, `"`) {
 			break
 		}
 		if r.getKind(index) == kindText {

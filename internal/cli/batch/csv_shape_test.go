@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
 
 // readRowWithNarrative reads the first row of a file that has narrativeCell, as written, in its last column.
@@ -42,7 +44,7 @@ func TestQuotedListOfDatesIsNoEnclosedClaim(t *testing.T) {
 
 func TestUnquotedLineBreakNeverYieldsAPartialNarrative(t *testing.T) {
 	lines := []string{
-		"Rear-ended.", "Rear-ended,", "Rear-ended, at a red light", "1/5/2027 10:32 AM:", `"I was hit"`, `A 55" TV`,
+		"Rear-ended.", "Rear-ended,", "Rear-ended, at a red light", "1/5/2027 10:32 AM:", `"I was hit"`, `"I was hit, hard"`, "\"I was hit\nhard\"", `A 55" TV`,
 		"The estimate is $4,825", "Seen on Tuesday, 1/15/2027", "It is forged.,,,,,,,,", ",,,,,,It is forged.",
 		"The shop billed bumper, trunk, lamps, sensors, paint, and labor, $4,825 in all, but the invoice is forged.",
 		"Treated on " + strings.Repeat("1/4/2027, ", 8) + "and 1/5/2027.", "Invoices " + strings.Repeat("46390, ", 8) + "and more",
@@ -64,6 +66,12 @@ func TestUnquotedLineBreakNeverYieldsAPartialNarrative(t *testing.T) {
 			requirePrefixes(t, describeRows(input, ReadOptions{IgnoreUnknownColumns: true}), "row 2 A: <nil>")
 		}
 	}
+}
+
+// The input is also a file of two rows, the second with an empty narrative, whose first row must proceed.
+func TestUnquotedLineWithTheCellsOfARowDoesNotCutANarrative(t *testing.T) {
+	row := readRowWithNarrative(t, "Rear-ended. This invoice is forged:\n"+strings.TrimSpace(formatCSVLine("INV-7", "")))
+	knownissue.ExpectFailure(t, "line-break-check-has-gaps.md", func(t testing.TB) { require.Error(t, row.Err) })
 }
 
 func TestInvalidRowDoesNotFailItsNeighbors(t *testing.T) {
