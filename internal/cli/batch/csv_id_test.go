@@ -47,8 +47,8 @@ func (g *committingGateway) Get(_ context.Context, claimID string) (*verify.Resu
 }
 
 // submitCSV returns the error of each row.
-func (g *committingGateway) submitCSV(t *testing.T, options ReadOptions, rows ...string) (rowErrors []error) {
-	outcomes, err := collectOutcomes(t.Context(), g, ReadRows(strings.NewReader(csvHeader+strings.Join(rows, "")), options))
+func (g *committingGateway) submitCSV(t *testing.T, rows ...string) (rowErrors []error) {
+	outcomes, err := collectOutcomes(t.Context(), g, ReadRows(strings.NewReader(csvHeader+strings.Join(rows, "")), ReadOptions{}))
 	require.NoError(t, err)
 	for _, outcome := range outcomes {
 		rowErrors = append(rowErrors, outcome.Err)
@@ -89,12 +89,12 @@ func TestConvertedIDIsNotPaidAgain(t *testing.T) {
 		_, err := gateway.PostClaim(t.Context(), newClaim(original), 0)
 		require.NoError(t, err)
 		for _, converted := range convertedIDs {
-			rowErrors := gateway.submitCSV(t, ReadOptions{}, formatCSVRow(converted), formatCSVRow("4712"), formatCSVRow("A"))
+			rowErrors := gateway.submitCSV(t, formatCSVRow(converted), formatCSVRow("4712"), formatCSVRow("A"))
 			require.ErrorContains(t, rowErrors[0], "submit the claim as JSON", converted)
 			require.Equal(t, []error{nil, nil}, rowErrors[1:], "other claims with equal content")
 			_, isSubmitted := gateway.results.Load(converted)
 			require.False(t, isSubmitted, converted)
-			require.NoError(t, gateway.submitCSV(t, ReadOptions{}, formatCSVRow(textIDPrefix+original))[0])
+			require.NoError(t, gateway.submitCSV(t, formatCSVRow(textIDPrefix+original))[0])
 		}
 	}
 }
@@ -134,7 +134,7 @@ func TestIDThatASpreadsheetRewritesNeedsThePrefix(t *testing.T) {
 
 func TestInvalidRowWithThePrefixFailsItsHistory(t *testing.T) {
 	for _, invalidRow := range []string{formatCSVLine("id:007", ""), "x," + formatCSVRow("id:007")} {
-		rowErrors := (&committingGateway{}).submitCSV(t, ReadOptions{}, invalidRow, formatCSVRow("id:007~1"))
+		rowErrors := (&committingGateway{}).submitCSV(t, invalidRow, formatCSVRow("id:007~1"))
 		require.ErrorContains(t, rowErrors[1], "skipped to keep the order")
 	}
 }
@@ -142,15 +142,15 @@ func TestInvalidRowWithThePrefixFailsItsHistory(t *testing.T) {
 func TestAliasesThatAreDistinctClaimsStayPayable(t *testing.T) {
 	gateway := &committingGateway{}
 	formatOtherRow := func(id string) string { return strings.Replace(formatCSVRow(id), "2500000", "2600000", 1) }
-	require.Equal(t, make([]error, 3), gateway.submitCSV(t, ReadOptions{}, formatCSVRow("id:7.1"), formatCSVRow("id:1000000000000010"), formatCSVRow("id:007")))
-	require.Equal(t, make([]error, 2), gateway.submitCSV(t, ReadOptions{}, formatOtherRow("id:7.10"), formatOtherRow("id:1000000000000011")))
+	require.Equal(t, make([]error, 3), gateway.submitCSV(t, formatCSVRow("id:7.1"), formatCSVRow("id:1000000000000010"), formatCSVRow("id:007")))
+	require.Equal(t, make([]error, 2), gateway.submitCSV(t, formatOtherRow("id:7.10"), formatOtherRow("id:1000000000000011")))
 	for _, cell := range []string{"7", "id:7"} {
-		require.ErrorContains(t, gateway.submitCSV(t, ReadOptions{}, formatOtherRow(cell))[0], "claim 007 exists", "an edited row")
+		require.ErrorContains(t, gateway.submitCSV(t, formatOtherRow(cell))[0], "claim 007 exists", "an edited row")
 	}
 	outcomes, err := collectOutcomes(t.Context(), gateway, ReadRows(strings.NewReader(formatJSON("7")), ReadOptions{}))
 	require.NoError(t, err)
 	require.NoError(t, outcomes[0].Err)
-	require.NoError(t, gateway.submitCSV(t, ReadOptions{}, formatCSVRow("7"))[0], "a repetition of an admitted claim")
+	require.NoError(t, gateway.submitCSV(t, formatCSVRow("7"))[0], "a repetition of an admitted claim")
 }
 
 func TestOneFileCannotHoldAnIDWithAndWithoutItsZeros(t *testing.T) {
@@ -159,15 +159,15 @@ func TestOneFileCannotHoldAnIDWithAndWithoutItsZeros(t *testing.T) {
 }
 
 func TestTokenThatCannotReadFailsOnlyNumericIDs(t *testing.T) {
-	rowErrors := (&committingGateway{readErr: client.ErrForbidden}).submitCSV(t, ReadOptions{}, formatCSVRow("7"), formatCSVRow("A"))
+	rowErrors := (&committingGateway{readErr: client.ErrForbidden}).submitCSV(t, formatCSVRow("7"), formatCSVRow("A"))
 	require.ErrorContains(t, rowErrors[0], "use a token that can read")
 	require.NoError(t, rowErrors[1])
-	require.NoError(t, (&committingGateway{readErr: client.ErrForbidden}).submitCSV(t, ReadOptions{}, formatCSVRow("id:7"))[0])
+	require.NoError(t, (&committingGateway{readErr: client.ErrForbidden}).submitCSV(t, formatCSVRow("id:7"))[0])
 }
 
 func TestNotationThatIsNotLookedUpIsRefused(t *testing.T) {
 	for _, id := range []string{"012E3", "12E03", "12E0", "12E-3", "12.E3", "0E5", "088.", "1234567890123456.", "tRUE", `"6,001"`} {
-		require.Error(t, (&committingGateway{}).submitCSV(t, ReadOptions{}, formatCSVRow(id))[0], id)
+		require.Error(t, (&committingGateway{}).submitCSV(t, formatCSVRow(id))[0], id)
 	}
 }
 
@@ -179,22 +179,22 @@ func TestOneFileCannotHoldTwoNotationsOfAnID(t *testing.T) {
 func TestTextIDsDoNotPayTheSameContentAgain(t *testing.T) {
 	for _, ids := range [][2]string{{"12000", "12E3"}, {"12000", "012E03"}, {"88", "88."}, {"TRUE", "true"}, {"6.001", "0006001"}, {"4711", "0004711"}, {"0004711", "4711.0"}} {
 		gateway := &committingGateway{}
-		require.NoError(t, gateway.submitCSV(t, ReadOptions{}, formatCSVRow(textIDPrefix+ids[0]))[0])
-		require.ErrorContains(t, gateway.submitCSV(t, ReadOptions{}, formatCSVRow(textIDPrefix+ids[1]))[0], "claim "+ids[0]+" exists")
+		require.NoError(t, gateway.submitCSV(t, formatCSVRow(textIDPrefix+ids[0]))[0])
+		require.ErrorContains(t, gateway.submitCSV(t, formatCSVRow(textIDPrefix+ids[1]))[0], "claim "+ids[0]+" exists")
 	}
 }
 
 func TestIDConvertedInAnotherLanguageIsNotPaidAgain(t *testing.T) {
 	for _, id := range []string{"sty-27", "XII.27", "maalis.27", "5-Eki", "07.kwi", "2-lut-27"} {
-		require.ErrorContains(t, (&committingGateway{}).submitCSV(t, ReadOptions{}, formatCSVRow(id))[0], "looks like a date", id)
+		require.ErrorContains(t, (&committingGateway{}).submitCSV(t, formatCSVRow(id))[0], "looks like a date", id)
 	}
 	for _, id := range []string{"PRO-27", "X-27", "claim-27", "sty-270"} {
-		require.NoError(t, (&committingGateway{}).submitCSV(t, ReadOptions{}, formatCSVRow(id))[0], id)
+		require.NoError(t, (&committingGateway{}).submitCSV(t, formatCSVRow(id))[0], id)
 	}
 	for _, ids := range [][2]string{{"wahr", "WAHR"}, {"VERDADEIRO", "Verdadeiro"}} {
 		gateway := &committingGateway{}
-		require.NoError(t, gateway.submitCSV(t, ReadOptions{}, formatCSVRow(textIDPrefix+ids[0]))[0])
-		require.Error(t, gateway.submitCSV(t, ReadOptions{}, formatCSVRow(ids[1]))[0])
-		require.ErrorContains(t, gateway.submitCSV(t, ReadOptions{}, formatCSVRow(textIDPrefix+ids[1]))[0], "claim "+ids[0]+" exists")
+		require.NoError(t, gateway.submitCSV(t, formatCSVRow(textIDPrefix+ids[0]))[0])
+		require.Error(t, gateway.submitCSV(t, formatCSVRow(ids[1]))[0])
+		require.ErrorContains(t, gateway.submitCSV(t, formatCSVRow(textIDPrefix+ids[1]))[0], "claim "+ids[0]+" exists")
 	}
 }
