@@ -1,4 +1,4 @@
-# A claim was paid again under the ID that a spreadsheet had made
+# A claim was paid again under the ID that a spreadsheet had made (partly open)
 
 **Symptom.** A user corrected one row in a spreadsheet, which saved `0004711` as `4711`. The next `submit` paid every admitted row again.
 
@@ -45,7 +45,7 @@ They are still searched in their other notations, now always whatever the conten
 
 **Cost.** Files with such IDs need the prefix, also for harmless ones such as `case-12`. Distinct claims `007` and `7` need JSON for the second.
 
-**What remains.** A user who writes the prefix before an ID that is already converted, such as `id:2027.1`, names a new claim, as in JSON; only integers and words are then searched.
+**What remains.** A user who writes the prefix before an ID that is already converted, such as `id:2027.1`, names a new claim, as in JSON; only integers and words are then searched. `--text-ids` caught a decimal or 16-digit one if its content was unchanged. `TestPrefixBeforeAConvertedDecimalIsNotPaidAgain` is expected to fail.
 The search for a plain `4711` misses a `0004711` that arrives at the same moment as JSON or with the prefix, and notations that it does not list, such as `4711.0` or over 16 characters.
 An ID such as `POL-12` is accepted although some locale may take it for a date; the form that a spreadsheet then writes is refused.
 

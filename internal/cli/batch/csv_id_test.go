@@ -14,6 +14,7 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
 	"github.com/lorvane/quorate/verify"
 )
 
@@ -197,4 +198,11 @@ func TestIDConvertedInAnotherLanguageIsNotPaidAgain(t *testing.T) {
 		require.Error(t, gateway.submitCSV(t, formatCSVRow(ids[1]))[0])
 		require.ErrorContains(t, gateway.submitCSV(t, formatCSVRow(textIDPrefix+ids[1]))[0], "claim "+ids[0]+" exists")
 	}
+}
+
+func TestPrefixBeforeAConvertedDecimalIsNotPaidAgain(t *testing.T) {
+	gateway := &committingGateway{}
+	require.NoError(t, gateway.submitCSV(t, formatCSVRow("id:2027.10"))[0])
+	rowErr := gateway.submitCSV(t, formatCSVRow("id:2027.1"))[0]
+	knownissue.ExpectFailure(t, "spreadsheet-id-paid-twice.md", func(t testing.TB) { require.Error(t, rowErr) })
 }
