@@ -48,7 +48,7 @@ On a virtual clock, at 11 claims a second for 10 minutes, with a fault that hits
 | 20% | 0 | 1.27 | 20% |
 | 50% | 0 | 2.03 | 50% |
 
-Version 5 abstained on every garbled reply too, and on no cut one. A single cut that hits one claim at many nodes now sends it to a person.
+Version 5 abstained on every garbled reply too, and on no cut one. A single cut or [a brief fault](bugs/brief-fault-costs-approvals.md) that hits a claim at many nodes now sends it to a person.
 
 `internal/sim/disputecheck` ran 13 nodes at 11 claims a second on four shared cores. A run with faults has 3,300 claims, of which 660 are disputed, 13 or 14 kills and 3 swaps. Its latencies include an outage of 30 s.
 

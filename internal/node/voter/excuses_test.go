@@ -9,6 +9,7 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/node/model"
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
 
 func TestBriefRestartOfTheServerCostsNoApproval(t *testing.T) {
@@ -82,4 +83,20 @@ func TestOverdueCallIsSavedForARestart(t *testing.T) {
 	f.offerLiveLoad(11, minute)
 	f.runFor(12 * second)
 	require.True(t, slices.Equal([]claim.Digest{slow.Subject}, f.ListLostSubjects(f.now)))
+}
+
+func TestBurstOfErrorsThatEndsBeforeAnyControlCallCostsNoApproval(t *testing.T) {
+	f := newQueueFixture(model.CallSettings{}, 4*second)
+	serveCall := f.serveCall
+	f.serveCall = func(call Call) (time.Duration, error) {
+		latency, err := serveCall(call)
+		if (f.now + latency).Truncate(second) == minute {
+			return latency, errOutage
+		}
+		return latency, err
+	}
+	f.offerLiveLoad(5, 2*minute)
+	f.runFor(4 * minute)
+	require.Zero(t, f.countBallots(isOwed))
+	knownissue.ExpectFailure(t, "brief-fault-costs-approvals.md", func(t testing.TB) { require.Zero(t, f.countBallots(isAbstention)) })
 }
