@@ -240,8 +240,12 @@ func (e *packEdit) applyUpdate(ctx context.Context, update *slotUpdate, remainin
 // recordLostVoters lists in described the votes that the log or a damaged slot names, and that no source has supplied.
 func (e *packEdit) recordLostVoters(update *slotUpdate, described *archive.Slot) error {
 	named := update.expected.GetLateVoters()
-	if update.isDamaged {
+	if update.isDamaged && !update.hasAllStoredVotes() {
 		named |= update.slot.Ballots.First
+	}
+	if decided := update.event.Record.Decision; decided != nil && decided.Timing != nil {
+		// The timing has one element for each replica of the decision's membership.
+		named &= 1<<len(decided.Timing.BallotMilliseconds) - 1 | update.expected.GetLateVoters()
 	}
 	lost := named &^ described.Ballots.First &^ described.LostVoters
 	// A tally that is closed without the nodes' description may lack votes that nothing names.
@@ -250,6 +254,13 @@ func (e *packEdit) recordLostVoters(update *slotUpdate, described *archive.Slot)
 	}
 	described.LostVoters |= lost
 	return nil
+}
+
+// hasAllStoredVotes reports whether the extents hold every vote that was written to them, so that a further bit of the slot's
+// masks is itself the damage. The certificate covers the counted votes, and the slot's digest the late ones.
+func (u *slotUpdate) hasAllStoredVotes() bool {
+	bundle := u.own.Bundle
+	return u.own.IsVerified && u.slot.LateVotesDigest == evidence.HashLateVotes(bundle.Votes, bundle.SecondVotes, record.NewBallotSet(bundle.Votes, bundle.SecondVotes))
 }
 
 // planExtents gives described the stored extents that it keeps, and returns the content of a further one, or nil.
