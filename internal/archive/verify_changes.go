@@ -3,12 +3,14 @@ package archive
 import (
 	"context"
 	"fmt"
+	"math/bits"
 	"sync"
 	"time"
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/internal/concurrency/ticketlock"
+	"github.com/lorvane/quorate/internal/protocol/evidence"
 	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
 )
@@ -102,6 +104,37 @@ func (c *logChanges) findDeletion(event *verify.Event) (_ Absence, erasureIndex 
 		return Dropped, 0
 	}
 	return "", 0
+}
+
+func (c *logChanges) getHorizon() time.Time {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.horizon
+}
+
+// isSubmittedBeforeHorizon reports whether the decision of event certifies a submission before the horizon. The nodes may
+// drop such a claim before a bucket has it, even if it was decided after the horizon.
+func (c *logChanges) isSubmittedBeforeHorizon(event *verify.Event) bool {
+	decided := event.Record.Decision
+	if decided == nil || decided.Timing == nil {
+		return false
+	}
+	return decided.Timing.AdmissionTime.Add(-time.Duration(decided.Timing.LineMilliseconds) * time.Millisecond).Before(c.getHorizon())
+}
+
+// countAuthorsWithoutRetainedRationale counts the replicas with a rationale that bundle lacks, and that retention keeps.
+// Retention deletes each segment whose number, a time in Unix nanoseconds that the vote signs, precedes the horizon.
+func (c *logChanges) countAuthorsWithoutRetainedRationale(bundle *verify.AuditBundle) int {
+	var (
+		authorMask uint64
+		horizon    = c.getHorizon()
+	)
+	for _, vote := range bundle.ListBallots() {
+		if lacksRationale(vote) && !time.Unix(0, int64(evidence.NewRationaleRequest(vote).Segment)).Before(horizon) {
+			authorMask |= 1 << uint(vote.Replica)
+		}
+	}
+	return bits.OnesCount64(authorMask)
 }
 
 // waitForDeletion is findDeletion for an index that may be newer than the records that have been read.

@@ -25,7 +25,7 @@ type EvidenceSummary struct {
 	// PendingCount is the number of the newest records, whose evidence is not archived yet.
 	PendingCount uint64
 	// LostCount is the number of records that lack their claim, a vote that the log names, the content of a damaged extent, or
-	// the rationales of more than f authors. Nothing certifies a loss.
+	// the rationales of more than f authors, unless retention has let the nodes delete those. Nothing certifies a loss.
 	LostCount uint64
 	// MissingRationaleCount is the number of votes without their rationale, which a Byzantine author can withhold.
 	MissingRationaleCount uint64
@@ -157,7 +157,7 @@ func (c *evidenceCheck) checkRecord(ctx context.Context, pack *Pack, event *veri
 	}
 	checked.Slot = DescribeBundle(checked.Bundle, slot, expected)
 	missingCount := len(checked.Bundle.ListMissingRationales())
-	lacksHonestRationale := missingCount > c.getFaultLimit(event)
+	lacksHonestRationale := c.changes.countAuthorsWithoutRetainedRationale(checked.Bundle) > c.getFaultLimit(event)
 	if lacksHonestRationale && index >= c.completeIndex {
 		// The complete cursor has yet to look in the other bucket.
 		return checked, c.countPending(pack, event, summary)
@@ -202,6 +202,10 @@ func (c *evidenceCheck) checkAbsence(ctx context.Context, pack *Pack, checked ch
 		summary.ErasedCount++
 	case deletion == Dropped:
 		summary.DroppedCount++
+	case absence == Lost && c.changes.isSubmittedBeforeHorizon(checked.event):
+		// The slot stays lost, because another bucket may still have the claim.
+		summary.DroppedCount++
+		return checked, nil
 	case absence == Lost:
 		summary.LostCount++
 		checked.isLost = true

@@ -8,6 +8,6 @@
 
 **Fix.** Only a record before the horizon may be dropped. It reads every snapshot, and requires one after an accepted loss. It reads newer records before it rejects a deletion, and repeats a pack whose index has changed. The absence of more than f authors' rationales counts as a loss.
 
-**Cost.** A forged deletion is reported after 3 s. A claim that was in flight at the horizon, and that no bucket got before the nodes dropped it, counts as lost.
+**Cost.** A forged deletion is reported after 3 s. Claims in flight at the horizon needed [a further fix](verify-counted-retention-as-a-loss.md).
 
 **Test.** `verify_test.go` in `internal/archive/archiver`.

@@ -1,13 +1,17 @@
 package archiver_test
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/lorvane/quorate/internal/archive"
 	"github.com/lorvane/quorate/internal/archive/bucket"
+	"github.com/lorvane/quorate/internal/node"
+	"github.com/lorvane/quorate/internal/testutil/selection"
 	"github.com/lorvane/quorate/internal/testutil/testcluster"
 	"github.com/lorvane/quorate/record"
 )
@@ -19,6 +23,36 @@ func TestVerifyCountsALossJustAfterTheHorizonAsLost(t *testing.T) {
 	require.NoError(t, err)
 	submitClaims(t, c.Cluster, 1, claimCount)
 	c.runArchiver(evictedSource{c.NewClient()}, archive.EvidenceSummary{DroppedCount: 1, LostCount: claimCount})
+}
+
+// Two of four replicas answer before the horizon, and the decision follows it.
+func TestVerifyCountsNoLossInAClaimThatWasInFlightAtTheHorizon(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	t.Parallel()
+	var isClosed atomic.Bool
+	isClosed.Store(true)
+	c, objects := startCluster(t, testcluster.Options{NodeCount: 4, Expiry: time.Minute, ConfigureNode: func(index int, options *node.Options) {
+		if index >= 2 {
+			options.Model = gatedModel{options.Model, &isClosed}
+		}
+	}})
+	var submission errgroup.Group
+	submitter := c.NewClient()
+	submission.Go(func() error {
+		_, err := submitter.Decide(t.Context(), testcluster.NewClaim(0))
+		return err
+	})
+	time.Sleep(5 * time.Second)
+	_, err := openAdmin(t, c).SetRetention(t.Context(), time.Now(), true)
+	require.NoError(t, err)
+	isClosed.Store(false)
+	require.NoError(t, submission.Wait())
+
+	stop := startArchiverOf(t, c, evictedSource{c.NewClient()})
+	waitUntilComplete(t, c, objects, archive.EvidenceSummary{DroppedCount: 1})
+	stop()
+	startArchiver(t, c)
+	waitUntilComplete(t, c, objects, archive.EvidenceSummary{IntactCount: 1, MissingRationaleCount: 2})
 }
 
 func TestVerifyFollowsAnErasureAfterItsCheckpoint(t *testing.T) {
