@@ -14,6 +14,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
@@ -362,4 +363,36 @@ func TestABucketIsDroppedOnlyOnceTheOtherIsFull(t *testing.T) {
 	summary, err := verifyEvidence(t, c, second)
 	require.NoError(t, err)
 	require.Equal(t, archive.EvidenceSummary{IntactCount: 5}, summary)
+}
+
+// The first command waits for its kept bucket, because no archiver runs until the concurrent commands have been executed.
+func TestSetArchiveRefusesIfTheBucketsChangeDuringItsReadBack(t *testing.T) {
+	for _, changeCount := range []int{0, 1, 2} {
+		t.Run(fmt.Sprintf("%d changes", changeCount), func(t *testing.T) {
+			c := startDirectoryCluster(t, 2, 4)
+			submitClaims(t, c.Cluster, 0, claimCount)
+			urls, session, other := slices.Clone(c.Config.Archives), openAdmin(t, c.Cluster), openAdmin(t, c.Cluster)
+			// This changes nothing, and connects the session.
+			_, err := session.SetArchive(t.Context(), urls, false)
+			require.NoError(t, err)
+			var command errgroup.Group
+			command.Go(func() error {
+				_, err := session.SetArchive(t.Context(), urls[1:], false)
+				return err
+			})
+			time.Sleep(3 * time.Second)
+			_, err = other.ChangeHistory(t.Context(), record.ActionEraseHistory, testcluster.NewClaim(0).ID)
+			require.NoError(t, err)
+			for _, list := range [][]string{{urls[1], "file://" + t.TempDir()}, urls}[:changeCount] {
+				_, err = other.SetArchive(t.Context(), list, true)
+				require.NoError(t, err)
+			}
+			startArchiver(t, c.Cluster)
+			if changeCount == 0 {
+				require.NoError(t, command.Wait())
+			} else {
+				require.ErrorContains(t, command.Wait(), "has changed the buckets during the checks")
+			}
+		})
+	}
 }

@@ -1,6 +1,7 @@
 package archiver_test
 
 import (
+	"context"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/lorvane/quorate/internal/archive"
 	"github.com/lorvane/quorate/internal/archive/bucket"
 	"github.com/lorvane/quorate/internal/node"
+	"github.com/lorvane/quorate/internal/node/model"
 	"github.com/lorvane/quorate/internal/testutil/selection"
 	"github.com/lorvane/quorate/internal/testutil/testcluster"
 	"github.com/lorvane/quorate/record"
@@ -25,15 +27,33 @@ func TestVerifyCountsALossJustAfterTheHorizonAsLost(t *testing.T) {
 	c.runArchiver(evictedSource{c.NewClient()}, archive.EvidenceSummary{DroppedCount: 1, LostCount: claimCount})
 }
 
+// reportingModel signals each reply, unless replies is full.
+type reportingModel struct {
+	model.Model
+	replies chan<- struct{}
+}
+
+func (m reportingModel) Ask(ctx context.Context, call model.Call) (model.Reply, error) {
+	reply, err := m.Model.Ask(ctx, call)
+	select {
+	case m.replies <- struct{}{}:
+	default:
+	}
+	return reply, err
+}
+
 // Two of four replicas answer before the horizon, and the decision follows it.
 func TestVerifyCountsNoLossInAClaimThatWasInFlightAtTheHorizon(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	t.Parallel()
 	var isClosed atomic.Bool
+	replies := make(chan struct{}, 2)
 	isClosed.Store(true)
 	c, objects := startCluster(t, testcluster.Options{NodeCount: 4, Expiry: time.Minute, ConfigureNode: func(index int, options *node.Options) {
 		if index >= 2 {
 			options.Model = gatedModel{options.Model, &isClosed}
+		} else {
+			options.Model = reportingModel{options.Model, replies}
 		}
 	}})
 	var submission errgroup.Group
@@ -42,7 +62,10 @@ func TestVerifyCountsNoLossInAClaimThatWasInFlightAtTheHorizon(t *testing.T) {
 		_, err := submitter.Decide(t.Context(), testcluster.NewClaim(0))
 		return err
 	})
-	time.Sleep(5 * time.Second)
+	<-replies
+	<-replies
+	// The nodes seal the segments of those replies.
+	time.Sleep(4 * time.Second)
 	_, err := openAdmin(t, c).SetRetention(t.Context(), time.Now(), true)
 	require.NoError(t, err)
 	isClosed.Store(false)

@@ -46,6 +46,8 @@ type Session struct {
 	abandonedURLs map[int][]string
 	// archiveOptions are those of the last SetArchive.
 	archiveOptions archiveOptions
+	// checkedStatuses precede the checks of the last SetArchive.
+	checkedStatuses []record.Status
 	// allowsVoidRecords is set by AllowVoidRecords.
 	allowsVoidRecords bool
 	reportPlan        func(display.MembershipEffect) error
@@ -135,8 +137,12 @@ func (s *Session) SetAdmins(ctx context.Context, admins cluster.Admins) ([]Outco
 // outcomes so far.
 func (s *Session) applyToAll(ctx context.Context, command record.AdminCommand) (outcomes []Outcome, err error) {
 	isNeeded := make([]bool, len(s.config.Cluster.Committees))
+	sequences := make([]uint64, len(isNeeded))
 	for committee := range isNeeded {
-		if _, isNeeded[committee], err = s.checkCommand(ctx, committee, command); err != nil {
+		if _, isNeeded[committee], err = s.checkCommand(ctx, committee, command); isNeeded[committee] && command.Action == record.ActionSetArchive {
+			sequences[committee], err = s.findArchiveSequence(ctx, s.checkedStatuses[committee])
+		}
+		if err != nil {
 			return nil, describeFailure(command, committee, err)
 		}
 	}
@@ -148,6 +154,7 @@ func (s *Session) applyToAll(ctx context.Context, command record.AdminCommand) (
 	for committee := range isNeeded {
 		outcome := Outcome{Committee: committee}
 		if isNeeded[committee] {
+			command.Sequence = sequences[committee]
 			if outcome, err = s.issueCommand(ctx, committee, command); err != nil {
 				return outcomes, describePartialEffect(err, outcomes)
 			}

@@ -48,7 +48,7 @@ func (s *Session) SetArchive(ctx context.Context, urls []string, abandonsCurrent
 			return nil, fmt.Errorf("committee %d has rules version %d; run quorate admin activate-rules first", status.Committee, status.RulesVersion)
 		}
 	}
-	s.archiveOptions.AbandonsCurrent = abandonsCurrent
+	s.archiveOptions.AbandonsCurrent, s.checkedStatuses = abandonsCurrent, statuses
 	if err := s.checkDroppedBuckets(ctx, urls, s.archiveOptions); err != nil {
 		return nil, err
 	}
@@ -192,7 +192,7 @@ func (s *Session) checkDroppedBucketLeadsOn(ctx context.Context, kept *archive.V
 			if err != nil {
 				return err
 			}
-			if admin := entry.Admin; admin != nil && admin.Applied && admin.Command.Action == record.ActionSetArchive {
+			if isArchiveChange(entry) {
 				return fmt.Errorf("the dropped bucket lacks record %d, which names the other one for a restore", index)
 			}
 		}
