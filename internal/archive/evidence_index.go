@@ -47,7 +47,7 @@ type Slot struct {
 	LateVotesDigest claim.Digest `json:"late_votes_digest,omitzero"`
 	// Extents holds the claim with its first votes, and then any later votes.
 	Extents []Extent `json:"extents,omitempty"`
-	// UnreadableExtents keeps the keys of damaged extents that no source could replace in full, in case their part is restored.
+	// UnreadableExtents keeps all keys of a damaged slot that no source could replace in full, in case the damaged part is restored.
 	UnreadableExtents []Extent `json:"unreadable_extents,omitempty"`
 	// UnreadableRationales holds the ballots whose rationale UnreadableExtents may have. Any other was absent before the damage.
 	UnreadableRationales record.BallotSet `json:"unreadable_rationales,omitzero"`

@@ -1,6 +1,7 @@
 package archiver_test
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 
@@ -33,6 +34,22 @@ func TestABallotMaskThatNamesNoReplicaIsRepairedWithoutADigest(t *testing.T) {
 		slot.Ballots.First, slot.LateVotesDigest = slot.Ballots.First|1<<4, claim.Digest{}
 	})
 	c.runArchiver(evictedSource{c.NewClient()}, allIntact)
+}
+
+// An earlier version of the index with a key that the current one lacks would outlive the erasure of any other claim in it.
+func TestASlotThatHasLostOneExtentKeepsTheKeysOfAll(t *testing.T) {
+	c := startDirectoryCluster(t, 1, 13)
+	c.archiveLateVotes()
+	earlier := c.openPack(0).Slots[0].Extents
+	require.Greater(t, len(earlier), 1)
+	c.changeFirstSlot(func(slot *archive.Slot) { slot.Extents[len(earlier)-1].Part = "absent" })
+	for range 2 {
+		c.runArchiver(evictedSource{c.NewClient()}, archive.EvidenceSummary{IntactCount: claimCount - 1, LostCount: 1})
+		current := c.openPack(0).Slots[0].ListAllExtents()
+		for _, extent := range earlier {
+			require.True(t, slices.ContainsFunc(current, func(listed archive.Extent) bool { return bytes.Equal(listed.Key, extent.Key) }))
+		}
+	}
 }
 
 func TestALateVoteThatWasRemovedFromTheOnlyCopyIsLost(t *testing.T) {

@@ -266,14 +266,13 @@ func (u *slotUpdate) hasAllStoredVotes() bool {
 // planExtents gives described the stored extents that it keeps, and returns the content of a further one, or nil.
 func (u *slotUpdate) planExtents(described *archive.Slot) *verify.AuditBundle {
 	if missing := *described.MissingRationales; len(u.stillUnreadable) > 0 && (described.LostVoters != 0 || missing.Subtract(u.slot.UnreadableRationales) != missing) {
-		described.UnreadableExtents, described.UnreadableRationales = u.stillUnreadable, u.slot.UnreadableRationales
+		described.UnreadableExtents, described.UnreadableRationales = u.slot.UnreadableExtents, u.slot.UnreadableRationales
 	}
 	if u.isDamaged && described.LacksEvidenceOf(u.slot) {
-		replaced := u.own.UnreadableExtents
-		if !u.own.IsVerified {
-			replaced = u.slot.Extents
+		if !u.own.IsVerified || len(u.own.UnreadableExtents) > 0 {
+			// With the readable ones too, no earlier version of the index has a key of this slot that the current one lacks.
+			described.UnreadableExtents = slices.Concat(described.UnreadableExtents, u.slot.Extents)
 		}
-		described.UnreadableExtents = slices.Concat(described.UnreadableExtents, replaced)
 		described.UnreadableRationales = described.UnreadableRationales.Merge(u.slot.ListRationales())
 	}
 	if !u.own.IsVerified || u.isDamaged {
