@@ -76,30 +76,76 @@ func (s *Session) checkDroppedBuckets(ctx context.Context, urls []string, option
 			return fmt.Errorf("the new list keeps none of %q, which may hold the only copy of old claims; "+
 				"keep one until the new bucket is full, or pass --abandon-current", status.Archives)
 		}
-		if err := s.checkSecondCopy(ctx, status.Committee, urls, status.Archives[keptIndex], options); err != nil {
+		if err := s.checkSecondCopy(ctx, status, urls, status.Archives[keptIndex], options); err != nil {
 			return err
 		}
 		if err := s.waitForKeptBucket(ctx, status, status.Archives[keptIndex], status.Archives[droppedIndex], options); err != nil {
 			return err
 		}
 		// The first eviction may have occurred during the wait.
-		if err := s.checkSecondCopy(ctx, status.Committee, urls, status.Archives[keptIndex], options); err != nil {
+		if err := s.checkSecondCopy(ctx, status, urls, status.Archives[keptIndex], options); err != nil {
 			return err
 		}
 	}
 	return err
 }
 
-// checkSecondCopy fails if a node has evicted claims that urls, which includes keptURL, may hold only once.
-func (s *Session) checkSecondCopy(ctx context.Context, committee int, urls []string, keptURL string, options archiveOptions) error {
-	hasEvicted := slices.ContainsFunc(s.client.ListNodeHealth()[committee], func(node client.NodeHealth) bool { return node.EvictedTimeMs > 0 })
-	if options.AllowsSingleCopy || !hasEvicted {
+// checkSecondCopy fails if the nodes lack claims that urls, which includes keptURL, may hold only once.
+func (s *Session) checkSecondCopy(ctx context.Context, status record.Status, urls []string, keptURL string, options archiveOptions) error {
+	if options.AllowsSingleCopy {
 		return nil
 	}
-	if err := proveSecondCopy(ctx, committee, urls, keptURL); err != nil {
-		return fmt.Errorf("the nodes have evicted claims, and the new list may hold only one copy of them: %w; name a second bucket, or pass --allow-single-copy", err)
+	cause := proveSecondCopy(ctx, status.Committee, urls, keptURL)
+	if cause == nil {
+		return nil
 	}
-	return nil
+	if lacksClaims, err := s.mayNodesLackClaims(ctx, status); err != nil || !lacksClaims {
+		return err
+	}
+	return fmt.Errorf("the nodes have evicted claims or were restored without them, and the new list may hold only one copy of them: %w; "+
+		"name a second bucket, or pass --allow-single-copy", cause)
+}
+
+// mayNodesLackClaims reports whether the buckets may hold the only copies of a claim.
+// A restore brings no claim back to the nodes, and they do not report that as an eviction.
+func (s *Session) mayNodesLackClaims(ctx context.Context, status record.Status) (bool, error) {
+	hasEvicted := slices.ContainsFunc(s.client.ListNodeHealth()[status.Committee], func(node client.NodeHealth) bool { return node.EvictedTimeMs > 0 })
+	if hasEvicted {
+		return true, nil
+	}
+	isMissing, err := s.isOldestClaimMissing(ctx, status)
+	// Directories from a backup have the oldest claim, and lack later ones.
+	return isMissing || len(s.client.GetLossAcceptance(status.Committee)) > 0, err
+}
+
+// isOldestClaimMissing skips the claims that an erasure or retention deletes.
+func (s *Session) isOldestClaimMissing(ctx context.Context, status record.Status) (_ bool, err error) {
+	var index uint64
+	if !status.RetentionHorizon.IsZero() {
+		if index, err = s.client.FindTimeIndex(ctx, status.Committee, status.RetentionHorizon); err != nil {
+			return false, err
+		}
+	}
+	for index < status.LogSize {
+		events, err := s.client.ReadLog(ctx, status.Committee, index, int(min(status.LogSize-index, client.MaxAuditBatchSize)))
+		if err != nil {
+			return false, err
+		}
+		index += uint64(len(events))
+		for _, event := range events {
+			if !archive.HasEvidence(event.Record) {
+				continue
+			}
+			states, err := s.client.ListAuditStates(ctx, status.Committee, []uint64{event.Certificate.Index}, status.LogSize)
+			if err != nil {
+				return false, err
+			}
+			if state := states[0].Status; state != client.AuditErased && state != client.AuditDropped {
+				return state == client.AuditMissing, nil
+			}
+		}
+	}
+	return false, nil
 }
 
 // proveSecondCopy counts a bucket that has yet to be filled as a copy. That bucket is another one only if keptURL has an ID, which it lacks.
