@@ -97,7 +97,8 @@ func (s *simulation) checkVerification(whole objectMap) {
 		case 0:
 			key := drawElement(s, s.listTileKeys(whole))
 			// An earlier generation can supply a deleted tile.
-			isOnlyCopy := len(whole.listKeys(key[strings.Index(key, "/tile/"):])) == 1
+			_, tilePath, _ := strings.Cut(key, "/tile/")
+			isOnlyCopy := len(whole.listKeys("/tile/"+tilePath)) == 1
 			damage, loss = s.damageObject(objects, key, isDeletion && isOnlyCopy), errors.New("a tile is damaged")
 		case 1, 2:
 			key := drawElement(s, evidenceKeys)
