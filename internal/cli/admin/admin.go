@@ -191,6 +191,7 @@ func (s *Session) issueCommand(ctx context.Context, committee int, command recor
 		outcome.Event, err = s.client.ExecuteApproved(ctx, approved)
 	}
 	err = s.reconcileFailure(ctx, &outcome, command, err)
+	s.waitForEarlierAttempts(ctx, outcome, command)
 	return outcome, err
 }
 

@@ -98,6 +98,7 @@ func (s *Session) ApplyProposal(ctx context.Context, path string) ([]Outcome, er
 		if err := s.reconcileFailure(ctx, &outcome, approved.Command, err); err != nil {
 			return outcomes, describePartialEffect(err, outcomes)
 		}
+		s.waitForEarlierAttempts(ctx, outcome, approved.Command)
 		outcomes = append(outcomes, outcome)
 	}
 	return outcomes, nil
