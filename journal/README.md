@@ -22,6 +22,8 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 
 ## Voting and calibration
 
+- [first-answers](first-answers.md): Counting every ballot of a claim for its payment, in rules version 6.
+- [first-answers-cost](first-answers-cost.md): What that costs in settled claims.
 - [finalization](finalization.md): Paying on a conclusive tally. It **replaces** caution, the window margin, slow replicas and the revote below.
 - [decision-rule](decision-rule.md): Thresholds, contests and caution against wrong commits.
 - [ledger-responsiveness](ledger-responsiveness.md): Whom a tally awaited, judged by rounds and votes. **Replaced** by [answer-window](answer-window.md).
@@ -38,6 +40,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 
 ## Models
 
+- [lost-samples](lost-samples.md): Why a repeated call may deny but not approve, and the check on 13 real nodes.
 - [model-adapter](model-adapter.md): The adapter against real servers.
 - [canonicalizer](canonicalizer.md): Parsing and generating a reply cheaply.
 - [checker-cost](checker-cost.md): Bounding the cost of a policy's rules.
@@ -89,6 +92,10 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 
 ## Storage
 
+- [archive-slots](archive-slots.md): Slots that only gain evidence, and one definition of complete evidence.
+- [archive-watermarks](archive-watermarks.md): Proof for showing a payment, evicting, and dropping a bucket.
+- [restore-buckets](restore-buckets.md): Which buckets a restore must read, and 20 losses of all disks.
+- [shards-at-voter-changes](shards-at-voter-changes.md): The evidence that a change of the voters needs.
 - [ledger-storage](ledger-storage.md): The ledger's rows, snapshots and archive.
 - [storage-faults](storage-faults.md): What a node does with a damaged store.
 - [value-files](value-files.md): Writing large values once. **Partly replaced** by [the stages and the block log](../docs/internals/architecture.md#inside-a-node).
@@ -131,6 +138,8 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 
 ## Tests and reviews
 
+- [archive-simulation](archive-simulation.md): A seeded judge of the archiver, eviction and restore.
+- [version-6-test-changes](version-6-test-changes.md): A second reading of the tests that version 6 changed.
 - [simulation](simulation.md): Running production replicas from one seed.
 - [attack-search](attack-search.md): Searching for attacks against an oracle.
 - [benchmark-harness](benchmark-harness.md): How the benchmark takes its measures.
@@ -158,33 +167,52 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 
 ### Open, wholly or in part
 
-- [An archiver that had missed a takeover published its checkpoint](bugs/archiver-writes-after-takeover.md)
+- [A brief fault of all endpoints sends unanimous claims to a person (open)](bugs/brief-fault-costs-approvals.md)
 - [A node on congested links reported a halt](bugs/congestion-reported-as-a-halt.md)
+- [The addresses of added replicas could not be changed](bugs/copy-reaches-added-nodes.md)
+- [A corrected row was admitted after the amendment that follows it](bugs/corrected-row-replaces-later-amendment.md)
 - [Distant replicas lose every vote](bugs/distant-replicas-lose-votes.md)
-- [An acceptance of an earlier release kept empty nodes from copying a backup](bugs/earlier-acceptance-blocks-empty-nodes.md)
+- [Membership changes slow the feeds (open)](bugs/epochs-slow-the-feed.md)
+- [An erasure stalls between two versions of a segment](bugs/erasure-stalls-between-two-versions.md)
+- [The kept side of a fork executed, and owed, the claims of the discarded side](bugs/fork-sides-mix.md)
 - [On a slow gateway link, certified decisions reach their callers late (partly open)](bugs/hedged-log-reads-congest-slow-link.md)
+- [A ballot after an eviction stops an archiver of `61b2c117`](bugs/late-ballot-stops-old-archiver.md)
 - [A long round trip slows the recovery of a node (open)](bugs/latency-limits-catch-up.md)
+- [Five kinds of unquoted line break still cut a narrative (open)](bugs/line-break-check-has-gaps.md)
 - [One lost archive entry kept all older ones from new disks](bugs/lost-entry-stops-backfill.md)
 - [A faulty replica can fail the migration from format 1](bugs/migration-needs-one-cut.md)
+- [One record stopped the eviction of all later ones](bugs/one-record-stops-eviction.md)
+- [A paused archiver stops the gateway whose directory it shares (open)](bugs/paused-archiver-stops-gateway.md)
 - [A burst on a slow link raised the limit on shards](bugs/queue-raises-shard-limit.md)
-- [A flood of claims that get 429 from the model refused other keys](bugs/rate-limited-flood-refuses-other-keys.md)
-- [A restored peer of an earlier release counted as intact](bugs/restored-peer-of-an-earlier-release.md)
+- [A rehearsal's bucket halted the original, and a restore then voided paid claims](bugs/rehearsal-bucket-halts-the-original.md)
+- [A rehearsal of a restore could supersede the real archive](bugs/rehearsal-supersedes-the-archive.md)
+- [A repeated call replaced a slow or cut denial with an approval](bugs/repeated-call-replaces-denial.md)
 - [Admitted claims miss 30 s on saturated processors](bugs/saturated-processors-delay-claims.md)
+- [The scrub missed altered evidence](bugs/scrub-missed-altered-evidence.md)
+- [A silent holder: first a lost rationale, now a stop of eviction](bugs/silent-holder-stops-eviction.md)
 - [A partition stops ordering if its only bridge is slow](bugs/slow-bridge-stops-ordering.md)
 - [Claims in flight miss 30 s during a lasting slowdown](bugs/slowdown-delays-admitted-claims.md)
+- [A claim was paid again under the ID that a spreadsheet had made (partly open)](bugs/spreadsheet-id-paid-twice.md)
 - [Some texts survive an erasure (partly open)](bugs/texts-survive-an-erasure.md)
+- [A truncated prompt could vote (now a documented limit)](bugs/truncated-prompt-votes.md)
 - [A burst beyond an undeclared limit is late (open)](bugs/undeclared-limit-delays-claims.md)
+- [`archive verify` counted what retention had deleted as lost](bugs/verify-counted-retention-as-a-loss.md)
 
 ### Fixed, unless the entry says otherwise
 
 - [Callers that disconnected freed the send window](bugs/abandoned-bytes-free-send-window.md)
 - [Abandoned submissions kept their sockets during an outage](bugs/abandoned-requests-keep-sockets.md)
+- [An abort ignored its late denials, and a retry was paid](bugs/abort-ignores-late-dissent.md)
+- [Aborted amendments stopped the whole committee](bugs/aborted-amendments-stall-execution.md)
 - [A generation that Ollama aborted could vote](bugs/aborted-ollama-generation-votes.md)
+- [The denials in two aborts of one claim were never combined](bugs/aborts-do-not-combine-dissent.md)
 - [A node abstained without a call although its endpoint worked again](bugs/abstention-after-recovery.md)
+- [An abstention let a disputed claim be paid](bugs/abstention-counts-as-consent.md)
 - [`accept-loss` blamed a healthy node](bugs/accept-loss-blames-a-healthy-node.md)
 - [`accept-loss` timed out without naming a rejected checkpoint](bugs/accept-loss-hides-a-rejection.md)
 - [`accept-loss` reported only a timeout after it had taken effect](bugs/accept-loss-hides-its-effect.md)
 - [accept-loss printed two counts of the kept records](bugs/accept-loss-miscounts-kept-records.md)
+- [`accept-loss` kept no record beside a full archive](bugs/accept-loss-overlooks-the-archive.md)
 - [`accept-loss` voided a log that a running node of format 1 held](bugs/accepted-loss-ignores-format-1-holder.md)
 - [An accepted loss revived retired keys](bugs/accepted-loss-revives-keys.md)
 - [An accepted loss revived records that an earlier one had voided](bugs/accepted-loss-revives-void-records.md)
@@ -192,7 +220,9 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A failed admin command changed some committees](bugs/admin-command-applies-partly.md)
 - [An admin command failed long before its timeout](bugs/admin-command-ignores-timeout.md)
 - [An admin command could succeed on a stale status](bugs/admin-reads-stale-status.md)
+- [`set-archive` takes an alias for a new, empty bucket](bugs/alias-passes-for-a-new-bucket.md)
 - [The all-clear did not depend on the shards that votes require](bugs/all-clear-without-voted-shards.md)
+- [One flipped bit in a ballot mask became a permanent loss](bugs/altered-ballot-mask-became-a-loss.md)
 - [One amendment admitted a whole waiting history beyond the admission limit](bugs/amendment-admits-whole-history.md)
 - [An amendment after a failed line was committed](bugs/amendment-after-failed-line.md)
 - [One amendment cost its client key all turns in the waiting line](bugs/amendment-blocks-its-key.md)
@@ -201,11 +231,15 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [An amendment got a final 409 while its original was being uploaded](bugs/amendment-passes-uploading-original.md)
 - [A later amendment prevented the retry of an abort](bugs/amendment-supersedes-batch-retry.md)
 - [An applied proposal stopped a running node](bugs/applied-activation-stops-old-node.md)
+- [An update replaced a slot with a poorer one](bugs/archive-update-replaced-a-slot.md)
+- [`archive verify` passed damaged buckets, and failed an intact one](bugs/archive-verify-misjudged-buckets.md)
+- [The archiver stored unverified parts of one node's reply](bugs/archiver-stored-unverified-parts-of-a-reply.md)
+- [An archiver that had missed a takeover published its checkpoint](bugs/archiver-writes-after-takeover.md)
 - [A second attempt failed after a repeated row](bugs/attempt-after-repeated-row.md)
 - [Requests for slow rationales filled a gateway's link](bugs/audit-broadcast-fills-link.md)
 - [The back-fill of the archive never completed on a slow link](bugs/backfill-livelock.md)
-- [A backlog drained slowly after an overload](bugs/backlog-drains-slowly.md)
 - [Claims missed 30 s after a migration under load](bugs/backlog-after-a-migration.md)
+- [A backlog of retried claims drained slowly after an overload](bugs/backlog-drains-slowly.md)
 - [After an outage, the waiting ballots used up their retries on 429](bugs/backlog-of-outage-exhausts-retries.md)
 - [A backup call's denial was held past the expiry](bugs/backup-answer-misses-expiry.md)
 - [Over HTTP/2, a backup call used the connection of its lost request](bugs/backup-call-shares-dead-connection.md)
@@ -219,6 +253,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A burst on a batching endpoint aborts admitted claims](bugs/burst-on-a-batching-endpoint-aborts.md)
 - [The test of a burst on a slow machine failed now and then](bugs/burst-test-failed-intermittently.md)
 - [A byte-order mark between concatenated exports stopped the run](bugs/byte-order-mark-between-exports.md)
+- [A truncated prompt votes if each byte is a token and the server reports no usage](bugs/byte-tokens-exceed-estimate.md)
 - [A response cache turned one sample into four votes](bugs/cache-shared-by-replicas.md)
 - [An interrupted batch paged with `QuorateRequestsFailing`](bugs/canceled-requests-page.md)
 - [A restarted node of a small committee stopped catching up](bugs/catch-up-livelock.md)
@@ -226,10 +261,13 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [An amendment that changed the amount earned no refund](bugs/changed-amount-earns-no-refund.md)
 - [A replica could make the status unreadable](bugs/changing-versions-block-status.md)
 - [Nothing pinned the Unicode tables and the cost estimates of the checker](bugs/checker-depends-on-toolchain.md)
+- [The circuit opened late after `Retry-After`, and kept closing on slow errors](bugs/circuit-misses-outage.md)
 - [A claim was paid while ballots that contested it were still accepted](bugs/claim-paid-before-dissent.md)
 - [A client that missed every replacement never connected](bugs/client-misses-key-rotation.md)
 - [`verify` and `submit --dry-run` ignored the first signal](bugs/commands-ignore-signal.md)
+- [A complete page omitted payments that the feed had shown](bugs/complete-page-omits-shown-payments.md)
 - [Concurrent fillers delayed a denial on a server with one slot](bugs/concurrent-fillers-drop-dissent.md)
+- [A 409 counted as a stored part](bugs/conflict-counted-as-a-stored-part.md)
 - [The conformance checker missed reordered and refused submissions](bugs/conformance-misses-order-and-refusals.md)
 - [An action of the console outlived its sign-out](bugs/console-action-outlives-sign-out.md)
 - ["Newest decisions" omitted a committee after a gateway restart](bugs/console-activity-order.md)
@@ -241,13 +279,17 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [During an outage, the console blocked readable claims and called hidden data absent](bugs/console-outage-pages.md)
 - [The page of a settled claim kept showing an overturned payout](bugs/console-outdated-payout.md)
 - [An outdated page of the console read its whole history every 2 s](bugs/console-rereads-history.md)
+- [The console swapped two right-to-left names in an English sentence](bugs/console-swaps-names.md)
 - [The console did not say whether a resolution was saved](bugs/console-unreported-outcome.md)
+- [A contested payout still counted as waiting](bugs/contested-payout-counts-as-waiting.md)
 - [A context's cause changed the meaning of the Go client's errors](bugs/context-cause-changes-errors.md)
+- [A low estimate of the context turned a denial into an abstention (now a documented limit)](bugs/context-estimate-drops-dissent.md)
 - [Context probes delayed a timely denial until the claim was paid](bugs/context-probes-delay-dissent.md)
 - [Context probes ignored `max_concurrency` and the call budget](bugs/context-probes-exceed-limits.md)
 - [The runbook's store copy discarded claims and votes](bugs/copied-store-lacks-archive.md)
 - [Restored copies from before an upgrade continued on a timer](bugs/copied-store-of-an-earlier-release.md)
 - [A corrected attempt failed the row of its abort](bugs/corrected-attempt-fails-a-retry.md)
+- [One corrupt index stopped the archiving of new claims](bugs/corrupt-index-stopped-archiving.md)
 - [A corrupt shard index stopped every start](bugs/corrupt-shard-index-stops-start.md)
 - [The last log line of a corrupt store lacked the repair](bugs/corruption-error-on-two-lines.md)
 - [Crashes after two accepted losses left an empty node behind](bugs/crash-at-two-acceptances.md)
@@ -257,10 +299,18 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [Some accepted notations hid a CSV row](bugs/date-notation-hides-a-row.md)
 - [A burst beside lagging withholders took over 30 s](bugs/delayed-commits-exceed-30-s.md)
 - [A test of dispersal hung now and then](bugs/delivery-stops-virtual-clock.md)
+- [A denied listing of versions left erased keys](bugs/denied-listing-left-erased-keys.md)
+- [One claim with dense facts stopped the archiving of all later claims](bugs/dense-facts-stop-archiving.md)
 - [Four denials with different reasons contested nothing](bugs/differing-denials-contest-nothing.md)
+- [Two archivers corrupted a `file://` bucket, or blocked each other](bugs/directory-bucket-locks.md)
 - [Four kinds of disputed claims caused no caution](bugs/disputes-evade-caution.md)
+- [A healthy abandoned bucket missed its `set_archive` record](bugs/dropped-bucket-misses-the-move.md)
 - [A claim that is reported as dropped stayed on disk](bugs/dropped-claim-stays-on-disk.md)
+- [A node reported a shard file that it had deleted](bugs/dropped-shard-file-reported-missing.md)
+- [Dropping a hung bucket stopped the healthy one](bugs/dropping-a-hung-bucket-stopped-the-other.md)
 - [A repeated submission could miss its decision](bugs/duplicate-never-gets-decision.md)
+- [An acceptance of an earlier release kept empty nodes from copying a backup](bugs/earlier-acceptance-blocks-empty-nodes.md)
+- [A node restored from an earlier archived checkpoint stayed halted](bugs/earlier-restore-halts-a-node.md)
 - [An early abort dropped timely denials, and a retry was paid](bugs/early-abort-drops-dissent.md)
 - [Calls on waiting claims overtook those on admitted claims](bugs/early-calls-overtake-admitted-claims.md)
 - [The audit of an early commit could never be verified](bugs/early-commit-fails-its-audit.md)
@@ -273,12 +323,15 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [An emptied node fetched void blocks](bugs/emptied-node-fetches-void-blocks.md)
 - [An empty node refused the corrected cluster.json](bugs/empty-node-refuses-corrected-cluster-file.md)
 - [An empty node of a halted quorum stopped at an earlier generation](bugs/empty-node-stops-at-an-earlier-generation.md)
+- [Faults of an endpoint erased denials](bugs/endpoint-fault-becomes-abstention.md)
+- [A `400` about the policy, the account or a broken filter became an abstention](bugs/endpoint-refusal-blamed-on-claim.md)
 - [The repair of a fork installed the discarded side's admins](bugs/epoch-chain-mixes-sides-of-a-fork.md)
 - [Epoch certificates exceeded the memory reservation of a page](bugs/epochs-exceed-the-read-reservation.md)
 - [Equal key changes on both sides of a fork passed the guard](bugs/equal-key-changes-pass-the-fork-guard.md)
 - [The three hours of retention were never measured](bugs/erasure-time-unmeasured.md)
 - [An error with a usage member passed as a chunk](bugs/error-with-usage-passes-as-chunk.md)
 - [A node counted evicted segments as lost, and waited for lost entries for ever](bugs/evicted-segments-count-as-lost.md)
+- [Nodes evicted claims that no bucket had](bugs/eviction-without-proof.md)
 - [The JavaScript example changed a claim that was not UTF-8](bugs/example-replaces-invalid-utf8.md)
 - [An exhausted quota was not an outage under load](bugs/exhausted-quota-not-detected.md)
 - [One token's expiry failed and reordered the submissions of other tokens](bugs/expired-token-fails-other-tokens.md)
@@ -291,16 +344,22 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A fact's column was dropped because of its punctuation](bugs/fact-heading-dropped.md)
 - [A failed context probe cost denials for minutes](bugs/failed-filler-probe-is-reused.md)
 - [A draft in a failed stream was paid](bugs/failed-stream-counted-as-complete.md)
+- [Ballots that kept failing stopped all other late ballots](bugs/failing-ballots-fill-late-window.md)
 - [The record of false token counts never expired](bugs/false-counts-never-expire.md)
 - [A paused node reported a stalled disk](bugs/false-disk-stall.md)
 - [One faulty replica could stop an empty cluster of version 1](bugs/false-format-1-report.md)
 - [False holds added up the delays of single model outages](bugs/false-holds-stop-timers.md)
 - [Nodes counted segments as lost that no vote required](bugs/false-lost-segments.md)
+- [Faulty replicas can report room and then support nothing](bugs/false-report-of-room.md)
 - [A few fast replies of a slow model made refusals outlast their cause](bugs/fast-outliers-prolong-overload.md)
+- [A faulty author prevented its own removal](bugs/faulty-author-blocks-its-removal.md)
+- [A faulty author kept erasures pending, and delayed later ones](bugs/faulty-author-stalls-erasures.md)
+- [The measurement of the context trusted one reply, never ended, or delayed the first claims](bugs/faulty-reply-lowers-context.md)
 - [The feed lacked a record whose certificate few nodes held](bugs/feed-lags-in-partition.md)
 - [A long poll with `until` used a whole core](bugs/feed-until-busy-loop.md)
 - [A lost context probe made a working model unavailable](bugs/filler-probe-blocks-outage-probe.md)
 - [A finished long read was discarded with 503](bugs/final-token-check-reuses-expired-deadline.md)
+- [A stream that was cut in its first event counted as no sample](bugs/first-event-cut-is-no-loss.md)
 - [An endpoint that alternated between errors and replies lost denials](bugs/flapping-endpoint-drops-dissent.md)
 - [A flipped bit in the last frame of the block log was read as a torn write](bugs/flipped-bit-read-as-torn-write.md)
 - [The repair of a fork discarded the chosen side too](bugs/fork-repair-discards-chosen-side.md)
@@ -308,9 +367,9 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [The repair of a fork ignored the discarded side's `witness.json`](bugs/fork-repair-ignores-witness.md)
 - [A fork's repair mixed the epochs of both sides](bugs/fork-repair-mixes-epochs.md)
 - [The repair of a fork voided the whole log](bugs/fork-repair-voids-the-log.md)
-- [The kept side of a fork executed, and owed, the claims of the discarded side](bugs/fork-sides-mix.md)
 - [Backups of format 1 could not be restored after a later key change](bugs/format-1-backup-after-a-key-change.md)
 - [A node with data of format 1 could not join migrated peers](bugs/format-1-node-never-joins.md)
+- [A record time in the future stopped the release timeout](bugs/future-time-stops-release-timeout.md)
 - [A backup made of hard links counted as intact](bugs/hard-linked-backup-counts-as-intact.md)
 - [Default hedging added wrong commits](bugs/hedging-hides-dissent.md)
 - [The 8-of-13 code lost rationales with six lost disks](bugs/high-rate-code-loses-rationales.md)
@@ -318,22 +377,26 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [Amendments on one HTTP/2 connection committed out of order](bugs/http2-streams-reorder.md)
 - [Filler probes that hang delay a denial beyond the expiry](bugs/hung-filler-probe-drops-dissent.md)
 - [An idle node reports ready during a model outage](bugs/idle-node-misses-outage.md)
-- [Faults of an endpoint erased denials](bugs/endpoint-fault-becomes-abstention.md)
 - [Idle probes used up a rate limit](bugs/idle-probes-spend-rate-limit.md)
+- [Indentation made a valid policy too large](bugs/indented-policy-exceeds-limit.md)
+- [An interrupted `add-replica` could not be repeated](bugs/interrupted-add-replica-cannot-repeat.md)
+- [`restore` had no step past an interrupted first checkpoint](bugs/interrupted-first-checkpoint.md)
 - [A crash during a state transfer deadlocked a quorum with intact disks](bugs/interrupted-transfer-deadlock.md)
 - [A typing error in a prompt aborted every claim](bugs/invalid-prompt-is-loaded.md)
 - [An invalid row did not stop all of its histories](bugs/invalid-row-reorders-history.md)
+- [Every node exited at `accept-loss`](bugs/kept-horizon-stops-all-nodes.md)
 - [A lagging node briefly reported a fork](bugs/lag-reported-as-a-fork.md)
 - [A lagging clock and a stopped node froze the record time](bugs/lagging-clock-freezes-record-time.md)
 - [Honest replicas that block many claims for long are muted](bugs/lasting-dissent-is-muted.md)
+- [A pair that blocked most claims with late ballots was never marked](bugs/late-blockers-are-never-marked.md)
 - [Some reads got their 503 after more than 8 s](bugs/late-read-timeouts.md)
 - [A node that an activation had stopped refused its upgrade](bugs/late-upgrade-refuses-replay.md)
 - [Ballots expired behind a concurrency limit that was far too low](bugs/learned-limit-drops-dissent.md)
+- [A restore had no step if only a learner held the newest data](bugs/learner-data-is-not-restored.md)
 - [The refusal of a format 1 cursor named a false cause](bugs/legacy-cursor-reported-as-void.md)
 - [Liars made honest supporters a correlated pair](bugs/liars-correlate-honest-pair.md)
 - [Liars made a replica abstaining that supported every commit](bugs/liars-mute-a-supporter.md)
 - [A token limited to $100 could take back $4,325](bugs/limited-token-lowers-total.md)
-- [Five kinds of unquoted line break still cut a narrative](bugs/line-break-check-has-gaps.md)
 - [An unquoted line break in the last column cut a narrative](bugs/line-break-cuts-narrative.md)
 - [A list of dates in a narrative stopped a batch](bugs/list-of-dates-stops-submit.md)
 - [Live claims starved late ballots](bugs/live-claims-starve-late-ballots.md)
@@ -342,28 +405,42 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A gateway signed nothing while its round trip exceeded 3 s](bugs/long-round-trip-blocks-signing.md)
 - [Distant dissenters with long rationales missed the expiry](bugs/long-round-trip-queues-shards.md)
 - [A long answer window prevented the revotes of later claims](bugs/long-window-delays-revotes.md)
+- [One lost bucket kept `take-over` from the other](bugs/lost-bucket-blocks-take-over.md)
+- [One lost claim blocked exports and retries](bugs/lost-claim-blocked-exports-and-retries.md)
 - [A lost `add-client-key` could not be repeated](bugs/lost-client-key-cannot-be-added.md)
+- [One lost part kept the keys of claims that were erased later](bugs/lost-part-kept-erased-keys.md)
 - [A lost policy was replaced by the current one, and a replay could differ](bugs/lost-policy-replaced-by-current.md)
 - [A lost request got no backup call, and its denial was lost](bugs/lost-request-gets-no-backup.md)
+- [Six faults in the first handling of lost samples](bugs/lost-samples-after-review.md)
 - [A node kept compressing with a lost vocabulary](bugs/lost-vocabulary-stays-in-use.md)
 - [After one fast reply on idle nodes, a slow model's refusals can outlast a slowdown](bugs/low-base-latency-outlasts-a-slowdown.md)
 - [A missing line break hid a row, and its history was reordered](bugs/missing-line-break-hides-row.md)
 - [A witness that was never created hid a rollback](bugs/missing-witness-hides-rollback.md)
 - [`model eval` scored against a resolution that was itself overturned](bugs/model-eval-overturned-resolution.md)
+- [`model eval` panicked when the candidate failed for a second](bugs/model-eval-panics-in-an-outage.md)
+- [A claimant could silence a family with `</think>`, and a long denial abstained without usage](bugs/narrative-tag-erases-denial.md)
 - [A new disk omitted claims that its peers retained](bugs/new-disk-prunes-open-claims.md)
+- [A new endpoint inherited the pause and the hung slots of the old one](bugs/new-endpoint-inherits-pause.md)
 - [A cluster under rules version 2 let a retry undo a denial](bugs/no-holds-before-activation.md)
 - [`QuorateNoQuorum` stayed silent while the nodes could not reach each other](bugs/no-quorum-alert-silent.md)
+- [The words of an erased history stayed in the nodes' dictionaries](bugs/node-dictionary-keeps-erased-words.md)
+- [`after=now` skipped payments that awaited the archive](bugs/now-cursor-skips-payments.md)
 - [A row whose numbers look like dates was dropped](bugs/numeric-dates-hide-a-row.md)
 - [One faulty peer made a recovering node install every old snapshot](bugs/old-snapshots-prolong-recovery.md)
 - [An old tombstone made a token revocation report success](bugs/old-tombstone-reports-revocation.md)
+- [A model that omits a marker of long probes abstains on long claims (now a documented limit)](bugs/omitted-marker-taken-for-truncation.md)
 - [One hung or blank filler probe failed every long claim for minutes](bugs/one-context-probe-fails-many-claims.md)
+- [One claim whose fetch failed stopped the archiving of later ones](bugs/one-failing-claim-stopped-archiving.md)
 - [One fast reply made an endpoint seem to queue for good](bugs/one-fast-reply-stops-hedging.md)
 - [One faulty peer could start a state transfer on a ready node](bugs/one-peer-starts-transfer.md)
 - [Decided tallies did not count against the memory limit](bugs/open-tallies-unbounded.md)
 - [`/openapi.json` omitted members of audit bundles and exports](bugs/openapi-missing-members.md)
+- [An access token of another client was accepted](bugs/other-clients-token-accepted.md)
 - [An outage counted as a disagreement](bugs/outage-counted-as-disagreement.md)
+- [A short outage hid a truncation behind a counting proxy](bugs/outage-hides-truncation.md)
 - [An outage outlasted the policy or the settings that caused it](bugs/outage-outlasts-policy-rollback.md)
 - [A gateway that was cut off served outdated payments](bugs/outdated-lists-in-partition.md)
+- [Nodes with an outdated view of a bucket let `accept-loss` void archived records](bugs/outdated-readers-hide-archived-records.md)
 - [One padded rationale made audits fail for good](bugs/oversized-rationale-blocks-audits.md)
 - [Retention did not erase an overturn that preceded a stall](bugs/overturn-before-a-stall-is-not-erased.md)
 - [After an outage of 429s, the pacer made timely denials late](bugs/pacer-delays-slow-denials.md)
@@ -375,37 +452,51 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A gateway pause let the later of two different requests for one claim ID win](bugs/pause-reorders-one-claim-id.md)
 - [A paused node reported a loss](bugs/pause-reported-as-a-halt.md)
 - [A paused gateway reordered amendments](bugs/paused-gateway-reorders.md)
+- [Payments were shown before their records were in a bucket](bugs/payments-precede-the-backfill.md)
 - [`quorate payments` repeated a page that the gateway had truncated](bugs/payments-repeats-a-truncated-page.md)
 - [`/v1/payments` answered `503` later than documented](bugs/payments-time-out-late.md)
 - [A ping event failed a stream](bugs/ping-event-fails-a-stream.md)
 - [A policy could use a timestamp, and exclude an honest replica](bugs/policy-hides-timestamp.md)
 - [`policy test` reported a change for the unchanged policy](bugs/policy-test-false-change.md)
+- [`policy test` missed a dispute that a shorter window would pay](bugs/policy-test-omits-paid-dispute.md)
 - [Brief claims preempted the context probes of a long one](bugs/preempted-probes-drop-dissent.md)
 - [The limit on a probe's reply was ignored or refused](bugs/probe-reply-limit-is-ineffective.md)
+- [A promoted learner rebuilt the shards of erased replies](bugs/promoted-learner-rebuilds-erased-text.md)
+- [A promotion during an erasure lost the rationales of other claims](bugs/promotion-during-an-erasure.md)
 - [A narrative with dates and amounts stopped a valid file](bugs/prose-taken-for-a-row.md)
 - [A proxy took idle gateways out of service, and a firewall stopped a file](bugs/proxies-before-the-gateway.md)
 - [The quarantine of a corrupt store forgot the node's checkpoints and its halt](bugs/quarantine-forgets-a-halt.md)
 - [The self-repair of a store worked only once](bugs/quarantine-never-removed.md)
 - [A queue item of format 1 disabled the alert on overdue items](bugs/queue-age-of-migrated-item.md)
 - [A queue on a slow link was taken for a long round trip](bugs/queue-taken-for-a-long-round-trip.md)
+- [A debt of tokens stopped a ready cluster for minutes](bugs/quota-debt-stops-calls.md)
 - [A denial that quoted an object was counted as that object](bugs/quoted-object-counted-as-answer.md)
 - [Random 429s after an outage starved the paced calls](bugs/random-rejections-starve-pacer.md)
+- [A flood of claims that get 429 from the model refused other keys](bugs/rate-limited-flood-refuses-other-keys.md)
 - [Rationales could outlive the retention horizon](bugs/rationales-outlive-retention.md)
 - [The steps of a read request restarted its timeout](bugs/read-steps-restart-the-timeout.md)
 - [A gateway was ready while no claim could commit](bugs/readiness-with-mixed-faults.md)
 - [`/readyz` stayed 200 while the model hung or gave only unusable replies](bugs/ready-without-usable-replies.md)
 - [A resolution was dated before its request](bugs/record-dated-before-request.md)
+- [A payment did not name the waiver of a removed replica](bugs/record-omits-waiver-of-removed-replica.md)
 - [On a slow gateway link, a burst got 503 instead of 429](bugs/refusal-queries-congest-slow-link.md)
 - [One pass refused more claims under faults than the pass before](bugs/refusals-under-faults.md)
 - [Claims that the endpoint refused held their room](bugs/refused-claims-hold-room.md)
 - [An amendment that was refused for its terms could be replayed](bugs/refused-terms-replayed.md)
-- [A rehearsal of a restore could supersede the real archive](bugs/rehearsal-supersedes-the-archive.md)
+- [Regained rationales were never archived](bugs/regained-rationales-were-never-archived.md)
+- [A rehearsal did not finish beside a cluster under load](bugs/rehearsal-cannot-finish.md)
+- [A marked rehearsal took an empty bucket of the original](bugs/rehearsal-takes-an-empty-bucket.md)
 - [Ten claims that always got 429 lowered the concurrency limit to 1](bugs/rejected-claims-lower-concurrency.md)
 - [The stated delay of a relay omitted the detection of a failed link](bugs/relay-bound-omits-detection.md)
 - [Relay frames of faulty replicas throttled the links between honest nodes](bugs/relay-frames-throttle-forwarder.md)
 - [Shards of a relayed author were neither rebuilt nor counted as at risk](bugs/relayed-segments-never-rebuilt.md)
+- [A site loss just after a removal aborted claims in flight](bugs/removal-and-site-loss-abort-claims.md)
+- [A removal erased a counted denial](bugs/removal-discards-counted-denial.md)
 - [A node repaired a damaged shard file into that file](bugs/repair-into-damaged-shard-file.md)
+- [A repaired slot counts as lost for good if a liar has withheld a rationale](bugs/repaired-slot-stays-lost.md)
 - [The repeat of a committed claim got 429](bugs/repeat-gets-overloaded.md)
+- [A repeated submission gives a slow upload a needless 503](bugs/repeat-overtakes-slow-upload.md)
+- [A repeated add-replica ignored a corrected address or family](bugs/repeated-addition-ignores-values.md)
 - [A repeated replacement failed although it was in force](bugs/repeated-replacement-fails.md)
 - [A second run with `--retry-aborted` made no new attempt](bugs/repeated-retry-makes-no-attempt.md)
 - [A repeated token revocation reported success without effect](bugs/repeated-token-revocation.md)
@@ -414,6 +505,8 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A replacement with a corrected address succeeded without effect](bugs/replacement-ignores-corrected-address.md)
 - [A disk that had met the other side of a fork failed its own replay](bugs/replay-of-a-forked-slot.md)
 - [The end of a reply reached the log](bugs/reply-text-in-log.md)
+- [A new required fact barred adjusters from overturning earlier commits](bugs/required-fact-blocks-overturn.md)
+- [A limited token could cancel the waiting payout of a retry](bugs/resolution-cancels-waiting-retry.md)
 - [Tokens without the scope `read` saw resolutions](bugs/resolution-without-read-scope.md)
 - [Two kinds of resolution upheld a dissent without refunding it](bugs/resolutions-miss-refunds.md)
 - [The OpenRouter example let a plugin turn a quotation into a vote](bugs/response-healing-hides-prose.md)
@@ -422,8 +515,12 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [Faults of nodes in turn postponed expiries, and a full restart shortened them](bugs/restart-resets-timers.md)
 - [Repeated restarts hid a replica that never voted](bugs/restarts-hide-missed-ballots.md)
 - [A node that restarted often never pruned](bugs/restarts-prevent-pruning.md)
+- [A restore read a dropped bucket, and `accept-loss` voided paid claims](bugs/restore-reads-dropped-bucket.md)
 - [A restored node signed a second block in an open round](bugs/restored-node-splits-round.md)
 - [Restored nodes continued on a timer, and certified a second outcome](bugs/restored-nodes-continue-on-a-timer.md)
+- [A restored peer of an earlier release counted as intact](bugs/restored-peer-of-an-earlier-release.md)
+- [After a restore, no replica could vote on a waiting commit](bugs/restored-replica-lacks-waiting-claim.md)
+- [A retention horizon dropped the dissent that held a queued claim](bugs/retention-drops-dissent-of-queued-claim.md)
 - [Retention dropped the claim of an overturn that was sent after the horizon](bugs/retention-drops-later-overturn.md)
 - [Retention dropped a queued claim without `--drop-queued`](bugs/retention-drops-queued-claim.md)
 - [Retention dropped a claim that was sent after a horizon within a stall](bugs/retention-horizon-within-a-stall.md)
@@ -433,21 +530,36 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [Retries kept a rate limit exceeded](bugs/retries-sustain-rate-limit.md)
 - [A `Retry-After` below the expiry dropped denials](bugs/retry-after-drops-dissent.md)
 - [A claim within 12 bytes of the size limit could not be retried](bugs/retry-at-size-limit.md)
+- [A retry waited for the support of a replica that had already given a rival answer](bugs/retry-awaits-support-of-a-rival.md)
+- [A retry forgot the lone denial of an abort](bugs/retry-forgets-lone-denial.md)
 - [A retry paid a row that a later row corrected](bugs/retry-ignores-conflicting-row.md)
 - [A retry used up the attempt of a corrected row](bugs/retry-preempts-corrected-row.md)
+- [Denials slower than the expiry were drawn again](bugs/retry-redraws-slow-denials.md)
+- [A retry run omitted an abort whose history got a finalization meanwhile](bugs/retry-skips-abort-behind-finalization.md)
 - [The retry timeout included the wait for a decision](bugs/retry-timeout-counts-the-wait.md)
+- [The JavaScript example took a blind review for a payment](bugs/review-taken-for-a-payment.md)
 - [A revoked client key was authorized again](bugs/revoked-client-key-added-again.md)
 - [A revoked client key was added again after an accepted loss](bugs/revoked-key-added-after-a-loss.md)
 - [Submissions that got 403 for a revoked client key were committed](bugs/revoked-key-refusal-takes-effect.md)
 - [The revote added wrong commits](bugs/revote-adds-wrong-commits.md)
+- [One rewritten shard stopped eviction for good](bugs/rewritten-shard-stops-eviction.md)
 - [Rotating a token removed its expiry](bugs/rotation-drops-expiry.md)
 - [The OpenRouter example used an outdated switch against shortened prompts](bugs/router-example-allows-compression.md)
 - [Three restores failed as the runbook described them](bugs/runbook-steps-after-key-changes.md)
 - [An overload pays claims that the slowest nodes deny](bugs/saturated-minority-loses-dissent.md)
+- [Two scrubs missed damage](bugs/scrubs-miss-damaged-records.md)
 - [A second restore from the same backups advised discarding the only copy of the log](bugs/second-restore-discards-records.md)
+- [A server without version listings stopped the archiver](bugs/server-without-version-listing-stopped-archiving.md)
+- [`set-archive` dropped buckets that it had never read](bugs/set-archive-dropped-unread-buckets.md)
+- [`set-archive` and `apply` dropped the only full bucket](bugs/set-archive-drops-the-full-bucket.md)
 - [A Go client deleted the gateway's checkpoint](bugs/shared-directory-loses-checkpoint.md)
+- [A gateway pause of under 0.3 s can reorder overlapping amendments](bugs/short-gateway-pause-reorders.md)
 - [Five seconds of HTTP 503 turned four denials into abstentions](bugs/short-outage-drops-dissent.md)
 - [A row that was cut short was submitted without its facts](bugs/short-row-drops-facts.md)
+- [A removal destroyed the rationales of early releases](bugs/shrink-loses-high-rate-rationales.md)
+- [Sign-in hung on every gateway with TLS](bugs/sign-in-hangs-over-http2.md)
+- [Four silent nodes could exhaust the timeout of a batch](bugs/silent-nodes-exhausted-a-batch-timeout.md)
+- [After a restore, `set-archive` left claims in one unversioned bucket](bugs/single-copy-after-a-restore.md)
 - [Denials were lost after a network outage of their site](bugs/site-outage-drops-dissent.md)
 - [An amendment that was reported as skipped was committed](bugs/skipped-amendment-committed.md)
 - [Slow claims of one client key made another key's claims get 429](bugs/slow-claims-hold-all-room.md)
@@ -457,40 +569,42 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A slow upload that began in a gateway pause committed after a later amendment](bugs/slow-upload-escapes-pause-guard.md)
 - [An upload of over 0.1 s committed after a later amendment](bugs/slow-upload-loses-its-position.md)
 - [A sudden slowdown of a saturated endpoint aborted admitted claims](bugs/slowdown-aborts-admitted-claims.md)
+- [A gradual slowdown locked the congestion window](bugs/slowdown-locks-congestion-window.md)
 - [A sudden slowdown stopped ordering, and admissions continued](bugs/slowdown-stops-ordering.md)
 - [An overload of the model endpoints paid disputed claims](bugs/small-endpoints-lose-dissent.md)
 - [A volume snapshot beside an older node directory counted as intact](bugs/snapshot-beside-older-witness.md)
 - [A run of similar claims muted the replicas that denied them](bugs/sorted-batch-mutes-dissenters.md)
-- [A claim was paid again under the ID that a spreadsheet had made](bugs/spreadsheet-id-paid-twice.md)
+- [A spreadsheet's error value was decided as a narrative](bugs/spreadsheet-error-as-narrative.md)
 - [`accept-loss` reported success with the proposal of an earlier loss](bugs/stale-loss-proposal.md)
+- [A dead node's report, or liars, ended a complete page early](bugs/stale-report-truncates-payments.md)
 - [Requests for an overdue round repeated queued blocks](bugs/stall-requests-repeat-queued-blocks.md)
 - [A node that recovered without a quorum fetched no archive](bugs/stalled-recovery-fetches-no-archive.md)
 - [A disputed claim is paid if its dissenters are stopped for too long](bugs/stopped-dissenter-misses-expiry.md)
 - [A stopped node's last report of room kept admitting claims](bugs/stopped-node-keeps-room.md)
 - [Disk faults ended in a panic instead of an error](bugs/storage-engine-panics.md)
 - [Stray quotes gave one claim the next row's amounts](bugs/stray-quotes-join-rows.md)
+- [Strict identity providers refused the client, or renewed no session](bugs/strict-providers-refuse-sign-in.md)
 - [`submit` ignored `--retry-timeout` at the start of a run](bugs/submit-stops-at-early-outage.md)
 - [add-client-key with a public key could not be repeated](bugs/supplied-client-key-cannot-be-repeated.md)
 - [An unquoted comma shifted a row's cells](bugs/surplus-cell-shifts-row.md)
 - [The survey of rationale shards stopped at an archive gap](bugs/survey-stops-at-archive-gap.md)
 - [Nodes and clients swallowed write errors](bugs/swallowed-write-errors.md)
+- [A swap left no spare shard](bugs/swap-leaves-no-spare-shard.md)
 - ["/think" in a narrative made valid replies ambiguous](bugs/tag-name-in-narrative.md)
+- [`take-over` as root stopped payments](bugs/take-over-as-root.md)
+- [`take-over` never finishes if both URLs lead to one bucket](bugs/takeover-of-aliased-bucket.md)
 - [Adding a token as root took the gateway down](bugs/token-add-as-root.md)
 - [Revoked and expired tokens still read and submitted through open requests](bugs/token-outlives-request.md)
 - [A transient HTTP 402 was not retried](bugs/transient-402-is-not-retried.md)
-- [A truncated prompt could vote (now a documented limit)](bugs/truncated-prompt-votes.md)
-- [A short outage hid a truncation behind a counting proxy](bugs/outage-hides-truncation.md)
-- [A truncated prompt votes if each byte is a token and the server reports no usage](bugs/byte-tokens-exceed-estimate.md)
-- [A model that omits a marker of long probes abstains on long claims (now a documented limit)](bugs/omitted-marker-taken-for-truncation.md)
-- [A low estimate of the context turned a denial into an abstention (now a documented limit)](bugs/context-estimate-drops-dissent.md)
-- [Faulty replicas can report room and then support nothing](bugs/false-report-of-room.md)
-- [A repeated submission gives a slow upload a needless 503](bugs/repeat-overtakes-slow-upload.md)
-- [A gateway pause of under 0.3 s can reorder overlapping amendments](bugs/short-gateway-pause-reorders.md)
 - [A truncation between two markers went unnoticed](bugs/truncation-between-markers.md)
 - [A birth date of 1955 became 2055](bugs/two-digit-year-in-fact.md)
+- [A promotion and a later removal left duplicate shards](bugs/two-step-swap-leaves-duplicate-shards.md)
+- [Two URLs of one bucket counted as two copies](bugs/two-urls-of-one-bucket.md)
 - [An uncertified epoch record blocked `accept-loss` forever](bugs/uncertified-epoch-blocks-accept-loss.md)
 - [A narrative could spell a control token](bugs/unescaped-control-token.md)
 - [A stream with an unknown error event voted](bugs/unknown-stream-event-ignored.md)
+- [A learner whose model had never answered was promoted](bugs/untested-learner-is-promoted.md)
+- [An unusable reply was a ballot and a sign of health](bugs/unusable-reply-is-a-ballot.md)
 - [A witness that could not be saved hid every later rollback](bugs/unwritable-witness-hides-rollback.md)
 - [`quorate up` never became ready after a replacement](bugs/up-after-replacement.md)
 - [An upgrade with a full stop was taken for a restore](bugs/upgrade-taken-for-a-restore.md)
@@ -499,6 +613,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [Valid streams and reasoning blocks were misparsed](bugs/valid-replies-misparsed.md)
 - [`verify --complete` accepted a later `since`, and an emptied export](bugs/verify-accepts-edited-export.md)
 - [`verify` accepted certified records that did not belong to their document](bugs/verify-accepts-foreign-members.md)
+- [`archive verify --extends` refuses a whole bucket after a change of keys](bugs/verify-extends-after-an-epoch.md)
 - [`verify` ignored an edited decision beside a `standing`](bugs/verify-ignores-members-of-error.md)
 - [`verify` missed a fork that two proofs showed](bugs/verify-misses-fork.md)
 - [`verify` refused three genuine documents](bugs/verify-refuses-genuine-documents.md)
@@ -511,7 +626,10 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A longer void log replaced the valid records of a running node](bugs/void-log-replaces-valid-records.md)
 - [Under rules version 2, a vote from before an accepted loss could exclude an honest replica](bugs/void-vote-under-rules-2.md)
 - [A snapshot of the data volume counted as intact](bugs/volume-snapshot-counts-as-intact.md)
+- [An amendment that aborted without a vote had no valid audit](bugs/voteless-abort-of-an-amendment-had-no-audit.md)
 - [A waiting claim was paid under a replaced policy](bugs/waiting-claim-keeps-old-policy.md)
+- [A waiting denial could be neither approved nor overturned](bugs/waiting-commit-cannot-be-overturned.md)
+- [The waiting total counted an amendment on top of its original](bugs/waiting-total-repeats-amendments.md)
 - [Tests had been weakened, or depended on the machine](bugs/weakened-and-timing-dependent-tests.md)
 - [A withheld or old loss acceptance halted a serving cluster](bugs/withheld-loss-acceptance.md)
 - [A withheld rationale could make an audit time out](bugs/withheld-rationale.md)
