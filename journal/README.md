@@ -181,7 +181,6 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [Five kinds of unquoted line break still cut a narrative (open)](bugs/line-break-check-has-gaps.md)
 - [One lost archive entry kept all older ones from new disks](bugs/lost-entry-stops-backfill.md)
 - [A faulty replica can fail the migration from format 1](bugs/migration-needs-one-cut.md)
-- [One record stopped the eviction of all later ones](bugs/one-record-stops-eviction.md)
 - [A paused archiver stops the gateway whose directory it shares (open)](bugs/paused-archiver-stops-gateway.md)
 - [A burst on a slow link raised the limit on shards](bugs/queue-raises-shard-limit.md)
 - [A rehearsal's bucket halted the original, and a restore then voided paid claims](bugs/rehearsal-bucket-halts-the-original.md)
@@ -433,6 +432,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [One claim whose fetch failed stopped the archiving of later ones](bugs/one-failing-claim-stopped-archiving.md)
 - [One fast reply made an endpoint seem to queue for good](bugs/one-fast-reply-stops-hedging.md)
 - [One faulty peer could start a state transfer on a ready node](bugs/one-peer-starts-transfer.md)
+- [One record stopped the eviction of all later ones](bugs/one-record-stops-eviction.md)
 - [Decided tallies did not count against the memory limit](bugs/open-tallies-unbounded.md)
 - [`/openapi.json` omitted members of audit bundles and exports](bugs/openapi-missing-members.md)
 - [An access token of another client was accepted](bugs/other-clients-token-accepted.md)

@@ -6,6 +6,9 @@
 
 **Cause.** The fault ends before a control call can meet it, so the loss is confirmed and the next approval abstains. To one node it looks like a failure that selects a few denials.
 
+The node's own timeout, and a restart during a call that is older than half the expiry, count as lost samples too. With models ten times slower for 30 s, 1% to 6% of the claims needed a person.
+Letting a timed-out call run beside its repetition, and finishing open calls at SIGTERM, are untried.
+
 **Why it stays.** To excuse it on the evidence of claims alone would let a batch of selected denials excuse itself. Without the rule, `disputecheck` pays disputed claims, which is worse.
 Control calls that always run would see such a fault, at a constant cost in quota. That is untried.
 
