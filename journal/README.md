@@ -3,6 +3,45 @@
 Each entry records one bug, or one design decision: the problem, the options that were tried, and their measurements. An entry describes
 the build of its time, and `docs/` describes the current one. A bold note marks a design or figures that were later replaced.
 
+## State of the bug round
+
+After its first session, which took the wrong payments, the lost data and sign-in. [Known issues](../docs/known-issues.md) has a row for each open bug that this session worked on or found.
+
+**Wrong answers and losses that remain**
+
+| Bug | State |
+|---|---|
+| [A lost denial is asked again](bugs/repeated-call-replaces-denial.md) beside an outage, the same fault or a kill | `disputecheck` paid 0 of 660 disputed claims (402 before), but its mock repeats the denial there. With `-resample-always` it paid 13, before the last fixes. A claim that always hangs or gets `403` can still be paid at the release timeout. |
+| [A truncated prompt votes](bugs/truncated-prompt-votes.md) after a slight shrink | Partly fixed. One test that `11656d35` passed is an expected failure. |
+| [A restore voids payments](restore-buckets.md) if the dropped bucket missed the move and every directory is older, or after an unmarked rehearsal | No evidence of the move exists there. No expected-failure test. |
+| [A fork's sides mix](bugs/fork-sides-mix.md) | It needs a new block format. Untried. |
+| [One bucket's writer removes up to f rationales](bugs/scrub-missed-altered-evidence.md); [a late vote loses its rationale](archive-watermarks.md); [retention takes rationales of claims in flight](bugs/verify-counted-retention-as-a-loss.md) | No expected-failure tests. The second is from reading only. |
+| [Spreadsheet IDs](bugs/spreadsheet-id-paid-twice.md), [line breaks](bugs/line-break-check-has-gaps.md), [a corrected row from a pipe](bugs/corrected-row-replaces-later-amendment.md) | Mostly fixed; each entry has the rest. |
+| Late ballots of a version 5 abort that expired | Its retry draws them again, once, after the upgrade. |
+
+**What the fixes cost**
+
+- [A brief fault or a timeout at several families sends undisputed claims to a person](bugs/brief-fault-costs-approvals.md): 10% to 22% of those around a 1 s burst of `502`. This regression has untried fixes.
+- [The settled share](first-answers-cost.md) falls from 95.7% to 95.1% on the recorded answers, by 14 points with 5% malformed replies, and by 44 in `rush`.
+- [A faulty replica can stop eviction](bugs/silent-holder-stops-eviction.md). Payments need nine readers of a bucket instead of five.
+- [The archive's lag](archive-slots.md) at 100 claims a second rose by 2.7 to 4.7 s, and the cause is not isolated.
+- CSV refuses harmless IDs such as `27-AUTO-1001` without `id:`.
+
+**Not done**
+
+- Speed, the limits (many epochs, overload, memory, slow links), most of erasure, the Python payer, console-3 to -10, the alerts, and the repair of the earlier rounds' tests. Their rows of known issues and expected-failure tests are still missing.
+- KB4's copy to new disks, KB52, KB53, and a queued commit that keeps the cause `abstentions` after a waiver.
+- The 20 losses of all disks ran once, before the last fixes of the archive. Of 2,000 seeds of the archive, one failed by an error of the model, and the range was not repeated. The 30-minute promise check has not run.
+- No second reader has checked the tests and scripts that changed after `1553cf72`, apart from those of `internal/cli/batch`. No tester has tried the wait after a removal.
+- `docs/performance.md` still has the figures of version 5, except the settled share. `docs/` is about 100 words over its limit.
+
+**Leads that nobody has run**
+
+- A corrupt `evidence-recent.json` may stay unrepaired and pass `archive verify`. Two cached mounts of one directory may show two bucket IDs. The watermark's baseline ignores changes of the voters.
+- A very large `Notification` or `RejectedClaims` may exceed its bound. A submission that got `409 unknown_predecessor` may still be ordered. A replica that accuses itself can put unvalidated facts into its exclusion.
+- An excluded node stays at half of its shard rebuild. One run with liars and partitions had 14 flags that were not checked, probably because its checker took the liars for honest.
+- 3% to 4% of bulk claims abort when live ones saturate the models. `diagnose` has no `--lost-bucket`.
+
 ## Ordering and recovery
 
 - [consensus](consensus.md): Slots and pacing on an uncertified DAG. **Replaced** by [ordering](ordering.md).
