@@ -9,6 +9,7 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/archive"
+	"github.com/lorvane/quorate/internal/testutil/selection"
 	"github.com/lorvane/quorate/verify"
 )
 
@@ -17,6 +18,7 @@ func (c *directoryCluster) changeFirstSlot(change func(*archive.Slot)) {
 }
 
 func TestABallotMaskThatNamesAnAbsentReplicaIsRepairedWithoutALoss(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	c := startDirectoryCluster(t, 1, 4)
 	c.StopNode(3)
 	c.archiveClaims()
@@ -28,6 +30,7 @@ func TestABallotMaskThatNamesAnAbsentReplicaIsRepairedWithoutALoss(t *testing.T)
 }
 
 func TestABallotMaskThatNamesNoReplicaIsRepairedWithoutADigest(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	c := startDirectoryCluster(t, 1, 4)
 	c.archiveClaims()
 	c.changeFirstSlot(func(slot *archive.Slot) {
@@ -38,6 +41,7 @@ func TestABallotMaskThatNamesNoReplicaIsRepairedWithoutADigest(t *testing.T) {
 
 // An earlier version of the index with a key that the current one lacks would outlive the erasure of any other claim in it.
 func TestASlotThatHasLostOneExtentKeepsTheKeysOfAll(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	c := startDirectoryCluster(t, 1, 13)
 	c.archiveLateVotes()
 	earlier := c.openPack(0).Slots[0].Extents
@@ -53,6 +57,7 @@ func TestASlotThatHasLostOneExtentKeepsTheKeysOfAll(t *testing.T) {
 }
 
 func TestALateVoteThatWasRemovedFromTheOnlyCopyIsLost(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	c := startDirectoryCluster(t, 1, 13)
 	c.archiveLateVotes()
 	digest := c.openPack(0).Slots[0].LateVotesDigest

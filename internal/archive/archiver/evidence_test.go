@@ -367,6 +367,7 @@ func TestABucketIsDroppedOnlyOnceTheOtherIsFull(t *testing.T) {
 
 // The first command waits for its kept bucket, because no archiver runs until the concurrent commands have been executed.
 func TestSetArchiveRefusesIfTheBucketsChangeDuringItsReadBack(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	for _, changeCount := range []int{0, 1, 2} {
 		t.Run(fmt.Sprintf("%d changes", changeCount), func(t *testing.T) {
 			c := startDirectoryCluster(t, 2, 4)

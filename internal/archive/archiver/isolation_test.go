@@ -14,6 +14,7 @@ import (
 	"github.com/lorvane/quorate/internal/archive"
 	"github.com/lorvane/quorate/internal/archive/archiver"
 	"github.com/lorvane/quorate/internal/archive/bucket"
+	"github.com/lorvane/quorate/internal/testutil/selection"
 	"github.com/lorvane/quorate/verify"
 )
 
@@ -32,6 +33,7 @@ func (s failingRecordSource) FetchAudits(ctx context.Context, committee int, req
 }
 
 func TestOneFailingRecordDelaysNoOther(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	for name, err := range map[string]error{"not supplied": nil, "timeout": errors.New("no quorum answered in time")} {
 		t.Run(name, func(t *testing.T) {
 			c := startDirectoryCluster(t, 1, 4)
@@ -67,6 +69,7 @@ func (b hangingBucket) Get(context.Context, string, int64) ([]byte, bucket.Versi
 }
 
 func TestDroppingAHungBucketDoesNotStopTheOther(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	c := startDirectoryCluster(t, 2, 4)
 	var hasHung atomic.Bool
 	startArchiverWith(t, archiver.Options{Config: c.Config, Source: c.NewClient(), OpenBucket: func(url string) (bucket.Bucket, error) {

@@ -43,7 +43,6 @@ type directoryCluster struct {
 }
 
 func startDirectoryCluster(t *testing.T, bucketCount, nodeCount int) *directoryCluster {
-	selection.SkipUnlessSelected(t)
 	t.Parallel()
 	c := &directoryCluster{t: t}
 	var urls []string
@@ -147,6 +146,7 @@ func (c *directoryCluster) archiveClaimsToSecondBucket() {
 }
 
 func TestAStaleBucketGainsTheRationalesOfTheOther(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	c := startDirectoryCluster(t, 2, 4)
 	c.archiveClaimsToSecondBucket()
 	c.runArchiver(shardlessSource{c.NewClient()}, allIntact)
@@ -171,6 +171,7 @@ func (c *directoryCluster) archiveLateVotes() (restore func()) {
 }
 
 func TestAStaleBucketGainsTheLateVotesOfTheOther(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	c := startDirectoryCluster(t, 2, 13)
 	c.archiveLateVotes()()
 	c.runArchiver(evictedSource{c.NewClient()}, allIntact)
@@ -178,6 +179,7 @@ func TestAStaleBucketGainsTheLateVotesOfTheOther(t *testing.T) {
 }
 
 func TestACopiedSlotKeepsItsLostVoters(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	c := startDirectoryCluster(t, 2, 13)
 	c.archiveLateVotes()()
 	require.NoError(t, os.RemoveAll(c.directories[1]))
@@ -191,6 +193,7 @@ func TestACopiedSlotKeepsItsLostVoters(t *testing.T) {
 }
 
 func TestAForgedLateVoteIsReportedAndReplaced(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	c := startDirectoryCluster(t, 1, 13)
 	c.archiveLateVotes()
 	c.rewriteFirstSlot(0, func(bundle *verify.AuditBundle) []*verify.AuditBundle {
@@ -211,6 +214,7 @@ func TestAForgedLateVoteIsReportedAndReplaced(t *testing.T) {
 }
 
 func TestADamagedPolicyIsRepairedByItself(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	c := startDirectoryCluster(t, 1, 4)
 	c.archiveClaims()
 	before := c.openPack(0)
@@ -223,6 +227,7 @@ func TestADamagedPolicyIsRepairedByItself(t *testing.T) {
 }
 
 func TestRationalesThatTheNodesRegainAreArchived(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	c := startDirectoryCluster(t, 1, 4)
 	submitClaims(t, c.Cluster, 0, claimCount)
 	c.runArchiver(shardlessSource{c.NewClient()}, withoutRationales)
@@ -230,6 +235,7 @@ func TestRationalesThatTheNodesRegainAreArchived(t *testing.T) {
 }
 
 func TestAPoorerRepairKeepsTheKeysOfTheMissingPart(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	c := startDirectoryCluster(t, 1, 4)
 	c.archiveClaims()
 	restore := c.moveParts()
@@ -239,6 +245,7 @@ func TestAPoorerRepairKeepsTheKeysOfTheMissingPart(t *testing.T) {
 }
 
 func TestTheScrubRepairsAlteredContentFromTheOtherBucket(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	c := startDirectoryCluster(t, 2, 4)
 	c.archiveClaims()
 	pack := c.openPack(0)
@@ -256,6 +263,7 @@ func TestTheScrubRepairsAlteredContentFromTheOtherBucket(t *testing.T) {
 }
 
 func TestAnOversizedSlotFailsOnlyItselfAndIsRewritten(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	c := startDirectoryCluster(t, 1, 4)
 	c.archiveClaims()
 	replaceObject(t, c.buckets[0], firstIndexKey, changeIndex(t, func(slots map[uint64]*archive.Slot) {
@@ -270,6 +278,7 @@ func TestAnOversizedSlotFailsOnlyItselfAndIsRewritten(t *testing.T) {
 }
 
 func TestACorruptIndexStopsNoCursorAndIsReplacedOnlyInFull(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	c := startDirectoryCluster(t, 1, 4)
 	submitClaims(t, c.Cluster, 0, archive.BundleSize)
 	c.runArchiver(c.NewClient(), archive.EvidenceSummary{IntactCount: archive.BundleSize})
@@ -306,6 +315,7 @@ func (b conflictingBucket) Put(ctx context.Context, key string, content []byte, 
 }
 
 func TestAConflictIsNoProofThatAPartExists(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	c := startDirectoryCluster(t, 1, 4)
 	submitClaims(t, c.Cluster, 0, claimCount)
 	var refusedKey atomic.Pointer[string]
@@ -318,6 +328,7 @@ func TestAConflictIsNoProofThatAPartExists(t *testing.T) {
 }
 
 func TestNoLossIsRecordedWhileTheOtherBucketFails(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	c := startDirectoryCluster(t, 2, 4)
 	c.archiveClaimsToSecondBucket()
 	var failureCount atomic.Int32

@@ -19,6 +19,7 @@ import (
 )
 
 func TestVerifyCountsALossJustAfterTheHorizonAsLost(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	c := startDirectoryCluster(t, 1, 4)
 	submitClaims(t, c.Cluster, 0, 1)
 	_, err := openAdmin(t, c.Cluster).SetRetention(t.Context(), time.Now(), true)
@@ -79,6 +80,7 @@ func TestVerifyCountsNoLossInAClaimThatWasInFlightAtTheHorizon(t *testing.T) {
 }
 
 func TestVerifyFollowsAnErasureAfterItsCheckpoint(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	c := startDirectoryCluster(t, 1, 4)
 	c.archiveClaims()
 	earlierView := c.openView(0)
@@ -92,6 +94,7 @@ func TestVerifyFollowsAnErasureAfterItsCheckpoint(t *testing.T) {
 }
 
 func TestVerifyNamesACorruptSnapshot(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	c := startDirectoryCluster(t, 1, 4)
 	c.archiveClaims()
 	view := c.openView(0)
@@ -104,6 +107,7 @@ func TestVerifyNamesACorruptSnapshot(t *testing.T) {
 }
 
 func TestVerifyNeverCountsAClaimWithoutHonestRationalesAsIntact(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	c := startDirectoryCluster(t, 1, 4)
 	submitClaims(t, c.Cluster, 0, claimCount)
 	c.runArchiver(shardlessSource{c.NewClient()}, withoutRationales)
