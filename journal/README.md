@@ -27,6 +27,8 @@ After its first session, which took the wrong payments, the lost data and sign-i
 - [The archive's lag](archive-slots.md) at 100 claims a second rose by 2.7 to 4.7 s, and the cause is not isolated.
 - CSV refuses harmless IDs such as `27-AUTO-1001` without `id:`.
 
+**Cases.** Of the 91 reproductions that were run on `d2b31218`, 81 pass unchanged. archive-3, -10, -13, leads-7 and -13 pass as adapted copies, and endpoints-20 to -22 did on the build of their fix. archive-15 and leads-15 still fail, and were not worked on.
+
 **Not done**
 
 - Speed, the limits (many epochs, overload, memory, slow links), most of erasure, the Python payer, console-3 to -10, the alerts, and the repair of the earlier rounds' tests. Their rows of known issues and expected-failure tests are still missing.

@@ -59,3 +59,12 @@ The other cases have no abstention that matters, and both builds give them the s
 - **Liars that abstain now hold claims.** `rush` loses 44 points and the `poison` cases up to 11. That is less than `flip`, which leaves 4.9% under both versions.
 - **Calibration does not mark an abstainer.** In `poison-waived` the simulated admin waives the two marked liars under both versions. The other two abstain
   and stay unwaived, so the waiver recovers 2 points instead of 7. A real admin finds them under `abstained` in `quorate status`.
+
+## The wait
+
+`quorate bench scenarios/peak.yaml --via http --duration 50s`, with its burst of 2,000 claims, ran three times for each build in turn on 32 otherwise idle cores, with fresh seeds. No claim was refused, and each cost 13.0 model calls.
+
+| Build | p99 of the decision, and until payment (s) | The nodes' CPU time for a claim (ms) |
+|---|---|---|
+| `61b2c117` | 8.74, 8.74, 8.66 | 44.1, 34.7, 35.8 |
+| `e88ea863` | 8.83, 8.75, 8.68 | 38.0, 34.8, 40.0 |

@@ -88,7 +88,8 @@ move_archive() {
   local previous_url=$archive
   archive=$(get_bucket_url "$1")
   "$quorate" admin set-archive prod/admin "$previous_url" "$archive" >>admin.log 2>&1
-  "$quorate" admin set-archive prod/admin "$archive" --allow-lost --timeout 10m >>admin.log 2>&1
+  # One of the two buckets has no versioning.
+  "$quorate" admin set-archive prod/admin "$archive" --allow-lost --allow-single-copy --timeout 10m >>admin.log 2>&1
 }
 
 # is_diagnosed succeeds once the committee serves, or the next step is to accept a loss without a flag.

@@ -11,3 +11,5 @@
 **Cost.** After an accepted loss, the flag is needed even if the nodes have every claim.
 
 **Test.** `TestSetArchiveLeavesNoSingleCopyOfTheClaimsBeforeARestore` in `internal/node/restore`.
+
+**A bug of that fix.** `scripts/check-total-loss.sh` then failed at its first move: the check refused a versioned bucket that had just been added, because the archiver had not written its ID yet. That cause now waits until the bucket is full, and is checked again. Only the script shows it.

@@ -76,7 +76,8 @@ func (s *Session) checkDroppedBuckets(ctx context.Context, urls []string, option
 			return fmt.Errorf("the new list keeps none of %q, which may hold the only copy of old claims; "+
 				"keep one until the new bucket is full, or pass --abandon-current", status.Archives)
 		}
-		if err := s.checkSecondCopy(ctx, status, urls, status.Archives[keptIndex], options); err != nil {
+		// A bucket that was just added gets its ID while it fills.
+		if err := s.checkSecondCopy(ctx, status, urls, status.Archives[keptIndex], options); err != nil && !errors.Is(err, bucket.ErrNotFound) {
 			return err
 		}
 		if err := s.waitForKeptBucket(ctx, status, status.Archives[keptIndex], status.Archives[droppedIndex], options); err != nil {
