@@ -33,7 +33,7 @@ After its first session, which took the wrong payments, the lost data and sign-i
 
 - Speed, the limits (many epochs, overload, memory, slow links), most of erasure, the Python payer, console-3 to -10, the alerts, and the repair of the earlier rounds' tests. Their rows of known issues and expected-failure tests are still missing.
 - KB4's copy to new disks, KB52, KB53, and a queued commit that keeps the cause `abstentions` after a waiver.
-- The 20 losses of all disks ran once, before the last fixes of the archive. Of 2,000 seeds of the archive, one failed by an error of the model, and the range was not repeated. The 30-minute promise check has not run.
+- On the last build, 20 losses of all disks kept all 6198 shown payments. Its last check of the whole archive did not run to its end. Of 2,000 seeds of the archive, one failed by an error of the model, and the range was not repeated. The 30-minute promise check has not run.
 - No second reader has checked the tests and scripts that changed after `1553cf72`, apart from those of `internal/cli/batch`. No tester has tried the wait after a removal.
 - `docs/performance.md` still has the figures of version 5, except the settled share. `docs/` is about 100 words over its limit.
 
