@@ -139,6 +139,11 @@ func (s *tokenStreams) reserveBytes(byteCount int) {
 
 // appendTokens consumes the symbols of s, and appends their text. stored is the stored form of the dictionary.
 func (s *tokenStreams) appendTokens(text, stored []byte) ([]byte, error) {
+	return s.decodeTokens(s.decodePrefix(text, stored), stored)
+}
+
+// decodeTokens is appendTokens without assembly code.
+func (s *tokenStreams) decodeTokens(text, stored []byte) ([]byte, error) {
 	text = slices.Grow(text, tokenBytes*len(s.symbols))
 	for _, symbol := range s.symbols {
 		index := int(symbol)

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 
 	"github.com/klauspost/compress/flate"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -61,9 +62,25 @@ type DictionaryLoader func(Locator) ([]byte, error)
 // symbolChunkBytes of symbols decode to at most 64 KiB, which stay in the CPU cache.
 const symbolChunkBytes = 8 << 10
 
+// unpacker holds the state and the buffers that decompress one segment.
+type unpacker struct {
+	compressedSymbols bytes.Reader
+	huffmanDecoder    io.Reader
+	symbols           [symbolChunkBytes]byte
+	literals, content []byte
+}
+
+var unpackers = sync.Pool{New: func() any {
+	u := &unpacker{}
+	u.huffmanDecoder = flate.NewReader(&u.compressedSymbols)
+	return u
+}}
+
+// contentConsumer returns the suffix of content that the next part must repeat, and whether it needs one. content is valid only during the call.
+type contentConsumer func(content []byte) (remainder []byte, needsMore bool)
+
 // readContent passes the content of segment, which may be followed by padding, to consume in growing parts.
-// consume returns the suffix that the next part must repeat, and whether it needs one.
-func readContent(segment []byte, loadDictionary DictionaryLoader, consume func(content []byte) (remainder []byte, needsMore bool)) error {
+func readContent(segment []byte, loadDictionary DictionaryLoader, consume contentConsumer) error {
 	if len(segment) < SegmentHeaderBytes || segment[0] != segmentVersion {
 		return fmt.Errorf("the segment is not of format version %d", segmentVersion)
 	}
@@ -73,13 +90,9 @@ func readContent(segment []byte, loadDictionary DictionaryLoader, consume func(c
 	}
 	locator := Locator{Segment: binary.BigEndian.Uint64(segment[5:]), Digest: [32]byte(segment[13:])}
 	if locator == (Locator{}) {
-		content, err := DecompressFrames(body[:bodyBytes], MaxSegmentBytes)
-		if err == nil {
-			consume(content)
-		}
-		return err
+		return readPlainContent(body[:bodyBytes], consume)
 	}
-	streams, err := unpackTokens(body[:bodyBytes])
+	compressed, err := splitTokenStreams(body[:bodyBytes])
 	if err != nil {
 		return err
 	}
@@ -87,46 +100,67 @@ func readContent(segment []byte, loadDictionary DictionaryLoader, consume func(c
 	if err != nil {
 		return fmt.Errorf("load the dictionary: %w", err)
 	}
-	symbols, chunk := flate.NewReader(bytes.NewReader(streams.symbols)), make([]byte, symbolChunkBytes)
-	var content []byte
-	for consumedBytes := 0; ; {
-		count, readErr := symbols.Read(chunk)
-		if readErr != nil && !errors.Is(readErr, io.EOF) {
-			return readErr
-		}
-		streams.symbols = chunk[:count]
-		if content, err = streams.appendTokens(content, stored); err != nil {
-			return err
-		}
-		if consumedBytes+len(content) > MaxSegmentBytes {
-			return fmt.Errorf("the decoded size exceeds %d bytes", MaxSegmentBytes)
-		}
-		remainder, needsMore := consume(content)
-		if !needsMore || errors.Is(readErr, io.EOF) {
-			return nil
-		}
-		if len(remainder) < len(content) {
-			consumedBytes, content = consumedBytes+len(content)-len(remainder), append(content[:0], remainder...)
-		}
-	}
+	return readTokenContent(compressed, stored, consume)
 }
 
-// unpackTokens leaves the symbols compressed.
-func unpackTokens(body []byte) (streams tokenStreams, err error) {
-	for _, stream := range []*[]byte{&streams.symbols, &streams.offsets} {
+func readPlainContent(frames []byte, consume contentConsumer) (err error) {
+	u := unpackers.Get().(*unpacker)
+	defer unpackers.Put(u)
+	if u.content, err = decompressFramesInto(u.content, frames, MaxSegmentBytes); err == nil {
+		consume(u.content)
+	}
+	return err
+}
+
+// splitTokenStreams leaves the symbols and the literals compressed.
+func splitTokenStreams(body []byte) (compressed tokenStreams, err error) {
+	for _, stream := range []*[]byte{&compressed.symbols, &compressed.offsets} {
 		var consumed int
 		if *stream, consumed = protowire.ConsumeBytes(body); consumed < 0 {
-			return streams, errors.New("the body is truncated")
+			return compressed, errors.New("the body is truncated")
 		}
 		body = body[consumed:]
 	}
-	streams.literals, err = DecompressFrames(body, MaxSegmentBytes)
-	return streams, err
+	compressed.literals = body
+	return compressed, nil
 }
 
-// visitTexts passes the replies of segment to visit, up to the first malformed one or until it returns false.
+func readTokenContent(compressed tokenStreams, stored []byte, consume contentConsumer) (err error) {
+	u := unpackers.Get().(*unpacker)
+	defer unpackers.Put(u)
+	u.compressedSymbols.Reset(compressed.symbols)
+	defer u.compressedSymbols.Reset(nil)
+	u.literals, err = decompressFramesInto(u.literals, compressed.literals, MaxSegmentBytes)
+	if err := errors.Join(err, u.huffmanDecoder.(flate.Resetter).Reset(&u.compressedSymbols, nil)); err != nil {
+		return err
+	}
+	streams := tokenStreams{offsets: compressed.offsets, literals: u.literals}
+	u.content = u.content[:0]
+	for consumedBytes := 0; ; {
+		count, readErr := u.huffmanDecoder.Read(u.symbols[:])
+		if readErr != nil && !errors.Is(readErr, io.EOF) {
+			return readErr
+		}
+		streams.symbols = u.symbols[:count]
+		if u.content, err = streams.appendTokens(u.content, stored); err != nil {
+			return err
+		}
+		if consumedBytes+len(u.content) > MaxSegmentBytes {
+			return fmt.Errorf("the decoded size exceeds %d bytes", MaxSegmentBytes)
+		}
+		remainder, needsMore := consume(u.content)
+		if !needsMore || errors.Is(readErr, io.EOF) {
+			return nil
+		}
+		if len(remainder) < len(u.content) {
+			consumedBytes, u.content = consumedBytes+len(u.content)-len(remainder), append(u.content[:0], remainder...)
+		}
+	}
+}
+
+// VisitTexts passes the replies of segment to visit, up to the first malformed one or until it returns false.
 // A text is valid only during the call.
-func visitTexts(segment []byte, loadDictionary DictionaryLoader, visit func(text []byte) bool) error {
+func VisitTexts(segment []byte, loadDictionary DictionaryLoader, visit func(text []byte) bool) error {
 	textCount := 0
 	err := readContent(segment, loadDictionary, func(content []byte) ([]byte, bool) {
 		for ; textCount < MaxSegmentTexts; textCount++ {
@@ -148,7 +182,7 @@ func visitTexts(segment []byte, loadDictionary DictionaryLoader, visit func(text
 
 // ListTexts returns the replies of segment, up to the first malformed one.
 func ListTexts(segment []byte, loadDictionary DictionaryLoader) (texts [][]byte, err error) {
-	err = visitTexts(segment, loadDictionary, func(text []byte) bool {
+	err = VisitTexts(segment, loadDictionary, func(text []byte) bool {
 		texts = append(texts, bytes.Clone(text))
 		return true
 	})
@@ -158,20 +192,25 @@ func ListTexts(segment []byte, loadDictionary DictionaryLoader) (texts [][]byte,
 	return texts, nil
 }
 
-// ReadTextPrefix returns a prefix of the first reply of segment. It stops decoding once isComplete accepts the prefix.
+// ReadTextPrefix returns the first reply of segment, or a prefix of it that isComplete accepts. The argument of isComplete is valid only during the call.
 func ReadTextPrefix(segment []byte, loadDictionary DictionaryLoader, isComplete func(prefix []byte) bool) (prefix []byte, err error) {
 	err = readContent(segment, loadDictionary, func(content []byte) ([]byte, bool) {
 		if length, consumed := protowire.ConsumeVarint(content); consumed > 0 {
-			prefix = content[consumed:][:min(length, uint64(len(content)-consumed))]
+			if decoded := content[consumed:][:min(length, uint64(len(content)-consumed))]; uint64(len(decoded)) == length || isComplete(decoded) {
+				prefix = bytes.Clone(decoded)
+			}
 		}
-		return content, !isComplete(prefix)
+		return content, prefix == nil
 	})
-	return prefix, err
+	if prefix == nil {
+		return nil, cmp.Or(err, errors.New("the first reply of the segment is truncated"))
+	}
+	return prefix, nil
 }
 
 // extractText returns the reply with digest from segment, and decodes nothing after it.
 func extractText(segment []byte, digest [32]byte, loadDictionary DictionaryLoader) (found []byte, err error) {
-	err = visitTexts(segment, loadDictionary, func(text []byte) bool {
+	err = VisitTexts(segment, loadDictionary, func(text []byte) bool {
 		if sha256.Sum256(text) == digest {
 			found = append([]byte{}, text...)
 		}

@@ -98,6 +98,40 @@ func TestDecodeTokensFollowsStoredFormat(t *testing.T) {
 	}
 }
 
+func TestBothTokenDecodersAgreeOnAnyStreams(t *testing.T) {
+	t.Parallel()
+	random := rand.New(rand.NewPCG(3, 4))
+	generateBytes := func(maxCount int) []byte {
+		generated := make([]byte, random.IntN(maxCount))
+		for index := range generated {
+			generated[index] = byte(random.Uint32() & random.Uint32())
+		}
+		return generated
+	}
+	fullDictionary, validCount := []byte{}, 0
+	for len(fullDictionary) < maxEntryCount*tokenBytes {
+		fullDictionary = binary.LittleEndian.AppendUint64(fullDictionary, random.Uint64()>>random.IntN(65))
+	}
+	for range 5000 {
+		// The dictionary may end within an entry, and any stream may be too short.
+		stored := fullDictionary[:len(fullDictionary)>>(random.IntN(3)*random.IntN(9))-random.IntN(2)]
+		streams := tokenStreams{generateBytes(100), generateBytes(50), generateBytes(100)}
+		for index := range streams.symbols {
+			streams.symbols[index] |= []byte{0, 0, 0, firstLiteralSymbol}[random.IntN(4)]
+		}
+		portable := streams
+		expected, expectedErr := portable.decodeTokens([]byte("prefix"), stored)
+		actual, err := streams.appendTokens([]byte("prefix"), stored)
+		require.Equal(t, expectedErr, err)
+		require.Equal(t, expected, actual)
+		require.Equal(t, [][]byte{portable.offsets, portable.literals}, [][]byte{streams.offsets, streams.literals})
+		if err == nil {
+			validCount++
+		}
+	}
+	require.Greater(t, validCount, 500)
+}
+
 func TestDecodingEndsAtTheReplyOrAtTheSizeLimit(t *testing.T) {
 	prose := rationaletest.GenerateProse(1, 200_000)
 	segment, loadDictionary := packTexts(prose, slices.Repeat([][]byte{prose}, 2*MaxSegmentBytes/len(prose))...)
