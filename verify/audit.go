@@ -8,6 +8,7 @@ import (
 	"reflect"
 	"slices"
 	"unicode/utf8"
+	"unsafe"
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
@@ -226,7 +227,12 @@ func (v *Verifier) verifyAuditVote(auditVote *AuditVote, subject claim.Digest, m
 	if auditVote.RationaleBytes != nil && (auditVote.Rationale != nil || utf8.Valid(auditVote.RationaleBytes)) {
 		return nil, errors.New("rationale_base64 is only for a reply that is not valid UTF-8")
 	}
-	if reply, present := auditVote.GetRationale(); present {
+	reply := auditVote.RationaleBytes
+	if text := auditVote.Rationale; text != nil {
+		// Sum256 only reads its argument, and GetRationale would copy the reply.
+		reply = unsafe.Slice(unsafe.StringData(*text), len(*text))
+	}
+	if auditVote.Rationale != nil || reply != nil {
 		if digest := sha256.Sum256(reply); !bytes.Equal(digest[:], vote.RationaleDigest) {
 			return nil, errors.New("rationale does not match the signed rationale_digest")
 		}
