@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"strings"
 	"text/template"
+	"unicode/utf8"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -59,33 +60,53 @@ func renderPrompt(source *template.Template, policy *checker.Policy) (*prompt, e
 	return &prompt{policy: policy, text: text.String(), digest: sha256.Sum256(text.Bytes()), replySchema: buildReplySchema(policy)}, nil
 }
 
-var (
-	jsonStringPattern = regexp.MustCompile(`"(?:[^"\\]|\\.)*"`)
-	// markupEscaper applies JSON escapes to the characters that delimit a chat
-	// template's control tokens, such as <|im_start|>, [INST], ]~b] and ◁think▷.
-	markupEscaper = strings.NewReplacer("<", `\u003c`, "[", `\u005b`, "]", `\u005d`, "|", `\u007c`, "◁", `\u25c1`)
-)
-
 // quoteClaim returns the user message: the claim as one JSON object, with the
 // additional member "history" for an amendment.
 func quoteClaim(subject *claim.Claim) string {
-	encoded := string(subject.Encode())
+	encoded := subject.Encode()
 	if subject.History != (claim.HistoryContext{}) {
 		history, _ := json.Marshal(subject.History, jsontext.AllowInvalidUTF8(true)) // Strings and integers always encode.
-		encoded = fmt.Sprintf(`%s,"history":%s}`, strings.TrimSuffix(encoded, "}"), history)
+		encoded = fmt.Appendf(encoded[:len(encoded)-1], `,"history":%s}`, history)
 	}
-	return jsonStringPattern.ReplaceAllStringFunc(encoded, markupEscaper.Replace)
+	return escapeMarkup(encoded)
 }
+
+// escapeMarkup applies JSON escapes, within the strings of document, to the characters that delimit a chat
+// template's control tokens, such as <|im_start|>, [INST], ]~b] and ◁think▷.
+func escapeMarkup(document []byte) string {
+	const triangle = "◁"
+	var escaped strings.Builder
+	escaped.Grow(len(document))
+	copiedBytes, isInString := 0, false
+	for index := 0; index < len(document); index++ {
+		switch document[index] {
+		case '"':
+			isInString = !isInString
+		case '\\':
+			index++
+		case '<', '[', ']', '|', triangle[0]:
+			if character, size := utf8.DecodeRune(document[index:]); isInString && (document[index] != triangle[0] || character == '◁') {
+				escaped.Write(document[copiedBytes:index])
+				fmt.Fprintf(&escaped, `\u%04x`, character)
+				copiedBytes = index + size
+			}
+		}
+	}
+	escaped.Write(document[copiedBytes:])
+	return escaped.String()
+}
+
+const nonceBytes = 24
 
 // insertNonce adds random whitespace to a quoted claim, so that a response cache cannot replay the reply
 // to another call or replica. Caches ignore headers and unknown parameters, and some servers refuse the latter.
 func insertNonce(quotedClaim string) string {
-	const bitCount = 24
-	nonce := make([]byte, bitCount)
+	var nonce [nonceBytes]byte
+	randomBits := rand.Uint32()
 	for index := range nonce {
-		nonce[index] = " \t"[rand.IntN(2)]
+		nonce[index] = " \t"[randomBits>>index&1]
 	}
-	return strings.TrimSuffix(quotedClaim, "}") + string(nonce) + "}"
+	return strings.TrimSuffix(quotedClaim, "}") + string(nonce[:]) + "}"
 }
 
 // replySchemaFormat stays within the subset of JSON Schema that strict mode

@@ -57,7 +57,7 @@ func (s *Settings) getReplyLimit() int {
 }
 
 func (e *endpoint) countPromptBytes(call Call) int {
-	promptBytes := len(insertNonce(quoteClaim(call.Claim)))
+	promptBytes := len(quoteClaim(call.Claim)) + nonceBytes
 	if instructions, err := e.getPrompt(call.Policy); err == nil {
 		promptBytes += len(instructions.text)
 	}
