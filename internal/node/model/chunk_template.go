@@ -19,7 +19,7 @@ func newChunkTemplate(data []byte, decoded *chunk) chunkTemplate {
 		return chunkTemplate{}
 	}
 	delta := &decoded.Choices[0].Delta
-	text, isReasoning := delta.Content, !isPresent(delta.Content) || string(delta.Content) == `""`
+	text, isReasoning := delta.Content.Value, !isPresent(delta.Content.Value) || string(delta.Content.Value) == `""`
 	if isReasoning {
 		text = slices.MaxFunc([]jsontext.Value{delta.Reasoning, delta.ReasoningContent}, func(left, right jsontext.Value) int { return len(left) - len(right) })
 	}

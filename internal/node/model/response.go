@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"unicode"
+	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -75,13 +76,21 @@ type chunk struct {
 
 type message struct {
 	// Content is a string, or an array of parts that have the members below.
-	Content jsontext.Value `json:"content"`
+	Content borrowedValue  `json:"content"`
 	Type    string         `json:"type"`
 	Text    jsontext.Value `json:"text"`
 	Refusal string         `json:"refusal"`
 	// Servers send reasoning in one of these members. It is no part of the reply.
 	Reasoning        jsontext.Value `json:"reasoning"`
 	ReasoningContent jsontext.Value `json:"reasoning_content"`
+}
+
+// borrowedValue is raw JSON that refers to the decoded document, and is valid only as long as that.
+type borrowedValue struct{ jsontext.Value }
+
+func (v *borrowedValue) UnmarshalJSON(value []byte) error {
+	v.Value = value
+	return nil
 }
 
 // usage has 32-bit counts, so that no sum of them overflows.
@@ -114,8 +123,8 @@ type completion struct {
 	text, refusal []byte
 }
 
-// bodyBuffers recycles the bodies of responses. No decoded value refers to one.
-var bodyBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+// buffers recycles the bodies of responses and their escaped texts. No completion that is returned refers to one.
+var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // readCompletion returns an errorBody if the server reports a failure. A proxy that has sent the status 200 to keep the
 // connection open does so in the body, or sends none. The Content-Type is ignored, because some proxies set it wrongly.
@@ -124,15 +133,18 @@ func readCompletion(response *http.Response, config *configuration) (c *completi
 		body, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes)) // The status suffices without a body.
 		return nil, errorBody(body)
 	}
-	c, decoder := &completion{config: config, text: []byte(`"`)}, jsontext.NewDecoder(io.LimitReader(response.Body, maxResponseBytes))
+	escapedText := buffers.Get().(*bytes.Buffer)
+	defer buffers.Put(escapedText)
+	escapedText.Reset()
+	c, decoder := &completion{config: config, text: append(escapedText.AvailableBuffer(), '"')}, jsontext.NewDecoder(io.LimitReader(response.Body, maxResponseBytes))
 	isStream := config.Stream && decoder.PeekKind() != '{'
 	if body := io.MultiReader(bytes.NewReader(decoder.UnreadBuffer()), response.Body); isStream {
 		err = c.readStream(body)
 	} else {
 		err = c.readDocument(body)
 	}
-	// The decoder has checked the syntax, so an error only reports the replacement of invalid UTF-8.
-	c.text, _ = jsontext.AppendUnquote(make([]byte, 0, len(c.text)), append(c.text, '"'))
+	*escapedText = *bytes.NewBuffer(append(c.text, '"'))
+	c.text = unquoteText(escapedText.Bytes())
 	// Bedrock puts these tags around every chunk of reasoning, which would multiply its size.
 	if bytes.HasPrefix(c.text, []byte("<reasoning>")) {
 		c.text = bytes.ReplaceAll(c.text, []byte("</reasoning><reasoning>"), nil)
@@ -145,9 +157,30 @@ func readCompletion(response *http.Response, config *configuration) (c *completi
 	return c, err
 }
 
+// unquoteText decodes a JSON string whose syntax has been checked, and may overwrite it. It copies the text between
+// two short escapes at once, and leaves the rest from the first \u to jsontext, which reads byte by byte.
+func unquoteText(quoted []byte) []byte {
+	text := make([]byte, 0, len(quoted))
+	for isValidUTF8 := utf8.Valid(quoted); isValidUTF8; {
+		index := bytes.IndexByte(quoted, '\\')
+		if index < 0 {
+			return append(text, quoted[1:len(quoted)-1]...)
+		}
+		escapeIndex := strings.IndexByte(`"\/bfnrt`, quoted[index+1])
+		if escapeIndex < 0 {
+			break
+		}
+		text = append(append(text, quoted[1:index]...), "\"\\/\b\f\n\r\t"[escapeIndex])
+		quoted = quoted[index+1:]
+		quoted[0] = '"'
+	}
+	text, _ = jsontext.AppendUnquote(text, quoted) // An error only reports the replacement of invalid UTF-8.
+	return text
+}
+
 func (c *completion) readDocument(body io.Reader) error {
-	content := bodyBuffers.Get().(*bytes.Buffer)
-	defer bodyBuffers.Put(content)
+	content := buffers.Get().(*bytes.Buffer)
+	defer buffers.Put(content)
 	content.Reset()
 	if byteCount, err := content.ReadFrom(io.LimitReader(body, maxResponseBytes)); err != nil && len(bytes.TrimSpace(content.Bytes())) > 0 {
 		return newPartialReplyError(newTransportError(err))
@@ -193,7 +226,7 @@ func (c *completion) addChunk(data []byte, isEvent bool) (decoded chunk, err err
 func (c *completion) addMessage(added *message, finishReason string) error {
 	textBytes := len(c.text)
 	c.hasBegun = true
-	if c.refusal = append(c.refusal, added.Refusal...); !c.addContent(added.Content) {
+	if c.refusal = append(c.refusal, added.Refusal...); !c.addContent(added.Content.Value) {
 		return newTransientError(ErrInvalidResponse)
 	}
 	// An abnormal finish_reason is final. A normal one applies only to the text up to it.

@@ -91,7 +91,7 @@ func (r *eventReader) addEvent(eventType string, data []byte) error {
 		return nil
 	}
 	if content, isMatch := r.template.matchEvent(data); isMatch {
-		return r.addMessage(&message{Content: content}, "")
+		return r.addMessage(&message{Content: borrowedValue{content}}, "")
 	}
 	decoded, err := r.addChunk(data, true)
 	if err != nil {
