@@ -30,8 +30,9 @@ type endpoint struct {
 	template       *template.Template
 	client         *http.Client
 	allowSimulator bool
-	// lastPrompt caches the prompt of the policy that the last call used.
+	// lastPrompt caches the prompt of the policy that the last call used, and lastFrame its encoding.
 	lastPrompt atomic.Pointer[prompt]
+	lastFrame  atomic.Pointer[requestFrame]
 	// usage and measurement pass to the next endpoint if only the key or the limits change.
 	usage       *usageAverage
 	measurement *contextMeasurement

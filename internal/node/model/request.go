@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"net/http"
 	"net/url"
+	"slices"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -16,6 +18,13 @@ type chatRequest struct {
 	instructions, userText string
 	// replySchema is nil if the reply is free text.
 	replySchema jsontext.Value
+}
+
+// requestFrame is the body of a request before and after the content of its userText.
+type requestFrame struct {
+	instructions   string
+	replySchema    jsontext.Value
+	prefix, suffix []byte
 }
 
 func (r chatRequest) getByteCount() int { return len(r.instructions) + len(r.userText) }
@@ -50,7 +59,27 @@ func (e *endpoint) buildRequest(ctx context.Context, chat chatRequest) (*http.Re
 	return request, nil
 }
 
+// encodeRequest encodes only userText if nothing else differs from the last request with a schema.
 func (e *endpoint) encodeRequest(request chatRequest) ([]byte, error) {
+	if request.replySchema == nil {
+		return e.marshalRequest(request)
+	}
+	frame := e.lastFrame.Load()
+	if frame == nil || frame.instructions != request.instructions || !bytes.Equal(frame.replySchema, request.replySchema) {
+		marker := rand.Text()
+		body, err := e.marshalRequest(chatRequest{instructions: request.instructions, userText: marker, replySchema: request.replySchema})
+		if err != nil {
+			return nil, err
+		}
+		frame = &requestFrame{instructions: request.instructions, replySchema: request.replySchema}
+		frame.prefix, frame.suffix, _ = bytes.Cut(body, []byte(marker))
+		e.lastFrame.Store(frame)
+	}
+	quoted, _ := jsontext.AppendQuote(nil, request.userText) // An error only reports the replacement of invalid UTF-8.
+	return slices.Concat(frame.prefix, quoted[1:len(quoted)-1], frame.suffix), nil
+}
+
+func (e *endpoint) marshalRequest(request chatRequest) ([]byte, error) {
 	messages := []object{{"role": e.config.SystemRole, "content": request.instructions}, {"role": roleUser, "content": request.userText}}
 	if e.config.SystemRole == roleUser {
 		// Chat templates without a system role also refuse two consecutive user messages.
