@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lorvane/quorate/internal/localcluster/launch"
+	"github.com/lorvane/quorate/internal/node"
 	"github.com/lorvane/quorate/internal/sim/scenario"
 	"github.com/lorvane/quorate/internal/sim/simmodel"
 	"github.com/lorvane/quorate/internal/sim/simserver"
@@ -83,6 +84,7 @@ func newSimServeCommand() *cobra.Command {
 			if err != nil {
 				return fmt.Errorf("--listen: %w", err)
 			}
+			node.ConfigureRuntime()
 			slog.Info("serving simulated models", "base_url", scheme+"://"+listener.Addr().String()+"/v1", "model_count", len(models.ListReplicas()))
 			return simserver.Serve(command.Context(), listener, models, launch.NewClock(command.Context(), loadStartPath), tlsConfig)
 		},

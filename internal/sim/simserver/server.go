@@ -2,13 +2,16 @@
 package simserver
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -33,6 +36,19 @@ type completionRequest struct {
 	Model    string    `json:"model"`
 	Messages []message `json:"messages"`
 	Stream   bool      `json:"stream"`
+}
+
+// buffers recycles the bodies of requests and responses.
+var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+func (r *completionRequest) readFrom(body io.Reader) error {
+	content := buffers.Get().(*bytes.Buffer)
+	defer buffers.Put(content)
+	content.Reset()
+	if _, err := content.ReadFrom(body); err != nil {
+		return err
+	}
+	return json.Unmarshal(content.Bytes(), r)
 }
 
 type object = map[string]any
@@ -82,7 +98,7 @@ func (s *server) serveCompletion(writer http.ResponseWriter, httpRequest *http.R
 		return
 	}
 	var request completionRequest
-	if err := json.UnmarshalRead(http.MaxBytesReader(writer, httpRequest.Body, maxRequestBytes), &request); err != nil {
+	if err := request.readFrom(http.MaxBytesReader(writer, httpRequest.Body, maxRequestBytes)); err != nil {
 		writeError(writer, http.StatusBadRequest, "invalid_request", err.Error())
 		return
 	}
@@ -115,6 +131,9 @@ func (s *server) serveCompletion(writer http.ResponseWriter, httpRequest *http.R
 
 // parseQuotedClaim removes the history context and the escapes, both of which claim.Parse could refuse.
 func parseQuotedClaim(content string) (*claim.Claim, error) {
+	if subject, err := claim.Parse([]byte(content)); err == nil {
+		return subject, nil
+	}
 	var members map[string]jsontext.Value
 	if err := json.Unmarshal([]byte(content), &members); err != nil {
 		return nil, err
