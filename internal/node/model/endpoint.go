@@ -146,7 +146,7 @@ func newHTTPClient() *http.Client {
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = HighestMaxConcurrency, HighestMaxConcurrency
 	transport.MaxConnsPerHost = descriptors.GetModelConnectionLimit()
 	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout, WriteByteTimeout: 2 * pingTimeout}
-	return &http.Client{Transport: transport, CheckRedirect: refuseForeignRedirect}
+	return &http.Client{Transport: newDialPacer(transport), CheckRedirect: refuseForeignRedirect}
 }
 
 // refuseForeignRedirect keeps the claim and the key's header at the origin of base_url.

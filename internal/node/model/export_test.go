@@ -9,5 +9,5 @@ func SetTransport(source Model, transport http.RoundTripper) {
 
 // GetTransport returns the transport that OpenReloadable configured.
 func GetTransport(source Model) *http.Transport {
-	return source.(*reloadable).client.Transport.(*http.Transport)
+	return source.(*reloadable).client.Transport.(*dialPacer).Transport
 }
