@@ -60,8 +60,11 @@ type writer struct {
 	committee    int
 	recordCounts *prometheus.GaugeVec
 	errorCounts  *prometheus.CounterVec
-	rationales   *client.RationaleReader
-	compressor   *archive.Compressor
+	// position is that of the bucket among those that share extents.
+	position int
+	extents  *extentCache
+	// rationales serves the fetches that no other bucket shares.
+	rationales *client.RationaleReader
 	// cancelled is closed once another writer may own the gauges.
 	cancelled <-chan struct{}
 	// packLocks keeps the tasks from conflicting on an index. Packs share its elements.
@@ -126,6 +129,7 @@ func followBuckets(ctx context.Context, template writer) {
 		var writerContext context.Context
 		writerContext, cancel = context.WithCancel(ctx)
 		cancelled = writerContext.Done()
+		extents := newExtentCache(template.Source, template.committee, len(urls))
 		for position, url := range urls {
 			w := template
 			w.bucketName, w.cancelled = url, cancelled
@@ -133,7 +137,7 @@ func followBuckets(ctx context.Context, template writer) {
 				w.otherBuckets = append(w.otherBuckets, &otherBucket{url: otherURL})
 			}
 			w.getErrorCounter(lostEvidenceTask) // An alert sees an increase only after a sample of 0.
-			w.compressor = new(archive.Compressor)
+			w.position, w.extents = position, extents
 			w.rationales, w.packLocks = w.Source.NewRationaleReader(w.committee, replyCacheBytes, decodeSegment), make([]ticketlock.Mutex, packLockCount)
 			writers.Go(func() { _ = w.repeatStep(writerContext, "open", retryDelay, w.archiveGeneration) })
 		}

@@ -87,7 +87,7 @@ func (t *evidenceTask) advanceCursor(ctx context.Context) error {
 		} else if ignoreError(err, bucket.ErrNotFound) != nil {
 			return err
 		}
-		t.setGauge(t.cursorName, cursor.NextIndex)
+		t.reportCursor(cursor.NextIndex)
 		limit, err := t.getLimit(ctx)
 		if err != nil || cursor.NextIndex >= limit {
 			return err
@@ -106,9 +106,15 @@ func (t *evidenceTask) advanceCursor(ctx context.Context) error {
 		if t.recordOutcome(err) != nil {
 			return err
 		}
-		if t.setGauge(t.cursorName, next); next < end || end == limit {
+		if t.reportCursor(next); next < end || end == limit {
 			return nil
 		}
+	}
+}
+
+func (t *evidenceTask) reportCursor(nextIndex uint64) {
+	if t.setGauge(t.cursorName, nextIndex); t.cursorName != archive.RetentionCursor {
+		t.extents.setCursor(t.position, t.depth, nextIndex)
 	}
 }
 

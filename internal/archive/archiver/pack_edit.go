@@ -6,8 +6,11 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
+
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/internal/archive"
@@ -53,6 +56,11 @@ type packEdit struct {
 	// missingKeys holds the keys of the parts and policies that are known not to exist.
 	missingKeys map[string]bool
 
+	// sharedExtents holds those that the changed index refers to.
+	sharedExtents []*sharedExtent
+	// pendingParts holds, by name, the elements of writtenParts that flushParts has yet to upload.
+	pendingParts map[string][]byte
+
 	initialParts, writtenParts             []string
 	partName                               string
 	part                                   []byte
@@ -84,7 +92,7 @@ func (w *writer) startEdit(ctx context.Context, recordIndex uint64, depth editDe
 	}
 	return &packEdit{
 		writer: w, pack: pack, others: others, depth: depth, firstIndex: recordIndex, logSize: logSize,
-		initialParts: pack.ListParts(), partName: rand.Text(), checkedPolicies: map[string]bool{},
+		initialParts: pack.ListParts(), partName: rand.Text(), checkedPolicies: map[string]bool{}, pendingParts: map[string][]byte{},
 	}, err
 }
 
@@ -127,46 +135,49 @@ func (e *packEdit) reservePart(extentCount int) {
 	}
 }
 
-// addExtent appends bundle to slot, and stores its policy.
-func (e *packEdit) addExtent(ctx context.Context, slot *archive.Slot, bundle *verify.AuditBundle) error {
-	if err := e.createPolicy(ctx, bundle); err != nil {
+// addExtent appends bundle to the slot of event, and stores its policy.
+func (e *packEdit) addExtent(ctx context.Context, event *verify.Event, slot *archive.Slot, bundle *verify.AuditBundle) error {
+	if err := e.createPolicy(ctx, event, bundle.Policy); err != nil {
 		return err
 	}
-	extent := archive.Extent{Part: e.partName, Offset: int64(len(e.part))}
-	part, key, dictionary, err := e.compressor.AppendExtent(e.part, bundle)
-	if err == nil && dictionary != nil {
-		extent.Dictionary, err = e.createDictionary(ctx, dictionary)
-	}
+	part, key, dictionary, err := e.extents.builder.compressor.AppendExtent(e.part, bundle)
 	if err != nil {
 		return err
 	}
-	extent.Length, extent.Key = int64(len(part))-extent.Offset, key
+	extent := archive.Extent{Part: e.partName, Offset: int64(len(e.part)), Length: int64(len(part) - len(e.part)), Key: key, Dictionary: e.createDictionary(dictionary)}
 	if slot.Extents, e.part, e.isChanged = append(slot.Extents, extent), part, true; len(e.part) < partBytes {
 		return nil
 	}
-	return e.flushPart(ctx)
+	return e.flushParts(ctx)
 }
 
-// createDictionary returns the name of the pack's copy of dictionary.
-func (e *packEdit) createDictionary(ctx context.Context, dictionary *archive.Dictionary) (string, error) {
+// createDictionary returns the name of the pack's copy of dictionary, or "" for nil.
+func (e *packEdit) createDictionary(dictionary *archive.Dictionary) string {
+	if dictionary == nil {
+		return ""
+	}
 	intactParts := e.writtenParts
 	if !e.hasDamagedSlot && len(e.missingKeys) == 0 {
 		intactParts = slices.Concat(intactParts, e.initialParts)
 	}
 	for _, name := range intactParts {
 		if strings.HasPrefix(name, dictionary.NamePrefix) {
-			return name, nil
+			return name
 		}
 	}
 	name := dictionary.NamePrefix + rand.Text()
-	return name, e.writePart(ctx, name, dictionary.Stored)
+	e.addPart(name, dictionary.Stored)
+	return name
 }
 
-// createPolicy stores the verified policy of bundle, unless the bucket has an intact copy.
-func (e *packEdit) createPolicy(ctx context.Context, bundle *verify.AuditBundle) error {
-	digest := bundle.Result.Decision.PolicyDigest
+// createPolicy stores the verified policy of event, unless it is empty or the bucket has an intact copy.
+func (e *packEdit) createPolicy(ctx context.Context, event *verify.Event, policy jsontext.Value) error {
+	if len(policy) == 0 || event.Record.Decision == nil {
+		return nil
+	}
+	digest := event.Record.Decision.PolicyDigest
 	key := archive.GetPolicyKey(e.committee, digest)
-	if len(bundle.Policy) == 0 || e.checkedPolicies[key] {
+	if e.checkedPolicies[key] {
 		return nil
 	}
 	if e.checkedPolicies[key] = true; !slices.Contains(e.pack.Policies, digest) {
@@ -179,23 +190,25 @@ func (e *packEdit) createPolicy(ctx context.Context, bundle *verify.AuditBundle)
 	if storedDigest, err := evidence.HashPolicy(stored); err == nil && storedDigest == digest {
 		return nil
 	}
-	return e.confirmConflict(ctx, key, putJSON(ctx, e.objects, key, bundle.Policy, version))
+	return e.confirmConflict(ctx, key, putJSON(ctx, e.objects, key, policy, version))
 }
 
-func (e *packEdit) flushPart(ctx context.Context) error {
-	if len(e.part) == 0 {
-		return nil
+func (e *packEdit) addPart(name string, content []byte) {
+	e.writtenParts, e.pendingParts[name] = append(e.writtenParts, name), content
+}
+
+// flushParts uploads the pending parts concurrently.
+func (e *packEdit) flushParts(ctx context.Context) error {
+	if len(e.part) > 0 {
+		e.addPart(e.partName, e.part)
+		e.partName, e.part = rand.Text(), e.part[:0]
 	}
-	err := e.writePart(ctx, e.partName, e.part)
-	e.partName, e.part = rand.Text(), e.part[:0]
-	return err
-}
-
-func (e *packEdit) writePart(ctx context.Context, name string, content []byte) error {
-	e.writtenParts = append(e.writtenParts, name)
-	// The name is random, so a conflict is the library's retry of a write that has succeeded.
-	key := e.pack.GetPartKey(name)
-	return e.confirmConflict(ctx, key, e.objects.Put(ctx, key, content, bucket.Absent))
+	defer clear(e.pendingParts)
+	return runConcurrently(ctx, slices.Sorted(maps.Keys(e.pendingParts)), func(ctx context.Context, name string) error {
+		// The name is random, so a conflict is the library's retry of a write that has succeeded.
+		key := e.pack.GetPartKey(name)
+		return e.confirmConflict(ctx, key, e.objects.Put(ctx, key, e.pendingParts[name], bucket.Absent))
+	})
 }
 
 // confirmConflict takes the result of the write of an object that has only one valid content. A conflict is a success if the object exists.
@@ -213,7 +226,7 @@ func (e *packEdit) confirmConflict(ctx context.Context, key string, writeErr err
 // commitIndex stores the changes, and deletes the parts to which the stored index does not refer.
 func (e *packEdit) commitIndex(ctx context.Context) error {
 	if e.isChanged {
-		if err := e.flushPart(ctx); err != nil {
+		if err := e.flushParts(ctx); err != nil {
 			return err
 		}
 		e.pack.Generation = e.generation
@@ -227,6 +240,7 @@ func (e *packEdit) commitIndex(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		e.extents.releaseExtents(e.position, e.sharedExtents)
 	}
 	if e.lostCount > 0 {
 		e.getErrorCounter(lostEvidenceTask).Add(float64(e.lostCount))

@@ -66,6 +66,9 @@ func (w *writer) listAuditStates(ctx context.Context, indexes []uint64, logSize 
 // for an erasure or a horizon that f+1 nodes report. It is idempotent.
 func (e *packEdit) updateSlots(ctx context.Context, events []*verify.Event) error {
 	updates, err := e.planUpdates(ctx, events)
+	if err == nil {
+		updates, err = e.applySharedUpdates(ctx, updates)
+	}
 	if err != nil || len(updates) == 0 {
 		return err
 	}
@@ -215,16 +218,13 @@ func (e *packEdit) applyUpdate(ctx context.Context, update *slotUpdate, remainin
 		e.postponeUpdate(fmt.Errorf("claim %s of record %d: %w: %w", claimID, update.event.Certificate.Index, errNotSupplied, err))
 		return nil
 	}
-	described.RecordHash = archive.NewSlot(update.event.Certificate.Record).RecordHash
 	extent := update.planExtents(described)
-	if bundle := update.union.Bundle; described.IsOpen {
-		described.LateVotesDigest = evidence.HashLateVotes(bundle.Votes, bundle.SecondVotes, described.Ballots)
-	}
+	identifySlot(described, update.event, update.union.Bundle)
 	if extent != nil {
 		if len(described.Extents) == 0 {
 			e.reservePart(remainingCount)
 		}
-		if err := e.addExtent(ctx, described, extent); err != nil {
+		if err := e.addExtent(ctx, update.event, described, extent); err != nil {
 			return err
 		}
 	}
@@ -235,6 +235,13 @@ func (e *packEdit) applyUpdate(ctx context.Context, update *slotUpdate, remainin
 		e.pack.Slots[update.event.Certificate.Index], e.isChanged = described, true
 	}
 	return nil
+}
+
+// identifySlot sets the record hash of the slot that describes bundle, and the digest of its late votes if it is open.
+func identifySlot(described *archive.Slot, event *verify.Event, bundle *verify.AuditBundle) {
+	if described.RecordHash = archive.NewSlot(event.Certificate.Record).RecordHash; described.IsOpen {
+		described.LateVotesDigest = evidence.HashLateVotes(bundle.Votes, bundle.SecondVotes, described.Ballots)
+	}
 }
 
 // recordLostVoters lists in described the votes that the log or a damaged slot names, and that no source has supplied.

@@ -82,7 +82,7 @@ func (e *packEdit) restorePolicies(ctx context.Context, updates []*slotUpdate) e
 		if decided == nil || own == nil || len(own.Policy) > 0 || sources[decided.PolicyDigest] == nil {
 			continue
 		}
-		if err := e.createPolicy(ctx, sources[decided.PolicyDigest]); err != nil {
+		if err := e.createPolicy(ctx, update.event, sources[decided.PolicyDigest].Policy); err != nil {
 			return err
 		}
 		own.Policy = sources[decided.PolicyDigest].Policy
@@ -122,6 +122,15 @@ func (e *packEdit) readOtherCopies(ctx context.Context, updates []*slotUpdate, i
 	}
 }
 
+func (u *slotUpdate) newAuditRequest() client.AuditRequest {
+	return client.AuditRequest{Event: u.event, Ballots: u.state.Ballots, LateVotesDigest: u.state.LateVotesDigest}
+}
+
+// newNodeCopy takes the reply to newAuditRequest.
+func (u *slotUpdate) newNodeCopy(bundle *verify.AuditBundle) archive.Copy {
+	return archive.Copy{Bundle: bundle, Slot: &archive.Slot{IsOpen: u.state.Status == client.AuditOpen, Ballots: u.state.Ballots, LateVotesDigest: u.state.LateVotesDigest}}
+}
+
 // fetchBundles adds the nodes' claim and votes to each union that lacks one of those. It postpones the updates for which that fails.
 func (e *packEdit) fetchBundles(ctx context.Context, updates []*slotUpdate) {
 	var requests []client.AuditRequest
@@ -130,7 +139,7 @@ func (e *packEdit) fetchBundles(ctx context.Context, updates []*slotUpdate) {
 		return described != nil && (described.IsOpen || described.CheckComplete(update.expected) == nil && (described.LostVoters == 0 || e.depth < depthScrub))
 	})
 	for _, update := range updates {
-		request := client.AuditRequest{Event: update.event, Ballots: update.state.Ballots, LateVotesDigest: update.state.LateVotesDigest}
+		request := update.newAuditRequest()
 		switch {
 		case update.state.Status != client.AuditMissing:
 		case update.state.Ballots.AfterClose != 0:
@@ -155,9 +164,8 @@ func (e *packEdit) fetchBundles(ctx context.Context, updates []*slotUpdate) {
 			}
 			continue
 		}
-		state, earlier := update.state, update.union
-		fetched := archive.Copy{Bundle: bundle, Slot: &archive.Slot{IsOpen: state.Status == client.AuditOpen, Ballots: state.Ballots, LateVotesDigest: state.LateVotesDigest}}
-		if state.LateVotesDigest == (claim.Digest{}) {
+		fetched, earlier := update.newNodeCopy(bundle), update.union
+		if update.state.LateVotesDigest == (claim.Digest{}) {
 			e.mergeCopy(update, fetched, true)
 			continue
 		}

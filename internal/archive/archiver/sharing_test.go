@@ -1,0 +1,119 @@
+package archiver_test
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/internal/archive"
+	"github.com/lorvane/quorate/internal/archive/archiver"
+	"github.com/lorvane/quorate/internal/archive/bucket"
+	"github.com/lorvane/quorate/internal/testutil/selection"
+	"github.com/lorvane/quorate/verify"
+)
+
+// countingSource counts the bundles that the archiver requests.
+type countingSource struct {
+	*client.Client
+	bundleCount atomic.Int64
+}
+
+func (s *countingSource) FetchAudits(ctx context.Context, committee int, requests []client.AuditRequest) ([]*verify.AuditBundle, error) {
+	s.bundleCount.Add(int64(len(requests)))
+	return s.Client.FetchAudits(ctx, committee, requests)
+}
+
+// interceptedBucket fails each request for which intercept does.
+type interceptedBucket struct {
+	bucket.Bucket
+	intercept func(ctx context.Context, method, key string) error
+}
+
+func (b interceptedBucket) Put(ctx context.Context, key string, content []byte, expected bucket.Version) error {
+	if err := b.intercept(ctx, "Put", key); err != nil {
+		return err
+	}
+	return b.Bucket.Put(ctx, key, content, expected)
+}
+
+func (b interceptedBucket) GetRange(ctx context.Context, key string, offset, length int64) ([]byte, error) {
+	if err := b.intercept(ctx, "GetRange", key); err != nil {
+		return nil, err
+	}
+	return b.Bucket.GetRange(ctx, key, offset, length)
+}
+
+// startInterceptedArchiver intercepts the requests to the last bucket, and returns once each bucket has its cursors.
+func (c *directoryCluster) startInterceptedArchiver(source archiver.Source, intercept func(ctx context.Context, method, key string) error) (stop func()) {
+	stop = startArchiverWith(c.t, archiver.Options{Config: c.Config, Source: source, OpenBucket: func(url string) (bucket.Bucket, error) {
+		objects, err := bucket.Open(url)
+		if url == c.Config.Archives[len(c.buckets)-1] {
+			objects = interceptedBucket{objects, intercept}
+		}
+		return objects, err
+	}})
+	for _, objects := range c.buckets {
+		require.Eventually(c.t, func() bool {
+			exists, _ := objects.HasObject(c.t.Context(), archive.GetCursorKey(0, 0, archive.RecentCursor))
+			return exists
+		}, time.Minute, 50*time.Millisecond)
+	}
+	return stop
+}
+
+func isPartKey(key string) bool { return strings.Contains(key, "/evidence/000/") }
+
+func TestBothBucketsGetTheSameExtentsFromOneFetchAlthoughOneHangsAndFails(t *testing.T) {
+	selection.SkipUnlessSelectedOrRace(t)
+	c := startDirectoryCluster(t, 2, 4)
+	source, isFirstComplete := &countingSource{Client: c.NewClient()}, make(chan struct{})
+	var hasFailed atomic.Bool
+	stop := c.startInterceptedArchiver(source, func(ctx context.Context, method, key string) error {
+		if method != "Put" || !isPartKey(key) {
+			return nil
+		}
+		select {
+		case <-isFirstComplete:
+		case <-ctx.Done():
+		}
+		if !hasFailed.Swap(true) {
+			return errors.New("the connection was reset")
+		}
+		return nil
+	})
+	submitClaims(t, c.Cluster, 0, claimCount)
+	waitUntilComplete(t, c.Cluster, c.buckets[0], allIntact)
+	bundleCount := source.bundleCount.Load()
+	close(isFirstComplete)
+	waitUntilComplete(t, c.Cluster, c.buckets[1], allIntact)
+	stop()
+	require.Equal(t, bundleCount, source.bundleCount.Load())
+	first, second := c.openPack(0), c.openPack(1)
+	for index := range uint64(claimCount) {
+		require.Equal(t, first.Slots[index].Extents[0].Key, second.Slots[index].Extents[0].Key)
+	}
+}
+
+func TestLateBallotsAreAppendedWithoutReadingTheStoredExtents(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	c := startDirectoryCluster(t, 1, 13)
+	c.StopNode(0)
+	c.StopNode(12)
+	submitClaims(t, c.Cluster, 0, claimCount)
+	c.runArchiver(c.NewClient(), allIntact)
+	c.startInterceptedArchiver(c.NewClient(), func(_ context.Context, method, key string) error {
+		if method == "GetRange" && isPartKey(key) {
+			return errors.New("the stored extents are unreadable")
+		}
+		return nil
+	})
+	c.StartNode(0)
+	require.Eventually(t, func() bool { return countArchivedVotes(t, c.Cluster, c.buckets[0]) == 12*claimCount }, time.Minute, 100*time.Millisecond)
+	waitUntilComplete(t, c.Cluster, c.buckets[0], allIntact)
+}
