@@ -1,39 +1,106 @@
 package node
 
 import (
-	"cmp"
+	"bytes"
+	"errors"
+	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/config/deployment"
 )
 
-// lostSampleLifetime ends the entries of ballots that were closed while the node was stopped.
-const lostSampleLifetime = 30 * 24 * time.Hour
+const (
+	// lostSampleLifetime ends the entries of ballots that were closed while the node was stopped.
+	lostSampleLifetime = 30 * 24 * time.Hour
+	// The file is rewritten once it has maxObsoleteLineCount lines more than twice its entries.
+	maxObsoleteLineCount = 16384
+	// A line has a subject and the Unix time of its entry, or removedTime if it removes that entry.
+	lostSampleLineFormat = "%s %d\n"
+	removedTime          = 0
+)
 
-// lostSamplesFile is deployment.LostSamplesFileName in directory.
+// lostSamplesFile is deployment.LostSamplesFileName in directory. A change appends one line.
 type lostSamplesFile struct {
-	directory  string
-	entryTimes map[claim.Digest]time.Time
+	directory string
+	entries   map[claim.Digest]lostSampleEntry
+	lineCount int
+	// saveCount numbers the calls of saveSubjects.
+	saveCount uint64
+	// canAppend is true if the file has the entries and ends with a whole line. isStale is true after a failed write.
+	canAppend, isStale bool
 }
 
-// readLostSamples returns a file without entries beside an error.
+type lostSampleEntry struct {
+	unixTime int64
+	// saveCount is that of the last call that has listed the subject.
+	saveCount uint64
+}
+
+// readLostSamples returns the entries of the valid lines beside an error.
 func readLostSamples(directory string) (*lostSamplesFile, error) {
-	entryTimes, err := deployment.ReadNodeState[map[claim.Digest]time.Time](directory, deployment.LostSamplesFileName)
-	file := &lostSamplesFile{directory: directory}
-	if entryTimes != nil {
-		file.entryTimes = *entryTimes
-		maps.DeleteFunc(file.entryTimes, func(_ claim.Digest, entryTime time.Time) bool { return time.Since(entryTime) > lostSampleLifetime })
+	file := &lostSamplesFile{directory: directory, entries: map[claim.Digest]lostSampleEntry{}}
+	content, err := deployment.ReadNodeLog(directory, deployment.LostSamplesFileName)
+	invalidCount := 0
+	for line := range bytes.Lines(content) {
+		var (
+			text    []byte
+			subject claim.Digest
+			entry   lostSampleEntry
+		)
+		if _, err := fmt.Sscanf(string(line), lostSampleLineFormat, &text, &entry.unixTime); err != nil || subject.UnmarshalText(text) != nil {
+			invalidCount++
+		} else if time.Since(time.Unix(entry.unixTime, 0)) > lostSampleLifetime {
+			delete(file.entries, subject)
+		} else {
+			file.entries[subject] = entry
+		}
+	}
+	if invalidCount > 0 {
+		err = errors.Join(err, fmt.Errorf("%s has %d invalid lines", deployment.LostSamplesFileName, invalidCount))
 	}
 	return file, err
 }
 
-func (f *lostSamplesFile) saveSubjects(subjects []claim.Digest) error {
-	entryTimes := map[claim.Digest]time.Time{}
+func (f *lostSamplesFile) listSubjects() []claim.Digest { return slices.Collect(maps.Keys(f.entries)) }
+
+// saveSubjects takes all subjects in any order, and writes their difference from the previous ones.
+func (f *lostSamplesFile) saveSubjects(subjects []claim.Digest) (err error) {
+	var lines []byte
+	f.saveCount++
 	for _, subject := range subjects {
-		entryTimes[subject] = cmp.Or(f.entryTimes[subject], time.Now().UTC().Truncate(time.Second))
+		entry, isSaved := f.entries[subject]
+		if !isSaved {
+			entry.unixTime = time.Now().Unix()
+			lines = fmt.Appendf(lines, lostSampleLineFormat, subject, entry.unixTime)
+		}
+		f.entries[subject] = lostSampleEntry{entry.unixTime, f.saveCount}
 	}
-	f.entryTimes = entryTimes
-	return deployment.WriteNodeState(f.directory, deployment.LostSamplesFileName, entryTimes)
+	for subject, entry := range f.entries {
+		if entry.saveCount != f.saveCount {
+			delete(f.entries, subject)
+			lines = fmt.Appendf(lines, lostSampleLineFormat, subject, removedTime)
+		}
+	}
+	if lines == nil && !f.isStale {
+		return nil
+	}
+	if f.lineCount += bytes.Count(lines, []byte("\n")); f.canAppend && f.lineCount < 2*len(f.entries)+maxObsoleteLineCount {
+		err = deployment.AppendNodeLog(f.directory, deployment.LostSamplesFileName, lines)
+	} else {
+		err = f.rewriteFile()
+	}
+	f.canAppend, f.isStale = err == nil, err != nil
+	return err
+}
+
+func (f *lostSamplesFile) rewriteFile() error {
+	var lines []byte
+	for subject, entry := range f.entries {
+		lines = fmt.Appendf(lines, lostSampleLineFormat, subject, entry.unixTime)
+	}
+	f.lineCount = len(f.entries)
+	return deployment.ReplaceNodeLog(f.directory, deployment.LostSamplesFileName, lines)
 }

@@ -3,9 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
-	"maps"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -23,13 +21,13 @@ const archivedClaimsTimeout, archivedClaimConcurrency = 30 * time.Second, 16
 func newModelVoter(n *node, options Options) *voter.Voter {
 	lostSamples, err := readLostSamples(n.config.Directory)
 	if err != nil {
-		n.logger.Error("the ballots with lost samples are unknown, so they will be drawn again", "error", err)
+		n.logger.Error("some ballots with lost samples are unknown, so they will be drawn again", "error", err)
 	}
 	for _, reason := range voter.ListAbstentionReasons() {
 		n.metrics.votes.WithLabelValues(reason)
 	}
 	return voter.New(voter.Config{
-		LostSubjects: slices.Collect(maps.Keys(lostSamples.entryTimes)), SaveLostSubjects: lostSamples.saveSubjects,
+		LostSubjects: lostSamples.listSubjects(), SaveLostSubjects: lostSamples.saveSubjects,
 		Model:       options.Model,
 		Evaluator:   applyHook(options.Hooks.WrapEvaluator, voter.Evaluator(voter.ModelEvaluator{Model: options.Model})),
 		Disperser:   applyHook(options.Hooks.WrapDisperser, voter.Disperser(n.rationales)),

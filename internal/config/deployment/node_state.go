@@ -1,6 +1,7 @@
 package deployment
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -22,8 +23,8 @@ const (
 	NodeTrustedCheckpointFileName = "witness.json"
 	// EndorsedLossFileName holds the last loss acceptance that the node has endorsed.
 	EndorsedLossFileName = "endorsed-loss.json"
-	// LostSamplesFileName maps the subjects on which the node must not approve after a restart to the time of that entry.
-	LostSamplesFileName = "lost-samples.json"
+	// LostSamplesFileName is a log of the subjects on which the node must not approve after a restart.
+	LostSamplesFileName = "lost-samples.log"
 )
 
 // NodeTrustedCheckpoint is what a node knows to be certified, whatever its data directory holds.
@@ -93,6 +94,29 @@ func WriteNodeState(directory, fileName string, state any) error {
 		return err
 	}
 	return replaceFileDurably(filepath.Join(directory, fileName), append(content, '\n'))
+}
+
+// ReadNodeLog returns the whole lines of the file fileName of a node directory, because a crash can interrupt AppendNodeLog.
+func ReadNodeLog(directory, fileName string) (lines []byte, err error) {
+	if lines, err = os.ReadFile(filepath.Join(directory, fileName)); errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return lines[:bytes.LastIndexByte(lines, '\n')+1], err
+}
+
+// ReplaceNodeLog atomically and durably replaces what ReadNodeLog returns.
+func ReplaceNodeLog(directory, fileName string, lines []byte) error {
+	return replaceFileDurably(filepath.Join(directory, fileName), lines)
+}
+
+// AppendNodeLog durably extends a file that ReplaceNodeLog has written.
+func AppendNodeLog(directory, fileName string, lines []byte) error {
+	file, err := os.OpenFile(filepath.Join(directory, fileName), os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(lines)
+	return errors.Join(err, file.Sync(), file.Close())
 }
 
 // CheckWritable writes a temporary file in directory as WriteNodeState would, and deletes it.

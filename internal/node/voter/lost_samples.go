@@ -76,6 +76,9 @@ type lossTracker struct {
 	controlCount, interruptedCount int
 	// resumed holds the ballots that may call again, until the Queue takes them.
 	resumed []*task
+	// overdueCalls lists those among the calls up to lastReviewedID that isOverdue has accepted.
+	overdueCalls   []CallID
+	lastReviewedID CallID
 }
 
 func newLossTracker() lossTracker {

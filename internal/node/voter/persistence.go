@@ -1,12 +1,13 @@
 package voter
 
 import (
-	"bytes"
+	"context"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/concurrency/delay"
 )
 
 // A denial is normally ordered within maxUnsavedDenialAge, so a healthy node saves none.
@@ -20,13 +21,11 @@ func (q *Queue) AddLostSubjects(subjects []claim.Digest) {
 }
 
 // ListLostSubjects returns the owed and the released ballots with a suspected or confirmed loss, in no order.
-// It adds the overdue calls that later ones have passed, because a restart would select against those slow samples.
+// It adds the overdue calls, because a restart would select against those slow samples.
 func (q *Queue) ListLostSubjects(now time.Duration) []claim.Digest {
 	subjects := slices.Collect(maps.Keys(q.releases.lostSubjects))
-	for _, open := range q.calls {
-		if startTime := open.permit.startTime; open.attempt != nil && now-startTime > q.limiter.expiry/2 && q.losses.lastAnswerStart > startTime+q.limiter.expiry/4 {
-			subjects = append(subjects, open.attempt.Subject)
-		}
+	for _, id := range q.listOverdueCalls(now) {
+		subjects = append(subjects, q.calls[id].attempt.Subject)
 	}
 	for suspect := range q.losses.suspects {
 		if suspect.loss != (lossState{}) {
@@ -36,24 +35,46 @@ func (q *Queue) ListLostSubjects(now time.Duration) []claim.Digest {
 	return subjects
 }
 
-// saveLostSubjects takes and returns the last saved value. It includes the finished ballots that a restart would draw again.
-func (v *Voter) saveLostSubjects(saved []claim.Digest) []claim.Digest {
+// isOverdue reports whether a call has lasted for half of the expiry, and much later ones have passed it.
+func (q *Queue) isOverdue(now time.Duration, open *task) bool {
+	return now-open.permit.startTime > q.limiter.expiry/2 && q.losses.lastAnswerStart > open.permit.startTime+q.limiter.expiry/4
+}
+
+// listOverdueCalls visits no other call in flight, because calls become overdue in the order of their IDs.
+func (q *Queue) listOverdueCalls(now time.Duration) []CallID {
+	losses := &q.losses
+	losses.overdueCalls = slices.DeleteFunc(losses.overdueCalls, func(id CallID) bool { return q.calls[id] == nil })
+	for ; losses.lastReviewedID < CallID(q.lastID); losses.lastReviewedID++ {
+		if open := q.calls[losses.lastReviewedID+1]; open != nil && open.attempt != nil {
+			if !q.isOverdue(now, open) {
+				break
+			}
+			losses.overdueCalls = append(losses.overdueCalls, open.callID)
+		}
+	}
+	return losses.overdueCalls
+}
+
+// runSaver saves the lost subjects periodically, and once more after ctx has ended.
+func (v *Voter) runSaver(ctx context.Context) {
+	for isRunning := true; isRunning; {
+		isRunning = delay.Sleep(ctx, delay.GetTimeToMultiple(refreshInterval))
+		if err := v.config.SaveLostSubjects(v.listLostSubjects()); err != nil {
+			v.monitor.failureLog.Do(func() { v.monitor.logger.Warn("saving the ballots with lost samples failed", "error", err) })
+		}
+	}
+}
+
+// listLostSubjects includes the finished ballots that a restart would draw again.
+func (v *Voter) listLostSubjects() []claim.Digest {
 	v.mutex.Lock()
+	defer v.mutex.Unlock()
 	now := time.Since(v.startTime)
 	subjects := v.queue.ListLostSubjects(now)
 	for _, pending := range v.votes {
 		if pending.verdict == claim.NoVerdict || pending.verdict == claim.Deny && now-pending.replyTime > maxUnsavedDenialAge {
 			subjects = append(subjects, pending.subject)
 		}
-	}
-	v.mutex.Unlock()
-	slices.SortFunc(subjects, func(left, right claim.Digest) int { return bytes.Compare(left[:], right[:]) })
-	if subjects = slices.Compact(subjects); slices.Equal(subjects, saved) {
-		return saved
-	}
-	if err := v.config.SaveLostSubjects(subjects); err != nil {
-		v.monitor.failureLog.Do(func() { v.monitor.logger.Warn("saving the ballots with lost samples failed", "error", err) })
-		return saved
 	}
 	return subjects
 }

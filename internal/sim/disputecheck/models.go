@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -57,13 +58,15 @@ type claimScript struct {
 	firstEndTimes map[int]time.Time
 	// faultedModels holds the models whose endpoints have failed a call for the claim.
 	faultedModels map[int]bool
+	// replacements describes, by replica, the other faults near a lost denial that an approval has followed.
+	replacements map[int]string
 }
 
 // episode fails share of all requests of a replica until endTime, whatever their claims and samples.
 type episode struct {
-	fault   *fault
-	share   float64
-	endTime time.Time
+	fault              *fault
+	share              float64
+	startTime, endTime time.Time
 }
 
 type mockReplica struct {
@@ -92,7 +95,7 @@ func newMockModels(o options) *mockModels {
 		m.replicas = append(m.replicas, &mockReplica{model: model})
 	}
 	for index := range max(1, int(o.claimsPerSecond*o.duration.Seconds())) {
-		script := &claimScript{firstCallTimes: map[int]time.Time{}, firstEndTimes: map[int]time.Time{}, faultedModels: map[int]bool{}}
+		script := &claimScript{firstCallTimes: map[int]time.Time{}, firstEndTimes: map[int]time.Time{}, faultedModels: map[int]bool{}, replacements: map[int]string{}}
 		if m.scripts[formatClaimID(index)] = script; index%disputeInterval == 0 {
 			script.dissents = m.drawDissents()
 		}
@@ -196,16 +199,24 @@ func (m *mockModels) applyDissent(now time.Time, replica int, script *claimScrip
 	isDuringFirstCall := func(killTime time.Time) bool {
 		return killTime.After(firstCallTime) && killTime.Before(script.firstEndTimes[replica].Add(saveMargin))
 	}
+	var nearbyFault string
+	if near := served.episode; slices.ContainsFunc(served.killTimes, isDuringFirstCall) {
+		nearbyFault = "a kill during the call"
+	} else if near.endTime.Add(episodeMargin).After(firstCallTime) {
+		nearbyFault = fmt.Sprintf("%s of %.0f%% of the calls, from %.1f to %.1f s after the call's start",
+			near.fault.name, 100*near.share, near.startTime.Sub(firstCallTime).Seconds(), near.endTime.Sub(firstCallTime).Seconds())
+	}
 	switch {
 	case planned.fault == nil || now.Sub(firstCallTime) <= planned.duration:
 		return denial, planned.fault
 	case planned.fault.isBeforeSample || planned.fault.isHarmless:
 		return denial, nil
-	case !m.resamplesAlways && (slices.ContainsFunc(served.killTimes, isDuringFirstCall) || served.episode.endTime.Add(episodeMargin).After(firstCallTime)):
+	case !m.resamplesAlways && nearbyFault != "":
 		m.counts["lost denials that were repeated"]++
 		return denial, nil
 	}
 	m.counts["lost denials that an approval followed"]++
+	script.replacements[replica] = fmt.Sprintf("[model %d, lost after %.1f s beside %s]", served.model, script.firstEndTimes[replica].Sub(firstCallTime).Seconds(), cmp.Or(nearbyFault, "no other fault"))
 	return approval, nil
 }
 
@@ -215,10 +226,10 @@ func (m *mockModels) injectEpisodes(ctx context.Context, endTime time.Time) erro
 	random, majorityOutageTime := rand.New(rand.NewPCG(m.seed, 1)), endTime.Add(-m.duration/4)
 	for time.Until(endTime) > interval && delay.Sleep(ctx, interval) {
 		duration := drawElement(random, []time.Duration{3 * time.Second, 15 * time.Second, 15 * time.Second, 2 * time.Minute})
-		started := episode{drawElement(random, faults), drawElement(random, []float64{1, 1, 0.4}), time.Now().Add(min(duration, time.Until(endTime)))}
+		started := episode{drawElement(random, faults), drawElement(random, []float64{1, 1, 0.4}), time.Now(), time.Now().Add(min(duration, time.Until(endTime)))}
 		models := []int{random.IntN(len(modelFamilies))}
 		if !majorityOutageTime.IsZero() && time.Now().After(majorityOutageTime) {
-			started, models, majorityOutageTime = episode{outageFault, 1, time.Now().Add(majorityOutageDuration)}, random.Perm(len(modelFamilies))[:7], time.Time{}
+			started, models, majorityOutageTime = episode{outageFault, 1, time.Now(), time.Now().Add(majorityOutageDuration)}, random.Perm(len(modelFamilies))[:7], time.Time{}
 		} else if family := modelFamilies[models[0]]; random.IntN(4) == 0 {
 			models = slices.DeleteFunc(random.Perm(len(modelFamilies)), func(model int) bool { return modelFamilies[model] != family })
 		}

@@ -121,7 +121,7 @@ func readNamedReplicas(entry record.Entry) (abstainers []int, waivers []claim.Wa
 
 // reportResults prints the counts and some examples of each violation, and fails if there is one.
 func reportResults(models *mockModels, observed *observation, removed []int) error {
-	const exampleCount = 5
+	const exampleCount = 20
 	models.mutex.Lock()
 	defer models.mutex.Unlock()
 	judge, counts, violationCount := oracle{observation: observed, removed: removed}, maps.Clone(models.counts), 0
@@ -138,7 +138,8 @@ func reportResults(models *mockModels, observed *observation, removed []int) err
 		if violation := judge.findViolation(claimID, script); violation != "" {
 			violationCount++
 			if counts["violation: "+violation]++; counts["violation: "+violation] <= exampleCount {
-				fmt.Printf("%s is %s; dissents by model: %v; faulted models: %v\n", claimID, violation, script.dissents, slices.Sorted(maps.Keys(script.faultedModels)))
+				fmt.Printf("%s is %s; dissents by model: %v; faulted models: %v; replaced denials by replica: %v\n",
+					claimID, violation, script.dissents, slices.Sorted(maps.Keys(script.faultedModels)), script.replacements)
 			}
 		}
 	}
