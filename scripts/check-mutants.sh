@@ -429,7 +429,7 @@ expect_failure learner-forgets-its-erasures ./internal/node TestPromotionReopens
 replace_text internal/node/rationale/dispersal/dictionary_builder.go 'if !isSampled[reply.originalID] {' 'if true {'
 expect_failure node-dictionary-of-one-history ./internal/node/rationale TestDictionaryHasNoWordOfASingleHistory
 
-replace_text internal/node/eviction/read_back.go 'range c.state.Ledger.GetArchiveURLs() {' 'range c.state.Ledger.GetArchiveURLs()[len(c.state.Ledger.GetArchiveURLs())-1:] {'
+replace_text internal/node/eviction/read_back.go 'checker, batches[position])' 'checker, batches[max(position, len(batches)-1)])'
 expect_failure eviction-reads-one-bucket ./internal/sim/archivesim TestNodesKeepAClaimThatEitherBucketLacks
 
 replace_text internal/archive/archiver/takeover.go 'other.challenge == stored.Challenge' 'false'

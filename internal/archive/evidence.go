@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -139,8 +140,15 @@ type SealedAudit struct {
 // GetSlot returns the slot that describes the evidence.
 func (s *SealedAudit) GetSlot() *Slot { return s.slot }
 
-// DownloadAudit concurrently reads all that the bundle of the encoded record at recordIndex needs.
-func (p *Pack) DownloadAudit(ctx context.Context, recordIndex uint64, encoded []byte) (*SealedAudit, error) {
+// hasSameContent reports whether OpenBundle decodes the same bytes for both audits, which must be of one record.
+func (s *SealedAudit) hasSameContent(other *SealedAudit) bool {
+	return slices.EqualFunc(s.slot.Extents, other.slot.Extents, func(left, right Extent) bool {
+		return bytes.Equal(left.Key, right.Key) && (left.Dictionary == "") == (right.Dictionary == "")
+	}) && slices.EqualFunc(s.extents, other.extents, bytes.Equal) && bytes.Equal(s.dictionary, other.dictionary) && bytes.Equal(s.policy, other.policy)
+}
+
+// locateAudit returns the audit of the encoded record at recordIndex, without its decision and with nothing downloaded.
+func (p *Pack) locateAudit(recordIndex uint64, encoded []byte) (*SealedAudit, error) {
 	slot := p.FindSlot(recordIndex, encoded)
 	if slot == nil {
 		return nil, fmt.Errorf("%s: the evidence of record %d: %w", p.GetIndexKey(), recordIndex, bucket.ErrNotFound)
@@ -152,11 +160,21 @@ func (p *Pack) DownloadAudit(ctx context.Context, recordIndex uint64, encoded []
 	if byteCount := slot.CountBytes(); byteCount > MaxPartBytes {
 		return nil, newCorruptError(p.GetIndexKey(), fmt.Errorf("the extents of record %d have %d bytes, and the limit is %d", recordIndex, byteCount, MaxPartBytes))
 	}
+	return &SealedAudit{pack: p, recordIndex: recordIndex, slot: slot, extents: make([][]byte, len(slot.Extents))}, nil
+}
+
+// DownloadAudit concurrently reads all that the bundle of the encoded record at recordIndex needs.
+func (p *Pack) DownloadAudit(ctx context.Context, recordIndex uint64, encoded []byte) (*SealedAudit, error) {
+	sealed, err := p.locateAudit(recordIndex, encoded)
+	if err != nil {
+		return nil, err
+	}
 	entry, err := record.Decode(encoded)
 	if err != nil {
 		return nil, err
 	}
-	sealed := &SealedAudit{pack: p, recordIndex: recordIndex, slot: slot, decided: entry.Decision, extents: make([][]byte, len(slot.Extents))}
+	slot := sealed.slot
+	sealed.decided = entry.Decision
 	downloads, ctx := errgroup.WithContext(ctx)
 	downloads.SetLimit(maxAuditDownloads)
 	downloads.Go(func() (err error) {
@@ -205,7 +223,11 @@ func (s *SealedAudit) OpenBundle(selection Selection) (bundle *verify.AuditBundl
 func (p *Pack) readExtent(ctx context.Context, extent Extent) ([]byte, error) {
 	part, isPrefetched := p.parts[extent.Part]
 	if !isPrefetched {
-		return p.reader.objects.GetRange(ctx, p.GetPartKey(extent.Part), extent.Offset, extent.Length)
+		sealed := make([]byte, extent.Length)
+		if err := p.reader.objects.GetRange(ctx, p.GetPartKey(extent.Part), extent.Offset, sealed); err != nil {
+			return nil, err
+		}
+		return sealed, nil
 	}
 	return extent.slicePart(part), nil
 }

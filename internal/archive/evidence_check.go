@@ -111,10 +111,31 @@ func lacksRationale(vote *verify.AuditVote) bool {
 // CheckEvidence returns the verified bundle of event with its rationales. It fails with ErrCorrupt if the content is
 // invalid or lacks something that the slot states, and with ErrIncomplete if the content fails Slot.CheckComplete.
 func (s *SealedAudit) CheckEvidence(verifier *verify.Verifier, event *verify.Event, expected ExpectedEvidence) (*verify.AuditBundle, error) {
-	bundle, err := s.OpenVerifiedBundle(verifier, event, WithRationales)
-	if err != nil {
-		return nil, err
+	return (&CopyChecker{Verifier: verifier, Event: event, Expected: expected}).CheckCopy(s)
+}
+
+// CopyChecker checks the copies of one record in several buckets. It decodes and verifies identical content only once.
+type CopyChecker struct {
+	Verifier *verify.Verifier
+	Event    *verify.Event
+	Expected ExpectedEvidence
+
+	// bundle is the verified content of opened.
+	opened *SealedAudit
+	bundle *verify.AuditBundle
+}
+
+// CheckCopy is SealedAudit.CheckEvidence. The bundle is valid until the next call, and s must stay valid until then.
+func (c *CopyChecker) CheckCopy(s *SealedAudit) (*verify.AuditBundle, error) {
+	if c.opened == nil || !s.hasSameContent(c.opened) {
+		bundle, err := s.OpenVerifiedBundle(c.Verifier, c.Event, WithRationales)
+		if err != nil {
+			return nil, err
+		}
+		c.opened, c.bundle = s, bundle
 	}
+	bundle, expected := c.bundle, c.Expected
+	s.slot.markUnreachable(bundle)
 	if s.slot.IsOverstated(bundle) {
 		return nil, newCorruptError(s.pack.GetIndexKey(), fmt.Errorf("the extents of record %d lack a vote or a rationale that its slot lists", s.recordIndex))
 	}

@@ -55,13 +55,7 @@ func (p *Pack) salvageExtent(ctx context.Context, extent Extent) (*verify.AuditB
 	if err != nil {
 		return nil, err
 	}
-	sealed, err := p.readExtent(ctx, extent)
-	if err != nil && !IsDamage(err) {
-		// Only a read of the whole part distinguishes a truncated one from a failed request.
-		var part []byte
-		part, _, err = p.reader.objects.Get(ctx, p.GetPartKey(extent.Part), MaxPartBytes)
-		sealed = slices.Clone(extent.slicePart(part))
-	}
+	sealed, err := p.readTruncatedExtent(ctx, extent)
 	if err != nil {
 		return nil, err
 	}
@@ -70,4 +64,15 @@ func (p *Pack) salvageExtent(ctx context.Context, extent Extent) (*verify.AuditB
 		return nil, newCorruptError(p.GetPartKey(extent.Part), err)
 	}
 	return opened, nil
+}
+
+// readTruncatedExtent is readExtent that returns fewer bytes if the part ends early.
+func (p *Pack) readTruncatedExtent(ctx context.Context, extent Extent) ([]byte, error) {
+	sealed, err := p.readExtent(ctx, extent)
+	if err == nil || IsDamage(err) {
+		return sealed, err
+	}
+	// Only a read of the whole part distinguishes a truncated one from a failed request.
+	part, _, err := p.reader.objects.Get(ctx, p.GetPartKey(extent.Part), MaxPartBytes)
+	return slices.Clone(extent.slicePart(part)), err
 }

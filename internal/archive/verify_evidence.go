@@ -97,28 +97,34 @@ func (c *evidenceCheck) checkCurrentPack(ctx context.Context, bundle *Bundle) (f
 }
 
 func (c *evidenceCheck) checkPack(ctx context.Context, pack *Pack, bundle *Bundle) error {
-	if err := pack.Prefetch(ctx); err != nil {
-		return err
-	}
 	var (
 		summary EvidenceSummary
 		records []checkedRecord
+		events  []*verify.Event
 	)
 	for offset := range bundle.Records {
 		event, err := bundle.ProveRecord(bundle.FirstIndex + uint64(offset))
 		if err != nil {
 			return err
 		}
-		if !HasEvidence(event.Record) {
-			continue
+		if HasEvidence(event.Record) {
+			events = append(events, event)
 		}
-		checked, err := c.checkRecord(ctx, pack, event, &summary)
-		if err != nil {
-			return err
+	}
+	for len(events) > 0 {
+		count := pack.CountBatchEvents(events)
+		batch := pack.DownloadBatch(ctx, events[:count])
+		for _, event := range events[:count] {
+			checked, err := c.checkRecord(ctx, batch, event, &summary)
+			if err != nil {
+				return err
+			}
+			if c.checkFurther != nil {
+				records = append(records, checked)
+			}
 		}
-		if c.checkFurther != nil {
-			records = append(records, checked)
-		}
+		batch.Release()
+		events = events[count:]
 	}
 	if c.checkFurther != nil {
 		if err := c.checkFurther(ctx, records); err != nil {
@@ -132,7 +138,8 @@ func (c *evidenceCheck) checkPack(ctx context.Context, pack *Pack, bundle *Bundl
 }
 
 // checkRecord counts event in summary.
-func (c *evidenceCheck) checkRecord(ctx context.Context, pack *Pack, event *verify.Event, summary *EvidenceSummary) (checkedRecord, error) {
+func (c *evidenceCheck) checkRecord(ctx context.Context, batch *AuditBatch, event *verify.Event, summary *EvidenceSummary) (checkedRecord, error) {
+	pack := batch.Pack
 	index, slot := event.Certificate.Index, pack.FindSlot(event.Certificate.Index, event.Certificate.Record)
 	claimID, _, _ := event.Record.GetHistoryPosition()
 	checked := checkedRecord{event: event, Copy: Copy{Slot: slot}}
@@ -147,7 +154,7 @@ func (c *evidenceCheck) checkRecord(ctx context.Context, pack *Pack, event *veri
 	if deletion, erasureIndex := c.changes.findDeletion(event); deletion == Erased && erasureIndex < c.completeIndex {
 		return checked, fmt.Errorf("%s: it is stale, because it holds the keys of claim %s, which record %d erases", pack.GetIndexKey(), claimID, erasureIndex)
 	}
-	sealed, err := pack.DownloadAudit(ctx, index, event.Certificate.Record)
+	sealed, err := batch.GetAudit(ctx, event)
 	if err != nil {
 		return checked, err
 	}

@@ -42,11 +42,11 @@ func (b interceptedBucket) Put(ctx context.Context, key string, content []byte, 
 	return b.Bucket.Put(ctx, key, content, expected)
 }
 
-func (b interceptedBucket) GetRange(ctx context.Context, key string, offset, length int64) ([]byte, error) {
+func (b interceptedBucket) GetRange(ctx context.Context, key string, offset int64, content []byte) error {
 	if err := b.intercept(ctx, "GetRange", key); err != nil {
-		return nil, err
+		return err
 	}
-	return b.Bucket.GetRange(ctx, key, offset, length)
+	return b.Bucket.GetRange(ctx, key, offset, content)
 }
 
 // startInterceptedArchiver intercepts the requests to the last bucket, and returns once each bucket has its cursors.

@@ -31,8 +31,8 @@ const Absent Version = ""
 type Reader interface {
 	// Get returns the object, or an error if it exceeds maxBytes.
 	Get(ctx context.Context, key string, maxBytes int64) ([]byte, Version, error)
-	// GetRange returns exactly length bytes from offset. length must be positive.
-	GetRange(ctx context.Context, key string, offset, length int64) ([]byte, error)
+	// GetRange fills content, which must not be empty, with the bytes from offset. After a failure, an abandoned call may still write to it.
+	GetRange(ctx context.Context, key string, offset int64, content []byte) error
 	// IsVersioned reports whether the bucket keeps the earlier versions of overwritten and deleted objects.
 	IsVersioned(ctx context.Context) (bool, error)
 	// HasObject reports whether the object exists.
@@ -83,10 +83,17 @@ func readContent(source io.Reader, size, maxBytes int64) ([]byte, error) {
 		return nil, fmt.Errorf("the object has %d bytes, and the limit is %d", size, maxBytes)
 	}
 	content := make([]byte, size)
-	if readCount, err := io.ReadFull(source, content); err != nil {
-		return nil, fmt.Errorf("read %d of %d bytes: %w", readCount, size, err)
+	if err := fillContent(source, content); err != nil {
+		return nil, err
 	}
 	return content, nil
+}
+
+func fillContent(source io.Reader, content []byte) error {
+	if readCount, err := io.ReadFull(source, content); err != nil {
+		return fmt.Errorf("read %d of %d bytes: %w", readCount, len(content), err)
+	}
+	return nil
 }
 
 // annotateError adds key to *err, unless that is nil.

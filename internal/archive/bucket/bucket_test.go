@@ -32,10 +32,11 @@ func TestReadsAreBounded(t *testing.T) {
 	}
 	_, _, err := objects.Get(ctx, "d/a", 6)
 	require.ErrorContains(t, err, "d/a: the object has 7 bytes")
-	content, err := objects.GetRange(ctx, "d/a", 2, 3)
+	content := make([]byte, 3)
+	err = objects.GetRange(ctx, "d/a", 2, content)
 	require.NoError(t, err)
 	require.Equal(t, "nte", string(content))
-	_, err = objects.GetRange(ctx, "d/a", 5, 3)
+	err = objects.GetRange(ctx, "d/a", 5, make([]byte, 3))
 	require.Error(t, err)
 	names, err := objects.List(ctx, "d", "a", 1)
 	require.NoError(t, err)
@@ -167,7 +168,7 @@ func TestMissingDirectoryIsNoEmptyBucket(t *testing.T) {
 	require.NoError(t, err)
 	ctx := t.Context()
 	_, _, getErr := objects.Get(ctx, "d/a", 1)
-	_, rangeErr := objects.GetRange(ctx, "d/a", 0, 1)
+	rangeErr := objects.GetRange(ctx, "d/a", 0, make([]byte, 1))
 	_, statErr := objects.HasObject(ctx, "d/a")
 	_, listErr := objects.List(ctx, "d", "", 1)
 	for _, err := range []error{getErr, rangeErr, statErr, listErr, objects.Delete(ctx, "d/a"), objects.DeleteAllVersions(ctx, "d/a")} {

@@ -62,14 +62,14 @@ func (b directoryBucket) Get(ctx context.Context, key string, maxBytes int64) (_
 	return content, computeVersion(content), err
 }
 
-func (b directoryBucket) GetRange(ctx context.Context, key string, offset, length int64) (_ []byte, err error) {
+func (b directoryBucket) GetRange(ctx context.Context, key string, offset int64, content []byte) (err error) {
 	defer annotateError(key, &err)
 	file, err := b.openFile(ctx, key)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer file.Close()
-	return readContent(io.NewSectionReader(file, offset, length), length, length)
+	return fillContent(io.NewSectionReader(file, offset, int64(len(content))), content)
 }
 
 func (directoryBucket) IsVersioned(context.Context) (bool, error) { return false, nil }

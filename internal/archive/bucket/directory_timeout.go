@@ -62,8 +62,11 @@ func (b timedDirectory) Get(ctx context.Context, key string, maxBytes int64) ([]
 	return read.content, read.version, err
 }
 
-func (b timedDirectory) GetRange(ctx context.Context, key string, offset, length int64) ([]byte, error) {
-	return runTimed(ctx, b, length, func(ctx context.Context) ([]byte, error) { return b.directoryBucket.GetRange(ctx, key, offset, length) })
+func (b timedDirectory) GetRange(ctx context.Context, key string, offset int64, content []byte) error {
+	_, err := runTimed(ctx, b, int64(len(content)), func(ctx context.Context) (struct{}, error) {
+		return struct{}{}, b.directoryBucket.GetRange(ctx, key, offset, content)
+	})
+	return err
 }
 
 func (b timedDirectory) HasObject(ctx context.Context, key string) (bool, error) {

@@ -79,16 +79,23 @@ func (b *s3Bucket) Get(ctx context.Context, key string, maxBytes int64) ([]byte,
 	return b.getObject(ctx, key, maxBytes, minio.GetObjectOptions{})
 }
 
-func (b *s3Bucket) GetRange(ctx context.Context, key string, offset, length int64) ([]byte, error) {
+func (b *s3Bucket) GetRange(ctx context.Context, key string, offset int64, content []byte) (err error) {
+	length := int64(len(content))
+	ctx, finish := startRequest(ctx, key, length)
+	defer finish(&err)
 	var options minio.GetObjectOptions
 	if err := options.SetRange(offset, offset+length-1); err != nil {
-		return nil, err
+		return err
 	}
-	content, _, err := b.getObject(ctx, key, length, options)
-	if err == nil && int64(len(content)) != length {
-		return nil, fmt.Errorf("%s: read %d of %d bytes at offset %d", key, len(content), length, offset)
+	body, info, _, err := b.client.GetObject(ctx, b.name, path.Join(b.prefix, key), options)
+	if err != nil {
+		return err
 	}
-	return content, err
+	defer body.Close()
+	if info.Size != length {
+		return fmt.Errorf("the reply has %d instead of %d bytes from offset %d", info.Size, length, offset)
+	}
+	return fillContent(body, content)
 }
 
 func (b *s3Bucket) IsVersioned(ctx context.Context) (_ bool, err error) {

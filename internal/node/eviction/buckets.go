@@ -32,7 +32,8 @@ type Buckets struct {
 	committee  int
 	openBucket bucket.Opener
 	verifier   *verify.Verifier
-	decodings  *semaphore.Weighted
+	// decodings limits the reads of clients, and batches those of the Verifier.
+	decodings, batches *semaphore.Weighted
 
 	mutex   sync.Mutex
 	sources map[string]source
@@ -48,7 +49,10 @@ type source struct {
 // NewBuckets sends no request.
 func NewBuckets(config *cluster.Config, committee int, openBucket bucket.Opener) (*Buckets, error) {
 	verifier, err := verify.New(config)
-	return &Buckets{committee: committee, openBucket: openBucket, verifier: verifier, decodings: semaphore.NewWeighted(maxConcurrentDecodings), sources: map[string]source{}}, err
+	return &Buckets{
+		committee: committee, openBucket: openBucket, verifier: verifier, sources: map[string]source{},
+		decodings: semaphore.NewWeighted(maxConcurrentDecodings), batches: semaphore.NewWeighted(maxConcurrentBatches),
+	}, err
 }
 
 func (b *Buckets) openSource(url string) (source, error) {
@@ -79,22 +83,31 @@ type packKey struct {
 	firstIndex uint64
 }
 
-// openFinalPack returns the pack of event, unless its tally was archived while it was open.
-func (s *packSet) openFinalPack(url string, event *verify.Event) (*archive.Pack, source, error) {
+// openPack returns the pack of the record at recordIndex.
+func (s *packSet) openPack(url string, recordIndex uint64) (*archive.Pack, source, error) {
 	opened, err := s.buckets.openSource(url)
 	if err != nil {
 		return nil, opened, err
 	}
-	index := event.Certificate.Index
-	openPack, _ := s.packs.LoadOrStore(packKey{url, archive.GetBundleStart(index)}, sync.OnceValues(func() (*archive.Pack, error) {
-		return opened.evidence.OpenPack(s.ctx, index)
+	openPack, _ := s.packs.LoadOrStore(packKey{url, archive.GetBundleStart(recordIndex)}, sync.OnceValues(func() (*archive.Pack, error) {
+		return opened.evidence.OpenPack(s.ctx, recordIndex)
 	}))
 	pack, err := openPack.(func() (*archive.Pack, error))()
-	if err != nil {
-		return nil, opened, err
+	return pack, opened, err
+}
+
+// openFinalPack returns the pack of event, unless its tally was archived while it was open.
+func (s *packSet) openFinalPack(url string, event *verify.Event) (*archive.Pack, source, error) {
+	pack, opened, err := s.openPack(url, event.Certificate.Index)
+	if err == nil {
+		err = checkClosed(pack, event)
 	}
-	if slot := pack.FindSlot(index, event.Certificate.Record); slot != nil && slot.IsOpen {
-		return nil, opened, fmt.Errorf("%s: record %d: %w", pack.GetIndexKey(), index, errOpenTally)
+	return pack, opened, err
+}
+
+func checkClosed(pack *archive.Pack, event *verify.Event) error {
+	if slot := pack.FindSlot(event.Certificate.Index, event.Certificate.Record); slot != nil && slot.IsOpen {
+		return fmt.Errorf("%s: record %d: %w", pack.GetIndexKey(), event.Certificate.Index, errOpenTally)
 	}
-	return pack, opened, nil
+	return nil
 }

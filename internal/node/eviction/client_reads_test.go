@@ -54,11 +54,11 @@ func (b countedBucket) Get(ctx context.Context, key string, maxBytes int64) ([]b
 	return b.Bucket.Get(ctx, key, maxBytes)
 }
 
-func (b countedBucket) GetRange(ctx context.Context, key string, offset, length int64) ([]byte, error) {
+func (b countedBucket) GetRange(ctx context.Context, key string, offset int64, content []byte) error {
 	if transport.GetCallerKey(ctx) != nil {
 		b.counter.extentCount.Add(1)
 	}
-	return b.Bucket.GetRange(ctx, key, offset, length)
+	return b.Bucket.GetRange(ctx, key, offset, content)
 }
 
 func (c *evictingCluster) dialNode(nodeIndex int) rpc.ClientServiceClient {

@@ -19,27 +19,42 @@ type CertifiedLog struct {
 
 // ReadEvent returns the record at recordIndex with its certificate.
 func (l CertifiedLog) ReadEvent(recordIndex uint64) (*verify.Event, error) {
+	events, err := l.readEvents(recordIndex, recordIndex+1)
+	if err != nil {
+		return nil, err
+	}
+	return events[0], nil
+}
+
+// readEvents is ReadEvent for [firstIndex, endIndex). The certificates share memory.
+func (l CertifiedLog) readEvents(firstIndex, endIndex uint64) (events []*verify.Event, _ error) {
 	certified, err := checkpoint.ParseUnverified(l.Note)
 	if err != nil {
 		return nil, err
 	}
-	logRange, err := l.Ledger.ReadRange(recordIndex, 1, certified.Size)
-	if err != nil {
-		return nil, err
-	}
-	proven, err := merklelog.VerifyRange(logRange, certified.Size, certified.Root)
-	if err != nil {
-		return nil, err
-	}
-	event := &verify.Event{Certificate: verify.Certificate{
-		Version: verify.CertificateVersion, Record: logRange.Records[0], Index: recordIndex,
-		InclusionProof: proven.ProveInclusion(recordIndex), Checkpoint: string(l.Note), Epochs: make([]verify.Certificate, certified.Epoch),
-	}}
-	for epoch := range event.Certificate.Epochs {
-		if err := json.Unmarshal(l.EpochCertificates[epoch], &event.Certificate.Epochs[epoch]); err != nil {
+	certificate := verify.Certificate{Version: verify.CertificateVersion, Checkpoint: string(l.Note), Epochs: make([]verify.Certificate, certified.Epoch)}
+	for epoch := range certificate.Epochs {
+		if err := json.Unmarshal(l.EpochCertificates[epoch], &certificate.Epochs[epoch]); err != nil {
 			return nil, err
 		}
 	}
-	event.Record, err = record.Decode(logRange.Records[0])
-	return event, err
+	for index := firstIndex; index < endIndex; {
+		logRange, err := l.Ledger.ReadRange(index, endIndex-index, certified.Size)
+		if err != nil {
+			return nil, err
+		}
+		proven, err := merklelog.VerifyRange(logRange, certified.Size, certified.Root)
+		if err != nil {
+			return nil, err
+		}
+		for _, encoded := range logRange.Records {
+			certificate.Record, certificate.Index, certificate.InclusionProof = encoded, index, proven.ProveInclusion(index)
+			event := &verify.Event{Certificate: certificate}
+			if event.Record, err = record.Decode(encoded); err != nil {
+				return nil, err
+			}
+			events, index = append(events, event), index+1
+		}
+	}
+	return events, nil
 }

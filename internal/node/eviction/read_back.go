@@ -1,15 +1,18 @@
 package eviction
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/lorvane/quorate/internal/archive"
 	"github.com/lorvane/quorate/internal/concurrency/delay"
@@ -24,9 +27,12 @@ import (
 )
 
 const (
-	// maxConcurrentAudits covers a bucket's latency: with reads of 100 ms, it allows 1,280 a second.
-	maxConcurrentAudits = 128
-	staleViewDelay      = 2 * time.Millisecond
+	// A batch has about 3.4 MB in each bucket. If it takes 200 ms, maxConcurrentBatches allow 1,280 claims a second.
+	batchRecordCount     = 32
+	maxConcurrentBatches = 8
+	// maxPlannedCheckCount bounds the memory for late_ballots records, each of which can name many decisions.
+	maxPlannedCheckCount = 1024
+	staleViewDelay       = 2 * time.Millisecond
 )
 
 var errScopeChanged = errors.New("the node is recovering, or its buckets have changed")
@@ -46,8 +52,15 @@ type pageCheck struct {
 	passedCount uint64
 	// absentSegments holds each segmentKey that nobody can rebuild.
 	absentSegments sync.Map
-	// verification confines the decoding and the checks of bundles to one processor, which leaves the others to decisions.
-	verification sync.Mutex
+	// checkedLateVoters is that of the Verifier at the start of the check.
+	checkedLateVoters *lru.Cache[uint64, replicaset.Set]
+
+	checks        []*copyCheck
+	checksByIndex map[uint64]*copyCheck
+
+	failureMutex sync.Mutex
+	failure      error
+	failedIndex  uint64
 }
 
 type segmentKey struct {
@@ -63,52 +76,68 @@ type recordOutcome struct {
 }
 
 func newPageCheck(ctx context.Context, v *Verifier, state State) *pageCheck {
-	return &pageCheck{Verifier: v, state: state, packs: packSet{buckets: v.Buckets, ctx: ctx}, passedCount: v.findAgreedSize(state, math.MaxUint64)}
-}
-
-// verifyRecords returns the outcomes of [firstIndex, endIndex), or of a prefix that includes a failure.
-func (c *pageCheck) verifyRecords(ctx context.Context, firstIndex, endIndex uint64) []recordOutcome {
-	var (
-		outcomes  = make([]recordOutcome, endIndex-firstIndex)
-		checks    errgroup.Group
-		hasFailed atomic.Bool
-	)
-	checks.SetLimit(maxConcurrentAudits)
-	startedCount := 0
-	for ; startedCount < len(outcomes) && !hasFailed.Load(); startedCount++ {
-		position := startedCount
-		checks.Go(func() error {
-			if outcomes[position] = c.verifyRecord(ctx, firstIndex+uint64(position)); outcomes[position].err != nil {
-				hasFailed.Store(true)
-			}
-			return nil
-		})
+	return &pageCheck{
+		Verifier: v, state: state, packs: packSet{buckets: v.Buckets, ctx: ctx}, passedCount: v.findAgreedSize(state, math.MaxUint64),
+		checkedLateVoters: v.checkedLateVoters, checksByIndex: map[uint64]*copyCheck{},
 	}
-	_ = checks.Wait()
-	return outcomes[:startedCount]
 }
 
-func (c *pageCheck) verifyRecord(ctx context.Context, recordIndex uint64) recordOutcome {
-	entry, err := c.state.Ledger.ReadEntry(recordIndex)
-	switch {
-	case err == nil && entry.LateBallots != nil:
-		return c.verifyLateBallots(ctx, recordIndex, entry.LateBallots.Ballots)
-	case err != nil || !archive.HasEvidence(entry):
-		return recordOutcome{err: err}
+// copyCheck requires the complete evidence of the record of event in every bucket, with all that local and lateBallots describe.
+type copyCheck struct {
+	event       *verify.Event
+	local       *wire.EvidenceState
+	lateBallots []record.LateBallot
+	// dependentIndex is the first record that cannot be passed without the check.
+	dependentIndex uint64
+}
+
+// verifyRecords returns the outcomes of [firstIndex, endIndex), or of the prefix that ends with the first failure.
+func (c *pageCheck) verifyRecords(ctx context.Context, firstIndex, endIndex uint64) (outcomes []recordOutcome) {
+	events, err := c.state.readEvents(firstIndex, endIndex)
+	if err != nil {
+		return []recordOutcome{{err: err}}
+	}
+	for _, event := range events {
+		outcome := c.planChecks(ctx, event)
+		if outcomes = append(outcomes, outcome); len(c.checks) >= maxPlannedCheckCount {
+			c.runChecks(ctx)
+		}
+		if outcome.err != nil || c.failure != nil {
+			break
+		}
+	}
+	c.runChecks(ctx)
+	if c.failure != nil {
+		outcomes = append(outcomes[:c.failedIndex-firstIndex], recordOutcome{err: c.failure})
+	}
+	return outcomes
+}
+
+// planChecks adds the checks on which the outcome of event depends.
+func (c *pageCheck) planChecks(ctx context.Context, event *verify.Event) recordOutcome {
+	recordIndex := event.Certificate.Index
+	if event.Record.LateBallots != nil {
+		return c.planLateBallotChecks(ctx, recordIndex, event.Record.LateBallots.Ballots)
+	} else if !archive.HasEvidence(event.Record) {
+		return recordOutcome{}
 	}
 	local, err := c.describeFinalEvidence(ctx, recordIndex)
 	if err != nil || local == nil {
 		return recordOutcome{err: err}
 	}
 	isLacking := local.Status != wire.EvidenceStatus_EVIDENCE_STATUS_CLOSED
-	if isLacking && recordIndex < c.passedCount {
-		return recordOutcome{isLacking: true}
+	if !isLacking || recordIndex >= c.passedCount {
+		c.addCheck(&copyCheck{event: event, local: local, dependentIndex: recordIndex})
 	}
-	return recordOutcome{isLacking, c.verifyCopies(ctx, recordIndex, local, nil)}
+	return recordOutcome{isLacking: isLacking}
 }
 
-// verifyLateBallots checks the decisions with a vote that followed the close of their tallies. Such a vote can also follow the check of its decision.
-func (c *pageCheck) verifyLateBallots(ctx context.Context, recordIndex uint64, ballots []record.LateBallot) (outcome recordOutcome) {
+func (c *pageCheck) addCheck(check *copyCheck) {
+	c.checks, c.checksByIndex[check.event.Certificate.Index] = append(c.checks, check), check
+}
+
+// planLateBallotChecks covers the decisions with a vote that followed the close of their tallies. Such a vote can also follow the check of its decision.
+func (c *pageCheck) planLateBallotChecks(ctx context.Context, recordIndex uint64, ballots []record.LateBallot) (outcome recordOutcome) {
 	for _, ballot := range ballots {
 		local, err := c.describeFinalEvidence(ctx, ballot.DecisionIndex)
 		if err != nil {
@@ -122,9 +151,15 @@ func (c *pageCheck) verifyLateBallots(ctx context.Context, recordIndex uint64, b
 		if outcome.isLacking = outcome.isLacking || !isAfterClose; checkedVoters.Contains(ballot.Replica) || !isAfterClose && recordIndex < c.passedCount {
 			continue
 		}
-		if err := c.verifyCopies(ctx, ballot.DecisionIndex, local, []record.LateBallot{ballot}); err != nil {
-			return recordOutcome{err: fmt.Errorf("its decision %d: %w", ballot.DecisionIndex, err)}
+		check := c.checksByIndex[ballot.DecisionIndex]
+		if check == nil || !proto.Equal(check.local, local) {
+			check = &copyCheck{local: local, dependentIndex: recordIndex}
+			if check.event, err = c.state.ReadEvent(ballot.DecisionIndex); err != nil {
+				return recordOutcome{err: fmt.Errorf("its decision %d: %w", ballot.DecisionIndex, err)}
+			}
+			c.addCheck(check)
 		}
+		check.lateBallots = append(check.lateBallots, ballot)
 	}
 	return outcome
 }
@@ -157,45 +192,138 @@ func (c *pageCheck) describeFinalEvidence(ctx context.Context, recordIndex uint6
 	}
 }
 
-// verifyCopies fails unless every bucket has the complete evidence of the record, with all that local and lateBallots describe.
-func (c *pageCheck) verifyCopies(ctx context.Context, recordIndex uint64, local *wire.EvidenceState, lateBallots []record.LateBallot) error {
-	event, err := c.state.ReadEvent(recordIndex)
-	if err != nil {
-		return err
+// runChecks runs and removes the planned checks, and records the failure of the earliest record. It may omit the checks of later ones.
+func (c *pageCheck) runChecks(ctx context.Context) {
+	slices.SortStableFunc(c.checks, func(left, right *copyCheck) int {
+		return cmp.Compare(left.event.Certificate.Index, right.event.Certificate.Index)
+	})
+	var batches sync.WaitGroup
+	defer func() {
+		batches.Wait()
+		c.checks = nil
+		clear(c.checksByIndex)
+		c.packs.packs.Clear()
+	}()
+	for checks := c.checks; len(checks) > 0; {
+		count, packStart := 1, archive.GetBundleStart(checks[0].event.Certificate.Index)
+		for count < min(len(checks), batchRecordCount) && archive.GetBundleStart(checks[count].event.Certificate.Index) == packStart {
+			count++
+		}
+		batch := checks[:count]
+		if err := c.Buckets.batches.Acquire(ctx, 1); err != nil {
+			c.failChecks(checks, err)
+			return
+		}
+		batches.Go(func() {
+			defer c.Buckets.batches.Release(1)
+			for slices.ContainsFunc(batch, c.isNeeded) {
+				batch = batch[c.runBatch(ctx, batch):]
+			}
+		})
+		checks = checks[count:]
 	}
-	expected, hasClaim := archive.NewExpectedEvidence(local), local.Status == wire.EvidenceStatus_EVIDENCE_STATUS_CLOSED
-	expected.LateBallots = lateBallots
-	// A loss is final for a claim that the node neither has nor is about to fetch.
-	mayBeLost := !hasClaim && (c.state.Scope.MissingEntryCount == 0 || c.state.HasPermanentGap)
-	for _, url := range c.state.Ledger.GetArchiveURLs() {
-		if err := c.verifyCopy(ctx, url, event, expected); err != nil && (!mayBeLost || !errors.Is(err, archive.ErrLost)) {
-			return &copyError{fmt.Errorf("%s: %w", url, err), recordIndex}
+}
+
+// isNeeded reports whether check can still change an outcome.
+func (c *pageCheck) isNeeded(check *copyCheck) bool {
+	c.failureMutex.Lock()
+	defer c.failureMutex.Unlock()
+	return c.failure == nil || check.dependentIndex < c.failedIndex
+}
+
+func (c *pageCheck) failChecks(checks []*copyCheck, err error) {
+	c.failureMutex.Lock()
+	defer c.failureMutex.Unlock()
+	for _, check := range checks {
+		if c.failure == nil || check.dependentIndex < c.failedIndex {
+			c.failedIndex, c.failure = check.dependentIndex, &copyError{err, check.event.Certificate.Index}
+			if index := check.event.Certificate.Index; index != check.dependentIndex {
+				c.failure = fmt.Errorf("its decision %d: %w", index, c.failure)
+			}
 		}
 	}
-	if hasClaim && local.AfterCloseMask != 0 {
-		c.checkedLateVoters.Add(recordIndex, replicaset.Set(local.AfterCloseMask))
+}
+
+// runBatch runs a prefix of checks, which must be of one pack, and returns its length.
+func (c *pageCheck) runBatch(ctx context.Context, checks []*copyCheck) int {
+	var (
+		urls      = c.state.Ledger.GetArchiveURLs()
+		packs     = make([]*archive.Pack, len(urls))
+		batches   = make([]*archive.AuditBatch, len(urls))
+		events    = make([]*verify.Event, len(checks))
+		downloads errgroup.Group
+	)
+	for position, check := range checks {
+		events[position] = check.event
+	}
+	for position, url := range urls {
+		downloads.Go(func() (err error) {
+			if packs[position], _, err = c.packs.openPack(url, events[0].Certificate.Index); err != nil {
+				return fmt.Errorf("%s: %w", url, err)
+			}
+			return nil
+		})
+	}
+	if err := downloads.Wait(); err != nil {
+		c.failChecks(checks, err)
+		return len(checks)
+	}
+	for _, pack := range packs {
+		events = events[:pack.CountBatchEvents(events)]
+	}
+	var reads sync.WaitGroup
+	for position, pack := range packs {
+		reads.Go(func() { batches[position] = pack.DownloadBatch(ctx, events) })
+	}
+	reads.Wait()
+	for position, check := range checks[:len(events)] {
+		if !c.isNeeded(check) {
+			continue
+		}
+		if err := c.verifyCopies(ctx, check, batches); err != nil {
+			c.failChecks(checks[position:position+1], err)
+		}
+	}
+	for _, batch := range batches {
+		batch.Release()
+	}
+	return len(events)
+}
+
+// verifyCopies runs check. batches is indexed like the URLs of the buckets.
+func (c *pageCheck) verifyCopies(ctx context.Context, check *copyCheck, batches []*archive.AuditBatch) error {
+	checker := &archive.CopyChecker{Verifier: c.Buckets.verifier, Event: check.event, Expected: archive.NewExpectedEvidence(check.local)}
+	checker.Expected.LateBallots = check.lateBallots
+	hasClaim := check.local.Status == wire.EvidenceStatus_EVIDENCE_STATUS_CLOSED
+	// A loss is final for a claim that the node neither has nor is about to fetch.
+	mayBeLost := !hasClaim && (c.state.Scope.MissingEntryCount == 0 || c.state.HasPermanentGap)
+	for position, url := range c.state.Ledger.GetArchiveURLs() {
+		if err := c.verifyCopy(ctx, checker, batches[position]); err != nil && (!mayBeLost || !errors.Is(err, archive.ErrLost)) {
+			return fmt.Errorf("%s: %w", url, err)
+		}
+	}
+	if hasClaim && check.local.AfterCloseMask != 0 {
+		c.checkedLateVoters.Add(check.event.Certificate.Index, replicaset.Set(check.local.AfterCloseMask))
 	}
 	return nil
 }
 
-func (c *pageCheck) verifyCopy(ctx context.Context, url string, event *verify.Event, expected archive.ExpectedEvidence) error {
-	index := event.Certificate.Index
-	pack, _, err := c.packs.openFinalPack(url, event)
-	if err != nil {
+func (c *pageCheck) verifyCopy(ctx context.Context, checker *archive.CopyChecker, batch *archive.AuditBatch) error {
+	if err := checkClosed(batch.Pack, checker.Event); err != nil {
 		return err
 	}
-	sealed, err := pack.DownloadAudit(ctx, index, event.Certificate.Record)
+	sealed, err := batch.GetAudit(ctx, checker.Event)
 	if err != nil {
 		return err
 	}
 	c.verification.Lock()
-	bundle, err := sealed.CheckEvidence(c.Buckets.verifier, event, expected)
+	bundle, err := checker.CheckCopy(sealed)
 	c.verification.Unlock()
 	// A learner holds no shards.
 	if err != nil || !c.state.IsVoter {
 		return err
 	}
-	return c.checkAbsentRationales(ctx, pack, index, bundle)
+	return c.checkAbsentRationales(ctx, batch.Pack, checker.Event.Certificate.Index, bundle)
 }
 
 // checkAbsentRationales lets up to f authors lack a rationale whose absence the holders have proved to the archiver. Such an author

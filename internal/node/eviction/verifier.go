@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -68,6 +69,9 @@ type Verifier struct {
 	reported    atomic.Pointer[replica.VerifiedPrefix]
 	isBlocked   atomic.Bool
 	failedIndex atomic.Pointer[uint64]
+
+	// verification confines the decoding and the checks of bundles to one processor, which leaves the others to decisions.
+	verification sync.Mutex
 
 	// prefix outlasts a pass that cannot read the buckets.
 	prefix replica.VerifiedPrefix

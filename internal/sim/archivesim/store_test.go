@@ -119,18 +119,17 @@ func (s *memoryStore) Get(ctx context.Context, key string, maxBytes int64) (cont
 	return content, version, err
 }
 
-func (s *memoryStore) GetRange(ctx context.Context, key string, offset, length int64) (content []byte, err error) {
-	err = s.runRead(ctx, func() error {
+func (s *memoryStore) GetRange(ctx context.Context, key string, offset int64, content []byte) error {
+	return s.runRead(ctx, func() error {
 		stored, exists := s.objects[key]
 		if !exists {
 			return fmt.Errorf("%s: %w", key, bucket.ErrNotFound)
-		} else if offset+length > int64(len(stored)) {
+		} else if offset+int64(len(content)) > int64(len(stored)) {
 			return fmt.Errorf("%s: %w", key, io.ErrUnexpectedEOF)
 		}
-		content = bytes.Clone(stored[offset : offset+length])
+		copy(content, stored[offset:])
 		return nil
 	})
-	return content, err
 }
 
 func (s *memoryStore) IsVersioned(ctx context.Context) (bool, error) {
