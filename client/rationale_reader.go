@@ -5,12 +5,15 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"iter"
+	"maps"
 	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 	"unicode/utf8"
+	"unsafe"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -25,25 +28,34 @@ import (
 const (
 	batchTimeout         = 20 * time.Second
 	dictionaryCacheCount = 64
+	// maxDecodedChunkBytes bounds the replies in all chunks of a segment. It exceeds twice the content of a valid one.
+	maxDecodedChunkBytes = 16 << 20
 )
 
-// SegmentDecoder returns the replies in a compressed segment. loadDictionary returns the text with digest in
+// SegmentDecoder returns the replies in a compressed segment, and must not use their memory again. loadDictionary returns the text with digest in
 // another segment of the same author. The decoder is a parameter so that other clients link no part of a node.
 type SegmentDecoder func(segment []byte, loadDictionary func(segmentNumber uint64, digest [sha256.Size]byte) ([]byte, error)) ([][]byte, error)
 
+// SegmentSplitter yields copies of the parts of a segment that a SegmentDecoder accepts by themselves, each with the first
+// bytes of the digests of its replies. It may yield nothing.
+type SegmentSplitter func(segment []byte) iter.Seq2[[]byte, [][3]byte]
+
 // RationaleReader fetches the rationales of many neighboring decisions. It downloads whole segments, and keeps their other
-// replies for later calls. It is safe for concurrent use.
+// replies for later calls, compressed if the segment can be split. It is safe for concurrent use.
 type RationaleReader struct {
 	committee     *quorumclient.Committee
 	replies       *replycache.Cache
 	dictionaries  *lru.Cache[[sha256.Size]byte, []byte]
 	decodeSegment SegmentDecoder
+	splitSegment  SegmentSplitter
 }
 
 // NewRationaleReader returns a reader that keeps at most cacheBytes of replies. committee must exist.
-func (c *Client) NewRationaleReader(committee, cacheBytes int, decodeSegment SegmentDecoder) *RationaleReader {
+func (c *Client) NewRationaleReader(committee, cacheBytes int, decodeSegment SegmentDecoder, splitSegment SegmentSplitter) *RationaleReader {
 	dictionaries, _ := lru.New[[sha256.Size]byte, []byte](dictionaryCacheCount) // Only a size below 1 fails.
-	return &RationaleReader{committee: c.committees[committee], replies: replycache.New(cacheBytes), dictionaries: dictionaries, decodeSegment: decodeSegment}
+	return &RationaleReader{
+		committee: c.committees[committee], replies: replycache.New(cacheBytes), dictionaries: dictionaries, decodeSegment: decodeSegment, splitSegment: splitSegment,
+	}
 }
 
 type pendingRationale struct {
@@ -85,33 +97,39 @@ func (r *RationaleReader) fillFromAuthor(ctx context.Context, pending []pendingR
 	slices.SortFunc(pending, func(left, right pendingRationale) int { return cmp.Compare(left.segment.Number, right.segment.Number) })
 	var own, shared []pendingRationale
 	download := r.replies.NewDownload()
-	for _, rationale := range r.takeCached(pending) {
+	for _, rationale := range r.takeCached(ctx, pending) {
 		if download.ReserveSegment(rationale.segment) {
 			own = append(own, rationale)
 		} else {
 			shared = append(shared, rationale)
 		}
 	}
-	err := r.downloadRationales(ctx, r.takeCached(own))
+	err := r.downloadRationales(ctx, r.takeCached(ctx, own))
 	if download.FinishAndWait(ctx); err != nil {
 		return err
 	}
-	return r.downloadRationales(ctx, r.takeCached(shared))
+	return r.downloadRationales(ctx, r.takeCached(ctx, shared))
 }
 
 // takeCached returns the elements of pending that the cache lacks.
-func (r *RationaleReader) takeCached(pending []pendingRationale) []pendingRationale {
+func (r *RationaleReader) takeCached(ctx context.Context, pending []pendingRationale) []pendingRationale {
 	return slices.DeleteFunc(pending, func(rationale pendingRationale) bool {
-		text, found := r.replies.TakeReply(rationale.digest)
-		if found {
-			r.setText(rationale, text)
+		text, chunk := r.replies.FindReply(rationale.segment, rationale.digest)
+		if chunk != nil {
+			replies := r.unpackChunk(ctx, rationale.segment.Author, chunk)
+			text = replies[rationale.digest]
+			delete(replies, rationale.digest)
+			r.replies.AddReplies(rationale.segment, replies, nil)
 		}
-		return found
+		if text != nil {
+			r.setText(rationale, *text)
+		}
+		return text != nil
 	})
 }
 
 func (r *RationaleReader) setText(p pendingRationale, text string) {
-	r.replies.MarkUsed(p.digest)
+	r.replies.MarkUsed(p.segment, p.digest)
 	if p.vote.RationaleUnreachable = false; utf8.ValidString(text) {
 		p.vote.Rationale = &text
 	} else {
@@ -146,18 +164,18 @@ func (r *RationaleReader) downloadRationales(ctx context.Context, pending []pend
 				return nil, err
 			}
 			for offset, packed := range response.Segments[:min(len(response.Segments), len(groups))] {
-				segment := request.Segments[offset]
-				replies, isUnreachable := r.unpackSegment(ctx, segment.Author, packed)
-				for _, position := range groups[segment.Segment] {
-					text := replies[pending[position].digest]
-					if texts = append(texts, text); text == nil && !isUnreachable {
+				group := groups[request.Segments[offset].Segment]
+				var digests [][sha256.Size]byte
+				for _, position := range group {
+					digests = append(digests, pending[position].digest)
+				}
+				found, isUnreachable := r.extractReplies(ctx, pending[group[0]].segment, packed.Data, digests)
+				for index, position := range group {
+					if found[index] == nil && !isUnreachable && !packed.IsUnreachable {
 						absentMasks[position].Or(1 << n.Index)
 					}
 				}
-				for _, position := range groups[segment.Segment] {
-					delete(replies, pending[position].digest)
-				}
-				r.replies.AddReplies(replies)
+				texts = append(texts, found...)
 			}
 			return texts, ctx.Err()
 		},
@@ -172,15 +190,61 @@ func (r *RationaleReader) downloadRationales(ctx context.Context, pending []pend
 	return err
 }
 
-// unpackSegment returns the replies in packed by their digests. It returns none if the node or the author has sent an invalid segment.
-func (r *RationaleReader) unpackSegment(ctx context.Context, author uint32, packed *wire.PackedSegment) (replies map[[sha256.Size]byte]*string, isUnreachable bool) {
-	isUnreachable = packed.IsUnreachable
-	texts, _ := r.decodeSegment(packed.Data, func(segmentNumber uint64, digest [sha256.Size]byte) ([]byte, error) {
+// extractReplies returns the reply or nil for each of digests, and caches the rest of packed. It decodes only the chunks that
+// hold those replies. Nothing proves the index of the chunks, so only the whole segment shows that a reply is absent.
+func (r *RationaleReader) extractReplies(ctx context.Context, segment replycache.SegmentID, packed []byte, digests [][sha256.Size]byte) (found []*string, isUnreachable bool) {
+	var chunks []*replycache.Chunk
+	replies, decodedBytes := map[[sha256.Size]byte]*string{}, &atomic.Int64{}
+	for data, prefixes := range r.splitSegment(packed) {
+		chunk := &replycache.Chunk{Data: data, DigestPrefixes: prefixes, DecodedBytes: decodedBytes}
+		if slices.ContainsFunc(digests, func(digest [sha256.Size]byte) bool {
+			return slices.Contains(prefixes, replycache.DigestPrefix(digest[:]))
+		}) {
+			maps.Copy(replies, r.unpackChunk(ctx, segment.Author, chunk))
+		} else {
+			chunks = append(chunks, chunk)
+		}
+	}
+	if slices.ContainsFunc(digests, func(digest [sha256.Size]byte) bool { return replies[digest] == nil }) {
+		var all map[[sha256.Size]byte]*string
+		all, isUnreachable = r.unpackSegment(ctx, segment.Author, packed)
+		maps.Copy(replies, all)
+	}
+	for _, digest := range digests {
+		found = append(found, replies[digest])
+	}
+	for _, digest := range digests {
+		delete(replies, digest)
+	}
+	r.replies.AddReplies(segment, replies, chunks)
+	return found, isUnreachable
+}
+
+// unpackChunk is unpackSegment, until the chunks of a segment have exceeded maxDecodedChunkBytes.
+func (r *RationaleReader) unpackChunk(ctx context.Context, author uint32, chunk *replycache.Chunk) map[[sha256.Size]byte]*string {
+	if chunk.DecodedBytes.Load() >= maxDecodedChunkBytes {
+		return nil
+	}
+	replies, _ := r.unpackSegment(ctx, author, chunk.Data)
+	for _, text := range replies {
+		chunk.DecodedBytes.Add(int64(len(*text)))
+	}
+	if len(replies) == 0 {
+		// An invalid chunk or an absent dictionary is costly too.
+		chunk.DecodedBytes.Store(maxDecodedChunkBytes)
+	}
+	return replies
+}
+
+// unpackSegment returns the replies in packed by their digests. It returns none if the node or the author has sent an invalid
+// segment, and then whether unreachable nodes may hold its dictionary.
+func (r *RationaleReader) unpackSegment(ctx context.Context, author uint32, packed []byte) (replies map[[sha256.Size]byte]*string, isUnreachable bool) {
+	texts, _ := r.decodeSegment(packed, func(segmentNumber uint64, digest [sha256.Size]byte) ([]byte, error) {
 		if dictionary, found := r.dictionaries.Get(digest); found {
 			return dictionary, nil
 		}
 		dictionary, mayExist, err := fetchText(ctx, r.committee, &wire.RationaleRequest{Author: author, Segment: segmentNumber, Digest: digest[:]})
-		if isUnreachable = isUnreachable || mayExist || err != nil; dictionary == nil {
+		if isUnreachable = mayExist || err != nil; dictionary == nil {
 			return nil, cmp.Or(err, errors.New("the dictionary is absent"))
 		}
 		r.dictionaries.Add(digest, dictionary)
@@ -189,7 +253,7 @@ func (r *RationaleReader) unpackSegment(ctx context.Context, author uint32, pack
 	replies = make(map[[sha256.Size]byte]*string, len(texts))
 	for _, text := range texts {
 		if len(text) <= claim.MaxReplyBytes {
-			replies[sha256.Sum256(text)] = new(string(text))
+			replies[sha256.Sum256(text)] = new(unsafe.String(unsafe.SliceData(text), len(text)))
 		}
 	}
 	return replies, isUnreachable

@@ -22,6 +22,7 @@ import (
 	"github.com/lorvane/quorate/internal/archive"
 	"github.com/lorvane/quorate/internal/archive/bucket"
 	"github.com/lorvane/quorate/internal/concurrency/ticketlock"
+	"github.com/lorvane/quorate/internal/node/rationale/codec"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 )
 
@@ -138,7 +139,7 @@ func followBuckets(ctx context.Context, template writer) {
 			}
 			w.getErrorCounter(lostEvidenceTask) // An alert sees an increase only after a sample of 0.
 			w.position, w.extents = position, extents
-			w.rationales, w.packLocks = w.Source.NewRationaleReader(w.committee, replyCacheBytes, decodeSegment), make([]ticketlock.Mutex, packLockCount)
+			w.rationales, w.packLocks = w.Source.NewRationaleReader(w.committee, replyCacheBytes, decodeSegment, codec.SplitSegment), make([]ticketlock.Mutex, packLockCount)
 			writers.Go(func() { _ = w.repeatStep(writerContext, "open", retryDelay, w.archiveGeneration) })
 		}
 		return nil

@@ -11,6 +11,7 @@ import (
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/internal/archive"
+	"github.com/lorvane/quorate/internal/node/rationale/codec"
 	"github.com/lorvane/quorate/record"
 )
 
@@ -69,7 +70,7 @@ type extentCache struct {
 func newExtentCache(source Source, committee, writerCount int) *extentCache {
 	return &extentCache{
 		builder:    extentBuilder{source: source, committee: committee, compressor: new(archive.Compressor)},
-		rationales: source.NewRationaleReader(committee, replyCacheBytes, decodeSegment), fetchSlots: semaphore.NewWeighted(maxConcurrentFetches),
+		rationales: source.NewRationaleReader(committee, replyCacheBytes, decodeSegment, codec.SplitSegment), fetchSlots: semaphore.NewWeighted(maxConcurrentFetches),
 		extents: map[extentKey]*sharedExtent{}, cursors: make([][depthComplete + 1]uint64, writerCount),
 	}
 }

@@ -27,7 +27,7 @@ type Source interface {
 	ListAuditStates(ctx context.Context, committee int, recordIndexes []uint64, logSize uint64) ([]client.AuditState, error)
 	FetchAudits(ctx context.Context, committee int, requests []client.AuditRequest) ([]*verify.AuditBundle, error)
 	GetFullHistory(ctx context.Context, claimID string) (*client.History, error)
-	NewRationaleReader(committee, cacheBytes int, decodeSegment client.SegmentDecoder) *client.RationaleReader
+	NewRationaleReader(committee, cacheBytes int, decodeSegment client.SegmentDecoder, splitSegment client.SegmentSplitter) *client.RationaleReader
 }
 
 func decodeSegment(segment []byte, loadDictionary func(uint64, [32]byte) ([]byte, error)) ([][]byte, error) {

@@ -129,8 +129,8 @@ func (c *directoryCluster) rewriteFirstSlot(bucketIndex int, change func(*verify
 // shardlessSource is a cluster whose nodes have their claims and votes, but no shard of a rationale.
 type shardlessSource struct{ *client.Client }
 
-func (s shardlessSource) NewRationaleReader(committee, _ int, _ client.SegmentDecoder) *client.RationaleReader {
-	return s.Client.NewRationaleReader(committee, 0, func([]byte, func(uint64, [sha256.Size]byte) ([]byte, error)) ([][]byte, error) { return nil, nil })
+func (s shardlessSource) NewRationaleReader(committee, _ int, _ client.SegmentDecoder, splitSegment client.SegmentSplitter) *client.RationaleReader {
+	return s.Client.NewRationaleReader(committee, 0, func([]byte, func(uint64, [sha256.Size]byte) ([]byte, error)) ([][]byte, error) { return nil, nil }, splitSegment)
 }
 
 // withoutRationales is the summary of claimCount claims of four nodes that lack every rationale.

@@ -34,14 +34,14 @@ func (s *lateAuthorSource) FetchAudits(ctx context.Context, committee int, reque
 	return bundles, err
 }
 
-func (s *lateAuthorSource) NewRationaleReader(committee, _ int, decodeSegment client.SegmentDecoder) *client.RationaleReader {
+func (s *lateAuthorSource) NewRationaleReader(committee, _ int, decodeSegment client.SegmentDecoder, splitSegment client.SegmentSplitter) *client.RationaleReader {
 	return s.Client.NewRationaleReader(committee, 0, func(segment []byte, loadDictionary func(uint64, [sha256.Size]byte) ([]byte, error)) ([][]byte, error) {
 		texts, err := decodeSegment(segment, loadDictionary)
 		return slices.DeleteFunc(texts, func(text []byte) bool {
 			_, isHidden := s.hiddenDigests.Load(sha256.Sum256(text))
 			return isHidden
 		}), err
-	})
+	}, splitSegment)
 }
 
 func TestAnAuthorThatDispersesLateDoesNotBlockEviction(t *testing.T) {

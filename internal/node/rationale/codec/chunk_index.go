@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"iter"
 	"slices"
 )
 
@@ -61,31 +62,60 @@ func appendIndex(segment []byte, dictionary Locator, chunks []packedChunk, strea
 	return append(binary.BigEndian.AppendUint16(segment, uint16(byteCount)), indexVersion)
 }
 
+// listChunks yields the entries of the index that ends tail, each with the digest prefixes of its replies. tail ends a padded segment
+// of segmentBytes. The ranges of a chunk are disjoint and within the segment; the first entry that violates this ends the list.
+func listChunks(tail []byte, segmentBytes int) iter.Seq2[Chunk, [][digestPrefixBytes]byte] {
+	return func(yield func(Chunk, [][digestPrefixBytes]byte) bool) {
+		tail, hasVersion := bytes.CutSuffix(bytes.TrimRight(tail, "\x00"), []byte{indexVersion})
+		if !hasVersion || len(tail) < 2 {
+			return
+		}
+		end := len(tail) - 2
+		byteCount := int(binary.BigEndian.Uint16(tail[end:]))
+		if byteCount > end || byteCount < locatorBytes {
+			return
+		}
+		index := tail[end-byteCount : end]
+		dictionary := Locator{Segment: binary.BigEndian.Uint64(index), Digest: [32]byte(index[8:])}
+		for index = index[locatorBytes:]; len(index) >= chunkEntryBytes; {
+			prefixes := make([][digestPrefixBytes]byte, min(int(binary.BigEndian.Uint16(index)), (len(index)-chunkEntryBytes)/digestPrefixBytes))
+			for position := range prefixes {
+				copy(prefixes[position][:], index[chunkEntryBytes+position*digestPrefixBytes:])
+			}
+			if ranges, err := parseRanges(index[2:], segmentBytes); err != nil || !yield(Chunk{dictionary, ranges}, prefixes) {
+				return
+			}
+			index = index[chunkEntryBytes+len(prefixes)*digestPrefixBytes:]
+		}
+	}
+}
+
 // FindChunk returns the chunk of the reply with digest. tail is the last MaxIndexBytes of a padded segment of segmentBytes.
 // The ranges of the result are disjoint and within the segment.
-func FindChunk(tail []byte, segmentBytes int, digest [32]byte) (chunk Chunk, err error) {
-	tail, hasVersion := bytes.CutSuffix(bytes.TrimRight(tail, "\x00"), []byte{indexVersion})
-	if !hasVersion || len(tail) < 2 {
-		return chunk, errNoChunk
+func FindChunk(tail []byte, segmentBytes int, digest [32]byte) (Chunk, error) {
+	for chunk, prefixes := range listChunks(tail, segmentBytes) {
+		if slices.Contains(prefixes, [digestPrefixBytes]byte(digest[:])) {
+			return chunk, nil
+		}
 	}
-	end := len(tail) - 2
-	byteCount := int(binary.BigEndian.Uint16(tail[end:]))
-	if byteCount > end || byteCount < locatorBytes {
-		return chunk, errNoChunk
-	}
-	index := tail[end-byteCount : end]
-	chunk.Dictionary = Locator{Segment: binary.BigEndian.Uint64(index), Digest: [32]byte(index[8:])}
-	for index = index[locatorBytes:]; len(index) >= chunkEntryBytes; {
-		entryEnd := min(len(index), chunkEntryBytes+digestPrefixBytes*int(binary.BigEndian.Uint16(index)))
-		for prefix := range slices.Chunk(index[chunkEntryBytes:entryEnd], digestPrefixBytes) {
-			if bytes.Equal(prefix, digest[:digestPrefixBytes]) {
-				chunk.Ranges, err = parseRanges(index[2:], segmentBytes)
-				return chunk, err
+	return Chunk{}, errNoChunk
+}
+
+// SplitSegment yields a copy of each chunk of an untrusted segment as a segment of its own, with the digest prefixes that the
+// index states for its replies. It yields nothing without an index, and no more content than segment has.
+func SplitSegment(segment []byte) iter.Seq2[[]byte, [][digestPrefixBytes]byte] {
+	return func(yield func([]byte, [][digestPrefixBytes]byte) bool) {
+		remainingBytes := len(segment)
+		for chunk, prefixes := range listChunks(segment[max(0, len(segment)-MaxIndexBytes):], len(segment)) {
+			var streams [streamCount][]byte
+			for index, span := range chunk.Ranges {
+				streams[index], remainingBytes = segment[span.Offset:span.GetEnd()], remainingBytes-span.Length
+			}
+			if remainingBytes < 0 || !yield(chunk.buildSegment(streams), prefixes) {
+				return
 			}
 		}
-		index = index[entryEnd:]
 	}
-	return chunk, errNoChunk
 }
 
 func parseRanges(encoded []byte, segmentBytes int) (ranges ChunkRanges, err error) {
@@ -102,9 +132,14 @@ func parseRanges(encoded []byte, segmentBytes int) (ranges ChunkRanges, err erro
 
 // ExtractText returns the reply with digest from the bytes of the chunk's ranges.
 func (c Chunk) ExtractText(streams [streamCount][]byte, digest [32]byte, loadDictionary DictionaryLoader) ([]byte, error) {
+	return extractText(c.buildSegment(streams), digest, loadDictionary)
+}
+
+// buildSegment returns a segment that holds the bytes of the chunk's ranges.
+func (c Chunk) buildSegment(streams [streamCount][]byte) []byte {
 	if c.Dictionary != (Locator{}) {
-		streams[0] = append(slices.Clip(streams[0]), finalDeflateBlock...)
+		streams[0] = slices.Concat(streams[0], []byte(finalDeflateBlock))
 	}
 	segment, _ := appendBody(make([]byte, 0, 2*SegmentHeaderBytes+len(streams[0])+len(streams[1])+len(streams[2])), c.Dictionary, streams)
-	return extractText(segment, digest, loadDictionary)
+	return segment
 }
