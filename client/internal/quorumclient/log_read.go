@@ -26,25 +26,38 @@ func (c *Committee) ReadCertifiedLog(ctx context.Context, firstIndex uint64, max
 	// The readers of a gateway's feed mostly want the same recent records, which then cross the nodes' links once.
 	// A record that a lookup has cached must not end a page.
 	pageCount := int(min(c.GetCertifiedSize()-firstIndex, uint64(maxCount), MaxLogReadCount))
-	if cached := c.listCachedRecords(firstIndex, pageCount); len(cached) >= max(pageCount, 1) {
+	cached := c.listCachedRecords(firstIndex, pageCount)
+	maxCount = min(maxCount, c.LogPageLimit.getLimit())
+	if len(cached) >= max(min(pageCount, maxCount), 1) {
 		return cached, nil
 	}
-	maxCount = min(maxCount, c.LogPageLimit.getLimit())
-	start := time.Now()
+	firstIndex, maxCount = firstIndex+uint64(len(cached)), maxCount-len(cached)
+	certifiedCount, start := min(pageCount-len(cached), maxCount), time.Now()
 	records, err := HedgedCall[[]*ProvenRecord]{
 		Ranking: c.LogRanking,
 		Call: func(ctx context.Context, n *Node) ([]*ProvenRecord, error) {
-			availableCount := min(c.GetCertifiedSize()-firstIndex, uint64(maxCount), minFullReplyCount)
-			records, err := n.readLog(ctx, firstIndex, maxCount)
-			// An honest node can be one commit behind. One that is far short slows the feed.
-			if err == nil && availableCount == minFullReplyCount && len(records) < minFullReplyCount/8 {
-				c.LogRanking.DemoteNode(n)
-			}
-			return records, err
+			return n.readLogPage(ctx, firstIndex, certifiedCount, maxCount)
 		},
 	}.CallNodes(ctx, c)
-	c.LogPageLimit.observeRead(min(pageCount, maxCount), time.Since(start), err)
-	return records, err
+	if c.LogPageLimit.observeRead(len(cached)+certifiedCount, time.Since(start), err); err != nil {
+		return nil, err
+	}
+	return append(cached, records...), nil
+}
+
+// readLogPage repeats readLog until it has certifiedCount records, or as many as fit one reply. A node that sends
+// short replies thus becomes overdue like a slow one, and an honest one that is a commit behind catches up meanwhile.
+func (n *Node) readLogPage(ctx context.Context, firstIndex uint64, certifiedCount, maxCount int) (records []*ProvenRecord, err error) {
+	for byteCount := 0; len(records) < max(certifiedCount, 1) && byteCount < fullReplyBytes; {
+		received, err := n.readLog(ctx, firstIndex+uint64(len(records)), maxCount-len(records))
+		if err != nil {
+			return nil, err
+		}
+		for _, proven := range received {
+			records, byteCount = append(records, proven), byteCount+len(proven.Certificate.Record)
+		}
+	}
+	return records, nil
 }
 
 // ReadHistoryPage returns the count records of a history from firstSequence, which must exist.

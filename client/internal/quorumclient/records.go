@@ -20,6 +20,8 @@ const (
 	MaxLogReadCount = 2048
 	// minFullReplyCount is well below the number of decisions that fit one ReadLog reply.
 	minFullReplyCount = 256
+	// fullReplyBytes is the size of the records with which a node ends a ReadLog reply.
+	fullReplyBytes = 1 << 20
 )
 
 // ProvenRecord is a log record with its verified certificate. It is immutable.
