@@ -198,7 +198,10 @@ func fetchAuditBatch(ctx context.Context, c *quorumclient.Committee, batch []Aud
 	callContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	reads := &auditBatch{requests: batch, rejections: make([]atomic.Pointer[error], len(batch))}
-	bundles, err := quorumclient.BatchCall[verify.AuditBundle]{Ranking: c.ReadRanking, Count: len(batch), FinalCount: finalCount, Call: reads.readAudits}.CallNodes(callContext, c)
+	bundles, err := quorumclient.BatchCall[verify.AuditBundle]{
+		// A node caches the packs that it has read from the archive.
+		Ranking: c.ReadRanking, IsSpread: batch[0].Scope != ScopeArchive, Count: len(batch), FinalCount: finalCount, Call: reads.readAudits,
+	}.CallNodes(callContext, c)
 	for position, bundle := range bundles {
 		if rejection := reads.rejections[position].Load(); bundle == nil && rejection != nil {
 			c.Runtime.Logger.Warn("no node has supplied a valid audit", "committee", c.Index, "record_index", batch[position].Event.Certificate.Index, "error", *rejection)

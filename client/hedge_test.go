@@ -2,14 +2,18 @@ package client
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/client/internal/quorumclient"
 	"github.com/lorvane/quorate/internal/concurrency/delay"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 // measureHedgedCall returns the number of nodes that one HedgedCall asks, and its duration.
@@ -83,5 +87,56 @@ func TestSilentNodesCannotLengthenTheHedgeDelayOfABatch(t *testing.T) {
 		}}.CallNodes(t.Context(), c)
 		require.NoError(t, err)
 		require.Equal(t, faultLimit*2*time.Second, time.Since(start))
+	})
+}
+
+func TestLogReadLeavesANodeThatSendsShortReplies(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		const recordCount, cachedCount = 20, 4
+		f := newFixture(t)
+		writer := f.newClient(clientKey, Options{})
+		for index := range recordCount {
+			f.decideClaim(writer, newClaim(fmt.Sprint("C", index)))
+		}
+		reader := f.newClient(clientKey, Options{})
+		require.EqualValues(t, recordCount, mustGet(reader.GetLogSize(f.ctx, 0)))
+		time.Sleep(time.Second) // Only responsive nodes are ranked.
+		reader.committees[0].LogRanking.StartRotationAt(0)
+		require.Len(t, mustGet(reader.ReadLog(f.ctx, 0, 0, cachedCount)), cachedCount)
+		f.setScript(0, 1, interceptMethod("ReadLog", func(call scriptedCall) (any, error) {
+			request := call.request.(*wire.ReadLogRequest)
+			assert.GreaterOrEqual(t, request.FirstIndex, uint64(cachedCount))
+			request.MaxCount = 1
+			time.Sleep(quorumclient.HedgeDelay * 3 / 4)
+			return call.serve()
+		}))
+		start := time.Now()
+		events := mustGet(reader.ReadLog(f.ctx, 0, 0, recordCount))
+		require.Equal(t, quorumclient.HedgeDelay, time.Since(start))
+		require.Len(t, events, recordCount)
+		for index, event := range events {
+			require.EqualValues(t, index, event.Certificate.Index)
+		}
+		require.NotZero(t, reader.committees[0].LogRanking.ChooseNode(0, 1).Index)
+		time.Sleep(time.Second)
+	})
+}
+
+func TestSpreadBatchesUseEveryNodeButTheSlowest(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		c := newFixture(t).newClient(clientKey, Options{}).committees[0]
+		time.Sleep(time.Second) // Only responsive nodes are ranked.
+		callCounts := make([]int, replicaCount)
+		for range 1000 {
+			_, err := quorumclient.BatchCall[bool]{Ranking: c.ReadRanking, IsSpread: true, Count: 1, Call: func(_ context.Context, n *quorumclient.Node, _ []int) ([]*bool, error) {
+				if callCounts[n.Index]++; n.Index < faultLimit {
+					time.Sleep(time.Second)
+				}
+				return []*bool{new(true)}, nil
+			}}.CallNodes(t.Context(), c)
+			require.NoError(t, err)
+		}
+		require.LessOrEqual(t, slices.Max(callCounts[:faultLimit]), 1)
+		require.Greater(t, slices.Min(callCounts[faultLimit:]), 1000/replicaCount/2)
 	})
 }

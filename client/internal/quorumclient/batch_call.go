@@ -16,7 +16,8 @@ const batchHedgeDelay = 2 * time.Second
 
 // BatchCall gets Count replies that the client can verify by itself. Each may come from another node.
 type BatchCall[Reply any] struct {
-	Ranking  *Ranking
+	Ranking *Ranking
+	// IsSpread chooses each node at random among all but the f slowest, because the load on a node matters more than a round trip.
 	IsSpread bool
 	// FinalCount is the number of nodes that must lack a reply before it counts as absent.
 	Count, FinalCount int
@@ -39,7 +40,7 @@ func (b BatchCall[Reply]) CallNodes(ctx context.Context, c *Committee) ([]*Reply
 	var outstandingCount atomic.Int32
 	lastCallTime.Store(new(time.Now()))
 	_, err := HedgedCall[struct{}]{
-		Ranking: b.Ranking, IsSpread: b.IsSpread, FinalCode: codes.NotFound, FinalCount: b.FinalCount,
+		Ranking: b.Ranking, IsSpread: b.IsSpread, spreadCount: c.GetVoters().Quorum, FinalCode: codes.NotFound, FinalCount: b.FinalCount,
 		isOverdue: func() bool {
 			hedgeDelay := batchHedgeDelay
 			if b.Ranking.countOverdueNodes() >= c.GetVoters().WeakQuorumSize {

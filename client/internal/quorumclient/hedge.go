@@ -1,6 +1,7 @@
 package quorumclient
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -27,6 +28,8 @@ type HedgedCall[Reply any] struct {
 	Ranking *Ranking
 	// IsSpread chooses each node at random among the best f+1, for calls that come in large numbers.
 	IsSpread bool
+	// spreadCount, unless it is 0, replaces f+1 for IsSpread.
+	spreadCount int
 	// Call asks one node and verifies its reply.
 	Call func(ctx context.Context, n *Node) (Reply, error)
 	// isOverdue, if set, must also hold before a node that has taken HedgeDelay is demoted.
@@ -62,7 +65,7 @@ func (h HedgedCall[Reply]) CallNodes(ctx context.Context, c *Committee) (Reply, 
 	)
 	choiceCount := 1
 	if h.IsSpread {
-		choiceCount = c.GetVoters().WeakQuorumSize
+		choiceCount = cmp.Or(h.spreadCount, c.GetVoters().WeakQuorumSize)
 	}
 	askNextNode := func() {
 		newestStart, isNewestOverdue = time.Now(), false
