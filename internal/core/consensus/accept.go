@@ -96,7 +96,7 @@ func (c *Core) acceptBlocks(now time.Duration, firstRound uint64) {
 	for round := firstRound; round <= c.dag.getHighestRound(); round++ {
 		state := c.dag.getRound(round)
 		for author := range (state.held & state.certified &^ state.accepted).All() {
-			if b := state.slots[author].block; c.dag.hasParents(b) {
+			if b := state.slots[author].block; c.dag.hasParents(b) && c.admitParentsDigest(state, b) {
 				state.accepted.Add(author)
 				c.storeBlock(state, author)
 				c.chargeBudget(now, author, state.slots[author].cost)

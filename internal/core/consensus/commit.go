@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"crypto/sha256"
 	"slices"
 	"time"
 
@@ -64,5 +65,7 @@ func (c *Core) GetPosition() *wire.ConsensusPosition {
 	for round := c.committedRound; round > c.dag.garbageRound; round-- {
 		position.DeliveredAuthors = append(position.DeliveredAuthors, uint64(c.dag.getRound(round).delivered))
 	}
+	state := c.dag.getRound(c.committedRound)
+	position.CommittedDigests = state.appendDigests(make([]byte, 0, state.delivered.Count()*sha256.Size), state.delivered)
 	return position
 }

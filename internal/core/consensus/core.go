@@ -100,6 +100,7 @@ func New(now time.Duration, config Config, membership *cluster.Membership, posit
 			state.certified, state.accepted, state.delivered = delivered, delivered, delivered
 		}
 	}
+	c.dag.getRound(committedRound).restoreDigests(position.GetCommittedDigests())
 	return c
 }
 

@@ -18,7 +18,7 @@ type slot struct {
 	refund int
 	// signerCount counts the signers of roundState.acknowledgements that name any block of the slot.
 	signerCount int
-	// certifiedDigest is valid in a certified slot that is not delivered.
+	// certifiedDigest is zero unless the slot is certified. It can also be zero if the initial position has delivered the slot.
 	certifiedDigest [32]byte
 	// supporters are the authors of the accepted blocks of the next round that reference the slot.
 	supporters replicaset.Set
@@ -36,6 +36,8 @@ type roundState struct {
 	work replicaset.Set
 	// conflicting holds the authors for which a Conflict was reported.
 	conflicting replicaset.Set
+	// misattached holds the accepted authors whose block states another digest of its parents than this DAG has.
+	misattached replicaset.Set
 	// A slot that is decided and not committed is skipped.
 	decided, committed replicaset.Set
 

@@ -11,6 +11,8 @@ import (
 type Proposal struct {
 	Round   uint64
 	Parents []replicaset.Set
+	// ParentsDigest is the argument of block.AppendParentsDigest.
+	ParentsDigest block.ParentsDigest
 	// Budget bounds the sum of Config.ComputeItemCost over the block's items.
 	Budget int
 	// IsBackfill leaves the items to a proposal of a higher round, which follows at once.
@@ -46,8 +48,9 @@ func (c *Core) NextProposal(now time.Duration, hasWork bool) (Proposal, bool) {
 	}
 	c.pacemaker.previousProposalTime = c.pacemaker.proposalTime
 	c.ownRound, c.pacemaker.proposedRound, c.pacemaker.proposalTime = round, round, now
+	parents := c.selectParents(round)
 	return Proposal{
-		Round: round, Parents: c.selectParents(round), IsBackfill: round < c.quorumRound && !keepsNextRound,
+		Round: round, Parents: parents, ParentsDigest: c.dag.computeParentsDigest(round, parents), IsBackfill: round < c.quorumRound && !keepsNextRound,
 		Budget: c.computeBudget(now, c.config.Self),
 	}, true
 }

@@ -45,7 +45,9 @@ func (l *Ledger) SaveSnapshot(position *wire.ConsensusPosition) (SnapshotInfo, e
 	if l.IsImporting() {
 		return SnapshotInfo{}, fmt.Errorf("the ledger cannot save commit %d during a state transfer", l.state.CommitIndex)
 	}
-	l.position = position
+	if l.position = position; position != nil && !l.GetRules().Ledger.KeepsCommittedDigests {
+		l.position = &wire.ConsensusPosition{CommittedRound: position.CommittedRound, GenesisRound: position.GenesisRound, DeliveredAuthors: position.DeliveredAuthors}
+	}
 	if err := l.writeSnapshot(l.encodeSnapshot); err != nil {
 		return SnapshotInfo{}, err
 	}

@@ -60,7 +60,7 @@ func (p *proposer) signNextBlock(now time.Duration, isReady bool) *block.Block {
 			draft.Items = append(draft.Items, []byte{})
 		}
 		report := p.mempool.GetReport()
-		draft.Items, draft.Watermark = append(draft.Items, report.Item), report.ExpiryWatermark
+		draft.Items, draft.Watermark = append(draft.Items, block.AppendParentsDigest(report.Item, proposal.ParentsDigest)), report.ExpiryWatermark
 		if !p.mempool.HasVotes() {
 			p.urgentReportCount = p.execution.urgentReportCount
 		}

@@ -89,6 +89,9 @@ type Ledger struct {
 	PayloadBytesPerMicrosecond uint64
 	// RevokedTokensPerMicrosecond estimates the search for an earlier revocation of a token.
 	RevokedTokensPerMicrosecond uint64
+
+	// KeepsCommittedDigests puts wire.ConsensusPosition.CommittedDigests into snapshots.
+	KeepsCommittedDigests bool
 }
 
 // ComputeReplayLimit returns the estimated microseconds of execution after which a snapshot is due.
@@ -153,6 +156,7 @@ func newLedgerVersion5() Ledger {
 
 func newLedgerVersion6() Ledger {
 	version6 := newLedgerVersion5()
+	version6.KeepsCommittedDigests = true
 	return version6
 }
 

@@ -205,6 +205,8 @@ type ConsensusPosition struct {
 	GenesisRound uint64 `protobuf:"varint,3,opt,name=genesis_round,json=genesisRound,proto3" json:"genesis_round,omitempty"`
 	// Element i is the bit mask of the authors whose block of round committed_round - i is delivered.
 	DeliveredAuthors []uint64 `protobuf:"varint,4,rep,packed,name=delivered_authors,json=deliveredAuthors,proto3" json:"delivered_authors,omitempty"`
+	// The 32-byte digests of the delivered blocks of committed_round, in the order of their authors. Rules version 6 adds it.
+	CommittedDigests []byte `protobuf:"bytes,5,opt,name=committed_digests,json=committedDigests,proto3" json:"committed_digests,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -256,6 +258,13 @@ func (x *ConsensusPosition) GetGenesisRound() uint64 {
 func (x *ConsensusPosition) GetDeliveredAuthors() []uint64 {
 	if x != nil {
 		return x.DeliveredAuthors
+	}
+	return nil
+}
+
+func (x *ConsensusPosition) GetCommittedDigests() []byte {
+	if x != nil {
+		return x.CommittedDigests
 	}
 	return nil
 }
@@ -585,11 +594,12 @@ const file_quorate_v1_block_proto_rawDesc = "" +
 	"\x05Block\x12/\n" +
 	"\x06header\x18\x01 \x01(\v2\x17.quorate.v1.BlockHeaderR\x06header\x12#\n" +
 	"\x05items\x18\x03 \x03(\fB\r\x88\xb5\x18\x80\x80\x80\x01\x90\xb5\x18\x80\x80\x01R\x05items\x12,\n" +
-	"\x0eparent_authors\x18\x04 \x03(\x06B\x05\x90\xb5\x18\x80\x02R\rparentAuthors:\a\xb0\xb5\x18\x80\x80\x80\x01J\x04\b\x02\x10\x03\"\x94\x01\n" +
+	"\x0eparent_authors\x18\x04 \x03(\x06B\x05\x90\xb5\x18\x80\x02R\rparentAuthors:\a\xb0\xb5\x18\x80\x80\x80\x01J\x04\b\x02\x10\x03\"\xc1\x01\n" +
 	"\x11ConsensusPosition\x12'\n" +
 	"\x0fcommitted_round\x18\x01 \x01(\x04R\x0ecommittedRound\x12#\n" +
 	"\rgenesis_round\x18\x03 \x01(\x04R\fgenesisRound\x12+\n" +
-	"\x11delivered_authors\x18\x04 \x03(\x04R\x10deliveredAuthorsJ\x04\b\x02\x10\x03\"\xb4\x01\n" +
+	"\x11delivered_authors\x18\x04 \x03(\x04R\x10deliveredAuthors\x12+\n" +
+	"\x11committed_digests\x18\x05 \x01(\fR\x10committedDigestsJ\x04\b\x02\x10\x03\"\xb4\x01\n" +
 	"\x0fAcknowledgement\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x16\n" +

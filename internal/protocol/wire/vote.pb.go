@@ -436,7 +436,7 @@ const file_quorate_v1_vote_proto_rawDesc = "" +
 	"\rprompt_tokens\x18\b \x01(\rR\fpromptTokens\x12+\n" +
 	"\x11completion_tokens\x18\t \x01(\rR\x10completionTokens\x12+\n" +
 	"\x11unix_milliseconds\x18\n" +
-	" \x01(\x03R\x10unixMilliseconds\"\xca\x04\n" +
+	" \x01(\x03R\x10unixMilliseconds\"\xd0\x04\n" +
 	"\x06Report\x12)\n" +
 	"\x10window_watermark\x18\x01 \x01(\x04R\x0fwindowWatermark\x12)\n" +
 	"\x10revote_watermark\x18\x02 \x01(\x04R\x0frevoteWatermark\x12)\n" +
@@ -453,7 +453,7 @@ const file_quorate_v1_vote_proto_rawDesc = "" +
 	"\x0fadmission_limit\x18\x14 \x01(\x04H\x00R\x0eadmissionLimit\x88\x01\x01\x12%\n" +
 	"\x0ewait_watermark\x18\x15 \x01(\x04R\rwaitWatermark\x120\n" +
 	"\x14bulk_admission_limit\x18\x16 \x01(\x04R\x12bulkAdmissionLimit:\x05\xb0\xb5\x18\x80 B\x12\n" +
-	"\x10_admission_limitB3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
+	"\x10_admission_limitJ\x04\b\x17\x10\x18B3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
 
 var (
 	file_quorate_v1_vote_proto_rawDescOnce sync.Once

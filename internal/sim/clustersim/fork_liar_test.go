@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/internal/protocol/wire"
-	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
 
 // A peer on the longer side of a fork falsely reports that every log is a prefix of its own.
@@ -30,7 +29,8 @@ func TestFalseConfirmationAddsNoRecordsToTheShorterSideOfAFork(t *testing.T) {
 		}
 		r.restoreDisks(append(kept[:liar], r.backUpDisks()[liar]), nil)
 		r.runFor(lateStartDelay)
-		logSize := r.machines[0].process.GetLedger().GetLogSize()
-		knownissue.ExpectFailure(t, "fork-sides-mix.md", func(t testing.TB) { require.EqualValues(t, len(keptRecords), logSize) })
+		for _, honest := range r.machines[:liar] {
+			require.EqualValues(t, len(keptRecords), honest.process.GetLedger().GetLogSize())
+		}
 	})
 }
