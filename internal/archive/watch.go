@@ -28,10 +28,11 @@ const (
 
 // WatchTarget is the state of the node that a Watcher serves.
 type WatchTarget struct {
-	URLs          []string
-	Generation    uint32
-	LogSize       uint64
-	CertifiedSize uint64
+	URLs            []string
+	Generation      uint32
+	MembershipEpoch uint32
+	LogSize         uint64
+	CertifiedSize   uint64
 	// ComputeRoot returns the root of the node's first size records. It fails if the node has fewer.
 	ComputeRoot func(size uint64) ([32]byte, error)
 }
@@ -47,7 +48,7 @@ type Watcher struct {
 	readings [cluster.MaxArchiveCount]atomic.Pointer[reading]
 
 	mutex sync.Mutex
-	// baseline is the first target of this process with the current URLs and generation.
+	// baseline is the first target of this process with the current URLs, generation and voters.
 	baseline *WatchTarget
 }
 
@@ -87,13 +88,14 @@ func (w *Watcher) findReading(target WatchTarget, position int) reading {
 // GetWatermark returns the size of the largest backfilled checkpoint in any bucket, up to the certified size. Only a ready node may call it.
 //
 // A start, a loss acceptance and a change of the buckets discard the readings, and any record from before may have been
-// released as a payment. The size is 0 until a bucket has all those records.
+// released as a payment. So may any from before a change of the voters, whose quorum can lack every honest node that has
+// reported it. The size is 0 until a bucket has all those records.
 func (w *Watcher) GetWatermark() *wire.ArchiveWatermark {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	target := w.GetTarget()
-	if w.baseline == nil || w.baseline.Generation != target.Generation || !slices.Equal(w.baseline.URLs, target.URLs) {
-		w.baseline = &WatchTarget{URLs: target.URLs, Generation: target.Generation, LogSize: target.LogSize}
+	if w.baseline == nil || w.baseline.Generation != target.Generation || w.baseline.MembershipEpoch != target.MembershipEpoch || !slices.Equal(w.baseline.URLs, target.URLs) {
+		w.baseline = &WatchTarget{URLs: target.URLs, Generation: target.Generation, MembershipEpoch: target.MembershipEpoch, LogSize: target.LogSize}
 	}
 	if len(target.URLs) == 0 {
 		return &wire.ArchiveWatermark{Generation: target.Generation, RequiredSize: target.LogSize}

@@ -33,6 +33,7 @@ func TestArchivedSizeIsZeroUntilItCoversEveryRecordThatMayHaveBeenReleased(t *te
 		func() { target.URLs = []string{"first"} },
 		func() { target.URLs = []string{"second", "third"} },
 		func() { target.Generation++ },
+		func() { target.MembershipEpoch++ },
 		func() { watcher = &Watcher{GetTarget: getTarget} },
 	} {
 		initialSize := target.LogSize + 10
