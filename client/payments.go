@@ -52,6 +52,10 @@ type totalFunc func(record.Entry) (cents int64, isSet bool)
 func (c *Client) readTotalChanges(ctx context.Context, cursor string, limit int, getTotal totalFunc) (_ PaymentPage, err error) {
 	defer c.guardGeneration()(&err)
 	deadline := time.Now().Add(c.runtime.GetReadTimeout(ctx))
+	asserted, _ := c.parseCursor(feedCursorFormat, cursor) // readLogPage reports the error.
+	for committee, position := range asserted {
+		c.committees[committee].RecordPaymentsCursor(position.size)
+	}
 	read, err := c.readLogPage(ctx, Period{}, cursor, limit, c.limitToArchived)
 	if err != nil {
 		return PaymentPage{}, err

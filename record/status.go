@@ -41,6 +41,8 @@ type Status struct {
 	RetentionHorizon time.Time `json:"retention_horizon,omitzero"`
 	// Archives holds the URLs of the buckets. With any, a payment appears only once its record is in one of them.
 	Archives []string `json:"archives,omitempty"`
+	// DroppedArchives holds the last buckets that have left Archives under rules version 6 or later.
+	DroppedArchives []DroppedArchive `json:"dropped_archives,omitempty"`
 	// LegalHoldCount is the number of histories under a legal hold, and ErasedHistoryCount that of the erased ones.
 	LegalHoldCount     int    `json:"legal_hold_count,omitzero"`
 	ErasedHistoryCount uint64 `json:"erased_history_count,omitzero"`
@@ -50,6 +52,12 @@ type Status struct {
 	Waiting CommitTotal `json:"waiting,omitzero"`
 	// OrderingMilliseconds is the time for which the committee has ordered blocks under rules version 5 or later.
 	OrderingMilliseconds int64 `json:"ordering_ms,omitzero"`
+}
+
+// DroppedArchive is a former bucket. It leads a restore to its successors once it has RecordCount records.
+type DroppedArchive struct {
+	URL         string `json:"url"`
+	RecordCount uint64 `json:"record_count"`
 }
 
 // CommitTotal is a number of open commits, with the sum by which their payouts or suggested payouts would raise the totals owed.

@@ -145,8 +145,13 @@ func (a *Assessment) CheckArchive(lostURLs []string) error {
 				"only if it is lost or a rehearsal's, give it up with `accept-loss --lost-bucket URL`", replicas, url, cmp.Or(reports.findReadError(), "it has not answered yet"))
 		}
 	}
+	if unreadErr == nil && a.shownSize == wire.VoidedShownSize {
+		return fmt.Errorf("a gateway has shown payments that an earlier accepted loss in the nodes' log has voided, so the buckets %q may be those of an unmarked rehearsal; "+
+			`discard this log as in "Repair a fork", and restore from the original's bucket; `+
+			"if that loss has voided them on purpose, repeat its `accept-loss --discard-archived-records`", slices.Sorted(maps.Keys(a.buckets)))
+	}
 	if unreadErr == nil && a.shownSize > a.keptSize {
-		return fmt.Errorf("a gateway has shown the payments of %d records, and the nodes and their buckets %q hold %d, so a bucket is outdated or the archive has moved; "+
+		return fmt.Errorf("a gateway has shown the payments of %d records, according to its directory or a payer's cursor, and the nodes and their buckets %q hold %d, so a bucket is outdated or the archive has moved; "+
 			"stop the nodes, run `quorate restore --archive URL` with the current bucket for each, and start them; "+
 			"if it is lost, void the remaining records with `accept-loss --discard-archived-records`", a.shownSize, slices.Sorted(maps.Keys(a.buckets)), a.keptSize)
 	}

@@ -68,7 +68,7 @@ func (c *Committee) buildHistoryReport(shown *trustedCheckpoint) *wire.HistoryRe
 	chain := c.GetChain()
 	report := &wire.HistoryReport{LossAcceptance: chain.EncodedAcceptance, EpochCertificates: chain.EncodedCertificates}
 	paid := c.shown.getLatest()
-	report.ShownGeneration, report.ShownLogSize = paid.Generation, paid.Size
+	report.ShownGeneration, report.ShownLogSize, report.CursorLogSize = paid.Generation, paid.Size, c.shown.cursorSize.Load()
 	if shown.note != "" {
 		report.Checkpoints = [][]byte{[]byte(shown.note)}
 	}

@@ -15,6 +15,20 @@ type shownLog struct {
 	mutex     sync.Mutex
 	saveGuard stallguard.Guard
 	latest    atomic.Pointer[deployment.ShownLog]
+	// cursorSize is the largest position in a payer's cursor during the current outage.
+	cursorSize atomic.Uint64
+}
+
+// RecordPaymentsCursor takes the position in a payer's cursor before it is verified. If the client's directory comes from a
+// backup, only that cursor shows which payments were made. A false one can only make accept-loss refuse.
+func (c *Committee) RecordPaymentsCursor(size uint64) {
+	if c.HasResponsiveQuorum() {
+		c.shown.cursorSize.Store(0)
+		return
+	}
+	for known := c.shown.cursorSize.Load(); size > known && !c.shown.cursorSize.CompareAndSwap(known, size); {
+		known = c.shown.cursorSize.Load()
+	}
 }
 
 func (s *shownLog) getLatest() deployment.ShownLog {

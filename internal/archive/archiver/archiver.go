@@ -119,11 +119,10 @@ func followBuckets(ctx context.Context, template writer) {
 		// A cancelled writer may be blocked on its bucket. It is as harmless as a second archiver.
 		cancel()
 		template.recordCounts.DeletePartialMatch(prometheus.Labels{"committee": strconv.Itoa(template.committee)})
-		for _, url := range urls {
-			if w := template; !slices.Contains(status.Archives, url) {
-				w.bucketName, w.cancelled = url, cancelled
-				writers.Go(func() { w.finishDroppedBucket(ctx, status.LogSize) })
-			}
+		for _, dropped := range listDroppedBuckets(urls, status) {
+			w := template
+			w.bucketName = dropped.URL
+			writers.Go(func() { w.finishDroppedBucket(ctx, dropped.RecordCount) })
 		}
 		urls = status.Archives
 		template.Logger.Info("archiving", "committee", template.committee, "archives", urls)

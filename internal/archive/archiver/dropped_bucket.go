@@ -3,30 +3,51 @@ package archiver
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
-	"github.com/lorvane/quorate/internal/archive/bucket"
 	"github.com/lorvane/quorate/internal/concurrency/delay"
+	"github.com/lorvane/quorate/record"
 )
 
-// droppedBucketTimeout limits the attempts to give a dropped bucket its last records.
-const droppedBucketTimeout = time.Minute
+// maxDroppedBucketInterval limits the pause between two attempts to give a dropped bucket its last records.
+const maxDroppedBucketInterval = time.Minute
+
+// listDroppedBuckets returns the buckets that an archiver has to finish when the current ones change from previousURLs to those
+// of status. previousURLs is nil at its start. Before rules version 6, only an archiver that sees a bucket leave knows of it.
+func listDroppedBuckets(previousURLs []string, status record.Status) (dropped []record.DroppedArchive) {
+	if previousURLs == nil {
+		return status.DroppedArchives
+	}
+	for _, url := range previousURLs {
+		if !slices.Contains(status.Archives, url) {
+			dropped = append(dropped, record.DroppedArchive{URL: url, RecordCount: status.LogSize})
+		}
+	}
+	return dropped
+}
 
 // finishDroppedBucket gives a bucket that the cluster has dropped the first recordCount records, which name its successors.
 // A restore from an older backup starts there, and would otherwise take the bucket for the whole archive.
+// It never gives up, because a bucket that was dropped as dead can return at any time.
 func (w *writer) finishDroppedBucket(ctx context.Context, recordCount uint64) {
-	attempts, cancel := context.WithTimeout(ctx, droppedBucketTimeout)
-	defer cancel()
-	err := w.publishLastRecords(attempts, recordCount)
-	for err != nil && delay.Sleep(attempts, publishInterval) {
-		err = w.publishLastRecords(attempts, recordCount)
-	}
-	if err != nil && ctx.Err() == nil {
-		w.Logger.Warn("the dropped bucket may lack the record that names its successors, so never restore from it alone", "archive", w.bucketName, "error", err)
+	// A dropped bucket has no gauges.
+	cancelled := make(chan struct{})
+	close(cancelled)
+	w.cancelled = cancelled
+	for interval := publishInterval; ; interval = min(2*interval, maxDroppedBucketInterval) {
+		err := w.publishLastRecords(ctx, recordCount)
+		if err == nil || !delay.Sleep(ctx, interval) {
+			return
+		}
+		if interval < maxDroppedBucketInterval && 2*interval >= maxDroppedBucketInterval {
+			w.Logger.Warn("a dropped bucket may lack the record that names its successors; unless it is deleted, never restore from it alone", "archive", w.bucketName, "error", err)
+		}
 	}
 }
 
-// publishLastRecords returns nil once the bucket has recordCount records. It leaves a bucket alone that is emptied or has another owner.
+// publishLastRecords returns nil once the bucket has recordCount records, or if it belongs to another instance.
+// It writes only a bucket that holds a prefix of the cluster's log, and so none that is emptied or unmounted.
 func (w *writer) publishLastRecords(ctx context.Context, recordCount uint64) error {
 	if _, err := w.openBucket(ctx); err != nil {
 		return err
@@ -35,10 +56,17 @@ func (w *writer) publishLastRecords(ctx context.Context, recordCount uint64) err
 	if err == nil {
 		err = w.checkOwner(stored)
 	}
-	switch {
-	case isMissingOrCorrupt(err), errors.Is(err, bucket.ErrUnavailable), errors.Is(err, errNotOwner), err == nil && !w.hasOwnerProcesses(stored):
-		return nil
-	case err != nil:
+	if err != nil {
+		return ignoreError(err, errNotOwner)
+	}
+	view, err := w.findArchivedLog(ctx)
+	if view != nil {
+		if view.Generation == w.generation && view.Checkpoint.Size >= recordCount {
+			return nil
+		}
+		err = w.checkConsistency(ctx, view)
+	}
+	if err != nil {
 		return err
 	}
 	if err := w.openGeneration(ctx); err != nil {
@@ -47,9 +75,6 @@ func (w *writer) publishLastRecords(ctx context.Context, recordCount uint64) err
 	// The source can lag behind the status that has recordCount.
 	if size, err := w.Source.GetLogSize(ctx, w.committee); err != nil || size < recordCount {
 		return errors.Join(err, errors.New("the last record is not certified yet"))
-	}
-	if view, err := w.log.ReadView(ctx); err == nil && view.Checkpoint.Size >= recordCount {
-		return nil
 	}
 	return w.publishCheckpoint(ctx)
 }

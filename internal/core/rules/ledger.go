@@ -92,6 +92,8 @@ type Ledger struct {
 
 	// KeepsCommittedDigests puts wire.ConsensusPosition.CommittedDigests into snapshots.
 	KeepsCommittedDigests bool
+	// MaxDroppedArchives is the number of dropped buckets that the state remembers for the archivers.
+	MaxDroppedArchives int
 }
 
 // ComputeReplayLimit returns the estimated microseconds of execution after which a snapshot is due.
@@ -157,6 +159,7 @@ func newLedgerVersion5() Ledger {
 func newLedgerVersion6() Ledger {
 	version6 := newLedgerVersion5()
 	version6.KeepsCommittedDigests = true
+	version6.MaxDroppedArchives = 8
 	return version6
 }
 

@@ -2,6 +2,7 @@ package restore_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -9,16 +10,21 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/internal/archive"
+	"github.com/lorvane/quorate/internal/archive/archiver"
 	"github.com/lorvane/quorate/internal/archive/bucket"
 	"github.com/lorvane/quorate/internal/cli/admin"
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/node/restore"
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
 	"github.com/lorvane/quorate/internal/testutil/selection"
 )
 
@@ -190,7 +196,9 @@ func TestGatewayRevealsAMoveThatTheDroppedBucketLacks(t *testing.T) {
 	currentURL := "file://" + t.TempDir()
 	c.setArchive(currentURL)
 	c.decideClaims(5)
+	mount := renameDirectory(t, c.getFirstDirectory())
 	archived := c.archiveLog(0)
+	mount()
 	options := client.Options{EpochDirectory: t.TempDir(), Logger: c.logger}
 	payer, err := client.New(c.Config, c.Gateway.Key, options)
 	require.NoError(t, err)
@@ -257,4 +265,108 @@ func TestRestoreFinishesWithoutOneOfTwoBuckets(t *testing.T) {
 	require.ErrorContains(t, c.takeOverBucket(false), "owns its other bucket")
 	require.EqualValues(t, 1, c.archiveLog(1).Generation)
 	c.requireSameResults()
+}
+
+// moveWithoutArchiver archives 5 claims in the first bucket, moves the archive while no archiver runs, and decides 5 more.
+func (c *archivedCluster) moveWithoutArchiver() {
+	c.decideClaims(5)
+	c.archiveLog(0)
+	c.setArchive("file://" + c.t.TempDir())
+	c.decideClaims(5)
+}
+
+// readPaymentsCursor returns the cursor of a payer that has read the payments of recordCount records.
+func (c *archivedCluster) readPaymentsCursor(options client.Options, recordCount uint64) (cursor string) {
+	payer, err := client.New(c.Config, c.Gateway.Key, options)
+	require.NoError(c.t, err)
+	defer payer.Close()
+	require.Eventually(c.t, func() bool {
+		page, err := payer.ReadTrialPayments(c.ctx, "", 100)
+		cursor = page.Cursor
+		return err == nil && strings.Contains(cursor, fmt.Sprintf(".%d-", recordCount))
+	}, testTimeout, 50*time.Millisecond)
+	return cursor
+}
+
+func TestDroppedBucketThatReturnsLearnsOfTheMove(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	c := startArchivedCluster(t)
+	dropped := c.objects
+	c.moveWithoutArchiver()
+	mount := renameDirectory(t, c.getFirstDirectory())
+	c.archiveLog(0)
+	// The bucket's owner then names processes that have ended.
+	c.stopNodes()
+	c.startNodes()
+	for nodeIndex := range c.Nodes {
+		c.WaitUntilNodeReady(nodeIndex)
+	}
+
+	source := c.NewClient()
+	ctx, cancel := context.WithCancel(c.ctx)
+	var running sync.WaitGroup
+	running.Go(func() { archiver.Run(ctx, archiver.Options{Config: c.Config, Source: source, Logger: c.logger}) })
+	time.AfterFunc(time.Second, mount)
+	assert.Eventually(t, func() bool {
+		view, _ := archive.FindPublishedView(ctx, dropped, c.Config, 0)
+		return view != nil && view.Checkpoint.Size > 10
+	}, time.Minute, 50*time.Millisecond)
+	cancel()
+	running.Wait()
+	require.NoError(t, source.Close())
+
+	c.decideClaims(5)
+	archived := c.archiveLog(0)
+	c.destroyAllNodes()
+	require.Equal(t, archived.Checkpoint.Size, c.restoreCluster())
+	c.requireSameResults()
+}
+
+// loseClusterAfterUnseenMove restores the nodes from a dropped bucket that no archiver could reach since the move.
+// It returns the number of records in the current bucket, and the cursor of a payer that has read them.
+func (c *archivedCluster) loseClusterAfterUnseenMove() (archivedSize uint64, cursor string) {
+	c.moveWithoutArchiver()
+	mount := renameDirectory(c.t, c.getFirstDirectory())
+	archivedSize = c.archiveLog(0).Checkpoint.Size
+	cursor = c.readPaymentsCursor(client.Options{Logger: c.logger}, archivedSize)
+	c.destroyAllNodes()
+	mount()
+	for nodeIndex := range c.Nodes {
+		_, err := c.restoreNode(nodeIndex)
+		require.NoError(c.t, err)
+	}
+	return archivedSize, cursor
+}
+
+func TestPayersCursorRevealsAMoveThatNoDirectoryKnows(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	c := startArchivedCluster(t)
+	archivedSize, cursor := c.loseClusterAfterUnseenMove()
+	gateway, err := client.New(c.Config, c.Gateway.Key, client.Options{EpochDirectory: t.TempDir(), Logger: c.logger})
+	require.NoError(t, err)
+	defer gateway.Close()
+	ctx, cancel := context.WithTimeout(c.ctx, 100*time.Millisecond)
+	defer cancel()
+	_, err = gateway.ReadTrialPayments(ctx, cursor, 100)
+	require.Error(t, err)
+
+	c.startNodes()
+	c.waitUntilHalted(gateway)
+	c.requireRefusal(fmt.Sprintf("has shown the payments of %d records", archivedSize))
+}
+
+// waitUntilHalted returns once gateway has shown its report to nodes that can endorse a loss acceptance.
+func (c *archivedCluster) waitUntilHalted(gateway *client.Client) {
+	draft, err := gateway.DraftLossAcceptance(c.ctx, 0)
+	require.NoError(c.t, err)
+	require.NotNil(c.t, draft)
+}
+
+// Every reachable party has the state that it would have if the cluster had been lost just before the move.
+func TestRestoreKeepsThePaymentsAfterAMoveThatNobodyReports(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	c := startArchivedCluster(t)
+	archivedSize, _ := c.loseClusterAfterUnseenMove()
+	keptSize := c.restoreAndAcceptLoss()
+	knownissue.ExpectFailure(t, "dropped-bucket-misses-the-move.md", func(t testing.TB) { require.Equal(t, archivedSize, keptSize) })
 }

@@ -298,3 +298,29 @@ func TestMarkedRehearsalWritesNoEmptyBucketOfTheOriginal(t *testing.T) {
 	})
 	require.NoError(t, c.ctx.Err())
 }
+
+func TestGatewayRevealsARestoreFromTheBucketOfAnUnmarkedRehearsal(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	c := startArchivedCluster(t)
+	c.decideClaims(5)
+	c.archiveLog(0)
+	rehearsalURL := "file://" + t.TempDir()
+	c.rehearseRestore(rehearsalURL, false)
+	c.decideClaims(5)
+	options := client.Options{EpochDirectory: t.TempDir(), Logger: c.logger}
+	c.readPaymentsCursor(options, c.archiveLog(0).Checkpoint.Size)
+	c.destroyAllNodes()
+
+	// The original's bucket would reveal the conflict.
+	renameDirectory(t, c.getFirstDirectory())
+	for nodeIndex := range c.Nodes {
+		_, err := c.restoreNode(nodeIndex, rehearsalURL)
+		require.NoError(t, err)
+	}
+	c.startNodes()
+	gateway, err := client.New(c.Config, c.Gateway.Key, options)
+	require.NoError(t, err)
+	defer gateway.Close()
+	c.waitUntilHalted(gateway)
+	c.requireRefusal("may be those of an unmarked rehearsal")
+}

@@ -131,8 +131,10 @@ type HistoryReport struct {
 	// The sender is a client whose payments feed has covered this many records of the log of shown_generation.
 	ShownLogSize    uint64 `protobuf:"varint,40,opt,name=shown_log_size,json=shownLogSize,proto3" json:"shown_log_size,omitempty"`
 	ShownGeneration uint32 `protobuf:"varint,41,opt,name=shown_generation,json=shownGeneration,proto3" json:"shown_generation,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The sender is a client whose payers have asked, during this outage, for the payments after so many records. Nothing proves it.
+	CursorLogSize uint64 `protobuf:"varint,42,opt,name=cursor_log_size,json=cursorLogSize,proto3" json:"cursor_log_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HistoryReport) Reset() {
@@ -291,6 +293,13 @@ func (x *HistoryReport) GetShownGeneration() uint32 {
 	return 0
 }
 
+func (x *HistoryReport) GetCursorLogSize() uint64 {
+	if x != nil {
+		return x.CursorLogSize
+	}
+	return 0
+}
+
 // VerifiedRange states that the buckets hold all evidence of the records [first_index, size), and that the sender needs no copy of earlier ones.
 type VerifiedRange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -388,7 +397,7 @@ type HistoryState struct {
 	HasUnreadBucket bool   `protobuf:"varint,17,opt,name=has_unread_bucket,json=hasUnreadBucket,proto3" json:"has_unread_bucket,omitempty"`
 	// The buckets at the end of the log, and those of witness.json if that is newer.
 	Buckets []*BucketState `protobuf:"bytes,40,rep,name=buckets,proto3" json:"buckets,omitempty"`
-	// The largest shown_log_size of a client, without the records that an accepted loss has voided.
+	// The largest shown_log_size or cursor_log_size of a client, without the records that an accepted loss has voided, or wire.VoidedShownSize.
 	ShownLogSize uint64 `protobuf:"varint,41,opt,name=shown_log_size,json=shownLogSize,proto3" json:"shown_log_size,omitempty"`
 	// The size of the largest certified checkpoint of the current generation that the node has seen.
 	CertifiedLogSize uint64 `protobuf:"varint,42,opt,name=certified_log_size,json=certifiedLogSize,proto3" json:"certified_log_size,omitempty"`
@@ -669,7 +678,7 @@ var File_quorate_v1_history_proto protoreflect.FileDescriptor
 const file_quorate_v1_history_proto_rawDesc = "" +
 	"\n" +
 	"\x18quorate/v1/history.proto\x12\n" +
-	"quorate.v1\x1a\x17quorate/v1/bounds.proto\"\xb9\x06\n" +
+	"quorate.v1\x1a\x17quorate/v1/bounds.proto\"\xe1\x06\n" +
 	"\rHistoryReport\x12,\n" +
 	"\vcheckpoints\x18\x01 \x03(\fB\n" +
 	"\x88\xb5\x18\x80\x80\x02\x90\xb5\x18\x02R\vcheckpoints\x125\n" +
@@ -692,7 +701,8 @@ const file_quorate_v1_history_proto_rawDesc = "" +
 	"\x0ediverged_peers\x18\x0f \x01(\x04R\rdivergedPeers\x12@\n" +
 	"\x0everified_range\x18\x1f \x01(\v2\x19.quorate.v1.VerifiedRangeR\rverifiedRange\x12$\n" +
 	"\x0eshown_log_size\x18( \x01(\x04R\fshownLogSize\x12)\n" +
-	"\x10shown_generation\x18) \x01(\rR\x0fshownGeneration:\x06\xb0\xb5\x18\x80\x80@J\x04\b\x1e\x10\x1f\"o\n" +
+	"\x10shown_generation\x18) \x01(\rR\x0fshownGeneration\x12&\n" +
+	"\x0fcursor_log_size\x18* \x01(\x04R\rcursorLogSize:\x06\xb0\xb5\x18\x80\x80@J\x04\b\x1e\x10\x1f\"o\n" +
 	"\rVerifiedRange\x12)\n" +
 	"\rbucket_digest\x18\x01 \x01(\fB\x04\x88\xb5\x18 R\fbucketDigest\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +

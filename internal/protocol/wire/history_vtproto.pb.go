@@ -92,6 +92,9 @@ func (this *HistoryReport) EqualVT(that *HistoryReport) bool {
 	if this.ShownGeneration != that.ShownGeneration {
 		return false
 	}
+	if this.CursorLogSize != that.CursorLogSize {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -301,6 +304,13 @@ func (m *HistoryReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CursorLogSize != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CursorLogSize))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.ShownGeneration != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShownGeneration))
@@ -832,6 +842,9 @@ func (m *HistoryReport) SizeVT() (n int) {
 	}
 	if m.ShownGeneration != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShownGeneration))
+	}
+	if m.CursorLogSize != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CursorLogSize))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1437,6 +1450,25 @@ func (m *HistoryReport) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ShownGeneration |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CursorLogSize", wireType)
+			}
+			m.CursorLogSize = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CursorLogSize |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2822,6 +2854,25 @@ func (m *HistoryReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ShownGeneration |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CursorLogSize", wireType)
+			}
+			m.CursorLogSize = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CursorLogSize |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -645,8 +645,10 @@ func (x *LegalHold) GetFirstTimeMs() int64 {
 }
 
 type ArchiveSettings struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Urls          []string               `protobuf:"bytes,1,rep,name=urls,proto3" json:"urls,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Urls  []string               `protobuf:"bytes,1,rep,name=urls,proto3" json:"urls,omitempty"`
+	// The last buckets that have left urls and not returned, the oldest first. Rules version 6 adds it.
+	Dropped       []*DroppedArchive `protobuf:"bytes,2,rep,name=dropped,proto3" json:"dropped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -688,6 +690,66 @@ func (x *ArchiveSettings) GetUrls() []string {
 	return nil
 }
 
+func (x *ArchiveSettings) GetDropped() []*DroppedArchive {
+	if x != nil {
+		return x.Dropped
+	}
+	return nil
+}
+
+type DroppedArchive struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Url   string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	// The size of the log with the set_archive record that has dropped the bucket.
+	RecordCount   uint64 `protobuf:"varint,2,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DroppedArchive) Reset() {
+	*x = DroppedArchive{}
+	mi := &file_quorate_v1_ledger_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DroppedArchive) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DroppedArchive) ProtoMessage() {}
+
+func (x *DroppedArchive) ProtoReflect() protoreflect.Message {
+	mi := &file_quorate_v1_ledger_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DroppedArchive.ProtoReflect.Descriptor instead.
+func (*DroppedArchive) Descriptor() ([]byte, []int) {
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *DroppedArchive) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *DroppedArchive) GetRecordCount() uint64 {
+	if x != nil {
+		return x.RecordCount
+	}
+	return 0
+}
+
 // MembershipState holds what the decisions of one epoch depend on.
 type MembershipState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -699,7 +761,7 @@ type MembershipState struct {
 
 func (x *MembershipState) Reset() {
 	*x = MembershipState{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[5]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +773,7 @@ func (x *MembershipState) String() string {
 func (*MembershipState) ProtoMessage() {}
 
 func (x *MembershipState) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[5]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +786,7 @@ func (x *MembershipState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipState.ProtoReflect.Descriptor instead.
 func (*MembershipState) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MembershipState) GetEpoch() uint32 {
@@ -753,7 +815,7 @@ type MemberState struct {
 
 func (x *MemberState) Reset() {
 	*x = MemberState{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[6]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +827,7 @@ func (x *MemberState) String() string {
 func (*MemberState) ProtoMessage() {}
 
 func (x *MemberState) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[6]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +840,7 @@ func (x *MemberState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberState.ProtoReflect.Descriptor instead.
 func (*MemberState) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MemberState) GetFamily() string {
@@ -817,7 +879,7 @@ type OpenOverturn struct {
 
 func (x *OpenOverturn) Reset() {
 	*x = OpenOverturn{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[7]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +891,7 @@ func (x *OpenOverturn) String() string {
 func (*OpenOverturn) ProtoMessage() {}
 
 func (x *OpenOverturn) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[7]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +904,7 @@ func (x *OpenOverturn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenOverturn.ProtoReflect.Descriptor instead.
 func (*OpenOverturn) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *OpenOverturn) GetTally() *Tally {
@@ -881,7 +943,7 @@ type VoidBatches struct {
 
 func (x *VoidBatches) Reset() {
 	*x = VoidBatches{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[8]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +955,7 @@ func (x *VoidBatches) String() string {
 func (*VoidBatches) ProtoMessage() {}
 
 func (x *VoidBatches) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[8]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +968,7 @@ func (x *VoidBatches) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoidBatches.ProtoReflect.Descriptor instead.
 func (*VoidBatches) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *VoidBatches) GetClientKey() []byte {
@@ -942,7 +1004,7 @@ type VoidSession struct {
 
 func (x *VoidSession) Reset() {
 	*x = VoidSession{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[9]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +1016,7 @@ func (x *VoidSession) String() string {
 func (*VoidSession) ProtoMessage() {}
 
 func (x *VoidSession) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[9]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +1029,7 @@ func (x *VoidSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoidSession.ProtoReflect.Descriptor instead.
 func (*VoidSession) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *VoidSession) GetSession() uint64 {
@@ -1001,7 +1063,7 @@ type AuthorizedClient struct {
 
 func (x *AuthorizedClient) Reset() {
 	*x = AuthorizedClient{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[10]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1075,7 @@ func (x *AuthorizedClient) String() string {
 func (*AuthorizedClient) ProtoMessage() {}
 
 func (x *AuthorizedClient) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[10]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1088,7 @@ func (x *AuthorizedClient) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthorizedClient.ProtoReflect.Descriptor instead.
 func (*AuthorizedClient) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AuthorizedClient) GetName() string {
@@ -1097,7 +1159,7 @@ type ClaimRow struct {
 
 func (x *ClaimRow) Reset() {
 	*x = ClaimRow{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[11]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1171,7 @@ func (x *ClaimRow) String() string {
 func (*ClaimRow) ProtoMessage() {}
 
 func (x *ClaimRow) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[11]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1184,7 @@ func (x *ClaimRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRow.ProtoReflect.Descriptor instead.
 func (*ClaimRow) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ClaimRow) GetAttempts() []*DecidedAttempt {
@@ -1317,7 +1379,7 @@ type DecidedAttempt struct {
 
 func (x *DecidedAttempt) Reset() {
 	*x = DecidedAttempt{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[12]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1391,7 @@ func (x *DecidedAttempt) String() string {
 func (*DecidedAttempt) ProtoMessage() {}
 
 func (x *DecidedAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[12]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1404,7 @@ func (x *DecidedAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecidedAttempt.ProtoReflect.Descriptor instead.
 func (*DecidedAttempt) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DecidedAttempt) GetClaimDigest() []byte {
@@ -1387,7 +1449,7 @@ type LedgerManifest struct {
 
 func (x *LedgerManifest) Reset() {
 	*x = LedgerManifest{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[13]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1399,7 +1461,7 @@ func (x *LedgerManifest) String() string {
 func (*LedgerManifest) ProtoMessage() {}
 
 func (x *LedgerManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[13]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1412,7 +1474,7 @@ func (x *LedgerManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerManifest.ProtoReflect.Descriptor instead.
 func (*LedgerManifest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LedgerManifest) GetVersion() uint32 {
@@ -1504,7 +1566,7 @@ type ArchiveGap struct {
 
 func (x *ArchiveGap) Reset() {
 	*x = ArchiveGap{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[14]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1516,7 +1578,7 @@ func (x *ArchiveGap) String() string {
 func (*ArchiveGap) ProtoMessage() {}
 
 func (x *ArchiveGap) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[14]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1529,7 +1591,7 @@ func (x *ArchiveGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveGap.ProtoReflect.Descriptor instead.
 func (*ArchiveGap) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ArchiveGap) GetFirstIndex() uint64 {
@@ -1626,9 +1688,13 @@ const file_quorate_v1_ledger_proto_rawDesc = "" +
 	"\voriginal_id\x18\x01 \x01(\tR\n" +
 	"originalId\x12,\n" +
 	"\x12first_record_index\x18\x02 \x01(\x04R\x10firstRecordIndex\x12\"\n" +
-	"\rfirst_time_ms\x18\x03 \x01(\x03R\vfirstTimeMs\"%\n" +
+	"\rfirst_time_ms\x18\x03 \x01(\x03R\vfirstTimeMs\"[\n" +
 	"\x0fArchiveSettings\x12\x12\n" +
-	"\x04urls\x18\x01 \x03(\tR\x04urls\"\\\n" +
+	"\x04urls\x18\x01 \x03(\tR\x04urls\x124\n" +
+	"\adropped\x18\x02 \x03(\v2\x1a.quorate.v1.DroppedArchiveR\adropped\"E\n" +
+	"\x0eDroppedArchive\x12\x10\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\x12!\n" +
+	"\frecord_count\x18\x02 \x01(\x04R\vrecordCount\"\\\n" +
 	"\x0fMembershipState\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x123\n" +
 	"\breplicas\x18\x02 \x03(\v2\x17.quorate.v1.MemberStateR\breplicas\"[\n" +
@@ -1728,54 +1794,56 @@ func file_quorate_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_quorate_v1_ledger_proto_rawDescData
 }
 
-var file_quorate_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_quorate_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_quorate_v1_ledger_proto_goTypes = []any{
 	(*LedgerSnapshot)(nil),    // 0: quorate.v1.LedgerSnapshot
 	(*LedgerState)(nil),       // 1: quorate.v1.LedgerState
 	(*UsageSum)(nil),          // 2: quorate.v1.UsageSum
 	(*LegalHold)(nil),         // 3: quorate.v1.LegalHold
 	(*ArchiveSettings)(nil),   // 4: quorate.v1.ArchiveSettings
-	(*MembershipState)(nil),   // 5: quorate.v1.MembershipState
-	(*MemberState)(nil),       // 6: quorate.v1.MemberState
-	(*OpenOverturn)(nil),      // 7: quorate.v1.OpenOverturn
-	(*VoidBatches)(nil),       // 8: quorate.v1.VoidBatches
-	(*VoidSession)(nil),       // 9: quorate.v1.VoidSession
-	(*AuthorizedClient)(nil),  // 10: quorate.v1.AuthorizedClient
-	(*ClaimRow)(nil),          // 11: quorate.v1.ClaimRow
-	(*DecidedAttempt)(nil),    // 12: quorate.v1.DecidedAttempt
-	(*LedgerManifest)(nil),    // 13: quorate.v1.LedgerManifest
-	(*ArchiveGap)(nil),        // 14: quorate.v1.ArchiveGap
-	(*ConsensusPosition)(nil), // 15: quorate.v1.ConsensusPosition
-	(*Tally)(nil),             // 16: quorate.v1.Tally
-	(*ReplicaState)(nil),      // 17: quorate.v1.ReplicaState
-	(*RevokedToken)(nil),      // 18: quorate.v1.RevokedToken
-	(*OpenCommitTotals)(nil),  // 19: quorate.v1.OpenCommitTotals
+	(*DroppedArchive)(nil),    // 5: quorate.v1.DroppedArchive
+	(*MembershipState)(nil),   // 6: quorate.v1.MembershipState
+	(*MemberState)(nil),       // 7: quorate.v1.MemberState
+	(*OpenOverturn)(nil),      // 8: quorate.v1.OpenOverturn
+	(*VoidBatches)(nil),       // 9: quorate.v1.VoidBatches
+	(*VoidSession)(nil),       // 10: quorate.v1.VoidSession
+	(*AuthorizedClient)(nil),  // 11: quorate.v1.AuthorizedClient
+	(*ClaimRow)(nil),          // 12: quorate.v1.ClaimRow
+	(*DecidedAttempt)(nil),    // 13: quorate.v1.DecidedAttempt
+	(*LedgerManifest)(nil),    // 14: quorate.v1.LedgerManifest
+	(*ArchiveGap)(nil),        // 15: quorate.v1.ArchiveGap
+	(*ConsensusPosition)(nil), // 16: quorate.v1.ConsensusPosition
+	(*Tally)(nil),             // 17: quorate.v1.Tally
+	(*ReplicaState)(nil),      // 18: quorate.v1.ReplicaState
+	(*RevokedToken)(nil),      // 19: quorate.v1.RevokedToken
+	(*OpenCommitTotals)(nil),  // 20: quorate.v1.OpenCommitTotals
 }
 var file_quorate_v1_ledger_proto_depIdxs = []int32{
-	15, // 0: quorate.v1.LedgerSnapshot.position:type_name -> quorate.v1.ConsensusPosition
+	16, // 0: quorate.v1.LedgerSnapshot.position:type_name -> quorate.v1.ConsensusPosition
 	1,  // 1: quorate.v1.LedgerSnapshot.state:type_name -> quorate.v1.LedgerState
-	16, // 2: quorate.v1.LedgerSnapshot.tallies:type_name -> quorate.v1.Tally
-	17, // 3: quorate.v1.LedgerState.replicas:type_name -> quorate.v1.ReplicaState
-	10, // 4: quorate.v1.LedgerState.clients:type_name -> quorate.v1.AuthorizedClient
-	18, // 5: quorate.v1.LedgerState.revoked_tokens:type_name -> quorate.v1.RevokedToken
-	10, // 6: quorate.v1.LedgerState.revoked_clients:type_name -> quorate.v1.AuthorizedClient
-	8,  // 7: quorate.v1.LedgerState.void_batches:type_name -> quorate.v1.VoidBatches
-	7,  // 8: quorate.v1.LedgerState.open_overturns:type_name -> quorate.v1.OpenOverturn
-	5,  // 9: quorate.v1.LedgerState.memberships:type_name -> quorate.v1.MembershipState
+	17, // 2: quorate.v1.LedgerSnapshot.tallies:type_name -> quorate.v1.Tally
+	18, // 3: quorate.v1.LedgerState.replicas:type_name -> quorate.v1.ReplicaState
+	11, // 4: quorate.v1.LedgerState.clients:type_name -> quorate.v1.AuthorizedClient
+	19, // 5: quorate.v1.LedgerState.revoked_tokens:type_name -> quorate.v1.RevokedToken
+	11, // 6: quorate.v1.LedgerState.revoked_clients:type_name -> quorate.v1.AuthorizedClient
+	9,  // 7: quorate.v1.LedgerState.void_batches:type_name -> quorate.v1.VoidBatches
+	8,  // 8: quorate.v1.LedgerState.open_overturns:type_name -> quorate.v1.OpenOverturn
+	6,  // 9: quorate.v1.LedgerState.memberships:type_name -> quorate.v1.MembershipState
 	4,  // 10: quorate.v1.LedgerState.archive_settings:type_name -> quorate.v1.ArchiveSettings
 	3,  // 11: quorate.v1.LedgerState.legal_holds:type_name -> quorate.v1.LegalHold
 	2,  // 12: quorate.v1.LedgerState.usage:type_name -> quorate.v1.UsageSum
-	6,  // 13: quorate.v1.MembershipState.replicas:type_name -> quorate.v1.MemberState
-	16, // 14: quorate.v1.OpenOverturn.tally:type_name -> quorate.v1.Tally
-	9,  // 15: quorate.v1.VoidBatches.sessions:type_name -> quorate.v1.VoidSession
-	12, // 16: quorate.v1.ClaimRow.attempts:type_name -> quorate.v1.DecidedAttempt
-	14, // 17: quorate.v1.LedgerManifest.gaps:type_name -> quorate.v1.ArchiveGap
-	19, // 18: quorate.v1.LedgerManifest.open_commit_totals:type_name -> quorate.v1.OpenCommitTotals
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	5,  // 13: quorate.v1.ArchiveSettings.dropped:type_name -> quorate.v1.DroppedArchive
+	7,  // 14: quorate.v1.MembershipState.replicas:type_name -> quorate.v1.MemberState
+	17, // 15: quorate.v1.OpenOverturn.tally:type_name -> quorate.v1.Tally
+	10, // 16: quorate.v1.VoidBatches.sessions:type_name -> quorate.v1.VoidSession
+	13, // 17: quorate.v1.ClaimRow.attempts:type_name -> quorate.v1.DecidedAttempt
+	15, // 18: quorate.v1.LedgerManifest.gaps:type_name -> quorate.v1.ArchiveGap
+	20, // 19: quorate.v1.LedgerManifest.open_commit_totals:type_name -> quorate.v1.OpenCommitTotals
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_quorate_v1_ledger_proto_init() }
@@ -1788,15 +1856,15 @@ func file_quorate_v1_ledger_proto_init() {
 	file_quorate_v1_revocation_proto_init()
 	file_quorate_v1_tally_proto_init()
 	file_quorate_v1_ledger_proto_msgTypes[1].OneofWrappers = []any{}
-	file_quorate_v1_ledger_proto_msgTypes[11].OneofWrappers = []any{}
-	file_quorate_v1_ledger_proto_msgTypes[13].OneofWrappers = []any{}
+	file_quorate_v1_ledger_proto_msgTypes[12].OneofWrappers = []any{}
+	file_quorate_v1_ledger_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorate_v1_ledger_proto_rawDesc), len(file_quorate_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
