@@ -168,7 +168,7 @@ func (w *writer) archiveGeneration(ctx context.Context) error {
 	tasks.Go(func() error { return w.repeatStep(ctx, "scrub", scrubInterval, w.scrubRecords) })
 	for _, task := range w.newEvidenceTasks() {
 		tasks.Go(func() error {
-			return w.repeatStep(ctx, task.cursorName, min(evidenceInterval, w.EvidenceDelay), task.advanceCursor)
+			return w.repeatStep(ctx, task.cursorName, task.getInterval(), task.advanceCursor)
 		})
 	}
 	tasks.Go(func() error {

@@ -4,11 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"slices"
-	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/lorvane/quorate/internal/archive"
 	"github.com/lorvane/quorate/internal/archive/bucket"
@@ -20,10 +16,10 @@ const (
 	evidenceInterval     = 2 * time.Second
 	// A standby archiver takes over after one to two times evidenceFailoverTimeout.
 	evidenceFailoverTimeout = 10 * time.Second
-	// backgroundPackCount is the largest window of the complete cursor, and the number of repairs in a step of the scrub.
+	// maxCompletePackCount is the largest window of the complete cursor. A pack that it copies from another bucket needs 120 MB.
+	maxCompletePackCount = 8
+	// backgroundPackCount is the number of repairs in a step of the scrub.
 	backgroundPackCount = 4
-	// windowsPerStep is the length of a step, after which the cursor is stored.
-	windowsPerStep = 2
 	// maxRecentFailureCount is the number of failed steps after which the recent cursor passes a pack that fails again.
 	maxRecentFailureCount = 3
 )
@@ -36,7 +32,7 @@ type evidenceTask struct {
 	window     packWindow
 	// depth is that of the follow-ups.
 	depth editDepth
-	// failureCount is the number of consecutive steps that have failed.
+	// failureCount is the number of steps that have failed since the cursor has last moved.
 	failureCount int
 	// getLimit returns the index that the cursor must not pass.
 	getLimit func(context.Context) (uint64, error)
@@ -52,7 +48,7 @@ func (w *writer) newEvidenceTasks() []*evidenceTask {
 	}
 	return []*evidenceTask{
 		{writer: w, cursorName: archive.RecentCursor, window: newPackWindow(maxConcurrentPacks), getLimit: w.newDelayedSize(), reconcile: w.reconcileRecent},
-		{writer: w, cursorName: archive.CompleteCursor, depth: depthComplete, window: newPackWindow(backgroundPackCount), getLimit: followCursor(archive.RecentCursor), reconcile: w.reconcileComplete},
+		{writer: w, cursorName: archive.CompleteCursor, depth: depthComplete, window: newPackWindow(maxCompletePackCount), getLimit: followCursor(archive.RecentCursor), reconcile: w.reconcileComplete},
 		{writer: w, cursorName: archive.RetentionCursor, window: newPackWindow(1), getLimit: followCursor(archive.CompleteCursor), reconcile: w.reconcileRetention},
 	}
 }
@@ -77,39 +73,33 @@ func (w *writer) newDelayedSize() func(context.Context) (uint64, error) {
 	}
 }
 
-// advanceCursor runs steps until the cursor reaches its limit or a record that it must see again.
+func (t *evidenceTask) getInterval() time.Duration { return min(evidenceInterval, t.EvidenceDelay) }
+
+// advanceCursor returns once the cursor has reached its limit or a record that it must see again.
 func (t *evidenceTask) advanceCursor(ctx context.Context) error {
 	key := archive.GetCursorKey(t.committee, t.generation, t.cursorName)
-	for {
-		cursor, version, err := archive.ReadJSON[archive.Cursor](ctx, t.objects, key)
-		if errors.Is(err, bucket.ErrNotFound) && t.cursorName == archive.RecentCursor {
-			return t.createCursors(ctx)
-		} else if ignoreError(err, bucket.ErrNotFound) != nil {
-			return err
-		}
-		t.reportCursor(cursor.NextIndex)
-		limit, err := t.getLimit(ctx)
-		if err != nil || cursor.NextIndex >= limit {
-			return err
-		}
-		if err := t.waitForFailover(ctx, t.objects, key, version, evidenceFailoverTimeout+rand.N(evidenceFailoverTimeout)); err != nil {
-			return err
-		}
-		end := min(limit, archive.GetBundleStart(cursor.NextIndex)+uint64(t.window.size)*windowsPerStep*archive.BundleSize)
-		next, err := t.reconcileRange(ctx, cursor.NextIndex, end)
-		if err == nil && next == cursor.NextIndex {
-			return nil
-		}
-		if err == nil {
-			err = putJSON(ctx, t.objects, key, archive.Cursor{NextIndex: next}, version)
-		}
-		if t.recordOutcome(err) != nil {
-			return err
-		}
-		if t.reportCursor(next); next < end || end == limit {
-			return nil
-		}
+	cursor, version, err := archive.ReadJSON[archive.Cursor](ctx, t.objects, key)
+	if errors.Is(err, bucket.ErrNotFound) && t.cursorName == archive.RecentCursor {
+		return t.createCursors(ctx)
+	} else if ignoreError(err, bucket.ErrNotFound) != nil {
+		return err
 	}
+	t.reportCursor(cursor.NextIndex)
+	limit, err := t.getLimit(ctx)
+	if err != nil || cursor.NextIndex >= limit {
+		return err
+	}
+	if err := t.waitForFailover(ctx, t.objects, key, version, evidenceFailoverTimeout+rand.N(evidenceFailoverTimeout)); err != nil {
+		return err
+	}
+	step := &cursorStep{evidenceTask: t, nextStart: cursor.NextIndex, storedIndex: cursor.NextIndex, limit: limit}
+	if err = step.runPacks(ctx, version); err == nil {
+		return nil
+	}
+	if !errors.Is(err, bucket.ErrConflict) {
+		t.failureCount++
+	}
+	return t.recordOutcome(err)
 }
 
 func (t *evidenceTask) reportCursor(nextIndex uint64) {
@@ -153,48 +143,6 @@ func (w *writer) findKeptSize(ctx context.Context) uint64 {
 		return 0
 	}
 	return view.Checkpoint.Size
-}
-
-// reconcileRange lets every pack finish even if another fails, so that its download is not repeated.
-func (t *evidenceTask) reconcileRange(ctx context.Context, first, end uint64) (next uint64, err error) {
-	var (
-		packs     errgroup.Group
-		failure   stepFailure
-		mutex     sync.Mutex
-		all       followUps
-		durations []time.Duration
-	)
-	next = end
-	packs.SetLimit(t.window.size)
-	for start := first; start < end; start = archive.GetBundleStart(start) + archive.BundleSize {
-		packs.Go(func() error {
-			packEnd, startTime := min(end, archive.GetBundleStart(start)+archive.BundleSize), time.Now()
-			packNext, later, packErr := t.reconcile(ctx, start, packEnd)
-			mutex.Lock()
-			defer mutex.Unlock()
-			if durations = append(durations, time.Since(startTime)); packNext < packEnd {
-				next = min(next, packNext)
-			}
-			all = slices.Concat(all, later)
-			if !errors.Is(packErr, errNotSupplied) && t.failureCount < maxRecentFailureCount || !t.leaveToCompleteCursor(ctx, packErr) {
-				failure.addError(packErr)
-			}
-			return nil
-		})
-	}
-	_ = packs.Wait()
-	if err = failure.err; err == nil {
-		if err = t.reconcileFollowUps(ctx, all, t.depth, t.window.size); t.leaveToCompleteCursor(ctx, err) {
-			err = nil
-		}
-	}
-	if err == nil {
-		t.failureCount = 0
-	} else if !errors.Is(err, bucket.ErrConflict) {
-		t.failureCount++
-	}
-	t.window.recordStep(len(durations), slices.Max(durations), ignoreError(err, bucket.ErrConflict) != nil)
-	return next, err
 }
 
 // leaveToCompleteCursor reports err, and whether the cursor may pass the records that have caused it. The recent cursor may,
