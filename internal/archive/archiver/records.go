@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"slices"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -51,6 +52,12 @@ func (w *writer) publishCheckpoint(ctx context.Context) error {
 	if err := w.publisher.waitForFailover(ctx, w.objects, w.log.GetKey(archive.CheckpointName), version, publishFailoverTimeout); err != nil {
 		return err
 	}
+	uploadedSize := firstIndex
+	if view != nil {
+		if uploadedSize, size, err = w.uploadBacklog(ctx, firstIndex, size); err != nil {
+			return err
+		}
+	}
 	last, target, err := w.readCertificate(ctx, size-1)
 	if err != nil {
 		return err
@@ -58,14 +65,15 @@ func (w *writer) publishCheckpoint(ctx context.Context) error {
 	if err := w.createEpochs(ctx, last.Epochs, archivedEpoch); err != nil {
 		return err
 	}
-	var tiles []tlog.Tile
 	if view == nil {
-		if firstIndex, err = w.prepareFirstCheckpoint(ctx, size); err != nil {
+		if uploadedSize, err = w.prepareFirstCheckpoint(ctx, size); err != nil {
 			return err
 		}
-		tiles = archive.ListPartialTiles(target.Size)
 	}
-	tiles = append(tiles, archive.ListNewTiles(firstIndex, target.Size)...)
+	// The partial tiles of the archived checkpoint exist, and may have become full during uploadBacklog.
+	archivedTiles := archive.ListPartialTiles(firstIndex)
+	tiles := slices.DeleteFunc(archive.ListPartialTiles(target.Size), func(tile tlog.Tile) bool { return slices.Contains(archivedTiles, tile) })
+	tiles = append(tiles, listFullTiles(uploadedSize, target.Size)...)
 	if err := runConcurrently(ctx, tiles, w.createTile); err != nil {
 		return err
 	}
@@ -73,6 +81,12 @@ func (w *writer) publishCheckpoint(ctx context.Context) error {
 		return err
 	}
 	w.setGauge("checkpoint", target.Size)
+	for _, tile := range archivedTiles {
+		tile.W = archive.BundleSize
+		if _, end := archive.GetTileRange(tile); end <= uploadedSize {
+			tiles = append(tiles, tile)
+		}
+	}
 	return runConcurrently(ctx, tiles, w.deletePartialTiles)
 }
 

@@ -87,15 +87,24 @@ func (w *writer) fetchSubtreeRoot(ctx context.Context, first, end uint64) ([32]b
 	return [32]byte{}, fmt.Errorf("the records [%d, %d) are not a subtree", first, end)
 }
 
+// buildUpperTile returns the roots of rootCount consecutive subtrees of subtreeSize records from first on.
+func (w *writer) buildUpperTile(ctx context.Context, first, subtreeSize uint64, rootCount int) ([]byte, error) {
+	content, positions := make([]byte, rootCount*tlog.HashSize), make([]uint64, rootCount)
+	for position := range positions {
+		positions[position] = uint64(position)
+	}
+	return content, runConcurrently(ctx, positions, func(ctx context.Context, position uint64) error {
+		root, err := w.fetchSubtreeRoot(ctx, first+position*subtreeSize, first+(position+1)*subtreeSize)
+		copy(content[position*tlog.HashSize:], root[:])
+		return err
+	})
+}
+
 // buildTile derives any tile from at most 256 records of the cluster, and from nothing in the bucket.
 func (w *writer) buildTile(ctx context.Context, tile tlog.Tile) (content []byte, err error) {
 	first, end := archive.GetTileRange(tile)
-	for step := (end - first) / uint64(tile.W); tile.L > 0 && first < end; first += step {
-		root, err := w.fetchSubtreeRoot(ctx, first, first+step)
-		if err != nil {
-			return nil, err
-		}
-		content = append(content, root[:]...)
+	if tile.L > 0 {
+		return w.buildUpperTile(ctx, first, (end-first)/uint64(tile.W), tile.W)
 	}
 	for first < end {
 		events, _, err := w.readRecords(ctx, first, int(end-first))
