@@ -86,7 +86,10 @@ func (c *Compressor) AppendExtent(part []byte, bundle *verify.AuditBundle) (_, k
 	if *buffer = content; bundle.Result.Decision.ClaimID != "" && len(content) <= maxSegmentContentBytes {
 		dictionary = c.selectDictionary(bundle.Result.Decision.ClaimID, content)
 	}
-	compressContent(content, dictionary, func(compressed []byte) { part = aead.Seal(part, zeroNonce, compressed, nil) })
+	compressContent(content, dictionary, func(compressed []byte) {
+		// Seal would grow part to its exact length, and so copy it for each extent.
+		part = aead.Seal(slices.Grow(part, len(compressed)+aead.Overhead()), zeroNonce, compressed, nil)
+	})
 	return part, key, dictionary, nil
 }
 

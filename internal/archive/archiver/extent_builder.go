@@ -19,7 +19,7 @@ import (
 const partExtentCount = 64
 
 // partBuffers holds the buffers in which parts grow.
-var partBuffers = sync.Pool{New: func() any { return new([]byte) }}
+var partBuffers = sync.Pool{New: func() any { return new(make([]byte, 0, partExtentCount*typicalExtentBytes)) }}
 
 // encodedExtent is what the nodes add to a slot. It depends on no bucket, and is immutable.
 type encodedExtent struct {
