@@ -29,8 +29,11 @@ func (s *evidenceScrub) scrubEvidence(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	limit := completeIndex
-	if s.lastCompleteIndex != nil && *s.lastCompleteIndex == completeIndex {
+	// A read-back holds the lock of its pack, so it leaves the last pack to the cursors while they move.
+	limit, readBackLimit := completeIndex, completeIndex
+	if s.lastCompleteIndex != nil && *s.lastCompleteIndex != completeIndex {
+		readBackLimit = archive.GetBundleStart(completeIndex)
+	} else if s.lastCompleteIndex != nil {
 		if limit, err = archive.ReadCursor(ctx, s.objects, s.committee, s.generation, archive.RecentCursor); err != nil {
 			return err
 		}
@@ -38,7 +41,7 @@ func (s *evidenceScrub) scrubEvidence(ctx context.Context) error {
 	s.lastCompleteIndex = &completeIndex
 	return errors.Join(
 		s.scrubPacks(ctx, archive.ScrubCursor, limit, backgroundPackCount, s.repairPack),
-		s.scrubPacks(ctx, archive.ReadBackCursor, completeIndex, readBackPackCount, s.readPackBack),
+		s.scrubPacks(ctx, archive.ReadBackCursor, readBackLimit, readBackPackCount, s.readPackBack),
 	)
 }
 
