@@ -17,16 +17,21 @@ import (
 // tree rows but the last.
 const PackSize = 256
 
-// cachedPackCount holds about 20 MB.
-const cachedPackCount = 96
+// cachedPackCount holds about 30 MB.
+const cachedPackCount = 192
 
 // TaskRunner calls every task, in any order or concurrently. recordCount is the number of records in all tasks.
 type TaskRunner func(tasks []func(), recordCount int)
 
 // pack is immutable.
 type pack struct {
-	records     [][]byte
+	*decodedPack
 	getTreeRows func() [][]byte
+}
+
+func (p *pack) formatRecord(recordIndex uint64) []byte {
+	position := int(recordIndex % PackSize)
+	return p.formatRecords(position, position+1)[0]
 }
 
 // packStore reads packs. It is safe for concurrent use.
@@ -50,16 +55,16 @@ func (s packStore) readPack(recordIndex uint64) (*pack, error) {
 	if encoded == nil || err != nil {
 		return nil, err
 	}
-	records, err := decodePack(encoded)
-	if err == nil && len(records) != PackSize {
-		err = fmt.Errorf("it has %d records, not %d", len(records), PackSize)
+	decoded, err := decodePack(encoded)
+	if err == nil && decoded.getRecordCount() != PackSize {
+		err = fmt.Errorf("it has %d records, not %d", decoded.getRecordCount(), PackSize)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("decode the pack of record %d: %w", recordIndex, err)
 	}
-	decoded := &pack{records, sync.OnceValue(func() [][]byte { return merklelog.ComputeRows(records) })}
-	s.cache.Add(firstIndex, decoded)
-	return decoded, nil
+	packed := &pack{decoded, sync.OnceValue(func() [][]byte { return merklelog.ComputeRows(decoded.formatRecords(0, PackSize)) })}
+	s.cache.Add(firstIndex, packed)
+	return packed, nil
 }
 
 // readRecord returns nil if the store lacks the record. The caller must not modify it. The row is read first, because
@@ -73,7 +78,7 @@ func (s packStore) readRecord(recordIndex uint64) ([]byte, error) {
 	if packed == nil {
 		return nil, err
 	}
-	return packed.records[recordIndex%PackSize], nil
+	return packed.formatRecord(recordIndex), nil
 }
 
 // treeStore is the merklelog.NodeStore of a Log.

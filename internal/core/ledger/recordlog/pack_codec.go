@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -91,6 +92,11 @@ type packReader struct {
 }
 
 func (r *packReader) readVarint() uint64 {
+	if len(r.remaining) > 0 && r.remaining[0] < 0x80 {
+		number := r.remaining[0]
+		r.remaining = r.remaining[1:]
+		return uint64(number)
+	}
 	length, byteCount := binary.Uvarint(r.remaining)
 	if byteCount <= 0 {
 		r.remaining, r.err = nil, errTruncatedPack
@@ -109,48 +115,111 @@ func (r *packReader) readBytes(length uint64) (content []byte) {
 	return content
 }
 
-func decodePack(pack []byte) (records [][]byte, err error) {
-	if len(pack) == 0 || pack[0] != packVersion {
-		return nil, fmt.Errorf("the pack does not begin with version %d", packVersion)
-	}
-	var frames []packReader
-	byteCount := 0
-	for source := (packReader{remaining: pack[1:]}); len(source.remaining) > 0; {
-		content, err := getDecoder().DecodeAll(source.readBytes(source.readVarint()), nil)
+// decodedPack is a decompressed and checked pack. It formats a record only on request, because most reads need one of them.
+type decodedPack struct {
+	streams [streamCount][]byte
+	columns []packColumn
+	values  []packValue
+	// valueIndexes lists the values of all records in order. Those of record i begin at recordStarts[i], and end at the next start.
+	valueIndexes []uint32
+	recordStarts []int
+}
+
+type packColumn struct{ label, codes []byte }
+
+// decodeBuffers holds the temporary memory of decodePack.
+type decodeBuffers struct {
+	content []byte
+	values  []packValue
+	// columnValues lists, for each column, the indexes in values of its distinct values.
+	columnValues [maxColumnCount][]uint32
+}
+
+var decodeBufferPool = sync.Pool{New: func() any { return new(decodeBuffers) }}
+
+// decompressFrames returns frames that do not refer to b.
+func (b *decodeBuffers) decompressFrames(compressed []byte) (frames []packReader, err error) {
+	ends := make([]int, 0, 1+streamCount+maxColumnCount)
+	b.content = b.content[:0]
+	for source := (packReader{remaining: compressed}); len(source.remaining) > 0; ends = append(ends, len(b.content)) {
+		b.content, err = getDecoder().DecodeAll(source.readBytes(source.readVarint()), b.content)
 		if err := errors.Join(source.err, err); err != nil {
 			return nil, err
 		}
-		frames, byteCount = append(frames, packReader{remaining: content}), byteCount+len(content)
 	}
-	if len(frames) < 2+streamCount {
+	frames = make([]packReader, len(ends))
+	content, start := bytes.Clone(b.content), 0
+	for index, end := range ends {
+		frames[index].remaining, start = content[start:end], end
+	}
+	return frames, nil
+}
+
+func decodePack(pack []byte) (*decodedPack, error) {
+	if len(pack) == 0 || pack[0] != packVersion {
+		return nil, fmt.Errorf("the pack does not begin with version %d", packVersion)
+	}
+	buffers := decodeBufferPool.Get().(*decodeBuffers)
+	defer decodeBufferPool.Put(buffers)
+	frames, err := buffers.decompressFrames(pack[1:])
+	if err != nil {
+		return nil, err
+	}
+	columnCount := len(frames) - 1 - streamCount
+	if columnCount < 1 || columnCount > maxColumnCount {
 		return nil, errTruncatedPack
 	}
-	layout, streams, labels := &frames[0], frames[1:1+streamCount], [][]byte{nil}
-	columns := make([]columnDecoder, len(frames)-1-streamCount)
-	for index := range columns {
-		columns[index].codes = &frames[1+streamCount+index]
+	layout, streams, codes := &frames[0], frames[1:1+streamCount], frames[1+streamCount:]
+	p := &decodedPack{
+		columns: make([]packColumn, columnCount), values: buffers.values[:0],
+		valueIndexes: make([]uint32, 0, len(layout.remaining)), recordStarts: make([]int, 0, PackSize+1),
 	}
-	const expectedExpansion = 4
-	buffer, starts := make([]byte, 0, expectedExpansion*byteCount), []int(nil)
-	for len(layout.remaining) > 0 {
+	for index := range p.streams {
+		p.streams[index] = streams[index].remaining
+	}
+	for index := range p.columns {
+		p.columns[index].codes, buffers.columnValues[index] = codes[index].remaining, buffers.columnValues[index][:0]
+	}
+	for labelCount := 1; len(layout.remaining) > 0; {
 		column := int(layout.readBytes(1)[0])
 		switch {
-		case column > len(labels) || column >= len(columns):
+		case column > labelCount || column >= columnCount:
 			return nil, fmt.Errorf("the layout names the undefined column %d", column)
-		case column == len(labels):
-			labels = append(labels, layout.readBytes(layout.readVarint()))
+		case column == labelCount:
+			p.columns[column].label = layout.readBytes(layout.readVarint())
+			labelCount++
 		case column == 0:
-			starts = append(starts, len(buffer))
+			p.recordStarts = append(p.recordStarts, len(p.valueIndexes))
 		}
-		buffer = columns[column].appendNextValue(append(buffer, labels[column]...), streams)
+		p.valueIndexes = append(p.valueIndexes, p.readValue(column, &codes[column], streams, &buffers.columnValues[column]))
 	}
 	for _, frame := range frames {
 		if frame.err != nil {
 			return nil, frame.err
 		}
 	}
-	for position, end := range append(starts, len(buffer))[1:] {
-		records = append(records, buffer[starts[position]:end:end])
+	buffers.values, p.values = p.values, slices.Clone(p.values)
+	p.recordStarts = append(p.recordStarts, len(p.valueIndexes))
+	return p, nil
+}
+
+func (p *decodedPack) getRecordCount() int { return len(p.recordStarts) - 1 }
+
+// appendRecord appends the record at position, which is counted from the start of the pack.
+func (p *decodedPack) appendRecord(output []byte, position int) []byte {
+	for _, index := range p.valueIndexes[p.recordStarts[position]:p.recordStarts[position+1]] {
+		output = p.appendValue(output, p.values[index])
 	}
-	return records, nil
+	return output
+}
+
+// formatRecords returns the records from firstPosition to endPosition.
+func (p *decodedPack) formatRecords(firstPosition, endPosition int) [][]byte {
+	const expectedRecordBytes = 1 << 10
+	records, buffer := make([][]byte, endPosition-firstPosition), make([]byte, 0, expectedRecordBytes)
+	for index := range records {
+		buffer = p.appendRecord(buffer[:0], firstPosition+index)
+		records[index] = bytes.Clone(buffer)
+	}
+	return records
 }

@@ -30,7 +30,7 @@ func FuzzPackPreservesAnyRecords(f *testing.F) {
 		pack := encodePack(records)
 		decoded, err := decodePack(pack)
 		require.NoError(t, err)
-		require.Equal(t, fmt.Sprintf("%q", records), fmt.Sprintf("%q", decoded))
+		require.Equal(t, fmt.Sprintf("%q", records), fmt.Sprintf("%q", decoded.formatRecords(0, decoded.getRecordCount())))
 		require.NotPanics(t, func() {
 			_, _ = decodePack(pack[:len(pack)/2])
 			_, _ = decodePack(append([]byte{packVersion}, content...))

@@ -70,33 +70,53 @@ func appendArray(low, high, value []byte) (_, _ []byte, isArray bool) {
 	return low, high, true
 }
 
-type columnDecoder struct {
-	codes *packReader
-	// extents locates each distinct value in the output.
-	extents [][2]int
+// packValue locates a distinct value: a digest or an array in its streams, and any other in the codes of its column.
+type packValue struct {
+	offset, length uint32
+	column, kind   byte
 }
 
-// appendNextValue requires that output holds the results of all earlier calls.
-func (c *columnDecoder) appendNextValue(output []byte, streams []packReader) []byte {
-	start := len(output)
-	switch code := c.codes.readVarint(); {
+// plainKind is the kind of a value that is stored as it is. The kind of any other is its code.
+const plainKind = 2
+
+// readValue consumes the next code of column, and returns the index of its value in p.values. earlier lists the column's values.
+func (p *decodedPack) readValue(column int, codes *packReader, streams []packReader, earlier *[]uint32) uint32 {
+	code := codes.readVarint()
+	value, source, content := packValue{column: byte(column), kind: plainKind}, codes, p.columns[column].codes
+	length := code/2 - 1
+	switch {
 	case code == digestCode:
-		output = append(hex.AppendEncode(append(output, '"'), streams[digestStream].readBytes(digestBytes)), '"')
+		value.kind, source, content, length = digestCode, &streams[digestStream], p.streams[digestStream], digestBytes
 	case code == arrayCode:
-		count, separator := c.codes.readVarint(), byte('[')
-		low, high := streams[lowStream].readBytes(count), streams[highStream].readBytes(count)
-		for position := range min(len(low), len(high)) {
-			output, separator = strconv.AppendInt(append(output, separator), int64(high[position])<<8+int64(low[position])-1, 10), ','
-		}
-		output = append(output, ']')
+		value.kind, source, content, length = arrayCode, &streams[lowStream], p.streams[lowStream], codes.readVarint()
+		streams[highStream].readBytes(length)
 	case code%2 == 0:
-		output = append(output, c.codes.readBytes(code/2-1)...)
-	case code/2-1 < uint64(len(c.extents)):
-		extent := c.extents[code/2-1]
-		return append(output, output[extent[0]:extent[1]]...)
+	case code/2-1 < uint64(len(*earlier)):
+		return (*earlier)[code/2-1]
 	default:
-		c.codes.err = errTruncatedPack
+		codes.err = errTruncatedPack
 	}
-	c.extents = append(c.extents, [2]int{start, len(output)})
-	return output
+	value.offset = uint32(len(content) - len(source.remaining))
+	value.length = uint32(len(source.readBytes(length)))
+	index := uint32(len(p.values))
+	p.values, *earlier = append(p.values, value), append(*earlier, index)
+	return index
+}
+
+// appendValue appends value with its label.
+func (p *decodedPack) appendValue(output []byte, value packValue) []byte {
+	column, start, end := &p.columns[value.column], value.offset, value.offset+value.length
+	output = append(output, column.label...)
+	switch value.kind {
+	case digestCode:
+		return append(hex.AppendEncode(append(output, '"'), p.streams[digestStream][start:end]), '"')
+	case arrayCode:
+		separator := byte('[')
+		for position, low := range p.streams[lowStream][start:end] {
+			high := p.streams[highStream][int(start)+position]
+			output, separator = strconv.AppendInt(append(output, separator), int64(high)<<8+int64(low)-1, 10), ','
+		}
+		return append(output, ']')
+	}
+	return append(output, column.codes[start:end]...)
 }

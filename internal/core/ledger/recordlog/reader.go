@@ -68,10 +68,9 @@ func (r Reader) ReadRecords(first, count uint64) (records [][]byte, err error) {
 			break
 		}
 		if packed, found := r.cache.Get(next - next%PackSize); found {
-			for _, encoded := range packed.records[next%PackSize+1:] {
-				if needsMore() {
-					records, byteCount = append(records, encoded), byteCount+len(encoded)
-				}
+			for next++; next%PackSize != 0 && needsMore(); next++ {
+				encoded = packed.formatRecord(next)
+				records, byteCount = append(records, encoded), byteCount+len(encoded)
 			}
 			continue
 		}
