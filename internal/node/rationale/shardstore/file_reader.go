@@ -24,9 +24,11 @@ type fileReader struct {
 	file   vfs.File
 	number uint64
 	marker []byte
-	// span holds the bytes of the file from spanStart. It is never reused, because shards refer to it.
+	// span holds the bytes of the file from spanStart. Shards refer to it.
 	span      []byte
 	spanStart uint32
+	// reusedPages is the memory of every span that fits it. It is nil unless each shard is discarded before the next read.
+	reusedPages []byte
 }
 
 func (f shardFiles) newReader() *fileReader { return &fileReader{files: f} }
@@ -58,8 +60,11 @@ func (r *fileReader) readSpan(first Entry, following []Entry) error {
 		end = max(end, next.getEnd())
 	}
 	r.spanStart = first.offset &^ (storage.PageBytes - 1)
-	blocks := storage.AllocatePages(int(end - r.spanStart))
-	byteCount, err := r.file.ReadAt(blocks, int64(r.spanStart))
+	blocks, spanBytes := r.reusedPages, storage.RoundUpToPage(int(end-r.spanStart))
+	if spanBytes > len(blocks) {
+		blocks = storage.AllocatePages(spanBytes)
+	}
+	byteCount, err := r.file.ReadAt(blocks[:spanBytes], int64(r.spanStart))
 	if r.span = blocks[:byteCount]; r.spanStart+uint32(byteCount) < first.getEnd() {
 		return cmp.Or(err, io.ErrUnexpectedEOF)
 	}
@@ -133,7 +138,10 @@ func (s *Store) readEntries(entries []Entry) (map[codec.SegmentID]*wire.Shard, e
 // verifyWrittenRecords reads entries, which are sorted by position, through the path of their file. A
 // write through a descriptor also succeeds after the file was removed or replaced, or has lost its header.
 func (s *Store) verifyWrittenRecords(entries []Entry) error {
-	reader := s.files.newReader()
+	if s.readBackPages == nil {
+		s.readBackPages = storage.AllocatePages(2 * BatchBytes)
+	}
+	reader := &fileReader{files: s.files, reusedPages: s.readBackPages}
 	defer reader.closeFile()
 	for index, written := range entries {
 		shard, err := reader.readRecord(written, entries[index+1:]...)

@@ -75,8 +75,9 @@ type Store struct {
 	stopped chan struct{}
 
 	// The remaining fields belong to runWriter. writer is nil until a file is needed.
-	writer     *fileWriter
-	lastNumber uint64
+	writer        *fileWriter
+	readBackPages []byte
+	lastNumber    uint64
 	// syncPause follows the last fsync. It is 0 unless that was slow.
 	syncPause time.Duration
 }
