@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"regexp"
+	"slices"
 	"strings"
 	"text/template"
 	"unicode/utf8"
@@ -75,6 +76,10 @@ func quoteClaim(subject *claim.Claim) string {
 // template's control tokens, such as <|im_start|>, [INST], ]~b] and ◁think▷.
 func escapeMarkup(document []byte) string {
 	const triangle = "◁"
+	// Most claims have no such character, and five vectorized searches cost less than the loop.
+	if !slices.ContainsFunc([]byte{'<', '[', ']', '|', triangle[0]}, func(first byte) bool { return bytes.IndexByte(document, first) >= 0 }) {
+		return string(document)
+	}
 	var escaped strings.Builder
 	escaped.Grow(len(document))
 	copiedBytes, isInString := 0, false

@@ -75,8 +75,12 @@ func (e *endpoint) encodeRequest(request chatRequest) ([]byte, error) {
 		frame.prefix, frame.suffix, _ = bytes.Cut(body, []byte(marker))
 		e.lastFrame.Store(frame)
 	}
-	quoted, _ := jsontext.AppendQuote(nil, request.userText) // An error only reports the replacement of invalid UTF-8.
-	return slices.Concat(frame.prefix, quoted[1:len(quoted)-1], frame.suffix), nil
+	quoted := buffers.Get().(*bytes.Buffer)
+	defer buffers.Put(quoted)
+	quoted.Reset()
+	quoted.Grow(2 * len(request.userText))
+	text, _ := jsontext.AppendQuote(quoted.AvailableBuffer(), request.userText) // An error only reports the replacement of invalid UTF-8.
+	return slices.Concat(frame.prefix, text[1:len(text)-1], frame.suffix), nil
 }
 
 func (e *endpoint) marshalRequest(request chatRequest) ([]byte, error) {

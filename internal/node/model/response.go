@@ -123,7 +123,7 @@ type completion struct {
 	text, refusal []byte
 }
 
-// buffers recycles the bodies of responses and their escaped texts. No completion that is returned refers to one.
+// buffers recycles the bodies of responses, and escaped texts. No request or completion that is returned refers to one.
 var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // readCompletion returns an errorBody if the server reports a failure. A proxy that has sent the status 200 to keep the
