@@ -118,3 +118,14 @@ func BenchmarkVerifyResultWithCachedCheckpoint(b *testing.B) {
 		}
 	}
 }
+
+func BenchmarkVerifyAuditWithCachedSignatures(b *testing.B) {
+	f := newFixture(b, 1)
+	bundle := f.newAudit()
+	b.ReportAllocs()
+	for b.Loop() {
+		if err := f.verifier.VerifyAudit(bundle); err != nil {
+			b.Fatal(err)
+		}
+	}
+}

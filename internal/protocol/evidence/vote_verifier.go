@@ -38,12 +38,15 @@ func (v *VoteVerifier) VerifyVote(proof *record.VoteProof, replica int, membersh
 		return nil, err
 	}
 	key := headerKey{string(encodedHeader), replica, membership}
-	checkHeader := sync.OnceValue(func() error {
-		_, err := verifyHeader(&proof.Header, replica, membership)
-		return err
-	})
-	if cached, found, _ := v.headerChecks.PeekOrAdd(key, checkHeader); found {
-		checkHeader = cached
+	checkHeader, found := v.headerChecks.Peek(key)
+	if !found {
+		checkHeader = sync.OnceValue(func() error {
+			_, err := verifyHeader(&proof.Header, replica, membership)
+			return err
+		})
+		if concurrent, found, _ := v.headerChecks.PeekOrAdd(key, checkHeader); found {
+			checkHeader = concurrent
+		}
 	}
 	if err := checkHeader(); err != nil {
 		// Only a valid header has a bounded size.

@@ -11,14 +11,13 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/transparency-dev/merkle/compact"
-	"github.com/transparency-dev/merkle/rfc6962"
 )
 
 // nodeCacheSize covers the upper levels of the tree, which nearly every proof reads.
 const nodeCacheSize = 16384
 
 var (
-	hasher       = rfc6962.DefaultHasher
+	hasher       = Hasher{}
 	rangeFactory = &compact.RangeFactory{Hash: hasher.HashChildren}
 )
 

@@ -7,10 +7,10 @@ import (
 
 	"github.com/transparency-dev/merkle/compact"
 	"github.com/transparency-dev/merkle/proof"
-	"github.com/transparency-dev/merkle/rfc6962"
 
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/evidence"
+	"github.com/lorvane/quorate/internal/protocol/merklelog"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
 )
@@ -78,14 +78,14 @@ func listOmittedNodes(archived *wire.ArchivedBlock) (nodeIDs []compact.NodeID) {
 type payloadTree map[compact.NodeID][]byte
 
 func (t payloadTree) addItem(index uint64, item []byte) {
-	t[compact.NewNodeID(0, index)] = rfc6962.DefaultHasher.HashLeaf(item)
+	t[compact.NewNodeID(0, index)] = merklelog.Hasher{}.HashLeaf(item)
 }
 
 func (t payloadTree) computeHash(nodeID compact.NodeID) []byte {
 	if hash, found := t[nodeID]; found || nodeID.Level == 0 {
 		return hash
 	}
-	t[nodeID] = rfc6962.DefaultHasher.HashChildren(
+	t[nodeID] = merklelog.Hasher{}.HashChildren(
 		t.computeHash(compact.NewNodeID(nodeID.Level-1, 2*nodeID.Index)),
 		t.computeHash(compact.NewNodeID(nodeID.Level-1, 2*nodeID.Index+1)))
 	return t[nodeID]
@@ -188,7 +188,7 @@ func (b *openedBlock) proveItem(itemIndex uint32) (record.VoteProof, error) {
 	for position, nodeID := range nodes.IDs {
 		hashes[position] = b.tree.computeHash(nodeID)
 	}
-	hasher := rfc6962.DefaultHasher
+	hasher := merklelog.Hasher{}
 	if hashes, err = nodes.Rehash(hashes, hasher.HashChildren); err != nil {
 		return record.VoteProof{}, err
 	}

@@ -12,11 +12,11 @@ import (
 
 	"github.com/klauspost/reedsolomon"
 	"github.com/transparency-dev/merkle/proof"
-	"github.com/transparency-dev/merkle/rfc6962"
 	"google.golang.org/grpc/mem"
 
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/merklelog"
 	"github.com/lorvane/quorate/internal/protocol/shardlayout"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
@@ -130,18 +130,8 @@ func newShard(header *wire.Shard, root []byte, inclusionProof [][]byte, data []b
 	}
 }
 
-// proofHasher allocates a third as often as the hasher that it embeds. Rebuilding shards of 1 KB at
-// 100 MiB/s verifies 800,000 proofs a second.
-type proofHasher struct{ *rfc6962.Hasher }
-
-func (proofHasher) HashChildren(left, right []byte) []byte {
-	node := append(make([]byte, 0, 1+2*sha256.Size), rfc6962.RFC6962NodeHashPrefix)
-	hash := sha256.Sum256(append(append(node, left...), right...))
-	return hash[:]
-}
-
 func computeRoot(holder, shardCount int, dataHash []byte, inclusionProof [][]byte) ([]byte, error) {
-	hasher := proofHasher{rfc6962.DefaultHasher}
+	hasher := merklelog.Hasher{}
 	return proof.RootFromInclusionProof(hasher, uint64(holder), uint64(shardCount), hasher.HashLeaf(dataHash), inclusionProof)
 }
 
