@@ -269,6 +269,20 @@ func TestAuditOmitsAVoidLateVote(t *testing.T) {
 	require.Len(t, f.verifyAudit(index).Votes, 12)
 }
 
+func TestLookupOfALateVoteDoesNotDecodeTheOthersOfItsCommit(t *testing.T) {
+	const claimCount = 400
+	f := newFixture(t, Options{})
+	f.decideNumberedClaims(claimCount, remainingVoters)
+	votes, _ := f.listLateVotes(0, 0, claimCount)
+	f.executeRound(absentVoters, votes...)
+	recordIndex := f.getState("C7").GetLatestRecordIndex()
+	require.Len(t, f.verifyAudit(recordIndex).Votes, replicaCount)
+	require.Less(t, testing.AllocsPerRun(10, func() {
+		_, err := f.GetView().DescribeEvidence(recordIndex)
+		require.NoError(t, err)
+	}), float64(claimCount))
+}
+
 func TestOpenCommitKeepsItsPolicy(t *testing.T) {
 	for substring, replacement := range map[string]string{`"minimum_cents":100`: `"minimum_cents":1000000`, "payout_cents > 0": "payout_cents < 5"} {
 		f := newFixture(t, Options{})

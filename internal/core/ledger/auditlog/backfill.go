@@ -103,6 +103,7 @@ func (l *Log) ImportEntries(response *wire.ArchiveResponse) (accepted bool, err 
 		return false, nil
 	}
 	defer l.blockCache.Purge()
+	defer l.lateEntries.Purge()
 	if expiredCount > l.rows.Manifest.FirstRetainedIndex {
 		if err := l.skipExpiredEntries(expiredCount); err != nil {
 			return false, err

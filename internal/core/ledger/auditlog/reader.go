@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"sync/atomic"
 
-	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/kv"
 	"github.com/lorvane/quorate/internal/core/ledger/rowstore"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -17,9 +16,10 @@ type Reader struct {
 	store kv.Store
 	// firstIndex is the number of entries that retention has deleted, or is about to.
 	firstIndex *atomic.Uint64
-	// blockCache may hold void entries, so ImportEntries purges it. Reads use it only if isCaching is set.
-	blockCache *openedBlockCache
-	isCaching  bool
+	// The caches may hold void entries, so ImportEntries purges them. Reads use them only if isCaching is set.
+	blockCache  *openedBlockCache
+	lateEntries *lateEntryCache
+	isCaching   bool
 }
 
 // Head is the size of the log and the time of its last entry, as of one commit.
@@ -28,7 +28,7 @@ type Head struct {
 	TimeMs int64
 }
 
-// WithBlockCache returns a Reader that keeps the last decoded blocks in memory.
+// WithBlockCache returns a Reader that keeps the last decoded blocks and locations of late votes in memory.
 func (r Reader) WithBlockCache() Reader {
 	r.isCaching = true
 	return r
@@ -114,39 +114,6 @@ func (r Reader) ServeEntries(request *wire.ArchiveRequest) (*wire.ArchiveRespons
 		byteCount += len(encoded)
 	}
 	return response, nil
-}
-
-func buildLateVoteKey(decisionIndex uint64, replica int) []byte {
-	return append(rowstore.BuildIndexKey(rowstore.PrefixLateVote, decisionIndex), byte(replica))
-}
-
-// ReadLateVotes returns the locations of the votes with decision.LateOrdinal on decided, the decision at recordIndex.
-// It omits deleted entries, which follow the deletion of the tally.
-// A row can be from a commit that an accepted loss has voided, so only the audit log entry that it names is trusted.
-func (r Reader) ReadLateVotes(head Head, decided *claim.Decision, recordIndex uint64) (locations []*wire.TallyVote, err error) {
-	if !decided.AcceptsLateBallots() {
-		return nil, nil
-	}
-	for _, replica := range decided.Ballots.Missing {
-		value, err := r.store.Get(buildLateVoteKey(recordIndex, replica))
-		entryIndex := head.Size
-		if value != nil {
-			entryIndex, err = rowstore.DecodeIndex(value)
-		}
-		var entry *wire.ArchiveEntry
-		if err == nil && entryIndex < head.Size {
-			entry, err = r.readStoredEntry(entryIndex)
-		}
-		if ignoreDropped(err) != nil {
-			return nil, err
-		}
-		for _, late := range entry.GetLateVotes().GetVotes() {
-			if late.DecisionIndex == recordIndex && int(late.Vote.Replica) == replica {
-				locations = append(locations, late.Vote)
-			}
-		}
-	}
-	return locations, nil
 }
 
 // CheckOverturnRetention returns ErrDropped if the audit log entries up to the horizon prove that retention deletes the
