@@ -332,6 +332,38 @@ func TestAuthorCannotExceedTransferRate(t *testing.T) {
 	})
 }
 
+func TestAuthorKeepsTheTransferTokensOfItsOwedBallots(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const author, burstBytes, owedCount, textBytes = 3, 100_000, 20, 96 << 10
+		committee := newTestCommittee(t, 4)
+		limited := committee.replicas[0]
+		limited.settings.burstBytes = burstBytes
+		limited.settings.readClock = func() time.Time { return time.Unix(1, 0) }
+		warnings := limited.watchLog("has used its quota")
+		committee.startReplicas(0, 1, 2)
+		state := clusterview.LedgerState{AdmissionCount: 1_000_000}
+		state.OwedCounts[author] = owedCount
+		limited.SetLedgerState(state)
+		client := committee.dialHolder(author, 0)
+		var answerCount atomic.Int32
+		var sender sync.WaitGroup
+		sender.Go(func() {
+			for seed := range 2 * owedCount {
+				_, err := committee.sendShards(client, limited.view.GetCoder().EncodeSegment(codec.SegmentID{Number: 1, Author: author}, rationaletest.GenerateText(seed, textBytes))[0])
+				assert.NoError(t, err)
+				answerCount.Add(1)
+			}
+		})
+		<-warnings
+		synctest.Wait()
+		require.InDelta(t, owedCount+2, answerCount.Load(), 2)
+		state.AdmissionCount += owedCount + 2
+		limited.SetLedgerState(state)
+		sender.Wait()
+	})
+}
+
 func TestExcludedReplicaIsNotServed(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

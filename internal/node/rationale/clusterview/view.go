@@ -21,6 +21,8 @@ import (
 type LedgerState struct {
 	// AdmissionCount is the number of attempts that were admitted in all. It sets each author's quota.
 	AdmissionCount uint64
+	// OwedCounts holds the result of ledger.Ledger.EstimateOwedBallots for each replica.
+	OwedCounts [cluster.MaxReplicaCount]uint64
 	// Time is the ledger's current time.
 	Time time.Time
 	// RetentionHorizon is not after the admission of any attempt whose rationales are kept. The segments

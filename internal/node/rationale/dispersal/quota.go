@@ -17,9 +17,13 @@ const (
 	transferBytesPerSecond = 256 << 10
 )
 
-// getAdmittedBytes returns what all admitted attempts have added to the quota of each author.
+// getAttemptBytes returns what each admitted attempt adds to the quota of each author.
+func (s *Receiver) getAttemptBytes() uint64 {
+	return uint64(s.GetCoder().Base.ComputeShardBytes(attemptQuotaBytes))
+}
+
 func (s *Receiver) getAdmittedBytes() uint64 {
-	return s.GetLedgerState().AdmissionCount * uint64(s.GetCoder().Base.ComputeShardBytes(attemptQuotaBytes))
+	return s.GetLedgerState().AdmissionCount * s.getAttemptBytes()
 }
 
 // hasQuota reports whether the shards of author take less than its quota minus reservedBytes.
@@ -28,14 +32,16 @@ func (s *Receiver) hasQuota(author uint32, reservedBytes uint64) bool {
 }
 
 // takeTransferTokens charges batch to the token bucket of author, unless the bucket is empty. Shards
-// that the store then refuses are charged too, because they cost the same hashing.
+// that the store then refuses are charged too, because they cost the same hashing. Besides BurstBytes, the bucket
+// keeps the tokens of the attempts whose ballots author still owes, however long ago those were admitted.
 func (s *Receiver) takeTransferTokens(author int, batch *wire.ShardBatch) bool {
 	issued := s.getAdmittedBytes() + uint64(s.ReadClock().Sub(s.StartTime).Seconds()*transferBytesPerSecond)
 	spent := &s.authors[author].spentTransferTokens
 	if *spent >= issued+s.config.BurstBytes {
 		return false
 	}
-	*spent = max(*spent, issued) + uint64(batch.SizeVT()+len(batch.GetShards())*deliveryOverheadBytes)
+	owedBytes := min(issued, s.GetLedgerState().OwedCounts[author]*s.getAttemptBytes())
+	*spent = max(*spent, issued-owedBytes) + uint64(batch.SizeVT()+len(batch.GetShards())*deliveryOverheadBytes)
 	return true
 }
 
