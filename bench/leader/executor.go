@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/core/kv"
 	"github.com/lorvane/quorate/internal/core/ledger"
@@ -135,6 +136,11 @@ func (e *executor) AddVote(vote *wire.Vote) { e.proposer.participant.AddVote(vot
 // AddHostResults implements node.Replica.
 func (e *executor) AddHostResults(results voting.HostResults) {
 	e.proposer.participant.AddHostResults(results)
+}
+
+// HasLateVote implements node.Replica.
+func (e *executor) HasLateVote(subject claim.Digest) bool {
+	return e.proposer.participant.HasLateVote(subject)
 }
 
 func (e *executor) SetHostState(state replica.HostState) { e.host = state }

@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/core/kv"
 	"github.com/lorvane/quorate/internal/core/ledger"
@@ -21,6 +22,7 @@ type Replica interface {
 	Submit(item *wire.Item) error
 	AddVote(vote *wire.Vote)
 	AddHostResults(results voting.HostResults)
+	HasLateVote(subject claim.Digest) bool
 	ExchangeHistory(report *wire.HistoryReport) (*wire.HistoryState, error)
 	ConfirmClient(clientKey []byte)
 	EndorseLoss(acceptance *checkpoint.LossAcceptance) []byte

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/voting"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
@@ -13,6 +14,9 @@ func (e *executor) SetHostState(state HostState) { e.hostState = state }
 
 // AddVote queues the ballot for an attempt from Output.Attempts; see voting.Participant.AddVote.
 func (e *executor) AddVote(vote *wire.Vote) { e.voting.AddVote(vote) }
+
+// HasLateVote implements voting.Participant.HasLateVote.
+func (e *executor) HasLateVote(subject claim.Digest) bool { return e.voting.HasLateVote(subject) }
 
 // AddHostResults implements voting.Participant.AddHostResults.
 func (e *executor) AddHostResults(results voting.HostResults) { e.voting.AddHostResults(results) }

@@ -11,8 +11,9 @@ import (
 )
 
 // Any number of open commits can await the replica. The host holds a bounded part of them, and the rest stay on disk.
+// That part covers 1,500 ballots a second that take 5 s from the start of their call to their execution.
 const (
-	MaxLateBallotCount    = 4096
+	MaxLateBallotCount    = 8192
 	MaxLateNarrativeBytes = 64 << 20
 )
 
@@ -131,6 +132,12 @@ func (p *Participant) closeLateBallots(recordIndexes []uint64, requests *Request
 		}
 	}
 	return nil
+}
+
+// HasLateVote reports whether an open commit whose tally has left memory awaits the requested ballot on subject.
+func (p *Participant) HasLateVote(subject claim.Digest) bool {
+	ballot := p.ballots[subject]
+	return ballot != nil && ballot.recordIndex != nil
 }
 
 func (p *Participant) requeueLateVotes() {

@@ -2,7 +2,7 @@
 //
 // A ballot passes two stages. The model produces a reply, and package voter supplies that stage's ModelCapacity. The processors,
 // disks and links then turn the reply into an executed vote. Nobody declares their capacity, so this package measures it.
-// The latency of the model limits neither stage.
+// The latency of the model limits neither stage. Late ballots count toward no limit, and are paced instead.
 package backpressure
 
 import (
@@ -38,7 +38,7 @@ type ModelCapacity struct {
 	// AttemptCount is the number of further calls that would start soon enough. Bulk claims may use BulkAttemptCount of them.
 	AttemptCount, BulkAttemptCount int
 	CallsPerSecond                 float64
-	// PendingCount ballots await the model on undecided claims or in a call, which takes MeanLatency.
+	// PendingCount ballots await the model on undecided claims or are in a call that is not late. A call takes MeanLatency.
 	PendingCount int
 	MeanLatency  time.Duration
 }
@@ -48,8 +48,9 @@ type Backlog struct {
 	// WaitingCount live claims are in the admission queue.
 	WaitingCount int
 	// VoteCount ballots have a reply and are not executed yet, the oldest of them for VoteDelay.
-	VoteCount int
-	VoteDelay time.Duration
+	// Neither covers the replies to late calls, of which the oldest has waited for LateVoteDelay.
+	VoteCount                int
+	VoteDelay, LateVoteDelay time.Duration
 }
 
 // Limits is what both stages allow.
@@ -68,17 +69,18 @@ type Limits struct {
 type Controller struct {
 	admissions, votes               Meter
 	queuingEndTime, overloadEndTime time.Duration
+	late                            latePacer
 }
 
 // NewController returns the Controller of an idle node.
 func NewController() *Controller {
-	return &Controller{admissions: Meter{Horizon: rateHorizon}, votes: Meter{Horizon: rateHorizon}}
+	return &Controller{admissions: Meter{Horizon: rateHorizon}, votes: Meter{Horizon: rateHorizon}, late: latePacer{ballots: Meter{Horizon: lateRateHorizon}}}
 }
 
 // RecordAdmission takes an undecided attempt that needs the node's ballot.
 func (c *Controller) RecordAdmission(now time.Duration) { c.admissions.AddEvents(now, 1) }
 
-// RecordVote takes a ballot of the node that the ledger has executed.
+// RecordVote takes a ballot of the node that the ledger has executed, unless its call was late.
 func (c *Controller) RecordVote(now time.Duration) { c.votes.AddEvents(now, 1) }
 
 // ComputeLimits returns the limits at the time now.

@@ -77,7 +77,7 @@ type permit struct {
 	startTime time.Duration
 	// callCount others were in flight at the start, and the endpoint had given replyCount replies.
 	callCount, replyCount int
-	isLive                bool
+	isLive, isLate        bool
 	// isKept is true once keepBlockingCall has postponed the timeout. The latency of such a call is no sample.
 	isKept bool
 	// serverIndex is that of the limiter at the start.
@@ -149,7 +149,7 @@ func (l *limiter) acquirePermit(now time.Duration, level priority, tokenCount in
 	l.requests.chargeTokens(now, 1)
 	l.tokens.chargeTokens(now, tokenCount)
 	l.throttle.recordCall(now)
-	acquired := permit{startTime: now, callCount: l.callCount, replyCount: l.window.replyCount, isLive: level == livePriority, serverIndex: l.serverIndex}
+	acquired := permit{startTime: now, callCount: l.callCount, replyCount: l.window.replyCount, isLive: level == livePriority, isLate: level == latePriority, serverIndex: l.serverIndex}
 	if l.callCount++; !acquired.isLive {
 		l.backgroundCount++
 	}
@@ -226,7 +226,7 @@ func (l *limiter) computeAvailableCapacity(now time.Duration, queuedCount int) (
 		AttemptCount:     countAvailableCapacity(livePriority, liveQueueSeconds),
 		BulkAttemptCount: max(0, min(countAvailableCapacity(bulkPriority, bulkQueueSeconds), int(l.bulkAdmissions.getTokens(now)))),
 		CallsPerSecond:   min(callRate, float64(l.computeSlotCount(now, livePriority))/latency),
-		PendingCount:     queuedCount + l.callCount, MeanLatency: convertSeconds(latency),
+		MeanLatency:      convertSeconds(latency),
 	}
 	if pauseSeconds > 0 {
 		// A node stays behind until the end of a long pause.

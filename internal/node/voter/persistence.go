@@ -71,7 +71,7 @@ func (v *Voter) listLostSubjects() []claim.Digest {
 	defer v.mutex.Unlock()
 	now := time.Since(v.startTime)
 	subjects := v.queue.ListLostSubjects(now)
-	for _, pending := range v.votes {
+	for _, pending := range slices.Concat(v.votes, v.lateVotes) {
 		if pending.verdict == claim.NoVerdict || pending.verdict == claim.Deny && now-pending.replyTime > maxUnsavedDenialAge {
 			subjects = append(subjects, pending.subject)
 		}

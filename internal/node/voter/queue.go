@@ -41,6 +41,8 @@ type Call struct {
 	// Template, unless it is nil, has the policy and the length of the narrative for such a call.
 	Template *ledger.Attempt
 	IsRetry  bool
+	// IsLate is true if the call has started with the priority of a decided claim.
+	IsLate bool
 	// IsBrief is the value for model.Call.
 	IsBrief bool
 }
@@ -102,6 +104,7 @@ type Queue struct {
 	effects       Effects
 
 	limiter  limiter
+	late     lateLimits
 	breaker  circuitBreaker
 	history  endpointHistory
 	losses   lossTracker
@@ -121,7 +124,7 @@ func NewQueue(seed uint64, expiry time.Duration) *Queue {
 	const treeDegree = 32
 	q := &Queue{
 		tasks: map[claim.Digest]*task{}, calls: map[CallID]*task{}, limiter: newLimiter(expiry), losses: newLossTracker(), random: rand.New(rand.NewPCG(seed, 0)),
-		releases: releaseState{lostSubjects: map[claim.Digest]struct{}{}},
+		late: lateLimits{pace: newQuotaBucket(0)}, releases: releaseState{lostSubjects: map[claim.Digest]struct{}{}},
 		timers: btree.NewG(treeDegree, func(left, right *task) bool {
 			return cmp.Or(cmp.Compare(left.dueTime, right.dueTime), cmp.Compare(left.sequence, right.sequence)) < 0
 		}),
@@ -298,7 +301,7 @@ func (q *Queue) advanceHealthChecks(now time.Duration) {
 }
 
 func (q *Queue) startReadyCalls(now time.Duration) {
-	for next, level := q.findNextTask(); next != nil && !q.breaker.isOpen() && q.limiter.callCount < q.limiter.computeSlotCount(now, level); next, level = q.findNextTask() {
+	for next, level := q.findNextTask(now); next != nil && !q.breaker.isOpen() && q.limiter.callCount < q.limiter.computeSlotCount(now, level); next, level = q.findNextTask(now) {
 		if delay := q.limiter.computeDelay(now, next.tokenCount); delay > 0 {
 			q.effects.WakeTime = min(q.effects.WakeTime, now+delay)
 			return
@@ -311,25 +314,35 @@ func (q *Queue) startReadyCalls(now time.Duration) {
 }
 
 // findNextTask also returns the priority whose slot count applies to the task.
-func (q *Queue) findNextTask() (*task, priority) {
-	if late, found := q.ready[latePriority].Min(); found && q.dispatchCount%lateDispatchInterval == lateDispatchInterval-1 {
+func (q *Queue) findNextTask(now time.Duration) (*task, priority) {
+	late, hasLate := q.ready[latePriority].Min()
+	if hasLate {
+		if delay := q.late.computeDelay(now); delay > 0 {
+			late, q.effects.WakeTime = nil, min(q.effects.WakeTime, now+delay)
+		}
+	}
+	if late != nil && q.dispatchCount%lateDispatchInterval == lateDispatchInterval-1 {
 		return late, livePriority
 	}
-	for level := range priorityCount {
+	for level := range latePriority {
 		if next, found := q.ready[level].Min(); found {
 			return next, level
 		}
 	}
-	return nil, livePriority
+	return late, latePriority
 }
 
 func (q *Queue) startCall(now time.Duration, started *task) {
 	q.lastID++
 	started.callID, started.permit = CallID(q.lastID), q.limiter.acquirePermit(now, started.priority, started.tokenCount)
 	started.dueTime = now + cmp.Or(q.limiter.settings.GetRequestTimeout(), started.retries.computeTimeout(q.limiter.window.latency, q.limiter.expiry))
+	if started.permit.isLate {
+		q.late.callCount++
+		q.late.pace.chargeTokens(now, 1)
+	}
 	q.calls[started.callID] = started
 	q.timers.ReplaceOrInsert(started)
-	call := Call{ID: started.callID, Attempt: started.attempt, IsRetry: started.retries.failureCount > 0, IsBrief: started.isBrief}
+	call := Call{ID: started.callID, Attempt: started.attempt, IsRetry: started.retries.failureCount > 0, IsLate: started.permit.isLate, IsBrief: started.isBrief}
 	if started.isMatchedControl {
 		call.Attempt, call.Template = nil, started.attempt
 	}
@@ -342,6 +355,9 @@ func (q *Queue) endCall(ended *task) {
 	q.limiter.releasePermit(ended.permit)
 	if ended.permit.isKept {
 		q.keptCount--
+	}
+	if ended.permit.isLate {
+		q.late.callCount--
 	}
 	ended.callID = 0
 }
@@ -372,6 +388,7 @@ func (q *Queue) GetState(now time.Duration) ModelState {
 		state.Outage = q.breaker.lastFailure
 	} else if !q.breaker.isUnresponsive() {
 		state.ModelCapacity, state.QueueDelay = q.limiter.computeAvailableCapacity(now, state.QueuedCount)
+		state.PendingCount = state.QueuedCount + state.CallCount - q.late.callCount
 	}
 	return state
 }
