@@ -2,8 +2,9 @@
 //
 // # Invariants
 //
-//   - Votes go first, then admin commands, client batches and accusations. Only votes may use the last part of the budget.
-//   - A report never overtakes a vote that was added before it.
+//   - Votes on tallies go first, with a few late ones. Admin commands, client batches, the other late votes and
+//     accusations follow, and may not use the last part of the budget.
+//   - A report never overtakes a vote on a tally that was added before it.
 //   - The client keys that have queued batches get equal shares of the budget and of the queue.
 //   - Only the known fields of a client's item reach a block, because the replica signs that block.
 package mempool

@@ -16,6 +16,9 @@ import (
 // effect, and would then leave no budget for the votes of the next blocks.
 const voteReserveCost = 32 << 10
 
+// promptLateVoteCount late votes of each block count as urgent, so that no load of batches starves them.
+const promptLateVoteCount = 16
+
 // ReservedCost is the part of a block's budget that is left for its report and one empty item.
 const ReservedCost = 512
 
@@ -27,12 +30,14 @@ var (
 
 // Pool holds the items that wait for this replica's next blocks. The zero value is empty.
 type Pool struct {
-	// urgent holds votes.
-	urgent             voteQueue
-	admin, accusations itemQueue
-	client             batchQueue
-	window             batchWindow
-	releases           releaseTimes
+	// urgent holds the votes on tallies, and late those with decision.LateOrdinal, which no report affects.
+	urgent                   voteQueue
+	late, admin, accusations itemQueue
+	client                   batchQueue
+	window                   batchWindow
+	releases                 releaseTimes
+	// promotedEnd is the poppedCount of urgent once it has returned the last vote that came from late.
+	promotedEnd int
 }
 
 // itemSource is a queue of encoded items.
@@ -42,16 +47,17 @@ type itemSource interface {
 	popItem(cost int)
 }
 
-// listQueues returns the queues by priority. Admitted work goes before new work. Accusations are last,
+// listQueues returns the queues by priority. Undecided work goes before new work. Accusations are last,
 // because Byzantine replicas choose their number and only the first against each has an effect.
-func (m *Pool) listQueues() [4]itemSource {
-	return [...]itemSource{&m.urgent, &m.admin, &m.client, &m.accusations}
+func (m *Pool) listQueues() [5]itemSource {
+	return [...]itemSource{&m.urgent, &m.admin, &m.client, &m.late, &m.accusations}
 }
 
 // TakePayload removes and returns the items of one block, which cost at most budget.
 func (m *Pool) TakePayload(now time.Duration, config consensus.Config, budget int) [][]byte {
 	var payload [][]byte
 	byteCount := 0
+	m.promoteLateVotes()
 	for _, queue := range m.listQueues() {
 		for len(payload) < block.MaxItemCount-1 {
 			encoded, exists := queue.peekItem()
@@ -75,6 +81,18 @@ func (m *Pool) TakePayload(now time.Duration, config consensus.Config, budget in
 		}
 	}
 	return payload
+}
+
+// promoteLateVotes stops while earlier promoted votes may still wait, so those do not accumulate before timely ones.
+func (m *Pool) promoteLateVotes() {
+	if m.urgent.poppedCount < m.promotedEnd {
+		return
+	}
+	for range min(promptLateVoteCount, len(m.late.items)) {
+		m.urgent.pushItem(m.late.items[0])
+		m.late.popItem(0)
+		m.promotedEnd = m.urgent.poppedCount + len(m.urgent.items)
+	}
 }
 
 type itemQueue struct {

@@ -9,6 +9,7 @@ import (
 	"github.com/lorvane/quorate/internal/core/consensus"
 	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/decision"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -33,6 +34,32 @@ func TestOnlyVotesUseTheReserve(t *testing.T) {
 	m.urgent.pushItem(vote)
 	require.Equal(t, [][]byte{vote}, m.TakePayload(0, config, voteReserveCost))
 	require.Len(t, m.TakePayload(0, config, 2*voteReserveCost), 2)
+}
+
+func TestBacklogOfLateVotesDelaysNoVoteReportOrBatchAndIsNotStarved(t *testing.T) {
+	m, config := &Pool{}, consensus.NewConfig(4, 0)
+	encodeVote := func(ordinal uint32) []byte {
+		return wire.Encode(&wire.Item{Kind: &wire.Item_Vote{Vote: &wire.Vote{Ordinal: ordinal, Context: make([]byte, 400)}}})
+	}
+	timely, late, batch := encodeVote(decision.FirstOrdinal), encodeVote(decision.LateOrdinal), buildBatchItem("key", 1)
+	for range 5000 {
+		m.AddVote(0, 0, late)
+	}
+	m.AddVote(0, 0, timely)
+	m.AddReport(Report{ExpiryWatermark: 1})
+	require.NoError(t, m.AddClientItem(batch, true))
+	payload := m.TakePayload(0, config, config.BurstCost)
+	require.Equal(t, slices.Concat([][]byte{timely}, slices.Repeat([][]byte{late}, promptLateVoteCount), [][]byte{wire.Encode(batch), late}), payload[:promptLateVoteCount+3])
+	require.EqualValues(t, 1, m.GetReport().ExpiryWatermark)
+
+	require.NoError(t, m.AddClientItem(batch, true))
+	require.Len(t, m.TakePayload(0, config, voteReserveCost), promptLateVoteCount)
+	for range 10 {
+		require.Empty(t, m.TakePayload(0, config, 0))
+	}
+	m.AddVote(0, 0, timely)
+	require.Equal(t, timely, m.TakePayload(0, config, config.BurstCost)[promptLateVoteCount])
+	require.Zero(t, m.GetReleaseTime())
 }
 
 func TestReceiptRemovesTheQueuedCopiesOfItsBatch(t *testing.T) {

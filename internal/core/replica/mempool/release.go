@@ -5,6 +5,8 @@ import (
 
 	"github.com/lorvane/quorate/internal/core/consensus"
 	"github.com/lorvane/quorate/internal/core/timing"
+	"github.com/lorvane/quorate/internal/protocol/decision"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 // releaseTimes lets the new items of a busy committee share one pair of rounds. They start no round before the
@@ -20,12 +22,17 @@ type releaseTimes struct {
 // AddVote queues an encoded vote. One that comes over timing.MaxReleaseLead before a release has
 // missed the previous one, and does not wait again.
 func (m *Pool) AddVote(now, releaseDelay time.Duration, encoded []byte) {
-	if len(m.urgent.items) == 0 {
+	if m.GetVoteBytes() == 0 {
 		if m.releases.votes = now; releaseDelay <= timing.MaxReleaseLead {
 			m.releases.votes += releaseDelay
 		}
 	}
-	m.urgent.pushItem(encoded)
+	var item wire.Item
+	if item.UnmarshalVTUnsafe(encoded) == nil && item.GetVote().GetOrdinal() == decision.LateOrdinal {
+		m.late.pushItem(encoded)
+	} else {
+		m.urgent.pushItem(encoded)
+	}
 }
 
 // ScheduleBatches sets the release of the batches that have entered an empty queue since the last call.
@@ -46,7 +53,7 @@ func (m *Pool) GetReleaseTime() time.Duration {
 		return 0
 	}
 	releaseTime := consensus.NoDeadline
-	if len(m.urgent.items) > 0 {
+	if m.GetVoteBytes() > 0 {
 		releaseTime = m.releases.votes
 	}
 	if len(m.client.keys) > 0 {

@@ -49,17 +49,17 @@ type Report struct {
 	ExpiryWatermark uint64
 }
 
-// AddReport queues report behind all votes so far.
+// AddReport queues report behind all urgent votes so far.
 func (m *Pool) AddReport(report Report) { m.urgent.pushReport(report) }
 
 // GetReport returns the newest report that follows no queued vote, or an empty item if there is none.
 func (m *Pool) GetReport() Report { return m.urgent.getReport() }
 
-// HasVotes reports whether a vote is queued.
+// HasVotes reports whether a vote that a report must follow is queued.
 func (m *Pool) HasVotes() bool { return len(m.urgent.items) > 0 }
 
 // GetVoteBytes returns the size of the queued votes.
-func (m *Pool) GetVoteBytes() int { return m.urgent.byteCount }
+func (m *Pool) GetVoteBytes() int { return m.urgent.byteCount + m.late.byteCount }
 
-// GetTakenVoteCount returns the number of votes that TakePayload has returned.
+// GetTakenVoteCount returns the number of urgent votes that TakePayload has returned.
 func (m *Pool) GetTakenVoteCount() int { return m.urgent.poppedCount }
