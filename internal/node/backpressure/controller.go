@@ -48,7 +48,7 @@ type Backlog struct {
 	// WaitingCount live claims are in the admission queue.
 	WaitingCount int
 	// VoteCount ballots have a reply and are not executed yet, the oldest of them for VoteDelay.
-	// Neither covers the replies to late calls, of which the oldest has waited for LateVoteDelay.
+	// Neither covers the replies to late calls, of which the oldest has begun its dispersal LateVoteDelay ago.
 	VoteCount                int
 	VoteDelay, LateVoteDelay time.Duration
 }

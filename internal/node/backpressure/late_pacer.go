@@ -11,14 +11,14 @@ const (
 	// The horizons of the rate of late ballots, of the mean delay, and of a rise of the base delay.
 	lateRateHorizon, delayHorizon, baseDelayHorizon = time.Second, 300 * time.Millisecond, 10 * time.Second
 	// The pace exceeds the measured rate by at most one step: minLateStep, loadStepShare of the admissions, and a share of that rate.
-	// A change takes effect only after the model's latency, so that share is maxExcessDuration divided by the latency, and at most 1.
+	// A change reaches the endpoint's replies only after the model's latency, so that share is maxExcessDuration divided by the latency, and at most 1.
 	minLateStep, loadStepShare, maxExcessDuration = 50, 0.25, 1200 * time.Millisecond
 	// Late ballots always get minVoteRate and minLateShare of the admissions, so no load starves them.
 	minLateShare = 0.05
 )
 
 // latePacer gives late ballots only the capacity that the others leave, as LEDBAT (RFC 6817) does on a link. Every
-// stage from a reply to its execution queues both kinds together, so the pace falls as soon as any of them has a queue.
+// stage from dispersal to execution carries both kinds, so the pace falls as soon as any of them has a queue.
 type latePacer struct {
 	ballots Meter
 	// meanDelay is that of the last executed votes, and baseDelay its value without late ballots.
@@ -31,7 +31,7 @@ func moveToward(value, sample, elapsed, horizon time.Duration) time.Duration {
 	return sample + time.Duration(float64(value-sample)*math.Exp(-float64(elapsed)/float64(horizon)))
 }
 
-// RecordDelay takes the time from the reply to the execution of a vote of either kind.
+// RecordDelay takes the time from the dispersal to the execution of a vote of either kind.
 func (c *Controller) RecordDelay(now, delay time.Duration) {
 	p := &c.late
 	if p.meanDelay == 0 {
@@ -44,7 +44,7 @@ func (c *Controller) RecordDelay(now, delay time.Duration) {
 // RecordLateBallot takes a late call that has ended without a vote, or whose vote the ledger has executed.
 func (c *Controller) RecordLateBallot(now time.Duration) { c.late.ballots.AddEvents(now, 1) }
 
-// ComputeLateRate returns the late calls per second that the node may start at the time now.
+// ComputeLateRate returns the late ballots per second that the node may call for and disperse at the time now.
 func (c *Controller) ComputeLateRate(now time.Duration, backlog Backlog, model ModelCapacity) float64 {
 	p, admissionRate := &c.late, c.admissions.GetRate(now)
 	rate, minRate := p.ballots.GetRate(now), minVoteRate+minLateShare*admissionRate

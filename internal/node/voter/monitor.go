@@ -40,7 +40,7 @@ func newMonitor(config Config, getAdmission func() *Admission) *monitor {
 	addGauge("quorate_model_queued_ballots", "Ballots on undecided claims that await a call.", func(state *ModelState) float64 { return float64(state.QueuedCount) })
 	addGauge("quorate_model_late_ballots", "Ballots in memory that await a call after their decision, or after repeated failures.",
 		func(state *ModelState) float64 { return float64(state.LateCount) })
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "quorate_model_late_call_rate", Help: "The calls a second that late ballots may start without delaying other votes."},
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "quorate_late_ballot_pace", Help: "The late ballots a second that the node allows itself without delaying other votes."},
 		func() float64 { return getAdmission().LateRate })
 	calls := factory.NewCounterVec(prometheus.CounterOpts{Name: "quorate_model_calls_total", Help: "Requests to the model, by purpose."}, []string{"kind"})
 	tokens := factory.NewCounterVec(prometheus.CounterOpts{Name: "quorate_model_tokens_total", Help: "Tokens that the endpoint reported."}, []string{"kind"})
