@@ -64,7 +64,8 @@ func (r *Reader) FindOpenCommits(subjects []claim.Digest) (map[claim.Digest]uint
 // ReadLateAttempts returns the attempt of each of the open commits at recordIndexes. An element is nil if the audit log
 // lacks the claim, and isAwaitingClaims is then true unless retention has dropped it.
 func (r *Reader) ReadLateAttempts(recordIndexes []uint64) (attempts []*tally.Attempt, isAwaitingClaims bool, err error) {
-	reader := r.auditLog.NewClaimReader()
+	// Neighboring decisions have their claims in many different blocks.
+	reader := r.auditLog.WithBlockCache().NewClaimReader()
 	for _, recordIndex := range recordIndexes {
 		attempt, err := r.readLateAttempt(reader, recordIndex)
 		if err != nil && !errors.Is(err, auditlog.ErrNotStored) {
@@ -77,18 +78,25 @@ func (r *Reader) ReadLateAttempts(recordIndexes []uint64) (attempts []*tally.Att
 
 // readLateAttempt takes the claim of an abort from its retry if a restore has lost the abort's own copy.
 func (r *Reader) readLateAttempt(reader *auditlog.ClaimReader, recordIndex uint64) (*tally.Attempt, error) {
-	submitted, admissionIndex, err := r.readDecidedClaim(reader, recordIndex)
+	decided, err := r.log.ReadOpenDecision(recordIndex, r.index.ListOpenRange)
+	if err != nil {
+		return nil, err
+	}
+	submitted, admissionIndex, err := r.readDecidedClaim(reader, recordIndex, decided)
 	if errors.Is(err, auditlog.ErrNotStored) {
 		row, rowError := r.index.ReadOpenCommit(recordIndex)
 		if rowError != nil || row == nil || row.RetryRecordIndex == nil {
 			return nil, cmp.Or(rowError, err)
 		}
-		submitted, admissionIndex, err = r.readDecidedClaim(reader, *row.RetryRecordIndex)
+		var retry *claim.Decision
+		if retry, err = r.log.ReadDecision(*row.RetryRecordIndex); err == nil {
+			submitted, admissionIndex, err = r.readDecidedClaim(reader, *row.RetryRecordIndex, retry)
+		}
 	}
 	if err != nil {
 		return nil, err
 	}
-	attempt, err := r.BuildLateAttempt(recordIndex, submitted)
+	attempt, err := r.buildAttempt(decided, submitted)
 	if attempt == nil {
 		// The tally is from a commit that an accepted loss has voided.
 		return nil, cmp.Or(err, auditlog.ErrNotStored)
@@ -97,12 +105,8 @@ func (r *Reader) readLateAttempt(reader *auditlog.ClaimReader, recordIndex uint6
 	return attempt, nil
 }
 
-func (r *Reader) readDecidedClaim(reader *auditlog.ClaimReader, recordIndex uint64) (_ *claim.Claim, admissionIndex uint64, _ error) {
+func (r *Reader) readDecidedClaim(reader *auditlog.ClaimReader, recordIndex uint64, decided *claim.Decision) (_ *claim.Claim, admissionIndex uint64, _ error) {
 	stored, err := r.auditLog.ReadTally(recordIndex)
-	if err != nil {
-		return nil, 0, err
-	}
-	decided, err := r.log.ReadDecision(recordIndex)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -121,6 +125,10 @@ func (r *Reader) BuildLateAttempt(recordIndex uint64, submitted *claim.Claim) (*
 	if err != nil {
 		return nil, err
 	}
+	return r.buildAttempt(decided, submitted)
+}
+
+func (r *Reader) buildAttempt(decided *claim.Decision, submitted *claim.Claim) (_ *tally.Attempt, err error) {
 	submitted.Attempt = decided.Attempt
 	attempt := &tally.Attempt{
 		Subject: decided.Ballots.Subject, Claim: submitted, Facts: new(submitted.GetFacts()), Ordinal: decision.FirstOrdinal, RulesVersion: decided.RulesVersion, IsDecided: true,

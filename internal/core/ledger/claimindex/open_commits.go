@@ -217,6 +217,13 @@ func (x *Index) ListOpenCommits(firstIndex uint64, maxCount int) ([]uint64, erro
 	return parseRecordIndexes(keys), err
 }
 
+// ListOpenRange implements recordlog.OpenLister.
+func (x *Index) ListOpenRange(firstIndex, endIndex uint64) ([]uint64, error) {
+	lower, upper := rowstore.BuildIndexKey(rowstore.PrefixOpenCommit, firstIndex), rowstore.BuildIndexKey(rowstore.PrefixOpenCommit, endIndex)
+	keys, err := x.openCommits.listKeys(lower, upper, int(endIndex-firstIndex))
+	return parseRecordIndexes(keys), err
+}
+
 // ListTimedOutCommits returns up to maxCount open commits whose release deadline is at most timeMs. It continues
 // at cursor, which is nil or an earlier nextCursor.
 func (x *Index) ListTimedOutCommits(cursor []byte, timeMs int64, maxCount int) (recordIndexes []uint64, nextCursor []byte, err error) {

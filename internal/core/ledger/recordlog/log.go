@@ -12,13 +12,15 @@ type Log struct {
 	rows  *rowstore.Store
 	nodes *treeStore
 	tree  *merklelog.Log
+
+	openRecords *openRecordCache
 }
 
 // Open returns the log of the first size records in rows.
 func Open(rows *rowstore.Store, size uint64) (*Log, error) {
 	nodes := &treeStore{packStore: newPackStore(rows.Store), rows: rows}
 	tree, err := merklelog.Open(size, nodes)
-	return &Log{rows, nodes, tree}, err
+	return &Log{rows, nodes, tree, newOpenRecordCache()}, err
 }
 
 // GetSize returns the number of records.

@@ -2,12 +2,14 @@ package recordlog
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/internal/core/kv"
 	"github.com/lorvane/quorate/internal/core/ledger/rowstore"
 	"github.com/lorvane/quorate/internal/protocol/merklelog"
 	"github.com/lorvane/quorate/internal/sim/memstore"
@@ -84,4 +86,46 @@ func TestPackedLogHasTheSameRecordsAndProofs(t *testing.T) {
 	}
 	require.NoError(t, CheckLogExtends(store, logSize, store))
 	require.ErrorContains(t, CheckLogExtends(memstore.New(), logSize, store), "lacks its record")
+}
+
+type countingStore struct {
+	kv.Store
+	packReadCount int
+}
+
+func (s *countingStore) Get(key []byte) ([]byte, error) {
+	if key[0] == rowstore.PrefixPack {
+		s.packReadCount++
+	}
+	return s.Store.Get(key)
+}
+
+func TestOpenDecisionsInAnyOrderDecodeEachPackOnce(t *testing.T) {
+	const packCount, openInterval = 2 * cachedPackCount, 32
+	var records [][]byte
+	for index := range packCount*PackSize + 1 {
+		records = append(records, fmt.Appendf(nil, `{"kind":"decision","sequence":%d}`, index))
+	}
+	store := &countingStore{Store: memstore.New()}
+	rows, err := rowstore.Open(store)
+	require.NoError(t, err)
+	log, err := Open(rows, 0)
+	require.NoError(t, err)
+	require.NoError(t, log.AppendPacked(records, runSequentially))
+	require.NoError(t, rows.CommitWithManifest())
+	listOpen := func(firstIndex, endIndex uint64) (indexes []uint64, _ error) {
+		for index := firstIndex; index < endIndex; index += openInterval {
+			indexes = append(indexes, index)
+		}
+		return indexes, nil
+	}
+	store.packReadCount = 0
+	for _, position := range rand.New(rand.NewPCG(1, 2)).Perm(len(records)/openInterval + 1) {
+		decided, err := log.ReadOpenDecision(uint64(position*openInterval), listOpen)
+		require.NoError(t, err)
+		require.EqualValues(t, position*openInterval, decided.Sequence)
+		log.EvictOpenDecision(decided.Sequence)
+	}
+	require.Equal(t, packCount, store.packReadCount)
+	require.Zero(t, log.openRecords.Len())
 }
