@@ -32,6 +32,9 @@ type sendWindow struct {
 	unorderedBytes int
 	// extraBytes is the size above MinWindowBytes.
 	extraBytes decayingSum
+	// orderedBytes is the least size. It counts a delivery in full up to a latency of windowDecayTime, so a committee that
+	// keeps ordering a high rate keeps its window while its rounds are slow. A slow link never raises it above MinWindowBytes.
+	orderedBytes decayingSum
 
 	lastRefusalTime time.Time
 }
@@ -42,7 +45,7 @@ func (w *sendWindow) getQueueTimeout(now time.Time, queuedCount int) time.Durati
 	switch {
 	case now.Sub(w.lastRefusalTime) < SendQueueTimeout:
 		return SendQueueTimeout / 8
-	case queuedCount <= maxBurstCount && w.getSize(now) >= burstWindowBytes/2:
+	case queuedCount <= maxBurstCount && MinWindowBytes+w.extraBytes.getValue(now) >= burstWindowBytes/2:
 		return burstQueueTimeout
 	}
 	return SendQueueTimeout
@@ -61,7 +64,7 @@ func (d decayingSum) getValue(now time.Time) float64 {
 func (d *decayingSum) addOne(now time.Time) { *d = decayingSum{d.getValue(now) + 1, now} }
 
 func (w *sendWindow) getSize(now time.Time) int {
-	return MinWindowBytes + int(w.extraBytes.getValue(now))
+	return int(max(MinWindowBytes+w.extraBytes.getValue(now), w.orderedBytes.getValue(now)))
 }
 
 func (w *sendWindow) isFull(now time.Time) bool { return w.unorderedBytes >= w.getSize(now) }
@@ -73,6 +76,8 @@ func (w *sendWindow) recordDelivery(now time.Time, byteCount int, latency time.D
 		return w.extraBytes.getValue(now) + float64(byteCount)*min(speed*speed, maxGain)
 	}
 	w.extraBytes = decayingSum{max(computeGrownSize(1), min(computeGrownSize(maxWindowGain), burstWindowBytes)), now}
+	slowness := max(1, latency.Seconds()/windowDecayTime.Seconds())
+	w.orderedBytes = decayingSum{w.orderedBytes.getValue(now) + float64(byteCount)/(slowness*slowness), now}
 }
 
 // abandonLinkLocked keeps the bytes of l in the window after the end of its submission, because a node still queues them.
