@@ -484,6 +484,7 @@ After its first session, which took the wrong payments, the lost data and sign-i
 - [Nodes with an outdated view of a bucket let `accept-loss` void archived records](bugs/outdated-readers-hide-archived-records.md)
 - [One padded rationale made audits fail for good](bugs/oversized-rationale-blocks-audits.md)
 - [Retention did not erase an overturn that preceded a stall](bugs/overturn-before-a-stall-is-not-erased.md)
+- [A rationale was reported unavailable when the node's own shard came last](bugs/own-shard-last-fails-retrieval.md)
 - [After an outage of 429s, the pacer made timely denials late](bugs/pacer-delays-slow-denials.md)
 - [A partial halt blocked `accept-loss`](bugs/partial-halt-blocks-accept-loss.md)
 - [An unfinished state transfer made the runbook a dead end](bugs/partial-import-blocks-accept-loss.md)

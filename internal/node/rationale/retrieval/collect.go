@@ -226,7 +226,9 @@ func (s *Collector) applyAnswer(collections []Collection, answer holderAnswer, r
 			}
 			if shard := answer.shards[index]; shard != nil {
 				set, missingCount := current.addShard(answer.holder, shard, answer.indexes[index])
-				current.IsComplete = missingCount == -request.SpareCount && request.Decode(set)
+				// A peer's shard lowers missingCount by 1 at most, but the node's own also ends the need for witnesses.
+				hasBecomeSufficient := missingCount == -request.SpareCount || answer.holder == s.Self && missingCount < -request.SpareCount
+				current.IsComplete = hasBecomeSufficient && request.Decode(set)
 			}
 		}
 		if !current.IsSettled() {
