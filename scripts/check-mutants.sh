@@ -387,10 +387,10 @@ expect_failure archived-size-of-one-node ./client TestLiarsNeitherAdvanceNorDela
 replace_text client/internal/quorumclient/archived_size.go 'sizes[len(sizes)-voters.Quorum]' 'sizes[len(sizes)-voters.WeakQuorumSize]'
 expect_failure archived-size-without-a-quorum ./client TestNoReaderOmitsAShownPaymentFromACompletePage
 
-replace_text internal/core/replica/eviction.go 'reported.BucketDigest == bucketDigest && ' ''
+replace_text internal/core/replica/eviction.go 'r[position].BucketDigest == bucketDigest' 'true'
 expect_failure eviction-on-other-buckets ./internal/node/eviction TestAFailedCheckBlocksOnlyClaimsThatOtherNodesHaveNotVerified
 
-replace_text internal/core/replica/eviction.go ' && reported.FirstIndex <= maxFirstIndex' ''
+replace_text internal/core/replica/eviction.go 'reported.FirstIndex <= index' 'true'
 expect_failure eviction-without-own-proof ./internal/node/eviction TestHolderKeepsTheClaimsThatItsPeersHavePassedWithoutReading
 
 replace_text client/audit_batches.go 'counts[reply[position]] >= weakQuorumSize &&' 'counts[reply[position]] >= weakQuorumSize-1 &&'

@@ -7,7 +7,6 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -55,15 +54,10 @@ func (n *node) newEvictionVerifier(openBucket bucket.Opener) (*eviction.Verifier
 		},
 		GetState: func() eviction.State {
 			current := n.view.Load()
-			voters := current.membership.GetVoters()
-			rank := slices.Index(voters.ListReplicas(), n.config.Replica)
-			if rank < 0 {
-				rank = voters.Count()
-			}
 			return eviction.State{
 				CertifiedLog: current.getCertifiedLog(), CertifiedSize: current.certifiedSize, IsReady: current.isCaughtUp() && current.certifiedNote != nil,
 				IsVoter: current.ready, Scope: current.evictionScope, Time: current.rationaleState.Time, PeerRanges: current.verifiedRanges,
-				StandbyRank: max(0, rank-current.membership.GetFaultLimit()), FaultLimit: current.membership.GetFaultLimit(), Voters: voters,
+				Self: n.config.Replica, FaultLimit: current.membership.GetFaultLimit(), Voters: current.membership.GetVoters(),
 				HasPermanentGap: n.hasPermanentGap(current),
 			}
 		},

@@ -1,7 +1,6 @@
 package voting
 
 import (
-	"crypto/sha256"
 	"time"
 
 	"github.com/lorvane/quorate/claim"
@@ -41,28 +40,6 @@ type HostState struct {
 	AvailableCapacity *AvailableCapacity
 	// VerifiedPrefix is for the replica, and affects no ballot.
 	VerifiedPrefix VerifiedPrefix
-}
-
-// VerifiedRange states that the buckets hold all evidence of the records [FirstIndex, Size), as an honest node stores it.
-// Its author has no further use for its own copies of the records before FirstIndex, but does not vouch for them.
-type VerifiedRange struct {
-	// BucketDigest covers the log generation and the IDs of the buckets.
-	BucketDigest     [sha256.Size]byte
-	FirstIndex, Size uint64
-}
-
-// VerifiedPrefix lets a replica delete its evidence of the first Size records, as long as its ledger has Scope.
-type VerifiedPrefix struct {
-	VerifiedRange
-	Scope EvictionScope
-}
-
-// EvictionScope holds the facts of a ledger whose change voids a VerifiedPrefix.
-type EvictionScope struct {
-	Generation  uint32
-	ArchiveURLs [cluster.MaxArchiveCount]string
-	// MissingEntryCount falls when the node gains evidence that no check has covered.
-	MissingEntryCount uint64
 }
 
 // State adds what the replica knows to the state of its host.

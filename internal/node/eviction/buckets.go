@@ -69,7 +69,7 @@ func (b *Buckets) openSource(url string) (source, error) {
 	return b.sources[url], nil
 }
 
-// packSet reads each index once. An index changes with late votes and erasures, so a set serves only one call or page.
+// packSet reads each index once. An index changes with late votes and erasures, so a set serves only one call.
 type packSet struct {
 	buckets *Buckets
 	// ctx limits the reads of indexes, which outlast the read of a bundle that another bucket has supplied.
@@ -83,26 +83,21 @@ type packKey struct {
 	firstIndex uint64
 }
 
-// openPack returns the pack of the record at recordIndex.
-func (s *packSet) openPack(url string, recordIndex uint64) (*archive.Pack, source, error) {
+// openFinalPack returns the pack of event, unless its tally was archived while it was open.
+func (s *packSet) openFinalPack(url string, event *verify.Event) (*archive.Pack, source, error) {
 	opened, err := s.buckets.openSource(url)
 	if err != nil {
 		return nil, opened, err
 	}
-	openPack, _ := s.packs.LoadOrStore(packKey{url, archive.GetBundleStart(recordIndex)}, sync.OnceValues(func() (*archive.Pack, error) {
-		return opened.evidence.OpenPack(s.ctx, recordIndex)
+	index := event.Certificate.Index
+	openPack, _ := s.packs.LoadOrStore(packKey{url, archive.GetBundleStart(index)}, sync.OnceValues(func() (*archive.Pack, error) {
+		return opened.evidence.OpenPack(s.ctx, index)
 	}))
 	pack, err := openPack.(func() (*archive.Pack, error))()
-	return pack, opened, err
-}
-
-// openFinalPack returns the pack of event, unless its tally was archived while it was open.
-func (s *packSet) openFinalPack(url string, event *verify.Event) (*archive.Pack, source, error) {
-	pack, opened, err := s.openPack(url, event.Certificate.Index)
-	if err == nil {
-		err = checkClosed(pack, event)
+	if err != nil {
+		return nil, opened, err
 	}
-	return pack, opened, err
+	return pack, opened, checkClosed(pack, event)
 }
 
 func checkClosed(pack *archive.Pack, event *verify.Event) error {

@@ -5,13 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lorvane/quorate/internal/archive"
@@ -27,8 +26,7 @@ import (
 )
 
 const (
-	// A batch has about 3.4 MB in each bucket. If it takes 200 ms, maxConcurrentBatches allow 1,280 claims a second.
-	batchRecordCount     = 32
+	// maxConcurrentBatches covers a bucket's latency: with downloads of 200 ms, it allows 1,500 typical claims a second.
 	maxConcurrentBatches = 8
 	// maxPlannedCheckCount bounds the memory for late_ballots records, each of which can name many decisions.
 	maxPlannedCheckCount = 1024
@@ -47,7 +45,6 @@ type copyError struct {
 type pageCheck struct {
 	*Verifier
 	state State
-	packs packSet
 	// passedCount is the number of records that more than f peers have passed, whether or not they vouch for them.
 	passedCount uint64
 	// absentSegments holds each segmentKey that nobody can rebuild.
@@ -75,9 +72,9 @@ type recordOutcome struct {
 	err       error
 }
 
-func newPageCheck(ctx context.Context, v *Verifier, state State) *pageCheck {
+func newPageCheck(v *Verifier, state State) *pageCheck {
 	return &pageCheck{
-		Verifier: v, state: state, packs: packSet{buckets: v.Buckets, ctx: ctx}, passedCount: v.findAgreedSize(state, math.MaxUint64),
+		Verifier: v, state: state, passedCount: v.findPassedSize(state),
 		checkedLateVoters: v.checkedLateVoters, checksByIndex: map[uint64]*copyCheck{},
 	}
 }
@@ -99,6 +96,8 @@ func (c *pageCheck) verifyRecords(ctx context.Context, firstIndex, endIndex uint
 	}
 	for _, event := range events {
 		outcome := c.planChecks(ctx, event)
+		// A learner cannot ask for an absent rationale.
+		outcome.isLacking = outcome.isLacking || !c.state.IsVoter
 		if outcomes = append(outcomes, outcome); len(c.checks) >= maxPlannedCheckCount {
 			c.runChecks(ctx)
 		}
@@ -202,36 +201,74 @@ func (c *pageCheck) runChecks(ctx context.Context) {
 		batches.Wait()
 		c.checks = nil
 		clear(c.checksByIndex)
-		c.packs.packs.Clear()
 	}()
-	for checks := c.checks; len(checks) > 0; {
-		count, packStart := 1, archive.GetBundleStart(checks[0].event.Certificate.Index)
-		for count < min(len(checks), batchRecordCount) && archive.GetBundleStart(checks[count].event.Certificate.Index) == packStart {
-			count++
-		}
-		batch := checks[:count]
-		if err := c.Buckets.batches.Acquire(ctx, 1); err != nil {
-			c.failChecks(checks, err)
-			return
-		}
-		batches.Go(func() {
-			defer c.Buckets.batches.Release(1)
-			for slices.ContainsFunc(batch, c.isNeeded) {
-				batch = batch[c.runBatch(ctx, batch):]
+	for remaining := c.checks; len(remaining) > 0; {
+		packEnd := archive.GetBundleStart(remaining[0].event.Certificate.Index) + archive.BundleSize
+		checks := remaining[:sort.Search(len(remaining), func(position int) bool { return remaining[position].event.Certificate.Index >= packEnd })]
+		remaining = remaining[len(checks):]
+		packs := c.openPacks(ctx, checks)
+		for checks = slices.DeleteFunc(checks, c.isNeedless); len(checks) > 0; {
+			events := make([]*verify.Event, len(checks))
+			for position, check := range checks {
+				events[position] = check.event
 			}
-		})
-		checks = checks[count:]
+			for _, pack := range packs {
+				events = events[:pack.CountBatchEvents(events)]
+			}
+			batch := checks[:len(events)]
+			if err := c.Buckets.batches.Acquire(ctx, 1); err != nil {
+				c.failChecks(err, slices.Concat(checks, remaining)...)
+				return
+			}
+			batches.Go(func() {
+				defer c.Buckets.batches.Release(1)
+				c.runBatch(ctx, packs, batch, events)
+			})
+			checks = slices.DeleteFunc(checks[len(batch):], c.isNeedless)
+		}
 	}
 }
 
-// isNeeded reports whether check can still change an outcome.
-func (c *pageCheck) isNeeded(check *copyCheck) bool {
-	c.failureMutex.Lock()
-	defer c.failureMutex.Unlock()
-	return c.failure == nil || check.dependentIndex < c.failedIndex
+// openPacks returns the pack of checks in each bucket. It fails the checks that the indexes refute, which saves their downloads.
+func (c *pageCheck) openPacks(ctx context.Context, checks []*copyCheck) []*archive.Pack {
+	var (
+		urls      = c.state.Ledger.GetArchiveURLs()
+		packs     = make([]*archive.Pack, len(urls))
+		downloads sync.WaitGroup
+	)
+	if !slices.ContainsFunc(checks, func(check *copyCheck) bool { return !c.isNeedless(check) }) {
+		return nil
+	}
+	for position, url := range urls {
+		downloads.Go(func() {
+			opened, err := c.Buckets.openSource(url)
+			if err == nil {
+				packs[position], err = opened.evidence.OpenPack(ctx, checks[0].event.Certificate.Index)
+			}
+			if err != nil {
+				c.failChecks(fmt.Errorf("%s: %w", url, err), checks...)
+				return
+			}
+			for _, check := range checks {
+				if err := checkClosed(packs[position], check.event); err != nil {
+					c.failChecks(fmt.Errorf("%s: %w", url, err), check)
+				}
+			}
+		})
+	}
+	downloads.Wait()
+	return packs
 }
 
-func (c *pageCheck) failChecks(checks []*copyCheck, err error) {
+// isNeedless reports whether check, or one that an earlier record needs, has failed.
+func (c *pageCheck) isNeedless(check *copyCheck) bool {
+	c.failureMutex.Lock()
+	defer c.failureMutex.Unlock()
+	return c.failure != nil && check.dependentIndex >= c.failedIndex
+}
+
+// failChecks keeps the failure of the earliest record.
+func (c *pageCheck) failChecks(err error, checks ...*copyCheck) {
 	c.failureMutex.Lock()
 	defer c.failureMutex.Unlock()
 	for _, check := range checks {
@@ -244,50 +281,25 @@ func (c *pageCheck) failChecks(checks []*copyCheck, err error) {
 	}
 }
 
-// runBatch runs a prefix of checks, which must be of one pack, and returns its length.
-func (c *pageCheck) runBatch(ctx context.Context, checks []*copyCheck) int {
-	var (
-		urls      = c.state.Ledger.GetArchiveURLs()
-		packs     = make([]*archive.Pack, len(urls))
-		batches   = make([]*archive.AuditBatch, len(urls))
-		events    = make([]*verify.Event, len(checks))
-		downloads errgroup.Group
-	)
-	for position, check := range checks {
-		events[position] = check.event
-	}
-	for position, url := range urls {
-		downloads.Go(func() (err error) {
-			if packs[position], _, err = c.packs.openPack(url, events[0].Certificate.Index); err != nil {
-				return fmt.Errorf("%s: %w", url, err)
-			}
-			return nil
-		})
-	}
-	if err := downloads.Wait(); err != nil {
-		c.failChecks(checks, err)
-		return len(checks)
-	}
-	for _, pack := range packs {
-		events = events[:pack.CountBatchEvents(events)]
-	}
-	var reads sync.WaitGroup
+// runBatch runs checks, whose events must fit one batch of each of packs.
+func (c *pageCheck) runBatch(ctx context.Context, packs []*archive.Pack, checks []*copyCheck, events []*verify.Event) {
+	batches := make([]*archive.AuditBatch, len(packs))
+	var downloads sync.WaitGroup
 	for position, pack := range packs {
-		reads.Go(func() { batches[position] = pack.DownloadBatch(ctx, events) })
+		downloads.Go(func() { batches[position] = pack.DownloadBatch(ctx, events) })
 	}
-	reads.Wait()
-	for position, check := range checks[:len(events)] {
-		if !c.isNeeded(check) {
+	downloads.Wait()
+	for _, check := range checks {
+		if c.isNeedless(check) {
 			continue
 		}
 		if err := c.verifyCopies(ctx, check, batches); err != nil {
-			c.failChecks(checks[position:position+1], err)
+			c.failChecks(err, check)
 		}
 	}
 	for _, batch := range batches {
 		batch.Release()
 	}
-	return len(events)
 }
 
 // verifyCopies runs check. batches is indexed like the URLs of the buckets.
@@ -309,9 +321,6 @@ func (c *pageCheck) verifyCopies(ctx context.Context, check *copyCheck, batches 
 }
 
 func (c *pageCheck) verifyCopy(ctx context.Context, checker *archive.CopyChecker, batch *archive.AuditBatch) error {
-	if err := checkClosed(batch.Pack, checker.Event); err != nil {
-		return err
-	}
 	sealed, err := batch.GetAudit(ctx, checker.Event)
 	if err != nil {
 		return err

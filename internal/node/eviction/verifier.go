@@ -1,11 +1,12 @@
 package eviction
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,19 +14,17 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/time/rate"
 
-	"github.com/lorvane/quorate/internal/concurrency/delay"
+	"github.com/lorvane/quorate/internal/archive"
 	"github.com/lorvane/quorate/internal/core/replica"
 	"github.com/lorvane/quorate/internal/node/rationale/codec"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 )
 
 const (
-	// maxPassInterval separates the reports. Each eviction copies the shard file at its boundary, so they are not frequent.
-	maxPassInterval = time.Minute
-	// A replica waits standbyPassCount passes longer than the voter before it, except for the first f+1. It then finds
-	// the work done, unless one of those has failed.
-	standbyPassCount = 2
-	pageRecordCount  = 1024
+	// maxEvictionInterval separates the steps of VerifiedPrefix.EvictionLimit, and the standby readers of a record.
+	maxEvictionInterval = time.Minute
+	// passesPerEviction lets a reader find and read a record, and its peers learn that, before the first standby reader starts.
+	passesPerEviction = 4
 	// maxCheckedDecisionCount covers a backlog of late ballots in about 30 MB.
 	maxCheckedDecisionCount = 1 << 18
 )
@@ -37,10 +36,8 @@ type State struct {
 	IsReady, IsVoter bool
 	Scope            replica.EvictionScope
 	// Time is the ledger's.
-	Time time.Time
-	// StandbyRank is 0 for the first f+1 voters, and rises by 1 for each further one.
-	StandbyRank int
-	FaultLimit  int
+	Time             time.Time
+	Self, FaultLimit int
 	// Voters are the replicas that can still cast a late ballot.
 	Voters     replicaset.Set
 	PeerRanges replica.VerifiedRanges
@@ -48,11 +45,22 @@ type State struct {
 	HasPermanentGap bool
 }
 
+// getStandbyRank returns 0 if the node is one of the f+1 readers of the pack of recordIndex, and otherwise its position
+// among the remaining voters, from 1. The readers rotate by pack. No invariant depends on this choice.
+func (s State) getStandbyRank(recordIndex uint64) int {
+	voterCount, position := s.Voters.Count(), slices.Index(s.Voters.ListReplicas(), s.Self)
+	if position < 0 {
+		return voterCount - s.FaultLimit
+	}
+	rotation := int(recordIndex / archive.BundleSize % uint64(voterCount))
+	return max(0, (position+rotation)%voterCount-s.FaultLimit)
+}
+
 // Verifier finds the prefix of the log whose evidence the node may delete. It maintains these invariants:
 //
 //   - A record whose evidence the node holds enters the prefix only once every bucket is proved to hold it too. The proof is
 //     the node's own read, or the ranges of more than f peers that cover the record in the same buckets.
-//   - The node's range covers only such records, so by induction an honest holder has read each of them there.
+//   - The node's ranges cover only such records, so by induction an honest holder has read each of them there.
 //   - For any other record, the node can hold only shards. It enters the prefix once the node has found it complete or lost
 //     in every bucket, or once more than f peers have passed it.
 //   - Nothing is reported unless the last pass has found a second copy, with the same IDs and no rollback.
@@ -75,6 +83,12 @@ type Verifier struct {
 
 	// prefix outlasts a pass that cannot read the buckets.
 	prefix replica.VerifiedPrefix
+	// schedule holds the reads of the records beyond prefix.
+	schedule *schedule
+	// copies is the result of the last pass, or nil. readableCount records were both old enough and archived then.
+	copies        *bucketCopies
+	readableCount uint64
+	ledgerErr     error
 	// checkedLateVoters holds, by the index of a decision, the replicas whose votes after its close a check for prefix has covered.
 	checkedLateVoters *lru.Cache[uint64, replicaset.Set]
 }
@@ -93,119 +107,134 @@ func (v *Verifier) IsBlocked() bool { return v.isBlocked.Load() }
 // GetFailedIndex returns the record whose copy in a bucket has stopped the last pass, or nil. It is safe for concurrent use.
 func (v *Verifier) GetFailedIndex() *uint64 { return v.failedIndex.Load() }
 
-func (v *Verifier) getPassInterval() time.Duration { return min(maxPassInterval, v.Delay/2) }
+func (v *Verifier) getEvictionInterval() time.Duration { return min(maxEvictionInterval, v.Delay/2) }
 
 // Run verifies until ctx ends.
 func (v *Verifier) Run(ctx context.Context) {
+	passes := time.NewTicker(v.getEvictionInterval() / passesPerEviction)
+	defer passes.Stop()
+	v.schedule = newSchedule(ctx, v.getEvictionInterval())
+	defer func() { v.schedule.stop() }()
 	warnings := rate.Sometimes{Interval: time.Minute}
-	for next := time.Now().Add(v.getPassInterval()); delay.Sleep(ctx, time.Until(next)); {
-		next = time.Now().Add(v.getPassInterval())
-		err := v.runPass(ctx, next)
-		var failedIndex *uint64
-		if failure, isOfCopy := errors.AsType[*copyError](err); isOfCopy {
-			failedIndex = &failure.recordIndex
-		}
-		v.failedIndex.Store(failedIndex)
-		if v.isBlocked.Store(err != nil); err != nil && ctx.Err() == nil {
-			warnings.Do(func() { v.Logger.Warn("keeping the local copies of old claims", "error", err) })
+	for passCount := 1; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case result := <-v.schedule.results:
+			v.schedule.finishTask(result)
+			v.extendPrefix()
+		case <-passes.C:
+			err := v.runPass(ctx, passCount%passesPerEviction == 0)
+			var failedIndex *uint64
+			if failure, isOfCopy := errors.AsType[*copyError](err); isOfCopy {
+				failedIndex = &failure.recordIndex
+			}
+			v.failedIndex.Store(failedIndex)
+			if v.isBlocked.Store(err != nil); err != nil && ctx.Err() == nil {
+				warnings.Do(func() { v.Logger.Warn("keeping the local copies of old claims", "error", err) })
+			}
+			passCount++
 		}
 	}
 }
 
-// runPass starts no page after deadline.
-func (v *Verifier) runPass(ctx context.Context, deadline time.Time) error {
+// runPass finds the records that may be read back, and returns the reason why the prefix lacks the next one.
+func (v *Verifier) runPass(ctx context.Context, raisesEvictionLimit bool) error {
+	dueCount, copies, err := v.inspectLog(ctx)
+	if v.copies, v.readableCount = copies, 0; copies == nil {
+		v.reported.Store(nil)
+		return err
+	}
+	v.readableCount = min(dueCount, copies.recordCount)
+	if v.extendPrefix(); raisesEvictionLimit {
+		v.prefix.EvictionLimit = v.prefix.Size
+		v.reportPrefix(v.GetState())
+	}
+	if v.prefix.Size < dueCount && v.prefix.Size >= copies.recordCount {
+		return fmt.Errorf("a bucket has the claims of only %d records; check that an archiver runs", copies.recordCount)
+	}
+	return cmp.Or(v.ledgerErr, v.schedule.findFailure(v.prefix.Size))
+}
+
+// inspectLog returns the number of records that are old enough, and the state of the buckets, or nil if nothing may be reported.
+// It discards the results on other buckets.
+func (v *Verifier) inspectLog(ctx context.Context) (dueCount uint64, _ *bucketCopies, err error) {
 	state := v.GetState()
 	urls := state.Ledger.GetArchiveURLs()
 	if state.HasPermanentGap && len(urls) > 0 {
 		if err := v.abandonLeadingGap(state); err != nil {
-			return err
+			return 0, nil, err
 		}
 	}
 	if !state.IsReady || len(urls) == 0 {
-		v.reported.Store(nil)
-		return nil
+		return 0, nil, nil
 	}
-	maxTime := state.Time.Add(-v.Delay - time.Duration(state.StandbyRank*standbyPassCount)*v.getPassInterval())
-	dueCount, err := state.Ledger.CountRecordsBefore(maxTime)
-	if err != nil {
-		return err
+	if dueCount, err = state.Ledger.CountRecordsBefore(state.Time.Add(-v.Delay)); err != nil {
+		return 0, nil, err
 	}
 	dueCount = min(dueCount, state.CertifiedSize)
 	copies, err := v.Buckets.inspectCopies(ctx, urls, state.Scope.Generation)
-	if copies == nil {
-		if v.reported.Store(nil); dueCount == 0 {
-			return nil
-		}
-		return err
+	if copies == nil && dueCount == 0 {
+		return 0, nil, nil
+	} else if copies == nil {
+		return 0, nil, err
 	}
 	// A bucket that has returned to an earlier state keeps its ID.
-	if v.prefix.Scope != state.Scope || v.prefix.BucketDigest != copies.digest || v.prefix.Size > copies.recordCount {
+	if v.prefix.Scope != state.Scope || v.prefix.BucketDigest != copies.digest || max(v.prefix.Size, v.schedule.endIndex) > copies.recordCount {
+		v.schedule.stop()
+		v.schedule = newSchedule(ctx, v.getEvictionInterval())
 		v.prefix = replica.VerifiedPrefix{Scope: state.Scope, VerifiedRange: replica.VerifiedRange{BucketDigest: copies.digest}}
 		v.checkedLateVoters, _ = lru.New[uint64, replicaset.Set](maxCheckedDecisionCount) // Only a size below 1 fails.
 	}
-	v.reportPrefix(state)
-	defer v.reportPrefix(state)
-	return v.extendPrefix(ctx, deadline, dueCount, copies.recordCount)
+	return dueCount, copies, nil
 }
 
 func (v *Verifier) reportPrefix(state State) {
-	reported := v.prefix
-	if !state.IsVoter {
+	if state.IsVoter {
+		v.prefix.LaterRanges = v.schedule.listVerifiedRanges()
+	} else {
 		// A learner cannot ask for an absent rationale, so its checks must not count once it is promoted.
-		v.prefix.FirstIndex, reported.FirstIndex = reported.Size, reported.Size
+		v.prefix.FirstIndex, v.prefix.LaterRanges = v.prefix.Size, nil
 	}
-	v.reported.Store(&reported)
+	v.reported.Store(new(v.prefix))
 }
 
-// extendPrefix reads the first dueCount records back, unless peers have. It passes none from archivedCount on.
-func (v *Verifier) extendPrefix(ctx context.Context, deadline time.Time, dueCount, archivedCount uint64) error {
-	for state := v.GetState(); state.IsReady && state.Scope == v.prefix.Scope && time.Now().Before(deadline); state = v.GetState() {
-		firstStoredIndex, isAfterGap, err := state.Ledger.FindFirstStoredRecord()
-		if err != nil {
-			return err
-		}
-		skippedCount := min(firstStoredIndex, archivedCount)
-		if isAfterGap {
-			skippedCount = min(skippedCount, v.findAgreedSize(state, math.MaxUint64))
-		}
-		if skippedCount > v.prefix.Size {
-			v.prefix.FirstIndex, v.prefix.Size = skippedCount, skippedCount
-		}
-		v.prefix.Size = max(v.prefix.Size, min(v.findAgreedSize(state, v.prefix.Size), archivedCount))
-		switch {
-		case v.prefix.Size >= dueCount, isAfterGap && v.prefix.Size < firstStoredIndex:
-			return nil
-		case v.prefix.Size >= archivedCount:
-			return fmt.Errorf("a bucket has the claims of only %d records; check that an archiver runs", archivedCount)
-		}
-		outcomes := newPageCheck(ctx, v, state).verifyRecords(ctx, v.prefix.Size, min(dueCount, archivedCount, v.prefix.Size+pageRecordCount))
-		if err := v.applyOutcomes(outcomes); err != nil {
-			return err
-		}
+// extendPrefix adds the records that the node or its peers have read back, starts further reads, and reports the result.
+// It passes no record that the archiver has not passed.
+func (v *Verifier) extendPrefix() {
+	state := v.GetState()
+	if v.copies == nil || !state.IsReady || state.Scope != v.prefix.Scope {
+		return
 	}
-	return nil
+	defer v.reportPrefix(state)
+	firstStoredIndex, isAfterGap, err := state.Ledger.FindFirstStoredRecord()
+	if v.ledgerErr = err; err != nil {
+		return
+	}
+	skippedCount := min(firstStoredIndex, v.copies.recordCount)
+	if isAfterGap {
+		skippedCount = min(skippedCount, v.findPassedSize(state))
+	}
+	if skippedCount > v.prefix.Size {
+		v.prefix.FirstIndex, v.prefix.Size = skippedCount, skippedCount
+	}
+	findCoveredEnd := func(firstIndex, endIndex uint64) uint64 {
+		records := replica.RecordRange{FirstIndex: firstIndex, EndIndex: min(endIndex, v.copies.recordCount)}
+		return state.PeerRanges.FindCoveredEnd(v.prefix.BucketDigest, records, state.FaultLimit)
+	}
+	v.schedule.extendRange(&v.prefix.VerifiedRange, findCoveredEnd)
+	if isAfterGap && v.prefix.Size < firstStoredIndex {
+		return
+	}
+	v.schedule.startTasks(v.readableCount, state.getStandbyRank, findCoveredEnd, func(ctx context.Context, firstIndex, endIndex uint64) func() []recordOutcome {
+		check := newPageCheck(v, state)
+		return func() []recordOutcome { return check.verifyRecords(ctx, firstIndex, endIndex) }
+	})
 }
 
-// findAgreedSize returns the size that more than f peers have reached in the same buckets, from maxFirstIndex or earlier.
-func (v *Verifier) findAgreedSize(state State, maxFirstIndex uint64) uint64 {
-	return state.PeerRanges.FindAgreedSize(v.prefix.BucketDigest, maxFirstIndex, state.FaultLimit)
-}
-
-// applyOutcomes extends the prefix by the records that follow it, up to the first that has failed.
-func (v *Verifier) applyOutcomes(outcomes []recordOutcome) error {
-	for _, outcome := range outcomes {
-		// The peers may have passed the record during its check, and deleted the shards that it needed.
-		if outcome.err != nil && v.prefix.Size >= v.findAgreedSize(v.GetState(), v.prefix.Size) {
-			if errors.Is(outcome.err, errScopeChanged) {
-				return nil
-			}
-			return fmt.Errorf("record %d: %w", v.prefix.Size, outcome.err)
-		}
-		if v.prefix.Size++; outcome.isLacking {
-			v.prefix.FirstIndex = v.prefix.Size
-		}
-	}
-	return nil
+// findPassedSize returns the size that more than f peers have reached in the same buckets.
+func (v *Verifier) findPassedSize(state State) uint64 {
+	return state.PeerRanges.FindPassedSize(v.prefix.BucketDigest, state.FaultLimit)
 }
 
 // abandonLeadingGap lets a node complete its recovery after the loss of all disks. It deletes nothing.

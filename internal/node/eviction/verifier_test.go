@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/internal/archive"
-	"github.com/lorvane/quorate/internal/core/replica"
 	"github.com/lorvane/quorate/internal/node/rationale/codec"
 	"github.com/lorvane/quorate/internal/node/rationale/retrieval"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -45,19 +44,4 @@ func TestOnlyRationalesThatFaultyAuthorsCanWithholdMayBeAbsent(t *testing.T) {
 		pack := &archive.Pack{Index: archive.Index{Slots: map[uint64]*archive.Slot{0: {UnreachableVoters: test.unreachableVoters}}}}
 		require.Equal(t, test.isAccepted, check.checkAbsentRationales(t.Context(), pack, 0, bundle) == nil, name)
 	}
-}
-
-func TestAFailedCheckBlocksOnlyClaimsThatOtherNodesHaveNotVerified(t *testing.T) {
-	peerRanges := replica.VerifiedRanges{{FirstIndex: 10, Size: 12}, {Size: 100}, {FirstIndex: 13, Size: 100}, {BucketDigest: [32]byte{1}, Size: 100}}
-	verifier := &Verifier{GetState: func() State { return State{PeerRanges: peerRanges, FaultLimit: 1} }}
-	verifier.prefix.Size = 10
-	failure := recordOutcome{err: errors.New("the check has failed")}
-	require.ErrorContains(t, verifier.applyOutcomes([]recordOutcome{failure, failure, failure}), "record 12")
-	require.Equal(t, replica.VerifiedRange{Size: 12}, verifier.prefix.VerifiedRange)
-}
-
-func TestNodeVouchesForNoRecordThatItLacks(t *testing.T) {
-	verifier := &Verifier{}
-	require.NoError(t, verifier.applyOutcomes([]recordOutcome{{}, {isLacking: true}, {}}))
-	require.Equal(t, replica.VerifiedRange{FirstIndex: 2, Size: 3}, verifier.prefix.VerifiedRange)
 }

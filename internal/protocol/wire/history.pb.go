@@ -304,9 +304,11 @@ func (x *HistoryReport) GetCursorLogSize() uint64 {
 type VerifiedRange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Covers the log generation and the IDs of the buckets.
-	BucketDigest  []byte `protobuf:"bytes,1,opt,name=bucket_digest,json=bucketDigest,proto3" json:"bucket_digest,omitempty"`
-	FirstIndex    uint64 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
-	Size          uint64 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	BucketDigest []byte `protobuf:"bytes,1,opt,name=bucket_digest,json=bucketDigest,proto3" json:"bucket_digest,omitempty"`
+	FirstIndex   uint64 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	Size         uint64 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	// Records beyond size that the sender has read back too.
+	LaterRanges   []*RecordRange `protobuf:"bytes,4,rep,name=later_ranges,json=laterRanges,proto3" json:"later_ranges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -362,6 +364,66 @@ func (x *VerifiedRange) GetSize() uint64 {
 	return 0
 }
 
+func (x *VerifiedRange) GetLaterRanges() []*RecordRange {
+	if x != nil {
+		return x.LaterRanges
+	}
+	return nil
+}
+
+// RecordRange holds the indexes [first_index, end_index).
+type RecordRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstIndex    uint64                 `protobuf:"varint,1,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	EndIndex      uint64                 `protobuf:"varint,2,opt,name=end_index,json=endIndex,proto3" json:"end_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordRange) Reset() {
+	*x = RecordRange{}
+	mi := &file_quorate_v1_history_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordRange) ProtoMessage() {}
+
+func (x *RecordRange) ProtoReflect() protoreflect.Message {
+	mi := &file_quorate_v1_history_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordRange.ProtoReflect.Descriptor instead.
+func (*RecordRange) Descriptor() ([]byte, []int) {
+	return file_quorate_v1_history_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RecordRange) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
+func (x *RecordRange) GetEndIndex() uint64 {
+	if x != nil {
+		return x.EndIndex
+	}
+	return 0
+}
+
 // HistoryState is a node's answer to a client's HistoryReport.
 type HistoryState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -409,7 +471,7 @@ type HistoryState struct {
 
 func (x *HistoryState) Reset() {
 	*x = HistoryState{}
-	mi := &file_quorate_v1_history_proto_msgTypes[2]
+	mi := &file_quorate_v1_history_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -421,7 +483,7 @@ func (x *HistoryState) String() string {
 func (*HistoryState) ProtoMessage() {}
 
 func (x *HistoryState) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_history_proto_msgTypes[2]
+	mi := &file_quorate_v1_history_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -434,7 +496,7 @@ func (x *HistoryState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryState.ProtoReflect.Descriptor instead.
 func (*HistoryState) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_history_proto_rawDescGZIP(), []int{2}
+	return file_quorate_v1_history_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *HistoryState) GetLossAcceptance() []byte {
@@ -603,7 +665,7 @@ type BucketState struct {
 
 func (x *BucketState) Reset() {
 	*x = BucketState{}
-	mi := &file_quorate_v1_history_proto_msgTypes[3]
+	mi := &file_quorate_v1_history_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +677,7 @@ func (x *BucketState) String() string {
 func (*BucketState) ProtoMessage() {}
 
 func (x *BucketState) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_history_proto_msgTypes[3]
+	mi := &file_quorate_v1_history_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +690,7 @@ func (x *BucketState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketState.ProtoReflect.Descriptor instead.
 func (*BucketState) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_history_proto_rawDescGZIP(), []int{3}
+	return file_quorate_v1_history_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BucketState) GetUrl() string {
@@ -702,12 +764,17 @@ const file_quorate_v1_history_proto_rawDesc = "" +
 	"\x0everified_range\x18\x1f \x01(\v2\x19.quorate.v1.VerifiedRangeR\rverifiedRange\x12$\n" +
 	"\x0eshown_log_size\x18( \x01(\x04R\fshownLogSize\x12)\n" +
 	"\x10shown_generation\x18) \x01(\rR\x0fshownGeneration\x12&\n" +
-	"\x0fcursor_log_size\x18* \x01(\x04R\rcursorLogSize:\x06\xb0\xb5\x18\x80\x80@J\x04\b\x1e\x10\x1f\"o\n" +
+	"\x0fcursor_log_size\x18* \x01(\x04R\rcursorLogSize:\x06\xb0\xb5\x18\x80\x80@J\x04\b\x1e\x10\x1f\"\xb2\x01\n" +
 	"\rVerifiedRange\x12)\n" +
 	"\rbucket_digest\x18\x01 \x01(\fB\x04\x88\xb5\x18 R\fbucketDigest\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
 	"firstIndex\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\x04R\x04size\"\xd4\a\n" +
+	"\x04size\x18\x03 \x01(\x04R\x04size\x12A\n" +
+	"\flater_ranges\x18\x04 \x03(\v2\x17.quorate.v1.RecordRangeB\x05\x90\xb5\x18\x80\x01R\vlaterRanges\"K\n" +
+	"\vRecordRange\x12\x1f\n" +
+	"\vfirst_index\x18\x01 \x01(\x04R\n" +
+	"firstIndex\x12\x1b\n" +
+	"\tend_index\x18\x02 \x01(\x04R\bendIndex\"\xd4\a\n" +
 	"\fHistoryState\x125\n" +
 	"\x0floss_acceptance\x18\x01 \x01(\fB\f\x88\xb5\x18\x80\x80 \x98\xb5\x18\x80\x80\x01R\x0elossAcceptance\x121\n" +
 	"\x14includes_checkpoints\x18\x02 \x01(\bR\x13includesCheckpoints\x12!\n" +
@@ -763,23 +830,25 @@ func file_quorate_v1_history_proto_rawDescGZIP() []byte {
 }
 
 var file_quorate_v1_history_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_quorate_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_quorate_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_quorate_v1_history_proto_goTypes = []any{
 	(HaltCause)(0),        // 0: quorate.v1.HaltCause
 	(*HistoryReport)(nil), // 1: quorate.v1.HistoryReport
 	(*VerifiedRange)(nil), // 2: quorate.v1.VerifiedRange
-	(*HistoryState)(nil),  // 3: quorate.v1.HistoryState
-	(*BucketState)(nil),   // 4: quorate.v1.BucketState
+	(*RecordRange)(nil),   // 3: quorate.v1.RecordRange
+	(*HistoryState)(nil),  // 4: quorate.v1.HistoryState
+	(*BucketState)(nil),   // 5: quorate.v1.BucketState
 }
 var file_quorate_v1_history_proto_depIdxs = []int32{
 	2, // 0: quorate.v1.HistoryReport.verified_range:type_name -> quorate.v1.VerifiedRange
-	4, // 1: quorate.v1.HistoryState.buckets:type_name -> quorate.v1.BucketState
-	0, // 2: quorate.v1.HistoryState.halt_cause:type_name -> quorate.v1.HaltCause
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	3, // 1: quorate.v1.VerifiedRange.later_ranges:type_name -> quorate.v1.RecordRange
+	5, // 2: quorate.v1.HistoryState.buckets:type_name -> quorate.v1.BucketState
+	0, // 3: quorate.v1.HistoryState.halt_cause:type_name -> quorate.v1.HaltCause
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_quorate_v1_history_proto_init() }
@@ -794,7 +863,7 @@ func file_quorate_v1_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorate_v1_history_proto_rawDesc), len(file_quorate_v1_history_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
