@@ -135,6 +135,8 @@ type SealedAudit struct {
 	decided            *claim.Decision
 	extents            [][]byte
 	dictionary, policy []byte
+	// texts, if set, receives the rationales.
+	texts *TextBuffer
 }
 
 // GetSlot returns the slot that describes the evidence.
@@ -207,7 +209,7 @@ func (s *SealedAudit) OpenBundle(selection Selection) (bundle *verify.AuditBundl
 		if extent.Dictionary != "" {
 			dictionary = s.dictionary
 		}
-		opened, err := openExtent(s.extents[position], extent.Key, dictionary, selection)
+		opened, err := openExtent(s.extents[position], extent.Key, dictionary, selection, s.texts)
 		if err != nil {
 			return nil, fmt.Errorf("record %d: %w", s.recordIndex, newCorruptError(s.pack.GetPartKey(extent.Part), err))
 		}

@@ -18,14 +18,20 @@ const (
 	maxBatchDownloads = 8
 )
 
-var batchBuffers = sync.Pool{New: func() any { return new([batchBytes]byte) }}
+type batchBuffer struct {
+	sealed []byte
+	texts  TextBuffer
+}
+
+var batchBuffers = sync.Pool{New: func() any { return &batchBuffer{sealed: make([]byte, batchBytes)} }}
 
 // AuditBatch holds the extents of several records of a pack. It is not safe for concurrent use.
 type AuditBatch struct {
 	Pack *Pack
 
-	// buffer is nil unless it can be reused.
-	buffer       *[batchBytes]byte
+	buffer *batchBuffer
+	// hasFailed means that an abandoned request may still write to buffer.
+	hasFailed    bool
 	extents      map[extentRange][]byte
 	dictionaries map[string][]byte
 }
@@ -62,8 +68,8 @@ func (p *Pack) CountBatchEvents(events []*verify.Event) int {
 // what a request has failed to supply. GetAudit reads those singly, so that an error names the record that it concerns.
 func (p *Pack) DownloadBatch(ctx context.Context, events []*verify.Event) *AuditBatch {
 	var (
-		batch     = &AuditBatch{Pack: p, buffer: batchBuffers.Get().(*[batchBytes]byte), extents: map[extentRange][]byte{}, dictionaries: map[string][]byte{}}
-		unused    = batch.buffer[:]
+		batch     = &AuditBatch{Pack: p, buffer: batchBuffers.Get().(*batchBuffer), extents: map[extentRange][]byte{}, dictionaries: map[string][]byte{}}
+		unused    = batch.buffer.sealed
 		extents   []Extent
 		mutex     sync.Mutex
 		downloads errgroup.Group
@@ -94,7 +100,7 @@ func (p *Pack) DownloadBatch(ctx context.Context, events []*verify.Event) *Audit
 			mutex.Lock()
 			defer mutex.Unlock()
 			if err != nil {
-				batch.buffer = nil
+				batch.hasFailed = true
 				return nil
 			}
 			for _, extent := range run {
@@ -155,9 +161,12 @@ func (b *AuditBatch) fillAudit(ctx context.Context, sealed *SealedAudit) (err er
 	return err
 }
 
-// Release lets a later batch reuse the memory. Opened bundles stay valid.
+// GetTextBuffer returns a buffer that is valid until Release.
+func (b *AuditBatch) GetTextBuffer() *TextBuffer { return &b.buffer.texts }
+
+// Release lets a later batch reuse the memory. It must be called once.
 func (b *AuditBatch) Release() {
-	if b.buffer != nil {
+	if !b.hasFailed {
 		batchBuffers.Put(b.buffer)
 	}
 	b.buffer, b.extents = nil, nil

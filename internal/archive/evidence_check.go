@@ -119,6 +119,8 @@ type CopyChecker struct {
 	Verifier *verify.Verifier
 	Event    *verify.Event
 	Expected ExpectedEvidence
+	// Texts is optional. With it, the rationales of a bundle are valid only until the next check that uses it.
+	Texts *TextBuffer
 
 	// bundle is the verified content of opened.
 	opened *SealedAudit
@@ -128,6 +130,8 @@ type CopyChecker struct {
 // CheckCopy is SealedAudit.CheckEvidence. The bundle is valid until the next call, and s must stay valid until then.
 func (c *CopyChecker) CheckCopy(s *SealedAudit) (*verify.AuditBundle, error) {
 	if c.opened == nil || !s.hasSameContent(c.opened) {
+		c.Texts.resetContent()
+		c.opened, s.texts = nil, c.Texts
 		bundle, err := s.OpenVerifiedBundle(c.Verifier, c.Event, WithRationales)
 		if err != nil {
 			return nil, err

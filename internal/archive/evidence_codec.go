@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/aes"
 	"crypto/cipher"
@@ -8,6 +9,8 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"unicode/utf8"
+	"unsafe"
 
 	"github.com/klauspost/compress/zstd"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -34,8 +37,9 @@ const (
 var zeroNonce = make([]byte, 12)
 
 var (
-	zstdEncoder, _ = zstd.NewWriter(nil, zstd.WithEncoderCRC(false), zstd.WithWindowSize(512<<10)) // The options are valid.
-	contentBuffers = sync.Pool{New: func() any { return new([]byte) }}
+	zstdEncoder, _    = zstd.NewWriter(nil, zstd.WithEncoderCRC(false), zstd.WithWindowSize(512<<10)) // The options are valid.
+	contentBuffers    = sync.Pool{New: func() any { return new([]byte) }}
+	decryptionBuffers = sync.Pool{New: func() any { return new([]byte) }}
 )
 
 func newCipher(key []byte) (cipher.AEAD, error) {
@@ -102,17 +106,37 @@ const (
 	WithoutRationales
 )
 
+// TextBuffer holds the rationales of a bundle, so that consecutive bundles need no memory of their own. The zero value is ready.
+type TextBuffer struct{ content []byte }
+
+// cloneContent returns a copy of content that is valid until the buffer is reset. A nil buffer allocates it.
+func (b *TextBuffer) cloneContent(content []byte) []byte {
+	if b == nil {
+		return bytes.Clone(content)
+	}
+	b.content = append(b.content, content...)
+	return slices.Clip(b.content[len(b.content)-len(content):])
+}
+
+func (b *TextBuffer) resetContent() {
+	if b != nil {
+		b.content = b.content[:0]
+	}
+}
+
 // openExtent is the inverse of AppendExtent, but omits what exceeds the bounds of a reply. dictionary is the stored form, or nil.
-func openExtent(sealed, key, dictionary []byte, selection Selection) (*verify.AuditBundle, error) {
+// texts may be nil.
+func openExtent(sealed, key, dictionary []byte, selection Selection, texts *TextBuffer) (*verify.AuditBundle, error) {
 	aead, err := newCipher(key)
 	if err != nil {
 		return nil, err
 	}
-	compressed, err := aead.Open(nil, zeroNonce, sealed, nil)
-	if err != nil {
+	buffer := decryptionBuffers.Get().(*[]byte)
+	defer decryptionBuffers.Put(buffer)
+	if *buffer, err = aead.Open((*buffer)[:0], zeroNonce, sealed, nil); err != nil {
 		return nil, err
 	}
-	content, err := decompressContent(compressed, dictionary, selection)
+	content, err := decompressContent(*buffer, dictionary, selection, texts)
 	if err != nil {
 		return nil, err
 	}
@@ -133,8 +157,13 @@ func openExtent(sealed, key, dictionary []byte, selection Selection) (*verify.Au
 		if field, consumed = protowire.ConsumeBytes(content); consumed < 0 {
 			return nil, errors.New("the extent has fewer rationale fields than ballots")
 		}
-		if len(field) > 0 && len(field)-1 <= claim.MaxReplyBytes {
-			vote.SetRationale(field[1:])
+		switch {
+		case len(field) == 0 || len(field)-1 > claim.MaxReplyBytes:
+		case utf8.Valid(field[1:]):
+			// SetRationale would copy the text, and nothing changes content while the bundle is valid.
+			vote.Rationale = new(unsafe.String(unsafe.SliceData(field[1:]), len(field)-1))
+		default:
+			vote.RationaleBytes = slices.Clip(field[1:])
 		}
 	}
 	return omitOversizedVotes(bundle), nil
@@ -147,12 +176,20 @@ func omitOversizedVotes(bundle *verify.AuditBundle) *verify.AuditBundle {
 }
 
 // decompressContent may omit the fields that selection does not need.
-func decompressContent(compressed, dictionary []byte, selection Selection) ([]byte, error) {
+func decompressContent(compressed, dictionary []byte, selection Selection, texts *TextBuffer) (content []byte, err error) {
 	if dictionary == nil {
 		return codec.DecompressFrames(compressed, maxExtentBytes)
 	}
-	return codec.ReadTextPrefix(compressed, func(codec.Locator) ([]byte, error) { return dictionary, nil }, func(prefix []byte) bool {
-		_, auditBytes := protowire.ConsumeBytes(prefix)
-		return selection == WithoutRationales && auditBytes > 0
+	loadDictionary := func(codec.Locator) ([]byte, error) { return dictionary, nil }
+	if selection == WithoutRationales {
+		return codec.ReadTextPrefix(compressed, loadDictionary, func(prefix []byte) bool {
+			_, auditBytes := protowire.ConsumeBytes(prefix)
+			return auditBytes > 0
+		})
+	}
+	err = codec.VisitTexts(compressed, loadDictionary, func(text []byte) bool {
+		content = texts.cloneContent(text)
+		return false
 	})
+	return content, err
 }

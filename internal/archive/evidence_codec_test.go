@@ -33,7 +33,7 @@ func TestExtentRoundTripsOnlyWithItsKey(t *testing.T) {
 	sealed, key, _, err := compressor.AppendExtent(nil, bundle)
 	require.NoError(t, err)
 	require.Less(t, len(sealed), 1000)
-	opened, err := openExtent(sealed, key, nil, WithRationales)
+	opened, err := openExtent(sealed, key, nil, WithRationales, nil)
 	require.NoError(t, err)
 	require.Empty(t, opened.Policy)
 	for index, vote := range bundle.Votes {
@@ -42,7 +42,7 @@ func TestExtentRoundTripsOnlyWithItsKey(t *testing.T) {
 	}
 	_, otherKey, _, err := compressor.AppendExtent(nil, bundle)
 	require.NoError(t, err)
-	_, err = openExtent(sealed, otherKey, nil, WithRationales)
+	_, err = openExtent(sealed, otherKey, nil, WithRationales, nil)
 	require.Error(t, err)
 }
 
@@ -62,10 +62,10 @@ func TestExtentWithoutRationalesDecodesOnlyItsStart(t *testing.T) {
 		content, err := appendContent(nil, bundle)
 		require.NoError(t, err)
 		compressContent(content, &Dictionary{encoder: encoder}, func(compressed []byte) {
-			whole, err := decompressContent(compressed, stored, WithRationales)
+			whole, err := decompressContent(compressed, stored, WithRationales, nil)
 			require.NoError(t, err)
 			require.Equal(t, content, whole)
-			prefix, err := decompressContent(compressed, stored, WithoutRationales)
+			prefix, err := decompressContent(compressed, stored, WithoutRationales, nil)
 			require.NoError(t, err)
 			require.Equal(t, content[:len(prefix)], prefix)
 			require.Greater(t, len(prefix), len(bundle.Claim.Narrative))
@@ -95,7 +95,7 @@ func TestDictionaryHoldsNoWordOfASingleHistory(t *testing.T) {
 		if dictionary != nil {
 			require.Contains(t, string(dictionary.Stored), "Common")
 			require.NotContains(t, string(dictionary.Stored), "Zelda")
-			opened, err := openExtent(sealed, key, dictionary.Stored, WithRationales)
+			opened, err := openExtent(sealed, key, dictionary.Stored, WithRationales, nil)
 			require.NoError(t, err)
 			require.Equal(t, bundle.Votes[0].Rationale, opened.Votes[0].Rationale)
 			return
@@ -109,7 +109,7 @@ func TestExtentYieldsNothingThatExceedsTheBoundsOfAReply(t *testing.T) {
 	bundle.Votes[2].Proof.Item = wire.Encode(&wire.Item{Kind: &wire.Item_Vote{Vote: &wire.Vote{ModelName: strings.Repeat("x", 1<<20)}}})
 	sealed, key, _, err := new(Compressor).AppendExtent(nil, bundle)
 	require.NoError(t, err)
-	opened, err := openExtent(sealed, key, nil, WithRationales)
+	opened, err := openExtent(sealed, key, nil, WithRationales, nil)
 	require.NoError(t, err)
 	require.Len(t, opened.Votes, 2)
 	require.NotNil(t, opened.Votes[0].Rationale)

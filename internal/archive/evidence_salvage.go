@@ -59,7 +59,7 @@ func (p *Pack) salvageExtent(ctx context.Context, extent Extent) (*verify.AuditB
 	if err != nil {
 		return nil, err
 	}
-	opened, err := openExtent(sealed, extent.Key, dictionary, WithRationales)
+	opened, err := openExtent(sealed, extent.Key, dictionary, WithRationales, nil)
 	if err != nil {
 		return nil, newCorruptError(p.GetPartKey(extent.Part), err)
 	}

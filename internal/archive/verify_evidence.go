@@ -159,7 +159,11 @@ func (c *evidenceCheck) checkRecord(ctx context.Context, batch *AuditBatch, even
 		return checked, err
 	}
 	expected := c.changes.getExpectedEvidence(index)
-	if checked.Bundle, err = sealed.CheckEvidence(c.view.verifier, event, expected); err != nil && (!slot.IsOpen || !errors.Is(err, ErrIncomplete)) {
+	checker := CopyChecker{Verifier: c.view.verifier, Event: event, Expected: expected}
+	if c.checkFurther == nil {
+		checker.Texts = batch.GetTextBuffer()
+	}
+	if checked.Bundle, err = checker.CheckCopy(sealed); err != nil && (!slot.IsOpen || !errors.Is(err, ErrIncomplete)) {
 		return checked, fmt.Errorf("claim %s: %w", claimID, err)
 	}
 	checked.Slot = DescribeBundle(checked.Bundle, slot, expected)

@@ -305,7 +305,7 @@ func (c *pageCheck) runBatch(ctx context.Context, packs []*archive.Pack, checks 
 // verifyCopies runs check. batches is indexed like the URLs of the buckets.
 func (c *pageCheck) verifyCopies(ctx context.Context, check *copyCheck, batches []*archive.AuditBatch) error {
 	checker := &archive.CopyChecker{Verifier: c.Buckets.verifier, Event: check.event, Expected: archive.NewExpectedEvidence(check.local)}
-	checker.Expected.LateBallots = check.lateBallots
+	checker.Expected.LateBallots, checker.Texts = check.lateBallots, batches[0].GetTextBuffer()
 	hasClaim := check.local.Status == wire.EvidenceStatus_EVIDENCE_STATUS_CLOSED
 	// A loss is final for a claim that the node neither has nor is about to fetch.
 	mayBeLost := !hasClaim && (c.state.Scope.MissingEntryCount == 0 || c.state.HasPermanentGap)
