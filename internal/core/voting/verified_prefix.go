@@ -26,7 +26,7 @@ type VerifiedRange struct {
 type VerifiedPrefix struct {
 	VerifiedRange
 	Scope EvictionScope
-	// EvictionLimit follows Size in steps, because each eviction copies the shard file at its boundary. The replica deletes no more records.
+	// EvictionLimit follows Size in steps, because each eviction rewrites a part of the shard file at its boundary. The replica deletes no more records.
 	EvictionLimit uint64
 }
 

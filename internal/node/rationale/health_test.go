@@ -150,7 +150,7 @@ func TestRetentionErasesFewExpiredShardsOfALargeFile(t *testing.T) {
 		committee := newTestCommittee(t, 4)
 		committee.startReplicas(0)
 		holder := committee.replicas[0]
-		saved := committee.storeSegments(4*shardstore.MaxCopyFactor, 200, false)
+		saved := committee.storeSegments(28, 200, false)
 		expired, err := holder.store.ReadBatch([]*wire.ShardSummary{{}}, 0)
 		require.NoError(t, err)
 		require.NoError(t, holder.store.DropSegments(t.Context(), 1))

@@ -69,7 +69,7 @@ type settings struct {
 
 func newDefaultSettings() settings {
 	return settings{
-		fileBytes: 256 << 20, backlogBytes: 8 << 20, baseQuotaBytes: 256 << 20, sampleBytes: 4 << 20, dictionarySegmentCount: 4096,
+		fileBytes: shardstore.DefaultFileBytes, backlogBytes: 8 << 20, baseQuotaBytes: 256 << 20, sampleBytes: 4 << 20, dictionarySegmentCount: 4096,
 		burstBytes: 256 << 20, pollInterval: 30 * time.Second, scrubInterval: storage.ScrubInterval, readBytesPerSecond: 96 << 20, readClock: time.Now,
 	}
 }

@@ -12,9 +12,8 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-// MaxCopyFactor bounds the bytes that retention copies for each byte that it frees. Authors choose
-// their segment numbers, so without it a Byzantine one could have every file rewritten at each horizon.
-const MaxCopyFactor = 7
+// DefaultFileBytes is the FileBytes of a node. Each eviction writes up to half of the file at its cutoff again.
+const DefaultFileBytes = 64 << 20
 
 // DropSegments frees the disk space of the segments with numbers below cutoff.
 func (s *Store) DropSegments(ctx context.Context, cutoff uint64) error {
@@ -53,9 +52,9 @@ func (s *Store) listFilesBefore(cutoff uint64) ([]uint64, error) {
 	return slices.Compact(numbers), err
 }
 
-// compactFile appends the kept shards of a file to the current one, and then removes the file. If that
-// would copy too much, it overwrites the expired records instead. The index rows go last,
-// so that the next pass finishes what a crash has interrupted.
+// compactFile appends the kept shards of a file to the current one, and then removes the file. If that would
+// copy more than it frees, it overwrites the expired records instead, so no choice of segment numbers makes retention write more
+// than was appended. The index rows go last, so that the next pass finishes what a crash has interrupted.
 func (s *Store) compactFile(number, cutoff uint64) error {
 	err := s.runOnWriter(func() error {
 		if s.writer != nil && s.writer.end.file == number {
@@ -78,7 +77,7 @@ func (s *Store) compactFile(number, cutoff uint64) error {
 		return err
 	}
 	kept = slices.DeleteFunc(kept, func(record Entry) bool { return record.id.Number < cutoff })
-	if keptBytes := sumLengths(kept); keptBytes > MaxCopyFactor*(sumLengths(records)-keptBytes) {
+	if keptBytes := sumLengths(kept); keptBytes > sumLengths(records)-keptBytes {
 		records = slices.DeleteFunc(records, func(record Entry) bool { return record.id.Number >= cutoff })
 		err = s.eraseRecords(number, records)
 	} else if err = s.copyRecords(kept); err == nil {

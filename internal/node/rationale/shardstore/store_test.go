@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -280,13 +281,21 @@ func TestCorruptIndexTableIsRebuiltWithoutTheOperator(t *testing.T) {
 
 func TestRetentionCrashAtEveryOperation(t *testing.T) {
 	t.Parallel()
-	const shardCount, cutoff = 7, 4
+	// Of the second file, retention overwrites one expired record, and copies the rest beside two.
+	for _, cutoff := range []int{4, 5} {
+		t.Run(strconv.Itoa(cutoff), func(t *testing.T) { crashRetentionAtEveryOperation(t, cutoff) })
+	}
+}
+
+func crashRetentionAtEveryOperation(t *testing.T, cutoff int) {
+	t.Parallel()
+	const shardCount = 7
 	DropSegments := func(fileSystem vfs.FS) {
 		store := openTestStore(t, fileSystem)
 		// A node scrubs before it knows the cutoff.
 		require.NoError(t, store.ScrubShards(t.Context(), func(*wire.Shard) bool { return false }))
 		require.Zero(t, store.GetDamageCount(), "a record that retention has deleted is no damage")
-		require.NoError(t, store.DropSegments(t.Context(), cutoff))
+		require.NoError(t, store.DropSegments(t.Context(), uint64(cutoff)))
 		require.Equal(t, rationaletest.ListRange(cutoff, shardCount), listStoredNumbers(t, store, shardCount))
 		require.NoError(t, store.Close())
 	}
