@@ -71,7 +71,7 @@ func (o *orderer) applyExecution(state executionState, queue []ordererWork) (sig
 		case work.signature != nil:
 			signatures = append(signatures, work.signature)
 		default:
-			o.mempool.AddVote(o.now, o.config.getReleaseDelay(), work.vote)
+			o.mempool.AddVote(o.now, o.config.getNextRelease(), work.vote)
 		}
 	}
 	o.mempool.AddReport(state.report)

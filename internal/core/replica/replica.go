@@ -4,6 +4,8 @@ import (
 	"crypto/ed25519"
 	"time"
 
+	"github.com/lorvane/quorate/internal/core/timing"
+
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/core/consensus"
 	"github.com/lorvane/quorate/internal/core/kv"
@@ -49,9 +51,8 @@ type Config struct {
 	ObserveCommit func(consensus.Commit)
 	// Wake, unless it is nil, asks the host for an Advance of a stage. Another stage calls it, so it must not block.
 	Wake func(StageID)
-	// GetReleaseDelay, unless it is nil, returns the time until the next release (package mempool), at most
-	// timing.ReleaseInterval, or 0 if new items must not wait. The orderer calls it.
-	GetReleaseDelay func() time.Duration
+	// GetNextRelease, unless it is nil, returns the next release (package mempool). The orderer calls it.
+	GetNextRelease func() timing.Release
 	// ListUnreadBuckets, unless it is nil, returns the current buckets whose checkpoint the host has not yet shown with
 	// ExchangeHistory. The executor calls it during the cold start, so it must not block.
 	ListUnreadBuckets func() []string
@@ -118,9 +119,9 @@ func (r *Replica) GetStages() [StageCount]Stage {
 	return [...]Stage{OrdererStage: r.orderer, ExecutorStage: r.executor, ServerStage: r.server}
 }
 
-func (c *Config) getReleaseDelay() time.Duration {
-	if c.GetReleaseDelay == nil {
-		return 0
+func (c *Config) getNextRelease() timing.Release {
+	if c.GetNextRelease == nil {
+		return timing.Release{}
 	}
-	return c.GetReleaseDelay()
+	return c.GetNextRelease()
 }

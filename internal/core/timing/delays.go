@@ -20,12 +20,23 @@ const (
 	// AcknowledgementDelay is how long an acknowledgement waits for the last blocks of its round, so
 	// that one signature, one fsync and one broadcast usually cover all of them.
 	AcknowledgementDelay = 10 * time.Millisecond
-	// ReleaseInterval separates the instants at which the replicas of a busy committee propose their new
-	// items. A submission waits for one, and a reply for the seal that precedes one.
+	// ReleaseInterval is the longest time between the instants at which the replicas of a busy committee propose
+	// their new items. A submission waits for one, and a reply for the seal that precedes one.
 	ReleaseInterval = 200 * time.Millisecond
 	// MaxReleaseLead is the longest time by which that seal precedes its release.
 	MaxReleaseLead = ReleaseInterval / 2
 )
+
+// Release describes the next instant at which the replicas propose their new items. With the zero value, no item waits.
+type Release struct {
+	// Delay is the time until that instant, and at most Interval.
+	Delay time.Duration
+	// Interval divides ReleaseInterval, so replicas with different intervals still share instants.
+	Interval time.Duration
+}
+
+// GetMaxLead returns the longest time by which a seal precedes the release.
+func (r Release) GetMaxLead() time.Duration { return r.Interval / 2 }
 
 // These bounds hold on a timely network, whatever f Byzantine replicas do.
 const (

@@ -13,6 +13,7 @@ import (
 
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/concurrency/wakeup"
+	"github.com/lorvane/quorate/internal/core/timing"
 	"github.com/lorvane/quorate/internal/node/rationale/clusterview"
 	"github.com/lorvane/quorate/internal/node/rationale/codec"
 	"github.com/lorvane/quorate/internal/node/rationale/dispersal"
@@ -151,8 +152,8 @@ func (s *Service) OfferSample(originalID string, reply []byte) {
 // CanDisperse is [dispersal.Disperser.CanDisperse].
 func (s *Service) CanDisperse() bool { return s.disperser.CanDisperse() }
 
-// GetReleaseDelay is [dispersal.Disperser.GetReleaseDelay].
-func (s *Service) GetReleaseDelay() time.Duration { return s.disperser.GetReleaseDelay() }
+// GetNextRelease is [dispersal.Disperser.GetNextRelease].
+func (s *Service) GetNextRelease() timing.Release { return s.disperser.GetNextRelease() }
 
 // Retrieve is [retrieval.Retriever.Retrieve].
 func (s *Service) Retrieve(ctx context.Context, author int, locator codec.Locator) ([]byte, error) {

@@ -10,6 +10,7 @@ import (
 	"github.com/lorvane/quorate/internal/core/consensus"
 	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/core/replica"
+	"github.com/lorvane/quorate/internal/core/timing"
 	"github.com/lorvane/quorate/internal/sim/memstore"
 )
 
@@ -131,8 +132,8 @@ func (s *simulation) startMachine(m *machine) {
 		Cluster: s.config, Key: m.key, Incarnation: p.incarnation, Expiry: s.parameters.expiry, Consensus: consensusConfig,
 		Ledger: ledger.Options{SnapshotInterval: s.parameters.snapshotInterval, IsSequential: true}, EpochCertificates: m.epochCertificates,
 		ColdStartWait: s.parameters.coldStartWait, IsDiskRestored: m.isDiskRestored,
-		Wake:            func(id replica.StageID) { s.wakeStage(p.stages[id], s.parameters.maxInputDelay/10) },
-		GetReleaseDelay: func() time.Duration { return s.getReleaseDelay(p) },
+		Wake:           func(id replica.StageID) { s.wakeStage(p.stages[id], s.parameters.maxInputDelay/10) },
+		GetNextRelease: func() timing.Release { return s.getNextRelease(p) },
 		ObserveCommit: func(commit consensus.Commit) {
 			s.signed.recordCommit(commit)
 			m.executedCommits = append(m.executedCommits, executedCommit{p.GetLedger().GetCommitIndex(), p.GetLedger().GetLogSize(), commit.Blocks})

@@ -55,16 +55,17 @@ const (
 	skewedReleases
 )
 
-// getReleaseDelay implements replica.Config.GetReleaseDelay for p.
-func (s *simulation) getReleaseDelay(p *process) time.Duration {
+// getNextRelease implements replica.Config.GetNextRelease for p.
+func (s *simulation) getNextRelease(p *process) timing.Release {
+	const interval = timing.ReleaseInterval
 	switch s.parameters.releases {
 	case sharedReleases:
-		return timing.ReleaseInterval - s.now%timing.ReleaseInterval
+		return timing.Release{Delay: interval - s.now%interval, Interval: interval}
 	case skewedReleases:
-		return timing.ReleaseInterval - (s.now+p.clockOffset)%timing.ReleaseInterval
+		return timing.Release{Delay: interval - (s.now+p.clockOffset)%interval, Interval: interval}
 	case immediateReleases:
 	}
-	return 0
+	return timing.Release{}
 }
 
 func drawParameters(random *rand.Rand, replicaCount int) parameters {

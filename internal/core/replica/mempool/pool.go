@@ -201,7 +201,10 @@ func (m *Pool) RequeueBlock(own *block.Block) (votes [][]byte) {
 }
 
 // StartBlock precedes each TakePayload. roundDelay is the time from the previous proposal to the quorum of its round.
-func (m *Pool) StartBlock(roundDelay time.Duration) { m.window.startBlock(roundDelay) }
+func (m *Pool) StartBlock(roundDelay time.Duration) {
+	m.window.startBlock(roundDelay)
+	m.releases.roundDelay = roundDelay
+}
 
 // GetBatchBytes returns the size of the queued batches.
 func (m *Pool) GetBatchBytes() int {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lorvane/quorate/internal/core/consensus"
 	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/core/timing"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/decision"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -43,9 +44,9 @@ func TestBacklogOfLateVotesDelaysNoVoteReportOrBatchAndIsNotStarved(t *testing.T
 	}
 	timely, late, batch := encodeVote(decision.FirstOrdinal), encodeVote(decision.LateOrdinal), buildBatchItem("key", 1)
 	for range 5000 {
-		m.AddVote(0, 0, late)
+		m.AddVote(0, timing.Release{}, late)
 	}
-	m.AddVote(0, 0, timely)
+	m.AddVote(0, timing.Release{}, timely)
 	m.AddReport(Report{ExpiryWatermark: 1})
 	require.NoError(t, m.AddClientItem(batch, true))
 	payload := m.TakePayload(0, config, config.BurstCost)
@@ -57,7 +58,7 @@ func TestBacklogOfLateVotesDelaysNoVoteReportOrBatchAndIsNotStarved(t *testing.T
 	for range 10 {
 		require.Empty(t, m.TakePayload(0, config, 0))
 	}
-	m.AddVote(0, 0, timely)
+	m.AddVote(0, timing.Release{}, timely)
 	require.Equal(t, timely, m.TakePayload(0, config, config.BurstCost)[promptLateVoteCount])
 	require.Zero(t, m.GetReleaseTime())
 }

@@ -15,16 +15,18 @@ import (
 type releaseTimes struct {
 	// votes and batches are the releases of the oldest queued item of each kind.
 	votes, batches time.Duration
+	// batchLead is the maximum lead of the release of batches, and roundDelay that of the last StartBlock.
+	batchLead, roundDelay time.Duration
 	// hasNewBatch is set by AddClientItem, which does not know the time.
 	hasNewBatch bool
 }
 
-// AddVote queues an encoded vote. One that comes over timing.MaxReleaseLead before a release has
+// AddVote queues an encoded vote. One that comes over the maximum lead before a release has
 // missed the previous one, and does not wait again.
-func (m *Pool) AddVote(now, releaseDelay time.Duration, encoded []byte) {
+func (m *Pool) AddVote(now time.Duration, release timing.Release, encoded []byte) {
 	if m.GetVoteBytes() == 0 {
-		if m.releases.votes = now; releaseDelay <= timing.MaxReleaseLead {
-			m.releases.votes += releaseDelay
+		if m.releases.votes = now; release.Delay <= release.GetMaxLead() {
+			m.releases.votes += release.Delay
 		}
 	}
 	var item wire.Item
@@ -36,15 +38,16 @@ func (m *Pool) AddVote(now, releaseDelay time.Duration, encoded []byte) {
 }
 
 // ScheduleBatches sets the release of the batches that have entered an empty queue since the last call.
-func (m *Pool) ScheduleBatches(now, releaseDelay time.Duration) {
+func (m *Pool) ScheduleBatches(now time.Duration, release timing.Release) {
 	if m.releases.hasNewBatch {
-		m.releases.batches, m.releases.hasNewBatch = now+releaseDelay, false
+		m.releases.batches, m.releases.batchLead, m.releases.hasNewBatch = now+release.Delay, release.GetMaxLead(), false
 	}
 }
 
 // mayTakeBatches keeps new batches out of the second block of a release, where they would need a third round.
+// That saves no round if a pair of rounds lasts until the next release, as it does across sites.
 func (m *Pool) mayTakeBatches(now time.Duration) bool {
-	return m.releases.batches-now <= timing.MaxReleaseLead
+	return m.releases.batches-now <= max(m.releases.batchLead, 2*m.releases.roundDelay)
 }
 
 // GetReleaseTime returns the time from which the queued items start a round, or consensus.NoDeadline if there are none.

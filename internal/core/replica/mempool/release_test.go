@@ -18,7 +18,7 @@ func TestVoteWaitsForItsReleaseUnlessItIsLate(t *testing.T) {
 	} {
 		var pool Pool
 		for _, delay := range []time.Duration{releaseDelay, timing.MaxReleaseLead / 2} {
-			pool.AddVote(now, delay, []byte{1})
+			pool.AddVote(now, timing.Release{Delay: delay, Interval: timing.ReleaseInterval}, []byte{1})
 			require.Equal(t, expected, pool.GetReleaseTime(), "releaseDelay %v", releaseDelay)
 		}
 	}
@@ -29,11 +29,23 @@ func TestLaterBatchesDoNotPostponeARelease(t *testing.T) {
 	config := consensus.NewConfig(4, 0)
 	for index := range 3 {
 		require.NoError(t, pool.AddClientItem(&wire.Item{Kind: &wire.Item_Submissions{Submissions: &wire.SubmissionBatch{}}}, true))
-		pool.ScheduleBatches(time.Duration(index), timing.ReleaseInterval)
+		pool.ScheduleBatches(time.Duration(index), timing.Release{Delay: timing.ReleaseInterval, Interval: timing.ReleaseInterval})
 		require.Equal(t, timing.ReleaseInterval, pool.GetReleaseTime())
 	}
 	require.Empty(t, pool.TakePayload(0, config, config.MaxBlockCost))
 	require.NoError(t, pool.AddClientItem(&wire.Item{Kind: &wire.Item_Admin{Admin: &wire.SignedAdminCommand{}}}, true))
 	require.Zero(t, pool.GetReleaseTime(), "an admin command waits for no release")
 	require.Len(t, pool.TakePayload(timing.ReleaseInterval-timing.MaxReleaseLead, config, config.MaxBlockCost), 4)
+}
+
+func TestBatchWaitsForItsReleaseOnlyIfThatSavesARound(t *testing.T) {
+	const interval = timing.ReleaseInterval / 2
+	config := consensus.NewConfig(4, 0)
+	for roundDelay, expectedCount := range map[time.Duration]int{10 * time.Millisecond: 0, 80 * time.Millisecond: 1} {
+		var pool Pool
+		require.NoError(t, pool.AddClientItem(&wire.Item{Kind: &wire.Item_Submissions{Submissions: &wire.SubmissionBatch{}}}, true))
+		pool.ScheduleBatches(0, timing.Release{Delay: interval - time.Millisecond, Interval: interval})
+		pool.StartBlock(roundDelay)
+		require.Len(t, pool.TakePayload(0, config, config.MaxBlockCost), expectedCount, "roundDelay %v", roundDelay)
+	}
 }

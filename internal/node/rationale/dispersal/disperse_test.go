@@ -63,3 +63,17 @@ func TestSealPrecedesTheReleaseByTheRecentDispersalTime(t *testing.T) {
 	now = now.Add(time.Minute)
 	require.Equal(t, now, s.addReply(now), "the load has ended")
 }
+
+func TestHighReplyRateHalvesTheWaitForASeal(t *testing.T) {
+	for repliesPerSecond, expectedWait := range map[int]time.Duration{100: timing.ReleaseInterval, 250: timing.ReleaseInterval / 2} {
+		var s schedule
+		var longestWait time.Duration
+		for index := range 10 * repliesPerSecond {
+			now := time.Unix(1000, 0).Add(time.Duration(index) * time.Second / time.Duration(repliesPerSecond))
+			if wait := s.addReply(now).Sub(now); index >= 5*repliesPerSecond {
+				longestWait = max(longestWait, wait)
+			}
+		}
+		require.InDelta(t, expectedWait, longestWait, float64(10*time.Millisecond), "repliesPerSecond %d", repliesPerSecond)
+	}
+}

@@ -13,6 +13,9 @@ const (
 	decayTime = 2 * time.Second
 	// minPacedReplyCount is the decayed count of replies from which rounds would run without a pause.
 	minPacedReplyCount = 4
+	// From shortIntervalReplyCount, which is 150 replies a second, releases are twice as frequent. Their fixed
+	// cost is then under a tenth of that of the claims. See journal/wait-across-sites.md.
+	shortIntervalReplyCount = 300
 	// leadStep quantizes the lead of a seal, so that most authors seal at the same instant.
 	leadStep = 25 * time.Millisecond
 )
@@ -27,7 +30,7 @@ func (d decayingValue) getValue(now time.Time) float64 {
 	return d.value * math.Exp(-float64(now.Sub(d.updateTime))/float64(decayTime))
 }
 
-// schedule aligns the work of a busy committee to the multiples of timing.ReleaseInterval on the wall clock.
+// schedule aligns the work of a busy committee to the multiples of the release interval on the wall clock.
 // Each author seals its segments just early enough for its votes to be ready then. All authors thus share one
 // fsync of each holder, one pair of rounds and one checkpoint. Clocks that disagree lose only that sharing.
 type schedule struct {
@@ -42,8 +45,8 @@ func (s *schedule) addReply(now time.Time) (sealTime time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.replyCount = decayingValue{s.replyCount.getValue(now) + 1, now}
-	lead := min(time.Duration(1.25*s.peakDuration.getValue(now)).Truncate(leadStep)+leadStep, timing.MaxReleaseLead)
-	return now.Add(s.computeDelayLocked(now, lead))
+	lead := time.Duration(1.25*s.peakDuration.getValue(now)).Truncate(leadStep) + leadStep
+	return now.Add(s.computeReleaseLocked(now, lead).Delay)
 }
 
 func (s *schedule) recordDispersal(now time.Time, duration time.Duration) {
@@ -52,18 +55,24 @@ func (s *schedule) recordDispersal(now time.Time, duration time.Duration) {
 	s.peakDuration = decayingValue{max(s.peakDuration.getValue(now), float64(min(duration, timing.MaxReleaseLead))), now}
 }
 
-// computeDelayLocked returns the time until the next instant that precedes a release by lead, or 0 at a low rate.
-func (s *schedule) computeDelayLocked(now time.Time, lead time.Duration) time.Duration {
-	if s.replyCount.getValue(now) < minPacedReplyCount {
-		return 0
+// computeReleaseLocked returns the next instant that precedes a release by lead, or by its maximum lead if that is less.
+// It returns the zero value at a low rate.
+func (s *schedule) computeReleaseLocked(now time.Time, lead time.Duration) timing.Release {
+	release := timing.Release{Interval: timing.ReleaseInterval}
+	switch replyCount := s.replyCount.getValue(now); {
+	case replyCount < minPacedReplyCount:
+		return timing.Release{}
+	case replyCount >= shortIntervalReplyCount:
+		release.Interval /= 2
 	}
-	shifted := now.Add(lead)
-	return timing.ReleaseInterval - shifted.Sub(shifted.Truncate(timing.ReleaseInterval))
+	shifted := now.Add(min(lead, release.GetMaxLead()))
+	release.Delay = release.Interval - shifted.Sub(shifted.Truncate(release.Interval))
+	return release
 }
 
-// GetReleaseDelay returns the time until the node's next votes should be proposed, or 0 while replies are rare.
-func (s *Disperser) GetReleaseDelay() time.Duration {
+// GetNextRelease returns when the node's next votes should be proposed, or the zero value while replies are rare.
+func (s *Disperser) GetNextRelease() timing.Release {
 	s.schedule.mutex.Lock()
 	defer s.schedule.mutex.Unlock()
-	return s.schedule.computeDelayLocked(time.Now(), 0)
+	return s.schedule.computeReleaseLocked(time.Now(), 0)
 }
