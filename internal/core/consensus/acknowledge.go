@@ -54,8 +54,8 @@ func (c *Core) NextAcknowledgement(now time.Duration) *block.Acknowledgement {
 	return nil
 }
 
-// computeAcknowledgementDelay grows above 30 replicas, whose blocks take longer to verify. Each late block
+// computeAcknowledgementDelay grows above 36 replicas, whose blocks take longer to verify. Each late block
 // gets an acknowledgement of its own, whose verification makes the blocks of the next round later still.
 func (c *Config) computeAcknowledgementDelay() time.Duration {
-	return timing.AcknowledgementDelay * time.Duration(max(1, (c.ReplicaCount-19)/6))
+	return max(timing.AcknowledgementDelay, 10*time.Millisecond*time.Duration((c.ReplicaCount-19)/6))
 }

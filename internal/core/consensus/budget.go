@@ -6,7 +6,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lorvane/quorate/internal/core/rules"
-	"github.com/lorvane/quorate/internal/core/timing"
 	"github.com/lorvane/quorate/internal/protocol/block"
 )
 
@@ -28,6 +27,7 @@ const (
 	ownRefundRounds = 16
 	// exclusionDelayRounds covers the blocks that a replica signs before it executes its own exclusion.
 	exclusionDelayRounds = 8
+	minBudgetRetryDelay  = 10 * time.Millisecond
 )
 
 func (c *Config) computePayloadCost(items [][]byte) (cost int) {
@@ -129,7 +129,7 @@ func (c *Core) computeBudgetTime(now time.Duration, state *roundState, author in
 		return now
 	}
 	// The deficit can persist while the buckets are full, so a small one must not cause a busy loop.
-	retryTime := now + max(time.Duration(deficit)*time.Second/time.Duration(c.config.CeilingCostPerSecond), timing.AcknowledgementDelay)
+	retryTime := now + max(time.Duration(deficit)*time.Second/time.Duration(c.config.CeilingCostPerSecond), minBudgetRetryDelay)
 	if state.round > c.quorumRound {
 		return min(retryTime, state.openTime+time.Duration(deficit)*time.Second/time.Duration(c.config.CostPerSecond))
 	}

@@ -111,7 +111,7 @@ func TestIncompleteRoundOutlastsAnyDeficit(t *testing.T) {
 	for f.certifyAcknowledged()[1] == 0 && f.now < time.Minute {
 		f.now = min(f.GetDeadline(f.now), time.Minute)
 	}
-	require.InDelta(t, 2.755, f.now.Seconds(), 0.01)
+	require.InDelta(t, 2.745, (f.now - timing.AcknowledgementDelay).Seconds(), 0.01)
 }
 
 // Replica 1 has unlimited refunds, and sends 400 KiB in every round.

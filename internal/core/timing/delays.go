@@ -18,8 +18,9 @@ const (
 	// between two requests to one peer. The parent or its acknowledgements are usually in flight.
 	FetchDelay = 10 * time.Millisecond
 	// AcknowledgementDelay is how long an acknowledgement waits for the last blocks of its round, so
-	// that one signature, one fsync and one broadcast usually cover all of them.
-	AcknowledgementDelay = 10 * time.Millisecond
+	// that one signature, one fsync and one broadcast usually cover all of them. It exceeds the jitter of a busy
+	// machine, because a block that misses it is certified late, and can leave its slot undecided for two more rounds.
+	AcknowledgementDelay = 25 * time.Millisecond
 	// ReleaseInterval is the longest time between the instants at which the replicas of a busy committee propose
 	// their new items. A submission waits for one, and a reply for the seal that precedes one.
 	ReleaseInterval = 200 * time.Millisecond

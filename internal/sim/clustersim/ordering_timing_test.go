@@ -235,3 +235,19 @@ func TestSlowEmptyResponsesDoNotKeepDissentersBehind(t *testing.T) {
 	require.LessOrEqual(t, result.MaxWait, waitLimit)
 	require.Less(t, catchUpTime, answerWindow/2)
 }
+
+// On busy machines the blocks of one round arrive tens of milliseconds apart. Each that misses the
+// acknowledgement of its round can leave its slot undecided, which delays the commit by two rounds.
+func TestJitterOfBusyMachinesSeldomDelaysACommit(t *testing.T) {
+	t.Parallel()
+	requireOnlyCommits(t, 2*time.Millisecond, func(r *timedRun) {
+		r.parameters.maxSyncDelay = 40 * time.Millisecond
+		r.runLoad(peakClaimInterval, 8*time.Second, approveQuickly)
+		r.runFor(time.Second)
+		var totalDelay time.Duration
+		for _, c := range r.claims {
+			totalDelay += c.admissionDelay
+		}
+		require.Less(t, totalDelay/time.Duration(len(r.claims)), 215*time.Millisecond)
+	})
+}
