@@ -82,8 +82,12 @@ func (c *Core) isBlockAwaited(author int) bool {
 
 // isLeaderAwaited reports whether the next proposal still waits for the leader of the quorum round.
 // That leader matters only as the anchor of a slot that is undecided two or more rounds earlier.
+// No timeout would bring the block of a peer that exceeds the lag limit.
 func (c *Core) isLeaderAwaited() bool {
 	leader := c.getLeader(c.quorumRound)
+	if leader != c.config.Self && c.exceedsLagLimit(c.authorProgress[leader].round) {
+		return false
+	}
 	return c.countUndecidedRounds() > anchorDistance && !c.disconnected.Contains(leader) && c.isBlockAwaited(leader)
 }
 

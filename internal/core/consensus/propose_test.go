@@ -65,6 +65,7 @@ func TestOnlyAnAnchorIsAwaited(t *testing.T) {
 		"f+1 omit the leader": {omitLeader(1, 2), 0},
 		"disconnected leader": {func(f *fixture) { f.SetConnected(3, false) }, config.MinRoundInterval},
 		"excluded leader":     {func(f *fixture) { f.SetExcluded(3, true) }, config.MinRoundInterval},
+		"lagging leader":      {func(f *fixture) { f.config.GarbageDepth, f.authorProgress[3] = 2, authorProgress{round: 1} }, config.MinRoundInterval},
 		"failed anchor": {func(f *fixture) {
 			f.RestrictSigning(4, 0)
 			f.addRound(4, 0b0111, 0b0111)
