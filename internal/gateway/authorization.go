@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"math"
@@ -16,6 +17,9 @@ import (
 	"github.com/lorvane/quorate/internal/gateway/api"
 	"github.com/lorvane/quorate/verify"
 )
+
+// minTokenReadInterval separates the reads of a token whose requests overlap.
+const minTokenReadInterval = 4 * time.Millisecond
 
 // authenticateCaller returns the token that the value of an Authorization header holds. timeout bounds the read of the directory.
 func (h *handler) authenticateCaller(authorization string, timeout time.Duration) (deployment.Token, error) {
@@ -43,8 +47,20 @@ func (h *handler) authenticateCaller(authorization string, timeout time.Duration
 	return deployment.Token{}, h.reportDirectoryFailure(err)
 }
 
+// findToken shares one read of the directory among the concurrent calls with secret. That read begins after
+// each of them, so a change of the directory applies to the next call.
 func (h *handler) findToken(secret string, timeout time.Duration) (deployment.Token, error) {
-	return stallguard.RunWithTimeout(&h.directoryGuard, timeout, func() (deployment.Token, error) { return h.tokens.FindToken(secret) })
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	// The duration of a comparison of digests reveals nothing about a secret.
+	digest := sha256.Sum256([]byte(secret))
+	token, err := h.tokenReads.Read(ctx, string(digest[:]), func(context.Context) (deployment.Token, error) {
+		return stallguard.RunWithTimeout(&h.directoryGuard, max(timeout, h.readTimeout), func() (deployment.Token, error) { return h.tokens.FindToken(secret) })
+	})
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = fmt.Errorf("%w within %v", stallguard.ErrStalled, timeout)
+	}
+	return token, err
 }
 
 // reportDirectoryFailure logs cause, which names files of the gateway, and returns the error for an unknown caller.

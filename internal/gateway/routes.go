@@ -37,6 +37,7 @@ type handler struct {
 	monitor        *console.Monitor
 	index          *report.Index // nil with Options.DisablesReports
 	tokens         deployment.TokenStore
+	tokenReads     combiner.SharedReads[deployment.Token]
 	directoryGuard stallguard.Guard
 	directory      string
 	accessLogGuard stallguard.Guard

@@ -4,11 +4,15 @@ import (
 	"context"
 	"math"
 	"sync"
+	"time"
 )
 
 // SharedReads runs one read for all concurrent callers with the same key. Unlike with singleflight, a caller gets only
 // a read that began after its call, so sharing returns nothing stale. The zero value is ready for concurrent use.
 type SharedReads[Reply any] struct {
+	// MinInterval is the minInterval of New for each key.
+	MinInterval time.Duration
+
 	mutex  sync.Mutex
 	groups map[string]*readGroup[Reply]
 }
@@ -37,7 +41,7 @@ func (s *SharedReads[Reply]) joinGroup(key string) *readGroup[Reply] {
 	}
 	if s.groups[key] == nil {
 		ctx, cancel := context.WithCancel(context.Background())
-		s.groups[key] = &readGroup[Reply]{cancelReads: cancel, calls: New(math.MaxInt, 0, func(calls []*Call[readFunc[Reply], Reply]) {
+		s.groups[key] = &readGroup[Reply]{cancelReads: cancel, calls: New(math.MaxInt, s.MinInterval, func(calls []*Call[readFunc[Reply], Reply]) {
 			reply, err := calls[0].Request(ctx)
 			for _, call := range calls {
 				call.Finish(reply, err)
