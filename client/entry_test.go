@@ -1,7 +1,9 @@
 package client
 
 import (
+	"context"
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -9,6 +11,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"github.com/lorvane/quorate/client/internal/submission"
 )
@@ -52,5 +55,28 @@ func TestBurstIsSpreadEvenlyOverAQuorumOfEntryNodes(t *testing.T) {
 		require.Len(t, usedCounts, quorum)
 		require.Equal(t, slices.Repeat([]int32{deliveriesPerNode}, quorum-1), usedCounts[:quorum-1])
 		require.LessOrEqual(t, usedCounts[quorum-1], int32(deliveriesPerNode+1))
+	})
+}
+
+func TestSubmissionsAndTheLogUseTheNodesOfTheSameSite(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		const firstNearIndex = replicaCount - faultLimit - 1
+		f := newFixture(t)
+		var farCallCount atomic.Int32
+		c := f.newClient(clientKey, Options{}, grpc.WithChainUnaryInterceptor(func(
+			ctx context.Context, method string, request, reply any, channel *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
+		) error {
+			if slices.ContainsFunc(f.nodes[:firstNearIndex], func(n *fakeNode) bool { return strings.HasSuffix(channel.Target(), n.address) }) {
+				if name := path.Base(method); name == "Submit" || name == "ReadLog" {
+					farCallCount.Add(1)
+				}
+				time.Sleep(80 * time.Millisecond)
+			}
+			return invoke(ctx, method, request, reply, channel, options...)
+		}))
+		for index := range 20 {
+			f.decideClaim(c, newClaim(fmt.Sprint("C", index)))
+		}
+		require.Zero(t, farCallCount.Load())
 	})
 }

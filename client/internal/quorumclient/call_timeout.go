@@ -19,7 +19,23 @@ func (n *Node) measureCall(
 	if isSlow := time.Since(start) >= slowCallDuration; isSlow || err == nil {
 		n.wasLastCallSlow.Store(isSlow)
 	}
+	if err == nil {
+		n.recordRoundTrip(time.Since(start))
+	}
 	return err
+}
+
+func (n *Node) recordRoundTrip(duration time.Duration) {
+	for sample := max(int64(duration), 1); ; {
+		if least := n.minRoundTrip.Load(); least != 0 && least <= sample || n.minRoundTrip.CompareAndSwap(least, sample) {
+			return
+		}
+	}
+}
+
+// getSiteDelay returns the shortest call of the current connection, rounded down so that it is 0 within a site.
+func (n *Node) getSiteDelay() time.Duration {
+	return time.Duration(n.minRoundTrip.Load()).Truncate(2 * latencyTolerance)
 }
 
 // getReadCallTimeout exceeds CallTimeout only while more than f nodes are slow, so that no quorum answers within it.

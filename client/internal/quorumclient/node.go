@@ -43,6 +43,9 @@ type Node struct {
 	// archiveWatermark is likewise that of the last report, and nil before the first.
 	archiveWatermark atomic.Pointer[wire.ArchiveWatermark]
 
+	// minRoundTrip is the nanoseconds of the shortest successful call since the last Watch stream ended, or 0.
+	minRoundTrip atomic.Int64
+
 	// hasConfirmedLog holds from the success of confirmLog until the Watch stream ends. unconfirmed is
 	// the checkpoint that the node has seen and not yet reached.
 	hasConfirmedLog atomic.Bool
@@ -106,6 +109,7 @@ func (n *Node) dialReplica(membership *cluster.Membership) error {
 func (n *Node) receiveNotifications(ctx context.Context, service rpc.ClientServiceClient) error {
 	c := n.Committee
 	defer n.hasConfirmedLog.Store(false)
+	defer n.minRoundTrip.Store(0)
 	if err := n.confirmLog(ctx); err != nil {
 		return err
 	}

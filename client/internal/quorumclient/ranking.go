@@ -130,10 +130,16 @@ func (r *Ranking) ListBestNodes(excluded replicaset.Set, maxCount int) []*Node {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	ranked := cmp.Or(responsive, unresponsive).RankMembers(r.firstIndex-1, func(index int) time.Duration { return r.scores[index] })
+	ranked := cmp.Or(responsive, unresponsive).RankMembers(r.firstIndex-1, r.computeCostLocked)
 	best := make([]*Node, min(maxCount, len(ranked)))
 	for position := range best {
 		best[position] = r.committee.nodes[ranked[position]]
 	}
 	return best
+}
+
+// computeCostLocked prefers the nodes of the client's site. A score cannot show them, because the wait for
+// a commit hides the round trip, and only the nodes in use have samples. Demoted nodes keep their order.
+func (r *Ranking) computeCostLocked(index int) time.Duration {
+	return max(r.scores[index], min(r.scores[index]+r.committee.nodes[index].getSiteDelay(), minDemotedScore))
 }
