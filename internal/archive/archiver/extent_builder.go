@@ -39,6 +39,8 @@ type extentBuilder struct {
 	source     Source
 	committee  int
 	compressor *archive.Compressor
+	// encodeSlots has an element for each running encodeParts. More calls than processors would only need more buffers.
+	encodeSlots chan struct{}
 }
 
 // needsOnlyNodes reports whether the slot is absent, or is intact by its index and lacks votes of a closed tally.
@@ -85,7 +87,11 @@ func (b *extentBuilder) buildExtents(ctx context.Context, rationales *client.Rat
 	var parts sync.WaitGroup
 	for first := 0; first < len(updates); first += partExtentCount {
 		end := min(first+partExtentCount, len(updates))
-		parts.Go(func() { b.encodeParts(updates[first:end], bundles[first:end], extents[first:end]) })
+		b.encodeSlots <- struct{}{}
+		parts.Go(func() {
+			defer func() { <-b.encodeSlots }()
+			b.encodeParts(updates[first:end], bundles[first:end], extents[first:end])
+		})
 	}
 	parts.Wait()
 	return extents

@@ -2,6 +2,7 @@ package archiver
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -69,7 +70,7 @@ type extentCache struct {
 
 func newExtentCache(source Source, committee, writerCount int) *extentCache {
 	return &extentCache{
-		builder:    extentBuilder{source: source, committee: committee, compressor: new(archive.Compressor)},
+		builder:    extentBuilder{source: source, committee: committee, compressor: new(archive.Compressor), encodeSlots: make(chan struct{}, runtime.GOMAXPROCS(0))},
 		rationales: source.NewRationaleReader(committee, replyCacheBytes, decodeSegment, codec.SplitSegment), fetchSlots: semaphore.NewWeighted(maxConcurrentFetches),
 		extents: map[extentKey]*sharedExtent{}, cursors: make([][depthComplete + 1]uint64, writerCount),
 	}
