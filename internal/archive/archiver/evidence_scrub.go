@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/internal/archive"
@@ -112,15 +113,17 @@ func (w *writer) findMissingKeys(ctx context.Context, pack *archive.Pack) (map[s
 	for _, digest := range pack.Policies {
 		keys = append(keys, archive.GetPolicyKey(w.committee, digest))
 	}
+	var mutex sync.Mutex
 	missingKeys := map[string]bool{}
-	for _, key := range keys {
-		if exists, err := w.objects.HasObject(ctx, key); err != nil {
-			return nil, err
-		} else if !exists {
+	return missingKeys, runConcurrently(ctx, keys, func(ctx context.Context, key string) error {
+		exists, err := w.objects.HasObject(ctx, key)
+		mutex.Lock()
+		defer mutex.Unlock()
+		if err == nil && !exists {
 			missingKeys[key] = true
 		}
-	}
-	return missingKeys, nil
+		return err
+	})
 }
 
 // hasFillableGap is cheap for the evicted claims of a replica that withholds its rationales, which can be all of the log.
