@@ -20,7 +20,7 @@ const (
 	// maxSharedBytes is the extents of 750 claims a second in 6 s. A bucket that lags further fetches its own.
 	maxSharedBytes = 512 << 20
 	maxSharedAge   = time.Minute
-	// maxConcurrentFetches sustains 2,000 claims a second while a pack takes 1 s. Each holds about 70 MB of rationales.
+	// maxConcurrentFetches sustains 2,000 claims a second while a pack takes 1 s. Each holds about maxFillBytes.
 	maxConcurrentFetches = 8
 )
 
@@ -55,9 +55,9 @@ type extentBatch struct {
 // extentCache builds each extent once for all buckets of a committee, and keeps it until each has stored it. A build sends no
 // request to a bucket, and nothing waits for space, so no bucket delays another.
 type extentCache struct {
-	builder    extentBuilder
-	rationales *client.RationaleReader
-	fetchSlots *semaphore.Weighted
+	builder                       extentBuilder
+	rationales                    *client.RationaleReader
+	fetchSlots, laggingFetchSlots *semaphore.Weighted
 
 	mutex   sync.Mutex
 	extents map[extentKey]*sharedExtent
@@ -71,7 +71,8 @@ type extentCache struct {
 func newExtentCache(source Source, committee, writerCount int) *extentCache {
 	return &extentCache{
 		builder:    extentBuilder{source: source, committee: committee, compressor: new(archive.Compressor), encodeSlots: make(chan struct{}, runtime.GOMAXPROCS(0))},
-		rationales: source.NewRationaleReader(committee, replyCacheBytes, decodeSegment, codec.SplitSegment), fetchSlots: semaphore.NewWeighted(maxConcurrentFetches),
+		rationales: source.NewRationaleReader(committee, replyCacheBytes, decodeSegment, codec.SplitSegment),
+		fetchSlots: semaphore.NewWeighted(maxConcurrentFetches), laggingFetchSlots: semaphore.NewWeighted(maxConcurrentFetches),
 		extents: map[extentKey]*sharedExtent{}, cursors: make([][depthComplete + 1]uint64, writerCount),
 	}
 }
@@ -94,12 +95,13 @@ func (c *extentCache) hasExtent(key extentKey) bool {
 func (c *extentCache) getExtents(ctx context.Context, edit *packEdit, updates []*slotUpdate) ([]*sharedExtent, error) {
 	extents, own, ownUpdates, isLagging := c.reserveExtents(edit, updates)
 	if len(ownUpdates) > 0 {
-		// A reader admits no reply that it has already supplied, so a second pass over the log needs a reader of its own.
-		rationales := c.rationales
+		// A second pass over the log has its own queue, so that it does not delay the first. It has its own reader too,
+		// because a reader caches no reply that it has already supplied.
+		rationales, fetchSlots := c.rationales, c.fetchSlots
 		if isLagging {
-			rationales = edit.rationales
+			rationales, fetchSlots = edit.rationales, c.laggingFetchSlots
 		}
-		c.finishBatch(own, c.buildExtents(ctx, rationales, ownUpdates))
+		c.finishBatch(own, c.buildExtents(ctx, rationales, fetchSlots, ownUpdates))
 	}
 	for _, extent := range extents {
 		select {
@@ -140,11 +142,11 @@ func (c *extentCache) reserveExtents(edit *packEdit, updates []*slotUpdate) (ext
 }
 
 // buildExtents starts the builds in the order of the calls, which keeps the replies that await their decisions few.
-func (c *extentCache) buildExtents(ctx context.Context, rationales *client.RationaleReader, updates []*slotUpdate) []encodedExtent {
-	if err := c.fetchSlots.Acquire(ctx, 1); err != nil {
+func (c *extentCache) buildExtents(ctx context.Context, rationales *client.RationaleReader, fetchSlots *semaphore.Weighted, updates []*slotUpdate) []encodedExtent {
+	if err := fetchSlots.Acquire(ctx, 1); err != nil {
 		return slices.Repeat([]encodedExtent{{err: err}}, len(updates))
 	}
-	defer c.fetchSlots.Release(1)
+	defer fetchSlots.Release(1)
 	return c.builder.buildExtents(ctx, rationales, updates)
 }
 
