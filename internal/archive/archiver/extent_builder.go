@@ -2,10 +2,12 @@ package archiver
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
@@ -15,8 +17,12 @@ import (
 	"github.com/lorvane/quorate/verify"
 )
 
-// partExtentCount splits a pack into parts of about 7 MB, which are encoded and uploaded concurrently.
-const partExtentCount = 64
+const (
+	// partExtentCount splits a pack into parts of about 7 MB, which are encoded and uploaded concurrently.
+	partExtentCount = 64
+	// maxFillBytes limits the decoded rationales of a build. It exceeds those of a pack with 13 rationales of 20 KB for each claim.
+	maxFillBytes = 80 << 20
+)
 
 // partBuffers holds the buffers in which parts grow.
 var partBuffers = sync.Pool{New: func() any { return new(make([]byte, 0, partExtentCount*typicalExtentBytes)) }}
@@ -41,6 +47,8 @@ type extentBuilder struct {
 	compressor *archive.Compressor
 	// encodeSlots has an element for each running encodeParts. More calls than processors would only need more buffers.
 	encodeSlots chan struct{}
+	// rationaleBytes is the mean size of the last rationales, or 0. No vote states the size of its rationale.
+	rationaleBytes atomic.Int64
 }
 
 // needsOnlyNodes reports whether the slot is absent, or is intact by its index and lacks votes of a closed tally.
@@ -76,7 +84,36 @@ func (b *extentBuilder) buildExtents(ctx context.Context, rationales *client.Rat
 			bundles[position] = nil
 		}
 	}
-	if err := rationales.FillRationales(ctx, slices.Concat(votes...)); err != nil {
+	for first := 0; first < len(updates); {
+		end := first + countFillableRecords(votes[first:], cmp.Or(b.rationaleBytes.Load(), claim.MaxReplyBytes))
+		if err := b.fillAndEncode(ctx, rationales, updates[first:end], bundles[first:end], votes[first:end], extents[first:end]); err != nil {
+			for position := end; position < len(updates); position++ {
+				extents[position].err = fmt.Errorf("fetch the rationales before record %d: %w", updates[position].event.Certificate.Index, err)
+			}
+			break
+		}
+		first = end
+	}
+	return extents
+}
+
+// countFillableRecords returns the length of the prefix of votes whose rationales fit maxFillBytes, and at least 1.
+func countFillableRecords(votes [][]*verify.AuditVote, rationaleBytes int64) int {
+	byteCount := int64(0)
+	for position := range votes {
+		if byteCount += int64(len(votes[position])) * rationaleBytes; byteCount > maxFillBytes {
+			return max(position, 1)
+		}
+	}
+	return len(votes)
+}
+
+// fillAndEncode fetches the rationales of votes, sets extents, and clears bundles and votes. It returns the failure of the fetch.
+func (b *extentBuilder) fillAndEncode(
+	ctx context.Context, rationales *client.RationaleReader, updates []*slotUpdate, bundles []*verify.AuditBundle, votes [][]*verify.AuditVote, extents []encodedExtent,
+) error {
+	err := rationales.FillRationales(ctx, slices.Concat(votes...))
+	if b.measureRationales(slices.Concat(votes...)); err != nil {
 		// The records whose rationales have arrived are stored, so that the next attempt has less to download.
 		for position, update := range updates {
 			if slices.ContainsFunc(votes[position], func(vote *verify.AuditVote) bool { return vote.RationaleUnreachable }) {
@@ -84,6 +121,7 @@ func (b *extentBuilder) buildExtents(ctx context.Context, rationales *client.Rat
 			}
 		}
 	}
+	clear(votes)
 	var parts sync.WaitGroup
 	for first := 0; first < len(updates); first += partExtentCount {
 		end := min(first+partExtentCount, len(updates))
@@ -94,7 +132,21 @@ func (b *extentBuilder) buildExtents(ctx context.Context, rationales *client.Rat
 		})
 	}
 	parts.Wait()
-	return extents
+	return err
+}
+
+func (b *extentBuilder) measureRationales(votes []*verify.AuditVote) {
+	byteCount, rationaleCount := 0, 0
+	for _, vote := range votes {
+		if vote.Rationale != nil {
+			byteCount, rationaleCount = byteCount+len(*vote.Rationale), rationaleCount+1
+		} else if vote.RationaleBytes != nil {
+			byteCount, rationaleCount = byteCount+len(vote.RationaleBytes), rationaleCount+1
+		}
+	}
+	if rationaleCount > 0 {
+		b.rationaleBytes.Store(int64(byteCount/rationaleCount + 1))
+	}
 }
 
 // hasVotesOf reports whether bundle has every vote that stored, which may be nil, lists. The certificate covers the counted

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/mod/sumdb/tlog"
 
+	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/archive"
 	"github.com/lorvane/quorate/internal/archive/bucket"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
@@ -185,4 +187,11 @@ func TestACursorPasses1500RecordsASecondWhilePacksTakeUpTo4Seconds(t *testing.T)
 		require.EqualValues(t, packCount*archive.BundleSize, nextIndex)
 		require.Greater(t, float64(nextIndex)/time.Since(start).Seconds(), 1500.0)
 	})
+}
+
+func TestABuildSplitsAPackOnlyIfItsRationalesAreLarge(t *testing.T) {
+	votes := slices.Repeat([][]*verify.AuditVote{make([]*verify.AuditVote, 13)}, archive.BundleSize)
+	require.Equal(t, archive.BundleSize, countFillableRecords(votes, 21_000))
+	require.Equal(t, 24, countFillableRecords(votes, claim.MaxReplyBytes))
+	require.Equal(t, 1, countFillableRecords(votes, maxFillBytes))
 }
