@@ -34,7 +34,7 @@ const (
 	retryDelay       = time.Second
 	subtreeCacheSize = 4096
 	packLockCount    = 1021
-	// replyCacheBytes holds the replies of 13 replicas to 750 claims a second for the 4 s that a vote precedes its decision.
+	// replyCacheBytes holds the compressed replies of 13 replicas to 1,500 claims a second for the 4 s that a vote precedes its decision.
 	replyCacheBytes = 1 << 30
 )
 

@@ -148,6 +148,10 @@ func (w *writer) reconcileRecent(ctx context.Context, first, end uint64) (uint64
 // reconcileComplete archives what the recent cursor has left, and stops at the first open tally.
 func (w *writer) reconcileComplete(ctx context.Context, first, end uint64) (uint64, followUps, error) {
 	edit, events, err := w.editRange(ctx, first, end, depthComplete, func(edit *packEdit, events []*verify.Event) error {
+		events, err := edit.cutAtOpenTally(ctx, events)
+		if err != nil {
+			return err
+		}
 		return edit.updateSlots(ctx, slices.DeleteFunc(events, func(event *verify.Event) bool { return !edit.findSlot(event).HasGaps() }))
 	})
 	if err != nil {
@@ -158,6 +162,23 @@ func (w *writer) reconcileComplete(ctx context.Context, first, end uint64) (uint
 		events = events[:position]
 	}
 	return first + uint64(len(events)), listFollowUps(events), nil
+}
+
+// cutAtOpenTally returns the events before the first open slot if its tally is still open, and otherwise all. While a replica is
+// down, every tally stays open until its expiry, and each step would list those of a whole window again.
+func (e *packEdit) cutAtOpenTally(ctx context.Context, events []*verify.Event) ([]*verify.Event, error) {
+	position := slices.IndexFunc(events, func(event *verify.Event) bool {
+		slot := e.findSlot(event)
+		return slot != nil && slot.IsOpen
+	})
+	if position < 0 {
+		return events, nil
+	}
+	states, err := e.listStates(ctx, events[position:position+1])
+	if err == nil && states[0].Status == client.AuditOpen {
+		events = events[:position]
+	}
+	return events, err
 }
 
 // reconcileRetention deletes the evidence before the retention horizon, and stops at the first record that keeps its own.
