@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"math"
@@ -168,5 +169,37 @@ func TestUnknownPredecessorRefusesOnlyANewClaim(t *testing.T) {
 		_, err = c.SubmitAmendments(withPredecessor(f.ctx, "A~1"), []*claim.Claim{newClaim("A~2"), newClaim("A~1"), newClaim("A~3")})
 		require.NoError(t, err)
 		require.Equal(t, []string{"A", "A~1", "A~2", "A~3"}, f.listAdmittedIDs())
+	})
+}
+
+// An entry node withholds the batch of the predecessor, and orders it and the first copy of its successor later.
+func TestUnknownPredecessorIsNoRefusalWhileASignedCopyCanFollowThatPredecessor(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		c := f.newClient(clientKey, Options{})
+		f.decideClaim(c, newClaim("A"))
+		first, second := newClaim("A~1"), newClaim("A~2")
+		first.Narrative, second.Narrative = strings.Repeat("x", submission.MaxBatchBytes/2), strings.Repeat("y", submission.MaxBatchBytes/2)
+		var recorder itemRecorder
+		recordItem := recorder.newScript().intercept
+		f.setScript(0, replicaCount, interceptMethod("Submit", func(call scriptedCall) (any, error) {
+			if reply, err := recordItem(call); bytes.Contains(wire.Encode(call.request.(*wire.Item)), []byte(first.Narrative)) {
+				return reply, err
+			}
+			return call.serve()
+		}))
+		firstContext, cancelFirst := context.WithTimeout(f.ctx, time.Second)
+		defer cancelFirst()
+		f.enqueueAll(firstContext, c, first)
+		err := f.enqueueAll(withPredecessor(f.ctx, first.ID), c, second)[0].WaitAdmitted()
+		require.Equal(t, []string{"A"}, f.listAdmittedIDs())
+
+		f.mutex.Lock()
+		for _, item := range slices.Concat(recorder.listItems(), recorder.listItems()) {
+			f.commitLocked([][][]byte{{wire.Encode(item)}})
+		}
+		f.mutex.Unlock()
+		require.Equal(t, []string{"A", "A~1", "A~2"}, f.listAdmittedIDs())
+		require.ErrorIs(t, err, ErrUnavailable)
 	})
 }

@@ -1,6 +1,7 @@
 package submission
 
 import (
+	"bytes"
 	"context"
 	"math"
 	"slices"
@@ -55,6 +56,9 @@ type submission struct {
 	isAttemptTaken bool
 	// wasChained is set once the submission has been signed with a predecessor.
 	wasSigned, wasChained bool
+	// chainedHead is the last such predecessor, and hasOtherChainedHead is set if an earlier one differs. The history may reach that one later.
+	chainedHead         []byte
+	hasOtherChainedHead bool
 	// isFinished is set once the caller's answer is fixed. The submission is never signed again.
 	isFinished bool
 	// hasFailed is set if that answer is an error, or that of a direct or indirect dependency is.
@@ -165,7 +169,7 @@ func (h *history) startRun(limits runLimits) {
 		isChainComplete = isChainComplete && expectsAdmission
 		byteCount += s.getByteCount()
 		s.link = &link{submission: s, predecessor: head, token: s.getSignedToken(), options: wire.SubmissionOptions{PredecessorID: s.predecessorID, IsBulk: limits.isBulk}}
-		s.wasSigned, s.wasChained = true, s.wasChained || len(head) > 0
+		s.recordSigning(head)
 		if expectsAdmission {
 			successor := signing.AdvanceHistoryHead(head, s.digest)
 			head = successor[:]
@@ -178,6 +182,13 @@ func (h *history) startRun(limits runLimits) {
 		}
 	}
 	h.unresolvedCount = len(h.run)
+}
+
+func (s *submission) recordSigning(head []byte) {
+	if s.wasSigned = true; len(head) > 0 {
+		s.hasOtherChainedHead = s.hasOtherChainedHead || s.wasChained && !bytes.Equal(s.chainedHead, head)
+		s.wasChained, s.chainedHead = true, head
+	}
 }
 
 // expectsAdmission reports whether the ledger can admit s as a new attempt after head. Leaving

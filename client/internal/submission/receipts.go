@@ -182,6 +182,8 @@ func (b *Submitter) applyRefusalLocked(l *link, receipt *wire.Receipt) {
 		b.signAgainLocked(l)
 	case code == CodeUnknownOriginal && s.wasChained:
 		b.failLocked(s, quorumclient.NewUnavailableError(errors.New("the original claim is not admitted, and its signed submission may still be")))
+	case code == CodeUnknownPredecessor && s.hasOtherChainedHead:
+		b.failLocked(s, quorumclient.NewUnavailableError(errors.New("the named predecessor is not admitted, and a signed copy of this submission may still follow it")))
 	case code == CodeUnknownOriginal && s.predecessorID != "":
 		b.failLocked(s, &ConflictError{Code: CodeUnknownPredecessor})
 	case receipt.Field == "token_name", receipt.Field == "resolution":
