@@ -24,8 +24,8 @@ const (
 	maxQueuedReceipts = 1024
 	// maxUnreadResults bounds the results of single submissions in all queues of one key.
 	maxUnreadResults = 1 << 20
-	// maxNotificationResults ends a notification; its last batch receipt may exceed it.
-	maxNotificationResults = 1 << 13
+	// maxNotificationResults and maxNotificationBytes end a notification; its last batch receipt may exceed them.
+	maxNotificationResults, maxNotificationBytes = 1 << 13, 1 << 20
 )
 
 // sessions routes the ledger's receipts to Watch streams, by client key and session number.
@@ -44,10 +44,10 @@ type receiptQueue struct {
 
 // takeReceipts returns first, which the caller has received, and further receipts for one notification.
 func (q *receiptQueue) takeReceipts(first *wire.BatchReceipt) []*wire.BatchReceipt {
-	taken, resultCount := []*wire.BatchReceipt{first}, len(first.Receipts)
-	for len(q.receipts) > 0 && resultCount < maxNotificationResults {
+	taken, resultCount, byteCount := []*wire.BatchReceipt{first}, len(first.Receipts), first.SizeVT()
+	for len(q.receipts) > 0 && resultCount < maxNotificationResults && byteCount < maxNotificationBytes {
 		next := <-q.receipts
-		taken, resultCount = append(taken, next), resultCount+len(next.Receipts)
+		taken, resultCount, byteCount = append(taken, next), resultCount+len(next.Receipts), byteCount+next.SizeVT()
 	}
 	q.budget.Release(int64(resultCount))
 	return taken

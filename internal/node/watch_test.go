@@ -1,6 +1,8 @@
 package node
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -38,4 +40,18 @@ func TestUnreadReceiptsAreBoundedForEachKey(t *testing.T) {
 	unregisterStalled()
 	deliverBatches("A", 2)
 	require.Equal(t, maxUnreadResults/batchSize, len(sameKey.receipts))
+}
+
+func TestNotificationOfAFullQueueIsWithinTheBoundsOfItsReader(t *testing.T) {
+	for _, test := range []struct{ resultCount, detailBytes int }{{1, 90_000}, {1, 0}, {8, 0}, {500, 0}, {1000, 0}} {
+		var s sessions
+		queue, _, err := s.registerSession("A", 1)
+		require.NoError(t, err)
+		results := slices.Repeat([]*wire.Receipt{{Status: wire.AdmissionStatus_ADMISSION_STATUS_ADMITTED, Detail: strings.Repeat("x", test.detailBytes)}}, test.resultCount)
+		for range maxQueuedReceipts {
+			s.deliverReceipts([]ledger.ClientReceipt{{ClientKey: []byte("A"), BatchReceipt: &wire.BatchReceipt{Session: 1, Receipts: results}}})
+		}
+		_, err = wire.Decode(wire.Encode(&wire.Notification{Receipts: queue.takeReceipts(<-queue.receipts)}), &wire.Notification{})
+		require.NoError(t, err, "%+v", test)
+	}
 }
