@@ -69,6 +69,12 @@ func (v *View) VerifyEvidence(ctx context.Context) (EvidenceSummary, error) {
 
 func (v *View) verifyEvidence(ctx context.Context, checkFurther func(context.Context, []checkedRecord) error) (_ EvidenceSummary, err error) {
 	check := &evidenceCheck{view: v, reader: NewEvidenceReader(v.objects, v.Committee), checkFurther: checkFurther}
+	// A corrupt cursor stops an archiver's task and the eviction.
+	for _, name := range []string{RecentCursor, RetentionCursor} {
+		if _, err := ReadCursor(ctx, v.objects, v.Committee, v.Generation, name); err != nil {
+			return EvidenceSummary{}, err
+		}
+	}
 	if check.completeIndex, err = ReadCursor(ctx, v.objects, v.Committee, v.Generation, CompleteCursor); err != nil {
 		return EvidenceSummary{}, err
 	}

@@ -53,7 +53,7 @@ type packScrubber func(ctx context.Context, first, end uint64) (hasRead bool, _ 
 func (w *writer) scrubPacks(ctx context.Context, cursorName string, limit uint64, maxReadCount int, scrub packScrubber) error {
 	key := archive.GetCursorKey(w.committee, w.generation, cursorName)
 	cursor, version, err := archive.ReadJSON[archive.Cursor](ctx, w.objects, key)
-	if ignoreError(err, bucket.ErrNotFound) != nil {
+	if err != nil && !archive.IsDamage(err) {
 		return err
 	}
 	next, err := w.scrubRange(ctx, archive.GetBundleStart(cursor.NextIndex), limit, maxReadCount, scrub)

@@ -88,3 +88,19 @@ func TestDroppingAHungBucketDoesNotStopTheOther(t *testing.T) {
 	submitClaims(t, c.Cluster, 1, claimCount-1)
 	waitUntilComplete(t, c.Cluster, c.buckets[0], allIntact)
 }
+
+func TestCorruptCursorFailsTheVerificationAndIsRepaired(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	c := startDirectoryCluster(t, 1, 4)
+	submitClaims(t, c.Cluster, 0, 1)
+	c.runArchiver(c.NewClient(), archive.EvidenceSummary{IntactCount: 1})
+	for position, name := range []string{archive.RecentCursor, archive.CompleteCursor, archive.RetentionCursor} {
+		key := archive.GetCursorKey(0, 0, name)
+		_, version, _ := c.buckets[0].Get(t.Context(), key, archive.MaxMetadataBytes)
+		require.NoError(t, c.buckets[0].Put(t.Context(), key, []byte("{"), version))
+		_, err := c.openView(0).VerifyEvidence(t.Context())
+		require.ErrorContains(t, err, key)
+		submitClaims(t, c.Cluster, position+1, 1)
+		c.runArchiver(c.NewClient(), archive.EvidenceSummary{IntactCount: uint64(position + 2)})
+	}
+}

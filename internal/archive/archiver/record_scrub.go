@@ -40,7 +40,7 @@ func (w *writer) scrubRecords(ctx context.Context) error {
 func (w *writer) createMissingTiles(ctx context.Context, view *archive.View) error {
 	key, size := w.log.GetKey(archive.ScrubName), view.Checkpoint.Size
 	cursor, version, err := archive.ReadJSON[archive.Cursor](ctx, w.objects, key)
-	if ignoreError(err, bucket.ErrNotFound) != nil {
+	if err != nil && !archive.IsDamage(err) {
 		return err
 	}
 	end := min(cursor.NextIndex+stepRecordCount, size)
