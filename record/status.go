@@ -37,6 +37,8 @@ type Status struct {
 	RulesVersion uint32 `json:"rules_version"`
 	// Time is the time that the next record would carry.
 	Time time.Time `json:"time,omitzero"`
+	// DecidedUntil is the admission time of the oldest undecided attempt, or Time if there is none. It is zero if that attempt records no timing.
+	DecidedUntil time.Time `json:"decided_until,omitzero"`
 	// RetentionHorizon is the time before which narratives, votes and rationales are dropped.
 	RetentionHorizon time.Time `json:"retention_horizon,omitzero"`
 	// Archives holds the URLs of the buckets. With any, a payment appears only once its record is in one of them.

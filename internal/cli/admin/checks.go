@@ -88,8 +88,34 @@ func predictRejection(command record.AdminCommand, status record.Status) error {
 	return nil
 }
 
-// checkQueue refuses a horizon that would drop the data of a claim that still waits for a person.
+// waitUntilDecided returns once the client's certified log has the decision of every attempt that committee has admitted before horizon.
+// It does not wait for a horizon after the certified time, which only a proposal can have.
+func (s *Session) waitUntilDecided(ctx context.Context, committee int, horizon time.Time) error {
+	status, err := s.client.GetAdminStatus(ctx, committee)
+	for ; err == nil && !status.DecidedUntil.IsZero() && status.DecidedUntil.UnixMilli() < horizon.UnixMilli(); status, err = s.client.GetAdminStatus(ctx, committee) {
+		if status.Time.UnixMilli() < horizon.UnixMilli() || !delay.Sleep(ctx, statusPollInterval) {
+			return ctx.Err()
+		}
+	}
+	for err == nil {
+		if size, err := s.client.GetLogSize(ctx, committee); err != nil || size >= status.LogSize {
+			return err
+		} else if !delay.Sleep(ctx, statusPollInterval) {
+			return ctx.Err()
+		}
+	}
+	return err
+}
+
+// checkQueue refuses a horizon that would drop the data of a claim that still waits for a person. An attempt in flight can
+// have rationales before the horizon and then need a person too, so it first waits for the decisions of those.
 func (s *Session) checkQueue(ctx context.Context, horizon time.Time) error {
+	for committee := range s.config.Cluster.Committees {
+		if err := s.waitUntilDecided(ctx, committee, horizon); err != nil {
+			return fmt.Errorf("a claim that is older than the horizon may be undecided, and may then need a person; "+
+				"repeat the command, or pass --drop-queued to set-retention: %w", err)
+		}
+	}
 	claimID, err := s.client.FindQueuedBefore(ctx, horizon)
 	if err != nil || claimID == "" {
 		return err

@@ -58,3 +58,22 @@ func TestRetentionKeepsAQueuedClaimThatWasDecidedAfterTheHorizon(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+func TestRetentionAwaitsTheDecisionOfAClaimInFlight(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	evaluator := make(blockedEvaluator)
+	c := testcluster.Start(t, testcluster.Options{Expiry: 2 * time.Minute, ConfigureNode: func(_ int, options *node.Options) {
+		options.Hooks.WrapEvaluator = func(voter.Evaluator) voter.Evaluator { return evaluator }
+	}})
+	subject := testcluster.NewClaim(0)
+	_, err := c.NewClient().Submit(t.Context(), subject)
+	require.NoError(t, err)
+	horizon := time.Now().Add(10 * time.Millisecond)
+	time.Sleep(time.Until(horizon))
+	// The certified time passes the horizon within two heartbeats.
+	time.AfterFunc(5*time.Second, func() { close(evaluator) })
+	runInSession(t, deployment.GetAdminDirectory(c.Directory), func(ctx context.Context, session *admin.Session) {
+		_, err := session.SetRetention(ctx, horizon, false)
+		require.ErrorContains(t, err, subject.ID)
+	})
+}
