@@ -13,6 +13,7 @@ import (
 	"github.com/lorvane/quorate/internal/core/ledger/claimindex"
 	"github.com/lorvane/quorate/internal/core/ledger/query"
 	"github.com/lorvane/quorate/internal/core/ledger/replicated"
+	"github.com/lorvane/quorate/internal/core/ledger/rowstore"
 	"github.com/lorvane/quorate/internal/core/timing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/testutil/knownissue"
@@ -384,4 +385,29 @@ func TestErasureLocatesAReplyWhoseVoteWasNotCounted(t *testing.T) {
 	rationales := f.eraseHistory("A").Rationales
 	require.GreaterOrEqual(t, len(rationales), replicaCount-1)
 	knownissue.ExpectFailure(t, "texts-survive-an-erasure.md", func(t testing.TB) { require.Len(t, rationales, replicaCount) })
+}
+
+func TestMassRejectionLeavesOnlyEntriesThatAPeerCanFetch(t *testing.T) {
+	const batchCount, batchSize = 100, 250
+	f := newFixture(t, Options{})
+	everyone := listRange(0, replicaCount)
+	f.executeRound(everyone, encodeReportItem(&wire.Report{AdmissionLimit: new(uint64(0))}))
+	for batch := range batchCount {
+		var submissions []*wire.Submission
+		for index := range batchSize {
+			submissions = append(submissions, &wire.Submission{Claim: newClaim(fmt.Sprintf("%0*d", claim.MaxIDLength, batch*batchSize+index), 1).Encode()})
+		}
+		f.executeSubmissions(submissions...)
+	}
+	require.Equal(t, batchCount*batchSize, f.GetWaitingCount())
+	firstIndex := f.state.ArchiveSize
+	f.executeRound(everyone, encodeReportItem(&wire.Report{AdmissionLimit: new(uint64(0)), WaitWatermark: batchCount * batchSize}))
+	require.Zero(t, f.GetWaitingCount())
+	for index := firstIndex; index < f.state.ArchiveSize; index++ {
+		entry, err := f.store.Get(rowstore.BuildIndexKey(rowstore.PrefixAuditEntry, index))
+		require.NoError(t, err)
+		require.NotEmpty(t, entry)
+		_, err = wire.CheckBounds(wire.Encode(&wire.ArchiveResponse{Entries: [][]byte{entry}}), &wire.ArchiveResponse{})
+		require.NoError(t, err)
+	}
 }

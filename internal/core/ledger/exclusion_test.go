@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -128,4 +129,27 @@ func TestReinstatementVoidsEarlierEvidence(t *testing.T) {
 
 	f.executeAccusation(f.newBlockEquivocation(5, f.round, 0))
 	f.requireExclusion(5, record.EvidenceBlockEquivocation)
+}
+
+func TestSelfAccusationWithInvalidFactsLeavesNoRecord(t *testing.T) {
+	longText := strings.Repeat("x", 20_000)
+	f := newFixture(t, Options{})
+	accuseSelf := func(editFacts func(*claim.Facts)) {
+		facts := newClaim("A~1", 1).GetFacts()
+		facts.History.Original = facts.GetSummary()
+		editFacts(&facts)
+		signed := f.signBlock(5, encodeVote(facts.ComputeSubject(f.GetPolicy().GetDigest()), overpayment))
+		f.executeAccusation(record.NewFailedCheck(evidence.NewVoteProof(signed.Header, signed.Items, 0), facts, f.GetPolicy().GetDocument()))
+	}
+	for name, editFacts := range map[string]func(*claim.Facts){
+		"ID":         func(facts *claim.Facts) { facts.ID = longText },
+		"original":   func(facts *claim.Facts) { facts.History.Original.Coverage.Type = longText },
+		"previous":   func(facts *claim.Facts) { facts.History.Previous.LossDate = longText },
+		"resolution": func(facts *claim.Facts) { facts.History.Resolution = &claim.Form{ReasonCodes: []string{longText}} },
+	} {
+		accuseSelf(editFacts)
+		require.Zero(t, f.GetLogSize(), name)
+	}
+	accuseSelf(func(*claim.Facts) {})
+	f.requireExclusion(5, record.EvidenceFailedCheck)
 }

@@ -94,6 +94,10 @@ type Ledger struct {
 	KeepsCommittedDigests bool
 	// MaxDroppedArchives is the number of dropped buckets that the state remembers for the archivers.
 	MaxDroppedArchives int
+	// MaxRejectedClaimsPerEntry keeps an audit log entry small enough for a peer to fetch it. 0 is no limit.
+	MaxRejectedClaimsPerEntry int
+	// ValidatesAccusedFacts refuses the evidence of a failed check on facts that no admission can produce.
+	ValidatesAccusedFacts bool
 }
 
 // ComputeReplayLimit returns the estimated microseconds of execution after which a snapshot is due.
@@ -160,6 +164,8 @@ func newLedgerVersion6() Ledger {
 	version6 := newLedgerVersion5()
 	version6.KeepsCommittedDigests = true
 	version6.MaxDroppedArchives = 8
+	version6.MaxRejectedClaimsPerEntry = 4096
+	version6.ValidatesAccusedFacts = true
 	return version6
 }
 

@@ -1,10 +1,12 @@
 package auditlog
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/ledger/rowstore"
@@ -24,12 +26,12 @@ func (l *Log) AddRejectedClaim(originalID string, location *wire.ItemLocation) {
 	l.rejected = append(l.rejected, &wire.RejectedClaim{OriginalId: originalID, ArchiveIndex: location.GetArchiveIndex()})
 }
 
-// AppendRejectedClaims appends an entry unless no claim was rejected since the last call.
-func (l *Log) AppendRejectedClaims() {
-	if l.rejected != nil {
-		l.appendEntry(&wire.ArchiveEntry{Kind: &wire.ArchiveEntry_RejectedClaims{RejectedClaims: &wire.RejectedClaims{Claims: l.rejected}}}, l.state.TimeMs)
-		l.rejected = nil
+// AppendRejectedClaims appends the claims that were rejected since the last call, with at most maxCount in an entry unless that is 0.
+func (l *Log) AppendRejectedClaims(maxCount int) {
+	for claims := range slices.Chunk(l.rejected, cmp.Or(maxCount, math.MaxInt)) {
+		l.appendEntry(&wire.ArchiveEntry{Kind: &wire.ArchiveEntry_RejectedClaims{RejectedClaims: &wire.RejectedClaims{Claims: claims}}}, l.state.TimeMs)
 	}
+	l.rejected = nil
 }
 
 func buildRejectedClaimKey(originalID string, entryIndex uint64) []byte {

@@ -18,6 +18,9 @@ import (
 	"github.com/lorvane/quorate/record"
 )
 
+// maxReasonCodeBytes is part of rules version 6, and is the limit of a code in a policy.
+const maxReasonCodeBytes = 64
+
 // Excluder judges the offenses of one commit.
 type Excluder struct {
 	state    *replicated.State
@@ -54,6 +57,10 @@ func (e *Excluder) ExecuteAccusation(encoded []byte) {
 		return
 	}
 	e.state.ReplayMicroseconds += limits.AccusationMicroseconds
+	// A replica can sign a vote on any facts and accuse itself. The cost bounds of the policy's rules assume valid ones.
+	if accusation.Facts != nil && e.state.GetRules().Ledger.ValidatesAccusedFacts && !areFactsValid(accusation.Facts) {
+		return
+	}
 	offense, err := evidence.Check(accusation, e.state.Membership, func(document []byte) (*checker.Policy, error) {
 		// A replica could otherwise sign votes under policies of its own, for every node to compile.
 		if !slices.Equal(document, e.policies.Current.GetDocument()) {
@@ -67,6 +74,21 @@ func (e *Excluder) ExecuteAccusation(encoded []byte) {
 	if err == nil && e.isAccountable(offense) {
 		e.excludeReplica(offense, accusation)
 	}
+}
+
+// areFactsValid reports whether every field of facts is within the limits of a submission.
+func areFactsValid(facts *claim.Facts) bool {
+	for _, summary := range []claim.Summary{facts.History.Original, facts.History.Previous} {
+		terms := claim.Terms{ID: facts.ID, Attempt: 1, LossDate: summary.LossDate, ClaimedCents: summary.ClaimedCents, Coverage: summary.Coverage}
+		if summary != (claim.Summary{}) && terms.Validate() != nil {
+			return false
+		}
+	}
+	if resolution := facts.History.Resolution; resolution != nil && (len(resolution.ReasonCodes) > claim.MaxReasonCodes ||
+		slices.ContainsFunc(resolution.ReasonCodes, func(code string) bool { return len(code) > maxReasonCodeBytes })) {
+		return false
+	}
+	return facts.Validate() == nil
 }
 
 // ExcludeForFailedCheck needs no accusation, because every node holds the vote, facts and policy.
