@@ -107,6 +107,7 @@ func (c *evidenceCheck) checkPack(ctx context.Context, pack *Pack, bundle *Bundl
 		summary EvidenceSummary
 		records []checkedRecord
 		events  []*verify.Event
+		slots   = map[uint64]*Slot{}
 	)
 	for offset := range bundle.Records {
 		event, err := bundle.ProveRecord(bundle.FirstIndex + uint64(offset))
@@ -125,12 +126,16 @@ func (c *evidenceCheck) checkPack(ctx context.Context, pack *Pack, bundle *Bundl
 			if err != nil {
 				return err
 			}
-			if c.checkFurther != nil {
+			if slots[event.Certificate.Index] = checked.Slot; c.checkFurther != nil {
 				records = append(records, checked)
 			}
 		}
 		batch.Release()
 		events = events[count:]
+	}
+	// An auditor need not have the permission to read versions. The archiver's scrub has it.
+	if err := pack.CheckEarlierVersions(ctx, slots); errors.Is(err, ErrRationaleRemoved) {
+		return err
 	}
 	if c.checkFurther != nil {
 		if err := c.checkFurther(ctx, records); err != nil {

@@ -2,14 +2,21 @@ package archiver_test
 
 import (
 	"bytes"
+	"context"
+	"log/slog"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/archive"
+	"github.com/lorvane/quorate/internal/archive/archiver"
+	"github.com/lorvane/quorate/internal/archive/bucket"
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
 	"github.com/lorvane/quorate/internal/testutil/selection"
+	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
 )
 
@@ -68,4 +75,69 @@ func TestALateVoteThatWasRemovedFromTheOnlyCopyIsLost(t *testing.T) {
 	c.changeFirstSlot(func(slot *archive.Slot) { slot.LateVotesDigest = digest })
 	c.runArchiver(evictedSource{c.NewClient()}, archive.EvidenceSummary{IntactCount: claimCount - 1, LostCount: 1})
 	require.NotZero(t, c.openPack(0).Slots[0].LostVoters)
+}
+
+// indexVersionBucket has one earlier version of the first index.
+type indexVersionBucket struct {
+	bucket.Bucket
+	earlierIndex []byte
+}
+
+func (b indexVersionBucket) VisitEarlierVersions(_ context.Context, key string, _ int64, visit func(string, []byte)) error {
+	if key == firstIndexKey {
+		visit("earlier", b.earlierIndex)
+	}
+	return nil
+}
+
+// removeFirstRationale rewrites the first slot as if its first author had withheld its rationale, and returns the bucket with the replaced index as a version.
+func (c *directoryCluster) removeFirstRationale() indexVersionBucket {
+	earlierIndex, _, err := c.buckets[0].Get(c.t.Context(), firstIndexKey, archive.MaxMetadataBytes)
+	require.NoError(c.t, err)
+	c.rewriteFirstSlot(0, func(bundle *verify.AuditBundle) []*verify.AuditBundle {
+		bundle.Votes[0].Rationale, bundle.Votes[0].RationaleBytes = nil, nil
+		return []*verify.AuditBundle{bundle}
+	})
+	c.changeFirstSlot(func(slot *archive.Slot) { slot.MissingRationales = &record.BallotSet{First: 1} })
+	return indexVersionBucket{c.buckets[0], earlierIndex}
+}
+
+// logWatcher calls onMatch for each line of a log that contains text.
+type logWatcher struct {
+	text    string
+	onMatch func()
+}
+
+func (w logWatcher) Write(line []byte) (int, error) {
+	if bytes.Contains(line, []byte(w.text)) {
+		w.onMatch()
+	}
+	return len(line), nil
+}
+
+func TestEarlierIndexVersionRevealsARemovedRationale(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	c := startDirectoryCluster(t, 1, 4)
+	c.archiveClaims()
+	versioned := c.removeFirstRationale()
+	_, err := verifyEvidence(t, c.Cluster, versioned)
+	require.ErrorIs(t, err, archive.ErrRationaleRemoved)
+
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	archiver.Run(ctx, archiver.Options{
+		Config: c.Config, Source: evictedSource{c.NewClient()}, Logger: slog.New(slog.NewTextHandler(logWatcher{"restore version earlier", cancel}, nil)),
+		OpenBucket: func(string) (bucket.Bucket, error) { return versioned, nil },
+	})
+	require.ErrorIs(t, ctx.Err(), context.Canceled)
+
+	// An earlier version that lacks the same rationale shows that its author has withheld it.
+	versioned.earlierIndex, _, err = c.buckets[0].Get(t.Context(), firstIndexKey, archive.MaxMetadataBytes)
+	require.NoError(t, err)
+	_, err = verifyEvidence(t, c.Cluster, versioned)
+	require.NoError(t, err)
+
+	// Without the version, the bucket equals one in which the author has withheld the rationale.
+	_, err = verifyEvidence(t, c.Cluster, c.buckets[0])
+	knownissue.ExpectFailure(t, "scrub-missed-altered-evidence.md", func(t testing.TB) { require.Error(t, err) })
 }

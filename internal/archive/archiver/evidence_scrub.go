@@ -96,8 +96,10 @@ func (w *writer) repairPack(ctx context.Context, first, end uint64) (hasRead boo
 		if needsRepair = len(missingKeys) > 0; err == nil && !needsRepair {
 			needsRepair, err = w.hasFillableGap(ctx, pack, first, end)
 		}
-		if err != nil || !needsRepair {
+		if err != nil {
 			return false, err
+		} else if !needsRepair {
+			return false, pack.CheckEarlierVersions(ctx, pack.Slots)
 		}
 	}
 	_, err = w.mergePack(ctx, first, end, depthScrub, missingKeys)

@@ -35,6 +35,8 @@ type Reader interface {
 	GetRange(ctx context.Context, key string, offset int64, content []byte) error
 	// IsVersioned reports whether the bucket keeps the earlier versions of overwritten and deleted objects.
 	IsVersioned(ctx context.Context) (bool, error)
+	// VisitEarlierVersions passes each version of the object that is not current to visit, the newest first. It fails on one that exceeds maxBytes.
+	VisitEarlierVersions(ctx context.Context, key string, maxBytes int64, visit func(versionID string, content []byte)) error
 	// HasObject reports whether the object exists.
 	HasObject(ctx context.Context, key string) (bool, error)
 	// List returns, in ascending order, the first maxCount names after startAfter in a directory without subdirectories.

@@ -97,6 +97,9 @@ func TestDeletedVersionsAreGoneUnlessTheyAreNeeded(t *testing.T) {
 	countVersions := func() int {
 		return len(slices.Collect(inspector.ListObjectsIter(ctx, "quorate-versioned", minio.ListObjectsOptions{Prefix: prefix + "/key", WithVersions: true})))
 	}
+	var earlierContents []string
+	require.NoError(t, objects.VisitEarlierVersions(ctx, "key", 3, func(_ string, content []byte) { earlierContents = append(earlierContents, string(content)) }))
+	require.Equal(t, []string{"key", "old"}, earlierContents)
 	require.Equal(t, 3, countVersions())
 	require.NoError(t, objects.DeleteEarlierVersions(ctx, "key", 3, func(_ string, content []byte) bool { return string(content) == "key" }))
 	require.Equal(t, 2, countVersions())

@@ -74,6 +74,10 @@ func (b directoryBucket) GetRange(ctx context.Context, key string, offset int64,
 
 func (directoryBucket) IsVersioned(context.Context) (bool, error) { return false, nil }
 
+func (directoryBucket) VisitEarlierVersions(context.Context, string, int64, func(string, []byte)) error {
+	return nil
+}
+
 func (directoryBucket) DeleteEarlierVersions(context.Context, string, int64, func(string, []byte) bool) error {
 	return nil
 }

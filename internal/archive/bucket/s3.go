@@ -114,6 +114,19 @@ func (b *s3Bucket) readVersioning(ctx context.Context) (minio.BucketVersioningCo
 	return versioning, err
 }
 
+func (b *s3Bucket) VisitEarlierVersions(ctx context.Context, key string, maxBytes int64, visit func(string, []byte)) error {
+	return b.deleteVersions(ctx, key, func(version minio.ObjectInfo) (isKept bool, _ error) {
+		if version.IsLatest || version.IsDeleteMarker {
+			return true, nil
+		}
+		content, _, err := b.getObject(ctx, key, maxBytes, minio.GetObjectOptions{VersionID: version.VersionID})
+		if err == nil {
+			visit(version.VersionID, content)
+		}
+		return true, err
+	})
+}
+
 func (b *s3Bucket) DeleteEarlierVersions(ctx context.Context, key string, maxBytes int64, isNeeded func(string, []byte) bool) error {
 	return b.deleteVersions(ctx, key, func(version minio.ObjectInfo) (bool, error) {
 		if version.IsLatest || version.IsDeleteMarker {

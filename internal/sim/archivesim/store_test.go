@@ -177,6 +177,10 @@ func (s *memoryStore) DeleteAllVersions(ctx context.Context, key string) error {
 	return s.Delete(ctx, key)
 }
 
+func (*memoryStore) VisitEarlierVersions(context.Context, string, int64, func(string, []byte)) error {
+	return nil
+}
+
 func (s *memoryStore) DeleteEarlierVersions(ctx context.Context, _ string, _ int64, _ func(string, []byte) bool) error {
 	return s.runWrite(ctx, func() error { return nil })
 }
