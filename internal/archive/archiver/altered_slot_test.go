@@ -68,7 +68,7 @@ func TestALateVoteThatWasRemovedFromTheOnlyCopyIsLost(t *testing.T) {
 	c := startDirectoryCluster(t, 1, 13)
 	c.archiveLateVotes()
 	digest := c.openPack(0).Slots[0].LateVotesDigest
-	c.rewriteFirstSlot(0, func(bundle *verify.AuditBundle) []*verify.AuditBundle {
+	c.rewriteFirstSlot(func(bundle *verify.AuditBundle) []*verify.AuditBundle {
 		bundle.Votes = slices.DeleteFunc(bundle.Votes, func(vote verify.AuditVote) bool { return vote.Late })
 		return []*verify.AuditBundle{bundle}
 	})
@@ -94,7 +94,7 @@ func (b indexVersionBucket) VisitEarlierVersions(_ context.Context, key string, 
 func (c *directoryCluster) removeFirstRationale() indexVersionBucket {
 	earlierIndex, _, err := c.buckets[0].Get(c.t.Context(), firstIndexKey, archive.MaxMetadataBytes)
 	require.NoError(c.t, err)
-	c.rewriteFirstSlot(0, func(bundle *verify.AuditBundle) []*verify.AuditBundle {
+	c.rewriteFirstSlot(func(bundle *verify.AuditBundle) []*verify.AuditBundle {
 		bundle.Votes[0].Rationale, bundle.Votes[0].RationaleBytes = nil, nil
 		return []*verify.AuditBundle{bundle}
 	})

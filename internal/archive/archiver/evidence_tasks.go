@@ -79,12 +79,13 @@ func (t *evidenceTask) getInterval() time.Duration { return min(evidenceInterval
 func (t *evidenceTask) advanceCursor(ctx context.Context) error {
 	key := archive.GetCursorKey(t.committee, t.generation, t.cursorName)
 	cursor, version, err := archive.ReadJSON[archive.Cursor](ctx, t.objects, key)
-	if errors.Is(err, bucket.ErrNotFound) && t.cursorName == archive.RecentCursor {
+	switch {
+	case errors.Is(err, bucket.ErrNotFound) && t.cursorName == archive.RecentCursor:
 		return t.createCursors(ctx)
-	} else if errors.Is(err, archive.ErrCorrupt) {
+	case errors.Is(err, archive.ErrCorrupt):
 		// The next step starts as in a bucket without this cursor, which skips no record.
 		return errors.Join(err, t.objects.Delete(ctx, key))
-	} else if ignoreError(err, bucket.ErrNotFound) != nil {
+	case ignoreError(err, bucket.ErrNotFound) != nil:
 		return err
 	}
 	t.reportCursor(cursor.NextIndex)

@@ -103,10 +103,10 @@ func (c *directoryCluster) moveParts() (restore func()) {
 }
 
 // rewriteFirstSlot gives record 0 the extents that change derives from its bundle, in a slot without the members of later releases.
-func (c *directoryCluster) rewriteFirstSlot(bucketIndex int, change func(*verify.AuditBundle) []*verify.AuditBundle) {
-	event, err := c.openView(bucketIndex).ReadRecord(c.t.Context(), 0)
+func (c *directoryCluster) rewriteFirstSlot(change func(*verify.AuditBundle) []*verify.AuditBundle) {
+	event, err := c.openView(0).ReadRecord(c.t.Context(), 0)
 	require.NoError(c.t, err)
-	pack := c.openPack(bucketIndex)
+	pack := c.openPack(0)
 	bundle, err := pack.ReadAudit(c.t.Context(), 0, event.Certificate.Record)
 	require.NoError(c.t, err)
 	var (
@@ -120,8 +120,8 @@ func (c *directoryCluster) rewriteFirstSlot(bucketIndex int, change func(*verify
 		extent.Length = int64(len(part)) - extent.Offset
 		extents = append(extents, extent)
 	}
-	require.NoError(c.t, c.buckets[bucketIndex].Put(c.t.Context(), pack.GetPartKey("rewritten"), part, bucket.Absent))
-	replaceObject(c.t, c.buckets[bucketIndex], firstIndexKey, changeIndex(c.t, func(slots map[uint64]*archive.Slot) {
+	require.NoError(c.t, c.buckets[0].Put(c.t.Context(), pack.GetPartKey("rewritten"), part, bucket.Absent))
+	replaceObject(c.t, c.buckets[0], firstIndexKey, changeIndex(c.t, func(slots map[uint64]*archive.Slot) {
 		slots[0] = &archive.Slot{RecordHash: slots[0].RecordHash, Ballots: slots[0].Ballots, Extents: extents}
 	}))
 }
@@ -196,7 +196,7 @@ func TestAForgedLateVoteIsReportedAndReplaced(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	c := startDirectoryCluster(t, 1, 13)
 	c.archiveLateVotes()
-	c.rewriteFirstSlot(0, func(bundle *verify.AuditBundle) []*verify.AuditBundle {
+	c.rewriteFirstSlot(func(bundle *verify.AuditBundle) []*verify.AuditBundle {
 		var item wire.Item
 		require.NoError(t, item.UnmarshalVT(bundle.Votes[11].Proof.Item))
 		item.GetVote().PayoutCents++
@@ -252,7 +252,7 @@ func TestTheScrubRepairsAlteredContentFromTheOtherBucket(t *testing.T) {
 	replaceObject(t, c.buckets[0], pack.GetPartKey(pack.Slots[0].Extents[0].Part), func(content []byte) []byte { return content[:10] })
 	c.runArchiver(evictedSource{c.NewClient()}, allIntact)
 
-	c.rewriteFirstSlot(0, func(bundle *verify.AuditBundle) []*verify.AuditBundle {
+	c.rewriteFirstSlot(func(bundle *verify.AuditBundle) []*verify.AuditBundle {
 		bundle.Votes[0].Rationale = nil
 		return []*verify.AuditBundle{bundle}
 	})

@@ -89,7 +89,7 @@ func predictRejection(command record.AdminCommand, status record.Status) error {
 }
 
 // waitUntilDecided returns once the client's certified log has the decision of every attempt that committee has admitted before horizon.
-// It does not wait for a horizon after the certified time, which only a proposal can have.
+// It does not wait for a horizon after the certified time, which the committee rejects.
 func (s *Session) waitUntilDecided(ctx context.Context, committee int, horizon time.Time) error {
 	status, err := s.client.GetAdminStatus(ctx, committee)
 	for ; err == nil && !status.DecidedUntil.IsZero() && status.DecidedUntil.UnixMilli() < horizon.UnixMilli(); status, err = s.client.GetAdminStatus(ctx, committee) {
@@ -111,6 +111,9 @@ func (s *Session) waitUntilDecided(ctx context.Context, committee int, horizon t
 // have rationales before the horizon and then need a person too, so it first waits for the decisions of those.
 func (s *Session) checkQueue(ctx context.Context, horizon time.Time) error {
 	for committee := range s.config.Cluster.Committees {
+		if s.isProposing {
+			break // ApplyProposal repeats this check.
+		}
 		if err := s.waitUntilDecided(ctx, committee, horizon); err != nil {
 			return fmt.Errorf("a claim that is older than the horizon may be undecided, and may then need a person; "+
 				"repeat the command, or pass --drop-queued to set-retention: %w", err)
