@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"net/http"
 	"net/http/httptest"
 	"strconv"
@@ -33,4 +34,19 @@ func TestLargestAuditFitsItsReservation(t *testing.T) {
 	require.Equal(t, http.StatusOK, writeResponse(recorder, bundle, nil, auditReadSize*readUnitBytes))
 	require.Equal(t, strconv.Itoa(recorder.totalBytes), recorder.Header().Get("Content-Length"))
 	require.LessOrEqual(t, len(bundle.ListBallots())*claim.MaxReplyBytes+2*recorder.maxWriteBytes, auditReadSize*readUnitBytes)
+}
+
+func TestAuditIsEncodedOnceIfItsRepliesLeaveSpace(t *testing.T) {
+	for replyBytes, isBuffered := range map[int]bool{20_000: true, claim.MaxReplyBytes/2 + 1: false} {
+		bundle := &verify.AuditBundle{Votes: make([]verify.AuditVote, 2*13)}
+		for _, vote := range bundle.ListBallots() {
+			vote.SetRationale(bytes.Repeat([]byte("a"), replyBytes))
+		}
+		byteCount, writeBody, err := prepareBody(bundle, auditReadSize*readUnitBytes)
+		require.NoError(t, err)
+		bundle.Votes = nil // Only a second encoding shows this.
+		var written bytes.Buffer
+		require.NoError(t, writeBody(&written))
+		require.Equal(t, isBuffered, written.Len() == byteCount, replyBytes)
+	}
 }

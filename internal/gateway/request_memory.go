@@ -18,7 +18,8 @@ const (
 	readCapacity  = 32_000
 	// An audit holds the replies of two ballots of 13 replicas. The encoder's buffer holds one reply with 6 bytes
 	// for each control character, and may have twice that capacity.
-	auditReadSize = (2*13+2*6)*claim.MaxReplyBytes/readUnitBytes + 100
+	auditReplyBytes = 2 * 13 * claim.MaxReplyBytes
+	auditReadSize   = (auditReplyBytes+2*6*claim.MaxReplyBytes)/readUnitBytes + 100
 	// A page of an export with claims holds over a hundred audits without their replies.
 	exportReadSize, claimExportReadSize = 1000, 8000
 	// readQueueTimeout leaves a read a quarter of its timeout. The front of a long queue would otherwise have none left.

@@ -82,8 +82,8 @@ func (w deadlineWriter) Write(data []byte) (byteCount int, err error) {
 func prepareBody(body any, bufferLimit int) (byteCount int, writeBody func(io.Writer) error, err error) {
 	// A problem can quote input that is not UTF-8.
 	options := jsontext.AllowInvalidUTF8(true)
-	if _, isAudit := body.(*verify.AuditBundle); isAudit {
-		bufferLimit = 0 // The replies use the reservation.
+	if bundle, isAudit := body.(*verify.AuditBundle); isAudit {
+		bufferLimit = min(bufferLimit, computeUnusedReplyBytes(bundle))
 	}
 	buffer := boundedBuffer{limit: bufferLimit}
 	err = json.MarshalWrite(&buffer, body, options)
@@ -94,6 +94,17 @@ func prepareBody(body any, bufferLimit int) (byteCount int, writeBody func(io.Wr
 		_, err := buffer.chunks.WriteTo(writer)
 		return err
 	}, err
+}
+
+// computeUnusedReplyBytes returns the part of an audit's reservation for replies that those of bundle leave.
+func computeUnusedReplyBytes(bundle *verify.AuditBundle) int {
+	byteCount := auditReplyBytes
+	for _, vote := range bundle.ListBallots() {
+		if byteCount -= len(vote.RationaleBytes); vote.Rationale != nil {
+			byteCount -= len(*vote.Rationale)
+		}
+	}
+	return byteCount
 }
 
 // boundedBuffer counts the bytes that are written to it. It holds them as long as they do not exceed limit.
