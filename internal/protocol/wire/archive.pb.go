@@ -507,11 +507,13 @@ func (x *ArchivedBlock) GetSubmissions() []*ArchivedSubmission {
 
 // ArchiveRequest asks for entries in [first_index, end_index) that a snapshot installation skipped.
 type ArchiveRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FirstIndex    uint64                 `protobuf:"varint,1,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
-	EndIndex      uint64                 `protobuf:"varint,2,opt,name=end_index,json=endIndex,proto3" json:"end_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	FirstIndex uint64                 `protobuf:"varint,1,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	EndIndex   uint64                 `protobuf:"varint,2,opt,name=end_index,json=endIndex,proto3" json:"end_index,omitempty"`
+	// The peer may send this many further responses, each of which continues the previous one. Earlier releases ignore it.
+	ContinuationCount uint32 `protobuf:"varint,3,opt,name=continuation_count,json=continuationCount,proto3" json:"continuation_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ArchiveRequest) Reset() {
@@ -558,6 +560,13 @@ func (x *ArchiveRequest) GetEndIndex() uint64 {
 	return 0
 }
 
+func (x *ArchiveRequest) GetContinuationCount() uint32 {
+	if x != nil {
+		return x.ContinuationCount
+	}
+	return 0
+}
+
 type ArchiveResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	EndIndex uint64                 `protobuf:"varint,1,opt,name=end_index,json=endIndex,proto3" json:"end_index,omitempty"`
@@ -565,8 +574,10 @@ type ArchiveResponse struct {
 	Entries [][]byte `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
 	// If the sender lacks the entry before these, it lacks all from this index to that one. Earlier releases omit it.
 	FirstMissingIndex uint64 `protobuf:"varint,3,opt,name=first_missing_index,json=firstMissingIndex,proto3" json:"first_missing_index,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// A further response to the same request follows.
+	HasContinuation bool `protobuf:"varint,4,opt,name=has_continuation,json=hasContinuation,proto3" json:"has_continuation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ArchiveResponse) Reset() {
@@ -620,6 +631,13 @@ func (x *ArchiveResponse) GetFirstMissingIndex() uint64 {
 	return 0
 }
 
+func (x *ArchiveResponse) GetHasContinuation() bool {
+	if x != nil {
+		return x.HasContinuation
+	}
+	return false
+}
+
 var File_quorate_v1_archive_proto protoreflect.FileDescriptor
 
 const file_quorate_v1_archive_proto_rawDesc = "" +
@@ -663,15 +681,17 @@ const file_quorate_v1_archive_proto_rawDesc = "" +
 	"\fitem_indexes\x18\x03 \x03(\rR\vitemIndexes\x12%\n" +
 	"\x0eomitted_hashes\x18\x04 \x03(\fR\romittedHashes\x12&\n" +
 	"\x0fshared_block_id\x18\x05 \x01(\fR\rsharedBlockId\x12@\n" +
-	"\vsubmissions\x18\x06 \x03(\v2\x1e.quorate.v1.ArchivedSubmissionR\vsubmissions\"N\n" +
+	"\vsubmissions\x18\x06 \x03(\v2\x1e.quorate.v1.ArchivedSubmissionR\vsubmissions\"}\n" +
 	"\x0eArchiveRequest\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
 	"firstIndex\x12\x1b\n" +
-	"\tend_index\x18\x02 \x01(\x04R\bendIndex\"\x90\x01\n" +
+	"\tend_index\x18\x02 \x01(\x04R\bendIndex\x12-\n" +
+	"\x12continuation_count\x18\x03 \x01(\rR\x11continuationCount\"\xbb\x01\n" +
 	"\x0fArchiveResponse\x12\x1b\n" +
 	"\tend_index\x18\x01 \x01(\x04R\bendIndex\x12'\n" +
 	"\aentries\x18\x02 \x03(\fB\r\x88\xb5\x18\x80\x80\xc0\x01\x90\xb5\x18\x80\x80\x02R\aentries\x12.\n" +
-	"\x13first_missing_index\x18\x03 \x01(\x04R\x11firstMissingIndex:\a\xb0\xb5\x18\x80\x80\x80\x02B3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
+	"\x13first_missing_index\x18\x03 \x01(\x04R\x11firstMissingIndex\x12)\n" +
+	"\x10has_continuation\x18\x04 \x01(\bR\x0fhasContinuation:\a\xb0\xb5\x18\x80\x80\x80\x02B3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
 
 var (
 	file_quorate_v1_archive_proto_rawDescOnce sync.Once

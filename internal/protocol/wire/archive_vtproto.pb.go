@@ -355,6 +355,9 @@ func (this *ArchiveRequest) EqualVT(that *ArchiveRequest) bool {
 	if this.EndIndex != that.EndIndex {
 		return false
 	}
+	if this.ContinuationCount != that.ContinuationCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -384,6 +387,9 @@ func (this *ArchiveResponse) EqualVT(that *ArchiveResponse) bool {
 		}
 	}
 	if this.FirstMissingIndex != that.FirstMissingIndex {
+		return false
+	}
+	if this.HasContinuation != that.HasContinuation {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -894,6 +900,11 @@ func (m *ArchiveRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ContinuationCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ContinuationCount))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.EndIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndIndex))
 		i--
@@ -936,6 +947,16 @@ func (m *ArchiveResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasContinuation {
+		i--
+		if m.HasContinuation {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.FirstMissingIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstMissingIndex))
@@ -1182,6 +1203,9 @@ func (m *ArchiveRequest) SizeVT() (n int) {
 	if m.EndIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EndIndex))
 	}
+	if m.ContinuationCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ContinuationCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1203,6 +1227,9 @@ func (m *ArchiveResponse) SizeVT() (n int) {
 	}
 	if m.FirstMissingIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstMissingIndex))
+	}
+	if m.HasContinuation {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2416,6 +2443,25 @@ func (m *ArchiveRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContinuationCount", wireType)
+			}
+			m.ContinuationCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ContinuationCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2537,6 +2583,26 @@ func (m *ArchiveResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasContinuation", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasContinuation = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3758,6 +3824,25 @@ func (m *ArchiveRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContinuationCount", wireType)
+			}
+			m.ContinuationCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ContinuationCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3878,6 +3963,26 @@ func (m *ArchiveResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasContinuation", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasContinuation = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

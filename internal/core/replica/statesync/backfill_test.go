@@ -73,6 +73,52 @@ func TestBackfillCompletesOnAnyLinkWithFewDuplicates(t *testing.T) {
 	}
 }
 
+// Each response takes 20 ms after a round trip of 80 ms. An earlier release sends no continuation.
+func TestBackfillFetchesSeveralResponsesInARoundTrip(t *testing.T) {
+	const entryCount, step, roundTrip = 400, 20 * time.Millisecond, 80 * time.Millisecond
+	entries := [][]byte{make([]byte, fullArchiveResponseBytes)}
+	for maxCount, maxDuration := range map[uint32]time.Duration{maxContinuationCount: 16 * time.Second, 0: 65 * time.Second} {
+		archive, peers := &countingArchive{missingCount: entryCount}, peering.NewTable(0, transferPeerCount+1, 0)
+		backfill, responses, requestedPeer := &Backfill{archive: archive, peers: peers}, map[time.Duration]*wire.ArchiveResponse{}, 0
+		for now := time.Duration(0); archive.missingCount > 0; now += step {
+			require.Less(t, now, maxDuration)
+			for peer := 1; peer < len(peers); peer++ {
+				peers.SetConnected(peer, true)
+				peers.ReplaceStatus(now, peer, &wire.PeerStatus{})
+			}
+			isRejected, err := backfill.AddResponse(now, requestedPeer, responses[now])
+			require.NoError(t, err)
+			require.False(t, isRejected)
+			require.True(t, backfill.IsProgressing())
+			for _, message := range backfill.AdvanceFetch(now, transferPeerCount+1) {
+				request := message.Content.GetArchiveRequest()
+				count := min(request.ContinuationCount, maxCount)
+				for index := range count + 1 {
+					responses[now+roundTrip+time.Duration(index+1)*step] = &wire.ArchiveResponse{EndIndex: request.EndIndex - uint64(index), Entries: entries, HasContinuation: index < count}
+				}
+				requestedPeer = message.Peer
+			}
+		}
+	}
+}
+
+func TestContinuationsDoNotExtendAnAttempt(t *testing.T) {
+	archive, peers := &countingArchive{missingCount: 100}, peering.NewTable(0, transferPeerCount+1, 0)
+	backfill, requestCount := &Backfill{archive: archive, peers: peers}, 0
+	for now := time.Duration(0); backfill.IsProgressing(); now += fetchTimeout / 2 {
+		require.LessOrEqual(t, now, time.Duration(requestCount)*fetchTimeout)
+		for peer := 1; peer < len(peers); peer++ {
+			peers.SetConnected(peer, true)
+			peers.ReplaceStatus(now, peer, &wire.PeerStatus{})
+		}
+		backfill.continuationCount = maxContinuationCount
+		requestCount += len(backfill.AdvanceFetch(now, transferPeerCount+1))
+		_, err := backfill.AddResponse(now, backfill.fetch.peer, &wire.ArchiveResponse{EndIndex: 1, HasContinuation: true})
+		require.NoError(t, err)
+	}
+	require.Equal(t, backfill.search.faultLimit+2, requestCount)
+}
+
 func TestGapIsSplitOnlyAtAnEntryOfMoreThanFPeers(t *testing.T) {
 	const peerCount, faultLimit = 3, 1
 	archive, search := &countingArchive{missingCount: 10}, gapSearch{}

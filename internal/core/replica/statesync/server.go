@@ -68,14 +68,24 @@ func (s *Server) ServeRequest(now time.Duration, peer int, request *wire.PeerMes
 	case *wire.PeerMessage_LogRequest:
 		s.serveLog(w, content.LogRequest)
 	case *wire.PeerMessage_ArchiveRequest:
-		if !w.HasBudget() {
-			return nil
-		}
-		if response, err := s.ledger.GetAuditLog().ServeEntries(content.ArchiveRequest); s.store.CheckError(err) && response != nil {
-			w.AddResponse(&wire.PeerMessage{Kind: &wire.PeerMessage_ArchiveResponse{ArchiveResponse: response}})
-		}
+		s.serveArchive(w, content.ArchiveRequest)
 	}
 	return w.Messages
+}
+
+// serveArchive does not answer without budget.
+func (s *Server) serveArchive(w *peering.ResponseWriter, request *wire.ArchiveRequest) {
+	remaining := &wire.ArchiveRequest{FirstIndex: request.GetFirstIndex(), EndIndex: request.GetEndIndex()}
+	for count, isDue := min(request.GetContinuationCount(), maxContinuationCount), w.HasBudget(); isDue; count-- {
+		response, err := s.ledger.GetAuditLog().ServeEntries(remaining)
+		if !s.store.CheckError(err) || response == nil {
+			return
+		}
+		remaining.EndIndex -= uint64(len(response.Entries))
+		isDue = count > 0 && remaining.EndIndex > remaining.FirstIndex && response.SizeVT() >= fullArchiveResponseBytes && w.HasBudget()
+		response.HasContinuation = isDue
+		w.AddResponse(&wire.PeerMessage{Kind: &wire.PeerMessage_ArchiveResponse{ArchiveResponse: response}})
+	}
 }
 
 // serveSnapshotChunks answers with empty data for a snapshot that it lacks, which moves the
