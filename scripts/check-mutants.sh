@@ -283,7 +283,7 @@ expect_failure exclusion-removes-support ./internal/core/ledger TestExclusionTak
 replace_text internal/core/ledger/generation.go 'l.state.WaivedMask, l.state.DissentWaivedMask = 0, 0' ''
 expect_failure loss-revives-waivers ./internal/core/ledger TestAcceptedLossEndsEveryWaiver
 
-replace_text internal/core/voting/ballots.go 'p.late.needsFullSearch = false, true' 'p.late.needsFullSearch = false, false'
+replace_text internal/core/voting/ballots.go 'p.late.needsFullSearch = nil, true' 'p.late.needsFullSearch = nil, false'
 expect_violation no-search-for-owed-ballots liveness 7
 
 replace_text internal/core/voting/ballots.go 'vote.Context = decision.LateOrdinal,' 'vote.Context = decision.FirstOrdinal,'

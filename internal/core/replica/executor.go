@@ -42,9 +42,11 @@ type executor struct {
 	startPosition                            *wire.ConsensusPosition
 
 	// isVoting holds while the ledger is recent enough to vote.
-	isVoting   bool
-	hostState  HostState
-	peerRanges peerRanges
+	isVoting  bool
+	hostState HostState
+	// hasArchiveGrown is true if the back-fill has added entries since the last requestLateBallots.
+	hasArchiveGrown bool
+	peerRanges      peerRanges
 	// recoveryProgress watches the commit index while the replica neither votes nor downloads a snapshot.
 	recoveryProgress timing.StallDetector
 	// lag is the time for which the last executed commit had waited.
@@ -156,9 +158,7 @@ func (e *executor) handleArchiveResponse(peer int, response *wire.ArchiveRespons
 		// The operator may replace the next disk once this archive is reported as complete.
 		e.requestSync()
 	}
-	if e.isVoting && e.voting.IsAwaitingClaims() && !remainingGap.EqualVT(gap) {
-		e.resumeVoting()
-	}
+	e.hasArchiveGrown = e.hasArchiveGrown || !remainingGap.EqualVT(gap)
 }
 
 // SetConnected implements Stage.
@@ -208,7 +208,7 @@ func (e *executor) Advance(now time.Duration) (Output, error) {
 	output.handOver = func() {
 		e.toOrderer.addWork(state, work, state.executionControl != e.toOrderer.getState().executionControl)
 	}
-	if output.Deadline = min(e.nextTick, e.voting.GetReportDeadline()); len(e.commits) > 0 {
+	if output.Deadline = min(e.nextTick, e.voting.GetReportDeadline()); len(e.commits) > 0 || e.isVoting && e.voting.HasSearchStep() {
 		output.Deadline = now
 	}
 	return output, nil

@@ -24,7 +24,7 @@ func (e *executor) AddHostResults(results voting.HostResults) { e.voting.AddHost
 func (e *executor) advanceTimers() {
 	e.voting.AdvanceTimers(e.now, voting.State{
 		HostState: e.hostState, CanOrder: e.isVoting && e.isOrderingLive(), IsCertificationStalled: e.forkDetector.IsCertificationStalled(),
-		IsFollowing: e.IsFollowing(),
+		IsFollowing: e.IsFollowing(), IsBackfilling: e.backfill.IsProgressing(),
 	})
 }
 
@@ -33,6 +33,10 @@ func (e *executor) resumeVoting() { e.addBallotRequests(e.voting.Resume()) }
 // requestLateBallots waits while the output closes a subject, because the host would apply that after a new request for it.
 func (e *executor) requestLateBallots() {
 	if e.isVoting && len(e.output.Closed) == 0 {
+		if e.hasArchiveGrown {
+			e.hasArchiveGrown = false
+			e.addBallotRequests(e.voting.RetryMissingClaims())
+		}
 		e.addBallotRequests(e.voting.RequestLateBallots())
 	}
 }

@@ -38,8 +38,12 @@ type lateBallots struct {
 	// The search pauses while the host owes missingClaimCount claims. archivedClaims holds those that it has returned.
 	missingClaimCount int
 	archivedClaims    []ArchivedClaim
-	// wasExcluded is the status of the replica at the previous RequestLateBallots.
-	wasExcluded bool
+	// gapIndexes holds, in ascending order, the first record index without a claim of each step that has met a gap of the
+	// audit log. The back-fill supplies the newest entries first, so only the last step is repeated while hasLogGrown.
+	gapIndexes  []uint64
+	hasLogGrown bool
+	// These are the states of the replica at the previous RequestLateBallots.
+	wasExcluded, wasBackfilling bool
 }
 
 func (l *lateBallots) isFull() bool {
@@ -60,6 +64,13 @@ func (l *lateBallots) extendSearch(recordIndex uint64) {
 	if l.searchIndex == nil || recordIndex < *l.searchIndex {
 		l.searchIndex = &recordIndex
 	}
+}
+
+func (l *lateBallots) addGap(recordIndex uint64) {
+	if position, found := slices.BinarySearch(l.gapIndexes, recordIndex); !found {
+		l.gapIndexes = slices.Insert(l.gapIndexes, position, recordIndex)
+	}
+	l.hasLogGrown = false
 }
 
 func (p *Participant) scheduleRepeatedSearch() {
@@ -148,7 +159,7 @@ func (p *Participant) requeueLateVotes() {
 	}
 }
 
-// RequestLateBallots continues the search for the open commits that await the replica, oldest first. A replica
+// RequestLateBallots continues the search for the open commits that await the replica, oldest first outside a gap. A replica
 // that is ready calls it regularly, but only once its host has taken every subject of Requests.Closed.
 func (p *Participant) RequestLateBallots() (requests Requests, err error) {
 	isExcluded := p.ledger.IsExcluded(p.config.Self)
@@ -163,23 +174,49 @@ func (p *Participant) RequestLateBallots() (requests Requests, err error) {
 	if err := p.requestArchivedBallots(&requests); err != nil {
 		return requests, err
 	}
+	if p.late.wasBackfilling && !p.state.IsBackfilling && len(p.late.gapIndexes) > 0 {
+		p.late.extendSearch(p.late.gapIndexes[0])
+		p.late.gapIndexes = nil
+	}
+	p.late.wasBackfilling = p.state.IsBackfilling
 	if p.late.searchIndex == nil && p.late.needsFullSearch {
-		p.late.searchIndex, p.late.needsFullSearch = new(uint64), false
+		p.late.searchIndex, p.late.needsFullSearch, p.late.gapIndexes = new(uint64), false, nil
 	}
-	if p.late.searchIndex == nil || p.late.isFull() || p.late.missingClaimCount > 0 || isExcluded {
-		return requests, nil
+	switch lastPosition := len(p.late.gapIndexes) - 1; {
+	case !p.HasSearchStep():
+	case p.late.hasLogGrown && lastPosition >= 0:
+		firstIndex := p.late.gapIndexes[lastPosition]
+		p.late.gapIndexes = p.late.gapIndexes[:lastPosition]
+		_, err = p.runSearchStep(firstIndex, &requests)
+	default:
+		p.late.searchIndex, err = p.runSearchStep(*p.late.searchIndex, &requests)
 	}
-	recordIndexes, nextIndex, err := p.ledger.ListOwedBallots(p.config.Self, *p.late.searchIndex, searchStepCount)
+	return requests, err
+}
+
+// HasSearchStep reports whether RequestLateBallots would examine further open commits.
+func (p *Participant) HasSearchStep() bool {
+	hasStep := p.late.searchIndex != nil || p.late.hasLogGrown && len(p.late.gapIndexes) > 0
+	return hasStep && !p.late.isFull() && p.late.missingClaimCount == 0 && !p.ledger.IsExcluded(p.config.Self)
+}
+
+// runSearchStep returns the record index that continues the search, or nil. It leaves a missing claim to a running
+// back-fill, which is many times faster than the reads from the archive.
+func (p *Participant) runSearchStep(firstIndex uint64, requests *Requests) (nextIndex *uint64, err error) {
+	recordIndexes, nextIndex, err := p.ledger.ListOwedBallots(p.config.Self, firstIndex, searchStepCount)
 	if err != nil {
-		return requests, err
+		return nil, err
 	}
 	recordIndexes = slices.DeleteFunc(recordIndexes, func(recordIndex uint64) bool { return p.late.subjects[recordIndex] != claim.Digest{} })
 	attempts, isAwaitingClaims, err := p.ledger.ReadLateAttempts(recordIndexes)
-	p.late.searchIndex, p.isAwaitingClaims = nextIndex, p.isAwaitingClaims || isAwaitingClaims
+	if isAwaitingClaims {
+		p.late.addGap(recordIndexes[slices.Index(attempts, nil)])
+	}
 	for position, attempt := range attempts {
 		switch {
 		case attempt != nil:
-			p.requestLateBallot(attempt, recordIndexes[position], &requests)
+			p.requestLateBallot(attempt, recordIndexes[position], requests)
+		case isAwaitingClaims && p.state.IsBackfilling:
 		case p.state.HasArchive:
 			requests.MissingClaims = append(requests.MissingClaims, recordIndexes[position])
 		default:
@@ -187,7 +224,7 @@ func (p *Participant) RequestLateBallots() (requests Requests, err error) {
 		}
 	}
 	p.late.missingClaimCount += len(requests.MissingClaims)
-	return requests, err
+	return nextIndex, err
 }
 
 func (p *Participant) requestLateBallot(attempt *ledger.Attempt, recordIndex uint64, requests *Requests) {

@@ -2,6 +2,8 @@ package voting_test
 
 import (
 	"crypto/sha256"
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -128,6 +130,61 @@ func TestSnapshotKeepsTheFirstAnswerOfABallotThatIsStillOwed(t *testing.T) {
 		f.executeItem(0, f.items[len(f.items)-1])
 		require.Zero(t, f.ledger.GetStatus().Waiting.Count)
 	}
+}
+
+// gapLedger has openCount open commits, and lacks the claims of those below firstStoredIndex.
+type gapLedger struct {
+	*ledger.Ledger
+	openCount, firstStoredIndex uint64
+	readCount                   int
+}
+
+func (l *gapLedger) ListOwedBallots(_ int, firstIndex uint64, maxCount int) (recordIndexes []uint64, nextIndex *uint64, _ error) {
+	for index := firstIndex; index < l.openCount; index++ {
+		if len(recordIndexes) == maxCount {
+			return recordIndexes, &index, nil
+		}
+		recordIndexes = append(recordIndexes, index)
+	}
+	return recordIndexes, nil, nil
+}
+
+func (l *gapLedger) ReadLateAttempts(recordIndexes []uint64) (attempts []*ledger.Attempt, isAwaitingClaims bool, _ error) {
+	attempts, l.readCount = make([]*ledger.Attempt, len(recordIndexes)), l.readCount+len(recordIndexes)
+	for position, index := range recordIndexes {
+		if index >= l.firstStoredIndex {
+			attempts[position] = &ledger.Attempt{Subject: sha256.Sum256(fmt.Append(nil, index)), Claim: &claim.Claim{}}
+		}
+	}
+	return attempts, slices.Contains(attempts, nil), nil
+}
+
+func TestLateBallotsFollowTheBackfillWithoutRepeatingTheSearch(t *testing.T) {
+	const openCount, lostCount, entriesPerResponse = 8000, 100, 100
+	state := &gapLedger{Ledger: newFixture(t).ledger, openCount: openCount, firstStoredIndex: openCount}
+	participant := voting.NewParticipant(voting.Config{Expiry: expiry, GetSilenceDuration: func(int) time.Duration { return 0 }}, state)
+	var requests voting.Requests
+	runSearch := func(isBackfilling bool) {
+		participant.AdvanceTimers(0, voting.State{HostState: voting.HostState{HasArchive: true}, IsBackfilling: isBackfilling})
+		for hasStep := true; hasStep; hasStep = participant.HasSearchStep() {
+			added, err := participant.RequestLateBallots()
+			require.NoError(t, err)
+			requests.AddRequests(added)
+		}
+	}
+	_, err := participant.Resume()
+	require.NoError(t, err)
+	for runSearch(true); state.firstStoredIndex > lostCount; runSearch(true) {
+		require.Len(t, requests.Attempts, int(openCount-state.firstStoredIndex))
+		state.firstStoredIndex -= entriesPerResponse
+		_, err := participant.RetryMissingClaims()
+		require.NoError(t, err)
+	}
+	require.Empty(t, requests.MissingClaims)
+	require.Less(t, state.readCount, 5*openCount)
+	runSearch(false)
+	require.Len(t, requests.Attempts, openCount-lostCount)
+	require.Len(t, requests.MissingClaims, lostCount, "the archive supplies what no peer has")
 }
 
 func TestReleasedBallotIsRequestedAgainAfterAnInterval(t *testing.T) {

@@ -50,6 +50,8 @@ type State struct {
 	IsCertificationStalled bool
 	// IsFollowing is true while a learner executes the commits of the voters without a lag.
 	IsFollowing bool
+	// IsBackfilling is true while peers supply the missing entries of the audit log.
+	IsBackfilling bool
 }
 
 // Requests is the work that a Participant hands to the host's voter.
@@ -85,10 +87,11 @@ type Participant struct {
 	state  State
 
 	// ballots has an entry for each open tally or open commit on which this incarnation has requested or signed a ballot.
-	ballots          map[claim.Digest]*ownBallot
-	late             lateBallots
-	trials           learning.Scorer
-	isAwaitingClaims bool
+	ballots map[claim.Digest]*ownBallot
+	late    lateBallots
+	trials  learning.Scorer
+	// awaitedSubjects holds the open tallies whose ballots cannot be requested until the audit log has their claims.
+	awaitedSubjects []claim.Digest
 
 	clock                    votingClock
 	windowTimer, expiryTimer watermarkTimer

@@ -78,19 +78,14 @@ func (r *Reader) ReadLateAttempts(recordIndexes []uint64) (attempts []*tally.Att
 
 // readLateAttempt takes the claim of an abort from its retry if a restore has lost the abort's own copy.
 func (r *Reader) readLateAttempt(reader *auditlog.ClaimReader, recordIndex uint64) (*tally.Attempt, error) {
-	decided, err := r.log.ReadOpenDecision(recordIndex, r.index.ListOpenRange)
-	if err != nil {
-		return nil, err
-	}
-	submitted, admissionIndex, err := r.readDecidedClaim(reader, recordIndex, decided)
+	decided, submitted, admissionIndex, err := r.readDecidedClaim(reader, recordIndex)
 	if errors.Is(err, auditlog.ErrNotStored) {
 		row, rowError := r.index.ReadOpenCommit(recordIndex)
 		if rowError != nil || row == nil || row.RetryRecordIndex == nil {
 			return nil, cmp.Or(rowError, err)
 		}
-		var retry *claim.Decision
-		if retry, err = r.log.ReadDecision(*row.RetryRecordIndex); err == nil {
-			submitted, admissionIndex, err = r.readDecidedClaim(reader, *row.RetryRecordIndex, retry)
+		if _, submitted, admissionIndex, err = r.readDecidedClaim(reader, *row.RetryRecordIndex); err == nil {
+			decided, err = r.log.ReadDecision(recordIndex)
 		}
 	}
 	if err != nil {
@@ -105,17 +100,21 @@ func (r *Reader) readLateAttempt(reader *auditlog.ClaimReader, recordIndex uint6
 	return attempt, nil
 }
 
-func (r *Reader) readDecidedClaim(reader *auditlog.ClaimReader, recordIndex uint64, decided *claim.Decision) (_ *claim.Claim, admissionIndex uint64, _ error) {
+func (r *Reader) readDecidedClaim(reader *auditlog.ClaimReader, recordIndex uint64) (_ *claim.Decision, _ *claim.Claim, admissionIndex uint64, _ error) {
 	stored, err := r.auditLog.ReadTally(recordIndex)
 	if err != nil {
-		return nil, 0, err
+		return nil, nil, 0, err
+	}
+	decided, err := r.log.ReadOpenDecision(recordIndex, r.index.ListOpenRange)
+	if err != nil {
+		return nil, nil, 0, err
 	}
 	submitted, err := reader.ReadClaim(stored, decided.ClaimDigest)
 	if err != nil {
-		return nil, 0, err
+		return nil, nil, 0, err
 	}
 	submitted.History, err = tally.DecodeHistoryContext(stored)
-	return submitted, stored.AdmissionIndex, err
+	return decided, submitted, stored.AdmissionIndex, err
 }
 
 // BuildLateAttempt returns the attempt of the open commit at recordIndex, or nil unless submitted has the content and

@@ -11,13 +11,21 @@ import (
 // ListUnvoted returns, in admission order, the open attempts that need a first or a second ballot of
 // replica. Claim is nil if the node has not back-filled it.
 func (r *Reader) ListUnvoted(replica int) ([]*tally.Attempt, error) {
-	var attempts []*tally.Attempt
-	reader := r.auditLog.NewClaimReader()
+	var subjects []claim.Digest
 	for open := range r.tallies.Iterate {
-		if r.GetNeededOrdinal(open.Subject, replica) == 0 {
+		subjects = append(subjects, open.Subject)
+	}
+	return r.ReadAttempts(subjects, replica)
+}
+
+// ReadAttempts is ListUnvoted for subjects, in their order.
+func (r *Reader) ReadAttempts(subjects []claim.Digest, replica int) (attempts []*tally.Attempt, _ error) {
+	reader := r.auditLog.NewClaimReader()
+	for _, subject := range subjects {
+		if r.GetNeededOrdinal(subject, replica) == 0 {
 			continue
 		}
-		attempt, err := tally.ReadAttempt(reader, open, replica)
+		attempt, err := tally.ReadAttempt(reader, r.tallies.FindBySubject(subject), replica)
 		if err != nil {
 			return nil, err
 		}

@@ -1,7 +1,6 @@
 package recordlog
 
 import (
-	"bytes"
 	"fmt"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -50,7 +49,7 @@ func (l *Log) cacheOpenRecords(firstIndex uint64, listOpen OpenLister) error {
 	}
 	openIndexes, err := listOpen(firstIndex, firstIndex+PackSize)
 	for _, recordIndex := range openIndexes {
-		l.openRecords.Add(recordIndex, bytes.Clone(packed.formatRecord(recordIndex)))
+		l.openRecords.Add(recordIndex, packed.formatRecord(recordIndex))
 	}
 	return err
 }
