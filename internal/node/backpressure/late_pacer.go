@@ -53,7 +53,16 @@ func (c *Controller) ComputeLateRate(now time.Duration, backlog Backlog, model M
 		p.baseDelay = moveToward(p.baseDelay, p.meanDelay, now-p.updateTime, baseDelayHorizon)
 	}
 	p.updateTime = now
-	addedDelay := max(p.meanDelay, backlog.VoteDelay, backlog.LateVoteDelay) - max(p.baseDelay, minBaseDelay)
 	step := minLateStep + loadStepShare*admissionRate + rate*maxExcessDuration.Seconds()/max(model.MeanLatency, maxExcessDuration).Seconds()
-	return max(minRate, rate+step*min(1, 1-addedDelay.Seconds()/maxAddedDelay.Seconds()))
+	return max(minRate, rate+step*min(1, 1-p.computeAddedDelay(backlog).Seconds()/maxAddedDelay.Seconds()))
+}
+
+func (p *latePacer) computeAddedDelay(backlog Backlog) time.Duration {
+	return max(p.meanDelay, backlog.VoteDelay, backlog.LateVoteDelay) - max(p.baseDelay, minBaseDelay)
+}
+
+// AreVotesQueuing reports whether background work should pause. That precedes any fall of the pace of late ballots.
+func (c *Controller) AreVotesQueuing(now time.Duration, backlog Backlog) bool {
+	hasRecentVote := backlog.VoteDelay+backlog.LateVoteDelay > 0 || now-c.late.sampleTime < lateRateHorizon
+	return hasRecentVote && c.late.computeAddedDelay(backlog) > maxAddedDelay/2
 }

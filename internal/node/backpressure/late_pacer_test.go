@@ -95,3 +95,13 @@ func TestLateBallotsKeepTheirShareInAnOverload(t *testing.T) {
 	}
 	require.InDelta(t, minVoteRate+minLateShare*1000, c.ComputeLateRate(now, Backlog{WaitingCount: 1}, unlimitedModel), 1)
 }
+
+func TestVotesQueueOnlyWhileTheirDelayExceedsItsBase(t *testing.T) {
+	c := NewController()
+	c.RecordDelay(time.Second, 700*time.Millisecond)
+	require.False(t, c.AreVotesQueuing(time.Second, Backlog{VoteDelay: 800 * time.Millisecond}))
+	require.True(t, c.AreVotesQueuing(time.Second, Backlog{LateVoteDelay: time.Second}))
+	c.RecordDelay(3*time.Second, 2*time.Second)
+	require.True(t, c.AreVotesQueuing(3*time.Second, Backlog{}))
+	require.False(t, c.AreVotesQueuing(5*time.Second, Backlog{}), "the node is idle")
+}

@@ -29,6 +29,8 @@ type LedgerState struct {
 	// that were sealed before it are deleted. The zero value keeps all.
 	RetentionHorizon time.Time
 	Excluded         replicaset.Set
+	// IsBusy is true while the node catches up or its votes queue. Repair then yields.
+	IsBusy bool
 }
 
 // Config configures New.

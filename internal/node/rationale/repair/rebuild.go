@@ -23,6 +23,9 @@ const (
 	maxRebuildWindowBytes = 64 << 20
 	maxConcurrentRebuilds = 20
 	repairHedgeDelay      = 2 * time.Second
+	// A busy node rebuilds busyWindowBytes in each busyPause. A quorum holds the other shards, and the downloads at
+	// full speed would delay its catch-up and the votes of every holder.
+	busyWindowBytes, busyPause = 256 << 10, time.Second
 )
 
 // rebuildResult is the outcome of rebuildSegments.
@@ -96,6 +99,9 @@ func (s *Repairer) rebuildWindow(ctx context.Context, source int, segments []*wi
 	if err != nil || len(segments) == 0 {
 		return nil, err
 	}
+	if s.yieldToVotes(ctx) {
+		s.rebuildCongestion.ByteLimit = min(s.rebuildCongestion.ByteLimit, busyWindowBytes)
+	}
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentRebuilds)
 	var resultMutex sync.Mutex
@@ -137,6 +143,11 @@ func (s *Repairer) rebuildWindow(ctx context.Context, source int, segments []*wi
 		delay.Sleep(ctx, min(longestDownload, 2*congestion.TransferTimeTarget))
 	}
 	return remaining, ctx.Err()
+}
+
+// yieldToVotes pauses if the node is busy, and reports whether it has. The next download must then be small.
+func (s *Repairer) yieldToVotes(ctx context.Context) bool {
+	return s.GetLedgerState().IsBusy && delay.Sleep(ctx, busyPause)
 }
 
 func (s *Repairer) logRebuildProgress() {

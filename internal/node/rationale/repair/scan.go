@@ -213,7 +213,7 @@ func (s *scanner) scanMissingShards() bool {
 		s.batchTimeout = minScanTimeout
 		s.redundancy.Store(&Redundancy{max(s.counts.LostCount, previous.LostCount), max(s.counts.AtRiskCount, previous.AtRiskCount)})
 		duration := time.Since(start)
-		if batchSize = min(2*batchSize, shardstore.MaxBatchShards); duration > congestion.TransferTimeTarget {
+		if batchSize = min(2*batchSize, shardstore.MaxBatchShards); duration > congestion.TransferTimeTarget || s.hasRebuilt && s.yieldToVotes(s.ctx) {
 			batchSize = max(1, len(segments)/2)
 		}
 		if !delay.Sleep(s.ctx, duration) {
