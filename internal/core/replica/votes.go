@@ -24,8 +24,18 @@ func (e *executor) AddHostResults(results voting.HostResults) { e.voting.AddHost
 func (e *executor) advanceTimers() {
 	e.voting.AdvanceTimers(e.now, voting.State{
 		HostState: e.hostState, CanOrder: e.isVoting && e.isOrderingLive(), IsCertificationStalled: e.forkDetector.IsCertificationStalled(),
-		IsFollowing: e.IsFollowing(), IsBackfilling: e.backfill.IsProgressing(),
+		IsFollowing: e.IsFollowing(), IsBackfilling: e.backfill.IsProgressing(), IsReplaying: e.isReplaying(),
 	})
+}
+
+// minReplayRecordCount keeps a small burst of records from counting as a lag.
+const minReplayRecordCount = 256
+
+// isReplaying reports whether a quorum has certified so many further records that it has decided most claims that this
+// replica admits now. That is so after a partition or a pause, which a replica survives without losing its readiness.
+func (e *executor) isReplaying() bool {
+	minSize := e.ledger.GetLogSize() + minReplayRecordCount + 2*uint64(e.ledger.GetUndecidedCount())
+	return e.peers.CountStatuses(e.now, func(status *wire.PeerStatus) bool { return status.CertifiedLogSize >= minSize }) > e.GetMembership().GetFaultLimit()
 }
 
 func (e *executor) resumeVoting() { e.addBallotRequests(e.voting.Resume()) }

@@ -159,8 +159,8 @@ func (p *Participant) requeueLateVotes() {
 	}
 }
 
-// RequestLateBallots continues the search for the open commits that await the replica, oldest first outside a gap. A replica
-// that is ready calls it regularly, but only once its host has taken every subject of Requests.Closed.
+// RequestLateBallots requests the ballots that a replay has postponed, and continues the search for the open commits that await the replica,
+// oldest first outside a gap. A replica that is ready calls it regularly, but only once its host has taken every subject of Requests.Closed.
 func (p *Participant) RequestLateBallots() (requests Requests, err error) {
 	isExcluded := p.ledger.IsExcluded(p.config.Self)
 	if p.late.wasExcluded && !isExcluded {
@@ -170,6 +170,11 @@ func (p *Participant) RequestLateBallots() (requests Requests, err error) {
 	p.late.wasExcluded = isExcluded
 	if p.late.repeatTime != 0 && p.clock.GetLastReading() >= p.late.repeatTime {
 		p.late.repeatTime, p.late.needsFullSearch = 0, true
+	}
+	if len(p.replayedSubjects) > 0 && !p.state.IsReplaying {
+		if err := p.requestPostponedBallots(&p.replayedSubjects, &requests); err != nil {
+			return requests, err
+		}
 	}
 	if err := p.requestArchivedBallots(&requests); err != nil {
 		return requests, err
@@ -197,7 +202,7 @@ func (p *Participant) RequestLateBallots() (requests Requests, err error) {
 // HasSearchStep reports whether RequestLateBallots would examine further open commits.
 func (p *Participant) HasSearchStep() bool {
 	hasStep := p.late.searchIndex != nil || p.late.hasLogGrown && len(p.late.gapIndexes) > 0
-	return hasStep && !p.late.isFull() && p.late.missingClaimCount == 0 && !p.ledger.IsExcluded(p.config.Self)
+	return hasStep && !p.state.IsReplaying && !p.late.isFull() && p.late.missingClaimCount == 0 && !p.ledger.IsExcluded(p.config.Self)
 }
 
 // runSearchStep returns the record index that continues the search, or nil. It leaves a missing claim to a running

@@ -132,6 +132,24 @@ func TestSnapshotKeepsTheFirstAnswerOfABallotThatIsStillOwed(t *testing.T) {
 	}
 }
 
+func TestReplayRequestsOnlyTheUndecidedClaimsAsLive(t *testing.T) {
+	f := newFixtureWithFamilies(t, rules.LatestVersion, "abcdefg")
+	f.state.IsReplaying = true
+	require.True(t, f.advanceTime(tick).Behind)
+	require.Empty(t, f.submitNarrative("Hail.").Attempts)
+	unvoted, err := f.ledger.ListUnvoted(0)
+	require.NoError(t, err)
+	f.expireWithoutOwnBallot(unvoted[0])
+	require.Empty(t, f.submitNarrative("Flood.").Attempts)
+	require.Empty(t, f.requestAllLateBallots())
+
+	f.state.IsReplaying = false
+	require.False(t, f.advanceTime(tick).Behind)
+	attempts := f.requestAllLateBallots()
+	require.Len(t, attempts, 2)
+	require.Equal(t, []any{"Flood.", false, "Hail.", true}, []any{attempts[0].Claim.Narrative, attempts[0].IsDecided, attempts[1].Claim.Narrative, attempts[1].IsDecided})
+}
+
 // gapLedger has openCount open commits, and lacks the claims of those below firstStoredIndex.
 type gapLedger struct {
 	*ledger.Ledger

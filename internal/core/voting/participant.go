@@ -52,6 +52,8 @@ type State struct {
 	IsFollowing bool
 	// IsBackfilling is true while peers supply the missing entries of the audit log.
 	IsBackfilling bool
+	// IsReplaying is true while the replica executes old commits. It then requests no ballot, because it cannot tell which claims are still undecided.
+	IsReplaying bool
 }
 
 // Requests is the work that a Participant hands to the host's voter.
@@ -91,7 +93,8 @@ type Participant struct {
 	late    lateBallots
 	trials  learning.Scorer
 	// awaitedSubjects holds the open tallies whose ballots cannot be requested until the audit log has their claims.
-	awaitedSubjects []claim.Digest
+	// replayedSubjects holds those that were admitted while IsReplaying.
+	awaitedSubjects, replayedSubjects []claim.Digest
 
 	clock                    votingClock
 	windowTimer, expiryTimer watermarkTimer
