@@ -21,8 +21,10 @@ import (
 )
 
 const (
-	// maxEvictionInterval separates the steps of VerifiedPrefix.EvictionLimit, and the standby readers of a record.
+	// maxEvictionInterval separates the standby readers of a record, and the small steps of VerifiedPrefix.EvictionLimit.
 	maxEvictionInterval = time.Minute
+	// largeStepRecordCount typical claims fill a shard file.
+	largeStepRecordCount = 4096
 	// passesPerEviction lets a reader find and read a record, and its peers learn that, before the first standby reader starts.
 	passesPerEviction = 4
 	// maxCheckedDecisionCount covers a backlog of late ballots in about 30 MB.
@@ -139,21 +141,31 @@ func (v *Verifier) Run(ctx context.Context) {
 }
 
 // runPass finds the records that may be read back, and returns the reason why the prefix lacks the next one.
-func (v *Verifier) runPass(ctx context.Context, raisesEvictionLimit bool) error {
+func (v *Verifier) runPass(ctx context.Context, isEvictionDue bool) error {
 	dueCount, copies, err := v.inspectLog(ctx)
 	if v.copies, v.readableCount = copies, 0; copies == nil {
 		v.reported.Store(nil)
 		return err
 	}
 	v.readableCount = min(dueCount, copies.recordCount)
-	if v.extendPrefix(); raisesEvictionLimit {
-		v.prefix.EvictionLimit = v.prefix.Size
-		v.reportPrefix(v.GetState())
-	}
+	v.extendPrefix()
+	v.raiseEvictionLimit(isEvictionDue)
 	if v.prefix.Size < dueCount && v.prefix.Size >= copies.recordCount {
 		return fmt.Errorf("a bucket has the claims of only %d records; check that an archiver runs", copies.recordCount)
 	}
 	return cmp.Or(v.ledgerErr, v.schedule.findFailure(v.prefix.Size))
+}
+
+// raiseEvictionLimit takes a step that the replica can make at once, if that is due or large.
+func (v *Verifier) raiseEvictionLimit(isDue bool) {
+	state := v.GetState()
+	if state.IsVoter {
+		state.PeerRanges = append(slices.Clip(state.PeerRanges), v.prefix.VerifiedRange)
+	}
+	if limit := min(v.prefix.Size, v.findPassedSize(state)); isDue || limit >= v.prefix.EvictionLimit+largeStepRecordCount {
+		v.prefix.EvictionLimit = max(v.prefix.EvictionLimit, limit)
+		v.reportPrefix(state)
+	}
 }
 
 // inspectLog returns the number of records that are old enough, and the state of the buckets, or nil if nothing may be reported.
