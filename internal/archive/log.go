@@ -35,6 +35,8 @@ type Log struct {
 	verifier *verify.Verifier
 	// chain caches the verified epoch certificates.
 	chain atomic.Pointer[epochchain.Chain]
+	// lastView saves the signature checks of a poll that finds the same checkpoint.
+	lastView atomic.Pointer[View]
 }
 
 // ListGenerations returns the archived generations of committee in ascending order.
@@ -116,6 +118,9 @@ func (l *Log) ReadView(ctx context.Context) (*View, error) {
 	if err != nil {
 		return nil, err
 	}
+	if last := l.lastView.Load(); last != nil && last.Version == version && last.note == string(note) {
+		return new(*last), nil
+	}
 	asserted, err := checkpoint.ParseUnverified(note)
 	if err != nil {
 		return nil, newCorruptError(key, err)
@@ -135,5 +140,7 @@ func (l *Log) ReadView(ctx context.Context) (*View, error) {
 	if err != nil {
 		return nil, newCorruptError(key, err)
 	}
-	return &View{Log: l, Checkpoint: certified, Version: version, note: string(note), epochs: chain.Certificates[:certified.Epoch:certified.Epoch]}, nil
+	view := &View{Log: l, Checkpoint: certified, Version: version, note: string(note), epochs: chain.Certificates[:certified.Epoch:certified.Epoch]}
+	l.lastView.Store(new(*view))
+	return view, nil
 }
