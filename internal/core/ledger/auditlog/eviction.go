@@ -33,12 +33,15 @@ func (r Reader) FindFirstStoredTime(head Head) (timeMs int64, isAfterGap bool, e
 
 // CheckStored returns the error that a read of an intact entry at index would return, without that read.
 func (r Reader) CheckStored(index uint64) error {
-	stored, err := openReadOnly(r.store)
-	switch {
-	case index < r.firstIndex.Load():
+	var err error
+	if r.mayHaveGaps.Load() {
+		var stored *Log
+		if stored, err = openReadOnly(r.store); err == nil && stored.findGap(index) != nil {
+			err = ErrNotStored
+		}
+	}
+	if index < r.firstIndex.Load() {
 		return ErrDropped
-	case err == nil && stored.findGap(index) != nil:
-		return ErrNotStored
 	}
 	return err
 }

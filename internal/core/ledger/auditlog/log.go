@@ -61,7 +61,7 @@ type Log struct {
 
 // Open returns the audit log in rows. RestoreState must precede any other call.
 func Open(rows *rowstore.Store, records *recordlog.Log, findOldestWaitingCommit WaitingCommitFinder) *Log {
-	reader := Reader{store: rows.Store, firstIndex: new(atomic.Uint64), blockCache: newOpenedBlockCache(), lateEntries: newLateEntryCache()}
+	reader := Reader{store: rows.Store, firstIndex: new(atomic.Uint64), mayHaveGaps: rows.MayHaveGaps, blockCache: newOpenedBlockCache(), lateEntries: newLateEntryCache()}
 	reader.firstIndex.Store(rows.Manifest.FirstRetainedIndex)
 	return &Log{Reader: reader, rows: rows, log: records, findOldestWaitingCommit: findOldestWaitingCommit}
 }

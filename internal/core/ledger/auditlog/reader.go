@@ -16,6 +16,8 @@ type Reader struct {
 	store kv.Store
 	// firstIndex is the number of entries that retention has deleted, or is about to.
 	firstIndex *atomic.Uint64
+	// mayHaveGaps is that of the rowstore.Store.
+	mayHaveGaps *atomic.Bool
 	// The caches may hold void entries, so ImportEntries purges them. Reads use them only if isCaching is set.
 	blockCache  *openedBlockCache
 	lateEntries *lateEntryCache

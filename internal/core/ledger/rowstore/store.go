@@ -2,6 +2,7 @@ package rowstore
 
 import (
 	"fmt"
+	"sync/atomic"
 
 	"github.com/lorvane/quorate/internal/core/kv"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -12,7 +13,9 @@ type Store struct {
 	kv.Store
 	// Manifest is the working copy, which CommitWithManifest stores.
 	Manifest *wire.LedgerManifest
-	batch    kv.Batch
+	// MayHaveGaps is true whenever the stored manifest lists a gap. It is safe for concurrent use.
+	MayHaveGaps *atomic.Bool
+	batch       kv.Batch
 }
 
 // Open loads the manifest of store, or creates an empty one.
@@ -30,7 +33,9 @@ func Open(store kv.Store) (*Store, error) {
 	if manifest.Version != FormatVersion {
 		return nil, fmt.Errorf("the ledger has format version %d; this release reads version %d", manifest.Version, FormatVersion)
 	}
-	return &Store{Store: store, Manifest: manifest}, nil
+	opened := &Store{Store: store, Manifest: manifest, MayHaveGaps: new(atomic.Bool)}
+	opened.MayHaveGaps.Store(len(manifest.Gaps) > 0)
+	return opened, nil
 }
 
 // GetBatch returns the pending batch.
@@ -54,5 +59,11 @@ func (s *Store) CommitBatch() error {
 // CommitWithManifest adds the manifest to the pending batch and commits it.
 func (s *Store) CommitWithManifest() error {
 	s.GetBatch().Put([]byte{prefixManifest}, wire.Encode(s.Manifest))
-	return s.CommitBatch()
+	hasGaps := len(s.Manifest.Gaps) > 0
+	s.MayHaveGaps.CompareAndSwap(false, hasGaps)
+	if err := s.CommitBatch(); err != nil {
+		return err
+	}
+	s.MayHaveGaps.Store(hasGaps)
+	return nil
 }
