@@ -22,7 +22,7 @@ import (
 const (
 	// MaxPartBytes limits a part.
 	MaxPartBytes = 96 << 20
-	cacheSize    = 32
+	cacheSize    = 64
 	// maxAuditDownloads covers a dictionary, a policy, a claim and its late votes.
 	maxAuditDownloads = 4
 )

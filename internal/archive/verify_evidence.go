@@ -17,6 +17,8 @@ const (
 	maxPendingAge = 5 * time.Minute
 	// maxPackReadCount bounds the reads of a pack whose index changes during each of them.
 	maxPackReadCount = 5
+	// A batch takes 30 ms to check, and about 200 ms to download from a distant bucket.
+	packsPerProcessor, maxConcurrentPacks = 8, 64
 )
 
 // EvidenceSummary counts the records that have a claim.
@@ -79,7 +81,12 @@ func (v *View) verifyEvidence(ctx context.Context, checkFurther func(context.Con
 		return EvidenceSummary{}, err
 	}
 	if check.changes, err = readLogChanges(ctx, v, check.completeIndex); err == nil {
-		err = v.visitBundles(ctx, 0, runtime.GOMAXPROCS(0), check.checkCurrentPack)
+		concurrency := runtime.GOMAXPROCS(0)
+		// checkFurther needs all bundles of a pack in memory.
+		if checkFurther == nil {
+			concurrency = max(concurrency, min(packsPerProcessor*concurrency, maxConcurrentPacks))
+		}
+		err = v.visitBundles(ctx, 0, concurrency, check.checkCurrentPack)
 	}
 	return check.summary, err
 }
