@@ -46,16 +46,22 @@ func (c *Client) ReadPayments(ctx context.Context, cursor string, limit int) (Pa
 	return c.readTotalChanges(ctx, cursor, limit, record.Entry.GetOwedCents)
 }
 
+// RecordPaymentsCursor takes a payer's cursor during an outage, so that accept-loss refuses to void the payments before it.
+// ReadPayments does that itself. It ignores a malformed cursor.
+func (c *Client) RecordPaymentsCursor(cursor string) {
+	positions, _ := c.parseCursor(feedCursorFormat, cursor)
+	for committee, position := range positions {
+		c.committees[committee].RecordPaymentsCursor(position.size)
+	}
+}
+
 // totalFunc returns the total of a history from a record on, if the record sets it.
 type totalFunc func(record.Entry) (cents int64, isSet bool)
 
 func (c *Client) readTotalChanges(ctx context.Context, cursor string, limit int, getTotal totalFunc) (_ PaymentPage, err error) {
 	defer c.guardGeneration()(&err)
 	deadline := time.Now().Add(c.runtime.GetReadTimeout(ctx))
-	asserted, _ := c.parseCursor(feedCursorFormat, cursor) // readLogPage reports the error.
-	for committee, position := range asserted {
-		c.committees[committee].RecordPaymentsCursor(position.size)
-	}
+	c.RecordPaymentsCursor(cursor)
 	read, err := c.readLogPage(ctx, Period{}, cursor, limit, c.limitToArchived)
 	if err != nil {
 		return PaymentPage{}, err

@@ -69,6 +69,8 @@ type route struct {
 	// isSubmission marks a route whose body joins a history. It takes its position before it waits for anything,
 	// and the client confirms the token when it signs.
 	isSubmission bool
+	// isPaymentsFeed marks a route whose cursor shows which payments were made, even while no node can confirm the token.
+	isPaymentsFeed bool
 	// scope is what the token must have. If it is empty, any token may call the route.
 	scope deployment.Scope
 	// parameters names the query parameters. Any other is refused, because a misspelled cursor
@@ -89,8 +91,8 @@ func (h *handler) listRoutes() []route {
 		{method: http.MethodGet, path: "/v1/claims/{id}/audit", scope: deployment.ScopeAudit, parameters: []string{"attempt"}, serve: h.readAudit},
 		{method: http.MethodPost, path: "/v1/claims/{id}/resolution", isSubmission: true, scope: deployment.ScopeResolve, serve: h.resolveClaim},
 		{method: http.MethodGet, path: "/v1/decisions", scope: deployment.ScopeRead, parameters: []string{"after", "limit", "wait", "outcome", "since", "until"}, serve: h.readFeed},
-		{method: http.MethodGet, path: "/v1/payments", scope: deployment.ScopeRead, parameters: []string{"after", "limit", "wait"}, serve: h.readPayments},
-		{method: http.MethodGet, path: "/v1/trial/payments", scope: deployment.ScopeRead, parameters: []string{"after", "limit", "wait"}, serve: h.readTrialPayments},
+		{method: http.MethodGet, path: "/v1/payments", isPaymentsFeed: true, scope: deployment.ScopeRead, parameters: []string{"after", "limit", "wait"}, serve: h.readPayments},
+		{method: http.MethodGet, path: "/v1/trial/payments", isPaymentsFeed: true, scope: deployment.ScopeRead, parameters: []string{"after", "limit", "wait"}, serve: h.readTrialPayments},
 		{method: http.MethodGet, path: "/v1/queue", scope: deployment.ScopeRead, parameters: []string{"partial", "after", "limit", "cause", "progress"}, serve: h.readReviewQueue},
 		{method: http.MethodPost, path: "/v1/queue/next", scope: deployment.ScopeResolve, parameters: []string{"partial", "after", "cause"}, serve: h.leaseNextItem},
 		{method: http.MethodPost, path: "/v1/queue/retry", scope: deployment.ScopeSubmit, parameters: []string{"after", "limit"}, serve: h.retryAborts},
@@ -188,6 +190,9 @@ func (h *handler) serveCaller(current route, r *request) (_ any, err error) {
 	}
 	if err := r.parseQuery(current.parameters); err != nil {
 		return nil, err
+	}
+	if current.isPaymentsFeed {
+		h.client.RecordPaymentsCursor(r.query.Get("after"))
 	}
 	ctx := client.WithAuthority(client.WithTokenName(r.Context(), r.token.Name), r.token.GetAuthority())
 	bodyPool := h.bodyPool

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -342,16 +343,22 @@ func TestPayersCursorRevealsAMoveThatNoDirectoryKnows(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	c := startArchivedCluster(t)
 	archivedSize, cursor := c.loseClusterAfterUnseenMove()
-	gateway, err := client.New(c.Config, c.Gateway.Key, client.Options{EpochDirectory: t.TempDir(), Logger: c.logger})
-	require.NoError(t, err)
-	defer gateway.Close()
-	ctx, cancel := context.WithTimeout(c.ctx, 100*time.Millisecond)
+	ctx, cancel := context.WithTimeout(c.ctx, time.Second)
 	defer cancel()
-	_, err = gateway.ReadTrialPayments(ctx, cursor, 100)
-	require.Error(t, err)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.GatewayURL+"/v1/trial/payments?after="+cursor, nil)
+	require.NoError(t, err)
+	request.Header.Set("Authorization", "Bearer "+c.Token)
+	if response, err := http.DefaultClient.Do(request); err == nil {
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, http.StatusServiceUnavailable, response.StatusCode)
+	}
 
 	c.startNodes()
-	c.waitUntilHalted(gateway)
+	session := c.openSession()
+	require.Eventually(t, func() bool {
+		reports, err := session.Diagnose(c.ctx)
+		return err == nil && strings.Contains(reports[0].NextStep, "a payer's cursor")
+	}, time.Minute, 100*time.Millisecond)
 	c.requireRefusal(fmt.Sprintf("has shown the payments of %d records", archivedSize))
 }
 
