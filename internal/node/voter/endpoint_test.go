@@ -151,7 +151,10 @@ func (f *queueFixture) startRequest(call Call) {
 	} else if !call.IsRetry {
 		f.ballots[call.Attempt.AdmissionIndex].startTime = f.now
 	}
-	latency, err := f.serveCall(call)
+	latency, err := time.Duration(0), call.Failure
+	if err == nil {
+		latency, err = f.serveCall(call)
+	}
 	f.scheduleEvent(latency, func() {
 		if result := buildResult(err); f.FinishCall(f.now, call.ID, result) {
 			cast := f.ballots[call.Attempt.AdmissionIndex]

@@ -85,16 +85,87 @@ func TestOverdueCallIsSavedForARestart(t *testing.T) {
 	require.True(t, slices.Equal([]claim.Digest{slow.Subject}, f.ListLostSubjects(f.now)))
 }
 
-func TestBurstOfErrorsThatEndsBeforeAnyControlCallCostsNoApproval(t *testing.T) {
-	f := newQueueFixture(model.CallSettings{}, 4*second)
+// cutCalls fails each call that would end within duration from onset, as a gateway does that has lost its connections to the model.
+func (f *queueFixture) cutCalls(onset, duration time.Duration) {
 	serveCall := f.serveCall
 	f.serveCall = func(call Call) (time.Duration, error) {
 		latency, err := serveCall(call)
-		if (f.now + latency).Truncate(second) == minute {
+		if endTime := f.now + latency; endTime >= onset && endTime < onset+duration {
 			return latency, errOutage
 		}
 		return latency, err
 	}
+}
+
+// drawLatency has the tail of the simulated models.
+func (f *queueFixture) drawLatency() time.Duration {
+	return min(8*second, second/2+convertSeconds(1.5*f.random.ExpFloat64()))
+}
+
+func TestBriefFaultOfAllCallsCostsNoApprovalUnderLoad(t *testing.T) {
+	const onset = 20 * second
+	faults := map[string]func(f *queueFixture, duration time.Duration){
+		"late errors": func(f *queueFixture, duration time.Duration) { f.cutCalls(onset, duration) },
+		"lost requests": func(f *queueFixture, duration time.Duration) {
+			f.failCalls(never, nil, func(Call) bool { return f.now >= onset && f.now < onset+duration+second })
+		},
+	}
+	for name, addFault := range faults {
+		for _, claimsPerSecond := range []float64{50, 750} {
+			for _, duration := range []time.Duration{second, 2 * second, 3 * second} {
+				f := newQueueFixture(model.CallSettings{}, 2*second)
+				f.serveCall = func(Call) (time.Duration, error) { return f.drawLatency(), nil }
+				addFault(f, duration)
+				f.offerLiveLoad(claimsPerSecond, 40*second)
+				f.runFor(2 * minute)
+				require.Greater(t, f.callCount, len(f.ballots)+int(claimsPerSecond/2))
+				require.Zero(t, f.countBallots(isOwed)+f.countBallots(isAbstention), "%s for %v at %v", name, duration, claimsPerSecond)
+			}
+		}
+	}
+}
+
+func TestDroppedConnectionCostsNoApprovalAndDelaysItsBallotsByOneCall(t *testing.T) {
+	const dropTime, connectionCount = 20 * second, 10
+	f := newQueueFixture(model.CallSettings{}, 2*second)
+	f.serveCall = func(call Call) (time.Duration, error) {
+		latency := f.drawLatency()
+		if call.ID%(2*connectionCount) < 2 && f.now < dropTime && f.now+latency > dropTime {
+			return dropTime - f.now, errOutage
+		}
+		return latency, nil
+	}
+	f.offerLiveLoad(750, 30*second)
+	f.runFor(minute)
+	require.Greater(t, f.callCount, len(f.ballots)+100)
+	require.Zero(t, f.countBallots(isOwed)+f.countBallots(isAbstention))
+	require.Zero(t, f.countBallots(func(b *ballot) bool { return b.addTime < dropTime && b.endTime > dropTime+8*second+minBackoff }))
+}
+
+func TestSlowdownCostsNoApprovalAndNoFirstAnswer(t *testing.T) {
+	f := newQueueFixture(model.CallSettings{}, 2*second)
+	f.serveCall = func(Call) (time.Duration, error) {
+		if f.now >= minute && f.now < minute+30*second {
+			return 10 * f.drawLatency(), nil
+		}
+		return f.drawLatency(), nil
+	}
+	f.offerLiveLoad(2, 3*minute)
+	f.runFor(4 * minute)
+	require.Zero(t, f.countBallots(isOwed)+f.countBallots(isAbstention))
+	require.Len(t, f.ballots, f.callCount-f.checkCount)
+}
+
+func TestSlowModelHasNoOverdueCall(t *testing.T) {
+	f := newQueueFixture(model.CallSettings{}, 62500*time.Millisecond)
+	f.offerLiveLoad(50, 4*minute)
+	f.runFor(3 * minute)
+	require.Empty(t, f.ListLostSubjects(f.now))
+}
+
+func TestBurstOfErrorsThatEndsBeforeAnyControlCallCostsNoApproval(t *testing.T) {
+	f := newQueueFixture(model.CallSettings{}, 4*second)
+	f.cutCalls(minute, second)
 	f.offerLiveLoad(5, 2*minute)
 	f.runFor(4 * minute)
 	require.Zero(t, f.countBallots(isOwed))

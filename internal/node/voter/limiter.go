@@ -84,6 +84,9 @@ type permit struct {
 	serverIndex int
 }
 
+// noServerIndex is the serverIndex of a permit that was released before the end of its call.
+const noServerIndex = -1
+
 // limiter combines the declared limits of an endpoint with the two that a node learns.
 type limiter struct {
 	expiry           time.Duration
@@ -187,12 +190,6 @@ func (l *limiter) isStalled(now time.Duration) bool {
 
 func (l *limiter) getMinSampleDuration() time.Duration {
 	return min(max(l.minLatency/2, minSampleDuration), maxSampleDuration)
-}
-
-// isSilent reports whether many calls are open, and none has replied for longer than a reply usually takes.
-func (l *limiter) isSilent(now time.Duration) bool {
-	meanAge := now - convertSeconds(l.startSecondsSum/float64(max(1, l.callCount)))
-	return l.callCount > minWindowSize && l.window.replyCount > 0 && min(meanAge, now-l.window.lastReplyTime) > maxSampleDuration+convertSeconds(l.window.latency.value)
 }
 
 // estimateQueueSeconds returns the time for which calls wait at the endpoint. Old calls that later ones have passed are slow, and not queued.

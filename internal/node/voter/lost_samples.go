@@ -8,16 +8,14 @@ import (
 )
 
 // A failure can depend on the model's sample: a denial is often the longer reply, and the one that a filter stops. To repeat
-// such a call would select approvals. The failure is therefore excused only if a fixed claim shows the same fault.
-// Otherwise the ballot has lost its sample, and a later one may deny the claim but not approve it.
+// such a call would select approvals. The failure is therefore excused only on evidence that a fault was failing
+// calls whatever their samples. Otherwise the ballot has lost its sample, and a later one may deny the claim but not approve it.
 
 const (
 	// An error without any part of a reply precedes the model's sample if it takes less than half of the fastest answer, within these bounds.
 	minSampleDuration, maxSampleDuration = 250 * time.Millisecond, time.Second
 	// A loss is confirmed once controlRoundCount rounds of controlRoundSize control calls have not had its kind of failure.
 	controlRoundCount, controlRoundSize = 3, 4
-	// An intermittent fault may continue for faultLifetime after a fixed claim last had it.
-	faultLifetime = 30 * time.Second
 )
 
 // lossKind is how a failed call may have lost a sample.
@@ -34,6 +32,9 @@ const (
 	lateError
 	lossKindCount
 )
+
+// lossKindSet has one bit for each lossKind.
+type lossKindSet uint8
 
 // classifyLoss takes the cause of a call that has no answer, and whether it has lasted long enough for a sample.
 func classifyLoss(cause error, isLate bool) lossKind {
@@ -55,26 +56,39 @@ type suspectedLoss struct {
 	kind       lossKind
 	endTime    time.Duration
 	roundCount int
+	// isCut is true if the failure is a member of a cutRun.
+	isCut bool
 }
 
 // lossState describes the samples that the calls of one ballot may have lost.
 type lossState struct {
 	isConfirmed bool
-	// unusable is the first unusableReply. The ballot makes no call while it has an interrupted one, which has any other kind.
+	// unusable is the first unusableReply. The ballot starts no call while it has an interrupted one, which has any other kind.
 	unusable, interrupted suspectedLoss
+	// outage has excused failures of outageKinds, for as long as it explains them.
+	outage      *outage
+	outageKinds lossKindSet
+}
+
+// lossCounters is what a lossTracker has seen. A task keeps the value at the start of its call.
+type lossCounters struct {
+	// lastAnswerStart is the latest start of a call that was answered, or -1.
+	lastAnswerStart time.Duration
+	cutCount        int
 }
 
 // lossTracker excuses or confirms the suspected losses. No submitted claim can produce the evidence for an excuse.
 type lossTracker struct {
+	lossCounters
 	// suspects includes the ballots whose loss is confirmed.
 	suspects map[*task]struct{}
-	// excuseTimes holds, by kind, the latest start of a call whose failure is excused, or -1.
-	excuseTimes [lossKindCount]time.Duration
-	// lastAnswerStart is the latest start of a call that was answered, or -1.
-	lastAnswerStart time.Duration
+	// faults is indexed by kind. outage is the latest one, or nil.
+	faults [lossKindCount]fault
+	outage *outage
+	run    cutRun
 	// controlCount control calls of the current round have not ended.
 	controlCount, interruptedCount int
-	// resumed holds the ballots that may call again, until the Queue takes them.
+	// resumed holds the ballots whose interrupted calls have been judged, until the Queue takes them.
 	resumed []*task
 	// overdueCalls lists those among the calls up to lastReviewedID that isOverdue has accepted.
 	overdueCalls   []CallID
@@ -82,62 +96,51 @@ type lossTracker struct {
 }
 
 func newLossTracker() lossTracker {
-	tracker := lossTracker{suspects: map[*task]struct{}{}, lastAnswerStart: -1}
-	for kind := range tracker.excuseTimes {
-		tracker.excuseTimes[kind] = -1
-	}
-	return tracker
+	return lossTracker{suspects: map[*task]struct{}{}, lossCounters: lossCounters{lastAnswerStart: -1}}
 }
 
-// recordFailure takes a failed call of a ballot.
-func (t *lossTracker) recordFailure(now time.Duration, failed *task, kind lossKind) {
-	if kind == noLoss || t.hasLostSample(failed) || t.excuseTimes[kind] >= failed.permit.startTime {
+// recordFailure takes a failed call of a ballot. isCut is true if the endpoint has ended the call without a whole response.
+func (t *lossTracker) recordFailure(now time.Duration, failed *task, kind lossKind, isCut bool) {
+	if isCut {
+		t.run.addCall(now, failed)
+		t.cutCount++
+	}
+	if kind == noLoss || t.hasLostSample(failed) || t.faults[kind].coversCall(failed) {
 		return
 	}
 	t.suspects[failed] = struct{}{}
-	if kind != unusableReply {
-		failed.loss.interrupted = suspectedLoss{kind: kind, endTime: now}
+	switch {
+	case t.outage != nil && failed.permit.startTime < t.outage.endTime && t.outage.explainsKinds(1<<kind):
+		t.excuseByOutage(failed, kind)
+	case kind != unusableReply:
+		failed.loss.interrupted = suspectedLoss{kind: kind, endTime: now, isCut: isCut}
 		t.interruptedCount++
-	} else if failed.loss.unusable.kind == noLoss {
+	case failed.loss.unusable.kind == noLoss:
 		failed.loss.unusable = suspectedLoss{kind: kind, endTime: now}
 	}
 }
 
+// recordAnswer takes an answered call that is not brief.
+func (t *lossTracker) recordAnswer(now time.Duration, answered *task) {
+	if t.outage != nil {
+		t.outage.recordAnswer(now, answered.permit.startTime)
+	}
+	t.finishCutRun()
+	t.lastAnswerStart = max(t.lastAnswerStart, answered.permit.startTime)
+}
+
 // hasLostSample confirms an unusable reply once the endpoint has answered a call that started after it.
 func (t *lossTracker) hasLostSample(ballot *task) bool {
-	if unusable := ballot.loss.unusable; unusable.kind != noLoss && t.lastAnswerStart >= unusable.endTime {
-		ballot.loss.isConfirmed = true
+	loss := &ballot.loss
+	if loss.unusable.kind != noLoss && t.lastAnswerStart >= loss.unusable.endTime || loss.outageKinds != 0 && !loss.outage.explainsKinds(loss.outageKinds) {
+		loss.isConfirmed = true
 	}
-	return ballot.loss.isConfirmed
+	return loss.isConfirmed
 }
 
-// extendOutage takes a time at which the circuit is open, and the kind of the last failed check.
-func (t *lossTracker) extendOutage(now time.Duration, checkKind lossKind) {
-	for kind := range t.excuseTimes {
-		t.excuseTimes[kind] = max(t.excuseTimes[kind], now)
-	}
-	if checkKind != unusableReply {
-		t.excuseTimes[checkKind] = now + faultLifetime
-	}
-}
-
-// excuseUnansweredFailures follows evidence of an outage. It excuses the failures that no answer has followed.
-func (t *lossTracker) excuseUnansweredFailures() {
-	t.reviewSuspects(func(suspect *task) (isJudged bool) { return t.lastAnswerStart < suspect.loss.interrupted.endTime })
-	for suspect := range t.suspects {
-		if !t.hasLostSample(suspect) && suspect.loss.interrupted.kind == noLoss {
-			delete(t.suspects, suspect)
-		}
-		suspect.loss.unusable = suspectedLoss{}
-	}
-}
-
-// recordFixedClaimLoss takes a failure of a control call or a health check.
-func (t *lossTracker) recordFixedClaimLoss(now time.Duration, kind lossKind) {
-	if kind != noLoss && kind != unusableReply {
-		t.excuseTimes[kind] = now + faultLifetime
-		t.reviewSuspects(func(suspect *task) (isJudged bool) { return suspect.loss.interrupted.kind == kind })
-	}
+// isSuspected reports whether the ballot has a loss that is not excused.
+func (t *lossTracker) isSuspected(ballot *task) bool {
+	return t.hasLostSample(ballot) || ballot.loss.unusable.kind != noLoss || ballot.loss.interrupted.kind != noLoss
 }
 
 // finishControl counts a round only after all its calls, because an answer arrives sooner than a timeout.
@@ -156,14 +159,20 @@ func (t *lossTracker) finishControl() {
 func (t *lossTracker) reviewSuspects(review func(*task) (isJudged bool)) {
 	for suspect := range t.suspects {
 		if suspect.loss.interrupted.kind != noLoss && review(suspect) {
-			suspect.loss.interrupted, t.resumed = suspectedLoss{}, append(t.resumed, suspect)
-			t.interruptedCount--
+			t.clearInterruption(suspect)
+			t.resumed = append(t.resumed, suspect)
 		}
 	}
 }
 
-func (t *lossTracker) removeBallot(removed *task) {
-	if delete(t.suspects, removed); removed.loss.interrupted.kind != noLoss {
+func (t *lossTracker) clearInterruption(ballot *task) {
+	if ballot.loss.interrupted.kind != noLoss {
+		ballot.loss.interrupted = suspectedLoss{}
 		t.interruptedCount--
 	}
+}
+
+func (t *lossTracker) removeBallot(removed *task) {
+	delete(t.suspects, removed)
+	t.clearInterruption(removed)
 }

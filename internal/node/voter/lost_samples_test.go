@@ -1,12 +1,16 @@
 package voter
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/node/model"
 	"github.com/lorvane/quorate/internal/testutil/knownissue"
@@ -85,6 +89,79 @@ func TestDenialThatIsAlwaysLostBecomesAnAbstention(t *testing.T) {
 			f.offerLiveLoad(1, 10*minute)
 			f.runFor(10 * minute)
 			require.True(t, denial.isAbstention, name)
+		}
+	}
+}
+
+// Each first call fails at the end of its sample, so the failures are as near to a common cut as any claims can make them.
+func TestClaimsThatAllLoseTheirFirstSampleAreNoCommonCut(t *testing.T) {
+	for name, offerLoad := range map[string]func(f *queueFixture){
+		"slow stream": func(f *queueFixture) { f.offerLiveLoad(2, 5*minute) },
+		"fast stream": func(f *queueFixture) { f.offerLiveLoad(500, 10*second) },
+		"batches": func(f *queueFixture) {
+			for index := range 2000 {
+				f.scheduleEvent(time.Duration(index/100)*3*second, func() { f.addBallot(Attempt{}) })
+			}
+		},
+	} {
+		for _, isLatencyConstant := range []bool{false, true} {
+			f := newQueueFixture(model.CallSettings{}, 2*second)
+			f.addFault(func(call Call) (time.Duration, error) {
+				if call.Attempt == nil || call.IsRetry {
+					return 0, nil
+				} else if isLatencyConstant {
+					return 10 * second, errOutage
+				}
+				return f.drawLatency(), sampleFaults["cut"].err
+			})
+			offerLoad(f)
+			f.runFor(7 * minute)
+			require.Len(t, f.ballots, f.countBallots(isAbstention), name)
+		}
+	}
+}
+
+func TestNearbyFaultThatCannotHaveCausedALossDoesNotExcuseIt(t *testing.T) {
+	const denialTime = minute
+	for name, fault := range sampleFaults {
+		for nearbyName, nearby := range map[string]struct {
+			onset, latency time.Duration
+			err            error
+		}{
+			"an outage of new calls": {denialTime + time.Millisecond, time.Millisecond, errOutage},
+			"the same fault, later":  {denialTime + fault.latency%never + map[bool]time.Duration{true: 25 * second}[fault.latency == never] + 7*second, fault.latency, fault.err},
+			"the same fault, before": {denialTime - 55*second + map[bool]time.Duration{false: 25 * second}[fault.latency >= 10*second], fault.latency, fault.err},
+		} {
+			f := newQueueFixture(model.CallSettings{}, 4*second)
+			var denial *ballot
+			f.scheduleEvent(denialTime, func() { denial = f.addBallot(Attempt{}) })
+			f.failCalls(nearby.latency, nearby.err, func(Call) bool { return f.now >= nearby.onset && f.now < nearby.onset+15*second })
+			f.failCalls(fault.latency, fault.err, func(call Call) bool { return denial != nil && call.Attempt == denial.Attempt && !call.IsRetry })
+			f.offerLiveLoad(11, 2*minute)
+			f.runFor(15 * minute)
+			assert.True(t, denial.isAbstention, "%s beside %s", name, nearbyName)
+		}
+	}
+}
+
+func TestClaimThatAloneKeepsFailingAbstainsBeforeTheReleaseTimeout(t *testing.T) {
+	for _, releaseTimeout := range []time.Duration{4 * minute, 4 * time.Hour} {
+		document := bytes.Replace(checker.GetDefaultPolicy().GetDocument(), []byte("{"), fmt.Appendf(nil, `{"release_timeout_ms":%d,`, releaseTimeout.Milliseconds()), 1)
+		policy, err := checker.ParsePolicy(document)
+		require.NoError(t, err)
+		for name, fault := range endpointFaults {
+			for _, settings := range []model.CallSettings{{}, {MaxConcurrency: 100}, {RequestTimeoutMs: 30_000}} {
+				for _, claimsPerSecond := range []float64{1e-6, 0.3} {
+					f := newQueueFixture(settings, 2*second)
+					f.EnableIdleChecks(0)
+					f.runFor(minute)
+					failing := f.addBallot(Attempt{Policy: policy})
+					f.failCalls(fault.latency, fault.err, func(call Call) bool { return call.Attempt == failing.Attempt })
+					f.offerLiveLoad(claimsPerSecond, releaseTimeout/2)
+					f.runFor(releaseTimeout / 2)
+					assert.True(t, failing.isAbstention, "%s at %v with %+v, within %v", name, claimsPerSecond, settings, releaseTimeout)
+				}
+			}
 		}
 	}
 }

@@ -28,16 +28,17 @@ func (q *Queue) ListLostSubjects(now time.Duration) []claim.Digest {
 		subjects = append(subjects, q.calls[id].attempt.Subject)
 	}
 	for suspect := range q.losses.suspects {
-		if suspect.loss != (lossState{}) {
+		if q.losses.isSuspected(suspect) {
 			subjects = append(subjects, suspect.attempt.Subject)
 		}
 	}
 	return subjects
 }
 
-// isOverdue reports whether a call has lasted for half of the expiry, and much later ones have passed it.
+// isOverdue reports whether a call has lasted for half of the expiry and for two mean latencies, and much later ones have passed it.
 func (q *Queue) isOverdue(now time.Duration, open *task) bool {
-	return now-open.permit.startTime > q.limiter.expiry/2 && q.losses.lastAnswerStart > open.permit.startTime+q.limiter.expiry/4
+	maxAge := max(q.limiter.expiry/2, convertSeconds(2*q.limiter.window.latency.value))
+	return now-open.permit.startTime > maxAge && q.losses.lastAnswerStart > open.permit.startTime+q.limiter.expiry/4
 }
 
 // listOverdueCalls visits no other call in flight, because calls become overdue in the order of their IDs.

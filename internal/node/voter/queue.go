@@ -45,6 +45,8 @@ type Call struct {
 	IsLate bool
 	// IsBrief is the value for model.Call.
 	IsBrief bool
+	// Failure, unless it is nil, is the cause of an abstention, which the host reports without making a request.
+	Failure error
 }
 
 // Effects is the work that a Queue hands to its host.
@@ -68,6 +70,8 @@ type task struct {
 	isMatchedControl bool
 	// isWaiting holds until the control calls have judged loss.interrupted.
 	isWaiting bool
+	// isTimedOut is true once keepSlowCall has recorded the timeout of the open call. isAbandoned gives the call a Call.Failure.
+	isTimedOut, isAbandoned bool
 	// hasFailingSlot is true if releaseState counts the ballot.
 	isDecided, isSurplus, hasFailingSlot bool
 	priority                             priority
@@ -78,6 +82,8 @@ type task struct {
 	dueTime time.Duration
 	retries retryState
 	loss    lossState
+	// startCounters is the value at the start of the latest call.
+	startCounters lossCounters
 }
 
 func (t *task) isHealthCheck() bool { return t.attempt == nil && !t.isControl }
@@ -111,7 +117,7 @@ type Queue struct {
 	releases releaseState
 	// fixedFailureCount calls with the fixed claim have failed since the last answer, and keptCount permits have isKept.
 	fixedFailureCount, keptCount int
-	burst                        failureBurst
+	latestAnswers                latestAnswers
 	lastInputTime, pauseEndTime  time.Duration
 	// silenceControl is the control call that tests a silent endpoint, or nil.
 	silenceControl *task
@@ -276,10 +282,8 @@ func (q *Queue) handleTimeout(now time.Duration, due *task) {
 	if isDraining {
 		// A retry would enter at the end of the endpoint's queue.
 		q.postponeTimeout(due, now+maxReplyGap)
-	} else if !q.keepBlockingCall(now, due) {
-		q.excuseCommonTimeout(now, due)
-		q.cancelCall(due)
-		q.scheduleNextCall(now, due, false, q.recordFailure(now, due, errTimeout))
+	} else if !q.keepBlockingCall(now, due) && !q.keepSlowCall(now, due) {
+		q.cancelTimedOutCall(now, due)
 	}
 }
 
@@ -340,11 +344,13 @@ func (q *Queue) startCall(now time.Duration, started *task) {
 		q.late.callCount++
 		q.late.pace.chargeTokens(now, 1)
 	}
-	q.calls[started.callID] = started
+	q.calls[started.callID], started.startCounters = started, q.losses.lossCounters
 	q.timers.ReplaceOrInsert(started)
 	call := Call{ID: started.callID, Attempt: started.attempt, IsRetry: started.retries.failureCount > 0, IsLate: started.permit.isLate, IsBrief: started.isBrief}
 	if started.isMatchedControl {
 		call.Attempt, call.Template = nil, started.attempt
+	} else if started.isAbandoned {
+		call.Failure = errTimeout
 	}
 	q.effects.Started = append(q.effects.Started, call)
 }

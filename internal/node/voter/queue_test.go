@@ -384,8 +384,8 @@ func TestUnreliableEndpointCausesNoAbstention(t *testing.T) {
 }
 
 func TestTimeoutGrowsForAReplyThatTakesMuchLongerThanTheOthers(t *testing.T) {
-	for timeoutMs, expectedRetryCount := range map[int]int{0: 2, 90_000: 0} {
-		f := newQueueFixture(model.CallSettings{RequestTimeoutMs: timeoutMs}, 2*second)
+	for settings, expectedRetryCount := range map[model.CallSettings]int{{MaxConcurrency: 100}: 2, {}: 0, {RequestTimeoutMs: 90_000}: 0} {
+		f := newQueueFixture(settings, 2*second)
 		f.offerLiveLoad(1, 4*minute)
 		f.runFor(10 * second)
 		denial := f.addBallot(Attempt{})

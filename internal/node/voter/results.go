@@ -20,14 +20,18 @@ func (q *Queue) FinishCall(now time.Duration, id CallID, result *Evaluation) (is
 		return false
 	}
 	q.detectPause(now)
-	q.endCall(finished)
+	if q.endCall(finished); finished.isAbandoned {
+		q.deleteBallot(finished)
+		return true
+	}
+	q.finishSlowCall(finished, result.isAnswer())
 	kind := noLoss
 	if result.isAnswer() {
-		q.recordAnswer(now, finished)
+		q.recordAnswer(now, id, finished)
 	} else {
 		kind = q.recordFailure(now, finished, result.Cause)
 	}
-	if finished.attempt == nil || finished.isMatchedControl || !result.isAnswer() && !q.isFailureFinal(finished, kind) {
+	if finished.attempt == nil || finished.isMatchedControl || !result.isAnswer() && !q.isFailureFinal(now, finished, kind) {
 		q.scheduleNextCall(now, finished, result.isAnswer(), kind)
 		return false
 	}
@@ -44,14 +48,18 @@ func (q *Queue) FinishCall(now time.Duration, id CallID, result *Evaluation) (is
 
 // isFailureFinal reports whether the latest failure of a ballot, which has kind, is an abstention. That
 // needs evidence that the endpoint serves other calls, and the failure must have repeated since.
-func (q *Queue) isFailureFinal(failed *task, kind lossKind) bool {
+func (q *Queue) isFailureFinal(now time.Duration, failed *task, kind lossKind) bool {
 	if failed.retries.refusalCount >= maxRefusalCount && failed.retries.lastFailure.MayConcernClaim {
+		return true
+	}
+	if retries := &failed.retries; retries.isLastIsolated && now-retries.firstIsolatedStart >= computeMaxFailureDuration(failed.attempt) &&
+		(retries.isolatedCount > 1 || q.losses.hasLostSample(failed)) {
 		return true
 	}
 	return q.losses.hasLostSample(failed) && kind != noLoss && (kind != lateError || failed.retries.isolatedCount >= maxRefusalCount)
 }
 
-func (q *Queue) recordAnswer(now time.Duration, answered *task) {
+func (q *Queue) recordAnswer(now time.Duration, id CallID, answered *task) {
 	if q.fixedFailureCount = 0; !answered.isMatchedControl {
 		if q.history.recordReply(answered); answered.retries.failureCount > 0 {
 			q.limiter.throttle.confirmLimit(now)
@@ -62,7 +70,12 @@ func (q *Queue) recordAnswer(now time.Duration, answered *task) {
 			q.limiter.window.recordReply(now, answered.permit, q.limiter.callCount, q.limiter.backgroundCount)
 			q.limiter.minLatency = min(cmp.Or(q.limiter.minLatency, maxTimeout), max(1, now-answered.permit.startTime))
 		}
-		q.losses.lastAnswerStart = max(q.losses.lastAnswerStart, answered.permit.startTime)
+		if answered.permit.startTime > q.losses.lastAnswerStart {
+			q.latestAnswers.lastID = max(q.latestAnswers.lastID, id)
+			q.latestAnswers.latency.addSample((now - answered.permit.startTime).Seconds())
+		}
+		q.losses.recordAnswer(now, answered)
+		q.resumeBallots()
 	}
 	q.breaker.recordReply(now, answered.permit.startTime, q.limiter.computeQuotaRate())
 }
@@ -87,18 +100,17 @@ func (q *Queue) recordFailure(now time.Duration, failed *task, cause error) loss
 	}
 	failed.retries.recordFailure(failed.permit.startTime, q.limiter.window.lastReplyStartTime, failure, q.history)
 	if failed.attempt == nil && !failed.isBrief {
-		q.losses.recordFixedClaimLoss(now, kind)
-	} else if failed.attempt != nil && !failed.isMatchedControl {
-		q.losses.recordFailure(now, failed, kind)
+		q.losses.recordFixedClaimLoss(now, failed, kind)
+	} else if failed.attempt != nil && !failed.isMatchedControl && !failed.isTimedOut {
+		q.losses.recordFailure(now, failed, kind, failure != errTimeout && (kind == partialReply || kind == lateError))
 	}
 	if failed.attempt == nil && isFailure && !failure.IsRateLimited {
 		q.fixedFailureCount++
 	}
 	// The control calls start at the first loss, so they notice a restart of the server that is too brief to open the circuit.
 	isBriefOutage := failed.isControl && q.fixedFailureCount >= minFailedCheckCount
-	if isBriefOutage || failed.isHealthCheck() && q.breaker.isOpen() || isFailure && !failure.IsRateLimited && failure != errTimeout && q.isCommonReset(now, failed) {
-		q.losses.extendOutage(now, noLoss)
-		q.losses.excuseUnansweredFailures()
+	if isBriefOutage || failed.isHealthCheck() && q.breaker.isOpen() {
+		q.losses.recordOutage(now, failed, kind)
 	}
 	q.resumeBallots()
 	return kind
@@ -139,18 +151,20 @@ func (q *Queue) scheduleNextCall(now time.Duration, ended *task, isAnswered bool
 	q.addQueuedCount(ended, 1)
 }
 
-// resumeBallots continues the backoff of the ballots whose interrupted calls have been judged.
+// resumeBallots continues the backoff of the ballots whose interrupted calls have been judged, and ends the kept calls whose timeouts are excused.
 func (q *Queue) resumeBallots() {
 	for _, resumed := range q.losses.resumed {
 		if resumed.isWaiting {
 			resumed.isWaiting = false
 			q.timers.ReplaceOrInsert(resumed)
+		} else if resumed.isTimedOut && resumed.callID != 0 && !resumed.loss.isConfirmed {
+			q.postponeTimeout(resumed, 0)
 		}
 	}
 	q.losses.resumed = nil
 }
 
-// startControls also makes one control call while all calls are silent, because a hang may end before their timeouts.
+// startControls also makes one control call while the new calls hang, because a hang may end before their timeouts.
 func (q *Queue) startControls(now time.Duration) {
 	// The timeout of the silence control may still excuse every loss.
 	if q.losses.controlCount > 0 || q.silenceControl != nil || q.breaker.isOpen() {
@@ -161,7 +175,7 @@ func (q *Queue) startControls(now time.Duration) {
 			q.addControl()
 		}
 		q.losses.controlCount = controlRoundSize
-	} else if q.limiter.isSilent(now) && q.limiter.callCount < q.limiter.computeSlotCount(now, livePriority) {
+	} else if q.areNewCallsHanging(now) && q.limiter.callCount < q.limiter.computeSlotCount(now, livePriority) {
 		q.silenceControl = q.addControl()
 	}
 }

@@ -1,10 +1,13 @@
 package voter
 
 import (
+	"cmp"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"time"
 
+	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/internal/node/model"
 )
 
@@ -22,6 +25,9 @@ const (
 	minRepliesPerFailure = 20
 	// The claim counts as the cause of maxRefusalCount isolated refusals, if a control call of its policy and length passes before the last.
 	maxRefusalCount = 8
+	// Any other isolated failure is an abstention once it has lasted for one part in releaseTimeoutDivisor of the release timeout,
+	// and for minFailureDuration.
+	releaseTimeoutDivisor, minFailureDuration = 4, 15 * time.Second
 
 	// Without request_timeout_ms, a call may take timeoutFactor mean latencies, or initialTimeout before the first reply, and at least the expiry.
 	timeoutFactor                          = 5
@@ -37,6 +43,13 @@ func computeRetryDelay(failure *model.EndpointError) time.Duration {
 		return minBackoff << maxBackoffExponent
 	}
 	return failure.RetryAfter
+}
+
+// computeMaxFailureDuration returns the time after which a ballot that alone keeps failing abstains. It would otherwise
+// stay missing, and the release timeout would pay a claim that has silenced its dissenters.
+func computeMaxFailureDuration(attempt *Attempt) time.Duration {
+	releaseTimeout := cmp.Or(cmp.Or(attempt.Policy, checker.GetDefaultPolicy()).GetReleaseTimeout(), math.MaxInt64)
+	return max(minFailureDuration, releaseTimeout/releaseTimeoutDivisor)
 }
 
 // endpointHistory tells a claim that always fails from an endpoint that sometimes does.
@@ -61,6 +74,9 @@ type retryState struct {
 	lastFailure   *model.EndpointError
 	// hasPassedControl is true once the control call that maxRefusalCount requires was answered.
 	hasPassedControl bool
+	// firstIsolatedStart is the start of the first call that isolatedCount counts. isLastIsolated is true if it counts the last one.
+	firstIsolatedStart time.Duration
+	isLastIsolated     bool
 }
 
 func (r *retryState) recordFailure(startTime, lastReplyStartTime time.Duration, failure *model.EndpointError, history endpointHistory) {
@@ -73,10 +89,13 @@ func (r *retryState) recordFailure(startTime, lastReplyStartTime time.Duration, 
 		r.timeoutCount++
 	}
 	spuriousCount := history.spuriousFailureCount - r.firstHistory.spuriousFailureCount
-	switch {
+	switch r.isLastIsolated = false; {
 	case spuriousCount*minRepliesPerFailure > history.replyCount-r.firstHistory.replyCount:
 		r.isolatedCount, r.refusalCount, r.hasPassedControl = 0, 0, false
 	case hasLaterReply:
+		if r.isLastIsolated = true; r.isolatedCount == 0 {
+			r.firstIsolatedStart = startTime
+		}
 		if r.isolatedCount++; failure.MayConcernClaim {
 			r.refusalCount++
 		}

@@ -108,8 +108,8 @@ func (s *simulation) serveCall(p *process, call voter.Call) {
 	if call.IsRetry {
 		s.countCoverage(CoverageRetriedCall, 1)
 	}
-	var err error
-	if s.now < server.faultEndTime && s.drawChance(server.failureRate) {
+	err := call.Failure
+	if err == nil && s.now < server.faultEndTime && s.drawChance(server.failureRate) {
 		failure := &model.EndpointError{Cause: errors.New("simulated fault"), IsTransient: server.fault != failWithWrongKey}
 		if reply.latency, err = errorLatency, failure; server.fault == failWithRateLimit {
 			failure.IsRateLimited, failure.RetryAfter = true, server.faultEndTime-s.now
