@@ -31,10 +31,12 @@ var (
 	// In the patterns of dates, D is a day, a numeric month or a short year, Y is a full year,
 	// M is a month's abbreviation in any language, R is a Roman numeral, and _ is a separator.
 	datePartReplacer = strings.NewReplacer("D", `[0-9]{1,2}`, "Y", `[1-9][0-9]{3}`, "M", `[A-Za-z]{2,6}\.?`, "R", `[IVX]{1,4}`, "_", `[-.]`)
-	dateIDPattern    = regexp.MustCompile(datePartReplacer.Replace(`^(?:(?:Y_D|D_D)(?:_D)?|D_(?:D_)?Y|D_M(?:_D|_Y)?|D\.R|R\.[0-9]{2})\.?$`))
-	monthYearPattern = regexp.MustCompile(datePartReplacer.Replace(`^M_[0-9]{2}$`))
+	dateIDPattern    = regexp.MustCompile(datePartReplacer.Replace(`^(?:(?:Y_D|D_D)(?:_D)?|D_(?:D_)?Y|D\.R|D_R(?:_D|_Y)|R\.[0-9]{2})\.?$`))
+	// monthNamePattern captures the month, which is the first or the second group.
+	monthNamePattern = regexp.MustCompile(datePartReplacer.Replace(`^(?:(M)_[0-9]{2}|D_(M)(?:_D|_Y)?\.?)$`))
 	// monthFirstLayouts apply to an ID without its separators.
-	monthFirstLayouts = []string{"Jan2", "Jan06", "Jan2006", "January2", "January06", "January2006"}
+	monthFirstLayouts   = []string{"Jan2", "Jan06", "Jan2006", "January2", "January06", "January2006"}
+	englishMonthLayouts = []string{"Jan", "January"}
 )
 
 func parseClaimID(cell string, _ *ReadOptions) (string, error) {
@@ -65,8 +67,16 @@ func isExactInteger(id string) bool {
 		(len(id) < minExponentDigitCount || len(strings.TrimRight(id, "0")) > mantissaDigitCount)
 }
 
-// isDateID exempts PRO-27 and claim-27: no spreadsheet writes a month in upper case, or has one of that name.
+// isDateID exempts PRO-27, 27-AUTO-1001 and claim-27: no spreadsheet writes a month in upper case, or has one of that name.
+// If one reads such an ID as a date, the form that it writes is refused.
 func isDateID(id string) bool {
-	return dateIDPattern.MatchString(id) || matchLayouts(dateSeparators.ReplaceAllString(id, ""), monthFirstLayouts) != "" ||
-		monthYearPattern.MatchString(id) && id != strings.ToUpper(id) && !strings.HasPrefix(strings.ToLower(id), "claim")
+	if dateIDPattern.MatchString(id) || matchLayouts(dateSeparators.ReplaceAllString(id, ""), monthFirstLayouts) != "" {
+		return true
+	}
+	groups := monthNamePattern.FindStringSubmatch(id)
+	if groups == nil {
+		return false
+	}
+	month := strings.TrimSuffix(groups[1]+groups[2], ".")
+	return month != strings.ToUpper(month) && !strings.HasPrefix(strings.ToLower(id), "claim") || matchLayouts(month, englishMonthLayouts) != ""
 }

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/verify"
 )
@@ -20,7 +21,12 @@ import (
 // maxAliasLength bounds the number of leading zeros in the aliases of an ID.
 const maxAliasLength = spreadsheetDigitCount + 1
 
-var groupedIDPattern = regexp.MustCompile(`^[1-9][0-9]{0,2}(?:\.[0-9]{3})+$`)
+var (
+	groupedIDPattern = regexp.MustCompile(`^[1-9][0-9]{0,2}(?:\.[0-9]{3})+$`)
+	decimalIDPattern = regexp.MustCompile(`^[0-9]+\.[0-9]*[1-9]0*$`)
+	// A spreadsheet loses the last digit of such an ID. Longer ones have too many sources for a search.
+	roundedIDPattern = regexp.MustCompile(`^[1-9][0-9]{15}$`)
+)
 
 // aliasError fails one row, whose claim may already exist under an alias of its ID.
 type aliasError struct{ error }
@@ -65,13 +71,34 @@ func listNotations(normalizedID string) []string {
 	return notations
 }
 
+// listLossyNotations returns the IDs that convert to or from a decimal or 16-digit id. They are also its neighbors in a sequence.
+func listLossyNotations(id string) (notations []string) {
+	if decimalIDPattern.MatchString(id) {
+		for paddedID := strings.TrimRight(id, "0"); len(paddedID) <= maxAliasLength; paddedID += "0" {
+			notations = append(notations, paddedID)
+		}
+	} else if roundedIDPattern.MatchString(id) {
+		value, _ := strconv.ParseInt(id, 10, 64) // 16 digits always fit.
+		// One spreadsheet truncates the digit, and another rounds it.
+		canConvert := func(source, result int64) bool { return result == source/10*10 || result == (source+5)/10*10 }
+		for other := value - 9; other <= value+9; other++ {
+			if canConvert(value, other) || canConvert(other, value) {
+				notations = append(notations, strconv.FormatInt(other, 10))
+			}
+		}
+	}
+	return notations
+}
+
 // assignAliases completes a valid row. It compares the rows of the input, because no lookup sees a concurrent submission.
 func (r *csvReader) assignAliases(row *Row) {
+	isOwnID := func(alias string) bool { return alias == row.ClaimID }
+	row.lossyAliases = slices.DeleteFunc(listLossyNotations(row.ClaimID), isOwnID)
 	normalizedID := normalizeID(row.ClaimID)
 	if normalizedID == "" {
 		return
 	}
-	row.aliases = slices.DeleteFunc(listNotations(normalizedID), func(alias string) bool { return alias == row.ClaimID })
+	row.aliases = slices.DeleteFunc(listNotations(normalizedID), isOwnID)
 	if firstID, isRepeated := r.firstIDs[normalizedID]; !isRepeated {
 		r.firstIDs[strings.Clone(normalizedID)] = strings.Clone(row.ClaimID)
 	} else if firstID != row.ClaimID {
@@ -85,9 +112,9 @@ func newAliasError(finding, alias string) error {
 }
 
 // checkAliases returns an aliasError if the ID of row is new and one of its aliases exists.
-// It ignores the content, because the row may have been edited too.
+// It compares the content only for a lossy alias, because the row may have been edited too.
 func (p *poster) checkAliases(ctx context.Context, row *Row) error {
-	for _, alias := range row.aliases {
+	for index, alias := range slices.Concat(row.aliases, row.lossyAliases) {
 		result, err := p.findResult(ctx, alias)
 		if row.hasTextID && errors.Is(err, client.ErrForbidden) {
 			return nil
@@ -95,7 +122,7 @@ func (p *poster) checkAliases(ctx context.Context, row *Row) error {
 		if err != nil {
 			return err
 		}
-		if result == nil {
+		if result == nil || index >= len(row.aliases) && !hasContent(&result.Decision, row.Claim) {
 			continue
 		}
 		if own, err := p.findResult(ctx, row.ClaimID); err != nil || own != nil {
@@ -104,6 +131,13 @@ func (p *poster) checkAliases(ctx context.Context, row *Row) error {
 		return newAliasError("claim "+alias+" exists", alias)
 	}
 	return nil
+}
+
+// hasContent reports whether the claim of decided differs from subject only in its ID and its attempt.
+func hasContent(decided *claim.Decision, subject *claim.Claim) bool {
+	facts := subject.GetFacts()
+	facts.ID, facts.Attempt = decided.ClaimID, decided.Attempt
+	return facts.ComputeDigest() == decided.ClaimDigest
 }
 
 // findResult returns nil if claimID is unknown, and waits for the decision of a pending claim.

@@ -123,12 +123,12 @@ func TestEachAcceptedNumberReadsBackUnchanged(t *testing.T) {
 func TestIDThatASpreadsheetRewritesNeedsThePrefix(t *testing.T) {
 	for _, id := range []string{
 		"0004711", "0004711~1", "2027.10", "2027.1", "4027011000012347", "4027011000012340", "12E3", "27E00123", "88.", "6.001",
-		"1-2", "2027-01", "12-2027", "2027-01-02", "1.2.27", "MAR1", "JAN-27", "02-JAN-27", "June-2027", "true", "wahr",
+		"1-2", "2027-01", "12-2027", "2027-01-02", "1.2.27", "MAR1", "JAN-27", "02-JAN-27", "June-2027", "27-MARCH-2027", "2-Okt-2027", "27.XII.2027", "true", "wahr",
 	} {
 		requirePrefixes(t, describeRows(csvHeader+formatCSVRow(id), ReadOptions{}), "row 2 "+id+": column A")
 		requirePrefixes(t, describeRows(csvHeader+formatCSVRow(textIDPrefix+id), ReadOptions{}), "row 2 "+id+": <nil>")
 	}
-	for _, id := range []string{"0", "4711", "4711~1", "402701100001234", "2027-0001", "2027-000124", "CLM-1", "clm-2027", "c-12", "A0004711", "TRUE"} {
+	for _, id := range []string{"0", "4711", "4711~1", "402701100001234", "2027-0001", "2027-000124", "CLM-1", "clm-2027", "c-12", "A0004711", "TRUE", "27-AUTO-1001", "7-HOME-12", "12-AB"} {
 		requirePrefixes(t, describeRows(csvHeader+formatCSVRow(id), ReadOptions{}), "row 2 "+id+": <nil>")
 	}
 }
@@ -201,8 +201,18 @@ func TestIDConvertedInAnotherLanguageIsNotPaidAgain(t *testing.T) {
 }
 
 func TestPrefixBeforeAConvertedDecimalIsNotPaidAgain(t *testing.T) {
+	for _, ids := range [][2]string{{"2027.10", "2027.1"}, {"2027.100", "2027.1"}, {"4027011000012347", "4027011000012340"}, {"4027011000012347", "4027011000012350"}} {
+		for index := range ids {
+			gateway := &committingGateway{}
+			require.NoError(t, gateway.submitCSV(t, formatCSVRow(textIDPrefix+ids[index]))[0])
+			require.ErrorContains(t, gateway.submitCSV(t, formatCSVRow(textIDPrefix+ids[1-index]))[0], "claim "+ids[index]+" exists")
+		}
+	}
+}
+
+func TestPrefixBeforeAConvertedDecimalOfAnEditedRowIsNotPaidAgain(t *testing.T) {
 	gateway := &committingGateway{}
 	require.NoError(t, gateway.submitCSV(t, formatCSVRow("id:2027.10"))[0])
-	rowErr := gateway.submitCSV(t, formatCSVRow("id:2027.1"))[0]
+	rowErr := gateway.submitCSV(t, strings.Replace(formatCSVRow("id:2027.1"), "2500000", "2600000", 1))[0]
 	knownissue.ExpectFailure(t, "spreadsheet-id-paid-twice.md", func(t testing.TB) { require.Error(t, rowErr) })
 }

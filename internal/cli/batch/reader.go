@@ -51,8 +51,8 @@ type Row struct {
 	Err   error
 	// possibleIDs holds each text that may be a claim ID of the row if Err is set.
 	possibleIDs []string
-	// aliases holds the IDs under which the claim of a CSV row may already exist.
-	aliases []string
+	// aliases holds the IDs under which the claim of a CSV row may already exist. Only equal content shows that for lossyAliases.
+	aliases, lossyAliases []string
 	// hasTextID is set if the CSV cell of ClaimID has textIDPrefix.
 	hasTextID bool
 }
