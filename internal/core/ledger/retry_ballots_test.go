@@ -192,6 +192,28 @@ func TestWaiverReleasesTheCommitsThatAbstentionsHold(t *testing.T) {
 	f.verifyDecisionAudits()
 }
 
+func TestWaiverThatReleasesNoCommitEndsTheCauseAbstentions(t *testing.T) {
+	for name, test := range map[string]struct {
+		attempts      []string
+		expectedCause string
+	}{
+		"no amount":       {[]string{"AAAL-LL-AHHHA"}, "verdict_commit"},
+		"contested abort": {[]string{"AAAADAAAAADAA", "AAAA-AA-AAAAA"}, "earlier_dissent"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, Options{})
+			for _, pattern := range test.attempts {
+				f.decideWithoutTally("A", pattern)
+			}
+			f.requireHistory("A", 0, "abstentions")
+			f.setWaivers(record.ActionAddWaiver, 4, 7)
+			f.requireHistory("A", 0, test.expectedCause)
+			require.Zero(t, f.GetStatus().Replicas[7].Abstained)
+			f.verifyDecisionAudits()
+		})
+	}
+}
+
 func TestAttemptKeepsTheVotersOfItsAdmission(t *testing.T) {
 	swap := append(newChanges(cluster.PromoteLearner, 13), newChanges(cluster.RemoveReplica, 4)...)
 	for name, test := range map[string]struct {
