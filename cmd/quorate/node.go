@@ -48,7 +48,7 @@ simulated cluster that has no model.json uses the simulator.`,
 			if err != nil {
 				return err
 			}
-			options.DataDirectory = cmp.Or(dataDirectory, options.DataDirectory)
+			options.DataDirectory, options.DrainsAtStop = cmp.Or(dataDirectory, options.DataDirectory), true
 			node.ConfigureRuntime()
 			return migration.RunNode(command.Context(), options)
 		},

@@ -38,6 +38,22 @@ func newModelVoter(n *node, options Options) *voter.Voter {
 	})
 }
 
+// newRunContext returns a context that ends after ctx. With isDrained, that waits for the votes on the open model calls.
+func (n *node) newRunContext(ctx context.Context, isDrained bool) (context.Context, context.CancelCauseFunc) {
+	if !isDrained {
+		return context.WithCancelCause(ctx)
+	}
+	runContext, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
+	stopDrain := context.AfterFunc(ctx, func() {
+		if running := n.drainedVoter.Load(); running != nil {
+			running.Drain(runContext)
+		}
+		cancel(context.Cause(ctx))
+	})
+	context.AfterFunc(runContext, func() { stopDrain() })
+	return runContext, cancel
+}
+
 // releaseBallot leaves subject to the next Advance of the executor, which the timers of the replica bring.
 func (n *node) releaseBallot(subject claim.Digest) {
 	n.votesMutex.Lock()

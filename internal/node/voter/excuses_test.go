@@ -156,6 +156,19 @@ func TestSlowdownCostsNoApprovalAndNoFirstAnswer(t *testing.T) {
 	require.Len(t, f.ballots, f.callCount-f.checkCount)
 }
 
+func TestCallThatOutlastsADrainIsSavedForARestart(t *testing.T) {
+	f := newQueueFixture(model.CallSettings{}, 2*second)
+	slow := f.addBallot(Attempt{})
+	f.failCalls(never, nil, func(call Call) bool { return call.Attempt == slow.Attempt })
+	f.offerLiveLoad(11, minute)
+	f.runFor(second)
+	for f.isDraining = true; f.hasAwaitedCall(f.now); {
+		f.runFor(second)
+	}
+	require.Equal(t, 11*second, f.now)
+	require.Equal(t, []claim.Digest{slow.Subject}, f.ListLostSubjects(f.now))
+}
+
 func TestSlowModelHasNoOverdueCall(t *testing.T) {
 	f := newQueueFixture(model.CallSettings{}, 62500*time.Millisecond)
 	f.offerLiveLoad(50, 4*minute)

@@ -35,10 +35,14 @@ func (q *Queue) ListLostSubjects(now time.Duration) []claim.Digest {
 	return subjects
 }
 
-// isOverdue reports whether a call has lasted for half of the expiry and for two mean latencies, and much later ones have passed it.
+func (q *Queue) computeOverdueAge() time.Duration {
+	return max(q.limiter.expiry/2, convertSeconds(2*q.limiter.window.latency.value))
+}
+
+// isOverdue reports whether a call is old, and much later ones have passed it. A node that drains makes no much later call.
 func (q *Queue) isOverdue(now time.Duration, open *task) bool {
-	maxAge := max(q.limiter.expiry/2, convertSeconds(2*q.limiter.window.latency.value))
-	return now-open.permit.startTime > maxAge && q.losses.lastAnswerStart > open.permit.startTime+q.limiter.expiry/4
+	passingDelay := q.losses.lastAnswerStart - open.permit.startTime
+	return now-open.permit.startTime > q.computeOverdueAge() && (passingDelay > q.limiter.expiry/4 || q.isDraining && passingDelay >= 0)
 }
 
 // listOverdueCalls visits no other call in flight, because calls become overdue in the order of their IDs.

@@ -121,7 +121,9 @@ type Queue struct {
 	lastInputTime, pauseEndTime  time.Duration
 	// silenceControl is the control call that tests a silent endpoint, or nil.
 	silenceControl *task
-	random         *rand.Rand
+	// While isDraining, the Queue has no capacity, and starts no call for a ballot.
+	isDraining bool
+	random     *rand.Rand
 }
 
 // NewQueue returns a Queue without declared limits. seed determines the jitter of its backoff,
@@ -262,8 +264,10 @@ func (q *Queue) Advance(now time.Duration) Effects {
 	}
 	q.effects.WakeTime = now + maxAdvanceInterval
 	q.advanceHealthChecks(now)
-	q.startControls(now)
-	q.startReadyCalls(now)
+	if !q.isDraining {
+		q.startControls(now)
+		q.startReadyCalls(now)
+	}
 	if next, found := q.timers.Min(); found {
 		q.effects.WakeTime = min(q.effects.WakeTime, next.dueTime)
 	}
@@ -390,9 +394,12 @@ type ModelState struct {
 func (q *Queue) GetState(now time.Duration) ModelState {
 	liveCount, bulkCount := q.queuedCounts[livePriority], q.queuedCounts[bulkPriority]
 	state := ModelState{CallCount: len(q.calls), QueuedCount: liveCount + bulkCount, LateCount: q.queuedCounts[latePriority], HasAnswered: q.losses.lastAnswerStart >= 0}
-	if q.breaker.isOpen() {
+	switch {
+	case q.breaker.isOpen():
 		state.Outage = q.breaker.lastFailure
-	} else if !q.breaker.isUnresponsive() {
+	case q.isDraining:
+		state.QueueDelay = maxTimeout // No decision waits for a node that is behind.
+	case !q.breaker.isUnresponsive():
 		state.ModelCapacity, state.QueueDelay = q.limiter.computeAvailableCapacity(now, state.QueuedCount)
 		state.PendingCount = state.QueuedCount + state.CallCount - q.late.callCount
 	}

@@ -177,6 +177,28 @@ func TestRestartReplacesNoLostSampleOrUnorderedDenialWithAnApproval(t *testing.T
 	}
 }
 
+func TestDrainVotesOnTheOpenCallsAndStartsNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, startTime := newFixture(t, validReply), time.Now()
+		f.startBallot(f.attempt)
+		time.AfterFunc(time.Second/2, func() {
+			f.startBallot(&Attempt{Subject: claim.Digest{1}, Claim: f.attempt.Claim, Policy: f.attempt.Policy})
+		})
+		f.voter.Drain(t.Context())
+		require.Len(t, f.votes, 1)
+		require.EqualValues(t, 1, f.callCount.Load())
+		require.LessOrEqual(t, time.Since(startTime), time.Second+maxVoteDrainDuration, "no ledger executes the vote")
+	})
+}
+
+func TestDrainOfAnIdleVoterReturnsAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, startTime := newFixture(t, validReply), time.Now()
+		f.voter.Drain(t.Context())
+		require.Zero(t, time.Since(startTime))
+	})
+}
+
 func TestAbandonedAttemptsEndAtOnceWithoutVote(t *testing.T) {
 	for _, abandon := range []func(*fixture){
 		func(f *fixture) {

@@ -1,0 +1,49 @@
+package voter
+
+import (
+	"context"
+	"time"
+
+	"github.com/lorvane/quorate/internal/concurrency/delay"
+)
+
+const (
+	// maxDrainDuration leaves a margin to the 90 s after which systemd kills a service.
+	maxDrainDuration = time.Minute
+	// maxVoteDrainDuration bounds the wait for the last votes, because the other nodes may be stopping too.
+	maxVoteDrainDuration = 2 * time.Second
+	drainPollInterval    = 50 * time.Millisecond
+)
+
+// hasAwaitedCall reports whether a call for a ballot is open and can still be expected to answer.
+func (q *Queue) hasAwaitedCall(now time.Duration) bool {
+	if q.breaker.isOpen() {
+		return false
+	}
+	for _, open := range q.calls {
+		if open.attempt != nil && now-open.permit.startTime <= q.computeOverdueAge() {
+			return true
+		}
+	}
+	return false
+}
+
+// Drain waits until the open calls have ended and their votes are executed, so that a restart replaces no first answer.
+// It must precede Close, and returns early if ctx ends.
+func (v *Voter) Drain(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, maxDrainDuration)
+	defer cancel()
+	var (
+		isBusy       bool
+		lastCallTime time.Duration
+	)
+	pollState := func(now time.Duration) {
+		if isBusy = v.queue.hasAwaitedCall(now); isBusy || !v.queue.isDraining {
+			v.queue.isDraining, lastCallTime = true, now
+		}
+		isBusy = isBusy || len(v.votes)+len(v.lateVotes) > 0 && now-lastCallTime < maxVoteDrainDuration
+	}
+	for v.updateQueue(pollState); isBusy && delay.Sleep(ctx, drainPollInterval); {
+		v.updateQueue(pollState)
+	}
+}
