@@ -170,6 +170,7 @@ After its first session, which took the wrong payments, the lost data and sign-i
 - [speed-goals](speed-goals.md): For each speed goal, the designs that were tried and what remains. Range reads for audits, and a gateway without free connections.
 - [releases](releases.md): Shared instants for segments and rounds, and a scheduler that fits the load.
 - [remaining-costs](remaining-costs.md): The profile at capacity, a node that catches up, restarts and faster signatures.
+- [node-cpu](node-cpu.md): Model calls over HTTPS, reads of packed records, and the CPU time that remains.
 - [shard-write-costs](shard-write-costs.md): Decoding replies, and writing shards to a slow disk.
 - [cache-warming](cache-warming.md): Prefetching tallies in the ledger. **Replaced** by [staged-capacity](staged-capacity.md).
 - [deleted-optimizations](deleted-optimizations.md): Which optimizations gain anything by themselves.
