@@ -156,6 +156,7 @@ After its first session, which took the wrong payments, the lost data and sign-i
 
 - [version-4-figures](version-4-figures.md): The waits, payable shares and capacity of rules version 4, against the release before it.
 - [version-5-figures](version-5-figures.md): Waits, processor time, exports and the archive of version 5, against the last release.
+- [where-the-time-goes](where-the-time-goes.md): The target load with two buckets on 13 machines, before and after the work on its speed.
 - [target-load](target-load.md): The target load on one machine and in four sites, and real power losses.
 - [final-waits](final-waits.md): The same for rules version 3. **Replaced** by [version-4-figures](version-4-figures.md).
 - [version-2-figures](version-2-figures.md): The published figures of rules version 2. **Partly replaced** by [final-waits](final-waits.md).
