@@ -11,9 +11,9 @@ A simulated reply of 20 KB has 4,500 symbols, 1,700 offsets and 4,800 literal by
 
 | For one reply | Limit, and how it was counted | Before | After |
 |---|---|---|---|
-| Huffman codes of the symbols | 9: a dependent table lookup of 7 cycles for each | 16 | 12 |
-| Symbols to text | 6: 26 instructions for each | 24 | 12 |
-| zstd of the literals | 4: four interleaved streams | 10 | 7 |
+| Huffman codes of the symbols | 9: a dependent table lookup of 7 cycles for each | 20 | 14 |
+| Symbols to text | 6: 26 instructions for each | 24 | 17 |
+| zstd of the literals | 4: four interleaved streams | 11 | 7 |
 | Bytes allocated, with the copy that a vote keeps | 20 KB | 60 KB | 20 KB |
 
 SHA-256 adds 10 µs. Decoding and hashing a claim thus takes about 0.7 ms, against a limit of 0.4.
@@ -22,7 +22,7 @@ SHA-256 adds 10 µs. Decoding and hashing a claim thus takes about 0.7 ms, again
 
 | Commit | Gain by itself, in alternating runs |
 |---|---|
-| Decode segments into pooled buffers, without a branch on each token | `BenchmarkDecodeTexts`: 65 and 95 µs a reply became 42 and 42; with a copy of each reply, 65 and 113 became 51 and 63. The same loop in Go spilled its registers, and took about 19 µs instead of 12. |
+| Decode segments into pooled buffers, without a branch on each token | `BenchmarkDecodeTexts`: 65 and 95 µs a reply became 42 and 42; with a copy of each reply, 65 and 113 became 51 and 63. The same loop in Go took 22 to 30 µs instead of 17. |
 | Hash the rationales of an audit without copying them | 260 KB less for each verified audit; not timed |
 | Keep the unread replies of a segment compressed, and decode only the chunks that votes need | A segment of 800 KB of replies is read with one download from a cache of 400 KB. Without a cache, a download decodes 2 replies instead of 40. These are counts from tests. |
 | Spread batches of audits and segments over all but the f slowest nodes | An audit costs its node 0.43 ms, which at 1,500 claims a second was 0.65 cores of one node. Nine nodes now share that. |
@@ -39,6 +39,8 @@ The chunks of one download share a budget of decoded bytes, so that a faulty nod
 | Batch verification of signatures | A block's signature is checked once for all its votes. That is a tenth of the 0.3 ms of an audit. |
 | Huffman codes instead of zstd for the literals | It would save 20 of the 60 to 85 µs that encode a reply, but [costs up to 10% more bytes on real prose](rationale-cost.md). |
 | Storing the authors' chunks in the archive | It would save all encoding, but a chunk mixes claims, which an erasure must separate. |
+
+At 750 claims a second on separate machines, decoding and hashing replies then took 21% of the archiver, audits 8%, the cache 3% and encoding 25%.
 
 ## What the nodes spend on the archiver
 
