@@ -30,7 +30,7 @@ func newModelVoter(n *node, options Options) *voter.Voter {
 		LostSubjects: lostSamples.listSubjects(), SaveLostSubjects: lostSamples.saveSubjects,
 		Model:       options.Model,
 		Evaluator:   applyHook(options.Hooks.WrapEvaluator, voter.Evaluator(voter.ModelEvaluator{Model: options.Model})),
-		Disperser:   applyHook(options.Hooks.WrapDisperser, voter.Disperser(n.rationales)),
+		Disperser:   renewingDisperser{applyHook(options.Hooks.WrapDisperser, voter.Disperser(n.rationales)), n},
 		OfferSample: n.rationales.OfferSample, HasLateVote: n.replica.HasLateVote,
 		GetPolicy: func() *checker.Policy { return n.view.Load().ledger.GetPolicy() },
 		Deliver:   n.deliverVote, Release: n.releaseBallot, Seed: rand.Uint64(), Expiry: n.config.Expiry, Logger: n.logger, Registerer: n.metrics.registry,

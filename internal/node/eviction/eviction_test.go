@@ -79,7 +79,7 @@ func startEvictingCluster(t *testing.T, bucketCount int, evictionDelay time.Dura
 
 func startClusterWithBuckets(t *testing.T, urls []string, evictionDelay time.Duration, options testcluster.Options) *evictingCluster {
 	t.Parallel()
-	c := &evictingCluster{t: t, evictionDelay: evictionDelay}
+	c, configureNode := &evictingCluster{t: t, evictionDelay: evictionDelay}, options.ConfigureNode
 	c.Cluster = testcluster.Start(t, testcluster.Options{
 		NodeCount: options.NodeCount, Expiry: 2 * time.Second, ConfigureScenario: options.ConfigureScenario,
 		ConfigureCluster: func(config *cluster.Config) { config.Archives = urls },
@@ -96,6 +96,9 @@ func startClusterWithBuckets(t *testing.T, urls []string, evictionDelay time.Dur
 						verified.FirstIndex, verified.Size = 0, math.MaxUint64
 					}
 				}}, err
+			}
+			if configureNode != nil {
+				configureNode(nodeIndex, options)
 			}
 		},
 	})

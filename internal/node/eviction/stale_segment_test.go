@@ -1,0 +1,113 @@
+package eviction_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/core/kv"
+	"github.com/lorvane/quorate/internal/core/replica"
+	"github.com/lorvane/quorate/internal/node"
+	"github.com/lorvane/quorate/internal/node/rationale/codec"
+	"github.com/lorvane/quorate/internal/node/voter"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/sim/scenario"
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
+	"github.com/lorvane/quorate/internal/testutil/selection"
+	"github.com/lorvane/quorate/internal/testutil/testcluster"
+	"github.com/lorvane/quorate/verify"
+)
+
+// delayedDisperser returns the result of its first dispersal only once released is closed, as if the node had been cut off.
+type delayedDisperser struct {
+	voter.Disperser
+	callCount *atomic.Int32
+	released  chan struct{}
+}
+
+func (d delayedDisperser) Disperse(ctx context.Context, text []byte) (codec.Locator, error) {
+	isFirst := d.callCount.Add(1) == 1
+	locator, err := d.Disperser.Disperse(ctx, text)
+	if isFirst {
+		select {
+		case <-d.released:
+		case <-ctx.Done():
+		}
+	}
+	return locator, err
+}
+
+// delayedVoteReplica adds its first vote only with the first other one after released is closed.
+type delayedVoteReplica struct {
+	node.Replica
+	released    chan struct{}
+	hasVoted    bool
+	delayedVote *wire.Vote
+}
+
+func (r *delayedVoteReplica) AddVote(vote *wire.Vote) {
+	if !r.hasVoted {
+		r.hasVoted, r.delayedVote = true, vote
+		return
+	}
+	select {
+	case <-r.released:
+		if r.delayedVote != nil {
+			r.Replica.AddVote(r.delayedVote)
+			r.delayedVote = nil
+		}
+	default:
+	}
+	r.Replica.AddVote(vote)
+}
+
+// Both replicas have dispersed their replies on a claim that the others have since evicted.
+func TestVoteAfterTheEvictionOfItsSegmentKeepsItsRationale(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	const dispersingReplica, votingReplica = 11, 12
+	released := make(chan struct{})
+	c := startEvictingCluster(t, 2, time.Second, testcluster.Options{
+		NodeCount: 13,
+		ConfigureScenario: func(s *scenario.Scenario) {
+			s.Adversaries = []scenario.Adversary{{Replicas: []int{3, 6}, Behavior: "flip"}}
+		},
+		ConfigureNode: func(nodeIndex int, options *node.Options) {
+			switch openReplica := options.OpenReplica; nodeIndex {
+			case dispersingReplica:
+				options.Hooks.WrapDisperser = func(inner voter.Disperser) voter.Disperser {
+					return delayedDisperser{inner, new(atomic.Int32), released}
+				}
+			case votingReplica:
+				options.OpenReplica = func(config replica.Config, store kv.LoggedStore) (node.Replica, error) {
+					opened, err := openReplica(config, store)
+					return &delayedVoteReplica{Replica: opened, released: released}, err
+				}
+			}
+		},
+	})
+	c.decideClaims(1)
+	// A segment counts as stale after 20 s.
+	staleTime := time.Now().Add(22 * time.Second)
+	time.Sleep(2 * time.Second)
+	c.startArchiver()
+	c.waitUntilEvicted()
+	time.Sleep(time.Until(staleTime))
+	close(released)
+	c.decideClaims(1)
+
+	var bundle *verify.AuditBundle
+	require.Eventually(t, func() (isComplete bool) {
+		var err error
+		bundle, err = c.client.GetAudit(t.Context(), c.results[0].Decision.ClaimID)
+		return err == nil && len(bundle.Votes) == len(c.Nodes)
+	}, testTimeout, 200*time.Millisecond)
+	hasRationale := map[int]bool{}
+	for _, vote := range bundle.Votes {
+		hasRationale[vote.Replica] = vote.Rationale != nil
+	}
+	require.True(t, hasRationale[dispersingReplica])
+	knownissue.ExpectFailure(t, "stale-segment-loses-rationale.md", func(t testing.TB) { require.True(t, hasRationale[votingReplica]) })
+}
