@@ -71,3 +71,12 @@ func TestPositionWithoutDigestsAcceptsTheFollowingRounds(t *testing.T) {
 	f.addCertified(rounds[5]...)
 	require.Equal(t, f.all, f.GetAcceptedAuthors(5))
 }
+
+func BenchmarkParentsDigestCheck(b *testing.B) {
+	f, rounds := buildSide(13, "kept", 2)
+	for b.Loop() {
+		if !f.admitParentsDigest(f.dag.getRound(2), rounds[2][0]) {
+			b.Fatal("the block is refused")
+		}
+	}
+}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lorvane/quorate/internal/core/ledger/auditlog"
 	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
 	"github.com/lorvane/quorate/internal/testutil/selection"
 )
 
@@ -62,7 +63,9 @@ func TestSoleHolderCannotSupplyTheArchiveBelowALostEntry(t *testing.T) {
 		r.restoreDisks(slices.Replace(r.backUpDisks(), 1, 4, nil, nil, nil), nil)
 		r.runFor(30 * time.Second)
 		require.Equal(t, lostIndex+1, r.machines[1].process.GetLedger().GetAuditLog().GetNextRequest().GetEndIndex())
-		require.Empty(t, readArchiveEntries(r.machines[1], lostIndex))
-		require.NotEmpty(t, readArchiveEntries(r.machines[0], lostIndex))
+		copied, held := readArchiveEntries(r.machines[1], lostIndex), readArchiveEntries(r.machines[0], lostIndex)
+		require.Empty(t, copied, "no entry of a single peer is trusted")
+		require.NotEmpty(t, held)
+		knownissue.ExpectFailure(t, "lost-entry-stops-backfill.md", func(t testing.TB) { require.Equal(t, held, copied) })
 	})
 }
