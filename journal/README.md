@@ -13,9 +13,10 @@ After its first session, which took the wrong payments, the lost data and sign-i
 |---|---|
 | [A lost denial is asked again](bugs/repeated-call-replaces-denial.md) beside an outage, the same fault or a kill | `disputecheck` paid 0 of 660 disputed claims (402 before), but its mock repeats the denial there. With `-resample-always` it paid 13, before the last fixes. A claim that always hangs or gets `403` can still be paid at the release timeout. |
 | [A truncated prompt votes](bugs/truncated-prompt-votes.md) after a slight shrink | Partly fixed. One test that `11656d35` passed is an expected failure. |
-| [A restore voids payments](restore-buckets.md) if the dropped bucket missed the move and every directory is older, or after an unmarked rehearsal | No evidence of the move exists there. No expected-failure test. |
-| [A fork's sides mix](bugs/fork-sides-mix.md) | It needs a new block format. Untried. |
-| [One bucket's writer removes up to f rationales](bugs/scrub-missed-altered-evidence.md); [a late vote loses its rationale](archive-watermarks.md); [retention takes rationales of claims in flight](bugs/verify-counted-retention-as-a-loss.md) | No expected-failure tests. The second is from reading only. |
+| [A restore voids payments](bugs/dropped-bucket-misses-the-move.md) if the dropped bucket is unreachable until then, every directory is older and no payer polls | No fix exists for that rest. A bucket that returns, a payer's cursor, and a gateway that has shown what an unmarked rehearsal voided now prevent it. |
+| [One bucket's writer removes up to f rationales](bugs/scrub-missed-altered-evidence.md) | It is reported while the earlier version exists. Afterwards nothing tells it from withholding. |
+| [A vote from the instant before a long partition loses its rationale](bugs/stale-segment-loses-rationale.md) | Fixed for the replies during the partition. Two designs for the rest are unbuilt. |
+| [New disks lack the entries below a lost one](bugs/lost-entry-stops-backfill.md) that at most f nodes hold | It needs more than f losses, and one attempt has failed. |
 | [Spreadsheet IDs](bugs/spreadsheet-id-paid-twice.md), [line breaks](bugs/line-break-check-has-gaps.md), [a corrected row from a pipe](bugs/corrected-row-replaces-later-amendment.md) | Mostly fixed; each entry has the rest. |
 | Late ballots of a version 5 abort that expired | Its retry draws them again, once, after the upgrade. |
 
@@ -32,15 +33,13 @@ After its first session, which took the wrong payments, the lost data and sign-i
 **Not done**
 
 - Speed, the limits (many epochs, overload, memory, slow links), most of erasure, the Python payer, console-3 to -10, the alerts, and the repair of the earlier rounds' tests. Their rows of known issues and expected-failure tests are still missing.
-- KB4's copy to new disks, KB52, KB53, and a queued commit that keeps the cause `abstentions` after a waiver.
+- KB53, and a queued commit that keeps the cause `abstentions` after a waiver.
 - On the last build, 20 losses of all disks kept all 6198 shown payments. Its last check of the whole archive did not run to its end. Of 2,000 seeds of the archive, one failed by an error of the model, and the range was not repeated. The 30-minute promise check has not run.
 - No second reader has checked the tests and scripts that changed after `1553cf72`, apart from those of `internal/cli/batch`. No tester has tried the wait after a removal.
 - `docs/performance.md` still has the figures of version 5, except the settled share. `docs/` is about 100 words over its limit.
 
 **Leads that nobody has run**
 
-- A corrupt `evidence-recent.json` may stay unrepaired and pass `archive verify`. Two cached mounts of one directory may show two bucket IDs. The watermark's baseline ignores changes of the voters.
-- A very large `Notification` or `RejectedClaims` may exceed its bound. A submission that got `409 unknown_predecessor` may still be ordered. A replica that accuses itself can put unvalidated facts into its exclusion.
 - An excluded node stays at half of its shard rebuild. One run with liars and partitions had 14 flags that were not checked, probably because its checker took the liars for honest.
 - 3% to 4% of bulk claims abort when live ones saturate the models. `diagnose` has no `--lost-bucket`.
 
@@ -216,9 +215,9 @@ After its first session, which took the wrong payments, the lost data and sign-i
 - [The addresses of added replicas could not be changed](bugs/copy-reaches-added-nodes.md)
 - [A corrected row was admitted after the amendment that follows it](bugs/corrected-row-replaces-later-amendment.md)
 - [Distant replicas lose every vote](bugs/distant-replicas-lose-votes.md)
+- [A healthy abandoned bucket missed its `set_archive` record](bugs/dropped-bucket-misses-the-move.md)
 - [Membership changes slow the feeds (open)](bugs/epochs-slow-the-feed.md)
 - [An erasure stalls between two versions of a segment](bugs/erasure-stalls-between-two-versions.md)
-- [The kept side of a fork executed, and owed, the claims of the discarded side](bugs/fork-sides-mix.md)
 - [On a slow gateway link, certified decisions reach their callers late (partly open)](bugs/hedged-log-reads-congest-slow-link.md)
 - [A ballot after an eviction stops an archiver of `61b2c117`](bugs/late-ballot-stops-old-archiver.md)
 - [A long round trip slows the recovery of a node (open)](bugs/latency-limits-catch-up.md)
@@ -236,10 +235,10 @@ After its first session, which took the wrong payments, the lost data and sign-i
 - [A partition stops ordering if its only bridge is slow](bugs/slow-bridge-stops-ordering.md)
 - [Claims in flight miss 30 s during a lasting slowdown](bugs/slowdown-delays-admitted-claims.md)
 - [A claim was paid again under the ID that a spreadsheet had made (partly open)](bugs/spreadsheet-id-paid-twice.md)
+- [A vote after a long partition lost its rationale (partly open)](bugs/stale-segment-loses-rationale.md)
 - [Some texts survive an erasure (partly open)](bugs/texts-survive-an-erasure.md)
 - [A truncated prompt could vote (now a documented limit)](bugs/truncated-prompt-votes.md)
 - [A burst beyond an undeclared limit is late (open)](bugs/undeclared-limit-delays-claims.md)
-- [`archive verify` counted what retention had deleted as lost](bugs/verify-counted-retention-as-a-loss.md)
 
 ### Fixed, unless the entry says otherwise
 
@@ -298,6 +297,7 @@ After its first session, which took the wrong payments, the lost data and sign-i
 - [A byte-order mark between concatenated exports stopped the run](bugs/byte-order-mark-between-exports.md)
 - [A truncated prompt votes if each byte is a token and the server reports no usage](bugs/byte-tokens-exceed-estimate.md)
 - [A response cache turned one sample into four votes](bugs/cache-shared-by-replicas.md)
+- [A second mount with a cache counted as a second bucket](bugs/cached-mount-counts-as-a-copy.md)
 - [An interrupted batch paged with `QuorateRequestsFailing`](bugs/canceled-requests-page.md)
 - [A restarted node of a small committee stopped catching up](bugs/catch-up-livelock.md)
 - [Requests for old records filled the links of honest nodes](bugs/catch-up-requests-fill-links.md)
@@ -332,6 +332,7 @@ After its first session, which took the wrong payments, the lost data and sign-i
 - [The runbook's store copy discarded claims and votes](bugs/copied-store-lacks-archive.md)
 - [Restored copies from before an upgrade continued on a timer](bugs/copied-store-of-an-earlier-release.md)
 - [A corrected attempt failed the row of its abort](bugs/corrected-attempt-fails-a-retry.md)
+- [A corrupt cursor stopped the archiving of claims, and `archive verify` passed](bugs/corrupt-cursor-stops-archiving.md)
 - [One corrupt index stopped the archiving of new claims](bugs/corrupt-index-stopped-archiving.md)
 - [A corrupt shard index stopped every start](bugs/corrupt-shard-index-stops-start.md)
 - [The last log line of a corrupt store lacked the repair](bugs/corruption-error-on-two-lines.md)
@@ -347,7 +348,6 @@ After its first session, which took the wrong payments, the lost data and sign-i
 - [Four denials with different reasons contested nothing](bugs/differing-denials-contest-nothing.md)
 - [Two archivers corrupted a `file://` bucket, or blocked each other](bugs/directory-bucket-locks.md)
 - [Four kinds of disputed claims caused no caution](bugs/disputes-evade-caution.md)
-- [A healthy abandoned bucket missed its `set_archive` record](bugs/dropped-bucket-misses-the-move.md)
 - [A claim that is reported as dropped stayed on disk](bugs/dropped-claim-stays-on-disk.md)
 - [A node reported a shard file that it had deleted](bugs/dropped-shard-file-reported-missing.md)
 - [Dropping a hung bucket stopped the healthy one](bugs/dropping-a-hung-bucket-stopped-the-other.md)
@@ -410,6 +410,7 @@ After its first session, which took the wrong payments, the lost data and sign-i
 - [The repair of a fork ignored the discarded side's `witness.json`](bugs/fork-repair-ignores-witness.md)
 - [A fork's repair mixed the epochs of both sides](bugs/fork-repair-mixes-epochs.md)
 - [The repair of a fork voided the whole log](bugs/fork-repair-voids-the-log.md)
+- [The kept side of a fork executed, and owed, the claims of the discarded side](bugs/fork-sides-mix.md)
 - [Backups of format 1 could not be restored after a later key change](bugs/format-1-backup-after-a-key-change.md)
 - [A node with data of format 1 could not join migrated peers](bugs/format-1-node-never-joins.md)
 - [A record time in the future stopped the release timeout](bugs/future-time-stops-release-timeout.md)
@@ -487,6 +488,7 @@ After its first session, which took the wrong payments, the lost data and sign-i
 - [Nodes with an outdated view of a bucket let `accept-loss` void archived records](bugs/outdated-readers-hide-archived-records.md)
 - [One padded rationale made audits fail for good](bugs/oversized-rationale-blocks-audits.md)
 - [Retention did not erase an overturn that preceded a stall](bugs/overturn-before-a-stall-is-not-erased.md)
+- [Nodes built two messages that their readers refuse](bugs/own-messages-exceed-their-bounds.md)
 - [A rationale was reported unavailable when the node's own shard came last](bugs/own-shard-last-fails-retrieval.md)
 - [After an outage of 429s, the pacer made timely denials late](bugs/pacer-delays-slow-denials.md)
 - [A partial halt blocked `accept-loss`](bugs/partial-halt-blocks-accept-loss.md)
@@ -594,6 +596,7 @@ After its first session, which took the wrong payments, the lost data and sign-i
 - [An overload pays claims that the slowest nodes deny](bugs/saturated-minority-loses-dissent.md)
 - [Two scrubs missed damage](bugs/scrubs-miss-damaged-records.md)
 - [A second restore from the same backups advised discarding the only copy of the log](bugs/second-restore-discards-records.md)
+- [A replica could put invalid facts into its own exclusion](bugs/self-accusation-has-invalid-facts.md)
 - [A server without version listings stopped the archiver](bugs/server-without-version-listing-stopped-archiving.md)
 - [`set-archive` dropped buckets that it had never read](bugs/set-archive-dropped-unread-buckets.md)
 - [`set-archive` and `apply` dropped the only full bucket](bugs/set-archive-drops-the-full-bucket.md)
@@ -647,6 +650,7 @@ After its first session, which took the wrong payments, the lost data and sign-i
 - [Two URLs of one bucket counted as two copies](bugs/two-urls-of-one-bucket.md)
 - [An uncertified epoch record blocked `accept-loss` forever](bugs/uncertified-epoch-blocks-accept-loss.md)
 - [A narrative could spell a control token](bugs/unescaped-control-token.md)
+- [An amendment that got `409 unknown_predecessor` was admitted later](bugs/unknown-predecessor-is-ordered.md)
 - [A stream with an unknown error event voted](bugs/unknown-stream-event-ignored.md)
 - [A learner whose model had never answered was promoted](bugs/untested-learner-is-promoted.md)
 - [An unusable reply was a ballot and a sign of health](bugs/unusable-reply-is-a-ballot.md)
@@ -658,6 +662,7 @@ After its first session, which took the wrong payments, the lost data and sign-i
 - [Valid streams and reasoning blocks were misparsed](bugs/valid-replies-misparsed.md)
 - [`verify --complete` accepted a later `since`, and an emptied export](bugs/verify-accepts-edited-export.md)
 - [`verify` accepted certified records that did not belong to their document](bugs/verify-accepts-foreign-members.md)
+- [`archive verify` counted what retention had deleted as lost](bugs/verify-counted-retention-as-a-loss.md)
 - [`archive verify --extends` refuses a whole bucket after a change of keys](bugs/verify-extends-after-an-epoch.md)
 - [`verify` ignored an edited decision beside a `standing`](bugs/verify-ignores-members-of-error.md)
 - [`verify` missed a fork that two proofs showed](bugs/verify-misses-fork.md)
@@ -675,6 +680,7 @@ After its first session, which took the wrong payments, the lost data and sign-i
 - [A waiting claim was paid under a replaced policy](bugs/waiting-claim-keeps-old-policy.md)
 - [A waiting denial could be neither approved nor overturned](bugs/waiting-commit-cannot-be-overturned.md)
 - [The waiting total counted an amendment on top of its original](bugs/waiting-total-repeats-amendments.md)
+- [A complete page could omit shown payments after a change of the voters](bugs/watermark-ignores-new-voters.md)
 - [Tests had been weakened, or depended on the machine](bugs/weakened-and-timing-dependent-tests.md)
 - [A withheld or old loss acceptance halted a serving cluster](bugs/withheld-loss-acceptance.md)
 - [A withheld rationale could make an audit time out](bugs/withheld-rationale.md)

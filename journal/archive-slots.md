@@ -77,7 +77,7 @@ Archives that `61b2c117` had damaged, after an upgrade of the real processes, on
 
 ## Limits
 
-- With one bucket, whoever can write it can still remove up to f rationales of an evicted claim, or a late vote that no record names. Only the earlier versions undo that.
+- With one bucket, whoever can write it can still remove up to f rationales of an evicted claim, or a late vote that no record names. Only the earlier versions undo that, and [reveal the first](bugs/scrub-missed-altered-evidence.md).
 - The read-back scrub covers 2.2 million records a day, so it finds an altered object of a long history late. `archive verify` finds it at once.
 - While f+1 nodes of `61b2c117` answer first, a state has no digest, and only the log and eviction check a late vote.
 - A damaged slot of the old format with a withheld rationale keeps `unreadable_extents` and counts as lost, because nothing says what it held.

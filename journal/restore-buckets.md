@@ -39,7 +39,7 @@ If A is unreachable while the archive moves to B, and returns later, nothing in 
 | **The gateway saves how far its feed has read** | Chosen. It is one number, it also reveals a bucket that was rolled back, and a liar can only cause a refusal. |
 
 The gateway saves that size before it returns a page, as the name of an empty file in `checkpoints-N/`, and shows it to the nodes with its checkpoint.
-If the node, admin and gateway directories all come from before such a move, or no gateway runs, no evidence is left. The runbook therefore asks for a backup after `set-archive`.
+If every directory comes from before such a move, [the archiver's later attempts and the payer's cursor](bugs/dropped-bucket-misses-the-move.md) remain. The runbook also asks for a backup after `set-archive`.
 
 Reading the buckets in the admin's process was rejected too: an admin need not have credentials or the mount, and the nodes must read them anyway.
 

@@ -11,6 +11,16 @@
 
 **Cost.** `set-archive --abandon-current` waits for up to 8 s.
 
-**Limit.** If no archiver runs during the move, or it is killed before that write, nothing writes the old bucket: the replicated state has only the current list. The warning and [the gateway's evidence](../restore-buckets.md) remain.
+**Second fix.** That writer knew the bucket only from memory, and gave up on one that was unreachable. On real processes, with every directory from before such a move, the runbook voided 100 of 120 paid claims. Each of these now keeps all 120:
 
-**Test.** `TestAbandonedBucketGetsTheRecordThatNamesItsSuccessor`.
+- Under rules version 6 the state remembers the last 8 dropped buckets. Every archiver tries to finish them from its start, once a minute and for ever, so a bucket that returns learns of the move.
+  It writes only a bucket that the cluster owns and that holds a prefix of its log. That bucket receives all records up to then.
+- During an outage, a gateway passes the position in a payer's cursor to the halted nodes, and `accept-loss` refuses to keep fewer records. The first version did that in the client, and its test passed.
+  The real gateway never got there, because it first waits for the nodes to confirm the token. The test now uses HTTP.
+
+A cursor proves nothing, so a token with `read`, or a cursor of the feed beyond the archive, can make `accept-loss` need `--discard-archived-records`. Restarting the gateway and the nodes clears that.
+
+**What remains.** The bucket is unreachable from the move until the restore, every directory is older, and no payer polls before `accept-loss`. No fix exists: every party that can be reached then has the state that it would have
+if the cluster had been lost just before the move. Only [refusing such a move](../restore-buckets.md) would differ, and that stops payments whenever a bucket dies.
+
+**Tests.** `TestAbandonedBucketGetsTheRecordThatNamesItsSuccessor`, `TestDroppedBucketThatReturnsLearnsOfTheMove` and `TestPayersCursorRevealsAMoveThatNoDirectoryKnows`. `TestRestoreKeepsThePaymentsAfterAMoveThatNobodyReports` is expected to fail.

@@ -18,7 +18,7 @@ The unchanged build fetched all 12 genuine entries in that run.
 **Fix left to try.** None for those entries in an existing archive: its certified state commits to them only through the lost entry, so a new disk cannot tell f honest holders from f liars with another chain.
 A Merkle tree over the archive would protect later entries. It changes the replicated state and was not built.
 
-**Tests.** `TestNewDisksFetchTheArchiveBelowALostEntry` in `internal/sim/clustersim`, and `TestGapIsSplitOnlyAtAnEntryOfMoreThanFPeers` in `internal/core/replica/statesync`. `TestSoleHolderCannotSupplyTheArchiveBelowALostEntry` covers the remaining case.
+**Tests.** `TestNewDisksFetchTheArchiveBelowALostEntry` in `internal/sim/clustersim`, and `TestGapIsSplitOnlyAtAnEntryOfMoreThanFPeers` in `internal/core/replica/statesync`. `TestSoleHolderCannotSupplyTheArchiveBelowALostEntry` covers the remaining case, as an expected failure.
 
 **An assumption since version 5.** The case needs the loss of an entry on every node, which exceeds f. Blocks carry their authors' signatures, so a sole holder's could be verified one by one, but their indexes and the tally entries could not.
 The missing all-clear is right there, because replacing the sole holder's disk would lose more audits.

@@ -16,7 +16,10 @@ Binding an acceptance to its endorsers' store IDs was rejected, because a real s
 
 **Cost.** If every machine is rolled back without a trace to the very end of an archived generation, the bucket's later generation no longer halts the nodes. They release no payment, and any client of the later generation halts them.
 
-**Limit.** An unmarked rehearsal is still a fork with valid signatures. If `restore` reads only its bucket, and the original's are unreadable or have no later record, the node takes its log, and halts its peers with it.
+**An unmarked rehearsal** is still a fork with valid signatures. If `restore` reads only its bucket, and the original's are unreadable or have no later record, the node takes its log, and halts its peers with it.
+The nodes then ignored what the gateways had shown, because the rehearsal's acceptance had voided it. They now report that as a contradiction until a gateway has shown a payment of the new generation, and `accept-loss` refuses.
+A second loss just after a deliberate `--discard-archived-records` needs that flag again. With gateway directories from before the rehearsal, only [a payer's cursor](dropped-bucket-misses-the-move.md) beyond the rehearsal's log is left.
+`TestGatewayRevealsARestoreFromTheBucketOfAnUnmarkedRehearsal` covers it.
 
 **Tests.** `TestOriginalRejectsTheAcceptanceAndTheBucketOfAMarkedRehearsal` and `TestUnmarkedRehearsalInADroppedBucketHaltsAndVoidsNothing`.
 `TestRestoreComparesTheSignedRecordsOfAStoreWithoutASnapshot` covers a lead of that tester: `restore` compared only a store's last snapshot, and so overwrote later records.

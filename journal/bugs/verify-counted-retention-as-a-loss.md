@@ -14,3 +14,7 @@ An erasure could not find those whose votes retention had deleted. That keeps te
 **Cost.** The audit of a claim that was in flight at the horizon can still lack rationales; the guide now says that parts of it remain. A decision before rules version 5 has no submission time, so its missing claim still counts as lost.
 
 **Test.** `TestVerifyCountsNoLossInAClaimThatWasInFlightAtTheHorizon` in `internal/archive/archiver`.
+
+**The claims in flight.** A segment is never older than its claim's admission, so only a claim from before the horizon lacks rationales, and the horizon drops that claim anyway. One loss was real: `set-retention` checked the queue
+while such a claim was undecided, and the claim then needed a person. On real processes its audit failed. The status now has `decided_until`, and the command waits for it to pass the horizon before it checks the queue.
+An older horizon causes no wait. `TestRetentionAwaitsTheDecisionOfAClaimInFlight` covers it.
