@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/lorvane/quorate/internal/archive/bucket"
 	"github.com/lorvane/quorate/verify"
 )
@@ -51,6 +53,8 @@ type evidenceCheck struct {
 	completeIndex uint64
 	// checkFurther, if set, is called for each pack that has passed.
 	checkFurther func(context.Context, []checkedRecord) error
+	// processors keeps the checks from preempting each other, which empties their caches.
+	processors *semaphore.Weighted
 
 	mutex   sync.Mutex
 	summary EvidenceSummary
@@ -82,6 +86,7 @@ func (v *View) verifyEvidence(ctx context.Context, checkFurther func(context.Con
 	}
 	if check.changes, err = readLogChanges(ctx, v, check.completeIndex); err == nil {
 		concurrency := runtime.GOMAXPROCS(0)
+		check.processors = semaphore.NewWeighted(int64(concurrency))
 		// checkFurther needs all bundles of a pack in memory.
 		if checkFurther == nil {
 			concurrency = max(concurrency, min(packsPerProcessor*concurrency, maxConcurrentPacks))
@@ -127,17 +132,11 @@ func (c *evidenceCheck) checkPack(ctx context.Context, pack *Pack, bundle *Bundl
 	}
 	for len(events) > 0 {
 		count := pack.CountBatchEvents(events)
-		batch := pack.DownloadBatch(ctx, events[:count])
-		for _, event := range events[:count] {
-			checked, err := c.checkRecord(ctx, batch, event, &summary)
-			if err != nil {
-				return err
-			}
-			if slots[event.Certificate.Index] = checked.Slot; c.checkFurther != nil {
-				records = append(records, checked)
-			}
+		checked, err := c.checkBatch(ctx, pack, events[:count], &summary)
+		if err != nil {
+			return err
 		}
-		batch.Release()
+		records = append(records, checked...)
 		events = events[count:]
 	}
 	// An auditor need not have the permission to read versions. The archiver's scrub has it.
@@ -153,6 +152,26 @@ func (c *evidenceCheck) checkPack(ctx context.Context, pack *Pack, bundle *Bundl
 	defer c.mutex.Unlock()
 	c.summary.addCounts(summary)
 	return nil
+}
+
+// checkBatch returns the records that checkFurther needs.
+func (c *evidenceCheck) checkBatch(ctx context.Context, pack *Pack, events []*verify.Event, summary *EvidenceSummary) (records []checkedRecord, _ error) {
+	batch := pack.DownloadBatch(ctx, events)
+	defer batch.Release()
+	if err := c.processors.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer c.processors.Release(1)
+	for _, event := range events {
+		checked, err := c.checkRecord(ctx, batch, event, summary)
+		if err != nil {
+			return nil, err
+		}
+		if c.checkFurther != nil {
+			records = append(records, checked)
+		}
+	}
+	return records, nil
 }
 
 // checkRecord counts event in summary.
