@@ -166,6 +166,7 @@ After its first session, which took the wrong payments, the lost data and sign-i
 - [concurrent-execution](concurrent-execution.md): The event loop as the limit on separate machines. **Partly replaced** by [the stages and the block log](../docs/internals/architecture.md#inside-a-node).
 - [staged-capacity](staged-capacity.md): Capacity, overload and large committees after that split. **Partly replaced** by [remaining-costs](remaining-costs.md).
 - [rationale-cost](rationale-cost.md): Compressing replies with a vocabulary.
+- [read-back](read-back.md): Rotating readers, large ranges and fewer rewritten shards, so that eviction follows the load.
 - [evidence-download](evidence-download.md): Decoding segments for the archiver, and the limits of exports, audits and restores.
 - [cpu-per-claim](cpu-per-claim.md): The vector tokenizer, huge pages, and the costs that remain. **Partly replaced** by [remaining-costs](remaining-costs.md).
 - [speed-goals](speed-goals.md): For each speed goal, the designs that were tried and what remains. Range reads for audits, and a gateway without free connections.

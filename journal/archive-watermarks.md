@@ -46,7 +46,7 @@ A sole holder therefore finds no cover, reads the bucket itself, and keeps its c
 A prefix is void once the generation, the URLs or the length of the node's gaps change. Each pass also reads the IDs and the recent cursors, and withdraws the report if it cannot, or if a bucket has returned to an earlier state.
 A bucket that is destroyed within the minute after a pass can still precede an eviction. The second copy exists for that.
 
-For more speed, the f+1 readers could rotate by pack, which would spread the same work over all voters. Reports would then be sets of ranges. That was not built.
+**The f+1 readers now [rotate by pack](read-back.md),** and a report is a set of ranges.
 
 ### Bucket IDs
 

@@ -15,5 +15,8 @@
 | Evict the claim, and keep only that segment's shards | Every holder needs a stored list of exceptions, also the silent one. An erasure finds a segment only through the votes, which would be gone, so erased text would stay. A faulty author could still keep all its shards on every disk. |
 | Stop waiting for a holder that takes part in ordering | An honest one can be cut off from the readers alone, or have a hanging disk. |
 | Let authors keep whole segments until they are archived | It adds about a third to the shards' disk use, and two faulty replicas could still stop eviction. |
+| Stop waiting for the author alone, as an erasure does | That is the original loss: an honest author that is down, beside f liars, leaves only f shards. |
+| Code with f data shards instead of f+1, so that no rationale needs its author | It adds a quarter to the shards and changes their format, and a second silent replica still stops eviction. |
+| Keep all shards of that author, and evict the rest | It is the first option with a cutoff for each author, and an erasure would miss those shards too. |
 
 **Tests.** `TestOnlyRationalesThatFaultyAuthorsCanWithholdMayBeAbsent`, and `TestEvictionWaitsForASilentHolderOfARationale`, which also has the expected failure.
