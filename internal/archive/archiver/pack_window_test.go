@@ -23,3 +23,16 @@ func TestPackWindowUsesSharedCapacityWithoutATimeout(t *testing.T) {
 		require.Equal(t, expectedSize, window.size)
 	}
 }
+
+func TestPackWindowShrinksForCongestionButNotForAStraggler(t *testing.T) {
+	window := newPackWindow(maxConcurrentPacks)
+	for range 100 {
+		window.recordPack(window.size, time.Second, false, false)
+	}
+	window.recordPack(window.size, 4*fastPackDuration, true, true)
+	require.Equal(t, maxConcurrentPacks, window.size)
+	for remainingCount := maxConcurrentPacks; remainingCount > 0; remainingCount-- {
+		window.recordPack(maxConcurrentPacks, 4*fastPackDuration, true, remainingCount == 1)
+	}
+	require.Equal(t, 1, window.size)
+}
