@@ -64,6 +64,7 @@ type writer struct {
 	// position is that of the bucket among those that share extents.
 	position int
 	extents  *extentCache
+	uploads  *uploadHedger
 	// rationales serves the fetches that no other bucket shares.
 	rationales *client.RationaleReader
 	// cancelled is closed once another writer may own the gauges.
@@ -137,7 +138,7 @@ func followBuckets(ctx context.Context, template writer) {
 				w.otherBuckets = append(w.otherBuckets, &otherBucket{url: otherURL})
 			}
 			w.getErrorCounter(lostEvidenceTask) // An alert sees an increase only after a sample of 0.
-			w.position, w.extents = position, extents
+			w.position, w.extents, w.uploads = position, extents, new(uploadHedger)
 			w.rationales, w.packLocks = w.Source.NewRationaleReader(w.committee, replyCacheBytes, decodeSegment, codec.SplitSegment), make([]ticketlock.Mutex, packLockCount)
 			writers.Go(func() { _ = w.repeatStep(writerContext, "open", retryDelay, w.archiveGeneration) })
 		}

@@ -205,9 +205,11 @@ func (e *packEdit) flushParts(ctx context.Context) error {
 	}
 	defer clear(e.pendingParts)
 	return runConcurrently(ctx, slices.Sorted(maps.Keys(e.pendingParts)), func(ctx context.Context, name string) error {
-		// The name is random, so a conflict is the library's retry of a write that has succeeded.
+		// The name is random, so a conflict is a repetition of a write that has succeeded.
 		key := e.pack.GetPartKey(name)
-		return e.confirmConflict(ctx, key, e.objects.Put(ctx, key, e.pendingParts[name], bucket.Absent))
+		return e.uploads.runUpload(ctx, func(ctx context.Context) error {
+			return e.confirmConflict(ctx, key, e.objects.Put(ctx, key, e.pendingParts[name], bucket.Absent))
+		})
 	})
 }
 

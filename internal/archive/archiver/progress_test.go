@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -20,6 +21,7 @@ import (
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/archive"
 	"github.com/lorvane/quorate/internal/archive/bucket"
+	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/verify"
 )
@@ -194,4 +196,29 @@ func TestABuildSplitsAPackOnlyIfItsRationalesAreLarge(t *testing.T) {
 	require.Equal(t, archive.BundleSize, countFillableRecords(votes, 21_000))
 	require.Equal(t, 24, countFillableRecords(votes, claim.MaxReplyBytes))
 	require.Equal(t, 1, countFillableRecords(votes, maxFillBytes))
+}
+
+func TestAHungUploadIsRepeatedButUniformlySlowOnesAreNot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var (
+			hedger    uploadHedger
+			callCount atomic.Int64
+		)
+		runUpload := func(durations ...time.Duration) time.Duration {
+			start := time.Now()
+			callCount.Store(0)
+			require.NoError(t, hedger.runUpload(t.Context(), func(ctx context.Context) error {
+				delay.Sleep(ctx, durations[callCount.Add(1)-1])
+				return ctx.Err()
+			}))
+			return time.Since(start)
+		}
+		for range 3 {
+			require.Equal(t, 5*time.Second, runUpload(5*time.Second))
+		}
+		for range 30 {
+			runUpload(300 * time.Millisecond)
+		}
+		require.Equal(t, minHedgeDelay+time.Second, runUpload(time.Hour, time.Second))
+	})
 }
