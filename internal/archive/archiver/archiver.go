@@ -49,6 +49,9 @@ type Options struct {
 	EvidenceDelay time.Duration
 	// OpenBucket is optional; the default is bucket.Open.
 	OpenBucket func(url string) (bucket.Bucket, error)
+
+	// maxSharedBytes lets a test replace the constant.
+	maxSharedBytes int
 }
 
 // writer archives one committee in one bucket.
@@ -130,7 +133,7 @@ func followBuckets(ctx context.Context, template writer) {
 		var writerContext context.Context
 		writerContext, cancel = context.WithCancel(ctx)
 		cancelled = writerContext.Done()
-		extents := newExtentCache(template.Source, template.committee, len(urls))
+		extents := newExtentCache(template.Source, template.committee, len(urls), cmp.Or(template.maxSharedBytes, maxSharedBytes))
 		for position, url := range urls {
 			w := template
 			w.bucketName, w.cancelled = url, cancelled

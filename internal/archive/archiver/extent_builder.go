@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"slices"
 	"sync"
@@ -32,9 +33,10 @@ type encodedExtent struct {
 	// slot describes the slot with the extent, but lists no extents. If it and err are nil, the update needs further sources.
 	slot *archive.Slot
 	err  error
-	// part is nil if only the description changes. location is a range of it, and has no names.
+	// location is a range of part with digest, and has no names. It is empty if only the description changes.
 	part       *[]byte
 	location   archive.Extent
+	digest     [sha256.Size]byte
 	dictionary *archive.Dictionary
 	// policy is empty unless the extent has the claim of a decision.
 	policy []byte
@@ -195,7 +197,7 @@ func (b *extentBuilder) encodeParts(updates []*slotUpdate, bundles []*verify.Aud
 			continue
 		}
 		location := archive.Extent{Offset: int64(len(*buffer)), Length: int64(len(extended) - len(*buffer)), Key: key}
-		extents[position] = encodedExtent{slot: described, part: part, location: location, dictionary: dictionary, policy: added.Policy}
+		extents[position] = encodedExtent{slot: described, part: part, location: location, digest: sha256.Sum256(extended[location.Offset:]), dictionary: dictionary, policy: added.Policy}
 		if *buffer = extended; len(extended) >= partBytes {
 			finishPart()
 		}

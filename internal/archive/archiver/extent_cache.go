@@ -17,9 +17,11 @@ import (
 )
 
 const (
-	// maxSharedBytes is the extents of 750 claims a second in 6 s. A bucket that lags further fetches its own.
+	// maxSharedBytes is the extents of 750 claims a second in 6 s. A bucket that lags further copies them from the other.
 	maxSharedBytes = 512 << 20
-	maxSharedAge   = time.Minute
+	// maxListedCount extents without their content need about 150 MB. A bucket that lags further fetches its own.
+	maxListedCount = 1 << 18
+	maxSharedAge   = 10 * time.Minute
 	// maxConcurrentFetches sustains 2,000 claims a second while a pack takes 1 s. Each holds about maxFillBytes.
 	maxConcurrentFetches = 8
 )
@@ -34,14 +36,32 @@ type extentKey struct {
 	state                           client.AuditState
 }
 
-// sharedExtent is readable once its batch has finished.
+// sharedExtent is guarded by the mutex of the cache. Its part is nil once its content has been evicted.
 type sharedExtent struct {
 	encodedExtent
-	key   extentKey
-	batch *extentBatch
+	// stored is zero until a bucket has the extent.
+	stored storedExtent
+	key    extentKey
+	batch  *extentBatch
 	// storedMask has the bit of each writer that no longer needs the extent.
 	storedMask uint64
 }
+
+// storedExtent locates an extent in a bucket.
+type storedExtent struct {
+	bucketName, partKey string
+	offset              int64
+}
+
+// borrowedExtent is an edit's copy of a sharedExtent.
+type borrowedExtent struct {
+	encodedExtent
+	stored storedExtent
+	shared *sharedExtent
+}
+
+// isEvicted reports whether the extent has content that is not in memory.
+func (e *encodedExtent) isEvicted() bool { return e.part == nil && e.location.Length > 0 }
 
 // extentBatch holds the extents that one call has built.
 type extentBatch struct {
@@ -53,7 +73,7 @@ type extentBatch struct {
 }
 
 // extentCache builds each extent once for all buckets of a committee, and keeps it until each has stored it. A build sends no
-// request to a bucket, and nothing waits for space, so no bucket delays another.
+// request to a bucket, and nothing waits for space, so a bucket that lags does not delay the other.
 type extentCache struct {
 	builder                       extentBuilder
 	rationales                    *client.RationaleReader
@@ -62,18 +82,20 @@ type extentCache struct {
 	mutex   sync.Mutex
 	extents map[extentKey]*sharedExtent
 	// batches holds the finished ones with remaining extents, oldest first.
-	batches   []*extentBatch
-	byteCount int
+	batches             []*extentBatch
+	byteCount, maxBytes int
 	// cursors holds the recent and the complete cursor of each writer, by editDepth.
 	cursors [][depthComplete + 1]uint64
+	// failureTimes holds, by bucket name, the time of the last failed download.
+	failureTimes map[string]time.Time
 }
 
-func newExtentCache(source Source, committee, writerCount int) *extentCache {
+func newExtentCache(source Source, committee, writerCount, maxBytes int) *extentCache {
 	return &extentCache{
 		builder:    extentBuilder{source: source, committee: committee, compressor: new(archive.Compressor), encodeSlots: make(chan struct{}, runtime.GOMAXPROCS(0))},
 		rationales: source.NewRationaleReader(committee, replyCacheBytes, decodeSegment, codec.SplitSegment),
 		fetchSlots: semaphore.NewWeighted(maxConcurrentFetches), laggingFetchSlots: semaphore.NewWeighted(maxConcurrentFetches),
-		extents: map[extentKey]*sharedExtent{}, cursors: make([][depthComplete + 1]uint64, writerCount),
+		extents: map[extentKey]*sharedExtent{}, failureTimes: map[string]time.Time{}, maxBytes: maxBytes, cursors: make([][depthComplete + 1]uint64, writerCount),
 	}
 }
 
@@ -91,9 +113,41 @@ func (c *extentCache) hasExtent(key extentKey) bool {
 	return c.extents[key] != nil
 }
 
-// getExtents returns an extent for each of updates. It builds those that no other edit has built or is building.
-func (c *extentCache) getExtents(ctx context.Context, edit *packEdit, updates []*slotUpdate) ([]*sharedExtent, error) {
-	extents, own, ownUpdates, isLagging := c.reserveExtents(edit, updates)
+// getExtents returns an extent with its content for each of updates. It builds those that are not in memory, being built or in another bucket.
+func (c *extentCache) getExtents(ctx context.Context, edit *packEdit, updates []*slotUpdate) ([]*borrowedExtent, error) {
+	extents, err := c.borrowExtents(ctx, edit, updates, true)
+	if err != nil {
+		return nil, err
+	}
+	c.markFailingBuckets(edit.downloadExtents(ctx, extents))
+	var positions []int
+	var evicted []*slotUpdate
+	for position, extent := range extents {
+		if extent.isEvicted() {
+			positions, evicted = append(positions, position), append(evicted, updates[position])
+		}
+	}
+	rebuilt, err := c.borrowExtents(ctx, edit, evicted, false)
+	for offset, extent := range rebuilt {
+		if extents[positions[offset]] = extent; extent.isEvicted() {
+			extent.encodedExtent = encodedExtent{}
+		}
+	}
+	return extents, err
+}
+
+func (c *extentCache) markFailingBuckets(bucketNames []string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, name := range bucketNames {
+		c.failureTimes[name] = time.Now()
+	}
+}
+
+// borrowExtents builds the extents that the cache lacks. Unless canDownload, those include the ones that only another bucket has.
+func (c *extentCache) borrowExtents(ctx context.Context, edit *packEdit, updates []*slotUpdate, canDownload bool) (borrowed []*borrowedExtent, _ error) {
+	extents, own, ownUpdates, isLagging := c.reserveExtents(edit, updates, canDownload)
+	var results []encodedExtent
 	if len(ownUpdates) > 0 {
 		// A second pass over the log has its own queue, so that it does not delay the first. It has its own reader too,
 		// because a reader caches no reply that it has already supplied.
@@ -101,7 +155,8 @@ func (c *extentCache) getExtents(ctx context.Context, edit *packEdit, updates []
 		if isLagging {
 			rationales, fetchSlots = edit.rationales, c.laggingFetchSlots
 		}
-		c.finishBatch(own, c.buildExtents(ctx, rationales, fetchSlots, ownUpdates))
+		results = c.buildExtents(ctx, rationales, fetchSlots, ownUpdates)
+		c.finishBatch(own, results)
 	}
 	for _, extent := range extents {
 		select {
@@ -110,11 +165,20 @@ func (c *extentCache) getExtents(ctx context.Context, edit *packEdit, updates []
 			return nil, ctx.Err()
 		}
 	}
-	return extents, nil
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, extent := range extents {
+		borrowed = append(borrowed, &borrowedExtent{extent.encodedExtent, extent.stored, extent})
+		if extent.batch == own {
+			// The content may have been evicted since.
+			borrowed[len(borrowed)-1].encodedExtent, results = results[0], results[1:]
+		}
+	}
+	return borrowed, nil
 }
 
 // reserveExtents lists the absent extents as those of own. isLagging means that the cursor of another writer has passed them.
-func (c *extentCache) reserveExtents(edit *packEdit, updates []*slotUpdate) (extents []*sharedExtent, own *extentBatch, ownUpdates []*slotUpdate, isLagging bool) {
+func (c *extentCache) reserveExtents(edit *packEdit, updates []*slotUpdate, canDownload bool) (extents []*sharedExtent, own *extentBatch, ownUpdates []*slotUpdate, isLagging bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.evictBatches()
@@ -122,7 +186,8 @@ func (c *extentCache) reserveExtents(edit *packEdit, updates []*slotUpdate) (ext
 	for _, update := range updates {
 		key := edit.getExtentKey(update)
 		extent := c.extents[key]
-		if extent != nil && extent.storedMask>>edit.position&1 != 0 {
+		if extent != nil && (extent.storedMask>>edit.position&1 != 0 ||
+			extent.isEvicted() && (!canDownload || extent.stored.partKey == "" || time.Since(c.failureTimes[extent.stored.bucketName]) < downloadRetryDelay)) {
 			c.removeExtent(extent)
 			extent = nil
 		}
@@ -164,11 +229,13 @@ func (c *extentCache) finishBatch(batch *extentBatch, results []encodedExtent) {
 	c.evictBatches()
 }
 
-// releaseExtents records that the index of the writer at position refers to extents.
-func (c *extentCache) releaseExtents(position int, extents []*sharedExtent) {
+// releaseExtents records that the index of the writer at position refers to extents, at their stored locations.
+func (c *extentCache) releaseExtents(position int, extents []*borrowedExtent) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, extent := range extents {
+	for _, borrowed := range extents {
+		extent := borrowed.shared
+		extent.stored = borrowed.stored
 		if extent.storedMask |= 1 << position; extent.storedMask == 1<<len(c.cursors)-1 {
 			c.removeExtent(extent)
 		}
@@ -191,21 +258,24 @@ func (c *extentCache) removeExtent(extent *sharedExtent) {
 	}
 }
 
+// evictBatches removes the finished and the oldest batches, and the content of the oldest ones that remain.
 func (c *extentCache) evictBatches() {
-	removeBatches := func(isRemoved func(*extentBatch) bool) {
-		c.batches = slices.DeleteFunc(c.batches, func(batch *extentBatch) bool {
-			if !isRemoved(batch) {
-				return false
-			}
-			for _, extent := range batch.extents {
-				c.removeExtent(extent)
-			}
-			c.byteCount -= batch.byteCount
-			return true
-		})
-	}
-	removeBatches(func(batch *extentBatch) bool { return batch.remainingCount == 0 })
-	removeBatches(func(batch *extentBatch) bool {
-		return c.byteCount > maxSharedBytes || time.Since(batch.finishTime) > maxSharedAge
+	c.batches = slices.DeleteFunc(c.batches, func(batch *extentBatch) bool {
+		if batch.remainingCount > 0 && len(c.extents) <= maxListedCount && time.Since(batch.finishTime) <= maxSharedAge {
+			return false
+		}
+		for _, extent := range batch.extents {
+			c.removeExtent(extent)
+		}
+		c.byteCount -= batch.byteCount
+		return true
 	})
+	for _, batch := range c.batches {
+		if c.byteCount > c.maxBytes && batch.byteCount > 0 {
+			for _, extent := range batch.extents {
+				extent.part = nil
+			}
+			c.byteCount, batch.byteCount = c.byteCount-batch.byteCount, 0
+		}
+	}
 }

@@ -57,7 +57,7 @@ type packEdit struct {
 	missingKeys map[string]bool
 
 	// sharedExtents holds those that the changed index refers to.
-	sharedExtents []*sharedExtent
+	sharedExtents []*borrowedExtent
 	// pendingParts holds, by name, the elements of writtenParts that flushParts has yet to upload.
 	pendingParts map[string][]byte
 

@@ -26,8 +26,12 @@ func (e *packEdit) applySharedUpdates(ctx context.Context, updates []*slotUpdate
 	if err != nil {
 		return nil, err
 	}
+	type addedExtent struct {
+		*borrowedExtent
+		inSlot *archive.Extent
+	}
 	// added holds, for each shared part, the new extents that are in it.
-	added := map[*[]byte][]*archive.Extent{}
+	added := map[*[]byte][]addedExtent{}
 	for position, update := range selected {
 		switch extent := extents[position]; {
 		case extent.err != nil:
@@ -42,7 +46,7 @@ func (e *packEdit) applySharedUpdates(ctx context.Context, updates []*slotUpdate
 			if extent.part != nil {
 				slot.Extents = append(slot.Extents, extent.location)
 				location := &slot.Extents[len(slot.Extents)-1]
-				location.Dictionary, added[extent.part] = e.createDictionary(extent.dictionary), append(added[extent.part], location)
+				location.Dictionary, added[extent.part] = e.createDictionary(extent.dictionary), append(added[extent.part], addedExtent{extent, location})
 			}
 			if err := e.createPolicy(ctx, update.event, extent.policy); err != nil {
 				return nil, err
@@ -50,12 +54,14 @@ func (e *packEdit) applySharedUpdates(ctx context.Context, updates []*slotUpdate
 			e.pack.Slots[update.event.Certificate.Index], e.isChanged, e.sharedExtents = &slot, true, append(e.sharedExtents, extent)
 		}
 	}
-	for part, locations := range added {
-		// An extent between two of locations is harmless, because only an index can hold its key.
-		name, first, last := rand.Text(), *locations[0], *locations[len(locations)-1]
+	for part, extents := range added {
+		// An extent between two of extents is harmless, because only an index can hold its key.
+		name, first, last := rand.Text(), extents[0].location, extents[len(extents)-1].location
 		e.addPart(name, (*part)[first.Offset:last.Offset+last.Length])
-		for _, location := range locations {
-			location.Part, location.Offset = name, location.Offset-first.Offset
+		stored := storedExtent{bucketName: e.bucketName, partKey: e.pack.GetPartKey(name)}
+		for _, extent := range extents {
+			stored.offset = extent.location.Offset - first.Offset
+			extent.stored, extent.inSlot.Part, extent.inSlot.Offset = stored, name, stored.offset
 		}
 	}
 	return remaining, nil

@@ -1,6 +1,7 @@
 package archiver_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"strings"
@@ -42,6 +43,13 @@ func (b interceptedBucket) Put(ctx context.Context, key string, content []byte, 
 	return b.Bucket.Put(ctx, key, content, expected)
 }
 
+func (b interceptedBucket) Get(ctx context.Context, key string, maxBytes int64) ([]byte, bucket.Version, error) {
+	if err := b.intercept(ctx, "Get", key); err != nil {
+		return nil, bucket.Absent, err
+	}
+	return b.Bucket.Get(ctx, key, maxBytes)
+}
+
 func (b interceptedBucket) GetRange(ctx context.Context, key string, offset int64, content []byte) error {
 	if err := b.intercept(ctx, "GetRange", key); err != nil {
 		return err
@@ -50,14 +58,15 @@ func (b interceptedBucket) GetRange(ctx context.Context, key string, offset int6
 }
 
 // startInterceptedArchiver intercepts the requests to the last bucket, and returns once each bucket has its cursors.
-func (c *directoryCluster) startInterceptedArchiver(source archiver.Source, intercept func(ctx context.Context, method, key string) error) (stop func()) {
-	stop = startArchiverWith(c.t, archiver.Options{Config: c.Config, Source: source, OpenBucket: func(url string) (bucket.Bucket, error) {
+func (c *directoryCluster) startInterceptedArchiver(options archiver.Options, intercept func(ctx context.Context, method, key string) error) (stop func()) {
+	options.Config, options.OpenBucket = c.Config, func(url string) (bucket.Bucket, error) {
 		objects, err := bucket.Open(url)
 		if url == c.Config.Archives[len(c.buckets)-1] {
 			objects = interceptedBucket{objects, intercept}
 		}
 		return objects, err
-	}})
+	}
+	stop = startArchiverWith(c.t, options)
 	for _, objects := range c.buckets {
 		require.Eventually(c.t, func() bool {
 			exists, _ := objects.HasObject(c.t.Context(), archive.GetCursorKey(0, 0, archive.RecentCursor))
@@ -74,7 +83,7 @@ func TestBothBucketsGetTheSameExtentsFromOneFetchAlthoughOneHangsAndFails(t *tes
 	c := startDirectoryCluster(t, 2, 4)
 	source, isFirstComplete := &countingSource{Client: c.NewClient()}, make(chan struct{})
 	var hasFailed atomic.Bool
-	stop := c.startInterceptedArchiver(source, func(ctx context.Context, method, key string) error {
+	stop := c.startInterceptedArchiver(archiver.Options{Source: source}, func(ctx context.Context, method, key string) error {
 		if method != "Put" || !isPartKey(key) {
 			return nil
 		}
@@ -107,7 +116,7 @@ func TestLateBallotsAreAppendedWithoutReadingTheStoredExtents(t *testing.T) {
 	c.StopNode(12)
 	submitClaims(t, c.Cluster, 0, claimCount)
 	c.runArchiver(c.NewClient(), allIntact)
-	c.startInterceptedArchiver(c.NewClient(), func(_ context.Context, method, key string) error {
+	c.startInterceptedArchiver(archiver.Options{Source: c.NewClient()}, func(_ context.Context, method, key string) error {
 		if method == "GetRange" && isPartKey(key) {
 			return errors.New("the stored extents are unreadable")
 		}
@@ -116,4 +125,33 @@ func TestLateBallotsAreAppendedWithoutReadingTheStoredExtents(t *testing.T) {
 	c.StartNode(0)
 	require.Eventually(t, func() bool { return countArchivedVotes(t, c.Cluster, c.buckets[0]) == 12*claimCount }, time.Minute, 100*time.Millisecond)
 	waitUntilComplete(t, c.Cluster, c.buckets[0], allIntact)
+}
+
+func TestALaggingBucketCopiesTheExtentsOfTheOtherUnlessTheyAreAltered(t *testing.T) {
+	selection.SkipUnlessSelectedOrRace(t)
+	c := startDirectoryCluster(t, 2, 4)
+	isReachable := make(chan struct{})
+	stop := c.startInterceptedArchiver(archiver.WithoutSharedMemory(archiver.Options{Source: c.NewClient()}), func(ctx context.Context, method, key string) error {
+		if method == "Get" && key == firstIndexKey {
+			select {
+			case <-isReachable:
+			case <-ctx.Done():
+			}
+		}
+		return ctx.Err()
+	})
+	submitClaims(t, c.Cluster, 0, claimCount)
+	waitUntilComplete(t, c.Cluster, c.buckets[0], allIntact)
+	first := c.openPack(0)
+	altered := first.Slots[2].Extents[0]
+	replaceObject(t, c.buckets[0], first.GetPartKey(altered.Part), func(part []byte) []byte {
+		part[altered.Offset] ^= 1
+		return part
+	})
+	close(isReachable)
+	waitUntilComplete(t, c.Cluster, c.buckets[1], allIntact)
+	stop()
+	for index := range uint64(claimCount) {
+		require.Equal(t, index != 2, bytes.Equal(first.Slots[index].Extents[0].Key, c.openPack(1).Slots[index].Extents[0].Key), "record %d", index)
+	}
 }
