@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json/jsontext"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/lorvane/quorate/client"
@@ -52,7 +51,7 @@ type handler struct {
 	provider *signin.Provider
 	// Bulk requests have their own pool, so that they take no capacity from live ones.
 	bodyPool, bulkBodyPool *reservation.Pool
-	waitSlots              *semaphore.Weighted
+	waitSlots              *waitSlots
 	// readTimeout is that of the client.
 	readTimeout time.Duration
 	// failureLog limits the warnings of an outage, in which every request fails.

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/internal/gateway"
 	"github.com/lorvane/quorate/internal/gateway/api"
 	"github.com/lorvane/quorate/internal/testutil/testcluster"
@@ -22,14 +24,19 @@ const smallConnectionLimit, smallWaitSlotCount = 32, 28
 
 // startWaitingClaims returns once claimCount submissions wait for the models. The returned function lets them finish.
 func (f *fixture) startWaitingClaims(claimCount int) (finishClaims func()) {
+	return f.addWaitingClaims(f.t.Context(), 0, claimCount)
+}
+
+// addWaitingClaims is startWaitingClaims for the claims from firstIndex to endIndex, while the earlier ones still wait.
+func (f *fixture) addWaitingClaims(ctx context.Context, firstIndex, endIndex int) (finishClaims func()) {
 	var group sync.WaitGroup
-	for index := range claimCount {
+	for index := firstIndex; index < endIndex; index++ {
 		group.Go(func() {
-			_, err := f.api.Decide(f.t.Context(), newClaim(fmt.Sprint("WAITING-", index), 1, delayNarrative))
+			_, err := f.api.Decide(ctx, newClaim(fmt.Sprint("WAITING-", index), 1, delayNarrative))
 			assert.NoError(f.t, err)
 		})
 	}
-	f.waitForMetric(fmt.Sprint("quorate_gateway_waiting_submissions ", claimCount))
+	f.waitForMetric(fmt.Sprint("quorate_gateway_waiting_submissions ", endIndex))
 	return func() {
 		f.releaseModels()
 		group.Wait()
@@ -54,6 +61,18 @@ func TestWaitingSubmissionsLeaveConnectionsForRefusalsAndReads(t *testing.T) {
 	require.Equal(t, http.StatusOK, f.sendRequest(http.MethodGet, "/v1/payments?wait=1ms", "").status)
 	finishClaims()
 	f.decideClaim(newClaim("LATER", 1, denyNarrative))
+}
+
+func TestBulkSubmissionsLeaveWaitSlotsToLiveOnes(t *testing.T) {
+	t.Parallel()
+	const liveCount, bulkEndCount = 5, smallWaitSlotCount * 3 / 4
+	f := newFixture(t, testcluster.Options{Expiry: 10 * time.Minute})
+	transport := &http.Transport{MaxIdleConnsPerHost: smallConnectionLimit}
+	defer f.startSecondGateway(gateway.Options{MaxConnectionCount: smallConnectionLimit, Logger: slog.New(slog.DiscardHandler)}, &http.Client{Transport: transport})()
+	defer f.startWaitingClaims(liveCount)()
+	defer f.addWaitingClaims(client.WithSubmitOptions(t.Context(), client.SubmitOptions{IsBulk: true}), liveCount, bulkEndCount)()
+	f.requireProblem(f.sendRequest(http.MethodPost, "/v1/claims?bulk=true", validClaim), http.StatusTooManyRequests, api.CodeOverloaded)
+	f.addWaitingClaims(t.Context(), bulkEndCount, smallWaitSlotCount)()
 }
 
 func TestHTTP2RequestsNeedNoWaitSlot(t *testing.T) {
