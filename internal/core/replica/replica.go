@@ -4,8 +4,6 @@ import (
 	"crypto/ed25519"
 	"time"
 
-	"github.com/lorvane/quorate/internal/core/timing"
-
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/core/consensus"
 	"github.com/lorvane/quorate/internal/core/kv"
@@ -13,6 +11,7 @@ import (
 	"github.com/lorvane/quorate/internal/core/ledger/recordlog"
 	"github.com/lorvane/quorate/internal/core/replica/peering"
 	"github.com/lorvane/quorate/internal/core/replica/replicastore"
+	"github.com/lorvane/quorate/internal/core/timing"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 )
 
