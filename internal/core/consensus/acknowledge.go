@@ -5,6 +5,7 @@ import (
 
 	"github.com/lorvane/quorate/internal/core/timing"
 	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
 )
 
 // RestrictSigning keeps NextProposal above ownRound, and NextAcknowledgement at or above
@@ -37,7 +38,7 @@ func (c *Core) NextAcknowledgement(now time.Duration) *block.Acknowledgement {
 			continue
 		}
 		state.acknowledgementDeadline = min(state.acknowledgementDeadline, now+c.config.computeAcknowledgementDelay())
-		awaited := c.dag.getRound(state.round-1).held &^ state.held &^ c.disconnected &^ c.excluded
+		awaited := c.listTimelyAuthors(state.round-1) &^ state.held &^ c.disconnected &^ c.excluded
 		// An undecided slot holds back every commit, and its author can also cause this wait in each round.
 		if awaited != 0 && c.countUndecidedRounds() <= anchorDistance && now < state.acknowledgementDeadline {
 			c.acknowledgementDeadline = min(c.acknowledgementDeadline, state.acknowledgementDeadline)
@@ -52,6 +53,16 @@ func (c *Core) NextAcknowledgement(now time.Duration) *block.Acknowledgement {
 		return draft
 	}
 	return nil
+}
+
+// listTimelyAuthors returns the authors whose block of round arrived within twice the acknowledgement delay.
+// Waiting for another author would probably delay the next acknowledgement without covering its block.
+func (c *Core) listTimelyAuthors(round uint64) (authors replicaset.Set) {
+	state := c.dag.getRound(round)
+	for author := range state.held.All() {
+		authors.SetMember(author, state.slots[author].arrivalTime-2*c.config.computeAcknowledgementDelay() <= state.openTime)
+	}
+	return authors
 }
 
 // computeAcknowledgementDelay grows above 36 replicas, whose blocks take longer to verify. Each late block

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -23,5 +24,21 @@ func TestAcknowledgementAwaitsNoBlockWhileASlotIsUndecided(t *testing.T) {
 		}
 		require.Equal(t, isImmediate, f.NextAcknowledgement(f.now) != nil)
 		require.NotNil(t, f.NextAcknowledgement(f.now+timing.AcknowledgementDelay))
+	}
+}
+
+func TestAcknowledgementAwaitsNoAuthorWhoseLastBlockWasLate(t *testing.T) {
+	const limit = 2 * timing.AcknowledgementDelay
+	for lateness, isImmediate := range map[time.Duration]bool{limit: false, limit + 1: true} {
+		f := newFixture(4, nil)
+		f.addRound(1, 0b0111)
+		f.AddAcknowledgement(0, f.NextAcknowledgement(0))
+		late := f.signBlock(1, 3, nil)
+		f.AddBlock(lateness, 3, late)
+		f.AddAcknowledgement(lateness, f.signAcknowledgement(0, late))
+		for author := range 3 {
+			f.AddBlock(lateness, author, f.signBlock(2, author, []replicaset.Set{0b0111}))
+		}
+		require.Equal(t, isImmediate, f.NextAcknowledgement(lateness) != nil, "lateness %v", lateness)
 	}
 }
