@@ -171,6 +171,7 @@ After its first session, which took the wrong payments, the lost data and sign-i
 - [cpu-per-claim](cpu-per-claim.md): The vector tokenizer, huge pages, and the costs that remain. **Partly replaced** by [remaining-costs](remaining-costs.md).
 - [speed-goals](speed-goals.md): For each speed goal, the designs that were tried and what remains. Range reads for audits, and a gateway without free connections.
 - [releases](releases.md): Shared instants for segments and rounds, and a scheduler that fits the load.
+- [wait-across-sites](wait-across-sites.md): The stages of a claim at 80 ms, shorter releases, and acknowledgements that tolerate jitter.
 - [remaining-costs](remaining-costs.md): The profile at capacity, a node that catches up, restarts and faster signatures.
 - [node-cpu](node-cpu.md): Model calls over HTTPS, reads of packed records, and the CPU time that remains.
 - [shard-write-costs](shard-write-costs.md): Decoding replies, and writing shards to a slow disk.

@@ -127,6 +127,8 @@ These bounds follow from Δ:
 | Propagation | block 60 + fetch delay 10 + round trip 120 | 190 |
 | Certification | block 60 + acknowledgement delay 10 + acknowledgement 60 | 130 |
 
+**The acknowledgement delay is [now 25 ms](wait-across-sites.md).**
+
 ### Ordering takes a bounded number of message delays
 
 1. *Every honest replica accepts the parents of an honest block within one propagation.* It asks the block's author, who holds
