@@ -211,6 +211,11 @@ func (x *Index) ReadOpenCommit(recordIndex uint64) (*wire.OpenCommitRow, error) 
 	return readOpenCommit(x.openCommits, recordIndex)
 }
 
+// RetainOpenCommit takes the unchanged result of ReadOpenCommit for a row that is about to change, and spares the store its further reads.
+func (x *Index) RetainOpenCommit(recordIndex uint64, row *wire.OpenCommitRow) {
+	x.openCommits.putRow(rowstore.BuildIndexKey(rowstore.PrefixOpenCommit, recordIndex), wire.Encode(row))
+}
+
 // ListOpenCommits returns the record indexes of up to maxCount open commits and aborts from firstIndex on.
 func (x *Index) ListOpenCommits(firstIndex uint64, maxCount int) ([]uint64, error) {
 	keys, err := x.openCommits.listKeys(rowstore.BuildIndexKey(rowstore.PrefixOpenCommit, firstIndex), []byte{rowstore.PrefixOpenCommit + 1}, maxCount)

@@ -40,6 +40,7 @@ func (c *Counter) ExecuteLateVote(position replicated.ItemPosition, vote *wire.V
 		return false, nil //nolint:nilerr // As above.
 	}
 	c.state.ObserveVote(author)
+	c.index.RetainOpenCommit(context.DecisionIndex, row)
 	c.auditLog.AddLateVote(uint32(position.Index), facts.ID, position.Block.Items[position.Index])
 	c.addUsage(author, decision.ParseUsage(vote))
 	if c.Late.VotersByDecision == nil {
