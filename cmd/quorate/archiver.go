@@ -10,6 +10,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -20,8 +21,14 @@ import (
 	"github.com/lorvane/quorate/internal/config/deployment"
 )
 
-// archiverMemoryLimitBytes keeps the garbage of a backlog from doubling the memory of the packs and the cache.
-const archiverMemoryLimitBytes = 3 << 30
+// limitArchiverMemory sets the limit from which the archiver derives its caches, within three quarters of the machine's or the container's memory.
+func limitArchiverMemory(committeeCount int) {
+	limitBytes := uint64(committeeCount) * archiver.FullMemoryBytes
+	if availableBytes, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)(); err == nil {
+		limitBytes = min(limitBytes, availableBytes/4*3)
+	}
+	debug.SetMemoryLimit(int64(limitBytes))
+}
 
 func newArchiverCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -39,7 +46,7 @@ may run, and any may be killed. Payments wait while none runs.`,
 			return err
 		}
 		if os.Getenv("GOMEMLIMIT") == "" {
-			debug.SetMemoryLimit(archiverMemoryLimitBytes)
+			limitArchiverMemory(len(gateway.Cluster.Committees))
 		}
 		registry := prometheus.NewRegistry()
 		registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))

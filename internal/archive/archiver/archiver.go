@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"sync"
@@ -17,12 +18,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/archive"
 	"github.com/lorvane/quorate/internal/archive/bucket"
 	"github.com/lorvane/quorate/internal/concurrency/ticketlock"
-	"github.com/lorvane/quorate/internal/node/rationale/codec"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 )
 
@@ -34,8 +33,6 @@ const (
 	retryDelay       = time.Second
 	subtreeCacheSize = 4096
 	packLockCount    = 1021
-	// replyCacheBytes holds the compressed replies of 13 replicas to 1,500 claims a second for the 4 s that a vote precedes its decision.
-	replyCacheBytes = 1 << 30
 )
 
 // Options configures Run.
@@ -50,8 +47,8 @@ type Options struct {
 	// OpenBucket is optional; the default is bucket.Open.
 	OpenBucket func(url string) (bucket.Bucket, error)
 
-	// maxSharedBytes lets a test replace the constant.
-	maxSharedBytes int
+	// budget is that of each committee. Run derives it from the memory limit of the process, unless a test has set it.
+	budget memoryBudget
 }
 
 // writer archives one committee in one bucket.
@@ -68,8 +65,6 @@ type writer struct {
 	position int
 	extents  *extentCache
 	uploads  *uploadHedger
-	// rationales serves the fetches that no other bucket shares.
-	rationales *client.RationaleReader
 	// cancelled is closed once another writer may own the gauges.
 	cancelled <-chan struct{}
 	// packLocks keeps the tasks from conflicting on an index. Packs share its elements.
@@ -91,6 +86,7 @@ func Run(ctx context.Context, options Options) {
 		options.OpenBucket = bucket.Open
 	}
 	options.EvidenceDelay = cmp.Or(options.EvidenceDelay, DefaultEvidenceDelay)
+	options.budget = cmp.Or(options.budget, newMemoryBudget(debug.SetMemoryLimit(-1)/int64(len(options.Config.Committees))))
 	factory := promauto.With(options.Registry)
 	recordCounts := factory.NewGaugeVec(prometheus.GaugeOpts{
 		Name: "quorate_archiver_records", Help: "Records that are certified, that the backfill has yet to upload, or that the checkpoint or an evidence cursor covers.",
@@ -133,7 +129,7 @@ func followBuckets(ctx context.Context, template writer) {
 		var writerContext context.Context
 		writerContext, cancel = context.WithCancel(ctx)
 		cancelled = writerContext.Done()
-		extents := newExtentCache(template.Source, template.committee, len(urls), cmp.Or(template.maxSharedBytes, maxSharedBytes))
+		extents := newExtentCache(template.Source, template.committee, len(urls), template.budget)
 		for position, url := range urls {
 			w := template
 			w.bucketName, w.cancelled = url, cancelled
@@ -142,7 +138,7 @@ func followBuckets(ctx context.Context, template writer) {
 			}
 			w.getErrorCounter(lostEvidenceTask) // An alert sees an increase only after a sample of 0.
 			w.position, w.extents, w.uploads = position, extents, new(uploadHedger)
-			w.rationales, w.packLocks = w.Source.NewRationaleReader(w.committee, replyCacheBytes, decodeSegment, codec.SplitSegment), make([]ticketlock.Mutex, packLockCount)
+			w.packLocks = make([]ticketlock.Mutex, packLockCount)
 			writers.Go(func() { _ = w.repeatStep(writerContext, "open", retryDelay, w.archiveGeneration) })
 		}
 		return nil

@@ -83,7 +83,11 @@ func (s *cursorStep) stopOnError(err error) {
 }
 
 func (s *cursorStep) startPacks(ctx context.Context, finished chan<- *packRun) {
-	for !s.isStopped && s.nextStart < s.limit && s.runningCount < s.window.size && len(s.queue) < maxQueuedPackCount {
+	maxRunningCount := s.window.size
+	if s.cursorName == archive.RecentCursor {
+		maxRunningCount = min(maxRunningCount, s.budget.countFittingPacks(s.extents.builder.rationaleBytes.Load()))
+	}
+	for !s.isStopped && s.nextStart < s.limit && s.runningCount < maxRunningCount && len(s.queue) < maxQueuedPackCount {
 		first, run := s.nextStart, &packRun{windowSize: s.window.size, end: min(s.limit, archive.GetBundleStart(s.nextStart)+archive.BundleSize)}
 		s.nextStart, s.queue, s.runningCount = run.end, append(s.queue, run), s.runningCount+1
 		go func() {

@@ -47,8 +47,8 @@ func (w *writer) newEvidenceTasks() []*evidenceTask {
 		}
 	}
 	return []*evidenceTask{
-		{writer: w, cursorName: archive.RecentCursor, window: newPackWindow(maxConcurrentPacks), getLimit: w.newDelayedSize(), reconcile: w.reconcileRecent},
-		{writer: w, cursorName: archive.CompleteCursor, depth: depthComplete, window: newPackWindow(maxCompletePackCount), getLimit: followCursor(archive.RecentCursor), reconcile: w.reconcileComplete},
+		{writer: w, cursorName: archive.RecentCursor, window: newPackWindow(w.budget.recentPackCount), getLimit: w.newDelayedSize(), reconcile: w.reconcileRecent},
+		{writer: w, cursorName: archive.CompleteCursor, depth: depthComplete, window: newPackWindow(w.budget.completePackCount), getLimit: followCursor(archive.RecentCursor), reconcile: w.reconcileComplete},
 		{writer: w, cursorName: archive.RetentionCursor, window: newPackWindow(1), getLimit: followCursor(archive.CompleteCursor), reconcile: w.reconcileRetention},
 	}
 }

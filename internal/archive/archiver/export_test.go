@@ -2,6 +2,7 @@ package archiver
 
 // WithoutSharedMemory makes every extent leave the memory as soon as it is built.
 func WithoutSharedMemory(options Options) Options {
-	options.maxSharedBytes = 1
+	options.budget = newMemoryBudget(FullMemoryBytes)
+	options.budget.sharedBytes = 1
 	return options
 }

@@ -17,13 +17,9 @@ import (
 )
 
 const (
-	// maxSharedBytes is the extents of 750 claims a second in 6 s. A bucket that lags further copies them from the other.
-	maxSharedBytes = 512 << 20
 	// maxListedCount extents without their content need about 150 MB. A bucket that lags further fetches its own.
 	maxListedCount = 1 << 18
 	maxSharedAge   = 10 * time.Minute
-	// maxConcurrentFetches sustains 2,000 claims a second while a pack takes 1 s. Each holds about maxFillBytes.
-	maxConcurrentFetches = 8
 )
 
 // extentKey identifies an extent by its record, and by what it is appended to.
@@ -76,7 +72,7 @@ type extentBatch struct {
 // request to a bucket, and nothing waits for space, so a bucket that lags does not delay the other.
 type extentCache struct {
 	builder                       extentBuilder
-	rationales                    *client.RationaleReader
+	rationales, laggingRationales *client.RationaleReader
 	fetchSlots, laggingFetchSlots *semaphore.Weighted
 
 	mutex   sync.Mutex
@@ -90,12 +86,13 @@ type extentCache struct {
 	failureTimes map[string]time.Time
 }
 
-func newExtentCache(source Source, committee, writerCount, maxBytes int) *extentCache {
+func newExtentCache(source Source, committee, writerCount int, budget memoryBudget) *extentCache {
 	return &extentCache{
-		builder:    extentBuilder{source: source, committee: committee, compressor: new(archive.Compressor), encodeSlots: make(chan struct{}, runtime.GOMAXPROCS(0))},
-		rationales: source.NewRationaleReader(committee, replyCacheBytes, decodeSegment, codec.SplitSegment),
-		fetchSlots: semaphore.NewWeighted(maxConcurrentFetches), laggingFetchSlots: semaphore.NewWeighted(maxConcurrentFetches),
-		extents: map[extentKey]*sharedExtent{}, failureTimes: map[string]time.Time{}, maxBytes: maxBytes, cursors: make([][depthComplete + 1]uint64, writerCount),
+		builder:           extentBuilder{source: source, committee: committee, compressor: new(archive.Compressor), encodeSlots: make(chan struct{}, runtime.GOMAXPROCS(0))},
+		rationales:        source.NewRationaleReader(committee, budget.replyBytes, decodeSegment, codec.SplitSegment),
+		laggingRationales: source.NewRationaleReader(committee, budget.laggingReplyBytes, decodeSegment, codec.SplitSegment),
+		fetchSlots:        semaphore.NewWeighted(int64(budget.fetchCount)), laggingFetchSlots: semaphore.NewWeighted(int64(budget.laggingFetchCount)),
+		extents: map[extentKey]*sharedExtent{}, failureTimes: map[string]time.Time{}, maxBytes: budget.sharedBytes, cursors: make([][depthComplete + 1]uint64, writerCount),
 	}
 }
 
@@ -153,7 +150,7 @@ func (c *extentCache) borrowExtents(ctx context.Context, edit *packEdit, updates
 		// because a reader caches no reply that it has already supplied.
 		rationales, fetchSlots := c.rationales, c.fetchSlots
 		if isLagging {
-			rationales, fetchSlots = edit.rationales, c.laggingFetchSlots
+			rationales, fetchSlots = c.laggingRationales, c.laggingFetchSlots
 		}
 		results = c.buildExtents(ctx, rationales, fetchSlots, ownUpdates)
 		c.finishBatch(own, results)

@@ -191,7 +191,7 @@ func (e *packEdit) fetchRationales(ctx context.Context, updates []*slotUpdate) e
 	if len(votes) == 0 {
 		return nil
 	}
-	if err := e.rationales.FillRationales(ctx, votes); err != nil {
+	if err := e.extents.laggingRationales.FillRationales(ctx, votes); err != nil {
 		return fmt.Errorf("fetch the rationales from record %d on: %w", updates[0].event.Certificate.Index, err)
 	}
 	return nil
