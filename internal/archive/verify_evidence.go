@@ -132,7 +132,7 @@ func (c *evidenceCheck) checkPack(ctx context.Context, pack *Pack, bundle *Bundl
 	}
 	for len(events) > 0 {
 		count := pack.CountBatchEvents(events)
-		checked, err := c.checkBatch(ctx, pack, events[:count], &summary)
+		checked, err := c.checkBatch(ctx, pack, events[:count], &summary, slots)
 		if err != nil {
 			return err
 		}
@@ -154,8 +154,8 @@ func (c *evidenceCheck) checkPack(ctx context.Context, pack *Pack, bundle *Bundl
 	return nil
 }
 
-// checkBatch returns the records that checkFurther needs.
-func (c *evidenceCheck) checkBatch(ctx context.Context, pack *Pack, events []*verify.Event, summary *EvidenceSummary) (records []checkedRecord, _ error) {
+// checkBatch describes the content of events in slots, and returns the records that checkFurther needs.
+func (c *evidenceCheck) checkBatch(ctx context.Context, pack *Pack, events []*verify.Event, summary *EvidenceSummary, slots map[uint64]*Slot) (records []checkedRecord, _ error) {
 	batch := pack.DownloadBatch(ctx, events)
 	defer batch.Release()
 	if err := c.processors.Acquire(ctx, 1); err != nil {
@@ -167,7 +167,7 @@ func (c *evidenceCheck) checkBatch(ctx context.Context, pack *Pack, events []*ve
 		if err != nil {
 			return nil, err
 		}
-		if c.checkFurther != nil {
+		if slots[event.Certificate.Index] = checked.Slot; c.checkFurther != nil {
 			records = append(records, checked)
 		}
 	}
