@@ -8,3 +8,5 @@ The test below cast 0 of 10 late ballots in a minute. Whether this caused the de
 **Fix.** A ready late ballot takes every 20th call of any priority, under the limits of a live one. A full replica with late ballots thus has 5% fewer calls for live claims.
 
 **Test.** `TestLateBallotsProgressWhileLiveClaimsUseAllCapacity` in `internal/node/voter`.
+
+**A later run** paused seven real nodes for 40 s under 15 claims a second, and two of them for 75 s. Twice, those two cast about 570 owed ballots within 9 s, and no commit was left waiting. It did not overload the models.
