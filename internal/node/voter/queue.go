@@ -132,7 +132,7 @@ func NewQueue(seed uint64, expiry time.Duration) *Queue {
 	const treeDegree = 32
 	q := &Queue{
 		tasks: map[claim.Digest]*task{}, calls: map[CallID]*task{}, limiter: newLimiter(expiry), losses: newLossTracker(), random: rand.New(rand.NewPCG(seed, 0)),
-		late: lateLimits{pace: newQuotaBucket(0)}, releases: releaseState{lostSubjects: map[claim.Digest]struct{}{}},
+		late: lateLimits{pace: newQuotaBucket(0)}, releases: releaseState{lostSubjects: map[claim.Digest]struct{}{}, isolatedStarts: map[claim.Digest]time.Duration{}},
 		timers: btree.NewG(treeDegree, func(left, right *task) bool {
 			return cmp.Or(cmp.Compare(left.dueTime, right.dueTime), cmp.Compare(left.sequence, right.sequence)) < 0
 		}),
@@ -187,6 +187,10 @@ func (q *Queue) AddAttempt(now time.Duration, attempt *ledger.Attempt, tokenCoun
 	if _, added.loss.isConfirmed = q.releases.lostSubjects[attempt.Subject]; added.loss.isConfirmed {
 		delete(q.releases.lostSubjects, attempt.Subject)
 		q.losses.suspects[added] = struct{}{}
+	}
+	if startTime, isFailing := q.releases.isolatedStarts[attempt.Subject]; isFailing {
+		delete(q.releases.isolatedStarts, attempt.Subject)
+		added.retries.isolatedCount, added.retries.firstIsolatedStart = 1, startTime
 	}
 	if attempt.IsDecided {
 		added.priority = latePriority

@@ -1,6 +1,8 @@
 package voter
 
 import (
+	"time"
+
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/voting"
 )
@@ -13,6 +15,8 @@ type releaseState struct {
 	failingCount, failingBytes int
 	// lostSubjects holds the ballots that have lost a sample, and that were released or belong to an earlier process.
 	lostSubjects map[claim.Digest]struct{}
+	// isolatedStarts holds retryState.firstIsolatedStart of the released ballots, so that a release does not postpone their abstentions.
+	isolatedStarts map[claim.Digest]time.Duration
 }
 
 func (r *releaseState) addFailing(failing *task, count int) {
@@ -47,6 +51,9 @@ func (q *Queue) releaseBallot(ballot *task) bool {
 	}
 	if q.deleteBallot(ballot); hasLostSample {
 		q.releases.lostSubjects[ballot.attempt.Subject] = struct{}{}
+	}
+	if ballot.retries.isolatedCount > 0 {
+		q.releases.isolatedStarts[ballot.attempt.Subject] = ballot.retries.firstIsolatedStart
 	}
 	q.effects.Released = append(q.effects.Released, ballot.attempt.Subject)
 	return true

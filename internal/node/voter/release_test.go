@@ -48,3 +48,18 @@ func TestSurplusBallotKeepsItsCallAndItsLostSample(t *testing.T) {
 	require.True(t, cut.isAbstention)
 	require.Equal(t, claim.Approve, queued.verdict)
 }
+
+func TestReleaseDoesNotPostponeTheAbstentionOnAClaimThatKeepsFailing(t *testing.T) {
+	f := newQueueFixture(model.CallSettings{}, second)
+	failing := f.addBallot(Attempt{IsDecided: true})
+	f.failCalls(time.Millisecond, errOutage, func(call Call) bool { return call.Attempt == failing.Attempt })
+	f.offerLiveLoad(0.2, 2*time.Hour)
+	for f.now < 2*time.Hour && !failing.isCast {
+		f.AddAttempt(f.now, failing.Attempt, 0)
+		f.runFor(minute)
+		f.MarkSurplus(failing.Subject)
+		f.runFor(minute)
+	}
+	require.NotEmpty(t, f.released)
+	require.True(t, failing.isAbstention)
+}
