@@ -65,4 +65,4 @@ to 63, and `collude-shared` from 184 to 185. The cause was not isolated.
 ## Open
 
 At 7,000 claims a second, with three replicas 10 to 30 s late, one honest family was abstaining for 9 s. The suspected cause is that tallies
-with dissent wait for the late replicas and then close together, so that the detectors see a biased run of samples. That is neither verified nor fixed.
+with dissent wait for the late replicas and then close together, so that the detectors see a biased run of samples. **[closing-order](closing-order.md) has the cause and the fix.**

@@ -1,5 +1,7 @@
 # A failed call must not select among samples
 
+**The excuses, the timeouts and the file were replaced** by [lost-sample-evidence](lost-sample-evidence.md), which also has what is still open.
+
 ## Problem
 
 Version 5 made an unusable reply an abstention at once, and repeated every other failure. Under version 6 an abstention holds the payment, but a repetition still draws

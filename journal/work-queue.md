@@ -111,7 +111,8 @@ The first two rows use `quorate bench`. The others use four nodes, one gateway a
 | Outages of 30 to 70 s: `503`, reset connections, a hang, and `429` with a delay of 60 s | ready at most 5.1 s after the end; a burst of 500 commits within 4.8 s, 30 s after it |
 | A mock that truncates to 4,096 tokens as Ollama does | narratives of up to 6 KB vote, and none of 12 to 60 KB does |
 
-The hang aborted 115 of its 350 claims before the circuit opened, and the `503`s 9 of 300. In the second row, calibration reported six increases of divergence without a drift. They changed no replica's status, and their cause was not examined.
+The hang aborted 115 of its 350 claims before the circuit opened, and the `503`s 9 of 300. In the second row, calibration reported six increases of divergence without a drift. They changed no replica's status.
+They are the detector's [false alarms](standing.md), which a family of one member has more often: 46,765 independent claims in admission order gave 3, 8, 3 and 6 with four such families, and 0 to 2 with 13 replicas.
 
 ## Size
 

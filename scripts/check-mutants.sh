@@ -335,6 +335,9 @@ expect_failure partial-outage-becomes-abstention ./internal/node/voter TestUnrel
 replace_text internal/node/voter/results.go 'q.losses.hasLostSample(finished) && result.Form' 'false && result.Form'
 expect_failure approval-replaces-lost-sample ./internal/node/voter TestFailureThatSelectsDenialsYieldsNoApproval
 
+replace_text internal/node/voter/excuses.go 'return logProbability < math.Log(maxCoincidenceProbability)' 'return logProbability < math.Inf(1)'
+expect_failure selected-losses-pass-for-a-common-cut ./internal/node/voter TestClaimsThatAllLoseTheirFirstSampleAreNoCommonCut
+
 replace_text internal/node/voter/evaluation.go 'return e.Cause == nil ||' 'return e.Cause == nil || len(e.Reply) > 0 ||'
 expect_failure unusable-reply-shows-health ./internal/node/model TestEndpointIsUnavailableWhileAllRepliesAreUnusable
 

@@ -11,7 +11,8 @@
 - Before it submits a regular file, `submit` reads each history with several amendments in it, and fails a new row that precedes a decided one. It waits for undecided attempts first, which a second tester found missing. That also covers a forgotten row, and a typing error that gives another valid ID.
 - With a pipe, or a token without `read`, it cannot look ahead. It then reports an inversion from the results' sequences, and exits with 1.
 
-**Limit.** In that last case the wrong amount is owed until a person acts. Preventing it needs a condition on successors in the ledger.
+**Limit.** In that last case the wrong amount is owed until a person acts. At the corrected row, a pipe that lists the later amendment next has the same bytes as one that omits it, which is valid input.
+Only reading to the end can tell, and an endless pipe has none. `TestAmendmentFromAPipeIsNotAdmittedAfterALaterRow` is expected to fail.
 
 **Cost.** One more pass over the file, and two reads for each history with several amendments.
 

@@ -45,8 +45,11 @@ They are still searched in their other notations, now always whatever the conten
 
 **Cost.** Files with such IDs need the prefix, also for harmless ones such as `case-12`. Distinct claims `007` and `7` need JSON for the second.
 
-**What remains.** A user who writes the prefix before an ID that is already converted, such as `id:2027.1`, names a new claim, as in JSON; only integers and words are then searched. `--text-ids` caught a decimal or 16-digit one if its content was unchanged. `TestPrefixBeforeAConvertedDecimalIsNotPaidAgain` is expected to fail.
+The first version also refused `27-AUTO-1001`, a regression. A word between numbers now counts as a month only if it is an English one or has a lower-case letter.
+
+**What remains.** A user who writes the prefix before an ID that is already converted, such as `id:2027.1`, names a new claim, as in JSON; integers and words are then searched.
+So are decimals and 16-digit IDs, but only equal content fails their row, because `7.1` and `7.10` can be neighbors in a sequence. `TestPrefixBeforeAConvertedDecimalOfAnEditedRowIsNotPaidAgain` is expected to fail. Longer IDs have too many sources.
 The search for a plain `4711` misses a `0004711` that arrives at the same moment as JSON or with the prefix, and notations that it does not list, such as `4711.0` or over 16 characters.
 An ID such as `POL-12` is accepted although some locale may take it for a date; the form that a spreadsheet then writes is refused.
 
-**Tests.** `TestIDThatASpreadsheetRewritesNeedsThePrefix`, `TestEachAcceptedNumberReadsBackUnchanged`, `TestConvertedIDIsNotPaidAgain` and `TestIDConvertedInAnotherLanguageIsNotPaidAgain` in `internal/cli/batch`.
+**Tests.** `TestIDThatASpreadsheetRewritesNeedsThePrefix`, `TestEachAcceptedNumberReadsBackUnchanged`, `TestConvertedIDIsNotPaidAgain`, `TestPrefixBeforeAConvertedDecimalIsNotPaidAgain` and `TestIDConvertedInAnotherLanguageIsNotPaidAgain` in `internal/cli/batch`.

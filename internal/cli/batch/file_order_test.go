@@ -11,6 +11,7 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
 	"github.com/lorvane/quorate/verify"
 )
 
@@ -70,6 +71,19 @@ func TestAmendmentsThatWereDecidedInAnotherOrderAreReported(t *testing.T) {
 		}
 		require.ErrorContains(t, outcomes[4].Err, "decided before A~1")
 	})
+}
+
+func TestAmendmentFromAPipeIsNotAdmittedAfterALaterRow(t *testing.T) {
+	var admissions []string
+	synctest.Test(t, func(t *testing.T) {
+		gateway := newFakeGateway(injectNothing)
+		for _, lines := range [][]string{{formatJSON("A"), formatJSON("A~2")}, {formatJSON("A"), formatJSON("A~1"), formatJSON("A~2")}} {
+			_, err := collectOutcomes(t.Context(), gateway, readLines(lines...))
+			require.NoError(t, err)
+		}
+		admissions = gateway.admissions
+	})
+	knownissue.ExpectFailure(t, "corrected-row-replaces-later-amendment.md", func(t testing.TB) { require.NotContains(t, admissions, "A~1#1") })
 }
 
 func TestErrorValueOfASpreadsheetIsNoText(t *testing.T) {

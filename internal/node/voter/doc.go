@@ -9,7 +9,7 @@
 //   - A failed call is repeated until the ledger closes its subject. It is an abstention only if it fails
 //     again after the endpoint has answered other calls.
 //   - A ballot has at most one call in flight, so no race selects among answers.
-//   - No approval replaces a sample that a failure may have selected, unless a fixed claim had that failure too.
+//   - No approval replaces a sample that a failure may have selected, unless a fault was failing calls whatever their samples.
 //   - Only health checks with a fixed claim open the circuit, so no submitted claim can do that. Only an answer passes one.
 //
 // docs/guides/models.md describes the behavior, and journal/work-queue.md the reasons.

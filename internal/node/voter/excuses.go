@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// This file has the evidence that a failure was independent of the sample. journal/lost-samples.md has the reasons.
+// This file has the evidence that a failure was independent of the sample. journal/lost-sample-evidence.md has the reasons.
 
 const (
 	// A fault may continue for faultLifetime after the fixed claim last had it.
