@@ -32,7 +32,6 @@ type circuitBreaker struct {
 	failedCheckCount, timeoutCount int
 	lastFailure                    *model.EndpointError
 	lastFailureStart               time.Duration
-	lastFailureKind                lossKind
 	// maxFailureLatency is that of the failureStreak.
 	maxFailureLatency time.Duration
 	// needsReply holds from a timeout, an unusable reply or a check that has passed without a reply, until the next reply.
@@ -103,7 +102,7 @@ func (b *circuitBreaker) recordFailure(now time.Duration, failed *task, failure 
 		return
 	}
 	if !failure.IsRateLimited || failure.RetryAfter > maxRetryAfter || now-b.streakStartTime >= maxRateLimitDuration {
-		b.lastFailure, b.lastFailureKind, b.lastFailureStart = failure, kind, failed.permit.startTime
+		b.lastFailure, b.lastFailureStart = failure, failed.permit.startTime
 		b.needsReply = b.needsReply || failure == errTimeout || kind == unusableReply
 		if b.failedCheckCount++; failure == errTimeout {
 			b.timeoutCount++

@@ -98,13 +98,6 @@ func (t *lossTracker) recordOutage(now time.Duration, failed *task, kind lossKin
 	}
 }
 
-// extendOutage takes a time at which the circuit is open, and the kind of the last failed check.
-func (t *lossTracker) extendOutage(now time.Duration, checkKind lossKind) {
-	if t.outage.endTime = now; checkKind != unusableReply {
-		t.faults[checkKind].lastFailureTime = now
-	}
-}
-
 func (t *lossTracker) excuseByOutage(ballot *task, kind lossKind) {
 	// hasLostSample settles the excuses of an earlier outage.
 	if t.hasLostSample(ballot); ballot.loss.outage != t.outage {

@@ -28,8 +28,9 @@ const (
 	partialReply
 	// refusedContent is an error that names the content or the length of the request.
 	refusedContent
-	// lateError includes a timeout.
+	// lateError is an error that has taken long enough for a sample. On a busy node any can, so it says nothing about a hang.
 	lateError
+	timedOutCall
 	lossKindCount
 )
 
@@ -45,7 +46,9 @@ func classifyLoss(cause error, isLate bool) lossKind {
 		return partialReply
 	case failure.BlamesClaim():
 		return refusedContent
-	case failure == errTimeout || isLate && !failure.IsRateLimited:
+	case failure == errTimeout:
+		return timedOutCall
+	case isLate && !failure.IsRateLimited:
 		return lateError
 	}
 	return noLoss

@@ -144,6 +144,19 @@ func TestNearbyFaultThatCannotHaveCausedALossDoesNotExcuseIt(t *testing.T) {
 	}
 }
 
+func TestOutageOfSlowErrorsExcusesNoHangAndNoLossAfterItsEnd(t *testing.T) {
+	for name, addTime := range map[string]time.Duration{"hang": 50 * second, "proxy timeout": 89 * second} {
+		f, fault := newQueueFixture(model.CallSettings{}, 4*second), sampleFaults[name]
+		var denial *ballot
+		f.scheduleEvent(addTime, func() { denial = f.addBallot(Attempt{}) })
+		f.failCalls(maxSampleDuration, errOutage, func(Call) bool { return f.now >= minute && f.now < 90*second })
+		f.failCalls(fault.latency, fault.err, func(call Call) bool { return denial != nil && call.Attempt == denial.Attempt && !call.IsRetry })
+		f.offerLiveLoad(11, 2*minute)
+		f.runFor(15 * minute)
+		assert.True(t, denial.isAbstention, name)
+	}
+}
+
 func TestClaimThatAloneKeepsFailingAbstainsBeforeTheReleaseTimeout(t *testing.T) {
 	for _, releaseTimeout := range []time.Duration{4 * minute, 4 * time.Hour} {
 		document := bytes.Replace(checker.GetDefaultPolicy().GetDocument(), []byte("{"), fmt.Appendf(nil, `{"release_timeout_ms":%d,`, releaseTimeout.Milliseconds()), 1)

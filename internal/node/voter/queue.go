@@ -298,7 +298,7 @@ func (q *Queue) handleTimeout(now time.Duration, due *task) {
 // advanceHealthChecks ignores the limit on concurrency, because hung calls may hold every slot.
 func (q *Queue) advanceHealthChecks(now time.Duration) {
 	if q.breaker.isOpen() {
-		q.losses.extendOutage(now, q.breaker.lastFailureKind)
+		q.losses.outage.endTime = now
 	}
 	for _, obsolete := range q.breaker.advanceChecks(now) {
 		q.cancelCall(obsolete)

@@ -56,7 +56,7 @@ func (q *Queue) isFailureFinal(now time.Duration, failed *task, kind lossKind) b
 		(retries.isolatedCount > 1 || q.losses.hasLostSample(failed)) {
 		return true
 	}
-	return q.losses.hasLostSample(failed) && kind != noLoss && (kind != lateError || failed.retries.isolatedCount >= maxRefusalCount)
+	return q.losses.hasLostSample(failed) && kind != noLoss && (kind != lateError && kind != timedOutCall || failed.retries.isolatedCount >= maxRefusalCount)
 }
 
 func (q *Queue) recordAnswer(now time.Duration, id CallID, answered *task) {
@@ -102,7 +102,7 @@ func (q *Queue) recordFailure(now time.Duration, failed *task, cause error) loss
 	if failed.attempt == nil && !failed.isBrief {
 		q.losses.recordFixedClaimLoss(now, failed, kind)
 	} else if failed.attempt != nil && !failed.isMatchedControl && !failed.isTimedOut {
-		q.losses.recordFailure(now, failed, kind, failure != errTimeout && (kind == partialReply || kind == lateError))
+		q.losses.recordFailure(now, failed, kind, kind == partialReply || kind == lateError)
 	}
 	if failed.attempt == nil && isFailure && !failure.IsRateLimited {
 		q.fixedFailureCount++

@@ -46,7 +46,7 @@ func (q *Queue) keepSlowCall(now time.Duration, due *task) (isKept bool) {
 		return false
 	}
 	due.isTimedOut = true
-	if q.losses.recordFailure(now, due, lateError, false); due.loss.interrupted.kind == noLoss {
+	if q.losses.recordFailure(now, due, timedOutCall, false); due.loss.interrupted.kind == noLoss {
 		return false
 	}
 	q.limiter.releasePermit(due.permit)
