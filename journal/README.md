@@ -11,7 +11,7 @@ After its first session, which took the wrong payments, the lost data and sign-i
 
 | Bug | State |
 |---|---|
-| [A lost denial is asked again](bugs/repeated-call-replaces-denial.md) beside an outage, the same fault or a kill | `disputecheck` paid 0 of 660 disputed claims (402 before), but its mock repeats the denial there. With `-resample-always` it paid 13, before the last fixes. A claim that always hangs or gets `403` can still be paid at the release timeout. |
+| [A lost denial is asked again](bugs/repeated-call-replaces-denial.md) beside the same fault or a kill | `disputecheck -resample-always` pays 6 to 11 of 660 disputed claims (16 and 17 before). [No rule can close the rest](lost-sample-evidence.md#the-two-requirements-conflict) without sending undisputed claims to a person. |
 | [A truncated prompt votes](bugs/truncated-prompt-votes.md) after a slight shrink | Partly fixed. One test that `11656d35` passed is an expected failure. |
 | [A restore voids payments](bugs/dropped-bucket-misses-the-move.md) if the dropped bucket is unreachable until then, every directory is older and no payer polls | No fix exists for that rest. A bucket that returns, a payer's cursor, and a gateway that has shown what an unmarked rehearsal voided now prevent it. |
 | [One bucket's writer removes up to f rationales](bugs/scrub-missed-altered-evidence.md) | It is reported while the earlier version exists. Afterwards nothing tells it from withholding. |
@@ -22,18 +22,17 @@ After its first session, which took the wrong payments, the lost data and sign-i
 
 **What the fixes cost**
 
-- [A brief fault or a timeout at several families sends undisputed claims to a person](bugs/brief-fault-costs-approvals.md): 10% to 22% of those around a 1 s burst of `502`. This regression has untried fixes.
+- [A brief fault at several families sends undisputed claims to a person](bugs/brief-fault-costs-approvals.md) if it fails under about 20 calls of each node, or loses the requests of about a second.
 - [The settled share](first-answers-cost.md) falls from 95.7% to 95.1% on the recorded answers, by 14 points with 5% malformed replies, and by 44 in `rush`.
 - [A faulty replica can stop eviction](bugs/silent-holder-stops-eviction.md). Payments need nine readers of a bucket instead of five.
 - [The archive's lag](archive-slots.md) at 100 claims a second rose by 2.7 to 4.7 s, and the cause is not isolated.
-- CSV refuses harmless IDs such as `27-AUTO-1001` without `id:`.
+- CSV refuses harmless IDs such as `case-12` without `id:`.
 
 **Cases.** Of the 91 reproductions that were run on `d2b31218`, 81 pass unchanged. archive-3, -10, -13, leads-7 and -13 pass as adapted copies, and endpoints-20 to -22 did on the build of their fix. archive-15 and leads-15 still fail, and were not worked on.
 
 **Not done**
 
 - Speed, the limits (many epochs, overload, memory, slow links), most of erasure, the Python payer, console-3 to -10, the alerts, and the repair of the earlier rounds' tests. Their rows of known issues and expected-failure tests are still missing.
-- KB53, and a queued commit that keeps the cause `abstentions` after a waiver.
 - On the last build, 20 losses of all disks kept all 6198 shown payments. Its last check of the whole archive did not run to its end. Of 2,000 seeds of the archive, one failed by an error of the model, and the range was not repeated. The 30-minute promise check has not run.
 - No second reader has checked the tests and scripts that changed after `1553cf72`, apart from those of `internal/cli/batch`. No tester has tried the wait after a removal.
 - `docs/performance.md` still has the figures of version 5, except the settled share. `docs/` is about 100 words over its limit.
@@ -80,7 +79,8 @@ After its first session, which took the wrong payments, the lost data and sign-i
 
 ## Models
 
-- [lost-samples](lost-samples.md): Why a repeated call may deny but not approve, and the check on 13 real nodes.
+- [lost-samples](lost-samples.md): Why a repeated call may deny but not approve, and the check on 13 real nodes. **Partly replaced** by [lost-sample-evidence](lost-sample-evidence.md).
+- [lost-sample-evidence](lost-sample-evidence.md): Which lost samples may be replaced, and why no rule is exact.
 - [model-adapter](model-adapter.md): The adapter against real servers.
 - [canonicalizer](canonicalizer.md): Parsing and generating a reply cheaply.
 - [checker-cost](checker-cost.md): Bounding the cost of a policy's rules.
@@ -212,7 +212,7 @@ After its first session, which took the wrong payments, the lost data and sign-i
 
 ### Open, wholly or in part
 
-- [A brief fault of all endpoints sends unanimous claims to a person (open)](bugs/brief-fault-costs-approvals.md)
+- [A brief fault of all endpoints sends unanimous claims to a person (partly open)](bugs/brief-fault-costs-approvals.md)
 - [A node on congested links reported a halt](bugs/congestion-reported-as-a-halt.md)
 - [The addresses of added replicas could not be changed](bugs/copy-reaches-added-nodes.md)
 - [A corrected row was admitted after the amendment that follows it](bugs/corrected-row-replaces-later-amendment.md)
@@ -539,6 +539,7 @@ After its first session, which took the wrong payments, the lost data and sign-i
 - [The stated delay of a relay omitted the detection of a failed link](bugs/relay-bound-omits-detection.md)
 - [Relay frames of faulty replicas throttled the links between honest nodes](bugs/relay-frames-throttle-forwarder.md)
 - [Shards of a relayed author were neither rebuilt nor counted as at risk](bugs/relayed-segments-never-rebuilt.md)
+- [The release timeout paid a claim that had silenced its dissenters](bugs/release-timeout-pays-a-silenced-dissent.md)
 - [A site loss just after a removal aborted claims in flight](bugs/removal-and-site-loss-abort-claims.md)
 - [A removal erased a counted denial](bugs/removal-discards-counted-denial.md)
 - [A node repaired a damaged shard file into that file](bugs/repair-into-damaged-shard-file.md)
@@ -682,6 +683,7 @@ After its first session, which took the wrong payments, the lost data and sign-i
 - [A waiting claim was paid under a replaced policy](bugs/waiting-claim-keeps-old-policy.md)
 - [A waiting denial could be neither approved nor overturned](bugs/waiting-commit-cannot-be-overturned.md)
 - [The waiting total counted an amendment on top of its original](bugs/waiting-total-repeats-amendments.md)
+- [A queued commit kept the cause `abstentions` after a waiver](bugs/waiver-leaves-the-cause-abstentions.md)
 - [A complete page could omit shown payments after a change of the voters](bugs/watermark-ignores-new-voters.md)
 - [Tests had been weakened, or depended on the machine](bugs/weakened-and-timing-dependent-tests.md)
 - [A withheld or old loss acceptance halted a serving cluster](bugs/withheld-loss-acceptance.md)

@@ -24,7 +24,7 @@ Two biases remain: a kill or an outage hits slow samples more often, and an inte
 
 ## Design
 
-- **The fixed claim's failure excuses its own kind, unless an answered call ran between the two.** Only a fault that returns after answers excuses for 30 s.
+- **The fixed claim's failure excuses its own kind, unless an answered call ran between the two.** A timeout is a kind of its own. Only a fault that returns after answers excuses for 30 s.
 - **An outage excuses the other kinds only if it has spared no call in flight.** A later answer withdraws the excuse.
 - **A common cut excuses itself.** A sample ends its call after a random latency, which cannot make the ends denser than the starts. Consecutive cuts are excused if their density has a chance under 0.001. This replaces the rule that all open calls must fail.
 - **A timed-out call stays open** for eight times its timeout, unless that is excused or the model has `max_concurrency` or `request_timeout_ms`. This replaces the excuse by a slow control call.
@@ -47,9 +47,15 @@ Ballots of one node that abstain, before and after, on a virtual clock with late
 
 `disputecheck -resample-always`, with 13 nodes on three cores, 3,300 claims and 660 disputes:
 
-RESULTS
+| Build | Seed | Disputed and paid | Undisputed and queued |
+|---|---|---|---|
+| Before | 3 and 5, partly beside each other | 16 and 17 | 7 and 0 |
+| First version | 5 | 6: three beside a kill, three beside an intermittent fault of their kind | 0 |
+| With the bound on kept calls | 3 and 5, beside each other | 7 and 11 | 0 and 0 |
 
-A stop under load takes as long as the slowest open call: 5 to 6 s instead of 0.2 to 0.4 s, with denials of 6 s. SAVECOST
+The overloaded nodes of the last row took immediate errors for slow ones, which excused hangs, and an outage excused the first calls after it. Both are fixed.
+
+A stop under load takes as long as the slowest open call: 5 to 6 s instead of 0.2 to 0.4 s, with denials of 6 s. A save of 5,000 entries with 100 changes takes 0.5 to 0.7 ms on tmpfs, or about 2 ms a second; the profile of the target load had 37 ms a second.
 
 ## What failed
 
@@ -58,6 +64,6 @@ A stop under load takes as long as the slowest open call: 5 to 6 s instead of 0.
 
 ## What stands in the way
 
-- The remaining payments are those of the proof.
+- The remaining payments are those of the proof, or of a call that fails as an outage begins, before a node knows that the outage spares open calls.
 - Requests that are lost for less than twice the fastest latency meet no control call. They look like a batch of claims whose denials hang.
 - No real cluster has run these faults at 750 claims a second.
