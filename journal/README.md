@@ -132,6 +132,7 @@ After its first session, which took the wrong payments, the lost data and sign-i
 
 ## Storage
 
+- [archiver-throughput](archiver-throughput.md): One fetch for all buckets, a sliding window of packs, and a memory budget.
 - [archive-slots](archive-slots.md): Slots that only gain evidence, and one definition of complete evidence.
 - [archive-watermarks](archive-watermarks.md): Proof for showing a payment, evicting, and dropping a bucket.
 - [restore-buckets](restore-buckets.md): Which buckets a restore must read, and 20 losses of all disks.
@@ -526,6 +527,7 @@ After its first session, which took the wrong payments, the lost data and sign-i
 - [The steps of a read request restarted its timeout](bugs/read-steps-restart-the-timeout.md)
 - [A gateway was ready while no claim could commit](bugs/readiness-with-mixed-faults.md)
 - [`/readyz` stayed 200 while the model hung or gave only unusable replies](bugs/ready-without-usable-replies.md)
+- [The archiver's catch-up restarted at every failure](bugs/record-backlog-restarted.md)
 - [A resolution was dated before its request](bugs/record-dated-before-request.md)
 - [A payment did not name the waiver of a removed replica](bugs/record-omits-waiver-of-removed-replica.md)
 - [On a slow gateway link, a burst got 503 instead of 429](bugs/refusal-queries-congest-slow-link.md)

@@ -24,7 +24,7 @@ An edit's depth says which sources it reads:
 | scrub | 256 indexes in 10 s, at most 4 repairs | asks the nodes again for absent rationales, and every node for a lost claim |
 | read-back | 1 pack in 10 s | verifies the content |
 
-Fetching (`slot_sources.go`) is separate from storing (`applyUpdate`), and a fetched bundle depends only on the agreed state, not on the bucket. A cache that serves both buckets can go between them.
+Fetching (`slot_sources.go`) is separate from storing (`applyUpdate`), and a fetched bundle depends only on the agreed state, not on the bucket. A [cache that serves both buckets](archiver-throughput.md) lies between them.
 
 **Only covered parts.** Rationales come only from segments, by their signed digest and within `MaxReplyBytes`. A resolution's bundle is its claim and note. A closed tally's late votes must have the digest on which f+1 nodes agree.
 The late votes of an open tally have only their author's signature and a size bound; the close replaces a wrong one.
