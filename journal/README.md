@@ -158,6 +158,7 @@ After its first session, which took the wrong payments, the lost data and sign-i
 - [version-5-figures](version-5-figures.md): Waits, processor time, exports and the archive of version 5, against the last release.
 - [where-the-time-goes](where-the-time-goes.md): The target load with two buckets on 13 machines, before and after the work on its speed.
 - [target-load](target-load.md): The target load on one machine and in four sites, and real power losses.
+- [late-ballot-pacing](late-ballot-pacing.md): The return of a provider or a site at peak load.
 - [final-waits](final-waits.md): The same for rules version 3. **Replaced** by [version-4-figures](version-4-figures.md).
 - [version-2-figures](version-2-figures.md): The published figures of rules version 2. **Partly replaced** by [final-waits](final-waits.md).
 - [baseline](baseline.md): The figures of the first complete build.
@@ -222,7 +223,9 @@ After its first session, which took the wrong payments, the lost data and sign-i
 - [Membership changes slow the feeds (open)](bugs/epochs-slow-the-feed.md)
 - [An erasure stalls between two versions of a segment](bugs/erasure-stalls-between-two-versions.md)
 - [On a slow gateway link, certified decisions reach their callers late (partly open)](bugs/hedged-log-reads-congest-slow-link.md)
+- [The cost of a late ballot grew with its batch and its backlog](bugs/late-ballot-costs-grow.md)
 - [A ballot after an eviction stops an archiver of `61b2c117`](bugs/late-ballot-stops-old-archiver.md)
+- [After a long outage, late ballots fell to 5% of their rate](bugs/late-ballots-exhaust-transfer-tokens.md)
 - [A long round trip slows the recovery of a node (open)](bugs/latency-limits-catch-up.md)
 - [Five kinds of unquoted line break still cut a narrative (open)](bugs/line-break-check-has-gaps.md)
 - [One lost archive entry kept all older ones from new disks](bugs/lost-entry-stops-backfill.md)
@@ -232,8 +235,10 @@ After its first session, which took the wrong payments, the lost data and sign-i
 - [A rehearsal's bucket halted the original, and a restore then voided paid claims](bugs/rehearsal-bucket-halts-the-original.md)
 - [A rehearsal of a restore could supersede the real archive](bugs/rehearsal-supersedes-the-archive.md)
 - [A repeated call replaced a slow or cut denial with an approval](bugs/repeated-call-replaces-denial.md)
+- [A node that replayed a partition voted on every old claim at once](bugs/replay-floods-the-model.md)
 - [Admitted claims miss 30 s on saturated processors](bugs/saturated-processors-delay-claims.md)
 - [The scrub missed altered evidence](bugs/scrub-missed-altered-evidence.md)
+- [Live claims were refused once ordering took over 1.1 s](bugs/send-window-collapses.md)
 - [A silent holder: first a lost rationale, now a stop of eviction](bugs/silent-holder-stops-eviction.md)
 - [A partition stops ordering if its only bridge is slow](bugs/slow-bridge-stops-ordering.md)
 - [Claims in flight miss 30 s during a lasting slowdown](bugs/slowdown-delays-admitted-claims.md)
