@@ -78,6 +78,7 @@ func openExecutor(base stage, log kv.Store) (e *executor, err error) {
 	e.voting = voting.NewParticipant(voting.Config{
 		Self: e.self, Expiry: config.Expiry,
 		QueueItem:          func(item []byte) { e.work = append(e.work, ordererWork{vote: item}) },
+		WithdrawItem:       func(item []byte) { e.work = append(e.work, ordererWork{withdrawnVote: item}) },
 		GetSilenceDuration: func(peer int) time.Duration { return e.peers.GetSilenceDuration(e.now, peer) },
 	}, e.ledger)
 

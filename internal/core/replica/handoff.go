@@ -91,6 +91,8 @@ type orderingProgress struct {
 	revision                                                 uint64
 	reportedPeers                                            replicaset.Set
 	hasRecovered, isReady, isCaughtUp, isLive, hasLostBlocks bool
+	// hasBlockedVotes holds while votes are queued, and the replica lags too far to propose them.
+	hasBlockedVotes bool
 }
 
 // ordererWork is one input of the orderer. Exactly one field is set.
@@ -98,6 +100,8 @@ type ordererWork struct {
 	// The open tallies bound the votes, and the commits bound the results and the signatures.
 	vote   []byte
 	result *commitResult
+	// withdrawnVote is the slice of an earlier vote that can no longer have an effect.
+	withdrawnVote []byte
 	// signature may be sent once the log is durable.
 	signature *wire.CheckpointSignature
 }

@@ -64,8 +64,11 @@ func (o *orderer) requeueUndelivered(lastRound uint64) {
 
 // applyExecution takes what the executor has handed over, and returns its signatures.
 func (o *orderer) applyExecution(state executionState, queue []ordererWork) (signatures []*wire.CheckpointSignature) {
+	var withdrawnVotes [][]byte
 	for _, work := range queue {
 		switch {
+		case work.withdrawnVote != nil:
+			withdrawnVotes = append(withdrawnVotes, work.withdrawnVote)
 		case work.result != nil:
 			o.applyCommitResult(work.result)
 		case work.signature != nil:
@@ -74,6 +77,7 @@ func (o *orderer) applyExecution(state executionState, queue []ordererWork) (sig
 			o.mempool.AddVote(o.now, o.config.getNextRelease(), work.vote)
 		}
 	}
+	o.mempool.RemoveVotes(withdrawnVotes)
 	o.mempool.AddReport(state.report)
 
 	previous := o.execution
@@ -159,7 +163,8 @@ func (o *orderer) buildState() orderingState {
 		orderingProgress: orderingProgress{
 			revision: o.execution.revision, reportedPeers: o.recovery.ListReportedPeers(),
 			hasRecovered: o.recovery.HasRecovered(), isReady: o.recovery.IsReady(), hasLostBlocks: o.recovery.HasLostBlocks(),
-			isCaughtUp: o.dag.IsRunning() && !o.dag.IsStalled(o.now) && !o.catchUp.IsFarBehind(o.now) && o.recovery.HasRecovered(),
+			isCaughtUp:      o.dag.IsRunning() && !o.dag.IsStalled(o.now) && !o.catchUp.IsFarBehind(o.now) && o.recovery.HasRecovered(),
+			hasBlockedVotes: o.hasBlockedVotes(),
 		},
 		liveUntil: o.computeLivenessEnd(), round: o.dag.GetRound(), queuedVoteBytes: o.mempool.GetVoteBytes(), counters: o.counters,
 	}

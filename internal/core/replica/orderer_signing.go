@@ -13,11 +13,19 @@ func (o *orderer) canAcknowledge() bool {
 	return o.dag.IsRunning() && o.execution.allowsSigning && o.recovery.HasRecovered() && o.config.isVoter(o.execution.membership)
 }
 
+func (o *orderer) isExecutorBacklogged() bool {
+	return o.dag.HasCommit() && o.dag.Core.GetQuorumRound() > o.dag.Core.GetCommittedRound()+maxBackloggedRounds
+}
+
+// hasBlockedVotes reports whether votes are queued while the replica lags too far to propose them.
+func (o *orderer) hasBlockedVotes() bool {
+	return o.mempool.GetVoteBytes() > 0 && o.dag.IsRunning() && (o.isExecutorBacklogged() || o.catchUp.IsFarBehind(o.now))
+}
+
 // signNextMessage signs a block or an acknowledgement if one is due, and reports whether it did. A replica
 // that is not ready takes its commits first, which spares it the blocks of the committed rounds.
 func (o *orderer) signNextMessage() bool {
-	if !o.canAcknowledge() ||
-		o.dag.HasCommit() && (!o.recovery.IsReady() || o.dag.Core.GetQuorumRound() > o.dag.Core.GetCommittedRound()+maxBackloggedRounds) {
+	if !o.canAcknowledge() || o.dag.HasCommit() && !o.recovery.IsReady() || o.isExecutorBacklogged() {
 		return false
 	}
 	o.dag.Core.RestrictSigning(o.recovery.ComputeSigningLimits(o.execution.membership.Epoch))

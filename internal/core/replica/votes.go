@@ -24,7 +24,7 @@ func (e *executor) AddHostResults(results voting.HostResults) { e.voting.AddHost
 func (e *executor) advanceTimers() {
 	e.voting.AdvanceTimers(e.now, voting.State{
 		HostState: e.hostState, CanOrder: e.isVoting && e.isOrderingLive(), IsCertificationStalled: e.forkDetector.IsCertificationStalled(),
-		IsFollowing: e.IsFollowing(), IsBackfilling: e.backfill.IsProgressing(), IsReplaying: e.isReplaying(),
+		IsFollowing: e.IsFollowing(), IsBackfilling: e.backfill.IsProgressing(), IsReplaying: e.isReplaying() || e.getProgress().hasBlockedVotes,
 	})
 }
 

@@ -123,6 +123,7 @@ func (p *Participant) deferBallot(subject claim.Digest, recordIndex uint64, requ
 	if err := missed.UnmarshalVT(ballot.item); err != nil {
 		return err
 	}
+	p.withdrawVote(ballot)
 	ballot.item = nil
 	p.AddVote(missed.GetVote())
 	return nil

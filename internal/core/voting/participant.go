@@ -16,6 +16,8 @@ type Config struct {
 	Expiry time.Duration
 	// QueueItem adds an encoded vote to the items of the replica's next blocks.
 	QueueItem func(item []byte)
+	// WithdrawItem, if set, takes a slice that QueueItem has received, once the ledger would ignore that vote.
+	WithdrawItem func(item []byte)
 	// GetSilenceDuration returns the time since the last message of peer, or since the host's time 0. It is 0 for Self.
 	GetSilenceDuration func(peer int) time.Duration
 }
@@ -52,7 +54,8 @@ type State struct {
 	IsFollowing bool
 	// IsBackfilling is true while peers supply the missing entries of the audit log.
 	IsBackfilling bool
-	// IsReplaying is true while the replica executes old commits. It then requests no ballot, because it cannot tell which claims are still undecided.
+	// IsReplaying is true while the replica executes old commits. It then requests no ballot, because it cannot tell which claims are
+	// still undecided, and because the replies would take the processors from its catch-up while it can order no vote.
 	IsReplaying bool
 }
 

@@ -42,6 +42,8 @@ type machine struct {
 
 	// sendDelay is added to each message that the machine sends, and syncDelay to each of its fsyncs.
 	sendDelay, syncDelay time.Duration
+	// executionDelay is added to each commit that the machine executes.
+	executionDelay time.Duration
 	// siteDelay is added to the messages of a machine that is far from all others.
 	siteDelay       time.Duration
 	dispersalOutage dispersalOutage
@@ -137,6 +139,7 @@ func (s *simulation) startMachine(m *machine) {
 		ObserveCommit: func(commit consensus.Commit) {
 			s.signed.recordCommit(commit)
 			m.executedCommits = append(m.executedCommits, executedCommit{p.GetLedger().GetCommitIndex(), p.GetLedger().GetLogSize(), commit.Blocks})
+			p.stages[replica.ExecutorStage].inputCost += m.executionDelay
 			for _, delivered := range commit.Blocks {
 				p.stages[replica.ExecutorStage].inputCost += time.Duration(len(delivered.Items)) * executedItemCost
 			}

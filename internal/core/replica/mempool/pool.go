@@ -16,8 +16,12 @@ import (
 // effect, and would then leave no budget for the votes of the next blocks.
 const voteReserveCost = 32 << 10
 
-// promptLateVoteCount late votes of each block count as urgent, so that no load of batches starves them.
+// promptLateVoteCount late votes of each block precede the batches, so that no load of those starves them.
 const promptLateVoteCount = 16
+
+// Late votes get one part in lateBudgetDivisor of a budget that the votes on tallies would use up. The tallies of a lagging
+// replica's votes have often closed, so only its late votes earn refunds. Those exceed their share, and so serve both kinds.
+const lateBudgetDivisor = 3
 
 // ReservedCost is the part of a block's budget that is left for its report and one empty item.
 const ReservedCost = 512
@@ -36,8 +40,6 @@ type Pool struct {
 	client                   batchQueue
 	window                   batchWindow
 	releases                 releaseTimes
-	// promotedEnd is the poppedCount of urgent once it has returned the last vote that came from late.
-	promotedEnd int
 }
 
 // itemSource is a queue of encoded items.
@@ -47,52 +49,75 @@ type itemSource interface {
 	popItem(cost int)
 }
 
-// listQueues returns the queues by priority. Undecided work goes before new work. Accusations are last,
-// because Byzantine replicas choose their number and only the first against each has an effect.
-func (m *Pool) listQueues() [5]itemSource {
-	return [...]itemSource{&m.urgent, &m.admin, &m.client, &m.late, &m.accusations}
+// payloadBuilder collects the items of one block, within the remaining budget.
+type payloadBuilder struct {
+	config            consensus.Config
+	items             [][]byte
+	budget, byteCount int
 }
 
-// TakePayload removes and returns the items of one block, which cost at most budget.
+// takeItems moves items from queue while mayTake holds and the block has space. It returns false if the budget does not cover one.
+func (b *payloadBuilder) takeItems(queue itemSource, mayTake func() bool) bool {
+	for len(b.items) < block.MaxItemCount-1 {
+		encoded, exists := queue.peekItem()
+		if !exists || b.byteCount+len(encoded) > block.MaxPayloadBytes || mayTake != nil && !mayTake() {
+			break
+		}
+		cost := b.config.ComputeItemCost(encoded)
+		if cost > b.budget {
+			return false
+		}
+		b.items, b.budget, b.byteCount = append(b.items, encoded), b.budget-cost, b.byteCount+len(encoded)
+		queue.popItem(cost)
+	}
+	return true
+}
+
+// TakePayload removes and returns the items of one block, which cost at most budget. It stops at an item that the budget
+// does not cover, because smaller items of a later queue would keep the budget from ever covering that one.
+//
+// Undecided work goes before new work. Accusations are last, because Byzantine replicas choose their number and only
+// the first against each has an effect.
 func (m *Pool) TakePayload(now time.Duration, config consensus.Config, budget int) [][]byte {
-	var payload [][]byte
-	byteCount := 0
-	m.promoteLateVotes()
-	for _, queue := range m.listQueues() {
-		for len(payload) < block.MaxItemCount-1 {
-			encoded, exists := queue.peekItem()
-			if !exists || byteCount+len(encoded) > block.MaxPayloadBytes || queue == &m.client && (m.window.isFull() || !m.mayTakeBatches(now)) {
-				break
-			}
-			cost := config.ComputeItemCost(encoded)
-			if cost > budget {
-				// Smaller items of a later queue would keep the budget from ever covering this one.
-				return payload
-			}
-			budget, byteCount = budget-cost, byteCount+len(encoded)
-			payload = append(payload, encoded)
-			queue.popItem(cost)
-			if queue == &m.client {
-				m.window.usedBytes += len(encoded)
-			}
-		}
-		if queue == &m.urgent {
-			budget -= voteReserveCost
+	payload := &payloadBuilder{config: config, budget: budget}
+	if !m.takePromptVotes(payload) {
+		return payload.items
+	}
+	payload.budget -= voteReserveCost
+	for _, queue := range [...]itemSource{&m.admin, batchSource{m, now}, &m.late, &m.accusations} {
+		if !payload.takeItems(queue, nil) {
+			break
 		}
 	}
-	return payload
+	return payload.items
 }
 
-// promoteLateVotes stops while earlier promoted votes may still wait, so those do not accumulate before timely ones.
-func (m *Pool) promoteLateVotes() {
-	if m.urgent.poppedCount < m.promotedEnd {
-		return
+// takePromptVotes takes the votes on tallies, and the late votes that no other item may displace.
+func (m *Pool) takePromptVotes(payload *payloadBuilder) bool {
+	lateBudget := payload.budget / lateBudgetDivisor
+	if !payload.takeItems(&m.urgent, func() bool { return payload.budget > lateBudget }) {
+		return false
 	}
-	for range min(promptLateVoteCount, len(m.late.items)) {
-		m.urgent.pushItem(m.late.items[0])
-		m.late.popItem(0)
-		m.promotedEnd = m.urgent.poppedCount + len(m.urgent.items)
-	}
+	isShared, endCount := m.HasVotes(), len(payload.items)+promptLateVoteCount
+	isCovered := payload.takeItems(&m.late, func() bool { return isShared || len(payload.items) < endCount })
+	return payload.takeItems(&m.urgent, nil) && isCovered
+}
+
+// batchSource returns the queued batches that the window and the release allow at the time now.
+type batchSource struct {
+	pool *Pool
+	now  time.Duration
+}
+
+func (s batchSource) peekItem() (encoded []byte, exists bool) {
+	encoded, exists = s.pool.client.peekItem()
+	return encoded, exists && !s.pool.window.isFull() && s.pool.mayTakeBatches(s.now)
+}
+
+func (s batchSource) popItem(cost int) {
+	encoded, _ := s.pool.client.peekItem()
+	s.pool.window.usedBytes += len(encoded)
+	s.pool.client.popItem(cost)
 }
 
 type itemQueue struct {
@@ -115,6 +140,13 @@ func (q *itemQueue) peekItem() (encoded []byte, exists bool) {
 func (q *itemQueue) popItem(int) {
 	q.byteCount -= len(q.items[0])
 	q.items[0], q.items = nil, q.items[1:]
+}
+
+func (q *itemQueue) removeItems(isRemoved func(encoded []byte) bool) {
+	q.items, q.byteCount = slices.DeleteFunc(q.items, isRemoved), 0
+	for _, encoded := range q.items {
+		q.byteCount += len(encoded)
+	}
 }
 
 func (m *Pool) queueBatch(batch *wire.SubmissionBatch, encoded []byte) {

@@ -18,6 +18,10 @@ func buildBatchItem(clientKey string, batchNumber uint64) *wire.Item {
 	return &wire.Item{Kind: &wire.Item_Submissions{Submissions: &wire.SubmissionBatch{ClientKey: []byte(clientKey), BatchNumber: batchNumber}}}
 }
 
+func encodeVote(ordinal uint32) []byte {
+	return wire.Encode(&wire.Item{Kind: &wire.Item_Vote{Vote: &wire.Vote{Ordinal: ordinal, Context: make([]byte, 400)}}})
+}
+
 func TestLargestItemFitsTheBudgetWithoutRefunds(t *testing.T) {
 	m, config := &Pool{}, consensus.NewConfig(4, 0)
 	queueCommand := func(byteCount int) error {
@@ -39,9 +43,6 @@ func TestOnlyVotesUseTheReserve(t *testing.T) {
 
 func TestBacklogOfLateVotesDelaysNoVoteReportOrBatchAndIsNotStarved(t *testing.T) {
 	m, config := &Pool{}, consensus.NewConfig(4, 0)
-	encodeVote := func(ordinal uint32) []byte {
-		return wire.Encode(&wire.Item{Kind: &wire.Item_Vote{Vote: &wire.Vote{Ordinal: ordinal, Context: make([]byte, 400)}}})
-	}
 	timely, late, batch := encodeVote(decision.FirstOrdinal), encodeVote(decision.LateOrdinal), buildBatchItem("key", 1)
 	for range 5000 {
 		m.AddVote(0, timing.Release{}, late)
@@ -59,8 +60,41 @@ func TestBacklogOfLateVotesDelaysNoVoteReportOrBatchAndIsNotStarved(t *testing.T
 		require.Empty(t, m.TakePayload(0, config, 0))
 	}
 	m.AddVote(0, timing.Release{}, timely)
-	require.Equal(t, timely, m.TakePayload(0, config, config.BurstCost)[promptLateVoteCount])
+	require.Equal(t, timely, m.TakePayload(0, config, config.BurstCost)[0])
 	require.Zero(t, m.GetReleaseTime())
+}
+
+func TestLateVotesGetAShareOfABudgetThatTheOtherVotesExceed(t *testing.T) {
+	m, config := &Pool{}, consensus.NewConfig(4, 0)
+	timely, late := encodeVote(decision.FirstOrdinal), encodeVote(decision.LateOrdinal)
+	for range 1000 {
+		m.AddVote(0, timing.Release{}, timely)
+		m.AddVote(0, timing.Release{}, late)
+	}
+	for range 3 {
+		require.Equal(t, slices.Concat(slices.Repeat([][]byte{timely}, 200), slices.Repeat([][]byte{late}, 100)), m.TakePayload(0, config, 300*config.ComputeItemCost(late)))
+	}
+}
+
+func TestRemovedVotesLeaveEachReportBehindTheRemainingOnes(t *testing.T) {
+	m, config := &Pool{}, consensus.NewConfig(4, 0)
+	var votes [][]byte
+	for index := range uint64(6) {
+		votes = append(votes, encodeVote(decision.FirstOrdinal))
+		m.AddVote(0, timing.Release{}, votes[index])
+		m.AddReport(Report{ExpiryWatermark: index + 1})
+	}
+	takeVote := func() { require.Len(t, m.TakePayload(0, config, config.ComputeItemCost(votes[0])), 1) }
+	takeVote()
+	late := encodeVote(decision.LateOrdinal)
+	m.AddVote(0, timing.Release{}, late)
+	m.RemoveVotes([][]byte{votes[0], votes[1], votes[3], late})
+	require.Equal(t, 3*len(late), m.GetVoteBytes())
+	for _, expected := range []uint64{2, 4, 5} {
+		require.Equal(t, expected, m.GetReport().ExpiryWatermark)
+		takeVote()
+	}
+	require.EqualValues(t, 6, m.GetReport().ExpiryWatermark)
 }
 
 func TestReceiptRemovesTheQueuedCopiesOfItsBatch(t *testing.T) {

@@ -30,6 +30,35 @@ func (q *voteQueue) popItem(cost int) {
 	q.poppedCount++
 }
 
+// removeItems keeps each report behind the remaining votes that preceded it.
+func (q *voteQueue) removeItems(isRemoved func(encoded []byte) bool) {
+	removedCount, itemIndex := 0, 0
+	for position := range q.reports {
+		for ; q.poppedCount+itemIndex < q.reports[position].voteCount; itemIndex++ {
+			if isRemoved(q.items[itemIndex]) {
+				removedCount++
+			}
+		}
+		q.reports[position].voteCount -= removedCount
+	}
+	q.itemQueue.removeItems(isRemoved)
+	q.getReport() // This discards the superseded reports, also while the replica signs no block.
+}
+
+// RemoveVotes drops the queued ones of votes. It identifies a vote by the array of the slice that AddVote has received.
+func (m *Pool) RemoveVotes(votes [][]byte) {
+	if len(votes) == 0 || m.GetVoteBytes() == 0 {
+		return
+	}
+	firstBytes := make(map[*byte]bool, len(votes))
+	for _, encoded := range votes {
+		firstBytes[&encoded[0]] = true
+	}
+	isRemoved := func(encoded []byte) bool { return firstBytes[&encoded[0]] }
+	m.urgent.removeItems(isRemoved)
+	m.late.removeItems(isRemoved)
+}
+
 // GetReport returns the newest report whose votes have all been popped, or an empty item if there is none.
 func (q *voteQueue) getReport() Report {
 	dueCount := 0
