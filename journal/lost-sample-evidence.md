@@ -52,8 +52,9 @@ Ballots of one node that abstain, before and after, on a virtual clock with late
 | Before | 3 and 5, partly beside each other | 16 and 17 | 7 and 0 |
 | First version | 5 | 6: three beside a kill, three beside an intermittent fault of their kind | 0 |
 | With the bound on kept calls | 3 and 5, beside each other | 7 and 11 | 0 and 0 |
+| Final | 5 | 10: seven beside a kill, three beside a fault of their kind | 0 |
 
-The overloaded nodes of the last row took immediate errors for slow ones, which excused hangs, and an outage excused the first calls after it. Both are fixed.
+The overloaded nodes of the third row took immediate errors for slow ones, which excused hangs, and an outage excused the first calls after it. Both are fixed. A seed does not fix which calls a kill meets.
 
 A stop under load takes as long as the slowest open call: 5 to 6 s instead of 0.2 to 0.4 s, with denials of 6 s. A save of 5,000 entries with 100 changes takes 0.5 to 0.7 ms on tmpfs, or about 2 ms a second; the profile of the target load had 37 ms a second.
 
