@@ -23,15 +23,26 @@ It also had the shorter release interval from 15 replies a second, because 150 d
 
 The limit is 6.5 round trips: two rounds for each commit, half a round before each, one for dispersal and a half for the signatures. *After* has the first two changes below.
 
+**Most of that difference was the host,** which was busier during *Before*. Later runs alternated the first build with the final one:
+
+| Build | p99 (s) | Median overhead (ms) |
+|---|---|---|
+| Before | 9.02, 8.98, 9.14, 9.03, 9.11, 9.01 | 948, 869, 953, 961, 989, 911 |
+| After, with the delay added once the gateway had connected, which hides its own site from it | 8.96, 9.04, 9.00, 9.02, 9.01 | 884, 962, 921, 930, 948 |
+| After, with the delay from the start | 9.00, 8.92 | 908, 860 |
+
+**The gain is thus about 0.05 to 0.1 s, and the p99 is at the target's limit.** In every run the seal took 45 ms less and the first wait 15 ms less. Each commit took about 10 ms more,
+and the nodes 15% more CPU time, probably from the short interval at a third of its real threshold. Neither the target's rate nor its machines were run here.
+
 ## Changes
 
 | Commit | Gain by itself | Cost |
 |---|---|---|
-| Release twice as often from 150 replies a second, and hold no batch back across sites | p99 from 9.32 and 9.33 s to 9.04 s. The host was probably quieter afterwards, so only about 90 ms of the mean are certain. | None was measurable across sites, where rounds never pause. In one site, five more releases are an estimated 0.4 ms a claim at 750 a second. |
-| Let an acknowledgement wait 25 ms for the last blocks of its round | p99 8.94 s, and 1.05 instead of 1.43 acknowledgements a round. In simulation with 40 ms of jitter, an admission takes 368 instead of 437 ms. | A replica that is always late adds up to 15 ms to a round. |
+| Release twice as often from 150 replies a second, and hold no batch back across sites | 60 ms of the mean. | Five more releases a second took about 0.3 cores of all nodes, which would be 0.4 ms a claim at 750 a second. |
+| Let an acknowledgement wait 25 ms for the last blocks of its round | 1.1 instead of 1.2 to 1.7 acknowledgements a round, and no shorter mean commit on a quiet host. In simulation with 40 ms of jitter, an admission takes 368 instead of 437 ms. | A replica that is always late adds up to 15 ms to a round. |
 | Do not delay an acknowledgement for an author whose last block was late | In simulation beside two replicas that are 150 ms late, 337 instead of 394 ms. Two that are 60 ms late: 311 instead of 331. Six other cases changed by −25 to +4 ms. | |
 | Do not wait for a leader that lags by over 32 rounds | Beside three replicas that split their slots and one that lags, the longest pause is 0.86 instead of 1.15 s. | |
-| Prefer the nodes of the client's own site | The log had come from a distant node in some runs, which cost 50 instead of 7 ms. The way to the entry node takes about 20 instead of 30 ms. | |
+| Prefer the nodes of the client's own site | The log had come from a distant node in some runs, which cost 50 instead of 7 ms. The way to the entry node showed no gain. | A delay that rises is noticed only after a reconnection. |
 | Share one read of a token among its concurrent requests | Token reads fell from 16% to 6% of a gateway, and its total from 1.13 to 1.00 cores, at 640 claims and 810 reads a second on four nodes. | Under load a request waits up to 4 ms for each of two or three reads. The median read took 14 instead of 11 ms. |
 
 A block that misses the acknowledgement of its round is certified late. Some replicas then reference it and others do not, and its undecided slot holds every later block for two more rounds. That was most of the slow claims' extra wait.
