@@ -204,3 +204,18 @@ func TestFaultLatencyCoversAttemptsFromTheFirstFault(t *testing.T) {
 	report.addFaultLatency(attempts, onset, 30*time.Second)
 	require.Equal(t, &Percentiles{P50: 3000, P99: 8000, P999: 8000, Max: 8000}, report.FaultLatency)
 }
+
+func TestLateBallotsAreExpectedOfARunningHonestReplicaThatLags(t *testing.T) {
+	statuses := []record.Status{{Replicas: []record.ReplicaStatus{{Index: 2, ModelAvailable: true, Awaited: record.CommitTotal{Count: 1}}}}}
+	const partition = "{at: 1s, partition: [[2], [0, 1, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12]]}"
+	for document, expected := range map[string]bool{
+		"name: healthy": true,
+		"adversaries: [{replicas: [2], behavior: mute}]":    false,
+		"events: [" + partition + "]":                       false,
+		"events: [" + partition + ", {at: 2s, heal: true}]": true,
+	} {
+		r := newOfflineRun(t, document)
+		require.Equal(t, expected, r.expectsLateBallots(statuses, [][]int{{1, 2}}), document)
+		require.False(t, r.expectsLateBallots(statuses, [][]int{{1}}), document)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/lorvane/quorate/internal/bench/history"
 	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
 )
@@ -39,20 +40,42 @@ func (r *run) observeEvent(event *verify.Event) {
 	}
 }
 
-// waitForLateBallots returns once the number of waiting commits is constant, and none of them awaits a replica that votes.
+// waitForLateBallots returns once the number of waiting commits is constant, and none of them awaits a replica that can vote.
 func (r *run) waitForLateBallots(ctx context.Context) {
 	for previousCount := int64(0); ; {
-		statuses, err := r.target.client.GetStatus(ctx)
-		waitingCount, expectsBallots := int64(0), false
-		for _, status := range statuses {
-			waitingCount += status.Waiting.Count
-			expectsBallots = expectsBallots || slices.ContainsFunc(status.Replicas, func(replica record.ReplicaStatus) bool {
-				return replica.IsAwaited() && replica.Responsive && replica.ModelAvailable
-			})
-		}
-		if err != nil || waitingCount == previousCount && !expectsBallots || !r.sleepUntil(ctx, r.getOffset()+2*retryDelay) {
+		// The nodes can disagree on the status while they execute many late ballots.
+		if statuses, err := r.target.client.GetStatus(ctx); err == nil {
+			waitingCount := int64(0)
+			for _, status := range statuses {
+				waitingCount += status.Waiting.Count
+			}
+			if waitingCount == previousCount && !r.expectsLateBallots(statuses, r.target.client.ListResponsiveNodes()) {
+				return
+			}
+			previousCount = waitingCount
+		} else if !r.target.client.IsReady() {
 			return
 		}
-		previousCount = waitingCount
+		if !r.sleepUntil(ctx, r.getOffset()+2*retryDelay) {
+			return
+		}
 	}
+}
+
+// expectsLateBallots includes the honest replicas of runningIndexes, because the status shows one that lags as unresponsive.
+func (r *run) expectsLateBallots(statuses []record.Status, runningIndexes [][]int) bool {
+	byzantine, isPartitioned := r.listByzantine(), false
+	for _, event := range r.Scenario.Events {
+		isPartitioned = event.Partition != nil || isPartitioned && !event.Heal
+	}
+	for _, status := range statuses {
+		for _, replica := range status.Replicas {
+			canCatchUp := !isPartitioned && slices.Contains(runningIndexes[status.Committee], replica.Index) &&
+				!byzantine[history.Replica{Committee: status.Committee, Index: replica.Index}]
+			if replica.IsAwaited() && replica.ModelAvailable && (replica.Responsive || canCatchUp) {
+				return true
+			}
+		}
+	}
+	return false
 }
