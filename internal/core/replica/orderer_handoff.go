@@ -164,7 +164,7 @@ func (o *orderer) buildState() orderingState {
 			revision: o.execution.revision, reportedPeers: o.recovery.ListReportedPeers(),
 			hasRecovered: o.recovery.HasRecovered(), isReady: o.recovery.IsReady(), hasLostBlocks: o.recovery.HasLostBlocks(),
 			isCaughtUp:      o.dag.IsRunning() && !o.dag.IsStalled(o.now) && !o.catchUp.IsFarBehind(o.now) && o.recovery.HasRecovered(),
-			hasBlockedVotes: o.hasBlockedVotes(),
+			hasBlockedVotes: o.mempool.GetVoteBytes() > 0 && o.isLagging(),
 		},
 		liveUntil: o.computeLivenessEnd(), round: o.dag.GetRound(), queuedVoteBytes: o.mempool.GetVoteBytes(), counters: o.counters,
 	}

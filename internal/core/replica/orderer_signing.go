@@ -17,10 +17,13 @@ func (o *orderer) isExecutorBacklogged() bool {
 	return o.dag.HasCommit() && o.dag.Core.GetQuorumRound() > o.dag.Core.GetCommittedRound()+maxBackloggedRounds
 }
 
-// hasBlockedVotes reports whether votes are queued while the replica lags too far to propose them.
-func (o *orderer) hasBlockedVotes() bool {
-	return o.mempool.GetVoteBytes() > 0 && o.dag.IsRunning() && (o.isExecutorBacklogged() || o.catchUp.IsFarBehind(o.now))
+// isLagging reports whether the replica is too far behind to propose.
+func (o *orderer) isLagging() bool {
+	return o.dag.IsRunning() && (o.isExecutorBacklogged() || o.catchUp.IsFarBehind(o.now))
 }
+
+// isCatchingUp asks the peers not to await this replica's ballots. It cannot say so in a report, which needs a block.
+func (o *orderer) isCatchingUp() bool { return !o.recovery.IsReady() || o.isLagging() }
 
 // signNextMessage signs a block or an acknowledgement if one is due, and reports whether it did. A replica
 // that is not ready takes its commits first, which spares it the blocks of the committed rounds.

@@ -1,10 +1,14 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/core/replica/peering"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 // Faulty leaders can defer commits for many rounds, in which votes still reach the DAG.
@@ -21,4 +25,21 @@ func TestVoteTimersFollowRoundsAndNotCommits(t *testing.T) {
 	f.orderer.now += 3 * time.Second
 	f.signNextMessage()
 	require.False(t, f.orderer.buildState().isLive, "no round has completed for 3 s")
+}
+
+func TestReplicaTellsItsPeersAtOnceWhileItLagsTooFarToPropose(t *testing.T) {
+	f := newOrderingFixture(t)
+	f.skipRecovery()
+	_, err := f.orderer.Advance(f.orderer.now)
+	require.NoError(t, err)
+	for _, peerRound := range []uint64{100, 0} {
+		for peer := range peerSet.All() {
+			f.handleStatus(peer, &wire.PeerStatus{HighestRound: peerRound})
+		}
+		output, err := f.orderer.Advance(f.orderer.now)
+		require.NoError(t, err)
+		index := slices.IndexFunc(output.Messages, func(message peering.Message) bool { return message.Content.GetStatus() != nil })
+		require.NotEqual(t, -1, index, "no status follows the peers' round %d", peerRound)
+		require.Equal(t, peerRound > 0, output.Messages[index].Content.GetStatus().IsCatchingUp)
+	}
 }

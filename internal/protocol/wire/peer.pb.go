@@ -557,7 +557,7 @@ type PeerStatus struct {
 	// The sender has pruned all blocks before this epoch and round.
 	RetainedEpoch uint32 `protobuf:"varint,5,opt,name=retained_epoch,json=retainedEpoch,proto3" json:"retained_epoch,omitempty"`
 	RetainedRound uint64 `protobuf:"varint,6,opt,name=retained_round,json=retainedRound,proto3" json:"retained_round,omitempty"`
-	// The sender has not been ready since its start or its last state transfer, so it casts no votes.
+	// The sender has not been ready since its start or its last state transfer, or lags too far to propose, so it casts no votes.
 	IsCatchingUp bool       `protobuf:"varint,7,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`
 	TimerAges    *TimerAges `protobuf:"bytes,12,opt,name=timer_ages,json=timerAges,proto3" json:"timer_ages,omitempty"`
 	// The sender fetches rounds too slowly to catch up, unless its peers throttle theirs.
