@@ -300,6 +300,7 @@ After its first session, which took the wrong payments, the lost data and sign-i
 - [The benchmark counted a correct commit as contested](bugs/bench-miscounts-contested-commits.md)
 - [The benchmark reported lost decisions that the feed held](bugs/bench-reports-false-losses.md)
 - [`set-policy` refused the tier that blocks all large payouts](bugs/blocking-tier-refused.md)
+- [Bulk requests took the gateway's wait slots from live ones](bugs/bulk-takes-wait-slots.md)
 - [A burst on a batching endpoint aborts admitted claims](bugs/burst-on-a-batching-endpoint-aborts.md)
 - [The test of a burst on a slow machine failed now and then](bugs/burst-test-failed-intermittently.md)
 - [A byte-order mark between concatenated exports stopped the run](bugs/byte-order-mark-between-exports.md)
@@ -478,6 +479,7 @@ After its first session, which took the wrong payments, the lost data and sign-i
 - [The words of an erased history stayed in the nodes' dictionaries](bugs/node-dictionary-keeps-erased-words.md)
 - [`after=now` skipped payments that awaited the archive](bugs/now-cursor-skips-payments.md)
 - [A row whose numbers look like dates was dropped](bugs/numeric-dates-hide-a-row.md)
+- [Obsolete votes kept a slow replica from ever voting again](bugs/obsolete-votes-fill-the-budget.md)
 - [One faulty peer made a recovering node install every old snapshot](bugs/old-snapshots-prolong-recovery.md)
 - [An old tombstone made a token revocation report success](bugs/old-tombstone-reports-revocation.md)
 - [A model that omits a marker of long probes abstains on long claims (now a documented limit)](bugs/omitted-marker-taken-for-truncation.md)
