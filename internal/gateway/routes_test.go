@@ -32,7 +32,7 @@ func TestOpenAPIDocumentDescribesExactlyTheRoutes(t *testing.T) {
 	}
 	served := append((&handler{}).listRoutes(), route{method: "GET", path: "/metrics", isPublic: true})
 	for index := range served {
-		served[index].serve, served[index].isLocal = nil, false
+		served[index].serve, served[index].isLocal, served[index].isPaymentsFeed = nil, false, false
 	}
 	require.ElementsMatch(t, served, documented)
 }
