@@ -10,6 +10,7 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/config/deployment"
+	"github.com/lorvane/quorate/internal/node/voter"
 )
 
 func openLostSamples(t testing.TB, directory string) *lostSamplesFile {
@@ -18,18 +19,26 @@ func openLostSamples(t testing.TB, directory string) *lostSamplesFile {
 	return file
 }
 
-func buildSubjects(firstIndex, count int) (subjects []claim.Digest) {
+func buildSamples(firstIndex, count int) (samples []voter.LostSample) {
 	for index := firstIndex; index < firstIndex+count; index++ {
-		subjects = append(subjects, claim.Digest{byte(index), byte(index >> 8), byte(index >> 16)})
+		samples = append(samples, voter.LostSample{Subject: claim.Digest{byte(index), byte(index >> 8), byte(index >> 16)}})
 	}
-	return subjects
+	return samples
 }
 
 func TestLostSamplesOutlastARestartUntilTheirLifetimeEnds(t *testing.T) {
 	expired, recent, written := claim.Digest{1}, claim.Digest{2}, openLostSamples(t, t.TempDir())
 	written.entries[expired] = lostSampleEntry{unixTime: time.Now().Add(-lostSampleLifetime - time.Hour).Unix()}
-	require.NoError(t, written.saveSubjects([]claim.Digest{expired, recent}))
-	require.Equal(t, []claim.Digest{recent}, openLostSamples(t, written.directory).listSubjects())
+	require.NoError(t, written.saveSamples([]voter.LostSample{{Subject: expired}, {Subject: recent}}))
+	require.Equal(t, []voter.LostSample{{Subject: recent}}, openLostSamples(t, written.directory).listSamples())
+}
+
+func TestPayoutOfALostSampleIsSavedOnceItIsKnown(t *testing.T) {
+	written, samples := openLostSamples(t, t.TempDir()), buildSamples(0, 2)
+	require.NoError(t, written.saveSamples(samples))
+	samples[0].PayoutCents = 100_000
+	require.NoError(t, written.saveSamples(samples))
+	require.ElementsMatch(t, samples, openLostSamples(t, written.directory).listSamples())
 }
 
 func TestSavingLostSamplesWritesOnlyTheirChanges(t *testing.T) {
@@ -37,7 +46,7 @@ func TestSavingLostSamplesWritesOnlyTheirChanges(t *testing.T) {
 	written, rewriteCount := openLostSamples(t, t.TempDir()), 0
 	var previous os.FileInfo
 	for index := range saveCount {
-		require.NoError(t, written.saveSubjects(buildSubjects(index*changeCount, subjectCount)))
+		require.NoError(t, written.saveSamples(buildSamples(index*changeCount, subjectCount)))
 		current, err := os.Stat(filepath.Join(written.directory, deployment.LostSamplesFileName))
 		require.NoError(t, err)
 		if previous != nil && os.SameFile(previous, current) {
@@ -48,34 +57,34 @@ func TestSavingLostSamplesWritesOnlyTheirChanges(t *testing.T) {
 		previous = current
 	}
 	require.Equal(t, 3, rewriteCount)
-	require.ElementsMatch(t, buildSubjects((saveCount-1)*changeCount, subjectCount), openLostSamples(t, written.directory).listSubjects())
+	require.ElementsMatch(t, buildSamples((saveCount-1)*changeCount, subjectCount), openLostSamples(t, written.directory).listSamples())
 }
 
 func TestInterruptedAppendLosesNoSavedLostSample(t *testing.T) {
-	directory, subjects := t.TempDir(), buildSubjects(0, 3)
-	require.NoError(t, openLostSamples(t, directory).saveSubjects(subjects[:2]))
+	directory, subjects := t.TempDir(), buildSamples(0, 3)
+	require.NoError(t, openLostSamples(t, directory).saveSamples(subjects[:2]))
 	// The beginning of this line would be a valid entry that has expired.
-	require.NoError(t, deployment.AppendNodeLog(directory, deployment.LostSamplesFileName, []byte(subjects[0].String()+" 17")))
+	require.NoError(t, deployment.AppendNodeLog(directory, deployment.LostSamplesFileName, []byte(subjects[0].Subject.String()+" 0 17")))
 	restarted := openLostSamples(t, directory)
-	require.ElementsMatch(t, subjects[:2], restarted.listSubjects())
-	require.NoError(t, restarted.saveSubjects(subjects))
-	require.ElementsMatch(t, subjects, openLostSamples(t, directory).listSubjects())
+	require.ElementsMatch(t, subjects[:2], restarted.listSamples())
+	require.NoError(t, restarted.saveSamples(subjects))
+	require.ElementsMatch(t, subjects, openLostSamples(t, directory).listSamples())
 }
 
 func TestFailedSaveOfLostSamplesIsRepeated(t *testing.T) {
-	written, subjects := openLostSamples(t, t.TempDir()), buildSubjects(0, 2)
-	require.NoError(t, written.saveSubjects(subjects[:1]))
+	written, subjects := openLostSamples(t, t.TempDir()), buildSamples(0, 2)
+	require.NoError(t, written.saveSamples(subjects[:1]))
 	require.NoError(t, os.Remove(filepath.Join(written.directory, deployment.LostSamplesFileName)))
-	require.Error(t, written.saveSubjects(subjects))
-	require.NoError(t, written.saveSubjects(subjects))
-	require.ElementsMatch(t, subjects, openLostSamples(t, written.directory).listSubjects())
+	require.Error(t, written.saveSamples(subjects))
+	require.NoError(t, written.saveSamples(subjects))
+	require.ElementsMatch(t, subjects, openLostSamples(t, written.directory).listSamples())
 }
 
 func BenchmarkSaveLostSamples(b *testing.B) {
 	const subjectCount, changeCount = 5000, 50
-	written, subjects, index := openLostSamples(b, b.TempDir()), buildSubjects(0, 2*subjectCount), 0
+	written, subjects, index := openLostSamples(b, b.TempDir()), buildSamples(0, 2*subjectCount), 0
 	for b.Loop() {
 		index = (index + changeCount) % subjectCount
-		require.NoError(b, written.saveSubjects(subjects[index:index+subjectCount]))
+		require.NoError(b, written.saveSamples(subjects[index:index+subjectCount]))
 	}
 }

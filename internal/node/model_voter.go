@@ -27,7 +27,7 @@ func newModelVoter(n *node, options Options) *voter.Voter {
 		n.metrics.votes.WithLabelValues(reason)
 	}
 	return voter.New(voter.Config{
-		LostSubjects: lostSamples.listSubjects(), SaveLostSubjects: lostSamples.saveSubjects,
+		LostSamples: lostSamples.listSamples(), SaveLostSamples: lostSamples.saveSamples,
 		Model:       options.Model,
 		Evaluator:   applyHook(options.Hooks.WrapEvaluator, voter.Evaluator(voter.ModelEvaluator{Model: options.Model})),
 		Disperser:   renewingDisperser{applyHook(options.Hooks.WrapDisperser, voter.Disperser(n.rationales)), n},

@@ -15,9 +15,12 @@ const (
 	drainPollInterval    = 50 * time.Millisecond
 )
 
+// isHanging reports whether the fixed claim is timing out. Any other outage may spare the open calls.
+func (q *Queue) isHanging() bool { return q.breaker.timeoutCount > 0 }
+
 // hasAwaitedCall reports whether a call for a ballot is open and can still be expected to answer.
 func (q *Queue) hasAwaitedCall(now time.Duration) bool {
-	if q.breaker.isOpen() {
+	if q.isHanging() {
 		return false
 	}
 	for _, open := range q.calls {
@@ -29,7 +32,8 @@ func (q *Queue) hasAwaitedCall(now time.Duration) bool {
 }
 
 // Drain waits until the open calls have ended and their votes are executed, so that a restart replaces no first answer.
-// It must precede Close, and returns early if ctx ends.
+// From its start, every call and vote that has not ended so is saved as a LostSample. It must precede Close,
+// and returns early if ctx ends.
 func (v *Voter) Drain(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, maxDrainDuration)
 	defer cancel()
@@ -41,7 +45,7 @@ func (v *Voter) Drain(ctx context.Context) {
 		if isBusy = v.queue.hasAwaitedCall(now); isBusy || !v.queue.isDraining {
 			v.queue.isDraining, lastCallTime = true, now
 		}
-		isBusy = isBusy || len(v.votes)+len(v.lateVotes) > 0 && now-lastCallTime < maxVoteDrainDuration
+		isBusy = isBusy || len(v.votes)+len(v.lateVotes)+len(v.deferredVotes) > 0 && now-lastCallTime < maxVoteDrainDuration
 	}
 	for v.updateQueue(pollState); isBusy && delay.Sleep(ctx, drainPollInterval); {
 		v.updateQueue(pollState)

@@ -13,19 +13,34 @@ import (
 // A denial is normally ordered within maxUnsavedDenialAge, so a healthy node saves none.
 const maxUnsavedDenialAge = time.Second
 
-// AddLostSubjects takes the subjects on which an earlier process may have lost a sample.
-func (q *Queue) AddLostSubjects(subjects []claim.Digest) {
-	for _, subject := range subjects {
-		q.releases.lostSubjects[subject] = struct{}{}
+// LostSample is a ballot whose first answer a process may have lost.
+type LostSample struct {
+	Subject claim.Digest
+	// PayoutCents is that of the first answer if that is known to be an approval, and otherwise 0. Only an approval of it can replace that answer.
+	PayoutCents int64
+}
+
+// AddLostSamples takes those of an earlier process.
+func (q *Queue) AddLostSamples(samples []LostSample) {
+	for _, sample := range samples {
+		if q.releases.lostSubjects[sample.Subject] = struct{}{}; sample.PayoutCents != 0 {
+			q.firstPayouts[sample.Subject] = sample.PayoutCents
+		}
 	}
 }
 
 // ListLostSubjects returns the owed and the released ballots with a suspected or confirmed loss, in no order.
-// It adds the overdue calls, because a restart would select against those slow samples.
+// It adds the overdue calls, because a restart would select against those slow samples, and during a drain all open calls.
 func (q *Queue) ListLostSubjects(now time.Duration) []claim.Digest {
 	subjects := slices.Collect(maps.Keys(q.releases.lostSubjects))
-	for _, id := range q.listOverdueCalls(now) {
-		subjects = append(subjects, q.calls[id].attempt.Subject)
+	callIDs := q.listOverdueCalls(now)
+	if q.isDraining && !q.isHanging() {
+		callIDs = slices.Collect(maps.Keys(q.calls))
+	}
+	for _, id := range callIDs {
+		if attempt := q.calls[id].attempt; attempt != nil {
+			subjects = append(subjects, attempt.Subject)
+		}
 	}
 	for suspect := range q.losses.suspects {
 		if q.losses.isSuspected(suspect) {
@@ -39,10 +54,9 @@ func (q *Queue) computeOverdueAge() time.Duration {
 	return max(q.limiter.expiry/2, convertSeconds(2*q.limiter.window.latency.value))
 }
 
-// isOverdue reports whether a call is old, and much later ones have passed it. A node that drains makes no much later call.
+// isOverdue reports whether a call is old, and much later ones have passed it.
 func (q *Queue) isOverdue(now time.Duration, open *task) bool {
-	passingDelay := q.losses.lastAnswerStart - open.permit.startTime
-	return now-open.permit.startTime > q.computeOverdueAge() && (passingDelay > q.limiter.expiry/4 || q.isDraining && passingDelay >= 0)
+	return now-open.permit.startTime > q.computeOverdueAge() && q.losses.lastAnswerStart-open.permit.startTime > q.limiter.expiry/4
 }
 
 // listOverdueCalls visits no other call in flight, because calls become overdue in the order of their IDs.
@@ -60,26 +74,29 @@ func (q *Queue) listOverdueCalls(now time.Duration) []CallID {
 	return losses.overdueCalls
 }
 
-// runSaver saves the lost subjects periodically, and once more after ctx has ended.
+// runSaver saves the lost samples periodically, and once more after ctx has ended.
 func (v *Voter) runSaver(ctx context.Context) {
 	for isRunning := true; isRunning; {
 		isRunning = delay.Sleep(ctx, delay.GetTimeToMultiple(refreshInterval))
-		if err := v.config.SaveLostSubjects(v.listLostSubjects()); err != nil {
+		if err := v.config.SaveLostSamples(v.listLostSamples()); err != nil {
 			v.monitor.failureLog.Do(func() { v.monitor.logger.Warn("saving the ballots with lost samples failed", "error", err) })
 		}
 	}
 }
 
-// listLostSubjects includes the finished ballots that a restart would draw again.
-func (v *Voter) listLostSubjects() []claim.Digest {
+// listLostSamples includes the finished ballots that a restart would draw again.
+func (v *Voter) listLostSamples() (samples []LostSample) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	now := time.Since(v.startTime)
-	subjects := v.queue.ListLostSubjects(now)
-	for _, pending := range slices.Concat(v.votes, v.lateVotes) {
-		if pending.verdict == claim.NoVerdict || pending.verdict == claim.Deny && now-pending.replyTime > maxUnsavedDenialAge {
-			subjects = append(subjects, pending.subject)
+	for _, subject := range v.queue.ListLostSubjects(now) {
+		samples = append(samples, LostSample{subject, v.queue.firstPayouts[subject]})
+	}
+	for _, pending := range slices.Concat(v.votes, v.lateVotes, v.deferredVotes) {
+		_, isReplacement := v.queue.firstPayouts[pending.subject]
+		if v.queue.isDraining || isReplacement || pending.verdict == claim.NoVerdict || pending.verdict == claim.Deny && now-pending.replyTime > maxUnsavedDenialAge {
+			samples = append(samples, LostSample{pending.subject, pending.payoutCents})
 		}
 	}
-	return subjects
+	return samples
 }

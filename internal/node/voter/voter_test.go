@@ -34,7 +34,7 @@ type fixture struct {
 	dispersedText atomic.Value
 	log           strings.Builder
 	votes         chan *wire.Vote
-	lostSubjects  []claim.Digest
+	lostSamples   []LostSample
 }
 
 func (f *fixture) Ask(ctx context.Context, call model.Call) (model.Reply, error) {
@@ -69,7 +69,7 @@ func newFixture(t *testing.T, reply string) *fixture {
 
 func (f *fixture) startVoter(t *testing.T) {
 	f.voter = New(Config{
-		LostSubjects: f.lostSubjects, SaveLostSubjects: func(subjects []claim.Digest) error { f.lostSubjects = subjects; return nil },
+		LostSamples: f.lostSamples, SaveLostSamples: func(samples []LostSample) error { f.lostSamples = samples; return nil },
 		Model: f, Evaluator: ModelEvaluator{Model: f}, Disperser: f, GetPolicy: checker.GetDefaultPolicy, Logger: slog.New(slog.NewTextHandler(&f.log, nil)),
 		Deliver: func(vote *wire.Vote) { f.votes <- vote },
 	})
@@ -188,6 +188,52 @@ func TestDrainVotesOnTheOpenCallsAndStartsNoOther(t *testing.T) {
 		require.Len(t, f.votes, 1)
 		require.EqualValues(t, 1, f.callCount.Load())
 		require.LessOrEqual(t, time.Since(startTime), time.Second+maxVoteDrainDuration, "no ledger executes the vote")
+	})
+}
+
+func TestStopReplacesNoOpenCallOrUnorderedVoteWithAnotherApproval(t *testing.T) {
+	const denial = `{"verdict":"deny","reason_codes":["EXCLUDED_PERIL"]}`
+	for name, test := range map[string]struct {
+		reply, expectedReason string
+		drainTimeout          time.Duration
+	}{
+		"open call":    {validReply, ReasonSampleLost, time.Second / 2},
+		"denial":       {denial, ReasonSampleLost, time.Hour},
+		"lower amount": {strings.Replace(validReply, "4,325", "1,000", 1), ReasonSampleLost, time.Hour},
+		"same amount":  {validReply, "", time.Hour},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t, test.reply)
+			// The tally has closed without this node, and its commit awaits the vote.
+			f.voter.config.HasLateVote = func(claim.Digest) bool { return true }
+			f.startBallot(f.attempt)
+			stopped := f.voter
+			defer time.AfterFunc(2100*time.Millisecond, func() { stopped.UpdateAdmission(closedLedger{}, 0) }).Stop()
+			ctx, cancel := context.WithTimeout(t.Context(), test.drainTimeout)
+			defer cancel()
+			f.voter.Drain(ctx)
+			f.voter.Close()
+			f.reply, f.votes = validReply, make(chan *wire.Vote, 1)
+			f.startVoter(t)
+			f.startBallot(f.attempt)
+			require.Equal(t, test.expectedReason, (<-f.votes).AbstentionReason, name)
+		})
+	}
+}
+
+func TestDrainEndsWithTheExecutionOfAVoteThatMissedItsTally(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const executionDelay = 2500 * time.Millisecond
+		f, startTime := newFixture(t, validReply), time.Now()
+		f.voter.config.HasLateVote = func(claim.Digest) bool { return time.Since(startTime) < executionDelay }
+		f.startBallot(f.attempt)
+		for _, delay := range []time.Duration{2100 * time.Millisecond, executionDelay} {
+			time.AfterFunc(delay, func() { f.voter.UpdateAdmission(closedLedger{}, 0) })
+		}
+		f.voter.Drain(t.Context())
+		require.WithinRange(t, time.Now(), startTime.Add(executionDelay), startTime.Add(executionDelay+drainPollInterval))
+		f.voter.Close()
+		require.Empty(t, f.lostSamples)
 	})
 }
 
