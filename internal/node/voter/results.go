@@ -180,9 +180,14 @@ func (q *Queue) startControls(now time.Duration) {
 			q.addControl()
 		}
 		q.losses.controlCount = controlRoundSize
-	} else if q.areNewCallsHanging(now) && q.limiter.callCount < q.limiter.computeSlotCount(now, livePriority) {
+	} else if (q.areNewCallsHanging(now) || q.areFirstCallsHanging(now)) && q.hasUnusedSlot(now) {
 		q.silenceControl = q.addControl()
 	}
+}
+
+// hasUnusedSlot is false if a live ballot will take the slot that a reply has just left.
+func (q *Queue) hasUnusedSlot(now time.Duration) bool {
+	return q.limiter.callCount+q.ready[livePriority].Len() < q.limiter.computeSlotCount(now, livePriority)
 }
 
 func (q *Queue) addControl() *task {

@@ -75,6 +75,11 @@ func (q *Queue) cancelTimedOutCall(now time.Duration, due *task) {
 	q.startCall(now, due)
 }
 
+// areFirstCallsHanging applies until a call ends. Those calls have initialTimeout, so a hang can end long before their timeouts.
+func (q *Queue) areFirstCallsHanging(now time.Duration) bool {
+	return q.losses.lastAnswerStart < 0 && q.breaker.failureStreak == 0 && convertSeconds(q.limiter.computeMeanAge(now)) > q.limiter.expiry
+}
+
 // areNewCallsHanging is true within about a fast answer's latency from the onset, while the older calls are still being answered.
 func (q *Queue) areNewCallsHanging(now time.Duration) bool {
 	maxStartTime := now - max(maxSampleDuration, convertSeconds(silenceFactor*q.latestAnswers.latency.value))
