@@ -219,6 +219,7 @@ func (d *Database) Sync() error {
 func (d *Database) Close() error {
 	d.stopFileCollector()
 	d.fileCollector.Wait()
+	d.values.idleFiles.closeFiles(0)
 	return d.describeError("close", d.engine.Close())
 }
 

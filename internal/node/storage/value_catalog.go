@@ -88,6 +88,7 @@ func (d *Database) removeObsoleteFiles(ctx context.Context, prefix byte) error {
 		if err := d.waitForDeletions(); err != nil {
 			return err
 		}
+		d.values.idleFiles.closeFiles(0) // An open file would keep its space.
 		if err := d.options.FileSystem.RemoveAll(d.values.getPath(obsolete.file)); err != nil {
 			return err
 		}

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
@@ -36,7 +37,8 @@ type valueLog struct {
 	directory  string
 	// heads holds the file that takes the next record of each key prefix. A process never appends to the
 	// files of an earlier one, so a torn record needs no repair. Database.commitMutex guards the map.
-	heads map[byte]*valueFileHead
+	heads     map[byte]*valueFileHead
+	idleFiles idleValueFiles
 
 	// syncMutex serializes syncRecords.
 	syncMutex    sync.Mutex
@@ -146,15 +148,25 @@ func (l *valueLog) readValue(reference valueReference) ([]byte, error) {
 		}
 	}
 	record := make([]byte, reference.length)
-	file, err := l.fileSystem.Open(l.getPath(reference.file))
-	if err == nil {
-		defer file.Close()
-		_, err = io.ReadFull(io.NewSectionReader(file, int64(reference.offset), int64(len(record))), record)
-	}
+	err := l.readRecord(reference, record)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		return nil, fmt.Errorf("%w: %s is missing or truncated", errCorruptValue, reference.file.getName())
 	} else if err != nil {
 		return nil, err
 	}
 	return reference.decodeRecord(record)
+}
+
+// readRecord fills record from the file of reference.
+func (l *valueLog) readRecord(reference valueReference, record []byte) (err error) {
+	file, found := l.idleFiles.takeFile(reference.file)
+	if !found {
+		file = openValueFile{id: reference.file, openTime: time.Now()}
+		if file.File, err = l.fileSystem.Open(l.getPath(reference.file)); err != nil {
+			return err
+		}
+	}
+	defer l.idleFiles.putFile(file)
+	_, err = io.ReadFull(io.NewSectionReader(file, int64(reference.offset), int64(len(record))), record)
+	return err
 }

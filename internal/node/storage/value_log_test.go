@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -221,4 +222,70 @@ func TestIncompleteCopyWithoutAValueFileDoesNotOpen(t *testing.T) {
 	_, err := Environment{FileSystem: disk}.OpenDirectory(testPath, testIdentity)
 	require.ErrorIs(t, err, ErrCorrupt)
 	require.ErrorContains(t, err, filepath.Base(path))
+}
+
+// openCountingFS counts the opened value files, and those that are still open.
+type openCountingFS struct {
+	vfs.FS
+	openedCount, openCount *atomic.Int64
+}
+
+type countedFile struct {
+	vfs.File
+	openCount *atomic.Int64
+}
+
+func (f openCountingFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.Open(name, options...)
+	if err != nil || filepath.Ext(name) != valueFileSuffix {
+		return file, err
+	}
+	f.openedCount.Add(1)
+	f.openCount.Add(1)
+	return countedFile{file, f.openCount}, nil
+}
+
+func (f countedFile) Close() error {
+	f.openCount.Add(-1)
+	return f.File.Close()
+}
+
+func TestReadsReuseAnOpenValueFileForABoundedTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := openCountingFS{vfs.NewMem(), new(atomic.Int64), new(atomic.Int64)}
+		directory := openTestDirectory(t, disk)
+		value := bytes.Repeat([]byte{1}, minLoggedValueBytes)
+		writeAndRead := func(key string) {
+			completeValueFiles(directory.database)
+			batch := directory.Store.NewBatch()
+			batch.Put([]byte(key), value)
+			require.NoError(t, errors.Join(batch.Commit(), directory.database.values.syncRecords()))
+			for range 10 {
+				stored, err := directory.Store.Get([]byte(key))
+				require.NoError(t, err)
+				require.Equal(t, value, stored)
+			}
+		}
+		const fileCount = 2 * maxIdleFileCount
+		for number := range fileCount {
+			writeAndRead(fmt.Sprintf("s%02d", number))
+		}
+		require.EqualValues(t, fileCount, disk.openedCount.Load())
+		require.EqualValues(t, maxIdleFileCount, disk.openCount.Load())
+
+		deleteRange(t, directory.Store, "s", "t")
+		time.Sleep(time.Second)
+		require.Empty(t, listStoreFiles(t, disk, valueFileSuffix))
+		require.Zero(t, disk.openCount.Load(), "a removed file keeps its space while it is open")
+
+		writeAndRead("s")
+		require.NoError(t, disk.Remove(listStoreFiles(t, disk, valueFileSuffix)[0]))
+		time.Sleep(maxFileReuseDuration)
+		_, err := directory.Store.Get([]byte("s"))
+		require.ErrorIs(t, err, kv.ErrUnreadableValue)
+
+		writeAndRead("s")
+		require.NoError(t, directory.Close())
+		require.Zero(t, disk.openCount.Load())
+	})
 }
