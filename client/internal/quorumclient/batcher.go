@@ -5,6 +5,13 @@ import (
 	"time"
 )
 
+// A batch that has gained minGrowthCount items in an interval waits for another, if it then takes maxGrowthDuration at
+// most. Callers that await their replies soon add no more items, so they lose one interval, and a single caller none.
+const (
+	minGrowthCount    = 2
+	maxGrowthDuration = 12 * time.Millisecond
+)
+
 // batcher groups items so that flush runs at most once per interval, or once per maxCount items.
 // An item that arrives after an idle interval is flushed at once. flush must not block.
 type batcher[Item any] struct {
@@ -16,6 +23,9 @@ type batcher[Item any] struct {
 	items []Item
 	// isCollecting holds from a flush until an interval has passed with no item.
 	isCollecting bool
+	// flushTime is that of the last flush, and previousCount the length of items at the start of the interval.
+	flushTime     time.Time
+	previousCount int
 }
 
 func newBatcher[Item any](getInterval func() time.Duration, maxCount int, flush func([]Item)) *batcher[Item] {
@@ -39,12 +49,18 @@ func (b *batcher[Item]) endInterval() {
 		b.mutex.Unlock()
 		return
 	}
+	if interval := b.getInterval(); len(b.items)-b.previousCount >= minGrowthCount && time.Since(b.flushTime)+interval <= maxGrowthDuration {
+		b.previousCount = len(b.items)
+		time.AfterFunc(interval, b.endInterval)
+		b.mutex.Unlock()
+		return
+	}
 	b.flushAndUnlock(true)
 }
 
 func (b *batcher[Item]) flushAndUnlock(startsInterval bool) {
 	items := b.items
-	b.items = nil
+	b.items, b.previousCount, b.flushTime = nil, 0, time.Now()
 	if startsInterval {
 		b.isCollecting = true
 		time.AfterFunc(b.getInterval(), b.endInterval)
