@@ -12,6 +12,7 @@ import (
 
 	"github.com/lorvane/quorate/internal/core/ledger/claimindex"
 	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/sim/memstore"
 	"github.com/lorvane/quorate/record"
 )
 
@@ -98,4 +99,26 @@ func (f *fixture) Lookup(claimID string) (*wire.ClaimState, error) {
 
 func (f *fixture) ReadAudit(recordIndex uint64) (*record.Audit, error) {
 	return f.GetView().ReadAudit(recordIndex)
+}
+
+func TestRepeatedLookupReadsNoRecordAndFollowsAnAmendment(t *testing.T) {
+	store := &readCountingStore{Store: memstore.New()}
+	f := newFixtureWithStore(t, Options{}, store)
+	var rowCounts []int
+	for _, claimID := range []string{"A", "A~1"} {
+		f.decideClaim(claimID, 1, approval)
+		_, err := f.SaveSnapshot(nil)
+		require.NoError(t, err)
+		for range 2 {
+			expected, err := f.newHistoryReader().ReadClaimState("A")
+			require.NoError(t, err)
+			view := f.GetView()
+			store.rowCount = 0
+			actual, err := view.Lookup("A")
+			require.NoError(t, err)
+			rowCounts = append(rowCounts, store.rowCount)
+			require.True(t, expected.EqualVT(actual), "A is %v; expected %v", actual, expected)
+		}
+	}
+	require.Equal(t, []int{2, 1, 1, 1}, rowCounts)
 }

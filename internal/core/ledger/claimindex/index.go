@@ -24,6 +24,8 @@ type Index struct {
 	log  recordlog.Reader
 	// shortRows holds the elements of changedRows that have a short form. An edit replaces a row by a copy, which has none.
 	shortRows map[*wire.ClaimRow]bool
+	// expansions serves only the Readers.
+	expansions *expansionCache
 	// changedRows holds the claim rows that have changed since the last CommitChanges.
 	changedRows        map[string]*wire.ClaimRow
 	reviewQueueJournal reviewQueueJournal
@@ -42,7 +44,7 @@ type Index struct {
 func Open(rows *rowstore.Store, log recordlog.Reader, replicaCount int, onRowChange func(claimID string)) *Index {
 	rows.Manifest.QueueLengths = append(rows.Manifest.QueueLengths, make([]uint64, len(reviewQueueCauses))...)[:len(reviewQueueCauses)]
 	return &Index{
-		log: log, shortRows: map[*wire.ClaimRow]bool{},
+		log: log, shortRows: map[*wire.ClaimRow]bool{}, expansions: newExpansionCache(),
 		rows: rows, changedRows: map[string]*wire.ClaimRow{}, reviewQueueJournal: reviewQueueJournal{firstRecordIndex: log.GetLogSize()}, onRowChange: onRowChange,
 		openCommits: newRowOverlay(rows.Store), openCommitTotals: cmp.Or(proto.CloneOf(rows.Manifest.OpenCommitTotals), newOpenCommitTotals(replicaCount)),
 	}
@@ -152,7 +154,7 @@ func (x *Index) ReadRow(claimID string) (*wire.ClaimRow, error) {
 	if row := x.changedRows[claimID]; row != nil {
 		return row, nil
 	}
-	return readStoredRow(x.rows.Store, x.log, claimID)
+	return readStoredRow(x.rows.Store, x.log, nil, claimID)
 }
 
 // editRow returns the row of claimID, and schedules it to be written with the next snapshot. The

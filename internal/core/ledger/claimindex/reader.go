@@ -18,6 +18,7 @@ var ErrStaleReader = errors.New("the view is older than the ledger's last snapsh
 type Reader struct {
 	store       kv.Store
 	log         recordlog.Reader
+	expansions  *expansionCache
 	logSize     uint64
 	queue       reviewQueueReader
 	openCommits rowOverlay
@@ -29,7 +30,7 @@ type Reader struct {
 // GetReader takes constant time. logSize is the number of records that the index covers.
 func (x *Index) GetReader(logSize uint64) Reader {
 	return Reader{
-		store: x.rows.Store, log: x.log, logSize: logSize, queue: reviewQueueReader{x.rows.Store, x.reviewQueueJournal, slices.Clone(x.rows.Manifest.QueueLengths)},
+		store: x.rows.Store, log: x.log, expansions: x.expansions, logSize: logSize, queue: reviewQueueReader{x.rows.Store, x.reviewQueueJournal, slices.Clone(x.rows.Manifest.QueueLengths)},
 		openCommits: x.openCommits.cloneOverlay(), rowVersion: x.rowVersion.Load(), currentRowVersion: &x.rowVersion,
 	}
 }
@@ -42,9 +43,9 @@ func (r Reader) checkRowVersion() error {
 	return nil
 }
 
-// ReadStoredRow returns the row of claimID as of the last CommitChanges, or nil.
+// ReadStoredRow returns the row of claimID as of the last CommitChanges, or nil. The caller must not modify it.
 func (r Reader) ReadStoredRow(claimID string) (*wire.ClaimRow, error) {
-	row, err := readStoredRow(r.store, r.log, claimID)
+	row, err := readStoredRow(r.store, r.log, r.expansions, claimID)
 	return row, cmp.Or(err, r.checkRowVersion())
 }
 
