@@ -32,6 +32,9 @@ type controller struct {
 	count, maxCount int
 	// meanCores is the moving average of the CPU time per second.
 	meanCores float64
+	// hasSpareProcessors is false while the process uses more than saturatedUsage of maxCount. Until then,
+	// a processor that a blocked system call holds for longer delays no goroutine.
+	hasSpareProcessors bool
 }
 
 // newController starts with all processors, for the replay at a start.
@@ -48,6 +51,7 @@ func (c *controller) addSample(usedCores float64) int {
 	}
 	c.count = max(min(c.count, int(math.Ceil(c.meanCores/minUsage))), int(math.Ceil(c.meanCores/maxUsage)), 1)
 	c.count = min(c.count, c.maxCount)
+	c.hasSpareProcessors = max(usedCores, c.meanCores) <= saturatedUsage*float64(c.maxCount)
 	return c.count
 }
 
@@ -56,13 +60,15 @@ func FollowLoad() {
 	c := newController(runtime.GOMAXPROCS(0))
 	for lastTime, lastCPUTime := time.Now(), measureCPUTime(); ; {
 		time.Sleep(delay.GetTimeToMultiple(sampleInterval))
-		now, cpuTime, previousCount := time.Now(), measureCPUTime(), c.count
+		now, cpuTime, previous := time.Now(), measureCPUTime(), *c
 		if now.Sub(lastTime) < sampleInterval/2 {
 			continue
 		}
-		if count := c.addSample(float64(cpuTime-lastCPUTime) / float64(now.Sub(lastTime))); count != previousCount {
+		if count := c.addSample(float64(cpuTime-lastCPUTime) / float64(now.Sub(lastTime))); count != previous.count {
 			runtime.GOMAXPROCS(min(max(count, minProcessorCount), c.maxCount))
-			setCoarseTimers(count < c.maxCount)
+		}
+		if c.hasSpareProcessors != previous.hasSpareProcessors {
+			setCoarseTimers(c.hasSpareProcessors)
 		}
 		lastTime, lastCPUTime = now, cpuTime
 	}

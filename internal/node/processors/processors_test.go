@@ -29,3 +29,15 @@ func TestProcessorCountFollowsTheLoad(t *testing.T) {
 		require.Equal(t, step.expectedCount, c.count, step.name)
 	}
 }
+
+func TestTimersStayCoarseUntilAllProcessorsAreSaturated(t *testing.T) {
+	c := newController(4)
+	for range 20 {
+		require.Equal(t, 4, c.addSample(1.7))
+		require.True(t, c.hasSpareProcessors)
+	}
+	c.addSample(3.5)
+	require.False(t, c.hasSpareProcessors)
+	c.addSample(1.7)
+	require.True(t, c.hasSpareProcessors)
+}
