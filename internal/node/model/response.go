@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -133,6 +134,7 @@ func readCompletion(response *http.Response, config *configuration) (c *completi
 		body, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes)) // The status suffices without a body.
 		return nil, errorBody(body)
 	}
+	growStack()
 	escapedText := buffers.Get().(*bytes.Buffer)
 	defer buffers.Put(escapedText)
 	escapedText.Reset()
@@ -155,6 +157,15 @@ func readCompletion(response *http.Response, config *configuration) (c *completi
 		return nil, newPartialReplyError(fmt.Errorf("%w: %.32q", ErrIncomplete, c.finishReason))
 	}
 	return c, err
+}
+
+// growStack extends the stack of a call's goroutine to what the JSON decoder and the checker need. The runtime would
+// otherwise copy it deep inside them, and the cost of a copy grows with the number of frames.
+//
+//go:noinline
+func growStack() {
+	var frame [8 << 10]byte
+	runtime.KeepAlive(&frame)
 }
 
 // unquoteText decodes a JSON string whose syntax has been checked, and may overwrite it. It copies the text between
