@@ -412,6 +412,10 @@ After its first session, which took the wrong payments, the lost data and sign-i
 - [A lost context probe made a working model unavailable](bugs/filler-probe-blocks-outage-probe.md)
 - [A finished long read was discarded with 503](bugs/final-token-check-reuses-expired-deadline.md)
 - [A stream that was cut in its first event counted as no sample](bugs/first-event-cut-is-no-loss.md)
+- [A clean stop let a node replace its first answers](bugs/stop-redraws-first-answers.md)
+- [A past outage canceled healthy denials](bugs/past-outage-cancels-denials.md)
+- [A request that was never sent counted as a lost sample](bugs/unsent-request-counts-as-lost.md)
+- [The control call for a hang took a ballot's slot, and missed a node's first calls](bugs/silence-control-regressions.md)
 - [An endpoint that alternated between errors and replies lost denials](bugs/flapping-endpoint-drops-dissent.md)
 - [A flipped bit in the last frame of the block log was read as a torn write](bugs/flipped-bit-read-as-torn-write.md)
 - [The repair of a fork discarded the chosen side too](bugs/fork-repair-discards-chosen-side.md)

@@ -25,11 +25,11 @@ Two biases remain: a kill or an outage hits slow samples more often, and an inte
 ## Design
 
 - **The fixed claim's failure excuses its own kind, unless an answered call ran between the two.** A timeout is a kind of its own. Only a fault that returns after answers excuses for 30 s.
-- **An outage excuses the other kinds only if it has spared no call in flight.** A later answer withdraws the excuse.
+- **An outage excuses the other kinds only if it has spared no call in flight.** A later answer withdraws the excuse. It [excuses no timeout](bugs/past-outage-cancels-denials.md) that the fixed claim has not had.
 - **A common cut excuses itself.** A sample ends its call after a random latency, which cannot make the ends denser than the starts. Consecutive cuts are excused if their density has a chance under 0.001. This replaces the rule that all open calls must fail.
 - **A timed-out call stays open** for eight times its timeout, unless that is excused or the model has `max_concurrency` or `request_timeout_ms`. This replaces the excuse by a slow control call.
 - **A control call starts once eight new calls are twice as old as the fast answers,** while the older ones are still being answered.
-- **SIGTERM waits for the open calls and their votes.** The node reports that it is behind, so no decision waits for it.
+- **SIGTERM waits for the open calls and their votes.** The node reports that it is behind, so no decision waits for it, and [saves whatever does not finish](bugs/stop-redraws-first-answers.md).
 - **`lost-samples.log` is appended to.** A save writes only the changes, and visits only the calls that have become overdue.
 
 ## Results

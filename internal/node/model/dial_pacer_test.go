@@ -6,6 +6,8 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -15,6 +17,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/test/bufconn"
+
+	"github.com/lorvane/quorate/checker"
 )
 
 // distantServer answers each request after callDuration, and each dial after dialDuration.
@@ -68,6 +72,30 @@ func TestFullConnectionsCauseFewDials(t *testing.T) {
 			s.sendRequests(t, 1, 0)
 			require.Less(t, s.sendRequests(t, 500, interval), callDuration+time.Second)
 			require.Less(t, s.dialCount.Load(), int32(50))
+		})
+	}
+}
+
+func TestFailureReportsItsWaitForAConnection(t *testing.T) {
+	for _, streamCount := range []int{0, 100} {
+		synctest.Test(t, func(t *testing.T) {
+			s := startDistantServer(t, streamCount)
+			path := filepath.Join(t.TempDir(), "model.json")
+			require.NoError(t, os.WriteFile(path, []byte(`{"version": 1, "base_url": "https://example.com", "model": "m", "prompt_version": "v1"}`), 0o600))
+			source, err := OpenReloadable(path, false)
+			require.NoError(t, err)
+			SetTransport(source, s.client.Transport)
+			call := Call{Claim: ProbeClaim, Policy: checker.GetDefaultPolicy()}
+			var failure *EndpointError
+			_, err = source.Ask(t.Context(), call)
+			require.ErrorAs(t, err, &failure, "the response is empty")
+			require.False(t, failure.IsUnsent)
+			require.Equal(t, dialDuration, failure.ConnectionDelay)
+			s.Close()
+			synctest.Wait()
+			_, err = source.Ask(t.Context(), call)
+			require.ErrorAs(t, err, &failure)
+			require.True(t, failure.IsUnsent)
 		})
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"slices"
 	"sync/atomic"
@@ -62,7 +63,7 @@ func (e *endpoint) requestCompletion(ctx context.Context, call Call) (reply Repl
 	}
 	reply.PromptDigest = instructions.digest[:]
 	request := chatRequest{instructions: instructions.text, userText: insertNonce(quoteClaim(call.Claim)), replySchema: instructions.replySchema}
-	response, err := e.postRequest(ctx, request)
+	response, err := e.postClaim(ctx, request)
 	if err != nil {
 		return reply, 0, err
 	}
@@ -89,6 +90,22 @@ func (e *endpoint) getPrompt(policy *checker.Policy) (*prompt, error) {
 	rendered, err := renderPrompt(e.template, policy)
 	e.lastPrompt.Store(rendered)
 	return rendered, err
+}
+
+// postClaim adds the wait for a connection to a failure. That of a padded prompt must lack it, because it can follow the reply to a claim.
+func (e *endpoint) postClaim(ctx context.Context, chat chatRequest) (*completion, error) {
+	startTime := time.Now()
+	// connectionDelay is negative during a wait. net/http waits again only if the server has not processed the request.
+	var connectionDelay atomic.Int64
+	decoded, err := e.postRequest(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GetConn: func(string) { connectionDelay.Store(-1) },
+		GotConn: func(httptrace.GotConnInfo) { connectionDelay.Store(int64(time.Since(startTime))) },
+	}), chat)
+	if failure, isFailure := errors.AsType[*EndpointError](err); isFailure {
+		delay := time.Duration(connectionDelay.Load())
+		failure.IsUnsent, failure.ConnectionDelay = delay < 0, max(0, delay)
+	}
+	return decoded, err
 }
 
 // postRequest returns the error of ctx if that has ended the request.

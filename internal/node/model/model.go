@@ -73,6 +73,9 @@ type EndpointError struct {
 	MayConcernClaim bool
 	// HasPartialReply is true if the model had begun its reply, or has ended it without any text.
 	HasPartialReply bool
+	// IsUnsent is true if the request has got no connection. Otherwise it has waited ConnectionDelay for one.
+	IsUnsent        bool
+	ConnectionDelay time.Duration
 	// mayConcernLength is true if a shorter prompt may be served.
 	mayConcernLength bool
 }

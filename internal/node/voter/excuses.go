@@ -63,9 +63,11 @@ type outage struct {
 	hasSparedCall bool
 }
 
-// explainsKinds takes the kinds of failure that calls have had during the outage.
+// explainsKinds takes the kinds of failure that calls have had during the outage. A timeout is the node's
+// own act, and may meet a healthy call, so only the fixed claim's timeout explains it.
 func (o *outage) explainsKinds(kinds lossKindSet) bool {
-	return !o.hasSparedCall || kinds&^o.kinds == 0
+	otherKinds := kinds &^ o.kinds
+	return otherKinds == 0 || !o.hasSparedCall && otherKinds&(1<<timedOutCall) == 0
 }
 
 // recordAnswer ignores an answer that may have been sent before the outage.

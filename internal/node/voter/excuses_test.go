@@ -156,6 +156,36 @@ func TestSlowdownCostsNoApprovalAndNoFirstAnswer(t *testing.T) {
 	require.Len(t, f.ballots, f.callCount-f.checkCount)
 }
 
+func TestOutageOfNewCallsCancelsNoRunningDenial(t *testing.T) {
+	f := newQueueFixture(model.CallSettings{}, second)
+	f.offerLiveLoad(11, 2*minute)
+	f.runFor(10 * second)
+	denial, onset := f.addBallot(Attempt{}), f.now+7*second
+	f.failCalls(35*second, errDenial, func(call Call) bool { return call.Attempt == denial.Attempt && !call.IsRetry })
+	f.failCalls(time.Millisecond, errOutage, func(Call) bool { return f.now >= onset && f.now < onset+4*second })
+	f.runFor(3 * minute)
+	require.Equal(t, claim.Deny, denial.verdict)
+	require.Zero(t, f.countBallots(isOwed)+f.countBallots(isAbstention))
+}
+
+func TestWaitForAConnectionLosesNoSample(t *testing.T) {
+	for _, test := range []struct {
+		failure *model.EndpointError
+		isLost  bool
+	}{
+		{&model.EndpointError{Cause: errOutage, IsUnsent: true}, false},
+		{&model.EndpointError{Cause: errOutage, ConnectionDelay: 2 * second}, false},
+		{&model.EndpointError{Cause: errOutage, ConnectionDelay: second}, true},
+	} {
+		f := newQueueFixture(model.CallSettings{}, second)
+		delayed := f.addBallot(Attempt{})
+		f.failCalls(2*second, test.failure, func(call Call) bool { return call.Attempt == delayed.Attempt && !call.IsRetry })
+		f.runFor(minute)
+		require.True(t, delayed.isCast)
+		require.Equal(t, test.isLost, delayed.isAbstention, "%+v", *test.failure)
+	}
+}
+
 func TestCallThatOutlastsADrainIsSavedForARestart(t *testing.T) {
 	f := newQueueFixture(model.CallSettings{}, 2*second)
 	slow := f.addBallot(Attempt{})

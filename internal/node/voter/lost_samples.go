@@ -37,8 +37,8 @@ const (
 // lossKindSet has one bit for each lossKind.
 type lossKindSet uint8
 
-// classifyLoss takes the cause of a call that has no answer, and whether it has lasted long enough for a sample.
-func classifyLoss(cause error, isLate bool) lossKind {
+// classifyLoss takes the cause of a call that has no answer, its duration, and the least time that a sample takes.
+func classifyLoss(cause error, duration, sampleDuration time.Duration) lossKind {
 	switch failure, isFailure := errors.AsType[*model.EndpointError](cause); {
 	case !isFailure:
 		return unusableReply
@@ -48,7 +48,7 @@ func classifyLoss(cause error, isLate bool) lossKind {
 		return refusedContent
 	case failure == errTimeout:
 		return timedOutCall
-	case isLate && !failure.IsRateLimited:
+	case !failure.IsUnsent && !failure.IsRateLimited && duration-failure.ConnectionDelay >= sampleDuration:
 		return lateError
 	}
 	return noLoss

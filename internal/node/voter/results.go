@@ -86,7 +86,7 @@ func (q *Queue) recordAnswer(now time.Duration, id CallID, answered *task) {
 }
 
 func (q *Queue) recordFailure(now time.Duration, failed *task, cause error) lossKind {
-	kind := classifyLoss(cause, now-failed.permit.startTime >= q.limiter.getMinSampleDuration())
+	kind := classifyLoss(cause, now-failed.permit.startTime, q.limiter.getMinSampleDuration())
 	if q.isCausedByPause(now, failed, kind) {
 		kind = noLoss
 	}
