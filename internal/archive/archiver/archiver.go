@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -78,6 +79,9 @@ type writer struct {
 	subtreeRoots  *lru.Cache[[2]uint64, [32]byte]
 	publisher     role
 	fence         *fencedBucket
+	// delegatedEnd is the complete cursor, or 0 after a failure of its step. The recent cursor leaves it the late ballots
+	// on earlier records, so that a backlog of them is read once and delays no new claim.
+	delegatedEnd *atomic.Uint64
 }
 
 // Run archives to the buckets that each committee's status names, until ctx ends. It logs, counts and retries every failure.
@@ -201,6 +205,7 @@ func (w *writer) openGeneration(ctx context.Context) error {
 
 // openBucket writes nothing. It returns the manifest of the cluster's generation.
 func (w *writer) openBucket(ctx context.Context) (manifest archive.Manifest, err error) {
+	w.delegatedEnd = new(atomic.Uint64)
 	if w.objects, err = w.OpenBucket(w.bucketName); err != nil {
 		return manifest, err
 	}

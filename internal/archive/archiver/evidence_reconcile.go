@@ -47,8 +47,9 @@ func (w *writer) listChangedIndexes(ctx context.Context, event *verify.Event) (i
 }
 
 // reconcileFollowUps adds late ballots to the slots of their decisions, and deletes the keys of erased histories.
-// The failure of one pack does not stop the others.
+// The failure of one pack does not stop the others. At depthRecent, it omits the late ballots on the records before delegatedEnd.
 func (w *writer) reconcileFollowUps(ctx context.Context, later followUps, depth editDepth, concurrency int) error {
+	delegatedEnd := w.delegatedEnd.Load()
 	indexesByPack, lateBallots := map[uint64][]uint64{}, map[uint64][]record.LateBallot{}
 	for _, event := range later {
 		if late := event.Record.LateBallots; late != nil {
@@ -61,13 +62,17 @@ func (w *writer) reconcileFollowUps(ctx context.Context, later followUps, depth 
 			return err
 		}
 		for _, index := range indexes {
-			indexesByPack[archive.GetBundleStart(index)] = append(indexesByPack[archive.GetBundleStart(index)], index)
+			if depth > depthRecent || event.Record.LateBallots == nil || index >= delegatedEnd {
+				indexesByPack[archive.GetBundleStart(index)] = append(indexesByPack[archive.GetBundleStart(index)], index)
+			}
 		}
 	}
 	var failure stepFailure
-	err := runLimited(ctx, concurrency, slices.Collect(maps.Values(indexesByPack)), func(ctx context.Context, indexes []uint64) error {
+	// An author casts its late ballots oldest first, so neighboring packs share their segments.
+	err := runLimited(ctx, concurrency, slices.Sorted(maps.Keys(indexesByPack)), func(ctx context.Context, packStart uint64) error {
+		indexes := indexesByPack[packStart]
 		_, _, err := w.editRange(ctx, slices.Min(indexes), slices.Max(indexes)+1, depth, func(edit *packEdit, events []*verify.Event) error {
-			edit.lateBallots = lateBallots
+			edit.lateBallots, edit.isFollowUp = lateBallots, true
 			return edit.updateSlots(ctx, slices.DeleteFunc(events, func(event *verify.Event) bool { return !slices.Contains(indexes, event.Certificate.Index) }))
 		})
 		failure.addError(w.skipCorruptIndex(err))

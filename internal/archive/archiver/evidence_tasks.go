@@ -102,6 +102,7 @@ func (t *evidenceTask) advanceCursor(ctx context.Context) error {
 	}
 	if !errors.Is(err, bucket.ErrConflict) {
 		t.failureCount++
+		t.reportCursor(step.storedIndex)
 	}
 	return t.recordOutcome(err)
 }
@@ -109,6 +110,12 @@ func (t *evidenceTask) advanceCursor(ctx context.Context) error {
 func (t *evidenceTask) reportCursor(nextIndex uint64) {
 	if t.setGauge(t.cursorName, nextIndex); t.cursorName != archive.RetentionCursor {
 		t.extents.setCursor(t.position, t.depth, nextIndex)
+	}
+	if t.cursorName == archive.CompleteCursor {
+		if t.failureCount > 0 {
+			nextIndex = 0
+		}
+		t.delegatedEnd.Store(nextIndex)
 	}
 }
 

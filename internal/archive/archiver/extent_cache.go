@@ -22,14 +22,13 @@ const (
 	maxSharedAge   = 10 * time.Minute
 )
 
-// extentKey identifies an extent by its record, and by what it is appended to.
+// extentKey identifies an extent by its record, and by what it is appended to. It suits every bucket even if the tally has changed since.
 type extentKey struct {
 	generation  uint32
 	recordIndex uint64
-	// The other fields are zero for the first extent of a slot, which suits every bucket even if the tally has changed since.
+	// The other fields are zero for the first extent of a slot.
 	storedBallots, storedRationales record.BallotSet
 	storedDigest                    claim.Digest
-	state                           client.AuditState
 }
 
 // sharedExtent is guarded by the mutex of the cache. Its part is nil once its content has been evicted.
@@ -99,7 +98,7 @@ func newExtentCache(source Source, committee, writerCount int, budget memoryBudg
 func (e *packEdit) getExtentKey(update *slotUpdate) extentKey {
 	key := extentKey{generation: e.generation, recordIndex: update.event.Certificate.Index}
 	if stored := update.slot; stored != nil {
-		key.storedBallots, key.storedRationales, key.storedDigest, key.state = stored.Ballots, stored.ListRationales(), stored.LateVotesDigest, update.state
+		key.storedBallots, key.storedRationales, key.storedDigest = stored.Ballots, stored.ListRationales(), stored.LateVotesDigest
 	}
 	return key
 }
@@ -146,11 +145,14 @@ func (c *extentCache) borrowExtents(ctx context.Context, edit *packEdit, updates
 	extents, own, ownUpdates, isLagging := c.reserveExtents(edit, updates, canDownload)
 	var results []encodedExtent
 	if len(ownUpdates) > 0 {
-		// A second pass over the log has its own queue, so that it does not delay the first. It has its own reader too,
+		// A second pass over the log and the late ballots have their own queue, so that they delay no new claim. The former has its own reader too,
 		// because a reader caches no reply that it has already supplied.
 		rationales, fetchSlots := c.rationales, c.fetchSlots
 		if isLagging {
 			rationales, fetchSlots = c.laggingRationales, c.laggingFetchSlots
+		}
+		if edit.isFollowUp {
+			fetchSlots = c.laggingFetchSlots
 		}
 		results = c.buildExtents(ctx, rationales, fetchSlots, ownUpdates)
 		c.finishBatch(own, results)

@@ -53,6 +53,8 @@ type packEdit struct {
 	logSize uint64
 	// lateBallots holds, by decision index, the ballots of the late_ballots records that the edit knows of.
 	lateBallots map[uint64][]record.LateBallot
+	// isFollowUp means that later records have caused the edit.
+	isFollowUp bool
 	// missingKeys holds the keys of the parts and policies that are known not to exist.
 	missingKeys map[string]bool
 

@@ -33,7 +33,7 @@ func newTestWriter(t *testing.T, source Source, objects bucket.Bucket) *writer {
 	require.NoError(t, err)
 	return &writer{
 		Options: Options{Source: source, Logger: slog.New(slog.DiscardHandler), EvidenceDelay: DefaultEvidenceDelay},
-		objects: objects, log: &archive.Log{}, subtreeRoots: subtreeRoots, extents: &extentCache{cursors: make([][depthComplete + 1]uint64, 1)},
+		objects: objects, delegatedEnd: new(atomic.Uint64), log: &archive.Log{}, subtreeRoots: subtreeRoots, extents: &extentCache{cursors: make([][depthComplete + 1]uint64, 1)},
 		recordCounts: prometheus.NewGaugeVec(prometheus.GaugeOpts{Name: "records"}, []string{"archive", "committee", "state"}),
 	}
 }

@@ -155,3 +155,43 @@ func TestALaggingBucketCopiesTheExtentsOfTheOtherUnlessTheyAreAltered(t *testing
 		require.Equal(t, index != 2, bytes.Equal(first.Slots[index].Extents[0].Key, c.openPack(1).Slots[index].Extents[0].Key), "record %d", index)
 	}
 }
+
+func TestALaggingBucketAppendsTheLateBallotsOfTheOtherWithoutAFetch(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	c := startDirectoryCluster(t, 2, 13)
+	for _, index := range []int{0, 4, 7, 10} {
+		c.StopNode(index)
+	}
+	submitClaims(t, c.Cluster, 0, claimCount)
+	c.runArchiver(c.NewClient(), allIntact)
+	source, isReachable := &countingSource{Client: c.NewClient()}, make(chan struct{})
+	stop := startArchiverWith(t, archiver.Options{Config: c.Config, Source: source, OpenBucket: func(url string) (bucket.Bucket, error) {
+		objects, err := bucket.Open(url)
+		return interceptedBucket{objects, func(ctx context.Context, _, key string) error {
+			switch {
+			case key == archive.GetCursorKey(0, 0, archive.ScrubCursor):
+				// A scrub shares no fetch.
+				<-ctx.Done()
+			case key == firstIndexKey && url == c.Config.Archives[1]:
+				select {
+				case <-isReachable:
+				case <-ctx.Done():
+				}
+			}
+			return ctx.Err()
+		}}, err
+	}})
+	waitForVotes := func(bucketIndex, voteCount int) {
+		waitUntilComplete(t, c.Cluster, c.buckets[bucketIndex], allIntact)
+		require.Eventually(t, func() bool { return countArchivedVotes(t, c.Cluster, c.buckets[bucketIndex]) == voteCount*claimCount }, time.Minute, 100*time.Millisecond)
+	}
+	c.StartNode(0)
+	waitForVotes(0, 10)
+	c.StartNode(4)
+	waitForVotes(0, 11)
+	require.EqualValues(t, 2*claimCount, source.bundleCount.Load())
+	close(isReachable)
+	waitForVotes(1, 11)
+	stop()
+	require.EqualValues(t, 2*claimCount, source.bundleCount.Load())
+}
