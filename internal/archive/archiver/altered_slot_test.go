@@ -21,7 +21,7 @@ import (
 )
 
 func (c *directoryCluster) changeFirstSlot(change func(*archive.Slot)) {
-	replaceObject(c.t, c.buckets[0], firstIndexKey, changeIndex(c.t, func(slots map[uint64]*archive.Slot) { change(slots[0]) }))
+	replaceObject(c.t, c.buckets[0], firstIndexKey, changeIndex(c.t, func(slots map[uint64]*archive.Slot) { change(getClaimSlot(slots, 0)) }))
 }
 
 func TestABallotMaskThatNamesAnAbsentReplicaIsRepairedWithoutALoss(t *testing.T) {
@@ -51,12 +51,12 @@ func TestASlotThatHasLostOneExtentKeepsTheKeysOfAll(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	c := startDirectoryCluster(t, 1, 13)
 	c.archiveLateVotes()
-	earlier := c.openPack(0).Slots[0].Extents
+	earlier := getClaimSlot(c.openPack(0).Slots, 0).Extents
 	require.Greater(t, len(earlier), 1)
 	c.changeFirstSlot(func(slot *archive.Slot) { slot.Extents[len(earlier)-1].Part = "absent" })
 	for range 2 {
 		c.runArchiver(evictedSource{c.NewClient()}, archive.EvidenceSummary{IntactCount: claimCount - 1, LostCount: 1})
-		current := c.openPack(0).Slots[0].ListAllExtents()
+		current := getClaimSlot(c.openPack(0).Slots, 0).ListAllExtents()
 		for _, extent := range earlier {
 			require.True(t, slices.ContainsFunc(current, func(listed archive.Extent) bool { return bytes.Equal(listed.Key, extent.Key) }))
 		}
@@ -67,14 +67,14 @@ func TestALateVoteThatWasRemovedFromTheOnlyCopyIsLost(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	c := startDirectoryCluster(t, 1, 13)
 	c.archiveLateVotes()
-	digest := c.openPack(0).Slots[0].LateVotesDigest
+	digest := getClaimSlot(c.openPack(0).Slots, 0).LateVotesDigest
 	c.rewriteFirstSlot(func(bundle *verify.AuditBundle) []*verify.AuditBundle {
 		bundle.Votes = slices.DeleteFunc(bundle.Votes, func(vote verify.AuditVote) bool { return vote.Late })
 		return []*verify.AuditBundle{bundle}
 	})
 	c.changeFirstSlot(func(slot *archive.Slot) { slot.LateVotesDigest = digest })
 	c.runArchiver(evictedSource{c.NewClient()}, archive.EvidenceSummary{IntactCount: claimCount - 1, LostCount: 1})
-	require.NotZero(t, c.openPack(0).Slots[0].LostVoters)
+	require.NotZero(t, getClaimSlot(c.openPack(0).Slots, 0).LostVoters)
 }
 
 // indexVersionBucket has one earlier version of the first index.

@@ -80,6 +80,9 @@ func TestTwoArchiversCopyThePastAndTheLiveLog(t *testing.T) {
 	submitClaims(t, c, 300, 300)
 	view := waitUntilArchived(t, c, objects, 600)
 	event, err := view.ReadRecord(t.Context(), 10)
+	if err == nil && event.Record.Usage != nil {
+		event, err = view.ReadRecord(t.Context(), 11)
+	}
 	require.NoError(t, err)
 	require.NotNil(t, event.Record.Decision)
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -126,6 +127,15 @@ func replaceObject(t *testing.T, objects bucket.Bucket, key string, change func(
 	return func() { replaceObject(t, objects, key, func([]byte) []byte { return original }) }
 }
 
+// getClaimIndex returns the record index of the slot with evidence at position. A usage record can precede any decision.
+func getClaimIndex(slots map[uint64]*archive.Slot, position int) uint64 {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(slots)), func(index uint64) bool { return slots[index].Absence == archive.NotApplicable })[position]
+}
+
+func getClaimSlot(slots map[uint64]*archive.Slot, position int) *archive.Slot {
+	return slots[getClaimIndex(slots, position)]
+}
+
 func changeIndex(t *testing.T, change func(map[uint64]*archive.Slot)) func([]byte) []byte {
 	return func(content []byte) []byte {
 		var index archive.Index
@@ -152,6 +162,7 @@ func TestVerifyNamesEachDamagedObjectAndTheScrubReplacesMissingOnes(t *testing.T
 	indexKey, partKey, policyKey := pack.GetIndexKey(), pack.GetPartKey(pack.ListParts()[0]), archive.GetPolicyKey(0, pack.Policies[0])
 	dictionaryKey := pack.GetPartKey(slices.Max(pack.ListParts()))
 	require.Contains(t, dictionaryKey, "dictionary")
+	changedIndex := getClaimIndex(pack.Slots, 5)
 	for _, damage := range []struct {
 		key, expected string
 		change        func([]byte) []byte
@@ -161,10 +172,14 @@ func TestVerifyNamesEachDamagedObjectAndTheScrubReplacesMissingOnes(t *testing.T
 		{dictionaryKey, "digest", func(content []byte) []byte { return content[8:] }},
 		{policyKey, "digest", func([]byte) []byte { return []byte("{}") }},
 		{indexKey, "corrupt", func(content []byte) []byte { return content[1:] }},
-		{indexKey, "stale", changeIndex(t, func(slots map[uint64]*archive.Slot) { delete(slots, 5) })},
-		{indexKey, "does not match", changeIndex(t, func(slots map[uint64]*archive.Slot) { slots[5].Extents = slots[6].Extents })},
-		{indexKey, "no record up to the checkpoint deletes", changeIndex(t, func(slots map[uint64]*archive.Slot) { slots[5].Extents, slots[5].Absence = nil, archive.Erased })},
-		{indexKey, "no record up to the checkpoint deletes", changeIndex(t, func(slots map[uint64]*archive.Slot) { slots[5].Extents, slots[5].Absence = nil, archive.Dropped })},
+		{indexKey, "stale", changeIndex(t, func(slots map[uint64]*archive.Slot) { delete(slots, changedIndex) })},
+		{indexKey, "does not match", changeIndex(t, func(slots map[uint64]*archive.Slot) { slots[changedIndex].Extents = getClaimSlot(slots, 6).Extents })},
+		{indexKey, "no record up to the checkpoint deletes", changeIndex(t, func(slots map[uint64]*archive.Slot) {
+			slots[changedIndex].Extents, slots[changedIndex].Absence = nil, archive.Erased
+		})},
+		{indexKey, "no record up to the checkpoint deletes", changeIndex(t, func(slots map[uint64]*archive.Slot) {
+			slots[changedIndex].Extents, slots[changedIndex].Absence = nil, archive.Dropped
+		})},
 	} {
 		undo := replaceObject(t, objects, damage.key, damage.change)
 		_, err := verifyEvidence(t, c, objects)
@@ -259,7 +274,7 @@ func TestErasureDeletesTheKeysOfOneHistory(t *testing.T) {
 
 	replaceObject(t, objects, "committee-0/evidence/000.json", changeIndex(t, func(slots map[uint64]*archive.Slot) {
 		erased := slots[resolved.Certificate.Index]
-		erased.Absence, erased.Extents = "", slices.Concat(slots[0].Extents, slots[1].Extents)
+		erased.Absence, erased.Extents = "", slices.Concat(getClaimSlot(slots, 0).Extents, getClaimSlot(slots, 1).Extents)
 	}))
 	_, err = verifyEvidence(t, c, objects)
 	require.ErrorContains(t, err, "holds the keys of claim "+erasedID)

@@ -104,8 +104,8 @@ func TestBothBucketsGetTheSameExtentsFromOneFetchAlthoughOneHangsAndFails(t *tes
 	stop()
 	require.Equal(t, bundleCount, source.bundleCount.Load())
 	first, second := c.openPack(0), c.openPack(1)
-	for index := range uint64(claimCount) {
-		require.Equal(t, first.Slots[index].Extents[0].Key, second.Slots[index].Extents[0].Key)
+	for position := range claimCount {
+		require.Equal(t, getClaimSlot(first.Slots, position).Extents[0].Key, getClaimSlot(second.Slots, position).Extents[0].Key)
 	}
 }
 
@@ -143,7 +143,7 @@ func TestALaggingBucketCopiesTheExtentsOfTheOtherUnlessTheyAreAltered(t *testing
 	submitClaims(t, c.Cluster, 0, claimCount)
 	waitUntilComplete(t, c.Cluster, c.buckets[0], allIntact)
 	first := c.openPack(0)
-	altered := first.Slots[2].Extents[0]
+	altered := getClaimSlot(first.Slots, 2).Extents[0]
 	replaceObject(t, c.buckets[0], first.GetPartKey(altered.Part), func(part []byte) []byte {
 		part[altered.Offset] ^= 1
 		return part
@@ -151,8 +151,8 @@ func TestALaggingBucketCopiesTheExtentsOfTheOtherUnlessTheyAreAltered(t *testing
 	close(isReachable)
 	waitUntilComplete(t, c.Cluster, c.buckets[1], allIntact)
 	stop()
-	for index := range uint64(claimCount) {
-		require.Equal(t, index != 2, bytes.Equal(first.Slots[index].Extents[0].Key, c.openPack(1).Slots[index].Extents[0].Key), "record %d", index)
+	for position := range claimCount {
+		require.Equal(t, position != 2, bytes.Equal(getClaimSlot(first.Slots, position).Extents[0].Key, getClaimSlot(c.openPack(1).Slots, position).Extents[0].Key), "claim %d", position)
 	}
 }
 

@@ -102,12 +102,13 @@ func (c *directoryCluster) moveParts() (restore func()) {
 	return func() { require.NoError(c.t, os.CopyFS(parts, os.DirFS(moved))) }
 }
 
-// rewriteFirstSlot gives record 0 the extents that change derives from its bundle, in a slot without the members of later releases.
+// rewriteFirstSlot gives the first claim the extents that change derives from its bundle, in a slot without the members of later releases.
 func (c *directoryCluster) rewriteFirstSlot(change func(*verify.AuditBundle) []*verify.AuditBundle) {
-	event, err := c.openView(0).ReadRecord(c.t.Context(), 0)
-	require.NoError(c.t, err)
 	pack := c.openPack(0)
-	bundle, err := pack.ReadAudit(c.t.Context(), 0, event.Certificate.Record)
+	index := getClaimIndex(pack.Slots, 0)
+	event, err := c.openView(0).ReadRecord(c.t.Context(), index)
+	require.NoError(c.t, err)
+	bundle, err := pack.ReadAudit(c.t.Context(), index, event.Certificate.Record)
 	require.NoError(c.t, err)
 	var (
 		part    []byte
@@ -122,7 +123,7 @@ func (c *directoryCluster) rewriteFirstSlot(change func(*verify.AuditBundle) []*
 	}
 	require.NoError(c.t, c.buckets[0].Put(c.t.Context(), pack.GetPartKey("rewritten"), part, bucket.Absent))
 	replaceObject(c.t, c.buckets[0], firstIndexKey, changeIndex(c.t, func(slots map[uint64]*archive.Slot) {
-		slots[0] = &archive.Slot{RecordHash: slots[0].RecordHash, Ballots: slots[0].Ballots, Extents: extents}
+		slots[index] = &archive.Slot{RecordHash: slots[index].RecordHash, Ballots: slots[index].Ballots, Extents: extents}
 	}))
 }
 
@@ -249,7 +250,7 @@ func TestTheScrubRepairsAlteredContentFromTheOtherBucket(t *testing.T) {
 	c := startDirectoryCluster(t, 2, 4)
 	c.archiveClaims()
 	pack := c.openPack(0)
-	replaceObject(t, c.buckets[0], pack.GetPartKey(pack.Slots[0].Extents[0].Part), func(content []byte) []byte { return content[:10] })
+	replaceObject(t, c.buckets[0], pack.GetPartKey(getClaimSlot(pack.Slots, 0).Extents[0].Part), func(content []byte) []byte { return content[:10] })
 	c.runArchiver(evictedSource{c.NewClient()}, allIntact)
 
 	c.rewriteFirstSlot(func(bundle *verify.AuditBundle) []*verify.AuditBundle {
@@ -268,11 +269,13 @@ func TestAnOversizedSlotFailsOnlyItselfAndIsRewritten(t *testing.T) {
 	c.archiveClaims()
 	replaceObject(t, c.buckets[0], firstIndexKey, changeIndex(t, func(slots map[uint64]*archive.Slot) {
 		unreadable := archive.Extent{Part: "absent", Length: 40 << 20, Key: make([]byte, 32)}
-		slots[0].Extents, slots[0].MissingRationales = append(slots[0].Extents, unreadable, unreadable, unreadable), nil
+		slot := getClaimSlot(slots, 0)
+		slot.Extents, slot.MissingRationales = append(slot.Extents, unreadable, unreadable, unreadable), nil
 	}))
-	event, err := c.openView(0).ReadRecord(t.Context(), 1)
+	index := getClaimIndex(c.openPack(0).Slots, 1)
+	event, err := c.openView(0).ReadRecord(t.Context(), index)
 	require.NoError(t, err)
-	_, err = c.openPack(0).ReadAudit(t.Context(), 1, event.Certificate.Record)
+	_, err = c.openPack(0).ReadAudit(t.Context(), index, event.Certificate.Record)
 	require.NoError(t, err)
 	c.runArchiver(evictedSource{c.NewClient()}, allIntact)
 }
