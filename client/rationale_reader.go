@@ -92,6 +92,13 @@ func (r *RationaleReader) FillRationales(ctx context.Context, votes []*verify.Au
 	return ctx.Err()
 }
 
+// HasSupplied reports whether the reader has recently supplied the rationale of vote. It does not cache such a
+// reply again, so a second pass over the same votes needs another reader.
+func (r *RationaleReader) HasSupplied(vote *verify.AuditVote) bool {
+	request := evidence.NewRationaleRequest(vote)
+	return request != nil && r.replies.IsUsed(replycache.SegmentID{Author: request.Author, Number: request.Segment}, [sha256.Size]byte(request.Digest))
+}
+
 // fillFromAuthor leaves each segment that a concurrent call is downloading to that call.
 func (r *RationaleReader) fillFromAuthor(ctx context.Context, pending []pendingRationale) error {
 	slices.SortFunc(pending, func(left, right pendingRationale) int { return cmp.Compare(left.segment.Number, right.segment.Number) })

@@ -102,3 +102,13 @@ func TestFalseIndexHidesNoReply(t *testing.T) {
 		})
 	}
 }
+
+func TestHasSuppliedReportsTheRepliesThatTheCacheRefuses(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newSegmentFixture(t, 1<<20, func([][32]byte) {})
+		supplied := f.fillVote(t, f.replies[0])
+		require.True(t, f.reader.HasSupplied(supplied))
+		require.False(t, f.reader.HasSupplied(f.fillVote(t, []byte("another reply"))))
+		require.False(t, f.reader.HasSupplied(&verify.AuditVote{}))
+	})
+}

@@ -124,6 +124,14 @@ func (c *Cache) MarkUsed(segment SegmentID, digest [32]byte) {
 	}
 }
 
+// IsUsed reports whether MarkUsed still keeps the reply that has digest out of the cache.
+func (c *Cache) IsUsed(segment SegmentID, digest [32]byte) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	key := replyKey{segment, DigestPrefix(digest[:])}
+	return c.used[key] || c.previouslyUsed[key]
+}
+
 // FindReply returns the reply that has digest, or a chunk that may hold it, or neither.
 func (c *Cache) FindReply(segment SegmentID, digest [32]byte) (*string, *Chunk) {
 	c.mutex.Lock()

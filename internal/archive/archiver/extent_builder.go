@@ -53,6 +53,9 @@ type extentBuilder struct {
 	rationaleBytes atomic.Int64
 }
 
+// rationaleFiller is client.RationaleReader.FillRationales.
+type rationaleFiller func(context.Context, []*verify.AuditVote) error
+
 // needsOnlyNodes reports whether the slot is absent, or is intact by its index and lacks votes of a closed tally.
 func (u *slotUpdate) needsOnlyNodes() bool {
 	slot := u.slot
@@ -68,7 +71,7 @@ func (u *slotUpdate) needsOnlyNodes() bool {
 }
 
 // buildExtents returns an extent for each of updates, which must pass needsOnlyNodes. It does not change them.
-func (b *extentBuilder) buildExtents(ctx context.Context, rationales *client.RationaleReader, updates []*slotUpdate) []encodedExtent {
+func (b *extentBuilder) buildExtents(ctx context.Context, fillRationales rationaleFiller, updates []*slotUpdate) []encodedExtent {
 	requests, extents := make([]client.AuditRequest, len(updates)), make([]encodedExtent, len(updates))
 	for position, update := range updates {
 		requests[position] = update.newAuditRequest()
@@ -88,7 +91,7 @@ func (b *extentBuilder) buildExtents(ctx context.Context, rationales *client.Rat
 	}
 	for first := 0; first < len(updates); {
 		end := first + countFillableRecords(votes[first:], cmp.Or(b.rationaleBytes.Load(), claim.MaxReplyBytes))
-		if err := b.fillAndEncode(ctx, rationales, updates[first:end], bundles[first:end], votes[first:end], extents[first:end]); err != nil {
+		if err := b.fillAndEncode(ctx, fillRationales, updates[first:end], bundles[first:end], votes[first:end], extents[first:end]); err != nil {
 			for position := end; position < len(updates); position++ {
 				extents[position].err = fmt.Errorf("fetch the rationales before record %d: %w", updates[position].event.Certificate.Index, err)
 			}
@@ -112,9 +115,9 @@ func countFillableRecords(votes [][]*verify.AuditVote, rationaleBytes int64) int
 
 // fillAndEncode fetches the rationales of votes, sets extents, and clears bundles and votes. It returns the failure of the fetch.
 func (b *extentBuilder) fillAndEncode(
-	ctx context.Context, rationales *client.RationaleReader, updates []*slotUpdate, bundles []*verify.AuditBundle, votes [][]*verify.AuditVote, extents []encodedExtent,
+	ctx context.Context, fillRationales rationaleFiller, updates []*slotUpdate, bundles []*verify.AuditBundle, votes [][]*verify.AuditVote, extents []encodedExtent,
 ) error {
-	err := rationales.FillRationales(ctx, slices.Concat(votes...))
+	err := fillRationales(ctx, slices.Concat(votes...))
 	if b.measureRationales(slices.Concat(votes...)); err != nil {
 		// The records whose rationales have arrived are stored, so that the next attempt has less to download.
 		for position, update := range updates {

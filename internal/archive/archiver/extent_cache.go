@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"cmp"
 	"context"
 	"runtime"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"github.com/lorvane/quorate/internal/archive"
 	"github.com/lorvane/quorate/internal/node/rationale/codec"
 	"github.com/lorvane/quorate/record"
+	"github.com/lorvane/quorate/verify"
 )
 
 const (
@@ -145,16 +147,16 @@ func (c *extentCache) borrowExtents(ctx context.Context, edit *packEdit, updates
 	extents, own, ownUpdates, isLagging := c.reserveExtents(edit, updates, canDownload)
 	var results []encodedExtent
 	if len(ownUpdates) > 0 {
-		// A second pass over the log and the late ballots have their own queue, so that they delay no new claim. The former has its own reader too,
-		// because a reader caches no reply that it has already supplied.
-		rationales, fetchSlots := c.rationales, c.fetchSlots
+		// A second pass over the log and the late ballots have their own queue, so that they delay no new claim. A second pass
+		// has its own reader too, because a reader caches no reply that it has already supplied.
+		fillRationales, fetchSlots := c.fillRationales, c.fetchSlots
 		if isLagging {
-			rationales, fetchSlots = c.laggingRationales, c.laggingFetchSlots
+			fillRationales, fetchSlots = c.laggingRationales.FillRationales, c.laggingFetchSlots
 		}
 		if edit.isFollowUp {
 			fetchSlots = c.laggingFetchSlots
 		}
-		results = c.buildExtents(ctx, rationales, fetchSlots, ownUpdates)
+		results = c.buildExtents(ctx, fillRationales, fetchSlots, ownUpdates)
 		c.finishBatch(own, results)
 	}
 	for _, extent := range extents {
@@ -174,6 +176,21 @@ func (c *extentCache) borrowExtents(ctx context.Context, edit *packEdit, updates
 		}
 	}
 	return borrowed, nil
+}
+
+// fillRationales leaves to the lagging reader what the first has supplied before, as for a bucket whose slots differ from the other's.
+// The first reader would download a segment again for each pack that has one of its replies.
+func (c *extentCache) fillRationales(ctx context.Context, votes []*verify.AuditVote) error {
+	var unread, repeated []*verify.AuditVote
+	for _, vote := range votes {
+		if c.rationales.HasSupplied(vote) {
+			repeated = append(repeated, vote)
+		} else {
+			unread = append(unread, vote)
+		}
+	}
+	// Each call marks the votes that it has not filled, so neither may be skipped.
+	return cmp.Or(c.rationales.FillRationales(ctx, unread), c.laggingRationales.FillRationales(ctx, repeated))
 }
 
 // reserveExtents lists the absent extents as those of own. isLagging means that the cursor of another writer has passed them.
@@ -206,12 +223,12 @@ func (c *extentCache) reserveExtents(edit *packEdit, updates []*slotUpdate, canD
 }
 
 // buildExtents starts the builds in the order of the calls, which keeps the replies that await their decisions few.
-func (c *extentCache) buildExtents(ctx context.Context, rationales *client.RationaleReader, fetchSlots *semaphore.Weighted, updates []*slotUpdate) []encodedExtent {
+func (c *extentCache) buildExtents(ctx context.Context, fillRationales rationaleFiller, fetchSlots *semaphore.Weighted, updates []*slotUpdate) []encodedExtent {
 	if err := fetchSlots.Acquire(ctx, 1); err != nil {
 		return slices.Repeat([]encodedExtent{{err: err}}, len(updates))
 	}
 	defer fetchSlots.Release(1)
-	return c.builder.buildExtents(ctx, rationales, updates)
+	return c.builder.buildExtents(ctx, fillRationales, updates)
 }
 
 func (c *extentCache) finishBatch(batch *extentBatch, results []encodedExtent) {
