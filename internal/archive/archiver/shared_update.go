@@ -33,12 +33,12 @@ func (c *extentChain) addExtent(extent *borrowedExtent) bool {
 	return stored == nil || slot.Ballots.Subtract(stored.Ballots) != record.BallotSet{}
 }
 
-// applySharedUpdates applies the updates of a cursor that need only the nodes, and returns the others. Their extents are
-// built once for all buckets, and no stored extent is read.
+// applySharedUpdates applies the updates of a cursor or a follow-up that need only the nodes, and returns the others. Their
+// extents are built once for all buckets, and no stored extent is read.
 func (e *packEdit) applySharedUpdates(ctx context.Context, updates []*slotUpdate) (remaining []*slotUpdate, _ error) {
 	var pending, finished []*extentChain
 	for _, update := range updates {
-		if e.depth <= depthComplete && update.needsOnlyNodes() && !e.prefersOtherBucket(ctx, update) {
+		if (e.depth <= depthComplete || e.isFollowUp && update.slot != nil) && update.needsOnlyNodes() && !e.prefersOtherBucket(ctx, update) {
 			pending = append(pending, &extentChain{update: update, next: *update})
 		} else {
 			remaining = append(remaining, update)
