@@ -46,7 +46,7 @@ func (c *Client) ReadPayments(ctx context.Context, cursor string, limit int) (Pa
 	return c.readTotalChanges(ctx, cursor, limit, record.Entry.GetOwedCents)
 }
 
-// RecordPaymentsCursor takes a payer's cursor during an outage, so that accept-loss refuses to void the payments before it.
+// RecordPaymentsCursor takes a payer's cursor during an outage, so that a restore refuses to void the payments before it.
 // ReadPayments does that itself. It ignores a malformed cursor.
 func (c *Client) RecordPaymentsCursor(cursor string) {
 	positions, _ := c.parseCursor(feedCursorFormat, cursor)

@@ -13,7 +13,7 @@ After its first session, which took the wrong payments, the lost data and sign-i
 |---|---|
 | [A lost denial is asked again](bugs/repeated-call-replaces-denial.md) beside the same fault or a kill | `disputecheck -resample-always` pays 6 to 11 of 660 disputed claims (16 and 17 before). [No rule can close the rest](lost-sample-evidence.md#the-two-requirements-conflict) without sending undisputed claims to a person. |
 | [A truncated prompt votes](bugs/truncated-prompt-votes.md) after a slight shrink | Partly fixed. One test that `11656d35` passed is an expected failure. |
-| [A restore voids payments](bugs/dropped-bucket-misses-the-move.md) if the dropped bucket is unreachable until then, every directory is older and no payer polls | No fix exists for that rest. A bucket that returns, a payer's cursor, and a gateway that has shown what an unmarked rehearsal voided now prevent it. |
+| [A restore voids payments](bugs/dropped-bucket-misses-the-move.md) if the dropped bucket is unreachable until then, every directory is older and no payer polls before the nodes start | No fix exists for that rest. A bucket that returns, a payer's cursor, and a gateway that has shown what an unmarked rehearsal voided now prevent it. |
 | [One bucket's writer removes up to f rationales](bugs/scrub-missed-altered-evidence.md) | It is reported while the earlier version exists. Afterwards nothing tells it from withholding. |
 | [A vote from the instant before a long partition loses its rationale](bugs/stale-segment-loses-rationale.md) | Fixed for the replies during the partition. Two designs for the rest are unbuilt. |
 | [New disks lack the entries below a lost one](bugs/lost-entry-stops-backfill.md) that at most f nodes hold | It needs more than f losses, and one attempt has failed. |

@@ -187,6 +187,8 @@ func (*executor) ExchangeHistory(*wire.HistoryReport) (*wire.HistoryState, error
 
 func (*executor) ConfirmClient([]byte) {}
 
+func (*executor) SetShownSize(uint64) {}
+
 func (*executor) EndorseLoss(*checkpoint.LossAcceptance) []byte { return nil }
 
 func (*executor) GetLossAcceptance() []byte { return nil }

@@ -25,6 +25,7 @@ type Replica interface {
 	HasLateVote(subject claim.Digest) bool
 	ExchangeHistory(report *wire.HistoryReport) (*wire.HistoryState, error)
 	ConfirmClient(clientKey []byte)
+	SetShownSize(size uint64)
 	EndorseLoss(acceptance *checkpoint.LossAcceptance) []byte
 	SetHostState(state replica.HostState)
 

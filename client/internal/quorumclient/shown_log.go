@@ -20,7 +20,7 @@ type shownLog struct {
 }
 
 // RecordPaymentsCursor takes the position in a payer's cursor before it is verified. If the client's directory comes from a
-// backup, only that cursor shows which payments were made. A false one can only make accept-loss refuse.
+// backup, only that cursor shows which payments were made. A false one can only halt a start from backups, and make accept-loss refuse.
 func (c *Committee) RecordPaymentsCursor(size uint64) {
 	if c.HasResponsiveQuorum() {
 		c.shown.cursorSize.Store(0)

@@ -70,6 +70,9 @@ func (e *executor) ExchangeHistory(report *wire.HistoryReport) (*wire.HistorySta
 // ConfirmClient tells the cold start that ExchangeHistory has found the checkpoints of clientKey in the log.
 func (e *executor) ConfirmClient(clientKey []byte) { e.forkDetector.ConfirmClient(clientKey) }
 
+// SetShownSize tells the cold start how many records the clients' payments feeds have covered; see forkdetection.Detector.SetShownSize.
+func (e *executor) SetShownSize(size uint64) { e.forkDetector.SetShownSize(size) }
+
 // EndorseLoss returns the replica's signature on acceptance, or nil; see forkdetection.Detector.EndorseLoss.
 // The host must save acceptance durably for Config.EndorsedLoss before it reveals the signature.
 func (e *executor) EndorseLoss(acceptance *checkpoint.LossAcceptance) []byte {

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -343,15 +344,7 @@ func TestPayersCursorRevealsAMoveThatNoDirectoryKnows(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	c := startArchivedCluster(t)
 	archivedSize, cursor := c.loseClusterAfterUnseenMove()
-	ctx, cancel := context.WithTimeout(c.ctx, time.Second)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.GatewayURL+"/v1/trial/payments?after="+cursor, nil)
-	require.NoError(t, err)
-	request.Header.Set("Authorization", "Bearer "+c.Token)
-	if response, err := http.DefaultClient.Do(request); err == nil {
-		require.NoError(t, response.Body.Close())
-		require.Equal(t, http.StatusServiceUnavailable, response.StatusCode)
-	}
+	c.presentCursorDuringOutage(cursor)
 
 	c.startNodes()
 	session := c.openSession()
@@ -376,4 +369,87 @@ func TestRestoreKeepsThePaymentsAfterAMoveThatNobodyReports(t *testing.T) {
 	archivedSize, _ := c.loseClusterAfterUnseenMove()
 	keptSize := c.restoreAndAcceptLoss()
 	knownissue.ExpectFailure(t, "dropped-bucket-misses-the-move.md", func(t testing.TB) { require.Equal(t, archivedSize, keptSize) })
+}
+
+// presentCursorDuringOutage sends one request for payments to the gateway, while the nodes are stopped.
+func (c *archivedCluster) presentCursorDuringOutage(cursor string) {
+	ctx, cancel := context.WithTimeout(c.ctx, time.Second)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.GatewayURL+"/v1/trial/payments?after="+cursor, nil)
+	require.NoError(c.t, err)
+	request.Header.Set("Authorization", "Bearer "+c.Token)
+	if response, err := http.DefaultClient.Do(request); err == nil {
+		require.NoError(c.t, response.Body.Close())
+		require.Equal(c.t, http.StatusServiceUnavailable, response.StatusCode)
+	}
+}
+
+// restoreDataBackupsAfterUnseenMove returns the cursor of a payer that has read records which only the new bucket holds.
+// The nodes and the gateway are stopped afterwards.
+func (c *archivedCluster) restoreDataBackupsAfterUnseenMove() (archivedSize uint64, cursor string) {
+	c.decideClaims(5)
+	c.archiveLog(0)
+	c.StopGateway()
+	c.stopNodes()
+	backups := map[string]string{c.Directory: ""}
+	for nodeIndex := range c.Nodes {
+		if path := c.GetDataDirectory(nodeIndex); !strings.HasPrefix(path, c.Directory) {
+			backups[path] = ""
+		}
+	}
+	for path := range backups {
+		backups[path] = filepath.Join(c.t.TempDir(), "backup")
+		require.NoError(c.t, exec.CommandContext(c.ctx, "cp", "-a", path, backups[path]).Run())
+	}
+	c.startNodes()
+	c.setArchive("file://" + c.t.TempDir())
+	c.decideClaims(5)
+	mount := renameDirectory(c.t, c.getFirstDirectory())
+	archivedSize = c.archiveLog(0).Checkpoint.Size
+	cursor = c.readPaymentsCursor(client.Options{Logger: c.logger}, archivedSize)
+	c.stopNodes()
+	mount()
+	for path, backup := range backups {
+		require.NoError(c.t, errors.Join(os.RemoveAll(path), os.Rename(backup, path)))
+	}
+	return archivedSize, cursor
+}
+
+// startPayer starts a client with the gateway's key that shows cursor to the nodes.
+func (c *archivedCluster) startPayer(cursor string) {
+	payer, err := client.New(c.Config, c.Gateway.Key, client.Options{Logger: c.logger})
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { _ = payer.Close() })
+	payer.RecordPaymentsCursor(cursor)
+}
+
+func TestPayersCursorHaltsAColdStartFromDataBackups(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	c := startArchivedCluster(t)
+	archivedSize, cursor := c.restoreDataBackupsAfterUnseenMove()
+	c.startPayer(cursor)
+	c.startNodes()
+	session := c.openSession()
+	require.Eventually(t, func() bool {
+		reports, err := session.Diagnose(c.ctx)
+		return err == nil && strings.Contains(reports[0].NextStep, "a payer's cursor")
+	}, 30*time.Second, 100*time.Millisecond)
+	c.requireRefusal(fmt.Sprintf("has shown the payments of %d records", archivedSize))
+}
+
+func TestFalseCursorDoesNotHaltAColdStartWithAQuorumOfIntactDisks(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	c := startArchivedCluster(t)
+	c.decideClaims(5)
+	archivedSize := c.archiveLog(0).Checkpoint.Size
+	cursor := c.readPaymentsCursor(client.Options{Logger: c.logger}, archivedSize)
+	c.stopNodes()
+	c.WipeNode(0)
+	c.startPayer(strings.Replace(cursor, fmt.Sprintf(".%d-", archivedSize), ".1000000-", 1))
+	c.startNodes()
+	for nodeIndex := range c.Nodes {
+		c.WaitUntilNodeReady(nodeIndex)
+	}
+	c.requireSameResults()
+	c.decideClaims(1)
 }

@@ -31,7 +31,8 @@ const (
 //
 //   - A quorum reports no restored disk. It includes an honest signer of every certificate.
 //   - More than f peers are running. They include an honest one, which has had one of these proofs.
-//   - All replicas have reported, and every client key and every bucket has shown its checkpoint.
+//   - All replicas have reported, and every client key and every bucket has shown its checkpoint,
+//     and no payer is known to have read beyond the log.
 //   - The admin has accepted the loss of any newer data.
 //
 // No timeout replaces them. The wait for the last peers is in addition, for a rollback that left no trace on the machines.
@@ -55,6 +56,8 @@ type coldStart struct {
 	haltedPeers replicaset.Set
 	// confirmedClientKeys holds the keys that have shown a checkpoint which the log includes.
 	confirmedClientKeys map[string]bool
+	// shownSize is the last argument of SetShownSize, and logSize is the size of the executed log.
+	shownSize, logSize uint64
 	// listUnreadBuckets may be nil.
 	listUnreadBuckets func() []string
 	// isLossAccepted is set once a loss acceptance that this incarnation has endorsed has taken effect.
@@ -140,6 +143,9 @@ func (c *coldStart) listAbsentParties(membership *cluster.Membership, clients le
 	}
 	if len(c.unprovenNote) > 0 {
 		absent = append(absent, "the unknown signers of witness.json")
+	}
+	if c.shownSize > c.logSize {
+		absent = append(absent, "the bucket of payments that a payer has read")
 	}
 	for _, client := range clients {
 		if !c.confirmedClientKeys[string(client.PublicKey)] {

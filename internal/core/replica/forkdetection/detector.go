@@ -157,6 +157,7 @@ func (d *Detector) AdvanceState(now time.Duration, certifiedSize uint64, recover
 	d.checkMissingRecords(now)
 	d.certificationProgress.ObserveSize(now, certifiedSize, certifiedSize < d.ledger.GetLogSize(), StallTimeout)
 	if !d.HasCompletedColdStart() {
+		d.coldStart.logSize = d.ledger.GetLogSize()
 		d.coldStart.advanceState(now, d.epochs.GetChain().GetMembership(), d.ledger.GetClients(), recoveryReporters, d.IsLogCurrent())
 	}
 }

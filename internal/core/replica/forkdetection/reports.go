@@ -85,6 +85,10 @@ func (d *Detector) ConfirmClient(clientKey []byte) {
 	}
 }
 
+// SetShownSize makes the payers an absent party of the cold start while the log has fewer than size records.
+// Nothing proves size, but absent parties matter only if neither a quorum has intact disks nor more than f peers are running.
+func (d *Detector) SetShownSize(size uint64) { d.coldStart.shownSize = size }
+
 // BuildReport includes both sides of a fork, so that the replicas on either side halt.
 // latestNote is the newest certified note of the executed log.
 func (d *Detector) BuildReport(latestNote []byte, isReady bool) *wire.HistoryReport {
