@@ -56,6 +56,31 @@ and it now leaves that pack alone. Its share of the lag was not measured by itse
 **Models of 100 s** (`scenarios/models/reasoning.yaml --rate 70 --duration 60s`, two directories) had a p99 lag of 18.5 s and took 1 GB. A run beside other tests on the same vCPUs had 48 s.
 They took 10 to 11 ms a claim, which includes three minutes of fixed costs and a second bundle for the late votes. The full 25,000 claims in flight were not run. They would exceed the reply cache, and a miss repeats a download.
 
+## A backlog of late ballots
+
+On 13 machines at 750 claims a second, a site returned after 50 s and cast 150,000 late ballots. Two minutes after the load, the complete cursor was at half of the log.
+The archiver downloaded 120 to 180 MB/s and uploaded 20, although the late replies are only 1.2 GB, which is 10 s of that link.
+
+| Cause | Change |
+|---|---|
+| An extent's key had the tally's state. The buckets read it at different times, so each built its own. The reply cache refuses a reply that it has supplied, so the second downloaded a segment again for each pack. | The key has only the stored slot, and a bucket appends the chain of extents that the other has built. If the slots differ, as after a restart, the repeated replies use the lagging reader. |
+| The packs were visited in the order of a map, so the cache needed the whole backlog. | They are visited in log order, as the authors vote. |
+| Both cursors applied every ballot. The recent one stopped until it had, and its fetches shared the queue of new claims. | It leaves to the complete cursor the ballots on records which that has passed, unless its last step failed. Follow-ups use the second queue. |
+| The read-back of one pack of `late_ballots` records read every named claim that had a newer vote. | Its follow-ups append as a cursor's do. |
+
+Thirteen nodes in one process had 2,500 claims with rationales of 4 KB and a model latency of 1.5 s. Four nodes returned 0.5 s apart, the buckets' requests took 40 and 240 ms, and the evidence scrub was blocked.
+These are two alternating pairs. The changes were not measured singly.
+
+| | Late votes | Segments, MB | Audits | States | Index writes | Seconds, with the votes and 5 s of quiet |
+|---|---|---|---|---|---|---|
+| Before | 7,695, 7,703 | 78.7, 75.5 | 6,758, 6,643 | 20,935, 21,820 | 466, 484 | 36, 35 |
+| After | 7,535, 7,544 | 13.8, 14.1 | 5,246, 4,458 | 11,688, 10,895 | 392, 367 | 33, 31 |
+
+With instant models and buckets of 40 and 80 ms, the buckets stayed in step, and only the states fell, by half.
+Real processes at 120 claims a second on five overloaded vCPUs showed little, because the nodes cast the ballots slowly and the read-back scrub dominated: 0.57 and 0.52 cores, in one run each.
+**None of these runs shows 1,500 late ballots a second.** A late vote still costs a whole audit without rationales, unless it shares one with another vote, and zstd without a dictionary.
+A backlog delays the complete cursor, and so the archiving of newer late votes.
+
 ## What remains
 
 - Decoding and encoding text are half of the time. Only replies that nodes compress singly, with the archive's dictionary, would avoid the encoding.
