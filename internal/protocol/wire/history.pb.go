@@ -126,7 +126,10 @@ type HistoryReport struct {
 	// The generation of the last checkpoint that the replica has signed.
 	SignedGeneration uint32 `protobuf:"varint,14,opt,name=signed_generation,json=signedGeneration,proto3" json:"signed_generation,omitempty"`
 	// A bit for each peer whose last reported log the replica has compared with its own, and found to be no prefix.
-	DivergedPeers uint64         `protobuf:"varint,15,opt,name=diverged_peers,json=divergedPeers,proto3" json:"diverged_peers,omitempty"`
+	DivergedPeers uint64 `protobuf:"varint,15,opt,name=diverged_peers,json=divergedPeers,proto3" json:"diverged_peers,omitempty"`
+	// From a replica whose log contradicts a shorter certified one: its own record at the last index of that log,
+	// with the proof in the tree of its largest checkpoint. The shorter side repeats it. Earlier releases omit it.
+	ForkProof     *LogRange      `protobuf:"bytes,16,opt,name=fork_proof,json=forkProof,proto3" json:"fork_proof,omitempty"`
 	VerifiedRange *VerifiedRange `protobuf:"bytes,31,opt,name=verified_range,json=verifiedRange,proto3" json:"verified_range,omitempty"`
 	// The sender is a client whose payments feed has covered this many records of the log of shown_generation.
 	ShownLogSize    uint64 `protobuf:"varint,40,opt,name=shown_log_size,json=shownLogSize,proto3" json:"shown_log_size,omitempty"`
@@ -270,6 +273,13 @@ func (x *HistoryReport) GetDivergedPeers() uint64 {
 		return x.DivergedPeers
 	}
 	return 0
+}
+
+func (x *HistoryReport) GetForkProof() *LogRange {
+	if x != nil {
+		return x.ForkProof
+	}
+	return nil
 }
 
 func (x *HistoryReport) GetVerifiedRange() *VerifiedRange {
@@ -740,7 +750,7 @@ var File_quorate_v1_history_proto protoreflect.FileDescriptor
 const file_quorate_v1_history_proto_rawDesc = "" +
 	"\n" +
 	"\x18quorate/v1/history.proto\x12\n" +
-	"quorate.v1\x1a\x17quorate/v1/bounds.proto\"\xe1\x06\n" +
+	"quorate.v1\x1a\x17quorate/v1/bounds.proto\x1a\x14quorate/v1/log.proto\"\x96\a\n" +
 	"\rHistoryReport\x12,\n" +
 	"\vcheckpoints\x18\x01 \x03(\fB\n" +
 	"\x88\xb5\x18\x80\x80\x02\x90\xb5\x18\x02R\vcheckpoints\x125\n" +
@@ -760,7 +770,9 @@ const file_quorate_v1_history_proto_rawDesc = "" +
 	"\x1bis_awaiting_loss_acceptance\x18\f \x01(\bR\x18isAwaitingLossAcceptance\x12%\n" +
 	"\x0elog_generation\x18\r \x01(\rR\rlogGeneration\x12+\n" +
 	"\x11signed_generation\x18\x0e \x01(\rR\x10signedGeneration\x12%\n" +
-	"\x0ediverged_peers\x18\x0f \x01(\x04R\rdivergedPeers\x12@\n" +
+	"\x0ediverged_peers\x18\x0f \x01(\x04R\rdivergedPeers\x123\n" +
+	"\n" +
+	"fork_proof\x18\x10 \x01(\v2\x14.quorate.v1.LogRangeR\tforkProof\x12@\n" +
 	"\x0everified_range\x18\x1f \x01(\v2\x19.quorate.v1.VerifiedRangeR\rverifiedRange\x12$\n" +
 	"\x0eshown_log_size\x18( \x01(\x04R\fshownLogSize\x12)\n" +
 	"\x10shown_generation\x18) \x01(\rR\x0fshownGeneration\x12&\n" +
@@ -838,17 +850,19 @@ var file_quorate_v1_history_proto_goTypes = []any{
 	(*RecordRange)(nil),   // 3: quorate.v1.RecordRange
 	(*HistoryState)(nil),  // 4: quorate.v1.HistoryState
 	(*BucketState)(nil),   // 5: quorate.v1.BucketState
+	(*LogRange)(nil),      // 6: quorate.v1.LogRange
 }
 var file_quorate_v1_history_proto_depIdxs = []int32{
-	2, // 0: quorate.v1.HistoryReport.verified_range:type_name -> quorate.v1.VerifiedRange
-	3, // 1: quorate.v1.VerifiedRange.later_ranges:type_name -> quorate.v1.RecordRange
-	5, // 2: quorate.v1.HistoryState.buckets:type_name -> quorate.v1.BucketState
-	0, // 3: quorate.v1.HistoryState.halt_cause:type_name -> quorate.v1.HaltCause
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	6, // 0: quorate.v1.HistoryReport.fork_proof:type_name -> quorate.v1.LogRange
+	2, // 1: quorate.v1.HistoryReport.verified_range:type_name -> quorate.v1.VerifiedRange
+	3, // 2: quorate.v1.VerifiedRange.later_ranges:type_name -> quorate.v1.RecordRange
+	5, // 3: quorate.v1.HistoryState.buckets:type_name -> quorate.v1.BucketState
+	0, // 4: quorate.v1.HistoryState.halt_cause:type_name -> quorate.v1.HaltCause
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_quorate_v1_history_proto_init() }
@@ -857,6 +871,7 @@ func file_quorate_v1_history_proto_init() {
 		return
 	}
 	file_quorate_v1_bounds_proto_init()
+	file_quorate_v1_log_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -83,6 +83,9 @@ func (this *HistoryReport) EqualVT(that *HistoryReport) bool {
 	if this.DivergedPeers != that.DivergedPeers {
 		return false
 	}
+	if !this.ForkProof.EqualVT(that.ForkProof) {
+		return false
+	}
 	if !this.VerifiedRange.EqualVT(that.VerifiedRange) {
 		return false
 	}
@@ -376,6 +379,18 @@ func (m *HistoryReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xfa
+	}
+	if m.ForkProof != nil {
+		size, err := m.ForkProof.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x82
 	}
 	if m.DivergedPeers != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DivergedPeers))
@@ -926,6 +941,10 @@ func (m *HistoryReport) SizeVT() (n int) {
 	}
 	if m.DivergedPeers != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DivergedPeers))
+	}
+	if m.ForkProof != nil {
+		l = m.ForkProof.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.VerifiedRange != nil {
 		l = m.VerifiedRange.SizeVT()
@@ -1496,6 +1515,42 @@ func (m *HistoryReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 16:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForkProof", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ForkProof == nil {
+				m.ForkProof = &LogRange{}
+			}
+			if err := m.ForkProof.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 31:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field VerifiedRange", wireType)
@@ -3023,6 +3078,42 @@ func (m *HistoryReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 16:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForkProof", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ForkProof == nil {
+				m.ForkProof = &LogRange{}
+			}
+			if err := m.ForkProof.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 31:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field VerifiedRange", wireType)

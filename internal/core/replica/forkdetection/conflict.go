@@ -34,17 +34,24 @@ type Conflict struct {
 	LossAcceptance      *checkpoint.LossAcceptance `json:"loss_acceptance,omitzero"`
 	StoredRecord        []byte                     `json:"stored_record,omitzero"`
 	ReplayedRecord      []byte                     `json:"replayed_record,omitzero"`
+
+	// ForkProof is the encoded wire.LogRange that proves the contradiction of a CertifiedCheckpoint with more records, if any.
+	ForkProof []byte `json:"fork_proof,omitzero"`
 }
 
 func (c *Conflict) Error() string { return c.Description }
 
 // HaltOnCheckpoint halts the replica, whose checkpoint local contradicts certified.
 func (d *Detector) HaltOnCheckpoint(local checkpoint.Checkpoint, certified checkpoint.Certified) {
-	d.haltOnConflict(&Conflict{
+	d.haltOnConflict(newCheckpointConflict(local, certified))
+}
+
+func newCheckpointConflict(local checkpoint.Checkpoint, certified checkpoint.Certified) *Conflict {
+	return &Conflict{
 		Description: fmt.Sprintf("a quorum has certified commit %d with %d records, which contradicts this node's commit %d with %d records; %s",
 			certified.CommitIndex, certified.Size, local.CommitIndex, local.Size, conflictInstruction),
 		LocalCheckpoint: string(local.FormatText()), CertifiedCheckpoint: string(certified.Note),
-	})
+	}
 }
 
 // haltOnConflict keeps the replica from signing and from answering clients, also after a restart.

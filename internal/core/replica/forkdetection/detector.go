@@ -44,7 +44,7 @@ type Detector struct {
 	lastRunTime time.Duration
 	// noteCheckChain is the last chain against which coldStart.unprovenNote was checked.
 	noteCheckChain *epochchain.Chain
-	// needsSync is set once a conflict, an epoch or a loss acceptance has been stored, until TakeSyncRequest.
+	// needsSync is set once a conflict, an epoch or a loss acceptance has been stored, or logProgress has stalled, until TakeSyncRequest.
 	needsSync bool
 }
 
@@ -175,7 +175,10 @@ func (d *Detector) checkMissingRecords(now time.Duration) {
 	hasHonestSupplier := suppliers.Count() > membership.GetFaultLimit()
 	// All signers of the checkpoint may be among the suppliers and the unreachable peers.
 	mayQuorumHoldRecords := (membership.GetVoters() &^ (reachable &^ suppliers).With(d.coldStart.self)).Count() >= membership.GetQuorum()
+	wasStalled := d.logProgress.IsStalled()
 	d.logProgress.ObserveSize(now, logSize, !d.IsLogCurrent() && !hasHonestSupplier && !mayQuorumHoldRecords, StallTimeout)
+	// A replica that signs no block never syncs the block log, which holds the note that halts it.
+	d.needsSync = d.needsSync || d.logProgress.IsStalled() && !wasStalled
 	d.isLogRefuted = (holders & d.peerLogs.refutingPeers).Count() > membership.GetFaultLimit()
 }
 

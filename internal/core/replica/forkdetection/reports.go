@@ -63,6 +63,7 @@ func (d *Detector) AdmitReport(now time.Duration, peer int, report *wire.History
 
 // RecordReport counts report for the cold start. One that cannot be verified does not count, because it may describe the newest data.
 func (d *Detector) RecordReport(peer int, report *wire.HistoryReport, proofError error, isApplied bool) {
+	d.checkForkProof(report.GetForkProof())
 	if isApplied && proofError == nil && d.peers.IsVoter(peer) {
 		d.coldStart.addReport(peer, report)
 		if delete(d.coldStart.inheritedGenerations, peer); d.hasOnlyAcceptedRecords(report) {
@@ -97,7 +98,7 @@ func (d *Detector) BuildReport(latestNote []byte, isReady bool) *wire.HistoryRep
 		LossAcceptance: d.epochs.GetChain().EncodedAcceptance, Epoch: d.epochs.GetChain().GetMembership().Epoch, IsStarting: !d.HasCompletedColdStart(),
 		IsDiskRestored: d.coldStart.isDiskRestored(), LogSize: own.Size, LogRoot: own.Root[:], PrefixPeers: uint64(d.peerLogs.prefixPeers),
 		IsAwaitingLossAcceptance: d.coldStart.problem != nil || errors.Is(d.GetProblem(), errLossEndorsed), LogGeneration: d.ledger.GetGeneration(),
-		SignedGeneration: d.getSignedGeneration(), DivergedPeers: uint64(d.peerLogs.divergedPeers),
+		SignedGeneration: d.getSignedGeneration(), DivergedPeers: uint64(d.peerLogs.divergedPeers), ForkProof: d.buildForkProof(),
 	}
 	switch conflict := d.guard.conflict; {
 	case conflict != nil && conflict.CertifiedCheckpoint == string(d.guard.largest.Note):
