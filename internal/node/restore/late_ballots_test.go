@@ -3,6 +3,7 @@ package restore_test
 import (
 	"context"
 	"errors"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -52,8 +53,21 @@ func TestRestoredReplicasVoteOnWaitingCommitsWithTheArchivedClaims(t *testing.T)
 		require.NoError(t, err)
 		c.StartNode(nodeIndex)
 	}
+	// The first nodes halt until the last one has reported, and accept-loss refuses a draft from a halt that has ended.
+	session := c.openSession()
+	require.Eventually(t, func() bool {
+		reports, err := session.Diagnose(c.ctx)
+		if err != nil {
+			return false
+		}
+		lacksRecords := true
+		for _, state := range reports[0].Nodes {
+			lacksRecords = lacksRecords && strings.Contains(state.Problem, "lacks certified records")
+		}
+		return reports[0].IsServing || lacksRecords
+	}, time.Minute, 100*time.Millisecond)
 	// The nodes need no acceptance if the snapshot has every record.
-	_, _, err := c.openSession().AcceptLoss(c.ctx, "")
+	_, _, err := session.AcceptLoss(c.ctx, "")
 	require.NoError(t, err)
 	require.Eventually(t, func() bool { return c.readStatus().Waiting.Count == 0 }, time.Minute, 100*time.Millisecond)
 }
