@@ -12,6 +12,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
 
 // Every writer holds the lock of earlier releases at once, so it excludes nobody, as on a network file system.
@@ -50,6 +52,20 @@ func TestPausedWriterNeitherBlocksAnotherNorWritesLate(t *testing.T) {
 	require.NoError(t, writeNewFile(pausedFile, []byte("old")))
 	require.NoError(t, objects.Put(t.Context(), "key", []byte("new"), Absent))
 	require.ErrorIs(t, os.Rename(pausedFile, objects.getPath("key")), os.ErrNotExist)
+}
+
+func TestPutDoesNotCreateARenamedRootAgain(t *testing.T) {
+	root := filepath.Join(t.TempDir(), "bucket")
+	require.NoError(t, os.Mkdir(root, 0o750))
+	objects, err := Open("file://" + root)
+	require.NoError(t, err)
+	require.NoError(t, objects.Put(t.Context(), "first", []byte("content"), Absent))
+	require.NoError(t, os.Rename(root, root+".renamed"))
+	err = objects.Put(t.Context(), "second", []byte("content"), Absent)
+	knownissue.ExpectFailure(t, "write-recreates-bucket-root.md", func(t testing.TB) {
+		assert.ErrorIs(t, err, ErrUnavailable)
+		assert.NoDirExists(t, root)
+	})
 }
 
 func TestCallOnAHungDirectoryEndsWithItsContext(t *testing.T) {

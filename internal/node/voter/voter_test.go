@@ -19,6 +19,7 @@ import (
 	"github.com/lorvane/quorate/internal/node/model"
 	"github.com/lorvane/quorate/internal/node/rationale/codec"
 	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
 
 const validReply = `{"verdict":"Approved","payout":"$4,325.00","reason_codes":["COVERED_LOSS"],"rationale":"text"}`
@@ -155,6 +156,42 @@ func TestDecidedClaimGetsItsVoteAfterAnOutageOfHours(t *testing.T) {
 		require.WithinRange(t, time.Now(), f.outageEndTime, f.outageEndTime.Add(10*time.Second))
 		synctest.Wait()
 		require.Contains(t, f.log.String(), errOutage.Error())
+	})
+}
+
+// Close without Drain saves what a crash would leave.
+func TestRestartReplacesNoUnorderedApprovalWithAHigherAmount(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, strings.Replace(validReply, "$4,325.00", "$1,000.00", 1))
+		f.startBallot(f.attempt)
+		firstVote := <-f.votes
+		require.EqualValues(t, 100000, firstVote.PayoutCents)
+		time.Sleep(10 * time.Second)
+		f.voter.Close()
+		f.reply, f.votes = validReply, make(chan *wire.Vote, 1)
+		f.startVoter(t)
+		f.startBallot(f.attempt)
+		secondVote := <-f.votes
+		knownissue.ExpectFailure(t, "crash-redraws-lower-amount.md", func(t testing.TB) {
+			require.LessOrEqual(t, secondVote.PayoutCents, firstVote.PayoutCents)
+		})
+	})
+}
+
+func TestDrainKeepsAnUnorderedApprovalWhoseSecondSampleDiffersSlightly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, validReply)
+		f.startBallot(f.attempt)
+		require.EqualValues(t, claim.Approve, (<-f.votes).Verdict)
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		f.voter.Drain(ctx)
+		f.voter.Close()
+		f.reply, f.votes = strings.Replace(validReply, "$4,325.00", "$4,320.00", 1), make(chan *wire.Vote, 1)
+		f.startVoter(t)
+		f.startBallot(f.attempt)
+		secondVote := <-f.votes
+		knownissue.ExpectFailure(t, "stop-after-stall-costs-approvals.md", func(t testing.TB) { require.Empty(t, secondVote.AbstentionReason) })
 	})
 }
 

@@ -1,0 +1,14 @@
+# An archiver ends a cold start before the payer's cursor arrives (open)
+
+**Found by** a model tester of [the third fix of a missed move](dropped-bucket-misses-the-move.md).
+
+**Symptom.** The archive moves away from an unreachable bucket, and every directory, with the nodes' data, is restored from an earlier backup. The gateway and the archiver run and the payer polls before the nodes start.
+In 5 of 20 starts every `/readyz` answered 200 and 100 paid claims were void. With the gateway paused for 3 s it was 3 of 3, and 0 of 3 with that pause and no archiver.
+
+**Cause.** The archiver shares the gateway's client key and has no cursor. Its report calls `ConfirmClient`, so the cold start can complete before the gateway reconnects, whose backoff is up to 500 ms.
+
+**Workaround.** [The runbook](../../docs/guides/runbooks.md#restore-the-whole-cluster) now starts the archivers only once the committee is serving. By the code, a second gateway with that key and no polling payer has the same effect as an archiver.
+
+**Untried fix.** An archiver's report confirms no key.
+
+**Test.** None. The tester reproduced it on real processes.
