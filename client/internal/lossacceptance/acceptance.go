@@ -25,6 +25,16 @@ import (
 // lossAcceptanceLifetime is the time that the admins have to sign and deliver a draft.
 const lossAcceptanceLifetime = 24 * time.Hour
 
+var errHaltEnded = errors.New("the committee is serving again, so no loss was accepted; delete any proposal")
+
+// hasHaltEnded reports whether a quorum serves a generation before that of draft, so that no quorum can endorse draft.
+// It requires states as well as notifications, because a node counts as responsive for some time after it has halted.
+func hasHaltEnded(c *quorumclient.Committee, draft *checkpoint.LossAcceptance, states []*wire.HistoryState) bool {
+	return c.HoldsForQuorum(func(n *quorumclient.Node) bool {
+		return n.IsResponsive() && n.Index < len(states) && states[n.Index] != nil && states[n.Index].Problem == ""
+	}) && c.GetGeneration() < draft.Generation
+}
+
 // describeDraftRefusal quotes the problem of the first halted node that can endorse no acceptance, or a node's rejection of the report.
 func describeDraftRefusal(states []*wire.HistoryState, callErrors []error) string {
 	for replica, state := range states {
@@ -134,6 +144,9 @@ func collectEndorsements(ctx context.Context, c *quorumclient.Committee, accepta
 		err := acceptance.VerifyEndorsements(signers.GetMembership())
 		if err == nil {
 			break
+		}
+		if hasHaltEnded(c, acceptance, states) {
+			return fmt.Errorf("%w; a node that has endorsed it stays halted, and its /readyz names the repair", errHaltEnded)
 		}
 		if c.Runtime.SleepUnlessClosed(ctx, quorumclient.WatchRetryInterval) != nil {
 			return fmt.Errorf("%w; check that the nodes are still halted, that their directories are writable, that their clocks are right "+

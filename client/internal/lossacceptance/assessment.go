@@ -60,7 +60,8 @@ func NewAssessment(states []*wire.HistoryState, weakQuorumSize int, keptSize uin
 	return a
 }
 
-// AssessDraft returns the assessment of draft by a quorum that has halted at its log. It waits for slow buckets.
+// AssessDraft returns the assessment of draft by a quorum that has halted at its log. It waits for slow buckets,
+// and fails if the halt ends.
 func AssessDraft(ctx context.Context, c *quorumclient.Committee, draft *checkpoint.LossAcceptance) (*Assessment, error) {
 	for voters := c.GetVoters(); c.GetGeneration() < draft.Generation; {
 		report := c.BuildTrustedReport()
@@ -71,6 +72,9 @@ func AssessDraft(ctx context.Context, c *quorumclient.Committee, draft *checkpoi
 		})
 		if assessment := NewAssessment(states, voters.WeakQuorumSize, draft.Size); len(holders) >= voters.Quorum && !assessment.isPending() {
 			return assessment, nil
+		}
+		if hasHaltEnded(c, draft, states) {
+			return nil, errHaltEnded
 		}
 		if err := c.Runtime.SleepUnlessClosed(ctx, quorumclient.HedgeDelay); err != nil {
 			return nil, fmt.Errorf("a quorum of halted nodes has not yet read the buckets; repeat the command with a longer --timeout: %w", err)
