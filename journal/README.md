@@ -427,6 +427,7 @@ After its first session, which took the wrong payments, the lost data and sign-i
 - [The shorter side of a fork forgot the fork at a restart](bugs/shorter-side-forgets-the-fork.md)
 - [A restore test ran accept-loss during a halt that was about to end](bugs/accept-loss-during-a-transient-halt.md)
 - [accept-loss waited for a halt that had ended](bugs/accept-loss-waits-on-an-ended-halt.md)
+- [A restore test copied two of the three stores that the owner named](bugs/test-copied-stores-of-a-partial-owner.md)
 - [Backups of format 1 could not be restored after a later key change](bugs/format-1-backup-after-a-key-change.md)
 - [A node with data of format 1 could not join migrated peers](bugs/format-1-node-never-joins.md)
 - [A record time in the future stopped the release timeout](bugs/future-time-stops-release-timeout.md)

@@ -12,7 +12,9 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -77,10 +79,29 @@ func TestRestoredClusterWritesNothingBeforeATakeover(t *testing.T) {
 	require.EqualValues(t, 1, c.archiveLog(1).Generation)
 }
 
+// recordAllStores runs an archiver until owner.json names the store of every node. Its first version needs only a quorum.
+func (c *archivedCluster) recordAllStores() {
+	source := c.NewClient()
+	defer source.Close()
+	ctx, cancel := context.WithCancel(c.ctx)
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer cancel()
+	running.Go(func() {
+		archiver.Run(ctx, archiver.Options{Config: c.Config, Source: snapshotFilter{source, true}, Logger: c.logger})
+	})
+	require.Eventually(c.t, func() bool {
+		owner, _, err := archive.ReadJSON[map[string]any](ctx, c.objects, "committee-0/owner.json")
+		storeIDs, _ := owner["store_ids"].(map[string]any)
+		return err == nil && len(storeIDs) == len(c.Nodes)
+	}, testTimeout, 50*time.Millisecond)
+}
+
 func TestCopiedClusterWritesNothingInTheSameGeneration(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	c := startArchivedCluster(t)
 	c.decideClaims(5)
+	c.recordAllStores()
 	c.archiveLog(0)
 	restartNodes := func(copiedCount int) {
 		for nodeIndex := range c.Nodes {
