@@ -1,5 +1,7 @@
 # The target load
 
+**[where-the-time-goes](where-the-time-goes.md) replaces the figures with an archive.**
+
 The target is 250 live claims, 500 bulk claims and 1,000 reads a second, through a gateway, with models behind HTTPS and the archive on.
 `scenarios/target/` has it, and `quorate bench --https-models` serves the models from another process.
 
