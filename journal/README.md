@@ -5,13 +5,15 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 
 ## State of the bug round
 
-After its first session, which took the wrong payments, the lost data and sign-in. [Known issues](../docs/known-issues.md) has a row for each open bug that this session worked on or found.
+After its second session. The first took the wrong payments, the lost data and sign-in, and the second the speed. [Known issues](../docs/known-issues.md) has a row for each open bug that they worked on or found.
 
 **Wrong answers and losses that remain**
 
 | Bug | State |
 |---|---|
 | [A lost denial is asked again](bugs/repeated-call-replaces-denial.md) beside the same fault or a kill | `disputecheck -resample-always` pays 6 to 11 of 660 disputed claims (16 and 17 before). [No rule can close the rest](lost-sample-evidence.md#the-two-requirements-conflict) without sending undisputed claims to a person. |
+| [A crash redraws a lower amount](bugs/crash-redraws-lower-amount.md) | Found last. Saving the reply itself is untried. |
+| [An archiver hides the payer's cursor from a restore](bugs/archiver-confirms-key-before-cursor.md), which then voids payments | Found last, in 5 of 20 starts. Only the runbook avoids it; the fix is untried. |
 | [A truncated prompt votes](bugs/truncated-prompt-votes.md) after a slight shrink | Partly fixed. One test that `11656d35` passed is an expected failure. |
 | [A restore voids payments](bugs/dropped-bucket-misses-the-move.md) if the dropped bucket is unreachable until then, every directory is older and no payer polls before the nodes start | No fix exists for that rest. A bucket that returns, a payer's cursor, and a gateway that has shown what an unmarked rehearsal voided now prevent it. |
 | [One bucket's writer removes up to f rationales](bugs/scrub-missed-altered-evidence.md) | It is reported while the earlier version exists. Afterwards nothing tells it from withholding. |
@@ -25,20 +27,27 @@ After its first session, which took the wrong payments, the lost data and sign-i
 - [A brief fault at several families sends undisputed claims to a person](bugs/brief-fault-costs-approvals.md) if it fails under about 20 calls of each node, or loses the requests of about a second.
 - [The settled share](first-answers-cost.md) falls from 95.7% to 95.1% on the recorded answers, by 14 points with 5% malformed replies, and by 44 in `rush`.
 - [A faulty replica can stop eviction](bugs/silent-holder-stops-eviction.md). Payments need nine readers of a bucket instead of five.
-- [The archive's lag](archive-slots.md) at 100 claims a second rose by 2.7 to 4.7 s, and the cause is not isolated.
+- [SIGTERM during a stall sends undisputed claims to a person](bugs/stop-after-stall-costs-approvals.md) if amounts vary: 56 of 150. This regression has an untried fix. A stop also takes up to a minute now.
+- Steady reads wait up to 10 ms longer, and an archiver may use 6 GiB instead of 3.
 - CSV refuses harmless IDs such as `case-12` without `id:`.
 
-**Cases.** Of the 91 reproductions that were run on `d2b31218`, 81 pass unchanged. archive-3, -10, -13, leads-7 and -13 pass as adapted copies, and endpoints-20 to -22 did on the build of their fix. archive-15 and leads-15 still fail, and were not worked on.
+**Speed.** [where-the-time-goes](where-the-time-goes.md#what-stands-in-the-way) has each miss and its obstacle: the nodes' CPU time, the healthy p99 across sites, five flat minutes on separate machines, 1,500 claims a second, and both drains at twice the load.
+
+**Cases.** The whole set has not run since the work on speed; limits-4, -5, -9 and faulty-9 pass on the builds of their fixes. Of the 91 reproductions that were run on `d2b31218`, 81 pass unchanged. archive-3, -10, -13, leads-7 and -13 pass as adapted copies, and endpoints-20 to -22 did on the build of their fix. archive-15 and leads-15 still fail, and were not worked on.
 
 **Not done**
 
-- Speed, the limits (many epochs, overload, memory, slow links), most of erasure, the Python payer, console-3 to -10, the alerts, and the repair of the earlier rounds' tests. Their rows of known issues and expected-failure tests are still missing.
+- The limits (many epochs, overload, memory, slow links), most of erasure, the Python payer, console-3 to -10, the alerts, and the repair of the earlier rounds' tests. Their rows of known issues and expected-failure tests are still missing.
 - On the last build, 20 losses of all disks kept all 6198 shown payments. Its last check of the whole archive did not run to its end. Of 2,000 seeds of the archive, one failed by an error of the model, and the range was not repeated. The 30-minute promise check has not run.
 - No second reader has checked the tests and scripts that changed after `1553cf72`, apart from those of `internal/cli/batch`. No tester has tried the wait after a removal.
-- `docs/performance.md` still has the figures of version 5, except the settled share. `docs/` is about 100 words over its limit.
+- The 20 losses of all disks and the 2,000 seeds have not run since the archiver and the read-back were redesigned. No tester has tried the last change of `accept-loss`.
+- `docs/performance.md` still has the figures of version 5, except the settled share and the target load. `docs/` is slightly over its limit.
 
 **Leads that nobody has run**
 
+- `endpoints/load-with-endpoint-faults.mjs` logged 3 and 7 abstentions after the last fixes of lost samples, and none in one run before. `disputecheck` paid 17 of 660 disputed claims in one run that its oracle accepted; nobody has checked which waivers or timeouts they name.
+- Tiles that are deleted beside a surviving `upload.json`; a dropped bucket after an accepted loss; a damaged policy behind the nodes' cache; cached rows across a restore; a fork among mixed versions.
+- `TestByzantineLagKeepsTheWaitBounded` passes at 11.97 s of 12, and other seeds give up to 12.5 s. The payments feed may page only 100 finalizations a second if all nodes are distant.
 - An excluded node stays at half of its shard rebuild. One run with liars and partitions had 14 flags that were not checked, probably because its checker took the liars for honest.
 - 3% to 4% of bulk claims abort when live ones saturate the models. `diagnose` has no `--lost-bucket`.
 
