@@ -104,13 +104,22 @@ The host disturbed the first runs of the first two rows. One claim of all runs w
 | `ddb24797` | A sliding window of packs, no quadratic copy, and a scrub that avoids the newest pack | 8.46, 8.49, 8.46 | 15, 14, 15 | 4.2, 4.0, 3.9 | 29.0, 29.1, 28.7 |
 | `c335b3e4` | Rotating readers, and [paced late ballots](late-ballot-pacing.md) | 8.47, 8.43, 8.48 | 14, 15, 14 | 3.9, 3.7, 3.7 | 28.5, 27.3, 27.6 |
 
-FINALBENCH
+All changes together, for 60 s with an `eviction_delay` of 30 s, in three alternating pairs. No claim was refused.
+
+| Build | p99 (s) | p99 of the archive's lag (s) | Archiver, ms a claim | Nodes, ms a claim |
+|---|---|---|---|---|
+| `61b2c117` | 11.92, 8.71, 8.69 | 118, 85, 87 | 31.8, 18.5, 19.6 | 53.1, 39.6, 40.0 |
+| `dd0dbf9a` | 8.31, 8.32, 8.32 | 13.8, 14.7, 13.3 | 3.8, 3.7, 3.7 | 24.0, 23.7, 23.6 |
+| `dd0dbf9a`, once for 300 s | 8.39 | 14.5 | 3.9 | 25.6 |
+
+That long run was flat: the largest directory stayed between 1,225 and 1,388 MiB from 60 s on, the machine was about 90% busy, and the first bucket verified with all 222,492 claims.
+An earlier one, of `d410963b`, was flat too, with a p99 of 8.90 s and 28.5 ms on a machine that was 96% busy.
 
 ## What stands in the way
 
 | Goal | Measured | Obstacle |
 |---|---|---|
-| 20 ms of the nodes' CPU time a claim | NODEMS on one machine, and 29 on separate ones | Without any archiver, separate machines took 20.4 ms. [Five decodings of each rationale](read-back.md#what-stands-in-the-way) add about 8, and need another proof. [The rest of the profile is flat](node-cpu.md). |
+| 20 ms of the nodes' CPU time a claim | 24 to 26 on one machine, and 29 on separate ones | Without any archiver, separate machines took 20.4 ms. [Five decodings of each rationale](read-back.md#what-stands-in-the-way) add about 8, and need another proof. [The rest of the profile is flat](node-cpu.md). |
 | 9 s across sites | 9.4 s without an archiver, and 9.8 to 11.7 s with eviction | The overhead is 0.9 s on quiet links, against [a limit of 0.52](wait-across-sites.md). That work showed no gain at full size. The read-back takes processors from decisions, and a node that lags by seconds is awaited. Steal was not separated from either. |
 | 1,500 claims a second | 900 to 1,000 on one machine (`d410963b`), and 920 on set D | The nodes' processors are full first: 74% to 92% on set D. At 26 ms a claim, 1,500 need 39 of the 52 vCPUs, before the overlay's 5 and steal. Each bucket would send 800 MB/s. |
 | 200,000 late ballots at twice the load | After 70 s without a site, its nodes voted 700 to 1,300 times a second beside the load, including the live votes, and up to 1,560 after it. The backlog took 180 s. | They were voting again only 30 to 45 s after its end. The pace yields to the delay of a node's own votes, and the slowest of the four fell to 50 a second. |
