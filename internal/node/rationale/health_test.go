@@ -131,17 +131,22 @@ func TestScanCountsLostAndAtRiskSegments(t *testing.T) {
 
 func TestSegmentThatThePeersHaveEvictedIsNotLost(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		committee := newTestCommittee(t, 4)
-		committee.startReplicas(0, 1, 2)
-		// No holder has a shard of either segment.
-		committee.voted = []savedText{{locator: codec.Locator{Segment: 1}}, {locator: codec.Locator{Segment: 5}}}
-		for holder, cutoff := range []int64{100, 3, 3} {
-			committee.replicas[holder].SetLedgerState(clusterview.LedgerState{RetentionHorizon: time.Unix(0, cutoff)})
-		}
-		committee.startReplicas(3)
-		require.Equal(t, repair.Redundancy{LostCount: 1}, committee.waitForVerifiedRedundancy(3).Redundancy, "f holders cannot hide a loss")
-	})
+	// The scan needs the answers of only two of the three peers, so each of them is the faulty one in turn.
+	for round := range 12 {
+		synctest.Test(t, func(t *testing.T) {
+			committee := newTestCommittee(t, 4)
+			committee.startReplicas(0, 1, 2)
+			// No holder has a shard of either segment.
+			committee.voted = []savedText{{locator: codec.Locator{Segment: 1}}, {locator: codec.Locator{Segment: 5}}}
+			cutoffs := []int64{3, 3, 3}
+			cutoffs[round%len(cutoffs)] = 100
+			for holder, cutoff := range cutoffs {
+				committee.replicas[holder].SetLedgerState(clusterview.LedgerState{RetentionHorizon: time.Unix(0, cutoff)})
+			}
+			committee.startReplicas(3)
+			require.Equal(t, repair.Redundancy{LostCount: 1}, committee.waitForVerifiedRedundancy(3).Redundancy, "f holders cannot hide a loss")
+		})
+	}
 }
 
 func TestRetentionErasesFewExpiredShardsOfALargeFile(t *testing.T) {
