@@ -39,7 +39,9 @@ After its second session. The first took the wrong payments, the lost data and s
 
 - The limits (many epochs, overload, memory, slow links), most of erasure, the Python payer, console-3 to -10, the alerts, and the repair of the earlier rounds' tests. Their rows of known issues and expected-failure tests are still missing.
 - On the last build, 20 losses of all disks kept all 6198 shown payments. Its last check of the whole archive did not run to its end. Of 2,000 seeds of the archive, one failed by an error of the model, and the range was not repeated. The 30-minute promise check has not run.
-- No second reader has checked the tests and scripts that changed after `1553cf72`, apart from those of `internal/cli/batch`. No tester has tried the wait after a removal.
+- No second reader has checked the tests and scripts that changed between `1553cf72` and `7fd15ee8`, apart from those of `internal/cli/batch`, nor the change to `TestSegmentThatThePeersHaveEvictedIsNotLost`.
+- Four rows of the known issues have no expected-failure test. The deployment guide calls SIGKILL safe, although it can redraw an answer. No tester has tried the fork proof among mixed versions, or the fixes of CSV IDs.
+- No tester has tried the wait after a removal.
 - The 20 losses of all disks and the 2,000 seeds have not run since the archiver and the read-back were redesigned. No tester has tried the last change of `accept-loss`.
 - `docs/performance.md` still has the figures of version 5, except the settled share and the target load. `docs/` is slightly over its limit.
 
