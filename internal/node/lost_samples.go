@@ -4,11 +4,12 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/config/deployment"
-	"github.com/lorvane/quorate/internal/node/voter"
 )
 
 const (
@@ -16,8 +17,8 @@ const (
 	lostSampleLifetime = 30 * 24 * time.Hour
 	// The file is rewritten once it has maxObsoleteLineCount lines more than twice its entries.
 	maxObsoleteLineCount = 16384
-	// A line has a subject, its payout and the Unix time of its entry, or removedTime if it removes that entry.
-	lostSampleLineFormat = "%s %d %d\n"
+	// A line has a subject and the Unix time of its entry, or removedTime if it removes that entry.
+	lostSampleLineFormat = "%s %d\n"
 	removedTime          = 0
 )
 
@@ -26,15 +27,14 @@ type lostSamplesFile struct {
 	directory string
 	entries   map[claim.Digest]lostSampleEntry
 	lineCount int
-	// saveCount numbers the calls of saveSamples.
+	// saveCount numbers the calls of saveSubjects.
 	saveCount uint64
 	// canAppend is true if the file has the entries and ends with a whole line. isStale is true after a failed write.
 	canAppend, isStale bool
 }
 
 type lostSampleEntry struct {
-	payoutCents int64
-	unixTime    int64
+	unixTime int64
 	// saveCount is that of the last call that has listed the subject.
 	saveCount uint64
 }
@@ -50,7 +50,7 @@ func readLostSamples(directory string) (*lostSamplesFile, error) {
 			subject claim.Digest
 			entry   lostSampleEntry
 		)
-		if _, err := fmt.Sscanf(string(line), lostSampleLineFormat, &text, &entry.payoutCents, &entry.unixTime); err != nil || subject.UnmarshalText(text) != nil {
+		if _, err := fmt.Sscanf(string(line), lostSampleLineFormat, &text, &entry.unixTime); err != nil || subject.UnmarshalText(text) != nil {
 			invalidCount++
 		} else if time.Since(time.Unix(entry.unixTime, 0)) > lostSampleLifetime {
 			delete(file.entries, subject)
@@ -64,29 +64,24 @@ func readLostSamples(directory string) (*lostSamplesFile, error) {
 	return file, err
 }
 
-func (f *lostSamplesFile) listSamples() (samples []voter.LostSample) {
-	for subject, entry := range f.entries {
-		samples = append(samples, voter.LostSample{Subject: subject, PayoutCents: entry.payoutCents})
-	}
-	return samples
-}
+func (f *lostSamplesFile) listSubjects() []claim.Digest { return slices.Collect(maps.Keys(f.entries)) }
 
-// saveSamples takes all samples in any order, and writes their difference from the previous ones.
-func (f *lostSamplesFile) saveSamples(samples []voter.LostSample) (err error) {
+// saveSubjects takes all subjects in any order, and writes their difference from the previous ones.
+func (f *lostSamplesFile) saveSubjects(subjects []claim.Digest) (err error) {
 	var lines []byte
 	f.saveCount++
-	for _, sample := range samples {
-		entry, isSaved := f.entries[sample.Subject]
-		if !isSaved || entry.payoutCents != sample.PayoutCents {
-			entry.payoutCents, entry.unixTime = sample.PayoutCents, time.Now().Unix()
-			lines = fmt.Appendf(lines, lostSampleLineFormat, sample.Subject, entry.payoutCents, entry.unixTime)
+	for _, subject := range subjects {
+		entry, isSaved := f.entries[subject]
+		if !isSaved {
+			entry.unixTime = time.Now().Unix()
+			lines = fmt.Appendf(lines, lostSampleLineFormat, subject, entry.unixTime)
 		}
-		f.entries[sample.Subject] = lostSampleEntry{entry.payoutCents, entry.unixTime, f.saveCount}
+		f.entries[subject] = lostSampleEntry{entry.unixTime, f.saveCount}
 	}
 	for subject, entry := range f.entries {
 		if entry.saveCount != f.saveCount {
 			delete(f.entries, subject)
-			lines = fmt.Appendf(lines, lostSampleLineFormat, subject, 0, removedTime)
+			lines = fmt.Appendf(lines, lostSampleLineFormat, subject, removedTime)
 		}
 	}
 	if lines == nil && !f.isStale {
@@ -104,7 +99,7 @@ func (f *lostSamplesFile) saveSamples(samples []voter.LostSample) (err error) {
 func (f *lostSamplesFile) rewriteFile() error {
 	var lines []byte
 	for subject, entry := range f.entries {
-		lines = fmt.Appendf(lines, lostSampleLineFormat, subject, entry.payoutCents, entry.unixTime)
+		lines = fmt.Appendf(lines, lostSampleLineFormat, subject, entry.unixTime)
 	}
 	f.lineCount = len(f.entries)
 	return deployment.ReplaceNodeLog(f.directory, deployment.LostSamplesFileName, lines)

@@ -10,7 +10,6 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/config/deployment"
-	"github.com/lorvane/quorate/internal/node/voter"
 )
 
 func openLostSamples(t testing.TB, directory string) *lostSamplesFile {
@@ -19,9 +18,9 @@ func openLostSamples(t testing.TB, directory string) *lostSamplesFile {
 	return file
 }
 
-func buildSamples(firstIndex, count int) (samples []voter.LostSample) {
+func buildSamples(firstIndex, count int) (samples []claim.Digest) {
 	for index := firstIndex; index < firstIndex+count; index++ {
-		samples = append(samples, voter.LostSample{Subject: claim.Digest{byte(index), byte(index >> 8), byte(index >> 16)}})
+		samples = append(samples, claim.Digest{byte(index), byte(index >> 8), byte(index >> 16)})
 	}
 	return samples
 }
@@ -29,16 +28,8 @@ func buildSamples(firstIndex, count int) (samples []voter.LostSample) {
 func TestLostSamplesOutlastARestartUntilTheirLifetimeEnds(t *testing.T) {
 	expired, recent, written := claim.Digest{1}, claim.Digest{2}, openLostSamples(t, t.TempDir())
 	written.entries[expired] = lostSampleEntry{unixTime: time.Now().Add(-lostSampleLifetime - time.Hour).Unix()}
-	require.NoError(t, written.saveSamples([]voter.LostSample{{Subject: expired}, {Subject: recent}}))
-	require.Equal(t, []voter.LostSample{{Subject: recent}}, openLostSamples(t, written.directory).listSamples())
-}
-
-func TestPayoutOfALostSampleIsSavedOnceItIsKnown(t *testing.T) {
-	written, samples := openLostSamples(t, t.TempDir()), buildSamples(0, 2)
-	require.NoError(t, written.saveSamples(samples))
-	samples[0].PayoutCents = 100_000
-	require.NoError(t, written.saveSamples(samples))
-	require.ElementsMatch(t, samples, openLostSamples(t, written.directory).listSamples())
+	require.NoError(t, written.saveSubjects([]claim.Digest{expired, recent}))
+	require.Equal(t, []claim.Digest{recent}, openLostSamples(t, written.directory).listSubjects())
 }
 
 func TestSavingLostSamplesWritesOnlyTheirChanges(t *testing.T) {
@@ -46,7 +37,7 @@ func TestSavingLostSamplesWritesOnlyTheirChanges(t *testing.T) {
 	written, rewriteCount := openLostSamples(t, t.TempDir()), 0
 	var previous os.FileInfo
 	for index := range saveCount {
-		require.NoError(t, written.saveSamples(buildSamples(index*changeCount, subjectCount)))
+		require.NoError(t, written.saveSubjects(buildSamples(index*changeCount, subjectCount)))
 		current, err := os.Stat(filepath.Join(written.directory, deployment.LostSamplesFileName))
 		require.NoError(t, err)
 		if previous != nil && os.SameFile(previous, current) {
@@ -57,27 +48,27 @@ func TestSavingLostSamplesWritesOnlyTheirChanges(t *testing.T) {
 		previous = current
 	}
 	require.Equal(t, 3, rewriteCount)
-	require.ElementsMatch(t, buildSamples((saveCount-1)*changeCount, subjectCount), openLostSamples(t, written.directory).listSamples())
+	require.ElementsMatch(t, buildSamples((saveCount-1)*changeCount, subjectCount), openLostSamples(t, written.directory).listSubjects())
 }
 
 func TestInterruptedAppendLosesNoSavedLostSample(t *testing.T) {
 	directory, subjects := t.TempDir(), buildSamples(0, 3)
-	require.NoError(t, openLostSamples(t, directory).saveSamples(subjects[:2]))
+	require.NoError(t, openLostSamples(t, directory).saveSubjects(subjects[:2]))
 	// The beginning of this line would be a valid entry that has expired.
-	require.NoError(t, deployment.AppendNodeLog(directory, deployment.LostSamplesFileName, []byte(subjects[0].Subject.String()+" 0 17")))
+	require.NoError(t, deployment.AppendNodeLog(directory, deployment.LostSamplesFileName, []byte(subjects[0].String()+" 17")))
 	restarted := openLostSamples(t, directory)
-	require.ElementsMatch(t, subjects[:2], restarted.listSamples())
-	require.NoError(t, restarted.saveSamples(subjects))
-	require.ElementsMatch(t, subjects, openLostSamples(t, directory).listSamples())
+	require.ElementsMatch(t, subjects[:2], restarted.listSubjects())
+	require.NoError(t, restarted.saveSubjects(subjects))
+	require.ElementsMatch(t, subjects, openLostSamples(t, directory).listSubjects())
 }
 
 func TestFailedSaveOfLostSamplesIsRepeated(t *testing.T) {
 	written, subjects := openLostSamples(t, t.TempDir()), buildSamples(0, 2)
-	require.NoError(t, written.saveSamples(subjects[:1]))
+	require.NoError(t, written.saveSubjects(subjects[:1]))
 	require.NoError(t, os.Remove(filepath.Join(written.directory, deployment.LostSamplesFileName)))
-	require.Error(t, written.saveSamples(subjects))
-	require.NoError(t, written.saveSamples(subjects))
-	require.ElementsMatch(t, subjects, openLostSamples(t, written.directory).listSamples())
+	require.Error(t, written.saveSubjects(subjects))
+	require.NoError(t, written.saveSubjects(subjects))
+	require.ElementsMatch(t, subjects, openLostSamples(t, written.directory).listSubjects())
 }
 
 func BenchmarkSaveLostSamples(b *testing.B) {
@@ -85,6 +76,6 @@ func BenchmarkSaveLostSamples(b *testing.B) {
 	written, subjects, index := openLostSamples(b, b.TempDir()), buildSamples(0, 2*subjectCount), 0
 	for b.Loop() {
 		index = (index + changeCount) % subjectCount
-		require.NoError(b, written.saveSamples(subjects[index:index+subjectCount]))
+		require.NoError(b, written.saveSubjects(subjects[index:index+subjectCount]))
 	}
 }

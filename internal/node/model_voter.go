@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
+	"path/filepath"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -11,11 +12,15 @@ import (
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/voting"
+	"github.com/lorvane/quorate/internal/node/answerstore"
 	"github.com/lorvane/quorate/internal/node/voter"
 )
 
 // The claims of one request are read from the archive within archivedClaimsTimeout, archivedClaimConcurrency at a time.
 const archivedClaimsTimeout, archivedClaimConcurrency = 30 * time.Second, 16
+
+// answersDirectoryName is the subdirectory of the data directory for the answers whose votes are not ordered.
+const answersDirectoryName = "answers"
 
 // newModelVoter connects the ledger's requests for ballots to the node's model.
 func newModelVoter(n *node, options Options) *voter.Voter {
@@ -23,11 +28,15 @@ func newModelVoter(n *node, options Options) *voter.Voter {
 	if err != nil {
 		n.logger.Error("some ballots with lost samples are unknown, so they will be drawn again", "error", err)
 	}
+	answers, err := answerstore.Open(n.disk.FileSystem, filepath.Join(n.dataDirectory, answersDirectoryName))
+	if err != nil {
+		n.logger.Error("some saved answers are unreadable, so their ballots cannot approve", "error", err)
+	}
 	for _, reason := range voter.ListAbstentionReasons() {
 		n.metrics.votes.WithLabelValues(reason)
 	}
 	return voter.New(voter.Config{
-		LostSamples: lostSamples.listSamples(), SaveLostSamples: lostSamples.saveSamples,
+		LostSubjects: lostSamples.listSubjects(), SaveLostSubjects: lostSamples.saveSubjects, Answers: answers,
 		Model:       options.Model,
 		Evaluator:   applyHook(options.Hooks.WrapEvaluator, voter.Evaluator(voter.ModelEvaluator{Model: options.Model})),
 		Disperser:   renewingDisperser{applyHook(options.Hooks.WrapDisperser, voter.Disperser(n.rationales)), n},

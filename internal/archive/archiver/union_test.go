@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"maps"
 	"os"
 	"path/filepath"
 	"strings"
@@ -347,7 +348,10 @@ func TestNoLossIsRecordedWhileTheOtherBucketFails(t *testing.T) {
 		return next >= claimCount && failureCount.Load() > 6
 	}, time.Minute, 100*time.Millisecond)
 	stop()
-	require.Len(t, c.openPack(0).Slots, 1)
+	// A ballot that follows its commit adds a finalization, whose slot needs no source.
+	slots := c.openPack(0).Slots
+	maps.DeleteFunc(slots, func(_ uint64, slot *archive.Slot) bool { return slot.Absence == archive.NotApplicable })
+	require.Len(t, slots, 1)
 	c.runArchiver(evictedSource{c.NewClient()}, allIntact)
 }
 

@@ -32,7 +32,7 @@ func (q *Queue) hasAwaitedCall(now time.Duration) bool {
 }
 
 // Drain waits until the open calls have ended and their votes are executed, so that a restart replaces no first answer.
-// From its start, every call and vote that has not ended so is saved as a LostSample. It must precede Close,
+// From its start, every call and vote that has not ended so is saved for the next process. It must precede Close,
 // and returns early if ctx ends.
 func (v *Voter) Drain(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, maxDrainDuration)

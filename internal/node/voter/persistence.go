@@ -2,6 +2,7 @@ package voter
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -10,22 +11,13 @@ import (
 	"github.com/lorvane/quorate/internal/concurrency/delay"
 )
 
-// A denial is normally ordered within maxUnsavedDenialAge, so a healthy node saves none.
-const maxUnsavedDenialAge = time.Second
+// A vote is normally ordered within maxUnsavedVoteAge, so a healthy node saves few.
+const maxUnsavedVoteAge = time.Second
 
-// LostSample is a ballot whose first answer a process may have lost.
-type LostSample struct {
-	Subject claim.Digest
-	// PayoutCents is that of the first answer if that is known to be an approval, and otherwise 0. Only an approval of it can replace that answer.
-	PayoutCents int64
-}
-
-// AddLostSamples takes those of an earlier process.
-func (q *Queue) AddLostSamples(samples []LostSample) {
-	for _, sample := range samples {
-		if q.releases.lostSubjects[sample.Subject] = struct{}{}; sample.PayoutCents != 0 {
-			q.firstPayouts[sample.Subject] = sample.PayoutCents
-		}
+// AddLostSubjects takes the ballots whose first answers an earlier process may have lost.
+func (q *Queue) AddLostSubjects(subjects []claim.Digest) {
+	for _, subject := range subjects {
+		q.releases.lostSubjects[subject] = struct{}{}
 	}
 }
 
@@ -74,29 +66,43 @@ func (q *Queue) listOverdueCalls(now time.Duration) []CallID {
 	return losses.overdueCalls
 }
 
-// runSaver saves the lost samples periodically, and once more after ctx has ended.
+// runSaver saves the lost samples and the unordered answers periodically, and once more after ctx has ended.
 func (v *Voter) runSaver(ctx context.Context) {
 	for isRunning := true; isRunning; {
 		isRunning = delay.Sleep(ctx, delay.GetTimeToMultiple(refreshInterval))
-		if err := v.config.SaveLostSamples(v.listLostSamples()); err != nil {
-			v.monitor.failureLog.Do(func() { v.monitor.logger.Warn("saving the ballots with lost samples failed", "error", err) })
+		subjects, unsaved := v.listUnorderedBallots()
+		if err := errors.Join(v.config.SaveLostSubjects(subjects), v.saveAnswers(unsaved, subjects)); err != nil {
+			v.monitor.failureLog.Do(func() { v.monitor.logger.Warn("saving the ballots that are not ordered failed", "error", err) })
 		}
 	}
 }
 
-// listLostSamples includes the finished ballots that a restart would draw again.
-func (v *Voter) listLostSamples() (samples []LostSample) {
+// listUnorderedBallots returns the ballots that a restart must not draw again, and those among them whose answers are not saved yet.
+func (v *Voter) listUnorderedBallots() (subjects []claim.Digest, unsaved []*pendingVote) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	now := time.Since(v.startTime)
-	for _, subject := range v.queue.ListLostSubjects(now) {
-		samples = append(samples, LostSample{subject, v.queue.firstPayouts[subject]})
-	}
+	subjects = v.queue.ListLostSubjects(now)
 	for _, pending := range slices.Concat(v.votes, v.lateVotes, v.deferredVotes) {
-		_, isReplacement := v.queue.firstPayouts[pending.subject]
-		if v.queue.isDraining || isReplacement || pending.verdict == claim.NoVerdict || pending.verdict == claim.Deny && now-pending.replyTime > maxUnsavedDenialAge {
-			samples = append(samples, LostSample{pending.subject, pending.payoutCents})
+		if pending.unsaved == nil {
+			subjects = append(subjects, pending.subject)
+		} else if v.queue.isDraining || pending.unsaved.vote.Verdict == uint32(claim.NoVerdict) || now-pending.replyTime > maxUnsavedVoteAge {
+			subjects, unsaved = append(subjects, pending.subject), append(unsaved, pending)
 		}
 	}
-	return samples
+	return subjects, unsaved
+}
+
+func (v *Voter) saveAnswers(unsaved []*pendingVote, keptSubjects []claim.Digest) error {
+	sealed := map[claim.Digest][]byte{}
+	for _, pending := range unsaved {
+		sealed[pending.subject] = pending.unsaved.sealAnswer()
+	}
+	if err := v.config.Answers.SaveAnswers(sealed, keptSubjects); err != nil {
+		return err
+	}
+	for _, pending := range unsaved {
+		pending.unsaved = nil
+	}
+	return nil
 }

@@ -115,8 +115,6 @@ type Queue struct {
 	history  endpointHistory
 	losses   lossTracker
 	releases releaseState
-	// firstPayouts holds each LostSample.PayoutCents of the earlier process that is not 0.
-	firstPayouts map[claim.Digest]int64
 	// fixedFailureCount calls with the fixed claim have failed since the last answer, and keptCount permits have isKept.
 	fixedFailureCount, keptCount int
 	latestAnswers                latestAnswers
@@ -134,8 +132,7 @@ func NewQueue(seed uint64, expiry time.Duration) *Queue {
 	const treeDegree = 32
 	q := &Queue{
 		tasks: map[claim.Digest]*task{}, calls: map[CallID]*task{}, limiter: newLimiter(expiry), losses: newLossTracker(), random: rand.New(rand.NewPCG(seed, 0)),
-		firstPayouts: map[claim.Digest]int64{},
-		late:         lateLimits{pace: newQuotaBucket(0)}, releases: releaseState{lostSubjects: map[claim.Digest]struct{}{}, isolatedStarts: map[claim.Digest]time.Duration{}},
+		late: lateLimits{pace: newQuotaBucket(0)}, releases: releaseState{lostSubjects: map[claim.Digest]struct{}{}, isolatedStarts: map[claim.Digest]time.Duration{}},
 		timers: btree.NewG(treeDegree, func(left, right *task) bool {
 			return cmp.Or(cmp.Compare(left.dueTime, right.dueTime), cmp.Compare(left.sequence, right.sequence)) < 0
 		}),

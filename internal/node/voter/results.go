@@ -35,7 +35,7 @@ func (q *Queue) FinishCall(now time.Duration, id CallID, result *Evaluation) (is
 		q.scheduleNextCall(now, finished, result.isAnswer(), kind)
 		return false
 	}
-	if q.losses.hasLostSample(finished) && result.Form.Verdict == claim.Approve && !q.repeatsFirstPayout(finished, result.Form) {
+	if q.losses.hasLostSample(finished) && result.Form.Verdict == claim.Approve {
 		result.Form, result.AbstentionReason, result.Cause = claim.Form{}, ReasonSampleLost, errSampleLost
 		// A ballot has no failure of its own after a release or a restart.
 		if failure := finished.retries.lastFailure; failure != nil {
@@ -44,11 +44,6 @@ func (q *Queue) FinishCall(now time.Duration, id CallID, result *Evaluation) (is
 	}
 	q.deleteBallot(finished)
 	return true
-}
-
-func (q *Queue) repeatsFirstPayout(ballot *task, form claim.Form) bool {
-	payoutCents, isKnown := q.firstPayouts[ballot.attempt.Subject]
-	return isKnown && payoutCents == form.PayoutCents
 }
 
 // isFailureFinal reports whether the latest failure of a ballot, which has kind, is an abstention. That

@@ -5,13 +5,16 @@ import (
 	"errors"
 	"log/slog"
 	"regexp"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
@@ -19,7 +22,6 @@ import (
 	"github.com/lorvane/quorate/internal/node/model"
 	"github.com/lorvane/quorate/internal/node/rationale/codec"
 	"github.com/lorvane/quorate/internal/protocol/wire"
-	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
 
 const validReply = `{"verdict":"Approved","payout":"$4,325.00","reason_codes":["COVERED_LOSS"],"rationale":"text"}`
@@ -35,7 +37,34 @@ type fixture struct {
 	dispersedText atomic.Value
 	log           strings.Builder
 	votes         chan *wire.Vote
-	lostSamples   []LostSample
+	lostSamples   []claim.Digest
+	answers       sync.Map
+}
+
+func (f *fixture) SaveAnswers(added map[claim.Digest][]byte, keptSubjects []claim.Digest) error {
+	for subject, sealed := range added {
+		f.answers.Store(subject, sealed)
+	}
+	for subject := range f.answers.Range {
+		if !slices.Contains(keptSubjects, subject.(claim.Digest)) {
+			f.answers.Delete(subject)
+		}
+	}
+	return nil
+}
+
+func (f *fixture) LoadAnswer(subject claim.Digest) ([]byte, error) {
+	value, _ := f.answers.Load(subject)
+	sealed, _ := value.([]byte)
+	return sealed, nil
+}
+
+// restartVoter returns the vote of a new process whose model gives reply.
+func (f *fixture) restartVoter(t *testing.T, reply string) *wire.Vote {
+	f.reply, f.votes = reply, make(chan *wire.Vote, 1)
+	f.startVoter(t)
+	f.startBallot(f.attempt)
+	return <-f.votes
 }
 
 func (f *fixture) Ask(ctx context.Context, call model.Call) (model.Reply, error) {
@@ -70,7 +99,7 @@ func newFixture(t *testing.T, reply string) *fixture {
 
 func (f *fixture) startVoter(t *testing.T) {
 	f.voter = New(Config{
-		LostSamples: f.lostSamples, SaveLostSamples: func(samples []LostSample) error { f.lostSamples = samples; return nil },
+		LostSubjects: f.lostSamples, SaveLostSubjects: func(subjects []claim.Digest) error { f.lostSamples = subjects; return nil }, Answers: f,
 		Model: f, Evaluator: ModelEvaluator{Model: f}, Disperser: f, GetPolicy: checker.GetDefaultPolicy, Logger: slog.New(slog.NewTextHandler(&f.log, nil)),
 		Deliver: func(vote *wire.Vote) { f.votes <- vote },
 	})
@@ -168,13 +197,45 @@ func TestRestartReplacesNoUnorderedApprovalWithAHigherAmount(t *testing.T) {
 		require.EqualValues(t, 100000, firstVote.PayoutCents)
 		time.Sleep(10 * time.Second)
 		f.voter.Close()
-		f.reply, f.votes = validReply, make(chan *wire.Vote, 1)
-		f.startVoter(t)
+		// The second restart shows that a resumed vote stays saved.
+		for range 2 {
+			f.dispersedText.Store("")
+			require.True(t, proto.Equal(firstVote, f.restartVoter(t, validReply)))
+			require.Contains(t, f.dispersedText.Load(), "$1,000.00")
+			f.voter.Close()
+		}
+		require.EqualValues(t, 1, f.callCount.Load())
+	})
+}
+
+func TestSavedAnswerOpensOnlyWithTheTextOfItsClaim(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, validReply)
 		f.startBallot(f.attempt)
-		secondVote := <-f.votes
-		knownissue.ExpectFailure(t, "crash-redraws-lower-amount.md", func(t testing.TB) {
-			require.LessOrEqual(t, secondVote.PayoutCents, firstVote.PayoutCents)
-		})
+		time.Sleep(10 * time.Second)
+		f.voter.Close()
+		sealed, _ := f.LoadAnswer(f.attempt.Subject)
+		require.NotEmpty(t, sealed)
+		require.NotContains(t, string(sealed), "COVERED_LOSS")
+		f.attempt.Claim.Narrative = "another text"
+		require.Equal(t, ReasonSampleLost, f.restartVoter(t, validReply).AbstentionReason)
+	})
+}
+
+func TestLateBallotUsesTheSavedAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, strings.Replace(validReply, "$4,325.00", "$1,000.00", 1))
+		f.startBallot(f.attempt)
+		time.Sleep(10 * time.Second)
+		f.voter.Close()
+		f.attempt.IsDecided = true
+		defer time.AfterFunc(time.Second, func() { f.voter.UpdateAdmission(closedLedger{}, 0) }).Stop()
+		require.EqualValues(t, 100000, f.restartVoter(t, validReply).PayoutCents)
+		synctest.Wait()
+		f.voter.UpdateAdmission(closedLedger{}, 0)
+		f.voter.Close()
+		sealed, _ := f.LoadAnswer(f.attempt.Subject)
+		require.Empty(t, sealed, "the vote is executed")
 	})
 }
 
@@ -187,29 +248,41 @@ func TestDrainKeepsAnUnorderedApprovalWhoseSecondSampleDiffersSlightly(t *testin
 		defer cancel()
 		f.voter.Drain(ctx)
 		f.voter.Close()
-		f.reply, f.votes = strings.Replace(validReply, "$4,325.00", "$4,320.00", 1), make(chan *wire.Vote, 1)
-		f.startVoter(t)
-		f.startBallot(f.attempt)
-		secondVote := <-f.votes
-		knownissue.ExpectFailure(t, "stop-after-stall-costs-approvals.md", func(t testing.TB) { require.Empty(t, secondVote.AbstentionReason) })
+		secondVote := f.restartVoter(t, strings.Replace(validReply, "$4,325.00", "$4,320.00", 1))
+		require.Empty(t, secondVote.AbstentionReason)
+		require.EqualValues(t, 432500, secondVote.PayoutCents)
 	})
 }
 
+// checkVoteAfterRestart requires firstVote, unless that is nil or the data directory is lost.
+func (f *fixture) checkVoteAfterRestart(t *testing.T, isDataLost bool) {
+	var firstVote *wire.Vote
+	if len(f.votes) > 0 {
+		firstVote = <-f.votes
+	}
+	if isDataLost {
+		f.answers.Clear()
+	}
+	if secondVote := f.restartVoter(t, validReply); firstVote == nil || isDataLost {
+		require.Equal(t, ReasonSampleLost, secondVote.AbstentionReason)
+	} else {
+		require.True(t, proto.Equal(firstVote, secondVote), "%v replaces %v", secondVote, firstVote)
+	}
+}
+
 func TestRestartReplacesNoLostSampleOrUnorderedDenialWithAnApproval(t *testing.T) {
-	for reply, expectedReason := range map[string]string{
-		validReply[:30]: ReasonSampleLost, `{"verdict":"deny","reason_codes":["EXCLUDED_PERIL"]}`: ReasonSampleLost, validReply: "",
-	} {
+	for _, reply := range []string{validReply[:30], `{"verdict":"deny","reason_codes":["EXCLUDED_PERIL"]}`, validReply} {
 		for _, uptime := range []time.Duration{2300 * time.Millisecond, time.Minute} {
-			synctest.Test(t, func(t *testing.T) {
-				f := newFixture(t, reply)
-				f.startBallot(f.attempt)
-				time.Sleep(uptime)
-				f.voter.Close()
-				f.reply, f.votes = validReply, make(chan *wire.Vote, 1)
-				f.startVoter(t)
-				f.startBallot(f.attempt)
-				require.Equal(t, expectedReason, (<-f.votes).AbstentionReason)
-			})
+			for _, isDataLost := range []bool{false, true} {
+				synctest.Test(t, func(t *testing.T) {
+					f := newFixture(t, reply)
+					f.startBallot(f.attempt)
+					time.Sleep(uptime)
+					f.voter.Close()
+					require.True(t, len(f.votes) > 0 || reply == validReply[:30])
+					f.checkVoteAfterRestart(t, isDataLost)
+				})
+			}
 		}
 	}
 }
@@ -231,30 +304,31 @@ func TestDrainVotesOnTheOpenCallsAndStartsNoOther(t *testing.T) {
 func TestStopReplacesNoOpenCallOrUnorderedVoteWithAnotherApproval(t *testing.T) {
 	const denial = `{"verdict":"deny","reason_codes":["EXCLUDED_PERIL"]}`
 	for name, test := range map[string]struct {
-		reply, expectedReason string
-		drainTimeout          time.Duration
+		reply        string
+		drainTimeout time.Duration
+		voteCount    int
 	}{
-		"open call":    {validReply, ReasonSampleLost, time.Second / 2},
-		"denial":       {denial, ReasonSampleLost, time.Hour},
-		"lower amount": {strings.Replace(validReply, "4,325", "1,000", 1), ReasonSampleLost, time.Hour},
-		"same amount":  {validReply, "", time.Hour},
+		"open call":    {validReply, time.Second / 2, 0},
+		"denial":       {denial, time.Hour, 1},
+		"lower amount": {strings.Replace(validReply, "4,325", "1,000", 1), time.Hour, 1},
+		"same amount":  {validReply, time.Hour, 1},
 	} {
-		synctest.Test(t, func(t *testing.T) {
-			f := newFixture(t, test.reply)
-			// The tally has closed without this node, and its commit awaits the vote.
-			f.voter.config.HasLateVote = func(claim.Digest) bool { return true }
-			f.startBallot(f.attempt)
-			stopped := f.voter
-			defer time.AfterFunc(2100*time.Millisecond, func() { stopped.UpdateAdmission(closedLedger{}, 0) }).Stop()
-			ctx, cancel := context.WithTimeout(t.Context(), test.drainTimeout)
-			defer cancel()
-			f.voter.Drain(ctx)
-			f.voter.Close()
-			f.reply, f.votes = validReply, make(chan *wire.Vote, 1)
-			f.startVoter(t)
-			f.startBallot(f.attempt)
-			require.Equal(t, test.expectedReason, (<-f.votes).AbstentionReason, name)
-		})
+		for _, isDataLost := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				f := newFixture(t, test.reply)
+				// The tally has closed without this node, and its commit awaits the vote.
+				f.voter.config.HasLateVote = func(claim.Digest) bool { return true }
+				f.startBallot(f.attempt)
+				stopped := f.voter
+				defer time.AfterFunc(2100*time.Millisecond, func() { stopped.UpdateAdmission(closedLedger{}, 0) }).Stop()
+				ctx, cancel := context.WithTimeout(t.Context(), test.drainTimeout)
+				defer cancel()
+				f.voter.Drain(ctx)
+				f.voter.Close()
+				require.Len(t, f.votes, test.voteCount, name)
+				f.checkVoteAfterRestart(t, isDataLost)
+			})
+		}
 	}
 }
 
