@@ -47,6 +47,9 @@ type Options struct {
 	// replacements across restarts. Without it a new client cannot detect that the log has lost
 	// records, and needs one node that still has its key and address of cluster.json.
 	EpochDirectory string
+	// IsAuxiliary marks a tool that uses the key of a gateway, such as an archiver. Restored nodes
+	// then still await that gateway before they continue, because it may have shown later records.
+	IsAuxiliary bool
 	// Logger receives epoch changes and invalid replies. Default slog.Default().
 	Logger *slog.Logger
 }
@@ -85,7 +88,7 @@ func connectClient(config *cluster.Config, key ed25519.PrivateKey, options Optio
 		MaxInFlightCount:   cmp.Or(options.MaxInFlightCount, 200_000),
 	}
 	c := &Client{config: config, runtime: quorumclient.NewRuntime(quorumclient.Settings{
-		Key: key, Verifier: verifier, DialOptions: dialOptions, EpochDirectory: options.EpochDirectory,
+		Key: key, Verifier: verifier, DialOptions: dialOptions, EpochDirectory: options.EpochDirectory, IsAuxiliary: options.IsAuxiliary,
 		ReadTimeout: cmp.Or(options.ReadTimeout, DefaultReadTimeout), Logger: cmp.Or(options.Logger, slog.Default()),
 	})}
 	for index := range config.Committees {

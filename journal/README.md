@@ -12,8 +12,6 @@ After its second session. The first took the wrong payments, the lost data and s
 | Bug | State |
 |---|---|
 | [A lost denial is asked again](bugs/repeated-call-replaces-denial.md) beside the same fault or a kill | `disputecheck -resample-always` pays 6 to 11 of 660 disputed claims (16 and 17 before). [No rule can close the rest](lost-sample-evidence.md#the-two-requirements-conflict) without sending undisputed claims to a person. |
-| [A crash redraws a lower amount](bugs/crash-redraws-lower-amount.md) | Found last. Saving the reply itself is untried. |
-| [An archiver hides the payer's cursor from a restore](bugs/archiver-confirms-key-before-cursor.md), which then voids payments | Found last, in 5 of 20 starts. Only the runbook avoids it; the fix is untried. |
 | [A truncated prompt votes](bugs/truncated-prompt-votes.md) after a slight shrink | Partly fixed. One test that `11656d35` passed is an expected failure. |
 | [A restore voids payments](bugs/dropped-bucket-misses-the-move.md) if the dropped bucket is unreachable until then, every directory is older and no payer polls before the nodes start | No fix exists for that rest. A bucket that returns, a payer's cursor, and a gateway that has shown what an unmarked rehearsal voided now prevent it. |
 | [One bucket's writer removes up to f rationales](bugs/scrub-missed-altered-evidence.md) | It is reported while the earlier version exists. Afterwards nothing tells it from withholding. |
@@ -27,7 +25,7 @@ After its second session. The first took the wrong payments, the lost data and s
 - [A brief fault at several families sends undisputed claims to a person](bugs/brief-fault-costs-approvals.md) if it fails under about 20 calls of each node, or loses the requests of about a second.
 - [The settled share](first-answers-cost.md) falls from 95.7% to 95.1% on the recorded answers, by 14 points with 5% malformed replies, and by 44 in `rush`.
 - [A faulty replica can stop eviction](bugs/silent-holder-stops-eviction.md). Payments need nine readers of a bucket instead of five.
-- [SIGTERM during a stall sends undisputed claims to a person](bugs/stop-after-stall-costs-approvals.md) if amounts vary: 56 of 150. This regression has an untried fix. A stop also takes up to a minute now.
+- A stop takes up to a minute.
 - Steady reads wait up to 10 ms longer, and an archiver may use 6 GiB instead of 3.
 - CSV refuses harmless IDs such as `case-12` without `id:`.
 

@@ -63,7 +63,7 @@ may run, and any may be killed. Payments wait while none runs.`,
 			defer server.Close()
 			go func() { _ = server.Serve(listener) }()
 		}
-		source, err := client.Open(arguments[0], client.Options{})
+		source, err := client.Open(arguments[0], client.Options{IsAuxiliary: true})
 		if err != nil {
 			return err
 		}

@@ -33,7 +33,7 @@ lacks archived records.`,
 		if err := deployment.CheckServiceUser(arguments[0]); err != nil {
 			return err
 		}
-		source, err := client.Open(arguments[0], client.Options{})
+		source, err := client.Open(arguments[0], client.Options{IsAuxiliary: true})
 		if err != nil {
 			return err
 		}

@@ -161,7 +161,7 @@ The name "default" also gets a new secret in the token file.`,
 
 // hasUncertifiedRevocation reports whether a quorum read proves that a committee lacks the revocation of one of tombstones.
 func hasUncertifiedRevocation(ctx context.Context, gatewayDirectory string, tombstones []deployment.Token) bool {
-	clusterClient, err := client.Open(gatewayDirectory, client.Options{})
+	clusterClient, err := client.Open(gatewayDirectory, client.Options{IsAuxiliary: true})
 	if err != nil {
 		return false
 	}
@@ -182,7 +182,7 @@ func hasUncertifiedRevocation(ctx context.Context, gatewayDirectory string, tomb
 
 // certifyRevocations returns nil once no gateway of the cluster accepts any of tokens.
 func certifyRevocations(ctx context.Context, gatewayDirectory string, tokens []deployment.Token) error {
-	clusterClient, err := client.Open(gatewayDirectory, client.Options{})
+	clusterClient, err := client.Open(gatewayDirectory, client.Options{IsAuxiliary: true})
 	if err != nil {
 		return err
 	}

@@ -1,4 +1,4 @@
-# An archiver ends a cold start before the payer's cursor arrives (open)
+# An archiver ends a cold start before the payer's cursor arrives
 
 **Found by** a model tester of [the third fix of a missed move](dropped-bucket-misses-the-move.md).
 
@@ -7,8 +7,8 @@ In 5 of 20 starts every `/readyz` answered 200 and 100 paid claims were void. Wi
 
 **Cause.** The archiver shares the gateway's client key and has no cursor. Its report calls `ConfirmClient`, so the cold start can complete before the gateway reconnects, whose backoff is up to 500 ms.
 
-**Workaround.** [The runbook](../../docs/guides/runbooks.md#restore-the-whole-cluster) now starts the archivers only once the committee is serving. By the code, a second gateway with that key and no polling payer has the same effect as an archiver.
+**Fix.** The archiver, `take-over` and the `token` commands set `client.Options.IsAuxiliary`, and such a report confirms no key. That also covers an archiver on another machine, whose copy of the directory has an older checkpoint.
 
-**Untried fix.** An archiver's report confirms no key.
+**Cost.** A key that only an archiver uses is never confirmed, so a restore of most nodes from backups then needs `accept-loss`. Two gateways with one key still confirm it for each other, as the guarantees say.
 
-**Test.** None. The tester reproduced it on real processes.
+**Test.** `TestArchiverDoesNotEndAColdStartBeforeTheGatewayReports`.

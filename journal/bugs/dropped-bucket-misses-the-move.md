@@ -23,7 +23,7 @@ A cursor proves nothing, so a token with `read`, or a cursor of the feed beyond 
 **Third fix.** A tester restored backups that included the nodes' data. Every party had reported, so the cold start ended without `accept-loss`, and 100 of 120 paid claims answered `404` although the payer polled.
 The node kept a cursor only while halted, and the cold start ignored it. The node now keeps it until it is ready, and a shown size beyond the log counts as an absent party, even after every client key has been confirmed.
 Absent parties matter only if no quorum has intact disks and at most f nodes run. A false cursor thus halts no running cluster and no ordinary restart, and it can make such a restore need `accept-loss` or those restarts.
-This fix is incomplete: [a running archiver can end the cold start first](archiver-confirms-key-before-cursor.md).
+[A running archiver could still end the cold start first](archiver-confirms-key-before-cursor.md).
 
 **What remains.** The bucket is unreachable from the move until the restore, every directory is older, and no payer polls before the nodes continue: at `accept-loss`, or at their start if the backups include their data. No fix exists: every party that can be reached then has the state that it would have
 if the cluster had been lost just before the move. Only [refusing such a move](../restore-buckets.md) would differ, and that stops payments whenever a bucket dies.

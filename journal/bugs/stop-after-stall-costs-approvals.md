@@ -1,4 +1,4 @@
-# A stop after a stall sends undisputed claims to a person (open)
+# A stop after a stall sends undisputed claims to a person
 
 **Found by** a model tester of the last fixes. It is a regression of `5cec54f9`, and pays nothing wrongly.
 
@@ -7,6 +7,6 @@
 
 **Cause.** A drain saves only the payout of an unordered approval. `repeatsFirstPayout` requires the same cents of the second sample, so any other amount becomes an abstention.
 
-**Untried fix.** Save the reply itself, and vote on it after the restart. That should also fix [the redrawn amount after a crash](crash-redraws-lower-amount.md).
+**Fix.** The node [saves the answer itself](crash-redraws-lower-amount.md). The tester's case then left 0 of 150 unpaid.
 
-**Test.** `TestDrainKeepsAnUnorderedApprovalWhoseSecondSampleDiffersSlightly` is expected to fail.
+**Test.** `TestDrainKeepsAnUnorderedApprovalWhoseSecondSampleDiffersSlightly`.

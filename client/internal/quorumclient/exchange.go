@@ -67,6 +67,7 @@ func (c *Committee) BuildTrustedReport() *wire.HistoryReport {
 func (c *Committee) buildHistoryReport(shown *trustedCheckpoint) *wire.HistoryReport {
 	chain := c.GetChain()
 	report := &wire.HistoryReport{LossAcceptance: chain.EncodedAcceptance, EpochCertificates: chain.EncodedCertificates}
+	report.IsAuxiliary = c.Runtime.IsAuxiliary
 	paid := c.shown.getLatest()
 	report.ShownGeneration, report.ShownLogSize, report.CursorLogSize = paid.Generation, paid.Size, c.shown.cursorSize.Load()
 	if shown.note != "" {

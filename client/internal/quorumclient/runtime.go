@@ -16,13 +16,14 @@ import (
 // DefaultReadTimeout is the default of Settings.ReadTimeout.
 const DefaultReadTimeout = 8 * time.Second
 
-// Settings configures the connections of one client. ReadTimeout, EpochDirectory and Logger are as in client.Options.
+// Settings configures the connections of one client. ReadTimeout, EpochDirectory, IsAuxiliary and Logger are as in client.Options.
 type Settings struct {
 	Key            ed25519.PrivateKey
 	Verifier       *verify.Verifier
 	DialOptions    []grpc.DialOption
 	ReadTimeout    time.Duration
 	EpochDirectory string
+	IsAuxiliary    bool
 	Logger         *slog.Logger
 }
 

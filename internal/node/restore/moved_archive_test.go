@@ -437,6 +437,27 @@ func TestPayersCursorHaltsAColdStartFromDataBackups(t *testing.T) {
 	c.requireRefusal(fmt.Sprintf("has shown the payments of %d records", archivedSize))
 }
 
+func TestArchiverDoesNotEndAColdStartBeforeTheGatewayReports(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	c := startArchivedCluster(t)
+	archivedSize, cursor := c.restoreDataBackupsAfterUnseenMove()
+	source, err := client.New(c.Config, c.Gateway.Key, client.Options{Logger: c.logger, IsAuxiliary: true})
+	require.NoError(t, err)
+	defer source.Close()
+	c.startNodes()
+	session := c.openSession()
+	waitForStep := func(text string) {
+		require.Eventually(t, func() bool {
+			reports, err := session.Diagnose(c.ctx)
+			return err == nil && strings.Contains(reports[0].NextStep, text)
+		}, time.Minute, 100*time.Millisecond, text)
+	}
+	waitForStep("accept-loss")
+	c.startPayer(cursor)
+	waitForStep("a payer's cursor")
+	c.requireRefusal(fmt.Sprintf("has shown the payments of %d records", archivedSize))
+}
+
 func TestFalseCursorDoesNotHaltAColdStartWithAQuorumOfIntactDisks(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	c := startArchivedCluster(t)

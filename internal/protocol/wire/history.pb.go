@@ -136,6 +136,8 @@ type HistoryReport struct {
 	ShownGeneration uint32 `protobuf:"varint,41,opt,name=shown_generation,json=shownGeneration,proto3" json:"shown_generation,omitempty"`
 	// The sender is a client whose payers have asked, during this outage, for the payments after so many records. Nothing proves it.
 	CursorLogSize uint64 `protobuf:"varint,42,opt,name=cursor_log_size,json=cursorLogSize,proto3" json:"cursor_log_size,omitempty"`
+	// The sender is a client that only shares the key of a gateway, which may have shown more than this report.
+	IsAuxiliary   bool `protobuf:"varint,43,opt,name=is_auxiliary,json=isAuxiliary,proto3" json:"is_auxiliary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -308,6 +310,13 @@ func (x *HistoryReport) GetCursorLogSize() uint64 {
 		return x.CursorLogSize
 	}
 	return 0
+}
+
+func (x *HistoryReport) GetIsAuxiliary() bool {
+	if x != nil {
+		return x.IsAuxiliary
+	}
+	return false
 }
 
 // VerifiedRange states that the buckets hold all evidence of the records [first_index, size), and that the sender needs no copy of earlier ones.
@@ -750,7 +759,7 @@ var File_quorate_v1_history_proto protoreflect.FileDescriptor
 const file_quorate_v1_history_proto_rawDesc = "" +
 	"\n" +
 	"\x18quorate/v1/history.proto\x12\n" +
-	"quorate.v1\x1a\x17quorate/v1/bounds.proto\x1a\x14quorate/v1/log.proto\"\x96\a\n" +
+	"quorate.v1\x1a\x17quorate/v1/bounds.proto\x1a\x14quorate/v1/log.proto\"\xb9\a\n" +
 	"\rHistoryReport\x12,\n" +
 	"\vcheckpoints\x18\x01 \x03(\fB\n" +
 	"\x88\xb5\x18\x80\x80\x02\x90\xb5\x18\x02R\vcheckpoints\x125\n" +
@@ -776,7 +785,8 @@ const file_quorate_v1_history_proto_rawDesc = "" +
 	"\x0everified_range\x18\x1f \x01(\v2\x19.quorate.v1.VerifiedRangeR\rverifiedRange\x12$\n" +
 	"\x0eshown_log_size\x18( \x01(\x04R\fshownLogSize\x12)\n" +
 	"\x10shown_generation\x18) \x01(\rR\x0fshownGeneration\x12&\n" +
-	"\x0fcursor_log_size\x18* \x01(\x04R\rcursorLogSize:\x06\xb0\xb5\x18\x80\x80@J\x04\b\x1e\x10\x1f\"\xb2\x01\n" +
+	"\x0fcursor_log_size\x18* \x01(\x04R\rcursorLogSize\x12!\n" +
+	"\fis_auxiliary\x18+ \x01(\bR\visAuxiliary:\x06\xb0\xb5\x18\x80\x80@J\x04\b\x1e\x10\x1f\"\xb2\x01\n" +
 	"\rVerifiedRange\x12)\n" +
 	"\rbucket_digest\x18\x01 \x01(\fB\x04\x88\xb5\x18 R\fbucketDigest\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +

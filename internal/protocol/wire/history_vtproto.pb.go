@@ -98,6 +98,9 @@ func (this *HistoryReport) EqualVT(that *HistoryReport) bool {
 	if this.CursorLogSize != that.CursorLogSize {
 		return false
 	}
+	if this.IsAuxiliary != that.IsAuxiliary {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -346,6 +349,18 @@ func (m *HistoryReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsAuxiliary {
+		i--
+		if m.IsAuxiliary {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.CursorLogSize != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CursorLogSize))
@@ -958,6 +973,9 @@ func (m *HistoryReport) SizeVT() (n int) {
 	}
 	if m.CursorLogSize != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CursorLogSize))
+	}
+	if m.IsAuxiliary {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1644,6 +1662,26 @@ func (m *HistoryReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAuxiliary", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAuxiliary = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3207,6 +3245,26 @@ func (m *HistoryReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAuxiliary", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAuxiliary = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
