@@ -3,6 +3,7 @@ package answerstore
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -52,8 +53,8 @@ func TestFileIsDeletedWithItsLastKeptAnswer(t *testing.T) {
 func TestInterruptedSaveHidesNoOtherAnswer(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, openStore(t, vfs.Default, directory).SaveAnswers(map[claim.Digest][]byte{first: []byte("a")}, []claim.Digest{first}))
-	entry := append(second[:], 2, 0, 0, 0, 'b', 'b')
-	for length := range len(entry) {
+	entry := slices.Concat(second[:], []byte{2, 0, 0, 0, 'b', 'b'})
+	for length := range entry {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, "interrupted"), entry[:length], 0o600))
 		require.Equal(t, []string{"a", "", ""}, loadAnswers(t, openStore(t, vfs.Default, directory)))
 	}
