@@ -85,8 +85,32 @@ func estimateLineBytes(line *verify.ExportLine) int {
 	return byteCount
 }
 
-// fetchExportClaims adds the claim and the votes to the line of each of claims.
+// fetchExportClaims adds the claim and the votes to the line of each of claims, unless its history is erased.
+// Each text comes from one node, and a lagging or faulty one still supplies it after the erasure.
 func fetchExportClaims(ctx context.Context, c *quorumclient.Committee, claims []*exportedClaim) error {
+	claimIDs := make([]string, len(claims))
+	for index, exported := range claims {
+		claimIDs[index], _ = exported.proven.GetHistoryPosition()
+	}
+	var isErased []bool
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.Go(func() (err error) {
+		isErased, err = c.ReadErasures(ctx, claimIDs)
+		return err
+	})
+	reads.Go(func() error { return fetchExportTexts(ctx, c, claims) })
+	if err := reads.Wait(); err != nil {
+		return err
+	}
+	for index, exported := range claims {
+		if line := exported.line; isErased[index] {
+			*line = verify.ExportLine{Index: line.Index, Record: line.Record, Dropped: true}
+		}
+	}
+	return nil
+}
+
+func fetchExportTexts(ctx context.Context, c *quorumclient.Committee, claims []*exportedClaim) error {
 	decisions := slices.DeleteFunc(slices.Clone(claims), func(exported *exportedClaim) bool { return exported.proven.Entry.Decision == nil })
 	err := runConcurrently(ctx, decisions, len(decisions), func(ctx context.Context, exported *exportedClaim) error { return exported.fetchResult(ctx, c) })
 	if err != nil {

@@ -120,7 +120,13 @@ func copyMessage[Message any, Pointer interface {
 	return mustGet(copied, copied.UnmarshalVT(wire.Encode(message)))
 }
 
-func (n *fakeNode) Submit(_ context.Context, item *wire.Item) (*wire.SubmitResponse, error) {
+func (n *fakeNode) Submit(ctx context.Context, item *wire.Item) (*wire.SubmitResponse, error) {
+	n.committee.mutex.Lock()
+	erasedIndexes, err := n.committee.ledger.GetView().ListErasedSubmissions(item.GetSubmissions())
+	n.committee.mutex.Unlock()
+	if len(erasedIndexes) > 0 && rpc.HasErasureCheck(ctx) || err != nil {
+		return &wire.SubmitResponse{ErasedIndexes: erasedIndexes}, err
+	}
 	n.committee.orderItem(item)
 	return &wire.SubmitResponse{}, nil
 }

@@ -289,6 +289,10 @@ func checkErasure(t *testing.T, bucketDirectories []string) {
 	var repeated verify.Event
 	c.requestJSON("/v1/claims/"+overturn.ID+"/resolution", resolutionRequest, &repeated)
 	require.Equal(t, []any{resolution.Certificate.Record, verify.NoteErased}, []any{repeated.Certificate.Record, repeated.NoteAbsence})
+	var resubmitted verify.Result
+	c.requestJSON("/v1/claims", string(c.claims[200].Encode()), &resubmitted)
+	require.Equal(t, before.Results[0].Certificate.Record, resubmitted.Certificate.Record)
+	require.Empty(t, c.listFilesWithSecrets(), "a repeated request must not enter a block")
 	_, body := c.sendRequest("/v1/claims/"+erasedID+"/history", "")
 	requireProcessSuccess(t, "verify", writeTemporaryFile(t, body), "--cluster", c.getPath("cluster.json"))
 	c.killProcess(nodeNames[2])

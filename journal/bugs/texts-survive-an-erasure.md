@@ -9,6 +9,7 @@
 | Shards just after an eviction's cutoff | The eviction had deleted the votes that locate them. An idle committee never evicts again. | A segment's number leads the ledger's time by at most `timing.MaxSegmentLead`, so a node keeps that much more of the audit log than of the shards. | `TestErasureLocatesEveryRationaleThatAnEvictionHasLeft` |
 | The facts and the reply of a late vote on an evicted claim | The search stopped at the deleted tally. | It continues with the late votes. | `TestErasureRemovesALateVoteOnAnEvictedClaim` |
 | Up to 191 bytes of an open claim's facts | The last chunk of a snapshot of over 1 MiB could be too short for a value file, and entered Pebble's files. | Every chunk goes to a value file. | `TestShortLastChunkOfASnapshotIsErased` |
+| A claim in an export | Its batch came from one node, which lagged or was faulty. | Beside each round of batches, one request asks a quorum which of their histories are erased. It costs a claim's ID and two bytes for each node. | `TestExportOmitsAnErasedClaimThatANodeStillSupplies` |
 
 A claim or a note can be shorter than 192 bytes, but its audit log entry cannot. That entry has four digests and a signature.
 
@@ -56,12 +57,6 @@ The same holds for a reply whose vote no node has an intact copy of. Expected to
 4. A holder that lacked a shard at that time has not seen its tags. So each later delivery or repair must be compared with the erased subjects, also one from an author that returns from a partition.
 
 Steps 2 and 4 change the stored format and the path of every vote, so they need the throughput and fault runs again. The test must then move to a node, because the ledger will still not locate the reply.
-
-### An export from one node
-
-An audit or a note is read only after a quorum read has shown no erasure. An export takes its batches from single nodes without that read, so a lagging or faulty node can supply an erased claim.
-A quorum read for each claim would cost most of the export's speed. The export should instead read the erasure records up to a quorum's log size, and omit those histories.
-Expected to fail: `TestExportOmitsAnErasedClaimThatANodeStillSupplies`.
 
 ### A vote in an entry that is corrupt on every node
 

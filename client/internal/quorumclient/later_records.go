@@ -14,7 +14,7 @@ type LaterRecords struct{ superseding, Resolution, lateDissent, Finalization *Pr
 
 // SelectWithLaterRecords returns decisions, and then the selectors that NewLaterRecords needs.
 func SelectWithLaterRecords(claimID string, decisions Selector) []Selector {
-	return []Selector{decisions, selectSuperseding(claimID), selectResolution(claimID), selectLateDissent(claimID), SelectFinalization(claimID)}
+	return []Selector{decisions, selectSuperseding(claimID), SelectResolution(claimID), selectLateDissent(claimID), SelectFinalization(claimID)}
 }
 
 // NewLaterRecords takes the result of a read with SelectWithLaterRecords.

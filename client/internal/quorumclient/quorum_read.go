@@ -52,7 +52,8 @@ func SelectAttempt(claimID string, attempt int) Selector {
 	}
 }
 
-func selectResolution(claimID string) Selector {
+// SelectResolution selects the resolution of claimID.
+func SelectResolution(claimID string) Selector {
 	return Selector{
 		getIndex:   func(state *wire.ClaimState) *uint64 { return state.ResolutionRecordIndex },
 		IsAdmitted: func(state *wire.ClaimState) bool { return state.ResolutionRecordIndex != nil },

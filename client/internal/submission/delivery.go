@@ -12,6 +12,7 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/rpc"
 )
 
 const (
@@ -253,12 +254,18 @@ func (b *Submitter) sendAndWait(d *delivery, batches []*batch, entry *quorumclie
 	d.sendCount++
 	start := time.Now()
 	refused := make(chan struct{})
+	// erasedLinks are of one batch, and are set before refused is closed.
+	var erasedLinks []*link
 	isStarted := entry.StartCall(quorumclient.CallTimeout, func(ctx context.Context) {
 		for _, sent := range batches {
-			if _, err := entry.GetService().Submit(ctx, sent.item); err != nil {
-				close(refused)
-				return
+			response, err := entry.GetService().Submit(rpc.WithErasureCheck(ctx), sent.item)
+			if indexes := response.GetErasedIndexes(); len(indexes) > 0 {
+				erasedLinks = sent.selectLinks(indexes)
+			} else if err == nil {
+				continue
 			}
+			close(refused)
+			return
 		}
 	})
 	if !isStarted {
@@ -290,6 +297,9 @@ func (b *Submitter) sendAndWait(d *delivery, batches []*batch, entry *quorumclie
 				c.EntryRanking.DemoteNode(entry)
 			}
 		case <-refused:
+			if b.withdrawErasedSubmissions(erasedLinks) {
+				return false
+			}
 			c.EntryRanking.DemoteNode(entry)
 			_ = c.Runtime.SleepUnlessClosed(c.Runtime.Lifetime, computeBackOff(minDispatchInterval, d.refusalCount))
 			d.refusalCount++

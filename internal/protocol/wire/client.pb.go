@@ -151,7 +151,10 @@ func (AdmissionStatus) EnumDescriptor() ([]byte, []int) {
 }
 
 type SubmitResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The indexes of the submissions that belong to an erased history. If there is one, the node has not queued the batch,
+	// because a block would write their texts to every disk again. Only a call with rpc.WithErasureCheck gets this answer.
+	ErasedIndexes []uint32 `protobuf:"varint,1,rep,packed,name=erased_indexes,json=erasedIndexes,proto3" json:"erased_indexes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -184,6 +187,13 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
 	return file_quorate_v1_client_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *SubmitResponse) GetErasedIndexes() []uint32 {
+	if x != nil {
+		return x.ErasedIndexes
+	}
+	return nil
 }
 
 type WatchRequest struct {
@@ -702,10 +712,12 @@ func (x *Receipt) GetField() string {
 }
 
 type LookupRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClaimIds      []string               `protobuf:"bytes,1,rep,name=claim_ids,json=claimIds,proto3" json:"claim_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	ClaimIds []string               `protobuf:"bytes,1,rep,name=claim_ids,json=claimIds,proto3" json:"claim_ids,omitempty"`
+	// Each state needs only erasure_record_index. Earlier releases send all fields.
+	SelectsErasures bool `protobuf:"varint,2,opt,name=selects_erasures,json=selectsErasures,proto3" json:"selects_erasures,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LookupRequest) Reset() {
@@ -743,6 +755,13 @@ func (x *LookupRequest) GetClaimIds() []string {
 		return x.ClaimIds
 	}
 	return nil
+}
+
+func (x *LookupRequest) GetSelectsErasures() bool {
+	if x != nil {
+		return x.SelectsErasures
+	}
+	return false
 }
 
 type LookupResponse struct {
@@ -2074,8 +2093,9 @@ var File_quorate_v1_client_proto protoreflect.FileDescriptor
 const file_quorate_v1_client_proto_rawDesc = "" +
 	"\n" +
 	"\x17quorate/v1/client.proto\x12\n" +
-	"quorate.v1\x1a\x17quorate/v1/bounds.proto\x1a\x14quorate/v1/log.proto\"\x10\n" +
-	"\x0eSubmitResponse\"U\n" +
+	"quorate.v1\x1a\x17quorate/v1/bounds.proto\x1a\x14quorate/v1/log.proto\"?\n" +
+	"\x0eSubmitResponse\x12-\n" +
+	"\x0eerased_indexes\x18\x01 \x03(\rB\x06\x90\xb5\x18\x80\x80\x02R\rerasedIndexes\"U\n" +
 	"\fWatchRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12+\n" +
 	"\x11unix_milliseconds\x18\x02 \x01(\x03R\x10unixMilliseconds\"\xc4\a\n" +
@@ -2124,10 +2144,11 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"headDigest\x12\x1e\n" +
 	"\x06detail\x18\x04 \x01(\tB\x06\x88\xb5\x18\x80\x80\bR\x06detail\x12\x1c\n" +
 	"\x05field\x18\x05 \x01(\tB\x06\x88\xb5\x18\x80\x80\x04R\x05fieldB\x0f\n" +
-	"\r_record_index\"8\n" +
+	"\r_record_index\"c\n" +
 	"\rLookupRequest\x12'\n" +
 	"\tclaim_ids\x18\x01 \x03(\tB\n" +
-	"\x88\xb5\x18\x80\x04\x90\xb5\x18\x80 R\bclaimIds\"r\n" +
+	"\x88\xb5\x18\x80\x04\x90\xb5\x18\x80 R\bclaimIds\x12)\n" +
+	"\x10selects_erasures\x18\x02 \x01(\bR\x0fselectsErasures\"r\n" +
 	"\x0eLookupResponse\x125\n" +
 	"\x06states\x18\x01 \x03(\v2\x16.quorate.v1.ClaimStateB\x05\x90\xb5\x18\x80 R\x06states\x12)\n" +
 	"\x10membership_epoch\x18\x02 \x01(\rR\x0fmembershipEpoch\"\xf9\b\n" +

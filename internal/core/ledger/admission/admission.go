@@ -16,6 +16,7 @@ import (
 	"github.com/lorvane/quorate/internal/core/ledger/replicated"
 	"github.com/lorvane/quorate/internal/core/ledger/rowstore"
 	"github.com/lorvane/quorate/internal/core/ledger/tally"
+	"github.com/lorvane/quorate/internal/protocol/repeats"
 	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
@@ -257,5 +258,5 @@ func (a *Admitter) ExceedsClaimSize(encoded []byte) bool {
 
 // NewErasedRefusal refuses a submission to an erased history.
 func NewErasedRefusal(status wire.AdmissionStatus) *wire.Receipt {
-	return NewFieldRefusal(status, &claim.FieldError{Field: "claim_id", Problem: "belongs to an erased history, which takes no further claim or resolution"})
+	return NewFieldRefusal(status, &claim.FieldError{Field: "claim_id", Problem: repeats.ErasedHistoryProblem})
 }

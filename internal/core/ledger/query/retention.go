@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/go-json-experiment/json"
+
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/ledger/auditlog"
 	"github.com/lorvane/quorate/internal/core/ledger/recordlog"
@@ -120,14 +122,53 @@ func (v *View) FindHeldBefore(horizonMs int64) (*uint64, error) {
 // checkErasure returns auditlog.ErrErased if entry belongs to an erased history.
 func (v *View) checkErasure(entry record.Entry) error {
 	claimID, _, isInHistory := entry.GetHistoryPosition()
-	if !isInHistory || v.erasedHistoryCount == 0 {
+	if !isInHistory {
 		return nil
 	}
-	history, err := v.readClaim(claim.GetOriginalID(claimID))
-	if err == nil && history.row != nil && history.row.ErasureRecordIndex != nil {
+	state, err := v.LookupErasure(claimID)
+	if err == nil && state.ErasureRecordIndex != nil {
 		return auditlog.ErrErased
 	}
 	return err
+}
+
+// LookupErasure is Lookup for the field ErasureRecordIndex alone.
+func (v *View) LookupErasure(claimID string) (*wire.ClaimState, error) {
+	if v.erasedHistoryCount == 0 {
+		return &wire.ClaimState{}, nil
+	}
+	history, err := v.readClaim(claim.GetOriginalID(claimID))
+	if history.row == nil || err != nil {
+		return &wire.ClaimState{}, err
+	}
+	return &wire.ClaimState{ErasureRecordIndex: history.row.ErasureRecordIndex}, nil
+}
+
+// ListErasedSubmissions returns the indexes of the claims and resolutions of batch that belong to an erased history.
+// A blind review has no text, and is never listed.
+func (v *View) ListErasedSubmissions(batch *wire.SubmissionBatch) (indexes []uint32, err error) {
+	if v.erasedHistoryCount == 0 {
+		return nil, nil
+	}
+	for index, submission := range batch.GetSubmissions() {
+		document := submission.Resolution
+		if len(document) == 0 {
+			document = submission.Claim
+		}
+		var target struct {
+			ClaimID string `json:"claim_id"`
+		}
+		if json.Unmarshal(document, &target) != nil || claim.ValidateID(target.ClaimID) != nil {
+			continue
+		}
+		state, err := v.LookupErasure(target.ClaimID)
+		if err != nil {
+			return nil, err
+		} else if state.ErasureRecordIndex != nil {
+			indexes = append(indexes, uint32(index))
+		}
+	}
+	return indexes, nil
 }
 
 // GetOldestLegalHoldTime returns the time of the oldest decision under a legal hold, which no retention horizon can pass.
