@@ -3,8 +3,9 @@
 import http.client
 import json
 import urllib.parse
+from collections import Counter
 from contextlib import closing
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from http import HTTPStatus
 from pathlib import Path
 from typing import Any
@@ -12,6 +13,9 @@ from typing import Any
 from certificate import Certificate, Cluster, Record, VerificationError, get_original_id, verify_certificate
 
 RESPONSE_TIMEOUT_SECONDS = 90
+# A rotation replaces the token file and each gateway's tokens at different times, so one refusal is not final.
+MAX_REFUSAL_COUNT = 5
+REFUSAL_STATUSES = (HTTPStatus.BAD_REQUEST, HTTPStatus.UNAUTHORIZED, HTTPStatus.FORBIDDEN, HTTPStatus.NOT_FOUND)
 
 
 @dataclass(frozen=True)
@@ -41,31 +45,43 @@ class InvalidCursorError(Exception):
 
 
 class RequestRefusedError(Exception):
-    """A repeat of the request cannot succeed."""
+    """The token or the parameters of the request are wrong."""
 
 
 @dataclass(frozen=True)
 class Feed:
     cluster: Cluster
+    gateway_urls: list[str]
     token_path: Path
     is_trial: bool
     page_size: int
+    refusal_counts: Counter[str] = field(default_factory=Counter)  # Consecutive refusals, by gateway URL.
 
     def fetch_page(self, gateway_url: str, cursor: str, wait_seconds: int) -> Page:
+        """Raise RequestRefusedError only if every gateway has refused its last MAX_REFUSAL_COUNT requests."""
         path, list_name = ("/v1/trial/payments", "trial_payments") if self.is_trial else ("/v1/payments", "payments")
         parameters = {"limit": str(self.page_size), "wait": f"{wait_seconds}s"} | ({"after": cursor} if cursor else {})
-        body = self.send_request(gateway_url, f"{path}?{urllib.parse.urlencode(parameters)}")
+        refusal_count = self.refusal_counts.pop(gateway_url, 0)
         try:
-            page = json.loads(body)
+            page = self.send_request(gateway_url, f"{path}?{urllib.parse.urlencode(parameters)}")
+        except RequestRefusedError as error:
+            self.refusal_counts[gateway_url] = refusal_count + 1
+            if all(self.refusal_counts[url] >= MAX_REFUSAL_COUNT for url in self.gateway_urls):
+                raise
+            raise GatewayUnavailableError(error) from error
+        try:
             return Page([self.verify_item(item) for item in page[list_name]], page["cursor"], page["complete"])
         except (LookupError, TypeError, ValueError, AttributeError) as error:
             raise VerificationError(f"{gateway_url} sent a malformed page: {error!r}") from error
 
-    def send_request(self, gateway_url: str, target: str) -> bytes:
+    def send_request(self, gateway_url: str, target: str) -> dict[str, Any]:
         url = urllib.parse.urlsplit(gateway_url)
         connection_type = http.client.HTTPSConnection if url.scheme == "https" else http.client.HTTPConnection
-        # The file is read for each request, so another program can renew the token.
-        headers = {"Authorization": f"Bearer {self.token_path.read_text(encoding='utf-8-sig').strip()}"}
+        try:
+            # The file is read for each request, so another program can renew the token.
+            headers = {"Authorization": f"Bearer {self.token_path.read_text(encoding='utf-8-sig').strip()}"}
+        except OSError as error:
+            raise RequestRefusedError(error) from error
         try:
             with closing(connection_type(url.netloc, timeout=RESPONSE_TIMEOUT_SECONDS)) as connection:
                 connection.request("GET", url.path.rstrip("/") + target, headers=headers)
@@ -73,14 +89,15 @@ class Feed:
                 body = response.read()
         except (OSError, http.client.HTTPException) as error:
             raise GatewayUnavailableError(f"{gateway_url}: {error!r}") from error
-        if response.status == HTTPStatus.OK:
-            return body
+        document = parse_json_object(body)
+        if response.status == HTTPStatus.OK and document:
+            return document
         message = f"{gateway_url} answered {response.status}: {body[:500].decode(errors='replace').strip()!r}"
-        if response.status >= HTTPStatus.INTERNAL_SERVER_ERROR or response.status in (HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.TOO_MANY_REQUESTS):
-            raise GatewayUnavailableError(message)
-        if response.status == HTTPStatus.BAD_REQUEST and get_problem_code(body) == "invalid_cursor":
+        if response.status == HTTPStatus.BAD_REQUEST and document.get("code") == "invalid_cursor":
             raise InvalidCursorError(message)
-        raise RequestRefusedError(message)
+        if response.status in REFUSAL_STATUSES and document.get("code") not in (None, "client_key_revoked"):
+            raise RequestRefusedError(message)
+        raise GatewayUnavailableError(message)  # This includes a gateway whose own key is revoked, and any page of a proxy.
 
     def verify_item(self, item: dict[str, Any]) -> Payment:
         record = verify_certificate(self.cluster, item["certificate"])
@@ -94,11 +111,13 @@ class Feed:
         return payment
 
 
-def get_problem_code(body: bytes) -> object:
+def parse_json_object(body: bytes) -> dict[str, Any]:
+    """Return an empty dictionary if body is not a JSON object."""
     try:
-        return json.loads(body)["code"]
-    except (LookupError, TypeError, ValueError):
-        return None
+        document = json.loads(body)
+    except ValueError:
+        return {}
+    return document if isinstance(document, dict) else {}
 
 
 def get_total_cents(record: Record) -> int:

@@ -10,6 +10,7 @@ import urllib.parse
 from pathlib import Path
 
 import psycopg
+from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
 from certificate import Cluster, VerificationError
 from feed import Feed, GatewayUnavailableError, InvalidCursorError, RequestRefusedError
@@ -17,6 +18,8 @@ from store import Store, WrongClusterError
 
 LONG_POLL_SECONDS = 45
 RETRY_DELAY_SECONDS = 1
+# These select the primary among several hosts, and detect a host that has vanished within 30 s.
+CONNECTION_DEFAULTS = "target_session_attrs=read-write connect_timeout=10 keepalives_idle=10 keepalives_interval=5 keepalives_count=4 tcp_user_timeout=30000"
 
 logger = logging.getLogger("payer")
 
@@ -24,7 +27,7 @@ logger = logging.getLogger("payer")
 def follow_feed(feed: Feed, store: Store, gateway_url: str, *, stops_at_end: bool) -> None:
     wait_seconds = 0
     while True:
-        cursor = store.lock_cursor()
+        cursor = store.read_cursor()
         try:
             page = feed.fetch_page(gateway_url, cursor, wait_seconds)
         except InvalidCursorError as error:
@@ -32,24 +35,28 @@ def follow_feed(feed: Feed, store: Store, gateway_url: str, *, stops_at_end: boo
             store.restart_feed(cursor)
             wait_seconds = 0
             continue
-        transfer_count = store.apply_page(cursor, page)
-        if transfer_count:
-            logger.info("wrote %d %s", transfer_count, "trial transfers, which are not owed" if feed.is_trial else "transfers")
-        if transfer_count is None:
+        # After an incomplete page, a later record may have replaced a total.
+        if not store.store_page(cursor, page) or not page.is_complete:
             wait_seconds = 0
+            continue
+        if transfer_count := store.write_transfers(page.cursor):
+            logger.info("wrote %d %s", transfer_count, "trial transfers, which are not owed" if feed.is_trial else "transfers")
+        if store.read_cursor() != page.cursor:
+            wait_seconds = 0  # Another payer has stored a page, and may stop before it writes the transfers.
         elif stops_at_end:
             return
         else:
             wait_seconds = LONG_POLL_SECONDS
 
 
-def run_payer(feed: Feed, gateway_urls: list[str], database: str, *, stops_at_end: bool) -> None:
+def run_payer(feed: Feed, database: str, *, stops_at_end: bool) -> None:
     """Call follow_feed, and after each outage again with the next gateway."""
-    for gateway_url in itertools.cycle(gateway_urls):
+    connection_string = make_conninfo(CONNECTION_DEFAULTS, **conninfo_to_dict(database))
+    for gateway_url in itertools.cycle(feed.gateway_urls):
         try:
-            with psycopg.connect(database, autocommit=True) as connection:
+            with psycopg.connect(connection_string, autocommit=True) as connection:
                 follow_feed(feed, Store(connection, feed.cluster["cluster_id"], is_trial=feed.is_trial), gateway_url, stops_at_end=stops_at_end)
-        except (GatewayUnavailableError, psycopg.OperationalError, psycopg.errors.IdleInTransactionSessionTimeout) as error:
+        except (GatewayUnavailableError, psycopg.OperationalError, psycopg.errors.ReadOnlySqlTransaction) as error:
             logger.warning("retrying: %s", error)
             time.sleep(RETRY_DELAY_SECONDS)
         else:
@@ -78,8 +85,8 @@ def run_command() -> None:
         cluster: Cluster = json.loads(arguments.cluster.read_bytes())
         if cluster["simulated"] != arguments.trial:
             sys.exit("payer: the cluster is real, so omit --trial" if arguments.trial else "payer: the cluster is simulated and owes nothing; pass --trial")
-        feed = Feed(cluster, arguments.token_file, arguments.trial, arguments.page_size)
-        run_payer(feed, arguments.gateway, arguments.database, stops_at_end=arguments.once)
+        feed = Feed(cluster, arguments.gateway, arguments.token_file, arguments.trial, arguments.page_size)
+        run_payer(feed, arguments.database, stops_at_end=arguments.once)
     except (VerificationError, RequestRefusedError, WrongClusterError, OSError, psycopg.Error) as error:
         sys.exit(f"payer: {error}")
     except KeyboardInterrupt:
