@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -16,13 +17,32 @@ const (
 	resultLifetime = 10 * time.Minute
 )
 
-// contextMeasurement runs one contextSearch in the background, with a goroutine only for the duration of a request.
-type contextMeasurement struct {
-	mutex            sync.Mutex
-	search           contextSearch
-	isRunning        bool
+// paddingSchedule spaces the repetitions of a padded prompt. Its zero value has had no failure.
+type paddingSchedule struct {
 	retryTime        time.Time
 	backOff, timeout time.Duration
+}
+
+func (s *paddingSchedule) getTimeout() time.Duration { return cmp.Or(s.timeout, initialPaddingTimeout) }
+
+func (s *paddingSchedule) isDue() bool { return !time.Now().Before(s.retryTime) }
+
+func (s *paddingSchedule) recordFailure(err error) {
+	s.backOff = min(max(2*s.backOff, minMeasurementBackOff), maxMeasurementBackOff)
+	s.retryTime = time.Now().Add(s.backOff)
+	if failure, isFailure := errors.AsType[*EndpointError](err); isFailure {
+		s.retryTime = time.Now().Add(max(s.backOff, min(failure.RetryAfter, time.Minute)))
+	} else if errors.Is(err, context.DeadlineExceeded) {
+		s.timeout = min(4*s.getTimeout(), maxPaddingTimeout)
+	}
+}
+
+// contextMeasurement runs one contextSearch in the background, with a goroutine only for the duration of a request.
+type contextMeasurement struct {
+	mutex     sync.Mutex
+	search    contextSearch
+	isRunning bool
+	schedule  paddingSchedule
 	// endTime is that of the search, and zero for a declared context.
 	endTime time.Time
 	recheck *contextRecheck
@@ -31,16 +51,16 @@ type contextMeasurement struct {
 // newContextMeasurement returns a finished measurement unless declaredTokens is 0.
 func newContextMeasurement(declaredTokens int) *contextMeasurement {
 	search := contextSearch{size: ContextSize{TokenCount: declaredTokens, IsLimit: declaredTokens > 0}, isDone: declaredTokens > 0}
-	return &contextMeasurement{search: search, timeout: initialPaddingTimeout, recheck: newContextRecheck()}
+	return &contextMeasurement{search: search, recheck: newContextRecheck()}
 }
 
 // resumeSearch starts the next request to e if one is due. isAwaited is true if a reply waits for the result.
 func (m *contextMeasurement) resumeSearch(e *endpoint, isAwaited bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if !m.isRunning && !m.search.isDone && (isAwaited || m.search.errorCount < maxErrorCount) && !time.Now().Before(m.retryTime) {
+	if !m.isRunning && !m.search.isDone && (isAwaited || m.search.errorCount < maxErrorCount) && m.schedule.isDue() {
 		m.isRunning = true
-		go m.advanceSearch(e, m.search, m.timeout)
+		go m.advanceSearch(e, m.search, m.schedule.getTimeout())
 	}
 }
 
@@ -60,24 +80,18 @@ func (m *contextMeasurement) advanceSearch(e *endpoint, search contextSearch, ti
 	if err == nil {
 		return
 	}
-	if m.backOff == 0 {
+	if m.schedule.backOff == 0 {
 		slog.Warn("measuring the model's context failed; long claims wait until a retry succeeds or context_tokens is set", "error", err)
 	}
-	m.backOff = min(max(2*m.backOff, minMeasurementBackOff), maxMeasurementBackOff)
-	m.retryTime = time.Now().Add(m.backOff)
-	if failure, isFailure := errors.AsType[*EndpointError](err); isFailure {
-		m.retryTime = time.Now().Add(max(m.backOff, min(failure.RetryAfter, time.Minute)))
-	} else if ctx.Err() != nil {
-		m.timeout = min(4*m.timeout, maxPaddingTimeout)
-	}
+	m.schedule.recordFailure(err)
 }
 
 // checkFit returns an error unless the measurement shows that a prompt fits. That error can end unless isFinal.
-func (m *contextMeasurement) checkFit(promptBytes int, reply Reply) (size ContextSize, isFinal bool, err error) {
+func (m *contextMeasurement) checkFit(exchange exchangeSize) (size ContextSize, isFinal bool, err error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	isOld := m.search.isDone && !m.endTime.IsZero() && time.Since(m.endTime) >= resultLifetime
-	if err = m.search.size.checkFit(promptBytes, reply); err != nil && (isOld || m.search.isProvisional()) {
+	if err = m.search.size.checkFit(exchange); err != nil && (isOld || m.search.isProvisional()) {
 		m.search = contextSearch{size: m.search.size}
 	}
 	return m.search.size, m.search.isDone, err

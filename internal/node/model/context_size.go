@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 )
@@ -25,28 +26,34 @@ type ContextSize struct {
 	IsLimit bool
 }
 
-// checkFit returns nil if the server must have read all of a prompt of promptBytes. No token is shorter than a byte.
+// exchangeSize describes a prompt and its reply. The token counts are those of Reply.
+type exchangeSize struct {
+	promptBytes, replyBytes, promptTokenCount, replyTokenCount int
+}
+
+func measureExchange(promptBytes int, reply Reply) exchangeSize {
+	return exchangeSize{promptBytes, len(reply.Text), reply.PromptTokenCount, reply.CompletionTokenCount}
+}
+
+// checkFit returns nil if the server must have read all of a prompt. No token is shorter than a byte.
 // The reported count may be that after a truncation, but a server that truncates keeps at least half of its context.
-func (c ContextSize) checkFit(promptBytes int, reply Reply) error {
-	promptTokens, replyTokens := reply.PromptTokenCount, reply.CompletionTokenCount
+func (c ContextSize) checkFit(exchange exchangeSize) error {
+	promptBytes, promptTokens, replyTokens := exchange.promptBytes, exchange.promptTokenCount, cmp.Or(exchange.replyTokenCount, exchange.replyBytes)
 	maxPromptTokens := promptBytes + templateTokens
 	isCountPlausible := promptTokens*maxBytesPerToken >= promptBytes
 	if !isCountPlausible {
 		promptTokens = maxPromptTokens
 	}
-	if replyTokens == 0 {
-		replyTokens = len(reply.Text)
-	}
-	isPromptWhole := maxPromptTokens <= c.TokenCount || isCountPlausible && promptTokens < c.TokenCount/2 || !c.IsLimit && isBriefPrompt(promptBytes, reply)
+	isPromptWhole := maxPromptTokens <= c.TokenCount || isCountPlausible && promptTokens < c.TokenCount/2 || !c.IsLimit && isBriefPrompt(exchange)
 	// A server that shifts its context discards the start of the prompt while it generates.
 	if isPromptWhole && (!c.IsLimit || promptTokens+replyTokens <= c.TokenCount) {
 		return nil
 	}
 	return fmt.Errorf("%w of %d tokens: the prompt has %d bytes, and the server reports %d tokens for it and %d for the reply; raise the server's context, and set context_tokens to it",
-		ErrPromptTruncated, c.TokenCount, promptBytes, reply.PromptTokenCount, reply.CompletionTokenCount)
+		ErrPromptTruncated, c.TokenCount, promptBytes, exchange.promptTokenCount, exchange.replyTokenCount)
 }
 
 // isBriefPrompt reports whether a prompt fits in the context that every server is assumed to have.
-func isBriefPrompt(promptBytes int, reply Reply) bool {
-	return promptBytes+templateTokens <= 2*assumedContextTokens && reply.PromptTokenCount < assumedContextTokens/2
+func isBriefPrompt(exchange exchangeSize) bool {
+	return exchange.promptBytes+templateTokens <= 2*assumedContextTokens && exchange.promptTokenCount < assumedContextTokens/2
 }

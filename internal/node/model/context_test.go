@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/internal/node/model"
 	"github.com/lorvane/quorate/internal/testutil/knownissue"
@@ -346,4 +347,31 @@ func TestSlightlyReducedContextIsDetectedAtOnce(t *testing.T) {
 		require.Greater(t, server.claimTokenCount, server.contextTokens)
 		knownissue.ExpectFailure(t, "truncated-prompt-votes.md", func(t testing.TB) { require.ErrorIs(t, err, model.ErrPromptTruncated) })
 	})
+}
+
+func TestFailedPaddedPromptDiscardsNoReply(t *testing.T) {
+	captureStandardLog(t)
+	for name, fault := range map[string]response{"429": {status: http.StatusTooManyRequests}, "503": {status: http.StatusServiceUnavailable}, "page": {body: "<html>"}, "hang": {}} {
+		synctest.Test(t, func(t *testing.T) {
+			var claimCount, paddingCount atomic.Int32
+			n := startNode(t, func(request *http.Request, body string) response {
+				markers := markerPattern.FindAllString(body, -1)
+				switch {
+				case markers == nil && strings.Contains(body, "Dent.") && claimCount.Add(1) == 1:
+					return buildCompletion(denial, "stop", 1024)
+				case markers == nil:
+					return buildReply(approval)
+				case paddingCount.Add(1) > 1:
+					return buildCompletion(fmt.Sprint(markers), "stop", 0)
+				case name == "hang":
+					<-request.Context().Done()
+				}
+				return fault
+			})
+			time.Sleep(10 * time.Minute)
+			n.requestBallot()
+			require.EqualValues(t, claim.Deny, (<-n.votes).Verdict, name)
+			require.Equal(t, []int32{1, 2}, []int32{claimCount.Load(), paddingCount.Load()}, name)
+		})
+	}
 }

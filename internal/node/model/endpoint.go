@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
@@ -18,6 +19,7 @@ import (
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/internal/config/descriptors"
+	"github.com/lorvane/quorate/internal/node/spool"
 )
 
 // An HTTP/2 connection gets a ping after a silence of pingTimeout, and is closed after another.
@@ -62,21 +64,22 @@ func (e *endpoint) requestCompletion(ctx context.Context, call Call) (reply Repl
 		return reply, 0, &EndpointError{Cause: err}
 	}
 	reply.PromptDigest = instructions.digest[:]
-	request := chatRequest{instructions: instructions.text, userText: insertNonce(quoteClaim(call.Claim)), replySchema: instructions.replySchema}
+	request := chatRequest{instructions: instructions.text, subject: call.Claim, nonce: rand.Uint32(), replySchema: instructions.replySchema}
 	response, err := e.postClaim(ctx, request)
 	if err != nil {
 		return reply, 0, err
 	}
 	reply.ModelName = cmp.Or(response.model, reply.ModelName)
 	reply.PromptTokenCount, reply.CompletionTokenCount = response.usage.countTokens()
-	e.usage.recordReply(request.getByteCount(), reply)
+	promptBytes = request.getByteCount()
+	e.usage.recordReply(promptBytes, reply)
 	reply.Text, err = response.extractText(e.allowSimulator)
-	return reply, request.getByteCount(), err
+	return reply, promptBytes, err
 }
 
 // requestBriefReply accepts a reply that a limit has ended, because a reasoning model may use up its reply limit.
 func (e *endpoint) requestBriefReply(ctx context.Context) error {
-	response, err := e.postRequest(ctx, chatRequest{instructions: briefInstruction, userText: insertNonce(briefInstruction + " {}")})
+	response, err := e.postRequest(ctx, chatRequest{instructions: briefInstruction, userText: insertNonce(briefInstruction+" {}", rand.Uint32())})
 	if err == nil && slices.Contains(completeFinishReasons, response.finishReason) && !briefReplyPattern.Match(response.text) {
 		return errUnexpectedBriefReply
 	}
@@ -92,7 +95,7 @@ func (e *endpoint) getPrompt(policy *checker.Policy) (*prompt, error) {
 	return rendered, err
 }
 
-// postClaim adds the wait for a connection to a failure. That of a padded prompt must lack it, because it can follow the reply to a claim.
+// postClaim adds the wait for a connection to a failure.
 func (e *endpoint) postClaim(ctx context.Context, chat chatRequest) (*completion, error) {
 	startTime := time.Now()
 	// connectionDelay is negative during a wait. net/http waits again only if the server has not processed the request.
@@ -125,7 +128,8 @@ func (e *endpoint) postRequest(ctx context.Context, chat chatRequest) (*completi
 func (e *endpoint) exchangeMessages(ctx context.Context, chat chatRequest) (*completion, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	request, err := e.buildRequest(ctx, chat)
+	buffer := spool.GetBuffer(ctx)
+	request, err := e.buildRequest(ctx, buffer.GetPool(), chat)
 	if err != nil {
 		return nil, err
 	}
@@ -134,7 +138,7 @@ func (e *endpoint) exchangeMessages(ctx context.Context, chat chatRequest) (*com
 		return nil, newTransportError(err)
 	}
 	defer response.Body.Close()
-	decoded, err := readCompletion(response, e.config)
+	decoded, err := readCompletion(response, e.config, buffer)
 	if body, isReported := errors.AsType[errorBody](err); isReported {
 		err = e.newStatusError(chat, response, body)
 	}

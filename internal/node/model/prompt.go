@@ -6,7 +6,6 @@ import (
 	_ "embed"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"regexp"
 	"slices"
 	"strings"
@@ -105,9 +104,8 @@ const nonceBytes = 24
 
 // insertNonce adds random whitespace to a quoted claim, so that a response cache cannot replay the reply
 // to another call or replica. Caches ignore headers and unknown parameters, and some servers refuse the latter.
-func insertNonce(quotedClaim string) string {
+func insertNonce(quotedClaim string, randomBits uint32) string {
 	var nonce [nonceBytes]byte
-	randomBits := rand.Uint32()
 	for index := range nonce {
 		nonce[index] = " \t"[randomBits>>index&1]
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/internal/concurrency/delay"
+	"github.com/lorvane/quorate/internal/node/spool"
 )
 
 const (
@@ -52,24 +53,46 @@ func OpenReloadable(path string, allowSimulator bool) (Model, error) {
 // Ask returns a reply only once the measurement shows that its prompt fits, or has ended.
 func (r *reloadable) Ask(ctx context.Context, call Call) (Reply, error) {
 	asked, startTime := r.getEndpoint(), time.Now()
-	reply, promptBytes, err := asked.requestCompletion(ctx, call)
-	for err == nil {
-		size, isFinal, fitError := asked.measurement.checkFit(promptBytes, reply)
-		if fitError == nil {
-			return reply, asked.measurement.recheck.checkFit(ctx, asked, size, startTime, promptBytes, reply)
+	buffer := spool.GetBuffer(ctx)
+	reply, promptBytes, err := asked.requestCompletion(spool.NewContext(ctx, buffer), call)
+	if err != nil {
+		return reply, err
+	}
+	exchange := measureExchange(promptBytes, reply)
+	buffer.Store(reply.Text)
+	reply.Text = nil
+	fitError := r.waitUntilFit(ctx, asked, startTime, exchange)
+	if reply.Text, err = buffer.Load(nil); err != nil {
+		return reply, newPartialReplyError(err)
+	}
+	return reply, fitError
+}
+
+// waitUntilFit takes the endpoint and the start of the call that has had exchange.
+func (r *reloadable) waitUntilFit(ctx context.Context, asked *endpoint, startTime time.Time, exchange exchangeSize) error {
+	for {
+		// The key of asked may have been replaced.
+		current := r.getEndpoint()
+		if current.measurement == asked.measurement {
+			asked = current
 		}
-		switch current := r.getEndpoint(); {
-		case current.measurement != asked.measurement:
-			err = newTransientError(errors.New("model settings changed during a call whose prompt may not fit"))
+		size, isFinal, err := asked.measurement.checkFit(exchange)
+		if err == nil {
+			if isFinal, err = asked.measurement.recheck.checkFit(asked, size, startTime, exchange); isFinal {
+				return err
+			}
+		} else if asked == current {
+			asked.measurement.resumeSearch(asked, true)
+		}
+		switch {
+		case asked != current:
+			return newPartialReplyError(errors.New("model settings changed during a call whose prompt may not fit"))
 		case isFinal:
-			err = fitError
-		default:
-			current.measurement.resumeSearch(current, true)
-			delay.Sleep(ctx, measurementPollInterval)
-			err = ctx.Err()
+			return err
+		case !delay.Sleep(ctx, measurementPollInterval):
+			return ctx.Err()
 		}
 	}
-	return reply, err
 }
 
 func (r *reloadable) GetCallSettings() CallSettings { return r.getEndpoint().config.CallSettings }

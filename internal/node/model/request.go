@@ -5,12 +5,16 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"io"
 	"net/http"
 	"net/url"
 	"slices"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/node/spool"
 )
 
 // chatRequest is the part of a request that the settings do not determine.
@@ -18,6 +22,19 @@ type chatRequest struct {
 	instructions, userText string
 	// replySchema is nil if the reply is free text.
 	replySchema jsontext.Value
+	// subject, unless it is nil, replaces userText together with nonce. Its quotation can have six times its size, so no call keeps that.
+	subject *claim.Claim
+	nonce   uint32
+}
+
+// maxUnspooledBytes is the largest body that stays in memory until the end of its call. net/http sends such a body with its header.
+const maxUnspooledBytes = 16 << 10
+
+func (r chatRequest) getUserText() string {
+	if r.subject == nil {
+		return r.userText
+	}
+	return insertNonce(quoteClaim(r.subject), r.nonce)
 }
 
 // requestFrame is the body of a request before and after the content of its userText.
@@ -27,17 +44,36 @@ type requestFrame struct {
 	prefix, suffix []byte
 }
 
-func (r chatRequest) getByteCount() int { return len(r.instructions) + len(r.userText) }
+func (r chatRequest) getByteCount() int { return len(r.instructions) + len(r.getUserText()) }
 
-func (e *endpoint) buildRequest(ctx context.Context, chat chatRequest) (*http.Request, error) {
+// openBody returns the encoding of chat. A large one leaves pool while it is read.
+func (e *endpoint) openBody(pool *spool.Pool, chat chatRequest) (_ io.ReadCloser, byteCount int64, err error) {
+	// An escape in the quotation has 7 bytes in the body.
+	const maxExpansion = 7
+	buffer := pool.NewBuffer()
+	if chat.subject != nil {
+		buffer.Reserve(maxExpansion * len(chat.subject.Narrative))
+	}
 	body, err := e.encodeRequest(chat)
+	if err != nil || len(body) <= maxUnspooledBytes {
+		return io.NopCloser(bytes.NewReader(body)), int64(len(body)), cmp.Or(err, buffer.Close())
+	}
+	buffer.Store(body)
+	return buffer, int64(len(body)), nil
+}
+
+func (e *endpoint) buildRequest(ctx context.Context, pool *spool.Pool, chat chatRequest) (*http.Request, error) {
+	address, _ := url.JoinPath(e.config.BaseURL, "chat/completions") // ParseSettings has checked the URL.
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, address, nil)
 	if err != nil {
 		return nil, err
 	}
-	address, _ := url.JoinPath(e.config.BaseURL, "chat/completions") // ParseSettings has checked the URL.
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, address, bytes.NewReader(body))
-	if err != nil {
+	if request.Body, request.ContentLength, err = e.openBody(pool, chat); err != nil {
 		return nil, err
+	}
+	request.GetBody = func() (io.ReadCloser, error) {
+		body, _, err := e.openBody(pool, chat)
+		return body, err
 	}
 	query, header := url.Values{}, http.Header{"Content-Type": {"application/json"}, "Accept": {"application/json"}, "Cache-Control": {"no-cache, no-store"}}
 	for name, value := range e.config.Query {
@@ -61,6 +97,7 @@ func (e *endpoint) buildRequest(ctx context.Context, chat chatRequest) (*http.Re
 
 // encodeRequest encodes only userText if nothing else differs from the last request with a schema.
 func (e *endpoint) encodeRequest(request chatRequest) ([]byte, error) {
+	request.userText = request.getUserText()
 	if request.replySchema == nil {
 		return e.marshalRequest(request)
 	}

@@ -22,7 +22,7 @@ func BenchmarkPrepareRequest(b *testing.B) {
 	b.ReportAllocs()
 	for b.Loop() {
 		asked.estimateCharge(call)
-		_, err = asked.encodeRequest(chatRequest{instructions: instructions.text, userText: insertNonce(quoteClaim(call.Claim)), replySchema: instructions.replySchema})
+		_, err = asked.encodeRequest(chatRequest{instructions: instructions.text, subject: call.Claim, replySchema: instructions.replySchema})
 	}
 	require.NoError(b, err)
 }

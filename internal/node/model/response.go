@@ -18,6 +18,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/node/spool"
 	"github.com/lorvane/quorate/internal/protocol/jsonbound"
 )
 
@@ -127,23 +128,31 @@ type completion struct {
 // buffers recycles the bodies of responses, and escaped texts. No request or completion that is returned refers to one.
 var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
-// readCompletion returns an errorBody if the server reports a failure. A proxy that has sent the status 200 to keep the
+// readCompletion leaves a reservation in buffer. It returns an errorBody if the server reports a failure. A proxy that has sent the status 200 to keep the
 // connection open does so in the body, or sends none. The Content-Type is ignored, because some proxies set it wrongly.
-func readCompletion(response *http.Response, config *configuration) (c *completion, err error) {
+func readCompletion(response *http.Response, config *configuration, buffer *spool.Buffer) (c *completion, err error) {
 	if response.StatusCode >= http.StatusMultipleChoices {
 		body, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes)) // The status suffices without a body.
 		return nil, errorBody(body)
 	}
 	growStack()
+	c, decoder := &completion{config: config}, jsontext.NewDecoder(io.LimitReader(response.Body, maxResponseBytes))
+	isStream := config.Stream && decoder.PeekKind() != '{'
+	if body := io.MultiReader(bytes.NewReader(decoder.UnreadBuffer()), response.Body); isStream {
+		err = c.readStream(body, buffer)
+	} else {
+		_, err = buffer.ReadFrom(io.LimitReader(body, maxResponseBytes))
+	}
+	// Only a call that no longer waits for the network takes an element of buffers, which may be large.
 	escapedText := buffers.Get().(*bytes.Buffer)
 	defer buffers.Put(escapedText)
 	escapedText.Reset()
-	c, decoder := &completion{config: config, text: append(escapedText.AvailableBuffer(), '"')}, jsontext.NewDecoder(io.LimitReader(response.Body, maxResponseBytes))
-	isStream := config.Stream && decoder.PeekKind() != '{'
-	if body := io.MultiReader(bytes.NewReader(decoder.UnreadBuffer()), response.Body); isStream {
-		err = c.readStream(body)
+	if c.text = append(escapedText.AvailableBuffer(), '"'); !isStream {
+		err = c.addDocument(buffer, err)
+	} else if text, loadError := buffer.Load(c.text); loadError != nil {
+		return nil, newPartialReplyError(loadError)
 	} else {
-		err = c.readDocument(body)
+		c.text = text
 	}
 	*escapedText = *bytes.NewBuffer(append(c.text, '"'))
 	c.text = unquoteText(escapedText.Bytes())
@@ -189,18 +198,23 @@ func unquoteText(quoted []byte) []byte {
 	return text
 }
 
-func (c *completion) readDocument(body io.Reader) error {
-	content := buffers.Get().(*bytes.Buffer)
-	defer buffers.Put(content)
-	content.Reset()
-	if byteCount, err := content.ReadFrom(io.LimitReader(body, maxResponseBytes)); err != nil && len(bytes.TrimSpace(content.Bytes())) > 0 {
-		return newPartialReplyError(newTransportError(err))
-	} else if err != nil {
-		return newTransportError(err)
-	} else if byteCount == maxResponseBytes {
+// addDocument takes the part of a body that has arrived before readError.
+func (c *completion) addDocument(body *spool.Buffer, readError error) error {
+	recycled := buffers.Get().(*bytes.Buffer)
+	defer buffers.Put(recycled)
+	recycled.Reset()
+	content, err := body.Load(recycled.AvailableBuffer())
+	switch *recycled = *bytes.NewBuffer(content); {
+	case err != nil:
+		return newPartialReplyError(err)
+	case readError != nil && len(bytes.TrimSpace(content)) > 0:
+		return newPartialReplyError(newTransportError(readError))
+	case readError != nil:
+		return newTransportError(readError)
+	case len(content) == maxResponseBytes:
 		return ErrInvalidResponse
 	}
-	decoded, err := c.addChunk(content.Bytes(), false)
+	decoded, err := c.addChunk(content, false)
 	if err == nil && len(decoded.Choices) == 0 {
 		return newTransientError(ErrEmptyResponse)
 	}

@@ -10,6 +10,8 @@ import (
 
 	"github.com/go-json-experiment/json"
 	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/node/spool"
 )
 
 // BenchmarkDecodeReply extracts a reply of 20 KB from the body of a response.
@@ -21,7 +23,7 @@ func BenchmarkDecodeReply(b *testing.B) {
 	b.ReportAllocs()
 	var extracted []byte
 	for b.Loop() {
-		decoded, _ := readCompletion(&http.Response{Body: io.NopCloser(bytes.NewReader(body))}, &configuration{})
+		decoded, _ := readCompletion(&http.Response{Body: io.NopCloser(bytes.NewReader(body))}, &configuration{}, spool.GetBuffer(b.Context()))
 		extracted, _ = decoded.extractText(false)
 	}
 	require.Equal(b, text, string(extracted))
@@ -43,7 +45,7 @@ func BenchmarkDecodeStream(b *testing.B) {
 			b.ReportAllocs()
 			var extracted []byte
 			for b.Loop() {
-				decoded, _ := readCompletion(&http.Response{Body: io.NopCloser(bytes.NewReader(events.Bytes()))}, &configuration{Settings: Settings{Model: "m", Stream: true}})
+				decoded, _ := readCompletion(&http.Response{Body: io.NopCloser(bytes.NewReader(events.Bytes()))}, &configuration{Settings: Settings{Model: "m", Stream: true}}, spool.GetBuffer(b.Context()))
 				extracted, _ = decoded.extractText(false)
 			}
 			require.Equal(b, text.String(), string(extracted))

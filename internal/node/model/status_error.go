@@ -128,7 +128,7 @@ func findCauseInClaim(request chatRequest, status int, text string) error {
 	// A message may quote the claim, whose author must not be able to turn a fault into an abstention.
 	hasPhrase := func(pattern *regexp.Regexp) bool {
 		phrase := pattern.FindString(text)
-		return phrase != "" && !strings.Contains(strings.ToLower(request.userText), phrase)
+		return phrase != "" && !strings.Contains(strings.ToLower(request.getUserText()), phrase)
 	}
 	switch {
 	case !slices.Contains(refusalStatuses, status):
@@ -136,7 +136,7 @@ func findCauseInClaim(request chatRequest, status int, text string) error {
 	case hasPhrase(contentFilterPattern):
 		return ErrRefused
 	// If a brief prompt exceeds the context, the reply limit leaves no space for any.
-	case hasPhrase(contextLengthPattern) && !isBriefPrompt(request.getByteCount(), Reply{}):
+	case hasPhrase(contextLengthPattern) && !isBriefPrompt(exchangeSize{promptBytes: request.getByteCount()}):
 		return ErrPromptTruncated
 	}
 	return nil

@@ -11,6 +11,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/lorvane/quorate/internal/node/spool"
 	"github.com/lorvane/quorate/internal/protocol/jsonbound"
 	"github.com/lorvane/quorate/internal/protocol/textdecoding"
 )
@@ -31,11 +32,14 @@ type eventReader struct {
 	eventType string
 	data      []byte
 	template  chunkTemplate
+	// earlierText takes the text of the completion after each line.
+	earlierText *spool.Buffer
 }
 
-// readStream returns io.ErrUnexpectedEOF unless a finish_reason follows the last text, because servers also send [DONE] after a failure.
-func (c *completion) readStream(body io.Reader) (err error) {
-	limited, reader := &io.LimitedReader{R: body, N: maxStreamBytes}, eventReader{completion: c}
+// readStream appends the open JSON string of the reply to text. It returns io.ErrUnexpectedEOF unless a finish_reason follows the
+// last text, because servers also send [DONE] after a failure.
+func (c *completion) readStream(body io.Reader, text *spool.Buffer) (err error) {
+	limited, reader := &io.LimitedReader{R: body, N: maxStreamBytes}, eventReader{completion: c, earlierText: text}
 	// The line breaks terminate the last event if the server has not.
 	lines := bufio.NewScanner(io.MultiReader(textdecoding.NewReader(limited), strings.NewReader("\n\n")))
 	lines.Buffer(nil, maxResponseBytes)
@@ -46,6 +50,8 @@ func (c *completion) readStream(body io.Reader) (err error) {
 				err = reader.addLine(line)
 			}
 		}
+		text.Append(c.text)
+		c.text = c.text[:0]
 	}
 	switch {
 	case err != nil && !errors.Is(err, io.EOF):
@@ -62,7 +68,7 @@ func (c *completion) readStream(body io.Reader) (err error) {
 // addLine returns io.EOF at the event [DONE].
 func (r *eventReader) addLine(line []byte) error {
 	switch name, value, _ := bytes.Cut(line, []byte(":")); {
-	case max(len(r.data), len(r.text), len(r.refusal)) > maxResponseBytes:
+	case max(len(r.data), r.earlierText.GetSize()+len(r.text), len(r.refusal)) > maxResponseBytes:
 		return ErrInvalidResponse
 	case string(name) == "data":
 		r.data = append(append(r.data, value...), '\n')

@@ -37,5 +37,5 @@ func (t *Trial) MeasureContext(ctx context.Context) (size ContextSize, err error
 
 // CheckFit returns the error with which a node that knows size would discard reply, the answer to call.
 func (t *Trial) CheckFit(size ContextSize, call Call, reply Reply) error {
-	return size.checkFit(t.endpoint.countPromptBytes(call), reply)
+	return size.checkFit(measureExchange(t.endpoint.countPromptBytes(call), reply))
 }
