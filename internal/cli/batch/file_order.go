@@ -1,11 +1,12 @@
 package batch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"iter"
-	"slices"
+	"maps"
 	"strings"
 	"sync"
 	"time"
@@ -25,51 +26,86 @@ const maxConcurrentHistoryReads = 32
 // HistoryReader is the GetDecidedHistory of api.Client. It is repeated after client.ErrPending.
 type HistoryReader func(ctx context.Context, claimID string) ([]verify.Result, error)
 
+// listedHistory describes the rows of one history. Their numbers count all rows from 1.
+type listedHistory struct {
+	// rowNumbers holds the first valid row of each amendment.
+	rowNumbers map[string]int
+	// lastInvalidRow is the last invalid row that names the history, or 0.
+	lastInvalidRow int
+}
+
+// listHistories also returns the number of the last invalid row that names no history, or 0.
+func listHistories(rows iter.Seq2[Row, error]) (histories map[string]*listedHistory, lastUnattributedRow int) {
+	histories = make(map[string]*listedHistory)
+	rowNumber := 0
+	for row, err := range rows {
+		rowNumber++
+		if originalID := claim.GetOriginalID(row.ClaimID); err != nil || row.Err != nil {
+			// Submit reports err, after the rows before it.
+			originalIDs := row.listPossibleHistories()
+			if len(originalIDs) == 0 {
+				lastUnattributedRow = rowNumber
+			}
+			for _, id := range originalIDs {
+				if listed := histories[id]; listed != nil {
+					listed.lastInvalidRow = rowNumber
+				}
+			}
+		} else if originalID != row.ClaimID {
+			if histories[originalID] == nil {
+				histories[strings.Clone(originalID)] = &listedHistory{rowNumbers: map[string]int{}}
+			}
+			rowNumbers := histories[originalID].rowNumbers
+			rowNumbers[strings.Clone(row.ClaimID)] = cmp.Or(rowNumbers[row.ClaimID], rowNumber)
+		}
+	}
+	return histories, lastUnattributedRow
+}
+
+// findLaterIDs takes the decisions of the history. An amendment that no valid row lists may be that of lastInvalidRow.
+func (h *listedHistory) findLaterIDs(results []verify.Result) map[string]string {
+	rowNumbers, laterIDs := maps.Clone(h.rowNumbers), map[string]string{}
+	var lastID string
+	lastRow := 0
+	for _, result := range results {
+		claimID := result.Decision.ClaimID
+		if rowNumber := cmp.Or(h.rowNumbers[claimID], h.lastInvalidRow); claim.GetOriginalID(claimID) != claimID && rowNumber >= lastRow {
+			lastID, lastRow = claimID, rowNumber
+		}
+		delete(rowNumbers, claimID)
+	}
+	for claimID, rowNumber := range rowNumbers {
+		if rowNumber < lastRow {
+			laterIDs[claimID] = lastID
+		}
+	}
+	return laterIDs
+}
+
 // FindOvertakenAmendments maps each amendment of rows that its history lacks to a later amendment of rows that the history has.
 // It finds none with a token that cannot read.
 func FindOvertakenAmendments(ctx context.Context, readHistory HistoryReader, rows iter.Seq2[Row, error], retryTimeout time.Duration) (map[string]string, error) {
-	amendmentIDs := make(map[string][]string)
-	for row, err := range rows {
-		// Submit reports err, after the rows before it.
-		claimID := strings.Clone(row.ClaimID)
-		if originalID := claim.GetOriginalID(claimID); err == nil && row.Claim != nil && originalID != claimID {
-			amendmentIDs[originalID] = append(amendmentIDs[originalID], claimID)
-		}
-	}
+	histories, lastUnattributedRow := listHistories(rows)
 	var mutex sync.Mutex
 	laterIDs, sendWithRetries := make(map[string]string), NewRetrier(retryTimeout)
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(maxConcurrentHistoryReads)
-	for originalID, claimIDs := range amendmentIDs {
-		if len(claimIDs) < 2 || ctx.Err() != nil {
+	for originalID, listed := range histories {
+		listed.lastInvalidRow = max(listed.lastInvalidRow, lastUnattributedRow)
+		if len(listed.rowNumbers) < 2 && listed.lastInvalidRow == 0 || ctx.Err() != nil {
 			continue
 		}
 		reads.Go(func() error {
-			isAdmitted := make(map[string]bool)
-			err := sendWithRetries(ctx, func(ctx context.Context) error {
-				results, err := readHistory(ctx, originalID)
-				for _, result := range results {
-					isAdmitted[result.Decision.ClaimID] = true
-				}
-				if errors.Is(err, client.ErrNotFound) {
+			var results []verify.Result
+			err := sendWithRetries(ctx, func(ctx context.Context) (err error) {
+				if results, err = readHistory(ctx, originalID); errors.Is(err, client.ErrNotFound) {
 					return nil
 				}
 				return err
 			})
 			mutex.Lock()
 			defer mutex.Unlock()
-			newestID, isListed := "", make(map[string]bool)
-			firstRows := slices.DeleteFunc(claimIDs, func(claimID string) (isRepeated bool) {
-				isRepeated, isListed[claimID] = isListed[claimID], true
-				return isRepeated
-			})
-			for _, claimID := range slices.Backward(firstRows) {
-				if isAdmitted[claimID] {
-					newestID = claimID
-				} else if newestID != "" {
-					laterIDs[claimID] = newestID
-				}
-			}
+			maps.Copy(laterIDs, listed.findLaterIDs(results))
 			return err
 		})
 	}
@@ -80,7 +116,7 @@ func FindOvertakenAmendments(ctx context.Context, readHistory HistoryReader, row
 }
 
 func newOvertakenError(laterID string) error {
-	return fmt.Errorf("the later row of %s is already decided, and this amendment would replace it; remove this row, or submit it alone if it is the newer one", laterID)
+	return fmt.Errorf("%s is already decided, and a later row has that ID or is invalid, so this amendment might replace it; remove this row, or submit it alone if it is the newer one", laterID)
 }
 
 // orderCheck reports an inversion that FindOvertakenAmendments could not prevent, because the input is a pipe or the token cannot read.

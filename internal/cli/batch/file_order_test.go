@@ -58,6 +58,29 @@ func TestAmendmentIsNotAdmittedAfterALaterRow(t *testing.T) {
 	})
 }
 
+func TestAmendmentIsNotAdmittedAfterALaterRowThatHasBecomeInvalid(t *testing.T) {
+	readHistory := func(context.Context, string) ([]verify.Result, error) {
+		return []verify.Result{{Decision: claim.Decision{ClaimID: "A"}}, {Decision: claim.Decision{ClaimID: "A~2"}}}, nil
+	}
+	overtaken := map[string]string{"A~1": "A~2"}
+	for _, test := range []struct {
+		lines    []string
+		expected map[string]string
+	}{
+		{[]string{formatJSON("A~1"), `{"claim_id":"A~2"}`}, overtaken},
+		{[]string{formatJSON("A~1"), `{"claim_id":"A~ 2"}`}, overtaken},
+		{[]string{formatJSON("A~1"), `{"claim_id":"#NAME?"}`}, overtaken},
+		{[]string{formatJSON("A~1"), `{"cl`}, overtaken},
+		{[]string{formatJSON("A~1"), `{"claim_id":"B~2"}`}, map[string]string{}},
+		{[]string{`{"claim_id":"#NAME?"}`, formatJSON("A~1")}, map[string]string{}},
+		{[]string{formatJSON("A~2"), formatJSON("A~3"), `{"claim_id":"A~4"}`}, map[string]string{}},
+	} {
+		actual, err := FindOvertakenAmendments(t.Context(), readHistory, readLines(test.lines...), time.Minute)
+		require.NoError(t, err)
+		require.Equal(t, test.expected, actual, test.lines)
+	}
+}
+
 func TestAmendmentsThatWereDecidedInAnotherOrderAreReported(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gateway := newFakeGateway(injectNothing)

@@ -57,6 +57,16 @@ type Row struct {
 	hasTextID bool
 }
 
+// listPossibleHistories returns the original IDs that an invalid row may have.
+func (r *Row) listPossibleHistories() (originalIDs []string) {
+	for _, id := range r.possibleIDs {
+		if originalID := strings.TrimSpace(claim.GetOriginalID(id)); claim.ValidateID(originalID) == nil {
+			originalIDs = append(originalIDs, originalID)
+		}
+	}
+	return originalIDs
+}
+
 // rowReader returns the next row. Its error is io.EOF, or prevents further reading.
 type rowReader func() (Row, error)
 

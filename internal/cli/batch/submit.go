@@ -149,13 +149,11 @@ func (s *submitter) startTasks(ctx context.Context, rows iter.Seq2[Row, error], 
 			return err
 		}
 		if row.Err != nil {
-			namesHistory := false
-			for _, id := range row.possibleIDs {
-				if originalID := strings.TrimSpace(claim.GetOriginalID(id)); claim.ValidateID(originalID) == nil {
-					invalidLocations[strings.Clone(originalID)], namesHistory = cmp.Or(invalidLocations[originalID], row.Location), true
-				}
+			originalIDs := row.listPossibleHistories()
+			for _, originalID := range originalIDs {
+				invalidLocations[strings.Clone(originalID)] = cmp.Or(invalidLocations[originalID], row.Location)
 			}
-			if !namesHistory {
+			if len(originalIDs) == 0 {
 				unattributedLocation = cmp.Or(unattributedLocation, row.Location)
 			}
 		} else if laterID := s.laterIDs[row.ClaimID]; laterID != "" {
