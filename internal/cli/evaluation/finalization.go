@@ -45,7 +45,7 @@ func (a attemptReplay) replayVotes(facts *claim.Facts) (Outcome, error) {
 }
 
 // replayShorterWindow returns the commit that the release timeout would have paid before the last ballot that the recorded
-// decision has counted. Only a shorter answer window starts the timeout that early.
+// decision or its finalization has counted. The time of a late ballot is taken to be that of the finalization. Only a shorter answer window starts the timeout that early.
 func (a attemptReplay) replayShorterWindow(facts *claim.Facts) (_ Outcome, isReleased bool) {
 	timing, windowMs, timeoutMs := a.audit.Result.Decision.Timing, a.policy.GetAnswerWindow().Milliseconds(), a.policy.GetReleaseTimeout().Milliseconds()
 	if timing == nil || timeoutMs == 0 || a.policy.GetAnswerWindow() >= a.recordedPolicy.GetAnswerWindow() {
@@ -64,9 +64,13 @@ func (a attemptReplay) replayShorterWindow(facts *claim.Facts) (_ Outcome, isRel
 		return input
 	}
 	times := slices.Sorted(slices.Values(timing.BallotMilliseconds))
+	lastMs := times[len(times)-1]
+	if event := a.audit.Result.Finalization; event != nil && len(event.Record.Finalization.LateVoters) > 0 {
+		lastMs = max(lastMs, event.Record.Time.Sub(timing.AdmissionTime).Milliseconds())
+	}
 	for _, ballotMs := range times {
 		decisionMs := max(ballotMs, windowMs)
-		if decisionMs+timeoutMs >= times[len(times)-1] {
+		if decisionMs+timeoutMs >= lastMs {
 			break
 		}
 		if result, _ := a.rule.Evaluate(buildInputAt(decisionMs), a.policy, facts); result.Outcome == claim.SemanticCommit {

@@ -46,6 +46,7 @@ func newDialPacer(transport *http.Transport) *dialPacer {
 }
 
 func (p *dialPacer) RoundTrip(request *http.Request) (*http.Response, error) {
+	request = refuseLateRepeat(request)
 	var wait atomic.Pointer[connectionWait]
 	endWait := func() {
 		if current := wait.Load(); current != nil {

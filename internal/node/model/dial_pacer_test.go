@@ -31,12 +31,15 @@ type distantServer struct {
 const callDuration, dialDuration = 10 * time.Second, 160 * time.Millisecond
 
 // startDistantServer uses HTTP/1.1 if streamCount is 0.
-func startDistantServer(t *testing.T, streamCount int) *distantServer {
+func startDistantServer(t *testing.T, streamCount int, changes ...func(*http.Server)) *distantServer {
 	listener := bufconn.Listen(1 << 16)
 	s := &distantServer{client: newHTTPClient(), Server: &httptest.Server{Listener: listener, EnableHTTP2: streamCount > 0, Config: &http.Server{
 		HTTP2:   &http.HTTP2Config{MaxConcurrentStreams: streamCount},
 		Handler: http.HandlerFunc(func(http.ResponseWriter, *http.Request) { time.Sleep(callDuration) }),
 	}}}
+	for _, change := range changes {
+		change(s.Config)
+	}
 	s.StartTLS()
 	t.Cleanup(s.Close)
 	pacer := s.client.Transport.(*dialPacer)

@@ -13,7 +13,7 @@ import (
 
 const (
 	// An error without any part of a reply precedes the model's sample if it takes less than half of the fastest answer, within these bounds.
-	minSampleDuration, maxSampleDuration = 250 * time.Millisecond, time.Second
+	minSampleDuration, maxSampleDuration = model.MinSampleDuration, time.Second
 	// A loss is confirmed once controlRoundCount rounds of controlRoundSize control calls have not had its kind of failure.
 	controlRoundCount, controlRoundSize = 3, 4
 )
