@@ -218,9 +218,11 @@ func TestPayerFollowsEpochsAndRefusesForgeries(t *testing.T) {
 	require.NoError(t, err)
 	// The feed can trail the result of the last resolution.
 	var page client.PaymentPage
-	require.Eventually(t, func() bool {
+	require.EventuallyWithT(t, func(attempt *assert.CollectT) {
 		page, err = f.client.ReadPayments(t.Context(), "", 100)
-		return err == nil && len(page.Payments) > 1 && page.Payments[len(page.Payments)-1].OwedCents == 5000
+		require.NoError(attempt, err)
+		require.Greater(attempt, len(page.Payments), 1)
+		require.EqualValues(attempt, 5000, page.Payments[len(page.Payments)-1].OwedCents)
 	}, time.Minute, 20*time.Millisecond)
 	earlier, latest := page.Payments[len(page.Payments)-2], page.Payments[len(page.Payments)-1]
 	require.Len(t, latest.Certificate.Epochs, 2)

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
 
 func (h *handler) receiveRequest() *request {
@@ -120,4 +122,20 @@ func TestUploadThatNamesItsPredecessorIsNeverOvertaken(t *testing.T) {
 		require.NoError(t, forwardRequest(slow))
 		require.Empty(t, h.arrivals.unassigned)
 	})
+}
+
+func TestAmendmentIsNotForwardedDuringTheUploadOfItsOriginal(t *testing.T) {
+	var result error
+	synctest.Test(t, func(t *testing.T) {
+		var h handler
+		original := h.receiveRequest()
+		original.ticket.holdDuringUpload(func() {
+			amendment := h.receiveRequest()
+			require.NoError(t, h.assignHistory(amendment, describeClaimIDs("A~1")))
+			result = forwardRequest(amendment)
+		})
+		require.NoError(t, h.assignHistory(original, describeClaimIDs("A")))
+		require.NoError(t, forwardRequest(original))
+	})
+	knownissue.ExpectFailure(t, "amendment-passes-uploading-original.md", func(t testing.TB) { require.Error(t, result) })
 }

@@ -26,6 +26,7 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/rpc"
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
 
 // openSources opens a copy of each node of the fixture. Node 1 is behind the other three.
@@ -268,7 +269,9 @@ func TestByzantinePeerCannotSubstituteAnOlderSnapshot(t *testing.T) {
 func TestNodesAtDifferentCutsRefuseToMigrateBesideASilentPeer(t *testing.T) {
 	sources := openSources(t)
 	sources[2].cut = sources[1].cut
-	require.Nil(t, runAgreement(t, sources[:3]...))
+	note := runAgreement(t, sources[:3]...)
+	require.Nil(t, note, "no certificate is safe with the evidence that this release can read")
+	knownissue.ExpectFailure(t, "migration-needs-one-cut.md", func(t testing.TB) { require.NotNil(t, note) })
 }
 
 func TestNodeThatMissedAnEpochAssemblesNoNote(t *testing.T) {

@@ -11,4 +11,4 @@
 **Attempt.** 70152f7 answered `503` instead while any slow upload was outstanding, because the history of an incomplete body is unknown. Another tester showed that the retries of amendments without
 any original then kept each other at `503` on a slow link: 200 rows were unfinished after 150 s. That was undone, because the `409` is a true refusal, and the amendment can be sent again.
 
-**Test.** `TestAmendmentsWaitForTheUploadOfTheirNamedPredecessor` in `internal/gateway`.
+**Test.** `TestAmendmentsWaitForTheUploadOfTheirNamedPredecessor` in `internal/gateway`. `TestAmendmentIsNotForwardedDuringTheUploadOfItsOriginal` is expected to fail.

@@ -16,4 +16,4 @@ If the f reporters lie, R must go. The other nodes receive the same messages in 
 
 **The wait for absent nodes** decides no safety while at most f disks were restored, because a quorum of signatures then includes an honest holder of each certified record. Format 1 has no marker of a copied store. More restored disks are therefore detected only by `witness.json` from an earlier upgrade, by a peer that holds newer blocks, or by a client's checkpoint. Without those, they equal an upgrade with dead nodes.
 
-**Test.** `TestNodesAtDifferentCutsRefuseToMigrateBesideASilentPeer` in `internal/migration` requires the refusal, which the guarantees now state.
+**Test.** `TestNodesAtDifferentCutsRefuseToMigrateBesideASilentPeer` in `internal/migration` requires the refusal, and marks the missing migration as an expected failure.

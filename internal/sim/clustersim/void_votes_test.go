@@ -68,6 +68,7 @@ func TestVoteOfAVoidLogIsNotEvidence(t *testing.T) {
 		require.Equal(t, incarnation, survivor.process.incarnation, "the runbook restarts only halted replicas")
 		submitClaim()
 
+		require.NotEqual(t, votes[0].Item, votes[len(votes)-1].Item, "the survivor has not contradicted its void vote")
 		state := requireValue(r.replayDisk(r.machines[0].store.Clone(), func(*replica.Config) {}))
 		accusation := record.NewVoteEquivocation(votes[0], votes[len(votes)-1])
 		item := wire.Encode(&wire.Item{Kind: &wire.Item_Accusation{Accusation: accusation.Encode()}})
