@@ -22,6 +22,9 @@ const archivedClaimsTimeout, archivedClaimConcurrency = 30 * time.Second, 16
 // answersDirectoryName is the subdirectory of the data directory for the answers whose votes are not ordered.
 const answersDirectoryName = "answers"
 
+// spoolFileName exists only between the creation and the unlinking of the file.
+const spoolFileName = "spool"
+
 // newModelVoter connects the ledger's requests for ballots to the node's model.
 func newModelVoter(n *node, options Options) *voter.Voter {
 	lostSamples, err := readLostSamples(n.config.Directory)
@@ -37,6 +40,7 @@ func newModelVoter(n *node, options Options) *voter.Voter {
 	}
 	return voter.New(voter.Config{
 		LostSubjects: lostSamples.listSubjects(), SaveLostSubjects: lostSamples.saveSubjects, Answers: answers,
+		SpoolPath:   filepath.Join(n.dataDirectory, spoolFileName),
 		Model:       options.Model,
 		Evaluator:   applyHook(options.Hooks.WrapEvaluator, voter.Evaluator(voter.ModelEvaluator{Model: options.Model})),
 		Disperser:   renewingDisperser{applyHook(options.Hooks.WrapDisperser, voter.Disperser(n.rationales)), n},

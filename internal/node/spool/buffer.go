@@ -136,18 +136,27 @@ func (b *Buffer) Store(data []byte) {
 // Load empties b, and returns its content after prefix, under a reservation as by Reserve. An error leaves the content in b.
 func (b *Buffer) Load(prefix []byte) (content []byte, err error) {
 	b.Reserve(b.byteCount)
-	if len(prefix) == 0 && len(b.chunks) == 1 && b.tail == nil && b.chunks[0].data != nil && !b.chunks[0].isPooled {
-		defer b.clearContent()
+	if content, err = b.Peek(prefix); err != nil {
+		b.releaseReservation()
+		return nil, err
+	}
+	b.clearContent()
+	return content, nil
+}
+
+// Peek returns the content of b after prefix, without a reservation. The result may be the data of Store.
+func (b *Buffer) Peek(prefix []byte) (content []byte, err error) {
+	if b.isClosed {
+		return nil, io.ErrClosedPipe
+	} else if len(prefix) == 0 && len(b.chunks) == 1 && b.tail == nil && b.chunks[0].data != nil && !b.chunks[0].isPooled {
 		return b.chunks[0].data, nil
 	}
 	content = slices.Grow(prefix, b.byteCount)
 	for _, loaded := range b.chunks {
 		if content, err = b.appendChunk(content, loaded); err != nil {
-			b.releaseReservation()
 			return nil, err
 		}
 	}
-	defer b.clearContent()
 	return append(content, b.tail...), nil
 }
 

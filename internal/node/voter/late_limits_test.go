@@ -53,6 +53,7 @@ type closedLedger struct{}
 
 func (closedLedger) NeedsVote(claim.Digest, int) bool   { return false }
 func (closedLedger) GetOpenCount() int                  { return 0 }
+func (closedLedger) IsOpen(claim.Digest) bool           { return false }
 func (closedLedger) CountWaitingClaims() map[string]int { return nil }
 func (closedLedger) GetPolicy() *checker.Policy         { return checker.GetDefaultPolicy() }
 func (closedLedger) GetRules() *rules.Definition        { return rules.GetDefinition(rules.LatestVersion) }

@@ -14,6 +14,9 @@ import (
 // A vote is normally ordered within maxUnsavedVoteAge, so a healthy node saves few.
 const maxUnsavedVoteAge = time.Second
 
+// maxSaveBytes bounds the replies of one save, which holds a few copies of them.
+const maxSaveBytes = 16 << 20
+
 // AddLostSubjects takes the ballots whose first answers an earlier process may have lost.
 func (q *Queue) AddLostSubjects(subjects []claim.Digest) {
 	for _, subject := range subjects {
@@ -68,10 +71,14 @@ func (q *Queue) listOverdueCalls(now time.Duration) []CallID {
 
 // runSaver saves the lost samples and the unordered answers periodically, and once more after ctx has ended.
 func (v *Voter) runSaver(ctx context.Context) {
-	for isRunning := true; isRunning; {
-		isRunning = delay.Sleep(ctx, delay.GetTimeToMultiple(refreshInterval))
+	for isRunning, hasBacklog := true, false; isRunning || hasBacklog; {
+		if !hasBacklog {
+			isRunning = delay.Sleep(ctx, delay.GetTimeToMultiple(refreshInterval))
+		}
 		subjects, unsaved := v.listUnorderedBallots()
-		if err := errors.Join(v.config.SaveLostSubjects(subjects), v.saveAnswers(unsaved, subjects)); err != nil {
+		batch := limitSave(unsaved)
+		err := errors.Join(v.config.SaveLostSubjects(subjects), v.saveAnswers(batch, subjects))
+		if hasBacklog = err == nil && len(batch) < len(unsaved); err != nil {
 			v.monitor.failureLog.Do(func() { v.monitor.logger.Warn("saving the ballots that are not ordered failed", "error", err) })
 		}
 	}
@@ -91,6 +98,16 @@ func (v *Voter) listUnorderedBallots() (subjects []claim.Digest, unsaved []*pend
 		}
 	}
 	return subjects, unsaved
+}
+
+func limitSave(unsaved []*pendingVote) []*pendingVote {
+	byteCount := 0
+	for index, pending := range unsaved {
+		if byteCount += pending.unsaved.reply.byteCount; byteCount >= maxSaveBytes {
+			return unsaved[:index+1]
+		}
+	}
+	return unsaved
 }
 
 func (v *Voter) saveAnswers(unsaved []*pendingVote, keptSubjects []claim.Digest) error {

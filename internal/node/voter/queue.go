@@ -2,6 +2,7 @@ package voter
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -123,7 +124,9 @@ type Queue struct {
 	silenceControl *task
 	// While isDraining, the Queue has no capacity, and starts no call for a ballot.
 	isDraining bool
-	random     *rand.Rand
+	// The calls in flight reserve callBytes. A call can outlast its tally, so the bound on the open tallies does not cover it.
+	callBytes, maxCallBytes int
+	random                  *rand.Rand
 }
 
 // NewQueue returns a Queue without declared limits. seed determines the jitter of its backoff,
@@ -131,7 +134,8 @@ type Queue struct {
 func NewQueue(seed uint64, expiry time.Duration) *Queue {
 	const treeDegree = 32
 	q := &Queue{
-		tasks: map[claim.Digest]*task{}, calls: map[CallID]*task{}, limiter: newLimiter(expiry), losses: newLossTracker(), random: rand.New(rand.NewPCG(seed, 0)),
+		maxCallBytes: math.MaxInt,
+		tasks:        map[claim.Digest]*task{}, calls: map[CallID]*task{}, limiter: newLimiter(expiry), losses: newLossTracker(), random: rand.New(rand.NewPCG(seed, 0)),
 		late: lateLimits{pace: newQuotaBucket(0)}, releases: releaseState{lostSubjects: map[claim.Digest]struct{}{}, isolatedStarts: map[claim.Digest]time.Duration{}},
 		timers: btree.NewG(treeDegree, func(left, right *task) bool {
 			return cmp.Or(cmp.Compare(left.dueTime, right.dueTime), cmp.Compare(left.sequence, right.sequence)) < 0
@@ -314,6 +318,9 @@ func (q *Queue) advanceHealthChecks(now time.Duration) {
 
 func (q *Queue) startReadyCalls(now time.Duration) {
 	for next, level := q.findNextTask(now); next != nil && !q.breaker.isOpen() && q.limiter.callCount < q.limiter.computeSlotCount(now, level); next, level = q.findNextTask(now) {
+		if q.callBytes >= q.maxCallBytes {
+			return
+		}
 		if delay := q.limiter.computeDelay(now, next.tokenCount); delay > 0 {
 			q.effects.WakeTime = min(q.effects.WakeTime, now+delay)
 			return
@@ -353,6 +360,7 @@ func (q *Queue) startCall(now time.Duration, started *task) {
 		q.late.pace.chargeTokens(now, 1)
 	}
 	q.calls[started.callID], started.startCounters = started, q.losses.lossCounters
+	q.callBytes += started.computeCallBytes()
 	q.timers.ReplaceOrInsert(started)
 	call := Call{ID: started.callID, Attempt: started.attempt, IsRetry: started.retries.failureCount > 0, IsLate: started.permit.isLate, IsBrief: started.isBrief}
 	if started.isMatchedControl {
@@ -364,6 +372,7 @@ func (q *Queue) startCall(now time.Duration, started *task) {
 }
 
 func (q *Queue) endCall(ended *task) {
+	q.callBytes -= ended.computeCallBytes()
 	delete(q.calls, ended.callID)
 	q.timers.Delete(ended)
 	q.limiter.releasePermit(ended.permit)

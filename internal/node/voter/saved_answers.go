@@ -25,7 +25,7 @@ type answer struct {
 	attempt *Attempt
 	// vote lacks the locator of reply, which is the model's raw text.
 	vote  *wire.Vote
-	reply []byte
+	reply *spooledReply
 }
 
 // newAnswerCipher derives the key from the claim's text. An erasure of the claim thus also ends its saved answers, wherever they are.
@@ -37,16 +37,20 @@ func newAnswerCipher(attempt *Attempt) cipher.AEAD {
 	return aead
 }
 
-// sealAnswer returns what openAnswer takes. A vote that cannot be encoded cannot be ordered either, and gives an answer that does not open.
+// sealAnswer returns what openAnswer takes. An unreadable reply, or a vote that cannot be encoded, gives an answer that does not open.
 func (a *answer) sealAnswer() []byte {
-	content, err := proto.MarshalOptions{}.MarshalAppend(protowire.AppendBytes(nil, a.reply), a.vote)
+	text, err := a.reply.readText()
+	if err != nil {
+		return nil
+	}
+	content, err := proto.MarshalOptions{}.MarshalAppend(protowire.AppendBytes(nil, text), a.vote)
 	if err != nil {
 		return nil
 	}
 	return newAnswerCipher(a.attempt).Seal(nil, nil, content, a.attempt.Subject[:])
 }
 
-func openAnswer(attempt *Attempt, sealed []byte) (*answer, error) {
+func (v *Voter) openAnswer(attempt *Attempt, sealed []byte) (*answer, error) {
 	content, err := newAnswerCipher(attempt).Open(nil, nil, sealed, attempt.Subject[:])
 	if err != nil {
 		return nil, err
@@ -55,8 +59,11 @@ func openAnswer(attempt *Attempt, sealed []byte) (*answer, error) {
 	if byteCount < 0 {
 		return nil, protowire.ParseError(byteCount)
 	}
-	opened := &answer{attempt: attempt, vote: &wire.Vote{}, reply: reply}
-	return opened, proto.Unmarshal(content[byteCount:], opened.vote)
+	vote := &wire.Vote{}
+	if err := proto.Unmarshal(content[byteCount:], vote); err != nil {
+		return nil, err
+	}
+	return &answer{attempt: attempt, vote: vote, reply: newSpooledReply(v.spool.NewBuffer(), reply)}, nil
 }
 
 // loadAnswer returns nil unless a readable answer on attempt is saved. The ballot then has lost its sample, if it ever had one.
@@ -66,7 +73,7 @@ func (v *Voter) loadAnswer(attempt *Attempt) (saved *answer) {
 	}
 	sealed, err := v.config.Answers.LoadAnswer(attempt.Subject)
 	if err == nil && sealed != nil {
-		saved, err = openAnswer(attempt, sealed)
+		saved, err = v.openAnswer(attempt, sealed)
 	}
 	if err != nil {
 		v.monitor.failureLog.Do(func() {
