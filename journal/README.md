@@ -254,6 +254,7 @@ After its second session. The first took the wrong payments, the lost data and s
 - [A claim was paid again under the ID that a spreadsheet had made (partly open)](bugs/spreadsheet-id-paid-twice.md)
 - [A vote after a long partition lost its rationale (partly open)](bugs/stale-segment-loses-rationale.md)
 - [Some texts survive an erasure (partly open)](bugs/texts-survive-an-erasure.md)
+- [A legal hold succeeded on a claim that retention then deleted](bugs/hold-after-the-horizon.md)
 - [Resubmitting a file wrote erased text to every node again](bugs/resubmission-restored-erased-text.md)
 - [A truncated prompt could vote (now a documented limit)](bugs/truncated-prompt-votes.md)
 - [A burst beyond an undeclared limit is late (open)](bugs/undeclared-limit-delays-claims.md)

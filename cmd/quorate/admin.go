@@ -68,6 +68,9 @@ func newAdminSubcommand(use, short string, argumentCount int, operation adminOpe
 			if err != nil {
 				return err
 			}
+			for _, remnant := range outcome.Remnants {
+				fmt.Fprintln(command.ErrOrStderr(), "remains", remnant)
+			}
 		}
 		return operationError
 	})

@@ -13,7 +13,8 @@ func newEraseHistoryCommand() *cobra.Command {
 	command := newHistoryCommand("erase-history", "Erase the narratives, facts, rationales and notes of one history, permanently", record.ActionEraseHistory)
 	command.Long = `Erase the narratives, facts, rationales and notes of the original claim CLAIM_ID and its amendments from the
 nodes and the buckets. The certified records and the total remain, and the history takes no further claim or
-resolution. The committee refuses while the history has a legal hold, awaits ballots or is in the queue.`
+resolution. The committee refuses while the history has a legal hold, awaits ballots or is in the queue.
+The command then lists what remains, and does so again if it is repeated.`
 	return command
 }
 

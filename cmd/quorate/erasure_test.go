@@ -155,6 +155,7 @@ func (c *erasureCluster) eraseHistory(claimID string) {
 	require.EventuallyWithT(c.t, func(attempt *assert.CollectT) {
 		_, stderr, exitCode := runProcess(c.t, "admin", "erase-history", c.getPath("admin"), claimID)
 		assert.Zero(attempt, exitCode, stderr)
+		assert.Contains(attempt, stderr, "remains for ever: the history's")
 	}, 2*time.Minute, 100*time.Millisecond)
 }
 

@@ -13,15 +13,11 @@
 
 A claim or a note can be shorter than 192 bytes, but its audit log entry cannot. That entry has four digests and a signature.
 
-## Open
-
-The designs below are on paper. None is built or measured.
-
-### The text in an exclusion record
+## The text in an exclusion record stays
 
 The evidence of a failed check has the claim's declared facts and the digest of its narrative. A verifier needs them to run the checker.
 All evidence with a vote also has the signed item, because the signature covers its hash. A late vote repeats the facts there, and its author can copy any text into a member such as `model_name`.
-It takes a faulty replica. Expected to fail: `TestErasureRemovesTheFactsInTheEvidenceOfAFailedCheck` and `TestErasureRemovesTheTextInTheSignedVoteOfAnExclusion`.
+It takes a faulty replica.
 
 | Option | Result |
 |---|---|
@@ -34,7 +30,17 @@ In the last design, the record has the replica, the kind, the claim ID, the bloc
 stores it under the history's key. A node attaches it to the event, and a verifier reports an event without it as certified but not proved. An accusation names only a subject, so the ledger must first find its history, and may find none.
 
 That conflicts with the promise that every exclusion has evidence that verifies offline: an admin could erase the proof, and only the certificate would remain.
-The evidence therefore stays in the record until the owner ranks the two requirements.
+That promise ranks higher, so the evidence stays, and is bounded and reported instead:
+
+- Rules version 6 neither counts nor takes as evidence a vote with over 2 KiB of its author's choice. The limit was 16 KiB for a vote, and about 96 KiB for a replica that accused itself. An honest vote has at most 1.6 KB.
+  A replica that pads its vote escapes exclusion, and gains nothing that silence would not give it.
+- `erase-history` lists each exclusion record with the history's facts or with signed votes, and everything else that remains.
+
+**Tests.** `TestVoteWithMoreTextThanAnHonestOneIsNeitherCountedNorEvidence`, `TestErasureKeepsTheEvidenceOfAFailedCheckVerifiable` and `TestErasureReportNamesTheRecordsThatKeepText`. They replace two expected failures that demanded the removal of the evidence.
+
+## Open
+
+The designs below are on paper. None is built or measured.
 
 ### A reply whose vote was not counted
 

@@ -29,6 +29,8 @@ type Outcome struct {
 	Event *verify.Event `json:"event,omitzero"`
 	// IsProposed means that the command is signed and awaits the approval of other admins.
 	IsProposed bool `json:"proposed,omitzero"`
+	// Remnants describes what the erasure of a history has left.
+	Remnants []string `json:"remnants,omitempty"`
 }
 
 // Session is a connection to the cluster of an admin directory.

@@ -101,7 +101,11 @@ func (s *Session) ApplyProposal(ctx context.Context, path string) ([]Outcome, er
 		s.waitForEarlierAttempts(ctx, outcome, approved.Command)
 		outcomes = append(outcomes, outcome)
 	}
-	return outcomes, nil
+	// The proposal of a history command has no other command.
+	if len(outcomes) == 1 {
+		err = s.reportHistoryCommand(ctx, &outcomes[0], proposed.Commands[0].Command)
+	}
+	return outcomes, err
 }
 
 // checkProposal divides the commands into those that can execute and those that have already taken effect.

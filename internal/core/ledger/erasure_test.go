@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/ledger/auditlog"
@@ -14,10 +17,13 @@ import (
 	"github.com/lorvane/quorate/internal/core/ledger/query"
 	"github.com/lorvane/quorate/internal/core/ledger/replicated"
 	"github.com/lorvane/quorate/internal/core/ledger/rowstore"
+	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/core/timing"
+	"github.com/lorvane/quorate/internal/protocol/evidence"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/testutil/knownissue"
 	"github.com/lorvane/quorate/record"
+	"github.com/lorvane/quorate/verify"
 )
 
 const secretText = "Invoice checked." // The note of newResolution.
@@ -333,7 +339,8 @@ func TestErasureRemovesALateVoteOnAnEvictedClaim(t *testing.T) {
 	require.Zero(t, f.countSecretRows())
 }
 
-func TestErasureRemovesTheFactsInTheEvidenceOfAFailedCheck(t *testing.T) {
+// Verifiable evidence outranks an erasure, whose command lists these records.
+func TestErasureKeepsTheEvidenceOfAFailedCheckVerifiable(t *testing.T) {
 	f := newFixture(t, Options{})
 	f.executeCommand(record.AdminCommand{Action: record.ActionSetPolicy, Policy: editDefaultPolicy(`"tiers":`, `"facts":[{"name":"insured","type":"string"}],"tiers":`)})
 	secret := newClaim("A", 1)
@@ -343,36 +350,75 @@ func TestErasureRemovesTheFactsInTheEvidenceOfAFailedCheck(t *testing.T) {
 	f.requireExclusion(replicaCount-1, record.EvidenceFailedCheck)
 	f.executeRound(listRange(0, replicaCount-1), f.encodePinnedVote(subject, approval))
 	f.eraseHistory("A")
-	rowCount := f.countSecretRows()
-	knownissue.ExpectFailure(t, "texts-survive-an-erasure.md", func(t testing.TB) { require.Zero(t, rowCount) })
+	_, err := verify.CheckEvidence(&f.listEntries()[f.GetStatus().ExclusionRecords[0]].Exclusion.Evidence, f.GetMembership())
+	require.NoError(t, err)
+	require.Equal(t, 1, f.countSecretRows(), "only the exclusion record holds the facts")
 }
 
-// A record holds the signed item in base64, which countSecretRows does not decode.
-func TestErasureRemovesTheTextInTheSignedVoteOfAnExclusion(t *testing.T) {
-	for name, testCase := range map[string]struct{ insured, modelName string }{
-		"facts of a late vote":    {insured: secretText},
-		"narrative in model_name": {modelName: secretText},
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, Options{})
-			f.executeCommand(record.AdminCommand{Action: record.ActionSetPolicy, Policy: editDefaultPolicy(`"tiers":`, `"facts":[{"name":"insured","type":"string"}],"tiers":`)})
-			secret := newSecretClaim("A")
-			secret.DeclaredFacts = claim.DeclaredFacts(`{"insured":"` + testCase.insured + `"}`)
-			f.castBallots(f.executeSubmissions(f.newSubmission(secret)).Admitted[0].Subject, nineApprove)
+// padVote returns vote with byteCount bytes of text in model_name.
+func padVote(vote *wire.Vote, byteCount int) []byte {
+	padded := proto.CloneOf(vote)
+	padded.ModelName = strings.Repeat("n", byteCount)
+	return encodeVoteItem(padded)
+}
+
+func TestVoteWithMoreTextThanAnHonestOneIsNeitherCountedNorEvidence(t *testing.T) {
+	const author = 10
+	limit := rules.GetDefinition(rules.LatestVersion).Voting.MaxUnprovenVoteBytes
+	decodeVote := func(item []byte) *wire.Vote { return new(wire.ItemDecoder).DecodeItem(item).GetVote() }
+	voteLate := func(form claim.Form) func(*fixture, *claim.Claim, int) {
+		return func(f *fixture, subject *claim.Claim, paddingBytes int) {
+			f.castBallots(f.executeSubmissions(f.newSubmission(subject)).Admitted[0].Subject, nineApprove)
 			f.decideWithoutTally("B", nineApprove)
 			recordIndex := f.getState("A").GetLatestRecordIndex()
-			attempt := f.getLateAttempt(recordIndex)
-			invalidVote := newLateVote(attempt, recordIndex, overpayment)
-			invalidVote.ModelName = testCase.modelName
-			f.executeRound([]int{10}, encodeVoteItem(invalidVote))
-			exclusionIndex := f.GetStatus().ExclusionRecords[0]
-			f.executeRound([]int{0, 4, 7}, encodeVoteItem(newLateVote(attempt, recordIndex, approval)))
-			f.eraseHistory("A")
-
-			item := string(f.listEntries()[exclusionIndex].Exclusion.Evidence.Votes[0].Item)
-			knownissue.ExpectFailure(t, "texts-survive-an-erasure.md", func(t testing.TB) { require.NotContains(t, item, secretText) })
+			f.executeRound([]int{author}, padVote(newLateVote(f.getLateAttempt(recordIndex), recordIndex, form), paddingBytes))
+		}
+	}
+	voteInTime := func(form claim.Form) func(*fixture, *claim.Claim, int) {
+		return func(f *fixture, subject *claim.Claim, paddingBytes int) {
+			f.executeRound([]int{author}, padVote(decodeVote(f.encodePinnedVote(f.executeSubmissions(f.newSubmission(subject)).Admitted[0].Subject, form)), paddingBytes))
+		}
+	}
+	for name, execute := range map[string]func(f *fixture, subject *claim.Claim, paddingBytes int){
+		"valid vote": voteInTime(approval), "failed check": voteInTime(overpayment),
+		"valid late vote": voteLate(approval), "failed check of a late vote": voteLate(overpayment),
+		"own accusation of an equivocation": func(f *fixture, _ *claim.Claim, paddingBytes int) {
+			signed := f.signBlock(author, padVote(&wire.Vote{Verdict: 1}, paddingBytes), padVote(&wire.Vote{Verdict: 2}, paddingBytes))
+			f.executeAccusation(record.NewVoteEquivocation(evidence.NewVoteProof(signed.Header, signed.Items, 0), evidence.NewVoteProof(signed.Header, signed.Items, 1)))
+		},
+		"own accusation with invented facts": func(f *fixture, subject *claim.Claim, paddingBytes int) {
+			facts := subject.GetFacts()
+			facts.DeclaredFacts = claim.DeclaredFacts(`{"insured":"` + strings.Repeat("n", paddingBytes) + `"}`)
+			invented := facts.ComputeSubject(f.GetPolicy().GetDigest())
+			signed := f.signBlock(author, encodeVoteItem(&wire.Vote{Subject: invented[:], Verdict: 1}))
+			f.executeAccusation(record.NewFailedCheck(evidence.NewVoteProof(signed.Header, signed.Items, 0), facts, f.GetPolicy().GetDocument()))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for paddingBytes, isKept := range map[int]bool{limit - 256: true, limit: false} {
+				f := newFixture(t, Options{})
+				f.executeCommand(record.AdminCommand{Action: record.ActionSetPolicy, Policy: editDefaultPolicy(`"tiers":`, `"facts":[{"name":"insured","type":"string","list":true,"max_items":16}],"tiers":`)})
+				subject := newClaim("A", 1)
+				subject.DeclaredFacts = claim.DeclaredFacts(`{"insured":[` + strings.Repeat(`"`+strings.Repeat("f", 256)+`",`, limit/256) + `"f"]}`)
+				execute(f, subject, paddingBytes)
+				isStored := false
+				require.NoError(t, f.store.Scan([]byte{1}, nil, func(_, value []byte) bool {
+					isStored = isStored || bytes.Contains(value, bytes.Repeat([]byte("n"), paddingBytes))
+					return true
+				}))
+				require.Equal(t, isKept, isStored || f.IsExcluded(author), "%d bytes", paddingBytes)
+			}
 		})
 	}
+}
+
+func TestLargestHonestVoteIsWithinTheLimitOfUnprovenBytes(t *testing.T) {
+	name, digest := strings.Repeat("n", 64), make([]byte, sha256.Size)
+	largest := &wire.Vote{
+		Subject: digest, Verdict: 1, PayoutCents: claim.MaxCents, ReasonCodes: slices.Repeat([]string{name}, claim.MaxReasonCodes), PromptVersion: name,
+		RationaleDigest: digest, RationaleSegment: 1, Ordinal: 3, Context: make([]byte, 64), RulesVersion: rules.LatestVersion, PromptDigest: digest,
+	}
+	require.False(t, rules.GetDefinition(rules.LatestVersion).Voting.ExceedsUnprovenBytes(len(padVote(largest, 256))))
 }
 
 func TestErasureLocatesAReplyWhoseVoteWasNotCounted(t *testing.T) {

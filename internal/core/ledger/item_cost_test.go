@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 
@@ -30,9 +31,14 @@ func TestCostliestMessages(t *testing.T) {
 }
 
 func TestPaddedAbstentionsKeepTheAuditWithinItsBounds(t *testing.T) {
-	f := newFixture(t, Options{})
-	vote := newVote(f.admitClaim("A", 1), abstention)
-	vote.ReasonCodes = make([]string, (f.GetRules().Voting.MaxVoteBytes-len(encodeVoteItem(vote))-1)/2)
+	checkPaddedAbstentions(t, newFixtureWithRules(t, 5))
+	checkPaddedAbstentions(t, newFixture(t, Options{}))
+}
+
+func checkPaddedAbstentions(t *testing.T, f *fixture) {
+	vote, limits := newVote(f.admitClaim("A", 1), abstention), f.GetRules().Voting
+	vote.RulesVersion = f.GetRules().Version
+	vote.ReasonCodes = make([]string, (cmp.Or(limits.MaxUnprovenVoteBytes, limits.MaxVoteBytes)-len(encodeVoteItem(vote))-1)/2)
 	var blocks []*block.Block
 	f.round++
 	for author := range f.GetMembership().GetSize() {

@@ -20,6 +20,9 @@ type Voting struct {
 	MaxSoftwareVersionBytes int
 	// MaxVoteBytes bounds the item of a vote or a report. The ledger ignores a larger one.
 	MaxVoteBytes int
+	// MaxUnprovenVoteBytes bounds the bytes of a vote that its author chooses, which are all but the facts that the subject of a
+	// late vote proves. A larger vote is neither counted nor evidence, because both outlast an erasure. 0 is no limit.
+	MaxUnprovenVoteBytes int
 	// A batch may have one field for each MinSubmissionBytes, which is below the size of any valid claim or
 	// resolution. BatchFieldCount further fields cover the rest of the batch, and one submission of any size.
 	MinSubmissionBytes, BatchFieldCount int
@@ -41,6 +44,11 @@ type Voting struct {
 	RequiresOneGeneration bool
 	// With ClearsMissesOnce, only the first restart since a timely ballot or an absence clears the misses of a replica.
 	ClearsMissesOnce bool
+}
+
+// ExceedsUnprovenBytes reports whether byteCount violates MaxUnprovenVoteBytes.
+func (v *Voting) ExceedsUnprovenBytes(byteCount int) bool {
+	return v.MaxUnprovenVoteBytes > 0 && byteCount > v.MaxUnprovenVoteBytes
 }
 
 var votingVersion2 = Voting{
@@ -80,5 +88,7 @@ func newVotingVersion5() Voting {
 
 func newVotingVersion6() Voting {
 	version6 := newVotingVersion5()
+	// An honest vote has at most 1,600 bytes, of which 16 reason codes take two thirds.
+	version6.MaxUnprovenVoteBytes = 2 << 10
 	return version6
 }

@@ -30,6 +30,10 @@ func (c *Counter) ExecuteLateVote(position replicated.ItemPosition, vote *wire.V
 		facts.ComputeSubject(claim.Digest(row.PolicyDigest)) != claim.Digest(row.Subject) {
 		return false, nil //nolint:nilerr // As above.
 	}
+	limits, itemBytes := &c.state.GetRules().Voting, len(position.Block.Items[position.Index])
+	if limits.ExceedsUnprovenBytes(itemBytes) && limits.ExceedsUnprovenBytes(itemBytes-tally.EncodeFacts(&facts).SizeVT()-len(tally.EncodeHistoryContext(facts.History))) {
+		return false, nil
+	}
 	policy, err := c.policies.Load(claim.Digest(row.PolicyDigest))
 	if err != nil {
 		return false, err

@@ -25,7 +25,8 @@ func (c *Counter) checkVotes(delivered *block.Block, firstIndex int, results []C
 	c.prefetchVotedTallies(delivered.Items[firstIndex:][:len(results)])
 	for offset := range results {
 		encoded := delivered.Items[firstIndex+offset]
-		if number, _, _ := protowire.ConsumeTag(encoded); number != wire.VoteFieldNumber || !c.state.IsItemDecodable(encoded) {
+		if number, _, _ := protowire.ConsumeTag(encoded); number != wire.VoteFieldNumber || !c.state.IsItemDecodable(encoded) ||
+			c.state.GetRules().Voting.ExceedsUnprovenBytes(len(encoded)) {
 			continue
 		}
 		vote := decoder.DecodeItem(encoded).GetVote()

@@ -64,7 +64,7 @@ func (c *Counter) ExecuteCheckedVote(checked *CheckedVote) bool {
 // ExecuteVote adds a ballot to its tally, and reports whether it did.
 func (c *Counter) ExecuteVote(delivered *block.Block, itemIndex int, vote *wire.Vote) bool {
 	open := c.tallies.FindVotedTally(vote)
-	if open == nil {
+	if open == nil || c.state.GetRules().Voting.ExceedsUnprovenBytes(len(delivered.Items[itemIndex])) {
 		return false
 	}
 	isSecond := vote.Ordinal == decision.SecondOrdinal

@@ -61,6 +61,9 @@ func (e *Excluder) ExecuteAccusation(encoded []byte) {
 	if accusation.Facts != nil && e.state.GetRules().Ledger.ValidatesAccusedFacts && !areFactsValid(accusation.Facts) {
 		return
 	}
+	if limits.ExceedsUnprovenBytes(countUnprovenBytes(accusation)) {
+		return
+	}
 	offense, err := evidence.Check(accusation, e.state.Membership, func(document []byte) (*checker.Policy, error) {
 		// A replica could otherwise sign votes under policies of its own, for every node to compile.
 		if !slices.Equal(document, e.policies.Current.GetDocument()) {
@@ -74,6 +77,18 @@ func (e *Excluder) ExecuteAccusation(encoded []byte) {
 	if err == nil && e.isAccountable(offense) {
 		e.excludeReplica(offense, accusation)
 	}
+}
+
+// countUnprovenBytes returns the size of the largest vote of accusation, with its declared facts. Nothing shows that those are of
+// a real claim. An honest replica accuses only of equivocations, because the ledger itself notices a failed check.
+func countUnprovenBytes(accusation *record.Evidence) (byteCount int) {
+	for _, vote := range accusation.Votes {
+		byteCount = max(byteCount, len(vote.Item))
+	}
+	if accusation.Facts != nil {
+		byteCount += len(accusation.Facts.DeclaredFacts)
+	}
+	return byteCount
 }
 
 // areFactsValid reports whether every field of facts is within the limits of a submission.
