@@ -48,6 +48,7 @@ func (h *handler) submitClaim(r *request) (any, error) {
 		return nil, r.redactConflict(err)
 	}
 	h.metrics.admissionDuration.Observe(time.Since(start).Seconds())
+	h.leaveBacklog(r)
 
 	waitContext, cancelWait := h.limitWait(r.Context(), start.Add(wait))
 	defer cancelWait()
@@ -84,6 +85,7 @@ func (h *handler) readClaimRecord(r *request) (any, error) {
 			if err := h.acquireWaitSlot(r); err != nil {
 				return nil, err
 			}
+			h.leaveBacklog(r)
 			waitContext, cancel := h.limitWait(ctx, r.receiveTime.Add(wait))
 			defer cancel()
 			result, err := h.client.WaitFinalized(waitContext, claimID)

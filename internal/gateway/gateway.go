@@ -85,7 +85,7 @@ func Run(ctx context.Context, config *deployment.GatewayConfig, options Options)
 		readTimeout: cmp.Or(options.Client.ReadTimeout, client.DefaultReadTimeout), readPool: newReadPool(), bodyPool: newBodyPool(), bulkBodyPool: newBodyPool(),
 		waitSlots: newWaitSlots(options.MaxConnectionCount), logger: logger, metrics: gatewayMetrics, failureLog: rate.Sometimes{Interval: time.Second},
 	}
-	routes.tokenReads.MinInterval = minTokenReadInterval
+	routes.tokenReads.MinInterval, routes.shedder.measureDelay = minTokenReadInterval, measureSchedulingDelay
 	if !options.DisablesReports {
 		routes.index = report.Open(cmp.Or(options.IndexDirectory, filepath.Join(config.Directory, "index")), clusterClient, logger)
 		defer routes.index.Close()

@@ -43,6 +43,8 @@ type request struct {
 	// wait is the value that getWait has returned.
 	wait        time.Duration
 	hasWaitSlot bool
+	// backlogKey is nil unless the load shedder counts the request.
+	backlogKey *callerKey
 	// narrativeIDs lists, for the access log, the claims whose narratives are in the response.
 	narrativeIDs []string
 	// needsConfirmation is set once the response can depend on the cluster's data.

@@ -45,6 +45,7 @@ type handler struct {
 	revocations    *revocationTracker
 	arrivals       arrivalQueue
 	pauses         pauseGuard
+	shedder        loadShedder
 	queueReads     combiner.SharedReads[client.QueuePage]
 	readPool       *reservation.Pool
 	// provider is nil if the gateway accepts only static tokens.
@@ -68,6 +69,8 @@ type route struct {
 	// isSubmission marks a route whose body joins a history. It takes its position before it waits for anything,
 	// and the client confirms the token when it signs.
 	isSubmission bool
+	// isSheddable marks a route that a caller requests for each claim. A saturated gateway refuses it.
+	isSheddable bool
 	// isPaymentsFeed marks a route whose cursor shows which payments were made, even while no node can confirm the token.
 	isPaymentsFeed bool
 	// scope is what the token must have. If it is empty, any token may call the route.
@@ -81,12 +84,12 @@ type route struct {
 
 func (h *handler) listRoutes() []route {
 	return append(h.listReportRoutes(), []route{
-		{method: http.MethodPost, path: "/v1/claims", isSubmission: true, scope: deployment.ScopeSubmit, parameters: []string{"wait", "predecessor", "bulk"}, serve: h.submitClaim},
-		{method: http.MethodPost, path: "/v1/amendments", isSubmission: true, scope: deployment.ScopeSubmit, parameters: []string{"predecessor", "bulk"}, serve: h.submitAmendments},
-		{method: http.MethodGet, path: "/v1/claims/{id}", scope: deployment.ScopeRead, parameters: []string{"wait"}, serve: h.readClaimRecord},
-		{method: http.MethodGet, path: "/v1/claims/{id}/latest", scope: deployment.ScopeRead, serve: serveClaimRead(h.client.GetLatestState)},
-		{method: http.MethodGet, path: "/v1/claims/{id}/history", scope: deployment.ScopeRead, serve: serveClaimRead(h.client.GetFullHistory)},
-		{method: http.MethodGet, path: "/v1/claims/{id}/progress", scope: deployment.ScopeRead, serve: serveClaimRead(h.client.GetProgress)},
+		{method: http.MethodPost, path: "/v1/claims", isSheddable: true, isSubmission: true, scope: deployment.ScopeSubmit, parameters: []string{"wait", "predecessor", "bulk"}, serve: h.submitClaim},
+		{method: http.MethodPost, path: "/v1/amendments", isSheddable: true, isSubmission: true, scope: deployment.ScopeSubmit, parameters: []string{"predecessor", "bulk"}, serve: h.submitAmendments},
+		{method: http.MethodGet, path: "/v1/claims/{id}", isSheddable: true, scope: deployment.ScopeRead, parameters: []string{"wait"}, serve: h.readClaimRecord},
+		{method: http.MethodGet, path: "/v1/claims/{id}/latest", isSheddable: true, scope: deployment.ScopeRead, serve: serveClaimRead(h.client.GetLatestState)},
+		{method: http.MethodGet, path: "/v1/claims/{id}/history", isSheddable: true, scope: deployment.ScopeRead, serve: serveClaimRead(h.client.GetFullHistory)},
+		{method: http.MethodGet, path: "/v1/claims/{id}/progress", isSheddable: true, scope: deployment.ScopeRead, serve: serveClaimRead(h.client.GetProgress)},
 		{method: http.MethodGet, path: "/v1/claims/{id}/audit", scope: deployment.ScopeAudit, parameters: []string{"attempt"}, serve: h.readAudit},
 		{method: http.MethodPost, path: "/v1/claims/{id}/resolution", isSubmission: true, scope: deployment.ScopeResolve, serve: h.resolveClaim},
 		{method: http.MethodGet, path: "/v1/decisions", scope: deployment.ScopeRead, parameters: []string{"after", "limit", "wait", "outcome", "since", "until"}, serve: h.readFeed},
@@ -141,6 +144,7 @@ func (h *handler) serveRoute(current route) http.HandlerFunc {
 			reservation.Release(r.Context())
 			reservation.Release(r.bodyReservation)
 			h.releaseWaitSlot(r)
+			h.leaveBacklog(r)
 		}()
 		body, err := h.callRoute(current, r)
 		status := writeResponse(writer, body, err, getBufferLimit(r.Context()))
@@ -166,6 +170,11 @@ func (h *handler) callRoute(current route, r *request) (any, error) {
 	httpserver.ReleaseNextRequest(r.Context())
 	if current.isPublic {
 		return current.serve(r)
+	}
+	if current.isSheddable {
+		if err := h.joinBacklog(r); err != nil {
+			return nil, err
+		}
 	}
 	body, err := h.serveCaller(current, r)
 	h.renewExpiredDeadline(r)

@@ -32,7 +32,10 @@ func TestOpenAPIDocumentDescribesExactlyTheRoutes(t *testing.T) {
 	}
 	served := append((&handler{}).listRoutes(), route{method: "GET", path: "/metrics", isPublic: true})
 	for index := range served {
-		served[index].serve, served[index].isLocal, served[index].isPaymentsFeed = nil, false, false
+		if current := served[index]; current.isSheddable {
+			require.NotNil(t, document.Paths.Value(current.path).GetOperation(current.method).Responses.Value("429"), current.path)
+		}
+		served[index].serve, served[index].isLocal, served[index].isPaymentsFeed, served[index].isSheddable = nil, false, false, false
 	}
 	require.ElementsMatch(t, served, documented)
 }

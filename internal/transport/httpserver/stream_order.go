@@ -36,7 +36,8 @@ func SetBodyEndCallback(ctx context.Context, callback func()) {
 //
 //nolint:staticcheck // The replacement of these functions in net/http cannot wrap a decrypted connection.
 func configureStreamOrder(ctx context.Context, server *http.Server) error {
-	protocolServer := &http2.Server{}
+	// The default scheduler visits every open stream for each frame, and thousands of them wait for decisions.
+	protocolServer := &http2.Server{NewWriteScheduler: http2.NewRandomWriteScheduler}
 	if err := http2.ConfigureServer(server, protocolServer); err != nil {
 		return err
 	}

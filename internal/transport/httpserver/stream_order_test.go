@@ -93,3 +93,43 @@ func TestStreamsReachTheirHandlersInOrder(t *testing.T) {
 	close(finish)
 	require.NoError(t, server.Shutdown(ctx))
 }
+
+// The time of a response must not grow with waitingCount.
+func BenchmarkResponseBesideWaitingStreams(b *testing.B) {
+	for _, waitingCount := range []int{0, 4000} {
+		b.Run(strconv.Itoa(waitingCount), func(b *testing.B) {
+			certificateSource := httptest.NewUnstartedServer(nil)
+			certificateSource.EnableHTTP2 = true
+			certificateSource.StartTLS()
+			defer certificateSource.Close()
+			waiting := make(chan struct{})
+			server := &http.Server{
+				TLSConfig: &tls.Config{Certificates: certificateSource.TLS.Certificates}, HTTP2: &http.HTTP2Config{MaxConcurrentStreams: waitingCount + 100},
+				Handler: http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+					if request.URL.Path == "/wait" {
+						waiting <- struct{}{}
+						<-request.Context().Done()
+					}
+				}),
+			}
+			listener, err := net.Listen("tcp", "127.0.0.1:0")
+			require.NoError(b, err)
+			go func() { _ = Serve(server, listener, 0) }()
+			defer server.Close()
+			sendRequest := func(path string) error {
+				response, err := certificateSource.Client().Get("https://" + listener.Addr().String() + path)
+				if err != nil {
+					return err
+				}
+				return response.Body.Close()
+			}
+			for range waitingCount {
+				go func() { _ = sendRequest("/wait") }()
+				<-waiting
+			}
+			for b.Loop() {
+				require.NoError(b, sendRequest("/"))
+			}
+		})
+	}
+}
