@@ -6,11 +6,8 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
-	"os"
-	"runtime/debug"
 	"time"
 
-	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -20,15 +17,6 @@ import (
 	"github.com/lorvane/quorate/internal/archive/archiver"
 	"github.com/lorvane/quorate/internal/config/deployment"
 )
-
-// limitArchiverMemory sets the limit from which the archiver derives its caches, within three quarters of the machine's or the container's memory.
-func limitArchiverMemory(committeeCount int) {
-	limitBytes := uint64(committeeCount) * archiver.FullMemoryBytes
-	if availableBytes, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)(); err == nil {
-		limitBytes = min(limitBytes, availableBytes/4*3)
-	}
-	debug.SetMemoryLimit(int64(limitBytes))
-}
 
 func newArchiverCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -45,9 +33,8 @@ may run, and any may be killed. Payments wait while none runs.`,
 		if err != nil {
 			return err
 		}
-		if os.Getenv("GOMEMLIMIT") == "" {
-			limitArchiverMemory(len(gateway.Cluster.Committees))
-		}
+		// The archiver derives its caches from this limit.
+		limitMemory(int64(len(gateway.Cluster.Committees)) * archiver.FullMemoryBytes)
 		registry := prometheus.NewRegistry()
 		registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 		if *metricsAddress != "" {

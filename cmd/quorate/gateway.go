@@ -2,6 +2,7 @@ package main
 
 import (
 	"log/slog"
+	"math"
 
 	"github.com/spf13/cobra"
 
@@ -23,6 +24,7 @@ An address that is not on the loopback interface requires TLS.`,
 			if err != nil {
 				return err
 			}
+			limitMemory(math.MaxInt64)
 			options.Logger = slog.Default()
 			return gateway.Run(command.Context(), config, options)
 		},

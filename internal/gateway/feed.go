@@ -87,6 +87,7 @@ func (h *handler) pollLog(r *request, period client.Period, getEndCursor func(co
 	start := time.Now()
 	waitContext, cancel := h.limitWait(r.Context(), start.Add(wait))
 	defer cancel()
+	var releaseSlot func()
 	for {
 		if err := r.reserveReadCapacity(limit); err != nil {
 			return err
@@ -97,6 +98,12 @@ func (h *handler) pollLog(r *request, period client.Period, getEndCursor func(co
 		}
 		if !isUseful {
 			reservation.Release(r.Context())
+		}
+		if !isUseful && wait > 0 && releaseSlot == nil {
+			if releaseSlot, err = h.waitSlots.acquirePollSlot(r); err != nil {
+				return err
+			}
+			defer releaseSlot() //nolint:gocritic // It is deferred once.
 		}
 		isScanOver := waitContext.Err() != nil && time.Since(start) >= minScanDuration
 		// WaitPeriod returns at once, even after the wait, if unread records remain.

@@ -2,9 +2,11 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"net/http/httptest"
 	"net/url"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -14,7 +16,7 @@ import (
 
 // The handler has no client, so a read that asked the nodes before it had capacity would panic.
 func TestLargeReadsWaitForCapacity(t *testing.T) {
-	h := &handler{serving: context.Background(), readTimeout: time.Minute, readPool: reservation.NewPool(readCapacity, time.Millisecond)}
+	h := &handler{serving: context.Background(), readTimeout: time.Minute, readPool: reservation.NewPool(readCapacity, readOverflowCapacity, time.Millisecond)}
 	for reservation.Resize(h.readPool.NewContext(t.Context(), "reader"), readCapacity) != nil {
 		continue // A starved process can miss the timeout of an empty pool.
 	}
@@ -24,4 +26,18 @@ func TestLargeReadsWaitForCapacity(t *testing.T) {
 		_, err := serve(&request{Request: httpRequest, query: url.Values{}, receiveTime: time.Now(), readDeadline: time.Now().Add(time.Minute)})
 		require.ErrorIs(t, err, reservation.ErrTimeout)
 	}
+}
+
+func TestSlowReadersOfManyTokensLeaveAPageToThePayer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const pageSize = 2000
+		pool := newReadPool()
+		for index := range 15 * 8 {
+			_ = reservation.Resize(pool.NewContext(t.Context(), fmt.Sprint("reader-", index/8)), pageSize) // Most of them time out.
+		}
+		payer := pool.NewContext(t.Context(), "payer")
+		for range 3 {
+			require.NoError(t, reservation.Resize(payer, pageSize))
+		}
+	})
 }

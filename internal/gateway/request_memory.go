@@ -16,6 +16,8 @@ const (
 	// readUnitBytes is about what one record with its certificate takes while it is verified and encoded.
 	readUnitBytes = 7 << 10
 	readCapacity  = 32_000
+	// Slow readers hold their reservations for minutes. Beside them, readOverflowCapacity has a largest page for each of 16 tokens.
+	readOverflowCapacity = 32_000
 	// An audit holds the replies of two ballots of 13 replicas. The encoder's buffer holds one reply with 6 bytes
 	// for each control character, and may have twice that capacity.
 	auditReplyBytes = 2 * 13 * claim.MaxReplyBytes
@@ -28,7 +30,7 @@ const (
 	minBufferBytes = 64 << 10
 )
 
-func newReadPool() *reservation.Pool { return reservation.NewPool(readCapacity, readQueueTimeout) }
+func newReadPool() *reservation.Pool { return reservation.NewPool(readCapacity, readOverflowCapacity, readQueueTimeout) }
 
 // getBufferLimit returns the bytes of the response that may be buffered under the read reservation of ctx.
 func getBufferLimit(ctx context.Context) int {
@@ -42,4 +44,4 @@ const bodyCapacity = 256 << 20
 var errBodyCapacity = api.NewProblem(http.StatusTooManyRequests, api.CodeOverloaded,
 	fmt.Sprintf("the live or the bulk requests in progress may have %d MiB of bodies, and those of one token half of that", bodyCapacity>>20))
 
-func newBodyPool() *reservation.Pool { return reservation.NewPool(bodyCapacity, 0) }
+func newBodyPool() *reservation.Pool { return reservation.NewPool(bodyCapacity, 0, 0) }

@@ -88,3 +88,20 @@ func TestHTTP2RequestsNeedNoWaitSlot(t *testing.T) {
 	defer f.startSecondGateway(options, httpClient)()
 	f.startWaitingClaims(options.MaxConnectionCount + 1)()
 }
+
+func TestPollsOfAFeedLeaveConnectionsForSubmissions(t *testing.T) {
+	t.Parallel()
+	const maxPollCount = smallConnectionLimit/16 + smallWaitSlotCount*3/4
+	f := newFixture(t, testcluster.Options{Expiry: 10 * time.Minute})
+	transport := &http.Transport{MaxIdleConnsPerHost: smallConnectionLimit}
+	defer f.startSecondGateway(gateway.Options{MaxConnectionCount: smallConnectionLimit, Logger: slog.New(slog.DiscardHandler)}, &http.Client{Transport: transport})()
+	replies := make(chan reply, maxPollCount+1)
+	for range maxPollCount + 1 {
+		go func() { replies <- f.sendRequest(http.MethodGet, "/v1/decisions?wait=45s&limit=1", "") }()
+	}
+	f.requireProblem(<-replies, http.StatusTooManyRequests, api.CodeOverloaded)
+	f.decideClaim(newClaim("FIRST", 1, denyNarrative))
+	for range maxPollCount {
+		require.Contains(t, string((<-replies).body), "FIRST")
+	}
+}
