@@ -30,7 +30,9 @@ const (
 	minBufferBytes = 64 << 10
 )
 
-func newReadPool() *reservation.Pool { return reservation.NewPool(readCapacity, readOverflowCapacity, readQueueTimeout) }
+func newReadPool() *reservation.Pool {
+	return reservation.NewPool(readCapacity, readOverflowCapacity, readQueueTimeout)
+}
 
 // getBufferLimit returns the bytes of the response that may be buffered under the read reservation of ctx.
 func getBufferLimit(ctx context.Context) int {
