@@ -43,6 +43,7 @@ type congestionWindow struct {
 	// slowReplyCount is the excess of the recent replies that suggest a slower model over the others.
 	peakCallCount, slowReplyCount int
 	peakLatency                   float64
+	detector                      queueDetector
 }
 
 // computeTargetLatency returns the seconds from which a reply is late.
@@ -93,7 +94,7 @@ func (w *congestionWindow) detectSlowdown(now time.Duration, seconds float64, ca
 
 // recordReply takes the number of other calls in flight, and of those that are not live.
 func (w *congestionWindow) recordReply(now time.Duration, call permit, callCount, backgroundCount int) {
-	wasLate := w.isLate()
+	wasLate, elapsed := w.isLate(), now-w.lastReplyTime
 	seconds := max(time.Microsecond, now-call.startTime).Seconds()
 	if w.latency.addSample(seconds); w.isBaseline(now, call) {
 		w.baseLatency.addSample(seconds)
@@ -114,6 +115,9 @@ func (w *congestionWindow) recordReply(now time.Duration, call permit, callCount
 	}
 	if seconds <= w.computeTargetLatency() && call.callCount > 2*w.computeSize(now) {
 		w.congestionEndTime = 0 // The calls before this one have not delayed it.
+	}
+	if w.detector.recordReply(w, elapsed, call, callCount) {
+		w.congestionEndTime = now + learnedLimitLifetime
 	}
 	if !isLate || w.isCongested(now) || backgroundCount > minWindowSize {
 		w.lateStartTime = now

@@ -75,9 +75,9 @@ func (b bucket) setRate(now time.Duration, countPerSecond float64) {
 // permit describes a call in flight.
 type permit struct {
 	startTime time.Duration
-	// callCount others were in flight at the start, and the endpoint had given replyCount replies.
-	callCount, replyCount int
-	isLive, isLate        bool
+	// callCount others were in flight at the start, startCount had started, and the endpoint had given replyCount replies.
+	callCount, startCount, replyCount int
+	isLive, isLate                    bool
 	// isKept is true once keepBlockingCall has postponed the timeout. The latency of such a call is no sample.
 	isKept bool
 	// serverIndex is that of the limiter at the start.
@@ -153,6 +153,8 @@ func (l *limiter) acquirePermit(now time.Duration, level priority, tokenCount in
 	l.tokens.chargeTokens(now, tokenCount)
 	l.throttle.recordCall(now)
 	acquired := permit{startTime: now, callCount: l.callCount, replyCount: l.window.replyCount, isLive: level == livePriority, isLate: level == latePriority, serverIndex: l.serverIndex}
+	acquired.startCount = l.window.detector.startCount
+	l.window.detector.startCount++
 	if l.callCount++; !acquired.isLive {
 		l.backgroundCount++
 	}

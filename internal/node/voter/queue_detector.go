@@ -1,0 +1,43 @@
+package voter
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// The load exceeds the proven capacity if calls start at overloadFactor times the highest rate of replies, which decays in peakRateHorizon.
+	overloadFactor, peakRateHorizon = 2, 10 * time.Minute
+	// The lag shows a queue once it has grown by minLagGrowth, over minLagSampleCount replies, to baseLagFactor base latencies.
+	minLagGrowth, minLagSampleCount, baseLagFactor = 2 * time.Second, 8, 1.25
+	// A lag that starts above maxInitialLag varies by more than minLagGrowth without a queue.
+	maxInitialLag = 4 * time.Second
+)
+
+// queueDetector notices a server's queue before its replies are late, by when a steep overload has queued over 30 s of calls.
+//
+// The lag is the age of the latest call that has a reply. After a rise of the load, a server without a limit keeps its lag,
+// and one that serves its calls in order does not. A slowdown raises the lag too, but not the load.
+type queueDetector struct {
+	// startCount calls have started, of which the first passedCount end with the latest one that has a reply.
+	startCount, passedCount int
+	peakRate                float64
+	// minLag and sampleCount cover the consecutive replies at which the load has exceeded the proven capacity.
+	minLag      time.Duration
+	sampleCount int
+}
+
+// recordReply must follow the update of w for a reply to call, which is the first since elapsed. callCount others are in flight.
+func (d *queueDetector) recordReply(w *congestionWindow, elapsed time.Duration, call permit, callCount int) (hasQueue bool) {
+	d.passedCount = max(d.passedCount, call.startCount+1)
+	d.peakRate = max(w.replies.GetRate(w.lastReplyTime), d.peakRate*math.Exp(-elapsed.Seconds()/peakRateHorizon.Seconds()))
+	lag, laterCount := w.lastReplyTime-w.lastReplyStartTime, min(callCount, d.startCount-d.passedCount)
+	if float64(laterCount) <= minWindowSize+overloadFactor*d.peakRate*lag.Seconds() {
+		d.sampleCount = 0
+		return false
+	}
+	if d.sampleCount++; d.sampleCount == 1 || lag < d.minLag {
+		d.minLag = lag
+	}
+	return d.sampleCount >= minLagSampleCount && d.minLag <= maxInitialLag && lag > max(d.minLag+minLagGrowth, convertSeconds(baseLagFactor*w.baseLatency.value))
+}

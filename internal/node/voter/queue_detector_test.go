@@ -1,0 +1,63 @@
+package voter
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/node/model"
+)
+
+// newLogNormalFixture has the brief's latencies, times scale.
+func newLogNormalFixture(seed uint64, scale float64) *queueFixture {
+	f := newQueueFixture(model.CallSettings{}, convertSeconds(8*scale))
+	f.random = rand.New(rand.NewPCG(seed, 0))
+	f.serveCall = func(Call) (time.Duration, error) {
+		return convertSeconds(scale * min(max(0.5, 2*math.Exp(0.6*f.random.NormFloat64())), 8)), nil
+	}
+	return f
+}
+
+func TestFivefoldOverloadOfAServerThatQueuesKeepsItsBallotsInTime(t *testing.T) {
+	const meanSeconds, duration = 2.4, 2 * minute
+	for _, slotCount := range []int{16, 64} {
+		for _, earlierShare := range []float64{0.01, 0.2, 0.7} {
+			for seed := range uint64(2) {
+				f, capacity := newLogNormalFixture(seed, 1), float64(slotCount)/meanSeconds
+				f.queueInSlots(slotCount)
+				f.offerLiveLoad(earlierShare*capacity, minute)
+				f.runFor(minute)
+				earlierCount, name := len(f.ballots), fmt.Sprint(slotCount, " slots, share ", earlierShare, ", seed ", seed)
+				require.Zero(t, f.refusedCount, name)
+				f.offerLiveLoad(5*capacity, duration)
+				f.runFor(duration + 2*minute)
+				lateCount := f.countBallots(func(b *ballot) bool { return !b.isCast || b.endTime-b.addTime > 28*second })
+				admittedCount := len(f.ballots) - earlierCount
+				require.LessOrEqual(t, lateCount, admittedCount/100, name)
+				require.Greater(t, float64(admittedCount), 0.9*capacity*duration.Seconds(), name)
+			}
+		}
+	}
+}
+
+func TestRiseOfTheLoadOnAnUnlimitedEndpointCausesNoRefusal(t *testing.T) {
+	for _, scale := range []float64{1, 3, 7} {
+		for _, claimsPerSecond := range []float64{10, 100} {
+			for _, earlierRate := range []float64{0.01, 1} {
+				for seed := range uint64(3) {
+					f, name := newLogNormalFixture(seed, scale), fmt.Sprint("scale ", scale, ", rates ", earlierRate, " and ", claimsPerSecond, ", seed ", seed)
+					f.offerLiveLoad(earlierRate, minute)
+					f.runFor(minute)
+					duration := convertSeconds(8*scale) + 10*second
+					f.offerLiveLoad(claimsPerSecond, duration)
+					f.runFor(duration)
+					require.Zero(t, f.refusedCount+f.countBallots(isDelayed), name)
+				}
+			}
+		}
+	}
+}
