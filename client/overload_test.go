@@ -100,7 +100,7 @@ func TestOverloadOfASmallEndpointReachesNoAdjuster(t *testing.T) {
 		"16 slots, f dead":   {simulationOptions{scenario: "models: {settings: {max_concurrency: 16}, defaults: {slots: 16}}", deadCount: (*simulatedReplicaCount - 1) / 3}, 300, 6.7},
 		"25 calls a second":  {simulationOptions{scenario: "models: {settings: {requests_per_minute: 1500}}", wrapModel: limitCallRate(25)}, 600, 25},
 		"undeclared slots":   {simulationOptions{scenario: "models: {defaults: {slots: 16}}", allowsLongWaits: true}, 300, 6.7},
-		"undeclared 4 slots": {simulationOptions{scenario: "models: {defaults: {slots: 4}}", allowsLongWaits: true}, 150, 1.6},
+		"undeclared 4 slots": {simulationOptions{scenario: "models: {defaults: {slots: 4}}", allowsLongWaits: true}, 150, 1.67},
 		"undeclared 1 slot":  {simulationOptions{scenario: "models: {defaults: {slots: 1, " + formatConstantLatency(2) + "}}", allowsLongWaits: true}, 40, 0.5},
 		"undeclared, f dead": {simulationOptions{scenario: "models: {defaults: {slots: 16}}", deadCount: (*simulatedReplicaCount - 1) / 3, allowsLongWaits: true}, 300, 6.7},
 		"undeclared rate":    {simulationOptions{wrapModel: limitCallRate(25), allowsLongWaits: true}, 600, 25},
