@@ -143,6 +143,11 @@ func (e *executor) HasLateVote(subject claim.Digest) bool {
 	return e.proposer.participant.HasLateVote(subject)
 }
 
+// HasForeignRival implements node.Replica.
+func (e *executor) HasForeignRival(subject claim.Digest, form claim.Form) bool {
+	return e.proposer.participant.HasForeignRival(subject, form)
+}
+
 func (e *executor) SetHostState(state replica.HostState) { e.host = state }
 
 func (e *executor) Decode(content *wire.PeerMessage) (replica.Inbound, bool) {

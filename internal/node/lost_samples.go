@@ -22,10 +22,12 @@ const (
 	removedTime          = 0
 )
 
-// lostSamplesFile is deployment.LostSamplesFileName in directory. A change appends one line.
+// lostSamplesFile is a set of subjects in the file name of directory. A change appends one line.
 type lostSamplesFile struct {
-	directory string
-	entries   map[claim.Digest]lostSampleEntry
+	directory, name string
+	entries         map[claim.Digest]lostSampleEntry
+	// inherited is immutable. It holds the entries that stay until their lifetime ends, whatever saveSubjects lists.
+	inherited map[claim.Digest]lostSampleEntry
 	lineCount int
 	// saveCount numbers the calls of saveSubjects.
 	saveCount uint64
@@ -40,9 +42,9 @@ type lostSampleEntry struct {
 }
 
 // readLostSamples returns the entries of the valid lines beside an error.
-func readLostSamples(directory string) (*lostSamplesFile, error) {
-	file := &lostSamplesFile{directory: directory, entries: map[claim.Digest]lostSampleEntry{}}
-	content, err := deployment.ReadNodeLog(directory, deployment.LostSamplesFileName)
+func readLostSamples(directory, name string) (*lostSamplesFile, error) {
+	file := &lostSamplesFile{directory: directory, name: name, entries: map[claim.Digest]lostSampleEntry{}}
+	content, err := deployment.ReadNodeLog(directory, name)
 	invalidCount := 0
 	for line := range bytes.Lines(content) {
 		var (
@@ -59,9 +61,20 @@ func readLostSamples(directory string) (*lostSamplesFile, error) {
 		}
 	}
 	if invalidCount > 0 {
-		err = errors.Join(err, fmt.Errorf("%s has %d invalid lines", deployment.LostSamplesFileName, invalidCount))
+		err = errors.Join(err, fmt.Errorf("%s has %d invalid lines", name, invalidCount))
 	}
 	return file, err
+}
+
+// inheritEntries must precede the first saveSubjects.
+func (f *lostSamplesFile) inheritEntries() {
+	f.inherited, f.entries = f.entries, map[claim.Digest]lostSampleEntry{}
+}
+
+// isInherited is safe for concurrent use.
+func (f *lostSamplesFile) isInherited(subject claim.Digest) bool {
+	_, isFound := f.inherited[subject]
+	return isFound
 }
 
 func (f *lostSamplesFile) listSubjects() []claim.Digest { return slices.Collect(maps.Keys(f.entries)) }
@@ -71,6 +84,9 @@ func (f *lostSamplesFile) saveSubjects(subjects []claim.Digest) (err error) {
 	var lines []byte
 	f.saveCount++
 	for _, subject := range subjects {
+		if f.isInherited(subject) {
+			continue
+		}
 		entry, isSaved := f.entries[subject]
 		if !isSaved {
 			entry.unixTime = time.Now().Unix()
@@ -87,8 +103,8 @@ func (f *lostSamplesFile) saveSubjects(subjects []claim.Digest) (err error) {
 	if lines == nil && !f.isStale {
 		return nil
 	}
-	if f.lineCount += bytes.Count(lines, []byte("\n")); f.canAppend && f.lineCount < 2*len(f.entries)+maxObsoleteLineCount {
-		err = deployment.AppendNodeLog(f.directory, deployment.LostSamplesFileName, lines)
+	if f.lineCount += bytes.Count(lines, []byte("\n")); f.canAppend && f.lineCount < 2*(len(f.entries)+len(f.inherited))+maxObsoleteLineCount {
+		err = deployment.AppendNodeLog(f.directory, f.name, lines)
 	} else {
 		err = f.rewriteFile()
 	}
@@ -98,9 +114,11 @@ func (f *lostSamplesFile) saveSubjects(subjects []claim.Digest) (err error) {
 
 func (f *lostSamplesFile) rewriteFile() error {
 	var lines []byte
-	for subject, entry := range f.entries {
-		lines = fmt.Appendf(lines, lostSampleLineFormat, subject, entry.unixTime)
+	for _, entries := range []map[claim.Digest]lostSampleEntry{f.inherited, f.entries} {
+		for subject, entry := range entries {
+			lines = fmt.Appendf(lines, lostSampleLineFormat, subject, entry.unixTime)
+		}
 	}
-	f.lineCount = len(f.entries)
-	return deployment.ReplaceNodeLog(f.directory, deployment.LostSamplesFileName, lines)
+	f.lineCount = len(f.inherited) + len(f.entries)
+	return deployment.ReplaceNodeLog(f.directory, f.name, lines)
 }

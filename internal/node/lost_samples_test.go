@@ -13,7 +13,7 @@ import (
 )
 
 func openLostSamples(t testing.TB, directory string) *lostSamplesFile {
-	file, err := readLostSamples(directory)
+	file, err := readLostSamples(directory, deployment.LostSamplesFileName)
 	require.NoError(t, err)
 	return file
 }
@@ -30,6 +30,18 @@ func TestLostSamplesOutlastARestartUntilTheirLifetimeEnds(t *testing.T) {
 	written.entries[expired] = lostSampleEntry{unixTime: time.Now().Add(-lostSampleLifetime - time.Hour).Unix()}
 	require.NoError(t, written.saveSubjects([]claim.Digest{expired, recent}))
 	require.Equal(t, []claim.Digest{recent}, openLostSamples(t, written.directory).listSubjects())
+}
+
+func TestOpenCallsOfACrashOutlastLaterProcesses(t *testing.T) {
+	directory, subjects := t.TempDir(), buildSamples(0, 3)
+	require.NoError(t, openLostSamples(t, directory).saveSubjects(subjects[:1]))
+	restarted := openLostSamples(t, directory)
+	restarted.inheritEntries()
+	require.NoError(t, restarted.saveSubjects(subjects))
+	require.NoError(t, restarted.saveSubjects(subjects[2:]))
+	require.True(t, restarted.isInherited(subjects[0]))
+	require.False(t, restarted.isInherited(subjects[2]))
+	require.ElementsMatch(t, []claim.Digest{subjects[0], subjects[2]}, openLostSamples(t, directory).listSubjects())
 }
 
 func TestSavingLostSamplesWritesOnlyTheirChanges(t *testing.T) {

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"path/filepath"
 	"time"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/core/voting"
 	"github.com/lorvane/quorate/internal/node/answerstore"
 	"github.com/lorvane/quorate/internal/node/voter"
@@ -19,16 +21,18 @@ import (
 // The claims of one request are read from the archive within archivedClaimsTimeout, archivedClaimConcurrency at a time.
 const archivedClaimsTimeout, archivedClaimConcurrency = 30 * time.Second, 16
 
-// answersDirectoryName is the subdirectory of the data directory for the answers whose votes are not ordered.
-const answersDirectoryName = "answers"
+// The data directory holds the answers whose votes are not ordered, and the subjects of the model calls in progress.
+const answersDirectoryName, openCallsFileName = "answers", "open-calls.log"
 
 // spoolFileName exists only between the creation and the unlinking of the file.
 const spoolFileName = "spool"
 
 // newModelVoter connects the ledger's requests for ballots to the node's model.
 func newModelVoter(n *node, options Options) *voter.Voter {
-	lostSamples, err := readLostSamples(n.config.Directory)
-	if err != nil {
+	lostSamples, err := readLostSamples(n.config.Directory, deployment.LostSamplesFileName)
+	openCalls, openCallsError := readLostSamples(n.dataDirectory, openCallsFileName)
+	openCalls.inheritEntries()
+	if err := errors.Join(err, openCallsError); err != nil {
 		n.logger.Error("some ballots with lost samples are unknown, so they will be drawn again", "error", err)
 	}
 	answers, err := answerstore.Open(n.disk.FileSystem, filepath.Join(n.dataDirectory, answersDirectoryName))
@@ -40,6 +44,15 @@ func newModelVoter(n *node, options Options) *voter.Voter {
 	}
 	return voter.New(voter.Config{
 		LostSubjects: lostSamples.listSubjects(), SaveLostSubjects: lostSamples.saveSubjects, Answers: answers,
+		SaveOpenSubjects: openCalls.saveSubjects,
+		IsRedrawDecisive: func(subject claim.Digest, form claim.Form) bool {
+			if !openCalls.isInherited(subject) {
+				return false
+			}
+			n.executor.mutex.Lock()
+			defer n.executor.mutex.Unlock()
+			return n.replica.HasForeignRival(subject, form)
+		},
 		SpoolPath:   filepath.Join(n.dataDirectory, spoolFileName),
 		Model:       options.Model,
 		Evaluator:   applyHook(options.Hooks.WrapEvaluator, voter.Evaluator(voter.ModelEvaluator{Model: options.Model})),

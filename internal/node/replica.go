@@ -23,6 +23,7 @@ type Replica interface {
 	AddVote(vote *wire.Vote)
 	AddHostResults(results voting.HostResults)
 	HasLateVote(subject claim.Digest) bool
+	HasForeignRival(subject claim.Digest, form claim.Form) bool
 	ExchangeHistory(report *wire.HistoryReport) (*wire.HistoryState, error)
 	ConfirmClient(clientKey []byte)
 	SetShownSize(size uint64)

@@ -18,6 +18,11 @@ func (e *executor) AddVote(vote *wire.Vote) { e.voting.AddVote(vote) }
 // HasLateVote implements voting.Participant.HasLateVote.
 func (e *executor) HasLateVote(subject claim.Digest) bool { return e.voting.HasLateVote(subject) }
 
+// HasForeignRival implements voting.Participant.HasForeignRival.
+func (e *executor) HasForeignRival(subject claim.Digest, form claim.Form) bool {
+	return e.voting.HasForeignRival(subject, form)
+}
+
 // AddHostResults implements voting.Participant.AddHostResults.
 func (e *executor) AddHostResults(results voting.HostResults) { e.voting.AddHostResults(results) }
 

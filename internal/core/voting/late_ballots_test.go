@@ -80,6 +80,25 @@ func TestBallotOutlivesItsTally(t *testing.T) {
 	}
 }
 
+func TestForeignRivalIsFoundInTheTallyAndInTheRecord(t *testing.T) {
+	same := claim.Form{Verdict: claim.Deny, ReasonCodes: []string{"SUSPECTED_FRAUD"}}
+	approval := claim.Form{Verdict: claim.Approve, PayoutCents: 100, ReasonCodes: []string{"COVERED_LOSS"}}
+	for families, isForeign := range map[string]bool{"abcdefg": true, "aabcdef": false} {
+		f := newFixtureWithFamilies(t, rules.LatestVersion, families)
+		attempt := f.admitClaim()
+		require.False(t, f.HasForeignRival(attempt.Subject, approval))
+		f.executeItem(1, wire.Encode(&wire.Item{Kind: &wire.Item_Vote{Vote: newDenial(attempt, "SUSPECTED_FRAUD")}}))
+		require.Equal(t, isForeign, f.HasForeignRival(attempt.Subject, approval))
+		require.False(t, f.HasForeignRival(attempt.Subject, same))
+	}
+	f := newFixtureWithFamilies(t, rules.LatestVersion, "abcdefg")
+	attempt := f.admitClaim()
+	f.expireWithoutOwnBallot(attempt)
+	require.True(t, f.HasLateVote(attempt.Subject))
+	require.True(t, f.HasForeignRival(attempt.Subject, approval))
+	require.False(t, f.HasForeignRival(attempt.Subject, same))
+}
+
 func TestReplicaVotesOnEveryWaitingCommitAndHoldsABoundedNumber(t *testing.T) {
 	selection.SkipUnlessSelectedOrRace(t)
 	const claimCount = 1500

@@ -75,7 +75,8 @@ func TestRepliesDuringAStallStayWithinTheirBoundsAndAllVote(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster, votes := &stalledCluster{resumed: make(chan struct{})}, make(chan *wire.Vote, ballotCount)
 		running := New(Config{
-			Evaluator: cluster, Disperser: cluster, Answers: cluster, SaveLostSubjects: func([]claim.Digest) error { return nil }, SpoolPath: filepath.Join(t.TempDir(), "spool"),
+			Evaluator: cluster, Disperser: cluster, Answers: cluster, SaveLostSubjects: func([]claim.Digest) error { return nil }, SaveOpenSubjects: func([]claim.Digest) error { return nil },
+			SpoolPath: filepath.Join(t.TempDir(), "spool"),
 			GetPolicy: checker.GetDefaultPolicy, Deliver: func(vote *wire.Vote) { votes <- vote }, Logger: slog.New(slog.DiscardHandler),
 		})
 		defer running.Close()

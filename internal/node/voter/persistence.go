@@ -24,6 +24,12 @@ func (q *Queue) AddLostSubjects(subjects []claim.Digest) {
 	}
 }
 
+func (q *Queue) confirmLoss(subject claim.Digest) {
+	if ballot := q.tasks[subject]; ballot != nil {
+		ballot.loss.isConfirmed, q.losses.suspects[ballot] = true, struct{}{}
+	}
+}
+
 // ListLostSubjects returns the owed and the released ballots with a suspected or confirmed loss, in no order.
 // It adds the overdue calls, because a restart would select against those slow samples, and during a drain all open calls.
 func (q *Queue) ListLostSubjects(now time.Duration) []claim.Digest {
@@ -75,17 +81,18 @@ func (v *Voter) runSaver(ctx context.Context) {
 		if !hasBacklog {
 			isRunning = delay.Sleep(ctx, delay.GetTimeToMultiple(refreshInterval))
 		}
-		subjects, unsaved := v.listUnorderedBallots()
+		subjects, openSubjects, unsaved := v.listUnorderedBallots()
 		batch := limitSave(unsaved)
-		err := errors.Join(v.config.SaveLostSubjects(subjects), v.saveAnswers(batch, subjects))
+		err := errors.Join(v.config.SaveLostSubjects(subjects), v.saveAnswers(batch, subjects), v.config.SaveOpenSubjects(openSubjects))
 		if hasBacklog = err == nil && len(batch) < len(unsaved); err != nil {
 			v.monitor.failureLog.Do(func() { v.monitor.logger.Warn("saving the ballots that are not ordered failed", "error", err) })
 		}
 	}
 }
 
-// listUnorderedBallots returns the ballots that a restart must not draw again, and those among them whose answers are not saved yet.
-func (v *Voter) listUnorderedBallots() (subjects []claim.Digest, unsaved []*pendingVote) {
+// listUnorderedBallots returns the ballots that a restart must not draw again, those that it may draw again, and those
+// among the former whose answers are not saved yet.
+func (v *Voter) listUnorderedBallots() (subjects, openSubjects []claim.Digest, unsaved []*pendingVote) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	now := time.Since(v.startTime)
@@ -95,9 +102,16 @@ func (v *Voter) listUnorderedBallots() (subjects []claim.Digest, unsaved []*pend
 			subjects = append(subjects, pending.subject)
 		} else if v.queue.isDraining || pending.unsaved.vote.Verdict == uint32(claim.NoVerdict) || now-pending.replyTime > maxUnsavedVoteAge {
 			subjects, unsaved = append(subjects, pending.subject), append(unsaved, pending)
+		} else {
+			openSubjects = append(openSubjects, pending.subject)
 		}
 	}
-	return subjects, unsaved
+	for _, open := range v.queue.calls {
+		if open.attempt != nil {
+			openSubjects = append(openSubjects, open.attempt.Subject)
+		}
+	}
+	return subjects, openSubjects, unsaved
 }
 
 func limitSave(unsaved []*pendingVote) []*pendingVote {

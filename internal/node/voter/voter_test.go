@@ -28,17 +28,19 @@ const validReply = `{"verdict":"Approved","payout":"$4,325.00","reason_codes":["
 
 // fixture is a voter whose model and dispersal take one second each.
 type fixture struct {
-	voter         *Voter
-	attempt       *Attempt
-	reply         string
-	modelError    error
-	outageEndTime time.Time
-	callCount     atomic.Int32
-	dispersedText atomic.Value
-	log           strings.Builder
-	votes         chan *wire.Vote
-	lostSamples   []claim.Digest
-	answers       sync.Map
+	voter           *Voter
+	attempt         *Attempt
+	reply           string
+	modelError      error
+	outageEndTime   time.Time
+	callCount       atomic.Int32
+	dispersedText   atomic.Value
+	log             strings.Builder
+	votes           chan *wire.Vote
+	lostSamples     []claim.Digest
+	answers         sync.Map
+	openSubjects    []claim.Digest
+	hasForeignRival bool
 }
 
 func (f *fixture) SaveAnswers(added map[claim.Digest][]byte, keptSubjects []claim.Digest) error {
@@ -98,7 +100,12 @@ func newFixture(t *testing.T, reply string) *fixture {
 }
 
 func (f *fixture) startVoter(t *testing.T) {
+	interrupted := f.openSubjects
 	f.voter = New(Config{
+		SaveOpenSubjects: func(subjects []claim.Digest) error { f.openSubjects = subjects; return nil },
+		IsRedrawDecisive: func(subject claim.Digest, _ claim.Form) bool {
+			return f.hasForeignRival && slices.Contains(interrupted, subject)
+		},
 		LostSubjects: f.lostSamples, SaveLostSubjects: func(subjects []claim.Digest) error { f.lostSamples = subjects; return nil }, Answers: f,
 		Model: f, Evaluator: ModelEvaluator{Model: f}, Disperser: f, GetPolicy: checker.GetDefaultPolicy, Logger: slog.New(slog.NewTextHandler(&f.log, nil)),
 		Deliver: func(vote *wire.Vote) { f.votes <- vote },
@@ -206,6 +213,29 @@ func TestRestartReplacesNoUnorderedApprovalWithAHigherAmount(t *testing.T) {
 		}
 		require.EqualValues(t, 1, f.callCount.Load())
 	})
+}
+
+// A crash at 0.5 s meets the call, and one at 1.5 s an answer that is too new to be saved.
+func TestCrashReplacesNoAnswerThatCouldJoinAnotherFamilysDissent(t *testing.T) {
+	const denial = `{"verdict":"deny","reason_codes":["EXCLUDED_PERIL"]}`
+	for _, test := range []struct {
+		secondReply, expectedReason string
+		hasForeignRival             bool
+	}{{validReply, ReasonSampleLost, true}, {validReply, "", false}, {denial, "", true}} {
+		for _, uptime := range []time.Duration{500 * time.Millisecond, 1500 * time.Millisecond} {
+			synctest.Test(t, func(t *testing.T) {
+				f := newFixture(t, denial)
+				f.hasForeignRival = test.hasForeignRival
+				f.startBallot(f.attempt)
+				time.Sleep(uptime + time.Millisecond)
+				synctest.Wait()
+				savedSubjects := f.openSubjects
+				f.voter.Close()
+				f.openSubjects = savedSubjects
+				require.Equal(t, test.expectedReason, f.restartVoter(t, test.secondReply).AbstentionReason)
+			})
+		}
+	}
 }
 
 func TestSavedAnswerOpensOnlyWithTheTextOfItsClaim(t *testing.T) {
