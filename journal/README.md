@@ -154,6 +154,7 @@ After its second session. The first took the wrong payments, the lost data and s
 - [archive-restore](archive-restore.md): Restoring from the archive, evicting old claims, and 150 bytes for a decision.
 - [archive-format](archive-format.md): Records, claims and rationales in object storage, and the feed's wait for them.
 - [history-erasure](history-erasure.md): Erasing one history from shared blocks and segments, salted notes and legal holds.
+- [Erasing replies that no vote names](reply-tags.md)
 - [rationales](rationales.md): Dispersing replies as erasure-coded shards.
 - [high-rate-code](high-rate-code.md): Fewer shard bytes while nearly all nodes run.
 - [evicted-reads](evicted-reads.md): Exports and audits of claims that only a distant bucket holds.
@@ -253,7 +254,7 @@ After its second session. The first took the wrong payments, the lost data and s
 - [Claims in flight miss 30 s during a lasting slowdown](bugs/slowdown-delays-admitted-claims.md)
 - [A claim was paid again under the ID that a spreadsheet had made (partly open)](bugs/spreadsheet-id-paid-twice.md)
 - [A vote after a long partition lost its rationale (partly open)](bugs/stale-segment-loses-rationale.md)
-- [Some texts survive an erasure (partly open)](bugs/texts-survive-an-erasure.md)
+- [Some texts survived an erasure](bugs/texts-survive-an-erasure.md)
 - [A legal hold succeeded on a claim that retention then deleted](bugs/hold-after-the-horizon.md)
 - [Resubmitting a file wrote erased text to every node again](bugs/resubmission-restored-erased-text.md)
 - [A truncated prompt could vote (now a documented limit)](bugs/truncated-prompt-votes.md)

@@ -79,4 +79,4 @@ single slots. That is not built: eviction is not replicated state, so the ledger
 
 ## Not solved
 
-[Three kinds of text](bugs/texts-survive-an-erasure.md#open) survive an erasure.
+[The evidence against a faulty replica and the claim digest](bugs/texts-survive-an-erasure.md) survive an erasure.

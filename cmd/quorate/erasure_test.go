@@ -111,9 +111,7 @@ func (c *erasureCluster) countRationaleShards(name string, audit *verify.AuditBu
 				shardCount++
 				continue
 			}
-			set := make([]*wire.Shard, len(nodeNames))
-			set[slices.Index(nodeNames, name)] = shard
-			texts, err := codec.NewCoder(len(set), false).DecodeTexts(set, nil)
+			texts, err := codec.ListTexts(shard.Data, nil)
 			require.NoError(c.t, err)
 			if otherReplyCount += len(texts) - 1; slices.ContainsFunc(texts, func(text []byte) bool { return string(text) == *vote.Rationale }) {
 				shardCount++

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -13,6 +14,7 @@ import (
 	"github.com/lorvane/quorate/internal/core/ledger/auditlog"
 	"github.com/lorvane/quorate/internal/core/ledger/claimindex"
 	"github.com/lorvane/quorate/internal/core/ledger/query"
+	"github.com/lorvane/quorate/internal/core/timing"
 	"github.com/lorvane/quorate/internal/node/rationale"
 	"github.com/lorvane/quorate/internal/node/rationale/codec"
 	"github.com/lorvane/quorate/internal/node/rationale/retrieval"
@@ -24,6 +26,8 @@ const (
 	erasurePollInterval = time.Second
 	// maxErasuresPerPage bounds the erasures that share one pass over the store's files.
 	maxErasuresPerPage = 256
+	// maxReplyDelay bounds the time from a history's last record to the expiry of its tally, after which no author disperses a reply on it.
+	maxReplyDelay = time.Hour
 )
 
 // errErasurePostponed means that the node lacks data without which it cannot find or remove a text.
@@ -37,9 +41,12 @@ func (n *node) runEraser(ctx context.Context, directory *storage.Directory) erro
 	for pause := erasurePollInterval; delay.Sleep(ctx, pause); {
 		isVoter := n.rationales.IsHolder()
 		finished, wasAttempted, err := n.attemptErasures(ctx, isVoter, warnings)
+		if err == nil {
+			err = n.eraseTaggedReplies(ctx, warnings)
+		}
 		// The pause follows the use of the disk, and the attempts mostly wait for peers.
 		start := time.Now()
-		if wasAttempted {
+		if wasAttempted && err == nil {
 			err = n.completeErasures(ctx, directory, finished, isVoter)
 		}
 		if err == nil && !n.view.Load().status.RetentionHorizon.IsZero() {
@@ -54,6 +61,17 @@ func (n *node) runEraser(ctx context.Context, directory *storage.Directory) erro
 		pause = max(erasurePollInterval, storage.ScrubPauseFactor*time.Since(start))
 	}
 	return ctx.Err()
+}
+
+// eraseTaggedReplies keeps no erasure pending, because a faulty author can tag any number of unreadable segments with any history.
+func (n *node) eraseTaggedReplies(ctx context.Context, warnings *rate.Sometimes) error {
+	postponed, err := n.rationales.EraseTaggedReplies(ctx)
+	if postponed != nil {
+		warnings.Do(func() {
+			n.logger.Warn("a shard may still hold a part of an uncounted reply on an erased history", "error", postponed)
+		})
+	}
+	return err
 }
 
 // eraseExpiredEntries returns the number of deleted entries of which no file holds a byte.
@@ -116,9 +134,14 @@ func (n *node) removeTexts(ctx context.Context, originalID string) error {
 	} else if err != nil {
 		return err
 	}
+	// A history with an open tally cannot be erased, so the ledger's time bounds its replies too.
+	endTime := slices.MinFunc([]time.Time{current.rationaleState.Time, texts.LastTime.Add(maxReplyDelay)}, time.Time.Compare)
+	if err := n.rationales.AddErasedHistory(originalID, texts.FirstTime, endTime.Add(2*timing.MaxSegmentLead)); err != nil {
+		return err
+	}
 	var cause error
-	// No node can locate the rationales that the votes in a permanent gap have named, so only retention or eviction drops those.
-	if !texts.IsComplete || current.hasArchiveGap && !n.hasPermanentGap(current) {
+	// No node can read the votes in a permanent gap, so only their tags locate those rationales.
+	if !texts.IsComplete || (texts.HasCorruptVote || current.hasArchiveGap) && !n.hasPermanentGap(current) {
 		cause = errors.New("the audit log has missing or corrupt entries, which may locate further texts")
 	}
 	for _, index := range texts.EntryIndexes {

@@ -1,4 +1,4 @@
-# Some texts survive an erasure (partly open)
+# Some texts survived an erasure
 
 **Found by** a model that read the erasure and had not written it.
 
@@ -38,36 +38,19 @@ That promise ranks higher, so the evidence stays, and is bounded and reported in
 
 **Tests.** `TestVoteWithMoreTextThanAnHonestOneIsNeitherCountedNorEvidence`, `TestErasureKeepsTheEvidenceOfAFailedCheckVerifiable` and `TestErasureReportNamesTheRecordsThatKeepText`. They replace two expected failures that demanded the removal of the evidence.
 
-## Open
+## A reply whose vote was not counted
 
-The designs below are on paper. None is built or measured.
+Its author crashed after the dispersal, or the attempt closed before the vote was ordered, so nothing linked the reply to the history. [Tags in the segments](../reply-tags.md) do so now.
 
-### A reply whose vote was not counted
+## A vote in an entry that is corrupt on every node
 
-Its author crashed after the dispersal, or the attempt closed during the dispersal or before the vote was ordered. Nothing links the reply to the history.
-It stays until eviction or retention passes it, which takes about `eviction_delay` with two buckets and new claims. It never reaches a bucket.
-The same holds for a reply whose vote no node has an intact copy of. Expected to fail: `TestErasureLocatesAReplyWhoseVoteWasNotCounted`.
+The erasure of that vote's history stayed pending, because the unreadable bytes locate its reply. A test met this in 1 of 36 runs, and was changed to avoid it.
+The tag now locates the reply, and the erasure completes once no peer has supplied the entry for `eviction_delay`, as it does beside a missing entry.
+That test has its claim again, and `TestErasureCompletesAlthoughOneOfItsVotesHasNoIntactCopy` forces the case.
 
-| Option | Result |
-|---|---|
-| Erase every reply that no vote names | A node with a gap in its audit log would destroy voted ones. |
-| Keep uncounted votes in the audit log | Passes that test, but misses a crash and a canceled dispersal, which leave no vote. A faulty replica could add rows for any subject. |
-| The author logs each reply and asks the holders to erase it | Costs an fsync before each dispersal, and fails with the author's disk or its removal. |
-| Tag each reply inside its segment | Every node downloads all segments from the history's open time, which lasts days for a claim in the review queue. |
-| Also copy the tags to each shard | A holder finds the segments in its own index. This is the design to build. |
+An erasure still stays pending, with its alert, if such an entry holds the history's own claim, tally or late vote. The text is then still on the disks, and the bytes around it may be all that is left of other claims.
 
-1. A segment gets one more element, with the subject and the digest of each reply. Readers find a reply by its digest, so they ignore it. Only this element, which the root covers, may cause a removal.
-2. A shard gets a short prefix of each subject, and the index keeps them in the segment's one row. A row for each reply would be 58,000 writes a second on every node at 4,500 claims a second.
-   Repair and a rewrite derive the prefixes from the segment. Authors send them only under rules version 5, because an earlier release refuses a shard with over 512 bytes of metadata.
-3. The eraser scans the rows from the history's submission to `timing.MaxSegmentLead` after its last attempt closed, and passes the matches to `EraseReplies`.
-4. A holder that lacked a shard at that time has not seen its tags. So each later delivery or repair must be compared with the erased subjects, also one from an author that returns from a partition.
-
-Steps 2 and 4 change the stored format and the path of every vote, so they need the throughput and fault runs again. The test must then move to a node, because the ledger will still not locate the reply.
-
-### A vote in an entry that is corrupt on every node
-
-The erasure of that vote's history stays pending, with its alert, because the unreadable bytes may hold or locate its text. Other histories are unaffected.
-A test that erased a claim from just before the damaged one met this in 1 of 36 runs.
+## Limits
 
 ### The claim digest has no salt
 

@@ -43,7 +43,7 @@ func (s *Session) readRemnants(ctx context.Context, originalID string) ([]string
 // listRemnants describes everything that the erasure of history leaves at now. exclusions holds all exclusion records.
 func listRemnants(history *client.History, exclusions []verify.Event, now time.Time) (remnants []string) {
 	addRemnant := func(format string, values ...any) { remnants = append(remnants, fmt.Sprintf(format, values...)) }
-	addRemnant("for ever: the history's %d records, with IDs, dates, amounts, token names, and unsalted digests that can confirm a guess of a claim", history.Sequence)
+	addRemnant("for ever: the history's records up to sequence %d, with IDs, dates, amounts, token names, and unsalted digests that can confirm a guess of a claim", history.Sequence)
 	for _, event := range history.Resolutions {
 		if event.Record.Resolution.Note != "" {
 			addRemnant("for ever: the note in record %d, which precedes rules version 5", event.Certificate.Index)
@@ -66,7 +66,7 @@ func listRemnants(history *client.History, exclusions []verify.Event, now time.T
 		addRemnant("until %s at the latest: the claims and notes of the last three hours, in data/store/*.blocks of the nodes", end.Format(time.RFC3339))
 	}
 	addRemnant("until a node reports quorate_pending_erasures 0, or archive verify counts the claims as erased: the text on that node or in that bucket")
-	addRemnant("until eviction or retention: words that four histories share, in compression dictionaries, and replies whose vote was never counted")
+	addRemnant("until eviction or retention: words that four histories share, in compression dictionaries, and uncounted replies that reached too few nodes to be rebuilt or precede rules version 6")
 	addRemnant("if a replica is faulty: any text that it has copied into the labels of its votes, which the nodes and some records keep")
 	addRemnant("until you delete them: backups, exports, and removed nodes and buckets")
 	return remnants

@@ -31,7 +31,7 @@ func TestErasureReportNamesTheRecordsThatKeepText(t *testing.T) {
 
 	report := strings.Join(listRemnants(history, exclusions, erasureTime), "\n")
 	for _, expected := range []string{
-		"3 records", "the note in record 4", "the declared facts of A~1 in record 6", "replica 3 has copied into the 200 bytes that it signed in record 7", "until 2027-01-10T15:00:00Z",
+		"up to sequence 3", "the note in record 4", "the declared facts of A~1 in record 6", "replica 3 has copied into the 200 bytes that it signed in record 7", "until 2027-01-10T15:00:00Z",
 	} {
 		require.Contains(t, report, expected)
 	}

@@ -21,7 +21,6 @@ import (
 	"github.com/lorvane/quorate/internal/core/timing"
 	"github.com/lorvane/quorate/internal/protocol/evidence"
 	"github.com/lorvane/quorate/internal/protocol/wire"
-	"github.com/lorvane/quorate/internal/testutil/knownissue"
 	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
 )
@@ -419,18 +418,6 @@ func TestLargestHonestVoteIsWithinTheLimitOfUnprovenBytes(t *testing.T) {
 		RationaleDigest: digest, RationaleSegment: 1, Ordinal: 3, Context: make([]byte, 64), RulesVersion: rules.LatestVersion, PromptDigest: digest,
 	}
 	require.False(t, rules.GetDefinition(rules.LatestVersion).Voting.ExceedsUnprovenBytes(len(padVote(largest, 256))))
-}
-
-func TestErasureLocatesAReplyWhoseVoteWasNotCounted(t *testing.T) {
-	f := newFixture(t, Options{})
-	subject := f.admitClaim("A", 1)
-	vote := f.encodePinnedVote(subject, approval)
-	f.executeRound(listRange(1, replicaCount), vote)
-	require.Equal(t, []claim.Digest{subject}, f.executeWatermarks(listRange(0, replicaCount), 1).Closed)
-	f.executeRound([]int{0}, vote)
-	rationales := f.eraseHistory("A").Rationales
-	require.GreaterOrEqual(t, len(rationales), replicaCount-1)
-	knownissue.ExpectFailure(t, "texts-survive-an-erasure.md", func(t testing.TB) { require.Len(t, rationales, replicaCount) })
 }
 
 func TestMassRejectionLeavesOnlyEntriesThatAPeerCanFetch(t *testing.T) {

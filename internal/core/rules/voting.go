@@ -44,6 +44,8 @@ type Voting struct {
 	RequiresOneGeneration bool
 	// With ClearsMissesOnce, only the first restart since a timely ballot or an absence clears the misses of a replica.
 	ClearsMissesOnce bool
+	// With TagsReplies, an author names the history of each reply in its segment. Earlier releases refuse the larger shards.
+	TagsReplies bool
 }
 
 // ExceedsUnprovenBytes reports whether byteCount violates MaxUnprovenVoteBytes.
@@ -90,5 +92,6 @@ func newVotingVersion6() Voting {
 	version6 := newVotingVersion5()
 	// An honest vote has at most 1,600 bytes, of which 16 reason codes take two thirds.
 	version6.MaxUnprovenVoteBytes = 2 << 10
+	version6.TagsReplies = true
 	return version6
 }

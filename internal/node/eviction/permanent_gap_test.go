@@ -1,10 +1,10 @@
 package eviction_test
 
 import (
+	"bytes"
 	"crypto/rand"
 	"os"
 	"path/filepath"
-	"regexp"
 	"testing"
 	"time"
 
@@ -16,33 +16,38 @@ import (
 	"github.com/lorvane/quorate/record"
 )
 
-// findNarrative returns, by path, the byte ranges of a part of a random narrative in the node's audit log.
-func (c *evictingCluster) findNarrative(nodeIndex int, narrative string) map[string][][]int {
-	rangesByPath := map[string][][]int{}
+// findBytes returns, by path, the offsets of content in the node's audit log.
+func (c *evictingCluster) findBytes(nodeIndex int, content []byte) map[string][]int {
+	offsetsByPath := map[string][]int{}
 	paths, _ := filepath.Glob(filepath.Join(c.GetDataDirectory(nodeIndex), "store", "61-*.values"))
 	for _, path := range paths {
-		content, _ := os.ReadFile(path) // A running node can remove an obsolete file.
-		if ranges := regexp.MustCompile(narrative[5:18]).FindAllIndex(content, -1); ranges != nil {
-			rangesByPath[path] = ranges
+		stored, _ := os.ReadFile(path) // A running node can remove an obsolete file.
+		for offset := range stored {
+			if bytes.HasPrefix(stored[offset:], content) {
+				offsetsByPath[path] = append(offsetsByPath[path], offset)
+			}
 		}
 	}
-	return rangesByPath
+	return offsetsByPath
 }
 
-// damageNarrative overwrites every match of findNarrative, and no other byte, because the node may be running.
-func (c *evictingCluster) damageNarrative(nodeIndex int, narrative string) {
-	rangesByPath := c.findNarrative(nodeIndex, narrative)
-	require.NotEmpty(c.t, rangesByPath, "the audit log of node %d lacks the narrative %q", nodeIndex, narrative)
-	for path, ranges := range rangesByPath {
+// damageBytes overwrites every match of findBytes, and no other byte, because the node may be running.
+func (c *evictingCluster) damageBytes(nodeIndex int, content []byte) {
+	offsetsByPath := c.findBytes(nodeIndex, content)
+	require.NotEmpty(c.t, offsetsByPath, "the audit log of node %d lacks %q", nodeIndex, content)
+	for path, offsets := range offsetsByPath {
 		file, err := os.OpenFile(path, os.O_WRONLY, 0)
 		require.NoError(c.t, err)
-		for _, match := range ranges {
-			_, err = file.WriteAt(make([]byte, match[1]-match[0]), int64(match[0]))
+		for _, offset := range offsets {
+			_, err = file.WriteAt(make([]byte, len(content)), int64(offset))
 			require.NoError(c.t, err)
 		}
 		require.NoError(c.t, file.Close())
 	}
 }
+
+// getMarker returns a part of a random narrative that the store's compression leaves as it is.
+func getMarker(narrative string) []byte { return []byte(narrative[5:18]) }
 
 // A change of the voters requires verified redundancy.
 func TestEntryWithoutAnIntactCopyBlocksNeitherRedundancyNorErasures(t *testing.T) {
@@ -65,25 +70,24 @@ func TestEntryWithoutAnIntactCopyBlocksNeitherRedundancyNorErasures(t *testing.T
 		c.StopNode(nodeIndex)
 	}
 	for nodeIndex := range c.Nodes {
-		c.damageNarrative(nodeIndex, damaged.Narrative)
+		c.damageBytes(nodeIndex, getMarker(damaged.Narrative))
 		c.StartNode(nodeIndex)
 	}
 	for nodeIndex := range c.Nodes {
 		c.WaitUntilNodeReady(nodeIndex)
 	}
 	c.waitForMetric("quorate_shard_rebuild_progress", 1, 0, 1, 2, 3)
-	// The damaged entry can hold a vote on an earlier claim, whose erasure then rightly stays pending. It holds none on a later one.
-	c.changeHistory(record.ActionEraseHistory, 5)
+	c.changeHistory(record.ActionEraseHistory, 1)
 	c.decideClaims(1)
 	c.waitForMetric("quorate_pending_erasures", 0, 0, 1, 2, 3)
 	require.EqualValues(t, 1, c.readMetric(1, "quorate_archive_incomplete"), "the entry must be missing")
 
 	// The gap does not keep the scrub from an entry that is damaged later. A failed read starts a pass.
 	// The block cache can serve the audit despite the damage, so only the file shows the repair.
-	c.damageNarrative(1, later.Narrative)
+	c.damageBytes(1, getMarker(later.Narrative))
 	service, request := c.dialNode(1), &wire.AuditRequest{RecordIndex: laterResult.Certificate.Index, IsLocal: true}
 	require.Eventually(t, func() bool {
 		_, err := service.GetAudit(t.Context(), request)
-		return err == nil && len(c.findNarrative(1, later.Narrative)) > 0
+		return err == nil && len(c.findBytes(1, getMarker(later.Narrative))) > 0
 	}, testTimeout, 100*time.Millisecond)
 }

@@ -51,22 +51,25 @@
 // replies that decodes alone. A reader tries those ranges of the data shards first, and accepts only the digest of the vote.
 //
 // An erasure rewrites a segment with k = 1. Its replies are then sorted, and a tombstone replaces each erased one.
+// From rules version 6 each reply has a tag, by which an erasure finds it if no counted vote names it.
 //
 // Shards 0 to k-1 are consecutive equal parts of the zero-padded segment. The code is Reed-Solomon over
 // GF(2^8) modulo 0x11d: at each offset, the byte of shard i is p(i), for one polynomial p of degree below k.
 // Fixed-size integers are big-endian, sizes are in bytes, and a varint is unsigned LEB128.
 //
-//	segment:      version 1 (1) | body length (4) | dictionary segment (8) | dictionary SHA-256 (32) | body | index, if any
+//	segment:      version 1 (1) | body length (4) | dictionary segment (8) | dictionary SHA-256 (32) | body | tags, if any | index, if any
 //	content:      the replies, each after its length as a varint
 //	body:         the content as zstd frames if the dictionary fields are zero, and otherwise
 //	              varint length, symbols as raw DEFLATE | varint length, offsets | literals as zstd frames
+//	tags:         0xff | count (2) | for each: history hash (16), subject (32), first 8 bytes of the reply's SHA-256 | 0xff
 //	index:        the dictionary fields again (40) | chunks | length of those two (2) | version 1 (1)
 //	chunk:        reply count (2) | offset in the segment (4) and length (4) of its symbols, of its offsets and of
 //	              its zstd frame | the first 3 bytes of each reply's SHA-256
 //	dictionary:   up to 30,848 entries of 8 bytes: a token of 1 to 8 bytes, padded with zeros.
 //	              Only its first byte can be zero.
 //	shard:        Shard of rationale.proto: author, segment number, RFC 6962 root over the SHA-256 of
-//	              all shards, inclusion proof, data, k unless it is f+1, the dictionary segment and the layout
+//	              all shards, inclusion proof, data, k unless it is f+1, the dictionary segment, the layout
+//	              and the first 4 bytes of each tag
 //	file header:  "QRTSHARD" (8) | version 1 (4) | random marker (8) | CRC-32C of those (4)
 //	file record:  marker (8) | shard length (4) | CRC-32C of the shard (4) | shard
 //

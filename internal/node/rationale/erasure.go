@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/lorvane/quorate/internal/node/rationale/codec"
 	"github.com/lorvane/quorate/internal/node/rationale/repair"
@@ -43,12 +44,24 @@ func (s *Service) EraseReplies(ctx context.Context, id codec.SegmentID, replies 
 	} else if err != nil {
 		return err
 	}
+	if err := s.rewriteSegment(ctx, id, segment, replies, hasShard); err != nil {
+		return err
+	}
+	return s.store.RemoveErasureCandidate(id)
+}
+
+// rewriteSegment replaces this node's shard with one that lacks replies, and all replies with the tag of an erased history.
+func (s *Service) rewriteSegment(ctx context.Context, id codec.SegmentID, segment retrieval.Segment, replies []codec.ErasedReply, hasShard bool) error {
+	erasedTags, keptTags, err := s.splitErasedTags(segment.Tags)
+	if err != nil {
+		return err
+	}
 	// Without a change, the peers have rewritten the segment, or a faulty vote has named a reply that it lacks.
-	remaining, isChanged := codec.RemoveReplies(segment.Texts, replies)
+	remaining, isChanged := codec.RemoveReplies(segment.Texts, slices.Concat(replies, codec.FindTaggedReplies(segment.Texts, erasedTags)))
 	if !isChanged && !segment.IsRewritten {
 		return nil
 	}
-	shard := segment.Layout.EncodeRewritten(id, remaining, segment.Layout.GetShardIndex(s.view.Self))
+	shard := segment.Layout.EncodeRewritten(id, remaining, segment.Layout.GetShardIndex(s.view.Self), keptTags...)
 	if shard != nil {
 		if hasShard && !segment.IsRewritten {
 			if err := s.checkVersionSurvives(ctx, id, segment.DataShardCount); err != nil {

@@ -53,11 +53,9 @@ func (c *testCommittee) hasBytes(t *testing.T, holder int, content []byte) (isFo
 
 // requireOnlyReply decodes the shard of holder by itself.
 func (c *testCommittee) requireOnlyReply(t *testing.T, holder int, expected savedText) {
-	set := make([]*wire.Shard, len(c.replicas))
-	var err error
-	set[holder], err = c.replicas[holder].store.PeekShard(sharedSegmentID)
+	shard, err := c.replicas[holder].store.PeekShard(sharedSegmentID)
 	require.NoError(t, err)
-	texts, err := c.replicas[holder].view.GetCoder().DecodeTexts(set, nil)
+	texts, err := codec.ListTexts(shard.Data, nil)
 	require.NoError(t, err)
 	isTombstone := func(text []byte) bool { return len(text) < 100 }
 	require.Equal(t, [][]byte{expected.text}, slices.DeleteFunc(texts, isTombstone), "holder %d", holder)

@@ -87,6 +87,8 @@ type Service struct {
 	repairer   *repair.Repairer
 
 	cutoffChanged chan struct{}
+	// candidateCursors belongs to EraseTaggedReplies, and is indexed by author.
+	candidateCursors [cluster.MaxReplicaCount]candidateCursor
 
 	ctx     context.Context
 	cancel  context.CancelFunc

@@ -37,9 +37,12 @@ type Shard struct {
 	// The author's segment that holds the compression dictionary of this one. Unset if there is none, or if it was not recorded.
 	DictionarySegment uint64 `protobuf:"fixed64,7,opt,name=dictionary_segment,json=dictionarySegment,proto3" json:"dictionary_segment,omitempty"`
 	// The first epoch of the voters for which the segment is coded.
-	LayoutEpoch   uint32 `protobuf:"varint,8,opt,name=layout_epoch,json=layoutEpoch,proto3" json:"layout_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LayoutEpoch uint32 `protobuf:"varint,8,opt,name=layout_epoch,json=layoutEpoch,proto3" json:"layout_epoch,omitempty"`
+	// The first 4 bytes of the history hash in each tag of the segment. The root does not cover them, so they only tell an erasure
+	// which segments to read. They are empty before rules version 6.
+	HistoryPrefixes []byte `protobuf:"bytes,9,opt,name=history_prefixes,json=historyPrefixes,proto3" json:"history_prefixes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Shard) Reset() {
@@ -126,6 +129,13 @@ func (x *Shard) GetLayoutEpoch() uint32 {
 		return x.LayoutEpoch
 	}
 	return 0
+}
+
+func (x *Shard) GetHistoryPrefixes() []byte {
+	if x != nil {
+		return x.HistoryPrefixes
+	}
+	return nil
 }
 
 type ShardBatch struct {
@@ -550,7 +560,7 @@ var File_quorate_v1_rationale_proto protoreflect.FileDescriptor
 const file_quorate_v1_rationale_proto_rawDesc = "" +
 	"\n" +
 	"\x1aquorate/v1/rationale.proto\x12\n" +
-	"quorate.v1\x1a\x17quorate/v1/bounds.proto\"\x8c\x02\n" +
+	"quorate.v1\x1a\x17quorate/v1/bounds.proto\"\xbf\x02\n" +
 	"\x05Shard\x12\x16\n" +
 	"\x06author\x18\x01 \x01(\rR\x06author\x12\x18\n" +
 	"\asegment\x18\x02 \x01(\x06R\asegment\x12\x18\n" +
@@ -559,7 +569,8 @@ const file_quorate_v1_rationale_proto_rawDesc = "" +
 	"\x04data\x18\x05 \x01(\fB\a\x88\xb5\x18\x80\x80\xc0\x03R\x04data\x12(\n" +
 	"\x10data_shard_count\x18\x06 \x01(\rR\x0edataShardCount\x12-\n" +
 	"\x12dictionary_segment\x18\a \x01(\x06R\x11dictionarySegment\x12!\n" +
-	"\flayout_epoch\x18\b \x01(\rR\vlayoutEpoch\"\x8e\x01\n" +
+	"\flayout_epoch\x18\b \x01(\rR\vlayoutEpoch\x121\n" +
+	"\x10history_prefixes\x18\t \x01(\fB\x06\x88\xb5\x18\x80\x80\x01R\x0fhistoryPrefixes\"\x8e\x01\n" +
 	"\n" +
 	"ShardBatch\x120\n" +
 	"\x06shards\x18\x01 \x03(\v2\x11.quorate.v1.ShardB\x05\x90\xb5\x18\x80\x02R\x06shards\x12#\n" +

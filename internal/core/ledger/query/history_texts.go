@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/lorvane/quorate/internal/core/kv"
 	"github.com/lorvane/quorate/internal/core/ledger/auditlog"
@@ -15,8 +16,12 @@ type HistoryTexts struct {
 	// EntryIndexes holds the audit log entries with its claims, its notes and its late votes, which repeat its facts.
 	EntryIndexes []uint64
 	Rationales   []RationaleLocation
+	// FirstTime is not after the admission of the first attempt, and LastTime is the time of the newest record.
+	FirstTime, LastTime time.Time
 	// IsComplete is false if a corrupt entry may name further texts. So may the entries in a gap of the audit log.
 	IsComplete bool
+	// HasCorruptVote is true if a corrupt entry may name further rationales. It leaves IsComplete true.
+	HasCorruptVote bool
 }
 
 // RationaleLocation is the part of a vote that names a model's reply.
@@ -56,8 +61,17 @@ func (t *HistoryTexts) checkReadError(err error) error {
 
 func (v *View) locateRecordTexts(texts *HistoryTexts, recordIndex uint64) error {
 	entry, err := v.log.ReadEntry(recordIndex)
-	if err != nil || entry.Decision == nil && !entry.Resolution.HasText() {
+	if err != nil {
 		return err
+	}
+	// Only an attempt with a Timing can have replies of rules version 6.
+	if texts.LastTime = entry.GetTime(); texts.FirstTime.IsZero() {
+		if texts.FirstTime = texts.LastTime; entry.Decision != nil && entry.Decision.Timing != nil {
+			texts.FirstTime = entry.Decision.Timing.AdmissionTime
+		}
+	}
+	if entry.Decision == nil && !entry.Resolution.HasText() {
+		return nil
 	}
 	// Late votes can outlive a tally that eviction or retention has deleted.
 	stored, err := v.auditLog.ReadTally(recordIndex)
@@ -75,9 +89,10 @@ func (v *View) locateRecordTexts(texts *HistoryTexts, recordIndex uint64) error 
 			texts.EntryIndexes = append(texts.EntryIndexes, location.ArchiveIndex)
 		}
 		vote, err := v.auditLog.ReadVote(location)
-		if err := texts.checkReadError(err); err != nil {
+		if err != nil && !errors.Is(err, auditlog.ErrNotStored) {
 			return err
 		}
+		texts.HasCorruptVote = texts.HasCorruptVote || errors.Is(err, kv.ErrUnreadableValue)
 		if digest := vote.GetRationaleDigest(); len(digest) == len(RationaleLocation{}.Digest) {
 			texts.Rationales = append(texts.Rationales, RationaleLocation{int(location.Replica), vote.RationaleSegment, [32]byte(digest), vote.Subject})
 		}

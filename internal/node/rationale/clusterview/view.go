@@ -31,6 +31,8 @@ type LedgerState struct {
 	Excluded         replicaset.Set
 	// IsBusy is true while the node catches up or its votes queue. Repair then yields.
 	IsBusy bool
+	// TagsReplies is true once every holder accepts the shards of a segment with tags.
+	TagsReplies bool
 }
 
 // Config configures New.

@@ -74,7 +74,14 @@ func (c *Coder) GetCode(shard *wire.Shard) ErasureCode {
 
 // EncodeSegment returns the shards of segment in the base code.
 func (c *Coder) EncodeSegment(id SegmentID, segment []byte) []*wire.Shard {
-	return c.EncodeShards(&wire.Shard{Author: id.Author, Segment: id.Number, LayoutEpoch: c.LayoutEpoch, DictionarySegment: parseDictionaryNumber(segment)}, segment)
+	return c.EncodeShards(c.newHeader(id, segment), segment)
+}
+
+// newHeader returns the fields that all shards of segment share in the base code.
+func (c *Coder) newHeader(id SegmentID, segment []byte) *wire.Shard {
+	return &wire.Shard{
+		Author: id.Author, Segment: id.Number, LayoutEpoch: c.LayoutEpoch, DictionarySegment: parseDictionaryNumber(segment), HistoryPrefixes: listHistoryPrefixes(segment),
+	}
 }
 
 // EncodeShards returns the shards of segment in the code of header.
@@ -126,7 +133,7 @@ func hashShardData(data [][]byte) [][]byte {
 func newShard(header *wire.Shard, root []byte, inclusionProof [][]byte, data []byte) *wire.Shard {
 	return &wire.Shard{
 		Author: header.GetAuthor(), Segment: header.GetSegment(), DataShardCount: header.GetDataShardCount(), LayoutEpoch: header.GetLayoutEpoch(),
-		DictionarySegment: header.GetDictionarySegment(), Root: root, Proof: inclusionProof, Data: data,
+		DictionarySegment: header.GetDictionarySegment(), HistoryPrefixes: header.GetHistoryPrefixes(), Root: root, Proof: inclusionProof, Data: data,
 	}
 }
 
@@ -141,8 +148,9 @@ func (c *Coder) CheckShard(shard *wire.Shard, holder int) error {
 	if count := int(shard.GetDataShardCount()); count > 1 && count != c.HighRate.DataShardCount {
 		return fmt.Errorf("data_shard_count is %d, not 0, 1 or %d", count, c.HighRate.DataShardCount)
 	}
-	dataBytes := len(shard.GetData())
-	if dataBytes == 0 || dataBytes > c.GetCode(shard).ComputeShardBytes(MaxSegmentBytes) || shard.SizeVT() > dataBytes+maxMetadataBytes {
+	dataBytes, code := len(shard.GetData()), c.GetCode(shard)
+	prefixBytes := min(len(shard.GetHistoryPrefixes()), HistoryPrefixBytes*min(MaxSegmentTexts, dataBytes*code.DataShardCount/tagBytes))
+	if dataBytes == 0 || dataBytes > code.ComputeShardBytes(MaxSegmentBytes) || shard.SizeVT() > dataBytes+prefixBytes+maxMetadataBytes {
 		return fmt.Errorf("the shard has an invalid size: %d bytes, of which %d are data", shard.SizeVT(), dataBytes)
 	}
 	if !c.provesIndex(shard, sha256.Sum256(shard.GetData()), holder) {
@@ -203,8 +211,9 @@ func (c *Coder) RebuildShard(shards []*wire.Shard, holder int) (*wire.Shard, err
 		return nil, errors.New("the rebuilt shards do not match the root")
 	}
 	rebuilt := newShard(header, root, inclusionProof, data[holder])
-	// The root does not cover this field of the other holders' shards.
-	rebuilt.DictionarySegment = parseDictionaryNumber(data...)
+	// The root does not cover these fields of the other holders' shards.
+	data = data[:c.GetCode(header).DataShardCount]
+	rebuilt.DictionarySegment, rebuilt.HistoryPrefixes = parseDictionaryNumber(data...), listHistoryPrefixes(data...)
 	return rebuilt, nil
 }
 

@@ -43,20 +43,13 @@ func RemoveReplies(texts [][]byte, replies []ErasedReply) (remaining [][]byte, i
 
 // EncodeRewritten returns one shard of a segment of texts, or nil if that is too large. Every shard holds the whole segment, so
 // that a holder can give up its earlier shard without waiting for the others. The segment needs no dictionary.
-func (c *Coder) EncodeRewritten(id SegmentID, texts [][]byte, shardIndex int) (shard *wire.Shard) {
-	PackSegment(texts, nil, func(segment []byte) {
+func (c *Coder) EncodeRewritten(id SegmentID, texts [][]byte, shardIndex int, tags ...ReplyTag) (shard *wire.Shard) {
+	PackTaggedSegment(texts, nil, tags, nil, func(segment []byte) {
 		if len(segment) <= maxRewrittenBytes {
-			shard = c.EncodeShards(&wire.Shard{Author: id.Author, Segment: id.Number, DataShardCount: 1, LayoutEpoch: c.LayoutEpoch}, segment)[shardIndex]
+			header := c.newHeader(id, segment)
+			header.DataShardCount = 1
+			shard = c.EncodeShards(header, segment)[shardIndex]
 		}
 	})
 	return shard
-}
-
-// DecodeTexts returns all replies of the segment of a shard set.
-func (c *Coder) DecodeTexts(shards []*wire.Shard, loadDictionary DictionaryLoader) ([][]byte, error) {
-	segment, err := c.DecodeSegment(shards)
-	if err != nil {
-		return nil, err
-	}
-	return ListTexts(segment, loadDictionary)
 }

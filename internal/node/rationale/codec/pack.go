@@ -54,6 +54,11 @@ func PackSegment(texts [][]byte, dictionary *Dictionary, use func(segment []byte
 
 // PackIndexedSegment is PackSegment with chunks and their index. digests holds the SHA-256 of each text, or is nil for no index.
 func PackIndexedSegment(texts [][]byte, digests [][32]byte, dictionary *Dictionary, use func(segment []byte)) {
+	PackTaggedSegment(texts, digests, nil, dictionary, use)
+}
+
+// PackTaggedSegment is PackIndexedSegment with tags, in any order.
+func PackTaggedSegment(texts [][]byte, digests [][32]byte, tags []ReplyTag, dictionary *Dictionary, use func(segment []byte)) {
 	p := packers.Get().(*packer)
 	defer packers.Put(p)
 	var locator Locator
@@ -64,6 +69,7 @@ func PackIndexedSegment(texts [][]byte, digests [][32]byte, dictionary *Dictiona
 	}
 	var streamOffsets [streamCount]int
 	p.packed, streamOffsets = appendBody(p.packed[:0], locator, [...][]byte{p.symbols.Bytes(), p.offsets, p.frames})
+	p.packed = appendTags(p.packed, tags)
 	if digests != nil && len(p.packed) >= MinIndexedBytes {
 		p.packed = appendIndex(p.packed, locator, p.chunks, streamOffsets, digests)
 	}

@@ -68,8 +68,8 @@ func (b *batcher) computeByteLimit() int {
 	return min(max(int(b.estimateBytesPerSecond()*fullSegmentDuration.Seconds()), minFullSegmentBytes), targetSegmentBytes)
 }
 
-// addText adds a reply that must be sealed at sealTime, or a dictionary.
-func (b *batcher) addText(text []byte, digest [32]byte, isDictionary bool, sealTime time.Time) *pendingSegment {
+// addText adds a reply that must be sealed at sealTime, or a dictionary. tag may be nil.
+func (b *batcher) addText(text []byte, digest [32]byte, tag *codec.ReplyTag, isDictionary bool, sealTime time.Time) *pendingSegment {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if isDictionary {
@@ -84,9 +84,16 @@ func (b *batcher) addText(text []byte, digest [32]byte, isDictionary bool, sealT
 		b.unsealed = append(b.unsealed, &pendingSegment{byteLimit: b.computeByteLimit(), sealTime: sealTime, done: make(chan struct{})})
 	}
 	open := b.unsealed[len(b.unsealed)-1]
+	open.waiterCount.Add(1)
+	if tag != nil {
+		// An erasure removes one copy for each tag.
+		if slices.Contains(open.tags, *tag) {
+			return open
+		}
+		open.tags = append(open.tags, *tag)
+	}
 	open.texts, open.digests = append(open.texts, text), append(open.digests, digest)
 	open.byteCount += len(text)
-	open.waiterCount.Add(1)
 	if len(open.texts) == 1 || open.isFull() {
 		wakeup.Send(b.changed)
 	}
@@ -115,7 +122,8 @@ func (b *batcher) takeDueSegments(now time.Time) (taken []*pendingSegment, sealT
 }
 
 // Disperse returns once a quorum of replicas has fsynced the shards that hold text. It retries
-// through failures and partitions until ctx ends. The caller must not modify text afterwards.
+// through failures and partitions until ctx ends. The caller must not modify text afterwards,
+// and should derive ctx from codec.WithAttempt.
 func (s *Disperser) Disperse(ctx context.Context, text []byte) (codec.Locator, error) {
 	return s.disperseText(ctx, text, false)
 }
@@ -125,9 +133,13 @@ func (s *Disperser) disperseText(ctx context.Context, text []byte, isDictionary 
 		return codec.Locator{}, fmt.Errorf("the reply has %d bytes; the limit is %d", len(text), codec.MaxTextBytes)
 	}
 	digest := sha256.Sum256(text)
+	var tag *codec.ReplyTag
+	if s.GetLedgerState().TagsReplies {
+		tag = codec.NewReplyTag(ctx, digest)
+	}
 	for {
 		holders := s.GetHolders()
-		segment := s.batcher.addText(text, digest, isDictionary, s.schedule.addReply(time.Now()))
+		segment := s.batcher.addText(text, digest, tag, isDictionary, s.schedule.addReply(time.Now()))
 		if err := s.waitForResult(ctx, segment, holders); err == nil {
 			s.batcher.recordSavedText(len(text))
 			// The vote of a segment that was sealed early would otherwise count as late for the previous release.
@@ -190,10 +202,10 @@ func (s *Disperser) sealSegments(segments []*pendingSegment) {
 	shards := make([][]*wire.Shard, len(segments))
 	for index, segment := range segments {
 		segment.usedDictionary, segment.holders = s.selectDictionary(segment), s.GetHolders()
-		codec.PackIndexedSegment(segment.texts, segment.digests, segment.usedDictionary, func(packed []byte) {
+		codec.PackTaggedSegment(segment.texts, segment.digests, segment.tags, segment.usedDictionary, func(packed []byte) {
 			shards[index] = segment.holders.Coder.EncodeSegment(codec.SegmentID{Number: segment.number, Author: uint32(s.Self)}, packed)
 		})
-		segment.texts, segment.digests = nil, nil
+		segment.texts, segment.digests, segment.tags = nil, nil, nil
 	}
 	for index, segment := range segments {
 		s.queueShards(segment, shards[index])

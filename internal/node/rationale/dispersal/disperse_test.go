@@ -28,7 +28,7 @@ func TestDictionarySharesNoSegmentWithAReply(t *testing.T) {
 	b := newBatcher()
 	now := time.Now()
 	sealTime := now.Add(time.Second)
-	first, dictionary, second := b.addText([]byte("first"), [32]byte{}, false, sealTime), b.addText([]byte("dictionary"), [32]byte{}, true, sealTime), b.addText([]byte("second"), [32]byte{}, false, sealTime)
+	first, dictionary, second := b.addText([]byte("first"), [32]byte{}, nil, false, sealTime), b.addText([]byte("dictionary"), [32]byte{}, nil, true, sealTime), b.addText([]byte("second"), [32]byte{}, nil, false, sealTime)
 	require.Len(t, dictionary.texts, 1)
 	require.Same(t, first, second)
 	taken, nextSealTime := b.takeDueSegments(now)
@@ -41,7 +41,7 @@ func TestFullSegmentsWaitForTheirSealTimeOnlyUpToALimit(t *testing.T) {
 	for count := 1; count <= maxWaitingBytes/minFullSegmentBytes; count++ {
 		taken, _ := b.takeDueSegments(now)
 		require.Empty(t, taken)
-		b.addText(make([]byte, minFullSegmentBytes), [32]byte{}, false, now.Add(time.Second))
+		b.addText(make([]byte, minFullSegmentBytes), [32]byte{}, nil, false, now.Add(time.Second))
 	}
 	taken, _ := b.takeDueSegments(now)
 	require.Len(t, taken, maxWaitingBytes/minFullSegmentBytes)

@@ -62,7 +62,7 @@ func TestExcludedHolderIsQueuedNoShard(t *testing.T) {
 	view := clusterview.New(clusterview.Config{ReadClock: time.Now}, simkeys.NewCommittee("test", 4).Membership)
 	view.SwapLedgerState(clusterview.LedgerState{Excluded: 1 << excluded})
 	disperser := NewDisperser(t.Context(), view, nil, Config{BacklogBytes: shardstore.BatchBytes})
-	disperser.sealSegments([]*pendingSegment{disperser.batcher.addText([]byte("text"), [32]byte{}, false, time.Now())})
+	disperser.sealSegments([]*pendingSegment{disperser.batcher.addText([]byte("text"), [32]byte{}, nil, false, time.Now())})
 	for index, holder := range disperser.holders[:4] {
 		require.Equal(t, index == excluded, holder.outbox.isEmpty(), "holder %d", index)
 	}

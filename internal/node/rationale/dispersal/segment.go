@@ -27,6 +27,7 @@ type pendingSegment struct {
 	texts [][]byte
 	// digests holds the hash of each reply, and none for a dictionary.
 	digests   [][32]byte
+	tags      []codec.ReplyTag
 	byteCount int
 	byteLimit int
 	number    uint64

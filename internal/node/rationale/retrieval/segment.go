@@ -14,6 +14,7 @@ import (
 // Segment is the content of a segment that an honest holder vouches for.
 type Segment struct {
 	Texts       [][]byte
+	Tags        []codec.ReplyTag
 	Layout      *clusterview.Layout
 	IsRewritten bool
 	// DataShardCount is the number of shards that rebuild this version of the segment.
@@ -33,7 +34,12 @@ func (s *Retriever) RetrieveSegment(ctx context.Context, id codec.SegmentID) (se
 			return errors.New("the shard set has no known layout")
 		}
 		segment.DataShardCount = segment.Layout.GetCode(shard).DataShardCount
-		segment.Texts, err = segment.Layout.DecodeTexts(set, func(dictionary codec.Locator) ([]byte, error) {
+		packed, err := segment.Layout.DecodeSegment(set)
+		if err != nil {
+			return err
+		}
+		segment.Tags = codec.ParseTags(packed)
+		segment.Texts, err = codec.ListTexts(packed, func(dictionary codec.Locator) ([]byte, error) {
 			stored, err := s.loadDictionary(ctx, deadline, int(id.Author), dictionary)
 			if err != nil {
 				segment.UnavailableID = &codec.SegmentID{Number: dictionary.Segment, Author: id.Author}

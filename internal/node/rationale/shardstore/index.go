@@ -47,6 +47,8 @@ type index struct {
 	instance []byte
 	// storedBytes caches the prefixStoredBytes rows.
 	storedBytes [cluster.MaxReplicaCount]atomic.Uint64
+	// erasedPrefixes caches the prefixErasedHistory rows. It belongs to the goroutine that calls addEntries.
+	erasedPrefixes erasedPrefixes
 }
 
 // openIndex opens the index in directory, or starts an empty one if it is absent or corrupt.
@@ -224,6 +226,9 @@ func (x *index) addEntries(entries []Entry, end position) error {
 		for _, added := range entries {
 			batch.Put(newShardKey(added.id), added.encodeValue())
 			batch.Put(added.appendTo(newKey(prefixArrival)), binary.BigEndian.AppendUint32(added.id.AppendTo(nil), added.length))
+			if x.erasedPrefixes.matchesEntry(added) {
+				batch.Put(newCandidateKey(added.id), nil)
+			}
 		}
 		batch.Put(newKey(prefixReplayPosition), end.appendTo(nil))
 	})

@@ -10,7 +10,7 @@ import (
 // The rows of the index, by first key byte. Integers are big-endian.
 const (
 	// segment number (8), author (4) -> file (8), offset (4), length (4), root prefix (16), and the
-	// segment number of the dictionary (8) if the shard names one
+	// segment number of the dictionary (8) with the history prefixes, if the shard has either
 	prefixShard = 's'
 	// file (8), offset (4) -> segment number (8), author (4), length (4)
 	prefixArrival = 'a'
@@ -38,6 +38,10 @@ const (
 	prefixVoteCursor = 'w'
 	// no key -> random bytes (8), which distinguish this index from one that it has replaced
 	prefixInstance = 'i'
+	// hash of an erased history (16) -> a number that exceeds those of its segments (8)
+	prefixErasedHistory = 'e'
+	// author (1), segment number (8) -> nothing. The shard has the prefix of an erased history.
+	prefixErasureCandidate = 'q'
 )
 
 const (
@@ -62,10 +66,12 @@ type Entry struct {
 	rootPrefix [rootPrefixBytes]byte
 	// dictionaryNumber is wire.Shard.DictionarySegment.
 	dictionaryNumber uint64
+	// historyPrefixes is wire.Shard.HistoryPrefixes.
+	historyPrefixes string
 }
 
 func newEntry(shard *wire.Shard, start position, length int) Entry {
-	return Entry{codec.GetSegmentID(shard), start, uint32(length), getRootPrefix(shard), shard.GetDictionarySegment()}
+	return Entry{codec.GetSegmentID(shard), start, uint32(length), getRootPrefix(shard), shard.GetDictionarySegment(), string(shard.GetHistoryPrefixes())}
 }
 
 func getRootPrefix(shard *wire.Shard) (prefix [rootPrefixBytes]byte) {
@@ -77,18 +83,18 @@ func getRootPrefix(shard *wire.Shard) (prefix [rootPrefixBytes]byte) {
 func (e Entry) getEnd() uint32 { return e.offset + e.length }
 
 func (e Entry) encodeValue() []byte {
-	value := e.appendTo(make([]byte, 0, positionBytes+4+rootPrefixBytes+8))
+	value := e.appendTo(make([]byte, 0, positionBytes+4+rootPrefixBytes+8+len(e.historyPrefixes)))
 	value = append(binary.BigEndian.AppendUint32(value, e.length), e.rootPrefix[:]...)
-	if e.dictionaryNumber != 0 {
-		value = binary.BigEndian.AppendUint64(value, e.dictionaryNumber)
+	if e.dictionaryNumber != 0 || e.historyPrefixes != "" {
+		value = append(binary.BigEndian.AppendUint64(value, e.dictionaryNumber), e.historyPrefixes...)
 	}
 	return value
 }
 
 func parseEntry(id codec.SegmentID, value []byte) Entry {
-	parsed := Entry{id, parsePosition(value), binary.BigEndian.Uint32(value[positionBytes:]), [rootPrefixBytes]byte(value[positionBytes+4:]), 0}
+	parsed := Entry{id, parsePosition(value), binary.BigEndian.Uint32(value[positionBytes:]), [rootPrefixBytes]byte(value[positionBytes+4:]), 0, ""}
 	if suffix := value[positionBytes+4+rootPrefixBytes:]; len(suffix) > 0 {
-		parsed.dictionaryNumber = binary.BigEndian.Uint64(suffix)
+		parsed.dictionaryNumber, parsed.historyPrefixes = binary.BigEndian.Uint64(suffix), string(suffix[8:])
 	}
 	return parsed
 }

@@ -135,7 +135,7 @@ func openOnce(config Config) (*Store, error) {
 
 // replayFiles indexes the records that were written after the index was last synced.
 func (s *Store) replayFiles() error {
-	if err := errors.Join(s.loadStoredBytes(), s.loadInstance(), s.resetMissing(s.self)); err != nil {
+	if err := errors.Join(s.loadStoredBytes(), s.loadInstance(), s.loadErasedPrefixes(), s.resetMissing(s.self)); err != nil {
 		return err
 	}
 	start, err := s.getReplayPosition()
