@@ -98,11 +98,12 @@ func (v *Voter) listUnorderedBallots() (subjects, openSubjects []claim.Digest, u
 	now := time.Since(v.startTime)
 	subjects = v.queue.ListLostSubjects(now)
 	for _, pending := range slices.Concat(v.votes, v.lateVotes, v.deferredVotes) {
-		if pending.unsaved == nil {
+		switch {
+		case pending.unsaved == nil:
 			subjects = append(subjects, pending.subject)
-		} else if v.queue.isDraining || pending.unsaved.vote.Verdict == uint32(claim.NoVerdict) || now-pending.replyTime > maxUnsavedVoteAge {
+		case v.queue.isDraining || pending.unsaved.vote.Verdict == uint32(claim.NoVerdict) || now-pending.replyTime > maxUnsavedVoteAge:
 			subjects, unsaved = append(subjects, pending.subject), append(unsaved, pending)
-		} else {
+		default:
 			openSubjects = append(openSubjects, pending.subject)
 		}
 	}
