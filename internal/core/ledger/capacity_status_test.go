@@ -7,7 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
 
 func TestCapacityOfAnExcludedReplicaDoesNotCount(t *testing.T) {
@@ -20,7 +22,29 @@ func TestCapacityOfAnExcludedReplicaDoesNotCount(t *testing.T) {
 }
 
 func TestCapacityOfAReplicaThatSupportsNoCommitCoversOnlyTrialAttempts(t *testing.T) {
-	f := newFixtureWithRules(t, 4)
+	for _, rulesVersion := range []uint32{4, rules.LatestVersion} {
+		t.Run(fmt.Sprint("rules version ", rulesVersion), func(t *testing.T) { requireTrialAfterThreeDissents(t, newFixtureWithRules(t, rulesVersion)) })
+	}
+}
+
+// Replica 8 has no capacity, and the last four replicas report some and cast no ballot.
+func TestCapacityOfReplicasThatDoNotVoteDoesNotCount(t *testing.T) {
+	liars := listRange(9, replicaCount)
+	submitAfterExpiries := func(attemptCount, voterCount int) []string {
+		f := newFixtureWithoutCapacity(t, Options{})
+		f.executeRound(append(listRange(0, 8), liars...), encodeReportItem(&wire.Report{AdmissionLimit: new(uint64(1000))}))
+		for index := range attemptCount {
+			f.executeRound(listRange(0, voterCount), f.encodePinnedVote(f.admitClaim(fmt.Sprint("A", index), 1), approval))
+		}
+		f.executeWatermarks(listRange(0, replicaCount), uint64(attemptCount))
+		return listReceiptStatuses(f.executeSubmissions(buildChain("B", "C", "D", "E", "F")...))
+	}
+	require.Equal(t, []string{"ADMITTED", "ADMITTED", "ADMITTED", "ADMITTED", "WAITING"}, submitAfterExpiries(3, 9))
+	statuses := submitAfterExpiries(1, 8)
+	knownissue.ExpectFailure(t, "false-report-of-room.md", func(t testing.TB) { require.Contains(t, statuses, "WAITING") })
+}
+
+func requireTrialAfterThreeDissents(t *testing.T, f *fixture) {
 	f.reportCapacity(replicaCount, 0, 0)
 	f.reportCapacity(9, 1000, 0)
 	decideClaim := func(dissenterCount int) {

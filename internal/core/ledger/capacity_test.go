@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/internal/core/ledger/admission"
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -31,13 +33,19 @@ func TestLiarsKeepTheLimitsWithinThoseOfHonestReplicas(t *testing.T) {
 	}
 }
 
+// From rules version 6, only a dissent from three consecutive agreements does.
 func TestDissentDoesNotReduceTheCapacityOfAReplica(t *testing.T) {
-	f := newFixtureWithoutCapacity(t, Options{})
-	f.reportCapacity(9, 1000, 0)
-	for index := range 4 {
-		subject := f.admitClaim(fmt.Sprint("C", index), 1)
-		f.executeRound([]int{0}, f.encodePinnedVote(subject, denial))
-		f.executeRound(listRange(1, replicaCount), f.encodePinnedVote(subject, approval))
+	for rulesVersion, forms := range map[uint32][]claim.Form{
+		5: {denial, denial, denial, denial}, rules.LatestVersion: {denial, denial, approval, denial, denial},
+	} {
+		f := newFixtureWithRules(t, rulesVersion)
+		f.reportCapacity(replicaCount, 0, 0)
+		f.reportCapacity(9, 1000, 0)
+		for index, form := range forms {
+			subject := f.admitClaim(fmt.Sprint("C", index), 1)
+			f.executeRound([]int{0}, f.encodePinnedVote(subject, form))
+			f.executeRound(listRange(1, replicaCount), f.encodePinnedVote(subject, approval))
+			require.EqualValues(t, 1000, f.newExecution().admitter.ComputeLimits().Live)
+		}
 	}
-	require.EqualValues(t, 1000, f.newExecution().admitter.ComputeLimits().Live)
 }

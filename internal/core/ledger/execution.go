@@ -33,7 +33,7 @@ func (l *Ledger) newExecution() *execution {
 	e, reader := &execution{Ledger: l}, l.newHistoryReader()
 	bounds := admission.Bounds{MaxOpenTallies: l.options.MaxOpenTallies, MaxOpenClaimBytes: l.options.MaxOpenClaimBytes}
 	e.legacy = legacy.NewExecutor(l.state, l.tallies, reader, l.records, l.log, l.index)
-	e.admitter = admission.NewAdmitter(bounds, l.state, l.tallies, l.queue, l.policies, reader, l.rows, l.log, l.index, l.auditLog, e.legacy)
+	e.admitter = admission.NewAdmitter(bounds, l.state, l.tallies, l.queue, l.policies, reader, l.rows, l.log, l.index, l.auditLog)
 	resolver := resolution.NewResolver(l.state, l.queue, l.policies, reader, l.records, l.log, l.index, l.auditLog, e.admitter, e.legacy)
 	e.batches = batches.NewExecutor(l.state, l.index, e.admitter, resolver)
 	e.admin = admin.NewExecutor(l.state, l.tallies, l.queue, l.policies, reader, l.records, l.log, l.index, e.admitter, e.legacy)

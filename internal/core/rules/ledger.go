@@ -166,6 +166,7 @@ func newLedgerVersion6() Ledger {
 	version6.MaxDroppedArchives = 8
 	version6.MaxRejectedClaimsPerEntry = 4096
 	version6.ValidatesAccusedFacts = true
+	version6.MaxUnsupportedCount, version6.TrialAttemptCount = 3, 4
 	return version6
 }
 

@@ -10,7 +10,6 @@ import (
 	"github.com/lorvane/quorate/internal/core/ledger/auditlog"
 	"github.com/lorvane/quorate/internal/core/ledger/claimindex"
 	"github.com/lorvane/quorate/internal/core/ledger/histories"
-	"github.com/lorvane/quorate/internal/core/ledger/legacy"
 	"github.com/lorvane/quorate/internal/core/ledger/policystore"
 	"github.com/lorvane/quorate/internal/core/ledger/recordlog"
 	"github.com/lorvane/quorate/internal/core/ledger/replicated"
@@ -39,7 +38,6 @@ type Admitter struct {
 	log       *recordlog.Log
 	index     *claimindex.Index
 	auditLog  *auditlog.Log
-	legacy    *legacy.Executor
 
 	// limits are those of the reports before this commit.
 	limits Limits
@@ -52,11 +50,10 @@ type Admitter struct {
 func NewAdmitter(
 	bounds Bounds, state *replicated.State, tallies *tally.Set, queue *Queue, policies *policystore.Store,
 	histories *histories.Reader, rows *rowstore.Store, log *recordlog.Log, index *claimindex.Index, auditLog *auditlog.Log,
-	legacy *legacy.Executor,
 ) *Admitter {
 	return &Admitter{
 		bounds: bounds, state: state, tallies: tallies, queue: queue, policies: policies, histories: histories, rows: rows,
-		log: log, index: index, auditLog: auditLog, legacy: legacy,
+		log: log, index: index, auditLog: auditLog,
 	}
 }
 

@@ -32,7 +32,7 @@ func (a *Admitter) ComputeLimits() Limits {
 	if reportCount < a.state.Membership.GetQuorum() {
 		return Limits{math.MaxUint64, math.MaxUint64}
 	}
-	trialMask, trialLimit := a.legacy.FindTrialReplicas(ignoredMask)
+	trialMask, trialLimit := a.findTrialReplicas(ignoredMask)
 	findLimit := func(getLimit func(*wire.ReplicaCapacity) uint64) uint64 {
 		return a.state.FindQuorumWatermark(func(author *wire.ReplicaState) uint64 {
 			switch replica := slices.Index(a.state.Replicas, author); {

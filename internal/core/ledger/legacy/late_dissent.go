@@ -10,9 +10,9 @@ import (
 	"github.com/lorvane/quorate/record"
 )
 
-// appendLateDissent appends a record if the late ballots of a closing tally would have contested its commit
+// AppendLateDissent appends a record if the late ballots of a closing tally would have contested its commit
 // and no resolution has followed. It waits for the close, because further ballots can outweigh a contest.
-func (e *Executor) appendLateDissent(closing *tally.Tally) error {
+func (e *Executor) AppendLateDissent(closing *tally.Tally) error {
 	// The decision was certain whatever the awaited replicas would answer. Under rules version 4, no other replica can vote late.
 	lateMask := closing.GetCastMask() &^ closing.Input.CastMask
 	if lateMask&^closing.Input.AwaitedMask == 0 || !closing.HasHolds() || closing.HasFinalization() {
@@ -46,10 +46,4 @@ func (e *Executor) appendLateDissent(closing *tally.Tally) error {
 		Simulated: e.state.Config.Simulated,
 	}}
 	return e.records.IndexRecord(entry, e.records.AppendRecord(entry))
-}
-
-// RecordClosingTally applies the effects that the late ballots of closing have before rules version 5.
-func (e *Executor) RecordClosingTally(closing *tally.Tally) error {
-	e.recordSupport(closing)
-	return e.appendLateDissent(closing)
 }

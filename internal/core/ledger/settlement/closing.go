@@ -55,7 +55,8 @@ func (s *Settler) closeTally(open *tally.Tally) error {
 	}
 
 	s.observeMissingVotes(open)
-	if err := s.legacy.RecordClosingTally(open); err != nil {
+	s.recordSupport(open)
+	if err := s.legacy.AppendLateDissent(open); err != nil {
 		return err
 	}
 	s.scoreVotes(open, neighbors)
