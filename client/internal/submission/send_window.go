@@ -18,7 +18,7 @@ const (
 	burstWindowBytes = 2 << 20
 	// windowDecayTime is the time constant with which the window returns to MinWindowBytes.
 	windowDecayTime = 2 * time.Second
-	// SendQueueTimeout limits the wait for the window. With the wait timeout and the expiry, it leaves 3 s of the promised 30 s for ordering.
+	// SendQueueTimeout limits the wait for the window. With the 25 s of the admission queue and the expiry, it leaves 3 s of the promised 30 s for ordering.
 	SendQueueTimeout = 2 * time.Second
 	// The ordering budgets of nine entry nodes carry a burst of maxBurstCount claims of 60 KB in burstQueueTimeout.
 	maxBurstCount, burstQueueTimeout = 2400, 7 * time.Second

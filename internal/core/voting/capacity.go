@@ -24,6 +24,9 @@ type capacityReporter struct {
 	// The marks of waitTimer hold line counts.
 	waitTimer             watermarkTimer
 	reportedWaitWatermark uint64
+	// With hasWaitingLiveClaim, oldestLiveIndex is the queue index of the oldest one after the previous commit.
+	oldestLiveIndex     uint64
+	hasWaitingLiveClaim bool
 }
 
 const overloadWaitTimeout = 2 * time.Second
@@ -36,6 +39,20 @@ func (p *Participant) getWaitTimeout() time.Duration {
 		return min(overloadWaitTimeout, p.getMaxWaitTimeout())
 	}
 	return p.getMaxWaitTimeout()
+}
+
+// takeExpiryReduction must be called once for each commit. It returns what the admission queue deducts from the expiry of that
+// commit's attempts, so that both together take at most 25 s by default. Expiries pass in the order of admission, so a claim
+// that overtakes the oldest one takes the wait of that one.
+func (p *Participant) takeExpiryReduction() time.Duration {
+	c, wait := &p.capacity, time.Duration(0)
+	if c.hasWaitingLiveClaim {
+		if mark, exists := c.waitTimer.findMark(c.oldestLiveIndex); exists {
+			wait = p.clock.GetLastReading() - mark.startTime
+		}
+	}
+	c.oldestLiveIndex, c.hasWaitingLiveClaim = p.ledger.FindOldestLiveIndex()
+	return max(0, min(wait, p.getMaxWaitTimeout())-p.config.Expiry/4)
 }
 
 // advanceWaitTimer uses the host's clock, because an overload can stop the voting clock, and only rejections relieve it.

@@ -51,6 +51,19 @@ func (t *watermarkTimer) addMark(mark admissionMark) {
 	}
 }
 
+// findMark returns the mark that covers index, or the newest passed one if its timer has run out.
+func (t *watermarkTimer) findMark(index uint64) (mark admissionMark, exists bool) {
+	if index < t.watermark {
+		return t.passedMark, true
+	}
+	for _, mark := range t.marks {
+		if index < mark.admissionCount {
+			return mark, true
+		}
+	}
+	return admissionMark{}, false
+}
+
 // postponeMarks stops the running timers for step.
 func (t *watermarkTimer) postponeMarks(step time.Duration) {
 	for index := range t.marks {

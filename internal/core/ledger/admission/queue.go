@@ -1,6 +1,8 @@
 package admission
 
 import (
+	"math"
+
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/ledger/claimindex"
 	"github.com/lorvane/quorate/internal/core/ledger/histories"
@@ -42,6 +44,15 @@ func (q *Queue) getQueues(isBulk bool) map[string]*keyQueue {
 
 // HasWaitingLiveClaim reports whether the admission queue has a claim that is not bulk.
 func (q *Queue) HasWaitingLiveClaim() bool { return len(q.live) > 0 }
+
+// FindOldestLiveIndex returns the queue index of the oldest waiting live claim, if there is one.
+func (q *Queue) FindOldestLiveIndex() (queueIndex uint64, exists bool) {
+	queueIndex = math.MaxUint64
+	for _, queue := range q.live {
+		queueIndex = min(queueIndex, queue.claims[0].AdmissionQueueEntry.QueueIndex)
+	}
+	return queueIndex, len(q.live) > 0
+}
 
 // GetWaitingCount returns the number of claims in the admission queue.
 func (q *Queue) GetWaitingCount() int { return len(q.ByClaimID) }

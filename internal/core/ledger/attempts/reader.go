@@ -79,6 +79,11 @@ func (r *Reader) GetUndecidedCount() int { return r.tallies.GetUndecidedCount() 
 // GetWaitingCount returns the number of claims in the admission queue.
 func (r *Reader) GetWaitingCount() int { return r.queue.GetWaitingCount() }
 
+// FindOldestLiveIndex returns the queue index of the oldest waiting live claim, if there is one.
+func (r *Reader) FindOldestLiveIndex() (queueIndex uint64, exists bool) {
+	return r.queue.FindOldestLiveIndex()
+}
+
 // HasWaitingLiveClaim reports whether the admission queue has a claim that is not bulk.
 func (r *Reader) HasWaitingLiveClaim() bool { return r.queue.HasWaitingLiveClaim() }
 
