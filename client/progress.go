@@ -21,6 +21,8 @@ type Progress struct {
 type HistoryProgress struct {
 	Sequence uint64 `json:"sequence"`
 	Progress
+	// Erased means that the history has been erased, which adds no record to it.
+	Erased bool `json:"erased,omitzero"`
 }
 
 // GetProgress returns who or what currently works on the history of claimID.
@@ -28,7 +30,7 @@ func (c *Client) GetProgress(ctx context.Context, claimID string) (_ *HistoryPro
 	defer c.guardGeneration()(&err)
 	ctx, cancel := c.runtime.LimitRead(ctx)
 	defer cancel()
-	newest, err := c.readNewest(ctx, claimID, quorumclient.SelectHistory(claimID))
+	newest, err := c.readNewest(ctx, claimID, quorumclient.SelectWithRetentionState(claimID)...)
 	if err != nil {
 		return nil, err
 	}
@@ -37,7 +39,7 @@ func (c *Client) GetProgress(ctx context.Context, claimID string) (_ *HistoryPro
 	if err != nil {
 		return nil, err
 	}
-	progress := &HistoryProgress{Progress: Progress{LeasedBy: holder}}
+	progress := &HistoryProgress{Progress: Progress{LeasedBy: holder}, Erased: newRetentionState(newest).Erasure != nil}
 	_, progress.Sequence = newest[0].GetHistoryPosition()
 	if progress.Pending, err = hasLaterAdmission(ctx, committee, claimID, progress.Sequence); err != nil {
 		return nil, err

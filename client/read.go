@@ -58,7 +58,7 @@ type LatestState struct {
 
 // History holds every record of a history. They share one sequence.
 type History struct {
-	// Each of Results has its newest finalization, or else the resolution that has ended its wait.
+	// Each of Results has its newest finalization, or else the resolution that has ended its wait, unless SupersededBy names that.
 	Results       []verify.Result `json:"results"`
 	Resolutions   []verify.Event  `json:"resolutions"`
 	LateDissents  []verify.Event  `json:"late_dissents,omitempty"`

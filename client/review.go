@@ -87,6 +87,11 @@ func (c *Client) SubmitReview(ctx context.Context, claimID string, answer record
 		return nil, err
 	}
 	committee := c.findCommittee(claimID)
+	if answer.Verdict == claim.Approve && answer.PayoutCents == 0 {
+		if err := c.checkZeroApproval(ctx, claimID); err != nil {
+			return nil, err
+		}
+	}
 	if result.Decision.RulesVersion < reviewRulesVersion {
 		if status, err := readStatus(ctx, committee); err != nil {
 			return nil, err
@@ -107,6 +112,26 @@ func (c *Client) SubmitReview(ctx context.Context, claimID string, answer record
 		return nil, &ConflictError{Code: CodeAlreadyReviewed}
 	}
 	return new(proven.BuildEvent()), nil
+}
+
+// checkZeroApproval returns a *claim.FieldError if the policy of claimID allows no approval of 0 cents. Such a review
+// means a denial, and would count a right denial as a wrong commit. The result does not depend on the commit's answer.
+func (c *Client) checkZeroApproval(ctx context.Context, claimID string) error {
+	bundle, err := c.fetchReviewableBundle(ctx, claimID)
+	if err != nil {
+		return err
+	}
+	policy, err := checker.ParseAdoptedPolicy(bundle.Policy)
+	if err != nil {
+		return err
+	}
+	facts := bundle.Claim.GetFacts()
+	for _, code := range policy.GetCodes() {
+		if policy.CheckPayout(&facts, claim.Form{Verdict: claim.Approve, ReasonCodes: []string{code.Code}}) == nil {
+			return nil
+		}
+	}
+	return &claim.FieldError{Field: "payout_cents", Problem: "must be above 0 in an approval under this policy; to pay nothing, deny the claim"}
 }
 
 // FamilyAnswer compares the answer of one family with a review.

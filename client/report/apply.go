@@ -50,6 +50,8 @@ type pageWriter struct {
 	increments map[string]counters
 	// effectiveCommit is the commit that the current record has put into effect, or nil.
 	effectiveCommit *rowID
+	// paymentCents is the change of the total by the current record, or nil if it sets none.
+	paymentCents *int64
 }
 
 // applyPage stores the rows of page together with its cursor, and returns the time of its last record.
@@ -101,8 +103,15 @@ func (w *pageWriter) getMinuteIncrements(instant time.Time) counters {
 }
 
 func (w *pageWriter) applyRecord(entry record.Entry, certificate *verify.Certificate) error {
-	var err error
-	switch w.effectiveCommit = nil; {
+	previous, err := w.readPreviousTotal(entry)
+	if err != nil {
+		return err
+	}
+	w.effectiveCommit, w.paymentCents = nil, nil
+	if cents, isSet := entry.GetAwardedCents(); isSet {
+		w.paymentCents = new(cents - previous[totalCentsCounter])
+	}
+	switch {
 	case entry.Decision != nil:
 		err = w.applyDecision(entry.Decision, certificate)
 	case entry.Finalization != nil:
@@ -116,28 +125,36 @@ func (w *pageWriter) applyRecord(entry record.Entry, certificate *verify.Certifi
 	case entry.Admin != nil && entry.Admin.Applied:
 		w.applyAdminCommand(&entry.Admin.Command)
 	}
-	if err != nil {
+	if err != nil || w.paymentCents == nil {
 		return err
 	}
-	return w.applyTotal(entry)
+	return w.applyTotal(entry, previous)
+}
+
+func buildTotalKey(claimID string) []byte {
+	return append([]byte{prefixTotal}, claim.GetOriginalID(claimID)...)
+}
+
+// readPreviousTotal returns the counters of the history whose total entry sets, or nil if it sets none.
+func (w *pageWriter) readPreviousTotal(entry record.Entry) (counters, error) {
+	if _, isSet := entry.GetAwardedCents(); !isSet {
+		return nil, nil
+	}
+	claimID, sequence, _ := entry.GetHistoryPosition()
+	previous := make(counters, historyCounterCount)
+	if sequence <= 1 {
+		return previous, nil
+	}
+	stored, err := readValue(w.batch, buildTotalKey(claimID))
+	previous.addEncoded(stored)
+	return previous, err
 }
 
 // applyTotal counts a change of the total of a history, which is an item of the payments feed.
-func (w *pageWriter) applyTotal(entry record.Entry) error {
-	cents, isSet := entry.GetAwardedCents()
-	if !isSet {
-		return nil
-	}
-	claimID, sequence, _ := entry.GetHistoryPosition()
-	key, previous := append([]byte{prefixTotal}, claim.GetOriginalID(claimID)...), make(counters, historyCounterCount)
-	if sequence > 1 {
-		stored, err := readValue(w.batch, key)
-		if err != nil {
-			return err
-		}
-		previous.addEncoded(stored)
-	}
-	switch change, sums := cents-previous[totalCentsCounter], w.getMinuteIncrements(entry.GetTime()); {
+func (w *pageWriter) applyTotal(entry record.Entry, previous counters) error {
+	claimID, _, _ := entry.GetHistoryPosition()
+	key, cents := buildTotalKey(claimID), previous[totalCentsCounter]+*w.paymentCents
+	switch change, sums := *w.paymentCents, w.getMinuteIncrements(entry.GetTime()); {
 	case change > 0:
 		sums[increaseCounter]++
 		sums[increaseCentsCounter] += change
@@ -193,7 +210,7 @@ func (w *pageWriter) applyAnswer(row *claimRow, effective *claim.Decision, insta
 		id := row.getID()
 		w.setRow(buildKey(prefixDraw, id.getMilliseconds()/dayMilliseconds, uint64(row.Draw)), id[:])
 		w.getMinuteIncrements(row.Time)[commitCounter]++
-		row.EffectTime, row.Draw, w.effectiveCommit = instant, 0, &id
+		row.EffectTime, row.PaymentCents, row.Draw, w.effectiveCommit = instant, w.paymentCents, 0, &id
 	}
 	return hasTakenEffect
 }
@@ -223,7 +240,8 @@ func (w *pageWriter) applyResolution(entry record.Entry, logIndex uint64) error 
 	}
 	cents, _ := entry.GetAwardedCents()
 	return w.writeClaimRow(&claimRow{Claim: Claim{
-		Time: entry.Time, ClaimID: resolved.ClaimID, Outcome: OutcomeResolution, Verdict: resolved.Verdict, PayoutCents: &cents, EffectTime: entry.Time,
+		Time: entry.Time, ClaimID: resolved.ClaimID, Outcome: OutcomeResolution, Action: resolved.Action, Verdict: resolved.Verdict,
+		PayoutCents: &cents, EffectTime: entry.Time, PaymentCents: w.paymentCents,
 		ClaimedCents: resolved.Terms.ClaimedCents, CoverageType: resolved.Terms.Coverage.Type,
 		TokenName: resolved.Submitter.TokenName, Committee: w.source.FindCommittee(resolved.ClaimID), LogIndex: logIndex,
 	}})

@@ -69,6 +69,13 @@ func TestEveryHoldHasAFilterValue(t *testing.T) {
 	require.Subset(t, slices.Concat(ListHolds(), otherCauses), record.ListQueueCauses())
 }
 
+// A filterRow stores indexes in these lists. If one of them moves, formatVersion must rise.
+func TestStoredFilterValuesBelongToTheFormatVersion(t *testing.T) {
+	require.Equal(t, "4 [semantic_commit verdict_commit abort resolution] "+
+		"[none awaiting_ballots missing_ballots late_dissent discounted_dissent abstentions earlier_dissent payout_decrease follows_resolution payout_limit] [none agrees differs]",
+		fmt.Sprint(formatVersion, ListOutcomes(), ListHolds(), ListReviewResults()))
+}
+
 func TestCursorKeepsTheRowsOfASlowerCommittee(t *testing.T) {
 	source := newFakeSource(2)
 	require.NotEqual(t, source.FindCommittee("A"), source.FindCommittee("B"))
@@ -108,14 +115,15 @@ func TestLaterRecordsUpdateRowsAndSums(t *testing.T) {
 	index := openIndex(t, t.TempDir(), source)
 	var rows []string
 	for _, listed := range listAllClaims(t, index, Filter{}, 10) {
-		rows = append(rows, fmt.Sprintf("%s %s hold=%s followed=%s effect=%s", listed.ClaimID, listed.Outcome, listed.Hold, listed.FollowedBy, formatTime(listed.EffectTime)))
+		rows = append(rows, fmt.Sprintf("%s %s hold=%s followed=%s effect=%s payment=%s", listed.ClaimID, listed.Outcome, listed.Hold, listed.FollowedBy,
+			formatTime(listed.EffectTime, time.UTC), formatOptional(listed.PaymentCents, formatDollars)))
 	}
 	require.Equal(t, []string{
-		"W semantic_commit hold= followed= effect=2027-03-02T01:00:00.000Z",
-		"R abort hold= followed=retry effect=",
-		"R semantic_commit hold= followed= effect=2027-03-01T01:00:00.000Z",
-		"R~1 semantic_commit hold=payout_decrease followed=resolution effect=",
-		"R~1 resolution hold= followed= effect=2027-03-02T01:00:00.000Z",
+		"W semantic_commit hold= followed= effect=2027-03-02T01:00:00.000Z payment=7.00",
+		"R abort hold= followed=retry effect= payment=",
+		"R semantic_commit hold= followed= effect=2027-03-01T01:00:00.000Z payment=2.00",
+		"R~1 semantic_commit hold=payout_decrease followed=resolution effect= payment=",
+		"R~1 resolution hold= followed= effect=2027-03-02T01:00:00.000Z payment=-1.50",
 	}, rows)
 	require.Empty(t, listAllClaims(t, index, Filter{Holds: []string{"awaiting_ballots"}}, 10))
 

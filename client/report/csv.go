@@ -8,20 +8,48 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"golang.org/x/text/currency"
+)
+
+// The words before a number that make it a date or an amount in some language that has Latin letters.
+const (
+	monthWords = `jan|feb|mar|apr|may|jun|jul|aug|sep|sept|oct|nov|dec|january|february|march|april|june|july|august|september|october|november|december|` +
+		`janv|fev|fevr|mars|avr|mai|juin|juil|aout|mrz|okt|dez|ene|abr|ago|dic|gen|mag|giu|lug|set|ott|out|mrt|mei|maj|des|` +
+		`sty|lut|kwi|cze|lip|sie|wrz|paz|lis|gru|[ivx]{1,4}`
+	currencySymbols = `kr|ft|fr|sfr|rs|rp|rm|zl|kc|kn|lei|tl|bs|gs|ksh`
 )
 
 var (
-	// inertTextPattern matches text that no spreadsheet reads as a formula, a number, an amount, a date or a Boolean in any language.
-	// It is several words of letters, or a word and then two groups after hyphens, of which the second has at least five digits.
-	inertTextPattern = regexp.MustCompile(`^[A-Za-z]+(?:[-_.@][A-Za-z]+)+$|^[A-Za-z]+-[A-Za-z0-9]+-[0-9]{5}[\w.~-]*$`)
+	// wordTextPattern matches text that starts with a word of two letters, and has no operator or separator of cells. It captures the word.
+	wordTextPattern = regexp.MustCompile(`^([A-Za-z]{2,})[\w.~@ -]*$`)
+	// The next two match what follows the word in a date, and in an amount.
+	dateSuffixPattern   = regexp.MustCompile(`^(?:[-. ]*[0-9]{1,4}){1,2}\.?$`)
+	amountSuffixPattern = regexp.MustCompile(`^[-. ]*[0-9][0-9. ]*(?:[eE]-?[0-9]+)?-?$`)
+	monthPattern        = regexp.MustCompile(`^(?i:` + monthWords + `)$`)
+	symbolPattern       = regexp.MustCompile(`^(?i:` + currencySymbols + `)$`)
+	booleanPattern      = regexp.MustCompile(`^(?i:true|false|wahr|falsch|vrai|faux|vero|falso|verdadero|verdadeiro|waar|onwaar|sand|sann|sant|falsk|falskt|usann|tosi|prawda|pravda|nepravda|igaz|hamis) *$`)
 	// cellStartPattern matches where a spreadsheet that splits at semicolons or tabs, and ignores the quotes, starts another cell.
 	cellStartPattern = regexp.MustCompile(`[;\t\r\n]`)
 )
 
-// escapeCell returns text so that a spreadsheet neither evaluates nor converts it. Unless text is known to be
+// isInertText reports whether a spreadsheet keeps text as it is. Only wordTextPattern guards against formulas.
+func isInertText(text string) bool {
+	groups := wordTextPattern.FindStringSubmatch(text)
+	if groups == nil {
+		return text == ""
+	}
+	word, suffix := groups[1], text[len(groups[1]):]
+	_, currencyErr := currency.ParseISO(word)
+	isAmount := (currencyErr == nil || symbolPattern.MatchString(word)) && amountSuffixPattern.MatchString(suffix)
+	isDate := dateSuffixPattern.MatchString(suffix) && monthPattern.MatchString(word)
+	return !isAmount && !isDate && !booleanPattern.MatchString(text)
+}
+
+// escapeCell returns text so that a spreadsheet neither evaluates nor converts it. Unless text is
 // inert, it gets an apostrophe at its start, and after each character at which a cell could start.
 func escapeCell(text string) string {
-	if text == "" || inertTextPattern.MatchString(text) {
+	if isInertText(text) {
 		return text
 	}
 	return "'" + cellStartPattern.ReplaceAllString(text, "$0'")
@@ -33,7 +61,7 @@ type column[Row any] struct {
 	format func(*Row) string
 }
 
-// CSVWriter writes a table in RFC 4180 form, part by part. Amounts are in dollars, and times in UTC.
+// CSVWriter writes a table in RFC 4180 form, part by part. Amounts are in dollars.
 type CSVWriter[Row any] struct {
 	output     io.Writer
 	columns    []column[Row]
@@ -70,11 +98,11 @@ func formatDollars(cents int64) string {
 	return fmt.Sprintf("%d.%02d", cents/100, cents%100)
 }
 
-func formatTime(instant time.Time) string {
+func formatTime(instant time.Time, location *time.Location) string {
 	if instant.IsZero() {
 		return ""
 	}
-	return instant.UTC().Format("2006-01-02T15:04:05.000Z")
+	return instant.In(location).Format("2006-01-02T15:04:05.000Z07:00")
 }
 
 // formatOptional returns an empty cell for nil.
@@ -89,10 +117,10 @@ func newSimulatedColumn[Row any](isSimulated bool) column[Row] {
 	return column[Row]{"simulated", func(*Row) string { return strconv.FormatBool(isSimulated) }}
 }
 
-// NewClaimCSVWriter returns a writer of the pages of a list.
-func NewClaimCSVWriter(output io.Writer, isSimulated bool) *CSVWriter[Claim] {
+// NewClaimCSVWriter returns a writer of the pages of a list. Its times are in location.
+func NewClaimCSVWriter(output io.Writer, isSimulated bool, location *time.Location) *CSVWriter[Claim] {
 	return &CSVWriter[Claim]{output: output, columns: []column[Claim]{
-		{"time", func(c *Claim) string { return formatTime(c.Time) }},
+		{"time", func(c *Claim) string { return formatTime(c.Time, location) }},
 		{"claim_id", func(c *Claim) string { return escapeCell(c.ClaimID) }},
 		{"attempt", func(c *Claim) string { return strings.TrimPrefix(formatInteger(c.Attempt), "0") }},
 		{"outcome", func(c *Claim) string { return c.Outcome }},
@@ -102,7 +130,7 @@ func NewClaimCSVWriter(output io.Writer, isSimulated bool) *CSVWriter[Claim] {
 		{"payout_dollars", func(c *Claim) string { return formatOptional(c.PayoutCents, formatDollars) }},
 		{"claimed_dollars", func(c *Claim) string { return formatDollars(c.ClaimedCents) }},
 		{"coverage_type", func(c *Claim) string { return escapeCell(c.CoverageType) }},
-		{"effect_time", func(c *Claim) string { return formatTime(c.EffectTime) }},
+		{"effect_time", func(c *Claim) string { return formatTime(c.EffectTime, location) }},
 		{"followed_by", func(c *Claim) string { return c.FollowedBy }},
 		// A spreadsheet would read a bare list such as "3 10" as a date or a number.
 		{"missing_replicas", func(c *Claim) string { return strings.TrimSuffix(fmt.Sprint(c.MissingReplicas), "[]") }},
@@ -111,6 +139,8 @@ func NewClaimCSVWriter(output io.Writer, isSimulated bool) *CSVWriter[Claim] {
 		{"committee", func(c *Claim) string { return formatInteger(c.Committee) }},
 		{"log_index", func(c *Claim) string { return formatInteger(c.LogIndex) }},
 		newSimulatedColumn[Claim](isSimulated),
+		{"action", func(c *Claim) string { return string(c.Action) }},
+		{"payment_dollars", func(c *Claim) string { return formatOptional(c.PaymentCents, formatDollars) }},
 	}}
 }
 

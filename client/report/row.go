@@ -49,23 +49,27 @@ type Claim struct {
 	Time    time.Time `json:"time,omitzero"`
 	ClaimID string    `json:"claim_id"`
 	// Attempt is 0 in a resolution.
-	Attempt     int               `json:"attempt,omitzero"`
-	Outcome     string            `json:"outcome"`
-	AbortReason claim.AbortReason `json:"abort_reason,omitzero"`
-	Verdict     claim.Verdict     `json:"verdict,omitzero"`
-	Hold        claim.Hold        `json:"hold,omitzero"`
+	Attempt     int                     `json:"attempt,omitzero"`
+	Outcome     string                  `json:"outcome"`
+	AbortReason claim.AbortReason       `json:"abort_reason,omitzero"`
+	Action      record.ResolutionAction `json:"action,omitzero"`
+	Verdict     claim.Verdict           `json:"verdict,omitzero"`
+	Hold        claim.Hold              `json:"hold,omitzero"`
 	// PayoutCents is the total that the record sets unless it is held. It is nil in an abort and in an approval without an amount.
 	PayoutCents  *int64 `json:"payout_cents,omitzero"`
 	ClaimedCents int64  `json:"claimed_cents"`
 	CoverageType string `json:"coverage_type,omitzero"`
 	// EffectTime is when the record set the total.
 	EffectTime time.Time `json:"effect_time,omitzero"`
+	// PaymentCents is the change of the total at EffectTime, so the rows of a history add up to what it is owed. It is nil without an effect.
+	PaymentCents *int64 `json:"payment_cents,omitzero"`
 	// FollowedBy is set on a decision that never took effect, once a retry or a resolution has followed it.
 	FollowedBy string `json:"followed_by,omitzero"`
 	// MissingReplicas lists the replicas whose ballots the decision has not counted.
-	MissingReplicas []int  `json:"missing_replicas,omitempty"`
-	TokenName       string `json:"token_name,omitzero"`
-	Review          string `json:"review,omitzero"`
+	MissingReplicas []int               `json:"missing_replicas,omitempty"`
+	TokenName       string              `json:"token_name,omitzero"`
+	Review          string              `json:"review,omitzero"`
+	ReviewAnswer    record.ReviewAnswer `json:"review_answer,omitzero"`
 	// Committee and LogIndex locate the certified record.
 	Committee int    `json:"committee"`
 	LogIndex  uint64 `json:"log_index"`
@@ -75,8 +79,7 @@ type Claim struct {
 type claimRow struct {
 	Claim
 	// Draw is kept only until the commit takes effect.
-	Draw         record.Draw         `json:"draw,omitzero"`
-	ReviewAnswer record.ReviewAnswer `json:"review_answer,omitzero"`
+	Draw record.Draw `json:"draw,omitzero"`
 	// IsReplaced means that the next record to set the total of the history was another commit.
 	IsReplaced bool `json:"replaced,omitzero"`
 }

@@ -44,7 +44,7 @@ const (
 )
 
 // formatVersion must rise with each change of the rows. An index of another version is rebuilt.
-const formatVersion = 3
+const formatVersion = 4
 
 // maxStoreCount bounds the indexes that share one directory.
 const maxStoreCount = 16

@@ -41,7 +41,7 @@ func addReportFlags(command *cobra.Command) *reportFlags {
 func (f *reportFlags) addPeriodParameters() {
 	f.addParameter("since", "start of the period: a date, or an RFC 3339 `time`")
 	f.addParameter("until", "exclusive end of the period: a date, or an RFC 3339 `time`")
-	f.addParameter("time-zone", "IANA time `zone` in which days start (default UTC)")
+	f.addParameter("time-zone", "IANA time `zone` of days and of CSV times (default UTC)")
 }
 
 func (f *reportFlags) addParameter(name, usage string) {
@@ -105,6 +105,10 @@ newest finalization. A filter with several values takes them comma-separated, an
 		if err != nil {
 			return err
 		}
+		calendar, err := api.ParseCalendar(flags.query)
+		if err != nil {
+			return err
+		}
 		var writeClaims func([]report.Claim) error
 		for count, limit := 0, int(*maxCount); limit == 0 || count < limit; {
 			flags.query.Set("limit", strconv.Itoa(api.MaxFeedLimit))
@@ -116,7 +120,7 @@ newest finalization. A filter with several values takes them comma-separated, an
 				return fmt.Errorf("list claims: %w", err)
 			}
 			if writeClaims == nil && flags.isCSV {
-				writeClaims = report.NewClaimCSVWriter(command.OutOrStdout(), page.Simulated).WriteRows
+				writeClaims = report.NewClaimCSVWriter(command.OutOrStdout(), page.Simulated, calendar.Location).WriteRows
 			} else if writeClaims == nil {
 				display.WriteSimulationWarning(command.ErrOrStderr(), page.Simulated)
 				writeClaims = display.NewClaimWriter(command.OutOrStdout(), flags.isJSON).WritePage

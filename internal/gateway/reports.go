@@ -121,18 +121,18 @@ func (r *request) getClaimFilter() (filter report.Filter, err error) {
 			*bound = new(int64(cents))
 		}
 	}
-	calendar, err := api.ParseCalendar(r.query)
-	filter.Period = calendar.Period
-	return filter, err
+	return filter, nil
 }
 
 func (h *handler) listClaims(r *request) (any, error) {
 	isCSV, formatErr := r.requestsCSV()
 	limit, limitErr := r.getLimit()
-	filter, err := r.getClaimFilter()
-	if err := cmp.Or(formatErr, limitErr, err); err != nil {
+	filter, filterErr := r.getClaimFilter()
+	calendar, err := api.ParseCalendar(r.query)
+	if err := cmp.Or(formatErr, limitErr, filterErr, err); err != nil {
 		return nil, err
 	}
+	filter.Period = calendar.Period
 	if isCSV && r.query.Has("limit") {
 		return nil, newParameterProblem("limit", "does not apply to format=csv, which has the whole list")
 	} else if isCSV {
@@ -145,12 +145,13 @@ func (h *handler) listClaims(r *request) (any, error) {
 	if err != nil || !isCSV {
 		return page, err
 	}
-	return csvDownload{"claims", func(output io.Writer) error { return h.writeClaimTable(r, filter, page, output) }}, nil
+	return csvDownload{"claims", func(output io.Writer) error {
+		return h.writeClaimTable(r, filter, page, report.NewClaimCSVWriter(output, page.Simulated, calendar.Location))
+	}}, nil
 }
 
 // writeClaimTable writes page and its successors. It checks the token before each successor, because a download can take minutes.
-func (h *handler) writeClaimTable(r *request, filter report.Filter, page report.ClaimPage, output io.Writer) (err error) {
-	table := report.NewClaimCSVWriter(output, page.Simulated)
+func (h *handler) writeClaimTable(r *request, filter report.Filter, page report.ClaimPage, table *report.CSVWriter[report.Claim]) (err error) {
 	for {
 		if err := table.WriteRows(page.Claims); err != nil || page.Complete {
 			return err

@@ -21,16 +21,26 @@ func WriteSimulationWarning(output io.Writer, isSimulated bool) {
 
 // NewClaimWriter returns a writer of a table, or of JSON Lines if isJSON is set.
 func NewClaimWriter(output io.Writer, isJSON bool) *ListWriter[report.Claim] {
-	return newListWriter(output, isJSON, "TIME\tCLAIM\tOUTCOME\tVERDICT\tCLAIMED\tPAYOUT\tHOLD\tFOLLOWED BY\tREVIEW\tMISSING REPLICAS\n", func(listed *report.Claim) string {
-		payout := "-"
+	return newListWriter(output, isJSON, "TIME\tCLAIM\tOUTCOME\tVERDICT\tCLAIMED\tPAYOUT\tPAYMENT\tHOLD\tFOLLOWED BY\tREVIEW\tMISSING REPLICAS\n", func(listed *report.Claim) string {
+		payout, payment := "-", "-"
 		if listed.PayoutCents != nil {
 			payout = formatDollars(*listed.PayoutCents)
 		}
+		if listed.PaymentCents != nil {
+			payment = formatSignedDollars(*listed.PaymentCents)
+		}
 		return strings.Join([]string{
-			formatTime(listed.Time), listed.ClaimID, listed.Outcome, cmp.Or(listed.Verdict.String(), "-"), formatDollars(listed.ClaimedCents), payout,
+			formatTime(listed.Time), listed.ClaimID, listed.Outcome, cmp.Or(string(listed.Action), listed.Verdict.String(), "-"), formatDollars(listed.ClaimedCents), payout, payment,
 			escapeText(string(listed.Hold)), escapeText(listed.FollowedBy), escapeText(listed.Review), formatReplicas(listed.MissingReplicas),
 		}, "\t") + "\n"
 	})
+}
+
+func formatSignedDollars(cents int64) string {
+	if cents < 0 {
+		return "-" + formatDollars(-cents)
+	}
+	return formatDollars(cents)
 }
 
 // NewSampleWriter returns a writer of a table, or of JSON Lines if isJSON is set.
@@ -46,12 +56,8 @@ func WritePaymentReport(output io.Writer, payments report.PaymentReport) error {
 	table := newTable(output)
 	fmt.Fprintln(table, "PERIOD\tDECISIONS\tINCREASES\tINCREASED BY\tDECREASES\tDECREASED BY\tNET")
 	for _, sum := range payments.Periods {
-		net := formatDollars(max(sum.NetCents, -sum.NetCents))
-		if sum.NetCents < 0 {
-			net = "-" + net
-		}
 		fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%d\t%s\t%s\n", escapeText(sum.Period), sum.DecisionCount,
-			sum.IncreaseCount, formatDollars(sum.IncreaseCents), sum.DecreaseCount, formatDollars(sum.DecreaseCents), net)
+			sum.IncreaseCount, formatDollars(sum.IncreaseCents), sum.DecreaseCount, formatDollars(sum.DecreaseCents), formatSignedDollars(sum.NetCents))
 	}
 	return table.Flush()
 }

@@ -73,6 +73,16 @@ type observedDecision struct {
 	TimeMilliseconds int64                `json:"time_ms,omitzero"`
 	Decision         claim.Decision       `json:"decision"`
 	Finalization     *record.Finalization `json:"finalization,omitzero"`
+	// Resolution is the first one of the history after Decision.
+	Resolution *observedResolution `json:"resolution,omitzero"`
+}
+
+// observedResolution omits the note, which an erasure must not leave in memory.
+type observedResolution struct {
+	ClaimID     string                  `json:"claim_id"`
+	Action      record.ResolutionAction `json:"action,omitzero"`
+	Verdict     claim.Verdict           `json:"verdict"`
+	PayoutCents int64                   `json:"payout_cents"`
 }
 
 func newObservedDecision(decision claim.Decision) observedDecision {
@@ -155,6 +165,15 @@ func (a *activity) addFinalization(finalized *record.Finalization) {
 	}
 }
 
+func (a *activity) addResolution(resolved *record.Resolution) {
+	for index := range a.decisions {
+		observed := &a.decisions[index]
+		if observed.Resolution == nil && observed.Decision.Sequence < resolved.Sequence && claim.GetOriginalID(observed.Decision.ClaimID) == claim.GetOriginalID(resolved.ClaimID) {
+			observed.Resolution = &observedResolution{resolved.ClaimID, resolved.Action, resolved.Verdict, resolved.PayoutCents}
+		}
+	}
+}
+
 func (a *activity) addPage(page client.Page) {
 	for _, result := range page.Results {
 		if result.Certificate.Index >= a.startLogSizes[getCommittee(&result.Certificate)] {
@@ -166,6 +185,8 @@ func (a *activity) addPage(page client.Page) {
 	for _, event := range page.Events {
 		if finalized := event.Record.Finalization; finalized != nil {
 			a.addFinalization(finalized)
+		} else if resolved := event.Record.Resolution; resolved != nil {
+			a.addResolution(resolved)
 		}
 		observed := observedEvent{
 			TimeMilliseconds: max(0, event.Record.GetTime().UnixMilli()), Committee: getCommittee(&event.Certificate),

@@ -1,6 +1,6 @@
 // Resolving or retrying a claim whose history needs a person.
 
-import { describeError, fetchJSON, hasStatus } from "./api.js";
+import { describeError, describeFailedWrite, fetchJSON, hasStatus, isRefusal } from "./api.js";
 import { hasToken } from "./session.js";
 import { getClaimLocation, isDisagreement, summarizeDecision } from "./decisions.js";
 import { createElement, createPanel } from "./dom.js";
@@ -30,23 +30,16 @@ const retryClaim = async ({ decision, history, claim, page }) => {
   return { confirmation: `Attempt ${attempt} of ${claimID} is admitted.`, attempt: String(attempt) };
 };
 
-/** @param {unknown} error @returns {error is import("./api.js").GatewayError} */
-const isRefusal = (error) => hasStatus(error, 400, 401, 403, 404, 409, 410, 413, 422, 429);
-
-/**
- * hasUnconfirmedRequest means that a request of this page ended with an unknown outcome, which a later refusal does not settle.
- * @type {(error: unknown, context: ActionContext, form: HTMLFormElement, hasUnconfirmedRequest: boolean) => Promise<string>}
- */
+/** @type {(error: unknown, context: ActionContext, form: HTMLFormElement, hasUnconfirmedRequest: boolean) => Promise<string>} */
 const describeFailure = async (error, context, form, hasUnconfirmedRequest) => {
   if (error instanceof InputError) return error.message;
   let cause = describeError(error);
-  if (!isRefusal(error)) return `${cause} The request may have taken effect; it is safe to send it again.`;
-  if (error.status === 409) {
+  if (hasStatus(error, 409)) {
     cause = await fetchProgress(context.decision.claim_id, context.history.sequence, context.page.sessionSignal).then(({ conflict }) => conflict ?? cause, () => cause);
-  } else if (error.status === 422 && new FormData(form).get("choice") === "approve") {
+  } else if (hasStatus(error, 422) && new FormData(form).get("choice") === "approve") {
     cause += ` ${describeLimits(context)}`;
   }
-  return hasUnconfirmedRequest ? `This request was refused, but the earlier one may have taken effect. ${cause}` : `Nothing was saved. ${cause}`;
+  return describeFailedWrite(error, cause, hasUnconfirmedRequest);
 };
 
 /** @type {(context: ActionContext) => {canRetry: boolean, caption: string}} */

@@ -1,24 +1,10 @@
 // Requests to the gateway. The token is sent in a header only, never in a URL or a cookie.
 
-import { formatCents, formatSentence } from "./format.js";
+import { describeProblem } from "./problems.js";
 import { getToken } from "./session.js";
 
 /** The gateway answers a read within 8 s and an admission within 9 s, if only with an error. */
 const defaultTimeoutMilliseconds = 12_000;
-
-/**
- * These codes have a detail that is meant for a log. The detail of every other code names the cause.
- * @type {Record<string, string>}
- */
-const problemMessages = {
-  unavailable: "The service cannot answer this request now.",
-  overloaded: "The cluster is overloaded.",
-  internal: "The gateway failed. Its log has the cause.",
-  unauthorized: "The gateway refused that token. It is mistyped, expired or revoked.",
-  not_found: "No claim has this ID.",
-  pending: "The claim is admitted and not decided yet.",
-  stale_sequence: "This history has changed since the page was loaded, or has an attempt in progress. Reload the page.",
-};
 
 /** GatewayError is a request that did not end with status 200. Its message is a sentence for the user. */
 export class GatewayError extends Error {
@@ -32,6 +18,9 @@ export class GatewayError extends Error {
 /** @param {unknown} error @param {...number} statuses @returns {error is GatewayError} */
 export const hasStatus = (error, ...statuses) => error instanceof GatewayError && statuses.includes(error.status);
 
+/** Any other failure leaves the outcome of a request unknown. @param {unknown} error @returns {error is GatewayError} */
+export const isRefusal = (error) => hasStatus(error, 400, 401, 403, 404, 409, 410, 413, 422, 429);
+
 /** @type {(error: unknown) => string} */
 export const describeError = (error) => {
   if (error instanceof GatewayError) return error.message;
@@ -39,11 +28,20 @@ export const describeError = (error) => {
   return "The console failed to show this page. The browser's log has the cause.";
 };
 
+/**
+ * Says whether a write that ended with error has taken effect. hasUnconfirmedRequest means that an earlier
+ * one ended with an unknown outcome, which a refusal does not settle.
+ * @type {(error: unknown, cause: string, hasUnconfirmedRequest: boolean) => string}
+ */
+export const describeFailedWrite = (error, cause, hasUnconfirmedRequest) => {
+  if (!isRefusal(error)) return `${cause} The request may have taken effect; it is safe to send it again.`;
+  return hasUnconfirmedRequest ? `This request was refused, but the earlier one may have taken effect. ${cause}` : `Nothing was saved. ${cause}`;
+};
+
 /** @type {(status: number, body: string) => GatewayError} */
 const convertProblem = (status, body) => {
   try {
-    const { code = "pending", detail } = JSON.parse(body);
-    return new GatewayError(status, problemMessages[code] ?? formatSentence(String(detail).replace(/\b(\d+) cents\b/g, (_, cents) => formatCents(Number(cents)))));
+    return new GatewayError(status, describeProblem(JSON.parse(body)));
   } catch {
     return new GatewayError(status, `The gateway, or a proxy before it, answered with HTTP status ${status}.`);
   }

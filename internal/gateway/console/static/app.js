@@ -5,6 +5,7 @@ import { loadClaimPage } from "./claim.js";
 import { getClaimLocation } from "./decisions.js";
 import { createElement } from "./dom.js";
 import { renderEventsPage } from "./events.js";
+import { renderRefusal } from "./filters.js";
 import { formatSentence } from "./format.js";
 import { assessHealth } from "./health.js";
 import { renderOverviewPage } from "./overview.js";
@@ -104,6 +105,27 @@ const pageLoaders = new Map([
   ["waiting", async (_, page) => ({ content: await loadWaitingPage(page), isFinal: false })],
 ]);
 
+/**
+ * A malformed escape stays as it is, and so names no claim or report.
+ * @type {(argument: string) => string}
+ */
+const decodeArgument = (argument) => {
+  try {
+    return decodeURIComponent(argument);
+  } catch {
+    return argument;
+  }
+};
+
+/**
+ * A page whose parameters the gateway refuses is not loaded again.
+ * @type {(error: unknown) => LoadedPage}
+ */
+const renderInvalidLocation = (error) => {
+  if (!hasStatus(error, 400)) throw error;
+  return { isFinal: true, content: createElement("div", { class: "page" }, renderRefusal(error.message)) };
+};
+
 /** @param {AbortSignal} signal */
 function startRefreshLoops(signal) {
   const [path, search] = location.hash.split("?");
@@ -130,7 +152,7 @@ function startRefreshLoops(signal) {
     return showPage({ content: name === "events" ? renderEventsPage(activity, query) : renderOverviewPage(activity, argument ? Number(argument) : undefined), isFinal: false }, signal);
   }, (message) => showHealth({ tone: "danger", text: `${message} The cluster's health is unknown, and this page is out of date.` }, true));
   if (!loadPage) return;
-  runRefreshLoop(signal, async () => showPage(await loadPage(decodeURIComponent(argument), context), signal),
+  runRefreshLoop(signal, async () => showPage(await loadPage(decodeArgument(argument), context).catch(renderInvalidLocation), signal),
     (message) => setBanner("#error", `${message} The console keeps trying.`));
 }
 

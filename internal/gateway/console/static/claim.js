@@ -3,15 +3,15 @@
 import { renderActions } from "./actions.js";
 import { renderAmounts } from "./amounts.js";
 import { renderAnswers, renderRationales } from "./answers.js";
-import { fetchJSON, fetchText, getCommittee, hasStatus } from "./api.js";
+import { addQuery, fetchJSON, fetchText, getCommittee, hasStatus } from "./api.js";
 import { describeCause } from "./codes.js";
-import { applyFinalization, getClaimLocation, isFinalDenial, renderClaimLink, renderOutcome, summarizeDecision } from "./decisions.js";
+import { applyFinalization, getClaimLocation, isFinalDenial, isValidClaimID, renderClaimLink, renderOutcome, summarizeAnswer, summarizeDecision } from "./decisions.js";
 import { createBadge, createDefinitions, createDownloadButton, createElement, createPanel, createTable, createTabs } from "./dom.js";
 import { renderNote, renderRetentionState } from "./erasure.js";
 import { explainDecision, renderExplanation, renderHold, renderLateDissent } from "./explanation.js";
 import { renderFinalization } from "./finalization.js";
 import { formatDateTime, formatNumber, formatSentence } from "./format.js";
-import { findSuccessor, renderHistory } from "./history.js";
+import { findSuccessor, getProposedCents, markEndedWait, renderHistory } from "./history.js";
 import { listParticipants } from "./participants.js";
 import { renderProgress } from "./progress.js";
 import { getQueueLocation, openNextItem } from "./queue.js";
@@ -77,6 +77,28 @@ const renderEvidence = (committee, page) => {
   return createPanel("evidence", "Evidence", "behind this committee's exclusions", content);
 };
 
+/**
+ * Only the report index finds the review of a commit, and the page must not wait for that index.
+ * @type {(decision: Decision, page: PageContext) => HTMLElement}
+ */
+const renderReviewBanner = ({ claim_id: claimID, time }, page) => {
+  const banner = createElement("p", { id: "blind-review", class: "banner neutral" });
+  // A decision of format 1 is listed at time 0.
+  const until = new Date(new Date(time ?? 0).getTime() + 1).toJSON();
+  page.repeatRefresh(async () => {
+    /** @type {ClaimPage} */
+    const { claims } = await fetchJSON(addQuery("reports/claims", { since: time, until, review: "agrees,differs", limit: 100 }), page.signal).catch((error) => {
+      if (hasStatus(error, 404)) return { claims: [] }; // The gateway runs with --no-reports.
+      throw error;
+    });
+    const { review, review_answer: answer } = claims.find((listed) => listed.claim_id === claimID && listed.review) ?? {};
+    banner.className = `banner ${review === "differs" ? "danger" : "neutral"}`;
+    banner.replaceChildren(...answer ? createTextNodes(`A blind review ${review === "differs" ? "differs from" : "agrees with"} this decision: ${summarizeAnswer(answer)}.`) : []);
+    return true;
+  }, () => banner.replaceChildren("Whether this decision has a blind review is unknown for now."));
+  return banner;
+};
+
 /** @type {(decision: Decision, summary: string, resolution: ResolutionEvent | undefined, isFinal: boolean, isSuperseded: boolean) => HTMLElement} */
 const renderHeading = (decision, summary, resolution, isFinal, isSuperseded) => createElement("div", { class: "claim-heading" },
   createElement("div", {},
@@ -132,7 +154,7 @@ const loadAttempt = async (result, history, resolution, token, page) => {
   ]);
   /** @type {AuditBundle | undefined} */
   const bundle = bundleText && JSON.parse(bundleText);
-  const participants = bundle ? listParticipants(bundle, status.replicas) : [];
+  const participants = bundle ? listParticipants(bundle, decision, status.replicas) : [];
   const attempts = history.results.filter((other) => other.decision.claim_id === decision.claim_id).map((other) => other.decision.attempt);
   const terms = bundle?.claim ?? decision.terms;
   const isOpen = decision.sequence === findOpenDecision(history)?.sequence;
@@ -153,8 +175,8 @@ const loadAttempt = async (result, history, resolution, token, page) => {
   return [
     !isOpen && renderProgress(decision.claim_id, history, token, page),
     renderWarnings(decision, history, query),
-    // A resolution of the history ends a wait without a finalization.
-    renderHeading(result.resolution && decision.hold ? { ...decision, hold: "resolved" } : decision, summary, resolution,
+    !decision.hold && getProposedCents(decision) !== undefined && renderReviewBanner(decision, page),
+    renderHeading(markEndedWait(decision, history), summary, resolution,
       isFinalDenial(decision) && isNewest, findSuccessor(decision, history) !== undefined),
     attempts.length > 1 && createTabs(attempts.map((attempt) =>
       [`Attempt ${attempt}`, getClaimLocation(decision.claim_id, { ...query, attempt: String(attempt) }), attempt === decision.attempt])),
@@ -194,8 +216,7 @@ export const loadClaimPage = async (claimID, page) => {
   const buildPage = (isFinal, ...children) => ({ isFinal, content: createElement("div", { class: "page" }, renderQueueLinks(claimID, token, page), children) });
   /** @type {(text: string) => HTMLElement} */
   const renderNotice = (text) => createPanel("notice", claimID, "", createElement("p", { class: "empty" }, text));
-  // The browser would resolve an ID such as ".." as a path.
-  if (!/^[A-Za-z0-9][\w.~-]*$/.test(claimID)) return buildPage(true, renderNotice("This is not a valid claim ID."));
+  if (!isValidClaimID(claimID)) return buildPage(true, renderNotice("This is not a valid claim ID."));
   /** @type {ClaimHistory} */
   let history;
   try {

@@ -20,7 +20,7 @@ export const summarizeAnswer = ({ verdict, payout_cents: payoutCents, abort_reas
 export const summarizeDecision = (answer) => `${answer.hold ? `${getHoldLabel(answer.hold)}: ` : ""}${summarizeAnswer(answer)}`;
 
 /** @type {(hold: string) => string} */
-const getHoldLabel = (hold) => hold === "awaiting_ballots" ? "Awaiting ballots" : "Held";
+const getHoldLabel = (hold) => ({ awaiting_ballots: "Awaiting ballots", wait_ended: "Wait ended, not applied" })[hold] ?? "Held";
 
 /**
  * Returns the decision with the answer and the hold that are in effect. Once it is finalized, that is no record.
@@ -46,6 +46,12 @@ export const renderOutcome = (decision) => [
   createBadge(isFinalDenial(decision) ? "semantic_commit" : decision.outcome, formatIdentifier(decision.outcome)), decision.hold && [" ", createBadge("held", getHoldLabel(decision.hold))],
 ];
 
+/**
+ * The browser would resolve an ID such as ".." as a path.
+ * @type {(claimID: string) => boolean}
+ */
+export const isValidClaimID = (claimID) => /^[A-Za-z0-9][\w.~-]*$/.test(claimID);
+
 /** @type {(claimID: string, query?: Query) => string} */
 export const getClaimLocation = (claimID, query = {}) => addQuery(`#/claims/${encodeURIComponent(claimID)}`, query);
 
@@ -55,9 +61,19 @@ export const renderClaimLink = (claimID, query) => createElement("a", { href: ge
 /** @type {(time: number | string | undefined) => HTMLElement} */
 export const renderTime = (time) => createElement("time", {}, formatDateTime(time));
 
+/** @type {(observed: ObservedDecision) => Child[]} */
+const renderObservedCells = ({ decision: decided, finalization, resolution }) => {
+  const decision = applyFinalization(decided, finalization);
+  const isOwnResolution = resolution?.claim_id === decision.claim_id;
+  const isResolved = resolution && (isOwnResolution || decision.hold);
+  return [
+    renderTime(decision.time), renderClaimLink(decision.claim_id),
+    isResolved ? [renderOutcome({ ...decision, hold: undefined }), " ", createBadge("accent", "Resolved")] : renderOutcome(decision),
+    !isResolved ? summarizeDecision(decision) : isOwnResolution ? summarizeAnswer(resolution) : ["By ", renderClaimLink(resolution.claim_id), `: ${summarizeAnswer(resolution)}`],
+  ];
+};
+
 /** @type {(observed: ObservedDecision[], activity: Activity) => HTMLElement} */
-export const renderDecisionTable = (observed, { error }) => createTable(["Time", "Claim", "Outcome", "Decision"],
-  observed.map(({ decision, finalization }) => applyFinalization(decision, finalization))
-    .map((decision) => [renderTime(decision.time), renderClaimLink(decision.claim_id), renderOutcome(decision), summarizeDecision(decision)]),
+export const renderDecisionTable = (observed, { error }) => createTable(["Time", "Claim", "Outcome", "Decision"], observed.map(renderObservedCells),
   error ? "Decisions are hidden while the gateway cannot read the cluster." : "No decisions yet.",
   observed.map(({ decision }) => `${decision.claim_id} ${decision.attempt}`));

@@ -47,7 +47,7 @@ export const createTable = (headings, rows, emptyText, rowKeys = []) => rows.len
   : createElement("div", { class: "scroll" }, createElement("table", {},
     createElement("thead", {}, createElement("tr", {}, headings.map((heading) => createElement("th", { scope: "col" }, heading)))),
     createElement("tbody", {}, rows.map((cells, index) =>
-      createElement("tr", { "data-key": rowKeys[index] }, cells.map((cell) => createElement("td", {}, cell)))))));
+      createElement("tr", { "data-key": rowKeys[index] }, cells.map((cell, column) => createElement("td", { "data-heading": headings[column] }, cell)))))));
 
 /**
  * A pair without a value is omitted.

@@ -3,6 +3,7 @@
 import { addQuery, fetchJSON, hasStatus } from "./api.js";
 import { createElement } from "./dom.js";
 import { formatIdentifier } from "./format.js";
+import { fieldLabels } from "./problems.js";
 
 /** The gateway may wait 8 s for its index, and then 15 s for the votes of reviewed claims. */
 const reportTimeoutMilliseconds = 35_000;
@@ -21,7 +22,7 @@ export const createSelector = (label, name, query, values, emptyLabel = "Any") =
 /** @type {(path: string, page: PageContext, ...fields: Child[]) => HTMLElement} */
 export const createFilterForm = (path, { query, navigateTo }, ...fields) => {
   const form = /** @type {HTMLFormElement} */ (createElement("form", { id: "filters", class: "fields" },
-    createField("First day", "first", query, { type: "date" }), createField("Last day", "last", query, { type: "date" }),
+    createField(fieldLabels.since, "first", query, { type: "date" }), createField(fieldLabels.until, "last", query, { type: "date" }),
     fields, createElement("button", { class: "primary" }, "Show")));
   form.addEventListener("submit", (event) => {
     event.preventDefault();
@@ -39,15 +40,15 @@ export const getPeriodParameters = ({ first, last }) => ({
 });
 
 /**
- * Returns the rendered report, or a banner if a repeat of the request could not succeed.
- * @type {(path: string, signal: AbortSignal, render: (report: any) => Child) => Promise<Child>}
+ * Returns the rendered report, or a banner and afterRefusal if a repeat of the request could not succeed.
+ * @type {(path: string, signal: AbortSignal, render: (report: any) => Child, afterRefusal?: Child) => Promise<Child>}
  */
-export const loadReport = async (path, signal, render) => {
+export const loadReport = async (path, signal, render, afterRefusal) => {
   try {
     return render(await fetchJSON(path, signal, { timeoutMilliseconds: reportTimeoutMilliseconds }));
   } catch (error) {
     if (!hasStatus(error, 400, 403, 404, 410)) throw error;
-    return renderRefusal(error.message);
+    return [renderRefusal(error.message), afterRefusal];
   }
 };
 

@@ -3,7 +3,7 @@
 import { summarizeAnswer, summarizeDecision } from "./decisions.js";
 import { createDefinitions, createElement, createPanel } from "./dom.js";
 import { formatDateTime, formatReplicas, formatSentence } from "./format.js";
-import { isWaiting } from "./history.js";
+import { isWaitEnded, isWaiting } from "./history.js";
 
 /** @type {Record<string, string>} */
 const waiverDescriptions = {
@@ -30,7 +30,7 @@ const describeWait = (decision, status, bundle) => {
 
 /** @type {(result: Result, history: ClaimHistory, status: CommitteeStatus, bundle: AuditBundle | undefined) => Child} */
 export const renderFinalization = (result, history, status, bundle) => {
-  const { decision, finalization, resolution } = result;
+  const { decision, finalization } = result;
   if (decision.outcome === "abort" || !(decision.ballots || decision.waived)) return null;
   const isStillWaiting = isWaiting(result);
   const finalizations = (history.finalizations ?? []).filter(({ record }) => record.decision_sequence === decision.sequence);
@@ -46,6 +46,6 @@ export const renderFinalization = (result, history, status, bundle) => {
     ["Held by abstentions of", abstainers && formatSentence(formatReplicas(abstainers))],
     ["Waived", renderByReplica((finalization?.record ?? decision).waived ?? [], ({ cause }) => waiverDescriptions[cause])],
     ["Finalized", renderLines(finalizations.map(({ record }) => `${formatDateTime(record.time)}: ${summarizeDecision(record)}`))],
-    ["End of the wait", decision.hold === "awaiting_ballots" && !finalization && resolution && "A person resolved the history."],
+    ["End of the wait", isWaitEnded(result) && "A person resolved the history."],
   ]));
 };

@@ -12,8 +12,22 @@ export const listRecords = ({ results, resolutions, late_dissents: lateDissents 
 /** @type {(history: ClaimHistory) => Decision[]} */
 export const listEffects = ({ results }) => results.map(({ decision, finalization }) => applyFinalization(decision, finalization?.record));
 
+/**
+ * A resolution of any claim ID of the history ends a wait without a finalization.
+ * @type {(result: Result) => boolean}
+ */
+export const isWaitEnded = ({ decision, finalization, resolution, superseded_by: supersededBy }) =>
+  decision.hold === "awaiting_ballots" && !finalization && Boolean(resolution || supersededBy);
+
 /** @type {(result: Result) => boolean} */
-export const isWaiting = ({ decision, finalization, resolution }) => decision.hold === "awaiting_ballots" && !finalization && !resolution;
+export const isWaiting = (result) => result.decision.hold === "awaiting_ballots" && !result.finalization && !isWaitEnded(result);
+
+/** @type {<T extends HistoryRecord>(record: T, history: ClaimHistory) => T} */
+export const markEndedWait = (record, { results, resolutions }) => {
+  if (!results.some((result) => result.decision.sequence === record.sequence && isWaitEnded(result))) return record;
+  // The resolution of its own claim ID may have accepted it.
+  return { ...record, hold: resolutions.some((resolution) => resolution.record.claim_id === record.claim_id) ? "resolved" : "wait_ended" };
+};
 
 /**
  * Returns the total that an answer sets unless it is held, or undefined if it has none.
@@ -52,4 +66,4 @@ const renderRecordCells = (record, query) => {
 /** @type {(history: ClaimHistory, query: Query) => HTMLElement} */
 export const renderHistory = (history, query) => createPanel("history", "History", `${formatCents(history.owed_cents)} is owed in all`,
   createTable(["#", "Time", "Claim", "Outcome", "Decision"],
-    listRecords(history).map((record) => [record.sequence, renderTime(record.time), ...renderRecordCells(record, query)]), ""));
+    listRecords(history).map((record) => [record.sequence, renderTime(record.time), ...renderRecordCells(markEndedWait(record, history), query)]), ""));

@@ -22,17 +22,17 @@ const describeChange = (history) => `${describeRecord(listRecords(history).slice
 /**
  * conflict says why an action on the page that shows seenSequence would be stale. newHistory is set if a record was added.
  * cachedHistory is the newHistory of an earlier call.
- * @type {(claimID: string, seenSequence: number, signal: AbortSignal, cachedHistory?: ClaimHistory) => Promise<{conflict?: string, leasedBy?: string, newHistory?: ClaimHistory}>}
+ * @type {(claimID: string, seenSequence: number, signal: AbortSignal, cachedHistory?: ClaimHistory) => Promise<{conflict?: string, leasedBy?: string, isErased?: boolean, newHistory?: ClaimHistory}>}
  */
 export const fetchProgress = async (claimID, seenSequence, signal, cachedHistory) => {
   const path = `claims/${encodeURIComponent(claimID)}`;
-  /** @type {Progress & {sequence: number}} */
-  const { sequence, pending, leased_by: leasedBy } = await fetchJSON(`${path}/progress`, signal);
+  /** @type {Progress & {sequence: number, erased?: boolean}} */
+  const { sequence, pending, leased_by: leasedBy, erased: isErased } = await fetchJSON(`${path}/progress`, signal);
   if (sequence !== seenSequence) {
     const newHistory = cachedHistory?.sequence === sequence ? cachedHistory : await fetchJSON(`${path}/history`, signal);
-    return { conflict: describeChange(newHistory), newHistory };
+    return { conflict: describeChange(newHistory), isErased, newHistory };
   }
-  return pending ? { conflict: "The models are working on a retry or an amendment of this claim." } : { leasedBy };
+  return pending ? { conflict: "The models are working on a retry or an amendment of this claim." } : { leasedBy, isErased };
 };
 
 /**
@@ -59,7 +59,9 @@ export const renderProgress = (claimID, history, token, page) => {
   /** @type {ClaimHistory | undefined} */
   let cachedHistory;
   page.repeatRefresh(async () => {
-    const { conflict, leasedBy, newHistory } = await fetchProgress(claimID, history.sequence, page.signal, cachedHistory);
+    const { conflict, leasedBy, isErased, newHistory } = await fetchProgress(claimID, history.sequence, page.signal, cachedHistory);
+    // An erased history takes no action, so the reload loses no input.
+    if (isErased && !history.erasure) page.navigateTo(location.hash);
     cachedHistory = newHistory;
     await waitForClick();
     page.signal.throwIfAborted();

@@ -1,10 +1,11 @@
 // The list of claims, the daily payments and tokens, and the error rate.
 
 import { addQuery, describeError, fetchBlob } from "./api.js";
-import { renderClaimLink, renderTime } from "./decisions.js";
+import { renderClaimLink, renderTime, summarizeAnswer } from "./decisions.js";
 import { createBadge, createElement, createPanel, createTable, createTabs, saveFile } from "./dom.js";
 import { createField, createFilterForm, createSelector, getPeriodParameters, loadReport, renderRefusal, timeZone } from "./filters.js";
-import { formatCents, formatIdentifier, formatNumber, formatReplicas, parseDollars } from "./format.js";
+import { formatCents, formatDateTime, formatIdentifier, formatNumber, formatReplicas, parseDollars } from "./format.js";
+import { fieldLabels } from "./problems.js";
 
 const pageSize = 100;
 const downloadTimeoutMilliseconds = 600_000;
@@ -12,7 +13,7 @@ const outcomes = ["semantic_commit", "verdict_commit", "abort", "resolution"];
 const holds = [
   "none", "awaiting_ballots", "missing_ballots", "late_dissent", "discounted_dissent", "abstentions", "earlier_dissent", "payout_decrease", "follows_resolution", "payout_limit",
 ];
-const amountLabels = { min_payout: "Payout from", max_payout: "Payout to", min_claimed: "Claimed from", max_claimed: "Claimed to" };
+const amountLabels = Object.fromEntries(["min_payout", "max_payout", "min_claimed", "max_claimed"].map((name) => [name, fieldLabels[`${name}_cents`]]));
 
 /** @type {(name: string, parameters: Query, page: PageContext) => HTMLElement} */
 const createCSVButton = (name, parameters, { sessionSignal, reportOutcome }) => {
@@ -36,12 +37,21 @@ const createCSVButton = (name, parameters, { sessionSignal, reportOutcome }) => 
 const renderSimulationWarning = (isSimulated) =>
   isSimulated && createElement("p", { class: "banner warning" }, "This cluster runs simulated models. None of these amounts is owed.");
 
+/**
+ * The report of payments counts a payment on the day of its effect.
+ * @type {(listed: ListedClaim) => Child}
+ */
+const renderPayment = ({ payment_cents: cents, time = "", effect_time: effectTime = time }) => cents !== undefined && [
+  createElement("strong", {}, formatCents(cents)),
+  new Date(effectTime).toDateString() !== new Date(time).toDateString() && createElement("div", { class: "muted" }, formatDateTime(effectTime)),
+];
+
 /** @type {(listed: ListedClaim) => Child[]} */
 const renderClaimCells = (listed) => [
   renderTime(listed.time), renderClaimLink(listed.claim_id, listed.attempt ? { attempt: String(listed.attempt) } : {}),
   [createBadge(listed.outcome === "resolution" ? "accent" : listed.outcome, formatIdentifier(listed.outcome)),
     listed.hold && [" ", createBadge("held", formatIdentifier(listed.hold))], listed.followed_by && ` then a ${listed.followed_by}`],
-  formatCents(listed.claimed_cents), listed.verdict === "deny" ? "Denied" : listed.payout_cents !== undefined && formatCents(listed.payout_cents),
+  formatCents(listed.claimed_cents), listed.verdict && `${listed.payment_cents === undefined ? "Proposed: " : ""}${summarizeAnswer(listed)}`, renderPayment(listed),
   listed.missing_replicas && formatReplicas(listed.missing_replicas), listed.review && formatIdentifier(listed.review),
 ];
 
@@ -51,7 +61,7 @@ const loadClaims = async (page) => {
   const form = createFilterForm("#/reports/claims", page,
     createSelector("Outcome", "outcome", query, outcomes), createSelector("Hold", "hold", query, holds), createSelector("Review", "review", query, ["none", "agrees", "differs"]),
     Object.entries(amountLabels).map(([name, label]) => createField(label, name, query, { inputmode: "decimal", placeholder: "$" })),
-    createField("Missing replica", "missing_replica", query, { inputmode: "numeric" }));
+    createField(fieldLabels.missing_replica, "missing_replica", query, { inputmode: "numeric" }));
   /** @type {Query} */
   const parameters = { ...getPeriodParameters(query), outcome: query.outcome, hold: query.hold, review: query.review, missing_replica: query.missing_replica };
   for (const [name, label] of Object.entries(amountLabels)) {
@@ -62,7 +72,7 @@ const loadClaims = async (page) => {
   /** @type {(list: ClaimPage) => Child} */
   const render = ({ claims, cursor, complete, simulated }) => [
     renderSimulationWarning(simulated),
-    createTable(["Time", "Claim", "Outcome", "Claimed", "Payout", "Decided without", "Review"], claims.map(renderClaimCells),
+    createTable(["Time", "Claim", "Outcome", "Claimed", "Decision", "Payment", "Decided without", "Review"], claims.map(renderClaimCells),
       complete ? `No ${query.after ? "further " : ""}claim passes these filters.` : "No claim has passed these filters so far. The next page continues the search."),
     createElement("div", { id: "pager", class: "toolbar" }, createCSVButton("claims", parameters, page),
       query.after && createElement("a", { id: "first-page", href: addQuery("#/reports/claims", { ...query, after: undefined }) }, "First page"),

@@ -4,6 +4,7 @@ import { renderClaimLink, summarizeAnswer } from "./decisions.js";
 import { createElement } from "./dom.js";
 import { formatCents, formatNumber, parseDollars } from "./format.js";
 import { computeTotalCents, getProposedCents, isWaiting } from "./history.js";
+import { fieldLabels } from "./problems.js";
 
 /** The value of record.MaxNoteBytes. */
 const maxNoteBytes = 4096;
@@ -81,7 +82,7 @@ export const renderResolutionFields = (context) => {
         createElement("input", { name: `${verdict}-other-codes`, autocomplete: "off", spellcheck: false })))),
     totalCents > 0 && createElement("fieldset", { class: "own-answer" }, renderChoice("checkbox", "reduction", "confirmed",
       createElement("span", { "data-current": true }, `Reduce the ${totalText} that is already owed`))),
-    history.results.some(isWaiting) && renderChoice("checkbox", "cancellation", "confirmed", "Allow a total below the payout that awaits ballots"),
+    history.results.some(isWaiting) && renderChoice("checkbox", "cancellation", "confirmed", fieldLabels.allow_decrease),
     createElement("label", {}, "Note, whose digest stays on the certified record", createElement("textarea", { name: "note", rows: 2, dir: "auto" })),
   ];
 };

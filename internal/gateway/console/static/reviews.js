@@ -1,9 +1,11 @@
 // Blind reviews: the sample, and the form for one commit. No request of this module returns a model's answer.
 
-import { addQuery, describeError, fetchJSON } from "./api.js";
+import { addQuery, describeError, describeFailedWrite, fetchJSON, hasStatus, isRefusal } from "./api.js";
+import { isValidClaimID } from "./decisions.js";
 import { createDefinitions, createElement, createPanel, createTable } from "./dom.js";
-import { createField, createFilterForm, getPeriodParameters, loadReport } from "./filters.js";
+import { createField, createFilterForm, getPeriodParameters, loadReport, renderRefusal } from "./filters.js";
 import { formatCents, parseDollars } from "./format.js";
+import { fieldLabels } from "./problems.js";
 import { renderClaim } from "./terms.js";
 
 const pageSize = 100;
@@ -20,21 +22,28 @@ const getSamplePath = (query) => addQuery("sample", { ...getPeriodParameters(que
 /** @type {(page: PageContext) => Promise<Child>} */
 const loadSample = async (page) => createPanel("sample", "Blind reviews", "The sampled commits that have no review yet",
   createElement("p", { class: "muted" }, "Choose a period that has ended. Review its claims from the top, and skip none. The order is random, and nobody can choose it."),
-  createFilterForm("#/reviews", page, createField("Sampling rate", "rate", page.query, { inputmode: "decimal", placeholder: "1" })),
+  createFilterForm("#/reviews", page, createField(fieldLabels.rate, "rate", page.query, { inputmode: "decimal", placeholder: "1" })),
   await loadReport(getSamplePath(page.query), page.signal, (/** @type {SamplePage} */ { claims }) => createTable(["Claim", "Draw"],
     claims.map((sampled) => [createElement("a", { href: getReviewLocation(sampled, page.query) }, sampled.claim_id), sampled.draw.toFixed(9)]),
     "No commit of this sample lacks a review.")));
 
-/** @type {(claimID: string, answer: {verdict: string, payout_cents: number}, page: PageContext) => Promise<void>} */
-const submitReview = async (claimID, answer, { query, signal, sessionSignal, navigateTo }) => {
-  await fetchJSON(`claims/${encodeURIComponent(claimID)}/review`, sessionSignal, { body: answer });
-  // The review is certified, so a failure to find the next claim only leads to the list.
+/** @type {(claimID: string, page: PageContext, confirmation?: string) => Promise<void>} */
+const openNextReview = async (claimID, { query, signal, navigateTo, reportOutcome }, confirmation) => {
+  // A failure to find the next claim only leads to the list.
   /** @type {SamplePage} */
   const { claims } = await fetchJSON(getSamplePath(query), signal).catch(() => ({ claims: [] }));
+  if (signal.aborted && confirmation) reportOutcome(confirmation);
   // Behind a load balancer, another gateway may not have the review yet. An erased claim never gets one.
   const next = claims.find((sampled) => sampled.claim_id !== claimID && sampled.draw >= Number(query.draw ?? 0));
-  navigateTo(next ? getReviewLocation(next, query) : getSampleLocation(query), `Your review of ${claimID} is recorded.`);
+  navigateTo(next ? getReviewLocation(next, query) : getSampleLocation(query), confirmation);
 };
+
+/**
+ * A skipped claim widens the intervals of the error rate, so this appears only for one that takes no review.
+ * @type {(claimID: string, page: PageContext) => HTMLElement}
+ */
+const renderNextButton = (claimID, page) => createElement("div", { class: "toolbar" },
+  createElement("button", { id: "next-review", type: "button", click: () => openNextReview(claimID, page) }, "Open the next claim"));
 
 /** @type {(blind: BlindClaim, page: PageContext) => HTMLElement} */
 const renderForm = ({ claim, history }, page) => {
@@ -42,7 +51,10 @@ const renderForm = ({ claim, history }, page) => {
   const form = /** @type {HTMLFormElement} */ (createElement("form", { class: "fields" },
     createElement("label", {}, "Verdict", createElement("select", { name: "verdict", required: true },
       [["", ""], ["approve", "Approve"], ["deny", "Deny"]].map(([value, label]) => createElement("option", { value }, label)))),
-    createField("Total payout", "payout", {}, { inputmode: "decimal", placeholder: "$" }), button));
+    createField(fieldLabels.payout_cents, "payout", {}, { inputmode: "decimal", placeholder: "$" }), button));
+  const nextButton = renderNextButton(claim.claim_id, page);
+  nextButton.hidden = true;
+  let hasUnconfirmedRequest = false;
   form.addEventListener("submit", async (event) => {
     event.preventDefault();
     const values = new FormData(form);
@@ -52,24 +64,27 @@ const renderForm = ({ claim, history }, page) => {
     if (cents === undefined) return;
     button.toggleAttribute("disabled", true);
     try {
-      await submitReview(claim.claim_id, { verdict, payout_cents: cents }, page);
+      await fetchJSON(`claims/${encodeURIComponent(claim.claim_id)}/review`, page.sessionSignal, { body: { verdict, payout_cents: cents } });
+      await openNextReview(claim.claim_id, page, `Your review of ${claim.claim_id} is recorded.`);
     } catch (error) {
-      if (page.signal.aborted) page.reportOutcome(`The review of ${claim.claim_id} may not be recorded. ${describeError(error)}`);
-      failure.textContent = describeError(error);
+      failure.textContent = describeFailedWrite(error, describeError(error), hasUnconfirmedRequest);
+      if (page.signal.aborted) page.reportOutcome(`The review of ${claim.claim_id}: ${failure.textContent}`);
+      hasUnconfirmedRequest ||= !isRefusal(error);
+      nextButton.hidden = !hasStatus(error, 404, 409, 410);
       button.toggleAttribute("disabled", false);
     }
   });
   return createPanel("review", "Your answer", "It changes no payment, and cannot be replaced",
     history && createDefinitions([
       ["Amends", history.previous && `A claim of ${formatCents(history.previous.claimed_cents)} for a loss on ${history.previous.loss_date}`],
-    ]), form, failure);
+    ]), form, failure, nextButton);
 };
 
 /** @type {(claimID: string, page: PageContext) => Promise<Child>} */
 const loadReview = async (claimID, page) => [
   createElement("a", { href: getSampleLocation(page.query) }, "← Blind reviews"), createElement("h1", {}, claimID),
-  await loadReport(`claims/${encodeURIComponent(claimID)}/blind`, page.signal, (/** @type {BlindClaim} */ blind) =>
-    createElement("div", { class: "columns two" }, renderClaim(blind.claim), renderForm(blind, page))),
+  !isValidClaimID(claimID) ? renderRefusal("This is not a valid claim ID.") : await loadReport(`claims/${encodeURIComponent(claimID)}/blind`, page.signal,
+    (/** @type {BlindClaim} */ blind) => createElement("div", { class: "columns two" }, renderClaim(blind.claim), renderForm(blind, page)), renderNextButton(claimID, page)),
 ];
 
 /** @type {(claimID: string, page: PageContext) => Promise<LoadedPage>} */

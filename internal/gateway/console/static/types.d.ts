@@ -34,7 +34,7 @@ interface LateDissent {
 }
 type HistoryRecord = Decision | Resolution | LateDissent | Finalization;
 interface Certificate { index: number; checkpoint: string }
-interface Result { decision: Decision; certificate: Certificate; finalization?: { record: Finalization }; resolution?: ResolutionEvent }
+interface Result { decision: Decision; certificate: Certificate; finalization?: { record: Finalization }; resolution?: ResolutionEvent; superseded_by?: string }
 interface ResolutionEvent { record: Resolution; certificate: Certificate; note?: { text: string }; note_absence?: "erased" | "dropped" | "lost" | "unavailable" }
 interface ClaimHistory {
   results: Result[]; resolutions: ResolutionEvent[]; late_dissents?: { record: LateDissent }[]; finalizations?: { record: Finalization }[];
@@ -75,7 +75,7 @@ interface Sample {
   time_ms: number; duration_ms: number; counts: Partial<Record<Outcome, number>>; held_counts?: Partial<Record<Outcome, number>>; latency?: Latency;
   committees: { baselines: number[]; divergences: number[] }[];
 }
-interface ObservedDecision { decision: Decision; finalization?: Finalization }
+interface ObservedDecision { decision: Decision; finalization?: Finalization; resolution?: Pick<Resolution, "claim_id" | "action" | "verdict" | "payout_cents"> }
 interface ObservedEvent { time_ms?: number; committee: number; kind: string; summary: string; claim_id?: string }
 interface Activity {
   samples: Sample[]; latency?: Latency; committees: CommitteeStatus[]; nodes: NodeHealth[][]; not_ready_reason?: string; error?: string;
@@ -130,7 +130,8 @@ type Child = Node | string | number | false | null | undefined | Child[];
 
 interface ListedClaim {
   time?: string; claim_id: string; attempt?: number; outcome: string; verdict?: string; hold?: string; payout_cents?: number; claimed_cents: number;
-  followed_by?: string; missing_replicas?: number[]; review?: string;
+  action?: string; effect_time?: string; payment_cents?: number; followed_by?: string; missing_replicas?: number[];
+  review?: string; review_answer?: { verdict: string; payout_cents: number };
 }
 interface ClaimPage { claims: ListedClaim[]; cursor: string; complete: boolean; simulated?: boolean }
 interface PaymentSum { period: string; decisions: number; increases: number; increase_cents: number; decreases: number; decrease_cents: number; net_cents: number }
