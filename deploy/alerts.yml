@@ -1,5 +1,6 @@
 # Example Prometheus alert rules. docs/guides/runbooks.md has the action for each alert.
-# They expect the jobs quorate-node and quorate-gateway of docs/guides/deployment.md.
+# They expect the jobs quorate-node, quorate-gateway and quorate-archiver of docs/guides/deployment.md.
+# A node's gauges start at 0, so a rule on them needs "for" and, unless it is about readiness, quorate_ready == 1.
 groups:
   - name: quorate
     rules:
@@ -9,7 +10,8 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Committee {{ $labels.committee }} cannot decide or answer reads."}
       - alert: QuorateGatewayDown
-        expr: up{job="quorate-gateway"} == 0
+        # A lost machine takes the series of its local agent with it.
+        expr: up{job="quorate-gateway"} == 0 or (absent(up{job="quorate-gateway"}) and on () up{job="quorate-node"})
         for: 1m
         labels: {severity: page}
         annotations: {summary: "Gateway {{ $labels.instance }} is down, and with it the metrics of the cluster."}
@@ -104,6 +106,13 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} is down or has not finished recovering."}
+      - alert: QuorateReplicaUnresponsive
+        expr: >-
+          max by (committee, replica) (quorate_replica_responsive) == 0
+          unless on (committee, replica) quorate_replica_standing{standing="excluded"} == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "The other nodes do not hear from replica {{ $labels.replica }} in time."}
       - alert: QuorateRationalesLost
         expr: delta(quorate_lost_segments[1h]) > 0 or (quorate_lost_segments > 0 unless quorate_lost_segments offset 1h)
         labels: {severity: page}
@@ -133,11 +142,15 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "A legal hold lets the retention horizon advance by less than a month, for all histories. quorate admin set-retention names it."}
       - alert: QuoratePaymentsAwaitArchive
-        expr: max without (archive) (quorate_archived_log_size) < quorate_certified_log_size offset 1m
+        expr: quorate_committee_archived_size < quorate_committee_log_size offset 1m unless quorate_committee_up == 0
+        for: 30s
         labels: {severity: page}
-        annotations: {summary: "{{ $labels.instance }} finds records of a minute ago in no bucket, so their payments wait."}
+        annotations: {summary: "No quorum of committee {{ $labels.committee }} finds the records of a minute ago in a bucket, so their payments wait."}
       - alert: QuorateBucketBehind
-        expr: quorate_archived_log_size < ignoring (archive) group_left quorate_certified_log_size offset 10m
+        expr: >-
+          quorate_archived_log_size < ignoring (archive) group_left quorate_certified_log_size offset 10m
+          unless quorate_bucket_readable == 0 unless ignoring (archive) quorate_ready == 0
+        for: 1m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.archive }} lacks records of ten minutes ago."}
       - alert: QuorateBucketUnreadable
@@ -147,8 +160,14 @@ groups:
         annotations: {summary: "{{ $labels.instance }} cannot read {{ $labels.archive }}."}
       - alert: QuorateArchivedClaimsBehind
         expr: quorate_archiver_records{state="recent"} < ignoring (state) quorate_archiver_records{state="checkpoint"} offset 3m
+        for: 1m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.archive }} lacks the claims and rationales of records that are three minutes old."}
+      - alert: QuorateArchiverDown
+        expr: up{job="quorate-archiver"} == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "Archiver {{ $labels.instance }} is down. Payments wait unless another one runs."}
       - alert: QuorateArchiverFailing
         expr: increase(quorate_archiver_errors_total[5m]) > 0
         for: 10m
@@ -168,7 +187,9 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "Two processes signed conflicting messages with one replica key."}
       - alert: QuorateOverloaded
-        expr: avg_over_time(quorate_vote_delay_seconds[2m]) > 1 or min_over_time(quorate_headroom[1m]) == 0
+        expr: >-
+          (avg_over_time(quorate_vote_delay_seconds[2m]) > 1 or min_over_time(quorate_headroom[1m]) == 0)
+          unless min_over_time(quorate_ready[2m]) == 0 unless min_over_time(quorate_model_available[2m]) == 0
         for: 2m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} asks gateways to refuse new claims."}

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/go-json-experiment/json"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/internal/testutil/selection"
@@ -26,6 +27,7 @@ type alertCase struct {
 var alertCases = []alertCase{
 	{"NoQuorum", `quorate_committee_up`, "0x9", "0 1x9", "15s", "15s", "30s", nil},
 	{"GatewayDown", `up{job="quorate-gateway"}`, "0x9", "0 1x9", "30s", "30s", "1m", nil},
+	{"GatewayDown", `up{job="quorate-gateway"}`, "1 stale", "1x9", "30s", "1m", "90s", map[string]string{`up{job="quorate-node"}`: "1x9"}},
 	{"FaultBudgetSpent", `quorate_fault_budget_remaining`, "0x9", "1x9", "1m", "1m", "2m", nil},
 	{"ReplicaExcluded", `quorate_replica_standing{standing="excluded"}`, "0 1", "0 0", "1m", "0m", "1m", nil},
 	{"ReplicaAbstaining", `quorate_replica_standing{standing="abstaining"}`, "1x11", "0x11", "1m", "9m", "10m", nil},
@@ -46,7 +48,8 @@ var alertCases = []alertCase{
 	{"ModelBacklog", `quorate_model_late_ballots`, "101x31", "100x31", "1m", "29m", "30m", nil},
 	{"NodeHalted", `quorate_halted`, "1x9", "1 0x9", "30s", "30s", "1m", nil},
 	{"NodeNotReady", `quorate_ready`, "0x9", "0x3 1x9", "1m", "4m", "5m", nil},
-	{"NodeNotReady", `up{job="quorate-node"}`, "0x9", "0x3 1x9", "1m", "4m", "5m", nil},
+	{"NodeNotReady", `up{job="quorate-node"}`, "0x9", "0x3 1x9", "1m", "4m", "5m", map[string]string{`up{job="quorate-gateway"}`: "1x9"}},
+	{"ReplicaUnresponsive", `quorate_replica_responsive{replica="3"}`, "0x9", "0x3 1x9", "1m", "4m", "5m", nil},
 	{"RationalesLost", `quorate_lost_segments`, "0 1", "0 0", "1m", "0m", "1m", nil},
 	{"RationalesLost", `quorate_lost_segments`, "5x99 6", "5x100", "1m", "99m", "100m", nil},
 	{"RationalesAtRisk", `quorate_at_risk_segments`, "1x9", "1 0x9", "1m", "1m", "2m", nil},
@@ -54,10 +57,11 @@ var alertCases = []alertCase{
 	{"EvictionBlocked", `quorate_eviction_blocked`, "1x31", "1x20 0x11", "1m", "29m", "30m", nil},
 	{"ErasurePending", `quorate_pending_erasures`, "1x181", "1x70 0x111", "1m", "179m", "180m", nil},
 	{"LegalHoldStopsRetention", `quorate_retention_headroom_seconds`, "Inf 2678399", "Inf 2678400", "1m", "0m", "1m", nil},
-	{"PaymentsAwaitArchive", `quorate_archived_log_size{archive="a"}`, "5x9", "5 5 9x9", "30s", "30s", "1m", map[string]string{`quorate_certified_log_size`: "9x9"}},
-	{"BucketBehind", `quorate_archived_log_size{archive="a"}`, "5x11", "5x8 9x3", "1m", "9m", "10m", map[string]string{`quorate_certified_log_size`: "9x11", `quorate_archived_log_size{archive="b"}`: "9x11"}},
+	{"PaymentsAwaitArchive", `quorate_committee_archived_size`, "5x9", "5x2 9x9", "30s", "1m", "90s", map[string]string{`quorate_committee_log_size`: "9x9", `quorate_committee_up`: "1x9"}},
+	{"BucketBehind", `quorate_archived_log_size{archive="a"}`, "5x12", "9x9 0 9x2", "1m", "10m", "11m", map[string]string{`quorate_certified_log_size`: "9x12", `quorate_archived_log_size{archive="b"}`: "9x12"}},
 	{"BucketUnreadable", `quorate_bucket_readable`, "0x9", "0 1x9", "1m", "1m", "2m", nil},
-	{"ArchivedClaimsBehind", `quorate_archiver_records{state="recent"}`, "5x9", "5 9x9", "1m", "2m", "3m", map[string]string{`quorate_archiver_records{state="checkpoint"}`: "9x9"}},
+	{"ArchivedClaimsBehind", `quorate_archiver_records{state="recent"}`, "5x9", "9x2 0 9x9", "1m", "3m", "4m", map[string]string{`quorate_archiver_records{state="checkpoint"}`: "9x9"}},
+	{"ArchiverDown", `up{job="quorate-archiver",instance="a"}`, "0x9", "0x3 1x9", "1m", "4m", "5m", map[string]string{`up{job="quorate-archiver",instance="b"}`: "1x9"}},
 	{"ArchiverFailing", `quorate_archiver_errors_total`, "0+1x20", "0 1x20", "1m", "10m", "11m", nil},
 	{"ArchivedClaimsLost", `quorate_archiver_errors_total{task="lost_evidence"}`, "0 9", "9 9", "1m", "0m", "1m", nil},
 	{"ClockOffset", `quorate_clock_offset_seconds`, "-31x9", "30x9", "15s", "15s", "30s", nil},
@@ -71,16 +75,38 @@ var alertCases = []alertCase{
 	{"QueueGrowing", `quorate_queue_depth`, "0+5x50", "0+4x50", "1h", "40h", "49h", nil},
 }
 
-// buildUnitTest expects the alert to fire at firingTime if isFaulty is set, and no alert to fire otherwise.
-func (c alertCase) buildUnitTest(isFaulty bool) map[string]any {
-	values, expected := c.healthy, []any{}
-	if isFaulty {
-		values, expected = c.faulty, []any{map[string]any{"labels": fmt.Sprintf(`{alertname="Quorate%s"}`, c.alert), "value": 1}}
-	}
-	input := []any{map[string]string{"series": c.series, "values": values}}
-	for series, values := range c.otherSeries {
+func listInputSeries(valuesBySeries map[string]string) (input []any) {
+	for series, values := range valuesBySeries {
 		input = append(input, map[string]string{"series": series, "values": values})
 	}
+	return input
+}
+
+func listAlertSamples(alerts ...string) (samples []any) {
+	for _, alert := range alerts {
+		samples = append(samples, map[string]any{"labels": fmt.Sprintf(`{alertname="Quorate%s"}`, alert), "value": 1})
+	}
+	return samples
+}
+
+func runRuleTests(t *testing.T, name, interval string, tests ...any) {
+	rulesPath, err := filepath.Abs("alerts.yml")
+	require.NoError(t, err)
+	document, err := json.Marshal(map[string]any{"rule_files": []string{rulesPath}, "evaluation_interval": interval, "tests": tests})
+	require.NoError(t, err)
+	testPath := filepath.Join(t.TempDir(), "test.yml")
+	require.NoError(t, os.WriteFile(testPath, document, 0o600))
+	output, err := exec.CommandContext(t.Context(), "promtool", "test", "rules", testPath).CombinedOutput()
+	assert.NoError(t, err, "%s: %s", name, output)
+}
+
+// buildUnitTest expects the alert to fire at firingTime if isFaulty is set, and no alert to fire otherwise.
+func (c alertCase) buildUnitTest(isFaulty bool) map[string]any {
+	values, expected := c.healthy, listAlertSamples()
+	if isFaulty {
+		values, expected = c.faulty, listAlertSamples(c.alert)
+	}
+	input := append(listInputSeries(c.otherSeries), listInputSeries(map[string]string{c.series: values})...)
 	const firing = `count by (alertname) (ALERTS{alertstate="firing"})`
 	return map[string]any{"interval": c.interval, "input_series": input, "promql_expr_test": []any{
 		map[string]any{"expr": firing, "eval_time": c.silentTime},
@@ -90,22 +116,42 @@ func (c alertCase) buildUnitTest(isFaulty bool) map[string]any {
 
 func TestEachAlertFiresOnlyOnItsCondition(t *testing.T) {
 	selection.SkipUnlessSelected(t)
-	rulesPath, err := filepath.Abs("alerts.yml")
-	require.NoError(t, err)
-	testPath, testedAlerts := filepath.Join(t.TempDir(), "test.yml"), map[string]bool{}
+	testedAlerts := map[string]bool{}
 	for _, current := range alertCases {
-		document, err := json.Marshal(map[string]any{
-			"rule_files": []string{rulesPath}, "evaluation_interval": current.interval, "tests": []any{current.buildUnitTest(true), current.buildUnitTest(false)},
-		})
-		require.NoError(t, err)
-		require.NoError(t, os.WriteFile(testPath, document, 0o600))
-		output, err := exec.CommandContext(t.Context(), "promtool", "test", "rules", testPath).CombinedOutput()
-		require.NoError(t, err, "%s: %s", current.alert, output)
+		runRuleTests(t, current.alert, current.interval, current.buildUnitTest(true), current.buildUnitTest(false))
 		testedAlerts[current.alert] = true
 	}
-	rules, err := os.ReadFile(rulesPath)
+	rules, err := os.ReadFile("alerts.yml")
 	require.NoError(t, err)
 	require.Len(t, regexp.MustCompile(`alert: Quorate`).FindAll(rules, -1), len(testedAlerts))
+}
+
+// Each outage also moves series that other alerts read.
+func TestAnOutageFiresOnlyItsOwnAlerts(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	for name, outage := range map[string]struct {
+		series map[string]string
+		alerts []string
+	}{
+		"provider": {map[string]string{`quorate_model_available`: "0x20", `quorate_ready`: "1x20", `quorate_headroom`: "0x20"}, []string{"ModelUnavailable"}},
+		"halt": {map[string]string{
+			`quorate_halted`: "1x20", `quorate_ready`: "0x20", `quorate_headroom`: "0x20", `quorate_certified_log_size`: "9x20", `quorate_archived_log_size{archive="a"}`: "0x20",
+		}, []string{"NodeHalted", "NodeNotReady"}},
+		"quorum": {map[string]string{
+			`quorate_committee_up`: "0x20", `quorate_committee_log_size`: "9x20", `quorate_committee_archived_size`: "5x20", `quorate_ready`: "0x20", `quorate_vote_delay_seconds`: "60x20",
+		}, []string{"NoQuorum", "NodeNotReady"}},
+		"one node's link to the bucket": {map[string]string{
+			`quorate_bucket_readable{archive="a"}`: "0x20", `quorate_archived_log_size{archive="a"}`: "5x20", `quorate_certified_log_size`: "9x20", `quorate_ready`: "1x20",
+			`quorate_committee_log_size`: "9x20", `quorate_committee_archived_size`: "9x20",
+		}, []string{"BucketUnreadable"}},
+		"exclusion": {map[string]string{
+			`quorate_replica_responsive{replica="3"}`: "0x20", `quorate_replica_standing{replica="3",standing="excluded"}`: "1x20",
+		}, []string{"ReplicaExcluded"}},
+	} {
+		runRuleTests(t, name, "1m", map[string]any{"interval": "1m", "input_series": listInputSeries(outage.series), "promql_expr_test": []any{map[string]any{
+			"expr": `group by (alertname) (max_over_time(ALERTS{alertstate="firing"}[20m]))`, "eval_time": "20m", "exp_samples": listAlertSamples(outage.alerts...),
+		}}})
+	}
 }
 
 func TestAlertOnWaitingPaymentsNamesTheReplicaAndTheCommand(t *testing.T) {

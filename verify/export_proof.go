@@ -12,6 +12,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/merklelog"
 	"github.com/lorvane/quorate/record"
@@ -57,7 +58,7 @@ func (v *Verifier) verifyExport(decoder *jsontext.Decoder, firstLine jsontext.Va
 	return strings.Join(proof.summaries, "\n"), nil
 }
 
-// exportProof checks the lines of an export in order, in constant space.
+// exportProof checks the lines of an export in order, in bounded space.
 type exportProof struct {
 	*Verifier
 	// unprovenOrigin names a committee without a certificate, whose log may or may not be empty.
@@ -70,6 +71,9 @@ type exportProof struct {
 	section   *exportSection
 }
 
+// maxDroppedHistoryCount bounds exportSection.droppedCounts. The erasures of further histories count as uncertified.
+const maxDroppedHistoryCount = 1 << 18
+
 // exportSection is the state of the check of one committee's records.
 type exportSection struct {
 	origin     string
@@ -78,8 +82,10 @@ type exportSection struct {
 	prefix   merklelog.Prefix
 	lastTime time.Time
 	// earlierRoot is this log's root at the size of the earlier checkpoint, once that is known.
-	earlierRoot                                            *[32]byte
-	auditCount, finalizationCount, droppedCount, lostCount int
+	earlierRoot                                                         *[32]byte
+	auditCount, finalizationCount, droppedCount, lostCount, erasedCount int
+	// droppedCounts holds the part of droppedCount that a later erasure may explain, by original claim ID.
+	droppedCounts map[string]int
 }
 
 func (p *exportProof) addLine(line *decodedLine) error {
@@ -117,7 +123,7 @@ func (p *exportProof) startSection(start *ExportStart) error {
 	if !slices.Equal(start.Families, NewExportStart(p.config, start.Committee).Families) {
 		return errors.New("start.families differs from the families in cluster.json")
 	}
-	p.section = &exportSection{origin: p.config.GetOrigin(start.Committee), prefix: merklelog.NewEmptyPrefix()}
+	p.section = &exportSection{origin: p.config.GetOrigin(start.Committee), prefix: merklelog.NewEmptyPrefix(), droppedCounts: map[string]int{}}
 	p.observePrefix(p.section.prefix)
 	if start.Previous == nil {
 		return nil
@@ -172,6 +178,9 @@ func (p *exportProof) addRecord(line *decodedLine) error {
 	} else if p.header.Claims && entry.Resolution.HasNoteDigest() && line.Note == nil && !line.Dropped {
 		return fmt.Errorf("the note of record %d is missing", *line.Index)
 	}
+	if admin := entry.Admin; admin != nil && admin.Applied && admin.Command.Action == record.ActionEraseHistory {
+		section.addErasure(admin.Command.ClaimID)
+	}
 	switch {
 	case line.Audit != nil:
 		section.auditCount++
@@ -196,11 +205,26 @@ func (p *exportProof) addRecord(line *decodedLine) error {
 	case line.Lost:
 		section.lostCount++
 	case line.Dropped:
-		section.droppedCount++
+		section.addDroppedClaim(entry)
 	case p.header.Claims && entry.HasOwnClaim():
 		return fmt.Errorf("the claim of record %d is missing", *line.Index)
 	}
 	return nil
+}
+
+func (s *exportSection) addDroppedClaim(entry record.Entry) {
+	s.droppedCount++
+	claimID, _, _ := entry.GetHistoryPosition()
+	if originalID := claim.GetOriginalID(claimID); s.droppedCounts[originalID] > 0 || len(s.droppedCounts) < maxDroppedHistoryCount {
+		s.droppedCounts[originalID]++
+	}
+}
+
+// addErasure takes an erasure, which follows every record of its history.
+func (s *exportSection) addErasure(originalID string) {
+	s.erasedCount += s.droppedCounts[originalID]
+	s.droppedCount -= s.droppedCounts[originalID]
+	delete(s.droppedCounts, originalID)
 }
 
 func (p *exportProof) endSection(end *ExportEnd) error {
@@ -292,8 +316,11 @@ func (p *exportProof) describeSection(end *ExportEnd) string {
 	if section.lostCount > 0 {
 		summary += fmt.Sprintf("; %d claims are absent, and that they were lost is not certified", section.lostCount)
 	}
+	if section.erasedCount > 0 {
+		summary += fmt.Sprintf("; %d claims are absent after a certified erasure", section.erasedCount)
+	}
 	if section.droppedCount > 0 {
-		summary += fmt.Sprintf("; %d claims are absent, and that retention dropped them is not certified", section.droppedCount)
+		summary += fmt.Sprintf("; %d claims are absent, and that retention or a later erasure dropped them is not certified", section.droppedCount)
 	}
 	if p.config.Simulated {
 		summary += "; decided by SIMULATED models"

@@ -84,11 +84,22 @@ func TestExportProvesItsPeriodBeforeAndAfterRetention(t *testing.T) {
 	adminClient, err := client.New(admin.Cluster, admin.Key, client.Options{})
 	require.NoError(t, err)
 	defer adminClient.Close()
+	require.Eventually(t, func() bool {
+		event, err := adminClient.Administer(t.Context(), 0, record.AdminCommand{Action: record.ActionEraseHistory, ClaimID: results[3].Decision.ClaimID})
+		return err == nil && event.Record.Admin.Applied
+	}, time.Minute, 100*time.Millisecond)
+	_, err = executeCommandLine(t, "", "get", results[3].Decision.ClaimID, "--history")
+	require.NoError(t, err)
+	description, err = verifyExport(runExport("--claims"))
+	require.NoError(t, err)
+	require.Contains(t, description, "; 1 claims are absent after a certified erasure")
+	require.NotContains(t, description, "retention")
+
 	_, err = adminClient.Administer(t.Context(), 0, record.AdminCommand{Action: record.ActionSetRetention, Horizon: results[1].Decision.Time})
 	require.NoError(t, err)
 	// A node that has not executed the command yet can still serve the audit.
-	require.Eventually(t, func() bool { full = runExport("--claims"); return strings.Contains(full, `"dropped":true`) }, time.Minute, 10*time.Millisecond)
+	require.Eventually(t, func() bool { full = runExport("--claims"); return strings.Count(full, `"dropped":true`) > 1 }, time.Minute, 10*time.Millisecond)
 	description, err = verifyExport(full)
 	require.NoError(t, err)
-	require.Contains(t, description, "claims are absent")
+	require.Contains(t, description, "claims are absent, and that retention")
 }

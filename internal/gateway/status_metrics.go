@@ -22,6 +22,7 @@ var (
 	committeeUpGauge       = describeCommitteeGauge("quorate_committee_up", "1 if a quorum reports its status and completes rounds. The other committee metrics need only the status.")
 	epochGauge             = describeCommitteeGauge("quorate_committee_epoch", "Number of changes of the replicas, their keys and the admin keys.")
 	logSizeGauge           = describeCommitteeGauge("quorate_committee_log_size", "Records in the log.")
+	archivedSizeGauge      = describeCommitteeGauge("quorate_committee_archived_size", "Records that a quorum has found in a bucket, after which payments wait. Absent without an archive.")
 	undecidedGauge         = describeCommitteeGauge("quorate_committee_undecided_claims", "Admitted attempts without a decision.")
 	simulatedGauge         = describeCommitteeGauge("quorate_committee_simulated", "1 if the decisions come from simulated models.")
 	supportMarginGauge     = describeCommitteeGauge("quorate_committee_cautious", "1 while a rival answer of two families prevents a commit, as it always does from rules version 5.")
@@ -86,6 +87,9 @@ func (c *statusCollector) readStatuses(ctx context.Context) []*record.Status {
 func exportStatus(status *record.Status, setGauge func(description *prometheus.Desc, value float64, labels ...string)) {
 	setGauge(epochGauge, float64(status.Epoch))
 	setGauge(logSizeGauge, float64(status.LogSize))
+	if status.ArchivedLogSize != nil {
+		setGauge(archivedSizeGauge, float64(*status.ArchivedLogSize))
+	}
 	setGauge(undecidedGauge, float64(status.UndecidedCount))
 	setGauge(simulatedGauge, convertBool(status.Simulated))
 	setGauge(supportMarginGauge, convertBool(status.Cautious))

@@ -60,6 +60,13 @@ func TestQueueNamesTheObstacleAndTheFailedRule(t *testing.T) {
 	require.Regexp(t, `11 approve.*; only 7 replicas agreed on the payout.*; failed rule cap\n`, output.String())
 }
 
+// A finalization does not record whether the amounts differ, or are equal and miss a tier.
+func TestQueueClaimsNoDisagreementAfterAFinalization(t *testing.T) {
+	item := client.QueueItem{Cause: string(claim.VerdictCommit), SuggestedCents: new(int64(1_500_000))}
+	item.Record.Finalization = &record.Finalization{Verdict: claim.Approve}
+	require.Equal(t, "no amount has the supporters that the threshold and its payout tier require; suggested payout $15,000.00", describeQueueItem(&item))
+}
+
 func TestStatusNamesEachImpairedNode(t *testing.T) {
 	var output strings.Builder
 	require.NoError(t, WriteStatus(&output, &api.StatusResponse{

@@ -72,7 +72,7 @@ func describeQueuedFinalization(item *client.QueueItem, finalized *record.Finali
 	if finalized.NewestClaimID != "" || finalized.GetOwnQueueCause() != item.Cause {
 		return "several claims of the history are involved; see quorate get --history"
 	}
-	details := []string{"the ballots agree on no amount"}
+	details := []string{"no amount has the supporters that the threshold and its payout tier require"}
 	if cents, isSet := finalized.ApplyTo(claim.Decision{}).GetProposedCents(); isSet {
 		details[0] = describeHeldTotal(cents)
 	} else if item.SuggestedCents != nil {
