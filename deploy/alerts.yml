@@ -106,13 +106,11 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} is down or has not finished recovering."}
-      - alert: QuorateReplicaUnresponsive
-        expr: >-
-          max by (committee, replica) (quorate_replica_responsive) == 0
-          unless on (committee, replica) quorate_replica_standing{standing="excluded"} == 1
+      - alert: QuorateReplicaUnreachable
+        expr: max by (committee, replica) (quorate_replica_reachable) == 0
         for: 5m
         labels: {severity: ticket}
-        annotations: {summary: "The other nodes do not hear from replica {{ $labels.replica }} in time."}
+        annotations: {summary: "Replica {{ $labels.replica }} of committee {{ $labels.committee }} serves no gateway."}
       - alert: QuorateRationalesLost
         expr: delta(quorate_lost_segments[1h]) > 0 or (quorate_lost_segments > 0 unless quorate_lost_segments offset 1h)
         labels: {severity: page}

@@ -49,7 +49,7 @@ var alertCases = []alertCase{
 	{"NodeHalted", `quorate_halted`, "1x9", "1 0x9", "30s", "30s", "1m", nil},
 	{"NodeNotReady", `quorate_ready`, "0x9", "0x3 1x9", "1m", "4m", "5m", nil},
 	{"NodeNotReady", `up{job="quorate-node"}`, "0x9", "0x3 1x9", "1m", "4m", "5m", map[string]string{`up{job="quorate-gateway"}`: "1x9"}},
-	{"ReplicaUnresponsive", `quorate_replica_responsive{replica="3"}`, "0x9", "0x3 1x9", "1m", "4m", "5m", nil},
+	{"ReplicaUnreachable", `quorate_replica_reachable{replica="3"}`, "0x9", "0x3 1x9", "1m", "4m", "5m", nil},
 	{"RationalesLost", `quorate_lost_segments`, "0 1", "0 0", "1m", "0m", "1m", nil},
 	{"RationalesLost", `quorate_lost_segments`, "5x99 6", "5x100", "1m", "99m", "100m", nil},
 	{"RationalesAtRisk", `quorate_at_risk_segments`, "1x9", "1 0x9", "1m", "1m", "2m", nil},
@@ -144,9 +144,6 @@ func TestAnOutageFiresOnlyItsOwnAlerts(t *testing.T) {
 			`quorate_bucket_readable{archive="a"}`: "0x20", `quorate_archived_log_size{archive="a"}`: "5x20", `quorate_certified_log_size`: "9x20", `quorate_ready`: "1x20",
 			`quorate_committee_log_size`: "9x20", `quorate_committee_archived_size`: "9x20",
 		}, []string{"BucketUnreadable"}},
-		"exclusion": {map[string]string{
-			`quorate_replica_responsive{replica="3"}`: "0x20", `quorate_replica_standing{replica="3",standing="excluded"}`: "1x20",
-		}, []string{"ReplicaExcluded"}},
 	} {
 		runRuleTests(t, name, "1m", map[string]any{"interval": "1m", "input_series": listInputSeries(outage.series), "promql_expr_test": []any{map[string]any{
 			"expr": `group by (alertname) (max_over_time(ALERTS{alertstate="firing"}[20m]))`, "eval_time": "20m", "exp_samples": listAlertSamples(outage.alerts...),

@@ -35,6 +35,7 @@ var (
 	statusReasonGauge      = describeCommitteeGauge("quorate_replica_standing_reason_info", "1 for the cause of a replica status other than active.", "replica", "family", "reason")
 	divergenceGauge        = describeCommitteeGauge("quorate_replica_divergence", "Recent fraction of divergent votes.", "replica", "family")
 	replicaResponsiveGauge = describeCommitteeGauge("quorate_replica_responsive", "0 if the replica is excluded, or its recent blocks or votes are missing.", "replica", "family")
+	replicaReachableGauge  = describeCommitteeGauge("quorate_replica_reachable", "1 if the voter currently serves this gateway.", "replica", "family")
 	replicaVotingGauge     = describeCommitteeGauge("quorate_replica_voting", "0 if the replica is unresponsive, stalled or behind, or its model is unavailable.", "replica", "family")
 	waitingClaimsGauge     = describeCommitteeGauge("quorate_waiting_claims", "Commits that await ballots.")
 	waitingCentsGauge      = describeCommitteeGauge("quorate_waiting_cents", "Sum by which the commits that await ballots would raise the totals owed.")
@@ -66,6 +67,9 @@ func (c *statusCollector) Collect(output chan<- prometheus.Metric) {
 		setGauge(committeeUpGauge, convertBool(status != nil && c.client.IsDeciding(committee)))
 		if status != nil {
 			exportStatus(status, setGauge)
+			for _, replica := range status.ListVoters() {
+				setGauge(replicaReachableGauge, convertBool(slices.Contains(reachable[committee], replica.Index)), strconv.Itoa(replica.Index), replica.Family)
+			}
 		}
 	}
 }
