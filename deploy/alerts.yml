@@ -167,7 +167,7 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "Archiver {{ $labels.instance }} is down. Payments wait unless another one runs."}
       - alert: QuorateArchiverFailing
-        expr: increase(quorate_archiver_errors_total[5m]) > 0
+        expr: increase(quorate_archiver_errors_total[5m]) > 0 unless on (committee) max by (committee) (quorate_committee_up) == 0
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "The task {{ $labels.task }} keeps failing on {{ $labels.archive }}."}

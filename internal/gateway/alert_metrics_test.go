@@ -39,6 +39,7 @@ func TestMetricsShowAPartitionAndNoFailureOfACanceledRequest(t *testing.T) {
 		return bytes.Contains(body, []byte(text))
 	}
 	waitUntil(t, func() bool { return hasMetric(`quorate_committee_up{committee="0"} 1`) })
+	waitUntil(t, func() bool { return hasMetric(`quorate_replica_reachable{committee="0",family="`) })
 	isPartitioned.Store(true)
 	waitUntil(t, func() bool {
 		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
