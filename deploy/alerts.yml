@@ -157,7 +157,9 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} cannot read {{ $labels.archive }}."}
       - alert: QuorateArchivedClaimsBehind
-        expr: quorate_archiver_records{state="recent"} < ignoring (state) quorate_archiver_records{state="checkpoint"} offset 3m
+        expr: >-
+          quorate_archiver_records{state="recent"} < ignoring (state) quorate_archiver_records{state="checkpoint"} offset 3m
+          unless on (committee) max by (committee) (quorate_committee_up) == 0
         for: 1m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.archive }} lacks the claims and rationales of records that are three minutes old."}

@@ -139,7 +139,7 @@ func TestAnOutageFiresOnlyItsOwnAlerts(t *testing.T) {
 		}, []string{"NodeHalted", "NodeNotReady"}},
 		"quorum": {map[string]string{
 			`quorate_committee_up`: "0x20", `quorate_committee_log_size`: "9x20", `quorate_committee_archived_size`: "5x20", `quorate_ready`: "0x20", `quorate_vote_delay_seconds`: "60x20",
-			`quorate_archiver_errors_total`: "0+9x20",
+			`quorate_archiver_errors_total`: "0+9x20", `quorate_archiver_records{state="recent"}`: "5x20", `quorate_archiver_records{state="checkpoint"}`: "9x20",
 		}, []string{"NoQuorum", "NodeNotReady"}},
 		"one node's link to the bucket": {map[string]string{
 			`quorate_bucket_readable{archive="a"}`: "0x20", `quorate_archived_log_size{archive="a"}`: "5x20", `quorate_certified_log_size`: "9x20", `quorate_ready`: "1x20",
