@@ -13,6 +13,7 @@ import (
 	"github.com/lorvane/quorate/internal/core/voting"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+	"github.com/lorvane/quorate/internal/protocol/epochchain"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
 )
@@ -26,6 +27,7 @@ type executor struct {
 	mutex     sync.Mutex
 	orderer   *orderer
 	ledger    *ledger.Ledger
+	chain     *epochchain.Chain
 	proposer  *proposer
 	certifier *certifier
 	// connectedPeers holds the peers that have ever been connected.
@@ -38,8 +40,12 @@ func openExecutor(config replica.Config, store kv.Store, o *orderer) (*executor,
 	if err != nil {
 		return nil, err
 	}
+	chain, err := epochchain.New(config.Cluster, config.Committee)
+	if err != nil {
+		return nil, err
+	}
 	return &executor{
-		orderer: o, ledger: state, proposer: newProposer(config, o, state),
+		orderer: o, ledger: state, chain: chain, proposer: newProposer(config, o, state),
 		certifier: newCertifier(o.membership, o.self, config.Key), connectedPeers: map[int]bool{},
 	}, nil
 }
@@ -174,7 +180,7 @@ func (e *executor) GetStatus() record.Status           { return e.ledger.GetStat
 func (e *executor) GetLedger() *ledger.Ledger          { return e.ledger }
 func (e *executor) GetMembership() *cluster.Membership { return e.orderer.membership }
 func (e *executor) GetCertified() checkpoint.Certified { return e.certifier.latest }
-func (e *executor) GetEpochCertificates() [][]byte     { return nil }
+func (e *executor) GetChain() *epochchain.Chain        { return e.chain }
 func (e *executor) GetRound() uint64                   { return e.orderer.sequence.Load() }
 
 // ListVerifiedRanges returns none, because this protocol does not evict.

@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 
 	"github.com/lorvane/quorate/cluster"
@@ -14,6 +16,8 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/epochchain"
 	"github.com/lorvane/quorate/verify"
 )
+
+const maxConcurrentEpochReads = 32
 
 // ErrCorrupt means that an object exists but fails verification.
 var ErrCorrupt = errors.New("the object is corrupt")
@@ -88,7 +92,8 @@ func OpenLog(ctx context.Context, objects bucket.Reader, config *cluster.Config,
 	case manifest.IsRehearsal && !config.IsRehearsal:
 		return nil, fmt.Errorf("%s: %w, which is a rehearsal", key, ErrOtherInstance)
 	}
-	if chain, err = chain.AcceptLoss(manifest.LossAcceptance, 0); err != nil || chain.GetGeneration() != generation {
+	// ReadView reads the epochs that the acceptance omits, and only then can verify its signatures.
+	if chain, err = chain.RestoreAcceptance(manifest.LossAcceptance, 0); err != nil || chain.GetGeneration() != generation {
 		return nil, newCorruptError(key, errors.Join(fmt.Errorf("loss_acceptance does not start generation %d", generation), err))
 	}
 	log := &Log{Committee: committee, Generation: generation, Manifest: manifest, objects: objects}
@@ -125,16 +130,9 @@ func (l *Log) ReadView(ctx context.Context) (*View, error) {
 	if err != nil {
 		return nil, newCorruptError(key, err)
 	}
-	chain := l.chain.Load()
-	for epoch := chain.GetMembership().Epoch; epoch < asserted.Epoch; epoch++ {
-		encoded, _, err := l.objects.Get(ctx, l.GetEpochKey(epoch+1), MaxMetadataBytes)
-		if err != nil {
-			return nil, err
-		}
-		if chain, err = chain.Extend(epoch, [][]byte{encoded}); err != nil {
-			return nil, newCorruptError(l.GetEpochKey(epoch+1), err)
-		}
-		l.chain.Store(chain)
+	chain, err := l.readEpochs(ctx, asserted.Epoch)
+	if err != nil {
+		return nil, err
 	}
 	certified, err := chain.VerifyNote(note)
 	if err != nil {
@@ -143,4 +141,37 @@ func (l *Log) ReadView(ctx context.Context) (*View, error) {
 	view := &View{Log: l, Checkpoint: certified, Version: version, note: string(note), epochs: chain.Certificates[:certified.Epoch:certified.Epoch]}
 	l.lastView.Store(new(*view))
 	return view, nil
+}
+
+// readEpochs extends the cached chain up to lastEpoch, and keeps its progress after an error.
+func (l *Log) readEpochs(ctx context.Context, lastEpoch uint32) (chain *epochchain.Chain, err error) {
+	chain = l.chain.Load()
+	for knownEpoch := chain.GetEpoch(); knownEpoch < lastEpoch; knownEpoch = chain.GetEpoch() {
+		count := min(lastEpoch-knownEpoch, maxConcurrentEpochReads)
+		certificates, readErrors := make([][]byte, count), make([]error, count)
+		var reads sync.WaitGroup
+		for offset := range count {
+			reads.Go(func() {
+				certificates[offset], _, readErrors[offset] = l.objects.Get(ctx, l.GetEpochKey(knownEpoch+offset+1), MaxMetadataBytes)
+			})
+		}
+		reads.Wait()
+		if failed := slices.IndexFunc(readErrors, func(err error) bool { return err != nil }); failed >= 0 {
+			certificates = certificates[:failed]
+		}
+		chain, err = chain.Extend(knownEpoch, certificates)
+		l.chain.Store(chain)
+		if err != nil {
+			return nil, newCorruptError(l.GetEpochKey(chain.GetEpoch()+1), err)
+		}
+		// An acceptance may have supplied an epoch whose read has failed.
+		switch nextOffset := chain.GetEpoch() - knownEpoch; {
+		case nextOffset >= count:
+		case readErrors[nextOffset] != nil:
+			return nil, readErrors[nextOffset]
+		case nextOffset == 0:
+			return nil, newCorruptError(l.GetEpochKey(knownEpoch+1), errors.New("an accepted loss has voided the epoch"))
+		}
+	}
+	return chain, nil
 }

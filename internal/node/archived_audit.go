@@ -33,7 +33,7 @@ const (
 )
 
 func (v *view) getCertifiedLog() eviction.CertifiedLog {
-	return eviction.CertifiedLog{Ledger: v.ledger, Note: v.certifiedNote, EpochCertificates: v.epochCertificates}
+	return eviction.CertifiedLog{Ledger: v.ledger, Note: v.certifiedNote, Epochs: v.chain.Certificates}
 }
 
 func (n *node) newEvictionVerifier(openBucket bucket.Opener) (*eviction.Verifier, error) {

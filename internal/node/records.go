@@ -127,7 +127,7 @@ func (s *clientService) readCertified(
 			return errNotReady
 		}
 		response.Checkpoint = current.certifiedNote
-		response.EpochCertificates = current.epochCertificates[min(int(knownEpoch), len(current.epochCertificates)):]
+		response.EpochCertificates = current.chain.ListNextCertificates(knownEpoch)
 		response.Ranges, err = read(current.ledger, current.certifiedSize)
 		return err
 	})

@@ -10,6 +10,7 @@ import (
 	"github.com/lorvane/quorate/internal/core/replica"
 	"github.com/lorvane/quorate/internal/core/voting"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+	"github.com/lorvane/quorate/internal/protocol/epochchain"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
 )
@@ -39,7 +40,7 @@ type Replica interface {
 	GetLedger() *ledger.Ledger
 	GetMembership() *cluster.Membership
 	GetCertified() checkpoint.Certified
-	GetEpochCertificates() [][]byte
+	GetChain() *epochchain.Chain
 	GetLossAcceptance() []byte
 	GetRound() uint64
 	GetExecutionLag() time.Duration

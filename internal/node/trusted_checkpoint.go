@@ -96,7 +96,7 @@ func (w *trustedCheckpointStore) observeView(previous, current *view) {
 	next := *last
 	// A store that has a conflict may hold void epochs.
 	if _, hasConflict := errors.AsType[*replica.Conflict](current.logProblem); !hasConflict {
-		next.epochCertificates = current.epochCertificates
+		next.epochCertificates = current.chain.EncodedCertificates
 	}
 	isNewGeneration := !bytes.Equal(current.lossAcceptance, last.LossAcceptance)
 	if isNewGeneration {

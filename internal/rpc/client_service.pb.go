@@ -26,7 +26,7 @@ var File_quorate_v1_client_service_proto protoreflect.FileDescriptor
 const file_quorate_v1_client_service_proto_rawDesc = "" +
 	"\n" +
 	"\x1fquorate/v1/client_service.proto\x12\n" +
-	"quorate.v1\x1a\x17quorate/v1/client.proto\x1a\x1fquorate/v1/compact_audits.proto\x1a\x19quorate/v1/evidence.proto\x1a\x18quorate/v1/history.proto\x1a\x15quorate/v1/item.proto\x1a\x16quorate/v1/lease.proto\x1a\x1bquorate/v1/revocation.proto\x1a#quorate/v1/shard_verification.proto2\x88\f\n" +
+	"quorate.v1\x1a\x17quorate/v1/client.proto\x1a\x1fquorate/v1/compact_audits.proto\x1a\x19quorate/v1/evidence.proto\x1a\x18quorate/v1/history.proto\x1a\x15quorate/v1/item.proto\x1a\x16quorate/v1/lease.proto\x1a\x1bquorate/v1/revocation.proto\x1a#quorate/v1/shard_verification.proto2\xc8\f\n" +
 	"\rClientService\x126\n" +
 	"\x06Submit\x12\x10.quorate.v1.Item\x1a\x1a.quorate.v1.SubmitResponse\x12=\n" +
 	"\x05Watch\x12\x18.quorate.v1.WatchRequest\x1a\x18.quorate.v1.Notification0\x01\x12?\n" +
@@ -40,7 +40,9 @@ const file_quorate_v1_client_service_proto_rawDesc = "" +
 	"\aReadLog\x12\x1a.quorate.v1.ReadLogRequest\x1a\x1c.quorate.v1.CertifiedRecords\x12F\n" +
 	"\n" +
 	"GetRecords\x12\x1a.quorate.v1.RecordsRequest\x1a\x1c.quorate.v1.CertifiedRecords\x12F\n" +
-	"\x0fExchangeHistory\x12\x19.quorate.v1.HistoryReport\x1a\x18.quorate.v1.HistoryState\x12B\n" +
+	"\x0fExchangeHistory\x12\x19.quorate.v1.HistoryReport\x1a\x18.quorate.v1.HistoryState\x12>\n" +
+	"\n" +
+	"ListEpochs\x12\x19.quorate.v1.EpochsRequest\x1a\x15.quorate.v1.EpochPage\x12B\n" +
 	"\tGetStatus\x12\x19.quorate.v1.StatusRequest\x1a\x1a.quorate.v1.StatusResponse\x12B\n" +
 	"\tGetPolicy\x12\x19.quorate.v1.PolicyRequest\x1a\x1a.quorate.v1.PolicyResponse\x12?\n" +
 	"\bGetAudit\x12\x18.quorate.v1.AuditRequest\x1a\x19.quorate.v1.AuditResponse\x12D\n" +
@@ -64,35 +66,37 @@ var file_quorate_v1_client_service_proto_goTypes = []any{
 	(*wire.ReadLogRequest)(nil),           // 9: quorate.v1.ReadLogRequest
 	(*wire.RecordsRequest)(nil),           // 10: quorate.v1.RecordsRequest
 	(*wire.HistoryReport)(nil),            // 11: quorate.v1.HistoryReport
-	(*wire.StatusRequest)(nil),            // 12: quorate.v1.StatusRequest
-	(*wire.PolicyRequest)(nil),            // 13: quorate.v1.PolicyRequest
-	(*wire.AuditRequest)(nil),             // 14: quorate.v1.AuditRequest
-	(*wire.SnapshotRequest)(nil),          // 15: quorate.v1.SnapshotRequest
-	(*wire.CompactAuditsRequest)(nil),     // 16: quorate.v1.CompactAuditsRequest
-	(*wire.RationaleRequest)(nil),         // 17: quorate.v1.RationaleRequest
-	(*wire.EvidenceRequest)(nil),          // 18: quorate.v1.EvidenceRequest
-	(*wire.SegmentsRequest)(nil),          // 19: quorate.v1.SegmentsRequest
-	(*wire.ShardVerificationRequest)(nil), // 20: quorate.v1.ShardVerificationRequest
-	(*wire.SubmitResponse)(nil),           // 21: quorate.v1.SubmitResponse
-	(*wire.Notification)(nil),             // 22: quorate.v1.Notification
-	(*wire.LookupResponse)(nil),           // 23: quorate.v1.LookupResponse
-	(*wire.HistoryResponse)(nil),          // 24: quorate.v1.HistoryResponse
-	(*wire.QueueResponse)(nil),            // 25: quorate.v1.QueueResponse
-	(*wire.MissingReplicasResponse)(nil),  // 26: quorate.v1.MissingReplicasResponse
-	(*wire.LeaseResponse)(nil),            // 27: quorate.v1.LeaseResponse
-	(*wire.RevocationsResponse)(nil),      // 28: quorate.v1.RevocationsResponse
-	(*wire.ArchiveWatermark)(nil),         // 29: quorate.v1.ArchiveWatermark
-	(*wire.CertifiedRecords)(nil),         // 30: quorate.v1.CertifiedRecords
-	(*wire.HistoryState)(nil),             // 31: quorate.v1.HistoryState
-	(*wire.StatusResponse)(nil),           // 32: quorate.v1.StatusResponse
-	(*wire.PolicyResponse)(nil),           // 33: quorate.v1.PolicyResponse
-	(*wire.AuditResponse)(nil),            // 34: quorate.v1.AuditResponse
-	(*wire.SnapshotPart)(nil),             // 35: quorate.v1.SnapshotPart
-	(*wire.CompactAudits)(nil),            // 36: quorate.v1.CompactAudits
-	(*wire.RationaleResponse)(nil),        // 37: quorate.v1.RationaleResponse
-	(*wire.EvidenceList)(nil),             // 38: quorate.v1.EvidenceList
-	(*wire.SegmentBatch)(nil),             // 39: quorate.v1.SegmentBatch
-	(*wire.ShardVerification)(nil),        // 40: quorate.v1.ShardVerification
+	(*wire.EpochsRequest)(nil),            // 12: quorate.v1.EpochsRequest
+	(*wire.StatusRequest)(nil),            // 13: quorate.v1.StatusRequest
+	(*wire.PolicyRequest)(nil),            // 14: quorate.v1.PolicyRequest
+	(*wire.AuditRequest)(nil),             // 15: quorate.v1.AuditRequest
+	(*wire.SnapshotRequest)(nil),          // 16: quorate.v1.SnapshotRequest
+	(*wire.CompactAuditsRequest)(nil),     // 17: quorate.v1.CompactAuditsRequest
+	(*wire.RationaleRequest)(nil),         // 18: quorate.v1.RationaleRequest
+	(*wire.EvidenceRequest)(nil),          // 19: quorate.v1.EvidenceRequest
+	(*wire.SegmentsRequest)(nil),          // 20: quorate.v1.SegmentsRequest
+	(*wire.ShardVerificationRequest)(nil), // 21: quorate.v1.ShardVerificationRequest
+	(*wire.SubmitResponse)(nil),           // 22: quorate.v1.SubmitResponse
+	(*wire.Notification)(nil),             // 23: quorate.v1.Notification
+	(*wire.LookupResponse)(nil),           // 24: quorate.v1.LookupResponse
+	(*wire.HistoryResponse)(nil),          // 25: quorate.v1.HistoryResponse
+	(*wire.QueueResponse)(nil),            // 26: quorate.v1.QueueResponse
+	(*wire.MissingReplicasResponse)(nil),  // 27: quorate.v1.MissingReplicasResponse
+	(*wire.LeaseResponse)(nil),            // 28: quorate.v1.LeaseResponse
+	(*wire.RevocationsResponse)(nil),      // 29: quorate.v1.RevocationsResponse
+	(*wire.ArchiveWatermark)(nil),         // 30: quorate.v1.ArchiveWatermark
+	(*wire.CertifiedRecords)(nil),         // 31: quorate.v1.CertifiedRecords
+	(*wire.HistoryState)(nil),             // 32: quorate.v1.HistoryState
+	(*wire.EpochPage)(nil),                // 33: quorate.v1.EpochPage
+	(*wire.StatusResponse)(nil),           // 34: quorate.v1.StatusResponse
+	(*wire.PolicyResponse)(nil),           // 35: quorate.v1.PolicyResponse
+	(*wire.AuditResponse)(nil),            // 36: quorate.v1.AuditResponse
+	(*wire.SnapshotPart)(nil),             // 37: quorate.v1.SnapshotPart
+	(*wire.CompactAudits)(nil),            // 38: quorate.v1.CompactAudits
+	(*wire.RationaleResponse)(nil),        // 39: quorate.v1.RationaleResponse
+	(*wire.EvidenceList)(nil),             // 40: quorate.v1.EvidenceList
+	(*wire.SegmentBatch)(nil),             // 41: quorate.v1.SegmentBatch
+	(*wire.ShardVerification)(nil),        // 42: quorate.v1.ShardVerification
 }
 var file_quorate_v1_client_service_proto_depIdxs = []int32{
 	0,  // 0: quorate.v1.ClientService.Submit:input_type -> quorate.v1.Item
@@ -107,38 +111,40 @@ var file_quorate_v1_client_service_proto_depIdxs = []int32{
 	9,  // 9: quorate.v1.ClientService.ReadLog:input_type -> quorate.v1.ReadLogRequest
 	10, // 10: quorate.v1.ClientService.GetRecords:input_type -> quorate.v1.RecordsRequest
 	11, // 11: quorate.v1.ClientService.ExchangeHistory:input_type -> quorate.v1.HistoryReport
-	12, // 12: quorate.v1.ClientService.GetStatus:input_type -> quorate.v1.StatusRequest
-	13, // 13: quorate.v1.ClientService.GetPolicy:input_type -> quorate.v1.PolicyRequest
-	14, // 14: quorate.v1.ClientService.GetAudit:input_type -> quorate.v1.AuditRequest
-	15, // 15: quorate.v1.ClientService.GetSnapshot:input_type -> quorate.v1.SnapshotRequest
-	16, // 16: quorate.v1.ClientService.GetCompactAudits:input_type -> quorate.v1.CompactAuditsRequest
-	17, // 17: quorate.v1.ClientService.GetRationale:input_type -> quorate.v1.RationaleRequest
-	18, // 18: quorate.v1.ClientService.ListEvidence:input_type -> quorate.v1.EvidenceRequest
-	19, // 19: quorate.v1.ClientService.GetSegments:input_type -> quorate.v1.SegmentsRequest
-	20, // 20: quorate.v1.ClientService.VerifyShards:input_type -> quorate.v1.ShardVerificationRequest
-	21, // 21: quorate.v1.ClientService.Submit:output_type -> quorate.v1.SubmitResponse
-	22, // 22: quorate.v1.ClientService.Watch:output_type -> quorate.v1.Notification
-	23, // 23: quorate.v1.ClientService.Lookup:output_type -> quorate.v1.LookupResponse
-	24, // 24: quorate.v1.ClientService.ListHistory:output_type -> quorate.v1.HistoryResponse
-	25, // 25: quorate.v1.ClientService.ListQueue:output_type -> quorate.v1.QueueResponse
-	26, // 26: quorate.v1.ClientService.ListMissingReplicas:output_type -> quorate.v1.MissingReplicasResponse
-	27, // 27: quorate.v1.ClientService.UpdateLeases:output_type -> quorate.v1.LeaseResponse
-	28, // 28: quorate.v1.ClientService.ListRevocations:output_type -> quorate.v1.RevocationsResponse
-	29, // 29: quorate.v1.ClientService.GetArchiveWatermark:output_type -> quorate.v1.ArchiveWatermark
-	30, // 30: quorate.v1.ClientService.ReadLog:output_type -> quorate.v1.CertifiedRecords
-	30, // 31: quorate.v1.ClientService.GetRecords:output_type -> quorate.v1.CertifiedRecords
-	31, // 32: quorate.v1.ClientService.ExchangeHistory:output_type -> quorate.v1.HistoryState
-	32, // 33: quorate.v1.ClientService.GetStatus:output_type -> quorate.v1.StatusResponse
-	33, // 34: quorate.v1.ClientService.GetPolicy:output_type -> quorate.v1.PolicyResponse
-	34, // 35: quorate.v1.ClientService.GetAudit:output_type -> quorate.v1.AuditResponse
-	35, // 36: quorate.v1.ClientService.GetSnapshot:output_type -> quorate.v1.SnapshotPart
-	36, // 37: quorate.v1.ClientService.GetCompactAudits:output_type -> quorate.v1.CompactAudits
-	37, // 38: quorate.v1.ClientService.GetRationale:output_type -> quorate.v1.RationaleResponse
-	38, // 39: quorate.v1.ClientService.ListEvidence:output_type -> quorate.v1.EvidenceList
-	39, // 40: quorate.v1.ClientService.GetSegments:output_type -> quorate.v1.SegmentBatch
-	40, // 41: quorate.v1.ClientService.VerifyShards:output_type -> quorate.v1.ShardVerification
-	21, // [21:42] is the sub-list for method output_type
-	0,  // [0:21] is the sub-list for method input_type
+	12, // 12: quorate.v1.ClientService.ListEpochs:input_type -> quorate.v1.EpochsRequest
+	13, // 13: quorate.v1.ClientService.GetStatus:input_type -> quorate.v1.StatusRequest
+	14, // 14: quorate.v1.ClientService.GetPolicy:input_type -> quorate.v1.PolicyRequest
+	15, // 15: quorate.v1.ClientService.GetAudit:input_type -> quorate.v1.AuditRequest
+	16, // 16: quorate.v1.ClientService.GetSnapshot:input_type -> quorate.v1.SnapshotRequest
+	17, // 17: quorate.v1.ClientService.GetCompactAudits:input_type -> quorate.v1.CompactAuditsRequest
+	18, // 18: quorate.v1.ClientService.GetRationale:input_type -> quorate.v1.RationaleRequest
+	19, // 19: quorate.v1.ClientService.ListEvidence:input_type -> quorate.v1.EvidenceRequest
+	20, // 20: quorate.v1.ClientService.GetSegments:input_type -> quorate.v1.SegmentsRequest
+	21, // 21: quorate.v1.ClientService.VerifyShards:input_type -> quorate.v1.ShardVerificationRequest
+	22, // 22: quorate.v1.ClientService.Submit:output_type -> quorate.v1.SubmitResponse
+	23, // 23: quorate.v1.ClientService.Watch:output_type -> quorate.v1.Notification
+	24, // 24: quorate.v1.ClientService.Lookup:output_type -> quorate.v1.LookupResponse
+	25, // 25: quorate.v1.ClientService.ListHistory:output_type -> quorate.v1.HistoryResponse
+	26, // 26: quorate.v1.ClientService.ListQueue:output_type -> quorate.v1.QueueResponse
+	27, // 27: quorate.v1.ClientService.ListMissingReplicas:output_type -> quorate.v1.MissingReplicasResponse
+	28, // 28: quorate.v1.ClientService.UpdateLeases:output_type -> quorate.v1.LeaseResponse
+	29, // 29: quorate.v1.ClientService.ListRevocations:output_type -> quorate.v1.RevocationsResponse
+	30, // 30: quorate.v1.ClientService.GetArchiveWatermark:output_type -> quorate.v1.ArchiveWatermark
+	31, // 31: quorate.v1.ClientService.ReadLog:output_type -> quorate.v1.CertifiedRecords
+	31, // 32: quorate.v1.ClientService.GetRecords:output_type -> quorate.v1.CertifiedRecords
+	32, // 33: quorate.v1.ClientService.ExchangeHistory:output_type -> quorate.v1.HistoryState
+	33, // 34: quorate.v1.ClientService.ListEpochs:output_type -> quorate.v1.EpochPage
+	34, // 35: quorate.v1.ClientService.GetStatus:output_type -> quorate.v1.StatusResponse
+	35, // 36: quorate.v1.ClientService.GetPolicy:output_type -> quorate.v1.PolicyResponse
+	36, // 37: quorate.v1.ClientService.GetAudit:output_type -> quorate.v1.AuditResponse
+	37, // 38: quorate.v1.ClientService.GetSnapshot:output_type -> quorate.v1.SnapshotPart
+	38, // 39: quorate.v1.ClientService.GetCompactAudits:output_type -> quorate.v1.CompactAudits
+	39, // 40: quorate.v1.ClientService.GetRationale:output_type -> quorate.v1.RationaleResponse
+	40, // 41: quorate.v1.ClientService.ListEvidence:output_type -> quorate.v1.EvidenceList
+	41, // 42: quorate.v1.ClientService.GetSegments:output_type -> quorate.v1.SegmentBatch
+	42, // 43: quorate.v1.ClientService.VerifyShards:output_type -> quorate.v1.ShardVerification
+	22, // [22:44] is the sub-list for method output_type
+	0,  // [0:22] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

@@ -32,6 +32,7 @@ const (
 	ClientService_ReadLog_FullMethodName             = "/quorate.v1.ClientService/ReadLog"
 	ClientService_GetRecords_FullMethodName          = "/quorate.v1.ClientService/GetRecords"
 	ClientService_ExchangeHistory_FullMethodName     = "/quorate.v1.ClientService/ExchangeHistory"
+	ClientService_ListEpochs_FullMethodName          = "/quorate.v1.ClientService/ListEpochs"
 	ClientService_GetStatus_FullMethodName           = "/quorate.v1.ClientService/GetStatus"
 	ClientService_GetPolicy_FullMethodName           = "/quorate.v1.ClientService/GetPolicy"
 	ClientService_GetAudit_FullMethodName            = "/quorate.v1.ClientService/GetAudit"
@@ -78,6 +79,8 @@ type ClientServiceClient interface {
 	// ExchangeHistory shows the node a checkpoint or a loss acceptance. A node answers it even while
 	// it is not ready.
 	ExchangeHistory(ctx context.Context, in *wire.HistoryReport, opts ...grpc.CallOption) (*wire.HistoryState, error)
+	// ListEpochs answers a replica that does not know the node's key yet, also while the node is not ready.
+	ListEpochs(ctx context.Context, in *wire.EpochsRequest, opts ...grpc.CallOption) (*wire.EpochPage, error)
 	GetStatus(ctx context.Context, in *wire.StatusRequest, opts ...grpc.CallOption) (*wire.StatusResponse, error)
 	GetPolicy(ctx context.Context, in *wire.PolicyRequest, opts ...grpc.CallOption) (*wire.PolicyResponse, error)
 	// GetAudit returns the audit bundle of one decision without certificate and rationales.
@@ -235,6 +238,16 @@ func (c *clientServiceClient) ExchangeHistory(ctx context.Context, in *wire.Hist
 	return out, nil
 }
 
+func (c *clientServiceClient) ListEpochs(ctx context.Context, in *wire.EpochsRequest, opts ...grpc.CallOption) (*wire.EpochPage, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(wire.EpochPage)
+	err := c.cc.Invoke(ctx, ClientService_ListEpochs_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *clientServiceClient) GetStatus(ctx context.Context, in *wire.StatusRequest, opts ...grpc.CallOption) (*wire.StatusResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(wire.StatusResponse)
@@ -360,6 +373,8 @@ type ClientServiceServer interface {
 	// ExchangeHistory shows the node a checkpoint or a loss acceptance. A node answers it even while
 	// it is not ready.
 	ExchangeHistory(context.Context, *wire.HistoryReport) (*wire.HistoryState, error)
+	// ListEpochs answers a replica that does not know the node's key yet, also while the node is not ready.
+	ListEpochs(context.Context, *wire.EpochsRequest) (*wire.EpochPage, error)
 	GetStatus(context.Context, *wire.StatusRequest) (*wire.StatusResponse, error)
 	GetPolicy(context.Context, *wire.PolicyRequest) (*wire.PolicyResponse, error)
 	// GetAudit returns the audit bundle of one decision without certificate and rationales.
@@ -423,6 +438,9 @@ func (UnimplementedClientServiceServer) GetRecords(context.Context, *wire.Record
 }
 func (UnimplementedClientServiceServer) ExchangeHistory(context.Context, *wire.HistoryReport) (*wire.HistoryState, error) {
 	return nil, status.Error(codes.Unimplemented, "method ExchangeHistory not implemented")
+}
+func (UnimplementedClientServiceServer) ListEpochs(context.Context, *wire.EpochsRequest) (*wire.EpochPage, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListEpochs not implemented")
 }
 func (UnimplementedClientServiceServer) GetStatus(context.Context, *wire.StatusRequest) (*wire.StatusResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetStatus not implemented")
@@ -681,6 +699,24 @@ func _ClientService_ExchangeHistory_Handler(srv interface{}, ctx context.Context
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ClientService_ListEpochs_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(wire.EpochsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClientServiceServer).ListEpochs(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClientService_ListEpochs_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClientServiceServer).ListEpochs(ctx, req.(*wire.EpochsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _ClientService_GetStatus_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(wire.StatusRequest)
 	if err := dec(in); err != nil {
@@ -893,6 +929,10 @@ var ClientService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ExchangeHistory",
 			Handler:    _ClientService_ExchangeHistory_Handler,
+		},
+		{
+			MethodName: "ListEpochs",
+			Handler:    _ClientService_ListEpochs_Handler,
 		},
 		{
 			MethodName: "GetStatus",

@@ -111,7 +111,7 @@ func fetchStateAtAddress(ctx context.Context, c *quorumclient.Committee, address
 	}
 	defer channel.Close()
 	// The report has no checkpoint and no epochs, which a node on another side of a fork would reject.
-	state, err := rpc.NewClientServiceClient(channel).ExchangeHistory(ctx, &wire.HistoryReport{IsDrafting: true})
+	state, err := rpc.NewClientServiceClient(channel).ExchangeHistory(ctx, &wire.HistoryReport{IsDrafting: true, EpochOffset: new(uint32(0))})
 	if err != nil && isRunning.Load() {
 		return nil, describeSilentHolder(err)
 	}

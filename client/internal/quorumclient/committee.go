@@ -37,6 +37,8 @@ type Committee struct {
 	voters  atomic.Pointer[Voters]
 
 	epochs atomic.Pointer[epochchain.Chain]
+	// epochVerificationMutex lets one goroutine verify a page that all nodes send at once.
+	epochVerificationMutex sync.Mutex
 	// epochsMutex serializes the changes of epochs, trusted and the connections, and guards isClosed.
 	epochsMutex sync.Mutex
 	isClosed    bool

@@ -32,6 +32,11 @@ func (c *Committee) GetGeneration() uint32 { return c.GetChain().GetGeneration()
 
 // learnEpochs adopts the certificates of the epochs after knownEpoch, up to the first invalid one.
 func (c *Committee) learnEpochs(knownEpoch uint32, encodedCertificates [][]byte) error {
+	if len(encodedCertificates) == 0 {
+		return nil
+	}
+	c.epochVerificationMutex.Lock()
+	defer c.epochVerificationMutex.Unlock()
 	return c.updateChain(
 		func(chain *epochchain.Chain) (*epochchain.Chain, error) {
 			return chain.Extend(knownEpoch, encodedCertificates)
@@ -177,9 +182,10 @@ func (c *Committee) fetchEpochsUnauthenticated(ctx context.Context, addresses []
 			}
 			defer channel.Close()
 			// The report must show the checkpoint, because a restored node takes it for all that this key has seen.
-			if state, err := rpc.NewClientServiceClient(channel).ExchangeHistory(ctx, c.BuildTrustedReport()); err == nil {
-				_ = c.learnEpochs(0, state.EpochCertificates) // The caller repeats the request while the key is unknown.
-			}
+			// The caller repeats the request while the key is unknown.
+			_, _ = c.exchangePages(c.BuildTrustedReport(), func(report *wire.HistoryReport) (*wire.HistoryState, error) {
+				return rpc.NewClientServiceClient(channel).ExchangeHistory(ctx, report)
+			})
 		})
 	}
 }

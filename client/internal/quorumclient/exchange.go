@@ -2,12 +2,15 @@ package quorumclient
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/lorvane/quorate/internal/protocol/epochchain"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/rpc"
 )
@@ -66,7 +69,8 @@ func (c *Committee) BuildTrustedReport() *wire.HistoryReport {
 
 func (c *Committee) buildHistoryReport(shown *trustedCheckpoint) *wire.HistoryReport {
 	chain := c.GetChain()
-	report := &wire.HistoryReport{LossAcceptance: chain.EncodedAcceptance, EpochCertificates: chain.EncodedCertificates}
+	report := &wire.HistoryReport{LossAcceptance: chain.EncodedAcceptance}
+	chain.SetReportedPage(report, chain.SelectNewestPage())
 	report.IsAuxiliary = c.Runtime.IsAuxiliary
 	paid := c.shown.getLatest()
 	report.ShownGeneration, report.ShownLogSize, report.CursorLogSize = paid.Generation, paid.Size, c.shown.cursorSize.Load()
@@ -81,14 +85,40 @@ func (c *Committee) buildHistoryReport(shown *trustedCheckpoint) *wire.HistoryRe
 func (n *Node) ExchangeHistory(ctx context.Context, report *wire.HistoryReport) (*wire.HistoryState, error) {
 	ctx, cancel := context.WithTimeout(ctx, n.Committee.getReadCallTimeout())
 	defer cancel()
-	state, err := n.GetService().ExchangeHistory(ctx, report)
-	n.isHalted.Store(state.GetProblem() != "")
-	if err == nil {
-		err = n.Committee.learnGeneration(state.LossAcceptance)
+	return n.Committee.exchangePages(report, func(report *wire.HistoryReport) (*wire.HistoryState, error) {
+		state, err := n.GetService().ExchangeHistory(ctx, report)
+		n.isHalted.Store(state.GetProblem() != "")
+		if err == nil {
+			err = n.Committee.learnGeneration(state.LossAcceptance)
+		}
+		return state, err
+	})
+}
+
+// exchangePages repeats exchange for as long as the client or the node learns epochs and needs more. If exchange
+// fails with epochchain.ErrEpochsMissing, it must return the state too.
+func (c *Committee) exchangePages(
+	report *wire.HistoryReport, exchange func(*wire.HistoryReport) (*wire.HistoryState, error),
+) (*wire.HistoryState, error) {
+	for nodeEpoch := int64(-1); ; {
+		state, err := exchange(report)
+		if err != nil && !errors.Is(err, epochchain.ErrEpochsMissing) {
+			return nil, err
+		}
+		_ = c.learnEpochs(state.EpochOffset, state.EpochCertificates) // The epochs of the other side of a fork do not verify.
+		chain := c.GetChain()
+		received := epochchain.Page{Offset: state.EpochOffset, Certificates: state.EpochCertificates}
+		needsEpochs := err != nil || state.Epoch > report.Epoch && received.GetLastEpoch() < uint64(state.Epoch)
+		switch {
+		case state.LacksEpochs && int64(state.Epoch) > nodeEpoch:
+			nodeEpoch = int64(state.Epoch)
+		case needsEpochs && chain.GetEpoch() > report.Epoch:
+		case err != nil:
+			return nil, err
+		default:
+			return state, nil
+		}
+		report = proto.CloneOf(report)
+		chain.SetReportedPage(report, chain.SelectPage(state.Epoch))
 	}
-	if err != nil {
-		return nil, err
-	}
-	_ = n.Committee.learnEpochs(0, state.EpochCertificates) // The epochs of the other side of a fork do not verify.
-	return state, nil
 }

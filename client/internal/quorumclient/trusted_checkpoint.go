@@ -45,7 +45,7 @@ func (c *Committee) loadTrustedCheckpoint(directory string) error {
 	if errors.Is(readErr, fs.ErrPermission) {
 		return fmt.Errorf("%w; another user has written that file, so give it to this user with chown, and do not delete it", readErr)
 	}
-	chain, acceptanceErr := c.GetChain().AcceptLoss(saved.LossAcceptance, 0)
+	chain, acceptanceErr := c.GetChain().RestoreAcceptance(saved.LossAcceptance, 0)
 	c.epochs.Store(chain)
 	c.loadEpochs(directory)
 	err := errors.Join(readErr, acceptanceErr)

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"slices"
-
 	"github.com/lorvane/quorate/internal/core/replica/replicastore"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -48,7 +46,7 @@ func (e *executor) storeCertified() {
 		if certified.StateLength > 0 {
 			e.storeSnapshotNote(certified)
 			if encoded := e.epochs.BuildNextCertificate(certified); encoded != nil {
-				e.store.CheckError(e.forkDetector.ExtendChain(append(slices.Clip(e.GetEpochCertificates()), encoded)))
+				e.store.CheckError(e.forkDetector.ExtendChain(e.epochs.GetChain().GetEpoch(), [][]byte{encoded}))
 			}
 		}
 		e.forkDetector.RaiseLargestCertified(certified)

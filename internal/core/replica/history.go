@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
@@ -42,7 +43,8 @@ func (e *executor) handleHistoryReport(peer int, message Inbound) {
 	e.forkDetector.RecordReport(peer, report, message.ProofError, err == nil)
 	switch reply := e.forkDetector.BuildReport(e.certifier.GetLatest().Note, e.IsReady()); {
 	case report.GetEpoch() < reply.Epoch:
-		reply.EpochCertificates = e.GetEpochCertificates()
+		chain := e.epochs.GetChain()
+		chain.SetReportedPage(reply, chain.SelectReplyPage(report))
 		e.sendResponse(peer, wrapHistoryReport(reply))
 	case report.GetIsStarting() && !reply.IsStarting:
 		e.sendResponse(peer, wrapHistoryReport(reply))
@@ -87,7 +89,7 @@ func (e *executor) applyHistoryReport(report *wire.HistoryReport) (includesCheck
 	if count := len(report.GetCheckpoints()); count > forkdetection.MaxReportedCheckpoints {
 		return false, fmt.Errorf("checkpoints has %d entries; the limit is %d", count, forkdetection.MaxReportedCheckpoints)
 	}
-	if err := errors.Join(e.acceptLoss(report.GetLossAcceptance()), e.forkDetector.ExtendChain(report.GetEpochCertificates())); err != nil {
+	if err := errors.Join(e.acceptLoss(report.GetLossAcceptance()), e.forkDetector.ExtendChain(report.GetEpochOffset(), report.GetEpochCertificates())); err != nil {
 		return false, err
 	}
 	return e.forkDetector.CheckShownNotes(report.GetCheckpoints())
@@ -98,6 +100,9 @@ func (e *executor) applyHistoryReport(report *wire.HistoryReport) (includesCheck
 func (e *executor) acceptLoss(encoded []byte) error {
 	previous := e.epochs.GetChain()
 	next, err := previous.AcceptLoss(encoded, e.ledger.GetMembership().Epoch)
+	if err != nil && !errors.Is(err, epochchain.ErrRetiredSigners) && bytes.Equal(encoded, e.config.TrustedAcceptance) {
+		next, err = previous.RestoreAcceptance(encoded, e.ledger.GetMembership().Epoch)
+	}
 	if next == previous {
 		return err
 	}
@@ -131,7 +136,7 @@ func (e *executor) enterGeneration() {
 	}
 	chain := e.epochs.GetChain()
 	var lostEpochRecords [][]byte
-	for epoch := int(e.ledger.GetMembership().Epoch); epoch < len(chain.Acceptance.EpochDigests); epoch++ {
+	for epoch := e.ledger.GetMembership().Epoch; epoch < chain.Acceptance.GetLastKeptEpoch(); epoch++ {
 		lostEpochRecords = append(lostEpochRecords, chain.Certificates[epoch].Record)
 	}
 	if e.store.CheckError(e.ledger.EnterGeneration(chain.GetGeneration(), lostEpochRecords, chain.Acceptance.RevokedClientKeys)) {

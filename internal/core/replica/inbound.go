@@ -43,17 +43,24 @@ func (r *Replica) Decode(content *wire.PeerMessage) (Inbound, bool) {
 		return Inbound{Content: content, Block: decoded}, true
 	case *wire.PeerMessage_HistoryReport:
 		report := proto.CloneOf(cmp.Or(kind.HistoryReport, &wire.HistoryReport{}))
-		var err error
-		report.LossAcceptance, report.EpochCertificates, err = selectValidProofs(chain, report.LossAcceptance, report.EpochCertificates)
+		page := epochchain.GetReportedPage(report)
+		acceptance, certificates, err := selectValidProofs(chain, report.LossAcceptance, page)
+		// The sender may know a checkpoint of an epoch beyond the page.
+		if err == nil && len(page.Certificates) > 0 && page.GetLastEpoch() < uint64(report.Epoch) {
+			err = epochchain.ErrEpochsMissing
+		}
+		if report.LossAcceptance, report.EpochCertificates = acceptance, certificates; report.EpochOffset != nil {
+			report.EpochOffset = new(uint32(0))
+		}
 		if err != nil {
 			report.Checkpoints = nil
-			if note := chain.FindForkNote(kind.HistoryReport.GetEpochCertificates()); note != nil {
+			if note := chain.FindForkNote(page); note != nil {
 				report.Checkpoints = [][]byte{note}
 			}
 		}
 		return Inbound{Content: wrapHistoryReport(report), ProofError: err}, true
 	case *wire.PeerMessage_SnapshotOffer:
-		_, certificates, err := selectValidProofs(chain, nil, kind.SnapshotOffer.GetEpochCertificates())
+		_, certificates, err := selectValidProofs(chain, nil, epochchain.Page{Offset: kind.SnapshotOffer.GetEpochOffset(), Certificates: kind.SnapshotOffer.GetEpochCertificates()})
 		offer := &wire.SnapshotOffer{Checkpoint: kind.SnapshotOffer.GetCheckpoint(), EpochCertificates: certificates}
 		return Inbound{Content: &wire.PeerMessage{Kind: &wire.PeerMessage_SnapshotOffer{SnapshotOffer: offer}}, ProofError: err}, true
 	}
@@ -62,14 +69,21 @@ func (r *Replica) Decode(content *wire.PeerMessage) (Inbound, bool) {
 
 // selectValidProofs returns the canonical encodings of a loss acceptance and of the epoch certificates from epoch 1,
 // each only if it is valid and adds to chain. The state machine thus decodes no JSON whose bytes a peer has chosen.
-func selectValidProofs(chain *epochchain.Chain, acceptance []byte, certificates [][]byte) (validAcceptance []byte, validCertificates [][]byte, err error) {
+// The error is epochchain.ErrEpochsMissing only if nothing is invalid.
+func selectValidProofs(chain *epochchain.Chain, acceptance []byte, page epochchain.Page) (validAcceptance []byte, validCertificates [][]byte, err error) {
 	accepted, acceptanceErr := chain.AcceptLoss(acceptance, 0)
 	if accepted != chain {
 		validAcceptance = accepted.EncodedAcceptance
 	}
-	extended, certificateErr := accepted.Extend(0, certificates)
+	extended, certificateErr := accepted.Extend(page.Offset, page.Certificates)
 	if extended != accepted {
 		validCertificates = extended.EncodedCertificates
+	}
+	switch {
+	case certificateErr != nil && errors.Is(acceptanceErr, epochchain.ErrEpochsMissing):
+		acceptanceErr = nil
+	case acceptanceErr == nil && page.Offset > extended.GetEpoch():
+		certificateErr = epochchain.ErrEpochsMissing
 	}
 	return validAcceptance, validCertificates, errors.Join(acceptanceErr, certificateErr)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/core/replica/forkdetection"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+	"github.com/lorvane/quorate/internal/protocol/epochchain"
 	"github.com/lorvane/quorate/record"
 )
 
@@ -33,6 +34,9 @@ func (e *executor) GetCertified() checkpoint.Certified { return e.certifier.GetL
 
 // GetMembership returns the newest certified membership, whose keys the host must accept.
 func (e *executor) GetMembership() *cluster.Membership { return e.epochs.GetChain().GetMembership() }
+
+// GetChain returns the certified epochs and the log generation.
+func (e *executor) GetChain() *epochchain.Chain { return e.epochs.GetChain() }
 
 // GetEpochCertificates returns the JSON certificates of the epoch records, from epoch 1.
 func (e *executor) GetEpochCertificates() [][]byte { return e.epochs.GetChain().EncodedCertificates }

@@ -35,6 +35,9 @@ type Config struct {
 	IsDiskRestored bool
 	// TrustedNote, unless it is empty, is a certified note that the host has kept outside the store.
 	TrustedNote []byte
+	// TrustedAcceptance is the loss acceptance that the host has kept with TrustedNote. ExchangeHistory adopts it even
+	// if the certificates of the epochs that it omits are lost.
+	TrustedAcceptance []byte
 	// EndorsedLoss is the last argument for which EndorseLoss has returned a signature, in any incarnation.
 	EndorsedLoss *checkpoint.LossAcceptance
 	// TransferLagRecords is the lag from which a recovering replica fetches a snapshot instead of

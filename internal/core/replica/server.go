@@ -29,7 +29,7 @@ func newServer(base stage, store kv.Store, state *ledger.Ledger, durability *sna
 	s := &server{self: base.self, store: &replicastore.FailStop{Store: store}, durability: durability, peers: base.peers}
 	s.state = statesync.NewServer(s.store, state, s.peers, func() statesync.ServedState {
 		execution := base.toOrderer.getState()
-		return statesync.ServedState{LogSize: execution.logSize, SnapshotNote: execution.snapshot.Note, EpochCertificates: execution.chain.EncodedCertificates}
+		return statesync.ServedState{LogSize: execution.logSize, SnapshotNote: execution.snapshot.Note, Chain: execution.chain}
 	})
 	return s
 }

@@ -23,7 +23,7 @@ func (e *executor) handleTransferResponse(peer int, response Inbound) {
 	case *wire.PeerMessage_SnapshotOffer:
 		switch offer := content.SnapshotOffer; {
 		case !e.transfer.ScreenOffer(e.now, peer, offer.GetCheckpoint()):
-		case e.forkDetector.ExtendChain(offer.EpochCertificates) != nil || response.ProofError != nil:
+		case e.forkDetector.ExtendChain(offer.EpochOffset, offer.EpochCertificates) != nil || response.ProofError != nil:
 			e.counters.RejectedResponses++
 		case !e.forkDetector.MayFetchSnapshot(offer.Checkpoint):
 		default:

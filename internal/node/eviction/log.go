@@ -1,7 +1,7 @@
 package eviction
 
 import (
-	"github.com/go-json-experiment/json"
+	"slices"
 
 	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
@@ -12,9 +12,10 @@ import (
 
 // CertifiedLog is a node's log under one certified checkpoint.
 type CertifiedLog struct {
-	Ledger            *ledger.View
-	Note              []byte
-	EpochCertificates [][]byte
+	Ledger *ledger.View
+	Note   []byte
+	// Epochs holds the certificates of the epoch records, from epoch 1.
+	Epochs []verify.Certificate
 }
 
 // ReadEvent returns the record at recordIndex with its certificate.
@@ -32,12 +33,7 @@ func (l CertifiedLog) readEvents(firstIndex, endIndex uint64) (events []*verify.
 	if err != nil {
 		return nil, err
 	}
-	certificate := verify.Certificate{Version: verify.CertificateVersion, Checkpoint: string(l.Note), Epochs: make([]verify.Certificate, certified.Epoch)}
-	for epoch := range certificate.Epochs {
-		if err := json.Unmarshal(l.EpochCertificates[epoch], &certificate.Epochs[epoch]); err != nil {
-			return nil, err
-		}
-	}
+	certificate := verify.Certificate{Version: verify.CertificateVersion, Checkpoint: string(l.Note), Epochs: slices.Clip(l.Epochs[:certified.Epoch])}
 	for index := firstIndex; index < endIndex; {
 		logRange, err := l.Ledger.ReadRange(index, endIndex-index, certified.Size)
 		if err != nil {

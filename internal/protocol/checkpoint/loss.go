@@ -23,7 +23,7 @@ const (
 	RoundsPerGeneration = 1 << 40
 	// MaxGeneration keeps every round below 2^53.
 	MaxGeneration = 1<<13 - 2
-	// maxLossAcceptanceBytes has space for all signatures and the certificates of about two hundred epochs.
+	// maxLossAcceptanceBytes has space for all signatures and the certificates of the newest epochs.
 	maxLossAcceptanceBytes = 512 << 10
 )
 
@@ -60,12 +60,16 @@ type LossAcceptance struct {
 	EarlierLosses []EarlierLoss `json:"earlier_losses,omitempty"`
 	// VoidRecordCount is the number of records at the end of the log that an earlier accepted loss may have voided.
 	VoidRecordCount uint64 `json:"void_record_count,omitzero"`
-	// EpochDigests holds the SHA-256 digest of each epoch record that the generation keeps, from epoch 1. It
+	// EpochOffset is the number of the first epochs, which the generation keeps and only OmittedEpochsDigest names.
+	// A reader needs their certificates from another source.
+	EpochOffset         uint32 `json:"epoch_offset,omitzero"`
+	OmittedEpochsDigest []byte `json:"omitted_epochs_digest,omitempty"`
+	// EpochDigests holds the SHA-256 digest of each further epoch record that the generation keeps. It
 	// appends those that its log lacks. Any other key change of an earlier generation is void.
 	EpochDigests [][]byte                 `json:"epoch_digests"`
 	Expiry       time.Time                `json:"expiry"`
 	Signatures   []cluster.AdminSignature `json:"signatures"`
-	// EpochCertificates, from epoch 1, prove the keys of the admins and of the endorsing replicas. They
+	// EpochCertificates, of the epochs after EpochOffset, prove the keys of the admins and of the endorsing replicas. They
 	// may include epochs that the acceptance voids. Endorsements is indexed by replica.
 	EpochCertificates []jsontext.Value `json:"epoch_certificates,omitempty"`
 	Endorsements      [][]byte         `json:"endorsements,omitempty"`
@@ -79,6 +83,11 @@ type EarlierLoss struct {
 
 // GetInheritedSize returns the number of kept records that provably no earlier loss has voided.
 func (a *LossAcceptance) GetInheritedSize() uint64 { return a.Size - a.VoidRecordCount }
+
+// GetLastKeptEpoch returns the epoch in which the generation starts.
+func (a *LossAcceptance) GetLastKeptEpoch() uint32 {
+	return a.EpochOffset + uint32(len(a.EpochDigests))
+}
 
 // SetGeneration makes the acceptance start generation from a commit of inheritedGeneration.
 func (a *LossAcceptance) SetGeneration(generation, inheritedGeneration uint32) {
@@ -166,6 +175,9 @@ func (a *LossAcceptance) ComputeDigest() []byte {
 
 func (a *LossAcceptance) buildMessage(role string) []byte {
 	text := fmt.Appendf(nil, "%s\ngeneration %d\ncommit %d\nlog %d %x\nexpiry %d\n", role, a.Generation, a.CommitIndex, a.Size, a.Root, a.Expiry.Unix())
+	if a.EpochOffset > 0 || len(a.OmittedEpochsDigest) > 0 {
+		text = fmt.Appendf(text, "omitted %d %x\n", a.EpochOffset, a.OmittedEpochsDigest)
+	}
 	for _, digest := range a.EpochDigests {
 		text = fmt.Appendf(text, "epoch %x\n", digest)
 	}

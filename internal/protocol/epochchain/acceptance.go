@@ -17,6 +17,12 @@ const firstRulesVersionWithStateDigest = 4
 // ErrRetiredSigners means that a certified key change had ended the epoch whose keys have signed a loss acceptance.
 var ErrRetiredSigners = errors.New("the loss acceptance is signed with the keys of an epoch that had already ended")
 
+// ErrEpochsMissing means that a proof continues from a later epoch than the chain's. It can be repeated after further pages.
+var ErrEpochsMissing = errors.New("earlier epoch certificates are missing")
+
+var errOtherEpochs = errors.New("the loss acceptance continues other epochs than the known ones, which are from the other side of a fork; " +
+	`follow "Repair a fork" in docs/guides/runbooks.md, which moves epochs-*.jsonl away`)
+
 // AcceptLoss returns the chain of the generation that the encoded acceptance starts, without the
 // void epochs after minEpoch. It returns c itself if encoded is empty, invalid or not newer.
 func (c *Chain) AcceptLoss(encoded []byte, minEpoch uint32) (*Chain, error) {
@@ -36,16 +42,46 @@ func CheckAcceptanceForm(acceptance *checkpoint.LossAcceptance, rulesVersion uin
 	return nil
 }
 
-// RestoreAcceptance is AcceptLoss for an acceptance that the caller has adopted before.
+// RestoreAcceptance is AcceptLoss for an acceptance that the caller has adopted before. If c lacks the epochs that it
+// omits, the result verifies no note until Extend has appended them.
 func (c *Chain) RestoreAcceptance(encoded []byte, minEpoch uint32) (*Chain, error) {
 	next, _, err := c.deriveGeneration(encoded, minEpoch)
+	switch {
+	case errors.Is(err, ErrEpochsMissing):
+		next = c.copyPrefix(c.GetEpoch())
+	case errors.Is(err, errOtherEpochs):
+		next = c.copyPrefix(min(minEpoch, c.GetEpoch()))
+	default:
+		return next, err
+	}
+	next.Acceptance, _ = checkpoint.ParseLossAcceptance(encoded) // deriveGeneration has parsed it.
+	next.EncodedAcceptance, next.isAcceptanceUnproven = next.Acceptance.Encode(), true
+	return next, nil
+}
+
+// proveAcceptance completes RestoreAcceptance, once c ends with the last epoch that the acceptance omits.
+func (c *Chain) proveAcceptance() (*Chain, error) {
+	next, _, err := c.copyInitialGeneration(c.GetEpoch()).deriveGeneration(c.EncodedAcceptance, 0)
 	return next, err
+}
+
+// copyInitialGeneration is copyPrefix without the acceptance, so that no epoch is void.
+func (c *Chain) copyInitialGeneration(lastEpoch uint32) *Chain {
+	prefix := c.copyPrefix(lastEpoch)
+	prefix.Acceptance, prefix.EncodedAcceptance, prefix.isAcceptanceUnproven = nil, nil, false
+	return prefix
+}
+
+// HasKeptEpochs reports whether the chain begins with the epochs that its acceptance keeps.
+func (c *Chain) HasKeptEpochs() bool {
+	digests := c.ListEpochDigests(c.Acceptance.EpochOffset, c.Acceptance.GetLastKeptEpoch())
+	return !c.isAcceptanceUnproven && slices.EqualFunc(digests, c.Acceptance.EpochDigests, bytes.Equal)
 }
 
 // hasEndedEpoch reports whether c extends other with an epoch that was certified before generation.
 func (c *Chain) hasEndedEpoch(other *Chain, generation uint32) bool {
-	epoch := other.GetMembership().Epoch
-	if epoch >= c.GetMembership().Epoch || !slices.EqualFunc(c.ListEpochDigests(epoch), other.ListEpochDigests(epoch), bytes.Equal) {
+	epoch := other.GetEpoch()
+	if epoch >= c.GetEpoch() || c.prefixDigests[epoch] != other.prefixDigests[epoch] {
 		return false
 	}
 	signed, _ := checkpoint.ParseUnverified([]byte(c.Certificates[epoch].Checkpoint)) // appendEpoch has verified it.
@@ -75,19 +111,29 @@ func (c *Chain) deriveGeneration(encoded []byte, minEpoch uint32) (next, proven 
 	if err := acceptance.VerifyEndorsements(proven.GetMembership()); err != nil {
 		return c, nil, err
 	}
-	next = &Chain{Acceptance: acceptance, EncodedAcceptance: acceptance.Encode(), initialRulesVersion: c.initialRulesVersion}
-	epoch := min(int(minEpoch), len(c.Certificates))
-	for epoch < len(c.Certificates) && !next.isVoid(epoch, &c.Certificates[epoch]) {
+	generation := &Chain{Acceptance: acceptance}
+	epoch := min(minEpoch, c.GetEpoch())
+	for epoch < c.GetEpoch() && !generation.isVoid(epoch, &c.Certificates[epoch]) {
 		epoch++
 	}
-	next.memberships, next.Certificates, next.EncodedCertificates = c.memberships[:epoch+1], c.Certificates[:epoch], c.EncodedCertificates[:epoch]
+	next = c.copyInitialGeneration(epoch)
+	next.Acceptance, next.EncodedAcceptance = acceptance, acceptance.Encode()
 	next, _ = next.Extend(0, proven.EncodedCertificates) // This fails only after a void epoch up to minEpoch, which halts the caller.
 	return next, proven, nil
 }
 
 // ProveSigners returns the chain of the epoch certificates in acceptance, whose last membership must sign it.
+// c supplies the epochs that acceptance omits.
 func (c *Chain) ProveSigners(acceptance *checkpoint.LossAcceptance) (proven *Chain, err error) {
-	proven = &Chain{memberships: c.memberships[:1]}
+	switch offset := acceptance.EpochOffset; {
+	case acceptance.Origin != c.GetMembership().Origin:
+		return nil, errors.New("the loss acceptance is not for committee " + c.GetMembership().Origin)
+	case offset > c.GetEpoch():
+		return nil, fmt.Errorf("the loss acceptance continues from epoch %d: %w", offset, ErrEpochsMissing)
+	case offset > 0 && !bytes.Equal(acceptance.OmittedEpochsDigest, c.prefixDigests[offset][:]):
+		return nil, errOtherEpochs
+	}
+	proven = c.copyInitialGeneration(acceptance.EpochOffset)
 	for index, encoded := range acceptance.EpochCertificates {
 		if proven, err = proven.appendEpoch(encoded); err != nil {
 			return nil, fmt.Errorf("epoch_certificates[%d] of the loss acceptance: %w", index, err)
@@ -106,17 +152,18 @@ func (c *Chain) DraftAcceptance(state *wire.HistoryState) *checkpoint.LossAccept
 		Origin: c.GetMembership().Origin, CommitIndex: state.CommitIndex, Size: state.LogSize, Root: [32]byte(state.LogRoot), StateDigest: state.StateDigest,
 		IsRehearsal: c.GetMembership().IsRehearsal,
 	}
-	for _, certificate := range state.EpochCertificates {
-		draft.EpochCertificates = append(draft.EpochCertificates, certificate)
-	}
-	proven, err := c.ProveSigners(draft)
-	if err != nil {
+	proven, err := c.copyInitialGeneration(min(state.EpochOffset, c.GetEpoch())).Extend(state.EpochOffset, state.EpochCertificates)
+	if err != nil || proven.GetEpoch() < state.Epoch {
 		return nil
 	}
-	for index, canonical := range proven.EncodedCertificates {
-		draft.EpochCertificates[index] = canonical
+	newest := proven.SelectNewestPage()
+	if draft.EpochOffset = newest.Offset; newest.Offset > 0 {
+		draft.OmittedEpochsDigest = slices.Clone(proven.prefixDigests[newest.Offset][:])
 	}
-	draft.EpochDigests = proven.ListEpochDigests(proven.GetMembership().Epoch)
+	for _, canonical := range newest.Certificates {
+		draft.EpochCertificates = append(draft.EpochCertificates, canonical)
+	}
+	draft.EpochDigests = proven.ListEpochDigests(newest.Offset, proven.GetEpoch())
 	draft.VoidRecordCount = c.countVoidRecords(state)
 	return draft
 }

@@ -33,6 +33,10 @@ type Chain struct {
 
 	// memberships is indexed by epoch.
 	memberships []*cluster.Membership
+	// prefixDigests is indexed by epoch, and covers the records of all epochs up to it.
+	prefixDigests [][sha256.Size]byte
+	// isAcceptanceUnproven holds until the chain has the epochs that Acceptance omits. It verifies no note until then.
+	isAcceptanceUnproven bool
 	// initialRulesVersion is the rules_version of cluster.json.
 	initialRulesVersion uint32
 }
@@ -43,7 +47,7 @@ func New(config *cluster.Config, committee int) (*Chain, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Chain{memberships: []*cluster.Membership{genesis}, initialRulesVersion: config.RulesVersion}, nil
+	return &Chain{memberships: []*cluster.Membership{genesis}, prefixDigests: make([][sha256.Size]byte, 1), initialRulesVersion: config.RulesVersion}, nil
 }
 
 // GetMembership returns the membership of the newest epoch.
@@ -65,11 +69,14 @@ func (c *Chain) GetGeneration() uint32 {
 	return c.Acceptance.Generation
 }
 
-// ListEpochDigests returns the SHA-256 digest of the record of each epoch from 1 to lastEpoch.
-func (c *Chain) ListEpochDigests(lastEpoch uint32) [][]byte {
+// GetEpoch returns the newest epoch.
+func (c *Chain) GetEpoch() uint32 { return uint32(len(c.Certificates)) }
+
+// ListEpochDigests returns the SHA-256 digest of the record of each epoch after knownEpoch, up to lastEpoch.
+func (c *Chain) ListEpochDigests(knownEpoch, lastEpoch uint32) [][]byte {
 	var digests [][]byte
-	for _, certificate := range c.Certificates[:min(lastEpoch, c.GetMembership().Epoch)] {
-		digest := sha256.Sum256(certificate.Record)
+	for index := knownEpoch; index < min(lastEpoch, c.GetEpoch()); index++ {
+		digest := sha256.Sum256(c.Certificates[index].Record)
 		digests = append(digests, digest[:])
 	}
 	return digests
@@ -86,6 +93,8 @@ func (c *Chain) VerifyNote(signedNote []byte) (checkpoint.Checkpoint, error) {
 		err = ErrLaterGeneration
 	case asserted.Generation < c.GetGeneration():
 		err = fmt.Errorf("the checkpoint is of log generation %d, which generation %d has replaced", asserted.Generation, c.GetGeneration())
+	case c.isAcceptanceUnproven:
+		err = fmt.Errorf("the loss acceptance of generation %d needs the first %d epochs, which are not proven", c.GetGeneration(), c.Acceptance.EpochOffset)
 	case membership == nil:
 		err = fmt.Errorf("the checkpoint is of epoch %d, whose keys are not proven", asserted.Epoch)
 	default:
@@ -103,7 +112,7 @@ func (c *Chain) PrecedesGeneration(signed checkpoint.Checkpoint) bool {
 // from before the accepted loss has no other. Such a checkpoint may be of the discarded side of a fork.
 func (c *Chain) VerifySnapshotNote(signedNote []byte) (checkpoint.Checkpoint, error) {
 	asserted, err := checkpoint.ParseUnverified(signedNote)
-	if membership := c.FindMembership(asserted.Epoch); err == nil && membership != nil && c.PrecedesGeneration(asserted) {
+	if membership := c.FindMembership(asserted.Epoch); err == nil && membership != nil && !c.isAcceptanceUnproven && c.PrecedesGeneration(asserted) {
 		return checkpoint.Verify(signedNote, membership)
 	}
 	return c.VerifyNote(signedNote)
@@ -113,25 +122,40 @@ func (c *Chain) VerifySnapshotNote(signedNote []byte) (checkpoint.Checkpoint, er
 // already has or that an accepted loss has voided. With an error it returns the chain up to the
 // first invalid certificate. It returns c itself if nothing is appended.
 func (c *Chain) Extend(knownEpoch uint32, encodedCertificates [][]byte) (*Chain, error) {
+	extended := c.copyPrefix(c.GetEpoch())
 	for offset, encoded := range encodedCertificates {
 		if int(knownEpoch)+offset != len(c.Certificates) {
 			continue
 		}
-		extended, err := c.appendEpoch(encoded)
+		next, err := extended.appendEpoch(encoded)
+		if err == nil && next.isAcceptanceUnproven && next.GetEpoch() == next.Acceptance.EpochOffset {
+			next, err = next.proveAcceptance()
+		}
 		if err != nil {
 			return c, fmt.Errorf("certificate of epoch %d: %w", len(c.memberships), err)
 		}
-		c = extended
+		if next != extended {
+			c, extended = next, next
+		}
 	}
 	return c, nil
 }
 
+// copyPrefix returns the chain up to lastEpoch. Its slices have no spare capacity, so the caller may pass it to appendEpoch.
+func (c *Chain) copyPrefix(lastEpoch uint32) *Chain {
+	prefix := *c
+	prefix.Certificates, prefix.EncodedCertificates = slices.Clip(c.Certificates[:lastEpoch]), slices.Clip(c.EncodedCertificates[:lastEpoch])
+	prefix.memberships, prefix.prefixDigests = slices.Clip(c.memberships[:lastEpoch+1]), slices.Clip(c.prefixDigests[:lastEpoch+1])
+	return &prefix
+}
+
+// appendEpoch writes to the spare capacity of c, which therefore must not be shared yet.
 func (c *Chain) appendEpoch(encoded []byte) (*Chain, error) {
 	var certificate verify.Certificate
 	if err := jsonbound.Unmarshal(encoded, &certificate); err != nil {
 		return nil, err
 	}
-	if c.isVoid(len(c.Certificates), &certificate) {
+	if c.isVoid(c.GetEpoch(), &certificate) {
 		return c, nil
 	}
 	membership, err := verify.AdvanceEpoch(c.GetMembership(), &certificate)
@@ -144,19 +168,20 @@ func (c *Chain) appendEpoch(encoded []byte) (*Chain, error) {
 		return nil, err
 	}
 	extended := *c
-	extended.memberships = append(slices.Clip(c.memberships), membership)
-	extended.Certificates = append(slices.Clip(c.Certificates), certificate)
-	extended.EncodedCertificates = append(slices.Clip(c.EncodedCertificates), encoded)
+	extended.memberships = append(extended.memberships, membership)
+	extended.Certificates = append(extended.Certificates, certificate)
+	extended.EncodedCertificates = append(extended.EncodedCertificates, encoded)
+	extended.prefixDigests = append(extended.prefixDigests, sha256.Sum256(slices.Concat(c.prefixDigests[c.GetEpoch()][:], certificate.Record)))
 	return &extended, extended.checkLastPredecessor()
 }
 
 // isVoid reports whether certificate, which ends endedEpoch, is of an earlier generation and proves
-// a record that the current generation has not inherited.
-func (c *Chain) isVoid(endedEpoch int, certificate *verify.Certificate) bool {
+// a record that the current generation has not inherited. The epochs that the acceptance omits are compared together.
+func (c *Chain) isVoid(endedEpoch uint32, certificate *verify.Certificate) bool {
 	signed, err := checkpoint.ParseUnverified([]byte(certificate.Checkpoint))
-	if err != nil || signed.Generation >= c.GetGeneration() {
+	if err != nil || signed.Generation >= c.GetGeneration() || endedEpoch < c.Acceptance.EpochOffset {
 		return false
 	}
 	digest := sha256.Sum256(certificate.Record)
-	return endedEpoch >= len(c.Acceptance.EpochDigests) || !bytes.Equal(c.Acceptance.EpochDigests[endedEpoch], digest[:])
+	return endedEpoch >= c.Acceptance.GetLastKeptEpoch() || !bytes.Equal(c.Acceptance.EpochDigests[endedEpoch-c.Acceptance.EpochOffset], digest[:])
 }

@@ -109,9 +109,9 @@ func TestGenerationInheritsOnlyTheAcceptedKeyChanges(t *testing.T) {
 	_, lost := certifyReplacement(t, "lost", 0)
 	_, later := certifyReplacement(t, "later", 1)
 	keptChain, lostChain := extendChain(t, newChain(t), kept), extendChain(t, newChain(t), lost)
-	require.Equal(t, kept, acceptLoss(t, keptChain, 1, keptChain.ListEpochDigests(1)).EncodedCertificates)
+	require.Equal(t, kept, acceptLoss(t, keptChain, 1, keptChain.ListEpochDigests(0, 1)).EncodedCertificates)
 
-	for _, inherited := range [][][]byte{nil, keptChain.ListEpochDigests(1)} {
+	for _, inherited := range [][][]byte{nil, keptChain.ListEpochDigests(0, 1)} {
 		truncated := acceptLoss(t, lostChain, 1, inherited)
 		require.Equal(t, committee.Membership.Keys, truncated.GetMembership().Keys)
 		require.Same(t, truncated, extendChain(t, truncated, lost))

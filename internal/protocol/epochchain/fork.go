@@ -27,12 +27,12 @@ func (c *Chain) checkLastPredecessor() error {
 	return nil
 }
 
-// FindForkNote returns the verified note of the first of encodedCertificates, from epoch 1, that proves another
+// FindForkNote returns the verified note of the first certificate of page that proves another
 // record than the chain's, or nil. It is the last checkpoint of the other side of a fork that the chain can verify.
-func (c *Chain) FindForkNote(encodedCertificates [][]byte) []byte {
-	for index := range min(len(encodedCertificates), len(c.Certificates)) {
+func (c *Chain) FindForkNote(page Page) []byte {
+	for index := uint64(page.Offset); index < min(page.GetLastEpoch(), uint64(c.GetEpoch())); index++ {
 		var other verify.Certificate
-		if jsonbound.Unmarshal(encodedCertificates[index], &other) != nil {
+		if jsonbound.Unmarshal(page.Certificates[index-uint64(page.Offset)], &other) != nil {
 			return nil
 		}
 		if !bytes.Equal(other.Record, c.Certificates[index].Record) {

@@ -101,10 +101,12 @@ type HistoryReport struct {
 	Checkpoints [][]byte `protobuf:"bytes,1,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
 	// The JSON loss acceptance that started the sender's log generation; empty in generation 0.
 	LossAcceptance []byte `protobuf:"bytes,2,opt,name=loss_acceptance,json=lossAcceptance,proto3" json:"loss_acceptance,omitempty"`
-	// JSON certificates of the epoch records, from epoch 1. A peer omits them unless the receiver
+	// One page of JSON certificates of the epoch records. A peer omits them unless the receiver
 	// has reported an earlier epoch.
 	EpochCertificates [][]byte `protobuf:"bytes,3,rep,name=epoch_certificates,json=epochCertificates,proto3" json:"epoch_certificates,omitempty"`
-	// The sender's newest certified epoch.
+	// The number of epochs before epoch_certificates. Earlier releases omit it, and read only pages that begin with epoch 1.
+	EpochOffset *uint32 `protobuf:"varint,17,opt,name=epoch_offset,json=epochOffset,proto3,oneof" json:"epoch_offset,omitempty"`
+	// The sender's newest certified epoch. A client of an earlier release omits it.
 	Epoch uint32 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The sender is a replica that is still in its cold-start wait.
 	IsStarting bool `protobuf:"varint,5,opt,name=is_starting,json=isStarting,proto3" json:"is_starting,omitempty"`
@@ -191,6 +193,13 @@ func (x *HistoryReport) GetEpochCertificates() [][]byte {
 		return x.EpochCertificates
 	}
 	return nil
+}
+
+func (x *HistoryReport) GetEpochOffset() uint32 {
+	if x != nil && x.EpochOffset != nil {
+		return *x.EpochOffset
+	}
+	return 0
 }
 
 func (x *HistoryReport) GetEpoch() uint32 {
@@ -460,8 +469,13 @@ type HistoryState struct {
 	EpochDigests [][]byte `protobuf:"bytes,5,rep,name=epoch_digests,json=epochDigests,proto3" json:"epoch_digests,omitempty"`
 	// Why the node's log keeps it from signing, and the operator action; empty if it does not.
 	Problem string `protobuf:"bytes,6,opt,name=problem,proto3" json:"problem,omitempty"`
-	// JSON certificates of the epoch records, from epoch 1, if the report had fewer.
+	// One page of JSON certificates of the epoch records, if the report was of an earlier epoch, and the number of epochs before it.
 	EpochCertificates [][]byte `protobuf:"bytes,8,rep,name=epoch_certificates,json=epochCertificates,proto3" json:"epoch_certificates,omitempty"`
+	EpochOffset       uint32   `protobuf:"varint,21,opt,name=epoch_offset,json=epochOffset,proto3" json:"epoch_offset,omitempty"`
+	// The node's newest certified epoch. Earlier releases omit it.
+	Epoch uint32 `protobuf:"varint,22,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The node needs the certificates after epoch before it can verify the report.
+	LacksEpochs bool `protobuf:"varint,23,opt,name=lacks_epochs,json=lacksEpochs,proto3" json:"lacks_epochs,omitempty"`
 	// The node's signature of proposed_loss_acceptance, if it has halted at exactly that log.
 	Endorsement []byte `protobuf:"bytes,9,opt,name=endorsement,proto3" json:"endorsement,omitempty"`
 	// The SHA-256 digest of the snapshot that the ledger would have at commit_index.
@@ -581,6 +595,27 @@ func (x *HistoryState) GetEpochCertificates() [][]byte {
 	return nil
 }
 
+func (x *HistoryState) GetEpochOffset() uint32 {
+	if x != nil {
+		return x.EpochOffset
+	}
+	return 0
+}
+
+func (x *HistoryState) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *HistoryState) GetLacksEpochs() bool {
+	if x != nil {
+		return x.LacksEpochs
+	}
+	return false
+}
+
 func (x *HistoryState) GetEndorsement() []byte {
 	if x != nil {
 		return x.Endorsement
@@ -665,6 +700,95 @@ func (x *HistoryState) GetHaltCause() HaltCause {
 	return HaltCause_HALT_CAUSE_UNSPECIFIED
 }
 
+type EpochsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	KnownEpoch    uint32                 `protobuf:"varint,1,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EpochsRequest) Reset() {
+	*x = EpochsRequest{}
+	mi := &file_quorate_v1_history_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EpochsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EpochsRequest) ProtoMessage() {}
+
+func (x *EpochsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quorate_v1_history_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EpochsRequest.ProtoReflect.Descriptor instead.
+func (*EpochsRequest) Descriptor() ([]byte, []int) {
+	return file_quorate_v1_history_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *EpochsRequest) GetKnownEpoch() uint32 {
+	if x != nil {
+		return x.KnownEpoch
+	}
+	return 0
+}
+
+type EpochPage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// JSON certificates of the next epoch records after the request's known_epoch.
+	EpochCertificates [][]byte `protobuf:"bytes,1,rep,name=epoch_certificates,json=epochCertificates,proto3" json:"epoch_certificates,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *EpochPage) Reset() {
+	*x = EpochPage{}
+	mi := &file_quorate_v1_history_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EpochPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EpochPage) ProtoMessage() {}
+
+func (x *EpochPage) ProtoReflect() protoreflect.Message {
+	mi := &file_quorate_v1_history_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EpochPage.ProtoReflect.Descriptor instead.
+func (*EpochPage) Descriptor() ([]byte, []int) {
+	return file_quorate_v1_history_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *EpochPage) GetEpochCertificates() [][]byte {
+	if x != nil {
+		return x.EpochCertificates
+	}
+	return nil
+}
+
 // BucketState is what a halted node has just read in a bucket.
 type BucketState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -684,7 +808,7 @@ type BucketState struct {
 
 func (x *BucketState) Reset() {
 	*x = BucketState{}
-	mi := &file_quorate_v1_history_proto_msgTypes[4]
+	mi := &file_quorate_v1_history_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +820,7 @@ func (x *BucketState) String() string {
 func (*BucketState) ProtoMessage() {}
 
 func (x *BucketState) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_history_proto_msgTypes[4]
+	mi := &file_quorate_v1_history_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +833,7 @@ func (x *BucketState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketState.ProtoReflect.Descriptor instead.
 func (*BucketState) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_history_proto_rawDescGZIP(), []int{4}
+	return file_quorate_v1_history_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BucketState) GetUrl() string {
@@ -759,12 +883,13 @@ var File_quorate_v1_history_proto protoreflect.FileDescriptor
 const file_quorate_v1_history_proto_rawDesc = "" +
 	"\n" +
 	"\x18quorate/v1/history.proto\x12\n" +
-	"quorate.v1\x1a\x17quorate/v1/bounds.proto\x1a\x14quorate/v1/log.proto\"\xb9\a\n" +
+	"quorate.v1\x1a\x17quorate/v1/bounds.proto\x1a\x14quorate/v1/log.proto\"\xf3\a\n" +
 	"\rHistoryReport\x12,\n" +
 	"\vcheckpoints\x18\x01 \x03(\fB\n" +
 	"\x88\xb5\x18\x80\x80\x02\x90\xb5\x18\x02R\vcheckpoints\x125\n" +
 	"\x0floss_acceptance\x18\x02 \x01(\fB\f\x88\xb5\x18\x80\x80 \x98\xb5\x18\x80\x80\x01R\x0elossAcceptance\x12?\n" +
-	"\x12epoch_certificates\x18\x03 \x03(\fB\x10\x88\xb5\x18\x80\x80\x04\x90\xb5\x18\x80\b\x98\xb5\x18\x80\x01R\x11epochCertificates\x12\x14\n" +
+	"\x12epoch_certificates\x18\x03 \x03(\fB\x10\x88\xb5\x18\x80\x80\x04\x90\xb5\x18\x80\b\x98\xb5\x18\x80\x01R\x11epochCertificates\x12&\n" +
+	"\fepoch_offset\x18\x11 \x01(\rH\x00R\vepochOffset\x88\x01\x01\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\rR\x05epoch\x12\x1f\n" +
 	"\vis_starting\x18\x05 \x01(\bR\n" +
 	"isStarting\x12F\n" +
@@ -786,7 +911,8 @@ const file_quorate_v1_history_proto_rawDesc = "" +
 	"\x0eshown_log_size\x18( \x01(\x04R\fshownLogSize\x12)\n" +
 	"\x10shown_generation\x18) \x01(\rR\x0fshownGeneration\x12&\n" +
 	"\x0fcursor_log_size\x18* \x01(\x04R\rcursorLogSize\x12!\n" +
-	"\fis_auxiliary\x18+ \x01(\bR\visAuxiliary:\x06\xb0\xb5\x18\x80\x80@J\x04\b\x1e\x10\x1f\"\xb2\x01\n" +
+	"\fis_auxiliary\x18+ \x01(\bR\visAuxiliary:\a\xb0\xb5\x18\x80\x80\x80\x01B\x0f\n" +
+	"\r_epoch_offsetJ\x04\b\x1e\x10\x1f\"\xb2\x01\n" +
 	"\rVerifiedRange\x12)\n" +
 	"\rbucket_digest\x18\x01 \x01(\fB\x04\x88\xb5\x18 R\fbucketDigest\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
@@ -796,7 +922,7 @@ const file_quorate_v1_history_proto_rawDesc = "" +
 	"\vRecordRange\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
 	"firstIndex\x12\x1b\n" +
-	"\tend_index\x18\x02 \x01(\x04R\bendIndex\"\xd4\a\n" +
+	"\tend_index\x18\x02 \x01(\x04R\bendIndex\"\xb0\b\n" +
 	"\fHistoryState\x125\n" +
 	"\x0floss_acceptance\x18\x01 \x01(\fB\f\x88\xb5\x18\x80\x80 \x98\xb5\x18\x80\x80\x01R\x0elossAcceptance\x121\n" +
 	"\x14includes_checkpoints\x18\x02 \x01(\bR\x13includesCheckpoints\x12!\n" +
@@ -806,7 +932,10 @@ const file_quorate_v1_history_proto_rawDesc = "" +
 	"\x0elog_generation\x18\x0e \x01(\rR\rlogGeneration\x12.\n" +
 	"\repoch_digests\x18\x05 \x03(\fB\t\x88\xb5\x18 \x90\xb5\x18\x80\bR\fepochDigests\x12\x1f\n" +
 	"\aproblem\x18\x06 \x01(\tB\x05\x88\xb5\x18\x80 R\aproblem\x12?\n" +
-	"\x12epoch_certificates\x18\b \x03(\fB\x10\x88\xb5\x18\x80\x80\x04\x90\xb5\x18\x80\b\x98\xb5\x18\x80\x01R\x11epochCertificates\x12&\n" +
+	"\x12epoch_certificates\x18\b \x03(\fB\x10\x88\xb5\x18\x80\x80\x04\x90\xb5\x18\x80\b\x98\xb5\x18\x80\x01R\x11epochCertificates\x12!\n" +
+	"\fepoch_offset\x18\x15 \x01(\rR\vepochOffset\x12\x14\n" +
+	"\x05epoch\x18\x16 \x01(\rR\x05epoch\x12!\n" +
+	"\flacks_epochs\x18\x17 \x01(\bR\vlacksEpochs\x12&\n" +
 	"\vendorsement\x18\t \x01(\fB\x04\x88\xb5\x18@R\vendorsement\x12'\n" +
 	"\fstate_digest\x18\n" +
 	" \x01(\fB\x04\x88\xb5\x18 R\vstateDigest\x12/\n" +
@@ -820,7 +949,12 @@ const file_quorate_v1_history_proto_rawDesc = "" +
 	"\x0eshown_log_size\x18) \x01(\x04R\fshownLogSize\x12,\n" +
 	"\x12certified_log_size\x18* \x01(\x04R\x10certifiedLogSize\x124\n" +
 	"\n" +
-	"halt_cause\x18\x14 \x01(\x0e2\x15.quorate.v1.HaltCauseR\thaltCause:\a\xb0\xb5\x18\x80\x80\x80\x01\"\xd0\x01\n" +
+	"halt_cause\x18\x14 \x01(\x0e2\x15.quorate.v1.HaltCauseR\thaltCause:\a\xb0\xb5\x18\x80\x80\x80\x01\"6\n" +
+	"\rEpochsRequest\x12\x1f\n" +
+	"\vknown_epoch\x18\x01 \x01(\rR\n" +
+	"knownEpoch:\x04\xb0\xb5\x18@\"T\n" +
+	"\tEpochPage\x12?\n" +
+	"\x12epoch_certificates\x18\x01 \x03(\fB\x10\x88\xb5\x18\x80\x80\x04\x90\xb5\x18\x80\b\x98\xb5\x18\x80\x01R\x11epochCertificates:\x06\xb0\xb5\x18\x80\x80@\"\xd0\x01\n" +
 	"\vBucketState\x12\x17\n" +
 	"\x03url\x18\x01 \x01(\tB\x05\x88\xb5\x18\x80\bR\x03url\x12&\n" +
 	"\x0flisted_log_size\x18\x02 \x01(\x04R\rlistedLogSize\x12\x19\n" +
@@ -852,21 +986,23 @@ func file_quorate_v1_history_proto_rawDescGZIP() []byte {
 }
 
 var file_quorate_v1_history_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_quorate_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_quorate_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_quorate_v1_history_proto_goTypes = []any{
 	(HaltCause)(0),        // 0: quorate.v1.HaltCause
 	(*HistoryReport)(nil), // 1: quorate.v1.HistoryReport
 	(*VerifiedRange)(nil), // 2: quorate.v1.VerifiedRange
 	(*RecordRange)(nil),   // 3: quorate.v1.RecordRange
 	(*HistoryState)(nil),  // 4: quorate.v1.HistoryState
-	(*BucketState)(nil),   // 5: quorate.v1.BucketState
-	(*LogRange)(nil),      // 6: quorate.v1.LogRange
+	(*EpochsRequest)(nil), // 5: quorate.v1.EpochsRequest
+	(*EpochPage)(nil),     // 6: quorate.v1.EpochPage
+	(*BucketState)(nil),   // 7: quorate.v1.BucketState
+	(*LogRange)(nil),      // 8: quorate.v1.LogRange
 }
 var file_quorate_v1_history_proto_depIdxs = []int32{
-	6, // 0: quorate.v1.HistoryReport.fork_proof:type_name -> quorate.v1.LogRange
+	8, // 0: quorate.v1.HistoryReport.fork_proof:type_name -> quorate.v1.LogRange
 	2, // 1: quorate.v1.HistoryReport.verified_range:type_name -> quorate.v1.VerifiedRange
 	3, // 2: quorate.v1.VerifiedRange.later_ranges:type_name -> quorate.v1.RecordRange
-	5, // 3: quorate.v1.HistoryState.buckets:type_name -> quorate.v1.BucketState
+	7, // 3: quorate.v1.HistoryState.buckets:type_name -> quorate.v1.BucketState
 	0, // 4: quorate.v1.HistoryState.halt_cause:type_name -> quorate.v1.HaltCause
 	5, // [5:5] is the sub-list for method output_type
 	5, // [5:5] is the sub-list for method input_type
@@ -882,13 +1018,14 @@ func file_quorate_v1_history_proto_init() {
 	}
 	file_quorate_v1_bounds_proto_init()
 	file_quorate_v1_log_proto_init()
+	file_quorate_v1_history_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorate_v1_history_proto_rawDesc), len(file_quorate_v1_history_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1026,8 +1026,9 @@ type SnapshotOffer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A quorum-signed note that covers the snapshot's digest and length.
 	Checkpoint []byte `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
-	// JSON certificates of the epoch records, from epoch 1.
+	// JSON certificates of the newest epoch records, and the number of epochs before them. History reports supply the earlier ones.
 	EpochCertificates [][]byte `protobuf:"bytes,2,rep,name=epoch_certificates,json=epochCertificates,proto3" json:"epoch_certificates,omitempty"`
+	EpochOffset       uint32   `protobuf:"varint,3,opt,name=epoch_offset,json=epochOffset,proto3" json:"epoch_offset,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1074,6 +1075,13 @@ func (x *SnapshotOffer) GetEpochCertificates() [][]byte {
 		return x.EpochCertificates
 	}
 	return nil
+}
+
+func (x *SnapshotOffer) GetEpochOffset() uint32 {
+	if x != nil {
+		return x.EpochOffset
+	}
+	return 0
 }
 
 type LogRequest struct {
@@ -1370,12 +1378,13 @@ const file_quorate_v1_peer_proto_rawDesc = "" +
 	"\rhighest_round\x18\x03 \x01(\x04R\fhighestRound\x12B\n" +
 	"\x10requester_header\x18\x04 \x01(\v2\x17.quorate.v1.BlockHeaderR\x0frequesterHeader\x12>\n" +
 	"\vcertificate\x18\x05 \x01(\v2\x1c.quorate.v1.RoundCertificateR\vcertificate\"\x16\n" +
-	"\x14SnapshotOfferRequest\"\x81\x01\n" +
+	"\x14SnapshotOfferRequest\"\xa4\x01\n" +
 	"\rSnapshotOffer\x12&\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\fB\x06\x88\xb5\x18\x80\x80\x02R\n" +
 	"checkpoint\x12?\n" +
-	"\x12epoch_certificates\x18\x02 \x03(\fB\x10\x88\xb5\x18\x80\x80\x04\x90\xb5\x18\x80\b\x98\xb5\x18\x80\x01R\x11epochCertificates:\a\xb0\xb5\x18\x80\x80\x80\x01\"J\n" +
+	"\x12epoch_certificates\x18\x02 \x03(\fB\x10\x88\xb5\x18\x80\x80\x04\x90\xb5\x18\x80\b\x98\xb5\x18\x80\x01R\x11epochCertificates\x12!\n" +
+	"\fepoch_offset\x18\x03 \x01(\rR\vepochOffset:\a\xb0\xb5\x18\x80\x80\x80\x01\"J\n" +
 	"\n" +
 	"LogRequest\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +

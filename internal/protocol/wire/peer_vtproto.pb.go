@@ -843,6 +843,9 @@ func (this *SnapshotOffer) EqualVT(that *SnapshotOffer) bool {
 			return false
 		}
 	}
+	if this.EpochOffset != that.EpochOffset {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2060,6 +2063,11 @@ func (m *SnapshotOffer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EpochOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EpochOffset))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.EpochCertificates) > 0 {
 		for iNdEx := len(m.EpochCertificates) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.EpochCertificates[iNdEx])
@@ -2781,6 +2789,9 @@ func (m *SnapshotOffer) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.EpochOffset != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EpochOffset))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5198,6 +5209,25 @@ func (m *SnapshotOffer) UnmarshalVT(dAtA []byte) error {
 			m.EpochCertificates = append(m.EpochCertificates, make([]byte, postIndex-iNdEx))
 			copy(m.EpochCertificates[len(m.EpochCertificates)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EpochOffset", wireType)
+			}
+			m.EpochOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EpochOffset |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7961,6 +7991,25 @@ func (m *SnapshotOffer) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.EpochCertificates = append(m.EpochCertificates, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EpochOffset", wireType)
+			}
+			m.EpochOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EpochOffset |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,6 +1,7 @@
 package epochstore
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -30,6 +31,8 @@ type Store struct {
 	chain       atomic.Pointer[epochchain.Chain]
 	changeCount uint64
 	droppedNote []byte
+	// stored holds the certificates in store, from epoch 1.
+	stored [][]byte
 }
 
 // Config selects the committee whose epochs a Store holds.
@@ -51,16 +54,20 @@ func Open(config Config, store *replicastore.FailStop, state *ledger.Ledger, pee
 		stored = append(stored, slices.Clone(value))
 		return true
 	})
-	keptCount := len(stored)
+	keptCount, encodedAcceptance := len(stored), store.GetValue(replicastore.KeyLossAcceptance)
 	if config.DropsUnexecutedEpochs {
-		keptCount = min(keptCount, int(state.GetMembership().Epoch))
+		keptEpoch := state.GetMembership().Epoch
+		if acceptance, err := checkpoint.ParseLossAcceptance(encodedAcceptance); err == nil {
+			keptEpoch = max(keptEpoch, acceptance.EpochOffset)
+		}
+		keptCount = min(keptCount, int(keptEpoch))
 	}
 	chain, epochsErr := chain.Extend(0, stored[:keptCount])
-	chain, acceptanceErr := chain.RestoreAcceptance(store.GetValue(replicastore.KeyLossAcceptance), state.GetMembership().Epoch)
+	chain, acceptanceErr := chain.RestoreAcceptance(encodedAcceptance, state.GetMembership().Epoch)
 	if err := errors.Join(scanErr, epochsErr, acceptanceErr); err != nil {
 		return nil, err
 	}
-	e := &Store{store: store, ledger: state, peers: peers}
+	e := &Store{store: store, ledger: state, peers: peers, stored: stored}
 	e.setChain(chain)
 	if keptCount < len(stored) {
 		var dropped verify.Certificate
@@ -104,11 +111,19 @@ func (e *Store) GetActiveMembership() *cluster.Membership {
 
 // CommitChain adopts next, and commits batch with the certificates of next in place of the stored ones.
 func (e *Store) CommitChain(batch kv.Batch, next *epochchain.Chain) {
-	batch.DeleteRange([]byte{replicastore.PrefixEpoch}, []byte{replicastore.PrefixEpoch + 1})
-	for index, encoded := range next.EncodedCertificates {
-		batch.Put(binary.BigEndian.AppendUint32([]byte{replicastore.PrefixEpoch}, uint32(index+1)), encoded)
+	keptCount := 0
+	for keptCount < min(len(e.stored), len(next.EncodedCertificates)) && bytes.Equal(e.stored[keptCount], next.EncodedCertificates[keptCount]) {
+		keptCount++
+	}
+	formatKey := func(index int) []byte {
+		return binary.BigEndian.AppendUint32([]byte{replicastore.PrefixEpoch}, uint32(index+1))
+	}
+	batch.DeleteRange(formatKey(keptCount), []byte{replicastore.PrefixEpoch + 1})
+	for index := keptCount; index < len(next.EncodedCertificates); index++ {
+		batch.Put(formatKey(index), next.EncodedCertificates[index])
 	}
 	e.store.CheckError(batch.Commit())
+	e.stored = next.EncodedCertificates
 	e.setChain(next)
 	e.changeCount++
 }

@@ -240,7 +240,7 @@ func (d *Detector) checkShownNote(note []byte) (logState, error) {
 // AdoptConfiguredEpochs fails only if encodedCertificates are invalid by themselves. Valid certificates do not
 // extend the chain of a backup that holds a void epoch. The loss acceptance halts such a replica, and names the repair.
 func (d *Detector) AdoptConfiguredEpochs(config *cluster.Config, committee int, encodedCertificates [][]byte) error {
-	if d.ExtendChain(encodedCertificates) == nil {
+	if d.ExtendChain(0, encodedCertificates) == nil {
 		return nil
 	}
 	genesis, err := epochchain.New(config, committee)
@@ -250,10 +250,10 @@ func (d *Detector) AdoptConfiguredEpochs(config *cluster.Config, committee int, 
 	return err
 }
 
-// ExtendChain verifies and stores the certificates, from epoch 1, that the chain lacks.
-func (d *Detector) ExtendChain(encodedCertificates [][]byte) error {
+// ExtendChain verifies and stores the certificates of the epochs after knownEpoch that the chain lacks.
+func (d *Detector) ExtendChain(knownEpoch uint32, encodedCertificates [][]byte) error {
 	previous := d.epochs.GetChain()
-	next, err := previous.Extend(0, encodedCertificates)
+	next, err := previous.Extend(knownEpoch, encodedCertificates)
 	if next != previous {
 		d.epochs.CommitChain(d.store.NewBatch(), next)
 		d.needsSync = true

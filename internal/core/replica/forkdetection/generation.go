@@ -3,7 +3,6 @@ package forkdetection
 import (
 	"bytes"
 	"fmt"
-	"slices"
 
 	"github.com/lorvane/quorate/internal/core/replica/replicastore"
 	"github.com/lorvane/quorate/internal/core/timing"
@@ -53,7 +52,7 @@ func (d *Detector) buildVoidLogConflict(acceptance *checkpoint.LossAcceptance) *
 func (d *Detector) CheckGenerationStart() (position *wire.ConsensusPosition, keptRecords [][]byte, needsTransfer bool) {
 	acceptance := d.epochs.GetChain().Acceptance
 	if acceptance == nil || d.ledger.GetCommitIndex() != acceptance.CommitIndex || d.ledger.IsImporting() ||
-		d.guard.conflict != nil || !d.epochs.IsLedgerEpochCertified() {
+		d.guard.conflict != nil || !d.epochs.IsLedgerEpochCertified() || d.epochs.GetChain().GetEpoch() < acceptance.EpochOffset {
 		return nil, nil, false
 	}
 	keptRecords = d.readArchivedRecords(acceptance.Size, acceptance.Root)
@@ -62,8 +61,7 @@ func (d *Detector) CheckGenerationStart() (position *wire.ConsensusPosition, kep
 	if !d.store.CheckError(err) {
 		return nil, nil, false
 	}
-	epochDigests := d.epochs.GetChain().ListEpochDigests(uint32(len(acceptance.EpochDigests)))
-	isVoid := hasLaterRecords || !slices.EqualFunc(epochDigests, acceptance.EpochDigests, bytes.Equal)
+	isVoid := hasLaterRecords || !d.epochs.GetChain().HasKeptEpochs()
 	if !isVoid && size < acceptance.Size {
 		return nil, nil, true
 	}

@@ -95,7 +95,7 @@ func (d *Detector) SetShownSize(size uint64) { d.coldStart.shownSize = size }
 func (d *Detector) BuildReport(latestNote []byte, isReady bool) *wire.HistoryReport {
 	own := d.getOwnLog()
 	report := &wire.HistoryReport{
-		LossAcceptance: d.epochs.GetChain().EncodedAcceptance, Epoch: d.epochs.GetChain().GetMembership().Epoch, IsStarting: !d.HasCompletedColdStart(),
+		LossAcceptance: d.epochs.GetChain().EncodedAcceptance, Epoch: d.epochs.GetChain().GetMembership().Epoch, IsStarting: !d.HasCompletedColdStart(), EpochOffset: new(uint32(0)),
 		IsDiskRestored: d.coldStart.isDiskRestored(), LogSize: own.Size, LogRoot: own.Root[:], PrefixPeers: uint64(d.peerLogs.prefixPeers),
 		IsAwaitingLossAcceptance: d.coldStart.problem != nil || errors.Is(d.GetProblem(), errLossEndorsed), LogGeneration: d.ledger.GetGeneration(),
 		SignedGeneration: d.getSignedGeneration(), DivergedPeers: uint64(d.peerLogs.divergedPeers), ForkProof: d.buildForkProof(),
@@ -117,7 +117,7 @@ func (d *Detector) BuildReport(latestNote []byte, isReady bool) *wire.HistoryRep
 // DescribeLog builds the answer to a client's report.
 func (d *Detector) DescribeLog(includesCheckpoints bool) *wire.HistoryState {
 	chain := d.epochs.GetChain()
-	state := &wire.HistoryState{LossAcceptance: chain.EncodedAcceptance, IncludesCheckpoints: includesCheckpoints, LogSize: d.ledger.GetLogSize()}
+	state := &wire.HistoryState{LossAcceptance: chain.EncodedAcceptance, IncludesCheckpoints: includesCheckpoints, LogSize: d.ledger.GetLogSize(), Epoch: chain.GetEpoch()}
 	if root := d.ledger.GetLogRoot(); !d.ledger.IsImporting() {
 		state.CommitIndex, state.LogRoot, state.LogGeneration = d.ledger.GetCommitIndex(), root[:], d.ledger.GetGeneration()
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/core/replica/peering"
 	"github.com/lorvane/quorate/internal/core/replica/replicastore"
+	"github.com/lorvane/quorate/internal/protocol/epochchain"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -20,8 +21,8 @@ const (
 type ServedState struct {
 	LogSize uint64
 	// SnapshotNote is the note of the newest certified snapshot, or nil.
-	SnapshotNote      []byte
-	EpochCertificates [][]byte
+	SnapshotNote []byte
+	Chain        *epochchain.Chain
 }
 
 // Server answers the requests of a Transfer and a Backfill. It reads only rows that never change, so it may run
@@ -57,7 +58,8 @@ func (s *Server) ServeRequest(now time.Duration, peer int, request *wire.PeerMes
 	switch content := request.GetKind().(type) {
 	case *wire.PeerMessage_SnapshotOfferRequest:
 		if served := s.getServedState(); served.SnapshotNote != nil && w.HasBudget() {
-			offer := &wire.SnapshotOffer{Checkpoint: served.SnapshotNote, EpochCertificates: served.EpochCertificates}
+			newest := served.Chain.SelectNewestPage()
+			offer := &wire.SnapshotOffer{Checkpoint: served.SnapshotNote, EpochOffset: newest.Offset, EpochCertificates: newest.Certificates}
 			w.AddResponse(&wire.PeerMessage{Kind: &wire.PeerMessage_SnapshotOffer{SnapshotOffer: offer}})
 		}
 	case *wire.PeerMessage_SnapshotChunkRequest:
