@@ -15,7 +15,8 @@ import (
 
 func TestClusterWithALongEpochChainServesAndIsRestored(t *testing.T) {
 	selection.SkipUnlessSelected(t)
-	const epochFileName, minChainBytes = "epochs-0.jsonl", 1100 << 10
+	// The chain exceeds one page.
+	const epochFileName, minChainBytes = "epochs-0.jsonl", 320 << 10
 	c := startArchivedCluster(t)
 	c.decideClaims(5)
 	adminPath := filepath.Join(deployment.GetAdminDirectory(c.Directory), epochFileName)
@@ -36,11 +37,18 @@ func TestClusterWithALongEpochChainServesAndIsRestored(t *testing.T) {
 	c.WaitUntilNodeReady(0)
 	c.decideClaims(5)
 
-	archived := c.archiveLog(1)
+	// The records after the snapshot need an accepted loss.
+	c.archiveLog(1)
+	c.decideClaims(5)
+	archived := c.archiveLog(0)
 	c.destroyAllNodes()
 	require.NoError(t, os.Remove(adminPath))
 	require.Equal(t, archived.Checkpoint.Size, c.restoreAndAcceptLoss())
 	c.requireSameResults()
+	saved, err := deployment.ReadTrustedCheckpoint(deployment.GetAdminDirectory(c.Directory), 0)
+	require.NoError(t, err)
+	require.NotEmpty(t, saved.LossAcceptance)
+	require.Less(t, len(saved.LossAcceptance), minChainBytes/4)
 
 	// The saved acceptance omits epochs that its readers have lost.
 	c.StopNode(1)
@@ -50,9 +58,9 @@ func TestClusterWithALongEpochChainServesAndIsRestored(t *testing.T) {
 	c.StartNode(1)
 	c.WaitUntilNodeReady(1)
 	require.NoError(t, c.takeOverBucket(false))
+	c.archiveLog(archived.Checkpoint.Size)
 	c.decideClaims(5)
-
-	archived = c.archiveLog(archived.Checkpoint.Size)
+	archived = c.archiveLog(0)
 	require.EqualValues(t, 1, archived.Generation)
 	c.destroyAllNodes()
 	require.Equal(t, archived.Checkpoint.Size, c.restoreAndAcceptLoss())
