@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/test/bufconn"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/lorvane/quorate/internal/protocol/auditbatch"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -93,7 +94,8 @@ func (n *fakeNode) newServer(key ed25519.PrivateKey) *grpc.Server {
 		call := scriptedCall{ctx, n, path.Base(info.FullMethod), request, func() (any, error) { return handler(ctx, request) }}
 		// A faulty node answers a new client's empty report, so that the client goes on to rely on it.
 		report, isReport := request.(*wire.HistoryReport)
-		if behavior := n.getScript(); behavior.intercept != nil && (!isReport || report.SizeVT() > 0) {
+		isEmptyReport := isReport && (report.SizeVT() == 0 || proto.Equal(report, &wire.HistoryReport{EpochOffset: new(uint32(0))}))
+		if behavior := n.getScript(); behavior.intercept != nil && !isEmptyReport {
 			return behavior.intercept(call)
 		}
 		return call.serve()

@@ -12,6 +12,7 @@ import (
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/node/storage"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+	"github.com/lorvane/quorate/internal/protocol/epochchain"
 	"github.com/lorvane/quorate/record"
 )
 
@@ -30,7 +31,7 @@ func openTestTrustedCheckpoint(t *testing.T, config *deployment.NodeConfig) *tru
 
 func observeCheckpoint(w *trustedCheckpointStore, logSize uint64, isReady bool) {
 	note := append(checkpoint.Checkpoint{Origin: w.config.Cluster.GetOrigin(0), Size: logSize}.FormatText(), '\n')
-	w.observeView(&view{}, &view{ready: isReady, logSize: logSize, certifiedSize: logSize, certifiedNote: note, status: &record.Status{}})
+	w.observeView(&view{}, &view{ready: isReady, logSize: logSize, certifiedSize: logSize, certifiedNote: note, status: &record.Status{}, chain: &epochchain.Chain{}})
 }
 
 func saveCheckpoint(w *trustedCheckpointStore, logSize uint64, isReady bool) {

@@ -26,6 +26,7 @@ func (s *simulation) healAndCheckLiveness() {
 	}
 	s.startHistory()
 
+	s.scheduleEpochFetches()
 	healTime := s.now
 	if !s.runUntil(func() bool { return s.findLivenessDefect() == "" }, 200*time.Millisecond, livenessTimeout) {
 		s.failCheck(CheckLiveness, "%s\n%s", s.findLivenessDefect(), s.describeMachines())

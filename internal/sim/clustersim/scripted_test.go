@@ -245,6 +245,22 @@ func TestReplicaThatKnowsOneCurrentKeyCatchesUp(t *testing.T) {
 	require.Equal(t, 2, report.Counts[CoverageEpoch])
 }
 
+func TestReplicaThatKnowsNoCurrentKeyCatchesUp(t *testing.T) {
+	t.Parallel()
+	report := runScripted(t, 1, 7, func(s *simulation) {
+		s.crashMachine(s.machines[0])
+		for index := 1; index < 7; index++ {
+			s.replaceReplica(index)
+			waitUntil(t, s, 20*time.Second, func() bool { return s.admin.replacement == nil })
+			s.crashMachine(s.machines[index])
+			added, source := s.machines[len(s.machines)-1], s.listMachines(isReady)[0]
+			added.epochCertificates = source.process.GetEpochCertificates()
+			waitUntil(t, s, time.Minute, func() bool { return !added.isUnrecovered })
+		}
+	})
+	require.Equal(t, 6, report.Counts[CoverageEpoch])
+}
+
 func restartAllMachines(s *simulation) {
 	for _, m := range s.listMachines(isRunning) {
 		s.restartMachine(m, s.drawDuration(0, 500*time.Millisecond))
