@@ -178,8 +178,12 @@ func (w *writer) acquireOwnership(ctx context.Context) error {
 			return err
 		}
 		return w.resumeOwnership(ctx, stored, version)
+	case errors.Is(err, bucket.ErrUnavailable) && w.fence != nil:
+		return fmt.Errorf("%w; mount it again, or, if it is lost, create it empty so that the archiver fills it", err)
 	case errors.Is(err, bucket.ErrUnavailable):
-		// This write creates the directory of a new bucket.
+		if err := w.objects.CreateRoot(ctx); err != nil {
+			return err
+		}
 		return w.writeOwner(ctx, owner{}, bucket.Absent)
 	case !isMissingOrCorrupt(err):
 		return err

@@ -15,7 +15,7 @@ var (
 	// ErrNotFound means that no object has the key.
 	ErrNotFound = errors.New("the object is missing")
 	// ErrUnavailable means that the directory of a file:// bucket does not exist. It may be unmounted, so it
-	// says nothing about any object. Only Put creates that directory.
+	// says nothing about any object. Only CreateRoot creates that directory.
 	ErrUnavailable = errors.New("the bucket's directory does not exist")
 	// ErrConflict means that the object does not have the version that Put expects.
 	ErrConflict = errors.New("another writer has changed the object")
@@ -46,6 +46,8 @@ type Reader interface {
 // Bucket adds atomic and durable writes to Reader.
 type Bucket interface {
 	Reader
+	// CreateRoot creates the directory of a file:// bucket if it is absent. It does nothing for another kind.
+	CreateRoot(ctx context.Context) error
 	// Put writes the object if its version is expected, and otherwise returns ErrConflict.
 	Put(ctx context.Context, key string, content []byte, expected Version) error
 	// Delete removes the object if it exists.

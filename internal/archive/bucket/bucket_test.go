@@ -179,7 +179,7 @@ func TestMissingDirectoryIsNoEmptyBucket(t *testing.T) {
 		require.NotErrorIs(t, err, bucket.ErrNotFound)
 	}
 
-	require.NoError(t, objects.Put(ctx, "other", nil, bucket.Absent))
+	require.NoError(t, objects.CreateRoot(ctx))
 	_, _, err = objects.Get(ctx, "d/a", 1)
 	require.ErrorIs(t, err, bucket.ErrNotFound)
 }

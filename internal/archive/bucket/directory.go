@@ -106,15 +106,17 @@ func (b directoryBucket) List(_ context.Context, directory, startAfter string, m
 	return names, b.confirmAbsence(err)
 }
 
-// createDirectory is os.MkdirAll that makes each new directory entry durable.
-func createDirectory(path string) error {
-	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+func (b directoryBucket) CreateRoot(context.Context) error { return createDirectory("/", b.root) }
+
+// createDirectory is os.MkdirAll that makes each new directory entry durable, and never creates ancestor.
+func createDirectory(ancestor, path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) || path == filepath.Clean(ancestor) {
 		return err
 	}
-	if err := createDirectory(filepath.Dir(path)); err != nil {
+	if err := createDirectory(ancestor, filepath.Dir(path)); err != nil {
 		return err
 	}
-	if err := os.MkdirAll(path, 0o750); err != nil {
+	if err := os.Mkdir(path, 0o750); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	parent, err := os.Open(filepath.Dir(path))

@@ -12,8 +12,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
 
 // Every writer holds the lock of earlier releases at once, so it excludes nobody, as on a network file system.
@@ -49,6 +47,7 @@ func TestPausedWriterNeitherBlocksAnotherNorWritesLate(t *testing.T) {
 	t.Parallel()
 	objects := directoryBucket{t.TempDir()}
 	pausedFile := filepath.Join(objects.getLockPath("key"), "paused")
+	require.NoError(t, os.Mkdir(filepath.Join(objects.root, stagingName), 0o750))
 	require.NoError(t, writeNewFile(pausedFile, []byte("old")))
 	require.NoError(t, objects.Put(t.Context(), "key", []byte("new"), Absent))
 	require.ErrorIs(t, os.Rename(pausedFile, objects.getPath("key")), os.ErrNotExist)
@@ -61,11 +60,10 @@ func TestPutDoesNotCreateARenamedRootAgain(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, objects.Put(t.Context(), "first", []byte("content"), Absent))
 	require.NoError(t, os.Rename(root, root+".renamed"))
-	err = objects.Put(t.Context(), "second", []byte("content"), Absent)
-	knownissue.ExpectFailure(t, "write-recreates-bucket-root.md", func(t testing.TB) {
-		assert.ErrorIs(t, err, ErrUnavailable)
-		assert.NoDirExists(t, root)
-	})
+	for _, key := range []string{"second", "directory/third"} {
+		assert.ErrorIs(t, objects.Put(t.Context(), key, []byte("content"), Absent), ErrUnavailable)
+	}
+	assert.NoDirExists(t, root)
 }
 
 func TestCallOnAHungDirectoryEndsWithItsContext(t *testing.T) {

@@ -79,6 +79,10 @@ func (b timedDirectory) List(ctx context.Context, directory, startAfter string, 
 	})
 }
 
+func (b timedDirectory) CreateRoot(ctx context.Context) error {
+	return runTimedWrite(ctx, b, 0, b.directoryBucket.CreateRoot)
+}
+
 func (b timedDirectory) Put(ctx context.Context, key string, content []byte, expected Version) error {
 	return runTimedWrite(ctx, b, int64(len(content)), func(ctx context.Context) error { return b.directoryBucket.Put(ctx, key, content, expected) })
 }

@@ -47,6 +47,8 @@ func (b directoryBucket) Put(ctx context.Context, key string, content []byte, ex
 		// Another writer has deleted the staged file, or an empty directory.
 		if err := b.tryPut(ctx, key, content, expected); !errors.Is(err, fs.ErrNotExist) {
 			return err
+		} else if err := b.confirmAbsence(err); err != nil {
+			return err
 		}
 		delay.Sleep(ctx, lockPollInterval)
 	}
@@ -55,7 +57,7 @@ func (b directoryBucket) Put(ctx context.Context, key string, content []byte, ex
 
 func (b directoryBucket) tryPut(ctx context.Context, key string, content []byte, expected Version) error {
 	path, lockPath, name := b.getPath(key), b.getLockPath(key), rand.Text()
-	if err := createDirectory(filepath.Dir(path)); err != nil {
+	if err := errors.Join(createDirectory(b.root, filepath.Dir(path)), createDirectory(b.root, filepath.Dir(lockPath))); err != nil {
 		return err
 	}
 	directory, err := excludeLegacyWriters(ctx, filepath.Dir(path))
@@ -165,9 +167,9 @@ func excludeLegacyWriters(ctx context.Context, path string) (*os.File, error) {
 	return directory, nil
 }
 
-// writeNewFile creates a synced file, and its directory.
+// writeNewFile creates a synced file in a new directory, whose parent must exist.
 func writeNewFile(path string, content []byte) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o750); err != nil {
+	if err := os.Mkdir(filepath.Dir(path), 0o750); err != nil {
 		return err
 	}
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o640)

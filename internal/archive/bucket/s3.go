@@ -240,6 +240,8 @@ func (b *s3Bucket) List(ctx context.Context, directory, startAfter string, maxCo
 	return names, ctx.Err()
 }
 
+func (*s3Bucket) CreateRoot(context.Context) error { return nil }
+
 func (b *s3Bucket) Put(ctx context.Context, key string, content []byte, expected Version) (err error) {
 	ctx, finish := startRequest(ctx, key, int64(len(content)))
 	defer finish(&err)

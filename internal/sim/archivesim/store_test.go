@@ -173,6 +173,8 @@ func (s *memoryStore) Delete(ctx context.Context, key string) error {
 	})
 }
 
+func (*memoryStore) CreateRoot(context.Context) error { return nil }
+
 func (s *memoryStore) DeleteAllVersions(ctx context.Context, key string) error {
 	return s.Delete(ctx, key)
 }
