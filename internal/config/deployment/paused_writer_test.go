@@ -1,29 +1,66 @@
 package deployment
 
 import (
+	"errors"
 	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
-	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/lorvane/quorate/internal/testutil/knownissue"
-	"github.com/lorvane/quorate/internal/testutil/selection"
 )
 
 func TestPausedWriterOfACheckpointBlocksNoOther(t *testing.T) {
-	selection.SkipUnlessSelected(t)
 	directory := t.TempDir()
 	require.NoError(t, WriteTrustedCheckpoint(directory, 0, 0, 0, 1, TrustedCheckpoint{}))
-	paused, err := os.Open(GetTrustedCheckpointDirectory(directory, 0))
+	checkpointDirectory := GetTrustedCheckpointDirectory(directory, 0)
+	paused, err := os.Open(checkpointDirectory)
 	require.NoError(t, err)
-	require.NoError(t, syscall.Flock(int(paused.Fd()), syscall.LOCK_EX))
-	finished := make(chan error, 1)
-	go func() { finished <- WriteTrustedCheckpoint(directory, 0, 0, 1, 2, TrustedCheckpoint{}) }()
-	knownissue.ExpectFailure(t, "paused-archiver-stops-gateway.md", func(t testing.TB) {
-		require.Eventually(t, func() bool { return len(finished) > 0 }, 2*time.Second, 10*time.Millisecond)
+	defer paused.Close()
+	require.NoError(t, syscall.Flock(int(paused.Fd()), syscall.LOCK_SH))
+	checkCount := 0
+	err = writeFileIf(filepath.Join(checkpointDirectory, "0000-00000000000000000003.json"), []byte("{}"), func() error {
+		if checkCount++; checkCount > 1 {
+			return ErrNewerTrustedCheckpoint
+		}
+		// The pause follows a check that has passed.
+		return WriteTrustedCheckpoint(directory, 0, 0, 1, 2, TrustedCheckpoint{Checkpoint: "other"})
 	})
-	require.NoError(t, paused.Close())
-	require.NoError(t, <-finished)
+	require.ErrorIs(t, err, ErrNewerTrustedCheckpoint)
+	saved, err := ReadTrustedCheckpoint(directory, 0)
+	require.NoError(t, err)
+	require.Equal(t, "other", saved.Checkpoint)
+	entries, err := os.ReadDir(checkpointDirectory)
+	require.NoError(t, err)
+	require.Len(t, entries, 1)
+}
+
+func TestOneOfTheConcurrentWritersExtendsACheckpoint(t *testing.T) {
+	const writerCount, roundCount = 4, 50
+	directory, previousSize := t.TempDir(), uint64(0)
+	for range roundCount {
+		var (
+			writers    sync.WaitGroup
+			savedCount atomic.Int32
+		)
+		for offset := range uint64(writerCount) {
+			writers.Go(func() {
+				size := previousSize + 1 + offset
+				err := WriteTrustedCheckpoint(directory, 0, 0, previousSize, size, TrustedCheckpoint{Checkpoint: strconv.FormatUint(size, 10)})
+				if !errors.Is(err, ErrNewerTrustedCheckpoint) && assert.NoError(t, err) {
+					savedCount.Add(1)
+				}
+			})
+		}
+		writers.Wait()
+		require.EqualValues(t, 1, savedCount.Load())
+		saved, err := ReadTrustedCheckpoint(directory, 0)
+		require.NoError(t, err)
+		previousSize, err = strconv.ParseUint(saved.Checkpoint, 10, 64)
+		require.NoError(t, err)
+	}
 }

@@ -1,6 +1,7 @@
 package deployment
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -13,7 +14,6 @@ import (
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
-	"github.com/google/renameio/v2"
 )
 
 // TrustedCheckpoint is the newest state of a committee's log that a client has verified. Readers verify it again.
@@ -81,33 +81,32 @@ func WriteTrustedCheckpoint(directory string, committee int, generation uint32, 
 	if err := os.Mkdir(checkpointDirectory, privateDirectoryMode); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	locked, err := os.Open(checkpointDirectory)
+	opened, err := os.Open(checkpointDirectory)
 	if err != nil {
 		return err
 	}
-	defer locked.Close()
-	if err := syscall.Flock(int(locked.Fd()), syscall.LOCK_EX); err != nil {
+	defer opened.Close()
+	// This excludes only the writers of earlier releases, which lock the directory exclusively.
+	if err := syscall.Flock(int(opened.Fd()), syscall.LOCK_SH); err != nil {
 		return fmt.Errorf("lock %s: %w", checkpointDirectory, err)
-	}
-	paths, err := listTrustedCheckpointFiles(checkpointDirectory)
-	if err == nil && len(paths) == 0 {
-		err = syncDirectory(directory) // The entry of checkpointDirectory may be new.
-	}
-	if err != nil {
-		return err
 	}
 	formatPath := func(size uint64) string {
 		return filepath.Join(checkpointDirectory, fmt.Sprintf("%04d-%020d.json", generation, size))
 	}
 	isUnseen := func(path string) bool { return path > formatPath(previousSize) && path <= formatPath(math.MaxUint64) }
-	if logSize > previousSize && slices.ContainsFunc(paths, isUnseen) {
-		return ErrNewerTrustedCheckpoint
-	}
+	var paths []string
 	path := formatPath(logSize)
-	if err := renameio.WriteFile(path, content, publicFileMode, renameio.WithTempDir(checkpointDirectory)); err != nil {
+	err = writeFileIf(path, content, func() (err error) {
+		switch paths, err = listTrustedCheckpointFiles(checkpointDirectory); {
+		case err == nil && len(paths) == 0:
+			return syncDirectory(directory) // The entry of checkpointDirectory may be new.
+		case err == nil && logSize > previousSize && slices.ContainsFunc(paths, isUnseen):
+			return ErrNewerTrustedCheckpoint
+		}
 		return err
-	}
-	if err := locked.Sync(); err != nil {
+	})
+	// The writer of a newer version may be paused before its own sync.
+	if err = cmp.Or(opened.Sync(), err); err != nil {
 		return err
 	}
 	for _, older := range paths {
