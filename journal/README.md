@@ -240,7 +240,7 @@ After its second session. The first took the wrong payments, the lost data and s
 - [Five kinds of unquoted line break still cut a narrative (open)](bugs/line-break-check-has-gaps.md)
 - [One lost archive entry kept all older ones from new disks](bugs/lost-entry-stops-backfill.md)
 - [A faulty replica can fail the migration from format 1](bugs/migration-needs-one-cut.md)
-- [A paused archiver stops the gateway whose directory it shares (open)](bugs/paused-archiver-stops-gateway.md)
+- [A paused archiver stopped the gateway whose directory it shares](bugs/paused-archiver-stops-gateway.md)
 - [A burst on a slow link raised the limit on shards](bugs/queue-raises-shard-limit.md)
 - [A rehearsal's bucket halted the original, and a restore then voided paid claims](bugs/rehearsal-bucket-halts-the-original.md)
 - [A rehearsal of a restore could supersede the real archive](bugs/rehearsal-supersedes-the-archive.md)
@@ -253,7 +253,7 @@ After its second session. The first took the wrong payments, the lost data and s
 - [A partition stops ordering if its only bridge is slow](bugs/slow-bridge-stops-ordering.md)
 - [Claims in flight miss 30 s during a lasting slowdown](bugs/slowdown-delays-admitted-claims.md)
 - [A claim was paid again under the ID that a spreadsheet had made (partly open)](bugs/spreadsheet-id-paid-twice.md)
-- [A vote after a long partition lost its rationale (partly open)](bugs/stale-segment-loses-rationale.md)
+- [A vote after a long partition lost its rationale](bugs/stale-segment-loses-rationale.md)
 - [Some texts survived an erasure](bugs/texts-survive-an-erasure.md)
 - [A legal hold succeeded on a claim that retention then deleted](bugs/hold-after-the-horizon.md)
 - [Resubmitting a file wrote erased text to every node again](bugs/resubmission-restored-erased-text.md)

@@ -70,7 +70,7 @@ A node reads the first bucket, the second and the first again, so a replacement 
 | A silent holder could complete a rationale | passed, and lost it | stops until that holder answers, or is replaced or removed |
 
 A ballot after the eviction takes its claim from the bucket. Nodes add it to the archived bundle until the archiver has copied it, and its `late_ballots` record is read back like a decision.
-One loss remains: a vote that is [signed just before a long partition](bugs/stale-segment-loses-rationale.md) counts without its rationale. Waiting commits still stop the prefix for that reason, and so that a payment needs no bucket.
+A vote from [just before a long partition](bugs/stale-segment-loses-rationale.md) is made again with a new segment. Waiting commits still stop the prefix, so that a payment needs no bucket.
 
 Keeping the entries of open commits as exceptions was rejected: an entry is a whole block, so a few percent of queued claims would keep nearly all of them.
 

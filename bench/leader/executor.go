@@ -154,6 +154,11 @@ func (e *executor) HasForeignRival(subject claim.Digest, form claim.Form) bool {
 	return e.proposer.participant.HasForeignRival(subject, form)
 }
 
+// HasLateVoteBefore implements node.Replica.
+func (e *executor) HasLateVoteBefore(cutoff uint64) bool {
+	return e.proposer.participant.HasLateVoteBefore(cutoff)
+}
+
 func (e *executor) SetHostState(state replica.HostState) { e.host = state }
 
 func (e *executor) Decode(content *wire.PeerMessage) (replica.Inbound, bool) {

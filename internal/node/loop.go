@@ -99,6 +99,9 @@ func (n *node) advanceExecutor() (replica.Output, *view, error) {
 	hostState.WallClock = n.clock.filterReading(hostState.WallClock, n.getTime(), n.replica.GetLedger().GetTime())
 	n.replica.SetHostState(hostState)
 	output, err := n.executor.stage.Advance(n.getTime())
+	if err == nil {
+		err = n.checkLateSegments()
+	}
 	return output, n.captureView(n.view.Load()), err
 }
 

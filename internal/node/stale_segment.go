@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/lorvane/quorate/internal/concurrency/delay"
@@ -15,6 +16,25 @@ const (
 	ownReportPollInterval = 200 * time.Millisecond
 )
 
+// errStaleLateVote ends an incarnation, because a second vote of it that names another segment would be evidence of
+// equivocation. The next incarnation disperses the saved answer again, and votes on it.
+var errStaleLateVote = errors.New("a late vote names a rationale segment that the holders may evict before it is archived")
+
+// computeStaleCutoff returns the lowest segment number that a vote may name at now.
+func (n *node) computeStaleCutoff(now time.Time) uint64 {
+	return codec.ConvertToSegmentNumber(now.Add(-max(minStaleSegmentAge, n.config.EvictionDelay/2)))
+}
+
+// checkLateSegments requires the executor's mutex. It omits the votes on open tallies, because eviction stops before those.
+func (n *node) checkLateSegments() error {
+	state := n.replica.GetLedger()
+	if !n.replica.HasLateVoteBefore(n.computeStaleCutoff(state.GetTime())) || len(state.GetArchiveURLs()) == 0 {
+		return nil
+	}
+	n.logger.Warn("restarting the replica to disperse its saved answers again", "error", errStaleLateVote)
+	return errStaleLateVote
+}
+
 // renewingDisperser disperses a reply again if its first segment may be evicted before the vote is archived. The number of a
 // segment follows the author's ledger, whose time stands still while the node is cut off, and the holders evict by that number.
 type renewingDisperser struct {
@@ -26,9 +46,7 @@ type renewingDisperser struct {
 func (d renewingDisperser) Disperse(ctx context.Context, text []byte) (codec.Locator, error) {
 	n := d.node
 	locator, err := d.Disperser.Disperse(ctx, text)
-	isStaleAt := func(now time.Time) bool {
-		return locator.Segment < codec.ConvertToSegmentNumber(now.Add(-max(minStaleSegmentAge, n.config.EvictionDelay/2)))
-	}
+	isStaleAt := func(now time.Time) bool { return locator.Segment < n.computeStaleCutoff(now) }
 	if err != nil || !isStaleAt(time.Now()) {
 		return locator, err
 	}

@@ -1,4 +1,4 @@
-# A vote after a long partition lost its rationale (partly open)
+# A vote after a long partition lost its rationale
 
 **Found by** a reading of the eviction.
 
@@ -10,7 +10,10 @@
 
 **Cost.** After a partition of over 30 minutes, the replies that are still needed are sent twice.
 
-**What remains.** A vote that was built in the fraction of a second before the partition. It signs its segment, and the node no longer has the reply. To keep every reply until its tally closes would take about 50 MB a node at 750 claims a second,
-and a vote that is already a late one could not be signed again. A cutoff for each author would keep the shards, and changes every reader of the cutoff. Neither was built.
+**A vote that was built just before the partition** already names its segment. If it is a late vote, it may be signed too, and another version of it would be evidence of equivocation.
+Votes of different incarnations are no evidence, and a node now saves each answer whose vote is unordered. So a node whose uncounted late vote names a stale segment, by the ledger's time, starts a new incarnation within its process.
+The check precedes the executor's handover to the orderer, so that vote enters no current block. The next incarnation disperses the saved answer again, and votes on it.
 
-**Test.** `TestVoteAfterTheEvictionOfItsSegmentKeepsItsRationale` in `internal/node/eviction`, with the second case as an expected failure.
+**Cost of that.** One restart of the replica after such a partition, or after a stall of the whole committee that is as long. It ends the model calls in flight, like a crash.
+
+**Tests.** `TestVoteAfterTheEvictionOfItsSegmentKeepsItsRationale` in `internal/node/eviction` covers both cases, and `TestOnlyAnUncountedLateVoteHasAStaleSegment` the check.

@@ -23,6 +23,9 @@ func (e *executor) HasForeignRival(subject claim.Digest, form claim.Form) bool {
 	return e.voting.HasForeignRival(subject, form)
 }
 
+// HasLateVoteBefore implements voting.Participant.HasLateVoteBefore.
+func (e *executor) HasLateVoteBefore(cutoff uint64) bool { return e.voting.HasLateVoteBefore(cutoff) }
+
 // AddHostResults implements voting.Participant.AddHostResults.
 func (e *executor) AddHostResults(results voting.HostResults) { e.voting.AddHostResults(results) }
 

@@ -29,6 +29,8 @@ type lateBallots struct {
 	// subjects holds, by record index, those that the host owes or whose votes the ledger has not counted yet.
 	subjects       map[uint64]claim.Digest
 	narrativeBytes int
+	// minSegment is at most the ownBallot.lateSegment of each of subjects that has one. It is 0 only if there is none.
+	minSegment uint64
 	// searchIndex is the record index from which further ones may exist, or nil.
 	searchIndex *uint64
 	// needsFullSearch starts a search from index 0 after the running one.
@@ -53,6 +55,12 @@ func (l *lateBallots) isFull() bool {
 func (l *lateBallots) addBallot(ballot *ownBallot, recordIndex uint64) {
 	ballot.recordIndex, l.subjects[recordIndex] = &recordIndex, ballot.attempt.Subject
 	l.narrativeBytes += ballot.narrativeBytes
+}
+
+func (l *lateBallots) addSegment(segment uint64) {
+	if segment != 0 && (l.minSegment == 0 || segment < l.minSegment) {
+		l.minSegment = segment
+	}
 }
 
 func (l *lateBallots) removeBallot(ballot *ownBallot) {
@@ -150,6 +158,18 @@ func (p *Participant) closeLateBallots(recordIndexes []uint64, requests *Request
 func (p *Participant) HasLateVote(subject claim.Digest) bool {
 	ballot := p.ballots[subject]
 	return ballot != nil && ballot.recordIndex != nil
+}
+
+// HasLateVoteBefore reports whether a late vote that the ledger has not counted names a rationale segment below cutoff.
+func (p *Participant) HasLateVoteBefore(cutoff uint64) bool {
+	isBelow := func() bool { return p.late.minSegment != 0 && p.late.minSegment < cutoff }
+	if isBelow() {
+		p.late.minSegment = 0
+		for _, subject := range p.late.subjects {
+			p.late.addSegment(p.ballots[subject].lateSegment)
+		}
+	}
+	return isBelow()
 }
 
 func (p *Participant) requeueLateVotes() {

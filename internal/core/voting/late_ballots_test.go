@@ -99,6 +99,29 @@ func TestForeignRivalIsFoundInTheTallyAndInTheRecord(t *testing.T) {
 	require.False(t, f.HasForeignRival(attempt.Subject, same))
 }
 
+func TestOnlyAnUncountedLateVoteHasAStaleSegment(t *testing.T) {
+	f := newFixtureWithFamilies(t, rules.LatestVersion, "abcdefg")
+	var lateItems [][]byte
+	for _, segment := range []uint64{0, 100, 200} {
+		attempt := f.admitClaim()
+		vote := newDenial(attempt, "SUSPECTED_FRAUD")
+		if vote.RationaleSegment = segment; segment != 0 {
+			vote.RationaleDigest = attempt.Subject[:]
+		}
+		f.AddVote(vote)
+		require.False(t, f.HasLateVoteBefore(100))
+		require.Equal(t, segment == 200, f.HasLateVoteBefore(300), "a vote on an open tally does not count")
+		f.expireWithoutOwnBallot(attempt)
+		lateItems = append(lateItems, f.items[len(f.items)-1])
+	}
+	require.True(t, f.HasLateVoteBefore(101))
+	f.executeItem(0, lateItems[1])
+	require.False(t, f.HasLateVoteBefore(200))
+	require.True(t, f.HasLateVoteBefore(201))
+	f.executeItem(0, lateItems[2])
+	require.False(t, f.HasLateVoteBefore(300))
+}
+
 func TestReplicaVotesOnEveryWaitingCommitAndHoldsABoundedNumber(t *testing.T) {
 	selection.SkipUnlessSelectedOrRace(t)
 	const claimCount = 1500

@@ -15,7 +15,6 @@ import (
 	"github.com/lorvane/quorate/internal/node/voter"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/scenario"
-	"github.com/lorvane/quorate/internal/testutil/knownissue"
 	"github.com/lorvane/quorate/internal/testutil/selection"
 	"github.com/lorvane/quorate/internal/testutil/testcluster"
 	"github.com/lorvane/quorate/verify"
@@ -44,6 +43,7 @@ func (d delayedDisperser) Disperse(ctx context.Context, text []byte) (codec.Loca
 type delayedVoteReplica struct {
 	node.Replica
 	released    chan struct{}
+	segment     *atomic.Uint64
 	hasVoted    bool
 	delayedVote *wire.Vote
 }
@@ -51,6 +51,7 @@ type delayedVoteReplica struct {
 func (r *delayedVoteReplica) AddVote(vote *wire.Vote) {
 	if !r.hasVoted {
 		r.hasVoted, r.delayedVote = true, vote
+		r.segment.Store(vote.RationaleSegment)
 		return
 	}
 	select {
@@ -68,7 +69,7 @@ func (r *delayedVoteReplica) AddVote(vote *wire.Vote) {
 func TestVoteAfterTheEvictionOfItsSegmentKeepsItsRationale(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	const dispersingReplica, votingReplica = 11, 12
-	released := make(chan struct{})
+	released, incarnationCount, delayedSegment := make(chan struct{}), new(atomic.Int32), new(atomic.Uint64)
 	c := startEvictingCluster(t, 2, time.Second, testcluster.Options{
 		NodeCount: 13,
 		ConfigureScenario: func(s *scenario.Scenario) {
@@ -83,7 +84,10 @@ func TestVoteAfterTheEvictionOfItsSegmentKeepsItsRationale(t *testing.T) {
 			case votingReplica:
 				options.OpenReplica = func(config replica.Config, store kv.LoggedStore) (node.Replica, error) {
 					opened, err := openReplica(config, store)
-					return &delayedVoteReplica{Replica: opened, released: released}, err
+					if incarnationCount.Add(1) > 1 {
+						return opened, err
+					}
+					return &delayedVoteReplica{Replica: opened, released: released, segment: delayedSegment}, err
 				}
 			}
 		},
@@ -95,6 +99,11 @@ func TestVoteAfterTheEvictionOfItsSegmentKeepsItsRationale(t *testing.T) {
 	c.startArchiver()
 	c.waitUntilEvicted()
 	time.Sleep(time.Until(staleTime))
+	// The voting replica judges its segment by the ledger's time.
+	for delayedSegment.Load() == 0 || c.results[len(c.results)-1].Decision.Time.Before(time.Unix(21, int64(delayedSegment.Load()))) {
+		c.decideClaims(1)
+		time.Sleep(200 * time.Millisecond)
+	}
 	close(released)
 	c.decideClaims(1)
 
@@ -109,5 +118,5 @@ func TestVoteAfterTheEvictionOfItsSegmentKeepsItsRationale(t *testing.T) {
 		hasRationale[vote.Replica] = vote.Rationale != nil
 	}
 	require.True(t, hasRationale[dispersingReplica])
-	knownissue.ExpectFailure(t, "stale-segment-loses-rationale.md", func(t testing.TB) { require.True(t, hasRationale[votingReplica]) })
+	require.True(t, hasRationale[votingReplica])
 }
