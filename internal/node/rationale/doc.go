@@ -23,7 +23,8 @@
 //     shard index changes keeps serving the earlier shard until it has rebuilt the new one.
 //   - Erasure. A holder replaces its shard only with one that holds all remaining replies of the segment, so they stay
 //     readable however far the other holders are. It replaces the original only once so many voters have a shard that one
-//     version keeps enough holders. A dictionary has only tokens that several histories share.
+//     version keeps enough holders, or
+//     once a peer has a rewrite that the tags prove complete. A dictionary has only tokens that several histories share.
 //   - Retention. A segment's number is a time that is not before the admission of any attempt that
 //     needs the segment, directly or as its dictionary. Dropping the segments below a number
 //     therefore loses nothing that a later attempt needs.
@@ -61,7 +62,7 @@
 //	content:      the replies, each after its length as a varint
 //	body:         the content as zstd frames if the dictionary fields are zero, and otherwise
 //	              varint length, symbols as raw DEFLATE | varint length, offsets | literals as zstd frames
-//	tags:         0xff | count (2) | for each: history hash (16), subject (32), first 8 bytes of the reply's SHA-256 | 0xff
+//	tags:         0xff | count (2) | for each: history hash (16), subject (32), SHA-256 of the reply (32) | 0xff
 //	index:        the dictionary fields again (40) | chunks | length of those two (2) | version 1 (1)
 //	chunk:        reply count (2) | offset in the segment (4) and length (4) of its symbols, of its offsets and of
 //	              its zstd frame | the first 3 bytes of each reply's SHA-256
@@ -69,7 +70,7 @@
 //	              Only its first byte can be zero.
 //	shard:        Shard of rationale.proto: author, segment number, RFC 6962 root over the SHA-256 of
 //	              all shards, inclusion proof, data, k unless it is f+1, the dictionary segment, the layout
-//	              and the first 4 bytes of each tag
+//	              and, if there are tags, their SHA-256 and the first 4 bytes of each
 //	file header:  "QRTSHARD" (8) | version 1 (4) | random marker (8) | CRC-32C of those (4)
 //	file record:  marker (8) | shard length (4) | CRC-32C of the shard (4) | shard
 //

@@ -38,7 +38,7 @@ func (s *Service) EraseReplies(ctx context.Context, id codec.SegmentID, replies 
 		return err
 	}
 	hasShard := own[0] != nil
-	segment, err := s.retriever.RetrieveSegment(ctx, id)
+	segment, err := s.retrieveAnyVersion(ctx, id)
 	if errors.Is(err, retrieval.ErrHoldersUnreachable) || errors.Is(err, retrieval.ErrUnavailable) && !errors.Is(err, retrieval.ErrNoQuorum) {
 		return s.eraseUnreadableSegment(ctx, id, segment.UnavailableID, hasShard)
 	} else if err != nil {
@@ -52,16 +52,19 @@ func (s *Service) EraseReplies(ctx context.Context, id codec.SegmentID, replies 
 
 // rewriteSegment replaces this node's shard with one that lacks replies, and all replies with the tag of an erased history.
 func (s *Service) rewriteSegment(ctx context.Context, id codec.SegmentID, segment retrieval.Segment, replies []codec.ErasedReply, hasShard bool) error {
-	erasedTags, keptTags, err := s.splitErasedTags(segment.Tags)
+	erasedTags, _, err := s.splitErasedTags(segment.Tags)
 	if err != nil {
 		return err
 	}
+	for _, tag := range erasedTags {
+		replies = append(slices.Clip(replies), tag.GetErasedReply())
+	}
 	// Without a change, the peers have rewritten the segment, or a faulty vote has named a reply that it lacks.
-	remaining, isChanged := codec.RemoveReplies(segment.Texts, slices.Concat(replies, codec.FindTaggedReplies(segment.Texts, erasedTags)))
+	remaining, isChanged := codec.RemoveReplies(segment.Texts, replies)
 	if !isChanged && !segment.IsRewritten {
 		return nil
 	}
-	shard := segment.Layout.EncodeRewritten(id, remaining, segment.Layout.GetShardIndex(s.view.Self), keptTags...)
+	shard := segment.Layout.EncodeRewritten(id, remaining, segment.Layout.GetShardIndex(s.view.Self), segment.Tags...)
 	if shard != nil {
 		if hasShard && !segment.IsRewritten {
 			if err := s.checkVersionSurvives(ctx, id, segment.DataShardCount); err != nil {

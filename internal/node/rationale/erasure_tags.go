@@ -67,7 +67,7 @@ func (s *Service) eraseCandidate(ctx context.Context, id codec.SegmentID) error 
 		return err
 	}
 	if own[0] != nil && id.Number >= s.view.GetRetentionCutoff() {
-		segment, err := s.retriever.RetrieveSegment(ctx, id)
+		segment, err := s.retrieveAnyVersion(ctx, id)
 		if err == nil {
 			err = s.rewriteSegment(ctx, id, segment, nil, true)
 		}
@@ -76,6 +76,25 @@ func (s *Service) eraseCandidate(ctx context.Context, id codec.SegmentID) error 
 		}
 	}
 	return s.store.RemoveErasureCandidate(id)
+}
+
+// retrieveAnyVersion is retrieval.Retriever.RetrieveSegment that also succeeds if no version has enough holders, and the tags prove
+// that the rewritten shard of one holder has all replies that are not erased.
+func (s *Service) retrieveAnyVersion(ctx context.Context, id codec.SegmentID) (retrieval.Segment, error) {
+	segment, err := s.retriever.RetrieveSegment(ctx, id)
+	if !errors.Is(err, retrieval.ErrUnavailable) {
+		return segment, err
+	}
+	for version := range segment.SingleVersions {
+		erasedTags, keptTags, err := s.splitErasedTags(version.Tags)
+		if err != nil {
+			return version, err
+		}
+		if version.Texts = codec.SelectTaggedReplies(version.Texts, keptTags, erasedTags); version.Texts != nil {
+			return version, nil
+		}
+	}
+	return segment, err
 }
 
 // splitErasedTags divides tags into those of erased histories and the others.

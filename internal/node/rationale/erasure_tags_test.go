@@ -20,6 +20,7 @@ import (
 // taggedSegment is sharedSegmentID with a reply on the history A, and two on B, of which one equals that on A.
 type taggedSegment struct {
 	sharedText, otherText savedText
+	tags                  []codec.ReplyTag
 	shards                []*wire.Shard
 }
 
@@ -34,7 +35,7 @@ func (c *testCommittee) storeTaggedSegment(holders ...int) (segment taggedSegmen
 		saved = append(saved, savedText{1, codec.Locator{Segment: sharedSegmentID.Number, Digest: digest}, texts[index]})
 	}
 	codec.PackTaggedSegment(texts, nil, tags, nil, func(packed []byte) {
-		segment = taggedSegment{saved[1], saved[2], c.replicas[0].view.GetCoder().EncodeSegment(sharedSegmentID, packed)}
+		segment = taggedSegment{saved[1], saved[2], tags, c.replicas[0].view.GetCoder().EncodeSegment(sharedSegmentID, packed)}
 	})
 	for _, holder := range holders {
 		_, err := c.replicas[holder].store.AppendShards(segment.shards[holder : holder+1])
@@ -139,6 +140,39 @@ func TestErasureReachesASegmentThatArrivesAfterIt(t *testing.T) {
 			candidates, err := c.replicas[holder].store.ListErasureCandidates(codec.SegmentID{Author: sharedSegmentID.Author}, 1)
 			require.NoError(t, err)
 			require.Empty(t, candidates)
+		}
+	})
+}
+
+func TestErasureOfATaggedSegmentOutlastsADiskThatIsLostDuringIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCommittee(t, 4)
+		c.hideShardLists()
+		c.startReplicas(0, 1, 2, 3)
+		segment := c.storeTaggedSegment(0, 1, 3)
+		require.NoError(t, c.eraseByTags("A", 0))
+		honest, err := c.replicas[0].store.PeekShard(sharedSegmentID)
+		require.NoError(t, err)
+		c.wipeReplicas(3)
+		time.Sleep(time.Second)
+		require.NoError(t, c.replicas[1].AddErasedHistory("A", time.Time{}, time.Now()))
+		eraseReply := func(holder int) error {
+			return c.replicas[holder].EraseReplies(c.newContext(), sharedSegmentID, []codec.ErasedReply{segment.tags[0].GetErasedReply()})
+		}
+
+		// A faulty holder omits a reply on B, with its tag or without it.
+		for _, tags := range [][]codec.ReplyTag{segment.tags, segment.tags[:2]} {
+			texts := slices.Repeat([][]byte{segment.sharedText.text}, len(tags))
+			require.NoError(t, c.replicas[0].store.ReplaceShard(c.replicas[0].view.GetCoder().EncodeRewritten(sharedSegmentID, texts, 0, tags...)))
+			require.ErrorAs(t, eraseReply(1), new(StalledErasureError))
+			require.True(t, c.hasBytes(t, 1, segment.shards[1].Data))
+		}
+
+		require.NoError(t, c.replicas[0].store.ReplaceShard(honest))
+		for _, holder := range []int{1, 2, 3} {
+			require.NoError(t, eraseReply(holder))
+			require.False(t, c.hasBytes(t, holder, segment.shards[holder].Data))
+			require.ElementsMatch(t, [][]byte{segment.sharedText.text, segment.otherText.text}, c.listOwnReplies(holder, sharedSegmentID))
 		}
 	})
 }

@@ -41,8 +41,10 @@ type Shard struct {
 	// The first 4 bytes of the history hash in each tag of the segment. The root does not cover them, so they only tell an erasure
 	// which segments to read. They are empty before rules version 6.
 	HistoryPrefixes []byte `protobuf:"bytes,9,opt,name=history_prefixes,json=historyPrefixes,proto3" json:"history_prefixes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The SHA-256 of all tags. A holder trusts only that of its own shard, and verifies the rewritten shard of a single peer with it.
+	TagsDigest    []byte `protobuf:"bytes,10,opt,name=tags_digest,json=tagsDigest,proto3" json:"tags_digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Shard) Reset() {
@@ -134,6 +136,13 @@ func (x *Shard) GetLayoutEpoch() uint32 {
 func (x *Shard) GetHistoryPrefixes() []byte {
 	if x != nil {
 		return x.HistoryPrefixes
+	}
+	return nil
+}
+
+func (x *Shard) GetTagsDigest() []byte {
+	if x != nil {
+		return x.TagsDigest
 	}
 	return nil
 }
@@ -560,7 +569,7 @@ var File_quorate_v1_rationale_proto protoreflect.FileDescriptor
 const file_quorate_v1_rationale_proto_rawDesc = "" +
 	"\n" +
 	"\x1aquorate/v1/rationale.proto\x12\n" +
-	"quorate.v1\x1a\x17quorate/v1/bounds.proto\"\xbf\x02\n" +
+	"quorate.v1\x1a\x17quorate/v1/bounds.proto\"\xe6\x02\n" +
 	"\x05Shard\x12\x16\n" +
 	"\x06author\x18\x01 \x01(\rR\x06author\x12\x18\n" +
 	"\asegment\x18\x02 \x01(\x06R\asegment\x12\x18\n" +
@@ -570,7 +579,10 @@ const file_quorate_v1_rationale_proto_rawDesc = "" +
 	"\x10data_shard_count\x18\x06 \x01(\rR\x0edataShardCount\x12-\n" +
 	"\x12dictionary_segment\x18\a \x01(\x06R\x11dictionarySegment\x12!\n" +
 	"\flayout_epoch\x18\b \x01(\rR\vlayoutEpoch\x121\n" +
-	"\x10history_prefixes\x18\t \x01(\fB\x06\x88\xb5\x18\x80\x80\x01R\x0fhistoryPrefixes\"\x8e\x01\n" +
+	"\x10history_prefixes\x18\t \x01(\fB\x06\x88\xb5\x18\x80\x80\x01R\x0fhistoryPrefixes\x12%\n" +
+	"\vtags_digest\x18\n" +
+	" \x01(\fB\x04\x88\xb5\x18 R\n" +
+	"tagsDigest\"\x8e\x01\n" +
 	"\n" +
 	"ShardBatch\x120\n" +
 	"\x06shards\x18\x01 \x03(\v2\x11.quorate.v1.ShardB\x05\x90\xb5\x18\x80\x02R\x06shards\x12#\n" +

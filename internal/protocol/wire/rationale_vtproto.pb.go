@@ -59,6 +59,9 @@ func (this *Shard) EqualVT(that *Shard) bool {
 	if string(this.HistoryPrefixes) != string(that.HistoryPrefixes) {
 		return false
 	}
+	if string(this.TagsDigest) != string(that.TagsDigest) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -329,6 +332,13 @@ func (m *Shard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.TagsDigest) > 0 {
+		i -= len(m.TagsDigest)
+		copy(dAtA[i:], m.TagsDigest)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TagsDigest)))
+		i--
+		dAtA[i] = 0x52
 	}
 	if len(m.HistoryPrefixes) > 0 {
 		i -= len(m.HistoryPrefixes)
@@ -804,6 +814,10 @@ func (m *Shard) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.TagsDigest)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1187,6 +1201,40 @@ func (m *Shard) UnmarshalVT(dAtA []byte) error {
 			m.HistoryPrefixes = append(m.HistoryPrefixes[:0], dAtA[iNdEx:postIndex]...)
 			if m.HistoryPrefixes == nil {
 				m.HistoryPrefixes = []byte{}
+			}
+			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TagsDigest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TagsDigest = append(m.TagsDigest[:0], dAtA[iNdEx:postIndex]...)
+			if m.TagsDigest == nil {
+				m.TagsDigest = []byte{}
 			}
 			iNdEx = postIndex
 		default:
@@ -2264,6 +2312,37 @@ func (m *Shard) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.HistoryPrefixes = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TagsDigest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TagsDigest = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -79,9 +79,9 @@ func (c *Coder) EncodeSegment(id SegmentID, segment []byte) []*wire.Shard {
 
 // newHeader returns the fields that all shards of segment share in the base code.
 func (c *Coder) newHeader(id SegmentID, segment []byte) *wire.Shard {
-	return &wire.Shard{
-		Author: id.Author, Segment: id.Number, LayoutEpoch: c.LayoutEpoch, DictionarySegment: parseDictionaryNumber(segment), HistoryPrefixes: listHistoryPrefixes(segment),
-	}
+	header := &wire.Shard{Author: id.Author, Segment: id.Number, LayoutEpoch: c.LayoutEpoch}
+	setDerivedFields(header, segment)
+	return header
 }
 
 // EncodeShards returns the shards of segment in the code of header.
@@ -133,7 +133,8 @@ func hashShardData(data [][]byte) [][]byte {
 func newShard(header *wire.Shard, root []byte, inclusionProof [][]byte, data []byte) *wire.Shard {
 	return &wire.Shard{
 		Author: header.GetAuthor(), Segment: header.GetSegment(), DataShardCount: header.GetDataShardCount(), LayoutEpoch: header.GetLayoutEpoch(),
-		DictionarySegment: header.GetDictionarySegment(), HistoryPrefixes: header.GetHistoryPrefixes(), Root: root, Proof: inclusionProof, Data: data,
+		DictionarySegment: header.GetDictionarySegment(), HistoryPrefixes: header.GetHistoryPrefixes(), TagsDigest: header.GetTagsDigest(),
+		Root: root, Proof: inclusionProof, Data: data,
 	}
 }
 
@@ -211,9 +212,7 @@ func (c *Coder) RebuildShard(shards []*wire.Shard, holder int) (*wire.Shard, err
 		return nil, errors.New("the rebuilt shards do not match the root")
 	}
 	rebuilt := newShard(header, root, inclusionProof, data[holder])
-	// The root does not cover these fields of the other holders' shards.
-	data = data[:c.GetCode(header).DataShardCount]
-	rebuilt.DictionarySegment, rebuilt.HistoryPrefixes = parseDictionaryNumber(data...), listHistoryPrefixes(data...)
+	setDerivedFields(rebuilt, data[:c.GetCode(header).DataShardCount]...)
 	return rebuilt, nil
 }
 

@@ -20,6 +20,11 @@ type ErasedReply struct {
 	Subject []byte
 }
 
+func (r ErasedReply) buildTombstone() []byte {
+	digest := sha256.Sum256(slices.Concat(r.Digest[:], r.Subject))
+	return append([]byte(tombstonePrefix), digest[:]...)
+}
+
 // IsRewritten reports whether shard holds a whole segment, as it does after an erasure.
 func IsRewritten(shard *wire.Shard) bool { return shard.GetDataShardCount() == 1 }
 
@@ -28,8 +33,7 @@ func IsRewritten(shard *wire.Shard) bool { return shard.GetDataShardCount() == 1
 func RemoveReplies(texts [][]byte, replies []ErasedReply) (remaining [][]byte, isChanged bool) {
 	remaining = slices.Clone(texts)
 	for _, reply := range replies {
-		digest := sha256.Sum256(slices.Concat(reply.Digest[:], reply.Subject))
-		tombstone := append([]byte(tombstonePrefix), digest[:]...)
+		tombstone := reply.buildTombstone()
 		if slices.ContainsFunc(remaining, func(text []byte) bool { return bytes.Equal(text, tombstone) }) {
 			continue
 		}

@@ -57,7 +57,8 @@ func PackIndexedSegment(texts [][]byte, digests [][32]byte, dictionary *Dictiona
 	PackTaggedSegment(texts, digests, nil, dictionary, use)
 }
 
-// PackTaggedSegment is PackIndexedSegment with tags, in any order.
+// PackTaggedSegment is PackIndexedSegment with tags, in any order. It omits them unless each text has one, because a holder
+// takes them for the complete list of the replies.
 func PackTaggedSegment(texts [][]byte, digests [][32]byte, tags []ReplyTag, dictionary *Dictionary, use func(segment []byte)) {
 	p := packers.Get().(*packer)
 	defer packers.Put(p)
@@ -69,7 +70,9 @@ func PackTaggedSegment(texts [][]byte, digests [][32]byte, tags []ReplyTag, dict
 	}
 	var streamOffsets [streamCount]int
 	p.packed, streamOffsets = appendBody(p.packed[:0], locator, [...][]byte{p.symbols.Bytes(), p.offsets, p.frames})
-	p.packed = appendTags(p.packed, tags)
+	if len(tags) == len(texts) {
+		p.packed = appendTags(p.packed, tags)
+	}
 	if digests != nil && len(p.packed) >= MinIndexedBytes {
 		p.packed = appendIndex(p.packed, locator, p.chunks, streamOffsets, digests)
 	}

@@ -6,6 +6,8 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
+
+	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 const (
@@ -15,7 +17,7 @@ const (
 	historyHashDomain = "quorate/history/v1\x00"
 	// tagsMarker begins and ends the tags. It is neither padding nor the first or the last byte of an index.
 	tagsMarker = 0xff
-	tagBytes   = len(HistoryHash{}) + sha256.Size + 8
+	tagBytes   = len(HistoryHash{}) + 2*sha256.Size
 )
 
 // HistoryHash identifies a history.
@@ -30,9 +32,9 @@ func ComputeHistoryHash(originalID string) HistoryHash {
 // ReplyTag lets an erasure find a reply that no counted vote names. The root of a segment covers its tags, so only the author of
 // a reply can have it erased with another history.
 type ReplyTag struct {
-	History      HistoryHash
-	Subject      [sha256.Size]byte
-	DigestPrefix [8]byte
+	History HistoryHash
+	// Digest is that of the reply.
+	Subject, Digest [sha256.Size]byte
 }
 
 type replyTagKey struct{}
@@ -48,26 +50,40 @@ func NewReplyTag(ctx context.Context, digest [sha256.Size]byte) *ReplyTag {
 	if !exists {
 		return nil
 	}
-	copy(tag.DigestPrefix[:], digest[:])
+	tag.Digest = digest
 	return &tag
 }
 
-// FindTaggedReplies returns the elements of texts that tags name, as a vote would name them.
-func FindTaggedReplies(texts [][]byte, tags []ReplyTag) (replies []ErasedReply) {
+// GetErasedReply names the reply as its vote would.
+func (t ReplyTag) GetErasedReply() ErasedReply { return ErasedReply{t.Digest, t.Subject[:]} }
+
+// SelectTaggedReplies returns the content that a rewrite gives a segment with keptTags and erasedTags, or nil if the untrusted
+// texts lack a reply of keptTags.
+func SelectTaggedReplies(texts [][]byte, keptTags, erasedTags []ReplyTag) (selected [][]byte) {
+	textsByDigest := map[[sha256.Size]byte][]byte{}
+	for _, text := range texts {
+		textsByDigest[sha256.Sum256(text)] = text
+	}
+	for _, tag := range keptTags {
+		text, exists := textsByDigest[tag.Digest]
+		if !exists {
+			return nil
+		}
+		selected = append(selected, text)
+	}
+	for _, tag := range erasedTags {
+		selected = append(selected, tag.GetErasedReply().buildTombstone())
+	}
+	return selected
+}
+
+// ComputeTagsDigest returns wire.Shard.TagsDigest for tags.
+func ComputeTagsDigest(tags []ReplyTag) []byte {
 	if len(tags) == 0 {
 		return nil
 	}
-	digests := map[[8]byte][sha256.Size]byte{}
-	for _, text := range texts {
-		digest := sha256.Sum256(text)
-		digests[[8]byte(digest[:])] = digest
-	}
-	for _, tag := range tags {
-		if digest, exists := digests[tag.DigestPrefix]; exists {
-			replies = append(replies, ErasedReply{Digest: digest, Subject: tag.Subject[:]})
-		}
-	}
-	return replies
+	digest := sha256.Sum256(appendTags(nil, tags))
+	return digest[:]
 }
 
 // appendTags takes a segment that ends with its body.
@@ -77,7 +93,7 @@ func appendTags(segment []byte, tags []ReplyTag) []byte {
 	}
 	segment = binary.BigEndian.AppendUint16(append(segment, tagsMarker), uint16(len(tags)))
 	for _, tag := range tags {
-		segment = append(append(append(segment, tag.History[:]...), tag.Subject[:]...), tag.DigestPrefix[:]...)
+		segment = append(append(append(segment, tag.History[:]...), tag.Subject[:]...), tag.Digest[:]...)
 	}
 	return append(segment, tagsMarker)
 }
@@ -95,7 +111,7 @@ func ParseTags(parts ...[]byte) (tags []ReplyTag) {
 	}
 	for encoded := range slices.Chunk(readRange(parts, offset+3, int(binary.BigEndian.Uint16(start[1:]))*tagBytes), tagBytes) {
 		subject := encoded[len(HistoryHash{}):]
-		tags = append(tags, ReplyTag{HistoryHash(encoded), [sha256.Size]byte(subject), [8]byte(subject[sha256.Size:])})
+		tags = append(tags, ReplyTag{HistoryHash(encoded), [sha256.Size]byte(subject), [sha256.Size]byte(subject[sha256.Size:])})
 	}
 	return tags
 }
@@ -114,10 +130,11 @@ func readRange(parts [][]byte, offset int64, byteCount int) []byte {
 	return nil
 }
 
-// listHistoryPrefixes returns wire.Shard.HistoryPrefixes for the concatenation of parts.
-func listHistoryPrefixes(parts ...[]byte) (prefixes []byte) {
-	for _, tag := range ParseTags(parts...) {
-		prefixes = append(prefixes, tag.History[:HistoryPrefixBytes]...)
+// setDerivedFields sets the fields of shard that follow from the concatenation of parts, and that its root does not cover.
+func setDerivedFields(shard *wire.Shard, parts ...[]byte) {
+	tags := ParseTags(parts...)
+	shard.DictionarySegment, shard.TagsDigest, shard.HistoryPrefixes = parseDictionaryNumber(parts...), ComputeTagsDigest(tags), nil
+	for _, tag := range tags {
+		shard.HistoryPrefixes = append(shard.HistoryPrefixes, tag.History[:HistoryPrefixBytes]...)
 	}
-	return prefixes
 }

@@ -20,7 +20,7 @@ func TestTagsLeaveTheRepliesAndTheIndexReadable(t *testing.T) {
 			text := rationaletest.GenerateText(index, 400_000/max(textCount, 200))
 			texts, digests = append(texts, text), append(digests, sha256.Sum256(text))
 			// The last byte equals that of an index.
-			tags = append(tags, ReplyTag{History: ComputeHistoryHash(string(text)), DigestPrefix: [8]byte{7: indexVersion}})
+			tags = append(tags, ReplyTag{History: ComputeHistoryHash(string(text)), Digest: [32]byte{31: indexVersion}})
 		}
 		var segment []byte
 		PackTaggedSegment(texts, digests, tags, nil, func(packed []byte) { segment = bytes.Clone(packed) })
@@ -43,5 +43,11 @@ func TestTruncatedSegmentHasNoTags(t *testing.T) {
 		for length := range len(segment) - 1 {
 			require.Empty(t, ParseTags(segment[:length]), length)
 		}
+	})
+}
+
+func TestSegmentWithAnUntaggedReplyHasNoTags(t *testing.T) {
+	PackTaggedSegment([][]byte{[]byte("before the activation"), []byte("after it")}, nil, []ReplyTag{{}}, nil, func(segment []byte) {
+		require.Empty(t, ParseTags(segment))
 	})
 }

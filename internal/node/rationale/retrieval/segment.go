@@ -1,8 +1,10 @@
 package retrieval
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"iter"
 	"slices"
 	"time"
 
@@ -22,6 +24,9 @@ type Segment struct {
 	// UnavailableID accompanies ErrUnavailable. It names the segment or its dictionary if that has too few shards, and is
 	// nil if the author has coded the segment wrongly.
 	UnavailableID *codec.SegmentID
+	// SingleVersions accompanies ErrUnavailable too. It yields the rewritten shards of single holders. Their Tags are those of
+	// this node's own shard, and their Texts are untrusted.
+	SingleVersions iter.Seq[Segment]
 }
 
 // RetrieveSegment returns all replies of a segment, with the errors of Retrieve. It prefers this node's own rewritten
@@ -56,8 +61,29 @@ func (s *Retriever) RetrieveSegment(ctx context.Context, id codec.SegmentID) (se
 		return segment, nil
 	}
 	segment = Segment{UnavailableID: &id}
-	_, err = s.collectSegment(ctx, deadline, id, decode)
+	shards, err := s.collectSegment(ctx, deadline, id, decode)
+	segment.SingleVersions = s.iterateSingleVersions(shards, own.Shards[0].GetTagsDigest())
 	return segment, err
+}
+
+// iterateSingleVersions yields the rewritten ones of shards, which are indexed by holder, that have tags with tagsDigest.
+func (s *Retriever) iterateSingleVersions(shards []*wire.Shard, tagsDigest []byte) iter.Seq[Segment] {
+	return func(yield func(Segment) bool) {
+		for holder, shard := range shards {
+			if len(tagsDigest) == 0 || s.buildRewrittenSet(shard, holder) == nil {
+				continue
+			}
+			version := Segment{Tags: codec.ParseTags(shard.Data), Layout: s.GetHolders().FindLayout(shard), IsRewritten: true}
+			if !bytes.Equal(codec.ComputeTagsDigest(version.Tags), tagsDigest) {
+				continue
+			}
+			var err error
+			version.Texts, err = codec.ListTexts(shard.Data, func(codec.Locator) ([]byte, error) { return nil, errors.New("a rewritten segment has no dictionary") })
+			if err == nil && !yield(version) {
+				return
+			}
+		}
+	}
 }
 
 // buildRewrittenSet returns the shard set that consists of the shard of holder, or nil unless that holds a whole segment.
