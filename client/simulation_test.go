@@ -111,6 +111,8 @@ func (remoteModel) RefreshSettings(*checker.Policy) (changeCount int, _ error) {
 
 func (remoteModel) GetBaseURL() string { return "" }
 
+func (remoteModel) TakeRecheckCharge() model.Charge { return model.Charge{} }
+
 func (r *simulatedReplica) Disperse(ctx context.Context, text []byte) (codec.Locator, error) {
 	if r.dispersalNanoseconds.Load() > 0 {
 		r.dispersalSlot <- struct{}{}

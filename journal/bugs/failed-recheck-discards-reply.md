@@ -8,6 +8,8 @@
 
 **Fix.** The reply waits, and only the padded prompt is repeated, on the schedule of the measurement. No error of it can reach the call. A reply that a change of the settings discards is a lost sample.
 
-**Cost.** Such a reply holds its slot while the padded prompts fail.
+The same tester found that a firewall which blocks only padded prompts made such claims abort, and that they bypassed the declared quota. After three failures, each followed by an answered brief prompt, the reply votes under the known context. An outage gives no such evidence. Every recheck now charges the quota.
 
-**Test.** `TestFailedPaddedPromptDiscardsNoReply`.
+**Cost.** Such a reply holds its slot while the padded prompts fail. Behind that firewall, a smaller context goes unnoticed, and the log says so.
+
+**Test.** `TestFailedPaddedPromptDiscardsNoReply`, `TestOnlyAnEndpointThatBlocksPaddedPromptsVotesWithoutOne`, `TestRechecksCountTowardTheDeclaredQuota`.

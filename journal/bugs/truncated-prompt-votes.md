@@ -47,7 +47,11 @@ The tester of the known bugs showed the regression again (context-1): a server s
 Such a reply now waits for one padded prompt of twice its count, also under a declared context. So does a count within 16 of a power of two, at most every 10 minutes.
 If the server truncates the padding, the lower size applies until a later one passes. A server that omits cached tokens pays one padded prompt for each such reply.
 
-**Still open.** A context that shrinks is missed if the prompt has under 8 bytes for each reported token, and the new size is no power of two or the last test is under 10 minutes old. The counting proxy is unchanged.
+That missed every loss under about 45%, for good if the new size was no power of two. A count is now also doubtful if the prompt has 3% more bytes for each token than any of the last 256.
+The window is a number of prompts and not a time, so an idle node pays nothing, and at most one whole prompt in 256 waits by chance. With a spread of 7%, 2,000 whole prompts caused 4 padded ones.
+On four real nodes, a prompt that lost about a seventh of its text committed before, and now aborts.
 
-**Test.** `TestReducedContextIsDetected`, `TestSlightTruncationAtAUsualContextSizeIsDetectedOnceTheResultIsOld`, `TestCountThatOmitsCachedTokensVotesAfterOnePaddedPrompt`.
-Expected to fail: `TestSlightlyReducedContextIsDetectedAtOnce`.
+**Still open.** A prompt votes until one loses more than 3% plus the spread of the recent ones, and so does the first long prompt after a start. Its response equals that of a whole prompt with longer tokens, so only the request for each call that was rejected above can tell. The counting proxy is unchanged.
+
+**Test.** `TestReducedContextIsDetected`, `TestSlightTruncationAtAUsualContextSizeIsDetectedOnceTheResultIsOld`, `TestCountThatOmitsCachedTokensVotesAfterOnePaddedPrompt`, `TestSlightlyReducedContextIsDetectedAtOnce`, `TestWholePromptsOfVaryingDensityCauseFewPaddedPrompts`.
+Expected to fail: `TestContextThatShrinksByOnePercentIsDetectedAtOnce`.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/bits"
+	"slices"
 	"sync"
 	"time"
 )
@@ -12,12 +13,25 @@ import (
 // initialRecheckTimeout is below the time for which a slow call stays open, so the reply that waits outlasts one lost request.
 const initialRecheckTimeout = time.Minute
 
+const (
+	// minDoubtfulTokens is the least that a server keeps of a prompt that it truncates.
+	minDoubtfulTokens = assumedContextTokens / 2
+	// A truncation raises the bytes per reported token. They are doubtful from densityMargin times the highest
+	// value of the last densityCount prompts, which at most one in densityCount whole prompts reaches by chance.
+	densityMargin, densityCount = 1.03, 256
+	// An endpoint blocks padded prompts if maxBlockedCount of them fail in a row, and it answers a brief prompt after each.
+	maxBlockedCount = 3
+)
+
 // contextRecheck notices a context that has become smaller than the measured or declared one. It sends one padded prompt at a time.
 type contextRecheck struct {
 	mutex     sync.Mutex
 	isRunning bool
 	schedule  paddingSchedule
 	last      recheckResult
+	// densities holds the bytes per token of the latest prompts that were taken for whole, oldest first.
+	densities    []float64
+	blockedCount int
 }
 
 // recheckResult describes the last padded prompt.
@@ -51,30 +65,57 @@ func (c *contextRecheck) checkFit(e *endpoint, size ContextSize, startTime time.
 	if c.last.reducedSize.IsLimit {
 		return true, c.last.reducedSize.checkFit(exchange)
 	}
+	if exchange.promptTokenCount >= minDoubtfulTokens {
+		c.recordDensity(exchange.getDensity())
+	}
 	return true, nil
+}
+
+// isDoubtful reports whether a prompt with density bytes for each reported token may have been truncated.
+func (c *contextRecheck) isDoubtful(density float64) bool {
+	return density > maxBytesPerToken || len(c.densities) > 0 && density > densityMargin*slices.Max(c.densities)
+}
+
+// recordDensity raises the highest value only for a prompt that a padded one has covered, so the margin does not accumulate.
+func (c *contextRecheck) recordDensity(density float64) {
+	if density > maxBytesPerToken {
+		return
+	} else if len(c.densities) > 0 && !c.isDoubtful(density) {
+		density = min(density, slices.Max(c.densities))
+	}
+	c.densities = append(c.densities[max(0, len(c.densities)-densityCount+1):], density)
 }
 
 func (c *contextRecheck) needsPadding(wordCount int, startTime time.Time, exchange exchangeSize) bool {
 	isOld := startTime.Sub(c.last.startTime) >= resultLifetime
-	if exchange.promptTokenCount < assumedContextTokens/2 {
+	if exchange.promptTokenCount < minDoubtfulTokens {
 		return false
 	} else if c.last.reducedSize.IsLimit {
 		return isOld && c.last.reducedSize.checkFit(exchange) != nil
 	}
-	isCovered, isImplausible := c.last.wordCount >= wordCount, exchange.promptTokenCount*maxBytesPerToken < exchange.promptBytes
-	return isImplausible && (!isCovered || c.last.startTime.Before(startTime)) || isNearPowerOfTwo(exchange.promptTokenCount) && (!isCovered || isOld)
+	isCovered := c.last.wordCount >= wordCount
+	return c.isDoubtful(exchange.getDensity()) && (!isCovered || c.last.startTime.Before(startTime)) || isNearPowerOfTwo(exchange.promptTokenCount) && (!isCovered || isOld)
 }
 
 func (c *contextRecheck) sendPadding(e *endpoint, wordCount int, timeout time.Duration) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	result := recheckResult{startTime: time.Now(), wordCount: wordCount}
+	e.usage.recordRecheck(e.computeCharge(wordCount, 0))
 	keptCount, err := e.sendPadding(ctx, wordCount)
+	failure, isFailure := errors.AsType[*EndpointError](err)
+	// A server that refuses a long prompt does not truncate it.
+	hasResult := err == nil || errors.Is(err, errMarkersLost) || isFailure && (failure.mayConcernLength || failure.BlamesClaim())
+	isBlocked := !hasResult && (!isFailure || !failure.IsRateLimited) && e.answersBriefPrompt(timeout)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.isRunning = false
-	// A server that refuses a long prompt does not truncate it.
-	if failure, isFailure := errors.AsType[*EndpointError](err); err != nil && !errors.Is(err, errMarkersLost) && (!isFailure || !failure.mayConcernLength && !failure.BlamesClaim()) {
+	if c.isRunning, c.blockedCount = false, c.blockedCount+1; !isBlocked {
+		c.blockedCount = 0
+	}
+	if c.blockedCount == maxBlockedCount {
+		slog.Warn("model endpoint blocks padded prompts, so the node cannot notice a smaller context", "error", err)
+	}
+	if !hasResult && c.blockedCount < maxBlockedCount {
 		if c.schedule.backOff == 0 {
 			slog.Warn("testing the model's context failed; a reply with a doubtful token count waits until a retry succeeds", "error", err)
 		}
@@ -86,6 +127,13 @@ func (c *contextRecheck) sendPadding(e *endpoint, wordCount int, timeout time.Du
 		slog.Warn("model server truncates prompts that its measured or declared context should hold", "context_tokens", keptCount)
 	}
 	c.last, c.schedule = result, paddingSchedule{timeout: c.schedule.timeout}
+}
+
+func (e *endpoint) answersBriefPrompt(timeout time.Duration) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	e.usage.recordRecheck(e.computeCharge(0, 0))
+	return e.requestBriefReply(ctx) == nil
 }
 
 // isNearPowerOfTwo reports whether tokenCount is a usual size of a context, or of the half that a server keeps.

@@ -35,6 +35,10 @@ func measureExchange(promptBytes int, reply Reply) exchangeSize {
 	return exchangeSize{promptBytes, len(reply.Text), reply.PromptTokenCount, reply.CompletionTokenCount}
 }
 
+func (s exchangeSize) getDensity() float64 {
+	return float64(s.promptBytes) / float64(s.promptTokenCount)
+}
+
 // checkFit returns nil if the server must have read all of a prompt. No token is shorter than a byte.
 // The reported count may be that after a truncation, but a server that truncates keeps at least half of its context.
 func (c ContextSize) checkFit(exchange exchangeSize) error {

@@ -2,6 +2,7 @@ package model_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"regexp"
 	"slices"
@@ -251,10 +252,10 @@ func TestReducedContextIsDetected(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				server := &contextServer{truncate: truncate}
 				source := openModel(t, settings, server.serveRequest)
-				require.NoError(t, askWithWords(source, 14_500))
+				require.NoError(t, askWithWords(source, 8000))
 				time.Sleep(time.Minute)
 				server.contextTokens = 4096
-				require.ErrorIs(t, askWithWords(source, 14_500), model.ErrPromptTruncated, "%s: the count is implausible for the text", name)
+				require.ErrorIs(t, askWithWords(source, 8000), model.ErrPromptTruncated, "%s: the count is implausible for the text", name)
 				time.Sleep(9 * time.Minute)
 				require.ErrorIs(t, askWithWords(source, 4097), model.ErrPromptTruncated, name)
 				require.NoError(t, askWithWords(source, 10))
@@ -337,15 +338,92 @@ func TestMeasurementEndsAtAServerThatFailsOnLongPrompts(t *testing.T) {
 	})
 }
 
-func TestSlightlyReducedContextIsDetectedAtOnce(t *testing.T) {
+// askAfterReduction returns the result of a prompt that has passed before, once the server keeps only keptPercent of it.
+func askAfterReduction(t *testing.T, keptPercent int, truncate truncateFunc) (err error) {
+	captureStandardLog(t)
 	synctest.Test(t, func(t *testing.T) {
-		server := &contextServer{truncate: truncations["end"]}
+		server := &contextServer{truncate: truncate}
 		source := openModel(t, addSetting(`"context_tokens": 32768`), server.serveRequest)
 		require.NoError(t, askWithWords(source, 5000))
-		server.contextTokens = 5000
-		err := askWithWords(source, 5000)
+		server.contextTokens = server.claimTokenCount * keptPercent / 100
+		err = askWithWords(source, 5000)
 		require.Greater(t, server.claimTokenCount, server.contextTokens)
-		knownissue.ExpectFailure(t, "truncated-prompt-votes.md", func(t testing.TB) { require.ErrorIs(t, err, model.ErrPromptTruncated) })
+	})
+	return err
+}
+
+func TestSlightlyReducedContextIsDetectedAtOnce(t *testing.T) {
+	for name, truncate := range truncations {
+		for _, keptPercent := range []int{60, 88, 96} {
+			require.ErrorIs(t, askAfterReduction(t, keptPercent, truncate), model.ErrPromptTruncated, "%s, %d%%", name, keptPercent)
+		}
+	}
+}
+
+func TestContextThatShrinksByOnePercentIsDetectedAtOnce(t *testing.T) {
+	err := askAfterReduction(t, 99, truncations["end"])
+	knownissue.ExpectFailure(t, "truncated-prompt-votes.md", func(t testing.TB) { require.ErrorIs(t, err, model.ErrPromptTruncated) })
+}
+
+func TestWholePromptsOfVaryingDensityCauseFewPaddedPrompts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		random, paddingCount := rand.New(rand.NewPCG(1, 2)), 0
+		source := openModel(t, addSetting(`"context_tokens": 80000`), func(_ *http.Request, body string) response {
+			if markers := markerPattern.FindAllString(body, -1); markers != nil {
+				paddingCount++
+				return buildCompletion(fmt.Sprint(markers), "stop", 0)
+			}
+			return buildCompletion(denial, "stop", int(float64(len(body))/(4.5+0.3*random.NormFloat64())))
+		})
+		for range 2000 {
+			require.NoError(t, askWithWords(source, 2400))
+			time.Sleep(100 * time.Millisecond)
+		}
+		require.Less(t, paddingCount, 10)
+		t.Logf("%d padded prompts", paddingCount)
+	})
+}
+
+func TestOnlyAnEndpointThatBlocksPaddedPromptsVotesWithoutOne(t *testing.T) {
+	captureStandardLog(t)
+	for _, status := range []int{http.StatusForbidden, http.StatusInternalServerError} {
+		for _, outageDuration := range []time.Duration{0, 5 * time.Minute} {
+			synctest.Test(t, func(t *testing.T) {
+				startTime := time.Now()
+				source := openModel(t, addSetting(`"context_tokens": 80000`), func(_ *http.Request, body string) response {
+					if strings.Contains(body, "van van") {
+						return buildCompletion(denial, "stop", 1500)
+					} else if markerPattern.MatchString(body) || time.Since(startTime) < outageDuration {
+						return response{status: status}
+					}
+					return buildReply(denial)
+				})
+				require.NoError(t, askWithWords(source, 10_000))
+				require.GreaterOrEqual(t, time.Since(startTime), outageDuration)
+				require.Less(t, time.Since(startTime), outageDuration+5*time.Second+min(outageDuration, time.Minute))
+			})
+		}
+	}
+}
+
+func TestRechecksCountTowardTheDeclaredQuota(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var requestCount atomic.Int32
+		n := startNodeWithSettings(t, addSetting(`"context_tokens": 80000, "requests_per_minute": 6`), func(_ *http.Request, body string) response {
+			requestCount.Add(1)
+			time.Sleep(time.Second)
+			if markers := markerPattern.FindAllString(body, -1); markers != nil {
+				return buildCompletion(fmt.Sprint(markers), "stop", 0)
+			}
+			return buildCompletion(denial, "stop", 1500)
+		})
+		startTime := time.Now()
+		for range 60 {
+			n.requestBallotOn(strings.Repeat("van ", 10_000))
+			<-n.votes
+		}
+		require.GreaterOrEqual(t, requestCount.Load(), int32(120))
+		require.LessOrEqual(t, float64(requestCount.Load()), 6*time.Since(startTime).Minutes()+2)
 	})
 }
 

@@ -66,7 +66,11 @@ type runningNode struct {
 }
 
 func startNode(t *testing.T, endpoint endpointFunc) *runningNode {
-	n, source := &runningNode{t: t, votes: make(chan *wire.Vote, 1)}, openModel(t, addSetting(`"context_tokens": 100000`), endpoint)
+	return startNodeWithSettings(t, addSetting(`"context_tokens": 100000`), endpoint)
+}
+
+func startNodeWithSettings(t *testing.T, settings string, endpoint endpointFunc) *runningNode {
+	n, source := &runningNode{t: t, votes: make(chan *wire.Vote, 1)}, openModel(t, settings, endpoint)
 	n.policy.Store(checker.GetDefaultPolicy())
 	n.Voter = voter.New(voter.Config{
 		Model: source, Evaluator: voter.ModelEvaluator{Model: source}, Disperser: discardingDisperser{}, GetPolicy: n.policy.Load,
@@ -76,9 +80,11 @@ func startNode(t *testing.T, endpoint endpointFunc) *runningNode {
 	return n
 }
 
-func (n *runningNode) requestBallot() {
+func (n *runningNode) requestBallot() { n.requestBallotOn("Dent.") }
+
+func (n *runningNode) requestBallotOn(narrative string) {
 	n.ballotCount++
-	n.ApplyRequests(voting.Requests{Attempts: []*voter.Attempt{{Subject: claim.Digest{byte(n.ballotCount)}, Claim: buildClaim("Dent."), Policy: n.policy.Load()}}})
+	n.ApplyRequests(voting.Requests{Attempts: []*voter.Attempt{{Subject: claim.Digest{byte(n.ballotCount)}, Claim: buildClaim(narrative), Policy: n.policy.Load()}}})
 }
 
 func (n *runningNode) requireAvailability(delay time.Duration, isExpected bool) {
@@ -90,9 +96,13 @@ func (n *runningNode) requireAvailability(delay time.Duration, isExpected bool) 
 func TestEndpointIsUnavailableWhileAllRepliesAreUnusable(t *testing.T) {
 	for _, unusable := range []response{buildCompletion("Service notice.", "stop", 100), buildCompletion("{", "length", 100)} {
 		synctest.Test(t, func(t *testing.T) {
-			var isBroken atomic.Bool
+			var (
+				isBroken   atomic.Bool
+				probeCount atomic.Int32
+			)
 			n := startNode(t, func(_ *http.Request, body string) response {
 				if !strings.Contains(body, "Dent.") && !isBroken.Load() {
+					probeCount.Add(1)
 					return buildReply(approval)
 				}
 				return unusable
@@ -102,6 +112,7 @@ func TestEndpointIsUnavailableWhileAllRepliesAreUnusable(t *testing.T) {
 				require.NotEmpty(t, (<-n.votes).AbstentionReason)
 				n.requireAvailability(time.Second, true)
 			}
+			require.EqualValues(t, 40, probeCount.Load(), "each abstention takes one answered check")
 			isBroken.Store(true)
 			n.requestBallot()
 			time.Sleep(maxDetectionTime)

@@ -152,4 +152,6 @@ type Remote interface {
 	// changes so far, and an error if the prompt of the current settings does not render.
 	RefreshSettings(policy *checker.Policy) (changeCount int, err error)
 	GetBaseURL() string
+	// TakeRecheckCharge returns the requests since its last call with which the model has tested a doubtful token count.
+	TakeRecheckCharge() Charge
 }

@@ -99,6 +99,8 @@ func (r *reloadable) GetCallSettings() CallSettings { return r.getEndpoint().con
 
 func (r *reloadable) GetBaseURL() string { return r.getEndpoint().config.BaseURL }
 
+func (r *reloadable) TakeRecheckCharge() Charge { return r.getEndpoint().usage.takeRechecks() }
+
 func (r *reloadable) EstimateTokenCount(call Call) int { return r.getEndpoint().estimateCharge(call) }
 
 func (r *reloadable) RefreshSettings(policy *checker.Policy) (changeCount int, err error) {

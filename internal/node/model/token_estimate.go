@@ -27,6 +27,25 @@ const (
 type usageAverage struct {
 	mutex                                              sync.Mutex
 	replyCount, promptBytes, promptTokens, replyTokens float64
+	// rechecks is what Remote.TakeRecheckCharge has not returned yet.
+	rechecks Charge
+}
+
+// Charge is a use of an endpoint's quotas.
+type Charge struct{ RequestCount, TokenCount int }
+
+func (u *usageAverage) recordRecheck(tokenCount int) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.rechecks.RequestCount++
+	u.rechecks.TokenCount += tokenCount
+}
+
+func (u *usageAverage) takeRechecks() (taken Charge) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	taken, u.rechecks = u.rechecks, Charge{}
+	return taken
 }
 
 func (u *usageAverage) recordReply(promptBytes int, reply Reply) {
@@ -65,7 +84,10 @@ func (e *endpoint) countPromptBytes(call Call) int {
 }
 
 func (e *endpoint) estimateCharge(call Call) int {
-	promptTokens, replyTokens := e.usage.predictUsage(e.countPromptBytes(call))
+	return e.computeCharge(e.usage.predictUsage(e.countPromptBytes(call)))
+}
+
+func (e *endpoint) computeCharge(promptTokens, replyTokens int) int {
 	switch replyLimit := e.config.getReplyLimit(); {
 	case e.config.TokenAccounting == accountingPrompt:
 		return promptTokens

@@ -335,7 +335,7 @@ func TestAuthorCannotExceedTransferRate(t *testing.T) {
 func TestAuthorKeepsTheTransferTokensOfItsOwedBallots(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		const author, burstBytes, owedCount, textBytes = 3, 100_000, 20, 96 << 10
+		const author, burstBytes, owedCount, textBytes = 3, 100_000, 20, 272 << 10
 		committee := newTestCommittee(t, 4)
 		limited := committee.replicas[0]
 		limited.settings.burstBytes = burstBytes
@@ -448,5 +448,27 @@ func TestPeerCannotExceedReadRate(t *testing.T) {
 		require.Equal(t, codes.DeadlineExceeded, status.Code(fetchShard(client, 500*time.Millisecond)))
 		require.NoError(t, fetchShard(committee.dialHolder(2, 0), 500*time.Millisecond), "another peer has its own bucket")
 		require.NoError(t, fetchShard(client, testTimeout), "a read is delayed and not refused")
+	})
+}
+
+func TestQuotaCoversTheLargestRepliesIfTheyDoNotCompress(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		committee, random := newTestCommittee(t, 4), rand.NewChaCha8([32]byte{})
+		for _, replica := range committee.replicas {
+			replica.settings.baseQuotaBytes, replica.settings.burstBytes, replica.settings.sampleBytes = 1, 1, 1<<30
+		}
+		committee.startReplicas(0, 1, 2, 3)
+		for admissionCount := range uint64(8) {
+			for _, replica := range committee.replicas {
+				replica.SetLedgerState(clusterview.LedgerState{AdmissionCount: admissionCount + 1})
+			}
+			text := make([]byte, codec.MaxTextBytes)
+			_, _ = random.Read(text)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			_, err := committee.replicas[0].Disperse(ctx, text)
+			cancel()
+			require.NoError(t, err)
+		}
 	})
 }

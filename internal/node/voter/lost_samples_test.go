@@ -191,7 +191,8 @@ func TestDefaultTimeoutOutlastsTheExpiry(t *testing.T) {
 }
 
 func TestClaimsThatFailCannotCauseAnOutage(t *testing.T) {
-	for _, failure := range []error{errRefusal, sampleFaults["filter"].err, sampleFaults["cut"].err, claim.ErrInvalidJSON} {
+	proxyError := &model.EndpointError{Cause: errors.New("HTTP 400")}
+	for _, failure := range []error{proxyError, errRefusal, sampleFaults["filter"].err, sampleFaults["cut"].err, claim.ErrInvalidJSON} {
 		f := newQueueFixture(model.CallSettings{}, 2*second)
 		f.failCalls(time.Millisecond, failure, func(call Call) bool { return call.Attempt != nil })
 		for index := range 6000 {
@@ -201,7 +202,11 @@ func TestClaimsThatFailCannotCauseAnOutage(t *testing.T) {
 			f.runFor(90 * time.Millisecond)
 			require.NoError(t, f.GetState(f.now).Outage)
 		}
-		require.Equal(t, 300, f.countBallots(isAbstention), failure)
+		if errors.Is(failure, proxyError) {
+			require.Equal(t, 300, f.countBallots(isOwed), "an error that does not concern the claim is repeated")
+		} else {
+			require.Equal(t, 300, f.countBallots(isAbstention), failure)
+		}
 	}
 }
 

@@ -5,13 +5,14 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/internal/concurrency/delay"
+	"github.com/lorvane/quorate/internal/node/rationale/codec"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 const (
-	// attemptQuotaBytes is the compressed reply that each admitted attempt adds to the quota of every
-	// author. Prose of claim.MaxReplyBytes compresses to about 90 KB.
-	attemptQuotaBytes = 96 << 10
+	// attemptQuotaBytes is what each admitted attempt adds to the quota of every author: the largest reply if it does not
+	// compress, and its overhead. Only admissions raise the quota, and they stop while honest replies wait for it.
+	attemptQuotaBytes = codec.MaxTextBytes + 16<<10
 	// An author's unused disk quota grows for years, so a token bucket also bounds how fast it may use
 	// the quota. The bucket fills with each admitted attempt, as the quota does, and at this rate.
 	transferBytesPerSecond = 256 << 10
