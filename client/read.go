@@ -94,9 +94,9 @@ func (c *Client) GetLatest(ctx context.Context, claimID string) (*verify.Result,
 // derived from the newest record and the records before it, so it describes a single moment.
 func (c *Client) GetLatestState(ctx context.Context, claimID string) (_ *LatestState, err error) {
 	defer c.guardGeneration()(&err)
-	ctx, cancel := c.runtime.LimitRead(ctx)
+	readContext, cancel := c.runtime.LimitRead(ctx)
 	defer cancel()
-	newest, err := c.readNewest(ctx, claimID, quorumclient.SelectHistory(claimID))
+	newest, err := c.readNewest(readContext, claimID, quorumclient.SelectHistory(claimID))
 	if err != nil {
 		return nil, err
 	}
@@ -105,7 +105,8 @@ func (c *Client) GetLatestState(ctx context.Context, claimID string) (_ *LatestS
 		decision, resolution *quorumclient.ProvenRecord
 		isOwedKnown          bool
 		lateDissents         = map[uint64]*verify.Event{}
-		finalizations        = newestFinalizations{}
+		// Any number of finalizations can follow the newest commit, whose own one has the highest DecisionSequence.
+		finalization *quorumclient.ProvenRecord
 	)
 	hasCommit := func() bool { return decision != nil && decision.Entry.Decision.IsCommit() }
 	visitRecord := func(proven *quorumclient.ProvenRecord) (isDone bool) {
@@ -117,7 +118,9 @@ func (c *Client) GetLatestState(ctx context.Context, claimID string) (_ *LatestS
 		case proven.Entry.LateDissent != nil:
 			lateDissents[proven.Entry.LateDissent.ContestedSequence] = new(proven.BuildEvent())
 		case proven.Entry.Finalization != nil:
-			finalizations.addEarlierRecord(proven)
+			if finalization == nil || proven.Entry.Finalization.DecisionSequence > finalization.Entry.Finalization.DecisionSequence {
+				finalization = proven
+			}
 		case proven.Entry.Resolution != nil:
 			resolution = cmp.Or(resolution, proven)
 		case decision == nil || proven.Entry.Decision.IsCommit():
@@ -125,20 +128,25 @@ func (c *Client) GetLatestState(ctx context.Context, claimID string) (_ *LatestS
 		}
 		return isOwedKnown && hasCommit()
 	}
+	deadline, _ := readContext.Deadline()
 	if !visitRecord(newest[0]) {
-		deadline, _ := ctx.Deadline()
-		if _, err := c.visitEarlierRecords(ctx, newest[0], deadline, visitRecord); err != nil {
+		if deadline, err = c.visitEarlierRecords(ctx, newest[0], deadline, visitRecord); err != nil {
 			return nil, err
 		}
 	}
 	// decision is set, because every history starts with one.
 	state.Result = *decision.BuildResult()
-	state.LateDissent, state.Finalization = lateDissents[state.Decision.Sequence], finalizations[state.Decision.Sequence]
+	state.LateDissent = lateDissents[state.Decision.Sequence]
+	if finalization != nil && finalization.Entry.Finalization.DecisionSequence == state.Decision.Sequence {
+		state.Finalization = new(finalization.BuildEvent())
+	}
 	_, state.Sequence = newest[0].GetHistoryPosition()
 	if resolution != nil {
 		state.Resolution = new(resolution.BuildEvent())
 		quorumclient.MarkSuperseded(&state.Result, resolution)
-		addNotes(ctx, c.findCommittee(claimID), state.Resolution)
+		notesContext, cancelNotes := context.WithDeadline(ctx, deadline)
+		defer cancelNotes()
+		addNotes(notesContext, c.findCommittee(claimID), state.Resolution)
 	}
 	return &state, nil
 }

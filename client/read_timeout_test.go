@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
@@ -100,6 +101,32 @@ func TestLongHistoryReadContinuesWhileItMakesProgress(t *testing.T) {
 		_, err = c.GetFullHistory(f.ctx, "A")
 		require.ErrorIs(t, err, ErrUnavailable)
 		require.Less(t, time.Since(start), readDuration+2*DefaultReadTimeout)
+	})
+}
+
+func TestLatestReadContinuesThroughManyLaterRecords(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		c := f.newClient(clientKey, Options{})
+		f.decideClaim(c, newClaim("A"))
+		var amendments []*claim.Claim
+		for number := range 300 {
+			amendments = append(amendments, newAbortingClaim(fmt.Sprint("A~", number), 1))
+		}
+		for _, pending := range f.enqueueAll(f.ctx, c, amendments...) {
+			mustGet(pending.Wait(f.ctx))
+		}
+		f.setScript(0, replicaCount, interceptMethod("ListHistory", func(call scriptedCall) (any, error) {
+			if !delay.Sleep(call.ctx, time.Duration(call.request.(*wire.HistoryRequest).MaxCount)*30*time.Millisecond) {
+				return nil, call.ctx.Err()
+			}
+			return call.serve()
+		}))
+		start := time.Now()
+		latest, err := c.GetLatestState(f.ctx, "A")
+		require.NoError(t, err)
+		require.Equal(t, "A", latest.Decision.ClaimID)
+		require.Greater(t, time.Since(start), DefaultReadTimeout)
 	})
 }
 
