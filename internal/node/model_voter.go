@@ -44,11 +44,8 @@ func newModelVoter(n *node, options Options) *voter.Voter {
 	}
 	return voter.New(voter.Config{
 		LostSubjects: lostSamples.listSubjects(), SaveLostSubjects: lostSamples.saveSubjects, Answers: answers,
-		SaveOpenSubjects: openCalls.saveSubjects,
-		IsRedrawDecisive: func(subject claim.Digest, form claim.Form) bool {
-			if !openCalls.isInherited(subject) {
-				return false
-			}
+		SaveOpenSubjects: openCalls.saveSubjects, WasInterrupted: openCalls.isInherited,
+		HasForeignRival: func(subject claim.Digest, form claim.Form) bool {
 			n.executor.mutex.Lock()
 			defer n.executor.mutex.Unlock()
 			return n.replica.HasForeignRival(subject, form)

@@ -90,6 +90,10 @@ func TestForeignRivalIsFoundInTheTallyAndInTheRecord(t *testing.T) {
 		f.executeItem(1, wire.Encode(&wire.Item{Kind: &wire.Item_Vote{Vote: newDenial(attempt, "SUSPECTED_FRAUD")}}))
 		require.Equal(t, isForeign, f.HasForeignRival(attempt.Subject, approval))
 		require.False(t, f.HasForeignRival(attempt.Subject, same))
+		abstention := newDenial(attempt, "")
+		abstention.Verdict, abstention.ReasonCodes, abstention.AbstentionReason = uint32(claim.NoVerdict), nil, "model_failed"
+		f.executeItem(2, wire.Encode(&wire.Item{Kind: &wire.Item_Vote{Vote: abstention}}))
+		require.True(t, f.HasForeignRival(attempt.Subject, same))
 	}
 	f := newFixtureWithFamilies(t, rules.LatestVersion, "abcdefg")
 	attempt := f.admitClaim()

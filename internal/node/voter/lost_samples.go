@@ -10,6 +10,7 @@ import (
 // A failure can depend on the model's sample: a denial is often the longer reply, and the one that a filter stops. To repeat
 // such a call would select approvals. The failure is therefore excused only on evidence that a fault was failing
 // calls whatever their samples. Otherwise the ballot has lost its sample, and a later one may deny the claim but not approve it.
+// An excused failure has that effect too once another family dissents or abstains, because the lost sample is then decisive.
 
 const (
 	// An error without any part of a reply precedes the model's sample if it takes less than half of the fastest answer, within these bounds.
@@ -66,6 +67,8 @@ type suspectedLoss struct {
 // lossState describes the samples that the calls of one ballot may have lost.
 type lossState struct {
 	isConfirmed bool
+	// mayHaveSampled is true if the endpoint has ended a call in a way that can hide a sample, whether or not that is excused.
+	mayHaveSampled bool
 	// unusable is the first unusableReply. The ballot starts no call while it has an interrupted one, which has any other kind.
 	unusable, interrupted suspectedLoss
 	// outage has excused failures of outageKinds, for as long as it explains them.
@@ -108,6 +111,7 @@ func (t *lossTracker) recordFailure(now time.Duration, failed *task, kind lossKi
 		t.run.addCall(now, failed)
 		t.cutCount++
 	}
+	failed.loss.mayHaveSampled = failed.loss.mayHaveSampled || kind != noLoss && kind != timedOutCall
 	if kind == noLoss || t.hasLostSample(failed) || t.faults[kind].coversCall(failed) {
 		return
 	}

@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -32,6 +33,7 @@ type fixture struct {
 	attempt         *Attempt
 	reply           string
 	modelError      error
+	outageError     error
 	outageEndTime   time.Time
 	callCount       atomic.Int32
 	dispersedText   atomic.Value
@@ -71,7 +73,7 @@ func (f *fixture) restartVoter(t *testing.T, reply string) *wire.Vote {
 
 func (f *fixture) Ask(ctx context.Context, call model.Call) (model.Reply, error) {
 	if f.callCount.Add(1); time.Now().Before(f.outageEndTime) {
-		return model.Reply{}, errOutage
+		return model.Reply{}, cmp.Or(f.outageError, error(errOutage))
 	}
 	select {
 	case <-time.After(time.Second):
@@ -103,10 +105,9 @@ func (f *fixture) startVoter(t *testing.T) {
 	interrupted := f.openSubjects
 	f.voter = New(Config{
 		SaveOpenSubjects: func(subjects []claim.Digest) error { f.openSubjects = subjects; return nil },
-		IsRedrawDecisive: func(subject claim.Digest, _ claim.Form) bool {
-			return f.hasForeignRival && slices.Contains(interrupted, subject)
-		},
-		LostSubjects: f.lostSamples, SaveLostSubjects: func(subjects []claim.Digest) error { f.lostSamples = subjects; return nil }, Answers: f,
+		WasInterrupted:   func(subject claim.Digest) bool { return slices.Contains(interrupted, subject) },
+		HasForeignRival:  func(claim.Digest, claim.Form) bool { return f.hasForeignRival },
+		LostSubjects:     f.lostSamples, SaveLostSubjects: func(subjects []claim.Digest) error { f.lostSamples = subjects; return nil }, Answers: f,
 		Model: f, Evaluator: ModelEvaluator{Model: f}, Disperser: f, GetPolicy: checker.GetDefaultPolicy, Logger: slog.New(slog.NewTextHandler(&f.log, nil)),
 		Deliver: func(vote *wire.Vote) { f.votes <- vote },
 	})
@@ -235,6 +236,21 @@ func TestCrashReplacesNoAnswerThatCouldJoinAnotherFamilysDissent(t *testing.T) {
 				require.Equal(t, test.expectedReason, f.restartVoter(t, test.secondReply).AbstentionReason)
 			})
 		}
+	}
+}
+
+func TestOutageReplacesNoAnswerThatCouldJoinAnotherFamilysDissent(t *testing.T) {
+	for _, test := range []struct {
+		outageError     error
+		hasForeignRival bool
+		expectedReason  string
+	}{{sampleFaults["cut"].err, true, ReasonSampleLost}, {sampleFaults["cut"].err, false, ""}, {errOutage, true, ""}} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t, validReply)
+			f.hasForeignRival, f.outageError, f.outageEndTime = test.hasForeignRival, test.outageError, time.Now().Add(time.Minute)
+			f.startBallot(f.attempt)
+			require.Equal(t, test.expectedReason, (<-f.votes).AbstentionReason)
+		})
 	}
 }
 

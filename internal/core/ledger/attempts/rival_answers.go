@@ -7,11 +7,15 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 )
 
-// FindRivalReplicas returns the replicas whose counted answers on subject do not agree with form under policy.
+// FindRivalReplicas returns the replicas whose counted ballots on subject abstain or do not agree with form under policy, unless a waiver covers that.
 // recordIndex is that of the open commit or abort if the tally has left memory, and otherwise nil.
 func (r *Reader) FindRivalReplicas(subject claim.Digest, recordIndex *uint64, form claim.Form, policy *checker.Policy) (rivals replicaset.Set, _ error) {
 	addAnswer := func(replica int, answer claim.Form) {
-		if answer.Verdict != claim.NoVerdict && !r.state.IsExcluded(replica) && !decision.Agree(&answer, &form, policy) {
+		isRival, waivedMask := true, r.state.WaivedMask
+		if answer.Verdict != claim.NoVerdict {
+			isRival, waivedMask = !decision.Agree(&answer, &form, policy), r.state.DissentWaivedMask
+		}
+		if isRival && !replicaset.Set(waivedMask).Contains(replica) && !r.state.IsExcluded(replica) {
 			rivals.Add(replica)
 		}
 	}
@@ -31,8 +35,10 @@ func (r *Reader) FindRivalReplicas(subject claim.Digest, recordIndex *uint64, fo
 	if err != nil {
 		return 0, err
 	}
-	for _, answer := range decided.Ballots.Answers {
-		addAnswer(answer.Replica, answer.First)
+	for replica, ballot := range r.state.RulesByEpoch[decided.MembershipEpoch].RestoreInput(decided).Ballots {
+		if ballot.Cast {
+			addAnswer(replica, ballot.Form)
+		}
 	}
 	for _, late := range row.LateBallots {
 		addAnswer(int(late.Replica), claim.Form{Verdict: claim.Verdict(late.Verdict), PayoutCents: late.PayoutCents, ReasonCodes: late.ReasonCodes})
