@@ -150,8 +150,8 @@ func (e *executor) HasLateVote(subject claim.Digest) bool {
 }
 
 // HasForeignRival implements node.Replica.
-func (e *executor) HasForeignRival(subject claim.Digest, form claim.Form) bool {
-	return e.proposer.participant.HasForeignRival(subject, form)
+func (e *executor) HasForeignRival(subject claim.Digest, form claim.Form, includesAbstentions bool) bool {
+	return e.proposer.participant.HasForeignRival(subject, form, includesAbstentions)
 }
 
 // HasLateVoteBefore implements node.Replica.

@@ -45,10 +45,10 @@ func newModelVoter(n *node, options Options) *voter.Voter {
 	return voter.New(voter.Config{
 		LostSubjects: lostSamples.listSubjects(), SaveLostSubjects: lostSamples.saveSubjects, Answers: answers,
 		SaveOpenSubjects: openCalls.saveSubjects, WasInterrupted: openCalls.isInherited,
-		HasForeignRival: func(subject claim.Digest, form claim.Form) bool {
+		HasForeignRival: func(subject claim.Digest, form claim.Form, includesAbstentions bool) bool {
 			n.executor.mutex.Lock()
 			defer n.executor.mutex.Unlock()
-			return n.replica.HasForeignRival(subject, form)
+			return n.replica.HasForeignRival(subject, form, includesAbstentions)
 		},
 		SpoolPath:   filepath.Join(n.dataDirectory, spoolFileName),
 		Model:       options.Model,

@@ -24,7 +24,7 @@ type Replica interface {
 	AddVote(vote *wire.Vote)
 	AddHostResults(results voting.HostResults)
 	HasLateVote(subject claim.Digest) bool
-	HasForeignRival(subject claim.Digest, form claim.Form) bool
+	HasForeignRival(subject claim.Digest, form claim.Form, includesAbstentions bool) bool
 	HasLateVoteBefore(cutoff uint64) bool
 	ExchangeHistory(report *wire.HistoryReport) (*wire.HistoryState, error)
 	ConfirmClient(clientKey []byte)

@@ -19,8 +19,8 @@ func (e *executor) AddVote(vote *wire.Vote) { e.voting.AddVote(vote) }
 func (e *executor) HasLateVote(subject claim.Digest) bool { return e.voting.HasLateVote(subject) }
 
 // HasForeignRival implements voting.Participant.HasForeignRival.
-func (e *executor) HasForeignRival(subject claim.Digest, form claim.Form) bool {
-	return e.voting.HasForeignRival(subject, form)
+func (e *executor) HasForeignRival(subject claim.Digest, form claim.Form, includesAbstentions bool) bool {
+	return e.voting.HasForeignRival(subject, form, includesAbstentions)
 }
 
 // HasLateVoteBefore implements voting.Participant.HasLateVoteBefore.

@@ -86,21 +86,22 @@ func TestForeignRivalIsFoundInTheTallyAndInTheRecord(t *testing.T) {
 	for families, isForeign := range map[string]bool{"abcdefg": true, "aabcdef": false} {
 		f := newFixtureWithFamilies(t, rules.LatestVersion, families)
 		attempt := f.admitClaim()
-		require.False(t, f.HasForeignRival(attempt.Subject, approval))
+		require.False(t, f.HasForeignRival(attempt.Subject, approval, false))
 		f.executeItem(1, wire.Encode(&wire.Item{Kind: &wire.Item_Vote{Vote: newDenial(attempt, "SUSPECTED_FRAUD")}}))
-		require.Equal(t, isForeign, f.HasForeignRival(attempt.Subject, approval))
-		require.False(t, f.HasForeignRival(attempt.Subject, same))
+		require.Equal(t, isForeign, f.HasForeignRival(attempt.Subject, approval, false))
+		require.False(t, f.HasForeignRival(attempt.Subject, same, false))
 		abstention := newDenial(attempt, "")
 		abstention.Verdict, abstention.ReasonCodes, abstention.AbstentionReason = uint32(claim.NoVerdict), nil, "model_failed"
 		f.executeItem(2, wire.Encode(&wire.Item{Kind: &wire.Item_Vote{Vote: abstention}}))
-		require.True(t, f.HasForeignRival(attempt.Subject, same))
+		require.True(t, f.HasForeignRival(attempt.Subject, same, true))
+		require.False(t, f.HasForeignRival(attempt.Subject, same, false))
 	}
 	f := newFixtureWithFamilies(t, rules.LatestVersion, "abcdefg")
 	attempt := f.admitClaim()
 	f.expireWithoutOwnBallot(attempt)
 	require.True(t, f.HasLateVote(attempt.Subject))
-	require.True(t, f.HasForeignRival(attempt.Subject, approval))
-	require.False(t, f.HasForeignRival(attempt.Subject, same))
+	require.True(t, f.HasForeignRival(attempt.Subject, approval, false))
+	require.False(t, f.HasForeignRival(attempt.Subject, same, false))
 }
 
 func TestOnlyAnUncountedLateVoteHasAStaleSegment(t *testing.T) {

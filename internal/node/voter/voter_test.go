@@ -106,7 +106,7 @@ func (f *fixture) startVoter(t *testing.T) {
 	f.voter = New(Config{
 		SaveOpenSubjects: func(subjects []claim.Digest) error { f.openSubjects = subjects; return nil },
 		WasInterrupted:   func(subject claim.Digest) bool { return slices.Contains(interrupted, subject) },
-		HasForeignRival:  func(claim.Digest, claim.Form) bool { return f.hasForeignRival },
+		HasForeignRival:  func(claim.Digest, claim.Form, bool) bool { return f.hasForeignRival },
 		LostSubjects:     f.lostSamples, SaveLostSubjects: func(subjects []claim.Digest) error { f.lostSamples = subjects; return nil }, Answers: f,
 		Model: f, Evaluator: ModelEvaluator{Model: f}, Disperser: f, GetPolicy: checker.GetDefaultPolicy, Logger: slog.New(slog.NewTextHandler(&f.log, nil)),
 		Deliver: func(vote *wire.Vote) { f.votes <- vote },

@@ -7,16 +7,16 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 )
 
-// FindRivalReplicas returns the replicas whose counted ballots on subject abstain or do not agree with form under policy, unless a waiver covers that.
+// FindRivalReplicas returns the replicas whose counted answers on subject do not agree with form under policy, and those that abstain, unless a waiver covers that.
 // recordIndex is that of the open commit or abort if the tally has left memory, and otherwise nil.
-func (r *Reader) FindRivalReplicas(subject claim.Digest, recordIndex *uint64, form claim.Form, policy *checker.Policy) (rivals replicaset.Set, _ error) {
+func (r *Reader) FindRivalReplicas(subject claim.Digest, recordIndex *uint64, form claim.Form, policy *checker.Policy) (rivals, abstainers replicaset.Set, _ error) {
 	addAnswer := func(replica int, answer claim.Form) {
-		isRival, waivedMask := true, r.state.WaivedMask
-		if answer.Verdict != claim.NoVerdict {
-			isRival, waivedMask = !decision.Agree(&answer, &form, policy), r.state.DissentWaivedMask
-		}
-		if isRival && !replicaset.Set(waivedMask).Contains(replica) && !r.state.IsExcluded(replica) {
-			rivals.Add(replica)
+		switch {
+		case r.state.IsExcluded(replica):
+		case answer.Verdict == claim.NoVerdict:
+			abstainers.SetMember(replica, !replicaset.Set(r.state.WaivedMask).Contains(replica))
+		case !decision.Agree(&answer, &form, policy):
+			rivals.SetMember(replica, !replicaset.Set(r.state.DissentWaivedMask).Contains(replica))
 		}
 	}
 	if recordIndex == nil {
@@ -25,15 +25,15 @@ func (r *Reader) FindRivalReplicas(subject claim.Digest, recordIndex *uint64, fo
 				addAnswer(int(vote.Replica), vote.GetForm())
 			}
 		}
-		return rivals, nil
+		return rivals, abstainers, nil
 	}
 	row, err := r.index.ReadOpenCommit(*recordIndex)
 	if row == nil {
-		return 0, err
+		return 0, 0, err
 	}
 	decided, err := r.log.ReadDecision(*recordIndex)
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	for replica, ballot := range r.state.RulesByEpoch[decided.MembershipEpoch].RestoreInput(decided).Ballots {
 		if ballot.Cast {
@@ -43,5 +43,5 @@ func (r *Reader) FindRivalReplicas(subject claim.Digest, recordIndex *uint64, fo
 	for _, late := range row.LateBallots {
 		addAnswer(int(late.Replica), claim.Form{Verdict: claim.Verdict(late.Verdict), PayoutCents: late.PayoutCents, ReasonCodes: late.ReasonCodes})
 	}
-	return rivals, nil
+	return rivals, abstainers, nil
 }
