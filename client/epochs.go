@@ -2,12 +2,36 @@ package client
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/lorvane/quorate/client/internal/quorumclient"
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/record"
+	"github.com/lorvane/quorate/verify"
 )
+
+// EpochPage holds some of the certificates that Certificate.Epochs has in one log generation of a committee.
+type EpochPage struct {
+	Generation uint32 `json:"generation"`
+	// Certificates is empty if the client has verified no further epoch.
+	Certificates []verify.Certificate `json:"certificates"`
+}
+
+// ListEpochs returns the certificates of the next epochs after knownEpoch. They must not be modified.
+func (c *Client) ListEpochs(committee int, knownEpoch uint32) (EpochPage, error) {
+	if err := c.checkCommittee(committee); err != nil {
+		return EpochPage{}, err
+	}
+	chain := c.committees[committee].GetChain()
+	count := len(chain.ListNextCertificates(knownEpoch))
+	return EpochPage{chain.GetGeneration(), chain.Certificates[min(knownEpoch, chain.GetEpoch()):][:count:count]}, nil
+}
+
+// HasEpochs reports whether the client has verified a change of the keys or of the membership of any committee.
+func (c *Client) HasEpochs() bool {
+	return slices.ContainsFunc(c.committees, func(committee *quorumclient.Committee) bool { return committee.GetEpoch() > 0 })
+}
 
 // ExportEpochs waits until the client has verified minEpoch of committee, and then writes the
 // committee's epoch certificates to directory, as Options.EpochDirectory would hold them.

@@ -2,15 +2,11 @@ package client
 
 import "github.com/lorvane/quorate/verify"
 
-const (
-	// maxPageEpochBytes bounds the JSON of the epoch certificates in one page, since each certificate repeats all of them.
-	maxPageEpochBytes = 4 << 20
-	// A limit of up to minCappedPageLimit is never lowered, so a pager such as the console's can detect the last page of a queue by its size.
-	minCappedPageLimit = 100
-)
+// maxPageEpochBytes bounds the JSON of the epoch certificates in one page, since each certificate repeats all of them.
+const maxPageEpochBytes = 4 << 20
 
-// CapPageLimit lowers limit to the number of records whose epoch certificates fit into 4 MiB of JSON, but not below 100.
-// Only a caller that encodes the page needs it, because the certificates share their epochs in memory.
+// CapPageLimit lowers limit to the number of records whose epoch certificates fit into 4 MiB of JSON, but not below 1.
+// Only a caller that encodes the epochs needs it, because the certificates share their epochs in memory.
 func (c *Client) CapPageLimit(limit int) int {
 	for _, committee := range c.committees {
 		limit = min(limit, computeMaxPageLimit(committee.GetChain().Certificates))
@@ -19,7 +15,7 @@ func (c *Client) CapPageLimit(limit int) int {
 }
 
 func computeMaxPageLimit(epochs []verify.Certificate) int {
-	return max(minCappedPageLimit, maxPageEpochBytes/max(1, estimateEpochBytes(epochs)))
+	return max(1, maxPageEpochBytes/max(1, estimateEpochBytes(epochs)))
 }
 
 // estimateEpochBytes returns about the size of epochs in JSON.

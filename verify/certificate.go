@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
-	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -68,7 +67,8 @@ type Event struct {
 // signatures of a recently seen checkpoint or block only once.
 type Verifier struct {
 	config      *cluster.Config
-	genesis     map[string]*cluster.Membership // by origin
+	genesis     map[string]*cluster.Membership            // by origin
+	chains      map[string]*atomic.Pointer[verifiedChain] // by origin
 	checkpoints *lru.Cache[cacheKey, checkpointCheck]
 	nextEpochs  *lru.Cache[cacheKey, *cluster.Membership]
 	votes       *evidence.VoteVerifier
@@ -84,13 +84,17 @@ type cacheKey struct {
 
 // New returns a verifier that trusts the keys in config.
 func New(config *cluster.Config) (*Verifier, error) {
-	verifier := &Verifier{config: config, genesis: map[string]*cluster.Membership{}, votes: evidence.NewVoteVerifier()}
+	verifier := &Verifier{
+		config: config, genesis: map[string]*cluster.Membership{}, chains: map[string]*atomic.Pointer[verifiedChain]{}, votes: evidence.NewVoteVerifier(),
+	}
 	for committee := range config.Committees {
 		membership, err := config.NewMembership(committee)
 		if err != nil {
 			return nil, err
 		}
 		verifier.genesis[membership.Origin] = membership
+		verifier.chains[membership.Origin] = new(atomic.Pointer[verifiedChain])
+		verifier.chains[membership.Origin].Store(&verifiedChain{memberships: []*cluster.Membership{membership}})
 	}
 	var checkpointsErr, epochsErr error
 	verifier.checkpoints, checkpointsErr = lru.New[cacheKey, checkpointCheck](cacheSize)
@@ -224,37 +228,6 @@ func (v *Verifier) openCertificate(certificate *Certificate) (certified, error) 
 		}
 	}
 	return certified{entry: entry, memberships: memberships}, nil
-}
-
-// resolveEpochs follows the epoch records of certificate from cluster.json.
-func (v *Verifier) resolveEpochs(certificate *Certificate) ([]*cluster.Membership, error) {
-	origin, _, _ := strings.Cut(certificate.Checkpoint, "\n")
-	membership, found := v.genesis[origin]
-	if !found {
-		return nil, fmt.Errorf("checkpoint origin %.100q is not a committee of cluster %s", origin, v.config.ID)
-	}
-	memberships := []*cluster.Membership{membership}
-	for index := range certificate.Epochs {
-		epochCertificate := &certificate.Epochs[index]
-		if len(epochCertificate.Epochs) > 0 {
-			return nil, fmt.Errorf("epochs[%d] has epochs of its own", index)
-		}
-		entry, err := openRecord(epochCertificate, membership, v.verifyCheckpoint)
-		if err != nil {
-			return nil, fmt.Errorf("epochs[%d]: %w", index, err)
-		}
-		key := cacheKey{membership, string(epochCertificate.Record)}
-		next, found := v.nextEpochs.Get(key)
-		if !found {
-			if next, err = applyEpochRecord(membership, entry); err != nil {
-				return nil, fmt.Errorf("epochs[%d]: %w", index, err)
-			}
-			v.nextEpochs.Add(key, next)
-		}
-		membership = next
-		memberships = append(memberships, next)
-	}
-	return memberships, nil
 }
 
 // checkpointCheck verifies one note, once. The results of a commit arrive together, on many goroutines.

@@ -93,7 +93,7 @@ func (h *handler) pollLog(r *request, period client.Period, getEndCursor func(co
 			return err
 		}
 		var isUseful bool
-		if cursor, isUseful, err = readPage(cursor, h.client.CapPageLimit(limit)); err != nil {
+		if cursor, isUseful, err = readPage(cursor, h.capPageLimit(r, limit)); err != nil {
 			return err
 		}
 		if !isUseful {

@@ -19,7 +19,7 @@ import (
 type noContent struct{}
 
 // writeResponse writes the problem for err, or else body, and returns the status. It buffers at most bufferLimit bytes.
-func writeResponse(writer http.ResponseWriter, body any, err error, bufferLimit int) int {
+func writeResponse(writer http.ResponseWriter, body any, err error, bufferLimit int, encoding ...json.Options) int {
 	header := writer.Header()
 	if _, isEmpty := body.(noContent); isEmpty {
 		writer.WriteHeader(http.StatusNoContent)
@@ -44,7 +44,7 @@ func writeResponse(writer http.ResponseWriter, body any, err error, bufferLimit 
 			header.Set("WWW-Authenticate", "Bearer")
 		}
 	}
-	byteCount, writeBody, err := prepareBody(body, bufferLimit)
+	byteCount, writeBody, err := prepareBody(body, bufferLimit, encoding...)
 	if err != nil {
 		return writeResponse(writer, nil, err, bufferLimit)
 	}
@@ -79,9 +79,9 @@ func (w deadlineWriter) Write(data []byte) (byteCount int, err error) {
 // prepareBody returns the size of the JSON encoding of body, and the function that writes it. An encoding above bufferLimit
 // bytes is made twice instead of buffered. No reservation can cover it, because each certificate repeats all epochs,
 // and faulty replicas choose replies whose encoding is 6 times their size.
-func prepareBody(body any, bufferLimit int) (byteCount int, writeBody func(io.Writer) error, err error) {
+func prepareBody(body any, bufferLimit int, encoding ...json.Options) (byteCount int, writeBody func(io.Writer) error, err error) {
 	// A problem can quote input that is not UTF-8.
-	options := jsontext.AllowInvalidUTF8(true)
+	options := json.JoinOptions(append(encoding, jsontext.AllowInvalidUTF8(true))...)
 	if bundle, isAudit := body.(*verify.AuditBundle); isAudit {
 		bufferLimit = min(bufferLimit, computeUnusedReplyBytes(bundle))
 	}

@@ -45,8 +45,9 @@ func (h *handler) readReviewQueue(r *request) (any, error) {
 	// Every adjuster's console asks for the same first page.
 	ctx, cancel := context.WithDeadline(r.Context(), r.readDeadline)
 	defer cancel()
-	page, err := h.queueReads.Read(ctx, fmt.Sprint(r.query.Encode(), queue.ListMissingCommittees()), func(ctx context.Context) (client.QueuePage, error) {
-		page, err := queue.ReadQueue(ctx, r.query.Get("after"), h.client.CapPageLimit(limit), causes...)
+	limit = h.capPageLimit(r, limit)
+	page, err := h.queueReads.Read(ctx, fmt.Sprint(r.query.Encode(), " ", limit, queue.ListMissingCommittees()), func(ctx context.Context) (client.QueuePage, error) {
+		page, err := queue.ReadQueue(ctx, r.query.Get("after"), limit, causes...)
 		if err == nil && includesProgress {
 			err = queue.AddProgress(ctx, page.Items)
 		}
@@ -70,7 +71,7 @@ func (h *handler) readWaiting(r *request) (any, error) {
 	if err := r.reserveReadCapacity(limit); err != nil {
 		return nil, err
 	}
-	return view.ReadWaiting(r.Context(), r.query.Get("after"), h.client.CapPageLimit(limit))
+	return view.ReadWaiting(r.Context(), r.query.Get("after"), h.capPageLimit(r, limit))
 }
 
 func (h *handler) leaseNextItem(r *request) (any, error) {

@@ -102,6 +102,7 @@ func (h *handler) listRoutes() []route {
 		{method: http.MethodGet, path: "/v1/export", scope: deployment.ScopeRead, parameters: []string{"after", "since", "until", "claims", "limit", "extends"}, serve: h.readExport},
 		{method: http.MethodGet, path: "/v1/status", scope: deployment.ScopeRead, parameters: []string{"committee"}, serve: h.readStatus},
 		{method: http.MethodGet, path: "/v1/policy", parameters: []string{"committee"}, serve: h.readPolicy},
+		{method: http.MethodGet, path: "/v1/epochs", isLocal: true, parameters: []string{"committee", "after"}, serve: h.listEpochs},
 		{method: http.MethodGet, path: "/v1/evidence", scope: deployment.ScopeRead, serve: h.listEvidence},
 		{method: http.MethodGet, path: "/v1/activity", isLocal: true, scope: deployment.ScopeRead, parameters: []string{"health_only"}, serve: h.readActivity},
 		{method: http.MethodGet, path: "/v1/token", serve: describeToken},
@@ -147,7 +148,7 @@ func (h *handler) serveRoute(current route) http.HandlerFunc {
 			h.leaveBacklog(r)
 		}()
 		body, err := h.callRoute(current, r)
-		status := writeResponse(writer, body, err, getBufferLimit(r.Context()))
+		status := writeResponse(writer, body, err, getBufferLimit(r.Context()), h.applyEpochPreference(r)...)
 		duration := time.Since(start)
 		if status >= http.StatusInternalServerError && httpRequest.Context().Err() != nil {
 			status = statusClientClosedRequest

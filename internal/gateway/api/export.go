@@ -36,5 +36,5 @@ func (c *Client) ReadExport(ctx context.Context, request client.ExportRequest, c
 	if request.Limit > 0 {
 		query.Set("limit", strconv.Itoa(request.Limit))
 	}
-	return sendRequest[ExportPage](ctx, c, "/v1/export?"+query.Encode(), nil, 0)
+	return sendRequest[ExportPage](ctx, c, exportPath+"?"+query.Encode(), nil, 0)
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/lorvane/quorate/client"
 )
@@ -49,6 +50,7 @@ type Client struct {
 	GetToken func(context.Context) (string, error)
 	// HTTPClient may be replaced before the first call.
 	HTTPClient *http.Client
+	epochs     *epochCache
 }
 
 // NewClient returns a client of the gateway at url.
@@ -58,6 +60,7 @@ func NewClient(url, token string) *Client {
 	// A request's timeout ends only its stream, so every retry would otherwise use the same dead connection.
 	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: 15 * time.Second}
 	return &Client{
+		epochs:   &epochCache{fetches: semaphore.NewWeighted(1)},
 		baseURL:  strings.TrimRight(url, "/"),
 		GetToken: func(context.Context) (string, error) { return token, nil },
 		HTTPClient: &http.Client{
@@ -92,7 +95,7 @@ func sendRequest[Response any](ctx context.Context, c *Client, target string, bo
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithCancelCause(ctx)
+	requestContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	timer := time.AfterFunc(wait+responseTimeout, func() { cancel(context.DeadlineExceeded) })
 	defer timer.Stop()
@@ -100,13 +103,16 @@ func sendRequest[Response any](ctx context.Context, c *Client, target string, bo
 	if body != nil {
 		method = http.MethodPost
 	}
-	request, err := http.NewRequestWithContext(ctx, method, c.baseURL+target, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(requestContext, method, c.baseURL+target, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
 	request.Header.Set("Authorization", "Bearer "+token)
 	if body != nil {
 		request.Header.Set("Content-Type", "application/json")
+	}
+	if mayOmitEpochs(target) {
+		request.Header.Set(PreferHeader, OmitEpochs)
 	}
 	response, err := c.HTTPClient.Do(request)
 	if err != nil {
@@ -119,8 +125,18 @@ func sendRequest[Response any](ctx context.Context, c *Client, target string, bo
 	}
 	switch response.StatusCode {
 	case http.StatusOK:
-		var decoded Response
-		if err := json.Unmarshal(content, &decoded); err != nil {
+		var (
+			decoded  Response
+			options  []json.Options
+			fetchErr error
+		)
+		if mayOmitEpochs(target) && response.Header.Get(PreferenceAppliedHeader) == OmitEpochs {
+			options = append(options, c.newEpochRestorer(ctx, &fetchErr))
+		}
+		if err := json.Unmarshal(content, &decoded, options...); fetchErr != nil {
+			// The request has succeeded, so the cause must not pass for its problem.
+			return nil, unreachableError{errors.New("cannot read the epochs of its certificates: " + fetchErr.Error())}
+		} else if err != nil {
 			return nil, fmt.Errorf("%w: %s: %w", ErrForeignResponse, c.baseURL, err)
 		}
 		return &decoded, nil
