@@ -44,31 +44,53 @@ class VerificationError(Exception):
     """A document does not follow from what a quorum has signed."""
 
 
-def verify_certificate(cluster: Cluster, certificate: Certificate) -> Record:
-    """Return the record that certificate proves, or raise VerificationError."""
-    origins = [f"quorate/{cluster['cluster_id']}/{index}" for index in range(len(cluster["committees"]))]
-    origin = certificate["checkpoint"].partition("\n")[0]
-    if origin not in origins:
-        raise VerificationError(f"the checkpoint's origin {origin!r} is not a committee of cluster.json")
-    committee_index = origins.index(origin)
+class EpochChain:
+    """The verified epochs of the committee that has signed checkpoint."""
 
-    # Each epoch record is signed with the keys before it, and replaces one of them or lists all replicas.
-    keys = list_voter_keys(cluster["committees"][committee_index]["replicas"])
-    epochs = certificate.get("epochs", [])
-    for epoch, epoch_certificate in enumerate(epochs):
-        change = open_record(epoch_certificate, origin, epoch, keys)
-        if change["kind"] != "epoch" or change["epoch"] != epoch + 1:
-            raise VerificationError(f"epochs[{epoch}] does not start epoch {epoch + 1}")
-        if "replicas" in change:
-            keys = list_voter_keys(change["replicas"])
-        elif change["replica"] in keys:
-            keys[change["replica"]] = change["verifier_key"]
+    def __init__(self, cluster: Cluster, checkpoint: str) -> None:
+        origins = [f"quorate/{cluster['cluster_id']}/{index}" for index in range(len(cluster["committees"]))]
+        self.origin = checkpoint.partition("\n")[0]
+        if self.origin not in origins:
+            raise VerificationError(f"the checkpoint's origin {self.origin!r} is not a committee of cluster.json")
+        self.committee_index = origins.index(self.origin)
+        self.certificates: list[Certificate] = []
+        self.keys_by_epoch = [list_voter_keys(cluster["committees"][self.committee_index]["replicas"])]
 
-    record = open_record(certificate, origin, len(epochs), keys)
+    def append_epochs(self, certificates: list[Certificate]) -> None:
+        """Each epoch record is signed with the keys before it, and replaces one of them or lists all replicas."""
+        for certificate in certificates:
+            epoch, keys = len(self.certificates), self.keys_by_epoch[-1]
+            change = open_record(certificate, self.origin, epoch, keys)
+            if change["kind"] != "epoch" or change["epoch"] != epoch + 1:
+                raise VerificationError(f"epochs[{epoch}] does not start epoch {epoch + 1}")
+            if "replicas" in change:
+                keys = list_voter_keys(change["replicas"])
+            elif change["replica"] in keys:
+                keys = keys | {change["replica"]: change["verifier_key"]}
+            self.certificates.append(certificate)
+            self.keys_by_epoch.append(keys)
+
+
+def parse_checkpoint_number(checkpoint: str, name: str) -> int:
+    """Return the unverified value of the line "epoch" or "generation", or 0 if checkpoint has none."""
+    lines = checkpoint.partition("\n\n")[0].split("\n")
+    return next((int(line.removeprefix(f"{name} ")) for line in lines if line.startswith(f"{name} ")), 0)
+
+
+def verify_certificate(cluster: Cluster, certificate: Certificate, chain: EpochChain | None = None) -> Record:
+    """Return the record that certificate proves, or raise VerificationError. chain replaces the epochs that certificate omits."""
+    if chain is None:
+        chain = EpochChain(cluster, certificate["checkpoint"])
+        chain.append_epochs(certificate.get("epochs", []))
+        epoch = len(chain.certificates)
+    else:
+        epoch = min(parse_checkpoint_number(certificate["checkpoint"], "epoch"), len(chain.certificates))
+
+    record = open_record(certificate, chain.origin, epoch, chain.keys_by_epoch[epoch])
     if record["kind"] in HISTORY_KINDS:
         position = int.from_bytes(compute_hash(get_original_id(record).encode())[:8], "big")
-        if position * len(origins) >> 64 != committee_index:
-            raise VerificationError(f"committee {committee_index} does not own the claim ID {record['claim_id']!r}")
+        if position * len(cluster["committees"]) >> 64 != chain.committee_index:
+            raise VerificationError(f"committee {chain.committee_index} does not own the claim ID {record['claim_id']!r}")
     return record
 
 

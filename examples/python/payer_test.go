@@ -264,6 +264,15 @@ func TestPayerFollowsEpochsAndRefusesForgeries(t *testing.T) {
 	output, err = f.runToEnd(f.GatewayURL, "--trial")
 	require.Error(t, err)
 	require.Contains(t, output, "the cluster is real")
+
+	// A gateway omits the epochs, which a schema of an earlier release has no table for.
+	f.queryRows("DROP TABLE payer.epochs; TRUNCATE payer.histories CASCADE; UPDATE payer.feed SET feed_cursor = ''")
+	require.EventuallyWithT(t, func(attempt *assert.CollectT) {
+		output, err = f.runToEnd(f.GatewayURL)
+		require.NoError(attempt, err, output)
+		require.Equal(attempt, []string{"H000|5000|f"}, f.queryRows("SELECT claim_id, paid_cents, certificate ? 'epochs' FROM payer.histories"))
+	}, time.Minute, 20*time.Millisecond)
+	require.Equal(t, []string{"0|1", "0|2"}, f.queryRows("SELECT generation, epoch FROM payer.epochs ORDER BY epoch"))
 }
 
 func TestPayerKeepsATrialApart(t *testing.T) {

@@ -4,6 +4,7 @@ Each transaction is one message to the server, which executes and commits it wit
 A payer that is paused or cut off therefore never holds a lock.
 """
 
+from collections import Counter
 from contextlib import suppress
 from pathlib import Path
 
@@ -21,6 +22,15 @@ SELECT pg_advisory_xact_lock({lock_key});
 CREATE SCHEMA IF NOT EXISTS {schema};
 {tables}
 INSERT INTO feed (cluster_id) VALUES ({cluster_id})"""
+
+# A schema of an earlier release lacks this table.
+CREATE_EPOCHS = """
+SELECT pg_advisory_xact_lock({lock_key});
+CREATE TABLE epochs (origin text, generation integer, epoch integer, certificate jsonb NOT NULL, PRIMARY KEY (origin, generation, epoch))"""
+
+STORE_EPOCHS = """
+INSERT INTO epochs SELECT %(origin)s, %(generation)s, %(known_epoch)s + position, certificate
+FROM jsonb_array_elements(%(certificates)s) WITH ORDINALITY AS item (certificate, position) ON CONFLICT DO NOTHING"""
 
 # The last condition keeps a replayed certificate from undoing a later one. A restore reuses sequences, so the time comes first.
 STORE_PAGE = """
@@ -64,6 +74,10 @@ class Store:
             tables = sql.SQL(Path(__file__).with_name("schema.sql").read_text(encoding="utf-8"))
             with suppress(psycopg.errors.DuplicateTable):  # Another payer has just created them.
                 self.statement.execute(sql.SQL(CREATE_TABLES).format(lock_key=SCHEMA_LOCK_KEY, schema=schema, tables=tables, cluster_id=cluster_id))
+        if self.statement.execute("SELECT to_regclass('epochs')").fetchall()[0][0] is None:
+            with suppress(psycopg.errors.DuplicateTable):
+                self.statement.execute(sql.SQL(CREATE_EPOCHS).format(lock_key=SCHEMA_LOCK_KEY))
+        self.stored_epochs: Counter[tuple[str, int]] = Counter()  # By origin and generation.
         stored_id = self.statement.execute("SELECT cluster_id FROM feed").fetchall()[0][0]
         if stored_id != cluster_id:
             raise WrongClusterError(f"the schema {schema.as_string(connection)} belongs to cluster {stored_id}, not {cluster_id}")
@@ -74,6 +88,11 @@ class Store:
 
     def store_page(self, previous_cursor: str, page: Page) -> bool:
         """Store page and its cursor. Return False, and change nothing, if another payer has changed the cursor."""
+        for (origin, generation), chain in page.chains.items():
+            known_epoch = self.stored_epochs[origin, generation]
+            if certificates := chain.certificates[known_epoch:]:
+                self.run_transaction(STORE_EPOCHS, origin=origin, generation=generation, known_epoch=known_epoch, certificates=Jsonb(certificates))
+                self.stored_epochs[origin, generation] += len(certificates)
         payments = Jsonb([vars(payment) for payment in page.payments])
         return self.run_transaction(STORE_PAGE, cursor=previous_cursor, next_cursor=page.cursor, payments=payments) == 1
 

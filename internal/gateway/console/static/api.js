@@ -57,7 +57,8 @@ const fetchContent = async (readContent, path, signal, { body, timeoutMillisecon
   try {
     response = await fetch(`../v1/${path}`, {
       method: body ? "POST" : "GET", body: JSON.stringify(body), cache: "no-store", signal: AbortSignal.any([signal, timeout]),
-      headers: { Authorization: `Bearer ${token}` },
+      // The certificates of a list are not downloaded, and their epochs would shorten its pages.
+      headers: { Authorization: `Bearer ${token}`, ...(/^(queue|waiting)\b/.test(path) ? { Prefer: "omit-epochs" } : {}) },
     });
     if (response.status === 200) return await readContent(response);
     text = await response.text();
