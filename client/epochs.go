@@ -28,6 +28,9 @@ func (c *Client) ListEpochs(committee int, knownEpoch uint32) (EpochPage, error)
 	return EpochPage{chain.GetGeneration(), chain.Certificates[min(knownEpoch, chain.GetEpoch()):][:count:count]}, nil
 }
 
+// GetVerifier returns a verifier that need not check the epochs of the client's certificates, which must then not be modified.
+func (c *Client) GetVerifier() *verify.Verifier { return c.runtime.Verifier }
+
 // HasEpochs reports whether the client has verified a change of the keys or of the membership of any committee.
 func (c *Client) HasEpochs() bool {
 	return slices.ContainsFunc(c.committees, func(committee *quorumclient.Committee) bool { return committee.GetEpoch() > 0 })

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/sim/simkeys"
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
 	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
 )
@@ -37,6 +38,12 @@ func TestPagesShrinkWithTheEpochsAndOmitNoRecord(t *testing.T) {
 		}
 		epochBytes := len(mustGet(json.Marshal(mustGet(c.Get(f.ctx, "A0")).Certificate.Epochs)))
 		require.Greater(t, claimCount*epochBytes, maxPageEpochBytes*5/4)
+		exported := mustGet(c.ReadExport(f.ctx, ExportRequest{Claims: true, Limit: 50}, ""))
+		require.Greater(t, len(exported.Lines), 20)
+		epochListCount := strings.Count(string(mustGet(json.Marshal(exported))), `"epochs":`)
+		knownissue.ExpectFailure(t, "epochs-slow-the-feed.md", func(t testing.TB) {
+			require.LessOrEqual(t, epochListCount, 3, "an export must not repeat the epochs for each decision")
+		})
 		for name, readPage := range map[string]func(cursor string) (recordCount int, nextCursor string){
 			"feed": func(cursor string) (int, string) {
 				page := mustGet(c.ReadFeed(f.ctx, cursor, c.CapPageLimit(claimCount)))

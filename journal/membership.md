@@ -58,6 +58,8 @@ stalled on a late vote from a later epoch than the cached certificate of its dec
 
 ## A seed that fails the liveness check
 
+**[Fixed](bugs/unknown-keys-strand-a-node.md): the system was wrong.**
+
 Of two runs of 20,000 fresh seeds, the one from 72000000 on `cebd5b02` passed. In the one from 83000000 on `6ee383b7`, seed 83016785 fails, on both builds:
 
 ```sh

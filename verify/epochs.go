@@ -11,7 +11,7 @@ import (
 
 // verifiedChain is the longest list of epochs that a Verifier has accepted for one committee. It is immutable.
 type verifiedChain struct {
-	// certificates holds copies, because a caller may change its own.
+	// certificates holds copies, because a caller may change its own, or those of AdoptEpochs.
 	certificates []Certificate
 	// memberships is indexed by epoch.
 	memberships []*cluster.Membership
@@ -19,6 +19,9 @@ type verifiedChain struct {
 
 // countEqualEpochs returns the length of the common prefix of the chain and epochs.
 func (c *verifiedChain) countEqualEpochs(epochs []Certificate) (count int) {
+	if len(epochs) > 0 && len(c.certificates) > 0 && &epochs[0] == &c.certificates[0] {
+		return min(len(epochs), len(c.certificates))
+	}
 	for ; count < min(len(epochs), len(c.certificates)); count++ {
 		known, other := &c.certificates[count], &epochs[count]
 		if known.Version != other.Version || known.Index != other.Index || known.Checkpoint != other.Checkpoint || len(other.Epochs) > 0 ||
@@ -35,6 +38,17 @@ func cloneCertificate(certificate Certificate) Certificate {
 		certificate.InclusionProof[index] = bytes.Clone(hash)
 	}
 	return certificate
+}
+
+// AdoptEpochs takes the certificates of a committee's epochs from epoch 1, which the caller has passed to AdvanceEpoch and
+// never modifies, and the resulting memberships from epoch 0. A certificate that shares them then verifies in constant time.
+func (v *Verifier) AdoptEpochs(certificates []Certificate, memberships []*cluster.Membership) {
+	if len(memberships) != len(certificates)+1 {
+		return
+	}
+	if genesis, found := v.genesis[memberships[0].Origin]; found && genesis.GenesisDigest == memberships[0].GenesisDigest {
+		v.chains[genesis.Origin].Store(&verifiedChain{certificates, memberships})
+	}
 }
 
 // resolveEpochs follows the epoch records of certificate from cluster.json. The result must not be modified.
@@ -57,12 +71,12 @@ func (v *Verifier) resolveEpochs(certificate *Certificate) ([]*cluster.Membershi
 		}
 		memberships = append(memberships, next)
 	}
-	if count := len(certificate.Epochs); count > knownCount && count >= len(known.certificates) {
+	if count := len(certificate.Epochs); count > len(known.certificates) {
 		certificates := slices.Clip(known.certificates[:knownCount])
 		for _, verified := range certificate.Epochs[knownCount:] {
 			certificates = append(certificates, cloneCertificate(verified))
 		}
-		longest.Store(&verifiedChain{certificates, memberships})
+		longest.CompareAndSwap(known, &verifiedChain{certificates, memberships})
 	}
 	return memberships, nil
 }

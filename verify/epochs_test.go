@@ -1,9 +1,12 @@
 package verify
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/cluster"
 )
 
 func TestVerifiedEpochsAreNotCheckedAgain(t *testing.T) {
@@ -19,6 +22,21 @@ func TestVerifiedEpochsAreNotCheckedAgain(t *testing.T) {
 	}
 	// The check of one epoch takes over 10 allocations.
 	require.Less(t, countAllocations(), expected+100)
+}
+
+func TestAdoptedEpochsAreNotCheckedAndExcuseNoOthers(t *testing.T) {
+	f := newFixture(t, 1)
+	genesis := f.membership
+	// Too few have signed, so only the adoption can make the result valid.
+	f.replaceKey(0, 8)
+	result := f.newResult(exampleAbort, 9)
+	require.Error(t, f.verifier.VerifyResult(&result))
+	f.verifier.AdoptEpochs(result.Certificate.Epochs, []*cluster.Membership{genesis, f.membership})
+	require.NoError(t, f.verifier.VerifyResult(&result))
+
+	result.Certificate.Epochs = slices.Clone(result.Certificate.Epochs)
+	result.Certificate.Epochs[0].Index++
+	require.ErrorContains(t, f.verifier.VerifyResult(&result), "epochs[0]")
 }
 
 func TestVerifiedEpochsExcuseNoChangeInPlace(t *testing.T) {

@@ -113,9 +113,6 @@ func (l *Log) CheckGenerationKnown(knownAcceptance []byte) error {
 	return fmt.Errorf("%w, in generation %d", ErrOtherInstance, l.Generation)
 }
 
-// GetVerifier returns a verifier of the log's cluster.
-func (l *Log) GetVerifier() *verify.Verifier { return l.verifier }
-
 // ReadView returns the log as of its stored checkpoint, whose signatures it verifies.
 func (l *Log) ReadView(ctx context.Context) (*View, error) {
 	key := l.GetKey(CheckpointName)
@@ -161,6 +158,7 @@ func (l *Log) readEpochs(ctx context.Context, lastEpoch uint32) (chain *epochcha
 		}
 		chain, err = chain.Extend(knownEpoch, certificates)
 		l.chain.Store(chain)
+		chain.ShareEpochs(l.verifier)
 		if err != nil {
 			return nil, newCorruptError(l.GetEpochKey(chain.GetEpoch()+1), err)
 		}

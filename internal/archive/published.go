@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -8,11 +9,31 @@ import (
 
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/archive/bucket"
+	"github.com/lorvane/quorate/internal/protocol/epochchain"
 )
 
 // FindPublishedView returns the newest checkpoint that a bucket has published in any generation, or nil if it
 // provably has none. A bucket without a manifest is an error, because it may be an empty mount point or a wrong prefix.
 func FindPublishedView(ctx context.Context, objects bucket.Reader, config *cluster.Config, committee int) (*View, error) {
+	return findPublishedView(ctx, objects, config, committee, func(log *Log) (*View, error) { return log.ReadView(ctx) })
+}
+
+// FindPublishedCheckpoint is FindPublishedView that reads no epoch certificate which known has, if the keys of known verify
+// the checkpoint. Its result therefore does not show that the bucket holds those certificates.
+func FindPublishedCheckpoint(ctx context.Context, objects bucket.Reader, config *cluster.Config, committee int, known *epochchain.Chain) (*View, error) {
+	return findPublishedView(ctx, objects, config, committee, func(log *Log) (*View, error) {
+		if initial := log.chain.Load(); bytes.Equal(initial.EncodedAcceptance, known.EncodedAcceptance) {
+			log.chain.Store(known)
+			if view, err := log.ReadView(ctx); !errors.Is(err, ErrCorrupt) {
+				return view, err
+			}
+			log.chain.Store(initial)
+		}
+		return log.ReadView(ctx)
+	})
+}
+
+func findPublishedView(ctx context.Context, objects bucket.Reader, config *cluster.Config, committee int, readView func(*Log) (*View, error)) (*View, error) {
 	generations, err := ListGenerations(ctx, objects, committee)
 	if err != nil {
 		return nil, err
@@ -24,7 +45,7 @@ func FindPublishedView(ctx context.Context, objects bucket.Reader, config *clust
 		if err != nil {
 			return nil, err
 		}
-		view, viewErr := log.ReadView(ctx)
+		view, viewErr := readView(log)
 		if !errors.Is(viewErr, bucket.ErrNotFound) {
 			return view, viewErr
 		}

@@ -131,7 +131,7 @@ func (n *node) showArchivedCheckpoint(ctx context.Context, url string) (*wire.Bu
 	if err != nil {
 		return nil, err
 	}
-	archived, err := archive.FindPublishedView(ctx, objects, n.config.Cluster, n.config.Committee)
+	archived, err := archive.FindPublishedCheckpoint(ctx, objects, n.config.Cluster, n.config.Committee, n.view.Load().chain)
 	if archived == nil {
 		return &wire.BucketState{}, err
 	}

@@ -73,6 +73,7 @@ func (c *Committee) updateChain(deriveChain func(*epochchain.Chain) (*epochchain
 func (c *Committee) adoptChainLocked(chain *epochchain.Chain) {
 	previous, next := c.GetMembership(), chain.GetMembership()
 	c.epochs.Store(chain)
+	chain.ShareEpochs(c.Runtime.Verifier)
 	if next == previous || c.isClosed {
 		return
 	}
@@ -132,6 +133,7 @@ func (c *Committee) loadEpochs(directory string) {
 	encodedCertificates, readErr := deployment.ReadEpochs(directory, c.Index)
 	chain, err := c.GetChain().Extend(0, encodedCertificates)
 	c.epochs.Store(chain)
+	chain.ShareEpochs(c.Runtime.Verifier)
 	if err = cmp.Or(readErr, err); err != nil {
 		c.Runtime.Logger.Warn("cannot load the epoch certificates", "committee", c.Index, "error", err)
 	}

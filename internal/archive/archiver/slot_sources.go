@@ -19,7 +19,7 @@ func (e *packEdit) mergeCopy(update *slotUpdate, added archive.Copy, isVerified 
 	switch {
 	case added.Bundle == nil:
 	case update.union.Bundle != nil:
-		update.union = archive.MergeCopies(e.log.GetVerifier(), update.event, update.expected, update.union, added)
+		update.union = archive.MergeCopies(e.Source.GetVerifier(), update.event, update.expected, update.union, added)
 	case isVerified:
 		update.union = added
 	default:
@@ -51,11 +51,11 @@ func salvageSlots(ctx context.Context, pack *archive.Pack, updates []*slotUpdate
 func (e *packEdit) readOwnCopies(ctx context.Context, updates []*slotUpdate) error {
 	updates = slices.DeleteFunc(slices.Clone(updates), func(update *slotUpdate) bool { return !update.slot.HasExtents() })
 	err := salvageSlots(ctx, e.pack, updates, func(ctx context.Context, update *slotUpdate) (err error) {
-		if update.own, err = e.pack.SalvageExtents(ctx, e.log.GetVerifier(), update.event, update.slot.Extents); err != nil {
+		if update.own, err = e.pack.SalvageExtents(ctx, e.Source.GetVerifier(), update.event, update.slot.Extents); err != nil {
 			return err
 		}
 		e.mergeOwnCopy(update)
-		restored, err := e.pack.SalvageExtents(ctx, e.log.GetVerifier(), update.event, update.slot.UnreadableExtents)
+		restored, err := e.pack.SalvageExtents(ctx, e.Source.GetVerifier(), update.event, update.slot.UnreadableExtents)
 		update.stillUnreadable = restored.UnreadableExtents
 		e.mergeCopy(update, restored.Copy, restored.IsVerified)
 		return err
@@ -86,7 +86,7 @@ func (e *packEdit) restorePolicies(ctx context.Context, updates []*slotUpdate) e
 			return err
 		}
 		own.Policy = sources[decided.PolicyDigest].Policy
-		update.own.IsVerified = e.log.GetVerifier().VerifyRecordAudit(update.event, own) == nil
+		update.own.IsVerified = e.Source.GetVerifier().VerifyRecordAudit(update.event, own) == nil
 		e.mergeOwnCopy(update)
 	}
 	return nil
@@ -110,7 +110,7 @@ func (e *packEdit) readOtherCopies(ctx context.Context, updates []*slotUpdate, i
 			return !other.HasExtents() || !update.describeUnion().LacksEvidenceOf(other) && (other.IsOpen || !update.union.Slot.IsOpen)
 		})
 		e.others.addFailure(salvageSlots(ctx, pack, lacking, func(ctx context.Context, update *slotUpdate) error {
-			other, err := pack.SalvageExtents(ctx, e.log.GetVerifier(), update.event, findSlot(update).Extents)
+			other, err := pack.SalvageExtents(ctx, e.Source.GetVerifier(), update.event, findSlot(update).Extents)
 			if err == nil {
 				e.mergeCopy(update, other.Copy, other.IsVerified)
 			}

@@ -22,6 +22,7 @@ type Source interface {
 	ReadLog(ctx context.Context, committee int, firstIndex uint64, maxCount int) ([]verify.Event, error)
 	ListNodeHealth() [][]client.NodeHealth
 	GetLossAcceptance(committee int) []byte
+	GetVerifier() *verify.Verifier
 	GetAdminStatus(ctx context.Context, committee int) (record.Status, error)
 	ReadSnapshot(ctx context.Context, committee int, knownCommitIndex uint64) (note, body []byte, err error)
 	ListAuditStates(ctx context.Context, committee int, recordIndexes []uint64, logSize uint64) ([]client.AuditState, error)

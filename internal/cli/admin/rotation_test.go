@@ -12,6 +12,7 @@ import (
 	"github.com/lorvane/quorate/internal/cli/admin"
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/node/rationale/shardstore"
+	"github.com/lorvane/quorate/internal/testutil/selection"
 	"github.com/lorvane/quorate/internal/testutil/testcluster"
 )
 
@@ -50,4 +51,25 @@ func readMetrics(t *testing.T, address string) []byte {
 	body, err := io.ReadAll(response.Body)
 	require.NoError(t, err)
 	return body
+}
+
+func TestNodeLearnsTheEpochsFromUnknownKeys(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	f := newFixture(t, testcluster.Options{})
+	f.waitForSupport(0)
+	f.StopNode(0)
+	for replica := 1; replica < len(f.Nodes); replica++ {
+		rotation := admin.Replacement{Replica: replica, OutputDirectory: filepath.Join(t.TempDir(), "node")}
+		require.True(t, f.requireChanged(f.session.ReplaceReplica(f.ctx, rotation)))
+		f.StopNode(replica)
+		require.NoError(t, os.Rename(f.GetDataDirectory(replica), deployment.GetDataDirectory(rotation.OutputDirectory)))
+		f.startReplacement(rotation)
+	}
+	f.finishLoad()
+
+	// A client would show the epochs to the node.
+	f.StopGateway()
+	require.NoError(t, f.session.Close())
+	f.StartNode(0)
+	f.WaitUntilNodeReady(0)
 }

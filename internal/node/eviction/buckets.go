@@ -13,6 +13,7 @@ import (
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/archive"
 	"github.com/lorvane/quorate/internal/archive/bucket"
+	"github.com/lorvane/quorate/internal/protocol/epochchain"
 	"github.com/lorvane/quorate/verify"
 )
 
@@ -54,6 +55,9 @@ func NewBuckets(config *cluster.Config, committee int, openBucket bucket.Opener)
 		decodings: semaphore.NewWeighted(maxConcurrentDecodings), batches: semaphore.NewWeighted(maxConcurrentBatches),
 	}, err
 }
+
+// AdoptEpochs takes the chain whose certificates the events of the node share.
+func (b *Buckets) AdoptEpochs(chain *epochchain.Chain) { chain.ShareEpochs(b.verifier) }
 
 func (b *Buckets) openSource(url string) (source, error) {
 	b.mutex.Lock()

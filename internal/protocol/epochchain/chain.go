@@ -72,6 +72,11 @@ func (c *Chain) GetGeneration() uint32 {
 // GetEpoch returns the newest epoch.
 func (c *Chain) GetEpoch() uint32 { return uint32(len(c.Certificates)) }
 
+// ShareEpochs spares verifier the check of the chain's certificates.
+func (c *Chain) ShareEpochs(verifier *verify.Verifier) {
+	verifier.AdoptEpochs(c.Certificates, c.memberships)
+}
+
 // ListEpochDigests returns the SHA-256 digest of the record of each epoch after knownEpoch, up to lastEpoch.
 func (c *Chain) ListEpochDigests(knownEpoch, lastEpoch uint32) [][]byte {
 	var digests [][]byte

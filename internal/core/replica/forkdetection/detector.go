@@ -44,6 +44,7 @@ type Detector struct {
 	lastRunTime time.Duration
 	// noteCheckChain is the last chain against which coldStart.unprovenNote was checked.
 	noteCheckChain *epochchain.Chain
+	lastEpochMatch epochComparison
 	// needsSync is set once a conflict, an epoch or a loss acceptance has been stored, or logProgress has stalled, until TakeSyncRequest.
 	needsSync bool
 }
