@@ -66,6 +66,7 @@ After its second session. The first took the wrong payments, the lost data and s
 - [transfer-turns](transfer-turns.md): Bounding a slow peer's effect on a state transfer.
 - [restore](restore.md): Keeping one log through any restore from backups.
 - [membership](membership.md): Stable indexes, which membership decides a claim, learners, and shards that are never coded again.
+- [epoch-pages](epoch-pages.md): Messages and loss acceptances whose size does not depend on the number of epochs.
 - [admin-keys](admin-keys.md): Changing the admin keys, and the expiry of a loss acceptance.
 
 ## Voting and calibration
@@ -230,7 +231,9 @@ After its second session. The first took the wrong payments, the lost data and s
 - [A corrected row was admitted after the amendment that follows it](bugs/corrected-row-replaces-later-amendment.md)
 - [Distant replicas lose every vote](bugs/distant-replicas-lose-votes.md)
 - [A healthy abandoned bucket missed its `set_archive` record](bugs/dropped-bucket-misses-the-move.md)
-- [Membership changes slow the feeds (open)](bugs/epochs-slow-the-feed.md)
+- [Membership changes slowed the feeds (open for exports)](bugs/epochs-slow-the-feed.md)
+- [A long epoch chain locked out every client, and prevented a restore](bugs/epoch-chain-locks-out.md)
+- [A node that knew no current key never rejoined](bugs/unknown-keys-strand-a-node.md)
 - [An erasure stalls between two versions of a segment](bugs/erasure-stalls-between-two-versions.md)
 - [On a slow gateway link, certified decisions reach their callers late (partly open)](bugs/hedged-log-reads-congest-slow-link.md)
 - [The cost of a late ballot grew with its batch and its backlog](bugs/late-ballot-costs-grow.md)
