@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"fmt"
+	"slices"
 )
 
 // ComputeExtendedRoot returns the root that the log would have after records.
@@ -24,6 +25,10 @@ func (l *Ledger) AppendKeptRecords(records [][]byte) error {
 	if err != nil {
 		return err
 	}
+	l.auditLog.BeginCommit()
+	for _, discarded := range slices.AppendSeq(slices.Collect(l.tallies.Iterate), l.queue.IterateClaims) {
+		l.auditLog.AddRejectedClaim(discarded.GetOriginalID(), discarded.ClaimLocation)
+	}
 	snapshot.Tallies, snapshot.State.OpenClaimBytes = nil, 0
 	l.publisher.InvalidateRows()
 	if err := l.restoreSnapshot(snapshot); err != nil {
@@ -44,6 +49,12 @@ func (l *Ledger) AppendKeptRecords(records [][]byte) error {
 	}
 	if l.GetLogRoot() != expectedRoot {
 		return fmt.Errorf("applying %d archived records has changed one of them", len(records))
+	}
+	// No closed tally will locate the discarded claims for an erasure.
+	if limits := &l.GetRules().Ledger; limits.ListsDiscardedClaims {
+		l.auditLog.AppendRejectedClaims(limits.MaxRejectedClaimsPerEntry)
+	} else {
+		l.auditLog.IndexRejectedClaims()
 	}
 	l.state.ScheduleReviews(0)
 	return nil

@@ -6,8 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/protocol/signing"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/simkeys"
 	"github.com/lorvane/quorate/record"
 )
@@ -94,4 +96,63 @@ func TestKeptHorizonMayPrecedeTheFirstRecord(t *testing.T) {
 	restored := newFixture(t, Options{})
 	require.NoError(t, restored.AppendKeptRecords(logRange.Records))
 	require.Equal(t, startTime.Add(time.Hour).UnixMilli(), restored.state.RetentionHorizonMs)
+}
+
+func TestErasureFindsTheClaimsThatKeptRecordsDiscard(t *testing.T) {
+	for _, rulesVersion := range []uint32{5, 6} {
+		lost := newFixtureWithRules(t, rulesVersion)
+		lost.reportClocks(listRange(0, replicaCount), startTime)
+		subject := lost.executeSubmissions(lost.newSubmission(newSecretClaim("decided")), lost.newSubmission(newSecretClaim("undecided"))).Admitted[0].Subject
+		restored := newFixtureWithRules(t, rulesVersion)
+		for _, blocks := range lost.commits {
+			restored.executeCommit(blocks...)
+		}
+		lost.castBallots(subject, "AAAAAAAAAAAAA")
+		logRange, err := lost.ReadRange(restored.GetLogSize(), lost.GetLogSize(), lost.GetLogSize())
+		require.NoError(t, err)
+		entryCount := restored.GetAuditLog().GetSize()
+		require.NoError(t, restored.AppendKeptRecords(logRange.Records))
+		require.NoError(t, restored.EnterGeneration(1, nil, nil))
+		require.Equal(t, rulesVersion == 5, restored.GetAuditLog().GetSize() == entryCount, "rules version 5 must append no entry")
+
+		nodes := []*fixture{restored}
+		if rulesVersion == 6 {
+			nodes = append(nodes, restored.startEmptyPeer())
+			require.Zero(t, nodes[1].fetchEntries(restored, func(*wire.ArchiveResponse) {}))
+		}
+		for _, node := range nodes {
+			node.reportClocks(listRange(0, replicaCount), startTime.Add(time.Minute))
+			resubmitted := node.executeSubmissions(node.newSubmission(newSecretClaim("undecided"))).Admitted[0]
+			node.castBallots(resubmitted.Subject, "AAAAAAAAAAAAA")
+			require.Equal(t, 2, node.countSecretRows())
+			node.eraseHistory("decided")
+			texts := node.eraseHistory("undecided")
+			require.Zero(t, node.countSecretRows())
+			require.False(t, texts.FirstTime.After(startTime), "the replies on the discarded attempt must be searched")
+		}
+	}
+}
+
+func TestErasureFindsTheClaimsWhoseTalliesAreInAGap(t *testing.T) {
+	lost := newFixture(t, Options{})
+	subjects := []claim.Digest{lost.executeSubmissions(lost.newSubmission(newSecretClaim("before-snapshot"))).Admitted[0].Subject}
+	lost.decideClaim("other", 1, approval)
+	backup := lost.replayCommits(t)
+	_, err := backup.SaveSnapshot(nil)
+	require.NoError(t, err)
+	subjects = append(subjects, lost.executeSubmissions(lost.newSubmission(newSecretClaim("after-snapshot"))).Admitted[0].Subject)
+	backup.executeCommit(lost.commits[len(lost.commits)-1]...)
+	for _, subject := range subjects {
+		lost.castBallots(subject, "AAAAAAAAAAAAA")
+	}
+	info, err := lost.SaveSnapshot(nil)
+	require.NoError(t, err)
+
+	backup.restartLedger()
+	backup.transferState(lost, info.CommitIndex)
+	require.Equal(t, 2, backup.countSecretRows())
+	backup.eraseHistory("before-snapshot")
+	require.Equal(t, 1, backup.countSecretRows())
+	backup.eraseHistory("after-snapshot")
+	require.Zero(t, backup.countSecretRows())
 }

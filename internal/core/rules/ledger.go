@@ -96,6 +96,8 @@ type Ledger struct {
 	MaxDroppedArchives int
 	// MaxRejectedClaimsPerEntry keeps an audit log entry small enough for a peer to fetch it. 0 is no limit.
 	MaxRejectedClaimsPerEntry int
+	// With ListsDiscardedClaims, the audit log locates the open claims that an accepted loss discards.
+	ListsDiscardedClaims bool
 	// ValidatesAccusedFacts refuses the evidence of a failed check on facts that no admission can produce.
 	ValidatesAccusedFacts bool
 }
@@ -167,6 +169,7 @@ func newLedgerVersion6() Ledger {
 	version6.MaxRejectedClaimsPerEntry = 4096
 	version6.ValidatesAccusedFacts = true
 	version6.MaxUnsupportedCount, version6.TrialAttemptCount = 3, 4
+	version6.ListsDiscardedClaims = true
 	return version6
 }
 

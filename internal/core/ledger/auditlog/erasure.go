@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/kv"
 	"github.com/lorvane/quorate/internal/core/ledger/rowstore"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
@@ -21,7 +22,7 @@ type erasedError struct{}
 func (erasedError) Error() string { return "the history is erased" }
 func (erasedError) Unwrap() error { return ErrDropped }
 
-// AddRejectedClaim passes a claim that has left the admission queue without a tally to the next AppendRejectedClaims.
+// AddRejectedClaim passes a claim that will have no closed tally to the next AppendRejectedClaims.
 func (l *Log) AddRejectedClaim(originalID string, location *wire.ItemLocation) {
 	l.rejected = append(l.rejected, &wire.RejectedClaim{OriginalId: originalID, ArchiveIndex: location.GetArchiveIndex()})
 }
@@ -34,17 +35,63 @@ func (l *Log) AppendRejectedClaims(maxCount int) {
 	l.rejected = nil
 }
 
+// IndexRejectedClaims is AppendRejectedClaims without an entry, so only this node can locate the claims.
+func (l *Log) IndexRejectedClaims() {
+	l.writeRejectedClaimRows(l.rejected)
+	l.rejected = nil
+}
+
+func (l *Log) writeRejectedClaimRows(claims []*wire.RejectedClaim) {
+	for _, rejected := range claims {
+		l.rows.GetBatch().Put(buildRejectedClaimKey(rejected.OriginalId, rejected.ArchiveIndex), nil)
+	}
+}
+
 func buildRejectedClaimKey(originalID string, entryIndex uint64) []byte {
 	return binary.BigEndian.AppendUint64(append(rowstore.BuildNameKey(rowstore.PrefixRejectedClaim, originalID), 0), entryIndex)
 }
 
-// ListRejectedClaims returns the indexes of the entries with a claim of the history that the admission queue has rejected.
+// ListRejectedClaims returns the indexes of the entries with a claim of the history that the admission queue has rejected,
+// or that an accepted loss has discarded.
 func (r Reader) ListRejectedClaims(originalID string) (entryIndexes []uint64, err error) {
 	err = r.store.Scan(buildRejectedClaimKey(originalID, 0), buildRejectedClaimKey(originalID, math.MaxUint64), func(key, _ []byte) bool {
 		entryIndexes = append(entryIndexes, binary.BigEndian.Uint64(key[len(key)-8:]))
 		return true
 	})
 	return entryIndexes, err
+}
+
+// SearchClaimsAtGaps returns the indexes of the entries with a text of the history whose tally may be in a gap. It reads
+// the entries from the oldest claim that was open where a gap begins, including those that the node had executed beyond it.
+func (r Reader) SearchClaimsAtGaps(originalID string) (entryIndexes []uint64, err error) {
+	if !r.mayHaveGaps.Load() {
+		return nil, nil
+	}
+	stored, err := openReadOnly(r.store)
+	if err != nil {
+		return nil, err
+	}
+	isSearched := func(id string) (bool, error) { return id == originalID, nil }
+	var corruptionErr error
+	for _, gap := range stored.rows.Manifest.Gaps {
+		lastIndex := max(gap.FirstIndex, 1) - 1
+		last, _ := r.readStoredEntry(lastIndex) // The loop reads it again, and handles the error.
+		for index := lastIndex - last.GetNeededPredecessorCount(); index < gap.EndIndex; index++ {
+			entry, err := r.readEntry(index)
+			if err == nil {
+				if hasText, _ := removeErasedTexts(entry, isSearched); hasText {
+					entryIndexes = append(entryIndexes, index)
+				}
+			} else if !errors.Is(err, ErrNotStored) {
+				return nil, err
+			} else if errors.Is(err, kv.ErrUnreadableValue) {
+				corruptionErr = err
+			} else if index >= gap.FirstIndex {
+				break
+			}
+		}
+	}
+	return entryIndexes, corruptionErr
 }
 
 // ReadVote returns the vote at a location. A late vote has only the fields that locate its rationale.

@@ -107,9 +107,7 @@ func (l *Log) writeEntry(index uint64, encoded []byte, entry *wire.ArchiveEntry)
 	for _, late := range entry.GetLateVotes().GetVotes() {
 		l.rows.GetBatch().Put(buildLateVoteKey(late.DecisionIndex, int(late.Vote.Replica)), rowstore.EncodeIndex(index))
 	}
-	for _, rejected := range entry.GetRejectedClaims().GetClaims() {
-		l.rows.GetBatch().Put(buildRejectedClaimKey(rejected.OriginalId, rejected.ArchiveIndex), nil)
-	}
+	l.writeRejectedClaimRows(entry.GetRejectedClaims().GetClaims())
 }
 
 func (l *Log) appendTallyEntry(closed *wire.Tally, timeMs int64) {

@@ -32,7 +32,7 @@ type RationaleLocation struct {
 	Subject []byte
 }
 
-// LocateTexts reads only the records of the history of originalID, their tallies and their votes.
+// LocateTexts reads only the records of the history of originalID, their tallies and their votes, and the entries at the start of a gap.
 func (v *View) LocateTexts(originalID string) (*HistoryTexts, error) {
 	recordIndexes, err := v.ListHistory(originalID, 1, math.MaxInt)
 	if err != nil {
@@ -42,9 +42,25 @@ func (v *View) LocateTexts(originalID string) (*HistoryTexts, error) {
 	if texts.EntryIndexes, err = v.auditLog.ListRejectedClaims(originalID); err != nil {
 		return nil, err
 	}
+	indexesAtGaps, err := v.auditLog.SearchClaimsAtGaps(originalID)
+	if err := texts.checkReadError(err); err != nil {
+		return nil, err
+	}
+	texts.EntryIndexes = append(texts.EntryIndexes, indexesAtGaps...)
+	indexesWithoutTally := slices.Clone(texts.EntryIndexes)
 	for _, recordIndex := range recordIndexes {
 		if err := texts.checkReadError(v.locateRecordTexts(texts, recordIndex)); err != nil {
 			return nil, err
+		}
+	}
+	// An attempt that an accepted loss has discarded can have replies from before the first one with a record.
+	for _, index := range indexesWithoutTally {
+		timeMs, err := v.auditLog.ReadClaimTime(&wire.ItemLocation{ArchiveIndex: index})
+		if err := texts.checkReadError(err); err != nil {
+			return nil, err
+		}
+		if timeMs > 0 && timeMs < texts.FirstTime.UnixMilli() {
+			texts.FirstTime = time.UnixMilli(timeMs)
 		}
 	}
 	return texts, nil
