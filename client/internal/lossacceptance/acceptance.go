@@ -180,11 +180,22 @@ func FindHaltedLog(c *quorumclient.Committee, states []*wire.HistoryState) *chec
 		digest := string(draft.ComputeDigest())
 		if groups[digest] = append(groups[digest], state); len(groups[digest]) >= c.GetVoters().Quorum {
 			draft.RevokedClientKeys = listRevokedClientKeys(c, states)
+			draft.DiscardsAttempts = countNodesWithoutClaims(draft, states) >= c.GetVoters().WeakQuorumSize
 			selectGeneration(c, draft, groups[digest])
 			return draft
 		}
 	}
 	return nil
+}
+
+// countNodesWithoutClaims counts the nodes that have the state of draft and cannot vote on one of its undecided attempts.
+func countNodesWithoutClaims(draft *checkpoint.LossAcceptance, states []*wire.HistoryState) (nodeCount int) {
+	for _, state := range states {
+		if state.GetLacksUndecidedClaims() && bytes.Equal(state.StateDigest, draft.StateDigest) {
+			nodeCount++
+		}
+	}
+	return nodeCount
 }
 
 // listRevokedClientKeys returns the keys that more than f nodes, and so an honest one, know to be revoked.

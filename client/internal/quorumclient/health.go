@@ -51,6 +51,8 @@ type NodeHealth struct {
 	AtRiskSegments uint64 `json:"at_risk_segments,omitzero"`
 	// EvictedTimeMs is the Unix time before which the node has left claims, votes and rationales to the archive.
 	EvictedTimeMs int64 `json:"-"`
+	// HasAuditGap means that the node lacks claims and votes that a state transfer or a restore has skipped.
+	HasAuditGap bool `json:"-"`
 	// EvictionBlockedIndex is the record whose copy in a bucket keeps the node from evicting, or nil.
 	EvictionBlockedIndex *uint64 `json:"-"`
 	// StoreID tells the node's data directory from its copies and replacements.
@@ -124,7 +126,7 @@ func (n *Node) GetHealth() NodeHealth {
 		return NodeHealth{Index: n.Index, Problem: n.describeFailure()}
 	}
 	health := NodeHealth{
-		Index: n.Index, Reachable: true, CertifiedSize: report.CertifiedLogSize,
+		Index: n.Index, Reachable: true, CertifiedSize: report.CertifiedLogSize, HasAuditGap: report.HasAuditGap,
 		EvictedTimeMs: report.EvictedTimeMs, EvictionBlockedIndex: report.EvictionBlockedIndex, StoreID: report.StoreId, StartTimeNs: report.StartTimeNs,
 		LostSegments: report.LostSegmentCount, AtRiskSegments: report.AtRiskSegmentCount,
 		Stalled: report.receiveTime.Sub(report.progressTime) >= StallTimeout, ModelAvailable: !report.ModelUnavailable,

@@ -110,13 +110,36 @@ func (s *Session) checkSecondCopy(ctx context.Context, status record.Status, url
 // mayNodesLackClaims reports whether the buckets may hold the only copies of a claim.
 // A restore brings no claim back to the nodes, and they do not report that as an eviction.
 func (s *Session) mayNodesLackClaims(ctx context.Context, status record.Status) (bool, error) {
+	if hasGap, err := s.haveNodesAuditGaps(ctx, status.Committee); hasGap || err != nil {
+		return hasGap, err
+	}
 	hasEvicted := slices.ContainsFunc(s.client.ListNodeHealth()[status.Committee], func(node client.NodeHealth) bool { return node.EvictedTimeMs > 0 })
 	if hasEvicted {
 		return true, nil
 	}
 	isMissing, err := s.isOldestClaimMissing(ctx, status)
-	// Directories from a backup have the oldest claim, and lack later ones.
+	// An accepted loss can keep records whose claims no node has ever stored.
 	return isMissing || len(s.client.GetLossAcceptance(status.Committee)) > 0, err
+}
+
+// haveNodesAuditGaps returns false only once more than f nodes, and so an honest one, report an audit log without a gap.
+func (s *Session) haveNodesAuditGaps(ctx context.Context, committee int) (bool, error) {
+	for {
+		nodes, completeCount, gapCount := s.client.ListNodeHealth()[committee], 0, 0
+		for _, node := range nodes {
+			if node.HasAuditGap {
+				gapCount++
+			} else if node.Reachable {
+				completeCount++
+			}
+		}
+		if faultLimit := cluster.ComputeFaultLimit(len(nodes)); completeCount > faultLimit || completeCount+gapCount >= len(nodes)-faultLimit {
+			return completeCount <= faultLimit, nil
+		}
+		if !delay.Sleep(ctx, minBucketPollInterval/10) {
+			return false, fmt.Errorf("too few nodes have reported whether they hold all claims: %w", ctx.Err())
+		}
+	}
 }
 
 // isOldestClaimMissing skips the claims that an erasure or retention deletes.

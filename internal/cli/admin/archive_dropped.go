@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/lorvane/quorate/internal/archive/bucket"
 	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/record"
+	"github.com/lorvane/quorate/verify"
 )
 
 // droppedBucketTimeout exceeds the time that a healthy archiver needs to notice a change of the buckets and publish it.
@@ -24,7 +26,7 @@ func (s *Session) ListOutdatedBuckets(ctx context.Context, outcomes []Outcome) (
 			continue
 		}
 		for _, url := range s.abandonedURLs[outcome.Committee] {
-			if !s.waitForRecord(ctx, url, outcome.Committee, outcome.Event.Certificate.Index) && !slices.Contains(urls, url) {
+			if !s.waitForRecord(ctx, url, outcome.Committee, outcome.Event.Certificate) && !slices.Contains(urls, url) {
 				urls = append(urls, url)
 			}
 		}
@@ -32,13 +34,15 @@ func (s *Session) ListOutdatedBuckets(ctx context.Context, outcomes []Outcome) (
 	return urls
 }
 
-// waitForRecord reports whether the bucket at url has the record at index. It waits only for a readable one.
-func (s *Session) waitForRecord(ctx context.Context, url string, committee int, index uint64) bool {
+// waitForRecord reports whether the bucket at url has the record of certificate. Another generation can have
+// another record at that index. It waits only for a readable one.
+func (s *Session) waitForRecord(ctx context.Context, url string, committee int, certificate verify.Certificate) bool {
 	objects, err := bucket.Open(url)
 	for err == nil {
 		var view *archive.View
-		if view, err = archive.FindPublishedView(ctx, objects, s.config.Cluster, committee); view != nil && view.Checkpoint.Size > index {
-			return true
+		if view, err = archive.FindPublishedView(ctx, objects, s.config.Cluster, committee); view != nil && view.Checkpoint.Size > certificate.Index {
+			archived, err := view.ReadRecord(ctx, certificate.Index)
+			return err == nil && bytes.Equal(archived.Certificate.Record, certificate.Record)
 		}
 		if err == nil && !delay.Sleep(ctx, minBucketPollInterval/4) {
 			break

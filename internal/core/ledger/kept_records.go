@@ -3,7 +3,10 @@ package ledger
 import (
 	"bytes"
 	"fmt"
+	"iter"
 	"slices"
+
+	"github.com/lorvane/quorate/internal/core/ledger/tally"
 )
 
 // ComputeExtendedRoot returns the root that the log would have after records.
@@ -58,4 +61,21 @@ func (l *Ledger) AppendKeptRecords(records [][]byte) error {
 	}
 	l.state.ScheduleReviews(0)
 	return nil
+}
+
+// LacksUndecidedClaims reports whether the node does not store the claim of an undecided or queued attempt, which only a loss
+// acceptance with DiscardsAttempts can then end without an abort. It is false under rules that allow no such acceptance.
+func (l *Ledger) LacksUndecidedClaims() bool {
+	if !l.GetRules().Ledger.ListsDiscardedClaims {
+		return false
+	}
+	undecided := l.tallies.IterateUndecided(l.tallies.GetFirstUndecidedIndex(), l.state.AdmissionCount)
+	for _, attempts := range []iter.Seq[*tally.Tally]{undecided, l.queue.IterateClaims} {
+		for open := range attempts {
+			if l.auditLog.IsSkipped(open.ClaimLocation.GetArchiveIndex()) {
+				return true
+			}
+		}
+	}
+	return false
 }

@@ -128,7 +128,7 @@ func (e *executor) enterGeneration() {
 		return
 	}
 	e.leaveConsensus()
-	if keptRecords != nil {
+	if keptRecords != nil || e.epochs.GetChain().Acceptance.DiscardsAttempts {
 		if !e.store.CheckError(e.ledger.AppendKeptRecords(keptRecords)) {
 			return
 		}

@@ -96,7 +96,8 @@ type Ledger struct {
 	MaxDroppedArchives int
 	// MaxRejectedClaimsPerEntry keeps an audit log entry small enough for a peer to fetch it. 0 is no limit.
 	MaxRejectedClaimsPerEntry int
-	// With ListsDiscardedClaims, the audit log locates the open claims that an accepted loss discards.
+	// With ListsDiscardedClaims, the audit log locates the open claims that an accepted loss discards, and a
+	// loss acceptance can discard them without kept records.
 	ListsDiscardedClaims bool
 	// ValidatesAccusedFacts refuses the evidence of a failed check on facts that no admission can produce.
 	ValidatesAccusedFacts bool

@@ -54,6 +54,8 @@ type LossAcceptance struct {
 	// StateDigest is the SHA-256 digest of the ledger's snapshot at that commit. An acceptance of an earlier
 	// release has none, and needs only f+1 endorsements.
 	StateDigest []byte `json:"state_digest,omitempty"`
+	// DiscardsAttempts discards the open attempts, as records beyond the commit always do, because the nodes have lost their claims.
+	DiscardsAttempts bool `json:"discards_attempts,omitzero"`
 	// RevokedClientKeys holds the public keys that stay revoked even if their revocation is among the lost records.
 	RevokedClientKeys [][]byte `json:"revoked_client_keys,omitempty"`
 	// EarlierLosses lists the acceptances before this one, oldest first. No draft sets it, but the signatures of a stored acceptance may cover it.
@@ -195,6 +197,9 @@ func (a *LossAcceptance) buildMessage(role string) []byte {
 	}
 	if a.SkippedGenerationCount > 0 {
 		text = fmt.Appendf(text, "skipped %d\n", a.SkippedGenerationCount)
+	}
+	if a.DiscardsAttempts {
+		text = append(text, "discards attempts\n"...)
 	}
 	if a.IsRehearsal {
 		text = append(text, "rehearsal\n"...)

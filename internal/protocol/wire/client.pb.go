@@ -278,6 +278,8 @@ type Notification struct {
 	ArchiveWatermark *ArchiveWatermark `protobuf:"bytes,55,opt,name=archive_watermark,json=archiveWatermark,proto3" json:"archive_watermark,omitempty"`
 	// The node has left the claims, votes and rationales from before this time to the archive.
 	EvictedTimeMs int64 `protobuf:"varint,51,opt,name=evicted_time_ms,json=evictedTimeMs,proto3" json:"evicted_time_ms,omitempty"`
+	// The node lacks claims and votes that a state transfer or a restore has skipped.
+	HasAuditGap bool `protobuf:"varint,67,opt,name=has_audit_gap,json=hasAuditGap,proto3" json:"has_audit_gap,omitempty"`
 	// The record whose copy in a bucket has failed the node's last read-back, which stops its eviction.
 	EvictionBlockedIndex *uint64 `protobuf:"varint,56,opt,name=eviction_blocked_index,json=evictionBlockedIndex,proto3,oneof" json:"eviction_blocked_index,omitempty"`
 	// A random number that a restart keeps, and that an empty, restored or copied data directory replaces.
@@ -421,6 +423,13 @@ func (x *Notification) GetEvictedTimeMs() int64 {
 		return x.EvictedTimeMs
 	}
 	return 0
+}
+
+func (x *Notification) GetHasAuditGap() bool {
+	if x != nil {
+		return x.HasAuditGap
+	}
+	return false
 }
 
 func (x *Notification) GetEvictionBlockedIndex() uint64 {
@@ -2098,7 +2107,7 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"\x0eerased_indexes\x18\x01 \x03(\rB\x06\x90\xb5\x18\x80\x80\x02R\rerasedIndexes\"U\n" +
 	"\fWatchRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12+\n" +
-	"\x11unix_milliseconds\x18\x02 \x01(\x03R\x10unixMilliseconds\"\xc4\a\n" +
+	"\x11unix_milliseconds\x18\x02 \x01(\x03R\x10unixMilliseconds\"\xe8\a\n" +
 	"\fNotification\x12;\n" +
 	"\breceipts\x18\x01 \x03(\v2\x18.quorate.v1.BatchReceiptB\x05\x90\xb5\x18\x80@R\breceipts\x12,\n" +
 	"\x12certified_log_size\x18\x02 \x01(\x04R\x10certifiedLogSize\x12\x14\n" +
@@ -2114,7 +2123,8 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"\x1aaccepts_submission_options\x18( \x01(\bR\x18acceptsSubmissionOptions\x12/\n" +
 	"\x11archived_log_size\x182 \x01(\x04H\x02R\x0farchivedLogSize\x88\x01\x01\x12I\n" +
 	"\x11archive_watermark\x187 \x01(\v2\x1c.quorate.v1.ArchiveWatermarkR\x10archiveWatermark\x12&\n" +
-	"\x0fevicted_time_ms\x183 \x01(\x03R\revictedTimeMs\x129\n" +
+	"\x0fevicted_time_ms\x183 \x01(\x03R\revictedTimeMs\x12\"\n" +
+	"\rhas_audit_gap\x18C \x01(\bR\vhasAuditGap\x129\n" +
 	"\x16eviction_blocked_index\x188 \x01(\x04H\x03R\x14evictionBlockedIndex\x88\x01\x01\x12\x19\n" +
 	"\bstore_id\x184 \x01(\x06R\astoreId\x12\"\n" +
 	"\rstart_time_ns\x186 \x01(\x06R\vstartTimeNsB\v\n" +

@@ -143,6 +143,9 @@ func (this *Notification) EqualVT(that *Notification) bool {
 	if this.MembershipEpoch != that.MembershipEpoch {
 		return false
 	}
+	if this.HasAuditGap != that.HasAuditGap {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1061,6 +1064,18 @@ func (m *Notification) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasAuditGap {
+		i--
+		if m.HasAuditGap {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.MembershipEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MembershipEpoch))
@@ -2787,6 +2802,9 @@ func (m *Notification) SizeVT() (n int) {
 	if m.MembershipEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MembershipEpoch))
 	}
+	if m.HasAuditGap {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3950,6 +3968,26 @@ func (m *Notification) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 67:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasAuditGap", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasAuditGap = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8111,6 +8149,26 @@ func (m *Notification) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 67:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasAuditGap", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasAuditGap = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

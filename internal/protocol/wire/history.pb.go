@@ -496,6 +496,8 @@ type HistoryState struct {
 	ShownLogSize uint64 `protobuf:"varint,41,opt,name=shown_log_size,json=shownLogSize,proto3" json:"shown_log_size,omitempty"`
 	// The size of the largest certified checkpoint of the current generation that the node has seen.
 	CertifiedLogSize uint64 `protobuf:"varint,42,opt,name=certified_log_size,json=certifiedLogSize,proto3" json:"certified_log_size,omitempty"`
+	// No record follows commit_index, and the node does not store the claim of an attempt that is undecided there.
+	LacksUndecidedClaims bool `protobuf:"varint,60,opt,name=lacks_undecided_claims,json=lacksUndecidedClaims,proto3" json:"lacks_undecided_claims,omitempty"`
 	// Classifies problem. A halted node sets it with or without is_drafting.
 	HaltCause     HaltCause `protobuf:"varint,20,opt,name=halt_cause,json=haltCause,proto3,enum=quorate.v1.HaltCause" json:"halt_cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -691,6 +693,13 @@ func (x *HistoryState) GetCertifiedLogSize() uint64 {
 		return x.CertifiedLogSize
 	}
 	return 0
+}
+
+func (x *HistoryState) GetLacksUndecidedClaims() bool {
+	if x != nil {
+		return x.LacksUndecidedClaims
+	}
+	return false
 }
 
 func (x *HistoryState) GetHaltCause() HaltCause {
@@ -922,7 +931,7 @@ const file_quorate_v1_history_proto_rawDesc = "" +
 	"\vRecordRange\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
 	"firstIndex\x12\x1b\n" +
-	"\tend_index\x18\x02 \x01(\x04R\bendIndex\"\xb0\b\n" +
+	"\tend_index\x18\x02 \x01(\x04R\bendIndex\"\xe6\b\n" +
 	"\fHistoryState\x125\n" +
 	"\x0floss_acceptance\x18\x01 \x01(\fB\f\x88\xb5\x18\x80\x80 \x98\xb5\x18\x80\x80\x01R\x0elossAcceptance\x121\n" +
 	"\x14includes_checkpoints\x18\x02 \x01(\bR\x13includesCheckpoints\x12!\n" +
@@ -948,6 +957,7 @@ const file_quorate_v1_history_proto_rawDesc = "" +
 	"\abuckets\x18( \x03(\v2\x17.quorate.v1.BucketStateB\x04\x90\xb5\x18\x04R\abuckets\x12$\n" +
 	"\x0eshown_log_size\x18) \x01(\x04R\fshownLogSize\x12,\n" +
 	"\x12certified_log_size\x18* \x01(\x04R\x10certifiedLogSize\x124\n" +
+	"\x16lacks_undecided_claims\x18< \x01(\bR\x14lacksUndecidedClaims\x124\n" +
 	"\n" +
 	"halt_cause\x18\x14 \x01(\x0e2\x15.quorate.v1.HaltCauseR\thaltCause:\a\xb0\xb5\x18\x80\x80\x80\x01\"6\n" +
 	"\rEpochsRequest\x12\x1f\n" +

@@ -288,6 +288,9 @@ func (this *HistoryState) EqualVT(that *HistoryState) bool {
 	if this.CertifiedLogSize != that.CertifiedLogSize {
 		return false
 	}
+	if this.LacksUndecidedClaims != that.LacksUndecidedClaims {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -716,6 +719,18 @@ func (m *HistoryState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LacksUndecidedClaims {
+		i--
+		if m.LacksUndecidedClaims {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.CertifiedLogSize != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CertifiedLogSize))
@@ -1290,6 +1305,9 @@ func (m *HistoryState) SizeVT() (n int) {
 	}
 	if m.CertifiedLogSize != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CertifiedLogSize))
+	}
+	if m.LacksUndecidedClaims {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2811,6 +2829,26 @@ func (m *HistoryState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksUndecidedClaims", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksUndecidedClaims = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4608,6 +4646,26 @@ func (m *HistoryState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksUndecidedClaims", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksUndecidedClaims = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

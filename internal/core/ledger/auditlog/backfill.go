@@ -20,6 +20,11 @@ func (l *Log) FindGapBelow(endIndex uint64) *wire.ArchiveGap {
 	return nil
 }
 
+// IsSkipped reports whether the entry at index is in a gap, or precedes the retained ones.
+func (l *Log) IsSkipped(index uint64) bool {
+	return index < l.rows.Manifest.FirstRetainedIndex || l.findGap(index) != nil
+}
+
 // CountMissingEntries returns the total length of the gaps.
 func (l *Log) CountMissingEntries() (entryCount uint64) {
 	for _, gap := range l.rows.Manifest.Gaps {

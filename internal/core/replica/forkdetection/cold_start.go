@@ -35,6 +35,7 @@ const (
 //     and no payer is known to have read beyond the log.
 //   - The admin has accepted the loss of any newer data.
 //
+// A rehearsal has none of the first three proofs, because its original keeps running.
 // No timeout replaces them. The wait for the last peers is in addition, for a rollback that left no trace on the machines.
 type coldStart struct {
 	state    coldStartState
@@ -62,6 +63,10 @@ type coldStart struct {
 	listUnreadBuckets func() []string
 	// isLossAccepted is set once a loss acceptance that this incarnation has endorsed has taken effect.
 	isLossAccepted bool
+	// isUnacceptedRehearsal is set while the replica is a rehearsal's, and its log generation is still one of the original.
+	isUnacceptedRehearsal bool
+	// lacksOpenClaims is the last result of ledger.Ledger.LacksUndecidedClaims.
+	lacksOpenClaims bool
 	// problem names the absent parties once the deadline has passed.
 	problem error
 }
@@ -127,7 +132,7 @@ func (c *coldStart) advanceState(
 	if c.problem = nil; c.state == coldStartCatchingUp && hasCaughtUp {
 		absent := c.listAbsentParties(membership, clients, known)
 		hasCurrentDisks := (known &^ c.restoredReplicas).Count() >= membership.GetQuorum()
-		if len(absent) == 0 || isCommitteeRunning || c.isLossAccepted || hasCurrentDisks {
+		if !c.isUnacceptedRehearsal && (len(absent) == 0 || isCommitteeRunning || c.isLossAccepted || hasCurrentDisks) {
 			c.state = coldStartComplete
 		} else if c.deadline <= now {
 			c.problem = absenceError(fmt.Sprintf("%.800s", strings.Join(absent, ", ")))
@@ -140,6 +145,12 @@ func (c *coldStart) listAbsentParties(membership *cluster.Membership, clients le
 		if !known.Contains(index) {
 			absent = append(absent, fmt.Sprintf("replica %d", index))
 		}
+	}
+	if c.isUnacceptedRehearsal {
+		absent = append(absent, "the original of this rehearsal, which counts as lost,")
+	}
+	if c.lacksOpenClaims {
+		absent = append(absent, "the disks with the texts of undecided claims")
 	}
 	if len(c.unprovenNote) > 0 {
 		absent = append(absent, "the unknown signers of witness.json")

@@ -158,8 +158,10 @@ func (d *Detector) AdvanceState(now time.Duration, certifiedSize uint64, recover
 	d.checkMissingRecords(now)
 	d.certificationProgress.ObserveSize(now, certifiedSize, certifiedSize < d.ledger.GetLogSize(), StallTimeout)
 	if !d.HasCompletedColdStart() {
-		d.coldStart.logSize = d.ledger.GetLogSize()
-		d.coldStart.advanceState(now, d.epochs.GetChain().GetMembership(), d.ledger.GetClients(), recoveryReporters, d.IsLogCurrent())
+		chain := d.epochs.GetChain()
+		d.coldStart.logSize, d.coldStart.lacksOpenClaims = d.ledger.GetLogSize(), d.ledger.LacksUndecidedClaims()
+		d.coldStart.isUnacceptedRehearsal = chain.GetMembership().IsRehearsal && (chain.Acceptance == nil || !chain.Acceptance.IsRehearsal)
+		d.coldStart.advanceState(now, chain.GetMembership(), d.ledger.GetClients(), recoveryReporters, d.IsLogCurrent())
 	}
 }
 
