@@ -25,7 +25,15 @@ The node kept a cursor only while halted, and the cold start ignored it. The nod
 Absent parties matter only if no quorum has intact disks and at most f nodes run. A false cursor thus halts no running cluster and no ordinary restart, and it can make such a restore need `accept-loss` or those restarts.
 [A running archiver could still end the cold start first](archiver-confirms-key-before-cursor.md).
 
+**Fourth fix,** from a tester's leads.
+
+- After an accepted loss the cluster no longer owned the dropped bucket, which thus never learned of the move. An archiver now takes it over, after a challenge, if the log had dropped it before that loss and it lacks that record.
+  After a restore without an acceptance it does not, because an unmarked copy that drops the original's bucket looks the same.
+- `set-archive` took any record at the index of its own for the move. It now compares the two.
+- A gateway forgot the cursors of an outage only when a payer polled it again, so a void one could block a later restore. It now does so once a quorum serves.
+  A payer that keeps polling with a void cursor still needs `--discard-archived-records`, because a cursor names no generation.
+
 **What remains.** The bucket is unreachable from the move until the restore, every directory is older, and no payer polls before the nodes continue: at `accept-loss`, or at their start if the backups include their data. No fix exists: every party that can be reached then has the state that it would have
 if the cluster had been lost just before the move. Only [refusing such a move](../restore-buckets.md) would differ, and that stops payments whenever a bucket dies.
 
-**Tests.** `TestAbandonedBucketGetsTheRecordThatNamesItsSuccessor`, `TestDroppedBucketThatReturnsLearnsOfTheMove`, `TestPayersCursorRevealsAMoveThatNoDirectoryKnows`, `TestPayersCursorHaltsAColdStartFromDataBackups` and `TestFalseCursorDoesNotHaltAColdStartWithAQuorumOfIntactDisks`. `TestRestoreKeepsThePaymentsAfterAMoveThatNobodyReports` is expected to fail.
+**Tests.** `TestAbandonedBucketGetsTheRecordThatNamesItsSuccessor`, `TestDroppedBucketThatReturnsLearnsOfTheMove`, `TestDroppedBucketThatReturnsAfterAnAcceptedLossLearnsOfTheMove`, `TestCursorOfAnEarlierOutageDoesNotBlockARestore`, `TestDroppedBucketWithAnotherRecordAtTheIndexIsOutdated`, `TestPayersCursorRevealsAMoveThatNoDirectoryKnows`, `TestPayersCursorHaltsAColdStartFromDataBackups` and `TestFalseCursorDoesNotHaltAColdStartWithAQuorumOfIntactDisks`. `TestRestoreKeepsThePaymentsAfterAMoveThatNobodyReports` is expected to fail.

@@ -114,9 +114,10 @@ func (reports bucketReports) findReadError() string {
 	return ""
 }
 
+// isPending ignores a bucket that at most f nodes name, because a faulty one could keep it pending. CheckArchive reports it as unread.
 func (a *Assessment) isPending() bool {
 	for _, reports := range a.buckets {
-		if _, isRead := a.findSize(reports); !isRead && reports.findReadError() == "" {
+		if _, isRead := a.findSize(reports); !isRead && reports.findReadError() == "" && len(reports) >= a.weakQuorumSize {
 			return true
 		}
 	}
@@ -135,18 +136,22 @@ func (a *Assessment) CheckArchive(lostURLs []string) error {
 	for _, url := range slices.Sorted(maps.Keys(a.buckets)) {
 		reports := a.buckets[url]
 		replicas := slices.Sorted(maps.Keys(reports))
+		var advice string
+		if len(reports) < a.weakQuorumSize {
+			advice = "; no other node names it, so if it has never been a bucket of this cluster, stop those faulty replicas and repeat the command"
+		}
 		switch size, isRead := a.findSize(reports); {
 		case size == contradictingSize:
 			return fmt.Errorf("the bucket %q holds another log than the nodes, according to replicas %v, and its payments may have been made; "+
-				"restore from it into empty data directories, or void its further records with `accept-loss --discard-archived-records`", url, replicas)
+				"restore from it into empty data directories, or void its further records with `accept-loss --discard-archived-records`%s", url, replicas, advice)
 		case size > a.keptSize:
 			return fmt.Errorf("the nodes hold %d records and the archive has %d, in %q according to replicas %v, whose payments may have been made; "+
 				"stop the nodes, run `quorate restore` for each, with the node's --data, and start them; "+
 				"if that cannot succeed, void the remaining records with `accept-loss --discard-archived-records`; "+
-				`a rehearsal needs "rehearsal": true in every cluster.json instead`, a.keptSize, size, url, replicas)
+				`a rehearsal needs "rehearsal": true in every cluster.json instead%s`, a.keptSize, size, url, replicas, advice)
 		case !isRead && unreadErr == nil && !slices.Contains(lostURLs, url):
 			unreadErr = fmt.Errorf("replicas %v cannot read a bucket, %q, which may hold further payments: %#q; make it readable; "+
-				"only if it is lost or a rehearsal's, give it up with `accept-loss --lost-bucket URL`", replicas, url, cmp.Or(reports.findReadError(), "it has not answered yet"))
+				"only if it is lost or a rehearsal's, give it up with `accept-loss --lost-bucket URL`%s", replicas, url, cmp.Or(reports.findReadError(), "it has not answered yet"), advice)
 		}
 	}
 	if unreadErr == nil && a.shownSize == wire.VoidedShownSize {

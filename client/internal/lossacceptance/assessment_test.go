@@ -50,3 +50,14 @@ func TestArchiveCheckNeedsMoreThanFReaders(t *testing.T) {
 		}
 	}
 }
+
+func TestBucketThatOneNodeInventsIsNeverPending(t *testing.T) {
+	const keptSize, weakQuorumSize = 5, 2
+	honest := &wire.HistoryState{Buckets: []*wire.BucketState{{Url: "a", ListedLogSize: keptSize, LogSize: keptSize}}}
+	faulty := &wire.HistoryState{Buckets: []*wire.BucketState{{Url: "invented", ListedLogSize: keptSize, IsPending: true}}}
+	assessment := NewAssessment([]*wire.HistoryState{honest, honest, honest, faulty}, weakQuorumSize, keptSize)
+	require.False(t, assessment.isPending())
+	require.Regexp(t, `replicas \[3\] cannot read.*stop those faulty replicas`, assessment.CheckArchive(nil).Error())
+	require.NoError(t, assessment.CheckArchive([]string{"invented"}))
+	require.True(t, NewAssessment([]*wire.HistoryState{honest, honest, faulty, faulty}, weakQuorumSize, keptSize).isPending())
+}

@@ -72,6 +72,7 @@ func (n *Node) storeReport(notification *wire.Notification) {
 	}
 	n.report.Store(report)
 	n.failureCode.Store(uint32(codes.OK))
+	n.Committee.expirePaymentsCursor()
 }
 
 // storeFailure records the error that ended a Watch stream.

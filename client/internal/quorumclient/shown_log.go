@@ -23,11 +23,17 @@ type shownLog struct {
 // backup, only that cursor shows which payments were made. A false one can only halt a start from backups, and make accept-loss refuse.
 func (c *Committee) RecordPaymentsCursor(size uint64) {
 	if c.HasResponsiveQuorum() {
-		c.shown.cursorSize.Store(0)
 		return
 	}
 	for known := c.shown.cursorSize.Load(); size > known && !c.shown.cursorSize.CompareAndSwap(known, size); {
 		known = c.shown.cursorSize.Load()
+	}
+}
+
+// expirePaymentsCursor forgets the cursors of an outage that has ended, whose accepted loss may have voided them.
+func (c *Committee) expirePaymentsCursor() {
+	if c.shown.cursorSize.Load() > 0 && c.HasResponsiveQuorum() {
+		c.shown.cursorSize.Store(0)
 	}
 }
 

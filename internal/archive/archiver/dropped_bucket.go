@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -56,6 +57,9 @@ func (w *writer) publishLastRecords(ctx context.Context, recordCount uint64) err
 	if err == nil {
 		err = w.checkOwner(stored)
 	}
+	if errors.Is(err, errNotOwner) && stored.Generation < w.generation && recordCount <= w.inheritedSize && !w.Config.IsRehearsal {
+		err = w.takeOverDroppedBucket(ctx, recordCount)
+	}
 	if err != nil {
 		return ignoreError(err, errNotOwner)
 	}
@@ -77,4 +81,19 @@ func (w *writer) publishLastRecords(ctx context.Context, recordCount uint64) err
 		return errors.Join(err, errors.New("the last record is not certified yet"))
 	}
 	return w.publishCheckpoint(ctx)
+}
+
+// takeOverDroppedBucket takes a bucket that the log had dropped before the accepted loss, so that its owner writes nothing
+// else there. It returns errNotOwner unless the bucket lacks the record that has dropped it.
+func (w *writer) takeOverDroppedBucket(ctx context.Context, recordCount uint64) error {
+	view, err := w.findArchivedLog(ctx)
+	if view == nil || view.Checkpoint.Size >= recordCount {
+		return cmp.Or(err, errNotOwner)
+	}
+	t := &takeover{writer: w}
+	if err := t.challengeOwner(ctx, nil, false); err != nil || t.challenge == "" {
+		return err
+	}
+	_, err = replaceOwners(ctx, []*takeover{t}, ChallengeTimeout)
+	return err
 }

@@ -55,3 +55,18 @@ func TestAbandonedBucketGetsTheRecordThatNamesItsSuccessor(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []string{secondURL}, session.ListOutdatedBuckets(t.Context(), outcomes))
 }
+
+func TestDroppedBucketWithAnotherRecordAtTheIndexIsOutdated(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	t.Parallel()
+	c, dropped := startCluster(t, testcluster.Options{})
+	startArchiverWith(t, archiver.Options{Config: c.Config, Source: c.NewClient()})
+	submitClaims(t, c, 0, 1)
+	waitUntilArchived(t, c, dropped, 1)
+	session := openAdmin(t, c)
+	outcomes, err := session.SetArchive(t.Context(), []string{testbucket.NewURL(t)}, true)
+	require.NoError(t, err)
+	// The bucket has a decision at that index, as it may if it holds an earlier generation.
+	outcomes[0].Event.Certificate.Index = 0
+	require.Equal(t, c.Config.Archives, session.ListOutdatedBuckets(t.Context(), outcomes))
+}

@@ -474,3 +474,64 @@ func TestFalseCursorDoesNotHaltAColdStartWithAQuorumOfIntactDisks(t *testing.T) 
 	c.requireSameResults()
 	c.decideClaims(1)
 }
+
+func TestDroppedBucketThatReturnsAfterAnAcceptedLossLearnsOfTheMove(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	c := startArchivedCluster(t)
+	dropped := c.objects
+	c.moveWithoutArchiver()
+	mount := renameDirectory(t, c.getFirstDirectory())
+	c.archiveLog(0)
+	currentURL := c.readStatus().Archives[0]
+	c.wipeDataDirectories()
+	for nodeIndex := range c.Nodes {
+		_, err := c.restoreNode(nodeIndex, currentURL)
+		require.NoError(t, err)
+	}
+	c.startNodes()
+	c.acceptLossAfterHalt("lacks certified records")
+	require.NoError(t, c.takeOverBucket(false))
+	mount()
+
+	source := c.NewClient()
+	ctx, cancel := context.WithCancel(c.ctx)
+	var running sync.WaitGroup
+	running.Go(func() { archiver.Run(ctx, archiver.Options{Config: c.Config, Source: source, Logger: c.logger}) })
+	assert.Eventually(t, func() bool {
+		view, _ := archive.FindPublishedView(ctx, dropped, c.Config, 0)
+		return view != nil && view.Checkpoint.Size > 10
+	}, time.Minute, 50*time.Millisecond)
+	cancel()
+	running.Wait()
+	require.NoError(t, source.Close())
+
+	c.decideClaims(5)
+	archived := c.archiveLog(0)
+	c.destroyAllNodes()
+	result, err := c.restoreNode(0)
+	require.NoError(t, err)
+	require.Equal(t, archived.Checkpoint.Size, result.RecordCount)
+}
+
+func TestCursorOfAnEarlierOutageDoesNotBlockARestore(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	c := startArchivedCluster(t)
+	c.decideClaims(5)
+	archivedSize := c.archiveLog(0).Checkpoint.Size
+	cursor := c.readPaymentsCursor(client.Options{Logger: c.logger}, archivedSize)
+	c.stopNodes()
+	payer, err := client.New(c.Config, c.Gateway.Key, client.Options{Logger: c.logger})
+	require.NoError(t, err)
+	defer payer.Close()
+	payer.RecordPaymentsCursor(strings.Replace(cursor, fmt.Sprintf(".%d-", archivedSize), ".1000000-", 1))
+	c.startNodes()
+	require.NoError(t, payer.WaitReady(c.ctx))
+	archivedSize = c.archiveLog(0).Checkpoint.Size
+	c.destroyAllNodes()
+	for nodeIndex := range c.Nodes {
+		_, err := c.restoreNode(nodeIndex)
+		require.NoError(t, err)
+	}
+	c.startNodes()
+	require.Equal(t, archivedSize, c.acceptLossAfterHalt("lacks certified records").Acceptance.Size)
+}
