@@ -246,6 +246,7 @@ After its second session. The first took the wrong payments, the lost data and s
 - [A paused archiver stopped the gateway whose directory it shares](bugs/paused-archiver-stops-gateway.md)
 - [A burst on a slow link raised the limit on shards](bugs/queue-raises-shard-limit.md)
 - [A rehearsal's bucket halted the original, and a restore then voided paid claims](bugs/rehearsal-bucket-halts-the-original.md)
+- [After a restore, an erasure left a narrative on every node](bugs/discarded-claim-survives-an-erasure.md)
 - [A rehearsal of a restore could supersede the real archive](bugs/rehearsal-supersedes-the-archive.md)
 - [A repeated call replaced a slow or cut denial with an approval](bugs/repeated-call-replaces-denial.md)
 - [A node that replayed a partition voted on every old claim at once](bugs/replay-floods-the-model.md)
@@ -569,6 +570,8 @@ After its second session. The first took the wrong payments, the lost data and s
 - [Claims that the endpoint refused held their room](bugs/refused-claims-hold-room.md)
 - [An amendment that was refused for its terms could be replayed](bugs/refused-terms-replayed.md)
 - [Regained rationales were never archived](bugs/regained-rationales-were-never-archived.md)
+- [Three steps took the restore of an idle cluster for an ordinary start](bugs/idle-restore-needs-no-acceptance.md)
+- [A bucket that one faulty node invents blocked `accept-loss`](bugs/invented-bucket-blocks-accept-loss.md)
 - [A rehearsal did not finish beside a cluster under load](bugs/rehearsal-cannot-finish.md)
 - [A marked rehearsal took an empty bucket of the original](bugs/rehearsal-takes-an-empty-bucket.md)
 - [Ten claims that always got 429 lowered the concurrency limit to 1](bugs/rejected-claims-lower-concurrency.md)
