@@ -126,7 +126,7 @@ func (s *clientService) Watch(request *wire.WatchRequest, stream grpc.ServerStre
 			ExcludedReplicas: uint64(current.rationaleState.Excluded), OrderingStalled: time.Since(current.roundTime) >= orderingStallTimeout,
 			AcceptsSubmissionOptions: current.acceptsSubmissionOptions, ArchivedLogSize: watermark.Size, ArchiveWatermark: watermark,
 			EvictionBlockedIndex: s.node.evictionVerifier.GetFailedIndex(), HasAuditGap: current.hasArchiveGap,
-			EvictedTimeMs:        max(0, current.evictedTime.UnixMilli()), StoreId: s.node.storeID, StartTimeNs: uint64(s.node.startTime.UnixNano()),
+			EvictedTimeMs: max(0, current.evictedTime.UnixMilli()), StoreId: s.node.storeID, StartTimeNs: uint64(s.node.startTime.UnixNano()),
 		}
 		shards := s.node.rationales.GetHealth()
 		notification.LostSegmentCount, notification.AtRiskSegmentCount = shards.LostCount, shards.AtRiskCount

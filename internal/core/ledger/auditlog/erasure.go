@@ -73,21 +73,23 @@ func (r Reader) SearchClaimsAtGaps(originalID string) (entryIndexes []uint64, er
 	}
 	isSearched := func(id string) (bool, error) { return id == originalID, nil }
 	var corruptionErr error
+gaps:
 	for _, gap := range stored.rows.Manifest.Gaps {
 		lastIndex := max(gap.FirstIndex, 1) - 1
 		last, _ := r.readStoredEntry(lastIndex) // The loop reads it again, and handles the error.
 		for index := lastIndex - last.GetNeededPredecessorCount(); index < gap.EndIndex; index++ {
 			entry, err := r.readEntry(index)
-			if err == nil {
+			switch {
+			case err == nil:
 				if hasText, _ := removeErasedTexts(entry, isSearched); hasText {
 					entryIndexes = append(entryIndexes, index)
 				}
-			} else if !errors.Is(err, ErrNotStored) {
+			case !errors.Is(err, ErrNotStored):
 				return nil, err
-			} else if errors.Is(err, kv.ErrUnreadableValue) {
+			case errors.Is(err, kv.ErrUnreadableValue):
 				corruptionErr = err
-			} else if index >= gap.FirstIndex {
-				break
+			case index >= gap.FirstIndex:
+				continue gaps
 			}
 		}
 	}
