@@ -18,6 +18,9 @@ The unchanged build fetched all 12 genuine entries in that run.
 **Fix left to try.** None for those entries in an existing archive: its certified state commits to them only through the lost entry, so a new disk cannot tell f honest holders from f liars with another chain.
 A Merkle tree over the archive would protect later entries. It changes the replicated state and was not built.
 
+**The audits can still be saved.** An archiver verifies each bundle against its certified decision, so it needs no chain. In one run with four nodes, three were wiped and a newer entry was corrupt on the fourth.
+After `set-archive`, the buckets lacked only the corrupt claim, and the five oldest audits had all their votes with the sole holder stopped. So give such a cluster a bucket before replacing that disk.
+
 **Tests.** `TestNewDisksFetchTheArchiveBelowALostEntry` in `internal/sim/clustersim`, and `TestGapIsSplitOnlyAtAnEntryOfMoreThanFPeers` in `internal/core/replica/statesync`. `TestSoleHolderCannotSupplyTheArchiveBelowALostEntry` covers the remaining case, as an expected failure.
 
 **An assumption since version 5.** The case needs the loss of an entry on every node, which exceeds f. Blocks carry their authors' signatures, so a sole holder's could be verified one by one, but their indexes and the tally entries could not.

@@ -15,5 +15,7 @@
 **With one bucket,** up to f removed rationales looked like withheld ones. Nodes evict from one bucket only if it has versions, so the removal leaves the earlier index. For a pack that lacks a rationale,
 `archive verify` and the quick scrub now read the earlier versions of its index, and fail with the version to restore. That costs a listing and a few reads for each such pack. `verify` skips it without the permission.
 
-**What remains.** Once that version is deleted or has expired, the bucket equals one in which the authors withheld their rationales, so no check of the bucket can tell. A certified list of the withheld ones could, and was not built.
+**What remains.** Once that version is deleted or has expired, the bucket equals one in which the authors withheld their rationales, so no check of the bucket can tell.
+No fix can bring the text back then, because the nodes have evicted it and the bucket was its only copy. A second bucket, or a policy that keeps earlier versions, prevents the loss.
+A certified list of the withheld rationales would only rename the loss in reports. It was not built: a faulty author can supply its rationale to some readers alone, so the nodes would have to agree on each absence in the log.
 `TestEarlierIndexVersionRevealsARemovedRationale` covers both, the second as an expected failure.

@@ -19,4 +19,14 @@
 | Code with f data shards instead of f+1, so that no rationale needs its author | It adds a quarter to the shards and changes their format, and a second silent replica still stops eviction. |
 | Keep all shards of that author, and evict the rest | It is the first option with a cutoff for each author, and an erasure would miss those shards too. |
 
+**No check on today's messages can end the wait.** Let f honest holders show a shard, 2f deny one, and the author be silent. Either the author is honest, f holders missed the dispersal and f lie, or it is faulty and has sent only f shards.
+The readers see the same in both runs, and in the first those f shards and the author's are the last copy. The vote cannot help by naming its holders, because a faulty author names f honest ones that then look like the liars.
+
+That leaves two designs, and neither was attempted:
+
+- **Keep the shards as exceptions.** Erasures now find replies by their tags, but cannot rewrite an unreadable segment, so erased text would stay. A holder that returns passes records without reading them, so it would have to learn the exceptions from peers that may lie.
+  A change of the voters would miss them, and f faulty authors could still keep 31% of all shards for ever.
+- **Order the holders' signed acknowledgements with the vote.** With n-f of them, f+1 honest holders have the segment, so only an honest one can delay eviction. Without them, the author is faulty. This ends the bug, and keeps no exceptions.
+  In each vote they would add 9 × 64 bytes, or 7.5 KB to the 3.8 to 5.9 KB of a claim. One item for each segment is cheaper under load, and needs a rules version and a lookup in the audit log.
+
 **Tests.** `TestOnlyRationalesThatFaultyAuthorsCanWithholdMayBeAbsent`, and `TestEvictionWaitsForASilentHolderOfARationale`, which also has the expected failure.
