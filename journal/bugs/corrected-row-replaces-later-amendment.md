@@ -15,6 +15,6 @@
 **Limit.** In that last case the wrong amount is owed until a person acts. At the corrected row, a pipe that lists the later amendment next has the same bytes as one that omits it, which is valid input.
 Only reading to the end can tell, and an endless pipe has none. `TestAmendmentFromAPipeIsNotAdmittedAfterALaterRow` is expected to fail.
 
-**Cost.** One more pass over the file, and two reads for each history with several amendments.
+**Cost.** A claim row without a readable ID fails the earlier amendments of each history that another file has amended, until it is corrected. A footer does not. One more pass over the file, and two reads for each history with several amendments.
 
 **Tests.** `TestRowWithAnUnreadableIDStopsAllLaterAmendments`, `TestAmendmentIsNotAdmittedAfterALaterRow`, `TestAmendmentIsNotAdmittedAfterALaterRowThatHasBecomeInvalid` and `TestAmendmentsThatWereDecidedInAnotherOrderAreReported`.

@@ -23,6 +23,7 @@ func (r *csvReader) readWholeRow() (Row, error) {
 		row.possibleIDs[index] = strings.TrimPrefix(strings.TrimSpace(id), textIDPrefix)
 	}
 	if err != nil || row.Err != nil {
+		row.isFragment = r.isFragment
 		return row, err
 	}
 	const advice = "line, which is not a claim; put that line inside the cell's quotes, or correct or remove it"

@@ -43,7 +43,7 @@ func listHistories(rows iter.Seq2[Row, error]) (histories map[string]*listedHist
 		if originalID := claim.GetOriginalID(row.ClaimID); err != nil || row.Err != nil {
 			// Submit reports err, after the rows before it.
 			originalIDs := row.listPossibleHistories()
-			if len(originalIDs) == 0 {
+			if len(originalIDs) == 0 && (err != nil || !row.isFragment) {
 				lastUnattributedRow = rowNumber
 			}
 			for _, id := range originalIDs {
@@ -116,7 +116,7 @@ func FindOvertakenAmendments(ctx context.Context, readHistory HistoryReader, row
 }
 
 func newOvertakenError(laterID string) error {
-	return fmt.Errorf("%s is already decided, and a later row has that ID or is invalid, so this amendment might replace it; remove this row, or submit it alone if it is the newer one", laterID)
+	return fmt.Errorf("%s is already decided, and a later row has that ID or is invalid, so this amendment might replace it; correct the invalid rows, remove this one, or submit it alone if it is the newer one", laterID)
 }
 
 // orderCheck reports an inversion that FindOvertakenAmendments could not prevent, because the input is a pipe or the token cannot read.

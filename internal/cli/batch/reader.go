@@ -55,6 +55,8 @@ type Row struct {
 	aliases, lossyAliases []string
 	// hasTextID is set if the CSV cell of ClaimID has textIDPrefix.
 	hasTextID bool
+	// isFragment is set if an invalid CSV row lacks the dates and amounts of a claim, as a footer does.
+	isFragment bool
 }
 
 // listPossibleHistories returns the original IDs that an invalid row may have.
