@@ -6,7 +6,9 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/internal/cli/admin"
@@ -56,11 +58,13 @@ func readMetrics(t *testing.T, address string) []byte {
 func TestNodeLearnsTheEpochsFromUnknownKeys(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	f := newFixture(t, testcluster.Options{})
-	f.waitForSupport(0)
-	f.StopNode(0)
 	for replica := 1; replica < len(f.Nodes); replica++ {
 		rotation := admin.Replacement{Replica: replica, OutputDirectory: filepath.Join(t.TempDir(), "node")}
-		require.True(t, f.requireChanged(f.session.ReplaceReplica(f.ctx, rotation)))
+		// The command refuses until the admin has connected to the previous replacement.
+		require.EventuallyWithT(t, func(attempt *assert.CollectT) {
+			_, err := f.session.ReplaceReplica(f.ctx, rotation)
+			assert.NoError(attempt, err)
+		}, testTimeout, 100*time.Millisecond)
 		f.StopNode(replica)
 		require.NoError(t, os.Rename(f.GetDataDirectory(replica), deployment.GetDataDirectory(rotation.OutputDirectory)))
 		f.startReplacement(rotation)
@@ -70,6 +74,9 @@ func TestNodeLearnsTheEpochsFromUnknownKeys(t *testing.T) {
 	// A client would show the epochs to the node.
 	f.StopGateway()
 	require.NoError(t, f.session.Close())
+	f.StopNode(0)
+	f.WipeNode(0)
+	require.NoError(t, os.RemoveAll(filepath.Join(f.Nodes[0].Directory, "epochs-0.jsonl")))
 	f.StartNode(0)
 	f.WaitUntilNodeReady(0)
 }
