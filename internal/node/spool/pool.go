@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	blockBytes = 16 << 10
+	blockBytes = 8 << 10
 	// A block of the file also holds the tag of its encryption.
 	fileBlockBytes = blockBytes + 16
 	// maxReservedBytes bounds the content that is being encoded or decoded, which takes a few times its size.
