@@ -7,6 +7,7 @@ import (
 	"errors"
 	"iter"
 	"maps"
+	"math"
 	"math/bits"
 	"slices"
 	"sync"
@@ -62,21 +63,38 @@ type pendingRationale struct {
 	vote    *verify.AuditVote
 	segment replycache.SegmentID
 	digest  [sha256.Size]byte
+	// chargeBytes takes the size of the decoded reply. Only its first call counts, because several nodes may supply that.
+	chargeBytes func(byteCount int)
 }
+
+// ErrRationaleLimit means that the rationales of one call exceed its maxBytes.
+var ErrRationaleLimit = errors.New("the rationales exceed the memory of one fetch")
 
 // FillRationales stores in each verified vote its rationale, unless f+1 nodes cannot rebuild it. At most f authors can
 // make their own replies time out, which are then marked as unreachable.
 func (r *RationaleReader) FillRationales(ctx context.Context, votes []*verify.AuditVote) error {
-	byAuthor := map[uint32][]pendingRationale{}
-	for _, vote := range votes {
+	return r.FillRationalesWithin(ctx, votes, math.MaxInt64)
+}
+
+// FillRationalesWithin is FillRationales that stops with ErrRationaleLimit once it has decoded maxBytes, which no vote announces.
+// The votes that it has not finished are then marked as unreachable.
+func (r *RationaleReader) FillRationalesWithin(ctx context.Context, votes []*verify.AuditVote, maxBytes int64) error {
+	fetchContext, cancel := context.WithTimeout(ctx, batchTimeout)
+	defer cancel()
+	var decodedBytes atomic.Int64
+	byAuthor, isCharged := map[uint32][]pendingRationale{}, make([]atomic.Bool, len(votes))
+	for position, vote := range votes {
+		chargeBytes := func(byteCount int) {
+			if !isCharged[position].Swap(true) && decodedBytes.Add(int64(byteCount)) > maxBytes {
+				cancel()
+			}
+		}
 		if request := evidence.NewRationaleRequest(vote); request != nil {
 			vote.RationaleUnreachable = true
 			segment := replycache.SegmentID{Author: request.Author, Number: request.Segment}
-			byAuthor[request.Author] = append(byAuthor[request.Author], pendingRationale{vote, segment, [sha256.Size]byte(request.Digest)})
+			byAuthor[request.Author] = append(byAuthor[request.Author], pendingRationale{vote, segment, [sha256.Size]byte(request.Digest), chargeBytes})
 		}
 	}
-	fetchContext, cancel := context.WithTimeout(ctx, batchTimeout)
-	defer cancel()
 	var fetches sync.WaitGroup
 	failures := make(chan error, len(byAuthor))
 	for _, pending := range byAuthor {
@@ -86,7 +104,9 @@ func (r *RationaleReader) FillRationales(ctx context.Context, votes []*verify.Au
 			}
 		})
 	}
-	if fetches.Wait(); len(failures) >= r.committee.GetVoters().WeakQuorumSize {
+	if fetches.Wait(); decodedBytes.Load() > maxBytes {
+		return ErrRationaleLimit
+	} else if len(failures) >= r.committee.GetVoters().WeakQuorumSize {
 		return <-failures
 	}
 	return ctx.Err()
@@ -121,6 +141,9 @@ func (r *RationaleReader) fillFromAuthor(ctx context.Context, pending []pendingR
 // takeCached returns the elements of pending that the cache lacks.
 func (r *RationaleReader) takeCached(ctx context.Context, pending []pendingRationale) []pendingRationale {
 	return slices.DeleteFunc(pending, func(rationale pendingRationale) bool {
+		if ctx.Err() != nil {
+			return false
+		}
 		text, chunk := r.replies.FindReply(rationale.segment, rationale.digest)
 		if chunk != nil {
 			replies := r.unpackChunk(ctx, rationale.segment.Author, chunk)
@@ -136,6 +159,7 @@ func (r *RationaleReader) takeCached(ctx context.Context, pending []pendingRatio
 }
 
 func (r *RationaleReader) setText(p pendingRationale, text string) {
+	p.chargeBytes(len(text))
 	r.replies.MarkUsed(p.segment, p.digest)
 	if p.vote.RationaleUnreachable = false; utf8.ValidString(text) {
 		p.vote.Rationale = &text
@@ -171,6 +195,9 @@ func (r *RationaleReader) downloadRationales(ctx context.Context, pending []pend
 				return nil, err
 			}
 			for offset, packed := range response.Segments[:min(len(response.Segments), len(groups))] {
+				if ctx.Err() != nil {
+					break
+				}
 				group := groups[request.Segments[offset].Segment]
 				var digests [][sha256.Size]byte
 				for _, position := range group {
@@ -178,7 +205,9 @@ func (r *RationaleReader) downloadRationales(ctx context.Context, pending []pend
 				}
 				found, isUnreachable := r.extractReplies(ctx, pending[group[0]].segment, packed.Data, digests)
 				for index, position := range group {
-					if found[index] == nil && !isUnreachable && !packed.IsUnreachable {
+					if found[index] != nil {
+						pending[position].chargeBytes(len(*found[index]))
+					} else if !isUnreachable && !packed.IsUnreachable {
 						absentMasks[position].Or(1 << n.Index)
 					}
 				}

@@ -53,9 +53,14 @@ func newSegmentFixture(t *testing.T, cacheBytes int, editDigests func([][32]byte
 	return f
 }
 
-func (f *segmentFixture) fillVote(t *testing.T, reply []byte) *verify.AuditVote {
+func newRationaleVote(reply []byte) *verify.AuditVote {
 	vote := &verify.AuditVote{}
 	vote.Proof.Item = wire.Encode(&wire.Item{Kind: &wire.Item_Vote{Vote: &wire.Vote{RationaleSegment: 1, RationaleDigest: new(sha256.Sum256(reply))[:]}}})
+	return vote
+}
+
+func (f *segmentFixture) fillVote(t *testing.T, reply []byte) *verify.AuditVote {
+	vote := newRationaleVote(reply)
 	require.NoError(t, f.reader.FillRationales(f.ctx, []*verify.AuditVote{vote}))
 	return vote
 }
@@ -64,6 +69,24 @@ func (f *segmentFixture) requireAllReplies(t *testing.T) {
 	for _, reply := range f.replies {
 		require.Equal(t, new(string(reply)), f.fillVote(t, reply).Rationale)
 	}
+}
+
+func TestFillStopsAtItsLimitAndContinuesLater(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newSegmentFixture(t, 400_000, func([][32]byte) {})
+		f.fillVote(t, f.replies[0])
+		var votes []*verify.AuditVote
+		for _, reply := range f.replies[1:] {
+			votes = append(votes, newRationaleVote(reply))
+		}
+		require.ErrorIs(t, f.reader.FillRationalesWithin(f.ctx, votes, 100_000), ErrRationaleLimit)
+		unfinished := slices.DeleteFunc(slices.Clone(votes), func(vote *verify.AuditVote) bool { return !vote.RationaleUnreachable })
+		require.Greater(t, len(unfinished), 30)
+		require.NoError(t, f.reader.FillRationalesWithin(f.ctx, unfinished, 1<<20))
+		for index, vote := range votes {
+			require.Equal(t, new(string(f.replies[index+1])), vote.Rationale)
+		}
+	})
 }
 
 func TestCacheOfHalfTheDecodedSizeDownloadsAndDecodesEachReplyOnce(t *testing.T) {

@@ -425,6 +425,7 @@ After its second session. The first took the wrong payments, the lost data and s
 - [A faulty author kept erasures pending, and delayed later ones](bugs/faulty-author-stalls-erasures.md)
 - [The measurement of the context trusted one reply, never ended, or delayed the first claims](bugs/faulty-reply-lowers-context.md)
 - [A failed padded prompt discarded a denial](bugs/failed-recheck-discards-reply.md)
+- [Large replies and claims exceeded the documented memory](bugs/replies-exceed-memory.md)
 - [`/latest` could fail for good behind many later records](bugs/latest-read-times-out.md)
 - [Replies that compress badly exceeded their author's quota](bugs/incompressible-replies-exceed-quota.md)
 - [Slow readers blocked the payer, and polls could take every connection](bugs/slow-readers-block-payer.md)

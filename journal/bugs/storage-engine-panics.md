@@ -16,3 +16,6 @@ of the ranges that it rewrites, and waits for the repair of a corrupt one. Damag
 
 **Version 5.** The erasure first reads the values of all key ranges, so lasting damage ends in an error and not in a panic at each start. Damage between that read and the rewrite can still crash the node once.
 That is one faulty disk, and the read after the restart names it. Pebble 2.1.7 is the newest release that was available.
+
+**Version 6.** It still is. The rewrite passes no file to its report of a corruption, in a goroutine of Pebble, so neither a listener nor `recover` reaches it. Only a second set of checksums below Pebble could stop the node first, and it would change only the message. It was not built.
+Expected to fail: `TestErasureReportsABlobFileThatIsDamagedAfterItsScan`.

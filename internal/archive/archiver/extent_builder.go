@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -23,6 +24,8 @@ const (
 	partExtentCount = 64
 	// maxFillBytes limits the decoded rationales of a build. It exceeds those of a pack with 13 rationales of 20 KB for each claim.
 	maxFillBytes = 80 << 20
+	// A build expects the size of the last rationales. It stops a fetch at maxExcessFillBytes, and then expects the largest size.
+	maxExcessFillBytes = maxFillBytes * 3 / 2
 )
 
 // partBuffers holds the buffers in which parts grow.
@@ -53,8 +56,8 @@ type extentBuilder struct {
 	rationaleBytes atomic.Int64
 }
 
-// rationaleFiller is client.RationaleReader.FillRationales.
-type rationaleFiller func(context.Context, []*verify.AuditVote) error
+// rationaleFiller is client.RationaleReader.FillRationalesWithin.
+type rationaleFiller func(ctx context.Context, votes []*verify.AuditVote, maxBytes int64) error
 
 // needsOnlyNodes reports whether the slot is absent, or is intact by its index and lacks votes of a closed tally.
 func (u *slotUpdate) needsOnlyNodes() bool {
@@ -89,9 +92,18 @@ func (b *extentBuilder) buildExtents(ctx context.Context, fillRationales rationa
 			bundles[position] = nil
 		}
 	}
-	for first := 0; first < len(updates); {
-		end := first + countFillableRecords(votes[first:], cmp.Or(b.rationaleBytes.Load(), claim.MaxReplyBytes))
-		if err := b.fillAndEncode(ctx, fillRationales, updates[first:end], bundles[first:end], votes[first:end], extents[first:end]); err != nil {
+	for first, minRationaleBytes := 0, int64(0); first < len(updates); {
+		end := first + countFillableRecords(votes[first:], max(minRationaleBytes, cmp.Or(b.rationaleBytes.Load(), claim.MaxReplyBytes)))
+		err := fillRationales(ctx, slices.Concat(votes[first:end]...), maxExcessFillBytes)
+		b.measureRationales(slices.Concat(votes[first:end]...))
+		if errors.Is(err, client.ErrRationaleLimit) && minRationaleBytes == 0 {
+			for position := first; position < end; position++ {
+				votes[position] = slices.DeleteFunc(votes[position], func(vote *verify.AuditVote) bool { return !vote.RationaleUnreachable })
+			}
+			minRationaleBytes = claim.MaxReplyBytes
+			continue
+		}
+		if b.encodeFilled(err, updates[first:end], bundles[first:end], votes[first:end], extents[first:end]); err != nil {
 			for position := end; position < len(updates); position++ {
 				extents[position].err = fmt.Errorf("fetch the rationales before record %d: %w", updates[position].event.Certificate.Index, err)
 			}
@@ -113,12 +125,9 @@ func countFillableRecords(votes [][]*verify.AuditVote, rationaleBytes int64) int
 	return len(votes)
 }
 
-// fillAndEncode fetches the rationales of votes, sets extents, and clears bundles and votes. It returns the failure of the fetch.
-func (b *extentBuilder) fillAndEncode(
-	ctx context.Context, fillRationales rationaleFiller, updates []*slotUpdate, bundles []*verify.AuditBundle, votes [][]*verify.AuditVote, extents []encodedExtent,
-) error {
-	err := fillRationales(ctx, slices.Concat(votes...))
-	if b.measureRationales(slices.Concat(votes...)); err != nil {
+// encodeFilled takes the result of the fetch of the rationales of votes. It sets extents, and clears bundles and votes.
+func (b *extentBuilder) encodeFilled(err error, updates []*slotUpdate, bundles []*verify.AuditBundle, votes [][]*verify.AuditVote, extents []encodedExtent) {
+	if err != nil {
 		// The records whose rationales have arrived are stored, so that the next attempt has less to download.
 		for position, update := range updates {
 			if slices.ContainsFunc(votes[position], func(vote *verify.AuditVote) bool { return vote.RationaleUnreachable }) {
@@ -137,7 +146,6 @@ func (b *extentBuilder) fillAndEncode(
 		})
 	}
 	parts.Wait()
-	return err
 }
 
 func (b *extentBuilder) measureRationales(votes []*verify.AuditVote) {

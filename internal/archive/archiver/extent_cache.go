@@ -151,7 +151,7 @@ func (c *extentCache) borrowExtents(ctx context.Context, edit *packEdit, updates
 		// has its own reader too, because a reader caches no reply that it has already supplied.
 		fillRationales, fetchSlots := c.fillRationales, c.fetchSlots
 		if isLagging {
-			fillRationales, fetchSlots = c.laggingRationales.FillRationales, c.laggingFetchSlots
+			fillRationales, fetchSlots = c.laggingRationales.FillRationalesWithin, c.laggingFetchSlots
 		}
 		if edit.isFollowUp {
 			fetchSlots = c.laggingFetchSlots
@@ -180,7 +180,7 @@ func (c *extentCache) borrowExtents(ctx context.Context, edit *packEdit, updates
 
 // fillRationales leaves to the lagging reader what the first has supplied before, as for a bucket whose slots differ from the other's.
 // The first reader would download a segment again for each pack that has one of its replies.
-func (c *extentCache) fillRationales(ctx context.Context, votes []*verify.AuditVote) error {
+func (c *extentCache) fillRationales(ctx context.Context, votes []*verify.AuditVote, maxBytes int64) error {
 	var unread, repeated []*verify.AuditVote
 	for _, vote := range votes {
 		if c.rationales.HasSupplied(vote) {
@@ -190,7 +190,7 @@ func (c *extentCache) fillRationales(ctx context.Context, votes []*verify.AuditV
 		}
 	}
 	// Each call marks the votes that it has not filled, so neither may be skipped.
-	return cmp.Or(c.rationales.FillRationales(ctx, unread), c.laggingRationales.FillRationales(ctx, repeated))
+	return cmp.Or(c.rationales.FillRationalesWithin(ctx, unread, maxBytes), c.laggingRationales.FillRationalesWithin(ctx, repeated, maxBytes))
 }
 
 // reserveExtents lists the absent extents as those of own. isLagging means that the cursor of another writer has passed them.
