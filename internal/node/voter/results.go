@@ -142,7 +142,7 @@ func (q *Queue) scheduleNextCall(now time.Duration, ended *task, isAnswered bool
 		ended.priority = latePriority
 	}
 	if ended.dueTime = now; !isAnswered {
-		ended.dueTime += max(ended.retries.drawBackoff(q.random), computeRetryDelay(ended.retries.lastFailure))
+		ended.dueTime += max(q.limiter.throttle.limitBackoff(now, &ended.retries, ended.retries.drawBackoff(q.random)), computeRetryDelay(ended.retries.lastFailure))
 	}
 	if ended.loss.interrupted.kind == noLoss {
 		q.timers.ReplaceOrInsert(ended)

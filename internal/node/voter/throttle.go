@@ -14,8 +14,9 @@ const (
 	// do not reach, and minRejectedShare of the accepted calls.
 	minEvidenceCount, minRejectedShare = 4, 0.1
 	// A throttled node starts probingFactor times the calls that the endpoint has accepted, so it notices a higher limit.
-	probingFactor    = 1.5
-	minThrottledRate = 0.5
+	probingFactor       = 1.5
+	minThrottledRate    = 0.5
+	maxThrottledBackoff = time.Second
 )
 
 // throttle learns a limit from an endpoint's rejections, whether their cause is a rate, a quota or a number of slots.
@@ -45,6 +46,15 @@ func (t *throttle) computeRate(now time.Duration) float64 {
 func (t *throttle) computeDelay(now time.Duration) time.Duration {
 	t.calls.setRate(now, probingFactor*t.computeRate(now))
 	return max(t.pauseEndTime-now, t.calls.computeDelay(now, 1))
+}
+
+// limitBackoff shortens the backoff after a rejection that the throttle's own probing explains. That rejects a third of all
+// calls, so a doubling backoff would let about one claim in 200 expire.
+func (t *throttle) limitBackoff(now time.Duration, retries *retryState, backoff time.Duration) time.Duration {
+	if now < t.endTime && retries.lastFailure.IsRateLimited && retries.failureCount < maxPromptFailureCount {
+		return min(backoff, maxThrottledBackoff)
+	}
+	return backoff
 }
 
 // recordCall counts a call as accepted until it is rejected, because a reply can take minutes.
