@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"runtime/debug"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -46,6 +47,27 @@ func TestOverloadByAnEightfoldSlowdownReachesNoAdjuster(t *testing.T) {
 		claims := submitDuringSlowdown(t, 16)
 		require.Zero(t, claims.weakCount)
 		knownissue.ExpectFailure(t, "undeclared-limit-delays-claims.md", func(t testing.TB) { require.Less(t, claims.getWait(100), 30*time.Second) })
+	})
+}
+
+func TestClaimsAtAHangOfAllEndpointsAreDecidedInTime(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		var isHanging atomic.Bool
+		s := startSimulation(t, simulationOptions{allowsLongWaits: true, wrapModel: func(ask askFunction) askFunction {
+			return func(ctx context.Context, call model.Call) (model.Reply, error) {
+				if isHanging.Load() {
+					<-ctx.Done()
+					return model.Reply{}, ctx.Err()
+				}
+				return ask(ctx, call)
+			}
+		}})
+		var claims claimGroup
+		s.submitLoad(&claims, peakRate, 15*time.Second)
+		isHanging.Store(true)
+		s.submitLoad(&claims, peakRate, 15*time.Second)
+		s.waitForClaims(&claims)
+		knownissue.ExpectFailure(t, "hang-delays-aborts.md", func(t testing.TB) { require.Less(t, claims.getWait(99), 30*time.Second) })
 	})
 }
 
