@@ -53,7 +53,7 @@ func TestOverloadByAnEightfoldSlowdownReachesNoAdjuster(t *testing.T) {
 func TestClaimsAtAHangOfAllEndpointsAreDecidedInTime(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		var isHanging atomic.Bool
-		s := startSimulation(t, simulationOptions{allowsLongWaits: true, wrapModel: func(ask askFunction) askFunction {
+		s := startSimulation(t, simulationOptions{wrapModel: func(ask askFunction) askFunction {
 			return func(ctx context.Context, call model.Call) (model.Reply, error) {
 				if isHanging.Load() {
 					<-ctx.Done()
@@ -67,7 +67,8 @@ func TestClaimsAtAHangOfAllEndpointsAreDecidedInTime(t *testing.T) {
 		isHanging.Store(true)
 		s.submitLoad(&claims, peakRate, 15*time.Second)
 		s.waitForClaims(&claims)
-		knownissue.ExpectFailure(t, "hang-delays-aborts.md", func(t testing.TB) { require.Less(t, claims.getWait(99), 30*time.Second) })
+		require.Positive(t, claims.weakCount)
+		require.Less(t, claims.getWait(100), 30*time.Second)
 	})
 }
 

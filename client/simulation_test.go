@@ -223,7 +223,7 @@ func (s *simulation) runRounds(ctx context.Context, interval time.Duration) {
 			r.participant.AdvanceTimers(s.getTime(), voting.State{CanOrder: true, HostState: voting.HostState{
 				AvailableCapacity:  &admission.Report,
 				IsDispersalStalled: s.isDispersalStalled.Load(),
-				IsModelUnavailable: admission.IsModelUnavailable(), IsBehind: admission.IsBehind,
+				IsModelUnavailable: admission.IsModelUnavailable(), IsModelHanging: admission.Model.IsHanging, IsBehind: admission.IsBehind,
 			}})
 			report, watermark := r.participant.BuildReport(true)
 			drafts, r.items = append(drafts, block.Draft{Author: index, Items: append(r.items, report), Watermark: watermark}), nil

@@ -32,6 +32,8 @@ type HostState struct {
 	// IsBehind is true while the host does not expect to vote promptly on a newly admitted claim, because
 	// undecided ballots queue behind its limits for longer than the answer window. It stops the timer of the expiry.
 	IsBehind bool
+	// IsModelHanging lets the expiry continue despite IsBehind, because the ballots wait in no queue that drains.
+	IsModelHanging bool
 	// IsModelUnavailable is true while the circuit breaker of the host's model endpoint is open.
 	IsModelUnavailable bool
 	// IsModelUntested is true until the model has answered a call. A learner then reports it as unavailable.

@@ -153,8 +153,7 @@ func (l *limiter) acquirePermit(now time.Duration, level priority, tokenCount in
 	l.tokens.chargeTokens(now, tokenCount)
 	l.throttle.recordCall(now)
 	acquired := permit{startTime: now, callCount: l.callCount, replyCount: l.window.replyCount, isLive: level == livePriority, isLate: level == latePriority, serverIndex: l.serverIndex}
-	acquired.startCount = l.window.detector.startCount
-	l.window.detector.startCount++
+	acquired.startCount = l.window.detector.recordStart(now)
 	if l.callCount++; !acquired.isLive {
 		l.backgroundCount++
 	}
@@ -188,6 +187,15 @@ func (l *limiter) computeMeanAge(now time.Duration) float64 {
 // isStalled reports whether many calls have outlasted the expiry without any reply. That needs no measured latency.
 func (l *limiter) isStalled(now time.Duration) bool {
 	return l.callCount > minWindowSize && min(convertSeconds(l.computeMeanAge(now)), now-l.window.lastReplyTime) > l.expiry
+}
+
+// isHanging allows a whole expiry for declared slots, because after a slowdown they can all reply together.
+func (l *limiter) isHanging(now time.Duration) bool {
+	maxSilence := convertSeconds(l.window.computeTargetLatency())
+	if l.settings.MaxConcurrency > 0 {
+		maxSilence = max(maxSilence, l.expiry)
+	}
+	return l.window.detector.isQueueExcluded && now >= l.throttle.endTime && min(now-l.window.lastReplyTime, convertSeconds(l.computeMeanAge(now))) > maxSilence
 }
 
 func (l *limiter) getMinSampleDuration() time.Duration {

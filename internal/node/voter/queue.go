@@ -399,6 +399,8 @@ type ModelState struct {
 	Outage error
 	// HasAnswered is true once any call has had an answer.
 	HasAnswered bool
+	// IsHanging is true while the endpoint gives no reply, and neither a queue nor a rate limit explains that.
+	IsHanging bool
 	// QueueDelay is the expected wait of the last undecided ballot for the endpoint. It is 0 during an outage.
 	QueueDelay time.Duration
 	// CallCount calls are in flight. QueuedCount ballots on undecided claims await a call, and so do LateCount others.
@@ -416,6 +418,7 @@ func (q *Queue) GetState(now time.Duration) ModelState {
 		state.QueueDelay = maxTimeout // No decision waits for a node that is behind.
 	case !q.breaker.isUnresponsive():
 		state.ModelCapacity, state.QueueDelay = q.limiter.computeAvailableCapacity(now, state.QueuedCount)
+		state.IsHanging = q.limiter.isHanging(now)
 		state.PendingCount = state.QueuedCount + state.CallCount - q.late.callCount
 	}
 	return state

@@ -3,6 +3,8 @@ package voter
 import (
 	"math"
 	"time"
+
+	"github.com/lorvane/quorate/internal/node/backpressure"
 )
 
 const (
@@ -25,14 +27,32 @@ type queueDetector struct {
 	// minLag and sampleCount cover the consecutive replies at which the load has exceeded the proven capacity.
 	minLag      time.Duration
 	sampleCount int
+	// starts measures the load, which last exceeded the proven capacity at surgeTime.
+	starts    backpressure.Meter
+	surgeTime time.Duration
+	// isQueueExcluded is true if the latest call that has a reply was timely, and the load has stayed within the proven capacity since its start.
+	isQueueExcluded bool
+}
+
+// recordStart returns the number of earlier calls.
+func (d *queueDetector) recordStart(now time.Duration) (startCount int) {
+	d.starts.Horizon = minReplyHorizon
+	if d.starts.AddEvents(now, 1); d.starts.GetCount(now) > minWindowSize+overloadFactor*d.peakRate*minReplyHorizon.Seconds() {
+		d.surgeTime, d.isQueueExcluded = now, false
+	}
+	d.startCount++
+	return d.startCount - 1
 }
 
 // recordReply must follow the update of w for a reply to call, which is the first since elapsed. callCount others are in flight.
 func (d *queueDetector) recordReply(w *congestionWindow, elapsed time.Duration, call permit, callCount int) (hasQueue bool) {
-	d.passedCount = max(d.passedCount, call.startCount+1)
+	lag := w.lastReplyTime - w.lastReplyStartTime
+	if call.startCount >= d.passedCount {
+		d.passedCount = call.startCount + 1
+		d.isQueueExcluded = call.startTime > d.surgeTime && lag.Seconds() <= w.computeTargetLatency() && !w.isCongested(w.lastReplyTime)
+	}
 	d.peakRate = max(w.replies.GetRate(w.lastReplyTime), d.peakRate*math.Exp(-elapsed.Seconds()/peakRateHorizon.Seconds()))
-	lag, laterCount := w.lastReplyTime-w.lastReplyStartTime, min(callCount, d.startCount-d.passedCount)
-	if float64(laterCount) <= minWindowSize+overloadFactor*d.peakRate*lag.Seconds() {
+	if laterCount := min(callCount, d.startCount-d.passedCount); float64(laterCount) <= minWindowSize+overloadFactor*d.peakRate*lag.Seconds() {
 		d.sampleCount = 0
 		return false
 	}

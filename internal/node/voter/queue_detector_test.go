@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -59,5 +60,30 @@ func TestRiseOfTheLoadOnAnUnlimitedEndpointCausesNoRefusal(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestSilenceIsAHangUnlessARiseOfTheLoadExplainsIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		settings   model.CallSettings
+		burstCount int
+		// hangDuration is 0 if the silence is no hang.
+		hangDuration time.Duration
+	}{
+		"steady load":    {hangDuration: 16 * second},
+		"declared slots": {settings: model.CallSettings{MaxConcurrency: 32}, hangDuration: 29 * second},
+		"burst":          {burstCount: 200},
+	} {
+		f := newLogNormalFixture(1, 1)
+		f.SetSettings(test.settings)
+		f.offerLiveLoad(8, 2*minute)
+		f.runFor(minute)
+		require.False(t, f.GetState(f.now).IsHanging, name)
+		f.failCalls(never, nil, func(Call) bool { return true })
+		for range test.burstCount {
+			f.addBallot(Attempt{})
+		}
+		f.runFor(cmp.Or(test.hangDuration, 29*second))
+		require.Equal(t, test.hangDuration > 0, f.GetState(f.now).IsHanging, name)
 	}
 }
