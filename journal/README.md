@@ -111,6 +111,7 @@ After its second session. The first took the wrong payments, the lost data and s
 - [admission](admission.md): One controller and an ordered waiting line, compared with credits.
 - [bulk-admission](bulk-admission.md): A second reported limit, with the backlog kept in the client.
 - [named-predecessors](named-predecessors.md): The caller states the order of amendments, and the ledger checks it.
+- [claim-deadline](claim-deadline.md): Five times the capacity through a gateway, and why the 30 s are no hard deadline.
 - [overload-control](overload-control.md): Quick recovery and short waits, by trusting a rate only while its stage queues.
 - [backpressure](backpressure.md): Refusing early from reported headroom. **Replaced** by [the waiting line](../docs/guides/deployment.md#overload).
 - [model-capacity](model-capacity.md): Bursts on small endpoints, and model outages. **Partly replaced** by [the waiting line](../docs/guides/deployment.md#overload).
@@ -453,6 +454,7 @@ After its second session. The first took the wrong payments, the lost data and s
 - [Backups of format 1 could not be restored after a later key change](bugs/format-1-backup-after-a-key-change.md)
 - [A node with data of format 1 could not join migrated peers](bugs/format-1-node-never-joins.md)
 - [A record time in the future stopped the release timeout](bugs/future-time-stops-release-timeout.md)
+- [Claims at endpoints that hang aborted only after a minute](bugs/hang-delays-aborts.md)
 - [A backup made of hard links counted as intact](bugs/hard-linked-backup-counts-as-intact.md)
 - [Default hedging added wrong commits](bugs/hedging-hides-dissent.md)
 - [The 8-of-13 code lost rationales with six lost disks](bugs/high-rate-code-loses-rationales.md)
@@ -548,6 +550,7 @@ After its second session. The first took the wrong payments, the lost data and s
 - [`policy test` missed a dispute that a shorter window would pay](bugs/policy-test-omits-paid-dispute.md)
 - [Brief claims preempted the context probes of a long one](bugs/preempted-probes-drop-dissent.md)
 - [The limit on a probe's reply was ignored or refused](bugs/probe-reply-limit-is-ineffective.md)
+- [A node's own probing of a rate limit let claims expire](bugs/probing-expires-claims.md)
 - [A promoted learner rebuilt the shards of erased replies](bugs/promoted-learner-rebuilds-erased-text.md)
 - [A promotion during an erasure lost the rationales of other claims](bugs/promotion-during-an-erasure.md)
 - [A narrative with dates and amounts stopped a valid file](bugs/prose-taken-for-a-row.md)
@@ -637,6 +640,7 @@ After its second session. The first took the wrong payments, the lost data and s
 - [Rotating a token removed its expiry](bugs/rotation-drops-expiry.md)
 - [The OpenRouter example used an outdated switch against shortened prompts](bugs/router-example-allows-compression.md)
 - [Three restores failed as the runbook described them](bugs/runbook-steps-after-key-changes.md)
+- [A gateway with saturated processors delayed every answer](bugs/saturated-gateway-collapses.md)
 - [An overload pays claims that the slowest nodes deny](bugs/saturated-minority-loses-dissent.md)
 - [Two scrubs missed damage](bugs/scrubs-miss-damaged-records.md)
 - [A second restore from the same backups advised discarding the only copy of the log](bugs/second-restore-discards-records.md)

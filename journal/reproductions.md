@@ -20,7 +20,7 @@ These 20 do not pass. *Adapted* means that a copy with the stated change passes,
 | `K21 proxy` | Still true, as in the last release: a proxy counts the whole prompt, and the mock repeats no marker. `context_tokens` avoids it. | `TestTruncatedPromptNeverVotes`, for a model that repeats markers |
 | `K45` | It expects an idle node to notice an outage in 10 s, and the bound is 30 s. Adapted with 30 s. | `TestIdleNodeNoticesFailingCallsWithin30Seconds` |
 | `K6` | An [open bug](bugs/slowdown-delays-admitted-claims.md): ordering continues, but 1,327 of 3,818 admitted claims take over 30 s. | `TestAdmittedClaimsAreDecidedInTimeAfterALastingSlowdown`, expected to fail |
-| `K11` | Admission follows a quorum's capacity alone, so [a liar's report](bugs/false-report-of-room.md) beside a small endpoint aborts 276 of 300 claims. Rules version 4 had a guard against that. | `TestLiarsKeepTheLimitsWithinThoseOfHonestReplicas` |
+| `K11` | Admission follows a quorum's capacity alone, so [a liar's report](bugs/false-report-of-room.md) beside a small endpoint aborts 276 of 300 claims. Rules versions 4 and 6 have a guard against that, with which the case passes. | `TestLiarsKeepTheLimitsWithinThoseOfHonestReplicas` |
 | `gateway-13 audit-scope` | It expects a bundle without the resolution, and gets `403`. Adapted to that. | `TestResolutionOfAnotherTokenNeedsTheReadScope` |
 | `recovery-5` | Since rules version 4, restored nodes halt instead of continuing on a timer. | `TestRestoredReplicaSignsNoSecondBlockInAnOpenRound` |
 | `gateway-3` | For the same reason, its restored nodes do not become ready. | `TestClientsOnOneDirectoryKeepEachOthersCheckpoints` |

@@ -45,3 +45,5 @@ and small endpoints [lose ballots at 16 s](claim-paid-before-dissent.md). After 
 
 **Rules version 5** decides at the answer window, so a withheld ballot no longer makes a commit wait for the expiry. The measured commit delay, the shortened expiry and their test were
 [replaced by a fixed wait](../bulk-admission.md).
+
+That wait later returned to 8 s, which with the expiry and the client's 2 s left nothing for ordering. A wait above 5 s therefore shortens the expiry again, to at least 17 s: `TestLongWaitInTheAdmissionQueueShortensTheExpiry`.

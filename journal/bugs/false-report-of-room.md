@@ -25,4 +25,8 @@ Only admission on the room of every replica prevents those aborts, and one liar 
 **Rules version 5** drops the counts and the trial attempts. They could not bound the aborts, and they took the room of an honest replica that dissented three times. The aborts pay nothing
 and use up no attempt, so the case is now a stated limit in `docs/reference/guarantees.md`. Against the plain liars above, that gives up the gain of version 4.
 
-**Test.** `TestCapacityOfAReplicaThatSupportsNoCommitCoversOnlyTrialAttempts`. For version 5, `TestLiarsKeepTheLimitsWithinThoseOfHonestReplicas` and `TestDissentDoesNotReduceTheCapacityOfAReplica`.
+**Rules version 6** restores the counts and the trial attempts, because a replica that is outside three consecutive agreements is unlikely to support the next claim, whether it lies or has drifted.
+On four real nodes, 1 of the 300 claims aborts instead of 276, and 216 get `429`. An honest replica regains its capacity with the next agreement that it supports.
+A burst before those three agreements can still abort, by the argument above. A liar that casts no ballot is counted only at the expiry, so that covers the claims of 20 s.
+
+**Test.** `TestCapacityOfAReplicaThatSupportsNoCommitCoversOnlyTrialAttempts`, `TestCapacityOfReplicasThatDoNotVoteDoesNotCount`, whose last check is expected to fail, `TestLiarsKeepTheLimitsWithinThoseOfHonestReplicas` and `TestDissentDoesNotReduceTheCapacityOfAReplica`.

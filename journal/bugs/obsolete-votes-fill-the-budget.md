@@ -29,7 +29,8 @@
 | Also "Let no decision await a replica that lags too far to propose" | 2.5, 9.8 s | 39,841 payments waited. All follow by 74 s. |
 
 **Limits.** A replica whose executor alone is slower than the load orders no vote until the load falls. One that lags by a few seconds still proposes, and is awaited,
-so the p99 above stays at the answer window: the slow nodes took about 10 s to fall that far behind. Both stay open, and have no expected-failure test.
+so the p99 above stays at the answer window: the slow nodes took about 10 s to fall that far behind. Both stay open, and `TestReplicaWithASlowExecutorNeitherDelaysDecisionsNorWithholdsBallots` is expected to fail on each.
+The first needs a faster machine or a lower load: a replica must execute an admission before it can vote on it, and slowing the admissions to its pace would let one liar stop them. No fix of the second was tried.
 
 **Tests.** `TestReplicaWithASlowExecutorAccumulatesAndOrdersNoObsoleteVotes`, `TestReplicaTellsItsPeersAtOnceWhileItLagsTooFarToPropose`,
 `TestLateVotesGetAShareOfABudgetThatTheOtherVotesExceed`, `TestRemovedVotesLeaveEachReportBehindTheRemainingOnes` and `TestLateBallotsAreExpectedOfARunningHonestReplicaThatLags`.

@@ -25,4 +25,7 @@ Rules version 4 waits for ballots until the expiry, so equal saturation no longe
 **Attempt.** The last row removes the allowance for a burst. It still misses the 30 s, and it would refuse bursts of 2,000 that larger nodes decide in time. Timers that keep running would
 [pay disputed claims](slowdown-delays-admitted-claims.md). A node here had 0.15 cores.
 
+**Under rules version 6,** 13 nodes on two cores [keep the promise](../claim-deadline.md) at five times their capacity, with little margin for the first claims. Timers that keep running now pay no disputed claim,
+and pass the test below, but [abort too many others](../claim-deadline.md#a-hard-deadline).
+
 **Test.** `TestAdmittedClaimIsDecidedInTimeOnSaturatedNodes` is expected to fail.

@@ -41,6 +41,8 @@ A deadline would thus shorten the waits without meeting the 30 s. A link that is
 In the first run, the link carried 99% of its capacity in both directions until the last decision, 64 s after the drop. The wait is thus bounded, the link explains it, and a healed network meets the 30 s.
 In the simulated test, a link of 0.1 Mbit/s needs 307 s for votes that should take about 70 s. The likely cause is that overdue rounds fetch blocks which are still in flight.
 
+**Under rules version 6,** timers that run through every stall would pay no disputed claim. The simulated test then still takes 38 s, with a round of 23 s, so [they were not kept](../claim-deadline.md#a-hard-deadline).
+
 The other reports have their own entries: [saturated processors](saturated-processors-delay-claims.md), [the migration](backlog-after-a-migration.md) and [refusals under faults](refusals-under-faults.md).
 
 **Test.** `TestAdmittedClaimsAreDecidedInTimeAfterALastingSlowdown` is expected to fail.

@@ -49,9 +49,21 @@ On four real nodes, all 200 commit after 35 s. If the endpoint hangs instead, th
 | A base latency of 0 | No abort. But a node that hung from its start held a steady load too, and beside one small endpoint claims took 78 s. |
 | The first health check at the start, instead of 5 s later | It took a declared slot from the first claims, and a burst can still precede its reply. |
 
-## The wait is open
+## A lasting overload is fixed
 
-Bounding it needs the capacity before the admission. Two designs were worked out and not built:
+At five times the rate of 64 slots, real nodes noticed the queue after 11 s, and 624 of 2,790 admitted claims took up to 52 s. `queueDetector` notices it after about 4 s: calls start at over twice the proven rate,
+and the age of the latest answered call keeps growing. No claim then took over 18 s. In 180 virtual runs on 16 to 256 slots, 16% of the ballots took over 28 s before, and at most 1% of any run afterwards.
+
+A first version also refused claims on cold models of 50 s, so it applies only if the first replies take at most 4 s. In 2,880 virtual rises of the load on unlimited models, one node then refused up to 2% of the claims in 6.
+Three of those have models too slow for the detector to apply.
+
+Tests: `TestFivefoldOverloadOfAServerThatQueuesKeepsItsBallotsInTime` and `TestRiseOfTheLoadOnAnUnlimitedEndpointCausesNoRefusal`.
+
+## The wait of a burst is open
+
+A burst arrives before any reply to it, so a node has the same inputs on a small endpoint and on a large one. It must delay the burst on both, or admit it on both and then [abort it](../claim-deadline.md#a-hard-deadline) or be late on the small one.
+
+Refusing it needs the capacity before the admission. Two designs were worked out and not built:
 
 - A first window that doubles. It must start at about 12 for one slot, and [credits from 6](../admission.md) took 16 s instead of 5.6 s for a burst on a large endpoint.
 - Calls for waiting claims, as in the last release. They refuse claims on any model that is slower than the waiting line, and fill a shared server with calls that are then canceled.
