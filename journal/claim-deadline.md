@@ -51,4 +51,4 @@ The last case fails either way, because the abort must be ordered and certified 
 ## Two tests
 
 - `TestOverloadOfASmallEndpointReachesNoAdjuster` has its bound of 123 s for four slots again. The slowest of 150 runs took 96 s.
-- `TestOverloadByABurstDisplacesOnlyLaterClaimsOnASlowMachine` failed once in 100 runs under version 3, whose line returned the end of the burst. The burst now fits `maxBurstCount`. KB67RESULT
+- `TestOverloadByABurstDisplacesOnlyLaterClaimsOnASlowMachine` failed once in 100 runs under version 3, whose line returned the end of the burst. The burst now fits `maxBurstCount`. It passed 120 of 120 runs, and also passes with a wait timeout of 5 s instead of 8 s.
