@@ -8,7 +8,7 @@ It counts only the peers whose last status is at most 3 s old. The logs show con
 
 | Option, not built | Why not |
 |---|---|
-| Count the last status of a silent peer | A holder that has been destroyed would hide the loss. |
+| Count the last status of a disconnected peer | A holder that has been destroyed would hide the loss. |
 | Report only while a quorum is reachable | The survivors of a loss of 5 or more nodes would not report it. |
 | A longer timeout | It delays every real report, and a slower link exceeds it again. |
 
@@ -24,5 +24,14 @@ The run at 300 kbit/s was not repeated.
 that its log had diverged. Again silence counted as evidence. A history report now also names the peers whose logs have failed the comparison, and a holder counts
 until it says so. The timer of 20 s is gone, so a real divergence is named after 5 s. `TestStartingReplicaHaltsOnlyOnceItsHoldersHaveComparedTheLogs` failed before this fix.
 
-**What remains.** Five nodes that all lag, and hear no status from the others, cannot tell that from a loss. `TestLaggingReplicasThatHearOnlyEachOtherReportNoLoss` is its expected failure. Holders of the release `11656d35` never report a failed comparison,
-so during a rolling upgrade a node of a forked log stays unready without naming the cause.
+**Delayed statuses.** Five lagging nodes still reported a loss while the statuses of all holders were over 3 s old. A holder now counts by its last status for as long as it is connected.
+That hides no loss: over f such holders include an honest one, and a node that loses its disk loses its connections. `TestLaggingReplicasThatHearOnlyEachOtherReportNoLoss` failed before this fix. It was not run on processes.
+
+## No fix exists without a connection
+
+Five nodes know of a certified checkpoint, lack its records and have no connection to the other eight. In one run those eight are cut off, and in another they are destroyed. The five receive the same messages in both,
+and must report the second, so they report the first too. A model tester saw such reports for 1 to 5 s, beside duplicated keys and a partition; its run was not traced.
+The report is harmless to data, because `accept-loss` needs nine halted nodes. A gateway's `503` now advises to reconnect the other nodes before it names that command.
+`TestLastStatusOfADisconnectedHolderHidesNoLoss` requires the report, and its end.
+
+Holders of the release `11656d35` never report a failed comparison, so during a rolling upgrade from it a node of a forked log stays unready without naming the cause.

@@ -29,7 +29,7 @@ func (c *Committee) getCheckpointError() error {
 		return nil
 	}
 	return fmt.Errorf("%w; %d of the %d nodes of committee %d have halted; ask `quorate admin diagnose` for the next step: "+
-		"start the nodes that hold the newest data, or, if that data is lost, run `quorate admin accept-loss`", ErrLogConflict, haltedCount, len(voters.Nodes), c.Index)
+		"start or reconnect the nodes that hold the newest data, or, if that data is lost, run `quorate admin accept-loss`", ErrLogConflict, haltedCount, len(voters.Nodes), c.Index)
 }
 
 // confirmLog shows the trusted checkpoint to the node, and returns nil if the node's log includes

@@ -170,9 +170,15 @@ func (d *Detector) AdvanceState(now time.Duration, certifiedSize uint64, recover
 func (d *Detector) checkMissingRecords(now time.Duration) {
 	membership, logSize, ownSize := d.epochs.GetChain().GetMembership(), d.ledger.GetLogSize(), d.getOwnLog().Size
 	reachable := d.peers.ListPeers(now, func(*wire.PeerStatus) bool { return true })
-	holders := d.peers.ListPeers(now, func(status *wire.PeerStatus) bool { return status.CertifiedLogSize > logSize })
-	// A peer compares the logs only if its own is at least as long.
-	comparing := d.peers.ListPeers(now, func(status *wire.PeerStatus) bool { return status.CertifiedLogSize >= ownSize })
+	// A delayed status does not rule a holder out. One that loses its records also loses its connection.
+	var holders, comparing replicaset.Set
+	for peer := range membership.GetVoters().All() {
+		if status := d.peers.GetLastStatus(peer); status != nil {
+			holders.SetMember(peer, status.CertifiedLogSize > logSize)
+			// A peer compares the logs only if its own is at least as long.
+			comparing.SetMember(peer, status.CertifiedLogSize >= ownSize)
+		}
+	}
 	suppliers := holders &^ d.listUnconfirmedPeersExcept(comparing&^d.peerLogs.refutingPeers)
 
 	hasHonestSupplier := suppliers.Count() > membership.GetFaultLimit()

@@ -14,7 +14,6 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/memstore"
 	"github.com/lorvane/quorate/internal/sim/preload"
-	"github.com/lorvane/quorate/internal/testutil/knownissue"
 	"github.com/lorvane/quorate/internal/testutil/replicatest"
 )
 
@@ -67,18 +66,32 @@ func TestReplicaOnCongestedLinksReportsNoLoss(t *testing.T) {
 	require.NoError(t, detector.GetProblem())
 }
 
-// The replicas 0 and 1 are f+1 that lag. The other two are connected and hold the records, but their statuses are delayed.
-func TestLaggingReplicasThatHearOnlyEachOtherReportNoLoss(t *testing.T) {
-	detector := openDetector(t)
-	now := time.Duration(0)
-	for ; now <= peering.StatusLifetime+2*StallTimeout; now += peering.TickInterval {
+// runBesideLaggingPeer advances detector from start for the time after which it would report a loss, and returns the end time.
+// The replicas 0 and 1 are f+1 that lag. The other two hold the records, but only their first status arrives.
+func runBesideLaggingPeer(detector *Detector, start time.Duration) (now time.Duration) {
+	for now = start; now <= start+peering.StatusLifetime+2*StallTimeout; now += peering.TickInterval {
 		if receiveStatus(detector, now, 1, &wire.PeerStatus{}); now == 0 {
 			receiveStatus(detector, now, 2, &wire.PeerStatus{CertifiedLogSize: 5})
 			receiveStatus(detector, now, 3, &wire.PeerStatus{CertifiedLogSize: 5})
 		}
 		detector.AdvanceState(now, 0, 0)
 	}
-	knownissue.ExpectFailure(t, "congestion-reported-as-a-halt.md", func(t testing.TB) { require.NoError(t, detector.GetProblem()) })
+	return now
+}
+
+func TestLaggingReplicasThatHearOnlyEachOtherReportNoLoss(t *testing.T) {
+	detector := openDetector(t)
+	runBesideLaggingPeer(detector, 0)
+	require.NoError(t, detector.GetProblem())
+}
+
+// A partition and the destruction of a holder give the detector the same inputs, so it must report both.
+func TestLastStatusOfADisconnectedHolderHidesNoLoss(t *testing.T) {
+	detector := openDetector(t)
+	now := runBesideLaggingPeer(detector, 0)
+	detector.peers.SetConnected(3, false)
+	now = runBesideLaggingPeer(detector, now)
+	require.Equal(t, errLogIncomplete, detector.GetProblem())
 
 	for peer := 2; peer <= 3; peer++ {
 		receiveStatus(detector, now, peer, &wire.PeerStatus{CertifiedLogSize: 5})
