@@ -26,4 +26,19 @@ The first trial probably gained nothing on processes because a canceled reply is
 | An eighth (kept) | 8.1 and 8.0 s | 37 and 33 s |
 | A half | 5.0 and 5.0 s | 47 and 47 s |
 
+## Attempt: hedge only after the time that an honest node has needed
+
+If f+1 calls of one read are running, one goes to an honest node, so the age of the youngest is a duration that faulty nodes cannot inflate. The follower asked no further node within that duration, for as long as it remembered it.
+Each row is ten runs of the test below, or three for the first.
+
+| Rule | Wait (s) |
+|---|---|
+| Unchanged | 48.5 |
+| Remembered for 10 s | 37.8 to 43.9 |
+| Also 10 s between further nodes once f+1 calls run | 30.1 to 30.5 |
+| That, remembered for 20 s | 24.6 to 24.7 |
+
+Each new measurement costs f+1 copies of a page, and only the last rule measures rarely enough. By its definition, a faulty node could then delay the decisions by up to 20 s after any long stall of the client's link,
+and f silent nodes beside a lagging one by 10 s. That moves the broken promise from links of 2 Mbit/s to fast ones, so none was kept. Asking further nodes for later pages, instead of copies, has no such cost and was not built.
+
 **Test.** `TestDecisionsArriveInTimeOnSlowLink` requires the gain. Its limit of 30 s is still expected to fail.

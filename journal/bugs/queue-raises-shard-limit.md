@@ -41,3 +41,20 @@ The old samples should have expired in the second case, as they do in the test. 
 
 One later run raised the round trip to 2.8 s under a lasting load of 11 claims a second, on busy cores. A distant node cast 41 ballots in the first 120 s of load, and 1,337 in the next 130 s. The limit thus follows on real processes too.
 Part of its traffic took the relay throughout, and each change of route reopens the connection for shards, which may explain the earlier result.
+
+### Attempt: tell a round trip from a queue by its slope
+
+A queue grows with the bytes in flight, and a distance does not. A holder's old samples were therefore discarded once 16 KiB more in flight had changed a transfer of over 0.5 s by at most 0.25 s.
+The slowest reply of the test above fell from 50.8 to 7.4 s, and the tests with one author on a slow link passed. With all authors at 11 replies a second, their fluctuating queues cancel that slope by chance.
+Each cell is the longest transfer of one simulated run of 25 s, with a round trip of 80 ms.
+
+| Replicas, Mbit/s | Unchanged (s) | Attempt (s) | False discards |
+|---|---|---|---|
+| 4, 0.7 | 2.2 | 2.2 | 8 |
+| 4, 1 | 1.4 | 4.6 | 52 |
+| 4, 1.5 | 0.3 | 0.4 | 1 |
+| 7, 0.7 | 3.5 | 3.6 | 4 |
+| 7, 1 | 2.4 | 5.9 | 20 |
+| 7, 1.5 | 1.9 | 2.7 | 207 |
+
+That restores the bug of this entry, with queues beyond the 3 s at which connections close, so it was not kept. Discarding samples only on an idle node would pass the test, but never apply under a lasting load.
