@@ -256,7 +256,7 @@ After its second session. The first took the wrong payments, the lost data and s
 - [Live claims were refused once ordering took over 1.1 s](bugs/send-window-collapses.md)
 - [A write created the root of a `file://` bucket again](bugs/write-recreates-bucket-root.md)
 - [A silent holder: first a lost rationale, now a stop of eviction](bugs/silent-holder-stops-eviction.md)
-- [A partition stops ordering if its only bridge is slow](bugs/slow-bridge-stops-ordering.md)
+- [A partition stopped ordering if its only bridge was slow](bugs/slow-bridge-stops-ordering.md)
 - [Claims in flight miss 30 s during a lasting slowdown](bugs/slowdown-delays-admitted-claims.md)
 - [A claim was paid again under the ID that a spreadsheet had made (partly open)](bugs/spreadsheet-id-paid-twice.md)
 - [A vote after a long partition lost its rationale](bugs/stale-segment-loses-rationale.md)

@@ -40,8 +40,8 @@ const (
 //   - A session beside a slow direct path ends once an acknowledgement takes longer than that path's one-way delay.
 //   - A session delivers the chunks of its peer once and in order. Other nodes can neither forge nor
 //     replay them.
-//   - A packet that is not acknowledged within resendTicks is sent through f+1 intermediate nodes, or
-//     through all if there are fewer. One honest common neighbor therefore bounds its delay.
+//   - A packet that is not acknowledged within resendTicks and GetQueueDelay is sent through f+1 intermediate
+//     nodes, or through all if there are fewer. One honest common neighbor therefore bounds its delay.
 //   - A node forwards within a rate and a queue size for each origin and target.
 type Relay struct {
 	// SentBytes counts the frames that the node sends, as an origin or for others. ReportRelayed is called
@@ -75,6 +75,8 @@ type relayPeer struct {
 	silentTicks, heartbeatCount int
 	neighbors                   replicaset.Set
 	direct                      directLink
+	// probeDue has an element while the ping of direct.probe is unsent.
+	probeDue chan struct{}
 	// nonce belongs to the current session. While session is nil, it is replaced every nonceTicks, and a packet
 	// that names it or previousNonce opens the next session.
 	nonce, previousNonce uint64
@@ -107,6 +109,7 @@ func NewRelay(self int, key ed25519.PrivateKey) *Relay {
 	for peer := range relay.peers {
 		relay.peers[peer].nonce, relay.peers[peer].previousNonce = drawNonce(), drawNonce()
 		relay.peers[peer].route.Store(relay.newRoute(nil))
+		relay.peers[peer].probeDue = make(chan struct{}, 1)
 		relay.inboxes[peer] = frameInbox{sender: peer, processFrame: relay.receiveFrame}
 	}
 	return relay
@@ -192,6 +195,7 @@ func (r *Relay) runTicks() {
 		for peer := range r.peers {
 			r.peers[peer].silentTicks++
 		}
+		r.probeIntermediates()
 		r.maintainSessions()
 		r.replaceFailedRoutes()
 		r.mutex.Unlock()

@@ -43,6 +43,8 @@ type session struct {
 	neighbors replicaset.Set
 	// progressTick is when a new chunk or acknowledgement last arrived.
 	progressTick int
+	// acknowledgementTick is when acknowledgedSequence last grew.
+	acknowledgementTick int
 
 	// unacknowledged holds the packets after acknowledgedSequence. The first transmittedCount of them
 	// have been sent, and the others wait for space in the window.
@@ -69,7 +71,7 @@ type session struct {
 type outboundPacket struct {
 	frame                    *wire.RelayFrame
 	transmitTick, resendTick int
-	// usedIntermediates already have the frame with the peer as its target.
+	// usedIntermediates already have the frame with the peer as its target. After a resend it holds all that were available.
 	usedIntermediates replicaset.Set
 }
 
@@ -283,6 +285,7 @@ func (r *Relay) applyAcknowledgement(s *session, sequence uint64) {
 	for s.hasCapacity() && s.transmittedCount < len(s.unacknowledged) {
 		r.transmitPacket(s.unacknowledged[s.transmittedCount].frame, 1<<s.peer)
 	}
+	s.acknowledgementTick = r.tickCount
 	s.wakeSenders()
 	r.recordProgress(s)
 	// Only an acknowledgement shows that s is faster than a slow direct path.
@@ -323,10 +326,17 @@ func (r *Relay) maintainSessions() {
 }
 
 func (r *Relay) resendOverduePackets(s *session) (hasResent bool) {
+	intermediates := r.listIntermediates(s.peer)
+	dueTick := r.tickCount - r.getQueueTicks(intermediates)
+	// A single path keeps the order of packets, so it has lost none while it delivers the earlier ones.
+	isOnlyPathDelivering := intermediates.Count() == 1 && r.tickCount < s.acknowledgementTick+repeatedResendTicks
 	for index := range s.transmittedCount {
-		if packet := &s.unacknowledged[index]; r.tickCount >= packet.resendTick {
-			r.sendRedundantly(packet.frame, s.peer, r.listIntermediates(s.peer)&^packet.usedIntermediates)
-			packet.resendTick, packet.usedIntermediates, hasResent = r.tickCount+repeatedResendTicks, 0, true
+		if packet := &s.unacknowledged[index]; dueTick >= packet.resendTick {
+			if isRepetition := packet.resendTick > packet.transmitTick+resendTicks; isRepetition && !isOnlyPathDelivering {
+				packet.usedIntermediates = 0
+			}
+			r.sendRedundantly(packet.frame, s.peer, intermediates&^packet.usedIntermediates)
+			packet.resendTick, packet.usedIntermediates, hasResent = r.tickCount+repeatedResendTicks, intermediates, true
 		}
 	}
 	return hasResent

@@ -31,15 +31,21 @@ type directLink struct {
 	roundTrip time.Duration
 	// The relay does not replace a slow link before retryTick, which ends a wait of backoffTicks.
 	retryTick, backoffTicks int
+	probe                   queueProbe
 }
 
 func (l directLink) isSlow() bool { return l.roundTrip >= slowRoundTrip }
+
+// sendPing reports whether the peer of link has answered.
+func sendPing(ctx context.Context, link *Link) bool {
+	return status.Code(link.Connection.Invoke(ctx, pingMethod, &wire.Heartbeat{}, &wire.Heartbeat{})) == codes.Unimplemented
+}
 
 // measureSlowLink updates the round trip to the peer of link until it is below slowRoundTrip or ctx ends.
 func (r *Relay) measureSlowLink(ctx context.Context, link *Link, roundTrip time.Duration) {
 	for roundTrip >= slowRoundTrip && delay.Sleep(ctx, tickInterval) {
 		start := time.Now()
-		if err := link.Connection.Invoke(ctx, pingMethod, &wire.Heartbeat{}, &wire.Heartbeat{}); status.Code(err) == codes.Unimplemented {
+		if sendPing(ctx, link) {
 			roundTrip = min(roundTrip, time.Since(start))
 			r.mutex.Lock()
 			r.peers[link.Peer].direct.roundTrip = roundTrip

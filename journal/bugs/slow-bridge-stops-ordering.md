@@ -1,22 +1,35 @@
-# A partition stops ordering if its only bridge is slow
+# A partition stopped ordering if its only bridge was slow
 
-**Open. Found by** a model developer, in an additional schedule of the [fourth check of the promises](../promise-check-4.md).
+**Found by** a model developer, in an additional schedule of the [fourth check of the promises](../promise-check-4.md).
 
 **Symptom.** Nodes 0 to 5 were cut from 7 to 12 at 11 claims a second. Node 6 reached all, on a link of 15 Mbit/s. Rounds took up to 20 s, and no claim was decided for 52 s.
-The bridge relayed 12 to 14 Mbit/s throughout. Ordering resumed 18 s after four nodes were stopped, which removed their traffic. No answer was wrong. This is one run,
-and earlier releases were not tried. Without the limit, the same partition relayed about 5.5 Mbit/s and delayed no claim beyond 25 s. The stall began before any shard was old enough for a repair.
+The bridge relayed 12 to 14 Mbit/s throughout, against 5.5 without the limit. No answer was wrong.
 
-**Cause.** The [need](../partial-partitions.md#the-floor) is 6 to 9 Mbit/s, but each reaction to a late packet adds bytes to the same queue. These four come from reading, and a test confirms the third.
+**Cause.** The [need](../partial-partitions.md#the-floor) is 6 to 9 Mbit/s, but each reaction to a late packet added bytes to the same queue.
 
-- After 0.5 s, an author sends its deferred shards too, which triples the shards.
-- After 0.75 s, a broadcast is sent again for each target.
-- After 2.25 s, each unacknowledged packet is repeated on the same path every 1.5 s.
-- After 3 s of silence a tunnel is replaced, and its shards in flight are sent again.
+1. After 0.5 s, an author sent its deferred shards too, which triples the shards.
+2. After 0.75 s, a broadcast was sent again for each target.
+3. After 2.25 s, each unacknowledged packet was repeated on the same path every 1.5 s.
+4. After 3 s of silence a tunnel is replaced, and its shards in flight are sent again.
 
-**Attempt.** A session with one intermediate node repeated no packet while its acknowledgements advanced, and a handshake that had timed out got 8 s at its next try. The test below then passed, but the schedule did not.
-In one run on four cores, which were 78% busy, 1,101 of 1,681 admitted attempts met the 30 s, and the slowest took 96 s. The longest gap between decisions was 14 s. The unchanged build was not run beside it, so no gain is shown, and the change was not kept.
+An earlier attempt removed only the third, and showed no gain.
 
-**A fix is left to try.** The first two reactions bound what a Byzantine holder or forwarder can delay, and by the same estimate they alone exceed 15 Mbit/s. A fix therefore needs congestion control
-across all sessions through one node. The [guarantees](../../docs/reference/guarantees.md#5-claims-get-an-answer) assume a much faster link.
+**Fix.** The first two bound what a Byzantine holder or forwarder can delay, so their timeouts must not follow anything that those nodes control. An acknowledgement is such a thing.
+A node with a relayed route therefore pings each intermediate node, on the connection that carries the frames. Both timeouts grow by four times the shortest queue among the common neighbors, up to 4 s.
+That is one measurement for all sessions through a node, and one honest neighbor bounds it. A queue under 250 ms changes nothing. A single path also repeats no packet while its acknowledgements advance.
 
-**Test.** `TestQueuedPacketsDoNotCrossTheOnlyCommonNeighborTwice` is expected to fail.
+Each row lists runs of `scenarios/slow-bridge.yaml`: 13 processes on four cores, a partition of 45 s and 625 claims. Compilers and tests shared the cores.
+
+| Build, at 15 Mbit/s | Refused | Wait p99 (s) | Longest pause (s) |
+|---|---|---|---|
+| Before | 31%, 32% | 54.0, 55.7 | 39.2, 39.2 |
+| A fixed 3 s more for the first reaction | 0 | 10.0 | 2.4 |
+| A fixed 3 s more for the second and third | 0 | 10.4 | 4.3 |
+| Fixed | 0 | 10.5 | 3.4 |
+
+At 11 Mbit/s, which is near the need, the fixed build refused none, but the p99 was 41.6 s.
+
+**Cost.** Four pings a second to each intermediate node, and none without a relayed route. Behind a congested neighbor, a Byzantine holder or forwarder can delay a message by up to 4 s more.
+
+**Tests.** `TestBroadcastCrossesACongestedCommonNeighborOnce`, `TestQueueOfTheRelayReleasesNoDeferredShard` and `TestQueuedPacketsDoNotCrossTheOnlyCommonNeighborTwice` fail without the fix.
+`TestOneCongestedCommonNeighborDelaysNoResend` and `TestHonestCommonNeighborBoundsTheDelay` keep the bound.

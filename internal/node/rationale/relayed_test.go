@@ -64,6 +64,23 @@ func TestOnlyTheShardsOfAQuorumCrossAPartition(t *testing.T) {
 	})
 }
 
+// The delay rises on open connections, as it does in a queue, and a relayed shard then takes over dispersal.DeferralTimeout.
+func TestQueueOfTheRelayReleasesNoDeferredShard(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		committee := startDistantCommittee(t, 4)
+		committee.network.Faults.SetPartition([][]int{{0}, {2, 3}})
+		time.Sleep(2 * time.Second)
+		committee.disperseTexts(1, 0) // The first segment waits for a tunnel to open.
+		committee.network.Faults.SetConditions(faultproxy.Conditions{Delay: 300 * time.Millisecond})
+		time.Sleep(3 * time.Second)
+		saved := committee.disperseTexts(1, 0)
+		time.Sleep(3 * time.Second)
+		require.True(t, committee.hasShards(2, saved))
+		require.False(t, committee.hasShards(3, saved))
+	})
+}
+
 func TestRetrievalTakesOneRoundTrip(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

@@ -34,16 +34,16 @@ const (
 func (s *Disperser) CanDisperse() bool {
 	holderCount := 0
 	for holder := range s.GetHolders().Voters.All() {
-		if s.isAcknowledging(holder) {
+		if s.isAcknowledging(holder, 0) {
 			holderCount++
 		}
 	}
 	return holderCount >= s.GetQuorum()
 }
 
-func (s *Disperser) isAcknowledging(holder int) bool {
+func (s *Disperser) isAcknowledging(holder int, queueDelay time.Duration) bool {
 	start := s.holders[holder].outbox.waitStart.Load()
-	return !s.IsExcluded(holder) && (start == nil || time.Since(*start) < stallTimeout)
+	return !s.IsExcluded(holder) && (start == nil || time.Since(*start) < queueDelay+stallTimeout)
 }
 
 // pipeline holds the batches that one holder has not acknowledged. Within the window a batch waits
