@@ -11,7 +11,7 @@ the kept records discard all open attempts, or the archived snapshot is newer th
 
 - Under rules version 6, an accepted loss lists the discarded claims in the audit log, as the admission queue does for rejected ones, so a later node finds them too. The search for tagged replies starts at their time.
   Under version 5 each node writes only its own rows, which changes no digest.
-- While the log has a gap, an erasure also reads the entries from the oldest claim that was open where the gap begins.
+- While the log has a gap, an erasure also reads the entries from the oldest claim that was open where the gap begins. It skips corrupt ones, because at first one of those kept every erasure pending.
 
 A row for every claim would cover both, and was rejected because it adds a write to the main job.
 

@@ -63,6 +63,7 @@ func (r Reader) ListRejectedClaims(originalID string) (entryIndexes []uint64, er
 
 // SearchClaimsAtGaps returns the indexes of the entries with a text of the history whose tally may be in a gap. It reads
 // the entries from the oldest claim that was open where a gap begins, including those that the node had executed beyond it.
+// It skips a corrupt entry, which belongs to a gap itself and would otherwise keep the erasure of every history incomplete.
 func (r Reader) SearchClaimsAtGaps(originalID string) (entryIndexes []uint64, err error) {
 	if !r.mayHaveGaps.Load() {
 		return nil, nil
@@ -72,7 +73,6 @@ func (r Reader) SearchClaimsAtGaps(originalID string) (entryIndexes []uint64, er
 		return nil, err
 	}
 	isSearched := func(id string) (bool, error) { return id == originalID, nil }
-	var corruptionErr error
 gaps:
 	for _, gap := range stored.rows.Manifest.Gaps {
 		lastIndex := max(gap.FirstIndex, 1) - 1
@@ -87,13 +87,13 @@ gaps:
 			case !errors.Is(err, ErrNotStored):
 				return nil, err
 			case errors.Is(err, kv.ErrUnreadableValue):
-				corruptionErr = err
+				// Intact entries may follow it.
 			case index >= gap.FirstIndex:
 				continue gaps
 			}
 		}
 	}
-	return entryIndexes, corruptionErr
+	return entryIndexes, nil
 }
 
 // ReadVote returns the vote at a location. A late vote has only the fields that locate its rationale.

@@ -43,7 +43,7 @@ func (v *View) LocateTexts(originalID string) (*HistoryTexts, error) {
 		return nil, err
 	}
 	indexesAtGaps, err := v.auditLog.SearchClaimsAtGaps(originalID)
-	if err := texts.checkReadError(err); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	texts.EntryIndexes = append(texts.EntryIndexes, indexesAtGaps...)
@@ -56,7 +56,9 @@ func (v *View) LocateTexts(originalID string) (*HistoryTexts, error) {
 	// An attempt that an accepted loss has discarded can have replies from before the first one with a record.
 	for _, index := range indexesWithoutTally {
 		timeMs, err := v.auditLog.ReadClaimTime(&wire.ItemLocation{ArchiveIndex: index})
-		if err := texts.checkReadError(err); err != nil {
+		if errors.Is(err, kv.ErrUnreadableValue) {
+			timeMs = 1 // The time is unknown, so any segment may hold a reply.
+		} else if err := texts.checkReadError(err); err != nil {
 			return nil, err
 		}
 		if timeMs > 0 && timeMs < texts.FirstTime.UnixMilli() {
