@@ -288,6 +288,7 @@ After its second session. The first took the wrong payments, the lost data and s
 - [A failed admin command changed some committees](bugs/admin-command-applies-partly.md)
 - [An admin command failed long before its timeout](bugs/admin-command-ignores-timeout.md)
 - [An admin command could succeed on a stale status](bugs/admin-reads-stale-status.md)
+- [Alerts fired for other causes, and two outages fired none](bugs/alerts-fire-for-other-causes.md)
 - [`set-archive` takes an alias for a new, empty bucket](bugs/alias-passes-for-a-new-bucket.md)
 - [The all-clear did not depend on the shards that votes require](bugs/all-clear-without-voted-shards.md)
 - [One flipped bit in a ballot mask became a permanent loss](bugs/altered-ballot-mask-became-a-loss.md)
@@ -346,9 +347,11 @@ After its second session. The first took the wrong payments, the lost data and s
 - [An unsent note was lost, or shown to the next person](bugs/console-drafts.md)
 - [The console offered actions that could only fail](bugs/console-failing-choices.md)
 - [The console announced a held payout as approved](bugs/console-held-payout.md)
+- [The console's figures and states differed from the records](bugs/console-misleading-figures.md)
 - [During an outage, the console blocked readable claims and called hidden data absent](bugs/console-outage-pages.md)
 - [The page of a settled claim kept showing an overturned payout](bugs/console-outdated-payout.md)
 - [An outdated page of the console read its whole history every 2 s](bugs/console-rereads-history.md)
+- [Blind reviews and refusals misled their users](bugs/console-review-dead-ends.md)
 - [The console swapped two right-to-left names in an English sentence](bugs/console-swaps-names.md)
 - [The console did not say whether a resolution was saved](bugs/console-unreported-outcome.md)
 - [A contested payout still counted as waiting](bugs/contested-payout-counts-as-waiting.md)
@@ -426,6 +429,10 @@ After its second session. The first took the wrong payments, the lost data and s
 - [A faulty author kept erasures pending, and delayed later ones](bugs/faulty-author-stalls-erasures.md)
 - [The measurement of the context trusted one reply, never ended, or delayed the first claims](bugs/faulty-reply-lowers-context.md)
 - [A failed padded prompt discarded a denial](bugs/failed-recheck-discards-reply.md)
+- [After an upgrade, a filter on holds would select the wrong rows](bugs/hold-filter-shifts-after-upgrade.md)
+- [Two messages named the wrong cause](bugs/messages-name-the-wrong-cause.md)
+- [A paused payer blocked every payer of its database](bugs/paused-payer-blocks-peers.md)
+- [The payer exited at a failover, a revoked gateway key or a token rotation](bugs/payer-exits-at-ordinary-events.md)
 - [Large replies and claims exceeded the documented memory](bugs/replies-exceed-memory.md)
 - [`/latest` could fail for good behind many later records](bugs/latest-read-times-out.md)
 - [Replies that compress badly exceeded their author's quota](bugs/incompressible-replies-exceed-quota.md)
