@@ -339,6 +339,16 @@ func TestWaivers(t *testing.T) {
 	f.requireWaitingCount(1)
 }
 
+func TestEndOfAWaiverQueuesTheCommitThatNoMissingBallotCanRelease(t *testing.T) {
+	f := newFixture(t, Options{})
+	f.setWaivers(record.ActionAddDissentWaiver, 0)
+	f.decideWithoutTally("A", "DAAA-AA.AAAAA")
+	f.requireWaitingCount(1)
+	f.setWaivers(record.ActionRemoveWaiver, 0)
+	f.requireWaitingCount(0)
+	f.requireHistory("A", 0, "abstentions")
+}
+
 func TestRulesVersion4HasNoWaiverOrReleaseTimeout(t *testing.T) {
 	f := newFixtureWithRules(t, 4)
 	f.setWaivers(record.ActionAddWaiver, 0)

@@ -211,6 +211,7 @@ func (e *Executor) reinstateReplica(index int) error {
 		return fmt.Errorf("replica %d is not excluded", index)
 	}
 	replica.Excluded = false
+	e.reviewAfterWaiverEnds()
 	replica.FirstAccountableRound = e.state.HighestRound + 1
 	// The replica did not ask its model about the attempts admitted while it was excluded.
 	e.state.DiscardVotes(index)

@@ -22,6 +22,7 @@ func (e *Executor) applyWaiverCommand(command *record.AdminCommand) error {
 		return fmt.Errorf("replica %d has no waiver", command.Replica)
 	case command.Action == record.ActionRemoveWaiver:
 		e.state.WaivedMask &^= bit
+		e.reviewAfterWaiverEnds()
 	case bits.OnesCount64(e.state.WaivedMask|bit) > faultLimit:
 		return fmt.Errorf("%d replicas have a waiver, which is the fault limit; remove one first", faultLimit)
 	default:
@@ -32,4 +33,11 @@ func (e *Executor) applyWaiverCommand(command *record.AdminCommand) error {
 		e.state.DissentWaivedMask |= bit
 	}
 	return nil
+}
+
+// reviewAfterWaiverEnds sends the waiting commits to a person that the replica's ballots now hold, whatever the missing ones will be.
+func (e *Executor) reviewAfterWaiverEnds() {
+	if e.state.GetRules().Histories.KeepsAllBallots {
+		e.state.ScheduleReviews(0)
+	}
 }
