@@ -26,7 +26,10 @@ Thirteen nodes on two cores took 80 without a refusal. No run of the table had a
 | 13 nodes on two cores; the generator on the gateway's | 400 | 123, 79 | 20.3, 23.5 | 2.0, 2.5 |
 | 16 and 64 undeclared slots, for 6.7 and 27 calls a second | 34, 135 | 7, 29 | 16.1, 14.6 | 8.1, 0.2 |
 
-The median `429` took at most 0.6 s, and the slowest 17 s: a rejection from the admission queue must be ordered by the saturated nodes.
+After the last change of the gateway, the second row decided 258 and 234 a second, the latter 78% of 300. Over HTTP/2 the first decided 300, and the third 345. No decision took over 23 s.
+A burst of 2,000 on four nodes with two cores had no refusal and a p99 of 7.4 and 7.6 s, against 7.5 and 7.4 s before.
+
+The median `429` took at most 0.7 s, and the slowest 17 s: a rejection from the admission queue must be ordered by the saturated nodes.
 Before the changes, the first row decided 365 and 157 a second in 60 s, with a p99 of 17.6 and 48 s. Thirteen nodes then decided 76 a second, and 5 of 6,604 claims took over 30 s.
 
 ## A hard deadline

@@ -17,8 +17,10 @@ const (
 	minBacklogCount, maxBurstCount = 128, 2400
 	// The processors have spare time if a goroutine runs within maxSchedulingDelay.
 	maxSchedulingDelay = 2 * time.Millisecond
-	// An overload begins once they have had none for saturationDuration, and ends sheddingDuration after the last refusal.
+	// An overload begins once they have had none for saturationDuration. It ends once at most minLongDelayShare of the last
+	// delaySampleCount delays have been long for sheddingDuration, so the occasional long ones of a high load do not prolong it.
 	saturationDuration, sheddingDuration = time.Second, 5 * time.Second
+	minLongDelayShare, delaySampleCount  = 0.5, 256
 	// discardTimeout bounds the read of a refused body, which keeps an HTTP/1.1 connection open.
 	discardTimeout = time.Second
 )
@@ -34,6 +36,7 @@ type loadShedder struct {
 	backlogCounts map[callerKey]int
 	// saturationStartTime is zero if the last measured scheduling delay was short.
 	saturationStartTime, sheddingEndTime time.Time
+	longDelayShare                       float64
 	measureDelay                         func() time.Duration
 }
 
@@ -72,18 +75,18 @@ func (s *loadShedder) tryAddRequest(caller callerKey) bool {
 
 func (s *loadShedder) recordDelayLocked(delay time.Duration, backlogCount int) (isRefused bool) {
 	now := time.Now()
-	if delay <= maxSchedulingDelay {
+	if s.longDelayShare -= s.longDelayShare / delaySampleCount; delay <= maxSchedulingDelay {
 		s.saturationStartTime = time.Time{}
 		return false
 	}
-	if s.saturationStartTime.IsZero() {
+	if s.longDelayShare += 1.0 / delaySampleCount; s.saturationStartTime.IsZero() {
 		s.saturationStartTime = now
 	}
-	isOverloaded := now.Before(s.sheddingEndTime) || backlogCount >= maxBurstCount && now.Sub(s.saturationStartTime) >= saturationDuration
-	if isRefused = isOverloaded && backlogCount >= minBacklogCount; isRefused {
+	isBeyondBurst := backlogCount >= maxBurstCount && now.Sub(s.saturationStartTime) >= saturationDuration
+	if s.longDelayShare > minLongDelayShare && (isBeyondBurst || now.Before(s.sheddingEndTime)) {
 		s.sheddingEndTime = now.Add(sheddingDuration)
 	}
-	return isRefused
+	return now.Before(s.sheddingEndTime) && backlogCount >= minBacklogCount
 }
 
 func (s *loadShedder) removeRequest(caller callerKey) {

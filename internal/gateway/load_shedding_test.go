@@ -46,6 +46,25 @@ func TestSaturatedGatewayTakesABurstAndThenOnlyWhatItHasTimeFor(t *testing.T) {
 	})
 }
 
+func TestOccasionalLongDelaysDoNotProlongAnOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, caller := &loadShedder{measureDelay: measureLongDelay}, callerKey{}
+		countAcceptedRequests(s, caller, maxBurstCount)
+		time.Sleep(saturationDuration)
+		require.False(t, s.tryAddRequest(caller))
+		sampleCount := 0
+		s.measureDelay = func() time.Duration {
+			time.Sleep(time.Millisecond)
+			if sampleCount++; sampleCount%4 == 0 {
+				return measureLongDelay()
+			}
+			return 0
+		}
+		countAcceptedRequests(s, caller, int((sheddingDuration+time.Second)/time.Millisecond))
+		require.Equal(t, 1000, countAcceptedRequests(s, caller, 1000))
+	})
+}
+
 func TestSaturatedGatewayRefusesAFloodBeforeItReadsTheToken(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := &handler{shedder: loadShedder{measureDelay: measureLongDelay}}
