@@ -139,6 +139,11 @@ type Configured interface {
 	GetCallSettings() CallSettings
 }
 
+// Streaming is implemented by a Model whose calls may read a stream, which takes more memory than a wait for a whole response.
+type Streaming interface {
+	IsStreaming() bool
+}
+
 // Metered is implemented by a Model whose calls count toward a quota of tokens.
 type Metered interface {
 	// EstimateTokenCount returns what the endpoint will charge to tokens_per_minute for call. It includes the reply limit

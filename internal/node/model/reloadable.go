@@ -97,6 +97,8 @@ func (r *reloadable) waitUntilFit(ctx context.Context, asked *endpoint, startTim
 
 func (r *reloadable) GetCallSettings() CallSettings { return r.getEndpoint().config.CallSettings }
 
+func (r *reloadable) IsStreaming() bool { return r.getEndpoint().config.Stream }
+
 func (r *reloadable) GetBaseURL() string { return r.getEndpoint().config.BaseURL }
 
 func (r *reloadable) TakeRecheckCharge() Charge { return r.getEndpoint().usage.takeRechecks() }

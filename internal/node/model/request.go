@@ -27,7 +27,7 @@ type chatRequest struct {
 	nonce   uint32
 }
 
-// maxUnspooledBytes is the largest body that stays in memory until the end of its call. net/http sends such a body with its header.
+// maxUnspooledBytes is the largest body that stays in memory until the end of a call without a stream. net/http sends it with its header.
 const maxUnspooledBytes = 16 << 10
 
 func (r chatRequest) getUserText() string {
@@ -46,7 +46,7 @@ type requestFrame struct {
 
 func (r chatRequest) getByteCount() int { return len(r.instructions) + len(r.getUserText()) }
 
-// openBody returns the encoding of chat. A large one leaves pool while it is read.
+// openBody returns the encoding of chat. Unless it is unspooled, it leaves pool while it is read.
 func (e *endpoint) openBody(pool *spool.Pool, chat chatRequest) (_ io.ReadCloser, byteCount int64, err error) {
 	// An escape in the quotation has 7 bytes in the body.
 	const maxExpansion = 7
@@ -55,7 +55,7 @@ func (e *endpoint) openBody(pool *spool.Pool, chat chatRequest) (_ io.ReadCloser
 		buffer.Reserve(maxExpansion * len(chat.subject.Narrative))
 	}
 	body, err := e.encodeRequest(chat)
-	if err != nil || len(body) <= maxUnspooledBytes {
+	if err != nil || len(body) <= maxUnspooledBytes && !e.config.Stream {
 		return io.NopCloser(bytes.NewReader(body)), int64(len(body)), cmp.Or(err, buffer.Close())
 	}
 	buffer.Store(body)

@@ -20,6 +20,7 @@ import (
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/node/spool"
 	"github.com/lorvane/quorate/internal/protocol/jsonbound"
+	"github.com/lorvane/quorate/internal/protocol/textdecoding"
 )
 
 // SimulatorFingerprint is the system_fingerprint of every reply of `quorate sim serve`.
@@ -139,6 +140,10 @@ func readCompletion(response *http.Response, config *configuration, buffer *spoo
 	c, decoder := &completion{config: config}, jsontext.NewDecoder(io.LimitReader(response.Body, maxResponseBytes))
 	isStream := config.Stream && decoder.PeekKind() != '{'
 	if body := io.MultiReader(bytes.NewReader(decoder.UnreadBuffer()), response.Body); isStream {
+		// The reader that removes a byte-order mark takes 8 KiB.
+		if start := decoder.UnreadBuffer(); len(start) > 0 && start[0] >= utf8.RuneSelf {
+			body = textdecoding.NewReader(body)
+		}
 		err = c.readStream(body, buffer)
 	} else {
 		_, err = buffer.ReadFrom(io.LimitReader(body, maxResponseBytes))

@@ -13,7 +13,6 @@ import (
 
 	"github.com/lorvane/quorate/internal/node/spool"
 	"github.com/lorvane/quorate/internal/protocol/jsonbound"
-	"github.com/lorvane/quorate/internal/protocol/textdecoding"
 )
 
 // maxStreamBytes allows for an event of a few hundred bytes around each token.
@@ -41,7 +40,7 @@ type eventReader struct {
 func (c *completion) readStream(body io.Reader, text *spool.Buffer) (err error) {
 	limited, reader := &io.LimitedReader{R: body, N: maxStreamBytes}, eventReader{completion: c, earlierText: text}
 	// The line breaks terminate the last event if the server has not.
-	lines := bufio.NewScanner(io.MultiReader(textdecoding.NewReader(limited), strings.NewReader("\n\n")))
+	lines := bufio.NewScanner(io.MultiReader(limited, strings.NewReader("\n\n")))
 	lines.Buffer(nil, maxResponseBytes)
 	for err == nil && lines.Scan() && limited.N > 0 {
 		// A line may also end in CR alone, which the scanner does not recognize.

@@ -2,6 +2,7 @@ package voter
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -21,9 +22,21 @@ const (
 	maxDispersingBytes, maxLateDispersingBytes = 48 << 20, 24 << 20
 	// bytesPerOpenTally covers a narrative and declared facts of coveredClaimBytes.
 	coveredClaimBytes = 4 << 10
+	// bytesPerStreamedTally replaces bytesPerOpenTally if the replies are streams, whose buffers last as long as their calls.
+	bytesPerStreamedTally = 88 << 10
 	// garbageFactor leaves the collector as much space as the rest of a claim takes.
 	garbageFactor = 2
 )
+
+// setMemoryBounds divides the runtime's memory limit. The caller holds v.mutex.
+func (v *Voter) setMemoryBounds(isStreaming bool) {
+	tallyBytes := int64(bytesPerOpenTally)
+	if isStreaming {
+		tallyBytes = bytesPerStreamedTally
+	}
+	v.maxOpenCount = int(min(v.memoryLimitBytes/tallyBytes, math.MaxInt32))
+	v.queue.maxCallBytes = v.maxOpenCount * bytesPerOpenTally
+}
 
 // computeExcessBytes returns what attempt needs beyond bytesPerOpenTally. attempt may be nil.
 func computeExcessBytes(attempt *Attempt) int {

@@ -115,7 +115,9 @@ func TestLargeClaimsUseTheCapacityUntilTheirTalliesClose(t *testing.T) {
 	for narrativeBytes, expectedCount := range map[int]int{coveredClaimBytes: 300, 60 << 10: 100} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newFixture(t, validReply)
-			f.voter.maxOpenCount, f.votes = 400, make(chan *wire.Vote, 100)
+			f.voter.updateQueue(func(time.Duration) {
+				f.voter.memoryLimitBytes, f.votes = 400*bytesPerOpenTally, make(chan *wire.Vote, 100)
+			})
 			attempts := buildAttempts(100, strings.Repeat("x", narrativeBytes))
 			for _, attempt := range attempts {
 				attempt.Policy = checker.GetDefaultPolicy()
@@ -127,6 +129,27 @@ func TestLargeClaimsUseTheCapacityUntilTheirTalliesClose(t *testing.T) {
 			require.Equal(t, 400, f.voter.UpdateAdmission(openLedger{}, 0).Report.AttemptCount)
 		})
 	}
+}
+
+type streamingModel struct {
+	model.Model
+	isStreaming atomic.Bool
+}
+
+func (m *streamingModel) IsStreaming() bool { return m.isStreaming.Load() }
+
+func TestStreamsLowerTheBoundOnOpenTallies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := &streamingModel{}
+		running := New(Config{Model: source, GetPolicy: checker.GetDefaultPolicy, Logger: slog.New(slog.DiscardHandler)})
+		defer running.Close()
+		running.updateQueue(func(time.Duration) { running.memoryLimitBytes = 7 * 88 << 10 })
+		for isStreaming, expectedCount := range map[bool]int{false: 11, true: 7} {
+			source.isStreaming.Store(isStreaming)
+			time.Sleep(time.Second)
+			require.Equal(t, expectedCount, running.UpdateAdmission(closedLedger{}, 0).Report.AttemptCount)
+		}
+	})
 }
 
 func TestCallsThatOutlastTheirTalliesStayWithinTheMemoryLimit(t *testing.T) {
