@@ -60,6 +60,9 @@ func (e *Executor) StartEpoch() {
 	if replica.VerifierKey == replaced.VerifierKey {
 		return // Only the admin keys have changed.
 	}
+	if replica.Excluded {
+		e.reviewAfterWaiverEnds()
+	}
 	replica.VerifierKey, replica.Excluded, replica.Report = replaced.VerifierKey, false, nil
 	e.state.ObserveVote(e.replacedReplica)
 	e.state.Calibration.ResetReplica(e.replacedReplica)
