@@ -16,6 +16,7 @@ The check precedes the executor's handover to the orderer, so that vote enters n
 On 13 real nodes, two were cut off under load with 400 ms of their messages in flight, until the others had evicted. Before, 52 of 200 audits lacked a rationale, and afterwards none in three runs.
 A pause alone did not show it in three runs.
 
-**Cost of that.** One restart of the replica after such a partition, or after a stall of the whole committee that is as long. It ends the model calls in flight, like a crash.
+**Cost of that.** One restart of the replica after such a partition, or after a stall of the whole committee that is as long. The node first drains its model calls, for up to a minute.
+The first version canceled them, and an independent model tester got 3 and 8 of 35 disputed claims paid, because two dissenters that returned together both drew again. That case now pays none of 70, and repeats no call.
 
 **Tests.** `TestVoteAfterTheEvictionOfItsSegmentKeepsItsRationale` in `internal/node/eviction` covers both cases, and `TestOnlyAnUncountedLateVoteHasAStaleSegment` the check.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/internal/core/kv"
@@ -42,10 +43,20 @@ func (d delayedDisperser) Disperse(ctx context.Context, text []byte) (codec.Loca
 // delayedVoteReplica adds its first vote only with the first other one after released is closed.
 type delayedVoteReplica struct {
 	node.Replica
-	released    chan struct{}
-	segment     *atomic.Uint64
-	hasVoted    bool
-	delayedVote *wire.Vote
+	released chan struct{}
+	segment  *atomic.Uint64
+	// detectionTime is when the node has found a stale vote.
+	detectionTime *time.Time
+	hasVoted      bool
+	delayedVote   *wire.Vote
+}
+
+func (r *delayedVoteReplica) HasLateVoteBefore(cutoff uint64) bool {
+	isStale := r.Replica.HasLateVoteBefore(cutoff)
+	if isStale {
+		*r.detectionTime = time.Now()
+	}
+	return isStale
 }
 
 func (r *delayedVoteReplica) AddVote(vote *wire.Vote) {
@@ -70,6 +81,7 @@ func TestVoteAfterTheEvictionOfItsSegmentKeepsItsRationale(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	const dispersingReplica, votingReplica = 11, 12
 	released, incarnationCount, delayedSegment := make(chan struct{}), new(atomic.Int32), new(atomic.Uint64)
+	var detectionTime time.Time
 	c := startEvictingCluster(t, 2, time.Second, testcluster.Options{
 		NodeCount: 13,
 		ConfigureScenario: func(s *scenario.Scenario) {
@@ -85,9 +97,11 @@ func TestVoteAfterTheEvictionOfItsSegmentKeepsItsRationale(t *testing.T) {
 				options.OpenReplica = func(config replica.Config, store kv.LoggedStore) (node.Replica, error) {
 					opened, err := openReplica(config, store)
 					if incarnationCount.Add(1) > 1 {
+						// A drain waits that long for the stale vote. Without one, the open calls would be drawn again.
+						assert.GreaterOrEqual(t, time.Since(detectionTime), 2*time.Second, "the voter must drain before the restart")
 						return opened, err
 					}
-					return &delayedVoteReplica{Replica: opened, released: released, segment: delayedSegment}, err
+					return &delayedVoteReplica{Replica: opened, released: released, segment: delayedSegment, detectionTime: &detectionTime}, err
 				}
 			}
 		},
