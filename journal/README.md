@@ -240,7 +240,7 @@ After its second session. The first took the wrong payments, the lost data and s
 - [The cost of a late ballot grew with its batch and its backlog](bugs/late-ballot-costs-grow.md)
 - [A ballot after an eviction stops an archiver of `61b2c117`](bugs/late-ballot-stops-old-archiver.md)
 - [After a long outage, late ballots fell to 5% of their rate](bugs/late-ballots-exhaust-transfer-tokens.md)
-- [A long round trip slows the recovery of a node (open)](bugs/latency-limits-catch-up.md)
+- [A long round trip slowed the recovery of a node](bugs/latency-limits-catch-up.md)
 - [Five kinds of unquoted line break still cut a narrative (open)](bugs/line-break-check-has-gaps.md)
 - [One lost archive entry kept all older ones from new disks](bugs/lost-entry-stops-backfill.md)
 - [A faulty replica can fail the migration from format 1](bugs/migration-needs-one-cut.md)

@@ -1,5 +1,7 @@
 # Late votes alone limit catch-up responses
 
+**The limit now [grows on a link without a queue](bugs/latency-limits-catch-up.md).**
+
 The [guard against requests for old records](bugs/catch-up-requests-fill-links.md) serves all peers at 1 Mbit/s while a node's votes take over 3 s. A vote needs about four round trips,
 so latency alone suffices for that. So do slow disks and processors. An independent model tester of recovery found the slower recoveries.
 

@@ -13,6 +13,33 @@ import (
 	"github.com/lorvane/quorate/internal/testutil/memorynet"
 )
 
+func TestCatchUpRateGrowsOnlyWhileTheLinkHasSpareCapacity(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const messageBytes, periodSeconds = congestedBulkBytesPerSecond / 4, 20
+		isCongested, hasSpareCapacity := true, true
+		pacer, queue := newBulkPacer(func() bool { return isCongested }, func() bool { return hasSpareCapacity }), newSendQueue()
+		measureRate := func(seconds int) int {
+			byteCount := 0
+			for end := time.Now().Add(time.Duration(seconds) * time.Second); time.Now().Before(end); <-queue.ready {
+				require.True(t, pacer.admitMessage(queue, messageBytes))
+				byteCount += messageBytes
+			}
+			return byteCount / seconds
+		}
+		require.Greater(t, measureRate(periodSeconds), 10*congestedBulkBytesPerSecond)
+		hasSpareCapacity = false
+		require.Equal(t, congestedBulkBytesPerSecond, measureRate(periodSeconds))
+
+		hasSpareCapacity = true
+		measureRate(periodSeconds)
+		isCongested = false
+		require.True(t, pacer.admitMessage(queue, messageBytes))
+		isCongested = true
+		require.Less(t, measureRate(1), 2*congestedBulkBytesPerSecond, "each congestion must start at the lowest rate")
+	})
+}
+
 func TestCongestedNodeSharesOneRateAmongItsCatchUpResponses(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

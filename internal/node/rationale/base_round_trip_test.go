@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/internal/bench/faultproxy"
@@ -65,5 +66,31 @@ func TestDispersalAdaptsAtOnceToARisenRoundTrip(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		duration := measurePeakLoadAfterRise(t, 30*time.Second)
 		knownissue.ExpectFailure(t, "queue-raises-shard-limit.md", func(t testing.TB) { require.Less(t, duration, 2*maxDistantDispersal) })
+	})
+}
+
+func TestLongRoundTripLeavesSpareCapacity(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		committee := startCommitteeOnLongRoundTrip(t)
+		committee.measureDispersal(0)
+		committee.measureDispersal(1)
+		require.True(t, committee.replicas[0].HasSpareCapacity())
+	})
+}
+
+func TestBurstLeavesASlowLinkNoSpareCapacity(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		committee, _ := startSlowCommittee(t)
+		time.Sleep(time.Minute)
+		var author sync.WaitGroup
+		author.Go(func() { committee.disperseBurst(committee.newContext(), 50) })
+		time.Sleep(time.Second)
+		for range 30 {
+			time.Sleep(100 * time.Millisecond)
+			assert.False(t, committee.replicas[0].HasSpareCapacity())
+		}
+		author.Wait()
 	})
 }

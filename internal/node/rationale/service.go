@@ -154,6 +154,9 @@ func (s *Service) OfferSample(originalID string, reply []byte) {
 // CanDisperse is [dispersal.Disperser.CanDisperse].
 func (s *Service) CanDisperse() bool { return s.disperser.CanDisperse() }
 
+// HasSpareCapacity calls dispersal.Disperser.HasSpareCapacity.
+func (s *Service) HasSpareCapacity() bool { return s.disperser.HasSpareCapacity() }
+
 // GetNextRelease is [dispersal.Disperser.GetNextRelease].
 func (s *Service) GetNextRelease() timing.Release { return s.disperser.GetNextRelease() }
 

@@ -27,6 +27,8 @@ const (
 	IdleTimeout = 4 * time.Second
 	// stallTimeout is how long a holder may acknowledge nothing and still count for CanDisperse.
 	stallTimeout = time.Second
+	// maxIdleQueueDelay is the most that a transfer on an idle link adds to the base round trip. It is the target of RFC 6817.
+	maxIdleQueueDelay = 100 * time.Millisecond
 )
 
 // CanDisperse reports whether a quorum of holders is acknowledging this node's shards. A holder that
@@ -90,16 +92,33 @@ func (s *Disperser) estimateQuorumRoundTrip() time.Duration {
 	var durations []time.Duration
 	holders := s.GetHolders()
 	for holder := range holders.Voters.All() {
-		duration := s.GetTransferDuration(holder)
-		if s.IsExcluded(holder) {
-			duration = maxCoveredRoundTrip
-		} else if start := s.holders[holder].outbox.waitStart.Load(); start != nil {
-			duration = max(duration, time.Since(*start))
-		}
-		durations = append(durations, duration)
+		durations = append(durations, s.estimateRoundTrip(holder))
 	}
 	slices.Sort(durations)
 	return durations[holders.Quorum-1]
+}
+
+// estimateRoundTrip returns the duration of the last transfer to holder, or the time since which one is unanswered if that is longer.
+func (s *Disperser) estimateRoundTrip(holder int) time.Duration {
+	duration := s.GetTransferDuration(holder)
+	if s.IsExcluded(holder) {
+		return maxCoveredRoundTrip
+	} else if start := s.holders[holder].outbox.waitStart.Load(); start != nil {
+		return max(duration, time.Since(*start))
+	}
+	return duration
+}
+
+// HasSpareCapacity reports whether the shards for a quorum of holders meet no queue, however long their round trips are.
+// More than f of those holders are honest. It does not block.
+func (s *Disperser) HasSpareCapacity() bool {
+	holders, holderCount := s.GetHolders(), 0
+	for holder := range holders.Voters.All() {
+		if s.estimateRoundTrip(holder) <= s.holders[holder].baseRoundTrip.GetMinimum()+maxIdleQueueDelay {
+			holderCount++
+		}
+	}
+	return holderCount >= holders.Quorum
 }
 
 // startTransfer returns the next batch to send, or nil if the window is full or no shard is due.
