@@ -25,7 +25,7 @@ Each row lists runs of `scenarios/slow-bridge.yaml`: 13 processes on four cores,
 | Before | 31%, 32% | 54.0, 55.7 | 39.2, 39.2 |
 | A fixed 3 s more for the first reaction | 0 | 10.0 | 2.4 |
 | A fixed 3 s more for the second and third | 0 | 10.4 | 4.3 |
-| Fixed | 0 | 10.5 | 3.4 |
+| Fixed | 0, 0 | 10.5, 10.8 | 3.4, 4.0 |
 
 At 11 Mbit/s, which is near the need, the fixed build refused none, but the p99 was 41.6 and 39.1 s. Removing the fourth reaction too gave 44.9 s, and was not kept. No test shows this rest.
 
