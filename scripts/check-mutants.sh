@@ -250,7 +250,7 @@ expect_violation waiver-outlasts-exclusion payment 7
 replace_text internal/core/ledger/admin/waivers.go 'e.state.WaivedMask &^= bit' ''
 expect_violation removed-waiver-stays payment 7
 
-replace_text internal/core/ledger/admin/waivers.go 'e.state.ScheduleReviews(0)' ''
+replace_text internal/core/ledger/admin/waivers.go $'|= bit\n\t\te.state.ScheduleReviews(0)' '|= bit'
 expect_failure waiver-finalizes-nothing "$simulation_package" TestWithheldBallotsDelayThePaymentUntilTheyAreWaived
 
 replace_text internal/core/ledger/finalization/late_ballots.go 'f.records.IndexRecord(entry, f.records.AppendRecord(entry))' 'f.records.IndexRecord(entry, 0)'
