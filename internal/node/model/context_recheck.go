@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"math/bits"
 	"slices"
 	"sync"
@@ -19,6 +20,8 @@ const (
 	// A truncation raises the bytes per reported token. They are doubtful from densityMargin times the highest
 	// value of the last densityCount prompts, which at most one in densityCount whole prompts reaches by chance.
 	densityMargin, densityCount = 1.03, 256
+	// The share of the narrative changes the density, so fewer than minGeneralSampleCount prompts judge only those of a similar length.
+	minGeneralSampleCount, maxLengthDeviation = 64, 0.05
 	// An endpoint blocks padded prompts if maxBlockedCount of them fail in a row, and it answers a brief prompt after each.
 	maxBlockedCount = 3
 )
@@ -29,9 +32,15 @@ type contextRecheck struct {
 	isRunning bool
 	schedule  paddingSchedule
 	last      recheckResult
-	// densities holds the bytes per token of the latest prompts that were taken for whole, oldest first.
-	densities    []float64
+	// samples describes the latest prompts that were taken for whole, oldest first.
+	samples      []densitySample
 	blockedCount int
+}
+
+type densitySample struct {
+	promptBytes int
+	// density is the number of bytes for each reported token.
+	density float64
 }
 
 // recheckResult describes the last padded prompt.
@@ -66,24 +75,37 @@ func (c *contextRecheck) checkFit(e *endpoint, size ContextSize, startTime time.
 		return true, c.last.reducedSize.checkFit(exchange)
 	}
 	if exchange.promptTokenCount >= minDoubtfulTokens {
-		c.recordDensity(exchange.getDensity())
+		c.recordDensity(exchange)
 	}
 	return true, nil
 }
 
-// isDoubtful reports whether a prompt with density bytes for each reported token may have been truncated.
-func (c *contextRecheck) isDoubtful(density float64) bool {
-	return density > maxBytesPerToken || len(c.densities) > 0 && density > densityMargin*slices.Max(c.densities)
+// getMaxDensity returns 0 without a sample.
+func (c *contextRecheck) getMaxDensity() (maxDensity float64) {
+	for _, sample := range c.samples {
+		maxDensity = max(maxDensity, sample.density)
+	}
+	return maxDensity
 }
 
-// recordDensity raises the highest value only for a prompt that a padded one has covered, so the margin does not accumulate.
-func (c *contextRecheck) recordDensity(density float64) {
+// isDoubtful reports whether the bytes for each reported token suggest that the prompt of exchange was truncated.
+func (c *contextRecheck) isDoubtful(exchange exchangeSize) bool {
+	isComparable := func(sample densitySample) bool {
+		return len(c.samples) >= minGeneralSampleCount || math.Abs(float64(sample.promptBytes-exchange.promptBytes)) <= maxLengthDeviation*float64(exchange.promptBytes)
+	}
+	density := exchange.getDensity()
+	return density > maxBytesPerToken || density > densityMargin*c.getMaxDensity() && slices.ContainsFunc(c.samples, isComparable)
+}
+
+// recordDensity does not raise the highest value for a prompt within its margin, so the margin does not accumulate.
+func (c *contextRecheck) recordDensity(exchange exchangeSize) {
+	density, maxDensity := exchange.getDensity(), c.getMaxDensity()
 	if density > maxBytesPerToken {
 		return
-	} else if len(c.densities) > 0 && !c.isDoubtful(density) {
-		density = min(density, slices.Max(c.densities))
+	} else if density <= densityMargin*maxDensity {
+		density = min(density, maxDensity)
 	}
-	c.densities = append(c.densities[max(0, len(c.densities)-densityCount+1):], density)
+	c.samples = append(c.samples[max(0, len(c.samples)-densityCount+1):], densitySample{exchange.promptBytes, density})
 }
 
 func (c *contextRecheck) needsPadding(wordCount int, startTime time.Time, exchange exchangeSize) bool {
@@ -94,7 +116,7 @@ func (c *contextRecheck) needsPadding(wordCount int, startTime time.Time, exchan
 		return isOld && c.last.reducedSize.checkFit(exchange) != nil
 	}
 	isCovered := c.last.wordCount >= wordCount
-	return c.isDoubtful(exchange.getDensity()) && (!isCovered || c.last.startTime.Before(startTime)) || isNearPowerOfTwo(exchange.promptTokenCount) && (!isCovered || isOld)
+	return c.isDoubtful(exchange) && (!isCovered || c.last.startTime.Before(startTime)) || isNearPowerOfTwo(exchange.promptTokenCount) && (!isCovered || isOld)
 }
 
 func (c *contextRecheck) sendPadding(e *endpoint, wordCount int, timeout time.Duration) {

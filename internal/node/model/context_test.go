@@ -247,15 +247,20 @@ func TestCachedTokensCountOnce(t *testing.T) {
 
 func TestReducedContextIsDetected(t *testing.T) {
 	captureStandardLog(t)
+	requireReducedContextDetection(t, 8000)
+	requireReducedContextDetection(t, 14_500)
+}
+
+func requireReducedContextDetection(t *testing.T, wordCount int) {
 	for _, settings := range []string{defaultSettings, addSetting(`"context_tokens": 80000`)} {
 		for name, truncate := range truncations {
 			synctest.Test(t, func(t *testing.T) {
 				server := &contextServer{truncate: truncate}
 				source := openModel(t, settings, server.serveRequest)
-				require.NoError(t, askWithWords(source, 8000))
+				require.NoError(t, askWithWords(source, wordCount))
 				time.Sleep(time.Minute)
 				server.contextTokens = 4096
-				require.ErrorIs(t, askWithWords(source, 8000), model.ErrPromptTruncated, "%s: the count is implausible for the text", name)
+				require.ErrorIs(t, askWithWords(source, wordCount), model.ErrPromptTruncated, "%s: the count is implausible for the text", name)
 				time.Sleep(9 * time.Minute)
 				require.ErrorIs(t, askWithWords(source, 4097), model.ErrPromptTruncated, name)
 				require.NoError(t, askWithWords(source, 10))
@@ -381,6 +386,19 @@ func TestWholePromptsOfVaryingDensityCauseFewPaddedPrompts(t *testing.T) {
 		}
 		require.Less(t, paddingCount, 10)
 		t.Logf("%d padded prompts", paddingCount)
+	})
+}
+
+func TestFirstPromptsOfGrowingLengthNeedNoPaddedPrompt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := openModel(t, addSetting(`"context_tokens": 80000`), func(_ *http.Request, body string) response {
+			assert.False(t, markerPattern.MatchString(body))
+			// The instructions have shorter tokens than the narrative.
+			return buildCompletion(denial, "stop", 1200+strings.Count(body, "van ")*2/3)
+		})
+		for wordCount := 50; wordCount < 8000; wordCount *= 2 {
+			require.NoError(t, askWithWords(source, wordCount))
+		}
 	})
 }
 
