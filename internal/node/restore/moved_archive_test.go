@@ -98,11 +98,14 @@ func TestRestoreFollowsTheArchiveFromADroppedBucket(t *testing.T) {
 	// The first move is in a snapshot, and the second only in the records.
 	c.archiveLog(c.readStatus().LogSize)
 	c.setArchive("file://"+thirdDirectory, secondURL)
+	// A later archiver would give the dropped bucket all records up to its own start.
+	mountDropped := renameDirectory(t, c.getFirstDirectory())
 	c.archiveLog(0)
 	c.setArchive("file://" + thirdDirectory)
 	c.decideClaims(5)
 	archived := c.archiveLog(0)
 	c.destroyAllNodes()
+	mountDropped()
 
 	mountThird := renameDirectory(t, thirdDirectory)
 	_, err := c.restoreNode(0)
