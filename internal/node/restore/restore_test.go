@@ -112,7 +112,7 @@ func (c *archivedCluster) archiveLog(minSnapshotSize uint64) (view *archive.View
 		archiver.Run(ctx, archiver.Options{Config: c.Config, Source: snapshotFilter{source, minSnapshotSize == 0}, Logger: c.logger})
 	})
 	require.Eventually(c.t, func() bool {
-		if view, err = archive.OpenNewestView(ctx, c.objects, c.Config, 0); err != nil || view.Checkpoint.Size < logSize || view.VerifyRecords(ctx) != nil {
+		if view, err = archive.OpenNewestView(ctx, c.objects, c.Config, 0); err != nil || view.Checkpoint.Size < logSize || view.VerifyRecords(ctx) != nil || view.CheckBackfill(ctx) != nil {
 			return false
 		}
 		snapshot, _ := view.ReadSnapshot(ctx)

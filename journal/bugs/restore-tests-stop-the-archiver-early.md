@@ -1,0 +1,9 @@
+# Two tests of the restore depended on when their archiver stopped
+
+**Found by** a run of the CI beside other load. Both tests were wrong, and the system was right.
+
+**`TestPaymentsResumeBeforeTheBackfillOfInheritedRecords`** failed 2 of 84 runs. Its archiver stopped once all tiles existed, which can precede the write of `backfill.json`.
+The earlier generation then proved no copy, and payments rightly waited. The failing run that logged it had that gap. `archiveLog` now waits for the file too.
+
+**`TestRestoreFollowsTheArchiveFromADroppedBucket`** failed once. One archiver stopped before it had finished the dropped bucket, so the next gave that bucket all 48 records, and `accept-loss` rightly found nothing missing.
+The test now hides the bucket from both.
