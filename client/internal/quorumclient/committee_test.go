@@ -13,6 +13,7 @@ import (
 	"github.com/lorvane/quorate/internal/concurrency/stallguard"
 	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/sim/simkeys"
+	"github.com/lorvane/quorate/verify"
 )
 
 // newOfflineCommittee returns a committee of four replicas that has no connections.
@@ -23,7 +24,9 @@ func newOfflineCommittee(t *testing.T) *Committee {
 		config.Committees[0].Replicas = append(config.Committees[0].Replicas,
 			cluster.Replica{Index: index, Family: name, VerifierKey: simkeys.FormatVerifierKey(index, simkeys.DeriveKey(name))})
 	}
-	runtime := NewRuntime(Settings{EpochDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)})
+	verifier, err := verify.New(config)
+	require.NoError(t, err)
+	runtime := NewRuntime(Settings{Verifier: verifier, EpochDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)})
 	t.Cleanup(runtime.Close)
 	c, err := NewCommittee(runtime, config, 0)
 	require.NoError(t, err)
