@@ -5,51 +5,56 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 
 ## State of the bug round
 
-After its second session. The first took the wrong payments, the lost data and sign-in, and the second the speed. [Known issues](../docs/known-issues.md) has a row for each open bug that they worked on or found.
+After its third session. The first took the wrong payments, the lost data and sign-in, the second the speed, and the third the limits, erasure, the payer, the console and the alerts. [Known issues](../docs/known-issues.md) has a row for each open bug.
 
 **Wrong answers and losses that remain**
 
 | Bug | State |
 |---|---|
-| [A lost denial is asked again](bugs/repeated-call-replaces-denial.md) beside the same fault or a kill | `disputecheck -resample-always` pays 6 to 11 of 660 disputed claims (16 and 17 before). [No rule can close the rest](lost-sample-evidence.md#the-two-requirements-conflict) without sending undisputed claims to a person. |
-| [A truncated prompt votes](bugs/truncated-prompt-votes.md) after a slight shrink | Partly fixed. One test that `11656d35` passed is an expected failure. |
-| [A restore voids payments](bugs/dropped-bucket-misses-the-move.md) if the dropped bucket is unreachable until then, every directory is older and no payer polls before the nodes start | No fix exists for that rest. A bucket that returns, a payer's cursor, and a gateway that has shown what an unmarked rehearsal voided now prevent it. |
-| [One bucket's writer removes up to f rationales](bugs/scrub-missed-altered-evidence.md) | It is reported while the earlier version exists. Afterwards nothing tells it from withholding. |
-| [A vote from the instant before a long partition loses its rationale](bugs/stale-segment-loses-rationale.md) | Fixed for the replies during the partition. Two designs for the rest are unbuilt. |
-| [New disks lack the entries below a lost one](bugs/lost-entry-stops-backfill.md) that at most f nodes hold | It needs more than f losses, and one attempt has failed. |
-| [Spreadsheet IDs](bugs/spreadsheet-id-paid-twice.md), [line breaks](bugs/line-break-check-has-gaps.md), [a corrected row from a pipe](bugs/corrected-row-replaces-later-amendment.md) | Mostly fixed; each entry has the rest. |
+| [A lost denial is asked again](bugs/repeated-call-replaces-denial.md) after a hang, or before another family's dissent is counted | `disputecheck -resample-always` paid 0 of 660 disputed claims, and 1 with a slightly stricter rule (10 before). [No rule can close the rest](lost-sample-evidence.md#the-two-requirements-conflict) without sending undisputed claims to a person. |
+| [A truncated prompt votes](bugs/truncated-prompt-votes.md) if it loses only a few percent | A loss of 15% now aborts on real nodes. |
+| [A restore voids payments](bugs/dropped-bucket-misses-the-move.md) if the dropped bucket is unreachable until then, every directory is older and no payer polls before the nodes start | No fix exists for that rest. |
+| [One bucket's writer removes up to f rationales](bugs/scrub-missed-altered-evidence.md) | It is reported while the earlier version exists. Nothing can restore the only copy. |
+| [New disks lack the entries below a lost one](bugs/lost-entry-stops-backfill.md) that at most f nodes hold | It needs more than f losses. The back-fill has no fix, and `set-archive` saved those audits in one run. |
+| [Spreadsheet IDs](bugs/spreadsheet-id-paid-twice.md), [line breaks](bugs/line-break-check-has-gaps.md), [a corrected row from a pipe](bugs/corrected-row-replaces-later-amendment.md) | Each rest has the same bytes as valid input. |
 | Late ballots of a version 5 abort that expired | Its retry draws them again, once, after the upgrade. |
 
 **What the fixes cost**
 
-- [A brief fault at several families sends undisputed claims to a person](bugs/brief-fault-costs-approvals.md) if it fails under about 20 calls of each node, or loses the requests of about a second.
+- [A brief fault at several families sends undisputed claims to a person](bugs/brief-fault-costs-approvals.md). A crash or an outage also does so with its claims in flight on which another family dissents. In `disputecheck`, 25 of 2,640 undisputed claims met faults in two families and were queued.
 - [The settled share](first-answers-cost.md) falls from 95.7% to 95.1% on the recorded answers, by 14 points with 5% malformed replies, and by 44 in `rush`.
-- [A faulty replica can stop eviction](bugs/silent-holder-stops-eviction.md). Payments need nine readers of a bucket instead of five.
-- A stop takes up to a minute.
-- Steady reads wait up to 10 ms longer, and an archiver may use 6 GiB instead of 3.
+- [A faulty replica can stop eviction](bugs/silent-holder-stops-eviction.md). The fix that is left changes the rules, and is not built. Payments need nine readers of a bucket instead of five.
+- A stop takes up to a minute. Steady reads wait up to 10 ms longer, and an archiver may use 6 GiB instead of 3.
 - CSV refuses harmless IDs such as `case-12` without `id:`.
+- Each gateway rebuilds its report index once. 25,000 streamed calls need a `GOMEMLIMIT` of 2.1 GiB.
 
-**Speed.** [where-the-time-goes](where-the-time-goes.md#what-stands-in-the-way) has each miss and its obstacle: the nodes' CPU time, the healthy p99 across sites, five flat minutes on separate machines, 1,500 claims a second, and both drains at twice the load.
+**Missed figures**
 
-**Cases.** The whole set has not run since the work on speed; limits-4, -5, -9 and faulty-9 pass on the builds of their fixes. Of the 91 reproductions that were run on `d2b31218`, 81 pass unchanged. archive-3, -10, -13, leads-7 and -13 pass as adapted copies, and endpoints-20 to -22 did on the build of their fix. archive-15 and leads-15 still fail, and were not worked on.
+- Speed: [where-the-time-goes](where-the-time-goes.md#what-stands-in-the-way) has the nodes' CPU time, the healthy p99 across sites, five flat minutes on separate machines, 1,500 claims a second, and both drains at twice the load.
+- [Overload](claim-deadline.md): a starved gateway decided 78% of the capacity over HTTP/2 (goal 80%), and the p99 of a `429` is up to 8.7 s. With its generator on the same six cores, the benchmark still has a p99 of 100 s. Bursts beyond an undeclared limit miss 30 s; a hard deadline would abort 25% to 68% of them.
+- [Epochs](bugs/epochs-slow-the-feed.md): at 2,001 the feeds keep their rate only with `Prefer: omit-epochs`. Without it they give 10 payments a second, and a released payer reads 0.1 to 0.2.
+- Memory was measured as peak RSS, without a cap.
+
+**Cases.** CASES_PLACEHOLDER
 
 **Not done**
 
-- The limits (many epochs, overload, memory, slow links), most of erasure, the Python payer, console-3 to -10, the alerts, and the repair of the earlier rounds' tests. Their rows of known issues and expected-failure tests are still missing.
-- On the last build, 20 losses of all disks kept all 6198 shown payments. Its last check of the whole archive did not run to its end. Of 2,000 seeds of the archive, one failed by an error of the model, and the range was not repeated. The 30-minute promise check has not run.
-- No second reader has checked the tests and scripts that changed between `1553cf72` and `7fd15ee8`, apart from those of `internal/cli/batch`, nor the change to `TestSegmentThatThePeersHaveEvictedIsNotLost`.
-- Four rows of the known issues have no expected-failure test. The deployment guide calls SIGKILL safe, although it can redraw an answer. No tester has tried the fork proof among mixed versions, or the fixes of CSV IDs.
-- No tester has tried the wait after a removal.
-- The 20 losses of all disks and the 2,000 seeds have not run since the archiver and the read-back were redesigned. No tester has tried the last change of `accept-loss`.
+- The 30-minute promise check, 20,000 fresh seeds, the 20 losses of all disks and the 2,000 seeds of the archive have not run on this build. The five stale reproductions are not rebased, and the older regression set has not run.
+- The recorded-history checker detects its 28 planted violations, and fails its two checks that reject every abstention. They need version 6's `sample_lost`.
 - `docs/performance.md` still has the figures of version 5, except the settled share and the target load. `docs/` is slightly over its limit.
+- The starred rows of the known issues have no expected-failure test. These have neither a row nor a test: an open blind-review page misses an erasure, a lost machine of two gateways may fire no alert, an idle hang is noticed late, and a payer that keeps a void cursor forces `--discard-archived-records`.
+- Two expected failures on erased text in exclusion evidence became tests of its bound and its report, because verifiable evidence outranks erasure.
+- No second reader has checked the tests and scripts that changed between `1553cf72` and `7fd15ee8`, apart from those of `internal/cli/batch`, nor the change to `TestSegmentThatThePeersHaveEvictedIsNotLost`.
+- Three contradictions with the brief stand. Shared model errors can commit, a marked replica still supports answers, and the loss of all disks voids unarchived certificates. The pages state each.
 
 **Leads that nobody has run**
 
-- `endpoints/load-with-endpoint-faults.mjs` logged 3 and 7 abstentions after the last fixes of lost samples, and none in one run before. `disputecheck` paid 17 of 660 disputed claims in one run that its oracle accepted; nobody has checked which waivers or timeouts they name.
-- Tiles that are deleted beside a surviving `upload.json`; a dropped bucket after an accepted loss; a damaged policy behind the nodes' cache; cached rows across a restore; a fork among mixed versions.
-- `TestByzantineLagKeepsTheWaitBounded` passes at 11.97 s of 12, and other seeds give up to 12.5 s. The payments feed may page only 100 finalizations a second if all nodes are distant.
-- An excluded node stays at half of its shard rebuild. One run with liars and partitions had 14 flags that were not checked, probably because its checker took the liars for honest.
-- 3% to 4% of bulk claims abort when live ones saturate the models. `diagnose` has no `--lost-bucket`.
+- Several faulty replicas against the archive, liars beside an erasure, two committees in a recorded run, power loss under `file://`, and tiles that are deleted beside a surviving `upload.json`.
+- One run on contended cores had 921 expired claims and 653 `sample_lost` votes, and did not repeat. A `GOAWAY` after 250 ms counts as a possibly lost sample.
+- After a restore with 2,001 epochs, `archive verify` reported one lost claim, probably the one of 5 s before the loss. At a round trip of 1.2 s, one audit timed out after a recovery.
+- `policy test` ignores the late ballots of a retry's earlier attempts. An archiver's backlog of large, incompressible replies is unmeasured.
+- `TestByzantineLagKeepsTheWaitBounded` passed at 11.97 s of 12, and other seeds give up to 12.5 s. The payments feed may page only 100 finalizations a second if all nodes are distant.
+- An excluded node stays at half of its shard rebuild. 3% to 4% of bulk claims abort when live ones saturate the models. `diagnose` has no `--lost-bucket`.
 
 ## Ordering and recovery
 
@@ -226,43 +231,32 @@ After its second session. The first took the wrong payments, the lost data and s
 
 ### Open, wholly or in part
 
+These have a row in the [known issues](../docs/known-issues.md).
+
+- [An amendment got a final 409 while its original was being uploaded](bugs/amendment-passes-uploading-original.md)
 - [A brief fault of all endpoints sends unanimous claims to a person (partly open)](bugs/brief-fault-costs-approvals.md)
 - [A node on congested links reported a halt](bugs/congestion-reported-as-a-halt.md)
 - [The addresses of added replicas could not be changed](bugs/copy-reaches-added-nodes.md)
 - [A corrected row was admitted after the amendment that follows it](bugs/corrected-row-replaces-later-amendment.md)
-- [Distant replicas lose every vote](bugs/distant-replicas-lose-votes.md)
 - [A healthy abandoned bucket missed its `set_archive` record](bugs/dropped-bucket-misses-the-move.md)
-- [Membership changes slowed the feeds (open for exports)](bugs/epochs-slow-the-feed.md)
-- [A long epoch chain locked out every client, and prevented a restore](bugs/epoch-chain-locks-out.md)
-- [A node that knew no current key never rejoined](bugs/unknown-keys-strand-a-node.md)
+- [Membership changes slowed the feeds](bugs/epochs-slow-the-feed.md)
 - [An erasure stalls between two versions of a segment](bugs/erasure-stalls-between-two-versions.md)
+- [Faulty replicas can report room and then support nothing](bugs/false-report-of-room.md)
 - [On a slow gateway link, certified decisions reach their callers late (partly open)](bugs/hedged-log-reads-congest-slow-link.md)
-- [The cost of a late ballot grew with its batch and its backlog](bugs/late-ballot-costs-grow.md)
-- [A ballot after an eviction stops an archiver of `61b2c117`](bugs/late-ballot-stops-old-archiver.md)
-- [After a long outage, late ballots fell to 5% of their rate](bugs/late-ballots-exhaust-transfer-tokens.md)
-- [A long round trip slowed the recovery of a node](bugs/latency-limits-catch-up.md)
 - [Five kinds of unquoted line break still cut a narrative (open)](bugs/line-break-check-has-gaps.md)
 - [One lost archive entry kept all older ones from new disks](bugs/lost-entry-stops-backfill.md)
 - [A faulty replica can fail the migration from format 1](bugs/migration-needs-one-cut.md)
-- [A paused archiver stopped the gateway whose directory it shares](bugs/paused-archiver-stops-gateway.md)
+- [Obsolete votes kept a slow replica from ever voting again](bugs/obsolete-votes-fill-the-budget.md)
 - [A burst on a slow link raised the limit on shards](bugs/queue-raises-shard-limit.md)
-- [A rehearsal's bucket halted the original, and a restore then voided paid claims](bugs/rehearsal-bucket-halts-the-original.md)
-- [After a restore, an erasure left a narrative on every node](bugs/discarded-claim-survives-an-erasure.md)
-- [A rehearsal of a restore could supersede the real archive](bugs/rehearsal-supersedes-the-archive.md)
 - [A repeated call replaced a slow or cut denial with an approval](bugs/repeated-call-replaces-denial.md)
-- [A node that replayed a partition voted on every old claim at once](bugs/replay-floods-the-model.md)
 - [Admitted claims miss 30 s on saturated processors](bugs/saturated-processors-delay-claims.md)
 - [The scrub missed altered evidence](bugs/scrub-missed-altered-evidence.md)
-- [Live claims were refused once ordering took over 1.1 s](bugs/send-window-collapses.md)
-- [A write created the root of a `file://` bucket again](bugs/write-recreates-bucket-root.md)
 - [A silent holder: first a lost rationale, now a stop of eviction](bugs/silent-holder-stops-eviction.md)
 - [A partition stopped ordering if its only bridge was slow](bugs/slow-bridge-stops-ordering.md)
 - [Claims in flight miss 30 s during a lasting slowdown](bugs/slowdown-delays-admitted-claims.md)
 - [A claim was paid again under the ID that a spreadsheet had made (partly open)](bugs/spreadsheet-id-paid-twice.md)
-- [A vote after a long partition lost its rationale](bugs/stale-segment-loses-rationale.md)
+- [Disk faults ended in a panic instead of an error](bugs/storage-engine-panics.md)
 - [Some texts survived an erasure](bugs/texts-survive-an-erasure.md)
-- [A legal hold succeeded on a claim that retention then deleted](bugs/hold-after-the-horizon.md)
-- [Resubmitting a file wrote erased text to every node again](bugs/resubmission-restored-erased-text.md)
 - [A truncated prompt could vote (now a documented limit)](bugs/truncated-prompt-votes.md)
 - [A burst beyond an undeclared limit is late (open)](bugs/undeclared-limit-delays-claims.md)
 
@@ -277,10 +271,12 @@ After its second session. The first took the wrong payments, the lost data and s
 - [A node abstained without a call although its endpoint worked again](bugs/abstention-after-recovery.md)
 - [An abstention let a disputed claim be paid](bugs/abstention-counts-as-consent.md)
 - [`accept-loss` blamed a healthy node](bugs/accept-loss-blames-a-healthy-node.md)
+- [A restore test ran accept-loss during a halt that was about to end](bugs/accept-loss-during-a-transient-halt.md)
 - [`accept-loss` timed out without naming a rejected checkpoint](bugs/accept-loss-hides-a-rejection.md)
 - [`accept-loss` reported only a timeout after it had taken effect](bugs/accept-loss-hides-its-effect.md)
 - [accept-loss printed two counts of the kept records](bugs/accept-loss-miscounts-kept-records.md)
 - [`accept-loss` kept no record beside a full archive](bugs/accept-loss-overlooks-the-archive.md)
+- [accept-loss waited for a halt that had ended](bugs/accept-loss-waits-on-an-ended-halt.md)
 - [`accept-loss` voided a log that a running node of format 1 held](bugs/accepted-loss-ignores-format-1-holder.md)
 - [An accepted loss revived retired keys](bugs/accepted-loss-revives-keys.md)
 - [An accepted loss revived records that an earlier one had voided](bugs/accepted-loss-revives-void-records.md)
@@ -297,11 +293,11 @@ After its second session. The first took the wrong payments, the lost data and s
 - [One amendment cost its client key all turns in the waiting line](bugs/amendment-blocks-its-key.md)
 - [A gateway reordered amendments after an outage](bugs/amendment-order-after-outage.md)
 - [An amendment overtook a resolution under a policy with facts](bugs/amendment-overtakes-resolution-with-facts.md)
-- [An amendment got a final 409 while its original was being uploaded](bugs/amendment-passes-uploading-original.md)
 - [A later amendment prevented the retry of an abort](bugs/amendment-supersedes-batch-retry.md)
 - [An applied proposal stopped a running node](bugs/applied-activation-stops-old-node.md)
 - [An update replaced a slot with a poorer one](bugs/archive-update-replaced-a-slot.md)
 - [`archive verify` passed damaged buckets, and failed an intact one](bugs/archive-verify-misjudged-buckets.md)
+- [An archiver ends a cold start before the payer's cursor arrives](bugs/archiver-confirms-key-before-cursor.md)
 - [The archiver stored unverified parts of one node's reply](bugs/archiver-stored-unverified-parts-of-a-reply.md)
 - [An archiver that had missed a takeover published its checkpoint](bugs/archiver-writes-after-takeover.md)
 - [A second attempt failed after a repeated row](bugs/attempt-after-repeated-row.md)
@@ -367,6 +363,7 @@ After its second session. The first took the wrong payments, the lost data and s
 - [A corrupt shard index stopped every start](bugs/corrupt-shard-index-stops-start.md)
 - [The last log line of a corrupt store lacked the repair](bugs/corruption-error-on-two-lines.md)
 - [Crashes after two accepted losses left an empty node behind](bugs/crash-at-two-acceptances.md)
+- [A crash replaces a finished lower amount](bugs/crash-redraws-lower-amount.md)
 - [A node that was cut off advised a restore](bugs/cut-off-node-advises-a-restore.md)
 - [One damaged token file prevented another token's revocation](bugs/damaged-token-blocks-revocation.md)
 - [A date after an unquoted line break hid the cut of a narrative](bugs/date-hides-a-line-break.md)
@@ -377,7 +374,9 @@ After its second session. The first took the wrong payments, the lost data and s
 - [One claim with dense facts stopped the archiving of all later claims](bugs/dense-facts-stop-archiving.md)
 - [Four denials with different reasons contested nothing](bugs/differing-denials-contest-nothing.md)
 - [Two archivers corrupted a `file://` bucket, or blocked each other](bugs/directory-bucket-locks.md)
+- [After a restore, an erasure left a narrative on every node](bugs/discarded-claim-survives-an-erasure.md)
 - [Four kinds of disputed claims caused no caution](bugs/disputes-evade-caution.md)
+- [Distant replicas lose every vote](bugs/distant-replicas-lose-votes.md)
 - [A claim that is reported as dropped stayed on disk](bugs/dropped-claim-stays-on-disk.md)
 - [A node reported a shard file that it had deleted](bugs/dropped-shard-file-reported-missing.md)
 - [Dropping a hung bucket stopped the healthy one](bugs/dropping-a-hung-bucket-stopped-the-other.md)
@@ -396,8 +395,10 @@ After its second session. The first took the wrong payments, the lost data and s
 - [An emptied node fetched void blocks](bugs/emptied-node-fetches-void-blocks.md)
 - [An empty node refused the corrected cluster.json](bugs/empty-node-refuses-corrected-cluster-file.md)
 - [An empty node of a halted quorum stopped at an earlier generation](bugs/empty-node-stops-at-an-earlier-generation.md)
+- [A commit kept waiting after the waiver of its dissenter had ended](bugs/ended-waiver-leaves-commit-waiting.md)
 - [Faults of an endpoint erased denials](bugs/endpoint-fault-becomes-abstention.md)
 - [A `400` about the policy, the account or a broken filter became an abstention](bugs/endpoint-refusal-blamed-on-claim.md)
+- [A long epoch chain locked out every client, and prevented a restore](bugs/epoch-chain-locks-out.md)
 - [The repair of a fork installed the discarded side's admins](bugs/epoch-chain-mixes-sides-of-a-fork.md)
 - [Epoch certificates exceeded the memory reservation of a page](bugs/epochs-exceed-the-read-reservation.md)
 - [Equal key changes on both sides of a fork passed the guard](bugs/equal-key-changes-pass-the-fork-guard.md)
@@ -416,6 +417,7 @@ After its second session. The first took the wrong payments, the lost data and s
 - [A gateway accepted a TLS key that other users could read](bugs/exposed-tls-key.md)
 - [A fact's column was dropped because of its punctuation](bugs/fact-heading-dropped.md)
 - [A failed context probe cost denials for minutes](bugs/failed-filler-probe-is-reused.md)
+- [A failed padded prompt discarded a denial](bugs/failed-recheck-discards-reply.md)
 - [A draft in a failed stream was paid](bugs/failed-stream-counted-as-complete.md)
 - [Ballots that kept failing stopped all other late ballots](bugs/failing-ballots-fill-late-window.md)
 - [The record of false token counts never expired](bugs/false-counts-never-expire.md)
@@ -423,29 +425,16 @@ After its second session. The first took the wrong payments, the lost data and s
 - [One faulty replica could stop an empty cluster of version 1](bugs/false-format-1-report.md)
 - [False holds added up the delays of single model outages](bugs/false-holds-stop-timers.md)
 - [Nodes counted segments as lost that no vote required](bugs/false-lost-segments.md)
-- [Faulty replicas can report room and then support nothing](bugs/false-report-of-room.md)
 - [A few fast replies of a slow model made refusals outlast their cause](bugs/fast-outliers-prolong-overload.md)
 - [A faulty author prevented its own removal](bugs/faulty-author-blocks-its-removal.md)
 - [A faulty author kept erasures pending, and delayed later ones](bugs/faulty-author-stalls-erasures.md)
 - [The measurement of the context trusted one reply, never ended, or delayed the first claims](bugs/faulty-reply-lowers-context.md)
-- [A failed padded prompt discarded a denial](bugs/failed-recheck-discards-reply.md)
-- [After an upgrade, a filter on holds would select the wrong rows](bugs/hold-filter-shifts-after-upgrade.md)
-- [Two messages named the wrong cause](bugs/messages-name-the-wrong-cause.md)
-- [A paused payer blocked every payer of its database](bugs/paused-payer-blocks-peers.md)
-- [The payer exited at a failover, a revoked gateway key or a token rotation](bugs/payer-exits-at-ordinary-events.md)
-- [Large replies and claims exceeded the documented memory](bugs/replies-exceed-memory.md)
-- [`/latest` could fail for good behind many later records](bugs/latest-read-times-out.md)
-- [Replies that compress badly exceeded their author's quota](bugs/incompressible-replies-exceed-quota.md)
-- [Slow readers blocked the payer, and polls could take every connection](bugs/slow-readers-block-payer.md)
 - [The feed lacked a record whose certificate few nodes held](bugs/feed-lags-in-partition.md)
 - [A long poll with `until` used a whole core](bugs/feed-until-busy-loop.md)
 - [A lost context probe made a working model unavailable](bugs/filler-probe-blocks-outage-probe.md)
 - [A finished long read was discarded with 503](bugs/final-token-check-reuses-expired-deadline.md)
+- [A test took a finalization's slot for a recorded loss](bugs/finalization-slot-fails-a-test.md)
 - [A stream that was cut in its first event counted as no sample](bugs/first-event-cut-is-no-loss.md)
-- [A clean stop let a node replace its first answers](bugs/stop-redraws-first-answers.md)
-- [A past outage canceled healthy denials](bugs/past-outage-cancels-denials.md)
-- [A request that was never sent counted as a lost sample](bugs/unsent-request-counts-as-lost.md)
-- [The control call for a hang took a ballot's slot, and missed a node's first calls](bugs/silence-control-regressions.md)
 - [An endpoint that alternated between errors and replies lost denials](bugs/flapping-endpoint-drops-dissent.md)
 - [A flipped bit in the last frame of the block log was read as a torn write](bugs/flipped-bit-read-as-torn-write.md)
 - [The repair of a fork discarded the chosen side too](bugs/fork-repair-discards-chosen-side.md)
@@ -454,10 +443,6 @@ After its second session. The first took the wrong payments, the lost data and s
 - [A fork's repair mixed the epochs of both sides](bugs/fork-repair-mixes-epochs.md)
 - [The repair of a fork voided the whole log](bugs/fork-repair-voids-the-log.md)
 - [The kept side of a fork executed, and owed, the claims of the discarded side](bugs/fork-sides-mix.md)
-- [The shorter side of a fork forgot the fork at a restart](bugs/shorter-side-forgets-the-fork.md)
-- [A restore test ran accept-loss during a halt that was about to end](bugs/accept-loss-during-a-transient-halt.md)
-- [accept-loss waited for a halt that had ended](bugs/accept-loss-waits-on-an-ended-halt.md)
-- [A restore test copied two of the three stores that the owner named](bugs/test-copied-stores-of-a-partial-owner.md)
 - [Backups of format 1 could not be restored after a later key change](bugs/format-1-backup-after-a-key-change.md)
 - [A node with data of format 1 could not join migrated peers](bugs/format-1-node-never-joins.md)
 - [A record time in the future stopped the release timeout](bugs/future-time-stops-release-timeout.md)
@@ -465,24 +450,34 @@ After its second session. The first took the wrong payments, the lost data and s
 - [A backup made of hard links counted as intact](bugs/hard-linked-backup-counts-as-intact.md)
 - [Default hedging added wrong commits](bugs/hedging-hides-dissent.md)
 - [The 8-of-13 code lost rationales with six lost disks](bugs/high-rate-code-loses-rationales.md)
+- [A legal hold succeeded on a claim that retention then deleted](bugs/hold-after-the-horizon.md)
+- [After an upgrade, a filter on holds would select the wrong rows](bugs/hold-filter-shifts-after-upgrade.md)
 - [A configured `Host` header was not sent](bugs/host-header-not-sent.md)
 - [Amendments on one HTTP/2 connection committed out of order](bugs/http2-streams-reorder.md)
 - [Filler probes that hang delay a denial beyond the expiry](bugs/hung-filler-probe-drops-dissent.md)
 - [An idle node reports ready during a model outage](bugs/idle-node-misses-outage.md)
 - [Idle probes used up a rate limit](bugs/idle-probes-spend-rate-limit.md)
+- [Three steps took the restore of an idle cluster for an ordinary start](bugs/idle-restore-needs-no-acceptance.md)
+- [Replies that compress badly exceeded their author's quota](bugs/incompressible-replies-exceed-quota.md)
 - [Indentation made a valid policy too large](bugs/indented-policy-exceeds-limit.md)
 - [An interrupted `add-replica` could not be repeated](bugs/interrupted-add-replica-cannot-repeat.md)
 - [`restore` had no step past an interrupted first checkpoint](bugs/interrupted-first-checkpoint.md)
 - [A crash during a state transfer deadlocked a quorum with intact disks](bugs/interrupted-transfer-deadlock.md)
 - [A typing error in a prompt aborted every claim](bugs/invalid-prompt-is-loaded.md)
 - [An invalid row did not stop all of its histories](bugs/invalid-row-reorders-history.md)
+- [A bucket that one faulty node invents blocked `accept-loss`](bugs/invented-bucket-blocks-accept-loss.md)
 - [Every node exited at `accept-loss`](bugs/kept-horizon-stops-all-nodes.md)
 - [A lagging node briefly reported a fork](bugs/lag-reported-as-a-fork.md)
 - [A lagging clock and a stopped node froze the record time](bugs/lagging-clock-freezes-record-time.md)
 - [Honest replicas that block many claims for long are muted](bugs/lasting-dissent-is-muted.md)
+- [The cost of a late ballot grew with its batch and its backlog](bugs/late-ballot-costs-grow.md)
+- [A ballot after an eviction stops an archiver of `61b2c117`](bugs/late-ballot-stops-old-archiver.md)
+- [After a long outage, late ballots fell to 5% of their rate](bugs/late-ballots-exhaust-transfer-tokens.md)
 - [A pair that blocked most claims with late ballots was never marked](bugs/late-blockers-are-never-marked.md)
 - [Some reads got their 503 after more than 8 s](bugs/late-read-timeouts.md)
 - [A node that an activation had stopped refused its upgrade](bugs/late-upgrade-refuses-replay.md)
+- [A long round trip slowed the recovery of a node](bugs/latency-limits-catch-up.md)
+- [`/latest` could fail for good behind many later records](bugs/latest-read-times-out.md)
 - [Ballots expired behind a concurrency limit that was far too low](bugs/learned-limit-drops-dissent.md)
 - [A restore had no step if only a learner held the newest data](bugs/learner-data-is-not-restored.md)
 - [The refusal of a format 1 cursor named a false cause](bugs/legacy-cursor-reported-as-void.md)
@@ -506,10 +501,12 @@ After its second session. The first took the wrong payments, the lost data and s
 - [Six faults in the first handling of lost samples](bugs/lost-samples-after-review.md)
 - [A node kept compressing with a lost vocabulary](bugs/lost-vocabulary-stays-in-use.md)
 - [After one fast reply on idle nodes, a slow model's refusals can outlast a slowdown](bugs/low-base-latency-outlasts-a-slowdown.md)
+- [Two messages named the wrong cause](bugs/messages-name-the-wrong-cause.md)
 - [A missing line break hid a row, and its history was reordered](bugs/missing-line-break-hides-row.md)
 - [A witness that was never created hid a rollback](bugs/missing-witness-hides-rollback.md)
 - [`model eval` scored against a resolution that was itself overturned](bugs/model-eval-overturned-resolution.md)
 - [`model eval` panicked when the candidate failed for a second](bugs/model-eval-panics-in-an-outage.md)
+- [A mutant survived by the order of answers](bugs/mutant-survives-by-answer-order.md)
 - [A claimant could silence a family with `</think>`, and a long denial abstained without usage](bugs/narrative-tag-erases-denial.md)
 - [A new disk omitted claims that its peers retained](bugs/new-disk-prunes-open-claims.md)
 - [A new endpoint inherited the pause and the hung slots of the old one](bugs/new-endpoint-inherits-pause.md)
@@ -518,7 +515,6 @@ After its second session. The first took the wrong payments, the lost data and s
 - [The words of an erased history stayed in the nodes' dictionaries](bugs/node-dictionary-keeps-erased-words.md)
 - [`after=now` skipped payments that awaited the archive](bugs/now-cursor-skips-payments.md)
 - [A row whose numbers look like dates was dropped](bugs/numeric-dates-hide-a-row.md)
-- [Obsolete votes kept a slow replica from ever voting again](bugs/obsolete-votes-fill-the-budget.md)
 - [One faulty peer made a recovering node install every old snapshot](bugs/old-snapshots-prolong-recovery.md)
 - [An old tombstone made a token revocation report success](bugs/old-tombstone-reports-revocation.md)
 - [A model that omits a marker of long probes abstains on long claims (now a documented limit)](bugs/omitted-marker-taken-for-truncation.md)
@@ -543,17 +539,22 @@ After its second session. The first took the wrong payments, the lost data and s
 - [A partial halt blocked `accept-loss`](bugs/partial-halt-blocks-accept-loss.md)
 - [An unfinished state transfer made the runbook a dead end](bugs/partial-import-blocks-accept-loss.md)
 - [A network outage that also cut off the models aborted every claim in flight](bugs/partition-aborts-claims-in-flight.md)
+- [A past outage canceled healthy denials](bugs/past-outage-cancels-denials.md)
 - [A paused gateway reordered originals, overturns and batches](bugs/pause-guard-misses-submissions.md)
 - [After a gateway pause, an amendment overtook its original](bugs/pause-guard-uses-parsing-order.md)
 - [A gateway pause let the later of two different requests for one claim ID win](bugs/pause-reorders-one-claim-id.md)
 - [A paused node reported a loss](bugs/pause-reported-as-a-halt.md)
+- [A paused archiver stopped the gateway whose directory it shares](bugs/paused-archiver-stops-gateway.md)
 - [A paused gateway reordered amendments](bugs/paused-gateway-reorders.md)
+- [A paused payer blocked every payer of its database](bugs/paused-payer-blocks-peers.md)
+- [The payer exited at a failover, a revoked gateway key or a token rotation](bugs/payer-exits-at-ordinary-events.md)
 - [Payments were shown before their records were in a bucket](bugs/payments-precede-the-backfill.md)
 - [`quorate payments` repeated a page that the gateway had truncated](bugs/payments-repeats-a-truncated-page.md)
 - [`/v1/payments` answered `503` later than documented](bugs/payments-time-out-late.md)
 - [A ping event failed a stream](bugs/ping-event-fails-a-stream.md)
 - [A policy could use a timestamp, and exclude an honest replica](bugs/policy-hides-timestamp.md)
 - [`policy test` reported a change for the unchanged policy](bugs/policy-test-false-change.md)
+- [`policy test` omitted a late dissent that a shorter window and timeout would pay](bugs/policy-test-omits-late-dissent.md)
 - [`policy test` missed a dispute that a shorter window would pay](bugs/policy-test-omits-paid-dispute.md)
 - [Brief claims preempted the context probes of a long one](bugs/preempted-probes-drop-dissent.md)
 - [The limit on a probe's reply was ignored or refused](bugs/probe-reply-limit-is-ineffective.md)
@@ -582,9 +583,9 @@ After its second session. The first took the wrong payments, the lost data and s
 - [Claims that the endpoint refused held their room](bugs/refused-claims-hold-room.md)
 - [An amendment that was refused for its terms could be replayed](bugs/refused-terms-replayed.md)
 - [Regained rationales were never archived](bugs/regained-rationales-were-never-archived.md)
-- [Three steps took the restore of an idle cluster for an ordinary start](bugs/idle-restore-needs-no-acceptance.md)
-- [A bucket that one faulty node invents blocked `accept-loss`](bugs/invented-bucket-blocks-accept-loss.md)
+- [A rehearsal's bucket halted the original, and a restore then voided paid claims](bugs/rehearsal-bucket-halts-the-original.md)
 - [A rehearsal did not finish beside a cluster under load](bugs/rehearsal-cannot-finish.md)
+- [A rehearsal of a restore could supersede the real archive](bugs/rehearsal-supersedes-the-archive.md)
 - [A marked rehearsal took an empty bucket of the original](bugs/rehearsal-takes-an-empty-bucket.md)
 - [Ten claims that always got 429 lowered the concurrency limit to 1](bugs/rejected-claims-lower-concurrency.md)
 - [The stated delay of a relay omitted the detection of a failed link](bugs/relay-bound-omits-detection.md)
@@ -604,7 +605,9 @@ After its second session. The first took the wrong payments, the lost data and s
 - [A cluster could not move after replacements](bugs/replaced-address-ignores-edit.md)
 - [A volume snapshot from before a machine's replacement counted as intact](bugs/replaced-machine-resets-sequence.md)
 - [A replacement with a corrected address succeeded without effect](bugs/replacement-ignores-corrected-address.md)
+- [A node that replayed a partition voted on every old claim at once](bugs/replay-floods-the-model.md)
 - [A disk that had met the other side of a fork failed its own replay](bugs/replay-of-a-forked-slot.md)
+- [Large replies and claims exceeded the documented memory](bugs/replies-exceed-memory.md)
 - [The end of a reply reached the log](bugs/reply-text-in-log.md)
 - [A new required fact barred adjusters from overturning earlier commits](bugs/required-fact-blocks-overturn.md)
 - [A limited token could cancel the waiting payout of a retry](bugs/resolution-cancels-waiting-retry.md)
@@ -617,10 +620,12 @@ After its second session. The first took the wrong payments, the lost data and s
 - [Repeated restarts hid a replica that never voted](bugs/restarts-hide-missed-ballots.md)
 - [A node that restarted often never pruned](bugs/restarts-prevent-pruning.md)
 - [A restore read a dropped bucket, and `accept-loss` voided paid claims](bugs/restore-reads-dropped-bucket.md)
+- [Two tests of the restore depended on when their archiver stopped](bugs/restore-tests-stop-the-archiver-early.md)
 - [A restored node signed a second block in an open round](bugs/restored-node-splits-round.md)
 - [Restored nodes continued on a timer, and certified a second outcome](bugs/restored-nodes-continue-on-a-timer.md)
 - [A restored peer of an earlier release counted as intact](bugs/restored-peer-of-an-earlier-release.md)
 - [After a restore, no replica could vote on a waiting commit](bugs/restored-replica-lacks-waiting-claim.md)
+- [Resubmitting a file wrote erased text to every node again](bugs/resubmission-restored-erased-text.md)
 - [A retention horizon dropped the dissent that held a queued claim](bugs/retention-drops-dissent-of-queued-claim.md)
 - [Retention dropped the claim of an overturn that was sent after the horizon](bugs/retention-drops-later-overturn.md)
 - [Retention dropped a queued claim without `--drop-queued`](bugs/retention-drops-queued-claim.md)
@@ -652,15 +657,19 @@ After its second session. The first took the wrong payments, the lost data and s
 - [Two scrubs missed damage](bugs/scrubs-miss-damaged-records.md)
 - [A second restore from the same backups advised discarding the only copy of the log](bugs/second-restore-discards-records.md)
 - [A replica could put invalid facts into its own exclusion](bugs/self-accusation-has-invalid-facts.md)
+- [Live claims were refused once ordering took over 1.1 s](bugs/send-window-collapses.md)
 - [A server without version listings stopped the archiver](bugs/server-without-version-listing-stopped-archiving.md)
 - [`set-archive` dropped buckets that it had never read](bugs/set-archive-dropped-unread-buckets.md)
 - [`set-archive` and `apply` dropped the only full bucket](bugs/set-archive-drops-the-full-bucket.md)
 - [A Go client deleted the gateway's checkpoint](bugs/shared-directory-loses-checkpoint.md)
 - [A gateway pause of under 0.3 s can reorder overlapping amendments](bugs/short-gateway-pause-reorders.md)
+- [Short log replies delayed every payment](bugs/short-log-replies-delay-payments.md)
 - [Five seconds of HTTP 503 turned four denials into abstentions](bugs/short-outage-drops-dissent.md)
 - [A row that was cut short was submitted without its facts](bugs/short-row-drops-facts.md)
+- [The shorter side of a fork forgot the fork at a restart](bugs/shorter-side-forgets-the-fork.md)
 - [A removal destroyed the rationales of early releases](bugs/shrink-loses-high-rate-rationales.md)
 - [Sign-in hung on every gateway with TLS](bugs/sign-in-hangs-over-http2.md)
+- [The control call for a hang took a ballot's slot, and missed a node's first calls](bugs/silence-control-regressions.md)
 - [Four silent nodes could exhaust the timeout of a batch](bugs/silent-nodes-exhausted-a-batch-timeout.md)
 - [After a restore, `set-archive` left claims in one unversioned bucket](bugs/single-copy-after-a-restore.md)
 - [Denials were lost after a network outage of their site](bugs/site-outage-drops-dissent.md)
@@ -669,6 +678,7 @@ After its second session. The first took the wrong payments, the lost data and s
 - [A load that starts from idle gets 429 if the model takes over 8 s](bugs/slow-cold-model-is-refused.md)
 - [Dissenters with very slow disks miss the expiry](bugs/slow-disk-drops-dissent.md)
 - [The test of an overloaded minority failed once in 400 runs](bugs/slow-minority-test-failed-intermittently.md)
+- [Slow readers blocked the payer, and polls could take every connection](bugs/slow-readers-block-payer.md)
 - [A slow upload that began in a gateway pause committed after a later amendment](bugs/slow-upload-escapes-pause-guard.md)
 - [An upload of over 0.1 s committed after a later amendment](bugs/slow-upload-loses-its-position.md)
 - [A sudden slowdown of a saturated endpoint aborted admitted claims](bugs/slowdown-aborts-admitted-claims.md)
@@ -680,11 +690,13 @@ After its second session. The first took the wrong payments, the lost data and s
 - [A spreadsheet's error value was decided as a narrative](bugs/spreadsheet-error-as-narrative.md)
 - [`accept-loss` reported success with the proposal of an earlier loss](bugs/stale-loss-proposal.md)
 - [A dead node's report, or liars, ended a complete page early](bugs/stale-report-truncates-payments.md)
+- [A vote after a long partition lost its rationale](bugs/stale-segment-loses-rationale.md)
 - [Requests for an overdue round repeated queued blocks](bugs/stall-requests-repeat-queued-blocks.md)
 - [A node that recovered without a quorum fetched no archive](bugs/stalled-recovery-fetches-no-archive.md)
+- [A stop after a stall sends undisputed claims to a person](bugs/stop-after-stall-costs-approvals.md)
+- [A clean stop let a node replace its first answers](bugs/stop-redraws-first-answers.md)
 - [A disputed claim is paid if its dissenters are stopped for too long](bugs/stopped-dissenter-misses-expiry.md)
 - [A stopped node's last report of room kept admitting claims](bugs/stopped-node-keeps-room.md)
-- [Disk faults ended in a panic instead of an error](bugs/storage-engine-panics.md)
 - [Stray quotes gave one claim the next row's amounts](bugs/stray-quotes-join-rows.md)
 - [Strict identity providers refused the client, or renewed no session](bugs/strict-providers-refuse-sign-in.md)
 - [`submit` ignored `--retry-timeout` at the start of a run](bugs/submit-stops-at-early-outage.md)
@@ -696,17 +708,21 @@ After its second session. The first took the wrong payments, the lost data and s
 - ["/think" in a narrative made valid replies ambiguous](bugs/tag-name-in-narrative.md)
 - [`take-over` as root stopped payments](bugs/take-over-as-root.md)
 - [`take-over` never finishes if both URLs lead to one bucket](bugs/takeover-of-aliased-bucket.md)
+- [A restore test copied two of the three stores that the owner named](bugs/test-copied-stores-of-a-partial-owner.md)
 - [Adding a token as root took the gateway down](bugs/token-add-as-root.md)
 - [Revoked and expired tokens still read and submitted through open requests](bugs/token-outlives-request.md)
 - [A transient HTTP 402 was not retried](bugs/transient-402-is-not-retried.md)
+- [The HTTP client repeated a model call by itself](bugs/transport-repeats-a-denial.md)
 - [A truncation between two markers went unnoticed](bugs/truncation-between-markers.md)
 - [A birth date of 1955 became 2055](bugs/two-digit-year-in-fact.md)
 - [A promotion and a later removal left duplicate shards](bugs/two-step-swap-leaves-duplicate-shards.md)
 - [Two URLs of one bucket counted as two copies](bugs/two-urls-of-one-bucket.md)
 - [An uncertified epoch record blocked `accept-loss` forever](bugs/uncertified-epoch-blocks-accept-loss.md)
 - [A narrative could spell a control token](bugs/unescaped-control-token.md)
+- [A node that knew no current key never rejoined](bugs/unknown-keys-strand-a-node.md)
 - [An amendment that got `409 unknown_predecessor` was admitted later](bugs/unknown-predecessor-is-ordered.md)
 - [A stream with an unknown error event voted](bugs/unknown-stream-event-ignored.md)
+- [A request that was never sent counted as a lost sample](bugs/unsent-request-counts-as-lost.md)
 - [A learner whose model had never answered was promoted](bugs/untested-learner-is-promoted.md)
 - [An unusable reply was a ballot and a sign of health](bugs/unusable-reply-is-a-ballot.md)
 - [A witness that could not be saved hid every later rollback](bugs/unwritable-witness-hides-rollback.md)
@@ -741,4 +757,5 @@ After its second session. The first took the wrong payments, the lost data and s
 - [A withheld or old loss acceptance halted a serving cluster](bugs/withheld-loss-acceptance.md)
 - [A withheld rationale could make an audit time out](bugs/withheld-rationale.md)
 - [A node kept the `witness.json` of an earlier cluster](bugs/witness-of-another-cluster.md)
+- [A write created the root of a `file://` bucket again](bugs/write-recreates-bucket-root.md)
 - [Nodes that started with wrong clocks moved the record time into the future](bugs/wrong-clocks-at-start.md)
