@@ -33,7 +33,9 @@ type contextRecheck struct {
 	schedule  paddingSchedule
 	last      recheckResult
 	// samples describes the latest prompts that were taken for whole, oldest first.
-	samples      []densitySample
+	samples []densitySample
+	// unjudged holds the prompts that were denser than samples, none of which was comparable. Only a padded prompt makes them samples.
+	unjudged     []exchangeSize
 	blockedCount int
 }
 
@@ -65,19 +67,46 @@ func (c *contextRecheck) checkFit(e *endpoint, size ContextSize, startTime time.
 	// A server that truncates keeps at least half of its context.
 	wordCount := min(2*exchange.promptTokenCount+templateTokens, size.TokenCount-2*templateTokens, MaxMeasuredTokens)
 	if c.needsPadding(wordCount, startTime, exchange) {
-		if !c.isRunning && c.schedule.isDue() {
-			c.isRunning = true
-			go c.sendPadding(e, wordCount, c.schedule.getTimeout())
-		}
+		c.startPadding(e, wordCount)
 		return false, nil
 	}
 	if c.last.reducedSize.IsLimit {
 		return true, c.last.reducedSize.checkFit(exchange)
 	}
-	if exchange.promptTokenCount >= minDoubtfulTokens {
+	switch {
+	case exchange.promptTokenCount < minDoubtfulTokens:
+	case len(c.samples) == 0 || exchange.getDensity() <= densityMargin*c.getMaxDensity() || c.isDoubtful(exchange):
 		c.recordDensity(exchange)
+	default:
+		// No reply waits for this padded prompt, because the first prompts of each length are usually whole.
+		if slices.ContainsFunc(c.unjudged, func(earlier exchangeSize) bool { return hasSimilarLength(earlier.promptBytes, exchange) }) {
+			c.startPadding(e, wordCount)
+		}
+		c.unjudged = append(c.unjudged[max(0, len(c.unjudged)-minGeneralSampleCount+1):], exchange)
 	}
 	return true, nil
+}
+
+func (c *contextRecheck) startPadding(e *endpoint, wordCount int) {
+	if !c.isRunning && c.schedule.isDue() {
+		c.isRunning = true
+		go c.sendPadding(e, wordCount, c.schedule.getTimeout())
+	}
+}
+
+func hasSimilarLength(promptBytes int, exchange exchangeSize) bool {
+	return math.Abs(float64(promptBytes-exchange.promptBytes)) <= maxLengthDeviation*float64(exchange.promptBytes)
+}
+
+// judgePrompts takes the result of a padded prompt, which shows that a prompt of under half its length was whole.
+func (c *contextRecheck) judgePrompts(result recheckResult) {
+	c.unjudged = slices.DeleteFunc(c.unjudged, func(exchange exchangeSize) bool {
+		isWhole := !result.reducedSize.IsLimit && 2*exchange.promptTokenCount <= result.wordCount
+		if isWhole {
+			c.recordDensity(exchange)
+		}
+		return isWhole || result.reducedSize.IsLimit
+	})
 }
 
 // getMaxDensity returns 0 without a sample.
@@ -91,7 +120,7 @@ func (c *contextRecheck) getMaxDensity() (maxDensity float64) {
 // isDoubtful reports whether the bytes for each reported token suggest that the prompt of exchange was truncated.
 func (c *contextRecheck) isDoubtful(exchange exchangeSize) bool {
 	isComparable := func(sample densitySample) bool {
-		return len(c.samples) >= minGeneralSampleCount || math.Abs(float64(sample.promptBytes-exchange.promptBytes)) <= maxLengthDeviation*float64(exchange.promptBytes)
+		return len(c.samples) >= minGeneralSampleCount || hasSimilarLength(sample.promptBytes, exchange)
 	}
 	density := exchange.getDensity()
 	return density > maxBytesPerToken || density > densityMargin*c.getMaxDensity() && slices.ContainsFunc(c.samples, isComparable)
@@ -148,6 +177,7 @@ func (c *contextRecheck) sendPadding(e *endpoint, wordCount int, timeout time.Du
 		result.reducedSize = ContextSize{TokenCount: keptCount, IsLimit: true}
 		slog.Warn("model server truncates prompts that its measured or declared context should hold", "context_tokens", keptCount)
 	}
+	c.judgePrompts(result)
 	c.last, c.schedule = result, paddingSchedule{timeout: c.schedule.timeout}
 }
 

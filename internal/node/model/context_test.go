@@ -259,6 +259,7 @@ func requireReducedContextDetection(t *testing.T, wordCount int) {
 				source := openModel(t, settings, server.serveRequest)
 				require.NoError(t, askWithWords(source, wordCount))
 				time.Sleep(time.Minute)
+				synctest.Wait()
 				server.contextTokens = 4096
 				require.ErrorIs(t, askWithWords(source, wordCount), model.ErrPromptTruncated, "%s: the count is implausible for the text", name)
 				time.Sleep(9 * time.Minute)
@@ -386,6 +387,22 @@ func TestWholePromptsOfVaryingDensityCauseFewPaddedPrompts(t *testing.T) {
 		}
 		require.Less(t, paddingCount, 10)
 		t.Logf("%d padded prompts", paddingCount)
+	})
+}
+
+func TestTruncatedPromptOfANewLengthIsNoBaseline(t *testing.T) {
+	captureStandardLog(t)
+	synctest.Test(t, func(t *testing.T) {
+		server := &contextServer{truncate: truncations["middle"]}
+		source := openModel(t, addSetting(`"context_tokens": 80000`), server.serveRequest)
+		require.NoError(t, askWithWords(source, 4000))
+		synctest.Wait()
+		server.contextTokens = server.claimTokenCount + 600
+		for range 2 {
+			_ = askWithWords(source, 6000)
+		}
+		time.Sleep(2 * serverLatency)
+		require.ErrorIs(t, askWithWords(source, 6000), model.ErrPromptTruncated)
 	})
 }
 
