@@ -59,6 +59,25 @@ Three of those have models too slow for the detector to apply.
 
 Tests: `TestFivefoldOverloadOfAServerThatQueuesKeepsItsBallotsInTime` and `TestRiseOfTheLoadOnAnUnlimitedEndpointCausesNoRefusal`.
 
+## Longer claims looked like a queue
+
+**Found by** a tester. On an unlimited endpoint, 2 claims a second of 1 to 2 s were followed by 30 a second of 5 to 8 s. Four real nodes refused 42 to 52 of 540.
+
+**Cause.** The last short replies set the least lag, and the first long one supplied all of its growth.
+
+**Fix.** Longer claims raise the lag in one step, and a queue in many. Only a reply to a later call than all answered ones now adds to the growth, by at most `maxLagStep`. Real nodes refused none of 540 in three runs.
+
+| `maxLagStep` | Virtual rises with a refusal or delay, of 1,080 | Ballots over 28 s at five times the rate of 16 slots, of about 77,900 | Longest ballot on 64 slots |
+|---|---|---|---|
+| Before the fix | 595 | 1 | 24 s |
+| 0.67 s | 10 | 12 | 24 s |
+| 0.5 s (chosen) | 2 | 69 | 26 s |
+
+The cost is a later detection on small servers: over 1% of the ballots took over 28 s in 2 of 90 runs on 16 slots, and the longest took 33 s.
+The two remaining rises are open. A step of 0.25 s had none in a sample of 360, but exceeded that 1% in 16 of 30 runs.
+
+Tests: `TestRiseOfTheLoadWithLongerClaimsCausesNoRefusal`. Expected to fail: `TestGradualRiseOfTheLagWithoutAQueueCausesNoRefusal`.
+
 ## The wait of a burst is open
 
 A burst arrives before any reply to it, so a node has the same inputs on a small endpoint and on a large one. It must delay the burst on both, or admit it on both and then [abort it](../claim-deadline.md#a-hard-deadline) or be late on the small one.

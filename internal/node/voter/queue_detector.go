@@ -12,6 +12,8 @@ const (
 	overloadFactor, peakRateHorizon = 2, 10 * time.Minute
 	// The lag shows a queue once it has grown by minLagGrowth, over minLagSampleCount replies, to baseLagFactor base latencies.
 	minLagGrowth, minLagSampleCount, baseLagFactor = 2 * time.Second, 8, 1.25
+	// One reply adds at most maxLagStep to that growth, because longer claims raise the lag in a single step, and a queue in many.
+	maxLagStep = minLagGrowth / 4
 	// A lag that starts above maxInitialLag varies by more than minLagGrowth without a queue.
 	maxInitialLag = 4 * time.Second
 )
@@ -27,6 +29,8 @@ type queueDetector struct {
 	// minLag and sampleCount cover the consecutive replies at which the load has exceeded the proven capacity.
 	minLag      time.Duration
 	sampleCount int
+	// lagGrowth sums the changes of the lag since minLag, up to lastLag, at the replies that raised passedCount.
+	lagGrowth, lastLag time.Duration
 	// starts measures the load, which last exceeded the proven capacity at surgeTime.
 	starts    backpressure.Meter
 	surgeTime time.Duration
@@ -49,6 +53,7 @@ func (d *queueDetector) recordReply(w *congestionWindow, elapsed time.Duration, 
 	lag := w.lastReplyTime - w.lastReplyStartTime
 	if call.startCount >= d.passedCount {
 		d.passedCount = call.startCount + 1
+		d.lagGrowth, d.lastLag = max(0, d.lagGrowth+min(lag-d.lastLag, maxLagStep)), lag
 		d.isQueueExcluded = call.startTime > d.surgeTime && lag.Seconds() <= w.computeTargetLatency() && !w.isCongested(w.lastReplyTime)
 	}
 	d.peakRate = max(w.replies.GetRate(w.lastReplyTime), d.peakRate*math.Exp(-elapsed.Seconds()/peakRateHorizon.Seconds()))
@@ -57,7 +62,7 @@ func (d *queueDetector) recordReply(w *congestionWindow, elapsed time.Duration, 
 		return false
 	}
 	if d.sampleCount++; d.sampleCount == 1 || lag < d.minLag {
-		d.minLag = lag
+		d.minLag, d.lastLag, d.lagGrowth = lag, lag, 0
 	}
-	return d.sampleCount >= minLagSampleCount && d.minLag <= maxInitialLag && lag > max(d.minLag+minLagGrowth, convertSeconds(baseLagFactor*w.baseLatency.value))
+	return d.sampleCount >= minLagSampleCount && d.minLag <= maxInitialLag && d.lagGrowth > minLagGrowth && lag.Seconds() > baseLagFactor*w.baseLatency.value
 }

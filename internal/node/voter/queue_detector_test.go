@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/internal/node/model"
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
 
 // newLogNormalFixture has the brief's latencies, times scale.
@@ -86,4 +87,43 @@ func TestSilenceIsAHangUnlessARiseOfTheLoadExplainsIt(t *testing.T) {
 		f.runFor(cmp.Or(test.hangDuration, 29*second))
 		require.Equal(t, test.hangDuration > 0, f.GetState(f.now).IsHanging, name)
 	}
+}
+
+// offerLongerClaims follows a low load of 1 to 2 s with a rise in which only the first shortCount calls stay that short.
+func (f *queueFixture) offerLongerClaims(claimsPerSecond float64, shortCount int, minSeconds float64) {
+	drawLatency := func(minSeconds, maxSeconds float64) time.Duration {
+		return convertSeconds(minSeconds + (maxSeconds-minSeconds)*f.random.Float64())
+	}
+	f.serveCall = func(Call) (time.Duration, error) { return drawLatency(1, 2), nil }
+	f.offerLiveLoad(2, 15*second)
+	f.runFor(15 * second)
+	lastShortCall := f.callCount + shortCount
+	f.addFault(func(Call) (time.Duration, error) {
+		if f.callCount <= lastShortCall {
+			return 0, nil
+		}
+		return drawLatency(minSeconds, 8), nil
+	})
+	f.offerLiveLoad(claimsPerSecond, 18*second)
+	f.runFor(30 * second)
+}
+
+func TestRiseOfTheLoadWithLongerClaimsCausesNoRefusal(t *testing.T) {
+	for _, claimsPerSecond := range []float64{30, 100} {
+		for _, minSeconds := range []float64{3, 5, 7} {
+			for _, shortCount := range []int{0, 10, 40} {
+				for seed := range uint64(3) {
+					f := newLogNormalFixture(seed, 1)
+					f.offerLongerClaims(claimsPerSecond, shortCount, minSeconds)
+					require.Zero(t, f.refusedCount+f.countBallots(isDelayed), "rate %v, minSeconds %v, shortCount %d, seed %d", claimsPerSecond, minSeconds, shortCount, seed)
+				}
+			}
+		}
+	}
+}
+
+func TestGradualRiseOfTheLagWithoutAQueueCausesNoRefusal(t *testing.T) {
+	f := newLogNormalFixture(7, 1)
+	f.offerLongerClaims(30, 10, 5)
+	knownissue.ExpectFailure(t, "undeclared-limit-delays-claims.md", func(t testing.TB) { require.Zero(t, f.refusedCount) })
 }
