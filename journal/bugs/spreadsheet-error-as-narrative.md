@@ -7,5 +7,6 @@
 **Cause.** Any text was a valid narrative.
 
 **Fix.** A text cell, also of a fact, fails its row if it has the shape of an error value: `#`, upper-case letters of any script, and `!` or `?`, or one of the short forms such as `#N/A`.
+A later tester found that `########`, which a spreadsheet saves for a value that it cannot display, still passed. A cell of two or more `#` alone now fails too.
 
 **Test.** `TestErrorValueOfASpreadsheetIsNoText`.

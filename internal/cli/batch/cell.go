@@ -15,8 +15,8 @@ var (
 	groupedPattern = regexp.MustCompile(`^[1-9][0-9]{0,2}(?:(?:,[0-9]{3})+|(?:\.[0-9]{3})+|(?:[\p{Zs}'’][0-9]{3})+)$`)
 	nonDigits      = regexp.MustCompile(`[^0-9]`)
 
-	// errorValuePattern matches #NAME?, #DIV/0!, #N/A and Err:510 in any language.
-	errorValuePattern = regexp.MustCompile(`^\s*(?:#[¿¡]?\p{Lu}[\p{Lu}0-9./_]*[!?]|#\p{Lu}[./]\p{Lu}\.?|#NV|(?:Err|Fehler) ?:[0-9]{3})\s*$`)
+	// errorValuePattern matches #NAME?, #DIV/0!, #N/A and Err:510 in any language, and the ### of an overflowing cell.
+	errorValuePattern = regexp.MustCompile(`^\s*(?:#[¿¡]?\p{Lu}[\p{Lu}0-9./_]*[!?]|#\p{Lu}[./]\p{Lu}\.?|#NV|#{2,}|(?:Err|Fehler) ?:[0-9]{3})\s*$`)
 
 	// timeSuffixPattern matches a time of day without a zone, or midnight UTC.
 	// Any other zone could change the date.

@@ -122,11 +122,11 @@ func TestAmendmentFromAPipeIsNotAdmittedAfterALaterRow(t *testing.T) {
 }
 
 func TestErrorValueOfASpreadsheetIsNoText(t *testing.T) {
-	for _, cell := range []string{"#NAME?", "#DIV/0!", "#N/A", "#¿NOMBRE?", "#WERT!", "#NV", "#ИМЯ?", "#N/D", "Err:510"} {
+	for _, cell := range []string{"#NAME?", "#DIV/0!", "#N/A", "#¿NOMBRE?", "#WERT!", "#NV", "#ИМЯ?", "#N/D", "Err:510", "###", "########", " ######## "} {
 		_, err := parseText(cell, nil)
 		require.ErrorContains(t, err, "error value", cell)
 	}
-	for _, cell := range []string{"#12", "#A17", "#NAME? was printed on the invoice.", "#TAG", "N/A"} {
+	for _, cell := range []string{"#12", "#A17", "#NAME? was printed on the invoice.", "#TAG", "N/A", "#", "### Summary"} {
 		_, err := parseText(cell, nil)
 		require.NoError(t, err, cell)
 	}
