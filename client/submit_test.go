@@ -18,6 +18,7 @@ import (
 	"github.com/lorvane/quorate/client/internal/quorumclient"
 	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
 
 func requireConflict(t *testing.T, expectedCode string, err error) *ConflictError {
@@ -510,6 +511,22 @@ func TestUnadmittedClaimsAreBounded(t *testing.T) {
 				require.ErrorIs(t, pending.WaitAdmitted(), ErrUnavailable)
 			}
 		}
+	})
+}
+
+func TestLedgerThatStaysFullRefusesASubmission(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newCustomFixture(t, 1, ledger.Options{MaxOpenTallies: 1})
+		f.holdVotes()
+		c := f.newClient(clientKey, Options{})
+		require.NoError(t, f.enqueueAll(f.ctx, c, newClaim("A"))[0].WaitAdmitted())
+		ctx, cancel := context.WithTimeout(f.ctx, 9*time.Second)
+		defer cancel()
+		err := f.enqueueAll(ctx, c, newClaim("B"))[0].WaitAdmitted()
+		require.Error(t, err)
+		require.Positive(t, f.countStatus(wire.AdmissionStatus_ADMISSION_STATUS_LEDGER_FULL))
+		require.Equal(t, []string{"A"}, f.listAdmittedIDs())
+		knownissue.ExpectFailure(t, "long-expiry-hides-overload.md", func(t testing.TB) { require.ErrorIs(t, err, ErrOverloaded) })
 	})
 }
 

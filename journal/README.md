@@ -244,6 +244,7 @@ These have a row in the [known issues](../docs/known-issues.md).
 - [Faulty replicas can report room and then support nothing](bugs/false-report-of-room.md)
 - [On a slow gateway link, certified decisions reach their callers late (partly open)](bugs/hedged-log-reads-congest-slow-link.md)
 - [Five kinds of unquoted line break still cut a narrative (open)](bugs/line-break-check-has-gaps.md)
+- [With a long expiry, an overload got `503` instead of `429` (partly open)](bugs/long-expiry-hides-overload.md)
 - [One lost archive entry kept all older ones from new disks](bugs/lost-entry-stops-backfill.md)
 - [A faulty replica can fail the migration from format 1](bugs/migration-needs-one-cut.md)
 - [Obsolete votes kept a slow replica from ever voting again](bugs/obsolete-votes-fill-the-budget.md)

@@ -51,6 +51,7 @@ func (d blockedDisperser) Disperse(ctx context.Context, text []byte) (codec.Loca
 func startBlockedCluster(t *testing.T, source model.Model) (cluster *testcluster.Cluster, unblocked chan struct{}) {
 	unblocked = make(chan struct{})
 	return testcluster.Start(t, testcluster.Options{Expiry: overloadTimeout, ConfigureNode: func(_ int, options *node.Options) {
+		options.Hooks.MaxAdmissionWait = overloadTimeout
 		options.Hooks.WrapDisperser = func(inner voter.Disperser) voter.Disperser { return blockedDisperser{inner, unblocked} }
 		if source != nil {
 			options.Model = source
@@ -240,6 +241,7 @@ func TestClaimsThatWouldQueueForTheModelWaitAndAreUnknownToReads(t *testing.T) {
 	settings := fmt.Appendf(nil, `{"version":1,"base_url":%q,"model":"m","prompt_version":"v1","max_concurrency":%d}`, server.URL, maxConcurrency)
 	require.NoError(t, os.WriteFile(path, settings, 0o600))
 	cluster := testcluster.Start(t, testcluster.Options{Expiry: overloadTimeout, ConfigureNode: func(_ int, options *node.Options) {
+		options.Hooks.MaxAdmissionWait = overloadTimeout
 		var err error
 		options.Model, err = model.OpenReloadable(path, false)
 		require.NoError(t, err)

@@ -119,6 +119,7 @@ func TestEverySignalOfTheHostReachesTheReplica(t *testing.T) {
 	archiveURL := "file://" + t.TempDir()
 	addArchive := func(config *cluster.Config) { config.Archives = []string{archiveURL} }
 	c := testcluster.Start(t, testcluster.Options{Expiry: overloadTimeout, ConfigureCluster: addArchive, ConfigureNode: func(nodeIndex int, options *node.Options) {
+		options.Hooks.MaxAdmissionWait = overloadTimeout
 		if nodeIndex == 0 {
 			var err error
 			options.Model, err = model.OpenReloadable(path, false)

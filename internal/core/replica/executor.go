@@ -76,7 +76,7 @@ func openExecutor(base stage, log kv.Store) (e *executor, err error) {
 	e.snapshots = &snapshotRetention{config: config.Consensus, store: e.store, ledger: e.ledger, epochs: e.epochs}
 	e.refunds = newRefundPolicy(config.Consensus.RefundFactor, e.ledger.GetLogSize())
 	e.voting = voting.NewParticipant(voting.Config{
-		Self: e.self, Expiry: config.Expiry,
+		Self: e.self, Expiry: config.Expiry, MaxAdmissionWait: config.MaxAdmissionWait,
 		QueueItem:          func(item []byte) { e.work = append(e.work, ordererWork{vote: item}) },
 		WithdrawItem:       func(item []byte) { e.work = append(e.work, ordererWork{withdrawnVote: item}) },
 		GetSilenceDuration: func(peer int) time.Duration { return e.peers.GetSilenceDuration(e.now, peer) },

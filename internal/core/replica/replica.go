@@ -24,6 +24,8 @@ type Config struct {
 	Incarnation uint64
 	// Expiry is how long an attempt may wait for votes while consensus makes progress.
 	Expiry time.Duration
+	// MaxAdmissionWait is that of voting.Config.
+	MaxAdmissionWait time.Duration
 	// Consensus also names this replica, in its Self field.
 	Consensus consensus.Config
 	// Ledger must be the same on every replica; the zero value selects the defaults.

@@ -1,6 +1,7 @@
 package voting
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -29,10 +30,20 @@ type capacityReporter struct {
 	hasWaitingLiveClaim bool
 }
 
-const overloadWaitTimeout = 2 * time.Second
+const (
+	overloadWaitTimeout = 2 * time.Second
+	// defaultMaxAdmissionWait precedes the 9 s after which a gateway ends a submission with an unknown outcome.
+	defaultMaxAdmissionWait = 8 * time.Second
+)
 
-// getMaxWaitTimeout returns the time after which a claim in the admission queue is rejected, which is 8 s with the default expiry.
-func (p *Participant) getMaxWaitTimeout() time.Duration { return p.config.Expiry * 2 / 5 }
+// computeMaxWaitTimeout returns the time after which a replica with expiry rejects a claim in the admission queue.
+func (p *Participant) computeMaxWaitTimeout(expiry time.Duration) time.Duration {
+	return min(expiry*2/5, cmp.Or(p.config.MaxAdmissionWait, defaultMaxAdmissionWait))
+}
+
+func (p *Participant) getMaxWaitTimeout() time.Duration {
+	return p.computeMaxWaitTimeout(p.config.Expiry)
+}
 
 func (p *Participant) getWaitTimeout() time.Duration {
 	if p.state.AvailableCapacity != nil && p.state.AvailableCapacity.IsAdmissionQueueTooLong {

@@ -39,3 +39,36 @@ func TestLongWaitInTheAdmissionQueueShortensTheExpiry(t *testing.T) {
 		requireExpiry(2, expiry)
 	}
 }
+
+// startWaitingClaim returns a replica with replicaExpiry whose admission queue has just received a claim.
+func startWaitingClaim(t *testing.T, replicaExpiry time.Duration) *fixture {
+	f := newFixtureWithRules(t, rules.LatestVersion)
+	f.expiry, f.state.AvailableCapacity = replicaExpiry, &voting.AvailableCapacity{}
+	f.startIncarnation()
+	for author := range 3 {
+		f.executeItem(author, wire.Encode(&wire.Item{Kind: &wire.Item_Report{Report: f.advanceTime(tick)}}))
+	}
+	require.Empty(t, f.submitNarrative("Hail.").Attempts)
+	f.AdvanceTimers(f.now, f.state)
+	return f
+}
+
+func (f *fixture) requireRejectionAfter(duration time.Duration) {
+	require.Zero(f.t, f.advanceTime(duration-tick).WaitWatermark)
+	require.EqualValues(f.t, 1, f.advanceTime(tick).WaitWatermark)
+}
+
+func TestLongExpiryDoesNotExtendTheAdmissionQueueTimeout(t *testing.T) {
+	startWaitingClaim(t, expiry/2).requireRejectionAfter(4 * time.Second)
+	startWaitingClaim(t, expiry).requireRejectionAfter(8 * time.Second)
+	startWaitingClaim(t, 6*time.Minute).requireRejectionAfter(8 * time.Second)
+}
+
+func TestWaitAgesKeepTheirDurationBetweenDifferentExpiries(t *testing.T) {
+	for _, peerExpiry := range []time.Duration{expiry / 2, 6 * time.Minute} {
+		f, peer := startWaitingClaim(t, expiry), startWaitingClaim(t, peerExpiry)
+		peer.advanceTime(3 * time.Second)
+		f.adoptBesideLiar(peer.BuildTimerAges())
+		f.requireRejectionAfter(5 * time.Second)
+	}
+}

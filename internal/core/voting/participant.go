@@ -14,6 +14,8 @@ type Config struct {
 	Self int
 	// Expiry is the time on the voting clock for which an attempt may wait for a quorum of answers.
 	Expiry time.Duration
+	// MaxAdmissionWait, if set, replaces defaultMaxAdmissionWait in a test.
+	MaxAdmissionWait time.Duration
 	// QueueItem adds an encoded vote to the items of the replica's next blocks.
 	QueueItem func(item []byte)
 	// WithdrawItem, if set, takes a slice that QueueItem has received, once the ledger would ignore that vote.

@@ -1,6 +1,7 @@
 package voting
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -39,12 +40,12 @@ func (p *Participant) BuildTimerAges() *wire.TimerAges {
 // the replica has held its ballots since an admission, because that must postpone the expiry whatever the peers do.
 // peerAges is indexed by replica, and has nil for a peer without current ages.
 func (p *Participant) AdoptTimerAges(peerAges []*wire.TimerAges) {
-	for step, watermark := range p.listHonestWatermarks(peerAges, (*wire.TimerAges).GetExpiryWatermarks, expiryStepCount) {
+	for step, watermark := range p.listHonestWatermarks(peerAges, (*wire.TimerAges).GetExpiryWatermarks, expiryStepCount, func(expiry time.Duration) time.Duration { return expiry }) {
 		p.expiryTimer.lowerStartTimes(watermark, func(mark admissionMark) time.Duration {
 			return p.clock.elapsed - computeStepAge(p.config.Expiry, step, expiryStepCount) + p.heldDuration - mark.heldDuration
 		})
 	}
-	for step, watermark := range p.listHonestWatermarks(peerAges, (*wire.TimerAges).GetWaitWatermarks, waitStepCount) {
+	for step, watermark := range p.listHonestWatermarks(peerAges, (*wire.TimerAges).GetWaitWatermarks, waitStepCount, p.computeMaxWaitTimeout) {
 		p.capacity.waitTimer.lowerStartTimes(watermark, func(admissionMark) time.Duration {
 			return p.clock.GetLastReading() - computeStepAge(p.getMaxWaitTimeout(), step, waitStepCount)
 		})
@@ -57,13 +58,15 @@ func computeStepAge(duration time.Duration, step, stepCount int) time.Duration {
 }
 
 // listHonestWatermarks returns, for each of up to stepCount steps, the highest watermark that f+1 peers report.
-func (p *Participant) listHonestWatermarks(peerAges []*wire.TimerAges, getWatermarks func(*wire.TimerAges) []uint64, stepCount int) (watermarks []uint64) {
+// computeTimeout returns the duration that the steps of a replica with a given expiry divide.
+func (p *Participant) listHonestWatermarks(peerAges []*wire.TimerAges, getWatermarks func(*wire.TimerAges) []uint64, stepCount int, computeTimeout func(time.Duration) time.Duration) (watermarks []uint64) {
 	faultLimit, reported := p.ledger.GetMembership().GetFaultLimit(), make([]uint64, 0, len(peerAges))
 	for step := range stepCount {
 		reported = reported[:0]
 		for _, ages := range peerAges {
 			// The expiries may differ, and peerStep is the peer's first step with at least the age of step.
-			peerStep := (uint64(step+1)*uint64(p.config.Expiry) - 1) / max(1, ages.GetExpiryNanoseconds())
+			peerTimeout := computeTimeout(time.Duration(min(ages.GetExpiryNanoseconds(), math.MaxInt64/2)))
+			peerStep := (uint64(step+1)*uint64(computeTimeout(p.config.Expiry)) - 1) / max(1, uint64(peerTimeout))
 			if peerWatermarks := getWatermarks(ages); peerStep < uint64(len(peerWatermarks)) {
 				reported = append(reported, peerWatermarks[peerStep])
 			}

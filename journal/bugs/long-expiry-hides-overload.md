@@ -1,0 +1,20 @@
+# With a long expiry, an overload got `503` instead of `429`
+
+**Found by** a model developer, in a stress test with models of 90 s and an expiry of 360 s.
+
+**Symptom.** A claim that found no capacity got `503 no quorum answered in time` after 9 s, which leaves its outcome open.
+
+**Cause.** The admission queue's timeout was two fifths of the expiry, here 144 s. The gateway's timeout does not depend on the expiry.
+
+**Fix.** The queue's timeout is at most the documented 8 s. On four nodes with three model slots each, 10 of 20 claims got `503` after 9.0 s, and now get `429` after 8.1 to 8.4 s.
+
+**Cost.** A caller with a long `wait` no longer queues for longer, and must retry. In a simulation of four replicas with an expiry of 150 s, models of 25 to 100 s and 11 or 100 claims a second, neither timeout refused a claim.
+Bursts were not measured. Three real-clock tests that keep claims in the queue set a longer timeout through a hook.
+
+**Tests.** `TestLongExpiryDoesNotExtendTheAdmissionQueueTimeout` and `TestWaitAgesKeepTheirDurationBetweenDifferentExpiries`.
+
+## Open
+
+A full ledger still ends in `503`, with any expiry. Its 384 MiB hold about 6,300 claims of 64 KB, which slow models can keep open.
+`LEDGER_FULL` voids no signed copy, so a node can still get the claim admitted, and `429` would wrongly promise that it left no record. A fix needs a refusal that voids the copies, which changes the replicated rules.
+`TestLedgerThatStaysFullRefusesASubmission` is expected to fail.
