@@ -32,6 +32,6 @@ That hides no loss: over f such holders include an honest one, and a node that l
 Five nodes know of a certified checkpoint, lack its records and have no connection to the other eight. In one run those eight are cut off, and in another they are destroyed. The five receive the same messages in both,
 and must report the second, so they report the first too. A model tester saw such reports for 1 to 5 s, beside duplicated keys and a partition; its run was not traced.
 The report is harmless to data, because `accept-loss` needs nine halted nodes. A gateway's `503` now advises to reconnect the other nodes before it names that command.
-`TestLastStatusOfADisconnectedHolderHidesNoLoss` requires the report, and its end.
+`TestLastStatusOfADisconnectedHolderHidesNoLoss` requires the report, and its end. `TestLaggingReplicasThatAreCutOffFromTheHoldersReportNoLoss` is expected to fail.
 
 Holders of the release `11656d35` never report a failed comparison, so during a rolling upgrade from it a node of a forked log stays unready without naming the cause.

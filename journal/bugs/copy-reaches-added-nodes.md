@@ -13,4 +13,4 @@ Addresses that nodes pass on were rejected, because they fail once every first r
 
 **Cost.** Earlier releases refuse a file with either member. The genesis digest omits both. A copy that does not set the second still dials the original, because nothing tells it from a move.
 
-**Tests.** `TestCopyWithEditedAddressesReachesNoAddedNodeOfTheOriginal` and `TestClusterFileAddsOrReplacesCertifiedAddresses`.
+**Tests.** `TestCopyWithEditedAddressesReachesNoAddedNodeOfTheOriginal` and `TestClusterFileAddsOrReplacesCertifiedAddresses`. `TestUnmarkedCopyDialsNoAddedReplicaOfTheOriginal` is expected to fail.

@@ -49,6 +49,7 @@ The tag now locates the reply, and the erasure completes once no peer has suppli
 That test has its claim again, and `TestErasureCompletesAlthoughOneOfItsVotesHasNoIntactCopy` forces the case.
 
 An erasure still stays pending, with its alert, if such an entry holds the history's own claim, tally or late vote. The text is then still on the disks, and the bytes around it may be all that is left of other claims.
+`TestErasureCompletesWithACorruptEntryOfItsHistory` is expected to fail for the claim and the tally.
 
 ## Limits
 

@@ -2,7 +2,9 @@ package ledger
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,6 +15,8 @@ import (
 	"github.com/lorvane/quorate/internal/core/ledger/rowstore"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/memstore"
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
+	"github.com/lorvane/quorate/record"
 )
 
 const corruptValue = "corrupt"
@@ -80,6 +84,34 @@ func TestCorruptArchiveEntriesAreFetchedAgain(t *testing.T) {
 			require.True(t, expected.EqualVT(actual))
 		}
 	}
+}
+
+func TestErasureCompletesWithACorruptEntryOfItsHistory(t *testing.T) {
+	peer := newFixture(t, Options{})
+	peer.decideClaim("A", 1, approval)
+	// isErasable applies the conditions of a node's eraser to an audit log whose entry at corruptIndex no peer supplies.
+	isErasable := func(corruptIndex uint64) bool {
+		f := newFixtureWithStore(t, Options{}, checksummedStore{memstore.New()})
+		for _, blocks := range peer.commits {
+			f.executeCommit(blocks...)
+		}
+		require.Empty(t, f.executeHistoryCommand(record.ActionEraseHistory, "A"))
+		batch := f.store.NewBatch()
+		batch.Put(rowstore.BuildIndexKey(rowstore.PrefixAuditEntry, corruptIndex), []byte(corruptValue))
+		require.NoError(t, batch.Commit())
+		texts, err := f.GetView().LocateTexts("A")
+		require.NoError(t, err)
+		return texts.IsComplete && !slices.ContainsFunc(texts.EntryIndexes, func(index uint64) bool { return f.auditLog.RemoveErasedTexts(index) != nil })
+	}
+	require.True(t, isErasable(math.MaxUint64), "no entry has that index")
+	var blockingIndexes []uint64
+	for index := range peer.state.ArchiveSize {
+		if !isErasable(index) {
+			blockingIndexes = append(blockingIndexes, index)
+		}
+	}
+	require.LessOrEqual(t, len(blockingIndexes), 2, "only the entries of the claim and its tally may block the erasure")
+	knownissue.ExpectFailure(t, "texts-survive-an-erasure.md", func(t testing.TB) { require.Empty(t, blockingIndexes) })
 }
 
 func TestArchivePageListsTheSegmentsOfVotes(t *testing.T) {

@@ -40,6 +40,11 @@ func TestWaitingClaimsInBrowser(t *testing.T) {
 	s.submitForm("#sign-in", s.cluster.Token)
 	s.waitForTexts("#waiting-total, #outcomes strong", "Not owed until missing ballots arrive: 5 claims for $20,000.00. Open the list", "0%")
 	s.checkBothWidths("waiting-overview")
+	// A list has full pages after many epochs only if its request omits them.
+	s.evaluateScript(`window.pathsWithoutEpochs = new Set(), window.fetch = (send => (url, options) => {
+		if (new Headers(options?.headers).get("Prefer") === "omit-epochs") pathsWithoutEpochs.add(new URL(url, location.href).pathname);
+		return send(url, options);
+	})(window.fetch), true`)
 	s.clickElement("#waiting-total a")
 	s.waitForTexts("#waiting .panel-heading .muted, #waiting [data-key=PAID-LATE] td:nth-child(n+3)",
 		"5 claims for $20,000.00, oldest first", "Approve $4,000.00", "Awaits replicas 4, 7")
@@ -53,6 +58,7 @@ func TestWaitingClaimsInBrowser(t *testing.T) {
 	s.evaluateScript(`location.hash = "#/queue"`)
 	s.waitForTexts("#queue [data-key^=DISPUTED] td:last-child",
 		"Awaiting ballots: Approve $4,000.00. An earlier record of this history needed a person, and nobody has resolved it.")
+	s.waitForScript(`pathsWithoutEpochs.has("/v1/waiting") && pathsWithoutEpochs.has("/v1/queue")`)
 	s.clickElement("#queue [data-key^=DISPUTED] a")
 	s.waitForTexts(choices, heldChoices...)
 	s.waitForScript(`document.querySelector("input[name=cancellation]") !== null`)

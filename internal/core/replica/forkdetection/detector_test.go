@@ -14,6 +14,7 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/memstore"
 	"github.com/lorvane/quorate/internal/sim/preload"
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
 	"github.com/lorvane/quorate/internal/testutil/replicatest"
 )
 
@@ -83,6 +84,16 @@ func TestLaggingReplicasThatHearOnlyEachOtherReportNoLoss(t *testing.T) {
 	detector := openDetector(t)
 	runBesideLaggingPeer(detector, 0)
 	require.NoError(t, detector.GetProblem())
+}
+
+func TestLaggingReplicasThatAreCutOffFromTheHoldersReportNoLoss(t *testing.T) {
+	detector := openDetector(t)
+	now := runBesideLaggingPeer(detector, 0)
+	require.NoError(t, detector.GetProblem())
+	detector.peers.SetConnected(2, false)
+	detector.peers.SetConnected(3, false)
+	runBesideLaggingPeer(detector, now)
+	knownissue.ExpectFailure(t, "congestion-reported-as-a-halt.md", func(t testing.TB) { require.NoError(t, detector.GetProblem()) })
 }
 
 // A partition and the destruction of a holder give the detector the same inputs, so it must report both.
