@@ -140,8 +140,8 @@ func TestEverySignalOfTheHostReachesTheReplica(t *testing.T) {
 	c.StopNode(2)
 	isFailing.Store(false)
 	for field := range reflect.TypeFor[replica.HostState]().Fields() {
-		// The tests of package eviction cover the remaining field.
-		if field.Name != "VerifiedPrefix" {
+		// The tests of package eviction and TestHangOfTheEndpointReachesTheReplica cover the remaining fields.
+		if field.Name != "VerifiedPrefix" && field.Name != "IsModelHanging" {
 			observed.waitForSignal(t, field.Name)
 		}
 	}
@@ -155,6 +155,38 @@ func TestEverySignalOfTheHostReachesTheReplica(t *testing.T) {
 	observed.signals.Delete(advance)
 	observed.wake(replica.ServerStage)
 	observed.waitForSignal(t, advance)
+}
+
+// switchableModel denies claims until isHanging is set, and then answers no call.
+type switchableModel struct{ isHanging *atomic.Bool }
+
+func (m switchableModel) Ask(ctx context.Context, _ model.Call) (model.Reply, error) {
+	if m.isHanging.Load() {
+		<-ctx.Done()
+	}
+	return model.Reply{Text: []byte(`{"verdict":"deny","reason_codes":["EXCLUDED_PERIL"]}`)}, ctx.Err()
+}
+
+func TestHangOfTheEndpointReachesTheReplica(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	t.Parallel()
+	var isHanging atomic.Bool
+	observed := &observedReplica{}
+	c := testcluster.Start(t, testcluster.Options{ConfigureNode: func(nodeIndex int, options *node.Options) {
+		options.Model = switchableModel{new(atomic.Bool)}
+		if nodeIndex == 0 {
+			options.Model = switchableModel{&isHanging}
+		}
+		observed.observeFirstNode(nodeIndex, options)
+	}})
+	submitter := c.NewClient()
+	for index := range 5 {
+		_, err := submitter.Decide(t.Context(), testcluster.NewClaim(index))
+		require.NoError(t, err)
+	}
+	isHanging.Store(true)
+	go func() { _, _ = submitter.Decide(t.Context(), testcluster.NewClaim(5)) }()
+	observed.waitForSignal(t, "IsModelHanging")
 }
 
 func TestBlockedExecutorDelaysNeitherReadsNorOrdering(t *testing.T) {
