@@ -81,7 +81,8 @@ func startClusterWithBuckets(t *testing.T, urls []string, evictionDelay time.Dur
 	t.Parallel()
 	c, configureNode := &evictingCluster{t: t, evictionDelay: evictionDelay}, options.ConfigureNode
 	c.Cluster = testcluster.Start(t, testcluster.Options{
-		NodeCount: options.NodeCount, Expiry: 2 * time.Second, ConfigureScenario: options.ConfigureScenario,
+		// The tests expect the vote of every running node, which a stall of the machine must not delay beyond the expiry.
+		NodeCount: options.NodeCount, Expiry: 8 * time.Second, ConfigureScenario: options.ConfigureScenario,
 		ConfigureCluster: func(config *cluster.Config) { config.Archives = urls },
 		ConfigureNode: func(nodeIndex int, options *node.Options) {
 			options.Config.EvictionDelay = c.evictionDelay

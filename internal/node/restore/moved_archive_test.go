@@ -456,7 +456,10 @@ func TestArchiverDoesNotEndAColdStartBeforeTheGatewayReports(t *testing.T) {
 		}, time.Minute, 100*time.Millisecond, text)
 	}
 	waitForStep("accept-loss")
+	// The payer must have its cursor before it reaches a node.
+	c.stopNodes()
 	c.startPayer(cursor)
+	c.startNodes()
 	waitForStep("a payer's cursor")
 	c.requireRefusal(fmt.Sprintf("has shown the payments of %d records", archivedSize))
 }
