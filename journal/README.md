@@ -12,7 +12,7 @@ After its third session. The first took the wrong payments, the lost data and si
 | Bug | State |
 |---|---|
 | [A lost denial is asked again](bugs/repeated-call-replaces-denial.md) after a hang, or before another family's dissent is counted | `disputecheck -resample-always` paid 0 of 660 disputed claims, and 1 with a slightly stricter rule (10 before). [No rule can close the rest](lost-sample-evidence.md#the-two-requirements-conflict) without sending undisputed claims to a person. |
-| [A truncated prompt votes](bugs/truncated-prompt-votes.md) if it loses only a few percent | A loss of 15% now aborts on real nodes. |
+| [A truncated prompt votes](bugs/truncated-prompt-votes.md) if it loses only a few percent, or is among a node's first | A loss of 15% aborts on warm nodes. Just after a start, 8 of 301 such claims were paid (301 before). |
 | [A restore voids payments](bugs/dropped-bucket-misses-the-move.md) if the dropped bucket is unreachable until then, every directory is older and no payer polls before the nodes start | No fix exists for that rest. |
 | [One bucket's writer removes up to f rationales](bugs/scrub-missed-altered-evidence.md) | It is reported while the earlier version exists. Nothing can restore the only copy. |
 | [New disks lack the entries below a lost one](bugs/lost-entry-stops-backfill.md) that at most f nodes hold | It needs more than f losses. The back-fill has no fix, and `set-archive` saved those audits in one run. |
@@ -26,6 +26,7 @@ After its third session. The first took the wrong payments, the lost data and si
 - [A faulty replica can stop eviction](bugs/silent-holder-stops-eviction.md). The fix that is left changes the rules, and is not built. Payments need nine readers of a bucket instead of five.
 - A stop takes up to a minute. Steady reads wait up to 10 ms longer, and an archiver may use 6 GiB instead of 3.
 - CSV refuses harmless IDs such as `case-12` without `id:`.
+- The nodes use about 3% more CPU at the target load, [with the same p99](where-the-time-goes.md#after-the-work-on-the-limits). On saturated cores a gateway refused 336 to 2,274 of 5,000 simultaneous claims, which it took before.
 - Each gateway rebuilds its report index once. 25,000 streamed calls need a `GOMEMLIMIT` of 2.1 GiB.
 
 **Missed figures**
@@ -33,9 +34,10 @@ After its third session. The first took the wrong payments, the lost data and si
 - Speed: [where-the-time-goes](where-the-time-goes.md#what-stands-in-the-way) has the nodes' CPU time, the healthy p99 across sites, five flat minutes on separate machines, 1,500 claims a second, and both drains at twice the load.
 - [Overload](claim-deadline.md): a starved gateway decided 78% of the capacity over HTTP/2 (goal 80%), and the p99 of a `429` is up to 8.7 s. With its generator on the same six cores, the benchmark still has a p99 of 100 s. Bursts beyond an undeclared limit miss 30 s; a hard deadline would abort 25% to 68% of them.
 - [Epochs](bugs/epochs-slow-the-feed.md): at 2,001 the feeds keep their rate only with `Prefer: omit-epochs`. Without it they give 10 payments a second, and a released payer reads 0.1 to 0.2.
-- Memory was measured as peak RSS, without a cap.
+- Memory was measured as peak RSS, without a cap. A full ledger answers `503` instead of `429`.
 
-**Cases.** CASES_PLACEHOLDER
+**Cases.** On `062481e8`, 98 of 106 reproductions pass unchanged: those of the API, archive, endpoints, leads, membership, payments, recording and walkthrough. archive-3, -10, -13, leads-13 and endpoints-20 to -22 meet an intended refusal or marker; their adapted copies passed in the first session, and were not rerun.
+membership-7 does not set `added_addresses`, which its fix needs. Of the limits, -2, -3, -4 and -6 to -8 pass on the builds of their fixes. faulty-8 passes as a rebased copy without a second reader; the other faulty cases did not run.
 
 **Not done**
 
@@ -43,6 +45,8 @@ After its third session. The first took the wrong payments, the lost data and si
 - The recorded-history checker detects its 28 planted violations, and fails its two checks that reject every abstention. They need version 6's `sample_lost`.
 - `docs/performance.md` still has the figures of version 5, except the settled share and the target load. `docs/` is slightly over its limit.
 - The starred rows of the known issues have no expected-failure test. These have neither a row nor a test: an open blind-review page misses an erasure, a lost machine of two gateways may fire no alert, an idle hang is noticed late, and a payer that keeps a void cursor forces `--discard-archived-records`.
+- Second readers found these tests less strict: three alerts may fire 30 to 60 s later, two of them lost a healthy case, and no test covers the wiring of the catch-up rate. The drain before a restart for a stale vote has only a weak test.
+- No second reader has checked the eviction tests' longer expiry or the changed mutant `unusable-reply-shows-health`. No tester has tried the last fixes of the token density, the queue detector and the admission timeout.
 - Two expected failures on erased text in exclusion evidence became tests of its bound and its report, because verifiable evidence outranks erasure.
 - No second reader has checked the tests and scripts that changed between `1553cf72` and `7fd15ee8`, apart from those of `internal/cli/batch`, nor the change to `TestSegmentThatThePeersHaveEvictedIsNotLost`.
 - Three contradictions with the brief stand. Shared model errors can commit, a marked replica still supports answers, and the loss of all disks voids unarchived certificates. The pages state each.
@@ -52,6 +56,7 @@ After its third session. The first took the wrong payments, the lost data and si
 - Several faulty replicas against the archive, liars beside an erasure, two committees in a recorded run, power loss under `file://`, and tiles that are deleted beside a surviving `upload.json`.
 - One run on contended cores had 921 expired claims and 653 `sample_lost` votes, and did not repeat. A `GOAWAY` after 250 ms counts as a possibly lost sample.
 - After a restore with 2,001 epochs, `archive verify` reported one lost claim, probably the one of 5 s before the loss. At a round trip of 1.2 s, one audit timed out after a recovery.
+- On overloaded cores, a drain ended calls of a 25 s model, and 142 claims expired in one stall. With `requests_per_minute` at 60, one node made no call for 20 s on 15 claims that the others had decided.
 - `policy test` ignores the late ballots of a retry's earlier attempts. An archiver's backlog of large, incompressible replies is unmeasured.
 - `TestByzantineLagKeepsTheWaitBounded` passed at 11.97 s of 12, and other seeds give up to 12.5 s. The payments feed may page only 100 finalizations a second if all nodes are distant.
 - An excluded node stays at half of its shard rebuild. 3% to 4% of bulk claims abort when live ones saturate the models. `diagnose` has no `--lost-bucket`.
@@ -244,7 +249,7 @@ These have a row in the [known issues](../docs/known-issues.md).
 - [Faulty replicas can report room and then support nothing](bugs/false-report-of-room.md)
 - [On a slow gateway link, certified decisions reach their callers late (partly open)](bugs/hedged-log-reads-congest-slow-link.md)
 - [Five kinds of unquoted line break still cut a narrative (open)](bugs/line-break-check-has-gaps.md)
-- [With a long expiry, an overload got `503` instead of `429` (partly open)](bugs/long-expiry-hides-overload.md)
+- [With a long expiry, an overload got `503` instead of `429`](bugs/long-expiry-hides-overload.md)
 - [One lost archive entry kept all older ones from new disks](bugs/lost-entry-stops-backfill.md)
 - [A faulty replica can fail the migration from format 1](bugs/migration-needs-one-cut.md)
 - [Obsolete votes kept a slow replica from ever voting again](bugs/obsolete-votes-fill-the-budget.md)

@@ -125,3 +125,12 @@ An earlier one, of `d410963b`, was flat too, with a p99 of 8.90 s and 28.5 ms on
 | 200,000 late ballots at twice the load | After 70 s without a site, its nodes voted 700 to 1,300 times a second beside the load, including the live votes, and up to 1,560 after it. The backlog took 180 s. | They were voting again only 30 to 45 s after its end. The pace yields to the delay of a node's own votes, and the slowest of the four fell to 50 a second. |
 | An archive's backlog at twice the load | `48afec13` stored 630 and 310 records a second in its two buckets, without a load | The slower bucket's machine had 60% steal, and the archiver used half of its processors. It was not measured with two healthy buckets. |
 | Exports, audits, disk writes and restores | Unchanged | [evidence-download](evidence-download.md) and [node-cpu](node-cpu.md) have the measurements. |
+
+## After the work on the limits
+
+Three alternating pairs of `scripts/time-target.sh` on `healthy.yaml`, for 60 s on 32 vCPUs. They show what saved answers, tagged replies and the bounds on memory cost together. No claim was refused, and the host disturbed the first run.
+
+| Build | p99 (s) | p99 until payment (s) | p99 of the archive's lag (s) | Nodes, ms a claim |
+|---|---|---|---|---|
+| `0fa702da`, before | 9.42, 8.34, 8.33 | 9.44, 8.31, 8.30 | 19.3, 13.3, 13.4 | 29.0, 24.2, 23.8 |
+| `a6ad8d63` | 8.37, 8.34, 8.35 | 8.35, 8.32, 8.32 | 13.4, 13.4, 13.4 | 25.2, 25.0, 24.5 |

@@ -338,7 +338,7 @@ expect_failure approval-replaces-lost-sample ./internal/node/voter TestFailureTh
 replace_text internal/node/voter/excuses.go 'return logProbability < math.Log(maxCoincidenceProbability)' 'return logProbability < math.Inf(1)'
 expect_failure selected-losses-pass-for-a-common-cut ./internal/node/voter TestClaimsThatAllLoseTheirFirstSampleAreNoCommonCut
 
-replace_text internal/node/voter/evaluation.go 'return e.Cause == nil ||' 'return e.Cause == nil || len(e.Reply) > 0 ||'
+replace_text internal/node/voter/evaluation.go 'return e.Cause == nil ||' 'return e.Cause == nil || e.AbstentionReason != ReasonModelFailed ||'
 expect_failure unusable-reply-shows-health ./internal/node/model TestEndpointIsUnavailableWhileAllRepliesAreUnusable
 
 replace_text internal/transport/tls.go 'return checkKey(remoteKey)' 'return nil'

@@ -7,3 +7,11 @@ The earlier generation then proved no copy, and payments rightly waited. The fai
 
 **`TestRestoreFollowsTheArchiveFromADroppedBucket`** failed once. One archiver stopped before it had finished the dropped bucket, so the next gave that bucket all 48 records, and `accept-loss` rightly found nothing missing.
 The test now hides the bucket from both.
+
+Two more failed in the next run, which shared its machine and disk with another.
+
+**`TestArchiverDoesNotEndAColdStartBeforeTheGatewayReports`** let its payer reach running nodes before it had its cursor. It now stops them first.
+
+**`TestArchiverRepairsTheRecordThatBlocksEvictionAheadOfItsScrubs`** found three votes instead of four. Forty concurrent copies showed that such a vote misses the fixture's expiry of 2 s while the disk stalls, before any eviction. The expiry is now 8 s, and the assertions are unchanged.
+
+The mutant `unusable-reply-shows-health` had become equivalent, because the reply's text now leaves the evaluation before the queue judges it. It tests the reason instead.

@@ -50,7 +50,7 @@ If the server truncates the padding, the lower size applies until a later one pa
 That missed every loss under about 45%, for good if the new size was no power of two. A count is now also doubtful if the prompt has 3% more bytes for each token than any of the last 256.
 The window is a number of prompts and not a time, so an idle node pays nothing, and at most one whole prompt in 256 waits by chance. With a spread of 7%, 2,000 whole prompts caused 4 padded ones.
 A tester found that the first prompt alone was a poor baseline: with slow padded prompts, 20 to 38 of 250 whole claims of other lengths expired. The first 64 therefore judge only prompts within 5% of their lengths.
-A further tester then made a truncated prompt of a new length the baseline, and 301 of 301 truncated claims were paid. Such a prompt now becomes a sample only after a padded one, which the second of its length starts in the background.
+A further tester then made a truncated prompt of a new length the baseline, and 301 of 301 truncated claims were paid. Such a prompt now becomes a sample only after a padded one, which the second of its length starts in the background. The same case then paid 8, and with padded prompts of 35 s, 3 of 250 whole claims expired.
 On four real nodes, a prompt that lost about a seventh of its text committed before, and now aborts.
 
 **Still open.** A prompt votes until one loses more than 3% plus the spread of the recent ones, and so do those of a new length soon after a start, until that padded prompt has returned. A whole prompt that waits by chance can expire if its padded prompt is slow. Its response equals that of a whole prompt with longer tokens, so only the request for each call that was rejected above can tell. The counting proxy is unchanged.
