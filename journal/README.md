@@ -39,6 +39,14 @@ After its third session. The first took the wrong payments, the lost data and si
 **Cases.** On `062481e8`, 98 of 106 reproductions pass unchanged: those of the API, archive, endpoints, leads, membership, payments, recording and walkthrough. archive-3, -10, -13, leads-13 and endpoints-20 to -22 meet an intended refusal or marker; their adapted copies passed in the first session, and were not rerun.
 membership-7 does not set `added_addresses`, which its fix needs. Of the limits, -2, -3, -4 and -6 to -8 pass on the builds of their fixes. faulty-8 passes as a rebased copy without a second reader; the other faulty cases did not run.
 
+**Seeds.** Of 2,000 fresh ones from 710000 on `5025db72`, four fail. None is fixed or has an expected-failure test, and the causes come from one reading each.
+
+| Seed | Check | Probable cause |
+|---|---|---|
+| 710092 | payment | The check. One faulty replica dissents in an abort and its retry, under two families. One replica is no contest, but the check takes its second ballot for missing. |
+| 710313 | payment | The check. A record lists as missing a replica that was excluded at the same moment. |
+| 710116, 711346 | liveness | After the activation of rules 6, a commit keeps waiting although no ballot can release it. The activation starts no review. |
+
 **Not done**
 
 - The 30-minute promise check, 20,000 fresh seeds, the 20 losses of all disks and the 2,000 seeds of the archive have not run on this build. The five stale reproductions are not rebased, and the older regression set has not run.
