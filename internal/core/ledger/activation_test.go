@@ -112,3 +112,27 @@ func TestAttemptThatIsPendingAtAnActivationKeepsItsRules(t *testing.T) {
 	f.requireHistory("A", 400_000, "late_dissent")
 	f.requireHistory("B", 0, "late_dissent")
 }
+
+// An abstention and a denial of two families hold a commit under version 6, whatever its missing ballot will be.
+func TestActivationQueuesTheCommitsThatNoBallotCanRelease(t *testing.T) {
+	const hopelessPattern = "-AAADAAA.AAAA"
+	f := newFixtureWithRules(t, 5)
+	f.advanceOrderingTime(0)
+	f.decideWithoutTally("decided", hopelessPattern)
+	f.decideWithoutTally("releasable", "AAAA.AA.AAAAA")
+	subject := f.admitClaim("in-flight", 1)
+	f.requireWaitingCount(2)
+
+	f.activateLatestRules()
+	f.requireHistory("decided", 0, "abstentions")
+	f.executeRound(nineReplicas)
+	require.False(t, f.HasPendingReviews())
+
+	f.castBallots(subject, hopelessPattern)
+	f.executeWatermarks(listRange(0, replicaCount), f.GetAdmissionCount())
+	f.restartFromSnapshot()
+	f.executeRound(nineReplicas)
+	f.requireHistory("in-flight", 0, "abstentions")
+	f.requireWaitingCount(1)
+	f.verifyDecisionAudits()
+}

@@ -16,8 +16,6 @@ type attemptTally struct {
 	*submission
 	recordIndex  uint64
 	decisionTime time.Time
-	// activeRulesVersion is that at the decision, which keeps the version of its admission.
-	activeRulesVersion uint32
 	// excluded holds the replicas that were excluded at the decision, and voters omits them.
 	voters, excluded replicaset.Set
 	// missing and verdicts are known only if hasBallots is set. A voter in neither has abstained.
@@ -33,7 +31,7 @@ type attemptTally struct {
 func (s *simulation) addTally(decided *submission, decisionTime time.Time) {
 	decision, voters := decided.decision, s.getVoters(decided.decision.MembershipEpoch)
 	tally := &attemptTally{
-		submission: decided, recordIndex: s.getLastRecordIndex(), decisionTime: decisionTime, activeRulesVersion: s.log.rulesVersion,
+		submission: decided, recordIndex: s.getLastRecordIndex(), decisionTime: decisionTime,
 		voters: voters &^ s.log.waivers.excluded, excluded: s.log.waivers.excluded,
 		hasBallots: decision.Ballots != nil && (decision.IsCommit() || decision.RulesVersion >= 6),
 	}
@@ -175,8 +173,21 @@ func (s *simulation) getSignedKind(attempt *attemptTally, replica int, verdict c
 		return agreeingBallot
 	case attempt.decision.RulesVersion == 5 && !attempt.hasBallots && s.isByzantine(replica) && hasVerdict(votes, claim.NoVerdict):
 		return abstainingBallot
+	case !attempt.hasBallots && s.isByzantine(replica) && attempt.hasCountedRival(replica, verdict, s.listVotes(attempt.submission, replica, attempt.recordIndex)):
+		return rivalBallot
 	}
 	return missingBallot
+}
+
+// hasCountedRival reports whether replica has signed a rival of verdict among votes, and a decision that lacks the full ballots shows
+// that it has counted. A commit shows that by its timing, unless it names a waiver of replica, which may be for an abstention.
+func (t *attemptTally) hasCountedRival(replica int, verdict claim.Verdict, votes []orderedVote) bool {
+	isCounted := classifyVerdict(t.verdicts[replica], verdict) == rivalBallot
+	if t.decision.IsCommit() {
+		isCounted = !slices.Contains(t.decision.ListMissingReplicas(), replica) &&
+			!slices.ContainsFunc(t.decision.Waived, func(waiver claim.Waiver) bool { return waiver.Replica == replica })
+	}
+	return isCounted && slices.ContainsFunc(votes, func(vote orderedVote) bool { return classifyVerdict(vote.verdict, verdict) == rivalBallot })
 }
 
 // getLoggedKind is the ballotSource for a hold, which may rest on a signed vote that has not counted yet. For a commit

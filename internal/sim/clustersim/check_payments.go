@@ -17,10 +17,10 @@ type waiverState struct {
 	replaced replicaset.Set
 }
 
-// applyEndedEpoch follows the last record. A removal takes effect after its commit, and the exclusion of a key that the commit has replaced ends there.
+// applyEndedEpoch follows the last record. A removal takes effect after its commit.
 func (s *simulation) applyEndedEpoch() {
 	if w := &s.log.waivers; s.log.commitStarts[uint64(len(s.log.records))] {
-		w.excluded, w.replaced, w.removed = w.excluded&^w.replaced, 0, s.getMembership().GetRemoved()
+		w.replaced, w.removed = 0, s.getMembership().GetRemoved()
 	}
 }
 
@@ -151,6 +151,9 @@ func (s *simulation) checkRelease(tally *attemptTally, rule paymentRule, waivers
 		// Version 5 only tests the answers of each abort.
 		for _, aborted := range listRepeatedAborts(tally.submission) {
 			if ballots, _ := s.listBallots(aborted.tally, func(attempt *attemptTally, replica int, _ claim.Verdict) ballotKind {
+				if tally.excluded.Contains(replica) {
+					return missingBallot
+				}
 				return s.getSignedKind(attempt, replica, tally.decision.Verdict)
 			}); earlier != nil && rule.canContest(ballots, rivalBallot) {
 				s.failCheck(CheckPayment, "%s is released after an abort with the ballots %v", tally.claim.ID, ballots)
@@ -206,10 +209,6 @@ func (s *simulation) findWaitingDefect(voters []*machine) string {
 			}
 		}
 		holds := s.listJustifiedHolds(tally, s.buildRuleInForce(tally, s.log.rulesVersion), false)
-		if tally.activeRulesVersion > tally.decision.RulesVersion {
-			// The active rules first judge such a commit at its next ballot or waiver.
-			holds = append(holds, s.listJustifiedHolds(tally, s.buildRuleInForce(tally, tally.decision.RulesVersion), false)...)
-		}
 		if tally.isWaiting() && !tally.followsWaitingCommit() && (s.parameters.releaseTimeout != 0 || !slices.Contains(holds, claim.AwaitingBallots)) {
 			own, earlier := s.listBallots(tally, s.getLoggedKind)
 			return fmt.Sprintf("%s still waits with the ballots %v after %v", tally.claim.ID, own, earlier)

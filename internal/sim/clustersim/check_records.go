@@ -70,7 +70,8 @@ func (s *simulation) checkCommitValidity(decided *submission, decision *claim.De
 func (s *simulation) checkExclusion(exclusion *record.Exclusion) {
 	s.traceEvent("replica %d is excluded for %s", exclusion.Replica, exclusion.Evidence.Kind)
 	s.countCoverage(CoverageExclusion, 1)
-	s.log.waivers.excluded.Add(exclusion.Replica)
+	// The exclusion of a key that the same commit replaces ends before the decisions and finalizations of that commit.
+	s.log.waivers.excluded.SetMember(exclusion.Replica, !s.log.waivers.replaced.Contains(exclusion.Replica))
 	membership := s.log.memberships[exclusion.Evidence.GetEpoch()]
 	if _, err := verify.CheckEvidence(&exclusion.Evidence, membership); err != nil {
 		s.failCheck(CheckExclusion, "the evidence against replica %d is invalid: %v", exclusion.Replica, err)

@@ -174,3 +174,16 @@ func TestRecoveryVerifiesReportedHeadersOnceTheirEpochIsCertified(t *testing.T) 
 	_, err := Run(buildOptions(9305566, 0))
 	require.NoError(t, err)
 }
+
+func TestSeedsOfEarlierFailuresPass(t *testing.T) {
+	for name, options := range map[string]Options{
+		"one liar dissents under two families":      {Seed: 710092, HasDisputes: true, ChangesMembership: true},
+		"replacement and exclusion in one commit":   {Seed: 800176},
+		"activation leaves no ballot that releases": {Seed: 710116, HasDisputes: true, ChangesMembership: true, RulesVersion: 5},
+	} {
+		t.Run(name, func(t *testing.T) {
+			_, err := Run(options)
+			require.NoError(t, err)
+		})
+	}
+}

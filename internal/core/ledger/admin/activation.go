@@ -42,4 +42,8 @@ func (e *Executor) ActivateRules(version uint32) {
 		// As after a change of the policy, a submission that the earlier rules refused must not be replayed.
 		e.state.PolicyLogSize = e.log.GetSize()
 	}
+	if e.state.GetRules().Histories.KeepsAllBallots {
+		// The active rules judge the waiting commits, and may hold one whatever its missing ballots will be.
+		e.state.ScheduleReviews(0)
+	}
 }
