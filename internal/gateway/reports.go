@@ -34,7 +34,7 @@ func (h *handler) listReportRoutes() []route {
 		{method: http.MethodGet, path: "/v1/reports/tokens", scope: deployment.ScopeRead, parameters: calendar, serve: h.serveIndex(serveCalendar("tokens", h.index.SumTokens))},
 		{method: http.MethodGet, path: "/v1/reports/errors", scope: deployment.ScopeRead, parameters: calendar, serve: h.serveIndex(serveCalendar("errors", h.index.EstimateErrors))},
 		{method: http.MethodGet, path: "/v1/sample", scope: deployment.ScopeReview, parameters: slices.Concat(period, []string{"rate", "unreviewed", "after", "limit"}), serve: h.serveIndex(h.drawSample)},
-		{method: http.MethodGet, path: "/v1/claims/{id}/blind", scope: deployment.ScopeReview, serve: h.readBlindClaim},
+		{method: http.MethodGet, path: "/v1/claims/{id}/blind", scope: deployment.ScopeReview, parameters: []string{"erasure_only"}, serve: h.readBlindClaim},
 		{method: http.MethodPost, path: "/v1/claims/{id}/review", isSubmission: true, scope: deployment.ScopeReview, serve: h.submitReview},
 		{method: http.MethodGet, path: "/v1/claims/{id}/timeline", scope: deployment.ScopeRead, parameters: []string{"attempt"}, serve: h.readTimeline},
 	}

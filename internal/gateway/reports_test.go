@@ -68,9 +68,13 @@ func TestReportsReviewsAndTimelines(t *testing.T) {
 	blind, err := reviewer.GetBlindClaim(t.Context(), "B")
 	require.NoError(t, err)
 	require.Equal(t, denyNarrative, blind.Claim.Narrative)
+	for _, claimID := range []string{"001", "C", "unknown"} {
+		require.Equal(t, http.StatusNoContent, f.sendRequest(http.MethodGet, "/v1/claims/"+claimID+"/blind?erasure_only=true", "").status)
+	}
 	accessLog, err := os.ReadFile(filepath.Join(f.Gateway.Directory, accesslog.FileName))
 	require.NoError(t, err)
 	require.Regexp(t, `"reader":"reviewer".*"claim_ids":\["B"\]`, string(accessLog))
+	require.Equal(t, 1, bytes.Count(accessLog, []byte("\n")), "erasure_only returns no narrative")
 	_, err = reviewer.Get(t.Context(), "B")
 	require.ErrorIs(t, err, api.ErrForbidden)
 

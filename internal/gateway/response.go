@@ -21,7 +21,7 @@ type noContent struct{}
 // writeResponse writes the problem for err, or else body, and returns the status. It buffers at most bufferLimit bytes.
 func writeResponse(writer http.ResponseWriter, body any, err error, bufferLimit int, encoding ...json.Options) int {
 	header := writer.Header()
-	if _, isEmpty := body.(noContent); isEmpty {
+	if _, isEmpty := body.(noContent); isEmpty && err == nil {
 		writer.WriteHeader(http.StatusNoContent)
 		return http.StatusNoContent
 	}

@@ -22,6 +22,11 @@ const (
 var errReviewTooLarge = &claim.FieldError{Field: "review", Problem: "must have at most 1024 bytes"}
 
 func (h *handler) readBlindClaim(r *request) (any, error) {
+	if isErasureOnly, err := r.getBoolean("erasure_only"); err != nil {
+		return nil, err
+	} else if isErasureOnly {
+		return noContent{}, h.checkErasure(r.Context(), r.PathValue("id"))
+	}
 	return serveClaimRead(func(ctx context.Context, claimID string) (*client.BlindClaim, error) {
 		if err := r.reserveReadCapacity(bundleReadSize); err != nil {
 			return nil, err
@@ -29,6 +34,19 @@ func (h *handler) readBlindClaim(r *request) (any, error) {
 		r.narrativeIDs = []string{claimID}
 		return h.client.GetBlindClaim(ctx, claimID)
 	})(r)
+}
+
+// checkErasure returns client.ErrErased if the history of claimID is erased. It returns nil for an unknown or undecided
+// claimID too, because the scope review must not show the state of a claim.
+func (h *handler) checkErasure(ctx context.Context, claimID string) error {
+	state, err := h.client.GetRetentionState(ctx, claimID)
+	switch {
+	case errors.Is(err, client.ErrNotFound), errors.Is(err, client.ErrPending):
+		return nil
+	case state.Erasure != nil:
+		return client.ErrErased
+	}
+	return err
 }
 
 func (h *handler) submitReview(r *request) (any, error) {

@@ -13,6 +13,5 @@
 | CSV had `'PL-1` and `'auto`, and times in UTC beside local days. | Only two narrow shapes counted as inert, and the writer had no zone. | Text that starts with a word is inert, except a Boolean, or a month or currency before a number. Times have the request's zone. |
 
 **Cost.** Each gateway rebuilds its report index once, and reports get `503` until then. A spreadsheet in an unlisted language may convert an ID such as `MONTH-1`; it still evaluates no formula.
-An open page of a blind review does not learn of an erasure.
 
 **Tests.** `TestThePaymentsOfTheListedClaimsAddUpInBrowser`, `TestEndedWaitsAndLateDissentersInBrowser`, `TestOpenPagesFollowAResolutionAndAnErasureInBrowser` and `TestTextStaysTextInASpreadsheet`.

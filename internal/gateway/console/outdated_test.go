@@ -1,6 +1,7 @@
 package console_test
 
 import (
+	"net/http"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/testutil/selection"
 	"github.com/lorvane/quorate/record"
@@ -86,6 +88,36 @@ func TestOpenPagesFollowAResolutionAndAnErasureInBrowser(t *testing.T) {
 	s.waitForScript(`document.querySelector("#narrative") !== null`)
 	s.eraseHistory("HELD")
 	s.waitForTexts("#narrative, #rationales, #no-audit", "The narrative, the facts and the rationales were erased.")
+	require.Empty(t, s.listErrors())
+}
+
+func TestOpenBlindReviewFollowsAnErasureInBrowser(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	s := startSession(t, 1)
+	s.decidePaidClaim("A")
+	tokens, err := deployment.OpenTokenStore(s.cluster.Gateway.Directory)
+	require.NoError(t, err)
+	secret, err := tokens.AddToken(deployment.Token{Name: "reviewer", Scopes: []deployment.Scope{deployment.ScopeReview}}, false)
+	require.NoError(t, err)
+	s.submitForm("#sign-in", secret)
+	s.waitForTexts("#sample td a", "A")
+	s.clickElement("#sample td a")
+	s.waitForScript(`document.querySelector("#narrative") !== null`)
+	s.fillInput("payout", "2,500")
+
+	// A failed check keeps the input.
+	const path = "/v1/claims/A/blind"
+	s.interceptors.Store(path, interceptor(func(http.ResponseWriter, func(http.ResponseWriter)) { panic(http.ErrAbortHandler) }))
+	s.waitForTexts("#progress", "The gateway cannot be reached. This page may be out of date.")
+	s.interceptors.Delete(path)
+	s.waitForScript(`document.querySelector("#progress").textContent === ""`)
+	require.Equal(t, "2,500", s.evaluateScript(`document.querySelector("[name=payout]").value`))
+
+	s.eraseHistory("A")
+	s.waitForScript(`document.querySelector("#refusal")?.textContent.includes("erased") === true`)
+	require.Equal(t, true, s.evaluateScript(`document.querySelector("#narrative, #submit-review") === null`))
+	s.clickElement("#next-review")
+	s.waitForScript(`document.querySelector("#sample") !== null`)
 	require.Empty(t, s.listErrors())
 }
 

@@ -5,8 +5,10 @@ import { isValidClaimID } from "./decisions.js";
 import { createDefinitions, createElement, createPanel, createTable } from "./dom.js";
 import { createField, createFilterForm, getPeriodParameters, loadReport, renderRefusal } from "./filters.js";
 import { formatCents, parseDollars } from "./format.js";
+import { patchChildren, waitForClick } from "./patch.js";
 import { fieldLabels } from "./problems.js";
 import { renderClaim } from "./terms.js";
+import { createTextNodes } from "./text.js";
 
 const pageSize = 100;
 
@@ -80,11 +82,33 @@ const renderForm = ({ claim, history }, page) => {
     ]), form, failure, nextButton);
 };
 
+/**
+ * Replaces the claim and the form by a refusal once the history is erased.
+ * @type {(blind: BlindClaim, page: PageContext) => HTMLElement}
+ */
+const renderReview = (blind, page) => {
+  const claimID = blind.claim.claim_id;
+  const banner = createElement("p", { id: "progress", class: "banner warning", role: "status" });
+  const content = createElement("div", { class: "page" }, createElement("div", { class: "columns two" }, renderClaim(blind.claim), renderForm(blind, page)), banner);
+  page.repeatRefresh(async () => {
+    const response = await fetchJSON(`claims/${encodeURIComponent(claimID)}/blind?erasure_only=true`, page.signal).catch((error) => {
+      if (hasStatus(error, 204, 410)) return error;
+      throw error;
+    });
+    await waitForClick();
+    const isErased = hasStatus(response, 410);
+    if (isErased) content.replaceChildren(renderRefusal(response.message), renderNextButton(claimID, page));
+    else patchChildren(banner, []);
+    return isErased;
+  }, (message) => patchChildren(banner, createTextNodes(`${message} This page may be out of date.`)));
+  return content;
+};
+
 /** @type {(claimID: string, page: PageContext) => Promise<Child>} */
 const loadReview = async (claimID, page) => [
   createElement("a", { href: getSampleLocation(page.query) }, "← Blind reviews"), createElement("h1", {}, claimID),
   !isValidClaimID(claimID) ? renderRefusal("This is not a valid claim ID.") : await loadReport(`claims/${encodeURIComponent(claimID)}/blind`, page.signal,
-    (/** @type {BlindClaim} */ blind) => createElement("div", { class: "columns two" }, renderClaim(blind.claim), renderForm(blind, page)), renderNextButton(claimID, page)),
+    (/** @type {BlindClaim} */ blind) => renderReview(blind, page), renderNextButton(claimID, page)),
 ];
 
 /** @type {(claimID: string, page: PageContext) => Promise<LoadedPage>} */
