@@ -10,8 +10,10 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Committee {{ $labels.committee }} cannot decide or answer reads."}
       - alert: QuorateGatewayDown
-        # A lost machine takes the series of its local agent with it.
-        expr: up{job="quorate-gateway"} == 0 or (absent(up{job="quorate-gateway"}) and on () up{job="quorate-node"})
+        # A lost machine takes the series of its local agent with it. A target that is removed on purpose needs a silence of an hour.
+        expr: >-
+          up{job="quorate-gateway"} == 0 or (present_over_time(up{job="quorate-gateway"}[1h]) unless up{job="quorate-gateway"})
+          or on (job) (absent(up{job="quorate-gateway"}) and on () up{job="quorate-node"})
         for: 1m
         labels: {severity: page}
         annotations: {summary: "Gateway {{ $labels.instance }} is down, and with it the metrics of the cluster."}
@@ -140,13 +142,15 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "A legal hold lets the retention horizon advance by less than a month, for all histories. quorate admin set-retention names it."}
       - alert: QuoratePaymentsAwaitArchive
-        expr: quorate_committee_archived_size < quorate_committee_log_size offset 1m unless quorate_committee_up == 0
-        for: 30s
+        # The maximum ignores the zeros of restarting nodes.
+        expr: >-
+          quorate_committee_archived_size and max_over_time(quorate_committee_archived_size[1m]) < quorate_committee_log_size offset 1m
+          unless min_over_time(quorate_committee_up[1m]) == 0
         labels: {severity: page}
         annotations: {summary: "No quorum of committee {{ $labels.committee }} finds the records of a minute ago in a bucket, so their payments wait."}
       - alert: QuorateBucketBehind
         expr: >-
-          quorate_archived_log_size < ignoring (archive) group_left quorate_certified_log_size offset 10m
+          quorate_archived_log_size < ignoring (archive) group_left quorate_certified_log_size offset 9m
           unless quorate_bucket_readable == 0 unless ignoring (archive) quorate_ready == 0
         for: 1m
         labels: {severity: ticket}
@@ -158,13 +162,13 @@ groups:
         annotations: {summary: "{{ $labels.instance }} cannot read {{ $labels.archive }}."}
       - alert: QuorateArchivedClaimsBehind
         expr: >-
-          quorate_archiver_records{state="recent"} < ignoring (state) quorate_archiver_records{state="checkpoint"} offset 3m
+          quorate_archiver_records{state="recent"} < ignoring (state) quorate_archiver_records{state="checkpoint"} offset 2m
           unless on (committee) max by (committee) (quorate_committee_up) == 0
         for: 1m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.archive }} lacks the claims and rationales of records that are three minutes old."}
       - alert: QuorateArchiverDown
-        expr: up{job="quorate-archiver"} == 0
+        expr: up{job="quorate-archiver"} == 0 or (present_over_time(up{job="quorate-archiver"}[1h]) unless up{job="quorate-archiver"})
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "Archiver {{ $labels.instance }} is down. Payments wait unless another one runs."}

@@ -24,6 +24,6 @@ A first rule on `quorate_replica_responsive` also fired during an outage of a pr
 | Two nodes are killed | 4 | `NoQuorum`, `RequestsFailing`, `NodeNotReady` |
 | Halt after a restore | 4 | `NoQuorum`, `NodeHalted`, `NodeNotReady` |
 
-**Cost.** The page for waiting payments comes 30 s later, and needs an upgraded gateway. A lost machine with one of two gateways or archivers still fires nothing if only its own agent scraped it.
+**Cost.** The page for waiting payments needs an upgraded gateway. This fix [delayed three alerts, and missed one of two gateways](lost-machine-fires-no-alert.md).
 
 **Tests.** `TestAnOutageFiresOnlyItsOwnAlerts` and `TestEachAlertFiresOnlyOnItsCondition` in `deploy`.
