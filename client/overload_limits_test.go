@@ -10,7 +10,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/node/model"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/sim/simmodel"
 	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
 
@@ -24,6 +27,30 @@ func TestOverloadIsNotAssumedForAColdModelOf18Seconds(t *testing.T) {
 		require.Zero(t, later.refusedCount+later.weakCount+onset.weakCount)
 		require.Zero(t, onset.refusedCount)
 	})
+}
+
+// The models have capacity for every claim, but the ledger holds only about those of 10 s.
+func TestFullLedgerRefusesClaimsBeforeTheyAreSigned(t *testing.T) {
+	const claimsPerSecond, maxOpenCount = 30, 300
+	claimBytes := len(simmodel.GenerateClaim(*simulationSeed, 0, 1).Encode())
+	for name, options := range map[string]ledger.Options{"count": {MaxOpenTallies: maxOpenCount}, "bytes": {MaxOpenClaimBytes: uint64(maxOpenCount * claimBytes)}} {
+		t.Run(name, func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T) {
+				s := startSimulation(t, simulationOptions{scenario: "models: {defaults: {" + formatConstantLatency(15) + "}}", ledgerOptions: options})
+				var onset, overload, later claimGroup
+				s.submitLoad(&onset, claimsPerSecond, 5*time.Second)
+				s.submitLoad(&overload, claimsPerSecond, 25*time.Second)
+				s.waitForClaims(&onset, &overload)
+				time.Sleep(2 * time.Second)
+				s.submitBurst(&later, 20)
+				s.waitForClaims(&onset, &overload, &later)
+				require.Zero(t, s.countStatus(wire.AdmissionStatus_ADMISSION_STATUS_LEDGER_FULL))
+				require.Zero(t, onset.refusedCount+later.refusedCount)
+				require.Positive(t, overload.refusedCount)
+				require.Greater(t, len(onset.waits)+len(overload.waits), maxOpenCount*3/2)
+			})
+		})
+	}
 }
 
 // submitDuringSlowdown saturates an endpoint whose latency then rises from 2 s to latencySeconds.

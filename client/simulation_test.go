@@ -65,6 +65,7 @@ type simulationOptions struct {
 	allowsLongWaits bool
 	// With hasIdleChecks, each voter makes the health checks of a remote endpoint while it is idle.
 	hasIdleChecks bool
+	ledgerOptions ledger.Options
 }
 
 type askFunction func(context.Context, model.Call) (model.Reply, error)
@@ -133,7 +134,7 @@ func (s *simulation) setVoteRate(voteRate rate.Limit) {
 func startSimulation(t *testing.T, options simulationOptions) *simulation {
 	s := &simulation{options: options, startTime: time.Now(), random: rand.New(rand.NewPCG(*simulationSeed, 0))}
 	parsed := mustGet(scenario.Parse([]byte(options.scenario)))
-	s.fixture = newConfiguredFixture(t, 1, cmp.Or(options.replicaCount, *simulatedReplicaCount), ledger.Options{}, func(config *cluster.Config) {
+	s.fixture = newConfiguredFixture(t, 1, cmp.Or(options.replicaCount, *simulatedReplicaCount), options.ledgerOptions, func(config *cluster.Config) {
 		if options.hasModelErrors {
 			replicas := config.Committees[0].Replicas
 			for index, replica := range parsed.ListReplicas() {

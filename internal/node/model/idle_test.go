@@ -53,6 +53,7 @@ type idleLedger struct{ voter.LedgerReader }
 func (idleLedger) NeedsVote(claim.Digest, int) bool   { return false }
 func (idleLedger) GetOpenCount() int                  { return 0 }
 func (idleLedger) CountWaitingClaims() map[string]int { return nil }
+func (idleLedger) EstimateFreeClaimCount() int        { return 1 << 20 }
 func (idleLedger) GetPolicy() *checker.Policy         { return checker.GetDefaultPolicy() }
 func (idleLedger) GetRules() *rules.Definition        { return rules.GetNearestDefinition(5) }
 

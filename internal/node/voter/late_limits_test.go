@@ -55,6 +55,7 @@ func (closedLedger) NeedsVote(claim.Digest, int) bool   { return false }
 func (closedLedger) GetOpenCount() int                  { return 0 }
 func (closedLedger) IsOpen(claim.Digest) bool           { return false }
 func (closedLedger) CountWaitingClaims() map[string]int { return nil }
+func (closedLedger) EstimateFreeClaimCount() int        { return 1 << 20 }
 func (closedLedger) GetPolicy() *checker.Policy         { return checker.GetDefaultPolicy() }
 func (closedLedger) GetRules() *rules.Definition        { return rules.GetDefinition(rules.LatestVersion) }
 
