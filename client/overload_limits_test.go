@@ -53,6 +53,17 @@ func TestFullLedgerRefusesClaimsBeforeTheyAreSigned(t *testing.T) {
 	}
 }
 
+// Behind the only bridge of a partition at 11 Mbit/s, real nodes order a claim in 11.5 s at the median, which is two rounds here.
+func TestClaimsBehindASlowBridgeAreRefusedOrDecidedInTime(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		s := startSimulation(t, simulationOptions{roundInterval: 5750 * time.Millisecond, allowsLongWaits: true})
+		var claims claimGroup
+		s.submitLoad(&claims, peakRate, 20*time.Second)
+		s.waitForClaims(&claims)
+		knownissue.ExpectFailure(t, "slow-bridge-stops-ordering.md", func(t testing.TB) { require.Less(t, claims.getWait(100), 30*time.Second) })
+	})
+}
+
 // submitDuringSlowdown saturates an endpoint whose latency then rises from 2 s to latencySeconds.
 func submitDuringSlowdown(t *testing.T, latencySeconds int) *claimGroup {
 	s := startSimulation(t, simulationOptions{
