@@ -23,6 +23,7 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/testutil/selection"
 	"github.com/lorvane/quorate/internal/testutil/testcluster"
+	"github.com/lorvane/quorate/internal/transport"
 )
 
 // observedReplica records the signals that a node gives its replica.
@@ -187,6 +188,108 @@ func TestHangOfTheEndpointReachesTheReplica(t *testing.T) {
 	isHanging.Store(true)
 	go func() { _, _ = submitter.Decide(t.Context(), testcluster.NewClaim(5)) }()
 	observed.waitForSignal(t, "IsModelHanging")
+}
+
+// deferringModel denies every claim, and answers the calls on deferredClaim only once released is closed.
+type deferringModel struct {
+	released                 chan struct{}
+	callCount, canceledCount atomic.Int32
+}
+
+var deferredClaim = testcluster.NewClaim(1000)
+
+func (m *deferringModel) Ask(ctx context.Context, call model.Call) (model.Reply, error) {
+	if call.Claim.ID == deferredClaim.ID {
+		m.callCount.Add(1)
+		select {
+		case <-m.released:
+		case <-ctx.Done():
+			m.canceledCount.Add(1)
+			return model.Reply{}, ctx.Err()
+		}
+	}
+	return model.Reply{Text: []byte(`{"verdict":"deny","reason_codes":["EXCLUDED_PERIL"]}`)}, nil
+}
+
+// startDeferringCluster returns once node 0 calls its model on deferredClaim. The models of all nodes share one channel released.
+func startDeferringCluster(t *testing.T, configureFirstNode func(*node.Options)) (*testcluster.Cluster, *deferringModel) {
+	first, archiveURL := &deferringModel{released: make(chan struct{})}, "file://"+t.TempDir()
+	c := testcluster.Start(t, testcluster.Options{
+		Expiry:           overloadTimeout,
+		ConfigureCluster: func(config *cluster.Config) { config.Archives = []string{archiveURL} },
+		ConfigureNode: func(nodeIndex int, options *node.Options) {
+			if options.Model = (&deferringModel{released: first.released}); nodeIndex == 0 {
+				options.Model = first
+				configureFirstNode(options)
+			}
+		},
+	})
+	submitter := c.NewClient()
+	go func() { _, _ = submitter.Decide(t.Context(), deferredClaim) }()
+	require.Eventually(t, func() bool { return first.callCount.Load() > 0 }, overloadTimeout, 5*time.Millisecond)
+	return c, first
+}
+
+func TestQueueOfShardsReachesTheCatchUpPacer(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	t.Parallel()
+	var observed atomic.Pointer[transport.MeshConfig]
+	c, deferring := startDeferringCluster(t, func(options *node.Options) {
+		options.Hooks.WrapMeshConfig = func(config transport.MeshConfig) transport.MeshConfig {
+			observed.Store(&config)
+			return config
+		}
+	})
+	config := observed.Load()
+	require.NotNil(t, config.HasSpareCapacity)
+	require.True(t, config.HasSpareCapacity(), "no shard has been sent")
+	require.False(t, config.IsCongested())
+	c.StopNode(2)
+	c.StopNode(3)
+	close(deferring.released)
+	require.Eventually(t, func() bool { return !config.HasSpareCapacity() }, overloadTimeout, 5*time.Millisecond)
+}
+
+// staleVoteReplica reports one stale late vote after isStale is set.
+type staleVoteReplica struct {
+	node.Replica
+	isStale *atomic.Bool
+}
+
+func (r staleVoteReplica) HasLateVoteBefore(uint64) bool { return r.isStale.Swap(false) }
+
+func TestRestartForAStaleVoteKeepsTheAnswerOfAnOpenCall(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	t.Parallel()
+	var (
+		isStale          atomic.Bool
+		incarnationCount atomic.Int32
+	)
+	c, deferring := startDeferringCluster(t, func(options *node.Options) {
+		options.OpenReplica = func(config replica.Config, store kv.LoggedStore) (node.Replica, error) {
+			incarnationCount.Add(1)
+			opened, err := replica.Open(config, store, 0)
+			return staleVoteReplica{opened, &isStale}, err
+		}
+	})
+	// The claim then needs the ballot of node 0.
+	c.StopNode(3)
+	isStale.Store(true)
+	require.Eventually(t, func() bool { return !isStale.Load() }, overloadTimeout, 5*time.Millisecond)
+	// The call outlasts the 2 s for which a drain awaits votes.
+	time.Sleep(3 * time.Second)
+	require.EqualValues(t, 1, incarnationCount.Load())
+	close(deferring.released)
+
+	require.Eventually(t, func() bool { return incarnationCount.Load() == 2 }, overloadTimeout, 5*time.Millisecond)
+	c.WaitUntilNodeReady(0)
+	ctx, cancel := context.WithTimeout(t.Context(), overloadTimeout)
+	defer cancel()
+	result, err := c.NewClient().Decide(ctx, deferredClaim)
+	require.NoError(t, err)
+	require.True(t, result.Decision.IsCommit())
+	require.Zero(t, deferring.canceledCount.Load())
+	require.EqualValues(t, 1, deferring.callCount.Load())
 }
 
 func TestBlockedExecutorDelaysNeitherReadsNorOrdering(t *testing.T) {

@@ -40,6 +40,30 @@ func TestCatchUpRateGrowsOnlyWhileTheLinkHasSpareCapacity(t *testing.T) {
 	})
 }
 
+func TestMeshRaisesTheCatchUpRateWithSpareCapacity(t *testing.T) {
+	t.Parallel()
+	for _, hasSpareCapacity := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			const chunkCount = 30
+			network := newTestNetwork(t, 4)
+			sender := serveMesh(t, MeshConfig{
+				Key: simkeys.DeriveReplicaKey(0), Dialer: network.NewFaultyDialer(0),
+				IsCongested: func() bool { return true }, HasSpareCapacity: func() bool { return hasSpareCapacity },
+			}, network.membership, network.Listen(memorynet.GetAddress(0)))
+			receiver := network.startNode(1)
+			sender.waitUntilConnected(t, 1, true)
+			start := time.Now()
+			for range chunkCount {
+				sender.Send(1, &wire.PeerMessage{Kind: &wire.PeerMessage_SnapshotChunk{SnapshotChunk: &wire.SnapshotChunk{Data: make([]byte, congestedBulkBytesPerSecond)}}})
+			}
+			for range chunkCount {
+				receiver.receiveMessage(t)
+			}
+			require.Equal(t, hasSpareCapacity, time.Since(start) < chunkCount*time.Second/2)
+		})
+	}
+}
+
 func TestCongestedNodeSharesOneRateAmongItsCatchUpResponses(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
